@@ -1,0 +1,31 @@
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "weir/store.h"
+
+namespace weir {
+
+struct ClientOptions {
+  // host:port of one or more compute nodes' native ports. The rest are learnt from them.
+  std::vector<std::string> addresses;
+  std::string password;
+};
+
+// An asynchronous client that sends each request straight to the key's owner. It has no thread of
+// its own: requests leave, and callbacks run, inside Poll(). Use one for each thread.
+// Destroying it drops the callbacks that have not run.
+class Client : public Store {
+ public:
+  static std::unique_ptr<Client> Create(ClientOptions options);
+
+  // Sends what was issued, waits at most `timeout` for something to happen, and runs callbacks.
+  virtual void Poll(std::chrono::nanoseconds timeout) = 0;
+  // Polls until every callback has run.
+  virtual void Drain() = 0;
+};
+
+}  // namespace weir

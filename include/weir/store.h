@@ -1,0 +1,29 @@
+#pragma once
+
+#include "weir/types.h"
+
+namespace weir {
+
+// The operations of a Weir cluster. Each copies its arguments, returns at once, and later runs its
+// callback exactly once, on the same thread and never from inside the call itself.
+//
+// Writes to one key take effect in the order in which they were issued, without waiting for one
+// another. A read sees every write, by any client, that was acknowledged before it was issued.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  virtual void Put(std::string_view key, std::string_view value, WriteCallback done) = 0;
+  virtual void Erase(std::string_view key, WriteCallback done) = 0;
+  // Applies the steps atomically and reports one outcome for each. All keys must be in one group:
+  // equal up to the end of their first "{...}".
+  virtual void Transact(std::span<const Operation> operations, TransactionCallback done) = 0;
+
+  virtual void Get(std::string_view key, GetCallback done) = 0;
+  // The values come from one snapshot.
+  virtual void MultiGet(std::span<const std::string_view> keys, MultiGetCallback done) = 0;
+  // The rows come from one snapshot.
+  virtual void Scan(const ScanQuery& query, ScanCallback done) = 0;
+};
+
+}  // namespace weir

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <algorithm>
+#include <string>
+#include <string_view>
+
+#include "base/codec.h"
+
+namespace weir {
+
+// The keys from `start` up to but excluding `end`, in byte order. An empty `end` is unbounded.
+struct Bounds {
+  std::string start;
+  std::string end;
+  WEIR_FIELDS(start, end)
+
+  bool Contains(std::string_view key) const { return key >= start && (end.empty() || key < end); }
+  bool empty() const { return !end.empty() && start >= end; }
+  Bounds Intersect(const Bounds& other) const {
+    const bool other_ends_first = end.empty() || (!other.end.empty() && other.end < end);
+    return {std::max(start, other.start), other_ends_first ? other.end : end};
+  }
+  bool operator==(const Bounds&) const = default;
+};
+
+// The key up to the end of its first "{...}", or the whole key if it has none. Keys of one group
+// are adjacent in byte order and the group's name sorts first, so it is a safe place to split.
+inline std::string_view GroupOf(std::string_view key) {
+  const size_t close = key.find('}', key.find('{'));
+  return close == std::string_view::npos ? key : key.substr(0, close + 1);
+}
+
+// A user's bytes, quoted, escaped and shortened for a log line or an error message.
+std::string Printable(std::string_view bytes);
+
+}  // namespace weir

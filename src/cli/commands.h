@@ -1,0 +1,18 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <CLI/CLI.hpp>
+#include <functional>
+
+namespace weir::cli {
+
+// Sets what a subcommand does. A failure's message is printed, and the program exits with 1.
+void OnRun(CLI::App& command, std::function<absl::Status()> run);
+
+void AddNodeCommands(CLI::App& app);   // compute, memory
+void AddLocalCommands(CLI::App& app);  // local up, start, add, down
+void AddAdminCommands(CLI::App& app);  // status, split, move, recover
+void AddBenchCommand(CLI::App& app);
+
+}  // namespace weir::cli

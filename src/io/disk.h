@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace weir::io {
+
+// Reads and writes bypass the page cache, so offsets, sizes and addresses are multiples of this.
+inline constexpr size_t kSectorSize = 4096;
+
+// All calls block and are thread-safe. A removed file stays readable while it is open.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Fills all of `into`; reading past the end is a DataLoss error.
+  virtual absl::Status Read(uint64_t offset, std::span<char> into) const = 0;
+  virtual absl::Status Write(uint64_t offset, std::string_view bytes) = 0;
+  // Reserves space, so that later writes need not.
+  virtual absl::Status Allocate(uint64_t size) = 0;
+  // Makes the contents durable. The name is durable only after Disk::Sync().
+  virtual absl::Status Sync() = 0;
+  virtual absl::StatusOr<uint64_t> Size() const = 0;
+};
+
+// One flat folder. All calls block and are thread-safe. A missing file is a NotFound error.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  virtual absl::StatusOr<std::unique_ptr<File>> Create(const std::string& name) = 0;
+  virtual absl::StatusOr<std::unique_ptr<File>> Open(const std::string& name) = 0;
+  virtual absl::Status Rename(const std::string& from, const std::string& to) = 0;
+  virtual absl::Status Remove(const std::string& name) = 0;
+  // In byte order.
+  virtual absl::StatusOr<std::vector<std::string>> List() = 0;
+  // Makes all creations, renames and removals so far durable.
+  virtual absl::Status Sync() = 0;
+};
+
+// Small files of any length, checksummed and replaced atomically. Saving ends with Disk::Sync().
+// Loading a damaged one is a DataLoss error.
+absl::Status SaveSmallFile(Disk& disk, const std::string& name, std::string_view contents);
+absl::StatusOr<std::string> LoadSmallFile(Disk& disk, const std::string& name);
+
+// Zeroed heap memory that suits File::Read() and File::Write().
+class SectorBuffer {
+ public:
+  // The size is rounded up to whole sectors.
+  explicit SectorBuffer(size_t size = 0) : sectors_((size + kSectorSize - 1) / kSectorSize) {}
+
+  char* data() { return reinterpret_cast<char*>(sectors_.data()); }
+  size_t size() const { return sectors_.size() * kSectorSize; }
+  std::span<char> span() { return {data(), size()}; }
+  std::string_view view() const { return {reinterpret_cast<const char*>(sectors_.data()), size()}; }
+
+ private:
+  struct alignas(kSectorSize) Sector {
+    char bytes[kSectorSize];
+  };
+
+  std::vector<Sector> sectors_;
+};
+
+}  // namespace weir::io

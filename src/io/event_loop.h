@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+
+#include "io/loop.h"
+
+namespace weir::io {
+
+// What a node or a client knows. Peers prove it by challenge and response; it is never sent.
+// A node demands only those that it has been given.
+struct Credentials {
+  std::string secret;    // The cluster's, for nodes and operators.
+  std::string password;  // For clients.
+};
+
+// The production loop: epoll, TCP and the real clock. It runs on whichever thread turns it, one at
+// a time. Its streams and timers must be destroyed before it, while it is not being turned by
+// another thread.
+class EventLoop : public Loop {
+ public:
+  // Dial() proves the credentials.
+  static std::unique_ptr<EventLoop> Create(Credentials credentials = {});
+
+  // Finishes what was started outside a turn and sends its output, waits at most `timeout` for
+  // something to do, and runs one turn.
+  virtual void Turn(Duration timeout) = 0;
+  // Reads the clock, for work that is started outside a turn.
+  virtual void RefreshClock() = 0;
+  // Turns until Stop(), which is thread-safe.
+  virtual void Run() = 0;
+  virtual void Stop() = 0;
+
+  // A plain TCP connection, without Weir's handshake.
+  virtual std::unique_ptr<Stream> DialPlain(const std::string& address) = 0;
+
+ protected:
+  using Loop::Loop;
+};
+
+}  // namespace weir::io

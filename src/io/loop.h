@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <random>
+#include <vector>
+
+#include "base/types.h"
+#include "io/stream.h"
+
+namespace weir::io {
+
+class Timer;
+
+// The only source of time, chance and network for protocol code, so that the simulator can run
+// that code unchanged. One turn handles input and posted tasks, then due timers, then deferred
+// tasks, and then sends all output. Only Post() may be called from another thread.
+class Loop {
+ public:
+  explicit Loop(uint64_t seed) : random_(seed) {}
+  Loop(const Loop&) = delete;
+  Loop& operator=(const Loop&) = delete;
+  virtual ~Loop() = default;
+
+  // Monotonic; read at the start of the turn.
+  Instant now() const { return now_; }
+  // Nanoseconds since 1970. It may jump, so no answer may depend on it.
+  virtual uint64_t WallTime() const = 0;
+
+  uint64_t Random() { return random_(); }
+
+  // Runs the task in a later turn.
+  virtual void Post(Task task) = 0;
+  // Runs the task at the end of this turn, which is how work is batched.
+  void Defer(Task task) { deferred_.push_back(std::move(task)); }
+
+  // Never blocks or fails: trouble is reported by closing the stream.
+  virtual std::unique_ptr<Stream> Dial(const Endpoint& endpoint) = 0;
+
+ protected:
+  void BeginTurn(Instant now) { now_ = now; }
+  // Runs due timers, then deferred tasks, those deferred meanwhile included.
+  void FinishTurn();
+  // When a turn is next needed even without input; Instant::max() if never.
+  Instant next_deadline() const;
+
+ private:
+  friend class Timer;
+
+  Instant now_;
+  std::mt19937_64 random_;
+  std::multimap<Instant, Timer*> timers_;
+  std::vector<Task> deferred_;
+};
+
+// A one-shot timer that can be set again. Its task may destroy it, as the last thing it does.
+class Timer {
+ public:
+  Timer(Loop& loop, Task task) : loop_(loop), task_(std::move(task)) {}
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer() { Cancel(); }
+
+  void At(Instant deadline);
+  void After(Duration delay) { At(loop_.now() + delay); }
+  // Like At(), but keeps an earlier deadline.
+  void NoLaterThan(Instant deadline) {
+    if (!armed_ || deadline < entry_->first) At(deadline);
+  }
+  void Within(Duration delay) { NoLaterThan(loop_.now() + delay); }
+  void Cancel();
+  bool armed() const { return armed_; }
+
+ private:
+  friend class Loop;
+
+  Loop& loop_;
+  Task task_;
+  std::multimap<Instant, Timer*>::iterator entry_;
+  bool armed_ = false;
+};
+
+}  // namespace weir::io

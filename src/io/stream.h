@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/buffer.h"
+
+namespace weir::io {
+
+// What a connection to a node's port asks for.
+enum class Service : uint8_t {
+  kOwner = 1,    // A compute node's requests: wire/owner_calls.h.
+  kVerbs = 2,    // A memory node's one-sided verbs: pool/queue_pair.h.
+  kReplica = 3,  // A memory node's delegated calls: wire/replica_calls.h.
+};
+
+// A node runs several event loops, its lanes. A connection is served by lane `lane % count`.
+struct Endpoint {
+  std::string address;  // host:port
+  Service service = Service::kOwner;
+  uint32_t lane = 0;
+};
+
+// An ordered, reliable byte stream that belongs to one loop. Destroying it closes it without
+// sending what is left; that is allowed inside its own callbacks, and none follows.
+class Stream {
+ public:
+  // Called only from the loop, never from inside a method of the stream.
+  class Receiver {
+   public:
+    // Returns how many bytes it used. The rest is offered again with whatever arrives next.
+    // The bytes stay valid until the call returns, even if the stream is destroyed.
+    virtual size_t OnData(std::string_view bytes) = 0;
+    // All output has been sent, after a turn at whose end some was left over.
+    virtual void OnDrained() {}
+    // The last call. The peer closed or could not be reached, or the connection broke.
+    virtual void OnClose(const absl::Status& reason) = 0;
+
+   protected:
+    ~Receiver() = default;
+  };
+
+  virtual ~Stream() = default;
+
+  // Must be called once, in the turn in which the stream was obtained.
+  virtual void Start(Receiver& receiver) = 0;
+
+  // Bytes appended here in this turn are sent at its end, or as soon as the stream is connected.
+  virtual Buffer& Output() = 0;
+  virtual size_t unsent() const = 0;
+
+  // While paused nothing is read. On resuming, unused input is offered again.
+  virtual void Pause(bool paused) = 0;
+
+  // False while no output can have reached the peer.
+  virtual bool ever_connected() const = 0;
+};
+
+}  // namespace weir::io

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+
+#include "io/disk.h"
+#include "io/executor.h"
+
+namespace weir::journal {
+
+// Orders the entries of a journal. It grows by about the bytes appended, also across restarts.
+using Offset = uint64_t;
+
+struct Entry {
+  RangeId range = 0;
+  uint8_t kind = 0;
+  std::string_view bytes;
+};
+
+// A memory node's one write-ahead file set, shared by all its ranges, with group commit.
+// Thread-safe. Only Open() waits for the disk. The executors must be idle or gone before it goes.
+class Journal {
+ public:
+  struct Options {
+    // Space is reserved and reclaimed in files of this size. An entry may be larger.
+    size_t file_size = 64 * kMiB;
+    // New entries get offsets from here on at least, even if the journal ends earlier or is gone.
+    Offset offset_min = 0;
+  };
+
+  // Replays what survived, oldest first. Entries that were durable survive unless the disk damaged
+  // them; what follows damage may be missing. All that is replayed is durable once this returns.
+  // `writer` does the group commits; `background` prepares and removes files.
+  static absl::StatusOr<std::unique_ptr<Journal>> Open(
+      io::Disk& disk, io::Executor& writer, io::Executor& background, const Options& options,
+      absl::FunctionRef<void(Offset, const Entry&)> replay);
+  virtual ~Journal() = default;
+
+  // Does not copy: `owner` keeps the bytes alive and unchanged until they are written.
+  virtual void Append(const Entry& entry, std::shared_ptr<const void> owner) = 0;
+
+  // Runs `done`, on any thread, once every entry appended so far is durable, or with false once
+  // the disk has failed, which is final. Callbacks run in order, and never inside this call.
+  // An entry that nobody waits for is written too, without a further call.
+  virtual void WhenDurable(absl::AnyInvocable<void(bool)> done) = 0;
+
+  // Earlier entries have lower offsets than this, and later ones have this or a higher one.
+  virtual Offset end() const = 0;
+  // The entries below `offset` are no longer needed. They may still be replayed.
+  virtual void Trim(Offset offset) = 0;
+
+  virtual uint64_t disk_bytes() const = 0;
+  // A moving average of the time that one group commit takes, as the disk reports it.
+  virtual Duration latency() const = 0;
+  virtual absl::Status failure() const = 0;
+};
+
+}  // namespace weir::journal

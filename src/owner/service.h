@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "io/loop.h"
+#include "topology/directory.h"
+
+namespace weir::owner {
+
+struct Options {
+  Seat seat;
+  // A write commits when two replicas have it on disk; otherwise when two have it in memory.
+  bool ack_disk = true;
+  // Bounds on the log that the lane keeps for each range: what is not yet committed, and all that
+  // it keeps for a slow replica.
+  size_t uncommitted_bytes_max = 8 * kMiB;
+  size_t window_bytes_max = 32 * kMiB;
+};
+
+// One lane of a compute node: serves wire/owner_calls.h for the ranges that it has been told to
+// take. It lives on its loop's thread, and tells the directory what it learns.
+class Service {
+ public:
+  static std::unique_ptr<Service> Create(io::Loop& loop, Directory& directory, Options options);
+  virtual ~Service() = default;
+
+  // Only a trusted peer, one that proved the cluster secret, may take, split and ask for reports.
+  virtual void Accept(std::unique_ptr<io::Stream> stream, bool trusted) = 0;
+};
+
+}  // namespace weir::owner

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/types.h"
+
+namespace weir::pool {
+
+// Pool memory, aligned for direct I/O. It returns to the arena when the last pointer goes, so a
+// reader that holds one can never see it reused.
+using Block = std::shared_ptr<const std::span<char>>;
+
+// A memory node's one memory budget. Thread-safe. It must outlive its blocks.
+class Arena {
+ public:
+  enum class Use : uint8_t { kLog, kFiles };
+
+  struct Options {
+    size_t budget = 256 * kMiB;
+    // Of that, what logs may take. Files get the rest.
+    size_t log_budget = 128 * kMiB;
+    // Keeps a thread that faults pages in ahead of need. The simulator does without.
+    bool prefault = false;
+    // Overwrites freed blocks, so that a stale reader gets a wrong answer that tests can see.
+    bool poison = false;
+  };
+
+  static std::unique_ptr<Arena> Create(const Options& options);
+  virtual ~Arena() = default;
+
+  // At least `size` bytes with any contents, or null if that use's budget is spent. Sizes are
+  // rounded up to a power of two, from 4 KiB on.
+  virtual Block Allocate(size_t size, Use use) = 0;
+
+  virtual size_t used(Use use) const = 0;
+  virtual size_t budget(Use use) const = 0;
+};
+
+}  // namespace weir::pool

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "io/disk.h"
+#include "io/executor.h"
+#include "io/loop.h"
+#include "pool/arena.h"
+
+namespace weir::replica {
+
+struct Options {
+  bool ack_disk = true;
+  size_t memtable_size = 64 * kMiB;
+  // The oldest memtables are flushed to keep the journal near this size.
+  size_t journal_size = 4 * kGiB;
+  // Writes are refused while files and journal together exceed this.
+  uint64_t disk_limit = UINT64_MAX;
+  Duration verb_latency = 2us;
+  // How many flushes, and how many merges, may run at once.
+  size_t job_count_max = 2;
+};
+
+// All that a memory node's logic gets from outside. It must outlive the service.
+struct Environment {
+  io::Disk& files;
+  io::Disk& journal;
+  pool::Arena& arena;
+  // Lane i is verb_loops[i] and call_loops[i]; there are equally many of each.
+  std::vector<io::Loop*> verb_loops;
+  std::vector<io::Loop*> call_loops;
+  io::Executor& journal_writer;  // One thread.
+  io::Executor& readers;         // Cold reads and long scans.
+  io::Executor& flushers;        // Flushes, checkpoints and file housekeeping.
+  io::Executor& mergers;         // Merges and copies, at low priority.
+};
+
+// A memory node: its replicas, the verbs on their logs and the calls in wire/replica_calls.h.
+//
+// Open it before the loops run. To stop, stop the loops, call Close() and wait for its callback,
+// stop the executors, and only then destroy the service, before the loops.
+class Service {
+ public:
+  // Blocks while it recovers from the disks.
+  static absl::StatusOr<std::unique_ptr<Service>> Open(const Environment& environment,
+                                                       const Options& options);
+  virtual ~Service() = default;
+
+  // On the thread of the lane's verb loop or call loop respectively.
+  virtual void AcceptVerbs(size_t lane, std::unique_ptr<io::Stream> stream) = 0;
+  virtual void AcceptCalls(size_t lane, std::unique_ptr<io::Stream> stream) = 0;
+
+  // Makes all that arrived durable and marks the stop as clean. `done` runs on an executor.
+  virtual void Close(absl::AnyInvocable<void(absl::Status)> done) = 0;
+};
+
+}  // namespace weir::replica

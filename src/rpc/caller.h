@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+
+#include "base/slot_table.h"
+#include "io/loop.h"
+#include "rpc/channel.h"
+#include "rpc/code.h"
+
+namespace weir::rpc {
+
+// Makes calls to one endpoint. A request type has a `kType` and a `Reply`.
+//
+//   request frame: type, id, fields         reply frame: id, code, fields or detail
+//
+// It connects on demand, also after a break, so the caller paces its retries. Calls reach the peer
+// in order, and replies may come in any. There are no time-outs: see Abandon() and Reset().
+// Callbacks never run inside Call(), and are dropped if the caller is destroyed, which they may do.
+class Caller final : Channel::Receiver {
+ public:
+  using CallId = uint64_t;
+
+  Caller(io::Loop& loop, io::Endpoint endpoint) : loop_(loop), endpoint_(std::move(endpoint)) {}
+
+  // `done` takes a const Result<Request::Reply>&.
+  template <class Request, class Callback>
+  CallId Call(const Request& request, Callback done) {
+    if (!channel_) channel_.emplace(loop_.Dial(endpoint_), Channel::Role::kAsks, AsReceiver());
+    const CallId id =
+        pending_.Add([done = std::move(done)](Code code, std::string_view body) mutable {
+          Result<typename Request::Reply> result{.code = code};
+          if (code != Code::kOk) {
+            result.detail = body;
+          } else if (!Decode(body, result.reply)) {
+            result = {.code = Code::kLost, .detail = "the peer sent a malformed reply"};
+          }
+          done(result);
+        });
+    channel_->Send(Request::kType, id, request);
+    return id;
+  }
+
+  // Drops the callback of a call, if it is still waiting. The call may yet take effect.
+  void Abandon(CallId id);
+  // Closes the connection, and fails every waiting call before it returns.
+  void Reset();
+
+  const io::Endpoint& endpoint() const { return endpoint_; }
+  // Takes effect at the next connection.
+  void set_address(std::string address) { endpoint_.address = std::move(address); }
+  size_t waiting() const { return pending_.size(); }
+  size_t unsent() const { return channel_ ? channel_->stream().unsent() : 0; }
+  // When the last reply came.
+  Instant last_heard() const { return last_heard_; }
+
+ private:
+  Channel::Receiver& AsReceiver() { return *this; }
+  bool OnFrame(std::string_view frame) override;
+  void OnClose(const absl::Status& reason) override;
+
+  io::Loop& loop_;
+  io::Endpoint endpoint_;
+  std::optional<Channel> channel_;
+  SlotTable<absl::AnyInvocable<void(Code, std::string_view)>> pending_;
+  Instant last_heard_;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir::rpc

@@ -1,0 +1,41 @@
+#include "rpc/channel.h"
+
+namespace weir::rpc {
+namespace {
+
+constexpr size_t kUnsentRepliesMax = 16 * kMiB;
+
+}  // namespace
+
+Channel::Channel(std::unique_ptr<io::Stream> stream, Role role, Receiver& receiver)
+    : stream_(std::move(stream)), role_(role), receiver_(receiver) {
+  stream_->Start(*this);
+}
+
+size_t Channel::OnData(std::string_view bytes) {
+  const auto alive = lifetime_.watch();
+  size_t used = 0;
+  while (bytes.size() - used >= sizeof(uint32_t)) {
+    if (role_ == Role::kServes && stream_->unsent() > kUnsentRepliesMax) {
+      stream_->Pause(true);
+      break;
+    }
+    const size_t size = Load<uint32_t>(bytes.data() + used);
+    const std::string_view frame = bytes.substr(used + sizeof(uint32_t), size);
+    if (size <= kFrameSizeMax && frame.size() < size) break;
+    used += sizeof(uint32_t) + frame.size();
+    const bool well_formed = size <= kFrameSizeMax && receiver_.OnFrame(frame);
+    if (alive.expired()) break;
+    if (!well_formed) {
+      receiver_.OnClose(absl::InvalidArgumentError("the peer sent a malformed frame"));
+      break;
+    }
+  }
+  return used;
+}
+
+void Channel::OnDrained() { stream_->Pause(false); }
+
+void Channel::OnClose(const absl::Status& reason) { receiver_.OnClose(reason); }
+
+}  // namespace weir::rpc

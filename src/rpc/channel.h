@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+
+#include "base/codec.h"
+#include "base/lifetime.h"
+#include "base/types.h"
+#include "io/stream.h"
+
+namespace weir::rpc {
+
+inline constexpr size_t kFrameSizeMax = 32 * kMiB;
+
+// Frames over a stream: a 4-byte little-endian length, then that many bytes. A channel may be
+// destroyed inside its receiver's calls.
+class Channel final : io::Stream::Receiver {
+ public:
+  class Receiver {
+   public:
+    // Returns false if the frame is malformed, which closes the channel.
+    virtual bool OnFrame(std::string_view frame) = 0;
+    // The last call. The receiver should destroy the channel.
+    virtual void OnClose(const absl::Status& reason) = 0;
+
+   protected:
+    ~Receiver() = default;
+  };
+
+  // The side that serves requests stops reading while the peer leaves its replies unread.
+  enum class Role : uint8_t { kAsks, kServes };
+
+  Channel(std::unique_ptr<io::Stream> stream, Role role, Receiver& receiver);
+
+  // Sends the encoded values as one frame.
+  template <class... Values>
+  void Send(const Values&... values) {
+    Buffer& out = stream_->Output();
+    const size_t start = out.size();
+    out.Extend(sizeof(uint32_t));
+    Encode(out, values...);
+    Save(out.data() + start, static_cast<uint32_t>(out.size() - start - sizeof(uint32_t)));
+  }
+
+  io::Stream& stream() { return *stream_; }
+  const io::Stream& stream() const { return *stream_; }
+
+ private:
+  size_t OnData(std::string_view bytes) override;
+  void OnDrained() override;
+  void OnClose(const absl::Status& reason) override;
+
+  std::unique_ptr<io::Stream> stream_;
+  Role role_;
+  Receiver& receiver_;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir::rpc

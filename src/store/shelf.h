@@ -1,0 +1,73 @@
+#pragma once
+
+#include "io/disk.h"
+#include "io/executor.h"
+#include "store/tree.h"
+
+namespace weir::store {
+
+// What a replica has on disk: files, and the caller's note on where they stand in the log.
+struct Checkpoint {
+  std::shared_ptr<const FileSet> files;
+  std::string note;
+};
+
+// Receives another node's FileSet. Its calls block. Dropping it unfinished discards its files.
+class Import {
+ public:
+  struct Piece {
+    uint64_t file = 0;
+    uint64_t offset = 0;
+    uint64_t size = 0;  // At most 1 MiB.
+  };
+
+  virtual ~Import() = default;
+  // The piece to get from the source's ReadPiece() next; nothing once all have been added.
+  virtual std::optional<Piece> Next() const = 0;
+  virtual absl::Status Add(std::string_view bytes) = 0;
+  // Every checksum has been verified when this succeeds.
+  virtual absl::StatusOr<std::shared_ptr<const FileSet>> Finish() = 0;
+};
+
+// The sorted files and checkpoints of one memory node, and the part of them held in memory.
+// Thread-safe. It must outlive all that it hands out. A file is removed, in the background, once no
+// saved checkpoint names it and nothing pins it.
+class Shelf {
+ public:
+  struct Options {
+    // Merges cut their output into files of about this size.
+    size_t file_size = 64 * kMiB;
+    size_t run_count_max = 24;
+  };
+
+  struct Recovered {
+    RangeId range = 0;
+    Checkpoint checkpoint;
+  };
+
+  // Blocks. Loads every checkpoint and removes files that none names. A checkpoint that is damaged
+  // or lacks a file is left out, with a warning in the log.
+  static absl::StatusOr<std::unique_ptr<Shelf>> Open(io::Disk& disk, pool::Arena& arena,
+                                                     io::Executor& background,
+                                                     const Options& options,
+                                                     std::vector<Recovered>& recovered);
+  virtual ~Shelf() = default;
+
+  // The seed varies the moments at which the replicas of one range want to merge.
+  virtual std::unique_ptr<Tree> NewTree(const Bounds& bounds, uint64_t seed) = 0;
+  virtual std::unique_ptr<Tree> OpenTree(std::shared_ptr<const FileSet> files, uint64_t seed) = 0;
+
+  // Blocks. Atomically replaces the range's checkpoint. One call at a time for each range.
+  virtual absl::Status Save(RangeId range, const Checkpoint& checkpoint) = 0;
+
+  // The listing from which another node can import the set.
+  virtual std::string Describe(const FileSet& files) const = 0;
+  // Blocks.
+  virtual absl::StatusOr<std::string> ReadPiece(const FileSet& files,
+                                                const Import::Piece& piece) = 0;
+  virtual absl::StatusOr<std::unique_ptr<Import>> BeginImport(std::string_view listing) = 0;
+
+  virtual uint64_t disk_bytes() const = 0;
+};
+
+}  // namespace weir::store

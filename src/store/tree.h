@@ -1,0 +1,138 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/keys.h"
+#include "pool/arena.h"
+
+namespace weir::store {
+
+// Reads at this position see every version.
+inline constexpr Position kNewest = UINT64_MAX;
+
+// The positions at which reads must stay possible: each pin, and all from `floor` on.
+struct Retention {
+  Position floor = 0;
+  std::vector<Position> pins;  // Ascending, and below the floor.
+};
+
+// The rest of a lookup that needs the disk. It pins what it reads, so it may run at any later
+// time, on any thread.
+class ColdLookup {
+ public:
+  virtual ~ColdLookup() = default;
+  // Blocks. The value lasts as long as this object. A failed checksum is a DataLoss error.
+  virtual absl::StatusOr<std::optional<std::string_view>> Run() = 0;
+};
+
+struct Lookup {
+  // Lasts until the next call on the tree.
+  std::optional<std::string_view> value;
+  // If set, it has the answer instead.
+  std::unique_ptr<ColdLookup> cold;
+};
+
+struct PageQuery {
+  Bounds interval;  // Inside the tree's bounds, and not empty.
+  bool reverse = false;
+  Position at = kNewest;
+  uint64_t row_count_max = 0;  // At least 1.
+  // The page ends once its rows, with the dead entries that it passed over, come to this much.
+  size_t bytes_max = 0;
+};
+
+struct Page {
+  Buffer rows;  // Key and value, each as base/codec.h encodes a string.
+  // The part of the interval that was not reached, always smaller than the interval and not empty;
+  // nothing if the end was reached.
+  std::optional<Bounds> rest;
+};
+
+// Reads one page of a scan. It pins what it reads, so it may run at any later time, on any thread.
+class PageReader {
+ public:
+  virtual ~PageReader() = default;
+  // Nothing if the page needs the disk; Read() may then be called.
+  virtual std::optional<Page> ReadIfResident() = 0;
+  // Blocks. A failed checksum is a DataLoss error.
+  virtual absl::StatusOr<Page> Read() = 0;
+};
+
+// A flush or a merge. It pins its inputs and shares no lock with the tree, so its steps run on any
+// thread, one at a time, while the tree goes on. Dropping it unfinished discards its output.
+class Job {
+ public:
+  struct Progress {
+    uint64_t bytes = 0;  // Read from and written to the disk in this step.
+    bool done = false;   // The output's contents are durable.
+  };
+
+  virtual ~Job() = default;
+  // Blocks for a slice of about 1 MiB of output. After an error the job can only be dropped.
+  virtual absl::StatusOr<Progress> Step() = 0;
+};
+
+// An immutable set of a tree's files, with its bounds and retention. It keeps them on disk.
+class FileSet;
+
+struct TreeStats {
+  uint64_t active_bytes = 0;  // Keys and values in the memtable that takes inserts.
+  uint64_t sealed_bytes = 0;
+  uint64_t sealed_count = 0;
+  uint64_t file_bytes = 0;  // Inside the bounds, estimated where files are shared.
+  uint64_t run_count = 0;
+  uint64_t debt_bytes = 0;  // What the merges that are due would read.
+  // 0 if no merge is due, and otherwise from 1 up with how overdue it is.
+  double merge_urgency = 0;
+  // At the bound on sorted runs: flushes should wait for a merge.
+  bool runs_full = false;
+};
+
+// One replica's LSM tree: memtables that index the log where it lies, and sorted files.
+//
+// The caller serialises calls on one tree, but not across trees, even ones related by a split. No
+// call waits for the disk or for a job, and none takes more than about a millisecond, whatever the
+// size of the memtables. That includes dropping the tree or anything it returns.
+class Tree {
+ public:
+  virtual ~Tree() = default;
+
+  // Adds a value, or a tombstone if there is none. Key and value lie in `block` and are not copied.
+  // Versions never fall; of two equal versions of a key the later insert counts.
+  virtual void Insert(std::string_view key, std::optional<std::string_view> value, Position version,
+                      const pool::Block& block) = 0;
+
+  // Whether Get() and Scan() at this position are allowed.
+  virtual bool Readable(Position at) const = 0;
+  // Lets flushes and merges drop versions. The floor never falls: a lower one is ignored.
+  virtual void Retain(const Retention& retention) = 0;
+
+  // The newest version up to `at`. All unflushed memtables together cost one probe.
+  virtual Lookup Get(std::string_view key, Position at) = 0;
+  virtual std::unique_ptr<PageReader> Scan(const PageQuery& query) = 0;
+
+  // Ends the active memtable, if it holds anything. Only between versions.
+  virtual void Seal() = 0;
+  // A job that writes all sealed memtables as one run; null if there are none.
+  // One flush and one merge may be under way at a time.
+  virtual std::unique_ptr<Job> PlanFlush() = 0;
+  // Null if no merge is due.
+  virtual std::unique_ptr<Job> PlanMerge() = 0;
+  // Puts a finished job's output in place of its inputs, also if the tree was split meanwhile.
+  virtual void Install(std::unique_ptr<Job> job) = 0;
+
+  // Seals, keeps the keys below `key`, and returns a tree with the others, which shares the files
+  // and memtables. The new tree's first flush covers every memtable that it inherited.
+  virtual std::unique_ptr<Tree> Split(std::string_view key) = 0;
+
+  virtual std::shared_ptr<const FileSet> Files() const = 0;
+  virtual TreeStats Stats() const = 0;
+  // A key above the start that divides the bytes about evenly; empty if there is none.
+  virtual std::string MiddleKey() = 0;
+};
+
+}  // namespace weir::store

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "topology/route_map.h"
+
+namespace weir {
+
+// A compute node's copy of what it has heard about the cluster, so that no request waits for
+// etcd. Shared by its lanes; thread-safe.
+class Directory {
+ public:
+  void SetAddress(const std::string& node, const std::string& address) {
+    const std::lock_guard lock(mutex_);
+    addresses_[node] = address;
+  }
+
+  // Empty if unknown.
+  std::string AddressOf(const std::string& node) const {
+    const std::lock_guard lock(mutex_);
+    const auto it = addresses_.find(node);
+    return it == addresses_.end() ? "" : it->second;
+  }
+
+  void Learn(const Route& route) {
+    const std::lock_guard lock(mutex_);
+    routes_.Learn(route);
+  }
+
+  std::optional<Route> Find(std::string_view key) const {
+    const std::lock_guard lock(mutex_);
+    return Copy(routes_.Find(key));
+  }
+
+  std::optional<Route> FindBelow(std::string_view end) const {
+    const std::lock_guard lock(mutex_);
+    return Copy(routes_.FindBelow(end));
+  }
+
+ private:
+  static std::optional<Route> Copy(const RouteMap::Entry& entry) {
+    return entry ? std::optional(*entry) : std::nullopt;
+  }
+
+  mutable std::mutex mutex_;
+  std::map<std::string, std::string> addresses_;
+  RouteMap routes_;
+};
+
+}  // namespace weir

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/keys.h"
+#include "base/types.h"
+
+namespace weir {
+
+// One lane of one compute node: the unit that owns ranges.
+struct Seat {
+  std::string node;
+  uint32_t lane = 0;
+  std::string address;
+  WEIR_FIELDS(node, lane, address)
+
+  bool operator==(const Seat&) const = default;
+};
+
+// What a range covers and where its copies are. The range's log is the authority on this.
+struct Descriptor {
+  RangeId id = 0;
+  Bounds bounds;
+  std::vector<std::string> replicas;  // Names of memory nodes.
+  WEIR_FIELDS(id, bounds, replicas)
+
+  bool operator==(const Descriptor&) const = default;
+};
+
+// Who was seen to own a range. Always a hint. For any one key, a later owner has a higher epoch.
+struct Route {
+  Descriptor range;
+  Epoch epoch = 0;
+  Seat owner;
+  WEIR_FIELDS(range, epoch, owner)
+
+  bool operator==(const Route&) const = default;
+};
+
+}  // namespace weir

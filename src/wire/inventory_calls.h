@@ -1,0 +1,72 @@
+#pragma once
+
+// The calls that a memory node serves to the planner and to operators.
+
+#include "rpc/code.h"
+#include "topology/route.h"
+
+namespace weir::wire {
+
+enum class ReplicaCall : uint8_t {
+  kFence = 1,
+  kSync = 2,
+  kGrant = 3,
+  kAdvance = 4,
+  kLookup = 5,
+  kReadRows = 6,
+  kFetchLog = 7,
+  kFetchCheckpoint = 8,
+  kFetchFile = 9,
+  kInventory = 16,
+  kMiddleKey = 17,
+};
+
+// How far a replica can be trusted. Only a voter counts towards a quorum or answers reads.
+enum class Standing : uint8_t {
+  kVoter = 0,
+  kRestarted = 1,  // In quarantine. As far as it knows, it lost nothing.
+  kForgetful = 2,  // In quarantine, and known to have perhaps lost acknowledged writes.
+  kEmpty = 3,      // It holds nothing of the range.
+};
+
+struct ReplicaSummary {
+  // The range as this replica has applied it, and the last owner that fenced it, if any since the
+  // node started.
+  Route route;
+  Standing standing = Standing::kEmpty;
+  Position applied = 0;
+  uint64_t bytes = 0;  // In files and memtables.
+  uint64_t debt_bytes = 0;
+  uint64_t memtables = 0;
+  uint64_t runs = 0;
+  std::string failure;  // Why it is out of service; empty if it is not.
+  WEIR_FIELDS(route, standing, applied, bytes, debt_bytes, memtables, runs, failure)
+};
+
+// Every replica that holds something. The range map can be rebuilt from these.
+struct Inventory {
+  static constexpr ReplicaCall kType = ReplicaCall::kInventory;
+  struct Reply {
+    std::vector<ReplicaSummary> replicas;
+    uint64_t pool_bytes_used = 0;
+    uint64_t pool_bytes_max = 0;
+    uint64_t disk_bytes_used = 0;
+    WEIR_FIELDS(replicas, pool_bytes_used, pool_bytes_max, disk_bytes_used)
+  };
+
+  WEIR_FIELDS()
+};
+
+// A key near the middle of the range's bytes; empty if there is none.
+struct MiddleKey {
+  static constexpr ReplicaCall kType = ReplicaCall::kMiddleKey;
+  struct Reply {
+    std::string key;
+    WEIR_FIELDS(key)
+  };
+
+  RangeId range = 0;
+  WEIR_FIELDS(range)
+};
+
+}  // namespace weir::wire

@@ -1,0 +1,171 @@
+#pragma once
+
+// The calls that a compute node's lane serves. Any call about a key may fail with kElsewhere,
+// kBusy or kRetry; a lane answers within a few seconds, if it is running.
+
+#include <optional>
+
+#include "rpc/code.h"
+#include "topology/route.h"
+
+namespace weir::wire {
+
+enum class OwnerCall : uint8_t {
+  kWrite = 1,
+  kGet = 2,
+  kScan = 3,
+  kHold = 4,
+  kRelease = 5,
+  // From here on: for the planner and operators.
+  kTake = 16,
+  kSplit = 17,
+  kReport = 18,
+};
+
+// In place of a position: the newest acknowledged state.
+inline constexpr Position kLatest = 0;
+
+// One attempt at a write. All attempts of a write carry the same client and number; it is applied
+// at most once, and each attempt that finds it applied gets the first result.
+//
+// Numbers rise with each write of a client and follow its wall clock, in nanoseconds. A range
+// forgets clients whose numbers are old and from then on refuses all such numbers, so a wrong
+// clock costs a kStaleNumber and never a second application.
+struct Write {
+  static constexpr OwnerCall kType = OwnerCall::kWrite;
+  struct Reply {
+    std::string_view outcomes;  // See wire/operations.h.
+    WEIR_FIELDS(outcomes)
+  };
+
+  Fixed64 client;  // Random.
+  Fixed64 number;
+  // `number` minus the lowest number that the client still awaits. Once this write is logged, the
+  // range refuses that client's lower numbers.
+  uint64_t floor_distance = 0;
+  // `number` minus the number of the write to the same group that this one must follow; 0 if
+  // there is none. Unless that write is in the log or below this floor: kOutOfOrder.
+  uint64_t after_distance = 0;
+  std::string_view operations;
+  WEIR_FIELDS(client, number, floor_distance, after_distance, operations)
+};
+
+struct Get {
+  static constexpr OwnerCall kType = OwnerCall::kGet;
+  struct Reply {
+    std::optional<std::string_view> value;
+    WEIR_FIELDS(value)
+  };
+
+  std::string_view key;
+  Position at = kLatest;
+  WEIR_FIELDS(key, at)
+};
+
+// Reads one page, of about 1 MiB at most, from the range that holds the interval's first key, or
+// its last if `reverse`. A position that a Scan or a Hold names stays readable, in that range and
+// in those split off it later, for at least a second after its last use, unless the range changes
+// owner; after that the answer may be kExpired.
+struct Scan {
+  static constexpr OwnerCall kType = OwnerCall::kScan;
+  struct Reply {
+    std::string_view rows;
+    Position at = 0;
+    // The range's bounds at `at`, if the request was for kLatest. Only keys inside them may be read
+    // at that position.
+    Bounds bounds;
+    // The part of the interval that this page did not reach, in this range or beyond; nothing if
+    // it reached the end. A page may stop before its first row.
+    std::optional<Bounds> rest;
+    WEIR_FIELDS(rows, at, bounds, rest)
+  };
+
+  Bounds interval;  // Not empty.
+  uint64_t limit = 0;
+  bool reverse = false;
+  Position at = kLatest;
+  WEIR_FIELDS(interval, limit, reverse, at)
+};
+
+// The first half of a snapshot. With `freeze`, the range that holds the key acknowledges and shows
+// no further write until every holder has released it, or for 20 ms. If ranges that cover some
+// keys were all held, and all were released with success after the last Hold was answered, then
+// there was an instant at which each stood at its position.
+//
+// Without `freeze` it names a confirmed position of this one range, and needs no Release.
+struct Hold {
+  static constexpr OwnerCall kType = OwnerCall::kHold;
+  struct Reply {
+    Position at = 0;
+    Route route;  // With the bounds at `at`.
+    Fixed64 hold;
+    WEIR_FIELDS(at, route, hold)
+  };
+
+  std::string_view key;
+  bool freeze = false;
+  WEIR_FIELDS(key, freeze)
+};
+
+// Sent, once, to the lane that answered the Hold. kRetry if the hold did not last.
+struct Release {
+  static constexpr OwnerCall kType = OwnerCall::kRelease;
+  using Reply = rpc::Done;
+
+  RangeId range = 0;
+  Fixed64 hold;
+  WEIR_FIELDS(range, hold)
+};
+
+// Makes this lane the range's owner, fencing whoever was. Always safe, and a no-op if the lane
+// serves the range already. Answers once it serves, or after a second with kBusy and the cause.
+struct Take {
+  static constexpr OwnerCall kType = OwnerCall::kTake;
+  using Reply = Route;
+
+  // As last heard of. The lane adopts the true bounds from the log.
+  Descriptor range;
+  Epoch epoch = 0;
+  // Creates the range, empty, on replicas that lack it. Only for a new cluster's first range.
+  bool found = false;
+  // Goes on although the replicas cannot prove that they hold every acknowledged write.
+  bool accept_loss = false;
+  WEIR_FIELDS(range, epoch, found, accept_loss)
+};
+
+// Splits the range that holds the key, at the start of the key's group; a no-op if a range starts
+// there. The lower part keeps the range's id. The same lane then takes the upper part, and answers
+// with that part's route.
+struct Split {
+  static constexpr OwnerCall kType = OwnerCall::kSplit;
+  using Reply = Route;
+
+  std::string_view key;
+  WEIR_FIELDS(key)
+};
+
+struct OwnedRange {
+  Route route;
+  bool serving = false;
+  // Replicas that may vote and follow the log.
+  std::vector<std::string> caught_up;
+  // Totals since this lane took the range.
+  uint64_t writes = 0;
+  uint64_t reads = 0;
+  // The median of the keys used lately; empty if there were too few.
+  std::string busy_key;
+  WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key)
+};
+
+// The ranges that this lane serves or is taking over.
+struct Report {
+  static constexpr OwnerCall kType = OwnerCall::kReport;
+  struct Reply {
+    std::vector<OwnedRange> ranges;
+    WEIR_FIELDS(ranges)
+  };
+
+  WEIR_FIELDS()
+};
+
+}  // namespace weir::wire
