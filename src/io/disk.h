@@ -22,7 +22,7 @@ class File {
   // Fills all of `into`; reading past the end is a DataLoss error.
   virtual absl::Status Read(uint64_t offset, std::span<char> into) const = 0;
   virtual absl::Status Write(uint64_t offset, std::string_view bytes) = 0;
-  // Reserves space, so that later writes need not.
+  // Grows the file with zeros and reserves the space, so that later writes need not.
   virtual absl::Status Allocate(uint64_t size) = 0;
   // Makes the contents durable. The name is durable only after Disk::Sync().
   virtual absl::Status Sync() = 0;
@@ -34,6 +34,7 @@ class Disk {
  public:
   virtual ~Disk() = default;
 
+  // An empty file, which takes the place of any other of that name.
   virtual absl::StatusOr<std::unique_ptr<File>> Create(const std::string& name) = 0;
   virtual absl::StatusOr<std::unique_ptr<File>> Open(const std::string& name) = 0;
   virtual absl::Status Rename(const std::string& from, const std::string& to) = 0;
@@ -45,15 +46,21 @@ class Disk {
 };
 
 // Small files of any length, checksummed and replaced atomically. Saving ends with Disk::Sync().
-// Loading a damaged one is a DataLoss error.
+// Loading a damaged one is a DataLoss error. Saves of one name must not overlap.
 absl::Status SaveSmallFile(Disk& disk, const std::string& name, std::string_view contents);
 absl::StatusOr<std::string> LoadSmallFile(Disk& disk, const std::string& name);
+// Removes the temporary files (".NAME.tmp") of saves that a crash cut short. For start-up only.
+absl::Status RemoveUnfinishedSmallFiles(Disk& disk);
+
+constexpr uint64_t RoundUpToSector(uint64_t size) {
+  return (size + kSectorSize - 1) / kSectorSize * kSectorSize;
+}
 
 // Zeroed heap memory that suits File::Read() and File::Write().
 class SectorBuffer {
  public:
   // The size is rounded up to whole sectors.
-  explicit SectorBuffer(size_t size = 0) : sectors_((size + kSectorSize - 1) / kSectorSize) {}
+  explicit SectorBuffer(size_t size = 0) : sectors_(RoundUpToSector(size) / kSectorSize) {}
 
   char* data() { return reinterpret_cast<char*>(sectors_.data()); }
   size_t size() const { return sectors_.size() * kSectorSize; }

@@ -1,0 +1,174 @@
+#include "io/posix_disk.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/check.h"
+#include "base/counter.h"
+
+namespace weir::io {
+namespace {
+
+namespace fs = std::filesystem;
+
+Counter device_reads("weir_disk_reads_total", "Reads sent to the device.");
+Counter read_bytes("weir_disk_read_bytes_total", "Bytes read from the device.");
+Counter written_bytes("weir_disk_written_bytes_total", "Bytes written to the device.");
+
+absl::Status Failure(std::string_view action, const fs::path& path, int error = errno) {
+  return absl::ErrnoToStatus(error, fmt::format("cannot {} {}", action, path.native()));
+}
+
+// A file or a folder.
+class PosixFile final : public File {
+ public:
+  static absl::StatusOr<std::unique_ptr<PosixFile>> Open(const fs::path& path, int flags) {
+    const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0600);
+    if (descriptor >= 0) return std::make_unique<PosixFile>(descriptor, path);
+    return Failure(errno == EINVAL ? "use direct I/O on" : "open", path);
+  }
+
+  PosixFile(int descriptor, fs::path path) : descriptor_(descriptor), path_(std::move(path)) {}
+  PosixFile(const PosixFile&) = delete;
+  PosixFile& operator=(const PosixFile&) = delete;
+  ~PosixFile() override { close(descriptor_); }
+
+  absl::Status Read(uint64_t offset, std::span<char> into) const override {
+    while (!into.empty()) {
+      const ssize_t count = pread(descriptor_, into.data(), into.size(), offset);
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) return Failure("read", path_);
+      device_reads.Add();
+      read_bytes.Add(count);
+      offset += count;
+      if (count == 0 || count % kSectorSize != 0) {
+        return absl::DataLossError(
+            fmt::format("{} is cut short: it has no byte {}", path_.native(), offset));
+      }
+      into = into.subspan(count);
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status Write(uint64_t offset, std::string_view bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t count = pwrite(descriptor_, bytes.data(), bytes.size(), offset);
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) return Failure("write", path_);
+      written_bytes.Add(count);
+      offset += count;
+      bytes.remove_prefix(count);
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status Allocate(uint64_t size) override {
+    if (size == 0) return absl::OkStatus();
+    return Check(TEMP_FAILURE_RETRY(fallocate(descriptor_, 0, 0, size)), "reserve space for");
+  }
+
+  absl::Status Sync() override { return Check(fdatasync(descriptor_), "sync"); }
+
+  absl::StatusOr<uint64_t> Size() const override {
+    struct stat facts = {};
+    WEIR_TRY(Check(fstat(descriptor_, &facts), "get the size of"));
+    return facts.st_size;
+  }
+
+  absl::Status SyncFolder() { return Check(fsync(descriptor_), "sync"); }
+
+  absl::Status Lock() {
+    const int result = flock(descriptor_, LOCK_EX | LOCK_NB);
+    if (result == 0 || errno != EWOULDBLOCK) return Check(result, "lock");
+    return absl::FailedPreconditionError(
+        fmt::format("{} is in use by another process", path_.native()));
+  }
+
+ private:
+  absl::Status Check(long result, std::string_view action) const {
+    return result == 0 ? absl::OkStatus() : Failure(action, path_);
+  }
+
+  const int descriptor_;
+  const fs::path path_;
+};
+
+class PosixDisk final : public Disk {
+ public:
+  PosixDisk(fs::path path, std::unique_ptr<PosixFile> folder)
+      : path_(std::move(path)), folder_(std::move(folder)) {}
+
+  absl::StatusOr<std::unique_ptr<File>> Create(const std::string& name) override {
+    // Not O_TRUNC, which would empty the old file under its readers.
+    if (absl::Status removal = Remove(name); !removal.ok() && !absl::IsNotFound(removal)) {
+      return removal;
+    }
+    return PosixFile::Open(path_ / name, O_RDWR | O_DIRECT | O_CREAT | O_EXCL);
+  }
+
+  absl::StatusOr<std::unique_ptr<File>> Open(const std::string& name) override {
+    return PosixFile::Open(path_ / name, O_RDWR | O_DIRECT);
+  }
+
+  absl::Status Rename(const std::string& from, const std::string& to) override {
+    std::error_code error;
+    fs::rename(path_ / from, path_ / to, error);
+    return error ? Failure("rename", path_ / from, error.value()) : absl::OkStatus();
+  }
+
+  absl::Status Remove(const std::string& name) override {
+    const fs::path path = path_ / name;
+    return unlink(path.c_str()) == 0 ? absl::OkStatus() : Failure("remove", path);
+  }
+
+  absl::StatusOr<std::vector<std::string>> List() override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (fs::directory_iterator entry(path_, error), end; entry != end; entry.increment(error)) {
+      std::error_code removed_meanwhile;
+      if (entry->is_regular_file(removed_meanwhile)) names.push_back(entry->path().filename());
+    }
+    if (error) return Failure("list", path_, error.value());
+    std::ranges::sort(names);
+    return names;
+  }
+
+  absl::Status Sync() override { return folder_->SyncFolder(); }
+
+ private:
+  const fs::path path_;
+  const std::unique_ptr<PosixFile> folder_;
+};
+
+// Makes every missing folder of an absolute path, each durable in its parent.
+absl::Status MakeFolder(const fs::path& path) {
+  if (access(path.c_str(), F_OK) == 0) return absl::OkStatus();
+  WEIR_TRY(MakeFolder(path.parent_path()));
+  if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return Failure("create the folder", path);
+  const auto parent = PosixFile::Open(path.parent_path(), O_RDONLY | O_DIRECTORY);
+  WEIR_TRY(parent.status());
+  return (*parent)->SyncFolder();
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Disk>> OpenPosixDisk(const std::string& folder) {
+  std::error_code error;
+  const fs::path path = fs::absolute(folder, error);
+  if (error) return Failure("use the folder", fmt::format("\"{}\"", folder), error.value());
+  WEIR_TRY(MakeFolder(path));
+  auto opened = PosixFile::Open(path, O_RDONLY | O_DIRECTORY);
+  WEIR_TRY(opened.status());
+  WEIR_TRY((*opened)->Lock());
+  auto disk = std::make_unique<PosixDisk>(path, *std::move(opened));
+  WEIR_TRY(RemoveUnfinishedSmallFiles(*disk));
+  return disk;
+}
+
+}  // namespace weir::io

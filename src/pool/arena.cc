@@ -1,0 +1,107 @@
+#include "pool/arena.h"
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <bit>
+#include <cstring>
+#include <new>
+
+#include "base/check.h"
+#include "io/disk.h"
+#include "pool/warm_memory.h"
+
+namespace weir::pool {
+namespace {
+
+constexpr std::align_val_t kAlignment{io::kSectorSize};
+constexpr int kPoison = 0xdd;
+
+// Keeps the accounts. The memory comes from WarmMemory or, without prefaulting, from the heap.
+class BudgetedArena final : public Arena {
+ public:
+  explicit BudgetedArena(const Options& options) : poison_(options.poison) {
+    WEIR_CHECK(options.log_budget <= options.budget);
+    AccountOf(Use::kLog).budget = options.log_budget;
+    AccountOf(Use::kFiles).budget = options.budget - options.log_budget;
+    if (options.prefault) warm_ = std::make_unique<WarmMemory>(options.budget);
+  }
+
+  Block Allocate(size_t size, Use use) override {
+    Account& account = AccountOf(use);
+    if (size > account.budget) return nullptr;
+    size = std::bit_ceil(std::max(size, io::kSectorSize));
+    if (!account.Charge(size)) return nullptr;
+    const std::span<char> bytes = Obtain(size);
+    if (bytes.empty()) {
+      account.used -= size;
+      return nullptr;
+    }
+    auto loan = std::make_shared<Loan>(bytes, *this, account);
+    return {loan, &loan->bytes};
+  }
+
+  size_t used(Use use) const override { return accounts_[static_cast<size_t>(use)].used; }
+  size_t budget(Use use) const override { return accounts_[static_cast<size_t>(use)].budget; }
+
+ private:
+  struct Account {
+    size_t budget = 0;
+    std::atomic<size_t> used = 0;
+
+    bool Charge(size_t size) {
+      size_t before = used;
+      do {
+        if (size > budget - before) return false;
+      } while (!used.compare_exchange_weak(before, before + size));
+      return true;
+    }
+  };
+
+  struct Loan {
+    Loan(std::span<char> bytes, BudgetedArena& arena, Account& account)
+        : bytes(bytes), arena(arena), account(account) {}
+    Loan(const Loan&) = delete;
+    Loan& operator=(const Loan&) = delete;
+    ~Loan() {
+      arena.Release(bytes);
+      account.used -= bytes.size();
+    }
+
+    const std::span<char> bytes;
+    BudgetedArena& arena;
+    Account& account;
+  };
+
+  Account& AccountOf(Use use) { return accounts_[static_cast<size_t>(use)]; }
+
+  std::span<char> Obtain(size_t size) {
+    if (warm_) return warm_->Take(size);
+    return {static_cast<char*>(operator new(size, kAlignment)), size};
+  }
+
+  void Release(std::span<char> bytes) {
+    if (poison_) {
+      std::memset(bytes.data(), kPoison, bytes.size());
+      // Or the compiler would drop a store to memory that is about to be freed.
+      asm volatile("" : : "r"(bytes.data()) : "memory");
+    }
+    if (warm_) {
+      warm_->Give(bytes);
+    } else {
+      operator delete(bytes.data(), kAlignment);
+    }
+  }
+
+  const bool poison_;
+  std::array<Account, 2> accounts_;
+  std::unique_ptr<WarmMemory> warm_;
+};
+
+}  // namespace
+
+std::unique_ptr<Arena> Arena::Create(const Options& options) {
+  return std::make_unique<BudgetedArena>(options);
+}
+
+}  // namespace weir::pool
