@@ -1,0 +1,40 @@
+#pragma once
+
+// The settings of `weir compute` and `weir memory`. Each comment names its flag.
+
+#include "base/types.h"
+#include "control/cluster.h"
+
+namespace weir::node {
+
+struct NodeOptions {
+  std::string name;             // --name
+  control::Access access;       // --etcd-endpoints URL,URL  --secret-file  --password-file
+  std::string listen;           // --listen HOST:PORT. Port 0, here and below, picks a free one.
+  std::string advertise;        // --advertise HOST:PORT. Empty: where it listens.
+  std::string metrics;          // --metrics HOST:PORT
+  uint32_t lanes = 1;           // --lanes
+  std::string zone;             // --zone
+  bool ack_disk = true;         // --ack disk|memory
+  Duration etcd_timeout = 10s;  // --etcd-timeout: how long to wait for etcd when starting.
+};
+
+struct ComputeOptions {
+  NodeOptions node{.listen = "127.0.0.1:7400", .metrics = "127.0.0.1:7401"};
+  std::string resp = "127.0.0.1:6379";  // --resp HOST:PORT
+  uint64_t range_size = kGiB;           // --range-size
+};
+
+struct MemoryOptions {
+  NodeOptions node{.listen = "127.0.0.1:7500", .metrics = "127.0.0.1:7501"};
+  std::string data_dir;         // --data-dir
+  std::string journal_dir;      // --journal-dir. Empty: inside the data folder.
+  uint64_t pool_size = kGiB;    // --pool-size
+  uint64_t memtable_size = 0;   // --memtable-size. 0: to suit the pool.
+  uint64_t journal_size = 0;    // --journal-size. 0: to suit the pool and the disk limit.
+  uint64_t disk_limit = 0;      // --disk-limit. 0: none.
+  Duration verb_latency = 2us;  // --verb-latency
+  bool poison = false;          // --poison, for tests.
+};
+
+}  // namespace weir::node
