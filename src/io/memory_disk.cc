@@ -19,6 +19,14 @@ using Sector = std::array<char, kSectorSize>;
 // By index. A missing or null sector is zeros. Sectors are shared, so they are never changed.
 using Sectors = absl::btree_map<uint64_t, std::shared_ptr<const Sector>>;
 
+std::shared_ptr<const Sector> MakeSector(std::string_view bytes) {
+  static constexpr Sector kZeros = {};
+  if (bytes == std::string_view(kZeros.data(), kZeros.size())) return nullptr;
+  auto sector = std::make_shared_for_overwrite<Sector>();
+  bytes.copy(sector->data(), kSectorSize);
+  return sector;
+}
+
 struct Inode {
   Sectors sectors;
   uint64_t size = 0;
@@ -140,8 +148,7 @@ class MemoryDisk::OpenFile final : public File {
     const std::lock_guard lock(state_->mutex);
     WEIR_TRY(state_->Admit(state_->writes_fail));
     for (size_t done = 0; done < bytes.size(); done += kSectorSize) {
-      auto sector = std::make_shared_for_overwrite<Sector>();
-      bytes.copy(sector->data(), kSectorSize, done);
+      const auto sector = MakeSector(bytes.substr(done, kSectorSize));
       const uint64_t index = (offset + done) / kSectorSize;
       inode_->overwritten.try_emplace(index, std::exchange(inode_->sectors[index], sector));
     }

@@ -38,6 +38,7 @@ struct Completion {
 //
 // The verbs posted in one turn travel as a batch and are executed in order. They complete in order
 // too, except that a FLUSH completes later than the verbs around it, when its data is durable.
+// (A FLUSH whose handle is refused has nothing to wait for, and completes in its place.)
 class QueuePair {
  public:
   // Never called from inside a method of the queue pair. May post verbs; must not destroy it.
@@ -54,6 +55,7 @@ class QueuePair {
 
   virtual ~QueuePair() = default;
 
+  // More than 24 MiB is out of bounds.
   virtual void Read(Handle handle, uint64_t offset, size_t size, const Tag& tag) = 0;
   // Copies the bytes, at most 24 MiB.
   virtual void Write(Handle handle, uint64_t offset, std::string_view bytes, const Tag& tag) = 0;

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 
 #include "pool/arena.h"
 #include "pool/queue_pair.h"
@@ -21,6 +22,9 @@ struct Region {
   // handle can be revoked. It must not block.
   absl::AnyInvocable<void(const Block& block, std::string_view bytes)> on_append;
   std::atomic<size_t> filled = 0;
+
+  // Held by Regions::Access(), because a region may be registered under several handles.
+  std::mutex verb_mutex;
 };
 
 // The regions of one memory node. Thread-safe.
@@ -31,7 +35,8 @@ class Regions {
   virtual ~Regions() = default;
 
   virtual Handle Register(std::shared_ptr<Region> region) = 0;
-  // Once this returns, no verb on the handle is under way or will succeed.
+  // Once this returns, no verb on the handle is under way or will succeed. Revoking a dead handle
+  // does nothing. Must not be called from inside Access() or `on_append` of the same region.
   virtual void Revoke(Handle handle) = 0;
 
   // Runs `verb` on the region, excluding revocation and other verbs. False if there is none.

@@ -15,7 +15,8 @@ class VerbServer {
   // false if it never will be. Callbacks run in the order in which they were handed in.
   using WhenDurable = std::function<void(absl::AnyInvocable<void(bool)>)>;
 
-  // No batch completes sooner than `latency` after it arrived.
+  // No batch completes sooner than `latency` after it arrived, unless its connection has
+  // megabytes of completions waiting.
   static std::unique_ptr<VerbServer> Create(io::Loop& loop, Regions& regions,
                                             WhenDurable when_durable, Duration latency);
   virtual ~VerbServer() = default;

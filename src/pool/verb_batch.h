@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/buffer.h"
+#include "pool/regions.h"
+
+namespace weir::pool {
+
+enum class BatchOutcome : uint8_t {
+  kDone,
+  kAwaitsDisk,  // It has a FLUSH that was accepted.
+  kMalformed,   // The verbs before the flaw have been executed.
+};
+
+// Executes a batch's verbs in order, and appends their results.
+BatchOutcome ExecuteBatch(Regions& regions, std::string_view batch, Buffer& results);
+
+}  // namespace weir::pool

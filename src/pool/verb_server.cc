@@ -1,0 +1,201 @@
+#include "pool/verb_server.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+#include <mutex>
+#include <utility>
+
+#include "base/slot_table.h"
+#include "pool/verb_batch.h"
+#include "pool/verb_format.h"
+#include "rpc/channel.h"
+
+namespace weir::pool {
+namespace {
+
+// Past this, replies leave early, where the channel's own bound stops the peer.
+constexpr size_t kHeldBytesMax = 4 * kMiB;
+constexpr size_t kHeldRepliesMax = 65536;
+// Past this, a connection's batches share the next call, so a stalled disk costs no memory.
+constexpr size_t kDurabilityCallsMax = 1024;
+
+struct Context {
+  io::Loop& loop;
+  Regions& regions;
+  VerbServer::WhenDurable when_durable;
+  Duration latency;
+};
+
+// Holds a connection's replies back, in order, for the injected latency.
+class DelayLine {
+ public:
+  DelayLine(const Context& context, rpc::Channel& channel)
+      : context_(context), channel_(channel), timer_(context.loop, [this] { OnTimer(); }) {}
+
+  // `fill` appends the reply's body.
+  template <class Fill>
+  void Add(ReplyKind kind, Fill fill) {
+    // A FLUSH has served its delay with its batch, and only has to stay behind it.
+    const bool delayed = kind == ReplyKind::kExecuted && context_.latency > 0ns;
+    const Instant due = context_.loop.now() + (delayed ? context_.latency : 0ns);
+    const uint64_t arrival = delayed ? context_.loop.WallTime() : 0;
+    const size_t start = bodies_.size();
+    fill(bodies_);
+    held_.push_back({kind, bodies_.size() - start, due, arrival});
+    while (bodies_.size() > kHeldBytesMax || held_.size() > kHeldRepliesMax) SendOldest();
+    if (!std::exchange(release_deferred_, true)) {
+      context_.loop.Defer(lifetime_.Guard([this] { EndTurn(); }));
+    }
+  }
+
+ private:
+  struct Held {
+    ReplyKind kind;
+    size_t size;
+    Instant due;
+    uint64_t arrival;  // By the wall clock.
+  };
+
+  // The loop's clock stands still during a turn, but a turn usually outlasts a latency of
+  // microseconds. The wall clock shows that, and saves the timer. Its jumps change no answer.
+  void EndTurn() {
+    release_deferred_ = false;
+    const uint64_t wall_time = context_.loop.WallTime();
+    while (!held_.empty() && Duration(wall_time - held_.front().arrival) >= context_.latency) {
+      SendOldest();
+    }
+    OnTimer();
+  }
+
+  void OnTimer() {
+    while (!held_.empty() && held_.front().due <= context_.loop.now()) SendOldest();
+    if (held_.empty()) {
+      timer_.Cancel();
+    } else {
+      timer_.NoLaterThan(held_.front().due);
+    }
+  }
+
+  void SendOldest() {
+    const Held& oldest = held_.front();
+    channel_.Send(oldest.kind, bodies_.view().substr(0, oldest.size));
+    bodies_.Consume(oldest.size);
+    held_.pop_front();
+    if (held_.empty() && bodies_.capacity() > kHeldBytesMax) bodies_ = Buffer();
+  }
+
+  const Context& context_;
+  rpc::Channel& channel_;
+  std::deque<Held> held_;
+  Buffer bodies_;
+  bool release_deferred_ = false;
+  io::Timer timer_;
+  Lifetime lifetime_;
+};
+
+// Carries the disk's outcomes from any thread to a loop, with one posted task for a run of them.
+class Mailbox : public std::enable_shared_from_this<Mailbox> {
+ public:
+  Mailbox(io::Loop& loop, absl::AnyInvocable<void(bool)> deliver)
+      : loop_(&loop), deliver_(std::move(deliver)) {}
+
+  void Put(bool durable) {
+    const std::lock_guard lock(mutex_);
+    if (loop_ == nullptr) return;
+    if (outcomes_.empty()) loop_->Post([self = shared_from_this()] { self->Deliver(); });
+    outcomes_.push_back(durable);
+  }
+
+  // Afterwards nothing is delivered and the loop is left alone, so that it too may go.
+  void Close() {
+    const std::lock_guard lock(mutex_);
+    loop_ = nullptr;
+    outcomes_.clear();
+  }
+
+ private:
+  void Deliver() {
+    std::unique_lock lock(mutex_);
+    const auto outcomes = std::exchange(outcomes_, {});
+    lock.unlock();
+    for (const bool durable : outcomes) deliver_(durable);
+  }
+
+  std::mutex mutex_;
+  io::Loop* loop_;
+  absl::InlinedVector<bool, 16> outcomes_;
+  absl::AnyInvocable<void(bool)> deliver_;
+};
+
+class Connection final : rpc::Channel::Receiver {
+ public:
+  Connection(const Context& context, std::unique_ptr<io::Stream> stream)
+      : context_(context),
+        channel_(std::move(stream), rpc::Channel::Role::kServes, *this),
+        replies_(context, channel_),
+        mailbox_(std::make_shared<Mailbox>(context.loop, [this](bool ok) { OnDurable(ok); })) {}
+  ~Connection() { mailbox_->Close(); }
+
+  // The task destroys the connection.
+  void set_on_close(Task on_close) { on_close_ = std::move(on_close); }
+
+ private:
+  bool OnFrame(std::string_view batch) override {
+    BatchOutcome outcome = {};
+    replies_.Add(ReplyKind::kExecuted, [&](Buffer& results) {
+      outcome = ExecuteBatch(context_.regions, batch, results);
+    });
+    if (outcome == BatchOutcome::kAwaitsDisk) {
+      ++batches_without_call_;
+      CallDisk();
+    }
+    return outcome != BatchOutcome::kMalformed;
+  }
+
+  void OnClose(const absl::Status& /*reason*/) override { std::exchange(on_close_, nullptr)(); }
+
+  void CallDisk() {
+    if (batches_without_call_ == 0 || batches_by_call_.size() == kDurabilityCallsMax) return;
+    batches_by_call_.push_back(std::exchange(batches_without_call_, 0));
+    context_.when_durable([mailbox = mailbox_](bool durable) { mailbox->Put(durable); });
+  }
+
+  void OnDurable(bool durable) {
+    replies_.Add(ReplyKind::kFlushed,
+                 [&](Buffer& body) { Encode(body, durable, batches_by_call_.front()); });
+    batches_by_call_.pop_front();
+    CallDisk();
+  }
+
+  const Context& context_;
+  rpc::Channel channel_;
+  DelayLine replies_;
+  std::shared_ptr<Mailbox> mailbox_;
+  std::deque<size_t> batches_by_call_;
+  size_t batches_without_call_ = 0;
+  Task on_close_;
+};
+
+class LoopVerbServer final : public VerbServer {
+ public:
+  explicit LoopVerbServer(Context context) : context_(std::move(context)) {}
+
+  void Accept(std::unique_ptr<io::Stream> stream) override {
+    const auto id = connections_.Add(context_, std::move(stream));
+    connections_.Find(id)->set_on_close([this, id] { connections_.Remove(id); });
+  }
+
+ private:
+  const Context context_;
+  SlotTable<Connection> connections_;
+};
+
+}  // namespace
+
+std::unique_ptr<VerbServer> VerbServer::Create(io::Loop& loop, Regions& regions,
+                                               WhenDurable when_durable, Duration latency) {
+  return std::make_unique<LoopVerbServer>(Context{loop, regions, std::move(when_durable), latency});
+}
+
+}  // namespace weir::pool
