@@ -34,7 +34,8 @@ class Stream {
     // Returns how many bytes it used. The rest is offered again with whatever arrives next.
     // The bytes stay valid until the call returns, even if the stream is destroyed.
     virtual size_t OnData(std::string_view bytes) = 0;
-    // All output has been sent, after a turn at whose end some was left over.
+    // All output has been sent, after a turn at whose end some was left over or the stream was
+    // paused.
     virtual void OnDrained() {}
     // The last call. The peer closed or could not be reached, or the connection broke.
     virtual void OnClose(const absl::Status& reason) = 0;

@@ -1,0 +1,156 @@
+#include "io/epoll_loop.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+
+#include "base/check.h"
+#include "base/counter.h"
+#include "io/socket_stream.h"
+
+namespace weir::io {
+namespace {
+
+constexpr Duration kStallLength = 10ms;
+// The kernel's default of 50 us would dwarf the injected latency of a verb.
+constexpr Duration kTimerSlack = 1us;
+
+Counter turn_count("weir_loop_turns_total", "Turns of all event loops.");
+Counter stall_count("weir_loop_stalls_total", "Turns that took over 10 ms.");
+
+// For what no loop can run without.
+void Require(bool succeeded, std::string_view call) {
+  if (!succeeded) spdlog::critical("{}: {}", call, std::string(SocketError(errno).message()));
+  WEIR_CHECK(succeeded);
+}
+
+uint64_t RandomSeed() {
+  std::random_device device;
+  return uint64_t{device()} << 32 | device();
+}
+
+}  // namespace
+
+std::unique_ptr<EventLoop> EventLoop::Create(Credentials credentials) {
+  return std::make_unique<EpollLoop>(std::move(credentials));
+}
+
+EpollLoop::EpollLoop(Credentials credentials)
+    : EventLoop(RandomSeed()),
+      credentials_(std::move(credentials)),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      read_buffer_(std::make_unique_for_overwrite<char[]>(kReadBufferSize)) {
+  Require(epoll_ && inbox_.doorbell(), "cannot create an event loop");
+  epoll_event ring{.events = EPOLLIN | EPOLLET, .data = {.u64 = 0}};
+  Require(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, inbox_.doorbell().get(), &ring) == 0, "epoll_ctl");
+  RefreshClock();
+}
+
+uint64_t EpollLoop::WallTime() const {
+  return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+std::unique_ptr<Stream> EpollLoop::Dial(const Endpoint& endpoint) {
+  return std::make_unique<SocketStream>(*this, endpoint.address,
+                                        Purpose{endpoint.service, endpoint.lane});
+}
+
+std::unique_ptr<Stream> EpollLoop::DialPlain(const std::string& address) {
+  return std::make_unique<SocketStream>(*this, address, std::nullopt);
+}
+
+Executor& EpollLoop::resolver() {
+  if (!resolver_) resolver_.emplace("resolver", 2, ThreadPool::Priority::kNormal);
+  return *resolver_;
+}
+
+void EpollLoop::Turn(Duration timeout) {
+  RefreshClock();
+  // What runs here may be just what the caller is waiting for.
+  if (next_deadline() <= now()) timeout = 0ns;
+  FinishTurn();
+  FlushAll();
+  WaitAndTurn(now() + std::min(timeout, Instant::max() - now()));
+}
+
+void EpollLoop::Run() {
+  prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
+  Turn(0ns);
+  while (!stopping_) WaitAndTurn(Instant::max());
+  stopping_ = false;
+}
+
+void EpollLoop::Stop() {
+  Post([this] { stopping_ = true; });
+}
+
+void EpollLoop::WaitAndTurn(Instant deadline) {
+  const std::span<epoll_event> ready = Wait(std::min(deadline, next_deadline()));
+  RefreshClock();
+  const Instant start = now();
+  inbox_.Run();
+  for (const epoll_event& event : ready) {
+    if (Watcher** watcher = watchers_.Find(event.data.u64)) (*watcher)->OnEvents(event.events);
+  }
+  FinishTurn();
+  FlushAll();
+  turn_count.Add();
+  const Duration length = std::chrono::steady_clock::now() - start;
+  if (length > kStallLength) ReportStall(length);
+}
+
+std::span<epoll_event> EpollLoop::Wait(Instant deadline) {
+  timespec timeout{};
+  const timespec* limit = &timeout;
+  if (deadline == Instant::max()) {
+    if (inbox_.PrepareToSleep()) limit = nullptr;
+  } else if (const Duration left = deadline - std::chrono::steady_clock::now();
+             left > 0ns && inbox_.PrepareToSleep()) {
+    timeout = {.tv_sec = left / 1s, .tv_nsec = (left % 1s).count()};
+  }
+  const int count = epoll_pwait2(epoll_.get(), events_.data(), kEventCountMax, limit, nullptr);
+  Require(count >= 0 || errno == EINTR, "epoll_pwait2 (Linux 5.11 or later)");
+  return std::span(events_).first(std::max(count, 0));
+}
+
+void EpollLoop::FlushAll() {
+  for (const uint64_t id : dirty_) {
+    if (Watcher** watcher = watchers_.Find(id)) {
+      (*watcher)->dirty_ = false;
+      (*watcher)->Flush();
+    }
+  }
+  dirty_.clear();
+}
+
+void EpollLoop::ReportStall(Duration length) {
+  stall_count.Add();
+  if (now() < next_stall_report_) return;
+  next_stall_report_ = now() + 1s;
+  char thread[16] = "";
+  prctl(PR_GET_NAME, thread);
+  spdlog::warn("one turn of the event loop on thread {} took {} ms", thread, length / 1ms);
+}
+
+Watcher::~Watcher() {
+  Exchange(Descriptor());
+  loop_.watchers_.Remove(id_);
+}
+
+Descriptor Watcher::Exchange(Descriptor socket) {
+  if (watched_) epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, socket_.get(), nullptr);
+  watched_.reset();
+  return std::exchange(socket_, std::move(socket));
+}
+
+absl::Status Watcher::Watch(uint32_t events) {
+  if (watched_ == events) return absl::OkStatus();
+  epoll_event event{.events = events, .data = {.u64 = id_}};
+  const int operation = watched_ ? EPOLL_CTL_MOD : EPOLL_CTL_ADD;
+  if (epoll_ctl(loop_.epoll_.get(), operation, socket_.get(), &event) != 0) {
+    return SocketError(errno);
+  }
+  watched_ = events;
+  return absl::OkStatus();
+}
+
+}  // namespace weir::io

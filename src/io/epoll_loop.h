@@ -1,0 +1,105 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <optional>
+#include <span>
+
+#include "base/slot_table.h"
+#include "io/event_loop.h"
+#include "io/inbox.h"
+#include "io/thread_pool.h"
+
+namespace weir::io {
+
+class Watcher;
+
+// The only EventLoop, as this folder's sockets see it. Descriptors are level-triggered, so one
+// read a turn is enough and what it leaves behind is reported again.
+class EpollLoop final : public EventLoop {
+ public:
+  explicit EpollLoop(Credentials credentials);
+
+  static EpollLoop& Of(EventLoop& loop) { return static_cast<EpollLoop&>(loop); }
+
+  uint64_t WallTime() const override;
+  void Post(Task task) override { inbox_.Post(std::move(task)); }
+  std::unique_ptr<Stream> Dial(const Endpoint& endpoint) override;
+  std::unique_ptr<Stream> DialPlain(const std::string& address) override;
+  void Turn(Duration timeout) override;
+  void RefreshClock() override { BeginTurn(std::chrono::steady_clock::now()); }
+  void Run() override;
+  void Stop() override;
+
+  const Credentials& credentials() const { return credentials_; }
+  // Shared by all streams; its contents last for one OnEvents() call.
+  std::span<char> read_buffer() { return {read_buffer_.get(), kReadBufferSize}; }
+  // Where names are looked up.
+  Executor& resolver();
+
+ private:
+  friend class Watcher;
+
+  // Also the most that one stream reads in a turn.
+  static constexpr size_t kReadBufferSize = 256 * kKiB;
+  static constexpr size_t kEventCountMax = 256;
+
+  void WaitAndTurn(Instant deadline);
+  std::span<epoll_event> Wait(Instant deadline);
+  void FlushAll();
+  void ReportStall(Duration length);
+
+  const Credentials credentials_;
+  Descriptor epoll_;
+  SlotTable<Watcher*> watchers_;
+  std::vector<uint64_t> dirty_;
+  std::array<epoll_event, kEventCountMax> events_{};
+  std::unique_ptr<char[]> read_buffer_;
+  bool stopping_ = false;
+  Instant next_stall_report_;
+  Inbox inbox_;                         // Its tasks may own watchers.
+  std::optional<ThreadPool> resolver_;  // Its tasks post to the inbox.
+};
+
+// Owns a socket and hears when it is ready. It may be destroyed in its own OnEvents().
+class Watcher {
+ public:
+  Watcher(const Watcher&) = delete;
+  Watcher& operator=(const Watcher&) = delete;
+
+ protected:
+  explicit Watcher(EpollLoop& loop) : loop_(loop), id_(loop.watchers_.Add(this)) {}
+  ~Watcher();
+
+  virtual void OnEvents(uint32_t events) = 0;
+  // Runs last in a turn in which MarkDirty() was called. It must not call a receiver.
+  virtual void Flush() {}
+
+  EpollLoop& loop() const { return loop_; }
+  const Descriptor& socket() const { return socket_; }
+
+  // Stops watching the present socket, and returns it.
+  Descriptor Exchange(Descriptor socket);
+  // Errors and hang-ups are reported whatever `events` says.
+  absl::Status Watch(uint32_t events);
+
+  void MarkDirty() {
+    if (!std::exchange(dirty_, true)) loop_.dirty_.push_back(id_);
+  }
+
+  // Returns a function that tells whether this watcher still exists.
+  auto AliveCheck() const {
+    return [&watchers = loop_.watchers_, id = id_] { return watchers.Find(id) != nullptr; };
+  }
+
+ private:
+  friend class EpollLoop;
+
+  EpollLoop& loop_;
+  const uint64_t id_;
+  Descriptor socket_;
+  std::optional<uint32_t> watched_;
+  bool dirty_ = false;
+};
+
+}  // namespace weir::io

@@ -1,0 +1,185 @@
+#include "io/handshake.h"
+
+#include <fmt/core.h>
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+#include <sys/random.h>
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace weir::io {
+namespace {
+
+constexpr size_t kProofSize = 32;
+
+struct Preamble {
+  std::array<char, 4> magic = {'W', 'E', 'I', 'R'};
+  uint16_t version = kWireVersion;
+  uint16_t transport = 0;
+};
+
+struct Greeting {
+  std::array<char, 32> nonce{};
+  uint32_t service = 0;
+  uint32_t lane = 0;
+};
+
+template <class T>
+std::string BytesOf(const T& value) {
+  static_assert(std::has_unique_object_representations_v<T>);
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
+bool Absent(std::string_view proof) { return proof.find_first_not_of('\0') == proof.npos; }
+
+bool SameProof(std::string_view given, std::string_view expected) {
+  return CRYPTO_memcmp(given.data(), expected.data(), kProofSize) == 0;
+}
+
+absl::Status CheckPreamble(const Preamble& peer) {
+  const Preamble own;
+  if (peer.magic != own.magic) {
+    return absl::FailedPreconditionError("the peer does not speak Weir's own protocol");
+  }
+  if (peer.version != own.version) {
+    return absl::FailedPreconditionError(
+        fmt::format("the peer speaks version {} of Weir's protocol, and this program version {}",
+                    peer.version, own.version));
+  }
+  if (peer.transport != own.transport) {
+    return absl::FailedPreconditionError("the peer wants a transport other than plain TCP");
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+enum class Handshake::Outcome : uint8_t {
+  kNotOffered = 0,
+  kAdmitted = 1,
+  kSecretMissing = 2,
+  kSecretWrong = 3,
+  kPasswordMissing = 4,
+  kPasswordWrong = 5,
+};
+
+absl::Status Handshake::Explain(Outcome outcome) {
+  switch (outcome) {
+    case Outcome::kAdmitted:
+      return absl::OkStatus();
+    case Outcome::kSecretMissing:
+      return absl::UnauthenticatedError("the node demands the cluster secret, and none was given");
+    case Outcome::kSecretWrong:
+      return absl::UnauthenticatedError("wrong cluster secret");
+    case Outcome::kPasswordMissing:
+      return absl::UnauthenticatedError("the node demands a password, and none was given");
+    case Outcome::kPasswordWrong:
+      return absl::UnauthenticatedError("wrong password");
+    case Outcome::kNotOffered:
+      break;
+  }
+  return absl::UnavailableError("the node does not offer that service");
+}
+
+Handshake::Handshake(Side side, Credentials credentials, Purpose purpose)
+    : side_(side), credentials_(std::move(credentials)), purpose_(purpose) {
+  Greeting greeting;
+  WEIR_CHECK(getentropy(greeting.nonce.data(), greeting.nonce.size()) == 0);
+  if (side == Side::kCaller) {
+    greeting.service = static_cast<uint32_t>(purpose.service);
+    greeting.lane = purpose.lane;
+  }
+  own_greeting_ = BytesOf(greeting);
+}
+
+std::string Handshake::opening() const { return BytesOf(Preamble()) + own_greeting_; }
+
+size_t Handshake::wanted() const {
+  constexpr size_t kSizes[] = {sizeof(Preamble), sizeof(Greeting), 2 * kProofSize, 1 + kProofSize,
+                               0};
+  return kSizes[static_cast<size_t>(step_)];
+}
+
+absl::StatusOr<std::string> Handshake::Next(std::string_view bytes) {
+  WEIR_CHECK(step_ != Step::kDone && bytes.size() == wanted());
+  if (step_ == Step::kPreamble) {
+    WEIR_TRY(CheckPreamble(Load<Preamble>(bytes.data())));
+    step_ = Step::kGreeting;
+  } else if (step_ == Step::kGreeting) {
+    step_ = side_ == Side::kCaller ? Step::kVerdict : Step::kProofs;
+    return OnGreeting(bytes);
+  } else if (step_ == Step::kProofs) {
+    outcome_ = Judge(bytes.substr(0, kProofSize), bytes.substr(kProofSize));
+    step_ = Step::kDone;
+  } else {
+    WEIR_TRY(CheckVerdict(bytes));
+    step_ = Step::kDone;
+  }
+  return "";
+}
+
+std::string Handshake::Proof(Side side, const std::string& credential) const {
+  std::string proof(kProofSize, '\0');
+  if (credential.empty()) return proof;
+  const std::string text = (side == Side::kCaller ? "weir caller" : "weir node") + both_greetings_;
+  WEIR_CHECK(HMAC(EVP_sha256(), credential.data(), static_cast<int>(credential.size()),
+                  reinterpret_cast<const uint8_t*>(text.data()), text.size(),
+                  reinterpret_cast<uint8_t*>(proof.data()), nullptr) != nullptr);
+  return proof;
+}
+
+std::string Handshake::OnGreeting(std::string_view greeting) {
+  if (side_ == Side::kCaller) {
+    both_greetings_ = own_greeting_ + std::string(greeting);
+    return Proof(side_, credentials_.secret) + Proof(side_, credentials_.password);
+  }
+  both_greetings_ = std::string(greeting) + own_greeting_;
+  const auto caller = Load<Greeting>(greeting.data());
+  purpose_ = {static_cast<Service>(std::min<uint32_t>(caller.service, UINT8_MAX)), caller.lane};
+  return "";
+}
+
+Handshake::Outcome Handshake::Judge(std::string_view secret_proof,
+                                    std::string_view password_proof) {
+  if (purpose_.service < Service::kOwner || purpose_.service > Service::kReplica) {
+    return Outcome::kNotOffered;
+  }
+  const auto& [secret, password] = credentials_;
+  if (!secret.empty() && !Absent(secret_proof)) {
+    if (!SameProof(secret_proof, Proof(Side::kCaller, secret))) return Outcome::kSecretWrong;
+    proven_credential_ = secret;
+  } else if (!password.empty() && purpose_.service == Service::kOwner) {
+    if (Absent(password_proof)) return Outcome::kPasswordMissing;
+    if (!SameProof(password_proof, Proof(Side::kCaller, password))) return Outcome::kPasswordWrong;
+    proven_credential_ = password;
+  } else if (!secret.empty()) {
+    return Outcome::kSecretMissing;
+  }
+  trusted_ = secret.empty() || !Absent(secret_proof);
+  return Outcome::kAdmitted;
+}
+
+absl::Status Handshake::admission() const { return Explain(outcome_); }
+
+std::string Handshake::Verdict(bool service_offered) const {
+  const bool withheld = outcome_ == Outcome::kAdmitted && !service_offered;
+  return BytesOf(withheld ? Outcome::kNotOffered : outcome_) +
+         Proof(Side::kNode, withheld ? "" : proven_credential_);
+}
+
+// A caller demands the best credential it has, or a client could pose as a node.
+absl::Status Handshake::CheckVerdict(std::string_view verdict) const {
+  WEIR_TRY(Explain(Load<Outcome>(verdict.data())));
+  const bool by_secret = !credentials_.secret.empty();
+  if (!by_secret && purpose_.service != Service::kOwner) return absl::OkStatus();
+  const std::string& credential = by_secret ? credentials_.secret : credentials_.password;
+  if (credential.empty() || SameProof(verdict.substr(1), Proof(Side::kNode, credential))) {
+    return absl::OkStatus();
+  }
+  const char* name = by_secret ? "cluster secret" : "password";
+  return absl::UnauthenticatedError(
+      fmt::format("a {} was given, but the node did not prove that it has it", name));
+}
+
+}  // namespace weir::io

@@ -1,0 +1,118 @@
+#include "io/handshake.h"
+
+#include "io/test_peer.h"
+
+namespace weir::io {
+namespace {
+
+using testing::HasSubstr;
+
+// "trusted", "untrusted", or why the caller's stream closed.
+std::string Meet(const Credentials& caller, const Credentials& node, Service service,
+                 uint32_t lane = 5) {
+  TestNetwork network(caller);
+  network.Listen(node);
+  const TestPeer peer(network.loop->Dial({network.address(), service, lane}));
+  peer.stream->Output().Append("payload");
+  EXPECT_TRUE(network.TurnUntil([&] { return peer.closed || peer.stream->ever_connected(); }));
+  if (peer.closed) {
+    EXPECT_EQ(peer.stream->unsent(), 7);
+    return peer.closed->ToString();
+  }
+  EXPECT_EQ(network.guests.at(0).service, service);
+  EXPECT_EQ(network.guests.at(0).lane, lane);
+  return network.guests.at(0).trusted ? "trusted" : "untrusted";
+}
+
+auto Refused(const std::string& cause) {
+  return testing::AllOf(testing::StartsWith("UNAUTHENTICATED"), HasSubstr(cause));
+}
+
+TEST(Handshake, AdmitsByTheCredentialProved) {
+  const Credentials both{"s", "p"};
+  EXPECT_EQ(Meet({}, {}, Service::kVerbs), "trusted");
+  EXPECT_EQ(Meet(both, both, Service::kReplica), "trusted");
+  EXPECT_EQ(Meet({.secret = "s"}, both, Service::kOwner), "trusted");
+  EXPECT_EQ(Meet({.password = "p"}, both, Service::kOwner), "untrusted");
+  EXPECT_EQ(Meet({.password = "p"}, {.password = "p"}, Service::kOwner), "trusted");
+  EXPECT_EQ(Meet({.password = "p"}, {.password = "p"}, Service::kVerbs), "trusted");
+}
+
+TEST(Handshake, NamesTheCauseOfARefusal) {
+  const Credentials both{"s", "p"};
+  EXPECT_THAT(Meet({}, both, Service::kOwner), Refused("demands a password"));
+  EXPECT_THAT(Meet({}, {.secret = "s"}, Service::kOwner), Refused("demands the cluster secret"));
+  EXPECT_THAT(Meet({.password = "p"}, both, Service::kVerbs),
+              Refused("demands the cluster secret"));
+  EXPECT_THAT(Meet({.password = "x"}, both, Service::kOwner), Refused("wrong password"));
+  EXPECT_THAT(Meet({"x", "p"}, both, Service::kOwner), Refused("wrong cluster secret"));
+  EXPECT_THAT(Meet({.secret = "p"}, both, Service::kVerbs), Refused("wrong cluster secret"));
+  EXPECT_THAT(Meet({}, {}, Service::kOwner, TestNetwork::kRefusedLane),
+              HasSubstr("does not offer"));
+}
+
+TEST(Handshake, TheNodeMustProveItselfToo) {
+  EXPECT_THAT(Meet({.secret = "s"}, {}, Service::kVerbs), Refused("did not prove"));
+  EXPECT_THAT(Meet({.password = "p"}, {}, Service::kOwner), Refused("did not prove"));
+  EXPECT_THAT(Meet({"s", "p"}, {.password = "p"}, Service::kOwner), Refused("did not prove"));
+}
+
+// Passes on all the bytes, and returns the answers.
+absl::StatusOr<std::string> Feed(Handshake& side, std::string_view bytes) {
+  std::string answers;
+  while (!bytes.empty()) {
+    const size_t size = side.wanted();
+    auto answer = side.Next(bytes.substr(0, size));
+    if (!answer.ok()) return answer;
+    answers += *answer;
+    bytes.remove_prefix(size);
+  }
+  return answers;
+}
+
+TEST(Handshake, AProofHoldsNoSecretAndWorksOnce) {
+  const Credentials credentials{"the secret", "the password"};
+  Handshake caller(Handshake::Side::kCaller, credentials);
+  Handshake node(Handshake::Side::kNode, credentials);
+  const std::string spoken = caller.opening() + *Feed(caller, node.opening());
+  EXPECT_THAT(spoken, testing::Not(HasSubstr("the ")));
+  ASSERT_TRUE(Feed(node, spoken).ok());
+  EXPECT_TRUE(node.admission().ok());
+
+  Handshake later(Handshake::Side::kNode, credentials);
+  ASSERT_TRUE(Feed(later, spoken).ok());
+  EXPECT_TRUE(absl::IsUnauthenticated(later.admission()));
+}
+
+TEST(Handshake, BothSidesNameBothVersions) {
+  for (const auto side : {Handshake::Side::kCaller, Handshake::Side::kNode}) {
+    Handshake own(side, {});
+    std::string newer = own.opening();
+    newer[4] = 77;
+    EXPECT_THAT(Feed(own, newer).status().ToString(),
+                HasSubstr(fmt::format("version 77 of Weir's protocol, and this program version {}",
+                                      kWireVersion)));
+  }
+}
+
+TEST(Handshake, StrangersAndSilentPeersAreClosedWithoutHoldingUpOthers) {
+  TestNetwork network;
+  network.Listen();
+  TestNetwork mute;
+  mute.Listen();  // Its loop never turns.
+  const TestPeer stranger(network.loop->DialPlain(network.address()));
+  stranger.stream->Output().Append("*1\r\n$4\r\nPING\r\n");
+  const TestPeer silent(network.loop->DialPlain(network.address()));
+  const TestPeer unanswered(network.loop->Dial({mute.address()}));
+  const TestPeer proper(network.loop->Dial({network.address()}));
+
+  ASSERT_TRUE(
+      network.TurnUntil([&] { return stranger.closed && proper.stream->ever_connected(); }));
+  ASSERT_TRUE(network.TurnUntil([&] { return silent.closed && unanswered.closed; }));
+  EXPECT_TRUE(absl::IsDeadlineExceeded(*unanswered.closed));
+  EXPECT_EQ(network.guests.size(), 1);
+  EXPECT_FALSE(proper.closed);
+}
+
+}  // namespace
+}  // namespace weir::io

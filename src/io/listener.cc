@@ -1,0 +1,186 @@
+#include "io/listener.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/counter.h"
+#include "io/socket_stream.h"
+
+namespace weir::io {
+namespace {
+
+constexpr size_t kAcceptsPerTurn = 64;
+// Further callers wait in the kernel's backlog.
+constexpr size_t kHandshakeCountMax = 1024;
+constexpr Duration kRestLength = 20ms;
+
+Counter refused_count("weir_net_refused_handshakes_total", "Callers that failed the handshake.");
+
+using Destination = Listener::Destination;
+using Choose = std::function<Destination(const Listener::Guest&)>;
+
+class Acceptor final : Watcher {
+ public:
+  // Without credentials there is no handshake.
+  Acceptor(EpollLoop& loop, Descriptor socket, std::optional<Credentials> credentials,
+           Choose choose)
+      : Watcher(loop),
+        port_(LocalAddress(socket).port()),
+        credentials_(std::move(credentials)),
+        choose_(std::move(choose)) {
+    Exchange(std::move(socket));
+    Resume();
+  }
+
+ private:
+  struct Caller {
+    SocketAddress address;
+    std::optional<Opener> opener;
+  };
+
+  void OnEvents(uint32_t /*events*/) override {
+    for (size_t i = 0; i < kAcceptsPerTurn; ++i) {
+      if (callers_.size() >= kHandshakeCountMax) return Rest();
+      SocketAddress address{.size = sizeof(sockaddr_storage)};
+      Descriptor accepted(accept4(socket().get(), reinterpret_cast<sockaddr*>(&address.storage),
+                                  &address.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (accepted) {
+        Welcome(std::move(accepted), address);
+      } else if (errno == EAGAIN) {
+        return;
+      } else if (errno != ECONNABORTED) {
+        Warn("cannot accept a connection", SocketError(errno));
+        return Rest();
+      }
+    }
+  }
+
+  // The socket stays readable while callers wait, so watching it would spin.
+  void Rest() {
+    Watch(0).IgnoreError();
+    rest_timer_.After(kRestLength);
+  }
+
+  void Resume() {
+    if (!Watch(EPOLLIN).ok()) rest_timer_.After(kRestLength);
+  }
+
+  void Welcome(Descriptor socket, const SocketAddress& address) {
+    if (!credentials_) {
+      TuneConnection(socket, /*own_protocol=*/false);
+      return HandOver(choose_({}), std::move(socket), std::nullopt);
+    }
+    const uint64_t id = callers_.Add();
+    Caller& caller = *callers_.Find(id);
+    caller.address = address;
+    caller.opener.emplace(loop(), Handshake(Handshake::Side::kNode, *credentials_),
+                          [this, id](auto greeted) { OnGreeted(id, std::move(greeted)); });
+    caller.opener->Accept(std::move(socket));
+  }
+
+  void OnGreeted(uint64_t id, absl::StatusOr<Descriptor> socket) {
+    const Caller& caller = *callers_.Find(id);
+    const absl::Status status =
+        socket.ok() ? Admit(caller.opener->handshake(), *std::move(socket)) : socket.status();
+    // A caller that merely hangs up is probing the port, or has changed its mind.
+    if (!status.ok() && !absl::IsUnavailable(status)) {
+      refused_count.Add();
+      Warn("refused " + caller.address.ToString(), status);
+    }
+    callers_.Remove(id);
+  }
+
+  absl::Status Admit(const Handshake& handshake, Descriptor socket) {
+    const auto [service, lane] = handshake.purpose();
+    Destination destination;
+    if (handshake.admission().ok()) destination = choose_({service, lane, handshake.trusted()});
+    const std::string verdict = handshake.Verdict(destination.loop != nullptr);
+    if (send(socket.get(), verdict.data(), verdict.size(), MSG_NOSIGNAL) == std::ssize(verdict)) {
+      HandOver(std::move(destination), std::move(socket), service);
+    }
+    return handshake.admission();
+  }
+
+  static void HandOver(Destination destination, Descriptor socket, std::optional<Service> service) {
+    if (destination.loop == nullptr) return;
+    EpollLoop& loop = EpollLoop::Of(*destination.loop);
+    loop.Post([&loop, accept = std::move(destination.accept), socket = std::move(socket),
+               service]() mutable {
+      accept(std::make_unique<SocketStream>(loop, std::move(socket), service));
+    });
+  }
+
+  void Warn(std::string_view what, const absl::Status& why) {
+    if (loop().now() < next_warning_) return;
+    next_warning_ = loop().now() + 1s;
+    spdlog::warn("port {}: {}: {}", port_, what, std::string(why.message()));
+  }
+
+  const uint16_t port_;
+  const std::optional<Credentials> credentials_;
+  const Choose choose_;
+  SlotTable<Caller> callers_;
+  Timer rest_timer_{loop(), [this] { Resume(); }};
+  Instant next_warning_;
+};
+
+// Listens at once, but sets up its acceptor on the loop's thread, which may be running already.
+class SocketListener final : public Listener {
+ public:
+  SocketListener(EventLoop& loop, Descriptor socket, std::optional<Credentials> credentials,
+                 Choose choose)
+      : port_(LocalAddress(socket).port()), socket_(std::move(socket)) {
+    loop.Post(lifetime_.Guard(
+        [this, &loop, credentials = std::move(credentials), choose = std::move(choose)] {
+          acceptor_.emplace(EpollLoop::Of(loop), std::move(socket_), credentials, choose);
+        }));
+  }
+
+  uint16_t port() const override { return port_; }
+
+ private:
+  const uint16_t port_;
+  Descriptor socket_;
+  std::optional<Acceptor> acceptor_;
+  Lifetime lifetime_;
+};
+
+absl::StatusOr<std::unique_ptr<Listener>> OpenListener(EventLoop& loop, const std::string& address,
+                                                       std::optional<Credentials> credentials,
+                                                       Choose choose) {
+  const auto resolved = Resolve(address);
+  WEIR_TRY(resolved.status());
+  auto socket = Listen(resolved->front());
+  if (!socket.ok()) {
+    return absl::UnavailableError(
+        fmt::format("cannot listen on {}: {}", address, std::string(socket.status().message())));
+  }
+  return std::make_unique<SocketListener>(loop, *std::move(socket), std::move(credentials),
+                                          std::move(choose));
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Listener>> Listener::Open(
+    EventLoop& loop, const std::string& address, Credentials credentials,
+    std::function<Destination(const Guest&)> choose) {
+  return OpenListener(loop, address, std::move(credentials), std::move(choose));
+}
+
+absl::StatusOr<std::unique_ptr<Listener>> Listener::OpenPlain(EventLoop& loop,
+                                                              const std::string& address,
+                                                              std::function<Destination()> choose) {
+  return OpenListener(loop, address, std::nullopt,
+                      [choose = std::move(choose)](const Guest& /*guest*/) { return choose(); });
+}
+
+absl::StatusOr<bool> IsLoopback(const std::string& address) {
+  const auto resolved = Resolve(address);
+  WEIR_TRY(resolved.status());
+  return std::ranges::all_of(*resolved, &SocketAddress::loopback);
+}
+
+}  // namespace weir::io

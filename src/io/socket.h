@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <sys/socket.h>
+
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+namespace weir::io {
+
+// Owns a file descriptor.
+class Descriptor {
+ public:
+  explicit Descriptor(int number = -1) : number_(number) {}
+  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  Descriptor& operator=(Descriptor other) noexcept {
+    std::swap(number_, other.number_);
+    return *this;
+  }
+  ~Descriptor();
+
+  int get() const { return number_; }
+  explicit operator bool() const { return number_ >= 0; }
+
+ private:
+  int number_;
+};
+
+struct SocketAddress {
+  sockaddr_storage storage{};
+  socklen_t size = 0;
+
+  const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
+  bool loopback() const;
+  uint16_t port() const;
+  std::string ToString() const;
+};
+
+// Everything that "host:port" or "[host]:port" stands for; never empty. May block on DNS.
+absl::StatusOr<std::vector<SocketAddress>> Resolve(const std::string& address);
+// Never blocks, and fails unless the host is written as a number.
+absl::StatusOr<std::vector<SocketAddress>> ResolveNumeric(const std::string& address);
+
+// All sockets are non-blocking.
+absl::StatusOr<Descriptor> Listen(const SocketAddress& address);
+// The socket becomes writable when the attempt has ended; PendingError() says how.
+absl::StatusOr<Descriptor> StartConnecting(const SocketAddress& address);
+int PendingError(const Descriptor& socket);
+SocketAddress LocalAddress(const Descriptor& socket);
+
+// Sends without delay, and has the kernel notice a peer that vanished. Weir's own peers always
+// read, so they get seconds. Others may leave replies unread for as long as they like.
+void TuneConnection(const Descriptor& socket, bool own_protocol);
+
+absl::Status SocketError(int error_number);
+
+}  // namespace weir::io

@@ -1,0 +1,197 @@
+#include "io/socket_stream.h"
+
+#include "base/check.h"
+#include "base/counter.h"
+
+namespace weir::io {
+
+struct SocketStream::Traffic {
+  Counter sent;
+  Counter received;
+};
+
+namespace {
+
+// A larger remainder is extended where it lies, rather than copied to the loop's read buffer.
+constexpr size_t kSmallRemainderSize = 16 * kKiB;
+// What an idle stream may keep in each direction.
+constexpr size_t kKeptCapacity = 2 * kKiB;
+constexpr Duration kTrimPeriod = 1s;
+
+// Indexed by Service.
+SocketStream::Traffic traffic[] = {
+    {{"weir_net_plain_sent_bytes_total", "Bytes sent on RESP connections."},
+     {"weir_net_plain_received_bytes_total", "Bytes received on RESP connections."}},
+    {{"weir_net_owner_sent_bytes_total", "Bytes sent between clients and owners."},
+     {"weir_net_owner_received_bytes_total", "Bytes received between clients and owners."}},
+    {{"weir_net_verbs_sent_bytes_total", "Bytes sent for one-sided verbs."},
+     {"weir_net_verbs_received_bytes_total", "Bytes received for one-sided verbs."}},
+    {{"weir_net_replica_sent_bytes_total", "Bytes sent for calls to replicas."},
+     {"weir_net_replica_received_bytes_total", "Bytes received for calls to replicas."}},
+};
+
+SocketStream::Traffic& TrafficOf(std::optional<Service> service) {
+  const size_t index = service ? static_cast<size_t>(*service) : 0;
+  WEIR_CHECK(index < std::size(traffic));
+  return traffic[index];
+}
+
+}  // namespace
+
+SocketStream::SocketStream(EpollLoop& loop, const std::string& address,
+                           std::optional<Purpose> purpose)
+    : Watcher(loop), traffic_(TrafficOf(purpose ? std::optional(purpose->service) : std::nullopt)) {
+  std::optional<Handshake> handshake;
+  if (purpose) handshake.emplace(Handshake::Side::kCaller, loop.credentials(), *purpose);
+  opener_ = std::make_unique<Opener>(loop, std::move(handshake),
+                                     [this](auto socket) { OnOpened(std::move(socket)); });
+  opener_->Dial(address);
+}
+
+SocketStream::SocketStream(EpollLoop& loop, Descriptor socket, std::optional<Service> service)
+    : Watcher(loop), traffic_(TrafficOf(service)), ever_connected_(true) {
+  Exchange(std::move(socket));
+}
+
+void SocketStream::Start(Receiver& receiver) {
+  receiver_ = &receiver;
+  MarkDirty();
+}
+
+void SocketStream::OnOpened(absl::StatusOr<Descriptor> socket) {
+  opener_.reset();
+  if (!socket.ok()) return Close(socket.status());
+  Exchange(*std::move(socket));
+  ever_connected_ = true;
+  MarkDirty();
+}
+
+void SocketStream::Pause(bool paused) {
+  if (paused_ == paused) return;
+  paused_ = paused;
+  MarkDirty();
+  if (!paused) Later([this] { OfferRemainder(); });
+}
+
+void SocketStream::OnEvents(uint32_t events) {
+  const bool broken = (events & (EPOLLERR | EPOLLHUP)) != 0;
+  if (broken && paused_) {
+    const int error = PendingError(socket());
+    return Close(SocketError(error != 0 ? error : ECONNRESET));
+  }
+  const auto alive = AliveCheck();
+  // What a peer sent before it broke the connection is read first.
+  if (broken || ((events & EPOLLIN) != 0 && !paused_)) Read();
+  if (!broken && (events & EPOLLOUT) != 0 && alive() && socket()) OnWritable();
+}
+
+void SocketStream::Read() {
+  const std::span<char> shared = loop().read_buffer();
+  const size_t held = remainder_.size();
+  const bool in_place = held > kSmallRemainderSize;
+  char* room = in_place ? remainder_.Reserve(shared.size()) : shared.data() + held;
+  const ssize_t count = recv(socket().get(), room, shared.size() - (in_place ? 0 : held), 0);
+  if (count == 0) return Close(absl::UnavailableError("the peer closed the connection"));
+  if (count < 0) {
+    if (errno != EAGAIN) Close(SocketError(errno));
+    return;
+  }
+  traffic_.received.Add(count);
+  if (in_place) {
+    remainder_.Commit(count);
+    NoteUse(remainder_.size());
+    return OfferRemainder();
+  }
+  std::copy_n(remainder_.data(), held, shared.data());
+  remainder_.Clear();
+  Offer({shared.data(), held + count});
+}
+
+void SocketStream::Offer(std::string_view bytes) {
+  const auto alive = AliveCheck();
+  const size_t used = receiver_->OnData(bytes);
+  if (used == bytes.size() || !alive()) return;
+  remainder_.Append(bytes.substr(used));
+  NoteUse(remainder_.size());
+}
+
+void SocketStream::OfferRemainder() {
+  if (paused_ || remainder_.empty()) return;
+  const auto alive = AliveCheck();
+  // The bytes must outlast the stream, if the receiver destroys it.
+  Buffer bytes = std::move(remainder_);
+  bytes.Consume(receiver_->OnData(bytes.view()));
+  if (alive()) remainder_ = std::move(bytes);
+}
+
+void SocketStream::Flush() {
+  if (!socket()) {
+    backed_up_ = !output_.empty();
+    return;
+  }
+  if (!backed_up_ && !output_.empty()) {
+    // After an error the output stays, and the socket reports the error in the next turn.
+    Send();
+    backed_up_ = !output_.empty();
+    // The receiver may have paused because of output that then went all at once.
+    if (!backed_up_ && paused_) {
+      Later([this] {
+        if (output_.empty()) receiver_->OnDrained();
+      });
+    }
+  }
+  if (receiver_ == nullptr) return;
+  const uint32_t events = (paused_ ? 0U : EPOLLIN) | (backed_up_ ? EPOLLOUT : 0U);
+  if (absl::Status status = Watch(events); !status.ok()) {
+    Later([this, status] { Close(status); });
+  }
+}
+
+int SocketStream::Send() {
+  NoteUse(output_.size());
+  const ssize_t count = send(socket().get(), output_.data(), output_.size(), MSG_NOSIGNAL);
+  if (count < 0) return errno == EAGAIN ? 0 : errno;
+  traffic_.sent.Add(count);
+  output_.Consume(count);
+  return 0;
+}
+
+void SocketStream::OnWritable() {
+  if (const int error = Send()) return Close(SocketError(error));
+  if (!output_.empty()) return;
+  backed_up_ = false;
+  MarkDirty();
+  receiver_->OnDrained();
+}
+
+void SocketStream::Close(const absl::Status& reason) {
+  Exchange(Descriptor());
+  receiver_->OnClose(reason);
+}
+
+void SocketStream::Later(Task task) {
+  loop().Defer([this, alive = AliveCheck(), task = std::move(task)]() mutable {
+    if (alive() && socket()) task();
+  });
+}
+
+void SocketStream::NoteUse(size_t size) {
+  peak_size_ = std::max(peak_size_, size);
+  if (trim_timer_.armed()) return;
+  if (std::max(output_.capacity(), remainder_.capacity()) > kKeptCapacity) {
+    trim_timer_.After(kTrimPeriod);
+  }
+}
+
+// Gives back buffers that are far larger than recent traffic needed.
+void SocketStream::Trim() {
+  const size_t capacity_max = std::max(kKeptCapacity, 16 * std::exchange(peak_size_, 0));
+  bool large = false;
+  for (Buffer* buffer : {&output_, &remainder_}) {
+    if (buffer->empty() && buffer->capacity() > capacity_max) *buffer = Buffer();
+    large |= buffer->capacity() > kKeptCapacity;
+  }
+  if (large) trim_timer_.After(kTrimPeriod);
+}
+
+}  // namespace weir::io

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "io/opener.h"
+
+namespace weir::io {
+
+// A TCP connection on an EpollLoop. In a turn it reads at most once, and sends at most once.
+class SocketStream final : public Stream, Watcher {
+ public:
+  // Dials. Without a purpose there is no handshake.
+  SocketStream(EpollLoop& loop, const std::string& address, std::optional<Purpose> purpose);
+  // Takes over a connection that is ready for payload.
+  SocketStream(EpollLoop& loop, Descriptor socket, std::optional<Service> service);
+
+  void Start(Receiver& receiver) override;
+  Buffer& Output() override {
+    MarkDirty();
+    return output_;
+  }
+  size_t unsent() const override { return output_.size(); }
+  void Pause(bool paused) override;
+  bool ever_connected() const override { return ever_connected_; }
+
+  struct Traffic;
+
+ private:
+  void OnEvents(uint32_t events) override;
+  void Flush() override;
+
+  void OnOpened(absl::StatusOr<Descriptor> socket);
+  void Read();
+  void Offer(std::string_view bytes);
+  void OfferRemainder();
+  // Returns errno, or 0.
+  int Send();
+  void OnWritable();
+  void Close(const absl::Status& reason);
+
+  // Runs the task after the present call has returned, unless the stream has closed by then.
+  void Later(Task task);
+  void NoteUse(size_t size);
+  void Trim();
+
+  Traffic& traffic_;
+  Receiver* receiver_ = nullptr;
+  std::unique_ptr<Opener> opener_;
+  Buffer output_;
+  Buffer remainder_;  // Input that the receiver has not used.
+  bool ever_connected_ = false;
+  bool paused_ = false;
+  bool backed_up_ = false;  // Output was left over, and waits for the socket to be writable.
+  size_t peak_size_ = 0;    // Of either buffer, since the last trim.
+  Timer trim_timer_{loop(), [this] { Trim(); }};
+};
+
+}  // namespace weir::io
