@@ -8,7 +8,9 @@ function(weir_program name sources)
   add_executable(${name} ${sources})
   target_link_libraries(${name} PRIVATE ${ARGN})
   if(NOT WEIR_SANITIZE)
-    target_link_libraries(${name} PRIVATE -Wl,--push-state,--no-as-needed mimalloc -Wl,--pop-state)
+    # As one argument, because CMake would merge a lone --pop-state with Abseil's.
+    target_link_options(${name} PRIVATE
+                        -Wl,--push-state,--no-as-needed,$<TARGET_FILE:mimalloc>,--pop-state)
   endif()
 endfunction()
 
