@@ -27,10 +27,12 @@ class Journal {
     size_t file_size = 64 * kMiB;
     // New entries get offsets from here on at least, even if the journal ends earlier or is gone.
     Offset offset_min = 0;
+    // Trimmed files kept for reuse, which makes commits cheaper than on new space.
+    size_t spare_count_max = 4;
   };
 
   // Replays what survived, oldest first. Entries that were durable survive unless the disk damaged
-  // them; what follows damage may be missing. All that is replayed is durable once this returns.
+  // them; replay then ends at the damage. All that is replayed is durable once this returns.
   // `writer` does the group commits; `background` prepares and removes files.
   static absl::StatusOr<std::unique_ptr<Journal>> Open(
       io::Disk& disk, io::Executor& writer, io::Executor& background, const Options& options,
@@ -38,6 +40,7 @@ class Journal {
   virtual ~Journal() = default;
 
   // Does not copy: `owner` keeps the bytes alive and unchanged until they are written.
+  // At most 32 MiB.
   virtual void Append(const Entry& entry, std::shared_ptr<const void> owner) = 0;
 
   // Runs `done`, on any thread, once every entry appended so far is durable, or with false once
@@ -50,6 +53,8 @@ class Journal {
   // The entries below `offset` are no longer needed. They may still be replayed.
   virtual void Trim(Offset offset) = 0;
 
+  // Spare files count too, so trimming need not lower this. To judge the pressure on the journal,
+  // compare end() with the oldest offset that is still needed.
   virtual uint64_t disk_bytes() const = 0;
   // A moving average of the time that one group commit takes, as the disk reports it.
   virtual Duration latency() const = 0;

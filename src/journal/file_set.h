@@ -1,0 +1,70 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+
+#include "journal/recovery.h"
+
+namespace weir::journal {
+
+// A file that is ready to be written from its start. Its name and its size are durable.
+struct SpareFile {
+  uint64_t number = 0;
+  uint64_t size = 0;
+  std::unique_ptr<io::File> file;
+};
+
+// Prepares the journal's files ahead, and recycles or removes them once they are trimmed.
+// Thread-safe. Recovery relies on three rules:
+//   1. Files are written in the order of their numbers, and none is skipped.
+//   2. They are retired oldest first, each durably before the next.
+//   3. A recycled file gets a higher number, which makes its old frames invalid.
+class FileSet {
+ public:
+  FileSet(io::Disk& disk, io::Executor& background, const Journal::Options& options,
+          Recovered recovered);
+
+  // For the writer. If no file is ready, it makes one rather than wait for the background.
+  absl::StatusOr<SpareFile> Take();
+  void CountGrowth(uint64_t bytes) { bytes_ += bytes; }
+  void Close(const ClosedFile& file);
+  // Reports a commit. Returns the background's failure, if it has had one.
+  absl::Status Committed(Offset end);
+
+  void Trim(Offset offset);
+  uint64_t bytes() const { return bytes_; }
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+
+  void TendSoon(Lock lock);
+  absl::Status Tend();
+  absl::Status Retire(const ClosedFile& oldest);
+  absl::Status EnsureSpare();
+  absl::Status AddSpare(SpareFile spare);
+  size_t SpareCount();
+  bool CanRetire() const;  // Requires mutex_.
+
+  io::Disk& disk_;
+  io::Executor& background_;
+  const uint64_t file_size_;
+  const size_t spare_count_max_;
+  std::atomic<uint64_t> bytes_ = 0;
+
+  // Held, across disk calls, from choosing a number until the file is a spare. Before mutex_.
+  std::mutex numbering_mutex_;
+  uint64_t next_number_;
+  uint64_t next_size_;
+
+  std::mutex mutex_;
+  std::deque<ClosedFile> closed_;
+  std::deque<SpareFile> spares_;
+  Offset trimmed_ = 0;
+  Offset durable_end_;
+  bool wants_spare_ = true;
+  bool tending_ = false;
+  absl::Status failure_;
+};
+
+}  // namespace weir::journal

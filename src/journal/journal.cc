@@ -1,0 +1,131 @@
+#include "journal/journal.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+#include "base/check.h"
+#include "journal/file_set.h"
+#include "journal/format.h"
+#include "journal/recovery.h"
+#include "journal/writer.h"
+
+namespace weir::journal {
+namespace {
+
+// The newest commit counts for one part in this many of the average latency.
+constexpr int kLatencyWeight = 16;
+
+// Callers only queue. One task at a time takes all that is queued and commits it, so a commit
+// grows with the time that the one before it took. The queue is bounded by the memory it pins.
+class GroupJournal final : public Journal {
+ public:
+  GroupJournal(io::Disk& disk, io::Executor& writer, io::Executor& background,
+               const Options& options, const Recovered& recovered)
+      : executor_(writer),
+        end_(std::max(recovered.end(), options.offset_min)),
+        files_(disk, background, options, recovered),
+        writer_(files_, recovered.end(), end_) {}
+
+  void Append(const Entry& entry, std::shared_ptr<const void> owner) override {
+    WEIR_CHECK(entry.bytes.size() <= kEntrySizeMax);
+    Lock lock(mutex_);
+    queue_.push_back({entry, std::move(owner)});
+    end_.store(end_ + SpanOf(entry), std::memory_order_release);
+    CommitSoon(lock);
+  }
+
+  void WhenDurable(absl::AnyInvocable<void(bool)> done) override {
+    Lock lock(mutex_);
+    // With nothing queued since, the commit under way is enough.
+    (queue_.empty() ? waiting_for_current_ : waiting_for_queue_).push_back(std::move(done));
+    CommitSoon(lock);
+  }
+
+  Offset end() const override { return end_; }
+  void Trim(Offset offset) override { files_.Trim(offset); }
+  uint64_t disk_bytes() const override { return files_.bytes(); }
+  Duration latency() const override { return latency_; }
+
+  absl::Status failure() const override {
+    const Lock lock(mutex_);
+    return failure_;
+  }
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+  using Waiters = std::vector<absl::AnyInvocable<void(bool)>>;
+
+  void CommitSoon(Lock& lock) {
+    if (std::exchange(committing_, true)) return;
+    lock.unlock();
+    executor_.Submit([this] { Commit(); });
+  }
+
+  void Commit() {
+    Lock lock(mutex_);
+    entries_.swap(queue_);
+    std::ranges::move(waiting_for_queue_, std::back_inserter(waiting_for_current_));
+    waiting_for_queue_.clear();
+    absl::Status status = failure_;
+    lock.unlock();
+
+    if (status.ok() && !entries_.empty()) status = WriteEntries();
+
+    lock.lock();
+    failure_ = status;
+    answered_.swap(waiting_for_current_);
+    lock.unlock();
+    for (auto& done : answered_) done(status.ok());
+    answered_.clear();
+    entries_.clear();
+
+    lock.lock();
+    committing_ = false;
+    if (!queue_.empty() || !waiting_for_current_.empty()) CommitSoon(lock);
+  }
+
+  absl::Status WriteEntries() {
+    const absl::StatusOr<Duration> time = writer_.Commit(entries_);
+    if (time.ok()) {
+      latency_ = latency() + (*time - latency()) / kLatencyWeight;
+    } else {
+      spdlog::error("the journal has failed: {}", std::string(time.status().message()));
+    }
+    return time.status();
+  }
+
+  io::Executor& executor_;
+
+  mutable std::mutex mutex_;
+  std::vector<QueuedEntry> queue_;
+  std::atomic<Offset> end_;
+  bool committing_ = false;
+  Waiters waiting_for_current_;  // All came before those below.
+  Waiters waiting_for_queue_;
+  absl::Status failure_;
+
+  FileSet files_;
+
+  // Only the committing task changes these.
+  FrameWriter writer_;
+  std::vector<QueuedEntry> entries_;
+  Waiters answered_;
+  std::atomic<Duration> latency_ = 0ns;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Journal>> Journal::Open(
+    io::Disk& disk, io::Executor& writer, io::Executor& background, const Options& options,
+    absl::FunctionRef<void(Offset, const Entry&)> replay) {
+  const auto recovered = Recover(disk, replay);
+  WEIR_TRY(recovered.status());
+  return std::make_unique<GroupJournal>(disk, writer, background, options, *recovered);
+}
+
+}  // namespace weir::journal

@@ -1,0 +1,95 @@
+#include "journal/writer.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/counter.h"
+#include "journal/format.h"
+
+namespace weir::journal {
+namespace {
+
+// Only a frame of one entry is larger.
+constexpr size_t kFrameSizeGoal = kMiB;
+
+Counter commits("weir_journal_commits_total", "Group commits of the journal.");
+Counter entry_bytes("weir_journal_entry_bytes_total", "Bytes of entries put in the journal.");
+Counter written_bytes("weir_journal_written_bytes_total",
+                      "Bytes written to the journal's files, padding included.");
+
+}  // namespace
+
+absl::StatusOr<Duration> FrameWriter::Commit(std::span<const QueuedEntry> entries) {
+  while (!entries.empty()) {
+    const bool fits = position_ + FrameSize(SpanOf(entries.front().entry)) <= current_.size;
+    if (!fits) WEIR_TRY(NextFile());
+    WEIR_TRY(WriteFrame(entries));
+  }
+  WEIR_TRY(Sync());
+  commits.Add();
+  WEIR_TRY(files_.Committed(stored_end_));
+  return std::exchange(commit_time_, {});
+}
+
+absl::Status FrameWriter::WriteFrame(std::span<const QueuedEntry>& entries) {
+  const size_t room = std::min(current_.size - position_, kFrameSizeGoal);
+  size_t span = SpanOf(entries.front().entry);
+  size_t count = 1;
+  for (; count < entries.size(); ++count) {
+    if (FrameSize(span + SpanOf(entries[count].entry)) > room) break;
+    span += SpanOf(entries[count].entry);
+  }
+  if (buffer_.size() < FrameSize(span)) buffer_ = io::SectorBuffer(std::bit_ceil(FrameSize(span)));
+
+  char* const start = buffer_.data() + sizeof(FrameHeader);
+  char* end = start;
+  for (const QueuedEntry& queued : entries.first(count)) end = PutEntry(end, queued.entry);
+  entries = entries.subspan(count);
+  const size_t size = FrameSize(end - start);
+  std::fill(end, buffer_.data() + size, 0);
+  Save(buffer_.data(), FrameHeader{.entries_size = static_cast<uint32_t>(end - start),
+                                   .previous_end = stored_end_,
+                                   .start = next_});
+  checksum_ = FrameChecksum(buffer_.view(), checksum_);
+  Save(buffer_.data(), checksum_);
+
+  WEIR_TRY(current_.file->Write(position_, buffer_.view().substr(0, size)));
+  entry_bytes.Add(end - start);
+  written_bytes.Add(size);
+  position_ += size;
+  next_ += span;
+  stored_end_ = next_;
+  if (position_ > current_.size) {
+    files_.CountGrowth(position_ - std::exchange(current_.size, position_));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status FrameWriter::NextFile() {
+  if (current_.file) {
+    // Or a power cut could leave a gap, which recovery would take for damage.
+    WEIR_TRY(Sync());
+    files_.Close({current_.number, current_.size, stored_end_});
+  }
+  auto next = files_.Take();
+  WEIR_TRY(next.status());
+  current_ = *std::move(next);
+  position_ = synced_position_ = 0;
+  checksum_ = current_.number;
+  file_time_ = current_.file->write_time();
+  return absl::OkStatus();
+}
+
+absl::Status FrameWriter::Sync() {
+  if (synced_position_ == position_) return absl::OkStatus();
+  WEIR_TRY(current_.file->Sync());
+  synced_position_ = position_;
+  const Duration total = current_.file->write_time();
+  commit_time_ += total - std::exchange(file_time_, total);
+  return absl::OkStatus();
+}
+
+}  // namespace weir::journal

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "journal/file_set.h"
+
+namespace weir::journal {
+
+struct QueuedEntry {
+  Entry entry;
+  std::shared_ptr<const void> owner;
+};
+
+// Turns entries into frames on the disk. Each frame starts on a fresh sector, so a torn write
+// cannot harm what is already durable. Not thread-safe, and unusable after an error.
+class FrameWriter {
+ public:
+  // The stored entries end at `stored_end`, and the next one has the offset `next`.
+  FrameWriter(FileSet& files, Offset stored_end, Offset next)
+      : files_(files), stored_end_(stored_end), next_(next) {}
+
+  // Makes the entries durable, and returns the time that the disk took.
+  absl::StatusOr<Duration> Commit(std::span<const QueuedEntry> entries);
+
+ private:
+  // Writes as many as suit one frame in this file, and drops them from `entries`.
+  absl::Status WriteFrame(std::span<const QueuedEntry>& entries);
+  absl::Status NextFile();
+  absl::Status Sync();
+
+  FileSet& files_;
+  Offset stored_end_;
+  Offset next_;
+  SpareFile current_;
+  uint64_t position_ = 0;
+  uint64_t synced_position_ = 0;
+  uint64_t checksum_ = 0;
+  Duration file_time_{};    // What the current file had reported by its last sync.
+  Duration commit_time_{};  // Of the commit under way.
+  io::SectorBuffer buffer_;
+};
+
+}  // namespace weir::journal
