@@ -9,8 +9,15 @@
 
 namespace weir::client {
 
-// A Store on the given loop: what weir::Client, the Redis front end and the simulator all use.
+// A Store on a loop: what weir::Client, the Redis front end and the simulator all use. Destroying
+// it drops the callbacks that have not run, and must not be done from one of them.
+class Router : public Store {
+ public:
+  // Whether every callback has run.
+  virtual bool idle() const = 0;
+};
+
 // `addresses` are compute nodes to ask when no owner is known or the known one does not answer.
-std::unique_ptr<Store> MakeRouter(io::Loop& loop, std::vector<std::string> addresses);
+std::unique_ptr<Router> MakeRouter(io::Loop& loop, const std::vector<std::string>& addresses);
 
 }  // namespace weir::client

@@ -28,6 +28,7 @@ void Caller::OnClose(const absl::Status& reason) {
   const Code code = channel_->stream().ever_connected() ? Code::kLost : Code::kUnreachable;
   const std::string detail =
       fmt::format("{}: {}", endpoint_.address, std::string(reason.message()));
+  close_reason_ = reason;
   channel_.reset();
   const auto alive = lifetime_.watch();
   for (const CallId id : pending_.Ids()) {

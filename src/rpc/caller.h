@@ -52,6 +52,8 @@ class Caller final : Channel::Receiver {
   size_t unsent() const { return channel_ ? channel_->stream().unsent() : 0; }
   // When the last reply came.
   Instant last_heard() const { return last_heard_; }
+  // Why the last connection ended.
+  const absl::Status& close_reason() const { return close_reason_; }
 
  private:
   Channel::Receiver& AsReceiver() { return *this; }
@@ -63,6 +65,7 @@ class Caller final : Channel::Receiver {
   std::optional<Channel> channel_;
   SlotTable<absl::AnyInvocable<void(Code, std::string_view)>> pending_;
   Instant last_heard_;
+  absl::Status close_reason_;
   Lifetime lifetime_;
 };
 

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <utility>
+
+#include "base/types.h"
+#include "weir/types.h"
+
+namespace weir::client {
+
+// Bounds the operations that a router has in flight, and the bytes that they keep.
+class Allowance {
+ public:
+  static constexpr size_t kOperationCountMax = size_t{1} << 18;
+  static constexpr size_t kByteCountMax = 512 * kMiB;
+  static constexpr Status kExhausted{Status::Code::kBusy, "this client has too much in flight"};
+
+  // One operation's part, given back on destruction.
+  class Share {
+   public:
+    Share(Allowance& whole, size_t size) : whole_(&whole), size_(size) {
+      ++whole.operation_count_;
+      whole.byte_count_ += size;
+    }
+    Share(Share&& other) noexcept
+        : whole_(std::exchange(other.whole_, nullptr)), size_(other.size_) {}
+    ~Share() { Return(); }
+
+    [[nodiscard]] bool Grow(size_t size) {
+      size_ += size;
+      whole_->byte_count_ += size;
+      return whole_->byte_count_ <= kByteCountMax;
+    }
+    void Shrink(size_t size) {
+      size_ -= size;
+      whole_->byte_count_ -= size;
+    }
+    // Called before the operation's callback, so that the callback has room for another.
+    void Return() {
+      if (whole_ == nullptr) return;
+      --whole_->operation_count_;
+      std::exchange(whole_, nullptr)->byte_count_ -= size_;
+    }
+
+   private:
+    Allowance* whole_;
+    size_t size_;
+  };
+
+  bool HasRoom(size_t size) const {
+    return operation_count_ < kOperationCountMax && byte_count_ + size <= kByteCountMax;
+  }
+  bool unused() const { return operation_count_ == 0; }
+
+ private:
+  size_t operation_count_ = 0;
+  size_t byte_count_ = 0;
+};
+
+}  // namespace weir::client

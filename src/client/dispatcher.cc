@@ -1,0 +1,148 @@
+#include "client/dispatcher.h"
+
+#include <fmt/core.h>
+
+#include "base/counter.h"
+#include "client/backoff.h"
+
+namespace weir::client {
+namespace {
+
+using rpc::Code;
+
+constexpr Duration kTick = 4ms;
+// A longer gap between two ticks counts as this long.
+constexpr Duration kStallMax = 100ms;
+// Reviews are this far apart for each errand, which keeps them to a fraction of the thread's time.
+constexpr Duration kReviewSpacing = 200ns;
+// So many times an errand may follow a new route without pausing.
+constexpr uint32_t kPromptRetriesMax = 8;
+
+Counter retries("weir_client_retries_total", "Attempts that failed and were to be sent again.");
+
+}  // namespace
+
+Dispatcher::Dispatcher(io::Loop& loop, const std::vector<std::string>& seeds)
+    : loop_(loop),
+      locator_(loop, seeds, [this](Instant deadline) { ReviewBy(deadline); }),
+      tick_timer_(loop, [this] { Tick(); }),
+      review_timer_(loop, [this] { Review(); }) {}
+
+void Dispatcher::Start(Errand& errand) {
+  errand.started_ = clock_;
+  errand.older_ = std::exchange(newest_, &errand);
+  (errand.older_ ? errand.older_->newer_ : oldest_) = &errand;
+  ++errand_count_;
+  if (!tick_timer_.armed()) {
+    last_tick_ = loop_.now();
+    tick_timer_.After(kTick);
+  }
+  TrySend(errand, locator_.PathOf(errand.key_));
+  if (!errand.in_flight_) locator_.Search();
+}
+
+void Dispatcher::Finish(Errand& errand) {
+  (errand.older_ ? errand.older_->newer_ : oldest_) = errand.newer_;
+  (errand.newer_ ? errand.newer_->older_ : newest_) = errand.older_;
+  --errand_count_;
+}
+
+void Dispatcher::Retry(Errand& errand, Code code, std::string_view detail) {
+  retries.Add();
+  if (code == Code::kElsewhere) locator_.Refused(errand.key_, *errand.link_, detail);
+  if (code == Code::kLost || code == Code::kUncertain) errand.OnUncertain();
+  const bool at_once = errand.failure_count_++ == 0 && code != Code::kRetry && code != Code::kBusy;
+  errand.not_before_ = loop_.now() + (at_once ? 0ns : Backoff(clock_ - errand.started_));
+  Wake();
+}
+
+void Dispatcher::ReviewBy(Instant deadline) {
+  const Instant earliest = last_review_ + kReviewSpacing * static_cast<int64_t>(errand_count_);
+  review_timer_.NoLaterThan(std::max(deadline, earliest));
+}
+
+void Dispatcher::Tick() {
+  const Duration elapsed =
+      std::min(loop_.now() - std::exchange(last_tick_, loop_.now()), kStallMax);
+  clock_ += elapsed;
+  if (oldest_ != nullptr) tick_timer_.After(kTick);
+  if (locator_.Watch(elapsed)) Wake();
+  if (oldest_ != nullptr && clock_ - oldest_->started_ > kStallMax) {
+    ReviewBy(last_review_ + kBackoffMax);
+  }
+}
+
+void Dispatcher::Review() {
+  last_review_ = loop_.now();
+  // Callbacks add errands, which are left for the next review, but finish none except their own.
+  Errand* next = oldest_;
+  for (size_t left = errand_count_; left > 0; --left) Review(*std::exchange(next, next->newer_));
+  locator_.Search();
+}
+
+void Dispatcher::Review(Errand& errand) {
+  const Duration age = clock_ - errand.started_;
+  if (errand.in_flight_ && age >= errand.patience_.total) {
+    Abandon(errand);
+    return GiveUp(errand, Code::kRetry, fmt::format("{} did not answer", errand.link_->address()));
+  }
+  if (errand.in_flight_ && !errand.link_->silent()) return;
+
+  Path& path = locator_.PathOf(errand.key_);
+  if (errand.in_flight_) {
+    if (path.link() == errand.link_ || !path.open()) return locator_.Want(path, errand.key_);
+    Abandon(errand);
+  }
+  if (age >= errand.patience_.waiting) {
+    if (path.open()) return GiveUp(errand, Code::kRetry, "the key's owner kept putting it off");
+    return GiveUp(errand, Code::kRetry,
+                  fmt::format("found no owner for the key: {}", locator_.obstacle()));
+  }
+  if (!path.open() && locator_.Denied(path)) {
+    return GiveUp(errand, Code::kInvalid, locator_.denial());
+  }
+  TrySend(errand, path);
+}
+
+void Dispatcher::TrySend(Errand& errand, Path& path) {
+  if (!path.open()) return locator_.Want(path, errand.key_);
+  Link& link = *path.link();
+  const bool rerouted = &link != errand.link_ && errand.failure_count_ < kPromptRetriesMax;
+  if (!rerouted && loop_.now() < errand.not_before_) return ReviewBy(errand.not_before_);
+  if (!errand.Prepare(link)) return;
+  errand.link_ = &link;
+  errand.in_flight_ = true;
+  errand.call_ = errand.Send(link.caller());
+}
+
+void Dispatcher::Abandon(Errand& errand) {
+  errand.link_->Abandon(errand.call_);
+  errand.in_flight_ = false;
+  errand.OnUncertain();
+}
+
+void Dispatcher::GiveUp(Errand& errand, Code code, std::string_view why) {
+  Finish(errand);
+  errand.OnGivenUp(code, why);
+}
+
+bool IsFinal(Code code) {
+  return code == Code::kBusy || code == Code::kInvalid || code == Code::kTooLarge ||
+         code == Code::kDamaged;
+}
+
+Status ToStatus(Code code, std::string_view detail) {
+  switch (code) {
+    case Code::kOk:
+      return {};
+    case Code::kInvalid:
+    case Code::kTooLarge:
+      return {Status::Code::kInvalid, detail};
+    case Code::kDamaged:
+      return {Status::Code::kDamaged, detail};
+    default:
+      return {Status::Code::kBusy, detail.empty() ? "the key's owner is busy" : detail};
+  }
+}
+
+}  // namespace weir::client

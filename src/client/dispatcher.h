@@ -1,0 +1,99 @@
+#pragma once
+
+#include "client/locator.h"
+#include "weir/types.h"
+
+namespace weir::client {
+
+// A call that must reach the owner of a key. It has at most one attempt in flight.
+class Errand {
+ public:
+  // The lane that has the attempt in flight; null while the errand waits.
+  Link* in_flight_to() const { return in_flight_ ? link_ : nullptr; }
+
+ protected:
+  struct Patience {
+    Duration waiting;  // From the start. After it, no further attempt is sent.
+    Duration total;    // From the start. After it, an attempt in flight is abandoned.
+  };
+
+  explicit Errand(Patience patience) : patience_(patience) {}
+  ~Errand() = default;
+
+  // If false, the errand waits for Dispatcher::Wake().
+  virtual bool Prepare(const Link& /*link*/) { return true; }
+  // The callback must call Dispatcher::Answered(), and then Retry() or Finish().
+  virtual rpc::Caller::CallId Send(rpc::Caller& caller) = 0;
+  // An attempt was left unanswered, and may yet take effect.
+  virtual void OnUncertain() {}
+  // The errand has been finished without an answer: kRetry if time ran out, or kInvalid.
+  virtual void OnGivenUp(rpc::Code code, std::string_view why) = 0;
+
+  std::string_view key_;
+  Patience patience_;
+
+ private:
+  friend class Dispatcher;
+
+  Errand* older_ = nullptr;
+  Errand* newer_ = nullptr;
+  Link* link_ = nullptr;  // Of the last attempt.
+  rpc::Caller::CallId call_ = 0;
+  Duration started_{};
+  Instant not_before_;
+  uint32_t failure_count_ = 0;
+  bool in_flight_ = false;
+};
+
+// Sends errands to their owners, again and again if need be, until their patience ends.
+//
+// An errand that succeeds at once costs a route lookup and no timer. All trouble is handled by one
+// review that walks the errands from oldest to newest, so they are resent in the order of issue.
+class Dispatcher {
+ public:
+  Dispatcher(io::Loop& loop, const std::vector<std::string>& seeds);
+
+  // Runs none of the errand's callbacks but Prepare() and Send().
+  void Start(Errand& errand);
+  // Ends the attempt in flight, and returns where it went.
+  Link& Answered(Errand& errand, rpc::Code code) {
+    errand.in_flight_ = false;
+    errand.link_->Note(code);
+    return *errand.link_;
+  }
+  void Retry(Errand& errand, rpc::Code code, std::string_view detail);
+  void Finish(Errand& errand);
+
+  // Has the waiting errands looked at soon.
+  void Wake() { ReviewBy(loop_.now()); }
+
+  Locator& locator() { return locator_; }
+
+ private:
+  void ReviewBy(Instant deadline);
+  void Tick();
+  void Review();
+  void Review(Errand& errand);
+  void TrySend(Errand& errand, Path& path);
+  void Abandon(Errand& errand);
+  void GiveUp(Errand& errand, rpc::Code code, std::string_view why);
+
+  io::Loop& loop_;
+  Locator locator_;
+  Errand* oldest_ = nullptr;
+  Errand* newest_ = nullptr;
+  size_t errand_count_ = 0;
+  // Measures patience. It skips this thread's own stalls, in which nothing could have been sent.
+  Duration clock_{};
+  Instant last_tick_;
+  Instant last_review_;
+  io::Timer tick_timer_;
+  io::Timer review_timer_;
+};
+
+// Whether another attempt would end in the same way, or is unwelcome.
+bool IsFinal(rpc::Code code);
+// What a caller is told about a call that had no effect.
+Status ToStatus(rpc::Code code, std::string_view detail);
+
+}  // namespace weir::client

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "rpc/caller.h"
+
+namespace weir::client {
+
+// The connection to one lane, and what is known of that lane's health.
+class Link {
+ public:
+  Link(io::Loop& loop, io::Endpoint endpoint) : loop_(loop), caller_(loop, std::move(endpoint)) {}
+
+  rpc::Caller& caller() { return caller_; }
+  const std::string& address() const { return caller_.endpoint().address; }
+
+  // Must be told how each call ended.
+  void Note(rpc::Code code) {
+    if (code == rpc::Code::kLost || code == rpc::Code::kUnreachable) return MarkDown();
+    down_ = false;
+  }
+  void Abandon(rpc::Caller::CallId call);
+  // Called every few milliseconds while anything is in flight. Resets a connection that has been
+  // silent for seconds, which runs its calls' callbacks.
+  void Watch(Duration elapsed);
+
+  // The last call got no answer. Only probes may be sent until one does.
+  bool down() const { return down_; }
+  // It has owed an answer for so long that a successor may have taken over.
+  bool silent() const { return silence_ >= kSilenceSuspect && caller_.last_heard() == heard_; }
+  // The node turned this client's credentials down.
+  bool denied() const;
+
+  // A lane that is down or silent gets one probe at a time, however many searches want it.
+  bool MayProbe() const {
+    return (!down_ && !silent()) || (probe_count_ == 0 && loop_.now() >= retry_at_);
+  }
+  void BeginProbe() { ++probe_count_; }
+  void EndProbe() { --probe_count_; }
+
+ private:
+  // Counted from the first Watch() after the call, so the true silence is a little longer.
+  static constexpr Duration kSilenceSuspect = 12ms;
+  static constexpr Duration kSilenceMax = 3s;
+
+  void MarkDown();
+
+  io::Loop& loop_;
+  rpc::Caller caller_;
+  bool down_ = false;
+  bool owes_abandoned_ = false;
+  bool owed_ = false;  // At the last Watch().
+  Instant heard_;      // At the last Watch().
+  Duration silence_{};
+  Instant down_since_;
+  Instant retry_at_;
+  size_t probe_count_ = 0;
+};
+
+}  // namespace weir::client

@@ -1,0 +1,130 @@
+#include "client/router.h"
+
+#include "client/multi_get.h"
+#include "client/scan.h"
+#include "client/writes.h"
+#include "wire/operations.h"
+
+namespace weir::client {
+namespace {
+
+Status ValidateKey(std::string_view key) {
+  const Operation read{.key = key};
+  return wire::Validate({&read, 1});
+}
+
+// Checks and admits each operation, and hands it to the part that carries it out.
+class LoopRouter final : public Router {
+ public:
+  LoopRouter(io::Loop& loop, const std::vector<std::string>& addresses)
+      : has_addresses_(!addresses.empty()),
+        dispatcher_(loop, addresses),
+        writes_(loop, dispatcher_),
+        reads_(loop, dispatcher_),
+        answer_timer_(loop, [this] {
+          for (Task& answer : std::exchange(answers_, {})) answer();
+        }) {}
+
+  void Put(std::string_view key, std::string_view value, WriteCallback done) override {
+    const Operation step{.kind = Operation::Kind::kPut, .key = key, .value = value};
+    Write({&step, 1}, std::move(done));
+  }
+
+  void Erase(std::string_view key, WriteCallback done) override {
+    const Operation step{.kind = Operation::Kind::kErase, .key = key};
+    Write({&step, 1}, std::move(done));
+  }
+
+  void Transact(std::span<const Operation> operations, TransactionCallback done) override {
+    Write(operations, std::move(done));
+  }
+
+  void Get(std::string_view key, GetCallback done) override {
+    const Status status = Admit(ValidateKey(key), key.size());
+    if (!status.ok()) return AnswerEmpty(std::move(done), status);
+    reads_.Ask(key, wire::Get{},
+               [share = Allowance::Share(allowance_, key.size()), done = std::move(done)](
+                   const auto& result, Link* /*link*/) mutable {
+                 share.Return();
+                 if (result.ok()) return done({}, result.reply.value);
+                 done(ToStatus(result.code, result.detail), {});
+               });
+  }
+
+  void MultiGet(std::span<const std::string_view> keys, MultiGetCallback done) override {
+    if (keys.size() == 1) {
+      return Get(keys.front(), [done = std::move(done)](Status status, Value value) {
+        done(status, {&value, status.ok() ? 1U : 0U});
+      });
+    }
+    Status status;
+    size_t size = 0;
+    for (const std::string_view key : keys) {
+      if (status.ok()) status = ValidateKey(key);
+      size += sizeof(std::string) + key.size();
+    }
+    status = Admit(status, size);
+    if (!status.ok() || keys.empty()) return AnswerEmpty(std::move(done), status);
+    reads_.Add<client::MultiGet>(keys, Allowance::Share(allowance_, size), std::move(done)).Start();
+  }
+
+  void Scan(const ScanQuery& query, ScanCallback done) override {
+    // Further bytes cannot change how a bound compares with any valid key.
+    constexpr size_t kBoundSizeMax = kKeySizeMax + 1;
+    Bounds interval{std::string(query.start.substr(0, kBoundSizeMax)),
+                    std::string(query.end.substr(0, kBoundSizeMax))};
+    const size_t size = interval.start.size() + interval.end.size();
+    const Status status = Admit({}, size);
+    if (!status.ok() || interval.empty() || query.limit == 0) {
+      return AnswerEmpty(std::move(done), status);
+    }
+    reads_
+        .Add<client::Scan>(std::move(interval), query, Allowance::Share(allowance_, size),
+                           std::move(done))
+        .Start();
+  }
+
+  bool idle() const override { return allowance_.unused() && answers_.empty(); }
+
+ private:
+  void Write(std::span<const Operation> steps, Writes::Callback done) {
+    const Status validity = wire::Validate(steps);
+    const size_t size = validity.ok() ? Writes::SizeOf(steps) : 0;
+    const Status status = Admit(validity, size);
+    if (status.ok()) return writes_.Start(steps, size, allowance_, std::move(done));
+    AnswerLater([done = std::move(done), status]() mutable { Writes::Run(done, status); });
+  }
+
+  Status Admit(Status validity, size_t size) const {
+    if (!validity.ok()) return validity;
+    if (!has_addresses_) return {Status::Code::kInvalid, "the client was given no node's address"};
+    return allowance_.HasRoom(size) ? Status{} : Allowance::kExhausted;
+  }
+
+  template <class Callback>
+  void AnswerEmpty(Callback done, Status status) {
+    AnswerLater([done = std::move(done), status] { done(status, {}); });
+  }
+
+  // In the next turn, so that a callback that always tries again cannot starve the loop.
+  void AnswerLater(Task answer) {
+    if (answers_.empty()) answer_timer_.After(0ns);
+    answers_.push_back(std::move(answer));
+  }
+
+  const bool has_addresses_;
+  Allowance allowance_;
+  Dispatcher dispatcher_;
+  Writes writes_;
+  Reads reads_;
+  std::vector<Task> answers_;  // Emptied in every turn.
+  io::Timer answer_timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<Router> MakeRouter(io::Loop& loop, const std::vector<std::string>& addresses) {
+  return std::make_unique<LoopRouter>(loop, addresses);
+}
+
+}  // namespace weir::client

@@ -1,0 +1,238 @@
+#include "client/writes.h"
+
+#include "base/counter.h"
+#include "base/hash.h"
+#include "wire/operations.h"
+
+namespace weir::client {
+namespace {
+
+using rpc::Code;
+
+constexpr Duration kRefusedPatience = 1s;
+constexpr Duration kUncertainPatience = 5s;
+// How far a range's floor for all clients trails its owner's clock.
+constexpr uint64_t kHorizonLagNs = Duration(30s).count();
+
+Counter unknown_writes("weir_client_unknown_writes_total",
+                       "Writes whose outcome was never learnt.");
+
+}  // namespace
+
+class Writes::Write final : public Errand {
+ public:
+  Write(Writes& writes, std::span<const Operation> steps, size_t size, Allowance& allowance,
+        Callback done)
+      : Errand({kRefusedPatience, kUncertainPatience}),
+        writes_(writes),
+        share_(allowance, size),
+        done_(std::move(done)),
+        step_count_(steps.size()) {
+    bytes_.Reserve(size);
+    bytes_.Append(steps.front().key);
+    for (const Operation& step : steps) wire::EncodeOperation(bytes_, step);
+    key_ = bytes_.view().substr(0, steps.front().key.size());
+  }
+
+ private:
+  friend class Writes;
+
+  bool Prepare(const Link& link) override {
+    if (before_ != nullptr && !MayFollow(*before_, link)) return false;
+    return !stale_ || TryRenumber();
+  }
+
+  // Sending sooner would be safe, but would only earn a kOutOfOrder.
+  bool MayFollow(const Write& before, const Link& link) const {
+    if (out_of_order_ && before.number_ == sent_after_ && before.attempt_ < attempt_) return false;
+    return before.given_up_ || before.in_flight_to() == &link;
+  }
+
+  // The whole rest of the chain must move with this write, so all of it must have been refused.
+  bool TryRenumber() {
+    for (const Write* write = this; write != nullptr; write = write->behind_) {
+      if (write->uncertain_ || write->overtaken_) {
+        patience_.waiting = 0ns;
+        writes_.dispatcher_.Wake();
+        return false;
+      }
+      if (write->in_flight_to() != nullptr) return false;
+    }
+    writes_.Renumber(*this);
+    return true;
+  }
+
+  rpc::Caller::CallId Send(rpc::Caller& caller) override {
+    attempt_ = ++writes_.attempt_count_;
+    sent_after_ = before_ != nullptr ? before_->number_ : number_;
+    out_of_order_ = false;
+    return caller.Call(wire::Write{.client = writes_.client_,
+                                   .number = number_,
+                                   .floor_distance = number_ - writes_.unresolved_.front().number_,
+                                   .after_distance = number_ - sent_after_,
+                                   .operations = bytes_.view().substr(key_.size())},
+                       [this](const auto& result) { OnAnswer(result); });
+  }
+
+  void OnAnswer(const rpc::Result<wire::Write::Reply>& result) {
+    Code code = result.code;
+    if (result.ok() &&
+        !wire::DecodeOutcomes(result.reply.outcomes, step_count_, writes_.outcomes_)) {
+      code = Code::kLost;
+    }
+    Dispatcher& dispatcher = writes_.dispatcher_;
+    dispatcher.Answered(*this, code);
+    if (code == Code::kOk) {
+      dispatcher.Finish(*this);
+      overtaken_ = true;
+      return End({}, writes_.outcomes_);
+    }
+    if (!uncertain_ && (IsFinal(code) || (code == Code::kOutOfOrder && shed_))) {
+      if (code == Code::kBusy && was_out_of_order_) ShedRestOfChain();
+      dispatcher.Finish(*this);
+      return End(ToStatus(code, IsFinal(code) ? result.detail : ""));
+    }
+    if (code == Code::kOutOfOrder) out_of_order_ = was_out_of_order_ = true;
+    if (code == Code::kStaleNumber) {
+      writes_.RaiseNumbersPast(result.detail);
+      stale_ = !uncertain_;
+    }
+    dispatcher.Retry(*this, code, result.detail);
+  }
+
+  // A busy owner refuses only a chain's first write as kBusy, and the rest as kOutOfOrder. Once
+  // that has happened twice, resending the rest for each further refusal would add to the overload.
+  void ShedRestOfChain() {
+    for (Write* write = behind_; write != nullptr && !write->shed_; write = write->behind_) {
+      write->shed_ = true;
+    }
+  }
+
+  void OnUncertain() override {
+    uncertain_ = true;
+    patience_.waiting = patience_.total;
+  }
+
+  void OnGivenUp(Code code, std::string_view why) override {
+    if (!uncertain_) return End(ToStatus(code, why));
+    unknown_writes.Add();
+    given_up_ = true;
+    End({Status::Code::kUnknown, why});
+  }
+
+  // May destroy this write.
+  void End(Status status, std::span<const Outcome> outcomes = {}) {
+    Callback done = std::move(done_);
+    Writes& writes = writes_;
+    share_.Return();
+    if (given_up_) {
+      bytes_ = {};
+      writes.dispatcher_.Wake();
+    } else {
+      writes.Remove(*this);
+    }
+    writes.AdvanceFloor();
+    Run(done, status, outcomes);
+  }
+
+  Writes& writes_;
+  Allowance::Share share_;
+  Callback done_;
+  Buffer bytes_;  // The first key, then the encoded steps.
+  size_t step_count_;
+  std::list<Write>::iterator place_;
+  uint64_t number_ = 0;
+  uint64_t group_ = 0;
+  Write* before_ = nullptr;
+  Write* behind_ = nullptr;
+
+  // Of the last attempt: its place among all of this client's, and the number that it followed.
+  uint64_t attempt_ = 0;
+  uint64_t sent_after_ = 0;
+  bool out_of_order_ = false;
+
+  bool was_out_of_order_ = false;
+  bool shed_ = false;
+  bool stale_ = false;      // It needs a new number, and may have one.
+  bool uncertain_ = false;  // Some attempt may take effect.
+  bool overtaken_ = false;  // It or a later write of its chain was acknowledged.
+  bool given_up_ = false;   // It ended as kUnknown, and stays until the floor passes it.
+};
+
+Writes::Writes(io::Loop& loop, Dispatcher& dispatcher)
+    : loop_(loop), dispatcher_(dispatcher), client_(loop.Random()) {}
+
+Writes::~Writes() = default;
+
+size_t Writes::SizeOf(std::span<const Operation> steps) {
+  // Covers a step's tags and lengths, and the room that the encoder asks for ahead.
+  constexpr size_t kStepOverhead = 12 + kVarintSizeMax;
+  size_t size = steps.front().key.size();
+  for (const Operation& step : steps) {
+    size += kStepOverhead + step.key.size() + step.value.size() + step.expected.size();
+  }
+  return size;
+}
+
+void Writes::Start(std::span<const Operation> steps, size_t size, Allowance& allowance,
+                   Callback done) {
+  Write& write = unresolved_.emplace_back(*this, steps, size, allowance, std::move(done));
+  write.place_ = std::prev(unresolved_.end());
+  write.number_ = NextNumber();
+  write.group_ = Hash(GroupOf(steps.front().key));
+  write.before_ = std::exchange(chain_ends_[write.group_], &write);
+  if (write.before_ != nullptr) write.before_->behind_ = &write;
+  dispatcher_.Start(write);
+}
+
+void Writes::Run(Callback& done, Status status, std::span<const Outcome> outcomes) {
+  std::visit(Overloaded{[&](WriteCallback& callback) { callback(status); },
+                        [&](TransactionCallback& callback) { callback(status, outcomes); }},
+             done);
+}
+
+uint64_t Writes::NextNumber() {
+  last_number_ = std::max(last_number_ + 1, loop_.WallTime() + clock_offset_);
+  return last_number_;
+}
+
+void Writes::RaiseNumbersPast(std::string_view stale_detail) {
+  Fixed64 floor;
+  // No clock reads that much, and numbers that followed it could wrap around.
+  if (!Decode(stale_detail, floor) || floor > uint64_t{INT64_MAX}) return;
+  const uint64_t owners_time = floor + kHorizonLagNs;
+  const uint64_t own_time = loop_.WallTime();
+  if (owners_time > own_time) clock_offset_ = std::max(clock_offset_, owners_time - own_time);
+}
+
+void Writes::Renumber(Write& first) {
+  for (Write* write = &first; write != nullptr; write = write->behind_) {
+    write->number_ = NextNumber();
+    write->stale_ = false;
+    unresolved_.splice(unresolved_.end(), unresolved_, write->place_);
+  }
+  AdvanceFloor();
+}
+
+void Writes::Remove(Write& write) {
+  if (write.before_ != nullptr) {
+    write.before_->behind_ = write.behind_;
+    write.before_->overtaken_ |= write.overtaken_;
+    if (write.before_->in_flight_to() == nullptr) dispatcher_.Wake();
+  }
+  if (write.behind_ != nullptr) {
+    write.behind_->before_ = write.before_;
+    if (write.behind_->in_flight_to() == nullptr) dispatcher_.Wake();
+  } else if (write.before_ != nullptr) {
+    chain_ends_[write.group_] = write.before_;
+  } else {
+    chain_ends_.erase(write.group_);
+  }
+  unresolved_.erase(write.place_);
+}
+
+void Writes::AdvanceFloor() {
+  while (!unresolved_.empty() && unresolved_.front().given_up_) Remove(unresolved_.front());
+}
+
+}  // namespace weir::client

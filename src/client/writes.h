@@ -1,0 +1,56 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+#include <variant>
+
+#include "client/allowance.h"
+#include "client/dispatcher.h"
+
+namespace weir::client {
+
+// Numbers a client's writes and retries them, so that each is applied at most once and those of one
+// group in the order of issue. See wire::Write for what owners do with the numbers.
+//
+// 1. Numbers rise along each group's chain of unresolved writes, and every attempt names the write
+//    before it in the chain.
+// 2. A write leaves its chain only once it cannot land behind a later one: it was acknowledged,
+//    every attempt was refused, or the floor that later attempts carry has passed it.
+// 3. A write gets a new number only if every attempt under the old one was refused.
+class Writes {
+ public:
+  using Callback = std::variant<WriteCallback, TransactionCallback>;
+
+  Writes(io::Loop& loop, Dispatcher& dispatcher);
+  ~Writes();
+
+  // Requires steps that passed wire::Validate(), and `size` from SizeOf().
+  void Start(std::span<const Operation> steps, size_t size, Allowance& allowance, Callback done);
+  static size_t SizeOf(std::span<const Operation> steps);
+
+  static void Run(Callback& done, Status status, std::span<const Outcome> outcomes = {});
+
+ private:
+  class Write;
+
+  uint64_t NextNumber();
+  void RaiseNumbersPast(std::string_view stale_detail);
+  void Renumber(Write& first);
+  void Remove(Write& write);
+  void AdvanceFloor();
+
+  io::Loop& loop_;
+  Dispatcher& dispatcher_;
+  const uint64_t client_;
+  uint64_t last_number_ = 0;
+  uint64_t clock_offset_ = 0;
+  uint64_t attempt_count_ = 0;
+  // By number. The first is still awaited, and its number is the floor.
+  std::list<Write> unresolved_;
+  // The end of each chain, by the hash of its group. A collision only makes a write wait.
+  absl::flat_hash_map<uint64_t, Write*> chain_ends_;
+  std::vector<Outcome> outcomes_;
+};
+
+}  // namespace weir::client
