@@ -1,0 +1,70 @@
+#include "resp/glob.h"
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+
+namespace weir::resp {
+namespace {
+
+bool TakeIf(std::string_view& pattern, char expected) {
+  if (!pattern.starts_with(expected)) return false;
+  pattern.remove_prefix(1);
+  return true;
+}
+
+uint8_t TakeLiteral(std::string_view& pattern) {
+  if (pattern.size() > 1) TakeIf(pattern, '\\');
+  const char literal = pattern.front();
+  pattern.remove_prefix(1);
+  return literal;
+}
+
+// Takes one element other than '*', and tells whether it matches the byte.
+bool TakeElement(std::string_view& pattern, uint8_t byte) {
+  if (TakeIf(pattern, '?')) return true;
+  if (!TakeIf(pattern, '[')) return TakeLiteral(pattern) == byte;
+  const bool negated = TakeIf(pattern, '^');
+  bool listed = false;
+  while (!pattern.empty() && !TakeIf(pattern, ']')) {
+    const uint8_t from = TakeLiteral(pattern);
+    const bool is_span = pattern.size() > 1 && pattern[1] != ']' && TakeIf(pattern, '-');
+    const uint8_t to = is_span ? TakeLiteral(pattern) : from;
+    listed |= byte >= std::min(from, to) && byte <= std::max(from, to);
+  }
+  return listed != negated;
+}
+
+}  // namespace
+
+bool GlobMatches(std::string_view pattern, std::string_view text) {
+  // Only the latest star ever needs to take more: it can stand in for any earlier one.
+  std::optional<std::string_view> after_star;
+  std::string_view text_at_star;
+  while (!text.empty()) {
+    if (TakeIf(pattern, '*')) {
+      if (pattern.empty()) return true;
+      after_star = pattern;
+      text_at_star = text;
+    } else if (!pattern.empty() && TakeElement(pattern, text.front())) {
+      text.remove_prefix(1);
+    } else if (after_star) {
+      text_at_star.remove_prefix(1);
+      pattern = *after_star;
+      text = text_at_star;
+    } else {
+      return false;
+    }
+  }
+  return pattern.find_first_not_of('*') == std::string_view::npos;
+}
+
+std::string GlobPrefix(std::string_view pattern) {
+  std::string prefix;
+  while (!pattern.empty() && pattern[0] != '*' && pattern[0] != '?' && pattern[0] != '[') {
+    prefix += static_cast<char>(TakeLiteral(pattern));
+  }
+  return prefix;
+}
+
+}  // namespace weir::resp

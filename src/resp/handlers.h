@@ -1,0 +1,45 @@
+#pragma once
+
+#include "resp/commands.h"
+
+// The functions that the table of commands names.
+namespace weir::resp::handlers {
+
+// key_commands.cc
+void Get(const Call& call);
+void Set(const Call& call);
+void Del(const Call& call);
+void Exists(const Call& call);
+void Mget(const Call& call);
+void Mset(const Call& call);
+void Multi(const Call& call);
+void Exec(const Call& call);
+void Discard(const Call& call);
+
+// scan_commands.cc
+void Range(const Call& call);
+void Scan(const Call& call);
+
+// session_commands.cc
+void Auth(const Call& call);
+void Hello(const Call& call);
+void Client(const Call& call);
+void Select(const Call& call);
+void Reset(const Call& call);
+void Quit(const Call& call);
+void Ping(const Call& call);
+void Echo(const Call& call);
+
+// server_commands.cc
+void Info(const Call& call);
+void Config(const Call& call);
+void Commands(const Call& call);
+
+// The release of Redis whose replies these follow. Clients choose what to send by it.
+inline constexpr std::string_view kRedisVersion = "7.0.0";
+
+void FailArity(const Call& call, std::string_view name);
+void FailOption(const Call& call, std::string_view option);
+void FailSubcommand(const Call& call);
+
+}  // namespace weir::resp::handlers

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "io/loop.h"
+#include "resp/request.h"
+#include "resp/window.h"
+#include "weir/store.h"
+
+namespace weir::resp {
+
+// Passes one connection's requests to the store as early as the order of each key allows, and
+// writes the replies in the order of the requests.
+//
+//  1. A request waits until its predecessors, the earlier ones on its keys, have settled.
+//  2. But a write need not wait for a write that has been sent, because the store orders those.
+//  3. And a GET may ride on the plain SET or the GET just ahead of it, if it had arrived before
+//     that was sent: it takes effect at the same instant, which then lies between the GET's own
+//     arrival and its reply. A write need not wait for the riders of a SET either.
+//
+// It must outlive the store's callbacks: destroy it only when it is empty.
+class Pipeline {
+ public:
+  class Sink {
+   public:
+    virtual Buffer& Output() = 0;
+    // Some replies were written. It must not call Submit() or destroy the pipeline.
+    virtual void OnReplies() = 0;
+
+   protected:
+    ~Sink() = default;
+  };
+
+  Pipeline(io::Loop& loop, Store& store, RequestPool& pool, Sink& sink)
+      : loop_(loop), store_(store), pool_(pool), sink_(sink) {}
+
+  // Says that all requests submitted until the next call have already arrived.
+  void BeginBatch() { ++batch_; }
+  void Submit(std::unique_ptr<Request> submitted);
+
+  bool empty() const { return window_.empty(); }
+  // Whether another request may be submitted. Requests and replies, those still to come counted
+  // at an estimate, should stay within `size_max`.
+  bool HasRoom(size_t size_max) const {
+    return window_.size() < kRequestCountMax && window_.scan_count() < kScanCountMax &&
+           held_size_ < size_max;
+  }
+
+ private:
+  static constexpr size_t kRequestCountMax = 1024;
+  static constexpr size_t kScanCountMax = 64;
+
+  void Advance();
+  void Review(Request& request);
+  bool LetsWritesPass(Request::Number number);
+  void TryToRide(Request& read);
+  void FinishRide(Request& rider);
+
+  void Send(Request& request);
+  void SendMultiGet(Request& request);
+  void SendScan(Request& request);
+  void OnOutcomes(Request& request, Status status, std::span<const Outcome> outcomes);
+  template <class WriteReply>
+  void OnAnswer(Request& request, Status status, WriteReply write_reply);
+
+  void Finish(Request& request, size_t reply_size);
+  void Charge(Request& request, size_t reply_size);
+  void Retire();
+
+  io::Loop& loop_;
+  Store& store_;
+  RequestPool& pool_;
+  Sink& sink_;
+
+  Window window_;
+  // The requests that have predecessors, in order. Nothing is retired before they have been
+  // reviewed, so a rider's leader is always there.
+  std::vector<Request*> followers_;
+  bool advance_due_ = false;
+  uint64_t batch_ = 0;
+
+  size_t held_size_ = 0;
+  size_t answered_size_ = 0;  // Of the replies that wait for earlier ones.
+  size_t expected_value_size_ = kValueSizeMax;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir::resp

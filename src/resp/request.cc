@@ -1,0 +1,82 @@
+#include "resp/request.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "base/types.h"
+#include "wire/operations.h"
+
+namespace weir::resp {
+namespace {
+
+constexpr size_t kSpareCountMax = 8192;
+constexpr size_t kSpareSizeMax = 8 * kKiB;
+
+void MoveTo(char*& room, std::string_view& bytes) {
+  if (!bytes.empty()) std::memcpy(room, bytes.data(), bytes.size());
+  bytes = {room, bytes.size()};
+  room += bytes.size();
+}
+
+}  // namespace
+
+void Request::Prepare() {
+  if (plan.scan) {
+    kind = Kind::kScan;
+    value_count = 1;
+    return;
+  }
+  size_t size = 0;
+  bool writes = false;
+  for (const Operation& step : plan.steps) {
+    size += step.key.size() + step.value.size() + step.expected.size();
+    writes |= step.kind != Operation::Kind::kRead;
+    value_count += step.kind == Operation::Kind::kRead || step.report == Operation::Report::kValue;
+    key_hashes.push_back(Hash(step.key));
+  }
+  char* room = bytes.Extend(size);
+  for (Operation& step : plan.steps) {
+    MoveTo(room, step.key);
+    MoveTo(room, step.value);
+    MoveTo(room, step.expected);
+  }
+  plan.kept_words.clear();
+  const Operation& first = plan.steps.front();
+  least_key = greatest_key = first.key;
+  for (const Operation& step : std::span(plan.steps).subspan(1)) {
+    least_key = std::min(least_key, step.key);
+    greatest_key = std::max(greatest_key, step.key);
+  }
+  if (plan.steps.size() > 1) {
+    kind = writes ? Kind::kTransact : Kind::kMultiGet;
+  } else if (!writes) {
+    kind = Kind::kGet;
+  } else {
+    kind =
+        first.kind == Operation::Kind::kPut && wire::IsBlind(first) ? Kind::kPut : Kind::kTransact;
+  }
+}
+
+std::unique_ptr<Request> RequestPool::Take() {
+  if (spare_.empty()) return std::make_unique<Request>();
+  std::unique_ptr<Request> request = std::move(spare_.back());
+  spare_.pop_back();
+  return request;
+}
+
+void RequestPool::Return(std::unique_ptr<Request> request) {
+  const size_t size = request->bytes.capacity() + request->reply.capacity() +
+                      request->plan.literals.capacity() +
+                      request->plan.steps.capacity() * sizeof(Operation) +
+                      request->plan.parts.capacity() * sizeof(Part);
+  if (size > kSpareSizeMax || spare_.size() == kSpareCountMax) return;
+  request->plan.Clear();
+  request->reply.Clear();
+  request->bytes.Clear();
+  request->key_hashes.clear();
+  request->value_count = 0;
+  request->overtaken = false;
+  spare_.push_back(std::move(request));
+}
+
+}  // namespace weir::resp
