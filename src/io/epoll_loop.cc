@@ -132,11 +132,11 @@ void EpollLoop::ReportStall(Duration length) {
 }
 
 Watcher::~Watcher() {
-  Exchange(Descriptor());
+  Exchange(FileDescriptor());
   loop_.watchers_.Remove(id_);
 }
 
-Descriptor Watcher::Exchange(Descriptor socket) {
+FileDescriptor Watcher::Exchange(FileDescriptor socket) {
   if (watched_) epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, socket_.get(), nullptr);
   watched_.reset();
   return std::exchange(socket_, std::move(socket));

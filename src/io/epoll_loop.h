@@ -50,7 +50,7 @@ class EpollLoop final : public EventLoop {
   void ReportStall(Duration length);
 
   const Credentials credentials_;
-  Descriptor epoll_;
+  FileDescriptor epoll_;
   SlotTable<Watcher*> watchers_;
   std::vector<uint64_t> dirty_;
   std::array<epoll_event, kEventCountMax> events_{};
@@ -76,10 +76,10 @@ class Watcher {
   virtual void Flush() {}
 
   EpollLoop& loop() const { return loop_; }
-  const Descriptor& socket() const { return socket_; }
+  const FileDescriptor& socket() const { return socket_; }
 
   // Stops watching the present socket, and returns it.
-  Descriptor Exchange(Descriptor socket);
+  FileDescriptor Exchange(FileDescriptor socket);
   // Errors and hang-ups are reported whatever `events` says.
   absl::Status Watch(uint32_t events);
 
@@ -97,7 +97,7 @@ class Watcher {
 
   EpollLoop& loop_;
   const uint64_t id_;
-  Descriptor socket_;
+  FileDescriptor socket_;
   std::optional<uint32_t> watched_;
   bool dirty_ = false;
 };

@@ -22,7 +22,7 @@ class Inbox {
   // The rest is for the loop's thread.
 
   // Watch it edge-triggered; it is never read.
-  const Descriptor& doorbell() const { return doorbell_; }
+  const FileDescriptor& doorbell() const { return doorbell_; }
   // False if tasks are waiting. Otherwise the next Post() rings the doorbell.
   bool PrepareToSleep();
   // Runs the tasks posted so far.
@@ -38,7 +38,7 @@ class Inbox {
   template <class Visit>
   void Drain(Visit visit);
 
-  Descriptor doorbell_;
+  FileDescriptor doorbell_;
   uint64_t sleep_count_ = 0;
   // Owns the chain of letters.
   alignas(64) std::atomic<Letter*> newest_ = nullptr;

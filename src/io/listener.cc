@@ -25,7 +25,7 @@ using Choose = std::function<Destination(const Listener::Guest&)>;
 class Acceptor final : Watcher {
  public:
   // Without credentials there is no handshake.
-  Acceptor(EpollLoop& loop, Descriptor socket, std::optional<Credentials> credentials,
+  Acceptor(EpollLoop& loop, FileDescriptor socket, std::optional<Credentials> credentials,
            Choose choose)
       : Watcher(loop),
         port_(LocalAddress(socket).port()),
@@ -45,8 +45,8 @@ class Acceptor final : Watcher {
     for (size_t i = 0; i < kAcceptsPerTurn; ++i) {
       if (callers_.size() >= kHandshakeCountMax) return Rest();
       SocketAddress address{.size = sizeof(sockaddr_storage)};
-      Descriptor accepted(accept4(socket().get(), reinterpret_cast<sockaddr*>(&address.storage),
-                                  &address.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      FileDescriptor accepted(accept4(socket().get(), reinterpret_cast<sockaddr*>(&address.storage),
+                                      &address.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (accepted) {
         Welcome(std::move(accepted), address);
       } else if (errno == EAGAIN) {
@@ -68,7 +68,7 @@ class Acceptor final : Watcher {
     if (!Watch(EPOLLIN).ok()) rest_timer_.After(kRestLength);
   }
 
-  void Welcome(Descriptor socket, const SocketAddress& address) {
+  void Welcome(FileDescriptor socket, const SocketAddress& address) {
     if (!credentials_) {
       TuneConnection(socket, /*own_protocol=*/false);
       return HandOver(choose_({}), std::move(socket), std::nullopt);
@@ -81,7 +81,7 @@ class Acceptor final : Watcher {
     caller.opener->Accept(std::move(socket));
   }
 
-  void OnGreeted(uint64_t id, absl::StatusOr<Descriptor> socket) {
+  void OnGreeted(uint64_t id, absl::StatusOr<FileDescriptor> socket) {
     const Caller& caller = *callers_.Find(id);
     const absl::Status status =
         socket.ok() ? Admit(caller.opener->handshake(), *std::move(socket)) : socket.status();
@@ -93,7 +93,7 @@ class Acceptor final : Watcher {
     callers_.Remove(id);
   }
 
-  absl::Status Admit(const Handshake& handshake, Descriptor socket) {
+  absl::Status Admit(const Handshake& handshake, FileDescriptor socket) {
     const auto [service, lane] = handshake.purpose();
     Destination destination;
     if (handshake.admission().ok()) destination = choose_({service, lane, handshake.trusted()});
@@ -104,7 +104,8 @@ class Acceptor final : Watcher {
     return handshake.admission();
   }
 
-  static void HandOver(Destination destination, Descriptor socket, std::optional<Service> service) {
+  static void HandOver(Destination destination, FileDescriptor socket,
+                       std::optional<Service> service) {
     if (destination.loop == nullptr) return;
     EpollLoop& loop = EpollLoop::Of(*destination.loop);
     loop.Post([&loop, accept = std::move(destination.accept), socket = std::move(socket),
@@ -130,7 +131,7 @@ class Acceptor final : Watcher {
 // Listens at once, but sets up its acceptor on the loop's thread, which may be running already.
 class SocketListener final : public Listener {
  public:
-  SocketListener(EventLoop& loop, Descriptor socket, std::optional<Credentials> credentials,
+  SocketListener(EventLoop& loop, FileDescriptor socket, std::optional<Credentials> credentials,
                  Choose choose)
       : port_(LocalAddress(socket).port()), socket_(std::move(socket)) {
     loop.Post(lifetime_.Guard(
@@ -143,7 +144,7 @@ class SocketListener final : public Listener {
 
  private:
   const uint16_t port_;
-  Descriptor socket_;
+  FileDescriptor socket_;
   std::optional<Acceptor> acceptor_;
   Lifetime lifetime_;
 };

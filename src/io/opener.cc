@@ -30,7 +30,7 @@ void Opener::Dial(const std::string& address) {
   });
 }
 
-void Opener::Accept(Descriptor socket) {
+void Opener::Accept(FileDescriptor socket) {
   Exchange(std::move(socket));
   if (absl::Status status = OnConnected(); !status.ok()) FailSoon(std::move(status));
 }
@@ -94,14 +94,14 @@ absl::Status Opener::Receive() {
 }
 
 void Opener::FailSoon(absl::Status reason) {
-  Exchange(Descriptor());
+  Exchange(FileDescriptor());
   failure_ = std::move(reason);
   timer_.After(0ns);
 }
 
 void Opener::Finish(absl::Status outcome) {
   Done done = std::move(done_);
-  if (outcome.ok()) return done(Exchange(Descriptor()));
+  if (outcome.ok()) return done(Exchange(FileDescriptor()));
   done(std::move(outcome));
 }
 

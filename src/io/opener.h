@@ -12,13 +12,13 @@ namespace weir::io {
 class Opener final : Watcher {
  public:
   // Called once, in a later turn. It must destroy the opener.
-  using Done = absl::AnyInvocable<void(absl::StatusOr<Descriptor>)>;
+  using Done = absl::AnyInvocable<void(absl::StatusOr<FileDescriptor>)>;
 
   Opener(EpollLoop& loop, std::optional<Handshake> handshake, Done done);
 
   // Call one of these, once. Accepting requires a handshake.
   void Dial(const std::string& address);
-  void Accept(Descriptor socket);
+  void Accept(FileDescriptor socket);
 
   const Handshake& handshake() const { return *handshake_; }
 

@@ -24,12 +24,12 @@ const sockaddr_in6& AsV6(const SocketAddress& address) {
   return *reinterpret_cast<const sockaddr_in6*>(&address.storage);
 }
 
-void SetOption(const Descriptor& socket, int level, int name, int value) {
+void SetOption(const FileDescriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof value);
 }
 
-Descriptor NewSocket(const SocketAddress& address) {
-  Descriptor created(
+FileDescriptor NewSocket(const SocketAddress& address) {
+  FileDescriptor created(
       socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   // On outgoing sockets too, so that their ports never keep a restarting node from listening.
   if (created) SetOption(created, SOL_SOCKET, SO_REUSEADDR, 1);
@@ -64,7 +64,7 @@ absl::StatusOr<std::vector<SocketAddress>> LookUp(const std::string& address, in
 
 }  // namespace
 
-Descriptor::~Descriptor() {
+FileDescriptor::~FileDescriptor() {
   if (number_ >= 0) close(number_);
 }
 
@@ -92,9 +92,9 @@ absl::StatusOr<std::vector<SocketAddress>> ResolveNumeric(const std::string& add
   return LookUp(address, AI_NUMERICHOST);
 }
 
-absl::StatusOr<Descriptor> Listen(const SocketAddress& address) {
+absl::StatusOr<FileDescriptor> Listen(const SocketAddress& address) {
   constexpr int kBacklog = 16384;
-  Descriptor socket = NewSocket(address);
+  FileDescriptor socket = NewSocket(address);
   if (!socket || bind(socket.get(), address.get(), address.size) != 0 ||
       listen(socket.get(), kBacklog) != 0) {
     return SocketError(errno);
@@ -102,8 +102,8 @@ absl::StatusOr<Descriptor> Listen(const SocketAddress& address) {
   return socket;
 }
 
-absl::StatusOr<Descriptor> StartConnecting(const SocketAddress& address) {
-  Descriptor socket = NewSocket(address);
+absl::StatusOr<FileDescriptor> StartConnecting(const SocketAddress& address) {
+  FileDescriptor socket = NewSocket(address);
   if (!socket ||
       (connect(socket.get(), address.get(), address.size) != 0 && errno != EINPROGRESS)) {
     return SocketError(errno);
@@ -111,19 +111,19 @@ absl::StatusOr<Descriptor> StartConnecting(const SocketAddress& address) {
   return socket;
 }
 
-int PendingError(const Descriptor& socket) {
+int PendingError(const FileDescriptor& socket) {
   int error = 0;
   socklen_t size = sizeof error;
   return getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size) == 0 ? error : errno;
 }
 
-SocketAddress LocalAddress(const Descriptor& socket) {
+SocketAddress LocalAddress(const FileDescriptor& socket) {
   SocketAddress address{.size = sizeof(sockaddr_storage)};
   getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.size);
   return address;
 }
 
-void TuneConnection(const Descriptor& socket, bool own_protocol) {
+void TuneConnection(const FileDescriptor& socket, bool own_protocol) {
   SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, own_protocol ? 5 : 60);

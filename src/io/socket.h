@@ -11,15 +11,15 @@
 namespace weir::io {
 
 // Owns a file descriptor.
-class Descriptor {
+class FileDescriptor {
  public:
-  explicit Descriptor(int number = -1) : number_(number) {}
-  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
-  Descriptor& operator=(Descriptor other) noexcept {
+  explicit FileDescriptor(int number = -1) : number_(number) {}
+  FileDescriptor(FileDescriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  FileDescriptor& operator=(FileDescriptor other) noexcept {
     std::swap(number_, other.number_);
     return *this;
   }
-  ~Descriptor();
+  ~FileDescriptor();
 
   int get() const { return number_; }
   explicit operator bool() const { return number_ >= 0; }
@@ -44,15 +44,15 @@ absl::StatusOr<std::vector<SocketAddress>> Resolve(const std::string& address);
 absl::StatusOr<std::vector<SocketAddress>> ResolveNumeric(const std::string& address);
 
 // All sockets are non-blocking.
-absl::StatusOr<Descriptor> Listen(const SocketAddress& address);
+absl::StatusOr<FileDescriptor> Listen(const SocketAddress& address);
 // The socket becomes writable when the attempt has ended; PendingError() says how.
-absl::StatusOr<Descriptor> StartConnecting(const SocketAddress& address);
-int PendingError(const Descriptor& socket);
-SocketAddress LocalAddress(const Descriptor& socket);
+absl::StatusOr<FileDescriptor> StartConnecting(const SocketAddress& address);
+int PendingError(const FileDescriptor& socket);
+SocketAddress LocalAddress(const FileDescriptor& socket);
 
 // Sends without delay, and has the kernel notice a peer that vanished. Weir's own peers always
 // read, so they get seconds. Others may leave replies unread for as long as they like.
-void TuneConnection(const Descriptor& socket, bool own_protocol);
+void TuneConnection(const FileDescriptor& socket, bool own_protocol);
 
 absl::Status SocketError(int error_number);
 

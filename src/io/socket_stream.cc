@@ -48,7 +48,7 @@ SocketStream::SocketStream(EpollLoop& loop, const std::string& address,
   opener_->Dial(address);
 }
 
-SocketStream::SocketStream(EpollLoop& loop, Descriptor socket, std::optional<Service> service)
+SocketStream::SocketStream(EpollLoop& loop, FileDescriptor socket, std::optional<Service> service)
     : Watcher(loop), traffic_(TrafficOf(service)), ever_connected_(true) {
   Exchange(std::move(socket));
 }
@@ -58,7 +58,7 @@ void SocketStream::Start(Receiver& receiver) {
   MarkDirty();
 }
 
-void SocketStream::OnOpened(absl::StatusOr<Descriptor> socket) {
+void SocketStream::OnOpened(absl::StatusOr<FileDescriptor> socket) {
   opener_.reset();
   if (!socket.ok()) return Close(socket.status());
   Exchange(*std::move(socket));
@@ -165,7 +165,7 @@ void SocketStream::OnWritable() {
 }
 
 void SocketStream::Close(const absl::Status& reason) {
-  Exchange(Descriptor());
+  Exchange(FileDescriptor());
   receiver_->OnClose(reason);
 }
 

@@ -10,7 +10,7 @@ class SocketStream final : public Stream, Watcher {
   // Dials. Without a purpose there is no handshake.
   SocketStream(EpollLoop& loop, const std::string& address, std::optional<Purpose> purpose);
   // Takes over a connection that is ready for payload.
-  SocketStream(EpollLoop& loop, Descriptor socket, std::optional<Service> service);
+  SocketStream(EpollLoop& loop, FileDescriptor socket, std::optional<Service> service);
 
   void Start(Receiver& receiver) override;
   Buffer& Output() override {
@@ -27,7 +27,7 @@ class SocketStream final : public Stream, Watcher {
   void OnEvents(uint32_t events) override;
   void Flush() override;
 
-  void OnOpened(absl::StatusOr<Descriptor> socket);
+  void OnOpened(absl::StatusOr<FileDescriptor> socket);
   void Read();
   void Offer(std::string_view bytes);
   void OfferRemainder();
