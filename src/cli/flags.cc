@@ -11,9 +11,7 @@ CLI::Option* AddParsedFlag(CLI::App& command, const std::string& name, Value& va
                            absl::StatusOr<Value> (*parse)(std::string_view),
                            std::string (*print)(Value)) {
   const auto set = [&value, name, parse](const std::string& text) {
-    const auto parsed = parse(text);
-    if (!parsed.ok()) throw CLI::ValidationError(name, std::string(parsed.status().message()));
-    value = *parsed;
+    value = FlagValue(name, parse(text));
   };
   CLI::Option* option = command.add_option_function<std::string>(name, set, help);
   return value == Value{} ? option : option->default_str(print(value));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/status/statusor.h>
+
 #include <CLI/CLI.hpp>
 #include <string>
 
@@ -13,5 +15,12 @@ CLI::Option* AddSizeFlag(CLI::App& command, const std::string& name, uint64_t& b
                          const std::string& help);
 CLI::Option* AddDurationFlag(CLI::App& command, const std::string& name, Duration& duration,
                              const std::string& help);
+
+// For a flag's callback: the value, or else a usage error that names the flag.
+template <class Value>
+Value FlagValue(const std::string& name, const absl::StatusOr<Value>& parsed) {
+  if (!parsed.ok()) throw CLI::ValidationError(name, std::string(parsed.status().message()));
+  return *parsed;
+}
 
 }  // namespace weir::cli
