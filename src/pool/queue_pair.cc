@@ -58,7 +58,9 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     Encode(Post({tag, 0, Verb::kFlush}), Verb::kFlush, Fixed64(handle));
   }
 
-  size_t unsent() const override { return link_ ? link_->channel.stream().unsent() : 0; }
+  size_t unsent() const override {
+    return link_ ? link_->batch.size() + link_->channel.stream().unsent() : 0;
+  }
 
  private:
   struct Posted {
@@ -67,20 +69,16 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     Verb verb = Verb::kRead;
   };
 
-  // A batch is built in place in the stream's output, which spares a copy of every WRITE.
-  struct OpenBatch {
-    size_t start = 0;
-    size_t verb_count = 0;
-    size_t transfer_size = 0;
-  };
-
   // All that ends with a connection.
   struct Link {
     Link(std::unique_ptr<io::Stream> stream, rpc::Channel::Receiver& receiver)
         : channel(std::move(stream), rpc::Channel::Role::kAsks, receiver) {}
 
     rpc::Channel channel;
-    std::optional<OpenBatch> batch;
+    // Not built in the stream's output, part of which may leave in the middle of a turn.
+    Buffer batch;
+    size_t batch_verb_count = 0;
+    size_t batch_transfer_size = 0;
     Fifo<Posted> posted;
     Fifo<Tag> flushes;          // Accepted, and waiting for the disk.
     Fifo<size_t> flush_counts;  // How many of those each batch has; never 0.
@@ -90,36 +88,29 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
   // Enters a verb in a batch with room for it, and returns where to encode it.
   Buffer& Post(const Posted& posted, size_t transfer_size = 0) {
     if (!link_) link_.emplace(loop_.Dial(endpoint_), static_cast<rpc::Channel::Receiver&>(*this));
-    Buffer& out = link_->channel.stream().Output();
-    std::optional<OpenBatch>& batch = link_->batch;
-    if (!batch) {
-      loop_.Defer(link_->lifetime.Guard([this] { EndTurn(); }));
-      StartBatch(out);
-    } else if (batch->verb_count == kBatchVerbsMax ||
-               (transfer_size > 0 && batch->transfer_size + transfer_size > kBatchBytesGoal)) {
-      FinishBatch(out);
-      StartBatch(out);
+    Link& link = *link_;
+    if (link.batch_verb_count == 0) {
+      loop_.Defer(link.lifetime.Guard([this] { EndTurn(); }));
+    } else if (link.batch_verb_count == kBatchVerbsMax ||
+               (transfer_size > 0 && link.batch_transfer_size + transfer_size > kBatchBytesGoal)) {
+      SendBatch();
     }
-    ++batch->verb_count;
-    batch->transfer_size += transfer_size;
-    link_->posted.Push(posted);
-    return out;
+    ++link.batch_verb_count;
+    link.batch_transfer_size += transfer_size;
+    link.posted.Push(posted);
+    return link.batch;
   }
 
-  void StartBatch(Buffer& out) {
-    link_->batch = OpenBatch{.start = out.size()};
-    out.Extend(sizeof(uint32_t));
-    Encode(out, kVerbFormatVersion);
-  }
-
-  void FinishBatch(Buffer& out) {
-    const size_t start = link_->batch->start;
-    Save(out.data() + start, static_cast<uint32_t>(out.size() - start - sizeof(uint32_t)));
-    link_->batch.reset();
+  void SendBatch() {
+    Link& link = *link_;
+    link.channel.Send(kVerbFormatVersion, link.batch.view());
+    link.batch.Clear();
+    if (link.batch.capacity() > 4 * kBatchBytesGoal) link.batch = Buffer();
+    link.batch_verb_count = link.batch_transfer_size = 0;
   }
 
   void EndTurn() {
-    FinishBatch(link_->channel.stream().Output());
+    SendBatch();
     if (link_->posted.size() + link_->flushes.size() > kIncompleteVerbsMax) Break();
   }
 

@@ -27,8 +27,6 @@ class Execution {
       : regions_(regions), batch_(batch), results_(results) {}
 
   BatchOutcome Run() {
-    uint8_t version = 0;
-    if (!batch_(version) || version != kVerbFormatVersion) return BatchOutcome::kMalformed;
     size_t verb_count = 0;
     for (; !batch_.done(); ++verb_count) {
       if (verb_count == kBatchVerbsMax || !RunVerb()) return BatchOutcome::kMalformed;
@@ -139,7 +137,12 @@ class Execution {
 
 }  // namespace
 
-BatchOutcome ExecuteBatch(Regions& regions, std::string_view batch, Buffer& results) {
+BatchOutcome ExecuteBatch(Regions& regions, std::string_view frame, Buffer& results) {
+  uint8_t version = 0;
+  std::string_view batch;
+  if (!Decode(frame, version, batch) || version != kVerbFormatVersion) {
+    return BatchOutcome::kMalformed;
+  }
   return Execution(regions, batch, results).Run();
 }
 

@@ -14,6 +14,6 @@ enum class BatchOutcome : uint8_t {
 };
 
 // Executes a batch's verbs in order, and appends their results.
-BatchOutcome ExecuteBatch(Regions& regions, std::string_view batch, Buffer& results);
+BatchOutcome ExecuteBatch(Regions& regions, std::string_view frame, Buffer& results);
 
 }  // namespace weir::pool
