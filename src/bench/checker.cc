@@ -1,0 +1,106 @@
+#include "bench/checker.h"
+
+#include <algorithm>
+
+namespace weir::bench {
+namespace {
+
+constexpr std::string_view kRefusedYetRead = "a refused write took effect";
+
+}  // namespace
+
+Version Checker::NewVersion() {
+  if (++last_version_ == kHasHistory) last_version_ = 1;
+  return last_version_;
+}
+
+Checker::Ticket Checker::BeginWrite(Slot slot, Version version) {
+  History& history = Open(slot);
+  history.writes.push_back({.version = version, .pins = 1});
+  ++history.pins;
+  return history.end() - 1;
+}
+
+Checker::Ticket Checker::BeginRead(Slot slot) {
+  History& history = Open(slot);
+  ++history.at(history.floor).pins;
+  ++history.pins;
+  return history.floor;
+}
+
+std::string_view Checker::EndWrite(Slot slot, Ticket ticket, Fate fate) {
+  History& history = Open(slot);
+  Write& write = history.at(ticket);
+  write.fate = fate;
+  if (fate == Fate::kAcknowledged) history.Raise(ticket);
+  if (fate == Fate::kStray && write.version != kAbsent) strays_.insert(write.version);
+  const bool wrong = fate == Fate::kRefused && write.seen;
+  Unpin(slot, history, ticket);
+  return wrong ? kRefusedYetRead : std::string_view();
+}
+
+std::string_view Checker::EndRead(Slot slot, Ticket ticket, Version seen) {
+  History& history = Open(slot);
+  const std::string_view wrong = Judge(history, ticket, seen);
+  Unpin(slot, history, ticket);
+  return wrong;
+}
+
+void Checker::CancelRead(Slot slot, Ticket ticket) { Unpin(slot, Open(slot), ticket); }
+
+Checker::History& Checker::Open(Slot slot) {
+  uint32_t& word = words_[slot];
+  if (word & kHasHistory) return histories_[word - kHasHistory];
+  if (free_histories_.empty()) {
+    free_histories_.push_back(histories_.size());
+    histories_.emplace_back();
+  }
+  History& history = histories_[free_histories_.back()];
+  history.writes.clear();
+  history.writes.push_back({.version = word, .fate = Fate::kAcknowledged});
+  history.first = history.floor = history.unused = 0;
+  word = kHasHistory + free_histories_.back();
+  free_histories_.pop_back();
+  return history;
+}
+
+// Only absence can match several writes. Taking the first assumes the least.
+std::string_view Checker::Judge(History& history, Ticket ticket, Version seen) const {
+  bool refused = false;
+  for (Ticket candidate = ticket; candidate != history.end(); ++candidate) {
+    Write& write = history.at(candidate);
+    if (write.version != seen) continue;
+    if (write.fate == Fate::kRefused) {
+      refused = true;
+      continue;
+    }
+    write.seen = true;
+    history.Raise(candidate);
+    return {};
+  }
+  if (strays_.contains(seen)) return {};
+  if (refused) return kRefusedYetRead;
+  if (seen == kAbsent) return "the key is missing";
+  if (history.at(ticket).version == kAbsent) return "the key should be absent";
+  return "the value is stale, or its write was refused";
+}
+
+void Checker::Unpin(Slot slot, History& history, Ticket ticket) {
+  --history.at(ticket).pins;
+  std::vector<Write>& writes = history.writes;
+  const uint32_t floor_index = history.floor - history.first;
+  const auto refused = [](const Write& write) { return write.fate == Fate::kRefused; };
+  if (--history.pins == 0 && std::all_of(writes.begin() + floor_index + 1, writes.end(), refused)) {
+    free_histories_.push_back(words_[slot] - kHasHistory);
+    words_[slot] = writes[floor_index].version;
+    return;
+  }
+  while (history.unused < floor_index && writes[history.unused].pins == 0) ++history.unused;
+  if (history.unused > writes.size() / 2) {
+    writes.erase(writes.begin(), writes.begin() + history.unused);
+    history.first += history.unused;
+    history.unused = 0;
+  }
+}
+
+}  // namespace weir::bench

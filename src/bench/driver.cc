@@ -1,0 +1,158 @@
+#include "bench/driver.h"
+
+#include <fmt/format.h>
+
+#include "base/keys.h"
+
+namespace weir::bench {
+namespace {
+
+Checker::Fate FateOf(const Status& status) {
+  if (status.ok()) return Checker::Fate::kAcknowledged;
+  if (status.code != Status::Code::kUnknown) return Checker::Fate::kRefused;
+  return status.message == kConnectionBroke ? Checker::Fate::kStray : Checker::Fate::kUnknown;
+}
+
+size_t KeyCount(const Request& request) {
+  return request.kind == kScan ? request.trips->trip_keys() : 1;
+}
+
+// The key that a scan should come to at this step.
+KeyNumber ScannedKey(const Request& scan, uint32_t step) {
+  return scan.trips->Sibling(scan.key, scan.reverse ? scan.trips->trip_keys() - 1 - step : step);
+}
+
+}  // namespace
+
+void WrongAnswers::Merge(const WrongAnswers& other) {
+  count.Add(other.count);
+  for (const std::string& example : other.examples) {
+    if (examples.size() < kExamplesMax) examples.push_back(example);
+  }
+}
+
+void Driver::Issue(const Request& request) {
+  const Id id = flights_.Add(Flight{.request = request});
+  Flight& flight = *flights_.Find(id);
+  backlog_ += KeyCount(request);
+  if (request.kind == kLookup) {
+    Lookup(id, flight);
+  } else if (request.kind == kScan) {
+    Scan(id, flight);
+  } else {
+    Write(id, flight);
+  }
+}
+
+std::vector<Request> Driver::Abandon() {
+  std::vector<Request> requests;
+  for (const Id id : flights_.Ids()) {
+    Flight& flight = *flights_.Find(id);
+    if (!std::exchange(flight.abandoned, true)) requests.push_back(flight.request);
+  }
+  backlog_ = 0;
+  return requests;
+}
+
+void Driver::Write(Id id, Flight& flight) {
+  Trips& trips = *flight.request.trips;
+  const KeyNumber key = flight.request.key;
+  const Version version = flight.request.kind == kWrite ? trips.checker().NewVersion() : kAbsent;
+  flight.claim.slot = trips.SlotOf(key);
+  flight.claim.ticket = trips.checker().BeginWrite(flight.claim.slot, version);
+
+  const std::string_view name = trips.Name(key);
+  const auto done = [this, id](Status status) { OnWritten(id, status); };
+  if (version == kAbsent) return store_.Erase(name, done);
+  const std::string_view value = values_.Make(trips.Salt(key), version);
+  flight.size = name.size() + value.size();
+  store_.Put(name, value, done);
+}
+
+void Driver::Lookup(Id id, Flight& flight) {
+  Trips& trips = *flight.request.trips;
+  flight.claim = BeginRead(trips, flight.request.key);
+  store_.Get(trips.Name(flight.request.key), [this, id](Status status, Value value) {
+    const Flight& answered = *flights_.Find(id);
+    EndRead(answered.request, answered.request.key, answered.claim, status, value);
+    Finish(id, answered, status);
+  });
+}
+
+void Driver::Scan(Id id, Flight& flight) {
+  const Request& request = flight.request;
+  Trips& trips = *request.trips;
+  flight.row_claims.reserve(trips.trip_keys());
+  for (uint32_t step = 0; step < trips.trip_keys(); ++step) {
+    flight.row_claims.push_back(BeginRead(trips, ScannedKey(request, step)));
+  }
+  const std::string start = trips.TripPrefix(request.key);
+  std::string end = start;
+  ++end.back();
+  store_.Scan({.start = start, .end = end, .reverse = request.reverse},
+              [this, id](Status status, std::span<const Row> rows) { OnRows(id, status, rows); });
+}
+
+void Driver::OnWritten(Id id, const Status& status) {
+  const Flight& flight = *flights_.Find(id);
+  Trips& trips = *flight.request.trips;
+  const std::string_view problem =
+      trips.checker().EndWrite(flight.claim.slot, flight.claim.ticket, FateOf(status));
+  if (!problem.empty()) Report(flight.request.kind, trips.Name(flight.request.key), problem);
+  Finish(id, flight, status);
+}
+
+// Walks the trip's keys beside the rows. A row that is out of place is never matched, and neither
+// is any after it.
+void Driver::OnRows(Id id, const Status& status, std::span<const Row> rows) {
+  const Flight& flight = *flights_.Find(id);
+  const Request& request = flight.request;
+  for (uint32_t step = 0; step < flight.row_claims.size(); ++step) {
+    const KeyNumber key = ScannedKey(request, step);
+    Value value;
+    if (!rows.empty() && rows.front().key == request.trips->Name(key)) {
+      value = rows.front().value;
+      rows = rows.subspan(1);
+    }
+    EndRead(request, key, flight.row_claims[step], status, value);
+  }
+  if (status.ok() && !rows.empty()) {
+    Report(kScan, rows.front().key, "the row is out of order, out of bounds or never written");
+  }
+  Finish(id, flight, status);
+}
+
+void Driver::Finish(Id id, const Flight& flight, const Status& status) {
+  if (!flight.abandoned) {
+    backlog_ -= KeyCount(flight.request);
+    listener_.OnAnswer(flight.request, status, flight.size);
+  }
+  flights_.Remove(id);
+}
+
+Driver::Claim Driver::BeginRead(Trips& trips, KeyNumber key) {
+  const Checker::Slot slot = trips.SlotOf(key);
+  return {slot, trips.checker().BeginRead(slot)};
+}
+
+void Driver::EndRead(const Request& request, KeyNumber key, Claim claim, const Status& status,
+                     Value value) {
+  Trips& trips = *request.trips;
+  if (!status.ok()) return trips.checker().CancelRead(claim.slot, claim.ticket);
+  const std::optional<Version> seen = value ? values_.Recognize(trips.Salt(key), *value) : kAbsent;
+  if (!seen) {
+    trips.checker().CancelRead(claim.slot, claim.ticket);
+    return Report(request.kind, trips.Name(key), "the value is corrupt, or another key's");
+  }
+  const std::string_view problem = trips.checker().EndRead(claim.slot, claim.ticket, *seen);
+  if (!problem.empty()) Report(request.kind, trips.Name(key), problem);
+}
+
+void Driver::Report(Kind kind, std::string_view key, std::string_view problem) {
+  static constexpr std::array kCommands = {"SET", "DEL", "GET", "RANGE"};
+  wrong_.count.Add();
+  if (wrong_.examples.size() == WrongAnswers::kExamplesMax) return;
+  wrong_.examples.push_back(fmt::format("{} {}: {}", kCommands[kind], Printable(key), problem));
+}
+
+}  // namespace weir::bench

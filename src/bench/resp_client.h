@@ -1,0 +1,23 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "weir/client.h"
+
+namespace weir::bench {
+
+struct RespOptions {
+  // One entry for each connection. Every address must accept every key.
+  std::vector<std::string> addresses;
+  std::string password;
+  size_t pipeline = 0;  // Commands on the wire for each connection; zero for no limit.
+};
+
+// Drives a Redis-protocol store through the interface of Weir's own client, as far as the load
+// needs it: Transact() and MultiGet() answer kInvalid, and Scan() needs the RANGE command.
+// A write that fails with kConnectionBroke may take effect after later ones.
+std::unique_ptr<Client> CreateRespClient(const RespOptions& options);
+
+}  // namespace weir::bench

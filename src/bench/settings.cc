@@ -1,0 +1,74 @@
+#include "bench/settings.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/check.h"
+#include "bench/trips.h"
+#include "bench/values.h"
+#include "weir/types.h"
+
+namespace weir::bench {
+namespace {
+
+// Leaves a thread idle most of the time, the client's work included, so that it is seldom late.
+constexpr double kOperationsPerThread = 400'000;
+constexpr uint64_t kKeysPerThreadMax = uint64_t{1} << 31;
+constexpr double kRateMax = 1e9;
+
+absl::Status Require(bool condition, const std::string& message) {
+  return condition ? absl::OkStatus() : absl::InvalidArgumentError(message);
+}
+
+absl::Status Validate(const Settings& settings) {
+  const Shape& shape = settings.shape;
+  WEIR_TRY(Require(settings.part >= 1 && settings.part <= settings.parts && settings.parts <= 1000,
+                   "--part must be I/N with 1 <= I <= N <= 1000"));
+  WEIR_TRY(Require(shape.rate >= 1 && shape.rate <= kRateMax, "--rate must be from 1 to 1e9"));
+  WEIR_TRY(Require(settings.duration > 0s && settings.patience > 0s,
+                   "--duration and --patience must be more than 0"));
+  WEIR_TRY(Require(std::max({settings.duration, settings.warm_up, settings.patience}) <= 7 * 24h,
+                   "--duration, --warm-up and --patience must be at most 7 days"));
+  WEIR_TRY(Require(shape.trip_keys >= 1 && shape.trip_keys <= kTripKeysMax,
+                   fmt::format("--trip-keys must be from 1 to {}", kTripKeysMax)));
+  WEIR_TRY(Require(shape.connections <= 1'000'000, "--connections must be at most a million"));
+  return Require(kValueSizeMin <= shape.value_size && shape.value_size <= shape.value_size_max &&
+                     shape.value_size_max <= kValueSizeMax,
+                 "value sizes must be from 10 B to 1 MiB, the smaller first");
+}
+
+uint32_t ChooseThreads(const Settings& settings, uint32_t cores) {
+  const Shape& shape = settings.shape;
+  const double operations_per_write =
+      1 + shape.new_share + shape.lookups_per_write + shape.scans_per_write * shape.trip_keys;
+  const double wanted = settings.closed_loop ? cores / 4.0
+                                             : shape.rate * operations_per_write / settings.parts /
+                                                   kOperationsPerThread;
+  const uint64_t trips = shape.keys / settings.parts / shape.trip_keys;
+  const double most = std::min<uint64_t>(cores / 2, trips / kLiveTripsMin);
+  return std::max(std::min(std::ceil(wanted), most), 1.0);
+}
+
+}  // namespace
+
+absl::StatusOr<Settings> Complete(Settings settings, uint32_t cores) {
+  WEIR_TRY(Validate(settings));
+  const Shape& shape = settings.shape;
+  if (settings.threads == 0) settings.threads = ChooseThreads(settings, cores);
+
+  const uint64_t keys_min = uint64_t{settings.all_threads()} * kLiveTripsMin * shape.trip_keys;
+  WEIR_TRY(Require(shape.keys >= keys_min,
+                   fmt::format("--keys must be at least {}, so that each thread has {} trips",
+                               keys_min, kLiveTripsMin)));
+  WEIR_TRY(Require(shape.keys / settings.all_threads() <= kKeysPerThreadMax,
+                   "so many --keys need more --threads"));
+
+  const double value_size = Values(shape.value_size, shape.value_size_max).mean_size();
+  if (settings.window == 0) settings.window = std::min(1024.0, 4 * kMiB / value_size);
+  if (settings.backlog == 0) settings.backlog = std::min(262'144.0, 256 * kMiB / value_size);
+  return settings;
+}
+
+}  // namespace weir::bench

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <atomic>
+#include <deque>
+#include <memory>
+
+#include "bench/driver.h"
+#include "bench/schedule.h"
+#include "bench/settings.h"
+#include "bench/tally.h"
+#include "bench/workload.h"
+#include "weir/client.h"
+
+namespace weir::bench {
+
+inline Instant Now() { return std::chrono::steady_clock::now(); }
+
+// One thread's share of a run. Its phases are run one at a time, and end early once `stop` is set.
+// Meanwhile other threads may read its gauges.
+class Worker : private Driver::Listener {
+ public:
+  Worker(const Settings& settings, RunId run, uint32_t thread, std::unique_ptr<Client> client,
+         const std::atomic<bool>& stop);
+
+  // Writes, reads or deletes every live key in a closed loop, trying again until each succeeds.
+  absl::Status Sweep(Kind kind);
+  // The warm-up, and from `start` on the timed run.
+  void Run(Instant start);
+
+  uint64_t live_count() const { return live_count_; }
+  int64_t swept() const { return swept_; }
+  const Tally& tally() const { return tally_; }
+  const WrongAnswers& wrong() const { return driver_.wrong(); }
+  // How far the timed run got.
+  Duration offered_for() const { return offered_for_; }
+
+ private:
+  absl::Status SweepOne(Kind kind, Trips& trips);
+  void RunOpenLoop(Schedule& schedule, Instant end);
+  void RunClosedLoop(Schedule& schedule, Instant begin, Instant end);
+  void Offer(Kind kind, Instant due, Instant now);
+  void AwaitLastAnswers();
+  void OnAnswer(const Request& request, const Status& status, size_t size) override;
+  void OnSweepAnswer(const Request& request, const Status& status);
+
+  const Settings& settings_;
+  const std::atomic<bool>& stop_;
+  double phase_;
+  Workload workload_;
+  uint64_t live_count_ = 0;
+  std::unique_ptr<Client> client_;
+  Driver driver_;
+
+  Instant start_;
+  Tally tally_;
+  Duration offered_for_{};
+
+  bool sweeping_ = false;
+  Gauge swept_;
+  std::deque<Request> retries_;  // At most a window's worth, and the deletes left by the run.
+  Instant resume_at_;
+  absl::Status sweep_failure_;
+};
+
+}  // namespace weir::bench
