@@ -6,6 +6,8 @@
 
 namespace weir::cli {
 
+CLI::Option* AddEtcdEndpointsFlag(CLI::App& command, std::vector<std::string>& endpoints);
+
 // --secret-file and --password-file. It must stay where it is until the command has run.
 class CredentialFlags {
  public:

@@ -5,6 +5,7 @@
 #include <absl/status/status.h>
 
 #include <map>
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 #include <vector>
@@ -17,6 +18,8 @@ enum class Role : uint8_t { kCompute, kMemory };
 
 std::string_view NameOf(Role role);
 std::string_view AckName(bool ack_disk);
+
+inline constexpr uint32_t kLaneCountMax = 256;
 
 // A node that has joined the cluster, running or not. Addresses are host:port.
 struct Member {
@@ -64,6 +67,9 @@ std::string MemberKey(const std::string& name);
 std::string LiveKey(const std::string& name);
 std::string RouteKey(RangeId range);
 std::string PinKey(std::string_view key);
+
+nlohmann::json ToJson(const Member& member);
+nlohmann::json ToJson(const Route& route);
 
 std::string ToValue(const ClusterRecord& record);
 std::string ToValue(const Member& member);

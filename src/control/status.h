@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/cluster.h"
+#include "control/survey.h"
 
 namespace weir::control {
 
@@ -43,6 +44,10 @@ struct ClusterStatus {
 // Asks etcd for the members, and the members for the rest. Blocks for about a second if a node is
 // silent. It fails only if etcd does.
 absl::StatusOr<ClusterStatus> ReadStatus(const Access& access);
+
+// The same from given answers. `local_dir` is as in Access.
+ClusterStatus Diagnose(const ClusterState& state, const Survey& survey,
+                       const std::string& local_dir);
 
 std::string FormatJson(const ClusterStatus& status);
 std::string FormatText(const ClusterStatus& status);

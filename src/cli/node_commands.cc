@@ -1,0 +1,113 @@
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/check.h"
+#include "cli/cluster_flags.h"
+#include "cli/commands.h"
+#include "cli/flags.h"
+#include "node/node.h"
+
+namespace weir::cli {
+namespace {
+
+template <class Options>
+struct NodeFlags {
+  Options options;
+  CredentialFlags credentials;
+};
+
+void AddAddressFlag(CLI::App& command, const std::string& name, std::string& address,
+                    const std::string& help) {
+  command.add_option(name, address, help)->type_name("HOST:PORT")->capture_default_str();
+}
+
+void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t threads_per_lane) {
+  node.lanes = std::clamp(std::thread::hardware_concurrency() / threads_per_lane, 1U,
+                          control::kLaneCountMax);
+  command.add_option("--name", node.name, "The node's name, unique in the cluster")->required();
+  AddEtcdEndpointsFlag(command, node.access.etcd_endpoints)->required();
+  AddDurationFlag(command, "--etcd-timeout", node.etcd_timeout, "How long to wait for etcd");
+  AddAddressFlag(command, "--listen", node.listen, "Where to serve Weir's own protocols");
+  AddAddressFlag(command, "--advertise", node.advertise, "Where others connect, if not --listen");
+  AddAddressFlag(command, "--metrics", node.metrics, "Where to serve /metrics");
+  command.add_option("--lanes", node.lanes, "How many event loops serve requests")
+      ->check(CLI::Range(1U, control::kLaneCountMax))
+      ->capture_default_str();
+  command.add_option("--zone", node.zone, "The node's failure zone");
+  command
+      .add_option_function<std::string>(
+          "--ack", [&node](const std::string& mode) { node.ack_disk = mode == "disk"; },
+          "Where two replicas must hold a write before it is acknowledged")
+      ->check(CLI::IsMember({"disk", "memory"}))
+      ->default_str("disk");
+}
+
+template <class Options>
+absl::Status RunUntilSignal(NodeFlags<Options>& flags,
+                            absl::StatusOr<std::unique_ptr<node::Node>> (*start)(const Options&)) {
+  const auto credentials = flags.credentials.Read();
+  WEIR_TRY(credentials.status());
+  flags.options.node.access.credentials = *credentials;
+
+  // Threads inherit the mask, so only sigwait() sees these.
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+
+  const auto node = start(flags.options);
+  WEIR_TRY(node.status());
+  int received = 0;
+  sigwait(&signals, &received);
+  spdlog::info("stopping");
+  WEIR_TRY((*node)->Stop());
+  spdlog::info("stopped cleanly");
+  return absl::OkStatus();
+}
+
+void AddCompute(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("compute", "Run a compute node in the foreground");
+  const auto flags = std::make_shared<NodeFlags<node::ComputeOptions>>();
+  node::ComputeOptions& options = flags->options;
+  AddCommonFlags(command, options.node, /*threads_per_lane=*/1);
+  flags->credentials.AddTo(command);
+  AddAddressFlag(command, "--resp", options.resp, "Where to serve Redis clients");
+  AddSizeFlag(command, "--range-size", options.range_size, "Split ranges larger than this");
+  OnRun(command, [flags] { return RunUntilSignal(*flags, node::StartComputeNode); });
+}
+
+void AddMemory(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("memory", "Run a memory node in the foreground");
+  const auto flags = std::make_shared<NodeFlags<node::MemoryOptions>>();
+  node::MemoryOptions& options = flags->options;
+  AddCommonFlags(command, options.node, /*threads_per_lane=*/2);
+  flags->credentials.AddTo(command);
+  command.add_option("--data-dir", options.data_dir, "The folder for all that the node keeps")
+      ->type_name("DIR")
+      ->required();
+  command.add_option("--journal-dir", options.journal_dir, "A folder for the journal instead")
+      ->type_name("DIR");
+  AddSizeFlag(command, "--pool-size", options.pool_size, "Memory for memtables and files");
+  AddSizeFlag(command, "--memtable-size", options.memtable_size,
+              "Flush a memtable at this size (default: to suit the pool)");
+  AddSizeFlag(command, "--journal-size", options.journal_size,
+              "Keep the journal near this size (default: to suit the pool and the disk limit)");
+  AddSizeFlag(command, "--disk-limit", options.disk_limit,
+              "Refuse writes while files and journal exceed this (default: none)");
+  AddDurationFlag(command, "--verb-latency", options.verb_latency,
+                  "The latency injected into one-sided verbs");
+  command.add_flag("--poison", options.poison, "Overwrite freed pool memory")->group("");
+  OnRun(command, [flags] { return RunUntilSignal(*flags, node::StartMemoryNode); });
+}
+
+}  // namespace
+
+void AddNodeCommands(CLI::App& app) {
+  AddCompute(app);
+  AddMemory(app);
+}
+
+}  // namespace weir::cli

@@ -1,0 +1,26 @@
+#pragma once
+
+// What operators do to ranges. Each call blocks until the nodes and the range map show the result,
+// for 20 s at most, and is safe to repeat.
+
+#include "control/cluster.h"
+
+namespace weir::control {
+
+// Returns the range that now starts at the key's group.
+absl::StatusOr<Route> SplitRange(const Access& access, const std::string& key);
+
+// For the next ten minutes the planner moves the range that holds the key only if its owner fails.
+absl::StatusOr<Route> MoveRange(const Access& access, const std::string& key,
+                                const std::string& node);
+
+struct Recovery {
+  Bounds bounds;
+  std::vector<std::string> lost_replicas;
+  absl::Status outcome;
+};
+
+// Reopens the ranges that nobody serves because two or more replicas have lost data.
+absl::StatusOr<std::vector<Recovery>> AcceptLoss(const Access& access);
+
+}  // namespace weir::control

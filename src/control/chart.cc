@@ -1,0 +1,139 @@
+#include "control/chart.h"
+
+#include <algorithm>
+
+namespace weir::control {
+namespace {
+
+using Views = std::map<RangeId, RangeView>;
+
+// A replica may know the newest epoch and still lag in its bounds, so the two are merged apart.
+RangeView& Hear(Views& views, const Route& route) {
+  const auto [it, is_new] = views.try_emplace(route.range.id);
+  Route& known = it->second.route;
+  Bounds bounds = is_new ? route.range.bounds : known.range.bounds.Intersect(route.range.bounds);
+  const bool names_owner = route.epoch == known.epoch && known.owner.node.empty();
+  if (is_new || route.epoch > known.epoch || names_owner) known = route;
+  known.range.bounds = std::move(bounds);
+  return it->second;
+}
+
+template <class Visit>
+void ForEachOwned(const Survey& survey, Visit visit) {
+  for (const LaneAnswer& lane : survey.lanes) {
+    if (!lane.reply) continue;
+    for (const wire::OwnedRange& owned : lane.reply->ranges) visit(lane.seat, owned);
+  }
+}
+
+Views Gather(const ClusterState& state, const Survey& survey) {
+  Views views;
+  if (state.record && state.record->first_range) Hear(views, {*state.record->first_range});
+  for (const auto& [id, route] : state.routes) Hear(views, route);
+  for (const auto& [node, inventory] : survey.inventories) {
+    if (!inventory.reply) continue;
+    for (const wire::ReplicaSummary& replica : inventory.reply->replicas) {
+      Hear(views, replica.route).replicas[node] = &replica;
+    }
+  }
+  ForEachOwned(survey, [&](const Seat& seat, const wire::OwnedRange& owned) {
+    if (owned.serving) {
+      Hear(views, owned.route);
+    } else {
+      // The epoch that a lane is trying for may never have reached a replica.
+      Hear(views, {owned.route.range}).takers.push_back(seat);
+    }
+  });
+  ForEachOwned(survey, [&](const Seat& seat, const wire::OwnedRange& owned) {
+    if (!owned.serving) return;
+    RangeView& view = views.at(owned.route.range.id);
+    if (owned.route.epoch < view.route.epoch) return view.deposed.push_back(seat);
+    view.served = &owned;
+    view.route = {owned.route.range, owned.route.epoch, seat};
+  });
+  return views;
+}
+
+}  // namespace
+
+std::string RangeView::LargestReplica() const {
+  std::string largest;
+  for (const auto& [node, replica] : replicas) {
+    if (replica->standing != wire::Standing::kVoter || replica->route.range.bounds != bounds()) {
+      continue;
+    }
+    if (largest.empty() || replica->bytes > replicas.at(largest)->bytes) largest = node;
+  }
+  return largest;
+}
+
+uint64_t RangeView::bytes() const {
+  const std::string node = LargestReplica();
+  return node.empty() ? 0 : replicas.at(node)->bytes;
+}
+
+Chart Chart::Draw(const ClusterState& state, const Survey& survey) {
+  std::vector<RangeView> sorted;
+  for (auto& [id, view] : Gather(state, survey)) {
+    if (!view.bounds().empty()) sorted.push_back(std::move(view));
+  }
+  std::stable_sort(sorted.begin(), sorted.end(), [](const RangeView& a, const RangeView& b) {
+    return std::tie(a.bounds().start, b.route.epoch) < std::tie(b.bounds().start, a.route.epoch);
+  });
+
+  Chart chart;
+  for (RangeView& view : sorted) {
+    const std::string& start = view.bounds().start;
+    if (chart.ranges.empty()) {
+      if (!start.empty()) chart.gaps.push_back({"", start});
+    } else if (RangeView& lower = chart.ranges.back(); !lower.bounds().Contains(start)) {
+      if (lower.bounds().end != start) chart.gaps.push_back({lower.bounds().end, start});
+    } else if (lower.bounds().start == start ||
+               (lower.served != nullptr && lower.route.epoch > view.route.epoch)) {
+      chart.obsolete.push_back(view.id());
+      continue;
+    } else {
+      lower.route.range.bounds.end = start;
+    }
+    chart.ranges.push_back(std::move(view));
+  }
+  if (chart.ranges.empty()) {
+    chart.gaps.emplace_back();
+  } else if (const std::string& end = chart.ranges.back().bounds().end; !end.empty()) {
+    chart.gaps.push_back({end, ""});
+  }
+  return chart;
+}
+
+const RangeView* Chart::Find(std::string_view key) const {
+  const auto above = std::partition_point(ranges.begin(), ranges.end(), [&](const RangeView& view) {
+    return view.bounds().start <= key;
+  });
+  if (above == ranges.begin() || !std::prev(above)->bounds().Contains(key)) return nullptr;
+  return &*std::prev(above);
+}
+
+std::vector<std::string> LostReplicas(const RangeView& view, const Survey& survey) {
+  std::vector<std::string> lost;
+  for (const std::string& node : view.route.range.replicas) {
+    if (survey.FindInventory(node) == nullptr) continue;
+    const auto it = view.replicas.find(node);
+    if (it == view.replicas.end() || it->second->standing == wire::Standing::kForgetful ||
+        it->second->standing == wire::Standing::kEmpty) {
+      lost.push_back(node);
+    }
+  }
+  return lost;
+}
+
+std::string Describe(const Bounds& bounds) {
+  return "from " + (bounds.start.empty() ? "the start" : Printable(bounds.start)) + " to " +
+         (bounds.end.empty() ? "the end" : Printable(bounds.end));
+}
+
+bool Supersedes(const Route& a, const Route& b) {
+  if (a.epoch != b.epoch) return a.epoch > b.epoch;
+  return a != b && a.range.bounds.Intersect(b.range.bounds) == a.range.bounds;
+}
+
+}  // namespace weir::control

@@ -1,0 +1,32 @@
+#include "control/console.h"
+
+#include <fmt/core.h>
+
+#include "base/check.h"
+#include "control/registry.h"
+
+namespace weir::control {
+
+absl::Status Console::Refresh() {
+  auto state = ReadState(etcd_);
+  WEIR_TRY(state.status());
+  if (!state->record) return absl::NotFoundError("no Weir node has joined this etcd");
+  state_ = *std::move(state);
+  bool done = false;
+  loop_->RefreshClock();
+  fleet_.TakeSurvey(state_, /*with_inventories=*/true, [&](Survey survey) {
+    survey_ = std::move(survey);
+    done = true;
+  });
+  while (!done) loop_->Turn(1s);
+  chart_ = Chart::Draw(state_, survey_);
+  return absl::OkStatus();
+}
+
+absl::Status Console::Failure(const Seat& seat, rpc::Code code, std::string_view detail) {
+  const std::string message = fmt::format("{}: {}", seat.node, Fleet::Explain(code, detail));
+  return code == rpc::Code::kInvalid ? absl::InvalidArgumentError(message)
+                                     : absl::AbortedError(message);
+}
+
+}  // namespace weir::control

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "control/chart.h"
+#include "control/cluster.h"
+#include "control/etcd.h"
+#include "control/fleet.h"
+
+namespace weir::control {
+
+// An operator's blocking view of a cluster.
+class Console {
+ public:
+  explicit Console(const Access& access)
+      : etcd_(access.etcd_endpoints), loop_(io::EventLoop::Create(access.credentials)) {}
+
+  // Reads etcd and asks every node. Fails if etcd does, or holds no cluster.
+  absl::Status Refresh();
+  const ClusterState& state() const { return state_; }
+  const Survey& survey() const { return survey_; }
+  const Chart& chart() const { return chart_; }
+
+  // For a Take or a Split. Only an InvalidArgument error would be the same on another try.
+  template <class Request>
+  absl::StatusOr<Route> Call(const Seat& seat, const Request& request) {
+    std::optional<absl::StatusOr<Route>> outcome;
+    loop_->RefreshClock();
+    fleet_.Call(Fleet::EndpointOf(seat), request, [&](const rpc::Result<Route>& result) {
+      outcome = result.ok() ? absl::StatusOr<Route>(result.reply)
+                            : Failure(seat, result.code, result.detail);
+    });
+    while (!outcome) loop_->Turn(1s);
+    return *outcome;
+  }
+
+  Etcd& etcd() { return etcd_; }
+
+ private:
+  static absl::Status Failure(const Seat& seat, rpc::Code code, std::string_view detail);
+
+  Etcd etcd_;
+  std::unique_ptr<io::EventLoop> loop_;
+  Fleet fleet_{*loop_};
+  ClusterState state_;
+  Survey survey_;
+  Chart chart_;
+};
+
+}  // namespace weir::control

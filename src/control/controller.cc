@@ -1,0 +1,166 @@
+#include "control/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "base/counter.h"
+#include "control/registry.h"
+
+namespace weir::control {
+namespace {
+
+// The time between looks: after a change in etcd, while the cluster is unsettled, and otherwise.
+constexpr Duration kWokenPause = 100ms;
+constexpr Duration kUnsettledPause = 200ms;
+constexpr Duration kIdlePause = 1s;
+constexpr Duration kIdleInventoryPause = 10s;
+
+Counter look_count("weir_planner_looks_total", "Surveys that this node took as the planner.");
+Counter take_count("weir_planner_takes_total", "Ranges that the planner gave to a new owner.");
+Counter split_count("weir_planner_splits_total", "Ranges that the planner split.");
+
+absl::Status Write(Etcd& etcd, const Plan& plan) {
+  if (plan.first_range || plan.mark_formed) {
+    WEIR_TRY(ChangeRecord(etcd, [&](std::optional<ClusterRecord>& record) {
+               if (!record || record->formed) return absl::OkStatus();
+               if (!record->first_range) record->first_range = plan.first_range;
+               record->formed = plan.mark_formed;
+               return absl::OkStatus();
+             }).status());
+  }
+  return WriteRoutes(etcd, plan.routes_to_write, plan.routes_to_delete);
+}
+
+}  // namespace
+
+Controller::Controller(std::string node_name, const Access& access, uint64_t range_size,
+                       Directory& directory)
+    : node_name_(std::move(node_name)),
+      range_size_(range_size),
+      directory_(directory),
+      thread_("planner", access.credentials),
+      etcd_(access.etcd_endpoints),
+      mirror_(access.etcd_endpoints, [this](const ClusterState& news) { Learn(news); }) {
+  mirror_.Start();
+}
+
+Controller::~Controller() { thread_.Stop(); }
+
+// On the mirror's thread.
+void Controller::Learn(const ClusterState& news) {
+  for (const auto& [name, member] : news.members) directory_.SetAddress(name, member.address);
+  for (const auto& [id, route] : news.routes) directory_.Learn(route);
+  thread_.loop().Post([this] { Wake(); });
+}
+
+void Controller::Wake() {
+  woken_ = true;
+  if (!surveying_) timer_.NoLaterThan(looked_at_ + kWokenPause);
+}
+
+void Controller::Look() {
+  const Instant now = looked_at_ = thread_.loop().now();
+  const bool woken = std::exchange(woken_, false);
+  if (mirror_.planner() != node_name_) {
+    if (planner_) spdlog::info("no longer the planner");
+    return planner_.reset();
+  }
+  if (!planner_) {
+    spdlog::info("elected as the planner");
+    planner_.emplace(Planner::Options{range_size_, thread_.loop().Random()});
+  }
+  const bool with_inventories =
+      woken || unsettled_ || now >= took_inventories_at_ + kIdleInventoryPause;
+  if (with_inventories) took_inventories_at_ = now;
+  surveying_ = true;
+  fleet_.TakeSurvey(*mirror_.state(), with_inventories,
+                    [this](const Survey& survey) { Decide(survey); });
+}
+
+void Controller::Decide(const Survey& survey) {
+  look_count.Add();
+  // Read after the survey, so that a range that an operator has just moved is seen to be pinned.
+  const auto state = mirror_.state();
+  Plan plan = planner_->Decide(thread_.loop().now(), *state, survey);
+  for (const Plan::Take& take : plan.takes) Take(take);
+  for (const Plan::Split& split : plan.splits) Split(*state, split);
+  for (const Route& route : plan.routes_to_write) Publish(route);
+  unsettled_ = plan.unsettled;
+  WriteToEtcd(std::move(plan));
+  surveying_ = false;
+  timer_.After(woken_ ? kWokenPause : unsettled_ ? kUnsettledPause : kIdlePause);
+}
+
+void Controller::Take(const Plan::Take& take) {
+  fleet_.Call(Fleet::EndpointOf(take.seat), take.call, [this, take](const auto& result) {
+    const std::string step =
+        fmt::format("range {} to {} lane {}, {}", RangeName(take.call.range.id), take.seat.node,
+                    take.seat.lane, take.call.found ? "to found the cluster" : take.reason);
+    if (!result.ok())
+      return spdlog::warn("could not give {}: {}", step,
+                          Fleet::Explain(result.code, result.detail));
+    spdlog::info("gave {}", step);
+    take_count.Add();
+    Publish(result.reply);
+    WriteToEtcd({});
+  });
+}
+
+void Controller::Split(const ClusterState& state, const Plan::Split& split) {
+  if (split.ask_replica.empty()) return SplitAt(split.route, split.key, "load");
+  const auto replica = state.members.find(split.ask_replica);
+  if (replica == state.members.end()) return;
+  fleet_.Call(Fleet::EndpointOf(replica->second), wire::MiddleKey{split.route.range.id},
+              [this, route = split.route](const auto& result) {
+                if (result.ok()) SplitAt(route, result.reply.key, "size");
+              });
+}
+
+void Controller::SplitAt(const Route& route, std::string_view key, std::string_view reason) {
+  if (!CanSplitAt(route.range.bounds, key)) return;
+  fleet_.Call(Fleet::EndpointOf(route.owner), wire::Split{key},
+              [this, name = RangeName(route.range.id), reason](const auto& result) {
+                if (!result.ok()) {
+                  return spdlog::warn("could not split range {}: {}", name,
+                                      Fleet::Explain(result.code, result.detail));
+                }
+                spdlog::info("split range {} off range {}, for {}",
+                             RangeName(result.reply.range.id), name, reason);
+                split_count.Add();
+                Publish(result.reply);
+                WriteToEtcd({});
+              });
+}
+
+void Controller::Publish(const Route& route) {
+  directory_.Learn(route);
+  const auto [it, is_new] = unwritten_.try_emplace(route.range.id, route);
+  if (!is_new && Supersedes(route, it->second)) it->second = route;
+}
+
+// Whatever is dropped or fails here comes up again in the next plan.
+void Controller::WriteToEtcd(Plan plan) {
+  if (writing_ || (unwritten_.empty() && plan.routes_to_delete.empty() && !plan.first_range &&
+                   !plan.mark_formed)) {
+    return;
+  }
+  for (const RangeId range : plan.routes_to_delete) unwritten_.erase(range);
+  plan.routes_to_write.clear();
+  for (const auto& [id, route] : std::exchange(unwritten_, {})) {
+    plan.routes_to_write.push_back(route);
+  }
+  writing_ = true;
+  writer_.Submit([this, plan = std::move(plan)] {
+    const absl::Status status = Write(etcd_, plan);
+    // The membership's thread reports when etcd is out of reach.
+    if (!status.ok() && !absl::IsUnavailable(status)) {
+      spdlog::warn("could not update the range map: {}", std::string(status.message()));
+    }
+    thread_.loop().Post([this] {
+      writing_ = false;
+      WriteToEtcd({});
+    });
+  });
+}
+
+}  // namespace weir::control

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "control/cluster.h"
+#include "control/fleet.h"
+#include "control/mirror.h"
+#include "control/planner.h"
+#include "io/loop_thread.h"
+#include "io/thread_pool.h"
+#include "topology/directory.h"
+
+namespace weir::control {
+
+// The control side of a compute node, on threads of its own. It keeps the node's directory fresh,
+// and while the node is the elected planner it surveys the cluster and carries out the plans.
+// A planner that loses touch with etcd carries on, since no step needs to be the only one.
+class Controller {
+ public:
+  Controller(std::string node_name, const Access& access, uint64_t range_size,
+             Directory& directory);
+  ~Controller();
+
+ private:
+  void Learn(const ClusterState& news);
+  void Wake();
+  void Look();
+  void Decide(const Survey& survey);
+  void Take(const Plan::Take& take);
+  void Split(const ClusterState& state, const Plan::Split& split);
+  void SplitAt(const Route& route, std::string_view key, std::string_view reason);
+  void Publish(const Route& route);
+  void WriteToEtcd(Plan plan);
+
+  const std::string node_name_;
+  const uint64_t range_size_;
+  Directory& directory_;
+
+  io::LoopThread thread_;
+  // On the loop's thread.
+  Fleet fleet_{thread_.loop()};
+  io::Timer timer_{thread_.loop(), [this] { Look(); }};
+  std::optional<Planner> planner_;  // While in office.
+  bool surveying_ = false;
+  bool woken_ = false;
+  bool unsettled_ = true;
+  bool writing_ = false;
+  Instant looked_at_;
+  Instant took_inventories_at_;
+  std::map<RangeId, Route> unwritten_;
+
+  Etcd etcd_;  // On the writer's thread, which is given one task at a time.
+  io::ThreadPool writer_{"etcd-writer", 1};
+  Mirror mirror_;
+};
+
+}  // namespace weir::control

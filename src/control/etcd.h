@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace httplib {
+class Client;
+}
+
+namespace weir::control {
+
+// A client of etcd's JSON gateway. Calls block, and only Interrupt() may come from another thread.
+//
+// A call tries each endpoint once, starting with the last that worked, and is Unavailable if none
+// answers. A write may have happened although it failed, or happen twice: make it safe to repeat.
+class Etcd {
+ public:
+  struct Entry {
+    std::string key;
+    std::optional<std::string> value;  // Nothing: deleted, or to be deleted.
+    int64_t lease = 0;
+    int64_t revision = 0;  // Of its last change; 0 for a key that does not exist.
+  };
+  struct Listing {
+    std::vector<Entry> entries;  // By key.
+    int64_t revision = 0;
+  };
+  struct Renewal {
+    bool alive = false;
+    int64_t revision = 0;  // Of the whole store. Renewals do not move it.
+  };
+
+  // Limits on one Commit(), inside etcd's defaults even if each change holds two of the longest
+  // keys.
+  static constexpr size_t kChangeCountMax = 48;
+
+  explicit Etcd(std::vector<std::string> endpoints);
+  ~Etcd();
+
+  absl::StatusOr<Entry> Get(const std::string& key);
+  // The prefix must not be empty or end in 0xff.
+  absl::StatusOr<Listing> List(const std::string& prefix);
+  // Makes all the changes, each to another key, if every entry of `unchanged` still has its
+  // revision. Otherwise it makes none and returns false.
+  absl::StatusOr<bool> Commit(std::span<const Entry> unchanged, std::span<const Entry> changes);
+
+  absl::StatusOr<int64_t> GrantLease(std::chrono::seconds ttl);
+  absl::StatusOr<Renewal> RenewLease(int64_t lease);
+  absl::Status RevokeLease(int64_t lease);
+
+  // Passes on the changes under the prefix after `revision`, for as long as `on_changes` returns
+  // true. It also ends after `silence` without any, or when etcd cancels it or goes away. Changes
+  // may be lost or repeated, so list the prefix again afterwards.
+  void Watch(const std::string& prefix, int64_t revision, Duration silence,
+             absl::FunctionRef<bool(const std::vector<Entry>&)> on_changes);
+
+  // Breaks the connection of the call under way, if there is one.
+  void Interrupt();
+
+ private:
+  // `read` may throw what nlohmann::json throws.
+  absl::Status Post(const char* path, const nlohmann::json& request,
+                    absl::FunctionRef<void(const nlohmann::json&)> read);
+  absl::StatusOr<Listing> Range(const nlohmann::json& request);
+
+  std::vector<std::string> endpoints_;
+  std::vector<std::unique_ptr<httplib::Client>> clients_;
+  size_t current_ = 0;
+};
+
+}  // namespace weir::control

@@ -1,0 +1,60 @@
+#include "control/fleet.h"
+
+namespace weir::control {
+
+struct Fleet::Round {
+  void CountDown() {
+    if (--awaited == 0) done(std::move(survey));
+  }
+
+  Survey survey;
+  size_t awaited = 1;
+  absl::AnyInvocable<void(Survey)> done;
+};
+
+Fleet::Peer& Fleet::PeerAt(const io::Endpoint& endpoint) {
+  return peers_.try_emplace({endpoint.address, endpoint.service, endpoint.lane}, loop_, endpoint)
+      .first->second;
+}
+
+template <class Request>
+void Fleet::Ask(const io::Endpoint& endpoint, const std::shared_ptr<Round>& round,
+                Answer<typename Request::Reply>& answer) {
+  Peer& peer = PeerAt(endpoint);
+  if (peer.silent && peer.caller.waiting() > 0) return;
+  const bool awaited = !peer.silent;
+  if (awaited) ++round->awaited;
+  const Instant deadline = loop_.now() + kSurveyTimeout;
+  auto on_result = [this, &peer, &answer, round, awaited, deadline](const auto& result) {
+    peer.silent = !result.ok() && loop_.now() >= deadline;
+    if (round->awaited == 0) return;
+    if (result.ok()) {
+      answer.reply = result.reply;
+    } else {
+      answer.trouble = result.detail;
+      answer.refused = result.code == rpc::Code::kUnreachable && !peer.silent;
+    }
+    if (awaited) round->CountDown();
+  };
+  Call(endpoint, Request{}, std::move(on_result), kSurveyTimeout);
+}
+
+void Fleet::TakeSurvey(const ClusterState& state, bool with_inventories,
+                       absl::AnyInvocable<void(Survey)> done) {
+  const auto round = std::make_shared<Round>();
+  round->done = std::move(done);
+  Survey& survey = round->survey;
+  for (const auto& [name, member] : state.members) {
+    if (member.role == Role::kCompute) {
+      for (uint32_t lane = 0; lane < member.lanes; ++lane) {
+        survey.lanes.emplace_back().seat = {name, lane, member.address};
+      }
+    } else if (with_inventories) {
+      Ask<wire::Inventory>(EndpointOf(member), round, survey.inventories[name]);
+    }
+  }
+  for (LaneAnswer& lane : survey.lanes) Ask<wire::Report>(EndpointOf(lane.seat), round, lane);
+  loop_.Defer(lifetime_.Guard([round] { round->CountDown(); }));
+}
+
+}  // namespace weir::control

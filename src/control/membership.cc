@@ -1,0 +1,153 @@
+#include "control/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "base/check.h"
+#include "control/registry.h"
+
+namespace weir::control {
+namespace {
+
+// A compute node's lease decides when a frozen owner or a dead planner is replaced. Nothing urgent
+// hangs on a memory node's, and there are more of those, so they trouble etcd less often.
+std::chrono::seconds LeaseTime(Role role) { return role == Role::kCompute ? 3s : 12s; }
+constexpr int kRenewalsPerLease = 3;
+
+std::string NewClusterId() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+}
+
+}  // namespace
+
+Membership::Membership(Options options)
+    : options_(std::move(options)), etcd_(options_.etcd_endpoints) {}
+
+absl::StatusOr<std::unique_ptr<Membership>> Membership::Join(Options options) {
+  const Instant deadline = std::chrono::steady_clock::now() + options.patience;
+  std::unique_ptr<Membership> membership(new Membership(std::move(options)));
+  absl::Status status = membership->Register();
+  while (absl::IsUnavailable(status) && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(100ms);
+    status = membership->Register();
+  }
+  WEIR_TRY(status);
+  membership->joined_id_ = membership->options_.cluster_id;
+  membership->thread_ = std::thread(&Membership::Run, membership.get());
+  return membership;
+}
+
+Membership::~Membership() {
+  stop_.Notify();
+  if (thread_.joinable()) thread_.join();
+  if (lease_ != 0) etcd_.RevokeLease(lease_).IgnoreError();
+}
+
+absl::Status Membership::Register() {
+  const auto record = ChangeRecord(etcd_, [this](auto& stored) { return Admit(stored); });
+  WEIR_TRY(record.status());
+  options_.cluster_id = record->id;
+  WEIR_TRY(ClaimName());
+  return options_.member.role == Role::kCompute ? Campaign() : absl::OkStatus();
+}
+
+absl::Status Membership::Admit(std::optional<ClusterRecord>& record) const {
+  const std::string& own_id = options_.cluster_id;
+  if (!record) record = ClusterRecord{.ack_disk = options_.ack_disk};
+  if (record->ack_disk != options_.ack_disk) {
+    return absl::FailedPreconditionError(
+        fmt::format("the cluster runs with --ack {}, but this node was given --ack {}",
+                    AckName(record->ack_disk), AckName(options_.ack_disk)));
+  }
+  if (record->id.empty() && !own_id.empty()) {
+    // etcd has lost a cluster that may hold data, which must not be founded a second time.
+    record->id = own_id;
+    record->formed = true;
+  } else if (record->id.empty() && options_.member.role == Role::kMemory) {
+    record->id = NewClusterId();
+  } else if (!own_id.empty() && record->id != own_id) {
+    return absl::FailedPreconditionError(fmt::format(
+        "this node's data belongs to another cluster: it is of cluster {}, but etcd holds {}",
+        Printable(own_id), Printable(record->id)));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Membership::ClaimName() {
+  const Member& self = options_.member;
+  ClusterState state;
+  std::vector<Etcd::Entry> seen;
+  for (const std::string& key : {MemberKey(self.name), LiveKey(self.name)}) {
+    const auto entry = etcd_.Get(key);
+    WEIR_TRY(entry.status());
+    seen.push_back(*entry);
+  }
+  ApplyAll(seen, state);
+  const int64_t old_lease = seen.back().lease;
+  if (const auto it = state.members.find(self.name); it != state.members.end()) {
+    const Member& earlier = it->second;
+    if (earlier.role != self.role) {
+      return absl::AlreadyExistsError(
+          fmt::format("the name {} belongs to a {} node", self.name, NameOf(earlier.role)));
+    }
+    if (old_lease != 0 && earlier.address != self.address) {
+      return absl::AlreadyExistsError(fmt::format(
+          "the name {} is in use by the node at {}; if that node has died, the name is free "
+          "again within {} s",
+          self.name, Printable(earlier.address), LeaseTime(self.role).count()));
+    }
+  }
+
+  const auto lease = etcd_.GrantLease(LeaseTime(self.role));
+  WEIR_TRY(lease.status());
+  const Etcd::Entry changes[] = {{MemberKey(self.name), ToValue(self)},
+                                 {LiveKey(self.name), NodeValue(self.name), *lease}};
+  const auto claimed = etcd_.Commit(seen, changes);
+  WEIR_TRY(claimed.status());
+  if (!*claimed) return absl::UnavailableError("another node is registering as " + self.name);
+  lease_ = *lease;
+  // This frees the planner's office at once, if the node held it before it died.
+  if (old_lease != 0) etcd_.RevokeLease(old_lease).IgnoreError();
+  return absl::OkStatus();
+}
+
+absl::Status Membership::Campaign() {
+  const auto office = etcd_.Get(kPlannerKey);
+  if (!office.ok() || office->value) return office.status();
+  const Etcd::Entry claim{kPlannerKey, NodeValue(options_.member.name), lease_};
+  return etcd_.Commit({&*office, 1}, {&claim, 1}).status();
+}
+
+absl::Status Membership::Renew() {
+  const auto renewal = etcd_.RenewLease(lease_);
+  WEIR_TRY(renewal.status());
+  if (!renewal->alive) {
+    WEIR_TRY(Register());
+    spdlog::info("registered again: etcd had dropped this node's lease");
+  } else if (options_.member.role == Role::kCompute &&
+             renewal->revision != campaigned_at_revision_) {
+    WEIR_TRY(Campaign());
+    campaigned_at_revision_ = renewal->revision;
+  }
+  return absl::OkStatus();
+}
+
+void Membership::Run() {
+  const absl::Duration pause =
+      absl::FromChrono(LeaseTime(options_.member.role)) / kRenewalsPerLease;
+  absl::Status last;
+  while (!stop_.WaitForNotificationWithTimeout(last.ok() ? pause : absl::Seconds(1))) {
+    const absl::Status status = Renew();
+    if (status.code() == last.code()) continue;
+    if (status.ok()) {
+      spdlog::info("in touch with etcd again");
+    } else {
+      spdlog::warn("{}; requests are not affected", std::string(status.message()));
+    }
+    last = status;
+  }
+}
+
+}  // namespace weir::control

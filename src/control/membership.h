@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/synchronization/notification.h>
+
+#include <thread>
+
+#include "control/etcd.h"
+#include "control/records.h"
+
+namespace weir::control {
+
+// A node's presence in etcd. A thread renews its lease, registers it again if etcd has forgotten
+// it, and puts a compute node up for planner whenever there is none. Nothing waits for that thread.
+class Membership {
+ public:
+  struct Options {
+    std::vector<std::string> etcd_endpoints;
+    // Its port must be bound already: that proves that an earlier node at its address is gone.
+    Member member;
+    bool ack_disk = true;
+    // The cluster whose data the node holds; empty if it holds none.
+    std::string cluster_id;
+    // How long to keep trying while etcd is out of reach.
+    Duration patience = 10s;
+  };
+
+  // Blocks. The first node to join creates the cluster's record.
+  static absl::StatusOr<std::unique_ptr<Membership>> Join(Options options);
+  // Gives up the lease, and with it the planner's office.
+  ~Membership();
+
+  // As of joining. Never empty for a memory node.
+  const std::string& cluster_id() const { return joined_id_; }
+
+ private:
+  explicit Membership(Options options);
+
+  absl::Status Register();
+  absl::Status Admit(std::optional<ClusterRecord>& record) const;
+  absl::Status ClaimName();
+  absl::Status Campaign();
+  absl::Status Renew();
+  void Run();
+
+  Options options_;
+  std::string joined_id_;
+  Etcd etcd_;
+  int64_t lease_ = 0;
+  int64_t campaigned_at_revision_ = 0;
+  absl::Notification stop_;
+  std::thread thread_;
+};
+
+}  // namespace weir::control

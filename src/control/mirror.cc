@@ -1,0 +1,74 @@
+#include "control/mirror.h"
+
+#include "control/registry.h"
+
+namespace weir::control {
+namespace {
+
+// etcd's watches can lose changes and a frozen member sends nothing, so no watch is trusted for
+// longer than this.
+constexpr Duration kWatchTime = 30s;
+
+}  // namespace
+
+Mirror::Mirror(std::vector<std::string> etcd_endpoints, Listener listener)
+    : etcd_(std::move(etcd_endpoints)), listener_(std::move(listener)) {}
+
+Mirror::~Mirror() {
+  stop_.Notify();
+  // One interruption could come just before a watch begins.
+  do {
+    etcd_.Interrupt();
+  } while (!stopped_.WaitForNotificationWithTimeout(absl::Milliseconds(10)));
+  thread_.join();
+}
+
+std::shared_ptr<const ClusterState> Mirror::state() {
+  const std::lock_guard lock(mutex_);
+  if (!copy_) copy_ = std::make_shared<const ClusterState>(state_);
+  return copy_;
+}
+
+std::string Mirror::planner() {
+  const std::lock_guard lock(mutex_);
+  return state_.planner;
+}
+
+void Mirror::Run() {
+  while (!stop_.WaitForNotificationWithTimeout(absl::Milliseconds(Follow() ? 100 : 500))) {
+  }
+  stopped_.Notify();
+}
+
+bool Mirror::Follow() {
+  const auto listing = etcd_.List(kKeyPrefix);
+  if (!listing.ok() || !Absorb(listing->entries, /*replace=*/true)) return false;
+  const Instant end = std::chrono::steady_clock::now() + kWatchTime;
+  etcd_.Watch(kKeyPrefix, listing->revision, kWatchTime, [&](const auto& changes) {
+    return Absorb(changes, /*replace=*/false) && std::chrono::steady_clock::now() < end;
+  });
+  return true;
+}
+
+bool Mirror::Absorb(const std::vector<Etcd::Entry>& entries, bool replace) {
+  ClusterState news;
+  ApplyAll(entries, news);
+  if (replace || news.record) {
+    const std::string id = news.record ? news.record->id : "";
+    if (cluster_id_.empty()) cluster_id_ = id;
+    if (id != cluster_id_) return false;
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    copy_.reset();
+    if (replace) {
+      state_ = news;
+    } else {
+      ApplyAll(entries, state_);
+    }
+  }
+  listener_(news);
+  return true;
+}
+
+}  // namespace weir::control

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/synchronization/notification.h>
+
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "control/etcd.h"
+#include "control/records.h"
+
+namespace weir::control {
+
+// A copy of Weir's keys in etcd, which a thread keeps fresh. While etcd is away, or holds another
+// cluster than it first did, the copy stays as it was. Thread-safe.
+class Mirror {
+ public:
+  // Runs on the mirror's thread after each change, with the keys that were written.
+  using Listener = std::function<void(const ClusterState& news)>;
+
+  Mirror(std::vector<std::string> etcd_endpoints, Listener listener);
+  ~Mirror();
+
+  // Apart from construction, so that the listener may use the mirror. Must be called once.
+  void Start() { thread_ = std::thread(&Mirror::Run, this); }
+
+  // Empty until etcd has first answered.
+  std::shared_ptr<const ClusterState> state();
+  std::string planner();
+
+ private:
+  void Run();
+  // Lists the keys and follows their changes for a while. False if it could not.
+  bool Follow();
+  bool Absorb(const std::vector<Etcd::Entry>& entries, bool replace);
+
+  Etcd etcd_;
+  Listener listener_;
+  std::string cluster_id_;
+
+  std::mutex mutex_;
+  ClusterState state_;
+  std::shared_ptr<const ClusterState> copy_;  // Null if out of date.
+
+  absl::Notification stop_;
+  absl::Notification stopped_;
+  std::thread thread_;
+};
+
+}  // namespace weir::control

@@ -1,0 +1,234 @@
+#include "control/planner.h"
+
+#include <algorithm>
+
+namespace weir::control {
+namespace {
+
+// How long a step may take before it is tried again.
+constexpr Duration kStepTime = 2s;
+// A survey is not one instant: a range that changes hands can be missing from one, but not two.
+constexpr int kLooksUntilOrphan = 2;
+constexpr size_t kAdoptionsPerLookMax = 256;
+
+// Below this many operations a second, a range is not split for load and a cluster counts as idle.
+constexpr double kRateMin = 2000;
+// A range is hot with more than this share of a lane's fair load. Halving then ends at two to four
+// ranges a lane.
+constexpr double kHotShare = 0.55;
+// Splits for load stop at this many small ranges a lane, which bounds them whatever the traffic.
+constexpr size_t kSmallRangesPerLaneMax = 6;
+
+// What a move must gain, as a share of a lane's fair load: to be made at once, and to be made at
+// all, once the gain has lasted.
+constexpr double kUrgentGain = 0.4;
+constexpr double kLastingGain = 0.15;
+constexpr Duration kLastingTime = 2s;
+constexpr Duration kTimeBetweenMoves = 5s;
+// A pause in the load shorter than this does not undo the balance by load.
+constexpr Duration kIdleTime = 5s;
+
+// As many different zones as there are, up to kReplicaCount nodes.
+std::vector<std::string> ChooseReplicas(const ClusterState& state, const Survey& survey) {
+  std::map<std::string, size_t> zone_counts;
+  std::multimap<size_t, std::string> by_rank_in_zone;
+  for (const auto& [name, member] : state.members) {
+    if (survey.FindInventory(name)) by_rank_in_zone.emplace(zone_counts[member.zone]++, name);
+  }
+  std::vector<std::string> chosen;
+  for (const auto& [rank, name] : by_rank_in_zone) {
+    if (chosen.size() < kReplicaCount) chosen.push_back(name);
+  }
+  return chosen;
+}
+
+bool IsPinned(const ClusterState& state, const Bounds& bounds) {
+  const auto pin = state.pins.lower_bound(bounds.start);
+  return pin != state.pins.end() && bounds.Contains(pin->first);
+}
+
+// A lane that is merely slow keeps its ranges for as long as etcd hears from its node.
+bool IsOrphan(const ClusterState& state, const Survey& survey, const RangeView& view) {
+  if (view.served != nullptr || !view.takers.empty()) return false;
+  const LaneAnswer* owner = survey.FindLane(view.route.owner);
+  return owner == nullptr || owner->reply || owner->refused ||
+         !state.leases.contains(owner->seat.node);
+}
+
+void UpdateMap(const ClusterState& state, const Chart& chart, Plan& plan) {
+  for (const RangeView& view : chart.ranges) {
+    const auto written = state.routes.find(view.id());
+    if (view.served && (written == state.routes.end() || Supersedes(view.route, written->second))) {
+      plan.routes_to_write.push_back(view.route);
+    }
+  }
+  for (const RangeId range : chart.obsolete) {
+    if (state.routes.contains(range)) plan.routes_to_delete.push_back(range);
+  }
+}
+
+}  // namespace
+
+struct Planner::Look {
+  std::optional<size_t> LaneOf(const Seat& seat) const {
+    const auto it = lane_numbers.find({seat.node, seat.lane});
+    return it == lane_numbers.end() ? std::nullopt : std::optional(it->second);
+  }
+
+  Instant now;
+  const ClusterState& state;
+  const Survey& survey;
+  Chart chart;
+  std::vector<Seat> lanes;  // Those that answered.
+  std::map<std::pair<std::string, uint32_t>, size_t> lane_numbers;
+  Plan plan;
+};
+
+Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& survey) {
+  Look look{now, state, survey, Chart::Draw(state, survey)};
+  for (const LaneAnswer& lane : survey.lanes) {
+    if (!lane.reply) continue;
+    look.lane_numbers[{lane.seat.node, lane.seat.lane}] = look.lanes.size();
+    look.lanes.push_back(lane.seat);
+  }
+  if (!state.record || look.lanes.empty()) return {.unsettled = true};
+
+  traffic_.Observe(now, look.chart);
+  UpdatePaces(look);
+  AdoptOrphans(look);
+  if (state.record->formed) {
+    SplitRanges(look);
+    EvenOut(look);
+  } else {
+    Found(look);
+  }
+  Plan& plan = look.plan;
+  UpdateMap(state, look.chart, plan);
+  plan.unsettled = !state.record->formed || traffic_.active() || !look.chart.gaps.empty() ||
+                   !plan.takes.empty() || !plan.splits.empty() ||
+                   std::ranges::count(look.chart.ranges, nullptr, &RangeView::served) > 0;
+  return std::move(plan);
+}
+
+void Planner::UpdatePaces(const Look& look) {
+  std::map<RangeId, Pace> earlier = std::exchange(paces_, {});
+  for (const RangeView& view : look.chart.ranges) {
+    Pace& pace = paces_[view.id()] = std::move(earlier[view.id()]);
+    if (view.served != nullptr && pace.route != view.route) pace.busy_until = {};
+    if (view.served != nullptr) pace.route = view.route;
+    pace.looks_unowned = IsOrphan(look.state, look.survey, view) ? pace.looks_unowned + 1 : 0;
+  }
+}
+
+void Planner::Found(Look& look) {
+  const std::vector<RangeView>& ranges = look.chart.ranges;
+  if (const auto& first = look.state.record->first_range) {
+    look.plan.mark_formed = std::ranges::any_of(
+        ranges, [&](const RangeView& view) { return view.served || view.id() != first->id; });
+    if (look.plan.mark_formed) look.plan.takes.clear();
+    for (Plan::Take& take : look.plan.takes) take.call.found = true;
+  } else if (!ranges.empty()) {
+    look.plan.mark_formed = true;  // etcd was restored to a time before the founding.
+  } else if (auto replicas = ChooseReplicas(look.state, look.survey);
+             replicas.size() == kReplicaCount) {
+    look.plan.first_range = {.id = random_() | 1, .replicas = std::move(replicas)};
+  }
+}
+
+void Planner::AdoptOrphans(Look& look) {
+  std::optional<Scales> scales;
+  for (const RangeView& view : look.chart.ranges) {
+    const Pace& pace = paces_.at(view.id());
+    if (pace.looks_unowned < kLooksUntilOrphan || look.now < pace.busy_until) continue;
+    if (look.plan.takes.size() == kAdoptionsPerLookMax) break;
+    if (!scales) scales = Weigh(look, /*by_load=*/false);
+    // A deposed lane that has not noticed would answer that it serves the range already.
+    std::vector<size_t> unfit;
+    for (const Seat& seat : view.deposed) unfit.push_back(*look.LaneOf(seat));
+    if (unfit.size() >= look.lanes.size()) unfit.clear();
+    // Clients still look for the range where it was, so a restarted owner gets it back.
+    const size_t lane = look.LaneOf(view.route.owner).value_or(scales->Lightest(unfit));
+    scales->AddLoad(lane, 1);
+    Give(look, view, look.lanes[lane], "nobody serves it");
+  }
+}
+
+void Planner::SplitRanges(Look& look) {
+  const size_t lane_count = look.lanes.size();
+  const double hot_rate = std::max(kRateMin, kHotShare * traffic_.total_rate() / lane_count);
+  size_t small_count = std::ranges::count_if(look.chart.ranges, [&](const RangeView& view) {
+    return view.bytes() < options_.range_size / 4;
+  });
+  for (const RangeView& view : look.chart.ranges) {
+    Pace& pace = paces_.at(view.id());
+    if (view.served == nullptr || look.now < pace.busy_until) continue;
+    const std::string& busy_key = view.served->busy_key;
+    if (view.bytes() > options_.range_size) {
+      look.plan.splits.push_back({.route = view.route, .ask_replica = view.LargestReplica()});
+    } else if (lane_count > 1 && small_count < kSmallRangesPerLaneMax * lane_count &&
+               traffic_.rate(view.id()) > hot_rate &&
+               traffic_.WorthSplitting(look.now, view.id()) &&
+               CanSplitAt(view.bounds(), busy_key)) {
+      look.plan.splits.push_back({.route = view.route, .key = busy_key});
+      ++small_count;
+    } else {
+      continue;
+    }
+    pace.busy_until = look.now + kStepTime;
+  }
+}
+
+void Planner::EvenOut(Look& look) {
+  for (const Scales::Move& move : ChooseMoves(look)) {
+    const RangeView& view = look.chart.ranges[move.item];
+    paces_.at(view.id()).moved_at = look.now;
+    Give(look, view, look.lanes[move.to_lane], "to even out the lanes");
+  }
+}
+
+std::vector<Scales::Move> Planner::ChooseMoves(const Look& look) {
+  const size_t count_max = std::max<size_t>(2, look.lanes.size() / 4);
+  const std::optional<Instant> uneven_since = std::exchange(uneven_since_, std::nullopt);
+  if (traffic_.total_rate() < kRateMin) {
+    if (look.now < loaded_at_ + kIdleTime) return {};
+    return Weigh(look, /*by_load=*/false).Even(0, count_max);
+  }
+  loaded_at_ = look.now;
+  const double fair_load = traffic_.total_rate() / look.lanes.size();
+  Scales scales = Weigh(look, /*by_load=*/true);
+  auto moves = Scales(scales).Even(kUrgentGain * fair_load, count_max);
+  if (!moves.empty()) return moves;
+  moves = std::move(scales).Even(kLastingGain * fair_load, count_max);
+  if (moves.empty()) return {};
+  uneven_since_ = uneven_since.value_or(look.now);
+  if (look.now < *uneven_since_ + kLastingTime) return {};
+  return moves;
+}
+
+Scales Planner::Weigh(const Look& look, bool by_load) const {
+  Scales scales;
+  for (const Seat& seat : look.lanes) scales.AddLane(seat.node);
+  for (size_t i = 0; i < look.chart.ranges.size(); ++i) {
+    const RangeView& view = look.chart.ranges[i];
+    if (view.served == nullptr && view.takers.empty()) continue;
+    const size_t lane = *look.LaneOf(view.served ? view.route.owner : view.takers.front());
+    const double load = by_load ? traffic_.rate(view.id()) : 1;
+    const Pace& pace = paces_.at(view.id());
+    // Without a quorum, a take-over would not finish.
+    if (view.served && view.served->caught_up.size() >= kReplicaCount - 1 && view.takers.empty() &&
+        look.now >= pace.busy_until && look.now >= pace.moved_at + kTimeBetweenMoves &&
+        !IsPinned(look.state, view.bounds())) {
+      scales.AddItem(lane, load, i);
+    } else {
+      scales.AddLoad(lane, load);
+    }
+  }
+  return scales;
+}
+
+void Planner::Give(Look& look, const RangeView& view, const Seat& seat, std::string_view reason) {
+  paces_.at(view.id()).busy_until = look.now + kStepTime;
+  look.plan.takes.push_back({seat, {view.route.range, view.route.epoch}, reason});
+}
+
+}  // namespace weir::control

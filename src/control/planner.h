@@ -1,0 +1,76 @@
+#pragma once
+
+#include <random>
+
+#include "control/balance.h"
+#include "control/traffic.h"
+
+namespace weir::control {
+
+// What the planner wants done. Each step is safe to repeat, to drop, and to race with another
+// planner's: the next observation shows what came of it.
+struct Plan {
+  struct Take {
+    Seat seat;
+    wire::Take call;
+    std::string_view reason;
+  };
+  struct Split {
+    Route route;
+    // One of the two is empty: the key to split at, or the memory node to ask for the middle.
+    std::string key;
+    std::string ask_replica;
+  };
+
+  // Record this as the first range, unless the cluster has one or is formed.
+  std::optional<Descriptor> first_range;
+  bool mark_formed = false;
+  std::vector<Take> takes;
+  std::vector<Split> splits;
+  std::vector<Route> routes_to_write;
+  std::vector<RangeId> routes_to_delete;
+  // Look again soon, with inventories.
+  bool unsettled = false;
+};
+
+// Decides who owns each range and where ranges split. It does no I/O and reads no clock. What it
+// remembers only paces it, so a new planner can start from nothing at any time.
+class Planner {
+ public:
+  struct Options {
+    uint64_t range_size = kGiB;
+    uint64_t seed = 0;
+  };
+
+  explicit Planner(const Options& options) : options_(options), random_(options.seed) {}
+
+  Plan Decide(Instant now, const ClusterState& state, const Survey& survey);
+
+ private:
+  struct Pace {
+    Route route;
+    // A step is under way. It is over once the route changes, or at this time.
+    Instant busy_until;
+    Instant moved_at = Instant::min();
+    int looks_unowned = 0;
+  };
+  struct Look;
+
+  void UpdatePaces(const Look& look);
+  void Found(Look& look);
+  void AdoptOrphans(Look& look);
+  void SplitRanges(Look& look);
+  void EvenOut(Look& look);
+  std::vector<Scales::Move> ChooseMoves(const Look& look);
+  Scales Weigh(const Look& look, bool by_load) const;
+  void Give(Look& look, const RangeView& view, const Seat& seat, std::string_view reason);
+
+  Options options_;
+  std::mt19937_64 random_;
+  Traffic traffic_;
+  std::map<RangeId, Pace> paces_;
+  Instant loaded_at_ = Instant::min();
+  std::optional<Instant> uneven_since_;
+};
+
+}  // namespace weir::control

@@ -1,0 +1,64 @@
+#include "control/registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "control/cluster.h"
+
+namespace weir::control {
+
+void ApplyAll(const std::vector<Etcd::Entry>& entries, ClusterState& state) {
+  for (const Etcd::Entry& entry : entries) {
+    const absl::Status status = state.Apply(entry.key, entry.value, entry.lease);
+    if (!status.ok()) spdlog::warn("{}", std::string(status.message()));
+  }
+}
+
+absl::StatusOr<ClusterState> ReadState(Etcd& etcd) {
+  const auto listing = etcd.List(kKeyPrefix);
+  WEIR_TRY(listing.status());
+  ClusterState state;
+  ApplyAll(listing->entries, state);
+  return state;
+}
+
+absl::StatusOr<std::vector<Member>> ReadMembers(const Access& access) {
+  Etcd etcd(access.etcd_endpoints);
+  const auto state = ReadState(etcd);
+  WEIR_TRY(state.status());
+  std::vector<Member> members;
+  for (const auto& [name, member] : state->members) members.push_back(member);
+  return members;
+}
+
+absl::StatusOr<ClusterRecord> ChangeRecord(
+    Etcd& etcd, absl::FunctionRef<absl::Status(std::optional<ClusterRecord>&)> change) {
+  while (true) {
+    const auto before = etcd.Get(kClusterKey);
+    WEIR_TRY(before.status());
+    ClusterState state;
+    WEIR_TRY(state.Apply(kClusterKey, before->value, 0));
+    WEIR_TRY(change(state.record));
+    if (!state.record) return absl::NotFoundError("etcd has no record of a Weir cluster");
+    const Etcd::Entry after{kClusterKey, ToValue(*state.record)};
+    if (after.value == before->value) return *state.record;
+    const auto stored = etcd.Commit({&*before, 1}, {&after, 1});
+    WEIR_TRY(stored.status());
+    if (*stored) return *state.record;
+  }
+}
+
+absl::Status WriteRoutes(Etcd& etcd, std::span<const Route> routes,
+                         std::span<const RangeId> obsolete) {
+  std::vector<Etcd::Entry> changes;
+  for (const Route& route : routes) changes.push_back({RouteKey(route.range.id), ToValue(route)});
+  for (const RangeId range : obsolete) changes.push_back({RouteKey(range)});
+  for (std::span rest(changes); !rest.empty();) {
+    const size_t count = std::min(rest.size(), Etcd::kChangeCountMax);
+    WEIR_TRY(etcd.Commit({}, rest.first(count)).status());
+    rest = rest.subspan(count);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace weir::control

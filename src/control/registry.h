@@ -1,0 +1,23 @@
+#pragma once
+
+// Reads and changes Weir's records in etcd. Every call blocks, and is safe to repeat.
+
+#include "control/etcd.h"
+#include "control/records.h"
+
+namespace weir::control {
+
+// An entry that cannot be read is left out, with a warning in the log.
+void ApplyAll(const std::vector<Etcd::Entry>& entries, ClusterState& state);
+
+absl::StatusOr<ClusterState> ReadState(Etcd& etcd);
+
+// Lets `change` edit the cluster's record, which is empty if there is none, and stores the result
+// atomically. It runs again if someone else wrote meanwhile. Returns the record as stored.
+absl::StatusOr<ClusterRecord> ChangeRecord(
+    Etcd& etcd, absl::FunctionRef<absl::Status(std::optional<ClusterRecord>&)> change);
+
+absl::Status WriteRoutes(Etcd& etcd, std::span<const Route> routes,
+                         std::span<const RangeId> obsolete = {});
+
+}  // namespace weir::control

@@ -1,0 +1,187 @@
+#include "control/status.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/check.h"
+#include "control/console.h"
+
+namespace weir::control {
+namespace {
+
+// A survey that overlaps a move or a split shows a range without an owner, so it is repeated.
+constexpr int kSurveyCountMax = 4;
+constexpr Duration kSurveyPause = 30ms;
+
+class Doctor {
+ public:
+  Doctor(const ClusterState& state, const Survey& survey, const std::string& local_dir)
+      : state_(state), survey_(survey), local_dir_(local_dir) {}
+
+  ClusterStatus Examine() && {
+    status_.record = state_.record.value_or(ClusterRecord{});
+    status_.planner = state_.planner;
+    for (const auto& [name, member] : state_.members) ExamineNode(member);
+    const Chart chart = Chart::Draw(state_, survey_);
+    for (const RangeView& view : chart.ranges) ExamineRange(view);
+    if (!status_.record.formed) {
+      ExplainForming();
+    } else {
+      for (const Bounds& gap : chart.gaps) ExplainGap(gap);
+    }
+    for (const auto& [finding, ranges] : findings_) {
+      const std::string subject =
+          ranges.size() == 1
+              ? "the range " + Describe(ranges[0])
+              : fmt::format("{} ranges, the first {}", ranges.size(), Describe(ranges[0]));
+      status_.problems.push_back({subject + ": " + finding.first, finding.second});
+    }
+    status_.healthy = status_.record.formed && chart.gaps.empty() && findings_.empty();
+    for (NodeStatus& node : status_.nodes) node.ranges = range_counts_[node.member.name];
+    return std::move(status_);
+  }
+
+ private:
+  void ExamineNode(const Member& member) {
+    NodeStatus node{.member = member, .up = true};
+    const auto hear = [&](const auto& answer) {
+      if (answer.reply || !std::exchange(node.up, false)) return;
+      // A node that keeps its lease is running, whatever keeps it from answering.
+      const bool running = state_.leases.contains(member.name);
+      status_.problems.push_back(
+          {fmt::format("{} does not answer ({})", member.name, answer.trouble),
+           running ? "if it runs, check the network and --secret-file; otherwise: " +
+                         StartCommand(member.name)
+                   : StartCommand(member.name)});
+    };
+    for (const LaneAnswer& lane : survey_.lanes) {
+      if (lane.seat.node == member.name) hear(lane);
+    }
+    if (member.role == Role::kMemory) hear(survey_.inventories.at(member.name));
+    if (const auto* inventory = survey_.FindInventory(member.name)) {
+      node.pool_bytes_used = inventory->pool_bytes_used;
+      node.pool_bytes_max = inventory->pool_bytes_max;
+      node.disk_bytes_used = inventory->disk_bytes_used;
+      range_counts_[member.name] = inventory->replicas.size();
+      for (const auto& replica : inventory->replicas) node.debt_bytes += replica.debt_bytes;
+    }
+    status_.nodes.push_back(std::move(node));
+  }
+
+  void ExamineRange(const RangeView& view) {
+    RangeStatus range{.route = view.route, .serving = view.served != nullptr};
+    for (const auto& [node, replica] : view.replicas) {
+      range.bytes = std::max(range.bytes, replica->bytes);
+      range.debt_bytes = std::max(range.debt_bytes, replica->debt_bytes);
+    }
+    if (view.bytes() > 0) range.bytes = view.bytes();
+    for (const std::string& node : view.route.range.replicas) {
+      if (ExamineReplica(view, node)) range.caught_up.push_back(node);
+    }
+    if (range.serving) {
+      ++range_counts_[view.route.owner.node];
+    } else if (status_.record.formed) {
+      ExplainUnserved(view);
+    }
+    status_.ranges.push_back(std::move(range));
+  }
+
+  // Whether it is caught up.
+  bool ExamineReplica(const RangeView& view, const std::string& node) {
+    const auto replica = view.replicas.find(node);
+    if (survey_.FindInventory(node) == nullptr) {
+      Note(view, fmt::format("the copy on {} is out of reach", node), StartCommand(node));
+    } else if (replica != view.replicas.end() && !replica->second->failure.empty()) {
+      Note(view, fmt::format("the copy on {} has failed: {}", node, replica->second->failure),
+           fmt::format("mend the disk and stop {}, then: {}", node, StartCommand(node)));
+    } else if (view.served == nullptr) {
+      return false;
+    } else if (replica == view.replicas.end() ||
+               replica->second->standing != wire::Standing::kVoter ||
+               std::ranges::count(view.served->caught_up, node) == 0) {
+      Note(view, fmt::format("the copy on {} is catching up", node), "wait");
+    } else {
+      return true;
+    }
+    return false;
+  }
+
+  void ExplainUnserved(const RangeView& view) {
+    const std::vector<std::string> lost = LostReplicas(view, survey_);
+    const bool all_answer = std::ranges::all_of(
+        view.route.range.replicas, [&](const auto& node) { return survey_.FindInventory(node); });
+    if (lost.size() >= 2) {
+      Note(view,
+           fmt::format("not served, because {} may have lost acknowledged writes",
+                       fmt::join(lost, " and ")),
+           "bring back their disks, or give up those writes: weir recover --accept-loss" +
+               (local_dir_.empty() ? "" : " --dir " + local_dir_));
+    } else if (CountUp(Role::kCompute) == 0) {
+      Note(view, "not served, because no compute node answers", "start a compute node");
+    } else if (!all_answer && !view.takers.empty()) {
+      Note(view, "not served, because too few copies can vote", "start the memory nodes");
+    } else {
+      Note(view, "waiting for a new owner", "wait");
+    }
+  }
+
+  void ExplainForming() {
+    const size_t memory_count = CountUp(Role::kMemory);
+    const bool enough = memory_count >= kReplicaCount && CountUp(Role::kCompute) > 0;
+    status_.problems.push_back(
+        {fmt::format("the cluster is not formed yet: it needs 1 compute node and {} memory nodes, "
+                     "and {} and {} answer",
+                     kReplicaCount, CountUp(Role::kCompute), memory_count),
+         enough ? "wait" : "start more nodes, with weir compute and weir memory"});
+  }
+
+  void ExplainGap(const Bounds& gap) {
+    status_.problems.push_back({"no node knows of a range " + Describe(gap),
+                                "start every memory node, and wait for the range below it"});
+  }
+
+  void Note(const RangeView& view, const std::string& cause, const std::string& remedy) {
+    findings_[{cause, remedy}].push_back(view.bounds());
+  }
+
+  size_t CountUp(Role role) const {
+    return std::ranges::count_if(
+        status_.nodes, [&](const NodeStatus& node) { return node.up && node.member.role == role; });
+  }
+
+  std::string StartCommand(const std::string& node) const {
+    if (!local_dir_.empty()) return fmt::format("weir local start --dir {} {}", local_dir_, node);
+    const auto it = state_.members.find(node);
+    const Role role = it == state_.members.end() ? Role::kMemory : it->second.role;
+    return fmt::format("on its machine, weir {} --name {} with its usual flags", NameOf(role),
+                       node);
+  }
+
+  const ClusterState& state_;
+  const Survey& survey_;
+  const std::string& local_dir_;
+  ClusterStatus status_;
+  std::map<std::string, size_t> range_counts_;
+  // By cause and remedy, so that a thousand ranges with one trouble make one line.
+  std::map<std::pair<std::string, std::string>, std::vector<Bounds>> findings_;
+};
+
+}  // namespace
+
+ClusterStatus Diagnose(const ClusterState& state, const Survey& survey,
+                       const std::string& local_dir) {
+  return Doctor(state, survey, local_dir).Examine();
+}
+
+absl::StatusOr<ClusterStatus> ReadStatus(const Access& access) {
+  Console console(access);
+  for (int count = 1;; ++count) {
+    WEIR_TRY(console.Refresh());
+    ClusterStatus status = Diagnose(console.state(), console.survey(), access.local_dir);
+    if (status.healthy || !status.record.formed || count == kSurveyCountMax) return status;
+    std::this_thread::sleep_for(kSurveyPause);
+  }
+}
+
+}  // namespace weir::control

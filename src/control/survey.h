@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <optional>
+
+#include "wire/inventory_calls.h"
+#include "wire/owner_calls.h"
+
+namespace weir::control {
+
+template <class Reply>
+struct Answer {
+  std::optional<Reply> reply;
+  std::string trouble = "no answer";  // Why there is no reply.
+  // The connection failed outright, as it does to a dead process and not to a slow one.
+  bool refused = false;
+};
+
+struct LaneAnswer : Answer<wire::Report::Reply> {
+  Seat seat;
+};
+
+// What the nodes said about themselves, each at a slightly different moment.
+struct Survey {
+  std::vector<LaneAnswer> lanes;  // Of every compute node, by name and lane.
+  // Of every memory node, or empty if they were not asked.
+  std::map<std::string, Answer<wire::Inventory::Reply>> inventories;
+
+  // Null if the cluster has no such lane.
+  const LaneAnswer* FindLane(const Seat& seat) const {
+    const auto it = std::find_if(lanes.begin(), lanes.end(), [&](const LaneAnswer& lane) {
+      return lane.seat.lane == seat.lane && lane.seat.node == seat.node;
+    });
+    return it == lanes.end() ? nullptr : &*it;
+  }
+
+  // Null unless the node answered.
+  const wire::Inventory::Reply* FindInventory(const std::string& node) const {
+    const auto it = inventories.find(node);
+    return it != inventories.end() && it->second.reply ? &*it->second.reply : nullptr;
+  }
+};
+
+}  // namespace weir::control

@@ -1,0 +1,80 @@
+#include "control/traffic.h"
+
+#include <cmath>
+
+namespace weir::control {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr Seconds kSmoothingTime = 1s;
+// Over less than this, one batch more or less would distort a rate.
+constexpr Duration kSampleTimeMin = 100ms;
+// A split is futile if it leaves less than this share of the load to one part.
+constexpr double kUsefulShareMin = 0.1;
+// The rest after the first futile split. Each further one makes it four times as long.
+constexpr Duration kFirstRest = 1s;
+constexpr int kFutileSplitsMax = 6;
+
+}  // namespace
+
+void Traffic::Observe(Instant now, const Chart& chart) {
+  std::map<RangeId, History> earlier = std::exchange(ranges_, {});
+  active_ = false;
+  History* lower = nullptr;
+  for (const RangeView& view : chart.ranges) {
+    History& history = ranges_[view.id()];
+    if (const auto it = earlier.find(view.id()); it != earlier.end()) {
+      history = std::move(it->second);
+      if (history.route.range.bounds != view.bounds()) {
+        history.rate /= 2;
+        history.on_trial = std::exchange(history.measured, false);
+      }
+    } else if (lower != nullptr && lower->on_trial) {
+      history.rate = lower->rate;
+    }
+    Sample(now, view, history);
+    if (lower != nullptr && lower->on_trial && lower->measured && history.measured) {
+      Judge(now, *lower, history);
+    }
+    lower = &history;
+  }
+  total_rate_ = 0;
+  for (const auto& [id, history] : ranges_) total_rate_ += history.rate;
+}
+
+void Traffic::Sample(Instant now, const RangeView& view, History& history) {
+  if (view.served == nullptr || history.route != view.route) {
+    history.operations.reset();
+    history.route = view.route;
+  }
+  if (view.served == nullptr) return;
+  const uint64_t operations = view.served->writes + view.served->reads;
+  if (history.operations && operations >= *history.operations) {
+    active_ |= operations > *history.operations;
+    const Seconds elapsed = now - history.reported_at;
+    if (elapsed < kSampleTimeMin) return;
+    const double rate = static_cast<double>(operations - *history.operations) / elapsed.count();
+    const double kept = history.measured ? std::exp(-(elapsed / kSmoothingTime)) : 0;
+    history.rate = kept * history.rate + (1 - kept) * rate;
+    history.measured = true;
+  }
+  history.operations = operations;
+  history.reported_at = now;
+}
+
+void Traffic::Judge(Instant now, History& lower, History& upper) {
+  lower.on_trial = false;
+  const int futile_before = std::exchange(lower.futile_splits, 0);
+  if (std::min(lower.rate, upper.rate) >= kUsefulShareMin * (lower.rate + upper.rate)) return;
+  History& hot = lower.rate > upper.rate ? lower : upper;
+  hot.futile_splits = std::min(futile_before + 1, kFutileSplitsMax);
+  hot.rests_until = now + kFirstRest * (1 << (2 * (hot.futile_splits - 1)));
+}
+
+bool Traffic::WorthSplitting(Instant now, RangeId range) const {
+  const History& history = ranges_.at(range);
+  return history.measured && now >= history.rests_until;
+}
+
+}  // namespace weir::control

@@ -1,0 +1,90 @@
+#include "node/addresses.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+
+#include "base/check.h"
+#include "io/listener.h"
+
+namespace weir::node {
+namespace {
+
+constexpr size_t kNameSizeMax = 64;
+
+bool IsWildcard(const std::string& address) {
+  const std::string host = ParseAddress(address)->host;
+  return host == "0.0.0.0" || host == "[::]";
+}
+
+const std::string& Advertised(const NodeOptions& options) {
+  return options.advertise.empty() ? options.listen : options.advertise;
+}
+
+absl::Status CheckName(const std::string& name) {
+  const bool plain = std::ranges::all_of(
+      name, [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.'; });
+  if (plain && !name.empty() && name.size() <= kNameSizeMax) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("--name {} is not 1 to {} letters, digits, dots, dashes and underscores",
+                  Printable(name), kNameSizeMax));
+}
+
+}  // namespace
+
+absl::StatusOr<HostAndPort> ParseAddress(const std::string& address) {
+  const size_t colon = address.rfind(':');
+  uint32_t port = 0;
+  if (colon == 0 || colon == std::string::npos ||
+      !absl::SimpleAtoi(address.substr(colon + 1), &port) || port > UINT16_MAX) {
+    return absl::InvalidArgumentError(Printable(address) + " is not an address like HOST:PORT");
+  }
+  return HostAndPort{address.substr(0, colon), static_cast<uint16_t>(port)};
+}
+
+absl::Status CheckExposure(const NodeOptions& options, const std::string& resp) {
+  WEIR_TRY(CheckName(options.name));
+  const io::Credentials& credentials = options.access.credentials;
+  const bool is_compute = !resp.empty();
+  std::vector<std::string> addresses = {options.listen, options.metrics};
+  if (is_compute) addresses.push_back(resp);
+  for (const std::string& address : addresses) {
+    WEIR_TRY(ParseAddress(address).status());
+    const auto loopback = io::IsLoopback(address);
+    WEIR_TRY(loopback.status());
+    if (!*loopback &&
+        (credentials.secret.empty() || (is_compute && credentials.password.empty()))) {
+      return absl::FailedPreconditionError(
+          fmt::format("{} is not a loopback address, so the node needs --secret-file{}", address,
+                      is_compute ? " and --password-file" : ""));
+    }
+  }
+  WEIR_TRY(ParseAddress(Advertised(options)).status());
+  if (IsWildcard(Advertised(options))) {
+    return absl::InvalidArgumentError(fmt::format(
+        "other nodes cannot connect to {}: give their way to this node with --advertise HOST:PORT",
+        Advertised(options)));
+  }
+  return absl::OkStatus();
+}
+
+std::string PublicAddress(const NodeOptions& options, const std::string& listen, uint16_t port) {
+  const std::string& own = Advertised(options);
+  return fmt::format("{}:{}", ParseAddress(IsWildcard(listen) ? own : listen)->host, port);
+}
+
+control::Membership::Options Application(const NodeOptions& options, uint16_t port,
+                                         uint16_t metrics_port) {
+  const HostAndPort own = *ParseAddress(Advertised(options));
+  return {.etcd_endpoints = options.access.etcd_endpoints,
+          .member = {.name = options.name,
+                     .role = control::Role::kMemory,
+                     .address = fmt::format("{}:{}", own.host, own.port == 0 ? port : own.port),
+                     .metrics = PublicAddress(options, options.metrics, metrics_port),
+                     .lanes = options.lanes,
+                     .zone = options.zone},
+          .ack_disk = options.ack_disk,
+          .patience = options.etcd_timeout};
+}
+
+}  // namespace weir::node

@@ -1,0 +1,66 @@
+#include "node/budgets.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/units.h"
+
+namespace weir::node {
+namespace {
+
+constexpr uint64_t kPoolSizeMin = 16 * kMiB;
+constexpr uint64_t kMemtableSizeMin = 64 * kKiB;
+constexpr uint64_t kJournalSizeMin = 4 * kMiB;
+constexpr uint64_t kDiskLimitMin = 4 * kJournalSizeMin;
+// Logs get a third of the pool, but of a small pool half, up to this, so that large writes fit.
+constexpr uint64_t kSmallLogBudget = 32 * kMiB;
+
+absl::Status AtLeast(std::string_view flag, uint64_t size, uint64_t least) {
+  if (size >= least) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("{} is {}, but must be at least {}", flag, FormatSize(size), FormatSize(least)));
+}
+
+absl::Status AtMostHalf(std::string_view flag, uint64_t size, std::string_view whole_flag,
+                        uint64_t whole) {
+  if (size <= whole / 2) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("{} is {}, but must be at most half of {}, {}",
+                                                flag, FormatSize(size), whole_flag,
+                                                FormatSize(whole)));
+}
+
+}  // namespace
+
+absl::StatusOr<Budgets> PlanBudgets(const MemoryOptions& options) {
+  const uint64_t pool = options.pool_size;
+  const uint64_t disk = options.disk_limit == 0 ? UINT64_MAX : options.disk_limit;
+  WEIR_TRY(AtLeast("--pool-size", pool, kPoolSizeMin));
+  WEIR_TRY(AtLeast("--disk-limit", disk, kDiskLimitMin));
+
+  uint64_t log = std::max(pool / 3, std::min(pool / 2, kSmallLogBudget));
+  const uint64_t memtable =
+      options.memtable_size != 0 ? options.memtable_size : std::min(64 * kMiB, log / 4);
+  WEIR_TRY(AtLeast("--memtable-size", memtable, kMemtableSizeMin));
+  WEIR_TRY(AtMostHalf("--memtable-size", memtable, "--pool-size", pool));
+  // One memtable fills while another is flushed.
+  log = std::max(log, std::min(2 * memtable, pool / 4 * 3));
+
+  // Twice the logs' memory, so that memory and not the journal usually decides when to flush.
+  const uint64_t journal = options.journal_size != 0
+                               ? options.journal_size
+                               : std::min(std::clamp(2 * log, 64 * kMiB, 16 * kGiB), disk / 4);
+  WEIR_TRY(AtLeast("--journal-size", journal, kJournalSizeMin));
+  WEIR_TRY(AtMostHalf("--journal-size", journal, "--disk-limit", disk));
+
+  return Budgets{{.budget = pool, .log_budget = log, .prefault = true, .poison = options.poison},
+                 {.ack_disk = options.node.ack_disk,
+                  .memtable_size = memtable,
+                  .journal_size = journal,
+                  .disk_limit = disk,
+                  .verb_latency = options.verb_latency,
+                  .job_count_max = std::max<size_t>(2, options.node.lanes)}};
+}
+
+}  // namespace weir::node

@@ -1,0 +1,133 @@
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "base/units.h"
+#include "client/router.h"
+#include "control/controller.h"
+#include "io/listener.h"
+#include "node/addresses.h"
+#include "node/loops.h"
+#include "node/metrics.h"
+#include "node/node.h"
+#include "owner/service.h"
+#include "resp/server.h"
+
+namespace weir::node {
+namespace {
+
+using Destination = io::Listener::Destination;
+
+constexpr uint64_t kRangeSizeMin = 256 * kKiB;
+
+class ComputeNode final : public Node {
+ public:
+  explicit ComputeNode(const ComputeOptions& options)
+      : options_(options), loops_(options.node.access.credentials) {}
+  ~ComputeNode() override { Stop().IgnoreError(); }
+
+  absl::Status Start() {
+    const NodeOptions& node = options_.node;
+    WEIR_TRY(OpenPorts());
+    auto application = Application(node, listener_->port(), metrics_->port());
+    control::Member& self = application.member;
+    self.role = control::Role::kCompute;
+    self.resp = PublicAddress(node, options_.resp, resp_listener_->port());
+    for (uint32_t lane = 0; lane < node.lanes; ++lane) AddLane({self.name, lane, self.address});
+
+    auto membership = control::Membership::Join(application);
+    WEIR_TRY(membership.status());
+    membership_ = *std::move(membership);
+    controller_.emplace(self.name, node.access, options_.range_size, directory_);
+    loops_.Start();
+    spdlog::info("compute node {} serves at {}, RESP at {}, metrics at {}; {} lanes", self.name,
+                 self.address, self.resp, self.metrics, self.lanes);
+    return absl::OkStatus();
+  }
+
+  absl::Status Stop() override {
+    controller_.reset();
+    loops_.Stop();
+    // Peers hear of the stop before etcd, which may be slow to answer.
+    listener_.reset();
+    resp_listener_.reset();
+    lanes_.clear();
+    membership_.reset();
+    return absl::OkStatus();
+  }
+
+ private:
+  struct Lane {
+    io::EventLoop* loop = nullptr;
+    std::unique_ptr<owner::Service> owner;
+    std::unique_ptr<resp::Server> resp;
+    std::unique_ptr<Store> router;  // Last, so that it is destroyed before the server.
+  };
+
+  absl::Status OpenPorts() {
+    const NodeOptions& node = options_.node;
+    io::EventLoop& loop = loops_.Add("accept");
+    auto listener = io::Listener::Open(loop, node.listen, node.access.credentials,
+                                       [this](const auto& guest) { return Direct(guest); });
+    WEIR_TRY(listener.status());
+    listener_ = *std::move(listener);
+    listener = io::Listener::OpenPlain(loop, options_.resp, [this] { return DirectResp(); });
+    WEIR_TRY(listener.status());
+    resp_listener_ = *std::move(listener);
+    auto metrics = MetricsServer::Start(node.metrics);
+    WEIR_TRY(metrics.status());
+    metrics_ = *std::move(metrics);
+    return absl::OkStatus();
+  }
+
+  void AddLane(const Seat& seat) {
+    const NodeOptions& node = options_.node;
+    Lane& lane = lanes_.emplace_back();
+    lane.loop = &loops_.Add(fmt::format("lane-{}", seat.lane));
+    lane.owner =
+        owner::Service::Create(*lane.loop, directory_, {.seat = seat, .ack_disk = node.ack_disk});
+    // The router learns of other nodes from this node's lanes, which answer from the directory.
+    lane.router = client::MakeRouter(*lane.loop, {seat.address});
+    lane.resp = resp::Server::Create(
+        *lane.loop, *lane.router,
+        {.node_name = node.name, .password = node.access.credentials.password});
+  }
+
+  Destination Direct(const io::Listener::Guest& guest) {
+    if (guest.service != io::Service::kOwner) return {};
+    Lane& lane = lanes_[guest.lane % lanes_.size()];
+    return {lane.loop, [&lane, trusted = guest.trusted](auto stream) {
+              lane.owner->Accept(std::move(stream), trusted);
+            }};
+  }
+
+  Destination DirectResp() {
+    Lane& lane = lanes_[resp_connection_count_++ % lanes_.size()];
+    return {lane.loop, [&lane](auto stream) { lane.resp->Accept(std::move(stream)); }};
+  }
+
+  const ComputeOptions options_;
+  Directory directory_;
+  Loops loops_;
+  std::vector<Lane> lanes_;
+  size_t resp_connection_count_ = 0;
+  std::unique_ptr<io::Listener> listener_;
+  std::unique_ptr<io::Listener> resp_listener_;
+  std::unique_ptr<MetricsServer> metrics_;
+  std::unique_ptr<control::Membership> membership_;
+  std::optional<control::Controller> controller_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Node>> StartComputeNode(const ComputeOptions& options) {
+  WEIR_TRY(ParseAddress(options.resp).status());
+  WEIR_TRY(CheckExposure(options.node, options.resp));
+  if (options.range_size < kRangeSizeMin) {
+    return absl::InvalidArgumentError("--range-size must be at least " + FormatSize(kRangeSizeMin));
+  }
+  auto node = std::make_unique<ComputeNode>(options);
+  WEIR_TRY(node->Start());
+  return node;
+}
+
+}  // namespace weir::node

@@ -1,0 +1,183 @@
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+#include "base/check.h"
+#include "base/units.h"
+#include "io/listener.h"
+#include "io/posix_disk.h"
+#include "node/addresses.h"
+#include "node/budgets.h"
+#include "node/identity.h"
+#include "node/loops.h"
+#include "node/metrics.h"
+#include "node/node.h"
+
+namespace weir::node {
+namespace {
+
+// A cold read holds a thread for as long as the disk takes, so these set the disk's queue depth.
+constexpr size_t kReadersPerLane = 8;
+
+class MemoryNode final : public Node {
+ public:
+  MemoryNode(const MemoryOptions& options, const Budgets& budgets)
+      : options_(options),
+        budgets_(budgets),
+        arena_(pool::Arena::Create(budgets.arena)),
+        readers_("reader", kReadersPerLane * options.node.lanes),
+        // Spare threads, so that housekeeping and copies do not queue behind the jobs.
+        flushers_("flusher", budgets.replica.job_count_max + 2),
+        mergers_("merger", budgets.replica.job_count_max + 1, io::ThreadPool::Priority::kLow),
+        loops_(options.node.access.credentials) {}
+  ~MemoryNode() override { Stop().IgnoreError(); }
+
+  absl::Status Start() {
+    WEIR_TRY(OpenPorts());
+    auto application = Application(options_.node, listener_->port(), metrics_->port());
+    WEIR_TRY(Join(application));
+    WEIR_TRY(Recover());
+    loops_.Start();
+    const control::Member& self = application.member;
+    spdlog::info(
+        "memory node {} serves at {}, metrics at {}; {} lanes, pool {} with {} for logs, "
+        "memtables {}, journal {}",
+        self.name, self.address, self.metrics, self.lanes, FormatSize(budgets_.arena.budget),
+        FormatSize(budgets_.arena.log_budget), FormatSize(budgets_.replica.memtable_size),
+        FormatSize(budgets_.replica.journal_size));
+    return absl::OkStatus();
+  }
+
+  absl::Status Stop() override {
+    loops_.Stop();
+    listener_.reset();
+    std::promise<absl::Status> closed;
+    if (service_) {
+      service_->Close([&closed](absl::Status status) { closed.set_value(std::move(status)); });
+    }
+    absl::Status status = service_ ? closed.get_future().get() : absl::OkStatus();
+    for (io::ThreadPool* executor : {&mergers_, &readers_, &flushers_, &journal_writer_}) {
+      executor->Stop();
+    }
+    service_.reset();
+    membership_.reset();
+    return status;
+  }
+
+ private:
+  absl::Status OpenPorts() {
+    const NodeOptions& node = options_.node;
+    auto listener = io::Listener::Open(loops_.Add("accept"), node.listen,
+                                       {.secret = node.access.credentials.secret},
+                                       [this](const auto& guest) { return Direct(guest); });
+    WEIR_TRY(listener.status());
+    listener_ = *std::move(listener);
+    auto metrics = MetricsServer::Start(node.metrics);
+    WEIR_TRY(metrics.status());
+    metrics_ = *std::move(metrics);
+    return absl::OkStatus();
+  }
+
+  // Touches no data until the folders are known to be this node's, in this cluster.
+  absl::Status Join(control::Membership::Options& application) {
+    const std::string& name = options_.node.name;
+    std::vector<std::string> folders = {options_.data_dir};
+    if (!options_.journal_dir.empty()) folders.push_back(options_.journal_dir);
+    std::vector<io::Disk*> unmarked;
+    for (const std::string& folder : folders) {
+      const auto disk = OpenDisk(folder);
+      WEIR_TRY(disk.status());
+      const auto cluster_id = ReadIdentity(**disk, folder, name);
+      WEIR_TRY(cluster_id.status());
+      if (cluster_id->empty()) {
+        unmarked.push_back(*disk);
+      } else if (application.cluster_id.empty()) {
+        application.cluster_id = *cluster_id;
+      } else if (application.cluster_id != *cluster_id) {
+        return absl::FailedPreconditionError(
+            fmt::format("{} belongs to another cluster than {}", folder, folders.front()));
+      }
+    }
+    auto membership = control::Membership::Join(application);
+    WEIR_TRY(membership.status());
+    membership_ = *std::move(membership);
+    for (io::Disk* disk : unmarked) WEIR_TRY(WriteIdentity(*disk, membership_->cluster_id(), name));
+    return absl::OkStatus();
+  }
+
+  absl::Status Recover() {
+    const auto files = OpenDisk(options_.data_dir + "/files");
+    WEIR_TRY(files.status());
+    const auto journal = OpenDisk(
+        (options_.journal_dir.empty() ? options_.data_dir : options_.journal_dir) + "/journal");
+    WEIR_TRY(journal.status());
+    for (uint32_t lane = 0; lane < options_.node.lanes; ++lane) {
+      verb_loops_.push_back(&loops_.Add(fmt::format("verbs-{}", lane)));
+      call_loops_.push_back(&loops_.Add(fmt::format("calls-{}", lane)));
+    }
+    environment_.emplace(
+        replica::Environment{.files = **files,
+                             .journal = **journal,
+                             .arena = *arena_,
+                             .verb_loops = {verb_loops_.begin(), verb_loops_.end()},
+                             .call_loops = {call_loops_.begin(), call_loops_.end()},
+                             .journal_writer = journal_writer_,
+                             .readers = readers_,
+                             .flushers = flushers_,
+                             .mergers = mergers_});
+    auto service = replica::Service::Open(*environment_, budgets_.replica);
+    WEIR_TRY(service.status());
+    service_ = *std::move(service);
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<io::Disk*> OpenDisk(const std::string& folder) {
+    auto disk = io::OpenPosixDisk(folder);
+    WEIR_TRY(disk.status());
+    return disks_.emplace_back(*std::move(disk)).get();
+  }
+
+  io::Listener::Destination Direct(const io::Listener::Guest& guest) {
+    const size_t lane = guest.lane % options_.node.lanes;
+    if (guest.trusted && guest.service == io::Service::kVerbs) {
+      return {verb_loops_[lane],
+              [this, lane](auto stream) { service_->AcceptVerbs(lane, std::move(stream)); }};
+    }
+    if (guest.trusted && guest.service == io::Service::kReplica) {
+      return {call_loops_[lane],
+              [this, lane](auto stream) { service_->AcceptCalls(lane, std::move(stream)); }};
+    }
+    return {};
+  }
+
+  const MemoryOptions options_;
+  const Budgets budgets_;
+  // Tasks left on a stopped loop may hold blocks and files, so these outlive the loops.
+  std::vector<std::unique_ptr<io::Disk>> disks_;
+  std::unique_ptr<pool::Arena> arena_;
+  io::ThreadPool journal_writer_{"journal", 1};
+  io::ThreadPool readers_;
+  io::ThreadPool flushers_;
+  io::ThreadPool mergers_;
+  Loops loops_;
+  std::vector<io::EventLoop*> verb_loops_;
+  std::vector<io::EventLoop*> call_loops_;
+  std::optional<replica::Environment> environment_;
+  std::unique_ptr<replica::Service> service_;
+  std::unique_ptr<io::Listener> listener_;
+  std::unique_ptr<MetricsServer> metrics_;
+  std::unique_ptr<control::Membership> membership_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Node>> StartMemoryNode(const MemoryOptions& options) {
+  WEIR_TRY(CheckExposure(options.node, /*resp=*/""));
+  const auto budgets = PlanBudgets(options);
+  WEIR_TRY(budgets.status());
+  auto node = std::make_unique<MemoryNode>(options, *budgets);
+  WEIR_TRY(node->Start());
+  return node;
+}
+
+}  // namespace weir::node
