@@ -1,0 +1,240 @@
+// A depth-first search for a linearization, after Wing and Gong, that remembers its dead ends.
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/hash.h"
+#include "base/keys.h"
+#include "sim/checker.h"
+
+namespace weir::sim {
+namespace {
+
+constexpr size_t kDeadEndCountMax = 5'000'000;
+
+// The values of a group's keys, in order.
+using State = absl::InlinedVector<ValueId, 4>;
+
+bool Allows(const Step& step, ValueId value) {
+  switch (step.condition) {
+    case Operation::Condition::kAlways:
+      return true;
+    case Operation::Condition::kAbsent:
+      return value == kNoValue;
+    case Operation::Condition::kPresent:
+      return value != kNoValue;
+    case Operation::Condition::kEquals:
+      return value == step.expected;
+  }
+  return false;
+}
+
+bool Explains(const Step& step, ValueId value) {
+  if (step.writes() && step.applied != Allows(step, value)) return false;
+  if (step.report == Operation::Report::kNothing) return true;
+  if (step.was_present != (value != kNoValue)) return false;
+  return step.report == Operation::Report::kPresence || step.old_value == value;
+}
+
+// The part of a call that lies in one group, and a link of the list of those not yet placed.
+struct Part {
+  const Call* call = nullptr;
+  std::span<const Step> steps;
+  size_t previous = 0;
+  size_t next = 0;
+
+  bool done() const { return call->end == Call::End::kDone; }
+  bool writes() const { return std::ranges::any_of(steps, &Step::writes); }
+  bool Writes(KeyId key) const {
+    return std::ranges::any_of(steps, [&](const Step& s) { return s.writes() && s.key == key; });
+  }
+  // For parts of which this one began first.
+  bool MustPrecede(const Part& later) const {
+    return call->client == later.call->client && std::ranges::any_of(steps, [&](const Step& s) {
+             return s.writes() && later.Writes(s.key);
+           });
+  }
+};
+
+class Search {
+ public:
+  Search(KeyId first_key, size_t key_count) : first_key_(first_key), key_count_(key_count) {}
+
+  void Add(const Call& call, std::span<const Step> steps) {
+    parts_.push_back({.call = &call, .steps = steps, .previous = parts_.size() - 1});
+    parts_[parts_.size() - 2].next = parts_.size() - 1;
+    parts_[kHead].previous = parts_.size() - 1;
+    Count(parts_.back(), +1);
+    fewest_left_ = left_;
+  }
+
+  absl::Status Run(const History& history) {
+    if (Extend(State(key_count_, kNoValue))) return absl::OkStatus();
+    std::string message =
+        fmt::format("{} the calls on {}; the longest order found cannot go on with any of:",
+                    dead_ends_.size() > kDeadEndCountMax ? "gave up ordering" : "no order explains",
+                    GroupOf(history.keys[first_key_]));
+    for (const size_t index : stuck_on_) {
+      Call call = *parts_[index].call;
+      call.steps.assign(parts_[index].steps.begin(), parts_[index].steps.end());
+      message += "\n    " + history.Describe(call);
+    }
+    return absl::InternalError(message);
+  }
+
+ private:
+  using Indexes = absl::InlinedVector<size_t, 8>;
+  static constexpr size_t kHead = 0;
+
+  void Count(const Part& part, int change) {
+    if (!part.done()) return;
+    left_ += change;
+    for (const Step& step : part.steps) {
+      if (step.old_value != kNoValue) readers_left_[step.old_value] += change;
+    }
+  }
+
+  static uint64_t Fingerprint(size_t index) { return Hash({}, index); }
+
+  void Unlink(size_t index) {
+    const Part& part = parts_[index];
+    parts_[part.previous].next = part.next;
+    parts_[part.next].previous = part.previous;
+    Count(part, -1);
+    placed_ ^= Fingerprint(index);
+  }
+
+  // In the reverse order of Unlink().
+  void Relink(size_t index) {
+    const Part& part = parts_[index];
+    parts_[part.previous].next = parts_[part.next].previous = index;
+    Count(part, +1);
+    placed_ ^= Fingerprint(index);
+  }
+
+  // The parts that began before any part that is left had ended.
+  Indexes Candidates() const {
+    Indexes candidates;
+    Tick first_end = kNever;
+    for (size_t i = parts_[kHead].next; i != kHead && parts_[i].call->began < first_end;
+         i = parts_[i].next) {
+      candidates.push_back(i);
+      first_end = std::min(first_end, parts_[i].call->ended);
+    }
+    return candidates;
+  }
+
+  // The part must be unlinked. False if its outcomes are wrong here, or if it would overwrite a
+  // value that a part still to come has seen.
+  bool Apply(const Part& part, State& state) const {
+    for (const Step& step : part.steps) {
+      ValueId& value = state[step.key - first_key_];
+      if (part.done() && !Explains(step, value)) return false;
+      if (!step.writes() || !Allows(step, value)) continue;
+      const auto readers = readers_left_.find(value);
+      if (readers != readers_left_.end() && readers->second > 0) return false;
+      value = step.value;
+    }
+    return true;
+  }
+
+  // Places the part next, and gives up the unknown writes that could only have come before it.
+  bool Place(size_t index, State state) {
+    const Part& part = parts_[index];
+    Indexes removed;
+    for (size_t i = parts_[kHead].next; i != index; i = parts_[i].next) {
+      if (!parts_[i].MustPrecede(part)) continue;
+      if (parts_[i].done()) return false;
+      removed.push_back(i);
+    }
+    removed.push_back(index);
+    for (const size_t i : removed) Unlink(i);
+    if (Apply(part, state) && Extend(state)) return true;
+    std::for_each(removed.rbegin(), removed.rend(), [this](size_t i) { Relink(i); });
+    return false;
+  }
+
+  bool Extend(const State& state) {
+    if (left_ == 0) return true;
+    const std::string_view bytes(reinterpret_cast<const char*>(state.data()),
+                                 state.size() * sizeof(ValueId));
+    if (dead_ends_.size() > kDeadEndCountMax || !dead_ends_.insert(Hash(bytes, placed_)).second) {
+      return false;
+    }
+    Indexes candidates = Candidates();
+    if (left_ <= fewest_left_) {
+      fewest_left_ = left_;
+      stuck_on_ = candidates;
+    }
+    // A read that fits now can do no harm now, so there is nothing else to try.
+    for (const size_t index : candidates) {
+      State same = state;
+      if (!parts_[index].writes() && Apply(parts_[index], same)) return Place(index, state);
+    }
+    std::ranges::stable_sort(candidates, {}, [this](size_t i) { return parts_[i].call->ended; });
+    return std::ranges::any_of(candidates, [&](size_t index) { return Place(index, state); });
+  }
+
+  KeyId first_key_;
+  size_t key_count_;
+  std::vector<Part> parts_{1};
+  int left_ = 0;  // Of the parts that are done.
+  absl::flat_hash_map<ValueId, int> readers_left_;
+  uint64_t placed_ = 0;
+  absl::flat_hash_set<uint64_t> dead_ends_;
+  int fewest_left_ = 0;
+  Indexes stuck_on_;
+};
+
+// Says in plain words what the search would also find, less clearly.
+absl::Status CheckOrigins(const History& history) {
+  absl::flat_hash_map<ValueId, const Call*> refused;
+  for (const Call& call : history.calls) {
+    if (call.end != Call::End::kRefused) continue;
+    for (const Step& step : call.steps) {
+      if (step.value != kNoValue) refused[step.value] = &call;
+    }
+  }
+  for (const Call& call : history.calls) {
+    for (const Step& step : call.steps) {
+      if (const auto write = refused.find(step.old_value); write != refused.end()) {
+        return absl::InternalError(fmt::format("a refused write landed:\n    {}\n    {}",
+                                               history.Describe(*write->second),
+                                               history.Describe(call)));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status CheckGroups(const History& history) {
+  WEIR_TRY(CheckOrigins(history));
+  const std::vector<std::string>& keys = history.keys;
+  std::vector<Search> searches;
+  std::vector<size_t> search_of;
+  for (KeyId first = 0, end = 0; first < keys.size(); first = end) {
+    while (end < keys.size() && GroupOf(keys[end]) == GroupOf(keys[first])) ++end;
+    search_of.resize(end, searches.size());
+    searches.emplace_back(first, end - first);
+  }
+  for (const Call& call : history.calls) {
+    if (call.end == Call::End::kRefused) continue;
+    if (call.end == Call::End::kUnknown && std::ranges::none_of(call.steps, &Step::writes))
+      continue;
+    for (auto first = call.steps.begin(), end = first; first != call.steps.end(); first = end) {
+      while (end != call.steps.end() && search_of[end->key] == search_of[first->key]) ++end;
+      searches[search_of[first->key]].Add(call, {first, end});
+    }
+  }
+  for (Search& search : searches) WEIR_TRY(search.Run(history));
+  return absl::OkStatus();
+}
+
+}  // namespace weir::sim

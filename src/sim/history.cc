@@ -1,0 +1,51 @@
+#include "sim/history.h"
+
+#include <fmt/core.h>
+
+namespace weir::sim {
+namespace {
+
+std::string Name(ValueId value) { return value == kNoValue ? "nil" : fmt::format("v{}", value); }
+
+std::string DescribeRequest(const Step& step, const std::string& key) {
+  if (!step.writes()) return key;
+  std::string text = fmt::format("{} := {}", key, Name(step.value));
+  switch (step.condition) {
+    case Operation::Condition::kAlways:
+      return text;
+    case Operation::Condition::kAbsent:
+      return text + " if absent";
+    case Operation::Condition::kPresent:
+      return text + " if present";
+    case Operation::Condition::kEquals:
+      return text + " if " + Name(step.expected);
+  }
+  return text;
+}
+
+std::string DescribeOutcome(const Step& step) {
+  std::string text = step.writes() && !step.applied ? " not applied" : "";
+  if (step.report == Operation::Report::kValue) text += " was " + Name(step.old_value);
+  if (step.report == Operation::Report::kPresence) {
+    text += step.was_present ? " was present" : " was nil";
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string History::Describe(const Call& call) const {
+  std::string text = fmt::format("call {} of client {}, ", call.began, call.client);
+  if (call.end == Call::End::kDone) {
+    text += fmt::format("done at {}:", call.ended);
+  } else {
+    text += call.end == Call::End::kRefused ? "refused:" : "open:";
+  }
+  for (const Step& step : call.steps) {
+    text += " " + DescribeRequest(step, keys[step.key]);
+    text += (call.end == Call::End::kDone ? DescribeOutcome(step) : "") + ";";
+  }
+  return text;
+}
+
+}  // namespace weir::sim

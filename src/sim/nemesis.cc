@@ -1,0 +1,240 @@
+#include "sim/nemesis.h"
+
+#include <algorithm>
+
+#include "base/counter.h"
+
+namespace weir::sim {
+namespace {
+
+Counter compute_crashes("weir_sim_compute_crashes_total", "Simulated ends of compute nodes.");
+Counter memory_crashes("weir_sim_memory_crashes_total", "Simulated kills and power cuts.");
+Counter clean_stops("weir_sim_clean_stops_total", "Simulated clean stops of memory nodes.");
+Counter empty_disks("weir_sim_empty_disks_total", "Simulated restarts on an empty disk.");
+Counter old_disks("weir_sim_old_disks_total", "Simulated restarts on an old disk.");
+
+}  // namespace
+
+Nemesis::Nemesis(Network& network, const Settings& settings, Cluster& cluster, Planner& planner,
+                 std::vector<std::unique_ptr<Client>>& clients, const KeySpace& space)
+    : network_(network),
+      world_(network.world()),
+      chance_(world_.chance()),
+      settings_(settings),
+      cluster_(cluster),
+      planner_(planner),
+      clients_(clients),
+      space_(space) {
+  for (const auto& node : cluster.memories) victims_.emplace_back().node = node.get();
+  for (const auto& node : cluster.memories) nodes_.push_back(node.get());
+  for (const auto& node : cluster.computes) nodes_.push_back(node.get());
+  for (const auto& node : clients) nodes_.push_back(node.get());
+}
+
+void Nemesis::Begin() {
+  for (size_t i = 0; i < settings_.episode_count; ++i) {
+    world_.After(Duration(chance_.Below(settings_.storm_length.count())), [this] { Episode(); });
+  }
+}
+
+bool Nemesis::AllUp() const {
+  return std::ranges::none_of(victims_, &Victim::busy) &&
+         std::ranges::all_of(nodes_, [](Node* node) { return node->process() != nullptr; });
+}
+
+void Nemesis::Episode() {
+  if (settings_.actions[static_cast<size_t>(Action::kLoseDisk)] > 0 && chance_.OneIn(2)) {
+    Victim& victim = chance_.Pick(victims_);
+    victim.backups.push_back(victim.node->CopyDisks());
+  }
+  // About as long as a take-over or a split takes, so that faults fall into each of their steps.
+  const Duration gap_max = 8 * (settings_.physics.latency + settings_.physics.disk_delay);
+  Duration time{};
+  for (uint64_t count = chance_.Spread(1, 6); count > 0; --count) {
+    world_.After(time, [this] {
+      if (!world_.calm()) chance_.Pick(clients_)->Stir();
+    });
+    time += chance_.Spread(settings_.physics.latency / 4, gap_max);
+    world_.After(time, [this] {
+      if (!world_.calm()) Do(static_cast<Action>(chance_.Weighted(settings_.actions)));
+    });
+  }
+}
+
+void Nemesis::Do(Action action) {
+  const size_t memory = chance_.Below(victims_.size());
+  const bool coin = chance_.OneIn(2);
+  switch (action) {
+    case Action::kTake:
+      return planner_.TakeAny(1);
+    case Action::kRacingTakes:
+      return planner_.TakeAny(chance_.Between(2, 3));
+    case Action::kSplit:
+      return planner_.Split(chance_.Pick(space_.keys));
+    case Action::kCrashCompute:
+      return CrashCompute(*chance_.Pick(cluster_.computes), coin);
+    case Action::kCrashMemory:
+      return CrashMemory(memory, coin);
+    case Action::kFailDisk:
+      return FailDisk(memory);
+    case Action::kLoseDisk:
+      return LoseDisk(memory);
+    case Action::kStopMemory:
+      return StopMemory(memory);
+    case Action::kStopAll:
+      for (const auto& node : cluster_.computes) CrashCompute(*node, /*dark=*/false);
+      for (size_t each = 0; each < victims_.size(); ++each) StopMemory(each);
+      return;
+    case Action::kCutAllPower:  // Under ack memory, Claim() lets only one memory node through.
+      for (const auto& node : cluster_.computes) CrashCompute(*node, /*dark=*/true);
+      for (size_t each = 0; each < victims_.size(); ++each) {
+        CrashMemory((memory + each) % victims_.size(), /*cut_power=*/true);
+      }
+      return;
+    case Action::kRestartClient: {
+      Client& client = *chance_.Pick(clients_);
+      world_.Note("{} restarts", client.name());
+      return client.Restart();
+    }
+    case Action::kPause:
+    case Action::kStallThread:
+      return Stall(action == Action::kPause);
+    case Action::kPartition:
+      return Partition();
+    case Action::kResetConnections: {
+      Node& node = PickNode();
+      world_.Note("connections of {} are reset", node.name());
+      return network_.Reset(node.host(), chance_.Spread(1, 8));
+    }
+    case Action::kJumpClock:
+      return JumpClock();
+    case Action::kCount:
+      return;
+  }
+}
+
+void Nemesis::CrashCompute(ComputeNode& node, bool dark) {
+  if (node.process() == nullptr) return;
+  compute_crashes.Add();
+  world_.Note("{} {}", node.name(), dark ? "loses power" : "is killed");
+  node.host().dark = dark;
+  node.Kill();
+  world_.At(FaultEnd(), [this, &node] { planner_.StartCompute(node); });
+}
+
+bool Nemesis::Claim(size_t memory, bool loses_data) {
+  if (victims_[memory].busy) return false;
+  if (loses_data) {
+    for (size_t other = 0; other < victims_.size(); ++other) {
+      if (other != memory && (!planner_.IsWhole(other) || victims_[other].losing)) return false;
+    }
+  }
+  victims_[memory].busy = true;
+  victims_[memory].losing = loses_data;
+  return true;
+}
+
+void Nemesis::StartLater(size_t memory) {
+  world_.At(FaultEnd(), [this, memory] {
+    Victim& victim = victims_[memory];
+    if (std::exchange(victim.losing, false)) planner_.Suspect(memory);
+    victim.busy = false;
+    victim.node->Start();
+  });
+}
+
+void Nemesis::CrashMemory(size_t memory, bool cut_power) {
+  if (!Claim(memory, /*loses_data=*/!settings_.replica.ack_disk)) return;
+  MemoryNode& node = *victims_[memory].node;
+  memory_crashes.Add();
+  world_.Note("{} {}", node.name(), cut_power ? "loses power" : "is killed");
+  cut_power ? node.CutPower() : node.Kill();
+  StartLater(memory);
+}
+
+// Tasks are atomic here, so this is also how a power cut falls between two writes of one task.
+void Nemesis::FailDisk(size_t memory) {
+  if (!Claim(memory, /*loses_data=*/!settings_.replica.ack_disk)) return;
+  MemoryNode& node = *victims_[memory].node;
+  world_.Note("a disk of {} is about to fail", node.name());
+  node.FailDiskAfter(chance_.Spread(1, 32) - 1);
+  world_.At(FaultEnd(), [this, memory, &node] {
+    memory_crashes.Add();
+    world_.Note("{} loses power", node.name());
+    node.CutPower();
+    StartLater(memory);
+  });
+}
+
+void Nemesis::LoseDisk(size_t memory) {
+  if (!Claim(memory, /*loses_data=*/true)) return;
+  auto& [node, busy, losing, backups] = victims_[memory];
+  const bool old = !backups.empty() && !chance_.OneIn(3);
+  (old ? old_disks : empty_disks).Add();
+  world_.Note("{} loses power and gets an {} disk", node->name(), old ? "old" : "empty");
+  node->CutPower();
+  if (old) std::swap(chance_.Pick(backups), backups.back());
+  node->ReplaceDisks(old ? std::move(backups.back()) : node->EmptyDisks());
+  if (old) backups.pop_back();
+  StartLater(memory);
+}
+
+void Nemesis::StopMemory(size_t memory) {
+  if (!Claim(memory, /*loses_data=*/false)) return;
+  clean_stops.Add();
+  world_.Note("{} is asked to stop", victims_[memory].node->name());
+  victims_[memory].node->StopCleanly([this, memory] { StartLater(memory); });
+}
+
+void Nemesis::Stall(bool whole_process) {
+  Node& node = PickNode();
+  if (node.process() == nullptr) return;
+  const auto& threads = node.process()->threads();
+  const size_t chosen = chance_.Below(threads.size());
+  const Duration end = FaultEnd();
+  world_.Note("{} pauses {} until {:.3f} ms", node.name(),
+              whole_process ? "all threads" : fmt::format("thread {}", chosen), end.count() / 1e6);
+  for (size_t index = 0; index < threads.size(); ++index) {
+    if (whole_process || index == chosen) threads[index]->StallUntil(end);
+  }
+}
+
+// Cuts a node off from some or all of the others, the planner included, one way or both.
+void Nemesis::Partition() {
+  Node& node = PickNode();
+  const Duration end = FaultEnd();
+  const uint64_t odds = chance_.Between(1, 3);
+  const uint64_t directions = chance_.OneIn(2) ? 3 : chance_.Between(1, 2);
+  const auto cut = [&](Node& from, Node& to) {
+    world_.Note("{} cannot reach {} until {:.3f} ms", from.name(), to.name(), end.count() / 1e6);
+    network_.Cut(from.host(), to.host(), end);
+  };
+  std::vector<Node*> others = nodes_;
+  others.push_back(&planner_);
+  for (Node* other : others) {
+    if (other == &node || !chance_.OneIn(odds)) continue;
+    if ((directions & 1) != 0) cut(node, *other);
+    if ((directions & 2) != 0) cut(*other, node);
+  }
+}
+
+void Nemesis::JumpClock() {
+  Node& node = PickNode();
+  Duration jump = chance_.Spread(1ms, 100h);
+  if (chance_.OneIn(2)) jump = -jump;
+  world_.Note("the wall clock of {} jumps by {:.3f} s", node.name(), jump.count() / 1e9);
+  node.host().wall_offset += jump;
+}
+
+Node& Nemesis::PickNode() {
+  // Clients come last, and get fewer than their share.
+  const size_t server_count = nodes_.size() - clients_.size();
+  return *nodes_[chance_.Below(chance_.OneIn(2) ? server_count : nodes_.size())];
+}
+
+Duration Nemesis::FaultEnd() {
+  const Duration longest = settings_.fault_length_max;
+  return world_.Disturb(chance_.Spread(chance_.OneIn(2) ? 100us : longest / 4, longest));
+}
+
+}  // namespace weir::sim

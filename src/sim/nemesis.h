@@ -1,0 +1,58 @@
+#pragma once
+
+#include "sim/planner.h"
+#include "sim/workload.h"
+
+namespace weir::sim {
+
+// Causes the faults, in episodes of a few that come close together. It keeps to what Weir promises
+// to survive: a memory node loses data only while the two others are known to lack none. Every
+// fault ends by itself.
+class Nemesis {
+ public:
+  Nemesis(Network& network, const Settings& settings, Cluster& cluster, Planner& planner,
+          std::vector<std::unique_ptr<Client>>& clients, const KeySpace& space);
+
+  // Schedules the episodes of one storm, from now on.
+  void Begin();
+  // Whether every node is running and none is about to be stopped.
+  bool AllUp() const;
+
+ private:
+  struct Victim {
+    MemoryNode* node = nullptr;
+    bool busy = false;    // A fault has it, until it starts again.
+    bool losing = false;  // That fault may cost it data.
+    std::vector<MemoryNode::Disks> backups;
+  };
+
+  void Episode();
+  void Do(Action action);
+  void CrashCompute(ComputeNode& node, bool dark);
+  // False if the node is not free to be crashed.
+  bool Claim(size_t memory, bool loses_data);
+  void CrashMemory(size_t memory, bool cut_power);
+  void FailDisk(size_t memory);
+  void LoseDisk(size_t memory);
+  void StopMemory(size_t memory);
+  void StartLater(size_t memory);
+  void Stall(bool whole_process);
+  void Partition();
+  void JumpClock();
+  Node& PickNode();
+  // When a fault that begins now ends.
+  Duration FaultEnd();
+
+  Network& network_;
+  World& world_;
+  Chance& chance_;
+  const Settings& settings_;
+  Cluster& cluster_;
+  Planner& planner_;
+  std::vector<std::unique_ptr<Client>>& clients_;
+  const KeySpace& space_;
+  std::vector<Victim> victims_;
+  std::vector<Node*> nodes_;
+};
+
+}  // namespace weir::sim

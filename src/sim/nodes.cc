@@ -1,0 +1,125 @@
+#include "sim/nodes.h"
+
+namespace weir::sim {
+
+void ComputeNode::Start() {
+  world().Note("{} starts", name());
+  process_.emplace(network_, host_);
+  directory_.emplace();
+  std::vector<Loop*> loops;
+  for (uint32_t lane = 0; lane < settings_.compute_lanes; ++lane) {
+    loops.push_back(&process_->AddLoop());
+    owner::Options options = settings_.owner;
+    options.seat = seat(lane);
+    lanes_.push_back(owner::Service::Create(*loops.back(), *directory_, options));
+  }
+  network_.Listen(host_, [this, loops](const io::Endpoint& endpoint) -> Network::Destination {
+    const size_t lane = endpoint.lane % loops.size();
+    return {loops[lane], [this, lane](auto stream) {
+              lanes_[lane]->Accept(std::move(stream), /*trusted=*/true);
+            }};
+  });
+}
+
+void ComputeNode::Kill() {
+  network_.Listen(host_, nullptr);
+  if (process_) process_->Stop();
+  lanes_.clear();
+  process_.reset();
+  directory_.reset();
+}
+
+MemoryNode::MemoryNode(Network& network, const Settings& settings, std::string name)
+    : Node(network, settings, std::move(name)), disks_(EmptyDisks()) {}
+
+void MemoryNode::Start() {
+  world().Note("{} starts", name());
+  Process& process = process_.emplace(network_, host_);
+  arena_ = pool::Arena::Create(settings_.arena);
+  std::vector<Loop*> verb_loops;
+  std::vector<Loop*> call_loops;
+  for (size_t lane = 0; lane < settings_.memory_lanes; ++lane) {
+    verb_loops.push_back(&process.AddLoop());
+    call_loops.push_back(&process.AddLoop());
+  }
+  const replica::Environment environment = {
+      .files = *disks_.front(),
+      .journal = *disks_.back(),
+      .arena = *arena_,
+      .verb_loops = {verb_loops.begin(), verb_loops.end()},
+      .call_loops = {call_loops.begin(), call_loops.end()},
+      .journal_writer = process.AddExecutor(1),
+      .readers = process.AddExecutor(world().chance().Between(1, 4)),
+      .flushers = process.AddExecutor(world().chance().Between(1, 4)),
+      .mergers = process.AddExecutor(world().chance().Between(1, 4))};
+  auto service = replica::Service::Open(environment, settings_.replica);
+  if (!service.ok()) {
+    return world().Fail(fmt::format("{} cannot start: {}", name(), service.status().ToString()));
+  }
+  service_ = *std::move(service);
+  network_.Listen(host_, [=, this](const io::Endpoint& endpoint) -> Network::Destination {
+    const size_t lane = endpoint.lane % verb_loops.size();
+    if (endpoint.service == io::Service::kVerbs) {
+      return {verb_loops[lane],
+              [this, lane](auto stream) { service_->AcceptVerbs(lane, std::move(stream)); }};
+    }
+    return {call_loops[lane],
+            [this, lane](auto stream) { service_->AcceptCalls(lane, std::move(stream)); }};
+  });
+}
+
+void MemoryNode::StopCleanly(Task stopped) {
+  network_.Listen(host_, nullptr);
+  process_->StopLoops();
+  service_->Close([this, stopped = std::move(stopped)](const absl::Status& status) mutable {
+    if (!status.ok()) world().Fail(fmt::format("{} cannot stop: {}", name(), status.ToString()));
+    world().After(1us, [this, stopped = std::move(stopped)]() mutable {
+      world().Note("{} has stopped", name());
+      End();
+      stopped();
+    });
+  });
+}
+
+void MemoryNode::CutPower() {
+  Disks left = CopyDisks();
+  host_.dark = true;
+  End();
+  disks_ = std::move(left);
+}
+
+void MemoryNode::FailDiskAfter(uint64_t count) { world().chance().Pick(disks_)->FailAfter(count); }
+
+MemoryNode::Disks MemoryNode::CopyDisks() {
+  Disks copies;
+  for (const auto& disk : disks_) copies.push_back(disk->AfterPowerCut(world().chance().Bits()));
+  return copies;
+}
+
+MemoryNode::Disks MemoryNode::EmptyDisks() const {
+  Disks disks(settings_.separate_journal_disk ? 2 : 1);
+  for (auto& disk : disks) disk = std::make_unique<io::MemoryDisk>();
+  return disks;
+}
+
+void MemoryNode::End() {
+  ++incarnation_;
+  network_.Listen(host_, nullptr);
+  if (process_) process_->Stop();
+  service_.reset();
+  process_.reset();
+  arena_.reset();
+}
+
+Cluster::Cluster(Network& network, const Settings& settings) {
+  for (size_t index = 0; index < settings.compute_count; ++index) {
+    computes.push_back(
+        std::make_unique<ComputeNode>(network, settings, fmt::format("compute-{}", index)));
+  }
+  for (size_t index = 0; index < 3; ++index) {
+    memories.push_back(
+        std::make_unique<MemoryNode>(network, settings, fmt::format("memory-{}", index)));
+  }
+}
+
+}  // namespace weir::sim

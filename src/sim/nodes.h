@@ -1,0 +1,103 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "io/memory_disk.h"
+#include "owner/service.h"
+#include "replica/service.h"
+#include "sim/network.h"
+
+namespace weir::sim {
+
+// A host, and the one program that may be running on it.
+class Node {
+ public:
+  Node(Network& network, const Settings& settings, std::string name)
+      : network_(network),
+        settings_(settings),
+        host_(std::move(name), network.world(), settings.physics) {}
+  Node(const Node&) = delete;
+  Node& operator=(const Node&) = delete;
+
+  Host& host() { return host_; }
+  const std::string& name() const { return host_.name; }
+  // Null while it is down.
+  Process* process() { return process_ ? &*process_ : nullptr; }
+
+ protected:
+  ~Node() = default;
+
+  World& world() const { return network_.world(); }
+
+  Network& network_;
+  const Settings& settings_;
+  Host host_;
+  std::optional<Process> process_;
+};
+
+// The real owner::Service on each lane.
+class ComputeNode final : public Node {
+ public:
+  using Node::Node;
+  ~ComputeNode() { Kill(); }
+
+  void Start();
+  void Kill();
+
+  Seat seat(uint32_t lane) const { return {name(), lane, name()}; }
+  // Null while it is down.
+  Directory* directory() { return directory_ ? &*directory_ : nullptr; }
+
+ private:
+  std::optional<Directory> directory_;
+  std::vector<std::unique_ptr<owner::Service>> lanes_;
+};
+
+// The real replica::Service, on disks in memory.
+class MemoryNode final : public Node {
+ public:
+  // One for files and journal, or one for each.
+  using Disks = std::vector<std::unique_ptr<io::MemoryDisk>>;
+
+  MemoryNode(Network& network, const Settings& settings, std::string name);
+  ~MemoryNode() { End(); }
+
+  void Start();
+  // `stopped` runs once the node is down. Nothing else may end it meanwhile.
+  void StopCleanly(Task stopped);
+  // The disks keep what was written, but it is no more durable than it was.
+  void Kill() { End(); }
+  // Also while it is down.
+  void CutPower();
+
+  // One disk fails after so many more changes, until the power is cut.
+  void FailDiskAfter(uint64_t count);
+  // As a power cut could leave them now.
+  Disks CopyDisks();
+  Disks EmptyDisks() const;
+  // Only while it is down.
+  void ReplaceDisks(Disks disks) { disks_ = std::move(disks); }
+
+  // Changes whenever it stops.
+  uint64_t incarnation() const { return incarnation_; }
+
+ private:
+  void End();
+
+  Disks disks_;
+  std::unique_ptr<pool::Arena> arena_;
+  std::unique_ptr<replica::Service> service_;
+  uint64_t incarnation_ = 0;
+};
+
+// Three memory nodes, which hold every range, and the compute nodes.
+struct Cluster {
+  Cluster(Network& network, const Settings& settings);
+
+  std::vector<std::unique_ptr<ComputeNode>> computes;
+  std::vector<std::unique_ptr<MemoryNode>> memories;
+};
+
+}  // namespace weir::sim

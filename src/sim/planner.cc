@@ -1,0 +1,219 @@
+#include "sim/planner.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace weir::sim {
+namespace {
+
+// An answer counts for this many survey periods.
+constexpr int kPatience = 4;
+
+// Whether the bounds follow one another from the first key to the last.
+bool Tile(std::vector<Bounds> all) {
+  std::ranges::sort(all, {}, &Bounds::start);
+  std::string next;
+  for (const Bounds& bounds : all) {
+    if (bounds.start != next) return false;
+    next = bounds.end;
+    if (next.empty()) return &bounds == &all.back();
+  }
+  return false;
+}
+
+bool VotesOnEveryKey(const std::vector<wire::ReplicaSummary>& replicas) {
+  std::vector<Bounds> all;
+  for (const wire::ReplicaSummary& replica : replicas) {
+    if (replica.standing != wire::Standing::kVoter || !replica.failure.empty()) return false;
+    all.push_back(replica.route.range.bounds);
+  }
+  return Tile(std::move(all));
+}
+
+std::string Describe(const Descriptor& range) {
+  return fmt::format("range {:016x} [{}, {})", range.id, range.bounds.start, range.bounds.end);
+}
+
+}  // namespace
+
+Planner::Planner(Network& network, const Settings& settings, Cluster& cluster)
+    : Node(network, settings, "planner"),
+      cluster_(cluster),
+      loop_(process_.emplace(network, host_).AddLoop()),
+      timer_(loop_, [this] { Survey(); }) {
+  for (const auto& node : cluster.computes) {
+    for (uint32_t lane = 0; lane < settings.compute_lanes; ++lane) {
+      lanes_.emplace_back().caller = std::make_unique<rpc::Caller>(
+          loop_, io::Endpoint{node->name(), io::Service::kOwner, lane});
+    }
+  }
+  for (const auto& node : cluster.memories) {
+    memories_.emplace_back().caller =
+        std::make_unique<rpc::Caller>(loop_, io::Endpoint{node->name(), io::Service::kReplica});
+    first_range_.replicas.push_back(node->name());
+  }
+  first_range_.id = world().chance().Bits() | 1;
+  timer_.After(1us);
+}
+
+void Planner::StartCompute(ComputeNode& node) {
+  node.Start();
+  world().After(world().chance().Spread(1us, period()), [this, &node] {
+    if (node.directory() == nullptr) return;
+    for (const auto& peer : cluster_.memories) {
+      node.directory()->SetAddress(peer->name(), peer->name());
+    }
+    for (const auto& peer : cluster_.computes) {
+      node.directory()->SetAddress(peer->name(), peer->name());
+    }
+  });
+  for (const auto& [id, range] : ranges_) {
+    if (range.served) Tell(node, range.route);
+  }
+}
+
+void Planner::TakeAny(size_t count) {
+  if (!founded_) return;
+  const Range& range = std::next(ranges_.begin(), world().chance().Below(ranges_.size()))->second;
+  for (size_t i = 0; i < count; ++i) Take(range);
+}
+
+void Planner::Split(const std::string& key) {
+  if (ranges_.size() >= settings_.range_count_max) return;
+  // Every lane that has claimed the key, so deposed owners are asked too.
+  for (Lane& lane : lanes_) {
+    const auto claims = [&](const auto& owned) { return owned.route.range.bounds.Contains(key); };
+    if (std::ranges::none_of(lane.answer, claims)) continue;
+    world().Note("asks {}/{} to split at {}", lane.caller->endpoint().address,
+                 lane.caller->endpoint().lane, key);
+    lane.caller->Call(wire::Split{key}, [this](const rpc::Result<Route>& result) {
+      if (result.ok()) Learn(result.reply);
+    });
+  }
+}
+
+Duration Planner::period() const {
+  if (world().calm()) return 20ms;
+  return std::max(settings_.survey_period, 4 * settings_.physics.latency);
+}
+
+void Planner::Survey() {
+  timer_.After(period());
+  if (!founded_) return Found();
+  for (auto& [id, range] : ranges_) {
+    if (world().now() < range.next_take) continue;
+    if (FindOwner(range, world().now() - kPatience * period()) != nullptr) continue;
+    // Once calm, it gives a take-over the time to answer.
+    range.next_take = world().now() + (world().calm() ? 1200ms : kPatience * period());
+    Take(range);
+  }
+  for (Lane& lane : lanes_) AskLane(lane);
+  for (size_t index = 0; index < memories_.size(); ++index) AskMemory(index);
+}
+
+void Planner::AskLane(Lane& lane) {
+  if (std::exchange(lane.asked, true)) return;
+  lane.caller->Call(wire::Report{}, [this, &lane, asked_at = world().now()](const auto& result) {
+    lane.asked = false;
+    lane.answer_asked_at = asked_at;
+    lane.answer = result.reply.ranges;
+    for (const wire::OwnedRange& owned : lane.answer) {
+      if (owned.serving) Learn(owned.route);
+    }
+  });
+}
+
+void Planner::AskMemory(size_t index) {
+  Memory& memory = memories_[index];
+  if (std::exchange(memory.asked, true)) return;
+  const MemoryNode& node = *cluster_.memories[index];
+  memory.caller->Call(wire::Inventory{}, [this, &memory, &node, incarnation = node.incarnation(),
+                                          asked_at = world().now()](const auto& result) {
+    memory.asked = false;
+    memory.answer_asked_at = asked_at;
+    memory.answer = result.reply.replicas;
+    if (node.incarnation() == incarnation && VotesOnEveryKey(memory.answer)) memory.whole = true;
+    for (const wire::ReplicaSummary& replica : memory.answer) {
+      if (replica.standing == wire::Standing::kEmpty) continue;
+      ranges_.try_emplace(replica.route.range.id, Range{.route = replica.route});
+    }
+  });
+}
+
+void Planner::Found() {
+  if (std::exchange(founding_, true)) return;
+  const wire::Take take = {.range = first_range_, .found = true};
+  world().chance().Pick(lanes_).caller->Call(take, [this](const rpc::Result<Route>& result) {
+    founding_ = false;
+    founded_ = result.ok();
+    if (founded_) Learn(result.reply);
+  });
+}
+
+void Planner::Take(const Range& range) {
+  rpc::Caller& caller = *world().chance().Pick(lanes_).caller;
+  wire::Take take = {.range = range.route.range, .epoch = range.route.epoch};
+  if (!world().calm() && world().chance().OneIn(8)) take.epoch = 0;
+  world().Note("asks {}/{} to take {} after epoch {}", caller.endpoint().address,
+               caller.endpoint().lane, Describe(take.range), take.epoch);
+  caller.Call(take, [this](const rpc::Result<Route>& result) {
+    if (result.ok()) return Learn(result.reply);
+    world().Note("a take failed with code {}: {}", static_cast<int>(result.code),
+                 Printable(result.detail));
+  });
+}
+
+void Planner::Learn(const Route& route) {
+  Range& range = ranges_[route.range.id];
+  if (range.served && route.epoch == range.route.epoch && route.owner != range.route.owner) {
+    world().Fail(
+        fmt::format("two lanes served {} in epoch {}", Describe(route.range), route.epoch));
+  }
+  if (range.served && (route.epoch < range.route.epoch || route == range.route)) return;
+  world().Note("learns that {}/{} serves {} in epoch {}", route.owner.node, route.owner.lane,
+               Describe(route.range), route.epoch);
+  range = {.route = route, .served = true, .next_take = world().now() + kPatience * period()};
+  for (const auto& node : cluster_.computes) Tell(*node, route);
+}
+
+void Planner::Tell(ComputeNode& node, const Route& route) {
+  const Duration delay = world().chance().Spread(100us, kPatience * period());
+  world().At(world().calm() ? world().now() : world().Disturb(delay), [&node, route] {
+    if (node.directory() != nullptr) node.directory()->Learn(route);
+  });
+}
+
+const wire::OwnedRange* Planner::FindOwner(const Range& range, Duration since) const {
+  for (const Lane& lane : lanes_) {
+    if (!range.served || lane.answer_asked_at < since) continue;
+    for (const wire::OwnedRange& owned : lane.answer) {
+      if (owned.serving && owned.route == range.route) return &owned;
+    }
+  }
+  return nullptr;
+}
+
+std::string Planner::Diagnose(Duration since) const {
+  if (!founded_) return "the first range has not been founded";
+  std::vector<Bounds> all;
+  for (const auto& [id, range] : ranges_) {
+    const wire::OwnedRange* owned = FindOwner(range, since);
+    if (owned == nullptr) return Describe(range.route.range) + " has no owner";
+    if (owned->caught_up.size() != memories_.size()) {
+      return fmt::format("{} is caught up only on {}", Describe(range.route.range),
+                         fmt::join(owned->caught_up, " and "));
+    }
+    all.push_back(range.route.range.bounds);
+  }
+  if (!Tile(std::move(all))) return "the ranges leave a gap or overlap";
+  for (const Memory& memory : memories_) {
+    if (memory.answer_asked_at < since || memory.answer.size() != ranges_.size() ||
+        !VotesOnEveryKey(memory.answer)) {
+      return memory.caller->endpoint().address + " does not vote on every range";
+    }
+  }
+  return {};
+}
+
+}  // namespace weir::sim

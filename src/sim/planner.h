@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+
+#include "rpc/caller.h"
+#include "sim/nodes.h"
+#include "wire/inventory_calls.h"
+#include "wire/owner_calls.h"
+
+namespace weir::sim {
+
+// Stands in for etcd and the real planner, and is careless on purpose: it takes silence for death,
+// picks owners at random, and passes routes on late. It learns only through the real calls.
+class Planner final : public Node {
+ public:
+  Planner(Network& network, const Settings& settings, Cluster& cluster);
+
+  // Starts a compute node, whose directory then learns what etcd would hold.
+  void StartCompute(ComputeNode& node);
+
+  // Has `count` random lanes take one random range.
+  void TakeAny(size_t count);
+  void Split(const std::string& key);
+
+  bool founded() const { return founded_; }
+  // Whether the node has been seen to vote on every key since this was last called for it.
+  bool IsWhole(size_t memory) const { return memories_[memory].whole; }
+  void Suspect(size_t memory) { memories_[memory].whole = false; }
+  // Empty if, by what was asked after `since`, each range has an owner and three replicas that
+  // have caught up. Otherwise what is amiss.
+  std::string Diagnose(Duration since) const;
+
+ private:
+  // One peer and its last answer to the survey.
+  template <class Answer>
+  struct Peer {
+    std::unique_ptr<rpc::Caller> caller;
+    bool asked = false;
+    Duration answer_asked_at{};
+    std::vector<Answer> answer;
+  };
+  struct Lane : Peer<wire::OwnedRange> {};
+  struct Memory : Peer<wire::ReplicaSummary> {
+    bool whole = false;
+  };
+  struct Range {
+    Route route;  // The newest that was served, or until then what a replica said.
+    bool served = false;
+    Duration next_take{};
+  };
+
+  void Survey();
+  void AskLane(Lane& lane);
+  void AskMemory(size_t index);
+  void Found();
+  void Take(const Range& range);
+  void Learn(const Route& route);
+  void Tell(ComputeNode& node, const Route& route);
+  const wire::OwnedRange* FindOwner(const Range& range, Duration since) const;
+  Duration period() const;
+
+  Cluster& cluster_;
+  Loop& loop_;
+  io::Timer timer_;
+  std::vector<Lane> lanes_;
+  std::vector<Memory> memories_;
+  std::map<RangeId, Range> ranges_;
+  Descriptor first_range_;
+  bool founding_ = false;
+  bool founded_ = false;
+};
+
+}  // namespace weir::sim

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+
+#include "sim/history.h"
+#include "sim/world.h"
+#include "weir/store.h"
+
+namespace weir::sim {
+
+// Makes calls on a Store in terms of key and value ids, and writes their history. What can be
+// judged from one answer alone, such as a garbled value or rows out of order, fails the run at
+// once.
+class Recorder {
+ public:
+  // Who calls, and what it does after the answer.
+  struct Caller {
+    Store& store;
+    uint32_t client = 0;
+    std::function<void()> then;
+  };
+
+  Recorder(World& world, std::vector<std::string> keys);
+
+  ValueId NewValue(size_t size);
+
+  // A Put, an Erase or a Get if `plain`, which needs one step that such a call can express.
+  void Run(const Caller& caller, std::vector<Step> steps, bool plain);
+  void MultiGet(const Caller& caller, std::vector<KeyId> keys);
+  // `end` may be the number of keys.
+  void Scan(const Caller& caller, KeyId first, KeyId end, uint64_t limit, bool reverse);
+
+  // From now on a call that begins must succeed.
+  void DemandSuccess() { must_succeed_from_ = tick_ + 1; }
+
+  const History& history() const { return history_; }
+  // The value that the key was last seen to have; a good guess for a condition.
+  ValueId LastSeen(KeyId key) const { return last_seen_[key]; }
+
+ private:
+  using Reply = std::function<void(Call&)>;
+
+  size_t Begin(const Caller& caller, std::vector<Step> steps);
+  // `read_reply` adds the outcomes to a call that succeeded.
+  void End(size_t index, Status status, const Reply& read_reply);
+  void Transact(const Caller& caller, size_t index);
+  void ReadRows(Call& call, std::span<const Row> rows, KeyId first, KeyId end, uint64_t limit,
+                bool reverse);
+  std::string Bytes(ValueId value) const;
+  ValueId Identify(Value bytes);
+
+  World& world_;
+  History history_;
+  std::vector<bool> answered_;
+  std::vector<size_t> value_sizes_{0};
+  std::vector<ValueId> last_seen_;
+  Tick tick_ = 0;
+  Tick must_succeed_from_ = kNever;
+};
+
+}  // namespace weir::sim

@@ -1,0 +1,99 @@
+#include "sim/settings.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+namespace weir::sim {
+namespace {
+
+uint64_t OddsOrNever(Chance& chance, uint64_t low, uint64_t high) {
+  return chance.OneIn(2) ? chance.Spread(low, high) : 0;
+}
+
+void DrawLoad(Chance& chance, Settings& settings) {
+  settings.client_count = chance.Between(1, 5);
+  settings.calls_in_flight_max = chance.Spread(1, 8);
+  settings.call_count = chance.Spread(200, 1500);
+  settings.group_count = chance.Spread(4, 64);
+  settings.value_size_max = chance.Spread(64, 16 * kKiB);
+  if (chance.OneIn(40)) {  // Enough for scans of several pages and records that fill a segment.
+    settings.value_size_max = kMiB;
+    settings.call_count = 100;
+  }
+  for (uint64_t& weight : settings.requests) weight = chance.Spread(1, 16) - 1;
+  settings.requests[static_cast<size_t>(Request::kPut)] += 4;
+}
+
+void DrawNodes(Chance& chance, Settings& settings) {
+  settings.compute_count = chance.Between(2, 3);
+  settings.compute_lanes = chance.Between(1, 3);
+  settings.memory_lanes = chance.Between(1, 3);
+  settings.separate_journal_disk = chance.OneIn(2);
+
+  settings.owner.ack_disk = settings.replica.ack_disk = !chance.OneIn(3);
+  if (!chance.OneIn(4)) {
+    settings.owner.uncommitted_bytes_max = chance.Spread(16 * kKiB, kMiB);
+    settings.owner.window_bytes_max = settings.owner.uncommitted_bytes_max * chance.Between(1, 4);
+  }
+  settings.replica.memtable_size = chance.Spread(kKiB, 64 * kKiB);
+  settings.replica.journal_size = chance.Spread(64 * kKiB, 2 * kMiB);
+  settings.replica.verb_latency = chance.OneIn(2) ? 0us : 2us;
+  settings.replica.job_count_max = chance.Between(1, 3);
+
+  settings.arena.log_budget = chance.Spread(16 * kMiB, 64 * kMiB);
+  if (settings.value_size_max == kMiB) settings.arena.log_budget *= 8;
+  settings.arena.budget = settings.arena.log_budget + chance.Spread(4 * kKiB, 4 * kMiB);
+  settings.arena.poison = true;
+}
+
+void DrawFaults(Chance& chance, Settings& settings) {
+  // Long storms reach the time-outs; short ones pack the faults close together.
+  const bool long_storm = chance.OneIn(8);
+  settings.storm_length = long_storm ? chance.Spread(2s, 30s) : chance.Spread(100ms, 2s);
+  settings.fault_length_max = settings.storm_length / chance.Spread(3, 40);
+  settings.survey_period = settings.storm_length / chance.Between(30, 100);
+  settings.episode_count = chance.Spread(4, 40);
+  settings.range_count_max = chance.Between(2, 8);
+  settings.faults_while_founding = chance.OneIn(8);
+  for (uint64_t& weight : settings.actions) weight = OddsOrNever(chance, 1, 8);
+  settings.actions[static_cast<size_t>(Action::kTake)] += 1;
+  settings.actions[static_cast<size_t>(Action::kSplit)] += 2;
+}
+
+void DrawPhysics(Chance& chance, Settings& settings) {
+  Physics& physics = settings.physics;
+  physics.latency = chance.Spread(20us, 2ms);
+  physics.disk_delay = chance.Spread(20us, 5ms);
+  physics.byte_time_ns = OddsOrNever(chance, 1, 200);
+  physics.socket_buffer_size = chance.Spread(std::max(kKiB, settings.value_size_max / 4), kMiB);
+  physics.fragment_odds = OddsOrNever(chance, 2, 50);
+  physics.late_send_odds = OddsOrNever(chance, 50, 2000);
+  physics.late_task_odds = OddsOrNever(chance, 10, 500);
+  physics.lateness = chance.Spread(1ms, settings.fault_length_max);
+  physics.skewed_clocks = chance.OneIn(3);
+}
+
+}  // namespace
+
+Settings Settings::Draw(Chance& chance) {
+  Settings settings;
+  DrawLoad(chance, settings);
+  DrawNodes(chance, settings);
+  DrawFaults(chance, settings);
+  DrawPhysics(chance, settings);
+  return settings;
+}
+
+std::string Settings::Describe() const {
+  const auto us = [](Duration time) { return duration_cast<std::chrono::microseconds>(time); };
+  return fmt::format(
+      "ack {}, {} compute nodes of {} lanes, memory nodes of {} lanes, memtables of {} B, "
+      "journals of {} B, windows of {} B, {} B for logs; {} clients, {} groups, values up to {} B; "
+      "latency {}, disk delay {}, {} episodes in {}",
+      owner.ack_disk ? "disk" : "memory", compute_count, compute_lanes, memory_lanes,
+      replica.memtable_size, replica.journal_size, owner.window_bytes_max, arena.log_budget,
+      client_count, group_count, value_size_max, us(physics.latency), us(physics.disk_delay),
+      episode_count, us(storm_length));
+}
+
+}  // namespace weir::sim

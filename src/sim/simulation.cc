@@ -1,0 +1,152 @@
+#include "sim/simulation.h"
+
+#include <spdlog/details/null_mutex.h>
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "sim/checker.h"
+#include "sim/nemesis.h"
+
+namespace weir::sim {
+namespace {
+
+// Generous, because it judges only whether something happens at all.
+constexpr Duration kWaitMax = 30s;
+constexpr size_t kHealedCallCount = 20;
+
+// Puts the nodes' log lines into the trace.
+class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  explicit TraceSink(const World& world) : world_(world) {}
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    world_.Note("log: {}", std::string_view(message.payload.data(), message.payload.size()));
+  }
+  void flush_() override {}
+
+  const World& world_;
+};
+
+class Simulation {
+ public:
+  explicit Simulation(World& world)
+      : world_(world),
+        settings_(Settings::Draw(world.chance())),
+        network_(world, settings_.physics),
+        cluster_(network_, settings_),
+        planner_(network_, settings_, cluster_),
+        space_(settings_, world.chance()),
+        recorder_(world, space_.keys),
+        clients_(MakeClients()),
+        nemesis_(network_, settings_, cluster_, planner_, clients_, space_) {}
+
+  void Run() {
+    world_.Note("{}", settings_.Describe());
+    for (const auto& node : cluster_.memories) node->Start();
+    for (const auto& node : cluster_.computes) planner_.StartCompute(*node);
+    if (!settings_.faults_while_founding) {
+      Await([this] { return planner_.founded() ? "" : "the first range was not founded"; });
+    }
+    Storm();
+    Heal();
+    Serve();
+  }
+
+  const History& history() const { return recorder_.history(); }
+
+ private:
+  std::vector<std::unique_ptr<Client>> MakeClients() {
+    std::vector<std::unique_ptr<Client>> clients(settings_.client_count);
+    for (uint32_t index = 0; index < clients.size(); ++index) {
+      clients[index] = std::make_unique<Client>(network_, settings_, space_, recorder_, index);
+    }
+    return clients;
+  }
+
+  // Runs until there is no complaint. One that lasts is the run's failure.
+  void Await(absl::FunctionRef<std::string()> complaint) {
+    const Duration deadline = std::max(world_.now(), world_.disturbed_until()) + kWaitMax;
+    while (!world_.failed() && !complaint().empty()) {
+      if (world_.now() > deadline) return world_.Fail("stuck: " + complaint());
+      world_.RunUntil(world_.now() + 2ms);
+    }
+  }
+
+  void AwaitAnswers() {
+    Await([this] {
+      const auto busy = std::ranges::find_if_not(clients_, &Client::idle);
+      return busy == clients_.end() ? "" : (*busy)->name() + " has a call without an answer";
+    });
+  }
+
+  void AwaitHealth() {
+    Await([this, since = world_.now()] { return planner_.Diagnose(since); });
+  }
+
+  void Storm() {
+    const size_t share = settings_.call_count / clients_.size();
+    for (const auto& client : clients_)
+      client->Allow(2 * share, settings_.storm_length / share / 2);
+    nemesis_.Begin();
+    world_.RunUntil(world_.now() + settings_.storm_length);
+  }
+
+  void Heal() {
+    world_.Note("the storm is over");
+    world_.Calm();
+    for (const auto& client : clients_) client->Allow(0, {});
+    Await([this] { return nemesis_.AllUp() ? "" : "a node did not stop or start"; });
+    Await([this] { return world_.now() > world_.disturbed_until() ? "" : "faults go on"; });
+    AwaitHealth();
+    AwaitAnswers();
+    AwaitHealth();
+  }
+
+  void Serve() {
+    world_.Note("the cluster has healed");
+    recorder_.DemandSuccess();
+    clients_.front()->ReadBack();
+    AwaitAnswers();
+    for (const auto& client : clients_) client->Allow(kHealedCallCount, 100us);
+    AwaitAnswers();
+    clients_.back()->ReadBack();
+    AwaitAnswers();
+    AwaitHealth();
+  }
+
+  World& world_;
+  Settings settings_;
+  Network network_;
+  Cluster cluster_;
+  Planner planner_;
+  KeySpace space_;
+  Recorder recorder_;
+  std::vector<std::unique_ptr<Client>> clients_;
+  Nemesis nemesis_;
+};
+
+}  // namespace
+
+Verdict Simulate(uint64_t seed, Trace trace) {
+  World world(seed, trace);
+  const auto logger = std::make_shared<spdlog::logger>("sim", std::make_shared<TraceSink>(world));
+  logger->set_level(trace == Trace::kNothing ? spdlog::level::off : spdlog::level::trace);
+  const auto usual_logger = spdlog::default_logger();
+  spdlog::set_default_logger(logger);
+  Verdict verdict;
+  {
+    Simulation simulation(world);
+    simulation.Run();
+    verdict = {world.failure(), world.digest(), world.event_count()};
+    if (const absl::Status checked = Check(simulation.history()); !checked.ok()) {
+      verdict.failure += (world.failed() ? "\n  and " : "") + std::string(checked.message());
+    }
+  }
+  spdlog::set_default_logger(usual_logger);
+  return verdict;
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,63 @@
+#include "sim/simulation.h"
+
+#include <gmock/gmock.h>
+
+#include <cstdlib>
+
+#include "sim/sweep.h"
+
+namespace weir::sim {
+namespace {
+
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+constexpr uint64_t kSeedCount = 100;
+#else
+constexpr uint64_t kSeedCount = 600;
+#endif
+
+TEST(Simulation, KeepsThePromisesAndReachesTheRarePaths) {
+  const SweepResult result = Sweep(/*first_seed=*/1, kSeedCount, /*job_count=*/2);
+  EXPECT_THAT(result.failed_seeds, ::testing::IsEmpty());
+  EXPECT_EQ(result.run_count, kSeedCount);
+  for (const char* counter : {
+           "weir_owner_splits_total",
+           "weir_owner_takeovers_total",
+           "weir_owner_depositions_total",
+           "weir_owner_replica_rejoins_total",
+           "weir_owner_write_retries_matched_total",
+           "weir_owner_read_hedges_total",
+           "weir_sim_calls_busy_total",
+           "weir_sim_empty_disks_total",
+           "weir_sim_old_disks_total",
+       }) {
+    ASSERT_TRUE(result.reach.contains(counter)) << counter;
+    EXPECT_GT(result.reach.at(counter).seed_count, 0) << counter;
+  }
+}
+
+uint64_t DigestOfSeeds(uint64_t first, uint64_t count) {
+  uint64_t sum = 0;
+  for (uint64_t seed = first; seed < first + count; ++seed) sum += Simulate(seed).digest;
+  return sum;
+}
+
+TEST(Simulation, ASeedDecidesItsRun) {
+  const uint64_t digest = DigestOfSeeds(1, 10);
+  EXPECT_EQ(DigestOfSeeds(1, 10), digest);
+  EXPECT_NE(DigestOfSeeds(2, 10), digest);
+  EXPECT_EQ(Sweep(1, 10, /*job_count=*/2).digest, digest);
+}
+
+// This style of death test executes the program anew, so addresses and hash seeds differ. The new
+// process runs this body too, and finds the first one's digest in its environment.
+TEST(Simulation, AnotherProcessReplaysTheSameRun) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  constexpr const char* kVariable = "WEIR_SIM_TEST_DIGEST";
+  const std::string digest = std::to_string(DigestOfSeeds(11, 10));
+  setenv(kVariable, digest.c_str(), /*replace=*/0);
+  EXPECT_EXIT(std::exit(digest == std::getenv(kVariable) ? 0 : 1), ::testing::ExitedWithCode(0),
+              "");
+}
+
+}  // namespace
+}  // namespace weir::sim

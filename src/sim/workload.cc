@@ -1,0 +1,169 @@
+#include "sim/workload.h"
+
+#include "client/router.h"
+
+namespace weir::sim {
+
+KeySpace::KeySpace(const Settings& settings, Chance& chance) {
+  for (size_t group = 0; group < settings.group_count; ++group) {
+    if (group % 2 == 1) {
+      chain_keys.push_back(keys.size());
+      keys.push_back(fmt::format("{:02}chain", group));
+      continue;
+    }
+    std::vector<KeyId>& members = shared_groups.emplace_back();
+    for (char member = 'a', last = 'a' + chance.Below(3); member <= last; ++member) {
+      members.push_back(keys.size());
+      keys.push_back(fmt::format("{:02}{{g}}{}", group, member));
+    }
+  }
+}
+
+Client::Client(Network& network, const Settings& settings, const KeySpace& space,
+               Recorder& recorder, uint32_t index)
+    : Node(network, settings, fmt::format("client-{}", index)),
+      space_(space),
+      recorder_(recorder),
+      index_(index),
+      identity_(index) {
+  for (size_t i = index; i < space.chain_keys.size(); i += settings.client_count) {
+    own_chain_keys_.push_back(space.chain_keys[i]);
+  }
+  Restart();
+}
+
+void Client::Restart() {
+  if (process_) {
+    process_->Stop();
+    // Nothing orders the old client's open writes before the new one's.
+    if (in_flight_ > 0) identity_ += settings_.client_count;
+  }
+  store_.reset();
+  timer_.reset();
+  in_flight_ = 0;
+  loop_ = &process_.emplace(network_, host_).AddLoop();
+  std::vector<std::string> addresses;
+  for (size_t i = 0; i < settings_.compute_count; ++i) {
+    addresses.push_back(fmt::format("compute-{}", (i + index_) % settings_.compute_count));
+  }
+  store_ = client::MakeRouter(*loop_, std::move(addresses));
+  timer_.emplace(*loop_, [this] { Burst(); });
+  Stir();
+}
+
+void Client::Stir() {
+  loop_->Post([this] { Burst(); });
+}
+
+void Client::Allow(size_t call_count, Duration pause) {
+  calls_left_ = call_count;
+  pause_ = pause;
+  Stir();
+}
+
+void Client::Burst() {
+  const bool one_group = chance().OneIn(2);
+  const std::vector<KeyId>& group = PickGroup();
+  const uint64_t size = chance().Between(1, settings_.calls_in_flight_max);
+  for (uint64_t i = 0; i < size && MayCall(); ++i) Issue(one_group ? group : PickGroup());
+  if (calls_left_ > 0) timer_->Within(chance().Spread(pause_, 8 * pause_) * size);
+}
+
+const std::vector<KeyId>& Client::PickGroup() {
+  // A few groups are hot. They lie at both ends, so that splits part them.
+  const auto& groups = space_.shared_groups;
+  const size_t rank = chance().Spread(1, groups.size()) - 1;
+  return chance().OneIn(2) ? groups[rank] : groups[groups.size() - 1 - rank];
+}
+
+Recorder::Caller Client::NewCall(std::function<void()> then) {
+  ++in_flight_;
+  return {*store_, identity_, [this, then = std::move(then)] {
+            --in_flight_;
+            then();
+          }};
+}
+
+Step Client::Put(KeyId key) {
+  const size_t size = chance().Spread(4, settings_.value_size_max);
+  return {.kind = Operation::Kind::kPut, .key = key, .value = recorder_.NewValue(size)};
+}
+
+void Client::Issue(const std::vector<KeyId>& group) {
+  const auto request = static_cast<Request>(chance().Weighted(settings_.requests));
+  if (request == Request::kChain && !own_chain_keys_.empty()) return ExtendChain();
+  --calls_left_;
+  if (request == Request::kTransact) return Transact(group);
+  if (request == Request::kScan || request == Request::kMultiGet) return Read(request);
+
+  Step step = {.key = chance().Pick(group)};
+  if (request == Request::kPut) step = Put(step.key);
+  if (request == Request::kErase) step.kind = Operation::Kind::kErase;
+  if (!step.writes() && chance().OneIn(4)) step.key = chance().Pick(space_.chain_keys);
+  // A call that directly follows an answer is the likeliest to find a stale copy.
+  const auto follow = [this, &group] {
+    if (chance().OneIn(2) && MayCall()) Issue(group);
+  };
+  recorder_.Run(NewCall(follow), {step}, /*plain=*/true);
+}
+
+// Each link begins when the one before it was acknowledged.
+void Client::ExtendChain() {
+  --calls_left_;
+  const auto follow = [this] {
+    if (!chance().OneIn(4) && MayCall()) ExtendChain();
+  };
+  recorder_.Run(NewCall(follow), {Put(chance().Pick(own_chain_keys_))}, /*plain=*/true);
+}
+
+void Client::Transact(const std::vector<KeyId>& group) {
+  std::vector<Step> steps(chance().Between(1, 3));
+  for (Step& step : steps) {
+    step.key = chance().Pick(group);
+    // The first step always writes, so the call is sure to be treated as a write.
+    if (&step != &steps.front() && chance().OneIn(3)) {
+      step.report = static_cast<Operation::Report>(chance().Between(1, 2));
+      continue;
+    }
+    step =
+        chance().OneIn(5) ? Step{.kind = Operation::Kind::kErase, .key = step.key} : Put(step.key);
+    if (chance().OneIn(2)) step.report = static_cast<Operation::Report>(chance().Between(1, 2));
+    if (chance().OneIn(2))
+      step.condition = static_cast<Operation::Condition>(chance().Between(1, 3));
+    if (step.condition != Operation::Condition::kEquals) continue;
+    step.expected = recorder_.LastSeen(step.key);
+    if (step.expected == kNoValue) step.expected = recorder_.NewValue(0);
+  }
+  recorder_.Run(NewCall(), std::move(steps), /*plain=*/false);
+}
+
+void Client::Read(Request request) {
+  const size_t key_count = space_.keys.size();
+  if (request == Request::kMultiGet) {
+    std::vector<KeyId> keys(chance().Between(1, 8));
+    for (KeyId& key : keys) {
+      key = chance().OneIn(2) ? chance().Pick(space_.chain_keys) : chance().Below(key_count);
+    }
+    return recorder_.MultiGet(NewCall(), std::move(keys));
+  }
+  const KeyId first = chance().OneIn(2) ? 0 : chance().Below(key_count);
+  const KeyId end = chance().OneIn(2) ? key_count : chance().Between(first + 1, key_count);
+  const uint64_t limit = chance().OneIn(2) ? UINT64_MAX : chance().Spread(1, key_count);
+  recorder_.Scan(NewCall(), first, end, limit, chance().OneIn(2));
+}
+
+void Client::ReadBack() {
+  loop_->Post([this] {
+    const KeyId key_count = space_.keys.size();
+    for (KeyId key = 0; key < key_count; ++key) {
+      recorder_.Run(NewCall(), {Step{.key = key}}, /*plain=*/true);
+    }
+    for (const bool reverse : {false, true}) {
+      recorder_.Scan(NewCall(), 0, key_count, UINT64_MAX, reverse);
+    }
+    --in_flight_;
+  });
+  ++in_flight_;  // It is not idle while the task waits.
+}
+
+}  // namespace weir::sim

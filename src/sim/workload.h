@@ -1,0 +1,61 @@
+#pragma once
+
+#include "sim/nodes.h"
+#include "sim/recorder.h"
+
+namespace weir::sim {
+
+// Anyone writes the shared groups, in every way. Between them lie the chain keys, each of which
+// one client alone overwrites, so that snapshots can be judged against a known order.
+struct KeySpace {
+  KeySpace(const Settings& settings, Chance& chance);
+
+  std::vector<std::string> keys;
+  std::vector<std::vector<KeyId>> shared_groups;
+  std::vector<KeyId> chain_keys;
+};
+
+// The real client, making random calls in bursts.
+class Client final : public Node {
+ public:
+  Client(Network& network, const Settings& settings, const KeySpace& space, Recorder& recorder,
+         uint32_t index);
+
+  // Starts it as a new client. The calls that the old one had open stay unknown.
+  void Restart();
+  // It makes a burst of calls now, so that a fault has something to hit.
+  void Stir();
+  // It makes this many more calls, one `pause` apart on average.
+  void Allow(size_t call_count, Duration pause);
+  // Reads every key by itself, and all of them in one scan each way.
+  void ReadBack();
+
+  // Whether it has made all its calls and they have been answered.
+  bool idle() const { return calls_left_ == 0 && in_flight_ == 0; }
+
+ private:
+  void Burst();
+  bool MayCall() const { return calls_left_ > 0 && in_flight_ < settings_.calls_in_flight_max; }
+  void Issue(const std::vector<KeyId>& group);
+  Recorder::Caller NewCall(std::function<void()> then = [] {});
+  void ExtendChain();
+  void Transact(const std::vector<KeyId>& group);
+  void Read(Request request);
+  Step Put(KeyId key);
+  const std::vector<KeyId>& PickGroup();
+  Chance& chance() { return world().chance(); }
+
+  const KeySpace& space_;
+  Recorder& recorder_;
+  uint32_t index_;
+  uint32_t identity_;
+  std::vector<KeyId> own_chain_keys_;
+  Loop* loop_ = nullptr;
+  std::optional<io::Timer> timer_;
+  std::unique_ptr<Store> store_;
+  size_t calls_left_ = 0;
+  size_t in_flight_ = 0;
+  Duration pause_{};
+};
+
+}  // namespace weir::sim
