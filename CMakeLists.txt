@@ -11,7 +11,8 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -fno-omit-frame-pointer -DNDEBUG")
 
-option(WEIR_TESTS "Build the tests and micro-benchmarks" ON)
+option(WEIR_TESTS "Build the tests and the simulator" ON)
+option(WEIR_BENCHMARKS "With the tests, build the micro-benchmarks" ON)
 set(WEIR_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,undefined or thread")
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
@@ -45,6 +46,10 @@ weir_module(bench weir_resp nlohmann_json::nlohmann_json)
 weir_module(local weir_control)
 weir_module(cli weir_bench weir_local weir_node CLI11::CLI11)
 weir_program(weir src/cli/main.cc weir_cli)
+
+# For scripts/package.
+add_executable(weir-launcher EXCLUDE_FROM_ALL packaging/launcher.cc)
+target_link_options(weir-launcher PRIVATE -static)
 
 if(WEIR_TESTS)
   weir_module(sim weir_client weir_owner weir_replica CLI11::CLI11)

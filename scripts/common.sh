@@ -1,0 +1,74 @@
+# shellcheck shell=bash
+# Sourced by the other scripts. It changes to the top of the checkout.
+
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+step() {
+  printf '\n== %s\n' "$*"
+}
+
+# Installs those of the Debian packages that are missing.
+install_packages() {
+  local package missing=() as_root=()
+  for package in "$@"; do
+    [[ $(dpkg-query -W -f='${db:Status-Status}\n' "$package" 2>/dev/null) =~ (^|$'\n')installed ]] ||
+      missing+=("$package")
+  done
+  ((${#missing[@]} > 0)) || return 0
+  step "Installing ${missing[*]}"
+  ((EUID == 0)) || as_root=(sudo)
+  if ! command -v "${as_root[@]:-apt-get}" >/dev/null; then
+    echo "There is no ${as_root[*]:-apt-get} here. Install those packages as root, and try again." >&2
+    return 1
+  fi
+  # One unreachable source need not stop the installation.
+  "${as_root[@]}" apt-get update -qq || true
+  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
+    apt-get install -qq -y --no-install-recommends -o DPkg::Lock::Timeout=300 "${missing[@]}"
+}
+
+install_build_packages() {
+  install_packages g++ cmake ninja-build pkgconf etcd-server libabsl-dev libcli11-dev \
+    libcpp-httplib-dev libfmt-dev libisal-dev libmimalloc-dev libspdlog-dev libssl-dev \
+    libxxhash-dev nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev libcurl4-openssl-dev "$@"
+}
+
+install_test_packages() {
+  install_build_packages libgtest-dev libgmock-dev libbenchmark-dev python3-pytest python3-redis \
+    redis-tools "$@"
+}
+
+# One compiler for each core, as far as each can have 1.5 GiB. JOBS overrides it.
+job_count() {
+  local memory_kib limit jobs
+  memory_kib=$(awk '/^MemAvailable:/ { print $2 }' /proc/meminfo)
+  for limit in /sys/fs/cgroup/memory.max /sys/fs/cgroup/memory/memory.limit_in_bytes; do
+    limit=$(cat "$limit" 2>/dev/null) || continue
+    if [[ $limit =~ ^[0-9]+$ ]] && ((limit / 1024 < memory_kib)); then
+      memory_kib=$((limit / 1024))
+    fi
+  done
+  jobs=$((memory_kib / (1536 * 1024)))
+  ((jobs <= $(nproc))) || jobs=$(nproc)
+  echo "${JOBS:-$((jobs > 0 ? jobs : 1))}"
+}
+
+# configure FOLDER [CMAKE_OPTION...]
+configure() {
+  local generator=(-G Ninja)
+  [[ ! -e $1/CMakeCache.txt ]] || generator=()
+  cmake -S . -B "$1" "${generator[@]}" --log-level=WARNING "${@:2}"
+}
+
+# compile FOLDER [TARGET]
+compile() {
+  cmake --build "$1" --parallel "$(job_count)" --target "${2:-all}"
+}
+
+# run_tests FOLDER: the C++ tests, then the tests of real clusters.
+run_tests() {
+  ctest --test-dir "$1" --output-on-failure --no-tests=error --timeout 900 \
+    --parallel "$((($(job_count) + 1) / 2))"
+  WEIR=$PWD/$1/weir /usr/bin/python3 -m pytest tests
+}

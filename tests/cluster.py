@@ -1,0 +1,150 @@
+"""Real local clusters for the tests, driven through the weir program."""
+
+import json
+import os
+import random
+import re
+import select
+import signal
+import socket
+import subprocess
+import time
+import urllib.request
+from pathlib import Path
+from typing import Any, Callable, TypeVar
+
+import redis
+
+WEIR = Path(os.environ.get("WEIR", Path(__file__).parents[1] / "build/weir")).resolve()
+
+# So small that a few megabytes go through flushes and merges.
+TINY = {
+    "compute": 2,
+    "memory": 3,
+    "compute_lanes": 2,
+    "memory_lanes": 2,
+    "pool_size": "64MiB",
+    "memtable_size": "256KiB",
+    "memory_args": "--poison",
+}
+
+PORT_COUNT = 500
+CRASH = re.compile(r"\w+Sanitizer|runtime error:|check failed|terminate called", re.IGNORECASE)
+
+T = TypeVar("T")
+
+
+def weir(*args: object, check: bool = True, **options: Any) -> "subprocess.CompletedProcess[str]":
+    """Runs the program. It must not crash, and with `check` it must succeed."""
+    words = [str(word) for word in (WEIR, *args)]
+    done = subprocess.run(words, capture_output=True, text=True, timeout=600, **options)
+    report = f"{' '.join(words)} exited with {done.returncode}:\n{done.stdout}{done.stderr}"
+    assert done.returncode >= 0 and not CRASH.search(done.stderr), report
+    assert done.returncode == 0 or not check, report
+    return done
+
+
+def wait_until(condition: Callable[[], T], timeout: float = 60) -> T:
+    """Returns the first true value of `condition()`."""
+    deadline = time.monotonic() + timeout
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"still false after {timeout} s"
+        time.sleep(0.05)
+    return value
+
+
+def reserve_ports() -> tuple[int, socket.socket]:
+    """A block of ports below the kernel's ephemeral ones, and the socket that keeps others off it.
+
+    The socket holds the block's last port, which only a hundredth memory node would use.
+    """
+    bases = list(range(10000, 32000, PORT_COUNT))
+    random.shuffle(bases)
+    for base in bases:
+        try:
+            for port in range(base, base + PORT_COUNT - 1):
+                socket.create_server(("127.0.0.1", port)).close()
+            return base, socket.create_server(("127.0.0.1", base + PORT_COUNT - 1))
+        except OSError:
+            continue
+    raise RuntimeError("no block of ports is free")
+
+
+class Cluster:
+    """One folder and one block of ports. Nothing runs until `up()`."""
+
+    def __init__(self, folder: Path) -> None:
+        self.dir = folder
+        self.base_port, self._reservation = reserve_ports()
+
+    def run(self, *args: object, check: bool = True) -> "subprocess.CompletedProcess[str]":
+        """Runs a weir command on this cluster, such as `run("split", "m")`."""
+        return weir(*args, "--dir", self.dir, check=check)
+
+    def up(self, check: bool = True, **flags: object) -> "subprocess.CompletedProcess[str]":
+        """`pool_size="1GiB"` stands for `--pool-size=1GiB`. A new cluster also gets TINY."""
+        if not (self.dir / "cluster.json").exists():
+            flags = {"base_port": self.base_port, **TINY, **flags}
+        words = [f"--{name.replace('_', '-')}={value}" for name, value in flags.items()]
+        return self.run("local", "up", *words, check=check)
+
+    def down(self) -> None:
+        self.run("local", "down")
+
+    def start(self, name: str) -> None:
+        self.run("local", "start", name)
+
+    def kill(self, name: str, number: int = signal.SIGKILL) -> None:
+        """Signals a running node. After SIGKILL or SIGTERM, waits until it has ended."""
+        handle = os.pidfd_open(self.node(name)["pid"])
+        try:
+            assert self.running(name), f"{name} is not running"
+            signal.pidfd_send_signal(handle, number)
+            if number in (signal.SIGKILL, signal.SIGTERM):
+                assert select.select([handle], [], [], 60)[0], f"{name} did not end"
+        finally:
+            os.close(handle)
+
+    def nodes(self, role: str = "") -> list[dict[str, Any]]:
+        """Entries of cluster.json."""
+        nodes = json.loads((self.dir / "cluster.json").read_text())["nodes"]
+        return [node for node in nodes if role in ("", node["role"])]
+
+    def node(self, name: str) -> dict[str, Any]:
+        return next(node for node in self.nodes() if node["name"] == name)
+
+    def running(self, name: str) -> bool:
+        try:
+            return self.dir.samefile(f"/proc/{self.node(name)['pid']}/cwd")
+        except OSError:
+            return False
+
+    def status(self) -> Any:
+        return json.loads(self.run("status", "--json", check=False).stdout)
+
+    def wait_healthy(self) -> None:
+        wait_until(lambda: self.status()["healthy"])
+
+    def redis(self, index: int = 0, **options: Any) -> Any:
+        """A stock client of compute node `index`."""
+        host, port = self.node(f"compute-{index}")["resp"].split(":")
+        return redis.Redis(host, int(port), **{"socket_timeout": 60, **options})
+
+    def metrics(self, name: str) -> dict[str, float]:
+        """The node's metrics page, by name with labels."""
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with direct.open(f"http://{self.node(name)['metrics']}/metrics", timeout=30) as page:
+            lines = page.read().decode().splitlines()
+        samples = (line.rsplit(" ", 1) for line in lines if line and not line.startswith("#"))
+        return {metric: float(value) for metric, value in samples}
+
+    def close(self) -> None:
+        """Stops the nodes. Fails if one would not stop, or has ever crashed."""
+        with self._reservation:
+            if (self.dir / "cluster.json").exists():
+                self.down()
+        for log in sorted(self.dir.glob("logs/*.log")):
+            text = log.read_text(errors="replace")
+            if crash := CRASH.search(text):
+                start = max(crash.start() - 1000, 0)
+                raise AssertionError(f"{log.name} reports a crash:\n{text[start:start + 10000]}")
