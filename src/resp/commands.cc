@@ -11,6 +11,9 @@ namespace {
 using enum Command::Flag;
 using namespace handlers;
 
+// Charged for each queued word, so that very many tiny ones also reach a transaction's limit.
+constexpr size_t kWordOverhead = 16;
+
 constexpr Command::Keys kNoKeys = {};
 constexpr Command::Keys kOneKey = {1, 1, 1};
 constexpr Command::Keys kAllKeys = {1, -1, 1};
@@ -68,7 +71,7 @@ void Enqueue(const Command& command, const Call& call) {
   if (command.flags & kNoMulti) {
     return call.Fail(fmt::format("ERR '{}' is not allowed inside MULTI", command.name));
   }
-  for (const std::string_view word : call.words) transaction.size += sizeof word + word.size();
+  for (const std::string_view word : call.words) transaction.size += kWordOverhead + word.size();
   if (transaction.size > kTransactionSizeMax) {
     return call.Fail("ERR a transaction is limited to 8 MiB");
   }

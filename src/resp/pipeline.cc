@@ -161,7 +161,7 @@ void Pipeline::SendScan(Request& request) {
 }
 
 void Pipeline::OnOutcomes(Request& request, Status status, std::span<const Outcome> outcomes) {
-  WEIR_CHECK(!status.ok() || outcomes.size() == request.plan.steps.size());
+  if (status.ok()) WEIR_CHECK(outcomes.size() == request.plan.steps.size());
   OnAnswer(request, status, [&](Writer reply) { WriteOutcomes(reply, request.plan, outcomes); });
 }
 

@@ -98,6 +98,9 @@ void WriteOutcomes(Writer reply, const Plan& plan, std::span<const Outcome> outc
 void WriteRows(Writer reply, const ScanPlan& scan, std::span<const Row> rows, uint64_t random) {
   if (scan.pattern) return WritePage(reply, scan, rows, random);
   reply.Array(2 * rows.size());
+  size_t size = 0;
+  for (const Row& row : rows) size += row.key.size() + row.value.size();
+  reply.Reserve(2 * rows.size(), size);
   for (const Row& row : rows) {
     reply.Bulk(row.key);
     reply.Bulk(row.value);

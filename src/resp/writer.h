@@ -58,6 +58,9 @@ class Writer {
     resp3() ? Header('%', static_cast<int64_t>(pair_count)) : Array(2 * pair_count);
   }
 
+  // Makes room for `count` bulk strings of `size` bytes in all, so that a long reply is not moved.
+  void Reserve(size_t count, size_t size) { out_.Reserve(count * (kHeaderSizeMax + 2) + size); }
+
   // Values that are already encoded.
   void Raw(std::string_view encoded) { out_.Append(encoded); }
 

@@ -1,0 +1,107 @@
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "resp/test_rig.h"
+
+namespace weir::resp {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+void SendMany(Peer& peer, std::string_view bytes, size_t count) {
+  for (size_t i = 0; i < count; ++i) peer.unsent.Append(bytes);
+}
+
+TEST(Connection, SendsEarlierRepliesBeforeClosing) {
+  for (const char* last :
+       {"*1\r\n$99999999999\r\n", "*1\r\nnonsense", "QUIT\n", "POST / HTTP/1.1\n"}) {
+    Rig rig;
+    rig.peer.reads = false;
+    rig.Ask(fmt::format("SET a 1\nGET a\n{}SET b 2\n", last));
+    EXPECT_FALSE(rig.peer.closed());
+    rig.peer.reads = true;
+    const std::string replies = rig.Ask("SET c 3\n");
+    EXPECT_THAT(replies, StartsWith("+OK\r\n$1\r\n1\r\n"));
+    EXPECT_EQ(std::ranges::count(replies, '\n'), 4) << replies;
+    EXPECT_TRUE(rig.peer.closed());
+    EXPECT_EQ(rig.store.data.size(), 1);
+  }
+}
+
+TEST(Connection, FinishesCommandsInFlightAfterTheClientHasGone) {
+  Rig rig;
+  rig.Send("GET a\nSET a 1\nRANGE a b\nSET a 2\nMULTI\nSET a 3\n");
+  rig.peer.receiver->OnClose(absl::UnavailableError("gone"));
+  rig.Settle();
+  EXPECT_EQ(rig.Ask(rig.Connect(), "GET a\n"), "$1\r\n2\r\n");
+}
+
+TEST(Connection, StopsReadingWhileTheStoreIsSlow) {
+  Rig rig;
+  SendMany(rig.peer, "SET k v\n", 100'000);
+  for (int i = 0; i < 100; ++i) rig.Turn(1s);
+  EXPECT_EQ(rig.store.pending_count(), 1024);
+  EXPECT_LE(rig.peer.unused.size(), rig.peer.packet_size);
+  EXPECT_EQ(rig.Ask("").size(), 100'000 * strlen("+OK\r\n"));
+}
+
+TEST(Connection, HoldsLittleForAMillionLargeGetsThatAreNeverRead) {
+  Rig rig;
+  rig.store.data["k"] = std::string(kValueSizeMax, 'v');
+  rig.peer.reads = false;
+  SendMany(rig.peer, "GET k\n", 1'000'000);
+  rig.Settle();
+  EXPECT_LT(rig.peer.output.size(), 18 * kMiB);
+  EXPECT_EQ(rig.Ask(rig.Connect(), "PING\n"), "+PONG\r\n");
+}
+
+TEST(Connection, TakesAWholePipelineBeforeAnyReplyIsRead) {
+  Rig rig;
+  const std::string value(500'000, 'v');
+  rig.peer.reads = false;
+  SendMany(rig.peer, Encoding({"SET", "k", value}) + "GET k\n", 100);
+  rig.Settle();
+  for (int i = 0; i < 60; ++i) rig.Turn(1s);
+  EXPECT_TRUE(rig.peer.unsent.empty());
+  rig.peer.reads = true;
+  EXPECT_EQ(rig.Ask("").size(), 100 * (strlen("+OK\r\n$500000\r\n\r\n") + value.size()));
+}
+
+TEST(Connection, DropsAClientThatSendsPastTheLimitWithoutReading) {
+  Rig rig;
+  rig.peer.reads = false;
+  const std::string echo = Encoding({"ECHO", std::string(200'000, 'v')});
+  for (int i = 0; i < 2000 && rig.peer.unsent.size() < 4 * kMiB; ++i) rig.Send(echo);
+  EXPECT_NEAR(rig.peer.unused.size(), 128 * kMiB, kMiB);
+  for (int i = 0; i < 8; ++i) rig.Turn(1s);
+  EXPECT_FALSE(rig.peer.closed());
+  for (int i = 0; i < 4; ++i) rig.Turn(1s);
+  EXPECT_TRUE(rig.peer.closed());
+}
+
+TEST(Connection, TakesOnlyItsShareOfATurn) {
+  Rig rig;
+  SendMany(rig.peer, "PING\n", 10'000);
+  rig.Turn();
+  EXPECT_EQ(rig.peer.received.size(), 1024 * strlen("+PONG\r\n"));
+  EXPECT_EQ(rig.Ask("").size(), 10'000 * strlen("+PONG\r\n"));
+}
+
+TEST(Connection, AllowsAStrangerLittle) {
+  for (const std::string& bytes :
+       {std::string("*11\r\n"), std::string("*1\r\n$5000\r\n"), std::string(5000, 'a')}) {
+    Rig rig("secret");
+    EXPECT_THAT(rig.Ask(bytes), HasSubstr("-ERR Protocol error"));
+    EXPECT_TRUE(rig.peer.closed());
+  }
+  Rig rig("secret");
+  rig.peer.reads = false;
+  SendMany(rig.peer, "PING\n", 1'000'000);
+  for (int i = 0; i < 20; ++i) rig.Turn(1s);
+  EXPECT_LT(rig.peer.output.size() + rig.peer.unused.size(), 400 * kKiB);
+  EXPECT_TRUE(rig.peer.closed());
+}
+
+}  // namespace
+}  // namespace weir::resp
