@@ -31,12 +31,12 @@ install_packages() {
 install_build_packages() {
   install_packages g++ cmake ninja-build pkgconf etcd-server libabsl-dev libcli11-dev \
     libcpp-httplib-dev libfmt-dev libisal-dev libmimalloc-dev libspdlog-dev libssl-dev \
-    libxxhash-dev nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev libcurl4-openssl-dev "$@"
+    libxxhash-dev nlohmann-json3-dev prometheus-cpp-dev "$@"
 }
 
 install_test_packages() {
   install_build_packages libgtest-dev libgmock-dev libbenchmark-dev python3-pytest python3-redis \
-    redis-tools "$@"
+    redis-tools
 }
 
 # One compiler for each core, as far as each can have 1.5 GiB. JOBS overrides it.

@@ -29,7 +29,7 @@ TINY = {
 }
 
 PORT_COUNT = 500
-CRASH = re.compile(r"\w+Sanitizer|runtime error:|check failed|terminate called", re.IGNORECASE)
+CRASH = re.compile(r"\w+Sanitizer|runtime error:|broken invariant|terminate called", re.IGNORECASE)
 
 T = TypeVar("T")
 
@@ -123,12 +123,13 @@ class Cluster:
         return json.loads(self.run("status", "--json", check=False).stdout)
 
     def wait_healthy(self) -> None:
-        wait_until(lambda: self.status()["healthy"])
+        wait_until(lambda: bool(self.status()["healthy"]))
 
     def redis(self, index: int = 0, **options: Any) -> Any:
         """A stock client of compute node `index`."""
         host, port = self.node(f"compute-{index}")["resp"].split(":")
-        return redis.Redis(host, int(port), **{"socket_timeout": 60, **options})
+        options.setdefault("socket_timeout", 60)
+        return redis.Redis(host, int(port), **options)
 
     def metrics(self, name: str) -> dict[str, float]:
         """The node's metrics page, by name with labels."""
