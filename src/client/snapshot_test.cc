@@ -1,0 +1,236 @@
+#include <fmt/core.h>
+
+#include "client/test_cluster.h"
+
+namespace weir::client {
+namespace {
+
+using enum Status::Code;
+using enum wire::OwnerCall;
+using rpc::Code;
+using Call = TestCluster::Call;
+using Rows = TestCluster::Rows;
+
+// The keys 00 to 99, in ten ranges whose routes are not yet known.
+struct SnapshotTest : testing::Test, TestCluster {
+  SnapshotTest() {
+    for (int i = 0; i < 100; ++i) data[Key(i)] = "0";
+    for (int i = 1; i < 10; ++i) Split(Key(10 * i), Node(i));
+  }
+
+  static std::string Key(uint64_t number) { return fmt::format("{:02}", number); }
+  static std::string Node(uint64_t number) { return {static_cast<char>('a' + number % 3)}; }
+
+  Rows Expected(const ScanQuery& query) const {
+    Rows rows;
+    const Bounds interval{std::string(query.start), std::string(query.end)};
+    for (const auto& row : data) {
+      if (interval.Contains(row.first)) rows.emplace_back(row);
+    }
+    if (query.reverse) std::ranges::reverse(rows);
+    rows.resize(std::min<size_t>(rows.size(), query.limit));
+    return rows;
+  }
+
+  void ExpectScan(const ScanQuery& query) {
+    const Rows expected = Expected(query);
+    const Answer& answer = Scan(query);
+    ASSERT_FALSE(answer.code);
+    EXPECT_EQ(Await(answer), kOk) << answer.message;
+    EXPECT_EQ(answer.rows, expected);
+  }
+
+  void WarmRoutes() {
+    ExpectScan({});
+    call_counts.clear();
+    freeze_count = 0;
+  }
+};
+
+TEST_F(SnapshotTest, AScanOfOneRangeTakesOneCallAPage) {
+  WarmRoutes();
+  ExpectScan({"21", "24"});
+  ExpectScan({"25", "", 3});
+  ExpectScan({"", "30", 3, true});
+  EXPECT_EQ(call_counts[kScan], 3);
+  ExpectScan({"20", "30"});
+  EXPECT_THAT(call_counts, testing::ElementsAre(testing::Pair(kScan, 7)));
+}
+
+TEST_F(SnapshotTest, EmptyScansNeedNoNode) {
+  ExpectScan({"5", "5"});
+  ExpectScan({"6", "5"});
+  ExpectScan({.limit = 0});
+  EXPECT_TRUE(loop.dial_counts.empty());
+}
+
+TEST_F(SnapshotTest, RoutesAreLearntBeforeAnythingIsFrozen) {
+  std::optional<Instant> first_freeze;
+  script = [&](const Call& call) {
+    if (call.freeze) first_freeze = first_freeze.value_or(loop.now());
+    EXPECT_TRUE(!call.freeze || loop.now() == first_freeze);
+    call.Serve();
+  };
+  ExpectScan({});
+  EXPECT_EQ(freeze_count, 10);
+  EXPECT_EQ(call_counts[kRelease], 10);
+}
+
+TEST_F(SnapshotTest, ALimitKeepsFarRangesUnheld) {
+  ExpectScan({.limit = 35});
+  EXPECT_EQ(freeze_count, 2 + 4);
+  ExpectScan({.limit = 15, .reverse = true});
+  EXPECT_EQ(freeze_count, 2 + 4 + 2);
+}
+
+TEST_F(SnapshotTest, RandomScansAgreeWithTheMapWhileRangesSplitAndMove) {
+  script = [&](const Call& call) {
+    const uint64_t dice = loop.Random() % 200;
+    if (dice == 0) Split(Key(loop.Random() % 100), Node(loop.Random()));
+    if (dice == 1) Move(Key(loop.Random() % 100), Node(loop.Random()));
+    dice == 2 ? call.Fail(Code::kRetry) : call.Serve();
+  };
+  for (int round = 0; round < 200 && !HasFailure(); ++round) {
+    const uint64_t low = loop.Random() % 100;
+    const std::string start = round % 7 == 0 ? "" : Key(low);
+    const std::string end = low > 70 ? "" : Key(low + loop.Random() % 30);
+    ExpectScan({start, end, round % 3 == 0 ? UINT64_MAX : loop.Random() % 30, round % 2 == 0});
+  }
+}
+
+TEST_F(SnapshotTest, BoundsMayBeAsLongAsKeysOrLonger) {
+  const std::string longest(kKeySizeMax, '5');
+  data[longest] = "long";
+  Split(longest, "a");
+  Split(std::string("5\0", 2), "b");
+  for (const bool reverse : {false, true}) {
+    for (const std::string& bound :
+         {longest, longest + '\0', longest + "999", std::string("5\0", 2)}) {
+      ExpectScan({bound, "", 20, reverse});
+      ExpectScan({"", bound, 20, reverse});
+    }
+  }
+}
+
+TEST_F(SnapshotTest, AFailedReleaseStartsAgainAndInTheEndIsBusy) {
+  WarmRoutes();
+  Next(kRelease, 1, [](const Call& call) { call.Fail(Code::kRetry); });
+  ExpectScan({"05", "25"});
+  EXPECT_EQ(freeze_count, 6);
+  Next(kRelease, 1, [](const Call& /*call*/) {});
+  ExpectScan({"05", "25"});
+  Next(kRelease, 1000, [](const Call& call) { call.Fail(Code::kRetry); });
+  EXPECT_EQ(Await(Scan({})), kBusy);
+  EXPECT_EQ(call_counts[kRelease], freeze_count);
+}
+
+TEST_F(SnapshotTest, WhatWasHeldIsReleasedWhenAnotherHoldFails) {
+  WarmRoutes();
+  script = [](const Call& call) { call.key == "50" ? call.Fail(Code::kBusy) : call.Serve(); };
+  EXPECT_EQ(Await(Scan({})), kBusy);
+  loop.RunFor(1ms);
+  EXPECT_EQ(freeze_count, 9);
+  EXPECT_EQ(call_counts[kRelease], 9);
+}
+
+TEST_F(SnapshotTest, ADeadOwnerFreezesTheOthersOnlyOnce) {
+  WarmRoutes();
+  Kill("b");
+  EXPECT_EQ(Await(Scan({})), kBusy);
+  EXPECT_EQ(freeze_count, 7);
+}
+
+TEST_F(SnapshotTest, PagesComeFromOnePositionThroughWritesAndSplits) {
+  Next(kScan, 1, [&](const Call& call) {
+    call.Serve();
+    Split("25", "a");
+    data["28"] = "changed";
+  });
+  ExpectScan({"20", "30"});
+}
+
+TEST_F(SnapshotTest, AnExpiredPositionStartsAgain) {
+  for (const ScanQuery query : {ScanQuery{"20", "30"}, ScanQuery{"20", "50"}}) {
+    Next(kScan, 1, [&](const Call& call) {
+      call.Serve();
+      ForgetPositions();
+    });
+    ExpectScan(query);
+  }
+  Next(kGet, 1, [](const Call& call) { call.Fail(Code::kExpired); });
+  const Answer& answer = MultiGet({"11", "22"});
+  EXPECT_EQ(Await(answer), kOk);
+  EXPECT_EQ(answer.rows, (Rows{{"11", "0"}, {"22", "0"}}));
+}
+
+TEST_F(SnapshotTest, ASlowScanKeepsItsLaterPositionsAlive) {
+  Next(kScan, 1000, [&](const Call& call) { After(100ms, [call] { call.Serve(); }); });
+  ExpectScan({});
+  EXPECT_EQ(freeze_count, 10);
+}
+
+TEST_F(SnapshotTest, AnAnswerPastTheLimitSaysToPage) {
+  TestCluster cluster;
+  const std::string value(kValueSizeMax, 'v');
+  cluster.data["k"] = value;
+  cluster.Next(kScan, 1000, [&, page = 0](const Call& call) mutable {
+    Buffer rows;
+    wire::EncodeRow(rows, {Key(page), value});
+    call.server->Reply(call.to, wire::Scan::Reply{rows.view(), 1, {}, Bounds{Key(++page), ""}});
+  });
+  for (const Answer* answer :
+       {&cluster.Scan({}), &cluster.MultiGet(std::vector<std::string>(64, "k"))}) {
+    EXPECT_EQ(cluster.Await(*answer), kInvalid);
+    EXPECT_THAT(answer->message, testing::HasSubstr("page"));
+  }
+}
+
+TEST_F(SnapshotTest, MultiGetHoldsOnlyWhatItMust) {
+  WarmRoutes();
+  const auto read = [&](const std::vector<std::string>& keys) {
+    const Answer& answer = MultiGet(keys);
+    EXPECT_EQ(Await(answer), kOk);
+    return answer.rows;
+  };
+  EXPECT_EQ(read({}), Rows{});
+  EXPECT_EQ(read({"11"}), (Rows{{"11", "0"}}));
+  EXPECT_EQ(call_counts[kHold], 0);
+  EXPECT_EQ(read({"12", "11", "11x", "12"}), (Rows{{"12", "0"}, {"11", "0"}, {"12", "0"}}));
+  EXPECT_EQ(call_counts[kHold], 1);
+  EXPECT_EQ(freeze_count, 0);
+  EXPECT_EQ(read({"95", "", "05"}), (Rows{{"95", "0"}, {"05", "0"}}));
+  EXPECT_EQ(freeze_count, 2);
+  Split("15", "a");
+  EXPECT_EQ(read({"11", "19"}).size(), 2);
+  EXPECT_EQ(freeze_count, 4);
+}
+
+// Each link is written only after the one before it was acknowledged.
+TEST_F(SnapshotTest, NoReadSeesALaterLinkOfAChainWithoutAnEarlierOne) {
+  std::vector<std::string> keys;
+  keys.reserve(10);
+  for (int i = 0; i < 10; ++i) keys.push_back(Key(10 * i + 5));
+  data.clear();
+  int link_count = 0;
+  WriteCallback extend = [&](Status status) {
+    link_count += status.ok() ? 1 : 0;
+    router->Put(keys[link_count % 10], std::to_string(link_count), extend);
+  };
+  router->Put(keys[0], "0", extend);
+  script = [&](const Call& call) {
+    if (loop.Random() % 1000 == 0) Split(Key(loop.Random() % 100), Node(loop.Random()));
+    if (call.type == kWrite) return call.Serve();
+    After(loop.Random() % 20 * 100us, [call] { call.Serve(); });
+  };
+  for (int round = 0; round < 40; ++round) {
+    const Answer& answer = round % 2 == 0 ? Scan({.reverse = round % 4 == 0}) : MultiGet(keys);
+    ASSERT_EQ(Await(answer), kOk);
+    std::set<int> links;
+    for (const auto& [key, value] : answer.rows) links.insert(std::stoi(value));
+    ASSERT_EQ(*links.rbegin() - *links.begin() + 1, links.size());
+  }
+  EXPECT_GT(link_count, 1000);
+}
+
+}  // namespace
+}  // namespace weir::client

@@ -1,0 +1,341 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "client/router.h"
+#include "rpc/server.h"
+#include "rpc/test_loop.h"
+#include "wire/operations.h"
+#include "wire/owner_calls.h"
+
+namespace weir::client {
+
+// For tests: three one-lane nodes "a", "b" and "c" that keep the owner's side of the calls over one
+// shared map, a script that makes them misbehave, and a router. At first "a" owns every key.
+class TestCluster {
+ public:
+  using Code = rpc::Code;
+  using Rows = std::vector<std::pair<std::string, std::string>>;
+
+  // A request that has reached a node, and that the script may serve, refuse or put off.
+  struct Call {
+    void Serve() const { serve(to); }
+    void ServeWithoutReply() const { serve({}); }
+    void Fail(Code code, std::string_view detail = {}) const { server->Fail(to, code, detail); }
+
+    std::string node;
+    wire::OwnerCall type;
+    std::string key;
+    std::string value;  // Of a write's first step.
+    bool freeze = false;
+    rpc::Server* server;
+    rpc::ReplyTo to;
+    std::function<void(rpc::ReplyTo)> serve;
+  };
+
+  struct Answer {
+    std::optional<Status::Code> code;
+    std::string message;
+    Duration wait{};
+    Rows rows;  // Of a scan, or the keys that a Get or a MultiGet found.
+  };
+
+  explicit TestCluster(uint64_t seed = 1, const std::vector<std::string>& seeds = {"a", "b", "c"})
+      : loop(seed) {
+    ranges_[""].route = {.range = {.id = 1}, .epoch = 1, .owner = {"a", 0, "a"}};
+    for (const char* node : {"a", "b", "c"}) {
+      Start(node);
+      Handle<wire::Write>(node);
+      Handle<wire::Get>(node);
+      Handle<wire::Scan>(node);
+      Handle<wire::Hold>(node);
+      Handle<wire::Release>(node);
+    }
+    router = MakeRouter(loop, seeds);
+  }
+
+  void Start(const std::string& node) {
+    loop.listeners[node] = [this, node](auto stream) { servers_[node].Accept(std::move(stream)); };
+  }
+  void Kill(const std::string& node) {
+    loop.listeners.erase(node);
+    loop.Break(node);
+  }
+  const Route& RouteOf(std::string_view key) { return RangeOf(key).route; }
+  void Move(std::string_view key, const std::string& node) {
+    Range& range = RangeOf(key);
+    range.route.owner = {node, 0, node};
+    ++range.route.epoch;
+    range.holds.clear();
+  }
+  // Gives the keys from `key` to the end of its range to the node.
+  void Split(const std::string& key, const std::string& node) {
+    Range& lower = RangeOf(key);
+    lower.holds.clear();
+    if (Range& upper = ranges_.try_emplace(key, lower).first->second; &upper != &lower) {
+      upper.route.range.id = ranges_.size();
+      upper.route.range.bounds.start = lower.route.range.bounds.end = key;
+    }
+    Move(key, node);
+  }
+  void ForgetPositions() {
+    for (Pin& pin : pins_) pin.last_used = {};
+  }
+
+  // The answer is filled in when it comes.
+  Answer& Put(std::string_view key, std::string_view value) {
+    Answer& answer = answers_.emplace_back();
+    router->Put(key, value, Recorder(answer));
+    return answer;
+  }
+  Answer& Get(const std::string& key) {
+    Answer& answer = answers_.emplace_back();
+    router->Get(key, [&answer, key, record = Recorder(answer)](Status status, Value value) {
+      record(status);
+      if (value) answer.rows.emplace_back(key, *value);
+    });
+    return answer;
+  }
+  Answer& MultiGet(const std::vector<std::string>& keys) {
+    Answer& answer = answers_.emplace_back();
+    router->MultiGet(std::vector<std::string_view>(keys.begin(), keys.end()),
+                     [&answer, keys, record = Recorder(answer)](Status status, auto values) {
+                       record(status);
+                       ASSERT_EQ(values.size(), status.ok() ? keys.size() : 0);
+                       for (size_t i = 0; i < values.size(); ++i) {
+                         if (values[i]) answer.rows.emplace_back(keys[i], *values[i]);
+                       }
+                     });
+    return answer;
+  }
+  Answer& Scan(const ScanQuery& query) {
+    Answer& answer = answers_.emplace_back();
+    router->Scan(query, [&answer, record = Recorder(answer)](Status status, auto rows) {
+      record(status);
+      for (const Row& row : rows) answer.rows.emplace_back(row.key, row.value);
+    });
+    return answer;
+  }
+  Status::Code Await(const Answer& answer) {
+    EXPECT_TRUE(loop.RunUntil([&] { return answer.code.has_value(); }));
+    return answer.code.value_or(Status::Code::kDamaged);
+  }
+  void Drain() {
+    EXPECT_TRUE(loop.RunUntil([&] { return router->idle(); }));
+  }
+
+  // Scripts the next `count` calls of a type, and serves all others.
+  void Next(wire::OwnerCall type, int count, std::function<void(const Call&)> act) {
+    script = [type, count, act = std::move(act)](const Call& call) mutable {
+      call.type == type&& count-- > 0 ? act(call) : call.Serve();
+    };
+  }
+  void After(Duration delay, Task task) {
+    timers_.emplace_back(loop, std::move(task)).After(delay);
+  }
+
+  rpc::TestLoop loop;
+  std::function<void(const Call&)> script = &Call::Serve;
+  std::map<std::string, std::string, std::less<>> data;
+  Rows applied;  // Every put, in order.
+  std::map<wire::OwnerCall, int> call_counts;
+  int freeze_count = 0;
+  uint64_t horizon = 0;  // Lower numbers are stale.
+  // Lets a write pass whose predecessor is below any floor, not only below its own.
+  bool lenient = false;
+  size_t page_rows_max = 3;
+  std::unique_ptr<Router> router;
+
+ private:
+  struct Range {
+    Route route;
+    uint64_t floor = 0;
+    std::set<uint64_t> logged;
+    std::set<uint64_t> holds;
+    Instant held_until;
+  };
+
+  struct Pin {
+    Bounds bounds;
+    std::map<std::string, std::string, std::less<>> data;
+    Instant last_used;
+  };
+
+  struct Asker {
+    rpc::Server& server;
+    const std::string& node;
+    rpc::ReplyTo to;
+  };
+
+  WriteCallback Recorder(Answer& answer) {
+    return [this, &answer, start = loop.now()](Status status) {
+      EXPECT_FALSE(answer.code) << "answered twice";
+      answer = {status.code, std::string(status.message), loop.now() - start};
+    };
+  }
+
+  template <class Request>
+  void Handle(const std::string& node) {
+    rpc::Server& server = servers_[node];
+    server.Handle<Request>([this, &server, node](rpc::ReplyTo to, const Request& request) {
+      Call call{.node = node, .type = Request::kType, .server = &server, .to = to};
+      Describe(request, call);
+      call.serve = [this, &server, node, bytes = Encoded(request)](rpc::ReplyTo reply_to) {
+        Request copy;
+        ASSERT_TRUE(Decode(bytes, copy));
+        Serve({server, node, reply_to}, copy);
+      };
+      ++call_counts[call.type];
+      script(call);
+    });
+  }
+
+  template <class Request>
+  static void Describe(const Request& request, Call& call) {
+    if constexpr (requires { request.key; }) call.key = request.key;
+    if constexpr (requires { request.freeze; }) call.freeze = request.freeze;
+    if constexpr (requires { request.interval; }) call.key = request.interval.start;
+    if constexpr (requires { request.operations; }) {
+      call.key = StepsOf(request).front().key;
+      call.value = StepsOf(request).front().value;
+    }
+  }
+
+  static std::vector<Operation> StepsOf(const wire::Write& write) {
+    std::vector<Operation> steps;
+    EXPECT_TRUE(wire::DecodeOperations(write.operations, steps));
+    return steps;
+  }
+
+  Range& RangeOf(std::string_view key) { return std::prev(ranges_.upper_bound(key))->second; }
+
+  static bool Owns(const Asker& asker, const Range& range) {
+    if (range.route.owner.node == asker.node) return true;
+    asker.server.Fail(asker.to, Code::kElsewhere, Encoded(std::optional(range.route)));
+    return false;
+  }
+
+  bool IsHeld(Range& range) const {
+    if (loop.now() >= range.held_until) range.holds.clear();
+    return !range.holds.empty();
+  }
+
+  Position NewPosition(const Range& range) {
+    pins_.push_back({range.route.range.bounds, data, loop.now()});
+    return pins_.size();
+  }
+
+  // Null, after failing the call, if the position has expired.
+  const Pin* Use(const Asker& asker, Position at) {
+    Pin& pin = pins_.at(at - 1);
+    if (loop.now() - pin.last_used > 1s) {
+      asker.server.Fail(asker.to, Code::kExpired);
+      return nullptr;
+    }
+    pin.last_used = loop.now();
+    return &pin;
+  }
+
+  void Serve(const Asker& asker, const wire::Write& write) {
+    const std::vector<Operation> steps = StepsOf(write);
+    Range& range = RangeOf(steps.front().key);
+    if (!Owns(asker, range)) return;
+    if (IsHeld(range)) return asker.server.Fail(asker.to, Code::kRetry);
+    const uint64_t floor = std::max(range.floor, horizon);
+    if (write.number < floor) {
+      return asker.server.Fail(asker.to, Code::kStaleNumber, Encoded(Fixed64(floor)));
+    }
+    if (!range.logged.contains(write.number)) {
+      const uint64_t own_floor = write.number - write.floor_distance;
+      const uint64_t after = write.number - write.after_distance;
+      if (after != write.number && !range.logged.contains(after) &&
+          after >= std::max(own_floor, lenient ? floor : 0)) {
+        return asker.server.Fail(asker.to, Code::kOutOfOrder);
+      }
+      range.floor = std::max(range.floor, own_floor);
+      range.logged.insert(write.number);
+      for (const Operation& step : steps) {
+        data[std::string(step.key)] = applied.emplace_back(step.key, step.value).second;
+        if (step.kind == Operation::Kind::kErase) data.erase(std::string(step.key));
+      }
+    }
+    asker.server.Reply(asker.to, wire::Write::Reply{});
+  }
+
+  void Serve(const Asker& asker, const wire::Get& get) {
+    if (!Owns(asker, RangeOf(get.key))) return;
+    const auto* state = &data;
+    if (get.at != wire::kLatest) {
+      const Pin* pin = Use(asker, get.at);
+      if (pin == nullptr) return;
+      EXPECT_TRUE(pin->bounds.Contains(get.key));
+      state = &pin->data;
+    }
+    const auto found = state->find(get.key);
+    asker.server.Reply(asker.to, wire::Get::Reply{found == state->end() ? Value() : found->second});
+  }
+
+  void Serve(const Asker& asker, const wire::Scan& scan) {
+    const Bounds& interval = scan.interval;
+    ASSERT_FALSE(interval.empty());
+    const auto above = interval.end.empty() ? ranges_.end() : ranges_.lower_bound(interval.end);
+    const Range& range = scan.reverse ? std::prev(above)->second : RangeOf(interval.start);
+    if (!Owns(asker, range)) return;
+    wire::Scan::Reply reply{.at = scan.at == wire::kLatest ? NewPosition(range) : scan.at};
+    const Pin* pin = Use(asker, reply.at);
+    if (pin == nullptr) return;
+    if (scan.at == wire::kLatest) reply.bounds = pin->bounds;
+    EXPECT_TRUE(scan.at == wire::kLatest || pin->bounds.Intersect(interval) == interval);
+
+    Bounds reached = interval.Intersect(range.route.range.bounds);
+    std::vector<Row> rows;
+    for (const auto& [key, value] : pin->data) {
+      if (reached.Contains(key)) rows.push_back({key, value});
+    }
+    if (scan.reverse) std::ranges::reverse(rows);
+    if (const size_t count = std::min<size_t>(scan.limit, page_rows_max); rows.size() > count) {
+      rows.resize(count);
+      const std::string last(rows.back().key);
+      scan.reverse ? reached.start = last : reached.end = last + '\0';
+    }
+    if (reached != interval) {
+      reply.rest =
+          scan.reverse ? Bounds{interval.start, reached.start} : Bounds{reached.end, interval.end};
+    }
+    Buffer encoded;
+    for (const Row& row : rows) wire::EncodeRow(encoded, row);
+    reply.rows = encoded.view();
+    asker.server.Reply(asker.to, reply);
+  }
+
+  void Serve(const Asker& asker, const wire::Hold& hold) {
+    EXPECT_LE(hold.key.size(), kKeySizeMax);
+    Range& range = RangeOf(hold.key);
+    if (!Owns(asker, range)) return;
+    const Position at = NewPosition(range);
+    if (hold.freeze) {
+      ++freeze_count;
+      if (!IsHeld(range)) range.held_until = loop.now() + 20ms;
+      range.holds.insert(at);
+    }
+    asker.server.Reply(asker.to, wire::Hold::Reply{at, range.route, at});
+  }
+
+  void Serve(const Asker& asker, const wire::Release& release) {
+    for (auto& [start, range] : ranges_) {
+      if (range.route.range.id == release.range && IsHeld(range) &&
+          range.holds.erase(release.hold)) {
+        return asker.server.Reply(asker.to, rpc::Done{});
+      }
+    }
+    asker.server.Fail(asker.to, Code::kRetry);
+  }
+
+  std::map<std::string, rpc::Server> servers_;
+  std::map<std::string, Range, std::less<>> ranges_;
+  std::vector<Pin> pins_;  // A position is a place here, counted from 1.
+  std::deque<Answer> answers_;
+  std::deque<io::Timer> timers_;
+};
+
+}  // namespace weir::client
