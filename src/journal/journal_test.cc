@@ -1,0 +1,342 @@
+#include "journal/journal.h"
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include <deque>
+#include <latch>
+#include <random>
+#include <thread>
+
+#include "base/codec.h"
+#include "io/memory_disk.h"
+#include "io/posix_disk.h"
+#include "io/temporary_folder.h"
+#include "io/test_peer.h"
+#include "io/thread_pool.h"
+#include "journal/format.h"
+#include "journal/paced_executor.h"
+
+namespace weir::journal {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+struct ManualExecutor final : io::Executor {
+  void Submit(Task task) override { tasks.push_back(std::move(task)); }
+  bool RunOne() {
+    if (tasks.empty()) return false;
+    Task task = std::move(tasks.front());
+    tasks.pop_front();
+    task();
+    return true;
+  }
+  std::deque<Task> tasks;
+};
+
+struct Logged {
+  Offset offset = 0;
+  RangeId range = 0;
+  uint8_t kind = 0;
+  std::string bytes;
+  bool operator==(const Logged&) const = default;
+};
+
+// One run of a journal, from Open() to a crash.
+struct Life {
+  explicit Life(io::Disk& disk, Journal::Options options = {.file_size = 64 * kKiB}) {
+    auto opened = Journal::Open(disk, writer, background, options, [&](Offset at, const Entry& e) {
+      replayed.push_back({at, e.range, e.kind, std::string(e.bytes)});
+    });
+    status = opened.status();
+    if (opened.ok()) journal = *std::move(opened);
+  }
+
+  Logged Append(size_t size) const {
+    const Offset offset = journal->end();
+    auto bytes = std::make_shared<std::string>(Encoded(offset));
+    bytes->resize(size, static_cast<char>(size));
+    const Logged logged{offset, ~offset, static_cast<uint8_t>(size), *bytes};
+    journal->Append({logged.range, logged.kind, *bytes}, bytes);
+    return logged;
+  }
+  void Settle() {
+    while (writer.RunOne() || background.RunOne()) {
+    }
+  }
+  // Each in a commit of its own.
+  std::vector<Logged> Commit(size_t count, size_t size) {
+    std::vector<Logged> logged;
+    for (; logged.size() < count; Settle()) logged.push_back(Append(size));
+    return logged;
+  }
+
+  ManualExecutor writer;
+  ManualExecutor background;
+  std::vector<Logged> replayed;
+  absl::Status status;
+  std::unique_ptr<Journal> journal;
+};
+
+std::vector<Logged> Survivors(const io::MemoryDisk& disk, uint64_t seed = 0) {
+  return Life(*disk.AfterPowerCut(seed)).replayed;
+}
+
+TEST(Journal, EntriesOfAnySizeSurviveThoughNobodyWaited) {
+  io::MemoryDisk disk;
+  Life life(disk);
+  std::vector<Logged> logged;
+  for (const size_t size : {0, 1, 4040, 4048, 4056, 65000, 16 << 20, 400}) {
+    logged.push_back(life.Append(size));
+  }
+  life.Settle();
+  for (uint64_t seed = 0; seed < 4; ++seed) EXPECT_TRUE(Survivors(disk, seed) == logged);
+}
+
+TEST(Journal, OneCommitServesAllWhoWaitAndReleasesTheBytes) {
+  io::MemoryDisk disk;
+  Life life(disk);
+  const auto owner = std::make_shared<std::string>(400, 'x');
+  std::vector<int> order;
+  for (int i = 0; i < 3; ++i) {
+    life.journal->Append({1, 1, *owner}, owner);
+    life.journal->WhenDurable([&, i](bool durable) { order.push_back(durable ? i : -1); });
+  }
+  EXPECT_THAT(order, IsEmpty());
+  life.Settle();
+  EXPECT_THAT(order, ElementsAre(0, 1, 2));
+  EXPECT_EQ(owner.use_count(), 1);
+
+  life.journal->WhenDurable([&](bool) { order.clear(); });
+  EXPECT_EQ(order.size(), 3);
+  life.Settle();
+  EXPECT_THAT(order, IsEmpty());
+  EXPECT_EQ(disk.written_bytes(), io::kSectorSize);
+}
+
+TEST(Journal, TheWriterNeverNeedsTheBackground) {
+  io::MemoryDisk disk;
+  Life life(disk);
+  for (int i = 0; i < 20; ++i) life.Append(30000);
+  EXPECT_TRUE(life.writer.RunOne());
+  EXPECT_EQ(Survivors(disk).size(), 20);
+}
+
+TEST(Journal, AnIdleOneTakesLittleDisk) {
+  io::MemoryDisk disk;
+  Life life(disk, {});
+  life.Commit(1, 100);
+  EXPECT_LE(disk.used_bytes(), 5 * kMiB);
+  EXPECT_EQ(life.journal->disk_bytes(), disk.used_bytes());
+}
+
+TEST(Journal, TrimmedFilesAreRecycledAndTheirOldFramesStayDead) {
+  io::MemoryDisk disk;
+  Life life(disk);
+  life.Commit(200, 1000);
+  life.Commit(1, 100000);
+  const uint64_t created = io::CounterValue("weir_journal_created_files_total");
+  for (int round = 0; round < 100; ++round) {
+    life.journal->Trim(life.journal->end());
+    const Logged last = life.Commit(7, 1000).back();
+    const std::vector<Logged> survivors = Survivors(disk);
+    ASSERT_TRUE(survivors.back() == last);
+    ASSERT_LT(survivors.size(), 32);
+  }
+  EXPECT_EQ(io::CounterValue("weir_journal_created_files_total"), created);
+  EXPECT_LE(disk.used_bytes(), 6 * 64 * kKiB);
+  EXPECT_EQ(life.journal->disk_bytes(), disk.used_bytes());
+}
+
+TEST(Journal, OffsetsGoOnAcrossRestarts) {
+  io::MemoryDisk disk;
+  Offset end = 1000000;
+  for (int restart = 0; restart < 6; ++restart) {
+    Life life(disk, {.file_size = 64 * kKiB, .offset_min = 1000000});
+    EXPECT_EQ(life.journal->end(), end);
+    life.Commit(restart % 2, 100);
+    end = life.journal->end();
+    life.journal->Trim(end);
+    life.Settle();
+  }
+  EXPECT_EQ(Life(disk, {.offset_min = 2 * end}).Commit(1, 1)[0].offset, 2 * end);
+  EXPECT_EQ(Survivors(disk).back().offset, 2 * end);
+}
+
+TEST(Journal, AFailedWriteOrSyncIsFinal) {
+  for (const auto fail : {&io::MemoryDisk::FailWrites, &io::MemoryDisk::FailSyncs}) {
+    io::MemoryDisk disk;
+    Life life(disk);
+    life.Commit(1, 100);
+    std::vector<bool> outcomes;
+    for (const bool failing : {true, false}) {
+      (disk.*fail)(failing);
+      life.Append(100);
+      life.journal->WhenDurable([&](bool durable) { outcomes.push_back(durable); });
+      life.Settle();
+    }
+    EXPECT_THAT(outcomes, ElementsAre(false, false));
+    EXPECT_FALSE(life.journal->failure().ok());
+  }
+}
+
+TEST(Journal, RefusesANewerFormatAndLeavesOtherFilesAlone) {
+  io::MemoryDisk disk;
+  ASSERT_TRUE(disk.Create("journal-notes").ok());
+  Life(disk).Commit(1, 100);
+  io::SectorBuffer frame(1);
+  Save(frame.data(), FrameHeader{.version = kFormatVersion + 1});
+  Save(frame.data(), FrameChecksum(frame.view(), 1));
+  ASSERT_TRUE((*disk.Open(FileName(1)))->Write(0, frame.view()).ok());
+  EXPECT_THAT(Life(disk).status.ToString(), testing::HasSubstr("format version 2"));
+  EXPECT_THAT(*disk.List(), ElementsAre(FileName(1), FileName(2), "journal-notes"));
+}
+
+// Damage and crashes are meant here, and would fill the test's output.
+class JournalFaults : public testing::Test {
+ protected:
+  JournalFaults() { spdlog::set_level(spdlog::level::off); }
+  ~JournalFaults() override { spdlog::set_level(spdlog::level::info); }
+};
+
+TEST_F(JournalFaults, ReplayEndsAtDamageAndTheJournalGoesOnFromThere) {
+  io::MemoryDisk intact;
+  // Each entry fills a sector to the last byte, so that every bit counts. A file takes 15.
+  const std::vector<Logged> logged = Life(intact).Commit(40, 4052);
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 400; ++round) {
+    const size_t victim = random() % logged.size();
+    const uint64_t byte = victim % 15 * io::kSectorSize + random() % (round % 4 < 2 ? 32 : 4096);
+    const auto disk = intact.Clone();
+    if (round % 2 == 0) {
+      disk->FlipBit(FileName(1 + victim / 15), 8 * byte + random() % 8);
+    } else {
+      disk->Truncate(FileName(1 + victim / 15), byte);
+    }
+    Life life(*disk);
+    std::vector<Logged> expected(logged.begin(), logged.begin() + victim);
+    ASSERT_TRUE(life.replayed == expected) << round;
+    expected.push_back(life.Commit(1, 4052)[0]);
+    ASSERT_TRUE(Survivors(*disk) == expected) << round;
+  }
+}
+
+// What the user of a journal knows through a series of crashes.
+class Witness {
+ public:
+  explicit Witness(uint64_t seed) : random_(seed) {}
+
+  // The replay must be an unbroken run of what was appended, from the trim to all that was durable.
+  void Check(const std::vector<Logged>& replayed) {
+    auto first = logged_.begin();
+    if (!replayed.empty()) first = std::ranges::find(logged_, replayed.front());
+    ASSERT_LE(replayed.size(), logged_.end() - first);
+    ASSERT_TRUE(std::equal(replayed.begin(), replayed.end(), first));
+    ASSERT_TRUE(first == logged_.begin() || first->offset <= trimmed_);
+    ASSERT_GE(first - logged_.begin() + replayed.size(), durable_count_);
+    logged_ = replayed;
+    durable_count_ = logged_.size();
+  }
+
+  void Step(Life& life) {
+    const uint64_t choice = random_() % 10;
+    if (choice < 4) {
+      logged_.push_back(life.Append(random_() % (random_() % 20 == 0 ? 40000 : 6000)));
+    } else if (choice < 6) {
+      life.journal->WhenDurable([this, count = logged_.size()](bool durable) {
+        if (durable) durable_count_ = count;
+      });
+    } else if (choice < 8) {
+      life.writer.RunOne();
+    } else if (choice < 9) {
+      life.background.RunOne();
+    } else if (durable_count_ > 0) {
+      trimmed_ = std::max(trimmed_, logged_[random_() % durable_count_].offset);
+      life.journal->Trim(trimmed_);
+    }
+  }
+
+ private:
+  std::mt19937_64 random_;
+  std::vector<Logged> logged_;
+  size_t durable_count_ = 0;
+  Offset trimmed_ = 0;
+};
+
+TEST_F(JournalFaults, CrashesAtAnyStepLoseNothingDurableAndReviveNothingLost) {
+  for (uint64_t seed = 0; seed < 400; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(~seed);
+    Witness witness(seed);
+    auto disk = std::make_unique<io::MemoryDisk>();
+    for (int crash = 0; crash < 12; ++crash) {
+      disk->FailAfter(random() % 90);
+      Life life(*disk, {.file_size = 32 * kKiB, .spare_count_max = seed % 4});
+      if (life.journal) {
+        ASSERT_NO_FATAL_FAILURE(witness.Check(life.replayed));
+        for (int step = 0; step < 300 && life.journal->failure().ok(); ++step) witness.Step(life);
+      }
+      // Otherwise only the process dies, and what it left unsynced stays so.
+      if (random() % 3 != 0) disk = disk->AfterPowerCut(random());
+    }
+  }
+}
+
+TEST(PacedExecutor, SpacesOnlyTasksThatFollowWithoutABreak) {
+  ManualExecutor inner;
+  int count = 0;
+  PacedExecutor hourly(inner, 1h);
+  for (; count < 2; inner.RunOne()) hourly.Submit([&] { ++count; });
+
+  PacedExecutor paced(inner, 20ms);
+  const Instant start = std::chrono::steady_clock::now();
+  paced.Submit([&] { paced.Submit([&] { ++count; }); });
+  while (inner.RunOne()) {
+  }
+  EXPECT_EQ(count, 3);
+  EXPECT_GE(std::chrono::steady_clock::now() - start, 20ms);
+}
+
+TEST(Journal, ThreadsOnARealDisk) {
+  constexpr size_t kThreadCount = 3;
+  constexpr uint64_t kEntryCount = 3000;
+  const io::TemporaryFolder folder;
+  const auto disk = *io::OpenPosixDisk(folder.path());
+  io::ThreadPool writer("journal", 2);
+  io::ThreadPool background("background", 2);
+  const auto journal =
+      *Journal::Open(*disk, writer, background, {.file_size = 256 * kKiB}, [](auto, auto) {});
+  std::latch all_durable(kThreadCount * kEntryCount);
+  std::vector<uint64_t> answered(kThreadCount);
+  std::vector<std::jthread> threads;
+  for (RangeId range = 0; range < kThreadCount; ++range) {
+    threads.emplace_back([&, range] {
+      for (uint64_t number = 0; number < kEntryCount; ++number) {
+        const auto bytes = std::make_shared<std::string>(Encoded(number, std::string(500, 'x')));
+        journal->Append({range, 1, *bytes}, bytes);
+        journal->WhenDurable([&, range, number](bool durable) {
+          EXPECT_TRUE(durable && answered[range]++ == number);
+          all_durable.count_down();
+        });
+        if (number % 100 == 0) journal->Trim(journal->end() / 2);
+      }
+    });
+  }
+  all_durable.wait();
+  threads.clear();
+  writer.Stop();
+  background.Stop();
+  EXPECT_GT(journal->latency(), 0ns);
+
+  const Life next(*disk);
+  EXPECT_EQ(next.journal->end(), journal->end());
+  EXPECT_LE(next.replayed.at(0).offset, journal->end() / 2);
+  std::vector<uint64_t> expected(kThreadCount, kEntryCount);
+  for (auto entry = next.replayed.rbegin(); entry != next.replayed.rend(); ++entry) {
+    ASSERT_EQ(entry->bytes, Encoded(--expected.at(entry->range), std::string(500, 'x')));
+  }
+}
+
+}  // namespace
+}  // namespace weir::journal

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "io/executor.h"
+
+namespace weir::journal {
+
+// For a journal's `writer`, so that a busy journal makes fewer and fuller commits. A task that is
+// submitted while another runs starts at least `spacing` after that one did. Any other starts at
+// once, so a lone client that waits for each write is never held back.
+//
+// It sleeps on the thread of `inner`, which must have exactly one and be stopped before this goes.
+class PacedExecutor final : public io::Executor {
+ public:
+  PacedExecutor(io::Executor& inner, Duration spacing) : inner_(inner), spacing_(spacing) {}
+
+  void Submit(Task task) override {
+    inner_.Submit([this, busy = running_.load(), task = std::move(task)]() mutable {
+      if (busy) std::this_thread::sleep_until(last_start_ + spacing_);
+      last_start_ = std::chrono::steady_clock::now();
+      running_ = true;
+      task();
+      running_ = false;
+    });
+  }
+
+ private:
+  io::Executor& inner_;
+  const Duration spacing_;
+  Instant last_start_;
+  std::atomic<bool> running_ = false;
+};
+
+// Suits `--ack disk`, where writes wait for commits, and `--ack memory`, where none does.
+constexpr Duration CommitSpacing(bool awaited) { return awaited ? 1ms : 5ms; }
+
+}  // namespace weir::journal
