@@ -1,7 +1,6 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <httplib.h>
-#include <sched.h>
 
 #include <csignal>
 
@@ -12,6 +11,7 @@
 #include "cli/cluster_flags.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
+#include "local/machine.h"
 
 namespace weir::cli {
 namespace {
@@ -22,12 +22,6 @@ std::atomic<bool> stop_requested = false;
 void RequestStop(int signal) {
   stop_requested = true;
   std::signal(signal, SIG_DFL);
-}
-
-uint32_t UsableCores() {
-  cpu_set_t cores{};
-  sched_getaffinity(0, sizeof cores, &cores);
-  return CPU_COUNT(&cores);
 }
 
 std::optional<std::string> FetchMetrics(const std::string& address) {
@@ -164,7 +158,8 @@ class BenchCommand {
       return absl::InvalidArgumentError(
           "connections and pipelines are a matter of RESP; add --interface resp");
     }
-    absl::StatusOr<bench::Settings> complete = bench::Complete(settings_, UsableCores());
+    absl::StatusOr<bench::Settings> complete =
+        bench::Complete(settings_, local::ThisMachine().core_count);
     if (complete.ok()) settings_ = *std::move(complete);
     return complete.status();
   }

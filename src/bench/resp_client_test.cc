@@ -1,0 +1,123 @@
+#include "bench/resp_client.h"
+
+#include "bench/driver.h"
+#include "bench/reply_parser.h"
+#include "io/test_peer.h"
+
+namespace weir::bench {
+namespace {
+
+using testing::ElementsAre;
+using Progress = ReplyParser::Progress;
+
+TEST(ReplyParserTest, TakesRowsByteByByte) {
+  const std::string wire = "*4\r\n$1\r\na\r\n$0\r\n\r\n$2\r\n\r\n\r\n$1\r\nd\r\n";
+  ReplyParser parser;
+  Reply reply;
+  for (size_t size = 0; size < wire.size(); ++size) {
+    ASSERT_EQ(parser.Parse(wire.substr(0, size), reply), Progress::kIncomplete) << size;
+  }
+  const std::string more = wire + "+OK\r\n";
+  ASSERT_EQ(parser.Parse(more, reply), Progress::kComplete);
+  EXPECT_EQ(reply.size, wire.size());
+  ASSERT_EQ(reply.rows.size(), 2);
+  EXPECT_EQ(reply.rows[0].value, "");
+  EXPECT_EQ(reply.rows[1].key, "\r\n");
+  EXPECT_EQ(reply.rows[1].value, "d");
+}
+
+TEST(ReplyParserTest, RefusesWhatIsMalformed) {
+  for (const char* wire :
+       {"\n", "\r\n", "+OK\n", "?\r\n", "$-2\r\n", "$x\r\n", "$1\r\nabc", ":\r\n",
+        "$999999999999\r\n", "*1\r\n", "*-2\r\n", "*2\r\n:1\r\n", "*2\r\n$-1\r\n"}) {
+    Reply reply;
+    EXPECT_EQ(ReplyParser().Parse(wire, reply), Progress::kMalformed) << wire;
+  }
+}
+
+// The test plays the server.
+class RespClientTest : public testing::Test {
+ protected:
+  RespClientTest() { network_.ListenPlain(); }
+
+  void Connect(size_t pipeline = 0, const std::string& password = "") {
+    client_ = CreateRespClient({{network_.address()}, password, pipeline});
+  }
+  void Await(const std::function<bool()>& done) {
+    ASSERT_TRUE(network_.TurnUntil([&] {
+      client_->Poll(0s);
+      return done();
+    }));
+  }
+  void AwaitRequest(const std::string& ending) {
+    Await([&] { return !network_.accepted.empty() && server().received.ends_with(ending); });
+  }
+  void AwaitAnswers(size_t count) {
+    Await([&] { return answers_.size() == count; });
+  }
+  io::TestPeer& server() { return network_.accepted.back(); }
+
+  WriteCallback Note() {
+    return [this](Status status) {
+      static constexpr std::array kNames = {"ok", "busy", "unknown", "", "", "invalid"};
+      answers_.push_back(status.message == kConnectionBroke
+                             ? "broke"
+                             : kNames.at(static_cast<size_t>(status.code)));
+    };
+  }
+  void Get(std::string_view key) {
+    client_->Get(key, [this](Status status, Value value) {
+      if (!status.ok()) return Note()(status);
+      answers_.emplace_back(value.value_or("nil"));
+    });
+  }
+
+  io::TestNetwork network_;
+  std::unique_ptr<Client> client_;
+  std::vector<std::string> answers_;
+};
+
+TEST_F(RespClientTest, PipelinesAndTellsErrorsApart) {
+  Connect(0, "pw");
+  for (int i = 0; i < 4; ++i) client_->Put("k", "v", Note());
+  client_->Erase("k", Note());
+  Get("k");
+  Get("k");
+  client_->Scan({.start = "a", .end = "b", .reverse = true},
+                [&](Status, std::span<const Row> rows) { answers_.emplace_back(rows[0].value); });
+  AwaitRequest("*4\r\n$5\r\nRANGE\r\n$1\r\na\r\n$1\r\nb\r\n$3\r\nREV\r\n");
+  EXPECT_THAT(server().received, testing::StartsWith("*2\r\n$4\r\nAUTH\r\n$2\r\npw\r\n*3"));
+  server().stream->Output().Append(
+      "+OK\r\n+OK\r\n-BUSY x\r\n-UNKNOWN x\r\n-ERR x\r\n:1\r\n$0\r\n\r\n$-1\r\n"
+      "*2\r\n$1\r\na\r\n$3\r\nrow\r\n");
+  AwaitAnswers(8);
+  EXPECT_THAT(answers_, ElementsAre("ok", "busy", "unknown", "invalid", "ok", "", "nil", "row"));
+}
+
+TEST_F(RespClientTest, UnpipelinedCommandsWaitAndOnlySentOnesAreInDoubt) {
+  Connect(1);
+  for (const char* key : {"a", "b", "c"}) client_->Erase(key, Note());
+  AwaitRequest("a\r\n");
+  server().stream->Output().Append(":1\r\n");
+  AwaitRequest("b\r\n");
+  network_.accepted.clear();
+  AwaitAnswers(3);
+  EXPECT_THAT(answers_, ElementsAre("ok", "broke", "busy"));
+
+  Get("d");
+  AwaitRequest("d\r\n");
+  EXPECT_EQ(server().received, "*2\r\n$3\r\nGET\r\n$1\r\nd\r\n");
+}
+
+TEST_F(RespClientTest, ReplyOfTheWrongTypeBreaksTheConnection) {
+  Connect();
+  Get("a");
+  client_->Erase("b", Note());
+  AwaitRequest("b\r\n");
+  server().stream->Output().Append("+OK\r\n:1\r\n");
+  AwaitAnswers(2);
+  EXPECT_THAT(answers_, ElementsAre("busy", "broke"));
+}
+
+}  // namespace
+}  // namespace weir::bench
