@@ -128,7 +128,9 @@ class Reader {
       if (byte < 0x80) {
         rest_.remove_prefix(i + 1);
         value = static_cast<T>(number);
-        return number <= uint64_t{std::numeric_limits<T>::max()};
+        // The tenth byte has room for one bit only.
+        return number <= uint64_t{std::numeric_limits<T>::max()} &&
+               (i + 1 < kVarintSizeMax || byte <= 1);
       }
     }
     return false;
