@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kStallLength = 10ms;
 // The kernel's default of 50 us would dwarf the injected latency of a verb.
 constexpr Duration kTimerSlack = 1us;
+// Sleeping costs about this much CPU, so a shorter wait is cheaper polled, and ends on time.
+constexpr Duration kPollLength = 15us;
 
 Counter turn_count("weir_loop_turns_total", "Turns of all event loops.");
 Counter stall_count("weir_loop_stalls_total", "Turns that took over 10 ms.");
@@ -104,7 +106,7 @@ std::span<epoll_event> EpollLoop::Wait(Instant deadline) {
   if (deadline == Instant::max()) {
     if (inbox_.PrepareToSleep()) limit = nullptr;
   } else if (const Duration left = deadline - std::chrono::steady_clock::now();
-             left > 0ns && inbox_.PrepareToSleep()) {
+             left > kPollLength && inbox_.PrepareToSleep()) {
     timeout = {.tv_sec = left / 1s, .tv_nsec = (left % 1s).count()};
   }
   const int count = epoll_pwait2(epoll_.get(), events_.data(), kEventCountMax, limit, nullptr);
