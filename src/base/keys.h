@@ -23,6 +23,12 @@ struct Bounds {
   bool operator==(const Bounds&) const = default;
 };
 
+// Byte order, for containers that are searched with a string_view.
+struct KeyLess {
+  using is_transparent = void;
+  bool operator()(std::string_view a, std::string_view b) const { return a < b; }
+};
+
 // The key up to the end of its first "{...}", or the whole key if it has none. Keys of one group
 // are adjacent in byte order and the group's name sorts first, so it is a safe place to split.
 inline std::string_view GroupOf(std::string_view key) {

@@ -14,15 +14,19 @@ struct ReplyTo {
   uint64_t call = 0;
 };
 
+// Who may make a call.
+enum class Audience : bool { kAll, kTrusted };
+
 // Serves the calls that Caller makes, on one loop.
 class Server {
  public:
   // `handle` takes (ReplyTo, const Request&). The views in the request last until it returns.
   template <class Request, class Handler>
-  void Handle(Handler handle) {
+  void Handle(Handler handle, Audience audience = Audience::kAll) {
     const auto type = static_cast<size_t>(Request::kType);
     if (handlers_.size() <= type) handlers_.resize(type + 1);
-    handlers_[type] = [handle = std::move(handle)](ReplyTo to, std::string_view body) mutable {
+    handlers_[type].audience = audience;
+    handlers_[type].run = [handle = std::move(handle)](ReplyTo to, std::string_view body) mutable {
       Request request;
       if (!Decode(body, request)) return false;
       handle(to, request);
@@ -30,7 +34,7 @@ class Server {
     };
   }
 
-  void Accept(std::unique_ptr<io::Stream> stream);
+  void Accept(std::unique_ptr<io::Stream> stream, bool trusted = false);
 
   template <class Message>
   void Reply(ReplyTo to, const Message& reply) {
@@ -48,10 +52,16 @@ class Server {
 
     Server& server;
     uint64_t id = 0;
+    bool trusted = false;
     std::optional<Channel> channel;
   };
 
-  std::vector<absl::AnyInvocable<bool(ReplyTo, std::string_view)>> handlers_;
+  struct Entry {
+    Audience audience = Audience::kAll;
+    absl::AnyInvocable<bool(ReplyTo, std::string_view)> run;
+  };
+
+  std::vector<Entry> handlers_;
   SlotTable<Session> sessions_;
 };
 

@@ -25,13 +25,8 @@ class RouteMap {
   const Entry& FindBelow(std::string_view end) const;
 
  private:
-  struct Less {
-    using is_transparent = void;
-    bool operator()(std::string_view a, std::string_view b) const { return a < b; }
-  };
-
   // Each piece runs up to the next one's key.
-  absl::btree_map<std::string, Entry, Less> pieces_;
+  absl::btree_map<std::string, Entry, KeyLess> pieces_;
 };
 
 }  // namespace weir

@@ -1,0 +1,24 @@
+#include "log/history.h"
+
+#include <algorithm>
+
+namespace weir::log {
+
+void History::Begin(Term term, Position commit) {
+  constexpr size_t kTermCountWanted = 32;
+  terms.push_back(term);
+  while (terms.size() > kTermCountWanted && terms[1].start < commit) terms.erase(terms.begin());
+}
+
+Position CommonPrefix(const History& a, const History& b) {
+  const auto end_of = [](const History& history, auto term) {
+    return term == history.terms.rbegin() ? history.end.position : std::prev(term)->start;
+  };
+  for (auto in_a = a.terms.rbegin(); in_a != a.terms.rend(); ++in_a) {
+    const auto in_b = std::find(b.terms.rbegin(), b.terms.rend(), *in_a);
+    if (in_b != b.terms.rend()) return std::min(end_of(a, in_a), end_of(b, in_b));
+  }
+  return 0;
+}
+
+}  // namespace weir::log

@@ -1,0 +1,81 @@
+#include "log/range_state.h"
+
+namespace weir::log {
+namespace {
+
+constexpr uint8_t kStateVersion = 1;
+
+bool ApplyWrites(RangeState& state, std::string_view body, RangeState::OnMutation on_mutation) {
+  for (Reader reader(body); !reader.done();) {
+    Write write;
+    if (!reader(write)) return false;
+    state.retries.Add(write);
+    for (uint32_t i = 0; i < write.mutation_count; ++i) {
+      Mutation mutation;
+      if (!reader(mutation)) return false;
+      on_mutation(mutation);
+    }
+  }
+  return true;
+}
+
+bool ApplySplit(RangeState& state, std::string_view body, RangeState::OnSplit on_split) {
+  Split split;
+  Bounds& bounds = state.range.bounds;
+  if (!Decode(body, split) || !bounds.Contains(split.key) || split.key == bounds.start) {
+    return false;
+  }
+  RangeState child = state;
+  child.range.id = split.child;
+  child.range.bounds.start = split.key;
+  child.history.terms = {{state.history.epoch(), state.position()}};
+  bounds.end = split.key;
+  on_split(std::move(child));
+  return true;
+}
+
+}  // namespace
+
+RangeState RangeState::Found(const Descriptor& range) {
+  return {.range = range, .history = {.terms = {History::Term{}}}};
+}
+
+std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
+  uint8_t version = 0;
+  RangeState state;
+  RetryTable::Image retries;
+  if (!Decode(bytes, version, state.range, state.history, retries) || version != kStateVersion) {
+    return std::nullopt;
+  }
+  state.retries = RetryTable(std::move(retries));
+  return state;
+}
+
+std::string RangeState::Serialize() const {
+  return Encoded(kStateVersion, range, history, retries.ToImage());
+}
+
+bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_split) {
+  history.end = record.end();
+  switch (record.kind()) {
+    case Kind::kStart: {
+      Start start;
+      if (!Decode(record.body(), start)) return false;
+      history.Begin({start.epoch, record.start()}, record.progress().commit);
+      return true;
+    }
+    case Kind::kWrites:
+      return ApplyWrites(*this, record.body(), on_mutation);
+    case Kind::kSplit:
+      return ApplySplit(*this, record.body(), on_split);
+    case Kind::kHorizon: {
+      Horizon horizon;
+      if (!Decode(record.body(), horizon)) return false;
+      retries.Forget(horizon.number);
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace weir::log

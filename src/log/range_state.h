@@ -1,0 +1,39 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <string>
+
+#include "log/history.h"
+#include "log/retry_table.h"
+#include "topology/route.h"
+
+namespace weir::log {
+
+// All that a range's log says apart from keys and values. It depends on the log alone, so it is
+// the same on every node, and it is what a new owner adopts.
+struct RangeState {
+  Descriptor range;
+  History history;
+  RetryTable retries;
+
+  // A new cluster's first range.
+  static RangeState Found(const Descriptor& range);
+
+  static std::optional<RangeState> Parse(std::string_view bytes);
+  std::string Serialize() const;
+
+  using OnMutation = absl::FunctionRef<void(const Mutation&)>;
+  using OnSplit = absl::FunctionRef<void(RangeState child)>;
+
+  // Applies the record that follows. False if its kind is unknown or its body is malformed; the
+  // state may then be half changed.
+  [[nodiscard]] bool Apply(
+      const Record& record, OnMutation on_mutation = [](const Mutation&) {},
+      OnSplit on_split = [](const RangeState&) {});
+
+  Position position() const { return history.end.position; }
+};
+
+}  // namespace weir::log

@@ -1,0 +1,107 @@
+#pragma once
+
+// A range's log is a chain of records, laid out as in docs/formats/log.md.
+
+#include <optional>
+#include <string_view>
+
+#include "base/codec.h"
+#include "base/types.h"
+
+namespace weir::log {
+
+inline constexpr uint8_t kRecordVersion = 1;
+
+enum class Kind : uint8_t { kStart = 1, kWrites = 2, kSplit = 3, kHorizon = 4 };
+
+// The end of a log: all that is needed to check or make the next record.
+struct Point {
+  Position position = 0;
+  Fixed64 checksum;
+  WEIR_FIELDS(position, checksum)
+};
+
+// What the owner knew when it wrote a record or made a call.
+struct Progress {
+  Position commit = 0;
+  Position floor = 0;  // No read will be below this.
+  WEIR_FIELDS(commit, floor)
+
+  bool operator==(const Progress&) const = default;
+};
+
+// A view of one record.
+class Record {
+ public:
+  static constexpr size_t kHeaderSize = 32;
+
+  // The record at the front of `bytes`, if it is all there. Nothing else is checked.
+  static std::optional<Record> Peek(std::string_view bytes);
+  // Fills in the header, for which `bytes` starts with kHeaderSize spare bytes.
+  static Record Seal(Buffer& bytes, RangeId range, Point previous, Kind kind, Progress progress);
+
+  // Whether it is intact and was written to follow exactly that log of that range.
+  bool Follows(RangeId range, Point previous) const;
+
+  Kind kind() const { return header_.kind; }
+  Position start() const { return header_.position; }
+  Point end() const { return {header_.position + header_.size, header_.checksum}; }
+  Progress progress() const;
+  std::string_view bytes() const { return bytes_; }
+  std::string_view body() const { return bytes_.substr(kHeaderSize); }
+
+ private:
+  struct Header {
+    uint64_t checksum;
+    Position position;
+    uint32_t size;
+    uint8_t version;
+    Kind kind;
+    uint16_t reserved;
+    uint32_t commit_lag;  // Behind `position`.
+    uint32_t floor_lag;   // Behind the commit point.
+  };
+  static_assert(sizeof(Header) == kHeaderSize);
+
+  Record(const Header& header, std::string_view bytes) : header_(header), bytes_(bytes) {}
+
+  Header header_;
+  std::string_view bytes_;
+};
+
+// Kind::kStart: a new owner's first record. Committing it commits all before it.
+struct Start {
+  Epoch epoch = 0;
+  WEIR_FIELDS(epoch)
+};
+
+// Kind::kWrites holds any number of these, each followed by its mutations.
+struct Write {
+  Fixed64 client;
+  Fixed64 number;
+  uint64_t floor_distance = 0;
+  std::string_view outcomes;
+  uint32_t mutation_count = 0;
+  WEIR_FIELDS(client, number, floor_distance, outcomes, mutation_count)
+};
+
+struct Mutation {
+  std::string_view key;
+  std::optional<std::string_view> value;  // Nothing erases the key.
+  WEIR_FIELDS(key, value)
+};
+
+// Kind::kSplit: the keys from `key` on belong to a new range, whose log starts where this ends.
+struct Split {
+  std::string_view key;
+  Fixed64 child;
+  WEIR_FIELDS(key, child)
+};
+
+// Kind::kHorizon: write numbers below this are refused, and need not be remembered.
+struct Horizon {
+  Fixed64 number;
+  WEIR_FIELDS(number)
+};
+
+}  // namespace weir::log

@@ -1,0 +1,147 @@
+#include "owner/claim.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+
+namespace weir::owner {
+namespace {
+
+using rpc::Code;
+
+constexpr Duration kTakerPatience = 1s;
+constexpr Duration kTakeoverPatience = 5s;
+constexpr Duration kParkingPatience = 100ms;
+constexpr size_t kParkedBytesMax = 32 * kMiB;
+
+Counter takeovers("weir_owner_takeovers_total", "Ranges taken over");
+Counter depositions("weir_owner_depositions_total", "Ranges lost to a later epoch");
+
+}  // namespace
+
+Claim::Claim(Lane& lane, LaneReads& reads, Host& host, wire::Take take)
+    : lane_(lane),
+      reads_(reads),
+      host_(host),
+      take_(std::move(take)),
+      takers_(lane.loop, kTakerPatience,
+              [this](rpc::ReplyTo to) { lane_.server.Fail(to, Code::kBusy, Obstacle()); }),
+      parked_(lane.loop, kParkingPatience,
+              [this](Parked& request) {
+                parked_bytes_ -= request.size;
+                lane_.server.Fail(request.to, Code::kRetry, Obstacle());
+              }),
+      give_up_(lane.loop, [this] {
+        spdlog::warn("range {:016x}: {}", id(), Obstacle());
+        End();
+      }) {}
+
+std::string Claim::Obstacle() const {
+  if (takeover_) return "the range cannot be taken over: " + takeover_->obstacle();
+  return serving_ ? "the range has no quorum" : "the range is waiting for a quorum";
+}
+
+void Claim::Take(rpc::ReplyTo to, const wire::Take& take) {
+  takers_.Add(0, to);
+  const bool outdated =
+      tenure_ ? take.epoch > tenure_->log().epoch()
+              : !takeover_ || take.accept_loss > take_.accept_loss || take.found > take_.found;
+  if (outdated) {
+    DropTenure();
+    take_ = take;
+    TakeOver();
+  } else if (serving_) {
+    // An idle lane does not know that it was deposed. If so, OnDeposed() sees the taker.
+    Replicator& log = tenure_->log();
+    log.AfterRound(log.NextRound(), tenure_lifetime_.Guard([this](bool ours) {
+      if (!ours) return;
+      takers_.Release(0,
+                      [this](rpc::ReplyTo taker) { lane_.server.Reply(taker, tenure_->route()); });
+    }));
+  }
+}
+
+void Claim::AwaitSplit(rpc::ReplyTo to) { takers_.Add(0, to); }
+
+void Claim::Proceed(bool split_committed) {
+  if (takeover_ || tenure_) return;
+  split_committed ? TakeOver() : give_up_.After(0s);
+}
+
+void Claim::TakeOver() {
+  give_up_.After(kTakeoverPatience);
+  takeover_.emplace(lane_, take_, [this](Adoption adoption) {
+    give_up_.Cancel();
+    takeover_.reset();
+    take_ = {adoption.state.range, adoption.epoch};
+    tenure_.emplace(lane_, reads_, static_cast<Replicator::Listener&>(*this), std::move(adoption));
+  });
+}
+
+void Claim::Park(rpc::ReplyTo to, size_t size, Task resume) {
+  if (parked_bytes_ >= kParkedBytesMax) return lane_.server.Fail(to, Code::kRetry, Obstacle());
+  parked_bytes_ += size;
+  parked_.Add(0, {to, size, std::move(resume)});
+}
+
+void Claim::OnProgress() {
+  tenure_->OnProgress();
+  if (serving_ || !tenure_->log().serving()) return;
+  serving_ = true;
+  takeovers.Add();
+  const Route route = tenure_->route();
+  spdlog::debug("range {:016x}: serving from {} at epoch {}", id(),
+                Printable(route.range.bounds.start), route.epoch);
+  lane_.directory.Learn(route);
+  host_.OnServing(*this);
+  takers_.Release(0, [&](rpc::ReplyTo to) { lane_.server.Reply(to, route); });
+  parked_bytes_ = 0;
+  parked_.Release(0, [](Parked& request) { request.resume(); });
+}
+
+void Claim::OnDeposed(const Seat& rival) {
+  lane_.loop.Defer(tenure_lifetime_.Guard([this, rival] {
+    depositions.Add();
+    const bool wanted = serving_ && !takers_.empty();
+    DropTenure();
+    if (wanted) return TakeOver();
+    // The rival's true epoch may be higher, but it may also have split the range since. One above
+    // this lane's own gives way to any route that is really newer.
+    if (!rival.node.empty()) lane_.directory.Learn({take_.range, take_.epoch + 1, rival});
+    End();
+  }));
+}
+
+void Claim::OnStuck(Epoch epoch) {
+  lane_.loop.Defer(tenure_lifetime_.Guard([this, epoch] {
+    DropTenure();
+    take_.epoch = epoch;
+    TakeOver();
+  }));
+}
+
+void Claim::DropTenure() {
+  if (!tenure_) return;
+  if (std::exchange(serving_, false)) host_.OnStoppedServing(*this);
+  take_.range = tenure_->log().range();
+  tenure_->Abort();
+  tenure_.reset();
+  tenure_lifetime_.Renew();
+}
+
+void Claim::End() {
+  takers_.GiveUpAll();
+  std::vector<Task> requests;
+  parked_.Release(0, [&](Parked& request) { requests.push_back(std::move(request.resume)); });
+  host_.OnEnded(*this);
+  for (Task& resume : requests) resume();
+}
+
+wire::OwnedRange Claim::Report() {
+  if (!tenure_) return {.route = {take_.range, take_.epoch, lane_.options.seat}};
+  const std::optional<Route> heard = lane_.directory.Find(bounds().start);
+  if (heard && heard->epoch > tenure_->log().epoch()) tenure_->log().NextRound();
+  return tenure_->Report();
+}
+
+}  // namespace weir::owner

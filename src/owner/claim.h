@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+
+#include "owner/tenure.h"
+
+namespace weir::owner {
+
+// A lane's claim to one range, from the moment it wants the range until it loses it or gives up:
+//
+//   waiting (for a split to commit) -> taking over -> starting -> serving
+//
+// A tenure that is stuck goes back to taking over. Until it serves, requests are parked.
+class Claim final : Replicator::Listener {
+ public:
+  class Host {
+   public:
+    virtual void OnServing(Claim& claim) = 0;
+    virtual void OnStoppedServing(Claim& claim) = 0;
+    // Must destroy the claim.
+    virtual void OnEnded(Claim& claim) = 0;
+
+   protected:
+    ~Host() = default;
+  };
+
+  // Starts out waiting.
+  Claim(Lane& lane, LaneReads& reads, Host& host, wire::Take take);
+
+  // Starts a take-over, unless the claim is as good as the one asked for, and answers `to` once
+  // the range is known to be served here.
+  void Take(rpc::ReplyTo to, const wire::Take& take);
+  // For a split's upper part: answers `to` like Take(), and waits for Proceed().
+  void AwaitSplit(rpc::ReplyTo to);
+  void Proceed(bool split_committed);
+
+  // Runs `resume` once the claim serves or has ended, or answers kRetry if that takes too long.
+  void Park(rpc::ReplyTo to, size_t size, Task resume);
+
+  RangeId id() const { return take_.range.id; }
+  // Only a guess until the claim serves.
+  const Bounds& bounds() { return tenure_ ? tenure_->log().range().bounds : take_.range.bounds; }
+  // Null unless it serves.
+  Tenure* serving() { return serving_ ? &*tenure_ : nullptr; }
+  wire::OwnedRange Report();
+
+ private:
+  struct Parked {
+    rpc::ReplyTo to;
+    size_t size;
+    Task resume;
+  };
+
+  void OnProgress() override;
+  void OnDeposed(const Seat& rival) override;
+  void OnStuck(Epoch epoch) override;
+
+  void TakeOver();
+  void DropTenure();
+  void End();
+  std::string Obstacle() const;
+
+  Lane& lane_;
+  LaneReads& reads_;
+  Host& host_;
+  wire::Take take_;
+  std::optional<Takeover> takeover_;
+  std::optional<Tenure> tenure_;
+  bool serving_ = false;
+  WaitQueue<rpc::ReplyTo> takers_;
+  WaitQueue<Parked> parked_;
+  size_t parked_bytes_ = 0;
+  io::Timer give_up_;
+  Lifetime tenure_lifetime_;
+};
+
+}  // namespace weir::owner

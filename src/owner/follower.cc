@@ -1,0 +1,250 @@
+#include "owner/follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "owner/replicator.h"
+
+namespace weir::owner {
+namespace {
+
+constexpr Duration kBackoffMin = 500us;
+constexpr Duration kBackoffMax = 200ms;
+constexpr Duration kPumpRetry = 2ms;
+// A replica that lacks a range this new has probably just not applied the split yet.
+constexpr Duration kSplitGrace = 500ms;
+
+constexpr size_t kBytesPendingMax = 4 * kMiB;
+constexpr size_t kVerbsPendingMax = 4096;
+constexpr size_t kPeerUnsentMax = 16 * kMiB;
+
+Counter detaches("weir_owner_replica_detaches_total", "Times that a replica stopped following");
+Counter rejoins("weir_owner_replica_rejoins_total", "Replicas taken out of quarantine");
+
+}  // namespace
+
+Follower::Follower(Lane& lane, Replicator& log, const std::string& name)
+    : lane_(lane),
+      log_(log),
+      peer_(lane.PeerNamed(name)),
+      backoff_(kBackoffMin),
+      attach_timer_(lane.loop, [this] { Attach(); }),
+      pump_timer_(lane.loop, [this] { Pump(); }) {}
+
+Follower::~Follower() {
+  if (attached()) peer_.Unsubscribe(link_.subscription);
+}
+
+void Follower::Attach() {
+  lane_.PeerNamed(peer_.name())
+      .calls()
+      .Call(wire::Fence{log_.range().id, log_.epoch(), lane_.options.seat},
+            link_lifetime_.Guard([this](const auto& result) { OnFenced(result); }));
+}
+
+void Follower::AttachLater() {
+  attach_timer_.After(backoff_);
+  backoff_ = std::min(2 * backoff_, kBackoffMax);
+}
+
+void Follower::OnFenced(const rpc::Result<wire::Fence::Reply>& result) {
+  if (!result.ok()) return AttachLater();
+  const wire::Fence::Reply& fenced = result.reply;
+  outranked_ = !fenced.granted;
+  if (outranked_) return log_.OnOutranked(fenced.promised, fenced.holder);
+  if (fenced.standing == wire::Standing::kEmpty && log_.age() < kSplitGrace) return AttachLater();
+  Begin(fenced, /*counts=*/fenced.standing == wire::Standing::kVoter);
+  log_.OnFollowerChanged();
+}
+
+void Follower::Inherit(const wire::Fence::Reply& fenced) { Begin(fenced, /*counts=*/true); }
+
+void Follower::Begin(const wire::Fence::Reply& fenced, bool counts) {
+  link_.phase = Phase::kFenced;
+  link_.ticket = fenced.ticket;
+  link_.subscription = peer_.Subscribe(*this);
+  link_.counts = counts;
+  link_.votes = fenced.standing == wire::Standing::kVoter;
+  link_.keep = log::CommonPrefix(fenced.history, log_.history());
+  link_.needs_checkpoint = fenced.standing == wire::Standing::kEmpty || link_.keep < fenced.applied;
+  link_.written = link_.needs_checkpoint ? 0 : link_.keep;
+  link_.rejoin_target = std::max(log_.commit(), log_.first_commit());
+  if (!counts) link_.rejoin_round = log_.NextRound();
+}
+
+void Follower::Detach(std::string_view why) {
+  if (!attached()) return;
+  spdlog::debug("range {:016x}: {} stops following: {}", log_.range().id, peer_.name(), why);
+  detaches.Add();
+  peer_.Unsubscribe(link_.subscription);
+  link_ = {};
+  link_lifetime_.Renew();
+  AttachLater();
+  log_.OnFollowerChanged();
+}
+
+std::optional<Position> Follower::needs_from() const {
+  if (link_.phase < Phase::kSyncing) return std::nullopt;
+  return link_.sent;
+}
+
+void Follower::Pump() {
+  if (!attached()) return;
+  if (link_.phase == Phase::kFenced) Sync();
+  if (streaming() && link_.sent < log_.window().start()) return Detach("it fell too far behind");
+  PostVerbs();
+  if (!streaming()) return;
+  RequestSegments();
+  if (!link_.votes) EndQuarantineIfDue();
+  const Position urgent = log_.urgent();
+  if (link_.told.commit < urgent && std::min(link_.written, log_.commit()) >= urgent) Tell();
+}
+
+void Follower::Sync() {
+  wire::Sync sync{link_.ticket, link_.keep, log_.window().start()};
+  if (link_.needs_checkpoint || sync.keep < sync.target) {
+    const Follower* source = log_.SourceFor(*this, sync.target);
+    if (source == nullptr) return;
+    sync.source = {source->peer().address(), source->ticket()};
+  }
+  link_.phase = Phase::kSyncing;
+  link_.sent = sync.target;
+  peer_.calls().Call(sync, link_lifetime_.Guard([this](const auto& result) { OnSynced(result); }));
+}
+
+void Follower::OnSynced(const rpc::Result<wire::Sync::Reply>& result) {
+  if (!result.ok()) return Detach(result.detail);
+  const Position end = result.reply.end;
+  const LogWindow& window = log_.window();
+  if (end >= window.start() && end != window.end() && window.At(end).empty()) {
+    return Detach("its log does not end at a record");
+  }
+  link_.needs_checkpoint = false;
+  link_.keep = link_.sent = link_.written = end;
+  if (end < window.start()) {
+    link_.phase = Phase::kFenced;
+  } else {
+    link_.phase = Phase::kStreaming;
+    if (result.reply.segment) link_.segments.Add(*result.reply.segment);
+    backoff_ = kBackoffMin;
+  }
+  log_.OnFollowerChanged();
+}
+
+void Follower::PostVerbs() {
+  const LogWindow& window = log_.window();
+  const uint64_t round = log_.round();
+  const bool must_flush = streaming() && lane_.options.ack_disk;
+  const bool must_write = streaming() && link_.sent < window.end();
+  if (!must_write && link_.probed_round == round && !(must_flush && link_.flushed < link_.sent)) {
+    return;
+  }
+  pool::QueuePair& verbs = peer_.verbs();
+  if (link_.verbs_pending >= kVerbsPendingMax || verbs.unsent() > kPeerUnsentMax) {
+    return pump_timer_.Within(kPumpRetry);
+  }
+  // A WRITE that completes shows that the ticket worked, so it doubles as the round's probe.
+  while (must_write && link_.sent < window.end() && link_.sent - link_.written < kBytesPendingMax) {
+    const std::string_view record = window.At(link_.sent);
+    const auto place = link_.segments.Take(record.size(), lane_.loop.now());
+    if (!place) break;
+    link_.sent += record.size();
+    link_.probed_round = round;
+    verbs.Write(place->handle, place->offset, record, {link_.subscription, link_.sent, round});
+    ++link_.verbs_pending;
+  }
+  if (link_.probed_round < round) {
+    link_.probed_round = round;
+    verbs.Read(link_.ticket.handle, 0, 0, {.source = link_.subscription, .round = round});
+    ++link_.verbs_pending;
+  }
+  if (must_flush && link_.flushed < link_.sent) {
+    link_.flushed = link_.sent;
+    verbs.Flush(link_.ticket.handle, {link_.subscription, link_.sent});
+    ++link_.verbs_pending;
+  }
+}
+
+void Follower::OnCompletion(const pool::Completion& completion) {
+  if (completion.status != pool::VerbStatus::kOk) return Detach("a verb failed");
+  --link_.verbs_pending;
+  Position& reached = completion.verb == pool::Verb::kFlush ? link_.durable : link_.written;
+  reached = std::max(reached, completion.tag.position);
+  link_.confirmed_round = std::max(link_.confirmed_round, completion.tag.round);
+  log_.OnFollowerProgress();
+}
+
+void Follower::RequestSegments() {
+  Segments& segments = link_.segments;
+  if (segments.count() + link_.grants_pending >= segments.count_wanted()) {
+    if (link_.grants_pending == 0) link_.starved = false;
+    return;
+  }
+  if (lane_.loop.now() < link_.next_grant) return pump_timer_.NoLaterThan(link_.next_grant);
+  const wire::Grant grant{link_.ticket, log_.window().At(link_.sent).size(), segments.size_wanted(),
+                          log_.held_by_all()};
+  const auto on_granted = [this](const rpc::Result<wire::Segment>& result) {
+    --link_.grants_pending;
+    if (result.ok()) {
+      link_.segments.Add(result.reply);
+    } else if (result.code == rpc::Code::kBusy) {
+      link_.next_grant = lane_.loop.now() + kPumpRetry;
+    } else {
+      return Detach(result.detail);
+    }
+    link_.starved = !result.ok();
+    log_.OnFollowerProgress();
+  };
+  for (; segments.count() + link_.grants_pending < segments.count_wanted();
+       ++link_.grants_pending) {
+    peer_.calls().Call(grant, link_lifetime_.Guard(on_granted));
+  }
+}
+
+void Follower::EndQuarantineIfDue() {
+  if (link_.rejoining || !log_.serving() || held() < link_.rejoin_target) return;
+  if (!link_.counts && !log_.OthersConfirmed(*this, link_.rejoin_round)) return;
+  link_.rejoining = true;
+  wire::Advance advance = NextAdvance();
+  advance.end_quarantine = true;
+  Send(advance);
+}
+
+wire::Advance Follower::NextAdvance() {
+  link_.told = log_.progress();
+  link_.told.commit = std::min(link_.told.commit, link_.written);
+  link_.told.floor = std::min(link_.told.floor, link_.told.commit);
+  return {link_.ticket, link_.told, log_.held_by_all()};
+}
+
+void Follower::Send(const wire::Advance& advance) {
+  const bool rejoins_now = advance.end_quarantine;
+  peer_.calls().Call(advance, link_lifetime_.Guard([this, rejoins_now](const auto& result) {
+    if (!result.ok()) return Detach(result.detail);
+    if (!rejoins_now) return;
+    rejoins.Add();
+    link_.votes = link_.counts = true;
+    log_.OnFollowerChanged();
+  }));
+}
+
+bool Follower::Tell() {
+  if (!streaming()) return true;
+  const log::Progress before = link_.told;
+  const wire::Advance advance = NextAdvance();
+  if (advance.progress != before) Send(advance);
+  return link_.told.floor == log_.commit();
+}
+
+bool Follower::Shrink() {
+  if (!streaming() || !link_.segments.oversized()) return true;
+  if (link_.written < link_.sent || link_.grants_pending > 0) return false;
+  wire::Advance advance = NextAdvance();
+  advance.return_segments = true;
+  Send(advance);
+  link_.segments = {};
+  RequestSegments();
+  return true;
+}
+
+}  // namespace weir::owner

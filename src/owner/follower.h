@@ -1,0 +1,118 @@
+#pragma once
+
+#include <optional>
+
+#include "owner/lane.h"
+#include "owner/segments.h"
+#include "wire/replica_calls.h"
+
+namespace weir::owner {
+
+class Replicator;
+
+// The owner's dealings with one replica of one range:
+//
+//   detached --fence--> syncing (it cuts its log and fills it from a peer) --> streaming
+//
+// Any failure leads back to detached, and forgets all that the replica had completed.
+class Follower final : Peer::Subscriber {
+ public:
+  Follower(Lane& lane, Replicator& log, const std::string& name);
+  Follower(const Follower&) = delete;
+  Follower& operator=(const Follower&) = delete;
+  ~Follower();
+
+  // Starts with a fence of its own.
+  void Attach();
+  // Starts from the take-over's fence. It then counts even while it is in quarantine.
+  void Inherit(const wire::Fence::Reply& fenced);
+
+  // Sends whatever is due: a sync, records, a probe, a request for segments, an end of quarantine.
+  void Pump();
+  // Sends the commit point and floor, if they are news. False if there will be more to tell.
+  bool Tell();
+  // Swaps large segments for a small one. False if it must be tried again later.
+  bool Shrink();
+  void Detach(std::string_view why);
+
+  Peer& peer() const { return peer_; }
+  const wire::Ticket& ticket() const { return link_.ticket; }
+  bool attached() const { return link_.subscription != 0; }
+  bool streaming() const { return link_.phase == Phase::kStreaming; }
+  // Whether its completions count towards a quorum.
+  bool counts() const { return link_.counts; }
+  // Whether it is out of quarantine.
+  bool votes() const { return link_.votes; }
+  // Whether it takes records now.
+  bool keeps_up() const { return streaming() && !link_.starved; }
+  // Whether its last fence was refused for a later epoch.
+  bool outranked() const { return outranked_; }
+
+  // How much of the owner's log it has in memory, and how much of that counts as held.
+  Position written() const { return link_.written; }
+  Position held() const { return lane_.options.ack_disk ? link_.durable : link_.written; }
+  // From where it needs the owner's window; nothing if it does not.
+  std::optional<Position> needs_from() const;
+  // The last round in which its ticket was seen to work.
+  uint64_t confirmed_round() const { return link_.confirmed_round; }
+
+ private:
+  enum class Phase : uint8_t { kDetached, kFenced, kSyncing, kStreaming };
+
+  // All that is true of one ticket only.
+  struct Link {
+    Phase phase = Phase::kDetached;
+    wire::Ticket ticket;
+    uint64_t subscription = 0;
+    bool counts = false;
+    bool votes = false;
+    bool needs_checkpoint = false;
+    Position keep = 0;
+
+    Position sent = 0;
+    Position written = 0;
+    Position flushed = 0;  // A FLUSH was posted for it.
+    Position durable = 0;
+    uint64_t probed_round = 0;
+    uint64_t confirmed_round = 0;
+    size_t verbs_pending = 0;
+    log::Progress told;
+
+    Segments segments;
+    size_t grants_pending = 0;
+    bool starved = false;
+    Instant next_grant;
+
+    // To leave quarantine it must hold this much, and unless it was part of the take-over, all
+    // other replicas must be confirmed in this round or a later one.
+    Position rejoin_target = 0;
+    uint64_t rejoin_round = 0;
+    bool rejoining = false;
+  };
+
+  void OnFenced(const rpc::Result<wire::Fence::Reply>& result);
+  void Begin(const wire::Fence::Reply& fenced, bool counts);
+  void Sync();
+  void OnSynced(const rpc::Result<wire::Sync::Reply>& result);
+  void PostVerbs();
+  void RequestSegments();
+  void EndQuarantineIfDue();
+  wire::Advance NextAdvance();
+  void Send(const wire::Advance& advance);
+  void AttachLater();
+
+  void OnCompletion(const pool::Completion& completion) override;
+  void OnBroken() override { Detach("the connection broke"); }
+
+  Lane& lane_;
+  Replicator& log_;
+  Peer& peer_;
+  Link link_;
+  Lifetime link_lifetime_;
+  bool outranked_ = false;
+  Duration backoff_;
+  io::Timer attach_timer_;
+  io::Timer pump_timer_;
+};
+
+}  // namespace weir::owner

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+
+#include "base/hash.h"
+#include "owner/peer.h"
+#include "owner/service.h"
+#include "rpc/server.h"
+
+namespace weir::owner {
+
+// What all the ranges of one lane share.
+struct Lane {
+  io::Loop& loop;
+  Directory& directory;
+  const Options options;
+  rpc::Server server;
+  std::map<std::string, Peer> peers;
+  // Bytes in all the ranges' log windows.
+  size_t window_bytes = 0;
+
+  // Also looks the node's address up again.
+  Peer& PeerNamed(const std::string& name) {
+    // A node's lanes go to consecutive lanes of the memory node.
+    const auto lane = static_cast<uint16_t>(Hash(options.seat.node)) + options.seat.lane;
+    Peer& peer = peers.try_emplace(name, loop, name, lane).first->second;
+    peer.SetAddress(directory.AddressOf(name));
+    return peer;
+  }
+};
+
+}  // namespace weir::owner

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "pool/queue_pair.h"
+#include "rpc/caller.h"
+
+namespace weir::owner {
+
+// One lane's two connections to one memory node, shared by all its ranges there.
+class Peer final : pool::QueuePair::Listener {
+ public:
+  // Gets the completions whose Tag::source is its subscription.
+  class Subscriber {
+   public:
+    virtual void OnCompletion(const pool::Completion& completion) = 0;
+    virtual void OnBroken() = 0;
+
+   protected:
+    ~Subscriber() = default;
+  };
+
+  Peer(io::Loop& loop, std::string name, uint32_t lane);
+
+  // A new address takes effect at the next connection.
+  void SetAddress(const std::string& address);
+
+  uint64_t Subscribe(Subscriber& subscriber) { return subscribers_.Add(&subscriber); }
+  void Unsubscribe(uint64_t subscription) { subscribers_.Remove(subscription); }
+
+  const std::string& name() const { return name_; }
+  const std::string& address() const { return calls_.endpoint().address; }
+  rpc::Caller& calls() { return calls_; }
+  pool::QueuePair& verbs();
+
+  // To be called with each read sent. The peer is quiet while it leaves them all unanswered.
+  void ExpectAnswer();
+  bool quiet() const;
+
+ private:
+  void OnCompletion(const pool::Completion& completion) override;
+  void OnBroken() override;
+
+  io::Loop& loop_;
+  std::string name_;
+  rpc::Caller calls_;
+  std::unique_ptr<pool::QueuePair> verbs_;
+  std::string verbs_address_;
+  SlotTable<Subscriber*> subscribers_;
+  Instant expecting_since_;
+};
+
+}  // namespace weir::owner

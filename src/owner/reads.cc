@@ -1,0 +1,133 @@
+#include "owner/reads.h"
+
+#include "base/counter.h"
+
+namespace weir::owner {
+namespace {
+
+using rpc::Code;
+
+constexpr size_t kReadCountMax = 200'000;
+constexpr Duration kLateAfter = 5ms;
+constexpr size_t kHedgeCost = 20;
+constexpr size_t kHedgeCreditMax = 1000 * kHedgeCost;
+
+Counter hedges("weir_owner_read_hedges_total", "Reads sent to a second replica for being late");
+
+}  // namespace
+
+template <class Call>
+Reads<Call>::Reads(io::Loop& loop)
+    : loop_(loop), watched_(loop, kLateAfter, [this](uint64_t id) { OnLate(id); }) {}
+
+template <class Call>
+void Reads<Call>::Start(Replicator& log, Call call, Confirm confirm, Done done) {
+  if (reads_.size() >= kReadCountMax) {
+    return done({.code = Code::kBusy, .detail = "too many reads are waiting"});
+  }
+  const uint64_t id = reads_.Add();
+  Read& read = *reads_.Find(id);
+  read.log = &log;
+  read.call = std::move(call);
+  read.call.point.commit = log.commit();
+  if constexpr (requires { call.key; }) read.call.key = read.key = read.call.key;
+  read.round = confirm == Confirm::kYes ? log.NextRound() : 0;
+  read.done = std::move(done);
+  read.deadline = loop_.now() + Replicator::kPatience;
+  hedge_credit_ = std::min(hedge_credit_ + 1, kHedgeCreditMax);
+  Send(id, read);
+  watched_.Add(0, id);
+}
+
+// A range's reads favour one replica, so that only that one's memory need hold its hot data.
+template <class Call>
+const Follower* Reads<Call>::Choose(const Read& read) const {
+  const std::deque<Follower>& followers = read.log->followers();
+  const Follower* quiet = nullptr;
+  for (size_t i = 0; i < followers.size(); ++i) {
+    const Follower& follower = followers[(read.log->range().id + i) % followers.size()];
+    if (!follower.votes() || !follower.streaming() || follower.written() < read.call.point.commit ||
+        std::ranges::count(read.attempts, &follower, &Attempt::follower) > 0) {
+      continue;
+    }
+    if (!follower.peer().quiet()) return &follower;
+    if (quiet == nullptr) quiet = &follower;
+  }
+  return quiet;
+}
+
+template <class Call>
+bool Reads<Call>::Send(uint64_t id, Read& read) {
+  const Follower* follower = Choose(read);
+  if (follower == nullptr) return false;
+  read.call.point.ticket = follower->ticket();
+  follower->peer().ExpectAnswer();
+  const auto call = follower->peer().calls().Call(
+      read.call, [this, id](const Result& result) { OnAnswer(id, result); });
+  read.attempts.push_back({follower, call});
+  return true;
+}
+
+template <class Call>
+void Reads<Call>::OnAnswer(uint64_t id, const Result& result) {
+  Read& read = *reads_.Find(id);
+  if (result.ok() || result.code == Code::kInvalid) return Finish(id, result);
+  if (result.code == Code::kElsewhere) return Finish(id, {.code = Code::kRetry});
+  ++read.failures;
+  read.damaged += result.code == Code::kDamaged ? 1 : 0;
+  if (Send(id, read) || read.failures < read.attempts.size()) return;
+  if (result.code == Code::kExpired || read.damaged == read.log->followers().size()) {
+    return Finish(id, result);
+  }
+  // All who could be asked have failed. OnLate() starts over.
+  read.attempts.clear();
+  read.failures = read.damaged = 0;
+}
+
+template <class Call>
+void Reads<Call>::OnLate(uint64_t id) {
+  Read* read = reads_.Find(id);
+  if (read == nullptr) return;
+  if (loop_.now() >= read->deadline) {
+    return Finish(id, {.code = Code::kBusy, .detail = "no replica of the range answers"});
+  }
+  if (read->attempts.empty()) {
+    Send(id, *read);
+  } else if (const bool free = read->attempts.back().follower->peer().quiet();
+             (free || hedge_credit_ >= kHedgeCost) && Send(id, *read)) {
+    hedges.Add();
+    hedge_credit_ -= free ? 0 : kHedgeCost;
+  }
+  watched_.Add(0, id);
+}
+
+template <class Call>
+void Reads<Call>::Finish(uint64_t id, const Result& result) {
+  Read& read = *reads_.Find(id);
+  for (const Attempt& attempt : read.attempts) {
+    attempt.follower->peer().calls().Abandon(attempt.call);
+  }
+  Replicator& log = *read.log;
+  const uint64_t round = read.round;
+  Done done = std::move(read.done);
+  reads_.Remove(id);
+  if (!result.ok() || log.confirmed(round)) return done(result);
+  log.AfterRound(round, [done = std::move(done), reply = Encoded(result.reply)](bool ours) mutable {
+    Result held{.code = ours ? Code::kOk : Code::kRetry};
+    WEIR_CHECK(Decode(reply, held.reply));
+    done(held);
+  });
+}
+
+template <class Call>
+void Reads<Call>::Abort(const Replicator& log) {
+  for (const uint64_t id : reads_.Ids()) {
+    const Read* read = reads_.Find(id);
+    if (read != nullptr && read->log == &log) Finish(id, {.code = Code::kRetry});
+  }
+}
+
+template class Reads<wire::Lookup>;
+template class Reads<wire::ReadRows>;
+
+}  // namespace weir::owner

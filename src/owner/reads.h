@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "owner/replicator.h"
+
+namespace weir::owner {
+
+// One lane's reads of one kind, wire::Lookup or wire::ReadRows, on their way to the replicas.
+// Each goes to one voter that holds the commit point, and to another if that one fails or is late.
+template <class Call>
+class Reads {
+ public:
+  using Result = rpc::Result<typename Call::Reply>;
+  // Never runs inside Start(), unless the lane has too many reads already.
+  using Done = absl::AnyInvocable<void(const Result&)>;
+
+  enum class Confirm : bool { kNo, kYes };
+
+  explicit Reads(io::Loop& loop);
+
+  // With Confirm::kYes, an answer is held back until a round that began after this call has shown
+  // that the lane is still the owner. Only `call.point.at` need be set in the point.
+  void Start(Replicator& log, Call call, Confirm confirm, Done done);
+  // Fails the reads of a range that is about to go.
+  void Abort(const Replicator& log);
+
+ private:
+  struct Attempt {
+    const Follower* follower;
+    rpc::Caller::CallId call;
+  };
+
+  struct Read {
+    Replicator* log = nullptr;
+    Call call;
+    std::string key;  // What `call` points into.
+    uint64_t round = 0;
+    Done done;
+    Instant deadline;
+    absl::InlinedVector<Attempt, 2> attempts;
+    size_t failures = 0;
+    size_t damaged = 0;
+  };
+
+  const Follower* Choose(const Read& read) const;
+  bool Send(uint64_t id, Read& read);
+  void OnAnswer(uint64_t id, const Result& result);
+  void OnLate(uint64_t id);
+  void Finish(uint64_t id, const Result& result);
+
+  io::Loop& loop_;
+  SlotTable<Read> reads_;
+  WaitQueue<uint64_t> watched_;  // Every read, until it is found to have finished.
+  // Earned by reads and spent by hedges, which keeps hedges to a twentieth.
+  size_t hedge_credit_ = 0;
+};
+
+extern template class Reads<wire::Lookup>;
+extern template class Reads<wire::ReadRows>;
+
+}  // namespace weir::owner

@@ -1,0 +1,249 @@
+#include "owner/replicator.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+namespace weir::owner {
+namespace {
+
+constexpr size_t kRecordSizeWanted = 32 * kKiB;
+constexpr size_t kLaneWindowBytesMax = 128 * kMiB;
+// A quorum that has committed nothing for this long gets no new writes.
+constexpr Duration kUnresponsiveAfter = 250ms;
+constexpr Duration kIdleAfter = 50ms;
+constexpr Duration kShrinkAfter = 1s;
+constexpr Duration kReadablePeriod = 1500ms;
+// How long a rival that has fenced a minority gets to fence a majority.
+constexpr Duration kRivalGrace = 200ms;
+
+void Succeed(Replicator::Waiter& waiter) { waiter(true); }
+void GiveUp(Replicator::Waiter& waiter) { waiter(false); }
+
+}  // namespace
+
+Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
+    : lane_(lane),
+      listener_(listener),
+      state_(std::move(adoption.state)),
+      window_(state_.position(), lane.window_bytes),
+      began_(lane.loop.now()),
+      commit_(adoption.commit),
+      uncommitted_since_(began_),
+      commit_waiters_(lane.loop, kPatience, GiveUp),
+      round_waiters_(lane.loop, kPatience, GiveUp),
+      period_end_(began_ + kReadablePeriod),
+      idle_timer_(lane.loop, [this] { OnIdle(); }),
+      rival_timer_(lane.loop, [this] { OnRivalTimeout(); }) {
+  Append(log::Kind::kStart, log::Start{adoption.epoch});
+  first_commit_ = window_.end();
+  // The adopted log may hold a split that the replicas have not applied.
+  MarkUrgent();
+  for (size_t i = 0; i < adoption.fenced.size(); ++i) {
+    Follower& follower = followers_.emplace_back(lane, *this, range().replicas[i]);
+    adoption.fenced[i] ? follower.Inherit(*adoption.fenced[i]) : follower.Attach();
+  }
+}
+
+void Replicator::AppendWrite(const log::Write& write, std::span<const log::Mutation> mutations) {
+  if (writes_.empty()) {
+    writes_.Reserve(kKiB);
+    writes_.Extend(log::Record::kHeaderSize);
+    ScheduleTurnEnd();
+  }
+  Encode(writes_, write);
+  for (const log::Mutation& mutation : mutations) Encode(writes_, mutation);
+  state_.retries.Add(write);
+  if (writes_.size() >= kRecordSizeWanted) SealWrites();
+}
+
+void Replicator::SealWrites() {
+  if (writes_.empty()) return;
+  state_.history.end = Seal(writes_, log::Kind::kWrites).end();
+  window_.Append(std::exchange(writes_, {}));
+}
+
+log::Record Replicator::Seal(Buffer& record, log::Kind kind) {
+  appended_at_ = lane_.loop.now();
+  if (commit_ == window_.end()) uncommitted_since_ = appended_at_;
+  ScheduleTurnEnd();
+  return log::Record::Seal(record, range().id, state_.history.end, kind, progress());
+}
+
+void Replicator::AfterCommit(Waiter waiter) {
+  if (commit_ >= appended()) return waiter(true);
+  commit_waiters_.Add(appended(), std::move(waiter));
+}
+
+uint64_t Replicator::NextRound() {
+  if (std::exchange(round_posted_, false)) ++round_;
+  ScheduleTurnEnd();
+  return round_;
+}
+
+void Replicator::AfterRound(uint64_t round, Waiter waiter) {
+  if (confirmed(round)) return waiter(true);
+  round_waiters_.Add(round, std::move(waiter));
+}
+
+void Replicator::GiveUpWaiters() {
+  commit_waiters_.GiveUpAll();
+  round_waiters_.GiveUpAll();
+}
+
+void Replicator::Freeze(bool frozen) {
+  frozen_ = frozen;
+  // At once, so that a write never has to wait for a second hold.
+  if (!frozen) AdvanceQuorum();
+  ScheduleTurnEnd();
+}
+
+void Replicator::RotateReadable() {
+  if (lane_.loop.now() < period_end_) return;
+  readable_ = {UINT64_MAX, readable_[0]};
+  period_end_ = lane_.loop.now() + kReadablePeriod;
+}
+
+void Replicator::KeepReadable(Position position) {
+  RotateReadable();
+  readable_[0] = std::min(readable_[0], position);
+}
+
+log::Progress Replicator::progress() {
+  RotateReadable();
+  return {commit_, std::min({commit_, readable_[0], readable_[1]})};
+}
+
+template <class Measure>
+uint64_t Replicator::OnMajority(Measure measure) const {
+  absl::InlinedVector<uint64_t, 4> values;
+  for (const Follower& follower : followers_) {
+    values.push_back(follower.counts() ? std::invoke(measure, follower) : 0);
+  }
+  std::ranges::sort(values, std::greater());
+  return values[majority() - 1];
+}
+
+bool Replicator::admitting() const {
+  const Position uncommitted = window_.end() - commit_;
+  if (uncommitted >= lane_.options.uncommitted_bytes_max) return false;
+  if (uncommitted > 0 && lane_.loop.now() - uncommitted_since_ > kUnresponsiveAfter) return false;
+  const size_t willing = std::ranges::count_if(followers_, [](const Follower& follower) {
+    return follower.counts() && follower.keeps_up();
+  });
+  return willing >= majority();
+}
+
+Position Replicator::held_by_all() const {
+  Position lowest = commit_;
+  for (const Follower& follower : followers_) lowest = std::min(lowest, follower.held());
+  return lowest;
+}
+
+const Follower* Replicator::SourceFor(const Follower& follower, Position target) const {
+  absl::InlinedVector<const Follower*, 4> sources;
+  for (const Follower& other : followers_) {
+    if (&other != &follower && other.attached() && other.written() >= target) {
+      sources.push_back(&other);
+    }
+  }
+  // At random, so that a source that cannot be reached or read is not chosen for ever.
+  return sources.empty() ? nullptr : sources[lane_.loop.Random() % sources.size()];
+}
+
+bool Replicator::OthersConfirmed(const Follower& follower, uint64_t round) const {
+  return std::ranges::all_of(followers_, [&](const Follower& other) {
+    return &other == &follower || (other.counts() && other.confirmed_round() >= round);
+  });
+}
+
+void Replicator::ScheduleTurnEnd() {
+  if (std::exchange(turn_end_scheduled_, true)) return;
+  lane_.loop.Defer(lifetime_.Guard([this] { EndTurn(); }));
+}
+
+void Replicator::EndTurn() {
+  // This may admit waiting writes and start reads, which then leave with the rest.
+  AdvanceQuorum();
+  SealWrites();
+  turn_end_scheduled_ = false;
+  round_posted_ = true;
+  for (Follower& follower : followers_) follower.Pump();
+  TrimWindow();
+  if (!idle_timer_.armed()) idle_timer_.After(kIdleAfter);
+}
+
+void Replicator::AdvanceQuorum() {
+  // Records of earlier epochs commit only together with this epoch's start record.
+  const Position held = OnMajority(&Follower::held);
+  if (!frozen_ && held > commit_ && held >= first_commit_) {
+    const bool urgent_commits = commit_ < urgent_ && held >= urgent_;
+    commit_ = held;
+    uncommitted_since_ = lane_.loop.now();
+    if (urgent_commits) std::ranges::for_each(followers_, &Follower::Tell);
+    commit_waiters_.Release(commit_, Succeed);
+  }
+  confirmed_round_ = std::max(confirmed_round_, OnMajority(&Follower::confirmed_round));
+  round_waiters_.Release(confirmed_round_, Succeed);
+  listener_.OnProgress();
+}
+
+void Replicator::TrimWindow() {
+  Position keep_from = commit_;
+  if (lane_.window_bytes <= kLaneWindowBytesMax) {
+    for (const Follower& follower : followers_) {
+      const std::optional<Position> needed = follower.needs_from();
+      if (needed && window_.end() - *needed <= lane_.options.window_bytes_max) {
+        keep_from = std::min(keep_from, *needed);
+      }
+    }
+  }
+  window_.DropBelow(keep_from);
+  // A follower that was left behind finds out when it is next pumped.
+  for (Follower& follower : followers_) {
+    if (follower.streaming() && *follower.needs_from() < window_.start()) follower.Pump();
+  }
+}
+
+// Records carry the commit point, so only a range that has gone quiet needs to send it.
+void Replicator::OnIdle() {
+  const Duration quiet = lane_.loop.now() - appended_at_;
+  bool settled = quiet >= kShrinkAfter;
+  for (Follower& follower : followers_) {
+    if (quiet >= kIdleAfter) settled = follower.Tell() && settled;
+    if (quiet >= kShrinkAfter) settled = follower.Shrink() && settled;
+  }
+  if (!settled) idle_timer_.After(quiet < kIdleAfter ? kIdleAfter : 5 * kIdleAfter);
+}
+
+void Replicator::OnFollowerChanged() {
+  const size_t in_quarantine = std::ranges::count_if(followers_, [](const Follower& follower) {
+    return follower.attached() && !follower.counts();
+  });
+  // Before the start record commits, the adopted log may have gone with its only holder.
+  const bool log_lost = !serving() && std::ranges::none_of(followers_, [&](const Follower& holder) {
+    return holder.written() >= window_.start();
+  });
+  // One replica can rejoin on the word of all the others; two cannot.
+  if (in_quarantine > 1 || log_lost) return listener_.OnStuck(epoch());
+  ScheduleTurnEnd();
+}
+
+void Replicator::OnOutranked(Epoch epoch, const Seat& rival) {
+  if (epoch >= rival_epoch_ && !rival.node.empty()) rival_ = rival;
+  rival_epoch_ = std::max(rival_epoch_, epoch);
+  const size_t lost = std::ranges::count_if(followers_, &Follower::outranked);
+  if (followers_.size() - lost < majority()) return listener_.OnDeposed(rival_);
+  rival_timer_.Within(kRivalGrace);
+  // An idle range would not otherwise notice that the other replicas were fenced too.
+  NextRound();
+}
+
+// If a majority is still ours, the rival gave up, and only a higher epoch regains the rest.
+void Replicator::OnRivalTimeout() {
+  AfterRound(NextRound(), [this](bool ours) {
+    ours ? listener_.OnStuck(rival_epoch_) : listener_.OnDeposed(rival_);
+  });
+}
+
+}  // namespace weir::owner

@@ -1,0 +1,145 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <span>
+
+#include "base/check.h"
+#include "owner/follower.h"
+#include "owner/log_window.h"
+#include "owner/takeover.h"
+#include "owner/wait_queue.h"
+
+namespace weir::owner {
+
+// A range's log under one epoch: appends records, has the followers copy them, and works out what
+// has committed and whether this lane is still the owner.
+//
+// Ownership is confirmed in numbered rounds. Round n is confirmed once a majority has completed a
+// verb that was posted after NextRound() returned n.
+class Replicator {
+ public:
+  // Called from inside the replicator, so none may destroy it.
+  class Listener {
+   public:
+    // The commit point moved, or there may be room for more writes.
+    virtual void OnProgress() = 0;
+    // A later epoch has the range. `rival` is empty if unknown.
+    virtual void OnDeposed(const Seat& rival) = 0;
+    // No quorum can be regained without a new take-over, at an epoch above `epoch`.
+    virtual void OnStuck(Epoch epoch) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  // Runs with false if the wait was too long or the range was lost.
+  using Waiter = absl::AnyInvocable<void(bool)>;
+  static constexpr Duration kPatience = 2s;
+
+  // Appends the start record.
+  Replicator(Lane& lane, Listener& listener, Adoption adoption);
+
+  void AppendWrite(const log::Write& write, std::span<const log::Mutation> mutations);
+  template <class Body>
+  void Append(log::Kind kind, const Body& body) {
+    SealWrites();
+    Buffer record;
+    record.Extend(log::Record::kHeaderSize);
+    Encode(record, body);
+    WEIR_CHECK(state_.Apply(Seal(record, kind)));
+    window_.Append(std::move(record));
+  }
+
+  // All that was appended so far has committed once the commit point reaches this.
+  Position appended() const { return window_.end() + (writes_.empty() ? 0 : 1); }
+  // May run the waiter at once.
+  void AfterCommit(Waiter waiter);
+  // Has the replicas apply all that was appended so far as soon as it commits.
+  void MarkUrgent() { urgent_ = appended(); }
+
+  uint64_t NextRound();
+  bool confirmed(uint64_t round) const { return round <= confirmed_round_; }
+  // May run the waiter at once.
+  void AfterRound(uint64_t round, Waiter waiter);
+  void GiveUpWaiters();
+
+  // While frozen, the commit point stands still. Records are still copied.
+  void Freeze(bool frozen);
+  // Keeps a position readable for a second at least.
+  void KeepReadable(Position position);
+
+  // Whether a quorum is responsive and has room for more.
+  bool admitting() const;
+  // The start record has committed.
+  bool serving() const { return commit_ >= first_commit_; }
+  Epoch epoch() const { return state_.history.epoch(); }
+  Position commit() const { return commit_; }
+  const Descriptor& range() const { return state_.range; }
+  const log::RetryTable& retries() const { return state_.retries; }
+  const std::deque<Follower>& followers() const { return followers_; }
+
+  // For followers.
+  const log::History& history() const { return state_.history; }
+  const LogWindow& window() const { return window_; }
+  Duration age() const { return lane_.loop.now() - began_; }
+  Position first_commit() const { return first_commit_; }
+  Position urgent() const { return urgent_; }
+  uint64_t round() const { return round_; }
+  log::Progress progress();
+  Position held_by_all() const;
+  const Follower* SourceFor(const Follower& follower, Position target) const;
+  bool OthersConfirmed(const Follower& follower, uint64_t round) const;
+  void OnFollowerProgress() { ScheduleTurnEnd(); }
+  void OnFollowerChanged();
+  void OnOutranked(Epoch epoch, const Seat& rival);
+
+ private:
+  log::Record Seal(Buffer& record, log::Kind kind);
+  void SealWrites();
+  void ScheduleTurnEnd();
+  void EndTurn();
+  void AdvanceQuorum();
+  void TrimWindow();
+  void RotateReadable();
+  void OnIdle();
+  void OnRivalTimeout();
+  size_t majority() const { return followers_.size() / 2 + 1; }
+  template <class Measure>
+  uint64_t OnMajority(Measure measure) const;
+
+  Lane& lane_;
+  Listener& listener_;
+  log::RangeState state_;  // At the end of the log, with the unsealed writes in its retry table.
+  LogWindow window_;
+  Buffer writes_;  // The record being filled.
+  std::deque<Follower> followers_;
+  Instant began_;
+
+  Position commit_;
+  Position first_commit_ = 0;  // The end of the start record.
+  Position urgent_ = 0;
+  bool frozen_ = false;
+  Instant appended_at_;
+  Instant uncommitted_since_;  // Since the last progress, or since there has been any to make.
+  WaitQueue<Waiter> commit_waiters_;
+
+  uint64_t round_ = 1;
+  bool round_posted_ = false;
+  uint64_t confirmed_round_ = 0;
+  WaitQueue<Waiter> round_waiters_;
+
+  // The lowest position read in this period and in the last. A new owner does not know what the
+  // old one's readers use, so it starts with 0.
+  std::array<Position, 2> readable_ = {0, 0};
+  Instant period_end_;
+
+  Epoch rival_epoch_ = 0;
+  Seat rival_;
+  bool turn_end_scheduled_ = false;
+  io::Timer idle_timer_;
+  io::Timer rival_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir::owner

@@ -1,0 +1,194 @@
+#include "owner/service.h"
+
+#include <absl/container/btree_map.h>
+
+#include <set>
+
+#include "owner/claim.h"
+#include "wire/operations.h"
+
+namespace weir::owner {
+namespace {
+
+using rpc::Code;
+using rpc::ReplyTo;
+
+// The key that a request is routed by, or with `below`, the key just before it.
+struct Target {
+  std::string_view key;
+  bool below = false;
+
+  bool IsIn(const Bounds& bounds) const {
+    if (!below) return bounds.Contains(key);
+    return key.empty() ? bounds.end.empty()
+                       : key > bounds.start && (bounds.end.empty() || key <= bounds.end);
+  }
+};
+
+// Finds the range that a request is for.
+class Dispatcher final : public Service, Claim::Host {
+ public:
+  Dispatcher(io::Loop& loop, Directory& directory, Options options)
+      : lane_{loop, directory, std::move(options)}, reads_(loop) {
+    Offer<wire::Write, wire::Get, wire::Scan, wire::Hold, wire::Release>(rpc::Audience::kAll);
+    Offer<wire::Take, wire::Split, wire::Report>(rpc::Audience::kTrusted);
+  }
+
+  void Accept(std::unique_ptr<io::Stream> stream, bool trusted) override {
+    lane_.server.Accept(std::move(stream), trusted);
+  }
+
+ private:
+  template <class... Requests>
+  void Offer(rpc::Audience audience) {
+    (lane_.server.Handle<Requests>(
+         [this](ReplyTo to, const Requests& request) { Handle(to, request); }, audience),
+     ...);
+  }
+
+  // Null if the request was parked or redirected instead.
+  template <class Request>
+  Tenure* Locate(ReplyTo to, const Request& request, Target target) {
+    auto next = !target.below        ? serving_.upper_bound(target.key)
+                : target.key.empty() ? serving_.end()
+                                     : serving_.lower_bound(target.key);
+    if (next != serving_.begin() && target.IsIn((--next)->second->bounds())) {
+      return next->second->serving();
+    }
+    for (const RangeId id : unsettled_) {
+      Claim& claim = claims_.at(id);
+      if (!target.IsIn(claim.bounds())) continue;
+      std::string bytes = Encoded(request);
+      const size_t size = bytes.size() + sizeof(Request);
+      claim.Park(to, size, [this, to, bytes = std::move(bytes)] {
+        Request parked;
+        WEIR_CHECK(Decode(bytes, parked));
+        Handle(to, parked);
+      });
+      return nullptr;
+    }
+    const Directory& directory = lane_.directory;
+    lane_.server.Fail(
+        to, Code::kElsewhere,
+        Encoded(target.below ? directory.FindBelow(target.key) : directory.Find(target.key)));
+    return nullptr;
+  }
+
+  void Handle(ReplyTo to, const wire::Write& request) {
+    if (!wire::DecodeOperations(request.operations, operations_) ||
+        std::max(request.floor_distance, request.after_distance) > request.number) {
+      return lane_.server.Fail(to, Code::kInvalid, "the write is malformed");
+    }
+    if (const Status status = wire::Validate(operations_); !status.ok()) {
+      return lane_.server.Fail(to, Code::kInvalid, status.message);
+    }
+    if (Tenure* tenure = Locate(to, request, {operations_.front().key})) {
+      tenure->Serve(to, request, operations_);
+    }
+  }
+
+  bool RefuseIfLong(ReplyTo to, std::string_view key, size_t size_max = kKeySizeMax) {
+    if (key.size() <= size_max) return false;
+    lane_.server.Fail(to, Code::kInvalid, "a key is limited to 4 KiB");
+    return true;
+  }
+
+  template <class Request>
+    requires std::same_as<Request, wire::Get> || std::same_as<Request, wire::Hold>
+  void Handle(ReplyTo to, const Request& request) {
+    if (RefuseIfLong(to, request.key, kBoundSizeMax)) return;
+    if (Tenure* tenure = Locate(to, request, {request.key})) tenure->Serve(to, request);
+  }
+
+  void Handle(ReplyTo to, const wire::Scan& request) {
+    const Bounds& interval = request.interval;
+    if (interval.empty() || request.limit == 0) {
+      return lane_.server.Fail(to, Code::kInvalid, "the scan asks for nothing");
+    }
+    if (RefuseIfLong(to, interval.start, kBoundSizeMax) ||
+        RefuseIfLong(to, interval.end, kBoundSizeMax)) {
+      return;
+    }
+    const Target target{request.reverse ? interval.end : interval.start, request.reverse};
+    if (Tenure* tenure = Locate(to, request, target)) tenure->Serve(to, request);
+  }
+
+  void Handle(ReplyTo to, const wire::Release& request) {
+    const auto claim = claims_.find(request.range);
+    if (claim == claims_.end() || claim->second.serving() == nullptr) {
+      return lane_.server.Fail(to, Code::kRetry, "the range has moved");
+    }
+    claim->second.serving()->Serve(to, request);
+  }
+
+  void Handle(ReplyTo to, const wire::Take& request) {
+    const std::vector<std::string>& replicas = request.range.replicas;
+    if (request.range.id == 0 || replicas.empty() ||
+        std::set(replicas.begin(), replicas.end()).size() != replicas.size()) {
+      return lane_.server.Fail(to, Code::kInvalid, "a range needs an id and distinct replicas");
+    }
+    ClaimFor(request).Take(to, request);
+  }
+
+  void Handle(ReplyTo to, const wire::Split& request) {
+    if (RefuseIfLong(to, request.key)) return;
+    const std::string_view key = GroupOf(request.key);
+    Tenure* parent = Locate(to, request, {key});
+    if (parent == nullptr) return;
+    if (key == parent->log().range().bounds.start) return lane_.server.Reply(to, parent->route());
+    const wire::Take child{parent->Split(key), parent->log().epoch()};
+    ClaimFor(child).AwaitSplit(to);
+    parent->log().AfterCommit([this, id = child.range.id](bool committed) {
+      const auto claim = claims_.find(id);
+      if (claim != claims_.end()) claim->second.Proceed(committed);
+    });
+  }
+
+  void Handle(ReplyTo to, const wire::Report& /*request*/) {
+    wire::Report::Reply reply;
+    for (auto& [id, claim] : claims_) reply.ranges.push_back(claim.Report());
+    lane_.server.Reply(to, reply);
+  }
+
+  Claim& ClaimFor(const wire::Take& take) {
+    Claim::Host& host = *this;
+    const auto [claim, is_new] = claims_.try_emplace(take.range.id, lane_, reads_, host, take);
+    if (is_new) unsettled_.insert(take.range.id);
+    return claim->second;
+  }
+
+  void OnServing(Claim& claim) override {
+    unsettled_.erase(claim.id());
+    serving_[claim.bounds().start] = &claim;
+  }
+
+  void OnStoppedServing(Claim& claim) override {
+    serving_.erase(claim.bounds().start);
+    unsettled_.insert(claim.id());
+  }
+
+  void OnEnded(Claim& claim) override {
+    const RangeId id = claim.id();
+    unsettled_.erase(id);
+    claims_.erase(id);
+  }
+
+  // A scan resumes just after a key, which can take one byte more than a key may have.
+  static constexpr size_t kBoundSizeMax = kKeySizeMax + 1;
+
+  Lane lane_;
+  LaneReads reads_;
+  std::map<RangeId, Claim> claims_;
+  // Each claim is in one of these two. A range's first key never changes.
+  absl::btree_map<std::string, Claim*, KeyLess> serving_;
+  std::set<RangeId> unsettled_;
+  std::vector<Operation> operations_;
+};
+
+}  // namespace
+
+std::unique_ptr<Service> Service::Create(io::Loop& loop, Directory& directory, Options options) {
+  return std::make_unique<Dispatcher>(loop, directory, std::move(options));
+}
+
+}  // namespace weir::owner

@@ -1,0 +1,138 @@
+#include "owner/tenure.h"
+
+#include "base/counter.h"
+
+namespace weir::owner {
+namespace {
+
+using rpc::Code;
+
+Counter lookups("weir_owner_lookups_total", "Lookups served by owners");
+Counter pages("weir_owner_scan_pages_total", "Pages of scans served by owners");
+Counter splits("weir_owner_splits_total", "Split records appended");
+
+// What is left of a scan, given what a page left of the part inside the range.
+std::optional<Bounds> RestOf(const Bounds& interval, const Bounds& part, bool reverse,
+                             const std::optional<Bounds>& rest_of_part) {
+  if (reverse) {
+    if (rest_of_part) return Bounds{interval.start, rest_of_part->end};
+    if (part.start != interval.start) return Bounds{interval.start, part.start};
+  } else {
+    if (rest_of_part) return Bounds{rest_of_part->start, interval.end};
+    if (part.end != interval.end) return Bounds{part.end, interval.end};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Tenure::Tenure(Lane& lane, LaneReads& reads, Replicator::Listener& listener, Adoption adoption)
+    : lane_(lane),
+      reads_(reads),
+      log_(lane, listener, std::move(adoption)),
+      writes_(lane, log_, reads.lookups),
+      holds_(lane.loop, log_),
+      load_(lane.loop) {}
+
+void Tenure::Serve(rpc::ReplyTo to, const wire::Write& request,
+                   std::span<const Operation> operations) {
+  load_.CountWrite(operations.front().key);
+  writes_.Submit(to, request, operations);
+}
+
+// A position that a client got from a deposed owner is never ahead, but this lane may be the
+// deposed one.
+bool Tenure::RefuseIfAhead(rpc::ReplyTo to, Position at) {
+  if (at <= log_.commit()) return false;
+  lane_.server.Fail(to, Code::kExpired, "this owner has not reached that position");
+  return true;
+}
+
+void Tenure::Serve(rpc::ReplyTo to, const wire::Get& request) {
+  using Confirm = Reads<wire::Lookup>::Confirm;
+  lookups.Add();
+  load_.CountRead(request.key);
+  if (RefuseIfAhead(to, request.at)) return;
+  if (request.at != wire::kLatest) log_.KeepReadable(request.at);
+  reads_.lookups.Start(log_, {{.at = request.at}, request.key},
+                       request.at == wire::kLatest ? Confirm::kYes : Confirm::kNo,
+                       [&server = lane_.server, to](const auto& result) {
+                         if (!result.ok()) return server.Fail(to, result.code, result.detail);
+                         server.Reply(to, wire::Get::Reply{result.reply.value});
+                       });
+}
+
+void Tenure::Serve(rpc::ReplyTo to, const wire::Scan& request) {
+  using Confirm = Reads<wire::ReadRows>::Confirm;
+  pages.Add();
+  if (RefuseIfAhead(to, request.at)) return;
+  const bool latest = request.at == wire::kLatest;
+  const Bounds& bounds = log_.range().bounds;
+  const Bounds part = request.interval.Intersect(bounds);
+  wire::Scan::Reply reply{.at = latest ? log_.commit() : request.at, .bounds = bounds};
+  load_.CountRead(part.start);
+  log_.KeepReadable(reply.at);
+  const wire::ReadRows read{{.at = reply.at}, part, request.limit, request.reverse, !latest};
+  reads_.scans.Start(
+      log_, read, latest ? Confirm::kYes : Confirm::kNo,
+      [&server = lane_.server, to, request, part, reply](const auto& result) mutable {
+        if (!result.ok()) return server.Fail(to, result.code, result.detail);
+        reply.rows = result.reply.rows;
+        reply.rest = RestOf(request.interval, part, request.reverse, result.reply.rest);
+        server.Reply(to, reply);
+      });
+}
+
+template <class Message>
+void Tenure::ReplyOnceConfirmed(rpc::ReplyTo to, Message reply) {
+  log_.AfterRound(
+      log_.NextRound(), [&server = lane_.server, to, reply = std::move(reply)](bool ours) {
+        ours ? server.Reply(to, reply) : server.Fail(to, Code::kRetry, "ownership is in doubt");
+      });
+}
+
+void Tenure::Serve(rpc::ReplyTo to, const wire::Hold& request) {
+  wire::Hold::Reply reply{log_.commit(), route()};
+  log_.KeepReadable(reply.at);
+  if (!request.freeze) return ReplyOnceConfirmed(to, std::move(reply));
+  reply.hold = holds_.Begin();
+  lane_.server.Reply(to, reply);
+}
+
+// The bounds need no check: a split takes effect when it commits, and nothing does during a hold.
+void Tenure::Serve(rpc::ReplyTo to, const wire::Release& request) {
+  if (!holds_.End(request.hold)) return lane_.server.Fail(to, Code::kRetry, "the hold ran out");
+  ReplyOnceConfirmed(to, rpc::Done{});
+}
+
+Descriptor Tenure::Split(std::string_view key) {
+  splits.Add();
+  Descriptor child = log_.range();
+  child.id = lane_.loop.Random() | RangeId{1} << 63;
+  child.bounds.start = key;
+  log_.Append(log::Kind::kSplit, log::Split{key, child.id});
+  log_.MarkUrgent();
+  return child;
+}
+
+void Tenure::Abort() {
+  writes_.Abort();
+  reads_.lookups.Abort(log_);
+  reads_.scans.Abort(log_);
+  log_.GiveUpWaiters();
+}
+
+wire::OwnedRange Tenure::Report() const {
+  wire::OwnedRange report{.route = route(),
+                          .serving = log_.serving(),
+                          .writes = load_.writes(),
+                          .reads = load_.reads(),
+                          .busy_key = load_.MedianKey(log_.range().bounds)};
+  for (const Follower& follower : log_.followers()) {
+    if (follower.votes() && follower.streaming())
+      report.caught_up.push_back(follower.peer().name());
+  }
+  return report;
+}
+
+}  // namespace weir::owner

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "owner/holds.h"
+#include "owner/load_meter.h"
+#include "owner/writes.h"
+
+namespace weir::owner {
+
+struct LaneReads {
+  explicit LaneReads(io::Loop& loop) : lookups(loop), scans(loop) {}
+
+  Reads<wire::Lookup> lookups;
+  Reads<wire::ReadRows> scans;
+};
+
+// A lane's ownership of one range under one epoch. Requests are for keys inside its bounds, and
+// come only once its log is serving.
+class Tenure {
+ public:
+  Tenure(Lane& lane, LaneReads& reads, Replicator::Listener& listener, Adoption adoption);
+
+  void Serve(rpc::ReplyTo to, const wire::Write& request, std::span<const Operation> operations);
+  void Serve(rpc::ReplyTo to, const wire::Get& request);
+  void Serve(rpc::ReplyTo to, const wire::Scan& request);
+  void Serve(rpc::ReplyTo to, const wire::Hold& request);
+  void Serve(rpc::ReplyTo to, const wire::Release& request);
+
+  // Appends a split record, and returns the new range. It exists once that record commits.
+  Descriptor Split(std::string_view key);
+
+  void OnProgress() { writes_.OnProgress(); }
+  // Answers all that is waiting. Only destruction may follow.
+  void Abort();
+
+  Replicator& log() { return log_; }
+  Route route() const { return {log_.range(), log_.epoch(), lane_.options.seat}; }
+  wire::OwnedRange Report() const;
+
+ private:
+  bool RefuseIfAhead(rpc::ReplyTo to, Position at);
+  template <class Message>
+  void ReplyOnceConfirmed(rpc::ReplyTo to, Message reply);
+
+  Lane& lane_;
+  LaneReads& reads_;
+  Replicator log_;
+  Writes writes_;
+  Holds holds_;
+  LoadMeter load_;
+};
+
+}  // namespace weir::owner

@@ -1,0 +1,224 @@
+#include "owner/writes.h"
+
+#include "base/counter.h"
+#include "wire/operations.h"
+
+namespace weir::owner {
+namespace {
+
+using rpc::Code;
+
+constexpr Duration kAdmissionPatience = 20ms;
+constexpr size_t kWaitingBytesMax = 32 * kMiB;
+constexpr size_t kTurnKeyCountWanted = 64;
+// A fence's reply carries the retry table, and must fit one frame even with one more transaction.
+constexpr size_t kRetryBytesMax = 12 * kMiB;
+constexpr Duration kHorizonPeriod = 10s;
+constexpr Duration kHorizonDistance = 30s;
+
+Counter logged("weir_owner_writes_total", "Writes appended to a log");
+Counter repeated("weir_owner_write_retries_matched_total", "Attempts found in the log already");
+Counter refused("weir_owner_writes_refused_total", "Write attempts refused as busy");
+
+void Refuse(rpc::Server& server, rpc::ReplyTo to, std::string_view why) {
+  refused.Add();
+  server.Fail(to, Code::kBusy, why);
+}
+
+size_t CostOf(const wire::Write& request) { return 256 + request.operations.size(); }
+
+}  // namespace
+
+Writes::Waiting::Waiting(rpc::ReplyTo reply_to, const wire::Write& attempt)
+    : to(reply_to), request(attempt) {
+  bytes_.Append(attempt.operations);
+  request.operations = bytes_.view();
+  WEIR_CHECK(wire::DecodeOperations(request.operations, operations));
+}
+
+Writes::Writes(Lane& lane, Replicator& log, Reads<wire::Lookup>& lookups)
+    : lane_(lane),
+      log_(log),
+      lookups_(lookups),
+      unadmitted_(lane.loop, kAdmissionPatience,
+                  [this](Waiting& write) {
+                    waiting_bytes_ -= CostOf(write.request);
+                    Refuse(lane_.server, write.to, "the range is overloaded or has no quorum");
+                  }),
+      uncommitted_(
+          lane.loop, Replicator::kPatience,
+          [this](Acknowledgment& write) { lane_.server.Fail(write.to, Code::kUncertain); }),
+      horizon_raised_(lane.loop.now()) {}
+
+void Writes::Submit(rpc::ReplyTo to, const wire::Write& request,
+                    std::span<const Operation> operations) {
+  if (AnswerIfLogged(to, request)) return;
+  if (unadmitted_.empty() && log_.admitting()) return Admit(to, request, operations);
+  if (HasRoomToWait(to, request)) unadmitted_.Add(0, {to, request});
+}
+
+void Writes::OnProgress() {
+  uncommitted_.Release(log_.commit(), [this](const Acknowledgment& write) {
+    lane_.server.Reply(write.to, wire::Write::Reply{write.outcomes});
+  });
+  while (!unadmitted_.empty() && log_.admitting()) {
+    const Waiting write = unadmitted_.Pop();
+    waiting_bytes_ -= CostOf(write.request);
+    if (!AnswerIfLogged(write.to, write.request)) Admit(write.to, write.request, write.operations);
+  }
+}
+
+void Writes::Abort() {
+  lifetime_.Renew();
+  uncommitted_.GiveUpAll();
+  while (!unadmitted_.empty()) lane_.server.Fail(unadmitted_.Pop().to, Code::kRetry);
+  for (const auto& [name, group] : std::exchange(groups_, {})) {
+    for (const Waiting& write : group.queue) lane_.server.Fail(write.to, Code::kRetry);
+  }
+}
+
+bool Writes::HasRoomToWait(rpc::ReplyTo to, const wire::Write& request) {
+  if (waiting_bytes_ >= kWaitingBytesMax) {
+    Refuse(lane_.server, to, "too many writes are waiting for the range");
+    return false;
+  }
+  waiting_bytes_ += CostOf(request);
+  return true;
+}
+
+bool Writes::AnswerIfLogged(rpc::ReplyTo to, const wire::Write& request) {
+  const log::RetryTable::Entry* first = log_.retries().Find(request.client, request.number);
+  if (first == nullptr) return false;
+  repeated.Add();
+  Acknowledge(to, first->outcomes);
+  return true;
+}
+
+bool Writes::RefuseIfOutOfPlace(rpc::ReplyTo to, const wire::Write& request, std::string_view key) {
+  const log::RetryTable& retries = log_.retries();
+  const bool follows_awaited =
+      request.after_distance != 0 && request.after_distance <= request.floor_distance;
+  if (!log_.range().bounds.Contains(key)) {
+    lane_.server.Fail(to, Code::kRetry, "the range was split");
+  } else if (const uint64_t floor = retries.FloorOf(request.client); request.number < floor) {
+    lane_.server.Fail(to, Code::kStaleNumber, Encoded(Fixed64(floor)));
+  } else if (follows_awaited &&
+             retries.Find(request.client, request.number - request.after_distance) == nullptr) {
+    lane_.server.Fail(to, Code::kOutOfOrder);
+  } else if (retries.bytes() > kRetryBytesMax &&
+             retries.BytesWithFloor(request.client, request.number - request.floor_distance) >
+                 kRetryBytesMax) {
+    Refuse(lane_.server, to, "the range remembers too many unacknowledged writes");
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void Writes::Admit(rpc::ReplyTo to, const wire::Write& request,
+                   std::span<const Operation> operations) {
+  RaiseHorizonIfDue();
+  const std::string_view key = operations.front().key;
+  auto group = groups_.empty() ? groups_.end() : groups_.find(GroupOf(key));
+  if (group == groups_.end() && std::ranges::all_of(operations, wire::IsBlind)) {
+    if (RefuseIfOutOfPlace(to, request, key)) return;
+    mutations_.clear();
+    for (const Operation& step : operations) mutations_.push_back(MutationOf(step));
+    return Log(to, request, mutations_, "");
+  }
+  if (!HasRoomToWait(to, request)) return;
+  const bool is_first = group == groups_.end();
+  if (is_first) group = groups_.try_emplace(std::string(GroupOf(key))).first;
+  group->second.queue.emplace_back(to, request);
+  if (is_first) BeginTurn(group);
+}
+
+void Writes::Log(rpc::ReplyTo to, const wire::Write& request,
+                 std::span<const log::Mutation> mutations, std::string_view outcomes) {
+  log_.AppendWrite({request.client, request.number, request.floor_distance, outcomes,
+                    static_cast<uint32_t>(mutations.size())},
+                   mutations);
+  logged.Add();
+  Acknowledge(to, outcomes);
+}
+
+void Writes::Acknowledge(rpc::ReplyTo to, std::string_view outcomes) {
+  if (log_.commit() >= log_.appended()) return lane_.server.Reply(to, wire::Write::Reply{outcomes});
+  uncommitted_.Add(log_.appended(), {to, std::string(outcomes)});
+}
+
+// The horizon keeps moving even if a wrong clock once put it far ahead of this node's.
+void Writes::RaiseHorizonIfDue() {
+  const Duration elapsed = lane_.loop.now() - horizon_raised_;
+  if (elapsed < kHorizonPeriod) return;
+  horizon_raised_ = lane_.loop.now();
+  const uint64_t wall = lane_.loop.WallTime();
+  const uint64_t by_clock = wall - std::min<uint64_t>(wall, kHorizonDistance.count());
+  const uint64_t previous = log_.retries().horizon();
+  log_.Append(log::Kind::kHorizon,
+              log::Horizon{by_clock > previous ? by_clock : previous + elapsed.count()});
+}
+
+void Writes::BeginTurn(Groups::iterator group) {
+  log_.AfterCommit(lifetime_.Guard([this, group](bool committed) {
+    if (committed) return ReadValues(group);
+    group->second.turn_size = group->second.queue.size();
+    group->second.failure = Code::kBusy;
+    FinishTurn(group);
+  }));
+}
+
+// The reads need no confirmation, because their outcomes are answered only once they commit.
+void Writes::ReadValues(Groups::iterator group) {
+  Group& turn = group->second;
+  for (; turn.turn_size < turn.queue.size() && turn.values.size() < kTurnKeyCountWanted;
+       ++turn.turn_size) {
+    for (const Operation& step : turn.queue[turn.turn_size].operations) {
+      if (!wire::IsBlind(step)) turn.values.try_emplace(std::string(step.key));
+    }
+  }
+  // The extra one keeps the turn open until all reads have been started.
+  turn.reads_pending = turn.values.size() + 1;
+  for (auto& [key, value] : turn.values) {
+    const auto on_read = [this, group, &value = value](const Reads<wire::Lookup>::Result& result) {
+      result.ok() ? void(value = result.reply.value) : void(group->second.failure = result.code);
+      if (--group->second.reads_pending == 0) FinishTurn(group);
+    };
+    lookups_.Start(log_, {.key = key}, Reads<wire::Lookup>::Confirm::kNo, lifetime_.Guard(on_read));
+  }
+  if (--turn.reads_pending == 0) FinishTurn(group);
+}
+
+void Writes::FinishTurn(Groups::iterator group) {
+  Group& turn = group->second;
+  for (; turn.turn_size > 0; --turn.turn_size, turn.queue.pop_front()) {
+    const Waiting& write = turn.queue.front();
+    waiting_bytes_ -= CostOf(write.request);
+    if (AnswerIfLogged(write.to, write.request)) continue;
+    if (turn.failure != Code::kOk) {
+      lane_.server.Fail(write.to, turn.failure, "the keys could not be read");
+    } else if (!RefuseIfOutOfPlace(write.to, write.request, write.operations.front().key)) {
+      Decide(write, turn.values);
+    }
+  }
+  if (turn.queue.empty()) return void(groups_.erase(group));
+  turn.values.clear();
+  turn.failure = Code::kOk;
+  BeginTurn(group);
+}
+
+void Writes::Decide(const Waiting& write, Values& values) {
+  const std::optional<Effect> effect = Evaluate(write.operations, values);
+  if (!effect) {
+    return lane_.server.Fail(write.to, Code::kTooLarge,
+                             "a transaction's answer is limited to 8 MiB");
+  }
+  Log(write.to, write.request, effect->mutations, effect->outcomes.view());
+  for (const log::Mutation& mutation : effect->mutations) {
+    if (const auto known = values.find(mutation.key); known != values.end()) {
+      known->second = mutation.value;
+    }
+  }
+}
+
+}  // namespace weir::owner

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "owner/reads.h"
+#include "owner/transaction.h"
+
+namespace weir::owner {
+
+// One range's write path. An attempt is matched against earlier ones, admitted, put in order,
+// logged, and answered on commit.
+//
+// A write that must read its keys blocks its group: it waits for all earlier writes to commit,
+// reads, and is then logged with its outcomes. The writes that queue behind it share one such turn.
+class Writes {
+ public:
+  Writes(Lane& lane, Replicator& log, Reads<wire::Lookup>& lookups);
+
+  // The operations are the request's, decoded and valid.
+  void Submit(rpc::ReplyTo to, const wire::Write& request, std::span<const Operation> operations);
+  // Answers what has committed, and admits what there is room for.
+  void OnProgress();
+  // Answers all that is waiting, as the range is lost.
+  void Abort();
+
+ private:
+  // An attempt that outlives the frame it came in.
+  class Waiting {
+   public:
+    Waiting(rpc::ReplyTo reply_to, const wire::Write& attempt);
+
+    rpc::ReplyTo to;
+    wire::Write request;
+    std::vector<Operation> operations;
+
+   private:
+    Buffer bytes_;
+  };
+
+  struct Acknowledgment {
+    rpc::ReplyTo to;
+    std::string outcomes;
+  };
+
+  struct Group {
+    std::deque<Waiting> queue;
+    // This turn: how many of the queue it covers, and the values that they need.
+    size_t turn_size = 0;
+    Values values;
+    size_t reads_pending = 0;
+    rpc::Code failure = rpc::Code::kOk;
+  };
+  using Groups = std::map<std::string, Group, std::less<>>;
+
+  bool AnswerIfLogged(rpc::ReplyTo to, const wire::Write& request);
+  bool RefuseIfOutOfPlace(rpc::ReplyTo to, const wire::Write& request, std::string_view key);
+  void Admit(rpc::ReplyTo to, const wire::Write& request, std::span<const Operation> operations);
+  void Log(rpc::ReplyTo to, const wire::Write& request, std::span<const log::Mutation> mutations,
+           std::string_view outcomes);
+  void Acknowledge(rpc::ReplyTo to, std::string_view outcomes);
+  void RaiseHorizonIfDue();
+  bool HasRoomToWait(rpc::ReplyTo to, const wire::Write& request);
+
+  void BeginTurn(Groups::iterator group);
+  void ReadValues(Groups::iterator group);
+  void FinishTurn(Groups::iterator group);
+  void Decide(const Waiting& write, Values& values);
+
+  Lane& lane_;
+  Replicator& log_;
+  Reads<wire::Lookup>& lookups_;
+  WaitQueue<Waiting> unadmitted_;
+  WaitQueue<Acknowledgment> uncommitted_;
+  Groups groups_;
+  size_t waiting_bytes_ = 0;  // In `unadmitted_` and `groups_`.
+  std::vector<log::Mutation> mutations_;
+  Instant horizon_raised_;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir::owner

@@ -1,0 +1,252 @@
+#include "replica/call_server.h"
+
+#include "base/counter.h"
+
+namespace weir::replica {
+namespace {
+
+using rpc::Code;
+using rpc::ReplyTo;
+
+constexpr size_t kPageSize = kMiB;
+// A page that is read on the loop holds up the lookups behind it.
+constexpr size_t kQuickPageSize = 128 * kKiB;
+constexpr size_t kFetchSize = 256 * kKiB;
+constexpr size_t kRecordSizeMax = 16 * kMiB;
+constexpr size_t kDiskReadCountMax = 8192;
+
+Counter lookups("weir_replica_lookups_total", "Lookups answered by replicas");
+
+template <class Request>
+const wire::Ticket& TicketOf(const Request& request) {
+  if constexpr (requires { request.point; }) {
+    return request.point.ticket;
+  } else {
+    return request.ticket;
+  }
+}
+
+}  // namespace
+
+template <class... Requests>
+void CallServer::Offer() {
+  (server_.Handle<Requests>([this](ReplyTo to, const Requests& request) { Handle(to, request); }),
+   ...);
+}
+
+template <class... Requests>
+void CallServer::OfferWithTicket() {
+  const auto handle = [this]<class Request>(ReplyTo to, const Request& request) {
+    Replica* replica = Find(TicketOf(request).range);
+    if (replica == nullptr) return server_.Fail(to, Code::kRevoked, "the range is unknown");
+    const std::lock_guard lock(*replica);
+    if (!replica->Honours(TicketOf(request))) {
+      return server_.Fail(to, Code::kRevoked, "the ticket was revoked");
+    }
+    constexpr bool kSuitsEmpty =
+        std::same_as<Request, wire::Sync> || std::same_as<Request, wire::Advance>;
+    if (!kSuitsEmpty && replica->contents() == nullptr) {
+      return server_.Fail(to, Code::kRetry, "the replica is empty");
+    }
+    Handle(to, request, *replica);
+  };
+  (server_.Handle<Requests>(handle), ...);
+}
+
+CallServer::CallServer(Node& node, io::Loop& loop)
+    : node_(node), loop_(loop), offloader_(loop), indexer_(loop) {
+  Offer<wire::Fence, wire::Inventory, wire::MiddleKey>();
+  OfferWithTicket<wire::Sync, wire::Advance, wire::Grant, wire::Lookup, wire::ReadRows,
+                  wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile>();
+}
+
+Replica* CallServer::Find(RangeId range) {
+  if (const auto known = known_.find(range); known != known_.end()) return known->second;
+  Replica* replica = node_.Find(range);
+  if (replica != nullptr) known_[range] = replica;
+  return replica;
+}
+
+void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
+  if (request.found && (request.found->id != request.range || request.found->bounds.empty())) {
+    return server_.Fail(to, Code::kInvalid, "the range to found is malformed");
+  }
+  Replica& replica = node_.Obtain(request.range);
+  const std::lock_guard lock(replica);
+  wire::Fence::Reply reply;
+  if (replica.failure().empty()) reply = replica.Fence(request);
+  if (!replica.failure().empty()) return server_.Fail(to, Code::kDamaged, replica.failure());
+  if (!reply.granted || !node_.options.ack_disk) return server_.Reply(to, reply);
+  node_.journal->WhenDurable([this, to, reply = std::move(reply)](bool durable) mutable {
+    loop_.Post([this, to, durable, reply = std::move(reply)] {
+      durable ? server_.Reply(to, reply) : server_.Fail(to, Code::kDamaged, "the journal failed");
+    });
+  });
+}
+
+void CallServer::Handle(ReplyTo to, const wire::Inventory& /*request*/) {
+  using Use = pool::Arena::Use;
+  const pool::Arena& arena = node_.environment.arena;
+  wire::Inventory::Reply reply{
+      .pool_bytes_used = arena.used(Use::kLog) + arena.used(Use::kFiles),
+      .pool_bytes_max = arena.budget(Use::kLog) + arena.budget(Use::kFiles),
+      .disk_bytes_used = node_.disk_bytes()};
+  for (Replica* replica : node_.All()) {
+    const std::lock_guard lock(*replica);
+    if (replica->contents() != nullptr) reply.replicas.push_back(replica->Summary());
+  }
+  server_.Reply(to, reply);
+}
+
+void CallServer::Handle(ReplyTo to, const wire::MiddleKey& request) {
+  wire::MiddleKey::Reply reply;
+  if (Replica* replica = Find(request.range)) {
+    const std::lock_guard lock(*replica);
+    if (replica->contents() != nullptr) reply.key = replica->contents()->tree().MiddleKey();
+  }
+  server_.Reply(to, reply);
+}
+
+void CallServer::Handle(ReplyTo to, const wire::Sync& request, Replica& replica) {
+  CatchUp::Means means{node_, loop_, offloader_, nullptr, import_count_};
+  if (request.source) {
+    const std::string& address = request.source->address;
+    const io::Endpoint endpoint{address, io::Service::kReplica,
+                                static_cast<uint16_t>(loop_.Random())};
+    means.source = &sources_.try_emplace(address, loop_, endpoint).first->second;
+  }
+  auto done = [this, to, &replica](Code code, std::string_view detail) {
+    if (code == Code::kOk) {
+      server_.Reply(to, wire::Sync::Reply{replica.contents()->end(), Grant(replica, 0, 0)});
+    } else {
+      server_.Fail(to, code, detail);
+    }
+    catch_ups_.erase(replica.id());
+  };
+  // One that is still here had an earlier ticket.
+  if (const auto old = catch_ups_.find(replica.id()); old != catch_ups_.end()) old->second.Cancel();
+  catch_ups_.try_emplace(replica.id(), means, replica, request, done).first->second.Start();
+}
+
+void CallServer::Handle(ReplyTo to, const wire::Advance& request, Replica& replica) {
+  if (Contents* contents = replica.contents()) {
+    if (request.return_segments) replica.ReturnSegments();
+    replica.Absorb(request.progress);
+    replica.SetHeldByAll(request.held_by_all);
+    if (!replica.Honours(request.ticket) || contents->applied() < request.progress.commit) {
+      return server_.Fail(to, Code::kRetry, "the replica lacks the commit point");
+    }
+    // Only now, so that the splits just applied have made their children in quarantine too.
+    if (request.end_quarantine) replica.EndQuarantine();
+  }
+  server_.Reply(to, rpc::Done{});
+}
+
+std::optional<wire::Segment> CallServer::Grant(Replica& replica, size_t size_needed,
+                                               size_t size_wanted) {
+  return replica.Grant(size_needed, size_wanted, [this, &replica] { indexer_.Notify(replica); });
+}
+
+void CallServer::Handle(ReplyTo to, const wire::Grant& request, Replica& replica) {
+  if (request.size_needed > kRecordSizeMax) return server_.Fail(to, Code::kTooLarge);
+  replica.SetHeldByAll(request.held_by_all);
+  const std::optional<wire::Segment> segment =
+      Grant(replica, request.size_needed, request.size_wanted);
+  segment ? server_.Reply(to, *segment) : server_.Fail(to, Code::kBusy, "the pool or disk is full");
+}
+
+std::optional<Position> CallServer::PrepareRead(ReplyTo to, const wire::ReadPoint& point,
+                                                Replica& replica) {
+  Contents& contents = *replica.contents();
+  if (contents.applied() < point.commit) replica.Absorb({.commit = point.commit});
+  const Position at = point.at == 0 ? store::kNewest : point.at;
+  if (replica.standing() != wire::Standing::kVoter || !replica.Honours(point.ticket) ||
+      contents.applied() < std::max(point.commit, point.at)) {
+    server_.Fail(to, Code::kRetry, "the replica has not caught up");
+  } else if (!contents.tree().Readable(at)) {
+    server_.Fail(to, Code::kExpired, "the position is no longer kept");
+  } else {
+    return at;
+  }
+  return std::nullopt;
+}
+
+template <class Read, class MakeReply>
+void CallServer::ReadFromDisk(ReplyTo to, Read read, MakeReply reply) {
+  if (offloader_.size() >= kDiskReadCountMax) {
+    return server_.Fail(to, Code::kBusy, "too many reads wait for the disk");
+  }
+  offloader_.Run(node_.environment.readers, std::move(read), [this, to, reply](auto result) {
+    if (!result.ok())
+      return server_.Fail(to, Code::kDamaged, std::string(result.status().message()));
+    server_.Reply(to, reply(*result));
+  });
+}
+
+void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replica) {
+  const std::optional<Position> at = PrepareRead(to, request.point, replica);
+  if (!at) return;
+  Contents& contents = *replica.contents();
+  if (!contents.state().range.bounds.Contains(request.key))
+    return server_.Fail(to, Code::kElsewhere);
+  lookups.Add();
+  const auto reply = [](std::optional<std::string_view> value) {
+    return wire::Lookup::Reply{value};
+  };
+  store::Lookup found = contents.tree().Get(request.key, *at);
+  if (found.cold == nullptr) return server_.Reply(to, reply(found.value));
+  ReadFromDisk(to, [cold = std::move(found.cold)] { return cold->Run(); }, reply);
+}
+
+void CallServer::Handle(ReplyTo to, const wire::ReadRows& request, Replica& replica) {
+  if (request.interval.empty() || request.limit == 0) return server_.Fail(to, Code::kInvalid);
+  const std::optional<Position> at = PrepareRead(to, request.point, replica);
+  if (!at) return;
+  Contents& contents = *replica.contents();
+  if (request.interval.Intersect(contents.state().range.bounds) != request.interval) {
+    return server_.Fail(to, Code::kElsewhere);
+  }
+  const auto reply = [](const store::Page& page) {
+    return wire::ReadRows::Reply{page.rows.view(), page.rest};
+  };
+  std::unique_ptr<store::PageReader> reader =
+      contents.tree().Scan({request.interval, request.reverse, *at, request.limit,
+                            request.continued ? kPageSize : kQuickPageSize});
+  node_.wake_upkeep();
+  if (!request.continued) {
+    if (const auto page = reader->ReadIfResident()) return server_.Reply(to, reply(*page));
+  }
+  ReadFromDisk(to, [reader = std::move(reader)] { return reader->Read(); }, reply);
+}
+
+void CallServer::Handle(ReplyTo to, const wire::FetchLog& request, Replica& replica) {
+  replica.Absorb();
+  Contents& contents = *replica.contents();
+  if (request.from < contents.tail().start()) return server_.Fail(to, Code::kExpired);
+  replica.Export(loop_.now(), /*may_begin=*/false);
+  const std::string records = contents.Copy(request.from, request.to, kFetchSize);
+  if (records.empty()) return server_.Fail(to, Code::kRetry, "the source lacks those records");
+  server_.Reply(to, wire::FetchLog::Reply{records});
+}
+
+void CallServer::Handle(ReplyTo to, const wire::FetchCheckpoint& /*request*/, Replica& replica) {
+  const Checkpoints::Saved* saved = replica.Export(loop_.now(), /*may_begin=*/true);
+  CheckpointNote note;
+  if (saved == nullptr || !Decode(saved->mark.note, note)) {
+    return server_.Fail(to, Code::kRetry, "the source has no checkpoint yet");
+  }
+  server_.Reply(to, wire::FetchCheckpoint::Reply{node_.shelf->Describe(*saved->files), note.state});
+}
+
+void CallServer::Handle(ReplyTo to, const wire::FetchFile& request, Replica& replica) {
+  const Checkpoints::Saved* saved = replica.Export(loop_.now(), /*may_begin=*/false);
+  if (saved == nullptr) return server_.Fail(to, Code::kRetry, "the source let the checkpoint go");
+  ReadFromDisk(
+      to,
+      [this, files = saved->files, request] {
+        return node_.shelf->ReadPiece(*files, {request.file, request.offset, request.size});
+      },
+      [](const std::string& bytes) { return wire::FetchFile::Reply{bytes}; });
+}
+
+}  // namespace weir::replica

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "replica/catch_up.h"
+#include "replica/indexer.h"
+#include "rpc/server.h"
+
+namespace weir::replica {
+
+// Serves wire/replica_calls.h and wire/inventory_calls.h on one loop. It never waits for the disk.
+class CallServer {
+ public:
+  CallServer(Node& node, io::Loop& loop);
+
+  void Accept(std::unique_ptr<io::Stream> stream) { server_.Accept(std::move(stream)); }
+
+ private:
+  template <class... Requests>
+  void Offer();
+  template <class... Requests>
+  void OfferWithTicket();
+
+  void Handle(rpc::ReplyTo to, const wire::Fence& request);
+  void Handle(rpc::ReplyTo to, const wire::Inventory& request);
+  void Handle(rpc::ReplyTo to, const wire::MiddleKey& request);
+
+  // These get the ticket's replica, locked. All but the first two require its contents.
+  void Handle(rpc::ReplyTo to, const wire::Sync& request, Replica& replica);
+  void Handle(rpc::ReplyTo to, const wire::Advance& request, Replica& replica);
+  void Handle(rpc::ReplyTo to, const wire::Grant& request, Replica& replica);
+  void Handle(rpc::ReplyTo to, const wire::Lookup& request, Replica& replica);
+  void Handle(rpc::ReplyTo to, const wire::ReadRows& request, Replica& replica);
+  void Handle(rpc::ReplyTo to, const wire::FetchLog& request, Replica& replica);
+  void Handle(rpc::ReplyTo to, const wire::FetchCheckpoint& request, Replica& replica);
+  void Handle(rpc::ReplyTo to, const wire::FetchFile& request, Replica& replica);
+
+  Replica* Find(RangeId range);
+  std::optional<wire::Segment> Grant(Replica& replica, size_t size_needed, size_t size_wanted);
+  // The position to read at; nothing if the request was refused.
+  std::optional<Position> PrepareRead(rpc::ReplyTo to, const wire::ReadPoint& point,
+                                      Replica& replica);
+  // Runs `read` off the loop, and answers with what `reply` makes of its result.
+  template <class Read, class MakeReply>
+  void ReadFromDisk(rpc::ReplyTo to, Read read, MakeReply reply);
+
+  Node& node_;
+  io::Loop& loop_;
+  rpc::Server server_;
+  Offloader offloader_;
+  Indexer indexer_;
+  absl::flat_hash_map<RangeId, Replica*> known_;  // Spares the node's lock.
+  std::map<std::string, rpc::Caller> sources_;
+  size_t import_count_ = 0;
+  std::map<RangeId, CatchUp> catch_ups_;
+};
+
+}  // namespace weir::replica

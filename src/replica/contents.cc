@@ -1,0 +1,111 @@
+#include "replica/contents.h"
+
+#include "base/counter.h"
+
+namespace weir::replica {
+namespace {
+
+Counter cuts("weir_replica_log_cuts_total", "Uncommitted tails cut off for a later owner");
+
+}  // namespace
+
+void Contents::Walk(Position from,
+                    absl::FunctionRef<bool(const log::Record&, const pool::Block&)> visit) const {
+  while (from < end()) {
+    auto [records, block] = tail_.From(from);
+    while (!records.empty()) {
+      const std::optional<log::Record> record = log::Record::Peek(records);
+      if (!record || record->start() != from || !visit(*record, block)) return;
+      records.remove_prefix(record->bytes().size());
+      from = record->end().position;
+    }
+  }
+}
+
+std::optional<log::Point> Contents::PointAt(Position position) const {
+  if (position == end()) return tail_.end();
+  log::Point point = state_.history.end;
+  Walk(applied(), [&](const log::Record& record, const pool::Block&) {
+    if (record.start() < position) point = record.end();
+    return point.position < position;
+  });
+  return point.position == position ? std::optional(point) : std::nullopt;
+}
+
+bool Contents::Add(std::string_view records, const pool::Block& block) {
+  while (!records.empty()) {
+    const std::optional<log::Record> record = log::Record::Peek(records);
+    if (!record) return false;
+    records.remove_prefix(record->bytes().size());
+    if (record->start() < applied()) continue;
+    const std::optional<log::Point> previous = PointAt(record->start());
+    if (!previous || !record->Follows(state_.range.id, *previous)) return false;
+    if (record->start() < end()) {
+      if (tail_.From(record->start()).records.starts_with(record->bytes())) continue;
+      if (!CutAt(record->start())) return false;
+    }
+    tail_.Append(*record, block);
+    Learn(record->progress());
+  }
+  return true;
+}
+
+bool Contents::CutAt(Position position) {
+  if (position == end()) return true;
+  const std::optional<log::Point> point = PointAt(position);
+  if (!point || position < progress_.commit) return false;
+  cuts.Add();
+  tail_.CutAt(*point);
+  return true;
+}
+
+bool Contents::Holds(log::Point point) const {
+  const std::optional<log::Point> own = PointAt(point.position);
+  return own && own->checksum == point.checksum;
+}
+
+void Contents::Learn(log::Progress progress) {
+  progress_.commit = std::max(progress_.commit, std::min(progress.commit, end()));
+  progress_.floor = std::max(progress_.floor, std::min(progress.floor, progress_.commit));
+}
+
+bool Contents::Apply(OnSplit on_split) {
+  bool understood = true;
+  Walk(applied(), [&](const log::Record& record, const pool::Block& block) {
+    const Position version = record.end().position;
+    if (version > progress_.commit) return false;
+    understood = state_.Apply(
+        record,
+        [&](const log::Mutation& change) {
+          tree_->Insert(change.key, change.value, version, block);
+        },
+        [&](log::RangeState child) {
+          std::unique_ptr<store::Tree> upper = tree_->Split(child.range.bounds.start);
+          on_split({std::move(child), std::move(upper)});
+        });
+    return understood;
+  });
+  tree_->Retain({.floor = progress_.floor});
+  return understood;
+}
+
+std::optional<log::RangeState> Contents::StateAtEnd() const {
+  std::optional<log::RangeState> state = state_;
+  Walk(applied(), [&](const log::Record& record, const pool::Block&) {
+    if (!state->Apply(record)) state.reset();
+    return state.has_value();
+  });
+  return state;
+}
+
+std::string Contents::Copy(Position from, Position to, size_t size_wanted) const {
+  std::string records;
+  Walk(from, [&](const log::Record& record, const pool::Block&) {
+    if (record.end().position > to) return false;
+    records += record.bytes();
+    return records.size() < size_wanted;
+  });
+  return records;
+}
+
+}  // namespace weir::replica

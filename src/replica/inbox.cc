@@ -1,0 +1,73 @@
+#include "replica/inbox.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/counter.h"
+#include "replica/stored.h"
+
+namespace weir::replica {
+namespace {
+
+constexpr size_t kSegmentCountMax = 64;
+// Above this, segments are made just large enough, so that the rest of the pool goes round.
+constexpr double kThriftyPressure = 0.75;
+
+Counter refusals("weir_replica_grants_refused_total", "Requests for a segment that found no room");
+
+}  // namespace
+
+std::optional<wire::Segment> Inbox::Grant(size_t size_needed, size_t size_wanted, Task on_news) {
+  // A segment is freed only with the last memtable in it, so it must be small beside one.
+  size_t size = std::min({size_wanted, std::bit_floor(node_.options.memtable_size / 4),
+                          node_.environment.arena.budget(pool::Arena::Use::kLog) / 256});
+  if (node_.log_pressure() > kThriftyPressure) size /= 8;
+  size = std::max({size, size_needed, wire::kSegmentSizeMin});
+
+  auto region = std::make_shared<pool::Region>();
+  if (!node_.disk_full && segments_.size() < kSegmentCountMax) {
+    region->block = node_.environment.arena.Allocate(size, pool::Arena::Use::kLog);
+  }
+  if (region->block == nullptr) {
+    refusals.Add();
+    node_.wake_upkeep();
+    return std::nullopt;
+  }
+  region->on_append = [this, on_news = std::move(on_news)](const pool::Block& block,
+                                                           std::string_view bytes) mutable {
+    if (!has_news_.exchange(true)) on_news();
+    node_.journal->Append({range_, static_cast<uint8_t>(EntryKind::kRecords), bytes}, block);
+  };
+  const wire::Segment segment{node_.regions->Register(region), region->block->size()};
+  segments_.push_back({segment.handle, std::move(region)});
+  return segment;
+}
+
+void Inbox::Drain(absl::FunctionRef<void(std::string_view, const pool::Block&)> take) {
+  has_news_.exchange(false);
+  while (!segments_.empty()) {
+    // Looked at first: once a later segment has been written, this one has all it will get.
+    const bool moved_on =
+        std::any_of(segments_.begin() + 1, segments_.end(),
+                    [](const Granted& later) { return later.region->filled > 0; });
+    const pool::Region& region = *segments_.front().region;
+    const size_t filled = region.filled;
+    if (filled > drained_) take({region.block->data() + drained_, filled - drained_}, region.block);
+    drained_ = filled;
+    if (!moved_on) return;
+    node_.regions->Revoke(segments_.front().handle);
+    segments_.pop_front();
+    drained_ = 0;
+  }
+}
+
+void Inbox::Revoke() {
+  for (const Granted& segment : segments_) node_.regions->Revoke(segment.handle);
+}
+
+void Inbox::Clear() {
+  segments_.clear();
+  drained_ = 0;
+}
+
+}  // namespace weir::replica

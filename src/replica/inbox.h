@@ -1,0 +1,44 @@
+#pragma once
+
+#include <deque>
+
+#include "replica/node.h"
+#include "wire/replica_calls.h"
+
+namespace weir::replica {
+
+// The segments that a replica has granted, into which its owner writes from a verb thread. Each
+// WRITE goes to the journal at once; the replica takes the bytes in later.
+//
+// The replica's lock guards all but has_news().
+class Inbox {
+ public:
+  Inbox(Node& node, RangeId range) : node_(node), range_(range) {}
+
+  // Nothing if there is no room. `on_news` runs on a verb thread when has_news() becomes true.
+  std::optional<wire::Segment> Grant(size_t size_needed, size_t size_wanted, Task on_news);
+
+  // Set before a WRITE reaches the journal, and cleared only by Drain().
+  bool has_news() const { return has_news_; }
+  // Hands over what has arrived since the last call, in order.
+  void Drain(absl::FunctionRef<void(std::string_view, const pool::Block&)> take);
+
+  // No more can arrive in the segments granted so far. What has arrived can still be drained.
+  void Revoke();
+  // Requires Revoke().
+  void Clear();
+
+ private:
+  struct Granted {
+    pool::Handle handle;
+    std::shared_ptr<pool::Region> region;
+  };
+
+  Node& node_;
+  RangeId range_;
+  std::deque<Granted> segments_;
+  size_t drained_ = 0;  // Of the first segment.
+  std::atomic<bool> has_news_ = false;
+};
+
+}  // namespace weir::replica

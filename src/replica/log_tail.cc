@@ -1,0 +1,43 @@
+#include "replica/log_tail.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace weir::replica {
+
+void LogTail::Append(const log::Record& record, const pool::Block& block) {
+  const std::string_view bytes = record.bytes();
+  if (!spans_.empty() && spans_.back().block == block &&
+      spans_.back().bytes.data() + spans_.back().bytes.size() == bytes.data()) {
+    spans_.back().bytes = {spans_.back().bytes.data(), spans_.back().bytes.size() + bytes.size()};
+  } else {
+    spans_.push_back({record.start(), bytes, block});
+  }
+  end_ = record.end();
+}
+
+void LogTail::CutAt(log::Point point) {
+  while (!spans_.empty() && spans_.back().start >= point.position) spans_.pop_back();
+  if (!spans_.empty()) {
+    spans_.back().bytes = spans_.back().bytes.substr(0, point.position - spans_.back().start);
+  }
+  end_ = point;
+}
+
+void LogTail::DropBelow(Position position) {
+  while (!spans_.empty() && start_ + spans_.front().bytes.size() <= position) {
+    start_ += spans_.front().bytes.size();
+    spans_.pop_front();
+  }
+}
+
+LogTail::Run LogTail::From(Position position) const {
+  WEIR_CHECK(position >= start_ && position < end_.position);
+  const Span& span = position >= spans_.back().start
+                         ? spans_.back()
+                         : *std::prev(std::ranges::upper_bound(spans_, position, {}, &Span::start));
+  return {span.bytes.substr(position - span.start), span.block};
+}
+
+}  // namespace weir::replica

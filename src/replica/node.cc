@@ -1,0 +1,42 @@
+#include "replica/node.h"
+
+#include "replica/replica.h"
+
+namespace weir::replica {
+
+Node::Node(const Environment& outside, const Options& settings)
+    : environment(outside),
+      options(settings),
+      seed(outside.call_loops.front()->Random()),
+      regions(pool::Regions::Create(seed)) {}
+
+Node::~Node() = default;
+
+Replica& Node::Obtain(RangeId range) {
+  const std::lock_guard lock(mutex_);
+  std::unique_ptr<Replica>& replica = replicas_[range];
+  if (replica == nullptr) replica = std::make_unique<Replica>(*this, range);
+  return *replica;
+}
+
+Replica* Node::Find(RangeId range) {
+  const std::lock_guard lock(mutex_);
+  const auto found = replicas_.find(range);
+  return found == replicas_.end() ? nullptr : found->second.get();
+}
+
+std::vector<Replica*> Node::All() {
+  const std::lock_guard lock(mutex_);
+  std::vector<Replica*> all;
+  all.reserve(replicas_.size());
+  for (const auto& [range, replica] : replicas_) all.push_back(replica.get());
+  return all;
+}
+
+double Node::log_pressure() const {
+  const pool::Arena& arena = environment.arena;
+  return static_cast<double>(arena.used(pool::Arena::Use::kLog)) /
+         static_cast<double>(arena.budget(pool::Arena::Use::kLog));
+}
+
+}  // namespace weir::replica

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <mutex>
+
+#include "journal/journal.h"
+#include "pool/regions.h"
+#include "replica/service.h"
+#include "store/shelf.h"
+
+namespace weir::replica {
+
+class Replica;
+
+// What the replicas and lanes of one memory node share. Thread-safe.
+class Node {
+ public:
+  Node(const Environment& outside, const Options& settings);
+  ~Node();
+
+  // Makes an empty replica if there is none. Replicas last as long as the node.
+  Replica& Obtain(RangeId range);
+  Replica* Find(RangeId range);
+  std::vector<Replica*> All();
+
+  uint64_t disk_bytes() const { return shelf->disk_bytes() + journal->disk_bytes(); }
+  // The share of the pool's budget for logs that is in use.
+  double log_pressure() const;
+
+  const Environment environment;
+  const Options options;
+  const uint64_t seed;
+  const std::unique_ptr<pool::Regions> regions;
+  std::unique_ptr<store::Shelf> shelf;
+  std::unique_ptr<journal::Journal> journal;  // Null while it is being replayed.
+  // Says that there may be something to flush, merge or save.
+  std::function<void()> wake_upkeep = [] {};
+  std::atomic<bool> disk_full = false;
+
+ private:
+  std::mutex mutex_;  // Never held while taking another lock.
+  std::map<RangeId, std::unique_ptr<Replica>> replicas_;
+};
+
+}  // namespace weir::replica

@@ -1,0 +1,75 @@
+#include "replica/recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include <bit>
+
+#include "base/check.h"
+#include "replica/replica.h"
+
+namespace weir::replica {
+namespace {
+
+constexpr char kCleanStopFile[] = "node-stopped-cleanly";
+
+// Returns the highest journal offset that a checkpoint names.
+absl::StatusOr<journal::Offset> RestoreCheckpoints(Node& node) {
+  const Environment& environment = node.environment;
+  std::vector<store::Shelf::Recovered> recovered;
+  auto shelf = store::Shelf::Open(environment.files, environment.arena, environment.flushers,
+                                  {.file_size = node.options.memtable_size}, recovered);
+  WEIR_TRY(shelf.status());
+  node.shelf = std::move(*shelf);
+  journal::Offset highest = 0;
+  for (auto& [range, checkpoint] : recovered) {
+    CheckpointNote note;
+    std::optional<log::RangeState> state;
+    if (Decode(checkpoint.note, note) && note.version == CheckpointNote::kVersion) {
+      state = log::RangeState::Parse(note.state);
+    }
+    if (!state) {
+      return absl::FailedPreconditionError(fmt::format(
+          "the checkpoint of range {:016x} has a format that this version cannot read", range));
+    }
+    highest = std::max(highest, note.replay_from);
+    node.Obtain(range).Restore(note, std::move(*state), std::move(checkpoint));
+  }
+  return highest;
+}
+
+absl::StatusOr<bool> TakeCleanStopMark(io::Disk& disk) {
+  const absl::Status removed = disk.Remove(kCleanStopFile);
+  if (absl::IsNotFound(removed)) return false;
+  WEIR_TRY(removed);
+  WEIR_TRY(disk.Sync());
+  return true;
+}
+
+}  // namespace
+
+absl::Status Recover(Node& node) {
+  const Environment& environment = node.environment;
+  const absl::StatusOr<bool> stopped_cleanly = TakeCleanStopMark(environment.files);
+  WEIR_TRY(stopped_cleanly.status());
+  const absl::StatusOr<journal::Offset> offset_min = RestoreCheckpoints(node);
+  WEIR_TRY(offset_min.status());
+
+  const size_t file_size =
+      std::clamp(std::bit_floor(node.options.journal_size / 16), 64 * kKiB, 64 * kMiB);
+  auto journal = journal::Journal::Open(environment.journal, environment.journal_writer,
+                                        environment.flushers, {file_size, *offset_min},
+                                        [&](journal::Offset offset, const journal::Entry& entry) {
+                                          node.Obtain(entry.range).Replay(offset, entry);
+                                        });
+  WEIR_TRY(journal.status());
+  node.journal = std::move(*journal);
+
+  if (!node.options.ack_disk && !*stopped_cleanly) {
+    for (Replica* replica : node.All()) replica->MarkForgetful();
+  }
+  return absl::OkStatus();
+}
+
+absl::Status MarkCleanStop(io::Disk& disk) { return io::SaveSmallFile(disk, kCleanStopFile, ""); }
+
+}  // namespace weir::replica

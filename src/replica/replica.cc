@@ -1,0 +1,212 @@
+#include "replica/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "base/counter.h"
+
+namespace weir::replica {
+namespace {
+
+using wire::Standing;
+
+constexpr Duration kExportPatience = 3s;
+
+Counter splits("weir_replica_splits_total", "Ranges made by applying a split record");
+
+pool::Block HeapBlock(size_t size) {
+  struct Storage {
+    std::string bytes;
+    std::span<char> span;
+  };
+  const auto storage = std::make_shared<Storage>();
+  storage->bytes.resize(size);
+  storage->span = storage->bytes;
+  return {storage, &storage->span};
+}
+
+}  // namespace
+
+wire::Fence::Reply Replica::Fence(const wire::Fence& fence) {
+  if (!contents_ && fence.found) Found(*fence.found);
+  if (fence.take_over ? fence.epoch <= promised_ : fence.epoch < promised_) {
+    return {.promised = promised_, .holder = holder_};
+  }
+  Revoke();
+  Absorb();
+  inbox_.Clear();
+  Promise(fence.epoch);
+  holder_ = fence.holder;
+  wire::Fence::Reply reply{.granted = true, .promised = promised_, .standing = standing_};
+  if (contents_) {
+    const std::optional<log::RangeState> state = contents_->StateAtEnd();
+    if (!state) Fail(absl::DataLossError("its log holds a record of an unknown kind"));
+    if (!failure_.empty()) return {};
+    reply.applied = contents_->applied();
+    reply.history = state->history;
+    if (fence.take_over) reply.state = state->Serialize();
+  }
+  ticket_ = node_.regions->Register(std::make_shared<pool::Region>());
+  reply.ticket = {id_, ticket_};
+  return reply;
+}
+
+void Replica::Revoke() {
+  if (ticket_ != 0) node_.regions->Revoke(std::exchange(ticket_, 0));
+  inbox_.Revoke();
+}
+
+void Replica::Promise(Epoch epoch) {
+  if (epoch <= promised_) return;
+  promised_ = epoch;
+  Journal(EntryKind::kPromise, Encoded(epoch));
+}
+
+void Replica::Journal(EntryKind kind, std::string bytes) {
+  checkpoints_.CountChange();
+  if (node_.journal == nullptr) return;
+  const auto owner = std::make_shared<std::string>(std::move(bytes));
+  node_.journal->Append({id_, static_cast<uint8_t>(kind), *owner}, owner);
+  node_.wake_upkeep();
+}
+
+void Replica::Found(const Descriptor& range) {
+  Become({log::RangeState::Found(range), node_.shelf->NewTree(range.bounds, node_.seed ^ id_)},
+         Standing::kRestarted);
+  Journal(EntryKind::kFound, Encoded(range));
+}
+
+void Replica::Become(Contents contents, Standing standing) {
+  contents_ = std::move(contents);
+  standing_ = standing;
+  ++generation_;
+  sealed_at_ = flushed_at_ = contents_->applied();
+  exported_.reset();
+  checkpoints_.Restart(journal_end());
+  // Again, as the journal may have let go of a promise that was made while there were no contents.
+  Promise(std::max(std::exchange(promised_, 0), contents_->state().history.epoch()));
+  node_.wake_upkeep();
+}
+
+void Replica::Absorb(log::Progress progress) {
+  if (!contents_ || !failure_.empty()) return;
+  DrainInbox();
+  contents_->Learn(progress);
+  ApplyCommitted();
+  node_.wake_upkeep();
+}
+
+void Replica::DrainInbox() {
+  bool chained = true;
+  inbox_.Drain([&](std::string_view records, const pool::Block& block) {
+    checkpoints_.CountChange();
+    chained = chained && contents_->Add(records, block);
+  });
+  if (chained) return;
+  // The owner may have counted what was dropped here.
+  spdlog::warn("range {:016x}: records that do not follow the log arrived", id_);
+  Revoke();
+  inbox_.Clear();
+  standing_ = Standing::kForgetful;
+}
+
+void Replica::ApplyCommitted() {
+  if (!contents_->Apply([this](Contents child) { OnSplit(std::move(child)); })) {
+    Fail(absl::DataLossError("its log holds a record of an unknown kind"));
+  }
+}
+
+// A child that this node holds already was recovered from its own checkpoint or copied from a peer.
+void Replica::OnSplit(Contents child) {
+  Journal(EntryKind::kCommit, Encoded(child.state().history.end));
+  Replica& upper = node_.Obtain(child.state().range.id);
+  checkpoints_.OnSplit(upper.checkpoints_);
+  const std::lock_guard lock(upper);
+  if (upper.contents_) return;
+  splits.Add();
+  upper.Revoke();
+  upper.Become(std::move(child), standing_);
+}
+
+std::optional<wire::Segment> Replica::Grant(size_t size_needed, size_t size_wanted, Task on_news) {
+  return inbox_.Grant(size_needed, size_wanted, std::move(on_news));
+}
+
+void Replica::ReturnSegments() {
+  inbox_.Revoke();
+  Absorb();
+  inbox_.Clear();
+  copies_.reset();
+}
+
+void Replica::EndQuarantine() {
+  if (std::exchange(standing_, Standing::kVoter) != Standing::kVoter)
+    Journal(EntryKind::kRejoin, "");
+}
+
+absl::Status Replica::AddFetched(std::string_view records) {
+  WEIR_TRY(AddCopy(records));
+  ApplyCommitted();
+  node_.wake_upkeep();
+  return absl::OkStatus();
+}
+
+absl::Status Replica::AddCopy(std::string_view records) {
+  if (copies_ == nullptr || copies_->size() - copies_used_ < records.size()) {
+    // Grows with the log, so that a short one takes little and a long one has few pieces.
+    const size_t size = std::max(
+        records.size(), std::clamp<size_t>((contents_->end() - flushed_at_) / 8, 4 * kKiB, kMiB));
+    copies_ = node_.environment.arena.Allocate(size, pool::Arena::Use::kLog);
+    copies_used_ = 0;
+    if (copies_ == nullptr && node_.journal != nullptr) {
+      node_.wake_upkeep();
+      return absl::ResourceExhaustedError("the pool is full");
+    }
+    if (copies_ == nullptr) copies_ = HeapBlock(size);
+  }
+  char* room = copies_->data() + std::exchange(copies_used_, copies_used_ + records.size());
+  const std::string_view copy(room, records.copy(room, records.size()));
+  checkpoints_.CountChange();
+  if (node_.journal != nullptr) {
+    node_.journal->Append({id_, static_cast<uint8_t>(EntryKind::kRecords), copy}, copies_);
+  }
+  return contents_->Add(copy, copies_) ? absl::OkStatus()
+                                       : absl::DataLossError("the records do not follow the log");
+}
+
+void Replica::Replace(log::RangeState state, std::shared_ptr<const store::FileSet> files) {
+  Become({std::move(state), node_.shelf->OpenTree(std::move(files), node_.seed ^ id_)},
+         contents_ ? standing_ : Standing::kForgetful);
+  replaced_ = true;
+}
+
+const Checkpoints::Saved* Replica::Export(Instant now, bool may_begin) {
+  if (may_begin && (!exported_ || exported_->mark.position < contents_->tail().start())) {
+    exported_ = checkpoints_.saved();
+  }
+  if (!exported_) return nullptr;
+  export_ends_ = now + kExportPatience;
+  node_.wake_upkeep();
+  return &*exported_;
+}
+
+void Replica::Fail(const absl::Status& cause) {
+  if (!failure_.empty()) return;
+  failure_ = std::string(cause.message());
+  spdlog::error("range {:016x} is out of service on this node: {}", id_, failure_);
+  Revoke();
+}
+
+wire::ReplicaSummary Replica::Summary() {
+  const store::TreeStats stats = contents_->tree().Stats();
+  return {.route = {contents_->state().range, promised_, holder_},
+          .standing = standing_,
+          .applied = contents_->applied(),
+          .bytes = stats.active_bytes + stats.sealed_bytes + stats.file_bytes,
+          .debt_bytes = stats.debt_bytes,
+          .memtables = stats.sealed_count + (stats.active_bytes > 0 ? 1 : 0),
+          .runs = stats.run_count,
+          .failure = failure_};
+}
+
+}  // namespace weir::replica

@@ -1,0 +1,130 @@
+#pragma once
+
+#include <mutex>
+
+#include "replica/checkpoints.h"
+#include "replica/contents.h"
+#include "replica/inbox.h"
+#include "replica/stored.h"
+
+namespace weir::replica {
+
+// One memory node's copy of one range. Lock it around every call. Only event loops take the lock,
+// never a verb thread or a job, and a range's lock may be held while taking its child's.
+//
+// replica.cc has what owners and peers ask of it; replica_storage.cc has recovery and upkeep.
+class Replica {
+ public:
+  Replica(Node& node, RangeId id) : node_(node), id_(id), inbox_(node, id) {}
+
+  void lock() { mutex_.lock(); }
+  void unlock() { mutex_.unlock(); }
+
+  RangeId id() const { return id_; }
+  wire::Standing standing() const { return standing_; }
+  // Why it is out of service; empty if it is not.
+  const std::string& failure() const { return failure_; }
+  // Null if it is empty.
+  Contents* contents() { return contents_ ? &*contents_ : nullptr; }
+  bool Honours(const wire::Ticket& ticket) const {
+    return ticket_ != 0 && ticket.handle == ticket_;
+  }
+
+  wire::Fence::Reply Fence(const wire::Fence& fence);
+  // Takes in what the owner has written, and applies what is committed.
+  void Absorb(log::Progress progress = {});
+  // The rest of this group requires contents.
+  std::optional<wire::Segment> Grant(size_t size_needed, size_t size_wanted, Task on_news);
+  void ReturnSegments();
+  void SetHeldByAll(Position position) { held_by_all_ = position; }
+  void EndQuarantine();
+
+  // Adds a copy of a peer's records. ResourceExhausted if the pool has no room.
+  absl::Status AddFetched(std::string_view records);
+  // Replaces all it holds. It must take no records until that is durable().
+  void Replace(log::RangeState state, std::shared_ptr<const store::FileSet> files);
+  bool durable() const { return !replaced_ || checkpoints_.saved(); }
+  // The checkpoint that peers are copying, kept for a while after each call. Null if there is none.
+  const Checkpoints::Saved* Export(Instant now, bool may_begin);
+
+  void Fail(const absl::Status& cause);
+  wire::ReplicaSummary Summary();
+
+  // Recovery, before any loop runs.
+  void Restore(const CheckpointNote& note, log::RangeState state, store::Checkpoint checkpoint);
+  void Replay(journal::Offset offset, const journal::Entry& entry);
+  void MarkForgetful();
+
+  // Upkeep. A job is done without the lock, between its Begin and its End.
+  struct Survey {
+    std::optional<journal::Offset> journal_needed_from;
+    uint64_t unflushed_bytes = 0;
+    bool can_flush = false;
+    bool flush_due = false;
+    bool flushing = false;
+    double merge_urgency = 0;  // 0 if it is merging or has nothing to merge.
+    uint64_t debt_bytes = 0;
+    bool runs_full = false;
+    bool wants_another_look = false;
+  };
+  struct Work {
+    std::unique_ptr<store::Job> job;  // Null if there turned out to be nothing to do.
+    uint64_t generation = 0;
+  };
+  struct Saving {
+    Checkpoints::Saved checkpoint;
+    uint64_t generation = 0;
+  };
+
+  // `journal_end` must have been read before the lock was taken.
+  Survey Inspect(Instant now, journal::Offset journal_end);
+  Work BeginFlush();
+  void EndFlush(Work work);
+  Work BeginMerge();
+  void EndMerge(Work work);
+  std::optional<Saving> BeginSave();
+  void EndSave(Saving saving);
+
+ private:
+  void Revoke();
+  void DrainInbox();
+  void ApplyCommitted();
+  void OnSplit(Contents child);
+  void Become(Contents contents, wire::Standing standing);
+  void Found(const Descriptor& range);
+  void Promise(Epoch epoch);
+  void Journal(EntryKind kind, std::string bytes);
+  // Copies records into the pool, or while recovering, into the heap if the pool is full.
+  absl::Status AddCopy(std::string_view records);
+  void TrimLog();
+  journal::Offset journal_end() const { return node_.journal ? node_.journal->end() : 0; }
+
+  Node& node_;
+  const RangeId id_;
+  std::mutex mutex_;
+
+  wire::Standing standing_ = wire::Standing::kEmpty;
+  Epoch promised_ = 0;
+  Seat holder_;
+  pool::Handle ticket_ = 0;
+  std::string failure_;
+
+  Inbox inbox_;
+  std::optional<Contents> contents_;
+  uint64_t generation_ = 0;  // Counts replacements of the contents.
+  bool replaced_ = false;
+  pool::Block copies_;  // Where fetched and replayed records go.
+  size_t copies_used_ = 0;
+  Position held_by_all_ = 0;
+
+  Checkpoints checkpoints_;
+  journal::Offset replay_from_ = 0;
+  Position sealed_at_ = 0;
+  Position flushed_at_ = 0;  // Counting the flush under way.
+  bool flushing_ = false;
+  bool merging_ = false;
+  std::optional<Checkpoints::Saved> exported_;
+  Instant export_ends_;
+};
+
+}  // namespace weir::replica

@@ -1,0 +1,147 @@
+#include "replica/replica.h"
+
+namespace weir::replica {
+namespace {
+
+using wire::Standing;
+
+// Above this share of the pool, no log is kept for the sake of peers.
+constexpr double kSelfishPressure = 0.7;
+
+}  // namespace
+
+void Replica::Restore(const CheckpointNote& note, log::RangeState state,
+                      store::Checkpoint checkpoint) {
+  promised_ = note.promised;
+  Become({std::move(state), node_.shelf->OpenTree(checkpoint.files, node_.seed ^ id_)},
+         note.forgetful ? Standing::kForgetful : Standing::kRestarted);
+  if (!note.records.empty() && !AddCopy(note.records).ok()) MarkForgetful();
+  replay_from_ = note.replay_from;
+  checkpoints_.Recovered(
+      {std::move(checkpoint.files),
+       checkpoints_.MarkNow(std::move(checkpoint.note), contents_->applied(), replay_from_)});
+}
+
+// Records that do not fit are left out: they are what follows damage, or a part of the log that a
+// lost checkpoint replaced. Quarantine covers for them.
+void Replica::Replay(journal::Offset offset, const journal::Entry& entry) {
+  if (offset < replay_from_ || !failure_.empty()) return;
+  uint64_t number = 0;
+  Descriptor range;
+  switch (static_cast<EntryKind>(entry.kind)) {
+    case EntryKind::kRecords:
+      if (contents_) AddCopy(entry.bytes).IgnoreError();
+      break;
+    case EntryKind::kPromise:
+      if (Decode(entry.bytes, number)) Promise(number);
+      break;
+    case EntryKind::kFound:
+      if (!contents_ && Decode(entry.bytes, range)) Found(range);
+      break;
+    case EntryKind::kCommit:
+      if (log::Point end; contents_ && Decode(entry.bytes, end) && contents_->Holds(end)) {
+        contents_->Learn({.commit = end.position});
+      }
+      break;
+    case EntryKind::kRejoin:
+      checkpoints_.CountChange();
+      if (contents_) standing_ = Standing::kRestarted;
+      break;
+    default:
+      return Fail(absl::DataLossError("the journal holds an entry of an unknown kind"));
+  }
+  if (contents_) ApplyCommitted();
+}
+
+void Replica::MarkForgetful() {
+  if (contents_) standing_ = Standing::kForgetful;
+}
+
+Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end) {
+  if (!contents_ || !failure_.empty()) return {};
+  const Options& options = node_.options;
+  if (contents_->applied() - sealed_at_ >= options.memtable_size) {
+    contents_->tree().Seal();
+    sealed_at_ = contents_->applied();
+  }
+  if (now >= export_ends_) exported_.reset();
+  TrimLog();
+
+  const store::TreeStats stats = contents_->tree().Stats();
+  Survey survey{.journal_needed_from = checkpoints_.NeedsFrom(journal_end, !inbox_.has_news()),
+                .unflushed_bytes = contents_->applied() - flushed_at_,
+                .can_flush = !flushing_ && !stats.runs_full,
+                .flushing = flushing_ || checkpoints_.save_pending(),
+                .merge_urgency = merging_ ? 0 : stats.merge_urgency,
+                .debt_bytes = stats.debt_bytes,
+                .runs_full = stats.runs_full};
+  // Each range has its own limit, so that those written evenly do not all flush at once.
+  const uint64_t lag_max = options.journal_size / 64 * (40 + (node_.seed ^ id_) % 16);
+  const journal::Offset old = journal_end - std::min(journal_end, lag_max);
+  survey.flush_due =
+      checkpoints_.needs_flush() || sealed_at_ > flushed_at_ ||
+      (*survey.journal_needed_from < old && checkpoints_.flush_would_free_journal(old));
+  survey.wants_another_look = survey.flush_due || survey.flushing || exported_.has_value();
+  return survey;
+}
+
+// The log after the saved checkpoint stays, so that a peer can always be given the two together.
+void Replica::TrimLog() {
+  if (!checkpoints_.saved()) return;
+  const Position saved = checkpoints_.saved()->mark.position;
+  const uint64_t kept_max = 2 * node_.options.memtable_size;
+  Position keep_from = std::max(held_by_all_, saved - std::min(saved, kept_max));
+  if (exported_) keep_from = std::min(keep_from, exported_->mark.position);
+  if (node_.log_pressure() > kSelfishPressure) keep_from = saved;
+  contents_->tail().DropBelow(std::min(keep_from, saved));
+}
+
+Replica::Work Replica::BeginFlush() {
+  // Read first: whatever the journal has below this is then in the note.
+  CheckpointNote note{.replay_from = journal_end()};
+  Absorb();
+  if (!failure_.empty()) return {};
+  note.state = contents_->state().Serialize();
+  note.records = contents_->Copy(contents_->applied(), contents_->end());
+  note.promised = promised_;
+  note.forgetful = standing_ == Standing::kForgetful;
+  sealed_at_ = flushed_at_ = contents_->applied();
+  checkpoints_.OnFlushBegun(checkpoints_.MarkNow(Encoded(note), flushed_at_, note.replay_from));
+  flushing_ = true;
+  contents_->tree().Seal();
+  return {contents_->tree().PlanFlush(), generation_};
+}
+
+void Replica::EndFlush(Work work) {
+  flushing_ = false;
+  if (work.generation != generation_) return;
+  if (work.job) contents_->tree().Install(std::move(work.job));
+  checkpoints_.OnFlushed();
+}
+
+Replica::Work Replica::BeginMerge() {
+  merging_ = true;
+  return {contents_->tree().PlanMerge(), generation_};
+}
+
+void Replica::EndMerge(Work work) {
+  merging_ = false;
+  if (work.generation != generation_ || !work.job) return;
+  contents_->tree().Install(std::move(work.job));
+  checkpoints_.OnMerged();
+}
+
+std::optional<Replica::Saving> Replica::BeginSave() {
+  if (!contents_ || !failure_.empty()) return std::nullopt;
+  std::optional<Checkpoints::Mark> mark = checkpoints_.BeginSave();
+  if (!mark) return std::nullopt;
+  return Saving{{contents_->tree().Files(), std::move(*mark)}, generation_};
+}
+
+void Replica::EndSave(Saving saving) {
+  checkpoints_.EndSave(saving.generation == generation_
+                           ? std::optional(std::move(saving.checkpoint))
+                           : std::nullopt);
+}
+
+}  // namespace weir::replica

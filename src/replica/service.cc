@@ -1,0 +1,71 @@
+#include "replica/service.h"
+
+#include <deque>
+
+#include "base/check.h"
+#include "pool/verb_server.h"
+#include "replica/call_server.h"
+#include "replica/recovery.h"
+#include "replica/upkeep.h"
+
+namespace weir::replica {
+namespace {
+
+class MemoryService final : public Service {
+ public:
+  MemoryService(const Environment& environment, const Options& options)
+      : node_(environment, options), upkeep_(node_, *environment.call_loops.front()) {}
+
+  absl::Status Start() {
+    WEIR_TRY(Recover(node_));
+    for (io::Loop* loop : node_.environment.call_loops) call_servers_.emplace_back(node_, *loop);
+    for (io::Loop* loop : node_.environment.verb_loops) {
+      verb_servers_.push_back(pool::VerbServer::Create(
+          *loop, *node_.regions,
+          [this](absl::AnyInvocable<void(bool)> done) {
+            node_.journal->WhenDurable(std::move(done));
+          },
+          node_.options.verb_latency));
+    }
+    node_.wake_upkeep = [this] { upkeep_.Wake(); };
+    upkeep_.Wake();
+    return absl::OkStatus();
+  }
+
+  void AcceptVerbs(size_t lane, std::unique_ptr<io::Stream> stream) override {
+    verb_servers_[lane]->Accept(std::move(stream));
+  }
+
+  void AcceptCalls(size_t lane, std::unique_ptr<io::Stream> stream) override {
+    call_servers_[lane].Accept(std::move(stream));
+  }
+
+  void Close(absl::AnyInvocable<void(absl::Status)> done) override {
+    // A replica that is forgetful must still be so after the next start.
+    const bool intact = std::ranges::none_of(node_.All(), [](Replica* replica) {
+      const std::lock_guard lock(*replica);
+      return replica->standing() == wire::Standing::kForgetful || !replica->failure().empty();
+    });
+    node_.journal->WhenDurable([this, intact, done = std::move(done)](bool durable) mutable {
+      if (!durable) return done(node_.journal->failure());
+      done(intact ? MarkCleanStop(node_.environment.files) : absl::OkStatus());
+    });
+  }
+
+ private:
+  Node node_;
+  Upkeep upkeep_;
+  std::deque<CallServer> call_servers_;
+  std::vector<std::unique_ptr<pool::VerbServer>> verb_servers_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Service>> Service::Open(const Environment& environment,
+                                                       const Options& options) {
+  auto service = std::make_unique<MemoryService>(environment, options);
+  WEIR_TRY(service->Start());
+  return service;
+}
+
+}  // namespace weir::replica

@@ -1,0 +1,32 @@
+#pragma once
+
+// What a replica puts in the journal and in its checkpoints. See docs/formats/log.md.
+
+#include "base/codec.h"
+#include "journal/journal.h"
+
+namespace weir::replica {
+
+enum class EntryKind : uint8_t {
+  kRecords = 1,  // Whole log records. One that differs from the log replaces the log from there on.
+  kPromise = 2,  // An Epoch.
+  kFound = 3,    // The Descriptor of a new cluster's first range.
+  kCommit = 4,   // The log::Point after a split, so that replay makes the child in time.
+  kRejoin = 5,   // Nothing. The replica left quarantine.
+};
+
+struct CheckpointNote {
+  static constexpr uint8_t kVersion = 1;
+
+  uint8_t version = kVersion;
+  std::string state;  // The log::RangeState at the position that the files reach.
+  // The records after that, which were not known to be committed. Keeping them here lets the
+  // journal go.
+  std::string records;
+  Epoch promised = 0;
+  bool forgetful = false;
+  journal::Offset replay_from = 0;
+  WEIR_FIELDS(version, state, records, promised, forgetful, replay_from)
+};
+
+}  // namespace weir::replica

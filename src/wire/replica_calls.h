@@ -1,0 +1,187 @@
+#pragma once
+
+// The calls that a memory node serves to owners, and to peers that are catching up.
+
+#include <optional>
+
+#include "log/history.h"
+#include "wire/inventory_calls.h"
+
+namespace weir::wire {
+
+// What a fence gives its caller, and every later call shows. It is also a pool handle, for READ
+// and FLUSH. The next fence or a restart revokes it.
+struct Ticket {
+  Fixed64 range;
+  Fixed64 handle;
+  WEIR_FIELDS(range, handle)
+};
+
+// An append-only region for the log. A replica's segments are used in the order of their grants,
+// and each WRITE holds whole records. Moving on to one gives up those before it.
+struct Segment {
+  Fixed64 handle;
+  uint64_t size = 0;
+  WEIR_FIELDS(handle, size)
+};
+
+inline constexpr size_t kSegmentSizeMin = 16 * kKiB;
+
+// Revokes all earlier tickets and segments of the range, unless the replica has promised a higher
+// epoch. Under --ack disk the promise is durable before the reply.
+struct Fence {
+  static constexpr ReplicaCall kType = ReplicaCall::kFence;
+  struct Reply {
+    bool granted = false;
+    Epoch promised = 0;
+    Seat holder;  // Who holds that promise; no one if it is from before a restart.
+    // The rest only if granted.
+    Ticket ticket;
+    Standing standing = Standing::kEmpty;
+    Position applied = 0;
+    log::History history;
+    std::string state;  // For a take-over: the log::RangeState at the end of the log.
+    WEIR_FIELDS(granted, promised, holder, ticket, standing, applied, history, state)
+  };
+
+  Fixed64 range;
+  Epoch epoch = 0;
+  Seat holder;
+  // A take-over needs an epoch above the promised one. The owner who won that epoch attaches
+  // further replicas with an equal one.
+  bool take_over = false;
+  // Creates the range, in quarantine, if the node holds nothing of it.
+  std::optional<Descriptor> found;
+  WEIR_FIELDS(range, epoch, holder, take_over, found)
+};
+
+// A replica that holds the owner's log, with the owner's ticket for it.
+struct Source {
+  std::string address;
+  Ticket ticket;
+  WEIR_FIELDS(address, ticket)
+};
+
+// Cuts the log at `keep`, then fills it from the source up to `target` at least. A replica that is
+// empty, has applied more than `keep`, or lacks more than the source's log holds, first replaces
+// all it has with the source's checkpoint.
+struct Sync {
+  static constexpr ReplicaCall kType = ReplicaCall::kSync;
+  struct Reply {
+    Position end = 0;
+    std::optional<Segment> segment;
+    WEIR_FIELDS(end, segment)
+  };
+
+  Ticket ticket;
+  Position keep = 0;
+  Position target = 0;
+  std::optional<Source> source;
+  WEIR_FIELDS(ticket, keep, target, source)
+};
+
+// kBusy while the pool or the disk is full.
+struct Grant {
+  static constexpr ReplicaCall kType = ReplicaCall::kGrant;
+  using Reply = Segment;
+
+  Ticket ticket;
+  uint64_t size_needed = 0;
+  uint64_t size_wanted = 0;
+  Position held_by_all = 0;  // No peer will fetch the log below this.
+  WEIR_FIELDS(ticket, size_needed, size_wanted, held_by_all)
+};
+
+// Applies the log up to the commit point, which the replica must be known to hold. With nothing
+// but a ticket, it shows that the ticket still works.
+struct Advance {
+  static constexpr ReplicaCall kType = ReplicaCall::kAdvance;
+  using Reply = rpc::Done;
+
+  Ticket ticket;
+  log::Progress progress;
+  Position held_by_all = 0;
+  bool end_quarantine = false;
+  bool return_segments = false;  // Gives up all that were granted so far.
+  WEIR_FIELDS(ticket, progress, held_by_all, end_quarantine, return_segments)
+};
+
+// What a read needs: a voter that has applied the log up to `commit`.
+struct ReadPoint {
+  Ticket ticket;
+  Position commit = 0;
+  Position at = 0;  // 0 reads the newest applied state.
+  WEIR_FIELDS(ticket, commit, at)
+};
+
+// Both reads fail with kElsewhere if a split has taken their keys away.
+struct Lookup {
+  static constexpr ReplicaCall kType = ReplicaCall::kLookup;
+  struct Reply {
+    std::optional<std::string_view> value;
+    WEIR_FIELDS(value)
+  };
+
+  ReadPoint point;
+  std::string_view key;
+  WEIR_FIELDS(point, key)
+};
+
+struct ReadRows {
+  static constexpr ReplicaCall kType = ReplicaCall::kReadRows;
+  struct Reply {
+    std::string_view rows;
+    std::optional<Bounds> rest;
+    WEIR_FIELDS(rows, rest)
+  };
+
+  ReadPoint point;
+  Bounds interval;
+  uint64_t limit = 0;
+  bool reverse = false;
+  bool continued = false;  // Part of a long scan, for which a large page beats a quick one.
+  WEIR_FIELDS(point, interval, limit, reverse, continued)
+};
+
+// Some whole records from `from` on, not past `to`. kExpired if they are no longer kept.
+struct FetchLog {
+  static constexpr ReplicaCall kType = ReplicaCall::kFetchLog;
+  struct Reply {
+    std::string_view records;
+    WEIR_FIELDS(records)
+  };
+
+  Ticket ticket;
+  Position from = 0;
+  Position to = 0;
+  WEIR_FIELDS(ticket, from, to)
+};
+
+// The replica keeps these files, and the log after them, for as long as they are being fetched.
+struct FetchCheckpoint {
+  static constexpr ReplicaCall kType = ReplicaCall::kFetchCheckpoint;
+  struct Reply {
+    std::string listing;
+    std::string state;  // The log::RangeState that goes with the files.
+    WEIR_FIELDS(listing, state)
+  };
+
+  Ticket ticket;
+  WEIR_FIELDS(ticket)
+};
+
+struct FetchFile {
+  static constexpr ReplicaCall kType = ReplicaCall::kFetchFile;
+  struct Reply {
+    std::string_view bytes;
+    WEIR_FIELDS(bytes)
+  };
+
+  Ticket ticket;
+  uint64_t file = 0;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  WEIR_FIELDS(ticket, file, offset, size)
+};
+
+}  // namespace weir::wire
