@@ -1,6 +1,9 @@
 #include "bench/checker.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
+#include <memory>
 
 namespace weir::bench {
 namespace {
@@ -8,6 +11,16 @@ namespace {
 constexpr std::string_view kRefusedYetRead = "a refused write took effect";
 
 }  // namespace
+
+// Uniform lookups would otherwise miss the TLB every time. All pages are touched before any run.
+Checker::Checker(size_t slot_count) {
+  constexpr size_t kHugePageSize = size_t{2} << 20;
+  words_.reserve(slot_count);
+  void* start = words_.data();
+  size_t size = slot_count * sizeof(uint32_t);
+  if (std::align(kHugePageSize, kHugePageSize, start, size)) madvise(start, size, MADV_HUGEPAGE);
+  words_.resize(slot_count);
+}
 
 Version Checker::NewVersion() {
   if (++last_version_ == kHasHistory) last_version_ = 1;

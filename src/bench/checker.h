@@ -36,7 +36,7 @@ class Checker {
   };
 
   // Every key starts absent.
-  explicit Checker(size_t slot_count) : words_(slot_count) {}
+  explicit Checker(size_t slot_count);
 
   Version NewVersion();
 
