@@ -56,7 +56,7 @@ struct Page {
 class PageReader {
  public:
   virtual ~PageReader() = default;
-  // Nothing if the page needs the disk; Read() may then be called.
+  // Nothing if the page needs the disk or a long sort; Read() may then be called.
   virtual std::optional<Page> ReadIfResident() = 0;
   // Blocks. A failed checksum is a DataLoss error.
   virtual absl::StatusOr<Page> Read() = 0;

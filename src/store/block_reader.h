@@ -1,0 +1,45 @@
+#pragma once
+
+#include "store/sorted_file.h"
+
+namespace weir::store {
+
+enum class Access : uint8_t {
+  kResident,  // For a user, without blocking.
+  kBlocking,  // For a user.
+  kBulk,      // For a job: reads whole chunks, and leaves the cache as it is.
+};
+
+// What a read with Access::kResident fails with where it would have had to block.
+inline absl::Status WouldBlock() { return {absl::StatusCode::kUnavailable, ""}; }
+
+// Gets verified blocks from memory or from the disk, reading further ahead the longer it is used
+// on one file.
+class BlockReader {
+ public:
+  explicit BlockReader(Access access) : access_(access) {}
+
+  // The block lasts until the next call. The file must last until then too.
+  absl::Status Read(const SortedFile& file, size_t block, BlockView& view);
+  void Release() {
+    pin_.reset();
+    buffered_ = nullptr;
+  }
+
+  uint64_t disk_bytes() const { return disk_bytes_; }
+
+ private:
+  absl::Status Fetch(const SortedFile& file, const SortedFile::Extent& extent);
+
+  Access access_;
+  Chunk::Pin pin_;
+  io::SectorBuffer buffer_;
+  // The buffer holds these bytes of this chunk.
+  const SortedFile* buffered_file_ = nullptr;
+  const Chunk* buffered_ = nullptr;
+  size_t begin_ = 0;
+  size_t end_ = 0;
+  uint64_t disk_bytes_ = 0;
+};
+
+}  // namespace weir::store

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "store/block_reader.h"
+#include "store/tree.h"
+
+namespace weir::store {
+
+bool Allows(const Retention& retention, Position at);
+// The positions that both allow.
+Retention Intersect(const Retention& a, const Retention& b);
+size_t CountPinsBelow(const Retention& retention, Position position);
+
+// One or more files in key order, no two of which hold the same key.
+class Run {
+ public:
+  Run(uint64_t rank, std::vector<FilePtr> files);
+
+  // The only file that can hold the key.
+  const SortedFile& FileFor(std::string_view key) const {
+    return *files_[files_.size() == 1 ? 0 : starts_.CountUpTo(key)];
+  }
+
+  const std::vector<FilePtr>& files() const { return files_; }
+  // Higher for a newer run of one tree. It lets a job name its inputs across a split.
+  uint64_t rank() const { return rank_; }
+
+ private:
+  std::vector<FilePtr> files_;
+  KeyIndex starts_;  // Of all files but the first.
+  uint64_t rank_;
+};
+
+using RunPtr = std::shared_ptr<const Run>;
+
+// Files that a split left shared also hold keys outside the bounds. Those are never read.
+class FileSet {
+ public:
+  // Adds a run at its rank, without the files that lie outside the bounds, if any others are left.
+  void Add(uint64_t rank, std::vector<FilePtr> files);
+
+  Bounds bounds;
+  Retention retention;
+  std::vector<RunPtr> runs;  // Newest first. A key's versions never rise along this list.
+};
+
+// The share of the file, from 0 to 1, that is inside the bounds.
+double ShareInside(const SortedFile& file, const Bounds& bounds);
+inline uint64_t BytesInside(const SortedFile& file, const Bounds& bounds) {
+  return static_cast<uint64_t>(ShareInside(file, bounds) * static_cast<double>(file.ref().size()));
+}
+
+// Sets `value` from the first run that has a version of the key up to `at`; it lasts as long as the
+// reader's block. On failure `runs` is left at the run that could not be read.
+absl::Status FindInRuns(std::span<const RunPtr>& runs, std::string_view key, uint64_t hash,
+                        Position at, BlockReader& reader, std::optional<std::string_view>& value);
+
+}  // namespace weir::store

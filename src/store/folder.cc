@@ -1,0 +1,102 @@
+#include "store/folder.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+
+#include "base/check.h"
+
+namespace weir::store {
+
+std::string NameOf(std::string_view prefix, uint64_t number) {
+  return fmt::format("{}{:016x}", prefix, number);
+}
+
+std::optional<uint64_t> NumberOf(std::string_view prefix, std::string_view name) {
+  if (!name.starts_with(prefix)) return std::nullopt;
+  uint64_t number = 0;
+  std::from_chars(name.data() + prefix.size(), name.data() + name.size(), number, 16);
+  if (NameOf(prefix, number) != name) return std::nullopt;
+  return number;
+}
+
+void Folder::Close() {
+  closed_ = true;
+  chores.Close();
+}
+
+StoredFile::StoredFile(Folder& folder, uint64_t id, uint64_t size)
+    : folder_(folder), id_(id), size_(size) {
+  folder_.disk_bytes += size_;
+}
+
+StoredFile::~StoredFile() {
+  std::shared_ptr<io::File> reading;
+  {
+    const std::lock_guard lock(folder_.mutex_);
+    const auto found = folder_.descriptors_.find(id_ % Folder::kDescriptorCountMax);
+    if (found != folder_.descriptors_.end() && found->second.id == id_) {
+      reading = std::move(found->second.file);
+      folder_.descriptors_.erase(found);
+    }
+  }
+  folder_.disk_bytes -= size_;
+  if (folder_.closed_ || !owned_) return;
+  if (const absl::Status status = folder_.disk.Remove(name());
+      !status.ok() && !absl::IsNotFound(status)) {
+    spdlog::warn("Cannot remove {}, which stays until the next start: {}", name(),
+                 status.ToString());
+  }
+}
+
+absl::Status StoredFile::Append(std::string_view bytes) {
+  if (!writing_) {
+    auto created = folder_.disk.Create(name());
+    WEIR_TRY(created.status());
+    writing_ = *std::move(created);
+  }
+  WEIR_TRY(writing_->Write(size_, bytes));
+  size_ += bytes.size();
+  folder_.disk_bytes += bytes.size();
+  return absl::OkStatus();
+}
+
+absl::Status StoredFile::Finish() { return std::exchange(writing_, nullptr)->Sync(); }
+
+absl::Status StoredFile::Read(uint64_t offset, std::span<char> into) const {
+  const auto file = Open();
+  WEIR_TRY(file.status());
+  return (*file)->Read(offset, into);
+}
+
+absl::Status StoredFile::CheckSize() const {
+  const auto file = Open();
+  WEIR_TRY(file.status());
+  const auto size = (*file)->Size();
+  WEIR_TRY(size.status());
+  return *size == size_ ? absl::OkStatus() : Damaged("it has the wrong size");
+}
+
+absl::Status StoredFile::Damaged(std::string_view what) const {
+  return absl::DataLossError(fmt::format("{} is damaged: {}", name(), what));
+}
+
+absl::StatusOr<std::shared_ptr<io::File>> StoredFile::Open() const {
+  const uint64_t slot = id_ % Folder::kDescriptorCountMax;
+  {
+    const std::lock_guard lock(folder_.mutex_);
+    const auto found = folder_.descriptors_.find(slot);
+    if (found != folder_.descriptors_.end() && found->second.id == id_) return found->second.file;
+  }
+  auto opened = folder_.disk.Open(name());
+  if (absl::IsNotFound(opened.status())) return Damaged("it is missing");
+  WEIR_TRY(opened.status());
+  const std::shared_ptr<io::File> file = *std::move(opened);
+  Folder::Descriptor displaced{id_, file};  // Closed after the lock is released.
+  const std::lock_guard lock(folder_.mutex_);
+  std::swap(folder_.descriptors_[slot], displaced);
+  return file;
+}
+
+}  // namespace weir::store

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "io/disk.h"
+#include "store/chores.h"
+#include "store/file_cache.h"
+#include "store/shelf.h"
+
+namespace weir::store {
+
+// A shelf's names are a kind's prefix and 16 hexadecimal digits.
+inline constexpr std::string_view kSortedPrefix = "sorted-";
+inline constexpr std::string_view kCheckpointPrefix = "range-";
+std::string NameOf(std::string_view prefix, uint64_t number);
+std::optional<uint64_t> NumberOf(std::string_view prefix, std::string_view name);
+
+// What all the files of one shelf share. Thread-safe.
+class Folder {
+ public:
+  Folder(io::Disk& disk, pool::Arena& arena, io::Executor& background,
+         const Shelf::Options& options)
+      : disk(disk), options(options), cache(arena), chores(background) {}
+
+  // From now on no file is removed.
+  void Close();
+
+  io::Disk& disk;
+  const Shelf::Options options;
+  FileCache cache;
+  Chores chores;
+  std::atomic<uint64_t> next_file_id = 1;
+  std::atomic<uint64_t> disk_bytes = 0;
+  std::atomic<uint64_t> cold_read_count = 0;
+  std::atomic<size_t> loading_count = 0;  // Chunks on their way into memory.
+
+ private:
+  friend class StoredFile;
+
+  // Files compete for descriptors by their id modulo this.
+  static constexpr uint64_t kDescriptorCountMax = 8192;
+
+  struct Descriptor {
+    uint64_t id = 0;
+    std::shared_ptr<io::File> file;
+  };
+
+  std::atomic<bool> closed_ = false;
+  std::mutex mutex_;
+  absl::flat_hash_map<uint64_t, Descriptor> descriptors_;
+};
+
+// Owns a sorted file's name and disk space. All calls block, and so does the destructor, which
+// removes the file.
+class StoredFile {
+ public:
+  // A new file, which the first Append() creates.
+  explicit StoredFile(Folder& folder) : StoredFile(folder, folder.next_file_id++, 0) {}
+  StoredFile(Folder& folder, uint64_t id, uint64_t size);
+  StoredFile(const StoredFile&) = delete;
+  ~StoredFile();
+
+  // Keeps the destructor from removing the file.
+  void Disown() { owned_ = false; }
+
+  // In whole sectors.
+  absl::Status Append(std::string_view bytes);
+  // Makes the contents durable and ends the writing.
+  absl::Status Finish();
+
+  // Thread-safe. A missing or short file is a DataLoss error.
+  absl::Status Read(uint64_t offset, std::span<char> into) const;
+  absl::Status CheckSize() const;
+  absl::Status Damaged(std::string_view what) const;
+
+  Folder& folder() const { return folder_; }
+  uint64_t id() const { return id_; }
+  uint64_t size() const { return size_; }
+
+ private:
+  absl::StatusOr<std::shared_ptr<io::File>> Open() const;
+  std::string name() const { return NameOf(kSortedPrefix, id_); }
+
+  Folder& folder_;
+  const uint64_t id_;
+  uint64_t size_;
+  bool owned_ = true;
+  std::unique_ptr<io::File> writing_;
+};
+
+}  // namespace weir::store

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "store/run_job.h"
+
+namespace weir::store {
+
+// Decides how records are laid out in runs: which merge is due, and what flushes and merges write.
+class Layout {
+ public:
+  // What a tree tells its layout.
+  struct View {
+    const FileSet& files;
+    const Retention& retention;
+    // Dead keys that scans have had to pass since everything was last merged.
+    uint64_t scanned_dead_count = 0;
+    FileCache::Demand demand = FileCache::Demand::kSpare;
+  };
+
+  // A merge of adjacent runs.
+  struct Due {
+    double urgency = 0;  // As in TreeStats.
+    uint64_t bytes = 0;
+    size_t first_run = 0;
+    size_t end_run = 0;
+    bool thorough = false;  // Rewrites every file that holds any garbage.
+    // With the same files and pins, the answer stands while the floor is below this.
+    Position floor_limit = kNewest;
+  };
+
+  virtual ~Layout() = default;
+
+  virtual Due Assess(const View& view) const = 0;
+  virtual std::unique_ptr<RunJob> PlanMerge(const View& view, const Due& due) const = 0;
+  // The memtables are oldest first.
+  virtual std::unique_ptr<RunJob> PlanFlush(const View& view,
+                                            std::span<const MemtablePtr> memtables) const = 0;
+};
+
+// Size-tiered runs of whole records. The seed shifts the thresholds.
+std::unique_ptr<Layout> NewTieredLayout(Folder& folder, uint64_t seed);
+
+}  // namespace weir::store

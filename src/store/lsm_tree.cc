@@ -1,0 +1,211 @@
+#include "store/lsm_tree.h"
+
+#include "base/check.h"
+#include "base/hash.h"
+#include "store/layout.h"
+#include "store/memtables.h"
+#include "store/middle_key.h"
+#include "store/page_reader.h"
+
+namespace weir::store {
+namespace {
+
+class RunsLookup final : public ColdLookup {
+ public:
+  RunsLookup(std::shared_ptr<const FileSet> files, std::span<const RunPtr> runs,
+             std::string_view key, Position at)
+      : files_(std::move(files)), runs_(runs), key_(key), at_(at) {}
+
+  absl::StatusOr<std::optional<std::string_view>> Run() override {
+    std::optional<std::string_view> value;
+    WEIR_TRY(FindInRuns(runs_, key_, Hash(key_), at_, reader_, value));
+    return value;
+  }
+
+ private:
+  const std::shared_ptr<const FileSet> files_;
+  std::span<const RunPtr> runs_;
+  const std::string key_;
+  const Position at_;
+  BlockReader reader_{Access::kBlocking};
+};
+
+class LsmTree final : public Tree {
+ public:
+  LsmTree(Folder& folder, std::shared_ptr<const FileSet> files, uint64_t seed)
+      : folder_(folder),
+        seed_(seed),
+        layout_(NewTieredLayout(folder, seed)),
+        memtables_(folder.chores, seed),
+        retention_(files->retention) {
+    SetFiles(std::move(files));
+    if (!files_->runs.empty()) last_rank_ = files_->runs.front()->rank();
+  }
+
+  void Insert(std::string_view key, std::optional<std::string_view> value, Position version,
+              const pool::Block& block) override {
+    memtables_.Insert({key, value, version}, block);
+    last_version_ = version;
+  }
+
+  bool Readable(Position at) const override { return Allows(retention_, at); }
+
+  void Retain(const Retention& retention) override {
+    Retention narrowed = Intersect(retention_, retention);
+    if (due_ && (narrowed.floor >= due_->floor_limit || narrowed.pins != retention_.pins)) {
+      due_.reset();
+    }
+    retention_ = std::move(narrowed);
+  }
+
+  Lookup Get(std::string_view key, Position at) override {
+    quiet_flush_count_ = 0;
+    const uint64_t hash = Hash(key);
+    if (const Entry* entry = memtables_.Find(key, hash, at)) return {entry->value()};
+    Lookup lookup;
+    std::span<const RunPtr> runs = files_->runs;
+    if (!FindInRuns(runs, key, hash, at, reader_, lookup.value).ok()) {
+      lookup.cold = std::make_unique<RunsLookup>(files_, runs, key, at);
+    }
+    return lookup;
+  }
+
+  std::unique_ptr<PageReader> Scan(const PageQuery& query) override {
+    quiet_flush_count_ = 0;
+    ScanInputs inputs{.files = files_, .dead_count = scanned_dead_count_};
+    const std::vector<MemtablePtr>& sealed = memtables_.sealed();
+    inputs.memtables.reserve(sealed.size() + 1);
+    if (const auto& active = memtables_.active())
+      inputs.memtables.push_back({active, active->count()});
+    for (auto memtable = sealed.rbegin(); memtable != sealed.rend(); ++memtable) {
+      inputs.memtables.push_back({*memtable, (*memtable)->count()});
+    }
+    PageQuery fixed{query.interval.Intersect(files_->bounds), query.reverse,
+                    std::min(query.at, last_version_), query.row_count_max, query.bytes_max};
+    return NewPageReader(std::move(inputs), std::move(fixed));
+  }
+
+  void Seal() override { memtables_.Seal(); }
+
+  std::unique_ptr<Job> PlanFlush() override {
+    if (memtables_.sealed().empty()) return nullptr;
+    auto job = layout_->PlanFlush(View(), memtables_.sealed());
+    ++quiet_flush_count_;
+    return job;
+  }
+
+  std::unique_ptr<Job> PlanMerge() override {
+    if (Due().urgency == 0) return nullptr;
+    return layout_->PlanMerge(View(), Due());
+  }
+
+  void Install(std::unique_ptr<Job> job) override {
+    Change change = static_cast<RunJob&>(*job).TakeChange();
+    auto files = std::make_shared<FileSet>(*files_);
+    files->retention = Intersect(files->retention, change.retention);
+    if (change.flushed_count > 0) {
+      memtables_.Drop(change.flushed_count);
+      files->Add(++last_rank_, std::move(change.files));
+    } else {
+      if (files->runs.empty() || files->runs.back()->rank() >= change.rank_min) {
+        *scanned_dead_count_ = 0;
+      }
+      std::erase_if(files->runs, [&](const RunPtr& run) {
+        return run->rank() >= change.rank_min && run->rank() <= change.rank_max;
+      });
+      files->Add(change.rank_max, std::move(change.files));
+    }
+    SetFiles(std::move(files));
+  }
+
+  std::unique_ptr<Tree> Split(std::string_view key) override {
+    const Bounds& bounds = files_->bounds;
+    WEIR_CHECK(key > bounds.start && bounds.Contains(key));
+    auto upper = std::make_unique<LsmTree>(folder_, Narrowed({std::string(key), bounds.end}),
+                                           Hash(key, seed_));
+    upper->retention_ = retention_;
+    upper->last_version_ = last_version_;
+    upper->quiet_flush_count_ = quiet_flush_count_;
+    memtables_.ShareWith(upper->memtables_);
+    SetFiles(Narrowed({bounds.start, std::string(key)}));
+    return upper;
+  }
+
+  std::shared_ptr<const FileSet> Files() const override { return files_; }
+
+  TreeStats Stats() const override {
+    return {.active_bytes = memtables_.active() ? memtables_.active()->bytes() : 0,
+            .sealed_bytes = memtables_.sealed_bytes(),
+            .sealed_count = memtables_.sealed().size(),
+            .file_bytes = file_bytes_,
+            .run_count = files_->runs.size(),
+            .debt_bytes = Due().bytes,
+            .merge_urgency = Due().urgency,
+            .runs_full = files_->runs.size() >= folder_.options.run_count_max};
+  }
+
+  std::string MiddleKey() override { return FindMiddleKey(*files_, memtables_); }
+
+ private:
+  // A tree that nobody has read for this many flushes no longer competes for memory.
+  static constexpr size_t kQuietFlushCount = 2;
+
+  Layout::View View() const {
+    using enum FileCache::Demand;
+    return {*files_, retention_, *scanned_dead_count_,
+            quiet_flush_count_ < kQuietFlushCount ? kWanted : kSpare};
+  }
+
+  const Layout::Due& Due() const {
+    if (!due_ || assessed_dead_count_ != *scanned_dead_count_) {
+      const Layout::View view = View();
+      assessed_dead_count_ = view.scanned_dead_count;
+      due_ = layout_->Assess(view);
+    }
+    return *due_;
+  }
+
+  std::shared_ptr<const FileSet> Narrowed(Bounds bounds) const {
+    auto files = std::make_shared<FileSet>(FileSet{std::move(bounds), files_->retention});
+    for (const RunPtr& run : files_->runs) files->Add(run->rank(), run->files());
+    return files;
+  }
+
+  void SetFiles(std::shared_ptr<const FileSet> files) {
+    reader_.Release();
+    files_ = std::move(files);
+    due_.reset();
+    file_bytes_ = 0;
+    for (const RunPtr& run : files_->runs) {
+      for (const FilePtr& file : run->files()) {
+        file_bytes_ += BytesInside(*file, files_->bounds);
+        last_version_ = std::max(last_version_, file->stats().version_max);
+      }
+    }
+  }
+
+  Folder& folder_;
+  const uint64_t seed_;
+  const std::unique_ptr<Layout> layout_;
+  Memtables memtables_;
+  std::shared_ptr<const FileSet> files_;
+  BlockReader reader_{Access::kResident};  // Pins the last value found in `files_`.
+  Retention retention_;
+  Position last_version_ = 0;
+  uint64_t last_rank_ = 0;
+  uint64_t file_bytes_ = 0;
+  size_t quiet_flush_count_ = kQuietFlushCount;
+  const std::shared_ptr<std::atomic<uint64_t>> scanned_dead_count_ =
+      std::make_shared<std::atomic<uint64_t>>(0);
+  mutable std::optional<Layout::Due> due_;
+  mutable uint64_t assessed_dead_count_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Tree> NewLsmTree(Folder& folder, std::shared_ptr<const FileSet> files,
+                                 uint64_t seed) {
+  return std::make_unique<LsmTree>(folder, std::move(files), seed);
+}
+
+}  // namespace weir::store

@@ -1,0 +1,36 @@
+#include "store/memtable.h"
+
+#include "store/memtable_order.h"
+
+namespace weir::store {
+
+Memtable::Memtable() : order_(std::make_unique<MemtableOrder>(*this)) {}
+Memtable::~Memtable() = default;
+
+Entry& Memtable::Append(const Record& record, const pool::Block& block) {
+  if (count_ % kSheetSize == 0) {
+    auto sheet = std::make_unique_for_overwrite<Sheet>();
+    if (count_ == 0) {
+      first_sheet_ = sheet.get();
+      prefix_ = record.key;
+    } else {
+      sheets_.back()->next = sheet.get();
+    }
+    sheets_.push_back(std::move(sheet));
+  }
+  if (blocks_.empty() || blocks_.back() != block) blocks_.push_back(block);
+  if (!record.key.starts_with(prefix_)) {
+    prefix_ = prefix_.substr(0, SharedPrefixSize(prefix_, record.key));
+  }
+  bytes_ += record.size();
+
+  Entry& entry = sheets_.back()->entries[count_++ % kSheetSize];
+  entry.key_data = record.key.data();
+  entry.key_size = record.key.size();
+  entry.value_data = record.value ? record.value->data() : nullptr;
+  entry.value_size = record.value ? record.value->size() : Entry::kTombstone;
+  entry.version = record.version;
+  return entry;
+}
+
+}  // namespace weir::store

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "pool/arena.h"
+#include "store/record.h"
+
+namespace weir::store {
+
+// Points at a record in a log block.
+struct Entry {
+  static constexpr uint32_t kTombstone = UINT32_MAX;
+
+  std::string_view key() const { return {key_data, key_size}; }
+  std::optional<std::string_view> value() const {
+    if (value_size == kTombstone) return std::nullopt;
+    return std::string_view(value_data, value_size);
+  }
+  Record record() const { return {key(), value(), version}; }
+
+  const char* key_data;
+  const char* value_data;
+  Position version;
+  uint32_t key_size;
+  uint32_t value_size;
+  // Only the MemtableIndex uses these, and it sets them later than the rest.
+  uint32_t previous;
+  uint32_t skip;
+};
+
+inline constexpr size_t kSheetSize = 128;
+
+struct Sheet {
+  std::array<Entry, kSheetSize> entries;
+  Sheet* next;
+};
+
+class MemtableOrder;
+
+// Entries in the order of their arrival, and the log blocks that they point into. Entries never
+// move or change, so other threads may follow the sheets up to a count() that they were given.
+class Memtable {
+ public:
+  Memtable();
+  ~Memtable();
+
+  Entry& Append(const Record& record, const pool::Block& block);
+
+  size_t count() const { return count_; }
+  uint64_t bytes() const { return bytes_; }
+  // How many leading bytes all keys share.
+  size_t prefix_size() const { return prefix_.size(); }
+  // Requires an entry.
+  const Sheet& first_sheet() const { return *first_sheet_; }
+  MemtableOrder& order() const { return *order_; }
+
+ private:
+  std::vector<std::unique_ptr<Sheet>> sheets_;
+  const Sheet* first_sheet_ = nullptr;
+  std::vector<pool::Block> blocks_;
+  size_t count_ = 0;
+  uint64_t bytes_ = 0;
+  std::string_view prefix_;
+  const std::unique_ptr<MemtableOrder> order_;
+};
+
+using MemtablePtr = std::shared_ptr<const Memtable>;
+
+}  // namespace weir::store

@@ -1,0 +1,54 @@
+#include "store/memtable_index.h"
+
+namespace weir::store {
+
+void MemtableIndex::Add(const std::shared_ptr<Memtable>& memtable, Entry& entry, uint64_t hash) {
+  if (memtables_.empty() || memtables_.back() != memtable) {
+    memtables_.push_back(memtable);
+    window_.end = window_.first + sheets_.size() * kSheetSize;
+  }
+  if (window_.end % kSheetSize == 0) sheets_.push_back({&entry, 0});
+  ++sheets_.back().used;
+
+  if (pending_count_ == kPendingMax) Settle();
+  const uint32_t tag = TagOf(hash);
+  slots_.Prefetch(tag);
+  pending_[pending_count_++] = {&entry, tag, window_.end++};
+}
+
+void MemtableIndex::Settle() {
+  for (const auto& [entry, tag, number] : std::span(pending_).first(pending_count_)) {
+    const uint32_t previous = slots_.Exchange(tag, number, window_);
+    const bool same_era = previous / kEraSize == number / kEraSize && Precedes(previous, number);
+    entry->previous = previous;
+    entry->skip = same_era ? At(previous).skip : previous;
+  }
+  pending_count_ = 0;
+}
+
+// A slot that was left alone while the numbers wrapped around leads into another key's chain.
+// That costs a detour, since keys are compared.
+const Entry* MemtableIndex::Find(std::string_view key, uint64_t hash, Position at) const {
+  const uint32_t* newest = slots_.Find(TagOf(hash));
+  if (newest == nullptr || !Names(*newest)) return nullptr;
+  for (uint32_t number = *newest;;) {
+    const Entry& entry = At(number);
+    if (entry.version <= at && entry.key() == key) return &entry;
+    const bool skips =
+        entry.version > at && Precedes(entry.skip, number) && At(entry.skip).version > at;
+    const uint32_t next = skips ? entry.skip : entry.previous;
+    if (!Precedes(next, number)) return nullptr;
+    number = next;
+  }
+}
+
+void MemtableIndex::DropOldest() {
+  Settle();
+  const size_t sheet_count = (memtables_.front()->count() + kSheetSize - 1) / kSheetSize;
+  sheets_.erase(sheets_.begin(), sheets_.begin() + sheet_count);
+  window_.first += sheet_count * kSheetSize;
+  if (sheets_.empty()) window_.end = window_.first;
+  memtables_.pop_front();
+}
+
+}  // namespace weir::store

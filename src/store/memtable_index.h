@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+
+#include "store/memtable.h"
+#include "store/slot_directory.h"
+
+namespace weir::store {
+
+// One hash index over a series of memtables. It numbers their entries, maps a key's hash to the
+// newest, and chains each to the one before it with that hash. Dropping the oldest memtable only
+// moves the window of numbers that count.
+class MemtableIndex {
+ public:
+  // The seed keeps keys that collide in one tree from colliding in all.
+  explicit MemtableIndex(uint64_t seed) : multiplier_((seed * 0x9e3779b97f4a7c15) | 1) {}
+
+  // For each entry, just after it was appended to the memtable, which is the newest.
+  void Add(const std::shared_ptr<Memtable>& memtable, Entry& entry, uint64_t hash);
+  // Add() only starts to fetch the slot. This completes all earlier calls, as Find() requires.
+  void Settle();
+
+  // The key's newest entry up to `at`, or null.
+  const Entry* Find(std::string_view key, uint64_t hash, Position at) const;
+
+  void DropOldest();
+
+  // Visits one in `stride` of the entries.
+  template <class Visit>
+  void Sample(size_t stride, Visit visit) const {
+    const uint32_t span = window_.end - window_.first;
+    for (uint32_t offset = 0; offset < span; offset += stride) {
+      // A memtable's last sheet is only partly used.
+      if (offset % kSheetSize < sheets_[offset / kSheetSize].used)
+        visit(At(window_.first + offset));
+    }
+  }
+
+  // Oldest first.
+  const std::deque<std::shared_ptr<Memtable>>& memtables() const { return memtables_; }
+  size_t entry_count() const { return window_.end - window_.first; }
+  size_t capacity() const { return slots_.capacity(); }
+
+ private:
+  static constexpr size_t kPendingMax = 16;
+  // An entry's skip leads to the newest entry of its chain in an earlier era, so a read at an old
+  // position passes a hot key's versions an era at a time.
+  static constexpr uint32_t kEraSize = 2048;
+
+  struct Pending {
+    Entry* entry;
+    uint32_t tag;
+    uint32_t number;
+  };
+  struct SheetRef {
+    const Entry* entries;
+    size_t used;
+  };
+
+  uint32_t TagOf(uint64_t hash) const { return std::max<uint32_t>((hash * multiplier_) >> 32, 1); }
+  const Entry& At(uint32_t number) const {
+    return sheets_[(number - window_.first) / kSheetSize].entries[number % kSheetSize];
+  }
+  bool Names(uint32_t number) const {
+    return window_.Contains(number) &&
+           number % kSheetSize < sheets_[(number - window_.first) / kSheetSize].used;
+  }
+  // Links point to older entries. One that does not ends the chain.
+  bool Precedes(uint32_t link, uint32_t number) const {
+    return Window{window_.first, number}.Contains(link) && Names(link);
+  }
+
+  const uint64_t multiplier_;
+  std::deque<std::shared_ptr<Memtable>> memtables_;
+  std::deque<SheetRef> sheets_;
+  Window window_;
+  SlotDirectory slots_;
+  std::array<Pending, kPendingMax> pending_;
+  size_t pending_count_ = 0;
+};
+
+}  // namespace weir::store

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <mutex>
+
+#include "base/keys.h"
+#include "store/memtable.h"
+
+namespace weir::store {
+
+// A memtable's entries in key order. Only scans build it, each adding what has arrived since the
+// last, so a replica that serves no scans pays nothing. The tree's own calls never take its lock.
+class MemtableOrder {
+ public:
+  // A key, with its newest entry up to the position that is read, if it has one.
+  struct Item {
+    std::string_view key;
+    const Entry* visible;
+  };
+
+  explicit MemtableOrder(const Memtable& memtable) : memtable_(memtable) {}
+
+  // All other calls require it.
+  std::mutex& mutex() { return mutex_; }
+
+  size_t count() const { return count_; }
+  // Takes in the memtable's entries up to this count.
+  void Extend(size_t count);
+
+  // Appends up to `count_max` of the interval's keys from one end, leaving out `after` and those
+  // before it in that direction.
+  void Collect(const Bounds& interval, bool reverse, std::optional<std::string_view> after,
+               Position at, size_t count_max, std::vector<Item>& items) const;
+
+ private:
+  // Holds 16 bytes of the key from after `prefix_`, so that few comparisons touch the log.
+  struct Ref {
+    uint64_t high;
+    uint64_t low;
+    const Entry* entry;
+  };
+  // Oldest version first; the set keeps equal ones in the order of their arrival.
+  struct Less {
+    bool operator()(const Ref& a, const Ref& b) const {
+      if (a.high != b.high) return a.high < b.high;
+      if (a.low != b.low) return a.low < b.low;
+      const int order = a.entry->key().compare(b.entry->key());
+      return order != 0 ? order < 0 : a.entry->version < b.entry->version;
+    }
+  };
+  using Set = absl::btree_multiset<Ref, Less>;
+  using Iterator = Set::const_iterator;
+
+  static bool SameKey(const Ref& a, const Ref& b) {
+    return a.high == b.high && a.low == b.low && a.entry->key() == b.entry->key();
+  }
+
+  void ChoosePrefix();
+  Ref RefTo(const Entry& entry) const;
+  Iterator Before(std::string_view key) const;
+  Iterator After(std::string_view key, Position version) const;
+  Item Choose(Iterator begin, Iterator end, Position at) const;
+
+  const Memtable& memtable_;
+  std::mutex mutex_;
+  Set set_;
+  std::string_view prefix_;
+  const Sheet* sheet_ = nullptr;  // Of the last entry taken in.
+  size_t count_ = 0;
+};
+
+}  // namespace weir::store

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "store/chores.h"
+#include "store/memtable_index.h"
+
+namespace weir::store {
+
+// A tree's unflushed memtables. Normally one index covers them all. A split freezes the index and
+// gives it to both trees, each of which starts another.
+class Memtables {
+ public:
+  Memtables(Chores& chores, uint64_t seed) : chores_(chores), seed_(seed) {}
+
+  void Insert(const Record& record, const pool::Block& block);
+  const Entry* Find(std::string_view key, uint64_t hash, Position at);
+
+  void Seal();
+  // Drops the oldest sealed memtables.
+  void Drop(size_t count);
+  // Seals, and gives `other`, which is empty, the same memtables.
+  void ShareWith(Memtables& other);
+
+  // Visits some of the entries, with how many each stands for.
+  void Sample(absl::FunctionRef<void(const Entry&, size_t)> visit) const;
+
+  // Oldest first.
+  const std::vector<MemtablePtr>& sealed() const { return sealed_; }
+  // Null if it would be empty.
+  const std::shared_ptr<Memtable>& active() const { return active_; }
+  uint64_t sealed_bytes() const { return sealed_bytes_; }
+
+ private:
+  struct Frozen {
+    std::shared_ptr<const MemtableIndex> index;
+    size_t unflushed_count;  // Finding an entry that is also in a file does no harm.
+  };
+
+  Chores& chores_;
+  const uint64_t seed_;
+  std::vector<MemtablePtr> sealed_;
+  uint64_t sealed_bytes_ = 0;
+  std::shared_ptr<Memtable> active_;
+  std::vector<Frozen> frozen_;  // Oldest first.
+  std::shared_ptr<MemtableIndex> index_;
+};
+
+}  // namespace weir::store

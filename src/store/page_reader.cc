@@ -1,0 +1,164 @@
+#include "store/page_reader.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/check.h"
+#include "base/hash.h"
+#include "store/heap.h"
+#include "store/key_walk.h"
+
+namespace weir::store {
+namespace {
+
+// Memtable entries that ReadIfResident() may put in order: about half a millisecond.
+constexpr size_t kSortBudget = 2048;
+// What passing an entry counts as beyond its key, so that short dead keys end a page too.
+constexpr size_t kPassedSize = 32;
+constexpr uint64_t kDeadCountIgnored = 64;
+
+// The hash of the group that all keys of the interval are in, if they are.
+std::optional<uint64_t> SoleGroup(const Bounds& interval) {
+  const std::string_view start = interval.start;
+  const std::string_view end = interval.end;
+  if (start.find('}', start.find('{')) == std::string_view::npos) return std::nullopt;
+  const std::string_view group = GroupOf(start);
+  const bool ends_after_group = end.size() == group.size() && end.back() == '}' + 1 &&
+                                end.starts_with(group.substr(0, group.size() - 1));
+  return end.starts_with(group) || ends_after_group ? std::optional(Hash(group)) : std::nullopt;
+}
+
+// The run's files that overlap the interval.
+std::span<const FilePtr> FilesIn(const Run& run, const Bounds& interval) {
+  const auto first = std::ranges::partition_point(
+      run.files(), [&](const FilePtr& file) { return file->last_key() < interval.start; });
+  return {first, std::partition_point(first, run.files().end(), [&](const FilePtr& file) {
+            return interval.end.empty() || file->first_key() < interval.end;
+          })};
+}
+
+// One attempt at a page.
+class PageBuilder {
+ public:
+  PageBuilder(const ScanInputs& inputs, const PageQuery& query, Access access)
+      : inputs_(inputs), query_(query), access_(access) {}
+
+  absl::StatusOr<Page> Build() {
+    WEIR_TRY(StartWalks());
+    while (!heap_.empty()) {
+      WEIR_TRY(TakeKey());
+      if (row_count_ >= query_.row_count_max || bytes_ >= query_.bytes_max) break;
+    }
+    if (!heap_.empty()) {
+      page_.rest = query_.reverse ? Bounds{query_.interval.start, key_}
+                                  : Bounds{std::string(heap_.front().key), query_.interval.end};
+    }
+    if (dead_count_ > kDeadCountIgnored + row_count_) *inputs_.dead_count += dead_count_;
+    return std::move(page_);
+  }
+
+ private:
+  struct Head {
+    std::string_view key;
+    size_t age;  // Its walk's index.
+  };
+
+  auto Order() const {
+    return [reverse = query_.reverse](const Head& a, const Head& b) {
+      const int order = a.key.compare(b.key);
+      return order != 0 ? (order < 0) != reverse : a.age < b.age;
+    };
+  }
+
+  absl::Status StartWalks() {
+    for (const auto& [memtable, count] : inputs_.memtables) {
+      walks_.push_back(WalkMemtable(*memtable, count, query_, access_, sort_budget_));
+    }
+    const std::optional<uint64_t> group = SoleGroup(query_.interval);
+    absl::InlinedVector<std::span<const FilePtr>, 32> runs;
+    for (const RunPtr& run : inputs_.files->runs) {
+      const std::span<const FilePtr> files = FilesIn(*run, query_.interval);
+      if (files.empty()) continue;
+      if (group) files.front()->filter().Prefetch(*group);
+      runs.push_back(files);
+    }
+    for (const std::span<const FilePtr> files : runs) {
+      if (group && files.size() == 1 && !files.front()->filter().MayContain(*group)) continue;
+      walks_.push_back(WalkFiles(files, query_, access_));
+    }
+    for (size_t age = 0; age < walks_.size(); ++age) {
+      WEIR_TRY(walks_[age]->Advance({}));
+      if (walks_[age]->key()) heap_.push_back({*walks_[age]->key(), age});
+    }
+    std::ranges::sort(heap_, Order());
+    return absl::OkStatus();
+  }
+
+  // Moves every walk past the next key, and adds its row if it has one.
+  absl::Status TakeKey() {
+    key_ = heap_.front().key;
+    const bool in_memtable = heap_.front().age < inputs_.memtables.size();
+    std::optional<Record> found;
+    do {
+      KeyWalk& walk = *walks_[heap_.front().age];
+      if (!found) WEIR_TRY(walk.Resolve(key_, found));
+      if (found && found->value) {
+        Encode(page_.rows, key_, *found->value);
+        ++row_count_;
+        bytes_ += key_.size() + found->value->size();
+        found->value.reset();
+      } else {
+        bytes_ += key_.size() + kPassedSize;
+        if (!in_memtable) ++dead_count_;
+      }
+      WEIR_TRY(walk.Advance(key_));
+      if (walk.key()) {
+        heap_.front().key = *walk.key();
+      } else {
+        heap_.front() = heap_.back();
+        heap_.pop_back();
+      }
+      SiftDown(std::span(heap_), Order());
+    } while (!heap_.empty() && heap_.front().key == key_);
+    return absl::OkStatus();
+  }
+
+  const ScanInputs& inputs_;
+  const PageQuery& query_;
+  const Access access_;
+  size_t sort_budget_ = kSortBudget;
+  absl::InlinedVector<std::unique_ptr<KeyWalk>, 16> walks_;  // Newest first.
+  absl::InlinedVector<Head, 16> heap_;
+  std::string key_;
+  Page page_;
+  uint64_t row_count_ = 0;
+  uint64_t dead_count_ = 0;
+  size_t bytes_ = 0;
+};
+
+class TreePageReader final : public PageReader {
+ public:
+  TreePageReader(ScanInputs inputs, PageQuery query)
+      : inputs_(std::move(inputs)), query_(std::move(query)) {}
+
+  std::optional<Page> ReadIfResident() override {
+    absl::StatusOr<Page> page = PageBuilder(inputs_, query_, Access::kResident).Build();
+    if (!page.ok()) return std::nullopt;
+    return *std::move(page);
+  }
+
+  absl::StatusOr<Page> Read() override {
+    return PageBuilder(inputs_, query_, Access::kBlocking).Build();
+  }
+
+ private:
+  const ScanInputs inputs_;
+  const PageQuery query_;
+};
+
+}  // namespace
+
+std::unique_ptr<PageReader> NewPageReader(ScanInputs inputs, PageQuery query) {
+  return std::make_unique<TreePageReader>(std::move(inputs), std::move(query));
+}
+
+}  // namespace weir::store

@@ -1,0 +1,147 @@
+#include "store/run_job.h"
+
+#include "base/check.h"
+#include "base/counter.h"
+#include "store/heap.h"
+
+namespace weir::store {
+namespace {
+
+Counter flushes("weir_store_flushes_total", "Flushes finished.");
+Counter flush_written("weir_store_flush_written_bytes_total", "Bytes that flushes wrote.");
+Counter merges("weir_store_merges_total", "Merges finished.");
+Counter merge_written("weir_store_merge_written_bytes_total", "Bytes that merges wrote.");
+Counter merge_read("weir_store_merge_read_bytes_total", "Bytes that merges read from the disk.");
+Counter merge_moved("weir_store_merge_moved_bytes_total", "Bytes that merges did not rewrite.");
+
+}  // namespace
+
+class RunJob::Work {
+ public:
+  Work(Folder& folder, Bounds bounds, RunWriter::Setting setting)
+      : bounds(std::move(bounds)), writer(folder, std::move(setting)) {}
+
+  // Takes in about `budget` bytes of records.
+  absl::Status Run(size_t budget) {
+    while (budget > 0 && !stretches.empty()) {
+      Stretch& stretch = stretches.front();
+      if (started_count_ < stretch.sources.size()) {
+        WEIR_TRY(Start(*stretch.sources[started_count_], budget));
+      } else if (!heap_.empty()) {
+        WEIR_TRY(Merge(budget));
+      } else {
+        WEIR_TRY(EndStretch());
+      }
+    }
+    return stretches.empty() ? writer.Cut() : absl::OkStatus();
+  }
+
+  uint64_t read_bytes() const {
+    uint64_t bytes = ended_read_bytes_;
+    if (stretches.empty()) return bytes;
+    for (const auto& source : stretches.front().sources) bytes += source->disk_bytes();
+    return bytes;
+  }
+
+  const Bounds bounds;
+  std::deque<Stretch> stretches;
+  RunWriter writer;
+
+ private:
+  struct Head {
+    std::string_view key;
+    size_t age;
+    Source* source;
+
+    bool operator<(const Head& other) const {
+      const int order = key.compare(other.key);
+      return order != 0 ? order < 0 : age < other.age;
+    }
+  };
+
+  // Starting sorts a memtable or reads a chunk, so it takes a good part of a step.
+  absl::Status Start(Source& source, size_t& budget) {
+    budget /= 2;
+    WEIR_TRY(source.Advance());
+    if (source.record()) {
+      const Head head{source.record()->key, started_count_, &source};
+      heap_.insert(std::upper_bound(heap_.begin(), heap_.end(), head), head);
+    }
+    ++started_count_;
+    return absl::OkStatus();
+  }
+
+  absl::Status Merge(size_t& budget) {
+    while (budget > 0 && !heap_.empty()) {
+      Source& source = *heap_.front().source;
+      budget -= std::min(budget, BlockBuilder::UsualSize(*source.record()));
+      WEIR_TRY(writer.Add(*source.record()));
+      WEIR_TRY(source.Advance());
+      if (source.record()) {
+        heap_.front().key = source.record()->key;
+      } else {
+        heap_.front() = heap_.back();
+        heap_.pop_back();
+      }
+      SiftDown(std::span(heap_), std::less<>());
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status EndStretch() {
+    if (FilePtr& moved = stretches.front().moved) {
+      WEIR_TRY(writer.Cut());
+      merge_moved.Add(moved->ref().size());
+      writer.Adopt(std::move(moved));
+    }
+    ended_read_bytes_ = read_bytes();
+    stretches.pop_front();
+    started_count_ = 0;
+    return absl::OkStatus();
+  }
+
+  std::vector<Head> heap_;
+  size_t started_count_ = 0;
+  uint64_t ended_read_bytes_ = 0;
+};
+
+RunJob::RunJob(Folder& folder, Bounds bounds, RunWriter::Setting setting, Change change)
+    : folder_(folder), change_(std::move(change)) {
+  change_.retention = setting.retention;
+  work_ = std::make_unique<Work>(folder, std::move(bounds), std::move(setting));
+}
+
+RunJob::~RunJob() {
+  if (work_) folder_.chores.Dispose(std::move(work_));
+}
+
+const Bounds& RunJob::bounds() const { return work_->bounds; }
+
+void RunJob::Add(Stretch stretch) { work_->stretches.push_back(std::move(stretch)); }
+
+absl::StatusOr<Job::Progress> RunJob::Step() {
+  if (done_) return Progress{.done = true};
+  const uint64_t read_before = work_->read_bytes();
+  const uint64_t written_before = work_->writer.disk_bytes();
+  WEIR_TRY(work_->Run(std::clamp(folder_.options.file_size, kKiB, kChunkSize)));
+  const uint64_t read = work_->read_bytes() - read_before;
+  const uint64_t written = work_->writer.disk_bytes() - written_before;
+
+  const bool flush = change_.flushed_count > 0;
+  (flush ? flush_written : merge_written).Add(written);
+  merge_read.Add(read);
+  if (work_->stretches.empty()) {
+    (flush ? flushes : merges).Add();
+    change_.files = std::move(work_->writer.files());
+    work_ = nullptr;
+    done_ = true;
+  }
+  return Progress{read + written, done_};
+}
+
+Change RunJob::TakeChange() {
+  WEIR_CHECK(done_);
+  return std::move(change_);
+}
+
+}  // namespace weir::store

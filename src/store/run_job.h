@@ -1,0 +1,48 @@
+#pragma once
+
+#include "store/run_writer.h"
+#include "store/sources.h"
+
+namespace weir::store {
+
+// A stretch of the output's keys: sources to merge, newest first, and then a file to take over.
+struct Stretch {
+  std::vector<std::unique_ptr<Source>> sources;
+  FilePtr moved;
+};
+
+// What a finished job does to its tree.
+struct Change {
+  size_t flushed_count = 0;  // The oldest sealed memtables go. 0 for a merge.
+  // For a merge, the runs with these ranks go, and the output takes the highest.
+  uint64_t rank_min = 0;
+  uint64_t rank_max = 0;
+  Retention retention;
+  std::vector<FilePtr> files;
+};
+
+// Writes one run. The work is destroyed in the background, wherever the job is dropped.
+class RunJob final : public Job {
+ public:
+  RunJob(Folder& folder, Bounds bounds, RunWriter::Setting setting, Change change);
+  ~RunJob() override;
+
+  // For the sources; they last as long as the job.
+  const Bounds& bounds() const;
+  // In key order, before the first step.
+  void Add(Stretch stretch);
+
+  absl::StatusOr<Progress> Step() override;
+  // Requires a finished job.
+  Change TakeChange();
+
+ private:
+  class Work;
+
+  Folder& folder_;
+  std::unique_ptr<Work> work_;
+  Change change_;
+  bool done_ = false;
+};
+
+}  // namespace weir::store

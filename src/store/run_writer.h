@@ -1,0 +1,58 @@
+#pragma once
+
+#include "store/file_set.h"
+#include "store/file_writer.h"
+
+namespace weir::store {
+
+// Turns records into the files of one run, leaving out those that no allowed read can see. All
+// calls block.
+//
+// A tombstone is left out if no older version is kept here and no older run may hold the key. That
+// stays true whatever happens meanwhile: flushes add only newer runs, and merges and splits never
+// add keys.
+class RunWriter {
+ public:
+  struct Setting {
+    Retention retention;
+    std::vector<RunPtr> older_runs;
+    uint64_t seed = 0;
+    FileCache::Demand demand = FileCache::Demand::kSpare;
+  };
+
+  RunWriter(Folder& folder, Setting setting) : folder_(folder), setting_(std::move(setting)) {}
+
+  // Records come in order; of equal versions, the one that counts comes first.
+  absl::Status Add(const Record& record);
+  // Ends the file that is being written, if any.
+  absl::Status Cut();
+  // Takes a whole file as it is. Requires a Cut().
+  void Adopt(FilePtr file) { files_.push_back(std::move(file)); }
+
+  // Complete after a Cut().
+  std::vector<FilePtr>& files() { return files_; }
+  uint64_t disk_bytes() const { return finished_bytes_ + (file_ ? file_->disk_bytes() : 0); }
+
+ private:
+  bool Visible(Position version) const;
+  absl::Status EndKey();
+  absl::Status Write(const Record& record);
+  absl::Status EndFile();
+  const SortedFile* FindOlder() const;
+  void CountShadowed(const SortedFile& older, uint64_t weight);
+
+  Folder& folder_;
+  const Setting setting_;
+  std::vector<FilePtr> files_;
+  std::optional<FileWriter> file_;
+  uint64_t finished_bytes_ = 0;
+
+  bool in_key_ = false;
+  std::string key_;
+  uint64_t hash_ = 0;
+  Position newer_ = 0;                 // The version before the record in hand.
+  bool written_ = false;               // Whether any version of the key has been.
+  std::optional<Position> tombstone_;  // Held back until it is known what lies under it.
+};
+
+}  // namespace weir::store

@@ -1,0 +1,176 @@
+#include "store/sorted_file.h"
+
+#include <fmt/core.h>
+
+#include "base/check.h"
+#include "base/counter.h"
+#include "base/hash.h"
+
+namespace weir::store {
+namespace {
+
+Counter loaded_bytes("weir_store_cache_loaded_bytes_total",
+                     "Bytes of files brought into memory because they were being read.");
+Counter damaged_blocks("weir_store_damaged_blocks_total", "Blocks that failed their checksum.");
+
+constexpr size_t kLoadingCountMax = 4;
+// Loading a chunk moves as many bytes as some hundred cold lookups. So only one in this many may
+// displace data that is being read, and it is most likely one for a popular chunk.
+constexpr uint64_t kColdReadsPerDisplacement = 512;
+
+}  // namespace
+
+absl::StatusOr<FilePtr> SortedFile::Open(std::unique_ptr<StoredFile>& stored, const FileRef& ref) {
+  WEIR_TRY(stored->CheckSize());
+  io::SectorBuffer meta(ref.meta_size);
+  WEIR_TRY(stored->Read(ref.data_size, meta.span()));
+  if (Hash(meta.view()) != ref.meta_checksum)
+    return stored->Damaged("its index fails its checksum");
+  return Parse(stored, ref, meta.view());
+}
+
+absl::StatusOr<FilePtr> SortedFile::Parse(std::unique_ptr<StoredFile>& stored, const FileRef& ref,
+                                          std::string_view meta_bytes) {
+  FileMeta meta;
+  if (Reader{meta_bytes}(meta.format) && meta.format != kFileFormat) {
+    return absl::UnimplementedError(fmt::format("A sorted file has format {}", meta.format));
+  }
+  if (!Reader{meta_bytes}(meta) || meta.first_key > meta.last_key || meta.filter.empty() ||
+      meta.filter.size() % kCacheLineSize != 0) {
+    return stored->Damaged("its metadata is malformed");
+  }
+  auto file = std::make_unique<SortedFile>(meta);
+  file->ref_ = ref;
+  file->ref_.id = stored->id();
+  if (!file->IndexBlocks(meta.blocks)) return stored->Damaged("its index is malformed");
+
+  Folder& folder = stored->folder();
+  folder.cache.Add(stored->id(), file->chunks_);
+  file->stored_ = std::move(stored);
+  return FilePtr(folder.chores.Share(std::move(file)));
+}
+
+SortedFile::SortedFile(const FileMeta& meta)
+    : filter_(meta.filter),
+      first_key_(meta.first_key),
+      last_key_(meta.last_key),
+      stats_(meta.stats),
+      salt_(meta.salt) {}
+
+SortedFile::~SortedFile() {
+  if (stored_) stored_->folder().cache.Remove(stored_->id());
+}
+
+bool SortedFile::IndexBlocks(std::string_view encoded) {
+  std::vector<BlockEntry> entries;
+  if (!DecodeEach<BlockEntry>(encoded, [&](const BlockEntry& one) { entries.push_back(one); }) ||
+      entries.empty() || entries.front().continues_below || !entries.back().ends_chunk ||
+      !std::ranges::is_sorted(entries, {}, &BlockEntry::separator)) {
+    return false;
+  }
+  const size_t chunk_count = std::ranges::count(entries, true, &BlockEntry::ends_chunk);
+  if (chunk_count > kChunkCountMax) return false;
+  chunks_ = std::vector<Chunk>(chunk_count);
+  places_.reserve(entries.size());
+
+  std::vector<std::string_view> separators;
+  size_t number = 0;
+  uint64_t offset = 0;
+  for (const BlockEntry& entry : entries) {
+    Chunk& chunk = chunks_[number];
+    if (entry.size == 0 || entry.size % kBlockAlignment != 0 || entry.size > kGiB ||
+        chunk.size >= kChunkSize) {
+      return false;
+    }
+    if (chunk.size == 0) {
+      chunk.offset = offset;
+      chunk.first_block = places_.size();
+    }
+    if (!places_.empty()) separators.push_back(entry.separator);
+    if (entry.continues_below) continuations_.push_back({places_.size(), *entry.continues_below});
+    places_.push_back(
+        {static_cast<uint16_t>(number), static_cast<uint16_t>(chunk.size / kBlockAlignment)});
+    chunk.size += entry.size;
+    chunk.end_block = places_.size();
+    offset += entry.size;
+    if (entry.ends_chunk) {
+      if (offset % io::kSectorSize != 0) return false;
+      ++number;
+    }
+  }
+  separators_ = KeyIndex(separators);
+  return offset == ref_.data_size;
+}
+
+size_t SortedFile::BlockFor(std::string_view key, Position at) const {
+  const size_t last = separators_.CountUpTo(key);
+  const auto end = std::ranges::upper_bound(continuations_, last, {}, &Continuation::block);
+  if (end == continuations_.begin() || std::prev(end)->block != last) return last;
+
+  // The blocks whose separator is this very key hold ever older versions of it.
+  const auto begin = std::ranges::upper_bound(continuations_.begin(), end, BlockBefore(key), {},
+                                              &Continuation::block);
+  const auto unneeded =
+      std::partition_point(begin, end, [at](const Continuation& one) { return one.below > at; });
+  return last - (end - unneeded);
+}
+
+std::string SortedFile::StartOf(size_t block) const {
+  return block == 0 ? first_key_ : separators_.Key(block - 1);
+}
+
+std::pair<size_t, size_t> SortedFile::BlocksIn(const Bounds& bounds) const {
+  const size_t first = bounds.start <= first_key_ ? 0 : BlockFor(bounds.start, kNewest);
+  const bool to_end = bounds.end.empty() || bounds.end > last_key_;
+  return {first, std::max(first + 1, to_end ? block_count() : BlockBefore(bounds.end) + 1)};
+}
+
+SortedFile::Extent SortedFile::ExtentOf(size_t block) const {
+  Chunk& chunk = chunks_[places_[block].chunk];
+  const size_t offset = places_[block].offset * kBlockAlignment;
+  const size_t end =
+      block + 1 == chunk.end_block ? chunk.size : places_[block + 1].offset * kBlockAlignment;
+  return {chunk, offset, end - offset};
+}
+
+absl::Status SortedFile::Verify(size_t block, std::string_view bytes) const {
+  const Extent extent = ExtentOf(block);
+  const uint64_t offset = extent.chunk.offset + extent.offset;
+  if (VerifyBlock(bytes, salt_ + offset)) return absl::OkStatus();
+  damaged_blocks.Add();
+  return stored_->Damaged(fmt::format("the block at byte {} fails its checksum", offset));
+}
+
+void SortedFile::Missed(Chunk& chunk) const {
+  Folder& folder = stored_->folder();
+  const auto demand = ++folder.cold_read_count % kColdReadsPerDisplacement == 0
+                          ? FileCache::Demand::kWanted
+                          : FileCache::Demand::kSpare;
+  if (folder.loading_count >= kLoadingCountMax || !chunk.Claim()) return;
+  pool::Block memory = folder.cache.Allocate(chunk.size, demand);
+  if (!memory) return chunk.Fill(nullptr, 0);
+  ++folder.loading_count;
+  folder.chores.Post([file = shared_from_this(), &chunk, memory = std::move(memory)]() mutable {
+    if (!file->Load(chunk, memory->data()).ok()) memory = nullptr;
+    chunk.Fill(std::move(memory), Chunk::kHeatMax);
+    --file->stored_->folder().loading_count;
+  });
+}
+
+absl::Status SortedFile::Load(const Chunk& chunk, char* into) const {
+  WEIR_TRY(stored_->Read(chunk.offset, {into, chunk.size}));
+  loaded_bytes.Add(chunk.size);
+  for (size_t block = chunk.first_block; block < chunk.end_block; ++block) {
+    const Extent extent = ExtentOf(block);
+    WEIR_TRY(Verify(block, {into + extent.offset, extent.size}));
+  }
+  return absl::OkStatus();
+}
+
+size_t SortedFile::index_bytes() const {
+  return sizeof *this + filter_.bytes().size() + separators_.memory_bytes() +
+         places_.capacity() * sizeof(Place) + continuations_.capacity() * sizeof(Continuation) +
+         chunks_.size() * sizeof(Chunk);
+}
+
+}  // namespace weir::store

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "store/memtable.h"
+#include "store/sorted_file.h"
+
+namespace weir::store {
+
+// All records of a job's input that lie inside some bounds, in order. Calls block.
+class Source {
+ public:
+  virtual ~Source() = default;
+
+  // To the first record at the first call, and from then on to the next.
+  virtual absl::Status Advance() = 0;
+  virtual uint64_t disk_bytes() const { return 0; }
+
+  // Null at the end. It lasts until the next Advance().
+  const Record* record() const { return record_; }
+
+ protected:
+  const Record* record_ = nullptr;
+};
+
+// The first Advance() sorts the memtable, which is sealed. The bounds must outlive the source.
+std::unique_ptr<Source> ReadMemtable(MemtablePtr memtable, const Bounds& bounds);
+// The files are in key order.
+std::unique_ptr<Source> ReadFiles(std::vector<FilePtr> files, const Bounds& bounds);
+
+}  // namespace weir::store
