@@ -26,6 +26,7 @@ constexpr size_t kTurnInputSizeMax = 1 * kMiB;
 
 // How long a client may read nothing while nothing else can be done for it.
 constexpr Duration kReaderPatience = 10s;
+constexpr Duration kFirstWatchDelay = 1ms;
 constexpr Duration kWatchPeriod = 250ms;
 
 Counter commands_total("weir_resp_commands_total", "Commands received over RESP.");
@@ -119,7 +120,7 @@ bool Connection::ShouldReadAhead() const {
   return AwaitsReader() && backlog_size_ < AllowanceOf(session_).backlog_size;
 }
 
-// Runs in a later turn than the one that asked for it, so after output has had a chance to leave.
+// Runs from a timer, so never in the turn that asked for it: other connections go first.
 void Connection::Review() {
   if (session_.quitting) {
     if (!pipeline_.empty()) return;
@@ -141,13 +142,15 @@ void Connection::Review() {
   if (AwaitsReader()) WatchReader();
 }
 
+// Polls, because a stream does not say when part of its output has left.
 void Connection::WatchReader() {
   const Instant now = shared_.loop.now();
   const size_t unsent_size = stream_->unsent();
-  if (std::exchange(watched_unsent_size_, unsent_size) != unsent_size ||
-      (!session_.quitting && ShouldReadAhead())) {
+  if (std::exchange(watched_unsent_size_, unsent_size) != unsent_size) {
     last_progress_ = now;
+    return review_timer_.After(kFirstWatchDelay);
   }
+  if (!session_.quitting && ShouldReadAhead()) last_progress_ = now;
   if (now - last_progress_ < kReaderPatience) return review_timer_.After(kWatchPeriod);
   stalled_total.Add();
   Close();

@@ -56,6 +56,17 @@ TEST(Connection, HoldsLittleForAMillionLargeGetsThatAreNeverRead) {
   EXPECT_EQ(rig.Ask(rig.Connect(), "PING\n"), "+PONG\r\n");
 }
 
+TEST(Connection, RefusesReadsButNotWritesOnceRepliesHaveOvershot) {
+  Rig rig;
+  rig.Send("RANGE a b\nSET k v\n");
+  constexpr size_t kWaitingSize = 321 * kMiB;
+  rig.peer.output.Reserve(kWaitingSize + kKiB);
+  rig.peer.output.Commit(kWaitingSize);
+  rig.store.AnswerAll();
+  EXPECT_EQ(rig.peer.output.view().substr(kWaitingSize),
+            "-BUSY too many replies are waiting to be read\r\n+OK\r\n");
+}
+
 TEST(Connection, TakesAWholePipelineBeforeAnyReplyIsRead) {
   Rig rig;
   const std::string value(500'000, 'v');
