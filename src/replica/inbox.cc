@@ -62,7 +62,9 @@ void Inbox::Drain(absl::FunctionRef<void(std::string_view, const pool::Block&)> 
 }
 
 void Inbox::Revoke() {
-  for (const Granted& segment : segments_) node_.regions->Revoke(segment.handle);
+  // Newest first, so that no WRITE can land after one before it has failed.
+  std::for_each(segments_.rbegin(), segments_.rend(),
+                [&](const Granted& segment) { node_.regions->Revoke(segment.handle); });
 }
 
 void Inbox::Clear() {
