@@ -1,0 +1,72 @@
+#include "log/range_state.h"
+
+#include <gtest/gtest.h>
+
+namespace weir::log {
+namespace {
+
+class RangeStateTest : public testing::Test {
+ protected:
+  template <class... Parts>
+  bool Append(Kind kind, const Parts&... parts) {
+    Buffer bytes;
+    bytes.Extend(Record::kHeaderSize);
+    Encode(bytes, parts...);
+    return state_.Apply(
+        Record::Seal(bytes, state_.range.id, state_.history.end, kind, {.commit = commit_}),
+        [&](const Mutation& change) {
+          changes_ += std::string(change.key) + "=" + std::string(change.value.value_or("-")) + " ";
+        },
+        [&](RangeState child) { child_ = std::move(child); });
+  }
+
+  RangeState state_ = RangeState::Found({1, {"b", "y"}, {"m0", "m1", "m2"}});
+  Position commit_ = 0;
+  std::string changes_;
+  std::optional<RangeState> child_;
+};
+
+TEST_F(RangeStateTest, AChildInheritsRetriesAndContinuesThePositions) {
+  ASSERT_TRUE(Append(Kind::kStart, Start{3}));
+  ASSERT_TRUE(Append(Kind::kWrites, Write{5, 100, 0, "done", 2}, Mutation{"p", "v"},
+                     Mutation{"q", std::nullopt}));
+  ASSERT_TRUE(Append(Kind::kSplit, Split{"m", 2}));
+
+  EXPECT_EQ(changes_, "p=v q=- ");
+  EXPECT_EQ(state_.range.bounds, (Bounds{"b", "m"}));
+  const RangeState child = *RangeState::Parse(child_->Serialize());
+  EXPECT_EQ(child.range, (Descriptor{2, {"m", "y"}, {"m0", "m1", "m2"}}));
+  EXPECT_EQ(child.history.rank(), state_.history.rank());
+  EXPECT_EQ(child.retries.Find(5, 100)->outcomes, "done");
+}
+
+TEST_F(RangeStateTest, RefusesWhatItCannotUnderstand) {
+  EXPECT_FALSE(Append(Kind::kSplit, Split{"b", 2}));
+  EXPECT_FALSE(Append(Kind::kSplit, Split{"y", 2}));
+  EXPECT_FALSE(Append(Kind::kWrites, Write{5, 100, 0, "", 1}));
+  EXPECT_FALSE(Append(static_cast<Kind>(200), Start{1}));
+  std::string stored = state_.Serialize();
+  ++stored[0];
+  EXPECT_FALSE(RangeState::Parse(stored));
+}
+
+TEST_F(RangeStateTest, OnlyTermsBeforeACommittedOneAreDropped) {
+  for (Epoch epoch = 1; epoch <= 100; ++epoch) ASSERT_TRUE(Append(Kind::kStart, Start{epoch}));
+  EXPECT_EQ(state_.history.terms.size(), 101);
+  commit_ = state_.position();
+  ASSERT_TRUE(Append(Kind::kStart, Start{101}));
+  EXPECT_EQ(state_.history.terms.size(), 32);
+}
+
+TEST(History, LogsAgreeUpToTheShorterEndOfTheirLastSharedTerm) {
+  const History owner{{{1, 0}, {2, 100}, {5, 300}}, {400}};
+  EXPECT_EQ(CommonPrefix(owner, {{{1, 0}, {2, 100}}, {250}}), 250);
+  EXPECT_EQ(CommonPrefix(owner, {{{1, 0}, {2, 100}}, {900}}), 300);
+  EXPECT_EQ(CommonPrefix(owner, {{{1, 0}, {3, 80}}, {900}}), 80);
+  EXPECT_EQ(CommonPrefix(owner, owner), 400);
+  EXPECT_EQ(CommonPrefix(owner, {}), 0);
+  EXPECT_GT(owner.rank(), (History{{{1, 0}, {3, 80}}, {900}}.rank()));
+}
+
+}  // namespace
+}  // namespace weir::log

@@ -1,0 +1,63 @@
+#include "log/retry_table.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+namespace weir::log {
+namespace {
+
+TEST(RetryTable, KeepsOutcomesUntilTheClientStopsWaiting) {
+  RetryTable table;
+  table.Add({.client = 1, .number = 100, .outcomes = "first"});
+  table.Add({.client = 1, .number = 110, .floor_distance = 10, .outcomes = "second"});
+  EXPECT_EQ(table.Find(1, 100)->outcomes, "first");
+  EXPECT_EQ(table.Find(2, 100), nullptr);
+  EXPECT_EQ(table.Find(1, 105), nullptr);
+
+  const size_t with_higher_floor = table.BytesWithFloor(1, 110);
+  EXPECT_LT(with_higher_floor, table.bytes());
+  table.Add({.client = 1, .number = 120, .floor_distance = 10});
+  EXPECT_EQ(table.Find(1, 100), nullptr);
+  EXPECT_EQ(table.Find(1, 110)->outcomes, "second");
+  EXPECT_EQ(table.FloorOf(1), 110);
+}
+
+TEST(RetryTable, AForgottenClientIsRefusedBelowTheHorizon) {
+  RetryTable table;
+  table.Add({.client = 1, .number = 100});
+  table.Add({.client = 2, .number = 300});
+  table.Forget(200);
+  table.Forget(150);
+  EXPECT_EQ(table.FloorOf(1), 200);
+  EXPECT_EQ(table.FloorOf(99), 200);
+  EXPECT_NE(table.Find(2, 300), nullptr);
+  EXPECT_EQ(table.ToImage().clients.size(), 1);
+}
+
+TEST(RetryTable, NoWriteCanEverBeAppliedTwice) {
+  std::mt19937_64 random(1);
+  RetryTable table;
+  std::map<std::pair<uint64_t, uint64_t>, std::string> applied;
+  for (uint64_t clock = 100; clock < 20'000; ++clock) {
+    const uint64_t client = random() % 4;
+    const uint64_t number = clock - random() % 60;
+    const RetryTable::Entry* found = table.Find(client, number);
+    if (const auto first = applied.find({client, number}); first != applied.end()) {
+      ASSERT_TRUE(found ? found->outcomes == first->second : number < table.FloorOf(client));
+    } else if (number >= table.FloorOf(client)) {
+      ASSERT_EQ(found, nullptr);
+      const std::string& outcomes = applied[{client, number}] = std::to_string(clock);
+      table.Add({client, number, 20 + random() % 20, outcomes});
+    }
+    if (clock % 97 == 0) table.Forget(clock - 30);
+    if (clock % 131 == 0) table = RetryTable(table.ToImage());
+  }
+  EXPECT_GT(applied.size(), 5000);
+  table.Forget(UINT64_MAX);
+  EXPECT_EQ(table.bytes(), 0);
+}
+
+}  // namespace
+}  // namespace weir::log
