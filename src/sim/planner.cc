@@ -35,6 +35,16 @@ std::string Describe(const Descriptor& range) {
   return fmt::format("range {:016x} [{}, {})", range.id, range.bounds.start, range.bounds.end);
 }
 
+std::string DescribeStandings(const std::vector<wire::ReplicaSummary>& replicas) {
+  constexpr std::array kNames = {"voter", "restarted", "forgetful", "empty"};
+  std::string text;
+  for (const wire::ReplicaSummary& replica : replicas) {
+    text += fmt::format(" {:04x}.. {}", replica.route.range.id >> 48,
+                        kNames.at(static_cast<size_t>(replica.standing)));
+  }
+  return text;
+}
+
 }  // namespace
 
 Planner::Planner(Network& network, const Settings& settings, Cluster& cluster)
@@ -132,6 +142,12 @@ void Planner::AskMemory(size_t index) {
                                           asked_at = world().now()](const auto& result) {
     memory.asked = false;
     memory.answer_asked_at = asked_at;
+    if (world().trace() != Trace::kNothing && result.ok()) {
+      const std::string standings = DescribeStandings(result.reply.replicas);
+      if (standings != DescribeStandings(memory.answer)) {
+        world().Note("{} holds{}", node.name(), standings);
+      }
+    }
     memory.answer = result.reply.replicas;
     if (node.incarnation() == incarnation && VotesOnEveryKey(memory.answer)) memory.whole = true;
     for (const wire::ReplicaSummary& replica : memory.answer) {
