@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
+#include "control/records.h"
 #include "local/cluster.h"
 
 namespace weir::cli {
@@ -85,7 +86,7 @@ void AddUp(CLI::App& parent) {
   flags.Time("verb-latency", "Added to every batch of one-sided verbs (default: 2us)");
   for (const std::string role : {"compute", "memory"}) {
     flags.Number(role + "-lanes", "Event loops in each " + role + " node (default: cores / nodes)")
-        ->check(CLI::Range(1, 256));
+        ->check(CLI::Range(1U, control::kLaneCountMax));
     flags.Text(role + "-args", "More flags for `weir " + role + "`, separated by spaces");
   }
 }

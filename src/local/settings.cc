@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "control/records.h"
 #include "local/layout.h"
 
 namespace weir::local {
@@ -20,7 +21,8 @@ Settings WithDefaults(Settings settings, const Machine& machine) {
 
   const uint64_t memory_count = std::max<uint64_t>(NumberIn(settings, "memory"), 1);
   const uint64_t node_count = NumberIn(settings, "compute") + memory_count;
-  const uint64_t lane_count = std::max<uint64_t>(machine.core_count / node_count, 1);
+  const uint64_t lane_count =
+      std::clamp<uint64_t>(machine.core_count / node_count, 1, control::kLaneCountMax);
   settings.emplace("compute-lanes", std::to_string(lane_count));
   settings.emplace("memory-lanes", std::to_string(lane_count));
 
