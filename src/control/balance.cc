@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <optional>
 
 namespace weir::control {
 
@@ -26,13 +25,12 @@ std::pair<double, double> Scales::Weight(size_t lane) const {
   return {lanes_[lane].load, nodes_[lanes_[lane].node].load};
 }
 
-size_t Scales::Lightest(const std::vector<size_t>& excluded) const {
-  std::optional<size_t> lightest;
-  for (size_t lane = 0; lane < lanes_.size(); ++lane) {
-    if (std::ranges::count(excluded, lane) > 0) continue;
-    if (!lightest || Weight(lane) < Weight(*lightest)) lightest = lane;
+size_t Scales::Lightest() const {
+  size_t lightest = 0;
+  for (size_t lane = 1; lane < lanes_.size(); ++lane) {
+    if (Weight(lane) < Weight(lightest)) lightest = lane;
   }
-  return lightest.value();
+  return lightest;
 }
 
 std::vector<Scales::Move> Scales::Even(double gain_min, size_t move_count_max) && {

@@ -19,9 +19,8 @@ class Scales {
   void AddLoad(size_t lane, double load);
   void AddItem(size_t lane, double load, size_t item);
 
-  // Of equally loaded lanes, the one on the least loaded node. Requires a lane that is not
-  // excluded.
-  size_t Lightest(const std::vector<size_t>& excluded = {}) const;
+  // Of equally loaded lanes, the one on the least loaded node. Requires a lane.
+  size_t Lightest() const;
 
   // Each move lowers the heavier of its two lanes by more than `gain_min`, and leaves the lighter
   // that far below where the heavier was. So no move is undone unless loads change by that much.

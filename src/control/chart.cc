@@ -47,7 +47,7 @@ Views Gather(const ClusterState& state, const Survey& survey) {
   ForEachOwned(survey, [&](const Seat& seat, const wire::OwnedRange& owned) {
     if (!owned.serving) return;
     RangeView& view = views.at(owned.route.range.id);
-    if (owned.route.epoch < view.route.epoch) return view.deposed.push_back(seat);
+    if (owned.route.epoch < view.route.epoch) return;  // Fenced, and not yet aware of it.
     view.served = &owned;
     view.route = {owned.route.range, owned.route.epoch, seat};
   });

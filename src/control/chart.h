@@ -14,8 +14,6 @@ struct RangeView {
   // Set if a lane serves it and nobody has heard of a later owner.
   const wire::OwnedRange* served = nullptr;
   std::vector<Seat> takers;
-  // Lanes that believe that they serve it but have been fenced.
-  std::vector<Seat> deposed;
   std::map<std::string, const wire::ReplicaSummary*> replicas;  // By memory node.
 
   RangeId id() const { return route.range.id; }

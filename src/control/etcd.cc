@@ -62,10 +62,23 @@ std::optional<std::vector<Etcd::Entry>> ParseWatchLine(std::string_view line) tr
   return std::nullopt;
 }
 
-// Empty if the member answered for the cluster, even with a refusal.
-std::string WhyUnavailable(const httplib::Result& result) {
-  if (!result) return result.error() == httplib::Error::Read ? "no answer" : "cannot connect";
-  return result->status >= 500 ? Printable(result->body) : "";
+httplib::Request PostRequest(const char* path, const json& body) {
+  httplib::Request request;
+  request.method = "POST";
+  request.path = path;
+  request.body = body.dump();
+  return request;
+}
+
+// Returns why the member did not answer for the cluster; empty if it did, even with a refusal.
+std::string Exchange(httplib::Client& client, httplib::Request request, httplib::Response& reply) {
+  httplib::Error error = httplib::Error::Success;
+  client.set_read_timeout(kAnswerTimeout);
+  // A refusal ends with an HTTP trailer, which httplib takes for a broken connection. The body has
+  // arrived by then.
+  const bool answered = client.send(request, reply, error) || reply.status >= 400;
+  if (!answered) return error == httplib::Error::Read ? "no answer" : "cannot connect";
+  return reply.status >= 500 ? Printable(reply.body) : "";
 }
 
 }  // namespace
@@ -89,20 +102,19 @@ absl::Status Etcd::Post(const char* path, const json& request,
   std::vector<std::string> failures;
   for (; failures.size() < clients_.size(); current_ = (current_ + 1) % clients_.size()) {
     const std::string& endpoint = endpoints_[current_];
-    clients_[current_]->set_read_timeout(kAnswerTimeout);
-    const auto result = clients_[current_]->Post(path, request.dump(), "application/json");
-    std::string why = WhyUnavailable(result);
+    httplib::Response result;
+    std::string why = Exchange(*clients_[current_], PostRequest(path, request), result);
     if (why.empty()) {
       try {
-        const json reply = json::parse(result->body);
-        if (result->status != 200) {
+        const json reply = json::parse(result.body);
+        if (result.status != 200) {
           return absl::FailedPreconditionError(fmt::format("etcd at {} refused: {}", endpoint,
                                                            Printable(reply.value("message", ""))));
         }
         read(reply);
         return absl::OkStatus();
       } catch (const json::exception&) {
-        why = "unexpected answer " + Printable(result->body);
+        why = "unexpected answer " + Printable(result.body);
       }
     }
     failures.push_back(fmt::format("{} ({})", endpoint, why));
@@ -178,10 +190,7 @@ void Etcd::Watch(const std::string& prefix, int64_t revision, Duration silence,
                  absl::FunctionRef<bool(const std::vector<Entry>&)> on_changes) {
   json create = KeysUnder(prefix);
   create["start_revision"] = std::to_string(revision + 1);
-  httplib::Request request;
-  request.method = "POST";
-  request.path = "/v3/watch";
-  request.body = json{{"create_request", create}}.dump();
+  httplib::Request request = PostRequest("/v3/watch", {{"create_request", create}});
   std::string unparsed;
   request.content_receiver = [&](const char* data, size_t size, uint64_t, uint64_t) {
     size_t from = unparsed.size();

@@ -98,7 +98,7 @@ Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& surve
   AdoptOrphans(look);
   if (state.record->formed) {
     SplitRanges(look);
-    EvenOut(look);
+    if (look.plan.takes.empty()) EvenOut(look);
   } else {
     Found(look);
   }
@@ -142,14 +142,10 @@ void Planner::AdoptOrphans(Look& look) {
     if (pace.looks_unowned < kLooksUntilOrphan || look.now < pace.busy_until) continue;
     if (look.plan.takes.size() == kAdoptionsPerLookMax) break;
     if (!scales) scales = Weigh(look, /*by_load=*/false);
-    // A deposed lane that has not noticed would answer that it serves the range already.
-    std::vector<size_t> unfit;
-    for (const Seat& seat : view.deposed) unfit.push_back(*look.LaneOf(seat));
-    if (unfit.size() >= look.lanes.size()) unfit.clear();
     // Clients still look for the range where it was, so a restarted owner gets it back.
-    const size_t lane = look.LaneOf(view.route.owner).value_or(scales->Lightest(unfit));
-    scales->AddLoad(lane, 1);
-    Give(look, view, look.lanes[lane], "nobody serves it");
+    std::optional<size_t> lane = look.LaneOf(view.route.owner);
+    if (!lane) scales->AddLoad(lane.emplace(scales->Lightest()), 1);
+    Give(look, view, look.lanes[*lane], "nobody serves it");
   }
 }
 
@@ -210,17 +206,18 @@ Scales Planner::Weigh(const Look& look, bool by_load) const {
   for (const Seat& seat : look.lanes) scales.AddLane(seat.node);
   for (size_t i = 0; i < look.chart.ranges.size(); ++i) {
     const RangeView& view = look.chart.ranges[i];
-    if (view.served == nullptr && view.takers.empty()) continue;
-    const size_t lane = *look.LaneOf(view.served ? view.route.owner : view.takers.front());
+    // An orphan weighs on the lane that will get it back, if there is one.
+    const auto lane = look.LaneOf(view.takers.empty() ? view.route.owner : view.takers.front());
+    if (!lane) continue;
     const double load = by_load ? traffic_.rate(view.id()) : 1;
     const Pace& pace = paces_.at(view.id());
     // Without a quorum, a take-over would not finish.
     if (view.served && view.served->caught_up.size() >= kReplicaCount - 1 && view.takers.empty() &&
         look.now >= pace.busy_until && look.now >= pace.moved_at + kTimeBetweenMoves &&
         !IsPinned(look.state, view.bounds())) {
-      scales.AddItem(lane, load, i);
+      scales.AddItem(*lane, load, i);
     } else {
-      scales.AddLoad(lane, load);
+      scales.AddLoad(*lane, load);
     }
   }
   return scales;

@@ -109,6 +109,9 @@ class Doctor {
 
   void ExplainUnserved(const RangeView& view) {
     const std::vector<std::string> lost = LostReplicas(view, survey_);
+    const size_t voter_count = std::ranges::count_if(view.replicas, [](const auto& entry) {
+      return entry.second->standing == wire::Standing::kVoter;
+    });
     const bool all_answer = std::ranges::all_of(
         view.route.range.replicas, [&](const auto& node) { return survey_.FindInventory(node); });
     if (lost.size() >= 2) {
@@ -119,7 +122,7 @@ class Doctor {
                (local_dir_.empty() ? "" : " --dir " + local_dir_));
     } else if (CountUp(Role::kCompute) == 0) {
       Note(view, "not served, because no compute node answers", "start a compute node");
-    } else if (!all_answer && !view.takers.empty()) {
+    } else if (!all_answer && voter_count <= kReplicaCount / 2) {
       Note(view, "not served, because too few copies can vote", "start the memory nodes");
     } else {
       Note(view, "waiting for a new owner", "wait");

@@ -37,6 +37,7 @@ void Traffic::Observe(Instant now, const Chart& chart) {
     if (lower != nullptr && lower->on_trial && lower->measured && history.measured) {
       Judge(now, *lower, history);
     }
+    history.below_on_trial = lower != nullptr && lower->on_trial;
     lower = &history;
   }
   total_rate_ = 0;
@@ -74,7 +75,8 @@ void Traffic::Judge(Instant now, History& lower, History& upper) {
 
 bool Traffic::WorthSplitting(Instant now, RangeId range) const {
   const History& history = ranges_.at(range);
-  return history.measured && now >= history.rests_until;
+  return history.measured && !history.on_trial && !history.below_on_trial &&
+         now >= history.rests_until;
 }
 
 }  // namespace weir::control

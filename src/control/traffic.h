@@ -28,6 +28,7 @@ class Traffic {
     double rate = 0;
     bool measured = false;
     bool on_trial = false;  // It was split, and it is not yet known whether that helped.
+    bool below_on_trial = false;
     int futile_splits = 0;
     Instant rests_until;
   };

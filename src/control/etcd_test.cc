@@ -1,0 +1,123 @@
+#include "control/etcd.h"
+
+#include <gmock/gmock.h>
+#include <httplib.h>
+
+#include "control/registry.h"
+#include "control/test_etcd.h"
+#include "weir/types.h"
+
+namespace weir::control {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+struct EtcdTest : testing::Test {
+  void Put(const Etcd::Entry& entry) { ASSERT_TRUE(*etcd.Commit({}, {&entry, 1})); }
+
+  TestEtcd server;
+  Etcd etcd{server.endpoints()};
+};
+
+TEST_F(EtcdTest, KeepsAnyBytesAndTellsEmptyFromAbsent) {
+  const std::string bytes("a/\0\xff\n", 5);
+  Put({bytes, bytes});
+  Put({"a/empty", ""});
+  Put({"a0", "beyond the prefix"});
+  EXPECT_EQ(etcd.Get(bytes)->value, bytes);
+  EXPECT_EQ(etcd.Get("a/empty")->value, "");
+  EXPECT_EQ(etcd.Get("a/absent")->value, std::nullopt);
+  EXPECT_EQ(etcd.List("a/")->entries.size(), 2);
+  Put({bytes});
+  EXPECT_EQ(etcd.List("a/")->entries.size(), 1);
+}
+
+TEST_F(EtcdTest, CommitsOnlyIfNothingChanged) {
+  const Etcd::Entry change{"key", "mine"};
+  for (int i = 0; i < 2; ++i) {  // Absent the first time.
+    const Etcd::Entry stale = *etcd.Get("key");
+    Put({"key", "theirs"});
+    EXPECT_FALSE(*etcd.Commit({&stale, 1}, {&change, 1}));
+    EXPECT_EQ(etcd.Get("key")->value, "theirs");
+  }
+  const Etcd::Entry fresh = *etcd.Get("key");
+  EXPECT_TRUE(*etcd.Commit({&fresh, 1}, {&change, 1}));
+  EXPECT_EQ(etcd.Get("key")->value, "mine");
+}
+
+TEST_F(EtcdTest, ADeadLeaseIsNotRenewed) {
+  const int64_t lease = *etcd.GrantLease(60s);
+  Put({"key", "value", lease});
+  EXPECT_EQ(etcd.Get("key")->lease, lease);
+  EXPECT_TRUE(etcd.RenewLease(lease)->alive);
+  EXPECT_EQ(etcd.RenewLease(lease)->revision, etcd.Get("key")->revision);
+  ASSERT_TRUE(etcd.RevokeLease(lease).ok());
+  EXPECT_FALSE(etcd.RenewLease(lease)->alive);
+  EXPECT_FALSE(etcd.Get("key")->value);
+  EXPECT_THAT(etcd.RevokeLease(lease).ToString(), HasSubstr("lease not found"));
+}
+
+TEST_F(EtcdTest, WatchesFromARevisionUntilItIsCompacted) {
+  Put({"a/before", "0"});
+  const int64_t revision = etcd.List("a/")->revision;
+  Put({"a/key", std::string(100'000, 'x')});
+  Put({"b/other", "2"});
+  Put({"a/key"});
+  std::vector<int> sizes;
+  const auto collect = [&](const std::vector<Etcd::Entry>& changes) {
+    for (const auto& change : changes) sizes.push_back(change.value ? change.value->size() : -1);
+    return sizes.size() < 2;
+  };
+  etcd.Watch("a/", revision, 1h, collect);
+  EXPECT_THAT(sizes, ElementsAre(100'000, -1));
+
+  const std::string request = fmt::format(R"({{"revision": {}}})", revision + 3);
+  ASSERT_EQ(httplib::Client(server.endpoints()[0]).Post("/v3/kv/compaction", request, "")->status,
+            200);
+  etcd.Watch("a/", revision, 1h, collect);
+  etcd.Watch("a/", revision + 3, 50ms, collect);
+  EXPECT_EQ(sizes.size(), 2);
+  EXPECT_TRUE(etcd.Get("a/before")->value);
+}
+
+TEST_F(EtcdTest, TriesEveryEndpointAndNamesThemAll) {
+  const std::string dead = UnusedUrl();
+  Etcd both({dead, server.endpoints()[0]});
+  EXPECT_TRUE(both.Get("key").ok());
+  server.Kill();
+  const absl::Status status = both.Get("key").status();
+  EXPECT_TRUE(absl::IsUnavailable(status));
+  EXPECT_THAT(status.ToString(), AllOf(HasSubstr(dead), HasSubstr(server.endpoints()[0])));
+  server.Start();
+  EXPECT_TRUE(both.Get("key").ok());
+}
+
+TEST_F(EtcdTest, WritesMoreRoutesThanOneTransactionHolds) {
+  const Bounds longest{std::string(kKeySizeMax, '\0'), std::string(kKeySizeMax, '\xff')};
+  std::vector<Route> routes;
+  for (RangeId id = UINT64_MAX; routes.size() < 150; --id) {
+    routes.push_back({{id, longest, {"a", "b", "c"}}, id - 1, {"node", 7, "host:1"}});
+  }
+  ASSERT_TRUE(WriteRoutes(etcd, routes).ok());
+  ASSERT_TRUE(WriteRoutes(etcd, {}, {&routes[0].range.id, 1}).ok());
+  const ClusterState state = *ReadState(etcd);
+  EXPECT_EQ(state.routes.size(), routes.size() - 1);
+  EXPECT_EQ(state.routes.rbegin()->second, routes[1]);
+}
+
+TEST(Records, RefusesWhatItCannotRead) {
+  ClusterState state;
+  for (const char* value : {"", "[", "[]", R"({"version": 1})", R"({"version": 2, "node": "a"})"}) {
+    for (const std::string& key : {kClusterKey, kPlannerKey, MemberKey("a"), RouteKey(1)}) {
+      EXPECT_FALSE(state.Apply(key, value, 0).ok()) << key << value;
+    }
+  }
+  EXPECT_FALSE(state.Apply(MemberKey("a"), ToValue(Member{.lanes = 1 << 30}), 0).ok());
+  EXPECT_FALSE(state.Apply(kKeyPrefix + "pins/xyz", NodeValue("a"), 0).ok());
+  EXPECT_TRUE(state.Apply(kKeyPrefix + "later", "anything", 0).ok());
+  EXPECT_TRUE(!state.record && state.members.empty() && state.routes.empty() && state.pins.empty());
+}
+
+}  // namespace
+}  // namespace weir::control

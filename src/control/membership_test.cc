@@ -1,0 +1,100 @@
+#include "control/membership.h"
+
+#include <gmock/gmock.h>
+
+#include <atomic>
+
+#include "control/mirror.h"
+#include "control/registry.h"
+#include "control/test_etcd.h"
+
+namespace weir::control {
+namespace {
+
+using testing::HasSubstr;
+
+struct MembershipTest : testing::Test {
+  Membership::Options Node(const std::string& name) const {
+    const Role role = name.starts_with('c') ? Role::kCompute : Role::kMemory;
+    return {server.endpoints(), {name, role, name + ":1", "", name + ":2", 4, "zone"}};
+  }
+  static std::string Refusal(const Membership::Options& options) {
+    return Membership::Join(options).status().ToString();
+  }
+  ClusterState State() { return *ReadState(etcd); }
+
+  TestEtcd server;
+  Etcd etcd{server.endpoints()};
+};
+
+TEST_F(MembershipTest, TheRecordOutlastsTheNodeAndTheOfficePassesOn) {
+  auto first = *Membership::Join(Node("c0"));
+  const auto second = *Membership::Join(Node("c1"));
+  EXPECT_EQ(State().planner, "c0");
+  first.reset();
+  EXPECT_EQ(State().members.at("c0"), Node("c0").member);
+  EXPECT_FALSE(State().leases.contains("c0"));
+  EXPECT_TRUE(Eventually([&] { return State().planner == "c1"; }));
+}
+
+TEST_F(MembershipTest, RefusalsNameTheirCause) {
+  const auto running = *Membership::Join(Node("m0"));
+  auto options = Node("m1");
+  options.ack_disk = false;
+  EXPECT_THAT(Refusal(options), HasSubstr("the cluster runs with --ack disk"));
+  options = Node("m1");
+  options.cluster_id = "other";
+  EXPECT_THAT(Refusal(options), HasSubstr("another cluster"));
+  options = Node("m0");
+  options.member.address = "elsewhere:1";
+  EXPECT_THAT(Refusal(options), HasSubstr("in use by the node at \"m0:1\""));
+  options.member.role = Role::kCompute;
+  EXPECT_THAT(Refusal(options), HasSubstr("belongs to a memory node"));
+  options.etcd_endpoints = {UnusedUrl()};
+  options.patience = 0s;
+  EXPECT_THAT(Refusal(options), HasSubstr("cannot reach etcd at " + options.etcd_endpoints[0]));
+  EXPECT_EQ(State().members.size(), 1);
+  EXPECT_TRUE(State().leases.contains("m0"));
+}
+
+TEST_F(MembershipTest, ARestartedNodeDoesNotWaitForItsOldLease) {
+  const int64_t old_lease = *etcd.GrantLease(1h);
+  const Etcd::Entry remains[] = {{MemberKey("c0"), ToValue(Node("c0").member)},
+                                 {LiveKey("c0"), NodeValue("c0"), old_lease},
+                                 {kPlannerKey, NodeValue("c0"), old_lease}};
+  ASSERT_TRUE(*etcd.Commit({}, remains));
+  const auto restarted = *Membership::Join(Node("c0"));
+  EXPECT_NE(State().leases.at("c0"), old_lease);
+  EXPECT_EQ(etcd.Get(kPlannerKey)->lease, State().leases.at("c0"));
+}
+
+TEST_F(MembershipTest, NodesRestoreAWipedEtcdWithoutFoundingAgain) {
+  const auto compute = *Membership::Join(Node("c0"));
+  const auto memory = *Membership::Join(Node("m0"));
+  EXPECT_FALSE(State().record->formed);
+  server.RestartEmpty();
+  ASSERT_TRUE(Eventually([&] { return State().leases.size() == 2 && State().planner == "c0"; }));
+  EXPECT_EQ(State().record->id, memory->cluster_id());
+  EXPECT_TRUE(State().record->formed);
+}
+
+TEST_F(MembershipTest, TheMirrorFollowsItsOwnClusterThroughRestarts) {
+  std::atomic<int> news_count = 0;
+  Mirror mirror(server.endpoints(), [&](const auto& news) { news_count += news.members.size(); });
+  mirror.Start();
+  ASSERT_TRUE(Membership::Join(Node("m0")).ok());
+  ASSERT_TRUE(Eventually([&] { return news_count > 0 && mirror.state()->leases.empty(); }));
+  server.Kill();
+  EXPECT_TRUE(mirror.state()->members.contains("m0"));
+  server.Start();
+  ASSERT_TRUE(Membership::Join(Node("m1")).ok());
+  ASSERT_TRUE(Eventually([&] { return mirror.state()->members.contains("m1"); }));
+
+  server.RestartEmpty();
+  ASSERT_TRUE(Membership::Join(Node("m-foreign")).ok());
+  std::this_thread::sleep_for(1s);
+  EXPECT_EQ(mirror.state()->members.size(), 2);
+}
+
+}  // namespace
+}  // namespace weir::control

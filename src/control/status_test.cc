@@ -1,0 +1,87 @@
+#include "control/status.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "control/test_cluster.h"
+
+namespace weir::control {
+namespace {
+
+using testing::HasSubstr;
+
+struct StatusTest : testing::Test, TestCluster {
+  StatusTest() : TestCluster(2, 2, 4) {
+    state.record->formed = true;
+    ranges[""] = {.route = {{1, {}, {"m0", "m1", "m2"}}, 1, {"c0"}}, .bytes = 2000};
+    Split(std::string("k\0\xff\n", 4));
+  }
+
+  ClusterStatus Status() const { return Diagnose(state, TakeSurvey(), "/d"); }
+  std::string Text() const { return FormatText(Status()); }
+};
+
+TEST_F(StatusTest, Healthy) {
+  const auto status = nlohmann::json::parse(FormatJson(Status()));
+  EXPECT_EQ(status["healthy"], true);
+  EXPECT_TRUE(status["problems"].empty());
+  EXPECT_EQ(status["nodes"][2]["name"], "m0");
+  EXPECT_EQ(status["nodes"][2]["role"], "memory");
+  EXPECT_EQ(status["nodes"][2]["up"], true);
+  const auto& upper = status["ranges"][1];
+  EXPECT_EQ(upper["start_hex"], "6b00ff0a");
+  EXPECT_EQ(upper["end_hex"], "");
+  EXPECT_EQ(upper["owner"], "c0");
+  EXPECT_EQ(upper["replicas"], (std::vector<std::string>{"m0", "m1", "m2"}));
+  EXPECT_EQ(upper["bytes"], 1000);
+  EXPECT_THAT(Text(), HasSubstr("Healthy: 6 of 6 nodes up, 2 of 2 ranges served"));
+  EXPECT_EQ(Text().find('\xff'), std::string::npos);
+}
+
+TEST_F(StatusTest, ANodeThatHoldsNothingMayBeDown) {
+  silent = {"m3", "c1"};
+  EXPECT_TRUE(Status().healthy);
+  EXPECT_EQ(Status().problems.size(), 2);
+}
+
+TEST_F(StatusTest, AReplicaThatItsOwnerStillCountsOnIsDown) {
+  silent = {"m1"};
+  EXPECT_FALSE(Status().healthy);
+  EXPECT_THAT(Text(), HasSubstr("2 ranges, the first from the start"));
+  EXPECT_THAT(Text(), HasSubstr("weir local start --dir /d m1"));
+}
+
+TEST_F(StatusTest, AnEmptyReplicaIsNotCaughtUp) {
+  wiped = {"m2"};
+  EXPECT_FALSE(Status().healthy);
+  EXPECT_THAT(Text(), HasSubstr("m2 is catching up"));
+}
+
+TEST_F(StatusTest, TwoLostCopiesNeedAnOperator) {
+  Restart("c0");
+  wiped = {"m0"};
+  silent = {"m1"};
+  EXPECT_THAT(Text(), HasSubstr("too few copies can vote"));
+  EXPECT_THAT(Text(), Not(HasSubstr("--accept-loss")));
+  wiped.swap(silent);
+  wiped.merge(silent);
+  EXPECT_THAT(Text(), HasSubstr("m0 and m1 may have lost"));
+  EXPECT_THAT(Text(), HasSubstr("weir recover --accept-loss --dir /d"));
+  EXPECT_TRUE(nlohmann::json::parse(FormatJson(Status()))["ranges"][0]["owner"].is_null());
+}
+
+TEST_F(StatusTest, AGapIsNotHealthy) {
+  ranges.erase(std::next(ranges.begin()));
+  EXPECT_FALSE(Status().healthy);
+  EXPECT_THAT(Text(), HasSubstr("no node knows of a range"));
+}
+
+TEST_F(StatusTest, NotHealthyUntilFormed) {
+  state.record->formed = false;
+  EXPECT_FALSE(Status().healthy);
+  EXPECT_THAT(Text(), HasSubstr("not formed yet"));
+}
+
+}  // namespace
+}  // namespace weir::control

@@ -1,0 +1,76 @@
+#pragma once
+
+// A real etcd on free loopback ports, for this folder's tests.
+
+#include <fmt/core.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <functional>
+#include <thread>
+
+#include "control/etcd.h"
+#include "io/socket.h"
+#include "io/temporary_folder.h"
+
+namespace weir::control {
+
+// False if it takes unreasonably long.
+[[nodiscard]] inline bool Eventually(const std::function<bool()>& holds) {
+  const Instant deadline = std::chrono::steady_clock::now() + 30s;
+  for (; !holds(); std::this_thread::sleep_for(20ms)) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+  }
+  return true;
+}
+
+inline std::string UnusedUrl() {
+  const auto socket = io::Listen(io::ResolveNumeric("127.0.0.1:0")->front());
+  return "http://" + io::LocalAddress(*socket).ToString();
+}
+
+class TestEtcd {
+ public:
+  TestEtcd() { Start(); }
+  ~TestEtcd() { Kill(); }
+
+  std::vector<std::string> endpoints() const { return {url_}; }
+
+  void Start() {
+    std::vector<std::string> words = {"etcd",
+                                      "--data-dir=" + folder_.path() + "/data",
+                                      "--listen-client-urls=" + url_,
+                                      "--advertise-client-urls=" + url_,
+                                      "--listen-peer-urls=" + peer_url_,
+                                      "--heartbeat-interval=20",
+                                      "--election-timeout=200",
+                                      "--logger=zap",
+                                      "--log-outputs=" + folder_.path() + "/log"};
+    std::vector<char*> argv(words.size() + 1);
+    std::ranges::transform(words, argv.begin(), [](std::string& word) { return word.data(); });
+    WEIR_CHECK(posix_spawnp(&pid_, "etcd", nullptr, nullptr, argv.data(), environ) == 0);
+    WEIR_CHECK(Eventually([&] { return Etcd(endpoints()).Get("ready").ok(); }));
+  }
+
+  void Kill() {
+    if (pid_ == 0) return;
+    kill(pid_, SIGKILL);
+    waitpid(std::exchange(pid_, 0), nullptr, 0);
+  }
+
+  void RestartEmpty() {
+    Kill();
+    std::filesystem::remove_all(folder_.path() + "/data");
+    Start();
+  }
+
+ private:
+  io::TemporaryFolder folder_;
+  std::string url_ = UnusedUrl();
+  std::string peer_url_ = UnusedUrl();
+  pid_t pid_ = 0;
+};
+
+}  // namespace weir::control

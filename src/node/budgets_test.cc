@@ -1,0 +1,41 @@
+#include "node/budgets.h"
+
+#include <gmock/gmock.h>
+
+namespace weir::node {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(Budgets, DefaultsFitEveryPoolAndDisk) {
+  for (uint64_t pool = 16 * kMiB; pool <= 200 * kGiB; pool += pool / 2) {
+    for (const uint64_t disk : {size_t{0}, 16 * kMiB, 2 * kGiB, 4000 * kGiB}) {
+      const auto budgets = PlanBudgets({.pool_size = pool, .disk_limit = disk});
+      ASSERT_TRUE(budgets.ok()) << budgets.status();
+      EXPECT_GE(budgets->arena.log_budget, pool / 3);
+      EXPECT_LE(budgets->arena.log_budget, pool / 2);
+      EXPECT_LE(4 * budgets->replica.memtable_size, budgets->arena.log_budget);
+      EXPECT_LE(4 * budgets->replica.journal_size, budgets->replica.disk_limit);
+    }
+  }
+}
+
+TEST(Budgets, LargeMemtablesGetALargerShareOfThePool) {
+  EXPECT_EQ(PlanBudgets({.pool_size = 256 * kMiB, .memtable_size = 64 * kMiB})->arena.log_budget,
+            128 * kMiB);
+}
+
+TEST(Budgets, RefusalsNameTheFlags) {
+  const auto refusal = [](const MemoryOptions& options) {
+    return PlanBudgets(options).status().ToString();
+  };
+  EXPECT_THAT(refusal({.pool_size = kMiB}), HasSubstr("--pool-size is 1 MiB"));
+  EXPECT_THAT(refusal({.memtable_size = 100}), HasSubstr("--memtable-size"));
+  EXPECT_THAT(refusal({.memtable_size = kGiB}), HasSubstr("half of --pool-size"));
+  EXPECT_THAT(refusal({.journal_size = kKiB}), HasSubstr("--journal-size"));
+  EXPECT_THAT(refusal({.journal_size = kGiB, .disk_limit = kGiB}), HasSubstr("half of --disk"));
+  EXPECT_THAT(refusal({.disk_limit = kMiB}), HasSubstr("--disk-limit"));
+}
+
+}  // namespace
+}  // namespace weir::node
