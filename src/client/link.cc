@@ -22,11 +22,6 @@ void Link::Watch(Duration elapsed) {
   caller_.Reset();
 }
 
-bool Link::denied() const {
-  const absl::Status& reason = caller_.close_reason();
-  return down_ && (absl::IsUnauthenticated(reason) || absl::IsPermissionDenied(reason));
-}
-
 void Link::MarkDown() {
   // The first reconnection is immediate: most often only the connection broke.
   if (!std::exchange(down_, true)) down_since_ = loop_.now();

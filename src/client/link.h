@@ -27,7 +27,7 @@ class Link {
   // It has owed an answer for so long that a successor may have taken over.
   bool silent() const { return silence_ >= kSilenceSuspect && caller_.last_heard() == heard_; }
   // The node turned this client's credentials down.
-  bool denied() const;
+  bool denied() const { return down_ && absl::IsUnauthenticated(caller_.close_reason()); }
 
   // A lane that is down or silent gets one probe at a time, however many searches want it.
   bool MayProbe() const {

@@ -150,6 +150,10 @@ TEST_F(WritesTest, AnUncertainWriteKeepsItsStaleNumber) {
 TEST_F(WritesTest, AStaleWriteThatWasOvertakenIsRefusedRatherThanReordered) {
   lenient = true;
   horizon = loop.WallTime() + 1;
+  // The refusal comes back while the second write is on its way, and a resend would arrive last.
+  script = [&, delay = 0ms](const Call& call) mutable {
+    After(std::exchange(delay, delay + 2ms), [call] { call.Serve(); });
+  };
   const Answer& first = Put("k", "1");
   const Answer& second = Put("k", "2");
   Drain();

@@ -3,16 +3,17 @@
 namespace weir {
 
 void RouteMap::Learn(const Route& route) {
-  const Bounds& bounds = route.range.bounds;
+  // Copied first, because `route` may be an entry that is about to be replaced.
+  const auto learnt = std::make_shared<const Route>(route);
+  const Bounds& bounds = learnt->range.bounds;
   if (bounds.empty()) return;
   for (const std::string& edge : {bounds.start, bounds.end}) {
     Entry covering = Find(edge);
     pieces_.try_emplace(edge, std::move(covering));
   }
-  const auto learnt = std::make_shared<const Route>(route);
   bool previous_is_learnt = false;
   for (auto it = pieces_.find(bounds.start); it != pieces_.end() && bounds.Contains(it->first);) {
-    const bool wins = it->second == nullptr || it->second->epoch <= route.epoch;
+    const bool wins = it->second == nullptr || it->second->epoch <= learnt->epoch;
     if (wins && previous_is_learnt) {
       it = pieces_.erase(it);
       continue;
