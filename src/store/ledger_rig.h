@@ -1,0 +1,80 @@
+#pragma once
+
+// The trip ledger's keys for the store's benchmarks: trips of five keys with random ids, written a
+// few hundred trips at a time.
+
+#include <random>
+
+#include "store/test_rig.h"
+
+namespace weir::store {
+
+class LedgerKeys {
+ public:
+  static constexpr uint64_t kTripKeys = 5;
+  static constexpr uint64_t kOpenTrips = 256;
+
+  static uint64_t TripOf(uint64_t key) {
+    return key / (kTripKeys * kOpenTrips) * kOpenTrips + key % kOpenTrips;
+  }
+
+  // Both last until the next call.
+  std::string_view Key(uint64_t key) { return Field(TripOf(key), key / kOpenTrips % kTripKeys); }
+  std::string_view Field(uint64_t trip, uint64_t field) {
+    uint64_t id = (trip + 1) * 0x9e3779b97f4a7c15;
+    id = (id ^ id >> 32) * 0xd6e8feb86659fd93;
+    for (size_t i = 0; i < 16; ++i) name_[kIdAt + i] = "0123456789abcdef"[id >> (60 - 4 * i) & 15];
+    name_.back() = static_cast<char>('0' + field);
+    return name_;
+  }
+
+  Bounds Trip(uint64_t trip) {
+    const std::string stem(Field(trip, 0).substr(0, kIdAt + 16));
+    return {stem + '}', stem + '~'};
+  }
+
+ private:
+  static constexpr size_t kIdAt = 13;
+
+  std::string name_ = "ledger/{trip:0000000000000000}field0";
+};
+
+// Half of the SETs add a key and delete the oldest. The others overwrite the status of a recent
+// trip, or now and then a hot key.
+class LedgerLoad {
+ public:
+  explicit LedgerLoad(uint64_t live_count) : live_count_(live_count) {}
+
+  // Calls `write` with the key and value of one SET, and of the delete that goes with it.
+  template <class Write>
+  void Set(Write write) {
+    if (next_ < live_count_ || (++count_ & 1) == 0) {
+      write(keys_.Key(next_), value_);
+      if (next_ >= live_count_) write(keys_.Key(next_ - live_count_), std::nullopt);
+      ++next_;
+    } else if (count_ % 32 == 1) {
+      write(keys_.Field(~(random_() % 4), 0), value_);
+    } else {
+      write(keys_.Field(LedgerKeys::TripOf(Recent()), 0), value_);
+    }
+  }
+
+  // Half are uniform over the live keys.
+  std::string_view KeyToRead() { return keys_.Key(random_() % 2 == 0 ? Uniform() : Recent()); }
+  Bounds TripToScan() { return keys_.Trip(LedgerKeys::TripOf(Uniform())); }
+
+  uint64_t record_size() { return keys_.Key(0).size() + value_.size(); }
+
+ private:
+  uint64_t Uniform() { return next_ - 1 - random_() % live_count_; }
+  uint64_t Recent() { return next_ - 1 - random_() % (live_count_ / 100); }
+
+  const uint64_t live_count_;
+  const std::string value_ = std::string(300, 'v');
+  LedgerKeys keys_;
+  std::mt19937_64 random_{1};
+  uint64_t next_ = 0;
+  uint64_t count_ = 0;
+};
+
+}  // namespace weir::store

@@ -1,0 +1,278 @@
+#include "store/tree.h"
+
+#include <gmock/gmock.h>
+
+#include "store/file_set.h"
+#include "store/test_rig.h"
+
+namespace weir::store {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+
+class TreeTest : public testing::Test {
+ protected:
+  explicit TreeTest(const Shelf::Options& options = {}, size_t file_budget = 64 * kMiB)
+      : rig_(options, file_budget) {}
+
+  void Put(std::string_view key, std::string_view value) { rig_.log.Write(*tree_, key, value); }
+  void Erase(std::string_view key) { rig_.log.Write(*tree_, key, std::nullopt); }
+  void Fill(uint64_t first, uint64_t end, std::string_view value) {
+    for (uint64_t i = first; i < end; ++i) Put(NumberedKey(i), value);
+  }
+  void ReleaseHistory() { tree_->Retain({rig_.log.position}); }
+  std::optional<std::string> Get(std::string_view key, Position at = kNewest) {
+    return Answer(tree_->Get(key, at)).value();
+  }
+
+  Rig rig_;
+  std::unique_ptr<Tree> tree_ = rig_.shelf->NewTree({}, 1);
+};
+
+class ColdTreeTest : public TreeTest {
+ protected:
+  ColdTreeTest() : TreeTest({}, 0) {}
+};
+
+class SmallTreeTest : public TreeTest {
+ protected:
+  SmallTreeTest() : TreeTest({.file_size = 64 * kKiB, .run_count_max = 6}, 512 * kKiB) {}
+};
+
+TEST_F(TreeTest, TwentyMemtablesCostOneProbe) {
+  for (uint64_t i = 0; i < 20; ++i) {
+    Fill(i * 1000, (i + 1) * 1000, std::to_string(i));
+    tree_->Seal();
+  }
+  ASSERT_EQ(tree_->Stats().sealed_count, 20);
+  const uint64_t probes = CounterValue("memtable_probes");
+  EXPECT_EQ(Get(NumberedKey(0)), "0");
+  EXPECT_EQ(Get(NumberedKey(19999)), "19");
+  EXPECT_EQ(Get("absent"), std::nullopt);
+  EXPECT_EQ(CounterValue("memtable_probes") - probes, 3);
+}
+
+TEST_F(TreeTest, KeepsTheExtremeSizes) {
+  const std::string long_key(4 * kKiB, 'k');
+  const std::string long_value(kMiB, 'v');
+  Put("", "");
+  Put(long_key, long_value);
+  for (int pass = 0; pass < 2; ++pass) {
+    EXPECT_EQ(Get(""), "");
+    EXPECT_EQ(Get(long_key), long_value);
+    EXPECT_EQ(ScanAll(*tree_, {}, kNewest, true).value(), (Rows{{long_key, long_value}, {"", ""}}));
+    Flush(*tree_);
+  }
+}
+
+TEST_F(ColdTreeTest, FindsEachVersionOfAHotKey) {
+  constexpr Position kCount = 50000;
+  for (Position i = 1; i <= kCount; ++i)
+    Put(i % 10 == 0 ? NumberedKey(i) : "hot", std::to_string(i));
+  for (int pass = 0; pass < 2; ++pass) {
+    for (Position at = 1; at <= kCount; at += 370) {
+      const uint64_t reads = rig_.disk->read_count();
+      ASSERT_EQ(Get("hot", at), std::to_string(at));
+      ASSERT_LE(rig_.disk->read_count() - reads, 1);
+      for (const bool reverse : {false, true}) {
+        ASSERT_THAT(ScanAll(*tree_, {"h", "i"}, at, reverse).value(),
+                    ElementsAre(Pair("hot", std::to_string(at))));
+      }
+    }
+    EXPECT_EQ(Get("hot", 0), std::nullopt);
+    Flush(*tree_);
+  }
+}
+
+TEST_F(ColdTreeTest, ALookupReadsOnceAndAnAbsentKeyAlmostNever) {
+  constexpr uint64_t kCount = 40000;
+  for (uint64_t run = 0; run < 10; ++run) {
+    for (uint64_t i = run; i < kCount; i += 10) Put(NumberedKey(2 * i), std::string(300, 'v'));
+    Flush(*tree_);
+  }
+  uint64_t reads = rig_.disk->read_count();
+  for (uint64_t i = 0; i < kCount; i += 4) ASSERT_TRUE(Get(NumberedKey(2 * i)));
+  EXPECT_LT(rig_.disk->read_count() - reads, kCount / 4 * 102 / 100);
+  reads = rig_.disk->read_count();
+  for (uint64_t i = 0; i < kCount; ++i) ASSERT_FALSE(Get(NumberedKey(2 * i + 1)));
+  EXPECT_LT(rig_.disk->read_count() - reads, kCount * 2 / 100);
+}
+
+TEST_F(ColdTreeTest, AScanOfOneGroupSkipsRunsWithoutIt) {
+  for (int run = 0; run < 10; ++run) {
+    for (int trip = run; trip < 1000; trip += 10) Put(fmt::format("t{{{:04}}}fare", trip), "1");
+    Flush(*tree_);
+  }
+  const uint64_t reads = rig_.disk->read_count();
+  EXPECT_THAT(ScanAll(*tree_, {"t{0507}", "t{0507~"}).value(),
+              ElementsAre(Pair("t{0507}fare", "1")));
+  EXPECT_EQ(rig_.disk->read_count() - reads, 1);
+}
+
+TEST_F(TreeTest, IndexAndFilterTakeUnderFourBytesAKey) {
+  constexpr uint64_t kCount = 100000;
+  for (uint64_t i = 0; i < kCount; ++i) {
+    Put(fmt::format("ledger/{{trip:{:016x}}}field{}", i / 5 * 0x9e3779b97f4a7c15, i % 5),
+        std::string(300, 'v'));
+  }
+  Flush(*tree_);
+  EXPECT_LE(tree_->Files()->runs.at(0)->files().at(0)->index_bytes(), 4 * kCount);
+}
+
+TEST_F(SmallTreeTest, ReadersOutliveMergesAndEviction) {
+  Fill(0, 3000, std::string(300, 'a'));
+  Flush(*tree_);
+  Fill(3000, 3100, "in a memtable");
+  const Rows expected = ScanAll(*tree_).value();
+  const auto reader = tree_->Scan({{}, false, kNewest, UINT64_MAX, 64 * kMiB});
+  std::vector<Lookup> cold;
+  for (uint64_t i = 0; i < 3000; i += 100) {
+    if (Lookup lookup = tree_->Get(NumberedKey(i), kNewest); lookup.cold) {
+      cold.push_back(std::move(lookup));
+    }
+  }
+  ASSERT_FALSE(cold.empty());
+
+  const uint64_t merges = CounterValue("merges");
+  for (int round = 0; round < 10; ++round) {
+    Fill(0, 3100, std::string(300, 'b'));
+    ReleaseHistory();
+    Flush(*tree_);
+    MergeWhileDue(*tree_);
+    rig_.background.RunAll();
+  }
+  ASSERT_GE(CounterValue("merges") - merges, 5);
+  tree_ = nullptr;
+  rig_.background.RunAll();
+
+  Rows rows;
+  AppendRows(ReadPage(*reader).value(), rows);
+  EXPECT_EQ(rows, expected);
+  for (Lookup& lookup : cold) EXPECT_EQ(Answer(std::move(lookup)).value(), std::string(300, 'a'));
+}
+
+TEST_F(SmallTreeTest, AValueSurvivesAnotherTreesDemandForMemory) {
+  Put("key", std::string(1000, 'a'));
+  Flush(*tree_);
+  const Lookup lookup = tree_->Get("key", kNewest);
+  const auto other = rig_.shelf->NewTree({}, 2);
+  for (uint64_t i = 0; i < 10000; ++i)
+    rig_.log.Write(*other, NumberedKey(i), std::string(300, 'b'));
+  other->Get("wanted", kNewest);
+  Flush(*other);
+  EXPECT_EQ(lookup.value, std::string(1000, 'a'));
+}
+
+TEST_F(SmallTreeTest, DataThatIsReadStaysInMemory) {
+  Fill(0, 500, std::string(300, 'a'));
+  Flush(*tree_);
+  ASSERT_EQ(ScanAll(*tree_)->size(), 500);
+  const auto unread = rig_.shelf->NewTree({}, 2);
+  for (uint64_t i = 0; i < 10000; ++i) {
+    rig_.log.Write(*unread, NumberedKey(i), std::string(300, 'b'));
+    if (i % 300 == 0) Flush(*unread);
+  }
+  for (uint64_t i = 0; i < 500; ++i) ASSERT_FALSE(tree_->Get(NumberedKey(i), kNewest).cold);
+}
+
+TEST_F(TreeTest, RetentionOnlyNarrows) {
+  tree_->Retain({100, {10, 50}});
+  EXPECT_TRUE(tree_->Readable(10) && tree_->Readable(100));
+  EXPECT_FALSE(tree_->Readable(11) || tree_->Readable(99));
+  tree_->Retain({40, {20}});
+  EXPECT_TRUE(tree_->Readable(50));
+  EXPECT_FALSE(tree_->Readable(10) || tree_->Readable(20) || tree_->Readable(40));
+}
+
+TEST_F(TreeTest, AReopenedTreeRefusesWhatItsJobsDropped) {
+  for (const char* value : {"1", "2", "3", "4"}) Put("key", value);
+  tree_->Retain({4, {2}});
+  Flush(*tree_);
+  tree_ = rig_.shelf->OpenTree(Copy(*rig_.shelf, *tree_->Files(), *rig_.shelf).value(), 1);
+  EXPECT_FALSE(tree_->Readable(1) || tree_->Readable(3));
+  ASSERT_TRUE(tree_->Readable(2));
+  EXPECT_EQ(Get("key", 2), "2");
+}
+
+TEST_F(TreeTest, SpaceReturnsWhenAPinGoes) {
+  Fill(0, 1000, std::string(300, 'v'));
+  const Position pin = rig_.log.position;
+  Flush(*tree_);
+  for (uint64_t i = 0; i < 1000; ++i) Erase(NumberedKey(i));
+  Flush(*tree_);
+  EXPECT_EQ(tree_->Stats().merge_urgency, 0);
+  tree_->Retain({rig_.log.position, {pin}});
+  MergeWhileDue(*tree_);
+  EXPECT_EQ(ScanAll(*tree_, {}, pin)->size(), 1000);
+  ReleaseHistory();
+  MergeWhileDue(*tree_);
+  EXPECT_EQ(tree_->Stats().run_count, 0);
+  EXPECT_EQ(rig_.CountSortedFiles(), 0);
+  EXPECT_EQ(rig_.shelf->disk_bytes(), 0);
+}
+
+TEST_F(TreeTest, ScansOverTombstonesEndTheirPagesAndAskForAMerge) {
+  constexpr uint64_t kDead = 50000;
+  Fill(0, kDead, "v");
+  Fill(kDead, kDead + 10000, std::string(1000, 'v'));
+  Flush(*tree_);
+  for (uint64_t i = 0; i < kDead; ++i) Erase(NumberedKey(i));
+  ReleaseHistory();
+  Flush(*tree_);
+  tree_->Retain({rig_.log.position});
+  const auto count_pages_to_head = [&] {
+    size_t count = 1;
+    for (Bounds rest;; ++count) {
+      const Page page = ReadPage(*tree_->Scan({rest, false, kNewest, 1, 64 * kKiB})).value();
+      if (!page.rows.empty()) return count;
+      rest = page.rest.value();
+    }
+  };
+  const double urgency_before = tree_->Stats().merge_urgency;
+  EXPECT_GT(count_pages_to_head(), 20);
+  EXPECT_GE(tree_->Stats().merge_urgency, std::max(urgency_before, 1.0));
+  MergeWhileDue(*tree_);
+  EXPECT_EQ(count_pages_to_head(), 1);
+}
+
+TEST_F(SmallTreeTest, AscendingKeysAreNotRewritten) {
+  const uint64_t written = CounterValue("merge_written_bytes");
+  for (uint64_t i = 0; i < 50; ++i) {
+    Fill(i * 100, (i + 1) * 100, std::string(300, 'v'));
+    ReleaseHistory();
+    Flush(*tree_);
+    MergeWhileDue(*tree_);
+  }
+  EXPECT_LT(tree_->Stats().run_count, 6);
+  EXPECT_EQ(CounterValue("merge_written_bytes"), written);
+  EXPECT_EQ(ScanAll(*tree_)->size(), 5000);
+}
+
+TEST_F(TreeTest, ASplitSharesFilesUntilOneIsMostlyOutside) {
+  Fill(0, 10000, std::string(300, 'v'));
+  ReleaseHistory();
+  Flush(*tree_);
+  const std::string middle = tree_->MiddleKey();
+  EXPECT_TRUE(middle > NumberedKey(4800) && middle < NumberedKey(5200)) << middle;
+  const uint64_t whole = tree_->Stats().file_bytes;
+  const auto upper = tree_->Split(middle);
+  EXPECT_NEAR(tree_->Stats().file_bytes, whole / 2, whole / 20);
+  EXPECT_EQ(tree_->Stats().merge_urgency + upper->Stats().merge_urgency, 0);
+
+  const auto rest = tree_->Split(NumberedKey(1000));
+  MergeWhileDue(*tree_);
+  EXPECT_EQ(rig_.CountSortedFiles(), 2);
+  EXPECT_EQ(ScanAll(*tree_)->size(), 1000);
+}
+
+TEST_F(TreeTest, TheMiddleKeyNeverDividesAGroup) {
+  EXPECT_EQ(tree_->MiddleKey(), "");
+  for (int i = 0; i < 1000; ++i) Put(fmt::format("a{{1}}{}", i), "v");
+  EXPECT_EQ(tree_->MiddleKey(), "");
+  for (int i = 0; i < 100; ++i) Put(fmt::format("a{{2}}{}", i), "v");
+  EXPECT_EQ(tree_->MiddleKey(), "a{2}");
+}
+
+}  // namespace
+}  // namespace weir::store
