@@ -1,0 +1,161 @@
+"""What the store keeps, and where, on real clusters."""
+
+import random
+import shutil
+import time
+
+import pytest
+
+from cluster import WEIR, wait_until
+
+MIB = 1 << 20
+# The sanitizers keep freed memory, so resident size says nothing under them.
+SANITIZED = any(name in WEIR.read_bytes() for name in (b"__asan_init", b"__tsan_init"))
+
+
+def total(cluster, role, *metrics):
+    pages = [cluster.metrics(node["name"]) for node in cluster.nodes(role)]
+    return sum(page[metric] for page in pages for metric in metrics)
+
+
+def pipelined(client, commands):
+    """Sends commands whose keys differ, and sends again those that were refused."""
+    while commands:
+        pipe = client.pipeline(transaction=False)
+        for command in commands:
+            pipe.execute_command(*command)
+        replies = pipe.execute(raise_on_error=False)
+        errors = [(c, r) for c, r in zip(commands, replies) if isinstance(r, Exception)]
+        assert all(str(error).startswith("BUSY") for _, error in errors), errors[0][1]
+        commands = [command for command, _ in errors]
+
+
+def everything(client):
+    rows, start = {}, b""
+    while page := client.execute_command("RANGE", start, "", "LIMIT", 2000):
+        rows.update(zip(page[::2], page[1::2]))
+        start = page[-2] + b"\0"
+    return rows
+
+
+def churn(client, model, chance, rounds, key_count=3000, value_size=4000):
+    for _ in range(rounds):
+        commands = []
+        for number in chance.sample(range(key_count), 100):
+            key = b"key/%07d" % number
+            if chance.random() < 0.25:
+                model.pop(key, None)
+                commands.append(("DEL", key))
+            else:
+                model[key] = chance.randbytes(chance.randrange(2 * value_size))
+                commands.append(("SET", key, model[key]))
+        pipelined(client, commands)
+
+
+@pytest.mark.parametrize("ack", ["disk", "memory"])
+def test_agrees_with_a_map_through_flushes_merges_splits_and_a_restart(new_cluster, ack):
+    cluster, chance, model = new_cluster, random.Random(1), {}
+    cluster.up(ack=ack, range_size="4MiB")
+    clients = [cluster.redis(0), cluster.redis(1)]
+    while total(cluster, "memory", "weir_store_flushes_total", "weir_store_merges_total") < 1000:
+        churn(chance.choice(clients), model, chance, rounds=10)
+        client = chance.choice(clients)
+        keys = [b"key/%07d" % chance.randrange(3000) for _ in range(30)]
+        assert [client.get(key) for key in keys] == [model.get(key) for key in keys]
+        assert client.mget(keys) == [model.get(key) for key in keys]
+        start, end = sorted(keys[:2])
+        rows = sorted(row for row in model.items() if start <= row[0] < end)
+        for order, flags in ((rows, []), (rows[::-1], ["REV"])):
+            reply = client.execute_command("RANGE", start, end, "LIMIT", 200, *flags)
+            assert list(zip(reply[::2], reply[1::2])) == order[:200]
+    assert total(cluster, "memory", "weir_store_merges_total") > 30
+    wait_until(lambda: len(cluster.status()["ranges"]) > 1)
+
+    cluster.down()
+    cluster.up()
+    assert everything(cluster.redis(1)) == model
+
+
+def test_flushes_and_merges_move_no_data_through_compute_nodes(cluster):
+    client, chance = cluster.redis(), random.Random(2)
+
+    def load(first, count):
+        for batch in range(first, first + count, 100):
+            pipelined(client, [("SET", b"%x" % chance.randrange(batch + 1), chance.randbytes(10000))
+                               for _ in range(100)])
+
+    load(0, 3000)
+    resident = total(cluster, "compute", "process_resident_memory_bytes")
+    load(3000, 17000)
+    user_bytes = 20000 * 10000
+
+    assert total(cluster, "memory", "weir_store_flush_written_bytes_total") > 2 * user_bytes
+    assert total(cluster, "memory", "weir_store_merge_written_bytes_total") > user_bytes / 2
+    # Three copies of each write go out, and next to nothing comes back.
+    sent = total(cluster, "compute", "weir_net_verbs_sent_bytes_total",
+                 "weir_net_replica_sent_bytes_total")
+    received = total(cluster, "compute", "weir_net_verbs_received_bytes_total",
+                     "weir_net_replica_received_bytes_total")
+    assert sent < 3.1 * user_bytes
+    assert received < 0.02 * user_bytes
+    assert total(cluster, "compute", "weir_disk_written_bytes_total") == 0
+    if not SANITIZED:
+        grown = total(cluster, "compute", "process_resident_memory_bytes") - resident
+        assert grown < 0.25 * user_bytes
+
+
+@pytest.mark.parametrize("disk", ["intact", "old", "empty"])
+def test_a_memory_node_catches_up_and_then_stands_in_for_another(cluster, tmp_path, disk):
+    client, chance, model = cluster.redis(), random.Random(3), {}
+    folder = cluster.node("memory-0")["data_dir"]
+    churn(client, model, chance, rounds=10)
+    cluster.kill("memory-0")
+    shutil.copytree(folder, tmp_path / "old")
+    cluster.start("memory-0")
+    cluster.wait_healthy()
+    churn(client, model, chance, rounds=10)
+
+    cluster.kill("memory-0")
+    churn(client, model, chance, rounds=10)
+    if disk != "intact":
+        shutil.rmtree(folder)
+    if disk == "old":
+        shutil.move(tmp_path / "old", folder)
+    cluster.start("memory-0")
+    cluster.wait_healthy()
+
+    cluster.kill("memory-1")
+    churn(client, model, chance, rounds=3)
+    assert everything(client) == model
+
+
+def test_killing_every_node_loses_nothing_under_ack_disk(cluster):
+    model = {}
+    churn(cluster.redis(), model, random.Random(4), rounds=30)
+    for node in cluster.nodes():
+        cluster.kill(node["name"])
+    cluster.up()
+    assert everything(cluster.redis()) == model
+
+
+def test_writes_are_refused_without_a_quorum_and_never_land(cluster):
+    client = cluster.redis()
+    client.set("kept", "yes")
+    cluster.kill("memory-1")
+    cluster.kill("memory-2")
+    time.sleep(0.5)
+    with pytest.raises(Exception, match="^BUSY"):
+        client.set("refused", "no")
+    cluster.up()
+    assert everything(client) == {b"kept": b"yes"}
+
+
+def test_the_largest_keys_values_and_transactions_survive_a_restart(cluster):
+    chance = random.Random(5)
+    model = {chance.randbytes(4096): chance.randbytes(MIB) for _ in range(12)}
+    group = {b"{big}%d" % i: chance.randbytes(MIB) for i in range(7)}
+    pipelined(cluster.redis(), [("SET", *row) for row in model.items()])
+    pipelined(cluster.redis(), [("MSET", *(part for row in group.items() for part in row))])
+    cluster.down()
+    cluster.up()
+    assert everything(cluster.redis()) == model | group
