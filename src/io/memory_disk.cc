@@ -77,7 +77,7 @@ absl::Status Missing(const std::string& name) {
 
 void CheckAligned(uint64_t offset, const char* address, size_t size) {
   WEIR_CHECK((offset | size) % kSectorSize == 0);
-  WEIR_CHECK(size == 0 || reinterpret_cast<uintptr_t>(address) % kSectorSize == 0);
+  if (size > 0) WEIR_CHECK(reinterpret_cast<uintptr_t>(address) % kSectorSize == 0);
 }
 
 }  // namespace

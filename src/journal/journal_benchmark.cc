@@ -92,7 +92,7 @@ void SteadyLoad(benchmark::State& state) {
 BENCHMARK(SteadyLoad)
     ->ArgNames({"MB/s", "spacing_us"})
     ->ArgsProduct({{20, 100, 500}, {0, 250, 500, 1000, 5000}})
-    ->Args({1500, 1000})
+    ->Args({1500, 500})
     ->Iterations(kRunTime / kBatchPeriod);
 
 // Clients that each wait for one write before they send the next.

@@ -222,6 +222,29 @@ TEST_F(JournalFaults, ReplayEndsAtDamageAndTheJournalGoesOnFromThere) {
   }
 }
 
+TEST_F(JournalFaults, FramesAreValidOnlyUnderTheirOwnFileNumber) {
+  io::MemoryDisk disk;
+  Life(disk).Commit(3, 100);
+  ASSERT_TRUE(disk.Rename(FileName(1), FileName(2)).ok());
+  EXPECT_THAT(Survivors(disk), IsEmpty());
+}
+
+// Otherwise the older file could come back without the newer, and the gap would end the replay.
+TEST_F(JournalFaults, ARemovalThatACrashLeftUnsyncedIsSyncedBeforeTheNext) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    io::MemoryDisk disk;
+    Life first(disk);
+    for (int i = 0; i < 3; ++i) first.Append(60000);
+    first.writer.RunOne();
+    ASSERT_TRUE(disk.Remove(FileName(1)).ok());
+    Life second(disk, {});
+    second.journal->Trim(second.journal->end());
+    disk.FailSyncs();
+    second.Settle();
+    ASSERT_TRUE(Survivors(disk, seed).back() == second.replayed.back()) << seed;
+  }
+}
+
 // What the user of a journal knows through a series of crashes.
 class Witness {
  public:
@@ -309,9 +332,9 @@ TEST(Journal, ThreadsOnARealDisk) {
       *Journal::Open(*disk, writer, background, {.file_size = 256 * kKiB}, [](auto, auto) {});
   std::latch all_durable(kThreadCount * kEntryCount);
   std::vector<uint64_t> answered(kThreadCount);
-  std::vector<std::jthread> threads;
+  std::vector<std::jthread> threads(kThreadCount);
   for (RangeId range = 0; range < kThreadCount; ++range) {
-    threads.emplace_back([&, range] {
+    threads[range] = std::jthread([&, range] {
       for (uint64_t number = 0; number < kEntryCount; ++number) {
         const auto bytes = std::make_shared<std::string>(Encoded(number, std::string(500, 'x')));
         journal->Append({range, 1, *bytes}, bytes);

@@ -34,6 +34,6 @@ class PacedExecutor final : public io::Executor {
 };
 
 // Suits `--ack disk`, where writes wait for commits, and `--ack memory`, where none does.
-constexpr Duration CommitSpacing(bool awaited) { return awaited ? 1ms : 5ms; }
+constexpr Duration CommitSpacing(bool awaited) { return awaited ? 500us : 5000us; }
 
 }  // namespace weir::journal

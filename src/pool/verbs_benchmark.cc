@@ -63,8 +63,8 @@ struct Tally final : QueuePair::Listener {
   size_t count = 0;
 };
 
-// One turn of an owner: a WRITE, a FLUSH and an empty READ for each range. The CPU time is the
-// owner's. Both sides' figures include their system calls.
+// One turn of an owner: a WRITE, perhaps a FLUSH, and an empty READ for each range. The CPU time is
+// the owner's. Both sides' figures include their system calls.
 void RoundTrip(benchmark::State& state) {
   MemoryNode node(state.range(1) * 1us);
   std::vector<Handle> handles(state.range(0));
@@ -73,21 +73,24 @@ void RoundTrip(benchmark::State& state) {
   Tally tally;
   const auto pair = ConnectQueuePair(*loop, node.endpoint(), tally);
   const std::string record(kRecordSize, 'r');
+  const bool flush = state.range(2) != 0;
   size_t posted = 0;
   size_t offset = 0;
   for ([[maybe_unused]] auto iteration : state) {
     for (const Handle handle : handles) {
       pair->Write(handle, offset, record, {});
-      pair->Flush(handle, {});
+      if (flush) pair->Flush(handle, {});
       pair->Read(handle, 0, 0, {});
     }
     offset = (offset + kRecordSize) % (kSegmentSize - kRecordSize);
-    for (posted += 3 * handles.size(); tally.count < posted;) loop->Turn(1s);
+    for (posted += (flush ? 3 : 2) * handles.size(); tally.count < posted;) loop->Turn(1s);
   }
   state.counters["node_ns_per_verb"] = node.CpuNanoseconds() / posted;
   state.SetItemsProcessed(posted);
 }
-BENCHMARK(RoundTrip)->ArgNames({"ranges", "latency_us"})->ArgsProduct({{1, 16, 256}, {0, 2, 50}});
+BENCHMARK(RoundTrip)
+    ->ArgNames({"ranges", "latency_us", "flush"})
+    ->ArgsProduct({{1, 16, 256}, {0, 2, 50}, {0, 1}});
 
 }  // namespace
 }  // namespace weir::pool
