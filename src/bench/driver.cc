@@ -74,7 +74,7 @@ void Driver::Lookup(Id id, Flight& flight) {
   flight.claim = BeginRead(trips, flight.request.key);
   store_.Get(trips.Name(flight.request.key), [this, id](Status status, Value value) {
     const Flight& answered = *flights_.Find(id);
-    EndRead(answered.request, answered.request.key, answered.claim, status, value);
+    EndRead(answered.request, answered.request.key, answered.claim, status.ok(), value);
     Finish(id, answered, status);
   });
 }
@@ -102,22 +102,22 @@ void Driver::OnWritten(Id id, const Status& status) {
   Finish(id, flight, status);
 }
 
-// Walks the trip's keys beside the rows. A row that is out of place is never matched, and neither
-// is any after it.
 void Driver::OnRows(Id id, const Status& status, std::span<const Row> rows) {
   const Flight& flight = *flights_.Find(id);
   const Request& request = flight.request;
-  for (uint32_t step = 0; step < flight.row_claims.size(); ++step) {
-    const KeyNumber key = ScannedKey(request, step);
-    Value value;
-    if (!rows.empty() && rows.front().key == request.trips->Name(key)) {
-      value = rows.front().value;
-      rows = rows.subspan(1);
-    }
-    EndRead(request, key, flight.row_claims[step], status, value);
+  // A row that is out of place is never matched, and neither is any after it.
+  std::vector<Value> values(flight.row_claims.size());
+  for (uint32_t step = 0; step < values.size() && !rows.empty(); ++step) {
+    if (rows.front().key != request.trips->Name(ScannedKey(request, step))) continue;
+    values[step] = rows.front().value;
+    rows = rows.subspan(1);
   }
   if (status.ok() && !rows.empty()) {
     Report(kScan, rows.front().key, "the row is out of order, out of bounds or never written");
+  }
+  for (uint32_t step = 0; step < values.size(); ++step) {
+    EndRead(request, ScannedKey(request, step), flight.row_claims[step],
+            status.ok() && rows.empty(), values[step]);
   }
   Finish(id, flight, status);
 }
@@ -135,10 +135,10 @@ Driver::Claim Driver::BeginRead(Trips& trips, KeyNumber key) {
   return {slot, trips.checker().BeginRead(slot)};
 }
 
-void Driver::EndRead(const Request& request, KeyNumber key, Claim claim, const Status& status,
+void Driver::EndRead(const Request& request, KeyNumber key, Claim claim, bool answered,
                      Value value) {
   Trips& trips = *request.trips;
-  if (!status.ok()) return trips.checker().CancelRead(claim.slot, claim.ticket);
+  if (!answered) return trips.checker().CancelRead(claim.slot, claim.ticket);
   const std::optional<Version> seen = value ? values_.Recognize(trips.Salt(key), *value) : kAbsent;
   if (!seen) {
     trips.checker().CancelRead(claim.slot, claim.ticket);

@@ -82,8 +82,7 @@ class Driver {
   void Finish(Id id, const Flight& flight, const Status& status);
 
   static Claim BeginRead(Trips& trips, KeyNumber key);
-  void EndRead(const Request& request, KeyNumber key, Claim claim, const Status& status,
-               Value value);
+  void EndRead(const Request& request, KeyNumber key, Claim claim, bool answered, Value value);
   void Report(Kind kind, std::string_view key, std::string_view problem);
 
   Store& store_;

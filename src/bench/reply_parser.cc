@@ -25,9 +25,8 @@ Progress ParseLine(std::string_view input, Reply& reply) {
 }
 
 bool ParseNumber(std::string_view text, int64_t& number) {
-  const char* const end = text.data() + text.size();
-  const auto [stop, error] = std::from_chars(text.data(), end, number);
-  return error == std::errc() && stop == end;
+  const auto [stop, error] = std::from_chars(text.begin(), text.end(), number);
+  return error == std::errc() && stop == text.end();
 }
 
 // Goes on from a parsed "$" line.

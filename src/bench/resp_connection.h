@@ -16,7 +16,7 @@ namespace weir::bench {
 //
 // When it breaks, writes that may have reached the store fail with kUnknown and kConnectionBroke,
 // and all other commands with kBusy. Nothing is sent twice.
-class RespConnection : private io::Stream::Receiver {
+class RespConnection final : private io::Stream::Receiver {
  public:
   using Callback = std::variant<WriteCallback, GetCallback, ScanCallback>;
 

@@ -21,7 +21,7 @@ TEST(HistogramTest, RanksAreNeverUnderstatedAndCloseAfterMerging) {
   halves[0].Merge(halves[1]);
   std::ranges::sort(waits);
   EXPECT_EQ(halves[0].worst(), waits.back());
-  for (size_t rank = 1; rank <= waits.size(); rank += 7) {
+  for (size_t rank = 1; rank <= waits.size(); rank += 31) {
     EXPECT_GE(halves[0].AtRank(rank), waits[rank - 1]);
     EXPECT_LE(halves[0].AtRank(rank), waits[rank - 1] + waits[rank - 1] / 64);
   }

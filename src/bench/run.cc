@@ -92,7 +92,7 @@ class Runner {
                                          result_.live_keys, done / Seconds(Now() - began)));
     };
     while (!phase.EndsBy(Now() + 1s)) show();
-    const absl::Status status = phase.Join();
+    absl::Status status = phase.Join();
     if (!status.ok()) {
       return {status.code(),
               fmt::format("cannot {} the keys: {}", name, std::string(status.message()))};
@@ -166,7 +166,8 @@ absl::StatusOr<Result> Run(const Settings& settings, const Surroundings& surroun
                            const std::atomic<bool>& stop) {
   if (settings.start_at) {
     const double wait_s = *settings.start_at - UnixSeconds();
-    if (!(wait_s > 0 && wait_s < Seconds(24h))) {
+    const bool plausible = wait_s > 0 && wait_s < Seconds(24h);
+    if (!plausible) {
       return absl::InvalidArgumentError(
           "--start-at must be within the next 24 hours, in seconds since 1970");
     }

@@ -31,7 +31,7 @@ std::string_view Values::Make(uint64_t salt, Version version) {
 
 std::optional<Version> Values::Recognize(uint64_t salt, std::string_view value) {
   if (value.size() < sizeof(Version)) return std::nullopt;
-  const Version version = Load<Version>(value.data()) ^ static_cast<Version>(salt);
+  const Version version = Load<Version>(&value.front()) ^ static_cast<Version>(salt);
   if (version == kAbsent || value != Make(salt, version)) return std::nullopt;
   return version;
 }

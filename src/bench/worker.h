@@ -19,7 +19,7 @@ inline Instant Now() { return std::chrono::steady_clock::now(); }
 
 // One thread's share of a run. Its phases are run one at a time, and end early once `stop` is set.
 // Meanwhile other threads may read its gauges.
-class Worker : private Driver::Listener {
+class Worker final : private Driver::Listener {
  public:
   Worker(const Settings& settings, RunId run, uint32_t thread, std::unique_ptr<Client> client,
          const std::atomic<bool>& stop);

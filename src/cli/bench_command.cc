@@ -158,9 +158,9 @@ class BenchCommand {
       return absl::InvalidArgumentError(
           "connections and pipelines are a matter of RESP; add --interface resp");
     }
-    absl::StatusOr<bench::Settings> complete =
+    const absl::StatusOr<bench::Settings> complete =
         bench::Complete(settings_, local::ThisMachine().core_count);
-    if (complete.ok()) settings_ = *std::move(complete);
+    if (complete.ok()) settings_ = *complete;
     return complete.status();
   }
 
