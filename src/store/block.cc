@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kChecksumSize = sizeof(uint64_t);
 constexpr size_t kFooterSize = sizeof(uint16_t) + kChecksumSize;
 constexpr size_t kSlotSize = sizeof(uint16_t) + sizeof(uint8_t);
+constexpr size_t kWriteAhead = 2 * kKiB;
 
 uint8_t Tag(uint64_t hash) { return static_cast<uint8_t>(hash); }
 
@@ -34,6 +35,8 @@ std::optional<Record> BlockView::Find(std::string_view key, uint64_t hash, Posit
   const std::string_view tags(offsets_ + count_ * sizeof(uint16_t), count_);
   const auto tag = static_cast<char>(Tag(hash));
   for (size_t slot = tags.find(tag); slot < count_; slot = tags.find(tag, slot + 1)) {
+    const size_t end = slot + 1 < count_ ? OffsetOf(slot + 1) : offsets_ - data_;
+    Prefetch({data_ + OffsetOf(slot), static_cast<uint16_t>(end - OffsetOf(slot))});
     const Record record = (*this)[slot];
     if (record.version <= at && record.key == key) return record;
   }
@@ -41,6 +44,8 @@ std::optional<Record> BlockView::Find(std::string_view key, uint64_t hash, Posit
 }
 
 size_t BlockView::LowerBound(std::string_view key, Position at) const {
+  for (size_t slot = 0; slot < count_; slot += count_ / 16 + 1)
+    PrefetchLine(data_ + OffsetOf(slot));
   return PartitionPoint(0, count_, [&](size_t slot) {
     const Record record = (*this)[slot];
     const int order = record.key.compare(key);
@@ -73,8 +78,9 @@ void BlockBuilder::Add(const Record& record, uint64_t hash) {
   char* out = PutVarint(data_ + used_, record.key.size());
   out = PutVarint(out, record.value ? record.value->size() + 1 : 0);
   out = PutVarint(out, record.version);
-  out = std::ranges::copy(record.key, out).out;
-  if (record.value) out = std::ranges::copy(*record.value, out).out;
+  out = CopyBytes(record.key, out);
+  if (record.value) out = CopyBytes(*record.value, out);
+  Prefetch({data_ + used_, out}, kWriteAhead);
   used_ = out - data_;
 }
 

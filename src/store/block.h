@@ -20,7 +20,7 @@ class BlockView {
   size_t count() const { return count_; }
 
   Record operator[](size_t slot) const {
-    const char* next = data_ + Load<uint16_t>(offsets_ + slot * sizeof(uint16_t));
+    const char* next = data_ + OffsetOf(slot);
     const size_t key_size = TakeVarint(next);
     const size_t value_code = TakeVarint(next);
     Record record{.version = TakeVarint(next)};
@@ -35,6 +35,8 @@ class BlockView {
   size_t LowerBound(std::string_view key, Position at) const;
 
  private:
+  size_t OffsetOf(size_t slot) const { return Load<uint16_t>(offsets_ + slot * sizeof(uint16_t)); }
+
   static uint64_t TakeVarint(const char*& next) {
     uint64_t value = 0;
     for (int shift = 0;; shift += 7) {

@@ -69,7 +69,7 @@ absl::StatusOr<FilePtr> FileWriter::Finish() {
     return absl::ResourceExhaustedError("One key has more retained versions than a file can hold");
   }
   io::SectorBuffer meta(encoded.size());
-  std::ranges::copy(encoded.view(), meta.data());
+  CopyBytes(encoded.view(), meta.data());
   ref_ = {stored_->id(), stored_->size(), meta.size(), Hash(meta.view())};
   WEIR_TRY(stored_->Append(meta.view()));
   WEIR_TRY(stored_->Finish());
@@ -134,7 +134,7 @@ absl::Status FileWriter::EndChunk() {
   if (bytes.size() <= chunk_.size() / 2) {
     pool::Block smaller = folder_.cache.Allocate(bytes.size(), demand_);
     if (smaller) {
-      std::ranges::copy(bytes, smaller->data());
+      CopyBytes(bytes, smaller->data());
       memories_.back() = std::move(smaller);
     }
   }

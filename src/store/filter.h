@@ -26,7 +26,7 @@ class Filter {
     std::memcpy(lines_.data(), bytes.data(), bytes.size());
   }
 
-  void Prefetch(uint64_t hash) const { __builtin_prefetch(&lines_[LineOf(hash)]); }
+  void Prefetch(uint64_t hash) const { PrefetchLine(&lines_[LineOf(hash)]); }
 
   bool MayContain(uint64_t hash) const {
     uint64_t picks = Picks(hash);

@@ -58,7 +58,7 @@ class FileImport final : public Import {
   absl::Status Store(std::string_view bytes) {
     if (!partial_) partial_ = std::make_unique<StoredFile>(folder_);
     io::SectorBuffer buffer(bytes.size());
-    std::ranges::copy(bytes, buffer.data());
+    CopyBytes(bytes, buffer.data());
     WEIR_TRY(partial_->Append(buffer.view()));
     imported_bytes.Add(bytes.size());
 

@@ -69,7 +69,7 @@ size_t KeyIndex::CountWordsBelow(uint64_t word) const {
   const size_t first = CountLess(summary_, word) * kStride;
   const auto stride = std::span(words_).subspan(first, std::min(kStride, size() - first));
   for (size_t i = 0; i < stride.size(); i += kCacheLineSize / sizeof word) {
-    __builtin_prefetch(&stride[i]);
+    PrefetchLine(&stride[i]);
   }
   return first + CountLess(stride, word);
 }

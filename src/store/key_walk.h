@@ -1,7 +1,6 @@
 #pragma once
 
 #include "store/file_set.h"
-#include "store/memtable.h"
 
 namespace weir::store {
 
@@ -25,10 +24,7 @@ class KeyWalk {
   std::optional<std::string_view> key_;
 };
 
-// All arguments must outlive the walk. A memtable's walk covers its first `count` entries; without
-// blocking it sorts at most `sort_budget` of them, and deducts those.
-std::unique_ptr<KeyWalk> WalkMemtable(const Memtable& memtable, size_t count,
-                                      const PageQuery& query, Access access, size_t& sort_budget);
+// All arguments must outlive the walk.
 std::unique_ptr<KeyWalk> WalkFiles(std::span<const FilePtr> files, const PageQuery& query,
                                    Access access);
 

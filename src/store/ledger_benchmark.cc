@@ -8,6 +8,7 @@
 #include "io/posix_disk.h"
 #include "io/temporary_folder.h"
 #include "store/ledger_rig.h"
+#include "store/record.h"
 
 namespace weir::store {
 namespace {
@@ -49,7 +50,7 @@ class Replica {
     const pool::Block block = arena_->Allocate(kMiB, pool::Arena::Use::kLog);
     char* out = block->data();
     const auto copy = [&](std::string_view bytes) {
-      return std::string_view(std::exchange(out, std::ranges::copy(bytes, out).out), bytes.size());
+      return std::string_view(std::exchange(out, CopyBytes(bytes, out)), bytes.size());
     };
     writes_.clear();
     for (size_t i = 0; i < kBatchSize; ++i) {
@@ -113,7 +114,7 @@ class Replica {
 };
 
 // Arguments: live data, memtable size and memory for files, in MiB, and whether it is read. It
-// writes eight times the live data, after loading it.
+// writes four times the live data, after loading it.
 void Ledger(benchmark::State& state) {
   const uint64_t live_count = state.range(0) * kMiB / LedgerLoad(1).record_size();
   Replica replica(live_count, state.range(1) * kMiB, state.range(2) * kMiB);
@@ -124,7 +125,7 @@ void Ledger(benchmark::State& state) {
   const uint64_t flushed = CounterValue("flush_written_bytes");
   const uint64_t merged = CounterValue("merge_written_bytes");
   const uint64_t cold = CounterValue("cold_reads");
-  const uint64_t batch_count = 8 * live_count / kBatchSize;
+  const uint64_t batch_count = 4 * live_count / kBatchSize;
   for ([[maybe_unused]] auto iteration : state) {
     for (uint64_t i = 0; i < batch_count; ++i) {
       replica.WriteBatch();

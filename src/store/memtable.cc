@@ -1,10 +1,10 @@
 #include "store/memtable.h"
 
-#include "store/memtable_order.h"
+#include "store/memtable_walk.h"
 
 namespace weir::store {
 
-Memtable::Memtable() : order_(std::make_unique<MemtableOrder>(*this)) {}
+Memtable::Memtable() : scan_indexes_(std::make_unique<ScanIndexes>(*this)) {}
 Memtable::~Memtable() = default;
 
 Entry& Memtable::Append(const Record& record, const pool::Block& block) {

@@ -37,7 +37,7 @@ struct Sheet {
   Sheet* next;
 };
 
-class MemtableOrder;
+struct ScanIndexes;
 
 // Entries in the order of their arrival, and the log blocks that they point into. Entries never
 // move or change, so other threads may follow the sheets up to a count() that they were given.
@@ -54,7 +54,7 @@ class Memtable {
   size_t prefix_size() const { return prefix_.size(); }
   // Requires an entry.
   const Sheet& first_sheet() const { return *first_sheet_; }
-  MemtableOrder& order() const { return *order_; }
+  ScanIndexes& scan_indexes() const { return *scan_indexes_; }
 
  private:
   std::vector<std::unique_ptr<Sheet>> sheets_;
@@ -63,9 +63,28 @@ class Memtable {
   size_t count_ = 0;
   uint64_t bytes_ = 0;
   std::string_view prefix_;
-  const std::unique_ptr<MemtableOrder> order_;
+  const std::unique_ptr<ScanIndexes> scan_indexes_;
 };
 
 using MemtablePtr = std::shared_ptr<const Memtable>;
+
+// Follows a memtable's sheets, taking each entry once.
+class EntryFeed {
+ public:
+  explicit EntryFeed(const Memtable& memtable) : memtable_(&memtable) {}
+
+  size_t count() const { return count_; }
+  // Requires that the memtable has more.
+  const Entry& Take() {
+    const size_t slot = count_++ % kSheetSize;
+    if (slot == 0) sheet_ = sheet_ == nullptr ? &memtable_->first_sheet() : sheet_->next;
+    return sheet_->entries[slot];
+  }
+
+ private:
+  const Memtable* memtable_;
+  const Sheet* sheet_ = nullptr;
+  size_t count_ = 0;
+};
 
 }  // namespace weir::store

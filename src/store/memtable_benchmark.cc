@@ -1,8 +1,6 @@
 #include <benchmark/benchmark.h>
 
-#include "base/hash.h"
 #include "store/ledger_rig.h"
-#include "store/memtable_order.h"
 
 namespace weir::store {
 namespace {

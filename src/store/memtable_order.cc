@@ -14,12 +14,8 @@ Entry Probe(std::string_view key, Position version) {
 }  // namespace
 
 void MemtableOrder::Extend(size_t count) {
-  if (count_ < kSheetSize && count >= kSheetSize) ChoosePrefix();
-  for (; count_ < count; ++count_) {
-    const size_t slot = count_ % kSheetSize;
-    if (slot == 0) sheet_ = count_ == 0 ? &memtable_.first_sheet() : sheet_->next;
-    set_.insert(RefTo(sheet_->entries[slot]));
-  }
+  if (feed_.count() < kSheetSize && count >= kSheetSize) ChoosePrefix();
+  while (feed_.count() < count) set_.insert(RefTo(feed_.Take()));
 }
 
 void MemtableOrder::ChoosePrefix() {
@@ -30,7 +26,7 @@ void MemtableOrder::ChoosePrefix() {
   }
   prefix_.remove_suffix(std::min(prefix_.size(), kPrefixSlack));
   set_.clear();
-  count_ = 0;
+  feed_ = EntryFeed(memtable_);
 }
 
 void MemtableOrder::Collect(const Bounds& interval, bool reverse,

@@ -2,15 +2,12 @@
 
 #include <absl/container/btree_set.h>
 
-#include <mutex>
-
 #include "base/keys.h"
 #include "store/memtable.h"
 
 namespace weir::store {
 
-// A memtable's entries in key order. Only scans build it, each adding what has arrived since the
-// last, so a replica that serves no scans pays nothing. The tree's own calls never take its lock.
+// A memtable's entries in key order.
 class MemtableOrder {
  public:
   // A key, with its newest entry up to the position that is read, if it has one.
@@ -19,12 +16,9 @@ class MemtableOrder {
     const Entry* visible;
   };
 
-  explicit MemtableOrder(const Memtable& memtable) : memtable_(memtable) {}
+  explicit MemtableOrder(const Memtable& memtable) : memtable_(memtable), feed_(memtable) {}
 
-  // All other calls require it.
-  std::mutex& mutex() { return mutex_; }
-
-  size_t count() const { return count_; }
+  size_t count() const { return feed_.count(); }
   // Takes in the memtable's entries up to this count.
   void Extend(size_t count);
 
@@ -63,11 +57,9 @@ class MemtableOrder {
   Item Choose(Iterator begin, Iterator end, Position at) const;
 
   const Memtable& memtable_;
-  std::mutex mutex_;
+  EntryFeed feed_;
   Set set_;
   std::string_view prefix_;
-  const Sheet* sheet_ = nullptr;  // Of the last entry taken in.
-  size_t count_ = 0;
 };
 
 }  // namespace weir::store

@@ -5,13 +5,11 @@
 #include "base/check.h"
 #include "base/hash.h"
 #include "store/heap.h"
-#include "store/key_walk.h"
+#include "store/memtable_walk.h"
 
 namespace weir::store {
 namespace {
 
-// Memtable entries that ReadIfResident() may put in order: about half a millisecond.
-constexpr size_t kSortBudget = 2048;
 // What passing an entry counts as beyond its key, so that short dead keys end a page too.
 constexpr size_t kPassedSize = 32;
 constexpr uint64_t kDeadCountIgnored = 64;
@@ -40,7 +38,7 @@ std::span<const FilePtr> FilesIn(const Run& run, const Bounds& interval) {
 class PageBuilder {
  public:
   PageBuilder(const ScanInputs& inputs, const PageQuery& query, Access access)
-      : inputs_(inputs), query_(query), access_(access) {}
+      : inputs_(inputs), query_(query), scan_{query, SoleGroup(query.interval), access} {}
 
   absl::StatusOr<Page> Build() {
     WEIR_TRY(StartWalks());
@@ -70,10 +68,7 @@ class PageBuilder {
   }
 
   absl::Status StartWalks() {
-    for (const auto& [memtable, count] : inputs_.memtables) {
-      walks_.push_back(WalkMemtable(*memtable, count, query_, access_, sort_budget_));
-    }
-    const std::optional<uint64_t> group = SoleGroup(query_.interval);
+    const std::optional<uint64_t> group = scan_.group_hash;
     absl::InlinedVector<std::span<const FilePtr>, 32> runs;
     for (const RunPtr& run : inputs_.files->runs) {
       const std::span<const FilePtr> files = FilesIn(*run, query_.interval);
@@ -81,9 +76,12 @@ class PageBuilder {
       if (group) files.front()->filter().Prefetch(*group);
       runs.push_back(files);
     }
+    for (const auto& [memtable, count] : inputs_.memtables) {
+      walks_.push_back(WalkMemtable(*memtable, count, scan_));
+    }
     for (const std::span<const FilePtr> files : runs) {
       if (group && files.size() == 1 && !files.front()->filter().MayContain(*group)) continue;
-      walks_.push_back(WalkFiles(files, query_, access_));
+      walks_.push_back(WalkFiles(files, query_, scan_.access));
     }
     for (size_t age = 0; age < walks_.size(); ++age) {
       WEIR_TRY(walks_[age]->Advance({}));
@@ -124,8 +122,7 @@ class PageBuilder {
 
   const ScanInputs& inputs_;
   const PageQuery& query_;
-  const Access access_;
-  size_t sort_budget_ = kSortBudget;
+  MemtableScan scan_;
   absl::InlinedVector<std::unique_ptr<KeyWalk>, 16> walks_;  // Newest first.
   absl::InlinedVector<Head, 16> heap_;
   std::string key_;

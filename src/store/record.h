@@ -6,10 +6,9 @@
 
 #include "base/codec.h"
 #include "base/types.h"
+#include "store/prefetch.h"
 
 namespace weir::store {
-
-inline constexpr size_t kCacheLineSize = 64;
 
 // One version of a key. Records are ordered by key, and then from the newest to the oldest.
 struct Record {
@@ -19,6 +18,11 @@ struct Record {
 
   size_t size() const { return key.size() + (value ? value->size() : 0); }
 };
+
+inline char* CopyBytes(std::string_view bytes, char* out) {
+  if (!bytes.empty()) std::memcpy(out, bytes.data(), bytes.size());
+  return out + bytes.size();
+}
 
 inline size_t SharedPrefixSize(std::string_view a, std::string_view b) {
   return std::ranges::mismatch(a, b).in1 - a.begin();

@@ -5,6 +5,8 @@
 #include <memory>
 #include <vector>
 
+#include "store/prefetch.h"
+
 namespace weir::store {
 
 // Numbers that count up and wrap around. Only those from `first` up to `end` are in use.
@@ -25,7 +27,7 @@ class SlotDirectory {
   uint32_t Exchange(uint32_t tag, uint32_t number, Window window);
 
   void Prefetch(uint32_t tag) const {
-    if (!segments_.empty()) __builtin_prefetch(&SlotsOf(tag)[tag % kSlotCount]);
+    if (!segments_.empty()) PrefetchLine(&SlotsOf(tag)[tag % kSlotCount]);
   }
   size_t capacity() const { return segments_.size() * kSlotCount; }
 

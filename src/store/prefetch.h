@@ -1,0 +1,28 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string_view>
+
+namespace weir::store {
+
+inline constexpr size_t kCacheLineSize = 64;
+
+inline void PrefetchLine(const void* address) {
+  __builtin_prefetch(address);
+  // GCC drops a loop or a function that does nothing but prefetch.
+  asm volatile("");
+}
+
+// The first few cache lines of the bytes, or of those `distance` further on.
+inline void Prefetch(std::string_view bytes, size_t distance = 0) {
+  constexpr size_t kSizeMax = 8 * kCacheLineSize;
+  const uintptr_t begin = reinterpret_cast<uintptr_t>(bytes.data()) + distance;
+  const uintptr_t end = begin + std::min(bytes.size(), kSizeMax);
+  for (uintptr_t line = begin & -kCacheLineSize; line < end; line += kCacheLineSize) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): the address may lie past any object.
+    PrefetchLine(reinterpret_cast<const void*>(line));
+  }
+}
+
+}  // namespace weir::store
