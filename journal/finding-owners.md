@@ -43,7 +43,7 @@ keys, took 16 ms with the same 3,000 probes.
 We aimed at 200 ns of CPU an operation. Above a bare call's 55 ns, with 64 ranges, a `Get` costs
 122 ns and a `Put` 224 ns; with 4,096 ranges, 274 and 380 ns (one run, on a shared machine). The
 growth is the B-tree search for the route, which is the largest item in both profiles that we took.
-A write makes two allocations and a `Get` one. The allocator is about 4% of a `Put`, so we built no
+A write makes two allocations and a `Get` one. Allocating is about 4% of a `Put`, so we built no
 pool.
 
 A review walks every operation in flight, so reviews are spaced 200 ns apart for each. With 100,000

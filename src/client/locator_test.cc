@@ -1,15 +1,7 @@
-#include <fmt/core.h>
-
 #include "client/test_cluster.h"
 
-namespace weir::client {
+namespace weir::client::test {
 namespace {
-
-using enum Status::Code;
-using enum wire::OwnerCall;
-using rpc::Code;
-using Call = TestCluster::Call;
-using Rows = TestCluster::Rows;
 
 struct LocatorTest : testing::Test, TestCluster {
   std::string HintAt(const std::string& node, Epoch epoch) {
@@ -136,4 +128,4 @@ TEST(Locator, TheCauseOfFailureIsNamed) {
 }
 
 }  // namespace
-}  // namespace weir::client
+}  // namespace weir::client::test

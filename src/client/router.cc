@@ -53,9 +53,10 @@ class LoopRouter final : public Router {
 
   void MultiGet(std::span<const std::string_view> keys, MultiGetCallback done) override {
     if (keys.size() == 1) {
-      return Get(keys.front(), [done = std::move(done)](Status status, Value value) {
+      GetCallback as_list = [done = std::move(done)](Status status, Value value) {
         done(status, {&value, status.ok() ? 1U : 0U});
-      });
+      };
+      return Get(keys.front(), std::move(as_list));
     }
     Status status;
     size_t size = 0;

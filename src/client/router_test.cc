@@ -1,14 +1,8 @@
 #include "client/allowance.h"
 #include "client/test_cluster.h"
 
-namespace weir::client {
+namespace weir::client::test {
 namespace {
-
-using enum Status::Code;
-using enum wire::OwnerCall;
-using rpc::Code;
-using Call = TestCluster::Call;
-using Rows = TestCluster::Rows;
 
 struct RouterTest : testing::Test, TestCluster {};
 
@@ -96,4 +90,4 @@ TEST_F(RouterTest, DestructionDropsTheCallbacksThatHaveNotRun) {
 }
 
 }  // namespace
-}  // namespace weir::client
+}  // namespace weir::client::test

@@ -123,8 +123,10 @@ bool Snapshot::MovePast(const Bounds& range, Bounds& rest) const {
 }
 
 const Snapshot::Part* Snapshot::FindHeard(std::string_view key) const {
-  auto it = heard_.upper_bound(key);
-  return it != heard_.begin() && (--it)->second.bounds.Contains(key) ? &it->second : nullptr;
+  const auto above = heard_.upper_bound(key);
+  if (above == heard_.begin()) return nullptr;
+  const Part& part = std::prev(above)->second;
+  return part.bounds.Contains(key) ? &part : nullptr;
 }
 
 void Snapshot::Hold(const std::string& key) {

@@ -1,15 +1,7 @@
-#include <fmt/core.h>
-
 #include "client/test_cluster.h"
 
-namespace weir::client {
+namespace weir::client::test {
 namespace {
-
-using enum Status::Code;
-using enum wire::OwnerCall;
-using rpc::Code;
-using Call = TestCluster::Call;
-using Rows = TestCluster::Rows;
 
 // The keys 00 to 99, in ten ranges whose routes are not yet known.
 struct SnapshotTest : testing::Test, TestCluster {
@@ -233,4 +225,4 @@ TEST_F(SnapshotTest, NoReadSeesALaterLinkOfAChainWithoutAnEarlierOne) {
 }
 
 }  // namespace
-}  // namespace weir::client
+}  // namespace weir::client::test

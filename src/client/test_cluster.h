@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "client/router.h"
@@ -8,31 +9,33 @@
 #include "wire/operations.h"
 #include "wire/owner_calls.h"
 
-namespace weir::client {
+namespace weir::client::test {
+
+using enum Status::Code;
+using enum wire::OwnerCall;
+using Code = rpc::Code;
+using Rows = std::vector<std::pair<std::string, std::string>>;
+
+// A request that has reached a node, and that the script may serve, refuse or put off.
+struct Call {
+  void Serve() const { serve(to); }
+  void ServeWithoutReply() const { serve({}); }
+  void Fail(Code code, std::string_view detail = {}) const { server->Fail(to, code, detail); }
+
+  std::string node;
+  wire::OwnerCall type;
+  std::string key;
+  std::string value;  // Of a write's first step.
+  bool freeze = false;
+  rpc::Server* server;
+  rpc::ReplyTo to;
+  std::function<void(rpc::ReplyTo)> serve;
+};
 
 // For tests: three one-lane nodes "a", "b" and "c" that keep the owner's side of the calls over one
 // shared map, a script that makes them misbehave, and a router. At first "a" owns every key.
 class TestCluster {
  public:
-  using Code = rpc::Code;
-  using Rows = std::vector<std::pair<std::string, std::string>>;
-
-  // A request that has reached a node, and that the script may serve, refuse or put off.
-  struct Call {
-    void Serve() const { serve(to); }
-    void ServeWithoutReply() const { serve({}); }
-    void Fail(Code code, std::string_view detail = {}) const { server->Fail(to, code, detail); }
-
-    std::string node;
-    wire::OwnerCall type;
-    std::string key;
-    std::string value;  // Of a write's first step.
-    bool freeze = false;
-    rpc::Server* server;
-    rpc::ReplyTo to;
-    std::function<void(rpc::ReplyTo)> serve;
-  };
-
   struct Answer {
     std::optional<Status::Code> code;
     std::string message;
@@ -338,4 +341,4 @@ class TestCluster {
   std::deque<io::Timer> timers_;
 };
 
-}  // namespace weir::client
+}  // namespace weir::client::test

@@ -1,15 +1,7 @@
-#include <fmt/core.h>
-
 #include "client/test_cluster.h"
 
-namespace weir::client {
+namespace weir::client::test {
 namespace {
-
-using enum Status::Code;
-using enum wire::OwnerCall;
-using rpc::Code;
-using Call = TestCluster::Call;
-using Rows = TestCluster::Rows;
 
 // The route is known and the connection open.
 struct WritesTest : testing::Test, TestCluster {
@@ -246,4 +238,4 @@ TEST(WritesUnderRandomFaults, ApplyAtMostOnceInOrderAndAsReported) {
 }
 
 }  // namespace
-}  // namespace weir::client
+}  // namespace weir::client::test
