@@ -1,6 +1,6 @@
 #include "store/block.h"
 
-#include "base/hash.h"
+#include <isa-l/crc64.h>
 
 namespace weir::store {
 namespace {
@@ -9,6 +9,10 @@ constexpr size_t kChecksumSize = sizeof(uint64_t);
 constexpr size_t kFooterSize = sizeof(uint16_t) + kChecksumSize;
 constexpr size_t kSlotSize = sizeof(uint16_t) + sizeof(uint8_t);
 constexpr size_t kWriteAhead = 2 * kKiB;
+
+uint64_t Checksum(std::string_view bytes, uint64_t seed) {
+  return crc64_ecma_refl(seed, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
+}
 
 uint8_t Tag(uint64_t hash) { return static_cast<uint8_t>(hash); }
 
@@ -27,7 +31,9 @@ bool RecordFits(std::string_view bytes) {
 
 }  // namespace
 
-BlockView::BlockView(std::string_view bytes) : data_(bytes.data()), count_(CountOf(bytes)) {
+BlockView::BlockView(std::string_view bytes) : data_(bytes.data()) {
+  Prefetch(bytes.substr(bytes.size() - std::min(bytes.size(), kCacheLineSize)));
+  count_ = CountOf(bytes);
   offsets_ = data_ + bytes.size() - kFooterSize - count_ * kSlotSize;
 }
 
@@ -56,7 +62,7 @@ size_t BlockView::LowerBound(std::string_view key, Position at) const {
 bool VerifyBlock(std::string_view bytes, uint64_t seed) {
   if (bytes.size() < kFooterSize) return false;
   const std::string_view covered = bytes.substr(0, bytes.size() - kChecksumSize);
-  if (Hash(covered, seed) != Load<uint64_t>(covered.data() + covered.size())) return false;
+  if (Checksum(covered, seed) != Load<uint64_t>(covered.data() + covered.size())) return false;
 
   const size_t count = CountOf(bytes);
   if (count == 0 || count * kSlotSize > bytes.size() - kFooterSize) return false;
@@ -91,7 +97,7 @@ void BlockBuilder::Finish(size_t size, uint64_t seed) {
   std::memcpy(trailer, offsets_.data(), count * sizeof(uint16_t));
   std::memcpy(trailer + count * sizeof(uint16_t), tags_.data(), count);
   Save(data_ + size - kFooterSize, static_cast<uint16_t>(count));
-  Save(data_ + size - kChecksumSize, Hash({data_, size - kChecksumSize}, seed));
+  Save(data_ + size - kChecksumSize, Checksum({data_, size - kChecksumSize}, seed));
   used_ = 0;
   offsets_.clear();
   tags_.clear();

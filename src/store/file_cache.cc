@@ -8,7 +8,7 @@ namespace {
 Counter evicted_bytes("weir_store_cache_evicted_bytes_total", "Bytes of files put out of memory.");
 
 // How many chunks one allocation may look at.
-constexpr size_t kSpareStepsMax = 256;
+constexpr size_t kSpareStepsMax = 64;
 constexpr size_t kWantedStepsMax = 8192;
 
 }  // namespace

@@ -1,7 +1,5 @@
 #include "store/file_set.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include "base/check.h"
 
 namespace weir::store {
@@ -43,24 +41,24 @@ double ShareInside(const SortedFile& file, const Bounds& bounds) {
   return static_cast<double>(end - first) / static_cast<double>(file.block_count());
 }
 
-absl::Status FindInRuns(std::span<const RunPtr>& runs, std::string_view key, uint64_t hash,
-                        Position at, BlockReader& reader, std::optional<std::string_view>& value) {
-  // The filters' cache misses overlap.
-  absl::InlinedVector<const SortedFile*, 32> files;
-  for (const RunPtr& run : runs) {
-    files.push_back(&run->FileFor(key));
-    files.back()->filter().Prefetch(hash);
+RunSearch::RunSearch(const FileSet& files, std::string_view key, uint64_t hash) : hash_(hash) {
+  for (const RunPtr& run : files.runs) {
+    files_.push_back(&run->FileFor(key));
+    files_.back()->filter().Prefetch(hash);
   }
-  for (const SortedFile* file : files) {
-    if (file->filter().MayContain(hash)) {
-      BlockView block;
-      WEIR_TRY(reader.Read(*file, file->BlockFor(key, at), block));
-      if (const std::optional<Record> record = block.Find(key, hash, at)) {
-        value = record->value;
-        break;
-      }
+}
+
+absl::Status RunSearch::Find(std::string_view key, Position at, BlockReader& reader,
+                             std::optional<std::string_view>& value) {
+  for (; next_ < files_.size(); ++next_) {
+    const SortedFile& file = *files_[next_];
+    if (!file.filter().MayContain(hash_)) continue;
+    BlockView block;
+    WEIR_TRY(reader.Read(file, file.BlockFor(key, at), block));
+    if (const std::optional<Record> record = block.Find(key, hash_, at)) {
+      value = record->value;
+      break;
     }
-    runs = runs.subspan(1);
   }
   return absl::OkStatus();
 }

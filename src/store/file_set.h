@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "store/block_reader.h"
 #include "store/tree.h"
 
@@ -49,9 +51,21 @@ inline uint64_t BytesInside(const SortedFile& file, const Bounds& bounds) {
   return static_cast<uint64_t>(ShareInside(file, bounds) * static_cast<double>(file.ref().size()));
 }
 
-// Sets `value` from the first run that has a version of the key up to `at`; it lasts as long as the
-// reader's block. On failure `runs` is left at the run that could not be read.
-absl::Status FindInRuns(std::span<const RunPtr>& runs, std::string_view key, uint64_t hash,
-                        Position at, BlockReader& reader, std::optional<std::string_view>& value);
+// A search for one key through a set's runs. The set must outlive it.
+class RunSearch {
+ public:
+  // Starts to fetch the filters, so that their cache misses overlap.
+  RunSearch(const FileSet& files, std::string_view key, uint64_t hash);
+
+  // Sets `value` from the first run with a version of the same key up to `at`; it lasts as long as
+  // the reader's block. After a failure, another call goes on from the run that could not be read.
+  absl::Status Find(std::string_view key, Position at, BlockReader& reader,
+                    std::optional<std::string_view>& value);
+
+ private:
+  uint64_t hash_;
+  absl::InlinedVector<const SortedFile*, 32> files_;
+  size_t next_ = 0;
+};
 
 }  // namespace weir::store

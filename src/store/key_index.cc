@@ -48,16 +48,16 @@ size_t KeyIndex::memory_bytes() const {
          tail_ends_.capacity() * sizeof(uint32_t) + tails_.size();
 }
 
-size_t KeyIndex::Count(std::string_view key, bool with_equal) const {
+size_t KeyIndex::Count(std::string_view key, bool with_equal, const char* beside) const {
   if (words_.empty()) return 0;
   if (const int order = key.substr(0, prefix_.size()).compare(prefix_); order != 0) {
     return order < 0 ? 0 : size();
   }
   key.remove_prefix(prefix_.size());
   const uint64_t word = Abbreviate(key);
-  if (!IsPartial(word)) return CountWordsBelow(with_equal ? word + 1 : word);
+  if (!IsPartial(word)) return CountWordsBelow(with_equal ? word + 1 : word, beside);
 
-  const size_t low = CountWordsBelow(word);
+  const size_t low = CountWordsBelow(word, beside);
   if (low == size() || words_[low] != word) return low;
   key.remove_prefix(kAbbreviatedSize);
   return PartitionPoint(low, CountWordsBelow(word + 1), [&](size_t index) {
@@ -65,12 +65,12 @@ size_t KeyIndex::Count(std::string_view key, bool with_equal) const {
   });
 }
 
-size_t KeyIndex::CountWordsBelow(uint64_t word) const {
+size_t KeyIndex::CountWordsBelow(uint64_t word, const char* beside) const {
   const size_t first = CountLess(summary_, word) * kStride;
   const auto stride = std::span(words_).subspan(first, std::min(kStride, size() - first));
-  for (size_t i = 0; i < stride.size(); i += kCacheLineSize / sizeof word) {
-    PrefetchLine(&stride[i]);
-  }
+  Prefetch({reinterpret_cast<const char*>(stride.data()), stride.size_bytes()});
+  if (beside != nullptr)
+    Prefetch({beside, (kStride + 2) * sizeof(uint32_t)}, first * sizeof(uint32_t));
   return first + CountLess(stride, word);
 }
 

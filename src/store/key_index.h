@@ -15,8 +15,11 @@ class KeyIndex {
   // The keys never fall, and come to less than 4 GiB.
   explicit KeyIndex(std::span<const std::string_view> keys);
 
-  size_t CountBelow(std::string_view key) const { return Count(key, false); }
-  size_t CountUpTo(std::string_view key) const { return Count(key, true); }
+  size_t CountBelow(std::string_view key) const { return Count(key, false, nullptr); }
+  // `beside` has 4 bytes for each key, if it is given. Those near the result are fetched meanwhile.
+  size_t CountUpTo(std::string_view key, const char* beside = nullptr) const {
+    return Count(key, true, beside);
+  }
 
   std::string Key(size_t index) const;
   size_t size() const { return words_.size(); }
@@ -25,8 +28,8 @@ class KeyIndex {
  private:
   static constexpr size_t kStride = 32;
 
-  size_t Count(std::string_view key, bool with_equal) const;
-  size_t CountWordsBelow(uint64_t word) const;
+  size_t Count(std::string_view key, bool with_equal, const char* beside) const;
+  size_t CountWordsBelow(uint64_t word, const char* beside = nullptr) const;
   std::string_view Tail(size_t index) const;
 
   std::string prefix_;

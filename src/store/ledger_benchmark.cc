@@ -3,8 +3,6 @@
 
 #include <benchmark/benchmark.h>
 
-#include <ctime>
-
 #include "io/posix_disk.h"
 #include "io/temporary_folder.h"
 #include "store/ledger_rig.h"
@@ -15,21 +13,9 @@ namespace {
 
 constexpr size_t kBatchSize = 2000;
 
-template <class Work>
-void AddCpuTime(double& total_ns, Work work) {
-  const auto now_ns = [] {
-    timespec time;
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return static_cast<double>(time.tv_sec) * 1e9 + static_cast<double>(time.tv_nsec);
-  };
-  total_ns -= now_ns();
-  work();
-  total_ns += now_ns();
-}
-
 class Replica {
  public:
-  // For each SET, in nanoseconds; or summed over the batches.
+  // Summed over the batches.
   struct Totals {
     double insert_ns = 0;
     double flush_ns = 0;
@@ -125,6 +111,7 @@ void Ledger(benchmark::State& state) {
   const uint64_t flushed = CounterValue("flush_written_bytes");
   const uint64_t merged = CounterValue("merge_written_bytes");
   const uint64_t cold = CounterValue("cold_reads");
+  const uint64_t loaded = CounterValue("cache_loaded_bytes");
   const uint64_t batch_count = 4 * live_count / kBatchSize;
   for ([[maybe_unused]] auto iteration : state) {
     for (uint64_t i = 0; i < batch_count; ++i) {
@@ -145,6 +132,7 @@ void Ledger(benchmark::State& state) {
   report("lookup_ns", replica.totals.lookup_ns, lookup_count);
   report("scan_ns", replica.totals.scan_ns, scan_count);
   report("cold_reads", CounterValue("cold_reads") - cold, lookup_count);
+  report("loaded_bytes", CounterValue("cache_loaded_bytes") - loaded, lookup_count);
   report("flushed", CounterValue("flush_written_bytes") - flushed, kBatchSize * record_size);
   report("merged", CounterValue("merge_written_bytes") - merged, kBatchSize * record_size);
   report("space", replica.totals.disk_bytes, live_count * record_size);
@@ -152,12 +140,12 @@ void Ledger(benchmark::State& state) {
 }
 BENCHMARK(Ledger)
     ->ArgNames({"live", "memtable", "memory", "read"})
+    ->Args({1024, 64, 4096, 1})
     ->Args({256, 16, 1024, 1})
     ->Args({256, 4, 1024, 1})
     ->Args({256, 1, 1024, 1})
-    ->Args({256, 16, 64, 0})
-    ->Args({64, 4, 16, 1})
-    ->Args({1024, 64, 4096, 1})
+    ->Args({256, 16, 0, 0})
+    ->Args({64, 4, 32, 1})
     ->Iterations(1)
     ->Unit(benchmark::kSecond);
 

@@ -3,11 +3,24 @@
 // The trip ledger's keys for the store's benchmarks: trips of five keys with random ids, written a
 // few hundred trips at a time.
 
+#include <ctime>
 #include <random>
 
 #include "store/test_rig.h"
 
 namespace weir::store {
+
+template <class Work>
+void AddCpuTime(double& total_ns, Work work) {
+  const auto now_ns = [] {
+    timespec time;
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return static_cast<double>(time.tv_sec) * 1e9 + static_cast<double>(time.tv_nsec);
+  };
+  total_ns -= now_ns();
+  work();
+  total_ns += now_ns();
+}
 
 class LedgerKeys {
  public:

@@ -12,19 +12,19 @@ namespace {
 
 class RunsLookup final : public ColdLookup {
  public:
-  RunsLookup(std::shared_ptr<const FileSet> files, std::span<const RunPtr> runs,
-             std::string_view key, Position at)
-      : files_(std::move(files)), runs_(runs), key_(key), at_(at) {}
+  RunsLookup(std::shared_ptr<const FileSet> files, RunSearch search, std::string_view key,
+             Position at)
+      : files_(std::move(files)), search_(std::move(search)), key_(key), at_(at) {}
 
   absl::StatusOr<std::optional<std::string_view>> Run() override {
     std::optional<std::string_view> value;
-    WEIR_TRY(FindInRuns(runs_, key_, Hash(key_), at_, reader_, value));
+    WEIR_TRY(search_.Find(key_, at_, reader_, value));
     return value;
   }
 
  private:
   const std::shared_ptr<const FileSet> files_;
-  std::span<const RunPtr> runs_;
+  RunSearch search_;
   const std::string key_;
   const Position at_;
   BlockReader reader_{Access::kBlocking};
@@ -61,11 +61,12 @@ class LsmTree final : public Tree {
   Lookup Get(std::string_view key, Position at) override {
     quiet_flush_count_ = 0;
     const uint64_t hash = Hash(key);
+    memtables_.Prefetch(hash);
+    RunSearch search(*files_, key, hash);
     if (const Entry* entry = memtables_.Find(key, hash, at)) return {entry->value()};
     Lookup lookup;
-    std::span<const RunPtr> runs = files_->runs;
-    if (!FindInRuns(runs, key, hash, at, reader_, lookup.value).ok()) {
-      lookup.cold = std::make_unique<RunsLookup>(files_, runs, key, at);
+    if (!search.Find(key, at, reader_, lookup.value).ok()) {
+      lookup.cold = std::make_unique<RunsLookup>(files_, std::move(search), key, at);
     }
     return lookup;
   }

@@ -33,7 +33,10 @@ const Entry* MemtableIndex::Find(std::string_view key, uint64_t hash, Position a
   if (newest == nullptr || !Names(*newest)) return nullptr;
   for (uint32_t number = *newest;;) {
     const Entry& entry = At(number);
-    if (entry.version <= at && entry.key() == key) return &entry;
+    if (entry.version <= at) {
+      store::Prefetch(entry.value().value_or(std::string_view()));
+      if (entry.key() == key) return &entry;
+    }
     const bool skips =
         entry.version > at && Precedes(entry.skip, number) && At(entry.skip).version > at;
     const uint32_t next = skips ? entry.skip : entry.previous;

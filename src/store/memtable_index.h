@@ -20,6 +20,7 @@ class MemtableIndex {
   // Add() only starts to fetch the slot. This completes all earlier calls, as Find() requires.
   void Settle();
 
+  void Prefetch(uint64_t hash) const { slots_.Prefetch(TagOf(hash)); }
   // The key's newest entry up to `at`, or null.
   const Entry* Find(std::string_view key, uint64_t hash, Position at) const;
 

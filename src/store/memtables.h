@@ -14,6 +14,9 @@ class Memtables {
   Memtables(Chores& chores, uint64_t seed) : chores_(chores), seed_(seed) {}
 
   void Insert(const Record& record, const pool::Block& block);
+  void Prefetch(uint64_t hash) const {
+    if (index_) index_->Prefetch(hash);
+  }
   const Entry* Find(std::string_view key, uint64_t hash, Position at);
 
   void Seal();

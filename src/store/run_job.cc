@@ -79,6 +79,7 @@ class RunJob::Work {
       WEIR_TRY(source.Advance());
       if (source.record()) {
         heap_.front().key = source.record()->key;
+        if (!source.coming_tombstone().empty()) writer.ExpectTombstone(source.coming_tombstone());
       } else {
         heap_.front() = heap_.back();
         heap_.pop_back();

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "store/run_writer.h"
-#include "store/sources.h"
+#include "store/source.h"
 
 namespace weir::store {
 

@@ -35,9 +35,14 @@ absl::Status RunWriter::Add(const Record& record) {
 
   const uint64_t weight = record.value->size() > kSampledValueSizeMax ? 1 : kShadowSampling;
   const bool sampled = !written_ && (weight == 1 || (hash_ >> 8) % kShadowSampling == 0);
+  if (sampled) PrefetchOlder(key_, hash_, setting_.older_runs.size());
   WEIR_TRY(Write(record));
   if (const SortedFile* older = sampled ? FindOlder() : nullptr) CountShadowed(*older, weight);
   return absl::OkStatus();
+}
+
+void RunWriter::ExpectTombstone(std::string_view key) const {
+  if (!setting_.older_runs.empty()) PrefetchOlder(key, Hash(key), 2);
 }
 
 absl::Status RunWriter::Cut() {
@@ -83,6 +88,13 @@ absl::Status RunWriter::EndFile() {
   file_.reset();
   files_.push_back(*std::move(file));
   return absl::OkStatus();
+}
+
+void RunWriter::PrefetchOlder(std::string_view key, uint64_t hash, size_t run_count) const {
+  const std::span<const RunPtr> runs = setting_.older_runs;
+  for (const RunPtr& run : runs.last(std::min(run_count, runs.size()))) {
+    run->FileFor(key).filter().Prefetch(hash);
+  }
 }
 
 // Oldest first, since the oldest run is the largest and so the likeliest.

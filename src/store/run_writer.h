@@ -24,6 +24,8 @@ class RunWriter {
 
   // Records come in order; of equal versions, the one that counts comes first.
   absl::Status Add(const Record& record);
+  // Starts to fetch what adding it will need.
+  void ExpectTombstone(std::string_view key) const;
   // Ends the file that is being written, if any.
   absl::Status Cut();
   // Takes a whole file as it is. Requires a Cut().
@@ -38,6 +40,7 @@ class RunWriter {
   absl::Status EndKey();
   absl::Status Write(const Record& record);
   absl::Status EndFile();
+  void PrefetchOlder(std::string_view key, uint64_t hash, size_t run_count) const;
   const SortedFile* FindOlder() const;
   void CountShadowed(const SortedFile& older, uint64_t weight);
 

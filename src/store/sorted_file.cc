@@ -103,7 +103,8 @@ bool SortedFile::IndexBlocks(std::string_view encoded) {
 }
 
 size_t SortedFile::BlockFor(std::string_view key, Position at) const {
-  const size_t last = separators_.CountUpTo(key);
+  const size_t last = separators_.CountUpTo(key, reinterpret_cast<const char*>(places_.data()));
+  static_assert(sizeof(Place) == sizeof(uint32_t));
   const auto end = std::ranges::upper_bound(continuations_, last, {}, &Continuation::block);
   if (end == continuations_.begin() || std::prev(end)->block != last) return last;
 

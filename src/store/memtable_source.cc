@@ -1,7 +1,6 @@
-#include "store/sources.h"
+#include <numeric>
 
-#include "base/check.h"
-#include "store/run_cursor.h"
+#include "store/source.h"
 
 namespace weir::store {
 namespace {
@@ -26,6 +25,8 @@ class MemtableSource final : public Source {
       const Entry& near = EntryOf(items_[next_ + kLookAhead]);
       Prefetch(near.key());
       Prefetch(near.value().value_or(std::string_view()));
+      const Entry& soon = EntryOf(items_[next_ + kLookAhead / 2]);
+      coming_tombstone_ = soon.value() ? std::string_view() : soon.key();
     }
     current_ = EntryOf(items_[next_++]).record();
     record_ = &current_;
@@ -35,6 +36,7 @@ class MemtableSource final : public Source {
  private:
   static constexpr size_t kLookAhead = 16;
   static constexpr size_t kComparedCountMax = 16;
+  static constexpr size_t kRadixCountMin = 256;
 
   struct Item {
     uint64_t word;
@@ -51,7 +53,7 @@ class MemtableSource final : public Source {
       if (number % kSheetSize == 0) {
         sheets_.push_back(number == 0 ? &memtable_->first_sheet() : sheets_.back()->next);
       }
-      items_[number].number = number;
+      items_[items_.size() - 1 - number].number = number;
     }
     SortByWord(items_, depth_);
 
@@ -69,7 +71,8 @@ class MemtableSource final : public Source {
     if (!bounds_.end.empty()) items_.resize(count_below(bounds_.end));
   }
 
-  // The keys share `depth` bytes. Sorts by the next few, and then from the newest to the oldest.
+  // The keys share `depth` bytes, and each key's versions are newest first. Sorts by the next few
+  // bytes, and keeps the versions so.
   void SortByWord(std::span<Item> items, size_t depth) {
     for (size_t i = 0; i < items.size(); ++i) {
       if (i + 2 * kLookAhead < items.size()) {
@@ -78,9 +81,31 @@ class MemtableSource final : public Source {
       }
       items[i].word = Abbreviate(EntryOf(items[i]).key().substr(depth));
     }
+    if (items.size() >= kRadixCountMin) return RadixSort(items);
     std::ranges::sort(items, [](const Item& a, const Item& b) {
       return a.word != b.word ? a.word < b.word : a.number > b.number;
     });
+  }
+
+  // Keeps the order of equal words. A byte in which all words agree costs no pass.
+  static void RadixSort(std::span<Item> items) {
+    std::array<std::array<uint32_t, 256>, sizeof(uint64_t)> counts = {};
+    for (const Item& item : items) {
+#pragma GCC unroll 8
+      for (size_t byte = 0; byte < counts.size(); ++byte)
+        ++counts[byte][item.word >> 8 * byte & 255];
+    }
+    const auto spare = std::make_unique_for_overwrite<Item[]>(items.size());
+    std::span<Item> from = items;
+    std::span<Item> to(spare.get(), items.size());
+    for (size_t byte = 0; byte < counts.size(); ++byte) {
+      std::array<uint32_t, 256>& starts = counts[byte];
+      if (starts[from[0].word >> 8 * byte & 255] == items.size()) continue;
+      std::exclusive_scan(starts.begin(), starts.end(), starts.begin(), 0U);
+      for (const Item& item : from) to[starts[item.word >> 8 * byte & 255]++] = item;
+      std::swap(from, to);
+    }
+    if (from.data() != items.data()) std::ranges::copy(from, items.begin());
   }
 
   // Fully sorts the leading items that have the same word, and returns their number.
@@ -114,42 +139,10 @@ class MemtableSource final : public Source {
   Record current_;
 };
 
-class FileSource final : public Source {
- public:
-  FileSource(std::vector<FilePtr> files, const Bounds& bounds)
-      : files_(std::move(files)),
-        bounds_(bounds),
-        passes_end_(!bounds.end.empty() && files_.back()->last_key() >= bounds.end),
-        cursor_(files_, Access::kBulk) {}
-
-  absl::Status Advance() override {
-    WEIR_TRY(record_ ? cursor_.Next() : cursor_.Seek(bounds_.start, kNewest));
-    const bool inside = cursor_.valid() && (!passes_end_ || cursor_.record().key < bounds_.end);
-    record_ = inside ? &cursor_.record() : nullptr;
-    // The hardware loses track of this many streams.
-    if (inside) Prefetch({record_->key.data(), BlockBuilder::UsualSize(*record_)}, kReadAhead);
-    return absl::OkStatus();
-  }
-
-  uint64_t disk_bytes() const override { return cursor_.disk_bytes(); }
-
- private:
-  static constexpr size_t kReadAhead = 6 * kKiB;  // Past the next block's trailer.
-
-  const std::vector<FilePtr> files_;
-  const Bounds& bounds_;
-  const bool passes_end_;
-  RunCursor cursor_;
-};
-
 }  // namespace
 
 std::unique_ptr<Source> ReadMemtable(MemtablePtr memtable, const Bounds& bounds) {
   return std::make_unique<MemtableSource>(std::move(memtable), bounds);
-}
-
-std::unique_ptr<Source> ReadFiles(std::vector<FilePtr> files, const Bounds& bounds) {
-  return std::make_unique<FileSource>(std::move(files), bounds);
 }
 
 }  // namespace weir::store

@@ -16,8 +16,11 @@ class Source {
 
   // Null at the end. It lasts until the next Advance().
   const Record* record() const { return record_; }
+  // If not empty, the key of a tombstone a few records on. It is only a hint.
+  std::string_view coming_tombstone() const { return coming_tombstone_; }
 
  protected:
+  std::string_view coming_tombstone_;
   const Record* record_ = nullptr;
 };
 

@@ -1,0 +1,44 @@
+#include "base/check.h"
+#include "store/run_cursor.h"
+#include "store/source.h"
+
+namespace weir::store {
+namespace {
+
+class FileSource final : public Source {
+ public:
+  FileSource(std::vector<FilePtr> files, const Bounds& bounds)
+      : files_(std::move(files)),
+        bounds_(bounds),
+        passes_end_(!bounds.end.empty() && files_.back()->last_key() >= bounds.end),
+        cursor_(files_, Access::kBulk) {}
+
+  absl::Status Advance() override {
+    WEIR_TRY(record_ ? cursor_.Next() : cursor_.Seek(bounds_.start, kNewest));
+    const bool inside = cursor_.valid() && (!passes_end_ || cursor_.record().key < bounds_.end);
+    record_ = inside ? &cursor_.record() : nullptr;
+    // Other sources' records usually come first.
+    coming_tombstone_ = inside && !record_->value ? record_->key : std::string_view();
+    // The hardware loses track of this many streams.
+    if (inside) Prefetch({record_->key.data(), BlockBuilder::UsualSize(*record_)}, kReadAhead);
+    return absl::OkStatus();
+  }
+
+  uint64_t disk_bytes() const override { return cursor_.disk_bytes(); }
+
+ private:
+  static constexpr size_t kReadAhead = 6 * kKiB;  // Past the next block's trailer.
+
+  const std::vector<FilePtr> files_;
+  const Bounds& bounds_;
+  const bool passes_end_;
+  RunCursor cursor_;
+};
+
+}  // namespace
+
+std::unique_ptr<Source> ReadFiles(std::vector<FilePtr> files, const Bounds& bounds) {
+  return std::make_unique<FileSource>(std::move(files), bounds);
+}
+
+}  // namespace weir::store
