@@ -56,7 +56,7 @@ class SettingFlags {
 
  private:
   template <class Value, class Spell>
-  CLI::Option* Add(const std::string& name, const std::string& help, Spell spell) {
+  CLI::Option* Add(const std::string& name, const std::string& help, const Spell& spell) {
     const auto set = [settings = settings_, name, spell](const Value& value) {
       (*settings)[name] = spell(value);
     };

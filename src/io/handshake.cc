@@ -31,6 +31,12 @@ std::string BytesOf(const T& value) {
   return {reinterpret_cast<const char*>(&value), sizeof value};
 }
 
+template <class T>
+T Front(std::string_view bytes) {
+  WEIR_CHECK(bytes.size() >= sizeof(T));
+  return Load<T>(bytes.begin());
+}
+
 bool Absent(std::string_view proof) { return proof.find_first_not_of('\0') == proof.npos; }
 
 bool SameProof(std::string_view given, std::string_view expected) {
@@ -102,9 +108,10 @@ size_t Handshake::wanted() const {
 }
 
 absl::StatusOr<std::string> Handshake::Next(std::string_view bytes) {
-  WEIR_CHECK(step_ != Step::kDone && bytes.size() == wanted());
+  WEIR_CHECK(step_ != Step::kDone);
+  WEIR_CHECK(bytes.size() == wanted());
   if (step_ == Step::kPreamble) {
-    WEIR_TRY(CheckPreamble(Load<Preamble>(bytes.data())));
+    WEIR_TRY(CheckPreamble(Front<Preamble>(bytes)));
     step_ = Step::kGreeting;
   } else if (step_ == Step::kGreeting) {
     step_ = side_ == Side::kCaller ? Step::kVerdict : Step::kProofs;
@@ -135,7 +142,7 @@ std::string Handshake::OnGreeting(std::string_view greeting) {
     return Proof(side_, credentials_.secret) + Proof(side_, credentials_.password);
   }
   both_greetings_ = std::string(greeting) + own_greeting_;
-  const auto caller = Load<Greeting>(greeting.data());
+  const auto caller = Front<Greeting>(greeting);
   purpose_ = {static_cast<Service>(std::min<uint32_t>(caller.service, UINT8_MAX)), caller.lane};
   return "";
 }
@@ -170,7 +177,7 @@ std::string Handshake::Verdict(bool service_offered) const {
 
 // A caller demands the best credential it has, or a client could pose as a node.
 absl::Status Handshake::CheckVerdict(std::string_view verdict) const {
-  WEIR_TRY(Explain(Load<Outcome>(verdict.data())));
+  WEIR_TRY(Explain(Front<Outcome>(verdict)));
   const bool by_secret = !credentials_.secret.empty();
   if (!by_secret && purpose_.service != Service::kOwner) return absl::OkStatus();
   const std::string& credential = by_secret ? credentials_.secret : credentials_.password;

@@ -41,7 +41,7 @@ class Inbox {
   FileDescriptor doorbell_;
   uint64_t sleep_count_ = 0;
   // Owns the chain of letters.
-  alignas(64) std::atomic<Letter*> newest_ = nullptr;
+  std::atomic<Letter*> newest_ = nullptr;
   // The number of the sleep that still needs a ring, or 0.
   std::atomic<uint64_t> sleep_ = 0;
   // A task may lead to the loop's destruction before its Post() has returned.

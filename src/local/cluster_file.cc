@@ -36,7 +36,7 @@ absl::StatusOr<Layout> FromJson(const Path& dir, const Json& file) {
   WEIR_TRY(CheckSettings(layout.settings));
   for (const Json& entry : file.at("nodes")) {
     const auto* role = std::ranges::find(kRoles, entry.at("role").get<std::string>(), NameOf);
-    if (role == std::end(kRoles) || layout.Add(*role).name() != entry.at("name")) {
+    if (role == std::end(kRoles) || layout.Add(*role).name() != entry.value("name", "")) {
       return absl::DataLossError("each role's nodes must be numbered from 0, in order");
     }
     layout.nodes.back().pid = entry.value("pid", 0);

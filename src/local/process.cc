@@ -141,7 +141,7 @@ absl::StatusOr<Path> FindEtcd() {
       absl::StrSplit(search_path != nullptr ? search_path : "", ':', absl::SkipEmpty());
   folders.insert(folders.begin(), OwnProgram().parent_path());
   for (const std::string& folder : folders) {
-    const Path program = std::filesystem::absolute(folder) / "etcd";
+    Path program = std::filesystem::absolute(folder) / "etcd";
     if (access(program.c_str(), X_OK) == 0 && std::filesystem::is_regular_file(program)) {
       return program;
     }
