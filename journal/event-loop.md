@@ -65,3 +65,16 @@ Merge threads run at low priority and post their results to the loops. With a mu
 queue, one that lost its core while holding it would stall the write path, so the queue takes no
 lock. That is reasoning; the mutex was not built. A post to a loop that is awake takes 56 to 59 ns
 and no system call. Waking a sleeping loop and being woken by its answer takes 63 to 75 us.
+
+## A stall that the stall log found
+
+Opening 10,000 connections to a compute node logged a 24 ms turn on the thread that only accepts.
+A small two-threaded program that opens sockets showed why: the call that crossed descriptor 256,
+512, 1,024 and so on took 8 to 32 ms, in each of three runs (load 63). The kernel doubles its table
+of descriptors there, and in a process with threads it then waits for an RCU grace period. A lane
+that dials a peer during a fail-over could have paid that.
+
+`weir` now grows the table to 65,536 before it starts a thread. In the small program no call then
+took over 4 ms, and the 10,000 connections logged no stall while opening. They cost the node 39 MB,
+and no CPU while idle. Lanes still logged turns of 10 to 28 ms when all 10,000 sent a command, or
+closed, at once; I did not separate that from the machine's load.

@@ -1,7 +1,9 @@
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -9,13 +11,21 @@
 
 namespace {
 
+void MakeRoomForDescriptors() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+
+  // Once there are threads, each doubling of the kernel's table of descriptors blocks whoever opens
+  // one for many milliseconds. The table never shrinks.
+  constexpr rlim_t kTableSize = 65536;
+  close(fcntl(STDERR_FILENO, F_DUPFD, static_cast<int>(std::min(limit.rlim_max, kTableSize) - 1)));
+}
+
 void PrepareProcess() {
   std::signal(SIGPIPE, SIG_IGN);
-
-  rlimit descriptors{};
-  getrlimit(RLIMIT_NOFILE, &descriptors);
-  descriptors.rlim_cur = descriptors.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &descriptors);
+  MakeRoomForDescriptors();
 
   // Standard output is for results.
   spdlog::set_default_logger(spdlog::stderr_color_mt("weir"));
