@@ -32,7 +32,11 @@ Option 1 is option 3 with `Pipeline::TryToRide` returning at once, so it has no 
 | 5,000 | 1 | | 164, 154 | 184, 161 | 1 | 1 |
 
 The last three rows run the same code under both options, so they show the noise. An earlier run of
-riding gave 146, 155, 138 and 248 ns. Riding was chosen.
+riding gave 146, 155, 138 and 248 ns.
+
+On a real local cluster (2 compute and 3 memory nodes, `--ack disk`, load average 55), one connection
+alternating SET and GET on one key did 119k, 167k and 154k commands/s riding, and 1.0k, 1.0k and 2.4k
+waiting. Riding was chosen.
 
 ## What riding costs
 
@@ -44,13 +48,27 @@ succeeded would avoid the error, and bring back one round trip per pair.
 
 Ordering reads against writes is not enough. Two GETs in flight may take effect in either order, so with
 another client writing, the second reply can be older than the first. Reads of one key are therefore
-ordered too. GETs lose little, because they ride. Overlapping scans and MGETs on one connection do run one
-after another; a scan with a limit and no end overlaps everything above its start. That cost has not been
-measured.
+ordered too. GETs lose little, because they ride.
+
+The first version (fa0c8e7) made overlapping scans wait, on the guess that scans seldom overlap. The
+guess was wrong: `RANGE key "" LIMIT 10` overlaps every other scan of its kind. Not ordering scans among
+themselves is fast, but lets a later reply show an older value. The third way sends a limited scan
+tentatively, and runs it again only if the keys it reached were also reached by an earlier scan.
+Scans a second on one connection to the same cluster, three runs each, load average 34 to 40:
+
+| | wait | unordered | tentative |
+| --- | --- | --- | --- |
+| 10 rows from a random start among 50,000 keys | 4.6k, 3.5k, 4.2k | 39k, 44k, 46k | 32k, 38k, 25k |
+| Every scan reaches the same key | 1.4k, 1.0k, 1.0k | 128k, 193k, 144k | 1.6k, 0.4k, 0.3k |
+
+Tentative scans were chosen. Pipelined scans of the very same keys, and MGETs that share a key, still
+take a round trip each, and such scans are run twice. Accepting a tentative answer that agrees with the
+earlier one would mend that, but needs the rows kept; it has not been tried.
 
 ## Does the test notice?
 
-Each rule was removed in turn. All seven removals fail a seeded random test: riding without the arrival
+Each rule was removed in turn. All ten removals fail a seeded random test: riding without the arrival
 check, riding on a failed SET, rereading after being overtaken, a write passing the riders of a GET, a
-write passing an unsent write, a key not waiting for a scan, and a scan not waiting for a key. The arrival
+write passing an unsent write, a key not waiting for a scan, a scan not waiting for a key, and a tentative
+scan that is never undone, is checked against only one predecessor, or passes a write. The arrival
 check is invisible to the test with one client; it takes the one with a second writer.

@@ -37,26 +37,31 @@ void Pipeline::Submit(std::unique_ptr<Request> submitted) {
   Charge(request, request.value_count * expected_value_size_);
   if (request.predecessors.empty()) return Send(request);
   Review(request);
-  if (!request.predecessors.empty()) followers_.push_back(&request);
+  if (request.follows()) followers_.push_back(&request);
 }
 
 void Pipeline::Advance() {
   advance_due_ = false;
   for (Request* request : followers_) Review(*request);
-  std::erase_if(followers_, [](const Request* request) { return request->predecessors.empty(); });
+  std::erase_if(followers_, [](const Request* request) { return !request->follows(); });
   Retire();
 }
 
 void Pipeline::Review(Request& request) {
   std::vector<Request::Number>& predecessors = request.predecessors;
   if (request.state == State::kRiding && request.leader->state == State::kDone) FinishRide(request);
+  if (request.tentative) NoteCoverage(request);
   std::erase_if(predecessors, [this](Request::Number other) { return window_.IsSettled(other); });
+  if (request.tentative && request.state == State::kDone && predecessors.empty())
+    ConfirmOrUndo(request);
   if (request.state != State::kWaiting) return;
 
   if (predecessors.empty()) {
     Send(request);
   } else if (request.kind == Kind::kGet && predecessors.size() == 1) {
     TryToRide(request);
+  } else if (request.kind == Kind::kScan) {
+    TryTentatively(request);
   } else if (request.is_write() && std::ranges::all_of(predecessors, [this](Request::Number other) {
                return LetsWritesPass(other);
              })) {
@@ -105,6 +110,40 @@ void Pipeline::FinishRide(Request& rider) {
     return;
   }
   Finish(rider, rider.reply.size());
+}
+
+void Pipeline::TryTentatively(Request& scan) {
+  const auto is_scan = [this](Request::Number other) {
+    return window_.at(other).kind == Kind::kScan;
+  };
+  if (scan.plan.scan->limit == UINT64_MAX || scan.plan.scan->pattern) return;
+  scan.tentative = std::ranges::all_of(scan.predecessors, is_scan);
+  if (scan.tentative) Send(scan);
+}
+
+// One span is enough, because the scan covers its bounds from one end without a gap.
+void Pipeline::NoteCoverage(Request& scan) {
+  for (const Request::Number number : scan.predecessors) {
+    const Request& earlier = window_.at(number);
+    if (!earlier.settled()) continue;
+    Bounds shared = earlier.covered.Intersect(scan.plan.scan->bounds);
+    if (shared.empty()) continue;
+    if (const auto& before = scan.contested) {
+      shared.start = std::min(shared.start, before->start);
+      if (!shared.end.empty() && (before->end.empty() || before->end > shared.end))
+        shared.end = before->end;
+    }
+    scan.contested = std::move(shared);
+  }
+}
+
+void Pipeline::ConfirmOrUndo(Request& scan) {
+  scan.tentative = false;
+  const std::optional<Bounds> contested = std::exchange(scan.contested, std::nullopt);
+  if (!contested || contested->Intersect(scan.covered).empty()) return;
+  answered_size_ -= scan.reply.size();
+  scan.reply.Clear();
+  scan.state = State::kWaiting;
 }
 
 void Pipeline::Send(Request& request) {
@@ -156,6 +195,7 @@ void Pipeline::SendScan(Request& request) {
       scan.limit = kSafeRowCount;
       return SendScan(request);
     }
+    request.covered = scan.CoveredBy(rows);
     OnAnswer(request, status, [&](Writer reply) { WriteRows(reply, scan, rows, loop_.Random()); });
   });
 }

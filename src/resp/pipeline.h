@@ -19,6 +19,8 @@ namespace weir::resp {
 //  3. And a GET may ride on the plain SET or the GET just ahead of it, if it had arrived before
 //     that was sent: it takes effect at the same instant, which then lies between the GET's own
 //     arrival and its reply. A write need not wait for the riders of a SET either.
+//  4. And a RANGE with a limit, which seldom reaches the end of its bounds, is sent tentatively if
+//     it follows only scans. It is sent again, in order, if it turns out to share keys with one.
 //
 // It must outlive the store's callbacks: destroy it only when it is empty.
 class Pipeline {
@@ -57,6 +59,9 @@ class Pipeline {
   bool LetsWritesPass(Request::Number number);
   void TryToRide(Request& read);
   void FinishRide(Request& rider);
+  void TryTentatively(Request& scan);
+  void NoteCoverage(Request& scan);
+  void ConfirmOrUndo(Request& scan);
 
   void Send(Request& request);
   void SendMultiGet(Request& request);
@@ -75,8 +80,8 @@ class Pipeline {
   Sink& sink_;
 
   Window window_;
-  // The requests that have predecessors, in order. Nothing is retired before they have been
-  // reviewed, so a rider's leader is always there.
+  // The requests that follow others, in order. Nothing is retired before they have been
+  // reviewed, so a rider's leader and a tentative scan's predecessors are always there.
   std::vector<Request*> followers_;
   bool advance_due_ = false;
   uint64_t batch_ = 0;

@@ -69,13 +69,26 @@ TEST(Pipeline, AScanHoldsUpOnlyItsOwnKeys) {
   EXPECT_THAT(rig.Ask(""), HasSubstr(Encoding({"b", "1"})));
 }
 
+TEST(Pipeline, LimitedScansGoTogetherUnlessTheyReachTheSameKeys) {
+  Rig rig;
+  rig.store.data = {{"a", "1"}, {"b", "2"}, {"c", "3"}};
+  rig.Send("RANGE b '' LIMIT 1\nRANGE a '' LIMIT 1\nRANGE '' '' LIMIT 1 REV\n");
+  EXPECT_EQ(rig.Settle(), 1);
+  EXPECT_EQ(rig.Ask(""), Encoding({"b", "2"}) + Encoding({"a", "1"}) + Encoding({"c", "3"}));
+
+  rig.Send("RANGE b '' LIMIT 1\nRANGE a '' LIMIT 2\n");
+  rig.store.Step(1);
+  rig.store.data["b"] = "new";
+  EXPECT_EQ(rig.Ask(""), Encoding({"b", "new"}) + Encoding({"a", "1", "b", "new"}));
+}
+
 // Random commands, with the replies that running them one at a time would give.
 class Model {
  public:
   static std::vector<std::string> Draw(std::mt19937_64& random, size_t key_count, bool in_multi) {
     const auto key = [&] { return fmt::format("{{g}}{}", random() % key_count); };
     const std::string value = std::to_string(random() % 1000);
-    switch (random() % (in_multi ? 14 : 16)) {
+    switch (random() % (in_multi ? 14 : 17)) {
       case 0:
         return {"DEL", key(), key()};
       case 1:
@@ -89,8 +102,10 @@ class Model {
       case 5:
         return {"ECHO", value};
       case 14:
-      case 15:
         return {"RANGE", key(), key()};
+      case 15:
+      case 16:
+        return {"RANGE", key(), "~", "LIMIT", "1"};
       default:
         return random() % 2 == 0 ? std::vector<std::string>{"GET", key()}
                                  : std::vector<std::string>{"SET", key(), value};
@@ -109,6 +124,7 @@ class Model {
       for (const auto& [key, value] : data) {
         if (key >= words[1] && key < words[2]) rows.insert(rows.end(), {key, value});
       }
+      if (words.size() > 3 && !rows.empty()) rows.resize(2);
       return Encoding(rows);
     }
     if (words.back() == "NX" && data.contains(words[1])) return "$-1\r\n";
@@ -179,16 +195,28 @@ TEST(Pipeline, RandomPipelinesAnswerAsIfRunOneAtATime) {
 }
 
 TEST(Pipeline, ReadsAreFreshAndNeverGoBackWhileAnotherClientWrites) {
-  const char* const reads[] = {"GET k\n", "GET k\n", "GET k\n", "MGET k j\n", "RANGE k l\n"};
+  // All but the first two return k's value. Half of the runs use only the first five.
+  const char* const reads[] = {"RANGE a '' LIMIT 1\n",
+                               "RANGE '' '' LIMIT 1 REV\n",
+                               "RANGE b '' LIMIT 1\n",
+                               "RANGE a '' LIMIT 2\n",
+                               "RANGE '' '' LIMIT 2 REV\n",
+                               "RANGE k l\n",
+                               "GET k\n",
+                               "GET k\n",
+                               "GET k\n",
+                               "MGET k j\n"};
   for (uint64_t seed = 0; seed < 200; ++seed) {
     std::mt19937_64 random(seed);
     Rig rig;
+    rig.store.data = {{"a", ""}, {"z", ""}};
     std::vector<int> version_at_arrival;
     for (int version = 0; version < 200; ++version) {
       rig.store.data["k"] = fmt::format("v{}", version);
       for (uint64_t count = random() % 3; count > 0; --count) {
-        rig.peer.unsent.Append(reads[random() % std::size(reads)]);
-        version_at_arrival.push_back(version);
+        const size_t index = random() % (seed % 2 == 0 ? 5 : std::size(reads));
+        rig.peer.unsent.Append(reads[index]);
+        if (index >= 2) version_at_arrival.push_back(version);
       }
       Churn(rig, random, false);
     }

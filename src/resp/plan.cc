@@ -71,6 +71,12 @@ void WritePage(Writer& reply, const ScanPlan& scan, std::span<const Row> rows, u
 
 }  // namespace
 
+Bounds ScanPlan::CoveredBy(std::span<const Row> rows) const {
+  if (rows.size() < limit) return bounds;
+  const std::string last(rows.back().key);
+  return reverse ? Bounds{last, bounds.end} : Bounds{bounds.start, last + '\0'};
+}
+
 std::string PrefixEnd(std::string prefix) {
   while (prefix.ends_with('\xff')) prefix.pop_back();
   if (!prefix.empty()) ++prefix.back();

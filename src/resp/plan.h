@@ -33,6 +33,9 @@ struct ScanPlan {
   bool reverse = false;
   // Set for a page of SCAN, whose reply is a cursor and the keys that match.
   std::optional<std::string> pattern;
+
+  // The part of the bounds that these rows tell of: all of it, unless they reached the limit.
+  Bounds CoveredBy(std::span<const Row> rows) const;
 };
 
 // What a command asks of the store, which is some steps or a scan, and how it is then answered.

@@ -65,7 +65,8 @@ std::unique_ptr<Request> RequestPool::Take() {
 }
 
 void RequestPool::Return(std::unique_ptr<Request> request) {
-  const size_t size = request->bytes.capacity() + request->reply.capacity() +
+  const size_t size = request->covered.start.capacity() + request->covered.end.capacity() +
+                      request->bytes.capacity() + request->reply.capacity() +
                       request->plan.literals.capacity() +
                       request->plan.steps.capacity() * sizeof(Operation) +
                       request->plan.parts.capacity() * sizeof(Part);

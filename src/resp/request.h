@@ -30,8 +30,9 @@ struct Request {
 
   Writer writer() { return Writer(reply, protocol); }
   bool is_write() const { return kind >= Kind::kPut; }
-  // Done, and so is everything that it had to follow.
-  bool settled() const { return state == State::kDone && predecessors.empty(); }
+  // Whether its fate still depends on earlier requests.
+  bool follows() const { return !predecessors.empty() || tentative; }
+  bool settled() const { return state == State::kDone && !follows(); }
 
   // The command fills in the plan, or else the reply.
   Plan plan;
@@ -51,11 +52,15 @@ struct Request {
   State state = State::kWaiting;
   bool failed = false;
   bool overtaken = false;  // A later write was sent past this one's riders.
+  bool tentative = false;  // A scan that was sent ahead of the scans that it follows.
   uint64_t arrival_batch = 0;
   uint64_t sent_batch = 0;
   Request* leader = nullptr;  // While sent or riding: the request that the store is working on.
   std::vector<Number> predecessors;
   size_t charged_size = 0;
+  Bounds covered;  // By an answered scan.
+  std::optional<Bounds>
+      contested;  // Spans what a tentative scan's predecessors have covered of it.
 };
 
 // Reuses requests with their buffers, so that a common command allocates nothing.
