@@ -1,6 +1,14 @@
 #include "store/memtable_index.h"
 
+#include "base/hash.h"
+
 namespace weir::store {
+namespace {
+
+constexpr size_t kSparseRatio = 16;
+constexpr size_t kRelinkedCountMax = 4096;
+
+}  // namespace
 
 void MemtableIndex::Add(const std::shared_ptr<Memtable>& memtable, Entry& entry, uint64_t hash) {
   if (memtables_.empty() || memtables_.back() != memtable) {
@@ -9,11 +17,14 @@ void MemtableIndex::Add(const std::shared_ptr<Memtable>& memtable, Entry& entry,
   }
   if (window_.end % kSheetSize == 0) sheets_.push_back({&entry, 0});
   ++sheets_.back().used;
+  Link(entry, window_.end++, hash);
+}
 
+void MemtableIndex::Link(Entry& entry, uint32_t number, uint64_t hash) {
   if (pending_count_ == kPendingMax) Settle();
   const uint32_t tag = TagOf(hash);
   slots_.Prefetch(tag);
-  pending_[pending_count_++] = {&entry, tag, window_.end++};
+  pending_[pending_count_++] = {&entry, tag, number};
 }
 
 void MemtableIndex::Settle() {
@@ -52,6 +63,21 @@ void MemtableIndex::DropOldest() {
   window_.first += sheet_count * kSheetSize;
   if (sheets_.empty()) window_.end = window_.first;
   memtables_.pop_front();
+}
+
+std::unique_ptr<SlotDirectory> MemtableIndex::Shrink(size_t peak_count) {
+  if (slots_.capacity() <= kSparseRatio * peak_count || entry_count() > kRelinkedCountMax) {
+    return nullptr;
+  }
+  Settle();
+  auto old = std::make_unique<SlotDirectory>(std::exchange(slots_, {}));
+  for (size_t i = 0; i < sheets_.size(); ++i) {
+    uint32_t number = window_.first + i * kSheetSize;
+    for (Entry& entry : std::span(sheets_[i].entries, sheets_[i].used)) {
+      Link(entry, number++, Hash(entry.key()));
+    }
+  }
+  return old;
 }
 
 }  // namespace weir::store

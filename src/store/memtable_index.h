@@ -12,7 +12,7 @@ namespace weir::store {
 // moves the window of numbers that count.
 class MemtableIndex {
  public:
-  // The seed keeps keys that collide in one tree from colliding in all.
+  // The seed varies which keys share a slot.
   explicit MemtableIndex(uint64_t seed) : multiplier_((seed * 0x9e3779b97f4a7c15) | 1) {}
 
   // For each entry, just after it was appended to the memtable, which is the newest.
@@ -25,6 +25,9 @@ class MemtableIndex {
   const Entry* Find(std::string_view key, uint64_t hash, Position at) const;
 
   void DropOldest();
+  // If the table has room for far more than `peak_count` entries, and few are left, builds a
+  // smaller one and returns the old one.
+  std::unique_ptr<SlotDirectory> Shrink(size_t peak_count);
 
   // Visits one in `stride` of the entries.
   template <class Visit>
@@ -40,7 +43,6 @@ class MemtableIndex {
   // Oldest first.
   const std::deque<std::shared_ptr<Memtable>>& memtables() const { return memtables_; }
   size_t entry_count() const { return window_.end - window_.first; }
-  size_t capacity() const { return slots_.capacity(); }
 
  private:
   static constexpr size_t kPendingMax = 16;
@@ -54,10 +56,11 @@ class MemtableIndex {
     uint32_t number;
   };
   struct SheetRef {
-    const Entry* entries;
+    Entry* entries;
     size_t used;
   };
 
+  void Link(Entry& entry, uint32_t number, uint64_t hash);
   uint32_t TagOf(uint64_t hash) const { return std::max<uint32_t>((hash * multiplier_) >> 32, 1); }
   const Entry& At(uint32_t number) const {
     return sheets_[(number - window_.first) / kSheetSize].entries[number % kSheetSize];
@@ -74,7 +77,8 @@ class MemtableIndex {
   const uint64_t multiplier_;
   std::deque<std::shared_ptr<Memtable>> memtables_;
   std::deque<SheetRef> sheets_;
-  Window window_;
+  // It starts just short of wrapping around, so that wrapping is not a rare event.
+  Window window_{0 - kEraSize, 0 - kEraSize};
   SlotDirectory slots_;
   std::array<Pending, kPendingMax> pending_;
   size_t pending_count_ = 0;

@@ -38,6 +38,7 @@ void Memtables::Seal() {
 }
 
 void Memtables::Drop(size_t count) {
+  const size_t peak_count = index_ ? index_->entry_count() : 0;
   for (size_t i = 0; i < count; ++i) {
     sealed_bytes_ -= sealed_[i]->bytes();
     if (frozen_.empty()) {
@@ -47,7 +48,12 @@ void Memtables::Drop(size_t count) {
     }
   }
   sealed_.erase(sealed_.begin(), sealed_.begin() + count);
-  if (index_ && index_->memtables().empty()) index_ = nullptr;
+  if (!index_) return;
+  if (index_->memtables().empty()) {
+    index_ = nullptr;
+  } else if (auto outgrown = index_->Shrink(peak_count)) {
+    chores_.Dispose(std::move(outgrown));
+  }
 }
 
 void Memtables::ShareWith(Memtables& other) {

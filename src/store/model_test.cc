@@ -283,7 +283,7 @@ TEST_P(ModelTest, AgreesWithAMap) {
 
 INSTANTIATE_TEST_SUITE_P(
     Settings, ModelTest,
-    testing::Values(Setting{"Tiny", {2 * kKiB, 3}, 256 * kKiB, 30, 9000, 3, 100000, 2000, 1000},
+    testing::Values(Setting{"Tiny", {2 * kKiB, 3}, 256 * kKiB, 30, 9000, 3, 110000, 2000, 1000},
                     Setting{"NoMemory", {16 * kKiB, 6}, 0, 100, 9000, 6, 30000, 500, 100},
                     Setting{"TightMemory", {64 * kKiB, 8}, kMiB, 1000, 70000, 20, 15000, 200, 30},
                     Setting{"Large", {}, 256 * kMiB, 5000, 20000, 100, 6000, 100, 3},

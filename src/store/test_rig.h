@@ -124,7 +124,8 @@ inline absl::StatusOr<std::optional<std::string>> Answer(Lookup lookup) {
     WEIR_TRY(value.status());
     lookup.value = *value;
   }
-  return std::optional<std::string>(lookup.value);
+  if (!lookup.value) return std::nullopt;
+  return std::string(*lookup.value);
 }
 
 inline absl::StatusOr<Page> ReadPage(PageReader& reader) {

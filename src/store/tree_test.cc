@@ -53,6 +53,31 @@ TEST_F(TreeTest, TwentyMemtablesCostOneProbe) {
   EXPECT_EQ(CounterValue("memtable_probes") - probes, 3);
 }
 
+TEST_F(TreeTest, AnIndexThatABurstLeftOversizedKeepsItsEntries) {
+  Fill(0, 50000, "burst");
+  for (uint64_t round = 0; round < 3; ++round) {
+    tree_->Seal();
+    Fill(0, 300, "older");
+    const Position older = rig_.log.position;
+    Fill(0, 300, std::to_string(round));
+    ASSERT_TRUE(Complete(*tree_, tree_->PlanFlush()).ok());
+    for (uint64_t i = 0; i < 300; ++i) {
+      ASSERT_EQ(Get(NumberedKey(i)), std::to_string(round));
+      ASSERT_EQ(Get(NumberedKey(i), older), "older");
+    }
+  }
+}
+
+TEST_F(TreeTest, ALongSortIsLeftToTheBlockingRead) {
+  Fill(0, 20000, "v");
+  const PageQuery query{{}, false, kNewest, 10, kMiB};
+  const auto reader = tree_->Scan(query);
+  EXPECT_FALSE(reader->ReadIfResident());
+  EXPECT_TRUE(reader->Read().ok());
+  Put("later", "v");
+  EXPECT_TRUE(tree_->Scan(query)->ReadIfResident());
+}
+
 TEST_F(TreeTest, KeepsTheExtremeSizes) {
   const std::string long_key(4 * kKiB, 'k');
   const std::string long_value(kMiB, 'v');
@@ -213,14 +238,12 @@ TEST_F(TreeTest, SpaceReturnsWhenAPinGoes) {
 }
 
 TEST_F(TreeTest, ScansOverTombstonesEndTheirPagesAndAskForAMerge) {
-  constexpr uint64_t kDead = 50000;
-  Fill(0, kDead, "v");
-  Fill(kDead, kDead + 10000, std::string(1000, 'v'));
+  constexpr uint64_t kDead = 40000;
+  Fill(0, 6 * kDead, "v");
   Flush(*tree_);
   for (uint64_t i = 0; i < kDead; ++i) Erase(NumberedKey(i));
   ReleaseHistory();
   Flush(*tree_);
-  tree_->Retain({rig_.log.position});
   const auto count_pages_to_head = [&] {
     size_t count = 1;
     for (Bounds rest;; ++count) {
@@ -229,9 +252,9 @@ TEST_F(TreeTest, ScansOverTombstonesEndTheirPagesAndAskForAMerge) {
       rest = page.rest.value();
     }
   };
-  const double urgency_before = tree_->Stats().merge_urgency;
+  EXPECT_EQ(tree_->Stats().merge_urgency, 0);
   EXPECT_GT(count_pages_to_head(), 20);
-  EXPECT_GE(tree_->Stats().merge_urgency, std::max(urgency_before, 1.0));
+  EXPECT_GE(tree_->Stats().merge_urgency, 1);
   MergeWhileDue(*tree_);
   EXPECT_EQ(count_pages_to_head(), 1);
 }
