@@ -211,7 +211,10 @@ def test_requests_go_on_without_etcd_and_a_wiped_one_is_refilled(cluster):
     rows = fill_four_ranges(cluster)
     before = cluster.status()
     cluster.kill("etcd-0")
-    assert "cannot reach etcd" in cluster.run("status", check=False).stderr
+    assert "cannot reach etcd" in cluster.run("split", "x", check=False).stderr
+    meanwhile = cluster.status()
+    assert starts(meanwhile) == starts(before)
+    assert "cannot reach etcd" in meanwhile["problems"][0]["cause"]
     time.sleep(4)  # Longer than a compute node's lease.
     rows = dict.fromkeys(rows, b"new")
     write(cluster.redis(0), rows)
@@ -219,7 +222,9 @@ def test_requests_go_on_without_etcd_and_a_wiped_one_is_refilled(cluster):
 
     shutil.rmtree(cluster.node("etcd-0")["data_dir"])
     cluster.start("etcd-0")
-    wait_until(lambda: "Healthy: 5 of 5" in cluster.run("status", check=False).stdout)
+    endpoint = cluster.node("etcd-0")["address"]
+    wait_until(lambda: "Healthy: 5 of 5" in weir(
+        "status", "--etcd-endpoints", endpoint, check=False).stdout)
     after = cluster.status()
     assert (after["cluster_id"], starts(after)) == (before["cluster_id"], starts(before))
     assert everything(cluster.redis(0)) == rows

@@ -29,21 +29,32 @@ absl::StatusOr<std::string> ReadCredential(std::string_view flag, const std::str
   return text;
 }
 
-absl::StatusOr<std::vector<std::string>> LocalEtcdEndpoints(const std::string& dir) {
-  const std::string path = dir + "/cluster.json";
+void AddListed(const nlohmann::json& node, const nlohmann::json& settings,
+               control::Access& access) {
+  const std::string role = node.at("role");
+  if (role == "etcd") return access.etcd_endpoints.push_back(node.at("address"));
+  const uint32_t lanes = std::stoul(settings.value(role + "-lanes", "1"));
+  access.listed_members.push_back(
+      {.name = node.at("name"),
+       .role = role == "compute" ? control::Role::kCompute : control::Role::kMemory,
+       .address = node.at("address"),
+       .resp = node.value("resp", ""),
+       .metrics = node.at("metrics"),
+       .lanes = std::clamp(lanes, 1U, control::kLaneCountMax)});
+}
+
+absl::Status ReadClusterFile(control::Access& access) {
+  const std::string path = access.local_dir + "/cluster.json";
   std::ifstream file(path);
   if (!file) return absl::ErrnoToStatus(errno, "no local cluster here: cannot read " + path);
-  std::vector<std::string> endpoints;
   try {
     const nlohmann::json cluster = nlohmann::json::parse(file);
-    for (const nlohmann::json& node : cluster.at("nodes")) {
-      if (node.at("role") == "etcd") endpoints.push_back(node.at("address"));
-    }
-  } catch (const nlohmann::json::exception& error) {
+    for (const auto& node : cluster.at("nodes")) AddListed(node, cluster.at("settings"), access);
+  } catch (const std::exception& error) {
     return absl::DataLossError(fmt::format("cannot read {}: {}", path, error.what()));
   }
-  if (endpoints.empty()) return absl::DataLossError(path + " names no etcd");
-  return endpoints;
+  if (access.etcd_endpoints.empty()) return absl::DataLossError(path + " names no etcd");
+  return absl::OkStatus();
 }
 
 // Returns the complaint, if there is one.
@@ -91,11 +102,11 @@ void ClusterFlags::AddTo(CLI::App& command) {
 absl::StatusOr<control::Access> ClusterFlags::Resolve() const {
   if (!given())
     return absl::InvalidArgumentError("name the cluster with --dir or --etcd-endpoints");
-  const auto endpoints = dir_.empty() ? etcd_endpoints_ : LocalEtcdEndpoints(dir_);
-  WEIR_TRY(endpoints.status());
   const auto credentials = credentials_.Read();
   WEIR_TRY(credentials.status());
-  return control::Access{*endpoints, *credentials, dir_};
+  control::Access access{etcd_endpoints_, *credentials, dir_};
+  if (!dir_.empty()) WEIR_TRY(ReadClusterFile(access));
+  return access;
 }
 
 }  // namespace weir::cli

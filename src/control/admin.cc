@@ -94,6 +94,10 @@ absl::StatusOr<Route> SplitRange(const Access& access, const std::string& key) {
     const RangeView* view = console.chart().Find(GroupOf(key));
     if (view == nullptr || view->served == nullptr) return Unserved();
     if (view->bounds().start != GroupOf(key)) {
+      if (const std::string node = FullNode(*view, console.survey(), 1); !node.empty()) {
+        return absl::ResourceExhaustedError(
+            node + " has no room for another range; give it a larger --pool-size");
+      }
       return LookAgain(console.Call(view->route.owner, wire::Split{key}));
     }
     std::vector<Route> routes = {view->route};

@@ -126,6 +126,17 @@ std::vector<std::string> LostReplicas(const RangeView& view, const Survey& surve
   return lost;
 }
 
+std::string FullNode(const RangeView& view, const Survey& survey, size_t more_count) {
+  for (const std::string& node : view.route.range.replicas) {
+    const auto* inventory = survey.FindInventory(node);
+    if (inventory != nullptr && inventory->replicas.size() + more_count >
+                                    inventory->pool_bytes_max / kPoolBytesPerReplica) {
+      return node;
+    }
+  }
+  return "";
+}
+
 std::string Describe(const Bounds& bounds) {
   return "from " + (bounds.start.empty() ? "the start" : Printable(bounds.start)) + " to " +
          (bounds.end.empty() ? "the end" : Printable(bounds.end));

@@ -42,6 +42,12 @@ struct Chart {
 // can prove that it has every acknowledged write.
 std::vector<std::string> LostReplicas(const RangeView& view, const Survey& survey);
 
+// Even an idle range holds some of its replicas' log memory, and cannot be served without. So a
+// node takes one replica for each of these in its pool.
+inline constexpr uint64_t kPoolBytesPerReplica = 512 * kKiB;
+// A node of the range's that cannot take that many more replicas; empty if none is known.
+std::string FullNode(const RangeView& view, const Survey& survey, size_t more_count);
+
 // Such as `from "a" to the end`.
 std::string Describe(const Bounds& bounds);
 

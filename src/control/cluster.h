@@ -13,6 +13,8 @@ struct Access {
   io::Credentials credentials;
   // The folder of a local cluster, for the commands that messages suggest. Otherwise empty.
   std::string local_dir;
+  // The nodes that that folder lists, for when etcd is out of reach.
+  std::vector<Member> listed_members;
 };
 
 // Every node that has ever joined, by name. Blocks for a few seconds at most.

@@ -11,7 +11,12 @@ absl::Status Console::Refresh() {
   auto state = ReadState(etcd_);
   WEIR_TRY(state.status());
   if (!state->record) return absl::NotFoundError("no Weir node has joined this etcd");
-  state_ = *std::move(state);
+  Refresh(*std::move(state));
+  return absl::OkStatus();
+}
+
+void Console::Refresh(ClusterState state) {
+  state_ = std::move(state);
   bool done = false;
   loop_->RefreshClock();
   fleet_.TakeSurvey(state_, /*with_inventories=*/true, [&](Survey survey) {
@@ -20,7 +25,6 @@ absl::Status Console::Refresh() {
   });
   while (!done) loop_->Turn(1s);
   chart_ = Chart::Draw(state_, survey_);
-  return absl::OkStatus();
 }
 
 absl::Status Console::Failure(const Seat& seat, rpc::Code code, std::string_view detail) {

@@ -15,6 +15,8 @@ class Console {
 
   // Reads etcd and asks every node. Fails if etcd does, or holds no cluster.
   absl::Status Refresh();
+  // Asks the nodes of a state that came from elsewhere.
+  void Refresh(ClusterState state);
   const ClusterState& state() const { return state_; }
   const Survey& survey() const { return survey_; }
   const Chart& chart() const { return chart_; }

@@ -46,11 +46,15 @@ Membership::~Membership() {
 }
 
 absl::Status Membership::Register() {
-  const auto record = ChangeRecord(etcd_, [this](auto& stored) { return Admit(stored); });
-  WEIR_TRY(record.status());
-  options_.cluster_id = record->id;
+  WEIR_TRY(Enrol());
   WEIR_TRY(ClaimName());
   return options_.member.role == Role::kCompute ? Campaign() : absl::OkStatus();
+}
+
+absl::Status Membership::Enrol() {
+  const auto record = ChangeRecord(etcd_, [this](auto& stored) { return Admit(stored); });
+  if (record.ok()) options_.cluster_id = record->id;
+  return record.status();
 }
 
 absl::Status Membership::Admit(std::optional<ClusterRecord>& record) const {
@@ -128,6 +132,7 @@ absl::Status Membership::Renew() {
     spdlog::info("registered again: etcd had dropped this node's lease");
   } else if (options_.member.role == Role::kCompute &&
              renewal->revision != campaigned_at_revision_) {
+    if (options_.cluster_id.empty()) WEIR_TRY(Enrol());  // It joined before any memory node.
     WEIR_TRY(Campaign());
     campaigned_at_revision_ = renewal->revision;
   }

@@ -36,6 +36,7 @@ class Membership {
   explicit Membership(Options options);
 
   absl::Status Register();
+  absl::Status Enrol();
   absl::Status Admit(std::optional<ClusterRecord>& record) const;
   absl::Status ClaimName();
   absl::Status Campaign();

@@ -11,6 +11,11 @@ constexpr Duration kStepTime = 2s;
 constexpr int kLooksUntilOrphan = 2;
 constexpr size_t kAdoptionsPerLookMax = 256;
 
+// Until they have flushed, both parts of a split count all of the memtables that they share.
+constexpr Duration kSizeSettlingTime = 1s;
+// No split starts while this many steps are under way, or one for each lane if that is more.
+constexpr size_t kStepCountMax = 16;
+
 // Below this many operations a second, a range is not split for load and a cluster counts as idle.
 constexpr double kRateMin = 2000;
 // A range is hot with more than this share of a lane's fair load. Halving then ends at two to four
@@ -98,15 +103,17 @@ Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& surve
   AdoptOrphans(look);
   if (state.record->formed) {
     SplitRanges(look);
-    if (look.plan.takes.empty()) EvenOut(look);
+    EvenOut(look);
   } else {
     Found(look);
   }
   Plan& plan = look.plan;
   UpdateMap(state, look.chart, plan);
+  const bool some_range_waits = std::ranges::any_of(look.chart.ranges, [&](const RangeView& view) {
+    return view.served == nullptr || now <= paces_.at(view.id()).reshaped_at + kSizeSettlingTime;
+  });
   plan.unsettled = !state.record->formed || traffic_.active() || !look.chart.gaps.empty() ||
-                   !plan.takes.empty() || !plan.splits.empty() ||
-                   std::ranges::count(look.chart.ranges, nullptr, &RangeView::served) > 0;
+                   !plan.takes.empty() || !plan.splits.empty() || some_range_waits;
   return std::move(plan);
 }
 
@@ -114,8 +121,11 @@ void Planner::UpdatePaces(const Look& look) {
   std::map<RangeId, Pace> earlier = std::exchange(paces_, {});
   for (const RangeView& view : look.chart.ranges) {
     Pace& pace = paces_[view.id()] = std::move(earlier[view.id()]);
-    if (view.served != nullptr && pace.route != view.route) pace.busy_until = {};
-    if (view.served != nullptr) pace.route = view.route;
+    if (view.served != nullptr && pace.route != view.route) {
+      if (pace.route.range != view.route.range) pace.reshaped_at = look.now;
+      pace.route = view.route;
+      pace.busy_until = {};
+    }
     pace.looks_unowned = IsOrphan(look.state, look.survey, view) ? pace.looks_unowned + 1 : 0;
   }
 }
@@ -149,28 +159,45 @@ void Planner::AdoptOrphans(Look& look) {
   }
 }
 
+bool Planner::IsOversized(const Look& look, const RangeView& view) const {
+  return view.bytes() > options_.range_size &&
+         look.now >= paces_.at(view.id()).reshaped_at + kSizeSettlingTime;
+}
+
+bool Planner::IsHot(const Look& look, const RangeView& view) const {
+  const double fair_load = traffic_.total_rate() / look.lanes.size();
+  return look.lanes.size() > 1 &&
+         traffic_.rate(view.id()) > std::max(kRateMin, kHotShare * fair_load) &&
+         traffic_.WorthSplitting(look.now, view.id()) &&
+         CanSplitAt(view.bounds(), view.served->busy_key);
+}
+
 void Planner::SplitRanges(Look& look) {
-  const size_t lane_count = look.lanes.size();
-  const double hot_rate = std::max(kRateMin, kHotShare * traffic_.total_rate() / lane_count);
-  size_t small_count = std::ranges::count_if(look.chart.ranges, [&](const RangeView& view) {
-    return view.bytes() < options_.range_size / 4;
-  });
+  size_t small_count = 0;
+  size_t step_count = 0;
+  // Those tried least lately come first, so that ranges that cannot be split starve no others.
+  std::multimap<Instant, const RangeView*> candidates;
   for (const RangeView& view : look.chart.ranges) {
-    Pace& pace = paces_.at(view.id());
-    if (view.served == nullptr || look.now < pace.busy_until) continue;
-    const std::string& busy_key = view.served->busy_key;
-    if (view.bytes() > options_.range_size) {
-      look.plan.splits.push_back({.route = view.route, .ask_replica = view.LargestReplica()});
-    } else if (lane_count > 1 && small_count < kSmallRangesPerLaneMax * lane_count &&
-               traffic_.rate(view.id()) > hot_rate &&
-               traffic_.WorthSplitting(look.now, view.id()) &&
-               CanSplitAt(view.bounds(), busy_key)) {
-      look.plan.splits.push_back({.route = view.route, .key = busy_key});
-      ++small_count;
+    const Instant busy_until = paces_.at(view.id()).busy_until;
+    if (view.bytes() < options_.range_size / 4) ++small_count;
+    if (look.now < busy_until || !view.takers.empty()) {
+      ++step_count;
+    } else if (view.served != nullptr && (IsOversized(look, view) || IsHot(look, view))) {
+      candidates.emplace(busy_until, &view);
+    }
+  }
+  for (const auto& [tried_at, view] : candidates) {
+    if (step_count >= std::max(kStepCountMax, look.lanes.size())) break;
+    if (!FullNode(*view, look.survey, step_count + 1).empty()) continue;
+    if (IsOversized(look, *view)) {
+      look.plan.splits.push_back({.route = view->route, .ask_replica = view->LargestReplica()});
+    } else if (small_count++ < kSmallRangesPerLaneMax * look.lanes.size()) {
+      look.plan.splits.push_back({.route = view->route, .key = view->served->busy_key});
     } else {
       continue;
     }
-    pace.busy_until = look.now + kStepTime;
+    ++step_count;
+    paces_.at(view->id()).busy_until = look.now + kStepTime;
   }
 }
 

@@ -51,6 +51,7 @@ class Planner {
     Route route;
     // A step is under way. It is over once the route changes, or at this time.
     Instant busy_until;
+    Instant reshaped_at;
     Instant moved_at = Instant::min();
     int looks_unowned = 0;
   };
@@ -60,6 +61,8 @@ class Planner {
   void Found(Look& look);
   void AdoptOrphans(Look& look);
   void SplitRanges(Look& look);
+  bool IsOversized(const Look& look, const RangeView& view) const;
+  bool IsHot(const Look& look, const RangeView& view) const;
   void EvenOut(Look& look);
   std::vector<Scales::Move> ChooseMoves(const Look& look);
   Scales Weigh(const Look& look, bool by_load) const;

@@ -75,7 +75,7 @@ TEST(Planner, FoundsOnceThreeMemoryNodesAnswer) {
   ASSERT_TRUE(first.first_range);
   EXPECT_EQ(first.first_range->bounds, Bounds{});
   EXPECT_TRUE(first.takes.empty()) << "the range must be on record before it exists";
-  trial.Run(1s);
+  trial.Run(2s);
   EXPECT_TRUE(trial.state.record->formed);
   EXPECT_EQ(trial.state.routes.at(first.first_range->id), trial.At("").route);
   EXPECT_FALSE(trial.Look().unsettled);
@@ -145,9 +145,27 @@ TEST(Planner, AdoptsTheUpperPartOfAnUnfinishedSplit) {
 TEST(Planner, SplitsBySize) {
   Trial trial(1, 1);
   trial.Form().At("").bytes = 7 * kRangeSize;
-  trial.Run(2s);
+  trial.Run(4s);
   EXPECT_EQ(trial.ranges.size(), 8);
   EXPECT_EQ(trial.state.routes.size(), 8);
+}
+
+TEST(Planner, GivesThePartsOfASplitTimeToReportTheirOwnSizes) {
+  Trial trial(1, 1);
+  trial.Form();
+  for (int look = 0; look < 5; ++look) {
+    for (auto& [start, range] : trial.ranges) range.bytes = 2 * kRangeSize;
+    trial.Look();
+  }
+  EXPECT_EQ(trial.ranges.size(), 2);
+}
+
+TEST(Planner, SplitsFewAtATimeAndOnlyWhileThePoolsHaveRoom) {
+  Trial trial(1, 1);
+  trial.pool_size = 100 * kPoolBytesPerReplica;
+  trial.Form().At("").bytes = 1000 * kRangeSize;
+  for (int look = 0; look < 100; ++look) EXPECT_LE(trial.Look().splits.size(), 16);
+  EXPECT_EQ(trial.ranges.size(), 100);
 }
 
 TEST(Planner, WaitsForAStepBeforeRepeatingIt) {

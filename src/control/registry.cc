@@ -25,6 +25,7 @@ absl::StatusOr<ClusterState> ReadState(Etcd& etcd) {
 absl::StatusOr<std::vector<Member>> ReadMembers(const Access& access) {
   Etcd etcd(access.etcd_endpoints);
   const auto state = ReadState(etcd);
+  if (!state.ok() && !access.listed_members.empty()) return access.listed_members;
   WEIR_TRY(state.status());
   std::vector<Member> members;
   for (const auto& [name, member] : state->members) members.push_back(member);

@@ -14,6 +14,12 @@ namespace {
 constexpr int kSurveyCountMax = 4;
 constexpr Duration kSurveyPause = 30ms;
 
+// Puts memory-2 before memory-10.
+std::tuple<std::string_view, size_t, std::string_view> NumericOrder(const NodeStatus& node) {
+  const std::string_view name = node.member.name;
+  return {name.substr(0, name.find_last_not_of("0123456789") + 1), name.size(), name};
+}
+
 class Doctor {
  public:
   Doctor(const ClusterState& state, const Survey& survey, const std::string& local_dir)
@@ -39,6 +45,7 @@ class Doctor {
     }
     status_.healthy = status_.record.formed && chart.gaps.empty() && findings_.empty();
     for (NodeStatus& node : status_.nodes) node.ranges = range_counts_[node.member.name];
+    std::ranges::sort(status_.nodes, {}, NumericOrder);
     return std::move(status_);
   }
 
@@ -170,6 +177,12 @@ class Doctor {
   std::map<std::pair<std::string, std::string>, std::vector<Bounds>> findings_;
 };
 
+ClusterState StateOf(const std::vector<Member>& members) {
+  ClusterState state{.record = ClusterRecord{.formed = true}};
+  for (const Member& member : members) state.members[member.name] = member;
+  return state;
+}
+
 }  // namespace
 
 ClusterStatus Diagnose(const ClusterState& state, const Survey& survey,
@@ -179,9 +192,18 @@ ClusterStatus Diagnose(const ClusterState& state, const Survey& survey,
 
 absl::StatusOr<ClusterStatus> ReadStatus(const Access& access) {
   Console console(access);
+  absl::Status etcd;
   for (int count = 1;; ++count) {
-    WEIR_TRY(console.Refresh());
+    if (etcd.ok()) etcd = console.Refresh();
+    if (!etcd.ok()) {
+      if (access.listed_members.empty()) return etcd;
+      console.Refresh(StateOf(access.listed_members));
+    }
     ClusterStatus status = Diagnose(console.state(), console.survey(), access.local_dir);
+    if (!etcd.ok()) {
+      status.problems.insert(status.problems.begin(), {std::string(etcd.message()),
+                                                       "weir local up --dir " + access.local_dir});
+    }
     if (status.healthy || !status.record.formed || count == kSurveyCountMax) return status;
     std::this_thread::sleep_for(kSurveyPause);
   }

@@ -42,7 +42,7 @@ struct ClusterStatus {
 };
 
 // Asks etcd for the members, and the members for the rest. Blocks for about a second if a node is
-// silent. It fails only if etcd does.
+// silent. It fails only if etcd does and no members are listed.
 absl::StatusOr<ClusterStatus> ReadStatus(const Access& access);
 
 // The same from given answers. `local_dir` is as in Access.

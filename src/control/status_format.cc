@@ -100,12 +100,13 @@ Table RangeTable(std::span<const RangeStatus> ranges) {
 
 std::string FormatJson(const ClusterStatus& status) {
   json value = {{"healthy", status.healthy},
-                {"cluster_id", status.record.id},
-                {"ack", AckName(status.record.ack_disk)},
                 {"planner", status.planner.empty() ? json() : json(status.planner)},
                 {"nodes", json::array()},
                 {"ranges", json::array()},
                 {"problems", json::array()}};
+  if (!status.record.id.empty()) {
+    value.update({{"cluster_id", status.record.id}, {"ack", AckName(status.record.ack_disk)}});
+  }
   for (const NodeStatus& node : status.nodes) value["nodes"].push_back(NodeJson(node));
   for (const RangeStatus& range : status.ranges) value["ranges"].push_back(RangeJson(range));
   for (const Problem& problem : status.problems) {

@@ -80,7 +80,7 @@ struct TestCluster {
   }
 
   wire::Inventory::Reply Inventory(const std::string& node) const {
-    wire::Inventory::Reply reply;
+    wire::Inventory::Reply reply{.pool_bytes_max = pool_size};
     for (const auto& [start, range] : ranges) {
       if (std::ranges::count(range.route.range.replicas, node) == 0 || wiped.contains(node))
         continue;
@@ -123,6 +123,7 @@ struct TestCluster {
     return Key((std::stoull("0" + bounds.start) + end) / 2);
   }
 
+  uint64_t pool_size = kGiB;
   ClusterState state;
   std::map<std::string, Range> ranges;  // By first key.
   std::set<std::string> silent;

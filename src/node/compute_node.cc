@@ -28,7 +28,7 @@ class ComputeNode final : public Node {
   absl::Status Start() {
     const NodeOptions& node = options_.node;
     WEIR_TRY(OpenPorts());
-    auto application = Application(node, listener_->port(), metrics_->port());
+    auto application = Application(node, listener_->port(), metrics_.port());
     control::Member& self = application.member;
     self.role = control::Role::kCompute;
     self.resp = PublicAddress(node, options_.resp, resp_listener_->port());
@@ -65,18 +65,14 @@ class ComputeNode final : public Node {
 
   absl::Status OpenPorts() {
     const NodeOptions& node = options_.node;
-    io::EventLoop& loop = loops_.Add("accept");
-    auto listener = io::Listener::Open(loop, node.listen, node.access.credentials,
+    auto listener = io::Listener::Open(door_, node.listen, node.access.credentials,
                                        [this](const auto& guest) { return Direct(guest); });
     WEIR_TRY(listener.status());
     listener_ = *std::move(listener);
-    listener = io::Listener::OpenPlain(loop, options_.resp, [this] { return DirectResp(); });
+    listener = io::Listener::OpenPlain(door_, options_.resp, [this] { return DirectResp(); });
     WEIR_TRY(listener.status());
     resp_listener_ = *std::move(listener);
-    auto metrics = MetricsServer::Start(node.metrics);
-    WEIR_TRY(metrics.status());
-    metrics_ = *std::move(metrics);
-    return absl::OkStatus();
+    return metrics_.Open(node.metrics);
   }
 
   void AddLane(const Seat& seat) {
@@ -108,11 +104,12 @@ class ComputeNode final : public Node {
   const ComputeOptions options_;
   Directory directory_;
   Loops loops_;
+  io::EventLoop& door_ = loops_.Add("accept");
   std::vector<Lane> lanes_;
   size_t resp_connection_count_ = 0;
   std::unique_ptr<io::Listener> listener_;
   std::unique_ptr<io::Listener> resp_listener_;
-  std::unique_ptr<MetricsServer> metrics_;
+  MetricsServer metrics_{door_};
   std::unique_ptr<control::Membership> membership_;
   std::optional<control::Controller> controller_;
 };

@@ -34,7 +34,7 @@ class MemoryNode final : public Node {
 
   absl::Status Start() {
     WEIR_TRY(OpenPorts());
-    auto application = Application(options_.node, listener_->port(), metrics_->port());
+    auto application = Application(options_.node, listener_->port(), metrics_.port());
     WEIR_TRY(Join(application));
     WEIR_TRY(Recover());
     loops_.Start();
@@ -67,15 +67,12 @@ class MemoryNode final : public Node {
  private:
   absl::Status OpenPorts() {
     const NodeOptions& node = options_.node;
-    auto listener = io::Listener::Open(loops_.Add("accept"), node.listen,
-                                       {.secret = node.access.credentials.secret},
-                                       [this](const auto& guest) { return Direct(guest); });
+    auto listener =
+        io::Listener::Open(door_, node.listen, {.secret = node.access.credentials.secret},
+                           [this](const auto& guest) { return Direct(guest); });
     WEIR_TRY(listener.status());
     listener_ = *std::move(listener);
-    auto metrics = MetricsServer::Start(node.metrics);
-    WEIR_TRY(metrics.status());
-    metrics_ = *std::move(metrics);
-    return absl::OkStatus();
+    return metrics_.Open(node.metrics);
   }
 
   // Touches no data until the folders are known to be this node's, in this cluster.
@@ -160,12 +157,13 @@ class MemoryNode final : public Node {
   io::ThreadPool flushers_;
   io::ThreadPool mergers_;
   Loops loops_;
+  io::EventLoop& door_ = loops_.Add("accept");
   std::vector<io::EventLoop*> verb_loops_;
   std::vector<io::EventLoop*> call_loops_;
   std::optional<replica::Environment> environment_;
   std::unique_ptr<replica::Service> service_;
   std::unique_ptr<io::Listener> listener_;
-  std::unique_ptr<MetricsServer> metrics_;
+  MetricsServer metrics_{door_};
   std::unique_ptr<control::Membership> membership_;
 };
 

@@ -1,8 +1,6 @@
 #include "node/metrics.h"
 
-#include <absl/strings/strip.h>
 #include <fmt/core.h>
-#include <httplib.h>
 #include <prometheus/text_serializer.h>
 #include <unistd.h>
 
@@ -12,9 +10,6 @@
 #include "base/check.h"
 #include "base/counter.h"
 #include "base/types.h"
-#include "io/socket.h"
-#include "io/thread_pool.h"
-#include "node/addresses.h"
 
 namespace weir::node {
 namespace {
@@ -22,8 +17,9 @@ namespace {
 using prometheus::MetricFamily;
 using prometheus::MetricType;
 
-constexpr size_t kThreadCount = 2;
-constexpr Duration kPeerTimeout = 1s;
+constexpr size_t kVisitCountMax = 256;
+constexpr size_t kRequestSizeMax = 16 * kKiB;
+constexpr Duration kVisitTime = 5s;
 
 MetricFamily Family(std::string_view name, std::string_view help, MetricType type, double value) {
   return {std::string(name), std::string(help), type, {{.counter = {value}, .gauge = {value}}}};
@@ -50,57 +46,48 @@ std::string Page() {
   return prometheus::TextSerializer().Serialize(families);
 }
 
+std::string Answer(std::string_view request) {
+  const bool found = request.starts_with("GET /metrics ") || request.starts_with("GET /metrics?");
+  const std::string body = found ? Page() : "Try /metrics\n";
+  return fmt::format(
+      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\n"
+      "Connection: close\r\n\r\n{}",
+      found ? "200 OK" : "404 Not Found", body.size(), body);
+}
+
 }  // namespace
 
-MetricsServer::MetricsServer() : server_(std::make_unique<httplib::Server>()) {
-  server_->new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
-  // httplib's default, SO_REUSEPORT, would let two nodes share a port without a word.
-  server_->set_socket_options([](int socket) {
-    const int yes = 1;
-    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
+absl::Status MetricsServer::Open(const std::string& address) {
+  auto listener = io::Listener::OpenPlain(loop_, address, [this] {
+    return io::Listener::Destination{&loop_, [this](auto stream) { Accept(std::move(stream)); }};
   });
-  server_->set_keep_alive_max_count(1);
-  server_->set_keep_alive_timeout(kPeerTimeout / 1s);
-  server_->set_read_timeout(kPeerTimeout);
-  server_->set_write_timeout(kPeerTimeout);
-  // Answering before routing means that no request's body is ever read.
-  server_->set_pre_routing_handler([](const httplib::Request& request, httplib::Response& reply) {
-    if (request.method == "GET" && request.path == "/metrics") {
-      reply.set_content(Page(), "text/plain; version=0.0.4");
-    } else {
-      reply.status = 404;
-    }
-    return httplib::Server::HandlerResponse::Handled;
-  });
+  WEIR_TRY(listener.status());
+  listener_ = *std::move(listener);
+  return absl::OkStatus();
 }
 
-absl::StatusOr<std::unique_ptr<MetricsServer>> MetricsServer::Start(const std::string& address) {
-  const auto parsed = ParseAddress(address);
-  WEIR_TRY(parsed.status());
-  const std::string host(absl::StripSuffix(absl::StripPrefix(parsed->host, "["), "]"));
-  auto metrics = std::make_unique<MetricsServer>();
-  httplib::Server& server = *metrics->server_;
-  const int port = parsed->port == 0                         ? server.bind_to_any_port(host)
-                   : server.bind_to_port(host, parsed->port) ? parsed->port
-                                                             : -1;
-  if (port < 0) {
-    const absl::Status cause = io::SocketError(errno);
-    return absl::UnavailableError(
-        fmt::format("cannot listen on {} for metrics: {}", address, std::string(cause.message())));
+void MetricsServer::Accept(std::unique_ptr<io::Stream> stream) {
+  if (visits_.size() == kVisitCountMax) return;
+  const uint64_t id = visits_.Add(*this, std::move(stream));
+  visits_.Find(id)->id = id;
+}
+
+MetricsServer::Visit::Visit(MetricsServer& owner, std::unique_ptr<io::Stream> connection)
+    : server(owner), stream(std::move(connection)), deadline(owner.loop_, [this] { End(); }) {
+  stream->Start(*this);
+  deadline.After(kVisitTime);
+}
+
+size_t MetricsServer::Visit::OnData(std::string_view bytes) {
+  if (answered || bytes.size() > kRequestSizeMax) {
+    End();
+  } else if (bytes.find("\r\n\r\n") == std::string_view::npos) {
+    return 0;
+  } else {
+    stream->Output().Append(Answer(bytes));
+    answered = true;
   }
-  metrics->port_ = port;
-  metrics->thread_ = std::thread([&server] {
-    io::NameThisThread("metrics");
-    server.listen_after_bind();
-  });
-  // Until then, stop() would do nothing.
-  while (!server.is_running()) std::this_thread::sleep_for(1ms);
-  return metrics;
-}
-
-MetricsServer::~MetricsServer() {
-  server_->stop();
-  if (thread_.joinable()) thread_.join();
+  return bytes.size();
 }
 
 }  // namespace weir::node

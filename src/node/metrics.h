@@ -1,30 +1,40 @@
 #pragma once
 
-#include <absl/status/statusor.h>
-
-#include <memory>
-#include <string>
-#include <thread>
-
-namespace httplib {
-class Server;
-}
+#include "base/slot_table.h"
+#include "io/listener.h"
 
 namespace weir::node {
 
-// Serves the process's counters at /metrics, in Prometheus's text format, on threads of its own.
+// Serves the process's counters at /metrics, in Prometheus's text format. It speaks just enough
+// HTTP for that, because cpp-httplib's server buffers a request line of any length.
+// Destroy it as a listener: after its loop has stopped.
 class MetricsServer {
  public:
-  static absl::StatusOr<std::unique_ptr<MetricsServer>> Start(const std::string& address);
-  MetricsServer();
-  ~MetricsServer();
+  explicit MetricsServer(io::EventLoop& loop) : loop_(loop) {}
 
-  uint16_t port() const { return port_; }
+  absl::Status Open(const std::string& address);
+  uint16_t port() const { return listener_->port(); }
 
  private:
-  std::unique_ptr<httplib::Server> server_;
-  uint16_t port_ = 0;
-  std::thread thread_;
+  // One request. The connection lasts until the peer closes it, or for a few seconds.
+  struct Visit final : io::Stream::Receiver {
+    Visit(MetricsServer& owner, std::unique_ptr<io::Stream> connection);
+    size_t OnData(std::string_view bytes) override;
+    void OnClose(const absl::Status& /*reason*/) override { End(); }
+    void End() { server.visits_.Remove(id); }
+
+    MetricsServer& server;
+    uint64_t id = 0;
+    std::unique_ptr<io::Stream> stream;
+    io::Timer deadline;
+    bool answered = false;
+  };
+
+  void Accept(std::unique_ptr<io::Stream> stream);
+
+  io::EventLoop& loop_;
+  SlotTable<Visit> visits_;
+  std::unique_ptr<io::Listener> listener_;
 };
 
 }  // namespace weir::node
