@@ -19,7 +19,7 @@ percentiles: otherwise a store could improve its p99 by refusing what it cannot 
 
 ## How often to wake
 
-The same Redis at 50,000 writes/s and as many lookups, two runs of 3 s for each value of `kTick`:
+The same Redis at 50,000 writes/s and as many lookups, two runs of 3 s for each value of `--tick`:
 
 | Tick | Write p50, ms | Generator's CPU-s per million |
 | --- | --- | --- |
@@ -47,6 +47,25 @@ All offered the full rate to within 0.2%. In a profile of the first, waking took
 TLB misses on the slots 31%; making and checking values, which I had expected to lead, took 5%. The
 prefetch of recent keys was within the noise and was not committed. Worst stalls ranged from 1 to
 49 ms with the machine's load, so a verdict needs a machine that runs nothing else.
+
+## How many threads
+
+With the C++ client against 3 compute and 3 memory nodes, at 300,000 writes/s on 200,000 keys, one
+run of 4 s each, load average about 45:
+
+| Threads | Write p50, ms | Worst stall, ms | CPU-s per million: generator | nodes |
+| --- | --- | --- | --- | --- |
+| 2 | 2.5 | 14 | 2.8 | 27 |
+| 3 | 3.7 | 5 | 3.7 | 22 |
+| 4 | 3.5 | 21 | 4.8 | 29 |
+| 6 | 3.8 | 8 | 6.2 | 30 |
+| 8 | 21.5 | 122 | 4.8 | 11 |
+
+A thread that talks to every lane of every compute node spends its tick in sends, so it is busy
+almost whatever its rate, and more threads cost more. I first allowed 400,000 operations a second for
+each, which is two threads here. At a load average of 80 those two fell a second behind, and the
+report blamed the store for 2.6 million failed writes. Now the default is 300,000, and a failed
+verdict says so when the generator itself was late.
 
 ## Choices that rest on reasoning
 

@@ -100,7 +100,7 @@ std::string_view Checker::Judge(History& history, Ticket ticket, Version seen) c
 
 void Checker::Unpin(Slot slot, History& history, Ticket ticket) {
   --history.at(ticket).pins;
-  std::vector<Write>& writes = history.writes;
+  auto& writes = history.writes;
   const uint32_t floor_index = history.floor - history.first;
   const auto refused = [](const Write& write) { return write.fate == Fate::kRefused; };
   if (--history.pins == 0 && std::all_of(writes.begin() + floor_index + 1, writes.end(), refused)) {

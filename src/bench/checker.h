@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include <cstddef>
 #include <cstdint>
@@ -62,8 +63,9 @@ class Checker {
     uint32_t pins = 0;  // Operations in flight that hold its ticket.
   };
 
-  struct History {
-    std::vector<Write> writes;  // In the order of issue, from ticket `first` on.
+  // Usually one cache line, since it has gone cold by the time that an answer comes.
+  struct alignas(64) History {
+    absl::InlinedVector<Write, 3> writes;  // In the order of issue, from ticket `first` on.
     Ticket first = 0;
     uint32_t unused = 0;  // How many at the front no operation can refer to any more.
     Ticket floor = 0;     // The newest write that is known to have taken effect.

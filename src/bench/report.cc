@@ -110,6 +110,7 @@ Json SettingsJson(const Settings& settings) {
           {"part", settings.part},
           {"parts", settings.parts},
           {"threads", settings.threads},
+          {"tick_ms", Milliseconds(settings.tick)},
           {"window", settings.window},
           {"backlog", settings.backlog}};
 }

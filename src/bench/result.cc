@@ -66,6 +66,11 @@ std::vector<std::string> Result::ReasonsNotHeld() const {
   }
   if (!tally.outcomes[kScan].Quantile(0.99)) reasons.emplace_back("over 1% of scans failed");
   if (tally.outcomes[kWrite].waits.count() == 0) reasons.emplace_back("nothing was written");
+  if (!reasons.empty() && tally.worst_stall >= kLookupP99Max) {
+    reasons.push_back(
+        fmt::format("the generator itself ran {} ms late and may need more --threads or cores",
+                    tally.worst_stall / 1ms));
+  }
   if (!afterwards.ok()) reasons.emplace_back(afterwards.message());
   if (interrupted) reasons.emplace_back("interrupted");
   if (settings.closed_loop) reasons.emplace_back("a closed loop holds no rate");

@@ -173,6 +173,7 @@ TEST_F(RunTest, OwnStallIsReportedAndCountsAgainstTheWaits) {
   const Result result = Run();
   EXPECT_GE(result.tally.worst_stall, 95ms);
   EXPECT_GE(result.tally.outcomes[kWrite].slow, 100);
+  EXPECT_THAT(result.ReasonsNotHeld(), Contains(HasSubstr("the generator itself")));
 }
 
 TEST_F(RunTest, LedgerHasTheStatedMixAndFlatLiveData) {

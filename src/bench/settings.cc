@@ -13,8 +13,8 @@
 namespace weir::bench {
 namespace {
 
-// Leaves a thread idle most of the time, the client's work included, so that it is seldom late.
-constexpr double kOperationsPerThread = 400'000;
+// Leaves a thread room to catch up. More threads would only send smaller batches, at a higher cost.
+constexpr double kOperationsPerThread = 300'000;
 constexpr uint64_t kKeysPerThreadMax = uint64_t{1} << 31;
 constexpr double kRateMax = 1e9;
 
@@ -31,6 +31,7 @@ absl::Status Validate(const Settings& settings) {
                    "--duration and --patience must be more than 0"));
   WEIR_TRY(Require(std::max({settings.duration, settings.warm_up, settings.patience}) <= 7 * 24h,
                    "--duration, --warm-up and --patience must be at most 7 days"));
+  WEIR_TRY(Require(settings.tick <= 10ms, "--tick must be at most 10ms"));
   WEIR_TRY(Require(shape.trip_keys >= 1 && shape.trip_keys <= kTripKeysMax,
                    fmt::format("--trip-keys must be from 1 to {}", kTripKeysMax)));
   WEIR_TRY(Require(shape.connections <= 1'000'000, "--connections must be at most a million"));

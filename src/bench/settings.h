@@ -25,6 +25,9 @@ struct Settings {
   uint32_t parts = 1;
   uint32_t threads = 0;  // Zero to choose from the rate and the cores.
 
+  // At high rates a thread wakes once a tick, not once an operation. That only adds to the waits.
+  Duration tick = 200us;
+
   bool closed_loop = false;
   // Operations in flight on each thread: always in a closed loop, and at most in an open one.
   // Zero to choose from the size of the values.

@@ -8,13 +8,13 @@
 namespace weir::bench {
 namespace {
 
-// At high rates a thread wakes once a tick, not once an operation. That only adds to the waits.
-constexpr Duration kTick = 200us;
 // Answers are read between batches, even while catching up.
 constexpr size_t kBatchMax = 1024;
 // A generator that cannot keep up skips operations rather than stretch the run.
 constexpr Duration kLatenessMax = 1s;
 constexpr Duration kPollMax = 10ms;
+// Waits do not matter outside the timed run, and few threads must keep the whole store busy.
+constexpr size_t kSweepWindows = 4;
 constexpr Duration kRetryPause = 5ms;
 constexpr Duration kPatienceWhenStopped = 1s;
 
@@ -56,7 +56,7 @@ absl::Status Worker::SweepOne(Kind kind, Trips& trips) {
     const Instant now = Now();
     if (now - progress_at > settings_.patience) return sweep_failure_;
 
-    while (now >= resume_at_ && driver_.backlog() < settings_.window) {
+    while (now >= resume_at_ && driver_.backlog() < kSweepWindows * settings_.window) {
       if (!retries_.empty()) {
         driver_.Issue(retries_.front());
         retries_.pop_front();
@@ -93,7 +93,7 @@ void Worker::RunOpenLoop(Schedule& schedule, Instant end) {
     const Instant now = Now();
     const Instant limit = std::min(now, end - 1ns);
     if (schedule.due() <= limit) {
-      next_tick = now + kTick;
+      next_tick = now + settings_.tick;
       if (now >= start_) tally_.Reached(std::max(schedule.due(), start_) - start_, now - start_);
     }
     for (size_t i = 0; i < kBatchMax && schedule.due() <= limit; ++i, schedule.Step()) {

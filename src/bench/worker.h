@@ -59,7 +59,7 @@ class Worker final : private Driver::Listener {
 
   bool sweeping_ = false;
   Gauge swept_;
-  std::deque<Request> retries_;  // At most a window's worth, and the deletes left by the run.
+  std::deque<Request> retries_;  // At most what was in flight, and the run's failed deletes.
   Instant resume_at_;
   absl::Status sweep_failure_;
 };

@@ -125,6 +125,8 @@ class BenchCommand {
     AddDurationFlag(command, "--warm-up", settings_.warm_up, "Run this long before the timed run");
     AddDurationFlag(command, "--patience", settings_.patience,
                     "How long to wait for the last answers, or for progress in loading");
+    AddDurationFlag(command, "--tick", settings_.tick,
+                    "Wake no more often than this; 0 costs more CPU and adds least to the waits");
     command.add_flag("--closed-loop", settings_.closed_loop,
                      "Find the peak: ignore --rate and keep --window operations in flight");
     const auto positive = CLI::Range(1, 1 << 22).description("");
