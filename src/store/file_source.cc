@@ -20,7 +20,10 @@ class FileSource final : public Source {
     // Other sources' records usually come first.
     coming_tombstone_ = inside && !record_->value ? record_->key : std::string_view();
     // The hardware loses track of this many streams.
-    if (inside) Prefetch({record_->key.data(), BlockBuilder::UsualSize(*record_)}, kReadAhead);
+    if (inside) {
+      Prefetch(record_->key, kReadAhead);
+      Prefetch(record_->value.value_or(std::string_view()), kReadAhead);
+    }
     return absl::OkStatus();
   }
 

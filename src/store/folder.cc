@@ -92,7 +92,7 @@ absl::StatusOr<std::shared_ptr<io::File>> StoredFile::Open() const {
   auto opened = folder_.disk.Open(name());
   if (absl::IsNotFound(opened.status())) return Damaged("it is missing");
   WEIR_TRY(opened.status());
-  const std::shared_ptr<io::File> file = *std::move(opened);
+  std::shared_ptr<io::File> file = *std::move(opened);
   Folder::Descriptor displaced{id_, file};  // Closed after the lock is released.
   const std::lock_guard lock(folder_.mutex_);
   std::swap(folder_.descriptors_[slot], displaced);

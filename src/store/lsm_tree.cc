@@ -1,5 +1,7 @@
 #include "store/lsm_tree.h"
 
+#include <ranges>
+
 #include "base/check.h"
 #include "base/hash.h"
 #include "store/layout.h"
@@ -78,8 +80,8 @@ class LsmTree final : public Tree {
     inputs.memtables.reserve(sealed.size() + 1);
     if (const auto& active = memtables_.active())
       inputs.memtables.push_back({active, active->count()});
-    for (auto memtable = sealed.rbegin(); memtable != sealed.rend(); ++memtable) {
-      inputs.memtables.push_back({*memtable, (*memtable)->count()});
+    for (const MemtablePtr& memtable : std::views::reverse(sealed)) {
+      inputs.memtables.push_back({memtable, memtable->count()});
     }
     PageQuery fixed{query.interval.Intersect(files_->bounds), query.reverse,
                     std::min(query.at, last_version_), query.row_count_max, query.bytes_max};

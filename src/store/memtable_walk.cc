@@ -69,18 +69,17 @@ class MemtableWalk final : public KeyWalk {
   }
 
   // The entries are newest first.
-  void TakeGroup(std::vector<const Entry*>& entries) {
+  void TakeGroup(const std::vector<const Entry*>& entries) {
     const PageQuery& query = scan_.query;
     for (const Entry* entry : entries) Prefetch(entry->key());
-    std::erase_if(entries, [&](const Entry* entry) {
-      return entry->version > query.at || !query.interval.Contains(entry->key());
-    });
-    std::ranges::stable_sort(entries, [&](const Entry* a, const Entry* b) {
-      return query.reverse ? a->key() > b->key() : a->key() < b->key();
-    });
+    const auto before = [&](std::string_view a, std::string_view b) {
+      return query.reverse ? a > b : a < b;
+    };
     for (const Entry* entry : entries) {
-      if (batch_.empty() || batch_.back().key != entry->key())
-        batch_.push_back({entry->key(), entry});
+      const std::string_view key = entry->key();
+      if (entry->version > query.at || !query.interval.Contains(key)) continue;
+      const auto place = std::ranges::lower_bound(batch_, key, before, &MemtableOrder::Item::key);
+      if (place == batch_.end() || place->key != key) batch_.insert(place, {key, entry});
     }
     last_batch_ = true;
   }

@@ -1,5 +1,7 @@
 #include "store/memtables.h"
 
+#include <ranges>
+
 #include "base/counter.h"
 #include "base/hash.h"
 
@@ -24,9 +26,9 @@ const Entry* Memtables::Find(std::string_view key, uint64_t hash, Position at) {
     probes.Add();
     if (const Entry* entry = index_->Find(key, hash, at)) return entry;
   }
-  for (auto frozen = frozen_.rbegin(); frozen != frozen_.rend(); ++frozen) {
+  for (const Frozen& frozen : std::views::reverse(frozen_)) {
     probes.Add();
-    if (const Entry* entry = frozen->index->Find(key, hash, at)) return entry;
+    if (const Entry* entry = frozen.index->Find(key, hash, at)) return entry;
   }
   return nullptr;
 }

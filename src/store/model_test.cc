@@ -68,8 +68,8 @@ class Driver {
     if (draw < 400) return Get();
     if (draw < 450) return Scan(range);
     if (draw < 500) return range.tree->Seal();
-    if (draw < 700) return Advance(range, range.flush, &Tree::PlanFlush);
-    if (draw < 900) return Advance(range, range.merge, &Tree::PlanMerge);
+    if (draw < 700) return Advance(range, range.flush);
+    if (draw < 900) return Advance(range, range.merge);
     if (draw < 930) return Retain();
     if (draw < 960) return rig_.background.RunAll();
     if (draw < 990) return RunHeldReader();
@@ -193,12 +193,16 @@ class Driver {
     held_readers_.pop_front();
   }
 
-  void Advance(Range& range, std::unique_ptr<Job>& job, std::unique_ptr<Job> (Tree::*plan)()) {
+  void Advance(Range& range, std::unique_ptr<Job>& job) {
     const TreeStats stats = range.tree->Stats();
     ASSERT_LE(stats.run_count, setting_.options.run_count_max);
     ASSERT_TRUE(!stats.runs_full || stats.merge_urgency >= 1);
     if (!job) {
-      if (plan == &Tree::PlanMerge || !stats.runs_full) job = (*range.tree.*plan)();
+      if (&job == &range.merge) {
+        job = range.tree->PlanMerge();
+      } else if (!stats.runs_full) {
+        job = range.tree->PlanFlush();
+      }
       return;
     }
     for (size_t steps = 1 + Below(16); steps > 0; --steps) {

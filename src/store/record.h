@@ -30,7 +30,7 @@ inline size_t SharedPrefixSize(std::string_view a, std::string_view b) {
 
 // The first 8 bytes, padded with zeros, as a number that sorts like them.
 inline uint64_t LeadingWord(std::string_view bytes) {
-  if (bytes.size() >= 8) return __builtin_bswap64(Load<uint64_t>(bytes.data()));
+  if (bytes.size() >= 8) return __builtin_bswap64(Load<uint64_t>(&bytes.front()));
   uint64_t word = 0;
   for (size_t i = 0; i < bytes.size(); ++i) {
     word |= uint64_t{static_cast<uint8_t>(bytes[i])} << (56 - 8 * i);

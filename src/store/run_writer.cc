@@ -1,5 +1,7 @@
 #include "store/run_writer.h"
 
+#include <ranges>
+
 #include "base/check.h"
 #include "base/hash.h"
 
@@ -99,8 +101,8 @@ void RunWriter::PrefetchOlder(std::string_view key, uint64_t hash, size_t run_co
 
 // Oldest first, since the oldest run is the largest and so the likeliest.
 const SortedFile* RunWriter::FindOlder() const {
-  for (auto run = setting_.older_runs.rbegin(); run != setting_.older_runs.rend(); ++run) {
-    const SortedFile& file = (*run)->FileFor(key_);
+  for (const RunPtr& run : std::views::reverse(setting_.older_runs)) {
+    const SortedFile& file = run->FileFor(key_);
     if (file.filter().MayContain(hash_)) return &file;
   }
   return nullptr;

@@ -46,7 +46,7 @@ class Shelf {
   };
 
   // Blocks. Loads every checkpoint and removes files that none names. A checkpoint that is damaged
-  // or lacks a file is left out, with a warning in the log.
+  // or lacks a file is left out, with a warning in the log. One of an unknown format is an error.
   static absl::StatusOr<std::unique_ptr<Shelf>> Open(io::Disk& disk, pool::Arena& arena,
                                                      io::Executor& background,
                                                      const Options& options,

@@ -2,6 +2,7 @@
 // alike in size. With too much garbage, it merges them all.
 
 #include <cmath>
+#include <ranges>
 
 #include "base/hash.h"
 #include "store/layout.h"
@@ -157,8 +158,8 @@ class TieredLayout final : public Layout {
                                     std::span<const MemtablePtr> memtables) const override {
     auto job = NewJob(view, 0, {.flushed_count = memtables.size()});
     Stretch stretch;
-    for (auto memtable = memtables.rbegin(); memtable != memtables.rend(); ++memtable) {
-      stretch.sources.push_back(ReadMemtable(*memtable, job->bounds()));
+    for (const MemtablePtr& memtable : std::views::reverse(memtables)) {
+      stretch.sources.push_back(ReadMemtable(memtable, job->bounds()));
     }
     job->Add(std::move(stretch));
     return job;

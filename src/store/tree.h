@@ -125,13 +125,15 @@ class Tree {
   // Puts a finished job's output in place of its inputs, also if the tree was split meanwhile.
   virtual void Install(std::unique_ptr<Job> job) = 0;
 
+  // Requires a key inside the bounds and above their start.
   // Seals, keeps the keys below `key`, and returns a tree with the others, which shares the files
   // and memtables. The new tree's first flush covers every memtable that it inherited.
   virtual std::unique_ptr<Tree> Split(std::string_view key) = 0;
 
   virtual std::shared_ptr<const FileSet> Files() const = 0;
   virtual TreeStats Stats() const = 0;
-  // A key above the start that divides the bytes about evenly; empty if there is none.
+  // A key above the start, and not inside a group, that divides the bytes about evenly; empty if
+  // there is none.
   virtual std::string MiddleKey() = 0;
 };
 

@@ -280,7 +280,7 @@ TEST_F(TreeTest, ASplitSharesFilesUntilOneIsMostlyOutside) {
   EXPECT_TRUE(middle > NumberedKey(4800) && middle < NumberedKey(5200)) << middle;
   const uint64_t whole = tree_->Stats().file_bytes;
   const auto upper = tree_->Split(middle);
-  EXPECT_NEAR(tree_->Stats().file_bytes, whole / 2, whole / 20);
+  EXPECT_NEAR(tree_->Stats().file_bytes, whole * 0.5, whole * 0.05);
   EXPECT_EQ(tree_->Stats().merge_urgency + upper->Stats().merge_urgency, 0);
 
   const auto rest = tree_->Split(NumberedKey(1000));
