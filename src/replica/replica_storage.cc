@@ -58,7 +58,10 @@ void Replica::MarkForgetful() {
 }
 
 Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end) {
-  if (!contents_ || !failure_.empty()) return {};
+  // A failed replica is restored from the journal at the next start, like any other.
+  if (!contents_ || !failure_.empty()) {
+    return {.journal_needed_from = checkpoints_.NeedsFrom(journal_end, /*quiet=*/false)};
+  }
   const Options& options = node_.options;
   if (contents_->applied() - sealed_at_ >= options.memtable_size) {
     contents_->tree().Seal();
