@@ -54,6 +54,8 @@ class Replica {
   void Restore(const CheckpointNote& note, log::RangeState state, store::Checkpoint checkpoint);
   void Replay(journal::Offset offset, const journal::Entry& entry);
   void MarkForgetful();
+  // After the loops have stopped. A replica that is forgetful must still be so at the next start.
+  void PrepareToStop();
 
   // Upkeep. A job is done without the lock, between its Begin and its End.
   struct Survey {

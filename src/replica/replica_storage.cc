@@ -47,6 +47,10 @@ void Replica::Replay(journal::Offset offset, const journal::Entry& entry) {
       checkpoints_.CountChange();
       if (contents_) standing_ = Standing::kRestarted;
       break;
+    case EntryKind::kForget:
+      checkpoints_.CountChange();
+      MarkForgetful();
+      break;
     default:
       return Fail(absl::DataLossError("the journal holds an entry of an unknown kind"));
   }
@@ -55,6 +59,10 @@ void Replica::Replay(journal::Offset offset, const journal::Entry& entry) {
 
 void Replica::MarkForgetful() {
   if (contents_) standing_ = Standing::kForgetful;
+}
+
+void Replica::PrepareToStop() {
+  if (standing_ == Standing::kForgetful) Journal(EntryKind::kForget, "");
 }
 
 Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end) {

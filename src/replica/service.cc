@@ -41,14 +41,12 @@ class MemoryService final : public Service {
   }
 
   void Close(absl::AnyInvocable<void(absl::Status)> done) override {
-    // A replica that is forgetful must still be so after the next start.
-    const bool intact = std::ranges::none_of(node_.All(), [](Replica* replica) {
+    for (Replica* replica : node_.All()) {
       const std::lock_guard lock(*replica);
-      return replica->standing() == wire::Standing::kForgetful || !replica->failure().empty();
-    });
-    node_.journal->WhenDurable([this, intact, done = std::move(done)](bool durable) mutable {
-      if (!durable) return done(node_.journal->failure());
-      done(intact ? MarkCleanStop(node_.environment.files) : absl::OkStatus());
+      replica->PrepareToStop();
+    }
+    node_.journal->WhenDurable([this, done = std::move(done)](bool durable) mutable {
+      done(durable ? MarkCleanStop(node_.environment.files) : node_.journal->failure());
     });
   }
 

@@ -13,6 +13,7 @@ enum class EntryKind : uint8_t {
   kFound = 3,    // The Descriptor of a new cluster's first range.
   kCommit = 4,   // The log::Point after a split, so that replay makes the child in time.
   kRejoin = 5,   // Nothing. The replica left quarantine.
+  kForget = 6,   // Nothing. The replica may have lost writes.
 };
 
 struct CheckpointNote {
