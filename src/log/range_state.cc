@@ -29,6 +29,7 @@ bool ApplySplit(RangeState& state, std::string_view body, RangeState::OnSplit on
   child.range.id = split.child;
   child.range.bounds.start = split.key;
   child.history.terms = {{state.history.epoch(), state.position()}};
+  child.complete = false;
   bounds.end = split.key;
   on_split(std::move(child));
   return true;
@@ -44,7 +45,8 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
   uint8_t version = 0;
   RangeState state;
   RetryTable::Image retries;
-  if (!Decode(bytes, version, state.range, state.history, retries) || version != kStateVersion) {
+  if (!Decode(bytes, version, state.range, state.history, retries, state.complete) ||
+      version != kStateVersion) {
     return std::nullopt;
   }
   state.retries = RetryTable(std::move(retries));
@@ -52,7 +54,7 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
 }
 
 std::string RangeState::Serialize() const {
-  return Encoded(kStateVersion, range, history, retries.ToImage());
+  return Encoded(kStateVersion, range, history, retries.ToImage(), complete);
 }
 
 bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_split) {
@@ -74,6 +76,9 @@ bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_
       retries.Forget(horizon.number);
       return true;
     }
+    case Kind::kComplete:
+      complete = true;
+      return record.body().empty();
   }
   return false;
 }

@@ -17,6 +17,8 @@ struct RangeState {
   Descriptor range;
   History history;
   RetryTable retries;
+  // Until then a replica may lack the range without having lost it: it missed the split.
+  bool complete = false;
 
   // A new cluster's first range.
   static RangeState Found(const Descriptor& range);

@@ -12,7 +12,7 @@ namespace weir::log {
 
 inline constexpr uint8_t kRecordVersion = 1;
 
-enum class Kind : uint8_t { kStart = 1, kWrites = 2, kSplit = 3, kHorizon = 4 };
+enum class Kind : uint8_t { kStart = 1, kWrites = 2, kSplit = 3, kHorizon = 4, kComplete = 5 };
 
 // The end of a log: all that is needed to check or make the next record.
 struct Point {
@@ -102,6 +102,11 @@ struct Split {
 struct Horizon {
   Fixed64 number;
   WEIR_FIELDS(number)
+};
+
+// Kind::kComplete: every replica has voted on this range.
+struct Complete {
+  WEIR_FIELDS()
 };
 
 }  // namespace weir::log

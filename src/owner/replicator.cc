@@ -165,6 +165,9 @@ void Replicator::ScheduleTurnEnd() {
 void Replicator::EndTurn() {
   // This may admit waiting writes and start reads, which then leave with the rest.
   AdvanceQuorum();
+  if (!state_.complete && std::ranges::all_of(followers_, &Follower::votes)) {
+    Append(log::Kind::kComplete, log::Complete{});
+  }
   SealWrites();
   turn_end_scheduled_ = false;
   round_posted_ = true;

@@ -73,7 +73,11 @@ void Takeover::Decide() {
     return RetrySoon(obstacle_);
   }
   const size_t empty = count(Standing::kEmpty);
-  if (empty + count(Standing::kForgetful) > fenced_.size() / 2 && !take_.accept_loss) {
+  // A minority may have lost writes. Of a new range, another minority may never have had any.
+  const bool complete =
+      std::ranges::any_of(fenced_, [](const auto& reply) { return reply->complete; });
+  const size_t suspects_max = fenced_.size() / 2 * (complete ? 1 : 2);
+  if (empty + count(Standing::kForgetful) > suspects_max && !take_.accept_loss) {
     return RetrySoon(
         "most of its replicas may have lost writes; `weir recover --accept-loss` reopens it");
   }

@@ -44,6 +44,7 @@ wire::Fence::Reply Replica::Fence(const wire::Fence& fence) {
     if (!failure_.empty()) return {};
     reply.applied = contents_->applied();
     reply.history = state->history;
+    reply.complete = state->complete;
     if (fence.take_over) reply.state = state->Serialize();
   }
   ticket_ = node_.regions->Register(std::make_shared<pool::Region>());

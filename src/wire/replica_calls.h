@@ -40,8 +40,9 @@ struct Fence {
     Standing standing = Standing::kEmpty;
     Position applied = 0;
     log::History history;
-    std::string state;  // For a take-over: the log::RangeState at the end of the log.
-    WEIR_FIELDS(granted, promised, holder, ticket, standing, applied, history, state)
+    bool complete = false;  // As in log::RangeState.
+    std::string state;      // For a take-over: the log::RangeState at the end of the log.
+    WEIR_FIELDS(granted, promised, holder, ticket, standing, applied, history, complete, state)
   };
 
   Fixed64 range;
