@@ -15,7 +15,9 @@
 namespace weir::sim {
 namespace {
 
-constexpr size_t kDeadEndCountMax = 5'000'000;
+constexpr size_t kWorkMax = 200'000'000;
+// Stands for every value that no call saw or expected, since nothing tells those apart.
+constexpr ValueId kAnonymous = UINT32_MAX;
 
 // The values of a group's keys, in order.
 using State = absl::InlinedVector<ValueId, 4>;
@@ -71,13 +73,18 @@ class Search {
     parts_[kHead].previous = parts_.size() - 1;
     Count(parts_.back(), +1);
     fewest_left_ = left_;
+    for (const Step& step : steps) named_.insert({step.old_value, step.expected});
   }
 
   absl::Status Run(const History& history) {
-    if (Extend(State(key_count_, kNoValue))) return absl::OkStatus();
+    // Few unknown writes land unseen, and trying all subsets of them first would take for ever.
+    for (; std::exchange(wants_more_guesses_, false) && work_ <= kWorkMax; ++guesses_left_) {
+      visits_.clear();
+      if (Extend(State(key_count_, kNoValue))) return absl::OkStatus();
+    }
     std::string message =
         fmt::format("{} the calls on {}; the longest order found cannot go on with any of:",
-                    dead_ends_.size() > kDeadEndCountMax ? "gave up ordering" : "no order explains",
+                    work_ > kWorkMax ? "gave up ordering" : "no order explains",
                     GroupOf(history.keys[first_key_]));
     for (const size_t index : stuck_on_) {
       Call call = *parts_[index].call;
@@ -106,7 +113,11 @@ class Search {
     parts_[part.previous].next = part.next;
     parts_[part.next].previous = part.previous;
     Count(part, -1);
-    placed_ ^= Fingerprint(index);
+    if (part.done()) {
+      placed_ ^= Fingerprint(index);
+    } else {
+      spent_.insert(std::ranges::lower_bound(spent_, index), index);
+    }
   }
 
   // In the reverse order of Unlink().
@@ -114,7 +125,11 @@ class Search {
     const Part& part = parts_[index];
     parts_[part.previous].next = parts_[part.next].previous = index;
     Count(part, +1);
-    placed_ ^= Fingerprint(index);
+    if (part.done()) {
+      placed_ ^= Fingerprint(index);
+    } else {
+      spent_.erase(std::ranges::lower_bound(spent_, index));
+    }
   }
 
   // The parts that began before any part that is left had ended.
@@ -138,7 +153,7 @@ class Search {
       if (!step.writes() || !Allows(step, value)) continue;
       const auto readers = readers_left_.find(value);
       if (readers != readers_left_.end() && readers->second > 0) return false;
-      value = step.value;
+      value = named_.contains(step.value) ? step.value : kAnonymous;
     }
     return true;
   }
@@ -159,13 +174,38 @@ class Search {
     return false;
   }
 
-  bool Extend(const State& state) {
-    if (left_ == 0) return true;
-    const std::string_view bytes(reinterpret_cast<const char*>(state.data()),
-                                 state.size() * sizeof(ValueId));
-    if (dead_ends_.size() > kDeadEndCountMax || !dead_ends_.insert(Hash(bytes, placed_)).second) {
+  bool Try(size_t index, const State& state) {
+    const auto seen = [this](const Step& step) { return readers_left_.contains(step.value); };
+    if (parts_[index].done() || std::ranges::any_of(parts_[index].steps, seen)) {
+      return Place(index, state);
+    }
+    if (guesses_left_ == 0) {
+      wants_more_guesses_ = true;
       return false;
     }
+    --guesses_left_;
+    const bool found = Place(index, state);
+    ++guesses_left_;
+    return found;
+  }
+
+  // False if the search has been here before, with no unknown write spent that is not spent now.
+  bool Visit(const State& state) {
+    const std::string_view bytes(reinterpret_cast<const char*>(state.data()),
+                                 state.size() * sizeof(ValueId));
+    std::vector<Indexes>& visits = visits_[Hash(bytes, placed_)];
+    const auto covers = [this](const Indexes& spent) {
+      return std::ranges::includes(spent_, spent);
+    };
+    work_ += 50 + visits.size();
+    if (work_ > kWorkMax || std::ranges::any_of(visits, covers)) return false;
+    visits.push_back(spent_);
+    return true;
+  }
+
+  bool Extend(const State& state) {
+    if (left_ == 0) return true;
+    if (!Visit(state)) return false;
     Indexes candidates = Candidates();
     if (left_ <= fewest_left_) {
       fewest_left_ = left_;
@@ -177,7 +217,7 @@ class Search {
       if (!parts_[index].writes() && Apply(parts_[index], same)) return Place(index, state);
     }
     std::ranges::stable_sort(candidates, {}, [this](size_t i) { return parts_[i].call->ended; });
-    return std::ranges::any_of(candidates, [&](size_t index) { return Place(index, state); });
+    return std::ranges::any_of(candidates, [&](size_t index) { return Try(index, state); });
   }
 
   KeyId first_key_;
@@ -185,8 +225,14 @@ class Search {
   std::vector<Part> parts_{1};
   int left_ = 0;  // Of the parts that are done.
   absl::flat_hash_map<ValueId, int> readers_left_;
-  uint64_t placed_ = 0;
-  absl::flat_hash_set<uint64_t> dead_ends_;
+  uint64_t placed_ = 0;  // The fingerprints of the parts that are done and placed.
+  Indexes spent_;        // The unknown parts that were placed or given up, ascending.
+  absl::flat_hash_map<uint64_t, std::vector<Indexes>> visits_;
+  size_t work_ = 0;
+  absl::flat_hash_set<ValueId> named_ = {kNoValue};
+  // A guess is an unknown write that is placed although no call saw its values.
+  size_t guesses_left_ = 0;
+  bool wants_more_guesses_ = true;
   int fewest_left_ = 0;
   Indexes stuck_on_;
 };
