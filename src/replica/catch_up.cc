@@ -109,6 +109,9 @@ void CatchUp::FinishImport() {
                 imported_state_.position() <= old->end()) {
               return Finish(Code::kRetry, "the source's checkpoint is too old");
             }
+            // What it kept has committed. A split in there must make its child, or the child
+            // might be left with a single copy.
+            if (old != nullptr) replica_.Absorb({.commit = sync_.keep});
             imports.Add();
             replica_.Replace(std::move(imported_state_), std::move(*files));
             sync_.keep = replica_.contents()->applied();
