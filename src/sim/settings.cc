@@ -13,7 +13,7 @@ uint64_t OddsOrNever(Chance& chance, uint64_t low, uint64_t high) {
 void DrawLoad(Chance& chance, Settings& settings) {
   settings.client_count = chance.Between(1, 5);
   settings.calls_in_flight_max = chance.Spread(1, 8);
-  settings.call_count = chance.Spread(200, 1500);
+  settings.call_count = chance.Spread(300, 3000);
   settings.group_count = chance.Spread(4, 64);
   settings.value_size_max = chance.Spread(64, 16 * kKiB);
   if (chance.OneIn(40)) {  // Enough for scans of several pages and records that fill a segment.
@@ -35,20 +35,21 @@ void DrawNodes(Chance& chance, Settings& settings) {
     settings.owner.uncommitted_bytes_max = chance.Spread(16 * kKiB, kMiB);
     settings.owner.window_bytes_max = settings.owner.uncommitted_bytes_max * chance.Between(1, 4);
   }
-  settings.replica.memtable_size = chance.Spread(kKiB, 64 * kKiB);
+  settings.replica.memtable_size = chance.OneIn(8) ? kMiB : chance.Spread(256, 32 * kKiB);
   settings.replica.journal_size = chance.Spread(64 * kKiB, 2 * kMiB);
   settings.replica.verb_latency = chance.OneIn(2) ? 0us : 2us;
   settings.replica.job_count_max = chance.Between(1, 3);
 
-  settings.arena.log_budget = chance.Spread(16 * kMiB, 64 * kMiB);
-  if (settings.value_size_max == kMiB) settings.arena.log_budget *= 8;
+  // From just enough for a few segments in each range, so that the pool fills up.
+  const size_t needed = std::max(512 * kKiB, 64 * settings.value_size_max);
+  settings.arena.log_budget = chance.OneIn(2) ? needed : chance.Spread(needed, 64 * needed);
   settings.arena.budget = settings.arena.log_budget + chance.Spread(4 * kKiB, 4 * kMiB);
   settings.arena.poison = true;
 }
 
 void DrawFaults(Chance& chance, Settings& settings) {
   // Long storms reach the time-outs; short ones pack the faults close together.
-  const bool long_storm = chance.OneIn(8);
+  const bool long_storm = chance.OneIn(4);
   settings.storm_length = long_storm ? chance.Spread(2s, 30s) : chance.Spread(100ms, 2s);
   settings.fault_length_max = settings.storm_length / chance.Spread(3, 40);
   settings.survey_period = settings.storm_length / chance.Between(30, 100);
