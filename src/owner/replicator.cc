@@ -16,6 +16,8 @@ constexpr Duration kShrinkAfter = 1s;
 constexpr Duration kReadablePeriod = 1500ms;
 // How long a rival that has fenced a minority gets to fence a majority.
 constexpr Duration kRivalGrace = 200ms;
+// Long enough to fence the replicas again and hear of a rival.
+constexpr Duration kLostLogGrace = 20ms;
 
 void Succeed(Replicator::Waiter& waiter) { waiter(true); }
 void GiveUp(Replicator::Waiter& waiter) { waiter(false); }
@@ -34,7 +36,8 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
       round_waiters_(lane.loop, kPatience, GiveUp),
       period_end_(began_ + kReadablePeriod),
       idle_timer_(lane.loop, [this] { OnIdle(); }),
-      rival_timer_(lane.loop, [this] { OnRivalTimeout(); }) {
+      rival_timer_(lane.loop, [this] { OnRivalTimeout(); }),
+      lost_log_timer_(lane.loop, [this] { listener_.OnStuck(epoch()); }) {
   Append(log::Kind::kStart, log::Start{adoption.epoch});
   first_commit_ = window_.end();
   // The adopted log may hold a split that the replicas have not applied.
@@ -223,12 +226,14 @@ void Replicator::OnFollowerChanged() {
   const size_t in_quarantine = std::ranges::count_if(followers_, [](const Follower& follower) {
     return follower.attached() && !follower.counts();
   });
-  // Before the start record commits, the adopted log may have gone with its only holder.
+  // One replica can rejoin on the word of all the others; two cannot.
+  if (in_quarantine > 1) return listener_.OnStuck(epoch());
+  // Before the start record commits, the adopted log may have gone with its only holder. A rival's
+  // fence looks the same at first, and two lanes that both struck back at once would never stop.
   const bool log_lost = !serving() && std::ranges::none_of(followers_, [&](const Follower& holder) {
     return holder.written() >= window_.start();
   });
-  // One replica can rejoin on the word of all the others; two cannot.
-  if (in_quarantine > 1 || log_lost) return listener_.OnStuck(epoch());
+  log_lost ? lost_log_timer_.Within(kLostLogGrace) : lost_log_timer_.Cancel();
   ScheduleTurnEnd();
 }
 

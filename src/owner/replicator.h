@@ -139,6 +139,7 @@ class Replicator {
   bool turn_end_scheduled_ = false;
   io::Timer idle_timer_;
   io::Timer rival_timer_;
+  io::Timer lost_log_timer_;
   Lifetime lifetime_;
 };
 

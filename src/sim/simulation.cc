@@ -52,7 +52,7 @@ class Simulation {
     }
     Storm();
     Heal();
-    Serve();
+    if (!world_.failed()) Serve();
   }
 
   const History& history() const { return recorder_.history(); }
