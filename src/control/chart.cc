@@ -129,10 +129,7 @@ std::vector<std::string> LostReplicas(const RangeView& view, const Survey& surve
 std::string FullNode(const RangeView& view, const Survey& survey, size_t more_count) {
   for (const std::string& node : view.route.range.replicas) {
     const auto* inventory = survey.FindInventory(node);
-    if (inventory != nullptr && inventory->replicas.size() + more_count >
-                                    inventory->pool_bytes_max / kPoolBytesPerReplica) {
-      return node;
-    }
+    if (inventory != nullptr && RoomForReplicas(*inventory) < more_count) return node;
   }
   return "";
 }

@@ -45,6 +45,10 @@ std::vector<std::string> LostReplicas(const RangeView& view, const Survey& surve
 // Even an idle range holds some of its replicas' log memory, and cannot be served without. So a
 // node takes one replica for each of these in its pool.
 inline constexpr uint64_t kPoolBytesPerReplica = 512 * kKiB;
+inline size_t RoomForReplicas(const wire::Inventory::Reply& node) {
+  const size_t count_max = node.pool_bytes_max / kPoolBytesPerReplica;
+  return count_max - std::min(count_max, node.replicas.size());
+}
 // A node of the range's that cannot take that many more replicas; empty if none is known.
 std::string FullNode(const RangeView& view, const Survey& survey, size_t more_count);
 

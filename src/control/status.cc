@@ -72,6 +72,10 @@ class Doctor {
       node.disk_bytes_used = inventory->disk_bytes_used;
       range_counts_[member.name] = inventory->replicas.size();
       for (const auto& replica : inventory->replicas) node.debt_bytes += replica.debt_bytes;
+      if (RoomForReplicas(*inventory) == 0) {
+        status_.problems.push_back({member.name + " has no room for more ranges, so none splits",
+                                    "restart it with a larger --pool-size"});
+      }
     }
     status_.nodes.push_back(std::move(node));
   }

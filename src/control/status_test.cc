@@ -71,6 +71,12 @@ TEST_F(StatusTest, TwoLostCopiesNeedAnOperator) {
   EXPECT_TRUE(nlohmann::json::parse(FormatJson(Status()))["ranges"][0]["owner"].is_null());
 }
 
+TEST_F(StatusTest, APoolThatIsFullOfRangesIsAProblemButHealthy) {
+  pool_size = 2 * kPoolBytesPerReplica;
+  EXPECT_TRUE(Status().healthy);
+  EXPECT_THAT(Text(), HasSubstr("m0 has no room for more ranges"));
+}
+
 TEST_F(StatusTest, AGapIsNotHealthy) {
   ranges.erase(std::next(ranges.begin()));
   EXPECT_FALSE(Status().healthy);

@@ -1,0 +1,56 @@
+# The planner
+
+Nobody tells Weir where to split or who owns what. The planner must spread a new cluster's load within seconds, and then
+leave it alone.
+
+It keeps no plan. Each look draws the ranges afresh from the lanes' reports, the replicas' inventories and the map, and
+issues steps that are safe to repeat or drop. A log of intended steps in etcd was the alternative, weighed on paper only: it
+would stop with etcd, and it is not needed, because a take-over is always safe and a split is a record in the range's log.
+
+## Rules against restlessness
+
+Measured with the pretend cluster of `planner_test.cc`: 15 lanes, 500,000 operations a second in 1,000 random bunches a look,
+so that rates are noisy. The variants are changes of one constant.
+
+Ranges made in two minutes:
+
+| Rule | Ascending keys | A hot spot that drifts |
+| --- | --- | --- |
+| Split whatever is hot | 201 | 1,080 |
+| Back off after a split that left under 10% on one side | 6 | 1,080 |
+| Stop at six small ranges a lane | 90 | 90 |
+| Both (chosen) | 6 | 90 |
+
+Backing off was meant to be enough. It is blind to a drifting spot, where each split does divide the load, for a moment. The
+cap alone is safe, but lets one ascending load use up the ranges that a later surge needs. Its price: once small ranges have
+piled up, nothing splits for load until they grow, since ranges are not joined yet.
+
+Uniform load. The gain is what a move must take off the heavier lane, as a share of a lane's fair load:
+
+| Gain needed | Heaviest lane after 4 s | At the end | Moves from 30 s to 150 s |
+| --- | --- | --- | --- |
+| Any | 1.16 | 1.06 | 153 |
+| 15% | 1.28 | 1.12 | 4 |
+| 40% | 1.57 | 1.36 | 0 |
+| 40% at once, or 15% for 2 s (chosen) | 1.57 | 1.15 | 0 |
+
+The first back-off did not work: ascending keys made 96 ranges on 16 lanes. The cold part of each split was moved, which
+restarted its measurement, and the hot part was split again before the two could be compared.
+
+## On real processes
+
+One run each, on a shared 32-core machine at load average 35 to 55.
+
+The benchmark loading a new cluster of 15 lanes: the first split came 0.3 s after it started, and nearly all splits and moves
+were over 2.2 s after. It ended with 39 ranges, and there was no step in the last 24 s.
+
+**Splitting by size ran away**, which the pretend cluster could not show. With 256 KiB ranges, about 180 MB of data became
+14,494 ranges that claimed 828 GiB. Both parts of a split count all of their shared memtables until they flush, so they were
+split again at the next look, faster than they could flush. Each served range also holds a log segment, so 1 GiB pools ran out
+at 5,630 ranges, and the rest had no owner. Three rules came of it: a range's size counts only a second after its last split,
+about 16 steps are under way at most, and a node takes one range for each 512 KiB of its pool. With them the same settings and
+600,000 keys ended healthy at 2,048 ranges, which is that last limit.
+
+With 1,816 idle ranges the planner's node used 2% of a core. While it was still moving ranges among 2,048, a look took 12 to
+14 ms and the node about a quarter of a core. Every look starts from nothing, so that grows with the ranges; reports of
+changes only would be the next step.
