@@ -67,6 +67,14 @@ each, which is two threads here. At a load average of 80 those two fell a second
 report blamed the store for 2.6 million failed writes. Now the default is 300,000, and a failed
 verdict says so when the generator itself was late.
 
+## How many RESP connections
+
+The first default was one for each thread and server. A compute node serves a connection on one lane,
+1024 commands at a time, so that measured the connection. At 100,000 writes/s and a load average of
+63, three connections gave a median of 3.2 s in one run and 33 ms in another; 24 gave 53 ms. That is
+mostly noise, but the bound is not: at 10 ms a commit, one connection carries 100,000 commands a
+second at most. The default is now eight for each server.
+
 ## Choices that rest on reasoning
 
 - **Keys are numbered, and the live ones are a sliding window.** Deleting the oldest key with each

@@ -36,7 +36,7 @@ struct Shape {
   // What one otherwise quiet prefix takes of all operations in the middle third of the run.
   double surge_share = 0;
 
-  // For RESP. Zero means one connection for each thread and address, and no limit.
+  // For RESP. Zero means a few connections for each server, and no limit.
   uint32_t connections = 0;
   uint32_t pipeline = 0;
 };

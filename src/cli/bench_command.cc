@@ -16,6 +16,9 @@
 namespace weir::cli {
 namespace {
 
+// A server gives each connection one thread and a bounded pipeline, so one would be the limit.
+constexpr uint32_t kConnectionsPerServer = 8;
+
 std::atomic<bool> stop_requested = false;
 
 // A second signal ends the program at once.
@@ -103,7 +106,7 @@ class BenchCommand {
                 "Scans for each SET; 0 for a store without RANGE");
     AddOverride(command, "--trip-keys", &Shape::trip_keys, "Keys in a trip, and rows in a scan");
     AddOverride(command, "--connections", &Shape::connections,
-                "RESP connections; at least one for each thread and address");
+                "RESP connections; 0 for 8 a server. Each thread has one to each at least");
     AddOverride(command, "--pipeline", &Shape::pipeline,
                 "RESP commands in flight on a connection; 0 for no limit");
     CLI::Option* size = AddSizeFlag(command, "--value-size", flagged_.value_size, "Of each value");
@@ -166,7 +169,7 @@ class BenchCommand {
     return complete.status();
   }
 
-  absl::Status FindTarget(bench::Surroundings& surroundings) const {
+  absl::Status FindTarget(bench::Surroundings& surroundings) {
     std::vector<std::string> addresses = resp_addresses_;
     absl::StatusOr<io::Credentials> credentials = cluster_.credentials().Read();
     if (cluster_.given() || addresses.empty()) {
@@ -184,6 +187,9 @@ class BenchCommand {
     }
     WEIR_TRY(credentials.status());
     if (addresses.empty()) return absl::NotFoundError("the cluster has no compute node");
+    if (settings_.interface == "resp" && settings_.shape.connections == 0) {
+      settings_.shape.connections = kConnectionsPerServer * addresses.size();
+    }
     surroundings.connect = [this, addresses, password = credentials->password](uint32_t thread) {
       if (settings_.interface != "resp") return Client::Create({addresses, password});
       return bench::CreateRespClient(
