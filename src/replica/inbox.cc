@@ -28,6 +28,9 @@ std::optional<wire::Segment> Inbox::Grant(size_t size_needed, size_t size_wanted
   if (!node_.disk_full && segments_.size() < kSegmentCountMax) {
     region->block = node_.environment.arena.Allocate(size, pool::Arena::Use::kLog);
   }
+  if (region->block == nullptr && size_wanted == 0 && segments_.empty()) {
+    region->block = HeapBlock(kSyncReserve);
+  }
   if (region->block == nullptr) {
     refusals.Add();
     node_.wake_upkeep();

@@ -16,6 +16,7 @@ class Inbox {
   Inbox(Node& node, RangeId range) : node_(node), range_(range) {}
 
   // Nothing if there is no room. `on_news` runs on a verb thread when has_news() becomes true.
+  // A sync wants size 0, and always gets room for a start record.
   std::optional<wire::Segment> Grant(size_t size_needed, size_t size_wanted, Task on_news);
 
   // Set before a WRITE reaches the journal, and cleared only by Drain().

@@ -4,6 +4,17 @@
 
 namespace weir::replica {
 
+pool::Block HeapBlock(size_t size) {
+  struct Storage {
+    std::string bytes;
+    std::span<char> span;
+  };
+  const auto storage = std::make_shared<Storage>();
+  storage->bytes.resize(size);
+  storage->span = storage->bytes;
+  return {storage, &storage->span};
+}
+
 Node::Node(const Environment& outside, const Options& settings)
     : environment(outside),
       options(settings),

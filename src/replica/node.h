@@ -14,6 +14,11 @@ namespace weir::replica {
 
 class Replica;
 
+// Log memory outside the pool's budget. A sync may take kSyncReserve of it when the pool is full:
+// uncommitted records can be freed only after a new owner's start record has found room.
+pool::Block HeapBlock(size_t size);
+inline constexpr size_t kSyncReserve = 4 * kKiB;
+
 // What the replicas and lanes of one memory node share. Thread-safe.
 class Node {
  public:

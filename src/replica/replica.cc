@@ -14,17 +14,6 @@ constexpr Duration kExportPatience = 3s;
 
 Counter splits("weir_replica_splits_total", "Ranges made by applying a split record");
 
-pool::Block HeapBlock(size_t size) {
-  struct Storage {
-    std::string bytes;
-    std::span<char> span;
-  };
-  const auto storage = std::make_shared<Storage>();
-  storage->bytes.resize(size);
-  storage->span = storage->bytes;
-  return {storage, &storage->span};
-}
-
 }  // namespace
 
 wire::Fence::Reply Replica::Fence(const wire::Fence& fence) {
@@ -159,11 +148,11 @@ absl::Status Replica::AddCopy(std::string_view records) {
         records.size(), std::clamp<size_t>((contents_->end() - flushed_at_) / 8, 4 * kKiB, kMiB));
     copies_ = node_.environment.arena.Allocate(size, pool::Arena::Use::kLog);
     copies_used_ = 0;
-    if (copies_ == nullptr && node_.journal != nullptr) {
+    if (copies_ == nullptr && node_.journal != nullptr && records.size() > kSyncReserve) {
       node_.wake_upkeep();
       return absl::ResourceExhaustedError("the pool is full");
     }
-    if (copies_ == nullptr) copies_ = HeapBlock(size);
+    if (copies_ == nullptr) copies_ = HeapBlock(records.size());
   }
   char* room = copies_->data() + std::exchange(copies_used_, copies_used_ + records.size());
   const std::string_view copy(room, records.copy(room, records.size()));

@@ -96,7 +96,7 @@ class Replica {
   void Found(const Descriptor& range);
   void Promise(Epoch epoch);
   void Journal(EntryKind kind, std::string bytes);
-  // Copies records into the pool, or while recovering, into the heap if the pool is full.
+  // Copies records into the pool. If that is full, the heap takes a few, or all while recovering.
   absl::Status AddCopy(std::string_view records);
   void TrimLog();
   journal::Offset journal_end() const { return node_.journal ? node_.journal->end() : 0; }
