@@ -9,6 +9,8 @@ using rpc::Code;
 
 constexpr size_t kReadCountMax = 200'000;
 constexpr Duration kLateAfter = 5ms;
+constexpr size_t kPromptLookCount = 3;
+constexpr Duration kOverduePeriod = 100ms;
 constexpr size_t kHedgeCost = 20;
 constexpr size_t kHedgeCreditMax = 1000 * kHedgeCost;
 
@@ -18,7 +20,9 @@ Counter hedges("weir_owner_read_hedges_total", "Reads sent to a second replica f
 
 template <class Call>
 Reads<Call>::Reads(io::Loop& loop)
-    : loop_(loop), watched_(loop, kLateAfter, [this](uint64_t id) { OnLate(id); }) {}
+    : loop_(loop),
+      watched_(loop, kLateAfter, [this](uint64_t id) { OnLate(id); }),
+      overdue_(loop, kOverduePeriod, [this](uint64_t id) { OnLate(id); }) {}
 
 template <class Call>
 void Reads<Call>::Start(Replicator& log, Call call, Confirm confirm, Done done) {
@@ -98,7 +102,8 @@ void Reads<Call>::OnLate(uint64_t id) {
     hedges.Add();
     hedge_credit_ -= free ? 0 : kHedgeCost;
   }
-  watched_.Add(0, id);
+  // Looking often at all the reads of an overloaded lane would add to the overload.
+  (++read->look_count < kPromptLookCount ? watched_ : overdue_).Add(0, id);
 }
 
 template <class Call>

@@ -41,6 +41,7 @@ class Reads {
     absl::InlinedVector<Attempt, 2> attempts;
     size_t failures = 0;
     size_t damaged = 0;
+    size_t look_count = 0;
   };
 
   const Follower* Choose(const Read& read) const;
@@ -51,7 +52,9 @@ class Reads {
 
   io::Loop& loop_;
   SlotTable<Read> reads_;
-  WaitQueue<uint64_t> watched_;  // Every read, until it is found to have finished.
+  // Every read is in one of these, until it is found to have finished.
+  WaitQueue<uint64_t> watched_;
+  WaitQueue<uint64_t> overdue_;
   // Earned by reads and spent by hedges, which keeps hedges to a twentieth.
   size_t hedge_credit_ = 0;
 };
