@@ -153,6 +153,14 @@ def test_a_pipeline_larger_than_the_socket_buffers_both_ways(cluster):
     assert all(reply == text for reply in pipeline.execute())
 
 
+@pytest.mark.parametrize("count", [1, 30000])
+def test_a_client_that_stops_sending_still_gets_its_replies(cluster, count):
+    with socket.create_connection(address(cluster), timeout=60) as connection:
+        connection.sendall(b"SET half open\r\n" + b"GET half\r\n" * count + b"GET unfinis")
+        connection.shutdown(socket.SHUT_WR)
+        assert connection.makefile("rb").read() == b"+OK\r\n" + b"$4\r\nopen\r\n" * count
+
+
 def test_resp3(cluster):
     replies = converse(cluster, b"HELLO 3\r\nGET r3\r\nSET r3 v\r\nMGET r3 r4\r\nQUIT\r\n")
     assert replies.startswith(b"%7\r\n") and b"proto\r\n:3\r\n" in replies

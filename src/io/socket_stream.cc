@@ -91,7 +91,10 @@ void SocketStream::Read() {
   const bool in_place = held > kSmallRemainderSize;
   char* room = in_place ? remainder_.Reserve(shared.size()) : shared.data() + held;
   const ssize_t count = recv(socket().get(), room, shared.size() - (in_place ? 0 : held), 0);
-  if (count == 0) return Close(absl::UnavailableError("the peer closed the connection"));
+  if (count == 0) {
+    if (!std::exchange(input_ended_, true) && receiver_->OnEndOfInput()) return MarkDirty();
+    return Close(absl::UnavailableError("the peer closed the connection"));
+  }
   if (count < 0) {
     if (errno != EAGAIN) Close(SocketError(errno));
     return;
@@ -141,7 +144,7 @@ void SocketStream::Flush() {
     }
   }
   if (receiver_ == nullptr) return;
-  const uint32_t events = (paused_ ? 0U : EPOLLIN) | (backed_up_ ? EPOLLOUT : 0U);
+  const uint32_t events = (paused_ || input_ended_ ? 0U : EPOLLIN) | (backed_up_ ? EPOLLOUT : 0U);
   if (absl::Status status = Watch(events); !status.ok()) {
     Later([this, status] { Close(status); });
   }

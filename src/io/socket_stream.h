@@ -48,6 +48,7 @@ class SocketStream final : public Stream, Watcher {
   Buffer remainder_;  // Input that the receiver has not used.
   bool ever_connected_ = false;
   bool paused_ = false;
+  bool input_ended_ = false;
   bool backed_up_ = false;  // Output was left over, and waits for the socket to be writable.
   size_t peak_size_ = 0;    // Of either buffer, since the last trim.
   Timer trim_timer_{loop(), [this] { Trim(); }};

@@ -37,6 +37,9 @@ class Stream {
     // All output has been sent, after a turn at whose end some was left over or the stream was
     // paused.
     virtual void OnDrained() {}
+    // The peer will send no more. Returning true keeps the stream open for output; otherwise it
+    // closes. It must not destroy the stream.
+    virtual bool OnEndOfInput() { return false; }
     // The last call. The peer closed or could not be reached, or the connection broke.
     virtual void OnClose(const absl::Status& reason) = 0;
 
@@ -50,6 +53,7 @@ class Stream {
   virtual void Start(Receiver& receiver) = 0;
 
   // Bytes appended here in this turn are sent at its end, or as soon as the stream is connected.
+  // A stream that is backed up may send some sooner, so do not leave a frame unfinished here.
   virtual Buffer& Output() = 0;
   virtual size_t unsent() const = 0;
 

@@ -64,6 +64,7 @@ size_t Connection::OnData(std::string_view bytes) {
     }
     if (!RunCommand(input)) break;
   }
+  if (input_ended_ && backlog_size_ == 0) session_.quitting = true;
   if (session_.quitting) {
     // Input is still read, and dropped, so that a client that is sending gets to see its replies.
     if (!review_timer_.armed()) ReviewSoon();
@@ -93,6 +94,14 @@ bool Connection::RunCommand(std::string_view& input) {
     session_.quitting = true;
   }
   pipeline_.Submit(std::move(request));
+  return true;
+}
+
+// A client that has only stopped sending, as `nc -N` does, still gets all its replies.
+bool Connection::OnEndOfInput() {
+  input_ended_ = true;
+  if (backlog_size_ == 0) session_.quitting = true;
+  ReviewSoon();
   return true;
 }
 

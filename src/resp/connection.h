@@ -27,6 +27,7 @@ class Connection final : io::Stream::Receiver, Pipeline::Sink {
  private:
   size_t OnData(std::string_view bytes) override;
   void OnDrained() override { ReviewSoon(); }
+  bool OnEndOfInput() override;
   void OnClose(const absl::Status& reason) override;
 
   Buffer& Output() override;
@@ -52,6 +53,7 @@ class Connection final : io::Stream::Receiver, Pipeline::Sink {
   Buffer discarded_;
 
   size_t backlog_size_ = 0;  // Input that was left in the stream for want of room or time.
+  bool input_ended_ = false;
   size_t watched_unsent_size_ = 0;
   Instant last_progress_;
   io::Timer review_timer_;
