@@ -3,8 +3,11 @@
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 
+#include <thread>
+
 #include "base/check.h"
 #include "base/counter.h"
+#include "io/pacer.h"
 #include "io/socket_stream.h"
 
 namespace weir::io {
@@ -15,6 +18,8 @@ constexpr Duration kStallLength = 10ms;
 constexpr Duration kTimerSlack = 1us;
 // Sleeping costs about this much CPU, so a shorter wait is cheaper polled, and ends on time.
 constexpr Duration kPollLength = 15us;
+// Turns closer together than this are not worth a sleep.
+constexpr Duration kSpacingMin = 50us;
 
 Counter turn_count("weir_loop_turns_total", "Turns of all event loops.");
 Counter stall_count("weir_loop_stalls_total", "Turns that took over 10 ms.");
@@ -77,7 +82,13 @@ void EpollLoop::Turn(Duration timeout) {
 void EpollLoop::Run() {
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
   Turn(0ns);
-  while (!stopping_) WaitAndTurn(Instant::max());
+  Pacer pacer;
+  while (!stopping_) {
+    WaitAndTurn(Instant::max());
+    const Duration spacing = pacer.Spacing(now(), request_count());
+    // Away from epoll, so that what arrives meanwhile costs its sender no wake-up.
+    if (spacing > kSpacingMin) std::this_thread::sleep_until(now() + spacing);
+  }
   stopping_ = false;
 }
 

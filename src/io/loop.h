@@ -34,6 +34,9 @@ class Loop {
   // Runs the task at the end of this turn, which is how work is batched.
   void Defer(Task task) { deferred_.push_back(std::move(task)); }
 
+  // A loop that counts many requests may space its turns out, to serve them in larger batches.
+  void CountRequest() { ++request_count_; }
+
   // Never blocks or fails: trouble is reported by closing the stream.
   virtual std::unique_ptr<Stream> Dial(const Endpoint& endpoint) = 0;
 
@@ -43,11 +46,13 @@ class Loop {
   void FinishTurn();
   // When a turn is next needed even without input; Instant::max() if never.
   Instant next_deadline() const;
+  uint64_t request_count() const { return request_count_; }
 
  private:
   friend class Timer;
 
   Instant now_;
+  uint64_t request_count_ = 0;
   std::mt19937_64 random_;
   std::multimap<Instant, Timer*> timers_;
   std::vector<Task> deferred_;

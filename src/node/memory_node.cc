@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "io/listener.h"
 #include "io/posix_disk.h"
+#include "journal/paced_executor.h"
 #include "node/addresses.h"
 #include "node/budgets.h"
 #include "node/identity.h"
@@ -118,7 +119,7 @@ class MemoryNode final : public Node {
                              .arena = *arena_,
                              .verb_loops = {verb_loops_.begin(), verb_loops_.end()},
                              .call_loops = {call_loops_.begin(), call_loops_.end()},
-                             .journal_writer = journal_writer_,
+                             .journal_writer = paced_journal_writer_,
                              .readers = readers_,
                              .flushers = flushers_,
                              .mergers = mergers_});
@@ -153,6 +154,8 @@ class MemoryNode final : public Node {
   std::vector<std::unique_ptr<io::Disk>> disks_;
   std::unique_ptr<pool::Arena> arena_;
   io::ThreadPool journal_writer_{"journal", 1};
+  journal::PacedExecutor paced_journal_writer_{journal_writer_,
+                                               journal::CommitSpacing(options_.node.ack_disk)};
   io::ThreadPool readers_;
   io::ThreadPool flushers_;
   io::ThreadPool mergers_;

@@ -49,6 +49,7 @@ class Dispatcher final : public Service, Claim::Host {
   // Null if the request was parked or redirected instead.
   template <class Request>
   Tenure* Locate(ReplyTo to, const Request& request, Target target) {
+    lane_.loop.CountRequest();
     auto next = !target.below        ? serving_.upper_bound(target.key)
                 : target.key.empty() ? serving_.end()
                                      : serving_.lower_bound(target.key);
