@@ -27,6 +27,11 @@ every change would make every node read the whole map. So each compute node keep
 30 s, since this version's watches can lose events. The revision in the renewal is still how a node knows when to check for
 a vacant planner's office.
 
+That was not enough twice. With one of three etcd members frozen, the watch on it stayed silent, and a test that also kills the
+planner took 36 s. A node now drops a watch that lags behind the revision of its renewals, and the test takes 12 s.
+And with etcd down, a node that had
+never talked to a range's new owner could not find it, so without etcd each node asks the lanes for their ranges.
+
 ## Surprises
 
 - The gateway ends every refusal with an HTTP trailer, and cpp-httplib 0.11 reports that as a failed read. "Lease not found"

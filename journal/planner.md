@@ -39,18 +39,18 @@ restarted its measurement, and the hot part was split again before the two could
 
 ## On real processes
 
-One run each, on a shared 32-core machine at load average 35 to 55.
+One run each, on a shared 32-core machine at load average 34 to 95.
 
 The benchmark loading a new cluster of 15 lanes: the first split came 0.3 s after it started, and nearly all splits and moves
 were over 2.2 s after. It ended with 39 ranges, and there was no step in the last 24 s.
 
-**Splitting by size ran away**, which the pretend cluster could not show. With 256 KiB ranges, about 180 MB of data became
+**Splitting by size ran away**, which the pretend cluster could not show. With 256 KiB ranges, 578,000 keys became
 14,494 ranges that claimed 828 GiB. Both parts of a split count all of their shared memtables until they flush, so they were
 split again at the next look, faster than they could flush. Each served range also holds a log segment, so 1 GiB pools ran out
 at 5,630 ranges, and the rest had no owner. Three rules came of it: a range's size counts only a second after its last split,
 about 16 steps are under way at most, and a node takes one range for each 512 KiB of its pool. With them the same settings and
 600,000 keys ended healthy at 2,048 ranges, which is that last limit.
 
-With 1,816 idle ranges the planner's node used 2% of a core. While it was still moving ranges among 2,048, a look took 12 to
-14 ms and the node about a quarter of a core. Every look starts from nothing, so that grows with the ranges; reports of
+With 1,816 idle ranges the planner's node used 2% of a core. Ten seconds after the load, with 2,048 ranges and probably
+still evening them out, some looks took 12 to 14 ms and the node about a quarter of a core. Every look starts from nothing, so that grows with the ranges; reports of
 changes only would be the next step.

@@ -230,6 +230,33 @@ def test_requests_go_on_without_etcd_and_a_wiped_one_is_refilled(cluster):
     assert everything(cluster.redis(0)) == rows
 
 
+def test_a_dead_owner_is_replaced_while_etcd_is_down(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute=3)
+    victim, bystander = sorted({0, 1, 2} - {int(cluster.status()["planner"][-1])})
+    cluster.run("move", "key", f"compute-{victim}")
+    cluster.redis(bystander).set("key", "value")
+    cluster.kill("etcd-0")
+    cluster.kill(f"compute-{victim}")
+
+    def readable():
+        with contextlib.suppress(redis.ResponseError):
+            return [cluster.redis(bystander).get("key")]
+
+    assert wait_until(readable) == [b"value"]
+
+
+def test_a_frozen_etcd_member_is_passed_over(new_cluster):
+    cluster = new_cluster
+    cluster.up(etcd=3)
+    fill_four_ranges(cluster)
+    victim = cluster.status()["planner"]
+    cluster.kill("etcd-0", signal.SIGSTOP)
+    cluster.kill(victim)
+    wait_until(lambda: owners(cluster) == {f"compute-{1 - int(victim[-1])}": 4})
+    cluster.kill("etcd-0", signal.SIGCONT)
+
+
 def test_two_lost_disks_close_the_store_until_the_loss_is_accepted(cluster):
     rows = fill_four_ranges(cluster)
     cluster.wait_healthy()

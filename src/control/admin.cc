@@ -54,12 +54,12 @@ const LaneAnswer* EmptiestLane(const Survey& survey, std::string_view node = {})
   return emptiest;
 }
 
-absl::Status CheckDestination(const Console& console, const std::string& node) {
-  const LaneAnswer* lane = console.survey().FindLane({node});
+absl::StatusOr<Seat> Destination(const Survey& survey, const std::string& node) {
+  const LaneAnswer* lane = survey.FindLane({node});
   if (lane == nullptr) {
     return absl::NotFoundError("the cluster has no compute node named " + Printable(node));
   }
-  if (EmptiestLane(console.survey(), node) != nullptr) return absl::OkStatus();
+  if (const LaneAnswer* emptiest = EmptiestLane(survey, node)) return emptiest->seat;
   return absl::UnavailableError(fmt::format("{} does not answer ({})", node, lane->trouble));
 }
 
@@ -100,8 +100,11 @@ absl::StatusOr<Route> SplitRange(const Access& access, const std::string& key) {
       }
       return LookAgain(console.Call(view->route.owner, wire::Split{key}));
     }
-    std::vector<Route> routes = {view->route};
-    if (view != console.chart().ranges.data() && view[-1].served) routes.push_back(view[-1].route);
+    std::vector<Route> routes;
+    for (const RangeView& part : console.chart().ranges) {
+      const bool adjoins = part.bounds().end == view->bounds().start;
+      if (part.served != nullptr && (adjoins || &part == view)) routes.push_back(part.route);
+    }
     WEIR_TRY(WriteRoutes(console.etcd(), routes));
     return view->route;
   });
@@ -113,7 +116,8 @@ absl::StatusOr<Route> MoveRange(const Access& access, const std::string& key,
   Console console(access);
   bool pinned = false;
   return Persist(console, [&]() -> absl::StatusOr<Route> {
-    WEIR_TRY(CheckDestination(console, node));
+    const auto destination = Destination(console.survey(), node);
+    WEIR_TRY(destination.status());
     if (!std::exchange(pinned, true)) {
       WEIR_TRY(Pin(console.etcd(), key, node));
       return absl::AbortedError("the planner may have been moving the range");
@@ -122,8 +126,7 @@ absl::StatusOr<Route> MoveRange(const Access& access, const std::string& key,
     if (view == nullptr) return Unserved();
     if (view->served == nullptr || view->route.owner.node != node) {
       const auto taker = std::ranges::find(view->takers, node, &Seat::node);
-      const Seat& seat =
-          taker != view->takers.end() ? *taker : EmptiestLane(console.survey(), node)->seat;
+      const Seat& seat = taker != view->takers.end() ? *taker : *destination;
       return LookAgain(console.Call(seat, wire::Take{view->route.range, view->route.epoch}));
     }
     WEIR_TRY(WriteRoutes(console.etcd(), {&view->route, 1}));

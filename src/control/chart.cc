@@ -77,8 +77,9 @@ Chart Chart::Draw(const ClusterState& state, const Survey& survey) {
   for (auto& [id, view] : Gather(state, survey)) {
     if (!view.bounds().empty()) sorted.push_back(std::move(view));
   }
-  std::stable_sort(sorted.begin(), sorted.end(), [](const RangeView& a, const RangeView& b) {
-    return std::tie(a.bounds().start, b.route.epoch) < std::tie(b.bounds().start, a.route.epoch);
+  std::ranges::sort(sorted, [](const RangeView& a, const RangeView& b) {
+    return std::tie(a.bounds().start, b.route.epoch, a.route.range.id) <
+           std::tie(b.bounds().start, a.route.epoch, b.route.range.id);
   });
 
   Chart chart;

@@ -14,6 +14,7 @@ constexpr Duration kWokenPause = 100ms;
 constexpr Duration kUnsettledPause = 200ms;
 constexpr Duration kIdlePause = 1s;
 constexpr Duration kIdleInventoryPause = 10s;
+constexpr Duration kEtcdCheckPause = 1s;
 
 Counter look_count("weir_planner_looks_total", "Surveys that this node took as the planner.");
 Counter take_count("weir_planner_takes_total", "Ranges that the planner gave to a new owner.");
@@ -34,14 +35,16 @@ absl::Status Write(Etcd& etcd, const Plan& plan) {
 }  // namespace
 
 Controller::Controller(std::string node_name, const Access& access, uint64_t range_size,
-                       Directory& directory)
+                       const Membership& membership, Directory& directory)
     : node_name_(std::move(node_name)),
       range_size_(range_size),
+      membership_(membership),
       directory_(directory),
       thread_("planner", access.credentials),
       etcd_(access.etcd_endpoints),
       mirror_(access.etcd_endpoints, [this](const ClusterState& news) { Learn(news); }) {
   mirror_.Start();
+  thread_.loop().Post([this] { CheckEtcd(); });
 }
 
 Controller::~Controller() { thread_.Stop(); }
@@ -56,6 +59,19 @@ void Controller::Learn(const ClusterState& news) {
 void Controller::Wake() {
   woken_ = true;
   if (!surveying_) timer_.NoLaterThan(looked_at_ + kWokenPause);
+}
+
+// Notices a watch that has gone deaf. Without etcd, it learns the routes from their owners.
+void Controller::CheckEtcd() {
+  const int64_t revision = membership_.revision();
+  mirror_.Expect(std::exchange(revision_at_last_check_, revision));
+  if (revision != 0 || planner_) return check_timer_.After(kEtcdCheckPause);
+  fleet_.TakeSurvey(*mirror_.state(), /*with_inventories=*/false, [this](const Survey& survey) {
+    for (const RangeView& view : Chart::Draw({}, survey).ranges) {
+      if (view.served != nullptr) directory_.Learn(view.route);
+    }
+    check_timer_.After(kEtcdCheckPause);
+  });
 }
 
 void Controller::Look() {

@@ -2,6 +2,7 @@
 
 #include "control/cluster.h"
 #include "control/fleet.h"
+#include "control/membership.h"
 #include "control/mirror.h"
 #include "control/planner.h"
 #include "io/loop_thread.h"
@@ -15,13 +16,15 @@ namespace weir::control {
 // A planner that loses touch with etcd carries on, since no step needs to be the only one.
 class Controller {
  public:
+  // The membership and the directory must outlive it.
   Controller(std::string node_name, const Access& access, uint64_t range_size,
-             Directory& directory);
+             const Membership& membership, Directory& directory);
   ~Controller();
 
  private:
   void Learn(const ClusterState& news);
   void Wake();
+  void CheckEtcd();
   void Look();
   void Decide(const Survey& survey);
   void Take(const Plan::Take& take);
@@ -32,12 +35,15 @@ class Controller {
 
   const std::string node_name_;
   const uint64_t range_size_;
+  const Membership& membership_;
   Directory& directory_;
 
   io::LoopThread thread_;
   // On the loop's thread.
   Fleet fleet_{thread_.loop()};
   io::Timer timer_{thread_.loop(), [this] { Look(); }};
+  io::Timer check_timer_{thread_.loop(), [this] { CheckEtcd(); }};
+  int64_t revision_at_last_check_ = 0;
   std::optional<Planner> planner_;  // While in office.
   bool surveying_ = false;
   bool woken_ = false;

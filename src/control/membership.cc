@@ -136,6 +136,7 @@ absl::Status Membership::Renew() {
     WEIR_TRY(Campaign());
     campaigned_at_revision_ = renewal->revision;
   }
+  revision_ = renewal->revision;
   return absl::OkStatus();
 }
 
@@ -145,6 +146,7 @@ void Membership::Run() {
   absl::Status last;
   while (!stop_.WaitForNotificationWithTimeout(last.ok() ? pause : absl::Seconds(1))) {
     const absl::Status status = Renew();
+    if (!status.ok()) revision_ = 0;
     if (status.code() == last.code()) continue;
     if (status.ok()) {
       spdlog::info("in touch with etcd again");

@@ -2,6 +2,7 @@
 
 #include <absl/synchronization/notification.h>
 
+#include <atomic>
 #include <thread>
 
 #include "control/etcd.h"
@@ -31,6 +32,8 @@ class Membership {
 
   // As of joining. Never empty for a memory node.
   const std::string& cluster_id() const { return joined_id_; }
+  // etcd's revision at the last renewal; 0 if that failed. Thread-safe.
+  int64_t revision() const { return revision_; }
 
  private:
   explicit Membership(Options options);
@@ -48,6 +51,7 @@ class Membership {
   Etcd etcd_;
   int64_t lease_ = 0;
   int64_t campaigned_at_revision_ = 0;
+  std::atomic<int64_t> revision_ = 1;
   absl::Notification stop_;
   std::thread thread_;
 };

@@ -34,6 +34,11 @@ std::string Mirror::planner() {
   return state_.planner;
 }
 
+void Mirror::Expect(int64_t revision) {
+  const int64_t reached = watched_to_;
+  if (reached != 0 && reached < revision) etcd_.Interrupt();
+}
+
 void Mirror::Run() {
   while (!stop_.WaitForNotificationWithTimeout(absl::Milliseconds(Follow() ? 100 : 500))) {
   }
@@ -44,9 +49,12 @@ bool Mirror::Follow() {
   const auto listing = etcd_.List(kKeyPrefix);
   if (!listing.ok() || !Absorb(listing->entries, /*replace=*/true)) return false;
   const Instant end = std::chrono::steady_clock::now() + kWatchTime;
+  watched_to_ = listing->revision;
   etcd_.Watch(kKeyPrefix, listing->revision, kWatchTime, [&](const auto& changes) {
+    watched_to_ = changes.back().revision;
     return Absorb(changes, /*replace=*/false) && std::chrono::steady_clock::now() < end;
   });
+  watched_to_ = 0;
   return true;
 }
 

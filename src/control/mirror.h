@@ -2,6 +2,7 @@
 
 #include <absl/synchronization/notification.h>
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 #include <thread>
@@ -28,6 +29,9 @@ class Mirror {
   std::shared_ptr<const ClusterState> state();
   std::string planner();
 
+  // Says that etcd had reached this revision a while ago. If the copy has not, it is read afresh.
+  void Expect(int64_t revision);
+
  private:
   void Run();
   // Lists the keys and follows their changes for a while. False if it could not.
@@ -37,6 +41,7 @@ class Mirror {
   Etcd etcd_;
   Listener listener_;
   std::string cluster_id_;
+  std::atomic<int64_t> watched_to_ = 0;  // A revision, or 0 between watches.
 
   std::mutex mutex_;
   ClusterState state_;

@@ -84,9 +84,9 @@ Table RangeTable(std::span<const RangeStatus> ranges) {
   Table table = {{"OWNER", "REPLICAS", "SIZE", "DEBT", "RANGE FROM"}};
   for (const RangeStatus& range : ranges) {
     const Route& route = range.route;
-    std::vector<std::string> replicas;
-    for (const std::string& node : route.range.replicas) {
-      replicas.push_back(std::ranges::count(range.caught_up, node) > 0 ? node : "(" + node + ")");
+    std::vector<std::string> replicas = route.range.replicas;
+    for (std::string& node : replicas) {
+      if (std::ranges::count(range.caught_up, node) == 0) node = fmt::format("({})", node);
     }
     table.push_back(
         {range.serving ? fmt::format("{}/{}", route.owner.node, route.owner.lane) : "NONE",

@@ -37,7 +37,7 @@ class ComputeNode final : public Node {
     auto membership = control::Membership::Join(application);
     WEIR_TRY(membership.status());
     membership_ = *std::move(membership);
-    controller_.emplace(self.name, node.access, options_.range_size, directory_);
+    controller_.emplace(self.name, node.access, options_.range_size, *membership_, directory_);
     loops_.Start();
     spdlog::info("compute node {} serves at {}, RESP at {}, metrics at {}; {} lanes", self.name,
                  self.address, self.resp, self.metrics, self.lanes);
