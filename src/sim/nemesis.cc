@@ -24,7 +24,8 @@ Nemesis::Nemesis(Network& network, const Settings& settings, Cluster& cluster, P
       cluster_(cluster),
       planner_(planner),
       clients_(clients),
-      space_(space) {
+      space_(space),
+      fault_length_max_(settings.fault_length_max) {
   for (const auto& node : cluster.memories) victims_.emplace_back().node = node.get();
   for (const auto& node : cluster.memories) nodes_.push_back(node.get());
   for (const auto& node : cluster.computes) nodes_.push_back(node.get());
@@ -101,6 +102,9 @@ void Nemesis::Do(Action action) {
       return Stall(action == Action::kPause);
     case Action::kPartition:
       return Partition();
+    case Action::kScramble:
+      if (scrambling_) return;
+      return Scramble(chance_.Between(3, 12));
     case Action::kResetConnections: {
       Node& node = PickNode();
       world_.Note("connections of {} are reset", node.name());
@@ -218,6 +222,39 @@ void Nemesis::Partition() {
   }
 }
 
+// Round after round, each compute node reaches another subset of the memory nodes while one range
+// is taken and used. That leaves deposed owners who do not know it, and logs that diverge.
+void Nemesis::Scramble(size_t round_count) {
+  scrambling_ = round_count > 0 && !world_.calm();
+  if (!scrambling_) return;
+  const Duration step = settings_.physics.latency + settings_.physics.disk_delay;
+  const Duration length = chance_.Spread(4 * step, 24 * step);
+  const Duration end = world_.Disturb(length);
+  for (const auto& compute : cluster_.computes) {
+    size_t memory = chance_.Below(victims_.size());
+    for (uint64_t count = chance_.OneIn(4) ? 2 : 1; count > 0; --count, ++memory) {
+      MemoryNode& target = *victims_[memory % victims_.size()].node;
+      world_.Note("{} cannot reach {} until {:.3f} ms", compute->name(), target.name(),
+                  end.count() / 1e6);
+      network_.Cut(compute->host(), target.host(), end);
+    }
+  }
+  const auto sometime = [&](Task task) {
+    world_.After(Duration(chance_.Below(length.count())), std::move(task));
+  };
+  sometime([this] { planner_.TakeAgain(); });
+  for (const auto& client : clients_) sometime([&client] { client->Stir(); });
+  if (chance_.OneIn(2)) {
+    sometime([this, length] {
+      if (world_.calm()) return;
+      fault_length_max_ = length;
+      Do(chance_.OneIn(2) ? Action::kLoseDisk : Action::kCrashMemory);
+      fault_length_max_ = settings_.fault_length_max;
+    });
+  }
+  world_.At(end, [this, round_count] { Scramble(round_count - 1); });
+}
+
 void Nemesis::JumpClock() {
   Node& node = PickNode();
   Duration jump = chance_.Spread(1ms, 100h);
@@ -233,7 +270,7 @@ Node& Nemesis::PickNode() {
 }
 
 Duration Nemesis::FaultEnd() {
-  const Duration longest = settings_.fault_length_max;
+  const Duration longest = fault_length_max_;
   return world_.Disturb(chance_.Spread(chance_.OneIn(2) ? 100us : longest / 4, longest));
 }
 

@@ -38,6 +38,7 @@ class Nemesis {
   void StartLater(size_t memory);
   void Stall(bool whole_process);
   void Partition();
+  void Scramble(size_t round_count);
   void JumpClock();
   Node& PickNode();
   // When a fault that begins now ends.
@@ -51,6 +52,8 @@ class Nemesis {
   Planner& planner_;
   std::vector<std::unique_ptr<Client>>& clients_;
   const KeySpace& space_;
+  Duration fault_length_max_;
+  bool scrambling_ = false;
   std::vector<Victim> victims_;
   std::vector<Node*> nodes_;
 };

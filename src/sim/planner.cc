@@ -63,7 +63,7 @@ Planner::Planner(Network& network, const Settings& settings, Cluster& cluster)
         std::make_unique<rpc::Caller>(loop_, io::Endpoint{node->name(), io::Service::kReplica});
     first_range_.replicas.push_back(node->name());
   }
-  first_range_.id = world().chance().Bits() | 1;
+  last_chosen_ = first_range_.id = world().chance().Bits() | 1;
   timer_.After(1us);
 }
 
@@ -85,8 +85,12 @@ void Planner::StartCompute(ComputeNode& node) {
 
 void Planner::TakeAny(size_t count) {
   if (!founded_) return;
-  const Range& range = std::next(ranges_.begin(), world().chance().Below(ranges_.size()))->second;
-  for (size_t i = 0; i < count; ++i) Take(range);
+  last_chosen_ = std::next(ranges_.begin(), world().chance().Below(ranges_.size()))->first;
+  for (size_t i = 0; i < count; ++i) TakeAgain();
+}
+
+void Planner::TakeAgain() {
+  if (founded_ && !world().calm()) Take(ranges_.at(last_chosen_));
 }
 
 void Planner::Split(const std::string& key) {
@@ -194,7 +198,7 @@ void Planner::Learn(const Route& route) {
 }
 
 void Planner::Tell(ComputeNode& node, const Route& route) {
-  const Duration delay = world().chance().Spread(100us, kPatience * period());
+  const Duration delay = Duration(world().chance().Below(settings_.news_delay_max.count()));
   world().At(world().calm() ? world().now() : world().Disturb(delay), [&node, route] {
     if (node.directory() != nullptr) node.directory()->Learn(route);
   });

@@ -20,6 +20,8 @@ class Planner final : public Node {
 
   // Has `count` random lanes take one random range.
   void TakeAny(size_t count);
+  // Has a random lane take the range that TakeAny() last chose.
+  void TakeAgain();
   void Split(const std::string& key);
 
   bool founded() const { return founded_; }
@@ -66,6 +68,7 @@ class Planner final : public Node {
   std::vector<Memory> memories_;
   std::map<RangeId, Range> ranges_;
   Descriptor first_range_;
+  RangeId last_chosen_ = 0;
   bool founding_ = false;
   bool founded_ = false;
 };

@@ -53,8 +53,9 @@ void DrawFaults(Chance& chance, Settings& settings) {
   settings.storm_length = long_storm ? chance.Spread(2s, 30s) : chance.Spread(100ms, 2s);
   settings.fault_length_max = settings.storm_length / chance.Spread(3, 40);
   settings.survey_period = settings.storm_length / chance.Between(30, 100);
+  settings.news_delay_max = chance.Spread(settings.survey_period, settings.storm_length);
   settings.episode_count = chance.Spread(4, 40);
-  settings.range_count_max = chance.Between(2, 8);
+  settings.range_count_max = chance.Spread(1, 8);
   settings.faults_while_founding = chance.OneIn(8);
   for (uint64_t& weight : settings.actions) weight = OddsOrNever(chance, 1, 8);
   settings.actions[static_cast<size_t>(Action::kTake)] += 1;

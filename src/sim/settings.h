@@ -25,6 +25,7 @@ enum class Action : uint8_t {
   kPause,
   kStallThread,
   kPartition,
+  kScramble,
   kResetConnections,
   kJumpClock,
   kCount,
@@ -73,6 +74,7 @@ struct Settings {
   Duration storm_length{};  // How long faults keep coming.
   Duration fault_length_max{};
   Duration survey_period{};
+  Duration news_delay_max{};  // From the planner to a directory.
   size_t episode_count = 0;
   size_t range_count_max = 0;
   bool faults_while_founding = false;
