@@ -222,28 +222,46 @@ void Nemesis::Partition() {
   }
 }
 
-// Round after round, each compute node reaches another subset of the memory nodes while one range
-// is taken and used. That leaves deposed owners who do not know it, and logs that diverge.
+// Cuts one memory node off from the other two. Every other node but the planner gets one side.
+void Nemesis::SplitBrain(Duration end) {
+  std::vector<Node*> minority = {chance_.Pick(victims_).node};
+  std::vector<Node*> majority;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    if (nodes_[index] == minority.front()) continue;
+    (index >= victims_.size() && chance_.OneIn(2) ? minority : majority).push_back(nodes_[index]);
+  }
+  const bool spare_clients = chance_.OneIn(3);
+  for (Node* one : minority) {
+    world_.Note("{} is on the smaller side until {:.3f} ms", one->name(), end.count() / 1e6);
+    for (Node* other : majority) {
+      if (spare_clients && (IsClient(*one) || IsClient(*other))) continue;
+      network_.Cut(one->host(), other->host(), end);
+      network_.Cut(other->host(), one->host(), end);
+    }
+  }
+}
+
+bool Nemesis::IsClient(const Node& node) const {
+  return std::ranges::any_of(clients_, [&](const auto& client) { return client.get() == &node; });
+}
+
+// Round after round the cluster is split another way, while one range is taken and used. That
+// leaves deposed owners who do not know it, and logs that diverge.
 void Nemesis::Scramble(size_t round_count) {
   scrambling_ = round_count > 0 && !world_.calm();
   if (!scrambling_) return;
   const Duration step = settings_.physics.latency + settings_.physics.disk_delay;
-  const Duration length = chance_.Spread(4 * step, 24 * step);
+  // The longer rounds give clients the time to look for another owner.
+  const Duration length = chance_.Spread(4 * step, 24 * step) + (chance_.OneIn(2) ? 40ms : 0ms);
   const Duration end = world_.Disturb(length);
-  for (const auto& compute : cluster_.computes) {
-    size_t memory = chance_.Below(victims_.size());
-    for (uint64_t count = chance_.OneIn(4) ? 2 : 1; count > 0; --count, ++memory) {
-      MemoryNode& target = *victims_[memory % victims_.size()].node;
-      world_.Note("{} cannot reach {} until {:.3f} ms", compute->name(), target.name(),
-                  end.count() / 1e6);
-      network_.Cut(compute->host(), target.host(), end);
-    }
-  }
+  SplitBrain(end);
   const auto sometime = [&](Task task) {
-    world_.After(Duration(chance_.Below(length.count())), std::move(task));
+    world_.After(chance_.Spread(length / 16, length), std::move(task));
   };
-  sometime([this] { planner_.TakeAgain(); });
-  for (const auto& client : clients_) sometime([&client] { client->Stir(); });
+  for (int i = 0; i < 2; ++i) {
+    sometime([this] { planner_.TakeAgain(); });
+    for (const auto& client : clients_) sometime([&client] { client->Stir(); });
+  }
   if (chance_.OneIn(2)) {
     sometime([this, length] {
       if (world_.calm()) return;

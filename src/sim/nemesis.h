@@ -38,6 +38,8 @@ class Nemesis {
   void StartLater(size_t memory);
   void Stall(bool whole_process);
   void Partition();
+  void SplitBrain(Duration end);
+  bool IsClient(const Node& node) const;
   void Scramble(size_t round_count);
   void JumpClock();
   Node& PickNode();

@@ -60,6 +60,10 @@ void DrawFaults(Chance& chance, Settings& settings) {
   for (uint64_t& weight : settings.actions) weight = OddsOrNever(chance, 1, 8);
   settings.actions[static_cast<size_t>(Action::kTake)] += 1;
   settings.actions[static_cast<size_t>(Action::kSplit)] += 2;
+  if (chance.OneIn(4)) {  // Little else, and without a break.
+    settings.actions[static_cast<size_t>(Action::kScramble)] = 100;
+    settings.episode_count = 40;
+  }
 }
 
 void DrawPhysics(Chance& chance, Settings& settings) {

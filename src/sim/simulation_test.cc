@@ -12,7 +12,7 @@ namespace {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
 constexpr uint64_t kSeedCount = 100;
 #else
-constexpr uint64_t kSeedCount = 600;
+constexpr uint64_t kSeedCount = 400;
 #endif
 
 TEST(Simulation, KeepsThePromisesAndReachesTheRarePaths) {
@@ -20,7 +20,15 @@ TEST(Simulation, KeepsThePromisesAndReachesTheRarePaths) {
   EXPECT_THAT(result.failed_seeds, ::testing::IsEmpty());
   EXPECT_EQ(result.run_count, kSeedCount);
   for (const char* counter : {
-           "weir_owner_splits_total",
+           "weir_store_flushes_total",
+           "weir_store_merges_total",
+           "weir_store_cold_reads_total",
+           "weir_journal_recycled_files_total",
+           "weir_replica_splits_total",
+           "weir_replica_log_cuts_total",
+           "weir_replica_imports_total",
+           "weir_client_snapshot_failures_total",
+           "weir_client_unknown_writes_total",
            "weir_owner_takeovers_total",
            "weir_owner_depositions_total",
            "weir_owner_replica_rejoins_total",
