@@ -112,6 +112,13 @@ inline lose_child() {
 
 #define A_PEER_IS_PAST (parent_past_split[(r + 1) % 3] || parent_past_split[(r + 2) % 3])
 
+/* A replica that holds the record applies it before it imports anything. */
+#ifdef NO_APPLY_BEFORE_IMPORT
+#define LACKS_RECORD true
+#else
+#define LACKS_RECORD (it.lost || !parent_lagged)
+#endif
+
 proctype ParentReplica(byte r) {
 end:
   do
@@ -124,7 +131,7 @@ end:
      }
 
   /* Importing a checkpoint from past the record creates nothing. */
-  :: d_step { !parent_past_split[r] && A_PEER_IS_PAST && (it.lost || !parent_lagged) ->
+  :: d_step { !parent_past_split[r] && A_PEER_IS_PAST && LACKS_RECORD ->
        parent_past_split[r] = true;
        parent_lagged = parent_lagged || !it.lost
      }
