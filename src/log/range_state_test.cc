@@ -40,6 +40,14 @@ TEST_F(RangeStateTest, AChildInheritsRetriesAndContinuesThePositions) {
   EXPECT_EQ(child.retries.Find(5, 100)->outcomes, "done");
 }
 
+TEST_F(RangeStateTest, AChildIsNotCompleteBecauseItsParentIs) {
+  EXPECT_FALSE(state_.complete);
+  ASSERT_TRUE(Append(Kind::kComplete, Complete{}));
+  ASSERT_TRUE(Append(Kind::kSplit, Split{"m", 2}));
+  EXPECT_TRUE(RangeState::Parse(state_.Serialize())->complete);
+  EXPECT_FALSE(child_->complete);
+}
+
 TEST_F(RangeStateTest, RefusesWhatItCannotUnderstand) {
   EXPECT_FALSE(Append(Kind::kSplit, Split{"b", 2}));
   EXPECT_FALSE(Append(Kind::kSplit, Split{"y", 2}));
