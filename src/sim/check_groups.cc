@@ -1,4 +1,4 @@
-// A depth-first search for a linearization, after Wing and Gong, that remembers its dead ends.
+// A depth-first search for a linearization, after Wing and Gong, that remembers where it has been.
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
@@ -216,7 +216,8 @@ class Search {
       State same = state;
       if (!parts_[index].writes() && Apply(parts_[index], same)) return Place(index, state);
     }
-    std::ranges::stable_sort(candidates, {}, [this](size_t i) { return parts_[i].call->ended; });
+    std::ranges::sort(candidates, {},
+                      [this](size_t i) { return std::pair(parts_[i].call->ended, i); });
     return std::ranges::any_of(candidates, [&](size_t index) { return Try(index, state); });
   }
 

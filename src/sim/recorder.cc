@@ -129,7 +129,7 @@ void Recorder::Transact(const Caller& caller, size_t index) {
       });
 }
 
-void Recorder::MultiGet(const Caller& caller, std::vector<KeyId> keys) {
+void Recorder::MultiGet(const Caller& caller, std::span<const KeyId> keys) {
   std::vector<std::string_view> names;
   std::vector<Step> steps;
   for (const KeyId key : keys) {
@@ -144,7 +144,7 @@ void Recorder::MultiGet(const Caller& caller, std::vector<KeyId> keys) {
           for (size_t i = 0; i < values.size(); ++i) {
             call.steps[i] = Step::Read(call.steps[i].key, Identify(values[i]));
           }
-          std::ranges::stable_sort(call.steps, {}, &Step::key);
+          std::ranges::sort(call.steps, {}, &Step::key);
         });
         then();
       });

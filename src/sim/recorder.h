@@ -26,7 +26,7 @@ class Recorder {
 
   // A Put, an Erase or a Get if `plain`, which needs one step that such a call can express.
   void Run(const Caller& caller, std::vector<Step> steps, bool plain);
-  void MultiGet(const Caller& caller, std::vector<KeyId> keys);
+  void MultiGet(const Caller& caller, std::span<const KeyId> keys);
   // `end` may be the number of keys.
   void Scan(const Caller& caller, KeyId first, KeyId end, uint64_t limit, bool reverse);
 

@@ -90,7 +90,7 @@ void Socket::Send() {
     world.Witness(bytes);
     if (world.trace() == Trace::kBytes) {
       world.Note("sends {} B to {}: {}", count, target->host_.name,
-                 absl::BytesToHexString({bytes.data(), std::min<size_t>(count, 48)}));
+                 absl::BytesToHexString(std::string(bytes.substr(0, 48))));
     }
     target->incoming_.Append(bytes);
     output_.Consume(count);

@@ -42,11 +42,11 @@ void Client::Restart() {
   timer_.reset();
   in_flight_ = 0;
   loop_ = &process_.emplace(network_, host_).AddLoop();
-  std::vector<std::string> addresses;
+  std::vector<std::string> addresses(settings_.compute_count);
   for (size_t i = 0; i < settings_.compute_count; ++i) {
-    addresses.push_back(fmt::format("compute-{}", (i + index_) % settings_.compute_count));
+    addresses[i] = fmt::format("compute-{}", (i + index_) % settings_.compute_count);
   }
-  store_ = client::MakeRouter(*loop_, std::move(addresses));
+  store_ = client::MakeRouter(*loop_, addresses);
   timer_.emplace(*loop_, [this] { Burst(); });
   Stir();
 }
@@ -144,7 +144,7 @@ void Client::Read(Request request) {
     for (KeyId& key : keys) {
       key = chance().OneIn(2) ? chance().Pick(space_.chain_keys) : chance().Below(key_count);
     }
-    return recorder_.MultiGet(NewCall(), std::move(keys));
+    return recorder_.MultiGet(NewCall(), keys);
   }
   const KeyId first = chance().OneIn(2) ? 0 : chance().Below(key_count);
   const KeyId end = chance().OneIn(2) ? key_count : chance().Between(first + 1, key_count);
