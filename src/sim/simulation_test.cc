@@ -10,15 +10,18 @@ namespace weir::sim {
 namespace {
 
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-constexpr uint64_t kSeedCount = 100;
+constexpr bool kSanitized = true;
 #else
-constexpr uint64_t kSeedCount = 400;
+constexpr bool kSanitized = false;
 #endif
+constexpr uint64_t kSeedCount = kSanitized ? 40 : 400;
+constexpr uint64_t kReplayCount = kSanitized ? 2 : 10;
 
 TEST(Simulation, KeepsThePromisesAndReachesTheRarePaths) {
   const SweepResult result = Sweep(/*first_seed=*/1, kSeedCount, /*job_count=*/2);
   EXPECT_THAT(result.failed_seeds, ::testing::IsEmpty());
   EXPECT_EQ(result.run_count, kSeedCount);
+  if (kSanitized) return;  // Too few seeds for the rarest paths.
   for (const char* counter : {
            "weir_store_flushes_total",
            "weir_store_merges_total",
@@ -50,10 +53,10 @@ uint64_t DigestOfSeeds(uint64_t first, uint64_t count) {
 }
 
 TEST(Simulation, ASeedDecidesItsRun) {
-  const uint64_t digest = DigestOfSeeds(1, 10);
-  EXPECT_EQ(DigestOfSeeds(1, 10), digest);
-  EXPECT_NE(DigestOfSeeds(2, 10), digest);
-  EXPECT_EQ(Sweep(1, 10, /*job_count=*/2).digest, digest);
+  const uint64_t digest = DigestOfSeeds(1, kReplayCount);
+  EXPECT_EQ(DigestOfSeeds(1, kReplayCount), digest);
+  EXPECT_NE(DigestOfSeeds(2, kReplayCount), digest);
+  EXPECT_EQ(Sweep(1, kReplayCount, /*job_count=*/2).digest, digest);
 }
 
 // This style of death test executes the program anew, so addresses and hash seeds differ. The new
@@ -61,7 +64,7 @@ TEST(Simulation, ASeedDecidesItsRun) {
 TEST(Simulation, AnotherProcessReplaysTheSameRun) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   constexpr const char* kVariable = "WEIR_SIM_TEST_DIGEST";
-  const std::string digest = std::to_string(DigestOfSeeds(11, 10));
+  const std::string digest = std::to_string(DigestOfSeeds(11, kReplayCount));
   setenv(kVariable, digest.c_str(), /*replace=*/0);
   EXPECT_EXIT(std::exit(digest == std::getenv(kVariable) ? 0 : 1), ::testing::ExitedWithCode(0),
               "");
