@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace weir::owner {
 namespace {
 
@@ -73,10 +75,10 @@ void Takeover::Decide() {
     return RetrySoon(obstacle_);
   }
   const size_t empty = count(Standing::kEmpty);
-  // A minority may have lost writes. Of a new range, another minority may never have had any.
+  // A minority may have lost writes. Of a new range, the rest but one may never have had any.
   const bool complete =
       std::ranges::any_of(fenced_, [](const auto& reply) { return reply->complete; });
-  const size_t suspects_max = fenced_.size() / 2 * (complete ? 1 : 2);
+  const size_t suspects_max = complete ? fenced_.size() / 2 : fenced_.size() - 1;
   if (empty + count(Standing::kForgetful) > suspects_max && !take_.accept_loss) {
     return RetrySoon(
         "most of its replicas may have lost writes; `weir recover --accept-loss` reopens it");
@@ -110,6 +112,7 @@ void Takeover::Adopt() {
     if (!reply || reply->standing == Standing::kEmpty) continue;
     if (best == nullptr || reply->history.rank() > best->history.rank()) best = &*reply;
   }
+  WEIR_CHECK(best != nullptr);
   std::optional<log::RangeState> state = log::RangeState::Parse(best->state);
   if (!state) return RetrySoon("a replica's state has an unknown format");
   if (state->range.replicas != take_.range.replicas) {
