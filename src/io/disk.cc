@@ -34,6 +34,11 @@ absl::Status Damaged(const std::string& name, std::string_view how) {
 
 }  // namespace
 
+absl::Status Disk::Shred(const std::string& name) {
+  WEIR_TRY(Remove(name));
+  return Sync();
+}
+
 absl::Status SaveSmallFile(Disk& disk, const std::string& name, std::string_view contents) {
   SectorBuffer image(sizeof(SmallFileHeader) + contents.size());
   Save(image.data(), SmallFileHeader{0, kMagic, kVersion, contents.size()});

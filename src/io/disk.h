@@ -43,6 +43,9 @@ class Disk {
   virtual absl::StatusOr<std::unique_ptr<File>> Open(const std::string& name) = 0;
   virtual absl::Status Rename(const std::string& from, const std::string& to) = 0;
   virtual absl::Status Remove(const std::string& name) = 0;
+  // Durably removes a large file that nobody will read again, even through an open File. It takes
+  // longer than Remove(), but holds up the device's other work far less.
+  virtual absl::Status Shred(const std::string& name);
   // In byte order.
   virtual absl::StatusOr<std::vector<std::string>> List() = 0;
   // Makes all creations, renames and removals so far durable.

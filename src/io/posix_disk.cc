@@ -100,6 +100,16 @@ class PosixFile final : public File {
 
   absl::Status SyncFolder() { return Check(fsync(descriptor_), "sync"); }
 
+  absl::Status EmptyInSteps() {
+    constexpr uint64_t kStepSize = 2 * kMiB;
+    const absl::StatusOr<uint64_t> size = Size();
+    WEIR_TRY(size.status());
+    for (uint64_t left = *size; left > kStepSize; left -= kStepSize) {
+      WEIR_TRY(Check(ftruncate(descriptor_, left - kStepSize), "shorten"));
+    }
+    return absl::OkStatus();
+  }
+
   absl::Status Lock() {
     const int result = flock(descriptor_, LOCK_EX | LOCK_NB);
     if (result == 0 || errno != EWOULDBLOCK) return Check(result, "lock");
@@ -143,6 +153,15 @@ class PosixDisk final : public Disk {
   absl::Status Remove(const std::string& name) override {
     const fs::path path = path_ / name;
     return unlink(path.c_str()) == 0 ? absl::OkStatus() : Failure("remove", path);
+  }
+
+  // A file system mounted with `discard` tells the device of all the freed space in one request,
+  // behind which the journal's writes wait. The name goes first, so no crash leaves a cut file.
+  absl::Status Shred(const std::string& name) override {
+    const auto file = PosixFile::Open(path_ / name, O_RDWR);
+    WEIR_TRY(file.status());
+    WEIR_TRY(Disk::Shred(name));
+    return (*file)->EmptyInSteps();
   }
 
   absl::StatusOr<std::vector<std::string>> List() override {

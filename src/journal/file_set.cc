@@ -95,9 +95,8 @@ absl::Status FileSet::Tend() {
 absl::Status FileSet::Retire(const ClosedFile& oldest) {
   const std::string name = FileName(oldest.number);
   if (oldest.size != file_size_ || SpareCount() >= spare_count_max_) {
-    WEIR_TRY(disk_.Remove(name));
     bytes_ -= oldest.size;
-    return disk_.Sync();
+    return disk_.Shred(name);
   }
   auto file = disk_.Open(name);
   WEIR_TRY(file.status());

@@ -43,7 +43,7 @@ StoredFile::~StoredFile() {
   }
   folder_.disk_bytes -= size_;
   if (folder_.closed_ || !owned_) return;
-  if (const absl::Status status = folder_.disk.Remove(name());
+  if (const absl::Status status = folder_.disk.Shred(name());
       !status.ok() && !absl::IsNotFound(status)) {
     spdlog::warn("Cannot remove {}, which stays until the next start: {}", name(),
                  status.ToString());
