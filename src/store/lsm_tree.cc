@@ -129,7 +129,14 @@ class LsmTree final : public Tree {
     upper->retention_ = retention_;
     upper->last_version_ = last_version_;
     upper->quiet_flush_count_ = quiet_flush_count_;
-    memtables_.ShareWith(upper->memtables_);
+    double inside = 0;
+    double above = 0;
+    memtables_.Sample([&](const Entry& entry, size_t count) {
+      if (!bounds.Contains(entry.key())) return;
+      inside += static_cast<double>(count);
+      if (entry.key() >= key) above += static_cast<double>(count);
+    });
+    memtables_.ShareWith(upper->memtables_, inside > 0 ? above / inside : 0.5);
     SetFiles(Narrowed({bounds.start, std::string(key)}));
     return upper;
   }

@@ -35,14 +35,13 @@ const Entry* Memtables::Find(std::string_view key, uint64_t hash, Position at) {
 
 void Memtables::Seal() {
   if (!active_) return;
-  sealed_bytes_ += active_->bytes();
+  own_bytes_.push_back(active_->bytes());
   sealed_.push_back(std::move(active_));
 }
 
 void Memtables::Drop(size_t count) {
   const size_t peak_count = index_ ? index_->entry_count() : 0;
   for (size_t i = 0; i < count; ++i) {
-    sealed_bytes_ -= sealed_[i]->bytes();
     if (frozen_.empty()) {
       index_->DropOldest();
     } else if (--frozen_.front().unflushed_count == 0) {
@@ -50,6 +49,7 @@ void Memtables::Drop(size_t count) {
     }
   }
   sealed_.erase(sealed_.begin(), sealed_.begin() + count);
+  own_bytes_.erase(own_bytes_.begin(), own_bytes_.begin() + count);
   if (!index_) return;
   if (index_->memtables().empty()) {
     index_ = nullptr;
@@ -58,7 +58,7 @@ void Memtables::Drop(size_t count) {
   }
 }
 
-void Memtables::ShareWith(Memtables& other) {
+void Memtables::ShareWith(Memtables& other, double share) {
   Seal();
   if (index_) {
     index_->Settle();
@@ -66,7 +66,9 @@ void Memtables::ShareWith(Memtables& other) {
     frozen_.push_back({std::move(index_), count});
   }
   other.sealed_ = sealed_;
-  other.sealed_bytes_ = sealed_bytes_;
+  for (uint64_t& bytes : own_bytes_) {
+    bytes -= other.own_bytes_.emplace_back(share * static_cast<double>(bytes));
+  }
   other.frozen_ = frozen_;
 }
 

@@ -2,6 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <numeric>
+
 #include "store/chores.h"
 #include "store/memtable_index.h"
 
@@ -22,8 +24,9 @@ class Memtables {
   void Seal();
   // Drops the oldest sealed memtables.
   void Drop(size_t count);
-  // Seals, and gives `other`, which is empty, the same memtables.
-  void ShareWith(Memtables& other);
+  // Seals, and gives `other`, which is empty, the same memtables. That share of their bytes counts
+  // as the other's from now on.
+  void ShareWith(Memtables& other, double share);
 
   // Visits some of the entries, with how many each stands for.
   void Sample(absl::FunctionRef<void(const Entry&, size_t)> visit) const;
@@ -32,7 +35,7 @@ class Memtables {
   const std::vector<MemtablePtr>& sealed() const { return sealed_; }
   // Null if it would be empty.
   const std::shared_ptr<Memtable>& active() const { return active_; }
-  uint64_t sealed_bytes() const { return sealed_bytes_; }
+  uint64_t sealed_bytes() const { return std::reduce(own_bytes_.begin(), own_bytes_.end()); }
 
  private:
   struct Frozen {
@@ -43,7 +46,7 @@ class Memtables {
   Chores& chores_;
   const uint64_t seed_;
   std::vector<MemtablePtr> sealed_;
-  uint64_t sealed_bytes_ = 0;
+  std::vector<uint64_t> own_bytes_;  // Of each sealed memtable.
   std::shared_ptr<Memtable> active_;
   std::vector<Frozen> frozen_;  // Oldest first.
   std::shared_ptr<MemtableIndex> index_;

@@ -289,6 +289,14 @@ TEST_F(TreeTest, ASplitSharesFilesUntilOneIsMostlyOutside) {
   EXPECT_EQ(ScanAll(*tree_)->size(), 1000);
 }
 
+TEST_F(TreeTest, ASplitDividesTheBytesOfSharedMemtables) {
+  Fill(0, 10000, std::string(300, 'v'));
+  const uint64_t whole = tree_->Stats().active_bytes;
+  const auto upper = tree_->Split(NumberedKey(7500));
+  EXPECT_EQ(tree_->Stats().sealed_bytes + upper->Stats().sealed_bytes, whole);
+  EXPECT_NEAR(upper->Stats().sealed_bytes, whole * 0.25, whole * 0.1);
+}
+
 TEST_F(TreeTest, TheMiddleKeyNeverDividesAGroup) {
   EXPECT_EQ(tree_->MiddleKey(), "");
   for (int i = 0; i < 1000; ++i) Put(fmt::format("a{{1}}{}", i), "v");
