@@ -14,7 +14,7 @@ namespace weir::bench {
 namespace {
 
 // Leaves a thread room to catch up. More threads would only send smaller batches, at a higher cost.
-constexpr double kOperationsPerThread = 300'000;
+constexpr double kOperationsPerThread = 150'000;
 constexpr uint64_t kKeysPerThreadMax = uint64_t{1} << 31;
 constexpr double kRateMax = 1e9;
 

@@ -21,8 +21,10 @@ Settings WithDefaults(Settings settings, const Machine& machine) {
 
   const uint64_t memory_count = std::max<uint64_t>(NumberIn(settings, "memory"), 1);
   const uint64_t node_count = NumberIn(settings, "compute") + memory_count;
+  // Half the cores: the rest go to the nodes' other threads and to clients. Lanes beyond what the
+  // load needs make batches smaller, and so cost CPU.
   const uint64_t lane_count =
-      std::clamp<uint64_t>(machine.core_count / node_count, 1, control::kLaneCountMax);
+      std::clamp<uint64_t>((machine.core_count / node_count + 1) / 2, 1, control::kLaneCountMax);
   settings.emplace("compute-lanes", std::to_string(lane_count));
   settings.emplace("memory-lanes", std::to_string(lane_count));
 
