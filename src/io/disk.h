@@ -29,8 +29,6 @@ class File {
   // Makes the contents durable. The name is durable only after Disk::Sync().
   virtual absl::Status Sync() = 0;
   virtual absl::StatusOr<uint64_t> Size() const = 0;
-  // The time spent in Write() and Sync() so far, for callers that may not read a clock.
-  virtual Duration write_time() const { return {}; }
 };
 
 // One flat folder. All calls block and are thread-safe. A missing file is a NotFound error.

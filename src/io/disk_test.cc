@@ -108,7 +108,6 @@ TEST(PosixDisk, CountsAndReportsACutFile) {
   EXPECT_EQ(Letters(*file), "ab");
   EXPECT_EQ(CounterValue("weir_disk_written_bytes_total") - written, 2 * kSectorSize);
   EXPECT_EQ(CounterValue("weir_disk_reads_total") - reads, 1);
-  EXPECT_GT(file->write_time(), 0ns);
 
   std::filesystem::resize_file(folder.path() + "/f", 5000);
   SectorBuffer buffer(2 * kSectorSize);

@@ -25,17 +25,6 @@ absl::Status Failure(std::string_view action, const fs::path& path, int error = 
   return absl::ErrnoToStatus(error, fmt::format("cannot {} {}", action, path.native()));
 }
 
-// Adds its own lifetime to a total.
-class Stopwatch {
- public:
-  explicit Stopwatch(std::atomic<int64_t>& total_ns) : total_ns_(total_ns) {}
-  ~Stopwatch() { total_ns_ += Duration(std::chrono::steady_clock::now() - start_).count(); }
-
- private:
-  std::atomic<int64_t>& total_ns_;
-  const Instant start_ = std::chrono::steady_clock::now();
-};
-
 // A file or a folder.
 class PosixFile final : public File {
  public:
@@ -68,7 +57,6 @@ class PosixFile final : public File {
   }
 
   absl::Status Write(uint64_t offset, std::string_view bytes) override {
-    const Stopwatch stopwatch(write_time_ns_);
     while (!bytes.empty()) {
       const ssize_t count = pwrite(descriptor_, bytes.data(), bytes.size(), offset);
       if (count < 0 && errno == EINTR) continue;
@@ -85,18 +73,13 @@ class PosixFile final : public File {
     return Check(TEMP_FAILURE_RETRY(fallocate(descriptor_, 0, 0, size)), "reserve space for");
   }
 
-  absl::Status Sync() override {
-    const Stopwatch stopwatch(write_time_ns_);
-    return Check(fdatasync(descriptor_), "sync");
-  }
+  absl::Status Sync() override { return Check(fdatasync(descriptor_), "sync"); }
 
   absl::StatusOr<uint64_t> Size() const override {
     struct stat facts = {};
     WEIR_TRY(Check(fstat(descriptor_, &facts), "get the size of"));
     return facts.st_size;
   }
-
-  Duration write_time() const override { return Duration(write_time_ns_); }
 
   absl::Status SyncFolder() { return Check(fsync(descriptor_), "sync"); }
 
@@ -124,7 +107,6 @@ class PosixFile final : public File {
 
   const int descriptor_;
   const fs::path path_;
-  std::atomic<int64_t> write_time_ns_ = 0;
 };
 
 class PosixDisk final : public Disk {

@@ -48,9 +48,9 @@ void Commit(benchmark::State& state) {
   std::ranges::fill(commit.span(), 'c');
   std::vector<Duration> times;
   for ([[maybe_unused]] auto iteration : state) {
-    const Duration before = file->write_time();
+    const Instant before = std::chrono::steady_clock::now();
     WEIR_CHECK(file->Write(times.size() * kCommitSize, commit.view()).ok() && file->Sync().ok());
-    times.push_back(file->write_time() - before);
+    times.push_back(std::chrono::steady_clock::now() - before);
   }
   std::ranges::sort(times);
   state.counters["p50_us"] = times[times.size() / 2] / 1.0us;

@@ -17,9 +17,6 @@
 namespace weir::journal {
 namespace {
 
-// The newest commit counts for one part in this many of the average latency.
-constexpr int kLatencyWeight = 16;
-
 // Callers only queue. One task at a time takes all that is queued and commits it, so a commit
 // grows with the time that the one before it took. The queue is bounded by the memory it pins.
 class GroupJournal final : public Journal {
@@ -49,7 +46,6 @@ class GroupJournal final : public Journal {
   Offset end() const override { return end_; }
   void Trim(Offset offset) override { files_.Trim(offset); }
   uint64_t disk_bytes() const override { return files_.bytes(); }
-  Duration latency() const override { return latency_; }
 
   absl::Status failure() const override {
     const Lock lock(mutex_);
@@ -90,13 +86,9 @@ class GroupJournal final : public Journal {
   }
 
   absl::Status WriteEntries() {
-    const absl::StatusOr<Duration> time = writer_.Commit(entries_);
-    if (time.ok()) {
-      latency_ = latency() + (*time - latency()) / kLatencyWeight;
-    } else {
-      spdlog::error("the journal has failed: {}", std::string(time.status().message()));
-    }
-    return time.status();
+    absl::Status status = writer_.Commit(entries_);
+    if (!status.ok()) spdlog::error("the journal has failed: {}", std::string(status.message()));
+    return status;
   }
 
   io::Executor& executor_;
@@ -115,7 +107,6 @@ class GroupJournal final : public Journal {
   FrameWriter writer_;
   std::vector<QueuedEntry> entries_;
   Waiters answered_;
-  std::atomic<Duration> latency_ = 0ns;
 };
 
 }  // namespace

@@ -56,8 +56,6 @@ class Journal {
   // Spare files count too, so trimming need not lower this. To judge the pressure on the journal,
   // compare end() with the oldest offset that is still needed.
   virtual uint64_t disk_bytes() const = 0;
-  // A moving average of the time that one group commit takes, as the disk reports it.
-  virtual Duration latency() const = 0;
   virtual absl::Status failure() const = 0;
 };
 

@@ -350,7 +350,6 @@ TEST(Journal, ThreadsOnARealDisk) {
   threads.clear();
   writer.Stop();
   background.Stop();
-  EXPECT_GT(journal->latency(), 0ns);
 
   const Life next(*disk);
   EXPECT_EQ(next.journal->end(), journal->end());

@@ -22,7 +22,7 @@ Counter written_bytes("weir_journal_written_bytes_total",
 
 }  // namespace
 
-absl::StatusOr<Duration> FrameWriter::Commit(std::span<const QueuedEntry> entries) {
+absl::Status FrameWriter::Commit(std::span<const QueuedEntry> entries) {
   while (!entries.empty()) {
     const bool fits = position_ + FrameSize(SpanOf(entries.front().entry)) <= current_.size;
     if (!fits) WEIR_TRY(NextFile());
@@ -30,8 +30,7 @@ absl::StatusOr<Duration> FrameWriter::Commit(std::span<const QueuedEntry> entrie
   }
   WEIR_TRY(Sync());
   commits.Add();
-  WEIR_TRY(files_.Committed(stored_end_));
-  return std::exchange(commit_time_, {});
+  return files_.Committed(stored_end_);
 }
 
 absl::Status FrameWriter::WriteFrame(std::span<const QueuedEntry>& entries) {
@@ -79,7 +78,6 @@ absl::Status FrameWriter::NextFile() {
   current_ = *std::move(next);
   position_ = synced_position_ = 0;
   checksum_ = current_.number;
-  file_time_ = current_.file->write_time();
   return absl::OkStatus();
 }
 
@@ -87,8 +85,6 @@ absl::Status FrameWriter::Sync() {
   if (synced_position_ == position_) return absl::OkStatus();
   WEIR_TRY(current_.file->Sync());
   synced_position_ = position_;
-  const Duration total = current_.file->write_time();
-  commit_time_ += total - std::exchange(file_time_, total);
   return absl::OkStatus();
 }
 

@@ -20,8 +20,8 @@ class FrameWriter {
   FrameWriter(FileSet& files, Offset stored_end, Offset next)
       : files_(files), stored_end_(stored_end), next_(next) {}
 
-  // Makes the entries durable, and returns the time that the disk took.
-  absl::StatusOr<Duration> Commit(std::span<const QueuedEntry> entries);
+  // Makes the entries durable.
+  absl::Status Commit(std::span<const QueuedEntry> entries);
 
  private:
   // Writes as many as suit one frame in this file, and drops them from `entries`.
@@ -36,8 +36,6 @@ class FrameWriter {
   uint64_t position_ = 0;
   uint64_t synced_position_ = 0;
   uint64_t checksum_ = 0;
-  Duration file_time_{};    // What the current file had reported by its last sync.
-  Duration commit_time_{};  // Of the commit under way.
   io::SectorBuffer buffer_;
 };
 

@@ -14,7 +14,7 @@ namespace {
 class MemoryService final : public Service {
  public:
   MemoryService(const Environment& environment, const Options& options)
-      : node_(environment, options), upkeep_(node_, *environment.call_loops.front()) {}
+      : node_(environment, options) {}
 
   absl::Status Start() {
     WEIR_TRY(Recover(node_));
@@ -27,8 +27,9 @@ class MemoryService final : public Service {
           },
           node_.options.verb_latency));
     }
-    node_.wake_upkeep = [this] { upkeep_.Wake(); };
-    upkeep_.Wake();
+    upkeep_.emplace(node_, *node_.environment.call_loops.front());
+    node_.wake_upkeep = [this] { upkeep_->Wake(); };
+    upkeep_->Wake();
     return absl::OkStatus();
   }
 
@@ -52,7 +53,7 @@ class MemoryService final : public Service {
 
  private:
   Node node_;
-  Upkeep upkeep_;
+  std::optional<Upkeep> upkeep_;
   std::deque<CallServer> call_servers_;
   std::vector<std::unique_ptr<pool::VerbServer>> verb_servers_;
 };

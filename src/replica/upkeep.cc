@@ -10,13 +10,12 @@ constexpr Duration kLookPeriod = 20ms;
 constexpr Duration kLookDelay = 500us;
 // Above this share of the pool's log budget, the largest memtables are flushed early.
 constexpr double kFlushPressure = 0.5;
+// Above this, writes would soon be refused, which is worse than a slow journal.
+constexpr double kUrgentPressure = 0.75;
 
 // Merges run at the pace that would pay off the debt in this time.
 constexpr double kDebtSeconds = 4;
 constexpr double kMergeBytesPerSecondMin = 64 * kMiB;
-// They slow in proportion once the journal's commits take longer than this.
-constexpr Duration kJournalLatencyWanted = 4ms;
-constexpr double kSlowdownMax = 4;
 
 }  // namespace
 
@@ -24,6 +23,7 @@ Upkeep::Upkeep(Node& node, io::Loop& loop)
     : node_(node),
       loop_(loop),
       offloader_(loop),
+      gate_(loop, *node.journal),
       look_timer_(loop, [this] { Look(); }),
       pace_timer_(loop, [this] { StepPacedMerges(); }) {}
 
@@ -51,6 +51,7 @@ void Upkeep::Look() {
   }
   node_.journal->Trim(needed_from);
   node_.disk_full = node_.disk_bytes() > node_.options.disk_limit;
+  gate_.SetOpen(!node_.options.ack_disk || node_.log_pressure() > kUrgentPressure);
   StartFlushes(candidates);
   StartMerges(candidates);
 
@@ -84,11 +85,8 @@ void Upkeep::StartMerges(std::vector<Candidate>& candidates) {
     debt += static_cast<double>(survey.debt_bytes);
     holding_up_flushes = holding_up_flushes || survey.runs_full;
   }
-  const double slowdown =
-      std::clamp(1.0 * node_.journal->latency() / kJournalLatencyWanted, 1.0, kSlowdownMax);
-  merge_bytes_per_second_ = holding_up_flushes
-                                ? std::numeric_limits<double>::infinity()
-                                : (kMergeBytesPerSecondMin + 2 * debt / kDebtSeconds) / slowdown;
+  merge_bytes_per_second_ = holding_up_flushes ? std::numeric_limits<double>::infinity()
+                                               : kMergeBytesPerSecondMin + 2 * debt / kDebtSeconds;
 
   std::ranges::stable_sort(candidates, std::greater(), [](const Candidate& candidate) {
     return std::pair(candidate.survey.runs_full, candidate.survey.merge_urgency);
@@ -109,6 +107,12 @@ void Upkeep::Start(Running running) {
 }
 
 void Upkeep::Step(std::unique_ptr<Running> running) {
+  const bool is_merge = running->is_merge;
+  Task step = [this, running = std::move(running)]() mutable { StepNow(std::move(running)); };
+  is_merge ? gate_.PassMerge(std::move(step)) : gate_.PassFlush(std::move(step));
+}
+
+void Upkeep::StepNow(std::unique_ptr<Running> running) {
   store::Job* job = running->work.job.get();
   io::Executor& executor =
       running->is_merge ? node_.environment.mergers : node_.environment.flushers;

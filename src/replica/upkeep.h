@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replica/disk_gate.h"
 #include "replica/offloader.h"
 #include "replica/replica.h"
 
@@ -9,6 +10,7 @@ namespace weir::replica {
 // It runs on one loop, and sleeps while the node is idle.
 class Upkeep {
  public:
+  // The node must have been recovered.
   Upkeep(Node& node, io::Loop& loop);
 
   // Thread-safe, and nearly free while it is awake.
@@ -31,6 +33,7 @@ class Upkeep {
   void StartMerges(std::vector<Candidate>& candidates);
   void Start(Running running);
   void Step(std::unique_ptr<Running> running);
+  void StepNow(std::unique_ptr<Running> running);
   void OnStepped(std::unique_ptr<Running> running, absl::StatusOr<store::Job::Progress> progress);
   void StepPacedMerges();
   void Finish(Running& running);
@@ -39,6 +42,7 @@ class Upkeep {
   Node& node_;
   io::Loop& loop_;
   Offloader offloader_;
+  DiskGate gate_;
   io::Timer look_timer_;
   std::atomic<bool> awake_ = false;
   std::atomic<bool> woken_ = false;  // Since the last look.
