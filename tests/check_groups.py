@@ -1,0 +1,119 @@
+"""Checks that each key group is linearizable, by searching for an order of its calls.
+
+The order must give every reply, respect real time, and keep a connection's calls on one key as they
+were sent. A refused call is not in it. A write in doubt is in it once or not at all, and never
+after a later write to one of its keys from its connection.
+"""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass, replace
+from typing import Iterator
+
+from history import Call, Violation
+from reference import Rows, execute, group_of, named_keys
+
+MAX_STATES = 2_000_000
+
+
+@dataclass
+class Step:
+    """Sets of steps are bit masks."""
+
+    call: Call
+    bit: int
+    needs: int = 0  # Must come before this step.
+    shuts_out: int = 0  # Writes in doubt that cannot come after it.
+
+
+def check_groups(calls: list[Call]) -> None:
+    """Each RANGE must lie within one group."""
+    groups = defaultdict(list)
+    for call in calls:
+        if call.outcome == "OK" or call.in_doubt:
+            for group, part in _parts(call):
+                groups[group].append(part)
+    for parts in groups.values():
+        _search(_steps(sorted(parts, key=lambda call: call.sent)))
+
+
+def _parts(call: Call) -> Iterator[tuple[bytes, Call]]:
+    if call.words[0] != b"MGET":
+        yield group_of(call.words[1]), call
+        return
+    if not isinstance(call.reply, tuple) or len(call.reply) != len(call.words) - 1:
+        raise Violation(f"not one value for each key: {call}")
+    pairs = list(zip(call.words[1:], call.reply))
+    for group in {group_of(key) for key, _ in pairs}:
+        keys, values = zip(*(pair for pair in pairs if group_of(pair[0]) == group))
+        yield group, replace(call, words=(b"MGET", *keys), reply=values)
+
+
+def _steps(calls: list[Call]) -> list[Step]:
+    known = {key for call in calls if call.words[0] != b"RANGE" for key in named_keys(call.words)}
+    doubtful = sum(1 << index for index, call in enumerate(calls) if call.in_doubt)
+    earlier: dict[tuple[int, bytes], int] = defaultdict(int)
+    steps = []
+    for index, call in enumerate(calls):
+        words, before = call.words, 0
+        scanned = (key for key in known if words[1] <= key < words[2])
+        for key in set(scanned if words[0] == b"RANGE" else named_keys(words)):
+            before |= earlier[call.connection, key]
+            earlier[call.connection, key] |= 1 << index
+        steps.append(Step(call, 1 << index, before & ~doubtful, before & doubtful * call.writes))
+    return steps
+
+
+def _search(steps: list[Step]) -> None:
+    required = sum(step.bit for step in steps if not step.call.in_doubt)
+    stack: list[tuple[int, Rows]] = [(0, {})]
+    furthest = stack[0]
+    seen = set()
+    while stack:
+        done, rows = stack.pop()
+        if done & required == required:
+            return
+        if (done & required).bit_count() > (furthest[0] & required).bit_count():
+            furthest = done, rows
+        for after, new_rows in _moves(steps, done, rows):
+            state = after, frozenset(new_rows.items())
+            if state not in seen:
+                seen.add(state)
+                stack.append((after, new_rows))
+        if len(seen) > MAX_STATES:
+            raise Violation(f"the search gave up. {_describe(steps, furthest[0])}")
+    raise Violation(f"no order explains the replies. {_describe(steps, furthest[0])}")
+
+
+def _ready(steps: list[Step], done: int) -> Iterator[Step]:
+    """The steps that may come next: no other that is left had ended before they began."""
+    horizon = math.inf
+    left = ~done & ((1 << len(steps)) - 1)
+    while left:
+        step = steps[(left & -left).bit_length() - 1]
+        if step.call.sent > horizon:
+            return
+        left ^= step.bit
+        horizon = min(horizon, step.call.deadline)
+        if not step.needs & ~done:
+            yield step
+
+
+def _moves(steps: list[Step], done: int, rows: Rows) -> list[tuple[int, Rows]]:
+    """The likeliest move comes last."""
+    moves = []
+    for step in sorted(_ready(steps, done), key=lambda step: -step.call.deadline):
+        new_rows, reply = execute(rows, step.call.words)
+        if step.call.in_doubt or reply == step.call.reply:
+            move = done | step.bit | step.shuts_out, new_rows
+            if not step.call.writes:
+                return [move]  # Placing a read that fits rules out no order.
+            moves.append(move)
+    return moves
+
+
+def _describe(steps: list[Step], done: int) -> str:
+    stuck = min((step for step in steps if not step.bit & done), key=lambda s: s.call.deadline)
+    near = [step for step in steps if step.call.sent <= stuck.call.received][-60:]
+    lines = (f"{'placed' if step.bit & done else 'left  '} {step.call}" for step in near)
+    return f"It got as far as\n{stuck.call}\namong\n" + "\n".join(lines)

@@ -1,0 +1,138 @@
+"""Faults that Weir promises to survive. Each starts on a healthy cluster and undoes itself."""
+
+import contextlib
+import shutil
+import signal
+import time
+from random import Random
+from typing import Callable, Iterator
+
+from cluster import Cluster, wait_until
+from traffic import Traffic
+from workloads import Chain, Groups
+
+
+class Faults:
+    def __init__(self, cluster: Cluster, traffic: Traffic, seed: int) -> None:
+        self._cluster = cluster
+        self._traffic = traffic
+        self._chance = Random(f"faults {seed}")
+
+    def schedule(self, ack: str) -> list[Callable[[], None]]:
+        """Every fault once, in the seed's order."""
+        faults = [self.kill_compute, self.kill_memory, self.kill_one_of_each, self.freeze_owner,
+                  self.stutter, self.freeze_quorum, self.empty_disk, self.old_disk, self.etcd_down,
+                  self.split_and_move, self.down_and_up]
+        if ack == "disk":
+            faults.append(self.kill_everything)
+        self._chance.shuffle(faults)
+        return faults
+
+    def kill_compute(self) -> None:
+        """The node is back at once, perhaps before anyone has missed it."""
+        name = self._owner()
+        self._cluster.kill(name)
+        self._cluster.start(name)
+
+    def kill_memory(self) -> None:
+        with self._dead(self._any("memory")):
+            self._traffic.wait_for_service()
+
+    def kill_one_of_each(self) -> None:
+        """A second memory node lags, so the newest writes survive in one copy only."""
+        owner = self._owner()
+        victim, laggard = self._chance.sample(self._names("memory"), 2)
+        with contextlib.ExitStack() as dead:
+            with self._frozen(laggard):
+                self._traffic.wait_for_service()
+                dead.enter_context(self._dead(owner, victim))
+            self._traffic.wait_for_service()
+
+    def freeze_owner(self) -> None:
+        """It is replaced, and wakes with requests in its sockets."""
+        name = self._owner()
+        with self._traffic.late_requests(name) as send, self._frozen(name):
+            self._traffic.wait_for_service()
+            send()
+
+    def stutter(self) -> None:
+        for _ in range(4):
+            with self._frozen(self._any("compute"), self._any("memory")):
+                time.sleep(self._chance.uniform(0.005, 0.2))
+            time.sleep(self._chance.uniform(0, 0.1))
+
+    def freeze_quorum(self) -> None:
+        """For long enough that writes under way get UNKNOWN."""
+        with self._frozen(*self._chance.sample(self._names("memory"), 2)):
+            time.sleep(6)
+
+    def empty_disk(self) -> None:
+        name = self._any("memory")
+        with self._dead(name):
+            shutil.rmtree(self._cluster.node(name)["data_dir"])
+
+    def old_disk(self) -> None:
+        """After SIGTERM, the old disk even bears the mark of a clean stop."""
+        name = self._any("memory")
+        disk, copy = self._cluster.node(name)["data_dir"], self._cluster.dir / "memory-copy"
+        self._cluster.kill(name, self._chance.choice([signal.SIGTERM, signal.SIGKILL]))
+        shutil.copytree(disk, copy)
+        self._cluster.start(name)
+        self._cluster.wait_healthy()
+        self._traffic.wait_for_service()
+        with self._dead(name):
+            shutil.rmtree(disk)
+            copy.rename(disk)
+
+    def etcd_down(self) -> None:
+        with self._dead("etcd-0"):
+            self._traffic.wait_for_service()
+            with self._frozen(self._any("memory")):
+                self._traffic.wait_for_service()
+
+    def split_and_move(self) -> None:
+        for _ in range(5):
+            key = self._chance.choice([*Groups.PREFIXES, *Chain.LINKS])
+            key += f"/{self._chance.randrange(30)}" if key in Chain.LINKS else "{00050}"
+            self._cluster.run("split", key)
+            self._cluster.run("move", key, self._any("compute"))
+
+    def down_and_up(self) -> None:
+        self._cluster.down()
+        self._cluster.up()
+
+    def kill_everything(self) -> None:
+        self._kill_at_once(*self._names(""))
+        self._cluster.up()
+
+    def _names(self, role: str) -> list[str]:
+        return [node["name"] for node in self._cluster.nodes(role)]
+
+    def _any(self, role: str) -> str:
+        return self._chance.choice(self._names(role))
+
+    def _owner(self) -> str:
+        """A compute node that owns one of the chain's ranges."""
+        link = self._chance.choice(Chain.LINKS).encode().hex()
+        return str(wait_until(lambda: next((entry["owner"] for entry in self._cluster.status()[
+            "ranges"] if entry["start_hex"] == link), None)))
+
+    def _kill_at_once(self, *names: str) -> None:
+        for number in (signal.SIGSTOP, signal.SIGKILL):
+            for name in names:
+                self._cluster.kill(name, number)
+
+    @contextlib.contextmanager
+    def _dead(self, *names: str) -> Iterator[None]:
+        self._kill_at_once(*names)
+        yield
+        for name in names:
+            self._cluster.start(name)
+
+    @contextlib.contextmanager
+    def _frozen(self, *names: str) -> Iterator[None]:
+        with contextlib.ExitStack() as thaw:
+            for name in names:
+                self._cluster.kill(name, signal.SIGSTOP)
+                thaw.callback(self._cluster.kill, name, signal.SIGCONT)
+            yield

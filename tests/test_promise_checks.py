@@ -1,0 +1,102 @@
+"""The checks behind test_promises.py accept legal histories and reject each kind of bad one."""
+
+import pytest
+
+from check_groups import check_groups
+from check_snapshots import check_snapshots
+from history import Call, Error, Violation, check_outcomes
+
+
+def parse_reply(text):
+    if text.startswith("["):
+        return tuple(map(parse_reply, text[1:-1].split()))
+    if text in ("BUSY", "UNKNOWN", "LOST", "ERR"):
+        return Error(text)
+    return None if text == "nil" else int(text) if text.isdigit() else text.encode()
+
+
+def parse(history):
+    """Calls are written `CONNECTION SENT-RECEIVED COMMAND > REPLY`, with semicolons between."""
+    calls = []
+    for line in history.split(";"):
+        request, reply = line.split(">")
+        connection, times, *words = request.split()
+        sent, received = map(float, times.split("-"))
+        calls.append(Call(int(connection), tuple(word.encode() for word in words), sent, received,
+                          parse_reply(reply.strip())))
+    return calls
+
+
+def assert_tells_apart(check, history, legal, illegal):
+    check(parse(history.replace("?", legal)))
+    with pytest.raises(Violation):
+        check(parse(history.replace("?", illegal)))
+
+
+# Each case is a history with a gap, a filling that is legal, and one that is not.
+ONE_WRITER = {
+    "lost write": ("1 0-1 SET k a > OK; 2 2-3 GET k > ?", "a", "nil"),
+    "stale read": ("1 0-1 SET k a > OK; 1 2-3 SET k b > OK; 2 ?-5 GET k > a", "2.5", "4"),
+    "read goes back": ("1 0-9 SET k a > OK; 2 1-2 GET k > a; 3 ?-4 GET k > nil", "1.5", "3"),
+    "read from the future": ("2 0-? GET k > a; 1 2-3 SET k a > OK", "4", "1"),
+    "invented value": ("1 0-1 SET k a > OK; 2 0-3 GET k > ?", "nil", "z"),
+    "BUSY lands": ("1 0-3 SET k a > ?; 2 1-2 GET k > a", "UNKNOWN", "BUSY"),
+    "UNKNOWN is undone": (
+        "1 0-1 SET k a > UNKNOWN; 2 2-3 GET k > nil; 2 4-5 GET k > a; 2 6-7 GET k > ?", "a", "nil"),
+    "UNKNOWN lands after a later write": (
+        "1 0-1 SET k a > UNKNOWN; 1 2-3 SET k b > ?; 2 4-5 GET k > a", "BUSY", "OK"),
+    "unanswered writes swap": (
+        "1 0-1 SET k a > LOST; 1 0-1 SET k b > LOST; 2 2-3 GET k > b; 2 4-5 GET k > ?", "b", "a"),
+    "pipelined writes swap": (
+        "1 0-1 SET k a > OK; 1 0-1 SET k b > OK; 2 2-3 GET k > ?", "b", "a"),
+    "scan misses a row": ("1 0-1 SET k a > OK; 2 2-3 RANGE k l > ?", "[k a]", "[]"),
+}
+
+GROUPS = {
+    "UNKNOWN lands twice": (
+        "1 0-1 SET k a > UNKNOWN; 2 2-3 SET k b GET > ?; 2 4-5 GET k > a", "nil", "a"),
+    "GET overtakes SET": ("1 0-1 SET k a > OK; ? 0-1 GET k > nil", "2", "1"),
+    "SET overtakes RANGE": ("1 0-1 RANGE k l > [k a]; ? 0-1 SET k a > OK", "2", "1"),
+    "two NX win": ("1 0-1 SET k a NX > OK; 2 0-1 SET k b NX > ?", "nil", "OK"),
+    "XX creates": ("1 0-1 SET k a XX > ?", "nil", "OK"),
+    "two IFEQ win": (
+        "1 0-1 SET k a > OK; 1 2-3 SET k b IFEQ a > OK; 2 2-3 SET k c IFEQ a > ?", "nil", "OK"),
+    "two DEL count": ("1 0-1 SET k a > OK; 1 2-3 DEL k > 1; 2 2-3 DEL k > ?", "0", "1"),
+    "deleted key returns": ("1 0-1 SET k a > OK; 1 2-3 DEL k > 1; 2 4-5 GET k > ?", "nil", "a"),
+    "torn MSET": (
+        "1 0-9 MSET {g}x a {g}y b > OK; 2 1-2 MGET {g}x {h}x {g}y > [a nil ?]", "b", "nil"),
+    "half an UNKNOWN MSET": (
+        "1 0-1 MSET {g}x a {g}y b > UNKNOWN; 2 2-3 GET {g}x > a; 2 4-5 GET {g}y > ?", "b", "nil"),
+}
+
+SNAPSHOTS = {
+    "effect without its cause": (
+        "1 1-2 SET j a > OK; 1 3-4 SET k b > OK; 2 0-9 MGET j k > ?", "[a nil]", "[nil b]"),
+    "two snapshots disagree": (
+        "1 0-9 SET j a > OK; 2 0-9 SET k b > OK; 3 0-9 MGET j k > [a nil];"
+        "4 0-9 RANGE a z > ?", "[j a k b]", "[k b]"),
+    "three partial snapshots disagree": (
+        "1 0-9 SET i a > OK; 2 0-9 SET j b > OK; 3 0-9 SET k c > OK; 4 0-9 MGET i j > [a nil];"
+        "5 0-9 MGET j k > [b nil]; 6 0-9 MGET k i > [c ?]", "a", "nil"),
+    "limit skips a row": (
+        "1 0-1 SET j a > OK; 1 0-1 SET k b > OK; 2 2-3 RANGE a z LIMIT 1 ? > [k b]", "REV", ""),
+    "rows out of order": (
+        "1 0-1 SET j a > OK; 1 0-1 SET k b > OK; 2 2-3 RANGE a z ? > [k b j a]", "REV", ""),
+    "row out of bounds": ("1 0-1 SET k a > OK; 2 2-3 RANGE a ? > [k a]", "l", "k"),
+    "row twice": ("1 0-1 SET k a > OK; 2 2-3 RANGE a z > [k a ?]", "", "k a"),
+}
+
+
+@pytest.mark.parametrize("case", ONE_WRITER | GROUPS)
+def test_groups(case):
+    assert_tells_apart(check_groups, *(ONE_WRITER | GROUPS)[case])
+
+
+@pytest.mark.parametrize("case", ONE_WRITER | SNAPSHOTS)
+def test_snapshots(case):
+    assert_tells_apart(check_snapshots, *(ONE_WRITER | SNAPSHOTS)[case])
+
+
+def test_outcomes():
+    assert_tells_apart(check_outcomes, "1 0-1 SET k a > ?", "UNKNOWN", "ERR")
+    assert_tells_apart(check_outcomes, "1 0-1 GET k > ?", "BUSY", "UNKNOWN")

@@ -1,0 +1,112 @@
+"""The commands that the recorded clients send. No value is ever sent twice."""
+
+import itertools
+from random import Random
+
+from history import Words
+
+_serials = itertools.count()
+
+
+def _new_value(chance: Random, max_size: int) -> bytes:
+    return (b"v%d" % next(_serials)).ljust(chance.randrange(max_size), b".")
+
+
+class Groups:
+    """All clients fight over a few groups of three keys, then move on to others.
+
+    Moving on keeps a lost write from being covered up by the next one.
+    """
+
+    PREFIXES = "abcdefgh"
+    OPEN_GROUPS = 5
+    BATCHES_PER_GROUP = 40
+
+    def __init__(self) -> None:
+        self._batches = 0
+        self._last_sent: dict[bytes, bytes] = {}
+
+    def batch(self, chance: Random) -> list[Words]:
+        self._batches += 1
+        size = chance.choice([1, 1, 3, 8])
+        if chance.random() < 0.3:
+            key = self._key(chance, self._group(chance))
+            return [chance.choice([(b"GET", key), (b"SET", key, self._value(chance, key))])
+                    for _ in range(size)]
+        groups = [self._group(chance) for _ in range(2)]
+        return [self._command(chance, chance.choice(groups)) for _ in range(size)]
+
+    def reads(self) -> list[Words]:
+        """Reads every group so far, oldest first."""
+        groups = map(self._name, range(self._first_open() + self.OPEN_GROUPS))
+        return [(b"RANGE", group, group + b"~") for group in groups]
+
+    def _first_open(self) -> int:
+        return self._batches // self.BATCHES_PER_GROUP
+
+    def _name(self, number: int) -> bytes:
+        return b"%c{%05d}" % (ord(self.PREFIXES[number % len(self.PREFIXES)]), number)
+
+    def _group(self, chance: Random) -> bytes:
+        return self._name(self._first_open() + chance.randrange(self.OPEN_GROUPS))
+
+    def _key(self, chance: Random, group: bytes) -> bytes:
+        return group + chance.choice([b"x", b"x", b"y", b"z"])
+
+    def _value(self, chance: Random, key: bytes) -> bytes:
+        value = self._last_sent[key] = _new_value(chance, 3000)
+        return value
+
+    def _command(self, chance: Random, group: bytes) -> Words:
+        key = self._key(chance, group)
+        several = [group + name for name in chance.sample([b"x", b"y", b"z"], chance.randint(2, 3))]
+        kind = chance.random()
+        if kind < 0.4:
+            condition = chance.choice(
+                [(), (), (b"NX",), (b"XX",), (b"IFEQ", self._last_sent.get(key, b"none"))])
+            report = chance.choice([(), (), (b"GET",)])
+            return (b"SET", key, self._value(chance, key), *condition, *report)
+        if kind < 0.5:
+            return (b"MSET", *(word for k in several for word in (k, self._value(chance, k))))
+        if kind < 0.6:
+            return (b"DEL", *chance.choice([[key], several]))
+        old = self._name(chance.randint(0, self._first_open()))
+        return chance.choice([
+            (b"GET", key),
+            (b"GET", self._key(chance, old)),
+            (b"MGET", *several),
+            (b"MGET", key, self._key(chance, self._group(chance)), self._key(chance, old)),
+            (b"RANGE", group, group + b"~", *chance.choice([(), (b"REV",), (b"LIMIT", b"2")]))])
+
+
+class Chain:
+    """Each writing connection has one key in every link. The links lie in different ranges."""
+
+    PREFIX = b"snapshot/"
+    LINKS = [f"snapshot/{link}" for link in range(5)]
+    SCAN: Words = (b"RANGE", PREFIX, PREFIX + b"~")
+
+    def __init__(self) -> None:
+        self._writers: list[int] = []
+
+    def write(self, chance: Random, connection: int) -> list[Words]:
+        if connection not in self._writers:
+            self._writers.append(connection)
+        keys = chance.choices(self._keys(connection), k=chance.choice([1, 1, 1, 4]))
+        return [(b"SET", key, _new_value(chance, 300)) for key in keys]
+
+    def read(self, chance: Random) -> list[Words]:
+        keys = [key for writer in self._writers[-4:] or [0] for key in self._keys(writer)]
+        chance.shuffle(keys)
+        start = chance.choice(self.LINKS).encode()
+        limit = b"%d" % chance.randint(1, 3 * len(self._writers) + 1)
+        return [chance.choice([
+            self.SCAN,
+            (*self.SCAN, b"LIMIT", limit, b"REV"),
+            (b"RANGE", start, self.SCAN[2], b"LIMIT", limit),
+            (b"MGET", *keys),
+            (b"MGET", *keys[:4]),
+            (b"GET", keys[0])])]
+
+    def _keys(self, connection: int) -> list[bytes]:
+        return [b"%b/%d" % (link.encode(), connection) for link in self.LINKS]
