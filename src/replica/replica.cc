@@ -119,6 +119,7 @@ void Replica::OnSplit(Contents child) {
 }
 
 std::optional<wire::Segment> Replica::Grant(size_t size_needed, size_t size_wanted, Task on_news) {
+  copies_.reset();  // Catching up is over, and this would keep its last block for ever.
   return inbox_.Grant(size_needed, size_wanted, std::move(on_news));
 }
 
