@@ -77,11 +77,7 @@ class Search {
   }
 
   absl::Status Run(const History& history) {
-    // Few unknown writes land unseen, and trying all subsets of them first would take for ever.
-    for (; std::exchange(wants_more_guesses_, false) && work_ <= kWorkMax; ++guesses_left_) {
-      visits_.clear();
-      if (Extend(State(key_count_, kNoValue))) return absl::OkStatus();
-    }
+    if (Deepen(/*hasty=*/true) || Deepen(/*hasty=*/false)) return absl::OkStatus();
     std::string message =
         fmt::format("{} the calls on {}; the longest order found cannot go on with any of:",
                     work_ > kWorkMax ? "gave up ordering" : "no order explains",
@@ -97,6 +93,40 @@ class Search {
  private:
   using Indexes = absl::InlinedVector<size_t, 8>;
   static constexpr size_t kHead = 0;
+
+  // Few unknown writes land unseen, and trying all subsets of them first would take for ever.
+  // A hasty search guesses only what a waiting call needs at once, so it may miss an order.
+  bool Deepen(bool hasty) {
+    hasty_ = hasty;
+    work_ = 0;
+    wants_more_guesses_ = true;
+    for (guesses_left_ = 0; std::exchange(wants_more_guesses_, false) && work_ <= kWorkMax;
+         ++guesses_left_) {
+      visits_.clear();
+      if (Extend(State(key_count_, kNoValue))) return true;
+    }
+    return false;
+  }
+
+  // Runs all the steps, and returns whether their outcomes are right.
+  bool Fits(const Part& part, State& state) const {
+    bool fits = true;
+    for (const Step& step : part.steps) {
+      ValueId& value = state[step.key - first_key_];
+      fits = fits && Explains(step, value);
+      if (step.writes() && Allows(step, value)) value = step.value;
+    }
+    return fits;
+  }
+
+  bool Helps(const Part& guess, const State& state) const {
+    return std::ranges::any_of(Candidates(), [&](size_t index) {
+      State without = state;
+      State with = state;
+      Fits(guess, with);
+      return parts_[index].done() && !Fits(parts_[index], without) && Fits(parts_[index], with);
+    });
+  }
 
   void Count(const Part& part, int change) {
     if (!part.done()) return;
@@ -179,6 +209,7 @@ class Search {
     if (parts_[index].done() || std::ranges::any_of(parts_[index].steps, seen)) {
       return Place(index, state);
     }
+    if (hasty_ && !Helps(parts_[index], state)) return false;
     if (guesses_left_ == 0) {
       wants_more_guesses_ = true;
       return false;
@@ -233,7 +264,8 @@ class Search {
   absl::flat_hash_set<ValueId> named_ = {kNoValue};
   // A guess is an unknown write that is placed although no call saw its values.
   size_t guesses_left_ = 0;
-  bool wants_more_guesses_ = true;
+  bool wants_more_guesses_ = false;
+  bool hasty_ = false;
   int fewest_left_ = 0;
   Indexes stuck_on_;
 };
