@@ -137,9 +137,28 @@ void CallServer::Handle(ReplyTo to, const wire::Advance& request, Replica& repli
       return server_.Fail(to, Code::kRetry, "the replica lacks the commit point");
     }
     // Only now, so that the splits just applied have made their children in quarantine too.
-    if (request.end_quarantine) replica.EndQuarantine();
+    if (request.end_quarantine) return Rejoin(to, request.ticket, replica);
   }
   server_.Reply(to, rpc::Done{});
+}
+
+// Once it votes, another replica may lose its disk. A crash must not make this one suspect again.
+void CallServer::Rejoin(ReplyTo to, const wire::Ticket& ticket, Replica& replica) {
+  const auto finish = [this, to, ticket, &replica](bool durable) {
+    if (!durable || !replica.Honours(ticket)) {
+      return server_.Fail(to, Code::kRevoked, "the ticket was revoked");
+    }
+    replica.EndQuarantine();
+    server_.Reply(to, rpc::Done{});
+  };
+  replica.ClearForgetful();
+  if (!node_.options.ack_disk) return finish(true);
+  node_.journal->WhenDurable([this, &replica, finish](bool durable) {
+    loop_.Post([&replica, finish, durable] {
+      const std::lock_guard lock(replica);
+      finish(durable);
+    });
+  });
 }
 
 std::optional<wire::Segment> CallServer::Grant(Replica& replica, size_t size_needed,

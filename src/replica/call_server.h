@@ -38,6 +38,7 @@ class CallServer {
   void Handle(rpc::ReplyTo to, const wire::FetchFile& request, Replica& replica);
 
   Replica* Find(RangeId range);
+  void Rejoin(rpc::ReplyTo to, const wire::Ticket& ticket, Replica& replica);
   std::optional<wire::Segment> Grant(Replica& replica, size_t size_needed, size_t size_wanted);
   // The position to read at; nothing if the request was refused.
   std::optional<Position> PrepareRead(rpc::ReplyTo to, const wire::ReadPoint& point,

@@ -130,9 +130,10 @@ void Replica::ReturnSegments() {
   copies_.reset();
 }
 
-void Replica::EndQuarantine() {
-  if (std::exchange(standing_, Standing::kVoter) != Standing::kVoter)
-    Journal(EntryKind::kRejoin, "");
+void Replica::ClearForgetful() {
+  if (standing_ == Standing::kVoter) return;
+  standing_ = Standing::kRestarted;
+  Journal(EntryKind::kRejoin, "");
 }
 
 absl::Status Replica::AddFetched(std::string_view records) {

@@ -37,7 +37,9 @@ class Replica {
   std::optional<wire::Segment> Grant(size_t size_needed, size_t size_wanted, Task on_news);
   void ReturnSegments();
   void SetHeldByAll(Position position) { held_by_all_ = position; }
-  void EndQuarantine();
+  // The two steps of leaving quarantine. The first goes into the journal.
+  void ClearForgetful();
+  void EndQuarantine() { standing_ = wire::Standing::kVoter; }
 
   // Adds a copy of a peer's records. ResourceExhausted if the pool has no room.
   absl::Status AddFetched(std::string_view records);
