@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from random import Random
 from typing import Callable, Iterator
 
@@ -22,7 +23,8 @@ class Faults:
         """Every fault once, in the seed's order."""
         faults = [self.kill_compute, self.kill_memory, self.kill_one_of_each, self.freeze_owner,
                   self.stutter, self.freeze_quorum, self.empty_disk, self.old_disk, self.etcd_down,
-                  self.split_and_move, self.down_and_up]
+                  self.split_and_move, self.kill_amid_moves, self.down_and_up,
+                  self.lose_disk_while_down]
         if ack == "disk":
             faults.append(self.kill_everything)
         self._chance.shuffle(faults)
@@ -68,7 +70,7 @@ class Faults:
 
     def empty_disk(self) -> None:
         name = self._any("memory")
-        with self._dead(name):
+        with self._dead(*self._perhaps_an_owner(), name):
             shutil.rmtree(self._cluster.node(name)["data_dir"])
 
     def old_disk(self) -> None:
@@ -80,7 +82,7 @@ class Faults:
         self._cluster.start(name)
         self._cluster.wait_healthy()
         self._traffic.wait_for_service()
-        with self._dead(name):
+        with self._dead(*self._perhaps_an_owner(), name):
             shutil.rmtree(disk)
             copy.rename(disk)
 
@@ -91,14 +93,28 @@ class Faults:
                 self._traffic.wait_for_service()
 
     def split_and_move(self) -> None:
-        for _ in range(5):
-            key = self._chance.choice([*Groups.PREFIXES, *Chain.LINKS])
-            key += f"/{self._chance.randrange(30)}" if key in Chain.LINKS else "{00050}"
-            self._cluster.run("split", key)
-            self._cluster.run("move", key, self._any("compute"))
+        for words in self._admin_commands():
+            self._cluster.run(*words)
+
+    def kill_amid_moves(self) -> None:
+        """The commands may fail."""
+        commands, victims = self._admin_commands(), (self._any("compute"), self._any("memory"))
+        with ThreadPoolExecutor(3) as pool:
+            runs = [pool.submit(self._cluster.run, *words, check=False) for words in commands]
+            runs[self._chance.randrange(len(runs) // 2)].result()
+            self._kill_at_once(*victims)
+            for name in victims:
+                self._cluster.start(name)
+            for run in runs:
+                run.result()
 
     def down_and_up(self) -> None:
         self._cluster.down()
+        self._cluster.up()
+
+    def lose_disk_while_down(self) -> None:
+        self._cluster.down()
+        shutil.rmtree(self._cluster.node(self._any("memory"))["data_dir"])
         self._cluster.up()
 
     def kill_everything(self) -> None:
@@ -113,9 +129,26 @@ class Faults:
 
     def _owner(self) -> str:
         """A compute node that owns one of the chain's ranges."""
-        link = self._chance.choice(Chain.LINKS).encode().hex()
-        return str(wait_until(lambda: next((entry["owner"] for entry in self._cluster.status()[
-            "ranges"] if entry["start_hex"] == link), None)))
+        start = self._chance.choice(Chain.LINKS).encode().hex()
+
+        def owner() -> str | None:
+            ranges = self._cluster.status()["ranges"]
+            return next((entry["owner"] for entry in ranges if entry["start_hex"] == start), None)
+
+        return str(wait_until(owner))
+
+    def _perhaps_an_owner(self) -> list[str]:
+        return self._chance.choice([[], [self._owner()]])
+
+    def _admin_commands(self) -> list[tuple[str, ...]]:
+        """Splits and moves of ranges that hold recorded keys."""
+        commands: list[tuple[str, ...]] = []
+        for _ in range(5):
+            number = self._chance.randrange(300)
+            key = self._chance.choice([f"{self._chance.choice(Groups.PREFIXES)}{{{number:05}}}",
+                                       f"{self._chance.choice(Chain.LINKS)}/{number}"])
+            commands += [("split", key), ("move", key, self._any("compute"))]
+        return commands
 
     def _kill_at_once(self, *names: str) -> None:
         for number in (signal.SIGSTOP, signal.SIGKILL):
