@@ -159,3 +159,19 @@ def test_the_largest_keys_values_and_transactions_survive_a_restart(cluster):
     cluster.down()
     cluster.up()
     assert everything(cluster.redis()) == model | group
+
+
+def test_the_largest_record_passes_through_the_smallest_pool(new_cluster):
+    new_cluster.up(pool_size="16MiB")
+    client = new_cluster.redis()
+    chance = random.Random(6)
+    # The log record holds both the new values and the answer, just under 8 MiB each.
+    old = {b"{big}%d" % i: chance.randbytes(MIB - 5) for i in range(8)}
+    new = {key: chance.randbytes(MIB - 512) for key in old}
+    pipelined(client, [("SET", *row) for row in old.items()])
+    pipe = client.pipeline()
+    for key, value in new.items():
+        pipe.set(key, value, get=True)
+    assert pipe.execute() == list(old.values())
+    pipelined(client, [("SET", b"after", b"yes")])
+    assert everything(client) == new | {b"after": b"yes"}

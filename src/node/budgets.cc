@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "base/check.h"
 #include "base/units.h"
+#include "wire/replica_calls.h"
 
 namespace weir::node {
 namespace {
@@ -54,7 +56,11 @@ absl::StatusOr<Budgets> PlanBudgets(const MemoryOptions& options) {
   WEIR_TRY(AtLeast("--journal-size", journal, kJournalSizeMin));
   WEIR_TRY(AtMostHalf("--journal-size", journal, "--disk-limit", disk));
 
-  return Budgets{{.budget = pool, .log_budget = log, .prefault = true, .poison = options.poison},
+  return Budgets{{.budget = pool,
+                  .log_budget = log,
+                  .log_overdraft_max = std::bit_ceil(wire::kRecordSizeMax),
+                  .prefault = true,
+                  .poison = options.poison},
                  {.ack_disk = options.node.ack_disk,
                   .memtable_size = memtable,
                   .journal_size = journal,

@@ -23,13 +23,14 @@ class BudgetedArena final : public Arena {
   explicit BudgetedArena(const Options& options) : poison_(options.poison) {
     WEIR_CHECK(options.log_budget <= options.budget);
     AccountOf(Use::kLog).budget = options.log_budget;
+    AccountOf(Use::kLog).overdraft_max = options.log_overdraft_max;
     AccountOf(Use::kFiles).budget = options.budget - options.log_budget;
     if (options.prefault) warm_ = std::make_unique<WarmMemory>(options.budget);
   }
 
   Block Allocate(size_t size, Use use) override {
     Account& account = AccountOf(use);
-    if (size > account.budget) return nullptr;
+    if (size > std::max(account.budget, account.overdraft_max)) return nullptr;
     size = std::bit_ceil(std::max(size, io::kSectorSize));
     if (!account.Charge(size)) return nullptr;
     const std::span<char> bytes = Obtain(size);
@@ -47,12 +48,14 @@ class BudgetedArena final : public Arena {
  private:
   struct Account {
     size_t budget = 0;
+    size_t overdraft_max = 0;
     std::atomic<size_t> used = 0;
 
     bool Charge(size_t size) {
+      const size_t room_needed = size <= overdraft_max ? std::min(size, budget / 4) : size;
       size_t before = used;
       do {
-        if (size > budget - before) return false;
+        if (before + room_needed > budget) return false;
       } while (!used.compare_exchange_weak(before, before + size));
       return true;
     }

@@ -20,6 +20,9 @@ class Arena {
     size_t budget = 256 * kMiB;
     // Of that, what logs may take. Files get the rest.
     size_t log_budget = 128 * kMiB;
+    // A log block of up to this size needs only a quarter of that budget free, and overdraws it.
+    // Flushes free no more than that, so a larger record would otherwise wait for ever.
+    size_t log_overdraft_max = 0;
     // Keeps a thread that faults pages in ahead of need. The simulator does without.
     bool prefault = false;
     // Overwrites freed blocks, so that a stale reader gets a wrong answer that tests can see.

@@ -12,7 +12,6 @@ constexpr size_t kPageSize = kMiB;
 // A page that is read on the loop holds up the lookups behind it.
 constexpr size_t kQuickPageSize = 128 * kKiB;
 constexpr size_t kFetchSize = 256 * kKiB;
-constexpr size_t kRecordSizeMax = 16 * kMiB;
 constexpr size_t kDiskReadCountMax = 8192;
 
 Counter lookups("weir_replica_lookups_total", "Lookups answered by replicas");
@@ -167,7 +166,7 @@ std::optional<wire::Segment> CallServer::Grant(Replica& replica, size_t size_nee
 }
 
 void CallServer::Handle(ReplyTo to, const wire::Grant& request, Replica& replica) {
-  if (request.size_needed > kRecordSizeMax) return server_.Fail(to, Code::kTooLarge);
+  if (request.size_needed > wire::kRecordSizeMax) return server_.Fail(to, Code::kTooLarge);
   replica.SetHeldByAll(request.held_by_all);
   const std::optional<wire::Segment> segment =
       Grant(replica, request.size_needed, request.size_wanted);

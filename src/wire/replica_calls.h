@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "log/history.h"
+#include "weir/types.h"
 #include "wire/inventory_calls.h"
 
 namespace weir::wire {
@@ -26,6 +27,8 @@ struct Segment {
 };
 
 inline constexpr size_t kSegmentSizeMin = 16 * kKiB;
+// The largest transaction with the largest answer, after other writes.
+inline constexpr size_t kRecordSizeMax = 2 * kTransactionSizeMax + kMiB;
 
 // Revokes all earlier tickets and segments of the range, unless the replica has promised a higher
 // epoch. Under --ack disk the promise is durable before the reply.
