@@ -176,13 +176,14 @@ void Follower::OnCompletion(const pool::Completion& completion) {
 
 void Follower::RequestSegments() {
   Segments& segments = link_.segments;
-  if (segments.count() + link_.grants_pending >= segments.count_wanted()) {
+  const size_t size_needed = log_.window().At(link_.sent).size();
+  const size_t count_wanted = size_needed > wire::kLargeRecordSize ? 1 : segments.count_wanted();
+  if (segments.count() + link_.grants_pending >= count_wanted) {
     if (link_.grants_pending == 0) link_.starved = false;
     return;
   }
   if (lane_.loop.now() < link_.next_grant) return pump_timer_.NoLaterThan(link_.next_grant);
-  const wire::Grant grant{link_.ticket, log_.window().At(link_.sent).size(), segments.size_wanted(),
-                          log_.held_by_all()};
+  const wire::Grant grant{link_.ticket, size_needed, segments.size_wanted(), log_.held_by_all()};
   const auto on_granted = [this](const rpc::Result<wire::Segment>& result) {
     --link_.grants_pending;
     if (result.ok()) {
@@ -195,8 +196,7 @@ void Follower::RequestSegments() {
     link_.starved = !result.ok();
     log_.OnFollowerProgress();
   };
-  for (; segments.count() + link_.grants_pending < segments.count_wanted();
-       ++link_.grants_pending) {
+  for (; segments.count() + link_.grants_pending < count_wanted; ++link_.grants_pending) {
     peer_.calls().Call(grant, link_lifetime_.Guard(on_granted));
   }
 }

@@ -22,6 +22,7 @@ std::optional<wire::Segment> Inbox::Grant(size_t size_needed, size_t size_wanted
   size_t size = std::min({size_wanted, std::bit_floor(node_.options.memtable_size / 4),
                           node_.environment.arena.budget(pool::Arena::Use::kLog) / 256});
   if (node_.log_pressure() > kThriftyPressure) size /= 8;
+  const bool for_one_record = size_needed > std::max(size, wire::kLargeRecordSize);
   size = std::max({size, size_needed, wire::kSegmentSizeMin});
 
   auto region = std::make_shared<pool::Region>();
@@ -41,8 +42,9 @@ std::optional<wire::Segment> Inbox::Grant(size_t size_needed, size_t size_wanted
     if (!has_news_.exchange(true)) on_news();
     node_.journal->Append({range_, static_cast<uint8_t>(EntryKind::kRecords), bytes}, block);
   };
-  const wire::Segment segment{node_.regions->Register(region), region->block->size()};
-  segments_.push_back({segment.handle, std::move(region)});
+  const wire::Segment segment{node_.regions->Register(region),
+                              for_one_record ? size_needed : region->block->size()};
+  segments_.push_back({segment.handle, segment.size, std::move(region)});
   return segment;
 }
 
@@ -57,7 +59,7 @@ void Inbox::Drain(absl::FunctionRef<void(std::string_view, const pool::Block&)> 
     const size_t filled = region.filled;
     if (filled > drained_) take({region.block->data() + drained_, filled - drained_}, region.block);
     drained_ = filled;
-    if (!moved_on) return;
+    if (!moved_on && filled < segments_.front().size) return;
     node_.regions->Revoke(segments_.front().handle);
     segments_.pop_front();
     drained_ = 0;

@@ -32,6 +32,7 @@ class Inbox {
  private:
   struct Granted {
     pool::Handle handle;
+    size_t size;  // As the owner was told. Once that is full, only the log keeps the block.
     std::shared_ptr<pool::Region> region;
   };
 

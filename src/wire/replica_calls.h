@@ -27,6 +27,8 @@ struct Segment {
 };
 
 inline constexpr size_t kSegmentSizeMin = 16 * kKiB;
+// A record above this size that fits no ordinary segment gets one of its own, and no spares.
+inline constexpr size_t kLargeRecordSize = 128 * kKiB;
 // The largest transaction with the largest answer, after other writes.
 inline constexpr size_t kRecordSizeMax = 2 * kTransactionSizeMax + kMiB;
 
