@@ -1,10 +1,13 @@
 """What the store keeps, and where, on real clusters."""
 
+import contextlib
 import random
 import shutil
+import subprocess
 import time
 
 import pytest
+import redis
 
 from cluster import WEIR, wait_until
 
@@ -175,3 +178,25 @@ def test_the_largest_record_passes_through_the_smallest_pool(new_cluster):
     assert pipe.execute() == list(old.values())
     pipelined(client, [("SET", b"after", b"yes")])
     assert everything(client) == new | {b"after": b"yes"}
+
+
+def test_a_split_on_full_disks_leaves_every_key_readable(new_cluster):
+    new_cluster.up(disk_limit="16MiB", compute=1, compute_lanes=1)
+    client = new_cluster.redis()
+    chance = random.Random(7)
+    new_cluster.run("split", "l")
+    client.set("z", "upper")
+
+    def fill():
+        with contextlib.suppress(redis.ResponseError):
+            client.set(b"k" + chance.randbytes(8), chance.randbytes(MIB))
+        nodes = new_cluster.status()["nodes"]
+        return sum(node.get("disk_bytes_used", 0) > 16 * MIB for node in nodes) >= 2
+
+    wait_until(fill)
+    # It is logged but fits no segment, and so stays in the way of any later record.
+    with contextlib.suppress(redis.ResponseError):
+        client.set("y", bytes(MIB))
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        subprocess.run([WEIR, "split", "m", "--dir", new_cluster.dir], timeout=2)
+    assert client.get("z") == b"upper"

@@ -131,6 +131,10 @@ bool Replicator::admitting() const {
   const Position uncommitted = window_.end() - commit_;
   if (uncommitted >= lane_.options.uncommitted_bytes_max) return false;
   if (uncommitted > 0 && lane_.loop.now() - uncommitted_since_ > kUnresponsiveAfter) return false;
+  return quorum_keeps_up();
+}
+
+bool Replicator::quorum_keeps_up() const {
   const size_t willing = std::ranges::count_if(followers_, [](const Follower& follower) {
     return follower.counts() && follower.keeps_up();
   });

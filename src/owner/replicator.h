@@ -71,6 +71,8 @@ class Replicator {
 
   // Whether a quorum is responsive and has room for more.
   bool admitting() const;
+  // Whether a quorum has segments for more, however much is on its way.
+  bool quorum_keeps_up() const;
   // The start record has committed.
   bool serving() const { return commit_ >= first_commit_; }
   Epoch epoch() const { return state_.history.epoch(); }

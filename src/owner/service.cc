@@ -137,6 +137,10 @@ class Dispatcher final : public Service, Claim::Host {
     Tenure* parent = Locate(to, request, {key});
     if (parent == nullptr) return;
     if (key == parent->log().range().bounds.start) return lane_.server.Reply(to, parent->route());
+    // The upper keys cannot even be read from now until the split record commits.
+    if (!parent->log().quorum_keeps_up()) {
+      return lane_.server.Fail(to, Code::kBusy, "the range's replicas are full or away");
+    }
     const wire::Take child{parent->Split(key), parent->log().epoch()};
     ClaimFor(child).AwaitSplit(to);
     parent->log().AfterCommit([this, id = child.range.id](bool committed) {
