@@ -200,3 +200,15 @@ def test_a_split_on_full_disks_leaves_every_key_readable(new_cluster):
     with contextlib.suppress(subprocess.TimeoutExpired):
         subprocess.run([WEIR, "split", "m", "--dir", new_cluster.dir], timeout=2)
     assert client.get("z") == b"upper"
+
+
+def test_large_answers_to_idle_clients_do_not_shut_out_other_writes(cluster):
+    keys = [b"{big}%d" % i for i in range(7)]
+    pipelined(cluster.redis(), [("SET", key, bytes(MIB)) for key in keys])
+    # Connections go to a node's lanes in turn, and each lane is one client to the owner.
+    for node in (0, 1):
+        pipe = cluster.redis(node).pipeline()
+        for key in keys:
+            pipe.get(key)
+        assert pipe.set("{big}", "x").execute() == [bytes(MIB)] * 7 + [True]
+    assert cluster.redis().set("a", "b")

@@ -12,7 +12,9 @@ constexpr Duration kAdmissionPatience = 20ms;
 constexpr size_t kWaitingBytesMax = 32 * kMiB;
 constexpr size_t kTurnKeyCountWanted = 64;
 // A fence's reply carries the retry table, and must fit one frame even with one more transaction.
-constexpr size_t kRetryBytesMax = 12 * kMiB;
+// Writes that return values stop sooner, so that their answers cannot shut the others out.
+constexpr size_t kRetryBytesMax = 24 * kMiB;
+constexpr size_t kRetryBytesMaxForValues = 12 * kMiB;
 constexpr Duration kHorizonPeriod = 10s;
 constexpr Duration kHorizonDistance = 30s;
 
@@ -26,6 +28,17 @@ void Refuse(rpc::Server& server, rpc::ReplyTo to, std::string_view why) {
 }
 
 size_t CostOf(const wire::Write& request) { return 256 + request.operations.size(); }
+
+bool HasRoomToRemember(const log::RetryTable& retries, const wire::Write& request,
+                       std::span<const Operation> operations) {
+  if (retries.bytes() <= kRetryBytesMaxForValues) return true;
+  const bool returns_values =
+      std::ranges::count(operations, Operation::Report::kValue, &Operation::report) > 0;
+  const size_t bytes_max = returns_values ? kRetryBytesMaxForValues : kRetryBytesMax;
+  return retries.bytes() <= bytes_max ||
+         retries.BytesWithFloor(request.client, request.number - request.floor_distance) <=
+             bytes_max;
+}
 
 }  // namespace
 
@@ -94,20 +107,19 @@ bool Writes::AnswerIfLogged(rpc::ReplyTo to, const wire::Write& request) {
   return true;
 }
 
-bool Writes::RefuseIfOutOfPlace(rpc::ReplyTo to, const wire::Write& request, std::string_view key) {
+bool Writes::RefuseIfOutOfPlace(rpc::ReplyTo to, const wire::Write& request,
+                                std::span<const Operation> operations) {
   const log::RetryTable& retries = log_.retries();
   const bool follows_awaited =
       request.after_distance != 0 && request.after_distance <= request.floor_distance;
-  if (!log_.range().bounds.Contains(key)) {
+  if (!log_.range().bounds.Contains(operations.front().key)) {
     lane_.server.Fail(to, Code::kRetry, "the range was split");
   } else if (const uint64_t floor = retries.FloorOf(request.client); request.number < floor) {
     lane_.server.Fail(to, Code::kStaleNumber, Encoded(Fixed64(floor)));
   } else if (follows_awaited &&
              retries.Find(request.client, request.number - request.after_distance) == nullptr) {
     lane_.server.Fail(to, Code::kOutOfOrder);
-  } else if (retries.bytes() > kRetryBytesMax &&
-             retries.BytesWithFloor(request.client, request.number - request.floor_distance) >
-                 kRetryBytesMax) {
+  } else if (!HasRoomToRemember(retries, request, operations)) {
     Refuse(lane_.server, to, "the range remembers too many unacknowledged writes");
   } else {
     return false;
@@ -121,7 +133,7 @@ void Writes::Admit(rpc::ReplyTo to, const wire::Write& request,
   const std::string_view key = operations.front().key;
   auto group = groups_.empty() ? groups_.end() : groups_.find(GroupOf(key));
   if (group == groups_.end() && std::ranges::all_of(operations, wire::IsBlind)) {
-    if (RefuseIfOutOfPlace(to, request, key)) return;
+    if (RefuseIfOutOfPlace(to, request, operations)) return;
     mutations_.clear();
     for (const Operation& step : operations) mutations_.push_back(MutationOf(step));
     return Log(to, request, mutations_, "");
@@ -197,7 +209,7 @@ void Writes::FinishTurn(Groups::iterator group) {
     if (AnswerIfLogged(write.to, write.request)) continue;
     if (turn.failure != Code::kOk) {
       lane_.server.Fail(write.to, turn.failure, "the keys could not be read");
-    } else if (!RefuseIfOutOfPlace(write.to, write.request, write.operations.front().key)) {
+    } else if (!RefuseIfOutOfPlace(write.to, write.request, write.operations)) {
       Decide(write, turn.values);
     }
   }

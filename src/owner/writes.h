@@ -54,7 +54,8 @@ class Writes {
   using Groups = std::map<std::string, Group, std::less<>>;
 
   bool AnswerIfLogged(rpc::ReplyTo to, const wire::Write& request);
-  bool RefuseIfOutOfPlace(rpc::ReplyTo to, const wire::Write& request, std::string_view key);
+  bool RefuseIfOutOfPlace(rpc::ReplyTo to, const wire::Write& request,
+                          std::span<const Operation> operations);
   void Admit(rpc::ReplyTo to, const wire::Write& request, std::span<const Operation> operations);
   void Log(rpc::ReplyTo to, const wire::Write& request, std::span<const log::Mutation> mutations,
            std::string_view outcomes);
