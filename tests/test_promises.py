@@ -60,10 +60,10 @@ def wait_for_background_work(cluster, ranges_by_hand):
 
 def report(spans, calls):
     for name, began, ended in spans:
-        sent = [call for call in calls if began <= call.sent < ended]
-        wait = max((call.received - call.sent for call in sent if call.outcome != "LOST"))
-        outcomes = dict(Counter(call.outcome for call in sent))
-        print(f"{began:.3f} {name:17} {ended - began:5.1f} s, longest wait {wait:.3f} s {outcomes}")
+        answered = [call for call in calls if began <= call.received < ended]
+        wait = max(call.received - call.sent for call in answered)
+        outcomes = dict(Counter(call.outcome for call in answered))
+        print(f"{began:.3f} {name:20} {ended - began:5.1f} s, longest wait {wait:.3f} s {outcomes}")
 
 
 @pytest.mark.parametrize("ack", ["disk", "memory"])
@@ -74,18 +74,19 @@ def test_promises_hold_through_faults(new_cluster, seed, ack):
     ranges_by_hand = len(cluster.status()["ranges"])
     traffic = Traffic(cluster, seed)
     try:
-        with background_load(cluster), traffic.running():
-            wait_for_background_work(cluster, ranges_by_hand)
-            for fault in Faults(cluster, traffic, seed).schedule(ack):
-                began = time.monotonic()
-                fault()
-                cluster.wait_healthy()
-                traffic.wait_for_service()
-                spans.append((fault.__name__, began, time.monotonic()))
-        traffic.read_everything()
-        check_outcomes(traffic.group_calls + traffic.chain_calls)
-        check_groups(traffic.group_calls)
-        check_snapshots(traffic.chain_calls)
+        with background_load(cluster):
+            with traffic.running():
+                wait_for_background_work(cluster, ranges_by_hand)
+                for fault in Faults(cluster, traffic, seed).schedule(ack):
+                    began = time.monotonic()
+                    fault()
+                    cluster.wait_healthy()
+                    traffic.wait_for_service()
+                    spans.append((fault.__name__, began, time.monotonic()))
+            traffic.read_everything()
+            check_outcomes(traffic.group_calls + traffic.chain_calls)
+            check_groups(traffic.group_calls)
+            check_snapshots(traffic.chain_calls)
     except Exception:
         with open(cluster.dir / "history.txt", "w") as file:
             file.writelines(f"{call}\n" for call in traffic.group_calls + traffic.chain_calls)

@@ -5,7 +5,7 @@ import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from random import Random
 from threading import Event
-from typing import Callable, Iterator
+from typing import Callable, ContextManager, Iterator
 
 from cluster import Cluster, wait_until
 from history import Call, Words
@@ -58,12 +58,16 @@ class Traffic:
 
         wait_until(served, PATIENCE_S)
 
+    def connect(self, name: str) -> ContextManager[Connection]:
+        """One more client of the groups."""
+        return contextlib.closing(Connection(self._addresses[name], self.group_calls))
+
     @contextlib.contextmanager
     def late_requests(self, name: str) -> Iterator[Callable[[], None]]:
         """Connects to a node, and yields a function that sends it requests without waiting.
 
-        The usual clients of a frozen node are stuck in calls from before it was replaced, which an
-        old value would answer rightly. These requests are newer than its successor's writes.
+        In a stall the usual clients are stuck in calls from its start, which an old value would
+        answer rightly. These requests can be newer than, say, a successor's writes.
         """
         address = self._addresses[name]
         histories = [self.group_calls, self.group_calls, self.chain_calls]
@@ -74,7 +78,7 @@ class Traffic:
 
             def send() -> None:
                 reader.send(self._groups.reads()[-16:])
-                writer.send(w for _ in range(5) for w in self._groups.batch(self._chance))
+                writer.send(w for _ in range(10) for w in self._groups.batch(self._chance))
                 scanner.send(w for _ in range(10) for w in self._chain.read(self._chance))
 
             yield send

@@ -92,14 +92,21 @@ class Chain:
     def write(self, chance: Random, connection: int) -> list[Words]:
         if connection not in self._writers:
             self._writers.append(connection)
-        keys = chance.choices(self._keys(connection), k=chance.choice([1, 1, 1, 4]))
-        return [(b"SET", key, _new_value(chance, 300)) for key in keys]
+        keys = chance.choices(self._keys(connection), k=chance.choice([1, 1, 4, 30]))
+        writes: list[Words] = [(b"SET", key, _new_value(chance, 300)) for key in keys]
+        if chance.random() < 0.3:
+            return writes
+        # A scan after each write makes the node itself pace them, far faster than Python could.
+        return [words for write in writes
+                for words in (write, (b"RANGE", write[1], write[1] + b"\0"))]
 
     def read(self, chance: Random) -> list[Words]:
-        keys = [key for writer in self._writers[-4:] or [0] for key in self._keys(writer)]
+        keys = [key for writer in self._writers[-3:] or [0] for key in self._keys(writer)]
         chance.shuffle(keys)
         start = chance.choice(self.LINKS).encode()
         limit = b"%d" % chance.randint(1, 3 * len(self._writers) + 1)
+        if chance.random() < 0.3:
+            return [(b"MGET", *keys)] * 10
         return [chance.choice([
             self.SCAN,
             (*self.SCAN, b"LIMIT", limit, b"REV"),
