@@ -52,7 +52,7 @@ absl::StatusOr<Budgets> PlanBudgets(const MemoryOptions& options) {
   // Twice the logs' memory, so that memory and not the journal usually decides when to flush.
   const uint64_t journal = options.journal_size != 0
                                ? options.journal_size
-                               : std::min(std::clamp(2 * log, 64 * kMiB, kGiB), disk / 4);
+                               : std::min(std::clamp(2 * log, 64 * kMiB, 4 * kGiB), disk / 4);
   WEIR_TRY(AtLeast("--journal-size", journal, kJournalSizeMin));
   WEIR_TRY(AtMostHalf("--journal-size", journal, "--disk-limit", disk));
 
