@@ -22,7 +22,9 @@ Counter read_bytes("weir_disk_read_bytes_total", "Bytes read from the device.");
 Counter written_bytes("weir_disk_written_bytes_total", "Bytes written to the device.");
 
 absl::Status Failure(std::string_view action, const fs::path& path, int error = errno) {
-  return absl::ErrnoToStatus(error, fmt::format("cannot {} {}", action, path.native()));
+  // Not absl::ErrnoToStatus(), whose table of messages ThreadSanitizer takes for a race.
+  return {absl::ErrnoToStatusCode(error), fmt::format("cannot {} {}: {}", action, path.native(),
+                                                      std::generic_category().message(error))};
 }
 
 // A file or a folder.
