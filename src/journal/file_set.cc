@@ -63,6 +63,11 @@ void FileSet::Trim(Offset offset) {
   TendSoon(std::move(lock));
 }
 
+Offset FileSet::trimmed() {
+  const Lock lock(mutex_);
+  return trimmed_;
+}
+
 void FileSet::TendSoon(Lock lock) {
   if (tending_ || !failure_.ok() || !(wants_spare_ || CanRetire())) return;
   tending_ = true;

@@ -33,6 +33,7 @@ class FileSet {
   absl::Status Committed(Offset end);
 
   void Trim(Offset offset);
+  Offset trimmed();
   uint64_t bytes() const { return bytes_; }
 
  private:

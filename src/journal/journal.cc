@@ -26,7 +26,7 @@ class GroupJournal final : public Journal {
       : executor_(writer),
         end_(std::max(recovered.end(), options.offset_min)),
         files_(disk, background, options, recovered),
-        writer_(files_, recovered.end(), end_) {}
+        writer_(files_, recovered.end(), end_, options.skip_trimmed) {}
 
   void Append(const Entry& entry, std::shared_ptr<const void> owner) override {
     WEIR_CHECK(entry.bytes.size() <= kEntrySizeMax);

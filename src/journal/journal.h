@@ -29,6 +29,9 @@ class Journal {
     Offset offset_min = 0;
     // Trimmed files kept for reuse, which makes commits cheaper than on new space.
     size_t spare_count_max = 4;
+    // Never writes entries that are trimmed before their turn, which leaves gaps in the replay. For
+    // a journal that nobody waits for, and that can therefore fall behind the flushes.
+    bool skip_trimmed = false;
   };
 
   // Replays what survived, oldest first. Entries that were durable survive unless the disk damaged

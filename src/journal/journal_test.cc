@@ -131,6 +131,17 @@ TEST(Journal, AnIdleOneTakesLittleDisk) {
   EXPECT_EQ(life.journal->disk_bytes(), disk.used_bytes());
 }
 
+TEST(Journal, EntriesTrimmedBeforeTheirTurnAreNeverWritten) {
+  io::MemoryDisk disk;
+  Life life(disk, {.file_size = 64 * kKiB, .skip_trimmed = true});
+  const Logged first = life.Commit(1, 100).front();
+  for (int i = 0; i < 10; ++i) life.Append(1000);
+  life.journal->Trim(life.journal->end());
+  const Logged last = life.Append(200);
+  life.Settle();
+  EXPECT_TRUE(Survivors(disk) == std::vector({first, last}));
+}
+
 TEST(Journal, TrimmedFilesAreRecycledAndTheirOldFramesStayDead) {
   io::MemoryDisk disk;
   Life life(disk);

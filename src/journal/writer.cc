@@ -17,13 +17,15 @@ constexpr size_t kFrameSizeGoal = kMiB;
 
 Counter commits("weir_journal_commits_total", "Group commits of the journal.");
 Counter entry_bytes("weir_journal_entry_bytes_total", "Bytes of entries put in the journal.");
+Counter skipped_bytes("weir_journal_skipped_bytes_total",
+                      "Bytes of entries that flushes saved before the journal reached them.");
 Counter written_bytes("weir_journal_written_bytes_total",
                       "Bytes written to the journal's files, padding included.");
 
 }  // namespace
 
-absl::Status FrameWriter::Commit(std::span<const QueuedEntry> entries) {
-  while (!entries.empty()) {
+absl::Status FrameWriter::Commit(std::span<QueuedEntry> entries) {
+  for (SkipTrimmed(entries); !entries.empty(); SkipTrimmed(entries)) {
     const bool fits = position_ + FrameSize(SpanOf(entries.front().entry)) <= current_.size;
     if (!fits) WEIR_TRY(NextFile());
     WEIR_TRY(WriteFrame(entries));
@@ -33,7 +35,16 @@ absl::Status FrameWriter::Commit(std::span<const QueuedEntry> entries) {
   return files_.Committed(stored_end_);
 }
 
-absl::Status FrameWriter::WriteFrame(std::span<const QueuedEntry>& entries) {
+void FrameWriter::SkipTrimmed(std::span<QueuedEntry>& entries) {
+  const Offset trimmed = skip_trimmed_ ? files_.trimmed() : 0;
+  for (; !entries.empty() && next_ < trimmed; entries = entries.subspan(1)) {
+    skipped_bytes.Add(SpanOf(entries.front().entry));
+    next_ += SpanOf(entries.front().entry);
+    entries.front().owner.reset();
+  }
+}
+
+absl::Status FrameWriter::WriteFrame(std::span<QueuedEntry>& entries) {
   const size_t room = std::min(current_.size - position_, kFrameSizeGoal);
   size_t span = SpanOf(entries.front().entry);
   size_t count = 1;
@@ -45,7 +56,10 @@ absl::Status FrameWriter::WriteFrame(std::span<const QueuedEntry>& entries) {
 
   char* const start = buffer_.data() + sizeof(FrameHeader);
   char* end = start;
-  for (const QueuedEntry& queued : entries.first(count)) end = PutEntry(end, queued.entry);
+  for (QueuedEntry& queued : entries.first(count)) {
+    end = PutEntry(end, queued.entry);
+    queued.owner.reset();
+  }
   entries = entries.subspan(count);
   const size_t size = FrameSize(end - start);
   std::fill(end, buffer_.data() + size, 0);

@@ -17,19 +17,21 @@ struct QueuedEntry {
 class FrameWriter {
  public:
   // The stored entries end at `stored_end`, and the next one has the offset `next`.
-  FrameWriter(FileSet& files, Offset stored_end, Offset next)
-      : files_(files), stored_end_(stored_end), next_(next) {}
+  FrameWriter(FileSet& files, Offset stored_end, Offset next, bool skip_trimmed)
+      : files_(files), skip_trimmed_(skip_trimmed), stored_end_(stored_end), next_(next) {}
 
-  // Makes the entries durable.
-  absl::Status Commit(std::span<const QueuedEntry> entries);
+  // Makes the entries durable, and lets go of each one's memory as it passes.
+  absl::Status Commit(std::span<QueuedEntry> entries);
 
  private:
   // Writes as many as suit one frame in this file, and drops them from `entries`.
-  absl::Status WriteFrame(std::span<const QueuedEntry>& entries);
+  absl::Status WriteFrame(std::span<QueuedEntry>& entries);
+  void SkipTrimmed(std::span<QueuedEntry>& entries);
   absl::Status NextFile();
   absl::Status Sync();
 
   FileSet& files_;
+  const bool skip_trimmed_;
   Offset stored_end_;
   Offset next_;
   SpareFile current_;

@@ -58,12 +58,12 @@ absl::Status Recover(Node& node) {
       std::clamp(std::bit_floor(node.options.journal_size / 16), 64 * kKiB, 64 * kMiB);
   // The journal shrinks in bursts, as many replicas flush together, and then grows back.
   const size_t spare_count_max = node.options.journal_size / file_size / 2;
-  auto journal =
-      journal::Journal::Open(environment.journal, environment.journal_writer, environment.flushers,
-                             {file_size, *offset_min, spare_count_max},
-                             [&](journal::Offset offset, const journal::Entry& entry) {
-                               node.Obtain(entry.range).Replay(offset, entry);
-                             });
+  auto journal = journal::Journal::Open(
+      environment.journal, environment.journal_writer, environment.flushers,
+      {file_size, *offset_min, spare_count_max, /*skip_trimmed=*/!node.options.ack_disk},
+      [&](journal::Offset offset, const journal::Entry& entry) {
+        node.Obtain(entry.range).Replay(offset, entry);
+      });
   WEIR_TRY(journal.status());
   node.journal = std::move(*journal);
 
