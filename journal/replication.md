@@ -1,0 +1,49 @@
+# Replication: where the build departs from the first design
+
+None of these was decided by a measurement. Each is checked by the Spin models and the simulator; see
+[simulator.md](simulator.md) for the bugs that those found, most of them in the rules below.
+
+## The epoch is compared inside the fence
+
+The plan was a compare-and-swap on an epoch word, followed in the same batch by the `fence` call. Verbs
+and calls use separate connections and threads, so "the same batch" orders nothing, and the node's own
+CPU would share a word with remote atomics, which real RDMA does not make safe. The fence now compares
+and stores the epoch itself. The CAS verb exists and is tested, but the protocol does not use it yet.
+
+## Owners never handle old records
+
+A successor could read the tails that it adopts and write them to the laggard. Instead the fence returns
+only a list of (epoch, start position); the owner computes the common prefix, and the laggard cuts and
+pulls from a peer. That is one path for take-over, restart, an old disk and an empty one. It costs a
+take-over one more round trip between memory nodes when the tails differ.
+
+## A split's upper part is taken over
+
+The children could simply continue under the parent's epoch. Running the ordinary take-over on the upper
+part instead adds about four round trips and two journal commits, during which its requests are parked,
+and removes a second way to become an owner. The lower part keeps the id and the log, and never pauses.
+
+The hard part was durability, not ownership. Until the child has a checkpoint, only the parent's journal
+entries can re-create it, and a parent's files from after the split lack the upper keys. Hence the two
+rules in `replica/checkpoints.h`. I also assumed that "a replica without the range" means a lost disk.
+It can equally mean one that slept through the split, which is why the log has a `complete` record.
+
+## A hint never carries a rival's epoch
+
+A deposed owner knows its rival's epoch but only its own, possibly wider, bounds. Pairing the two could
+hide a child with a lower epoch from the route map for ever. The hint says "my epoch plus one", which
+yields to any route that is really newer.
+
+## Segments are append-only, and the journal does not copy on the verb thread
+
+A WRITE must start where the last ended, so the node's threads read the filled part without a lock, and
+the journal queues a reference rather than bytes. The queue is then bounded by the pool, and a verb never
+waits for the disk, also under `--ack memory`. Segments start at 16 KiB rather than 64: each served range
+holds one on three nodes, and even so a 1 GiB pool ran out at 5,630 ranges.
+
+## Conditional writes block their group
+
+To see writes in flight, the owner could index its uncommitted records. It waits for them to commit
+instead, reads on a replica, and logs the outcome: three round trips, but no cost to plain writes. All
+that queued meanwhile share the next turn, so a hot key is limited in batches a second, not in writes.
+RESP's `DEL` takes this path, because it must return a count; the C++ client's `Erase` does not.
