@@ -11,7 +11,7 @@ void History::Begin(Term term, Position commit) {
 }
 
 Position CommonPrefix(const History& a, const History& b) {
-  const auto end_of = [](const History& history, auto term) {
+  const auto end_of = [](const History& history, const auto& term) {
     return term == history.terms.rbegin() ? history.end.position : std::prev(term)->start;
   };
   for (auto in_a = a.terms.rbegin(); in_a != a.terms.rend(); ++in_a) {

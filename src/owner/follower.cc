@@ -134,11 +134,11 @@ void Follower::OnSynced(const rpc::Result<wire::Sync::Reply>& result) {
 void Follower::PostVerbs() {
   const LogWindow& window = log_.window();
   const uint64_t round = log_.round();
-  const bool must_flush = streaming() && lane_.options.ack_disk;
+  const auto must_flush = [&] {
+    return streaming() && lane_.options.ack_disk && link_.flushed < link_.sent;
+  };
   const bool must_write = streaming() && link_.sent < window.end();
-  if (!must_write && link_.probed_round == round && !(must_flush && link_.flushed < link_.sent)) {
-    return;
-  }
+  if (!must_write && link_.probed_round == round && !must_flush()) return;
   pool::QueuePair& verbs = peer_.verbs();
   if (link_.verbs_pending >= kVerbsPendingMax || verbs.unsent() > kPeerUnsentMax) {
     return pump_timer_.Within(kPumpRetry);
@@ -158,7 +158,7 @@ void Follower::PostVerbs() {
     verbs.Read(link_.ticket.handle, 0, 0, {.source = link_.subscription, .round = round});
     ++link_.verbs_pending;
   }
-  if (must_flush && link_.flushed < link_.sent) {
+  if (must_flush()) {
     link_.flushed = link_.sent;
     verbs.Flush(link_.ticket.handle, {link_.subscription, link_.sent});
     ++link_.verbs_pending;

@@ -53,9 +53,8 @@ class Dispatcher final : public Service, Claim::Host {
     auto next = !target.below        ? serving_.upper_bound(target.key)
                 : target.key.empty() ? serving_.end()
                                      : serving_.lower_bound(target.key);
-    if (next != serving_.begin() && target.IsIn((--next)->second->bounds())) {
-      return next->second->serving();
-    }
+    Claim* nearest = next == serving_.begin() ? nullptr : std::prev(next)->second;
+    if (nearest != nullptr && target.IsIn(nearest->bounds())) return nearest->serving();
     for (const RangeId id : unsettled_) {
       Claim& claim = claims_.at(id);
       if (!target.IsIn(claim.bounds())) continue;

@@ -33,7 +33,8 @@ void LogTail::DropBelow(Position position) {
 }
 
 LogTail::Run LogTail::From(Position position) const {
-  WEIR_CHECK(position >= start_ && position < end_.position);
+  WEIR_CHECK(position >= start_);
+  WEIR_CHECK(position < end_.position);
   const Span& span = position >= spans_.back().start
                          ? spans_.back()
                          : *std::prev(std::ranges::upper_bound(spans_, position, {}, &Span::start));
