@@ -64,7 +64,7 @@ run of 4 s each, load average about 45:
 A thread that talks to every lane of every compute node spends its tick in sends, so it is busy
 almost whatever its rate, and more threads cost more. I first allowed 400,000 operations a second for
 each, which is two threads here. At a load average of 80 those two fell a second behind, and the
-report blamed the store for 2.6 million failed writes. Now the default is 300,000, and a failed
+report blamed the store for 2.6 million failed writes. The default became 300,000 (and 150,000 once three threads fell behind on 20 million keys), and a failed
 verdict says so when the generator itself was late.
 
 ## How many RESP connections

@@ -42,7 +42,18 @@ because their input arrives in the lanes' batches.
 Pacing by bytes was rejected on paper: one client that writes 64 KiB values and waits for each would be
 slowed severalfold. Counting requests cannot slow a closed loop below 20,000 a second for each lane.
 
-PACING_RESULT
+Measured on a quiet machine, alternately, with 3 lanes, 300,000 writes/s and 6 s on 500,000 keys. The
+other side was the same build with the sleep switched off.
+
+| | CPU-s per million operations | Median lookup, ms | Median write, ms |
+| --- | --- | --- | --- |
+| Paced | 19.2, 19.0 | 1.8, 1.6 | 4.5, 3.4 |
+| Not paced | 27.0, 26.7 | 1.0, 1.1 | 3.2, 3.4 |
+
+Pacing stays: 29% less CPU for 0.6 ms on a lookup. It is not enough. The nodes use about 12 cores at
+150,000 writes/s (38.7 CPU-s per million) and 12.5 at 300,000, so nearly all the cost is per turn, not per
+operation. Through RESP at 100,000 writes/s they use 16, since every lane forwards to every other over
+TCP. Fewer, fuller turns and forwarding in memory within a node are the next things to try.
 
 ## Overdue reads
 
