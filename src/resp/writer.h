@@ -39,7 +39,6 @@ class Writer {
     out_.Commit(PutLineEnd(next + bytes.size()) - start);
   }
   void Null() { out_.Append(resp3() ? "_\r\n" : "$-1\r\n"); }
-  void BulkOrNull(Value value) { value ? Bulk(*value) : Null(); }
 
   // Text for people to read as it is.
   void Verbatim(std::string_view text) {
