@@ -76,6 +76,10 @@ void AddCompute(CLI::App& app) {
   flags->credentials.AddTo(command);
   AddAddressFlag(command, "--resp", options.resp, "Where to serve Redis clients");
   AddSizeFlag(command, "--range-size", options.range_size, "Split ranges larger than this");
+  AddDurationFlag(command, "--lease-timeout", options.lease_timeout,
+                  "Others take over this node's ranges when it is silent for this long");
+  AddDurationFlag(command, "--replace-after", options.replace_after,
+                  "Replace the replicas of a memory node that stays away for this long");
   OnRun(command, [flags] { return RunUntilSignal(*flags, node::StartComputeNode); });
 }
 
@@ -99,6 +103,8 @@ void AddMemory(CLI::App& app) {
               "Refuse writes while files and journal exceed this (default: none)");
   AddDurationFlag(command, "--verb-latency", options.verb_latency,
                   "The latency injected into one-sided verbs");
+  AddDurationFlag(command, "--scrub-period", options.scrub_period,
+                  "Read and check all files once in this time");
   command.add_flag("--poison", options.poison, "Overwrite freed pool memory")->group("");
   OnRun(command, [flags] { return RunUntilSignal(*flags, node::StartMemoryNode); });
 }

@@ -23,6 +23,8 @@ struct ComputeOptions {
   NodeOptions node{.listen = "127.0.0.1:7400", .metrics = "127.0.0.1:7401"};
   std::string resp = "127.0.0.1:6379";  // --resp HOST:PORT
   uint64_t range_size = kGiB;           // --range-size
+  Duration lease_timeout = 15ms;        // --lease-timeout
+  Duration replace_after = 60s;         // --replace-after
 };
 
 struct MemoryOptions {
@@ -34,6 +36,7 @@ struct MemoryOptions {
   uint64_t journal_size = 0;    // --journal-size. 0: to suit the pool and the disk limit.
   uint64_t disk_limit = 0;      // --disk-limit. 0: none.
   Duration verb_latency = 2us;  // --verb-latency
+  Duration scrub_period = 24h;  // --scrub-period
   bool poison = false;          // --poison, for tests.
 };
 

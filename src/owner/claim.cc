@@ -70,11 +70,12 @@ void Claim::Proceed(bool split_committed) {
 
 void Claim::TakeOver() {
   give_up_.After(kTakeoverPatience);
-  takeover_.emplace(lane_, take_, [this](Adoption adoption) {
+  takeover_.emplace(lane_, take_, [this](std::optional<Adoption> adoption) {
+    if (!adoption) return End();
     give_up_.Cancel();
     takeover_.reset();
-    take_ = {adoption.state.range, adoption.epoch};
-    tenure_.emplace(lane_, reads_, static_cast<Replicator::Listener&>(*this), std::move(adoption));
+    take_ = {adoption->state.range, adoption->epoch};
+    tenure_.emplace(lane_, reads_, static_cast<Replicator::Listener&>(*this), std::move(*adoption));
   });
 }
 

@@ -17,8 +17,9 @@ constexpr int kStragglerPatience = 10;
 
 }  // namespace
 
-Takeover::Takeover(Lane& lane, wire::Take take, absl::AnyInvocable<void(Adoption)> won)
-    : lane_(lane), take_(std::move(take)), won_(std::move(won)), retry_(lane.loop, [this] {
+Takeover::Takeover(Lane& lane, wire::Take take, Done done)
+    : lane_(lane), take_(std::move(take)), done_(std::move(done)), retry_(lane.loop, [this] {
+        if (take_.yields && met_rival_) return std::exchange(done_, nullptr)(std::nullopt);
         backoff_ = std::min(2 * backoff_, kBackoffMax);
         Attempt();
       }) {
@@ -49,6 +50,8 @@ void Takeover::OnFenced(size_t index, const rpc::Result<wire::Fence::Reply>& res
   } else if (!result.reply.granted) {
     obstacle_ = fmt::format("{} has promised a later epoch", name);
     take_.epoch = std::max(take_.epoch, result.reply.promised);
+    const Seat& holder = result.reply.holder;
+    met_rival_ = met_rival_ || (!holder.node.empty() && holder != lane_.options.seat);
   } else {
     fenced_[index] = result.reply;
   }
@@ -100,6 +103,7 @@ void Takeover::Recheck() {
     lane_.PeerNamed(take_.range.replicas[i])
         .calls()
         .Call(wire::Advance{fenced_[i]->ticket}, phase_.Guard([this](const auto& result) {
+          met_rival_ = met_rival_ || result.code == rpc::Code::kRevoked;
           if (!result.ok()) return RetrySoon("a replica was fenced again or restarted");
           if (--unanswered_ == 0) Adopt();
         }));
@@ -120,7 +124,7 @@ void Takeover::Adopt() {
     return Attempt();
   }
   Adoption adoption{epoch_, std::move(*state), best->applied, std::move(fenced_)};
-  std::exchange(won_, nullptr)(std::move(adoption));
+  std::exchange(done_, nullptr)(std::move(adoption));
 }
 
 void Takeover::RetrySoon(std::string obstacle) {

@@ -20,11 +20,14 @@ struct Adoption {
 };
 
 // Wins a range: fences a majority of voters, or else all replicas; checks, after the last fence,
-// that each ticket still works; and adopts the best of their logs. It tries until it is destroyed.
+// that each ticket still works; and adopts the best of their logs. It tries until it is destroyed,
+// or until it yields to a rival.
 class Takeover {
  public:
-  // `won` may destroy this object.
-  Takeover(Lane& lane, wire::Take take, absl::AnyInvocable<void(Adoption)> won);
+  // Gets nothing if the take-over yielded. It may destroy this object.
+  using Done = absl::AnyInvocable<void(std::optional<Adoption>)>;
+
+  Takeover(Lane& lane, wire::Take take, Done done);
 
   // Why the last attempt failed.
   const std::string& obstacle() const { return obstacle_; }
@@ -39,11 +42,12 @@ class Takeover {
 
   Lane& lane_;
   wire::Take take_;
-  absl::AnyInvocable<void(Adoption)> won_;
+  Done done_;
 
   Epoch epoch_ = 0;
   std::vector<std::optional<wire::Fence::Reply>> fenced_;
   size_t unanswered_ = 0;
+  bool met_rival_ = false;
   Lifetime phase_;
 
   std::string obstacle_ = "its replicas do not answer";

@@ -22,6 +22,9 @@ class Replica {
 
   RangeId id() const { return id_; }
   wire::Standing standing() const { return standing_; }
+  Epoch promised() const { return promised_; }
+  // Who holds that promise; no one if it is from before a restart or a split.
+  const Seat& holder() const { return holder_; }
   // Why it is out of service; empty if it is not.
   const std::string& failure() const { return failure_; }
   // Null if it is empty.

@@ -41,6 +41,16 @@ class MemoryService final : public Service {
     call_servers_[lane].Accept(std::move(stream));
   }
 
+  void VisitReplicas(
+      absl::FunctionRef<void(const Descriptor&, Epoch, const Seat&)> visit) override {
+    for (Replica* replica : node_.All()) {
+      const std::lock_guard lock(*replica);
+      if (const Contents* contents = replica->contents()) {
+        visit(contents->state().range, replica->promised(), replica->holder());
+      }
+    }
+  }
+
   void Close(absl::AnyInvocable<void(absl::Status)> done) override {
     for (Replica* replica : node_.All()) {
       const std::lock_guard lock(*replica);

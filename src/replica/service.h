@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <vector>
 
@@ -7,6 +9,7 @@
 #include "io/executor.h"
 #include "io/loop.h"
 #include "pool/arena.h"
+#include "topology/route.h"
 
 namespace weir::replica {
 
@@ -50,6 +53,10 @@ class Service {
   // On the thread of the lane's verb loop or call loop respectively.
   virtual void AcceptVerbs(size_t lane, std::unique_ptr<io::Stream> stream) = 0;
   virtual void AcceptCalls(size_t lane, std::unique_ptr<io::Stream> stream) = 0;
+
+  // Shows the range of each replica that holds something, with its last fence. Thread-safe.
+  virtual void VisitReplicas(
+      absl::FunctionRef<void(const Descriptor&, Epoch promised, const Seat& holder)> visit) = 0;
 
   // Makes all that arrived durable and marks the stop as clean. `done` runs on an executor.
   virtual void Close(absl::AnyInvocable<void(absl::Status)> done) = 0;

@@ -17,6 +17,7 @@ enum class ReplicaCall : uint8_t {
   kFetchLog = 7,
   kFetchCheckpoint = 8,
   kFetchFile = 9,
+  kDiscard = 10,
   kInventory = 16,
   kMiddleKey = 17,
 };

@@ -130,7 +130,9 @@ struct Take {
   bool found = false;
   // Goes on although the replicas cannot prove that they hold every acknowledged write.
   bool accept_loss = false;
-  WEIR_FIELDS(range, epoch, found, accept_loss)
+  // Gives up, rather than try a higher epoch, if another lane was quicker.
+  bool yields = false;
+  WEIR_FIELDS(range, epoch, found, accept_loss, yields)
 };
 
 // Splits the range that holds the key, at the start of the key's group; a no-op if a range starts

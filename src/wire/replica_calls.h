@@ -83,7 +83,20 @@ struct Sync {
   Position keep = 0;
   Position target = 0;
   std::optional<Source> source;
-  WEIR_FIELDS(ticket, keep, target, source)
+  // No quorum waits for this replica, so the copy may be slowed to spare other work.
+  bool paced = false;
+  WEIR_FIELDS(ticket, keep, target, source, paced)
+};
+
+// Durably frees all that the replica holds, and revokes the ticket. Only for a replica that a
+// committed record has taken out of the range's set. kRetry while a range that was split off still
+// depends on this one's checkpoint.
+struct Discard {
+  static constexpr ReplicaCall kType = ReplicaCall::kDiscard;
+  using Reply = rpc::Done;
+
+  Ticket ticket;
+  WEIR_FIELDS(ticket)
 };
 
 // kBusy while the pool or the disk is full.
