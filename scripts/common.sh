@@ -36,7 +36,7 @@ install_build_packages() {
 
 install_test_packages() {
   install_build_packages libgtest-dev libgmock-dev libbenchmark-dev python3-pytest python3-redis \
-    redis-tools
+    redis-tools iproute2 libnftables1
 }
 
 # One compiler for each core, as far as each can have 1.5 GiB. JOBS overrides it.

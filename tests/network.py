@@ -1,0 +1,125 @@
+"""A private loopback network on which packets between a local cluster's nodes can be dropped.
+
+A packet's ends are told by the port that was connected to, and by the address that was connected
+from: source_address.cc gives each node its own.
+"""
+
+import ctypes
+import os
+import subprocess
+import tempfile
+import time
+from ipaddress import IPv4Address
+from pathlib import Path
+from typing import Any, Iterable, Mapping
+
+# An entry of `nodes` in cluster.json.
+Node = Mapping[str, Any]
+
+# Stands for every process that is not a node: clients, `weir bench` and the admin commands.
+CLIENTS: Node = {"name": "clients", "role": "client"}
+
+_CLONE_NEWUSER, _CLONE_NEWNET = 0x10000000, 0x40000000
+
+# On the way in, because the sender would be told of a packet dropped on the way out.
+_RULES = """
+table ip weir {
+  set requests { type ipv4_addr . inet_service; }
+  set replies { type ipv4_addr . inet_service; }
+  chain input {
+    type filter hook input priority 0;
+    ip saddr . tcp dport @requests drop
+    ip daddr . tcp sport @replies drop
+  }
+}
+"""
+
+
+class NamespaceRefused(Exception):
+    """This machine does not let this user have a filtered network."""
+
+
+class Network:
+    """Making one moves this process, for good, to a new network with nothing but loopback.
+
+    Make it before starting any thread, and before the cluster and its clients.
+    """
+
+    def __init__(self) -> None:
+        self._nft = ctypes.CDLL("libnftables.so.1")
+        self._folder = tempfile.TemporaryDirectory()
+        _unshare()
+        self._nft.nft_ctx_new.restype = ctypes.c_void_p
+        self._context = ctypes.c_void_p(self._nft.nft_ctx_new(0))
+        try:
+            subprocess.run(["/bin/ip", "link", "set", "lo", "up"], check=True)
+            self._run(_RULES)
+        except (subprocess.CalledProcessError, RuntimeError) as error:
+            raise NamespaceRefused(f"cannot set up a network namespace: {error}") from None
+        _preload_source_address(Path(self._folder.name))
+
+    def drop(self, senders: Iterable[Node], receivers: Iterable[Node]) -> float:
+        """Loses all that the senders send to the receivers, from just before the time returned."""
+        return self._run(_additions(list(senders), list(receivers)))
+
+    def cut(self, side: Iterable[Node], other_side: Iterable[Node]) -> float:
+        """As `drop`, in both directions at once. A node on both sides still reaches itself."""
+        one, other = list(side), list(other_side)
+        return self._run(_additions(one, other) + _additions(other, one))
+
+    def heal(self) -> float:
+        """Ends every partition. TCP resends what was lost when its own timers say so."""
+        return self._run("flush set ip weir requests; flush set ip weir replies")
+
+    def _run(self, commands: str) -> float:
+        if self._nft.nft_run_cmd_from_buffer(self._context, commands.encode()) != 0:
+            raise RuntimeError(f"nftables refused: {commands}")
+        return time.monotonic()
+
+
+def _unshare() -> None:
+    """Without the right to make a network, becomes root of a new user namespace first."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    maps = {"setgroups": "deny", "uid_map": f"0 {os.geteuid()} 1", "gid_map": f"0 {os.getegid()} 1"}
+    if libc.unshare(_CLONE_NEWNET) == 0:
+        return
+    try:
+        if libc.unshare(_CLONE_NEWUSER | _CLONE_NEWNET) != 0:
+            raise OSError(os.strerror(ctypes.get_errno()))
+        for name, text in maps.items():
+            Path("/proc/self", name).write_text(text)
+    except OSError as error:
+        raise NamespaceRefused(f"cannot make a network namespace: {error}") from None
+
+
+def _preload_source_address(folder: Path) -> None:
+    source, library = Path(__file__).with_name("source_address.cc"), folder / "source_address.so"
+    subprocess.run(["g++", "-shared", "-fPIC", "-o", library, source], check=True)
+    os.environ["LD_PRELOAD"] = str(library)
+    os.environ["ASAN_OPTIONS"] = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
+
+
+def _additions(senders: list[Node], receivers: list[Node]) -> str:
+    commands = ""
+    for name, callers, listeners in [("requests", senders, receivers),
+                                     ("replies", receivers, senders)]:
+        pairs = [f"{source} . {port}" for caller in callers for source in _sources(caller)
+                 for listener in listeners if listener["name"] != caller["name"]
+                 for port in _ports(listener)]
+        if pairs:
+            commands += f"add element ip weir {name} {{ {', '.join(pairs)} }}\n"
+    return commands
+
+
+def _ports(node: Node) -> list[int]:
+    """Metrics stay in reach, so that a test can watch a node that is cut off."""
+    return [int(node[field].rsplit(":", 1)[1]) for field in ("address", "resp") if field in node]
+
+
+def _sources(node: Node) -> list[IPv4Address]:
+    """etcd connects to no node."""
+    if node["role"] == "etcd":
+        return []
+    if node["role"] == "client":
+        return [IPv4Address("127.0.0.1")]
+    return [IPv4Address("127.1.0.0") + _ports(node)[0]]
