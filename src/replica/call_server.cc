@@ -42,8 +42,9 @@ void CallServer::OfferWithTicket() {
     if (!replica->Honours(TicketOf(request))) {
       return server_.Fail(to, Code::kRevoked, "the ticket was revoked");
     }
-    constexpr bool kSuitsEmpty =
-        std::same_as<Request, wire::Sync> || std::same_as<Request, wire::Advance>;
+    constexpr bool kSuitsEmpty = std::same_as<Request, wire::Sync> ||
+                                 std::same_as<Request, wire::Advance> ||
+                                 std::same_as<Request, wire::Discard>;
     if (!kSuitsEmpty && replica->contents() == nullptr) {
       return server_.Fail(to, Code::kRetry, "the replica is empty");
     }
@@ -55,8 +56,8 @@ void CallServer::OfferWithTicket() {
 CallServer::CallServer(Node& node, io::Loop& loop)
     : node_(node), loop_(loop), offloader_(loop), indexer_(loop) {
   Offer<wire::Fence, wire::Inventory, wire::MiddleKey>();
-  OfferWithTicket<wire::Sync, wire::Advance, wire::Grant, wire::Lookup, wire::ReadRows,
-                  wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile>();
+  OfferWithTicket<wire::Sync, wire::Advance, wire::Discard, wire::Grant, wire::Lookup,
+                  wire::ReadRows, wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile>();
 }
 
 Replica* CallServer::Find(RangeId range) {
@@ -158,6 +159,18 @@ void CallServer::Rejoin(ReplyTo to, const wire::Ticket& ticket, Replica& replica
       finish(durable);
     });
   });
+}
+
+void CallServer::Handle(ReplyTo to, const wire::Discard& request, Replica& replica) {
+  if (request.tombstone.empty()) return server_.Fail(to, Code::kInvalid, "the tombstone is empty");
+  const auto done = [this, to](bool durable) {
+    loop_.Post([this, to, durable] {
+      durable ? server_.Reply(to, rpc::Done{}) : server_.Fail(to, Code::kDamaged, "a disk failed");
+    });
+  };
+  if (!replica.Discard(request.tombstone, done)) {
+    server_.Fail(to, Code::kRetry, "a range that was split off has no checkpoint yet");
+  }
 }
 
 std::optional<wire::Segment> CallServer::Grant(Replica& replica, size_t size_needed,

@@ -27,9 +27,10 @@ class CallServer {
   void Handle(rpc::ReplyTo to, const wire::Inventory& request);
   void Handle(rpc::ReplyTo to, const wire::MiddleKey& request);
 
-  // These get the ticket's replica, locked. All but the first two require its contents.
+  // These get the ticket's replica, locked. All but the first three require its contents.
   void Handle(rpc::ReplyTo to, const wire::Sync& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::Advance& request, Replica& replica);
+  void Handle(rpc::ReplyTo to, const wire::Discard& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::Grant& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::Lookup& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::ReadRows& request, Replica& replica);

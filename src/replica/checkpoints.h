@@ -47,6 +47,12 @@ class Checkpoints {
     current_ = saved.mark;
     OnSaved(std::move(saved));
   }
+  // The replica has no contents any more. The mark goes with no files.
+  void OnDiscarded(Mark mark) {
+    saved_.reset();
+    OnFlushBegun(std::move(mark));
+    OnFlushed();
+  }
   void OnSplit(const Checkpoints& child) {
     children_.push_back(&child);
     Invalidate();
@@ -62,10 +68,14 @@ class Checkpoints {
   void OnMerged() { files_changed_ = true; }
 
   bool save_pending() const { return files_changed_ || saving_; }
+  // Whether a range that was split off still needs this one's checkpoint.
+  bool has_dependants() {
+    std::erase_if(children_, [](const Checkpoints* child) { return child->ever_saved(); });
+    return !children_.empty();
+  }
   // The mark to save with the current files, if a save is due and allowed.
   std::optional<Mark> BeginSave() {
-    std::erase_if(children_, [](const Checkpoints* child) { return child->ever_saved(); });
-    if (!files_changed_ || saving_ || !current_ || !children_.empty()) return std::nullopt;
+    if (!files_changed_ || saving_ || !current_ || has_dependants()) return std::nullopt;
     files_changed_ = false;
     saving_ = true;
     return current_;

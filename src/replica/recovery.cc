@@ -24,15 +24,14 @@ absl::StatusOr<journal::Offset> RestoreCheckpoints(Node& node) {
   for (auto& [range, checkpoint] : recovered) {
     CheckpointNote note;
     std::optional<log::RangeState> state;
-    if (Decode(checkpoint.note, note) && note.version == CheckpointNote::kVersion) {
-      state = log::RangeState::Parse(note.state);
-    }
-    if (!state) {
+    const bool known = Decode(checkpoint.note, note) && note.version == CheckpointNote::kVersion;
+    if (known) state = log::RangeState::Parse(note.state);
+    if (!known || (!state && !note.state.empty())) {
       return absl::FailedPreconditionError(fmt::format(
           "the checkpoint of range {:016x} has a format that this version cannot read", range));
     }
     highest = std::max(highest, note.replay_from);
-    node.Obtain(range).Restore(note, std::move(*state), std::move(checkpoint));
+    node.Obtain(range).Restore(note, std::move(state), std::move(checkpoint));
   }
   return highest;
 }

@@ -13,6 +13,7 @@ using wire::Standing;
 constexpr Duration kExportPatience = 3s;
 
 Counter splits("weir_replica_splits_total", "Ranges made by applying a split record");
+Counter discards("weir_replica_discards_total", "Replicas that gave up all they held");
 
 }  // namespace
 
@@ -26,7 +27,12 @@ wire::Fence::Reply Replica::Fence(const wire::Fence& fence) {
   inbox_.Clear();
   Promise(fence.epoch);
   holder_ = fence.holder;
-  wire::Fence::Reply reply{.granted = true, .promised = promised_, .standing = standing_};
+  if (fence.lost_writes && standing_ == Standing::kRestarted) {
+    MarkForgetful();
+    Journal(EntryKind::kForget, "");
+  }
+  wire::Fence::Reply reply{
+      .granted = true, .promised = promised_, .standing = standing_, .tombstone = tombstone_};
   if (contents_) {
     const std::optional<log::RangeState> state = contents_->StateAtEnd();
     if (!state) Fail(absl::DataLossError("its log holds a record of an unknown kind"));
@@ -62,7 +68,7 @@ void Replica::Journal(EntryKind kind, std::string bytes) {
 
 void Replica::Found(const Descriptor& range) {
   Become({log::RangeState::Found(range), node_.shelf->NewTree(range.bounds, node_.seed ^ id_)},
-         Standing::kRestarted);
+         tombstone_.empty() ? Standing::kRestarted : Standing::kForgetful);
   Journal(EntryKind::kFound, Encoded(range));
 }
 
@@ -112,7 +118,7 @@ void Replica::OnSplit(Contents child) {
   Replica& upper = node_.Obtain(child.state().range.id);
   checkpoints_.OnSplit(upper.checkpoints_);
   const std::lock_guard lock(upper);
-  if (upper.contents_) return;
+  if (upper.contents_ || !upper.tombstone_.empty()) return;
   splits.Add();
   upper.Revoke();
   upper.Become(std::move(child), standing_);
@@ -172,6 +178,30 @@ void Replica::Replace(log::RangeState state, std::shared_ptr<const store::FileSe
   replaced_ = true;
 }
 
+bool Replica::Discard(std::string tombstone, absl::AnyInvocable<void(bool)> done) {
+  if (checkpoints_.has_dependants()) return false;
+  discards.Add();
+  Revoke();
+  inbox_.Clear();
+  contents_.reset();
+  standing_ = Standing::kEmpty;
+  ++generation_;
+  copies_.reset();
+  held_by_all_ = 0;
+  exported_.reset();
+  tombstone_ = std::move(tombstone);
+  discards_.push_back(std::move(done));
+  const CheckpointNote note{
+      .promised = promised_, .replay_from = journal_end(), .tombstone = tombstone_};
+  checkpoints_.OnDiscarded(checkpoints_.MarkNow(Encoded(note), 0, note.replay_from));
+  node_.wake_upkeep();
+  return true;
+}
+
+void Replica::EndDiscards(bool durable) {
+  for (auto& done : std::exchange(discards_, {})) done(durable);
+}
+
 const Checkpoints::Saved* Replica::Export(Instant now, bool may_begin) {
   if (may_begin && (!exported_ || exported_->mark.position < contents_->tail().start())) {
     exported_ = checkpoints_.saved();
@@ -187,6 +217,7 @@ void Replica::Fail(const absl::Status& cause) {
   failure_ = std::string(cause.message());
   spdlog::error("range {:016x} is out of service on this node: {}", id_, failure_);
   Revoke();
+  EndDiscards(false);
 }
 
 wire::ReplicaSummary Replica::Summary() {

@@ -49,6 +49,9 @@ class Replica {
   // Replaces all it holds. It must take no records until that is durable().
   void Replace(log::RangeState state, std::shared_ptr<const store::FileSet> files);
   bool durable() const { return !replaced_ || checkpoints_.saved(); }
+  // Becomes empty. `done` runs under the lock once that is durable, or with false if the replica
+  // fails. Returns false, with no effect, while a range that was split off depends on this one.
+  [[nodiscard]] bool Discard(std::string tombstone, absl::AnyInvocable<void(bool)> done);
   // The checkpoint that peers are copying, kept for a while after each call. Null if there is none.
   const Checkpoints::Saved* Export(Instant now, bool may_begin);
 
@@ -56,7 +59,8 @@ class Replica {
   wire::ReplicaSummary Summary();
 
   // Recovery, before any loop runs.
-  void Restore(const CheckpointNote& note, log::RangeState state, store::Checkpoint checkpoint);
+  void Restore(const CheckpointNote& note, std::optional<log::RangeState> state,
+               store::Checkpoint checkpoint);
   void Replay(journal::Offset offset, const journal::Entry& entry);
   void MarkForgetful();
   // After the loops have stopped. A replica that is forgetful must still be so at the next start.
@@ -91,6 +95,8 @@ class Replica {
   void EndMerge(Work work);
   std::optional<Saving> BeginSave();
   void EndSave(Saving saving);
+  // Whether the contents that the work began with are gone.
+  bool Outdated(const Work& work) const { return work.generation != generation_; }
 
  private:
   void Revoke();
@@ -98,6 +104,7 @@ class Replica {
   void ApplyCommitted();
   void OnSplit(Contents child);
   void Become(Contents contents, wire::Standing standing);
+  void EndDiscards(bool durable);
   void Found(const Descriptor& range);
   void Promise(Epoch epoch);
   void Journal(EntryKind kind, std::string bytes);
@@ -115,6 +122,8 @@ class Replica {
   Seat holder_;
   pool::Handle ticket_ = 0;
   std::string failure_;
+  std::string tombstone_;
+  std::vector<absl::AnyInvocable<void(bool)>> discards_;  // Waiting for the next checkpoint.
 
   Inbox inbox_;
   std::optional<Contents> contents_;

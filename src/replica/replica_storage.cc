@@ -10,16 +10,20 @@ constexpr double kSelfishPressure = 0.7;
 
 }  // namespace
 
-void Replica::Restore(const CheckpointNote& note, log::RangeState state,
+void Replica::Restore(const CheckpointNote& note, std::optional<log::RangeState> state,
                       store::Checkpoint checkpoint) {
   promised_ = note.promised;
-  Become({std::move(state), node_.shelf->OpenTree(checkpoint.files, node_.seed ^ id_)},
-         note.forgetful ? Standing::kForgetful : Standing::kRestarted);
-  if (!note.records.empty() && !AddCopy(note.records).ok()) MarkForgetful();
+  tombstone_ = note.tombstone;
+  const Position position = state ? state->position() : 0;
+  if (state) {
+    Become({*std::move(state), node_.shelf->OpenTree(checkpoint.files, node_.seed ^ id_)},
+           note.forgetful ? Standing::kForgetful : Standing::kRestarted);
+    if (!note.records.empty() && !AddCopy(note.records).ok()) MarkForgetful();
+  }
   replay_from_ = note.replay_from;
   checkpoints_.Recovered(
       {std::move(checkpoint.files),
-       checkpoints_.MarkNow(std::move(checkpoint.note), contents_->applied(), replay_from_)});
+       checkpoints_.MarkNow(std::move(checkpoint.note), position, replay_from_)});
 }
 
 // Records that do not fit are left out: they are what follows damage, or a part of the log that a
@@ -66,6 +70,7 @@ void Replica::PrepareToStop() {
 }
 
 Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end) {
+  if (!contents_ && checkpoints_.saved()) return {};
   // A failed replica is restored from the journal at the next start, like any other.
   if (!contents_ || !failure_.empty()) {
     return {.journal_needed_from = checkpoints_.NeedsFrom(journal_end, /*quiet=*/false)};
@@ -109,7 +114,7 @@ void Replica::TrimLog() {
 
 Replica::Work Replica::BeginFlush() {
   // Read first: whatever the journal has below this is then in the note.
-  CheckpointNote note{.replay_from = journal_end()};
+  CheckpointNote note{.replay_from = journal_end(), .tombstone = tombstone_};
   Absorb();
   if (!failure_.empty()) return {};
   note.state = contents_->state().Serialize();
@@ -125,7 +130,7 @@ Replica::Work Replica::BeginFlush() {
 
 void Replica::EndFlush(Work work) {
   flushing_ = false;
-  if (work.generation != generation_) return;
+  if (Outdated(work)) return;
   if (work.job) contents_->tree().Install(std::move(work.job));
   checkpoints_.OnFlushed();
 }
@@ -137,22 +142,23 @@ Replica::Work Replica::BeginMerge() {
 
 void Replica::EndMerge(Work work) {
   merging_ = false;
-  if (work.generation != generation_ || !work.job) return;
+  if (Outdated(work) || !work.job) return;
   contents_->tree().Install(std::move(work.job));
   checkpoints_.OnMerged();
 }
 
 std::optional<Replica::Saving> Replica::BeginSave() {
-  if (!contents_ || !failure_.empty()) return std::nullopt;
+  if (!failure_.empty()) return std::nullopt;
   std::optional<Checkpoints::Mark> mark = checkpoints_.BeginSave();
   if (!mark) return std::nullopt;
-  return Saving{{contents_->tree().Files(), std::move(*mark)}, generation_};
+  auto files = contents_ ? contents_->tree().Files() : node_.shelf->NewTree({}, 0)->Files();
+  return Saving{{std::move(files), std::move(*mark)}, generation_};
 }
 
 void Replica::EndSave(Saving saving) {
-  checkpoints_.EndSave(saving.generation == generation_
-                           ? std::optional(std::move(saving.checkpoint))
-                           : std::nullopt);
+  if (saving.generation != generation_) return checkpoints_.EndSave(std::nullopt);
+  checkpoints_.EndSave(std::move(saving.checkpoint));
+  EndDiscards(true);
 }
 
 }  // namespace weir::replica

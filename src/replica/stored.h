@@ -20,14 +20,16 @@ struct CheckpointNote {
   static constexpr uint8_t kVersion = 1;
 
   uint8_t version = kVersion;
-  std::string state;  // The log::RangeState at the position that the files reach.
+  // The log::RangeState at the position that the files reach. Empty for a discarded replica.
+  std::string state;
   // The records after that, which were not known to be committed. Keeping them here lets the
   // journal go.
   std::string records;
   Epoch promised = 0;
   bool forgetful = false;
   journal::Offset replay_from = 0;
-  WEIR_FIELDS(version, state, records, promised, forgetful, replay_from)
+  std::string tombstone;
+  WEIR_FIELDS(version, state, records, promised, forgetful, replay_from, tombstone)
 };
 
 }  // namespace weir::replica

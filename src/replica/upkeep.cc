@@ -125,13 +125,16 @@ void Upkeep::StepNow(std::unique_ptr<Running> running) {
 
 void Upkeep::OnStepped(std::unique_ptr<Running> running,
                        absl::StatusOr<store::Job::Progress> progress) {
-  if (!progress.ok() || progress->done) {
-    const std::lock_guard lock(*running->replica);
+  {
+    Replica& replica = *running->replica;
+    const std::lock_guard lock(replica);
     if (!progress.ok()) {
-      running->replica->Fail(progress.status());
+      replica.Fail(progress.status());
       running->work = {};
     }
-    return Finish(*running);
+    if (!progress.ok() || progress->done || replica.Outdated(running->work)) {
+      return Finish(*running);
+    }
   }
   if (!running->is_merge) return Step(std::move(running));
   // A merge that is served from memory still takes CPU, so no step counts as free.

@@ -60,15 +60,6 @@ class DiskShelf final : public Shelf {
     return absl::OkStatus();
   }
 
-  absl::Status Forget(RangeId range) override {
-    const absl::Status removed = folder_.disk.Remove(NameOf(kCheckpointPrefix, range));
-    if (!absl::IsNotFound(removed)) WEIR_TRY(removed);
-    WEIR_TRY(folder_.disk.Sync());
-    const std::lock_guard lock(mutex_);
-    saved_.erase(range);
-    return absl::OkStatus();
-  }
-
   std::string Describe(const FileSet& files) const override { return Encoded(ListingOf(files)); }
 
   absl::StatusOr<std::string> ReadPiece(const FileSet& files, const Import::Piece& piece) override {

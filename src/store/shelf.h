@@ -60,9 +60,6 @@ class Shelf {
   // Blocks. Atomically replaces the range's checkpoint. One call at a time for each range.
   virtual absl::Status Save(RangeId range, const Checkpoint& checkpoint) = 0;
 
-  // Blocks. Removes the range's checkpoint, if it has one. It counts as a call of Save().
-  virtual absl::Status Forget(RangeId range) = 0;
-
   // The listing from which another node can import the set.
   virtual std::string Describe(const FileSet& files) const = 0;
   // Blocks.

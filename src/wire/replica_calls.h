@@ -47,7 +47,9 @@ struct Fence {
     log::History history;
     bool complete = false;  // As in log::RangeState.
     std::string state;      // For a take-over: the log::RangeState at the end of the log.
-    WEIR_FIELDS(granted, promised, holder, ticket, standing, applied, history, complete, state)
+    std::string tombstone;  // Of the replica's last Discard, even if it has been filled since.
+    WEIR_FIELDS(granted, promised, holder, ticket, standing, applied, history, complete, state,
+                tombstone)
   };
 
   Fixed64 range;
@@ -58,7 +60,10 @@ struct Fence {
   bool take_over = false;
   // Creates the range, in quarantine, if the node holds nothing of it.
   std::optional<Descriptor> found;
-  WEIR_FIELDS(range, epoch, holder, take_over, found)
+  // The caller knows that acknowledged writes are missing here. Unless the replica is a voter or
+  // empty, it becomes forgetful.
+  bool lost_writes = false;
+  WEIR_FIELDS(range, epoch, holder, take_over, found, lost_writes)
 };
 
 // A replica that holds the owner's log, with the owner's ticket for it.
@@ -96,7 +101,9 @@ struct Discard {
   using Reply = rpc::Done;
 
   Ticket ticket;
-  WEIR_FIELDS(ticket)
+  // Kept for good, with the promised epoch. No split re-creates a replica that has one. Not empty.
+  std::string tombstone;
+  WEIR_FIELDS(ticket, tombstone)
 };
 
 // kBusy while the pool or the disk is full.
