@@ -10,7 +10,7 @@ from collections import defaultdict
 from dataclasses import dataclass, replace
 from typing import Iterator
 
-from history import Call, Violation
+from history import Call, Undecided, Violation
 from reference import Rows, execute, group_of, named_keys
 
 MAX_STATES = 2_000_000
@@ -39,7 +39,7 @@ def check_groups(calls: list[Call]) -> None:
 
 def _parts(call: Call) -> Iterator[tuple[bytes, Call]]:
     if call.words[0] != b"MGET":
-        yield group_of(call.words[1]), call
+        yield group_of(named_keys(call.words)[0]), call
         return
     if not isinstance(call.reply, tuple) or len(call.reply) != len(call.words) - 1:
         raise Violation(f"not one value for each key: {call}")
@@ -68,7 +68,9 @@ def _search(steps: list[Step]) -> None:
     required = sum(step.bit for step in steps if not step.call.in_doubt)
     stack: list[tuple[int, Rows]] = [(0, {})]
     furthest = stack[0]
-    seen = set()
+    # For each state, the sets of writes in doubt that were used up to reach it. Fewer are better.
+    seen: dict[tuple[int, frozenset[tuple[bytes, bytes]]], list[int]] = defaultdict(list)
+    state_count = 0
     while stack:
         done, rows = stack.pop()
         if done & required == required:
@@ -76,12 +78,13 @@ def _search(steps: list[Step]) -> None:
         if (done & required).bit_count() > (furthest[0] & required).bit_count():
             furthest = done, rows
         for after, new_rows in _moves(steps, done, rows):
-            state = after, frozenset(new_rows.items())
-            if state not in seen:
-                seen.add(state)
+            used_up = seen[after & required, frozenset(new_rows.items())]
+            if all(earlier & ~after for earlier in used_up):
+                used_up.append(after & ~required)
                 stack.append((after, new_rows))
-        if len(seen) > MAX_STATES:
-            raise Violation(f"the search gave up. {_describe(steps, furthest[0])}")
+                state_count += 1
+        if state_count > MAX_STATES:
+            raise Undecided(f"the search gave up. {_describe(steps, furthest[0])}")
     raise Violation(f"no order explains the replies. {_describe(steps, furthest[0])}")
 
 

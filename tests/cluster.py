@@ -8,12 +8,13 @@ import select
 import signal
 import socket
 import subprocess
-import time
 import urllib.request
 from pathlib import Path
-from typing import Any, Callable, TypeVar
+from typing import Any
 
 import redis
+
+from waiting import wait_until
 
 WEIR = Path(os.environ.get("WEIR", Path(__file__).parents[1] / "build/weir")).resolve()
 
@@ -31,8 +32,6 @@ TINY = {
 PORT_COUNT = 500
 CRASH = re.compile(r"\w+Sanitizer|runtime error:|broken invariant|terminate called", re.IGNORECASE)
 
-T = TypeVar("T")
-
 
 def weir(*args: object, check: bool = True, **options: Any) -> "subprocess.CompletedProcess[str]":
     """Runs the program. It must not crash, and with `check` it must succeed."""
@@ -42,15 +41,6 @@ def weir(*args: object, check: bool = True, **options: Any) -> "subprocess.Compl
     assert done.returncode >= 0 and not CRASH.search(done.stderr), report
     assert done.returncode == 0 or not check, report
     return done
-
-
-def wait_until(condition: Callable[[], T], timeout: float = 60) -> T:
-    """Returns the first true value of `condition()`."""
-    deadline = time.monotonic() + timeout
-    while not (value := condition()):
-        assert time.monotonic() < deadline, f"still false after {timeout} s"
-        time.sleep(0.05)
-    return value
 
 
 def reserve_ports() -> tuple[int, socket.socket]:

@@ -1,7 +1,9 @@
 """What clients sent and got back, with times from one monotonic clock."""
 
+import itertools
 import math
 from dataclasses import dataclass
+from typing import Iterable
 
 Words = tuple[bytes, ...]
 
@@ -21,6 +23,10 @@ class Violation(AssertionError):
     """A history that the promises do not allow."""
 
 
+class Undecided(Violation):
+    """A history that a check could not judge within its bounds."""
+
+
 @dataclass(eq=False)
 class Call:
     """Calls of one connection appear in a history in the order in which they were sent."""
@@ -38,7 +44,7 @@ class Call:
 
     @property
     def writes(self) -> bool:
-        return self.words[0] in (b"SET", b"MSET", b"DEL")
+        return self.words[0] in (b"SET", b"MSET", b"DEL", b"MULTI")
 
     @property
     def in_doubt(self) -> bool:
@@ -52,6 +58,17 @@ class Call:
     def __str__(self) -> str:
         return (f"{self.sent:.6f}..{self.received:.6f} connection {self.connection}: "
                 f"{abridged(self.words)} -> {abridged(self.reply)}")
+
+
+def transaction(commands: Iterable[Words]) -> Words:
+    """One call that stands for MULTI, the commands and EXEC. Its reply is that of EXEC."""
+    return (b"MULTI", *(word for command in commands for word in (*command, b";")))
+
+
+def queued(words: Words) -> list[Words]:
+    """The commands of a transaction."""
+    runs = itertools.groupby(words[1:], key=lambda word: word == b";")
+    return [tuple(run) for is_separator, run in runs if not is_separator]
 
 
 def abridged(reply: Reply) -> str:

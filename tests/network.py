@@ -6,12 +6,15 @@ from: source_address.cc gives each node its own.
 
 import ctypes
 import os
+import re
 import subprocess
 import tempfile
 import time
 from ipaddress import IPv4Address
 from pathlib import Path
 from typing import Any, Iterable, Mapping
+
+from preload import preload
 
 # An entry of `nodes` in cluster.json.
 Node = Mapping[str, Any]
@@ -26,10 +29,11 @@ _RULES = """
 table ip weir {
   set requests { type ipv4_addr . inet_service; }
   set replies { type ipv4_addr . inet_service; }
+  counter dropped {}
   chain input {
     type filter hook input priority 0;
-    ip saddr . tcp dport @requests drop
-    ip daddr . tcp sport @replies drop
+    ip saddr . tcp dport @requests counter name dropped drop
+    ip daddr . tcp sport @replies counter name dropped drop
   }
 }
 """
@@ -51,12 +55,14 @@ class Network:
         _unshare()
         self._nft.nft_ctx_new.restype = ctypes.c_void_p
         self._context = ctypes.c_void_p(self._nft.nft_ctx_new(0))
+        self._nft.nft_ctx_buffer_output(self._context)
+        self._nft.nft_ctx_get_output_buffer.restype = ctypes.c_char_p
         try:
             subprocess.run(["/bin/ip", "link", "set", "lo", "up"], check=True)
             self._run(_RULES)
         except (subprocess.CalledProcessError, RuntimeError) as error:
             raise NamespaceRefused(f"cannot set up a network namespace: {error}") from None
-        _preload_source_address(Path(self._folder.name))
+        preload("source_address", Path(self._folder.name))
 
     def drop(self, senders: Iterable[Node], receivers: Iterable[Node]) -> float:
         """Loses all that the senders send to the receivers, from just before the time returned."""
@@ -70,6 +76,12 @@ class Network:
     def heal(self) -> float:
         """Ends every partition. TCP resends what was lost when its own timers say so."""
         return self._run("flush set ip weir requests; flush set ip weir replies")
+
+    def dropped(self) -> int:
+        """How many packets have been lost so far."""
+        self._run("list counter ip weir dropped")
+        listing = self._nft.nft_ctx_get_output_buffer(self._context)
+        return int(re.findall(rb"packets (\d+)", listing)[-1])
 
     def _run(self, commands: str) -> float:
         if self._nft.nft_run_cmd_from_buffer(self._context, commands.encode()) != 0:
@@ -90,13 +102,6 @@ def _unshare() -> None:
             Path("/proc/self", name).write_text(text)
     except OSError as error:
         raise NamespaceRefused(f"cannot make a network namespace: {error}") from None
-
-
-def _preload_source_address(folder: Path) -> None:
-    source, library = Path(__file__).with_name("source_address.cc"), folder / "source_address.so"
-    subprocess.run(["g++", "-shared", "-fPIC", "-o", library, source], check=True)
-    os.environ["LD_PRELOAD"] = str(library)
-    os.environ["ASAN_OPTIONS"] = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
 
 
 def _additions(senders: list[Node], receivers: list[Node]) -> str:

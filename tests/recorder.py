@@ -3,25 +3,44 @@
 import itertools
 import socket
 import time
+from dataclasses import dataclass
 from typing import Iterable
 
-from history import Call, Error, Reply, Words
+from history import Call, Error, Reply, Words, queued
 
 # Far beyond any fault. A call left unanswered for so long has been dropped.
 PATIENCE_S = 120
 
 
+@dataclass(frozen=True)
+class Server:
+    address: str
+    password: bytes | None = None
+    patience_s: float = PATIENCE_S
+
+
 class Connection:
+    """Raises ConnectionError if the node has gone, and another OSError if it is silent."""
+
     _ids = itertools.count(1)
 
-    def __init__(self, address: str, history: list[Call]) -> None:
-        host, port = address.split(":")
+    def __init__(self, server: Server, history: list[Call]) -> None:
+        host, port = server.address.rsplit(":", 1)
         self.id = next(self._ids)
         self._history = history
         self._waiting: list[Call] = []
-        self._socket = socket.create_connection((host, int(port)), timeout=PATIENCE_S)
+        self._socket = socket.create_connection((host.strip("[]"), int(port)), server.patience_s)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._input = self._socket.makefile("rb")
+        if server.password is not None:
+            self._socket.sendall(_encode((b"AUTH", server.password)))
+            if (reply := self._read_reply()) != b"OK":
+                raise ValueError(f"{server.address} answers AUTH with {reply!r}")
+
+    @property
+    def port(self) -> int:
+        """At this end."""
+        return int(self._socket.getsockname()[1])
 
     def close(self) -> None:
         self._input.close()
@@ -32,17 +51,17 @@ class Connection:
         return self.receive()
 
     def send(self, commands: Iterable[Words]) -> None:
-        """Pipelines the commands. Like `receive`, raises ConnectionError if the node has gone."""
+        """Pipelines the commands."""
         calls = [Call(self.id, words, time.monotonic()) for words in commands]
         self._history.extend(calls)
         self._waiting.extend(calls)
-        self._socket.sendall(b"".join(_encode(call.words) for call in calls))
+        self._socket.sendall(b"".join(_encode(w) for call in calls for w in _commands(call.words)))
 
     def receive(self) -> list[Call]:
         """Waits for the replies to all that was sent."""
         calls, self._waiting = self._waiting, []
         for call in calls:
-            call.reply = self._read_reply()
+            call.reply = [self._read_reply() for _ in _commands(call.words)][-1]
             call.received = time.monotonic()
         return calls
 
@@ -67,6 +86,10 @@ class Connection:
         if len(data) < number + 2:
             raise ConnectionError("closed")
         return data[:-2]
+
+
+def _commands(words: Words) -> list[Words]:
+    return [(b"MULTI",), *queued(words), (b"EXEC",)] if words[0] == b"MULTI" else [words]
 
 
 def _encode(words: Words) -> bytes:

@@ -1,6 +1,6 @@
 """What docs/commands.md says that each command does, on a dictionary."""
 
-from history import Reply, Words
+from history import Reply, Words, queued
 
 Rows = dict[bytes, bytes]
 
@@ -11,13 +11,21 @@ def group_of(key: bytes) -> bytes:
 
 
 def named_keys(words: Words) -> Words:
-    """The keys of any command but RANGE."""
+    """For RANGE, its arguments."""
+    if words[0] == b"MULTI":
+        return tuple(key for command in queued(words) for key in named_keys(command))
     return {b"SET": words[1:2], b"MSET": words[1::2]}.get(words[0], words[1:])
 
 
 def execute(rows: Rows, words: Words) -> tuple[Rows, Reply]:
     """Returns the rows after the command, and its reply. `rows` is not changed."""
     name, args = words[0], words[1:]
+    if name == b"MULTI":
+        replies = []
+        for command in queued(words):
+            rows, reply = execute(rows, command)
+            replies.append(reply)
+        return rows, tuple(replies)
     if name == b"GET":
         return rows, rows.get(args[0])
     if name == b"MGET":

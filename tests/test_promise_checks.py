@@ -16,11 +16,14 @@ def parse_reply(text):
 
 
 def parse(history):
-    """Calls are written `CONNECTION SENT-RECEIVED COMMAND > REPLY`, with semicolons between."""
+    """Calls are written `CONNECTION SENT-RECEIVED COMMAND > REPLY`, with semicolons between.
+
+    Commas separate the commands of a transaction.
+    """
     calls = []
     for line in history.split(";"):
         request, reply = line.split(">")
-        connection, times, *words = request.split()
+        connection, times, *words = request.replace(",", ";").split()
         sent, received = map(float, times.split("-"))
         calls.append(Call(int(connection), tuple(word.encode() for word in words), sent, received,
                           parse_reply(reply.strip())))
@@ -65,6 +68,12 @@ GROUPS = {
     "deleted key returns": ("1 0-1 SET k a > OK; 1 2-3 DEL k > 1; 2 4-5 GET k > ?", "nil", "a"),
     "torn MSET": (
         "1 0-9 MSET {g}x a {g}y b > OK; 2 1-2 MGET {g}x {h}x {g}y > [a nil ?]", "b", "nil"),
+    "torn transaction": (
+        "1 0-9 MULTI SET {g}x a , SET {g}y b > [OK OK]; 2 1-2 MGET {g}x {g}y > [a ?]", "b", "nil"),
+    "transaction misses its own write": ("1 0-1 MULTI SET k a , GET k > [OK ?]", "a", "nil"),
+    "one of many UNKNOWNs lands twice": (
+        "".join(f"{n} 0-1 SET k v{n} > UNKNOWN;" for n in range(1, 9))
+        + "9 2-3 GET k > v1; 9 4-5 GET k > v2; 9 6-7 GET k > ?", "v3", "v1"),
     "half an UNKNOWN MSET": (
         "1 0-1 MSET {g}x a {g}y b > UNKNOWN; 2 2-3 GET {g}x > a; 2 4-5 GET {g}y > ?", "b", "nil"),
 }

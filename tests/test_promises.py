@@ -2,27 +2,39 @@
 
 WEIR_PROMISE_SEEDS=FIRST-LAST runs more seeds. A seed fixes the faults and each client's choices,
 but not their timing, so a failed run leaves its history in the cluster's folder.
+WEIR_PROMISE_FAULTS="NAME ..." leaves out the other faults.
 """
 
 import contextlib
+import functools
 import json
+import multiprocessing
 import os
 import signal
 import subprocess
 import time
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 
-from check_groups import check_groups
-from check_snapshots import check_snapshots
 from cluster import CRASH, WEIR, wait_until
-from faults import Faults
-from history import check_outcomes
+from conftest import managed_cluster
+from crashes import Crashes
+from network import NamespaceRefused, Network
+from partitions import Partitions
+from recorder import Server
 from traffic import Traffic
-from workloads import Chain, Groups
+from workloads import spreading
 
 BOUNDS = [int(word) for word in os.environ.get("WEIR_PROMISE_SEEDS", "1").split("-")]
+ONLY = os.environ.get("WEIR_PROMISE_FAULTS", "").split()
+
+# A write that has been sent is retried for five seconds before it gets UNKNOWN.
+RETRY_S = 4.9
+
+pytestmark = [pytest.mark.parametrize("ack", ["disk", "memory"]),
+              pytest.mark.parametrize("seed", range(BOUNDS[0], BOUNDS[-1] + 1))]
 
 
 @contextlib.contextmanager
@@ -42,14 +54,11 @@ def background_load(cluster):
     assert json.loads(report.splitlines()[-1])["wrong"] == 0, report
 
 
-def start(cluster, ack):
-    """Spreads the recorded keys over ranges and owners."""
-    cluster.up(ack=ack, compute=3, memtable_size="64KiB", range_size="2MiB", pool_size="128MiB")
-    for key in Groups.PREFIXES[1::2]:
-        cluster.run("split", key)
-    for index, key in enumerate(Chain.LINKS):
-        cluster.run("split", key)
-        cluster.run("move", key, f"compute-{index % 3}")
+def start(cluster, ack, flags):
+    cluster.up(ack=ack, compute=3, memtable_size="64KiB", range_size="2MiB", pool_size="128MiB",
+               **flags)
+    for words in spreading("", [node["name"] for node in cluster.nodes("compute")]):
+        cluster.run(*words)
 
 
 def wait_for_background_work(cluster, ranges_by_hand):
@@ -59,39 +68,83 @@ def wait_for_background_work(cluster, ranges_by_hand):
 
 
 def report(spans, calls):
-    for name, began, ended in spans:
+    for fault, began, ended in spans:
         answered = [call for call in calls if began <= call.received < ended]
         wait = max(call.received - call.sent for call in answered)
         outcomes = dict(Counter(call.outcome for call in answered))
-        print(f"{began:.3f} {name:20} {ended - began:5.1f} s, longest wait {wait:.3f} s {outcomes}")
+        print(f"{began:.3f} {fault.__name__:22} {ended - began:5.1f} s, "
+              f"longest wait {wait:.3f} s {outcomes}", flush=True)
 
 
-@pytest.mark.parametrize("ack", ["disk", "memory"])
-@pytest.mark.parametrize("seed", range(BOUNDS[0], BOUNDS[-1] + 1))
-def test_promises_hold_through_faults(new_cluster, seed, ack):
-    cluster, spans = new_cluster, []
-    start(cluster, ack)
-    ranges_by_hand = len(cluster.status()["ranges"])
-    traffic = Traffic(cluster, seed)
+def check_single_node_faults(spans, calls):
+    unknown = [call for call in calls if call.outcome == "UNKNOWN"]
+    for fault, began, ended in spans:
+        for call in unknown if hasattr(fault, "single_node") else ():
+            if began <= call.sent < ended:
+                assert call.received - call.sent > RETRY_S, f"in {fault.__name__}: {call}"
+
+
+def strike(cluster, traffic, faults, spans):
+    for fault in faults:
+        if fault.__name__ in ONLY or not ONLY:
+            began = time.monotonic()
+            try:
+                fault()
+                cluster.wait_healthy()
+                traffic.wait_for_answers()
+                traffic.wait_for_service()
+            except Exception as error:
+                error.add_note(f"In {fault.__name__}, begun at {began:.3f}. The status is now:\n"
+                               + cluster.run("status", check=False).stdout)
+                raise
+            spans.append((fault, began, time.monotonic()))
+
+
+def record(folder, seed, ack, kind, *means):
+    with managed_cluster(folder / "cluster") as cluster:
+        start(cluster, ack, kind.FLAGS)
+        ranges_by_hand, spans = len(cluster.status()["ranges"]), []
+        servers = {node["name"]: Server(node["resp"]) for node in cluster.nodes("compute")}
+        traffic = Traffic(servers, seed)
+        try:
+            with background_load(cluster):
+                with traffic.running():
+                    wait_for_background_work(cluster, ranges_by_hand)
+                    faults = kind(cluster, traffic, seed, *means).schedule(ack)
+                    strike(cluster, traffic, faults, spans)
+                for name in servers:
+                    wait_until(functools.partial(traffic.read_everything, name))
+                traffic.check()
+                check_single_node_faults(spans, traffic.calls())
+        except Exception:
+            traffic.save(cluster.dir / "history.txt")
+            raise
+        finally:
+            report(spans, traffic.calls())
+    outcomes = {call.outcome for call in traffic.calls() if call.writes}
+    assert outcomes >= kind.OUTCOMES or ONLY, "the faults were too mild to test the promises"
+
+
+def record_crashes(folder, seed, ack):
+    record(folder, seed, ack, Crashes)
+
+
+def record_partitions(folder, seed, ack):
+    record(folder, seed, ack, Partitions, Network())
+
+
+def in_own_process(function, *args):
+    """Preloads and namespaces then end with the test."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as process:
+        process.submit(function, *args).result()
+
+
+def test_crashes(tmp_path, seed, ack):
+    in_own_process(record_crashes, tmp_path, seed, ack)
+
+
+def test_partitions(tmp_path, seed, ack):
     try:
-        with background_load(cluster):
-            with traffic.running():
-                wait_for_background_work(cluster, ranges_by_hand)
-                for fault in Faults(cluster, traffic, seed).schedule(ack):
-                    began = time.monotonic()
-                    fault()
-                    cluster.wait_healthy()
-                    traffic.wait_for_service()
-                    spans.append((fault.__name__, began, time.monotonic()))
-            traffic.read_everything()
-            check_outcomes(traffic.group_calls + traffic.chain_calls)
-            check_groups(traffic.group_calls)
-            check_snapshots(traffic.chain_calls)
-    except Exception:
-        with open(cluster.dir / "history.txt", "w") as file:
-            file.writelines(f"{call}\n" for call in traffic.group_calls + traffic.chain_calls)
-        raise
-    finally:
-        report(spans, traffic.group_calls + traffic.chain_calls)
-    writes = {call.outcome for call in traffic.group_calls + traffic.chain_calls if call.writes}
-    assert writes >= {"OK", "BUSY", "LOST"}, "the faults were too mild to test the promises"
+        in_own_process(record_partitions, tmp_path, seed, ack)
+    except NamespaceRefused as refusal:
+        pytest.skip(str(refusal))

@@ -3,39 +3,73 @@
 import contextlib
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
 from random import Random
-from threading import Event
+from threading import Event, get_ident
 from typing import Callable, ContextManager, Iterator
 
-from cluster import Cluster, wait_until
-from history import Call, Words
-from recorder import PATIENCE_S, Connection
+from check_groups import check_groups
+from check_snapshots import check_snapshots
+from history import Call, Words, check_outcomes
+from recorder import PATIENCE_S, Connection, Server
+from reference import named_keys
+from waiting import wait_until
 from workloads import Chain, Groups
 
 # Makes the next commands for the connection with this id.
 Source = Callable[[Random, int], list[Words]]
 
 
+@dataclass
+class LateRequests:
+    connections: list[Connection]
+    send: Callable[[], None]
+
+
 class Traffic:
-    def __init__(self, cluster: Cluster, seed: int) -> None:
-        self.group_calls: list[Call] = []
-        self.chain_calls: list[Call] = []
-        self._addresses = {node["name"]: node["resp"] for node in cluster.nodes("compute")}
+    """A client reconnects after an `excused` error, and rests `pause_s` for each call it made."""
+
+    CLIENTS_PER_SERVER = 4
+
+    def __init__(self, servers: dict[str, Server], seed: int, prefix: bytes = b"",
+                 excused: type[OSError] = ConnectionError, pause_s: float = 0) -> None:
+        self._group_calls: list[Call] = []
+        self._chain_calls: list[Call] = []
+        self._servers = servers
+        self._prefix = prefix
+        self._excused = excused
+        self._pause_s = pause_s
         self._chance = Random(f"traffic {seed}")
-        self._groups, self._chain = Groups(), Chain()
+        self._groups, self._chain = Groups(prefix), Chain(prefix)
         self._stop = Event()
         self._clients: list[Future[None]] = []
+        self._last_sent: dict[int, float] = {}  # By thread.
+
+    def calls(self) -> list[Call]:
+        return self._group_calls + self._chain_calls
+
+    def check(self) -> None:
+        """Raises Violation unless the promises allow all that the clients saw."""
+        check_outcomes(self.calls())
+        check_snapshots(self._chain_calls)
+        check_groups(self._group_calls)
+
+    def save(self, path: Path) -> None:
+        with open(path, "w") as file:
+            file.write(f"Add {time.time() - time.monotonic():.6f} to a time to get Unix time.\n")
+            file.writelines(f"{call}\n" for call in sorted(self.calls(), key=lambda c: c.sent))
 
     @contextlib.contextmanager
     def running(self) -> Iterator[None]:
         sources: list[tuple[Source, list[Call]]] = [
-            *[(lambda chance, _: self._groups.batch(chance), self.group_calls)] * 2,
-            (self._chain.write, self.chain_calls),
-            (lambda chance, _: self._chain.read(chance), self.chain_calls)]
-        with ThreadPoolExecutor(len(sources) * len(self._addresses)) as pool:
+            *[(lambda chance, _: self._groups.batch(chance), self._group_calls)] * 2,
+            (self._chain.write, self._chain_calls),
+            (lambda chance, _: self._chain.read(chance), self._chain_calls)]
+        with ThreadPoolExecutor(self.CLIENTS_PER_SERVER * len(self._servers)) as pool:
             self._clients = [
-                pool.submit(self._client, address, source, history, Random(self._chance.random()))
-                for address in self._addresses.values() for source, history in sources]
+                pool.submit(self._client, server, source, history, Random(self._chance.random()))
+                for server in self._servers.values() for source, history in sources]
             try:
                 yield
             finally:
@@ -44,36 +78,45 @@ class Traffic:
             client.result()
 
     def wait_for_service(self) -> None:
-        """Returns once new writes, and new scans across ranges, have succeeded."""
-        group_start, chain_start = len(self.group_calls), len(self.chain_calls)
+        """Returns once new scans across ranges and new writes all over the keys succeed."""
+        group_start, chain_start = len(self._group_calls), len(self._chain_calls)
+        areas = [self._prefix + area.encode() for area in (*Groups.PREFIXES, *Chain.LINKS)]
 
         def served() -> bool:
-            for client in self._clients:
-                if client.done():
-                    client.result()
-            writes = [call for call in self.group_calls[group_start:] if call.writes]
-            scans = [call for call in self.chain_calls[chain_start:] if call.words == Chain.SCAN]
-            return all(sum(call.outcome == "OK" for call in calls) >= enough
-                       for calls, enough in [(writes, 100), (scans, 5)])
+            self._raise_failures()
+            calls = self._group_calls[group_start:] + self._chain_calls[chain_start:]
+            done = [call for call in calls if call.outcome == "OK"]
+            keys = [named_keys(call.words)[0] for call in done if call.writes]
+            return (sum(call.words == self._chain.scan for call in done) >= 5 and len(keys) >= 100
+                    and all(any(key.startswith(area) for key in keys) for area in areas))
 
         wait_until(served, PATIENCE_S)
 
+    def wait_for_answers(self) -> None:
+        """Returns once every call so far has its answer or has lost its connection."""
+        now = time.monotonic()
+
+        def answered() -> bool:
+            self._raise_failures()
+            return min(self._last_sent.values()) > now
+
+        wait_until(answered, PATIENCE_S)
+
     def connect(self, name: str) -> ContextManager[Connection]:
         """One more client of the groups."""
-        return contextlib.closing(Connection(self._addresses[name], self.group_calls))
+        return contextlib.closing(Connection(self._servers[name], self._group_calls))
 
     @contextlib.contextmanager
-    def late_requests(self, name: str) -> Iterator[Callable[[], None]]:
-        """Connects to a node, and yields a function that sends it requests without waiting.
+    def late_requests(self, name: str) -> Iterator[LateRequests]:
+        """Connects to a node, and yields the means to send it requests without waiting.
 
         In a stall the usual clients are stuck in calls from its start, which an old value would
         answer rightly. These requests can be newer than, say, a successor's writes.
         """
-        address = self._addresses[name]
-        histories = [self.group_calls, self.group_calls, self.chain_calls]
+        histories = [self._group_calls, self._group_calls, self._chain_calls]
         with contextlib.ExitStack() as stack:
             reader, writer, scanner = connections = [
-                stack.enter_context(contextlib.closing(Connection(address, history)))
+                stack.enter_context(contextlib.closing(Connection(self._servers[name], history)))
                 for history in histories]
 
             def send() -> None:
@@ -81,28 +124,32 @@ class Traffic:
                 writer.send(w for _ in range(10) for w in self._groups.batch(self._chance))
                 scanner.send(w for _ in range(10) for w in self._chain.read(self._chance))
 
-            yield send
+            yield LateRequests(connections, send)
             for connection in connections:
                 connection.receive()
 
-    def read_everything(self) -> None:
-        for address in self._addresses.values():
-            self._insist(address, self.group_calls, self._groups.reads())
-            self._insist(address, self.chain_calls, [Chain.SCAN])
+    def read_everything(self, name: str) -> bool:
+        """Reads every key through one node. Returns false if a read was refused."""
+        for history, reads in [(self._group_calls, self._groups.reads()),
+                               (self._chain_calls, [self._chain.scan])]:
+            with contextlib.closing(Connection(self._servers[name], history)) as connection:
+                for start in range(0, len(reads), 64):
+                    if any(c.outcome == "BUSY" for c in connection.call(reads[start:start + 64])):
+                        return False
+        return True
 
-    def _insist(self, address: str, history: list[Call], reads: list[Words]) -> None:
-        def answered() -> bool:
-            reads[:] = [call.words for call in connection.call(reads) if call.outcome == "BUSY"]
-            return not reads
+    def _raise_failures(self) -> None:
+        for client in self._clients:
+            if client.done():
+                client.result()
 
-        with contextlib.closing(Connection(address, history)) as connection:
-            wait_until(answered)
-
-    def _client(self, address: str, source: Source, history: list[Call], chance: Random) -> None:
+    def _client(self, server: Server, source: Source, history: list[Call], chance: Random) -> None:
         while not self._stop.wait(0.02):
-            with contextlib.suppress(ConnectionError):
-                with contextlib.closing(Connection(address, history)) as connection:
+            with contextlib.suppress(self._excused):
+                with contextlib.closing(Connection(server, history)) as connection:
                     while not self._stop.is_set():
+                        self._last_sent[get_ident()] = time.monotonic()
                         calls = connection.call(source(chance, connection.id))
                         refused = any(call.outcome == "BUSY" for call in calls)
-                        time.sleep(0.02 if refused else chance.choice([0, 0, 0, 0.01]))
+                        rest = 0.02 if refused else chance.choice([0, 0, 0, 0.01])
+                        time.sleep(max(rest, self._pause_s * len(calls)))

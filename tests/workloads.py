@@ -2,14 +2,24 @@
 
 import itertools
 from random import Random
+from typing import Iterator
 
-from history import Words
+from history import Words, transaction
 
 _serials = itertools.count()
 
 
 def _new_value(chance: Random, max_size: int) -> bytes:
     return (b"v%d" % next(_serials)).ljust(chance.randrange(max_size), b".")
+
+
+def spreading(prefix: str, compute_nodes: list[str]) -> Iterator[tuple[str, ...]]:
+    """The admin commands that spread the recorded keys over ranges and owners."""
+    for letter in Groups.PREFIXES[1::2]:
+        yield "split", prefix + letter
+    for link, owner in zip(Chain.LINKS, itertools.cycle(compute_nodes)):
+        yield "split", prefix + link
+        yield "move", prefix + link, owner
 
 
 class Groups:
@@ -22,7 +32,8 @@ class Groups:
     OPEN_GROUPS = 5
     BATCHES_PER_GROUP = 40
 
-    def __init__(self) -> None:
+    def __init__(self, prefix: bytes) -> None:
+        self._prefix = prefix
         self._batches = 0
         self._last_sent: dict[bytes, bytes] = {}
 
@@ -45,7 +56,8 @@ class Groups:
         return self._batches // self.BATCHES_PER_GROUP
 
     def _name(self, number: int) -> bytes:
-        return b"%c{%05d}" % (ord(self.PREFIXES[number % len(self.PREFIXES)]), number)
+        letter = self.PREFIXES[number % len(self.PREFIXES)]
+        return b"%b%b{%05d}" % (self._prefix, letter.encode(), number)
 
     def _group(self, chance: Random) -> bytes:
         return self._name(self._first_open() + chance.randrange(self.OPEN_GROUPS))
@@ -57,19 +69,27 @@ class Groups:
         value = self._last_sent[key] = _new_value(chance, 3000)
         return value
 
-    def _command(self, chance: Random, group: bytes) -> Words:
-        key = self._key(chance, group)
-        several = [group + name for name in chance.sample([b"x", b"y", b"z"], chance.randint(2, 3))]
-        kind = chance.random()
-        if kind < 0.4:
+    def _several(self, chance: Random, group: bytes) -> list[bytes]:
+        return [group + name for name in chance.sample([b"x", b"y", b"z"], chance.randint(2, 3))]
+
+    def _write(self, chance: Random, group: bytes) -> Words:
+        key, several, kind = self._key(chance, group), self._several(chance, group), chance.random()
+        if kind < 0.66:
             condition = chance.choice(
                 [(), (), (b"NX",), (b"XX",), (b"IFEQ", self._last_sent.get(key, b"none"))])
             report = chance.choice([(), (), (b"GET",)])
             return (b"SET", key, self._value(chance, key), *condition, *report)
-        if kind < 0.5:
+        if kind < 0.83:
             return (b"MSET", *(word for k in several for word in (k, self._value(chance, k))))
+        return (b"DEL", *chance.choice([[key], several]))
+
+    def _command(self, chance: Random, group: bytes) -> Words:
+        key, several, kind = self._key(chance, group), self._several(chance, group), chance.random()
+        if kind < 0.55:
+            return self._write(chance, group)
         if kind < 0.6:
-            return (b"DEL", *chance.choice([[key], several]))
+            return transaction(
+                [self._write(chance, group), (b"GET", key), self._write(chance, group)])
         old = self._name(chance.randint(0, self._first_open()))
         return chance.choice([
             (b"GET", key),
@@ -82,11 +102,11 @@ class Groups:
 class Chain:
     """Each writing connection has one key in every link. The links lie in different ranges."""
 
-    PREFIX = b"snapshot/"
     LINKS = [f"snapshot/{link}" for link in range(5)]
-    SCAN: Words = (b"RANGE", PREFIX, PREFIX + b"~")
 
-    def __init__(self) -> None:
+    def __init__(self, prefix: bytes) -> None:
+        self.scan: Words = (b"RANGE", prefix + b"snapshot/", prefix + b"snapshot/~")
+        self._links = [prefix + link.encode() for link in self.LINKS]
         self._writers: list[int] = []
 
     def write(self, chance: Random, connection: int) -> list[Words]:
@@ -103,17 +123,17 @@ class Chain:
     def read(self, chance: Random) -> list[Words]:
         keys = [key for writer in self._writers[-3:] or [0] for key in self._keys(writer)]
         chance.shuffle(keys)
-        start = chance.choice(self.LINKS).encode()
+        start = chance.choice(self._links)
         limit = b"%d" % chance.randint(1, 3 * len(self._writers) + 1)
         if chance.random() < 0.3:
             return [(b"MGET", *keys)] * 10
         return [chance.choice([
-            self.SCAN,
-            (*self.SCAN, b"LIMIT", limit, b"REV"),
-            (b"RANGE", start, self.SCAN[2], b"LIMIT", limit),
+            self.scan,
+            (*self.scan, b"LIMIT", limit, b"REV"),
+            (b"RANGE", start, self.scan[2], b"LIMIT", limit),
             (b"MGET", *keys),
             (b"MGET", *keys[:4]),
             (b"GET", keys[0])])]
 
     def _keys(self, connection: int) -> list[bytes]:
-        return [b"%b/%d" % (link.encode(), connection) for link in self.LINKS]
+        return [b"%b/%d" % (link, connection) for link in self._links]
