@@ -149,7 +149,7 @@ std::string Handshake::OnGreeting(std::string_view greeting) {
 
 Handshake::Outcome Handshake::Judge(std::string_view secret_proof,
                                     std::string_view password_proof) {
-  if (purpose_.service < Service::kOwner || purpose_.service > Service::kReplica) {
+  if (purpose_.service < Service::kOwner || purpose_.service > Service::kLease) {
     return Outcome::kNotOffered;
   }
   const auto& [secret, password] = credentials_;

@@ -28,6 +28,8 @@ SocketStream::Traffic traffic[] = {
      {"weir_net_verbs_received_bytes_total", "Bytes received for one-sided verbs."}},
     {{"weir_net_replica_sent_bytes_total", "Bytes sent for calls to replicas."},
      {"weir_net_replica_received_bytes_total", "Bytes received for calls to replicas."}},
+    {{"weir_net_lease_sent_bytes_total", "Bytes sent for leases."},
+     {"weir_net_lease_received_bytes_total", "Bytes received for leases."}},
 };
 
 SocketStream::Traffic& TrafficOf(std::optional<Service> service) {

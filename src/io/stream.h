@@ -15,6 +15,7 @@ enum class Service : uint8_t {
   kOwner = 1,    // A compute node's requests: wire/owner_calls.h.
   kVerbs = 2,    // A memory node's one-sided verbs: pool/queue_pair.h.
   kReplica = 3,  // A memory node's delegated calls: wire/replica_calls.h.
+  kLease = 4,    // A memory node's leases: wire/lease_messages.h.
 };
 
 // A node runs several event loops, its lanes. A connection is served by lane `lane % count`.

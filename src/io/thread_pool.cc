@@ -1,5 +1,6 @@
 #include "io/thread_pool.h"
 
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -24,6 +25,11 @@ void LowerThisThread() {
 }  // namespace
 
 void NameThisThread(const std::string& name) { prctl(PR_SET_NAME, name.c_str()); }
+
+void RaiseThisThread() {
+  const sched_param lowest{.sched_priority = 1};
+  sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &lowest);
+}
 
 ThreadPool::ThreadPool(const std::string& name, size_t thread_count, Priority priority)
     : live_count_(thread_count) {

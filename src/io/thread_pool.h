@@ -38,5 +38,8 @@ class ThreadPool final : public Executor {
 
 // Names the calling thread for top, perf and the log. Linux keeps 15 characters.
 void NameThisThread(const std::string& name);
+// Lets the calling thread run ahead of all ordinary ones, if the process is allowed that. Only for
+// a thread that does very little.
+void RaiseThisThread();
 
 }  // namespace weir::io

@@ -18,6 +18,8 @@ namespace {
 using Destination = io::Listener::Destination;
 
 constexpr uint64_t kRangeSizeMin = 256 * kKiB;
+constexpr Duration kLeaseTimeoutMin = 2ms;
+constexpr Duration kLeaseTimeoutMax = 60s;
 
 class ComputeNode final : public Node {
  public:
@@ -32,6 +34,7 @@ class ComputeNode final : public Node {
     control::Member& self = application.member;
     self.role = control::Role::kCompute;
     self.resp = PublicAddress(node, options_.resp, resp_listener_->port());
+    tenant_.emplace(loops_.AddUrgent("lease"), directory_, self.name, options_.lease_timeout);
     for (uint32_t lane = 0; lane < node.lanes; ++lane) AddLane({self.name, lane, self.address});
 
     auto membership = control::Membership::Join(application);
@@ -51,6 +54,7 @@ class ComputeNode final : public Node {
     listener_.reset();
     resp_listener_.reset();
     lanes_.clear();
+    tenant_.reset();
     membership_.reset();
     return absl::OkStatus();
   }
@@ -79,8 +83,8 @@ class ComputeNode final : public Node {
     const NodeOptions& node = options_.node;
     Lane& lane = lanes_.emplace_back();
     lane.loop = &loops_.Add(fmt::format("lane-{}", seat.lane));
-    lane.owner =
-        owner::Service::Create(*lane.loop, directory_, {.seat = seat, .ack_disk = node.ack_disk});
+    lane.owner = owner::Service::Create(*lane.loop, directory_, *tenant_,
+                                        {.seat = seat, .ack_disk = node.ack_disk});
     // The router learns of other nodes from this node's lanes, which answer from the directory.
     lane.router = client::MakeRouter(*lane.loop, {seat.address});
     lane.resp = resp::Server::Create(
@@ -105,6 +109,7 @@ class ComputeNode final : public Node {
   Directory directory_;
   Loops loops_;
   io::EventLoop& door_ = loops_.Add("accept");
+  std::optional<lease::Tenant> tenant_;
   std::vector<Lane> lanes_;
   size_t resp_connection_count_ = 0;
   std::unique_ptr<io::Listener> listener_;
@@ -121,6 +126,11 @@ absl::StatusOr<std::unique_ptr<Node>> StartComputeNode(const ComputeOptions& opt
   WEIR_TRY(CheckExposure(options.node, options.resp));
   if (options.range_size < kRangeSizeMin) {
     return absl::InvalidArgumentError("--range-size must be at least " + FormatSize(kRangeSizeMin));
+  }
+  if (options.lease_timeout < kLeaseTimeoutMin || options.lease_timeout > kLeaseTimeoutMax) {
+    return absl::InvalidArgumentError(fmt::format("--lease-timeout must be from {} to {}",
+                                                  ExactDuration(kLeaseTimeoutMin),
+                                                  ExactDuration(kLeaseTimeoutMax)));
   }
   auto node = std::make_unique<ComputeNode>(options);
   WEIR_TRY(node->Start());

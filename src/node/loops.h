@@ -21,6 +21,13 @@ class Loops {
                 .loop;
   }
 
+  // For leases, which must be on time however busy the machine is.
+  io::EventLoop& AddUrgent(std::string thread_name) {
+    io::EventLoop& loop = Add(std::move(thread_name));
+    loop.Post(io::RaiseThisThread);
+    return loop;
+  }
+
   void Start() {
     for (Entry& entry : entries_) {
       entry.thread = std::thread([&entry] {

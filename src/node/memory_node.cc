@@ -7,6 +7,7 @@
 #include "io/listener.h"
 #include "io/posix_disk.h"
 #include "journal/paced_executor.h"
+#include "lease/registrar.h"
 #include "node/addresses.h"
 #include "node/budgets.h"
 #include "node/identity.h"
@@ -52,6 +53,7 @@ class MemoryNode final : public Node {
   absl::Status Stop() override {
     loops_.Stop();
     listener_.reset();
+    registrar_.reset();
     std::promise<absl::Status> closed;
     if (service_) {
       service_->Close([&closed](absl::Status status) { closed.set_value(std::move(status)); });
@@ -126,6 +128,7 @@ class MemoryNode final : public Node {
     auto service = replica::Service::Open(*environment_, budgets_.replica);
     WEIR_TRY(service.status());
     service_ = *std::move(service);
+    registrar_.emplace(lease_loop_, [this](auto visit) { service_->VisitReplicas(visit); });
     return absl::OkStatus();
   }
 
@@ -145,6 +148,9 @@ class MemoryNode final : public Node {
       return {call_loops_[lane],
               [this, lane](auto stream) { service_->AcceptCalls(lane, std::move(stream)); }};
     }
+    if (guest.trusted && guest.service == io::Service::kLease) {
+      return {&lease_loop_, [this](auto stream) { registrar_->Accept(std::move(stream)); }};
+    }
     return {};
   }
 
@@ -161,10 +167,12 @@ class MemoryNode final : public Node {
   io::ThreadPool mergers_;
   Loops loops_;
   io::EventLoop& door_ = loops_.Add("accept");
+  io::EventLoop& lease_loop_ = loops_.AddUrgent("leases");
   std::vector<io::EventLoop*> verb_loops_;
   std::vector<io::EventLoop*> call_loops_;
   std::optional<replica::Environment> environment_;
   std::unique_ptr<replica::Service> service_;
+  std::optional<lease::Registrar> registrar_;
   std::unique_ptr<io::Listener> listener_;
   MetricsServer metrics_{door_};
   std::unique_ptr<control::Membership> membership_;

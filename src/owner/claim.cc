@@ -15,6 +15,8 @@ constexpr Duration kParkingPatience = 100ms;
 constexpr size_t kParkedBytesMax = 32 * kMiB;
 
 Counter takeovers("weir_owner_takeovers_total", "Ranges taken over");
+Counter failovers("weir_owner_failovers_total",
+                  "Take-overs begun because no lease covered a range");
 Counter depositions("weir_owner_depositions_total", "Ranges lost to a later epoch");
 
 }  // namespace
@@ -61,7 +63,31 @@ void Claim::Take(rpc::ReplyTo to, const wire::Take& take) {
   }
 }
 
-void Claim::AwaitSplit(rpc::ReplyTo to) { takers_.Add(0, to); }
+void Claim::Succeed(const wire::Take& take) {
+  if (takeover_ || (tenure_ && take.epoch <= tenure_->log().epoch())) return;
+  failovers.Add();
+  DropTenure();
+  take_ = take;
+  TakeOver();
+}
+
+void Claim::HearOfEpoch(Epoch epoch) {
+  if (tenure_ && epoch > tenure_->log().epoch()) tenure_->log().NextRound();
+}
+
+void Claim::AwaitSplit(rpc::ReplyTo to) {
+  takers_.Add(0, to);
+  Register(take_.epoch + 1);
+}
+
+void Claim::Register(Epoch epoch) { lane_.tenant.Claim({id(), lane_.options.seat.lane, epoch}); }
+
+void Claim::Announce() {
+  const Route route = tenure_->route();
+  announced_ = route.range;
+  lane_.directory.Learn(route);
+  lane_.tenant.Announce(route);
+}
 
 void Claim::Proceed(bool split_committed) {
   if (takeover_ || tenure_) return;
@@ -69,6 +95,7 @@ void Claim::Proceed(bool split_committed) {
 }
 
 void Claim::TakeOver() {
+  Register(take_.epoch + 1);
   give_up_.After(kTakeoverPatience);
   takeover_.emplace(lane_, take_, [this](std::optional<Adoption> adoption) {
     if (!adoption) return End();
@@ -87,13 +114,14 @@ void Claim::Park(rpc::ReplyTo to, size_t size, Task resume) {
 
 void Claim::OnProgress() {
   tenure_->OnProgress();
+  if (serving_ && tenure_->log().range() != announced_) Announce();
   if (serving_ || !tenure_->log().serving()) return;
   serving_ = true;
   takeovers.Add();
   const Route route = tenure_->route();
   spdlog::debug("range {:016x}: serving from {} at epoch {}", id(),
                 Printable(route.range.bounds.start), route.epoch);
-  lane_.directory.Learn(route);
+  Announce();
   host_.OnServing(*this);
   takers_.Release(0, [&](rpc::ReplyTo to) { lane_.server.Reply(to, route); });
   parked_bytes_ = 0;
@@ -131,6 +159,7 @@ void Claim::DropTenure() {
 }
 
 void Claim::End() {
+  Register(0);
   takers_.GiveUpAll();
   std::vector<Task> requests;
   parked_.Release(0, [&](Parked& request) { requests.push_back(std::move(request.resume)); });
@@ -140,8 +169,9 @@ void Claim::End() {
 
 wire::OwnedRange Claim::Report() {
   if (!tenure_) return {.route = {take_.range, take_.epoch, lane_.options.seat}};
-  const std::optional<Route> heard = lane_.directory.Find(bounds().start);
-  if (heard && heard->epoch > tenure_->log().epoch()) tenure_->log().NextRound();
+  if (const std::optional<Route> heard = lane_.directory.Find(bounds().start)) {
+    HearOfEpoch(heard->epoch);
+  }
   return tenure_->Report();
 }
 

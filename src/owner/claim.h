@@ -30,6 +30,10 @@ class Claim final : Replicator::Listener {
   // Starts a take-over, unless the claim is as good as the one asked for, and answers `to` once
   // the range is known to be served here.
   void Take(rpc::ReplyTo to, const wire::Take& take);
+  // Like Take(), for a range that its replicas have found vacant.
+  void Succeed(const wire::Take& take);
+  // Finds out whether the range is lost, if someone is said to serve it in a later epoch.
+  void HearOfEpoch(Epoch epoch);
   // For a split's upper part: answers `to` like Take(), and waits for Proceed().
   void AwaitSplit(rpc::ReplyTo to);
   void Proceed(bool split_committed);
@@ -56,6 +60,9 @@ class Claim final : Replicator::Listener {
   void OnStuck(Epoch epoch) override;
 
   void TakeOver();
+  // Has the node's lease cover the range, or with epoch 0, no longer.
+  void Register(Epoch epoch);
+  void Announce();
   void DropTenure();
   void End();
   std::string Obstacle() const;
@@ -67,6 +74,7 @@ class Claim final : Replicator::Listener {
   std::optional<Takeover> takeover_;
   std::optional<Tenure> tenure_;
   bool serving_ = false;
+  Descriptor announced_;
   WaitQueue<rpc::ReplyTo> takers_;
   WaitQueue<Parked> parked_;
   size_t parked_bytes_ = 0;

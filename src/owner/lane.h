@@ -13,6 +13,7 @@ namespace weir::owner {
 struct Lane {
   io::Loop& loop;
   Directory& directory;
+  lease::Tenant& tenant;
   const Options options;
   rpc::Server server;
   std::map<std::string, Peer> peers;
@@ -23,7 +24,7 @@ struct Lane {
   Peer& PeerNamed(const std::string& name) {
     // A node's lanes go to consecutive lanes of the memory node.
     const auto lane = static_cast<uint16_t>(Hash(options.seat.node)) + options.seat.lane;
-    Peer& peer = peers.try_emplace(name, loop, name, lane).first->second;
+    Peer& peer = peers.try_emplace(name, loop, tenant, name, lane).first->second;
     peer.SetAddress(directory.AddressOf(name));
     return peer;
   }

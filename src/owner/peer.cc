@@ -1,5 +1,7 @@
 #include "owner/peer.h"
 
+#include "wire/replica_calls.h"
+
 namespace weir::owner {
 namespace {
 
@@ -7,8 +9,9 @@ constexpr Duration kQuietAfter = 5ms;
 
 }  // namespace
 
-Peer::Peer(io::Loop& loop, std::string name, uint32_t lane)
+Peer::Peer(io::Loop& loop, lease::Tenant& tenant, std::string name, uint32_t lane)
     : loop_(loop),
+      tenant_(tenant),
       name_(std::move(name)),
       calls_(loop, {.service = io::Service::kReplica, .lane = lane}) {}
 
@@ -17,13 +20,30 @@ void Peer::SetAddress(const std::string& address) {
   if (verbs_ == nullptr || verbs_address_ == address) return;
   // Later, because the caller may be inside one of the queue pair's completions.
   loop_.Defer([this] {
-    if (verbs_address_ == this->address()) return;
-    verbs_.reset();
-    OnBroken();
+    if (verbs_address_ != this->address()) BreakVerbs();
   });
 }
 
+void Peer::BreakVerbs() {
+  verbs_.reset();
+  OnBroken();
+}
+
+void Peer::Reconnect(std::optional<Instant> silent_since) {
+  if (silent_since) {
+    if (completed_at_ <= *silent_since + wire::kIdleBeatPeriod) BreakVerbs();
+    if (calls_.last_heard() <= *silent_since + wire::kIdleBeatPeriod) calls_.Reset();
+  }
+  // Both are refused, having no handle.
+  verbs().Read(0, 0, 0, {});
+  calls_.Call(wire::Advance{}, [](const auto& /*result*/) {});
+}
+
 pool::QueuePair& Peer::verbs() {
+  if (loop_.now() >= next_touch_) {
+    next_touch_ = loop_.now() + lease::Tenant::kBriskTime / 4;
+    tenant_.Touch(name_);
+  }
   if (verbs_ == nullptr) {
     verbs_address_ = address();
     verbs_ = pool::ConnectQueuePair(
@@ -41,6 +61,7 @@ bool Peer::quiet() const {
 }
 
 void Peer::OnCompletion(const pool::Completion& completion) {
+  completed_at_ = loop_.now();
   if (Subscriber** subscriber = subscribers_.Find(completion.tag.source)) {
     (*subscriber)->OnCompletion(completion);
   }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "lease/tenant.h"
 #include "pool/queue_pair.h"
 #include "rpc/caller.h"
 
@@ -21,10 +22,14 @@ class Peer final : pool::QueuePair::Listener {
     ~Subscriber() = default;
   };
 
-  Peer(io::Loop& loop, std::string name, uint32_t lane);
+  Peer(io::Loop& loop, lease::Tenant& tenant, std::string name, uint32_t lane);
 
   // A new address takes effect at the next connection.
   void SetAddress(const std::string& address);
+
+  // Opens both connections ahead of need. Those that have been silent since then may be stuck in
+  // TCP's back-off, and are opened anew.
+  void Reconnect(std::optional<Instant> silent_since);
 
   uint64_t Subscribe(Subscriber& subscriber) { return subscribers_.Add(&subscriber); }
   void Unsubscribe(uint64_t subscription) { subscribers_.Remove(subscription); }
@@ -32,6 +37,7 @@ class Peer final : pool::QueuePair::Listener {
   const std::string& name() const { return name_; }
   const std::string& address() const { return calls_.endpoint().address; }
   rpc::Caller& calls() { return calls_; }
+  // Using it keeps the node's beats to this peer brisk.
   pool::QueuePair& verbs();
 
   // To be called with each read sent. The peer is quiet while it leaves them all unanswered.
@@ -42,13 +48,18 @@ class Peer final : pool::QueuePair::Listener {
   void OnCompletion(const pool::Completion& completion) override;
   void OnBroken() override;
 
+  void BreakVerbs();
+
   io::Loop& loop_;
+  lease::Tenant& tenant_;
   std::string name_;
   rpc::Caller calls_;
   std::unique_ptr<pool::QueuePair> verbs_;
   std::string verbs_address_;
   SlotTable<Subscriber*> subscribers_;
   Instant expecting_since_;
+  Instant completed_at_;
+  Instant next_touch_;
 };
 
 }  // namespace weir::owner

@@ -1,6 +1,7 @@
 #include "owner/service.h"
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <set>
 
@@ -26,10 +27,11 @@ struct Target {
 };
 
 // Finds the range that a request is for.
-class Dispatcher final : public Service, Claim::Host {
+class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
  public:
-  Dispatcher(io::Loop& loop, Directory& directory, Options options)
-      : lane_{loop, directory, std::move(options)}, reads_(loop) {
+  Dispatcher(io::Loop& loop, Directory& directory, lease::Tenant& tenant, Options options)
+      : lane_{loop, directory, tenant, std::move(options)}, reads_(loop) {
+    tenant.AddLane(loop, *this);
     Offer<wire::Write, wire::Get, wire::Scan, wire::Hold, wire::Release>(rpc::Audience::kAll);
     Offer<wire::Take, wire::Split, wire::Report>(rpc::Audience::kTrusted);
   }
@@ -68,10 +70,19 @@ class Dispatcher final : public Service, Claim::Host {
       return nullptr;
     }
     const Directory& directory = lane_.directory;
-    lane_.server.Fail(
-        to, Code::kElsewhere,
-        Encoded(target.below ? directory.FindBelow(target.key) : directory.Find(target.key)));
+    const std::optional<Route> hint =
+        target.below ? directory.FindBelow(target.key) : directory.Find(target.key);
+    if (hint) Doubt(*hint);
+    lane_.server.Fail(to, Code::kElsewhere, Encoded(hint));
     return nullptr;
+  }
+
+  // The client may have come because the owner is silent, and an idle owner beats rarely.
+  void Doubt(const Route& route) {
+    Instant& next = next_doubts_[route.range.id];
+    if (lane_.loop.now() < next || route.owner.node == lane_.options.seat.node) return;
+    next = lane_.loop.now() + kDoubtPeriod;
+    lane_.tenant.Doubt(route);
   }
 
   void Handle(ReplyTo to, const wire::Write& request) {
@@ -161,6 +172,20 @@ class Dispatcher final : public Service, Claim::Host {
     return claim->second;
   }
 
+  void OnVacancy(const Descriptor& range, Epoch promised) override {
+    const wire::Take take{.range = range, .epoch = promised, .yields = true};
+    ClaimFor(take).Succeed(take);
+  }
+
+  void OnRival(const Route& route) override {
+    const auto claim = claims_.find(route.range.id);
+    if (claim != claims_.end()) claim->second.HearOfEpoch(route.epoch);
+  }
+
+  void OnReachable(const std::string& node, std::optional<Instant> silent_since) override {
+    lane_.PeerNamed(node).Reconnect(silent_since);
+  }
+
   void OnServing(Claim& claim) override {
     unsettled_.erase(claim.id());
     serving_[claim.bounds().start] = &claim;
@@ -179,20 +204,23 @@ class Dispatcher final : public Service, Claim::Host {
 
   // A scan resumes just after a key, which can take one byte more than a key may have.
   static constexpr size_t kBoundSizeMax = kKeySizeMax + 1;
+  static constexpr Duration kDoubtPeriod = 10ms;
 
-  Lane lane_;
+  owner::Lane lane_;
   LaneReads reads_;
   std::map<RangeId, Claim> claims_;
   // Each claim is in one of these two. A range's first key never changes.
   absl::btree_map<std::string, Claim*, KeyLess> serving_;
   std::set<RangeId> unsettled_;
+  absl::flat_hash_map<RangeId, Instant> next_doubts_;
   std::vector<Operation> operations_;
 };
 
 }  // namespace
 
-std::unique_ptr<Service> Service::Create(io::Loop& loop, Directory& directory, Options options) {
-  return std::make_unique<Dispatcher>(loop, directory, std::move(options));
+std::unique_ptr<Service> Service::Create(io::Loop& loop, Directory& directory,
+                                         lease::Tenant& tenant, Options options) {
+  return std::make_unique<Dispatcher>(loop, directory, tenant, std::move(options));
 }
 
 }  // namespace weir::owner

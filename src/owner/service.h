@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "io/loop.h"
+#include "lease/tenant.h"
 #include "topology/directory.h"
 
 namespace weir::owner {
@@ -18,10 +19,13 @@ struct Options {
 };
 
 // One lane of a compute node: serves wire/owner_calls.h for the ranges that it has been told to
-// take. It lives on its loop's thread, and tells the directory what it learns.
+// take, by a call or by the tenant. It lives on its loop's thread, and tells the directory what it
+// learns.
 class Service {
  public:
-  static std::unique_ptr<Service> Create(io::Loop& loop, Directory& directory, Options options);
+  // It becomes the tenant's next lane.
+  static std::unique_ptr<Service> Create(io::Loop& loop, Directory& directory,
+                                         lease::Tenant& tenant, Options options);
   virtual ~Service() = default;
 
   // Only a trusted peer, one that proved the cluster secret, may take, split and ask for reports.

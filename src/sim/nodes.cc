@@ -6,12 +6,13 @@ void ComputeNode::Start() {
   world().Note("{} starts", name());
   process_.emplace(network_, host_);
   directory_.emplace();
+  tenant_.emplace(process_->AddLoop(), *directory_, name(), settings_.lease_timeout);
   std::vector<Loop*> loops;
   for (uint32_t lane = 0; lane < settings_.compute_lanes; ++lane) {
     loops.push_back(&process_->AddLoop());
     owner::Options options = settings_.owner;
     options.seat = seat(lane);
-    lanes_.push_back(owner::Service::Create(*loops.back(), *directory_, options));
+    lanes_.push_back(owner::Service::Create(*loops.back(), *directory_, *tenant_, options));
   }
   network_.Listen(host_, [this, loops](const io::Endpoint& endpoint) -> Network::Destination {
     const size_t lane = endpoint.lane % loops.size();
@@ -25,6 +26,7 @@ void ComputeNode::Kill() {
   network_.Listen(host_, nullptr);
   if (process_) process_->Stop();
   lanes_.clear();
+  tenant_.reset();
   process_.reset();
   directory_.reset();
 }
@@ -57,7 +59,12 @@ void MemoryNode::Start() {
     return world().Fail(fmt::format("{} cannot start: {}", name(), service.status().ToString()));
   }
   service_ = *std::move(service);
+  Loop* lease_loop = &process.AddLoop();
+  registrar_.emplace(*lease_loop, [this](auto visit) { service_->VisitReplicas(visit); });
   network_.Listen(host_, [=, this](const io::Endpoint& endpoint) -> Network::Destination {
+    if (endpoint.service == io::Service::kLease) {
+      return {lease_loop, [this](auto stream) { registrar_->Accept(std::move(stream)); }};
+    }
     const size_t lane = endpoint.lane % verb_loops.size();
     if (endpoint.service == io::Service::kVerbs) {
       return {verb_loops[lane],
@@ -106,6 +113,7 @@ void MemoryNode::End() {
   ++incarnation_;
   network_.Listen(host_, nullptr);
   if (process_) process_->Stop();
+  registrar_.reset();
   service_.reset();
   process_.reset();
   arena_.reset();

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "io/memory_disk.h"
+#include "lease/registrar.h"
 #include "owner/service.h"
 #include "replica/service.h"
 #include "sim/network.h"
@@ -52,6 +53,7 @@ class ComputeNode final : public Node {
 
  private:
   std::optional<Directory> directory_;
+  std::optional<lease::Tenant> tenant_;
   std::vector<std::unique_ptr<owner::Service>> lanes_;
 };
 
@@ -89,6 +91,7 @@ class MemoryNode final : public Node {
   Disks disks_;
   std::unique_ptr<pool::Arena> arena_;
   std::unique_ptr<replica::Service> service_;
+  std::optional<lease::Registrar> registrar_;
   uint64_t incarnation_ = 0;
 };
 

@@ -116,7 +116,7 @@ void Planner::Survey() {
   timer_.After(period());
   if (!founded_) return Found();
   for (auto& [id, range] : ranges_) {
-    if (world().now() < range.next_take) continue;
+    if (!settings_.planner_adopts || world().now() < range.next_take) continue;
     if (FindOwner(range, world().now() - kPatience * period()) != nullptr) continue;
     // Once calm, it gives a take-over the time to answer.
     range.next_take = world().now() + (world().calm() ? 1200ms : kPatience * period());

@@ -57,6 +57,7 @@ void DrawFaults(Chance& chance, Settings& settings) {
   settings.episode_count = chance.Spread(4, 40);
   settings.range_count_max = chance.Spread(1, 8);
   settings.faults_while_founding = chance.OneIn(8);
+  settings.planner_adopts = chance.OneIn(3);
   for (uint64_t& weight : settings.actions) weight = OddsOrNever(chance, 1, 8);
   settings.actions[static_cast<size_t>(Action::kTake)] += 1;
   settings.actions[static_cast<size_t>(Action::kSplit)] += 2;
@@ -77,6 +78,9 @@ void DrawPhysics(Chance& chance, Settings& settings) {
   physics.late_task_odds = OddsOrNever(chance, 10, 500);
   physics.lateness = chance.Spread(1ms, settings.fault_length_max);
   physics.skewed_clocks = chance.OneIn(3);
+  // Short beside the faults, but not so short that beats are all that a long run simulates.
+  settings.lease_timeout =
+      std::max(chance.Spread(5ms, 100ms), settings.storm_length / 100) + 4 * physics.latency;
 }
 
 }  // namespace

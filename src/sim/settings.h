@@ -59,6 +59,7 @@ struct Settings {
   size_t compute_count = 0;
   size_t compute_lanes = 0;
   size_t memory_lanes = 0;
+  Duration lease_timeout{};
   owner::Options owner;
   replica::Options replica;
   pool::Arena::Options arena;
@@ -78,6 +79,7 @@ struct Settings {
   size_t episode_count = 0;
   size_t range_count_max = 0;
   bool faults_while_founding = false;
+  bool planner_adopts = false;  // Otherwise leases alone must find an orphaned range an owner.
   Weights<Action> actions{};
 };
 

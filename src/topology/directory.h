@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 
 #include "topology/route_map.h"
 
@@ -27,6 +28,13 @@ class Directory {
   void Learn(const Route& route) {
     const std::lock_guard lock(mutex_);
     routes_.Learn(route);
+    memory_nodes_.insert(route.range.replicas.begin(), route.range.replicas.end());
+  }
+
+  // Those that any route has named.
+  std::set<std::string> MemoryNodes() const {
+    const std::lock_guard lock(mutex_);
+    return memory_nodes_;
   }
 
   std::optional<Route> Find(std::string_view key) const {
@@ -47,6 +55,7 @@ class Directory {
   mutable std::mutex mutex_;
   std::map<std::string, std::string> addresses_;
   RouteMap routes_;
+  std::set<std::string> memory_nodes_;
 };
 
 }  // namespace weir

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "wire/lease_messages.h"
+
+namespace weir::lease {
+
+// The ranges that one compute node's lanes serve or are taking over.
+class Claims {
+ public:
+  void Apply(const wire::Claim& claim) {
+    if (claim.epoch == 0) return void(claims_.erase({claim.range, claim.lane}));
+    claims_[{claim.range, claim.lane}] = claim;
+  }
+
+  // The range's claim with the highest epoch; null if it has none.
+  const wire::Claim* Find(RangeId range) const {
+    const wire::Claim* best = nullptr;
+    for (auto it = claims_.lower_bound({range, 0}); it != claims_.end() && it->first.first == range;
+         ++it) {
+      if (best == nullptr || it->second.epoch > best->epoch) best = &it->second;
+    }
+    return best;
+  }
+
+  const auto& all() const { return claims_; }
+
+ private:
+  std::map<std::pair<RangeId, uint32_t>, wire::Claim> claims_;
+};
+
+}  // namespace weir::lease

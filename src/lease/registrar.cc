@@ -1,0 +1,172 @@
+#include "lease/registrar.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "base/hash.h"
+
+namespace weir::lease {
+namespace {
+
+// Once one compute node has found this one, the others that are running do within this time.
+constexpr Duration kGatheringTime = 2 * wire::kIdleBeatPeriod;
+constexpr Duration kPeriodMax = 1s;
+constexpr Duration kTimeoutMin = 1ms;
+constexpr size_t kUnsentMax = 4 * kMiB;
+
+Counter lapses("weir_lease_lapses_total", "Times that a compute node's beat stopped");
+Counter offers("weir_lease_offers_total", "Vacant ranges offered to a successor");
+
+}  // namespace
+
+template <class Message>
+void Registrar::Session::Send(const Message& message) {
+  if (channel->stream().unsent() < kUnsentMax) channel->Send(Message::kType, message);
+}
+
+bool Registrar::Session::OnFrame(std::string_view frame) {
+  const auto handle = [this](const auto& message) { registrar.Handle(*this, message); };
+  if (!pulse) return wire::DispatchLeaseMessage<wire::Hello>(frame, handle);
+  return wire::DispatchLeaseMessage<wire::Beat, wire::Claim, wire::Doubt, wire::Served,
+                                    wire::Vacancy>(frame, handle);
+}
+
+Registrar::Registrar(io::Loop& loop, absl::AnyInvocable<void(Visit)> visit_replicas)
+    : loop_(loop),
+      visit_replicas_(std::move(visit_replicas)),
+      silence_timer_(loop, [this] { CountSilences(); }),
+      survey_timer_(loop, [this] { Survey(); }) {}
+
+void Registrar::Accept(std::unique_ptr<io::Stream> stream) {
+  const uint64_t id = sessions_.Add(*this);
+  Session& session = *sessions_.Find(id);
+  session.id = id;
+  session.channel.emplace(std::move(stream), rpc::Channel::Role::kServes, session);
+}
+
+void Registrar::Handle(Session& session, const wire::Hello& hello) {
+  if (const auto old = leases_.find(hello.node); old != leases_.end()) Close(*old->second);
+  session.node = hello.node;
+  session.pulse.emplace(loop_.now(), std::max<Duration>(hello.timeout_us * 1us, kTimeoutMin));
+  leases_[hello.node] = &session;
+  departed_.erase(hello.node);
+  timeout_ = kPeriodMax;
+  for (const auto& [node, lease] : leases_) timeout_ = std::min(timeout_, lease->pulse->timeout());
+  if (!gathered_at_) gathered_at_ = loop_.now() + kGatheringTime;
+  silence_timer_.Within(session.pulse->look_period());
+  Stir();
+}
+
+void Registrar::Handle(Session& session, const wire::Beat& beat) {
+  if (session.pulse->lapsed()) Stir();
+  session.pulse->Hear(loop_.now(), beat.brisk);
+  silence_timer_.Within(session.pulse->look_period());
+  if (beat.wants_echo) session.Send(wire::Echo{});
+}
+
+void Registrar::Handle(Session& session, const wire::Claim& claim) {
+  session.claims.Apply(claim);
+  Stir();
+}
+
+void Registrar::Handle(Session& /*session*/, const wire::Doubt& doubt) {
+  const auto found = leases_.find(doubt.node);
+  if (found == leases_.end() || !found->second->pulse->Hurry(loop_.now())) return;
+  found->second->Send(wire::Nudge{});
+  silence_timer_.Within(found->second->pulse->look_period());
+}
+
+void Registrar::Handle(Session& session, const wire::Served& served) {
+  for (const auto& [node, lease] : leases_) {
+    if (lease != &session) lease->Send(served);
+  }
+}
+
+void Registrar::Handle(Session& session, wire::Vacancy vacancy) {
+  if (loop_.now() < *gathered_at_ || Covered(vacancy.range.id, vacancy.promised, {})) return;
+  vacancy.seconded = true;
+  session.Send(vacancy);
+}
+
+void Registrar::Close(Session& session) {
+  if (session.pulse) {
+    leases_.erase(session.node);
+    departed_.insert(session.node);
+    Stir();
+  }
+  sessions_.Remove(session.id);
+}
+
+void Registrar::CountSilences() {
+  for (const auto& [node, lease] : leases_) {
+    Pulse& pulse = *lease->pulse;
+    const bool had_lapsed = pulse.lapsed();
+    pulse.Count(loop_.now());
+    silence_timer_.Within(pulse.look_period());
+    if (had_lapsed || !pulse.lapsed()) continue;
+    lapses.Add();
+    spdlog::info("the beat of {} has stopped", Printable(node));
+    Stir();
+  }
+}
+
+void Registrar::Stir() {
+  stirred_at_ = loop_.now();
+  survey_timer_.Within(0ns);
+}
+
+void Registrar::Survey() {
+  const Instant now = loop_.now();
+  // A successor's start record may apply a split, whose upper part nobody has claimed.
+  survey_timer_.After(std::clamp((now - stirred_at_) / 2, timeout_ / 4, kPeriodMax));
+  std::map<RangeId, Vacancy> earlier = std::exchange(vacancies_, {});
+  visit_replicas_([&](const Descriptor& range, Epoch promised, const Seat& holder) {
+    if (Covered(range.id, promised, holder)) return;
+    Vacancy& vacancy = vacancies_[range.id];
+    const auto known = earlier.find(range.id);
+    vacancy = known != earlier.end() && known->second.promised == promised ? known->second
+                                                                           : Vacancy{promised, now};
+    const Instant due = std::max(vacancy.next_offer, FirstOffer(vacancy.since, holder));
+    if (now >= due) Offer(range, vacancy);
+    survey_timer_.NoLaterThan(std::max(due, vacancy.next_offer));
+  });
+}
+
+// An owner that was deposed without noticing still claims the range, but with an old epoch. The
+// holder's claim may be old too, since it does not report each attempt of a take-over.
+bool Registrar::Covered(RangeId range, Epoch promised, const Seat& holder) const {
+  return std::ranges::any_of(leases_, [&](const auto& entry) {
+    const auto& [node, lease] = entry;
+    const wire::Claim* claim = lease->claims.Find(range);
+    return claim != nullptr && !lease->pulse->lapsed() &&
+           (claim->epoch >= promised || node == holder.node);
+  });
+}
+
+// Unless its holder has failed, a range may seem vacant only because a claim is on its way.
+Instant Registrar::FirstOffer(Instant vacant_since, const Seat& holder) const {
+  const auto lease = leases_.find(holder.node);
+  if (lease == leases_.end() ? departed_.contains(holder.node) : lease->second->pulse->lapsed()) {
+    return vacant_since;
+  }
+  return std::max(*gathered_at_,
+                  vacant_since + (holder.node.empty() ? timeout_ / 4 : 4 * timeout_));
+}
+
+// Every replica ranks the nodes alike, and each range differently.
+void Registrar::Offer(const Descriptor& range, Vacancy& vacancy) {
+  std::map<uint64_t, Session*> successors;
+  for (const auto& [node, lease] : leases_) {
+    if (!lease->pulse->lapsed()) successors[Hash(node, range.id)] = lease;
+  }
+  const Duration pause = std::clamp((loop_.now() - vacancy.since) / 4, timeout_, kPeriodMax);
+  vacancy.next_offer = loop_.now() + pause;
+  size_t left = successors.empty() ? 0 : ++vacancy.offer_count;
+  for (auto it = successors.begin(); left > 0 && it != successors.end(); ++it, --left) {
+    offers.Add();
+    it->second->Send(
+        wire::Vacancy{range, vacancy.promised, static_cast<uint32_t>(2 * pause / 1us)});
+  }
+}
+
+}  // namespace weir::lease

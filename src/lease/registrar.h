@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <set>
+
+#include "base/slot_table.h"
+#include "io/loop.h"
+#include "lease/claims.h"
+#include "lease/pulse.h"
+#include "rpc/channel.h"
+
+namespace weir::lease {
+
+// A memory node's side of leases. It hears the compute nodes' beats and claims, and offers each of
+// its ranges that no live lease covers to that range's successors: at once to the first, and to
+// one more after each time-out. It should have a loop to itself.
+class Registrar {
+ public:
+  using Visit = absl::FunctionRef<void(const Descriptor&, Epoch promised, const Seat& holder)>;
+
+  // `visit_replicas` shows the node's replicas.
+  Registrar(io::Loop& loop, absl::AnyInvocable<void(Visit)> visit_replicas);
+
+  void Accept(std::unique_ptr<io::Stream> stream);
+
+ private:
+  struct Session final : rpc::Channel::Receiver {
+    explicit Session(Registrar& owner) : registrar(owner) {}
+    bool OnFrame(std::string_view frame) override;
+    void OnClose(const absl::Status& /*reason*/) override { registrar.Close(*this); }
+
+    // Leaves it out if the node has long stopped reading.
+    template <class Message>
+    void Send(const Message& message);
+
+    Registrar& registrar;
+    uint64_t id = 0;
+    std::optional<rpc::Channel> channel;
+    // From the Hello on.
+    std::string node;
+    std::optional<Pulse> pulse;
+    Claims claims;
+  };
+
+  struct Vacancy {
+    Epoch promised = 0;
+    Instant since;
+    Instant next_offer;
+    size_t offer_count = 0;
+  };
+
+  void Handle(Session& session, const wire::Hello& hello);
+  void Handle(Session& session, const wire::Beat& beat);
+  void Handle(Session& session, const wire::Claim& claim);
+  void Handle(Session& session, const wire::Doubt& doubt);
+  void Handle(Session& session, const wire::Served& served);
+  void Handle(Session& session, wire::Vacancy vacancy);
+  void Close(Session& session);
+
+  void CountSilences();
+  // A lease or a claim has changed.
+  void Stir();
+  void Survey();
+  bool Covered(RangeId range, Epoch promised, const Seat& holder) const;
+  Instant FirstOffer(Instant vacant_since, const Seat& holder) const;
+  void Offer(const Descriptor& range, Vacancy& vacancy);
+
+  io::Loop& loop_;
+  absl::AnyInvocable<void(Visit)> visit_replicas_;
+  SlotTable<Session> sessions_;
+  std::map<std::string, Session*> leases_;
+  std::set<std::string> departed_;  // Their connections closed.
+  Duration timeout_ = 1s;           // The shortest of any lease.
+  std::map<RangeId, Vacancy> vacancies_;
+  std::optional<Instant> gathered_at_;  // Nothing until a compute node has come.
+  Instant stirred_at_;
+  io::Timer silence_timer_;
+  io::Timer survey_timer_;
+};
+
+}  // namespace weir::lease

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <optional>
+
+#include "io/loop.h"
+#include "lease/claims.h"
+#include "rpc/channel.h"
+#include "topology/directory.h"
+
+namespace weir::lease {
+
+// A compute node's side of leases. It keeps a connection to every memory node that holds a range,
+// beats on it, and passes its lanes' claims on. When most of a range's replicas have offered it the
+// range, it has a lane take over. It should have a loop to itself, so that a busy lane is not
+// taken for a dead node.
+class Tenant {
+ public:
+  // Called on the lane's own loop.
+  class Lane {
+   public:
+    virtual void OnVacancy(const Descriptor& range, Epoch promised) = 0;
+    // Another lane serves a range that this one claims.
+    virtual void OnRival(const Route& route) = 0;
+    // A memory node answers on a new connection. `silent_since` is set if the last went silent.
+    virtual void OnReachable(const std::string& node, std::optional<Instant> silent_since) = 0;
+
+   protected:
+    ~Lane() = default;
+  };
+
+  Tenant(io::Loop& loop, Directory& directory, std::string node, Duration timeout);
+
+  // Lanes are numbered in this order. Only before the loops run.
+  void AddLane(io::Loop& loop, Lane& lane) { lanes_.push_back({&loop, &lane}); }
+
+  // The rest is for lanes, and thread-safe.
+  void Claim(const wire::Claim& claim);
+  // Also tells every compute node.
+  void Announce(const Route& route);
+  // Makes the beats to a memory node brisk for kBriskTime.
+  void Touch(const std::string& node);
+  static constexpr Duration kBriskTime = 1s;
+  // Has the route's replicas make sure of its owner.
+  void Doubt(const Route& route);
+
+ private:
+  struct Link final : rpc::Channel::Receiver {
+    Link(Tenant& owner, std::string name) : tenant(owner), node(std::move(name)) {}
+    bool OnFrame(std::string_view frame) override;
+    void OnClose(const absl::Status& reason) override;
+
+    template <class Message>
+    void Send(const Message& message) {
+      if (channel) channel->Send(Message::kType, message);
+    }
+
+    Tenant& tenant;
+    std::string node;
+    std::optional<rpc::Channel> channel;
+    bool answered = false;            // On this connection.
+    std::optional<Instant> heard_at;  // Nothing if the node then closed the connection.
+    Instant next_dial;
+    Instant next_echo;
+    size_t echoes_owed = 0;
+    Instant brisk_until;
+    bool brisk = false;  // As its last beat said.
+  };
+
+  struct Seated {
+    io::Loop* loop;
+    Lane* lane;
+    size_t claim_count = 0;
+  };
+
+  struct Offer {
+    wire::Vacancy vacancy;
+    Instant expiry;
+  };
+
+  void Handle(Link& link, const wire::Echo& echo);
+  void Handle(Link& link, const wire::Nudge& nudge);
+  void Handle(Link& link, const wire::Served& served);
+  void Handle(Link& link, const wire::Vacancy& vacancy);
+
+  Link& LinkTo(const std::string& node);
+  void Tick();
+  void Dial(Link& link);
+  void Beat(Link& link);
+  void Record(const wire::Claim& claim);
+  void Succeed(const Descriptor& range, Epoch promised);
+  template <class Call>
+  void Tell(const Seated& seated, Call call);
+
+  io::Loop& loop_;
+  Directory& directory_;
+  const std::string node_;
+  const Duration timeout_;
+  std::vector<Seated> lanes_;
+  std::map<std::string, Link> links_;
+  Claims claims_;
+  std::map<RangeId, std::map<std::string, Offer>> offers_;  // By range and memory node.
+  Instant next_chores_;
+  io::Timer timer_;
+};
+
+}  // namespace weir::lease

@@ -1,0 +1,106 @@
+#pragma once
+
+// What a compute node and a memory node tell each other about leases. Each frame is a type and one
+// message, and nothing is a reply. None of it bears on any answer: it only says when to take over.
+
+#include "topology/route.h"
+
+namespace weir::wire {
+
+enum class LeaseMessage : uint8_t {
+  kHello = 1,
+  kBeat = 2,
+  kClaim = 3,
+  kDoubt = 4,
+  kServed = 5,
+  kEcho = 6,
+  kNudge = 7,
+  kVacancy = 8,
+};
+
+// A node that is not brisk beats this often.
+inline constexpr Duration kIdleBeatPeriod = 250ms;
+
+// From the compute node, first. Its lease lasts while it beats and the connection is open.
+struct Hello {
+  static constexpr LeaseMessage kType = LeaseMessage::kHello;
+
+  std::string node;
+  uint32_t timeout_us = 0;
+  WEIR_FIELDS(node, timeout_us)
+};
+
+struct Beat {
+  static constexpr LeaseMessage kType = LeaseMessage::kBeat;
+
+  bool brisk = false;  // The next one follows well within the time-out.
+  bool wants_echo = false;
+  WEIR_FIELDS(brisk, wants_echo)
+};
+
+// The lease covers a range that this lane serves or is taking over; with epoch 0, no longer.
+struct Claim {
+  static constexpr LeaseMessage kType = LeaseMessage::kClaim;
+
+  Fixed64 range;
+  uint32_t lane = 0;
+  Epoch epoch = 0;
+  WEIR_FIELDS(range, lane, epoch)
+};
+
+// A client is looking for the owner of one of that node's ranges, so the node should beat now.
+struct Doubt {
+  static constexpr LeaseMessage kType = LeaseMessage::kDoubt;
+
+  std::string node;
+  WEIR_FIELDS(node)
+};
+
+// From a range's owner, and passed on to every other compute node.
+struct Served {
+  static constexpr LeaseMessage kType = LeaseMessage::kServed;
+
+  Route route;
+  WEIR_FIELDS(route)
+};
+
+// The rest come from the memory node.
+struct Echo {
+  static constexpr LeaseMessage kType = LeaseMessage::kEcho;
+  WEIR_FIELDS()
+};
+
+// Asks for a beat within the time-out.
+struct Nudge {
+  static constexpr LeaseMessage kType = LeaseMessage::kNudge;
+  WEIR_FIELDS()
+};
+
+// No lease covers a range of which this node has a replica, and it is the receiver's turn.
+//
+// The successor shows it to the range's other replicas. Those that agree send it back, seconded,
+// whether they hold the range or not: they may have missed the split that made it.
+struct Vacancy {
+  static constexpr LeaseMessage kType = LeaseMessage::kVacancy;
+
+  Descriptor range;
+  Epoch promised = 0;
+  uint32_t valid_us = 0;  // It is repeated within this time if it still holds.
+  bool seconded = false;
+  WEIR_FIELDS(range, promised, valid_us, seconded)
+};
+
+// Calls `handle` with the message in a frame. False if it is malformed or not one of these.
+template <class... Messages, class Handler>
+[[nodiscard]] bool DispatchLeaseMessage(std::string_view frame, Handler handle) {
+  Reader reader(frame);
+  LeaseMessage type{};
+  const auto attempt = [&]<class Message>(Message message) {
+    if (type != Message::kType || !Decode(reader.rest(), message)) return false;
+    handle(message);
+    return true;
+  };
+  return reader(type) && (attempt(Messages{}) || ...);
+}
+
+}  // namespace weir::wire
