@@ -21,12 +21,13 @@ class File {
  public:
   virtual ~File() = default;
 
-  // Fills all of `into`; reading past the end is a DataLoss error.
+  // Fills all of `into`; reading past the end, or a bad sector, is a DataLoss error.
   virtual absl::Status Read(uint64_t offset, std::span<char> into) const = 0;
   virtual absl::Status Write(uint64_t offset, std::string_view bytes) = 0;
   // Grows the file with zeros and reserves the space, so that later writes need not.
   virtual absl::Status Allocate(uint64_t size) = 0;
-  // Makes the contents durable. The name is durable only after Disk::Sync().
+  // Makes the contents durable. The name is durable only after Disk::Sync(). A real disk's
+  // sync, of either kind, never succeeds again once it has failed.
   virtual absl::Status Sync() = 0;
   virtual absl::StatusOr<uint64_t> Size() const = 0;
 };

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <filesystem>
 
 #include "base/check.h"
@@ -45,6 +46,9 @@ class PosixFile final : public File {
     while (!into.empty()) {
       const ssize_t count = pread(descriptor_, into.data(), into.size(), offset);
       if (count < 0 && errno == EINTR) continue;
+      if (count < 0 && errno == EIO) {
+        return absl::DataLossError(Failure("read", path_).message());
+      }
       if (count < 0) return Failure("read", path_);
       device_reads.Add();
       read_bytes.Add(count);
@@ -75,7 +79,7 @@ class PosixFile final : public File {
     return Check(TEMP_FAILURE_RETRY(fallocate(descriptor_, 0, 0, size)), "reserve space for");
   }
 
-  absl::Status Sync() override { return Check(fdatasync(descriptor_), "sync"); }
+  absl::Status Sync() override { return SyncWith(fdatasync); }
 
   absl::StatusOr<uint64_t> Size() const override {
     struct stat facts = {};
@@ -83,7 +87,7 @@ class PosixFile final : public File {
     return facts.st_size;
   }
 
-  absl::Status SyncFolder() { return Check(fsync(descriptor_), "sync"); }
+  absl::Status SyncFolder() { return SyncWith(fsync); }
 
   absl::Status EmptyInSteps() {
     constexpr uint64_t kStepSize = 2 * kMiB;
@@ -107,8 +111,15 @@ class PosixFile final : public File {
     return result == 0 ? absl::OkStatus() : Failure(action, path_);
   }
 
+  // The kernel reports a lost write once, and the next sync would succeed without it.
+  absl::Status SyncWith(int (*sync)(int)) {
+    if (sync(descriptor_) != 0) sync_error_ = errno;
+    return sync_error_ == 0 ? absl::OkStatus() : Failure("sync", path_, sync_error_);
+  }
+
   const int descriptor_;
   const fs::path path_;
+  std::atomic<int> sync_error_ = 0;
 };
 
 class PosixDisk final : public Disk {

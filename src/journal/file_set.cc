@@ -25,9 +25,9 @@ FileSet::FileSet(io::Disk& disk, io::Executor& background, const Journal::Option
       background_(background),
       file_size_(io::RoundUpToSector(options.file_size)),
       spare_count_max_(options.spare_count_max),
-      next_number_(recovered.next_number),
+      extent_(recovered.extent),
       next_size_(std::min(kFirstFileSize, file_size_)),
-      durable_end_(recovered.end()) {
+      durable_end_(recovered.extent.durable_end) {
   WEIR_CHECK(file_size_ > 0);
   closed_ = std::move(recovered.files);
   for (const ClosedFile& file : closed_) bytes_ += file.size;
@@ -68,6 +68,11 @@ Offset FileSet::trimmed() {
   return trimmed_;
 }
 
+Offset FileSet::durable_end() {
+  const Lock lock(mutex_);
+  return durable_end_;
+}
+
 void FileSet::TendSoon(Lock lock) {
   if (tending_ || !failure_.ok() || !(wants_spare_ || CanRetire())) return;
   tending_ = true;
@@ -98,28 +103,35 @@ absl::Status FileSet::Tend() {
 }
 
 absl::Status FileSet::Retire(const ClosedFile& oldest) {
-  const std::string name = FileName(oldest.number);
-  if (oldest.size != file_size_ || SpareCount() >= spare_count_max_) {
-    bytes_ -= oldest.size;
-    return disk_.Shred(name);
+  Lock numbering(numbering_mutex_);
+  if (extent_.start < oldest.end) {
+    extent_.start = std::max(oldest.end, std::min(trimmed(), durable_end()));
+    WEIR_TRY(SaveExtent(extent_.last_file));
   }
+  const std::string name = FileName(oldest.number);
   auto file = disk_.Open(name);
-  WEIR_TRY(file.status());
-  const Lock numbering(numbering_mutex_);
-  WEIR_TRY(disk_.Rename(name, FileName(next_number_)));
+  const absl::StatusOr<uint64_t> size = file.ok() ? (*file)->Size() : file.status();
+  // A file that was lost or cut short since it was written is no longer missed.
+  if (size.value_or(0) != file_size_ || oldest.size != file_size_ ||
+      SpareCount() >= spare_count_max_) {
+    numbering.unlock();
+    bytes_ -= oldest.size;
+    return absl::IsNotFound(size.status()) ? absl::OkStatus() : disk_.Shred(name);
+  }
+  WEIR_TRY(disk_.Rename(name, FileName(extent_.last_file + 1)));
   recycled_files.Add();
-  return AddSpare({next_number_, oldest.size, *std::move(file)});
+  return AddSpare({extent_.last_file + 1, oldest.size, *std::move(file)});
 }
 
 // A failure leaves the number unused, so the next attempt replaces whatever this one left.
 absl::Status FileSet::EnsureSpare() {
   const Lock numbering(numbering_mutex_);
   if (SpareCount() > 0) return absl::OkStatus();
-  auto file = disk_.Create(FileName(next_number_));
+  auto file = disk_.Create(FileName(extent_.last_file + 1));
   WEIR_TRY(file.status());
   WEIR_TRY((*file)->Allocate(next_size_));
   WEIR_TRY((*file)->Sync());
-  WEIR_TRY(AddSpare({next_number_, next_size_, *std::move(file)}));
+  WEIR_TRY(AddSpare({extent_.last_file + 1, next_size_, *std::move(file)}));
   created_files.Add();
   bytes_ += next_size_;
   next_size_ = std::min(next_size_ * kFileSizeGrowth, file_size_);
@@ -128,9 +140,16 @@ absl::Status FileSet::EnsureSpare() {
 
 absl::Status FileSet::AddSpare(SpareFile spare) {
   WEIR_TRY(disk_.Sync());
-  ++next_number_;
+  WEIR_TRY(SaveExtent(spare.number));
   const Lock lock(mutex_);
   spares_.push_back(std::move(spare));
+  return absl::OkStatus();
+}
+
+absl::Status FileSet::SaveExtent(uint64_t last_file) {
+  const Extent next{.start = extent_.start, .durable_end = durable_end(), .last_file = last_file};
+  WEIR_TRY(io::SaveSmallFile(disk_, kExtentFile, Encoded(next)));
+  extent_ = next;
   return absl::OkStatus();
 }
 

@@ -16,10 +16,11 @@ struct SpareFile {
 };
 
 // Prepares the journal's files ahead, and recycles or removes them once they are trimmed.
-// Thread-safe. Recovery relies on three rules:
+// Thread-safe. Recovery relies on four rules:
 //   1. Files are written in the order of their numbers, and none is skipped.
 //   2. They are retired oldest first, each durably before the next.
 //   3. A recycled file gets a higher number, which makes its old frames invalid.
+//   4. The saved extent covers a file before it is written to, and no longer when it is retired.
 class FileSet {
  public:
   FileSet(io::Disk& disk, io::Executor& background, const Journal::Options& options,
@@ -34,6 +35,7 @@ class FileSet {
 
   void Trim(Offset offset);
   Offset trimmed();
+  Offset durable_end();
   uint64_t bytes() const { return bytes_; }
 
  private:
@@ -43,6 +45,7 @@ class FileSet {
   absl::Status Tend();
   absl::Status Retire(const ClosedFile& oldest);
   absl::Status EnsureSpare();
+  absl::Status SaveExtent(uint64_t last_file);  // Requires numbering_mutex_.
   absl::Status AddSpare(SpareFile spare);
   size_t SpareCount();
   bool CanRetire() const;  // Requires mutex_.
@@ -55,7 +58,7 @@ class FileSet {
 
   // Held, across disk calls, from choosing a number until the file is a spare. Before mutex_.
   std::mutex numbering_mutex_;
-  uint64_t next_number_;
+  Extent extent_;
   uint64_t next_size_;
 
   std::mutex mutex_;

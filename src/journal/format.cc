@@ -1,10 +1,11 @@
 #include "journal/format.h"
 
 #include <fmt/core.h>
+#include <isa-l/crc64.h>
 
+#include <bit>
 #include <charconv>
 
-#include "base/codec.h"
 #include "base/hash.h"
 
 namespace weir::journal {
@@ -21,10 +22,33 @@ struct StoredEntry {
 
 }  // namespace
 
-uint64_t FrameChecksum(std::string_view frame, uint64_t seed) {
-  const auto header = Load<FrameHeader>(frame.data());
-  return Hash(frame.substr(0, sizeof header + header.entries_size).substr(sizeof header.checksum),
-              seed);
+uint64_t FrameStamp(uint64_t file_number, uint64_t position) {
+  return Hash({reinterpret_cast<const char*>(&position), sizeof position}, file_number);
+}
+
+uint64_t FrameChecksum(std::string_view frame) {
+  frame.remove_prefix(sizeof FrameHeader::checksum);
+  return crc64_ecma_refl(0, reinterpret_cast<const unsigned char*>(frame.data()), frame.size());
+}
+
+// A CRC is linear: what a flip does to it depends only on how many bits follow. Other damage looks
+// like one flip about once in 2^40 frames of 1 MiB.
+bool MendFrame(std::span<char> frame) {
+  constexpr uint64_t kPolynomial = 0xc96c5795d7870f42;
+  const uint64_t computed = FrameChecksum({frame.data(), frame.size()});
+  const uint64_t difference = computed ^ Load<uint64_t>(frame.data());
+  if (std::popcount(difference) <= 1) {
+    Save(frame.data(), computed);
+    return true;
+  }
+  uint64_t effect = 1;
+  for (size_t bit = 8 * frame.size(); bit-- > 8 * sizeof computed;) {
+    effect = (effect >> 1) ^ (effect % 2 * kPolynomial);
+    if (effect != difference) continue;
+    frame[bit / 8] ^= 1 << (bit % 8);
+    return true;
+  }
+  return false;
 }
 
 // Encodes a StoredEntry in place, because a Buffer is not aligned for direct I/O.

@@ -1,27 +1,41 @@
 #pragma once
 
-// A journal file is a chain of sector-aligned frames. docs/formats/journal.md has the layout.
+// A journal file is a row of sector-aligned frames. docs/formats/journal.md has the layout.
 
 #include <optional>
 #include <span>
 #include <string>
 
+#include "base/codec.h"
 #include "journal/journal.h"
 
 namespace weir::journal {
 
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
 inline constexpr size_t kEntrySizeMax = 32 * kMiB;
 
 struct FrameHeader {
-  // Of the rest of the header and the entries. It is seeded with the previous frame's checksum or,
-  // in a file's first frame, with the file's number, so stale frames never pass.
-  uint64_t checksum = 0;
+  uint64_t checksum = 0;  // Of the rest of the header and the entries.
+  uint64_t stamp = 0;     // Of its place, so that a recycled file's old frames never pass.
   uint32_t version = kFormatVersion;
   uint32_t entries_size = 0;
   Offset previous_end = 0;  // Where the previous frame ended, even if that was in another file.
   Offset start = 0;
+  // All below this was durable before the frame was written, so no tear can explain its absence.
+  Offset durable_end = 0;
+  uint64_t file_size = 0;
 };
+
+// What the files cannot say about themselves, because it must outlast the loss of any of them.
+struct Extent {
+  uint32_t version = kFormatVersion;
+  Offset start = 0;        // The entries below this were trimmed.
+  Offset durable_end = 0;  // At least.
+  uint64_t last_file = 0;  // No later file has been written to.
+  WEIR_FIELDS(version, start, durable_end, last_file)
+};
+
+inline const std::string kExtentFile = "extent";
 
 // How far an entry moves the offset. It is never less than the entry takes in a frame.
 inline size_t SpanOf(const Entry& entry) { return entry.bytes.size() + 16; }
@@ -30,8 +44,11 @@ inline size_t FrameSize(size_t entries_size) {
   return io::RoundUpToSector(sizeof(FrameHeader) + entries_size);
 }
 
-// `frame` starts at the header and holds at least the entries that it announces.
-uint64_t FrameChecksum(std::string_view frame, uint64_t seed);
+uint64_t FrameStamp(uint64_t file_number, uint64_t position);
+// `frame` is the header and the entries, without padding.
+uint64_t FrameChecksum(std::string_view frame);
+// Makes the checksum hold, if flipping one bit can.
+bool MendFrame(std::span<char> frame);
 
 // Returns the end of what it wrote.
 char* PutEntry(char* out, const Entry& entry);

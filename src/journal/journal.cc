@@ -24,9 +24,9 @@ class GroupJournal final : public Journal {
   GroupJournal(io::Disk& disk, io::Executor& writer, io::Executor& background,
                const Options& options, const Recovered& recovered)
       : executor_(writer),
-        end_(std::max(recovered.end(), options.offset_min)),
+        end_(std::max(recovered.extent.durable_end, options.offset_min)),
         files_(disk, background, options, recovered),
-        writer_(files_, recovered.end(), end_, options.skip_trimmed) {}
+        writer_(files_, recovered.extent.durable_end, end_, options.skip_trimmed) {}
 
   void Append(const Entry& entry, std::shared_ptr<const void> owner) override {
     WEIR_CHECK(entry.bytes.size() <= kEntrySizeMax);
@@ -44,6 +44,7 @@ class GroupJournal final : public Journal {
   }
 
   Offset end() const override { return end_; }
+  Offset durable_end() override { return files_.durable_end(); }
   void Trim(Offset offset) override { files_.Trim(offset); }
   uint64_t disk_bytes() const override { return files_.bytes(); }
 
@@ -111,10 +112,11 @@ class GroupJournal final : public Journal {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Journal>> Journal::Open(
-    io::Disk& disk, io::Executor& writer, io::Executor& background, const Options& options,
-    absl::FunctionRef<void(Offset, const Entry&)> replay) {
-  const auto recovered = Recover(disk, replay);
+absl::StatusOr<std::unique_ptr<Journal>> Journal::Open(io::Disk& disk, io::Executor& writer,
+                                                       io::Executor& background,
+                                                       const Options& options, Replay replay,
+                                                       OnGap on_gap) {
+  const auto recovered = Recover(disk, options, replay, on_gap);
   WEIR_TRY(recovered.status());
   return std::make_unique<GroupJournal>(disk, writer, background, options, *recovered);
 }

@@ -32,14 +32,21 @@ class Journal {
     // Never writes entries that are trimmed before their turn, which leaves gaps in the replay. For
     // a journal that nobody waits for, and that can therefore fall behind the flushes.
     bool skip_trimmed = false;
+    // A durable_end() that the journal is known to have reached. If it has less, that is a gap.
+    Offset durable_end_min = 0;
   };
 
+  using Replay = absl::FunctionRef<void(Offset, const Entry&)>;
+  // Entries that were durable may be missing, from the last that was replayed up to this offset.
+  using OnGap = absl::FunctionRef<void(Offset end)>;
+
   // Replays what survived, oldest first. Entries that were durable survive unless the disk damaged
-  // them; replay then ends at the damage. All that is replayed is durable once this returns.
+  // them; the gap is then reported in its place, at this start and at each later one until it is
+  // trimmed. All that is replayed is durable once this returns.
   // `writer` does the group commits; `background` prepares and removes files.
   static absl::StatusOr<std::unique_ptr<Journal>> Open(
       io::Disk& disk, io::Executor& writer, io::Executor& background, const Options& options,
-      absl::FunctionRef<void(Offset, const Entry&)> replay);
+      Replay replay, OnGap on_gap = [](Offset) {});
   virtual ~Journal() = default;
 
   // Does not copy: `owner` keeps the bytes alive and unchanged until they are written.
@@ -53,6 +60,8 @@ class Journal {
 
   // Earlier entries have lower offsets than this, and later ones have this or a higher one.
   virtual Offset end() const = 0;
+  // Never falls, even across a power cut.
+  virtual Offset durable_end() = 0;
   // The entries below `offset` are no longer needed. They may still be replayed.
   virtual void Trim(Offset offset) = 0;
 

@@ -23,6 +23,8 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+constexpr size_t kExtentSize = io::kSectorSize;
+
 struct ManualExecutor final : io::Executor {
   void Submit(Task task) override { tasks.push_back(std::move(task)); }
   bool RunOne() {
@@ -46,9 +48,12 @@ struct Logged {
 // One run of a journal, from Open() to a crash.
 struct Life {
   explicit Life(io::Disk& disk, Journal::Options options = {.file_size = 64 * kKiB}) {
-    auto opened = Journal::Open(disk, writer, background, options, [&](Offset at, const Entry& e) {
-      replayed.push_back({at, e.range, e.kind, std::string(e.bytes)});
-    });
+    auto opened = Journal::Open(
+        disk, writer, background, options,
+        [&](Offset at, const Entry& e) {
+          replayed.push_back({at, e.range, e.kind, std::string(e.bytes)});
+        },
+        [&](Offset end) { gap_ends.push_back(end); });
     status = opened.status();
     if (opened.ok()) journal = *std::move(opened);
   }
@@ -75,6 +80,7 @@ struct Life {
   ManualExecutor writer;
   ManualExecutor background;
   std::vector<Logged> replayed;
+  std::vector<Offset> gap_ends;
   absl::Status status;
   std::unique_ptr<Journal> journal;
 };
@@ -87,7 +93,7 @@ TEST(Journal, EntriesOfAnySizeSurviveThoughNobodyWaited) {
   io::MemoryDisk disk;
   Life life(disk);
   std::vector<Logged> logged;
-  for (const size_t size : {0, 1, 4040, 4048, 4056, 65000, 16 << 20, 400}) {
+  for (const size_t size : {0, 1, 4024, 4028, 4029, 65000, 16 << 20, 400}) {
     logged.push_back(life.Append(size));
   }
   life.Settle();
@@ -97,6 +103,8 @@ TEST(Journal, EntriesOfAnySizeSurviveThoughNobodyWaited) {
 TEST(Journal, OneCommitServesAllWhoWaitAndReleasesTheBytes) {
   io::MemoryDisk disk;
   Life life(disk);
+  life.Commit(1, 1);  // Opens a file and prepares the next.
+  const uint64_t written = disk.written_bytes();
   const auto owner = std::make_shared<std::string>(400, 'x');
   std::vector<int> order;
   for (int i = 0; i < 3; ++i) {
@@ -112,7 +120,7 @@ TEST(Journal, OneCommitServesAllWhoWaitAndReleasesTheBytes) {
   EXPECT_EQ(order.size(), 3);
   life.Settle();
   EXPECT_THAT(order, IsEmpty());
-  EXPECT_EQ(disk.written_bytes(), io::kSectorSize);
+  EXPECT_EQ(disk.written_bytes() - written, io::kSectorSize);
 }
 
 TEST(Journal, TheWriterNeverNeedsTheBackground) {
@@ -127,8 +135,8 @@ TEST(Journal, AnIdleOneTakesLittleDisk) {
   io::MemoryDisk disk;
   Life life(disk, {});
   life.Commit(1, 100);
-  EXPECT_LE(disk.used_bytes(), 5 * kMiB);
-  EXPECT_EQ(life.journal->disk_bytes(), disk.used_bytes());
+  EXPECT_LE(disk.used_bytes(), 5 * kMiB + kExtentSize);
+  EXPECT_EQ(life.journal->disk_bytes() + kExtentSize, disk.used_bytes());
 }
 
 TEST(Journal, EntriesTrimmedBeforeTheirTurnAreNeverWritten) {
@@ -156,8 +164,8 @@ TEST(Journal, TrimmedFilesAreRecycledAndTheirOldFramesStayDead) {
     ASSERT_LT(survivors.size(), 32);
   }
   EXPECT_EQ(io::CounterValue("weir_journal_created_files_total"), created);
-  EXPECT_LE(disk.used_bytes(), 6 * 64 * kKiB);
-  EXPECT_EQ(life.journal->disk_bytes(), disk.used_bytes());
+  EXPECT_LE(disk.used_bytes(), 6 * 64 * kKiB + kExtentSize);
+  EXPECT_EQ(life.journal->disk_bytes() + kExtentSize, disk.used_bytes());
 }
 
 TEST(Journal, OffsetsGoOnAcrossRestarts) {
@@ -197,11 +205,11 @@ TEST(Journal, RefusesANewerFormatAndLeavesOtherFilesAlone) {
   ASSERT_TRUE(disk.Create("journal-notes").ok());
   Life(disk).Commit(1, 100);
   io::SectorBuffer frame(1);
-  Save(frame.data(), FrameHeader{.version = kFormatVersion + 1});
-  Save(frame.data(), FrameChecksum(frame.view(), 1));
+  Save(frame.data(), FrameHeader{.stamp = FrameStamp(1, 0), .version = kFormatVersion + 1});
+  Save(frame.data(), FrameChecksum(frame.view().substr(0, sizeof(FrameHeader))));
   ASSERT_TRUE((*disk.Open(FileName(1)))->Write(0, frame.view()).ok());
-  EXPECT_THAT(Life(disk).status.ToString(), testing::HasSubstr("format version 2"));
-  EXPECT_THAT(*disk.List(), ElementsAre(FileName(1), FileName(2), "journal-notes"));
+  EXPECT_THAT(Life(disk).status.ToString(), testing::HasSubstr("format version 3"));
+  EXPECT_THAT(*disk.List(), ElementsAre(kExtentFile, FileName(1), FileName(2), "journal-notes"));
 }
 
 // Damage and crashes are meant here, and would fill the test's output.
@@ -211,26 +219,95 @@ class JournalFaults : public testing::Test {
   ~JournalFaults() override { spdlog::set_level(spdlog::level::info); }
 };
 
-TEST_F(JournalFaults, ReplayEndsAtDamageAndTheJournalGoesOnFromThere) {
-  io::MemoryDisk intact;
-  // Each entry fills a sector to the last byte, so that every bit counts. A file takes 15.
-  const std::vector<Logged> logged = Life(intact).Commit(40, 4052);
-  std::mt19937_64 random(1);
-  for (int round = 0; round < 400; ++round) {
-    const size_t victim = random() % logged.size();
-    const uint64_t byte = victim % 15 * io::kSectorSize + random() % (round % 4 < 2 ? 32 : 4096);
-    const auto disk = intact.Clone();
-    if (round % 2 == 0) {
-      disk->FlipBit(FileName(1 + victim / 15), 8 * byte + random() % 8);
-    } else {
-      disk->Truncate(FileName(1 + victim / 15), byte);
+// 40 commits, 15 to a file. Each fills a sector to the last byte, so that every bit counts.
+class JournalDamage : public JournalFaults {
+ protected:
+  static constexpr size_t kFullSize = 4028;
+
+  static std::string FileOf(size_t entry) { return FileName(1 + entry / 15); }
+  static uint64_t PlaceOf(size_t entry) { return entry % 15 * io::kSectorSize; }
+
+  // The entries from `first` up to `end` must be reported lost, at this start and the next two.
+  void ExpectGap(size_t first, size_t end) {
+    std::vector<Logged> expected = logged_;
+    expected.erase(expected.begin() + first, expected.begin() + end);
+    for (int start = 0; start < 3; ++start) {
+      Life life(*disk_);
+      ASSERT_TRUE(life.replayed == expected) << first;
+      ASSERT_EQ(life.gap_ends.size(), 1) << first;
+      ASSERT_EQ(life.gap_ends[0], end < 40    ? logged_[end].offset
+                                  : start < 2 ? UINT64_MAX
+                                              : expected.back().offset);
+      if (start == 1) expected.push_back(life.Commit(1, 100)[0]);
     }
-    Life life(*disk);
-    std::vector<Logged> expected(logged.begin(), logged.begin() + victim);
-    ASSERT_TRUE(life.replayed == expected) << round;
-    expected.push_back(life.Commit(1, 4052)[0]);
-    ASSERT_TRUE(Survivors(*disk) == expected) << round;
+    disk_ = intact_.Clone();
   }
+
+  io::MemoryDisk intact_;
+  const std::vector<Logged> logged_ = Life(intact_).Commit(40, kFullSize);
+  std::unique_ptr<io::MemoryDisk> disk_ = intact_.Clone();
+};
+
+TEST_F(JournalDamage, AnyOneFlippedBitIsPutRight) {
+  std::mt19937_64 random(1);
+  for (size_t round = 0; round < 16 * sizeof(FrameHeader); ++round) {
+    const size_t victim = round % 3 == 0 ? 39 : random() % 40;
+    const uint64_t bit = round % 2 == 0 ? round / 2 : random() % (8 * io::kSectorSize);
+    disk_ = intact_.Clone();
+    disk_->FlipBit(FileOf(victim), 8 * PlaceOf(victim) + bit);
+    const Life life(*disk_);
+    ASSERT_TRUE(life.replayed == logged_ && life.gap_ends.empty()) << round;
+  }
+}
+
+TEST_F(JournalDamage, ReplayGoesOnPastWorseDamage) {
+  for (size_t victim = 0; victim < 39; ++victim) {
+    const uint64_t bit = 8 * (PlaceOf(victim) + victim * victim);
+    disk_->FlipBit(FileOf(victim), bit);
+    disk_->FlipBit(FileOf(victim), bit + 1);
+    ASSERT_NO_FATAL_FAILURE(ExpectGap(victim, victim + 1));
+  }
+}
+
+TEST_F(JournalDamage, ACutOrMissingFileIsAGap) {
+  for (size_t victim = 0; victim < 40; ++victim) {
+    const size_t end = std::min<size_t>(victim / 15 * 15 + 15, 40);
+    for (const uint64_t extra : {0, 100}) {
+      disk_->Truncate(FileOf(victim), PlaceOf(victim) + extra);
+      ASSERT_NO_FATAL_FAILURE(ExpectGap(victim, end));
+    }
+    if (PlaceOf(victim) > 0) continue;
+    ASSERT_TRUE(disk_->Remove(FileOf(victim)).ok());
+    ASSERT_NO_FATAL_FAILURE(ExpectGap(victim, end));
+  }
+}
+
+TEST_F(JournalDamage, TheExtentAloneIsNoLossButTheWholeJournalIs) {
+  ASSERT_TRUE(disk_->Remove(kExtentFile).ok());
+  const Life life(*disk_, {.offset_min = 1});
+  EXPECT_TRUE(life.replayed == logged_ && life.gap_ends.empty());
+  io::MemoryDisk empty;
+  EXPECT_THAT(Life(empty, {.offset_min = 1}).gap_ends, ElementsAre(UINT64_MAX));
+}
+
+TEST_F(JournalDamage, AnOldDiskFallsShortOfADurableEndKeptElsewhere) {
+  Life later(intact_);
+  const Offset reached = later.journal->durable_end();
+  EXPECT_THAT(Life(*disk_, {.durable_end_min = reached}).gap_ends, IsEmpty());
+  later.Commit(1, 1);
+  const Life old(*disk_, {.durable_end_min = later.journal->durable_end()});
+  EXPECT_THAT(old.gap_ends, ElementsAre(UINT64_MAX));
+  EXPECT_EQ(old.journal->durable_end(), later.journal->durable_end());
+}
+
+TEST_F(JournalDamage, FilesLostWhileItRunsDoNotStopIt) {
+  Life life(*disk_);
+  ASSERT_TRUE(disk_->Remove(FileName(1)).ok());
+  disk_->Truncate(FileName(2), 100);
+  life.journal->Trim(life.journal->end());
+  const std::vector<Logged> logged = life.Commit(60, kFullSize);
+  const Life next(*disk_);
+  EXPECT_TRUE(next.replayed == logged && next.gap_ends.empty());
 }
 
 TEST_F(JournalFaults, FramesAreValidOnlyUnderTheirOwnFileNumber) {
@@ -308,6 +385,7 @@ TEST_F(JournalFaults, CrashesAtAnyStepLoseNothingDurableAndReviveNothingLost) {
       disk->FailAfter(random() % 90);
       Life life(*disk, {.file_size = 32 * kKiB, .spare_count_max = seed % 4});
       if (life.journal) {
+        ASSERT_THAT(life.gap_ends, IsEmpty());
         ASSERT_NO_FATAL_FAILURE(witness.Check(life.replayed));
         for (int step = 0; step < 300 && life.journal->failure().ok(); ++step) witness.Step(life);
       }

@@ -6,143 +6,165 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/codec.h"
-#include "journal/format.h"
+#include "base/counter.h"
+#include "journal/frame_reader.h"
 
 namespace weir::journal {
 namespace {
 
-constexpr size_t kReadSizeMin = kMiB;
+Counter mended_frames("weir_journal_mended_frames_total",
+                      "Frames of the journal in which recovery put a flipped bit right.");
 
-struct Frame {
-  FrameHeader header;
-  std::string_view entries;
+// A file with at least one frame.
+struct UsedFile {
+  uint64_t number = 0;
+  FrameHeader first;
 };
 
-// Follows one file's chain of frames.
-class FrameReader {
+// A missing frame is a torn commit, and harmless, only if nothing says that it had been durable.
+// Later frames, the extent and the caller may each say so.
+class Recovery {
  public:
-  static absl::StatusOr<FrameReader> Open(io::Disk& disk, uint64_t number) {
-    auto file = disk.Open(FileName(number));
-    WEIR_TRY(file.status());
-    const auto size = (*file)->Size();
-    WEIR_TRY(size.status());
-    return FrameReader(*std::move(file), number, *size);
-  }
+  Recovery(io::Disk& disk, Journal::Replay replay, Journal::OnGap on_gap)
+      : disk_(disk), replay_(replay), on_gap_(on_gap) {}
 
-  // Nothing where the chain ends. The frame is valid until the next call.
-  absl::StatusOr<std::optional<Frame>> Next() {
-    if (size_ - position_ < io::kSectorSize) return std::nullopt;
-    WEIR_TRY(Fetch(io::kSectorSize));
-    const auto header = Load<FrameHeader>(Ahead().data());
-    const size_t frame_size = FrameSize(header.entries_size);
-    if (frame_size > std::min(size_ - position_, 2 * kEntrySizeMax)) return std::nullopt;
-    WEIR_TRY(Fetch(frame_size));
-    if (FrameChecksum(Ahead(), seed_) != header.checksum) return std::nullopt;
-    if (header.version != kFormatVersion) {
-      return absl::FailedPreconditionError(
-          fmt::format("{} has format version {}, but this build reads {}", FileName(number_),
-                      header.version, kFormatVersion));
+  absl::StatusOr<Recovered> Run(const Journal::Options& options) {
+    WEIR_TRY(disk_.Sync());
+    WEIR_TRY(FindFiles());
+    WEIR_TRY(LoadExtent(options));
+    WEIR_TRY(FindDurableEnd());
+    for (size_t i = 0; i < used_.size(); ++i) {
+      const bool last = i + 1 == used_.size();
+      WEIR_TRY(
+          Replay(used_[i].number, last ? extent_.durable_end : used_[i + 1].first.durable_end));
     }
-    const Frame frame{header, Ahead().substr(sizeof header, header.entries_size)};
-    seed_ = header.checksum;
-    position_ += frame_size;
-    return frame;
+    const bool lost_end = end_cut_ || end_ < extent_.durable_end;
+    if (lost_end) on_gap_(UINT64_MAX);
+    // Raised, so that the loss still shows when the files that showed it are gone.
+    extent_.durable_end = std::max(extent_.durable_end, end_ + (lost_end ? 1 : 0));
+    extent_.last_file = files_.empty() ? 0 : files_.back().number;
+    WEIR_TRY(io::SaveSmallFile(disk_, kExtentFile, Encoded(extent_)));
+    WEIR_TRY(RemoveUnused());
+    return Recovered{std::move(files_), extent_};
   }
-
-  io::File& file() { return *file_; }
-  uint64_t size() const { return size_; }
 
  private:
-  FrameReader(std::unique_ptr<io::File> file, uint64_t number, uint64_t size)
-      : file_(std::move(file)), number_(number), size_(size), seed_(number) {}
-
-  std::string_view Ahead() const {
-    return buffer_.view().substr(position_ - buffer_start_, buffer_end_ - position_);
+  // Files are written in order, so one after an unused one is not worth a search.
+  absl::Status FindFiles() {
+    const auto names = disk_.List();
+    WEIR_TRY(names.status());
+    bool search = true;
+    for (const std::string& name : *names) {
+      const std::optional<uint64_t> number = ParseFileName(name);
+      if (!number) continue;
+      numbers_.push_back(*number);
+      auto reader = FrameReader::Open(disk_, *number);
+      WEIR_TRY(reader.status());
+      const auto frame = reader->Next(search);
+      WEIR_TRY(frame.status());
+      search = frame->has_value();
+      if (search) used_.push_back({*number, (*frame)->header});
+      if (!search && !reader->cut()) blank_.push_back(*number);
+    }
+    return absl::OkStatus();
   }
 
-  absl::Status Fetch(size_t size) {
-    if (position_ + size <= buffer_end_) return absl::OkStatus();
-    const uint64_t whole_sectors_left = (size_ - position_) / io::kSectorSize * io::kSectorSize;
-    size = std::min(size + kReadSizeMin, whole_sectors_left);
-    if (buffer_.size() < size) buffer_ = io::SectorBuffer(size);
-    buffer_start_ = position_;
-    buffer_end_ = position_ + size;
-    return file_->Read(position_, buffer_.span().first(size));
+  absl::Status LoadExtent(const Journal::Options& options) {
+    const auto saved = io::LoadSmallFile(disk_, kExtentFile);
+    if (absl::IsNotFound(saved.status()) || absl::IsDataLoss(saved.status())) {
+      // It only tells of damage to other files, so nothing is lost unless they are gone too.
+      if (!used_.empty()) extent_.start = used_.front().first.durable_end;
+      end_cut_ = used_.empty() && options.offset_min > 0;
+    } else {
+      WEIR_TRY(saved.status());
+      if (!Decode(*saved, extent_) || extent_.version != kFormatVersion) {
+        return absl::FailedPreconditionError("the journal was written by another version of Weir");
+      }
+    }
+    extent_.durable_end = std::max(extent_.durable_end, options.durable_end_min);
+    // A crash may have kept files that were being removed.
+    end_ = std::min(extent_.start, used_.empty() ? UINT64_MAX : used_.front().first.durable_end);
+    return absl::OkStatus();
   }
 
-  std::unique_ptr<io::File> file_;
-  uint64_t number_;
-  uint64_t size_;
-  uint64_t seed_;
-  uint64_t position_ = 0;
-  io::SectorBuffer buffer_;
-  uint64_t buffer_start_ = 0;
-  uint64_t buffer_end_ = 0;
-};
-
-// False if the file does not continue what has been recovered.
-absl::StatusOr<bool> ReplayFile(io::Disk& disk, uint64_t number, Recovered& recovered,
-                                absl::FunctionRef<void(Offset, const Entry&)> replay) {
-  auto reader = FrameReader::Open(disk, number);
-  WEIR_TRY(reader.status());
-  // After a crash of the process alone, what can be read may not be durable yet.
-  WEIR_TRY(reader->file().Sync());
-  for (bool replayed = false;; replayed = true) {
-    const auto next = reader->Next();
-    WEIR_TRY(next.status());
-    if (!next->has_value()) return replayed;
-    const Frame& frame = **next;
-    if (!recovered.files.empty() && frame.header.previous_end != recovered.end()) return replayed;
-    if (!replayed) recovered.files.push_back({number, reader->size()});
-    Offset& offset = recovered.files.back().end;
-    offset = frame.header.start;
-    const bool well_formed = ForEachEntry(frame.entries, [&](const Entry& entry) {
-      replay(offset, entry);
-      offset += SpanOf(entry);
-    });
-    if (!well_formed) {
-      return absl::DataLossError(fmt::format("{} holds a malformed entry", FileName(number)));
+  absl::Status FindDurableEnd() {
+    const uint64_t next = used_.empty() ? 1 : used_.back().number + 1;
+    if (next <= extent_.last_file && !std::ranges::binary_search(blank_, next)) end_cut_ = true;
+    if (used_.empty()) return absl::OkStatus();
+    auto reader = FrameReader::Open(disk_, used_.back().number);
+    WEIR_TRY(reader.status());
+    for (;;) {
+      const auto frame = reader->Next(/*search=*/true);
+      WEIR_TRY(frame.status());
+      if (!frame->has_value()) return absl::OkStatus();
+      extent_.durable_end = std::max(extent_.durable_end, (*frame)->header.durable_end);
     }
   }
-}
 
-absl::Status Discard(io::Disk& disk, uint64_t number) {
-  auto reader = FrameReader::Open(disk, number);
-  WEIR_TRY(reader.status());
-  const auto first = reader->Next();
-  WEIR_TRY(first.status());
-  if (first->has_value()) {
-    spdlog::error("the journal is damaged before {}, whose entries are dropped", FileName(number));
+  // Frames past a gap count only if the gap lies below `durable_end`.
+  absl::Status Replay(uint64_t number, Offset durable_end) {
+    auto reader = FrameReader::Open(disk_, number);
+    WEIR_TRY(reader.status());
+    // After a crash of the process alone, what can be read may not be durable yet.
+    WEIR_TRY(reader->file().Sync());
+    const bool last = number == used_.back().number;
+    while (last || end_ < durable_end) {
+      const auto next = reader->Next(/*search=*/end_ < durable_end);
+      WEIR_TRY(next.status());
+      if (!next->has_value()) break;
+      const Frame& frame = **next;
+      const Offset previous_end = frame.header.previous_end;
+      if (previous_end < end_ || previous_end > std::max(end_, durable_end)) break;
+      if (previous_end > std::max(end_, extent_.start)) on_gap_(previous_end);
+      if (files_.empty() || files_.back().number != number) {
+        files_.push_back({number, reader->size()});
+      }
+      WEIR_TRY(Replay(number, frame));
+      files_.back().end = end_;
+    }
+    end_cut_ = end_cut_ || (last && reader->cut());
+    return absl::OkStatus();
   }
-  WEIR_TRY(disk.Remove(FileName(number)));
-  return disk.Sync();
-}
+
+  absl::Status Replay(uint64_t number, const Frame& frame) {
+    if (frame.mended) {
+      mended_frames.Add();
+      spdlog::warn("{} has a flipped bit, which its checksum put right", FileName(number));
+    }
+    end_ = frame.header.start;
+    const bool well_formed = ForEachEntry(frame.entries, [&](const Entry& entry) {
+      replay_(end_, entry);
+      end_ += SpanOf(entry);
+    });
+    if (well_formed) return absl::OkStatus();
+    return absl::DataLossError(fmt::format("{} holds a malformed entry", FileName(number)));
+  }
+
+  absl::Status RemoveUnused() {
+    for (const uint64_t number : numbers_) {
+      if (std::ranges::binary_search(files_, number, {}, &ClosedFile::number)) continue;
+      WEIR_TRY(disk_.Remove(FileName(number)));
+    }
+    return disk_.Sync();
+  }
+
+  io::Disk& disk_;
+  Journal::Replay replay_;
+  Journal::OnGap on_gap_;
+  std::vector<uint64_t> numbers_;
+  std::vector<uint64_t> blank_;  // Whole, and without frames.
+  std::vector<UsedFile> used_;
+  Extent extent_;
+  std::deque<ClosedFile> files_;
+  Offset end_ = 0;        // Of what has been replayed.
+  bool end_cut_ = false;  // The place for the next frame is gone, and any number may have followed.
+};
 
 }  // namespace
 
-absl::StatusOr<Recovered> Recover(io::Disk& disk,
-                                  absl::FunctionRef<void(Offset, const Entry&)> replay) {
-  WEIR_TRY(disk.Sync());
-  const auto names = disk.List();
-  WEIR_TRY(names.status());
-  std::vector<uint64_t> numbers;
-  for (const std::string& name : *names) {
-    if (const auto number = ParseFileName(name)) numbers.push_back(*number);
-  }
-
-  Recovered recovered;
-  for (const uint64_t number : numbers) {
-    const auto continues = ReplayFile(disk, number, recovered, replay);
-    WEIR_TRY(continues.status());
-    if (!*continues) break;
-  }
-  if (!numbers.empty()) recovered.next_number = numbers.back() + 1;
-  // Newest first, so that a crash meanwhile cannot hide the gap.
-  for (; numbers.size() > recovered.files.size(); numbers.pop_back()) {
-    WEIR_TRY(Discard(disk, numbers.back()));
-  }
-  return recovered;
+absl::StatusOr<Recovered> Recover(io::Disk& disk, const Journal::Options& options,
+                                  Journal::Replay replay, Journal::OnGap on_gap) {
+  return Recovery(disk, replay, on_gap).Run(options);
 }
 
 }  // namespace weir::journal

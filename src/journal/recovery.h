@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "journal/journal.h"
+#include "journal/format.h"
 
 namespace weir::journal {
 
@@ -15,14 +15,12 @@ struct ClosedFile {
 
 struct Recovered {
   std::deque<ClosedFile> files;  // Oldest first.
-  uint64_t next_number = 1;
-
-  Offset end() const { return files.empty() ? 0 : files.back().end; }
+  Extent extent;                 // As saved. New frames follow its durable end.
 };
 
-// Replays the entries up to the first gap, makes them durable, and removes the journal's other
-// files. None of those that remain may be appended to, because a torn frame may lie at its end.
-absl::StatusOr<Recovered> Recover(io::Disk& disk,
-                                  absl::FunctionRef<void(Offset, const Entry&)> replay);
+// Replays the entries, makes them durable, and removes the files that hold none. None of those
+// that remain may be appended to, because a torn frame may lie at its end.
+absl::StatusOr<Recovered> Recover(io::Disk& disk, const Journal::Options& options,
+                                  Journal::Replay replay, Journal::OnGap on_gap);
 
 }  // namespace weir::journal

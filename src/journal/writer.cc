@@ -63,11 +63,20 @@ absl::Status FrameWriter::WriteFrame(std::span<QueuedEntry>& entries) {
   entries = entries.subspan(count);
   const size_t size = FrameSize(end - start);
   std::fill(end, buffer_.data() + size, 0);
-  Save(buffer_.data(), FrameHeader{.entries_size = static_cast<uint32_t>(end - start),
+  if (position_ + size > current_.size) {
+    // Durably first, so that a file is short of a frame only if it is damaged.
+    WEIR_TRY(current_.file->Allocate(position_ + size));
+    WEIR_TRY(current_.file->Sync());
+    files_.CountGrowth(position_ + size - current_.size);
+    current_.size = position_ + size;
+  }
+  Save(buffer_.data(), FrameHeader{.stamp = FrameStamp(current_.number, position_),
+                                   .entries_size = static_cast<uint32_t>(end - start),
                                    .previous_end = stored_end_,
-                                   .start = next_});
-  checksum_ = FrameChecksum(buffer_.view(), checksum_);
-  Save(buffer_.data(), checksum_);
+                                   .start = next_,
+                                   .durable_end = durable_end_,
+                                   .file_size = current_.size});
+  Save(buffer_.data(), FrameChecksum({buffer_.data(), end}));
 
   WEIR_TRY(current_.file->Write(position_, buffer_.view().substr(0, size)));
   entry_bytes.Add(end - start);
@@ -75,9 +84,6 @@ absl::Status FrameWriter::WriteFrame(std::span<QueuedEntry>& entries) {
   position_ += size;
   next_ += span;
   stored_end_ = next_;
-  if (position_ > current_.size) {
-    files_.CountGrowth(position_ - std::exchange(current_.size, position_));
-  }
   return absl::OkStatus();
 }
 
@@ -91,7 +97,6 @@ absl::Status FrameWriter::NextFile() {
   WEIR_TRY(next.status());
   current_ = *std::move(next);
   position_ = synced_position_ = 0;
-  checksum_ = current_.number;
   return absl::OkStatus();
 }
 
@@ -99,6 +104,7 @@ absl::Status FrameWriter::Sync() {
   if (synced_position_ == position_) return absl::OkStatus();
   WEIR_TRY(current_.file->Sync());
   synced_position_ = position_;
+  durable_end_ = stored_end_;
   return absl::OkStatus();
 }
 

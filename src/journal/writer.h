@@ -18,7 +18,11 @@ class FrameWriter {
  public:
   // The stored entries end at `stored_end`, and the next one has the offset `next`.
   FrameWriter(FileSet& files, Offset stored_end, Offset next, bool skip_trimmed)
-      : files_(files), skip_trimmed_(skip_trimmed), stored_end_(stored_end), next_(next) {}
+      : files_(files),
+        skip_trimmed_(skip_trimmed),
+        stored_end_(stored_end),
+        durable_end_(stored_end),
+        next_(next) {}
 
   // Makes the entries durable, and lets go of each one's memory as it passes.
   absl::Status Commit(std::span<QueuedEntry> entries);
@@ -33,11 +37,11 @@ class FrameWriter {
   FileSet& files_;
   const bool skip_trimmed_;
   Offset stored_end_;
+  Offset durable_end_;
   Offset next_;
   SpareFile current_;
   uint64_t position_ = 0;
   uint64_t synced_position_ = 0;
-  uint64_t checksum_ = 0;
   io::SectorBuffer buffer_;
 };
 

@@ -13,6 +13,7 @@ class HeldJournal final : public journal::Journal {
   void Append(const journal::Entry& /*entry*/, std::shared_ptr<const void> /*owner*/) override {}
   void WhenDurable(absl::AnyInvocable<void(bool)> done) override { done_ = std::move(done); }
   journal::Offset end() const override { return 0; }
+  journal::Offset durable_end() override { return 0; }
   void Trim(journal::Offset /*offset*/) override {}
   uint64_t disk_bytes() const override { return 0; }
   absl::Status failure() const override { return absl::OkStatus(); }

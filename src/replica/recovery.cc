@@ -5,12 +5,15 @@
 #include <bit>
 
 #include "base/check.h"
+#include "base/counter.h"
 #include "replica/replica.h"
 
 namespace weir::replica {
 namespace {
 
 constexpr char kCleanStopFile[] = "node-stopped-cleanly";
+
+Counter gaps("weir_replica_journal_gaps_total", "Starts that found durable entries missing");
 
 // Returns the highest journal offset that a checkpoint names.
 absl::StatusOr<journal::Offset> RestoreCheckpoints(Node& node) {
@@ -36,6 +39,43 @@ absl::StatusOr<journal::Offset> RestoreCheckpoints(Node& node) {
   return highest;
 }
 
+// A gap counts where it was noticed, not where it lies: a replica may have rejoined in between.
+absl::Status ReplayJournal(Node& node, journal::Offset offset_min) {
+  const Environment& environment = node.environment;
+  const Options& options = node.options;
+  const size_t file_size =
+      std::clamp(std::bit_floor(options.journal_size / 16), 64 * kKiB, 64 * kMiB);
+  // The journal shrinks in bursts, as many replicas flush together, and then grows back.
+  const size_t spare_count_max = options.journal_size / file_size / 2;
+  journal::Offset gap_end = 0;  // Of the last gap that no entry has accounted for.
+  const auto account = [&](journal::Offset offset, journal::Offset end) {
+    for (Replica* replica : node.All()) replica->ReplayGap(offset, end);
+    gap_end = 0;
+  };
+  auto journal = journal::Journal::Open(
+      environment.journal, environment.journal_writer, environment.flushers,
+      {file_size, offset_min, spare_count_max, /*skip_trimmed=*/!options.ack_disk,
+       environment.journal_durable_end},
+      [&](journal::Offset offset, const journal::Entry& entry) {
+        journal::Offset end = 0;
+        if (entry.kind == static_cast<uint8_t>(EntryKind::kGap) && Decode(entry.bytes, end)) {
+          return account(offset, std::max(end, gap_end));
+        }
+        node.Obtain(entry.range).Replay(offset, entry);
+      },
+      [&](journal::Offset end) { gap_end = end; });
+  WEIR_TRY(journal.status());
+  node.journal = std::move(*journal);
+  if (gap_end == 0) return absl::OkStatus();
+
+  gaps.Add();
+  spdlog::warn("the journal is damaged, old or gone: its replicas may have lost writes");
+  const auto bytes = std::make_shared<std::string>(Encoded(gap_end));
+  account(node.journal->end(), gap_end);
+  node.journal->Append({0, static_cast<uint8_t>(EntryKind::kGap), *bytes}, bytes);
+  return absl::OkStatus();
+}
+
 absl::StatusOr<bool> TakeCleanStopMark(io::Disk& disk) {
   const absl::Status removed = disk.Remove(kCleanStopFile);
   if (absl::IsNotFound(removed)) return false;
@@ -53,19 +93,7 @@ absl::Status Recover(Node& node) {
   const absl::StatusOr<journal::Offset> offset_min = RestoreCheckpoints(node);
   WEIR_TRY(offset_min.status());
 
-  const size_t file_size =
-      std::clamp(std::bit_floor(node.options.journal_size / 16), 64 * kKiB, 64 * kMiB);
-  // The journal shrinks in bursts, as many replicas flush together, and then grows back.
-  const size_t spare_count_max = node.options.journal_size / file_size / 2;
-  auto journal = journal::Journal::Open(
-      environment.journal, environment.journal_writer, environment.flushers,
-      {file_size, *offset_min, spare_count_max, /*skip_trimmed=*/!node.options.ack_disk},
-      [&](journal::Offset offset, const journal::Entry& entry) {
-        node.Obtain(entry.range).Replay(offset, entry);
-      });
-  WEIR_TRY(journal.status());
-  node.journal = std::move(*journal);
-
+  WEIR_TRY(ReplayJournal(node, *offset_min));
   if (!node.options.ack_disk && !*stopped_cleanly) {
     for (Replica* replica : node.All()) replica->MarkForgetful();
   }

@@ -139,7 +139,7 @@ void Replica::ReturnSegments() {
 void Replica::ClearForgetful() {
   if (standing_ == Standing::kVoter) return;
   standing_ = Standing::kRestarted;
-  Journal(EntryKind::kRejoin, "");
+  Journal(EntryKind::kRejoin, Encoded(contents_->applied(), promised_));
 }
 
 absl::Status Replica::AddFetched(std::string_view records) {

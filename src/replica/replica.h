@@ -63,6 +63,8 @@ class Replica {
                store::Checkpoint checkpoint);
   void Replay(journal::Offset offset, const journal::Entry& entry);
   void MarkForgetful();
+  // The journal lacked entries below `end`, which was noticed at `offset`.
+  void ReplayGap(journal::Offset offset, journal::Offset end);
   // After the loops have stopped. A replica that is forgetful must still be so at the next start.
   void PrepareToStop();
 

@@ -26,15 +26,14 @@ void Replica::Restore(const CheckpointNote& note, std::optional<log::RangeState>
        checkpoints_.MarkNow(std::move(checkpoint.note), position, replay_from_)});
 }
 
-// Records that do not fit are left out: they are what follows damage, or a part of the log that a
-// lost checkpoint replaced. Quarantine covers for them.
+// Records that do not fit follow something that is lost: entries, or a checkpoint.
 void Replica::Replay(journal::Offset offset, const journal::Entry& entry) {
   if (offset < replay_from_ || !failure_.empty()) return;
   uint64_t number = 0;
   Descriptor range;
   switch (static_cast<EntryKind>(entry.kind)) {
     case EntryKind::kRecords:
-      if (contents_) AddCopy(entry.bytes).IgnoreError();
+      if (contents_ && !AddCopy(entry.bytes).ok()) MarkForgetful();
       break;
     case EntryKind::kPromise:
       if (Decode(entry.bytes, number)) Promise(number);
@@ -49,7 +48,10 @@ void Replica::Replay(journal::Offset offset, const journal::Entry& entry) {
       break;
     case EntryKind::kRejoin:
       checkpoints_.CountChange();
-      if (contents_) standing_ = Standing::kRestarted;
+      if (Epoch epoch = 0; contents_ && Decode(entry.bytes, number, epoch)) {
+        Promise(epoch);
+        standing_ = contents_->end() >= number ? Standing::kRestarted : Standing::kForgetful;
+      }
       break;
     case EntryKind::kForget:
       checkpoints_.CountChange();
@@ -63,6 +65,12 @@ void Replica::Replay(journal::Offset offset, const journal::Entry& entry) {
 
 void Replica::MarkForgetful() {
   if (contents_) standing_ = Standing::kForgetful;
+}
+
+void Replica::ReplayGap(journal::Offset offset, journal::Offset end) {
+  if (offset < replay_from_ || end <= replay_from_) return;
+  checkpoints_.CountChange();
+  MarkForgetful();
 }
 
 void Replica::PrepareToStop() {

@@ -51,6 +51,8 @@ class MemoryService final : public Service {
     }
   }
 
+  uint64_t journal_durable_end() override { return node_.journal->durable_end(); }
+
   void Close(absl::AnyInvocable<void(absl::Status)> done) override {
     for (Replica* replica : node_.All()) {
       const std::lock_guard lock(*replica);

@@ -37,6 +37,8 @@ struct Environment {
   io::Executor& readers;         // Cold reads and long scans.
   io::Executor& flushers;        // Flushes, checkpoints and file housekeeping.
   io::Executor& mergers;         // Merges and copies, at low priority.
+  // A journal_durable_end() of this node's past, kept elsewhere. It unmasks an old disk.
+  uint64_t journal_durable_end = 0;
 };
 
 // A memory node: its replicas, the verbs on their logs and the calls in wire/replica_calls.h.
@@ -57,6 +59,9 @@ class Service {
   // Shows the range of each replica that holds something, with its last fence. Thread-safe.
   virtual void VisitReplicas(
       absl::FunctionRef<void(const Descriptor&, Epoch promised, const Seat& holder)> visit) = 0;
+
+  // Never falls, unless the journal's disk is damaged or swapped. Thread-safe.
+  virtual uint64_t journal_durable_end() = 0;
 
   // Makes all that arrived durable and marks the stop as clean. `done` runs on an executor.
   virtual void Close(absl::AnyInvocable<void(absl::Status)> done) = 0;

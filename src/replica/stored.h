@@ -12,8 +12,9 @@ enum class EntryKind : uint8_t {
   kPromise = 2,  // An Epoch.
   kFound = 3,    // The Descriptor of a new cluster's first range.
   kCommit = 4,   // The log::Point after a split, so that replay makes the child in time.
-  kRejoin = 5,   // Nothing. The replica left quarantine.
+  kRejoin = 5,   // The replica left quarantine: the Position it had applied, and its promise.
   kForget = 6,   // Nothing. The replica may have lost writes.
+  kGap = 7,      // For all ranges: the Offset below which the journal was found to lack entries.
 };
 
 struct CheckpointNote {
