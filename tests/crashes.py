@@ -25,6 +25,7 @@ class Crashes(Faults):
         return [self.kill_compute, self.kill_owner, self.delay_a_retry, self.kill_memory,
                 self.freeze_memory, self.kill_one_of_each, self.freeze_one_of_each,
                 self.kill_with_successor, self.freeze_with_successor,
+                self.fail_over_without_etcd,
                 self.freeze_owner, self.stutter, self.freeze_quorum,
                 self.empty_disk, self.old_disk, self.etcd_down,
                 self.split_and_move, self.move_busy_ranges, self.kill_amid_moves, self.down_and_up,
@@ -133,6 +134,18 @@ class Crashes(Faults):
     def etcd_down(self) -> None:
         with self._dead("etcd-0"):
             self._traffic.wait_for_service()
+
+    def fail_over_without_etcd(self) -> None:
+        """An owner freezes and wakes, and then one node of each role dies."""
+        first = self._owner()
+        victims = self._chance.choice(self._others(first)), self._any("memory")
+        self._kill_at_once("etcd-0")
+        with self._frozen(first):
+            self._traffic.wait_for_service()
+        self._kill_at_once(*victims)
+        self._traffic.wait_for_service()
+        for name in ("etcd-0", *victims):
+            self._cluster.start(name)
 
     def split_and_move(self) -> None:
         for words in self._admin_commands():

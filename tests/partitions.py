@@ -19,9 +19,11 @@ class Partitions(Faults):
         self._network = network
 
     def _faults(self, ack: str) -> list[Fault]:
-        return [self.cut_owner, self.cut_owner_from_nodes, self.cut_owner_from_clients,
-                self.cut_owner_from_peers, self.leave_owner_only_memory, self.cut_memory,
-                self.mute_memory, self.deafen_memory, self.cut_quorum, self.flap]
+        return [self.cut_owner, self.cut_owner_from_nodes, self.cut_owner_from_memory,
+                self.cut_owner_from_clients, self.cut_owner_from_peers,
+                self.leave_owner_only_memory, self.mute_owner, self.deafen_owner, self.cut_memory,
+                self.mute_memory, self.deafen_memory, self.cut_etcd, self.cut_one_of_each,
+                self.split_brain, self.cut_quorum, self.flap]
 
     @single_node
     def cut_owner(self) -> None:
@@ -33,6 +35,12 @@ class Partitions(Faults):
         """Its clients still reach it."""
         owner = self._owner()
         self._replace(owner, self._cut([owner], self._names("")))
+
+    @single_node
+    def cut_owner_from_memory(self) -> None:
+        """To etcd, the other compute nodes and its clients it seems well."""
+        owner = self._owner()
+        self._replace(owner, self._cut([owner], self._names("memory")))
 
     @single_node
     def cut_owner_from_clients(self) -> None:
@@ -53,6 +61,17 @@ class Partitions(Faults):
             time.sleep(1)
 
     @single_node
+    def mute_owner(self) -> None:
+        owner = self._owner()
+        self._replace(owner, self._cut([owner], self._names("memory"), one_way=True))
+
+    @single_node
+    def deafen_owner(self) -> None:
+        """Its writes arrive, and it never hears of it."""
+        owner = self._owner()
+        self._replace(owner, self._cut(self._names("memory"), [owner], one_way=True))
+
+    @single_node
     def cut_memory(self) -> None:
         with self._cut([self._any("memory")], self._everyone()):
             self._traffic.wait_for_service()
@@ -66,6 +85,27 @@ class Partitions(Faults):
     def deafen_memory(self) -> None:
         with self._cut(self._everyone(), [self._any("memory")], one_way=True):
             self._traffic.wait_for_service()
+
+    def cut_etcd(self) -> None:
+        """For longer than a compute node's lease there, and then an owner is cut off too."""
+        owner = self._owner()
+        with self._cut(["etcd-0"], self._everyone()):
+            time.sleep(3.5)
+            self._traffic.wait_for_service()
+            self._replace(owner, self._cut([owner], self._names("")))
+
+    def cut_one_of_each(self) -> None:
+        owner = self._owner()
+        self._replace(owner, self._cut([owner, self._any("memory")], self._names("")))
+
+    def split_brain(self) -> None:
+        """The owner keeps one replica. Then it gets a second, and its successors are left one."""
+        owner = self._owner()
+        memory = self._chance.sample(self._names("memory"), 3)
+        for side in ([owner, *memory[:1]], [owner, *memory[:2]]):
+            rest = [name for name in self._names("") if name not in side]
+            self._replace(owner, self._cut(side, rest))
+            self._cluster.wait_healthy()
 
     def cut_quorum(self) -> None:
         names = self._chance.sample(self._names("memory"), 2)
