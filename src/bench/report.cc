@@ -145,6 +145,7 @@ Json TimelineJson(const std::vector<Second>& timeline) {
       json[name].push_back(int64_t{second.done[kind]});
       json[name + "_worst_ms"].push_back(Milliseconds(second.worst_ns[kind]));
     }
+    json["lookups_slow"].push_back(int64_t{second.slow_lookups});
     json["misses"].push_back(int64_t{second.misses});
     json["stall_ms"].push_back(Milliseconds(second.stall_ns));
   }

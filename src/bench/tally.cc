@@ -12,6 +12,7 @@ void Second::Merge(const Second& other) {
     worst_ns[kind].Raise(other.worst_ns[kind]);
   }
   misses.Add(other.misses);
+  slow_lookups.Add(other.slow_lookups);
   stall_ns.Raise(other.stall_ns);
 }
 
@@ -35,6 +36,7 @@ void Tally::Answered(Kind kind, Duration due, Duration now, const Status& status
   Second& second = SecondAt(now);
   const Duration wait = now - due;
   second.worst_ns[kind].Raise(wait.count());
+  if (kind == kLookup && (wait >= kLookupP99Max || !status.ok())) second.slow_lookups.Add();
   if (!status.ok()) {
     ++(status.code == Status::Code::kUnknown ? outcome.unknown : outcome.refused);
     outcome.worst_failure_wait = std::max(outcome.worst_failure_wait, wait);

@@ -45,6 +45,7 @@ struct Second {
   std::array<Gauge, kKindCount> done;
   std::array<Gauge, kKindCount> worst_ns;
   Gauge misses;
+  Gauge slow_lookups;  // Those that failed, or took kLookupP99Max or longer.
   Gauge stall_ns;
 
   void Merge(const Second& other);
