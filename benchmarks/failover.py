@@ -147,7 +147,7 @@ def start_load(cluster: Cluster, flags: argparse.Namespace) -> "subprocess.Popen
              f"--keys={flags.keys}", "--duration=2h", "--warm-up=10s"]
     if flags.interface == "resp":
         survivors = (node for node in cluster.nodes("compute") if node["name"] != COMPUTE_VICTIM)
-        words.append("--resp=" + ",".join(node["resp"] for node in survivors))
+        words += ["--connections=64", "--resp=" + ",".join(node["resp"] for node in survivors)]
     progress = cluster.dir / "bench.log"
     with progress.open("w") as log:
         load = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=log, text=True)
@@ -164,6 +164,7 @@ def parse_flags() -> argparse.Namespace:
     parser.add_argument("--trials", type=int, default=10, help="of each target by each means")
     parser.add_argument("--rate", type=int, default=300_000)
     parser.add_argument("--keys", type=int, default=2_000_000)
+    parser.add_argument("--compute-lanes", type=int, default=4)
     parser.add_argument("--pool-size", default="4GiB")
     parser.add_argument("--dir", type=Path, help="where to make the cluster's temporary folder")
     parser.add_argument("--json", type=Path, help="write every span and the bench's result here")
@@ -177,7 +178,8 @@ def main() -> int:
             closing(Cluster(Path(folder) / "cluster")) as cluster:
         # A fourth memory node to replace the failed one, without the default minute's wait.
         cluster.run("local", "up", f"--compute={COMPUTE_COUNT}", "--memory=4", f"--ack={flags.ack}",
-                    f"--pool-size={flags.pool_size}", "--compute-args=--replace-after 1s")
+                    f"--pool-size={flags.pool_size}", f"--compute-lanes={flags.compute_lanes}",
+                    "--compute-args=--replace-after 1s")
         trials = Trials(cluster, network)
         load = start_load(cluster, flags)
         try:
