@@ -146,23 +146,25 @@ void Tenant::Handle(Link& /*link*/, const wire::Served& served) {
 
 // One replica's word is not enough: it may be the one that is cut off.
 void Tenant::Handle(Link& link, const wire::Vacancy& vacancy) {
+  const RangeId id = vacancy.range.id;
+  const wire::Claim* claim = claims_.Find(id);
+  if (claim != nullptr && claim->epoch > vacancy.promised) return;
   const Instant now = loop_.now();
-  std::map<std::string, Offer>& offers = offers_[vacancy.range.id];
+  std::map<std::string, Offer>& offers = offers_[id];
   offers[link.node] = {vacancy, now + vacancy.valid_us * 1us};
   std::erase_if(offers, [&](const auto& offer) { return offer.second.expiry < now; });
-  const wire::Vacancy& newest = std::ranges::max_element(offers, {}, [](const auto& offer) {
-                                  return offer.second.vacancy.promised;
-                                })->second.vacancy;
-  const std::vector<std::string>& replicas = newest.range.replicas;
-  const size_t count = std::ranges::count_if(
-      replicas, [&](const std::string& node) { return offers.contains(node); });
-  if (count > replicas.size() / 2) {
-    Succeed(newest.range, newest.promised);
-    offers_.erase(vacancy.range.id);
-  } else if (!vacancy.seconded) {
-    for (const std::string& node : replicas) {
-      if (!offers.contains(node)) LinkTo(node).Send(newest);
-    }
+
+  const auto has_offered = [&](const std::string& node) { return offers.contains(node); };
+  const std::vector<std::string>& replicas = vacancy.range.replicas;
+  if (2 * static_cast<size_t>(std::ranges::count_if(replicas, has_offered)) > replicas.size()) {
+    Epoch promised = 0;
+    for (const auto& [node, offer] : offers) promised = std::max(promised, offer.vacancy.promised);
+    offers_.erase(id);
+    return Succeed(vacancy.range, promised);
+  }
+  if (vacancy.seconded) return;
+  for (const std::string& node : replicas) {
+    if (!has_offered(node)) LinkTo(node).Send(vacancy);
   }
 }
 
