@@ -8,8 +8,8 @@ namespace {
 using rpc::Code;
 
 constexpr size_t kReadCountMax = 200'000;
-constexpr Duration kLateAfter = 5ms;
-constexpr size_t kPromptLookCount = 3;
+constexpr Duration kLookPeriod = 5ms;
+constexpr size_t kPromptLookCount = 4;
 constexpr Duration kOverduePeriod = 100ms;
 constexpr size_t kHedgeCost = 20;
 constexpr size_t kHedgeCreditMax = 1000 * kHedgeCost;
@@ -21,7 +21,8 @@ Counter hedges("weir_owner_read_hedges_total", "Reads sent to a second replica f
 template <class Call>
 Reads<Call>::Reads(io::Loop& loop)
     : loop_(loop),
-      watched_(loop, kLateAfter, [this](uint64_t id) { OnLate(id); }),
+      fresh_(loop, kLookPeriod, [this](uint64_t id) { OnLate(id); }),
+      watched_(loop, kLookPeriod, [this](uint64_t id) { OnLate(id); }),
       overdue_(loop, kOverduePeriod, [this](uint64_t id) { OnLate(id); }) {}
 
 template <class Call>
@@ -40,7 +41,9 @@ void Reads<Call>::Start(Replicator& log, Call call, Confirm confirm, Done done) 
   read.deadline = loop_.now() + Replicator::kPatience;
   hedge_credit_ = std::min(hedge_credit_ + 1, kHedgeCreditMax);
   Send(id, read);
-  watched_.Add(0, id);
+  lateness_.CountRead();
+  fresh_.set_patience(lateness_.threshold());
+  fresh_.Add(0, id);
 }
 
 // A range's reads favour one replica, so that only that one's memory need hold its hot data.
@@ -80,7 +83,7 @@ void Reads<Call>::OnAnswer(uint64_t id, const Result& result) {
   ++read.failures;
   read.damaged += result.code == Code::kDamaged ? 1 : 0;
   if (Send(id, read) || read.failures < read.attempts.size()) return;
-  if (result.code == Code::kExpired || read.damaged == read.log->followers().size()) {
+  if (result.code == Code::kExpired || read.damaged >= read.log->range().replicas.size()) {
     return Finish(id, result);
   }
   // All who could be asked have failed. OnLate() starts over.
@@ -95,6 +98,7 @@ void Reads<Call>::OnLate(uint64_t id) {
   if (loop_.now() >= read->deadline) {
     return Finish(id, {.code = Code::kBusy, .detail = "no replica of the range answers"});
   }
+  if (read->look_count == 0) lateness_.CountLate();
   if (read->attempts.empty()) {
     Send(id, *read);
   } else if (const bool free = read->attempts.back().follower->peer().quiet();

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "owner/lateness.h"
 #include "owner/replicator.h"
 
 namespace weir::owner {
@@ -53,8 +54,10 @@ class Reads {
   io::Loop& loop_;
   SlotTable<Read> reads_;
   // Every read is in one of these, until it is found to have finished.
+  WaitQueue<uint64_t> fresh_;
   WaitQueue<uint64_t> watched_;
   WaitQueue<uint64_t> overdue_;
+  Lateness lateness_;
   // Earned by reads and spent by hedges, which keeps hedges to a twentieth.
   size_t hedge_credit_ = 0;
 };

@@ -8,7 +8,7 @@
 namespace weir::owner {
 
 // Things that wait, first in, first out, for a rising number to reach their mark, but for no
-// longer than a fixed time. Callbacks may add to the queue.
+// longer than a set time. Callbacks may add to the queue.
 template <class T>
 class WaitQueue {
  public:
@@ -39,6 +39,9 @@ class WaitQueue {
   }
 
   void GiveUpAll() { Release(UINT64_MAX, std::ref(give_up_)); }
+
+  // For those added from now on. They still leave in order.
+  void set_patience(Duration patience) { patience_ = patience; }
 
   bool empty() const { return entries_.empty(); }
   size_t size() const { return entries_.size(); }
