@@ -16,6 +16,7 @@ constexpr uint64_t kPoolSizeMin = 16 * kMiB;
 constexpr uint64_t kMemtableSizeMin = 64 * kKiB;
 constexpr uint64_t kJournalSizeMin = 4 * kMiB;
 constexpr uint64_t kDiskLimitMin = 4 * kJournalSizeMin;
+constexpr Duration kScrubPeriodMin = 100ms;
 // Logs get a third of the pool, but of a small pool half, up to this, so that large writes fit.
 constexpr uint64_t kSmallLogBudget = 32 * kMiB;
 
@@ -40,6 +41,10 @@ absl::StatusOr<Budgets> PlanBudgets(const MemoryOptions& options) {
   const uint64_t disk = options.disk_limit == 0 ? UINT64_MAX : options.disk_limit;
   WEIR_TRY(AtLeast("--pool-size", pool, kPoolSizeMin));
   WEIR_TRY(AtLeast("--disk-limit", disk, kDiskLimitMin));
+
+  if (options.scrub_period < kScrubPeriodMin) {
+    return absl::InvalidArgumentError("--scrub-period must be at least 100ms");
+  }
 
   uint64_t log = std::max(pool / 3, std::min(pool / 2, kSmallLogBudget));
   const uint64_t memtable =
@@ -66,7 +71,8 @@ absl::StatusOr<Budgets> PlanBudgets(const MemoryOptions& options) {
                   .journal_size = journal,
                   .disk_limit = disk,
                   .verb_latency = options.verb_latency,
-                  .job_count_max = std::max<size_t>(2, options.node.lanes)}};
+                  .job_count_max = std::max<size_t>(2, options.node.lanes),
+                  .scrub_period = options.scrub_period}};
 }
 
 }  // namespace weir::node

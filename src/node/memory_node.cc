@@ -10,6 +10,7 @@
 #include "lease/registrar.h"
 #include "node/addresses.h"
 #include "node/budgets.h"
+#include "node/etcd_clerk.h"
 #include "node/identity.h"
 #include "node/loops.h"
 #include "node/metrics.h"
@@ -62,6 +63,7 @@ class MemoryNode final : public Node {
     for (io::ThreadPool* executor : {&mergers_, &readers_, &flushers_, &journal_writer_}) {
       executor->Stop();
     }
+    clerk_.reset();
     service_.reset();
     membership_.reset();
     return status;
@@ -115,19 +117,25 @@ class MemoryNode final : public Node {
       verb_loops_.push_back(&loops_.Add(fmt::format("verbs-{}", lane)));
       call_loops_.push_back(&loops_.Add(fmt::format("calls-{}", lane)));
     }
-    environment_.emplace(
-        replica::Environment{.files = **files,
-                             .journal = **journal,
-                             .arena = *arena_,
-                             .verb_loops = {verb_loops_.begin(), verb_loops_.end()},
-                             .call_loops = {call_loops_.begin(), call_loops_.end()},
-                             .journal_writer = paced_journal_writer_,
-                             .readers = readers_,
-                             .flushers = flushers_,
-                             .mergers = mergers_});
+    clerk_.emplace(options_.node.access.etcd_endpoints, membership_->cluster_id(),
+                   options_.node.name);
+    environment_.emplace(replica::Environment{
+        .files = **files,
+        .journal = **journal,
+        .arena = *arena_,
+        .verb_loops = {verb_loops_.begin(), verb_loops_.end()},
+        .call_loops = {call_loops_.begin(), call_loops_.end()},
+        .journal_writer = paced_journal_writer_,
+        .readers = readers_,
+        .flushers = flushers_,
+        .mergers = mergers_,
+        .journal_durable_end = clerk_->ReadMark(),
+        .name = options_.node.name,
+        .address_of = [this](const std::string& name) { return clerk_->AddressOf(name); }});
     auto service = replica::Service::Open(*environment_, budgets_.replica);
     WEIR_TRY(service.status());
     service_ = *std::move(service);
+    clerk_->Start([this] { return service_->journal_durable_end(); });
     registrar_.emplace(lease_loop_, [this](auto visit) { service_->VisitReplicas(visit); });
     return absl::OkStatus();
   }
@@ -172,6 +180,7 @@ class MemoryNode final : public Node {
   std::vector<io::EventLoop*> call_loops_;
   std::optional<replica::Environment> environment_;
   std::unique_ptr<replica::Service> service_;
+  std::optional<EtcdClerk> clerk_;
   std::optional<lease::Registrar> registrar_;
   std::unique_ptr<io::Listener> listener_;
   MetricsServer metrics_{door_};

@@ -54,8 +54,8 @@ void CallServer::OfferWithTicket() {
 }
 
 CallServer::CallServer(Node& node, io::Loop& loop)
-    : node_(node), loop_(loop), offloader_(loop), indexer_(loop) {
-  Offer<wire::Fence, wire::Inventory, wire::MiddleKey>();
+    : node_(node), loop_(loop), shop_(node, loop), indexer_(loop) {
+  Offer<wire::Fence, wire::Inventory, wire::MiddleKey, wire::FetchRows>();
   OfferWithTicket<wire::Sync, wire::Advance, wire::Discard, wire::Grant, wire::Lookup,
                   wire::ReadRows, wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile>();
 }
@@ -107,14 +107,27 @@ void CallServer::Handle(ReplyTo to, const wire::MiddleKey& request) {
   server_.Reply(to, reply);
 }
 
-void CallServer::Handle(ReplyTo to, const wire::Sync& request, Replica& replica) {
-  CatchUp::Means means{node_, loop_, offloader_, nullptr, import_count_};
-  if (request.source) {
-    const std::string& address = request.source->address;
-    const io::Endpoint endpoint{address, io::Service::kReplica,
-                                static_cast<uint16_t>(loop_.Random())};
-    means.source = &sources_.try_emplace(address, loop_, endpoint).first->second;
+void CallServer::Handle(ReplyTo to, const wire::FetchRows& request) {
+  if (request.interval.empty()) return server_.Fail(to, Code::kInvalid);
+  Replica* replica = Find(request.range);
+  if (replica == nullptr) return server_.Fail(to, Code::kRetry, "the range is unknown");
+  const std::lock_guard lock(*replica);
+  const std::optional<Position> position = replica->LendFiles(request.history, request.position);
+  if (!position ||
+      replica->contents()->state().range.bounds.Intersect(request.interval) != request.interval) {
+    return server_.Fail(to, Code::kRetry, "its files are at another position");
   }
+  ReadFromDisk(
+      to,
+      [files = replica->contents()->tree().Files(), request] {
+        return store::ReadSalvage(*files, request.interval, request.position);
+      },
+      [position](const store::Salvage& salvage) {
+        return wire::FetchRows::Reply{salvage.rows, salvage.next, *position};
+      });
+}
+
+void CallServer::Handle(ReplyTo to, const wire::Sync& request, Replica& replica) {
   auto done = [this, to, &replica](Code code, std::string_view detail) {
     if (code == Code::kOk) {
       server_.Reply(to, wire::Sync::Reply{replica.contents()->end(), Grant(replica, 0, 0)});
@@ -125,7 +138,8 @@ void CallServer::Handle(ReplyTo to, const wire::Sync& request, Replica& replica)
   };
   // One that is still here had an earlier ticket.
   if (const auto old = catch_ups_.find(replica.id()); old != catch_ups_.end()) old->second.Cancel();
-  catch_ups_.try_emplace(replica.id(), means, replica, request, done).first->second.Start();
+  catch_ups_.try_emplace(replica.id(), shop_, import_count_, replica, request, done)
+      .first->second.Start();
 }
 
 void CallServer::Handle(ReplyTo to, const wire::Advance& request, Replica& replica) {
@@ -204,10 +218,10 @@ std::optional<Position> CallServer::PrepareRead(ReplyTo to, const wire::ReadPoin
 
 template <class Read, class MakeReply>
 void CallServer::ReadFromDisk(ReplyTo to, Read read, MakeReply reply) {
-  if (offloader_.size() >= kDiskReadCountMax) {
+  if (shop_.offloader.size() >= kDiskReadCountMax) {
     return server_.Fail(to, Code::kBusy, "too many reads wait for the disk");
   }
-  offloader_.Run(node_.environment.readers, std::move(read), [this, to, reply](auto result) {
+  shop_.offloader.Run(node_.environment.readers, std::move(read), [this, to, reply](auto result) {
     if (!result.ok())
       return server_.Fail(to, Code::kDamaged, std::string(result.status().message()));
     server_.Reply(to, reply(*result));
@@ -265,6 +279,9 @@ void CallServer::Handle(ReplyTo to, const wire::FetchCheckpoint& /*request*/, Re
   CheckpointNote note;
   if (saved == nullptr || !Decode(saved->mark.note, note)) {
     return server_.Fail(to, Code::kRetry, "the source has no checkpoint yet");
+  }
+  if (node_.shelf->Damaged(*saved->files)) {
+    return server_.Fail(to, Code::kDamaged, "the source is waiting for its own repair");
   }
   server_.Reply(to, wire::FetchCheckpoint::Reply{node_.shelf->Describe(*saved->files), note.state});
 }

@@ -26,6 +26,7 @@ class CallServer {
   void Handle(rpc::ReplyTo to, const wire::Fence& request);
   void Handle(rpc::ReplyTo to, const wire::Inventory& request);
   void Handle(rpc::ReplyTo to, const wire::MiddleKey& request);
+  void Handle(rpc::ReplyTo to, const wire::FetchRows& request);
 
   // These get the ticket's replica, locked. All but the first three require its contents.
   void Handle(rpc::ReplyTo to, const wire::Sync& request, Replica& replica);
@@ -51,10 +52,9 @@ class CallServer {
   Node& node_;
   io::Loop& loop_;
   rpc::Server server_;
-  Offloader offloader_;
+  Workshop shop_;
   Indexer indexer_;
   absl::flat_hash_map<RangeId, Replica*> known_;  // Spares the node's lock.
-  std::map<std::string, rpc::Caller> sources_;
   size_t import_count_ = 0;
   std::map<RangeId, CatchUp> catch_ups_;
 };

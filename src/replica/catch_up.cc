@@ -8,8 +8,9 @@ namespace {
 using rpc::Code;
 
 constexpr Duration kRetryPeriod = 2ms;
-// Each copy has one piece in flight, which paces it.
-constexpr size_t kImportCountMax = 2;
+// Each copy has one piece in flight. Paced ones leave room for those that a quorum waits for.
+constexpr size_t kImportCountMax = 4;
+constexpr size_t kPacedImportCountMax = 2;
 
 Counter imports("weir_replica_imports_total", "Checkpoints copied from a peer");
 Counter fetched("weir_replica_fetched_bytes_total", "Bytes of log and files copied from peers");
@@ -27,24 +28,28 @@ auto CatchUp::Resume(Step step) {
 
 template <class Request, class Step>
 void CatchUp::Ask(const Request& request, Step step) {
-  if (means_.source == nullptr) return Finish(Code::kRetry, "the replica needs a source");
-  means_.source->Call(request, Resume([this, step = std::move(step)](const auto& result) mutable {
-                        if (result.code == Code::kExpired && !importing_) return FetchCheckpoint();
-                        result.ok() ? step(result.reply) : Finish(Code::kRetry, result.detail);
-                      }));
+  if (!sync_.source) return Finish(Code::kRetry, "the replica needs a source");
+  shop_.sources.Call(sync_.source->address, request,
+                     Resume([this, step = std::move(step)](const auto& result) mutable {
+                       if (result.code == Code::kExpired && !importing_) return FetchCheckpoint();
+                       result.ok() ? step(result.reply) : Finish(Code::kRetry, result.detail);
+                     }));
 }
 
 template <class Work, class Step>
 void CatchUp::Offload(Work work, Step step) {
-  means_.offloader.Run(means_.node.environment.flushers, std::move(work), Resume(std::move(step)));
+  const Environment& environment = shop_.node.environment;
+  shop_.offloader.Run(sync_.paced ? environment.mergers : environment.flushers, std::move(work),
+                      Resume(std::move(step)));
 }
 
-CatchUp::CatchUp(const Means& means, Replica& replica, wire::Sync sync, Done done)
-    : means_(means),
+CatchUp::CatchUp(Workshop& shop, size_t& import_count, Replica& replica, wire::Sync sync, Done done)
+    : shop_(shop),
+      import_count_(import_count),
       replica_(replica),
       sync_(std::move(sync)),
       done_(std::move(done)),
-      retry_(means.loop, [this] { Resume([this] { FetchLog(); })(); }) {}
+      pace_(shop) {}
 
 CatchUp::~CatchUp() { EndImport(); }
 
@@ -57,26 +62,36 @@ void CatchUp::Start() {
 }
 
 void CatchUp::FetchLog() {
-  if (!replica_.durable()) return retry_.After(kRetryPeriod);
+  if (!replica_.durable()) return FetchLogAfter(kRetryPeriod);
   const Position end = replica_.contents()->end();
   if (end >= sync_.target) return Finish(Code::kOk);
   Ask(wire::FetchLog{sync_.source.value_or(wire::Source{}).ticket, end, sync_.target},
       [this](const wire::FetchLog::Reply& reply) {
         fetched.Add(reply.records.size());
         const absl::Status added = replica_.AddFetched(reply.records);
-        if (absl::IsResourceExhausted(added)) return retry_.After(10 * kRetryPeriod);
-        added.ok() ? FetchLog() : Finish(Code::kDamaged, std::string(added.message()));
+        if (absl::IsResourceExhausted(added)) return FetchLogAfter(10 * kRetryPeriod);
+        if (!added.ok()) return Finish(Code::kDamaged, std::string(added.message()));
+        // Only the journal holds it back, as it must gain on the owner's writes.
+        sync_.paced ? pace_.AfterJournal(Resume([this] { FetchLog(); })) : FetchLog();
       });
 }
 
+void CatchUp::FetchLogAfter(Duration delay) {
+  pace_.After(delay, Resume([this] { FetchLog(); }));
+}
+
 void CatchUp::FetchCheckpoint() {
-  if (means_.import_count >= kImportCountMax) return Finish(Code::kBusy, "other copies go first");
-  ++means_.import_count;
+  if (import_count_ >= (sync_.paced ? kPacedImportCountMax : kImportCountMax)) {
+    return Finish(Code::kBusy, "other copies go first");
+  }
+  ++import_count_;
   importing_ = true;
   Ask(wire::FetchCheckpoint{sync_.source.value_or(wire::Source{}).ticket},
       [this](const wire::FetchCheckpoint::Reply& reply) {
         std::optional<log::RangeState> state = log::RangeState::Parse(reply.state);
-        auto import = means_.node.shelf->BeginImport(reply.listing);
+        Contents* old = replica_.contents();
+        auto import = shop_.node.shelf->BeginImport(
+            reply.listing, old != nullptr ? old->tree().Files().get() : nullptr);
         if (!state || state->range.id != replica_.id() || !import.ok()) {
           return Finish(Code::kDamaged, "the source's checkpoint is malformed");
         }
@@ -93,8 +108,10 @@ void CatchUp::FetchPiece() {
       [this](const wire::FetchFile::Reply& reply) {
         fetched.Add(reply.bytes.size());
         Offload([import = import_, bytes = std::string(reply.bytes)] { return import->Add(bytes); },
-                [this](const absl::Status& added) {
-                  added.ok() ? FetchPiece() : Finish(Code::kDamaged, std::string(added.message()));
+                [this, size = reply.bytes.size()](const absl::Status& added) {
+                  if (!added.ok()) return FailImport(added);
+                  sync_.paced ? pace_.AfterBytes(size, Resume([this] { FetchPiece(); }))
+                              : FetchPiece();
                 });
       });
 }
@@ -102,7 +119,7 @@ void CatchUp::FetchPiece() {
 void CatchUp::FinishImport() {
   Offload([import = import_] { return import->Finish(); },
           [this](absl::StatusOr<std::shared_ptr<const store::FileSet>> files) {
-            if (!files.ok()) return Finish(Code::kDamaged, std::string(files.status().message()));
+            if (!files.ok()) return FailImport(files.status());
             // It must never hold less of the owner's log than it did: it may have been counted.
             Contents* old = replica_.contents();
             if (old != nullptr && sync_.keep >= old->applied() &&
@@ -120,8 +137,15 @@ void CatchUp::FinishImport() {
           });
 }
 
+// An empty replica has no service to be taken out of, and every attempt writes new files.
+void CatchUp::FailImport(const absl::Status& status) {
+  const bool bad_input = absl::IsDataLoss(status) || absl::IsInvalidArgument(status);
+  if (!bad_input && replica_.contents() != nullptr) replica_.Fail(status);
+  Finish(Code::kDamaged, std::string(status.message()));
+}
+
 void CatchUp::EndImport() {
-  if (std::exchange(importing_, false)) --means_.import_count;
+  if (std::exchange(importing_, false)) --import_count_;
   import_.reset();
 }
 

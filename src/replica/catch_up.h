@@ -1,8 +1,7 @@
 #pragma once
 
-#include "replica/offloader.h"
 #include "replica/replica.h"
-#include "rpc/caller.h"
+#include "replica/workshop.h"
 
 namespace weir::replica {
 
@@ -10,17 +9,11 @@ namespace weir::replica {
 // checkpoint first if need be. It stops as soon as the owner's ticket is revoked.
 class CatchUp {
  public:
-  struct Means {
-    Node& node;
-    io::Loop& loop;
-    Offloader& offloader;
-    rpc::Caller* source;   // Null if the request names none.
-    size_t& import_count;  // The lane's checkpoint copies under way.
-  };
   // With the replica's lock held. It may destroy this object.
   using Done = absl::AnyInvocable<void(rpc::Code, std::string_view detail)>;
 
-  CatchUp(const Means& means, Replica& replica, wire::Sync sync, Done done);
+  // `import_count` is the loop's count of checkpoint copies under way.
+  CatchUp(Workshop& shop, size_t& import_count, Replica& replica, wire::Sync sync, Done done);
   CatchUp(const CatchUp&) = delete;
   CatchUp& operator=(const CatchUp&) = delete;
   ~CatchUp();
@@ -39,20 +32,23 @@ class CatchUp {
   void Offload(Work work, Step step);
 
   void FetchLog();
+  void FetchLogAfter(Duration delay);
   void FetchCheckpoint();
   void FetchPiece();
   void FinishImport();
+  void FailImport(const absl::Status& status);
   void EndImport();
   void Finish(rpc::Code code, std::string_view detail = {});
 
-  Means means_;
+  Workshop& shop_;
+  size_t& import_count_;
   Replica& replica_;
   wire::Sync sync_;
   Done done_;
   bool importing_ = false;
   log::RangeState imported_state_;
   std::shared_ptr<store::Import> import_;
-  io::Timer retry_;
+  Pace pace_;
   Lifetime lifetime_;
 };
 

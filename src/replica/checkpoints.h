@@ -60,12 +60,16 @@ class Checkpoints {
 
   // Until the next flush, there is no note that matches the files.
   bool needs_flush() const { return !current_; }
+  // Where the tree's files stand in the log, if that is known.
+  std::optional<Position> files_position() const {
+    return current_ ? std::optional(current_->position) : std::nullopt;
+  }
   void OnFlushBegun(Mark mark) { flushing_ = std::move(mark); }
   void OnFlushed() {
     if (flushing_) current_ = std::exchange(flushing_, std::nullopt);
     files_changed_ = true;
   }
-  void OnMerged() { files_changed_ = true; }
+  void SaveAgain() { files_changed_ = true; }
 
   bool save_pending() const { return files_changed_ || saving_; }
   // Whether a range that was split off still needs this one's checkpoint.

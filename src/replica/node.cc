@@ -44,6 +44,13 @@ std::vector<Replica*> Node::All() {
   return all;
 }
 
+Instant Node::BookCopy(Instant now, uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  const Instant start = std::max(copies_booked_until_, now);
+  copies_booked_until_ = start + Duration(1s) * bytes / options.copy_bytes_per_second;
+  return start;
+}
+
 double Node::log_pressure() const {
   const pool::Arena& arena = environment.arena;
   return static_cast<double>(arena.used(pool::Arena::Use::kLog)) /

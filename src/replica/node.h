@@ -34,6 +34,9 @@ class Node {
   // The share of the pool's budget for logs that is in use.
   double log_pressure() const;
 
+  // Books that much of the rate for paced copies, and says when it may be used.
+  Instant BookCopy(Instant now, uint64_t bytes);
+
   const Environment environment;
   const Options options;
   const uint64_t seed;
@@ -47,6 +50,7 @@ class Node {
  private:
   std::mutex mutex_;  // Never held while taking another lock.
   std::map<RangeId, std::unique_ptr<Replica>> replicas_;
+  Instant copies_booked_until_;
 };
 
 }  // namespace weir::replica

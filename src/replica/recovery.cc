@@ -19,8 +19,10 @@ Counter gaps("weir_replica_journal_gaps_total", "Starts that found durable entri
 absl::StatusOr<journal::Offset> RestoreCheckpoints(Node& node) {
   const Environment& environment = node.environment;
   std::vector<store::Shelf::Recovered> recovered;
-  auto shelf = store::Shelf::Open(environment.files, environment.arena, environment.flushers,
-                                  {.file_size = node.options.memtable_size}, recovered);
+  auto shelf = store::Shelf::Open(
+      environment.files, environment.arena, environment.flushers,
+      {.file_size = node.options.memtable_size, .on_damage = [&node] { node.wake_upkeep(); }},
+      recovered);
   WEIR_TRY(shelf.status());
   node.shelf = std::move(*shelf);
   journal::Offset highest = 0;
@@ -94,6 +96,8 @@ absl::Status Recover(Node& node) {
   WEIR_TRY(offset_min.status());
 
   WEIR_TRY(ReplayJournal(node, *offset_min));
+  // The journal may have made it anew, without what was copied from a peer since.
+  for (const RangeId range : node.shelf->LostRanges()) node.Obtain(range).MarkForgetful();
   if (!node.options.ack_disk && !*stopped_cleanly) {
     for (Replica* replica : node.All()) replica->MarkForgetful();
   }

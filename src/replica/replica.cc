@@ -10,7 +10,7 @@ namespace {
 
 using wire::Standing;
 
-constexpr Duration kExportPatience = 3s;
+constexpr Duration kExportPatience = 5s;
 
 Counter splits("weir_replica_splits_total", "Ranges made by applying a split record");
 Counter discards("weir_replica_discards_total", "Replicas that gave up all they held");
@@ -76,7 +76,7 @@ void Replica::Become(Contents contents, Standing standing) {
   contents_ = std::move(contents);
   standing_ = standing;
   ++generation_;
-  sealed_at_ = flushed_at_ = contents_->applied();
+  flush_wanted_ = sealed_at_ = flushed_at_ = contents_->applied();
   exported_.reset();
   checkpoints_.Restart(journal_end());
   // Again, as the journal may have let go of a promise that was made while there were no contents.
@@ -203,13 +203,22 @@ void Replica::EndDiscards(bool durable) {
 }
 
 const Checkpoints::Saved* Replica::Export(Instant now, bool may_begin) {
-  if (may_begin && (!exported_ || exported_->mark.position < contents_->tail().start())) {
+  if (may_begin && (!exported_ || exported_->mark.position < contents_->tail().start() ||
+                    node_.shelf->Damaged(*exported_->files))) {
     exported_ = checkpoints_.saved();
   }
   if (!exported_) return nullptr;
   export_ends_ = now + kExportPatience;
   node_.wake_upkeep();
   return &*exported_;
+}
+
+std::optional<Position> Replica::LendFiles(const log::History& history, Position position) {
+  if (!contents_) return std::nullopt;
+  const Position shared = log::CommonPrefix(history, contents_->state().history);
+  if (shared < position || !FlushTo(position)) return std::nullopt;
+  const std::optional<Position> own = checkpoints_.files_position();
+  return own <= shared ? own : std::nullopt;
 }
 
 void Replica::Fail(const absl::Status& cause) {
@@ -222,6 +231,8 @@ void Replica::Fail(const absl::Status& cause) {
 
 wire::ReplicaSummary Replica::Summary() {
   const store::TreeStats stats = contents_->tree().Stats();
+  std::string damage;
+  if (stats.damaged) damage = repair_obstacle_.empty() ? "it is being repaired" : repair_obstacle_;
   return {.route = {contents_->state().range, promised_, holder_},
           .standing = standing_,
           .applied = contents_->applied(),
@@ -229,7 +240,8 @@ wire::ReplicaSummary Replica::Summary() {
           .debt_bytes = stats.debt_bytes,
           .memtables = stats.sealed_count + (stats.active_bytes > 0 ? 1 : 0),
           .runs = stats.run_count,
-          .failure = failure_};
+          .failure = failure_,
+          .damage = std::move(damage)};
 }
 
 }  // namespace weir::replica

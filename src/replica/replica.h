@@ -12,7 +12,8 @@ namespace weir::replica {
 // One memory node's copy of one range. Lock it around every call. Only event loops take the lock,
 // never a verb thread or a job, and a range's lock may be held while taking its child's.
 //
-// replica.cc has what owners and peers ask of it; replica_storage.cc has recovery and upkeep.
+// replica.cc has what owners and peers ask of it; replica_storage.cc has recovery, upkeep and
+// repair.
 class Replica {
  public:
   Replica(Node& node, RangeId id) : node_(node), id_(id), inbox_(node, id) {}
@@ -55,6 +56,10 @@ class Replica {
   // The checkpoint that peers are copying, kept for a while after each call. Null if there is none.
   const Checkpoints::Saved* Export(Instant now, bool may_begin);
 
+  // For a peer's repair: where the files stand, if that is from `position` on and within the
+  // peer's history. If they are behind, it has them flushed.
+  std::optional<Position> LendFiles(const log::History& history, Position position);
+
   void Fail(const absl::Status& cause);
   wire::ReplicaSummary Summary();
 
@@ -78,10 +83,17 @@ class Replica {
     double merge_urgency = 0;  // 0 if it is merging or has nothing to merge.
     uint64_t debt_bytes = 0;
     bool runs_full = false;
+    bool can_rebuild = false;  // Its files are damaged, and nothing is in the way.
     bool wants_another_look = false;
   };
   struct Work {
     std::unique_ptr<store::Job> job;  // Null if there turned out to be nothing to do.
+    uint64_t generation = 0;
+  };
+  struct Rebuilding {
+    std::shared_ptr<store::Rebuild> rebuild;
+    Position position = 0;  // Of the files that it replaces.
+    Bounds bounds;
     uint64_t generation = 0;
   };
   struct Saving {
@@ -97,8 +109,16 @@ class Replica {
   void EndMerge(Work work);
   std::optional<Saving> BeginSave();
   void EndSave(Saving saving);
-  // Whether the contents that the work began with are gone.
+  void SaveAgain();
+  // Nothing if something has come in the way since the survey.
+  std::optional<Rebuilding> BeginRebuild();
+  // False while it must wait for a flush, or for reads below its position to end.
+  [[nodiscard]] bool EndRebuild(const Rebuilding& rebuilding);
+  // Why the rebuild makes no progress; empty if it does.
+  void SetRepairObstacle(std::string obstacle) { repair_obstacle_ = std::move(obstacle); }
+  // Whether the job's result would be of no use any more.
   bool Outdated(const Work& work) const { return work.generation != generation_; }
+  bool Outdated(const Rebuilding& rebuilding) const;
 
  private:
   void Revoke();
@@ -113,6 +133,9 @@ class Replica {
   // Copies records into the pool. If that is full, the heap takes a few, or all while recovering.
   absl::Status AddCopy(std::string_view records);
   void TrimLog();
+  bool CanRebuild();
+  // Whether the files reach that position, which is applied. If not, they soon will.
+  bool FlushTo(Position position);
   journal::Offset journal_end() const { return node_.journal ? node_.journal->end() : 0; }
 
   Node& node_;
@@ -139,10 +162,12 @@ class Replica {
   journal::Offset replay_from_ = 0;
   Position sealed_at_ = 0;
   Position flushed_at_ = 0;  // Counting the flush under way.
+  Position flush_wanted_ = 0;
   bool flushing_ = false;
   bool merging_ = false;
   std::optional<Checkpoints::Saved> exported_;
   Instant export_ends_;
+  std::string repair_obstacle_;
 };
 
 }  // namespace weir::replica

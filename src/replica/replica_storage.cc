@@ -98,12 +98,13 @@ Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end) {
                 .flushing = flushing_ || checkpoints_.save_pending(),
                 .merge_urgency = merging_ ? 0 : stats.merge_urgency,
                 .debt_bytes = stats.debt_bytes,
-                .runs_full = stats.runs_full};
+                .runs_full = stats.runs_full,
+                .can_rebuild = stats.damaged && CanRebuild()};
   // Each range has its own limit, so that those written evenly do not all flush at once.
   const uint64_t lag_max = options.journal_size / 64 * (40 + (node_.seed ^ id_) % 16);
   const journal::Offset old = journal_end - std::min(journal_end, lag_max);
   survey.flush_due =
-      checkpoints_.needs_flush() || sealed_at_ > flushed_at_ ||
+      checkpoints_.needs_flush() || std::max(sealed_at_, flush_wanted_) > flushed_at_ ||
       (*survey.journal_needed_from < old && checkpoints_.flush_would_free_journal(old));
   survey.wants_another_look = survey.flush_due || survey.flushing || exported_.has_value();
   return survey;
@@ -121,6 +122,7 @@ void Replica::TrimLog() {
 }
 
 Replica::Work Replica::BeginFlush() {
+  if (!contents_) return {};
   // Read first: whatever the journal has below this is then in the note.
   CheckpointNote note{.replay_from = journal_end(), .tombstone = tombstone_};
   Absorb();
@@ -144,6 +146,7 @@ void Replica::EndFlush(Work work) {
 }
 
 Replica::Work Replica::BeginMerge() {
+  if (!contents_) return {};
   merging_ = true;
   return {contents_->tree().PlanMerge(), generation_};
 }
@@ -152,7 +155,7 @@ void Replica::EndMerge(Work work) {
   merging_ = false;
   if (Outdated(work) || !work.job) return;
   contents_->tree().Install(std::move(work.job));
-  checkpoints_.OnMerged();
+  checkpoints_.SaveAgain();
 }
 
 std::optional<Replica::Saving> Replica::BeginSave() {
@@ -167,6 +170,44 @@ void Replica::EndSave(Saving saving) {
   if (saving.generation != generation_) return checkpoints_.EndSave(std::nullopt);
   checkpoints_.EndSave(std::move(saving.checkpoint));
   EndDiscards(true);
+}
+
+void Replica::SaveAgain() {
+  checkpoints_.SaveAgain();
+  node_.wake_upkeep();
+}
+
+bool Replica::FlushTo(Position position) {
+  if (checkpoints_.files_position() >= position) return true;
+  flush_wanted_ = std::max(flush_wanted_, std::min(position, contents_->applied()));
+  node_.wake_upkeep();
+  return false;
+}
+
+bool Replica::CanRebuild() {
+  return contents_ && failure_.empty() && !merging_ && checkpoints_.files_position() &&
+         contents_->tree().Stats().damaged;
+}
+
+std::optional<Replica::Rebuilding> Replica::BeginRebuild() {
+  if (!CanRebuild()) return std::nullopt;
+  const Position position = *checkpoints_.files_position();
+  return Rebuilding{contents_->tree().PlanRebuild(position), position,
+                    contents_->state().range.bounds, generation_};
+}
+
+// The new files lack the keys that were overwritten by the time that a source read them. So the
+// newer runs must hold those writes first, and nobody may read below them any more.
+bool Replica::EndRebuild(const Rebuilding& rebuilding) {
+  store::Rebuild& rebuild = *rebuilding.rebuild;
+  if (!FlushTo(rebuild.position()) || !contents_->tree().Install(rebuild)) return false;
+  SaveAgain();
+  return true;
+}
+
+bool Replica::Outdated(const Rebuilding& rebuilding) const {
+  return rebuilding.generation != generation_ || !failure_.empty() ||
+         rebuilding.bounds != contents_->state().range.bounds;
 }
 
 }  // namespace weir::replica

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -23,6 +24,10 @@ struct Options {
   Duration verb_latency = 2us;
   // How many flushes, and how many merges, may run at once.
   size_t job_count_max = 2;
+  // How long the scrub takes to read all files once.
+  Duration scrub_period = 24h;
+  // For all copies and repairs together that no quorum waits for.
+  uint64_t copy_bytes_per_second = 200 * kMiB;
 };
 
 // All that a memory node's logic gets from outside. It must outlive the service.
@@ -36,9 +41,14 @@ struct Environment {
   io::Executor& journal_writer;  // One thread.
   io::Executor& readers;         // Cold reads and long scans.
   io::Executor& flushers;        // Flushes, checkpoints and file housekeeping.
-  io::Executor& mergers;         // Merges and copies, at low priority.
+  io::Executor& mergers;         // Merges, paced copies, repairs and the scrub, at low priority.
   // A journal_durable_end() of this node's past, kept elsewhere. It unmasks an old disk.
   uint64_t journal_durable_end = 0;
+  // For repairs: this node's name, and another's address or nothing. It must not block.
+  std::string name;
+  std::function<std::string(const std::string& name)> address_of = [](const std::string& other) {
+    return other;
+  };
 };
 
 // A memory node: its replicas, the verbs on their logs and the calls in wire/replica_calls.h.

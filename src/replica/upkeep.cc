@@ -25,7 +25,9 @@ Upkeep::Upkeep(Node& node, io::Loop& loop)
       offloader_(loop),
       gate_(loop, *node.journal),
       look_timer_(loop, [this] { Look(); }),
-      pace_timer_(loop, [this] { StepPacedMerges(); }) {}
+      pace_timer_(loop, [this] { StepPacedMerges(); }),
+      shop_(node, loop),
+      scrubber_(shop_) {}
 
 void Upkeep::Wake() {
   if (woken_ || woken_.exchange(true) || awake_.exchange(true)) return;
@@ -53,6 +55,7 @@ void Upkeep::Look() {
   node_.disk_full = node_.disk_bytes() > node_.options.disk_limit;
   gate_.SetOpen(!node_.options.ack_disk || node_.log_pressure() > kUrgentPressure);
   StartFlushes(candidates);
+  StartRepairs(candidates);
   StartMerges(candidates);
 
   // A Wake() that found this awake has set `woken_`, and is seen here or by the next look.
@@ -75,6 +78,24 @@ void Upkeep::StartFlushes(std::vector<Candidate>& candidates) {
       const std::lock_guard lock(*replica);
       Start({replica, replica->BeginFlush(), /*is_merge=*/false});
     }
+  }
+}
+
+void Upkeep::StartRepairs(const std::vector<Candidate>& candidates) {
+  size_t busy_count =
+      std::ranges::count_if(repairs_, [](const auto& entry) { return !entry.second.idle(); });
+  for (const auto& [replica, survey] : candidates) {
+    if (busy_count >= node_.options.job_count_max) return;
+    if (!survey.can_rebuild || repairs_.contains(replica->id())) continue;
+    const std::lock_guard lock(*replica);
+    std::optional<Replica::Rebuilding> rebuilding = replica->BeginRebuild();
+    if (!rebuilding) continue;
+    ++busy_count;
+    repairs_.try_emplace(replica->id(), shop_, *replica, *std::move(rebuilding),
+                         [this, id = replica->id()] {
+                           repairs_.erase(id);
+                           look_timer_.Within(kLookDelay);
+                         });
   }
 }
 
@@ -129,7 +150,10 @@ void Upkeep::OnStepped(std::unique_ptr<Running> running,
     Replica& replica = *running->replica;
     const std::lock_guard lock(replica);
     if (!progress.ok()) {
-      replica.Fail(progress.status());
+      // A merge that meets damage has marked the file, which leads to a repair.
+      if (!running->is_merge || !absl::IsDataLoss(progress.status()))
+        replica.Fail(progress.status());
+      look_timer_.Within(kLookDelay);
       running->work = {};
     }
     if (!progress.ok() || progress->done || replica.Outdated(running->work)) {

@@ -1,13 +1,12 @@
 #pragma once
 
-#include "replica/disk_gate.h"
-#include "replica/offloader.h"
-#include "replica/replica.h"
+#include "replica/repair.h"
+#include "replica/scrubber.h"
 
 namespace weir::replica {
 
-// Decides which of a node's replicas flush, merge and save, paces that work, and trims the journal.
-// It runs on one loop, and sleeps while the node is idle.
+// Decides which of a node's replicas flush, merge, save and are repaired, paces that work, and
+// trims the journal. It runs on one loop, and but for the scrub it sleeps while the node is idle.
 class Upkeep {
  public:
   // The node must have been recovered.
@@ -30,6 +29,7 @@ class Upkeep {
 
   void Look();
   void StartFlushes(std::vector<Candidate>& candidates);
+  void StartRepairs(const std::vector<Candidate>& candidates);
   void StartMerges(std::vector<Candidate>& candidates);
   void Start(Running running);
   void Step(std::unique_ptr<Running> running);
@@ -54,6 +54,10 @@ class Upkeep {
   Instant next_merge_step_;
   std::deque<std::unique_ptr<Running>> paced_;
   io::Timer pace_timer_;
+
+  Workshop shop_;  // With a gate of its own, which pressure on the pool does not open.
+  std::map<RangeId, Repair> repairs_;
+  Scrubber scrubber_;
 };
 
 }  // namespace weir::replica

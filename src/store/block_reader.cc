@@ -15,11 +15,12 @@ absl::Status BlockReader::Read(const SortedFile& file, size_t block, BlockView& 
   const SortedFile::Extent extent = file.ExtentOf(block);
   if (pin_.get() != &extent.chunk) pin_ = extent.chunk.TryPin();
   if (pin_) {
-    if (access_ != Access::kBulk) pin_->Touch();
+    if (access_ <= Access::kBlocking) pin_->Touch();
     view = BlockView({pin_->data() + extent.offset, extent.size});
     return absl::OkStatus();
   }
   if (access_ == Access::kResident) return WouldBlock();
+  if (file.stands_in()) return file.stored().Damaged("its index is lost");
 
   if (buffered_ != &extent.chunk || extent.offset < begin_ || extent.offset + extent.size > end_) {
     WEIR_TRY(Fetch(file, extent));

@@ -8,6 +8,7 @@ enum class Access : uint8_t {
   kResident,  // For a user, without blocking.
   kBlocking,  // For a user.
   kBulk,      // For a job: reads whole chunks, and leaves the cache as it is.
+  kSalvage,   // Like kBulk, but reads as little as a user would.
 };
 
 // What a read with Access::kResident fails with where it would have had to block.

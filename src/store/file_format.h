@@ -14,13 +14,16 @@ inline constexpr size_t kChunkSize = kMiB;
 inline constexpr size_t kChunkCountMax = size_t{1} << 16;
 inline constexpr size_t kMetaSizeMax = kGiB;
 
-// Enough to find a file's metadata and to tell that it is the right file.
+// Enough to find a file's metadata and to tell that it is the right file. The keys say what is
+// lost if it is not.
 struct FileRef {
   uint64_t id = 0;
   uint64_t data_size = 0;
   uint64_t meta_size = 0;
   Fixed64 meta_checksum;
-  WEIR_FIELDS(id, data_size, meta_size, meta_checksum)
+  std::string first_key;
+  std::string last_key;
+  WEIR_FIELDS(id, data_size, meta_size, meta_checksum, first_key, last_key)
 
   uint64_t size() const { return data_size + meta_size; }
 };

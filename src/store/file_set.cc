@@ -28,6 +28,10 @@ Run::Run(uint64_t rank, std::vector<FilePtr> files) : files_(std::move(files)), 
   starts_ = KeyIndex(starts);
 }
 
+bool Run::damaged() const {
+  return std::ranges::any_of(files_, [](const FilePtr& file) { return file->stored().damaged(); });
+}
+
 void FileSet::Add(uint64_t rank, std::vector<FilePtr> files) {
   std::erase_if(files, [&](const FilePtr& file) { return !file->Overlaps(bounds); });
   if (files.empty()) return;
@@ -53,6 +57,7 @@ absl::Status RunSearch::Find(std::string_view key, Position at, BlockReader& rea
   for (; next_ < files_.size(); ++next_) {
     const SortedFile& file = *files_[next_];
     if (!file.filter().MayContain(hash_)) continue;
+    if (file.stands_in() && (key < file.first_key() || key > file.last_key())) continue;
     BlockView block;
     WEIR_TRY(reader.Read(file, file.BlockFor(key, at), block));
     if (const std::optional<Record> record = block.Find(key, hash_, at)) {

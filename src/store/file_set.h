@@ -25,6 +25,8 @@ class Run {
   const std::vector<FilePtr>& files() const { return files_; }
   // Higher for a newer run of one tree. It lets a job name its inputs across a split.
   uint64_t rank() const { return rank_; }
+  // Whether one of its files has been found damaged.
+  bool damaged() const;
 
  private:
   std::vector<FilePtr> files_;

@@ -6,8 +6,14 @@
 #include <charconv>
 
 #include "base/check.h"
+#include "base/counter.h"
 
 namespace weir::store {
+namespace {
+
+Counter damaged_files("weir_store_damaged_files_total", "Sorted files that were found damaged.");
+
+}  // namespace
 
 std::string NameOf(std::string_view prefix, uint64_t number) {
   return fmt::format("{}{:016x}", prefix, number);
@@ -67,11 +73,12 @@ absl::Status StoredFile::Finish() { return std::exchange(writing_, nullptr)->Syn
 absl::Status StoredFile::Read(uint64_t offset, std::span<char> into) const {
   const auto file = Open();
   WEIR_TRY(file.status());
-  return (*file)->Read(offset, into);
+  const absl::Status status = (*file)->Read(offset, into);
+  return absl::IsDataLoss(status) ? Damaged(std::string(status.message())) : status;
 }
 
 absl::Status StoredFile::CheckSize() const {
-  const auto file = Open();
+  const auto file = OpenAfresh();
   WEIR_TRY(file.status());
   const auto size = (*file)->Size();
   WEIR_TRY(size.status());
@@ -79,23 +86,33 @@ absl::Status StoredFile::CheckSize() const {
 }
 
 absl::Status StoredFile::Damaged(std::string_view what) const {
-  return absl::DataLossError(fmt::format("{} is damaged: {}", name(), what));
+  const std::string message = fmt::format("{} is damaged: {}", name(), what);
+  if (!damaged_.exchange(true)) {
+    spdlog::warn("{}", message);
+    damaged_files.Add();
+    ++folder_.damaged_count;
+    folder_.options.on_damage();
+  }
+  return absl::DataLossError(message);
 }
 
 absl::StatusOr<std::shared_ptr<io::File>> StoredFile::Open() const {
-  const uint64_t slot = id_ % Folder::kDescriptorCountMax;
   {
     const std::lock_guard lock(folder_.mutex_);
-    const auto found = folder_.descriptors_.find(slot);
+    const auto found = folder_.descriptors_.find(id_ % Folder::kDescriptorCountMax);
     if (found != folder_.descriptors_.end() && found->second.id == id_) return found->second.file;
   }
+  return OpenAfresh();
+}
+
+absl::StatusOr<std::shared_ptr<io::File>> StoredFile::OpenAfresh() const {
   auto opened = folder_.disk.Open(name());
   if (absl::IsNotFound(opened.status())) return Damaged("it is missing");
   WEIR_TRY(opened.status());
   std::shared_ptr<io::File> file = *std::move(opened);
   Folder::Descriptor displaced{id_, file};  // Closed after the lock is released.
   const std::lock_guard lock(folder_.mutex_);
-  std::swap(folder_.descriptors_[slot], displaced);
+  std::swap(folder_.descriptors_[id_ % Folder::kDescriptorCountMax], displaced);
   return file;
 }
 

@@ -12,6 +12,7 @@ namespace weir::store {
 // A shelf's names are a kind's prefix and 16 hexadecimal digits.
 inline constexpr std::string_view kSortedPrefix = "sorted-";
 inline constexpr std::string_view kCheckpointPrefix = "range-";
+inline constexpr std::string_view kCheckpointCopyPrefix = "range-copy-";
 std::string NameOf(std::string_view prefix, uint64_t number);
 std::optional<uint64_t> NumberOf(std::string_view prefix, std::string_view name);
 
@@ -32,7 +33,8 @@ class Folder {
   std::atomic<uint64_t> next_file_id = 1;
   std::atomic<uint64_t> disk_bytes = 0;
   std::atomic<uint64_t> cold_read_count = 0;
-  std::atomic<size_t> loading_count = 0;  // Chunks on their way into memory.
+  std::atomic<uint64_t> damaged_count = 0;  // Files that were found damaged, so far.
+  std::atomic<size_t> loading_count = 0;    // Chunks on their way into memory.
 
  private:
   friend class StoredFile;
@@ -70,8 +72,11 @@ class StoredFile {
 
   // Thread-safe. A missing or short file is a DataLoss error.
   absl::Status Read(uint64_t offset, std::span<char> into) const;
+  // Looks at what has the file's name now, which an open descriptor would not show.
   absl::Status CheckSize() const;
+  // Marks the file as damaged, for as long as the node runs.
   absl::Status Damaged(std::string_view what) const;
+  bool damaged() const { return damaged_; }
 
   Folder& folder() const { return folder_; }
   uint64_t id() const { return id_; }
@@ -79,12 +84,14 @@ class StoredFile {
 
  private:
   absl::StatusOr<std::shared_ptr<io::File>> Open() const;
+  absl::StatusOr<std::shared_ptr<io::File>> OpenAfresh() const;
   std::string name() const { return NameOf(kSortedPrefix, id_); }
 
   Folder& folder_;
   const uint64_t id_;
   uint64_t size_;
   bool owned_ = true;
+  mutable std::atomic<bool> damaged_ = false;
   std::unique_ptr<io::File> writing_;
 };
 

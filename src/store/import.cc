@@ -10,21 +10,19 @@ Counter imported_bytes("weir_store_imported_bytes_total", "Bytes of files copied
 
 constexpr uint64_t kPieceSizeMax = kMiB;
 
-absl::Status VerifyBlocks(const SortedFile& file) {
-  BlockReader reader(Access::kBulk);
-  BlockView view;
-  for (size_t block = 0; block < file.block_count(); ++block) {
-    WEIR_TRY(reader.Read(file, block, view));
-  }
-  return absl::OkStatus();
-}
-
 class FileImport final : public Import {
  public:
-  FileImport(Folder& folder, Listing listing) : folder_(folder), listing_(std::move(listing)) {
+  FileImport(Folder& folder, Listing listing, const FileSet* held)
+      : folder_(folder), listing_(std::move(listing)) {
     for (const std::vector<FileRef>& run : listing_.runs) {
       refs_.insert(refs_.end(), run.begin(), run.end());
     }
+    for (const RunPtr& run : held != nullptr ? held->runs : std::vector<RunPtr>()) {
+      for (const FilePtr& file : run->files()) {
+        if (!file->stored().damaged()) held_[file->ref().meta_checksum] = file;
+      }
+    }
+    TakeHeld();
   }
   ~FileImport() override {
     if (partial_) folder_.chores.Dispose(std::move(partial_));
@@ -45,11 +43,13 @@ class FileImport final : public Import {
     absl::Status status = Store(bytes);
     // The next piece is then the start of the same file.
     if (!status.ok()) partial_ = nullptr;
-    return status;
+    WEIR_TRY(status);
+    return VerifyPiece();
   }
 
   absl::StatusOr<std::shared_ptr<const FileSet>> Finish() override {
     if (Next()) return absl::FailedPreconditionError("An import lacks pieces");
+    while (!unverified_.empty()) WEIR_TRY(VerifyPiece());
     size_t next = 0;
     return Assemble(listing_, [&](const FileRef&) { return files_[next++]; });
   }
@@ -67,9 +67,32 @@ class FileImport final : public Import {
     WEIR_TRY(partial_->Finish());
     absl::StatusOr<FilePtr> file = SortedFile::Open(partial_, ref);
     WEIR_TRY(file.status());
-    WEIR_TRY(VerifyBlocks(**file));
+    unverified_.push_back(*file);
     files_.push_back(*std::move(file));
+    TakeHeld();
     return absl::OkStatus();
+  }
+
+  // Reads back as much as a piece, so that the work is spread over the copy of the next file.
+  absl::Status VerifyPiece() {
+    if (unverified_.empty()) return absl::OkStatus();
+    const SortedFile& file = *unverified_.front();
+    const uint64_t size = std::min(kPieceSizeMax, file.ref().data_size - verified_size_);
+    WEIR_TRY(file.ReadVerified(verified_size_, size).status());
+    verified_size_ += size;
+    if (verified_size_ < file.ref().data_size) return absl::OkStatus();
+    unverified_.pop_front();
+    verified_size_ = 0;
+    return absl::OkStatus();
+  }
+
+  // The metadata holds a file's random salt, so only copies of one file share its checksum.
+  void TakeHeld() {
+    while (files_.size() < refs_.size()) {
+      auto held = held_.extract(refs_[files_.size()].meta_checksum);
+      if (!held) return;
+      files_.push_back(std::move(held.mapped()));
+    }
   }
 
   Folder& folder_;
@@ -77,6 +100,9 @@ class FileImport final : public Import {
   std::vector<FileRef> refs_;
   std::vector<FilePtr> files_;
   std::unique_ptr<StoredFile> partial_;
+  absl::flat_hash_map<uint64_t, FilePtr> held_;
+  std::deque<FilePtr> unverified_;
+  uint64_t verified_size_ = 0;  // Of the first of those.
 };
 
 }  // namespace
@@ -91,20 +117,19 @@ absl::StatusOr<std::string> ReadPiece(const FileSet& files, const Import::Piece&
           (piece.offset | piece.size) % io::kSectorSize != 0) {
         return absl::InvalidArgumentError("The piece is not whole sectors of the file");
       }
-      io::SectorBuffer buffer(piece.size);
-      WEIR_TRY(file->stored().Read(piece.offset, buffer.span()));
-      return std::string(buffer.view());
+      return file->ReadVerified(piece.offset, piece.size);
     }
   }
   return absl::NotFoundError("The file is not in the set");
 }
 
-absl::StatusOr<std::unique_ptr<Import>> BeginImport(Folder& folder, std::string_view listing) {
+absl::StatusOr<std::unique_ptr<Import>> BeginImport(Folder& folder, std::string_view listing,
+                                                    const FileSet* held) {
   Reader reader(listing);
   absl::StatusOr<Listing> read = ReadListing(reader);
   WEIR_TRY(read.status());
   if (!reader.done()) return absl::DataLossError("A list of files is followed by other bytes");
-  return std::make_unique<FileImport>(folder, *std::move(read));
+  return std::make_unique<FileImport>(folder, *std::move(read), held);
 }
 
 }  // namespace weir::store

@@ -7,6 +7,7 @@ namespace weir::store {
 
 // The two ends of copying a FileSet between nodes, for the Shelf's calls of the same names.
 absl::StatusOr<std::string> ReadPiece(const FileSet& files, const Import::Piece& piece);
-absl::StatusOr<std::unique_ptr<Import>> BeginImport(Folder& folder, std::string_view listing);
+absl::StatusOr<std::unique_ptr<Import>> BeginImport(Folder& folder, std::string_view listing,
+                                                    const FileSet* held);
 
 }  // namespace weir::store

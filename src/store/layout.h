@@ -14,6 +14,8 @@ class Layout {
     // Dead keys that scans have had to pass since everything was last merged.
     uint64_t scanned_dead_count = 0;
     FileCache::Demand demand = FileCache::Demand::kSpare;
+    // The oldest runs that no merge may touch, because of damage.
+    size_t held_count = 0;
   };
 
   // A merge of adjacent runs.

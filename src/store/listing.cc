@@ -14,7 +14,8 @@ constexpr uint64_t kDataSizeMax = uint64_t{1} << 40;
 bool Plausible(const FileRef& ref) {
   return ref.data_size > 0 && ref.data_size <= kDataSizeMax &&
          ref.data_size % io::kSectorSize == 0 && ref.meta_size > 0 &&
-         ref.meta_size <= kMetaSizeMax && ref.meta_size % io::kSectorSize == 0;
+         ref.meta_size <= kMetaSizeMax && ref.meta_size % io::kSectorSize == 0 &&
+         ref.first_key <= ref.last_key;
 }
 
 bool Plausible(const Listing& listing) {

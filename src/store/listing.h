@@ -6,7 +6,7 @@
 
 namespace weir::store {
 
-inline constexpr uint32_t kListingFormat = 1;
+inline constexpr uint32_t kListingFormat = 2;
 
 // A FileSet as a checkpoint stores it and as a peer is told it.
 struct Listing {

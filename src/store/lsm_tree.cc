@@ -8,6 +8,7 @@
 #include "store/memtables.h"
 #include "store/middle_key.h"
 #include "store/page_reader.h"
+#include "store/rebuild.h"
 
 namespace weir::store {
 namespace {
@@ -98,27 +99,29 @@ class LsmTree final : public Tree {
   }
 
   std::unique_ptr<Job> PlanMerge() override {
-    if (Due().urgency == 0) return nullptr;
-    return layout_->PlanMerge(View(), Due());
+    const Layout::Due due = Due();
+    return due.urgency == 0 ? nullptr : layout_->PlanMerge(View(), due);
   }
 
   void Install(std::unique_ptr<Job> job) override {
-    Change change = static_cast<RunJob&>(*job).TakeChange();
-    auto files = std::make_shared<FileSet>(*files_);
-    files->retention = Intersect(files->retention, change.retention);
-    if (change.flushed_count > 0) {
-      memtables_.Drop(change.flushed_count);
-      files->Add(++last_rank_, std::move(change.files));
-    } else {
-      if (files->runs.empty() || files->runs.back()->rank() >= change.rank_min) {
-        *scanned_dead_count_ = 0;
-      }
-      std::erase_if(files->runs, [&](const RunPtr& run) {
-        return run->rank() >= change.rank_min && run->rank() <= change.rank_max;
-      });
-      files->Add(change.rank_max, std::move(change.files));
-    }
-    SetFiles(std::move(files));
+    Apply(static_cast<RunJob&>(*job).TakeChange());
+  }
+
+  std::unique_ptr<Rebuild> PlanRebuild(Position position) override {
+    WEIR_CHECK(!files_->runs.empty());
+    rebuilt_rank_ = files_->runs.front()->rank();
+    due_.reset();
+    return std::make_unique<RunRebuild>(folder_, files_, position,
+                                        RunWriter::Setting{retention_, {}, seed_, View().demand});
+  }
+
+  bool Install(Rebuild& rebuild) override {
+    WEIR_CHECK(rebuilt_rank_ > 0);
+    const Position position = rebuild.position();
+    if (retention_.floor < position || CountPinsBelow(retention_, position) > 0) return false;
+    rebuilt_rank_ = 0;
+    Apply(static_cast<RunRebuild&>(rebuild).TakeChange());
+    return true;
   }
 
   std::unique_ptr<Tree> Split(std::string_view key) override {
@@ -126,6 +129,7 @@ class LsmTree final : public Tree {
     WEIR_CHECK(key > bounds.start && bounds.Contains(key));
     auto upper = std::make_unique<LsmTree>(folder_, Narrowed({std::string(key), bounds.end}),
                                            Hash(key, seed_));
+    rebuilt_rank_ = 0;
     upper->retention_ = retention_;
     upper->last_version_ = last_version_;
     upper->quiet_flush_count_ = quiet_flush_count_;
@@ -151,7 +155,8 @@ class LsmTree final : public Tree {
             .run_count = files_->runs.size(),
             .debt_bytes = Due().bytes,
             .merge_urgency = Due().urgency,
-            .runs_full = files_->runs.size() >= folder_.options.run_count_max};
+            .runs_full = files_->runs.size() - HeldCount() >= folder_.options.run_count_max,
+            .damaged = DamagedRank() > 0};
   }
 
   std::string MiddleKey() override { return FindMiddleKey(*files_, memtables_); }
@@ -160,15 +165,50 @@ class LsmTree final : public Tree {
   // A tree that nobody has read for this many flushes no longer competes for memory.
   static constexpr size_t kQuietFlushCount = 2;
 
+  void Apply(Change change) {
+    auto files = std::make_shared<FileSet>(*files_);
+    files->retention = Intersect(files->retention, change.retention);
+    if (change.flushed_count > 0) {
+      memtables_.Drop(change.flushed_count);
+      files->Add(++last_rank_, std::move(change.files));
+    } else {
+      if (files->runs.empty() || files->runs.back()->rank() >= change.rank_min) {
+        *scanned_dead_count_ = 0;
+      }
+      std::erase_if(files->runs, [&](const RunPtr& run) {
+        return run->rank() >= change.rank_min && run->rank() <= change.rank_max;
+      });
+      files->Add(change.rank_max, std::move(change.files));
+    }
+    SetFiles(std::move(files));
+  }
+
   Layout::View View() const {
     using enum FileCache::Demand;
     return {*files_, retention_, *scanned_dead_count_,
-            quiet_flush_count_ < kQuietFlushCount ? kWanted : kSpare};
+            quiet_flush_count_ < kQuietFlushCount ? kWanted : kSpare, HeldCount()};
+  }
+
+  // Of the newest run with a damaged file; 0 if there is none.
+  uint64_t DamagedRank() const {
+    if (const uint64_t count = folder_.damaged_count; count != seen_damaged_count_) {
+      seen_damaged_count_ = count;
+      const auto run = std::ranges::find_if(files_->runs, &Run::damaged);
+      damaged_rank_ = run == files_->runs.end() ? 0 : (*run)->rank();
+      due_.reset();
+    }
+    return damaged_rank_;
+  }
+
+  size_t HeldCount() const {
+    const uint64_t rank = std::max(DamagedRank(), rebuilt_rank_);
+    return std::ranges::count_if(files_->runs,
+                                 [rank](const RunPtr& run) { return run->rank() <= rank; });
   }
 
   const Layout::Due& Due() const {
-    if (!due_ || assessed_dead_count_ != *scanned_dead_count_) {
-      const Layout::View view = View();
+    const Layout::View view = View();
+    if (!due_ || assessed_dead_count_ != view.scanned_dead_count) {
       assessed_dead_count_ = view.scanned_dead_count;
       due_ = layout_->Assess(view);
     }
@@ -185,6 +225,7 @@ class LsmTree final : public Tree {
     reader_.Release();
     files_ = std::move(files);
     due_.reset();
+    seen_damaged_count_.reset();
     file_bytes_ = 0;
     for (const RunPtr& run : files_->runs) {
       for (const FilePtr& file : run->files()) {
@@ -209,6 +250,9 @@ class LsmTree final : public Tree {
       std::make_shared<std::atomic<uint64_t>>(0);
   mutable std::optional<Layout::Due> due_;
   mutable uint64_t assessed_dead_count_ = 0;
+  mutable std::optional<uint64_t> seen_damaged_count_;
+  mutable uint64_t damaged_rank_ = 0;
+  uint64_t rebuilt_rank_ = 0;  // Of the newest run that a rebuild is replacing.
 };
 
 }  // namespace

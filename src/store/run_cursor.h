@@ -5,7 +5,7 @@
 namespace weir::store {
 
 // A position among the records of files that are in key order. The files must outlive it. After a
-// failure it can only be dropped.
+// failure it cannot move.
 class RunCursor {
  public:
   RunCursor(std::span<const FilePtr> files, Access access) : files_(files), reader_(access) {}
@@ -27,6 +27,8 @@ class RunCursor {
   const Record& record() const { return record_; }
   // True only if this is the newest version of its key. It may be false even so.
   bool AtNewest() const { return slot_ > 0 && block_[slot_ - 1].key != record_.key; }
+  // After a failure: no key that it could not read is below this.
+  std::string BlockStart() const { return files_[file_]->StartOf(block_number_); }
   uint64_t disk_bytes() const { return reader_.disk_bytes(); }
 
  private:

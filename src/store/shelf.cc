@@ -3,10 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
+#include <set>
 
 #include "base/check.h"
+#include "store/checkpoint_file.h"
 #include "store/import.h"
 #include "store/lsm_tree.h"
+#include "store/scrub.h"
 
 namespace weir::store {
 namespace {
@@ -22,23 +25,33 @@ class DiskShelf final : public Shelf {
     WEIR_TRY(folder_.disk.Sync());
     const auto names = folder_.disk.List();
     WEIR_TRY(names.status());
-    std::vector<Recovered> loaded;
+    std::set<RangeId> ranges;
     for (const std::string& name : *names) {
-      const std::optional<RangeId> range = NumberOf(kCheckpointPrefix, name);
-      if (!range) continue;
-      absl::StatusOr<Checkpoint> checkpoint = Load(name);
+      if (const std::optional<RangeId> range = RangeOfCheckpointFile(name)) ranges.insert(*range);
+    }
+    std::vector<Recovered> loaded;
+    for (const RangeId range : ranges) {
+      absl::StatusOr<Checkpoint> checkpoint = Load(range);
       if (absl::IsDataLoss(checkpoint.status())) {
-        spdlog::warn("Leaving out checkpoint {}: {}", name, checkpoint.status().ToString());
+        spdlog::warn("The checkpoint of range {:016x} is lost: {}", range,
+                     std::string(checkpoint.status().message()));
+        lost_.insert(range);
         continue;
       }
       WEIR_TRY(checkpoint.status());
-      saved_[*range] = {checkpoint->files};
-      loaded.push_back({*range, *std::move(checkpoint)});
+      saved_[range] = checkpoint->files;
+      loaded.push_back({range, *std::move(checkpoint)});
     }
-    WEIR_TRY(RemoveStrays(*names));
+    WEIR_TRY(ClearStrays(*names));
     opened_.clear();
+    scrub_.emplace(folder_);
     std::ranges::move(loaded, std::back_inserter(recovered));
     return absl::OkStatus();
+  }
+
+  std::vector<RangeId> LostRanges() override {
+    const std::lock_guard lock(mutex_);
+    return {lost_.begin(), lost_.end()};
   }
 
   std::unique_ptr<Tree> NewTree(const Bounds& bounds, uint64_t seed) override {
@@ -52,22 +65,43 @@ class DiskShelf final : public Shelf {
   absl::Status Save(RangeId range, const Checkpoint& checkpoint) override {
     WEIR_TRY(folder_.disk.Sync());  // The files' names.
     Pin(range, checkpoint.files);
-    WEIR_TRY(io::SaveSmallFile(folder_.disk, NameOf(kCheckpointPrefix, range),
-                               Encoded(ListingOf(*checkpoint.files), checkpoint.note)));
-    Sets replaced{checkpoint.files};
+    WEIR_TRY(SaveCheckpointFile(folder_.disk, range,
+                                Encoded(ListingOf(*checkpoint.files), checkpoint.note)));
+    // What these take over is let go after the lock.
+    std::shared_ptr<const FileSet> replaced = checkpoint.files;
+    Sets attempted;
     const std::lock_guard lock(mutex_);
     saved_[range].swap(replaced);
+    attempted_[range].swap(attempted);
+    if (lost_.erase(range) > 0 && lost_.empty()) {
+      for (auto& stray : std::exchange(strays_, {})) folder_.chores.Dispose(std::move(stray));
+    }
     return absl::OkStatus();
   }
 
   std::string Describe(const FileSet& files) const override { return Encoded(ListingOf(files)); }
 
+  bool Damaged(const FileSet& files) const override {
+    return std::ranges::any_of(files.runs, &Run::damaged);
+  }
+
   absl::StatusOr<std::string> ReadPiece(const FileSet& files, const Import::Piece& piece) override {
     return store::ReadPiece(files, piece);
   }
 
-  absl::StatusOr<std::unique_ptr<Import>> BeginImport(std::string_view listing) override {
-    return store::BeginImport(folder_, listing);
+  absl::StatusOr<std::unique_ptr<Import>> BeginImport(std::string_view listing,
+                                                      const FileSet* held) override {
+    return store::BeginImport(folder_, listing, held);
+  }
+
+  Scrubbed ScrubNext(bool save_place) override {
+    std::unique_lock lock(mutex_);
+    const Scrub::Saved saved = saved_;
+    lock.unlock();
+    const Scrubbed scrubbed = scrub_->Step(saved);
+    // Without it, a restart only repeats some of the work.
+    if (save_place) scrub_->SavePlace().IgnoreError();
+    return scrubbed;
   }
 
   uint64_t disk_bytes() const override { return folder_.disk_bytes; }
@@ -77,14 +111,14 @@ class DiskShelf final : public Shelf {
 
   void Pin(RangeId range, const std::shared_ptr<const FileSet>& files) {
     const std::lock_guard lock(mutex_);
-    Sets& sets = saved_[range];
+    Sets& sets = attempted_[range];
     if (sets.empty() || sets.back() != files) sets.push_back(files);
   }
 
-  absl::StatusOr<Checkpoint> Load(const std::string& name) {
-    const absl::StatusOr<std::string> contents = io::LoadSmallFile(folder_.disk, name);
-    WEIR_TRY(contents.status());
-    Reader reader(*contents);
+  absl::StatusOr<Checkpoint> Load(RangeId range) {
+    const absl::StatusOr<CheckpointFile> file = LoadCheckpointFile(folder_.disk, range);
+    WEIR_TRY(file.status());
+    Reader reader(file->contents);
     const absl::StatusOr<Listing> listing = ReadListing(reader);
     WEIR_TRY(listing.status());
     Checkpoint checkpoint;
@@ -93,41 +127,60 @@ class DiskShelf final : public Shelf {
     auto files = Assemble(*listing, [this](const FileRef& ref) { return OpenFile(ref); });
     WEIR_TRY(files.status());
     checkpoint.files = *std::move(files);
+    // Before an earlier checkpoint's files go.
+    if (file->damaged || file->uneven) {
+      WEIR_TRY(SaveCheckpointFile(folder_.disk, range, file->contents));
+    }
     return checkpoint;
   }
 
   absl::StatusOr<FilePtr> OpenFile(const FileRef& ref) {
-    FilePtr& opened = opened_[ref.id];
-    if (opened) {
-      if (opened->ref().Fields() == ref.Fields()) return opened;
-      return opened->stored().Damaged("it is not the file that the checkpoint names");
+    if (const auto opened = opened_.find(ref.id); opened != opened_.end()) {
+      if (opened->second->ref().Fields() == ref.Fields()) return opened->second;
+      return absl::DataLossError("It and another checkpoint disagree about a file");
     }
     auto stored = std::make_unique<StoredFile>(folder_, ref.id, ref.size());
     absl::StatusOr<FilePtr> file = SortedFile::Open(stored, ref);
+    if (absl::IsDataLoss(file.status())) file = SortedFile::StandIn(std::move(stored), ref);
     if (file.ok()) {
-      opened = *file;
+      opened_[ref.id] = *file;
     } else {
       stored->Disown();
     }
     return file;
   }
 
-  absl::Status RemoveStrays(const std::vector<std::string>& names) {
+  absl::Status ClearStrays(const std::vector<std::string>& names) {
+    uint64_t last_id = opened_.empty() ? 0 : opened_.rbegin()->first;
     for (const std::string& name : names) {
       const std::optional<uint64_t> id = NumberOf(kSortedPrefix, name);
-      if (!id) continue;
-      if (!opened_[*id]) WEIR_TRY(folder_.disk.Remove(name));
+      if (!id || opened_.contains(*id)) continue;
+      last_id = std::max(last_id, *id);
+      WEIR_TRY(lost_.empty() ? folder_.disk.Remove(name) : KeepStray(name, *id));
     }
-    // A checkpoint that was left out may name files that are gone. Their ids are not used again.
-    if (!opened_.empty()) folder_.next_file_id = opened_.rbegin()->first + 1;
+    folder_.next_file_id = last_id + 1;
     return io::RemoveUnfinishedSmallFiles(folder_.disk);
   }
 
+  absl::Status KeepStray(const std::string& name, uint64_t id) {
+    const auto file = folder_.disk.Open(name);
+    WEIR_TRY(file.status());
+    const absl::StatusOr<uint64_t> size = (*file)->Size();
+    WEIR_TRY(size.status());
+    strays_.push_back(std::make_unique<StoredFile>(folder_, id, *size));
+    return absl::OkStatus();
+  }
+
   Folder folder_;
-  std::mutex mutex_;
-  // What each range's checkpoint may name: one set, and one more for each failed save since.
-  std::map<RangeId, Sets> saved_;
-  std::map<uint64_t, FilePtr> opened_;  // During recovery; null for a file that is not in use.
+  std::optional<Scrub> scrub_;
+  std::map<uint64_t, FilePtr> opened_;  // During recovery.
+
+  std::mutex mutex_;  // Guards the rest.
+  Scrub::Saved saved_;
+  // What else a range's checkpoint may name: the sets of saves that are under way or have failed.
+  std::map<RangeId, Sets> attempted_;
+  std::set<RangeId> lost_;
+  std::vector<std::unique_ptr<StoredFile>> strays_;
 };
 
 }  // namespace

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "io/disk.h"
 #include "io/executor.h"
 #include "store/tree.h"
@@ -38,6 +40,8 @@ class Shelf {
     // Merges cut their output into files of about this size.
     size_t file_size = 64 * kMiB;
     size_t run_count_max = 24;
+    // Runs, on any thread, when a file is first found damaged.
+    std::function<void()> on_damage = [] {};
   };
 
   struct Recovered {
@@ -45,13 +49,22 @@ class Shelf {
     Checkpoint checkpoint;
   };
 
-  // Blocks. Loads every checkpoint and removes files that none names. A checkpoint that is damaged
-  // or lacks a file is left out, with a warning in the log. One of an unknown format is an error.
+  struct Scrubbed {
+    uint64_t bytes = 0;
+    std::optional<RangeId> damaged_checkpoint;  // Saving it again mends it.
+  };
+
+  // Blocks. Loads every checkpoint and removes files that none names. A file that is missing or has
+  // lost its metadata stays in its set, as a damaged one. An unknown format is an error.
   static absl::StatusOr<std::unique_ptr<Shelf>> Open(io::Disk& disk, pool::Arena& arena,
                                                      io::Executor& background,
                                                      const Options& options,
                                                      std::vector<Recovered>& recovered);
   virtual ~Shelf() = default;
+
+  // The ranges whose checkpoints could not be loaded. Their files cannot be told from strays, so
+  // none of those is removed until each of these ranges has been saved again.
+  virtual std::vector<RangeId> LostRanges() = 0;
 
   // The seed varies the moments at which the replicas of one range want to merge.
   virtual std::unique_ptr<Tree> NewTree(const Bounds& bounds, uint64_t seed) = 0;
@@ -62,10 +75,18 @@ class Shelf {
 
   // The listing from which another node can import the set.
   virtual std::string Describe(const FileSet& files) const = 0;
-  // Blocks.
+  // Whether a file of the set has been found damaged.
+  virtual bool Damaged(const FileSet& files) const = 0;
+  // Blocks. The bytes are verified.
   virtual absl::StatusOr<std::string> ReadPiece(const FileSet& files,
                                                 const Import::Piece& piece) = 0;
-  virtual absl::StatusOr<std::unique_ptr<Import>> BeginImport(std::string_view listing) = 0;
+  // Files that an earlier import has put in `held` are not copied again.
+  virtual absl::StatusOr<std::unique_ptr<Import>> BeginImport(std::string_view listing,
+                                                              const FileSet* held = nullptr) = 0;
+
+  // Blocks; one call at a time. Verifies, on the disk, the next checkpoint or the next MiB of the
+  // files that they name, round and round. After a restart it goes on from the last saved place.
+  virtual Scrubbed ScrubNext(bool save_place) = 0;
 
   virtual uint64_t disk_bytes() const = 0;
 };

@@ -12,7 +12,7 @@
 namespace weir::store {
 namespace {
 
-constexpr Shelf::Options kSmall{.file_size = 16 * kKiB, .run_count_max = 3};
+const Shelf::Options kSmall{.file_size = 16 * kKiB, .run_count_max = 3};
 constexpr uint64_t kKeyCount = 60;
 
 Rows RowsOfRound(size_t round, const Bounds& bounds = {}) {
@@ -59,8 +59,7 @@ class ShelfTest : public testing::Test {
 
   bool FindsDamageAfterRestart(Rig& rig) {
     rig.Reopen();
-    if (rig.recovered.empty()) return true;
-    const auto tree = rig.shelf->OpenTree(rig.recovered[0].checkpoint.files, 1);
+    const auto tree = rig.shelf->OpenTree(rig.recovered.at(0).checkpoint.files, 1);
     const bool found = FindsDamage(*tree);
     rig.background.RunAll();  // Damage must not get into memory either.
     EXPECT_EQ(FindsDamage(*tree), found);
@@ -175,24 +174,24 @@ TEST_F(ShelfTest, SurvivesAPowerCutAtEveryPoint) {
   }
 }
 
-TEST_F(ShelfTest, AnyFlippedBitOrTruncationIsDataLoss) {
+TEST_F(ShelfTest, AnyFlippedBitOrTruncationIsDataLossOrHarmless) {
   SaveOne(rig_);
   const std::vector<std::string> names = rig_.disk->List().value();
   for (const std::string& name : names) {
     const uint64_t size = rig_.disk->Open(name).value()->Size().value();
-    // The padding of a small file is of no consequence.
-    const uint64_t covered = name.starts_with("range") ? 64 : size;
-    for (uint64_t bit = 0; bit < 8 * covered; bit += 8 * 7 + 1) {
+    // A checkpoint has a second copy.
+    const bool harmful = name.starts_with(kSortedPrefix);
+    for (uint64_t bit = 0; bit < 8 * size; bit += 8 * 7 + 1) {
       Rig rig(kSmall);
       rig.Reopen(rig_.disk->Clone());
       rig.disk->FlipBit(name, bit);
-      ASSERT_TRUE(FindsDamageAfterRestart(rig)) << name << " bit " << bit;
+      ASSERT_EQ(FindsDamageAfterRestart(rig), harmful) << name << " bit " << bit;
     }
     for (uint64_t kept = 0; kept < size; kept += io::kSectorSize / 2) {
       Rig rig(kSmall);
       rig.Reopen(rig_.disk->Clone());
       rig.disk->Truncate(name, kept);
-      ASSERT_TRUE(FindsDamageAfterRestart(rig)) << name << " cut at " << kept;
+      ASSERT_EQ(FindsDamageAfterRestart(rig), harmful) << name << " cut at " << kept;
     }
   }
 }
@@ -203,13 +202,79 @@ TEST_F(ShelfTest, DamageFailsReadsMergesAndImports) {
     const auto tree = SaveOne(rig);
     const std::string name = NameOf(kSortedPrefix, ListingOf(*tree->Files()).runs[0][0].id);
     truncate ? rig.disk->Truncate(name, io::kSectorSize) : rig.disk->FlipBit(name, 50000);
-    EXPECT_TRUE(FindsDamage(*tree));
-    EXPECT_TRUE(absl::IsDataLoss(Copy(*rig.shelf, *tree->Files(), *rig_.shelf).status()));
+    const auto damaged = tree->Files();
     WriteRound(rig, *tree, 0);
     Flush(*tree);
     EXPECT_TRUE(absl::IsDataLoss(Complete(*tree, tree->PlanMerge())));
+    EXPECT_TRUE(tree->Stats().damaged);
+    EXPECT_TRUE(FindsDamage(*rig.shelf->OpenTree(damaged, 1)));
+    EXPECT_TRUE(absl::IsDataLoss(Copy(*rig.shelf, *damaged, *rig_.shelf).status()));
   }
   EXPECT_EQ(rig_.CountSortedFiles(), 0);
+}
+
+TEST_F(ShelfTest, ALostCopyOfACheckpointIsWrittenAgain) {
+  SaveOne(rig_);
+  for (const std::string_view prefix :
+       {kCheckpointPrefix, kCheckpointCopyPrefix, kCheckpointPrefix}) {
+    ASSERT_TRUE(rig_.disk->Remove(NameOf(prefix, 1)).ok());
+    EXPECT_FALSE(FindsDamageAfterRestart(rig_));
+  }
+}
+
+TEST_F(ShelfTest, TheFilesOfALostCheckpointStayUntilItIsReplaced) {
+  SaveOne(rig_);
+  const size_t count = rig_.CountSortedFiles();
+  rig_.disk->FlipBit(NameOf(kCheckpointPrefix, 1), 0);
+  rig_.disk->Truncate(NameOf(kCheckpointCopyPrefix, 1), 0);
+  for (int start = 0; start < 2; ++start) {
+    rig_.Reopen();
+    EXPECT_EQ(rig_.shelf->LostRanges(), std::vector<RangeId>{1});
+    ASSERT_TRUE(rig_.shelf->Save(2, {rig_.shelf->NewTree({}, 1)->Files()}).ok());
+    EXPECT_EQ(rig_.CountSortedFiles(), count);
+  }
+  SaveOne(rig_);
+  EXPECT_EQ(rig_.CountSortedFiles(), count);
+  EXPECT_FALSE(FindsDamageAfterRestart(rig_));
+}
+
+TEST_F(ShelfTest, TheScrubReadsTheDiskAndGoesOnAfterARestart) {
+  SaveOne(rig_);
+  const std::vector<std::string> names = rig_.disk->List().value();
+  for (const std::string& name : names) {
+    Rig rig(kSmall);
+    rig.Reopen(rig_.disk->Clone());
+    const auto tree = rig.shelf->OpenTree(rig.recovered[0].checkpoint.files, 1);
+    FindsDamage(*tree);
+    rig.background.RunAll();
+    rig.disk->FlipBit(name, 100);
+    ASSERT_FALSE(FindsDamage(*tree));
+    bool checkpoint_damaged = false;
+    for (size_t step = 0; step < names.size(); ++step) {
+      checkpoint_damaged |= rig.shelf->ScrubNext(false).damaged_checkpoint == 1;
+    }
+    EXPECT_EQ(tree->Stats().damaged, name.starts_with(kSortedPrefix));
+    EXPECT_NE(tree->Stats().damaged, checkpoint_damaged);
+  }
+  const uint64_t passes = CounterValue("scrub_passes");
+  uint64_t bytes = 0;
+  for (size_t start = 0; start < names.size(); ++start) {
+    rig_.Reopen();
+    bytes += rig_.shelf->ScrubNext(/*save_place=*/true).bytes;
+  }
+  EXPECT_EQ(bytes, rig_.shelf->disk_bytes());
+  EXPECT_EQ(CounterValue("scrub_passes"), passes + 1);
+}
+
+TEST_F(ShelfTest, ASecondImportCopiesOnlyNewFiles) {
+  const auto tree = SaveOne(rig_);
+  Rig other(kSmall);
+  const auto first = Copy(*rig_.shelf, *tree->Files(), *other.shelf).value();
+  rig_.log.Write(*tree, "new", "value");
+  Flush(*tree);
+  const auto second = Copy(*rig_.shelf, *tree->Files(), *other.shelf, first.get()).value();
+  EXPECT_EQ(other.CountSortedFiles(), rig_.CountSortedFiles());
+  EXPECT_EQ(ScanAll(*other.shelf->OpenTree(second, 1)).value(), ScanAll(*tree).value());
 }
 
 TEST_F(ShelfTest, AnUnknownFormatStopsTheStartAndRemovesNothing) {

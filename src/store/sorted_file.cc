@@ -18,14 +18,18 @@ constexpr size_t kLoadingCountMax = 4;
 // displace data that is being read, and it is most likely one for a popular chunk.
 constexpr uint64_t kColdReadsPerDisplacement = 512;
 
+absl::Status VerifyMeta(const StoredFile& stored, const FileRef& ref, std::string_view bytes) {
+  if (Hash(bytes) == ref.meta_checksum) return absl::OkStatus();
+  return stored.Damaged("its index fails its checksum");
+}
+
 }  // namespace
 
 absl::StatusOr<FilePtr> SortedFile::Open(std::unique_ptr<StoredFile>& stored, const FileRef& ref) {
   WEIR_TRY(stored->CheckSize());
   io::SectorBuffer meta(ref.meta_size);
   WEIR_TRY(stored->Read(ref.data_size, meta.span()));
-  if (Hash(meta.view()) != ref.meta_checksum)
-    return stored->Damaged("its index fails its checksum");
+  WEIR_TRY(VerifyMeta(*stored, ref, meta.view()));
   return Parse(stored, ref, meta.view());
 }
 
@@ -39,8 +43,7 @@ absl::StatusOr<FilePtr> SortedFile::Parse(std::unique_ptr<StoredFile>& stored, c
       meta.filter.size() % kCacheLineSize != 0) {
     return stored->Damaged("its metadata is malformed");
   }
-  auto file = std::make_unique<SortedFile>(meta);
-  file->ref_ = ref;
+  auto file = std::make_unique<SortedFile>(ref, meta);
   file->ref_.id = stored->id();
   if (!file->IndexBlocks(meta.blocks)) return stored->Damaged("its index is malformed");
 
@@ -50,12 +53,27 @@ absl::StatusOr<FilePtr> SortedFile::Parse(std::unique_ptr<StoredFile>& stored, c
   return FilePtr(folder.chores.Share(std::move(file)));
 }
 
-SortedFile::SortedFile(const FileMeta& meta)
-    : filter_(meta.filter),
-      first_key_(meta.first_key),
-      last_key_(meta.last_key),
-      stats_(meta.stats),
-      salt_(meta.salt) {}
+FilePtr SortedFile::StandIn(std::unique_ptr<StoredFile> stored, const FileRef& ref) {
+  const std::string passes_all(kCacheLineSize, '\xff');
+  auto file = std::make_unique<SortedFile>(ref, FileMeta{.first_key = ref.first_key,
+                                                         .last_key = ref.last_key,
+                                                         .stats = {.record_bytes = ref.data_size},
+                                                         .filter = passes_all});
+  file->stands_in_ = true;
+  file->separators_ = KeyIndex(std::vector<std::string_view>());
+  file->places_.push_back({});
+  file->chunks_ = std::vector<Chunk>(1);
+  file->chunks_[0].end_block = 1;
+  Folder& folder = stored->folder();
+  file->stored_ = std::move(stored);
+  return folder.chores.Share(std::move(file));
+}
+
+SortedFile::SortedFile(FileRef ref, const FileMeta& meta)
+    : filter_(meta.filter), stats_(meta.stats), salt_(meta.salt), ref_(std::move(ref)) {
+  ref_.first_key = meta.first_key;
+  ref_.last_key = meta.last_key;
+}
 
 SortedFile::~SortedFile() {
   if (stored_) stored_->folder().cache.Remove(stored_->id());
@@ -117,12 +135,12 @@ size_t SortedFile::BlockFor(std::string_view key, Position at) const {
 }
 
 std::string SortedFile::StartOf(size_t block) const {
-  return block == 0 ? first_key_ : separators_.Key(block - 1);
+  return block == 0 ? first_key() : separators_.Key(block - 1);
 }
 
 std::pair<size_t, size_t> SortedFile::BlocksIn(const Bounds& bounds) const {
-  const size_t first = bounds.start <= first_key_ ? 0 : BlockFor(bounds.start, kNewest);
-  const bool to_end = bounds.end.empty() || bounds.end > last_key_;
+  const size_t first = bounds.start <= first_key() ? 0 : BlockFor(bounds.start, kNewest);
+  const bool to_end = bounds.end.empty() || bounds.end > last_key();
   return {first, std::max(first + 1, to_end ? block_count() : BlockBefore(bounds.end) + 1)};
 }
 
@@ -134,12 +152,34 @@ SortedFile::Extent SortedFile::ExtentOf(size_t block) const {
   return {chunk, offset, end - offset};
 }
 
-absl::Status SortedFile::Verify(size_t block, std::string_view bytes) const {
+uint64_t SortedFile::OffsetOf(size_t block) const {
+  if (block == block_count()) return ref_.data_size;
   const Extent extent = ExtentOf(block);
-  const uint64_t offset = extent.chunk.offset + extent.offset;
+  return extent.chunk.offset + extent.offset;
+}
+
+absl::Status SortedFile::Verify(size_t block, std::string_view bytes) const {
+  const uint64_t offset = OffsetOf(block);
   if (VerifyBlock(bytes, salt_ + offset)) return absl::OkStatus();
   damaged_blocks.Add();
   return stored_->Damaged(fmt::format("the block at byte {} fails its checksum", offset));
+}
+
+absl::StatusOr<std::string> SortedFile::ReadVerified(uint64_t offset, uint64_t size) const {
+  if (stands_in_) return stored_->Damaged("its index is lost");
+  const size_t first =
+      PartitionPoint(0, block_count(), [&](size_t block) { return OffsetOf(block + 1) <= offset; });
+  const size_t end = PartitionPoint(first, block_count(),
+                                    [&](size_t block) { return OffsetOf(block) < offset + size; });
+  const bool with_meta = offset + size > ref_.data_size;
+  const uint64_t from = OffsetOf(first) / io::kSectorSize * io::kSectorSize;
+  io::SectorBuffer buffer((with_meta ? ref_.size() : std::max(OffsetOf(end), offset)) - from);
+  WEIR_TRY(stored_->Read(from, buffer.span()));
+  for (size_t block = first; block < end; ++block) {
+    WEIR_TRY(Verify(block, buffer.view().substr(OffsetOf(block) - from, ExtentOf(block).size)));
+  }
+  if (with_meta) WEIR_TRY(VerifyMeta(*stored_, ref_, buffer.view().substr(ref_.data_size - from)));
+  return std::string(buffer.view().substr(offset - from, size));
 }
 
 void SortedFile::Missed(Chunk& chunk) const {

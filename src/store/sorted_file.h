@@ -28,7 +28,11 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
   static absl::StatusOr<FilePtr> Parse(std::unique_ptr<StoredFile>& stored, const FileRef& ref,
                                        std::string_view meta_bytes);
 
-  explicit SortedFile(const FileMeta& meta);
+  // Stands for a damaged file whose metadata is lost. It may hold any key between the reference's
+  // two, in one block that cannot be read.
+  static FilePtr StandIn(std::unique_ptr<StoredFile> stored, const FileRef& ref);
+
+  SortedFile(FileRef ref, const FileMeta& meta);
   ~SortedFile();
 
   // The only block that can hold the key's newest version up to `at`.
@@ -44,20 +48,23 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
   Extent ExtentOf(size_t block) const;
   // For bytes that came from the disk.
   absl::Status Verify(size_t block, std::string_view bytes) const;
+  // Blocks. Reads from the disk, and verifies all that the bytes are a part of.
+  absl::StatusOr<std::string> ReadVerified(uint64_t offset, uint64_t size) const;
   // Notes that a user's read missed the chunk, which may bring it into memory in the background.
   void Missed(Chunk& chunk) const;
 
   bool Overlaps(const Bounds& bounds) const {
-    return last_key_ >= bounds.start && (bounds.end.empty() || first_key_ < bounds.end);
+    return last_key() >= bounds.start && (bounds.end.empty() || first_key() < bounds.end);
   }
-  const std::string& first_key() const { return first_key_; }
-  const std::string& last_key() const { return last_key_; }
+  const std::string& first_key() const { return ref_.first_key; }
+  const std::string& last_key() const { return ref_.last_key; }
   const Filter& filter() const { return filter_; }
   const FileStats& stats() const { return stats_; }
   const FileRef& ref() const { return ref_; }
   const StoredFile& stored() const { return *stored_; }
   std::span<Chunk> chunks() const { return chunks_; }
   size_t index_bytes() const;
+  bool stands_in() const { return stands_in_; }
 
  private:
   struct Place {
@@ -70,6 +77,8 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
   };
 
   bool IndexBlocks(std::string_view encoded);
+  // In the file. The block after the last is the metadata.
+  uint64_t OffsetOf(size_t block) const;
   absl::Status Load(const Chunk& chunk, char* into) const;
 
   Filter filter_;
@@ -77,10 +86,9 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
   std::vector<Place> places_;
   std::vector<Continuation> continuations_;
   mutable std::vector<Chunk> chunks_;
-  std::string first_key_;
-  std::string last_key_;
   FileStats stats_;
   uint64_t salt_;
+  bool stands_in_ = false;
   FileRef ref_;
   std::unique_ptr<StoredFile> stored_;
 };

@@ -153,8 +153,9 @@ inline absl::StatusOr<Rows> ScanAll(Tree& tree, const Bounds& interval = {}, Pos
 }
 
 inline absl::StatusOr<std::shared_ptr<const FileSet>> Copy(Shelf& from, const FileSet& files,
-                                                           Shelf& to) {
-  auto import = to.BeginImport(from.Describe(files));
+                                                           Shelf& to,
+                                                           const FileSet* held = nullptr) {
+  auto import = to.BeginImport(from.Describe(files), held);
   WEIR_TRY(import.status());
   while (const std::optional<Import::Piece> piece = (*import)->Next()) {
     const absl::StatusOr<std::string> bytes = from.ReadPiece(files, *piece);

@@ -104,10 +104,14 @@ class TieredLayout final : public Layout {
       total += sizes[i];
     }
 
+    // Garbage goes only in a merge that reaches the oldest run.
+    if (view.held_count > 0) garbage = outside = 0;
+    sizes.resize(runs.size() - view.held_count);
+
     // The estimate of garbage may exceed the total.
     const double live = std::max(total - garbage, total / 4) + 1;
     const double by_garbage = (garbage + outside * kOutsideWeight) / (live * garbage_ratio_);
-    const double by_runs = RunUrgency(runs.size());
+    const double by_runs = RunUrgency(sizes.size());
     due.thorough =
         garbage > 0 && static_cast<double>(view.scanned_dead_count) >= records * kScannedDeadShare;
     if (by_garbage >= 1 || due.thorough) {

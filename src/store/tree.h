@@ -79,6 +79,39 @@ class Job {
 // An immutable set of a tree's files, with its bounds and retention. It keeps them on disk.
 class FileSet;
 
+// The live keys in a part of a set of files, each with its newest value.
+struct Salvage {
+  std::string rows;  // Key, value and version, one after another.
+  // Where the rest of the interval starts, above its start; nothing if the end was reached.
+  std::optional<std::string> next;
+};
+
+// Blocks. Reads about 1 MiB from the start of the interval, which is inside the set's bounds, and
+// stops short of damage. A key whose newest version is above `version_max` is left out. DataLoss
+// if the damage is at the very start.
+absl::StatusOr<Salvage> ReadSalvage(const FileSet& files, const Bounds& interval,
+                                    Position version_max);
+
+// Writes a tree's files anew as one run, taking each part from whichever replica can read it. It
+// keeps only the newest versions. Like a Job it runs on any thread, and dropping it discards its
+// output.
+class Rebuild {
+ public:
+  virtual ~Rebuild() = default;
+
+  // The keys that it has yet to get; nothing once the output's contents are durable.
+  virtual const std::optional<Bounds>& rest() const = 0;
+  // The highest position at which any of its sources' files stood.
+  virtual Position position() const = 0;
+
+  // Both block, and return the bytes taken in. After DataLoss, for damaged files or malformed
+  // rows, it may go on with another source; after any other error it can only be dropped.
+  virtual absl::StatusOr<uint64_t> AddOwn() = 0;
+  // From the start of rest(), out of files that stand at `position`. That position, and the
+  // `version_max` that the rows were read with, are as PlanRebuild() says.
+  virtual absl::StatusOr<uint64_t> Add(const Salvage& salvage, Position position) = 0;
+};
+
 struct TreeStats {
   uint64_t active_bytes = 0;  // Keys and values in the memtable that takes inserts.
   uint64_t sealed_bytes = 0;
@@ -90,6 +123,8 @@ struct TreeStats {
   double merge_urgency = 0;
   // At the bound on sorted runs: flushes should wait for a merge.
   bool runs_full = false;
+  // A file has been found damaged. Until a rebuild, merges leave its run and all older ones alone.
+  bool damaged = false;
 };
 
 // One replica's LSM tree: memtables that index the log where it lies, and sorted files.
@@ -124,6 +159,14 @@ class Tree {
   virtual std::unique_ptr<Job> PlanMerge() = 0;
   // Puts a finished job's output in place of its inputs, also if the tree was split meanwhile.
   virtual void Install(std::unique_ptr<Job> job) = 0;
+
+  // The files must hold the log up to `position` exactly, and no merge may be under way. Sources
+  // must stand there or later, and leave out versions above it: the newer runs have those. Flushes
+  // and merges go on meanwhile. After a split the rebuild can only be dropped.
+  virtual std::unique_ptr<Rebuild> PlanRebuild(Position position) = 0;
+  // Requires a finished rebuild, and flushes up to its position. False, with no effect, while reads
+  // below that position must stay possible.
+  [[nodiscard]] virtual bool Install(Rebuild& rebuild) = 0;
 
   // Requires a key inside the bounds and above their start.
   // Seals, keeps the keys below `key`, and returns a tree with the others, which shares the files

@@ -18,6 +18,7 @@ enum class ReplicaCall : uint8_t {
   kFetchCheckpoint = 8,
   kFetchFile = 9,
   kDiscard = 10,
+  kFetchRows = 11,
   kInventory = 16,
   kMiddleKey = 17,
 };
@@ -41,7 +42,8 @@ struct ReplicaSummary {
   uint64_t memtables = 0;
   uint64_t runs = 0;
   std::string failure;  // Why it is out of service; empty if it is not.
-  WEIR_FIELDS(route, standing, applied, bytes, debt_bytes, memtables, runs, failure)
+  std::string damage;   // How the repair of its files stands; empty if none is damaged.
+  WEIR_FIELDS(route, standing, applied, bytes, debt_bytes, memtables, runs, failure, damage)
 };
 
 // Every replica that holds something. The range map can be rebuilt from these.

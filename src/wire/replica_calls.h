@@ -1,6 +1,6 @@
 #pragma once
 
-// The calls that a memory node serves to owners, and to peers that are catching up.
+// The calls that a memory node serves to owners, and to peers that catch up or are repaired.
 
 #include <optional>
 
@@ -208,6 +208,25 @@ struct FetchFile {
   uint64_t offset = 0;
   uint64_t size = 0;
   WEIR_FIELDS(ticket, file, offset, size)
+};
+
+// For a peer that rebuilds its damaged files: a store::Salvage from the start of the interval. It
+// needs no ticket, as files hold only what is committed. kRetry until this replica's files stand
+// between `position` and the end of `history`; kDamaged if it cannot read those keys either.
+struct FetchRows {
+  static constexpr ReplicaCall kType = ReplicaCall::kFetchRows;
+  struct Reply {
+    std::string_view rows;
+    std::optional<std::string> next;
+    Position position = 0;  // Where the files stand.
+    WEIR_FIELDS(rows, next, position)
+  };
+
+  Fixed64 range;
+  log::History history;   // What the caller has applied.
+  Position position = 0;  // Where the caller's files stand. Later versions are left out.
+  Bounds interval;
+  WEIR_FIELDS(range, history, position, interval)
 };
 
 }  // namespace weir::wire

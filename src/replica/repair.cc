@@ -1,0 +1,109 @@
+#include "replica/repair.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+
+namespace weir::replica {
+namespace {
+
+constexpr Duration kBackoffMin = 5ms;
+constexpr Duration kBackoffMax = 2s;
+// No step counts as free, as it may have passed over as many dead keys.
+constexpr uint64_t kStepSizeMin = 64 * kKiB;
+
+Counter repairs("weir_replica_repairs_total", "Replicas whose damaged files were rebuilt");
+Counter fetched("weir_replica_repair_fetched_bytes_total", "Bytes that repairs got from peers");
+
+}  // namespace
+
+template <class Step>
+auto Repair::Resume(Step step) {
+  return lifetime_.Guard([this, step = std::move(step)](auto&&... results) mutable {
+    const std::lock_guard lock(replica_);
+    if (replica_.Outdated(rebuilding_)) return Finish();
+    step(std::forward<decltype(results)>(results)...);
+  });
+}
+
+template <class Add, class Step>
+void Repair::Feed(Add add, Step otherwise) {
+  shop_.offloader.Run(
+      shop_.node.environment.mergers,
+      [rebuild = rebuilding_.rebuild, add = std::move(add)] { return add(*rebuild); },
+      Resume([this, otherwise](const absl::StatusOr<uint64_t>& bytes) {
+        if (absl::IsDataLoss(bytes.status())) return otherwise();
+        if (!bytes.ok()) {
+          replica_.Fail(bytes.status());
+          return Finish();
+        }
+        idle_ = false;
+        backoff_ = {};
+        replica_.SetRepairObstacle("");
+        pace_.AfterBytes(std::max(*bytes, kStepSizeMin), Resume([this] { Next(); }));
+      }));
+}
+
+Repair::Repair(Workshop& shop, Replica& replica, Replica::Rebuilding rebuilding, Task done)
+    : shop_(shop),
+      replica_(replica),
+      rebuilding_(std::move(rebuilding)),
+      done_(std::move(done)),
+      pace_(shop) {
+  pace_.After({}, Resume([this] { Next(); }));
+}
+
+void Repair::Next() {
+  if (rebuilding_.rebuild->rest()) {
+    damaged_peer_count_ = 0;
+    return Feed([](store::Rebuild& rebuild) { return rebuild.AddOwn(); }, [this] { AskPeer(0); });
+  }
+  if (!replica_.EndRebuild(rebuilding_)) {
+    return Wait("its repair is waiting for a flush, and for older reads to end");
+  }
+  repairs.Add();
+  spdlog::info("range {:016x} is repaired", replica_.id());
+  Finish();
+}
+
+void Repair::AskPeer(size_t index) {
+  const Environment& environment = shop_.node.environment;
+  const log::RangeState& state = replica_.contents()->state();
+  const Bounds& rest = *rebuilding_.rebuild->rest();
+  std::vector<std::string> peers = state.range.replicas;
+  std::erase(peers, environment.name);
+  if (index >= peers.size()) {
+    return Wait(fmt::format(damaged_peer_count_ >= peers.size()
+                                ? fmt::runtime("every copy is damaged at the key {}")
+                                : fmt::runtime("no peer can supply the keys from {} yet"),
+                            Printable(rest.start)));
+  }
+  const std::string address = environment.address_of(peers[index]);
+  if (address.empty()) return AskPeer(index + 1);
+  shop_.sources.Call(address,
+                     wire::FetchRows{replica_.id(), state.history, rebuilding_.position, rest},
+                     Resume([this, index](const rpc::Result<wire::FetchRows::Reply>& result) {
+                       if (result.code == rpc::Code::kDamaged) ++damaged_peer_count_;
+                       if (!result.ok()) return AskPeer(index + 1);
+                       const wire::FetchRows::Reply& reply = result.reply;
+                       fetched.Add(reply.rows.size());
+                       Feed([salvage = store::Salvage{std::string(reply.rows), reply.next},
+                             position = reply.position](
+                                store::Rebuild& rebuild) { return rebuild.Add(salvage, position); },
+                            [this, index] { AskPeer(index + 1); });
+                     }));
+}
+
+void Repair::Wait(std::string obstacle) {
+  if (!std::exchange(idle_, true)) shop_.node.wake_upkeep();
+  replica_.SetRepairObstacle(std::move(obstacle));
+  backoff_ = std::clamp(2 * backoff_, kBackoffMin, kBackoffMax);
+  pace_.After(backoff_, Resume([this] { Next(); }));
+}
+
+void Repair::Finish() {
+  replica_.SetRepairObstacle("");
+  std::exchange(done_, nullptr)();
+}
+
+}  // namespace weir::replica

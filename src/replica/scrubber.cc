@@ -1,0 +1,51 @@
+#include "replica/scrubber.h"
+
+#include "replica/replica.h"
+
+namespace weir::replica {
+namespace {
+
+// Short, so that a node that restarts more often than it steps still gets on.
+constexpr Duration kFirstDelayMax = 10s;
+constexpr Duration kSavePeriod = 10s;
+// What a checkpoint counts as. A node with next to nothing is not kept busy either.
+constexpr uint64_t kStepSizeMin = io::kSectorSize;
+constexpr uint64_t kPassSizeMin = 16 * kStepSizeMin;
+
+}  // namespace
+
+Scrubber::Scrubber(Workshop& shop) : shop_(shop), pace_(shop) {
+  shop_.loop.Post([this] {
+    const Duration delay = std::min(shop_.node.options.scrub_period / 10, kFirstDelayMax);
+    next_save_ = shop_.loop.now();
+    pace_.After(delay, [this] { Step(); });
+  });
+}
+
+void Scrubber::Step() {
+  due_ = shop_.loop.now();
+  const bool save_place = due_ >= next_save_;
+  if (save_place) next_save_ = due_ + kSavePeriod;
+  shop_.gate.PassMerge([this, save_place] {
+    Node& node = shop_.node;
+    shop_.offloader.Run(
+        node.environment.mergers, [&node, save_place] { return node.shelf->ScrubNext(save_place); },
+        [this](const store::Shelf::Scrubbed& scrubbed) { OnStepped(scrubbed); });
+  });
+}
+
+void Scrubber::OnStepped(const store::Shelf::Scrubbed& scrubbed) {
+  Node& node = shop_.node;
+  if (scrubbed.damaged_checkpoint) {
+    Replica& replica = node.Obtain(*scrubbed.damaged_checkpoint);
+    const std::lock_guard lock(replica);
+    replica.SaveAgain();
+  }
+  const double share = static_cast<double>(std::max(scrubbed.bytes, kStepSizeMin)) /
+                       static_cast<double>(std::max(node.shelf->disk_bytes(), kPassSizeMin));
+  const auto pause =
+      std::chrono::duration_cast<Duration>(node.options.scrub_period * std::min(share, 1.0));
+  pace_.After(due_ + pause - shop_.loop.now(), [this] { Step(); });
+}
+
+}  // namespace weir::replica

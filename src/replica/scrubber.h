@@ -1,0 +1,23 @@
+#pragma once
+
+#include "replica/workshop.h"
+
+namespace weir::replica {
+
+// Has the shelf read all its files once in each scrub period, at an even pace and low priority.
+// Damage that it finds is repaired like any other.
+class Scrubber {
+ public:
+  explicit Scrubber(Workshop& shop);
+
+ private:
+  void Step();
+  void OnStepped(const store::Shelf::Scrubbed& scrubbed);
+
+  Workshop& shop_;
+  Pace pace_;
+  Instant next_save_;
+  Instant due_;  // When the step in hand was.
+};
+
+}  // namespace weir::replica

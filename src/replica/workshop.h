@@ -1,0 +1,56 @@
+#pragma once
+
+#include "replica/disk_gate.h"
+#include "replica/node.h"
+#include "replica/offloader.h"
+#include "replica/sources.h"
+
+namespace weir::replica {
+
+// What the catch-ups, repairs or scrub on one loop work with. The node must have been recovered.
+struct Workshop {
+  Workshop(Node& of, io::Loop& on)
+      : node(of), loop(on), offloader(on), gate(on, *of.journal), sources(on) {
+    gate.SetOpen(!node.options.ack_disk);
+  }
+
+  Node& node;
+  io::Loop& loop;
+  Offloader offloader;
+  DiskGate gate;
+  Sources sources;
+};
+
+// Puts off the next step of one such job. No step runs inside the call that is given it, and a
+// step may destroy this object. A step may still run once it is gone.
+class Pace {
+ public:
+  explicit Pace(Workshop& shop)
+      : shop_(shop), timer_(shop.loop, [this] { std::exchange(step_, nullptr)(); }) {}
+
+  void After(Duration delay, Task step) {
+    step_ = std::move(step);
+    timer_.After(delay);
+  }
+  // Also waits for the journal, like a flush.
+  void AfterJournal(Task step) {
+    After({}, [&gate = shop_.gate, step = std::move(step)]() mutable {
+      gate.PassFlush(std::move(step));
+    });
+  }
+  // Waits until the node's paced copies can afford that many bytes, and then like a merge.
+  void AfterBytes(uint64_t bytes, Task step) {
+    const Instant now = shop_.loop.now();
+    After(shop_.node.BookCopy(now, bytes) - now,
+          [&gate = shop_.gate, step = std::move(step)]() mutable {
+            gate.PassMerge(std::move(step));
+          });
+  }
+
+ private:
+  Workshop& shop_;
+  io::Timer timer_;
+  Task step_;
+};
+
+}  // namespace weir::replica

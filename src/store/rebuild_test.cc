@@ -1,0 +1,160 @@
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <map>
+#include <random>
+
+#include "store/listing.h"
+#include "store/test_rig.h"
+
+namespace weir::store {
+namespace {
+
+constexpr uint64_t kKeyCount = 400;
+
+// Nothing stays in memory, so every read meets the disk.
+struct Replica {
+  Rig rig{{.file_size = 32 * kKiB, .run_count_max = 4}, 0};
+  std::unique_ptr<Tree> tree = rig.shelf->NewTree({}, 1);
+  Position flushed = 0;
+
+  void Flush() {
+    store::Flush(*tree);
+    flushed = rig.log.position;
+    while (auto job = tree->PlanMerge()) {
+      const absl::Status merged = Complete(*tree, std::move(job));
+      ASSERT_TRUE(merged.ok() || absl::IsDataLoss(merged));
+    }
+    ASSERT_FALSE(tree->Stats().runs_full);
+  }
+
+  void Restart() {
+    ASSERT_TRUE(rig.shelf->Save(1, {tree->Files()}).ok());
+    tree = nullptr;
+    rig.Reopen();
+    tree = rig.shelf->OpenTree(rig.recovered.at(0).checkpoint.files, 1);
+  }
+
+  std::vector<FileRef> files() const {
+    std::vector<FileRef> all;
+    for (const auto& run : ListingOf(*tree->Files()).runs)
+      all.insert(all.end(), run.begin(), run.end());
+    return all;
+  }
+};
+
+// Two replicas of one log, which flush at different times.
+class RebuildTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  RebuildTest() { spdlog::set_level(spdlog::level::err); }
+
+  void Write(size_t count) {
+    for (; count > 0; --count) {
+      const std::string key = NumberedKey(random_() % kKeyCount);
+      std::optional<std::string> value;
+      if (random_() % 3 != 0) value = std::string(random_() % 600, 'v') + std::to_string(random_());
+      model_.erase(key);
+      if (value) model_[key] = *value;
+      for (Replica* copy : {&own_, &peer_}) {
+        copy->rig.log.Write(*copy->tree, key, value);
+        if (!pinned_) copy->tree->Retain({copy->rig.log.position});
+        if (random_() % 150 == 0) copy->Flush();
+      }
+    }
+  }
+
+  // Returns how many keys cannot be read. The others must be right.
+  size_t CountUnreadable(Replica& copy) {
+    size_t count = 0;
+    for (uint64_t number = 0; number < kKeyCount; ++number) {
+      const auto answer = Answer(copy.tree->Get(NumberedKey(number), kNewest));
+      const auto found = model_.find(NumberedKey(number));
+      count += absl::IsDataLoss(answer.status()) ? 1 : 0;
+      EXPECT_TRUE(absl::IsDataLoss(answer.status()) ||
+                  *answer == (found == model_.end() ? std::nullopt : std::optional(found->second)));
+    }
+    return count;
+  }
+
+  std::mt19937_64 random_{GetParam()};
+  std::map<std::string, std::string> model_;
+  bool pinned_ = false;
+  Replica own_;
+  Replica peer_;
+};
+
+TEST_P(RebuildTest, AgreesWithAMapThoughWritesGoOn) {
+  Write(1500);
+  own_.Flush();
+  own_.Restart();
+  for (int round = 0; round < 3; ++round) {
+    const std::vector<FileRef> files = own_.files();
+    const FileRef& file = files[random_() % files.size()];
+    const std::string name = NameOf(kSortedPrefix, file.id);
+    const uint64_t size = own_.rig.disk->Open(name).value()->Size().value();
+    if (size == 0) continue;
+    const uint64_t byte = random_() % size;
+    random_() % 2 == 0 ? own_.rig.disk->FlipBit(name, 8 * byte)
+                       : own_.rig.disk->Truncate(name, byte);
+  }
+  if (GetParam() % 2 == 0) own_.Restart();
+  for (int step = 0; step < 100; ++step) own_.rig.shelf->ScrubNext(false);
+  ASSERT_TRUE(own_.tree->Stats().damaged);
+  Write(600);
+  CountUnreadable(own_);
+
+  const Position position = own_.flushed;
+  std::unique_ptr<Rebuild> rebuild = own_.tree->PlanRebuild(position);
+  pinned_ = true;
+  Write(1);
+  peer_.Flush();
+  while (rebuild->rest()) {
+    if (!rebuild->AddOwn().ok()) {
+      // A few keys at a time, so that the pages come from many positions.
+      Bounds part = *rebuild->rest();
+      part.end = NumberedKey(random_() % kKeyCount);
+      if (part.empty()) part.end = "";
+      Salvage salvage = ReadSalvage(*peer_.tree->Files(), part, position).value();
+      if (!salvage.next && !part.end.empty()) salvage.next = part.end;
+      ASSERT_TRUE(rebuild->Add(salvage, peer_.flushed).ok());
+    }
+    Write(100);
+  }
+  own_.Flush();
+  if (rebuild->position() > position) {
+    EXPECT_FALSE(own_.tree->Install(*rebuild)) << "older reads are still allowed";
+  }
+  own_.tree->Retain({own_.flushed});
+  ASSERT_TRUE(own_.tree->Install(*rebuild));
+  const Position floor = rebuild->position();
+  rebuild = nullptr;
+  own_.Restart();
+  EXPECT_FALSE(own_.tree->Stats().damaged);
+  EXPECT_FALSE(own_.tree->Readable(floor - 1));
+  EXPECT_EQ(CountUnreadable(own_), 0);
+  EXPECT_EQ(ScanAll(*own_.tree).value(), Rows(model_.begin(), model_.end()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RebuildTest, testing::Range<uint64_t>(0, 40));
+
+TEST(Rebuild, RefusesMalformedRowsAndGoesOn) {
+  Replica copy;
+  copy.rig.log.Write(*copy.tree, "a", "1");
+  copy.Flush();
+  const std::unique_ptr<Rebuild> rebuild = copy.tree->PlanRebuild(1);
+  const auto row = [](std::string_view key, Position version) {
+    return Encoded(key, std::string_view("x"), version);
+  };
+  for (const Salvage& salvage :
+       {Salvage{"\xff"}, Salvage{row("b", 1) + row("a", 1)}, Salvage{row("a", 2)},
+        Salvage{row("b", 1), "b"}, Salvage{"", ""}}) {
+    EXPECT_TRUE(absl::IsDataLoss(rebuild->Add(salvage, 5).status()));
+  }
+  ASSERT_TRUE(rebuild->AddOwn().ok());
+  copy.tree->Retain({1});
+  ASSERT_TRUE(copy.tree->Install(*rebuild));
+  EXPECT_EQ(ScanAll(*copy.tree).value(), (Rows{{"a", "1"}}));
+}
+
+}  // namespace
+}  // namespace weir::store

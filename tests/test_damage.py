@@ -1,0 +1,292 @@
+"""Damage to the files of real memory nodes, and its repair."""
+
+import os
+import random
+import shutil
+import signal
+import time
+from pathlib import Path
+
+import pytest
+import redis
+
+from cluster import wait_until
+from test_storage import churn, everything, pipelined
+
+NODES = ["memory-0", "memory-1", "memory-2"]
+REPAIRS = "weir_replica_repairs_total"
+DAMAGED = "weir_store_damaged_files_total"
+GAPS = "weir_replica_journal_gaps_total"
+
+
+def flip(path, share):
+    with open(path, "r+b") as file:
+        file.seek(int(path.stat().st_size * share))
+        byte = file.read(1)[0]
+        file.seek(-1, os.SEEK_CUR)
+        file.write(bytes([byte ^ 0x10]))
+
+
+def scribble(path, share):
+    with open(path, "r+b") as file:
+        file.seek(int(path.stat().st_size * share))
+        file.write(b"\xa5" * 8192)
+
+
+def cut(path, share):
+    os.truncate(path, int(path.stat().st_size * share))
+
+
+def remove(path, _share):
+    path.unlink()
+
+
+def files(cluster, name, pattern):
+    return sorted(Path(cluster.node(name)["data_dir"]).glob(pattern))
+
+
+def holding(cluster, name, text):
+    """The node's sorted files that hold the text, each with the share of it that comes before."""
+    contents = {path: path.read_bytes() for path in files(cluster, name, "files/sorted-*")}
+    return [(path, (data.index(text) + 0.5) / len(data))
+            for path, data in contents.items() if text in data]
+
+
+def value_of(number):
+    return b"<value %05d>" % number + bytes(1000)
+
+
+def damage(cluster, name, number, harm):
+    """Harms each of the node's sorted files at a value. Returns the places."""
+    assert (places := holding(cluster, name, value_of(number)))
+    for place in places:
+        harm(*place)
+    return places
+
+
+def settle(cluster):
+    """Waits until no node flushes or merges any more."""
+    def listing():
+        return [files(cluster, name, "files/sorted-*") for name in NODES]
+
+    def unchanged():
+        before = listing()
+        time.sleep(0.5)
+        return listing() == before and all(before)
+
+    wait_until(unchanged)
+
+
+def load(cluster, **flags):
+    """Starts a cluster, and writes ascending keys, of which the first 3000 are then in files."""
+    cluster.up(**flags)
+    model = {b"row/%05d" % number: value_of(number) for number in range(4000)}
+    rows = list(model.items())
+    for first in range(0, len(rows), 100):
+        pipelined(cluster.redis(), [("SET", *row) for row in rows[first:first + 100]])
+    wait_until(lambda: all(holding(cluster, name, value_of(3000)) for name in NODES))
+    settle(cluster)
+    return model
+
+
+def check_alone(cluster, model, names):
+    """Each of the nodes must hold all the data: the others' sorted files are taken away."""
+    cluster.wait_healthy()
+    settle(cluster)
+    cluster.down()
+    shutil.copytree(cluster.dir, backup := cluster.dir.with_name("backup"))
+    for name in names:
+        for other in set(NODES) - {name}:
+            for path in files(cluster, other, "files/sorted-*"):
+                path.unlink()
+        cluster.up()
+        assert everything(cluster.redis()) == model
+        assert cluster.metrics(name)[DAMAGED] == 0
+        cluster.down()
+        shutil.rmtree(cluster.dir)
+        shutil.copytree(backup, cluster.dir)
+    shutil.rmtree(backup)
+
+
+@pytest.mark.parametrize("harm", [flip, cut, remove])
+def test_the_scrub_alone_repairs_a_running_node(new_cluster, harm):
+    cluster = new_cluster
+    model = load(cluster, memory_args="--poison --scrub-period=1s")
+    places = damage(cluster, "memory-1", 1500, harm)
+    wait_until(lambda: cluster.metrics("memory-1")[REPAIRS] and not places[0][0].exists())
+    page = cluster.metrics("memory-1")
+    assert page[DAMAGED] == len(places) and page["weir_store_scrubbed_bytes_total"] > 0
+    assert page["weir_replica_lookups_total"] == 0
+    check_alone(cluster, model, ["memory-1"])
+
+
+@pytest.mark.parametrize("harm", [flip, cut, remove])
+def test_every_copy_is_repaired_if_they_are_damaged_in_different_places(new_cluster, harm):
+    cluster = new_cluster
+    model = load(cluster, memory_args="--poison --scrub-period=1s")
+    cluster.down()
+    for index, name in enumerate(NODES):
+        damage(cluster, name, 300 + 1200 * index, harm)
+    cluster.up()
+    churn(cluster.redis(), model, random.Random(1), rounds=5, value_size=500)
+    assert cluster.redis().mget(list(model)) == list(model.values())
+    wait_until(lambda: all(cluster.metrics(name)[REPAIRS] > 0 for name in NODES))
+    check_alone(cluster, model, NODES)
+
+
+def test_a_read_finds_damage_and_another_replica_answers(new_cluster):
+    cluster = new_cluster
+    model = load(cluster)
+    cluster.redis().get("row/01500")
+    reader = next(name for name in NODES if cluster.metrics(name)["weir_replica_lookups_total"])
+    cluster.down()
+    damage(cluster, reader, 1500, flip)
+    cluster.up()
+    cluster.wait_healthy()
+
+    def read_until_repaired():
+        assert cluster.redis().get("row/01500") == value_of(1500)
+        return cluster.metrics(reader)[REPAIRS]
+
+    wait_until(read_until_repaired)
+    assert cluster.metrics(reader)["weir_replica_repair_fetched_bytes_total"] > 0
+    check_alone(cluster, model, [reader])
+
+
+def test_with_every_copy_damaged_the_answer_is_an_error_and_the_rest_goes_on(new_cluster):
+    cluster = new_cluster
+    model = load(cluster, memory_args="--poison --scrub-period=1s")
+    cluster.down()
+    places = {name: damage(cluster, name, 1500, flip) for name in NODES}
+    cluster.up()
+    client = cluster.redis()
+    wait_until(lambda: all(cluster.metrics(name)[DAMAGED] for name in NODES))
+    # Far more flushes than a range may have runs.
+    churn(client, model, random.Random(2), rounds=150)
+    assert cluster.metrics("memory-0")["weir_store_merges_total"] > 0
+
+    for command in (["GET", "row/01500"], ["RANGE", "row/01400", "row/01600"]):
+        with pytest.raises(redis.ResponseError, match="damaged"):
+            client.execute_command(*command)
+    others = [key for key in model if not b"row/01490" < key < b"row/01510"]
+    assert client.mget(others) == [model[key] for key in others]
+    client.set("row/01500", "anew")
+    assert client.get("row/01500") == b"anew"
+
+    cluster.kill("memory-2", signal.SIGTERM)
+    for place in places["memory-2"]:
+        flip(*place)
+    cluster.start("memory-2")
+    wait_until(lambda: all(cluster.metrics(name)[REPAIRS] for name in NODES[:2]))
+    assert everything(client) == model | {b"row/01500": b"anew"}
+
+
+@pytest.mark.parametrize("harm", [flip, cut, remove])
+@pytest.mark.parametrize("pattern", ["files/range-?[!o]*", "journal/extent", "node-identity"])
+def test_small_files_may_be_damaged_on_every_node(cluster, pattern, harm):
+    model = {}
+    churn(cluster.redis(), model, random.Random(3), rounds=10)
+    cluster.down()
+    for name in NODES:
+        assert (paths := files(cluster, name, pattern))
+        for path in paths:
+            harm(path, 0.002)
+    cluster.up()
+    assert everything(cluster.redis()) == model
+
+
+def test_the_scrub_writes_a_lost_checkpoint_again(new_cluster):
+    load(new_cluster, memory_args="--poison --scrub-period=1s")
+    paths = files(new_cluster, "memory-0", "files/range-*")
+    for path in paths:
+        path.unlink()
+    wait_until(lambda: paths and all(path.exists() for path in paths))
+
+
+def test_a_node_that_lost_both_copies_of_a_checkpoint_is_filled_again(new_cluster):
+    model = load(new_cluster)
+    new_cluster.kill("memory-0")
+    old = files(new_cluster, "memory-0", "files/sorted-*")
+    for path in files(new_cluster, "memory-0", "files/range-*"):
+        flip(path, 0.01)
+    new_cluster.start("memory-0")
+    wait_until(lambda: not any(path.exists() for path in old))
+    check_alone(new_cluster, model, ["memory-0"])
+
+
+def crash_with_unflushed_writes(cluster):
+    """Returns the data, and for each node the place in its journal of a write that no file holds."""
+    cluster.up(memtable_size="8MiB")
+    model = {b"row/%05d" % number: value_of(number) for number in range(300)}
+    for row in model.items():
+        cluster.redis().set(*row)
+    places = {}
+
+    def journalled():
+        for name in NODES:
+            for path in files(cluster, name, "journal/journal-*"):
+                if value_of(150) in (data := path.read_bytes()):
+                    places[name] = path, (data.index(value_of(150)) + 0.5) / len(data)
+        return len(places) == len(NODES)
+
+    wait_until(journalled)
+    for node in cluster.nodes():
+        cluster.kill(node["name"])
+    return model, places
+
+
+def test_a_flipped_bit_in_every_journal_loses_nothing(new_cluster):
+    model, places = crash_with_unflushed_writes(new_cluster)
+    for path, share in places.values():
+        flip(path, share)
+    new_cluster.up()
+    assert everything(new_cluster.redis()) == model
+    assert all(new_cluster.metrics(name)["weir_journal_mended_frames_total"] for name in NODES)
+
+
+@pytest.mark.parametrize("harm", [scribble, cut, remove])
+def test_the_cluster_recovers_from_a_crash_that_damaged_one_journal(new_cluster, harm):
+    model, places = crash_with_unflushed_writes(new_cluster)
+    harm(*places["memory-0"])
+    new_cluster.up()
+    assert [new_cluster.metrics(name)[GAPS] for name in NODES] == [1, 0, 0]
+    new_cluster.wait_healthy()
+    for name in NODES[:2]:
+        new_cluster.kill(name)
+    new_cluster.up()
+    assert new_cluster.metrics("memory-0")[GAPS] == 0
+    assert everything(new_cluster.redis()) == model
+
+
+def expect_closed(cluster, names):
+    for node in cluster.nodes("etcd") + cluster.nodes("memory") + cluster.nodes("compute"):
+        if not cluster.running(node["name"]):
+            cluster.start(node["name"])
+    assert all(cluster.metrics(name)[GAPS] == 1 for name in names)
+    wait_until(lambda: "accept-loss" in cluster.run("status", check=False).stdout)
+    with pytest.raises(Exception, match="^BUSY"):
+        cluster.redis().get("row/00299")
+
+
+def test_two_damaged_journals_close_the_range(new_cluster):
+    _, places = crash_with_unflushed_writes(new_cluster)
+    scribble(*places["memory-0"])
+    cut(*places["memory-1"])
+    expect_closed(new_cluster, NODES[:2])
+
+
+def test_two_old_disks_close_the_range(cluster, tmp_path):
+    cluster.down()
+    for name in NODES[:2]:
+        shutil.copytree(cluster.node(name)["data_dir"], tmp_path / name)
+    cluster.up()
+    cluster.wait_healthy()
+    cluster.kill("memory-2")
+    pipelined(cluster.redis(), [("SET", "row/00299", "only on the two")])
+    for name in NODES[:2]:
+        cluster.kill(name, signal.SIGTERM)
+    cluster.down()
+    for name in NODES[:2]:
+        shutil.rmtree(cluster.node(name)["data_dir"])
+        shutil.move(tmp_path / name, cluster.node(name)["data_dir"])
+    expect_closed(cluster, NODES[:2])
