@@ -4,10 +4,13 @@
 
 namespace weir::log {
 
-void History::Begin(Term term, Position commit) {
-  constexpr size_t kTermCountWanted = 32;
-  terms.push_back(term);
-  while (terms.size() > kTermCountWanted && terms[1].start < commit) terms.erase(terms.begin());
+Rank History::RankAt(Position position) const {
+  const auto after = std::ranges::lower_bound(terms, position, {}, &Term::start);
+  return after == terms.begin() ? Rank{} : Rank{std::prev(after)->epoch, position};
+}
+
+void History::Trim(Position commit) {
+  while (terms.size() > kTermCountKept && terms[1].start < commit) terms.erase(terms.begin());
 }
 
 Position CommonPrefix(const History& a, const History& b) {

@@ -7,6 +7,9 @@
 
 namespace weir::log {
 
+// Orders the logs of one range: by the epoch of the last term, then by length.
+using Rank = std::pair<Epoch, Position>;
+
 // Which owner wrote which part of a log. An epoch has one writer, so two logs that share a term
 // are equal up to where the shorter one's term ends.
 struct History {
@@ -18,17 +21,23 @@ struct History {
     bool operator==(const Term&) const = default;
   };
 
+  static constexpr size_t kTermCountKept = 16;
+
   std::vector<Term> terms;  // Oldest first. Empty only for a replica that holds nothing.
   Point end;
   WEIR_FIELDS(terms, end)
 
   Epoch epoch() const { return terms.empty() ? 0 : terms.back().epoch; }
   // Of the logs of a fenced majority, the one of the highest rank holds every committed record.
-  std::pair<Epoch, Position> rank() const { return {epoch(), end.position}; }
+  Rank rank() const { return {epoch(), end.position}; }
+  // Of the log up to that position.
+  Rank RankAt(Position position) const;
 
-  // Old terms are dropped, but never the last one that is known to have committed. A replica that
-  // shares no term with this log therefore holds nothing that a majority does not.
-  void Begin(Term term, Position commit);
+  bool wants_trimming() const { return terms.size() > 2 * kTermCountKept; }
+  // Drops old terms, but never the last one that is known to have committed. Only once every
+  // replica has caught up: one that shares no term with the log cannot tell which of its records
+  // committed, and would skip a split among them.
+  void Trim(Position commit);
 };
 
 // How far the two logs are known to be equal; 0 if they share no term.

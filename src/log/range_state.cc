@@ -31,7 +31,7 @@ bool ApplySplit(RangeState& state, std::string_view body, RangeState::OnSplit on
   child.history.terms = {{state.history.epoch(), state.position()}};
   child.complete = false;
   bounds.end = split.key;
-  on_split(std::move(child));
+  if (split.child != 0) on_split(std::move(child));
   return true;
 }
 
@@ -53,6 +53,14 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
   return state;
 }
 
+std::optional<Descriptor> RangeState::ParseRange(std::string_view bytes) {
+  Reader reader(bytes);
+  uint8_t version = 0;
+  Descriptor range;
+  if (!reader(version) || version != kStateVersion || !reader(range)) return std::nullopt;
+  return range;
+}
+
 std::string RangeState::Serialize() const {
   return Encoded(kStateVersion, range, history, retries.ToImage(), complete);
 }
@@ -63,7 +71,7 @@ bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_
     case Kind::kStart: {
       Start start;
       if (!Decode(record.body(), start)) return false;
-      history.Begin({start.epoch, record.start()}, record.progress().commit);
+      history.terms.push_back({start.epoch, record.start()});
       return true;
     }
     case Kind::kWrites:
@@ -78,7 +86,14 @@ bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_
     }
     case Kind::kComplete:
       complete = true;
+      history.Trim(record.progress().commit);
       return record.body().empty();
+    case Kind::kReplicas: {
+      Replicas replicas;
+      if (!Decode(record.body(), replicas) || replicas.names.empty()) return false;
+      range.replicas = std::move(replicas.names);
+      return true;
+    }
   }
   return false;
 }

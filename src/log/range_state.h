@@ -24,6 +24,8 @@ struct RangeState {
   static RangeState Found(const Descriptor& range);
 
   static std::optional<RangeState> Parse(std::string_view bytes);
+  // Reads no further than the descriptor.
+  static std::optional<Descriptor> ParseRange(std::string_view bytes);
   std::string Serialize() const;
 
   using OnMutation = absl::FunctionRef<void(const Mutation&)>;

@@ -52,6 +52,7 @@ TEST_F(RangeStateTest, RefusesWhatItCannotUnderstand) {
   EXPECT_FALSE(Append(Kind::kSplit, Split{"b", 2}));
   EXPECT_FALSE(Append(Kind::kSplit, Split{"y", 2}));
   EXPECT_FALSE(Append(Kind::kWrites, Write{5, 100, 0, "", 1}));
+  EXPECT_FALSE(Append(Kind::kReplicas, Replicas{}));
   EXPECT_FALSE(Append(static_cast<Kind>(200), Start{1}));
   std::string stored = state_.Serialize();
   ++stored[0];
@@ -60,10 +61,36 @@ TEST_F(RangeStateTest, RefusesWhatItCannotUnderstand) {
 
 TEST_F(RangeStateTest, OnlyTermsBeforeACommittedOneAreDropped) {
   for (Epoch epoch = 1; epoch <= 100; ++epoch) ASSERT_TRUE(Append(Kind::kStart, Start{epoch}));
+  ASSERT_TRUE(Append(Kind::kComplete, Complete{}));
   EXPECT_EQ(state_.history.terms.size(), 101);
   commit_ = state_.position();
-  ASSERT_TRUE(Append(Kind::kStart, Start{101}));
-  EXPECT_EQ(state_.history.terms.size(), 32);
+  ASSERT_TRUE(Append(Kind::kComplete, Complete{}));
+  EXPECT_EQ(state_.history.terms.size(), History::kTermCountKept);
+}
+
+TEST_F(RangeStateTest, AReplicaThatMissesManyTakeOversStillKnowsThatItsSplitCommitted) {
+  ASSERT_TRUE(Append(Kind::kStart, Start{1}));
+  ASSERT_TRUE(Append(Kind::kSplit, Split{"m", 2}));
+  const History absent = state_.history;
+  for (Epoch epoch = 2; epoch <= 100; ++epoch) {
+    commit_ = state_.position();
+    ASSERT_TRUE(Append(Kind::kStart, Start{epoch}));
+  }
+  EXPECT_EQ(CommonPrefix(absent, state_.history), absent.end.position);
+}
+
+TEST_F(RangeStateTest, AChildInheritsTheNewestReplicaSet) {
+  const std::vector<std::string> four = {"m0", "m1", "m2", "m3"};
+  ASSERT_TRUE(Append(Kind::kReplicas, Replicas{four}));
+  ASSERT_TRUE(Append(Kind::kSplit, Split{"m", 2}));
+  EXPECT_EQ(RangeState::ParseRange(state_.Serialize())->replicas, four);
+  EXPECT_EQ(child_->range.replicas, four);
+}
+
+TEST_F(RangeStateTest, ASplitWithoutAChildOnlyGivesKeysUp) {
+  ASSERT_TRUE(Append(Kind::kSplit, Split{"m"}));
+  EXPECT_EQ(state_.range.bounds, (Bounds{"b", "m"}));
+  EXPECT_FALSE(child_);
 }
 
 TEST(History, LogsAgreeUpToTheShorterEndOfTheirLastSharedTerm) {
@@ -73,6 +100,8 @@ TEST(History, LogsAgreeUpToTheShorterEndOfTheirLastSharedTerm) {
   EXPECT_EQ(CommonPrefix(owner, {{{1, 0}, {3, 80}}, {900}}), 80);
   EXPECT_EQ(CommonPrefix(owner, owner), 400);
   EXPECT_EQ(CommonPrefix(owner, {}), 0);
+  EXPECT_EQ(owner.RankAt(300), Rank(2, 300));
+  EXPECT_EQ(owner.RankAt(0), Rank());
   EXPECT_GT(owner.rank(), (History{{{1, 0}, {3, 80}}, {900}}.rank()));
 }
 

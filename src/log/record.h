@@ -3,7 +3,9 @@
 // A range's log is a chain of records, laid out as in docs/formats/log.md.
 
 #include <optional>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/codec.h"
 #include "base/types.h"
@@ -12,7 +14,14 @@ namespace weir::log {
 
 inline constexpr uint8_t kRecordVersion = 1;
 
-enum class Kind : uint8_t { kStart = 1, kWrites = 2, kSplit = 3, kHorizon = 4, kComplete = 5 };
+enum class Kind : uint8_t {
+  kStart = 1,
+  kWrites = 2,
+  kSplit = 3,
+  kHorizon = 4,
+  kComplete = 5,
+  kReplicas = 6,
+};
 
 // The end of a log: all that is needed to check or make the next record.
 struct Point {
@@ -92,6 +101,7 @@ struct Mutation {
 };
 
 // Kind::kSplit: the keys from `key` on belong to a new range, whose log starts where this ends.
+// With child 0 they are just given up, because another range has them already.
 struct Split {
   std::string_view key;
   Fixed64 child;
@@ -104,9 +114,15 @@ struct Horizon {
   WEIR_FIELDS(number)
 };
 
-// Kind::kComplete: every replica has voted on this range.
+// Kind::kComplete: every replica has voted on this range, and holds the log up to this term.
 struct Complete {
   WEIR_FIELDS()
+};
+
+// Kind::kReplicas: the range's replica set. Quorums follow it at once, before it commits.
+struct Replicas {
+  std::vector<std::string> names;
+  WEIR_FIELDS(names)
 };
 
 }  // namespace weir::log

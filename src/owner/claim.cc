@@ -45,9 +45,9 @@ std::string Claim::Obstacle() const {
 
 void Claim::Take(rpc::ReplyTo to, const wire::Take& take) {
   takers_.Add(0, to);
-  const bool outdated =
-      tenure_ ? take.epoch > tenure_->log().epoch()
-              : !takeover_ || take.accept_loss > take_.accept_loss || take.found > take_.found;
+  const bool new_decree = take.accept_loss && (!take_.accept_loss || take.epoch > take_.epoch);
+  const bool outdated = tenure_ ? take.epoch > tenure_->log().epoch()
+                                : !takeover_ || new_decree || take.found > take_.found;
   if (outdated) {
     DropTenure();
     take_ = take;
@@ -97,7 +97,7 @@ void Claim::Proceed(bool split_committed) {
 void Claim::TakeOver() {
   Register(take_.epoch + 1);
   give_up_.After(kTakeoverPatience);
-  takeover_.emplace(lane_, take_, [this](std::optional<Adoption> adoption) {
+  takeover_.emplace(lane_, take_, commit_, [this](std::optional<Adoption> adoption) {
     if (!adoption) return End();
     give_up_.Cancel();
     takeover_.reset();
@@ -151,7 +151,10 @@ void Claim::OnStuck(Epoch epoch) {
 
 void Claim::DropTenure() {
   if (!tenure_) return;
-  if (std::exchange(serving_, false)) host_.OnStoppedServing(*this);
+  if (std::exchange(serving_, false)) {
+    commit_ = {tenure_->log().epoch(), tenure_->log().commit()};
+    host_.OnStoppedServing(*this);
+  }
   take_.range = tenure_->log().range();
   tenure_->Abort();
   tenure_.reset();
@@ -168,7 +171,11 @@ void Claim::End() {
 }
 
 wire::OwnedRange Claim::Report() {
-  if (!tenure_) return {.route = {take_.range, take_.epoch, lane_.options.seat}};
+  if (!tenure_) {
+    Descriptor range{id(), bounds()};
+    if (takeover_) range.replicas = takeover_->replicas();
+    return {.route = {std::move(range), take_.epoch, lane_.options.seat}};
+  }
   if (const std::optional<Route> heard = lane_.directory.Find(bounds().start)) {
     HearOfEpoch(heard->epoch);
   }

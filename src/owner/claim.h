@@ -71,6 +71,7 @@ class Claim final : Replicator::Listener {
   LaneReads& reads_;
   Host& host_;
   wire::Take take_;
+  log::Rank commit_;  // The furthest that a tenure of this claim has committed.
   std::optional<Takeover> takeover_;
   std::optional<Tenure> tenure_;
   bool serving_ = false;

@@ -19,14 +19,17 @@ constexpr size_t kVerbsPendingMax = 4096;
 constexpr size_t kPeerUnsentMax = 16 * kMiB;
 
 Counter detaches("weir_owner_replica_detaches_total", "Times that a replica stopped following");
+Counter old_disks("weir_owner_old_replicas_total",
+                  "Replicas that came back with less than they held");
 Counter rejoins("weir_owner_replica_rejoins_total", "Replicas taken out of quarantine");
 
 }  // namespace
 
-Follower::Follower(Lane& lane, Replicator& log, const std::string& name)
+Follower::Follower(Lane& lane, Replicator& log, const std::string& name, Role role)
     : lane_(lane),
       log_(log),
       peer_(lane.PeerNamed(name)),
+      role_(role),
       backoff_(kBackoffMin),
       attach_timer_(lane.loop, [this] { Attach(); }),
       pump_timer_(lane.loop, [this] { Pump(); }) {}
@@ -35,11 +38,12 @@ Follower::~Follower() {
   if (attached()) peer_.Unsubscribe(link_.subscription);
 }
 
-void Follower::Attach() {
+void Follower::Attach(bool lost_writes) {
+  wire::Fence fence{log_.range().id, log_.epoch(), lane_.options.seat};
+  fence.lost_writes = lost_writes;
   lane_.PeerNamed(peer_.name())
       .calls()
-      .Call(wire::Fence{log_.range().id, log_.epoch(), lane_.options.seat},
-            link_lifetime_.Guard([this](const auto& result) { OnFenced(result); }));
+      .Call(fence, link_lifetime_.Guard([this](const auto& result) { OnFenced(result); }));
 }
 
 void Follower::AttachLater() {
@@ -52,7 +56,16 @@ void Follower::OnFenced(const rpc::Result<wire::Fence::Reply>& result) {
   const wire::Fence::Reply& fenced = result.reply;
   outranked_ = !fenced.granted;
   if (outranked_) return log_.OnOutranked(fenced.promised, fenced.holder);
-  if (fenced.standing == wire::Standing::kEmpty && log_.age() < kSplitGrace) return AttachLater();
+  if (member() && fenced.standing == wire::Standing::kEmpty && log_.age() < kSplitGrace) {
+    return AttachLater();
+  }
+  // It is back on an old disk, which it cannot know by itself.
+  if (fenced.standing == wire::Standing::kRestarted &&
+      log::CommonPrefix(fenced.history, log_.history()) < once_held_) {
+    old_disks.Add();
+    return Attach(/*lost_writes=*/true);
+  }
+  if (fenced.standing > wire::Standing::kRestarted) once_held_ = 0;
   Begin(fenced, /*counts=*/fenced.standing == wire::Standing::kVoter);
   log_.OnFollowerChanged();
 }
@@ -77,10 +90,22 @@ void Follower::Detach(std::string_view why) {
   spdlog::debug("range {:016x}: {} stops following: {}", log_.range().id, peer_.name(), why);
   detaches.Add();
   peer_.Unsubscribe(link_.subscription);
+  once_held_ = std::max(once_held_, held());
   link_ = {};
   link_lifetime_.Renew();
   AttachLater();
   log_.OnFollowerChanged();
+}
+
+void Follower::Become(Role role) {
+  const Role before = std::exchange(role_, role);
+  if (role == before) return;
+  if (before == Role::kRetired) return Attach();
+  if (role != Role::kRetired) return;
+  Detach("it was retired");
+  link_lifetime_.Renew();
+  attach_timer_.Cancel();
+  outranked_ = false;
 }
 
 std::optional<Position> Follower::needs_from() const {
@@ -90,6 +115,9 @@ std::optional<Position> Follower::needs_from() const {
 
 void Follower::Pump() {
   if (!attached()) return;
+  if (link_.phase == Phase::kSyncing && link_.paced && counts() && !log_.CanSpare(*this)) {
+    return Detach("the quorum now waits for its paced copy");
+  }
   if (link_.phase == Phase::kFenced) Sync();
   if (streaming() && link_.sent < log_.window().start()) return Detach("it fell too far behind");
   PostVerbs();
@@ -108,6 +136,7 @@ void Follower::Sync() {
     sync.source = {source->peer().address(), source->ticket()};
   }
   link_.phase = Phase::kSyncing;
+  link_.paced = sync.paced = log_.CanSpare(*this);
   link_.sent = sync.target;
   peer_.calls().Call(sync, link_lifetime_.Guard([this](const auto& result) { OnSynced(result); }));
 }
@@ -203,7 +232,7 @@ void Follower::RequestSegments() {
 
 void Follower::EndQuarantineIfDue() {
   if (link_.rejoining || !log_.serving() || held() < link_.rejoin_target) return;
-  if (!link_.counts && !log_.OthersConfirmed(*this, link_.rejoin_round)) return;
+  if (!link_.counts && !log_.confirmed(link_.rejoin_round)) return;
   link_.rejoining = true;
   wire::Advance advance = NextAdvance();
   advance.end_quarantine = true;

@@ -17,13 +17,16 @@ class Replicator;
 // Any failure leads back to detached, and forgets all that the replica had completed.
 class Follower final : Peer::Subscriber {
  public:
-  Follower(Lane& lane, Replicator& log, const std::string& name);
+  // A learner is treated like a member, but is part of no quorum. A retired one stays detached.
+  enum class Role : uint8_t { kMember, kLearner, kRetired };
+
+  Follower(Lane& lane, Replicator& log, const std::string& name, Role role);
   Follower(const Follower&) = delete;
   Follower& operator=(const Follower&) = delete;
   ~Follower();
 
   // Starts with a fence of its own.
-  void Attach();
+  void Attach(bool lost_writes = false);
   // Starts from the take-over's fence. It then counts even while it is in quarantine.
   void Inherit(const wire::Fence::Reply& fenced);
 
@@ -34,13 +37,16 @@ class Follower final : Peer::Subscriber {
   // Swaps large segments for a small one. False if it must be tried again later.
   bool Shrink();
   void Detach(std::string_view why);
+  void Become(Role role);
 
+  Role role() const { return role_; }
+  bool member() const { return role_ == Role::kMember; }
   Peer& peer() const { return peer_; }
   const wire::Ticket& ticket() const { return link_.ticket; }
   bool attached() const { return link_.subscription != 0; }
   bool streaming() const { return link_.phase == Phase::kStreaming; }
   // Whether its completions count towards a quorum.
-  bool counts() const { return link_.counts; }
+  bool counts() const { return member() && link_.counts; }
   // Whether it is out of quarantine.
   bool votes() const { return link_.votes; }
   // Whether it takes records now.
@@ -67,6 +73,7 @@ class Follower final : Peer::Subscriber {
     bool counts = false;
     bool votes = false;
     bool needs_checkpoint = false;
+    bool paced = false;
     Position keep = 0;
 
     Position sent = 0;
@@ -83,8 +90,8 @@ class Follower final : Peer::Subscriber {
     bool starved = false;
     Instant next_grant;
 
-    // To leave quarantine it must hold this much, and unless it was part of the take-over, all
-    // other replicas must be confirmed in this round or a later one.
+    // To leave quarantine it must hold this much, and unless it was part of the take-over, this
+    // round must be confirmed, which takes a majority without it.
     Position rejoin_target = 0;
     uint64_t rejoin_round = 0;
     bool rejoining = false;
@@ -107,8 +114,10 @@ class Follower final : Peer::Subscriber {
   Lane& lane_;
   Replicator& log_;
   Peer& peer_;
+  Role role_;
   Link link_;
   Lifetime link_lifetime_;
+  Position once_held_ = 0;  // Under any ticket.
   bool outranked_ = false;
   Duration backoff_;
   io::Timer attach_timer_;

@@ -7,6 +7,8 @@
 namespace weir::owner {
 namespace {
 
+using Role = Follower::Role;
+
 constexpr size_t kRecordSizeWanted = 32 * kKiB;
 constexpr size_t kLaneWindowBytesMax = 128 * kMiB;
 // A quorum that has committed nothing for this long gets no new writes.
@@ -39,12 +41,20 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
       rival_timer_(lane.loop, [this] { OnRivalTimeout(); }),
       lost_log_timer_(lane.loop, [this] { listener_.OnStuck(epoch()); }) {
   Append(log::Kind::kStart, log::Start{adoption.epoch});
+  if (const std::optional<Descriptor>& decree = adoption.decree) {
+    Append(log::Kind::kReplicas, log::Replicas{decree->replicas});
+    const std::string& end = decree->bounds.end;
+    if (end > range().bounds.start && range().bounds.Contains(end)) {
+      Append(log::Kind::kSplit, log::Split{end});
+    }
+  }
   first_commit_ = window_.end();
   // The adopted log may hold a split that the replicas have not applied.
   MarkUrgent();
-  for (size_t i = 0; i < adoption.fenced.size(); ++i) {
-    Follower& follower = followers_.emplace_back(lane, *this, range().replicas[i]);
-    adoption.fenced[i] ? follower.Inherit(*adoption.fenced[i]) : follower.Attach();
+  for (const std::string& name : range().replicas) {
+    Follower& follower = followers_.emplace_back(lane, *this, name, Role::kMember);
+    const auto fenced = adoption.fenced.find(name);
+    fenced != adoption.fenced.end() ? follower.Inherit(fenced->second) : follower.Attach();
   }
 }
 
@@ -76,6 +86,31 @@ log::Record Replicator::Seal(Buffer& record, log::Kind kind) {
 void Replicator::AfterCommit(Waiter waiter) {
   if (commit_ >= appended()) return waiter(true);
   commit_waiters_.Add(appended(), std::move(waiter));
+}
+
+void Replicator::SetLearner(const std::string& name) {
+  bool known = name.empty();
+  for (Follower& follower : followers_) {
+    if (follower.member()) continue;
+    known = known || follower.peer().name() == name;
+    follower.Become(follower.peer().name() == name ? Role::kLearner : Role::kRetired);
+  }
+  if (!known) followers_.emplace_back(lane_, *this, name, Role::kLearner).Attach();
+}
+
+const Follower* Replicator::learner() const {
+  const auto found = std::ranges::find(followers_, Role::kLearner, &Follower::role);
+  return found == followers_.end() ? nullptr : &*found;
+}
+
+void Replicator::ChangeReplicas(std::vector<std::string> names) {
+  WEIR_CHECK(settled());
+  Append(log::Kind::kReplicas, log::Replicas{std::move(names)});
+  MarkUrgent();
+  for (Follower& follower : followers_) {
+    const bool stays = std::ranges::count(range().replicas, follower.peer().name()) > 0;
+    follower.Become(stays ? Role::kMember : Role::kRetired);
+  }
 }
 
 uint64_t Replicator::NextRound() {
@@ -143,7 +178,9 @@ bool Replicator::quorum_keeps_up() const {
 
 Position Replicator::held_by_all() const {
   Position lowest = commit_;
-  for (const Follower& follower : followers_) lowest = std::min(lowest, follower.held());
+  for (const Follower& follower : followers_) {
+    if (follower.role() != Role::kRetired) lowest = std::min(lowest, follower.held());
+  }
   return lowest;
 }
 
@@ -158,10 +195,11 @@ const Follower* Replicator::SourceFor(const Follower& follower, Position target)
   return sources.empty() ? nullptr : sources[lane_.loop.Random() % sources.size()];
 }
 
-bool Replicator::OthersConfirmed(const Follower& follower, uint64_t round) const {
-  return std::ranges::all_of(followers_, [&](const Follower& other) {
-    return &other == &follower || (other.counts() && other.confirmed_round() >= round);
+bool Replicator::CanSpare(const Follower& follower) const {
+  const size_t others = std::ranges::count_if(followers_, [&](const Follower& other) {
+    return &other != &follower && other.counts() && other.streaming();
   });
+  return others >= majority();
 }
 
 void Replicator::ScheduleTurnEnd() {
@@ -172,15 +210,20 @@ void Replicator::ScheduleTurnEnd() {
 void Replicator::EndTurn() {
   // This may admit waiting writes and start reads, which then leave with the rest.
   AdvanceQuorum();
-  if (!state_.complete && std::ranges::all_of(followers_, &Follower::votes)) {
-    Append(log::Kind::kComplete, log::Complete{});
-  }
+  if (CompleteIsDue()) Append(log::Kind::kComplete, log::Complete{});
   SealWrites();
   turn_end_scheduled_ = false;
   round_posted_ = true;
   for (Follower& follower : followers_) follower.Pump();
   TrimWindow();
   if (!idle_timer_.armed()) idle_timer_.After(kIdleAfter);
+}
+
+bool Replicator::CompleteIsDue() const {
+  if (state_.complete && !(state_.history.wants_trimming() && serving())) return false;
+  return std::ranges::all_of(followers_, [](const Follower& follower) {
+    return !follower.member() || (follower.votes() && follower.streaming());
+  });
 }
 
 void Replicator::AdvanceQuorum() {
@@ -228,7 +271,7 @@ void Replicator::OnIdle() {
 
 void Replicator::OnFollowerChanged() {
   const size_t in_quarantine = std::ranges::count_if(followers_, [](const Follower& follower) {
-    return follower.attached() && !follower.counts();
+    return follower.member() && follower.attached() && !follower.counts();
   });
   // One replica can rejoin on the word of all the others; two cannot.
   if (in_quarantine > 1) return listener_.OnStuck(epoch());
@@ -244,8 +287,10 @@ void Replicator::OnFollowerChanged() {
 void Replicator::OnOutranked(Epoch epoch, const Seat& rival) {
   if (epoch >= rival_epoch_ && !rival.node.empty()) rival_ = rival;
   rival_epoch_ = std::max(rival_epoch_, epoch);
-  const size_t lost = std::ranges::count_if(followers_, &Follower::outranked);
-  if (followers_.size() - lost < majority()) return listener_.OnDeposed(rival_);
+  const size_t left = std::ranges::count_if(followers_, [](const Follower& follower) {
+    return follower.member() && !follower.outranked();
+  });
+  if (left < majority()) return listener_.OnDeposed(rival_);
   rival_timer_.Within(kRivalGrace);
   // An idle range would not otherwise notice that the other replicas were fenced too.
   NextRound();

@@ -16,7 +16,8 @@ namespace weir::owner {
 // has committed and whether this lane is still the owner.
 //
 // Ownership is confirmed in numbered rounds. Round n is confirmed once a majority has completed a
-// verb that was posted after NextRound() returned n.
+// verb that was posted after NextRound() returned n. Every majority is one of the newest replica
+// set in the log, committed or not.
 class Replicator {
  public:
   // Called from inside the replicator, so none may destroy it.
@@ -58,6 +59,15 @@ class Replicator {
   // Has the replicas apply all that was appended so far as soon as it commits.
   void MarkUrgent() { urgent_ = appended(); }
 
+  // The start record, and every split and change of the replica set so far, has committed.
+  bool settled() const { return commit_ >= urgent_; }
+  // Retires any other learner. The name is not a member's; if it is empty, there is no learner.
+  void SetLearner(const std::string& name);
+  // Null if there is none.
+  const Follower* learner() const;
+  // Requires settled(). The set must differ from the last by one member, or by the learner.
+  void ChangeReplicas(std::vector<std::string> names);
+
   uint64_t NextRound();
   bool confirmed(uint64_t round) const { return round <= confirmed_round_; }
   // May run the waiter at once.
@@ -79,6 +89,7 @@ class Replicator {
   Position commit() const { return commit_; }
   const Descriptor& range() const { return state_.range; }
   const log::RetryTable& retries() const { return state_.retries; }
+  // In any role. None is ever removed.
   const std::deque<Follower>& followers() const { return followers_; }
 
   // For followers.
@@ -91,7 +102,8 @@ class Replicator {
   log::Progress progress();
   Position held_by_all() const;
   const Follower* SourceFor(const Follower& follower, Position target) const;
-  bool OthersConfirmed(const Follower& follower, uint64_t round) const;
+  // Whether writes commit without it.
+  bool CanSpare(const Follower& follower) const;
   void OnFollowerProgress() { ScheduleTurnEnd(); }
   void OnFollowerChanged();
   void OnOutranked(Epoch epoch, const Seat& rival);
@@ -99,6 +111,7 @@ class Replicator {
  private:
   log::Record Seal(Buffer& record, log::Kind kind);
   void SealWrites();
+  bool CompleteIsDue() const;
   void ScheduleTurnEnd();
   void EndTurn();
   void AdvanceQuorum();
@@ -106,7 +119,7 @@ class Replicator {
   void RotateReadable();
   void OnIdle();
   void OnRivalTimeout();
-  size_t majority() const { return followers_.size() / 2 + 1; }
+  size_t majority() const { return range().replicas.size() / 2 + 1; }
   template <class Measure>
   uint64_t OnMajority(Measure measure) const;
 

@@ -33,7 +33,8 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
       : lane_{loop, directory, tenant, std::move(options)}, reads_(loop) {
     tenant.AddLane(loop, *this);
     Offer<wire::Write, wire::Get, wire::Scan, wire::Hold, wire::Release>(rpc::Audience::kAll);
-    Offer<wire::Take, wire::Split, wire::Report>(rpc::Audience::kTrusted);
+    Offer<wire::Take, wire::Split, wire::Report, wire::Regroup, wire::Evict>(
+        rpc::Audience::kTrusted);
   }
 
   void Accept(std::unique_ptr<io::Stream> stream, bool trusted) override {
@@ -124,7 +125,9 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
     if (Tenure* tenure = Locate(to, request, target)) tenure->Serve(to, request);
   }
 
-  void Handle(ReplyTo to, const wire::Release& request) {
+  template <class Request>
+    requires std::same_as<decltype(Request::range), RangeId>
+  void Handle(ReplyTo to, const Request& request) {
     const auto claim = claims_.find(request.range);
     if (claim == claims_.end() || claim->second.serving() == nullptr) {
       return lane_.server.Fail(to, Code::kRetry, "the range has moved");
@@ -137,6 +140,9 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
     if (request.range.id == 0 || replicas.empty() ||
         std::set(replicas.begin(), replicas.end()).size() != replicas.size()) {
       return lane_.server.Fail(to, Code::kInvalid, "a range needs an id and distinct replicas");
+    }
+    if (request.absent.size() > (request.accept_loss ? (replicas.size() - 1) / 2 : 0)) {
+      return lane_.server.Fail(to, Code::kInvalid, "too many replicas are absent");
     }
     ClaimFor(request).Take(to, request);
   }

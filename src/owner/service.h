@@ -28,7 +28,7 @@ class Service {
                                          lease::Tenant& tenant, Options options);
   virtual ~Service() = default;
 
-  // Only a trusted peer, one that proved the cluster secret, may take, split and ask for reports.
+  // Only a trusted peer, one that proved the cluster secret, may make the planner's calls.
   virtual void Accept(std::unique_ptr<io::Stream> stream, bool trusted) = 0;
 };
 

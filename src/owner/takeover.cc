@@ -1,10 +1,10 @@
 #include "owner/takeover.h"
 
-#include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
-#include "base/check.h"
+#include "owner/tombstone.h"
 
 namespace weir::owner {
 namespace {
@@ -17,118 +17,177 @@ constexpr int kStragglerPatience = 10;
 
 }  // namespace
 
-Takeover::Takeover(Lane& lane, wire::Take take, Done done)
-    : lane_(lane), take_(std::move(take)), done_(std::move(done)), retry_(lane.loop, [this] {
+Takeover::Takeover(Lane& lane, wire::Take take, log::Rank own_commit, Done done)
+    : lane_(lane),
+      take_(std::move(take)),
+      own_commit_(own_commit),
+      done_(std::move(done)),
+      nodes_(take_.range.replicas),
+      committed_(own_commit),
+      retry_(lane.loop, [this] {
         if (take_.yields && met_rival_) return std::exchange(done_, nullptr)(std::nullopt);
         backoff_ = std::min(2 * backoff_, kBackoffMax);
         Attempt();
       }) {
+  std::erase_if(nodes_, [&](const auto& node) { return std::ranges::count(take_.absent, node); });
   Attempt();
 }
 
 void Takeover::Attempt() {
   phase_.Renew();
   retry_.Cancel();
+  if (const Fenced* best = BestOf(nodes_)) replicas_ = best->set;
   epoch_ = ++take_.epoch;
-  const std::vector<std::string>& replicas = take_.range.replicas;
-  fenced_.assign(replicas.size(), std::nullopt);
-  unanswered_ = replicas.size();
-  wire::Fence fence{take_.range.id, epoch_, lane_.options.seat, /*take_over=*/true};
-  if (take_.found) fence.found = take_.range;
-  for (size_t i = 0; i < replicas.size(); ++i) {
-    lane_.PeerNamed(replicas[i]).calls().Call(fence, phase_.Guard([this, i](const auto& result) {
-      OnFenced(i, result);
-    }));
+  fenced_.clear();
+  unanswered_ = 0;
+  Ask(std::exchange(nodes_, {}));
+  lost_writes_ = false;
+}
+
+void Takeover::Ask(const Names& nodes) {
+  for (const std::string& node : nodes) {
+    if (std::ranges::count(nodes_, node) > 0) continue;
+    nodes_.push_back(node);
+    ++unanswered_;
+    wire::Fence fence{take_.range.id, epoch_, lane_.options.seat, /*take_over=*/true};
+    if (take_.found && std::ranges::count(take_.range.replicas, node) > 0)
+      fence.found = take_.range;
+    fence.lost_writes = lost_writes_;
+    lane_.PeerNamed(node).calls().Call(
+        fence, phase_.Guard([this, node](const auto& result) { OnFenced(node, result); }));
   }
 }
 
-void Takeover::OnFenced(size_t index, const rpc::Result<wire::Fence::Reply>& result) {
+void Takeover::OnFenced(const std::string& node, const rpc::Result<wire::Fence::Reply>& result) {
   --unanswered_;
-  const std::string& name = take_.range.replicas[index];
   if (!result.ok()) {
-    obstacle_ = fmt::format("{} cannot be fenced: {}", name, result.detail);
+    obstacle_ = fmt::format("{} cannot be fenced: {}", node, result.detail);
   } else if (!result.reply.granted) {
-    obstacle_ = fmt::format("{} has promised a later epoch", name);
+    obstacle_ = fmt::format("{} has promised a later epoch", node);
     take_.epoch = std::max(take_.epoch, result.reply.promised);
     const Seat& holder = result.reply.holder;
     met_rival_ = met_rival_ || (!holder.node.empty() && holder != lane_.options.seat);
   } else {
-    fenced_[index] = result.reply;
+    Hear(node, result.reply);
   }
   // A new attempt may do better: an empty replica, say, may just not have applied a split yet.
-  if (!fenced_[index] || fenced_[index]->standing == Standing::kEmpty) {
-    retry_.Within(kStragglerPatience * backoff_);
-  }
+  if (BestOf({node}) == nullptr) retry_.Within(kStragglerPatience * backoff_);
   Decide();
 }
 
-void Takeover::Decide() {
-  const auto count = [&](Standing standing) -> size_t {
-    return std::ranges::count_if(
-        fenced_, [&](const auto& reply) { return reply && reply->standing == standing; });
-  };
-  if (count(Standing::kVoter) > fenced_.size() / 2) {
-    for (auto& reply : fenced_) {
-      if (reply && reply->standing != Standing::kVoter) reply.reset();
-    }
-    return Recheck();
+void Takeover::Hear(const std::string& node, const wire::Fence::Reply& reply) {
+  std::optional<Descriptor> range = Descriptor{};
+  if (reply.standing != Standing::kEmpty) range = log::RangeState::ParseRange(reply.state);
+  const std::optional<Tombstone> tombstone =
+      reply.tombstone.empty() ? Tombstone{} : Tombstone::Parse(reply.tombstone);
+  if (!range || !tombstone) {
+    obstacle_ = fmt::format("{} holds it in an unknown format", node);
+    return;
   }
-  if (unanswered_ > 0) return;
-  if (!std::ranges::all_of(fenced_, [](const auto& reply) { return reply.has_value(); })) {
+  fenced_[node] = {reply, range->replicas};
+  if (take_.accept_loss) return;
+  committed_ = std::max({committed_, tombstone->rank(), reply.history.RankAt(reply.applied)});
+  Ask(range->replicas);
+  Ask(tombstone->replicas);
+}
+
+void Takeover::Decide() {
+  if (take_.accept_loss) {
+    if (AllFenced(nodes_) && BestOf(nodes_) != nullptr) return Recheck(nodes_);
+  } else {
+    for (const auto& [node, fenced] : fenced_) {
+      const Names basis = BasisOf(fenced.set);
+      const Fenced* best = BestOf(basis);
+      if (best != nullptr && best->set == fenced.set && best->reply.history.rank() >= committed_) {
+        return Recheck(basis);
+      }
+    }
+  }
+  if (unanswered_ == 0) GiveUpAttempt();
+}
+
+// Empty if the replies so far give none.
+Takeover::Names Takeover::BasisOf(const Names& set) const {
+  Names voters = set;
+  std::erase_if(voters, [&](const std::string& node) {
+    return !fenced_.contains(node) || fenced_.at(node).reply.standing != Standing::kVoter;
+  });
+  if (voters.size() > set.size() / 2) return voters;
+  return AllFenced(set) && !TooManySuspects(set) ? set : Names{};
+}
+
+bool Takeover::AllFenced(const Names& nodes) const {
+  return std::ranges::all_of(nodes, [&](const auto& node) { return fenced_.contains(node); });
+}
+
+// One may have lost writes, also of four: the next set, of three, may have committed on two. Of a
+// new range, all but one may never have had any.
+bool Takeover::TooManySuspects(const Names& set) const {
+  size_t suspect_count = 0;
+  bool complete = false;
+  for (const std::string& node : set) {
+    const wire::Fence::Reply& reply = fenced_.at(node).reply;
+    suspect_count += reply.standing == Standing::kEmpty || reply.standing == Standing::kForgetful;
+    complete = complete || reply.complete;
+  }
+  return suspect_count > 1 && (complete || suspect_count == set.size());
+}
+
+const Takeover::Fenced* Takeover::BestOf(const Names& nodes) const {
+  const Fenced* best = nullptr;
+  for (const std::string& node : nodes) {
+    const auto it = fenced_.find(node);
+    if (it == fenced_.end() || it->second.set.empty()) continue;
+    if (best == nullptr || it->second.reply.history.rank() > best->reply.history.rank()) {
+      best = &it->second;
+    }
+  }
+  return best;
+}
+
+void Takeover::GiveUpAttempt() {
+  const Fenced* best = BestOf(nodes_);
+  if (!AllFenced(best == nullptr || take_.accept_loss ? nodes_ : best->set)) {
     return RetrySoon(obstacle_);
   }
-  const size_t empty = count(Standing::kEmpty);
-  // A minority may have lost writes. Of a new range, the rest but one may never have had any.
-  const bool complete =
-      std::ranges::any_of(fenced_, [](const auto& reply) { return reply->complete; });
-  const size_t suspects_max = complete ? fenced_.size() / 2 : fenced_.size() - 1;
-  if (empty + count(Standing::kForgetful) > suspects_max && !take_.accept_loss) {
-    return RetrySoon(
-        "most of its replicas may have lost writes; `weir recover --accept-loss` reopens it");
-  }
-  if (empty == fenced_.size()) {
+  if (take_.accept_loss) {
     take_.found = true;
     return RetrySoon("no replica holds it");
   }
-  Recheck();
+  // The replicas must remember this, or the next lane to try would serve what is left.
+  lost_writes_ = best != nullptr && best->reply.history.rank() < own_commit_ &&
+                 committed_ == own_commit_ && AllFenced(take_.range.replicas);
+  RetrySoon("most of its replicas may have lost writes; `weir recover --accept-loss` reopens it");
 }
 
-void Takeover::Recheck() {
+void Takeover::Recheck(const Names& basis) {
   phase_.Renew();
   retry_.Cancel();
-  unanswered_ = 0;
-  for (size_t i = 0; i < fenced_.size(); ++i) {
-    if (!fenced_[i]) continue;
-    ++unanswered_;
-    lane_.PeerNamed(take_.range.replicas[i])
-        .calls()
-        .Call(wire::Advance{fenced_[i]->ticket}, phase_.Guard([this](const auto& result) {
-          met_rival_ = met_rival_ || result.code == rpc::Code::kRevoked;
-          if (!result.ok()) return RetrySoon("a replica was fenced again or restarted");
-          if (--unanswered_ == 0) Adopt();
-        }));
+  unanswered_ = basis.size();
+  for (const std::string& node : basis) {
+    const auto on_checked = [this, basis](const auto& result) {
+      met_rival_ = met_rival_ || result.code == rpc::Code::kRevoked;
+      if (!result.ok()) return RetrySoon("a replica was fenced again or restarted");
+      if (--unanswered_ == 0) Adopt(basis);
+    };
+    lane_.PeerNamed(node).calls().Call(wire::Advance{fenced_.at(node).reply.ticket},
+                                       phase_.Guard(on_checked));
   }
 }
 
-void Takeover::Adopt() {
-  const wire::Fence::Reply* best = nullptr;
-  for (const auto& reply : fenced_) {
-    if (!reply || reply->standing == Standing::kEmpty) continue;
-    if (best == nullptr || reply->history.rank() > best->history.rank()) best = &*reply;
-  }
-  WEIR_CHECK(best != nullptr);
-  std::optional<log::RangeState> state = log::RangeState::Parse(best->state);
+void Takeover::Adopt(const Names& basis) {
+  const wire::Fence::Reply& best = BestOf(basis)->reply;
+  std::optional<log::RangeState> state = log::RangeState::Parse(best.state);
   if (!state) return RetrySoon("a replica's state has an unknown format");
-  if (state->range.replicas != take_.range.replicas) {
-    take_.range = state->range;
-    return Attempt();
-  }
-  Adoption adoption{epoch_, std::move(*state), best->applied, std::move(fenced_)};
+  Adoption adoption{epoch_, std::move(*state), best.applied};
+  for (const std::string& node : basis) adoption.fenced[node] = std::move(fenced_.at(node).reply);
+  if (take_.accept_loss) adoption.decree = take_.range;
   std::exchange(done_, nullptr)(std::move(adoption));
 }
 
 void Takeover::RetrySoon(std::string obstacle) {
   obstacle_ = std::move(obstacle);
+  spdlog::debug("range {:016x}: epoch {} is not won: {}", take_.range.id, epoch_, obstacle_);
   phase_.Renew();
   // At random, so that two contenders do not keep fencing each other.
   retry_.After(Duration(lane_.loop.Random() % backoff_.count()));

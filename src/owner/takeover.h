@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -15,42 +16,69 @@ struct Adoption {
   Epoch epoch = 0;
   log::RangeState state;
   Position commit = 0;  // Known to be committed.
-  // For each replica in the descriptor, its reply to the fence if the take-over rests on it.
-  std::vector<std::optional<wire::Fence::Reply>> fenced;
+  // The replies to the fence on which the take-over rests, by node.
+  std::map<std::string, wire::Fence::Reply> fenced;
+  // An operator's word on the range's replicas and its last key, which overrules the log's.
+  std::optional<Descriptor> decree;
 };
 
-// Wins a range: fences a majority of voters, or else all replicas; checks, after the last fence,
-// that each ticket still works; and adopts the best of their logs. It tries until it is destroyed,
-// or until it yields to a rival.
+// Wins a range. It fences the replicas that it was told of, and any more that their logs name,
+// until it has a basis: a majority of voters of one replica set, or else all of that set, whose
+// best log ends with that very set. It then checks that each of their tickets still works, and
+// adopts that log. It tries until it is destroyed, or until it yields to a rival.
 class Takeover {
  public:
   // Gets nothing if the take-over yielded. It may destroy this object.
   using Done = absl::AnyInvocable<void(std::optional<Adoption>)>;
 
-  Takeover(Lane& lane, wire::Take take, Done done);
+  // `own_commit` is how far this lane has itself seen the range's log commit.
+  Takeover(Lane& lane, wire::Take take, log::Rank own_commit, Done done);
 
   // Why the last attempt failed.
   const std::string& obstacle() const { return obstacle_; }
+  // As in the best log that a failed attempt has met; empty if none has.
+  const std::vector<std::string>& replicas() const { return replicas_; }
 
  private:
+  using Names = std::vector<std::string>;
+
+  struct Fenced {
+    wire::Fence::Reply reply;
+    Names set;  // At the end of its log; empty if it has none.
+  };
+
   void Attempt();
-  void OnFenced(size_t index, const rpc::Result<wire::Fence::Reply>& result);
+  void Ask(const Names& nodes);
+  void OnFenced(const std::string& node, const rpc::Result<wire::Fence::Reply>& result);
+  void Hear(const std::string& node, const wire::Fence::Reply& reply);
   void Decide();
-  void Recheck();
-  void Adopt();
+  Names BasisOf(const Names& set) const;
+  bool AllFenced(const Names& nodes) const;
+  bool TooManySuspects(const Names& set) const;
+  // Null if none of them holds a log.
+  const Fenced* BestOf(const Names& nodes) const;
+  void GiveUpAttempt();
+  void Recheck(const Names& basis);
+  void Adopt(const Names& basis);
   void RetrySoon(std::string obstacle);
 
   Lane& lane_;
   wire::Take take_;
+  const log::Rank own_commit_;
   Done done_;
 
+  Names nodes_;          // All that were ever named.
+  log::Rank committed_;  // No log below this may be adopted.
+  bool lost_writes_ = false;
+
   Epoch epoch_ = 0;
-  std::vector<std::optional<wire::Fence::Reply>> fenced_;
+  std::map<std::string, Fenced> fenced_;
   size_t unanswered_ = 0;
   bool met_rival_ = false;
   Lifetime phase_;
 
   std::string obstacle_ = "its replicas do not answer";
+  Names replicas_;
   Duration backoff_ = 1ms;
   io::Timer retry_;
 };

@@ -1,5 +1,7 @@
 #include "owner/tenure.h"
 
+#include <set>
+
 #include "base/counter.h"
 
 namespace weir::owner {
@@ -32,6 +34,7 @@ Tenure::Tenure(Lane& lane, LaneReads& reads, Replicator::Listener& listener, Ado
       log_(lane, listener, std::move(adoption)),
       writes_(lane, log_, reads.lookups),
       holds_(lane.loop, log_),
+      regrouper_(lane, log_),
       load_(lane.loop) {}
 
 void Tenure::Serve(rpc::ReplyTo to, const wire::Write& request,
@@ -105,6 +108,29 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Release& request) {
   ReplyOnceConfirmed(to, rpc::Done{});
 }
 
+void Tenure::Serve(rpc::ReplyTo to, const wire::Regroup& request) {
+  if (request.replicas.size() != wire::kReplicaCount ||
+      std::set(request.replicas.begin(), request.replicas.end()).size() != wire::kReplicaCount ||
+      std::ranges::count(request.replicas, "") > 0) {
+    return lane_.server.Fail(to, Code::kInvalid, "a range needs three distinct replicas");
+  }
+  if (request.from != log_.range().replicas) {
+    return lane_.server.Fail(to, Code::kRetry, "the replica set has changed");
+  }
+  regrouper_.Want(request.replicas);
+  lane_.server.Reply(to, rpc::Done{});
+}
+
+void Tenure::Serve(rpc::ReplyTo to, const wire::Evict& request) {
+  if (regrouper_.Evict(request.node)) return lane_.server.Reply(to, rpc::Done{});
+  lane_.server.Fail(to, Code::kRetry, "the range may still need that replica");
+}
+
+void Tenure::OnProgress() {
+  writes_.OnProgress();
+  regrouper_.Step();
+}
+
 Descriptor Tenure::Split(std::string_view key) {
   splits.Add();
   Descriptor child = log_.range();
@@ -127,11 +153,14 @@ wire::OwnedRange Tenure::Report() const {
                           .serving = log_.serving(),
                           .writes = load_.writes(),
                           .reads = load_.reads(),
-                          .busy_key = load_.MedianKey(log_.range().bounds)};
+                          .busy_key = load_.MedianKey(log_.range().bounds),
+                          .starting = !log_.serving()};
   for (const Follower& follower : log_.followers()) {
-    if (follower.votes() && follower.streaming())
+    if (follower.member() && follower.votes() && follower.streaming()) {
       report.caught_up.push_back(follower.peer().name());
+    }
   }
+  if (const Follower* learner = log_.learner()) report.learner = learner->peer().name();
   return report;
 }
 

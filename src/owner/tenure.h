@@ -2,6 +2,7 @@
 
 #include "owner/holds.h"
 #include "owner/load_meter.h"
+#include "owner/regrouper.h"
 #include "owner/writes.h"
 
 namespace weir::owner {
@@ -24,11 +25,13 @@ class Tenure {
   void Serve(rpc::ReplyTo to, const wire::Scan& request);
   void Serve(rpc::ReplyTo to, const wire::Hold& request);
   void Serve(rpc::ReplyTo to, const wire::Release& request);
+  void Serve(rpc::ReplyTo to, const wire::Regroup& request);
+  void Serve(rpc::ReplyTo to, const wire::Evict& request);
 
   // Appends a split record, and returns the new range. It exists once that record commits.
   Descriptor Split(std::string_view key);
 
-  void OnProgress() { writes_.OnProgress(); }
+  void OnProgress();
   // Answers all that is waiting. Only destruction may follow.
   void Abort();
 
@@ -46,6 +49,7 @@ class Tenure {
   Replicator log_;
   Writes writes_;
   Holds holds_;
+  Regrouper regrouper_;
   LoadMeter load_;
 };
 

@@ -20,7 +20,12 @@ enum class OwnerCall : uint8_t {
   kTake = 16,
   kSplit = 17,
   kReport = 18,
+  kRegroup = 19,
+  kEvict = 20,
 };
+
+// A range has one more only for the moment in which a replica is replaced.
+inline constexpr size_t kReplicaCount = 3;
 
 // In place of a position: the newest acknowledged state.
 inline constexpr Position kLatest = 0;
@@ -117,22 +122,26 @@ struct Release {
   WEIR_FIELDS(range, hold)
 };
 
-// Makes this lane the range's owner, fencing whoever was. Always safe, and a no-op if the lane
-// serves the range already. Answers once it serves, or after a second with kBusy and the cause.
+// Makes this lane the range's owner, fencing whoever was. A no-op if the lane serves the range
+// already. Answers once it serves, or after a second with kBusy and the cause.
 struct Take {
   static constexpr OwnerCall kType = OwnerCall::kTake;
   using Reply = Route;
 
-  // As last heard of. The lane adopts the true bounds from the log.
+  // As last heard of. The lane adopts the true bounds and replicas from the log.
   Descriptor range;
   Epoch epoch = 0;
   // Creates the range, empty, on replicas that lack it. Only for a new cluster's first range.
   bool found = false;
-  // Goes on although the replicas cannot prove that they hold every acknowledged write.
+  // Goes on although the replicas cannot prove that they hold every acknowledged write. Whatever
+  // the log says, the range then has these replicas, and no key beyond these bounds. Any other
+  // take-over is always safe.
   bool accept_loss = false;
   // Gives up, rather than try a higher epoch, if another lane was quicker.
   bool yields = false;
-  WEIR_FIELDS(range, epoch, found, accept_loss, yields)
+  // With `accept_loss`: replicas not to wait for, a minority at most.
+  std::vector<std::string> absent;
+  WEIR_FIELDS(range, epoch, found, accept_loss, yields, absent)
 };
 
 // Splits the range that holds the key, at the start of the key's group; a no-op if a range starts
@@ -146,8 +155,32 @@ struct Split {
   WEIR_FIELDS(key)
 };
 
+// Has the range's owner work towards this replica set, in place of any earlier wish, and without
+// pausing writes. It answers at once, and forgets the wish with the range. Report shows the rest.
+struct Regroup {
+  static constexpr OwnerCall kType = OwnerCall::kRegroup;
+  using Reply = rpc::Done;
+
+  RangeId range = 0;
+  // kRetry unless this is the set now. A wish made on old news could undo a later one.
+  std::vector<std::string> from;
+  std::vector<std::string> replicas;  // kReplicaCount of them.
+  WEIR_FIELDS(range, from, replicas)
+};
+
+// Has the range's owner try once to free what a node holds of it. kRetry unless the committed set
+// leaves the node out. It answers at once; the node's Inventory shows the rest.
+struct Evict {
+  static constexpr OwnerCall kType = OwnerCall::kEvict;
+  using Reply = rpc::Done;
+
+  RangeId range = 0;
+  std::string node;
+  WEIR_FIELDS(range, node)
+};
+
 struct OwnedRange {
-  Route route;
+  Route route;  // Without replicas while a take-over has yet to see a log.
   bool serving = false;
   // Replicas that may vote and follow the log.
   std::vector<std::string> caught_up;
@@ -156,7 +189,11 @@ struct OwnedRange {
   uint64_t reads = 0;
   // The median of the keys used lately; empty if there were too few.
   std::string busy_key;
-  WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key)
+  // The node that is being filled to join the set; empty if none is.
+  std::string learner;
+  // The lane has won the range, and waits for its start record to commit.
+  bool starting = false;
+  WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting)
 };
 
 // The ranges that this lane serves or is taking over.

@@ -1,0 +1,107 @@
+#include "owner/regrouper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "owner/tombstone.h"
+
+namespace weir::owner {
+namespace {
+
+// Once a learner is added, commits may have to wait for it. It may trail them by this much.
+constexpr Duration kLapTimeMax = 5ms;
+
+Counter changes("weir_owner_replica_changes_total", "Replicas added to or removed from a set");
+Counter evictions("weir_owner_evictions_total", "Left-over replicas that were freed");
+
+bool Has(const std::vector<std::string>& nodes, const std::string& node) {
+  return std::ranges::count(nodes, node) > 0;
+}
+
+}  // namespace
+
+void Regrouper::Want(std::vector<std::string> replicas) {
+  wanted_ = std::move(replicas);
+  for (const std::string& node : wanted_) evictions_.erase(node);
+  Step();
+}
+
+void Regrouper::Step() {
+  if (wanted_.empty() || !log_.settled()) return;
+  const std::vector<std::string>& set = log_.range().replicas;
+  if (set.size() > wanted_.size()) return Shrink();
+  for (const std::string& node : wanted_) {
+    if (!Has(set, node)) return Grow(node);
+  }
+  log_.SetLearner("");
+  wanted_.clear();
+}
+
+void Regrouper::Shrink() {
+  for (const std::string& node : log_.range().replicas) {
+    std::vector<std::string> rest = log_.range().replicas;
+    std::erase(rest, node);
+    if (!Has(wanted_, node) && ChangeIfQuorate(std::move(rest))) return;
+  }
+}
+
+void Regrouper::Grow(const std::string& node) {
+  log_.SetLearner(node);
+  if (!KeepsPace(*log_.learner())) return;
+  std::vector<std::string> more = log_.range().replicas;
+  more.push_back(node);
+  ChangeIfQuorate(std::move(more));
+}
+
+bool Regrouper::KeepsPace(const Follower& learner) {
+  if (!learner.votes() || !learner.keeps_up() || learner.held() < lap_end_) return false;
+  lap_end_ = log_.commit();
+  const Duration lap_time = lane_.loop.now() - std::exchange(lap_began_, lane_.loop.now());
+  return learner.held() >= lap_end_ || lap_time <= kLapTimeMax;
+}
+
+bool Regrouper::ChangeIfQuorate(std::vector<std::string> replicas) {
+  const size_t willing = std::ranges::count_if(log_.followers(), [&](const Follower& follower) {
+    return Has(replicas, follower.peer().name()) && follower.votes() && follower.keeps_up();
+  });
+  if (willing <= replicas.size() / 2) return false;
+  changes.Add();
+  spdlog::debug("range {:016x}: its replicas become {}", log_.range().id, fmt::join(replicas, " "));
+  log_.ChangeReplicas(std::move(replicas));
+  return true;
+}
+
+// A deposed owner may do this too: a node that a later one has added refuses its fence.
+bool Regrouper::Evict(const std::string& node) {
+  const Follower* learner = log_.learner();
+  if (!log_.settled() || Has(log_.range().replicas, node) || Has(wanted_, node) ||
+      (learner != nullptr && learner->peer().name() == node)) {
+    return false;
+  }
+  Lifetime& attempt = evictions_[node];
+  attempt.Renew();
+  lane_.PeerNamed(node).calls().Call(
+      wire::Fence{log_.range().id, log_.epoch(), lane_.options.seat},
+      attempt.Guard([this, node](const rpc::Result<wire::Fence::Reply>& result) {
+        if (!result.ok() || !log_.settled()) return;
+        if (result.reply.granted) return Discard(node, result.reply);
+        log_.OnOutranked(result.reply.promised, result.reply.holder);
+      }));
+  return true;
+}
+
+// The replica first applies what it holds, so that a split in there makes its child.
+void Regrouper::Discard(const std::string& node, const wire::Fence::Reply& fenced) {
+  const Position held = std::min(log::CommonPrefix(fenced.history, log_.history()), log_.commit());
+  const std::string tombstone = Encoded(
+      Tombstone{.epoch = log_.epoch(), .commit = log_.commit(), .replicas = log_.range().replicas});
+  rpc::Caller& calls = lane_.PeerNamed(node).calls();
+  const auto discard = [&calls,
+                        call = wire::Discard{fenced.ticket, tombstone}](const auto& applied) {
+    if (!applied.ok()) return;
+    calls.Call(call, [](const auto& result) { evictions.Add(result.ok() ? 1 : 0); });
+  };
+  calls.Call(wire::Advance{fenced.ticket, {.commit = held}}, evictions_.at(node).Guard(discard));
+}
+
+}  // namespace weir::owner

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "owner/replicator.h"
+
+namespace weir::owner {
+
+// Changes a serving range's replica set, and frees the copies that are left over. To replace one
+// replica by another:
+//
+//   the new one is a learner -> it leaves quarantine and keeps pace -> it is added, making four
+//   -> that commits -> the old one is removed -> that commits -> the old one may be evicted
+//
+// No step is taken unless a majority of the resulting set is taking records, so writes go on.
+class Regrouper {
+ public:
+  Regrouper(Lane& lane, Replicator& log) : lane_(lane), log_(log) {}
+
+  void Want(std::vector<std::string> replicas);
+  // To be called whenever the log makes progress.
+  void Step();
+  // Tries once, in the background. False if the node is, or may yet be, in the set.
+  bool Evict(const std::string& node);
+
+ private:
+  void Shrink();
+  void Grow(const std::string& node);
+  bool KeepsPace(const Follower& learner);
+  bool ChangeIfQuorate(std::vector<std::string> replicas);
+  void Discard(const std::string& node, const wire::Fence::Reply& fenced);
+
+  Lane& lane_;
+  Replicator& log_;
+  std::vector<std::string> wanted_;  // Empty once the set is as wanted.
+  // The commit point that the learner is running for, and since when.
+  Position lap_end_ = 0;
+  Instant lap_began_;
+  std::map<std::string, Lifetime> evictions_;
+};
+
+}  // namespace weir::owner
