@@ -1,78 +1,13 @@
 """`weir status`, `split`, `move` and `recover`, and the planner, with real processes."""
 
-import contextlib
 import os
 import shutil
 import signal
 import subprocess
 import time
-from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
-from threading import Event
 
-import redis
-
+from admin import everything, fill_four_ranges, owner_of, owners, starts, write, writer
 from cluster import wait_until, weir
-
-
-def starts(status):
-    return [bytes.fromhex(entry["start_hex"]) for entry in status["ranges"]]
-
-
-def owner_of(status, key):
-    return status["ranges"][sum(start <= key for start in starts(status)) - 1]["owner"]
-
-
-def owners(cluster):
-    return Counter(entry["owner"] for entry in cluster.status()["ranges"])
-
-
-def write(client, rows):
-    pipeline = client.pipeline(transaction=False)
-    for key, value in rows.items():
-        pipeline.set(key, value)
-    pipeline.execute()
-
-
-def everything(client):
-    flat = client.execute_command("RANGE", "", "")
-    return dict(zip(flat[::2], flat[1::2]))
-
-
-def fill_four_ranges(cluster):
-    """Returns the rows, once each compute node has two of the ranges."""
-    rows = {b"%c%d" % (letter, i): os.urandom(50) for letter in b"abcd" for i in range(50)}
-    write(cluster.redis(), rows)
-    for key in "bcd":
-        cluster.run("split", key)
-    wait_until(lambda: owners(cluster) == {"compute-0": 2, "compute-1": 2})
-    return rows
-
-
-@contextlib.contextmanager
-def writer(client):
-    """Writes new keys all over the key space, and yields those that were acknowledged."""
-    acknowledged, stop = {}, Event()
-
-    def run():
-        number = 0
-        while not stop.is_set():
-            number += 1
-            key, value = b"%c%06d" % (b"akz"[number % 3], number), os.urandom(20)
-            try:
-                client.set(key, value)
-            except redis.ResponseError as error:
-                assert str(error).startswith("BUSY"), error
-            else:
-                acknowledged[key] = value
-
-    with ThreadPoolExecutor() as pool:
-        running = pool.submit(run)
-        try:
-            yield acknowledged
-        finally:
-            stop.set()
-            running.result()
 
 
 def test_status_describes_nodes_and_ranges(shared_cluster):
@@ -205,56 +140,6 @@ def test_status_names_a_dead_memory_node_until_it_has_caught_up(cluster):
         f"weir local start --dir {cluster.dir} memory-1"}
     cluster.start("memory-1")
     cluster.wait_healthy()
-
-
-def test_requests_go_on_without_etcd_and_a_wiped_one_is_refilled(cluster):
-    rows = fill_four_ranges(cluster)
-    before = cluster.status()
-    cluster.kill("etcd-0")
-    assert "cannot reach etcd" in cluster.run("split", "x", check=False).stderr
-    meanwhile = cluster.status()
-    assert starts(meanwhile) == starts(before)
-    assert "cannot reach etcd" in meanwhile["problems"][0]["cause"]
-    time.sleep(4)  # Longer than a compute node's lease.
-    rows = dict.fromkeys(rows, b"new")
-    write(cluster.redis(0), rows)
-    assert everything(cluster.redis(1)) == rows
-
-    shutil.rmtree(cluster.node("etcd-0")["data_dir"])
-    cluster.start("etcd-0")
-    endpoint = cluster.node("etcd-0")["address"]
-    wait_until(lambda: "Healthy: 5 of 5" in weir(
-        "status", "--etcd-endpoints", endpoint, check=False).stdout)
-    after = cluster.status()
-    assert (after["cluster_id"], starts(after)) == (before["cluster_id"], starts(before))
-    assert everything(cluster.redis(0)) == rows
-
-
-def test_a_dead_owner_is_replaced_while_etcd_is_down(new_cluster):
-    cluster = new_cluster
-    cluster.up(compute=3)
-    victim, bystander = sorted({0, 1, 2} - {int(cluster.status()["planner"][-1])})
-    cluster.run("move", "key", f"compute-{victim}")
-    cluster.redis(bystander).set("key", "value")
-    cluster.kill("etcd-0")
-    cluster.kill(f"compute-{victim}")
-
-    def readable():
-        with contextlib.suppress(redis.ResponseError):
-            return [cluster.redis(bystander).get("key")]
-
-    assert wait_until(readable) == [b"value"]
-
-
-def test_a_frozen_etcd_member_is_passed_over(new_cluster):
-    cluster = new_cluster
-    cluster.up(etcd=3)
-    fill_four_ranges(cluster)
-    victim = cluster.status()["planner"]
-    cluster.kill("etcd-0", signal.SIGSTOP)
-    cluster.kill(victim)
-    wait_until(lambda: owners(cluster) == {f"compute-{1 - int(victim[-1])}": 4})
-    cluster.kill("etcd-0", signal.SIGCONT)
 
 
 def test_two_lost_disks_close_the_store_until_the_loss_is_accepted(cluster):

@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "control/admin.h"
 #include "control/chart.h"
+#include "control/losses.h"
 #include "control/status.h"
 
 namespace weir::cli {
@@ -17,6 +18,11 @@ struct AdminFlags {
   std::string key;
   std::string node;
 };
+
+void Tell(const std::string& line) {
+  fmt::print("{}\n", line);
+  std::fflush(stdout);
+}
 
 absl::Status PrintRoute(const absl::StatusOr<Route>& route) {
   WEIR_TRY(route.status());
@@ -44,27 +50,20 @@ absl::Status Recover(const control::Access& access, const AdminFlags& flags) {
     return absl::InvalidArgumentError(
         "recovering may give up acknowledged writes; agree to that with --accept-loss");
   }
-  const auto recoveries = control::AcceptLoss(access);
-  WEIR_TRY(recoveries.status());
-  if (recoveries->empty()) fmt::print("No range is closed for fear of lost writes.\n");
-  for (const control::Recovery& recovery : *recoveries) {
-    const std::string range = "the range " + control::Describe(recovery.bounds);
-    if (!recovery.outcome.ok()) {
-      return absl::UnavailableError(
-          fmt::format("could not reopen {}: {}", range, std::string(recovery.outcome.message())));
-    }
-    fmt::print("Reopened {}. It may have lost writes that only {} held.\n", range,
-               fmt::join(recovery.lost_replicas, " and "));
-  }
-  return absl::OkStatus();
+  return control::AcceptLoss(access, Tell);
+}
+
+absl::Status DeclareLost(const control::Access& access, const AdminFlags& flags) {
+  return control::DeclareLost(access, flags.node, Tell);
 }
 
 }  // namespace
 
 void AddAdminCommands(CLI::App& app) {
   const auto flags = std::make_shared<AdminFlags>();
-  const auto add = [&](const char* name, const char* help, auto run) -> CLI::App& {
-    CLI::App& command = *app.add_subcommand(name, help);
+  const auto add = [&](CLI::App& parent, const char* name, const char* help,
+                       auto run) -> CLI::App& {
+    CLI::App& command = *parent.add_subcommand(name, help);
     flags->cluster.AddTo(command);
     OnRun(command, [flags, run] {
       const auto access = flags->cluster.Resolve();
@@ -73,18 +72,23 @@ void AddAdminCommands(CLI::App& app) {
     return command;
   };
 
-  add("status", "Show the nodes, the ranges, and what is wrong", ShowStatus)
+  add(app, "status", "Show the nodes, the ranges, and what is wrong", ShowStatus)
       .add_flag("--json", flags->json, "Print one line of JSON");
 
-  add("split", "Split the range that holds a key", Split)
+  add(app, "split", "Split the range that holds a key", Split)
       .add_option("KEY", flags->key, "The upper range starts at this key's group")
       ->required();
 
-  CLI::App& move = add("move", "Give the range that holds a key to a compute node", Move);
+  CLI::App& move = add(app, "move", "Give the range that holds a key to a compute node", Move);
   move.add_option("KEY", flags->key, "Any key of the range")->required();
   move.add_option("NODE", flags->node, "The compute node's name")->required();
 
-  add("recover", "Reopen ranges that cannot prove that they lost nothing", Recover)
+  CLI::App& node = *app.add_subcommand("node", "Act on one node")->require_subcommand(1);
+  add(node, "lost", "Declare a node gone for good, and replace its copies at once", DeclareLost)
+      .add_option("NAME", flags->node, "The node's name")
+      ->required();
+
+  add(app, "recover", "Reopen ranges that cannot prove that they lost nothing", Recover)
       .add_flag("--accept-loss", flags->accept_loss, "Agree that acknowledged writes may be gone");
 }
 

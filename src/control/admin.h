@@ -14,13 +14,4 @@ absl::StatusOr<Route> SplitRange(const Access& access, const std::string& key);
 absl::StatusOr<Route> MoveRange(const Access& access, const std::string& key,
                                 const std::string& node);
 
-struct Recovery {
-  Bounds bounds;
-  std::vector<std::string> lost_replicas;
-  absl::Status outcome;
-};
-
-// Reopens the ranges that nobody serves because two or more replicas have lost data.
-absl::StatusOr<std::vector<Recovery>> AcceptLoss(const Access& access);
-
 }  // namespace weir::control

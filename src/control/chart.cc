@@ -26,6 +26,19 @@ void ForEachOwned(const Survey& survey, Visit visit) {
   }
 }
 
+// A copy that was taken out of the set may have the newest epoch and an old set. The one that has
+// applied the most knows best, unless even that one is older than the map.
+void SettleReplicaSet(const ClusterState& state, RangeView& view) {
+  if (view.replicas.empty()) return;
+  const auto progress = [](const auto& entry) {
+    return std::pair(entry.second->route.epoch / kEpochLeap, entry.second->applied);
+  };
+  const wire::ReplicaSummary* best = std::ranges::max_element(view.replicas, {}, progress)->second;
+  const auto mapped = state.routes.find(view.id());
+  if (mapped != state.routes.end() && mapped->second.epoch > best->route.epoch) return;
+  view.route.range.replicas = best->route.range.replicas;
+}
+
 Views Gather(const ClusterState& state, const Survey& survey) {
   Views views;
   if (state.record && state.record->first_range) Hear(views, {*state.record->first_range});
@@ -44,9 +57,15 @@ Views Gather(const ClusterState& state, const Survey& survey) {
       Hear(views, {owned.route.range}).takers.push_back(seat);
     }
   });
+  for (auto& [id, view] : views) SettleReplicaSet(state, view);
   ForEachOwned(survey, [&](const Seat& seat, const wire::OwnedRange& owned) {
-    if (!owned.serving) return;
     RangeView& view = views.at(owned.route.range.id);
+    if (!owned.serving) {
+      // It has seen the end of the log, which may hold a change that no replica has applied.
+      const std::vector<std::string>& replicas = owned.route.range.replicas;
+      if (view.served == nullptr && !replicas.empty()) view.route.range.replicas = replicas;
+      return;
+    }
     if (owned.route.epoch < view.route.epoch) return;  // Fenced, and not yet aware of it.
     view.served = &owned;
     view.route = {owned.route.range, owned.route.epoch, seat};
@@ -55,6 +74,17 @@ Views Gather(const ClusterState& state, const Survey& survey) {
 }
 
 }  // namespace
+
+std::vector<std::string> RangeView::CaughtUp() const {
+  if (served == nullptr) return {};
+  std::vector<std::string> nodes = served->caught_up;
+  std::erase_if(nodes, [&](const std::string& node) {
+    const auto copy = replicas.find(node);
+    return copy == replicas.end() || copy->second->standing != wire::Standing::kVoter ||
+           !copy->second->failure.empty();
+  });
+  return nodes;
+}
 
 std::string RangeView::LargestReplica() const {
   std::string largest;
@@ -114,17 +144,27 @@ const RangeView* Chart::Find(std::string_view key) const {
   return &*std::prev(above);
 }
 
-std::vector<std::string> LostReplicas(const RangeView& view, const Survey& survey) {
-  std::vector<std::string> lost;
-  for (const std::string& node : view.route.range.replicas) {
-    if (survey.FindInventory(node) == nullptr) continue;
+std::optional<Closure> WhyClosed(const RangeView& view, const Survey& survey) {
+  if (view.HasQuorum()) return std::nullopt;
+  const std::vector<std::string>& members = view.route.range.replicas;
+  Closure closure;
+  size_t voter_count = 0;
+  for (const std::string& node : members) {
     const auto it = view.replicas.find(node);
-    if (it == view.replicas.end() || it->second->standing == wire::Standing::kForgetful ||
-        it->second->standing == wire::Standing::kEmpty) {
-      lost.push_back(node);
+    const wire::ReplicaSummary copy =
+        it == view.replicas.end() ? wire::ReplicaSummary{} : *it->second;
+    if (survey.FindInventory(node) == nullptr || !copy.failure.empty()) {
+      closure.absent.push_back(node);
+    } else if (copy.standing == wire::Standing::kVoter) {
+      ++voter_count;
+    } else {
+      const bool intact = copy.standing == wire::Standing::kRestarted;
+      (intact ? closure.restarted : closure.forgetful).push_back(node);
     }
   }
-  return lost;
+  if (voter_count > members.size() / 2) return std::nullopt;
+  if (closure.absent.empty() && closure.forgetful.size() < 2) return std::nullopt;
+  return closure;
 }
 
 std::string FullNode(const RangeView& view, const Survey& survey, size_t more_count) {

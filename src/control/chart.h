@@ -5,7 +5,10 @@
 
 namespace weir::control {
 
-inline constexpr size_t kReplicaCount = 3;
+using wire::kReplicaCount;
+
+// Accepting a loss raises a range's epoch by this much, above any that its absent copies have seen.
+inline constexpr Epoch kEpochLeap = 1 << 24;
 
 // All that is known of one range. It points into the survey.
 struct RangeView {
@@ -14,10 +17,18 @@ struct RangeView {
   // Set if a lane serves it and nobody has heard of a later owner.
   const wire::OwnedRange* served = nullptr;
   std::vector<Seat> takers;
-  std::map<std::string, const wire::ReplicaSummary*> replicas;  // By memory node.
+  // By memory node, whether that is a member or not.
+  std::map<std::string, const wire::ReplicaSummary*> replicas;
 
   RangeId id() const { return route.range.id; }
   const Bounds& bounds() const { return route.range.bounds; }
+  bool HasMember(const std::string& node) const {
+    return std::ranges::count(route.range.replicas, node) > 0;
+  }
+  // The members that vote, by their own word and their owner's. Needs inventories.
+  std::vector<std::string> CaughtUp() const;
+  // Whether it is served, and can commit.
+  bool HasQuorum() const { return CaughtUp().size() > route.range.replicas.size() / 2; }
   // The memory node with the largest copy among the voters that have these very bounds; or empty.
   std::string LargestReplica() const;
   uint64_t bytes() const;
@@ -38,9 +49,14 @@ struct Chart {
   const RangeView* Find(std::string_view key) const;
 };
 
-// The replicas that are known to have lost writes, or the whole range. With two of them, no owner
-// can prove that it has every acknowledged write.
-std::vector<std::string> LostReplicas(const RangeView& view, const Survey& survey);
+// Why no owner can prove that it has every acknowledged write of a range. All are members.
+struct Closure {
+  std::vector<std::string> absent;     // They do not answer, or have failed.
+  std::vector<std::string> forgetful;  // Known to have lost writes, or the whole range.
+  std::vector<std::string> restarted;  // They cannot vote until the absent ones are heard.
+};
+// Nothing if the range is served, or only needs an owner or some time.
+std::optional<Closure> WhyClosed(const RangeView& view, const Survey& survey);
 
 // Even an idle range holds some of its replicas' log memory, and cannot be served without. So a
 // node takes one replica for each of these in its pool.

@@ -17,7 +17,16 @@ struct Access {
   std::vector<Member> listed_members;
 };
 
-// Every node that has ever joined, by name. Blocks for a few seconds at most.
+// A command to suggest, such as `weir status --dir D` for the word `status`.
+inline std::string Command(const std::string& words, const std::string& local_dir) {
+  return "weir " + words + (local_dir.empty() ? "" : " --dir " + local_dir);
+}
+inline std::string AddMemoryCommand(const std::string& local_dir) {
+  return local_dir.empty() ? "start another node, with weir memory"
+                           : Command("local add memory", local_dir);
+}
+
+// Every node that has ever joined and is not lost, by name. Blocks for a few seconds at most.
 absl::StatusOr<std::vector<Member>> ReadMembers(const Access& access);
 
 }  // namespace weir::control

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <thread>
+
 #include "base/check.h"
 #include "control/registry.h"
 
@@ -25,6 +27,19 @@ void Console::Refresh(ClusterState state) {
   });
   while (!done) loop_->Turn(1s);
   chart_ = Chart::Draw(state_, survey_);
+}
+
+absl::StatusOr<Route> Console::Persist(absl::FunctionRef<absl::StatusOr<Route>()> attempt) {
+  constexpr Duration kRetryPause = 20ms;
+  RenewPatience();
+  while (true) {
+    WEIR_TRY(Refresh());
+    auto outcome = attempt();
+    if (!absl::IsAborted(outcome.status()) || std::chrono::steady_clock::now() > deadline_) {
+      return outcome;
+    }
+    std::this_thread::sleep_for(kRetryPause);
+  }
 }
 
 absl::Status Console::Failure(const Seat& seat, rpc::Code code, std::string_view detail) {

@@ -21,13 +21,19 @@ class Console {
   const Survey& survey() const { return survey_; }
   const Chart& chart() const { return chart_; }
 
-  // For a Take or a Split. Only an InvalidArgument error would be the same on another try.
+  // Refreshes before each attempt. One that returns Aborted is run again, for 20 s at most.
+  absl::StatusOr<Route> Persist(absl::FunctionRef<absl::StatusOr<Route>()> attempt);
+  // Has an attempt that sees progress start those 20 s anew.
+  void RenewPatience() { deadline_ = std::chrono::steady_clock::now() + 20s; }
+
+  // Ends an attempt with a Take or a Split. Even after that has succeeded, only the next survey
+  // decides, so the result is Aborted unless the request is invalid.
   template <class Request>
-  absl::StatusOr<Route> Call(const Seat& seat, const Request& request) {
-    std::optional<absl::StatusOr<Route>> outcome;
+  absl::Status Step(const Seat& seat, const Request& request) {
+    std::optional<absl::Status> outcome;
     loop_->RefreshClock();
     fleet_.Call(Fleet::EndpointOf(seat), request, [&](const rpc::Result<Route>& result) {
-      outcome = result.ok() ? absl::StatusOr<Route>(result.reply)
+      outcome = result.ok() ? absl::AbortedError("the range keeps changing hands")
                             : Failure(seat, result.code, result.detail);
     });
     while (!outcome) loop_->Turn(1s);
@@ -45,6 +51,7 @@ class Console {
   ClusterState state_;
   Survey survey_;
   Chart chart_;
+  Instant deadline_;
 };
 
 }  // namespace weir::control

@@ -34,10 +34,10 @@ absl::Status Write(Etcd& etcd, const Plan& plan) {
 
 }  // namespace
 
-Controller::Controller(std::string node_name, const Access& access, uint64_t range_size,
+Controller::Controller(std::string node_name, const Access& access, Planner::Options options,
                        const Membership& membership, Directory& directory)
     : node_name_(std::move(node_name)),
-      range_size_(range_size),
+      options_(options),
       membership_(membership),
       directory_(directory),
       thread_("planner", access.credentials),
@@ -51,7 +51,9 @@ Controller::~Controller() { thread_.Stop(); }
 
 // On the mirror's thread.
 void Controller::Learn(const ClusterState& news) {
-  for (const auto& [name, member] : news.members) directory_.SetAddress(name, member.address);
+  for (const auto& [name, member] : news.members) {
+    directory_.SetAddress(name, member.lost ? "" : member.address);
+  }
   for (const auto& [id, route] : news.routes) directory_.Learn(route);
   thread_.loop().Post([this] { Wake(); });
 }
@@ -83,10 +85,11 @@ void Controller::Look() {
   }
   if (!planner_) {
     spdlog::info("elected as the planner");
-    planner_.emplace(Planner::Options{range_size_, thread_.loop().Random()});
+    options_.seed = thread_.loop().Random();
+    planner_.emplace(options_);
   }
   const bool with_inventories =
-      woken || unsettled_ || now >= took_inventories_at_ + kIdleInventoryPause;
+      woken || unsettled_ || watchful_ || now >= took_inventories_at_ + kIdleInventoryPause;
   if (with_inventories) took_inventories_at_ = now;
   surveying_ = true;
   fleet_.TakeSurvey(*mirror_.state(), with_inventories,
@@ -100,7 +103,9 @@ void Controller::Decide(const Survey& survey) {
   Plan plan = planner_->Decide(thread_.loop().now(), *state, survey);
   for (const Plan::Take& take : plan.takes) Take(take);
   for (const Plan::Split& split : plan.splits) Split(*state, split);
+  Repair(plan.repairs);
   for (const Route& route : plan.routes_to_write) Publish(route);
+  watchful_ = plan.repairs.watchful;
   unsettled_ = plan.unsettled;
   WriteToEtcd(std::move(plan));
   surveying_ = false;
@@ -146,6 +151,22 @@ void Controller::SplitAt(const Route& route, std::string_view key, std::string_v
                 Publish(result.reply);
                 WriteToEtcd({});
               });
+}
+
+// Owners answer before they act, so only the next survey shows what came of these.
+void Controller::Repair(const Repairs::Steps& steps) {
+  const auto ignore = [](const auto& /*result*/) {};
+  for (const auto& [owner, call, is_news] : steps.regroups) {
+    if (is_news) {
+      spdlog::info("range {} is to be kept on {}", RangeName(call.range),
+                   fmt::join(call.replicas, " "));
+    }
+    fleet_.Call(Fleet::EndpointOf(owner), call, ignore);
+  }
+  for (const auto& [owner, call] : steps.evictions) {
+    spdlog::info("the copy of range {} on {} is left over", RangeName(call.range), call.node);
+    fleet_.Call(Fleet::EndpointOf(owner), call, ignore);
+  }
 }
 
 void Controller::Publish(const Route& route) {

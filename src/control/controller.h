@@ -16,8 +16,8 @@ namespace weir::control {
 // A planner that loses touch with etcd carries on, since no step needs to be the only one.
 class Controller {
  public:
-  // The membership and the directory must outlive it.
-  Controller(std::string node_name, const Access& access, uint64_t range_size,
+  // The membership and the directory must outlive it. It picks the planner's seed itself.
+  Controller(std::string node_name, const Access& access, Planner::Options options,
              const Membership& membership, Directory& directory);
   ~Controller();
 
@@ -30,11 +30,12 @@ class Controller {
   void Take(const Plan::Take& take);
   void Split(const ClusterState& state, const Plan::Split& split);
   void SplitAt(const Route& route, std::string_view key, std::string_view reason);
+  void Repair(const Repairs::Steps& steps);
   void Publish(const Route& route);
   void WriteToEtcd(Plan plan);
 
   const std::string node_name_;
-  const uint64_t range_size_;
+  Planner::Options options_;
   const Membership& membership_;
   Directory& directory_;
 
@@ -48,6 +49,7 @@ class Controller {
   bool surveying_ = false;
   bool woken_ = false;
   bool unsettled_ = true;
+  bool watchful_ = false;
   bool writing_ = false;
   Instant looked_at_;
   Instant took_inventories_at_;

@@ -50,10 +50,13 @@ void Fleet::TakeSurvey(const ClusterState& state, bool with_inventories,
         survey.lanes.emplace_back().seat = {name, lane, member.address};
       }
     } else if (with_inventories) {
-      Ask<wire::Inventory>(EndpointOf(member), round, survey.inventories[name]);
+      auto& answer = survey.inventories[name];
+      if (!member.lost) Ask<wire::Inventory>(EndpointOf(member), round, answer);
     }
   }
-  for (LaneAnswer& lane : survey.lanes) Ask<wire::Report>(EndpointOf(lane.seat), round, lane);
+  for (LaneAnswer& lane : survey.lanes) {
+    if (!state.IsLost(lane.seat.node)) Ask<wire::Report>(EndpointOf(lane.seat), round, lane);
+  }
   loop_.Defer(lifetime_.Guard([round] { round->CountDown(); }));
 }
 

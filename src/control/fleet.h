@@ -39,7 +39,8 @@ class Fleet {
   }
 
   // Asks every lane for its report, and every memory node for its inventory if told to. It does not
-  // wait for one that let the last question time out, until that one has answered again.
+  // wait for one that let the last question time out, until that one has answered again. A lost
+  // node is not asked, as another may have its address.
   void TakeSurvey(const ClusterState& state, bool with_inventories,
                   absl::AnyInvocable<void(Survey)> done);
 

@@ -47,6 +47,7 @@ Membership::~Membership() {
 
 absl::Status Membership::Register() {
   WEIR_TRY(Enrol());
+  if (options_.member.role == Role::kMemory) WEIR_TRY(CheckAddress());
   WEIR_TRY(ClaimName());
   return options_.member.role == Role::kCompute ? Campaign() : absl::OkStatus();
 }
@@ -75,6 +76,23 @@ absl::Status Membership::Admit(std::optional<ClusterRecord>& record) const {
     return absl::FailedPreconditionError(fmt::format(
         "this node's data belongs to another cluster: it is of cluster {}, but etcd holds {}",
         Printable(own_id), Printable(record->id)));
+  }
+  return absl::OkStatus();
+}
+
+// Owners that reached one node under two names could count it twice in a quorum.
+absl::Status Membership::CheckAddress() {
+  const Member& self = options_.member;
+  const auto listing = etcd_.List(MemberKey(""));
+  WEIR_TRY(listing.status());
+  ClusterState state;
+  ApplyAll(listing->entries, state);
+  for (const auto& [name, other] : state.members) {
+    if (name == self.name || other.role != self.role || other.address != self.address) continue;
+    if (other.lost) continue;
+    return absl::AlreadyExistsError(fmt::format(
+        "the address {0} belongs to {1}; if that node is gone for good, run: weir node lost {1}",
+        self.address, name));
   }
   return absl::OkStatus();
 }

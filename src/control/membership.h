@@ -41,6 +41,7 @@ class Membership {
   absl::Status Register();
   absl::Status Enrol();
   absl::Status Admit(std::optional<ClusterRecord>& record) const;
+  absl::Status CheckAddress();
   absl::Status ClaimName();
   absl::Status Campaign();
   absl::Status Renew();

@@ -102,6 +102,7 @@ Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& surve
   UpdatePaces(look);
   AdoptOrphans(look);
   if (state.record->formed) {
+    look.plan.repairs = repairs_.Decide(now, state, survey, look.chart);
     SplitRanges(look);
     EvenOut(look);
   } else {
@@ -113,7 +114,8 @@ Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& surve
     return view.served == nullptr || now <= paces_.at(view.id()).reshaped_at + kSizeSettlingTime;
   });
   plan.unsettled = !state.record->formed || traffic_.active() || !look.chart.gaps.empty() ||
-                   !plan.takes.empty() || !plan.splits.empty() || some_range_waits;
+                   !plan.takes.empty() || !plan.splits.empty() || !plan.repairs.regroups.empty() ||
+                   !plan.repairs.evictions.empty() || some_range_waits;
   return std::move(plan);
 }
 
@@ -122,7 +124,8 @@ void Planner::UpdatePaces(const Look& look) {
   for (const RangeView& view : look.chart.ranges) {
     Pace& pace = paces_[view.id()] = std::move(earlier[view.id()]);
     if (view.served != nullptr && pace.route != view.route) {
-      if (pace.route.range != view.route.range) pace.reshaped_at = look.now;
+      if (pace.route.range.id == 0 || pace.route.range.bounds != view.bounds())
+        pace.reshaped_at = look.now;
       pace.route = view.route;
       pace.busy_until = {};
     }
@@ -238,10 +241,10 @@ Scales Planner::Weigh(const Look& look, bool by_load) const {
     if (!lane) continue;
     const double load = by_load ? traffic_.rate(view.id()) : 1;
     const Pace& pace = paces_.at(view.id());
-    // Without a quorum, a take-over would not finish.
-    if (view.served && view.served->caught_up.size() >= kReplicaCount - 1 && view.takers.empty() &&
-        look.now >= pace.busy_until && look.now >= pace.moved_at + kTimeBetweenMoves &&
-        !IsPinned(look.state, view.bounds())) {
+    // Without a quorum, a take-over would not finish. A learner would have to start again.
+    if (view.served && view.served->caught_up.size() > view.route.range.replicas.size() / 2 &&
+        view.served->learner.empty() && view.takers.empty() && look.now >= pace.busy_until &&
+        look.now >= pace.moved_at + kTimeBetweenMoves && !IsPinned(look.state, view.bounds())) {
       scales.AddItem(*lane, load, i);
     } else {
       scales.AddLoad(*lane, load);

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "control/balance.h"
+#include "control/repairs.h"
 #include "control/traffic.h"
 
 namespace weir::control {
@@ -27,22 +28,26 @@ struct Plan {
   bool mark_formed = false;
   std::vector<Take> takes;
   std::vector<Split> splits;
+  Repairs::Steps repairs;
   std::vector<Route> routes_to_write;
   std::vector<RangeId> routes_to_delete;
   // Look again soon, with inventories.
   bool unsettled = false;
 };
 
-// Decides who owns each range and where ranges split. It does no I/O and reads no clock. What it
-// remembers only paces it, so a new planner can start from nothing at any time.
+// Decides who owns each range, where ranges split, and which copies are replaced. It does no I/O
+// and reads no clock. What it remembers only paces it, so a new planner can start from nothing at
+// any time.
 class Planner {
  public:
   struct Options {
     uint64_t range_size = kGiB;
     uint64_t seed = 0;
+    Duration replace_after = 60s;
   };
 
-  explicit Planner(const Options& options) : options_(options), random_(options.seed) {}
+  explicit Planner(const Options& options)
+      : options_(options), random_(options.seed), repairs_(options.replace_after) {}
 
   Plan Decide(Instant now, const ClusterState& state, const Survey& survey);
 
@@ -71,6 +76,7 @@ class Planner {
   Options options_;
   std::mt19937_64 random_;
   Traffic traffic_;
+  Repairs repairs_;
   std::map<RangeId, Pace> paces_;
   Instant loaded_at_ = Instant::min();
   std::optional<Instant> uneven_since_;

@@ -66,7 +66,8 @@ Member ParseMember(const json& value) {
                 .resp = value.value("resp", ""),
                 .metrics = value.at("metrics"),
                 .lanes = value.at("lanes"),
-                .zone = value.at("zone")};
+                .zone = value.at("zone"),
+                .lost = value.value("lost", false)};
   if (member.lanes == 0 || member.lanes > kLaneCountMax) throw std::out_of_range("bad lane count");
   return member;
 }
@@ -134,6 +135,7 @@ json ToJson(const Member& member) {
                 {"address", member.address}, {"metrics", member.metrics},
                 {"lanes", member.lanes},     {"zone", member.zone}};
   if (!member.resp.empty()) value["resp"] = member.resp;
+  if (member.lost) value["lost"] = true;
   return value;
 }
 

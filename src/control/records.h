@@ -30,6 +30,8 @@ struct Member {
   std::string metrics;
   uint32_t lanes = 1;
   std::string zone;
+  // An operator has declared it gone for good. It stops being so if it ever registers again.
+  bool lost = false;
 
   bool operator==(const Member&) const = default;
 };
@@ -54,6 +56,11 @@ struct ClusterState {
   std::map<RangeId, Route> routes;
   // The keys that operators named lately in `weir move`, and to which node.
   std::map<std::string, std::string> pins;
+
+  bool IsLost(const std::string& node) const {
+    const auto member = members.find(node);
+    return member != members.end() && member->second.lost;
+  }
 
   // Takes in one key of etcd; no value means that it was deleted. Unknown keys are ignored.
   absl::Status Apply(const std::string& key, const std::optional<std::string>& value,

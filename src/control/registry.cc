@@ -28,7 +28,9 @@ absl::StatusOr<std::vector<Member>> ReadMembers(const Access& access) {
   if (!state.ok() && !access.listed_members.empty()) return access.listed_members;
   WEIR_TRY(state.status());
   std::vector<Member> members;
-  for (const auto& [name, member] : state->members) members.push_back(member);
+  for (const auto& [name, member] : state->members) {
+    if (!member.lost) members.push_back(member);
+  }
   return members;
 }
 

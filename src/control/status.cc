@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "control/console.h"
+#include "control/placement.h"
 
 namespace weir::control {
 namespace {
@@ -51,16 +52,17 @@ class Doctor {
 
  private:
   void ExamineNode(const Member& member) {
-    NodeStatus node{.member = member, .up = true};
+    NodeStatus node{.member = member, .up = !member.lost};
     const auto hear = [&](const auto& answer) {
       if (answer.reply || !std::exchange(node.up, false)) return;
       // A node that keeps its lease is running, whatever keeps it from answering.
       const bool running = state_.leases.contains(member.name);
       status_.problems.push_back(
           {fmt::format("{} does not answer ({})", member.name, answer.trouble),
-           running ? "if it runs, check the network and --secret-file; otherwise: " +
-                         StartCommand(member.name)
-                   : StartCommand(member.name)});
+           fmt::format(
+               "{}{}; or if it is gone for good: {}",
+               running ? "if it runs, check the network and --secret-file; otherwise: " : "",
+               StartCommand(member.name), Command("node lost " + member.name))});
     };
     for (const LaneAnswer& lane : survey_.lanes) {
       if (lane.seat.node == member.name) hear(lane);
@@ -71,7 +73,10 @@ class Doctor {
       node.pool_bytes_max = inventory->pool_bytes_max;
       node.disk_bytes_used = inventory->disk_bytes_used;
       range_counts_[member.name] = inventory->replicas.size();
-      for (const auto& replica : inventory->replicas) node.debt_bytes += replica.debt_bytes;
+      for (const auto& replica : inventory->replicas) {
+        node.debt_bytes += replica.debt_bytes;
+        node.memtables = std::max(node.memtables, replica.memtables);
+      }
       if (RoomForReplicas(*inventory) == 0) {
         status_.problems.push_back({member.name + " has no room for more ranges, so none splits",
                                     "restart it with a larger --pool-size"});
@@ -81,14 +86,18 @@ class Doctor {
   }
 
   void ExamineRange(const RangeView& view) {
-    RangeStatus range{.route = view.route, .serving = view.served != nullptr};
+    RangeStatus range{
+        .route = view.route, .serving = view.HasQuorum(), .caught_up = view.CaughtUp()};
     for (const auto& [node, replica] : view.replicas) {
       range.bytes = std::max(range.bytes, replica->bytes);
       range.debt_bytes = std::max(range.debt_bytes, replica->debt_bytes);
     }
     if (view.bytes() > 0) range.bytes = view.bytes();
     for (const std::string& node : view.route.range.replicas) {
-      if (ExamineReplica(view, node)) range.caught_up.push_back(node);
+      if (std::ranges::count(range.caught_up, node) == 0) ExplainReplica(view, node);
+    }
+    if (view.route.range.replicas.size() > kReplicaCount) {
+      Note(view, "a copy is being replaced", "wait");
     }
     if (range.serving) {
       ++range_counts_[view.route.owner.node];
@@ -98,46 +107,57 @@ class Doctor {
     status_.ranges.push_back(std::move(range));
   }
 
-  // Whether it is caught up.
-  bool ExamineReplica(const RangeView& view, const std::string& node) {
+  // A member that is not caught up.
+  void ExplainReplica(const RangeView& view, const std::string& node) {
     const auto replica = view.replicas.find(node);
-    if (survey_.FindInventory(node) == nullptr) {
+    if (state_.IsLost(node)) {
+      if (!view.HasQuorum()) return;
+      const bool has_spare = !Placement(state_, survey_).Choose(view, {}).empty();
+      Note(view,
+           fmt::format("the copy on {} is lost, and {}", node,
+                       has_spare ? "is being replaced" : "no other memory node has room for one"),
+           has_spare ? "wait" : AddMemoryCommand(local_dir_));
+    } else if (survey_.FindInventory(node) == nullptr) {
       Note(view, fmt::format("the copy on {} is out of reach", node), StartCommand(node));
     } else if (replica != view.replicas.end() && !replica->second->failure.empty()) {
       Note(view, fmt::format("the copy on {} has failed: {}", node, replica->second->failure),
            fmt::format("mend the disk and stop {}, then: {}", node, StartCommand(node)));
-    } else if (view.served == nullptr) {
-      return false;
-    } else if (replica == view.replicas.end() ||
-               replica->second->standing != wire::Standing::kVoter ||
-               std::ranges::count(view.served->caught_up, node) == 0) {
+    } else if (view.HasQuorum()) {
       Note(view, fmt::format("the copy on {} is catching up", node), "wait");
-    } else {
-      return true;
     }
-    return false;
   }
 
   void ExplainUnserved(const RangeView& view) {
-    const std::vector<std::string> lost = LostReplicas(view, survey_);
-    const size_t voter_count = std::ranges::count_if(view.replicas, [](const auto& entry) {
-      return entry.second->standing == wire::Standing::kVoter;
-    });
-    const bool all_answer = std::ranges::all_of(
-        view.route.range.replicas, [&](const auto& node) { return survey_.FindInventory(node); });
-    if (lost.size() >= 2) {
-      Note(view,
-           fmt::format("not served, because {} may have lost acknowledged writes",
-                       fmt::join(lost, " and ")),
-           "bring back their disks, or give up those writes: weir recover --accept-loss" +
-               (local_dir_.empty() ? "" : " --dir " + local_dir_));
+    if (const std::optional<Closure> closure = WhyClosed(view, survey_)) {
+      ExplainClosed(view, *closure);
     } else if (CountUp(Role::kCompute) == 0) {
       Note(view, "not served, because no compute node answers", "start a compute node");
-    } else if (!all_answer && voter_count <= kReplicaCount / 2) {
-      Note(view, "not served, because too few copies can vote", "start the memory nodes");
     } else {
-      Note(view, "waiting for a new owner", "wait");
+      Note(view, view.served ? "waiting for a quorum" : "waiting for a new owner", "wait");
     }
+  }
+
+  void ExplainClosed(const RangeView& view, const Closure& closure) {
+    std::vector<std::string> causes;
+    std::vector<std::string> remedies;
+    if (!closure.forgetful.empty()) {
+      causes.push_back(fmt::format("{} may have lost acknowledged writes",
+                                   fmt::join(closure.forgetful, " and ")));
+    }
+    if (closure.forgetful.size() > 1) remedies.emplace_back("bring back their disks");
+    if (!closure.restarted.empty()) {
+      causes.push_back(fmt::format("{} restarted", fmt::join(closure.restarted, " and ")));
+    }
+    for (const std::string& node : closure.absent) {
+      causes.push_back(node + (state_.IsLost(node) ? " is lost" : " is out of service"));
+      if (!state_.IsLost(node)) remedies.push_back("bring back " + node);
+    }
+    const std::string safe_way =
+        remedies.empty() ? "" : fmt::format("{}, or ", fmt::join(remedies, " and "));
+    Note(view,
+         fmt::format("not served, because too few copies can vote: {}", fmt::join(causes, ", ")),
+         safe_way +
+             "give up any writes that the other copies lack: " + Command("recover --accept-loss"));
   }
 
   void ExplainForming() {
@@ -162,6 +182,10 @@ class Doctor {
   size_t CountUp(Role role) const {
     return std::ranges::count_if(
         status_.nodes, [&](const NodeStatus& node) { return node.up && node.member.role == role; });
+  }
+
+  std::string Command(const std::string& words) const {
+    return control::Command(words, local_dir_);
   }
 
   std::string StartCommand(const std::string& node) const {

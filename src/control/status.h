@@ -14,11 +14,12 @@ struct NodeStatus {
   uint64_t pool_bytes_max = 0;
   uint64_t disk_bytes_used = 0;
   uint64_t debt_bytes = 0;
+  uint64_t memtables = 0;  // The most that one of its ranges has unflushed.
 };
 
 struct RangeStatus {
   Route route;           // With the last known owner, if none serves it.
-  bool serving = false;  // Its owner answered and serves it.
+  bool serving = false;  // Its owner answered, serves it, and has a quorum.
   // The replicas that follow the log, on nodes that answered.
   std::vector<std::string> caught_up;
   uint64_t bytes = 0;       // Of one copy.
@@ -32,7 +33,8 @@ struct Problem {
 
 struct ClusterStatus {
   // The ranges cover the key space, and each has a serving owner and three caught-up replicas.
-  // A node that holds nothing may be down in a healthy cluster; it is still among the problems.
+  // A node that holds nothing may be down in a healthy cluster; it is still among the problems,
+  // unless it was declared lost.
   bool healthy = false;
   ClusterRecord record;
   std::string planner;

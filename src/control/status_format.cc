@@ -15,12 +15,13 @@ constexpr size_t kRangeRowCountMax = 40;
 
 json NodeJson(const NodeStatus& node) {
   json value = ToJson(node.member);
-  value.update({{"up", node.up}, {"ranges", node.ranges}});
+  value.update({{"up", node.up}, {"lost", node.member.lost}, {"ranges", node.ranges}});
   if (node.member.role == Role::kMemory) {
     value.update({{"pool_bytes_used", node.pool_bytes_used},
                   {"pool_bytes_max", node.pool_bytes_max},
                   {"disk_bytes_used", node.disk_bytes_used},
-                  {"debt_bytes", node.debt_bytes}});
+                  {"debt_bytes", node.debt_bytes},
+                  {"memtables", node.memtables}});
   }
   return value;
 }
@@ -56,11 +57,13 @@ std::string Headline(const ClusterStatus& status) {
     bytes += range.bytes;
     debt_bytes += range.debt_bytes;
   }
-  return fmt::format("{}: {} of {} nodes up, {} of {} ranges served, {} stored, merge debt {}\n",
-                     status.healthy ? "Healthy" : "NOT HEALTHY",
-                     std::ranges::count(status.nodes, true, &NodeStatus::up), status.nodes.size(),
-                     std::ranges::count(status.ranges, true, &RangeStatus::serving),
-                     status.ranges.size(), FormatSize(bytes), FormatSize(debt_bytes));
+  return fmt::format(
+      "{}: {} of {} nodes up, {} of {} ranges served, {} stored, merge debt {}\n",
+      status.healthy ? "Healthy" : "NOT HEALTHY",
+      std::ranges::count(status.nodes, true, &NodeStatus::up),
+      std::ranges::count_if(status.nodes, [](const auto& node) { return !node.member.lost; }),
+      std::ranges::count(status.ranges, true, &RangeStatus::serving), status.ranges.size(),
+      FormatSize(bytes), FormatSize(debt_bytes));
 }
 
 Table NodeTable(const ClusterStatus& status) {
@@ -69,7 +72,8 @@ Table NodeTable(const ClusterStatus& status) {
     const Member& member = node.member;
     const char* up = member.name == status.planner ? "up, planner" : "up";
     auto& row = table.emplace_back();
-    row = {member.name, node.up ? up : "DOWN", member.address};
+    const char* down = member.lost ? "lost" : "DOWN";
+    row = {member.name, node.up ? up : down, member.address};
     if (!node.up) continue;
     row.insert(row.end(), {std::to_string(node.ranges), member.resp});
     if (member.role == Role::kCompute) continue;

@@ -63,12 +63,32 @@ TEST_F(StatusTest, TwoLostCopiesNeedAnOperator) {
   wiped = {"m0"};
   silent = {"m1"};
   EXPECT_THAT(Text(), HasSubstr("too few copies can vote"));
-  EXPECT_THAT(Text(), Not(HasSubstr("--accept-loss")));
+  EXPECT_THAT(Text(), HasSubstr("to mend: bring back m1, or give up any writes"));
   wiped.swap(silent);
   wiped.merge(silent);
   EXPECT_THAT(Text(), HasSubstr("m0 and m1 may have lost"));
   EXPECT_THAT(Text(), HasSubstr("weir recover --accept-loss --dir /d"));
   EXPECT_TRUE(nlohmann::json::parse(FormatJson(Status()))["ranges"][0]["owner"].is_null());
+}
+
+TEST_F(StatusTest, AnOwnerWithoutAQuorumDoesNotServe) {
+  silent = {"m0", "m1"};
+  EXPECT_THAT(Text(), HasSubstr("0 of 2 ranges served"));
+  EXPECT_THAT(Text(), HasSubstr("bring back m0 and bring back m1, or"));
+  state.members["m0"].lost = state.members["m1"].lost = true;
+  EXPECT_THAT(Text(), HasSubstr("m0 is lost, m1 is lost\n    to mend: give up any writes"));
+}
+
+TEST_F(StatusTest, ALostNodeIsAProblemOnlyWhileRangesCountOnIt) {
+  silent = {"m3", "c1"};
+  state.members["m3"].lost = state.members["c1"].lost = true;
+  EXPECT_TRUE(Status().problems.empty());
+  EXPECT_THAT(Text(), HasSubstr("Healthy: 4 of 4 nodes up"));
+  silent.insert("m0");
+  EXPECT_THAT(Text(), HasSubstr("gone for good: weir node lost m0 --dir /d"));
+  state.members["m0"].lost = true;
+  EXPECT_FALSE(Status().healthy);
+  EXPECT_THAT(Text(), HasSubstr("weir local add memory --dir /d"));
 }
 
 TEST_F(StatusTest, APoolThatIsFullOfRangesIsAProblemButHealthy) {

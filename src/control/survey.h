@@ -35,6 +35,16 @@ struct Survey {
     return it == lanes.end() ? nullptr : &*it;
   }
 
+  // The answering lane with the fewest ranges, on the given node if one is named; or null.
+  const LaneAnswer* EmptiestLane(std::string_view node = {}) const {
+    const LaneAnswer* emptiest = nullptr;
+    for (const LaneAnswer& lane : lanes) {
+      if (!lane.reply || (!node.empty() && lane.seat.node != node)) continue;
+      if (!emptiest || lane.reply->ranges.size() < emptiest->reply->ranges.size()) emptiest = &lane;
+    }
+    return emptiest;
+  }
+
   // Null unless the node answered.
   const wire::Inventory::Reply* FindInventory(const std::string& node) const {
     const auto it = inventories.find(node);

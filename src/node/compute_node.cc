@@ -40,7 +40,10 @@ class ComputeNode final : public Node {
     auto membership = control::Membership::Join(application);
     WEIR_TRY(membership.status());
     membership_ = *std::move(membership);
-    controller_.emplace(self.name, node.access, options_.range_size, *membership_, directory_);
+    controller_.emplace(self.name, node.access,
+                        control::Planner::Options{.range_size = options_.range_size,
+                                                  .replace_after = options_.replace_after},
+                        *membership_, directory_);
     loops_.Start();
     spdlog::info("compute node {} serves at {}, RESP at {}, metrics at {}; {} lanes", self.name,
                  self.address, self.resp, self.metrics, self.lanes);

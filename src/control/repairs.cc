@@ -1,0 +1,126 @@
+#include "control/repairs.h"
+
+namespace weir::control {
+namespace {
+
+// A copy that says it has failed is not about to come back, as a silent node may be.
+constexpr Duration kFailurePatience = 5s;
+constexpr Duration kEvictionPause = 2s;
+constexpr size_t kEvictionsPerLookMax = 32;
+
+bool IsWhole(const RangeView& view) {
+  return view.served != nullptr && view.served->learner.empty() &&
+         view.route.range.replicas.size() == kReplicaCount &&
+         view.served->caught_up.size() == kReplicaCount;
+}
+
+// A stale copy has the keys of ranges that were split off since, and may have yet to make those.
+bool NoneNeeds(const Chart& chart, const RangeView& view, const wire::ReplicaSummary& copy) {
+  const Bounds& bounds = copy.route.range.bounds;
+  for (const RangeView* part = &view; part != nullptr; part = chart.Find(part->bounds().end)) {
+    if (!IsWhole(*part) || part->CaughtUp().size() < kReplicaCount) return false;
+    if (part->bounds().end.empty() || !bounds.Contains(part->bounds().end)) return true;
+  }
+  return false;
+}
+
+template <class Key>
+bool HasLasted(const std::map<Key, Instant>& since, const Key& key, Instant began_by) {
+  const auto it = since.find(key);
+  return it != since.end() && it->second <= began_by;
+}
+
+}  // namespace
+
+Repairs::Steps Repairs::Decide(Instant now, const ClusterState& state, const Survey& survey,
+                               const Chart& chart) {
+  Steps steps;
+  if (!survey.inventories.empty()) {
+    NoteTroubles(now, survey, chart);
+    PlanRegroups(now, state, survey, chart, steps);
+    PlanEvictions(now, chart, steps);
+  }
+  steps.watchful = !away_since_.empty() || !failed_since_.empty() || !next_evictions_.empty() ||
+                   !std::ranges::all_of(chart.ranges, IsWhole);
+  return steps;
+}
+
+void Repairs::NoteTroubles(Instant now, const Survey& survey, const Chart& chart) {
+  auto was_away = std::exchange(away_since_, {});
+  auto had_failed = std::exchange(failed_since_, {});
+  for (const RangeView& view : chart.ranges) {
+    for (const std::string& node : view.route.range.replicas) {
+      if (survey.FindInventory(node) == nullptr) {
+        away_since_[node] = was_away.try_emplace(node, now).first->second;
+      } else if (view.replicas.contains(node) && !view.replicas.at(node)->failure.empty()) {
+        const Copy copy{view.id(), node};
+        failed_since_[copy] = had_failed.try_emplace(copy, now).first->second;
+      }
+    }
+  }
+}
+
+// The members that are to stay. Of four, that leaves out one that lags, or else the oldest.
+std::vector<std::string> Repairs::Keepers(Instant now, const ClusterState& state,
+                                          const RangeView& view) const {
+  std::vector<std::string> keepers = view.route.range.replicas;
+  std::erase_if(keepers, [&](const std::string& node) {
+    return state.IsLost(node) || HasLasted(away_since_, node, now - replace_after_) ||
+           HasLasted(failed_since_, {view.id(), node},
+                     now - std::min(replace_after_, kFailurePatience));
+  });
+  while (keepers.size() > kReplicaCount) {
+    keepers.erase(std::ranges::min_element(keepers, {}, [&](const std::string& node) {
+      return std::ranges::count(view.CaughtUp(), node);
+    }));
+  }
+  return keepers;
+}
+
+void Repairs::PlanRegroups(Instant now, const ClusterState& state, const Survey& survey,
+                           const Chart& chart, Steps& steps) const {
+  Placement placement(state, survey);
+  std::map<std::string, size_t> learner_counts;
+  for (const RangeView& view : chart.ranges) {
+    if (view.served != nullptr) ++learner_counts[view.served->learner];
+  }
+  for (const RangeView& view : chart.ranges) {
+    if (view.served == nullptr) continue;
+    const std::vector<std::string>& members = view.route.range.replicas;
+    const std::string& learner = view.served->learner;
+    std::vector<std::string> wanted = Keepers(now, state, view);
+    std::string newcomer;
+    if (wanted.size() < kReplicaCount && view.HasQuorum())
+      newcomer = placement.Choose(view, wanted);
+    if (!newcomer.empty()) {
+      if (newcomer != learner && learner_counts[newcomer]++ >= kLearnersPerNodeMax) continue;
+      wanted.push_back(newcomer);
+    }
+    // A member stays until it can be replaced.
+    for (const std::string& node : members) {
+      if (wanted.size() < kReplicaCount && std::ranges::count(wanted, node) == 0) {
+        wanted.push_back(node);
+      }
+    }
+    if (learner.empty() && std::ranges::is_permutation(wanted, members)) continue;
+    steps.regroups.push_back({view.route.owner,
+                              {view.id(), members, std::move(wanted)},
+                              newcomer != learner || learner.empty()});
+  }
+}
+
+void Repairs::PlanEvictions(Instant now, const Chart& chart, Steps& steps) {
+  auto earlier = std::exchange(next_evictions_, {});
+  for (const RangeView& view : chart.ranges) {
+    for (const auto& [node, copy] : view.replicas) {
+      if (view.HasMember(node) || !copy->failure.empty()) continue;
+      Instant& next = next_evictions_[{view.id(), node}] = earlier[{view.id(), node}];
+      if (now < next || steps.evictions.size() == kEvictionsPerLookMax) continue;
+      if (!NoneNeeds(chart, view, *copy)) continue;
+      next = now + kEvictionPause;
+      steps.evictions.push_back({view.route.owner, {view.id(), node}});
+    }
+  }
+}
+
+}  // namespace weir::control

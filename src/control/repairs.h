@@ -1,0 +1,50 @@
+#pragma once
+
+#include "control/placement.h"
+
+namespace weir::control {
+
+// The planner's part that replaces the copies on nodes that are lost or stay away, and those that
+// have failed, and has left-over copies freed. It remembers only how long each trouble has lasted.
+class Repairs {
+ public:
+  struct Regroup {
+    Seat owner;
+    wire::Regroup call;
+    bool is_news = false;  // Its owner is not at it yet.
+  };
+  struct Eviction {
+    Seat owner;
+    wire::Evict call;
+  };
+  struct Steps {
+    std::vector<Regroup> regroups;
+    std::vector<Eviction> evictions;
+    // Something may need repair, so the next look should have inventories too.
+    bool watchful = false;
+  };
+
+  // A node fills no more than this many learners at a time.
+  static constexpr size_t kLearnersPerNodeMax = 8;
+
+  explicit Repairs(Duration replace_after) : replace_after_(replace_after) {}
+
+  Steps Decide(Instant now, const ClusterState& state, const Survey& survey, const Chart& chart);
+
+ private:
+  using Copy = std::pair<RangeId, std::string>;
+
+  std::vector<std::string> Keepers(Instant now, const ClusterState& state,
+                                   const RangeView& view) const;
+  void NoteTroubles(Instant now, const Survey& survey, const Chart& chart);
+  void PlanRegroups(Instant now, const ClusterState& state, const Survey& survey,
+                    const Chart& chart, Steps& steps) const;
+  void PlanEvictions(Instant now, const Chart& chart, Steps& steps);
+
+  Duration replace_after_;
+  std::map<std::string, Instant> away_since_;
+  std::map<Copy, Instant> failed_since_;
+  std::map<Copy, Instant> next_evictions_;
+};
+
+}  // namespace weir::control

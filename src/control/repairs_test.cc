@@ -1,0 +1,111 @@
+#include "control/repairs.h"
+
+#include <gmock/gmock.h>
+
+#include "control/test_cluster.h"
+
+namespace weir::control {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+struct RepairsTest : testing::Test, TestCluster {
+  RepairsTest() : TestCluster(1, 1, 5) {
+    ranges[""] = {.route = {{1, {}, {"m0", "m1", "m2"}}, 1, {"c0"}}};
+  }
+
+  Repairs::Steps Look(Duration later, const std::function<void(Survey&)>& amend = nullptr) {
+    now += later;
+    Survey survey = TakeSurvey();
+    if (amend) amend(survey);
+    return repairs.Decide(now, state, survey, Chart::Draw(state, survey));
+  }
+
+  static std::vector<std::string> Wanted(const Repairs::Steps& steps) {
+    return steps.regroups.empty() ? std::vector<std::string>{} : steps.regroups[0].call.replicas;
+  }
+
+  void Lose(const std::string& node) {
+    silent.insert(node);
+    state.members[node].lost = true;
+  }
+
+  Repairs repairs{60s};
+  Instant now;
+};
+
+TEST_F(RepairsTest, ANodeIsReplacedOnlyOnceItHasStayedAway) {
+  EXPECT_FALSE(Look(1s).watchful);
+  silent = {"m1"};
+  EXPECT_TRUE(Look(1s).watchful);
+  EXPECT_THAT(Wanted(Look(59s)), IsEmpty());
+  silent = {};
+  Look(1s);
+  silent = {"m1"};
+  EXPECT_THAT(Wanted(Look(1s)), IsEmpty());
+  EXPECT_THAT(Wanted(Look(60s)), ElementsAre("m0", "m2", "m3"));
+}
+
+TEST_F(RepairsTest, ALostNodeIsReplacedAtOnceInAZoneOfItsOwn) {
+  for (auto& [name, member] : state.members) member.zone = name;
+  state.members["m3"].zone = "m0";
+  Lose("m1");
+  EXPECT_THAT(Wanted(Look(1s)), ElementsAre("m0", "m2", "m4"));
+}
+
+TEST_F(RepairsTest, NothingChangesWithoutRoomOrWithoutAQuorum) {
+  Lose("m1");
+  pool_size = 0;
+  EXPECT_THAT(Wanted(Look(1s)), IsEmpty());
+  pool_size = kGiB;
+  Lose("m2");
+  EXPECT_THAT(Wanted(Look(1s)), IsEmpty());
+}
+
+TEST_F(RepairsTest, AFailedCopyIsReplaced) {
+  const auto fail = [](Survey& survey) {
+    survey.inventories["m0"].reply->replicas[0].failure = "x";
+  };
+  EXPECT_THAT(Wanted(Look(1s, fail)), IsEmpty());
+  EXPECT_THAT(Wanted(Look(5s, fail)), ElementsAre("m1", "m2", "m3"));
+}
+
+TEST_F(RepairsTest, CopiesAreSpreadAndBounded) {
+  for (int i = 1; i < 100; ++i) Split(Key(i));
+  Lose("m1");
+  std::map<std::string, size_t> counts;
+  for (const auto& regroup : Look(1s).regroups) ++counts[regroup.call.replicas.back()];
+  EXPECT_EQ(counts["m3"], Repairs::kLearnersPerNodeMax);
+  EXPECT_EQ(counts["m4"], Repairs::kLearnersPerNodeMax);
+}
+
+TEST_F(RepairsTest, ALearnerIsKeptUntilItIsNoLongerNeeded) {
+  const auto learn = [](Survey& survey) { survey.lanes[0].reply->ranges[0].learner = "m4"; };
+  EXPECT_THAT(Wanted(Look(1s, learn)), ElementsAre("m0", "m1", "m2"));
+  Lose("m1");
+  EXPECT_THAT(Wanted(Look(1s, learn)), ElementsAre("m0", "m2", "m4"));
+}
+
+TEST_F(RepairsTest, ANewPlannerFinishesAHalfDoneChange) {
+  At("").route.range.replicas.emplace_back("m4");
+  silent = {"m1"};
+  EXPECT_THAT(Wanted(Look(1s)), ElementsAre("m0", "m2", "m4"));
+}
+
+TEST_F(RepairsTest, AStaleCopyIsFreedOnlyWhileAllRangesOfItsKeysAreWhole) {
+  const auto stray = [stale = At("").route](Survey& survey) {
+    survey.inventories["m4"].reply->replicas.push_back({stale, wire::Standing::kRestarted});
+  };
+  Split("k").served = false;
+  EXPECT_THAT(Look(1s, stray).evictions, IsEmpty());
+  At("k").served = true;
+  const Repairs::Steps steps = Look(1s, stray);
+  ASSERT_THAT(steps.evictions, SizeIs(1));
+  EXPECT_EQ(steps.evictions[0].call.node, "m4");
+  EXPECT_THAT(Look(100ms, stray).evictions, IsEmpty());
+}
+
+}  // namespace
+}  // namespace weir::control

@@ -1,0 +1,75 @@
+"""What the tests of the planner, the admin commands and etcd share."""
+
+import contextlib
+import os
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+from typing import Any, Iterator
+
+import redis
+
+from cluster import Cluster, wait_until
+
+Rows = dict[bytes, bytes]
+
+
+def starts(status: Any) -> list[bytes]:
+    return [bytes.fromhex(entry["start_hex"]) for entry in status["ranges"]]
+
+
+def owner_of(status: Any, key: bytes) -> Any:
+    return status["ranges"][sum(start <= key for start in starts(status)) - 1]["owner"]
+
+
+def owners(cluster: Cluster) -> Counter[str]:
+    return Counter(entry["owner"] for entry in cluster.status()["ranges"])
+
+
+def write(client: Any, rows: Rows) -> None:
+    pipeline = client.pipeline(transaction=False)
+    for key, value in rows.items():
+        pipeline.set(key, value)
+    pipeline.execute()
+
+
+def everything(client: Any) -> Rows:
+    flat = client.execute_command("RANGE", "", "")
+    return dict(zip(flat[::2], flat[1::2]))
+
+
+def fill_four_ranges(cluster: Cluster) -> Rows:
+    """Returns the rows, once each compute node has two of the ranges."""
+    rows = {b"%c%d" % (letter, i): os.urandom(50) for letter in b"abcd" for i in range(50)}
+    write(cluster.redis(), rows)
+    for key in "bcd":
+        cluster.run("split", key)
+    wait_until(lambda: owners(cluster) == {"compute-0": 2, "compute-1": 2})
+    return rows
+
+
+@contextlib.contextmanager
+def writer(client: Any) -> Iterator[Rows]:
+    """Writes new keys all over the key space, and yields those that were acknowledged."""
+    acknowledged: Rows = {}
+    stop = Event()
+
+    def run() -> None:
+        number = 0
+        while not stop.is_set():
+            number += 1
+            key, value = b"%c%06d" % (b"akz"[number % 3], number), os.urandom(20)
+            try:
+                client.set(key, value)
+            except redis.ResponseError as error:
+                assert str(error).startswith("BUSY"), error
+            else:
+                acknowledged[key] = value
+
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(run)
+        try:
+            yield acknowledged
+        finally:
+            stop.set()
+            running.result()

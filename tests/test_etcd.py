@@ -1,0 +1,179 @@
+"""etcd down, frozen, restarted, wiped and wound back, with real processes."""
+
+import base64
+import contextlib
+import json
+import shutil
+import signal
+import time
+import urllib.request
+
+import pytest
+import redis
+
+from admin import everything, fill_four_ranges, owners, starts, write, writer
+from cluster import wait_until, weir
+
+
+def copy_etcd(cluster, folder):
+    cluster.kill("etcd-0")
+    shutil.copytree(cluster.node("etcd-0")["data_dir"], folder)
+    cluster.start("etcd-0")
+    wait_for_map(cluster)
+
+
+def replace_etcd(cluster, copy):
+    """Leaves it stopped, with the copy's data if there is a copy and otherwise with none."""
+    if cluster.running("etcd-0"):
+        cluster.kill("etcd-0")
+    shutil.rmtree(cluster.node("etcd-0")["data_dir"])
+    if copy.exists():
+        shutil.copytree(copy, cluster.node("etcd-0")["data_dir"])
+
+
+def read_map(cluster):
+    endpoint = cluster.node("etcd-0")["address"]
+    key, end = (base64.b64encode(text).decode() for text in (b"/weir/ranges/", b"/weir/ranges0"))
+    request = json.dumps({"key": key, "range_end": end}).encode()
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    url = f"http://{endpoint.removeprefix('http://')}/v3/kv/range"
+    with direct.open(url, request, timeout=30) as reply:
+        entries = json.load(reply).get("kvs", [])
+    return [json.loads(base64.b64decode(entry["value"])) for entry in entries]
+
+
+def layout(ranges, fields=("id", "start_hex", "end_hex", "replicas")):
+    return sorted([entry[field] for field in fields] for entry in ranges)
+
+
+def wait_for_map(cluster):
+    """Returns the status, once it is healthy and etcd's range map says the same."""
+    fields = ("id", "start_hex", "end_hex", "replicas", "epoch")
+
+    def rebuilt():
+        status = cluster.status()
+        with contextlib.suppress(OSError):
+            same = layout(read_map(cluster), fields) == layout(status["ranges"], fields)
+            return status["healthy"] and status["planner"] and same and status
+
+    return wait_until(rebuilt)
+
+
+def discards(cluster):
+    return sum(cluster.metrics(node["name"])["weir_replica_discards_total"]
+               for node in cluster.nodes("memory") if cluster.running(node["name"]))
+
+
+@pytest.mark.parametrize("restart_all", [False, True], ids=["running", "cold"])
+@pytest.mark.parametrize("fate", ["wiped", "wound back"])
+def test_etcd_forgets_splits_and_a_replacement(cluster, tmp_path, fate, restart_all):
+    if fate == "wound back":
+        copy_etcd(cluster, tmp_path / "etcd")
+    rows = fill_four_ranges(cluster)
+    cluster.run("local", "add", "memory")
+    cluster.kill("memory-0")
+    cluster.run("node", "lost", "memory-0")
+    rows = dict.fromkeys(rows, b"newer than memory-0")
+    write(cluster.redis(), rows)
+    before = wait_for_map(cluster)
+
+    if restart_all:
+        cluster.down()
+        replace_etcd(cluster, tmp_path / "etcd")
+        cluster.up()
+    else:
+        with writer(cluster.redis(0)) as acknowledged:
+            replace_etcd(cluster, tmp_path / "etcd")
+            cluster.start("etcd-0")
+            wait_for_map(cluster)
+        rows |= acknowledged
+        assert discards(cluster) == 0
+        cluster.start("memory-0")
+    wait_until(lambda: cluster.metrics("memory-0")["weir_replica_discards_total"] == 4)
+    after = wait_for_map(cluster)
+    assert discards(cluster) == 4
+    assert after["cluster_id"] == before["cluster_id"]
+    assert layout(after["ranges"]) == layout(before["ranges"])
+    assert everything(cluster.redis(0)) == everything(cluster.redis(1)) == rows
+
+
+def test_an_old_etcd_that_calls_a_member_lost_frees_nothing(cluster, tmp_path):
+    rows = fill_four_ranges(cluster)
+    cluster.kill("memory-0")
+    cluster.run("node", "lost", "memory-0")
+    cluster.kill("etcd-0")
+    shutil.copytree(cluster.node("etcd-0")["data_dir"], tmp_path / "etcd")
+    cluster.start("etcd-0")
+    cluster.start("memory-0")
+    before = wait_for_map(cluster)
+
+    replace_etcd(cluster, tmp_path / "etcd")
+    cluster.start("etcd-0")
+    after = wait_for_map(cluster)
+    assert not any(node["lost"] for node in after["nodes"])
+    assert layout(after["ranges"]) == layout(before["ranges"])
+    assert discards(cluster) == 0
+    assert everything(cluster.redis()) == rows
+
+
+def test_a_node_is_replaced_while_etcd_is_down(new_cluster):
+    cluster = new_cluster
+    cluster.up(memory=4, compute_args="--replace-after=2s")
+    rows = fill_four_ranges(cluster)
+    victim = wait_for_map(cluster)["ranges"][0]["replicas"][0]
+    cluster.kill("etcd-0")
+    cluster.kill(victim)
+    wait_until(lambda: all(victim not in entry["replicas"] for entry in cluster.status()["ranges"]))
+    cluster.start("etcd-0")
+    wait_for_map(cluster)
+    assert everything(cluster.redis()) == rows
+
+
+def test_requests_go_on_without_etcd_and_a_wiped_one_is_refilled(cluster):
+    rows = fill_four_ranges(cluster)
+    before = cluster.status()
+    cluster.kill("etcd-0")
+    assert "cannot reach etcd" in cluster.run("split", "x", check=False).stderr
+    meanwhile = cluster.status()
+    assert starts(meanwhile) == starts(before)
+    assert "cannot reach etcd" in meanwhile["problems"][0]["cause"]
+    time.sleep(4)  # Longer than a compute node's lease.
+    rows = dict.fromkeys(rows, b"new")
+    write(cluster.redis(0), rows)
+    assert everything(cluster.redis(1)) == rows
+
+    shutil.rmtree(cluster.node("etcd-0")["data_dir"])
+    cluster.start("etcd-0")
+    endpoint = cluster.node("etcd-0")["address"]
+    wait_until(lambda: "Healthy: 5 of 5" in weir(
+        "status", "--etcd-endpoints", endpoint, check=False).stdout)
+    after = cluster.status()
+    assert (after["cluster_id"], starts(after)) == (before["cluster_id"], starts(before))
+    assert everything(cluster.redis(0)) == rows
+
+
+def test_a_dead_owner_is_replaced_while_etcd_is_down(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute=3)
+    victim, bystander = sorted({0, 1, 2} - {int(cluster.status()["planner"][-1])})
+    cluster.run("move", "key", f"compute-{victim}")
+    cluster.redis(bystander).set("key", "value")
+    cluster.kill("etcd-0")
+    cluster.kill(f"compute-{victim}")
+
+    def readable():
+        with contextlib.suppress(redis.ResponseError):
+            return [cluster.redis(bystander).get("key")]
+
+    assert wait_until(readable) == [b"value"]
+
+
+def test_a_frozen_etcd_member_is_passed_over(new_cluster):
+    cluster = new_cluster
+    cluster.up(etcd=3)
+    fill_four_ranges(cluster)
+    victim = cluster.status()["planner"]
+    cluster.kill("etcd-0", signal.SIGSTOP)
+    cluster.kill(victim)
+    wait_until(lambda: owners(cluster) == {f"compute-{1 - int(victim[-1])}": 4})
+    cluster.kill("etcd-0", signal.SIGCONT)
