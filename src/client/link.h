@@ -22,6 +22,12 @@ class Link {
   // silent for seconds, which runs its calls' callbacks.
   void Watch(Duration elapsed);
 
+  // Others have heard from the lane. If this connection has long been silent, it may be stuck in
+  // TCP's back-off, and the next Watch() resets it.
+  void Revive() {
+    if (silence_ >= kSilenceStuck) silence_ = kSilenceMax;
+  }
+
   // The last call got no answer. Only probes may be sent until one does.
   bool down() const { return down_; }
   // It has owed an answer for so long that a successor may have taken over.
@@ -39,6 +45,7 @@ class Link {
  private:
   // Counted from the first Watch() after the call, so the true silence is a little longer.
   static constexpr Duration kSilenceSuspect = 12ms;
+  static constexpr Duration kSilenceStuck = 200ms;
   static constexpr Duration kSilenceMax = 3s;
 
   void MarkDown();

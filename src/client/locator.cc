@@ -44,6 +44,7 @@ Path& Locator::PathOf(std::string_view key) {
 }
 
 void Locator::Learn(const Route& route) {
+  LinkTo(route.owner.address, route.owner.lane).Revive();
   routes_.Learn(route);
   if (paths_.size() > 2 * paths_in_use_) {
     absl::erase_if(paths_, [](const auto& entry) { return entry.second->route_.use_count() == 1; });

@@ -91,7 +91,7 @@ void Registrar::Handle(Session& session, wire::Vacancy vacancy) {
 void Registrar::Close(Session& session) {
   if (session.pulse) {
     leases_.erase(session.node);
-    departed_.insert(session.node);
+    departed_[session.node] = std::move(session.claims);
     Stir();
   }
   sessions_.Remove(session.id);
@@ -126,7 +126,7 @@ void Registrar::Survey() {
     const auto known = earlier.find(range.id);
     vacancy = known != earlier.end() && known->second.promised == promised ? known->second
                                                                            : Vacancy{promised, now};
-    const Instant due = std::max(vacancy.next_offer, FirstOffer(vacancy.since, holder));
+    const Instant due = std::max(vacancy.next_offer, FirstOffer(range.id, vacancy, holder));
     if (now >= due) Offer(range, vacancy);
     survey_timer_.NoLaterThan(std::max(due, vacancy.next_offer));
   });
@@ -143,14 +143,18 @@ bool Registrar::Covered(RangeId range, Epoch promised, const Seat& holder) const
   });
 }
 
-// Unless its holder has failed, a range may seem vacant only because a claim is on its way.
-Instant Registrar::FirstOffer(Instant vacant_since, const Seat& holder) const {
-  const auto lease = leases_.find(holder.node);
-  if (lease == leases_.end() ? departed_.contains(holder.node) : lease->second->pulse->lapsed()) {
-    return vacant_since;
+// Unless the lease that covered it has failed, a range may seem vacant only because a claim is on
+// its way.
+Instant Registrar::FirstOffer(RangeId range, const Vacancy& vacancy, const Seat& holder) const {
+  const wire::Claim* failed = nullptr;
+  if (const auto lease = leases_.find(holder.node); lease != leases_.end()) {
+    failed = lease->second->claims.Find(range);
+  } else if (const auto claims = departed_.find(holder.node); claims != departed_.end()) {
+    failed = claims->second.Find(range);
   }
+  if (failed != nullptr && failed->epoch >= vacancy.promised) return vacancy.since;
   return std::max(*gathered_at_,
-                  vacant_since + (holder.node.empty() ? timeout_ / 4 : 4 * timeout_));
+                  vacancy.since + (holder.node.empty() ? timeout_ / 4 : 4 * timeout_));
 }
 
 // Every replica ranks the nodes alike, and each range differently.

@@ -3,7 +3,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <optional>
-#include <set>
 
 #include "base/slot_table.h"
 #include "io/loop.h"
@@ -64,15 +63,15 @@ class Registrar {
   void Stir();
   void Survey();
   bool Covered(RangeId range, Epoch promised, const Seat& holder) const;
-  Instant FirstOffer(Instant vacant_since, const Seat& holder) const;
+  Instant FirstOffer(RangeId range, const Vacancy& vacancy, const Seat& holder) const;
   void Offer(const Descriptor& range, Vacancy& vacancy);
 
   io::Loop& loop_;
   absl::AnyInvocable<void(Visit)> visit_replicas_;
   SlotTable<Session> sessions_;
   std::map<std::string, Session*> leases_;
-  std::set<std::string> departed_;  // Their connections closed.
-  Duration timeout_ = 1s;           // The shortest of any lease.
+  std::map<std::string, Claims> departed_;  // Their connections closed.
+  Duration timeout_ = 1s;                   // The shortest of any lease.
   std::map<RangeId, Vacancy> vacancies_;
   std::optional<Instant> gathered_at_;  // Nothing until a compute node has come.
   Instant stirred_at_;
