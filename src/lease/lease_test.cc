@@ -163,8 +163,11 @@ TEST_F(Leases, OneReplicaCannotDeposeAnOwner) {
   Stall(owner(), {"m1"});
   loop_.RunFor(5s);
   EXPECT_EQ(TakenCount(), 0);
+  EXPECT_TRUE(owner().tenant->InTouch(kMemories));
+  EXPECT_FALSE(owner().tenant->InTouch({"m0", "m1"}));
   loop_.stalled.clear();
   loop_.RunFor(2s);
+  EXPECT_TRUE(owner().tenant->InTouch({"m0", "m1"}));
   EXPECT_THAT(owner().regained, testing::ElementsAre("m1"));
 }
 

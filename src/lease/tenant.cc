@@ -10,6 +10,12 @@ constexpr int kBeatsPerTimeout = 4;
 constexpr size_t kEchoesOwedMax = 6;
 constexpr Duration kDialSpacing = 20ms;
 
+bool MostAreIn(const std::vector<std::string>& nodes, const auto& set) {
+  const size_t count =
+      std::ranges::count_if(nodes, [&](const std::string& node) { return set.contains(node); });
+  return count > nodes.size() / 2;
+}
+
 }  // namespace
 
 bool Tenant::Link::OnFrame(std::string_view frame) {
@@ -20,6 +26,7 @@ bool Tenant::Link::OnFrame(std::string_view frame) {
 void Tenant::Link::OnClose(const absl::Status& /*reason*/) {
   channel.reset();
   if (!answered) return;
+  tenant.SetAnswered(*this, false);
   heard_at.reset();
   tenant.timer_.Within(0ns);
 }
@@ -56,6 +63,14 @@ void Tenant::Touch(const std::string& node) {
   });
 }
 
+bool Tenant::InTouch(const std::vector<std::string>& nodes) {
+  loop_.Post([this, nodes] {
+    for (const std::string& node : nodes) LinkTo(node);
+  });
+  const std::lock_guard lock(mutex_);
+  return MostAreIn(nodes, in_touch_);
+}
+
 void Tenant::Doubt(const Route& route) {
   loop_.Post([this, route] {
     for (const std::string& node : route.range.replicas) {
@@ -70,6 +85,12 @@ Tenant::Link& Tenant::LinkTo(const std::string& node) {
   return link->second;
 }
 
+void Tenant::SetAnswered(Link& link, bool answered) {
+  link.answered = answered;
+  const std::lock_guard lock(mutex_);
+  answered ? void(in_touch_.insert(link.node)) : void(in_touch_.erase(link.node));
+}
+
 void Tenant::Tick() {
   const Instant now = loop_.now();
   if (now >= next_chores_) {
@@ -82,6 +103,7 @@ void Tenant::Tick() {
   }
   timer_.At(next_chores_);
   for (auto& [node, link] : links_) {
+    if (link.answered && link.echoes_owed > 1) SetAnswered(link, false);
     if (link.echoes_owed >= kEchoesOwedMax) link.channel.reset();
     if (!link.channel) {
       Dial(link);
@@ -97,7 +119,6 @@ void Tenant::Dial(Link& link) {
   link.next_dial = loop_.now() + kDialSpacing;
   link.channel.emplace(loop_.Dial({directory_.AddressOf(link.node), io::Service::kLease}),
                        rpc::Channel::Role::kAsks, link);
-  link.answered = false;
   link.echoes_owed = 0;
   link.next_echo = {};
   link.Send(wire::Hello{node_, static_cast<uint32_t>(timeout_ / 1us)});
@@ -126,7 +147,8 @@ void Tenant::Record(const wire::Claim& claim) {
 void Tenant::Handle(Link& link, const wire::Echo& /*echo*/) {
   link.echoes_owed = 0;
   const std::optional<Instant> silent_since = std::exchange(link.heard_at, loop_.now());
-  if (std::exchange(link.answered, true)) return;
+  if (link.answered) return;
+  SetAnswered(link, true);
   for (const Seated& seated : lanes_) {
     Tell(seated,
          [node = link.node, silent_since](Lane& lane) { lane.OnReachable(node, silent_since); });
@@ -154,17 +176,15 @@ void Tenant::Handle(Link& link, const wire::Vacancy& vacancy) {
   offers[link.node] = {vacancy, now + vacancy.valid_us * 1us};
   std::erase_if(offers, [&](const auto& offer) { return offer.second.expiry < now; });
 
-  const auto has_offered = [&](const std::string& node) { return offers.contains(node); };
-  const std::vector<std::string>& replicas = vacancy.range.replicas;
-  if (2 * static_cast<size_t>(std::ranges::count_if(replicas, has_offered)) > replicas.size()) {
+  if (MostAreIn(vacancy.range.replicas, offers)) {
     Epoch promised = 0;
     for (const auto& [node, offer] : offers) promised = std::max(promised, offer.vacancy.promised);
     offers_.erase(id);
     return Succeed(vacancy.range, promised);
   }
   if (vacancy.seconded) return;
-  for (const std::string& node : replicas) {
-    if (!has_offered(node)) LinkTo(node).Send(vacancy);
+  for (const std::string& node : vacancy.range.replicas) {
+    if (!offers.contains(node)) LinkTo(node).Send(vacancy);
   }
 }
 

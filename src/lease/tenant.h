@@ -1,6 +1,8 @@
 #pragma once
 
+#include <mutex>
 #include <optional>
+#include <set>
 
 #include "io/loop.h"
 #include "lease/claims.h"
@@ -21,7 +23,7 @@ class Tenant {
     virtual void OnVacancy(const Descriptor& range, Epoch promised) = 0;
     // Another lane serves a range that this one claims.
     virtual void OnRival(const Route& route) = 0;
-    // A memory node answers on a new connection. `silent_since` is set if the last went silent.
+    // A memory node answers again. `silent_since` is set if it had gone silent, rather than away.
     virtual void OnReachable(const std::string& node, std::optional<Instant> silent_since) = 0;
 
    protected:
@@ -40,6 +42,8 @@ class Tenant {
   // Makes the beats to a memory node brisk for kBriskTime.
   void Touch(const std::string& node);
   static constexpr Duration kBriskTime = 1s;
+  // Whether most of these memory nodes answer. Those that were unknown are dialled.
+  bool InTouch(const std::vector<std::string>& nodes);
   // Has the route's replicas make sure of its owner.
   void Doubt(const Route& route);
 
@@ -57,7 +61,7 @@ class Tenant {
     Tenant& tenant;
     std::string node;
     std::optional<rpc::Channel> channel;
-    bool answered = false;            // On this connection.
+    bool answered = false;            // On this connection, and lately.
     std::optional<Instant> heard_at;  // Nothing if the node then closed the connection.
     Instant next_dial;
     Instant next_echo;
@@ -83,6 +87,7 @@ class Tenant {
   void Handle(Link& link, const wire::Vacancy& vacancy);
 
   Link& LinkTo(const std::string& node);
+  void SetAnswered(Link& link, bool answered);
   void Tick();
   void Dial(Link& link);
   void Beat(Link& link);
@@ -101,6 +106,9 @@ class Tenant {
   std::map<RangeId, std::map<std::string, Offer>> offers_;  // By range and memory node.
   Instant next_chores_;
   io::Timer timer_;
+
+  std::mutex mutex_;  // Guards the rest.
+  std::set<std::string> in_touch_;
 };
 
 }  // namespace weir::lease
