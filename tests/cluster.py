@@ -14,7 +14,7 @@ from typing import Any
 
 import redis
 
-from waiting import wait_until
+from waiting import wait_until as wait_until
 
 WEIR = Path(os.environ.get("WEIR", Path(__file__).parents[1] / "build/weir")).resolve()
 

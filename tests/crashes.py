@@ -19,16 +19,17 @@ def _remove(folder: str) -> None:
 
 
 class Crashes(Faults):
+    """The nodes need stalled_flushes.cc preloaded."""
+
     OUTCOMES = {"OK", "BUSY", "LOST"}
 
     def _faults(self, ack: str) -> list[Fault]:
         return [self.kill_compute, self.kill_owner, self.delay_a_retry, self.kill_memory,
                 self.freeze_memory, self.kill_one_of_each, self.freeze_one_of_each,
-                self.kill_with_successor, self.freeze_with_successor,
-                self.fail_over_without_etcd,
-                self.freeze_owner, self.stutter, self.freeze_quorum,
-                self.empty_disk, self.old_disk, self.etcd_down,
-                self.split_and_move, self.move_busy_ranges, self.kill_amid_moves, self.down_and_up,
+                self.kill_with_successor, self.freeze_with_successor, self.kill_unflushed,
+                self.fail_over_without_etcd, self.freeze_owner, self.stutter, self.freeze_quorum,
+                self.empty_disk, self.old_disk, self.etcd_down, self.split_and_move,
+                self.move_busy_ranges, self.kill_amid_moves, self.down_and_up,
                 self.lose_disk_while_down, *([self.kill_everything] if ack == "disk" else [])]
 
     @single_node
@@ -92,6 +93,27 @@ class Crashes(Faults):
 
     def freeze_with_successor(self) -> None:
         self._strike_with_successor(self._frozen)
+
+    def kill_unflushed(self) -> None:
+        """No node can flush, one lags, and another dies with the owner."""
+        key = "c{unflushed}x"
+        victim, laggard = self._chance.sample(self._names("memory"), 2)
+        stall = self._cluster.dir / "stall-flushes"
+        with self._traffic.connect(self._any("compute")) as client, contextlib.ExitStack() as dead:
+            owner = self._range(key)["owner"]
+            with self._frozen(laggard):
+                stall.touch()
+                dead.callback(stall.unlink, missing_ok=True)
+                for number in range(6):
+                    value = (b"memtable%d" % number).ljust(70_000, b".")
+                    wait_until(lambda: client.call([(b"SET", key.encode(), value)])[0].outcome
+                               != "BUSY")
+                wait_until(lambda: self._memtables(victim) >= 4)  # One may still be filling.
+                dead.enter_context(self._dead(owner, victim))
+            stall.unlink()
+            self._traffic.wait_for_service()
+            with self._traffic.connect(self._others(owner)[0]) as reader:
+                wait_until(lambda: reader.call([(b"GET", key.encode())])[0].outcome == "OK")
 
     @single_node
     def freeze_owner(self) -> None:
@@ -204,6 +226,11 @@ class Crashes(Faults):
                 ports = {connection.port for connection in late.connections}
                 wait_until(lambda: ports <= unread_bytes(owner["resp"]).keys())
                 assert unread_bytes(owner["address"]), "no node or C++ client had sent it anything"
+
+    def _memtables(self, name: str) -> int:
+        """The most that one of the node's ranges has not flushed."""
+        nodes = self._cluster.status()["nodes"]
+        return int(next(node.get("memtables", 0) for node in nodes if node["name"] == name))
 
     def _perhaps_an_owner(self) -> list[str]:
         return self._chance.choice([[], [self._owner()]])

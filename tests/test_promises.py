@@ -23,7 +23,9 @@ from conftest import managed_cluster
 from crashes import Crashes
 from network import NamespaceRefused, Network
 from partitions import Partitions
+from preload import preload
 from recorder import Server
+from replacements import Replacements
 from traffic import Traffic
 from workloads import spreading
 
@@ -126,6 +128,7 @@ def record(folder, seed, ack, kind, *means):
 
 
 def record_crashes(folder, seed, ack):
+    preload("stalled_flushes", folder)
     record(folder, seed, ack, Crashes)
 
 
@@ -141,6 +144,10 @@ def in_own_process(function, *args):
 
 def test_crashes(tmp_path, seed, ack):
     in_own_process(record_crashes, tmp_path, seed, ack)
+
+
+def test_replacements(tmp_path, seed, ack):
+    record(tmp_path, seed, ack, Replacements)
 
 
 def test_partitions(tmp_path, seed, ack):
