@@ -110,6 +110,8 @@ class Replica {
   std::optional<Saving> BeginSave();
   void EndSave(Saving saving);
   void SaveAgain();
+  // Whether the files reach that position, which is applied. If not, they soon will.
+  bool FlushTo(Position position);
   // Nothing if something has come in the way since the survey.
   std::optional<Rebuilding> BeginRebuild();
   // False while it must wait for a flush, or for reads below its position to end.
@@ -134,8 +136,6 @@ class Replica {
   absl::Status AddCopy(std::string_view records);
   void TrimLog();
   bool CanRebuild();
-  // Whether the files reach that position, which is applied. If not, they soon will.
-  bool FlushTo(Position position);
   journal::Offset journal_end() const { return node_.journal ? node_.journal->end() : 0; }
 
   Node& node_;

@@ -36,10 +36,11 @@ void Scrubber::Step() {
 
 void Scrubber::OnStepped(const store::Shelf::Scrubbed& scrubbed) {
   Node& node = shop_.node;
-  if (scrubbed.damaged_checkpoint) {
-    Replica& replica = node.Obtain(*scrubbed.damaged_checkpoint);
+  if (scrubbed.checkpoint) {
+    Replica& replica = node.Obtain(*scrubbed.checkpoint);
     const std::lock_guard lock(replica);
-    replica.SaveAgain();
+    if (scrubbed.checkpoint_damaged) replica.SaveAgain();
+    if (Contents* contents = replica.contents()) replica.FlushTo(contents->applied());
   }
   const double share = static_cast<double>(std::max(scrubbed.bytes, kStepSizeMin)) /
                        static_cast<double>(std::max(node.shelf->disk_bytes(), kPassSizeMin));

@@ -5,7 +5,8 @@
 namespace weir::replica {
 
 // Has the shelf read all its files once in each scrub period, at an even pace and low priority.
-// Damage that it finds is repaired like any other.
+// Damage that it finds is repaired like any other. The journal is not read: instead each replica
+// is flushed once in a period, so that nothing depends on old entries.
 class Scrubber {
  public:
   explicit Scrubber(Workshop& shop);

@@ -31,8 +31,8 @@ Shelf::Scrubbed Scrub::Step(const Saved& saved) {
   }
   place_.last_range = next->first;
   const absl::StatusOr<CheckpointFile> file = LoadCheckpointFile(folder_.disk, next->first);
-  if (file.ok() ? !file->damaged : !absl::IsDataLoss(file.status())) return {};
-  return {.damaged_checkpoint = next->first};
+  return {.checkpoint = next->first,
+          .checkpoint_damaged = file.ok() ? file->damaged : absl::IsDataLoss(file.status())};
 }
 
 absl::Status Scrub::SavePlace() {

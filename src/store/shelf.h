@@ -51,7 +51,8 @@ class Shelf {
 
   struct Scrubbed {
     uint64_t bytes = 0;
-    std::optional<RangeId> damaged_checkpoint;  // Saving it again mends it.
+    std::optional<RangeId> checkpoint;  // Whose it read, if not a piece of a file.
+    bool checkpoint_damaged = false;    // Saving it again mends it.
   };
 
   // Blocks. Loads every checkpoint and removes files that none names. A file that is missing or has

@@ -251,7 +251,7 @@ TEST_F(ShelfTest, TheScrubReadsTheDiskAndGoesOnAfterARestart) {
     ASSERT_FALSE(FindsDamage(*tree));
     bool checkpoint_damaged = false;
     for (size_t step = 0; step < names.size(); ++step) {
-      checkpoint_damaged |= rig.shelf->ScrubNext(false).damaged_checkpoint == 1;
+      checkpoint_damaged |= rig.shelf->ScrubNext(false).checkpoint_damaged;
     }
     EXPECT_EQ(tree->Stats().damaged, name.starts_with(kSortedPrefix));
     EXPECT_NE(tree->Stats().damaged, checkpoint_damaged);

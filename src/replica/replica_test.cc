@@ -1,0 +1,213 @@
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "io/test_peer.h"
+#include "replica/recovery.h"
+#include "replica/upkeep.h"
+#include "store/test_rig.h"
+
+namespace weir::replica {
+namespace {
+
+using wire::Standing;
+
+constexpr RangeId kRange = 7;
+constexpr RangeId kChild = 8;
+
+// One run of a memory node, with no network. Its upkeep runs only when it is told to.
+class Life {
+ public:
+  explicit Life(std::unique_ptr<io::MemoryDisk> from = std::make_unique<io::MemoryDisk>())
+      : disk(std::move(from)) {
+    WEIR_CHECK(Recover(node).ok());
+    upkeep_.emplace(node, *loop);
+    node.wake_upkeep = [this] { upkeep_->Wake(); };
+    upkeep_->Wake();
+  }
+
+  Replica& replica(RangeId range = kRange) { return node.Obtain(range); }
+
+  wire::Fence::Reply Fence(Epoch epoch, RangeId range = kRange) {
+    return replica(range).Fence({.range = range, .epoch = epoch});
+  }
+  void Found() { replica().Fence({.range = kRange, .epoch = 1, .found = Descriptor{kRange}}); }
+
+  // Appends and commits one record.
+  template <class... Parts>
+  void Log(log::Kind kind, const Parts&... parts) {
+    Buffer bytes;
+    bytes.Append(std::string(log::Record::kHeaderSize, '\0'));
+    Encode(bytes, parts...);
+    const log::Record record =
+        log::Record::Seal(bytes, kRange, replica().contents()->tail().end(), kind, {});
+    ASSERT_TRUE(replica().AddFetched(record.bytes()).ok());
+    replica().Absorb({record.end().position, record.end().position});
+  }
+  void Write(std::string_view key, std::string_view value) {
+    Log(log::Kind::kWrites, log::Write{1, ++number_, 0, "", 1}, log::Mutation{key, value});
+  }
+
+  void RunUntil(const std::function<bool()>& done) {
+    for (const Instant deadline = loop->now() + 60s; !done(); executor.RunAll()) {
+      ASSERT_LT(loop->now(), deadline);
+      loop->Turn(200us);
+    }
+  }
+  void Flush() {
+    RunUntil([&] {
+      return replica().FlushTo(replica().contents()->applied()) &&
+             !replica().Inspect(loop->now(), 0).flushing;
+    });
+  }
+
+  const std::unique_ptr<io::MemoryDisk> disk;
+  store::HeldExecutor executor;
+  const std::unique_ptr<pool::Arena> arena = pool::Arena::Create({.poison = true});
+  const std::unique_ptr<io::EventLoop> loop = io::EventLoop::Create({});
+  Node node{{*disk, *disk, *arena, {}, {loop.get()}, executor, executor, executor, executor},
+            {.journal_size = kMiB}};
+
+ private:
+  std::optional<Upkeep> upkeep_;
+  uint64_t number_ = 0;
+};
+
+class ReplicaTest : public testing::Test {
+ protected:
+  ReplicaTest() { spdlog::set_level(spdlog::level::off); }
+  ~ReplicaTest() override { spdlog::set_level(spdlog::level::info); }
+};
+
+TEST_F(ReplicaTest, APowerCutLeavesADiscardedReplicaWholeOrEmpty) {
+  bool finished = false;
+  for (uint64_t point = 0; !finished; ++point) {
+    Life life;
+    life.Found();
+    life.Write("in a file", "1");
+    life.Flush();
+    life.Write("in the journal", "2");
+    life.executor.RunAll();
+    const Position end = life.replica().contents()->end();
+
+    life.disk->FailAfter(point);
+    std::optional<bool> durable;
+    life.Fence(5);
+    ASSERT_TRUE(life.replica().Discard("gone", [&](bool outcome) { durable = outcome; }));
+    life.RunUntil([&] { return durable.has_value(); });
+    finished = *durable && life.node.shelf->disk_bytes() == 0;
+    for (uint64_t seed = 0; seed < 6; ++seed) {
+      Life next(life.disk->AfterPowerCut(8 * point + seed));
+      const wire::Fence::Reply fenced = next.Fence(5);
+      if (*durable || fenced.standing == Standing::kEmpty) {
+        ASSERT_EQ(fenced.standing, Standing::kEmpty) << point;
+        ASSERT_EQ(fenced.tombstone, "gone");
+        ASSERT_EQ(next.node.shelf->disk_bytes(), 0);
+      } else {
+        ASSERT_EQ(fenced.standing, Standing::kRestarted) << point;
+        ASSERT_EQ(fenced.history.end.position, end);
+      }
+    }
+  }
+}
+
+TEST_F(ReplicaTest, AParentWaitsForItsChildAndNeverMakesADiscardedOneAgain) {
+  Life life;
+  life.Found();
+  life.Write("z", "1");
+  life.Log(log::Kind::kSplit, log::Split{"m", kChild});
+  EXPECT_FALSE(life.replica().Discard("parent", [](bool) {}));
+  life.executor.RunAll();
+
+  // The parent fails, so that only the journal has the split.
+  life.replica().Fail(absl::InternalError("for the test"));
+  bool durable = false;
+  life.Fence(5, kChild);
+  ASSERT_TRUE(life.replica(kChild).Discard("child", [&](bool outcome) { durable = outcome; }));
+  life.RunUntil([&] { return durable; });
+
+  Life next(life.disk->AfterPowerCut(0));
+  EXPECT_EQ(next.replica().contents()->state().range.bounds.end, "m");
+  EXPECT_EQ(next.replica(kChild).standing(), Standing::kEmpty);
+  EXPECT_FALSE(next.Fence(4, kChild).granted);
+  EXPECT_TRUE(next.replica().Discard("parent", [](bool) {}));
+}
+
+TEST_F(ReplicaTest, AGapInTheJournalCountsOnlyIfItIsNeededAndUntilARejoin) {
+  for (const bool flushed : {false, true}) {
+    Life life;
+    life.Found();
+    life.Flush();
+    life.Write("lost", std::string(3 * io::kSectorSize, 'v'));
+    life.executor.RunAll();
+    if (flushed) life.Flush();
+    life.Fence(2);
+    life.executor.RunAll();
+
+    auto disk = life.disk->Clone();
+    for (const uint64_t bit : {0, 1}) {
+      disk->FlipBit("journal-0000000000000001", 8 * 2 * io::kSectorSize + bit);
+    }
+    const Standing expected = flushed ? Standing::kRestarted : Standing::kForgetful;
+    Life second(std::move(disk));
+    EXPECT_EQ(second.replica().standing(), expected);
+    EXPECT_EQ(Life(second.disk->Clone()).replica().standing(), expected);
+    second.executor.RunAll();
+    EXPECT_EQ(Life(second.disk->Clone()).replica().standing(), expected);
+    second.replica().ClearForgetful();
+    second.executor.RunAll();
+    EXPECT_EQ(Life(second.disk->Clone()).replica().standing(), Standing::kRestarted);
+  }
+}
+
+// The source leaves out a key that was overwritten since. Until the overwrite is in a file, a
+// checkpoint would hold neither version.
+TEST_F(ReplicaTest, ARebuildIsInstalledOnlyOnceFlushesReachItsSource) {
+  Life life;
+  life.Found();
+  life.Write("key", "old");
+  life.Flush();
+  life.disk->FlipBit("sorted-0000000000000001", 0);
+  while (life.replica().Summary().damage.empty()) life.node.shelf->ScrubNext(false);
+  const Replica::Rebuilding rebuilding = life.replica().BeginRebuild().value();
+  life.Write("key", "new");
+  ASSERT_TRUE(rebuilding.rebuild->Add({}, life.replica().contents()->applied()).ok());
+  EXPECT_FALSE(life.replica().EndRebuild(rebuilding));
+  Replica::Work flush = life.replica().BeginFlush();
+  while (!flush.job->Step()->done) {
+  }
+  life.replica().EndFlush(std::move(flush));
+  EXPECT_TRUE(life.replica().EndRebuild(rebuilding));
+  EXPECT_EQ(store::ScanAll(life.replica().contents()->tree()).value(),
+            (store::Rows{{"key", "new"}}));
+}
+
+TEST_F(ReplicaTest, AFailedWriteOrSyncTakesItOutOfServiceForGood) {
+  for (const auto fail : {&io::MemoryDisk::FailWrites, &io::MemoryDisk::FailSyncs}) {
+    Life life;
+    life.Found();
+    life.Write("key", "value");
+    life.executor.RunAll();
+    const wire::Ticket ticket = life.Fence(1).ticket;
+    ((*life.disk).*fail)(true);
+    life.RunUntil([&] { return !life.replica().Summary().failure.empty(); });
+    ((*life.disk).*fail)(false);
+    EXPECT_FALSE(life.replica().Honours(ticket));
+    EXPECT_FALSE(life.replica().BeginSave());
+    EXPECT_EQ(Life(life.disk->AfterPowerCut(0)).replica().contents()->end(),
+              life.replica().contents()->end());
+  }
+}
+
+TEST(Sources, ASilentSourceLosesItsConnection) {
+  io::TestNetwork network;
+  network.Listen();
+  Sources sources(*network.loop);
+  std::optional<rpc::Code> code;
+  sources.Call(network.address(), wire::FetchLog{},
+               [&](const auto& result) { code = result.code; });
+  ASSERT_TRUE(network.TurnUntil([&] { return code && network.accepted.at(0).closed; }));
+  EXPECT_EQ(code, rpc::Code::kLost);
+}
+
+}  // namespace
+}  // namespace weir::replica
