@@ -1,6 +1,6 @@
 #include "replica/repair.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/core.h>
 
 #include "base/counter.h"
 
@@ -12,7 +12,6 @@ constexpr Duration kBackoffMax = 2s;
 // No step counts as free, as it may have passed over as many dead keys.
 constexpr uint64_t kStepSizeMin = 64 * kKiB;
 
-Counter repairs("weir_replica_repairs_total", "Replicas whose damaged files were rebuilt");
 Counter fetched("weir_replica_repair_fetched_bytes_total", "Bytes that repairs got from peers");
 
 }  // namespace
@@ -58,11 +57,7 @@ void Repair::Next() {
     damaged_peer_count_ = 0;
     return Feed([](store::Rebuild& rebuild) { return rebuild.AddOwn(); }, [this] { AskPeer(0); });
   }
-  if (!replica_.EndRebuild(rebuilding_)) {
-    return Wait("its repair is waiting for a flush, and for older reads to end");
-  }
-  repairs.Add();
-  spdlog::info("range {:016x} is repaired", replica_.id());
+  replica_.EndRebuild(rebuilding_);
   Finish();
 }
 

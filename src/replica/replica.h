@@ -114,8 +114,8 @@ class Replica {
   bool FlushTo(Position position);
   // Nothing if something has come in the way since the survey.
   std::optional<Rebuilding> BeginRebuild();
-  // False while it must wait for a flush, or for reads below its position to end.
-  [[nodiscard]] bool EndRebuild(const Rebuilding& rebuilding);
+  // Its output takes effect after a flush, once the reads below its position have ended.
+  void EndRebuild(const Rebuilding& rebuilding);
   // Why the rebuild makes no progress; empty if it does.
   void SetRepairObstacle(std::string obstacle) { repair_obstacle_ = std::move(obstacle); }
   // Whether the job's result would be of no use any more.
@@ -136,6 +136,7 @@ class Replica {
   absl::Status AddCopy(std::string_view records);
   void TrimLog();
   bool CanRebuild();
+  void InstallRebuilt(Position position);
   journal::Offset journal_end() const { return node_.journal ? node_.journal->end() : 0; }
 
   Node& node_;

@@ -1,3 +1,6 @@
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
 #include "replica/replica.h"
 
 namespace weir::replica {
@@ -7,6 +10,8 @@ using wire::Standing;
 
 // Above this share of the pool, no log is kept for the sake of peers.
 constexpr double kSelfishPressure = 0.7;
+
+Counter repairs("weir_replica_repairs_total", "Replicas whose damaged files were rebuilt");
 
 }  // namespace
 
@@ -91,7 +96,11 @@ Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end) {
   if (now >= export_ends_) exported_.reset();
   TrimLog();
 
-  const store::TreeStats stats = contents_->tree().Stats();
+  store::TreeStats stats = contents_->tree().Stats();
+  if (stats.rebuilt_at) {
+    InstallRebuilt(*stats.rebuilt_at);
+    stats = contents_->tree().Stats();
+  }
   Survey survey{.journal_needed_from = checkpoints_.NeedsFrom(journal_end, !inbox_.has_news()),
                 .unflushed_bytes = contents_->applied() - flushed_at_,
                 .can_flush = !flushing_ && !stats.runs_full,
@@ -185,8 +194,9 @@ bool Replica::FlushTo(Position position) {
 }
 
 bool Replica::CanRebuild() {
-  return contents_ && failure_.empty() && !merging_ && checkpoints_.files_position() &&
-         contents_->tree().Stats().damaged;
+  if (!contents_ || !failure_.empty() || merging_ || !checkpoints_.files_position()) return false;
+  const store::TreeStats stats = contents_->tree().Stats();
+  return stats.damaged && !stats.rebuilt_at;
 }
 
 std::optional<Replica::Rebuilding> Replica::BeginRebuild() {
@@ -196,13 +206,18 @@ std::optional<Replica::Rebuilding> Replica::BeginRebuild() {
                     contents_->state().range.bounds, generation_};
 }
 
+void Replica::EndRebuild(const Rebuilding& rebuilding) {
+  contents_->tree().Keep(*rebuilding.rebuild);
+  node_.wake_upkeep();
+}
+
 // The new files lack the keys that were overwritten by the time that a source read them. So the
 // newer runs must hold those writes first, and nobody may read below them any more.
-bool Replica::EndRebuild(const Rebuilding& rebuilding) {
-  store::Rebuild& rebuild = *rebuilding.rebuild;
-  if (!FlushTo(rebuild.position()) || !contents_->tree().Install(rebuild)) return false;
+void Replica::InstallRebuilt(Position position) {
+  if (!FlushTo(position) || !contents_->tree().InstallRebuilt()) return;
+  repairs.Add();
+  spdlog::info("range {:016x} is repaired", id_);
   SaveAgain();
-  return true;
 }
 
 bool Replica::Outdated(const Rebuilding& rebuilding) const {

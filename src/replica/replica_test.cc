@@ -171,13 +171,14 @@ TEST_F(ReplicaTest, ARebuildIsInstalledOnlyOnceFlushesReachItsSource) {
   const Replica::Rebuilding rebuilding = life.replica().BeginRebuild().value();
   life.Write("key", "new");
   ASSERT_TRUE(rebuilding.rebuild->Add({}, life.replica().contents()->applied()).ok());
-  EXPECT_FALSE(life.replica().EndRebuild(rebuilding));
-  Replica::Work flush = life.replica().BeginFlush();
-  while (!flush.job->Step()->done) {
-  }
-  life.replica().EndFlush(std::move(flush));
-  EXPECT_TRUE(life.replica().EndRebuild(rebuilding));
-  EXPECT_EQ(store::ScanAll(life.replica().contents()->tree()).value(),
+  life.replica().EndRebuild(rebuilding);
+  life.replica().Inspect({}, 0);
+  EXPECT_NE(life.replica().Summary().damage, "");
+
+  // Both parts of a split get it, or a range that splits often would never be repaired.
+  life.Log(log::Kind::kSplit, log::Split{"k", kChild});
+  life.RunUntil([&] { return life.replica(kChild).Summary().damage.empty(); });
+  EXPECT_EQ(store::ScanAll(life.replica(kChild).contents()->tree()).value(),
             (store::Rows{{"key", "new"}}));
 }
 

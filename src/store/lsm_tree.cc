@@ -115,12 +115,16 @@ class LsmTree final : public Tree {
                                         RunWriter::Setting{retention_, {}, seed_, View().demand});
   }
 
-  bool Install(Rebuild& rebuild) override {
+  void Keep(Rebuild& rebuild) override {
     WEIR_CHECK(rebuilt_rank_ > 0);
-    const Position position = rebuild.position();
+    rebuilt_ = static_cast<RunRebuild&>(rebuild).TakeChange();
+  }
+
+  bool InstallRebuilt() override {
+    const Position position = rebuilt_->retention.floor;
     if (retention_.floor < position || CountPinsBelow(retention_, position) > 0) return false;
     rebuilt_rank_ = 0;
-    Apply(static_cast<RunRebuild&>(rebuild).TakeChange());
+    Apply(*std::exchange(rebuilt_, std::nullopt));
     return true;
   }
 
@@ -129,7 +133,10 @@ class LsmTree final : public Tree {
     WEIR_CHECK(key > bounds.start && bounds.Contains(key));
     auto upper = std::make_unique<LsmTree>(folder_, Narrowed({std::string(key), bounds.end}),
                                            Hash(key, seed_));
-    rebuilt_rank_ = 0;
+    if (!rebuilt_) rebuilt_rank_ = 0;
+    upper->rebuilt_ = rebuilt_;
+    upper->rebuilt_rank_ = rebuilt_rank_;
+    upper->last_rank_ = last_rank_;
     upper->retention_ = retention_;
     upper->last_version_ = last_version_;
     upper->quiet_flush_count_ = quiet_flush_count_;
@@ -156,7 +163,8 @@ class LsmTree final : public Tree {
             .debt_bytes = Due().bytes,
             .merge_urgency = Due().urgency,
             .runs_full = files_->runs.size() - HeldCount() >= folder_.options.run_count_max,
-            .damaged = DamagedRank() > 0};
+            .damaged = DamagedRank() > 0,
+.rebuilt_at = rebuilt_ ? std::optional(rebuilt_->retention.floor) : std::nullopt};
   }
 
   std::string MiddleKey() override { return FindMiddleKey(*files_, memtables_); }
@@ -253,6 +261,7 @@ class LsmTree final : public Tree {
   mutable std::optional<uint64_t> seen_damaged_count_;
   mutable uint64_t damaged_rank_ = 0;
   uint64_t rebuilt_rank_ = 0;  // Of the newest run that a rebuild is replacing.
+  std::optional<Change> rebuilt_;
 };
 
 }  // namespace

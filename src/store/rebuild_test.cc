@@ -121,13 +121,13 @@ TEST_P(RebuildTest, AgreesWithAMapThoughWritesGoOn) {
     Write(100);
   }
   own_.Flush();
-  if (rebuild->position() > position) {
-    EXPECT_FALSE(own_.tree->Install(*rebuild)) << "older reads are still allowed";
+  own_.tree->Keep(*rebuild);
+  const Position floor = std::exchange(rebuild, nullptr)->position();
+  if (floor > position) {
+    EXPECT_FALSE(own_.tree->InstallRebuilt()) << "older reads are still allowed";
   }
   own_.tree->Retain({own_.flushed});
-  ASSERT_TRUE(own_.tree->Install(*rebuild));
-  const Position floor = rebuild->position();
-  rebuild = nullptr;
+  ASSERT_TRUE(own_.tree->InstallRebuilt());
   own_.Restart();
   EXPECT_FALSE(own_.tree->Stats().damaged);
   EXPECT_FALSE(own_.tree->Readable(floor - 1));
@@ -136,6 +136,29 @@ TEST_P(RebuildTest, AgreesWithAMapThoughWritesGoOn) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RebuildTest, testing::Range<uint64_t>(0, 40));
+
+// The flush drops the tombstone, as no older run here holds the key.
+TEST(Rebuild, AKeyThatOnlyTheSourceHadFlushedStaysErased) {
+  Replica own;
+  Replica peer;
+  const auto write = [&](std::string_view key, std::optional<std::string_view> value) {
+    for (Replica* one : {&own, &peer}) {
+      one->rig.log.Write(*one->tree, key, value);
+      one->tree->Retain({one->rig.log.position});
+    }
+  };
+  write("a", "1");
+  own.Flush();
+  const std::unique_ptr<Rebuild> rebuild = own.tree->PlanRebuild(1);
+  write("b", "2");
+  peer.Flush();
+  ASSERT_TRUE(rebuild->Add(ReadSalvage(*peer.tree->Files(), {}, 1).value(), 2).ok());
+  write("b", std::nullopt);
+  own.Flush();
+  own.tree->Keep(*rebuild);
+  ASSERT_TRUE(own.tree->InstallRebuilt());
+  EXPECT_EQ(ScanAll(*own.tree).value(), (Rows{{"a", "1"}}));
+}
 
 TEST(Rebuild, RefusesMalformedRowsAndGoesOn) {
   Replica copy;
@@ -152,7 +175,8 @@ TEST(Rebuild, RefusesMalformedRowsAndGoesOn) {
   }
   ASSERT_TRUE(rebuild->AddOwn().ok());
   copy.tree->Retain({1});
-  ASSERT_TRUE(copy.tree->Install(*rebuild));
+  copy.tree->Keep(*rebuild);
+  ASSERT_TRUE(copy.tree->InstallRebuilt());
   EXPECT_EQ(ScanAll(*copy.tree).value(), (Rows{{"a", "1"}}));
 }
 

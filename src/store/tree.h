@@ -125,6 +125,7 @@ struct TreeStats {
   bool runs_full = false;
   // A file has been found damaged. Until a rebuild, merges leave its run and all older ones alone.
   bool damaged = false;
+  std::optional<Position> rebuilt_at;  // Of the rebuild that waits to be installed.
 };
 
 // One replica's LSM tree: memtables that index the log where it lies, and sorted files.
@@ -160,13 +161,15 @@ class Tree {
   // Puts a finished job's output in place of its inputs, also if the tree was split meanwhile.
   virtual void Install(std::unique_ptr<Job> job) = 0;
 
-  // The files must hold the log up to `position` exactly, and no merge may be under way. Sources
+  // The files must hold the log up to `position` exactly, and no merge or rebuild may be under way. Sources
   // must stand there or later, and leave out versions above it: the newer runs have those. Flushes
   // and merges go on meanwhile. After a split the rebuild can only be dropped.
   virtual std::unique_ptr<Rebuild> PlanRebuild(Position position) = 0;
-  // Requires a finished rebuild, and flushes up to its position. False, with no effect, while reads
-  // below that position must stay possible.
-  [[nodiscard]] virtual bool Install(Rebuild& rebuild) = 0;
+  // Takes a finished rebuild's output, to be installed later. A split gives it to both trees.
+  virtual void Keep(Rebuild& rebuild) = 0;
+  // Requires flushes up to TreeStats::rebuilt_at. False, with no effect, while reads below that
+  // position must stay possible.
+  [[nodiscard]] virtual bool InstallRebuilt() = 0;
 
   // Requires a key inside the bounds and above their start.
   // Seals, keeps the keys below `key`, and returns a tree with the others, which shares the files
