@@ -1,7 +1,10 @@
 """What the tests of the planner, the admin commands and etcd share."""
 
+import base64
 import contextlib
+import json
 import os
+import urllib.request
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
@@ -9,7 +12,8 @@ from typing import Any, Iterator
 
 import redis
 
-from cluster import Cluster, wait_until
+from cluster import Cluster
+from waiting import wait_until
 
 Rows = dict[bytes, bytes]
 
@@ -24,6 +28,16 @@ def owner_of(status: Any, key: bytes) -> Any:
 
 def owners(cluster: Cluster) -> Counter[str]:
     return Counter(entry["owner"] for entry in cluster.status()["ranges"])
+
+
+def call_etcd(cluster: Cluster, method: str, folder: str) -> Any:
+    """Calls `range` or `deleterange` on all keys in one of Weir's folders."""
+    key, end = (base64.b64encode(f"/weir/{folder}{last}".encode()).decode() for last in "/0")
+    address = cluster.node("etcd-0")["address"].removeprefix("http://")
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    request = json.dumps({"key": key, "range_end": end}).encode()
+    with direct.open(f"http://{address}/v3/kv/{method}", request, timeout=30) as reply:
+        return json.load(reply)
 
 
 def write(client: Any, rows: Rows) -> None:

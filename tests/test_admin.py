@@ -7,7 +7,8 @@ import subprocess
 import time
 
 from admin import everything, fill_four_ranges, owner_of, owners, starts, write, writer
-from cluster import wait_until, weir
+from cluster import weir
+from waiting import wait_until
 
 
 def test_status_describes_nodes_and_ranges(shared_cluster):

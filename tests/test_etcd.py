@@ -6,13 +6,13 @@ import json
 import shutil
 import signal
 import time
-import urllib.request
 
 import pytest
 import redis
 
-from admin import everything, fill_four_ranges, owners, starts, write, writer
-from cluster import wait_until, weir
+from admin import call_etcd, everything, fill_four_ranges, owners, starts, write, writer
+from cluster import weir
+from waiting import wait_until
 
 
 def copy_etcd(cluster, folder):
@@ -32,13 +32,7 @@ def replace_etcd(cluster, copy):
 
 
 def read_map(cluster):
-    endpoint = cluster.node("etcd-0")["address"]
-    key, end = (base64.b64encode(text).decode() for text in (b"/weir/ranges/", b"/weir/ranges0"))
-    request = json.dumps({"key": key, "range_end": end}).encode()
-    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    url = f"http://{endpoint.removeprefix('http://')}/v3/kv/range"
-    with direct.open(url, request, timeout=30) as reply:
-        entries = json.load(reply).get("kvs", [])
+    entries = call_etcd(cluster, "range", "ranges").get("kvs", [])
     return [json.loads(base64.b64decode(entry["value"])) for entry in entries]
 
 

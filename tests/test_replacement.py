@@ -7,8 +7,8 @@ import signal
 import pytest
 import redis
 
-from admin import everything, fill_four_ranges, write, writer
-from cluster import wait_until
+from admin import call_etcd, everything, fill_four_ranges, write, writer
+from waiting import wait_until
 
 
 def sets(cluster):
@@ -199,6 +199,7 @@ def test_an_owner_notices_that_old_disks_lack_what_it_committed(cluster, tmp_pat
     write(cluster.redis(), dict.fromkeys(rows, b"new"))
     for name in names:
         cluster.kill(name)
+    call_etcd(cluster, "deleterange", "journals")  # Or the nodes might notice by themselves.
     for name in names:
         shutil.rmtree(cluster.node(name)["data_dir"])
         shutil.move(tmp_path / name, cluster.node(name)["data_dir"])

@@ -75,6 +75,7 @@ class Doctor {
       range_counts_[member.name] = inventory->replicas.size();
       for (const auto& replica : inventory->replicas) {
         node.debt_bytes += replica.debt_bytes;
+        if (!replica.damage.empty()) ExplainDamage(member.name, replica);
         node.memtables = std::max(node.memtables, replica.memtables);
       }
       if (RoomForReplicas(*inventory) == 0) {
@@ -158,6 +159,13 @@ class Doctor {
          fmt::format("not served, because too few copies can vote: {}", fmt::join(causes, ", ")),
          safe_way +
              "give up any writes that the other copies lack: " + Command("recover --accept-loss"));
+  }
+
+  // The copy still votes, so the cluster may be healthy.
+  void ExplainDamage(const std::string& node, const wire::ReplicaSummary& replica) {
+    status_.problems.push_back(
+        {fmt::format("the copy on {} of the range {} has a damaged file: {}", node, Describe(replica.route.range.bounds), replica.damage),
+         "wait; if every copy is damaged, stop one of their nodes and put a good file back"});
   }
 
   void ExplainForming() {

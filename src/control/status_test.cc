@@ -91,6 +91,14 @@ TEST_F(StatusTest, ALostNodeIsAProblemOnlyWhileRangesCountOnIt) {
   EXPECT_THAT(Text(), HasSubstr("weir local add memory --dir /d"));
 }
 
+TEST_F(StatusTest, ADamagedFileIsAProblemButHealthy) {
+  Survey survey = TakeSurvey();
+  survey.inventories["m1"].reply->replicas[0].damage = "it is being repaired";
+  const ClusterStatus status = Diagnose(state, survey, "/d");
+  EXPECT_TRUE(status.healthy);
+  EXPECT_THAT(FormatText(status), HasSubstr("has a damaged file: it is being repaired"));
+}
+
 TEST_F(StatusTest, APoolThatIsFullOfRangesIsAProblemButHealthy) {
   pool_size = 2 * kPoolBytesPerReplica;
   EXPECT_TRUE(Status().healthy);
