@@ -96,24 +96,26 @@ void Takeover::Decide() {
     if (AllFenced(nodes_) && BestOf(nodes_) != nullptr) return Recheck(nodes_);
   } else {
     for (const auto& [node, fenced] : fenced_) {
-      const Names basis = BasisOf(fenced.set);
-      const Fenced* best = BestOf(basis);
-      if (best != nullptr && best->set == fenced.set && best->reply.history.rank() >= committed_) {
-        return Recheck(basis);
-      }
+      const Names& set = fenced.set;
+      const Names voters = VotersOf(set);
+      if (voters.size() > set.size() / 2 && Supports(voters, set)) return Recheck(voters);
+      // Also if the voters are a majority: only a restarted replica may have the newest set.
+      if (AllFenced(set) && !TooManySuspects(set) && Supports(set, set)) return Recheck(set);
     }
   }
   if (unanswered_ == 0) GiveUpAttempt();
 }
 
-// Empty if the replies so far give none.
-Takeover::Names Takeover::BasisOf(const Names& set) const {
-  Names voters = set;
-  std::erase_if(voters, [&](const std::string& node) {
+Takeover::Names Takeover::VotersOf(Names nodes) const {
+  std::erase_if(nodes, [&](const std::string& node) {
     return !fenced_.contains(node) || fenced_.at(node).reply.standing != Standing::kVoter;
   });
-  if (voters.size() > set.size() / 2) return voters;
-  return AllFenced(set) && !TooManySuspects(set) ? set : Names{};
+  return nodes;
+}
+
+bool Takeover::Supports(const Names& basis, const Names& set) const {
+  const Fenced* best = BestOf(basis);
+  return best != nullptr && best->set == set && best->reply.history.rank() >= committed_;
 }
 
 bool Takeover::AllFenced(const Names& nodes) const {

@@ -52,7 +52,9 @@ class Takeover {
   void OnFenced(const std::string& node, const rpc::Result<wire::Fence::Reply>& result);
   void Hear(const std::string& node, const wire::Fence::Reply& reply);
   void Decide();
-  Names BasisOf(const Names& set) const;
+  Names VotersOf(Names nodes) const;
+  // Whether the best of their logs ends with that set, and has all that is known to have committed.
+  bool Supports(const Names& basis, const Names& set) const;
   bool AllFenced(const Names& nodes) const;
   bool TooManySuspects(const Names& set) const;
   // Null if none of them holds a log.
