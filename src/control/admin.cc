@@ -79,7 +79,9 @@ absl::StatusOr<Route> MoveRange(const Access& access, const std::string& key,
     if (view->served == nullptr || view->route.owner.node != node) {
       const auto taker = std::ranges::find(view->takers, node, &Seat::node);
       const Seat& seat = taker != view->takers.end() ? *taker : *destination;
-      return console.Step(seat, wire::Take{view->route.range, view->route.epoch});
+      return console.Step(seat, wire::Take{.range = view->route.range,
+                                           .epoch = view->route.epoch,
+                                           .optional = view->served != nullptr});
     }
     WEIR_TRY(WriteRoutes(console.etcd(), {&view->route, 1}));
     return view->route;

@@ -255,7 +255,9 @@ Scales Planner::Weigh(const Look& look, bool by_load) const {
 
 void Planner::Give(Look& look, const RangeView& view, const Seat& seat, std::string_view reason) {
   paces_.at(view.id()).busy_until = look.now + kStepTime;
-  look.plan.takes.push_back({seat, {view.route.range, view.route.epoch}, reason});
+  const wire::Take call{
+      .range = view.route.range, .epoch = view.route.epoch, .optional = view.served != nullptr};
+  look.plan.takes.push_back({seat, call, reason});
 }
 
 }  // namespace weir::control

@@ -144,6 +144,9 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
     if (request.absent.size() > (request.accept_loss ? (replicas.size() - 1) / 2 : 0)) {
       return lane_.server.Fail(to, Code::kInvalid, "too many replicas are absent");
     }
+    if (request.optional && !lane_.tenant.InTouch(replicas)) {
+      return lane_.server.Fail(to, Code::kRetry, "the node is not yet in touch with its replicas");
+    }
     ClaimFor(request).Take(to, request);
   }
 

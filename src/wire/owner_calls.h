@@ -141,7 +141,9 @@ struct Take {
   bool yields = false;
   // With `accept_loss`: replicas not to wait for, a minority at most.
   std::vector<std::string> absent;
-  WEIR_FIELDS(range, epoch, found, accept_loss, yields, absent)
+  // The range is well served, so rather kRetry than a wait for connections to its replicas.
+  bool optional = false;
+  WEIR_FIELDS(range, epoch, found, accept_loss, yields, absent, optional)
 };
 
 // Splits the range that holds the key, at the start of the key's group; a no-op if a range starts
