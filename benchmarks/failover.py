@@ -8,6 +8,7 @@ without it, and brings it back. docs/performance.md describes the method.
 import argparse
 import json
 import math
+import shutil
 import signal
 import statistics
 import subprocess
@@ -168,6 +169,7 @@ def parse_flags() -> argparse.Namespace:
     parser.add_argument("--pool-size", default="4GiB")
     parser.add_argument("--dir", type=Path, help="where to make the cluster's temporary folder")
     parser.add_argument("--json", type=Path, help="write every span and the bench's result here")
+    parser.add_argument("--logs", type=Path, help="copy the nodes' logs to this folder")
     return parser.parse_args()
 
 
@@ -190,6 +192,8 @@ def main() -> int:
         finally:
             load.send_signal(signal.SIGINT)
             output = load.communicate()[0]
+            if flags.logs:
+                shutil.copytree(cluster.dir / "logs", flags.logs, dirs_exist_ok=True)
     result = json.loads(output.splitlines()[-1])
     rows = [measure(span, result) for span in trials.spans]
     report(rows)
