@@ -269,9 +269,13 @@ void CallServer::Handle(ReplyTo to, const wire::FetchLog& request, Replica& repl
   Contents& contents = *replica.contents();
   if (request.from < contents.tail().start()) return server_.Fail(to, Code::kExpired);
   replica.Export(loop_.now(), /*may_begin=*/false);
-  const std::string records = contents.Copy(request.from, request.to, kFetchSize);
-  if (records.empty()) return server_.Fail(to, Code::kRetry, "the source lacks those records");
-  server_.Reply(to, wire::FetchLog::Reply{records});
+  if (request.after_import) replica.SetExportedLogFrom(request.from);
+  const Position end = std::max(request.to, request.after_import ? contents.applied() : 0);
+  const std::string records = contents.Copy(request.from, end, kFetchSize);
+  if (records.empty() && request.from < request.to) {
+    return server_.Fail(to, Code::kRetry, "the source lacks those records");
+  }
+  server_.Reply(to, wire::FetchLog::Reply{records, records.size() >= kFetchSize});
 }
 
 void CallServer::Handle(ReplyTo to, const wire::FetchCheckpoint& /*request*/, Replica& replica) {

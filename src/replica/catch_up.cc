@@ -11,6 +11,7 @@ constexpr Duration kRetryPeriod = 2ms;
 // Each copy has one piece in flight. Paced ones leave room for those that a quorum waits for.
 constexpr size_t kImportCountMax = 4;
 constexpr size_t kPacedImportCountMax = 2;
+constexpr size_t kUngatedBytesMax = 2 * kMiB;
 
 Counter imports("weir_replica_imports_total", "Checkpoints copied from a peer");
 Counter fetched("weir_replica_fetched_bytes_total", "Bytes of log and files copied from peers");
@@ -64,15 +65,20 @@ void CatchUp::Start() {
 void CatchUp::FetchLog() {
   if (!replica_.durable()) return FetchLogAfter(kRetryPeriod);
   const Position end = replica_.contents()->end();
-  if (end >= sync_.target) return Finish(Code::kOk);
-  Ask(wire::FetchLog{sync_.source.value_or(wire::Source{}).ticket, end, sync_.target},
+  if (end >= sync_.target && !chasing_) return Finish(Code::kOk);
+  Ask(wire::FetchLog{sync_.source.value_or(wire::Source{}).ticket, end, sync_.target, chasing_},
       [this](const wire::FetchLog::Reply& reply) {
         fetched.Add(reply.records.size());
-        const absl::Status added = replica_.AddFetched(reply.records);
+        const absl::Status added =
+            reply.records.empty() ? absl::OkStatus() : replica_.AddFetched(reply.records);
         if (absl::IsResourceExhausted(added)) return FetchLogAfter(10 * kRetryPeriod);
         if (!added.ok()) return Finish(Code::kDamaged, std::string(added.message()));
+        chasing_ = chasing_ && reply.more;
+        ungated_bytes_ += reply.records.size();
         // Only the journal holds it back, as it must gain on the owner's writes.
-        sync_.paced ? pace_.AfterJournal(Resume([this] { FetchLog(); })) : FetchLog();
+        if (!sync_.paced || ungated_bytes_ < kUngatedBytesMax) return FetchLog();
+        ungated_bytes_ = 0;
+        pace_.AfterJournal(Resume([this] { FetchLog(); }));
       });
 }
 
@@ -132,6 +138,7 @@ void CatchUp::FinishImport() {
             imports.Add();
             replica_.Replace(std::move(imported_state_), std::move(*files));
             sync_.keep = replica_.contents()->applied();
+            chasing_ = true;
             EndImport();
             FetchLog();
           });

@@ -46,6 +46,10 @@ class CatchUp {
   wire::Sync sync_;
   Done done_;
   bool importing_ = false;
+  // Only this source has kept the log after its checkpoint, and the next sync may name another. So
+  // an import is followed past the target, until little is left.
+  bool chasing_ = false;
+  size_t ungated_bytes_ = 0;  // Of log, since it last waited for the journal.
   log::RangeState imported_state_;
   std::shared_ptr<store::Import> import_;
   Pace pace_;

@@ -208,6 +208,7 @@ const Checkpoints::Saved* Replica::Export(Instant now, bool may_begin) {
     exported_ = checkpoints_.saved();
   }
   if (!exported_) return nullptr;
+  if (may_begin) exported_log_from_ = exported_->mark.position;
   export_ends_ = now + kExportPatience;
   node_.wake_upkeep();
   return &*exported_;

@@ -55,6 +55,8 @@ class Replica {
   [[nodiscard]] bool Discard(std::string tombstone, absl::AnyInvocable<void(bool)> done);
   // The checkpoint that peers are copying, kept for a while after each call. Null if there is none.
   const Checkpoints::Saved* Export(Instant now, bool may_begin);
+  // The log is kept for that peer from this position on, rather than from the checkpoint's.
+  void SetExportedLogFrom(Position position) { exported_log_from_ = position; }
 
   // For a peer's repair: where the files stand, if that is from `position` on and within the
   // peer's history. If they are behind, it has them flushed.
@@ -167,6 +169,7 @@ class Replica {
   bool flushing_ = false;
   bool merging_ = false;
   std::optional<Checkpoints::Saved> exported_;
+  Position exported_log_from_ = 0;
   Instant export_ends_;
   std::string repair_obstacle_;
 };

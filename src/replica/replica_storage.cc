@@ -125,7 +125,7 @@ void Replica::TrimLog() {
   const Position saved = checkpoints_.saved()->mark.position;
   const uint64_t kept_max = 2 * node_.options.memtable_size;
   Position keep_from = std::max(held_by_all_, saved - std::min(saved, kept_max));
-  if (exported_) keep_from = std::min(keep_from, exported_->mark.position);
+  if (exported_) keep_from = std::min(keep_from, exported_log_from_);
   if (node_.log_pressure() > kSelfishPressure) keep_from = saved;
   contents_->tail().DropBelow(std::min(keep_from, saved));
 }

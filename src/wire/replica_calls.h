@@ -174,13 +174,17 @@ struct FetchLog {
   static constexpr ReplicaCall kType = ReplicaCall::kFetchLog;
   struct Reply {
     std::string_view records;
-    WEIR_FIELDS(records)
+    bool more = false;  // The reply was full.
+    WEIR_FIELDS(records, more)
   };
 
   Ticket ticket;
   Position from = 0;
   Position to = 0;
-  WEIR_FIELDS(ticket, from, to)
+  // From a peer that has just copied the checkpoint: it also takes all that is applied beyond `to`,
+  // and the export need no longer keep the log before `from`.
+  bool after_import = false;
+  WEIR_FIELDS(ticket, from, to, after_import)
 };
 
 // The replica keeps these files, and the log after them, for as long as they are being fetched.
