@@ -215,7 +215,7 @@ def test_a_node_that_lost_both_copies_of_a_checkpoint_is_filled_again(new_cluste
 
 
 def crash_with_unflushed_writes(cluster):
-    """Returns the data, and for each node the place in its journal of a write that no file holds."""
+    """Returns the data, and the place in each journal of a write that no sorted file holds."""
     cluster.up(memtable_size="8MiB")
     model = {b"row/%05d" % number: value_of(number) for number in range(300)}
     for row in model.items():

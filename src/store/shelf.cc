@@ -141,13 +141,11 @@ class DiskShelf final : public Shelf {
     }
     auto stored = std::make_unique<StoredFile>(folder_, ref.id, ref.size());
     absl::StatusOr<FilePtr> file = SortedFile::Open(stored, ref);
-    if (absl::IsDataLoss(file.status())) file = SortedFile::StandIn(std::move(stored), ref);
-    if (file.ok()) {
-      opened_[ref.id] = *file;
-    } else {
+    if (!file.ok() && !absl::IsDataLoss(file.status())) {
       stored->Disown();
+      return file;
     }
-    return file;
+    return opened_[ref.id] = file.ok() ? *file : SortedFile::StandIn(std::move(stored), ref);
   }
 
   absl::Status ClearStrays(const std::vector<std::string>& names) {
