@@ -11,6 +11,7 @@ Counter compute_crashes("weir_sim_compute_crashes_total", "Simulated ends of com
 Counter memory_crashes("weir_sim_memory_crashes_total", "Simulated kills and power cuts.");
 Counter clean_stops("weir_sim_clean_stops_total", "Simulated clean stops of memory nodes.");
 Counter empty_disks("weir_sim_empty_disks_total", "Simulated restarts on an empty disk.");
+Counter exiles("weir_sim_exiles_total", "Simulated memory nodes that stayed away.");
 Counter old_disks("weir_sim_old_disks_total", "Simulated restarts on an old disk.");
 
 }  // namespace
@@ -39,8 +40,10 @@ void Nemesis::Begin() {
 }
 
 bool Nemesis::AllUp() const {
-  return std::ranges::none_of(victims_, &Victim::busy) &&
-         std::ranges::all_of(nodes_, [](Node* node) { return node->process() != nullptr; });
+  const auto is_down = [](Node* node) { return node->process() == nullptr; };
+  const int exile_count = has_exile() ? 1 : 0;
+  return std::ranges::count_if(victims_, &Victim::busy) == exile_count &&
+         std::ranges::count_if(nodes_, is_down) == exile_count;
 }
 
 void Nemesis::Episode() {
@@ -72,6 +75,10 @@ void Nemesis::Do(Action action) {
       return planner_.TakeAny(chance_.Between(2, 3));
     case Action::kSplit:
       return planner_.Split(chance_.Pick(space_.keys));
+    case Action::kRegroup:
+      return planner_.RegroupAny();
+    case Action::kExile:
+      return exile_ && chance_.OneIn(4) ? RecallExile() : Exile(memory);
     case Action::kCrashCompute:
       return CrashCompute(*chance_.Pick(cluster_.computes), coin);
     case Action::kCrashMemory:
@@ -138,13 +145,35 @@ bool Nemesis::Claim(size_t memory, bool loses_data) {
   return true;
 }
 
+void Nemesis::Restart(size_t memory) {
+  Victim& victim = victims_[memory];
+  if (std::exchange(victim.losing, false)) planner_.Suspect(memory);
+  victim.busy = false;
+  victim.node->Start();
+}
+
 void Nemesis::StartLater(size_t memory) {
-  world_.At(FaultEnd(), [this, memory] {
-    Victim& victim = victims_[memory];
-    if (std::exchange(victim.losing, false)) planner_.Suspect(memory);
-    victim.busy = false;
-    victim.node->Start();
-  });
+  world_.At(FaultEnd(), [this, memory] { Restart(memory); });
+}
+
+void Nemesis::Exile(size_t memory) {
+  if (victims_.size() == wire::kReplicaCount || exile_ || !planner_.founded() ||
+      !Claim(memory, /*loses_data=*/!settings_.replica.ack_disk)) {
+    return;
+  }
+  MemoryNode& node = *victims_[memory].node;
+  exiles.Add();
+  world_.Note("{} is exiled", node.name());
+  chance_.OneIn(2) ? node.CutPower() : node.Kill();
+  // Silence is a disturbance, and those must end. It then refuses connections.
+  world_.At(FaultEnd(), [&node] { node.host().dark = false; });
+  exile_ = memory;
+  planner_.set_exile(node.name());
+}
+
+void Nemesis::RecallExile() {
+  planner_.set_exile("");
+  Restart(*std::exchange(exile_, std::nullopt));
 }
 
 void Nemesis::CrashMemory(size_t memory, bool cut_power) {
@@ -222,7 +251,7 @@ void Nemesis::Partition() {
   }
 }
 
-// Cuts one memory node off from the other two. Every other node but the planner gets one side.
+// Cuts one memory node off from the others. Every other node but the planner gets one side.
 void Nemesis::SplitBrain(Duration end) {
   std::vector<Node*> minority = {chance_.Pick(victims_).node};
   std::vector<Node*> majority;
@@ -260,6 +289,7 @@ void Nemesis::Scramble(size_t round_count) {
   };
   for (int i = 0; i < 2; ++i) {
     sometime([this] { planner_.TakeAgain(); });
+    if (victims_.size() > wire::kReplicaCount) sometime([this] { planner_.RegroupAgain(); });
     for (const auto& client : clients_) sometime([&client] { client->Stir(); });
   }
   if (chance_.OneIn(2)) {

@@ -6,8 +6,8 @@
 namespace weir::sim {
 
 // Causes the faults, in episodes of a few that come close together. It keeps to what Weir promises
-// to survive: a memory node loses data only while the two others are known to lack none. Every
-// fault ends by itself.
+// to survive: a memory node loses data only while all others are known to lack none. Every
+// fault ends by itself, except that one memory node may be exiled: down until it is recalled.
 class Nemesis {
  public:
   Nemesis(Network& network, const Settings& settings, Cluster& cluster, Planner& planner,
@@ -15,8 +15,10 @@ class Nemesis {
 
   // Schedules the episodes of one storm, from now on.
   void Begin();
-  // Whether every node is running and none is about to be stopped.
+  // Whether every node but the exile is running, and none is about to be stopped.
   bool AllUp() const;
+  bool has_exile() const { return exile_.has_value(); }
+  void RecallExile();
 
  private:
   struct Victim {
@@ -35,6 +37,8 @@ class Nemesis {
   void FailDisk(size_t memory);
   void LoseDisk(size_t memory);
   void StopMemory(size_t memory);
+  void Exile(size_t memory);
+  void Restart(size_t memory);
   void StartLater(size_t memory);
   void Stall(bool whole_process);
   void Partition();
@@ -56,6 +60,7 @@ class Nemesis {
   const KeySpace& space_;
   Duration fault_length_max_;
   bool scrambling_ = false;
+  std::optional<size_t> exile_;
   std::vector<Victim> victims_;
   std::vector<Node*> nodes_;
 };

@@ -124,7 +124,7 @@ Cluster::Cluster(Network& network, const Settings& settings) {
     computes.push_back(
         std::make_unique<ComputeNode>(network, settings, fmt::format("compute-{}", index)));
   }
-  for (size_t index = 0; index < 3; ++index) {
+  for (size_t index = 0; index < settings.memory_count; ++index) {
     memories.push_back(
         std::make_unique<MemoryNode>(network, settings, fmt::format("memory-{}", index)));
   }

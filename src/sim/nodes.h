@@ -95,7 +95,6 @@ class MemoryNode final : public Node {
   uint64_t incarnation_ = 0;
 };
 
-// Three memory nodes, which hold every range, and the compute nodes.
 struct Cluster {
   Cluster(Network& network, const Settings& settings);
 

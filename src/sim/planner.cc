@@ -22,17 +22,27 @@ bool Tile(std::vector<Bounds> all) {
   return false;
 }
 
+bool Has(const std::vector<std::string>& nodes, const std::string& node) {
+  return std::ranges::count(nodes, node) > 0;
+}
+
+bool Votes(const wire::ReplicaSummary* replica) {
+  return replica != nullptr && replica->standing == wire::Standing::kVoter &&
+         replica->failure.empty();
+}
+
 bool VotesOnEveryKey(const std::vector<wire::ReplicaSummary>& replicas) {
   std::vector<Bounds> all;
   for (const wire::ReplicaSummary& replica : replicas) {
-    if (replica.standing != wire::Standing::kVoter || !replica.failure.empty()) return false;
+    if (!Votes(&replica)) return false;
     all.push_back(replica.route.range.bounds);
   }
   return Tile(std::move(all));
 }
 
 std::string Describe(const Descriptor& range) {
-  return fmt::format("range {:016x} [{}, {})", range.id, range.bounds.start, range.bounds.end);
+  return fmt::format("range {:016x} [{}, {}) on {}", range.id, range.bounds.start, range.bounds.end,
+                     fmt::join(range.replicas, " "));
 }
 
 std::string DescribeStandings(const std::vector<wire::ReplicaSummary>& replicas) {
@@ -46,6 +56,12 @@ std::string DescribeStandings(const std::vector<wire::ReplicaSummary>& replicas)
 }
 
 }  // namespace
+
+const wire::ReplicaSummary* Planner::Memory::CopyOf(RangeId range) const {
+  const auto copy =
+      std::ranges::find(answer, range, [](const auto& held) { return held.route.range.id; });
+  return copy == answer.end() ? nullptr : &*copy;
+}
 
 Planner::Planner(Network& network, const Settings& settings, Cluster& cluster)
     : Node(network, settings, "planner"),
@@ -61,7 +77,7 @@ Planner::Planner(Network& network, const Settings& settings, Cluster& cluster)
   for (const auto& node : cluster.memories) {
     memories_.emplace_back().caller =
         std::make_unique<rpc::Caller>(loop_, io::Endpoint{node->name(), io::Service::kReplica});
-    first_range_.replicas.push_back(node->name());
+    if (memories_.size() <= wire::kReplicaCount) first_range_.replicas.push_back(node->name());
   }
   last_chosen_ = first_range_.id = world().chance().Bits() | 1;
   timer_.After(1us);
@@ -107,6 +123,64 @@ void Planner::Split(const std::string& key) {
   }
 }
 
+template <class Request>
+void Planner::AskClaimants(const Request& request) {
+  for (Lane& lane : lanes_) {
+    const auto claims = [&](const auto& owned) { return owned.route.range.id == request.range; };
+    if (std::ranges::any_of(lane.answer, claims)) lane.caller->Call(request, [](const auto&) {});
+  }
+}
+
+void Planner::RegroupAny() {
+  TakeAny(0);
+  RegroupAgain();
+}
+
+void Planner::RegroupAgain() {
+  if (!founded_ || world().calm()) return;
+  std::vector<std::string> wanted;
+  while (wanted.size() < wire::kReplicaCount) {
+    const std::string& node = world().chance().Pick(memories_).name();
+    if (!Has(wanted, node)) wanted.push_back(node);
+  }
+  world().Note("wants range {:016x} on {}", last_chosen_, fmt::join(wanted, " "));
+  AskClaimants(wire::Regroup{last_chosen_, ranges_.at(last_chosen_).route.range.replicas, wanted});
+}
+
+// Frees copies at every chance, on old news too. Sets of four are left standing during the storm.
+void Planner::Tidy(const Range& range) {
+  const Descriptor& known = range.route.range;
+  for (const Memory& memory : memories_) {
+    if (memory.CopyOf(known.id) != nullptr && !Has(known.replicas, memory.name())) {
+      AskClaimants(wire::Evict{known.id, memory.name()});
+    }
+  }
+  if (!world().calm() && !Has(known.replicas, exile_)) return;
+  std::vector<std::string> wanted = known.replicas;
+  for (const Memory& memory : memories_) {
+    if (!Has(wanted, memory.name())) wanted.push_back(memory.name());
+  }
+  std::erase(wanted, exile_);
+  wanted.resize(wire::kReplicaCount);
+  AskClaimants(wire::Regroup{known.id, known.replicas, wanted});
+}
+
+void Planner::Suspect(size_t memory) {
+  memories_[memory].whole = false;
+  memories_[memory].suspected_at = world().now();
+}
+
+bool Planner::SomeVoteIsMissing() const {
+  for (const auto& [id, range] : ranges_) {
+    for (const Memory& memory : memories_) {
+      const wire::ReplicaSummary* copy = memory.CopyOf(id);
+      const bool expected = copy != nullptr || Has(range.route.range.replicas, memory.name());
+      if (memory.name() != exile_ && expected && !Votes(copy)) return true;
+    }
+  }
+  return false;
+}
+
 Duration Planner::period() const {
   if (world().calm()) return 20ms;
   return std::max(settings_.survey_period, 4 * settings_.physics.latency);
@@ -121,6 +195,13 @@ void Planner::Survey() {
     // Once calm, it gives a take-over the time to answer.
     range.next_take = world().now() + (world().calm() ? 1200ms : kPatience * period());
     Take(range);
+  }
+  if (memories_.size() > wire::kReplicaCount) {
+    for (const auto& [id, range] : ranges_) Tidy(range);
+    // A node may have lost a tombstone, which matters for as long as any stale copy is about.
+    for (Memory& memory : memories_) {
+      memory.whole = memory.whole || (exile_.empty() && Diagnose(memory.suspected_at).empty());
+    }
   }
   for (Lane& lane : lanes_) AskLane(lane);
   for (size_t index = 0; index < memories_.size(); ++index) AskMemory(index);
@@ -153,7 +234,11 @@ void Planner::AskMemory(size_t index) {
       }
     }
     memory.answer = result.reply.replicas;
-    if (node.incarnation() == incarnation && VotesOnEveryKey(memory.answer)) memory.whole = true;
+    if (!result.ok()) memory.answer_asked_at = Duration::min();
+    if (memories_.size() == wire::kReplicaCount && node.incarnation() == incarnation &&
+        VotesOnEveryKey(memory.answer)) {
+      memory.whole = true;
+    }
     for (const wire::ReplicaSummary& replica : memory.answer) {
       if (replica.standing == wire::Standing::kEmpty) continue;
       ranges_.try_emplace(replica.route.range.id, Range{.route = replica.route});
@@ -175,6 +260,10 @@ void Planner::Take(const Range& range) {
   rpc::Caller& caller = *world().chance().Pick(lanes_).caller;
   wire::Take take = {.range = range.route.range, .epoch = range.route.epoch};
   if (!world().calm() && world().chance().OneIn(8)) take.epoch = 0;
+  // Any copy's idea of the set must do, however old.
+  const wire::ReplicaSummary* copy = world().chance().Pick(memories_).CopyOf(take.range.id);
+  if (copy != nullptr && world().chance().OneIn(2))
+    take.range.replicas = copy->route.range.replicas;
   world().Note("asks {}/{} to take {} after epoch {}", caller.endpoint().address,
                caller.endpoint().lane, Describe(take.range), take.epoch);
   caller.Call(take, [this](const rpc::Result<Route>& result) {
@@ -220,7 +309,11 @@ std::string Planner::Diagnose(Duration since) const {
   for (const auto& [id, range] : ranges_) {
     const wire::OwnedRange* owned = FindOwner(range, since);
     if (owned == nullptr) return Describe(range.route.range) + " has no owner";
-    if (owned->caught_up.size() != memories_.size()) {
+    const std::vector<std::string>& members = range.route.range.replicas;
+    if (members.size() != wire::kReplicaCount || Has(members, exile_) || !owned->learner.empty()) {
+      return Describe(range.route.range) + " has not finished its change of replicas";
+    }
+    if (owned->caught_up.size() != members.size()) {
       return fmt::format("{} is caught up only on {}", Describe(range.route.range),
                          fmt::join(owned->caught_up, " and "));
     }
@@ -228,9 +321,21 @@ std::string Planner::Diagnose(Duration since) const {
   }
   if (!Tile(std::move(all))) return "the ranges leave a gap or overlap";
   for (const Memory& memory : memories_) {
-    if (memory.answer_asked_at < since || memory.answer.size() != ranges_.size() ||
-        !VotesOnEveryKey(memory.answer)) {
-      return memory.caller->endpoint().address + " does not vote on every range";
+    if (memory.name() == exile_) continue;
+    if (std::string trouble = DiagnoseCopies(memory, since); !trouble.empty()) return trouble;
+  }
+  return {};
+}
+
+std::string Planner::DiagnoseCopies(const Memory& memory, Duration since) const {
+  if (memory.answer_asked_at < since) return memory.name() + " does not answer";
+  for (const auto& [id, range] : ranges_) {
+    const Descriptor& known = range.route.range;
+    const wire::ReplicaSummary* copy = memory.CopyOf(id);
+    if (!Has(known.replicas, memory.name())) {
+      if (copy != nullptr) return memory.name() + " still holds " + Describe(known);
+    } else if (!Votes(copy) || copy->route.range != known) {
+      return memory.name() + " does not vote on " + Describe(known);
     }
   }
   return {};

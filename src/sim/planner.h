@@ -10,7 +10,8 @@
 namespace weir::sim {
 
 // Stands in for etcd and the real planner, and is careless on purpose: it takes silence for death,
-// picks owners at random, and passes routes on late. It learns only through the real calls.
+// picks owners and replica sets at random, asks deposed owners too, and passes routes on late.
+// It learns only through the real calls.
 class Planner final : public Node {
  public:
   Planner(Network& network, const Settings& settings, Cluster& cluster);
@@ -23,13 +24,20 @@ class Planner final : public Node {
   // Has a random lane take the range that TakeAny() last chose.
   void TakeAgain();
   void Split(const std::string& key);
+  // Asks for a random replica set for a random range, which TakeAgain() will then take.
+  void RegroupAny();
+  void RegroupAgain();
+  // Has the node's replicas replaced, and expects nothing of it. An empty name ends that.
+  void set_exile(std::string node) { exile_ = std::move(node); }
+  // Whether a node other than the exile lacks a vote on a range that it holds or should hold.
+  bool SomeVoteIsMissing() const;
 
   bool founded() const { return founded_; }
-  // Whether the node has been seen to vote on every key since this was last called for it.
+  // Whether the node has been seen to make up for its loss since Suspect() was last called for it.
   bool IsWhole(size_t memory) const { return memories_[memory].whole; }
-  void Suspect(size_t memory) { memories_[memory].whole = false; }
+  void Suspect(size_t memory);
   // Empty if, by what was asked after `since`, each range has an owner and three replicas that
-  // have caught up. Otherwise what is amiss.
+  // have caught up, and no other copies. Otherwise what is amiss.
   std::string Diagnose(Duration since) const;
 
  private:
@@ -43,7 +51,12 @@ class Planner final : public Node {
   };
   struct Lane : Peer<wire::OwnedRange> {};
   struct Memory : Peer<wire::ReplicaSummary> {
+    const std::string& name() const { return caller->endpoint().address; }
+    // Null if it has none.
+    const wire::ReplicaSummary* CopyOf(RangeId range) const;
+
     bool whole = false;
+    Duration suspected_at{};
   };
   struct Range {
     Route route;  // The newest that was served, or until then what a replica said.
@@ -56,6 +69,10 @@ class Planner final : public Node {
   void AskMemory(size_t index);
   void Found();
   void Take(const Range& range);
+  void Tidy(const Range& range);
+  template <class Request>
+  void AskClaimants(const Request& request);
+  std::string DiagnoseCopies(const Memory& memory, Duration since) const;
   void Learn(const Route& route);
   void Tell(ComputeNode& node, const Route& route);
   const wire::OwnedRange* FindOwner(const Range& range, Duration since) const;
@@ -69,6 +86,7 @@ class Planner final : public Node {
   std::map<RangeId, Range> ranges_;
   Descriptor first_range_;
   RangeId last_chosen_ = 0;
+  std::string exile_;
   bool founding_ = false;
   bool founded_ = false;
 };

@@ -27,6 +27,7 @@ void DrawLoad(Chance& chance, Settings& settings) {
 void DrawNodes(Chance& chance, Settings& settings) {
   settings.compute_count = chance.Between(2, 3);
   settings.compute_lanes = chance.Between(1, 3);
+  settings.memory_count = chance.OneIn(2) ? 3 : chance.Between(4, 6);
   settings.memory_lanes = chance.Between(1, 3);
   settings.separate_journal_disk = chance.OneIn(2);
 
@@ -61,6 +62,9 @@ void DrawFaults(Chance& chance, Settings& settings) {
   for (uint64_t& weight : settings.actions) weight = OddsOrNever(chance, 1, 8);
   settings.actions[static_cast<size_t>(Action::kTake)] += 1;
   settings.actions[static_cast<size_t>(Action::kSplit)] += 2;
+  if (settings.memory_count > 3) {
+    settings.actions[static_cast<size_t>(Action::kRegroup)] += chance.Spread(2, 16);
+  }
   if (chance.OneIn(4)) {  // Little else, and without a break.
     settings.actions[static_cast<size_t>(Action::kScramble)] = 100;
     settings.episode_count = 40;
@@ -97,10 +101,10 @@ Settings Settings::Draw(Chance& chance) {
 std::string Settings::Describe() const {
   const auto us = [](Duration time) { return duration_cast<std::chrono::microseconds>(time); };
   return fmt::format(
-      "ack {}, {} compute nodes of {} lanes, memory nodes of {} lanes, memtables of {} B, "
+      "ack {}, {} compute nodes of {} lanes, {} memory nodes of {} lanes, memtables of {} B, "
       "journals of {} B, windows of {} B, {} B for logs; {} clients, {} groups, values up to {} B; "
       "latency {}, disk delay {}, {} episodes in {}",
-      owner.ack_disk ? "disk" : "memory", compute_count, compute_lanes, memory_lanes,
+      owner.ack_disk ? "disk" : "memory", compute_count, compute_lanes, memory_count, memory_lanes,
       replica.memtable_size, replica.journal_size, owner.window_bytes_max, arena.log_budget,
       client_count, group_count, value_size_max, us(physics.latency), us(physics.disk_delay),
       episode_count, us(storm_length));

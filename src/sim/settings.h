@@ -14,6 +14,8 @@ enum class Action : uint8_t {
   kTake,
   kRacingTakes,
   kSplit,
+  kRegroup,
+  kExile,
   kCrashCompute,
   kCrashMemory,
   kFailDisk,
@@ -58,6 +60,7 @@ struct Settings {
 
   size_t compute_count = 0;
   size_t compute_lanes = 0;
+  size_t memory_count = 0;
   size_t memory_lanes = 0;
   Duration lease_timeout{};
   owner::Options owner;

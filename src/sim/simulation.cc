@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/counter.h"
 #include "sim/checker.h"
 #include "sim/nemesis.h"
 
@@ -14,7 +15,11 @@ namespace {
 
 // Generous, because it judges only whether something happens at all.
 constexpr Duration kWaitMax = 30s;
+constexpr Duration kExileWaitMax = 3s;
 constexpr size_t kHealedCallCount = 20;
+
+Counter healings_without_exile("weir_sim_healings_without_exile_total",
+                               "Runs that healed while a memory node stayed away.");
 
 // Puts the nodes' log lines into the trace.
 class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
@@ -52,6 +57,11 @@ class Simulation {
     }
     Storm();
     Heal();
+    if (!world_.failed()) Serve();
+    if (world_.failed() || !nemesis_.has_exile()) return;
+    healings_without_exile.Add();
+    nemesis_.RecallExile();
+    AwaitHealth();
     if (!world_.failed()) Serve();
   }
 
@@ -100,9 +110,22 @@ class Simulation {
     for (const auto& client : clients_) client->Allow(0, {});
     Await([this] { return nemesis_.AllUp() ? "" : "a node did not stop or start"; });
     Await([this] { return world_.now() > world_.disturbed_until() ? "" : "faults go on"; });
+    RecallExileIfNeeded();
     AwaitHealth();
     AwaitAnswers();
     AwaitHealth();
+  }
+
+  // While one member is away, another that restarts cannot regain its vote.
+  void RecallExileIfNeeded() {
+    const Duration since = world_.now();
+    while (nemesis_.has_exile() && !world_.failed() && !planner_.Diagnose(since).empty()) {
+      if (world_.now() > since + kExileWaitMax) {
+        if (planner_.SomeVoteIsMissing()) nemesis_.RecallExile();
+        return;
+      }
+      world_.RunUntil(world_.now() + 2ms);
+    }
   }
 
   void Serve() {
