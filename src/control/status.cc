@@ -164,7 +164,8 @@ class Doctor {
   // The copy still votes, so the cluster may be healthy.
   void ExplainDamage(const std::string& node, const wire::ReplicaSummary& replica) {
     status_.problems.push_back(
-        {fmt::format("the copy on {} of the range {} has a damaged file: {}", node, Describe(replica.route.range.bounds), replica.damage),
+        {fmt::format("the copy on {} of the range {} has a damaged file: {}", node,
+                     Describe(replica.route.range.bounds), replica.damage),
          "wait; if every copy is damaged, stop one of their nodes and put a good file back"});
   }
 

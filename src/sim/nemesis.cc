@@ -119,6 +119,8 @@ void Nemesis::Do(Action action) {
     }
     case Action::kJumpClock:
       return JumpClock();
+    case Action::kDamageFile:
+      return DamageFile();
     case Action::kCount:
       return;
   }
@@ -199,7 +201,14 @@ void Nemesis::FailDisk(size_t memory) {
   });
 }
 
+// Always on the first node, whether it is running or not.
+void Nemesis::DamageFile() {
+  victims_.front().node->DamageFile();
+  if (chance_.OneIn(3)) CrashMemory(0, chance_.OneIn(2));
+}
+
 void Nemesis::LoseDisk(size_t memory) {
+  if (settings_.actions[static_cast<size_t>(Action::kDamageFile)] > 0) return;
   if (!Claim(memory, /*loses_data=*/true)) return;
   auto& [node, busy, losing, backups] = victims_[memory];
   const bool old = !backups.empty() && !chance_.OneIn(3);

@@ -36,6 +36,7 @@ class Nemesis {
   void CrashMemory(size_t memory, bool cut_power);
   void FailDisk(size_t memory);
   void LoseDisk(size_t memory);
+  void DamageFile();
   void StopMemory(size_t memory);
   void Exile(size_t memory);
   void Restart(size_t memory);

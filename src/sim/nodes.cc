@@ -53,7 +53,9 @@ void MemoryNode::Start() {
       .journal_writer = process.AddExecutor(1),
       .readers = process.AddExecutor(world().chance().Between(1, 4)),
       .flushers = process.AddExecutor(world().chance().Between(1, 4)),
-      .mergers = process.AddExecutor(world().chance().Between(1, 4))};
+      .mergers = process.AddExecutor(world().chance().Between(1, 4)),
+      .journal_durable_end = journal_mark_,
+      .name = name()};
   auto service = replica::Service::Open(environment, settings_.replica);
   if (!service.ok()) {
     return world().Fail(fmt::format("{} cannot start: {}", name(), service.status().ToString()));
@@ -97,6 +99,22 @@ void MemoryNode::CutPower() {
 
 void MemoryNode::FailDiskAfter(uint64_t count) { world().chance().Pick(disks_)->FailAfter(count); }
 
+void MemoryNode::DamageFile() {
+  Chance& chance = world().chance();
+  io::MemoryDisk& disk = chance.OneIn(4) ? *disks_.back() : *disks_.front();
+  std::vector<std::string> names = *disk.List();
+  if (chance.OneIn(2)) std::erase_if(names, [](auto& one) { return !one.starts_with("sorted"); });
+  if (names.empty()) return;
+  const std::string& file = chance.Pick(names);
+  const uint64_t size = *(*disk.Open(file))->Size();
+  if (size == 0) return;
+  world().Note("{} of {} is damaged", file, name());
+  if (chance.OneIn(4)) return disk.Remove(file).IgnoreError();
+  const uint64_t byte = chance.Spread(1, size) - 1;
+  if (chance.OneIn(3)) return disk.Truncate(file, byte);
+  for (uint64_t bit = chance.Between(1, 2); bit > 0; --bit) disk.FlipBit(file, 8 * byte + bit);
+}
+
 MemoryNode::Disks MemoryNode::CopyDisks() {
   Disks copies;
   for (const auto& disk : disks_) copies.push_back(disk->AfterPowerCut(world().chance().Bits()));
@@ -111,6 +129,7 @@ MemoryNode::Disks MemoryNode::EmptyDisks() const {
 
 void MemoryNode::End() {
   ++incarnation_;
+  if (service_ && world().chance().OneIn(2)) journal_mark_ = service_->journal_durable_end();
   network_.Listen(host_, nullptr);
   if (process_) process_->Stop();
   registrar_.reset();

@@ -76,6 +76,8 @@ class MemoryNode final : public Node {
 
   // One disk fails after so many more changes, until the power is cut.
   void FailDiskAfter(uint64_t count);
+  // Flips bits in one file, cuts it short or removes it.
+  void DamageFile();
   // As a power cut could leave them now.
   Disks CopyDisks();
   Disks EmptyDisks() const;
@@ -93,6 +95,7 @@ class MemoryNode final : public Node {
   std::unique_ptr<replica::Service> service_;
   std::optional<lease::Registrar> registrar_;
   uint64_t incarnation_ = 0;
+  uint64_t journal_mark_ = 0;  // As etcd would keep it.
 };
 
 struct Cluster {

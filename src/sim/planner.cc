@@ -336,6 +336,8 @@ std::string Planner::DiagnoseCopies(const Memory& memory, Duration since) const 
       if (copy != nullptr) return memory.name() + " still holds " + Describe(known);
     } else if (!Votes(copy) || copy->route.range != known) {
       return memory.name() + " does not vote on " + Describe(known);
+    } else if (!copy->damage.empty()) {
+      return memory.name() + " is damaged: " + copy->damage;
     }
   }
   return {};

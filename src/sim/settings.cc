@@ -65,6 +65,11 @@ void DrawFaults(Chance& chance, Settings& settings) {
   if (settings.memory_count > 3) {
     settings.actions[static_cast<size_t>(Action::kRegroup)] += chance.Spread(2, 16);
   }
+  // Damage may lie unnoticed, so no other node may lose anything in the same run.
+  uint64_t& damage = settings.actions[static_cast<size_t>(Action::kDamageFile)];
+  if (!settings.replica.ack_disk) damage = 0;
+  if (damage > 0) settings.actions[static_cast<size_t>(Action::kLoseDisk)] = 0;
+  settings.replica.scrub_period = chance.Spread(settings.storm_length / 4, 100s);
   if (chance.OneIn(4)) {  // Little else, and without a break.
     settings.actions[static_cast<size_t>(Action::kScramble)] = 100;
     settings.episode_count = 40;

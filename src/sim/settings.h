@@ -30,6 +30,7 @@ enum class Action : uint8_t {
   kScramble,
   kResetConnections,
   kJumpClock,
+  kDamageFile,
   kCount,
 };
 
