@@ -222,3 +222,33 @@ def test_an_owner_notices_that_old_disks_lack_what_it_committed(cluster, tmp_pat
     assert cluster.run("recover", "--accept-loss").stdout.count("Reopened") == 4
     cluster.wait_healthy()
     assert everything(cluster.redis()) == rows
+
+
+def test_a_freed_copy_keeps_two_stale_ones_from_being_served(new_cluster, tmp_path):
+    """Without its tombstone, the first set would look like a power cut and one wiped disk."""
+    cluster = new_cluster
+    rows = start_with_spares(cluster, 2)
+    cluster.kill("memory-2", signal.SIGTERM)
+    shutil.copytree(cluster.node("memory-2")["data_dir"], tmp_path / "old")
+    cluster.start("memory-2")
+    cluster.wait_healthy()
+    for name in ("memory-1", "memory-0"):
+        cluster.kill(name)
+        cluster.run("node", "lost", name)
+        cluster.wait_healthy()
+    rows = dict.fromkeys(rows, b"new")
+    write(cluster.redis(), rows)
+    cluster.start("memory-0")
+    wait_until_freed(cluster, "memory-0")
+
+    cluster.down()
+    for name in ("etcd-0", "memory-2"):
+        shutil.rmtree(cluster.node(name)["data_dir"])
+    shutil.move(tmp_path / "old", cluster.node("memory-2")["data_dir"])
+    for name in ("etcd-0", "memory-0", "memory-1", "memory-2", "compute-0"):
+        cluster.start(name)
+    with pytest.raises(redis.ResponseError, match="BUSY"):
+        cluster.redis().get("a0")
+    cluster.up()
+    wait_for_set(cluster, 2, 3, 4)
+    assert everything(cluster.redis()) == rows
