@@ -37,6 +37,12 @@ Uniform load. The gain is what a move must take off the heavier lane, as a share
 The first back-off did not work: ascending keys made 96 ranges on 16 lanes. The cold part of each split was moved, which
 restarted its measurement, and the hot part was split again before the two could be compared.
 
+## Lost nodes
+
+`weir node lost` could simply delete the member from etcd. But a wiped etcd would then make every node lost for a few
+seconds, and start needless replacements. So it marks the member's record and revokes the lease; a node that is alive after
+all overwrites the mark when it registers again. [replica-changes.md](replica-changes.md) has the rest.
+
 ## On real processes
 
 One run each, on a shared 32-core machine at load average 34 to 95.

@@ -1,0 +1,92 @@
+# Changing a replica set
+
+A memory node that stays away leaves its ranges one restart from closing. Its copies must be replaced
+while writes go on, and whatever it holds must be freed if it ever returns.
+
+## One member at a time
+
+Joint consensus swaps a member in one change, but every quorum test would have to know two sets. With
+single changes the only new rule is "a majority of the newest set", and the owner writes the removal in
+the turn in which the addition commits. This was weighed on paper only.
+
+The price is that moment of four. With the old member dead, three of four means waiting for the new
+one. So a learner leaves quarantine first, and is added only once it reaches a commit point within 5 ms.
+Over 198 replacements at 300,000 writes/s the addition took 4.7 ms to commit at the median, and 20.5 ms
+at worst. A restart in that moment closes the range until the dead node returns or an operator steps in,
+as a restart at any earlier time of its absence would.
+
+Learners are not in the log. A new owner forgets them and the planner asks again, preferring a node that
+holds a copy already.
+
+"Both others confirm a restarted replica" could never admit a learner while a member is dead. It is now
+"a majority of the set confirms, not counting the newcomer", which is the same thing for a member of three.
+A take-over of all four tolerates one suspect, not two: the next set may have committed on two nodes.
+
+## A freed copy needs a tombstone
+
+My first thought was that a freed copy is just an empty one, which never votes. But a take-over of all
+three tolerates one empty replica. Take a set whose first member was replaced and is stale, whose second
+was freed, and whose third is back on an old disk: that is one fault, and looks like a power cut with one
+wiped disk. Nothing that those three could say tells the two apart, unless the freed one remembers.
+
+| Option | Why not |
+| --- | --- |
+| Free nothing until every old member is known to be harmless | A dead node never is |
+| Ask the other memory nodes too | Safety would depend on who answers |
+| One bit, "was freed" | A member that was added again and gets an old disk would close its range |
+| The commit point and set at the time (chosen) | About 50 bytes and one small file for each freed copy, for ever |
+
+The same floor serves an owner that takes its own range again. Its claim may end before the third
+replica returns, and the next lane would know nothing, so it marks short replicas as forgetful.
+
+## Take-over asks everyone that it hears of
+
+Fencing one set, adopting, and starting again with the adopted set can go back and forth between two sets,
+and gets nowhere from a hint without a majority. A take-over now fences each node that a reply names, in
+the same epoch, and looks for any set that its own replies support.
+
+## What the checks found
+
+Spin passes `regroup.pml` with up to 6.8 million states: two owners with two changes, or with one change
+and a restart; one owner with three changes and a restart, or two of each. Two owners with two changes and
+a restart did not finish in 100 s. It catches each of nine removed rules.
+
+| Found by | Bug | Fix |
+| --- | --- | --- |
+| 19 of 4,000 seeds | A wish made on old news undid the last one, for ever | `Regroup` names the set that it starts from |
+| 1 of 20,000 seeds | Only a restarted replica had the removal. The voters were a majority of the new set, but their logs had the old one, of which they were not. | All replicas may be the basis even then |
+| 6 of 40,000 seeds | A left-over copy offered its range with an old epoch, and the members seconded that number. Each successor was refused and yielded. | They second with their own |
+| A process test | After a recovery, the old owner answered `BUSY` until it gave up | Recovery goes through that owner's lane |
+
+None gave a wrong answer. With one rule removed, of 3,000 seeds:
+
+| Rule removed | Failing seeds |
+| --- | --- |
+| The adopted log's set is the fenced one | 17 |
+| A change waits for the last to commit | 1 |
+| Tombstones | **0**; a process test fails |
+| Freeing waits for the commit; a majority confirms a learner | **0** each; Spin catches them |
+| A copy applies its log before it is freed | **0**; it rests on reasoning alone |
+
+## Not closed
+
+Two losses before a new range's `complete` record still go unnoticed. The survivor may hold only the split,
+and from there "one missed the split and one was wiped", which must reopen, looks exactly like "both took
+writes and were wiped". Logging who has voted does not help, as that survivor has none of the log. Only
+the replica that skipped a split could tell, by remembering it durably. A freed copy whose node is wiped
+later loses its tombstone, and counts as such a loss.
+
+## Waits
+
+`benchmarks/failover.py --targets memory --means kill freeze --keys 1000000 --pool-size 2GiB`, twice, under
+`--ack disk`. All nodes shared one disk and 32 cores with other work, at load average 30 to 50. The worst write
+of each trial, in ms:
+
+| Span | First run | Second run |
+| --- | --- | --- |
+| No fault | 15 to 19 | 10 to 32 |
+| Killed, until replaced | 24, 31 | 41, 42, 36 |
+| Frozen, until replaced | **71, 69** | 20, 18, 31 |
+| The killed node starts again | 33, **132** | 46, 36, **99** |
+
+The waits over 50 ms are not explained. In the second run no addition took over 21 ms, so that was not the cause there.
