@@ -127,6 +127,11 @@ MemoryNode::Disks MemoryNode::EmptyDisks() const {
   return disks;
 }
 
+bool MemoryNode::IsFull() const {
+  constexpr auto kLog = pool::Arena::Use::kLog;
+  return arena_ != nullptr && arena_->used(kLog) > arena_->budget(kLog) / 10 * 9;
+}
+
 void MemoryNode::End() {
   ++incarnation_;
   if (service_ && world().chance().OneIn(2)) journal_mark_ = service_->journal_durable_end();

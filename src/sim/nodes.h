@@ -84,6 +84,8 @@ class MemoryNode final : public Node {
   // Only while it is down.
   void ReplaceDisks(Disks disks) { disks_ = std::move(disks); }
 
+  // Whether it runs, with its memory for logs nearly used up.
+  bool IsFull() const;
   // Changes whenever it stops.
   uint64_t incarnation() const { return incarnation_; }
 

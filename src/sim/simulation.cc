@@ -113,6 +113,11 @@ class Simulation {
     RecallExileIfNeeded();
     AwaitHealth();
     AwaitAnswers();
+    // Until flushes have caught up with the storm's writes, a refusal is the right answer.
+    Await([this] {
+      const auto full = std::ranges::find_if(cluster_.memories, &MemoryNode::IsFull);
+      return full == cluster_.memories.end() ? "" : (*full)->name() + " stays full";
+    });
     AwaitHealth();
   }
 
