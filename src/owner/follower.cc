@@ -63,6 +63,7 @@ void Follower::OnFenced(const rpc::Result<wire::Fence::Reply>& result) {
   if (fenced.standing == wire::Standing::kRestarted &&
       log::CommonPrefix(fenced.history, log_.history()) < once_held_) {
     old_disks.Add();
+    spdlog::debug("range {:016x}: {} held {} and is back with {}", log_.range().id, peer_.name(), once_held_, fenced.history.end.position);
     return Attach(/*lost_writes=*/true);
   }
   if (fenced.standing > wire::Standing::kRestarted) once_held_ = 0;
