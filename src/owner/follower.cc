@@ -63,7 +63,8 @@ void Follower::OnFenced(const rpc::Result<wire::Fence::Reply>& result) {
   if (fenced.standing == wire::Standing::kRestarted &&
       log::CommonPrefix(fenced.history, log_.history()) < once_held_) {
     old_disks.Add();
-    spdlog::debug("range {:016x}: {} held {} and is back with {}", log_.range().id, peer_.name(), once_held_, fenced.history.end.position);
+    spdlog::debug("range {:016x}: {} held {} and is back with {}", log_.range().id, peer_.name(),
+                  once_held_, fenced.history.end.position);
     return Attach(/*lost_writes=*/true);
   }
   if (fenced.standing > wire::Standing::kRestarted) once_held_ = 0;
@@ -91,7 +92,8 @@ void Follower::Detach(std::string_view why) {
   spdlog::debug("range {:016x}: {} stops following: {}", log_.range().id, peer_.name(), why);
   detaches.Add();
   peer_.Unsubscribe(link_.subscription);
-  once_held_ = std::max(once_held_, held());
+  // Before that, it may show an import that a restart would undo.
+  if (streaming()) once_held_ = std::max(once_held_, held());
   link_ = {};
   link_lifetime_.Renew();
   AttachLater();
