@@ -35,8 +35,13 @@ ONLY = os.environ.get("WEIR_PROMISE_FAULTS", "").split()
 # A write that has been sent is retried for five seconds before it gets UNKNOWN.
 RETRY_S = 4.9
 
-pytestmark = [pytest.mark.parametrize("ack", ["disk", "memory"]),
-              pytest.mark.parametrize("seed", range(BOUNDS[0], BOUNDS[-1] + 1))]
+pytestmark = pytest.mark.parametrize("seed", range(BOUNDS[0], BOUNDS[-1] + 1))
+
+
+def ack_modes(*usual):
+    """Both in a run that names its seeds, which may take longer."""
+    return pytest.mark.parametrize(
+        "ack", ["disk", "memory"] if "WEIR_PROMISE_SEEDS" in os.environ else usual)
 
 
 @contextlib.contextmanager
@@ -142,14 +147,17 @@ def in_own_process(function, *args):
         process.submit(function, *args).result()
 
 
+@ack_modes("disk", "memory")
 def test_crashes(tmp_path, seed, ack):
     in_own_process(record_crashes, tmp_path, seed, ack)
 
 
+@ack_modes("disk")
 def test_replacements(tmp_path, seed, ack):
     record(tmp_path, seed, ack, Replacements)
 
 
+@ack_modes("memory")
 def test_partitions(tmp_path, seed, ack):
     try:
         in_own_process(record_partitions, tmp_path, seed, ack)
