@@ -14,6 +14,9 @@ using wire::Standing;
 constexpr Duration kBackoffMax = 500ms;
 // How many back-offs an attempt that has met trouble still waits for its other replies.
 constexpr int kStragglerPatience = 10;
+// Until the back-off has grown to this, replicas that lack a new range are given time to apply the
+// split. Copying the range instead leaves them suspect, and one real loss would then close it.
+constexpr Duration kSplitBackoff = 256ms;
 
 }  // namespace
 
@@ -132,7 +135,7 @@ bool Takeover::TooManySuspects(const Names& set) const {
     suspect_count += reply.standing == Standing::kEmpty || reply.standing == Standing::kForgetful;
     complete = complete || reply.complete;
   }
-  return suspect_count > 1 && (complete || suspect_count == set.size());
+  return suspect_count > 1 && (complete || suspect_count == set.size() || backoff_ < kSplitBackoff);
 }
 
 const Takeover::Fenced* Takeover::BestOf(const Names& nodes) const {
