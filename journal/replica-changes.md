@@ -60,7 +60,10 @@ a restart did not finish in 100 s. It catches each of nine removed rules.
 | 1 of 60,000 seeds | Two replicas copied a new range rather than apply its split a moment later, which left both suspect. One real loss then closed it. | A take-over waits about 0.1 s for them. That only narrows the window. |
 | A process test | After a recovery, the old owner answered `BUSY` until it gave up | Recovery goes through that owner's lane |
 
-None gave a wrong answer. With one rule removed, of 3,000 seeds:
+None gave a wrong answer. After the last fix one of 40,000 seeds still failed: a burst of writes filled a pool
+of 859 KiB, which then refused segments for over 20 ms. Why flushes did not free it sooner is not known.
+
+With one rule removed, of 3,000 seeds:
 
 | Rule removed | Failing seeds |
 | --- | --- |
