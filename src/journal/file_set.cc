@@ -31,6 +31,9 @@ FileSet::FileSet(io::Disk& disk, io::Executor& background, const Journal::Option
   WEIR_CHECK(file_size_ > 0);
   closed_ = std::move(recovered.files);
   for (const ClosedFile& file : closed_) bytes_ += file.size;
+  spares_ = std::move(recovered.spares);
+  for (const SpareFile& file : spares_) bytes_ += file.size;
+  if (!spares_.empty()) next_size_ = file_size_;
   TendSoon(Lock(mutex_));
 }
 

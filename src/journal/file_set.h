@@ -8,13 +8,6 @@
 
 namespace weir::journal {
 
-// A file that is ready to be written from its start. Its name and its size are durable.
-struct SpareFile {
-  uint64_t number = 0;
-  uint64_t size = 0;
-  std::unique_ptr<io::File> file;
-};
-
 // Prepares the journal's files ahead, and recycles or removes them once they are trimmed.
 // Thread-safe. Recovery relies on four rules:
 //   1. Files are written in the order of their numbers, and none is skipped.

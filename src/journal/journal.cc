@@ -22,11 +22,11 @@ namespace {
 class GroupJournal final : public Journal {
  public:
   GroupJournal(io::Disk& disk, io::Executor& writer, io::Executor& background,
-               const Options& options, const Recovered& recovered)
+               const Options& options, Recovered recovered)
       : executor_(writer),
         end_(std::max(recovered.extent.durable_end, options.offset_min)),
-        files_(disk, background, options, recovered),
-        writer_(files_, recovered.extent.durable_end, end_, options.skip_trimmed) {}
+        files_(disk, background, options, std::move(recovered)),
+        writer_(files_, files_.durable_end(), end_, options.skip_trimmed) {}
 
   void Append(const Entry& entry, std::shared_ptr<const void> owner) override {
     WEIR_CHECK(entry.bytes.size() <= kEntrySizeMax);
@@ -116,9 +116,9 @@ absl::StatusOr<std::unique_ptr<Journal>> Journal::Open(io::Disk& disk, io::Execu
                                                        io::Executor& background,
                                                        const Options& options, Replay replay,
                                                        OnGap on_gap) {
-  const auto recovered = Recover(disk, options, replay, on_gap);
+  auto recovered = Recover(disk, options, replay, on_gap);
   WEIR_TRY(recovered.status());
-  return std::make_unique<GroupJournal>(disk, writer, background, options, *recovered);
+  return std::make_unique<GroupJournal>(disk, writer, background, options, *std::move(recovered));
 }
 
 }  // namespace weir::journal

@@ -168,6 +168,20 @@ TEST(Journal, TrimmedFilesAreRecycledAndTheirOldFramesStayDead) {
   EXPECT_EQ(life.journal->disk_bytes() + kExtentSize, disk.used_bytes());
 }
 
+TEST(Journal, SparesOutlastARestart) {
+  io::MemoryDisk disk;
+  Life first(disk);
+  first.Commit(100, 1000);
+  first.journal->Trim(first.journal->end());
+  first.Settle();
+  const std::vector<std::string> names = *disk.List();
+  Life second(disk);
+  const std::vector<Logged> logged = second.Commit(20, 1000);
+  EXPECT_EQ(*disk.List(), names);
+  EXPECT_EQ(second.journal->disk_bytes() + kExtentSize, disk.used_bytes());
+  EXPECT_TRUE(Survivors(disk).back() == logged.back());
+}
+
 TEST(Journal, OffsetsGoOnAcrossRestarts) {
   io::MemoryDisk disk;
   Offset end = 1000000;

@@ -43,9 +43,10 @@ class Recovery {
     // Raised, so that the loss still shows when the files that showed it are gone.
     extent_.durable_end = std::max(extent_.durable_end, end_ + (lost_end ? 1 : 0));
     extent_.last_file = files_.empty() ? 0 : files_.back().number;
+    if (!lost_end && files_.size() == used_.size()) WEIR_TRY(KeepSpares(options));
     WEIR_TRY(io::SaveSmallFile(disk_, kExtentFile, Encoded(extent_)));
     WEIR_TRY(RemoveUnused());
-    return Recovered{std::move(files_), extent_};
+    return Recovered{std::move(files_), std::move(spares_), extent_};
   }
 
  private:
@@ -140,12 +141,28 @@ class Recovery {
     return absl::DataLossError(fmt::format("{} holds a malformed entry", FileName(number)));
   }
 
+  // Freeing them would hold up every journal on the device, and this one would make them again.
+  absl::Status KeepSpares(const Journal::Options& options) {
+    while (spares_.size() < options.spare_count_max &&
+           std::ranges::binary_search(blank_, extent_.last_file + 1)) {
+      auto file = disk_.Open(FileName(extent_.last_file + 1));
+      WEIR_TRY(file.status());
+      const absl::StatusOr<uint64_t> size = (*file)->Size();
+      WEIR_TRY(size.status());
+      if (*size != options.file_size) break;
+      WEIR_TRY((*file)->Sync());
+      spares_.push_back({++extent_.last_file, *size, *std::move(file)});
+    }
+    return absl::OkStatus();
+  }
+
   absl::Status RemoveUnused() {
     for (const uint64_t number : numbers_) {
-      if (std::ranges::binary_search(files_, number, {}, &ClosedFile::number)) continue;
-      WEIR_TRY(disk_.Remove(FileName(number)));
+      if (std::ranges::binary_search(files_, number, {}, &ClosedFile::number) ||
+          std::ranges::binary_search(spares_, number, {}, &SpareFile::number)) continue;
+      WEIR_TRY(disk_.Shred(FileName(number)));
     }
-    return disk_.Sync();
+    return absl::OkStatus();
   }
 
   io::Disk& disk_;
@@ -156,6 +173,7 @@ class Recovery {
   std::vector<UsedFile> used_;
   Extent extent_;
   std::deque<ClosedFile> files_;
+  std::deque<SpareFile> spares_;
   Offset end_ = 0;        // Of what has been replayed.
   bool end_cut_ = false;  // The place for the next frame is gone, and any number may have followed.
 };

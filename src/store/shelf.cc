@@ -154,7 +154,7 @@ class DiskShelf final : public Shelf {
       const std::optional<uint64_t> id = NumberOf(kSortedPrefix, name);
       if (!id || opened_.contains(*id)) continue;
       last_id = std::max(last_id, *id);
-      WEIR_TRY(lost_.empty() ? folder_.disk.Remove(name) : KeepStray(name, *id));
+      WEIR_TRY(lost_.empty() ? folder_.disk.Shred(name) : KeepStray(name, *id));
     }
     folder_.next_file_id = last_id + 1;
     return io::RemoveUnfinishedSmallFiles(folder_.disk);
