@@ -1,5 +1,6 @@
 """Damage to the files of real memory nodes, and its repair."""
 
+import contextlib
 import os
 import random
 import shutil
@@ -47,7 +48,10 @@ def files(cluster, name, pattern):
 
 def holding(cluster, name, text):
     """The node's sorted files that hold the text, each with the share of it that comes before."""
-    contents = {path: path.read_bytes() for path in files(cluster, name, "files/sorted-*")}
+    contents = {}
+    for path in files(cluster, name, "files/sorted-*"):
+        with contextlib.suppress(FileNotFoundError):  # A merge has just replaced it.
+            contents[path] = path.read_bytes()
     return [(path, (data.index(text) + 0.5) / len(data))
             for path, data in contents.items() if text in data]
 
@@ -57,11 +61,10 @@ def value_of(number):
 
 
 def damage(cluster, name, number, harm):
-    """Harms each of the node's sorted files at a value. Returns the places."""
-    assert (places := holding(cluster, name, value_of(number)))
-    for place in places:
-        harm(*place)
-    return places
+    """Harms the node's sorted file at a value. Returns the place."""
+    [place] = holding(cluster, name, value_of(number))
+    harm(*place)
+    return place
 
 
 def settle(cluster):
@@ -79,7 +82,8 @@ def settle(cluster):
 
 def load(cluster, **flags):
     """Starts a cluster, and writes ascending keys, of which the first 3000 are then in files."""
-    cluster.up(**flags)
+    # With one lane no range is split for load, so each value lies in exactly one file.
+    cluster.up(compute=1, compute_lanes=1, **flags)
     model = {b"row/%05d" % number: value_of(number) for number in range(4000)}
     rows = list(model.items())
     for first in range(0, len(rows), 100):
@@ -112,10 +116,10 @@ def check_alone(cluster, model, names):
 def test_the_scrub_alone_repairs_a_running_node(new_cluster, harm):
     cluster = new_cluster
     model = load(cluster, memory_args="--poison --scrub-period=1s")
-    places = damage(cluster, "memory-1", 1500, harm)
-    wait_until(lambda: cluster.metrics("memory-1")[REPAIRS] and not places[0][0].exists())
+    path, _ = damage(cluster, "memory-1", 1500, harm)
+    wait_until(lambda: cluster.metrics("memory-1")[REPAIRS] == 1 and not path.exists())
     page = cluster.metrics("memory-1")
-    assert page[DAMAGED] == len(places) and page["weir_store_scrubbed_bytes_total"] > 0
+    assert page[DAMAGED] == 1 and page["weir_store_scrubbed_bytes_total"] > 0
     assert page["weir_replica_lookups_total"] == 0
     check_alone(cluster, model, ["memory-1"])
 
@@ -174,8 +178,7 @@ def test_with_every_copy_damaged_the_answer_is_an_error_and_the_rest_goes_on(new
     assert client.get("row/01500") == b"anew"
 
     cluster.kill("memory-2", signal.SIGTERM)
-    for place in places["memory-2"]:
-        flip(*place)
+    flip(*places["memory-2"])
     cluster.start("memory-2")
     wait_until(lambda: all(cluster.metrics(name)[REPAIRS] for name in NODES[:2]))
     assert everything(client) == model | {b"row/01500": b"anew"}
