@@ -71,6 +71,7 @@ void Writes::Submit(rpc::ReplyTo to, const wire::Write& request,
 }
 
 void Writes::OnProgress() {
+  recent_keys_.OnCommit(log_.commit());
   uncommitted_.Release(log_.commit(), [this](const Acknowledgment& write) {
     lane_.server.Reply(write.to, wire::Write::Reply{write.outcomes});
   });
@@ -150,6 +151,7 @@ void Writes::Log(rpc::ReplyTo to, const wire::Write& request,
   log_.AppendWrite({request.client, request.number, request.floor_distance, outcomes,
                     static_cast<uint32_t>(mutations.size())},
                    mutations);
+  for (const log::Mutation& mutation : mutations) recent_keys_.Add(mutation.key, log_.appended());
   logged.Add();
   Acknowledge(to, outcomes);
 }
@@ -171,7 +173,18 @@ void Writes::RaiseHorizonIfDue() {
               log::Horizon{by_clock > previous ? by_clock : previous + elapsed.count()});
 }
 
+// A long queue is not worth looking through.
+bool Writes::MayReadAtOnce(const Group& group) const {
+  return group.queue.size() <= kTurnKeyCountWanted &&
+         std::ranges::all_of(group.queue, [&](const Waiting& write) {
+           return std::ranges::all_of(write.operations, [&](const Operation& step) {
+             return wire::IsBlind(step) || !recent_keys_.MayContain(step.key);
+           });
+         });
+}
+
 void Writes::BeginTurn(Groups::iterator group) {
+  if (MayReadAtOnce(group->second)) return ReadValues(group);
   log_.AfterCommit(lifetime_.Guard([this, group](bool committed) {
     if (committed) return ReadValues(group);
     group->second.turn_size = group->second.queue.size();

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "owner/reads.h"
+#include "owner/recent_keys.h"
 #include "owner/transaction.h"
 
 namespace weir::owner {
@@ -11,8 +12,9 @@ namespace weir::owner {
 // One range's write path. An attempt is matched against earlier ones, admitted, put in order,
 // logged, and answered on commit.
 //
-// A write that must read its keys blocks its group: it waits for all earlier writes to commit,
-// reads, and is then logged with its outcomes. The writes that queue behind it share one such turn.
+// A write that must read its keys blocks its group: it waits for earlier writes to those keys to
+// commit, reads, and is then logged with its outcomes. The writes that queue behind it share one
+// such turn.
 class Writes {
  public:
   Writes(Lane& lane, Replicator& log, Reads<wire::Lookup>& lookups);
@@ -63,6 +65,7 @@ class Writes {
   void RaiseHorizonIfDue();
   bool HasRoomToWait(rpc::ReplyTo to, const wire::Write& request);
 
+  bool MayReadAtOnce(const Group& group) const;
   void BeginTurn(Groups::iterator group);
   void ReadValues(Groups::iterator group);
   void FinishTurn(Groups::iterator group);
@@ -73,6 +76,7 @@ class Writes {
   Reads<wire::Lookup>& lookups_;
   WaitQueue<Waiting> unadmitted_;
   WaitQueue<Acknowledgment> uncommitted_;
+  RecentKeys recent_keys_;
   Groups groups_;
   size_t waiting_bytes_ = 0;  // In `unadmitted_` and `groups_`.
   std::vector<log::Mutation> mutations_;
