@@ -21,6 +21,7 @@ import pytest
 from cluster import CRASH, WEIR, wait_until
 from conftest import managed_cluster
 from crashes import Crashes
+from damage import Damage
 from network import NamespaceRefused, Network
 from partitions import Partitions
 from preload import preload
@@ -155,6 +156,11 @@ def test_crashes(tmp_path, seed, ack):
 @ack_modes("disk")
 def test_replacements(tmp_path, seed, ack):
     record(tmp_path, seed, ack, Replacements)
+
+
+@ack_modes("disk")
+def test_damage(tmp_path, seed, ack):
+    record(tmp_path, seed, ack, Damage)
 
 
 @ack_modes("memory")
