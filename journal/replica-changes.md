@@ -56,7 +56,7 @@ a restart did not finish in 100 s. It catches each of nine removed rules.
 | 19 of 4,000 seeds | A wish made on old news undid the last one, for ever | `Regroup` names the set that it starts from |
 | 1 of 20,000 seeds | Only a restarted replica had the removal. The voters were a majority of the new set, but their logs had the old one, of which they were not. | All replicas may be the basis even then |
 | 1 of 40,000 seeds | A replica showed an import that was not yet saved, stopped cleanly, and was taken for an old disk | Only what it held while streaming counts |
-| 7 of 60,000 seeds | A left-over copy offered its range with an old epoch, and the members seconded that number. Each successor was refused and yielded. | A lane that is still offered the range 200 ms later goes above the epoch that it yielded to |
+| 7 of 60,000 seeds | A left-over copy offered its range with an old epoch, and the members seconded that number. Each successor was refused and yielded. | A member seconds with its own epoch if that is higher |
 | 1 of 60,000 seeds | Two replicas copied a new range rather than apply its split a moment later, which left both suspect. One real loss then closed it. | A take-over waits about 0.1 s for them. That only narrows the window. |
 | A process test | After a recovery, the old owner answered `BUSY` until it gave up | Recovery goes through that owner's lane |
 

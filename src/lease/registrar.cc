@@ -83,6 +83,10 @@ void Registrar::Handle(Session& session, const wire::Served& served) {
 }
 
 void Registrar::Handle(Session& session, wire::Vacancy vacancy) {
+  // A left-over copy offers its range with an old epoch, with which no successor could win it.
+  if (const auto own = vacancies_.find(vacancy.range.id); own != vacancies_.end()) {
+    vacancy.promised = std::max(vacancy.promised, own->second.promised);
+  }
   if (loop_.now() < *gathered_at_ || Covered(vacancy.range.id, vacancy.promised, {})) return;
   vacancy.seconded = true;
   session.Send(vacancy);

@@ -42,8 +42,6 @@ class Claim final : Replicator::Listener {
   void Park(rpc::ReplyTo to, size_t size, Task resume);
 
   RangeId id() const { return take_.range.id; }
-  // The highest epoch that a take-over under way has met; 0 if there is none.
-  Epoch contested_epoch() const { return takeover_ ? takeover_->epoch() : 0; }
   // Only a guess until the claim serves.
   const Bounds& bounds() { return tenure_ ? tenure_->log().range().bounds : take_.range.bounds; }
   // Null unless it serves.

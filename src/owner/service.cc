@@ -181,14 +181,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
     return claim->second;
   }
 
-  // A left-over copy offers its range with an old epoch, and the lane would yield for ever to a
-  // rival that gave up long ago. A rival that has won ends the offers within a moment.
   void OnVacancy(const Descriptor& range, Epoch promised) override {
-    if (const auto it = defeats_.find(range.id);
-        it != defeats_.end() && lane_.loop.now() >= it->second.at + kRivalTime) {
-      promised = std::max(promised, it->second.epoch);
-      defeats_.erase(it);
-    }
     const wire::Take take{.range = range, .epoch = promised, .yields = true};
     ClaimFor(take).Succeed(take);
   }
@@ -214,9 +207,6 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
 
   void OnEnded(Claim& claim) override {
     const RangeId id = claim.id();
-    if (const Epoch epoch = claim.contested_epoch(); epoch > 0 && epoch > defeats_[id].epoch) {
-      defeats_[id] = {epoch, lane_.loop.now()};
-    }
     unsettled_.erase(id);
     claims_.erase(id);
   }
@@ -224,12 +214,6 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
   // A scan resumes just after a key, which can take one byte more than a key may have.
   static constexpr size_t kBoundSizeMax = kKeySizeMax + 1;
   static constexpr Duration kDoubtPeriod = 10ms;
-  static constexpr Duration kRivalTime = 200ms;
-
-  struct Defeat {
-    Epoch epoch = 0;
-    Instant at;
-  };
 
   owner::Lane lane_;
   LaneReads reads_;
@@ -238,7 +222,6 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
   absl::btree_map<std::string, Claim*, KeyLess> serving_;
   std::set<RangeId> unsettled_;
   absl::flat_hash_map<RangeId, Instant> next_doubts_;
-  absl::flat_hash_map<RangeId, Defeat> defeats_;  // Take-overs that ended without the range.
   std::vector<Operation> operations_;
 };
 

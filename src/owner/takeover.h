@@ -36,8 +36,6 @@ class Takeover {
 
   // Why the last attempt failed.
   const std::string& obstacle() const { return obstacle_; }
-  // The highest epoch that it has tried, or been refused for.
-  Epoch epoch() const { return take_.epoch; }
   // As in the best log that a failed attempt has met; empty if none has.
   const std::vector<std::string>& replicas() const { return replicas_; }
 
