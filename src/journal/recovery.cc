@@ -159,7 +159,8 @@ class Recovery {
   absl::Status RemoveUnused() {
     for (const uint64_t number : numbers_) {
       if (std::ranges::binary_search(files_, number, {}, &ClosedFile::number) ||
-          std::ranges::binary_search(spares_, number, {}, &SpareFile::number)) continue;
+          std::ranges::binary_search(spares_, number, {}, &SpareFile::number))
+        continue;
       WEIR_TRY(disk_.Shred(FileName(number)));
     }
     return absl::OkStatus();

@@ -23,7 +23,7 @@ struct SpareFile {
 struct Recovered {
   std::deque<ClosedFile> files;  // Oldest first.
   std::deque<SpareFile> spares;
-  Extent extent;                 // As saved. New frames follow its durable end.
+  Extent extent;  // As saved. New frames follow its durable end.
 };
 
 // Replays the entries, makes them durable, and removes the other files but the spares. None that

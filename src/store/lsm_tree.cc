@@ -164,7 +164,7 @@ class LsmTree final : public Tree {
             .merge_urgency = Due().urgency,
             .runs_full = files_->runs.size() - HeldCount() >= folder_.options.run_count_max,
             .damaged = DamagedRank() > 0,
-.rebuilt_at = rebuilt_ ? std::optional(rebuilt_->retention.floor) : std::nullopt};
+            .rebuilt_at = rebuilt_ ? std::optional(rebuilt_->retention.floor) : std::nullopt};
   }
 
   std::string MiddleKey() override { return FindMiddleKey(*files_, memtables_); }

@@ -161,9 +161,9 @@ class Tree {
   // Puts a finished job's output in place of its inputs, also if the tree was split meanwhile.
   virtual void Install(std::unique_ptr<Job> job) = 0;
 
-  // The files must hold the log up to `position` exactly, and no merge or rebuild may be under way. Sources
-  // must stand there or later, and leave out versions above it: the newer runs have those. Flushes
-  // and merges go on meanwhile. After a split the rebuild can only be dropped.
+  // The files must hold the log up to `position` exactly, and no merge or rebuild may be under way.
+  // Sources must stand there or later, and leave out versions above it: the newer runs have those.
+  // Flushes and merges go on meanwhile. After a split the rebuild can only be dropped.
   virtual std::unique_ptr<Rebuild> PlanRebuild(Position position) = 0;
   // Takes a finished rebuild's output, to be installed later. A split gives it to both trees.
   virtual void Keep(Rebuild& rebuild) = 0;
