@@ -24,6 +24,7 @@ class Claims {
     return best;
   }
 
+  bool Has(RangeId range, uint32_t lane) const { return claims_.contains({range, lane}); }
   const auto& all() const { return claims_; }
 
  private:

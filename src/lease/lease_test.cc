@@ -201,6 +201,17 @@ TEST_F(Leases, ADeposedOwnersClaimDoesNotCoverForItsDeadSuccessor) {
   EXPECT_LT(TimeToTakeAll(), 1ms);
 }
 
+TEST_F(Leases, EveryOtherLaneThatClaimsARangeHearsWhoServesIt) {
+  for (Compute* compute : {&computes_[1], &computes_[2]}) {
+    compute->tenant->AddLane(loop_, *compute);
+    for (const uint32_t lane : {0, 1}) compute->tenant->Claim({7, lane, 2});
+  }
+  computes_[1].Serve(7, 2);
+  loop_.RunFor(1s);
+  EXPECT_THAT(computes_[1].rivals, SizeIs(1));
+  EXPECT_THAT(computes_[2].rivals, SizeIs(2 * kMemories.size()));
+}
+
 TEST_F(Leases, ARangeThatALiveNodeGaveUpIsOffered) {
   owner().tenant->Claim({.range = 7});
   loop_.RunFor(1s);

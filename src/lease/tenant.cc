@@ -53,6 +53,7 @@ void Tenant::Announce(const Route& route) {
   loop_.Post([this, route] {
     Record({route.range.id, route.owner.lane, route.epoch});
     for (const std::string& node : route.range.replicas) LinkTo(node).Send(wire::Served{route});
+    TellRivals(route);
   });
 }
 
@@ -161,8 +162,14 @@ void Tenant::Handle(Link& /*link*/, const wire::Served& served) {
   const Route& route = served.route;
   directory_.Learn(route);
   offers_.erase(route.range.id);
-  if (const wire::Claim* claim = claims_.Find(route.range.id)) {
-    Tell(lanes_[claim->lane], [route](Lane& lane) { lane.OnRival(route); });
+  TellRivals(route);
+}
+
+void Tenant::TellRivals(const Route& route) {
+  for (uint32_t number = 0; number < lanes_.size(); ++number) {
+    const bool serves = route.owner.node == node_ && route.owner.lane == number;
+    if (serves || !claims_.Has(route.range.id, number)) continue;
+    Tell(lanes_[number], [route](Lane& lane) { lane.OnRival(route); });
   }
 }
 

@@ -92,6 +92,7 @@ class Tenant {
   void Dial(Link& link);
   void Beat(Link& link);
   void Record(const wire::Claim& claim);
+  void TellRivals(const Route& route);
   void Succeed(const Descriptor& range, Epoch promised);
   template <class Call>
   void Tell(const Seated& seated, Call call);

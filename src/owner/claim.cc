@@ -71,6 +71,13 @@ void Claim::Succeed(const wire::Take& take) {
   TakeOver();
 }
 
+// A take-over that went on would keep the rival's clients waiting here, and later depose it for
+// nothing. One that has tried a higher epoch may have deposed it already, and must finish.
+void Claim::HearOfRival(Epoch epoch) {
+  if (takeover_ && takeover_->epoch() <= epoch) return End();
+  HearOfEpoch(epoch);
+}
+
 void Claim::HearOfEpoch(Epoch epoch) {
   if (tenure_ && epoch > tenure_->log().epoch()) tenure_->log().NextRound();
 }

@@ -32,8 +32,8 @@ class Claim final : Replicator::Listener {
   void Take(rpc::ReplyTo to, const wire::Take& take);
   // Like Take(), for a range that its replicas have found vacant.
   void Succeed(const wire::Take& take);
-  // Finds out whether the range is lost, if someone is said to serve it in a later epoch.
-  void HearOfEpoch(Epoch epoch);
+  // Another lane has just announced that it serves the range. May destroy the claim.
+  void HearOfRival(Epoch epoch);
   // For a split's upper part: answers `to` like Take(), and waits for Proceed().
   void AwaitSplit(rpc::ReplyTo to);
   void Proceed(bool split_committed);
@@ -59,6 +59,8 @@ class Claim final : Replicator::Listener {
   void OnDeposed(const Seat& rival) override;
   void OnStuck(Epoch epoch) override;
 
+  // Finds out whether the range is lost, if someone is said to serve it in a later epoch.
+  void HearOfEpoch(Epoch epoch);
   void TakeOver();
   // Has the node's lease cover the range, or with epoch 0, no longer.
   void Register(Epoch epoch);

@@ -188,7 +188,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
 
   void OnRival(const Route& route) override {
     const auto claim = claims_.find(route.range.id);
-    if (claim != claims_.end()) claim->second.HearOfEpoch(route.epoch);
+    if (claim != claims_.end()) claim->second.HearOfRival(route.epoch);
   }
 
   void OnReachable(const std::string& node, std::optional<Instant> silent_since) override {

@@ -36,6 +36,8 @@ class Takeover {
 
   // Why the last attempt failed.
   const std::string& obstacle() const { return obstacle_; }
+  // Of the latest attempt.
+  Epoch epoch() const { return epoch_; }
   // As in the best log that a failed attempt has met; empty if none has.
   const std::vector<std::string>& replicas() const { return replicas_; }
 
