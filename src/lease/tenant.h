@@ -11,7 +11,7 @@
 
 namespace weir::lease {
 
-// A compute node's side of leases. It keeps a connection to every memory node that holds a range,
+// A compute node's side of leases. It keeps a connection to every memory node,
 // beats on it, and passes its lanes' claims on. When most of a range's replicas have offered it the
 // range, it has a lane take over. It should have a loop to itself, so that a busy lane is not
 // taken for a dead node.

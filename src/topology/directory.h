@@ -31,7 +31,13 @@ class Directory {
     memory_nodes_.insert(route.range.replicas.begin(), route.range.replicas.end());
   }
 
-  // Those that any route has named.
+  // No route may name it, and yet it may hold the only copy of a range that was never served.
+  void AddMemoryNode(const std::string& node) {
+    const std::lock_guard lock(mutex_);
+    memory_nodes_.insert(node);
+  }
+
+  // Those that were added, or that any route has named.
   std::set<std::string> MemoryNodes() const {
     const std::lock_guard lock(mutex_);
     return memory_nodes_;
