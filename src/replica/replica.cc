@@ -156,7 +156,11 @@ absl::Status Replica::AddCopy(std::string_view records) {
         records.size(), std::clamp<size_t>((contents_->end() - flushed_at_) / 8, 4 * kKiB, kMiB));
     copies_ = node_.environment.arena.Allocate(size, pool::Arena::Use::kLog);
     copies_used_ = 0;
-    if (copies_ == nullptr && node_.journal != nullptr && records.size() > kSyncReserve) {
+    // Its own uncommitted tail may be what fills the pool, and only more records can free that.
+    const bool only_tail_left =
+        flushed_at_ == contents_->applied() && contents_->applied() < contents_->end();
+    if (copies_ == nullptr && node_.journal != nullptr && records.size() > kSyncReserve &&
+        !only_tail_left) {
       node_.wake_upkeep();
       return absl::ResourceExhaustedError("the pool is full");
     }

@@ -134,7 +134,8 @@ class Replica {
   void Found(const Descriptor& range);
   void Promise(Epoch epoch);
   void Journal(EntryKind kind, std::string bytes);
-  // Copies records into the pool. If that is full, the heap takes a few, or all while recovering.
+  // Copies records into the pool. If that is full, the heap takes a few, or all while recovering
+  // or while no flush could free anything of this replica's.
   absl::Status AddCopy(std::string_view records);
   void TrimLog();
   bool CanRebuild();
