@@ -163,7 +163,9 @@ uint64_t Replicator::OnMajority(Measure measure) const {
 }
 
 bool Replicator::admitting() const {
-  const Position uncommitted = window_.end() - commit_;
+  // What only a freeze keeps from committing is no sign of overload, and a freeze is short.
+  const Position held = frozen_ ? std::max(commit_, OnMajority(&Follower::held)) : commit_;
+  const Position uncommitted = window_.end() - held;
   if (uncommitted >= lane_.options.uncommitted_bytes_max) return false;
   if (uncommitted > 0 && lane_.loop.now() - uncommitted_since_ > kUnresponsiveAfter) return false;
   return quorum_keeps_up();
