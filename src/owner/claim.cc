@@ -49,6 +49,7 @@ void Claim::Take(rpc::ReplyTo to, const wire::Take& take) {
   const bool outdated = tenure_ ? take.epoch > tenure_->log().epoch()
                                 : !takeover_ || new_decree || take.found > take_.found;
   if (outdated) {
+    parents_floor_.reset();
     DropTenure();
     take_ = take;
     TakeOver();
@@ -82,7 +83,8 @@ void Claim::HearOfEpoch(Epoch epoch) {
   if (tenure_ && epoch > tenure_->log().epoch()) tenure_->log().NextRound();
 }
 
-void Claim::AwaitSplit(rpc::ReplyTo to) {
+void Claim::AwaitSplit(rpc::ReplyTo to, const Floor& parents_floor) {
+  parents_floor_ = parents_floor;
   takers_.Add(0, to);
   Register(take_.epoch + 1);
 }
@@ -108,6 +110,9 @@ void Claim::TakeOver() {
     if (!adoption) return End();
     give_up_.Cancel();
     takeover_.reset();
+    // Unless another lane has started on the range since the split.
+    if (adoption->state.history.epoch() == take_.epoch) adoption->floor = parents_floor_;
+    parents_floor_.reset();
     take_ = {adoption->state.range, adoption->epoch};
     tenure_.emplace(lane_, reads_, static_cast<Replicator::Listener&>(*this), std::move(*adoption));
   });

@@ -35,7 +35,7 @@ class Claim final : Replicator::Listener {
   // Another lane has just announced that it serves the range. May destroy the claim.
   void HearOfRival(Epoch epoch);
   // For a split's upper part: answers `to` like Take(), and waits for Proceed().
-  void AwaitSplit(rpc::ReplyTo to);
+  void AwaitSplit(rpc::ReplyTo to, const Floor& parents_floor);
   void Proceed(bool split_committed);
 
   // Runs `resume` once the claim serves or has ended, or answers kRetry if that takes too long.
@@ -74,6 +74,8 @@ class Claim final : Replicator::Listener {
   Host& host_;
   wire::Take take_;
   log::Rank commit_;  // The furthest that a tenure of this claim has committed.
+  // Starting anew at each split, the floor of a range that splits often would never rise.
+  std::optional<Floor> parents_floor_;
   std::optional<Takeover> takeover_;
   std::optional<Tenure> tenure_;
   bool serving_ = false;

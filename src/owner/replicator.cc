@@ -15,7 +15,6 @@ constexpr size_t kLaneWindowBytesMax = 128 * kMiB;
 constexpr Duration kUnresponsiveAfter = 250ms;
 constexpr Duration kIdleAfter = 50ms;
 constexpr Duration kShrinkAfter = 1s;
-constexpr Duration kReadablePeriod = 1500ms;
 // How long a rival that has fenced a minority gets to fence a majority.
 constexpr Duration kRivalGrace = 200ms;
 // Long enough to fence the replicas again and hear of a rival.
@@ -36,7 +35,7 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
       uncommitted_since_(began_),
       commit_waiters_(lane.loop, kPatience, GiveUp),
       round_waiters_(lane.loop, kPatience, GiveUp),
-      period_end_(began_ + kReadablePeriod),
+      floor_(adoption.floor.value_or(Floor(began_))),
       idle_timer_(lane.loop, [this] { OnIdle(); }),
       rival_timer_(lane.loop, [this] { OnRivalTimeout(); }),
       lost_log_timer_(lane.loop, [this] { listener_.OnStuck(epoch()); }) {
@@ -134,22 +133,6 @@ void Replicator::Freeze(bool frozen) {
   // At once, so that a write never has to wait for a second hold.
   if (!frozen) AdvanceQuorum();
   ScheduleTurnEnd();
-}
-
-void Replicator::RotateReadable() {
-  if (lane_.loop.now() < period_end_) return;
-  readable_ = {UINT64_MAX, readable_[0]};
-  period_end_ = lane_.loop.now() + kReadablePeriod;
-}
-
-void Replicator::KeepReadable(Position position) {
-  RotateReadable();
-  readable_[0] = std::min(readable_[0], position);
-}
-
-log::Progress Replicator::progress() {
-  RotateReadable();
-  return {commit_, std::min({commit_, readable_[0], readable_[1]})};
 }
 
 template <class Measure>

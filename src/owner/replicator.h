@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <deque>
 #include <span>
 
@@ -77,7 +76,8 @@ class Replicator {
   // While frozen, the commit point stands still. Records are still copied.
   void Freeze(bool frozen);
   // Keeps a position readable for a second at least.
-  void KeepReadable(Position position);
+  void KeepReadable(Position position) { floor_.Keep(position, lane_.loop.now()); }
+  const Floor& floor() const { return floor_; }
 
   // Whether a quorum is responsive and has room for more.
   bool admitting() const;
@@ -99,7 +99,7 @@ class Replicator {
   Position first_commit() const { return first_commit_; }
   Position urgent() const { return urgent_; }
   uint64_t round() const { return round_; }
-  log::Progress progress();
+  log::Progress progress() { return {commit_, floor_.At(commit_, lane_.loop.now())}; }
   Position held_by_all() const;
   const Follower* SourceFor(const Follower& follower, Position target) const;
   // Whether writes commit without it.
@@ -116,7 +116,6 @@ class Replicator {
   void EndTurn();
   void AdvanceQuorum();
   void TrimWindow();
-  void RotateReadable();
   void OnIdle();
   void OnRivalTimeout();
   size_t majority() const { return range().replicas.size() / 2 + 1; }
@@ -144,10 +143,7 @@ class Replicator {
   uint64_t confirmed_round_ = 0;
   WaitQueue<Waiter> round_waiters_;
 
-  // The lowest position read in this period and in the last. A new owner does not know what the
-  // old one's readers use, so it starts with 0.
-  std::array<Position, 2> readable_ = {0, 0};
-  Instant period_end_;
+  Floor floor_;
 
   Epoch rival_epoch_ = 0;
   Seat rival_;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "log/range_state.h"
+#include "owner/floor.h"
 #include "owner/lane.h"
 #include "wire/owner_calls.h"
 #include "wire/replica_calls.h"
@@ -20,6 +21,7 @@ struct Adoption {
   std::map<std::string, wire::Fence::Reply> fenced;
   // An operator's word on the range's replicas and its last key, which overrules the log's.
   std::optional<Descriptor> decree;
+  std::optional<Floor> floor;  // The last owner's, if it is known.
 };
 
 // Wins a range. It fences the replicas that it was told of, and any more that their logs name,
