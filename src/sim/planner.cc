@@ -89,6 +89,7 @@ void Planner::StartCompute(ComputeNode& node) {
     if (node.directory() == nullptr) return;
     for (const auto& peer : cluster_.memories) {
       node.directory()->SetAddress(peer->name(), peer->name());
+      node.directory()->AddMemoryNode(peer->name());
     }
     for (const auto& peer : cluster_.computes) {
       node.directory()->SetAddress(peer->name(), peer->name());
