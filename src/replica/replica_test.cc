@@ -32,16 +32,22 @@ class Life {
   }
   void Found() { replica().Fence({.range = kRange, .epoch = 1, .found = Descriptor{kRange}}); }
 
-  // Appends and commits one record.
+  // Appends one record.
   template <class... Parts>
-  void Log(log::Kind kind, const Parts&... parts) {
+  absl::Status Append(log::Kind kind, const Parts&... parts) {
     Buffer bytes;
     bytes.Append(std::string(log::Record::kHeaderSize, '\0'));
     Encode(bytes, parts...);
     const log::Record record =
         log::Record::Seal(bytes, kRange, replica().contents()->tail().end(), kind, {});
-    ASSERT_TRUE(replica().AddFetched(record.bytes()).ok());
-    replica().Absorb({record.end().position, record.end().position});
+    return replica().AddFetched(record.bytes());
+  }
+  // Also commits it.
+  template <class... Parts>
+  void Log(log::Kind kind, const Parts&... parts) {
+    ASSERT_TRUE(Append(kind, parts...).ok());
+    const Position end = replica().contents()->end();
+    replica().Absorb({end, end});
   }
   void Write(std::string_view key, std::string_view value) {
     Log(log::Kind::kWrites, log::Write{1, ++number_, 0, "", 1}, log::Mutation{key, value});
@@ -62,7 +68,8 @@ class Life {
 
   const std::unique_ptr<io::MemoryDisk> disk;
   store::HeldExecutor executor;
-  const std::unique_ptr<pool::Arena> arena = pool::Arena::Create({.poison = true});
+  const std::unique_ptr<pool::Arena> arena =
+      pool::Arena::Create({.budget = 2 * kMiB, .log_budget = kMiB, .poison = true});
   const std::unique_ptr<io::EventLoop> loop = io::EventLoop::Create({});
   Node node{{*disk, *disk, *arena, {}, {loop.get()}, executor, executor, executor, executor},
             {.journal_size = kMiB}};
@@ -180,6 +187,23 @@ TEST_F(ReplicaTest, ARebuildIsInstalledOnlyOnceFlushesReachItsSource) {
   life.RunUntil([&] { return life.replica(kChild).Summary().damage.empty(); });
   EXPECT_EQ(store::ScanAll(life.replica(kChild).contents()->tree()).value(),
             (store::Rows{{"key", "new"}}));
+}
+
+TEST_F(ReplicaTest, ACatchUpWaitsForRoomOnlyWhileAFlushCanMakeSome) {
+  Life life;
+  const auto append = [&](size_t size) {
+    return life.Append(log::Kind::kWrites, log::Write{2, size, 0, "", 1},
+                       log::Mutation{"key", std::string(size, 'v')});
+  };
+  life.Found();
+  life.Write("key", "committed");
+  ASSERT_TRUE(append(1).ok());
+  constexpr auto kLog = pool::Arena::Use::kLog;
+  const pool::Block half = life.arena->Allocate(life.arena->budget(kLog) / 2, kLog);
+  const size_t too_much = life.arena->budget(kLog) / 3;
+  EXPECT_TRUE(absl::IsResourceExhausted(append(too_much)));
+  life.Flush();
+  EXPECT_TRUE(append(too_much).ok());
 }
 
 TEST_F(ReplicaTest, AFailedWriteOrSyncTakesItOutOfServiceForGood) {
