@@ -62,3 +62,10 @@ A start with a journal of 1.6 GB took 1.7 to 1.8 s, but made writes on the other
 three. I blamed the flushes after the replay. The device's counters showed 850 MB discarded in one tenth of a second: the
 journal's spare files, which recovery removed. Removing them in steps still gave bursts of 400 MB, and 43 ms. They are now
 kept.
+
+## A range that splits often was never repaired
+
+`test_promises.py -k damage` timed out after 120 s in one run of six, and the others took 27 to 82 s. The rebuild was done
+and inherited, but waited for the floor. A new owner holds the floor at 0 for 3 s, as it cannot know its predecessor's
+readers, and the upper part of each split got a new owner. The tail of ascending keys splits more often than that, so its
+floor never moved. The lane that splits a range does know its readers, and now hands them on.

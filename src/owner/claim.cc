@@ -49,7 +49,6 @@ void Claim::Take(rpc::ReplyTo to, const wire::Take& take) {
   const bool outdated = tenure_ ? take.epoch > tenure_->log().epoch()
                                 : !takeover_ || new_decree || take.found > take_.found;
   if (outdated) {
-    parents_floor_.reset();
     DropTenure();
     take_ = take;
     TakeOver();
@@ -85,6 +84,7 @@ void Claim::HearOfEpoch(Epoch epoch) {
 
 void Claim::AwaitSplit(rpc::ReplyTo to, const Floor& parents_floor) {
   parents_floor_ = parents_floor;
+  parents_epoch_ = take_.epoch;
   takers_.Add(0, to);
   Register(take_.epoch + 1);
 }
@@ -111,8 +111,7 @@ void Claim::TakeOver() {
     give_up_.Cancel();
     takeover_.reset();
     // Unless another lane has started on the range since the split.
-    if (adoption->state.history.epoch() == take_.epoch) adoption->floor = parents_floor_;
-    parents_floor_.reset();
+    if (adoption->state.history.epoch() == parents_epoch_) adoption->floor = parents_floor_;
     take_ = {adoption->state.range, adoption->epoch};
     tenure_.emplace(lane_, reads_, static_cast<Replicator::Listener&>(*this), std::move(*adoption));
   });

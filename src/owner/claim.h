@@ -76,6 +76,7 @@ class Claim final : Replicator::Listener {
   log::Rank commit_;  // The furthest that a tenure of this claim has committed.
   // Starting anew at each split, the floor of a range that splits often would never rise.
   std::optional<Floor> parents_floor_;
+  Epoch parents_epoch_ = 0;
   std::optional<Takeover> takeover_;
   std::optional<Tenure> tenure_;
   bool serving_ = false;
