@@ -142,12 +142,13 @@ void Claim::OnProgress() {
 void Claim::OnDeposed(const Seat& rival) {
   lane_.loop.Defer(tenure_lifetime_.Guard([this, rival] {
     depositions.Add();
-    const bool wanted = serving_ && !takers_.empty();
+    const bool served = serving_;
     DropTenure();
-    if (wanted) return TakeOver();
+    if (served && !takers_.empty()) return TakeOver();
     // The rival's true epoch may be higher, but it may also have split the range since. One above
-    // this lane's own gives way to any route that is really newer.
-    if (!rival.node.empty()) lane_.directory.Learn({take_.range, take_.epoch + 1, rival});
+    // this lane's own gives way to any route that is really newer. But a log that was never
+    // served may lack a split from an earlier epoch, whose upper part this would hide.
+    if (served && !rival.node.empty()) lane_.directory.Learn({take_.range, take_.epoch + 1, rival});
     End();
   }));
 }
