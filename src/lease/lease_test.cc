@@ -66,8 +66,13 @@ class Leases : public testing::Test {
     for (const std::string& memory : kMemories) {
       Registrar& registrar =
           registrars_.emplace_back(loop_, [this, memory](Registrar::Visit visit) {
-            if (lacking_.contains(memory)) return;
-            for (const auto& [id, route] : fenced_) visit(route.range, route.epoch, route.owner);
+            for (const auto& [id, route] : fenced_) {
+              if (!lacking_.contains(memory)) {
+                visit(route.range, route.epoch, route.owner);
+              } else if (promised_by_lacking_ > 0) {
+                visit({id}, promised_by_lacking_, {});
+              }
+            }
           });
       for (const Compute& compute : computes_) {
         loop_.listeners[compute.name + memory] = [&](auto stream) {
@@ -110,6 +115,7 @@ class Leases : public testing::Test {
   rpc::TestLoop loop_;
   std::map<RangeId, Route> fenced_;
   std::set<std::string> lacking_;  // Memory nodes that hold no range.
+  Epoch promised_by_lacking_ = 0;
   std::deque<Registrar> registrars_;
   std::deque<Compute> computes_;
 };
@@ -175,6 +181,16 @@ TEST_F(Leases, ARangeThatOneReplicaHoldsIsSecondedByTheOthers) {
   lacking_ = {"m0", "m1"};
   owner().tenant.reset();
   EXPECT_LT(TimeToTakeAll(), 1ms);
+}
+
+TEST_F(Leases, EmptyReplicasSecondWithTheEpochThatTheyPromised) {
+  lacking_ = {"m0", "m1"};
+  promised_by_lacking_ = 9;
+  loop_.RunFor(2s);
+  EXPECT_EQ(TakenCount(), 0);
+  owner().tenant.reset();
+  TimeToTakeAll();
+  EXPECT_EQ(fenced_[1].epoch, 10);
 }
 
 TEST_F(Leases, AnIdleOwnerIsReplacedSlowlyUnlessAClientDoubtsIt) {

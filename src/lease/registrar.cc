@@ -130,6 +130,8 @@ void Registrar::Survey() {
     const auto known = earlier.find(range.id);
     vacancy = known != earlier.end() && known->second.promised == promised ? known->second
                                                                            : Vacancy{promised, now};
+    // An empty replica can only second another's offer.
+    if (range.replicas.empty()) return;
     const Instant due = std::max(vacancy.next_offer, FirstOffer(range.id, vacancy, holder));
     if (now >= due) Offer(range, vacancy);
     survey_timer_.NoLaterThan(std::max(due, vacancy.next_offer));

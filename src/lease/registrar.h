@@ -19,7 +19,7 @@ class Registrar {
  public:
   using Visit = absl::FunctionRef<void(const Descriptor&, Epoch promised, const Seat& holder)>;
 
-  // `visit_replicas` shows the node's replicas.
+  // `visit_replicas` shows the node's replicas. For an empty one, the descriptor has only an id.
   Registrar(io::Loop& loop, absl::AnyInvocable<void(Visit)> visit_replicas);
 
   void Accept(std::unique_ptr<io::Stream> stream);

@@ -45,9 +45,9 @@ class MemoryService final : public Service {
       absl::FunctionRef<void(const Descriptor&, Epoch, const Seat&)> visit) override {
     for (Replica* replica : node_.All()) {
       const std::lock_guard lock(*replica);
-      if (const Contents* contents = replica->contents()) {
-        visit(contents->state().range, replica->promised(), replica->holder());
-      }
+      const Contents* contents = replica->contents();
+      const Descriptor unknown{replica->id()};
+      visit(contents ? contents->state().range : unknown, replica->promised(), replica->holder());
     }
   }
 
