@@ -41,6 +41,8 @@ class Pulse {
   Duration look_period() const {
     return brisk_ && !lapsed() ? timeout_ / 8 : wire::kIdleBeatPeriod;
   }
+  // An idle node has missed a beat. Its clock may just be slow, so it is worth asking for one.
+  bool overdue() const { return !brisk_ && !lapsed() && silence_ >= 2 * wire::kIdleBeatPeriod; }
   bool lapsed() const {
     const Duration patience = std::max(timeout_, std::max(gaps_[0], gaps_[1]) * 3 / 2);
     return silence_ >= patience + (brisk_ ? 0ns : 3 * wire::kIdleBeatPeriod);

@@ -105,8 +105,10 @@ void Registrar::CountSilences() {
   for (const auto& [node, lease] : leases_) {
     Pulse& pulse = *lease->pulse;
     const bool had_lapsed = pulse.lapsed();
+    const bool was_overdue = pulse.overdue();
     pulse.Count(loop_.now());
     silence_timer_.Within(pulse.look_period());
+    if (pulse.overdue() && !was_overdue) lease->Send(wire::Nudge{});
     if (had_lapsed || !pulse.lapsed()) continue;
     lapses.Add();
     spdlog::info("the beat of {} has stopped", Printable(node));

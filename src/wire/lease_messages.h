@@ -70,7 +70,7 @@ struct Echo {
   WEIR_FIELDS()
 };
 
-// Asks for a beat within the time-out.
+// Asks for a beat at once.
 struct Nudge {
   static constexpr LeaseMessage kType = LeaseMessage::kNudge;
   WEIR_FIELDS()
