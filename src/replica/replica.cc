@@ -121,6 +121,7 @@ void Replica::OnSplit(Contents child) {
   if (upper.contents_ || !upper.tombstone_.empty()) return;
   splits.Add();
   upper.Revoke();
+  upper.replay_from_ = replay_from_;  // What this one's checkpoint covers, the child has too.
   upper.Become(std::move(child), standing_);
 }
 

@@ -166,6 +166,19 @@ TEST_F(ReplicaTest, AGapInTheJournalCountsOnlyIfItIsNeededAndUntilARejoin) {
   }
 }
 
+TEST_F(ReplicaTest, AGapThatAParentsCheckpointCoversDoesNotCountForItsChild) {
+  Life life;
+  life.Found();
+  life.Write("z", std::string(3 * io::kSectorSize, 'v'));
+  life.Flush();
+  life.Log(log::Kind::kSplit, log::Split{"m", kChild});
+  life.executor.RunAll();
+
+  Life next(life.disk->Clone());
+  next.replica(kChild).ReplayGap(next.node.journal->end(), /*end=*/io::kSectorSize);
+  EXPECT_EQ(next.replica(kChild).standing(), Standing::kRestarted);
+}
+
 // The source leaves out a key that was overwritten since. Until the overwrite is in a file, a
 // checkpoint would hold neither version.
 TEST_F(ReplicaTest, ARebuildIsInstalledOnlyOnceFlushesReachItsSource) {
