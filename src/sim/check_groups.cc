@@ -77,7 +77,10 @@ class Search {
   }
 
   absl::Status Run(const History& history) {
-    if (Deepen(/*hasty=*/true) || Deepen(/*hasty=*/false)) return absl::OkStatus();
+    if (Deepen(/*hasty=*/true, 0) || Deepen(/*hasty=*/true, parts_.size()) ||
+        Deepen(/*hasty=*/false, 0)) {
+      return absl::OkStatus();
+    }
     std::string message =
         fmt::format("{} the calls on {}; the longest order found cannot go on with any of:",
                     work_ > kWorkMax ? "gave up ordering" : "no order explains",
@@ -96,12 +99,12 @@ class Search {
 
   // Few unknown writes land unseen, and trying all subsets of them first would take for ever.
   // A hasty search guesses only what a waiting call needs at once, so it may miss an order.
-  bool Deepen(bool hasty) {
+  bool Deepen(bool hasty, size_t guess_count_min) {
     hasty_ = hasty;
     work_ = 0;
     wants_more_guesses_ = true;
-    for (guesses_left_ = 0; std::exchange(wants_more_guesses_, false) && work_ <= kWorkMax;
-         ++guesses_left_) {
+    for (guesses_left_ = guess_count_min;
+         std::exchange(wants_more_guesses_, false) && work_ <= kWorkMax; ++guesses_left_) {
       visits_.clear();
       if (Extend(State(key_count_, kNoValue))) return true;
     }
