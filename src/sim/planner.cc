@@ -182,6 +182,20 @@ bool Planner::SomeVoteIsMissing() const {
   return false;
 }
 
+bool Planner::OnlyExileCanRepair() const {
+  return std::ranges::any_of(ranges_, [&](const auto& range) {
+    const std::vector<std::string>& members = range.second.route.range.replicas;
+    std::vector<const wire::ReplicaSummary*> copies;
+    for (const Memory& memory : memories_) {
+      const wire::ReplicaSummary* copy = memory.CopyOf(range.first);
+      if (copy != nullptr && Has(members, memory.name())) copies.push_back(copy);
+    }
+    std::ranges::sort(copies, {}, &wire::ReplicaSummary::applied);
+    return Has(members, exile_) && copies.size() == 2 && copies[0]->applied < copies[1]->applied &&
+           copies[1]->damage.starts_with("no peer");
+  });
+}
+
 Duration Planner::period() const {
   if (world().calm()) return 20ms;
   return std::max(settings_.survey_period, 4 * settings_.physics.latency);

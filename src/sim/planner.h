@@ -31,6 +31,8 @@ class Planner final : public Node {
   void set_exile(std::string node) { exile_ = std::move(node); }
   // Whether a node other than the exile lacks a vote on a range that it holds or should hold.
   bool SomeVoteIsMissing() const;
+  // Whether a damaged replica asks in vain, with one peer in exile and the other behind it.
+  bool OnlyExileCanRepair() const;
 
   bool founded() const { return founded_; }
   // Whether the node has been seen to make up for its loss since Suspect() was last called for it.

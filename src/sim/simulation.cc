@@ -93,7 +93,11 @@ class Simulation {
   }
 
   void AwaitHealth() {
-    Await([this, since = world_.now()] { return planner_.Diagnose(since); });
+    Await([this, since = world_.now()] {
+      if (world_.now() > since + kExileWaitMax && planner_.OnlyExileCanRepair())
+        nemesis_.RecallExile();
+      return planner_.Diagnose(since);
+    });
   }
 
   void Storm() {
