@@ -66,7 +66,7 @@ class Service {
   virtual void AcceptVerbs(size_t lane, std::unique_ptr<io::Stream> stream) = 0;
   virtual void AcceptCalls(size_t lane, std::unique_ptr<io::Stream> stream) = 0;
 
-  // Shows the range of each replica that holds something, with its last fence. Thread-safe.
+  // Shows each replica's range and last fence; of an empty one's range, only the id. Thread-safe.
   virtual void VisitReplicas(
       absl::FunctionRef<void(const Descriptor&, Epoch promised, const Seat& holder)> visit) = 0;
 
