@@ -67,5 +67,6 @@ kept.
 
 `test_promises.py -k damage` timed out after 120 s in one run of six, and the others took 27 to 82 s. The rebuild was done
 and inherited, but waited for the floor. A new owner holds the floor at 0 for 3 s, as it cannot know its predecessor's
-readers, and the upper part of each split got a new owner. The tail of ascending keys splits more often than that, so its
-floor never moved. The lane that splits a range does know its readers, and now hands them on.
+readers, and the upper part of each split got a new owner. So a range whose upper part kept splitting never moved its
+floor. The lane that splits a range does know its readers, and now hands them on. Eight runs then took 26 to 34 s, of
+which each single damage took 3 to 8 s: up to 2 s for the scrub, and 3 s for the floor.

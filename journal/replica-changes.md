@@ -62,6 +62,7 @@ a restart did not finish in 100 s. It catches each of nine removed rules.
 
 None gave a wrong answer. After the last fix one of 40,000 seeds still failed: a burst of writes filled a pool
 of 859 KiB, which then refused segments for over 20 ms. Why flushes did not free it sooner is not known.
+[A million seeds](million-seeds.md) found more.
 
 With one rule removed, of 3,000 seeds:
 
