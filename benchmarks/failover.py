@@ -166,6 +166,7 @@ def parse_flags() -> argparse.Namespace:
     parser.add_argument("--rate", type=int, default=300_000)
     parser.add_argument("--keys", type=int, default=2_000_000)
     parser.add_argument("--compute-lanes", type=int, default=4)
+    parser.add_argument("--memory-lanes", type=int, default=2)
     parser.add_argument("--pool-size", default="4GiB")
     parser.add_argument("--dir", type=Path, help="where to make the cluster's temporary folder")
     parser.add_argument("--json", type=Path, help="write every span and the bench's result here")
@@ -181,7 +182,7 @@ def main() -> int:
         # A fourth memory node to replace the failed one, without the default minute's wait.
         cluster.run("local", "up", f"--compute={COMPUTE_COUNT}", "--memory=4", f"--ack={flags.ack}",
                     f"--pool-size={flags.pool_size}", f"--compute-lanes={flags.compute_lanes}",
-                    "--compute-args=--replace-after 1s")
+                    f"--memory-lanes={flags.memory_lanes}", "--compute-args=--replace-after 1s")
         trials = Trials(cluster, network)
         load = start_load(cluster, flags)
         try:
