@@ -8,6 +8,7 @@ without it, and brings it back. docs/performance.md describes the method.
 import argparse
 import json
 import math
+import os
 import shutil
 import signal
 import statistics
@@ -105,7 +106,8 @@ class Trials:
             self.network.cut(nodes, [*self.cluster.nodes(), CLIENTS])
         else:
             number = signal.SIGKILL if means == "kill" else signal.SIGSTOP
-            subprocess.run(["kill", f"-{number}", *(str(node["pid"]) for node in nodes)], check=True)
+            for node in nodes:
+                os.kill(node["pid"], number)
 
     def _restore(self, victims: list[str], means: str) -> None:
         self.network.heal()
