@@ -43,7 +43,10 @@ holds one on three nodes, and even so a 1 GiB pool ran out at 5,630 ranges.
 
 ## Conditional writes block their group
 
-To see writes in flight, the owner could index its uncommitted records. It waits for them to commit
-instead, reads on a replica, and logs the outcome: three round trips, but no cost to plain writes. All
+To see writes in flight, the owner could index its uncommitted records. At first it waited for all of them to
+commit instead, read on a replica, and logged the outcome: three round trips, but no cost to plain writes. All
 that queued meanwhile share the next turn, so a hot key is limited in batches a second, not in writes.
-RESP's `DEL` takes this path, because it must return a count; the C++ client's `Erase` does not.
+
+RESP's `DEL` takes this path, because it must return a count, and a connection's replies come in order. So every
+command behind a `DEL` paid for two commits, and for each hiccup of the disk twice. The owner now keeps the hashes of
+its uncommitted keys, and reads at once unless one of them matches.
