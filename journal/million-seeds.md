@@ -1,7 +1,7 @@
 # A million seeds
 
-The simulator passed 10,000 seeds on every commit. A million seeds of commit a1e6b03 found 22 failures, none of them a wrong
-answer. The seed numbers below replay only on that commit. Log lines do not change a run, so each was diagnosed by adding some.
+A million seeds of commit a1e6b03 found 22 failures, none of them a wrong answer. The seed numbers below replay only on that
+commit. Log lines do not change a run, so each was diagnosed by adding some.
 
 ## Bugs
 
@@ -26,7 +26,7 @@ answer. The seed numbers below replay only on that commit. Log lines do not chan
 ## Wrong guesses
 
 - Seed 81 was put down to a burst that filled a small pool. Every segment had been granted.
-- Seed 18767 was blamed on the last change to how vacancies are seconded. No offer was ever made. That change did cause 762548.
+- Seed 18767 was blamed on the last change to how vacancies are seconded. No offer was ever made. The gap in that change was 762548.
 
 ## Not closed
 

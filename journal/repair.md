@@ -68,5 +68,5 @@ kept.
 `test_promises.py -k damage` timed out after 120 s in one run of six, and the others took 27 to 82 s. The rebuild was done
 and inherited, but waited for the floor. A new owner holds the floor at 0 for 3 s, as it cannot know its predecessor's
 readers, and the upper part of each split got a new owner. So a range whose upper part kept splitting never moved its
-floor. The lane that splits a range does know its readers, and now hands them on. Eight runs then took 26 to 34 s, of
-which each single damage took 3 to 8 s: up to 2 s for the scrub, and 3 s for the floor.
+floor. The lane that splits a range does know its readers, and now hands them on. Eight runs then took 26 to 34 s, and each
+of their faults 3 to 9 s. The test's scrub takes up to 2 s of that, and the floor up to 3 s.
