@@ -64,9 +64,25 @@ flushes, which freed nothing and took more of the disk. The journal now releases
 skips those that a checkpoint already covers. The next run had 912 flushes and missed 3.0%, all in the first
 seconds after the closed-loop load. One run each, and the disk's moods differed.
 
+### Never freeing files, and wider spacing of turns: both dropped
+
+Through RESP a connection's replies come in order, and a GET behind a SET of its key costs a second round trip, so one
+slow commit delays every command, some of them twice. In bursts, discards took over half of the device's time, so I
+guessed that they caused the slow commits. The other guess was a shortage of CPU. 300,000 writes/s on 64 connections,
+25 s, no fault, alone, the variants in turn:
+
+| Variant | Write p99, ms | Worst, ms | CPU-s per million operations |
+| --- | --- | --- | --- |
+| As it is | 64, 28, 30 | 153, 67, 83 | 28.4, 28.2, 27.9 |
+| Removed files keep a link, so nothing is discarded | 87, 90, and one run with many refusals | 191, 207 | 27.6, 27.8 |
+| Turns up to 1 ms apart, not 500 µs | 62, 40, 40 | 131, 126, 133 | 25.0, 23.5, 22.5 |
+| Both | 210, and two runs with many refusals | 336 | 24.3 |
+
+Neither helped the tail. The runs with refusals were not looked into; the kept files may have filled that disk. Each variant
+is a one-line change, and has no commit. Wider spacing does save a sixth of the CPU.
+
 ## What is left
 
 Fewer bytes. Values left in the journal would remove the flush's copy, a third of the total. Journalling on only
 the two replicas that are needed for a commit would remove a third of the journal's, but then a slow disk costs a
-pause. The 22 bytes of retry header on each write could be about 9. None of these is built, and nothing has
-been run with a disk for each memory node.
+pause. The 22 bytes of retry header on each write could be about 9. None of these is built.
