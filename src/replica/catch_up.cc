@@ -132,6 +132,13 @@ void CatchUp::FinishImport() {
                 imported_state_.position() <= old->end()) {
               return Finish(Code::kRetry, "the source's checkpoint is too old");
             }
+            // One that shares no term with the owner has to go back, perhaps to a replica set that
+            // it has since left. It must not vote there, and its owner must be told.
+            if (old != nullptr && imported_state_.position() < old->end() &&
+                replica_.standing() != wire::Standing::kForgetful) {
+              replica_.MarkForgetful();
+              return Finish(Code::kRetry, "the replica starts again from an older checkpoint");
+            }
             // What it kept has committed. A split in there must make its child, or the child
             // might be left with a single copy.
             if (old != nullptr) replica_.Absorb({.commit = sync_.keep});
