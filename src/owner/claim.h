@@ -46,6 +46,8 @@ class Claim final : Replicator::Listener {
   const Bounds& bounds() { return tenure_ ? tenure_->log().range().bounds : take_.range.bounds; }
   // Null unless it serves.
   Tenure* serving() { return serving_ ? &*tenure_ : nullptr; }
+  // Null until it has won the range.
+  const Replicator* log() { return tenure_ ? &tenure_->log() : nullptr; }
   wire::OwnedRange Report();
 
  private:

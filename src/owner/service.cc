@@ -41,6 +41,12 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
     lane_.server.Accept(std::move(stream), trusted);
   }
 
+  void VisitLogs(const std::function<void(const Replicator&)>& visit) override {
+    for (auto& [id, claim] : claims_) {
+      if (const Replicator* log = claim.log()) visit(*log);
+    }
+  }
+
  private:
   template <class... Requests>
   void Offer(rpc::Audience audience) {

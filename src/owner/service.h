@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "io/loop.h"
@@ -7,6 +8,8 @@
 #include "topology/directory.h"
 
 namespace weir::owner {
+
+class Replicator;
 
 struct Options {
   Seat seat;
@@ -30,6 +33,9 @@ class Service {
 
   // Only a trusted peer, one that proved the cluster secret, may make the planner's calls.
   virtual void Accept(std::unique_ptr<io::Stream> stream, bool trusted) = 0;
+
+  // For the simulator's audit: the log of each range that the lane has won, served or not.
+  virtual void VisitLogs(const std::function<void(const Replicator&)>& visit) = 0;
 };
 
 }  // namespace weir::owner

@@ -66,6 +66,14 @@ void Inbox::Drain(absl::FunctionRef<void(std::string_view, const pool::Block&)> 
   }
 }
 
+void Inbox::Peek(absl::FunctionRef<void(std::string_view)> visit) const {
+  size_t from = drained_;
+  for (const Granted& segment : segments_) {
+    const pool::Region& region = *segment.region;
+    visit(std::string_view(region.block->data(), region.filled).substr(std::exchange(from, 0)));
+  }
+}
+
 void Inbox::Revoke() {
   // Newest first, so that no WRITE can land after one before it has failed.
   std::for_each(segments_.rbegin(), segments_.rend(),

@@ -23,6 +23,8 @@ class Inbox {
   bool has_news() const { return has_news_; }
   // Hands over what has arrived since the last call, in order.
   void Drain(absl::FunctionRef<void(std::string_view, const pool::Block&)> take);
+  // Shows the same, and leaves it.
+  void Peek(absl::FunctionRef<void(std::string_view)> visit) const;
 
   // No more can arrive in the segments granted so far. What has arrived can still be drained.
   void Revoke();

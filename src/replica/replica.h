@@ -30,6 +30,9 @@ class Replica {
   const std::string& failure() const { return failure_; }
   // Null if it is empty.
   Contents* contents() { return contents_ ? &*contents_ : nullptr; }
+  const Inbox& inbox() const { return inbox_; }
+  // Of its last Discard; empty if there was none.
+  const std::string& tombstone() const { return tombstone_; }
   bool Honours(const wire::Ticket& ticket) const {
     return ticket_ != 0 && ticket.handle == ticket_;
   }

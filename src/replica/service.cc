@@ -51,6 +51,8 @@ class MemoryService final : public Service {
     }
   }
 
+  Replica* Find(RangeId range) override { return node_.Find(range); }
+
   uint64_t journal_durable_end() override { return node_.journal->durable_end(); }
 
   void Close(absl::AnyInvocable<void(absl::Status)> done) override {

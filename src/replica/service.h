@@ -14,6 +14,8 @@
 
 namespace weir::replica {
 
+class Replica;
+
 struct Options {
   bool ack_disk = true;
   size_t memtable_size = 64 * kMiB;
@@ -69,6 +71,9 @@ class Service {
   // Shows each replica's range and last fence; of an empty one's range, only the id. Thread-safe.
   virtual void VisitReplicas(
       absl::FunctionRef<void(const Descriptor&, Epoch promised, const Seat& holder)> visit) = 0;
+
+  // For the simulator's audit. Null if the node has not heard of the range.
+  virtual Replica* Find(RangeId range) = 0;
 
   // Never falls, unless the journal's disk is damaged or swapped. Thread-safe.
   virtual uint64_t journal_durable_end() = 0;

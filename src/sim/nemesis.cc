@@ -34,6 +34,8 @@ Nemesis::Nemesis(Network& network, const Settings& settings, Cluster& cluster, P
 }
 
 void Nemesis::Begin() {
+  ambushes_left_ = settings_.ambush_count;
+  for (size_t memory = 0; memory < victims_.size(); ++memory) BackUp(memory);
   for (size_t i = 0; i < settings_.episode_count; ++i) {
     world_.After(Duration(chance_.Below(settings_.storm_length.count())), [this] { Episode(); });
   }
@@ -48,8 +50,7 @@ bool Nemesis::AllUp() const {
 
 void Nemesis::Episode() {
   if (settings_.actions[static_cast<size_t>(Action::kLoseDisk)] > 0 && chance_.OneIn(2)) {
-    Victim& victim = chance_.Pick(victims_);
-    victim.backups.push_back(victim.node->CopyDisks());
+    BackUp(chance_.Below(victims_.size()));
   }
   // About as long as a take-over or a split takes, so that faults fall into each of their steps.
   const Duration gap_max = 8 * (settings_.physics.latency + settings_.physics.disk_delay);
@@ -205,6 +206,10 @@ void Nemesis::FailDisk(size_t memory) {
 void Nemesis::DamageFile() {
   victims_.front().node->DamageFile();
   if (chance_.OneIn(3)) CrashMemory(0, chance_.OneIn(2));
+}
+
+void Nemesis::BackUp(size_t memory) {
+  victims_[memory].backups.push_back(victims_[memory].node->CopyDisks());
 }
 
 void Nemesis::LoseDisk(size_t memory) {

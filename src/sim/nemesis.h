@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/moment.h"
 #include "sim/planner.h"
 #include "sim/workload.h"
 
@@ -8,6 +9,8 @@ namespace weir::sim {
 // Causes the faults, in episodes of a few that come close together. It keeps to what Weir promises
 // to survive: a memory node loses data only while all others are known to lack none. Every
 // fault ends by itself, except that one memory node may be exiled: down until it is recalled.
+//
+// nemesis.cc has the faults that come at random times; ambush.cc has those that steps set off.
 class Nemesis {
  public:
   Nemesis(Network& network, const Settings& settings, Cluster& cluster, Planner& planner,
@@ -15,6 +18,8 @@ class Nemesis {
 
   // Schedules the episodes of one storm, from now on.
   void Begin();
+  // During the storm, it may aim a few faults at the nodes that are taking that step.
+  void Ambush(const Moment& moment);
   // Whether every node but the exile is running, and none is about to be stopped.
   bool AllUp() const;
   bool has_exile() const { return exile_.has_value(); }
@@ -30,11 +35,13 @@ class Nemesis {
 
   void Episode();
   void Do(Action action);
+  void Strike(Blow blow, const Moment& moment, size_t memory, Duration length);
   void CrashCompute(ComputeNode& node, bool dark);
   // False if the node is not free to be crashed.
   bool Claim(size_t memory, bool loses_data);
   void CrashMemory(size_t memory, bool cut_power);
   void FailDisk(size_t memory);
+  void BackUp(size_t memory);
   void LoseDisk(size_t memory);
   void DamageFile();
   void StopMemory(size_t memory);
@@ -60,6 +67,7 @@ class Nemesis {
   std::vector<std::unique_ptr<Client>>& clients_;
   const KeySpace& space_;
   Duration fault_length_max_;
+  size_t ambushes_left_ = 0;
   bool scrambling_ = false;
   std::optional<size_t> exile_;
   std::vector<Victim> victims_;

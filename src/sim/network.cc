@@ -70,6 +70,17 @@ void Network::Reset(const Host& host, uint64_t odds) {
   }
 }
 
+void Network::HoldBack(const Host& host, Duration length) {
+  std::erase_if(sockets_, [](const auto& socket) { return socket.expired(); });
+  for (const auto& weak : sockets_) {
+    const auto socket = weak.lock();
+    const auto peer = socket->peer();
+    if (!peer || (&socket->host() != &host && &peer->host() != &host)) continue;
+    if (world_.chance().OneIn(2)) continue;
+    socket->HoldBack(world_.Disturb(world_.chance().Spread(length / 4, length)));
+  }
+}
+
 Duration Network::ArrivalTime(Duration earliest, size_t size) {
   Chance& chance = world_.chance();
   const Duration arrival =

@@ -29,6 +29,10 @@ class Network {
   // Breaks about one in `odds` of the host's connections. The two ends find out at different times.
   void Reset(const Host& host, uint64_t odds);
 
+  // Holds back about half of the streams to and from the host, each by itself and for up to
+  // `length`, so that what was sent later on the others overtakes them.
+  void HoldBack(const Host& host, Duration length);
+
   // For `size` bytes that cannot arrive before `earliest`.
   Duration ArrivalTime(Duration earliest, size_t size);
   // How long it takes to notice that a peer has gone without a word.

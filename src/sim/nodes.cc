@@ -13,6 +13,9 @@ void ComputeNode::Start() {
     owner::Options options = settings_.owner;
     options.seat = seat(lane);
     lanes_.push_back(owner::Service::Create(*loops.back(), *directory_, *tenant_, options));
+    loops.back()->AfterEachTurn([this, lane] {
+      lanes_[lane]->VisitLogs([&](const owner::Replicator& log) { watch_(lane, log); });
+    });
   }
   network_.Listen(host_, [this, loops](const io::Endpoint& endpoint) -> Network::Destination {
     const size_t lane = endpoint.lane % loops.size();
@@ -36,6 +39,7 @@ MemoryNode::MemoryNode(Network& network, const Settings& settings, std::string n
 
 void MemoryNode::Start() {
   world().Note("{} starts", name());
+  if (damaged_) ++loss_count_;
   Process& process = process_.emplace(network_, host_);
   arena_ = pool::Arena::Create(settings_.arena);
   std::vector<Loop*> verb_loops;
@@ -43,6 +47,7 @@ void MemoryNode::Start() {
   for (size_t lane = 0; lane < settings_.memory_lanes; ++lane) {
     verb_loops.push_back(&process.AddLoop());
     call_loops.push_back(&process.AddLoop());
+    call_loops.back()->AfterEachTurn(watch_);
   }
   const replica::Environment environment = {
       .files = *disks_.front(),
@@ -61,6 +66,7 @@ void MemoryNode::Start() {
     return world().Fail(fmt::format("{} cannot start: {}", name(), service.status().ToString()));
   }
   service_ = *std::move(service);
+  watch_();
   Loop* lease_loop = &process.AddLoop();
   registrar_.emplace(*lease_loop, [this](auto visit) { service_->VisitReplicas(visit); });
   network_.Listen(host_, [=, this](const io::Endpoint& endpoint) -> Network::Destination {
@@ -90,11 +96,21 @@ void MemoryNode::StopCleanly(Task stopped) {
   });
 }
 
+void MemoryNode::Kill() {
+  if (!settings_.replica.ack_disk) ++loss_count_;
+  End();
+}
+
 void MemoryNode::CutPower() {
   Disks left = CopyDisks();
   host_.dark = true;
-  End();
+  Kill();
   disks_ = std::move(left);
+}
+
+void MemoryNode::ReplaceDisks(Disks disks) {
+  ++loss_count_;
+  disks_ = std::move(disks);
 }
 
 void MemoryNode::FailDiskAfter(uint64_t count) { world().chance().Pick(disks_)->FailAfter(count); }
@@ -109,6 +125,7 @@ void MemoryNode::DamageFile() {
   const uint64_t size = *(*disk.Open(file))->Size();
   if (size == 0) return;
   world().Note("{} of {} is damaged", file, name());
+  damaged_ = true;
   if (chance.OneIn(4)) return disk.Remove(file).IgnoreError();
   const uint64_t byte = chance.Spread(1, size) - 1;
   if (chance.OneIn(3)) return disk.Truncate(file, byte);

@@ -47,11 +47,16 @@ class ComputeNode final : public Node {
   void Start();
   void Kill();
 
+  // `watch` sees each log of a lane after each of its turns.
+  using Watch = std::function<void(uint32_t lane, const owner::Replicator&)>;
+  void set_watch(Watch watch) { watch_ = std::move(watch); }
+
   Seat seat(uint32_t lane) const { return {name(), lane, name()}; }
   // Null while it is down.
   Directory* directory() { return directory_ ? &*directory_ : nullptr; }
 
  private:
+  Watch watch_;
   std::optional<Directory> directory_;
   std::optional<lease::Tenant> tenant_;
   std::vector<std::unique_ptr<owner::Service>> lanes_;
@@ -70,7 +75,7 @@ class MemoryNode final : public Node {
   // `stopped` runs once the node is down. Nothing else may end it meanwhile.
   void StopCleanly(Task stopped);
   // The disks keep what was written, but it is no more durable than it was.
-  void Kill() { End(); }
+  void Kill();
   // Also while it is down.
   void CutPower();
 
@@ -82,7 +87,14 @@ class MemoryNode final : public Node {
   Disks CopyDisks();
   Disks EmptyDisks() const;
   // Only while it is down.
-  void ReplaceDisks(Disks disks) { disks_ = std::move(disks); }
+  void ReplaceDisks(Disks disks);
+
+  // `watch` runs after each start, and after each turn that may have changed a replica.
+  void set_watch(std::function<void()> watch) { watch_ = std::move(watch); }
+  // Null while it is down.
+  replica::Service* service() const { return service_.get(); }
+  // How many faults so far may have cost it what it had acknowledged.
+  uint64_t loss_count() const { return loss_count_; }
 
   // Whether it runs, with its memory for logs nearly used up.
   bool IsFull() const;
@@ -92,7 +104,10 @@ class MemoryNode final : public Node {
  private:
   void End();
 
+  std::function<void()> watch_;
   Disks disks_;
+  uint64_t loss_count_ = 0;
+  bool damaged_ = false;  // Any later start may be the one that comes upon it.
   std::unique_ptr<pool::Arena> arena_;
   std::unique_ptr<replica::Service> service_;
   std::optional<lease::Registrar> registrar_;

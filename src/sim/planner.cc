@@ -106,6 +106,10 @@ void Planner::TakeAny(size_t count) {
   for (size_t i = 0; i < count; ++i) TakeAgain();
 }
 
+void Planner::Choose(RangeId range) {
+  if (ranges_.contains(range)) last_chosen_ = range;
+}
+
 void Planner::TakeAgain() {
   if (founded_ && !world().calm()) Take(ranges_.at(last_chosen_));
 }
@@ -151,7 +155,8 @@ void Planner::RegroupAgain() {
 // Frees copies at every chance, on old news too. Sets of four are left standing during the storm.
 void Planner::Tidy(const Range& range) {
   const Descriptor& known = range.route.range;
-  for (const Memory& memory : memories_) {
+  for (const Memory& memory :
+       std::span(memories_).subspan(world().calm() ? 0 : settings_.untidy_count)) {
     if (memory.CopyOf(known.id) != nullptr && !Has(known.replicas, memory.name())) {
       AskClaimants(wire::Evict{known.id, memory.name()});
     }
@@ -173,9 +178,16 @@ void Planner::Suspect(size_t memory) {
 
 bool Planner::SomeVoteIsMissing() const {
   for (const auto& [id, range] : ranges_) {
+    // The last change that an owner reported may have reached none of the members.
+    std::vector<std::string> expected_on = range.route.range.replicas;
+    for (const Memory& member : memories_) {
+      const wire::ReplicaSummary* copy = member.CopyOf(id);
+      if (!Votes(copy) || !Has(range.route.range.replicas, member.name())) continue;
+      std::ranges::copy(copy->route.range.replicas, std::back_inserter(expected_on));
+    }
     for (const Memory& memory : memories_) {
       const wire::ReplicaSummary* copy = memory.CopyOf(id);
-      const bool expected = copy != nullptr || Has(range.route.range.replicas, memory.name());
+      const bool expected = copy != nullptr || Has(expected_on, memory.name());
       if (memory.name() != exile_ && expected && !Votes(copy)) return true;
     }
   }

@@ -21,7 +21,9 @@ class Planner final : public Node {
 
   // Has `count` random lanes take one random range.
   void TakeAny(size_t count);
-  // Has a random lane take the range that TakeAny() last chose.
+  // Chooses that range instead, if the planner has heard of it.
+  void Choose(RangeId range);
+  // Has a random lane take the range that was last chosen.
   void TakeAgain();
   void Split(const std::string& key);
   // Asks for a random replica set for a random range, which TakeAgain() will then take.

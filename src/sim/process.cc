@@ -92,6 +92,7 @@ void Loop::Turn() {
   FinishTurn();
   for (const auto& socket : std::exchange(writable_, {})) socket->Send();
   turning_ = false;
+  after_turn_();
 
   if (!posted_.empty() || !readable_.empty() || !writable_.empty()) Wake();
   if (next_deadline() == Instant::max()) return;

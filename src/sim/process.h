@@ -54,6 +54,7 @@ class Loop final : public io::Loop, public Thread {
   // The socket gets to read, or to send, in the next turn.
   void MarkReadable(std::shared_ptr<Socket> socket);
   void MarkWritable(std::shared_ptr<Socket> socket);
+  void AfterEachTurn(Task task) { after_turn_ = std::move(task); }
   // No turn follows.
   void Stop();
 
@@ -68,6 +69,7 @@ class Loop final : public io::Loop, public Thread {
   Network& network_;
   World& world_;
   Host& host_;
+  Task after_turn_ = [] {};
   std::vector<Task> posted_;
   std::vector<std::shared_ptr<Socket>> readable_;
   std::vector<std::shared_ptr<Socket>> writable_;

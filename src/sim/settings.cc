@@ -59,6 +59,7 @@ void DrawFaults(Chance& chance, Settings& settings) {
   settings.range_count_max = chance.Spread(1, 8);
   settings.faults_while_founding = chance.OneIn(8);
   settings.planner_adopts = chance.OneIn(3);
+  settings.untidy_count = chance.OneIn(2) ? chance.Between(1, 2) : 0;
   for (uint64_t& weight : settings.actions) weight = OddsOrNever(chance, 1, 8);
   settings.actions[static_cast<size_t>(Action::kTake)] += 1;
   settings.actions[static_cast<size_t>(Action::kSplit)] += 2;
@@ -74,6 +75,21 @@ void DrawFaults(Chance& chance, Settings& settings) {
     settings.actions[static_cast<size_t>(Action::kScramble)] = 100;
     settings.episode_count = 40;
   }
+}
+
+void DrawAmbushes(Chance& chance, Settings& settings) {
+  if (chance.OneIn(3)) return;
+  settings.ambush_count = chance.Spread(8, 64);
+  for (uint64_t& odds : settings.ambush_odds) odds = OddsOrNever(chance, 1, 8);
+  for (uint64_t& weight : settings.blows) weight = OddsOrNever(chance, 1, 8);
+  chance.Pick(settings.blows) += 1;
+  if (!chance.OneIn(3)) return;
+  // No faults but these. Otherwise the cluster is seldom whole enough for a node to lose data.
+  for (size_t action = 0; action < settings.actions.size(); ++action) {
+    if (action > static_cast<size_t>(Action::kRegroup)) settings.actions[action] = 0;
+  }
+  settings.episode_count = 40;
+  settings.ambush_count = 64;
 }
 
 void DrawPhysics(Chance& chance, Settings& settings) {
@@ -99,6 +115,7 @@ Settings Settings::Draw(Chance& chance) {
   DrawLoad(chance, settings);
   DrawNodes(chance, settings);
   DrawFaults(chance, settings);
+  DrawAmbushes(chance, settings);
   DrawPhysics(chance, settings);
   return settings;
 }

@@ -14,7 +14,7 @@ enum class Action : uint8_t {
   kTake,
   kRacingTakes,
   kSplit,
-  kRegroup,
+  kRegroup,  // Up to here, no faults.
   kExile,
   kCrashCompute,
   kCrashMemory,
@@ -31,6 +31,36 @@ enum class Action : uint8_t {
   kResetConnections,
   kJumpClock,
   kDamageFile,
+  kCount,
+};
+
+// The steps of the protocol at which the nemesis may lie in wait.
+enum class Phase : uint8_t {
+  kFenced,       // The first replica has promised a new epoch.
+  kAdopted,      // A lane has won a range, and has logged its start record.
+  kStarted,      // That record has committed.
+  kReshaping,    // An owner has logged a split or a new replica set.
+  kReshaped,     // That record has committed.
+  kQuarantined,  // A replica has restarted, or has been given a first copy.
+  kRejoined,     // It has left quarantine.
+  kFreed,        // A former member has given up its copy.
+  kCount,
+};
+
+// What it then does to the range and the nodes that took the step.
+enum class Blow : uint8_t {
+  kMuteOwner,  // What it has sent reaches one replica only.
+  kEraseStep,  // The same, and that replica answers and then forgets.
+  kHoldBackOwner,
+  kCrashOwner,
+  kRival,
+  kIsolateReplica,
+  kHoldBackReplica,
+  kCrashReplica,
+  kWipeReplica,
+  kExileReplica,
+  kCrashReplicas,
+  kRegroup,
   kCount,
 };
 
@@ -84,7 +114,12 @@ struct Settings {
   size_t range_count_max = 0;
   bool faults_while_founding = false;
   bool planner_adopts = false;  // Otherwise leases alone must find an orphaned range an owner.
+  // The left-over copies on so many memory nodes are not freed until the storm is over.
+  size_t untidy_count = 0;
   Weights<Action> actions{};
+  size_t ambush_count = 0;       // At most.
+  Weights<Phase> ambush_odds{};  // One in so many of those steps is ambushed.
+  Weights<Blow> blows{};
 };
 
 }  // namespace weir::sim

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "sim/auditor.h"
 #include "sim/checker.h"
 #include "sim/nemesis.h"
 
@@ -46,7 +47,8 @@ class Simulation {
         space_(settings_, world.chance()),
         recorder_(world, space_.keys),
         clients_(MakeClients()),
-        nemesis_(network_, settings_, cluster_, planner_, clients_, space_) {}
+        nemesis_(network_, settings_, cluster_, planner_, clients_, space_),
+        auditor_(world, cluster_, [this](const Moment& moment) { nemesis_.Ambush(moment); }) {}
 
   void Run() {
     world_.Note("{}", settings_.Describe());
@@ -158,6 +160,7 @@ class Simulation {
   Recorder recorder_;
   std::vector<std::unique_ptr<Client>> clients_;
   Nemesis nemesis_;
+  Auditor auditor_;
 };
 
 }  // namespace

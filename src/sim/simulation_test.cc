@@ -40,6 +40,7 @@ TEST(Simulation, KeepsThePromisesAndReachesTheRarePaths) {
            "weir_owner_replica_changes_total",
            "weir_owner_evictions_total",
            "weir_sim_healings_without_exile_total",
+           "weir_sim_ambushes_total",
            "weir_sim_calls_busy_total",
            "weir_sim_empty_disks_total",
            "weir_sim_old_disks_total",

@@ -111,7 +111,8 @@ void Socket::Send() {
 void Socket::Arrive(const Host& from, size_t count) {
   if (!open()) return;
   World& world = network_.world();
-  if (const Duration mended = network_.CutUntil(from, host_); mended > world.now()) {
+  const Duration mended = std::max(held_until_, network_.CutUntil(from, host_));
+  if (mended > world.now()) {
     return world.At(network_.ArrivalTime(mended, 0),
                     [self = shared_from_this(), &from, count] { self->Arrive(from, count); });
   }

@@ -21,6 +21,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void Read();
   void Send();
 
+  // Nothing more arrives at this end until then.
+  void HoldBack(Duration until) { held_until_ = std::max(held_until_, until); }
   // Ends the connection at this end. Bytes that have not arrived are lost.
   void Break(absl::Status reason);
 
@@ -46,6 +48,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   Buffer output_;
   Duration last_arrival_{};  // Of what this end has sent.
+  Duration held_until_{};
   Buffer incoming_;
   size_t arrived_ = 0;
   Buffer input_;

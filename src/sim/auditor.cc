@@ -1,0 +1,302 @@
+#include "sim/auditor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace weir::sim {
+namespace {
+
+using wire::Standing;
+
+bool Has(const std::vector<std::string>& nodes, const std::string& node) {
+  return std::ranges::count(nodes, node) > 0;
+}
+
+template <class Nodes>
+size_t IndexIn(const Nodes& nodes, const std::string& name) {
+  return std::ranges::find(nodes, name, &Node::name) - nodes.begin();
+}
+
+}  // namespace
+
+Auditor::Auditor(World& world, Cluster& cluster, std::function<void(const Moment&)> on_moment)
+    : world_(world), cluster_(cluster), on_moment_(std::move(on_moment)) {
+  for (size_t compute = 0; compute < cluster.computes.size(); ++compute) {
+    cluster.computes[compute]->set_watch(
+        [this, compute](uint32_t lane, const auto& log) { WatchOwner(compute, lane, log); });
+  }
+  for (size_t memory = 0; memory < cluster.memories.size(); ++memory) {
+    NodeAt(memory).set_watch([this, memory] {
+      for (auto& [id, range] : ranges_) {
+        if (Refresh(range, memory)) Audit(range);
+      }
+    });
+  }
+}
+
+void Auditor::WatchOwner(size_t compute, uint32_t lane, const owner::Replicator& log) {
+  Range& range = ranges_[log.range().id];
+  range.id = log.range().id;
+  range.copies.resize(cluster_.memories.size());
+  Reign& reign = ReignOf(range, compute, lane, log);
+  if (log.commit() > reign.commit) {
+    if (reign.commit < reign.reshaped_at && reign.reshaped_at <= log.commit()) {
+      if (reign.reshaped_at > range.committed_set_at) {
+        range.committed_set = reign.set;
+        range.committed_set_at = reign.reshaped_at;
+      }
+      Announce(reign.commit < log.first_commit() ? Phase::kStarted : Phase::kReshaped, range,
+               compute, std::nullopt);
+    }
+    reign.commit = log.commit();
+    Commit(range, log);
+    Audit(range);
+  }
+  CheckBeliefs(range, log);
+  if (log.urgent() > reign.reshaped_at) {
+    reign.reshaped_at = log.urgent();
+    reign.set = log.range().replicas;
+    Announce(Phase::kReshaping, range, compute, std::nullopt);
+  }
+}
+
+Auditor::Reign& Auditor::ReignOf(Range& range, size_t compute, uint32_t lane,
+                                 const owner::Replicator& log) {
+  const auto [entry, is_new] = range.reigns.try_emplace(log.epoch());
+  Reign& reign = entry->second;
+  if (is_new) {
+    reign = {.compute = compute,
+             .lane = lane,
+             .adopted = log.history(),
+             .adopted_set = log.range().replicas,
+             .reshaped_at = log.urgent(),
+             .set = log.range().replicas};
+    Announce(Phase::kAdopted, range, compute, std::nullopt);
+    Audit(range);
+  } else if (reign.compute != compute || reign.lane != lane ||
+             reign.adopted.terms.back() != log.history().terms.back()) {
+    Fail(range, fmt::format("epoch {} was won twice", log.epoch()));
+  }
+  return reign;
+}
+
+void Auditor::Commit(Range& range, const owner::Replicator& log) {
+  log::History& committed = range.committed;
+  if (range.HeldIn(log.history()) < std::min(log.commit(), committed.end.position)) {
+    return Fail(range, fmt::format("epoch {} commits other records than were", log.epoch()));
+  }
+  for (const log::History::Term& term : log.history().terms) {
+    if (committed.terms.empty() || (term.epoch > committed.epoch() && term.start < log.commit())) {
+      committed.terms.push_back(term);
+    }
+  }
+  committed.end.position = std::max(committed.end.position, log.commit());
+  for (const owner::Follower& follower : log.followers()) {
+    if (!follower.counts() || !follower.streaming()) continue;
+    const size_t memory = IndexOf(follower.peer().name());
+    Copy& copy = range.copies[memory];
+    // A completion may be older than a loss.
+    if (TicketWorks(follower) || (NodeAt(memory).loss_count() == 0 && !copy.freed)) {
+      copy.counted = std::max(copy.counted, std::min(follower.held(), log.commit()));
+    }
+  }
+}
+
+bool Auditor::Refresh(Range& range, size_t memory) {
+  Copy& copy = range.copies[memory];
+  const MemoryNode& node = NodeAt(memory);
+  replica::Replica* replica = node.service() ? node.service()->Find(range.id) : nullptr;
+  if (node.service() == nullptr || (replica != nullptr && !replica->failure().empty())) {
+    copy.holding.reset();
+    return false;
+  }
+  const bool restarted = std::exchange(copy.incarnation, node.incarnation()) != node.incarnation();
+  const uint64_t fingerprint = replica != nullptr ? Holding::Fingerprint(*replica) : 0;
+  if (std::exchange(copy.fingerprint, fingerprint) == fingerprint && !restarted) return false;
+  const std::optional<Holding> before =
+      std::exchange(copy.holding, replica != nullptr ? Holding::Of(*replica) : Holding());
+  if (restarted) {
+    if (std::exchange(copy.loss_count, node.loss_count()) != node.loss_count()) copy.counted = 0;
+    copy.owed = range.committed.end.position;
+    if (!copy.holding->empty() && !copy.holding->votes()) {
+      Announce(Phase::kQuarantined, range, range.reigns.rbegin()->second.compute, memory);
+    }
+  } else if (before && replica != nullptr) {
+    OnChange(range, memory, *before, replica->holder());
+  }
+  return true;
+}
+
+void Auditor::OnChange(Range& range, size_t memory, const Holding& before, const Seat& holder) {
+  Copy& copy = range.copies[memory];
+  const Holding& now = *copy.holding;
+  const std::string& name = NodeAt(memory).name();
+  const size_t compute = holder.node.empty() ? range.reigns.rbegin()->second.compute
+                                             : IndexIn(cluster_.computes, holder.node);
+  if (now.promised > before.promised && !holder.node.empty()) {
+    if (!now.votes()) copy.owed = range.committed.end.position;
+    if (now.promised > range.promised) Announce(Phase::kFenced, range, compute, memory);
+    range.promised = std::max(range.promised, now.promised);
+  }
+  if (before.empty()) {
+    // A split makes voters that owe nothing.
+    if (now.votes()) copy.owed = 0;
+    if (!now.empty() && !now.votes()) Announce(Phase::kQuarantined, range, compute, memory);
+    return;
+  }
+  if (now.votes() && !before.votes()) Announce(Phase::kRejoined, range, compute, memory);
+  CheckSplits(range, memory, before);
+  if (!now.empty()) return;
+  if (Has(range.committed_set, name)) Fail(range, name + " was freed, but is a member");
+  copy.freed = true;
+  copy.counted = 0;
+  Announce(Phase::kFreed, range, compute, std::nullopt);
+}
+
+void Auditor::Audit(Range& range) {
+  for (size_t memory = 0; memory < range.copies.size(); ++memory) Refresh(range, memory);
+  CheckLatestReign(range);
+  for (size_t memory = 0; memory < range.copies.size(); ++memory) {
+    if (!range.copies[memory].holding) continue;
+    CheckCopy(range, memory);
+    CheckAdoptable(range, memory);
+  }
+}
+
+// While its ticket works, a replica holds as much of the owner's log as the owner believes.
+void Auditor::CheckBeliefs(Range& range, const owner::Replicator& log) {
+  for (const owner::Follower& follower : log.followers()) {
+    const size_t memory = IndexOf(follower.peer().name());
+    const std::optional<Holding>& holding = range.copies[memory].holding;
+    const auto is_wrong = [&] {
+      if (!holding) return false;
+      // The owner may have dropped the last term that they share.
+      const Position shared =
+          std::max(log::CommonPrefix(log.history(), holding->history),
+                   std::min(range.HeldIn(log.history()), range.HeldIn(holding->history)));
+      return shared < std::max(follower.written(), follower.held());
+    };
+    if (!is_wrong() || !TicketWorks(follower)) continue;
+    Audit(range);  // For what has arrived since the last look.
+    if (is_wrong()) Fail(range, NodeAt(memory).name() + " holds less than its owner believes");
+  }
+}
+
+// Once an epoch is won, no earlier one commits more, or finds a majority that would let it.
+void Auditor::CheckLatestReign(const Range& range) {
+  const auto& [epoch, reign] = *range.reigns.rbegin();
+  if (range.committed.epoch() < epoch && !range.AllIn(reign.adopted)) {
+    Fail(range, fmt::format("the log that epoch {} adopted lacks committed records", epoch));
+  }
+  const size_t unfenced = std::ranges::count_if(reign.adopted_set, [&](const std::string& name) {
+    const std::optional<Holding>& holding = range.copies[IndexOf(name)].holding;
+    return holding && !holding->empty() && holding->promised < epoch &&
+           (holding->votes() || NodeAt(IndexOf(name)).loss_count() == 0);
+  });
+  if (unfenced > reign.adopted_set.size() / 2) {
+    Fail(range, fmt::format("epoch {} was won, but a majority has not promised it", epoch));
+  }
+}
+
+void Auditor::CheckCopy(const Range& range, size_t memory) {
+  const Copy& copy = range.copies[memory];
+  const Holding& holding = *copy.holding;
+  const MemoryNode& node = NodeAt(memory);
+  const Position held = range.HeldIn(holding.history);
+  if (held < std::min(holding.applied, range.committed.end.position)) {
+    Fail(range, node.name() + " has applied records that did not commit");
+  }
+  // A former member may start again from an older checkpoint, if it owns up to that.
+  const bool excused =
+      holding.standing == Standing::kForgetful && !Has(range.committed_set, node.name());
+  if (held < copy.counted && !excused) {
+    Fail(range, node.name() + " lacks records for which it was counted");
+  }
+  if (held < copy.owed && holding.votes()) {
+    Fail(range, node.name() + " votes before it has caught up");
+  }
+}
+
+// A log that lacks committed records must not be the best of any basis that a take-over may use,
+// now or after one node has gone back to an old disk.
+void Auditor::CheckAdoptable(const Range& range, size_t memory) {
+  const Holding& stale = *range.copies[memory].holding;
+  const std::string& holder = NodeAt(memory).name();
+  if (!Has(stale.set, holder) || range.AllIn(stale.history)) return;
+  size_t outranked = 0;
+  size_t voters = 0;
+  size_t suspects = 0;
+  size_t faultless = 0;
+  for (const std::string& name : stale.set) {
+    const std::optional<Holding>& other = range.copies[IndexOf(name)].holding;
+    if (!other || std::max(other->history.rank(), other->tombstone) > stale.history.rank())
+      continue;
+    const bool forgetful = other->standing == Standing::kForgetful;
+    ++outranked;
+    voters += other->votes() ? 1 : 0;
+    suspects += forgetful || other->empty() ? 1 : 0;
+    faultless += !forgetful && NodeAt(IndexOf(name)).loss_count() == 0 ? 1 : 0;
+  }
+  const size_t size = stale.set.size();
+  if ((stale.votes() && voters > size / 2) || (outranked == size && suspects <= 1)) {
+    Fail(range, fmt::format("the log on {} could be adopted, but lacks committed records", holder));
+  } else if (faultless >= size - 1) {
+    Fail(range, fmt::format("one old disk would let the stale log on {} be adopted", holder));
+  }
+}
+
+// A replica that was counted for a split record is one of the copies that the upper keys have.
+void Auditor::CheckSplits(const Range& range, size_t memory, const Holding& before) {
+  const Copy& copy = range.copies[memory];
+  const MemoryNode& node = NodeAt(memory);
+  for (const auto& [end, child] : before.unapplied_splits) {
+    if (end > std::min(copy.counted, range.HeldIn(before.history)) ||
+        std::ranges::count(copy.holding->unapplied_splits, child, &Holding::Split::child) > 0) {
+      continue;
+    }
+    replica::Replica* upper = node.service()->Find(child);
+    if (upper == nullptr || (upper->contents() == nullptr && upper->tombstone().empty())) {
+      Fail(range, fmt::format("{} has dropped the split that makes {:016x}", node.name(), child));
+    }
+  }
+}
+
+void Auditor::Announce(Phase phase, const Range& range, size_t compute,
+                       std::optional<size_t> memory) {
+  Moment moment{phase, range.id, compute, memory};
+  for (const std::string& name : range.reigns.rbegin()->second.set) {
+    moment.members.push_back(IndexOf(name));
+  }
+  on_moment_(moment);
+}
+
+void Auditor::Fail(const Range& range, std::string_view what) {
+  if (world_.failed()) return;
+  world_.Note("committed: to {} in epoch {}", range.committed.end.position,
+              range.committed.epoch());
+  for (size_t memory = 0; memory < range.copies.size(); ++memory) {
+    const Copy& copy = range.copies[memory];
+    if (!copy.holding) continue;
+    const Holding& holding = *copy.holding;
+    world_.Note(
+        "{}: standing {}, promised {}, applied {}, ends at {} in epoch {} on {}; holds {} "
+        "of the committed log, was counted for {}, owes {}",
+        NodeAt(memory).name(), static_cast<int>(holding.standing), holding.promised,
+        holding.applied, holding.history.end.position, holding.history.epoch(),
+        fmt::join(holding.set, " "), range.HeldIn(holding.history), copy.counted, copy.owed);
+  }
+  world_.Fail(fmt::format("audit: range {:016x}: {}", range.id, what));
+}
+
+bool Auditor::TicketWorks(const owner::Follower& follower) const {
+  replica::Service* service = NodeAt(IndexOf(follower.peer().name())).service();
+  const replica::Replica* replica = service ? service->Find(follower.ticket().range) : nullptr;
+  return replica != nullptr && replica->Honours(follower.ticket());
+}
+
+size_t Auditor::IndexOf(const std::string& memory) const {
+  return IndexIn(cluster_.memories, memory);
+}
+
+}  // namespace weir::sim

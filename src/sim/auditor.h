@@ -1,0 +1,91 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "owner/replicator.h"
+#include "sim/holding.h"
+#include "sim/moment.h"
+#include "sim/nodes.h"
+
+namespace weir::sim {
+
+// Looks inside the owners and replicas after each of their turns, and fails the run in any state
+// from which some further steps and tolerated faults would break a promise. So the nemesis need
+// not find those steps as well. It changes nothing.
+class Auditor {
+ public:
+  // `on_moment` must not stop a node at once.
+  Auditor(World& world, Cluster& cluster, std::function<void(const Moment&)> on_moment);
+  Auditor(const Auditor&) = delete;
+  Auditor& operator=(const Auditor&) = delete;
+
+ private:
+  // One memory node's part in one range.
+  struct Copy {
+    std::optional<Holding> holding;  // Nothing while the node is down or the replica has failed.
+    uint64_t incarnation = UINT64_MAX;
+    uint64_t loss_count = 0;
+    uint64_t fingerprint = 0;
+    Position counted = 0;  // Owners have counted on it for this much of the committed log.
+    Position owed = 0;     // What had committed when the node started, or was last fenced.
+    bool freed = false;    // Ever.
+  };
+
+  // One epoch that was won.
+  struct Reign {
+    size_t compute = 0;
+    uint32_t lane = 0;
+    log::History adopted;
+    std::vector<std::string> adopted_set;
+    Position commit = 0;
+    // The end of its newest start record, split or change of the set, and the set there.
+    Position reshaped_at = 0;
+    std::vector<std::string> set;
+  };
+
+  struct Range {
+    RangeId id = 0;
+    log::History committed;  // All that any owner has called so, with every term.
+    std::vector<std::string> committed_set;
+    Position committed_set_at = 0;
+    Epoch promised = 0;  // The highest on any replica.
+    std::map<Epoch, Reign> reigns;
+    std::vector<Copy> copies;  // By node.
+
+    // How much of the committed log is in that one.
+    Position HeldIn(const log::History& history) const {
+      return log::CommonPrefix(committed, history);
+    }
+    bool AllIn(const log::History& history) const {
+      return HeldIn(history) == committed.end.position;
+    }
+  };
+
+  void WatchOwner(size_t compute, uint32_t lane, const owner::Replicator& log);
+  Reign& ReignOf(Range& range, size_t compute, uint32_t lane, const owner::Replicator& log);
+  void Commit(Range& range, const owner::Replicator& log);
+  // Returns whether the copy has changed.
+  bool Refresh(Range& range, size_t memory);
+  void OnChange(Range& range, size_t memory, const Holding& before, const Seat& holder);
+
+  void Audit(Range& range);
+  void CheckBeliefs(Range& range, const owner::Replicator& log);
+  void CheckLatestReign(const Range& range);
+  void CheckCopy(const Range& range, size_t memory);
+  void CheckAdoptable(const Range& range, size_t memory);
+  void CheckSplits(const Range& range, size_t memory, const Holding& before);
+
+  void Announce(Phase phase, const Range& range, size_t compute, std::optional<size_t> memory);
+  void Fail(const Range& range, std::string_view what);
+  bool TicketWorks(const owner::Follower& follower) const;
+  size_t IndexOf(const std::string& memory) const;
+  MemoryNode& NodeAt(size_t memory) const { return *cluster_.memories[memory]; }
+
+  World& world_;
+  Cluster& cluster_;
+  std::function<void(const Moment&)> on_moment_;
+  std::map<RangeId, Range> ranges_;
+};
+
+}  // namespace weir::sim

@@ -1,0 +1,59 @@
+#include "sim/holding.h"
+
+#include "base/hash.h"
+#include "owner/tombstone.h"
+
+namespace weir::sim {
+namespace {
+
+void Extend(Holding& holding, std::string_view records) {
+  while (const std::optional<log::Record> record = log::Record::Peek(records)) {
+    records.remove_prefix(record->bytes().size());
+    if (record->start() != holding.history.end.position) continue;
+    holding.history.end = record->end();
+    const log::Kind kind = record->kind();
+    if (log::Start start; kind == log::Kind::kStart && Decode(record->body(), start)) {
+      holding.history.terms.push_back({start.epoch, record->start()});
+    }
+    if (log::Replicas set; kind == log::Kind::kReplicas && Decode(record->body(), set)) {
+      holding.set = std::move(set.names);
+    }
+    if (log::Split split; kind == log::Kind::kSplit && Decode(record->body(), split)) {
+      holding.unapplied_splits.push_back({record->end().position, split.child});
+    }
+  }
+}
+
+}  // namespace
+
+Holding Holding::Of(replica::Replica& replica) {
+  Holding holding{.standing = replica.standing(), .promised = replica.promised()};
+  if (const auto tombstone = owner::Tombstone::Parse(replica.tombstone())) {
+    holding.tombstone = tombstone->rank();
+  }
+  replica::Contents* contents = replica.contents();
+  if (contents == nullptr) return holding;
+  holding.applied = contents->applied();
+  holding.history = contents->state().history;
+  holding.set = contents->state().range.replicas;
+  for (Position from = holding.applied; from < contents->end();) {
+    const std::string_view records = contents->tail().From(from).records;
+    Extend(holding, records);
+    from += records.size();
+  }
+  replica.inbox().Peek([&](std::string_view records) { Extend(holding, records); });
+  return holding;
+}
+
+uint64_t Holding::Fingerprint(replica::Replica& replica) {
+  std::array<uint64_t, 6> words = {static_cast<uint64_t>(replica.standing()), replica.promised()};
+  if (replica::Contents* contents = replica.contents()) {
+    words[2] = contents->applied();
+    words[3] = contents->end();
+    words[4] = contents->tail().end().checksum;
+    replica.inbox().Peek([&](std::string_view records) { words[5] += records.size(); });
+  }
+  return Hash({reinterpret_cast<const char*>(words.data()), sizeof(words)});
+}
+
+}  // namespace weir::sim
