@@ -1,5 +1,7 @@
 #include "store/import.h"
 
+#include <map>
+
 #include "base/check.h"
 #include "base/counter.h"
 
@@ -100,7 +102,7 @@ class FileImport final : public Import {
   std::vector<FileRef> refs_;
   std::vector<FilePtr> files_;
   std::unique_ptr<StoredFile> partial_;
-  absl::flat_hash_map<uint64_t, FilePtr> held_;
+  std::map<uint64_t, FilePtr> held_;  // Ordered, so that a simulated run frees them repeatably.
   std::deque<FilePtr> unverified_;
   uint64_t verified_size_ = 0;  // Of the first of those.
 };
