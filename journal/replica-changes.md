@@ -64,7 +64,7 @@ None gave a wrong answer. After the last fix one of 40,000 seeds still failed: a
 of 859 KiB, which then refused segments for over 20 ms. Why flushes did not free it sooner is not known.
 [A million seeds](million-seeds.md) found more.
 
-With one rule removed, of 3,000 seeds:
+With one rule removed, of 3,000 seeds, before the simulator had its [auditor](simulator.md#auditing-states):
 
 | Rule removed | Failing seeds |
 | --- | --- |

@@ -23,10 +23,12 @@ A seed gives the same run only on the build that it was found with.
 | Seed 20978 | Uncommitted tails filled the pool, so the start record that would commit them got no segment. | c60e7c2 |
 | Seed 202834 | The last block that catching up had filled stayed pinned, and kept another range out. | 0640fac |
 | Seed 260565 | A replica voted before the end of its quarantine was durable. A crash made it forgetful again. | 2071d4a |
+| The auditor | **Could lose data.** A left-over voter that shared no term with the owner became a learner, and imported a checkpoint older than its own log. It then voted in a set that it had left, where one more stale copy makes a majority. | cff4bf4 |
+| Comparing digests | An import released files in the order of a hash table, so a rare seed did not replay byte for byte. | An ordered map |
 | Reading | Segments were revoked oldest first, so a verb thread could land a write behind a gap. | 3436fa6 |
 
 No unmutated run gave a client a wrong answer. Even the lost data showed as a range that nobody could
-take, so the healing phase found every one of the seeds above.
+take, so the healing phase found every one of the numbered seeds above.
 
 For the third bug there were two options. Importing nodes could remember, durably, which keys they had
 given up without loss; that has to be inherited by grandchildren and withdrawn in step with their
@@ -34,33 +36,90 @@ checkpoints. Or the log could say when all replicas have first voted, and a take
 empty replicas until then. Only the second was built. Its price: two real losses before that record
 go unnoticed.
 
-One gap is left. A replica that holds a split record unapplied and then misses 32 take-overs shares no
-term with the owner, keeps nothing, and still skips the split.
+A replica that shares no term with its owner cannot tell which of its records committed, and would skip
+a split among them. Since 5ed8396 terms are dropped only when every member has caught up, so no member
+gets there. A left-over copy still can, after 32 take-overs. That led to the bug that the auditor found. Such a copy could
+also be freed with a split unapplied; no run has shown that.
 
 ## Does it notice a broken rule?
 
-Each rule was removed in turn, at 710b231. A sweep stops after about 100 failures.
+`scripts/remove_rules.py` took 8.5 minutes at a30703c, on eight cores shared with other work. The cells give failing seeds
+of those run, without stalls. A sweep stops after three failures, so small counts are rough. "Before" is the same
+edit with random faults and the clients' view alone; an empty cell was not tried. ✔ marks the core rules, first
+checked with Spin.
 
-| Rule removed | Failing seeds |
-| --- | --- |
-| An epoch is won only once | 104 of 197 |
-| Length in a log's rank; retries are matched | 102 of 543; 103 of 550 |
-| Two copies commit; a fence revokes the ticket | 102 of 638; 102 of 649 |
-| Writes below the floor are refused | 70 of 1,500 |
-| Quarantine after a restart | 24 of 1,500 |
-| Only FLUSH commits | 14 of 1,500 |
-| A write waits for its predecessor | 7 of 1,500 |
-| Reads are confirmed; a hold freezes the commit point | 5 of 1,500 each |
-| A release is confirmed | 4 of 1,500 |
-| A child is saved before its parent; a failed replica keeps its journal | 3 of 1,500 each |
-| Epoch in a log's rank | 2 of 1,500 |
-| Both others are confirmed before a rejoin; a child inherits quarantine | 2 of 15,000 each |
-| A fence is durable before its reply | 0 of 1,500 (1 with the earlier faults) |
-| Tickets are rechecked; nothing commits before the start record; the kept log is applied before an import | **0 of 15,000 each** |
+| Rule removed | Before | Now | Seen by |
+| --- | --- | --- | --- |
+| A write commits when two replicas hold it ✔ | 7 of 64 | 59 of 64 | auditor |
+| A record's checksum ties it to its range and to the record before ✔ | **0 of 2,000** | 0 of 10,000 | no run changes |
+| An old tail never parses as part of the log ✔ |  | 8 of 192 | auditor |
+| Under `--ack disk` only FLUSH commits | 5 of 960 | 11 of 64 | auditor |
+| A retry is matched with its first attempt | 12 of 64 | 15 of 64 | clients |
+| A write below its client's floor is refused | 3 of 64 | 3 of 448 | clients |
+| A write waits for its predecessor | 3 of 448 | 3 of 448 | clients |
+| A conditional write waits for the writes in flight to its keys | 35 of 64 | 35 of 64 | clients |
+| A read goes to a replica that holds the log up to the commit point ✔ | 10 of 64 | 14 of 64 | clients |
+| A read is confirmed on two replicas ✔ | 3 of 960 | 6 of 4,032 | clients |
+| That confirmation begins after the read has arrived ✔ | 2 of 2,000 | 4 of 1,984 | clients |
+| A hold freezes the commit point | 4 of 960 | 4 of 960 | clients |
+| A release is confirmed | 4 of 448 | 5 of 960 | clients |
+| A take-over's epoch is strictly higher ✔ | 30 of 64 | 29 of 64 | auditor |
+| A fence revokes older handles ✔ | 20 of 64 | 30 of 64 | auditor, clients |
+| A fence is durable before its reply | **0 of 2,000** | 3 of 192 | auditor |
+| Tickets are rechecked after the last fence ✔ | **0 of 2,000** | 4 of 960 | auditor |
+| The best log has the highest last epoch ✔ | **0 of 2,000** | 6 of 192 | auditor |
+| Of those it is the longest ✔ | 6 of 192 | 5 of 64 | auditor |
+| A log is cut only at the first record that differs ✔ | 4 of 1,984 | 55 of 64 | auditor |
+| The adopted log commits only with a start record ✔ | **0 of 2,000** | 5 of 6,080 | auditor |
+| An owner serves only once its start record has committed ✔ | 13 of 64 | 11 of 64 | clients |
+| The third replica's old tail is cut before it serves or counts ✔ | 4 of 1,984 | 12 of 64 | auditor |
+| A replica that restarts neither votes nor answers ✔ | 4 of 448 | 53 of 64 | auditor |
+| Its earlier completions are discarded ✔ |  | 21 of 64 | auditor |
+| Both others are confirmed afresh before it rejoins ✔ | **0 of 2,000** | 7 of 448 | auditor |
+| It is filled to the commit point before it rejoins ✔ | **0 of 2,000** | 3 of 64 | auditor |
+| A take-over of all three ends a quarantine only with the start record ✔ | 1 of 2,000 | 33 of 64 | auditor |
+| A replica that has failed keeps its journal |  | 3 of 448 | auditor |
+| A split's upper part inherits the quarantine | **0 of 2,000** | 4 of 192 | auditor |
+| It is saved before its lower part |  | 3 of 448 | auditor |
+| The kept log is applied before an import | **0 of 2,000** | 3 of 4,032 | auditor |
+| A replica that imports less than it held gives up its vote |  | 3 of 6,080 | auditor |
+| A copy applies its log before it is freed | **0 of 2,000** | 3 of 4,032 | auditor |
+| A copy is freed only once its removal has committed | **0 of 2,000** | 3 of 192 | auditor |
+| A freed copy leaves a tombstone | **0 of 2,000** | 3 of 64 | auditor |
+| A take-over adopts no log below a tombstone |  | **0 of 10,000** | missed |
+| A majority confirms a learner | **0 of 2,000** | 6 of 6,080 | auditor |
+| The adopted log's replica set is the one that was fenced | 4 of 448 | 3 of 192 | auditor |
+| A change of replica set waits for the last to commit | 2 of 2,000 | 3 of 64 | auditor |
 
-Spin catches the last three, so for those rules only the design is checked, not the code. The 400
-seeds of `sim_test` would often miss anything from the confirmed reads down: run thousands after a
-change to the protocol.
+The checksum's chain is redundant here. It was meant for segments that are scanned for their end, but a segment
+is append-only and knows its length, and an old tail is cut off explicitly. The next row removes the chain and also the cut
+that a replay makes, and is noticed. With the chain alone removed, 10,000 seeds sent the very same bytes, once imports were
+repeatable. The checksum still guards against bytes that go bad in memory or on the wire, which are not simulated.
+
+A take-over that ignores tombstones is still missed. It needs a stale member, a freed one and an old disk that nothing
+unmasks, and then a take-over that hears of those three only. The auditor sees that the tombstone is there, not
+that it is read.
+
+### Auditing states
+
+More faults were not what was lacking. A lost write needs a dangerous state, then a take-over from just the wrong replicas, then a
+read. The model's `Probe` skips those steps by asking in every state what a successor could adopt, and the auditor
+now does that with the real replicas. Its price is that most rows above show a broken invariant, not a client's wrong answer, and
+that a seed ends at the first one. The intact build is the check that the invariants ask no more than the code keeps.
+
+Asking about one more fault helped again. The missing tombstone was not seen in 10,000 seeds while the auditor waited for a real old
+disk, and in 3 of 64 once it supposed one.
+
+It gave one false alarm, by comparing terms that the owner had since dropped. I took a second for another and excused
+former members from keeping what they had been counted for. The next trace showed such a copy still voting, in a set that it had left: the bug
+above. Those failures had also made the tombstone rule look noticed, in 2 of 12,000 seeds, although the intact build was
+merely lucky on the same seeds. Read the messages, with `--verbose`.
+
+### Aiming faults
+
+The recheck needs the rarest state: a replica is fenced, forgets it, and rejoins the old owner while the other fences
+are still on their way. Ambushes that drew independent faults at the first fence reached that in 3 of 10,176 seeds. One
+compound fault, "a single replica hears of the step, and then forgets it", made it 4 of 960.
 
 The first fault mix looked thorough, and missed both unconfirmed reads and the epoch in the rank in
 1,500 seeds. The first guess, more cuts between compute and memory nodes, changed nothing: a deposed

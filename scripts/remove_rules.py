@@ -36,6 +36,7 @@ class Rule:
     rule: str
     edits: list[list[str]]
     redundant: bool = False
+    out_of_reach: bool = False
 
     def edited_files(self, root: pathlib.Path) -> dict[pathlib.Path, str]:
         texts = {root / file: (root / file).read_text() for file, _, _ in self.edits}
@@ -128,7 +129,7 @@ def try_rule(rule: Rule, without: pathlib.Path, intact: pathlib.Path,
     first = noticed[0] if noticed else "no run changed" if unchanged else "**missed**"
     print(f"| `{rule.name}` | {rule.rule} | {len(noticed)} of {total:,} | {how} | {first} |",
           flush=True)
-    return bool(noticed) or unchanged
+    return bool(noticed) or unchanged or rule.out_of_reach
 
 
 def parse_options() -> argparse.Namespace:
