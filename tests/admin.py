@@ -70,7 +70,8 @@ def writer(client: Any) -> Iterator[Rows]:
 
     def run() -> None:
         number = 0
-        while not stop.is_set():
+        # Slowly enough that no range is split for its load, however fast the disk.
+        while not stop.wait(0.001):
             number += 1
             key, value = b"%c%06d" % (b"akz"[number % 3], number), os.urandom(20)
             try:
