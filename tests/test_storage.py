@@ -172,10 +172,17 @@ def test_the_largest_record_passes_through_the_smallest_pool(new_cluster):
     old = {b"{big}%d" % i: chance.randbytes(MIB - 5) for i in range(8)}
     new = {key: chance.randbytes(MIB - 512) for key in old}
     pipelined(client, [("SET", *row) for row in old.items()])
-    pipe = client.pipeline()
-    for key, value in new.items():
-        pipe.set(key, value, get=True)
-    assert pipe.execute() == list(old.values())
+
+    def swap():
+        pipe = client.pipeline()
+        for key, value in new.items():
+            pipe.set(key, value, get=True)
+        try:
+            return pipe.execute()
+        except redis.ResponseError as error:  # The old values may not be flushed yet.
+            assert str(error).startswith("BUSY"), error
+
+    assert wait_until(swap) == list(old.values())
     pipelined(client, [("SET", b"after", b"yes")])
     assert everything(client) == new | {b"after": b"yes"}
 
