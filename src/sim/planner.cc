@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "sim/holding.h"
+
 namespace weir::sim {
 namespace {
 
@@ -38,6 +40,12 @@ bool VotesOnEveryKey(const std::vector<wire::ReplicaSummary>& replicas) {
     all.push_back(replica.route.range.bounds);
   }
   return Tile(std::move(all));
+}
+
+// An inventory shows only the applied one, but a take-over needs a quorum of this one.
+std::vector<std::string> NewestSet(const MemoryNode& node, RangeId range) {
+  replica::Replica* replica = node.service() ? node.service()->Find(range) : nullptr;
+  return replica != nullptr ? Holding::Of(*replica).set : std::vector<std::string>();
 }
 
 std::string Describe(const Descriptor& range) {
@@ -180,10 +188,13 @@ bool Planner::SomeVoteIsMissing() const {
   for (const auto& [id, range] : ranges_) {
     // The last change that an owner reported may have reached none of the members.
     std::vector<std::string> expected_on = range.route.range.replicas;
-    for (const Memory& member : memories_) {
+    for (size_t index = 0; index < memories_.size(); ++index) {
+      const Memory& member = memories_[index];
       const wire::ReplicaSummary* copy = member.CopyOf(id);
       if (!Votes(copy) || !Has(range.route.range.replicas, member.name())) continue;
       std::ranges::copy(copy->route.range.replicas, std::back_inserter(expected_on));
+      const std::vector<std::string> newest = NewestSet(*cluster_.memories[index], id);
+      if (Has(newest, exile_)) std::ranges::copy(newest, std::back_inserter(expected_on));
     }
     for (const Memory& memory : memories_) {
       const wire::ReplicaSummary* copy = memory.CopyOf(id);
