@@ -126,16 +126,21 @@ bool Takeover::AllFenced(const Names& nodes) const {
 }
 
 // One may have lost writes, also of four: the next set, of three, may have committed on two. Of a
-// new range, all but one may never have had any.
+// new range, the others may never have had any: they missed the split, or have only copied the
+// range since. So that may be true of all, unless some copy shows that the range has been served.
 bool Takeover::TooManySuspects(const Names& set) const {
   size_t suspect_count = 0;
   bool complete = false;
+  bool served = false;
   for (const std::string& node : set) {
     const wire::Fence::Reply& reply = fenced_.at(node).reply;
     suspect_count += reply.standing == Standing::kEmpty || reply.standing == Standing::kForgetful;
     complete = complete || reply.complete;
+    const std::vector<log::History::Term>& terms = reply.history.terms;
+    served = served || (!terms.empty() && reply.applied > terms.front().start);
   }
-  return suspect_count > 1 && (complete || suspect_count == set.size() || backoff_ < kSplitBackoff);
+  if (served && suspect_count == set.size()) return true;
+  return suspect_count > 1 && (complete || backoff_ < kSplitBackoff);
 }
 
 const Takeover::Fenced* Takeover::BestOf(const Names& nodes) const {
