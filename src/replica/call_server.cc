@@ -271,11 +271,14 @@ void CallServer::Handle(ReplyTo to, const wire::FetchLog& request, Replica& repl
   replica.Export(loop_.now(), /*may_begin=*/false);
   if (request.after_import) replica.SetExportedLogFrom(request.from);
   const Position end = std::max(request.to, request.after_import ? contents.applied() : 0);
-  const std::string records = contents.Copy(request.from, end, kFetchSize);
+  // The peer needs one block for this, and flushes only when its pool is half full.
+  const size_t size =
+      std::min(kFetchSize, node_.environment.arena.budget(pool::Arena::Use::kLog) / 8);
+  const std::string records = contents.Copy(request.from, end, size);
   if (records.empty() && request.from < request.to) {
     return server_.Fail(to, Code::kRetry, "the source lacks those records");
   }
-  server_.Reply(to, wire::FetchLog::Reply{records, records.size() >= kFetchSize});
+  server_.Reply(to, wire::FetchLog::Reply{records, records.size() >= size});
 }
 
 void CallServer::Handle(ReplyTo to, const wire::FetchCheckpoint& /*request*/, Replica& replica) {
