@@ -18,12 +18,15 @@ Counter refusals("weir_replica_grants_refused_total", "Requests for a segment th
 }  // namespace
 
 std::optional<wire::Segment> Inbox::Grant(size_t size_needed, size_t size_wanted, Task on_news) {
+  const size_t budget = node_.environment.arena.budget(pool::Arena::Use::kLog);
   // A segment is freed only with the last memtable in it, so it must be small beside one.
-  size_t size = std::min({size_wanted, std::bit_floor(node_.options.memtable_size / 4),
-                          node_.environment.arena.budget(pool::Arena::Use::kLog) / 256});
+  size_t size =
+      std::min({size_wanted, std::bit_floor(node_.options.memtable_size / 4), budget / 256});
   if (node_.log_pressure() > kThriftyPressure) size /= 8;
   const bool for_one_record = size_needed > std::max(size, wire::kLargeRecordSize);
-  size = std::max({size, size_needed, wire::kSegmentSizeMin});
+  // An idle range keeps a segment, which no flush can free. Together they must leave room.
+  const size_t share = std::bit_floor(budget / 4 / node_.replica_count());
+  size = std::max({size, size_needed, std::clamp(share, kSyncReserve, wire::kSegmentSizeMin)});
 
   auto region = std::make_shared<pool::Region>();
   if (!node_.disk_full && segments_.size() < kSegmentCountMax) {

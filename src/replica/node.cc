@@ -44,6 +44,11 @@ std::vector<Replica*> Node::All() {
   return all;
 }
 
+size_t Node::replica_count() {
+  const std::lock_guard lock(mutex_);
+  return replicas_.size();
+}
+
 Instant Node::BookCopy(Instant now, uint64_t bytes) {
   const std::lock_guard lock(mutex_);
   const Instant start = std::max(copies_booked_until_, now);

@@ -29,6 +29,7 @@ class Node {
   Replica& Obtain(RangeId range);
   Replica* Find(RangeId range);
   std::vector<Replica*> All();
+  size_t replica_count();
 
   uint64_t disk_bytes() const { return shelf->disk_bytes() + journal->disk_bytes(); }
   // The share of the pool's budget for logs that is in use.

@@ -219,6 +219,15 @@ TEST_F(ReplicaTest, ACatchUpWaitsForRoomOnlyWhileAFlushCanMakeSome) {
   EXPECT_TRUE(append(too_much).ok());
 }
 
+TEST_F(ReplicaTest, TheSegmentsOfManyIdleRangesLeaveRoomInThePool) {
+  Life life;
+  for (RangeId range = 1; range <= kMiB / wire::kSegmentSizeMin; ++range) {
+    life.replica(range).Fence({.range = range, .epoch = 1, .found = Descriptor{range}});
+    ASSERT_TRUE(life.replica(range).Grant(0, wire::kSegmentSizeMin, [] {}));
+  }
+  EXPECT_LE(life.node.log_pressure(), 0.5);
+}
+
 TEST_F(ReplicaTest, AFailedWriteOrSyncTakesItOutOfServiceForGood) {
   for (const auto fail : {&io::MemoryDisk::FailWrites, &io::MemoryDisk::FailSyncs}) {
     Life life;

@@ -26,6 +26,7 @@ struct Segment {
   WEIR_FIELDS(handle, size)
 };
 
+// Unless a node has too many replicas for its pool to give each that much.
 inline constexpr size_t kSegmentSizeMin = 16 * kKiB;
 // A record above this size that fits no ordinary segment gets one of its own, and no spares.
 inline constexpr size_t kLargeRecordSize = 128 * kKiB;
