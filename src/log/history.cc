@@ -21,7 +21,13 @@ Position CommonPrefix(const History& a, const History& b) {
     const auto in_b = std::find(b.terms.rbegin(), b.terms.rend(), *in_a);
     if (in_b != b.terms.rend()) return std::min(end_of(a, in_a), end_of(b, in_b));
   }
-  return 0;
+  const auto split =
+      std::find_first_of(a.splits.rbegin(), a.splits.rend(), b.splits.begin(), b.splits.end());
+  return split != a.splits.rend() ? split->start : 0;
+}
+
+bool ShareTerm(const History& a, const History& b) {
+  return std::ranges::find_first_of(a.terms, b.terms) != a.terms.end();
 }
 
 }  // namespace weir::log

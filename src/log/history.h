@@ -25,7 +25,10 @@ struct History {
 
   std::vector<Term> terms;  // Oldest first. Empty only for a replica that holds nothing.
   Point end;
-  WEIR_FIELDS(terms, end)
+  // The epoch and the end of each split record. Never dropped, so that a copy can always tell
+  // whether its split committed. A cluster has as many of these as it has ranges.
+  std::vector<Term> splits;
+  WEIR_FIELDS(terms, end, splits)
 
   Epoch epoch() const { return terms.empty() ? 0 : terms.back().epoch; }
   // Of the logs of a fenced majority, the one of the highest rank holds every committed record.
@@ -35,12 +38,13 @@ struct History {
 
   bool wants_trimming() const { return terms.size() > 2 * kTermCountKept; }
   // Drops old terms, but never the last one that is known to have committed. Only once every
-  // replica has caught up: one that shares no term with the log cannot tell which of its records
-  // committed, and would skip a split among them.
+  // replica has caught up: one that shares no term with the log has to start over.
   void Trim(Position commit);
 };
 
-// How far the two logs are known to be equal; 0 if they share no term.
+// How far the two logs are known to be equal. Unless they share a term, that is only up to their
+// last shared split, and they may really be equal further.
 Position CommonPrefix(const History& a, const History& b);
+bool ShareTerm(const History& a, const History& b);
 
 }  // namespace weir::log

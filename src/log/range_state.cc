@@ -3,7 +3,7 @@
 namespace weir::log {
 namespace {
 
-constexpr uint8_t kStateVersion = 1;
+constexpr uint8_t kStateVersion = 2;
 
 bool ApplyWrites(RangeState& state, std::string_view body, RangeState::OnMutation on_mutation) {
   for (Reader reader(body); !reader.done();) {
@@ -28,7 +28,9 @@ bool ApplySplit(RangeState& state, std::string_view body, RangeState::OnSplit on
   RangeState child = state;
   child.range.id = split.child;
   child.range.bounds.start = split.key;
-  child.history.terms = {{state.history.epoch(), state.position()}};
+  const History::Term first{state.history.epoch(), state.position()};
+  child.history = {.terms = {first}, .end = state.history.end};
+  state.history.splits.push_back(first);
   child.complete = false;
   bounds.end = split.key;
   if (split.child != 0) on_split(std::move(child));
@@ -45,10 +47,13 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
   uint8_t version = 0;
   RangeState state;
   RetryTable::Image retries;
-  if (!Decode(bytes, version, state.range, state.history, retries, state.complete) ||
-      version != kStateVersion) {
-    return std::nullopt;
-  }
+  History& history = state.history;
+  const bool parsed =
+      bytes.starts_with('\1')
+          ? Decode(bytes, version, state.range, history.terms, history.end, retries, state.complete)
+          : Decode(bytes, version, state.range, history, retries, state.complete) &&
+                version == kStateVersion;
+  if (!parsed) return std::nullopt;
   state.retries = RetryTable(std::move(retries));
   return state;
 }

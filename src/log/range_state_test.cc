@@ -79,6 +79,33 @@ TEST_F(RangeStateTest, AReplicaThatMissesManyTakeOversStillKnowsThatItsSplitComm
   EXPECT_EQ(CommonPrefix(absent, state_.history), absent.end.position);
 }
 
+TEST_F(RangeStateTest, ALeftOverCopyKnowsWhetherItsSplitCommittedAfterItsTermsAreDropped) {
+  ASSERT_TRUE(Append(Kind::kStart, Start{1}));
+  ASSERT_TRUE(Append(Kind::kSplit, Split{"m", 2}));
+  const RangeState fork = state_;
+  ASSERT_TRUE(Append(Kind::kSplit, Split{"k", 3}));
+  const History left_over = std::exchange(state_, fork).history;
+  ASSERT_TRUE(Append(Kind::kStart, Start{2}));
+  ASSERT_TRUE(Append(Kind::kSplit, Split{"k", 4}));
+  for (Epoch epoch = 3; epoch <= 100; ++epoch) ASSERT_TRUE(Append(Kind::kStart, Start{epoch}));
+  commit_ = state_.position();
+  ASSERT_TRUE(Append(Kind::kComplete, Complete{}));
+
+  const History owner = RangeState::Parse(state_.Serialize())->history;
+  EXPECT_FALSE(ShareTerm(left_over, owner));
+  EXPECT_EQ(CommonPrefix(left_over, owner), fork.position());
+  EXPECT_TRUE(child_->history.splits.empty());
+}
+
+TEST_F(RangeStateTest, ReadsTheFirstVersion) {
+  ASSERT_TRUE(Append(Kind::kStart, Start{3}));
+  const History& history = state_.history;
+  const std::optional<RangeState> old = RangeState::Parse(Encoded(
+      uint8_t{1}, state_.range, history.terms, history.end, state_.retries.ToImage(), false));
+  ASSERT_TRUE(old);
+  EXPECT_EQ(old->Serialize(), state_.Serialize());
+}
+
 TEST_F(RangeStateTest, AChildInheritsTheNewestReplicaSet) {
   const std::vector<std::string> four = {"m0", "m1", "m2", "m3"};
   ASSERT_TRUE(Append(Kind::kReplicas, Replicas{four}));

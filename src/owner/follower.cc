@@ -81,7 +81,11 @@ void Follower::Begin(const wire::Fence::Reply& fenced, bool counts) {
   link_.counts = counts;
   link_.votes = fenced.standing == wire::Standing::kVoter;
   link_.keep = log::CommonPrefix(fenced.history, log_.history());
-  link_.needs_checkpoint = fenced.standing == wire::Standing::kEmpty || link_.keep < fenced.applied;
+  // Without a shared term, a cut might take records for which it was counted.
+  const bool may_cut =
+      link_.keep == fenced.history.end.position || log::ShareTerm(fenced.history, log_.history());
+  link_.needs_checkpoint =
+      fenced.standing == wire::Standing::kEmpty || link_.keep < fenced.applied || !may_cut;
   link_.written = link_.needs_checkpoint ? 0 : link_.keep;
   link_.rejoin_target = std::max(log_.commit(), log_.first_commit());
   if (!counts) link_.rejoin_round = log_.NextRound();
@@ -140,6 +144,7 @@ void Follower::Sync() {
   }
   link_.phase = Phase::kSyncing;
   link_.paced = sync.paced = log_.CanSpare(*this);
+  sync.start_over = link_.needs_checkpoint;
   link_.sent = sync.target;
   peer_.calls().Call(sync, link_lifetime_.Guard([this](const auto& result) { OnSynced(result); }));
 }

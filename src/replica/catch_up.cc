@@ -57,7 +57,8 @@ CatchUp::~CatchUp() { EndImport(); }
 void CatchUp::Start() {
   replica_.ReturnSegments();
   Contents* contents = replica_.contents();
-  if (contents == nullptr || sync_.keep < contents->applied()) return FetchCheckpoint();
+  sync_.start_over = sync_.start_over || contents == nullptr || sync_.keep < contents->applied();
+  if (sync_.start_over) return FetchCheckpoint();
   if (!contents->CutAt(sync_.keep)) return Finish(Code::kInvalid, "the log cannot be cut there");
   FetchLog();
 }
@@ -128,8 +129,7 @@ void CatchUp::FinishImport() {
             if (!files.ok()) return FailImport(files.status());
             // It must never hold less of the owner's log than it did: it may have been counted.
             Contents* old = replica_.contents();
-            if (old != nullptr && sync_.keep >= old->applied() &&
-                imported_state_.position() <= old->end()) {
+            if (old != nullptr && !sync_.start_over && imported_state_.position() <= old->end()) {
               return Finish(Code::kRetry, "the source's checkpoint is too old");
             }
             // One that shares no term with the owner has to go back, perhaps to a replica set that
@@ -145,6 +145,7 @@ void CatchUp::FinishImport() {
             imports.Add();
             replica_.Replace(std::move(imported_state_), std::move(*files));
             sync_.keep = replica_.contents()->applied();
+            sync_.start_over = false;
             chasing_ = true;
             EndImport();
             FetchLog();

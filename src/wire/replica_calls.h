@@ -91,7 +91,9 @@ struct Sync {
   std::optional<Source> source;
   // No quorum waits for this replica, so the copy may be slowed to spare other work.
   bool paced = false;
-  WEIR_FIELDS(ticket, keep, target, source, paced)
+  // It takes the checkpoint in any case, and is not cut before.
+  bool start_over = false;
+  WEIR_FIELDS(ticket, keep, target, source, paced, start_over)
 };
 
 // Durably frees all that the replica holds, and revokes the ticket. Only for a replica that a
