@@ -207,11 +207,9 @@ void Auditor::CheckCopy(const Range& range, size_t memory) {
   if (held < std::min(holding.applied, range.committed.end.position)) {
     Fail(range, node.name() + " has applied records that did not commit");
   }
-  // A former member may start again from an older checkpoint, if it owns up to that. One that has
-  // applied nothing held no more than a new cluster's start records.
-  const bool excused = !Has(range.committed_set, node.name()) &&
-                       (holding.standing == Standing::kForgetful ||
-                        (holding.standing == Standing::kRestarted && holding.applied == 0));
+  // A former member may start again from an older checkpoint, if it owns up to that.
+  const bool excused =
+      holding.standing == Standing::kForgetful && !Has(range.committed_set, node.name());
   if (held < copy.counted && !excused) {
     Fail(range, node.name() + " lacks records for which it was counted");
   }
