@@ -1,9 +1,11 @@
 # A million seeds
 
+## First sweep
+
 A million seeds of commit a1e6b03 found 22 failures, none of them a wrong answer. The seed numbers below replay only on that
 commit. Log lines do not change a run, so each was diagnosed by adding some.
 
-## Bugs
+### Bugs
 
 | Seeds | Symptom | Cause | Fix |
 | --- | --- | --- | --- |
@@ -16,19 +18,67 @@ commit. Log lines do not change a run, so each was diagnosed by adding some.
 | 957997 | A range closed after one lost disk | A clean restart met an old gap in the journal. The parent's checkpoint covered it, but the children that the replay made were marked as having lost writes. | A child inherits where its parent's replay begins. |
 | 189849 | A repair never took effect | An idle owner's clock ran so slowly that its beats came too late. Its ranges changed hands every few seconds, and each new owner held the floor at 0. | A memory node asks for a late idle beat before it judges. |
 
-## Faults of the simulator
+### Faults of the simulator
 
 | Seed | Cause | Change |
 | --- | --- | --- |
 | 430464 | The checker ran out of work, allowing one more unknown write at a time. The history was right. | It then tries without that limit. Any order that it finds is checked as before. |
 | 373703 | One replica was damaged, one stayed away, and the third was behind the damaged files. That is two faults. | The absent node returns in just that case, as it does when a vote is missing. |
 
-## Wrong guesses
+### Wrong guesses
 
 - Seed 81 was put down to a burst that filled a small pool. Every segment had been granted.
 - Seed 18767 was blamed on the last change to how vacancies are seconded. No offer was ever made. The gap in that change was 762548.
 
-## Not closed
+### Not closed
 
 The floor of a range that changes owner more often than every 3 s does not rise, so its repairs wait. The planner moves a
 range at most every 5 s.
+
+## Second sweep
+
+A million seeds of commit f008dc2, with the auditor and the ambushes, found 29 failures. None was a wrong answer.
+
+### Bugs
+
+| Seeds | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 553660, 996749 | **Could lose data.** A freed copy dropped a split. | It had missed over 32 take-overs and shared no term with the owner. So it could not tell that its split had committed, and never made its copy of the upper part. | The history keeps the epoch and position of every split. Two logs that share one are equal up to it. |
+| 44690, 392391 | A former member lost records and kept its standing | It shared no term either, and was cut to what was known to match: nothing. It held only a start record, but with the fix above the same cut would take writes. | Such a copy is never cut. It takes a checkpoint, and counts as having lost writes if that is shorter than its log. |
+| 204690, 381116, 599016, 863275 | A new range closed after one node lost data | The other two lacked the range, or had copied it and not yet voted, which counts as a loss. That made three suspects. | Three suspects close a new range only if a copy has applied a record of the range's own. |
+| 200694 and 8 more | A pool stayed full | Each idle range keeps a segment of 16 KiB. The three runs examined had 29 to 37 ranges in 512 KiB. | The smallest segment shrinks with the number of replicas, down to 4 KiB. |
+| 732114 | A replica never caught up | One fetch of 259 KiB needed a block of 512 KiB, the whole pool. A real node has at least 8 MiB. | A fetch is at most an eighth of the pool, plus one record. |
+
+All 29 seeds pass with their fixes. The first two fixes add bytes to messages, which changes every run. So they were also built on
+f008dc2 with the new fields passed outside the encoding: the four traces were the same up to the old failure, and then passed.
+
+The models are unchanged. They drop no terms, and `split.pml` already lets any three replicas reopen a new range if one holds it.
+
+### Faults of the simulator
+
+| Seeds | Cause | Change |
+| --- | --- | --- |
+| 83431 and 9 more | A member stayed away, and a new one lost its disk just as it was added. That is two faults, and the two voters left of four cannot know whether the next set committed without them. The absent node should have returned, but only applied sets were searched for a missing vote. | The set at the end of a voter's log counts too, if it includes the absent node. |
+
+### Options for the dropped split
+
+| Option | Why not |
+| --- | --- |
+| Drop no terms | Each take-over would add to every fence and checkpoint, for ever |
+| Make the upper part in any case | If the split did not commit, its keys get two owners |
+| Keep a copy whose split is in doubt | It would never be freed |
+| Keep every split (chosen) | The lists of a whole cluster have one entry for each range |
+
+### Wrong guesses
+
+- The cut start record had been taken for a false alarm, and excused in the auditor. The excuse is gone.
+- Keeping 3 terms instead of 16 was meant to make the dropped split common. It showed in 2 of 30,000 seeds, and in none after the
+  fix. Another 63 and 80 failed with "commits other records". In the one examined, the owner had dropped the last term that the
+  auditor knew to be committed. With 16 terms that takes about 16 start records in a row that do not commit.
+
+### Not closed
+
+- Until a new range's `complete` record, three losses go unnoticed if no surviving copy has applied a record of the range. Two
+  went unnoticed already.
+- One loss still closes a new range if it falls between its first applied record and the first vote of two replicas that copied it.
+- Idle ranges still hold 4 KiB each, so the smallest pool fills at about 2,000 replicas at most.

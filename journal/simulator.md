@@ -39,7 +39,7 @@ go unnoticed.
 A replica that shares no term with its owner cannot tell which of its records committed, and would skip
 a split among them. Since 5ed8396 terms are dropped only when every member has caught up, so no member
 gets there. A left-over copy still can, after 32 take-overs. That led to the bug that the auditor found. Such a copy could
-also be freed with a split unapplied; no run has shown that.
+also be freed with a split unapplied, as [a million seeds](million-seeds.md#second-sweep) then showed.
 
 ## Does it notice a broken rule?
 
@@ -110,8 +110,8 @@ that a seed ends at the first one. The intact build is the check that the invari
 Asking about one more fault helped again. The missing tombstone was not seen in 10,000 seeds while the auditor waited for a real old
 disk, and in 3 of 64 once it supposed one.
 
-It gave two false alarms: it compared terms that the owner had since dropped, and in one of seeds 1 to 50,000 it
-minded a former member dropping a new cluster's start record. The other 49,999 passed. I took a third for false too, and excused
+It gave one false alarm, by comparing terms that the owner had since dropped. In one of seeds 1 to 50,000 it minded a former member
+dropping a new cluster's start record, [rightly](million-seeds.md#second-sweep). The other 49,999 passed. I took another for false, and excused
 former members from keeping what they had been counted for. The next trace showed such a copy still voting, in a set that it had left: the bug
 above. Those failures had also made the tombstone rule look noticed, in 2 of 12,000 seeds, although the intact build was
 merely lucky on the same seeds. Read the messages, with `--verbose`.
