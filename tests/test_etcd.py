@@ -3,15 +3,18 @@
 import base64
 import contextlib
 import json
+import os
 import shutil
 import signal
 import time
+from unittest import mock
 
 import pytest
 import redis
 
 from admin import call_etcd, everything, fill_four_ranges, owners, starts, write, writer
 from cluster import weir
+from preload import preload
 from waiting import wait_until
 
 
@@ -89,6 +92,18 @@ def test_etcd_forgets_splits_and_a_replacement(cluster, tmp_path, fate, restart_
     assert after["cluster_id"] == before["cluster_id"]
     assert layout(after["ranges"]) == layout(before["ranges"])
     assert everything(cluster.redis(0)) == everything(cluster.redis(1)) == rows
+
+
+def test_nodes_register_again_although_their_clocks_were_set_back(new_cluster, tmp_path):
+    with mock.patch.dict(os.environ):
+        preload("skewed_clock", tmp_path)
+        new_cluster.up()
+    before = wait_for_map(new_cluster)
+    replace_etcd(new_cluster, tmp_path / "nothing")
+    new_cluster.start("etcd-0")
+    wait_until(lambda: len(call_etcd(new_cluster, "range", "live").get("kvs", []))
+               == len(before["nodes"]))
+    assert layout(wait_for_map(new_cluster)["ranges"]) == layout(before["ranges"])
 
 
 def test_an_old_etcd_that_calls_a_member_lost_frees_nothing(cluster, tmp_path):

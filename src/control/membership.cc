@@ -40,7 +40,7 @@ absl::StatusOr<std::unique_ptr<Membership>> Membership::Join(Options options) {
 }
 
 Membership::~Membership() {
-  stop_.Notify();
+  stop_.Open();
   if (thread_.joinable()) thread_.join();
   if (lease_ != 0) etcd_.RevokeLease(lease_).IgnoreError();
 }
@@ -159,10 +159,9 @@ absl::Status Membership::Renew() {
 }
 
 void Membership::Run() {
-  const absl::Duration pause =
-      absl::FromChrono(LeaseTime(options_.member.role)) / kRenewalsPerLease;
+  const Duration pause = Duration(LeaseTime(options_.member.role)) / kRenewalsPerLease;
   absl::Status last;
-  while (!stop_.WaitForNotificationWithTimeout(last.ok() ? pause : absl::Seconds(1))) {
+  while (!stop_.WaitFor(last.ok() ? pause : 1s)) {
     const absl::Status status = Renew();
     if (!status.ok()) revision_ = 0;
     if (status.code() == last.code()) continue;

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <absl/synchronization/notification.h>
-
 #include <atomic>
 #include <thread>
 
+#include "base/latch.h"
 #include "control/etcd.h"
 #include "control/records.h"
 
@@ -53,7 +52,7 @@ class Membership {
   int64_t lease_ = 0;
   int64_t campaigned_at_revision_ = 0;
   std::atomic<int64_t> revision_ = 1;
-  absl::Notification stop_;
+  Latch stop_;
   std::thread thread_;
 };
 

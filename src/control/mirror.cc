@@ -15,11 +15,11 @@ Mirror::Mirror(std::vector<std::string> etcd_endpoints, Listener listener)
     : etcd_(std::move(etcd_endpoints)), listener_(std::move(listener)) {}
 
 Mirror::~Mirror() {
-  stop_.Notify();
+  stop_.Open();
   // One interruption could come just before a watch begins.
   do {
     etcd_.Interrupt();
-  } while (!stopped_.WaitForNotificationWithTimeout(absl::Milliseconds(10)));
+  } while (!stopped_.WaitFor(10ms));
   thread_.join();
 }
 
@@ -40,9 +40,9 @@ void Mirror::Expect(int64_t revision) {
 }
 
 void Mirror::Run() {
-  while (!stop_.WaitForNotificationWithTimeout(absl::Milliseconds(Follow() ? 100 : 500))) {
+  while (!stop_.WaitFor(Follow() ? 100ms : 500ms)) {
   }
-  stopped_.Notify();
+  stopped_.Open();
 }
 
 bool Mirror::Follow() {

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <absl/synchronization/notification.h>
-
 #include <atomic>
 #include <functional>
 #include <mutex>
 #include <thread>
 
+#include "base/latch.h"
 #include "control/etcd.h"
 #include "control/records.h"
 
@@ -47,8 +46,8 @@ class Mirror {
   ClusterState state_;
   std::shared_ptr<const ClusterState> copy_;  // Null if out of date.
 
-  absl::Notification stop_;
-  absl::Notification stopped_;
+  Latch stop_;
+  Latch stopped_;
   std::thread thread_;
 };
 

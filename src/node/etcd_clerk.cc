@@ -9,7 +9,7 @@
 namespace weir::node {
 namespace {
 
-constexpr absl::Duration kTick = absl::Milliseconds(500);
+constexpr Duration kTick = 500ms;
 constexpr uint64_t kTicksPerMark = 4;
 constexpr int kMarkVersion = 1;
 
@@ -40,7 +40,7 @@ void EtcdClerk::Start(std::function<uint64_t()> journal_durable_end) {
 
 void EtcdClerk::Stop() {
   if (!thread_.joinable()) return;
-  stop_.Notify();
+  stop_.Open();
   thread_.join();
 }
 
@@ -52,7 +52,7 @@ std::string EtcdClerk::AddressOf(const std::string& node_name) {
 void EtcdClerk::Run() {
   // At once too, as etcd may be away by the time that they are needed.
   ReadAddresses();
-  for (uint64_t tick = 1; !stop_.WaitForNotificationWithTimeout(kTick); ++tick) {
+  for (uint64_t tick = 1; !stop_.WaitFor(kTick); ++tick) {
     if (addresses_wanted_.exchange(false)) ReadAddresses();
     if (tick % kTicksPerMark == 0) LeaveMark();
   }

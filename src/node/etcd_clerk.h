@@ -1,11 +1,10 @@
 #pragma once
 
-#include <absl/synchronization/notification.h>
-
 #include <atomic>
 #include <functional>
 #include <thread>
 
+#include "base/latch.h"
 #include "control/etcd.h"
 #include "topology/directory.h"
 
@@ -44,7 +43,7 @@ class EtcdClerk {
   bool etcd_answers_ = true;
   Directory directory_;
   std::atomic<bool> addresses_wanted_ = false;
-  absl::Notification stop_;
+  Latch stop_;
   std::thread thread_;
 };
 
