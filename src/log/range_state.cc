@@ -47,13 +47,10 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
   uint8_t version = 0;
   RangeState state;
   RetryTable::Image retries;
-  History& history = state.history;
-  const bool parsed =
-      bytes.starts_with('\1')
-          ? Decode(bytes, version, state.range, history.terms, history.end, retries, state.complete)
-          : Decode(bytes, version, state.range, history, retries, state.complete) &&
-                version == kStateVersion;
-  if (!parsed) return std::nullopt;
+  if (!Decode(bytes, version, state.range, state.history, retries, state.complete) ||
+      version != kStateVersion) {
+    return std::nullopt;
+  }
   state.retries = RetryTable(std::move(retries));
   return state;
 }

@@ -97,15 +97,6 @@ TEST_F(RangeStateTest, ALeftOverCopyKnowsWhetherItsSplitCommittedAfterItsTermsAr
   EXPECT_TRUE(child_->history.splits.empty());
 }
 
-TEST_F(RangeStateTest, ReadsTheFirstVersion) {
-  ASSERT_TRUE(Append(Kind::kStart, Start{3}));
-  const History& history = state_.history;
-  const std::optional<RangeState> old = RangeState::Parse(Encoded(
-      uint8_t{1}, state_.range, history.terms, history.end, state_.retries.ToImage(), false));
-  ASSERT_TRUE(old);
-  EXPECT_EQ(old->Serialize(), state_.Serialize());
-}
-
 TEST_F(RangeStateTest, AChildInheritsTheNewestReplicaSet) {
   const std::vector<std::string> four = {"m0", "m1", "m2", "m3"};
   ASSERT_TRUE(Append(Kind::kReplicas, Replicas{four}));
