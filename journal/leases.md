@@ -61,6 +61,15 @@ After a partition healed, writes waited 55 and 65 ms. The planner moved ranges t
 old connections still sat in TCP's back-off. A node now refuses an optional move until it hears from the range's
 replicas, and connections that were silent are opened anew as soon as the lease's own connection answers.
 
+An owner that was cut off from the other nodes, but not from the C++ client, kept a third of that client's writes
+refused or waiting until the cut healed 3 s later, although its ranges had been taken over at once. The client looked
+elsewhere only when a connection was *silent*, and this owner kept answering `BUSY`. It now also asks about its oldest
+call, once that is 16 ms old, and doubts the whole node if that call's range has moved. Asking about every late call would
+be simpler, but would add to any overload.
+
+A clock that was set back stopped a node's renewals in etcd for as long as the jump, because Abseil's timed waits use the wall
+clock. The simulator has no etcd, so it could not show that. Those threads now wait by the monotonic clock.
+
 ## Hedging
 
 A lookup went to a second replica after a fixed 5 ms. The delay now follows the lane's own p99, between 1 and 10 ms.

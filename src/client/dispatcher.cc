@@ -15,6 +15,7 @@ constexpr Duration kTick = 4ms;
 constexpr Duration kStallMax = 100ms;
 // Reviews are this far apart for each errand, which keeps them to a fraction of the thread's time.
 constexpr Duration kReviewSpacing = 200ns;
+constexpr Duration kOverdue = 16ms;
 // So many times an errand may follow a new route without pausing.
 constexpr uint32_t kPromptRetriesMax = 8;
 
@@ -66,10 +67,23 @@ void Dispatcher::Tick() {
       std::min(loop_.now() - std::exchange(last_tick_, loop_.now()), kStallMax);
   clock_ += elapsed;
   if (oldest_ != nullptr) tick_timer_.After(kTick);
+  if (oldest_ != nullptr && clock_ - oldest_->started_ >= kOverdue) Inquire(*oldest_);
   if (locator_.Watch(elapsed)) Wake();
   if (oldest_ != nullptr && clock_ - oldest_->started_ > kStallMax) {
     ReviewBy(last_review_ + kBackoffMax);
   }
+}
+
+// An owner that is cut off from its replicas is not silent, but does not know that it was replaced.
+// Asking about one errand is enough to find out, and adds nothing to an overload.
+void Dispatcher::Inquire(Errand& errand) {
+  if (!errand.in_flight_ || errand.link_->suspect()) return;
+  Path& path = locator_.PathOf(errand.key_);
+  if (path.open() && path.link()->address() != errand.link_->address()) {
+    return locator_.Distrust(errand.link_->address());
+  }
+  locator_.Want(path, errand.key_);
+  locator_.Search();
 }
 
 void Dispatcher::Review() {
@@ -86,7 +100,7 @@ void Dispatcher::Review(Errand& errand) {
     Abandon(errand);
     return GiveUp(errand, Code::kRetry, fmt::format("{} did not answer", errand.link_->address()));
   }
-  if (errand.in_flight_ && !errand.link_->silent()) return;
+  if (errand.in_flight_ && !errand.link_->suspect()) return;
 
   Path& path = locator_.PathOf(errand.key_);
   if (errand.in_flight_) {

@@ -72,6 +72,7 @@ class Dispatcher {
  private:
   void ReviewBy(Instant deadline);
   void Tick();
+  void Inquire(Errand& errand);
   void Review();
   void Review(Errand& errand);
   void TrySend(Errand& errand, Path& path);

@@ -30,14 +30,19 @@ class Link {
 
   // The last call got no answer. Only probes may be sent until one does.
   bool down() const { return down_; }
-  // It has owed an answer for so long that a successor may have taken over.
-  bool silent() const { return silence_ >= kSilenceSuspect && caller_.last_heard() == heard_; }
+  // Its node has lost a range without noticing, and so may have lost them all.
+  void Distrust() { distrusted_until_ = loop_.now() + kDistrustTime; }
+  // A successor may have taken over: it has long owed an answer, or is distrusted.
+  bool suspect() const {
+    return (silence_ >= kSilenceSuspect && caller_.last_heard() == heard_) ||
+           loop_.now() < distrusted_until_;
+  }
   // The node turned this client's credentials down.
   bool denied() const { return down_ && absl::IsUnauthenticated(caller_.close_reason()); }
 
-  // A lane that is down or silent gets one probe at a time, however many searches want it.
+  // A lane that is down or suspect gets one probe at a time, however many searches want it.
   bool MayProbe() const {
-    return (!down_ && !silent()) || (probe_count_ == 0 && loop_.now() >= retry_at_);
+    return (!down_ && !suspect()) || (probe_count_ == 0 && loop_.now() >= retry_at_);
   }
   void BeginProbe() { ++probe_count_; }
   void EndProbe() { --probe_count_; }
@@ -47,6 +52,7 @@ class Link {
   static constexpr Duration kSilenceSuspect = 12ms;
   static constexpr Duration kSilenceStuck = 200ms;
   static constexpr Duration kSilenceMax = 3s;
+  static constexpr Duration kDistrustTime = 50ms;
 
   void MarkDown();
 
@@ -59,6 +65,7 @@ class Link {
   Duration silence_{};
   Instant down_since_;
   Instant retry_at_;
+  Instant distrusted_until_;
   size_t probe_count_ = 0;
 };
 

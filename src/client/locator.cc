@@ -161,13 +161,19 @@ void Locator::OnProbed(Path& path, Link& link, std::string_view key,
   wake_(path.next_round_);
 }
 
+void Locator::Distrust(const std::string& address) {
+  for (auto& [seat, link] : links_) {
+    if (link.address() == address) link.Distrust();
+  }
+}
+
 bool Locator::Watch(Duration elapsed) {
-  bool any_silent = false;
+  bool any_suspect = false;
   for (auto& [seat, link] : links_) {
     link.Watch(elapsed);
-    any_silent |= link.silent();
+    any_suspect |= link.suspect();
   }
-  return any_silent;
+  return any_suspect;
 }
 
 }  // namespace weir::client

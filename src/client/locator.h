@@ -68,7 +68,9 @@ class Locator {
   // Sends the probes that are due.
   void Search();
 
-  // Watches every link, and returns whether one is silent.
+  // For all lanes of a node.
+  void Distrust(const std::string& address);
+  // Watches every link, and returns whether one is suspect.
   bool Watch(Duration elapsed);
 
   // Whether a search on this path has just been stopped by wrong credentials.

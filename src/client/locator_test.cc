@@ -63,6 +63,26 @@ TEST_F(LocatorTest, FailOverAddsLittleToTheTakeOver) {
   }
 }
 
+TEST_F(LocatorTest, AReplacedOwnerThatStillAnswersIsLeft) {
+  Split("m", "a");
+  ASSERT_EQ(Await(Get("k")), kOk);
+  ASSERT_EQ(Await(Get("x")), kOk);
+  script = [](const Call& call) {
+    if (call.node != "a") return call.Serve();
+    if (call.key == "refused") call.Fail(Code::kBusy);
+  };
+  Move("k", "b");
+  Move("x", "c");
+  for (int step = 1; step <= 100; ++step) After(step * 2ms, [&] { Put("refused", "1"); });
+  Split("refused", "a");
+  Split("s", "c");
+  const Answer& write = Put("k", "1");
+  const Answer& read = Get("x");
+  EXPECT_EQ(Await(write), kOk);
+  EXPECT_EQ(Await(read), kOk);
+  EXPECT_LT(std::max(write.wait, read.wait), 40ms);
+}
+
 TEST_F(LocatorTest, ThousandsOfWaitingOperationsShareOneSearch) {
   Await(Get("k"));
   Kill("a");
