@@ -55,7 +55,28 @@ void Replica::Revoke() {
 void Replica::Promise(Epoch epoch) {
   if (epoch <= promised_) return;
   promised_ = epoch;
-  Journal(EntryKind::kPromise, Encoded(epoch));
+  JournalPromise();
+}
+
+void Replica::JournalPromise() {
+  const journal::Offset from = journal_end();
+  Journal(EntryKind::kPromise, Encoded(promised_));
+  if (node_.journal == nullptr || (contents_ && !carried_)) return;
+  carried_ = {carried_ ? carried_->needed_from : from, from, journal_end()};
+}
+
+// If it forgot, and then applied the split that makes it, it would look like any restarted replica.
+std::optional<journal::Offset> Replica::CarryPromise() {
+  if (!carried_) return std::nullopt;
+  if (node_.journal->durable_end() >= carried_->to) {
+    carried_->needed_from = carried_->from;
+    if (contents_ && checkpoints_.saved()) {
+      carried_.reset();
+      return std::nullopt;
+    }
+    if (journal_end() - carried_->from > node_.options.journal_size / 2) JournalPromise();
+  }
+  return carried_->needed_from;
 }
 
 void Replica::Journal(EntryKind kind, std::string bytes) {
@@ -79,7 +100,7 @@ void Replica::Become(Contents contents, Standing standing) {
   flush_wanted_ = sealed_at_ = flushed_at_ = contents_->applied();
   exported_.reset();
   checkpoints_.Restart(journal_end());
-  // Again, as the journal may have let go of a promise that was made while there were no contents.
+  // Again, as its checkpoints answer for the journal only from here on.
   Promise(std::max(std::exchange(promised_, 0), contents_->state().history.epoch()));
   node_.wake_upkeep();
 }

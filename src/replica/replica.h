@@ -108,6 +108,9 @@ class Replica {
 
   // `journal_end` must have been read before the lock was taken.
   Survey Inspect(Instant now, journal::Offset journal_end);
+  // Without contents there is no checkpoint to hold a promise, so it is carried along in the
+  // journal. Returns the offset from which the journal is needed for that.
+  std::optional<journal::Offset> CarryPromise();
   Work BeginFlush();
   void EndFlush(Work work);
   Work BeginMerge();
@@ -128,6 +131,13 @@ class Replica {
   bool Outdated(const Rebuilding& rebuilding) const;
 
  private:
+  // The latest entry lies between `from` and `to`. Until it is durable, an earlier one is needed.
+  struct CarriedPromise {
+    journal::Offset needed_from = 0;
+    journal::Offset from = 0;
+    journal::Offset to = 0;
+  };
+
   void Revoke();
   void DrainInbox();
   void ApplyCommitted();
@@ -136,6 +146,7 @@ class Replica {
   void EndDiscards(bool durable);
   void Found(const Descriptor& range);
   void Promise(Epoch epoch);
+  void JournalPromise();
   void Journal(EntryKind kind, std::string bytes);
   // Copies records into the pool. If that is full, the heap takes a few, or all while recovering
   // or while no flush could free anything of this replica's.
@@ -151,6 +162,7 @@ class Replica {
 
   wire::Standing standing_ = wire::Standing::kEmpty;
   Epoch promised_ = 0;
+  std::optional<CarriedPromise> carried_;
   Seat holder_;
   pool::Handle ticket_ = 0;
   std::string failure_;

@@ -42,6 +42,7 @@ void Replica::Replay(journal::Offset offset, const journal::Entry& entry) {
       break;
     case EntryKind::kPromise:
       if (Decode(entry.bytes, number)) Promise(number);
+      if (!contents_) carried_ = {offset, offset, offset};
       break;
     case EntryKind::kFound:
       if (!contents_ && Decode(entry.bytes, range)) Found(range);

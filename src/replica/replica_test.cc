@@ -219,6 +219,25 @@ TEST_F(ReplicaTest, ACatchUpWaitsForRoomOnlyWhileAFlushCanMakeSome) {
   EXPECT_TRUE(append(too_much).ok());
 }
 
+TEST_F(ReplicaTest, AnEmptyReplicaKeepsItsPromiseWithoutHoldingTheJournalBack) {
+  constexpr RangeId kEmpty = kRange + 1;
+  auto disk = std::make_unique<io::MemoryDisk>();
+  for (Epoch epoch = 1; epoch <= 3; ++epoch) {
+    Life life(std::move(disk));
+    if (epoch == 1) {
+      life.Found();
+      ASSERT_TRUE(life.Fence(7, kEmpty).granted);
+    }
+    ASSERT_EQ(life.Fence(6, kEmpty).promised, 7) << epoch;
+    for (int count = 0; count < 40; ++count) {
+      life.Write("key", std::string(100 * kKiB, 'v'));
+      life.Flush();
+    }
+    EXPECT_LT(life.node.journal->disk_bytes(), 2 * kMiB);
+    disk = life.disk->AfterPowerCut(epoch);
+  }
+}
+
 TEST_F(ReplicaTest, TheSegmentsOfManyIdleRangesLeaveRoomInThePool) {
   Life life;
   for (RangeId range = 1; range <= kMiB / wire::kSegmentSizeMin; ++range) {

@@ -47,7 +47,8 @@ void Upkeep::Look() {
       Save(*replica, std::move(*saving));
     }
     const Replica::Survey survey = replica->Inspect(loop_.now(), journal_end);
-    needed_from = std::min(needed_from, survey.journal_needed_from.value_or(journal_end));
+    needed_from = std::min({needed_from, survey.journal_needed_from.value_or(journal_end),
+                            replica->CarryPromise().value_or(journal_end)});
     busy = busy || survey.wants_another_look;
     candidates.push_back({replica, survey});
   }
