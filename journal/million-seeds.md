@@ -82,3 +82,19 @@ The models are unchanged. They drop no terms, and `split.pml` already lets any t
   went unnoticed already.
 - One loss still closes a new range if it falls between its first applied record and the first vote of two replicas that copied it.
 - Idle ranges still hold 4 KiB each, so the smallest pool fills at about 2,000 replicas at most.
+
+## Third and fourth sweeps
+
+At c81874e two of a million seeds failed.
+
+| Seed | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 861903 | **Could lose data.** An epoch was won, but a majority had not promised it. | Two replicas were fenced before they had applied the range's split. Having no checkpoint, they lost the promise when their journals were trimmed and they restarted. They then applied the split, and looked like any restarted replicas. With the third's disk lost, a lower epoch could have been won, and the first owner could later have cut its writes. | An empty replica repeats its promise in the journal. |
+| 120150 | A new range closed after one lost disk | Two replicas had copied it and not yet voted: the second point above. | None |
+
+I had thought an empty replica's promise worthless, since it never votes. But a split makes it whole without any owner's help.
+A checkpoint could hold the promise instead, but would leave a file for every range that a node was ever asked about. Or an
+owner could start over whenever a fenced replica restarts before its start record commits, but that changes the modelled protocol.
+
+At 2e06401 only 120150 failed. That million made 14.6 million take-overs, 2.4 million fail-overs, 3.0 million changes of a replica
+set and 191,000 repairs, and took about 12 core-hours.

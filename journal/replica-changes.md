@@ -96,3 +96,5 @@ of each trial, in ms:
 | The killed node starts again | 33, **132** | 46, 36, **99** |
 
 The waits over 50 ms are not explained. In the second run no addition took over 21 ms, so that was not the cause there.
+The restart's were later traced to the journal's spare files ([repair.md](repair.md)), and
+[docs/performance.md](../docs/performance.md) has the figures from a quiet machine.
