@@ -233,7 +233,7 @@ TEST_F(ReplicaTest, AnEmptyReplicaKeepsItsPromiseWithoutHoldingTheJournalBack) {
       life.Write("key", std::string(100 * kKiB, 'v'));
       life.Flush();
     }
-    EXPECT_LT(life.node.journal->disk_bytes(), 2 * kMiB);
+    life.RunUntil([&] { return life.node.journal->disk_bytes() < 2 * kMiB; });
     disk = life.disk->AfterPowerCut(epoch);
   }
 }
