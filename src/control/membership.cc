@@ -83,11 +83,9 @@ absl::Status Membership::Admit(std::optional<ClusterRecord>& record) const {
 // Owners that reached one node under two names could count it twice in a quorum.
 absl::Status Membership::CheckAddress() {
   const Member& self = options_.member;
-  const auto listing = etcd_.List(MemberKey(""));
-  WEIR_TRY(listing.status());
-  ClusterState state;
-  ApplyAll(listing->entries, state);
-  for (const auto& [name, other] : state.members) {
+  const auto state = ReadState(etcd_, MemberKey(""));
+  WEIR_TRY(state.status());
+  for (const auto& [name, other] : state->members) {
     if (name == self.name || other.role != self.role || other.address != self.address) continue;
     if (other.lost) continue;
     return absl::AlreadyExistsError(fmt::format(

@@ -14,8 +14,8 @@ void ApplyAll(const std::vector<Etcd::Entry>& entries, ClusterState& state) {
   }
 }
 
-absl::StatusOr<ClusterState> ReadState(Etcd& etcd) {
-  const auto listing = etcd.List(kKeyPrefix);
+absl::StatusOr<ClusterState> ReadState(Etcd& etcd, const std::string& prefix) {
+  const auto listing = etcd.List(prefix);
   WEIR_TRY(listing.status());
   ClusterState state;
   ApplyAll(listing->entries, state);

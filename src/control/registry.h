@@ -10,7 +10,8 @@ namespace weir::control {
 // An entry that cannot be read is left out, with a warning in the log.
 void ApplyAll(const std::vector<Etcd::Entry>& entries, ClusterState& state);
 
-absl::StatusOr<ClusterState> ReadState(Etcd& etcd);
+// Of the keys that start with `prefix`.
+absl::StatusOr<ClusterState> ReadState(Etcd& etcd, const std::string& prefix = kKeyPrefix);
 
 // Lets `change` edit the cluster's record, which is empty if there is none, and stores the result
 // atomically. It runs again if someone else wrote meanwhile. Returns the record as stored.

@@ -70,11 +70,9 @@ void EtcdClerk::LeaveMark() {
 }
 
 void EtcdClerk::ReadAddresses() {
-  const auto listing = etcd_.List(control::MemberKey(""));
-  if (!listing.ok()) return;
-  control::ClusterState state;
-  control::ApplyAll(listing->entries, state);
-  for (const auto& [name, member] : state.members) directory_.SetAddress(name, member.address);
+  const auto state = control::ReadState(etcd_, control::MemberKey(""));
+  if (!state.ok()) return;
+  for (const auto& [name, member] : state->members) directory_.SetAddress(name, member.address);
 }
 
 }  // namespace weir::node
