@@ -44,6 +44,7 @@ class Planner {
     uint64_t range_size = kGiB;
     uint64_t seed = 0;
     Duration replace_after = 60s;
+    bool fixed_replicas = false;  // Copies move only for repairs and drains.
   };
 
   explicit Planner(const Options& options)

@@ -15,6 +15,7 @@ const std::string kMemberPrefix = kKeyPrefix + "members/";
 const std::string kLivePrefix = kKeyPrefix + "live/";
 const std::string kRoutePrefix = kKeyPrefix + "ranges/";
 const std::string kPinPrefix = kKeyPrefix + "pins/";
+const std::string kDrainPrefix = kKeyPrefix + "drains/";
 
 std::string Versioned(json value) {
   value["version"] = kVersion;
@@ -107,6 +108,8 @@ absl::Status ClusterState::Apply(const std::string& key, const std::optional<std
     Update(routes, ParseRangeName(key.substr(kRoutePrefix.size())), value, ParseRoute);
   } else if (key.starts_with(kPinPrefix)) {
     Update(pins, Unhex(key.substr(kPinPrefix.size())), value, ParseNode);
+  } else if (key.starts_with(kDrainPrefix)) {
+    Update(drains, key.substr(kDrainPrefix.size()), value, ParseNode);
   }
   return absl::OkStatus();
 } catch (const std::exception& error) {
@@ -119,6 +122,7 @@ std::string_view AckName(bool ack_disk) { return ack_disk ? "disk" : "memory"; }
 
 std::string MemberKey(const std::string& name) { return kMemberPrefix + name; }
 std::string LiveKey(const std::string& name) { return kLivePrefix + name; }
+std::string DrainKey(const std::string& name) { return kDrainPrefix + name; }
 std::string RouteKey(RangeId range) { return kRoutePrefix + RangeName(range); }
 std::string PinKey(std::string_view key) { return kPinPrefix + Hex(key); }
 

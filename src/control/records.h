@@ -56,7 +56,10 @@ struct ClusterState {
   std::map<RangeId, Route> routes;
   // The keys that operators named lately in `weir move`, and to which node.
   std::map<std::string, std::string> pins;
+  // The nodes that are to be emptied, and to get nothing new.
+  std::map<std::string, std::string> drains;
 
+  bool IsDraining(const std::string& node) const { return drains.contains(node); }
   bool IsLost(const std::string& node) const {
     const auto member = members.find(node);
     return member != members.end() && member->second.lost;
@@ -72,6 +75,7 @@ inline const std::string kClusterKey = kKeyPrefix + "cluster";
 inline const std::string kPlannerKey = kKeyPrefix + "planner";
 std::string MemberKey(const std::string& name);
 std::string LiveKey(const std::string& name);
+std::string DrainKey(const std::string& name);
 std::string RouteKey(RangeId range);
 std::string PinKey(std::string_view key);
 
@@ -81,7 +85,7 @@ nlohmann::json ToJson(const Route& route);
 std::string ToValue(const ClusterRecord& record);
 std::string ToValue(const Member& member);
 std::string ToValue(const Route& route);
-// The value of the keys that only name a node: liveness, the planner and pins.
+// The value of the keys that only name a node: liveness, the planner, pins and drains.
 std::string NodeValue(const std::string& name);
 
 std::string Hex(std::string_view bytes);

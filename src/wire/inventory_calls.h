@@ -54,7 +54,8 @@ struct Inventory {
     uint64_t pool_bytes_used = 0;
     uint64_t pool_bytes_max = 0;
     uint64_t disk_bytes_used = 0;
-    WEIR_FIELDS(replicas, pool_bytes_used, pool_bytes_max, disk_bytes_used)
+    uint64_t disk_bytes_max = UINT64_MAX;
+    WEIR_FIELDS(replicas, pool_bytes_used, pool_bytes_max, disk_bytes_used, disk_bytes_max)
   };
 
   WEIR_FIELDS()
