@@ -20,7 +20,9 @@ template <class Step>
 auto Repair::Resume(Step step) {
   return lifetime_.Guard([this, step = std::move(step)](auto&&... results) mutable {
     const std::lock_guard lock(replica_);
-    if (replica_.Outdated(rebuilding_)) return Finish();
+    // A split and a join may have left the bounds as they were.
+    if (replica_.Outdated(rebuilding_) || !replica_.contents()->tree().Stats().rebuilding)
+      return Finish();
     step(std::forward<decltype(results)>(results)...);
   });
 }

@@ -22,7 +22,8 @@ size_t CountPinsBelow(const Retention& retention, Position position) {
   return std::ranges::lower_bound(retention.pins, position) - retention.pins.begin();
 }
 
-Run::Run(uint64_t rank, std::vector<FilePtr> files) : files_(std::move(files)), rank_(rank) {
+Run::Run(uint64_t rank, std::vector<FilePtr> files, Cut cut)
+    : files_(std::move(files)), rank_(rank), cut_(std::move(cut)) {
   std::vector<std::string_view> starts;
   for (size_t i = 1; i < files_.size(); ++i) starts.emplace_back(files_[i]->first_key());
   starts_ = KeyIndex(starts);
@@ -32,12 +33,15 @@ bool Run::damaged() const {
   return std::ranges::any_of(files_, [](const FilePtr& file) { return file->stored().damaged(); });
 }
 
-void FileSet::Add(uint64_t rank, std::vector<FilePtr> files) {
-  std::erase_if(files, [&](const FilePtr& file) { return !file->Overlaps(bounds); });
-  if (files.empty()) return;
+void FileSet::Add(uint64_t rank, std::vector<FilePtr> files, Cut cut) {
+  cut.Lower(bounds.end);
+  const Bounds alive = cut.Clip(bounds);
+  std::erase_if(files, [&](const FilePtr& file) { return !file->Overlaps(alive); });
+  if (files.empty() || alive.empty()) return;
+  if (cut.Spares(files.back()->last_key())) cut = {};
   const auto older =
       std::ranges::find_if(runs, [&](const auto& run) { return run->rank() < rank; });
-  runs.insert(older, std::make_shared<Run>(rank, std::move(files)));
+  runs.insert(older, std::make_shared<Run>(rank, std::move(files), std::move(cut)));
 }
 
 double ShareInside(const SortedFile& file, const Bounds& bounds) {
@@ -47,6 +51,7 @@ double ShareInside(const SortedFile& file, const Bounds& bounds) {
 
 RunSearch::RunSearch(const FileSet& files, std::string_view key, uint64_t hash) : hash_(hash) {
   for (const RunPtr& run : files.runs) {
+    if (!run->cut().Spares(key)) continue;
     files_.push_back(&run->FileFor(key));
     files_.back()->filter().Prefetch(hash);
   }

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "store/block_reader.h"
+#include "store/cut.h"
 #include "store/tree.h"
 
 namespace weir::store {
@@ -15,7 +16,7 @@ size_t CountPinsBelow(const Retention& retention, Position position);
 // One or more files in key order, no two of which hold the same key.
 class Run {
  public:
-  Run(uint64_t rank, std::vector<FilePtr> files);
+  Run(uint64_t rank, std::vector<FilePtr> files, Cut cut);
 
   // The only file that can hold the key.
   const SortedFile& FileFor(std::string_view key) const {
@@ -25,6 +26,8 @@ class Run {
   const std::vector<FilePtr>& files() const { return files_; }
   // Higher for a newer run of one tree. It lets a job name its inputs across a split.
   uint64_t rank() const { return rank_; }
+  // Only its last file can reach past this.
+  const Cut& cut() const { return cut_; }
   // Whether one of its files has been found damaged.
   bool damaged() const;
 
@@ -32,6 +35,7 @@ class Run {
   std::vector<FilePtr> files_;
   KeyIndex starts_;  // Of all files but the first.
   uint64_t rank_;
+  Cut cut_;
 };
 
 using RunPtr = std::shared_ptr<const Run>;
@@ -39,8 +43,11 @@ using RunPtr = std::shared_ptr<const Run>;
 // Files that a split left shared also hold keys outside the bounds. Those are never read.
 class FileSet {
  public:
-  // Adds a run at its rank, without the files that lie outside the bounds, if any others are left.
-  void Add(uint64_t rank, std::vector<FilePtr> files);
+  // Adds a run at its rank, cut at the end of the bounds or earlier, and without the files that are
+  // dead as a whole, if any others are left.
+  void Add(uint64_t rank, std::vector<FilePtr> files, Cut cut);
+  // Where the run's keys count. Never empty.
+  Bounds BoundsOf(const Run& run) const { return run.cut().Clip(bounds); }
 
   Bounds bounds;
   Retention retention;

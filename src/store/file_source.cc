@@ -7,10 +7,10 @@ namespace {
 
 class FileSource final : public Source {
  public:
-  FileSource(std::vector<FilePtr> files, const Bounds& bounds)
+  FileSource(std::vector<FilePtr> files, Bounds bounds)
       : files_(std::move(files)),
-        bounds_(bounds),
-        passes_end_(!bounds.end.empty() && files_.back()->last_key() >= bounds.end),
+        bounds_(std::move(bounds)),
+        passes_end_(!bounds_.end.empty() && files_.back()->last_key() >= bounds_.end),
         cursor_(files_, Access::kBulk) {}
 
   absl::Status Advance() override {
@@ -33,15 +33,15 @@ class FileSource final : public Source {
   static constexpr size_t kReadAhead = 6 * kKiB;  // Past the next block's trailer.
 
   const std::vector<FilePtr> files_;
-  const Bounds& bounds_;
+  const Bounds bounds_;
   const bool passes_end_;
   RunCursor cursor_;
 };
 
 }  // namespace
 
-std::unique_ptr<Source> ReadFiles(std::vector<FilePtr> files, const Bounds& bounds) {
-  return std::make_unique<FileSource>(std::move(files), bounds);
+std::unique_ptr<Source> ReadFiles(std::vector<FilePtr> files, Bounds bounds) {
+  return std::make_unique<FileSource>(std::move(files), std::move(bounds));
 }
 
 }  // namespace weir::store

@@ -35,7 +35,7 @@ class Layout {
   virtual std::unique_ptr<RunJob> PlanMerge(const View& view, const Due& due) const = 0;
   // The memtables are oldest first.
   virtual std::unique_ptr<RunJob> PlanFlush(const View& view,
-                                            std::span<const MemtablePtr> memtables) const = 0;
+                                            std::span<const SealedMemtable> memtables) const = 0;
 };
 
 // Size-tiered runs of whole records. The seed shifts the thresholds.

@@ -20,7 +20,7 @@ bool Plausible(const FileRef& ref) {
 
 bool Plausible(const Listing& listing) {
   if (listing.bounds.empty() || listing.runs.size() > kRunCountMax ||
-      !std::ranges::is_sorted(listing.pins) ||
+      listing.cuts.size() != listing.runs.size() || !std::ranges::is_sorted(listing.pins) ||
       (!listing.pins.empty() && listing.pins.back() >= listing.floor)) {
     return false;
   }
@@ -41,6 +41,7 @@ Listing ListingOf(const FileSet& files) {
   for (const RunPtr& run : files.runs) {
     std::vector<FileRef>& refs = listing.runs.emplace_back();
     for (const FilePtr& file : run->files()) refs.push_back(file->ref());
+    listing.cuts.push_back(run->cut());
   }
   return listing;
 }
@@ -59,10 +60,9 @@ absl::StatusOr<Listing> ReadListing(Reader& reader) {
 absl::StatusOr<std::shared_ptr<const FileSet>> Assemble(
     const Listing& listing, absl::FunctionRef<absl::StatusOr<FilePtr>(const FileRef&)> open) {
   auto set = std::make_shared<FileSet>(FileSet{listing.bounds, {listing.floor, listing.pins}});
-  uint64_t rank = listing.runs.size();
-  for (const std::vector<FileRef>& refs : listing.runs) {
+  for (size_t i = 0; i < listing.runs.size(); ++i) {
     std::vector<FilePtr> files;
-    for (const FileRef& ref : refs) {
+    for (const FileRef& ref : listing.runs[i]) {
       absl::StatusOr<FilePtr> file = open(ref);
       WEIR_TRY(file.status());
       if (!files.empty() && files.back()->last_key() >= (*file)->first_key()) {
@@ -70,7 +70,7 @@ absl::StatusOr<std::shared_ptr<const FileSet>> Assemble(
       }
       files.push_back(*std::move(file));
     }
-    set->Add(rank--, std::move(files));
+    set->Add(listing.runs.size() - i, std::move(files), listing.cuts[i]);
   }
   return set;
 }

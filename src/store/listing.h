@@ -6,7 +6,7 @@
 
 namespace weir::store {
 
-inline constexpr uint32_t kListingFormat = 2;
+inline constexpr uint32_t kListingFormat = 3;
 
 // A FileSet as a checkpoint stores it and as a peer is told it.
 struct Listing {
@@ -15,7 +15,8 @@ struct Listing {
   Position floor = 0;
   std::vector<Position> pins;
   std::vector<std::vector<FileRef>> runs;  // Newest first.
-  WEIR_FIELDS(format, bounds, floor, pins, runs)
+  std::vector<Cut> cuts;                   // One for each run.
+  WEIR_FIELDS(format, bounds, floor, pins, runs, cuts)
 };
 
 Listing ListingOf(const FileSet& files);

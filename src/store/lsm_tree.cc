@@ -77,12 +77,12 @@ class LsmTree final : public Tree {
   std::unique_ptr<PageReader> Scan(const PageQuery& query) override {
     quiet_flush_count_ = 0;
     ScanInputs inputs{.files = files_, .dead_count = scanned_dead_count_};
-    const std::vector<MemtablePtr>& sealed = memtables_.sealed();
+    const std::vector<SealedMemtable>& sealed = memtables_.sealed();
     inputs.memtables.reserve(sealed.size() + 1);
     if (const auto& active = memtables_.active())
       inputs.memtables.push_back({active, active->count()});
-    for (const MemtablePtr& memtable : std::views::reverse(sealed)) {
-      inputs.memtables.push_back({memtable, memtable->count()});
+    for (const SealedMemtable& one : std::views::reverse(sealed)) {
+      inputs.memtables.push_back({one.memtable, one.memtable->count(), one.cut});
     }
     PageQuery fixed{query.interval.Intersect(files_->bounds), query.reverse,
                     std::min(query.at, last_version_), query.row_count_max, query.bytes_max};
@@ -95,16 +95,21 @@ class LsmTree final : public Tree {
     if (memtables_.sealed().empty()) return nullptr;
     auto job = layout_->PlanFlush(View(), memtables_.sealed());
     ++quiet_flush_count_;
+    flush_cut_ = {};
     return job;
   }
 
   std::unique_ptr<Job> PlanMerge() override {
     const Layout::Due due = Due();
-    return due.urgency == 0 ? nullptr : layout_->PlanMerge(View(), due);
+    if (due.urgency == 0) return nullptr;
+    merge_cut_ = {};
+    return layout_->PlanMerge(View(), due);
   }
 
   void Install(std::unique_ptr<Job> job) override {
-    Apply(static_cast<RunJob&>(*job).TakeChange());
+    Change change = static_cast<RunJob&>(*job).TakeChange();
+    change.cut = change.flushed_count > 0 ? flush_cut_ : merge_cut_;
+    Apply(std::move(change));
   }
 
   std::unique_ptr<Rebuild> PlanRebuild(Position position) override {
@@ -131,7 +136,7 @@ class LsmTree final : public Tree {
   std::unique_ptr<Tree> Split(std::string_view key) override {
     const Bounds& bounds = files_->bounds;
     WEIR_CHECK(key > bounds.start && bounds.Contains(key));
-    auto upper = std::make_unique<LsmTree>(folder_, Narrowed({std::string(key), bounds.end}),
+    auto upper = std::make_unique<LsmTree>(folder_, Within({std::string(key), bounds.end}),
                                            Hash(key, seed_));
     if (!rebuilt_) rebuilt_rank_ = 0;
     upper->rebuilt_ = rebuilt_;
@@ -147,9 +152,20 @@ class LsmTree final : public Tree {
       inside += static_cast<double>(count);
       if (entry.key() >= key) above += static_cast<double>(count);
     });
-    memtables_.ShareWith(upper->memtables_, inside > 0 ? above / inside : 0.5);
-    SetFiles(Narrowed({bounds.start, std::string(key)}));
+    memtables_.Split(key, upper->memtables_, inside > 0 ? above / inside : 0.5);
+    flush_cut_.Lower(key);
+    merge_cut_.Lower(key);
+    if (rebuilt_) rebuilt_->cut.Lower(key);
+    SetFiles(Within({bounds.start, std::string(key)}));
     return upper;
+  }
+
+  void Widen(std::string_view end, Position version) override {
+    const Bounds& bounds = files_->bounds;
+    WEIR_CHECK(!bounds.end.empty() && (end.empty() || end > bounds.end));
+    if (!rebuilt_) rebuilt_rank_ = 0;
+    last_version_ = std::max(last_version_, version);
+    SetFiles(Within({bounds.start, std::string(end)}));
   }
 
   std::shared_ptr<const FileSet> Files() const override { return files_; }
@@ -164,6 +180,7 @@ class LsmTree final : public Tree {
             .merge_urgency = Due().urgency,
             .runs_full = files_->runs.size() - HeldCount() >= folder_.options.run_count_max,
             .damaged = DamagedRank() > 0,
+            .rebuilding = rebuilt_rank_ > 0 && !rebuilt_,
             .rebuilt_at = rebuilt_ ? std::optional(rebuilt_->retention.floor) : std::nullopt};
   }
 
@@ -178,7 +195,7 @@ class LsmTree final : public Tree {
     files->retention = Intersect(files->retention, change.retention);
     if (change.flushed_count > 0) {
       memtables_.Drop(change.flushed_count);
-      files->Add(++last_rank_, std::move(change.files));
+      files->Add(++last_rank_, std::move(change.files), change.cut);
     } else {
       if (files->runs.empty() || files->runs.back()->rank() >= change.rank_min) {
         *scanned_dead_count_ = 0;
@@ -186,7 +203,7 @@ class LsmTree final : public Tree {
       std::erase_if(files->runs, [&](const RunPtr& run) {
         return run->rank() >= change.rank_min && run->rank() <= change.rank_max;
       });
-      files->Add(change.rank_max, std::move(change.files));
+      files->Add(change.rank_max, std::move(change.files), change.cut);
     }
     SetFiles(std::move(files));
   }
@@ -223,9 +240,9 @@ class LsmTree final : public Tree {
     return *due_;
   }
 
-  std::shared_ptr<const FileSet> Narrowed(Bounds bounds) const {
+  std::shared_ptr<const FileSet> Within(Bounds bounds) const {
     auto files = std::make_shared<FileSet>(FileSet{std::move(bounds), files_->retention});
-    for (const RunPtr& run : files_->runs) files->Add(run->rank(), run->files());
+    for (const RunPtr& run : files_->runs) files->Add(run->rank(), run->files(), run->cut());
     return files;
   }
 
@@ -236,8 +253,9 @@ class LsmTree final : public Tree {
     seen_damaged_count_.reset();
     file_bytes_ = 0;
     for (const RunPtr& run : files_->runs) {
+      const Bounds bounds = files_->BoundsOf(*run);
       for (const FilePtr& file : run->files()) {
-        file_bytes_ += BytesInside(*file, files_->bounds);
+        file_bytes_ += BytesInside(*file, bounds);
         last_version_ = std::max(last_version_, file->stats().version_max);
       }
     }
@@ -262,6 +280,9 @@ class LsmTree final : public Tree {
   mutable uint64_t damaged_rank_ = 0;
   uint64_t rebuilt_rank_ = 0;  // Of the newest run that a rebuild is replacing.
   std::optional<Change> rebuilt_;
+  // For the outputs of the jobs under way.
+  Cut flush_cut_;
+  Cut merge_cut_;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "pool/arena.h"
+#include "store/cut.h"
 #include "store/record.h"
 
 namespace weir::store {
@@ -67,6 +68,13 @@ class Memtable {
 };
 
 using MemtablePtr = std::shared_ptr<const Memtable>;
+
+// A memtable that takes no more entries, as one of the trees that share it sees it.
+struct SealedMemtable {
+  MemtablePtr memtable;
+  uint64_t own_bytes = 0;
+  Cut cut;
+};
 
 // Follows a memtable's sheets, taking each entry once.
 class EntryFeed {

@@ -7,8 +7,8 @@ namespace {
 
 class MemtableSource final : public Source {
  public:
-  MemtableSource(MemtablePtr memtable, const Bounds& bounds)
-      : memtable_(std::move(memtable)), bounds_(bounds) {}
+  MemtableSource(MemtablePtr memtable, Bounds bounds)
+      : memtable_(std::move(memtable)), bounds_(std::move(bounds)) {}
 
   absl::Status Advance() override {
     if (sheets_.empty()) Prepare();
@@ -130,7 +130,7 @@ class MemtableSource final : public Source {
   }
 
   const MemtablePtr memtable_;
-  const Bounds& bounds_;
+  const Bounds bounds_;
   const size_t depth_ = memtable_->prefix_size();
   std::vector<const Sheet*> sheets_;
   std::vector<Item> items_;
@@ -141,8 +141,8 @@ class MemtableSource final : public Source {
 
 }  // namespace
 
-std::unique_ptr<Source> ReadMemtable(MemtablePtr memtable, const Bounds& bounds) {
-  return std::make_unique<MemtableSource>(std::move(memtable), bounds);
+std::unique_ptr<Source> ReadMemtable(MemtablePtr memtable, Bounds bounds) {
+  return std::make_unique<MemtableSource>(std::move(memtable), std::move(bounds));
 }
 
 }  // namespace weir::store

@@ -16,8 +16,8 @@ constexpr size_t kBatchSizeMax = 256;
 // Takes a small group whole, and other keys in growing batches, so that it holds the lock briefly.
 class MemtableWalk final : public KeyWalk {
  public:
-  MemtableWalk(const Memtable& memtable, size_t count, MemtableScan& scan)
-      : indexes_(memtable.scan_indexes()), count_(count), scan_(scan) {}
+  MemtableWalk(const Memtable& memtable, size_t count, const PageQuery& query, MemtableScan& scan)
+      : indexes_(memtable.scan_indexes()), count_(count), query_(query), scan_(scan) {}
 
   absl::Status Advance(std::string_view /*key*/) override {
     if (++next_ >= batch_.size() && !last_batch_) WEIR_TRY(Refill());
@@ -51,8 +51,7 @@ class MemtableWalk final : public KeyWalk {
       }
     }
     WEIR_TRY(CatchUp(indexes_.order, kOrderingCost));
-    const PageQuery& query = scan_.query;
-    indexes_.order.Collect(query.interval, query.reverse, key_, query.at, size, batch_);
+    indexes_.order.Collect(query_.interval, query_.reverse, key_, query_.at, size, batch_);
     last_batch_ = batch_.size() < size;
     return absl::OkStatus();
   }
@@ -70,14 +69,13 @@ class MemtableWalk final : public KeyWalk {
 
   // The entries are newest first.
   void TakeGroup(const std::vector<const Entry*>& entries) {
-    const PageQuery& query = scan_.query;
     for (const Entry* entry : entries) Prefetch(entry->key());
     const auto before = [&](std::string_view a, std::string_view b) {
-      return query.reverse ? a > b : a < b;
+      return query_.reverse ? a > b : a < b;
     };
     for (const Entry* entry : entries) {
       const std::string_view key = entry->key();
-      if (entry->version > query.at || !query.interval.Contains(key)) continue;
+      if (entry->version > query_.at || !query_.interval.Contains(key)) continue;
       const auto place = std::ranges::lower_bound(batch_, key, before, &MemtableOrder::Item::key);
       if (place == batch_.end() || place->key != key) batch_.insert(place, {key, entry});
     }
@@ -86,6 +84,7 @@ class MemtableWalk final : public KeyWalk {
 
   ScanIndexes& indexes_;
   const size_t count_;
+  const PageQuery& query_;
   MemtableScan& scan_;
   std::vector<MemtableOrder::Item> batch_;
   size_t next_ = 0;
@@ -94,8 +93,9 @@ class MemtableWalk final : public KeyWalk {
 
 }  // namespace
 
-std::unique_ptr<KeyWalk> WalkMemtable(const Memtable& memtable, size_t count, MemtableScan& scan) {
-  return std::make_unique<MemtableWalk>(memtable, count, scan);
+std::unique_ptr<KeyWalk> WalkMemtable(const Memtable& memtable, size_t count,
+                                      const PageQuery& query, MemtableScan& scan) {
+  return std::make_unique<MemtableWalk>(memtable, count, query, scan);
 }
 
 }  // namespace weir::store

@@ -20,7 +20,6 @@ struct ScanIndexes {
 
 // What the memtable walks of one page share.
 struct MemtableScan {
-  const PageQuery& query;
   std::optional<uint64_t> group_hash;  // If the interval lies inside one group.
   Access access;
   // Without blocking, indexing may take about this many tenths of a microsecond.
@@ -28,6 +27,7 @@ struct MemtableScan {
 };
 
 // Covers at least the first `count` entries. The arguments must outlive the walk.
-std::unique_ptr<KeyWalk> WalkMemtable(const Memtable& memtable, size_t count, MemtableScan& scan);
+std::unique_ptr<KeyWalk> WalkMemtable(const Memtable& memtable, size_t count,
+                                      const PageQuery& query, MemtableScan& scan);
 
 }  // namespace weir::store

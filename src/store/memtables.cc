@@ -27,6 +27,7 @@ const Entry* Memtables::Find(std::string_view key, uint64_t hash, Position at) {
     if (const Entry* entry = index_->Find(key, hash, at)) return entry;
   }
   for (const Frozen& frozen : std::views::reverse(frozen_)) {
+    if (!frozen.cut.Spares(key)) continue;
     probes.Add();
     if (const Entry* entry = frozen.index->Find(key, hash, at)) return entry;
   }
@@ -35,8 +36,14 @@ const Entry* Memtables::Find(std::string_view key, uint64_t hash, Position at) {
 
 void Memtables::Seal() {
   if (!active_) return;
-  own_bytes_.push_back(active_->bytes());
-  sealed_.push_back(std::move(active_));
+  const uint64_t bytes = active_->bytes();
+  sealed_.push_back({std::move(active_), bytes});
+}
+
+uint64_t Memtables::sealed_bytes() const {
+  uint64_t bytes = 0;
+  for (const SealedMemtable& one : sealed_) bytes += one.own_bytes;
+  return bytes;
 }
 
 void Memtables::Drop(size_t count) {
@@ -49,7 +56,6 @@ void Memtables::Drop(size_t count) {
     }
   }
   sealed_.erase(sealed_.begin(), sealed_.begin() + count);
-  own_bytes_.erase(own_bytes_.begin(), own_bytes_.begin() + count);
   if (!index_) return;
   if (index_->memtables().empty()) {
     index_ = nullptr;
@@ -58,7 +64,7 @@ void Memtables::Drop(size_t count) {
   }
 }
 
-void Memtables::ShareWith(Memtables& other, double share) {
+void Memtables::Split(std::string_view key, Memtables& other, double share) {
   Seal();
   if (index_) {
     index_->Settle();
@@ -66,19 +72,25 @@ void Memtables::ShareWith(Memtables& other, double share) {
     frozen_.push_back({std::move(index_), count});
   }
   other.sealed_ = sealed_;
-  for (uint64_t& bytes : own_bytes_) {
-    bytes -= other.own_bytes_.emplace_back(share * static_cast<double>(bytes));
-  }
   other.frozen_ = frozen_;
+  for (size_t i = 0; i < sealed_.size(); ++i) {
+    uint64_t& given = other.sealed_[i].own_bytes;
+    given = static_cast<uint64_t>(share * static_cast<double>(given));
+    sealed_[i].own_bytes -= given;
+    sealed_[i].cut.Lower(key);
+  }
+  for (Frozen& frozen : frozen_) frozen.cut.Lower(key);
 }
 
 void Memtables::Sample(absl::FunctionRef<void(const Entry&, size_t)> visit) const {
-  const auto sample = [&](const MemtableIndex& index) {
+  const auto sample = [&](const MemtableIndex& index, const Cut& cut) {
     const size_t weight = index.entry_count() / kSampleCount + 1;
-    index.Sample(weight, [&](const Entry& entry) { visit(entry, weight); });
+    index.Sample(weight, [&](const Entry& entry) {
+      if (cut.Spares(entry.key())) visit(entry, weight);
+    });
   };
-  for (const Frozen& frozen : frozen_) sample(*frozen.index);
-  if (index_) sample(*index_);
+  for (const Frozen& frozen : frozen_) sample(*frozen.index, frozen.cut);
+  if (index_) sample(*index_, {});
 }
 
 }  // namespace weir::store

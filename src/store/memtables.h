@@ -2,8 +2,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <numeric>
-
 #include "store/chores.h"
 #include "store/memtable_index.h"
 
@@ -24,29 +22,29 @@ class Memtables {
   void Seal();
   // Drops the oldest sealed memtables.
   void Drop(size_t count);
-  // Seals, and gives `other`, which is empty, the same memtables. That share of their bytes counts
-  // as the other's from now on.
-  void ShareWith(Memtables& other, double share);
+  // Seals, and gives `other`, which is empty, the keys from `key` on. That share of the memtables'
+  // bytes counts as the other's from now on.
+  void Split(std::string_view key, Memtables& other, double share);
 
   // Visits some of the entries, with how many each stands for.
   void Sample(absl::FunctionRef<void(const Entry&, size_t)> visit) const;
 
   // Oldest first.
-  const std::vector<MemtablePtr>& sealed() const { return sealed_; }
+  const std::vector<SealedMemtable>& sealed() const { return sealed_; }
   // Null if it would be empty.
   const std::shared_ptr<Memtable>& active() const { return active_; }
-  uint64_t sealed_bytes() const { return std::reduce(own_bytes_.begin(), own_bytes_.end()); }
+  uint64_t sealed_bytes() const;
 
  private:
   struct Frozen {
     std::shared_ptr<const MemtableIndex> index;
     size_t unflushed_count;  // Finding an entry that is also in a file does no harm.
+    Cut cut;
   };
 
   Chores& chores_;
   const uint64_t seed_;
-  std::vector<MemtablePtr> sealed_;
-  std::vector<uint64_t> own_bytes_;  // Of each sealed memtable.
+  std::vector<SealedMemtable> sealed_;
   std::shared_ptr<Memtable> active_;
   std::vector<Frozen> frozen_;  // Oldest first.
   std::shared_ptr<MemtableIndex> index_;

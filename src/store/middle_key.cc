@@ -14,20 +14,20 @@ void SampleFiles(const FileSet& files, std::vector<Sample>& samples) {
   size_t block_count = 0;
   for (const RunPtr& run : files.runs) {
     for (const FilePtr& file : run->files()) {
-      const auto [first, end] = file->BlocksIn(files.bounds);
+      const auto [first, end] = file->BlocksIn(files.BoundsOf(*run));
       block_count += end - first;
     }
   }
   const size_t stride = block_count / kFileSampleCount + 1;
   for (const RunPtr& run : files.runs) {
     for (const FilePtr& file : run->files()) {
-      const auto [first, end] = file->BlocksIn(files.bounds);
+      const auto [first, end] = file->BlocksIn(files.BoundsOf(*run));
       const uint64_t block_size = file->stats().record_bytes / file->block_count();
       for (size_t block = first; block < end; block += stride) {
         const size_t covered = std::min(stride, end - block);
         samples.push_back({file->StartOf(block + covered / 2), covered * block_size});
       }
-      if (end == file->block_count()) samples.push_back({file->last_key(), 0});
+      if (run->cut().Spares(file->last_key())) samples.push_back({file->last_key(), 0});
     }
   }
 }

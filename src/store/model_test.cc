@@ -72,7 +72,9 @@ class Driver {
     if (draw < 900) return Advance(range, range.merge);
     if (draw < 930) return Retain();
     if (draw < 960) return rig_.background.RunAll();
-    if (draw < 990) return RunHeldReader();
+    if (draw < 980) return RunHeldReader();
+    if (draw < 981) return Salvage(range);
+    if (draw < 984) return Join(range);
     if (draw < 993) return Split(range);
     if (draw < 995) return (Below(2) == 0 ? range.flush : range.merge).reset();
     if (draw < 997) return Import(range);
@@ -82,7 +84,7 @@ class Driver {
   void CheckEverything() {
     for (Range& range : ranges_) {
       for (const bool reverse : {false, true}) {
-        const Position at = PickPosition();
+        const Position at = PickPosition(range.bounds);
         ASSERT_EQ(ScanAll(*range.tree, range.bounds, at, reverse).value(),
                   model_.Scan(range.bounds, at, reverse));
       }
@@ -90,6 +92,8 @@ class Driver {
   }
 
  private:
+  static constexpr size_t kRangeCountMax = 6;
+
   struct Range {
     Bounds bounds;
     std::unique_ptr<Tree> tree;
@@ -127,6 +131,16 @@ class Driver {
     return retention_.floor + Below(rig_.log.position - retention_.floor + 1);
   }
 
+  // Keys that were joined cannot be read from before that.
+  Position PickPosition(const Bounds& interval) {
+    Position at = PickPosition();
+    for (const auto& [joined, version] : joins_) {
+      if (at < version && !joined.Intersect(interval).empty())
+        at = std::max(version, retention_.floor);
+    }
+    return at;
+  }
+
   Range& RangeOf(std::string_view key) {
     return *std::ranges::find_if(ranges_, [&](Range& range) { return range.bounds.Contains(key); });
   }
@@ -146,7 +160,7 @@ class Driver {
 
   void Get() {
     const std::string key = PickKey();
-    const Position at = PickPosition();
+    const Position at = PickPosition({key, key + '\0'});
     Tree& tree = *RangeOf(key).tree;
     ASSERT_TRUE(tree.Readable(at));
     Lookup lookup = tree.Get(key, at);
@@ -160,8 +174,9 @@ class Driver {
     const std::string group = PickGroup();
     const Bounds wanted = Below(2) == 0 ? Bounds{group, group.substr(0, group.size() - 1) + '~'}
                                         : Bounds{PickKey(), Below(4) == 0 ? "" : PickKey()};
-    const PageQuery query{wanted.Intersect(range.bounds), Below(2) == 0, PickPosition(),
-                          1 + Below(100), Below(20000)};
+    const Bounds interval = wanted.Intersect(range.bounds);
+    const PageQuery query{interval, Below(2) == 0, PickPosition(interval), 1 + Below(100),
+                          Below(20000)};
     if (query.interval.empty()) return;
     const Position at = std::min(query.at, rig_.log.position);
     Check(true, [this, query, at, reader = range.tree->Scan(query)] {
@@ -223,13 +238,41 @@ class Driver {
 
   void Split(Range& range) {
     const std::string key = Below(2) == 0 ? range.tree->MiddleKey() : PickKey();
-    if (ranges_.size() > split_try_count_++ / 8 || key <= range.bounds.start ||
+    if (ranges_.size() >= kRangeCountMax || key <= range.bounds.start ||
         !range.bounds.Contains(key)) {
       return;
     }
     Range upper{{key, range.bounds.end}, range.tree->Split(key)};
     range.bounds.end = key;
     ranges_.push_back(std::move(upper));
+  }
+
+  void Join(Range& left) {
+    if (left.bounds.end.empty()) return;
+    const Bounds right = RangeOf(left.bounds.end).bounds;
+    const Position version = ++rig_.log.position;
+    left.tree->Widen(right.end, version);
+    left.bounds.end = right.end;
+    for (const auto& [key, value] : model_.Scan(right, version, false)) {
+      rig_.log.Write(*left.tree, key, value, 0);
+    }
+    joins_.emplace_back(right, version);
+    std::erase_if(ranges_, [&](const Range& range) { return range.bounds == right; });
+  }
+
+  void Salvage(Range& range) {
+    const std::shared_ptr<const FileSet> files = FlushAll(range);
+    Rows rows;
+    for (std::optional<std::string> next = range.bounds.start; next;) {
+      const auto salvage = ReadSalvage(*files, {*next, range.bounds.end}, kNewest).value();
+      for (Reader reader(salvage.rows); !reader.done();) {
+        auto& [key, value] = rows.emplace_back();
+        Position version = 0;
+        ASSERT_TRUE(reader(key, value, version));
+      }
+      next = salvage.next;
+    }
+    ASSERT_EQ(rows, model_.Scan(range.bounds, kNewest, false));
   }
 
   std::shared_ptr<const FileSet> FlushAll(Range& range) {
@@ -251,9 +294,13 @@ class Driver {
       ASSERT_TRUE(rig_.shelf->Save(i + 1, {FlushAll(ranges_[i]), "note"}).ok());
       ranges_[i].tree = nullptr;
     }
+    for (size_t i = ranges_.size(); i < kRangeCountMax; ++i) {
+      ASSERT_TRUE(rig_.shelf->Save(i + 1, {rig_.shelf->NewTree({}, 0)->Files()}).ok());
+    }
     rig_.Reopen(rig_.disk->AfterPowerCut(random_()));
-    ASSERT_EQ(rig_.recovered.size(), ranges_.size());
+    ASSERT_EQ(rig_.recovered.size(), kRangeCountMax);
     for (const auto& [range, checkpoint] : std::exchange(rig_.recovered, {})) {
+      if (range > ranges_.size()) continue;
       ranges_[range - 1].tree = rig_.shelf->OpenTree(checkpoint.files, random_());
     }
   }
@@ -265,7 +312,7 @@ class Driver {
   Retention retention_;
   std::deque<Range> ranges_;
   std::deque<Task> held_readers_;
-  size_t split_try_count_ = 0;
+  std::vector<std::pair<Bounds, Position>> joins_;
 };
 
 class ModelTest : public testing::TestWithParam<Setting> {};

@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <forward_list>
+
 #include "base/check.h"
 #include "base/hash.h"
 #include "store/heap.h"
@@ -38,7 +40,7 @@ std::span<const FilePtr> FilesIn(const Run& run, const Bounds& interval) {
 class PageBuilder {
  public:
   PageBuilder(const ScanInputs& inputs, const PageQuery& query, Access access)
-      : inputs_(inputs), query_(query), scan_{query, SoleGroup(query.interval), access} {}
+      : inputs_(inputs), query_(query), scan_{SoleGroup(query.interval), access} {}
 
   absl::StatusOr<Page> Build() {
     WEIR_TRY(StartWalks());
@@ -67,21 +69,35 @@ class PageBuilder {
     };
   }
 
+  // The query for one memtable or run; null if the cut leaves nothing of the interval.
+  const PageQuery* QueryUpTo(const Cut& cut) {
+    const Bounds& interval = query_.interval;
+    if (cut.key.empty() || (!interval.end.empty() && interval.end <= cut.key)) return &query_;
+    if (!cut.Spares(interval.start)) return nullptr;
+    clipped_.emplace_front(query_).interval.end = cut.key;
+    return &clipped_.front();
+  }
+
   absl::Status StartWalks() {
     const std::optional<uint64_t> group = scan_.group_hash;
-    absl::InlinedVector<std::span<const FilePtr>, 32> runs;
+    absl::InlinedVector<std::pair<std::span<const FilePtr>, const PageQuery*>, 32> runs;
     for (const RunPtr& run : inputs_.files->runs) {
-      const std::span<const FilePtr> files = FilesIn(*run, query_.interval);
+      const PageQuery* query = QueryUpTo(run->cut());
+      if (query == nullptr) continue;
+      const std::span<const FilePtr> files = FilesIn(*run, query->interval);
       if (files.empty()) continue;
       if (group) files.front()->filter().Prefetch(*group);
-      runs.push_back(files);
+      runs.emplace_back(files, query);
     }
-    for (const auto& [memtable, count] : inputs_.memtables) {
-      walks_.push_back(WalkMemtable(*memtable, count, scan_));
+    for (const auto& [memtable, count, cut] : inputs_.memtables) {
+      if (const PageQuery* query = QueryUpTo(cut)) {
+        walks_.push_back(WalkMemtable(*memtable, count, *query, scan_));
+      }
     }
-    for (const std::span<const FilePtr> files : runs) {
+    memtable_count_ = walks_.size();
+    for (const auto& [files, query] : runs) {
       if (group && files.size() == 1 && !files.front()->filter().MayContain(*group)) continue;
-      walks_.push_back(WalkFiles(files, query_, scan_.access));
+      walks_.push_back(WalkFiles(files, *query, scan_.access));
     }
     for (size_t age = 0; age < walks_.size(); ++age) {
       WEIR_TRY(walks_[age]->Advance({}));
@@ -94,7 +110,7 @@ class PageBuilder {
   // Moves every walk past the next key, and adds its row if it has one.
   absl::Status TakeKey() {
     key_ = heap_.front().key;
-    const bool in_memtable = heap_.front().age < inputs_.memtables.size();
+    const bool in_memtable = heap_.front().age < memtable_count_;
     std::optional<Record> found;
     do {
       KeyWalk& walk = *walks_[heap_.front().age];
@@ -122,7 +138,9 @@ class PageBuilder {
 
   const ScanInputs& inputs_;
   const PageQuery& query_;
+  std::forward_list<PageQuery> clipped_;
   MemtableScan scan_;
+  size_t memtable_count_ = 0;
   absl::InlinedVector<std::unique_ptr<KeyWalk>, 16> walks_;  // Newest first.
   absl::InlinedVector<Head, 16> heap_;
   std::string key_;

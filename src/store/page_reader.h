@@ -10,6 +10,7 @@ struct ScanInputs {
   struct Part {
     MemtablePtr memtable;
     size_t count;
+    Cut cut;
   };
 
   std::vector<Part> memtables;  // Newest first.

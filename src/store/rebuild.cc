@@ -13,16 +13,25 @@ struct Row {
   WEIR_FIELDS(key, value, version)
 };
 
+struct AliveCursor : RunCursor {
+  explicit AliveCursor(const Run& run) : RunCursor(run.files(), Access::kSalvage), cut(run.cut()) {}
+
+  bool alive() const { return valid() && cut.Spares(record().key); }
+
+  const Cut& cut;
+};
+
 // Merges the runs' keys, up to the first that damage may hide.
 class Salvager {
  public:
   Salvager(const FileSet& files, const Bounds& interval) : interval_(interval) {
-    for (const RunPtr& run : files.runs)
-      cursors_.emplace_back(std::in_place, run->files(), Access::kSalvage);
+    for (const RunPtr& run : files.runs) {
+      if (run->cut().Spares(interval.start)) cursors_.emplace_back(std::in_place, *run);
+    }
   }
 
   absl::StatusOr<Salvage> Read(Position version_max) {
-    for (std::optional<RunCursor>& cursor : cursors_) {
+    for (std::optional<AliveCursor>& cursor : cursors_) {
       WEIR_TRY(Moved(cursor, cursor->Seek(interval_.start, kNewest), interval_.start));
     }
     if (salvage_.next == interval_.start) return damage_;
@@ -36,8 +45,8 @@ class Salvager {
       if (newest->value && newest->version <= version_max) {
         Encode(rows_, Row{key, *newest->value, newest->version});
       }
-      for (std::optional<RunCursor>& cursor : cursors_) {
-        while (cursor && cursor->valid() && cursor->record().key == key) {
+      for (std::optional<AliveCursor>& cursor : cursors_) {
+        while (cursor && cursor->alive() && cursor->record().key == key) {
           passed += BlockBuilder::UsualSize(cursor->record());
           if (const absl::Status status = cursor->Next(); !status.ok()) {
             WEIR_TRY(Moved(cursor, status, key + '\0'));
@@ -51,12 +60,12 @@ class Salvager {
 
  private:
   // The cursor was on its way to `wanted` or a later key.
-  absl::Status Moved(std::optional<RunCursor>& cursor, const absl::Status& status,
+  absl::Status Moved(std::optional<AliveCursor>& cursor, const absl::Status& status,
                      const std::string& wanted) {
     if (!absl::IsDataLoss(status)) return status;
     damage_ = status;
     const std::string hidden = std::max(cursor->BlockStart(), wanted);
-    if (Readable(hidden)) salvage_.next = hidden;
+    if (Readable(hidden) && cursor->cut.Spares(hidden)) salvage_.next = hidden;
     cursor.reset();
     return absl::OkStatus();
   }
@@ -68,15 +77,15 @@ class Salvager {
   // The newest record of the next key; null at the end.
   const Record* Least() const {
     const Record* least = nullptr;
-    for (const std::optional<RunCursor>& cursor : cursors_) {
-      if (!cursor || !cursor->valid()) continue;
+    for (const std::optional<AliveCursor>& cursor : cursors_) {
+      if (!cursor || !cursor->alive()) continue;
       if (least == nullptr || cursor->record().key < least->key) least = &cursor->record();
     }
     return least != nullptr && Readable(least->key) ? least : nullptr;
   }
 
   const Bounds& interval_;
-  std::deque<std::optional<RunCursor>> cursors_;  // Newest first.
+  std::deque<std::optional<AliveCursor>> cursors_;  // Newest first.
   absl::Status damage_;
   Buffer rows_;
   Salvage salvage_;

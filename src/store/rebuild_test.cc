@@ -160,6 +160,39 @@ TEST(Rebuild, AKeyThatOnlyTheSourceHadFlushedStaysErased) {
   EXPECT_EQ(ScanAll(*own.tree).value(), (Rows{{"a", "1"}}));
 }
 
+TEST(Rebuild, KeysThatWereSplitOffStayDeadAfterAWidening) {
+  for (const bool kept_before_split : {false, true}) {
+    Replica copy;
+    for (const char* key : {"a", "m", "z"}) copy.rig.log.Write(*copy.tree, key, "1");
+    copy.Flush();
+    const auto rebuild = [&] {
+      const std::unique_ptr<Rebuild> work = copy.tree->PlanRebuild(copy.flushed);
+      ASSERT_TRUE(work->AddOwn().ok());
+      copy.tree->Keep(*work);
+    };
+    if (kept_before_split) rebuild();
+    const std::unique_ptr<Tree> upper = copy.tree->Split("m");
+    copy.tree->Widen("", ++copy.rig.log.position);
+    copy.rig.log.Write(*copy.tree, "n", "2", 0);
+    copy.Flush();
+    if (!kept_before_split) rebuild();
+    copy.tree->Retain({copy.flushed});
+    ASSERT_TRUE(copy.tree->InstallRebuilt());
+    EXPECT_EQ(ScanAll(*copy.tree).value(), (Rows{{"a", "1"}, {"n", "2"}}));
+  }
+}
+
+TEST(Rebuild, IsVoidThoughAWideningRestoresItsBounds) {
+  Replica copy;
+  copy.rig.log.Write(*copy.tree, "a", "1");
+  copy.Flush();
+  const std::unique_ptr<Rebuild> rebuild = copy.tree->PlanRebuild(1);
+  EXPECT_TRUE(copy.tree->Stats().rebuilding);
+  copy.tree->Split("m");
+  copy.tree->Widen("", 2);
+  EXPECT_FALSE(copy.tree->Stats().rebuilding);
+}
+
 TEST(Rebuild, RefusesMalformedRowsAndGoesOn) {
   Replica copy;
   copy.rig.log.Write(*copy.tree, "a", "1");

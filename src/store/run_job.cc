@@ -18,8 +18,7 @@ Counter merge_moved("weir_store_merge_moved_bytes_total", "Bytes that merges did
 
 class RunJob::Work {
  public:
-  Work(Folder& folder, Bounds bounds, RunWriter::Setting setting)
-      : bounds(std::move(bounds)), writer(folder, std::move(setting)) {}
+  Work(Folder& folder, RunWriter::Setting setting) : writer(folder, std::move(setting)) {}
 
   // Takes in about `budget` bytes of records.
   absl::Status Run(size_t budget) {
@@ -43,7 +42,6 @@ class RunJob::Work {
     return bytes;
   }
 
-  const Bounds bounds;
   std::deque<Stretch> stretches;
   RunWriter writer;
 
@@ -106,17 +104,15 @@ class RunJob::Work {
   uint64_t ended_read_bytes_ = 0;
 };
 
-RunJob::RunJob(Folder& folder, Bounds bounds, RunWriter::Setting setting, Change change)
+RunJob::RunJob(Folder& folder, RunWriter::Setting setting, Change change)
     : folder_(folder), change_(std::move(change)) {
   change_.retention = setting.retention;
-  work_ = std::make_unique<Work>(folder, std::move(bounds), std::move(setting));
+  work_ = std::make_unique<Work>(folder, std::move(setting));
 }
 
 RunJob::~RunJob() {
   if (work_) folder_.chores.Dispose(std::move(work_));
 }
-
-const Bounds& RunJob::bounds() const { return work_->bounds; }
 
 void RunJob::Add(Stretch stretch) { work_->stretches.push_back(std::move(stretch)); }
 

@@ -19,16 +19,15 @@ struct Change {
   uint64_t rank_max = 0;
   Retention retention;
   std::vector<FilePtr> files;
+  Cut cut;  // By the splits since the job was planned.
 };
 
 // Writes one run. The work is destroyed in the background, wherever the job is dropped.
 class RunJob final : public Job {
  public:
-  RunJob(Folder& folder, Bounds bounds, RunWriter::Setting setting, Change change);
+  RunJob(Folder& folder, RunWriter::Setting setting, Change change);
   ~RunJob() override;
 
-  // For the sources; they last as long as the job.
-  const Bounds& bounds() const;
   // In key order, before the first step.
   void Add(Stretch stretch);
 

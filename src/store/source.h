@@ -24,9 +24,9 @@ class Source {
   const Record* record_ = nullptr;
 };
 
-// The first Advance() sorts the memtable, which is sealed. The bounds must outlive the source.
-std::unique_ptr<Source> ReadMemtable(MemtablePtr memtable, const Bounds& bounds);
+// The first Advance() sorts the memtable, which is sealed. The bounds are not empty.
+std::unique_ptr<Source> ReadMemtable(MemtablePtr memtable, Bounds bounds);
 // The files are in key order.
-std::unique_ptr<Source> ReadFiles(std::vector<FilePtr> files, const Bounds& bounds);
+std::unique_ptr<Source> ReadFiles(std::vector<FilePtr> files, Bounds bounds);
 
 }  // namespace weir::store

@@ -23,7 +23,7 @@ constexpr double kMovedGarbageMax = 1.0 / 8;
 // Everything is merged once scans have passed this many dead keys for each record in the files.
 constexpr double kScannedDeadShare = 0.25;
 
-// In bytes, for one file and the tree's bounds.
+// In bytes, for one file and its run's bounds.
 struct Weight {
   double inside = 0;
   double outside = 0;   // 0 unless that is most of the file.
@@ -33,9 +33,9 @@ struct Weight {
   double records = 0;
 };
 
-Weight Weigh(const SortedFile& file, const Layout::View& view) {
+Weight Weigh(const SortedFile& file, const Bounds& bounds, const Layout::View& view) {
   const FileStats& stats = file.stats();
-  const double share = ShareInside(file, view.files.bounds);
+  const double share = ShareInside(file, bounds);
   const auto part = [share](uint64_t whole) { return share * static_cast<double>(whole); };
   Weight weight{.inside = part(stats.record_bytes), .records = part(stats.record_count)};
   if (share < kMostlyOutside) weight.outside = weight.inside / share - weight.inside;
@@ -91,8 +91,9 @@ class TieredLayout final : public Layout {
     double outside = 0;
     double records = 0;
     for (size_t i = 0; i < runs.size(); ++i) {
+      const Bounds bounds = view.files.BoundsOf(*runs[i]);
       for (const FilePtr& file : runs[i]->files()) {
-        const Weight weight = Weigh(*file, view);
+        const Weight weight = Weigh(*file, bounds, view);
         sizes[i] += weight.inside;
         garbage += weight.stale + weight.buried + (i + 1 < runs.size() ? weight.shadowed : 0);
         outside += weight.outside;
@@ -134,9 +135,10 @@ class TieredLayout final : public Layout {
     std::vector<std::vector<FilePtr>> rewritten(runs.size());
     const auto end_stretch = [&](FilePtr moved) {
       Stretch stretch{.moved = std::move(moved)};
-      for (std::vector<FilePtr>& files : rewritten) {
-        if (files.empty()) continue;
-        stretch.sources.push_back(ReadFiles(std::exchange(files, {}), job->bounds()));
+      for (size_t run = 0; run < runs.size(); ++run) {
+        if (rewritten[run].empty()) continue;
+        stretch.sources.push_back(
+            ReadFiles(std::exchange(rewritten[run], {}), view.files.BoundsOf(*runs[run])));
       }
       job->Add(std::move(stretch));
     };
@@ -148,7 +150,9 @@ class TieredLayout final : public Layout {
           (i == 0 || reached < file.first_key()) &&
           (i + 1 == inputs.size() || file.last_key() < inputs[i + 1].file->first_key());
       reached = std::max<std::string_view>(reached, file.last_key());
-      if (alone && WorthMoving(file, view, due)) {
+      // The output has no cut, so it must take no dead keys along.
+      const bool whole = runs[inputs[i].run]->cut().Spares(file.last_key());
+      if (alone && whole && WorthMoving(file, view, due)) {
         end_stretch(inputs[i].file);
       } else {
         rewritten[inputs[i].run].push_back(inputs[i].file);
@@ -159,11 +163,12 @@ class TieredLayout final : public Layout {
   }
 
   std::unique_ptr<RunJob> PlanFlush(const View& view,
-                                    std::span<const MemtablePtr> memtables) const override {
+                                    std::span<const SealedMemtable> memtables) const override {
     auto job = NewJob(view, 0, {.flushed_count = memtables.size()});
     Stretch stretch;
-    for (const MemtablePtr& memtable : std::views::reverse(memtables)) {
-      stretch.sources.push_back(ReadMemtable(memtable, job->bounds()));
+    for (const SealedMemtable& sealed : std::views::reverse(memtables)) {
+      const Bounds alive = sealed.cut.Clip(view.files.bounds);
+      if (!alive.empty()) stretch.sources.push_back(ReadMemtable(sealed.memtable, alive));
     }
     job->Add(std::move(stretch));
     return job;
@@ -193,7 +198,7 @@ class TieredLayout final : public Layout {
   }
 
   bool WorthMoving(const SortedFile& file, const View& view, const Due& due) const {
-    const Weight weight = Weigh(file, view);
+    const Weight weight = Weigh(file, view.files.bounds, view);
     const bool to_oldest = due.end_run == view.files.runs.size();
     const double garbage = weight.stale + (to_oldest ? weight.buried : 0);
     return weight.outside == 0 &&
@@ -205,8 +210,7 @@ class TieredLayout final : public Layout {
     const std::vector<RunPtr>& runs = view.files.runs;
     RunWriter::Setting setting{
         view.retention, {runs.begin() + first_older, runs.end()}, seed_, view.demand};
-    return std::make_unique<RunJob>(folder_, view.files.bounds, std::move(setting),
-                                    std::move(change));
+    return std::make_unique<RunJob>(folder_, std::move(setting), std::move(change));
   }
 
   Folder& folder_;

@@ -125,6 +125,7 @@ struct TreeStats {
   bool runs_full = false;
   // A file has been found damaged. Until a rebuild, merges leave its run and all older ones alone.
   bool damaged = false;
+  bool rebuilding = false;             // The last rebuild that was planned may still be kept.
   std::optional<Position> rebuilt_at;  // Of the rebuild that waits to be installed.
 };
 
@@ -158,12 +159,12 @@ class Tree {
   virtual std::unique_ptr<Job> PlanFlush() = 0;
   // Null if no merge is due.
   virtual std::unique_ptr<Job> PlanMerge() = 0;
-  // Puts a finished job's output in place of its inputs, also if the tree was split meanwhile.
+  // Puts a finished job's output in place of its inputs, also if the bounds changed meanwhile.
   virtual void Install(std::unique_ptr<Job> job) = 0;
 
   // The files must hold the log up to `position` exactly, and no merge or rebuild may be under way.
   // Sources must stand there or later, and leave out versions above it: the newer runs have those.
-  // Flushes and merges go on meanwhile. After a split the rebuild can only be dropped.
+  // Flushes and merges go on meanwhile. Once the bounds change, the rebuild can only be dropped.
   virtual std::unique_ptr<Rebuild> PlanRebuild(Position position) = 0;
   // Takes a finished rebuild's output, to be installed later. A split gives it to both trees.
   virtual void Keep(Rebuild& rebuild) = 0;
@@ -175,6 +176,9 @@ class Tree {
   // Seals, keeps the keys below `key`, and returns a tree with the others, which shares the files
   // and memtables. The new tree's first flush covers every memtable that it inherited.
   virtual std::unique_ptr<Tree> Split(std::string_view key) = 0;
+  // Takes in the keys up to `end`, with no values. Whatever older versions of them it holds stay
+  // dead. `end` is above the present end, or empty for the end of the key space.
+  virtual void Widen(std::string_view end, Position version) = 0;
 
   virtual std::shared_ptr<const FileSet> Files() const = 0;
   virtual TreeStats Stats() const = 0;
