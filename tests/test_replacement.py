@@ -1,6 +1,5 @@
 """Replacing memory nodes, `weir node lost`, and reopening ranges, with real processes."""
 
-import contextlib
 import shutil
 import signal
 
@@ -37,12 +36,15 @@ def start_with_spares(cluster, count, **flags):
 
 
 def wait_until_closed(cluster, cause):
+    """All four ranges. Those whose copies differ in what they are suspected of get a line each."""
+    def count_ranges(problem):
+        return 1 if problem["cause"].startswith("the range ") else int(problem["cause"].split()[0])
+
     def closed():
         status = cluster.status()
-        return all(entry["owner"] is None for entry in status["ranges"]) and any(
-            problem["cause"].startswith("4 ranges") and cause in problem["cause"]
-            and problem["remedy"].endswith(f"weir recover --accept-loss --dir {cluster.dir}")
-            for problem in status["problems"])
+        return all(entry["owner"] is None for entry in status["ranges"]) and 4 == sum(
+            count_ranges(problem) for problem in status["problems"] if cause in problem["cause"]
+            and problem["remedy"].endswith(f"weir recover --accept-loss --dir {cluster.dir}"))
 
     wait_until(closed)
 
@@ -216,8 +218,8 @@ def test_an_owner_notices_that_old_disks_lack_what_it_committed(cluster, tmp_pat
     for name in ("compute-0", "compute-1"):
         cluster.kill(name)
         cluster.start(name)
-    with contextlib.suppress(redis.ResponseError):
-        assert cluster.redis().get("a0") == b"new"
+    with pytest.raises(redis.ResponseError, match="BUSY"):
+        cluster.redis().get("a0")
     wait_until_closed(cluster, "may have lost acknowledged writes")
     assert cluster.run("recover", "--accept-loss").stdout.count("Reopened") == 4
     cluster.wait_healthy()
