@@ -22,7 +22,7 @@ class ClientTest : public testing::Test {
     });
     address_ = fmt::format("127.0.0.1:{}", listener_->port());
     server_.Handle<wire::Hold>([this](rpc::ReplyTo to, const auto& /*hold*/) {
-      server_.Reply(to, wire::Hold::Reply{.at = 1, .route = {.owner = {.address = address_}}});
+      server_.Reply(to, wire::Hold::Reply{.at = {1, 1}, .route = {.owner = {.address = address_}}});
     });
     server_.Handle<wire::Get>(
         [this](rpc::ReplyTo to, const auto& get) { server_.Reply(to, wire::Get::Reply{get.key}); });

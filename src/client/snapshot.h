@@ -34,7 +34,7 @@ class Snapshot {
   // Only keys inside the bounds may be read at the position.
   struct Part {
     Bounds bounds;
-    Position at = 0;
+    wire::Stamp at;
   };
 
   Snapshot(Reads& reads, Reader& reader, Scope scope);

@@ -223,14 +223,14 @@ class TestCluster {
     return !range.holds.empty();
   }
 
-  Position NewPosition(const Range& range) {
+  wire::Stamp NewPosition(const Range& range) {
     pins_.push_back({range.route.range.bounds, data, loop.now()});
-    return pins_.size();
+    return {range.route.epoch, pins_.size()};
   }
 
   // Null, after failing the call, if the position has expired.
-  const Pin* Use(const Asker& asker, Position at) {
-    Pin& pin = pins_.at(at - 1);
+  const Pin* Use(const Asker& asker, wire::Stamp at) {
+    Pin& pin = pins_.at(at.position - 1);
     if (loop.now() - pin.last_used > 1s) {
       asker.server.Fail(asker.to, Code::kExpired);
       return nullptr;
@@ -315,13 +315,13 @@ class TestCluster {
     EXPECT_LE(hold.key.size(), kKeySizeMax);
     Range& range = RangeOf(hold.key);
     if (!Owns(asker, range)) return;
-    const Position at = NewPosition(range);
+    const wire::Stamp at = NewPosition(range);
     if (hold.freeze) {
       ++freeze_count;
       if (!IsHeld(range)) range.held_until = loop.now() + 20ms;
-      range.holds.insert(at);
+      range.holds.insert(at.position);
     }
-    asker.server.Reply(asker.to, wire::Hold::Reply{at, range.route, at});
+    asker.server.Reply(asker.to, wire::Hold::Reply{at, range.route, at.position});
   }
 
   void Serve(const Asker& asker, const wire::Release& release) {

@@ -3,7 +3,7 @@
 namespace weir::log {
 namespace {
 
-constexpr uint8_t kStateVersion = 2;
+constexpr uint8_t kStateVersion = 3;
 
 bool ApplyWrites(RangeState& state, std::string_view body, RangeState::OnMutation on_mutation) {
   for (Reader reader(body); !reader.done();) {
@@ -17,6 +17,11 @@ bool ApplyWrites(RangeState& state, std::string_view body, RangeState::OnMutatio
     }
   }
   return true;
+}
+
+void NarrowPins(RangeState& state) {
+  for (Pin& pin : state.pins) pin.bounds = pin.bounds.Intersect(state.range.bounds);
+  std::erase_if(state.pins, [](const Pin& pin) { return pin.bounds.empty(); });
 }
 
 bool ApplySplit(RangeState& state, std::string_view body, RangeState::OnSplit on_split) {
@@ -33,6 +38,8 @@ bool ApplySplit(RangeState& state, std::string_view body, RangeState::OnSplit on
   state.history.splits.push_back(first);
   child.complete = false;
   bounds.end = split.key;
+  NarrowPins(state);
+  NarrowPins(child);
   if (split.child != 0) on_split(std::move(child));
   return true;
 }
@@ -47,7 +54,7 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
   uint8_t version = 0;
   RangeState state;
   RetryTable::Image retries;
-  if (!Decode(bytes, version, state.range, state.history, retries, state.complete) ||
+  if (!Decode(bytes, version, state.range, state.history, retries, state.complete, state.pins) ||
       version != kStateVersion) {
     return std::nullopt;
   }
@@ -64,7 +71,13 @@ std::optional<Descriptor> RangeState::ParseRange(std::string_view bytes) {
 }
 
 std::string RangeState::Serialize() const {
-  return Encoded(kStateVersion, range, history, retries.ToImage(), complete);
+  return Encoded(kStateVersion, range, history, retries.ToImage(), complete, pins);
+}
+
+const Pin* RangeState::FindPin(uint64_t snapshot) const {
+  const auto found =
+      std::ranges::find_if(pins, [&](const Pin& pin) { return pin.snapshot == snapshot; });
+  return found == pins.end() ? nullptr : &*found;
 }
 
 bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_split) {
@@ -94,6 +107,14 @@ bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_
       Replicas replicas;
       if (!Decode(record.body(), replicas) || replicas.names.empty()) return false;
       range.replicas = std::move(replicas.names);
+      return true;
+    }
+    case Kind::kPin:
+      return Decode(record.body(), pins.emplace_back());
+    case Kind::kUnpin: {
+      Unpin unpin;
+      if (!Decode(record.body(), unpin)) return false;
+      std::erase_if(pins, [&](const Pin& pin) { return pin.snapshot == unpin.snapshot; });
       return true;
     }
   }

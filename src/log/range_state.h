@@ -19,6 +19,7 @@ struct RangeState {
   RetryTable retries;
   // Until then a replica may lack the range without having lost it: it missed the split.
   bool complete = false;
+  std::vector<Pin> pins;  // Each inside the range's bounds.
 
   // A new cluster's first range.
   static RangeState Found(const Descriptor& range);
@@ -38,6 +39,8 @@ struct RangeState {
       OnSplit on_split = [](const RangeState&) {});
 
   Position position() const { return history.end.position; }
+  // Null if the snapshot has none here.
+  const Pin* FindPin(uint64_t snapshot) const;
 };
 
 }  // namespace weir::log

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/codec.h"
+#include "base/keys.h"
 #include "base/types.h"
 
 namespace weir::log {
@@ -21,6 +21,8 @@ enum class Kind : uint8_t {
   kHorizon = 4,
   kComplete = 5,
   kReplicas = 6,
+  kPin = 7,
+  kUnpin = 8,
 };
 
 // The end of a log: all that is needed to check or make the next record.
@@ -123,6 +125,24 @@ struct Complete {
 struct Replicas {
   std::vector<std::string> names;
   WEIR_FIELDS(names)
+};
+
+// Kind::kPin: these keys stay readable at that position, until an Unpin.
+struct Pin {
+  Fixed64 snapshot;
+  Position position = 0;
+  Bounds bounds;
+  // When any owner may unpin it: at that wall time, in nanoseconds, or once it has itself had the
+  // range for that long.
+  Fixed64 deadline;
+  uint64_t ttl_ms = 0;
+  WEIR_FIELDS(snapshot, position, bounds, deadline, ttl_ms)
+};
+
+// Kind::kUnpin.
+struct Unpin {
+  Fixed64 snapshot;
+  WEIR_FIELDS(snapshot)
 };
 
 }  // namespace weir::log

@@ -21,8 +21,13 @@ class Floor {
 
   Position At(Position commit, Instant now) {
     Rotate(now);
-    return std::min({commit, lowest_[0], lowest_[1]});
+    const Position floor = std::min({commit, lowest_[0], lowest_[1]});
+    highest_ = std::max(highest_, floor);
+    return floor;
   }
+
+  // The highest that At() has returned. Replicas may have dropped what is below.
+  Position highest() const { return highest_; }
 
  private:
   static constexpr Duration kPeriod = 1500ms;
@@ -35,6 +40,7 @@ class Floor {
 
   std::array<Position, 2> lowest_ = {0, 0};  // Read in this period, and in the last.
   Instant period_end_;
+  Position highest_ = 0;
 };
 
 }  // namespace weir::owner

@@ -249,8 +249,8 @@ void Follower::EndQuarantineIfDue() {
 
 wire::Advance Follower::NextAdvance() {
   link_.told = log_.progress();
-  link_.told.commit = std::min(link_.told.commit, link_.written);
-  link_.told.floor = std::min(link_.told.floor, link_.told.commit);
+  // No floor goes with it then, as the records that the replica lacks may hold a pin.
+  if (link_.told.commit > link_.written) link_.told = {.commit = link_.written};
   return {link_.ticket, link_.told, log_.held_by_all()};
 }
 

@@ -58,7 +58,7 @@ class Replicator {
   // Has the replicas apply all that was appended so far as soon as it commits.
   void MarkUrgent() { urgent_ = appended(); }
 
-  // The start record, and every split and change of the replica set so far, has committed.
+  // The start record, and every split, pin and change of the replica set so far, has committed.
   bool settled() const { return commit_ >= urgent_; }
   // Retires any other learner. The name is not a member's; if it is empty, there is no learner.
   void SetLearner(const std::string& name);
@@ -87,6 +87,8 @@ class Replicator {
   bool serving() const { return commit_ >= first_commit_; }
   Epoch epoch() const { return state_.history.epoch(); }
   Position commit() const { return commit_; }
+  // At the end of the log.
+  const log::RangeState& state() const { return state_; }
   const Descriptor& range() const { return state_.range; }
   const log::RetryTable& retries() const { return state_.retries; }
   // In any role. None is ever removed.
@@ -99,7 +101,10 @@ class Replicator {
   Position first_commit() const { return first_commit_; }
   Position urgent() const { return urgent_; }
   uint64_t round() const { return round_; }
-  log::Progress progress() { return {commit_, floor_.At(commit_, lane_.loop.now())}; }
+  // The floor waits for any pin to commit, so that each replica applies the pin first.
+  log::Progress progress() {
+    return {commit_, settled() ? floor_.At(commit_, lane_.loop.now()) : 0};
+  }
   Position held_by_all() const;
   const Follower* SourceFor(const Follower& follower, Position target) const;
   // Whether writes commit without it.

@@ -32,7 +32,8 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
   Dispatcher(io::Loop& loop, Directory& directory, lease::Tenant& tenant, Options options)
       : lane_{loop, directory, tenant, std::move(options)}, reads_(loop) {
     tenant.AddLane(loop, *this);
-    Offer<wire::Write, wire::Get, wire::Scan, wire::Hold, wire::Release>(rpc::Audience::kAll);
+    Offer<wire::Write, wire::Get, wire::Scan, wire::Hold, wire::Release, wire::Pin, wire::Unpin>(
+        rpc::Audience::kAll);
     Offer<wire::Take, wire::Split, wire::Report, wire::Regroup, wire::Evict>(
         rpc::Audience::kTrusted);
   }
@@ -112,10 +113,25 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
   }
 
   template <class Request>
-    requires std::same_as<Request, wire::Get> || std::same_as<Request, wire::Hold>
+    requires std::same_as<Request, wire::Get> || std::same_as<Request, wire::Hold> ||
+             std::same_as<Request, wire::Unpin>
   void Handle(ReplyTo to, const Request& request) {
     if (RefuseIfLong(to, request.key, kBoundSizeMax)) return;
     if (Tenure* tenure = Locate(to, request, {request.key})) tenure->Serve(to, request);
+  }
+
+  bool RefuseIfLong(ReplyTo to, const Bounds& interval) {
+    return RefuseIfLong(to, interval.start, kBoundSizeMax) ||
+           RefuseIfLong(to, interval.end, kBoundSizeMax);
+  }
+
+  void Handle(ReplyTo to, const wire::Pin& request) {
+    if (request.interval.empty() || request.snapshot == 0 || request.at.position == 0 ||
+        request.ttl_ms > wire::Pin::kTtlMax / 1ms) {
+      return lane_.server.Fail(to, Code::kInvalid, "the pin is malformed");
+    }
+    if (RefuseIfLong(to, request.interval)) return;
+    if (Tenure* tenure = Locate(to, request, {request.interval.start})) tenure->Serve(to, request);
   }
 
   void Handle(ReplyTo to, const wire::Scan& request) {
@@ -123,10 +139,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
     if (interval.empty() || request.limit == 0) {
       return lane_.server.Fail(to, Code::kInvalid, "the scan asks for nothing");
     }
-    if (RefuseIfLong(to, interval.start, kBoundSizeMax) ||
-        RefuseIfLong(to, interval.end, kBoundSizeMax)) {
-      return;
-    }
+    if (RefuseIfLong(to, interval)) return;
     const Target target{request.reverse ? interval.end : interval.start, request.reverse};
     if (Tenure* tenure = Locate(to, request, target)) tenure->Serve(to, request);
   }

@@ -34,6 +34,7 @@ Tenure::Tenure(Lane& lane, LaneReads& reads, Replicator::Listener& listener, Ado
       log_(lane, listener, std::move(adoption)),
       writes_(lane, log_, reads.lookups),
       holds_(lane.loop, log_),
+      pins_(lane.loop, log_),
       regrouper_(lane, log_),
       load_(lane.loop) {}
 
@@ -43,11 +44,12 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Write& request,
   writes_.Submit(to, request, operations);
 }
 
-// A position that a client got from a deposed owner is never ahead, but this lane may be the
-// deposed one.
-bool Tenure::RefuseIfAhead(rpc::ReplyTo to, Position at) {
-  if (at <= log_.commit()) return false;
-  lane_.server.Fail(to, Code::kExpired, "this owner has not reached that position");
+// A stamp that a client got from a deposed owner is never ahead, but this lane may be the deposed
+// one.
+bool Tenure::RefuseIfForeign(rpc::ReplyTo to, wire::Stamp at) {
+  if (at == wire::kLatest) return false;
+  if (at.epoch <= log_.epoch() && at.position != 0 && at.position <= log_.commit()) return false;
+  lane_.server.Fail(to, Code::kExpired, "that position is not one of this owner's log");
   return true;
 }
 
@@ -55,9 +57,9 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Get& request) {
   using Confirm = Reads<wire::Lookup>::Confirm;
   lookups.Add();
   load_.CountRead(request.key);
-  if (RefuseIfAhead(to, request.at)) return;
-  if (request.at != wire::kLatest) log_.KeepReadable(request.at);
-  reads_.lookups.Start(log_, {{.at = request.at}, request.key},
+  if (RefuseIfForeign(to, request.at)) return;
+  if (request.at != wire::kLatest) log_.KeepReadable(request.at.position);
+  reads_.lookups.Start(log_, {{.at = request.at.position}, request.key},
                        request.at == wire::kLatest ? Confirm::kYes : Confirm::kNo,
                        [&server = lane_.server, to](const auto& result) {
                          if (!result.ok()) return server.Fail(to, result.code, result.detail);
@@ -68,14 +70,22 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Get& request) {
 void Tenure::Serve(rpc::ReplyTo to, const wire::Scan& request) {
   using Confirm = Reads<wire::ReadRows>::Confirm;
   pages.Add();
-  if (RefuseIfAhead(to, request.at)) return;
-  const bool latest = request.at == wire::kLatest;
+  if (RefuseIfForeign(to, request.at)) return;
+  const bool latest = request.at == wire::kLatest && request.snapshot == 0;
   const Bounds& bounds = log_.range().bounds;
   const Bounds part = request.interval.Intersect(bounds);
-  wire::Scan::Reply reply{.at = latest ? log_.commit() : request.at, .bounds = bounds};
+  wire::Scan::Reply reply{.at = latest ? stamp() : request.at, .bounds = bounds};
   load_.CountRead(part.start);
-  log_.KeepReadable(reply.at);
-  const wire::ReadRows read{{.at = reply.at}, part, request.limit, request.reverse, !latest};
+  if (request.snapshot == 0) {
+    log_.KeepReadable(reply.at.position);
+  } else if (const log::Pin* pin = log_.state().FindPin(request.snapshot);
+             pin != nullptr && pin->bounds.Intersect(part) == part) {
+    reply.at = {log_.epoch(), pin->position};
+  } else {
+    return ExpireOnceConfirmed(to);
+  }
+  const wire::ReadRows read{
+      {.at = reply.at.position}, part, request.limit, request.reverse, !latest};
   reads_.scans.Start(
       log_, read, latest ? Confirm::kYes : Confirm::kNo,
       [&server = lane_.server, to, request, part, reply](const auto& result) mutable {
@@ -94,9 +104,24 @@ void Tenure::ReplyOnceConfirmed(rpc::ReplyTo to, Message reply) {
       });
 }
 
+template <class Message>
+void Tenure::ReplyOnceCommitted(rpc::ReplyTo to, Message reply) {
+  log_.AfterCommit([&server = lane_.server, to, reply = std::move(reply)](bool committed) {
+    committed ? server.Reply(to, reply) : server.Fail(to, Code::kRetry, "the range has no quorum");
+  });
+}
+
+// A later owner may have the pin.
+void Tenure::ExpireOnceConfirmed(rpc::ReplyTo to) {
+  log_.AfterRound(log_.NextRound(), [&server = lane_.server, to](bool ours) {
+    ours ? server.Fail(to, Code::kExpired, "the snapshot is gone")
+         : server.Fail(to, Code::kRetry, "ownership is in doubt");
+  });
+}
+
 void Tenure::Serve(rpc::ReplyTo to, const wire::Hold& request) {
-  wire::Hold::Reply reply{log_.commit(), route()};
-  log_.KeepReadable(reply.at);
+  wire::Hold::Reply reply{stamp(), route()};
+  log_.KeepReadable(reply.at.position);
   if (!request.freeze) return ReplyOnceConfirmed(to, std::move(reply));
   reply.hold = holds_.Begin();
   lane_.server.Reply(to, reply);
@@ -106,6 +131,26 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Hold& request) {
 void Tenure::Serve(rpc::ReplyTo to, const wire::Release& request) {
   if (!holds_.End(request.hold)) return lane_.server.Fail(to, Code::kRetry, "the hold ran out");
   ReplyOnceConfirmed(to, rpc::Done{});
+}
+
+void Tenure::Serve(rpc::ReplyTo to, const wire::Pin& request) {
+  if (log_.state().FindPin(request.snapshot) == nullptr) {
+    // What floors earlier owners have sent is unknown.
+    if (request.at.epoch != log_.epoch() || request.at.position > log_.commit() ||
+        request.at.position < log_.floor().highest()) {
+      return lane_.server.Fail(to, Code::kExpired, "that position can no longer be pinned");
+    }
+    if (!pins_.Add(request)) {
+      return lane_.server.Fail(to, Code::kBusy, "a range has too many open snapshots");
+    }
+  }
+  ReplyOnceCommitted(to, wire::Pin::Reply{log_.range().bounds});
+}
+
+void Tenure::Serve(rpc::ReplyTo to, const wire::Unpin& request) {
+  wire::Unpin::Reply reply{log_.range().bounds, pins_.Remove(request.snapshot)};
+  log_.appended() > log_.commit() ? ReplyOnceCommitted(to, std::move(reply))
+                                  : ReplyOnceConfirmed(to, std::move(reply));
 }
 
 void Tenure::Serve(rpc::ReplyTo to, const wire::Regroup& request) {

@@ -2,6 +2,7 @@
 
 #include "owner/holds.h"
 #include "owner/load_meter.h"
+#include "owner/pins.h"
 #include "owner/regrouper.h"
 #include "owner/writes.h"
 
@@ -25,6 +26,8 @@ class Tenure {
   void Serve(rpc::ReplyTo to, const wire::Scan& request);
   void Serve(rpc::ReplyTo to, const wire::Hold& request);
   void Serve(rpc::ReplyTo to, const wire::Release& request);
+  void Serve(rpc::ReplyTo to, const wire::Pin& request);
+  void Serve(rpc::ReplyTo to, const wire::Unpin& request);
   void Serve(rpc::ReplyTo to, const wire::Regroup& request);
   void Serve(rpc::ReplyTo to, const wire::Evict& request);
 
@@ -40,15 +43,20 @@ class Tenure {
   wire::OwnedRange Report() const;
 
  private:
-  bool RefuseIfAhead(rpc::ReplyTo to, Position at);
+  wire::Stamp stamp() const { return {log_.epoch(), log_.commit()}; }
+  bool RefuseIfForeign(rpc::ReplyTo to, wire::Stamp at);
   template <class Message>
   void ReplyOnceConfirmed(rpc::ReplyTo to, Message reply);
+  template <class Message>
+  void ReplyOnceCommitted(rpc::ReplyTo to, Message reply);
+  void ExpireOnceConfirmed(rpc::ReplyTo to);
 
   Lane& lane_;
   LaneReads& reads_;
   Replicator log_;
   Writes writes_;
   Holds holds_;
+  Pins pins_;
   Regrouper regrouper_;
   LoadMeter load_;
 };

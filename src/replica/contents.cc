@@ -7,6 +7,15 @@ namespace {
 
 Counter cuts("weir_replica_log_cuts_total", "Uncommitted tails cut off for a later owner");
 
+store::Retention RetentionOf(const log::RangeState& state, Position floor) {
+  store::Retention retention{.floor = floor};
+  for (const log::Pin& pin : state.pins) {
+    if (pin.position < floor) retention.pins.push_back(pin.position);
+  }
+  std::ranges::sort(retention.pins);
+  return retention;
+}
+
 }  // namespace
 
 void Contents::Walk(Position from,
@@ -66,6 +75,8 @@ bool Contents::Holds(log::Point point) const {
 
 void Contents::Learn(log::Progress progress) {
   progress_.commit = std::max(progress_.commit, std::min(progress.commit, end()));
+  // The records that it lacks may hold a pin.
+  if (progress.commit > end()) return;
   progress_.floor = std::max(progress_.floor, std::min(progress.floor, progress_.commit));
 }
 
@@ -85,7 +96,7 @@ bool Contents::Apply(OnSplit on_split) {
         });
     return understood;
   });
-  tree_->Retain({.floor = progress_.floor});
+  tree_->Retain(RetentionOf(state_, progress_.floor));
   return understood;
 }
 

@@ -16,6 +16,8 @@ enum class OwnerCall : uint8_t {
   kScan = 3,
   kHold = 4,
   kRelease = 5,
+  kPin = 6,
+  kUnpin = 7,
   // From here on: for the planner and operators.
   kTake = 16,
   kSplit = 17,
@@ -27,8 +29,18 @@ enum class OwnerCall : uint8_t {
 // A range has one more only for the moment in which a replica is replaced.
 inline constexpr size_t kReplicaCount = 3;
 
-// In place of a position: the newest acknowledged state.
-inline constexpr Position kLatest = 0;
+// A position that an owner has named, with that owner's epoch. Positions of ranges that were
+// joined cannot be compared, so a read at a stamp from before a join is kExpired.
+struct Stamp {
+  Epoch epoch = 0;
+  Position position = 0;
+  WEIR_FIELDS(epoch, position)
+
+  bool operator==(const Stamp&) const = default;
+};
+
+// In place of a stamp: the newest acknowledged state.
+inline constexpr Stamp kLatest;
 
 // One attempt at a write. All attempts of a write carry the same client and number; it is applied
 // at most once, and each attempt that finds it applied gets the first result.
@@ -63,7 +75,7 @@ struct Get {
   };
 
   std::string_view key;
-  Position at = kLatest;
+  Stamp at = kLatest;
   WEIR_FIELDS(key, at)
 };
 
@@ -75,7 +87,7 @@ struct Scan {
   static constexpr OwnerCall kType = OwnerCall::kScan;
   struct Reply {
     std::string_view rows;
-    Position at = 0;
+    Stamp at;
     // The range's bounds at `at`, if the request was for kLatest. Only keys inside them may be read
     // at that position.
     Bounds bounds;
@@ -88,8 +100,11 @@ struct Scan {
   Bounds interval;  // Not empty.
   uint64_t limit = 0;
   bool reverse = false;
-  Position at = kLatest;
-  WEIR_FIELDS(interval, limit, reverse, at)
+  Stamp at = kLatest;
+  // If not 0, it reads at that snapshot's Pin instead. kExpired unless one has all that the range
+  // holds of the interval.
+  Fixed64 snapshot;
+  WEIR_FIELDS(interval, limit, reverse, at, snapshot)
 };
 
 // The first half of a snapshot. With `freeze`, the range that holds the key acknowledges and shows
@@ -101,7 +116,7 @@ struct Scan {
 struct Hold {
   static constexpr OwnerCall kType = OwnerCall::kHold;
   struct Reply {
-    Position at = 0;
+    Stamp at;
     Route route;  // With the bounds at `at`.
     Fixed64 hold;
     WEIR_FIELDS(at, route, hold)
@@ -120,6 +135,38 @@ struct Release {
   RangeId range = 0;
   Fixed64 hold;
   WEIR_FIELDS(range, hold)
+};
+
+// Keeps the keys that one range holds of the interval, from its start, readable at a stamp, through
+// splits, moves and restarts. Safe to repeat. kExpired if the stamp is from another epoch or over a
+// second old; kBusy if the range has too many pins.
+struct Pin {
+  static constexpr OwnerCall kType = OwnerCall::kPin;
+  static constexpr Duration kTtlMax = 24h;
+  struct Reply {
+    Bounds bounds;  // The range's. The rest of the interval needs another call.
+    WEIR_FIELDS(bounds)
+  };
+
+  Bounds interval;  // Not empty.
+  Stamp at;
+  Fixed64 snapshot;  // Random, not 0, and never used with other stamps for the same keys.
+  uint64_t ttl_ms = 0;
+  WEIR_FIELDS(interval, at, snapshot, ttl_ms)
+};
+
+// Ends the snapshot's pin, if there is one, in the range that holds the key.
+struct Unpin {
+  static constexpr OwnerCall kType = OwnerCall::kUnpin;
+  struct Reply {
+    Bounds bounds;  // The range's.
+    bool found = false;
+    WEIR_FIELDS(bounds, found)
+  };
+
+  std::string_view key;
+  Fixed64 snapshot;
+  WEIR_FIELDS(key, snapshot)
 };
 
 // Makes this lane the range's owner, fencing whoever was. A no-op if the lane serves the range

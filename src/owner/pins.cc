@@ -1,0 +1,59 @@
+#include "owner/pins.h"
+
+#include "base/counter.h"
+
+namespace weir::owner {
+namespace {
+
+// With the longest keys, they still fit a fence's reply beside the retry table.
+constexpr size_t kPinCountMax = 256;
+
+Counter added("weir_owner_pins_total", "Pins that snapshots put on ranges");
+Counter expired("weir_owner_pins_expired_total", "Pins that nobody closed in time");
+
+}  // namespace
+
+Pins::Pins(io::Loop& loop, Replicator& log)
+    : loop_(loop), log_(log), timer_(loop, [this] { Expire(); }) {
+  for (const log::Pin& pin : log.state().pins) Watch(pin);
+}
+
+bool Pins::Add(const wire::Pin& request) {
+  if (log_.state().pins.size() >= kPinCountMax) return false;
+  added.Add();
+  const log::Pin pin{.snapshot = request.snapshot,
+                     .position = request.at.position,
+                     .bounds = request.interval.Intersect(log_.range().bounds),
+                     .deadline = loop_.WallTime() + Duration(request.ttl_ms * 1ms).count(),
+                     .ttl_ms = request.ttl_ms};
+  log_.KeepReadable(pin.position);
+  log_.Append(log::Kind::kPin, pin);
+  log_.MarkUrgent();
+  Watch(pin);
+  return true;
+}
+
+bool Pins::Remove(uint64_t snapshot) {
+  ends_.erase(snapshot);
+  if (log_.state().FindPin(snapshot) == nullptr) return false;
+  log_.Append(log::Kind::kUnpin, log::Unpin{snapshot});
+  return true;
+}
+
+void Pins::Watch(const log::Pin& pin) {
+  const uint64_t left = pin.deadline - std::min<uint64_t>(pin.deadline, loop_.WallTime());
+  const Duration life(std::min<uint64_t>(left, Duration(pin.ttl_ms * 1ms).count()));
+  timer_.NoLaterThan(ends_[pin.snapshot] = loop_.now() + life);
+}
+
+void Pins::Expire() {
+  for (const auto& [snapshot, end] : std::map(ends_)) {
+    if (end > loop_.now()) {
+      timer_.NoLaterThan(end);
+    } else if (Remove(snapshot)) {
+      expired.Add();
+    }
+  }
+}
+
+}  // namespace weir::owner

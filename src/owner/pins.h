@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+
+#include "owner/replicator.h"
+
+namespace weir::owner {
+
+// Logs the pins of lasting snapshots, and ends each when its time is up.
+class Pins {
+ public:
+  Pins(io::Loop& loop, Replicator& log);
+
+  // False if the range has too many. The position must still be readable.
+  [[nodiscard]] bool Add(const wire::Pin& request);
+  // Whether there was one.
+  bool Remove(uint64_t snapshot);
+
+ private:
+  void Watch(const log::Pin& pin);
+  void Expire();
+
+  io::Loop& loop_;
+  Replicator& log_;
+  std::map<uint64_t, Instant> ends_;  // By snapshot.
+  io::Timer timer_;
+};
+
+}  // namespace weir::owner
