@@ -6,7 +6,8 @@ import signal
 import pytest
 import redis
 
-from admin import call_etcd, everything, fill_four_ranges, write, writer
+from admin import everything, fill_four_ranges, write, writer
+from closures import wait_until_closed
 from waiting import wait_until
 
 
@@ -33,20 +34,6 @@ def start_with_spares(cluster, count, **flags):
         cluster.run("local", "add", "memory")
     wait_for_set(cluster, 0, 1, 2)
     return rows
-
-
-def wait_until_closed(cluster, cause):
-    """All four ranges. Those whose copies differ in what they are suspected of get a line each."""
-    def count_ranges(problem):
-        return 1 if problem["cause"].startswith("the range ") else int(problem["cause"].split()[0])
-
-    def closed():
-        status = cluster.status()
-        return all(entry["owner"] is None for entry in status["ranges"]) and 4 == sum(
-            count_ranges(problem) for problem in status["problems"] if cause in problem["cause"]
-            and problem["remedy"].endswith(f"weir recover --accept-loss --dir {cluster.dir}"))
-
-    wait_until(closed)
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
@@ -193,37 +180,6 @@ def test_a_survivor_from_before_a_split_leaves_the_upper_range_alone(new_cluster
         cluster.start(name)
     cluster.wait_healthy()
     assert everything(cluster.redis()) == {b"a": b"old", b"z": b"new"}
-
-
-def test_an_owner_notices_that_old_disks_lack_what_it_committed(cluster, tmp_path):
-    rows = fill_four_ranges(cluster)
-    cluster.wait_healthy()
-    names = ["memory-0", "memory-1", "memory-2"]
-    for name in names:
-        cluster.kill(name, signal.SIGTERM)
-        shutil.copytree(cluster.node(name)["data_dir"], tmp_path / name)
-        cluster.start(name)
-        cluster.wait_healthy()
-    write(cluster.redis(), dict.fromkeys(rows, b"new"))
-    for name in names:
-        cluster.kill(name)
-    call_etcd(cluster, "deleterange", "journals")  # Or the nodes might notice by themselves.
-    for name in names:
-        shutil.rmtree(cluster.node(name)["data_dir"])
-        shutil.move(tmp_path / name, cluster.node(name)["data_dir"])
-        cluster.start(name)
-    wait_until_closed(cluster, "may have lost acknowledged writes")
-
-    # The replicas remember, when no compute node does.
-    for name in ("compute-0", "compute-1"):
-        cluster.kill(name)
-        cluster.start(name)
-    with pytest.raises(redis.ResponseError, match="BUSY"):
-        cluster.redis().get("a0")
-    wait_until_closed(cluster, "may have lost acknowledged writes")
-    assert cluster.run("recover", "--accept-loss").stdout.count("Reopened") == 4
-    cluster.wait_healthy()
-    assert everything(cluster.redis()) == rows
 
 
 def test_a_freed_copy_keeps_two_stale_ones_from_being_served(new_cluster, tmp_path):
