@@ -24,6 +24,12 @@ class Store {
   virtual void MultiGet(std::span<const std::string_view> keys, MultiGetCallback done) = 0;
   // The rows come from one snapshot.
   virtual void Scan(const ScanQuery& query, ScanCallback done) = 0;
+
+  // Keeps the interval readable as it was at one instant during the call, until the snapshot is
+  // closed or its time is up. The id is printable text, and any client may use it.
+  virtual void OpenSnapshot(const SnapshotQuery& query, OpenCallback done) = 0;
+  // kExpired if it was gone already.
+  virtual void CloseSnapshot(std::string_view id, CloseCallback done) = 0;
 };
 
 }  // namespace weir

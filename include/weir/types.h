@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -16,6 +17,7 @@ inline constexpr size_t kValueSizeMax = size_t{1} << 20;
 inline constexpr size_t kTransactionSizeMax = size_t{8} << 20;
 // The keys and values of one scan's or one multi-key read's answer together.
 inline constexpr size_t kAnswerSizeMax = size_t{64} << 20;
+inline constexpr std::chrono::seconds kSnapshotTtlMax = std::chrono::hours(24);
 
 struct Status {
   enum class Code : uint8_t {
@@ -67,6 +69,15 @@ struct ScanQuery {
   std::string_view end;
   uint64_t limit = UINT64_MAX;
   bool reverse = false;
+  // The id of an open snapshot to read from. The interval must lie inside the snapshot's.
+  std::optional<std::string_view> snapshot;
+};
+
+// The keys that a lasting snapshot is to cover, as in ScanQuery, and for how long.
+struct SnapshotQuery {
+  std::string_view start;
+  std::string_view end;
+  std::chrono::milliseconds ttl = std::chrono::seconds(60);
 };
 
 // A value, or nothing if the key is absent.
@@ -77,5 +88,7 @@ using TransactionCallback = std::function<void(Status, std::span<const Outcome>)
 using GetCallback = std::function<void(Status, Value)>;
 using MultiGetCallback = std::function<void(Status, std::span<const Value>)>;
 using ScanCallback = std::function<void(Status, std::span<const Row>)>;
+using OpenCallback = std::function<void(Status, std::string_view id)>;
+using CloseCallback = std::function<void(Status)>;
 
 }  // namespace weir

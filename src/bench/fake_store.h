@@ -92,6 +92,8 @@ class FakeClient final : public Client {
 
   void Transact(std::span<const Operation>, TransactionCallback) override { WEIR_CHECK(false); }
   void MultiGet(std::span<const std::string_view>, MultiGetCallback) override { WEIR_CHECK(false); }
+  void OpenSnapshot(const SnapshotQuery&, OpenCallback) override { WEIR_CHECK(false); }
+  void CloseSnapshot(std::string_view, CloseCallback) override { WEIR_CHECK(false); }
 
   void Poll(std::chrono::nanoseconds timeout) override {
     const Instant next = events_.empty() ? Instant::max() : events_.begin()->first;

@@ -54,6 +54,14 @@ class RespClient final : public Client {
     loop_->Defer([done = std::move(done)] { done(kUnsupported, {}); });
   }
 
+  void OpenSnapshot(const SnapshotQuery&, OpenCallback done) override {
+    loop_->Defer([done = std::move(done)] { done(kUnsupported, {}); });
+  }
+
+  void CloseSnapshot(std::string_view, CloseCallback done) override {
+    loop_->Defer([done = std::move(done)] { done(kUnsupported); });
+  }
+
   void Poll(std::chrono::nanoseconds timeout) override { loop_->Turn(timeout); }
 
   void Drain() override {

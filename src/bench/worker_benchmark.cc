@@ -29,6 +29,8 @@ class HollowClient final : public Client {
   void Scan(const ScanQuery&, ScanCallback done) override { scans_.push_back(std::move(done)); }
   void Transact(std::span<const Operation>, TransactionCallback) override { std::abort(); }
   void MultiGet(std::span<const std::string_view>, MultiGetCallback) override { std::abort(); }
+  void OpenSnapshot(const SnapshotQuery&, OpenCallback) override { std::abort(); }
+  void CloseSnapshot(std::string_view, CloseCallback) override { std::abort(); }
 
   void Poll(std::chrono::nanoseconds timeout) override {
     if (writes_.empty() && lookups_.empty()) std::this_thread::sleep_for(timeout);

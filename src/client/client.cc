@@ -28,6 +28,12 @@ class PolledClient final : public Client {
   void Scan(const ScanQuery& query, ScanCallback done) override {
     router_->Scan(query, std::move(done));
   }
+  void OpenSnapshot(const SnapshotQuery& query, OpenCallback done) override {
+    router_->OpenSnapshot(query, std::move(done));
+  }
+  void CloseSnapshot(std::string_view id, CloseCallback done) override {
+    router_->CloseSnapshot(id, std::move(done));
+  }
 
   void Poll(std::chrono::nanoseconds timeout) override { loop_->Turn(timeout); }
   void Drain() override {

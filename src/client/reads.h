@@ -26,7 +26,7 @@ class Reads {
   Kind& Add(Args&&... args) {
     auto owned = std::make_unique<Kind>(*this, std::forward<Args>(args)...);
     Kind& job = *owned;
-    job.id_ = jobs_.Add(std::move(owned));
+    static_cast<Job&>(job).id_ = jobs_.Add(std::move(owned));
     return job;
   }
   [[nodiscard]] std::unique_ptr<Job> Take(Job& job) { return jobs_.Take(job.id_); }
@@ -78,9 +78,11 @@ class Reads {
     }
 
     bool LostPosition(rpc::Code code) const {
-      if constexpr (requires { request_.at; }) {
-        return code == rpc::Code::kExpired && request_.at != wire::kLatest;
+      if (code != rpc::Code::kExpired) return false;
+      if constexpr (requires { request_.snapshot; }) {
+        if (request_.snapshot != 0) return true;
       }
+      if constexpr (requires { request_.at; }) return request_.at != wire::kLatest;
       return false;
     }
 

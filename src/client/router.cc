@@ -1,5 +1,6 @@
 #include "client/router.h"
 
+#include "client/lasting_snapshot.h"
 #include "client/multi_get.h"
 #include "client/scan.h"
 #include "client/writes.h"
@@ -11,6 +12,20 @@ namespace {
 Status ValidateKey(std::string_view key) {
   const Operation read{.key = key};
   return wire::Validate({&read, 1});
+}
+
+// Further bytes cannot change how a bound compares with any valid key.
+Bounds IntervalOf(std::string_view start, std::string_view end) {
+  constexpr size_t kBoundSizeMax = kKeySizeMax + 1;
+  return {std::string(start.substr(0, kBoundSizeMax)), std::string(end.substr(0, kBoundSizeMax))};
+}
+
+Status Validate(const SnapshotQuery& query, const Bounds& interval) {
+  if (interval.empty()) return {Status::Code::kInvalid, "a snapshot's start must be below its end"};
+  if (query.ttl <= 0ms || query.ttl > kSnapshotTtlMax) {
+    return {Status::Code::kInvalid, "a snapshot's TTL must be above 0, and 24 hours at most"};
+  }
+  return {};
 }
 
 // Checks and admits each operation, and hands it to the part that carries it out.
@@ -70,19 +85,32 @@ class LoopRouter final : public Router {
   }
 
   void Scan(const ScanQuery& query, ScanCallback done) override {
-    // Further bytes cannot change how a bound compares with any valid key.
-    constexpr size_t kBoundSizeMax = kKeySizeMax + 1;
-    Bounds interval{std::string(query.start.substr(0, kBoundSizeMax)),
-                    std::string(query.end.substr(0, kBoundSizeMax))};
-    const size_t size = interval.start.size() + interval.end.size();
-    const Status status = Admit({}, size);
+    Bounds interval = IntervalOf(query.start, query.end);
+    SnapshotId id;
+    Status status = query.snapshot ? id.Parse(*query.snapshot) : Status{};
+    if (status.ok() && query.snapshot) status = id.Covers(interval);
+    status = Admit(status, SizeOf(interval));
     if (!status.ok() || interval.empty() || query.limit == 0) {
       return AnswerEmpty(std::move(done), status);
     }
+    Allowance::Share share(allowance_, SizeOf(interval));
     reads_
-        .Add<client::Scan>(std::move(interval), query, Allowance::Share(allowance_, size),
-                           std::move(done))
+        .Add<client::Scan>(std::move(interval), query, id.number, std::move(share), std::move(done))
         .Start();
+  }
+
+  void OpenSnapshot(const SnapshotQuery& query, OpenCallback done) override {
+    Bounds interval = IntervalOf(query.start, query.end);
+    const Status status = Admit(Validate(query, interval), SizeOf(interval));
+    if (!status.ok()) return AnswerEmpty(std::move(done), status);
+    reads_.Add<Opening>(std::move(interval), query.ttl, allowance_, std::move(done)).Start();
+  }
+
+  void CloseSnapshot(std::string_view text, CloseCallback done) override {
+    SnapshotId id;
+    const Status status = Admit(id.Parse(text), text.size());
+    if (!status.ok()) return AnswerLater([done = std::move(done), status] { done(status); });
+    reads_.Add<Closing>(id, allowance_, std::move(done)).Start();
   }
 
   bool idle() const override { return allowance_.unused() && answers_.empty(); }

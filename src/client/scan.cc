@@ -1,6 +1,7 @@
 #include "client/scan.h"
 
 #include "base/check.h"
+#include "client/snapshot_id.h"
 #include "wire/operations.h"
 
 namespace weir::client {
@@ -11,19 +12,21 @@ constexpr Status kTooLarge{Status::Code::kInvalid,
 
 }  // namespace
 
-Scan::Scan(Reads& reads, Bounds interval, const ScanQuery& query, Allowance::Share share,
-           ScanCallback done)
+Scan::Scan(Reads& reads, Bounds interval, const ScanQuery& query, uint64_t pin,
+           Allowance::Share share, ScanCallback done)
     : reads_(reads),
       share_(std::move(share)),
       done_(std::move(done)),
       interval_(std::move(interval)),
       limit_(query.limit),
       reverse_(query.reverse),
+      pin_(pin),
       unread_{interval_, wire::kLatest} {}
 
 void Scan::Start() {
   const RouteMap::Entry& route = reads_.locator().routes().Find(interval_.start);
-  if (unlimited() && route != nullptr && !IsInside(route->range.bounds)) return Widen();
+  if (pin_ == 0 && unlimited() && route != nullptr && !IsInside(route->range.bounds))
+    return Widen();
   ReadPage();
 }
 
@@ -39,17 +42,17 @@ Snapshot& Scan::snapshot() {
 
 void Scan::ReadPage() {
   reads_.Ask(LeadingKey(unread_.bounds, reverse_),
-             wire::Scan{unread_.bounds, limit_ - row_count_, reverse_, unread_.at},
+             wire::Scan{unread_.bounds, limit_ - row_count_, reverse_, unread_.at, pin_},
              [this](const auto& result, Link* /*link*/) { OnPage(result); });
 }
 
 void Scan::OnPage(const rpc::Result<Page>& result) {
-  if (result.code == rpc::Code::kExpired) return snapshot().Retake();
+  if (result.code == rpc::Code::kExpired) return pin_ == 0 ? StartOver() : End(kSnapshotGone);
   if (!result.ok()) return End(ToStatus(result.code, result.detail));
   const Page& page = result.reply;
   rows_.clear();
   if (!wire::DecodeRows(page.rows, rows_) || rows_.size() > limit_ - row_count_) {
-    return snapshot().Retake();
+    return StartOver();
   }
   row_count_ += rows_.size();
   for (const Row& row : rows_) answer_size_ += row.key.size() + row.value.size();
@@ -64,17 +67,22 @@ void Scan::OnPage(const rpc::Result<Page>& result) {
 }
 
 void Scan::Continue(const Page& page) {
-  if (unread_.at == wire::kLatest) {
+  if (pin_ == 0 && unread_.at == wire::kLatest) {
     is_last_part_ = IsInside(page.bounds);
     if (unlimited() && !is_last_part_) return Widen();
     unread_ = {interval_.Intersect(page.bounds), page.at};
   } else if (page.rest == unread_.bounds) {
-    return snapshot().Retake();  // The owner made no progress.
+    return StartOver();  // The owner made no progress.
   }
   if (page.rest) unread_.bounds = unread_.bounds.Intersect(*page.rest);
   if (page.rest && !unread_.bounds.empty()) return ReadPage();
   if (is_last_part_) return Succeed();
   ReadNextPart();
+}
+
+void Scan::StartOver() {
+  if (pin_ != 0) return End({Status::Code::kBusy, "an owner sent a page that makes no sense"});
+  snapshot().Retake();
 }
 
 void Scan::ReadNextPart() {

@@ -6,11 +6,13 @@
 namespace weir::client {
 
 // One Store::Scan(). It tries the first range alone, which needs no snapshot. If that does not
-// yield enough, it starts again on a snapshot of more ranges, and so on.
+// yield enough, it starts again on a snapshot of more ranges, and so on. At a lasting
+// snapshot it just reads page after page.
 class Scan final : public Reads::Job, Snapshot::Reader {
  public:
-  // Requires an interval that is not empty, and a limit above 0.
-  Scan(Reads& reads, Bounds interval, const ScanQuery& query, Allowance::Share share,
+  // Requires an interval that is not empty, and a limit above 0. `pin` is the lasting snapshot's
+  // number, or 0.
+  Scan(Reads& reads, Bounds interval, const ScanQuery& query, uint64_t pin, Allowance::Share share,
        ScanCallback done);
 
   void Start();
@@ -25,6 +27,7 @@ class Scan final : public Reads::Job, Snapshot::Reader {
   void ReadPage();
   void OnPage(const rpc::Result<Page>& result);
   void Continue(const Page& page);
+  void StartOver();
   void ReadNextPart();
   void Widen();
   void OnSnapshot(Status status) override;
@@ -37,6 +40,7 @@ class Scan final : public Reads::Job, Snapshot::Reader {
   const Bounds interval_;
   const uint64_t limit_;
   const bool reverse_;
+  const uint64_t pin_;
 
   std::optional<Snapshot> snapshot_;
   size_t parts_begun_ = 0;

@@ -142,7 +142,7 @@ TEST_F(SnapshotTest, PagesComeFromOnePositionThroughWritesAndSplits) {
 }
 
 TEST_F(SnapshotTest, AnExpiredPositionStartsAgain) {
-  for (const ScanQuery query : {ScanQuery{"20", "30"}, ScanQuery{"20", "50"}}) {
+  for (const ScanQuery& query : {ScanQuery{"20", "30"}, ScanQuery{"20", "50"}}) {
     Next(kScan, 1, [&](const Call& call) {
       call.Serve();
       ForgetPositions();
@@ -196,6 +196,80 @@ TEST_F(SnapshotTest, MultiGetHoldsOnlyWhatItMust) {
   Split("15", "a");
   EXPECT_EQ(read({"11", "19"}).size(), 2);
   EXPECT_EQ(freeze_count, 4);
+}
+
+TEST_F(SnapshotTest, ALastingSnapshotIsReadAndClosedByAnyClientAfterSplitsAndMoves) {
+  const Rows before = Expected({"05", "95"});
+  const Answer& opened = Open({"05", "95"});
+  ASSERT_EQ(Await(opened), kOk);
+  EXPECT_THAT(opened.id, testing::MatchesRegex("s[-_A-Za-z0-9]{20,30}"));
+  data = {{"07", "changed"}};
+  Split("33", "b");
+  Move("50", "a");
+  loop.RunFor(5s);
+  router = MakeRouter(loop, {"c"});
+  freeze_count = 0;
+
+  const Answer& all = Scan({.start = "05", .end = "95", .snapshot = opened.id});
+  const Answer& last = Scan({"10", "42", 12, true, opened.id});
+  Drain();
+  EXPECT_EQ(all.rows, before);
+  EXPECT_EQ(last.rows, Rows(before.rend() - 37, before.rend() - 25));
+  EXPECT_EQ(freeze_count, 0);
+
+  Split("77", "a");
+  EXPECT_EQ(Await(Close(opened.id)), kOk);
+  EXPECT_EQ(PinCount(), 0);
+  EXPECT_EQ(Await(Scan({.start = "40", .end = "41", .snapshot = opened.id})), kExpired);
+  EXPECT_EQ(Await(Close(opened.id)), kExpired);
+}
+
+TEST_F(SnapshotTest, BadRequestsAboutLastingSnapshotsReachNoNode) {
+  const std::string longest(kKeySizeMax, '5');
+  const Answer& opened = Open({"1", longest});
+  ASSERT_EQ(Await(opened), kOk);
+  EXPECT_EQ(Await(Scan({.start = "1", .end = longest, .snapshot = opened.id})), kOk);
+  call_counts.clear();
+  for (const SnapshotQuery query :
+       {SnapshotQuery{"b", "a"}, {"a", "a"}, {.ttl = 0ms}, {.ttl = -1s}, {.ttl = 24h + 1ms}}) {
+    EXPECT_EQ(Await(Open(query)), kInvalid);
+  }
+  std::string mistyped = opened.id;
+  mistyped[5] = mistyped[5] == 'A' ? 'B' : 'A';
+  for (const std::string& id : {mistyped, opened.id + "A", opened.id.substr(0, 9), {}}) {
+    EXPECT_EQ(Await(Scan({.start = "2", .end = "3", .snapshot = id})), kInvalid);
+    EXPECT_EQ(Await(Close(id)), kInvalid);
+  }
+  EXPECT_EQ(Await(Scan({.start = "0", .end = "3", .snapshot = opened.id})), kInvalid);
+  EXPECT_EQ(Await(Scan({.start = "2", .end = "", .snapshot = opened.id})), kInvalid);
+  EXPECT_TRUE(call_counts.empty());
+}
+
+TEST_F(SnapshotTest, AnOpeningThatFailsOrStartsAgainLeavesNoPinBehind) {
+  WarmRoutes();
+  Next(kPin, 1, [](const Call& call) { call.Fail(Code::kBusy); });
+  EXPECT_EQ(Await(Open({})), kBusy);
+  EXPECT_EQ(PinCount(), 0);
+
+  Next(kPin, 1, [&](const Call& call) {
+    Move(call.key, call.node);
+    call.Serve();
+  });
+  EXPECT_EQ(Await(Open({})), kOk);
+  Drain();
+  EXPECT_EQ(PinCount(), 10);
+}
+
+TEST_F(SnapshotTest, APinWhoseAnswerIsLostFollowsTheSplitThatCameAfterIt) {
+  Next(kPin, 1, [&](const Call& call) {
+    call.ServeWithoutReply();
+    Split("25", "a");
+    call.Fail(Code::kRetry);
+  });
+  const Answer& opened = Open({"20", "30"});
+  ASSERT_EQ(Await(opened), kOk);
+  EXPECT_EQ(call_counts[kUnpin], 0);
+  ExpectScan({.start = "20", .end = "30", .snapshot = opened.id});
 }
 
 // Each link is written only after the one before it was acknowledged.

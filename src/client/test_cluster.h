@@ -40,7 +40,8 @@ class TestCluster {
     std::optional<Status::Code> code;
     std::string message;
     Duration wait{};
-    Rows rows;  // Of a scan, or the keys that a Get or a MultiGet found.
+    Rows rows;       // Of a scan, or the keys that a Get or a MultiGet found.
+    std::string id;  // Of a snapshot.
   };
 
   explicit TestCluster(uint64_t seed = 1, const std::vector<std::string>& seeds = {"a", "b", "c"})
@@ -53,6 +54,8 @@ class TestCluster {
       Handle<wire::Scan>(node);
       Handle<wire::Hold>(node);
       Handle<wire::Release>(node);
+      Handle<wire::Pin>(node);
+      Handle<wire::Unpin>(node);
     }
     router = MakeRouter(loop, seeds);
   }
@@ -80,6 +83,11 @@ class TestCluster {
       upper.route.range.bounds.start = lower.route.range.bounds.end = key;
     }
     Move(key, node);
+  }
+  size_t PinCount() const {
+    size_t count = 0;
+    for (const auto& [start, range] : ranges_) count += range.pinned.size();
+    return count;
   }
   void ForgetPositions() {
     for (Pin& pin : pins_) pin.last_used = {};
@@ -119,6 +127,19 @@ class TestCluster {
     });
     return answer;
   }
+  Answer& Open(const SnapshotQuery& query) {
+    Answer& answer = answers_.emplace_back();
+    router->OpenSnapshot(query, [&answer, record = Recorder(answer)](Status status, auto id) {
+      record(status);
+      answer.id = id;
+    });
+    return answer;
+  }
+  Answer& Close(std::string_view id) {
+    Answer& answer = answers_.emplace_back();
+    router->CloseSnapshot(id, Recorder(answer));
+    return answer;
+  }
   Status::Code Await(const Answer& answer) {
     EXPECT_TRUE(loop.RunUntil([&] { return answer.code.has_value(); }));
     return answer.code.value_or(Status::Code::kDamaged);
@@ -156,6 +177,7 @@ class TestCluster {
     std::set<uint64_t> logged;
     std::set<uint64_t> holds;
     Instant held_until;
+    std::map<uint64_t, wire::Stamp> pinned;  // By snapshot.
   };
 
   struct Pin {
@@ -285,6 +307,11 @@ class TestCluster {
     const Range& range = scan.reverse ? std::prev(above)->second : RangeOf(interval.start);
     if (!Owns(asker, range)) return;
     wire::Scan::Reply reply{.at = scan.at == wire::kLatest ? NewPosition(range) : scan.at};
+    if (scan.snapshot != 0) {
+      if (!range.pinned.contains(scan.snapshot)) return asker.server.Fail(asker.to, Code::kExpired);
+      reply.at = range.pinned.at(scan.snapshot);
+      pins_.at(reply.at.position - 1).last_used = loop.now();
+    }
     const Pin* pin = Use(asker, reply.at);
     if (pin == nullptr) return;
     if (scan.at == wire::kLatest) reply.bounds = pin->bounds;
@@ -332,6 +359,26 @@ class TestCluster {
       }
     }
     asker.server.Fail(asker.to, Code::kRetry);
+  }
+
+  void Serve(const Asker& asker, const wire::Pin& pin) {
+    Range& range = RangeOf(pin.interval.start);
+    if (!Owns(asker, range)) return;
+    if (!range.pinned.contains(pin.snapshot)) {
+      if (pin.at.epoch != range.route.epoch) return asker.server.Fail(asker.to, Code::kExpired);
+      const Pin* state = Use(asker, pin.at);
+      if (state == nullptr) return;
+      EXPECT_EQ(state->bounds.Intersect(pin.interval), pin.interval);
+      range.pinned[pin.snapshot] = pin.at;
+    }
+    asker.server.Reply(asker.to, wire::Pin::Reply{range.route.range.bounds});
+  }
+
+  void Serve(const Asker& asker, const wire::Unpin& unpin) {
+    Range& range = RangeOf(unpin.key);
+    if (!Owns(asker, range)) return;
+    const bool found = range.pinned.erase(unpin.snapshot) > 0;
+    asker.server.Reply(asker.to, wire::Unpin::Reply{range.route.range.bounds, found});
   }
 
   std::map<std::string, rpc::Server> servers_;

@@ -13,33 +13,17 @@ class Holds {
   Holds(io::Loop& loop, Replicator& log)
       : loop_(loop), log_(log), deadline_(loop, [this] { Thaw(); }) {}
 
-  uint64_t Begin() {
-    if (holders_.empty()) {
-      log_.Freeze(true);
-      deadline_.After(kFreezeMax);
-    }
-    return holders_.emplace_back(loop_.Random());
-  }
-
+  uint64_t Begin();
   // Whether the commit point has stood still since that Begin().
-  bool End(uint64_t hold) {
-    if (std::erase(holders_, hold) == 0) return false;
-    if (holders_.empty()) Thaw();
-    return true;
-  }
+  bool End(uint64_t hold);
 
  private:
-  static constexpr Duration kFreezeMax = 20ms;
-
-  void Thaw() {
-    holders_.clear();
-    deadline_.Cancel();
-    log_.Freeze(false);
-  }
+  void Thaw();
 
   io::Loop& loop_;
   Replicator& log_;
   std::vector<uint64_t> holders_;
+  Instant began_;
   io::Timer deadline_;
 };
 

@@ -32,6 +32,7 @@ constexpr Command kCommands[] = {
     {"exec", Exec, 1, kNoKeys, kImmediate, "Apply the transaction"},
     {"discard", Discard, 1, kNoKeys, kImmediate, "Drop the transaction"},
     {"scan", Scan, -2, kNoKeys, kReadOnly | kNoMulti, "List keys a page at a time"},
+    {"snapshot", Snapshot, -2, kNoKeys, kReadOnly | kNoMulti, "Open or close a lasting snapshot"},
     {"ping", Ping, -1, kNoKeys, 0, "Check the connection"},
     {"echo", Echo, 2, kNoKeys, 0, "Return the argument"},
     {"auth", Auth, -2, kNoKeys, kNoAuth | kNoMulti, "Give the password"},

@@ -82,7 +82,18 @@ TEST_F(Commands, RefusesBadRequestsAndChangesNothing) {
                            "RANGE a b LIMIT -1",
                            "RANGE a b LIMIT 1x",
                            "RANGE a b AT 1",
-                           "SNAPSHOT OPEN a b",
+                           "RANGE a b AT ''",
+                           "RANGE a b AT",
+                           "SNAPSHOT OPEN a",
+                           "SNAPSHOT OPEN a b TTL",
+                           "SNAPSHOT OPEN a b TTL 0",
+                           "SNAPSHOT OPEN a b TTL -1",
+                           "SNAPSHOT OPEN a b TTL 1.5",
+                           "SNAPSHOT OPEN a b TTL 86401",
+                           "SNAPSHOT OPEN a b EX 1",
+                           "SNAPSHOT CLOSE",
+                           "SNAPSHOT CLOSE 1",
+                           "SNAPSHOT LIST",
                            "SCAN x",
                            "SCAN 12345",
                            "SCAN 0 COUNT 0",
@@ -125,6 +136,26 @@ TEST_F(Commands, WritesSeveralKeysOnlyInOneGroup) {
     EXPECT_THAT(Run(lines), HasSubstr("-CROSSSLOT ")) << lines;
   }
   EXPECT_EQ(Run("DEL t{1}a t{1}b t{1}c"), ":2\r\n");
+}
+
+TEST_F(Commands, ReadsAtASnapshotInTheOrderOfThePipeline) {
+  const std::string opened = Run("SET b 1\nSNAPSHOT OPEN b d\nSET b 2\nSET c 2");
+  ASSERT_EQ(store.snapshots.size(), 1);
+  const std::string id = store.snapshots.begin()->first;
+  EXPECT_EQ(opened, fmt::format("{0}${1}\r\n{2}\r\n{0}{0}", kOk, id.size(), id));
+  EXPECT_EQ(store.snapshots[id].ttl, 60s);
+
+  for (const char* outside : {"a c", "c e", "c ''", "x y LIMIT 0"}) {
+    EXPECT_THAT(Run(fmt::format("RANGE {} AT {}", outside, id)), StartsWith("-ERR the interval"));
+  }
+  EXPECT_EQ(Run("RANGE d d AT " + id), "*0\r\n");
+  const std::string read = "RANGE b d at " + id + " LIMIT 5\n";
+  EXPECT_THAT(Run(read + "snapshot close " + id + "\n" + read),
+              StartsWith(Encoding({"b", "1"}) + kOk + "-EXPIRED "));
+  EXPECT_THAT(Run("SNAPSHOT CLOSE " + id), StartsWith("-EXPIRED "));
+
+  Run("SNAPSHOT OPEN '' '' ttl 86400");
+  EXPECT_EQ(store.snapshots.begin()->second.ttl, 24h);
 }
 
 TEST_F(Commands, RunsATransactionAtExec) {

@@ -19,6 +19,7 @@ void Discard(const Call& call);
 // scan_commands.cc
 void Range(const Call& call);
 void Scan(const Call& call);
+void Snapshot(const Call& call);
 
 // session_commands.cc
 void Auth(const Call& call);

@@ -187,7 +187,20 @@ void Pipeline::SendMultiGet(Request& request) {
 
 void Pipeline::SendScan(Request& request) {
   const ScanPlan& asked = *request.plan.scan;
-  const ScanQuery query = {asked.bounds.start, asked.bounds.end, asked.limit, asked.reverse};
+  const auto& [start, end] = asked.bounds;
+  if (asked.action != ScanPlan::Action::kRead) request.covered = asked.bounds;
+  if (asked.action == ScanPlan::Action::kOpen) {
+    return store_.OpenSnapshot({start, end, asked.ttl},
+                               [this, &request](Status status, std::string_view id) {
+                                 OnAnswer(request, status, [&](Writer reply) { reply.Bulk(id); });
+                               });
+  }
+  if (asked.action == ScanPlan::Action::kClose) {
+    return store_.CloseSnapshot(*asked.snapshot, [this, &request](Status status) {
+      OnAnswer(request, status, [](Writer reply) { reply.Ok(); });
+    });
+  }
+  const ScanQuery query = {start, end, asked.limit, asked.reverse, asked.snapshot};
   store_.Scan(query, [this, &request](Status status, std::span<const Row> rows) {
     ScanPlan& scan = *request.plan.scan;
     // SCAN's COUNT is only a hint, so large values make a shorter page rather than an error.

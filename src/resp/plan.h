@@ -27,12 +27,18 @@ struct Part {
   size_t count = 1;
 };
 
+// A command on an interval of keys, which is ordered as if it named them all.
 struct ScanPlan {
+  enum class Action : uint8_t { kRead, kOpen, kClose };
+
+  Action action = Action::kRead;
   Bounds bounds;
   uint64_t limit = UINT64_MAX;
   bool reverse = false;
   // Set for a page of SCAN, whose reply is a cursor and the keys that match.
   std::optional<std::string> pattern;
+  std::optional<std::string> snapshot;  // The id to read at, or to close.
+  std::chrono::milliseconds ttl = SnapshotQuery().ttl;
 
   // The part of the bounds that these rows tell of: all of it, unless they reached the limit.
   Bounds CoveredBy(std::span<const Row> rows) const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "client/snapshot_id.h"
 #include "resp/cursor_table.h"
 #include "resp/glob.h"
 #include "resp/handlers.h"
@@ -19,23 +20,64 @@ bool ParseNumber(std::string_view word, uint64_t& number) {
 }
 
 // A bound may be one byte longer than a key, which is how a caller says "just after this key".
-bool FitsBound(std::string_view word) { return word.size() <= kKeySizeMax + 1; }
+bool ParseBounds(const Call& call, size_t index, Bounds& bounds) {
+  const std::string_view start = call.words[index];
+  const std::string_view end = call.words[index + 1];
+  if (std::max(start.size(), end.size()) > kKeySizeMax + 1) {
+    call.Fail("ERR a key is limited to 4 KiB");
+    return false;
+  }
+  bounds = {std::string(start), std::string(end)};
+  return true;
+}
+
+bool Check(const Call& call, Status status) {
+  if (!status.ok()) WriteFailure(call.reply(), status);
+  return status.ok();
+}
 
 void PlanScan(const Call& call, ScanPlan scan) {
   if (scan.limit == 0 || scan.bounds.empty()) return WriteRows(call.reply(), scan, {}, 0);
   call.request.plan.scan = std::move(scan);
 }
 
+void OpenSnapshot(const Call& call) {
+  const Words words = call.words;
+  ScanPlan open = {.action = ScanPlan::Action::kOpen};
+  if (!ParseBounds(call, 2, open.bounds)) return;
+  for (size_t i = 4; i < words.size(); i += 2) {
+    if (!Is(words[i], "ttl") || i + 1 == words.size()) return FailOption(call, words[i]);
+    uint64_t seconds = 0;
+    if (!ParseNumber(words[i + 1], seconds) || seconds == 0 ||
+        std::cmp_greater(seconds, kSnapshotTtlMax / 1s)) {
+      return call.Fail("ERR TTL must be a whole number of seconds, from 1 to 86400");
+    }
+    open.ttl = std::chrono::seconds(seconds);
+  }
+  call.request.plan.scan = std::move(open);
+}
+
+void CloseSnapshot(const Call& call) {
+  client::SnapshotId id;
+  if (!Check(call, id.Parse(call.words[2]))) return;
+  call.request.plan.scan = {.action = ScanPlan::Action::kClose,
+                            .bounds = std::move(id.interval),
+                            .snapshot = std::string(call.words[2])};
+}
+
 }  // namespace
 
 void Range(const Call& call) {
   const Words words = call.words;
-  if (!FitsBound(words[1]) || !FitsBound(words[2]))
-    return call.Fail("ERR a key is limited to 4 KiB");
-  ScanPlan scan = {.bounds = {std::string(words[1]), std::string(words[2])}};
+  ScanPlan scan;
+  if (!ParseBounds(call, 1, scan.bounds)) return;
   for (size_t i = 3; i < words.size(); ++i) {
     if (Is(words[i], "rev")) {
       scan.reverse = true;
+    } else if (Is(words[i], "at") && i + 1 < words.size() && !scan.snapshot) {
+      client::SnapshotId id;
+      if (!Check(call, id.Parse(words[++i])) || !Check(call, id.Covers(scan.bounds))) return;
+      scan.snapshot = words[i];
     } else if (!Is(words[i], "limit") || i + 1 == words.size()) {
       return FailOption(call, words[i]);
     } else if (!ParseNumber(words[++i], scan.limit)) {
@@ -43,6 +85,12 @@ void Range(const Call& call) {
     }
   }
   PlanScan(call, std::move(scan));
+}
+
+void Snapshot(const Call& call) {
+  if (Is(call.words[1], "open") && call.words.size() >= 4) return OpenSnapshot(call);
+  if (Is(call.words[1], "close") && call.words.size() == 3) return CloseSnapshot(call);
+  FailSubcommand(call);
 }
 
 void Scan(const Call& call) {

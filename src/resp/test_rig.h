@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "base/keys.h"
+#include "client/snapshot_id.h"
 #include "resp/server.h"
 #include "resp/writer.h"
 #include "wire/operations.h"
@@ -121,9 +121,11 @@ class FakeStore : public Store {
   }
   void Scan(const ScanQuery& query, ScanCallback done) override {
     const Bounds bounds = {std::string(query.start), std::string(query.end)};
+    const std::optional<std::string> id(query.snapshot);
     pending_.emplace_back().apply = [=, this, query = query](Status status) -> Task {
+      if (id && !snapshots.contains(*id)) return [=] { done(client::kSnapshotGone, {}); };
       std::vector<std::pair<std::string, std::string>> found;
-      for (const auto& row : data) {
+      for (const auto& row : id ? snapshots[*id].data : data) {
         if (bounds.Contains(row.first)) found.emplace_back(row);
       }
       if (query.reverse) std::ranges::reverse(found);
@@ -136,6 +138,20 @@ class FakeStore : public Store {
         for (const auto& [key, value] : found) rows.push_back({key, value});
         done(status, status.ok() ? rows : std::span<const Row>());
       };
+    };
+  }
+  void OpenSnapshot(const SnapshotQuery& query, OpenCallback done) override {
+    const client::SnapshotId id = {++opened_count_,
+                                   {std::string(query.start), std::string(query.end)}};
+    pending_.emplace_back().apply = [=, this, ttl = query.ttl](Status status) -> Task {
+      if (status.ok()) snapshots[id.Text()] = {data, ttl};
+      return [=] { done(status, id.Text()); };
+    };
+  }
+  void CloseSnapshot(std::string_view id, CloseCallback done) override {
+    pending_.emplace_back().apply = [this, done, id = std::string(id)](Status status) -> Task {
+      if (status.ok() && snapshots.erase(id) == 0) status = client::kSnapshotGone;
+      return [=] { done(status); };
     };
   }
 
@@ -163,7 +179,14 @@ class FakeStore : public Store {
   }
   size_t pending_count() const { return pending_.size(); }
 
-  std::map<std::string, std::string, std::less<>> data;
+  using Data = std::map<std::string, std::string, std::less<>>;
+  struct Snapshot {
+    Data data;
+    Duration ttl{};
+  };
+
+  Data data;
+  std::map<std::string, Snapshot> snapshots;  // By id.
   size_t rows_scanned = 0;
   size_t row_count_max = SIZE_MAX;
 
@@ -205,6 +228,7 @@ class FakeStore : public Store {
   }
 
   std::list<Pending> pending_;
+  uint64_t opened_count_ = 0;
 };
 
 struct Rig {

@@ -1,0 +1,36 @@
+#include "owner/holds.h"
+
+#include "base/counter.h"
+
+namespace weir::owner {
+namespace {
+
+constexpr Duration kFreezeMax = 20ms;
+
+Counter frozen("weir_owner_frozen_microseconds_total", "Time for which snapshots held ranges");
+
+}  // namespace
+
+uint64_t Holds::Begin() {
+  if (holders_.empty()) {
+    log_.Freeze(true);
+    began_ = loop_.now();
+    deadline_.After(kFreezeMax);
+  }
+  return holders_.emplace_back(loop_.Random());
+}
+
+bool Holds::End(uint64_t hold) {
+  if (std::erase(holders_, hold) == 0) return false;
+  if (holders_.empty()) Thaw();
+  return true;
+}
+
+void Holds::Thaw() {
+  frozen.Add((loop_.now() - began_) / 1us);
+  holders_.clear();
+  deadline_.Cancel();
+  log_.Freeze(false);
+}
+
+}  // namespace weir::owner
