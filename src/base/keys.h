@@ -16,9 +16,11 @@ struct Bounds {
 
   bool Contains(std::string_view key) const { return key >= start && (end.empty() || key < end); }
   bool empty() const { return !end.empty() && start >= end; }
+  bool EndsBefore(std::string_view other_end) const {
+    return !end.empty() && (other_end.empty() || end < other_end);
+  }
   Bounds Intersect(const Bounds& other) const {
-    const bool other_ends_first = end.empty() || (!other.end.empty() && other.end < end);
-    return {std::max(start, other.start), other_ends_first ? other.end : end};
+    return {std::max(start, other.start), EndsBefore(other.end) ? end : other.end};
   }
   bool operator==(const Bounds&) const = default;
 };

@@ -50,7 +50,7 @@ absl::StatusOr<Route> SplitRange(const Access& access, const std::string& key) {
         return absl::ResourceExhaustedError(
             node + " has no room for another range; give it a larger --pool-size");
       }
-      return console.Step(view->route.owner, wire::Split{key});
+      return console.Step(view->route.owner, wire::Split{key, /*reserved=*/true});
     }
     std::vector<Route> routes;
     for (const RangeView& part : console.chart().ranges) {

@@ -13,6 +13,7 @@ bool ApplyWrites(RangeState& state, std::string_view body, RangeState::OnMutatio
     for (uint32_t i = 0; i < write.mutation_count; ++i) {
       Mutation mutation;
       if (!reader(mutation)) return false;
+      state.erased = state.erased || !mutation.value;
       on_mutation(mutation);
     }
   }
@@ -37,10 +38,35 @@ bool ApplySplit(RangeState& state, std::string_view body, RangeState::OnSplit on
   child.history = {.terms = {first}, .end = state.history.end};
   state.history.splits.push_back(first);
   child.complete = false;
+  child.reserved = split.reserved;
+  child.erased = false;
   bounds.end = split.key;
+  // Keys that are only given up may belong to a range of any age.
+  state.end_epoch = split.child != 0 ? first.epoch : 0;
   NarrowPins(state);
   NarrowPins(child);
   if (split.child != 0) on_split(std::move(child));
+  return true;
+}
+
+bool ApplyJoin(RangeState& state, std::string_view body, RangeState::OnMutation on_mutation,
+               RangeState::OnJoin on_join) {
+  Join join;
+  RetryTable::Image retries;
+  Bounds& bounds = state.range.bounds;
+  if (!Decode(body, join) || !Decode(join.retries, retries) || !bounds.EndsBefore(join.end)) {
+    return false;
+  }
+  bounds.end = join.end;
+  state.range.joined = state.history.epoch();
+  state.end_epoch = join.end_epoch;
+  state.retries.Merge(retries);
+  on_join();
+  for (Reader reader(join.rows); !reader.done();) {
+    Mutation row{.value = ""};
+    if (!reader(row.key) || !reader(*row.value)) return false;
+    on_mutation(row);
+  }
   return true;
 }
 
@@ -54,7 +80,7 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
   uint8_t version = 0;
   RangeState state;
   RetryTable::Image retries;
-  if (!Decode(bytes, version, state.range, state.history, retries, state.complete, state.pins) ||
+  if (!Decode(bytes, version, state.range, state.history, retries, state.complete, state.pins, state.end_epoch, state.sealed, state.reserved, state.erased) ||
       version != kStateVersion) {
     return std::nullopt;
   }
@@ -71,7 +97,7 @@ std::optional<Descriptor> RangeState::ParseRange(std::string_view bytes) {
 }
 
 std::string RangeState::Serialize() const {
-  return Encoded(kStateVersion, range, history, retries.ToImage(), complete, pins);
+  return Encoded(kStateVersion, range, history, retries.ToImage(), complete, pins, end_epoch, sealed, reserved, erased);
 }
 
 const Pin* RangeState::FindPin(uint64_t snapshot) const {
@@ -80,7 +106,7 @@ const Pin* RangeState::FindPin(uint64_t snapshot) const {
   return found == pins.end() ? nullptr : &*found;
 }
 
-bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_split) {
+bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_split, OnJoin on_join) {
   history.end = record.end();
   switch (record.kind()) {
     case Kind::kStart: {
@@ -109,6 +135,11 @@ bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_
       range.replicas = std::move(replicas.names);
       return true;
     }
+    case Kind::kSeal:
+      sealed = history.epoch();
+      return record.body().empty();
+    case Kind::kJoin:
+      return ApplyJoin(*this, record.body(), on_mutation, on_join);
     case Kind::kPin:
       return Decode(record.body(), pins.emplace_back());
     case Kind::kUnpin: {

@@ -20,6 +20,11 @@ struct RangeState {
   // Until then a replica may lack the range without having lost it: it missed the split.
   bool complete = false;
   std::vector<Pin> pins;  // Each inside the range's bounds.
+  Epoch end_epoch = 0;    // That of the split that made its end.
+  Epoch sealed = 0;       // That of its seal; 0 if it has none.
+  // An operator made its start, which stays until keys were erased here and none are left.
+  bool reserved = false;
+  bool erased = false;
 
   // A new cluster's first range.
   static RangeState Found(const Descriptor& range);
@@ -31,12 +36,14 @@ struct RangeState {
 
   using OnMutation = absl::FunctionRef<void(const Mutation&)>;
   using OnSplit = absl::FunctionRef<void(RangeState child)>;
+  // Comes before the join's rows.
+  using OnJoin = absl::FunctionRef<void()>;
 
   // Applies the record that follows. False if its kind is unknown or its body is malformed; the
   // state may then be half changed.
   [[nodiscard]] bool Apply(
       const Record& record, OnMutation on_mutation = [](const Mutation&) {},
-      OnSplit on_split = [](const RangeState&) {});
+      OnSplit on_split = [](const RangeState&) {}, OnJoin on_join = [] {});
 
   Position position() const { return history.end.position; }
   // Null if the snapshot has none here.

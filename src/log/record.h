@@ -23,6 +23,8 @@ enum class Kind : uint8_t {
   kReplicas = 6,
   kPin = 7,
   kUnpin = 8,
+  kSeal = 9,
+  kJoin = 10,
 };
 
 // The end of a log: all that is needed to check or make the next record.
@@ -107,7 +109,8 @@ struct Mutation {
 struct Split {
   std::string_view key;
   Fixed64 child;
-  WEIR_FIELDS(key, child)
+  bool reserved = false;  // As in RangeState.
+  WEIR_FIELDS(key, child, reserved)
 };
 
 // Kind::kHorizon: write numbers below this are refused, and need not be remembered.
@@ -143,6 +146,20 @@ struct Pin {
 struct Unpin {
   Fixed64 snapshot;
   WEIR_FIELDS(snapshot)
+};
+
+// Kind::kSeal: the range serves nothing from here on. Its keys go to the range below.
+struct Seal {
+  WEIR_FIELDS()
+};
+
+// Kind::kJoin: the range takes in all of the sealed range above. Only right behind a start record.
+struct Join {
+  std::string_view end;
+  Epoch end_epoch = 0;
+  std::string_view retries;  // An encoded RetryTable::Image.
+  std::string_view rows;     // Key and value, one after another.
+  WEIR_FIELDS(end, end_epoch, retries, rows)
 };
 
 }  // namespace weir::log

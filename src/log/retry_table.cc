@@ -50,6 +50,17 @@ void RetryTable::Add(const Write& write) {
                                           {write.number, std::string(write.outcomes)}));
 }
 
+void RetryTable::Merge(const Image& other) {
+  for (const Image::Client& client : other.clients) {
+    RaiseFloor(clients_[client.id], client.floor);
+    for (const Entry& entry : client.entries) {
+      if (entry.number < FloorOf(client.id) || Find(client.id, entry.number) != nullptr) continue;
+      Add({client.id, entry.number, /*floor_distance=*/entry.number, entry.outcomes});
+    }
+  }
+  Forget(other.horizon);
+}
+
 void RetryTable::Forget(uint64_t horizon) {
   horizon_ = std::max(horizon_, horizon);
   for (auto it = clients_.begin(); it != clients_.end();) {

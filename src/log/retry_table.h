@@ -43,6 +43,8 @@ class RetryTable {
   uint64_t FloorOf(uint64_t client) const;
 
   void Add(const Write& write);
+  // Takes in what another range remembers.
+  void Merge(const Image& other);
   // Raises every client's floor to `horizon`, and drops the clients that have nothing above it.
   void Forget(uint64_t horizon);
 

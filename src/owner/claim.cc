@@ -40,6 +40,7 @@ Claim::Claim(Lane& lane, LaneReads& reads, Host& host, wire::Take take)
 
 std::string Claim::Obstacle() const {
   if (takeover_) return "the range cannot be taken over: " + takeover_->obstacle();
+  if (joiner_ && joiner_->sealed()) return "the range is being joined to the one below";
   return serving_ ? "the range has no quorum" : "the range is waiting for a quorum";
 }
 
@@ -107,14 +108,36 @@ void Claim::TakeOver() {
   Register(take_.epoch + 1);
   give_up_.After(kTakeoverPatience);
   takeover_.emplace(lane_, take_, commit_, [this](std::optional<Adoption> adoption) {
-    if (!adoption) return End();
-    give_up_.Cancel();
-    takeover_.reset();
-    // Unless another lane has started on the range since the split.
-    if (adoption->state.history.epoch() == parents_epoch_) adoption->floor = parents_floor_;
-    take_ = {adoption->state.range, adoption->epoch};
-    tenure_.emplace(lane_, reads_, static_cast<Replicator::Listener&>(*this), std::move(*adoption));
+    adoption ? Adopt(*std::move(adoption)) : End();
   });
+}
+
+void Claim::Adopt(Adoption adoption) {
+  give_up_.Cancel();
+  takeover_.reset();
+  // Unless another lane has started on the range since the split.
+  if (adoption.state.history.epoch() == parents_epoch_) adoption.floor = parents_floor_;
+  const std::shared_ptr<const Bequest> bequest = bequest_.lock();
+  if (bequest && adoption.epoch > bequest->sealed && !adoption.decree &&
+      adoption.state.sealed == 0 && bequest->Fits(adoption.state)) {
+    adoption.join = bequest->record();
+  }
+  take_ = {adoption.state.range, adoption.epoch};
+  tenure_.emplace(lane_, reads_, static_cast<Replicator::Listener&>(*this), std::move(adoption));
+  joiner_.emplace(lane_, reads_.scans, tenure_->log(), host_, static_cast<Joiner::Listener&>(*this));
+}
+
+void Claim::Inherit(const wire::Take& take, const std::shared_ptr<const Bequest>& bequest) {
+  bequest_ = bequest;
+  if (takeover_ || (tenure_ && !serving_)) return;
+  DropTenure();
+  take_ = take;
+  TakeOver();
+}
+
+void Claim::OnJoined() {
+  DropTenure();
+  End();
 }
 
 void Claim::Park(rpc::ReplyTo to, size_t size, Task resume) {
@@ -125,6 +148,7 @@ void Claim::Park(rpc::ReplyTo to, size_t size, Task resume) {
 
 void Claim::OnProgress() {
   tenure_->OnProgress();
+  if (joiner_->sealed()) return joiner_->OnProgress();
   if (serving_ && tenure_->log().range() != announced_) Announce();
   if (serving_ || !tenure_->log().serving()) return;
   serving_ = true;
@@ -161,12 +185,16 @@ void Claim::OnStuck(Epoch epoch) {
   }));
 }
 
+void Claim::StopServing() {
+  if (!std::exchange(serving_, false)) return;
+  commit_ = {tenure_->log().epoch(), tenure_->log().commit()};
+  host_.OnStoppedServing(*this);
+}
+
 void Claim::DropTenure() {
   if (!tenure_) return;
-  if (std::exchange(serving_, false)) {
-    commit_ = {tenure_->log().epoch(), tenure_->log().commit()};
-    host_.OnStoppedServing(*this);
-  }
+  StopServing();
+  joiner_.reset();
   take_.range = tenure_->log().range();
   tenure_->Abort();
   tenure_.reset();
@@ -184,7 +212,7 @@ void Claim::End() {
 
 wire::OwnedRange Claim::Report() {
   if (!tenure_) {
-    Descriptor range{id(), bounds()};
+    Descriptor range{.id = id(), .bounds = bounds(), .joined = take_.range.joined};
     if (takeover_) range.replicas = takeover_->replicas();
     return {.route = {std::move(range), take_.epoch, lane_.options.seat}};
   }

@@ -2,18 +2,19 @@
 
 #include <optional>
 
+#include "owner/joiner.h"
 #include "owner/tenure.h"
 
 namespace weir::owner {
 
 // A lane's claim to one range, from the moment it wants the range until it loses it or gives up:
 //
-//   waiting (for a split to commit) -> taking over -> starting -> serving
+//   waiting (for a split to commit) -> taking over -> starting -> serving -> sealed
 //
-// A tenure that is stuck goes back to taking over. Until it serves, requests are parked.
-class Claim final : Replicator::Listener {
+// A tenure that is stuck goes back to taking over. Unless it serves, requests are parked.
+class Claim final : Replicator::Listener, Joiner::Listener {
  public:
-  class Host {
+  class Host : public Joiner::Neighbours {
    public:
     virtual void OnServing(Claim& claim) = 0;
     virtual void OnStoppedServing(Claim& claim) = 0;
@@ -38,6 +39,13 @@ class Claim final : Replicator::Listener {
   void AwaitSplit(rpc::ReplyTo to, const Floor& parents_floor);
   void Proceed(bool split_committed);
 
+  void Join(rpc::ReplyTo to) { joiner_->Try(to); }
+  // Takes the range anew, in order to add the keys of the sealed one above, if they fit.
+  void Inherit(const wire::Take& take, const std::shared_ptr<const Bequest>& bequest);
+  void OnOtherServing() {
+    if (joiner_) joiner_->Hurry();
+  }
+
   // Runs `resume` once the claim serves or has ended, or answers kRetry if that takes too long.
   void Park(rpc::ReplyTo to, size_t size, Task resume);
 
@@ -60,6 +68,8 @@ class Claim final : Replicator::Listener {
   void OnProgress() override;
   void OnDeposed(const Seat& rival) override;
   void OnStuck(Epoch epoch) override;
+  void OnSealed() override { StopServing(); }
+  void OnJoined() override;
 
   // Finds out whether the range is lost, if someone is said to serve it in a later epoch.
   void HearOfEpoch(Epoch epoch);
@@ -67,6 +77,8 @@ class Claim final : Replicator::Listener {
   // Has the node's lease cover the range, or with epoch 0, no longer.
   void Register(Epoch epoch);
   void Announce();
+  void Adopt(Adoption adoption);
+  void StopServing();
   void DropTenure();
   void End();
   std::string Obstacle() const;
@@ -81,6 +93,8 @@ class Claim final : Replicator::Listener {
   Epoch parents_epoch_ = 0;
   std::optional<Takeover> takeover_;
   std::optional<Tenure> tenure_;
+  std::optional<Joiner> joiner_;  // Lasts as long as the tenure.
+  std::weak_ptr<const Bequest> bequest_;
   bool serving_ = false;
   Descriptor announced_;
   WaitQueue<rpc::ReplyTo> takers_;

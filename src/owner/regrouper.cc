@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
-#include "owner/tombstone.h"
+#include "log/tombstone.h"
 
 namespace weir::owner {
 namespace {
@@ -94,7 +94,7 @@ bool Regrouper::Evict(const std::string& node) {
 void Regrouper::Discard(const std::string& node, const wire::Fence::Reply& fenced) {
   const Position held = std::min(log::CommonPrefix(fenced.history, log_.history()), log_.commit());
   const std::string tombstone = Encoded(
-      Tombstone{.epoch = log_.epoch(), .commit = log_.commit(), .replicas = log_.range().replicas});
+      log::Tombstone{.epoch = log_.epoch(), .commit = log_.commit(), .replicas = log_.range().replicas});
   rpc::Caller& calls = lane_.PeerNamed(node).calls();
   const auto discard = [&calls,
                         call = wire::Discard{fenced.ticket, tombstone}](const auto& applied) {

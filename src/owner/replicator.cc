@@ -45,8 +45,13 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
     const std::string& end = decree->bounds.end;
     if (end > range().bounds.start && range().bounds.Contains(end)) {
       Append(log::Kind::kSplit, log::Split{end});
+    } else if (decree->joined > range().joined && range().bounds.EndsBefore(end)) {
+      // The log has lost a join, and with it the rows.
+      const std::string retries = Encoded(log::RetryTable::Image{});
+      Append(log::Kind::kJoin, log::Join{.end = end, .retries = retries});
     }
   }
+  if (adoption.join) Append(log::Kind::kJoin, *adoption.join);
   first_commit_ = window_.end();
   // The adopted log may hold a split that the replicas have not applied.
   MarkUrgent();
@@ -64,7 +69,10 @@ void Replicator::AppendWrite(const log::Write& write, std::span<const log::Mutat
     ScheduleTurnEnd();
   }
   Encode(writes_, write);
-  for (const log::Mutation& mutation : mutations) Encode(writes_, mutation);
+  for (const log::Mutation& mutation : mutations) {
+    Encode(writes_, mutation);
+    state_.erased = state_.erased || !mutation.value;
+  }
   state_.retries.Add(write);
   if (writes_.size() >= kRecordSizeWanted) SealWrites();
 }

@@ -34,7 +34,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
     tenant.AddLane(loop, *this);
     Offer<wire::Write, wire::Get, wire::Scan, wire::Hold, wire::Release, wire::Pin, wire::Unpin>(
         rpc::Audience::kAll);
-    Offer<wire::Take, wire::Split, wire::Report, wire::Regroup, wire::Evict>(
+    Offer<wire::Take, wire::Split, wire::Report, wire::Regroup, wire::Evict, wire::Join>(
         rpc::Audience::kTrusted);
   }
 
@@ -56,15 +56,20 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
      ...);
   }
 
-  // Null if the request was parked or redirected instead.
-  template <class Request>
-  Tenure* Locate(ReplyTo to, const Request& request, Target target) {
-    lane_.loop.CountRequest();
+  // Null if no range that is served here has it.
+  Tenure* FindServed(Target target) {
     auto next = !target.below        ? serving_.upper_bound(target.key)
                 : target.key.empty() ? serving_.end()
                                      : serving_.lower_bound(target.key);
     Claim* nearest = next == serving_.begin() ? nullptr : std::prev(next)->second;
-    if (nearest != nullptr && target.IsIn(nearest->bounds())) return nearest->serving();
+    return nearest != nullptr && target.IsIn(nearest->bounds()) ? nearest->serving() : nullptr;
+  }
+
+  // Null if the request was parked or redirected instead.
+  template <class Request>
+  Tenure* Locate(ReplyTo to, const Request& request, Target target) {
+    lane_.loop.CountRequest();
+    if (Tenure* tenure = FindServed(target)) return tenure;
     for (const RangeId id : unsettled_) {
       Claim& claim = claims_.at(id);
       if (!target.IsIn(claim.bounds())) continue;
@@ -151,7 +156,11 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
     if (claim == claims_.end() || claim->second.serving() == nullptr) {
       return lane_.server.Fail(to, Code::kRetry, "the range has moved");
     }
-    claim->second.serving()->Serve(to, request);
+    if constexpr (std::same_as<Request, wire::Join>) {
+      claim->second.Join(to);
+    } else {
+      claim->second.serving()->Serve(to, request);
+    }
   }
 
   void Handle(ReplyTo to, const wire::Take& request) {
@@ -179,7 +188,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
     if (!parent->log().quorum_keeps_up()) {
       return lane_.server.Fail(to, Code::kBusy, "the range's replicas are full or away");
     }
-    const wire::Take child{parent->Split(key), parent->log().epoch()};
+    const wire::Take child{parent->Split(key, request.reserved), parent->log().epoch()};
     ClaimFor(child).AwaitSplit(to, parent->log().floor());
     parent->log().AfterCommit([this, id = child.range.id](bool committed) {
       const auto claim = claims_.find(id);
@@ -216,11 +225,19 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
 
   void OnServing(Claim& claim) override {
     unsettled_.erase(claim.id());
-    serving_[claim.bounds().start] = &claim;
+    // Any that start inside were joined away. They would hide it until they found that out.
+    for (auto it = serving_.lower_bound(claim.bounds().start);
+         it != serving_.end() && claim.bounds().Contains(it->first); ++it) {
+      it->second->serving()->log().NextRound();
+    }
+    serving_.emplace(claim.bounds().start, &claim);
+    for (const RangeId id : unsettled_) claims_.at(id).OnOtherServing();
   }
 
   void OnStoppedServing(Claim& claim) override {
-    serving_.erase(claim.bounds().start);
+    auto entry = serving_.lower_bound(claim.bounds().start);
+    while (entry->second != &claim) ++entry;
+    serving_.erase(entry);
     unsettled_.insert(claim.id());
   }
 
@@ -228,6 +245,22 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
     const RangeId id = claim.id();
     unsettled_.erase(id);
     claims_.erase(id);
+  }
+
+  const Replicator* ServedBelow(std::string_view key) override {
+    Tenure* lower = FindServed({key, /*below=*/true});
+    return lower == nullptr ? nullptr : &lower->log();
+  }
+
+  void TakeBelow(const std::shared_ptr<const Bequest>& bequest) override {
+    Tenure* served = FindServed({bequest->start, /*below=*/true});
+    const std::optional<Route> lower =
+        served != nullptr ? served->route() : lane_.directory.FindBelow(bequest->start);
+    if (!lower) return;
+    const wire::Take take{lower->range, std::max(lower->epoch, bequest->sealed)};
+    Claim& claim = ClaimFor(take);
+    // If it is served here without those keys, the hint is from before a split.
+    if (claim.serving() == served) claim.Inherit(take, bequest);
   }
 
   // A scan resumes just after a key, which can take one byte more than a key may have.
@@ -238,7 +271,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
   LaneReads reads_;
   std::map<RangeId, Claim> claims_;
   // Each claim is in one of these two. A range's first key never changes.
-  absl::btree_map<std::string, Claim*, KeyLess> serving_;
+  absl::btree_multimap<std::string, Claim*, KeyLess> serving_;
   std::set<RangeId> unsettled_;
   absl::flat_hash_map<RangeId, Instant> next_doubts_;
   std::vector<Operation> operations_;

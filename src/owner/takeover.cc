@@ -4,11 +4,10 @@
 
 #include <algorithm>
 
-#include "owner/tombstone.h"
-
 namespace weir::owner {
 namespace {
 
+using log::Tombstone;
 using wire::Standing;
 
 constexpr Duration kBackoffMax = 500ms;
@@ -70,6 +69,9 @@ void Takeover::OnFenced(const std::string& node, const rpc::Result<wire::Fence::
     take_.epoch = std::max(take_.epoch, result.reply.promised);
     const Seat& holder = result.reply.holder;
     met_rival_ = met_rival_ || (!holder.node.empty() && holder != lane_.options.seat);
+  } else if (const auto tombstone = Tombstone::Parse(result.reply.tombstone);
+             tombstone && tombstone->final()) {
+    return Bury(*tombstone);
   } else {
     Hear(node, result.reply);
   }
@@ -92,6 +94,27 @@ void Takeover::Hear(const std::string& node, const wire::Fence::Reply& reply) {
   committed_ = std::max({committed_, tombstone->rank(), reply.history.RankAt(reply.applied)});
   Ask(range->replicas);
   Ask(tombstone->replicas);
+}
+
+// The copy that led here may be left over on a node that no log names.
+void Takeover::Bury(const Tombstone& tombstone) {
+  std::set<std::string> nodes = lane_.directory.MemoryNodes();
+  nodes.insert(nodes_.begin(), nodes_.end());
+  for (const std::string& node : nodes) {
+    lane_.PeerNamed(node).calls().Call(wire::Bury{take_.range.id, tombstone}, [](const auto&) {});
+  }
+  std::exchange(done_, nullptr)(std::nullopt);
+}
+
+// Every final tombstone may have gone with its disk. But a range never gives up its first key, so
+// it is over if another has been served with that key, after a join that is later than this log.
+bool Takeover::BuryIfJoinedAway(const Fenced* best) {
+  const std::optional<Route> heir = lane_.directory.Find(take_.range.bounds.start);
+  if (best == nullptr || !heir || heir->range.id == take_.range.id) return false;
+  const log::History& history = best->reply.history;
+  if (heir->range.joined <= history.epoch()) return false;
+  Bury({.epoch = history.epoch(), .commit = best->reply.applied, .history = history});
+  return true;
 }
 
 void Takeover::Decide() {
@@ -160,6 +183,7 @@ void Takeover::GiveUpAttempt() {
   if (!AllFenced(best == nullptr || take_.accept_loss ? nodes_ : best->set)) {
     return RetrySoon(obstacle_);
   }
+  if (BuryIfJoinedAway(best)) return;
   if (take_.accept_loss) {
     take_.found = true;
     return RetrySoon("no replica holds it");
@@ -186,6 +210,7 @@ void Takeover::Recheck(const Names& basis) {
 }
 
 void Takeover::Adopt(const Names& basis) {
+  if (BuryIfJoinedAway(BestOf(basis))) return;
   const wire::Fence::Reply& best = BestOf(basis)->reply;
   std::optional<log::RangeState> state = log::RangeState::Parse(best.state);
   if (!state) return RetrySoon("a replica's state has an unknown format");

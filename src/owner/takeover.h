@@ -21,6 +21,7 @@ struct Adoption {
   std::map<std::string, wire::Fence::Reply> fenced;
   // An operator's word on the range's replicas and its last key, which overrules the log's.
   std::optional<Descriptor> decree;
+  std::optional<log::Join> join;  // To follow the start record.
   std::optional<Floor> floor;  // The last owner's, if it is known.
 };
 
@@ -30,7 +31,7 @@ struct Adoption {
 // adopts that log. It tries until it is destroyed, or until it yields to a rival.
 class Takeover {
  public:
-  // Gets nothing if the take-over yielded. It may destroy this object.
+  // Gets nothing if the take-over yielded, or the range is no more. It may destroy this object.
   using Done = absl::AnyInvocable<void(std::optional<Adoption>)>;
 
   // `own_commit` is how far this lane has itself seen the range's log commit.
@@ -55,6 +56,8 @@ class Takeover {
   void Ask(const Names& nodes);
   void OnFenced(const std::string& node, const rpc::Result<wire::Fence::Reply>& result);
   void Hear(const std::string& node, const wire::Fence::Reply& reply);
+  void Bury(const log::Tombstone& tombstone);
+  bool BuryIfJoinedAway(const Fenced* best);
   void Decide();
   Names VotersOf(Names nodes) const;
   // Whether the best of their logs ends with that set, and has all that is known to have committed.

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/counter.h"
+#include "owner/joiner.h"
 
 namespace weir::owner {
 namespace {
@@ -24,6 +25,10 @@ std::optional<Bounds> RestOf(const Bounds& interval, const Bounds& part, bool re
     if (part.end != interval.end) return Bounds{part.end, interval.end};
   }
   return std::nullopt;
+}
+
+bool Covers(const log::Pin* pin, const Bounds& keys) {
+  return pin != nullptr && pin->bounds.Intersect(keys) == keys;
 }
 
 }  // namespace
@@ -48,7 +53,8 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Write& request,
 // one.
 bool Tenure::RefuseIfForeign(rpc::ReplyTo to, wire::Stamp at) {
   if (at == wire::kLatest) return false;
-  if (at.epoch <= log_.epoch() && at.position != 0 && at.position <= log_.commit()) return false;
+  const bool same_lineage = log_.range().joined <= at.epoch && at.epoch <= log_.epoch();
+  if (same_lineage && at.position != 0 && at.position <= log_.commit()) return false;
   lane_.server.Fail(to, Code::kExpired, "that position is not one of this owner's log");
   return true;
 }
@@ -75,11 +81,10 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Scan& request) {
   const Bounds& bounds = log_.range().bounds;
   const Bounds part = request.interval.Intersect(bounds);
   wire::Scan::Reply reply{.at = latest ? stamp() : request.at, .bounds = bounds};
-  load_.CountRead(part.start);
   if (request.snapshot == 0) {
     log_.KeepReadable(reply.at.position);
   } else if (const log::Pin* pin = log_.state().FindPin(request.snapshot);
-             pin != nullptr && pin->bounds.Intersect(part) == part) {
+             Covers(pin, part)) {
     reply.at = {log_.epoch(), pin->position};
   } else {
     return ExpireOnceConfirmed(to);
@@ -88,8 +93,10 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Scan& request) {
       {.at = reply.at.position}, part, request.limit, request.reverse, !latest};
   reads_.scans.Start(
       log_, read, latest ? Confirm::kYes : Confirm::kNo,
-      [&server = lane_.server, to, request, part, reply](const auto& result) mutable {
+      [this, &server = lane_.server, to, request, part, reply](const auto& result) mutable {
         if (!result.ok()) return server.Fail(to, result.code, result.detail);
+        // Scans that merely cross an emptied range must not keep it from being joined.
+        if (!result.reply.rows.empty()) load_.CountRead(part.start);
         reply.rows = result.reply.rows;
         reply.rest = RestOf(request.interval, part, request.reverse, result.reply.rest);
         server.Reply(to, reply);
@@ -134,9 +141,10 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Release& request) {
 }
 
 void Tenure::Serve(rpc::ReplyTo to, const wire::Pin& request) {
-  if (log_.state().FindPin(request.snapshot) == nullptr) {
+  const log::Pin* pin = log_.state().FindPin(request.snapshot);
+  if (!Covers(pin, request.interval.Intersect(log_.range().bounds))) {
     // What floors earlier owners have sent is unknown.
-    if (request.at.epoch != log_.epoch() || request.at.position > log_.commit() ||
+    if (pin != nullptr || request.at.epoch != log_.epoch() || request.at.position > log_.commit() ||
         request.at.position < log_.floor().highest()) {
       return lane_.server.Fail(to, Code::kExpired, "that position can no longer be pinned");
     }
@@ -176,12 +184,12 @@ void Tenure::OnProgress() {
   regrouper_.Step();
 }
 
-Descriptor Tenure::Split(std::string_view key) {
+Descriptor Tenure::Split(std::string_view key, bool reserved) {
   splits.Add();
   Descriptor child = log_.range();
   child.id = lane_.loop.Random() | RangeId{1} << 63;
   child.bounds.start = key;
-  log_.Append(log::Kind::kSplit, log::Split{key, child.id});
+  log_.Append(log::Kind::kSplit, log::Split{key, child.id, reserved});
   log_.MarkUrgent();
   return child;
 }
@@ -195,11 +203,12 @@ void Tenure::Abort() {
 
 wire::OwnedRange Tenure::Report() const {
   wire::OwnedRange report{.route = route(),
-                          .serving = log_.serving(),
+                          .serving = log_.serving() && log_.state().sealed == 0,
                           .writes = load_.writes(),
                           .reads = load_.reads(),
                           .busy_key = load_.MedianKey(log_.range().bounds),
-                          .starting = !log_.serving()};
+                          .starting = !log_.serving(),
+.joinable = MayBeSealed(log_.state())};
   for (const Follower& follower : log_.followers()) {
     if (follower.member() && follower.votes() && follower.streaming()) {
       report.caught_up.push_back(follower.peer().name());

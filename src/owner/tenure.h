@@ -32,7 +32,7 @@ class Tenure {
   void Serve(rpc::ReplyTo to, const wire::Evict& request);
 
   // Appends a split record, and returns the new range. It exists once that record commits.
-  Descriptor Split(std::string_view key);
+  Descriptor Split(std::string_view key, bool reserved);
 
   void OnProgress();
   // Answers all that is waiting. Only destruction may follow.

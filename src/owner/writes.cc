@@ -113,8 +113,8 @@ bool Writes::RefuseIfOutOfPlace(rpc::ReplyTo to, const wire::Write& request,
   const log::RetryTable& retries = log_.retries();
   const bool follows_awaited =
       request.after_distance != 0 && request.after_distance <= request.floor_distance;
-  if (!log_.range().bounds.Contains(operations.front().key)) {
-    lane_.server.Fail(to, Code::kRetry, "the range was split");
+  if (!log_.range().bounds.Contains(operations.front().key) || log_.state().sealed != 0) {
+    lane_.server.Fail(to, Code::kRetry, "the range was split or joined");
   } else if (const uint64_t floor = retries.FloorOf(request.client); request.number < floor) {
     lane_.server.Fail(to, Code::kStaleNumber, Encoded(Fixed64(floor)));
   } else if (follows_awaited &&

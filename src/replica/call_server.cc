@@ -55,7 +55,7 @@ void CallServer::OfferWithTicket() {
 
 CallServer::CallServer(Node& node, io::Loop& loop)
     : node_(node), loop_(loop), shop_(node, loop), indexer_(loop) {
-  Offer<wire::Fence, wire::Inventory, wire::MiddleKey, wire::FetchRows>();
+  Offer<wire::Fence, wire::Inventory, wire::MiddleKey, wire::FetchRows, wire::Bury>();
   OfferWithTicket<wire::Sync, wire::Advance, wire::Discard, wire::Grant, wire::Lookup,
                   wire::ReadRows, wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile>();
 }
@@ -105,6 +105,15 @@ void CallServer::Handle(ReplyTo to, const wire::MiddleKey& request) {
     if (replica->contents() != nullptr) reply.key = replica->contents()->tree().MiddleKey();
   }
   server_.Reply(to, reply);
+}
+
+void CallServer::Handle(ReplyTo to, const wire::Bury& request) {
+  if (!request.tombstone.final()) return server_.Fail(to, Code::kInvalid, "the range lives on");
+  if (Replica* replica = Find(request.range)) {
+    const std::lock_guard lock(*replica);
+    replica->Bury(request.tombstone);
+  }
+  server_.Reply(to, rpc::Done{});
 }
 
 void CallServer::Handle(ReplyTo to, const wire::FetchRows& request) {

@@ -26,6 +26,7 @@ class CallServer {
   void Handle(rpc::ReplyTo to, const wire::Fence& request);
   void Handle(rpc::ReplyTo to, const wire::Inventory& request);
   void Handle(rpc::ReplyTo to, const wire::MiddleKey& request);
+  void Handle(rpc::ReplyTo to, const wire::Bury& request);
   void Handle(rpc::ReplyTo to, const wire::FetchRows& request);
 
   // These get the ticket's replica, locked. All but the first three require its contents.

@@ -12,8 +12,8 @@ namespace weir::replica {
 // Decides when a replica's files may be saved as a checkpoint, and how much journal it still needs.
 // The replica's lock guards all but ever_saved().
 //
-// Two rules make splits safe. A note from before a split is never paired with files from after it,
-// which may lack the upper keys. And nothing is saved until each range split off has a checkpoint
+// Two rules make splits safe. A note from before a split or a join is never paired with files from
+// after it, which may lack the upper keys. And nothing is saved until each range split off has a checkpoint
 // of its own, because until then only this one's can re-create it.
 class Checkpoints {
  public:
@@ -57,6 +57,8 @@ class Checkpoints {
     children_.push_back(&child);
     Invalidate();
   }
+
+  void OnJoin() { Invalidate(); }
 
   // Until the next flush, there is no note that matches the files.
   bool needs_flush() const { return !current_; }

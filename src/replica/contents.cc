@@ -80,7 +80,7 @@ void Contents::Learn(log::Progress progress) {
   progress_.floor = std::max(progress_.floor, std::min(progress.floor, progress_.commit));
 }
 
-bool Contents::Apply(OnSplit on_split) {
+bool Contents::Apply(OnSplit on_split, log::RangeState::OnJoin on_join) {
   bool understood = true;
   Walk(applied(), [&](const log::Record& record, const pool::Block& block) {
     const Position version = record.end().position;
@@ -93,6 +93,10 @@ bool Contents::Apply(OnSplit on_split) {
         [&](log::RangeState child) {
           std::unique_ptr<store::Tree> upper = tree_->Split(child.range.bounds.start);
           on_split({std::move(child), std::move(upper)});
+        },
+        [&] {
+          tree_->Widen(state_.range.bounds.end, version);
+          on_join();
         });
     return understood;
   });

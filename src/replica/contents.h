@@ -28,7 +28,7 @@ class Contents {
   // Requires that the log is the owner's as far as its commit point.
   void Learn(log::Progress progress);
   // Applies what is known to be committed. False if a record cannot be understood.
-  [[nodiscard]] bool Apply(OnSplit on_split);
+  [[nodiscard]] bool Apply(OnSplit on_split, log::RangeState::OnJoin on_join);
 
   // The state as it would be if the whole log were committed.
   std::optional<log::RangeState> StateAtEnd() const;

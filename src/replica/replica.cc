@@ -128,7 +128,7 @@ void Replica::DrainInbox() {
 }
 
 void Replica::ApplyCommitted() {
-  if (!contents_->Apply([this](Contents child) { OnSplit(std::move(child)); })) {
+  if (!contents_->Apply([this](Contents child) { OnSplit(std::move(child)); }, [this] { checkpoints_.OnJoin(); })) {
     Fail(absl::DataLossError("its log holds a record of an unknown kind"));
   }
 }
@@ -222,6 +222,17 @@ bool Replica::Discard(std::string tombstone, absl::AnyInvocable<void(bool)> done
   checkpoints_.OnDiscarded(checkpoints_.MarkNow(Encoded(note), 0, note.replay_from));
   node_.wake_upkeep();
   return true;
+}
+
+// It first applies what it holds, so that a split in there makes its child.
+void Replica::Bury(const log::Tombstone& tombstone) {
+  Absorb();
+  if (!contents_ || !failure_.empty()) return;
+  const std::optional<log::RangeState> state = contents_->StateAtEnd();
+  if (!state) return;
+  Absorb({.commit = std::min(log::CommonPrefix(state->history, tombstone.history), tombstone.commit)});
+  promised_ = std::max(promised_, tombstone.epoch);
+  std::ignore = Discard(Encoded(tombstone), [](bool /*durable*/) {});
 }
 
 void Replica::EndDiscards(bool durable) {

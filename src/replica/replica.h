@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "log/tombstone.h"
 #include "replica/checkpoints.h"
 #include "replica/contents.h"
 #include "replica/inbox.h"
@@ -56,6 +57,8 @@ class Replica {
   // Becomes empty. `done` runs under the lock once that is durable, or with false if the replica
   // fails. Returns false, with no effect, while a range that was split off depends on this one.
   [[nodiscard]] bool Discard(std::string tombstone, absl::AnyInvocable<void(bool)> done);
+  // Carries out a wire::Bury.
+  void Bury(const log::Tombstone& tombstone);
   // The checkpoint that peers are copying, kept for a while after each call. Null if there is none.
   const Checkpoints::Saved* Export(Instant now, bool may_begin);
   // The log is kept for that peer from this position on, rather than from the checkpoint's.

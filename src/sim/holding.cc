@@ -1,7 +1,7 @@
 #include "sim/holding.h"
 
 #include "base/hash.h"
-#include "owner/tombstone.h"
+#include "log/tombstone.h"
 
 namespace weir::sim {
 namespace {
@@ -28,7 +28,7 @@ void Extend(Holding& holding, std::string_view records) {
 
 Holding Holding::Of(replica::Replica& replica) {
   Holding holding{.standing = replica.standing(), .promised = replica.promised()};
-  if (const auto tombstone = owner::Tombstone::Parse(replica.tombstone())) {
+  if (const auto tombstone = log::Tombstone::Parse(replica.tombstone())) {
     holding.tombstone = tombstone->rank();
   }
   replica::Contents* contents = replica.contents();

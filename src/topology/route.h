@@ -23,7 +23,9 @@ struct Descriptor {
   RangeId id = 0;
   Bounds bounds;
   std::vector<std::string> replicas;  // Names of memory nodes.
-  WEIR_FIELDS(id, bounds, replicas)
+  // The epoch that began with its last join, or with an ancestor's. Between joins it only shrinks.
+  Epoch joined = 0;
+  WEIR_FIELDS(id, bounds, replicas, joined)
 
   bool operator==(const Descriptor&) const = default;
 };

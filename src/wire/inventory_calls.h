@@ -19,6 +19,7 @@ enum class ReplicaCall : uint8_t {
   kFetchFile = 9,
   kDiscard = 10,
   kFetchRows = 11,
+  kBury = 12,
   kInventory = 16,
   kMiddleKey = 17,
 };

@@ -24,6 +24,7 @@ enum class OwnerCall : uint8_t {
   kReport = 18,
   kRegroup = 19,
   kEvict = 20,
+  kJoin = 21,
 };
 
 // A range has one more only for the moment in which a replica is replaced.
@@ -201,7 +202,20 @@ struct Split {
   using Reply = Route;
 
   std::string_view key;
-  WEIR_FIELDS(key)
+  bool reserved = false;  // The upper part is not joined again until it has been emptied by erasing.
+  WEIR_FIELDS(key, reserved)
+};
+
+// Joins a small range to the one below it, and answers once that cannot be stopped any more.
+// kElsewhere if all that is amiss is that another lane has the one below; otherwise kRetry.
+struct Join {
+  static constexpr OwnerCall kType = OwnerCall::kJoin;
+  using Reply = rpc::Done;
+  // Its live keys and values, which travel in one record.
+  static constexpr size_t kRowBytesMax = kMiB;
+
+  RangeId range = 0;
+  WEIR_FIELDS(range)
 };
 
 // Has the range's owner work towards this replica set, in place of any earlier wish, and without
@@ -242,7 +256,9 @@ struct OwnedRange {
   std::string learner;
   // The lane has won the range, and waits for its start record to commit.
   bool starting = false;
-  WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting)
+  // Neither a snapshot nor an operator's split is known to stand in the way of a Join.
+  bool joinable = false;
+  WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting, joinable)
 };
 
 // The ranges that this lane serves or is taking over.

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "log/history.h"
+#include "log/tombstone.h"
 #include "weir/types.h"
 #include "wire/inventory_calls.h"
 
@@ -107,6 +107,17 @@ struct Discard {
   // Kept for good, with the promised epoch. No split re-creates a replica that has one. Not empty.
   std::string tombstone;
   WEIR_FIELDS(ticket, tombstone)
+};
+
+// Like Discard, for any copy of a range that was joined to its neighbour. That is never undone, so
+// it needs no ticket. It answers at once. A copy that stays is offered as vacant, which leads here.
+struct Bury {
+  static constexpr ReplicaCall kType = ReplicaCall::kBury;
+  using Reply = rpc::Done;
+
+  Fixed64 range;
+  log::Tombstone tombstone;  // A final one.
+  WEIR_FIELDS(range, tombstone)
 };
 
 // kBusy while the pool or the disk is full.

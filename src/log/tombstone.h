@@ -4,12 +4,12 @@
 
 #include "log/history.h"
 
-namespace weir::owner {
+namespace weir::log {
 
 // What a discarded replica keeps for successors that still take it for a member. Without it, it
 // would pass for the one wiped disk that a take-over tolerates.
 struct Tombstone {
-  static constexpr uint8_t kVersion = 1;
+  static constexpr uint8_t kVersion = 2;
 
   static std::optional<Tombstone> Parse(std::string_view bytes) {
     Tombstone tombstone;
@@ -17,14 +17,17 @@ struct Tombstone {
     return tombstone;
   }
 
-  log::Rank rank() const { return {epoch, commit}; }
+  Rank rank() const { return {epoch, commit}; }
+  // The range was joined to its neighbour, so no copy of it is needed any more.
+  bool final() const { return replicas.empty(); }
 
   uint8_t version = kVersion;
   // The log had committed this far, with this replica set.
   Epoch epoch = 0;
   Position commit = 0;
   std::vector<std::string> replicas;
-  WEIR_FIELDS(version, epoch, commit, replicas)
+  History history;  // Only if final.
+  WEIR_FIELDS(version, epoch, commit, replicas, history)
 };
 
-}  // namespace weir::owner
+}  // namespace weir::log

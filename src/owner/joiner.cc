@@ -1,0 +1,130 @@
+#include "owner/joiner.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+
+namespace weir::owner {
+namespace {
+
+using rpc::Code;
+
+// A range's keys wait while its rows are read again after the seal, dead ones included.
+constexpr size_t kTrialPageCountMax = 3;
+constexpr size_t kGrowthMax = 64 * kKiB;
+constexpr size_t kRetryBytesMax = 256 * kKiB;
+constexpr Duration kBackoffMax = 500ms;
+
+Counter seals("weir_owner_seals_total", "Seal records appended");
+Counter joins("weir_owner_joins_total", "Sealed ranges seen to have been joined");
+
+}  // namespace
+
+Joiner::Joiner(Lane& lane, Reads<wire::ReadRows>& scans, Replicator& log, Neighbours& neighbours,
+               Listener& listener)
+    : lane_(lane),
+      scans_(scans),
+      log_(log),
+      neighbours_(neighbours),
+      listener_(listener),
+      timer_(lane.loop, [this] { Step(); }) {}
+
+void Joiner::ReadRows(Bounds rest, size_t page_count_max, std::string rows, OnRows done) {
+  scans_.Start(log_, {.interval = std::move(rest), .limit = UINT64_MAX, .continued = true},
+               Reads<wire::ReadRows>::Confirm::kNo,
+               [this, alive = lifetime_.watch(), page_count_max, rows = std::move(rows),
+                done = std::move(done)](const auto& result) mutable {
+                 if (alive.expired() || !result.ok()) return done(std::nullopt);
+                 rows += result.reply.rows;
+                 if (!result.reply.rest) return done(std::move(rows));
+                 if (page_count_max == 1) return done(std::nullopt);
+                 ReadRows(*result.reply.rest, page_count_max - 1, std::move(rows), std::move(done));
+               });
+}
+
+void Joiner::Try(rpc::ReplyTo to) {
+  ReadRows(log_.range().bounds, kTrialPageCountMax, "",
+           [this, &server = lane_.server, alive = lifetime_.watch(), to,
+            read_from = log_.commit()](const std::optional<std::string>& rows) {
+             const std::string_view obstacle =
+                 alive.expired() ? "the range has moved" : Obstacle(rows, read_from);
+             obstacle.empty() ? Seal(to) : server.Fail(to, Code::kRetry, obstacle);
+           });
+}
+
+std::string_view Joiner::Obstacle(const std::optional<std::string>& rows,
+                                  Position read_from) const {
+  const log::RangeState& state = log_.state();
+  if (sealed()) return "it is being joined already";
+  if (!rows || rows->size() > wire::Join::kRowBytesMax) return "it holds too much";
+  if (!MayBeSealed(state) || (state.reserved && !rows->empty())) {
+    return "a snapshot or an operator's split needs it";
+  }
+  if (log_.appended() - read_from > kGrowthMax || state.retries.bytes() > kRetryBytesMax) {
+    return "it is being written";
+  }
+  if (!log_.settled() || !log_.quorum_keeps_up()) return "its replicas are full or away";
+  return "";
+}
+
+// The range below is looked at only to keep the pause short. The join works from any lane.
+void Joiner::Seal(rpc::ReplyTo to) {
+  const Replicator* lower = neighbours_.ServedBelow(log_.range().bounds.start);
+  if (lower == nullptr) return lane_.server.Fail(to, Code::kElsewhere);
+  if (!lower->settled() || !lower->quorum_keeps_up()) {
+    return lane_.server.Fail(to, Code::kRetry, "the replicas below are full or away");
+  }
+  seals.Add();
+  log_.Append(log::Kind::kSeal, log::Seal{});
+  log_.MarkUrgent();
+  listener_.OnSealed();
+  lane_.server.Reply(to, rpc::Done{});
+}
+
+void Joiner::OnProgress() {
+  if (log_.settled() && !std::exchange(stepping_, true)) timer_.After(0s);
+}
+
+void Joiner::Hurry() {
+  if (bequest_ != nullptr) timer_.After(0s);
+}
+
+void Joiner::Step() {
+  const log::RangeState& state = log_.state();
+  const Bounds& bounds = state.range.bounds;
+  if (bequest_ == nullptr) {
+    return ReadRows(bounds, SIZE_MAX, "", lifetime_.Guard([&](std::optional<std::string> rows) {
+      if (!rows) return StepLater();
+      bequest_ = std::make_shared<Bequest>(Bequest{bounds.start, state.sealed, bounds.end,
+                                                   state.end_epoch,
+                                                   Encoded(state.retries.ToImage()), *std::move(rows)});
+      timer_.After(0s);
+    }));
+  }
+  // A range that is served has committed any join in its log.
+  const Replicator* lower = neighbours_.ServedBelow(bounds.start);
+  if (lower != nullptr && lower->epoch() > state.sealed && !bequest_->Fits(lower->state())) {
+    return Finish();
+  }
+  neighbours_.TakeBelow(bequest_);
+  log_.NextRound();  // Or it would not notice that another lane has taken over from it.
+  StepLater();
+}
+
+void Joiner::StepLater() {
+  timer_.After(backoff_);
+  backoff_ = std::min(2 * backoff_, kBackoffMax);
+}
+
+void Joiner::Finish() {
+  joins.Add();
+  spdlog::debug("range {:016x} is joined to the one below", log_.range().id);
+  const wire::Bury bury{log_.range().id,
+                        {.epoch = log_.epoch(), .commit = log_.commit(), .history = log_.history()}};
+  for (const Follower& follower : log_.followers()) {
+    follower.peer().calls().Call(bury, [](const auto& /*result*/) {});
+  }
+  listener_.OnJoined();
+}
+
+}  // namespace weir::owner
