@@ -11,10 +11,13 @@ using Views = std::map<RangeId, RangeView>;
 RangeView& Hear(Views& views, const Route& route) {
   const auto [it, is_new] = views.try_emplace(route.range.id);
   Route& known = it->second.route;
-  Bounds bounds = is_new ? route.range.bounds : known.range.bounds.Intersect(route.range.bounds);
+  const Epoch joined = std::max(known.range.joined, route.range.joined);
+  Bounds bounds = route.range.joined == joined ? route.range.bounds : known.range.bounds;
+  if (!is_new && known.range.joined == joined) bounds = bounds.Intersect(known.range.bounds);
   const bool names_owner = route.epoch == known.epoch && known.owner.node.empty();
   if (is_new || route.epoch > known.epoch || names_owner) known = route;
   known.range.bounds = std::move(bounds);
+  known.range.joined = joined;
   return it->second;
 }
 
@@ -108,8 +111,8 @@ Chart Chart::Draw(const ClusterState& state, const Survey& survey) {
     if (!view.bounds().empty()) sorted.push_back(std::move(view));
   }
   std::ranges::sort(sorted, [](const RangeView& a, const RangeView& b) {
-    return std::tie(a.bounds().start, b.route.epoch, a.route.range.id) <
-           std::tie(b.bounds().start, a.route.epoch, b.route.range.id);
+    return std::tie(a.bounds().start, b.route.range.joined, b.route.epoch, a.route.range.id) <
+           std::tie(b.bounds().start, a.route.range.joined, a.route.epoch, b.route.range.id);
   });
 
   Chart chart;
@@ -120,6 +123,7 @@ Chart Chart::Draw(const ClusterState& state, const Survey& survey) {
     } else if (RangeView& lower = chart.ranges.back(); !lower.bounds().Contains(start)) {
       if (lower.bounds().end != start) chart.gaps.push_back({lower.bounds().end, start});
     } else if (lower.bounds().start == start ||
+               lower.route.range.joined > view.route.range.joined ||
                (lower.served != nullptr && lower.route.epoch > view.route.epoch)) {
       chart.obsolete.push_back(view.id());
       continue;

@@ -27,6 +27,12 @@ struct RangeView {
   }
   // The members that vote, by their own word and their owner's. Needs inventories.
   std::vector<std::string> CaughtUp() const;
+  // Whether by its owner's word it has just the usual number of replicas, all caught up.
+  bool IsWhole() const {
+    return served != nullptr && served->learner.empty() &&
+           route.range.replicas.size() == kReplicaCount &&
+           served->caught_up.size() == kReplicaCount;
+  }
   // Whether it is served, and can commit.
   bool HasQuorum() const { return CaughtUp().size() > route.range.replicas.size() / 2; }
   // The memory node with the largest copy among the voters that have these very bounds; or empty.

@@ -19,6 +19,7 @@ constexpr Duration kEtcdCheckPause = 1s;
 Counter look_count("weir_planner_looks_total", "Surveys that this node took as the planner.");
 Counter take_count("weir_planner_takes_total", "Ranges that the planner gave to a new owner.");
 Counter split_count("weir_planner_splits_total", "Ranges that the planner split.");
+Counter join_count("weir_planner_joins_total", "Ranges that the planner had joined to another.");
 
 absl::Status Write(Etcd& etcd, const Plan& plan) {
   if (plan.first_range || plan.mark_formed) {
@@ -104,9 +105,10 @@ void Controller::Decide(const Survey& survey) {
   Plan plan = planner_->Decide(thread_.loop().now(), *state, survey);
   for (const Plan::Take& take : plan.takes) Take(take);
   for (const Plan::Split& split : plan.splits) Split(*state, split);
+  for (const Joins::Join& join : plan.joins.joins) Join(join);
   Repair(plan.repairs);
   for (const Route& route : plan.routes_to_write) Publish(route);
-  watchful_ = plan.repairs.watchful;
+  watchful_ = plan.repairs.watchful || plan.joins.watchful;
   unsettled_ = plan.unsettled;
   WriteToEtcd(std::move(plan));
   surveying_ = false;
@@ -151,6 +153,25 @@ void Controller::SplitAt(const Route& route, std::string_view key, std::string_v
                 split_count.Add();
                 Publish(result.reply);
                 WriteToEtcd({});
+              });
+}
+
+// The range is moved beside the lower one only once its owner has found nothing else in the way.
+void Controller::Join(const Joins::Join& join) {
+  const Route& upper = join.upper;
+  fleet_.Call(Fleet::EndpointOf(upper.owner), wire::Join{upper.range.id},
+              [this, upper, seat = join.lower_owner](const auto& result) {
+                if (result.ok()) {
+                  spdlog::info("range {} is joined to the one below", RangeName(upper.range.id));
+                  join_count.Add();
+                }
+                if (result.code != rpc::Code::kElsewhere || upper.owner == seat) return;
+                fleet_.Call(
+                    Fleet::EndpointOf(seat),
+                    wire::Take{.range = upper.range, .epoch = upper.epoch, .optional = true},
+                    [this](const auto& taken) {
+                      if (taken.ok()) Join({taken.reply, taken.reply.owner});
+                    });
               });
 }
 

@@ -30,6 +30,7 @@ class Controller {
   void Take(const Plan::Take& take);
   void Split(const ClusterState& state, const Plan::Split& split);
   void SplitAt(const Route& route, std::string_view key, std::string_view reason);
+  void Join(const Joins::Join& join);
   void Repair(const Repairs::Steps& steps);
   void Publish(const Route& route);
   void WriteToEtcd(Plan plan);

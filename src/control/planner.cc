@@ -104,6 +104,8 @@ Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& surve
   if (state.record->formed) {
     look.plan.repairs = repairs_.Decide(now, state, survey, look.chart);
     SplitRanges(look);
+    if (!survey.inventories.empty())
+      look.plan.joins = joins_.Decide(now, state, look.chart, traffic_);
     EvenOut(look);
   } else {
     Found(look);
@@ -114,8 +116,9 @@ Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& surve
     return view.served == nullptr || now <= paces_.at(view.id()).reshaped_at + kSizeSettlingTime;
   });
   plan.unsettled = !state.record->formed || traffic_.active() || !look.chart.gaps.empty() ||
-                   !plan.takes.empty() || !plan.splits.empty() || !plan.repairs.regroups.empty() ||
-                   !plan.repairs.evictions.empty() || some_range_waits;
+                   !plan.takes.empty() || !plan.splits.empty() || !plan.joins.joins.empty() ||
+                   !plan.repairs.regroups.empty() || !plan.repairs.evictions.empty() ||
+                   some_range_waits;
   return std::move(plan);
 }
 

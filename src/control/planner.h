@@ -3,6 +3,7 @@
 #include <random>
 
 #include "control/balance.h"
+#include "control/joins.h"
 #include "control/repairs.h"
 #include "control/traffic.h"
 
@@ -28,6 +29,7 @@ struct Plan {
   bool mark_formed = false;
   std::vector<Take> takes;
   std::vector<Split> splits;
+  Joins::Steps joins;
   Repairs::Steps repairs;
   std::vector<Route> routes_to_write;
   std::vector<RangeId> routes_to_delete;
@@ -48,7 +50,10 @@ class Planner {
   };
 
   explicit Planner(const Options& options)
-      : options_(options), random_(options.seed), repairs_(options.replace_after) {}
+      : options_(options),
+        random_(options.seed),
+        joins_(options.range_size),
+        repairs_(options.replace_after) {}
 
   Plan Decide(Instant now, const ClusterState& state, const Survey& survey);
 
@@ -77,6 +82,7 @@ class Planner {
   Options options_;
   std::mt19937_64 random_;
   Traffic traffic_;
+  Joins joins_;
   Repairs repairs_;
   std::map<RangeId, Pace> paces_;
   Instant loaded_at_ = Instant::min();

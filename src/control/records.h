@@ -60,6 +60,10 @@ struct ClusterState {
   std::map<std::string, std::string> drains;
 
   bool IsDraining(const std::string& node) const { return drains.contains(node); }
+  bool IsPinned(const Bounds& bounds) const {
+    const auto pin = pins.lower_bound(bounds.start);
+    return pin != pins.end() && bounds.Contains(pin->first);
+  }
   bool IsLost(const std::string& node) const {
     const auto member = members.find(node);
     return member != members.end() && member->second.lost;

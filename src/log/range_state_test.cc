@@ -48,6 +48,46 @@ TEST_F(RangeStateTest, AChildIsNotCompleteBecauseItsParentIs) {
   EXPECT_FALSE(child_->complete);
 }
 
+TEST_F(RangeStateTest, EachPartOfASplitKeepsItsOwnKeysOfAPin) {
+  ASSERT_TRUE(Append(Kind::kPin, Pin{7, 10, {"c", "p"}}));
+  ASSERT_TRUE(Append(Kind::kPin, Pin{8, 20, {"c", "d"}}));
+  ASSERT_TRUE(Append(Kind::kSplit, Split{"m", 2}));
+  ASSERT_TRUE(Append(Kind::kUnpin, Unpin{8}));
+
+  const RangeState child = *RangeState::Parse(child_->Serialize());
+  EXPECT_EQ(state_.FindPin(7)->bounds, (Bounds{"c", "m"}));
+  EXPECT_EQ(child.FindPin(7)->bounds, (Bounds{"m", "p"}));
+  EXPECT_EQ(state_.FindPin(8), nullptr);
+  EXPECT_EQ(child.FindPin(8), nullptr);
+}
+
+TEST_F(RangeStateTest, AJoinBringsBoundsRowsAndRetries) {
+  ASSERT_TRUE(Append(Kind::kWrites, Write{5, 100, 10, "shared"}));
+  RetryTable upper = state_.retries;
+  upper.Add({5, 101, 1, "upper"});
+  upper.Add({6, 50, 0, "other"});
+  ASSERT_TRUE(Append(Kind::kWrites, Write{5, 99, 9, "given up"}));
+  ASSERT_TRUE(Append(Kind::kStart, Start{9}));
+  const std::string retries = Encoded(upper.ToImage());
+  const std::string rows = Encoded(std::string_view("y1"), std::string_view("v"));
+  EXPECT_FALSE(Append(Kind::kJoin, Join{"x", 4, retries, rows}));
+  ASSERT_TRUE(Append(Kind::kJoin, Join{"z", 4, retries, rows}));
+
+  const RangeState state = *RangeState::Parse(state_.Serialize());
+  EXPECT_EQ(changes_, "y1=v ");
+  EXPECT_EQ(state.range, (Descriptor{1, {"b", "z"}, {"m0", "m1", "m2"}, 9}));
+  EXPECT_EQ(state.end_epoch, 4);
+  EXPECT_EQ(state.retries.Find(5, 100)->outcomes, "shared");
+  EXPECT_EQ(state.retries.Find(5, 101)->outcomes, "upper");
+  EXPECT_EQ(state.retries.Find(6, 50)->outcomes, "other");
+  EXPECT_EQ(state.retries.FloorOf(5), 100);
+
+  ASSERT_TRUE(Append(Kind::kSplit, Split{"y", 2}));
+  EXPECT_EQ(state_.end_epoch, 9);
+  EXPECT_EQ(child_->end_epoch, 4);
+  EXPECT_EQ(child_->range.joined, 9);
+}
+
 TEST_F(RangeStateTest, RefusesWhatItCannotUnderstand) {
   EXPECT_FALSE(Append(Kind::kSplit, Split{"b", 2}));
   EXPECT_FALSE(Append(Kind::kSplit, Split{"y", 2}));

@@ -132,7 +132,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
 
   void Handle(ReplyTo to, const wire::Pin& request) {
     if (request.interval.empty() || request.snapshot == 0 || request.at.position == 0 ||
-        request.ttl_ms > wire::Pin::kTtlMax / 1ms) {
+        std::cmp_greater(request.ttl_ms, wire::Pin::kTtlMax / 1ms)) {
       return lane_.server.Fail(to, Code::kInvalid, "the pin is malformed");
     }
     if (RefuseIfLong(to, request.interval)) return;

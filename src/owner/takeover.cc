@@ -112,7 +112,8 @@ bool Takeover::BuryIfJoinedAway(const Fenced* best) {
   const std::optional<Route> heir = lane_.directory.Find(take_.range.bounds.start);
   if (best == nullptr || !heir || heir->range.id == take_.range.id) return false;
   const log::History& history = best->reply.history;
-  if (heir->range.joined <= history.epoch()) return false;
+  // Epoch 0 is that of a range that an operator is founding anew.
+  if (history.epoch() == 0 || heir->range.joined <= history.epoch()) return false;
   Bury({.epoch = history.epoch(), .commit = best->reply.applied, .history = history});
   return true;
 }
