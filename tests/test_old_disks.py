@@ -1,5 +1,6 @@
 """Memory nodes that come back on old copies of their disks, which only an owner can notice."""
 
+import re
 import shutil
 import signal
 
@@ -8,6 +9,7 @@ import redis
 
 from admin import call_etcd, everything, fill_four_ranges, write
 from closures import wait_until_closed
+from waiting import wait_until
 
 NAMES = ["memory-0", "memory-1", "memory-2"]
 
@@ -55,4 +57,20 @@ def test_an_owner_notices_that_old_disks_lack_what_it_committed(cluster, tmp_pat
     overwrite_and_crash(cluster, rows)
     for name in NAMES:
         start_on_old_disk(cluster, tmp_path, name)
+    check_closed_until_recovered(cluster, rows)
+
+
+def test_an_owner_waits_for_the_last_disk_when_the_first_only_lagged(cluster, tmp_path):
+    def patience_has_run_out():
+        logs = (log.read_text() for log in cluster.dir.glob("logs/compute-*.log"))
+        return len(set(re.findall(r"range (\w+): the range cannot be taken", "".join(logs)))) == 4
+
+    rows = fill_four_ranges(cluster)
+    copy_disks(cluster, tmp_path)
+    cluster.kill("memory-0")
+    overwrite_and_crash(cluster, rows)
+    for name in NAMES[:2]:
+        start_on_old_disk(cluster, tmp_path, name)
+    wait_until(patience_has_run_out)
+    start_on_old_disk(cluster, tmp_path, NAMES[2])
     check_closed_until_recovered(cluster, rows)

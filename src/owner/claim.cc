@@ -35,7 +35,7 @@ Claim::Claim(Lane& lane, LaneReads& reads, Host& host, wire::Take take)
               }),
       give_up_(lane.loop, [this] {
         spdlog::warn("range {:016x}: {}", id(), Obstacle());
-        End();
+        takeover_ && takeover_->sole_witness() ? give_up_.After(kTakeoverPatience) : End();
       }) {}
 
 std::string Claim::Obstacle() const {
@@ -76,7 +76,8 @@ void Claim::Succeed(const wire::Take& take) {
 // nothing. One that has tried a higher epoch may have deposed it already, and must finish.
 void Claim::HearOfRival(Epoch epoch) {
   if (takeover_ && takeover_->epoch() <= epoch) return End();
-  HearOfEpoch(epoch);
+  // After a recovery, the replicas that could tell this lane so may be gone.
+  if (tenure_ && epoch > tenure_->log().epoch()) OnDeposed({});
 }
 
 void Claim::HearOfEpoch(Epoch epoch) {

@@ -17,6 +17,10 @@ constexpr int kStragglerPatience = 10;
 // split. Copying the range instead leaves them suspect, and one real loss would then close it.
 constexpr Duration kSplitBackoff = 256ms;
 
+bool IsSuspect(const wire::Fence::Reply& reply) {
+  return reply.standing == Standing::kEmpty || reply.standing == Standing::kForgetful;
+}
+
 }  // namespace
 
 Takeover::Takeover(Lane& lane, wire::Take take, log::Rank own_commit, Done done)
@@ -158,7 +162,7 @@ bool Takeover::TooManySuspects(const Names& set) const {
   bool served = false;
   for (const std::string& node : set) {
     const wire::Fence::Reply& reply = fenced_.at(node).reply;
-    suspect_count += reply.standing == Standing::kEmpty || reply.standing == Standing::kForgetful;
+    suspect_count += IsSuspect(reply);
     complete = complete || reply.complete;
     const std::vector<log::History::Term>& terms = reply.history.terms;
     served = served || (!terms.empty() && reply.applied > terms.front().start);
@@ -179,8 +183,23 @@ const Takeover::Fenced* Takeover::BestOf(const Names& nodes) const {
   return best;
 }
 
+// One replica may merely have lagged, so it is not marked until the rest have been heard.
+bool Takeover::LossIsUnrecorded() const {
+  size_t fenced_count = 0;
+  size_t suspect_count = 0;
+  for (const auto& [node, fenced] : fenced_) {
+    if (std::ranges::count(take_.range.replicas, node) == 0) continue;
+    ++fenced_count;
+    suspect_count += IsSuspect(fenced.reply);
+  }
+  return fenced_count > take_.range.replicas.size() / 2 && suspect_count < 2;
+}
+
 void Takeover::GiveUpAttempt() {
   const Fenced* best = BestOf(nodes_);
+  const bool falls_short = best != nullptr && best->reply.history.rank() < own_commit_ &&
+                           committed_ == own_commit_ && !take_.accept_loss;
+  sole_witness_ = falls_short && LossIsUnrecorded();
   if (!AllFenced(best == nullptr || take_.accept_loss ? nodes_ : best->set)) {
     return RetrySoon(obstacle_);
   }
@@ -190,8 +209,7 @@ void Takeover::GiveUpAttempt() {
     return RetrySoon("no replica holds it");
   }
   // The replicas must remember this, or the next lane to try would serve what is left.
-  lost_writes_ = best != nullptr && best->reply.history.rank() < own_commit_ &&
-                 committed_ == own_commit_ && AllFenced(take_.range.replicas);
+  lost_writes_ = falls_short && AllFenced(take_.range.replicas);
   RetrySoon("most of its replicas may have lost writes; `weir recover --accept-loss` reopens it");
 }
 

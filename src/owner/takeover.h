@@ -43,6 +43,8 @@ class Takeover {
   Epoch epoch() const { return epoch_; }
   // As in the best log that a failed attempt has met; empty if none has.
   const std::vector<std::string>& replicas() const { return replicas_; }
+  // Whether most replicas lack what this lane saw commit, and another lane could not tell.
+  bool sole_witness() const { return sole_witness_; }
 
  private:
   using Names = std::vector<std::string>;
@@ -66,6 +68,7 @@ class Takeover {
   bool TooManySuspects(const Names& set) const;
   // Null if none of them holds a log.
   const Fenced* BestOf(const Names& nodes) const;
+  bool LossIsUnrecorded() const;
   void GiveUpAttempt();
   void Recheck(const Names& basis);
   void Adopt(const Names& basis);
@@ -79,6 +82,7 @@ class Takeover {
   Names nodes_;          // All that were ever named.
   log::Rank committed_;  // No log below this may be adopted.
   bool lost_writes_ = false;
+  bool sole_witness_ = false;
 
   Epoch epoch_ = 0;
   std::map<std::string, Fenced> fenced_;
