@@ -65,17 +65,18 @@ class Driver {
     Range& range = ranges_[Below(ranges_.size())];
     const size_t draw = Below(1000);
     if (draw < 250) return Write();
-    if (draw < 400) return Get();
+    if (draw < 400) return Get(PickKey());
     if (draw < 450) return Scan(range);
     if (draw < 500) return range.tree->Seal();
     if (draw < 700) return Advance(range, range.flush);
     if (draw < 900) return Advance(range, range.merge);
     if (draw < 930) return Retain();
     if (draw < 960) return rig_.background.RunAll();
-    if (draw < 980) return RunHeldReader();
-    if (draw < 981) return Salvage(range);
+    if (draw < 975) return RunHeldReader();
+    if (draw < 980) return SplitAndJoin(range);
+    if (draw < 982) return Salvage(range);
     if (draw < 984) return Join(range);
-    if (draw < 993) return Split(range);
+    if (draw < 993) return Split(range, kRangeCountMax - 1);
     if (draw < 995) return (Below(2) == 0 ? range.flush : range.merge).reset();
     if (draw < 997) return Import(range);
     if (draw < 998) return Reopen();
@@ -158,8 +159,7 @@ class Driver {
     }
   }
 
-  void Get() {
-    const std::string key = PickKey();
+  void Get(const std::string& key) {
     const Position at = PickPosition({key, key + '\0'});
     Tree& tree = *RangeOf(key).tree;
     ASSERT_TRUE(tree.Readable(at));
@@ -221,7 +221,9 @@ class Driver {
       return;
     }
     for (size_t steps = 1 + Below(16); steps > 0; --steps) {
-      if (job->Step().value().done) return range.tree->Install(std::move(job));
+      if (!job->Step().value().done) continue;
+      range.tree->Install(std::move(job));
+      return GetErased();
     }
   }
 
@@ -236,10 +238,9 @@ class Driver {
     for (Range& range : ranges_) range.tree->Retain(retention_);
   }
 
-  void Split(Range& range) {
+  void Split(Range& range, size_t count_max) {
     const std::string key = Below(2) == 0 ? range.tree->MiddleKey() : PickKey();
-    if (ranges_.size() >= kRangeCountMax || key <= range.bounds.start ||
-        !range.bounds.Contains(key)) {
+    if (ranges_.size() >= count_max || key <= range.bounds.start || !range.bounds.Contains(key)) {
       return;
     }
     Range upper{{key, range.bounds.end}, range.tree->Split(key)};
@@ -258,6 +259,27 @@ class Driver {
     }
     joins_.emplace_back(right, version);
     std::erase_if(ranges_, [&](const Range& range) { return range.bounds == right; });
+  }
+
+  // The lower tree is left with values that only the upper one has erased.
+  void SplitAndJoin(Range& range) {
+    const size_t count = ranges_.size();
+    Split(range, kRangeCountMax);
+    if (ranges_.size() == count) return;
+    Range& upper = ranges_.back();
+    erased_.clear();
+    const Rows rows = model_.Scan(upper.bounds, kNewest, false);
+    for (size_t i = 0; i < 20 && !rows.empty(); ++i) {
+      const std::string& key = erased_.emplace_back(rows[Below(rows.size())].first);
+      rig_.log.Write(*upper.tree, key, std::nullopt);
+      model_.Write(key, std::nullopt, rig_.log.position);
+    }
+    Join(range);
+    GetErased();
+  }
+
+  void GetErased() {
+    for (const std::string& key : erased_) Get(key);
   }
 
   void Salvage(Range& range) {
@@ -311,6 +333,7 @@ class Driver {
   Model model_;
   Retention retention_;
   std::deque<Range> ranges_;
+  std::vector<std::string> erased_;
   std::deque<Task> held_readers_;
   std::vector<std::pair<Bounds, Position>> joins_;
 };
