@@ -26,7 +26,11 @@ Node::~Node() = default;
 Replica& Node::Obtain(RangeId range) {
   const std::lock_guard lock(mutex_);
   std::unique_ptr<Replica>& replica = replicas_[range];
-  if (replica == nullptr) replica = std::make_unique<Replica>(*this, range);
+  if (replica == nullptr) {
+    replica = std::make_unique<Replica>(*this, range);
+    awake_[range] = replica.get();
+    awake_count_ = awake_.size();
+  }
   return *replica;
 }
 
@@ -39,14 +43,19 @@ Replica* Node::Find(RangeId range) {
 std::vector<Replica*> Node::All() {
   const std::lock_guard lock(mutex_);
   std::vector<Replica*> all;
-  all.reserve(replicas_.size());
-  for (const auto& [range, replica] : replicas_) all.push_back(replica.get());
+  all.reserve(awake_.size());
+  for (const auto& [range, replica] : awake_) all.push_back(replica);
   return all;
 }
 
-size_t Node::replica_count() {
+void Node::SetResting(Replica& replica, bool resting) {
   const std::lock_guard lock(mutex_);
-  return replicas_.size();
+  if (resting) {
+    awake_.erase(replica.id());
+  } else {
+    awake_[replica.id()] = &replica;
+  }
+  awake_count_ = awake_.size();
 }
 
 Instant Node::BookCopy(Instant now, uint64_t bytes) {

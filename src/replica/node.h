@@ -28,8 +28,12 @@ class Node {
   // Makes an empty replica if there is none. Replicas last as long as the node.
   Replica& Obtain(RangeId range);
   Replica* Find(RangeId range);
+  // In the order of their ids, and without the empty ones that are at rest.
   std::vector<Replica*> All();
-  size_t replica_count();
+  // Of those, and at least 1.
+  size_t replica_count() const { return std::max<size_t>(awake_count_, 1); }
+  // With the replica's lock held.
+  void SetResting(Replica& replica, bool resting);
 
   uint64_t disk_bytes() const { return shelf->disk_bytes() + journal->disk_bytes(); }
   // The share of the pool's budget for logs that is in use.
@@ -46,11 +50,16 @@ class Node {
   std::unique_ptr<journal::Journal> journal;  // Null while it is being replayed.
   // Says that there may be something to flush, merge or save.
   std::function<void()> wake_upkeep = [] {};
-  std::atomic<bool> disk_full = false;
+  std::atomic<bool> disk_full = false;       // Ordinary writes are refused.
+  std::atomic<bool> disk_exhausted = false;  // Deletes are refused too.
+  // From 0 to 1: how far flushes and merges are behind. 0 under any load that the node sustains.
+  std::atomic<double> backlog = 0;
 
  private:
   std::mutex mutex_;  // Never held while taking another lock.
   std::map<RangeId, std::unique_ptr<Replica>> replicas_;
+  std::map<RangeId, Replica*> awake_;
+  std::atomic<size_t> awake_count_ = 0;
   Instant copies_booked_until_;
 };
 
