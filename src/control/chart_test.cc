@@ -46,6 +46,18 @@ TEST_F(ChartTest, AnOwnerThatAReplicaHasFencedDoesNotServe) {
   EXPECT_EQ(Draw().ranges[0].route, MakeRoute(1, {}, 5, "dead"));
 }
 
+TEST_F(ChartTest, AJoinOutranksOlderBoundsAndTheRangeThatItEnded) {
+  Route joined = MakeRoute(1, {}, 6, "dead");
+  joined.range.joined = 6;
+  state.routes[1] = joined;
+  Hold("m0", MakeRoute(1, {"", "m"}, 7, "dead"));
+  Hold("m0", MakeRoute(2, {"m", ""}, 9, "dead"));
+  const Chart chart = Draw();
+  ASSERT_EQ(chart.ranges.size(), 1);
+  EXPECT_EQ(chart.ranges[0].bounds(), Bounds{});
+  EXPECT_THAT(chart.obsolete, ElementsAre(2));
+}
+
 TEST_F(ChartTest, ALaggingReplicaGivesNeitherBoundsNorSize) {
   Hold("m0", MakeRoute(1, {"", "m"}, 3, "c0"), 50);
   Hold("m1", MakeRoute(1, {}, 4, "c1"), 100);

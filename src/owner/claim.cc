@@ -12,7 +12,7 @@ using rpc::Code;
 constexpr Duration kTakerPatience = 1s;
 constexpr Duration kTakeoverPatience = 5s;
 constexpr Duration kParkingPatience = 100ms;
-constexpr size_t kParkedBytesMax = 32 * kMiB;
+constexpr size_t kLaneParkedBytesMax = 64 * kMiB;
 
 Counter takeovers("weir_owner_takeovers_total", "Ranges taken over");
 Counter failovers("weir_owner_failovers_total",
@@ -30,7 +30,7 @@ Claim::Claim(Lane& lane, LaneReads& reads, Host& host, wire::Take take)
               [this](rpc::ReplyTo to) { lane_.server.Fail(to, Code::kBusy, Obstacle()); }),
       parked_(lane.loop, kParkingPatience,
               [this](Parked& request) {
-                parked_bytes_ -= request.size;
+                lane_.parked_bytes -= request.size;
                 lane_.server.Fail(request.to, Code::kRetry, Obstacle());
               }),
       give_up_(lane.loop, [this] {
@@ -125,7 +125,8 @@ void Claim::Adopt(Adoption adoption) {
   }
   take_ = {adoption.state.range, adoption.epoch};
   tenure_.emplace(lane_, reads_, static_cast<Replicator::Listener&>(*this), std::move(adoption));
-  joiner_.emplace(lane_, reads_.scans, tenure_->log(), host_, static_cast<Joiner::Listener&>(*this));
+  joiner_.emplace(lane_, reads_.scans, tenure_->log(), host_,
+                  static_cast<Joiner::Listener&>(*this));
 }
 
 void Claim::Inherit(const wire::Take& take, const std::shared_ptr<const Bequest>& bequest) {
@@ -142,9 +143,19 @@ void Claim::OnJoined() {
 }
 
 void Claim::Park(rpc::ReplyTo to, size_t size, Task resume) {
-  if (parked_bytes_ >= kParkedBytesMax) return lane_.server.Fail(to, Code::kRetry, Obstacle());
-  parked_bytes_ += size;
+  if (lane_.parked_bytes >= kLaneParkedBytesMax)
+    return lane_.server.Fail(to, Code::kRetry, Obstacle());
+  lane_.parked_bytes += size;
   parked_.Add(0, {to, size, std::move(resume)});
+}
+
+std::vector<Task> Claim::Unpark() {
+  std::vector<Task> requests;
+  parked_.Release(0, [&](Parked& request) {
+    lane_.parked_bytes -= request.size;
+    requests.push_back(std::move(request.resume));
+  });
+  return requests;
 }
 
 void Claim::OnProgress() {
@@ -160,8 +171,7 @@ void Claim::OnProgress() {
   Announce();
   host_.OnServing(*this);
   takers_.Release(0, [&](rpc::ReplyTo to) { lane_.server.Reply(to, route); });
-  parked_bytes_ = 0;
-  parked_.Release(0, [](Parked& request) { request.resume(); });
+  for (Task& resume : Unpark()) resume();
 }
 
 void Claim::OnDeposed(const Seat& rival) {
@@ -205,8 +215,7 @@ void Claim::DropTenure() {
 void Claim::End() {
   Register(0);
   takers_.GiveUpAll();
-  std::vector<Task> requests;
-  parked_.Release(0, [&](Parked& request) { requests.push_back(std::move(request.resume)); });
+  std::vector<Task> requests = Unpark();
   host_.OnEnded(*this);
   for (Task& resume : requests) resume();
 }

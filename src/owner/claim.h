@@ -81,6 +81,7 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   void StopServing();
   void DropTenure();
   void End();
+  std::vector<Task> Unpark();
   std::string Obstacle() const;
 
   Lane& lane_;
@@ -99,7 +100,6 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   Descriptor announced_;
   WaitQueue<rpc::ReplyTo> takers_;
   WaitQueue<Parked> parked_;
-  size_t parked_bytes_ = 0;
   io::Timer give_up_;
   Lifetime tenure_lifetime_;
 };

@@ -19,6 +19,8 @@ struct Lane {
   std::map<std::string, Peer> peers;
   // Bytes in all the ranges' log windows.
   size_t window_bytes = 0;
+  // Of the requests that wait for a range to be served.
+  size_t parked_bytes = 0;
 
   // Also looks the node's address up again.
   Peer& PeerNamed(const std::string& name) {

@@ -10,6 +10,7 @@ namespace {
 using Role = Follower::Role;
 
 constexpr size_t kRecordSizeWanted = 32 * kKiB;
+constexpr size_t kWaiterCountMax = 100'000;
 constexpr size_t kLaneWindowBytesMax = 128 * kMiB;
 // A quorum that has committed nothing for this long gets no new writes.
 constexpr Duration kUnresponsiveAfter = 250ms;
@@ -92,6 +93,7 @@ log::Record Replicator::Seal(Buffer& record, log::Kind kind) {
 
 void Replicator::AfterCommit(Waiter waiter) {
   if (commit_ >= appended()) return waiter(true);
+  if (commit_waiters_.size() >= kWaiterCountMax) return waiter(false);
   commit_waiters_.Add(appended(), std::move(waiter));
 }
 
@@ -128,6 +130,7 @@ uint64_t Replicator::NextRound() {
 
 void Replicator::AfterRound(uint64_t round, Waiter waiter) {
   if (confirmed(round)) return waiter(true);
+  if (round_waiters_.size() >= kWaiterCountMax) return waiter(false);
   round_waiters_.Add(round, std::move(waiter));
 }
 

@@ -1,0 +1,66 @@
+# Joining ranges
+
+A queue or a time-ordered ledger leaves a trail of emptied ranges. Each costs a segment on three nodes, a claim, and a call in
+every scan that crosses it.
+
+## The rows travel in the record
+
+The starting design brings both ranges to one owner and one replica set, and has each replica merge its two trees. These
+options were weighed on paper; only the last was built.
+
+| Option | For | Against |
+| --- | --- | --- |
+| Each replica merges its own two trees | Any size | One log's record depends on another log. A replica that lags on the upper range, has lost it, or replays the two in another order cannot apply it. It needs a replica change first, and positions that jump. |
+| Seal both, and found a new range from their rows | A fresh tree, with nothing stale | Both must be small, and two dead ranges are left |
+| The lower range's tree is replaced by the rows of both | The same | The lower one may grow or get a pin after the seal, so the seal needs an abort: two-phase commit |
+| The record carries the upper range's live rows | One log, any replica set, and the lower range can always accept | At most 1 MiB of rows. The lower tree may hold stale keys of the upper range from before their split. |
+
+The stale keys are the price. Files and memtables that a split left shared still hold them, and widening the bounds would bring
+them back to life. The tree therefore masks all versions of the new keys from before the join.
+
+A range with more than 1 MiB of stragglers is not joined. That is a thousandth of a full one, so a ledger that keeps 1% of its
+old trips keeps its ranges too.
+
+## The join is part of a take-over
+
+The lower range needs an epoch above the upper one's anyway, or routes to the upper keys would never be replaced. Putting the
+record right behind that start record gave three things at no cost. Bounds still only shrink within an epoch. Nothing is served
+before the join commits. And no lane has to call another: whoever holds the sealed range just takes the one below.
+The lower range's writes pause as for a move.
+
+## Once only
+
+A successor that adopts a seal cannot know whether the join has happened. "The range below still ends at my first key" is not
+enough: it may have taken the rows in and split at that very key again, and a second join would then overwrite newer data.
+My first idea was a link from each range to the id of the next. But `recover --accept-loss` makes ends that name nobody, and
+a sealed range would take that for "joined" and free its only copies. The epoch of the split that made the end has a safe default, 0.
+
+## Positions
+
+A position is a byte offset, and the window, the tail and the flush trigger all subtract positions to get sizes. Making them
+continue above both logs would have touched all that. Instead a position that is named to a client carries the owner's epoch, and
+one from before the last join is refused; the client takes its snapshot again. Pins are looked up by number and have their own
+bounds, so the lower range's survive. A range with a pin is not sealed, so snapshots that always overlap keep it from being joined.
+
+## Whose splits are undone
+
+Joining every small, quiet range would undo `weir split` on a new store within seconds. A time limit kept in etcd would not survive
+its loss. So the split record says who asked, and an operator's boundary stays until its range has erased keys and has none left.
+
+Scans that crossed an emptied range counted as its load, so polling a queue's head would have kept just those ranges apart. A page
+with no rows now counts for nothing.
+
+## What the checks found
+
+`model/join.pml` passes with 3.3 million states: a chain of three, a second split at the same key, deposed owners and any hint.
+It fails with each of 16 rules removed. Reading the design for that model found two holes:
+
+| Hole | Fix |
+| --- | --- |
+| Two disks that are replaced one after the other lose both final tombstones. A third node that returns with the range from before its seal could then be adopted, and two ranges would own its keys. | A take-over also ends if a served route has its first key, under a join later than its log |
+| A pin for the upper range that arrived after the join found the lower range's pin of that snapshot, and was answered with success | The pin must cover the keys |
+
+## Not closed
+
+Each joined range leaves a tombstone of a few hundred bytes on its three nodes for ever, and a range's history keeps 16 bytes for each
+of its splits. If `recover --accept-loss` goes back to before a join and nothing else remembers the join, the upper keys have no range.
