@@ -39,6 +39,17 @@ wiped disk. Nothing that those three could say tells the two apart, unless the f
 The same floor serves an owner that takes its own range again. Its claim may end before the third
 replica returns, and the next lane would know nothing, so it marks short replicas as forgetful.
 
+That left a hole, found while reading about a test that failed for another reason (it wanted one line of status for four
+ranges, whose third copies need not all be marked; 3 of 53 runs under TSan). A replica that merely lagged cannot be marked until all
+three are heard: the third may be whole, and one lost disk must not close a range. So with one laggard, one old disk and a
+second old disk that came 7 s later, the claim had given up after 5 s, and three of four ranges were served with old data.
+
+| Option | Why not |
+| --- | --- |
+| Mark the laggard too | Closes a range that has lost one disk |
+| The replicas store the owner's commit point | Would also outlast the owner's restart, but changes the fence, the journal and the status, for two lost disks and a lost etcd record. Not built. |
+| A claim does not end while it alone knows of a loss (chosen) | The knowledge still dies with the compute node |
+
 ## Take-over asks everyone that it hears of
 
 Fencing one set, adopting, and starting again with the adopted set can go back and forth between two sets,
@@ -59,6 +70,7 @@ a restart did not finish in 100 s. It catches each of nine removed rules.
 | 7 of 60,000 seeds | A left-over copy offered its range with an old epoch, and the members seconded that number. Each successor was refused and yielded. | A member seconds with its own epoch if that is higher |
 | 1 of 60,000 seeds | Two replicas copied a new range rather than apply its split a moment later, which left both suspect. One real loss then closed it. | A take-over waits about 0.1 s for them. That only narrows the window. |
 | A process test | After a recovery, the old owner answered `BUSY` until it gave up | Recovery goes through that owner's lane |
+| A process test, 1 of 23 runs under TSan | The same, for 2 s, when a move that could not finish had fenced the survivor, so that no lane counted as the owner | An owner that hears a later one announce itself stops at once |
 
 None gave a wrong answer. After the last fix one of 40,000 seeds still failed: a burst of writes filled a pool
 of 859 KiB, which then refused segments for over 20 ms. Why flushes did not free it sooner is not known.

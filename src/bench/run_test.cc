@@ -21,6 +21,7 @@ class RunTest : public testing::Test {
     settings_.duration = 300ms;
     settings_.threads = 2;
     settings_.read_back = true;
+    settings_.lateness_max = 1h;  // So that a busy machine offers the same operations.
     UseShape("ledger");
     surroundings_.connect = [this](uint32_t thread) {
       return std::make_unique<FakeClient>(store_, thread);
@@ -174,6 +175,17 @@ TEST_F(RunTest, OwnStallIsReportedAndCountsAgainstTheWaits) {
   EXPECT_GE(result.tally.worst_stall, 95ms);
   EXPECT_GE(result.tally.outcomes[kWrite].slow, 100);
   EXPECT_THAT(result.ReasonsNotHeld(), Contains(HasSubstr("the generator itself")));
+}
+
+TEST_F(RunTest, WhatIsDueDuringALongStallIsSkippedAndCounted) {
+  settings_.lateness_max = 20ms;
+  store_.watch = [stalled = false](Kind kind, const std::string&, bool) mutable {
+    if (kind == kDelete && !std::exchange(stalled, true)) std::this_thread::sleep_for(100ms);
+  };
+  const Result result = Run();
+  EXPECT_EQ(Offered(result, kWrite), 1500);
+  EXPECT_GT(result.tally.outcomes[kWrite].unissued, 0);
+  EXPECT_THAT(result.wrong.examples, IsEmpty());
 }
 
 TEST_F(RunTest, LedgerHasTheStatedMixAndFlatLiveData) {

@@ -39,6 +39,8 @@ struct Settings {
 
   // How long to wait for the last answers, and for any progress outside the timed run.
   Duration patience = 30s;
+  // A generator that falls this far behind skips operations rather than stretch the run.
+  Duration lateness_max = 1s;
 
   uint32_t all_threads() const { return parts * threads; }
 };

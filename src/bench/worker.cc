@@ -10,8 +10,6 @@ namespace {
 
 // Answers are read between batches, even while catching up.
 constexpr size_t kBatchMax = 1024;
-// A generator that cannot keep up skips operations rather than stretch the run.
-constexpr Duration kLatenessMax = 1s;
 constexpr Duration kPollMax = 10ms;
 // Waits do not matter outside the timed run, and few threads must keep the whole store busy.
 constexpr size_t kSweepWindows = 4;
@@ -122,8 +120,8 @@ void Worker::RunClosedLoop(Schedule& schedule, Instant begin, Instant end) {
 void Worker::Offer(Kind kind, Instant due, Instant now) {
   const Duration tripled = 3 * (due - start_);
   const bool surging = tripled >= settings_.duration && tripled < 2 * settings_.duration;
-  const bool possible =
-      settings_.closed_loop || (driver_.backlog() < settings_.backlog && now - due < kLatenessMax);
+  const bool possible = settings_.closed_loop || (driver_.backlog() < settings_.backlog &&
+                                                  now - due < settings_.lateness_max);
   if (possible && workload_.Issue(kind, due, surging, driver_)) return;
   if (due >= start_) tally_.Unissued(kind, now - start_);
 }
