@@ -33,7 +33,7 @@ class Connection:
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._input = self._socket.makefile("rb")
         if server.password is not None:
-            self._socket.sendall(_encode((b"AUTH", server.password)))
+            self._socket.sendall(encode((b"AUTH", server.password)))
             if (reply := self._read_reply()) != b"OK":
                 raise ValueError(f"{server.address} answers AUTH with {reply!r}")
 
@@ -55,7 +55,7 @@ class Connection:
         calls = [Call(self.id, words, time.monotonic()) for words in commands]
         self._history.extend(calls)
         self._waiting.extend(calls)
-        self._socket.sendall(b"".join(_encode(w) for call in calls for w in _commands(call.words)))
+        self._socket.sendall(b"".join(encode(w) for call in calls for w in _commands(call.words)))
 
     def receive(self) -> list[Call]:
         """Waits for the replies to all that was sent."""
@@ -92,5 +92,5 @@ def _commands(words: Words) -> list[Words]:
     return [(b"MULTI",), *queued(words), (b"EXEC",)] if words[0] == b"MULTI" else [words]
 
 
-def _encode(words: Words) -> bytes:
+def encode(words: Words) -> bytes:
     return b"*%d\r\n" % len(words) + b"".join(b"$%d\r\n%b\r\n" % (len(w), w) for w in words)
