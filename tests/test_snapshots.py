@@ -84,8 +84,9 @@ class Chains:
     def _write(self, writer):
         """Uses the node that is never killed, as only one connection keeps a key's order."""
         with contextlib.closing(Connection(self._servers[0], self.writes)) as node:
-            link = 0
-            for attempt in itertools.takewhile(lambda _: not self._stop.is_set(), itertools.count()):
+            link = attempt = 0
+            while not self._stop.is_set():
+                attempt += 1
                 key = b"%b/%d" % (AREAS[link % len(AREAS)], writer)
                 link += node.call([(b"SET", key, b"%d %d" % (link, attempt))])[0].outcome == "OK"
 

@@ -63,6 +63,18 @@ struct Row {
   std::string_view value;
 };
 
+// Takes the first rows of a long answer as they arrive, about 1 MiB at a time, so that no one turn
+// of the caller's loop has to handle them all. They count only if the scan then succeeds.
+class RowSink {
+ public:
+  virtual void Add(std::span<const Row> rows) = 0;
+  // The scan starts again.
+  virtual void Clear() = 0;
+
+ protected:
+  ~RowSink() = default;
+};
+
 // The keys from `start` up to but excluding `end`, in byte order. An empty `end` is unbounded.
 struct ScanQuery {
   std::string_view start;
@@ -71,6 +83,8 @@ struct ScanQuery {
   bool reverse = false;
   // The id of an open snapshot to read from. The interval must lie inside the snapshot's.
   std::optional<std::string_view> snapshot;
+  // If set, the callback gets only the rows that follow those given to this.
+  RowSink* sink = nullptr;
 };
 
 // The keys that a lasting snapshot is to cover, as in ScanQuery, and for how long.

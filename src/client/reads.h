@@ -4,6 +4,7 @@
 
 #include "base/slot_table.h"
 #include "client/dispatcher.h"
+#include "client/freeze_gate.h"
 
 namespace weir::client {
 
@@ -20,7 +21,8 @@ class Reads {
     uint64_t id_ = 0;
   };
 
-  Reads(io::Loop& loop, Dispatcher& dispatcher) : loop_(loop), dispatcher_(dispatcher) {}
+  Reads(io::Loop& loop, Dispatcher& dispatcher)
+      : loop_(loop), dispatcher_(dispatcher), freeze_gate_(loop) {}
 
   template <class Kind, class... Args>
   Kind& Add(Args&&... args) {
@@ -41,6 +43,7 @@ class Reads {
 
   io::Loop& loop() { return loop_; }
   Locator& locator() { return dispatcher_.locator(); }
+  FreezeGate& freeze_gate() { return freeze_gate_; }
 
  private:
   template <class Request, class Callback>
@@ -103,6 +106,7 @@ class Reads {
 
   io::Loop& loop_;
   Dispatcher& dispatcher_;
+  FreezeGate freeze_gate_;
   SlotTable<std::unique_ptr<Job>> jobs_;
 };
 

@@ -21,6 +21,7 @@ Scan::Scan(Reads& reads, Bounds interval, const ScanQuery& query, uint64_t pin,
       limit_(query.limit),
       reverse_(query.reverse),
       pin_(pin),
+      sink_(query.sink),
       unread_{interval_, wire::kLatest} {}
 
 void Scan::Start() {
@@ -59,9 +60,10 @@ void Scan::OnPage(const rpc::Result<Page>& result) {
   if (answer_size_ > kAnswerSizeMax) return End(kTooLarge);
 
   const bool finished = row_count_ == limit_ || (!page.rest && is_last_part_);
-  if (finished && encoded_rows_.empty()) return End({}, rows_);
-  encoded_rows_.Append(page.rows);
+  if (finished && pages_.empty()) return End({}, rows_);
+  kept_size_ += page.rows.size();
   if (!share_.Grow(page.rows.size())) return End(Allowance::kExhausted);
+  if (!rows_.empty()) sink_ ? sink_->Add(rows_) : void(pages_.emplace_back(page.rows));
   if (finished) return Succeed();
   Continue(page);
 }
@@ -101,17 +103,17 @@ void Scan::Widen() {
 
 void Scan::OnSnapshot(Status status) {
   if (!status.ok()) return End(status);
-  share_.Shrink(encoded_rows_.size());
-  encoded_rows_.Clear();
+  share_.Shrink(std::exchange(kept_size_, 0));
+  pages_.clear();
+  if (sink_) sink_->Clear();
   row_count_ = answer_size_ = parts_begun_ = 0;
   ReadNextPart();
 }
 
 void Scan::Succeed() {
   rows_.clear();
-  rows_.reserve(row_count_);
-  const bool decoded = wire::DecodeRows(encoded_rows_.view(), rows_);
-  WEIR_CHECK(decoded);
+  if (!sink_) rows_.reserve(row_count_);
+  for (const std::string& page : pages_) WEIR_CHECK(wire::DecodeRows(page, rows_));
   End({}, rows_);
 }
 

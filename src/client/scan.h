@@ -41,6 +41,7 @@ class Scan final : public Reads::Job, Snapshot::Reader {
   const uint64_t limit_;
   const bool reverse_;
   const uint64_t pin_;
+  RowSink* const sink_;
 
   std::optional<Snapshot> snapshot_;
   size_t parts_begun_ = 0;
@@ -48,7 +49,8 @@ class Scan final : public Reads::Job, Snapshot::Reader {
   Snapshot::Part unread_;
   bool is_last_part_ = true;
 
-  Buffer encoded_rows_;
+  std::vector<std::string> pages_;  // Unless there is a sink.
+  size_t kept_size_ = 0;
   uint64_t row_count_ = 0;
   size_t answer_size_ = 0;
   std::vector<Row> rows_;

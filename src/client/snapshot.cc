@@ -6,7 +6,14 @@
 namespace weir::client {
 namespace {
 
+// It takes both to give up.
 constexpr int kFailureCountMax = 12;
+constexpr Duration kPatience = 3s;
+// A first freeze that meets a move or a slow owner lets go early. Later ones last as long as
+// owners allow.
+constexpr Duration kFirstFreezeMax = 5ms;
+constexpr Duration kFreezeTimePerRange = 5us;
+constexpr Duration kFreezeMax = 20ms;
 // A split that the routes did not show costs another round, during which writes stay held.
 constexpr int kFreezeRoundsMax = 3;
 constexpr size_t kUnroutedKeysPerRound = 64;
@@ -49,15 +56,15 @@ void Snapshot::Take() {
 void Snapshot::Retake() {
   failures.Add();
   Abort();
-  phase_ = Phase::kPause;
-  timer_.After(std::min<Duration>(1ms * (1 << failure_count_++), kBackoffMax));
+  if (failure_count_++ == 0) first_failure_ = reads_.loop().now();
+  timer_.After(Backoff(reads_.loop().now() - first_failure_));
 }
 
 void Snapshot::OnTimer() {
   if (phase_ == Phase::kRead) return Renew();
-  if (phase_ == Phase::kRelease) return Retake();
-  if (failure_count_ == kFailureCountMax) {
-    return reader_.OnSnapshot({Status::Code::kBusy, "the ranges kept changing during the read"});
+  if (phase_ != Phase::kPause) return Retake();
+  if (failure_count_ >= kFailureCountMax && reads_.loop().now() >= first_failure_ + kPatience) {
+    return Fail({Status::Code::kBusy, "the ranges kept changing during the read"});
   }
   // Waits out a dead owner, and learns every split, before any write is held again.
   Begin(Phase::kConfirm);
@@ -77,10 +84,21 @@ void Snapshot::Advance() {
     return;
   }
   if (phase_ == Phase::kFreeze) return ReleaseAll();
-  if (range_count > 1) return Begin(Phase::kFreeze);
+  if (range_count > 1) return AwaitFreeze(range_count);
   // One range's position is a snapshot by itself.
   if (parts_.size() == 1) return Succeed();
   Begin(Phase::kConfirm);
+}
+
+void Snapshot::AwaitFreeze(size_t range_count) {
+  phase_ = Phase::kWait;
+  reads_.freeze_gate().Enter(range_count, [this, range_count](bool admitted) {
+    if (!admitted) return Fail({Status::Code::kBusy, "too many reads across ranges are waiting"});
+    const Duration first =
+        kFirstFreezeMax + kFreezeTimePerRange * static_cast<int64_t>(range_count);
+    timer_.After(failure_count_ == 0 ? std::min(first, kFreezeMax) : kFreezeMax);
+    Begin(Phase::kFreeze);
+  });
 }
 
 // Goes through the scope range by range, and returns how many it met. Those that have answered in
@@ -145,10 +163,7 @@ void Snapshot::Hold(const std::string& key) {
 
 void Snapshot::OnHeld(std::string_view key, const rpc::Result<wire::Hold::Reply>& result) {
   if (result.code == rpc::Code::kRetry && phase_ == Phase::kFreeze) return Retake();
-  if (!result.ok()) {
-    Abort();
-    return reader_.OnSnapshot(ToStatus(result.code, result.detail));
-  }
+  if (!result.ok()) return Fail(ToStatus(result.code, result.detail));
   const Bounds& bounds = result.reply.route.range.bounds;
   if (!bounds.Contains(key)) return Retake();
   reads_.locator().Confirm(key, result.reply.route);
@@ -160,6 +175,7 @@ void Snapshot::OnHeld(std::string_view key, const rpc::Result<wire::Hold::Reply>
 }
 
 void Snapshot::ReleaseAll() {
+  reads_.freeze_gate().Leave();
   phase_ = Phase::kRelease;
   timer_.After(kReleaseWait);
   unanswered_count_ = held_.size();
@@ -183,9 +199,16 @@ void Snapshot::Succeed() {
 
 // Holds that are still to be answered are released as their answers come.
 void Snapshot::Abort() {
+  if (std::exchange(phase_, Phase::kPause) == Phase::kFreeze) reads_.freeze_gate().Leave();
+  timer_.Cancel();
   attempt_.Renew();
   unanswered_count_ = 0;
   for (const Held& held : std::exchange(held_, {})) ReleaseUnheard(*held.link, held.release);
+}
+
+void Snapshot::Fail(Status status) {
+  Abort();
+  reader_.OnSnapshot(status);
 }
 
 // A position that is lost all the same is noticed when its part is read.

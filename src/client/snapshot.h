@@ -55,6 +55,7 @@ class Snapshot {
   enum class Phase : uint8_t {
     kWarm,     // Asks about keys that have no route.
     kConfirm,  // Asks every range, without freezing it.
+    kWait,     // At the gate.
     kFreeze,
     kRelease,
     kRead,
@@ -68,6 +69,7 @@ class Snapshot {
 
   void Begin(Phase phase);
   void Advance();
+  void AwaitFreeze(size_t range_count);
   size_t Walk();
   bool MovePast(const Bounds& range, Bounds& rest) const;
   const Part* FindHeard(std::string_view key) const;
@@ -76,6 +78,7 @@ class Snapshot {
   void ReleaseAll();
   void Succeed();
   void Abort();
+  void Fail(Status status);
   void OnTimer();
   void Renew();
 
@@ -84,6 +87,7 @@ class Snapshot {
   Scope scope_;
   Phase phase_ = Phase::kWarm;
   int failure_count_ = 0;
+  Instant first_failure_;
   int round_count_ = 0;                             // In this phase.
   size_t unanswered_count_ = 0;                     // In this round.
   std::map<std::string, Part, std::less<>> heard_;  // In this phase, by start.

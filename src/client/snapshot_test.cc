@@ -111,7 +111,7 @@ TEST_F(SnapshotTest, AFailedReleaseStartsAgainAndInTheEndIsBusy) {
   EXPECT_EQ(freeze_count, 6);
   Next(kRelease, 1, [](const Call& /*call*/) {});
   ExpectScan({"05", "25"});
-  Next(kRelease, 1000, [](const Call& call) { call.Fail(Code::kRetry); });
+  Next(kRelease, INT_MAX, [](const Call& call) { call.Fail(Code::kRetry); });
   EXPECT_EQ(Await(Scan({})), kBusy);
   EXPECT_EQ(call_counts[kRelease], freeze_count);
 }
@@ -123,6 +123,58 @@ TEST_F(SnapshotTest, WhatWasHeldIsReleasedWhenAnotherHoldFails) {
   loop.RunFor(1ms);
   EXPECT_EQ(freeze_count, 9);
   EXPECT_EQ(call_counts[kRelease], 9);
+}
+
+TEST_F(SnapshotTest, AFirstFreezeThatMeetsASlowOwnerLetsGoEarly) {
+  WarmRoutes();
+  Next(kHold, 1, [&](const Call& call) { After(15ms, [call] { call.Serve(); }); });
+  const Answer& scan = Scan({});
+  loop.RunFor(1ms);
+  const Answer& put = Put("99", "0");
+  Drain();
+  EXPECT_EQ(scan.code, kOk);
+  EXPECT_THAT(put.wait, testing::AllOf(testing::Gt(3ms), testing::Lt(8ms)));
+}
+
+TEST_F(SnapshotTest, GreedyReadersOnManyClientsLeaveWritesMostOfTheTime) {
+  script = [&](const Call& call) { After(400us, [call] { call.Serve(); }); };
+  std::vector<std::unique_ptr<Router>> routers;
+  std::vector<int> read_counts(24);
+  const std::vector<std::string_view> keys = {"05", "55"};
+  const std::function<void(size_t)> read = [&](size_t reader) {
+    routers[reader / 3]->MultiGet(keys, [&, reader](Status status, auto /*values*/) {
+      EXPECT_TRUE(status.ok());
+      ++read_counts[reader];
+      read(reader);
+    });
+  };
+  for (size_t reader = 0; reader < read_counts.size(); ++reader) {
+    if (reader % 3 == 0) routers.push_back(MakeRouter(loop, {"a"}));
+    read(reader);
+    loop.RunFor(7100us);
+  }
+  int held_count = 0;
+  for (int sample = 0; sample < 10'000; ++sample) {
+    loop.RunFor(70us);
+    held_count += IsHeld("05") ? 1 : 0;
+  }
+  EXPECT_LT(held_count, 3'000);
+  EXPECT_THAT(read_counts, testing::Each(testing::Gt(100)));
+}
+
+TEST_F(SnapshotTest, ASinkGetsTheEarlyPagesAndHearsOfARestart) {
+  struct : RowSink {
+    void Add(std::span<const Row> page) override {
+      for (const Row& row : page) rows.emplace_back(row.key, row.value);
+    }
+    void Clear() override { rows.clear(); }
+    Rows rows;
+  } sink;
+  const Answer& answer = Scan({.start = "05", .limit = 20, .sink = &sink});
+  ASSERT_EQ(Await(answer), kOk);
+  EXPECT_LE(answer.rows.size(), page_rows_max);
+  sink.rows.insert(sink.rows.end(), answer.rows.begin(), answer.rows.end());
+  EXPECT_EQ(sink.rows, Expected({.start = "05", .limit = 20}));
 }
 
 TEST_F(SnapshotTest, ADeadOwnerFreezesTheOthersOnlyOnce) {

@@ -84,6 +84,7 @@ class TestCluster {
     }
     Move(key, node);
   }
+  bool IsHeld(std::string_view key) { return IsHeld(RangeOf(key)); }
   size_t PinCount() const {
     size_t count = 0;
     for (const auto& [start, range] : ranges_) count += range.pinned.size();

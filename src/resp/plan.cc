@@ -32,6 +32,12 @@ void WriteValue(Writer& reply, const Outcome& outcome) {
   outcome.was_present ? reply.Bulk(outcome.old_value) : reply.Null();
 }
 
+size_t SizeOfValues(std::span<const Outcome> outcomes) {
+  size_t size = 0;
+  for (const Outcome& outcome : outcomes) size += outcome.old_value.size();
+  return size;
+}
+
 void WritePart(Writer& reply, Part::Shape shape, std::span<const Outcome> outcomes) {
   switch (shape) {
     case Part::Shape::kOkIfApplied:
@@ -40,6 +46,7 @@ void WritePart(Writer& reply, Part::Shape shape, std::span<const Outcome> outcom
       return WriteValue(reply, outcomes[0]);
     case Part::Shape::kValues:
       reply.Array(outcomes.size());
+      reply.Reserve(outcomes.size(), SizeOfValues(outcomes));
       for (const Outcome& outcome : outcomes) WriteValue(reply, outcome);
       return;
     case Part::Shape::kPresentCount:
@@ -72,7 +79,7 @@ void WritePage(Writer& reply, const ScanPlan& scan, std::span<const Row> rows, u
 }  // namespace
 
 Bounds ScanPlan::CoveredBy(std::span<const Row> rows) const {
-  if (rows.size() < limit) return bounds;
+  if (early_rows.row_count() + rows.size() < limit) return bounds;
   const std::string last(rows.back().key);
   return reverse ? Bounds{last, bounds.end} : Bounds{bounds.start, last + '\0'};
 }
@@ -104,13 +111,7 @@ void WriteOutcomes(Writer reply, const Plan& plan, std::span<const Outcome> outc
 void WriteRows(Writer reply, const ScanPlan& scan, std::span<const Row> rows, uint64_t random) {
   if (scan.pattern) return WritePage(reply, scan, rows, random);
   reply.Array(2 * rows.size());
-  size_t size = 0;
-  for (const Row& row : rows) size += row.key.size() + row.value.size();
-  reply.Reserve(2 * rows.size(), size);
-  for (const Row& row : rows) {
-    reply.Bulk(row.key);
-    reply.Bulk(row.value);
-  }
+  WriteEachRow(reply, rows);
 }
 
 }  // namespace weir::resp

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/keys.h"
+#include "resp/long_reply.h"
 #include "resp/writer.h"
 #include "weir/types.h"
 
@@ -39,8 +40,10 @@ struct ScanPlan {
   std::optional<std::string> pattern;
   std::optional<std::string> snapshot;  // The id to read at, or to close.
   std::chrono::milliseconds ttl = SnapshotQuery().ttl;
+  LongReply early_rows;
 
-  // The part of the bounds that these rows tell of: all of it, unless they reached the limit.
+  // The part of the bounds that the early rows and these tell of: all, unless they reached the
+  // limit.
   Bounds CoveredBy(std::span<const Row> rows) const;
 };
 

@@ -1,0 +1,48 @@
+#include "resp/long_reply.h"
+
+#include "base/types.h"
+
+namespace weir::resp {
+namespace {
+
+// Left free in front for the array's length, which is known only in the end.
+constexpr size_t kHeaderSizeMax = 24;
+// Growing copies all the bytes. Past this size it is done in one step, and untouched room is free.
+constexpr size_t kCopiedSizeMax = 4 * kMiB;
+constexpr size_t kRoomSize = kAnswerSizeMax / 2 * 3;
+
+}  // namespace
+
+void LongReply::Add(std::span<const Row> rows) {
+  if (bytes_.empty()) bytes_.Extend(kHeaderSizeMax);
+  if (bytes_.size() > kCopiedSizeMax && bytes_.capacity() < kRoomSize) bytes_.Reserve(kRoomSize);
+  Writer writer(bytes_);
+  WriteEachRow(writer, rows);
+  row_count_ += rows.size();
+}
+
+void LongReply::Clear() {
+  bytes_ = Buffer();
+  row_count_ = 0;
+}
+
+Buffer LongReply::Finish(std::span<const Row> last_rows) {
+  Add(last_rows);
+  Buffer header;
+  Writer(header).Array(2 * std::exchange(row_count_, 0));
+  bytes_.Consume(kHeaderSizeMax - header.size());
+  std::memcpy(bytes_.data(), header.data(), header.size());
+  return std::move(bytes_);
+}
+
+void WriteEachRow(Writer& writer, std::span<const Row> rows) {
+  size_t size = 0;
+  for (const Row& row : rows) size += row.key.size() + row.value.size();
+  writer.Reserve(2 * rows.size(), size);
+  for (const Row& row : rows) {
+    writer.Bulk(row.key);
+    writer.Bulk(row.value);
+  }
+}
+
+}  // namespace weir::resp
