@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/counter.h"
 #include "owner/replicator.h"
 
@@ -127,8 +129,12 @@ void Follower::Pump() {
   }
   if (link_.phase == Phase::kFenced) Sync();
   if (streaming() && link_.sent < log_.window().start()) return Detach("it fell too far behind");
+  Book();
   PostVerbs();
   if (!streaming()) return;
+  if (const std::optional<Instant> expiry = link_.segments.single_expiry()) {
+    lane_.loop.now() < *expiry ? pump_timer_.NoLaterThan(*expiry) : void(Shrink());
+  }
   RequestSegments();
   if (!link_.votes) EndQuarantineIfDue();
   const Position urgent = log_.urgent();
@@ -162,10 +168,27 @@ void Follower::OnSynced(const rpc::Result<wire::Sync::Reply>& result) {
     link_.phase = Phase::kFenced;
   } else {
     link_.phase = Phase::kStreaming;
-    if (result.reply.segment) link_.segments.Add(*result.reply.segment);
+    link_.booked = end;
+    link_.segments.Add(result.reply.room, wire::Priority::kErase, lane_.loop.now());
     backoff_ = kBackoffMin;
   }
   log_.OnFollowerChanged();
+}
+
+void Follower::Book() {
+  const LogWindow& window = log_.window();
+  while (streaming() && link_.booked < window.end()) {
+    const size_t size = window.At(link_.booked).size();
+    const auto place = size > 0 ? link_.segments.Take(size, lane_.loop.now()) : std::nullopt;
+    if (!place) return;
+    link_.places.push_back(*place);
+    link_.booked += size;
+    link_.starved = false;
+  }
+}
+
+bool Follower::HasRoom(Need need) const {
+  return streaming() && link_.booked == log_.window().end() && link_.segments.Fits(need);
 }
 
 void Follower::PostVerbs() {
@@ -174,20 +197,20 @@ void Follower::PostVerbs() {
   const auto must_flush = [&] {
     return streaming() && lane_.options.ack_disk && link_.flushed < link_.sent;
   };
-  const bool must_write = streaming() && link_.sent < window.end();
+  const bool must_write = !link_.places.empty();
   if (!must_write && link_.probed_round == round && !must_flush()) return;
   pool::QueuePair& verbs = peer_.verbs();
   if (link_.verbs_pending >= kVerbsPendingMax || verbs.unsent() > kPeerUnsentMax) {
     return pump_timer_.Within(kPumpRetry);
   }
   // A WRITE that completes shows that the ticket worked, so it doubles as the round's probe.
-  while (must_write && link_.sent < window.end() && link_.sent - link_.written < kBytesPendingMax) {
+  while (!link_.places.empty() && link_.sent - link_.written < kBytesPendingMax) {
     const std::string_view record = window.At(link_.sent);
-    const auto place = link_.segments.Take(record.size(), lane_.loop.now());
-    if (!place) break;
+    const Segments::Place place = link_.places.front();
+    link_.places.pop_front();
     link_.sent += record.size();
     link_.probed_round = round;
-    verbs.Write(place->handle, place->offset, record, {link_.subscription, link_.sent, round});
+    verbs.Write(place.handle, place.offset, record, {link_.subscription, link_.sent, round});
     ++link_.verbs_pending;
   }
   if (link_.probed_round < round) {
@@ -211,31 +234,41 @@ void Follower::OnCompletion(const pool::Completion& completion) {
   log_.OnFollowerProgress();
 }
 
+std::optional<Need> Follower::UnmetNeed() const {
+  if (link_.booked < log_.window().end()) {
+    return Need{log_.window().At(link_.booked).size(), log_.PriorityAt(link_.booked)};
+  }
+  for (const std::optional<Need>& want : log_.wants() | std::views::reverse) {
+    if (want && !HasRoom(*want)) return want;
+  }
+  return std::nullopt;
+}
+
 void Follower::RequestSegments() {
-  Segments& segments = link_.segments;
-  const size_t size_needed = log_.window().At(link_.sent).size();
-  const size_t count_wanted = size_needed > wire::kLargeRecordSize ? 1 : segments.count_wanted();
-  if (segments.count() + link_.grants_pending >= count_wanted) {
-    if (link_.grants_pending == 0) link_.starved = false;
-    return;
+  const std::optional<Need> need = UnmetNeed();
+  const bool is_large = need && need->size > wire::kLargeRecordSize;
+  const size_t spare_count = is_large ? 0 : link_.segments.spares_wanted();
+  const size_t count = std::max<size_t>(spare_count, need ? 1 : 0);
+  while (link_.grants_pending < count) {
+    const Need next = link_.grants_pending == 0 ? need.value_or(Need{}) : Need{};
+    const Instant allowed = link_.segments.next_request(next.priority);
+    if (lane_.loop.now() < allowed) return pump_timer_.NoLaterThan(allowed);
+    Request(next);
   }
-  if (lane_.loop.now() < link_.next_grant) return pump_timer_.NoLaterThan(link_.next_grant);
-  const wire::Grant grant{link_.ticket, size_needed, segments.size_wanted(), log_.held_by_all()};
-  const auto on_granted = [this](const rpc::Result<wire::Segment>& result) {
+}
+
+void Follower::Request(Need need) {
+  ++link_.grants_pending;
+  const wire::Grant grant{link_.ticket, need.size, link_.segments.size_wanted(), log_.held_by_all(),
+                          need.priority};
+  peer_.calls().Call(grant, link_lifetime_.Guard([this, need](const auto& result) {
+    if (!result.ok()) return Detach(result.detail);
     --link_.grants_pending;
-    if (result.ok()) {
-      link_.segments.Add(result.reply);
-    } else if (result.code == rpc::Code::kBusy) {
-      link_.next_grant = lane_.loop.now() + kPumpRetry;
-    } else {
-      return Detach(result.detail);
-    }
-    link_.starved = !result.ok();
+    link_.segments.Add(result.reply, need.priority, lane_.loop.now());
+    Book();
+    link_.starved = !result.reply.segment && link_.booked < log_.window().end();
     log_.OnFollowerProgress();
-  };
-  for (; segments.count() + link_.grants_pending < count_wanted; ++link_.grants_pending) {
-    peer_.calls().Call(grant, link_lifetime_.Guard(on_granted));
-  }
+  }));
 }
 
 void Follower::EndQuarantineIfDue() {
@@ -275,7 +308,7 @@ bool Follower::Tell() {
 
 bool Follower::Shrink() {
   if (!streaming() || !link_.segments.oversized()) return true;
-  if (link_.written < link_.sent || link_.grants_pending > 0) return false;
+  if (link_.written < link_.booked || link_.grants_pending > 0) return false;
   wire::Advance advance = NextAdvance();
   advance.return_segments = true;
   Send(advance);

@@ -32,6 +32,8 @@ class Follower final : Peer::Subscriber {
 
   // Sends whatever is due: a sync, records, a probe, a request for segments, an end of quarantine.
   void Pump();
+  // Sets room aside for the records that have been sealed, as far as there is any.
+  void Book();
   // Sends the commit point and floor, if they are news. False if there will be more to tell.
   bool Tell();
   // Swaps large segments for a small one. False if it must be tried again later.
@@ -51,9 +53,16 @@ class Follower final : Peer::Subscriber {
   bool votes() const { return link_.votes; }
   // Whether it takes records now.
   bool keeps_up() const { return streaming() && !link_.starved; }
+  // Whether it has room for the whole log, and then for that.
+  bool HasRoom(Need need) const;
+  wire::Shortage ShortageFor(wire::Priority priority) const {
+    return link_.segments.ShortageFor(priority, lane_.loop.now());
+  }
   // Whether its last fence was refused for a later epoch.
   bool outranked() const { return outranked_; }
 
+  // How much of the owner's log it has room for.
+  Position booked() const { return link_.booked; }
   // How much of the owner's log it has in memory, and how much of that counts as held.
   Position written() const { return link_.written; }
   Position held() const { return lane_.options.ack_disk ? link_.durable : link_.written; }
@@ -86,9 +95,10 @@ class Follower final : Peer::Subscriber {
     log::Progress told;
 
     Segments segments;
+    Position booked = 0;
+    std::deque<Segments::Place> places;  // For the records from `sent` to `booked`.
     size_t grants_pending = 0;
-    bool starved = false;
-    Instant next_grant;
+    bool starved = false;  // It refused room for a record in the log.
 
     // To leave quarantine it must hold this much, and unless it was part of the take-over, this
     // round must be confirmed, which takes a majority without it.
@@ -102,7 +112,9 @@ class Follower final : Peer::Subscriber {
   void Sync();
   void OnSynced(const rpc::Result<wire::Sync::Reply>& result);
   void PostVerbs();
+  std::optional<Need> UnmetNeed() const;
   void RequestSegments();
+  void Request(Need need);
   void EndQuarantineIfDue();
   wire::Advance NextAdvance();
   void Send(const wire::Advance& advance);

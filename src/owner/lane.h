@@ -11,6 +11,8 @@ namespace weir::owner {
 
 // What all the ranges of one lane share.
 struct Lane {
+  static constexpr size_t kWindowBytesMax = 128 * kMiB;
+
   io::Loop& loop;
   Directory& directory;
   lease::Tenant& tenant;
@@ -21,6 +23,8 @@ struct Lane {
   size_t window_bytes = 0;
   // Of the requests that wait for a range to be served.
   size_t parked_bytes = 0;
+  // Bytes of writes that are not yet logged.
+  size_t waiting_bytes = 0;
 
   // Also looks the node's address up again.
   Peer& PeerNamed(const std::string& name) {

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <bit>
 
 namespace weir::owner {
 namespace {
@@ -11,7 +12,6 @@ using Role = Follower::Role;
 
 constexpr size_t kRecordSizeWanted = 32 * kKiB;
 constexpr size_t kWaiterCountMax = 100'000;
-constexpr size_t kLaneWindowBytesMax = 128 * kMiB;
 // A quorum that has committed nothing for this long gets no new writes.
 constexpr Duration kUnresponsiveAfter = 250ms;
 constexpr Duration kIdleAfter = 50ms;
@@ -61,6 +61,17 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
     const auto fenced = adoption.fenced.find(name);
     fenced != adoption.fenced.end() ? follower.Inherit(fenced->second) : follower.Attach();
   }
+}
+
+size_t Replicator::SizeOf(std::span<const log::Mutation> mutations, std::string_view outcomes) {
+  const auto size_of = [](std::string_view text) {
+    return text.size() + (std::bit_width(text.size() | 1) + 6) / 7;
+  };
+  size_t size =
+      log::Record::kHeaderSize + 2 * sizeof(Fixed64) + 2 * kVarintSizeMax + size_of(outcomes);
+  for (const auto& [key, value] : mutations)
+    size += size_of(key) + 1 + (value ? size_of(*value) : 0);
+  return size;
 }
 
 void Replicator::AppendWrite(const log::Write& write, std::span<const log::Mutation> mutations) {
@@ -156,21 +167,66 @@ uint64_t Replicator::OnMajority(Measure measure) const {
   return values[majority() - 1];
 }
 
-bool Replicator::admitting() const {
-  // What only a freeze keeps from committing is no sign of overload, and a freeze is short.
-  const Position held = frozen_ ? std::max(commit_, OnMajority(&Follower::held)) : commit_;
-  const Position uncommitted = window_.end() - held;
-  if (uncommitted >= lane_.options.uncommitted_bytes_max) return false;
-  if (uncommitted > 0 && lane_.loop.now() - uncommitted_since_ > kUnresponsiveAfter) return false;
-  return quorum_keeps_up();
+template <class Test>
+bool Replicator::OfMajority(Test test) const {
+  size_t missing = majority();
+  return std::ranges::any_of(followers_, [&](const Follower& follower) {
+    return follower.counts() && std::invoke(test, follower) && --missing == 0;
+  });
 }
 
-bool Replicator::quorum_keeps_up() const {
-  const size_t willing = std::ranges::count_if(followers_, [](const Follower& follower) {
-    return follower.counts() && follower.keeps_up();
-  });
-  return willing >= majority();
+// What only a freeze keeps from committing is no sign of overload, and a freeze is short.
+size_t Replicator::backlog() const {
+  const Position held = frozen_ ? std::max(commit_, OnMajority(&Follower::held)) : commit_;
+  return window_.end() + writes_.size() - held;
 }
+
+bool Replicator::responsive() const {
+  const bool overdue = lane_.loop.now() - uncommitted_since_ > kUnresponsiveAfter;
+  return !(overdue && backlog() > writes_.size()) && OfMajority(&Follower::streaming);
+}
+
+bool Replicator::FindRoom(Need need) {
+  const auto fits = [&] {
+    const Need together{need.size + writes_.size(), need.priority};
+    return OfMajority([&](const Follower& follower) { return follower.HasRoom(together); });
+  };
+  if (fits()) return true;
+  // The write may yet fit in a record of its own.
+  SealWrites();
+  std::ranges::for_each(followers_, &Follower::Book);
+  return fits();
+}
+
+wire::Shortage Replicator::ShortageFor(Need need) const {
+  constexpr auto kWorst = static_cast<uint64_t>(wire::Shortage::kDisk);
+  const uint64_t ease = OnMajority([&](const Follower& follower) -> uint64_t {
+    if (!follower.streaming()) return 0;
+    if (follower.HasRoom(need)) return kWorst;
+    // One that lacks room for the log so far is asking for that.
+    const bool behind = follower.booked() < window_.end();
+    const wire::Priority asked = behind ? PriorityAt(follower.booked()) : need.priority;
+    return kWorst - static_cast<uint64_t>(follower.ShortageFor(asked));
+  });
+  return static_cast<wire::Shortage>(kWorst - ease);
+}
+
+void Replicator::Want(const Wants& wants) {
+  if (std::exchange(wants_, wants) != wants) ScheduleTurnEnd();
+}
+
+// A replica that merely lags keeps its reserve while the others can do without it. Once they are
+// full too, it must get past the last puts to learn of the erasures that will make room.
+wire::Priority Replicator::PriorityAt(Position position) const {
+  using enum wire::Priority;
+  if (OnMajority(&Follower::booked) <= position) return kLogged;
+  const bool spared = OfMajority([](const Follower& follower) {
+    return follower.streaming() && follower.ShortageFor(kPut) <= wire::Shortage::kPace;
+  });
+  return spared ? kPut : kErase;
+}
+
+bool Replicator::quorum_keeps_up() const { return OfMajority(&Follower::keeps_up); }
 
 Position Replicator::held_by_all() const {
   Position lowest = commit_;
@@ -239,7 +295,7 @@ void Replicator::AdvanceQuorum() {
 
 void Replicator::TrimWindow() {
   Position keep_from = commit_;
-  if (lane_.window_bytes <= kLaneWindowBytesMax) {
+  if (lane_.window_bytes <= Lane::kWindowBytesMax) {
     for (const Follower& follower : followers_) {
       const std::optional<Position> needed = follower.needs_from();
       if (needed && window_.end() - *needed <= lane_.options.window_bytes_max) {

@@ -37,9 +37,14 @@ class Replicator {
   using Waiter = absl::AnyInvocable<void(bool)>;
   static constexpr Duration kPatience = 2s;
 
+  // What the first waiting put and the first waiting erasure need.
+  using Wants = std::array<std::optional<Need>, 2>;
+
   // Appends the start record.
   Replicator(Lane& lane, Listener& listener, Adoption adoption);
 
+  // At least the size of a record that holds just such a write.
+  static size_t SizeOf(std::span<const log::Mutation> mutations, std::string_view outcomes);
   void AppendWrite(const log::Write& write, std::span<const log::Mutation> mutations);
   template <class Body>
   void Append(log::Kind kind, const Body& body) {
@@ -79,9 +84,17 @@ class Replicator {
   void KeepReadable(Position position) { floor_.Keep(position, lane_.loop.now()); }
   const Floor& floor() const { return floor_; }
 
-  // Whether a quorum is responsive and has room for more.
-  bool admitting() const;
-  // Whether a quorum has segments for more, however much is on its way.
+  // Whether a quorum follows the log, and has not left it uncommitted for long.
+  bool responsive() const;
+  // The bytes that a quorum has yet to hold.
+  size_t backlog() const;
+  // Whether a quorum has granted room for a write, if it is appended next.
+  bool FindRoom(Need need);
+  // What keeps a quorum from granting that room; nothing if its grants are just on their way.
+  wire::Shortage ShortageFor(Need need) const;
+  // Has the followers ask for that room.
+  void Want(const Wants& wants);
+  // Whether a quorum grants room for what is logged.
   bool quorum_keeps_up() const;
   // The start record has committed.
   bool serving() const { return commit_ >= first_commit_; }
@@ -106,6 +119,9 @@ class Replicator {
     return {commit_, settled() ? floor_.At(commit_, lane_.loop.now()) : 0};
   }
   Position held_by_all() const;
+  const Wants& wants() const { return wants_; }
+  // With which to ask for room for the record that starts there.
+  wire::Priority PriorityAt(Position position) const;
   const Follower* SourceFor(const Follower& follower, Position target) const;
   // Whether writes commit without it.
   bool CanSpare(const Follower& follower) const;
@@ -126,6 +142,8 @@ class Replicator {
   size_t majority() const { return range().replicas.size() / 2 + 1; }
   template <class Measure>
   uint64_t OnMajority(Measure measure) const;
+  template <class Test>
+  bool OfMajority(Test test) const;
 
   Lane& lane_;
   Listener& listener_;
@@ -133,6 +151,7 @@ class Replicator {
   LogWindow window_;
   Buffer writes_;  // The record being filled.
   std::deque<Follower> followers_;
+  Wants wants_;
   Instant began_;
 
   Position commit_;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <algorithm>
+#include <array>
 #include <deque>
 #include <optional>
 
@@ -8,8 +8,16 @@
 
 namespace weir::owner {
 
-// The segments that one replica has granted, and how much more to ask it for. Sizes follow the
-// write rate, so that a segment lasts about a tenth of a second.
+// Room for one record.
+struct Need {
+  size_t size = 0;
+  wire::Priority priority = wire::Priority::kPut;
+
+  bool operator==(const Need&) const = default;
+};
+
+// The segments that one replica has granted, and what to ask it for next. Sizes follow the write
+// rate, so that a segment lasts about a tenth of a second.
 class Segments {
  public:
   struct Place {
@@ -17,43 +25,46 @@ class Segments {
     uint64_t offset;
   };
 
-  void Add(const wire::Segment& segment) { granted_.push_back(segment); }
+  // Takes in the answer to a request of that priority.
+  void Add(const wire::Room& room, wire::Priority priority, Instant now);
 
-  // Takes room for one record, giving up the segments that it does not fit.
-  std::optional<Place> Take(size_t size, Instant now) {
-    while (!granted_.empty() && granted_.front().size - used_ < size) {
-      const Duration lasted = now - std::exchange(current_since_, now);
-      if (lasted < 50ms) size_wanted_ = std::min(2 * size_wanted_, kSizeMax);
-      if (lasted > 400ms) size_wanted_ = std::max(size_wanted_ / 2, wire::kSegmentSizeMin);
-      granted_.pop_front();
-      used_ = 0;
-    }
-    if (granted_.empty()) return std::nullopt;
-    return Place{granted_.front().handle, std::exchange(used_, used_ + size)};
-  }
+  bool Fits(Need need) const;
+  // Takes room for one record, giving up the segments before the first that it fits.
+  std::optional<Place> Take(size_t size, Instant now);
 
-  // How many should be in hand or asked for. A range that is hardly written needs no spare.
-  size_t count_wanted() const {
-    if (size_wanted_ > wire::kSegmentSizeMin) return 4;
-    return used_ > wire::kSegmentSizeMin / 2 ? 2 : 1;
-  }
-  size_t count() const { return granted_.size(); }
+  // Why the replica is known to be holding that priority back, if it is.
+  wire::Shortage ShortageFor(wire::Priority priority, Instant now) const;
+  Instant next_request(wire::Priority priority) const { return StateOf(priority).next_request; }
+  // How many more to have asked for ahead of need.
+  size_t spares_wanted() const;
   size_t size_wanted() const { return size_wanted_; }
 
   // Whether an idle range would hold more than it should.
-  bool oversized() const {
-    return count() > 2 || std::ranges::any_of(granted_, [](const wire::Segment& segment) {
-             return segment.size > wire::kSegmentSizeMin;
-           });
-  }
+  bool oversized() const;
+  // When to give back a large segment whose record has not come: it may be all that the pool had.
+  std::optional<Instant> single_expiry() const;
 
  private:
-  static constexpr size_t kSizeMax = 2 * kMiB;
+  struct State {
+    wire::Shortage shortage = wire::Shortage::kNone;  // For which the last request was refused.
+    Duration backoff{};
+    Instant next_request;
+  };
+
+  const State& StateOf(wire::Priority priority) const {
+    return states_[static_cast<size_t>(priority)];
+  }
+  // The index of the first segment with that much room, or their count.
+  size_t Find(size_t size) const;
 
   std::deque<wire::Segment> granted_;
   size_t used_ = 0;  // Of the first.
   Instant current_since_;
+  Instant single_since_;
   size_t size_wanted_ = wire::kSegmentSizeMin;
+  bool takes_puts_ = true;
+  bool paced_ = false;
+  std::array<State, 3> states_;
 };
 
 }  // namespace weir::owner

@@ -8,8 +8,9 @@ namespace {
 
 using rpc::Code;
 
-constexpr Duration kAdmissionPatience = 20ms;
+// For a range. Once its lane has twice as much waiting, a range gets only the lower bound.
 constexpr size_t kWaitingBytesMax = 32 * kMiB;
+constexpr size_t kWaitingBytesMin = 64 * kKiB;
 constexpr size_t kTurnKeyCountWanted = 64;
 // A fence's reply carries the retry table, and must fit one frame even with one more transaction.
 // Writes that return values stop sooner, so that their answers cannot shut the others out.
@@ -28,6 +29,11 @@ void Refuse(rpc::Server& server, rpc::ReplyTo to, std::string_view why) {
 }
 
 size_t CostOf(const wire::Write& request) { return 256 + request.operations.size(); }
+
+wire::Priority PriorityOf(std::span<const Operation> operations) {
+  const bool puts = std::ranges::count(operations, Operation::Kind::kPut, &Operation::kind) > 0;
+  return puts ? wire::Priority::kPut : wire::Priority::kErase;
+}
 
 bool HasRoomToRemember(const log::RetryTable& retries, const wire::Write& request,
                        std::span<const Operation> operations) {
@@ -53,11 +59,7 @@ Writes::Writes(Lane& lane, Replicator& log, Reads<wire::Lookup>& lookups)
     : lane_(lane),
       log_(log),
       lookups_(lookups),
-      unadmitted_(lane.loop, kAdmissionPatience,
-                  [this](Waiting& write) {
-                    waiting_bytes_ -= CostOf(write.request);
-                    Refuse(lane_.server, write.to, "the range is overloaded or has no quorum");
-                  }),
+      admission_(lane, log),
       uncommitted_(
           lane.loop, Replicator::kPatience,
           [this](Acknowledgment& write) { lane_.server.Fail(write.to, Code::kUncertain); }),
@@ -66,38 +68,67 @@ Writes::Writes(Lane& lane, Replicator& log, Reads<wire::Lookup>& lookups)
 void Writes::Submit(rpc::ReplyTo to, const wire::Write& request,
                     std::span<const Operation> operations) {
   if (AnswerIfLogged(to, request)) return;
-  if (unadmitted_.empty() && log_.admitting()) return Admit(to, request, operations);
-  if (HasRoomToWait(to, request)) unadmitted_.Add(0, {to, request});
+  const Admission::Applicant applicant = ApplicantFor(request, operations);
+  if (admission_.Passes(applicant)) return Admit(to, request, operations);
+  if (!HasRoomToWait(to, request)) return;
+  admission_.Wait(applicant, [this, write = Waiting(to, request)](Code code, std::string_view why) {
+    EndWait(write.request);
+    if (code == Code::kRetry) return lane_.server.Fail(write.to, code);
+    if (AnswerIfLogged(write.to, write.request)) return;
+    if (code == Code::kBusy) return Refuse(lane_.server, write.to, why);
+    Admit(write.to, write.request, write.operations);
+  });
+}
+
+// The size of a write that must read is known only afterwards, and it then applies again.
+Admission::Applicant Writes::ApplicantFor(const wire::Write& request,
+                                          std::span<const Operation> operations) {
+  const size_t size = std::ranges::all_of(operations, wire::IsBlind)
+                          ? Replicator::SizeOf(MutationsOf(operations), "")
+                          : std::min(CostOf(request), kKiB);
+  return {request.client + request.party, {size, PriorityOf(operations)}};
+}
+
+std::span<const log::Mutation> Writes::MutationsOf(std::span<const Operation> operations) {
+  mutations_.clear();
+  for (const Operation& step : operations) mutations_.push_back(MutationOf(step));
+  return mutations_;
 }
 
 void Writes::OnProgress() {
   recent_keys_.OnCommit(log_.commit());
-  uncommitted_.Release(log_.commit(), [this](const Acknowledgment& write) {
+  std::optional<Instant> newest;
+  uncommitted_.Release(log_.commit(), [&](const Acknowledgment& write) {
     lane_.server.Reply(write.to, wire::Write::Reply{write.outcomes});
+    newest = write.since;
   });
-  while (!unadmitted_.empty() && log_.admitting()) {
-    const Waiting write = unadmitted_.Pop();
-    waiting_bytes_ -= CostOf(write.request);
-    if (!AnswerIfLogged(write.to, write.request)) Admit(write.to, write.request, write.operations);
-  }
+  if (newest) admission_.OnCommit(lane_.loop.now() - *newest);
+  admission_.OnProgress();
 }
 
 void Writes::Abort() {
   lifetime_.Renew();
   uncommitted_.GiveUpAll();
-  while (!unadmitted_.empty()) lane_.server.Fail(unadmitted_.Pop().to, Code::kRetry);
+  admission_.Abort();
   for (const auto& [name, group] : std::exchange(groups_, {})) {
     for (const Waiting& write : group.queue) lane_.server.Fail(write.to, Code::kRetry);
   }
 }
 
 bool Writes::HasRoomToWait(rpc::ReplyTo to, const wire::Write& request) {
-  if (waiting_bytes_ >= kWaitingBytesMax) {
+  const bool crowded = lane_.waiting_bytes >= 2 * kWaitingBytesMax;
+  if (waiting_bytes_ >= (crowded ? kWaitingBytesMin : kWaitingBytesMax)) {
     Refuse(lane_.server, to, "too many writes are waiting for the range");
     return false;
   }
   waiting_bytes_ += CostOf(request);
+  lane_.waiting_bytes += CostOf(request);
   return true;
+}
+
+void Writes::EndWait(const wire::Write& request) {
+  waiting_bytes_ -= CostOf(request);
+  lane_.waiting_bytes -= CostOf(request);
 }
 
 bool Writes::AnswerIfLogged(rpc::ReplyTo to, const wire::Write& request) {
@@ -130,14 +161,11 @@ bool Writes::RefuseIfOutOfPlace(rpc::ReplyTo to, const wire::Write& request,
 
 void Writes::Admit(rpc::ReplyTo to, const wire::Write& request,
                    std::span<const Operation> operations) {
-  RaiseHorizonIfDue();
   const std::string_view key = operations.front().key;
   auto group = groups_.empty() ? groups_.end() : groups_.find(GroupOf(key));
   if (group == groups_.end() && std::ranges::all_of(operations, wire::IsBlind)) {
     if (RefuseIfOutOfPlace(to, request, operations)) return;
-    mutations_.clear();
-    for (const Operation& step : operations) mutations_.push_back(MutationOf(step));
-    return Log(to, request, mutations_, "");
+    return Log(to, request, MutationsOf(operations), "");
   }
   if (!HasRoomToWait(to, request)) return;
   const bool is_first = group == groups_.end();
@@ -154,11 +182,12 @@ void Writes::Log(rpc::ReplyTo to, const wire::Write& request,
   for (const log::Mutation& mutation : mutations) recent_keys_.Add(mutation.key, log_.appended());
   logged.Add();
   Acknowledge(to, outcomes);
+  RaiseHorizonIfDue();
 }
 
 void Writes::Acknowledge(rpc::ReplyTo to, std::string_view outcomes) {
   if (log_.commit() >= log_.appended()) return lane_.server.Reply(to, wire::Write::Reply{outcomes});
-  uncommitted_.Add(log_.appended(), {to, std::string(outcomes)});
+  uncommitted_.Add(log_.appended(), {to, std::string(outcomes), lane_.loop.now()});
 }
 
 // The horizon keeps moving even if a wrong clock once put it far ahead of this node's.
@@ -218,25 +247,40 @@ void Writes::FinishTurn(Groups::iterator group) {
   Group& turn = group->second;
   for (; turn.turn_size > 0; --turn.turn_size, turn.queue.pop_front()) {
     const Waiting& write = turn.queue.front();
-    waiting_bytes_ -= CostOf(write.request);
-    if (AnswerIfLogged(write.to, write.request)) continue;
-    if (turn.failure != Code::kOk) {
-      lane_.server.Fail(write.to, turn.failure, "the keys could not be read");
-    } else if (!RefuseIfOutOfPlace(write.to, write.request, write.operations)) {
-      Decide(write, turn.values);
+    if (!AnswerIfLogged(write.to, write.request)) {
+      if (turn.failure != Code::kOk) {
+        lane_.server.Fail(write.to, turn.failure, turn.why);
+      } else if (!RefuseIfOutOfPlace(write.to, write.request, write.operations) && !Decide(group)) {
+        return;
+      }
     }
+    EndWait(write.request);
   }
   if (turn.queue.empty()) return void(groups_.erase(group));
   turn.values.clear();
   turn.failure = Code::kOk;
+  turn.why = kUnread;
   BeginTurn(group);
 }
 
-void Writes::Decide(const Waiting& write, Values& values) {
+bool Writes::Decide(Groups::iterator group) {
+  const Waiting& write = group->second.queue.front();
+  Values& values = group->second.values;
   const std::optional<Effect> effect = Evaluate(write.operations, values);
   if (!effect) {
-    return lane_.server.Fail(write.to, Code::kTooLarge,
-                             "a transaction's answer is limited to 8 MiB");
+    lane_.server.Fail(write.to, Code::kTooLarge, "a transaction's answer is limited to 8 MiB");
+    return true;
+  }
+  const Need need{Replicator::SizeOf(effect->mutations, effect->outcomes.view()),
+                  PriorityOf(write.operations)};
+  if (const Admission::Applicant applicant{.need = need, .decided = true};
+      !admission_.Passes(applicant)) {
+    admission_.Wait(applicant, lifetime_.Guard([this, group](Code code, std::string_view why) {
+      group->second.failure = code;
+      group->second.why = why;
+      FinishTurn(group);
+    }));
+    return false;
   }
   Log(write.to, write.request, effect->mutations, effect->outcomes.view());
   for (const log::Mutation& mutation : effect->mutations) {
@@ -244,6 +288,7 @@ void Writes::Decide(const Waiting& write, Values& values) {
       known->second = mutation.value;
     }
   }
+  return true;
 }
 
 }  // namespace weir::owner

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "owner/admission.h"
 #include "owner/reads.h"
 #include "owner/recent_keys.h"
 #include "owner/transaction.h"
@@ -18,6 +19,7 @@ namespace weir::owner {
 class Writes {
  public:
   Writes(Lane& lane, Replicator& log, Reads<wire::Lookup>& lookups);
+  ~Writes() { lane_.waiting_bytes -= waiting_bytes_; }
 
   // The operations are the request's, decoded and valid.
   void Submit(rpc::ReplyTo to, const wire::Write& request, std::span<const Operation> operations);
@@ -27,6 +29,8 @@ class Writes {
   void Abort();
 
  private:
+  static constexpr std::string_view kUnread = "the keys could not be read";
+
   // An attempt that outlives the frame it came in.
   class Waiting {
    public:
@@ -43,6 +47,7 @@ class Writes {
   struct Acknowledgment {
     rpc::ReplyTo to;
     std::string outcomes;
+    Instant since;
   };
 
   struct Group {
@@ -52,33 +57,39 @@ class Writes {
     Values values;
     size_t reads_pending = 0;
     rpc::Code failure = rpc::Code::kOk;
+    std::string_view why = kUnread;
   };
   using Groups = std::map<std::string, Group, std::less<>>;
 
   bool AnswerIfLogged(rpc::ReplyTo to, const wire::Write& request);
   bool RefuseIfOutOfPlace(rpc::ReplyTo to, const wire::Write& request,
                           std::span<const Operation> operations);
+  Admission::Applicant ApplicantFor(const wire::Write& request,
+                                    std::span<const Operation> operations);
+  std::span<const log::Mutation> MutationsOf(std::span<const Operation> operations);
   void Admit(rpc::ReplyTo to, const wire::Write& request, std::span<const Operation> operations);
   void Log(rpc::ReplyTo to, const wire::Write& request, std::span<const log::Mutation> mutations,
            std::string_view outcomes);
   void Acknowledge(rpc::ReplyTo to, std::string_view outcomes);
   void RaiseHorizonIfDue();
   bool HasRoomToWait(rpc::ReplyTo to, const wire::Write& request);
+  void EndWait(const wire::Write& request);
 
   bool MayReadAtOnce(const Group& group) const;
   void BeginTurn(Groups::iterator group);
   void ReadValues(Groups::iterator group);
   void FinishTurn(Groups::iterator group);
-  void Decide(const Waiting& write, Values& values);
+  // False if the turn must wait for room.
+  bool Decide(Groups::iterator group);
 
   Lane& lane_;
   Replicator& log_;
   Reads<wire::Lookup>& lookups_;
-  WaitQueue<Waiting> unadmitted_;
+  Admission admission_;
   WaitQueue<Acknowledgment> uncommitted_;
   RecentKeys recent_keys_;
   Groups groups_;
-  size_t waiting_bytes_ = 0;  // In `unadmitted_` and `groups_`.
+  size_t waiting_bytes_ = 0;  // In `admission_` and `groups_`.
   std::vector<log::Mutation> mutations_;
   Instant horizon_raised_;
   Lifetime lifetime_;

@@ -28,21 +28,26 @@ class BudgetedArena final : public Arena {
     if (options.prefault) warm_ = std::make_unique<WarmMemory>(options.budget);
   }
 
-  Block Allocate(size_t size, Use use) override {
+  Block AllocateUpTo(size_t limit, size_t size, Use use) override {
     Account& account = AccountOf(use);
-    if (size > std::max(account.budget, account.overdraft_max)) return nullptr;
+    if (size > std::max(limit, account.overdraft_max)) return nullptr;
     size = std::bit_ceil(std::max(size, io::kSectorSize));
-    if (!account.Charge(size)) return nullptr;
+    const bool overdrawn = !account.Charge(size, limit);
+    if (overdrawn && !account.Overdraw(size)) return nullptr;
+    std::atomic<size_t>& balance = overdrawn ? account.overdraft : account.used;
     const std::span<char> bytes = Obtain(size);
     if (bytes.empty()) {
-      account.used -= size;
+      balance -= size;
       return nullptr;
     }
-    auto loan = std::make_shared<Loan>(bytes, *this, account);
+    auto loan = std::make_shared<Loan>(bytes, *this, balance);
     return {loan, &loan->bytes};
   }
 
-  size_t used(Use use) const override { return accounts_[static_cast<size_t>(use)].used; }
+  size_t used(Use use) const override {
+    const Account& account = accounts_[static_cast<size_t>(use)];
+    return account.used + account.overdraft;
+  }
   size_t budget(Use use) const override { return accounts_[static_cast<size_t>(use)].budget; }
 
  private:
@@ -50,30 +55,37 @@ class BudgetedArena final : public Arena {
     size_t budget = 0;
     size_t overdraft_max = 0;
     std::atomic<size_t> used = 0;
+    // Apart from the rest, so that it does not take what was left as a reserve.
+    std::atomic<size_t> overdraft = 0;
 
-    bool Charge(size_t size) {
-      const size_t room_needed = size <= overdraft_max ? std::min(size, budget / 4) : size;
+    bool Charge(size_t size, size_t limit) {
       size_t before = used;
       do {
-        if (before + room_needed > budget) return false;
+        if (before + size > limit) return false;
       } while (!used.compare_exchange_weak(before, before + size));
       return true;
+    }
+
+    bool Overdraw(size_t size) {
+      size_t none = 0;
+      return size > budget / 8 && size <= overdraft_max && used <= budget - budget / 4 &&
+             overdraft.compare_exchange_strong(none, size);
     }
   };
 
   struct Loan {
-    Loan(std::span<char> bytes, BudgetedArena& arena, Account& account)
-        : bytes(bytes), arena(arena), account(account) {}
+    Loan(std::span<char> bytes, BudgetedArena& arena, std::atomic<size_t>& balance)
+        : bytes(bytes), arena(arena), balance(balance) {}
     Loan(const Loan&) = delete;
     Loan& operator=(const Loan&) = delete;
     ~Loan() {
       arena.Release(bytes);
-      account.used -= bytes.size();
+      balance -= bytes.size();
     }
 
     const std::span<char> bytes;
     BudgetedArena& arena;
-    Account& account;
+    std::atomic<size_t>& balance;
   };
 
   Account& AccountOf(Use use) { return accounts_[static_cast<size_t>(use)]; }

@@ -20,8 +20,8 @@ class Arena {
     size_t budget = 256 * kMiB;
     // Of that, what logs may take. Files get the rest.
     size_t log_budget = 128 * kMiB;
-    // A log block of up to this size needs only a quarter of that budget free, and overdraws it.
-    // Flushes free no more than that, so a larger record would otherwise wait for ever.
+    // One log block of up to this size may be lent on top of that budget, if it is over an eighth
+    // of it and a quarter is free. Flushes free no more, so a large record would wait for ever.
     size_t log_overdraft_max = 0;
     // Keeps a thread that faults pages in ahead of need. The simulator does without.
     bool prefault = false;
@@ -34,7 +34,9 @@ class Arena {
 
   // At least `size` bytes with any contents, or null if that use's budget is spent. Sizes are
   // rounded up to a power of two, from 4 KiB on.
-  virtual Block Allocate(size_t size, Use use) = 0;
+  Block Allocate(size_t size, Use use) { return AllocateUpTo(budget(use), size, use); }
+  // The same, with another limit in place of the budget: to leave a reserve, or to draw on one.
+  virtual Block AllocateUpTo(size_t limit, size_t size, Use use) = 0;
 
   virtual size_t used(Use use) const = 0;
   virtual size_t budget(Use use) const = 0;

@@ -90,7 +90,8 @@ void CallServer::Handle(ReplyTo to, const wire::Inventory& /*request*/) {
   wire::Inventory::Reply reply{
       .pool_bytes_used = arena.used(Use::kLog) + arena.used(Use::kFiles),
       .pool_bytes_max = arena.budget(Use::kLog) + arena.budget(Use::kFiles),
-      .disk_bytes_used = node_.disk_bytes()};
+      .disk_bytes_used = node_.disk_bytes(),
+      .disk_bytes_max = node_.options.disk_limit};
   for (Replica* replica : node_.All()) {
     const std::lock_guard lock(*replica);
     if (replica->contents() != nullptr) reply.replicas.push_back(replica->Summary());
@@ -139,7 +140,8 @@ void CallServer::Handle(ReplyTo to, const wire::FetchRows& request) {
 void CallServer::Handle(ReplyTo to, const wire::Sync& request, Replica& replica) {
   auto done = [this, to, &replica](Code code, std::string_view detail) {
     if (code == Code::kOk) {
-      server_.Reply(to, wire::Sync::Reply{replica.contents()->end(), Grant(replica, 0, 0)});
+      server_.Reply(to, wire::Sync::Reply{replica.contents()->end(),
+                                          Grant(replica, {.priority = wire::Priority::kErase})});
     } else {
       server_.Fail(to, code, detail);
     }
@@ -196,17 +198,14 @@ void CallServer::Handle(ReplyTo to, const wire::Discard& request, Replica& repli
   }
 }
 
-std::optional<wire::Segment> CallServer::Grant(Replica& replica, size_t size_needed,
-                                               size_t size_wanted) {
-  return replica.Grant(size_needed, size_wanted, [this, &replica] { indexer_.Notify(replica); });
+wire::Room CallServer::Grant(Replica& replica, const wire::Grant& request) {
+  return replica.Grant(request, loop_.now(), [this, &replica] { indexer_.Notify(replica); });
 }
 
 void CallServer::Handle(ReplyTo to, const wire::Grant& request, Replica& replica) {
   if (request.size_needed > wire::kRecordSizeMax) return server_.Fail(to, Code::kTooLarge);
   replica.SetHeldByAll(request.held_by_all);
-  const std::optional<wire::Segment> segment =
-      Grant(replica, request.size_needed, request.size_wanted);
-  segment ? server_.Reply(to, *segment) : server_.Fail(to, Code::kBusy, "the pool or disk is full");
+  server_.Reply(to, Grant(replica, request));
 }
 
 std::optional<Position> CallServer::PrepareRead(ReplyTo to, const wire::ReadPoint& point,

@@ -42,7 +42,7 @@ class CallServer {
 
   Replica* Find(RangeId range);
   void Rejoin(rpc::ReplyTo to, const wire::Ticket& ticket, Replica& replica);
-  std::optional<wire::Segment> Grant(Replica& replica, size_t size_needed, size_t size_wanted);
+  wire::Room Grant(Replica& replica, const wire::Grant& request);
   // The position to read at; nothing if the request was refused.
   std::optional<Position> PrepareRead(rpc::ReplyTo to, const wire::ReadPoint& point,
                                       Replica& replica);

@@ -9,46 +9,96 @@
 namespace weir::replica {
 namespace {
 
+using wire::Priority;
+using wire::Shortage;
+
+constexpr auto kLog = pool::Arena::Use::kLog;
 constexpr size_t kSegmentCountMax = 64;
-// Above this, segments are made just large enough, so that the rest of the pool goes round.
-constexpr double kThriftyPressure = 0.75;
+// Puts are paced from the first share of the budget on, and end at the second. The rest is kept
+// for erasures, and records that are logged already may take a little more than all.
+constexpr double kPacedPressure = 0.65;
+constexpr double kFullPressure = 0.9;
+constexpr size_t kLoggedReserve = 16 * kMiB;
+// A range's own memtables count so much more against it, so that one that cannot be flushed is
+// stopped before the others are.
+constexpr double kOwnWeight = 0.15;
 
 Counter refusals("weir_replica_grants_refused_total", "Requests for a segment that found no room");
+Counter delays("weir_replica_grants_paced_total", "Requests for a segment that were slowed down");
 
 }  // namespace
 
-std::optional<wire::Segment> Inbox::Grant(size_t size_needed, size_t size_wanted, Task on_news) {
-  const size_t budget = node_.environment.arena.budget(pool::Arena::Use::kLog);
+double Inbox::PoolStrain(uint64_t unflushed_bytes) const {
+  const double own = static_cast<double>(unflushed_bytes) /
+                     static_cast<double>(node_.environment.arena.budget(kLog));
+  return (node_.log_pressure() + kOwnWeight * own - kPacedPressure) /
+         (kFullPressure - kPacedPressure);
+}
+
+size_t Inbox::OrdinarySize(size_t size_wanted) const {
+  const size_t budget = node_.environment.arena.budget(kLog);
   // A segment is freed only with the last memtable in it, so it must be small beside one.
-  size_t size =
-      std::min({size_wanted, std::bit_floor(node_.options.memtable_size / 4), budget / 256});
-  if (node_.log_pressure() > kThriftyPressure) size /= 8;
-  const bool for_one_record = size_needed > std::max(size, wire::kLargeRecordSize);
+  const size_t size = std::min({size_wanted, std::bit_floor(node_.options.memtable_size / 4),
+                                budget / 256, std::bit_floor(ration_.size_max())});
   // An idle range keeps a segment, which no flush can free. Together they must leave room.
   const size_t share = std::bit_floor(budget / 4 / node_.replica_count());
-  size = std::max({size, size_needed, std::clamp(share, kSyncReserve, wire::kSegmentSizeMin)});
+  return std::max(size, std::clamp(share, kSyncReserve, wire::kSegmentSizeMin));
+}
 
-  auto region = std::make_shared<pool::Region>();
-  if (!node_.disk_full && segments_.size() < kSegmentCountMax) {
-    region->block = node_.environment.arena.Allocate(size, pool::Arena::Use::kLog);
+pool::Block Inbox::Allocate(size_t size, Priority priority) const {
+  pool::Arena& arena = node_.environment.arena;
+  const size_t budget = arena.budget(kLog);
+  switch (priority) {
+    case Priority::kPut:
+      return arena.AllocateUpTo(static_cast<size_t>(kFullPressure * static_cast<double>(budget)),
+                                size, kLog);
+    case Priority::kErase:
+      return node_.disk_exhausted ? nullptr : arena.Allocate(size, kLog);
+    default:
+      return arena.AllocateUpTo(budget + kLoggedReserve, size, kLog);
   }
-  if (region->block == nullptr && size_wanted == 0 && segments_.empty()) {
+}
+
+wire::Room Inbox::Grant(const wire::Grant& request, Instant now, uint64_t unflushed_bytes,
+                        Task on_news) {
+  if (segments_.size() >= kSegmentCountMax) return {.shortage = Shortage::kPace};
+  const double strain = std::max<double>(PoolStrain(unflushed_bytes), node_.backlog);
+  ration_.Update(now, strain);
+  const size_t ordinary_size = OrdinarySize(request.size_wanted);
+  const size_t size = std::max(ordinary_size, request.size_needed);
+
+  wire::Room room;
+  auto region = std::make_shared<pool::Region>();
+  if (node_.disk_full || node_.disk_exhausted) {
+    room.shortage = Shortage::kDisk;
+  } else if (strain >= 1) {
+    room.shortage = node_.backlog >= 1 ? Shortage::kPace : Shortage::kPool;
+  } else if (ration_.pause() > 0us) {
+    room.shortage = Shortage::kPace;
+  } else if (region->block = Allocate(size, Priority::kPut); region->block == nullptr) {
+    room.shortage = Shortage::kPool;
+  }
+  if (room.shortage != Shortage::kNone) {
+    (room.shortage == Shortage::kPace ? delays : refusals).Add();
+    node_.wake_upkeep();
+    if (request.priority != Priority::kPut) region->block = Allocate(size, request.priority);
+  }
+  if (region->block == nullptr && request.size_wanted == 0 && segments_.empty()) {
     region->block = HeapBlock(kSyncReserve);
   }
-  if (region->block == nullptr) {
-    refusals.Add();
-    node_.wake_upkeep();
-    return std::nullopt;
-  }
+  if (region->block != nullptr && strain < 1) ration_.Charge(region->block->size());
+  room.pause_us = static_cast<uint32_t>(ration_.pause() / 1us);
+  if (region->block == nullptr) return room;
+
   region->on_append = [this, on_news = std::move(on_news)](const pool::Block& block,
                                                            std::string_view bytes) mutable {
     if (!has_news_.exchange(true)) on_news();
     node_.journal->Append({range_, static_cast<uint8_t>(EntryKind::kRecords), bytes}, block);
   };
-  const wire::Segment segment{node_.regions->Register(region),
-                              for_one_record ? size_needed : region->block->size()};
-  segments_.push_back({segment.handle, segment.size, std::move(region)});
-  return segment;
+  const bool single = size > std::max(ordinary_size, wire::kLargeRecordSize);
+  room.segment = {node_.regions->Register(region), region->block->size(), single};
+  segments_.push_back({*room.segment, std::move(region)});
+  return room;
 }
 
 void Inbox::Drain(absl::FunctionRef<void(std::string_view, const pool::Block&)> take) {
@@ -62,8 +112,9 @@ void Inbox::Drain(absl::FunctionRef<void(std::string_view, const pool::Block&)> 
     const size_t filled = region.filled;
     if (filled > drained_) take({region.block->data() + drained_, filled - drained_}, region.block);
     drained_ = filled;
-    if (!moved_on && filled < segments_.front().size) return;
-    node_.regions->Revoke(segments_.front().handle);
+    const wire::Segment& segment = segments_.front().segment;
+    if (!moved_on && filled < (segment.single ? 1 : segment.size)) return;
+    node_.regions->Revoke(segment.handle);
     segments_.pop_front();
     drained_ = 0;
   }
@@ -80,7 +131,7 @@ void Inbox::Peek(absl::FunctionRef<void(std::string_view)> visit) const {
 void Inbox::Revoke() {
   // Newest first, so that no WRITE can land after one before it has failed.
   std::for_each(segments_.rbegin(), segments_.rend(),
-                [&](const Granted& segment) { node_.regions->Revoke(segment.handle); });
+                [&](const Granted& granted) { node_.regions->Revoke(granted.segment.handle); });
 }
 
 void Inbox::Clear() {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "replica/node.h"
+#include "replica/ration.h"
 #include "wire/replica_calls.h"
 
 namespace weir::replica {
@@ -15,9 +16,9 @@ class Inbox {
  public:
   Inbox(Node& node, RangeId range) : node_(node), range_(range) {}
 
-  // Nothing if there is no room. `on_news` runs on a verb thread when has_news() becomes true.
-  // A sync wants size 0, and always gets room for a start record.
-  std::optional<wire::Segment> Grant(size_t size_needed, size_t size_wanted, Task on_news);
+  // `on_news` runs on a verb thread when has_news() becomes true. A sync wants size 0, and always
+  // gets room for a start record.
+  wire::Room Grant(const wire::Grant& request, Instant now, uint64_t unflushed_bytes, Task on_news);
 
   // Set before a WRITE reaches the journal, and cleared only by Drain().
   bool has_news() const { return has_news_; }
@@ -33,13 +34,17 @@ class Inbox {
 
  private:
   struct Granted {
-    pool::Handle handle;
-    size_t size;  // As the owner was told. Once that is full, only the log keeps the block.
+    wire::Segment segment;  // Once it is full, only the log keeps the block.
     std::shared_ptr<pool::Region> region;
   };
 
+  double PoolStrain(uint64_t unflushed_bytes) const;
+  size_t OrdinarySize(size_t size_wanted) const;
+  pool::Block Allocate(size_t size, wire::Priority priority) const;
+
   Node& node_;
   RangeId range_;
+  Ration ration_;
   std::deque<Granted> segments_;
   size_t drained_ = 0;  // Of the first segment.
   std::atomic<bool> has_news_ = false;

@@ -146,9 +146,9 @@ void Replica::OnSplit(Contents child) {
   upper.Become(std::move(child), standing_);
 }
 
-std::optional<wire::Segment> Replica::Grant(size_t size_needed, size_t size_wanted, Task on_news) {
+wire::Room Replica::Grant(const wire::Grant& request, Instant now, Task on_news) {
   copies_.reset();  // Catching up is over, and this would keep its last block for ever.
-  return inbox_.Grant(size_needed, size_wanted, std::move(on_news));
+  return inbox_.Grant(request, now, contents_->applied() - flushed_at_, std::move(on_news));
 }
 
 void Replica::ReturnSegments() {

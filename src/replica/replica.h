@@ -42,7 +42,7 @@ class Replica {
   // Takes in what the owner has written, and applies what is committed.
   void Absorb(log::Progress progress = {});
   // The rest of this group requires contents.
-  std::optional<wire::Segment> Grant(size_t size_needed, size_t size_wanted, Task on_news);
+  wire::Room Grant(const wire::Grant& request, Instant now, Task on_news);
   void ReturnSegments();
   void SetHeldByAll(Position position) { held_by_all_ = position; }
   // The two steps of leaving quarantine. The first goes into the journal.

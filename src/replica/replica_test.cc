@@ -242,7 +242,8 @@ TEST_F(ReplicaTest, TheSegmentsOfManyIdleRangesLeaveRoomInThePool) {
   Life life;
   for (RangeId range = 1; range <= kMiB / wire::kSegmentSizeMin; ++range) {
     life.replica(range).Fence({.range = range, .epoch = 1, .found = Descriptor{range}});
-    ASSERT_TRUE(life.replica(range).Grant(0, wire::kSegmentSizeMin, [] {}));
+    ASSERT_TRUE(
+        life.replica(range).Grant({.size_wanted = wire::kSegmentSizeMin}, {}, [] {}).segment);
   }
   EXPECT_LE(life.node.log_pressure(), 0.5);
 }

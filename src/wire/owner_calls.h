@@ -65,7 +65,8 @@ struct Write {
   // there is none. Unless that write is in the log or below this floor: kOutOfOrder.
   uint64_t after_distance = 0;
   std::string_view operations;
-  WEIR_FIELDS(client, number, floor_distance, after_distance, operations)
+  uint64_t party = 0;  // Which of the client's users it is for. Overload is shared out among those.
+  WEIR_FIELDS(client, number, floor_distance, after_distance, operations, party)
 };
 
 struct Get {
@@ -202,7 +203,8 @@ struct Split {
   using Reply = Route;
 
   std::string_view key;
-  bool reserved = false;  // The upper part is not joined again until it has been emptied by erasing.
+  bool reserved =
+      false;  // The upper part is not joined again until it has been emptied by erasing.
   WEIR_FIELDS(key, reserved)
 };
 

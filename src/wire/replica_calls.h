@@ -23,7 +23,27 @@ struct Ticket {
 struct Segment {
   Fixed64 handle;
   uint64_t size = 0;
-  WEIR_FIELDS(handle, size)
+  bool single = false;  // It takes one large record and no more.
+  WEIR_FIELDS(handle, size, single)
+};
+
+// What a segment is wanted for. Each may dig deeper into a node's reserves than the one before.
+enum class Priority : uint8_t {
+  kPut,
+  kErase,
+  kLogged,  // A record that is in the log already, and cannot commit without the segment.
+};
+
+enum class Shortage : uint8_t { kNone, kPace, kPool, kDisk };
+
+// The answer to a request for a segment.
+struct Room {
+  std::optional<Segment> segment;
+  // Why a put would have been refused. After a segment that was granted nonetheless, the owner
+  // admits no put until it gets one without a shortage.
+  Shortage shortage = Shortage::kNone;
+  uint32_t pause_us = 0;  // Before the next request for puts.
+  WEIR_FIELDS(segment, shortage, pause_us)
 };
 
 // Unless a node has too many replicas for its pool to give each that much.
@@ -81,8 +101,8 @@ struct Sync {
   static constexpr ReplicaCall kType = ReplicaCall::kSync;
   struct Reply {
     Position end = 0;
-    std::optional<Segment> segment;
-    WEIR_FIELDS(end, segment)
+    Room room;
+    WEIR_FIELDS(end, room)
   };
 
   Ticket ticket;
@@ -120,16 +140,16 @@ struct Bury {
   WEIR_FIELDS(range, tombstone)
 };
 
-// kBusy while the pool or the disk is full.
 struct Grant {
   static constexpr ReplicaCall kType = ReplicaCall::kGrant;
-  using Reply = Segment;
+  using Reply = Room;
 
   Ticket ticket;
   uint64_t size_needed = 0;
   uint64_t size_wanted = 0;
   Position held_by_all = 0;  // No peer will fetch the log below this.
-  WEIR_FIELDS(ticket, size_needed, size_wanted, held_by_all)
+  Priority priority = Priority::kPut;
+  WEIR_FIELDS(ticket, size_needed, size_wanted, held_by_all, priority)
 };
 
 // Applies the log up to the commit point, which the replica must be known to hold. With nothing

@@ -1,0 +1,122 @@
+#include "owner/admission.h"
+
+namespace weir::owner {
+namespace {
+
+using rpc::Code;
+using wire::Shortage;
+
+constexpr Duration kPatience = 20ms;
+constexpr Duration kShortPatience = 5ms;
+// For a grant that is merely on its way. That is no sign of overload, just as a slow commit is
+// none.
+constexpr Duration kGrantPatience = 1s;
+constexpr Duration kExpiryPeriod = 2ms;
+
+constexpr rpc::Throttle::Delays kCommitDelays{.tolerated = 35ms, .wanted = 15ms};
+// A range may always have this much uncommitted, however slow its commits, and so may a lane.
+constexpr size_t kRangeBacklogMin = 16 * kKiB;
+constexpr size_t kLaneBacklogMin = 256 * kKiB;
+
+}  // namespace
+
+Admission::Admission(Lane& lane, Replicator& log)
+    : lane_(lane),
+      log_(log),
+      throttle_(kCommitDelays),
+      counted_(log.appended()),
+      expiry_timer_(lane.loop, [this] { Expire(); }) {}
+
+bool Admission::Passes(const Applicant& applicant) {
+  return (applicant.decided || QueueOf(applicant).empty()) &&
+         ObstacleTo(applicant) == Obstacle::kNone;
+}
+
+void Admission::Wait(const Applicant& applicant, Done done) {
+  Queue& queue = QueueOf(applicant);
+  const bool is_first = queue.empty();
+  queue.Push(applicant.party, applicant.need.size, lane_.loop.now(), {applicant, std::move(done)});
+  if (!is_first) return;
+  expiry_timer_.Within(kExpiryPeriod);
+  AskForRoom();
+}
+
+void Admission::OnCommit(Duration delay) {
+  const Position commit = log_.commit();
+  throttle_.OnAnswer(lane_.loop.now(), delay, commit - std::exchange(counted_, commit));
+}
+
+void Admission::OnProgress() {
+  for (size_t stuck = 0; stuck < queues_.size(); next_queue_ = (next_queue_ + 1) % queues_.size()) {
+    Queue& queue = queues_[next_queue_];
+    if (queue.empty() || ObstacleTo(queue.front().applicant) != Obstacle::kNone) {
+      ++stuck;
+    } else {
+      stuck = 0;
+      queue.Pop().done(Code::kOk, "");
+    }
+  }
+  AskForRoom();
+}
+
+void Admission::Abort() {
+  for (Queue& queue : queues_) {
+    while (!queue.empty()) queue.Pop().done(Code::kRetry, "");
+  }
+}
+
+bool Admission::Backlogged() {
+  const size_t backlog = log_.backlog();
+  if (backlog >= lane_.options.uncommitted_bytes_max) return true;
+  if (backlog < kRangeBacklogMin || lane_.window_bytes < kLaneBacklogMin) return false;
+  return lane_.window_bytes > Lane::kWindowBytesMax || !throttle_.Allows(lane_.loop.now(), backlog);
+}
+
+Admission::Obstacle Admission::ObstacleTo(const Applicant& applicant) {
+  if (!log_.responsive()) return Obstacle::kQuorum;
+  if (!applicant.decided && Backlogged()) return Obstacle::kBacklog;
+  if (log_.FindRoom(applicant.need)) return Obstacle::kNone;
+  switch (log_.ShortageFor(applicant.need)) {
+    case Shortage::kNone:
+      return Obstacle::kGrant;
+    case Shortage::kPace:
+      return Obstacle::kPace;
+    case Shortage::kPool:
+      return Obstacle::kPool;
+    default:
+      return Obstacle::kDisk;
+  }
+}
+
+void Admission::Expire() {
+  constexpr std::array kReasons = {"",
+                                   "the range's replicas do not answer",
+                                   "the range's replicas are behind with flushes or merges",
+                                   "the pool of the range's replicas is full",
+                                   "the disks of the range's replicas are full",
+                                   "the range is overloaded",
+                                   "the range has no quorum"};
+  OnProgress();
+  for (Queue& queue : queues_) {
+    if (queue.empty()) continue;
+    const Obstacle obstacle = ObstacleTo(queue.front().applicant);
+    const Instant now = lane_.loop.now();
+    for (Waiter& waiter : obstacle <= Obstacle::kGrant
+                              ? queue.Expire(now, kGrantPatience, kGrantPatience)
+                              : queue.Expire(now, kPatience, kShortPatience)) {
+      waiter.done(Code::kBusy, kReasons[static_cast<size_t>(obstacle)]);
+    }
+    expiry_timer_.Within(kExpiryPeriod);
+  }
+  AskForRoom();
+}
+
+void Admission::AskForRoom() {
+  Replicator::Wants wants{};
+  for (size_t i = 0; i < queues_.size(); ++i) {
+    if (!queues_[i].empty()) wants[i] = queues_[i].front().applicant.need;
+  }
+  log_.Want(wants);
+}
+
+}  // namespace weir::owner

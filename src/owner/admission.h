@@ -1,0 +1,62 @@
+#pragma once
+
+#include "owner/fair_queue.h"
+#include "owner/replicator.h"
+#include "rpc/throttle.h"
+
+namespace weir::owner {
+
+// Decides when a range's writes may be logged. One may once a quorum has granted room for its very
+// bytes, so no full pool or disk can strand it, and only a short backlog is ahead of it. Until
+// then it waits for its party's turn, and soon it is refused. Erasures wait apart from puts.
+class Admission {
+ public:
+  struct Applicant {
+    uint64_t party = 0;
+    Need need;
+    // It was let in once already, has read its keys since, and lacks only room.
+    bool decided = false;
+  };
+  // With kOk the write may be logged, before anything else is.
+  using Done = absl::AnyInvocable<void(rpc::Code, std::string_view why)>;
+
+  Admission(Lane& lane, Replicator& log);
+
+  // Whether it may be logged at once.
+  bool Passes(const Applicant& applicant);
+  // Never runs `done` at once.
+  void Wait(const Applicant& applicant, Done done);
+
+  // A write that took this long has committed, and with it the log up to the commit point.
+  void OnCommit(Duration delay);
+  void OnProgress();
+  // Fails all that wait with kRetry.
+  void Abort();
+
+ private:
+  enum class Obstacle : uint8_t { kNone, kGrant, kPace, kPool, kDisk, kBacklog, kQuorum };
+
+  struct Waiter {
+    Applicant applicant;
+    Done done;
+  };
+  using Queue = FairQueue<Waiter>;
+
+  Queue& QueueOf(const Applicant& applicant) {
+    return queues_[static_cast<size_t>(applicant.need.priority)];
+  }
+  Obstacle ObstacleTo(const Applicant& applicant);
+  bool Backlogged();
+  void Expire();
+  void AskForRoom();
+
+  Lane& lane_;
+  Replicator& log_;
+  std::array<Queue, 2> queues_;  // By priority.
+  size_t next_queue_ = 0;
+  rpc::Throttle throttle_;
+  Position counted_;  // The commit point, as the throttle knows it.
+  io::Timer expiry_timer_;
+};
+
+}  // namespace weir::owner

@@ -1,0 +1,98 @@
+#include "owner/segments.h"
+
+#include <algorithm>
+
+namespace weir::owner {
+namespace {
+
+using wire::Priority;
+using wire::Shortage;
+
+constexpr size_t kSizeMax = 2 * kMiB;
+constexpr Duration kBackoffMin = 1ms;
+constexpr Duration kBackoffMax = 32ms;
+constexpr Duration kSinglePatience = 100ms;
+
+}  // namespace
+
+void Segments::Add(const wire::Room& room, Priority priority, Instant now) {
+  const Duration pause = room.pause_us * 1us;
+  paced_ = pause > 0us;
+  State& puts = states_.front();
+  State& own = states_[static_cast<size_t>(priority)];
+  if (!room.segment) {
+    takes_puts_ = takes_puts_ && room.shortage == Shortage::kPace;
+    own.shortage = room.shortage;
+    own.backoff = paced_ ? 0ns : std::clamp(2 * own.backoff, kBackoffMin, kBackoffMax);
+    own.next_request = now + own.backoff + pause;
+    if (priority != Priority::kPut) puts.shortage = room.shortage;
+    return;
+  }
+  granted_.push_back(*room.segment);
+  if (room.segment->single) single_since_ = now;
+  takes_puts_ = room.shortage == Shortage::kNone;
+  std::fill(states_.begin() + (takes_puts_ ? 0 : static_cast<size_t>(priority)), states_.end(),
+            State{});
+  puts.shortage = room.shortage;
+  puts.next_request = std::max(puts.next_request, now + pause);
+}
+
+size_t Segments::Find(size_t size) const {
+  size_t index = 0;
+  for (const wire::Segment& segment : granted_) {
+    const bool suits = !segment.single || size > wire::kLargeRecordSize / 2;
+    if (suits && segment.size - (index == 0 ? used_ : 0) >= size) break;
+    ++index;
+  }
+  return index;
+}
+
+bool Segments::Fits(Need need) const {
+  return (takes_puts_ || need.priority != Priority::kPut) && Find(need.size) < granted_.size();
+}
+
+std::optional<Segments::Place> Segments::Take(size_t size, Instant now) {
+  const size_t index = Find(size);
+  if (index == granted_.size()) return std::nullopt;
+  if (index > 0) {
+    const Duration lasted = now - std::exchange(current_since_, now);
+    if (lasted < 50ms) size_wanted_ = std::min(2 * size_wanted_, kSizeMax);
+    if (lasted > 400ms) size_wanted_ = std::max(size_wanted_ / 2, wire::kSegmentSizeMin);
+    granted_.erase(granted_.begin(), granted_.begin() + index);
+    used_ = 0;
+  }
+  const Place place{granted_.front().handle, used_};
+  if (granted_.front().single) {
+    granted_.pop_front();
+  } else {
+    used_ += size;
+  }
+  return place;
+}
+
+Shortage Segments::ShortageFor(Priority priority, Instant now) const {
+  const State& state = StateOf(priority);
+  if (state.shortage != Shortage::kNone) return state.shortage;
+  return now < state.next_request ? Shortage::kPace : Shortage::kNone;
+}
+
+// A range that is hardly written needs no spare, and one that is refused asks only when in need.
+size_t Segments::spares_wanted() const {
+  if (!takes_puts_) return 0;
+  const size_t idle_count = used_ > wire::kSegmentSizeMin / 2 ? 2 : 1;
+  const size_t count = size_wanted_ > wire::kSegmentSizeMin ? 4 : idle_count;
+  return std::min(count - std::min(count, granted_.size()), paced_ ? 1 : count);
+}
+
+bool Segments::oversized() const {
+  return granted_.size() > 2 || std::ranges::any_of(granted_, [](const wire::Segment& segment) {
+           return segment.size > wire::kSegmentSizeMin;
+         });
+}
+
+std::optional<Instant> Segments::single_expiry() const {
+  if (std::ranges::none_of(granted_, &wire::Segment::single)) return std::nullopt;
+  return single_since_ + kSinglePatience;
+}
+
+}  // namespace weir::owner

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/types.h"
+
+namespace weir::rpc {
+
+// Says how much may be in flight to something whose capacity is unknown, from how long answers
+// take.
+//
+// There is no limit until even the quickest answers have been late for a while, which a burst or a
+// stall does not bring about. The limit is then what is answered in the wanted time, and it is
+// lifted once nothing has met it for a while.
+class Throttle {
+ public:
+  // Both on top of the quickest answer ever seen.
+  struct Delays {
+    Duration tolerated;
+    Duration wanted;
+  };
+
+  explicit Throttle(Delays delays) : delays_(delays) {}
+
+  void OnAnswer(Instant now, Duration delay, uint64_t amount) {
+    // A silence says nothing about the rate, and what ends it is late without standing in a queue.
+    if (now - std::exchange(answered_at_, now) > kSilence) {
+      late_count_ = 0;
+      Restart(now);
+    }
+    if (engaged() && now - met_at_ > kCalm) limit_ = kNoLimit;
+    amount_ += amount;
+    least_ = std::min(least_, delay);
+    least_ever_ = std::min(least_ever_, delay);
+    if (now - began_ < kPeriod) return;
+    late_count_ = least_ > least_ever_ + delays_.tolerated ? late_count_ + 1 : 0;
+    const uint64_t fitting =
+        amount_ * ((least_ever_ + delays_.wanted) / 1us) / ((now - began_) / 1us);
+    if (engaged()) {
+      limit_ = (limit_ + fitting) / 2;
+    } else if (late_count_ >= kLateCountMax) {
+      limit_ = fitting;
+      met_at_ = now;
+    }
+    Restart(now);
+  }
+
+  bool Allows(Instant now, uint64_t in_flight) {
+    if (in_flight < limit_) return true;
+    if (now - answered_at_ > kCalm) limit_ = kNoLimit;
+    met_at_ = now;
+    return !engaged();
+  }
+
+  bool engaged() const { return limit_ != kNoLimit; }
+  uint64_t limit() const { return limit_; }
+
+ private:
+  static constexpr uint64_t kNoLimit = UINT64_MAX;
+  static constexpr Duration kPeriod = 50ms;
+  static constexpr int kLateCountMax = 2;
+  static constexpr Duration kSilence = 200ms;
+  static constexpr Duration kCalm = 500ms;
+
+  void Restart(Instant now) {
+    began_ = now;
+    amount_ = 0;
+    least_ = Duration::max();
+  }
+
+  Delays delays_;
+  uint64_t limit_ = kNoLimit;
+  Instant answered_at_;
+  Instant met_at_;
+  Duration least_ever_ = Duration::max();
+  int late_count_ = 0;
+  // The current period.
+  Instant began_;
+  uint64_t amount_ = 0;
+  Duration least_ = Duration::max();
+};
+
+}  // namespace weir::rpc

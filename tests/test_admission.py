@@ -1,0 +1,111 @@
+"""What a real cluster refuses, and what it still does, when its pools or disks are full."""
+
+import itertools
+import os
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import redis
+
+from cluster import wait_until
+from preload import preload
+
+MIB = 1 << 20
+
+
+def send(client, *command):
+    """The reply, or None for BUSY. Any other error, UNKNOWN above all, is raised."""
+    try:
+        return client.execute_command(*command)
+    except redis.ResponseError as error:
+        if not str(error).startswith("BUSY"):
+            raise
+        return None
+
+
+def insist(client, *command):
+    return wait_until(lambda: send(client, *command))
+
+
+def fill(client, cause):
+    """Writes values of all sizes until even a tiny one is refused for that cause."""
+    chance, model = random.Random(1), {}
+    for number in itertools.count():
+        key = b"{%d}%d" % (number // 4, number)
+        value = chance.randbytes([MIB, 100_000, 30_000, 10][number % 4])
+        try:
+            client.set(key, value)
+            model[key] = value
+        except redis.ResponseError as error:
+            assert str(error).startswith("BUSY"), error
+            if len(value) == 10 and cause in str(error):
+                return model
+        assert sum(map(len, model.values())) < 100 * MIB, "nothing holds the writes back"
+
+
+def contents(client):
+    rows = insist(client, "RANGE", "", "")
+    return dict(zip(rows[::2], rows[1::2]))
+
+
+def check_all_but_puts_work(cluster, model):
+    client = cluster.redis(0)
+
+    def delete(*keys):
+        present = sum(model.pop(key, None) is not None for key in keys)
+        wait_until(lambda: send(client, "DEL", *keys) == present)
+
+    delete(b"{0}3")
+    delete(b"{1}6", b"{1}7")
+    for batch in range(20):  # More than the segments in hand can take.
+        delete(*(b"{absent}%04000d" % i for i in range(4)))
+    cluster.run("split", "{2}")
+    cluster.run("move", "", "compute-0")
+    cluster.run("move", "{2}", "compute-1")
+    cluster.kill("compute-1")
+    delete(b"{2}11")
+    snapshot = insist(client, "SNAPSHOT", "OPEN", "", "")
+    assert insist(client, "SNAPSHOT", "CLOSE", snapshot)
+    assert send(client, "SET", "{0}refused", bytes(MIB)) is None
+    assert send(client, "SET", "{2}refused", bytes(MIB), "NX") is None
+    assert contents(client) == model
+
+
+@pytest.mark.parametrize("ack", ["disk", "memory"])
+def test_full_pools_refuse_only_puts_until_flushes_resume(new_cluster, tmp_path, monkeypatch, ack):
+    for variable in ("LD_PRELOAD", "ASAN_OPTIONS"):  # So that they are restored.
+        monkeypatch.setenv(variable, os.environ.get(variable, ""))
+    preload("stalled_flushes", tmp_path)
+    new_cluster.up(ack=ack, pool_size="32MiB")
+    client, stall = new_cluster.redis(), new_cluster.dir / "stall-flushes"
+    stall.touch()
+    try:
+        model = fill(client, "pool")
+        check_all_but_puts_work(new_cluster, model)
+    finally:
+        stall.unlink()
+    assert insist(client, "SET", "after", bytes(MIB))
+    assert contents(client) == model | {b"after": bytes(MIB)}
+
+
+def test_full_disks_refuse_only_puts(new_cluster):
+    new_cluster.up(disk_limit="32MiB")
+    check_all_but_puts_work(new_cluster, fill(new_cluster.redis(), "disk"))
+
+
+def test_the_largest_transactions_of_several_ranges_share_the_smallest_pool(new_cluster):
+    new_cluster.up(pool_size="16MiB")
+    for key in "bcd":
+        new_cluster.run("split", "{%s}" % key)
+
+    def write(group):
+        client = new_cluster.redis(ord(group) % 2)
+        for letter in b"xy":
+            rows = {b"{%s}%d" % (group.encode(), i): bytes([letter]) * (MIB - 9) for i in range(8)}
+            insist(client, "MSET", *itertools.chain(*rows.items()))
+        return rows
+
+    with ThreadPoolExecutor(4) as threads:
+        model = {key: value for rows in threads.map(write, "abcd") for key, value in rows.items()}
+    assert contents(new_cluster.redis()) == model
