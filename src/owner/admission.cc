@@ -8,8 +8,7 @@ using wire::Shortage;
 
 constexpr Duration kPatience = 20ms;
 constexpr Duration kShortPatience = 5ms;
-// For a grant that is merely on its way. That is no sign of overload, just as a slow commit is
-// none.
+// For a grant that is merely on its way, which is no sign of overload.
 constexpr Duration kGrantPatience = 1s;
 constexpr Duration kExpiryPeriod = 2ms;
 

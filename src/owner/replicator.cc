@@ -69,8 +69,9 @@ size_t Replicator::SizeOf(std::span<const log::Mutation> mutations, std::string_
   };
   size_t size =
       log::Record::kHeaderSize + 2 * sizeof(Fixed64) + 2 * kVarintSizeMax + size_of(outcomes);
-  for (const auto& [key, value] : mutations)
+  for (const auto& [key, value] : mutations) {
     size += size_of(key) + 1 + (value ? size_of(*value) : 0);
+  }
   return size;
 }
 

@@ -83,8 +83,7 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Scan& request) {
   wire::Scan::Reply reply{.at = latest ? stamp() : request.at, .bounds = bounds};
   if (request.snapshot == 0) {
     log_.KeepReadable(reply.at.position);
-  } else if (const log::Pin* pin = log_.state().FindPin(request.snapshot);
-             Covers(pin, part)) {
+  } else if (const log::Pin* pin = log_.state().FindPin(request.snapshot); Covers(pin, part)) {
     reply.at = {log_.epoch(), pin->position};
   } else {
     return ExpireOnceConfirmed(to);
@@ -148,6 +147,9 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Pin& request) {
         request.at.position < log_.floor().highest()) {
       return lane_.server.Fail(to, Code::kExpired, "that position can no longer be pinned");
     }
+    if (!log_.quorum_keeps_up()) {
+      return lane_.server.Fail(to, Code::kBusy, "the range's replicas are full or away");
+    }
     if (!pins_.Add(request)) {
       return lane_.server.Fail(to, Code::kBusy, "a range has too many open snapshots");
     }
@@ -208,7 +210,7 @@ wire::OwnedRange Tenure::Report() const {
                           .reads = load_.reads(),
                           .busy_key = load_.MedianKey(log_.range().bounds),
                           .starting = !log_.serving(),
-.joinable = MayBeSealed(log_.state())};
+                          .joinable = MayBeSealed(log_.state())};
   for (const Follower& follower : log_.followers()) {
     if (follower.member() && follower.votes() && follower.streaming()) {
       report.caught_up.push_back(follower.peer().name());

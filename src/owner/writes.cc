@@ -1,5 +1,7 @@
 #include "owner/writes.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/counter.h"
 #include "wire/operations.h"
 
@@ -12,6 +14,8 @@ using rpc::Code;
 constexpr size_t kWaitingBytesMax = 32 * kMiB;
 constexpr size_t kWaitingBytesMin = 64 * kKiB;
 constexpr size_t kTurnKeyCountWanted = 64;
+// Only a transaction that has a turn to itself can read more.
+constexpr size_t kTurnValueBytesMax = 2 * kTurnKeyCountWanted * kValueSizeMax;
 // A fence's reply carries the retry table, and must fit one frame even with one more transaction.
 // Writes that return values stop sooner, so that their answers cannot shut the others out.
 constexpr size_t kRetryBytesMax = 24 * kMiB;
@@ -225,20 +229,43 @@ void Writes::BeginTurn(Groups::iterator group) {
 // The reads need no confirmation, because their outcomes are answered only once they commit.
 void Writes::ReadValues(Groups::iterator group) {
   Group& turn = group->second;
-  for (; turn.turn_size < turn.queue.size() && turn.values.size() < kTurnKeyCountWanted;
-       ++turn.turn_size) {
-    for (const Operation& step : turn.queue[turn.turn_size].operations) {
+  absl::flat_hash_set<std::string_view> wanted_whole;
+  for (; turn.turn_size < turn.queue.size(); ++turn.turn_size) {
+    const std::vector<Operation>& steps = turn.queue[turn.turn_size].operations;
+    const bool is_full =
+        turn.values.size() >= kTurnKeyCountWanted || steps.size() > kTurnKeyCountWanted;
+    if (turn.turn_size > 0 && is_full) break;
+    for (const Operation& step : steps) {
       if (!wire::IsBlind(step)) turn.values.try_emplace(std::string(step.key));
+      if (step.condition == Operation::Condition::kEquals ||
+          step.report == Operation::Report::kValue) {
+        wanted_whole.insert(step.key);
+      }
     }
   }
   // The extra one keeps the turn open until all reads have been started.
   turn.reads_pending = turn.values.size() + 1;
   for (auto& [key, value] : turn.values) {
-    const auto on_read = [this, group, &value = value](const Reads<wire::Lookup>::Result& result) {
-      result.ok() ? void(value = result.reply.value) : void(group->second.failure = result.code);
-      if (--group->second.reads_pending == 0) FinishTurn(group);
+    const auto on_read = [this, group, &value = value](const auto& result) {
+      OnRead(group, value, result);
     };
-    lookups_.Start(log_, {.key = key}, Reads<wire::Lookup>::Confirm::kNo, lifetime_.Guard(on_read));
+    lookups_.Start(log_, {.key = key, .presence_only = !wanted_whole.contains(key)},
+                   Reads<wire::Lookup>::Confirm::kNo, lifetime_.Guard(on_read));
+  }
+  if (--turn.reads_pending == 0) FinishTurn(group);
+}
+
+void Writes::OnRead(Groups::iterator group, std::optional<std::string>& value,
+                    const Reads<wire::Lookup>::Result& result) {
+  Group& turn = group->second;
+  turn.value_bytes += result.reply.value.value_or("").size();
+  if (turn.value_bytes > kTurnValueBytesMax) {
+    turn.failure = Code::kTooLarge;
+    turn.why = "a transaction may read 128 MiB of values at most";
+  } else if (result.ok()) {
+    value = result.reply.value;
+  } else {
+    turn.failure = result.code;
   }
   if (--turn.reads_pending == 0) FinishTurn(group);
 }
@@ -258,6 +285,7 @@ void Writes::FinishTurn(Groups::iterator group) {
   }
   if (turn.queue.empty()) return void(groups_.erase(group));
   turn.values.clear();
+  turn.value_bytes = 0;
   turn.failure = Code::kOk;
   turn.why = kUnread;
   BeginTurn(group);

@@ -54,7 +54,8 @@ class Writes {
     std::deque<Waiting> queue;
     // This turn: how many of the queue it covers, and the values that they need.
     size_t turn_size = 0;
-    Values values;
+    Values values;  // Empty where only presence matters.
+    size_t value_bytes = 0;
     size_t reads_pending = 0;
     rpc::Code failure = rpc::Code::kOk;
     std::string_view why = kUnread;
@@ -78,6 +79,8 @@ class Writes {
   bool MayReadAtOnce(const Group& group) const;
   void BeginTurn(Groups::iterator group);
   void ReadValues(Groups::iterator group);
+  void OnRead(Groups::iterator group, std::optional<std::string>& value,
+              const Reads<wire::Lookup>::Result& result);
   void FinishTurn(Groups::iterator group);
   // False if the turn must wait for room.
   bool Decide(Groups::iterator group);

@@ -243,8 +243,9 @@ void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replic
   if (!contents.state().range.bounds.Contains(request.key))
     return server_.Fail(to, Code::kElsewhere);
   lookups.Add();
-  const auto reply = [](std::optional<std::string_view> value) {
-    return wire::Lookup::Reply{value};
+  const auto reply = [presence_only =
+                          request.presence_only](std::optional<std::string_view> value) {
+    return wire::Lookup::Reply{value && presence_only ? "" : value};
   };
   store::Lookup found = contents.tree().Get(request.key, *at);
   if (found.cold == nullptr) return server_.Reply(to, reply(found.value));

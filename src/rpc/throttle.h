@@ -7,8 +7,7 @@
 
 namespace weir::rpc {
 
-// Says how much may be in flight to something whose capacity is unknown, from how long answers
-// take.
+// Finds how much may be in flight to a server of unknown capacity, from how long answers take.
 //
 // There is no limit until even the quickest answers have been late for a while, which a burst or a
 // stall does not bring about. The limit is then what is answered in the wanted time, and it is

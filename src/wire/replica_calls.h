@@ -184,7 +184,8 @@ struct Lookup {
 
   ReadPoint point;
   std::string_view key;
-  WEIR_FIELDS(point, key)
+  bool presence_only = false;  // A value is then sent as an empty one.
+  WEIR_FIELDS(point, key, presence_only)
 };
 
 struct ReadRows {
