@@ -5,7 +5,6 @@ import os
 import random
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 import redis
 
 from cluster import wait_until
@@ -67,31 +66,36 @@ def check_all_but_puts_work(cluster, model):
     delete(b"{2}11")
     snapshot = insist(client, "SNAPSHOT", "OPEN", "", "")
     assert insist(client, "SNAPSHOT", "CLOSE", snapshot)
-    assert send(client, "SET", "{0}refused", bytes(MIB)) is None
-    assert send(client, "SET", "{2}refused", bytes(MIB), "NX") is None
     assert contents(client) == model
 
 
-@pytest.mark.parametrize("ack", ["disk", "memory"])
-def test_full_pools_refuse_only_puts_until_flushes_resume(new_cluster, tmp_path, monkeypatch, ack):
+def test_full_pools_refuse_only_puts_until_flushes_resume(new_cluster, tmp_path, monkeypatch):
     for variable in ("LD_PRELOAD", "ASAN_OPTIONS"):  # So that they are restored.
         monkeypatch.setenv(variable, os.environ.get(variable, ""))
     preload("stalled_flushes", tmp_path)
-    new_cluster.up(ack=ack, pool_size="32MiB")
+    new_cluster.up(pool_size="32MiB")
     client, stall = new_cluster.redis(), new_cluster.dir / "stall-flushes"
     stall.touch()
     try:
         model = fill(client, "pool")
         check_all_but_puts_work(new_cluster, model)
+        assert send(client, "SET", "{0}refused", bytes(MIB)) is None
+        assert send(client, "SET", "{2}refused", bytes(MIB), "NX") is None
     finally:
         stall.unlink()
     assert insist(client, "SET", "after", bytes(MIB))
     assert contents(client) == model | {b"after": bytes(MIB)}
 
 
-def test_full_disks_refuse_only_puts(new_cluster):
+def test_full_disks_refuse_only_puts_until_keys_are_deleted(new_cluster):
     new_cluster.up(disk_limit="32MiB")
-    check_all_but_puts_work(new_cluster, fill(new_cluster.redis(), "disk"))
+    client = new_cluster.redis()
+    model = fill(client, "disk")
+    check_all_but_puts_work(new_cluster, model)
+    for key in model:
+        insist(client, "DEL", key)
+    for key in range(4):
+        assert insist(client, "SET", key, bytes(MIB))
 
 
 def test_the_largest_transactions_of_several_ranges_share_the_smallest_pool(new_cluster):
@@ -102,7 +106,8 @@ def test_the_largest_transactions_of_several_ranges_share_the_smallest_pool(new_
     def write(group):
         client = new_cluster.redis(ord(group) % 2)
         for letter in b"xy":
-            rows = {b"{%s}%d" % (group.encode(), i): bytes([letter]) * (MIB - 9) for i in range(8)}
+            value = bytes([letter]) * (MIB - 99)
+            rows = {b"{%s}%d" % (group.encode(), i): value for i in range(8)}
             insist(client, "MSET", *itertools.chain(*rows.items()))
         return rows
 

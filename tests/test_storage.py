@@ -3,7 +3,6 @@
 import contextlib
 import random
 import shutil
-import subprocess
 import time
 
 import pytest
@@ -195,17 +194,15 @@ def test_a_split_on_full_disks_leaves_every_key_readable(new_cluster):
     client.set("z", "upper")
 
     def fill():
-        with contextlib.suppress(redis.ResponseError):
+        try:
             client.set(b"k" + chance.randbytes(8), chance.randbytes(MIB))
-        nodes = new_cluster.status()["nodes"]
-        return sum(node.get("disk_bytes_used", 0) > 16 * MIB for node in nodes) >= 2
+        except redis.ResponseError as error:
+            return "disks" in str(error)
 
     wait_until(fill)
-    # It is logged but fits no segment, and so stays in the way of any later record.
     with contextlib.suppress(redis.ResponseError):
         client.set("y", bytes(MIB))
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        subprocess.run([WEIR, "split", "m", "--dir", new_cluster.dir], timeout=2)
+    new_cluster.run("split", "m")
     assert client.get("z") == b"upper"
 
 

@@ -14,7 +14,7 @@ class Ration {
   void Update(Instant now, double strain) {
     const Seconds elapsed = now - std::exchange(updated_, now);
     rate_ = kRateMax * std::exp2(-kHalvings * std::clamp(strain, 0.0, 1.0));
-    debt_ = strain <= 0 ? 0 : std::max(0.0, debt_ - rate_ * elapsed.count());
+    debt_ = strain <= 0 ? 0 : std::clamp(debt_ - rate_ * elapsed.count(), 0.0, rate_ * kDebtTime.count());
     limited_ = strain > 0;
   }
 
@@ -38,6 +38,7 @@ class Ration {
   static constexpr double kHalvings = 14;
   static constexpr Seconds kGrantTime = 4ms;
   static constexpr Seconds kBurstTime = 20ms;
+  static constexpr Seconds kDebtTime = 500ms;  // A large record holds the rest up no longer.
   static constexpr Seconds kPauseMax = 10ms;
 
   Instant updated_;
