@@ -7,7 +7,7 @@ from waiting import wait_until
 
 
 class Replacements(Faults):
-    FLAGS = {"memory": 4, "compute_args": "--replace-after=2s"}
+    FLAGS = {"memory": 4, "compute_args": "--replace-after=2s --fixed-replicas"}
 
     def _faults(self, ack: str) -> list[Fault]:
         return [self.replace_dead, self.replace_frozen, self.kill_owner_amid_replacement,

@@ -63,7 +63,9 @@ def discards(cluster):
 
 @pytest.mark.parametrize("restart_all", [False, True], ids=["running", "cold"])
 @pytest.mark.parametrize("fate", ["wiped", "wound back"])
-def test_etcd_forgets_splits_and_a_replacement(cluster, tmp_path, fate, restart_all):
+def test_etcd_forgets_splits_and_a_replacement(new_cluster, tmp_path, fate, restart_all):
+    cluster = new_cluster
+    cluster.up(compute_args="--fixed-replicas")
     if fate == "wound back":
         copy_etcd(cluster, tmp_path / "etcd")
     rows = fill_four_ranges(cluster)
@@ -127,7 +129,7 @@ def test_an_old_etcd_that_calls_a_member_lost_frees_nothing(cluster, tmp_path):
 
 def test_a_node_is_replaced_while_etcd_is_down(new_cluster):
     cluster = new_cluster
-    cluster.up(memory=4, compute_args="--replace-after=2s")
+    cluster.up(memory=4, compute_args="--replace-after=2s --fixed-replicas")
     rows = fill_four_ranges(cluster)
     victim = wait_for_map(cluster)["ranges"][0]["replicas"][0]
     cluster.kill("etcd-0")

@@ -10,6 +10,9 @@ from admin import everything, fill_four_ranges, write, writer
 from closures import wait_until_closed
 from waiting import wait_until
 
+# Added nodes stay spares, so that each test knows where the copies are.
+FIXED = "--fixed-replicas"
+
 
 def sets(cluster):
     return {frozenset(int(name[-1]) for name in entry["replicas"])
@@ -26,9 +29,15 @@ def wait_until_freed(cluster, name):
                            for node in cluster.status()["nodes"]))
 
 
-def start_with_spares(cluster, count, **flags):
+@pytest.fixture
+def cluster(new_cluster):
+    new_cluster.up(compute_args=FIXED)
+    return new_cluster
+
+
+def start_with_spares(cluster, count, compute_args=""):
     """Returns the rows of four ranges, all on the first three memory nodes."""
-    cluster.up(**flags)
+    cluster.up(compute_args=f"{FIXED} {compute_args}")
     rows = fill_four_ranges(cluster)
     for _ in range(count):
         cluster.run("local", "add", "memory")
@@ -161,7 +170,7 @@ def test_a_lone_survivor_is_reopened_on_a_full_set(cluster):
 
 def test_a_survivor_from_before_a_split_leaves_the_upper_range_alone(new_cluster):
     cluster = new_cluster
-    cluster.up()
+    cluster.up(compute_args=FIXED)
     write(cluster.redis(), {b"a": b"old", b"z": b"old"})
     cluster.wait_healthy()
     cluster.kill("memory-0", signal.SIGTERM)

@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "control/admin.h"
 #include "control/chart.h"
+#include "control/drain.h"
 #include "control/losses.h"
 #include "control/status.h"
 
@@ -57,6 +58,14 @@ absl::Status DeclareLost(const control::Access& access, const AdminFlags& flags)
   return control::DeclareLost(access, flags.node, Tell);
 }
 
+absl::Status Drain(const control::Access& access, const AdminFlags& flags) {
+  return control::Drain(access, flags.node, Tell);
+}
+
+absl::Status Undrain(const control::Access& access, const AdminFlags& flags) {
+  return control::Undrain(access, flags.node, Tell);
+}
+
 }  // namespace
 
 void AddAdminCommands(CLI::App& app) {
@@ -84,9 +93,13 @@ void AddAdminCommands(CLI::App& app) {
   move.add_option("NODE", flags->node, "The compute node's name")->required();
 
   CLI::App& node = *app.add_subcommand("node", "Act on one node")->require_subcommand(1);
-  add(node, "lost", "Declare a node gone for good, and replace its copies at once", DeclareLost)
-      .add_option("NAME", flags->node, "The node's name")
-      ->required();
+  for (CLI::App* command :
+       {&add(node, "drain", "Move all that a node has to others, and give it nothing new", Drain),
+        &add(node, "undrain", "Let a drained node take its share again", Undrain),
+        &add(node, "lost", "Declare a node gone for good, and replace its copies at once",
+             DeclareLost)}) {
+    command->add_option("NAME", flags->node, "The node's name")->required();
+  }
 
   add(app, "recover", "Reopen ranges that cannot prove that they lost nothing", Recover)
       .add_flag("--accept-loss", flags->accept_loss, "Agree that acknowledged writes may be gone");

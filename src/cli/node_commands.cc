@@ -80,6 +80,8 @@ void AddCompute(CLI::App& app) {
                   "Others take over this node's ranges when it is silent for this long");
   AddDurationFlag(command, "--replace-after", options.replace_after,
                   "Replace the replicas of a memory node that stays away for this long");
+  command.add_flag("--fixed-replicas", options.fixed_replicas,
+                   "Move replicas only to replace or drain a node, not to balance");
   OnRun(command, [flags] { return RunUntilSignal(*flags, node::StartComputeNode); });
 }
 

@@ -21,11 +21,13 @@ absl::Status CheckKey(const std::string& key) {
   return absl::InvalidArgumentError(fmt::format("a key has at most {} bytes", kKeySizeMax));
 }
 
-absl::StatusOr<Seat> Destination(const Survey& survey, const std::string& node) {
+absl::StatusOr<Seat> Destination(const Console& console, const std::string& node) {
+  const Survey& survey = console.survey();
   const LaneAnswer* lane = survey.FindLane({node});
   if (lane == nullptr) {
     return absl::NotFoundError("the cluster has no compute node named " + Printable(node));
   }
+  if (console.state().IsDraining(node)) return absl::FailedPreconditionError(node + " is draining");
   if (const LaneAnswer* emptiest = survey.EmptiestLane(node)) return emptiest->seat;
   return absl::UnavailableError(fmt::format("{} does not answer ({})", node, lane->trouble));
 }
@@ -68,7 +70,7 @@ absl::StatusOr<Route> MoveRange(const Access& access, const std::string& key,
   Console console(access);
   bool pinned = false;
   return console.Persist([&]() -> absl::StatusOr<Route> {
-    const auto destination = Destination(console.survey(), node);
+    const auto destination = Destination(console, node);
     WEIR_TRY(destination.status());
     if (!std::exchange(pinned, true)) {
       WEIR_TRY(Pin(console.etcd(), key, node));

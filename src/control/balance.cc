@@ -5,20 +5,23 @@
 
 namespace weir::control {
 
-void Scales::AddLane(const std::string& node) {
+void Scales::AddLane(const std::string& node, bool closed) {
   const size_t index = std::ranges::find(nodes_, node, &Node::name) - nodes_.begin();
   if (index == nodes_.size()) nodes_.push_back({node});
-  lanes_.push_back({index});
+  lanes_.push_back({index, closed});
 }
 
-void Scales::AddLoad(size_t lane, double load) {
-  lanes_[lane].load += load;
-  nodes_[lanes_[lane].node].load += load;
+void Scales::Add(size_t lane, const Item& item, bool movable) {
+  Count(lane, item, 1);
+  ++item_count_;
+  total_load_ += item.load;
+  if (movable) lanes_[lane].items.push_back(item);
 }
 
-void Scales::AddItem(size_t lane, double load, size_t item) {
-  AddLoad(lane, load);
-  lanes_[lane].items.push_back({item, load});
+void Scales::Count(size_t lane, const Item& item, int sign) {
+  lanes_[lane].load += sign * item.load;
+  nodes_[lanes_[lane].node].load += sign * item.load;
+  for (const std::string& node : item.replicas) lanes_[lane].links.Add(node, sign);
 }
 
 std::pair<double, double> Scales::Weight(size_t lane) const {
@@ -26,34 +29,60 @@ std::pair<double, double> Scales::Weight(size_t lane) const {
 }
 
 size_t Scales::Lightest() const {
+  const auto rank = [&](size_t lane) { return std::pair(lanes_[lane].closed, Weight(lane)); };
   size_t lightest = 0;
   for (size_t lane = 1; lane < lanes_.size(); ++lane) {
-    if (Weight(lane) < Weight(lightest)) lightest = lane;
+    if (rank(lane) < rank(lightest)) lightest = lane;
   }
   return lightest;
 }
 
-std::vector<Scales::Move> Scales::Even(double gain_min, size_t move_count_max) && {
-  std::vector<Move> moves;
+template <class Gain>
+bool Scales::MoveBest(size_t from, size_t to, Gain gain) {
+  std::vector<Item>& items = lanes_[from].items;
+  if (items.empty()) return false;
+  const double gain_max = gain(*std::ranges::max_element(items, {}, gain));
+  if (gain_max <= 0) return false;
+  const auto best = std::ranges::max_element(items, {}, [&](const Item& item) {
+    int affinity = 0;
+    for (const std::string& node : item.replicas) {
+      affinity += lanes_[to].links.To(node) - lanes_[from].links.To(node);
+    }
+    return std::tuple(gain(item) >= gain_max / 2, affinity, gain(item));
+  });
+  moves_.push_back({best->id, to});
+  Count(from, *best, -1);
+  Count(to, *best, 1);
+  items.erase(best);
+  return true;
+}
+
+std::vector<Scales::Move> Scales::Even(double slack, size_t move_count_max) && {
+  // Many light items can add up to a gap, but the lightest are not worth their moves.
+  const double load_min = std::min(slack, total_load_ / std::max<size_t>(item_count_, 1) / 2);
   std::vector<size_t> sources(lanes_.size());
   std::iota(sources.begin(), sources.end(), 0);
-  while (moves.size() < move_count_max && !sources.empty()) {
+  while (moves_.size() < move_count_max && !sources.empty()) {
     const auto from = std::ranges::max_element(sources, {}, [&](size_t i) { return Weight(i); });
     const size_t to = Lightest();
     const double gap = lanes_[*from].load - lanes_[to].load;
-    const auto gain = [gap](const Item& item) { return std::min(item.load, gap - item.load); };
-    std::vector<Item>& items = lanes_[*from].items;
-    const auto best = std::ranges::max_element(items, {}, gain);
-    if (best == items.end() || gain(*best) <= gain_min) {
-      sources.erase(from);
-      continue;
-    }
-    moves.push_back({best->id, to});
-    AddLoad(*from, -best->load);
-    AddLoad(to, best->load);
-    items.erase(best);
+    if (gap <= slack) break;
+    const auto gain = [&](const Item& item) {
+      const double left = gap - item.load;
+      return item.load > load_min && left > slack ? std::min(item.load, left) : 0;
+    };
+    if (!MoveBest(*from, to, gain)) sources.erase(from);
   }
-  return moves;
+  return std::move(moves_);
+}
+
+std::vector<Scales::Move> Scales::EmptyClosedLanes(size_t move_count_max) && {
+  for (size_t from = 0; from < lanes_.size(); ++from) {
+    while (lanes_[from].closed && moves_.size() < move_count_max &&
+           MoveBest(from, Lightest(), [](const Item& item) { return item.load; })) {
+    }
+  }
+  return std::move(moves_);
 }
 
 }  // namespace weir::control

@@ -1,40 +1,47 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
+
+#include "control/links.h"
 
 namespace weir::control {
 
 // Loads on lanes, and the moves that would even them out.
 class Scales {
  public:
+  struct Item {
+    size_t id = 0;
+    double load = 0;
+    std::span<const std::string> replicas;  // They outlive the scales.
+  };
   struct Move {
     size_t item = 0;
     size_t to_lane = 0;
   };
 
-  // Lanes are numbered in the order in which they are added.
-  void AddLane(const std::string& node);
-  // A load without an item stays where it is.
-  void AddLoad(size_t lane, double load);
-  void AddItem(size_t lane, double load, size_t item);
+  // Lanes are numbered in the order in which they are added. A closed one is given nothing, and at
+  // least one must be open.
+  void AddLane(const std::string& node, bool closed);
+  // One that is not movable only weighs on its lane.
+  void Add(size_t lane, const Item& item, bool movable);
 
-  // Of equally loaded lanes, the one on the least loaded node. Requires a lane.
+  // Of equally loaded open lanes, the one on the least loaded node.
   size_t Lightest() const;
 
-  // Each move lowers the heavier of its two lanes by more than `gain_min`, and leaves the lighter
-  // that far below where the heavier was. So no move is undone unless loads change by that much.
-  std::vector<Move> Even(double gain_min, size_t move_count_max) &&;
+  // Each move leaves the lighter of its two lanes more than `slack` below where the heavier was. So
+  // no move is undone unless loads change by that much.
+  std::vector<Move> Even(double slack, size_t move_count_max) &&;
+  std::vector<Move> EmptyClosedLanes(size_t move_count_max) &&;
 
  private:
-  struct Item {
-    size_t id = 0;
-    double load = 0;
-  };
   struct Lane {
     size_t node = 0;
+    bool closed = false;
     double load = 0;
     std::vector<Item> items;
+    Links links;
   };
   struct Node {
     std::string name;
@@ -42,9 +49,17 @@ class Scales {
   };
 
   std::pair<double, double> Weight(size_t lane) const;
+  void Count(size_t lane, const Item& item, int sign);
+  // Of the items that gain at least half as much as the best, moves the one whose replicas suit the
+  // new lane most. False if none gains.
+  template <class Gain>
+  bool MoveBest(size_t from, size_t to, Gain gain);
 
   std::vector<Lane> lanes_;
   std::vector<Node> nodes_;
+  size_t item_count_ = 0;
+  double total_load_ = 0;
+  std::vector<Move> moves_;
 };
 
 }  // namespace weir::control

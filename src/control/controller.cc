@@ -9,7 +9,8 @@
 namespace weir::control {
 namespace {
 
-// The time between looks: after a change in etcd, while the cluster is unsettled, and otherwise.
+// The time between looks: after a change in etcd or in a hurry, while the cluster is unsettled, and
+// otherwise.
 constexpr Duration kWokenPause = 100ms;
 constexpr Duration kUnsettledPause = 200ms;
 constexpr Duration kIdlePause = 1s;
@@ -110,9 +111,10 @@ void Controller::Decide(const Survey& survey) {
   for (const Route& route : plan.routes_to_write) Publish(route);
   watchful_ = plan.repairs.watchful || plan.joins.watchful;
   unsettled_ = plan.unsettled;
+  const bool hurried = plan.hurried;
   WriteToEtcd(std::move(plan));
   surveying_ = false;
-  timer_.After(woken_ ? kWokenPause : unsettled_ ? kUnsettledPause : kIdlePause);
+  timer_.After(woken_ || hurried ? kWokenPause : unsettled_ ? kUnsettledPause : kIdlePause);
 }
 
 void Controller::Take(const Plan::Take& take) {
@@ -131,7 +133,7 @@ void Controller::Take(const Plan::Take& take) {
 }
 
 void Controller::Split(const ClusterState& state, const Plan::Split& split) {
-  if (split.ask_replica.empty()) return SplitAt(split.route, split.key, "load");
+  if (split.ask_replica.empty()) return SplitAt(split.route, split.key, split.reason);
   const auto replica = state.members.find(split.ask_replica);
   if (replica == state.members.end()) return;
   fleet_.Call(Fleet::EndpointOf(replica->second), wire::MiddleKey{split.route.range.id},

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "base/check.h"
 #include "control/console.h"
 #include "control/placement.h"
@@ -12,14 +10,8 @@
 namespace weir::control {
 namespace {
 
-constexpr Duration kProgressPause = 200ms;
-
-std::string CountRanges(size_t count) {
-  return fmt::format("{} range{}", count, count == 1 ? "" : "s");
-}
-
 absl::StatusOr<Member> FindSilentMember(const Console& console, const std::string& node) {
-  if (console.survey().FindInventory(node) || console.survey().EmptiestLane(node)) {
+  if (console.survey().Answers(node)) {
     return absl::FailedPreconditionError(node + " answers; stop it before declaring it lost");
   }
   const auto& members = console.state().members;
@@ -34,8 +26,9 @@ absl::StatusOr<Member> FindSilentMember(const Console& console, const std::strin
 // Without its lease, a node that is alive after all registers again, which undoes this.
 absl::Status MarkLost(Console& console, Member member) {
   member.lost = true;
-  const Etcd::Entry record{MemberKey(member.name), ToValue(member)};
-  WEIR_TRY(console.etcd().Commit({}, {&record, 1}).status());
+  const Etcd::Entry changes[] = {{MemberKey(member.name), ToValue(member)},
+                                 {DrainKey(member.name)}};
+  WEIR_TRY(console.etcd().Commit({}, changes).status());
   const auto lease = console.state().leases.find(member.name);
   // It may just have run out.
   if (lease != console.state().leases.end())
@@ -148,6 +141,8 @@ absl::StatusOr<Route> Reopen(Console& console, const wire::Take& take) {
     }
     // An owner without a quorum would take seconds to find that it had been replaced.
     if (!seat && view->served != nullptr) seat = view->route.owner;
+    // A take-over that is left running could outbid the decree, and close the range again.
+    if (!seat && !view->takers.empty()) seat = view->takers.front();
     const LaneAnswer* lane = seat ? console.survey().FindLane(*seat) : nullptr;
     if (lane == nullptr || !lane->reply) lane = console.survey().EmptiestLane();
     if (lane == nullptr) return absl::UnavailableError("no compute node answers");
@@ -169,26 +164,14 @@ absl::Status DeclareLost(const Access& access, const std::string& node, Tell tel
   WEIR_TRY(member.status());
   WEIR_TRY(MarkLost(console, *member));
   tell(node + " is declared lost.");
-  size_t moving = 0;
-  return console
-      .Persist([&]() -> absl::StatusOr<Route> {
-        if (!console.state().IsLost(node)) {
-          return absl::FailedPreconditionError(node + " has registered again, so it is not lost");
-        }
-        const Dependents left(console, node);
-        if (left.moving == 0) {
-          Conclude(access, node, left, tell);
-          return Route{};
-        }
-        if (left.copying || left.moving != moving) console.RenewPatience();
-        if (std::exchange(moving, left.moving) != left.moving) {
-          tell(fmt::format("Replacing it: {} to go.", CountRanges(moving)));
-        }
-        std::this_thread::sleep_for(kProgressPause);
-        return absl::AbortedError(fmt::format("its replacement makes no progress; `{}` says why",
-                                              Command("status", access.local_dir)));
-      })
-      .status();
+  return Follow(access, console, "Replacing it", tell, [&]() -> absl::StatusOr<Progress> {
+    if (!console.state().IsLost(node)) {
+      return absl::FailedPreconditionError(node + " has registered again, so it is not lost");
+    }
+    const Dependents left(console, node);
+    if (left.moving == 0) Conclude(access, node, left, tell);
+    return Progress{left.moving, left.copying};
+  });
 }
 
 absl::Status AcceptLoss(const Access& access, Tell tell) {

@@ -3,13 +3,9 @@
 // What operators do about nodes and copies that will not come back. Each call blocks for as long
 // as it sees progress, tells of that in lines for people, and is safe to interrupt and repeat.
 
-#include <absl/functional/function_ref.h>
-
-#include "control/cluster.h"
+#include "control/progress.h"
 
 namespace weir::control {
-
-using Tell = absl::FunctionRef<void(const std::string& line)>;
 
 // Marks a node that does not answer as lost, so that the planner replaces it at once, and follows
 // the work. It also succeeds if the rest has to wait for an operator, and tells what for.

@@ -1,26 +1,79 @@
 #pragma once
 
 #include "control/chart.h"
+#include "control/links.h"
 
 namespace weir::control {
 
-// Chooses memory nodes for new copies, and counts its own choices against their room. The state
-// and the survey, which must have inventories, outlive it.
+// What a copy adds to its node, or what a node bears, where 1 is a node's fair share.
+struct Burden {
+  double bytes = 0;
+  double load = 0;
+
+  // How heavy a node is for this copy: its bytes matter to a large one and its load to a busy one.
+  double Rate(const Burden& node) const {
+    return bytes + load > 0 ? (bytes * node.bytes + load * node.load) / (bytes + load) : 0;
+  }
+};
+
+// The memory nodes that answer, with what they bear and the room that they have, as it will be once
+// the copies that were chosen for them have arrived. The state, the survey, which must have
+// inventories, and the views outlive it.
 class Placement {
  public:
-  Placement(const ClusterState& state, const Survey& survey) : state_(state), survey_(survey) {}
+  struct Node {
+    // The share in use of its disk limit or of its room for copies, whichever is larger.
+    double Fill(uint64_t more_bytes = 0, size_t more_count = 0) const;
 
-  // A node that answers and has room, and is neither a member of the range nor among `company`,
-  // the nodes that will have its other copies. Empty if there is none.
+    std::string_view name;
+    std::string_view zone;
+    bool draining = false;
+    bool ailing = false;  // It has a failed copy.
+    size_t count = 0;
+    size_t count_max = 0;
+    uint64_t disk_bytes = 0;
+    uint64_t disk_bytes_max = 0;
+    Burden burden;
+  };
+
+  Placement(const ClusterState& state, const Survey& survey);
+
+  const std::vector<Node>& nodes() const { return nodes_; }
+  // Null unless it answers.
+  const Node* Find(std::string_view name) const;
+
+  // Counts a range on its members. Without this, choices go by room alone.
+  void Weigh(const RangeView& view, const Burden& burden);
+  Burden BurdenOf(const RangeView& view) const;
+  const Links& LinksOf(const RangeView& view) { return links_[LaneOf(view)]; }
+
+  void Add(const RangeView& view, std::string_view node) { Count(view, node, 1); }
+  void Remove(const RangeView& view, std::string_view node) { Count(view, node, -1); }
+
+  // Adds a copy to a node that has room and is not draining, and is neither a member of the range
+  // nor among `company`, the nodes that will have its other copies. Empty if there is none.
   //
   // It prefers, in this order: the range's learner, another zone than the company's, a node
-  // without failed copies, one that holds some of the range already, and the emptiest pool.
+  // without failed copies, one that holds some of the range already, one that is not nearly full,
+  // and the lightest, with a small allowance for those that the range's owner uses anyway.
   std::string Choose(const RangeView& view, const std::vector<std::string>& company);
 
+  // Beyond this, a node takes copies only from fuller ones, or for want of another.
+  static constexpr double kRoomyFillMax = 0.75;
+
  private:
+  using Lane = std::pair<std::string_view, uint32_t>;
+  static Lane LaneOf(const RangeView& view) {
+    return {view.route.owner.node, view.route.owner.lane};
+  }
+  void Count(const RangeView& view, std::string_view name, int sign);
+  void Bear(Node& node, const RangeView& view, int sign);
+
   const ClusterState& state_;
-  const Survey& survey_;
-  std::map<std::string, size_t> chosen_counts_;
+  std::vector<Node> nodes_;
+  absl::flat_hash_map<std::string_view, size_t> indexes_;
+  absl::flat_hash_map<RangeId, Burden> burdens_;
+  std::map<Lane, Links> links_;
 };
 
 }  // namespace weir::control

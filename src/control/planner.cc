@@ -16,18 +16,19 @@ constexpr Duration kSizeSettlingTime = 1s;
 // No split starts while this many steps are under way, or one for each lane if that is more.
 constexpr size_t kStepCountMax = 16;
 
-// Below this many operations a second, a range is not split for load and a cluster counts as idle.
-constexpr double kRateMin = 2000;
 // A range is hot with more than this share of a lane's fair load. Halving then ends at two to four
 // ranges a lane.
 constexpr double kHotShare = 0.55;
 // Splits for load stop at this many small ranges a lane, which bounds them whatever the traffic.
 constexpr size_t kSmallRangesPerLaneMax = 6;
 
-// What a move must gain, as a share of a lane's fair load: to be made at once, and to be made at
-// all, once the gain has lasted.
-constexpr double kUrgentGain = 0.4;
-constexpr double kLastingGain = 0.15;
+// A range that was split this lately may be split again, so its copies stay where they are.
+constexpr Duration kSplittingTime = 500ms;
+
+// How far a move must leave its new lane below where the old one was, as a share of a lane's fair
+// load: to be made at once, and to be made at all, once that has lasted.
+constexpr double kUrgentSlack = 0.4;
+constexpr double kLastingSlack = 0.15;
 constexpr Duration kLastingTime = 2s;
 constexpr Duration kTimeBetweenMoves = 5s;
 // A pause in the load shorter than this does not undo the balance by load.
@@ -45,11 +46,6 @@ std::vector<std::string> ChooseReplicas(const ClusterState& state, const Survey&
     if (chosen.size() < kReplicaCount) chosen.push_back(name);
   }
   return chosen;
-}
-
-bool IsPinned(const ClusterState& state, const Bounds& bounds) {
-  const auto pin = state.pins.lower_bound(bounds.start);
-  return pin != state.pins.end() && bounds.Contains(pin->first);
 }
 
 // A lane that is merely slow keeps its ranges for as long as etcd hears from its node.
@@ -79,6 +75,15 @@ struct Planner::Look {
     const auto it = lane_numbers.find({seat.node, seat.lane});
     return it == lane_numbers.end() ? std::nullopt : std::optional(it->second);
   }
+  // A draining node keeps its ranges while no other answers.
+  bool IsClosed(const Seat& seat) const {
+    return open_lane_count < lanes.size() && state.IsDraining(seat.node);
+  }
+  // Among how many a load should be divided: the lanes, or the memory nodes if those are many more.
+  size_t Width() const {
+    const size_t memory_count = survey.inventories.size();
+    return std::max(open_lane_count, memory_count > kReplicaCount ? memory_count / 2 : 0);
+  }
 
   Instant now;
   const ClusterState& state;
@@ -86,6 +91,7 @@ struct Planner::Look {
   Chart chart;
   std::vector<Seat> lanes;  // Those that answered.
   std::map<std::pair<std::string, uint32_t>, size_t> lane_numbers;
+  size_t open_lane_count = 0;
   Plan plan;
 };
 
@@ -95,18 +101,20 @@ Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& surve
     if (!lane.reply) continue;
     look.lane_numbers[{lane.seat.node, lane.seat.lane}] = look.lanes.size();
     look.lanes.push_back(lane.seat);
+    if (!state.IsDraining(lane.seat.node)) ++look.open_lane_count;
   }
+  if (look.open_lane_count == 0) look.open_lane_count = look.lanes.size();
   if (!state.record || look.lanes.empty()) return {.unsettled = true};
 
   traffic_.Observe(now, look.chart);
   UpdatePaces(look);
   AdoptOrphans(look);
   if (state.record->formed) {
-    look.plan.repairs = repairs_.Decide(now, state, survey, look.chart);
     SplitRanges(look);
     if (!survey.inventories.empty())
       look.plan.joins = joins_.Decide(now, state, look.chart, traffic_);
     EvenOut(look);
+    PlaceCopies(look);
   } else {
     Found(look);
   }
@@ -118,7 +126,8 @@ Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& surve
   plan.unsettled = !state.record->formed || traffic_.active() || !look.chart.gaps.empty() ||
                    !plan.takes.empty() || !plan.splits.empty() || !plan.joins.joins.empty() ||
                    !plan.repairs.regroups.empty() || !plan.repairs.evictions.empty() ||
-                   some_range_waits;
+                   some_range_waits || spreader_.restless();
+  plan.hurried = now < split_for_load_at_ + 2 * kSplittingTime;
   return std::move(plan);
 }
 
@@ -160,20 +169,28 @@ void Planner::AdoptOrphans(Look& look) {
     if (!scales) scales = Weigh(look, /*by_load=*/false);
     // Clients still look for the range where it was, so a restarted owner gets it back.
     std::optional<size_t> lane = look.LaneOf(view.route.owner);
-    if (!lane) scales->AddLoad(lane.emplace(scales->Lightest()), 1);
+    if (!lane || look.IsClosed(view.route.owner)) {
+      scales->Add(lane.emplace(scales->Lightest()), {.load = 1}, /*movable=*/false);
+    }
     Give(look, view, look.lanes[*lane], "nobody serves it");
   }
 }
 
 bool Planner::IsOversized(const Look& look, const RangeView& view) const {
-  return view.bytes() > options_.range_size &&
+  // A split would leave its upper part on the old nodes.
+  const bool waits = spreader_.IsMoving(view.id());
+  // What a split near the tail leaves behind should not need another.
+  const double size_max = options_.range_size * (waits                         ? 2
+                                                 : traffic_.Ascends(view.id()) ? 0.75
+                                                                               : 1);
+  return view.bytes() > size_max &&
          look.now >= paces_.at(view.id()).reshaped_at + kSizeSettlingTime;
 }
 
 bool Planner::IsHot(const Look& look, const RangeView& view) const {
-  const double fair_load = traffic_.total_rate() / look.lanes.size();
-  return look.lanes.size() > 1 &&
-         traffic_.rate(view.id()) > std::max(kRateMin, kHotShare * fair_load) &&
+  const double fair_load = traffic_.total_rate() / look.Width();
+  return look.Width() > 1 &&
+         traffic_.rate(view.id()) > std::max(Traffic::kRateMin, kHotShare * fair_load) &&
          traffic_.WorthSplitting(look.now, view.id()) &&
          CanSplitAt(view.bounds(), view.served->busy_key);
 }
@@ -188,17 +205,24 @@ void Planner::SplitRanges(Look& look) {
     if (view.bytes() < options_.range_size / 4) ++small_count;
     if (look.now < busy_until || !view.takers.empty()) {
       ++step_count;
-    } else if (view.served != nullptr && (IsOversized(look, view) || IsHot(look, view))) {
+    } else if (view.served != nullptr && !look.IsClosed(view.route.owner) &&
+               (IsOversized(look, view) || IsHot(look, view))) {
       candidates.emplace(busy_until, &view);
     }
   }
   for (const auto& [tried_at, view] : candidates) {
     if (step_count >= std::max(kStepCountMax, look.lanes.size())) break;
     if (!FullNode(*view, look.survey, step_count + 1).empty()) continue;
+    const std::string& busy_key = view->served->busy_key;
     if (IsOversized(look, *view)) {
-      look.plan.splits.push_back({.route = view->route, .ask_replica = view->LargestReplica()});
-    } else if (small_count++ < kSmallRangesPerLaneMax * look.lanes.size()) {
-      look.plan.splits.push_back({.route = view->route, .key = view->served->busy_key});
+      // Halves of an ascending load would never fill, and the upper one would be dear to move.
+      const bool at_tail = traffic_.Ascends(view->id()) && CanSplitAt(view->bounds(), busy_key);
+      look.plan.splits.push_back({.route = view->route,
+                                  .key = at_tail ? busy_key : "",
+                                  .ask_replica = at_tail ? "" : view->LargestReplica()});
+    } else if (small_count++ < kSmallRangesPerLaneMax * look.Width()) {
+      look.plan.splits.push_back({.route = view->route, .key = busy_key, .reason = "load"});
+      split_for_load_at_ = look.now;
     } else {
       continue;
     }
@@ -211,23 +235,30 @@ void Planner::EvenOut(Look& look) {
   for (const Scales::Move& move : ChooseMoves(look)) {
     const RangeView& view = look.chart.ranges[move.item];
     paces_.at(view.id()).moved_at = look.now;
-    Give(look, view, look.lanes[move.to_lane], "to even out the lanes");
+    Give(look, view, look.lanes[move.to_lane],
+         look.IsClosed(view.route.owner) ? "to drain its node" : "to even out the lanes");
   }
 }
 
 std::vector<Scales::Move> Planner::ChooseMoves(const Look& look) {
-  const size_t count_max = std::max<size_t>(2, look.lanes.size() / 4);
+  const size_t count_max =
+      std::max<size_t>({2, look.lanes.size() / 4, look.chart.ranges.size() / 32});
+  const size_t urgent_count_max = std::max(count_max, look.lanes.size());
   const std::optional<Instant> uneven_since = std::exchange(uneven_since_, std::nullopt);
-  if (traffic_.total_rate() < kRateMin) {
+  Scales scales = Weigh(look, /*by_load=*/!traffic_.idle());
+  if (look.open_lane_count < look.lanes.size()) {
+    auto moves = Scales(scales).EmptyClosedLanes(urgent_count_max);
+    if (!moves.empty()) return moves;
+  }
+  if (traffic_.idle()) {
     if (look.now < loaded_at_ + kIdleTime) return {};
-    return Weigh(look, /*by_load=*/false).Even(0, count_max);
+    return std::move(scales).Even(0, count_max);
   }
   loaded_at_ = look.now;
-  const double fair_load = traffic_.total_rate() / look.lanes.size();
-  Scales scales = Weigh(look, /*by_load=*/true);
-  auto moves = Scales(scales).Even(kUrgentGain * fair_load, count_max);
+  const double fair_load = traffic_.total_rate() / look.open_lane_count;
+  auto moves = Scales(scales).Even(kUrgentSlack * fair_load, urgent_count_max);
   if (!moves.empty()) return moves;
-  moves = std::move(scales).Even(kLastingGain * fair_load, count_max);
+  moves = std::move(scales).Even(kLastingSlack * fair_load, count_max);
   if (moves.empty()) return {};
   uneven_since_ = uneven_since.value_or(look.now);
   if (look.now < *uneven_since_ + kLastingTime) return {};
@@ -236,24 +267,55 @@ std::vector<Scales::Move> Planner::ChooseMoves(const Look& look) {
 
 Scales Planner::Weigh(const Look& look, bool by_load) const {
   Scales scales;
-  for (const Seat& seat : look.lanes) scales.AddLane(seat.node);
+  for (const Seat& seat : look.lanes) scales.AddLane(seat.node, look.IsClosed(seat));
   for (size_t i = 0; i < look.chart.ranges.size(); ++i) {
     const RangeView& view = look.chart.ranges[i];
     // An orphan weighs on the lane that will get it back, if there is one.
     const auto lane = look.LaneOf(view.takers.empty() ? view.route.owner : view.takers.front());
     if (!lane) continue;
-    const double load = by_load ? traffic_.rate(view.id()) : 1;
+    const std::vector<std::string>& replicas = view.route.range.replicas;
     const Pace& pace = paces_.at(view.id());
     // Without a quorum, a take-over would not finish. A learner would have to start again.
-    if (view.served && view.served->caught_up.size() > view.route.range.replicas.size() / 2 &&
-        view.served->learner.empty() && view.takers.empty() && look.now >= pace.busy_until &&
-        look.now >= pace.moved_at + kTimeBetweenMoves && !IsPinned(look.state, view.bounds())) {
-      scales.AddItem(*lane, load, i);
-    } else {
-      scales.AddLoad(*lane, load);
-    }
+    const bool can_move = view.served && view.served->caught_up.size() > replicas.size() / 2 &&
+                          view.takers.empty() && look.now >= pace.busy_until;
+    const bool movable = can_move && (look.IsClosed(view.route.owner) ||
+                                      (view.served->learner.empty() &&
+                                       look.now >= pace.moved_at + kTimeBetweenMoves &&
+                                       !look.state.IsPinned(view.bounds())));
+    scales.Add(*lane, {i, 1 + (by_load ? traffic_.rate(view.id()) : 0), replicas}, movable);
   }
   return scales;
+}
+
+void Planner::PlaceCopies(Look& look) {
+  Repairs::Steps& steps = look.plan.repairs;
+  const auto is_moving = [&](RangeId range) { return spreader_.IsMoving(range); };
+  const bool informed = !look.survey.inventories.empty();
+  Placement placement =
+      informed ? spreader_.Review(look.now, look.state, look.survey, look.chart, traffic_)
+               : Placement(look.state, look.survey);
+  steps = repairs_.Decide(look.now, look.state, look.survey, look.chart, placement, is_moving);
+  if (!informed || options_.fixed_replicas) return;
+  spreader_.Start(look.now, placement, FreeToSpread(look));
+  spreader_.AddSteps(look.chart, steps.regroups);
+}
+
+std::vector<Spreader::Candidate> Planner::FreeToSpread(const Look& look) const {
+  std::vector<Spreader::Candidate> candidates;
+  if (!look.plan.repairs.regroups.empty()) return candidates;
+  for (const RangeView& view : look.chart.ranges) {
+    const Pace& pace = paces_.at(view.id());
+    if (!view.IsWhole() || view.CaughtUp().size() < kReplicaCount || !view.takers.empty() ||
+        look.now < pace.busy_until || spreader_.IsMoving(view.id())) {
+      continue;
+    }
+    const Duration age = look.now - pace.reshaped_at;
+    const bool is_new_tail = traffic_.Ascends(view.id()) && age < kSizeSettlingTime;
+    // Copies are placed to suit their owners, so those settle first.
+    if (is_new_tail || (age >= kSplittingTime && look.plan.takes.empty()))
+      candidates.push_back({&view, is_new_tail});
+  }
+  return candidates;
 }
 
 void Planner::Give(Look& look, const RangeView& view, const Seat& seat, std::string_view reason) {

@@ -4,8 +4,7 @@
 
 #include "control/balance.h"
 #include "control/joins.h"
-#include "control/repairs.h"
-#include "control/traffic.h"
+#include "control/spreader.h"
 
 namespace weir::control {
 
@@ -22,6 +21,7 @@ struct Plan {
     // One of the two is empty: the key to split at, or the memory node to ask for the middle.
     std::string key;
     std::string ask_replica;
+    std::string_view reason = "size";
   };
 
   // Record this as the first range, unless the cluster has one or is formed.
@@ -35,9 +35,11 @@ struct Plan {
   std::vector<RangeId> routes_to_delete;
   // Look again soon, with inventories.
   bool unsettled = false;
+  // A load is being spread, so as soon as its rates can be measured.
+  bool hurried = false;
 };
 
-// Decides who owns each range, where ranges split, and which copies are replaced. It does no I/O
+// Decides who owns each range, where ranges split, and where their copies are. It does no I/O
 // and reads no clock. What it remembers only paces it, so a new planner can start from nothing at
 // any time.
 class Planner {
@@ -53,7 +55,8 @@ class Planner {
       : options_(options),
         random_(options.seed),
         joins_(options.range_size),
-        repairs_(options.replace_after) {}
+        repairs_(options.replace_after),
+        spreader_(options.range_size) {}
 
   Plan Decide(Instant now, const ClusterState& state, const Survey& survey);
 
@@ -76,6 +79,8 @@ class Planner {
   bool IsHot(const Look& look, const RangeView& view) const;
   void EvenOut(Look& look);
   std::vector<Scales::Move> ChooseMoves(const Look& look);
+  void PlaceCopies(Look& look);
+  std::vector<Spreader::Candidate> FreeToSpread(const Look& look) const;
   Scales Weigh(const Look& look, bool by_load) const;
   void Give(Look& look, const RangeView& view, const Seat& seat, std::string_view reason);
 
@@ -84,7 +89,9 @@ class Planner {
   Traffic traffic_;
   Joins joins_;
   Repairs repairs_;
+  Spreader spreader_;
   std::map<RangeId, Pace> paces_;
+  Instant split_for_load_at_ = Instant::min();
   Instant loaded_at_ = Instant::min();
   std::optional<Instant> uneven_since_;
 };

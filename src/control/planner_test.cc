@@ -2,67 +2,12 @@
 
 #include <gmock/gmock.h>
 
-#include "control/test_cluster.h"
+#include "control/test_trial.h"
 
 namespace weir::control {
 namespace {
 
 using testing::ElementsAre;
-
-constexpr Duration kLookPause = 200ms;
-constexpr uint64_t kRangeSize = 64 * kMiB;
-
-struct Trial : TestCluster {
-  using TestCluster::TestCluster;
-
-  Plan Look() {
-    now += kLookPause;
-    Plan plan = planner.Decide(now, state, TakeSurvey());
-    Obey(plan);
-    take_count += plan.takes.size();
-    return plan;
-  }
-
-  // 500,000 operations a second, in few enough bunches for the rates to be noisy.
-  void Run(Duration time, const std::function<std::string()>& next_key = nullptr) {
-    for (const Instant end = now + time; now < end; Look()) {
-      for (int i = 0; next_key && i < 1000; ++i) Use(next_key(), 100);
-    }
-  }
-
-  Trial& Form(int range_count = 1) {
-    Run(2s);
-    for (int i = 1; i < range_count; ++i) Split(Key(kKeyCount / range_count * i));
-    take_count = 0;
-    return *this;
-  }
-
-  std::string Uniform() { return Key(random() % kKeyCount); }
-
-  std::map<std::string, int> CountByNode() const {
-    std::map<std::string, int> counts;
-    for (const auto& [start, range] : ranges) counts[range.route.owner.node] += range.served;
-    return counts;
-  }
-
-  // Of a uniform load.
-  double HeaviestLaneShare() const {
-    std::map<std::pair<std::string, uint32_t>, double> shares;
-    double heaviest = 0;
-    for (const auto& [start, range] : ranges) {
-      const double middle = std::stod(Middle(range.route.range.bounds));
-      double& share = shares[{range.route.owner.node, range.route.owner.lane}];
-      share += 2 * (middle - std::stod("0" + start)) / kKeyCount;
-      heaviest = std::max(heaviest, share);
-    }
-    return heaviest;
-  }
-
-  Planner planner{{.range_size = kRangeSize, .seed = 1}};
-  Instant now = Instant() + 1h;
-  size_t take_count = 0;
-  std::mt19937_64 random{1};
-};
 
 TEST(Planner, FoundsOnceThreeMemoryNodesAnswer) {
   Trial trial(1, 2);
@@ -251,6 +196,33 @@ TEST(Planner, LeavesPinnedRangesUnlessTheirOwnerFails) {
   trial.refusing = {"c0"};
   trial.Run(1s);
   EXPECT_EQ(trial.CountByNode()["c1"], 2);
+}
+
+TEST(Planner, ANewLaneGetsItsShareOfManyLightRanges) {
+  Trial trial(2, 1);
+  const auto uniform = [&] { return trial.Uniform(); };
+  trial.Form(300).Run(10s, uniform);
+  trial.Add({"c2", Role::kCompute});
+  trial.Run(10s, uniform);
+  EXPECT_GT(trial.CountByNode()["c2"], 75);
+}
+
+TEST(Planner, ADrainingNodeLosesAllItsRangesAndGetsNone) {
+  Trial trial(3, 2);
+  const auto uniform = [&] { return trial.Uniform(); };
+  trial.Form().Run(10s, uniform);
+  trial.Give("5", {"c1"});
+  trial.state.pins = {{"5", "c1"}};
+  trial.state.drains = {{"c1", "c1"}};
+  trial.Run(3 * kLookPause, uniform);
+  EXPECT_EQ(trial.CountByNode()["c1"], 0);
+  trial.refusing = {"c2"};
+  trial.Run(10s, uniform);
+  EXPECT_EQ(trial.CountByNode()["c0"], trial.ranges.size());
+
+  trial.refusing = {"c0", "c2"};
+  trial.Run(1s, uniform);
+  EXPECT_EQ(trial.CountByNode()["c1"], trial.ranges.size()) << "as the last resort";
 }
 
 TEST(Planner, RebuildsALostMapAndThenWritesNothing) {

@@ -8,17 +8,11 @@ constexpr Duration kFailurePatience = 5s;
 constexpr Duration kEvictionPause = 2s;
 constexpr size_t kEvictionsPerLookMax = 32;
 
-bool IsWhole(const RangeView& view) {
-  return view.served != nullptr && view.served->learner.empty() &&
-         view.route.range.replicas.size() == kReplicaCount &&
-         view.served->caught_up.size() == kReplicaCount;
-}
-
 // A stale copy has the keys of ranges that were split off since, and may have yet to make those.
 bool NoneNeeds(const Chart& chart, const RangeView& view, const wire::ReplicaSummary& copy) {
   const Bounds& bounds = copy.route.range.bounds;
   for (const RangeView* part = &view; part != nullptr; part = chart.Find(part->bounds().end)) {
-    if (!IsWhole(*part) || part->CaughtUp().size() < kReplicaCount) return false;
+    if (!part->IsWhole() || part->CaughtUp().size() < kReplicaCount) return false;
     if (part->bounds().end.empty() || !bounds.Contains(part->bounds().end)) return true;
   }
   return false;
@@ -33,15 +27,15 @@ bool HasLasted(const std::map<Key, Instant>& since, const Key& key, Instant bega
 }  // namespace
 
 Repairs::Steps Repairs::Decide(Instant now, const ClusterState& state, const Survey& survey,
-                               const Chart& chart) {
+                               const Chart& chart, Placement& placement, IsMoving is_moving) {
   Steps steps;
   if (!survey.inventories.empty()) {
     NoteTroubles(now, survey, chart);
-    PlanRegroups(now, state, survey, chart, steps);
+    PlanRegroups(now, state, chart, placement, is_moving, steps);
     PlanEvictions(now, chart, steps);
   }
   steps.watchful = !away_since_.empty() || !failed_since_.empty() || !next_evictions_.empty() ||
-                   !std::ranges::all_of(chart.ranges, IsWhole);
+                   !std::ranges::all_of(chart.ranges, &RangeView::IsWhole);
   return steps;
 }
 
@@ -60,7 +54,8 @@ void Repairs::NoteTroubles(Instant now, const Survey& survey, const Chart& chart
   }
 }
 
-// The members that are to stay. Of four, that leaves out one that lags, or else the oldest.
+// The members that are to stay. Of four, that leaves out one that is draining, or else one that
+// lags, or else the oldest.
 std::vector<std::string> Repairs::Keepers(Instant now, const ClusterState& state,
                                           const RangeView& view) const {
   std::vector<std::string> keepers = view.route.range.replicas;
@@ -71,24 +66,36 @@ std::vector<std::string> Repairs::Keepers(Instant now, const ClusterState& state
   });
   while (keepers.size() > kReplicaCount) {
     keepers.erase(std::ranges::min_element(keepers, {}, [&](const std::string& node) {
-      return std::ranges::count(view.CaughtUp(), node);
+      return std::pair(!state.IsDraining(node), std::ranges::count(view.CaughtUp(), node));
     }));
   }
   return keepers;
 }
 
-void Repairs::PlanRegroups(Instant now, const ClusterState& state, const Survey& survey,
-                           const Chart& chart, Steps& steps) const {
-  Placement placement(state, survey);
+void Repairs::PlanRegroups(Instant now, const ClusterState& state, const Chart& chart,
+                           Placement& placement, IsMoving is_moving, Steps& steps) const {
   std::map<std::string, size_t> learner_counts;
-  for (const RangeView& view : chart.ranges) {
-    if (view.served != nullptr) ++learner_counts[view.served->learner];
-  }
+  std::vector<std::pair<const RangeView*, std::vector<std::string>>> ranges;
   for (const RangeView& view : chart.ranges) {
     if (view.served == nullptr) continue;
+    ++learner_counts[view.served->learner];
+    if (!is_moving(view.id())) ranges.emplace_back(&view, Keepers(now, state, view));
+  }
+  std::ranges::stable_partition(
+      ranges, [](const auto& range) { return range.second.size() < kReplicaCount; });
+  for (auto& [range, wanted] : ranges) {
+    const RangeView& view = *range;
     const std::vector<std::string>& members = view.route.range.replicas;
     const std::string& learner = view.served->learner;
-    std::vector<std::string> wanted = Keepers(now, state, view);
+    // A draining node's copy goes only while the other two are sound.
+    const auto draining = std::ranges::find_if(
+        wanted, [&](const std::string& node) { return state.IsDraining(node); });
+    if (draining != wanted.end() && wanted == members &&
+        std::ranges::all_of(members, [&](const std::string& node) {
+          return node == *draining || std::ranges::count(view.served->caught_up, node) > 0;
+        })) {
+      wanted.erase(draining);
+    }
     std::string newcomer;
     if (wanted.size() < kReplicaCount && view.HasQuorum())
       newcomer = placement.Choose(view, wanted);

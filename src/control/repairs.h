@@ -1,11 +1,14 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "control/placement.h"
 
 namespace weir::control {
 
-// The planner's part that replaces the copies on nodes that are lost or stay away, and those that
-// have failed, and has left-over copies freed. It remembers only how long each trouble has lasted.
+// The planner's part that replaces the copies on nodes that are lost, stay away or are draining,
+// and those that have failed, and has left-over copies freed. It remembers only how long each
+// trouble has lasted.
 class Repairs {
  public:
   struct Regroup {
@@ -29,7 +32,11 @@ class Repairs {
 
   explicit Repairs(Duration replace_after) : replace_after_(replace_after) {}
 
-  Steps Decide(Instant now, const ClusterState& state, const Survey& survey, const Chart& chart);
+  using IsMoving = absl::FunctionRef<bool(RangeId)>;
+
+  // It leaves alone the ranges that are moving, which are whole but for that.
+  Steps Decide(Instant now, const ClusterState& state, const Survey& survey, const Chart& chart,
+               Placement& placement, IsMoving is_moving);
 
  private:
   using Copy = std::pair<RangeId, std::string>;
@@ -37,8 +44,8 @@ class Repairs {
   std::vector<std::string> Keepers(Instant now, const ClusterState& state,
                                    const RangeView& view) const;
   void NoteTroubles(Instant now, const Survey& survey, const Chart& chart);
-  void PlanRegroups(Instant now, const ClusterState& state, const Survey& survey,
-                    const Chart& chart, Steps& steps) const;
+  void PlanRegroups(Instant now, const ClusterState& state, const Chart& chart,
+                    Placement& placement, IsMoving is_moving, Steps& steps) const;
   void PlanEvictions(Instant now, const Chart& chart, Steps& steps);
 
   Duration replace_after_;

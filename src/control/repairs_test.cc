@@ -20,7 +20,9 @@ struct RepairsTest : testing::Test, TestCluster {
     now += later;
     Survey survey = TakeSurvey();
     if (amend) amend(survey);
-    return repairs.Decide(now, state, survey, Chart::Draw(state, survey));
+    const Chart chart = Chart::Draw(state, survey);
+    Placement placement(state, survey);
+    return repairs.Decide(now, state, survey, chart, placement, [](RangeId) { return false; });
   }
 
   static std::vector<std::string> Wanted(const Repairs::Steps& steps) {

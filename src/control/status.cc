@@ -52,7 +52,8 @@ class Doctor {
 
  private:
   void ExamineNode(const Member& member) {
-    NodeStatus node{.member = member, .up = !member.lost};
+    NodeStatus node{
+        .member = member, .up = !member.lost, .draining = state_.IsDraining(member.name)};
     const auto hear = [&](const auto& answer) {
       if (answer.reply || !std::exchange(node.up, false)) return;
       // A node that keeps its lease is running, whatever keeps it from answering.

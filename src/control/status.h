@@ -7,7 +7,8 @@ namespace weir::control {
 
 struct NodeStatus {
   Member member;
-  bool up = false;    // It answered, on every lane.
+  bool up = false;  // It answered, on every lane.
+  bool draining = false;
   size_t ranges = 0;  // That it serves, or holds a replica of.
   // Memory nodes only.
   uint64_t pool_bytes_used = 0;

@@ -15,7 +15,10 @@ constexpr size_t kRangeRowCountMax = 40;
 
 json NodeJson(const NodeStatus& node) {
   json value = ToJson(node.member);
-  value.update({{"up", node.up}, {"lost", node.member.lost}, {"ranges", node.ranges}});
+  value.update({{"up", node.up},
+                {"lost", node.member.lost},
+                {"draining", node.draining},
+                {"ranges", node.ranges}});
   if (node.member.role == Role::kMemory) {
     value.update({{"pool_bytes_used", node.pool_bytes_used},
                   {"pool_bytes_max", node.pool_bytes_max},
@@ -70,7 +73,8 @@ Table NodeTable(const ClusterStatus& status) {
   Table table = {{"NODE", "STATE", "ADDRESS", "RANGES", "RESP", "POOL", "DISK", "DEBT"}};
   for (const NodeStatus& node : status.nodes) {
     const Member& member = node.member;
-    const char* up = member.name == status.planner ? "up, planner" : "up";
+    std::string up = !node.draining ? "up" : node.ranges > 0 ? "draining" : "drained";
+    if (member.name == status.planner) up += ", planner";
     auto& row = table.emplace_back();
     const char* down = member.lost ? "lost" : "DOWN";
     row = {member.name, node.up ? up : down, member.address};

@@ -45,6 +45,8 @@ struct Survey {
     return emptiest;
   }
 
+  bool Answers(const std::string& node) const { return FindInventory(node) || EmptiestLane(node); }
+
   // Null unless the node answered.
   const wire::Inventory::Reply* FindInventory(const std::string& node) const {
     const auto it = inventories.find(node);

@@ -33,17 +33,18 @@ struct TestCluster {
 
   Range& At(const std::string& key) { return std::prev(ranges.upper_bound(key))->second; }
 
-  void Use(const std::string& key, uint64_t operations) {
+  void Use(const std::string& key, uint64_t operations, uint64_t bytes_each = 0) {
     Range& range = At(key);
     range.operations += operations;
+    range.bytes += operations * bytes_each;
     range.recent_keys.push_back(key);
     if (range.recent_keys.size() > 128) range.recent_keys.erase(range.recent_keys.begin());
   }
 
-  Range& Split(const std::string& key) {
+  Range& Split(const std::string& key, bool near_end = false) {
     Range& lower = At(key);
-    lower.bytes /= 2;
-    Range upper{.route = lower.route, .bytes = lower.bytes};
+    Range upper{.route = lower.route, .bytes = near_end ? 0 : lower.bytes / 2};
+    lower.bytes -= upper.bytes;
     upper.route.range.id = 2 * ranges.size();
     upper.route.range.bounds.start = lower.route.range.bounds.end = key;
     ++upper.route.epoch;
@@ -85,7 +86,9 @@ struct TestCluster {
       if (std::ranges::count(range.route.range.replicas, node) == 0 || wiped.contains(node))
         continue;
       reply.replicas.push_back({range.route, wire::Standing::kVoter, 0, range.bytes});
+      reply.disk_bytes_used += range.bytes;
     }
+    if (disk_limits.contains(node)) reply.disk_bytes_max = disk_limits.at(node);
     return reply;
   }
 
@@ -101,6 +104,23 @@ struct TestCluster {
     return reply;
   }
 
+  // One member a look.
+  void Regroup(const wire::Regroup& call) {
+    Range& range = std::ranges::find(ranges, call.range, [](const auto& at) {
+                     return at.second.route.range.id;
+                   })->second;
+    std::vector<std::string>& members = range.route.range.replicas;
+    const auto lacks = [](const std::vector<std::string>& nodes) {
+      return [&nodes](const std::string& node) { return std::ranges::count(nodes, node) == 0; };
+    };
+    const auto newcomer = std::ranges::find_if(call.replicas, lacks(members));
+    if (newcomer == call.replicas.end()) return;
+    members.erase(std::ranges::find_if(members, lacks(call.replicas)));
+    members.push_back(*newcomer);
+    ++copy_count;
+    copied_bytes += range.bytes;
+  }
+
   void Obey(const Plan& plan) {
     if (plan.first_range) state.record->first_range = plan.first_range;
     state.record->formed |= plan.mark_formed;
@@ -109,8 +129,10 @@ struct TestCluster {
       if (!ranges.empty()) Give(take.call.range.bounds.start, take.seat);
     }
     for (const Plan::Split& split : plan.splits) {
-      Split(split.key.empty() ? Middle(split.route.range.bounds) : std::string(GroupOf(split.key)));
+      Split(split.key.empty() ? Middle(split.route.range.bounds) : std::string(GroupOf(split.key)),
+            keys_ascend && !split.key.empty());
     }
+    for (const Repairs::Regroup& regroup : plan.repairs.regroups) Regroup(regroup.call);
     for (const Route& route : plan.routes_to_write) state.routes[route.range.id] = route;
     for (const RangeId range : plan.routes_to_delete) state.routes.erase(range);
   }
@@ -124,6 +146,10 @@ struct TestCluster {
   }
 
   uint64_t pool_size = kGiB;
+  std::map<std::string, uint64_t> disk_limits;
+  bool keys_ascend = false;  // So a range's busy key is near the end of its bytes.
+  size_t copy_count = 0;
+  uint64_t copied_bytes = 0;
   ClusterState state;
   std::map<std::string, Range> ranges;  // By first key.
   std::set<std::string> silent;

@@ -15,6 +15,8 @@ constexpr double kUsefulShareMin = 0.1;
 // The rest after the first futile split. Each further one makes it four times as long.
 constexpr Duration kFirstRest = 1s;
 constexpr int kFutileSplitsMax = 6;
+// Random keys rise this often in a row once in 40,000 tries.
+constexpr int kRisesMin = 7;
 
 }  // namespace
 
@@ -30,9 +32,11 @@ void Traffic::Observe(Instant now, const Chart& chart) {
         history.rate /= 2;
         history.on_trial = std::exchange(history.measured, false);
       }
-    } else if (lower != nullptr && lower->on_trial) {
-      history.rate = lower->rate;
+    } else if (lower != nullptr) {
+      if (lower->on_trial) history.rate = lower->rate;
+      history.rises = std::exchange(lower->rises, 0);
     }
+    FollowBusyKey(view, history);
     Sample(now, view, history);
     if (lower != nullptr && lower->on_trial && lower->measured && history.measured) {
       Judge(now, *lower, history);
@@ -63,6 +67,17 @@ void Traffic::Sample(Instant now, const RangeView& view, History& history) {
   history.operations = operations;
   history.reported_at = now;
 }
+
+void Traffic::FollowBusyKey(const RangeView& view, History& history) {
+  if (view.served == nullptr || view.served->busy_key.empty()) return;
+  const std::string& key = view.served->busy_key;
+  const std::string before = std::exchange(history.busy_key, key);
+  // A split lowers the median, and that is no fall.
+  if (before.empty() || key == before || history.route.range.bounds != view.bounds()) return;
+  history.rises = key > before ? std::min(history.rises + 1, kRisesMin) : 0;
+}
+
+bool Traffic::Ascends(RangeId range) const { return ranges_.at(range).rises == kRisesMin; }
 
 void Traffic::Judge(Instant now, History& lower, History& upper) {
   lower.on_trial = false;

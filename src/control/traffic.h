@@ -8,17 +8,23 @@ namespace weir::control {
 // does not divide it.
 class Traffic {
  public:
+  // Below this many operations a second, a range is not split for load and a cluster is idle.
+  static constexpr double kRateMin = 2000;
+
   void Observe(Instant now, const Chart& chart);
 
   // Operations per second, smoothed. A split's parts get half each until they have been measured.
   double rate(RangeId range) const { return ranges_.at(range).rate; }
   double total_rate() const { return total_rate_; }
+  bool idle() const { return total_rate_ < kRateMin; }
   // Whether any range had a request between the last two observations.
   bool active() const { return active_; }
 
   // False until a range's present bounds have been measured, and for ever longer after each split
   // that left nearly all its load on one side, as one hot key or ascending keys do.
   bool WorthSplitting(Instant now, RangeId range) const;
+  // Whether the median of the keys in use has only risen lately, as with time-ordered keys.
+  bool Ascends(RangeId range) const;
 
  private:
   struct History {
@@ -31,9 +37,12 @@ class Traffic {
     bool below_on_trial = false;
     int futile_splits = 0;
     Instant rests_until;
+    std::string busy_key;
+    int rises = 0;  // Of that key, since it last fell.
   };
 
   void Sample(Instant now, const RangeView& view, History& history);
+  static void FollowBusyKey(const RangeView& view, History& history);
   static void Judge(Instant now, History& lower, History& upper);
 
   std::map<RangeId, History> ranges_;

@@ -42,7 +42,8 @@ class ComputeNode final : public Node {
     membership_ = *std::move(membership);
     controller_.emplace(self.name, node.access,
                         control::Planner::Options{.range_size = options_.range_size,
-                                                  .replace_after = options_.replace_after},
+                                                  .replace_after = options_.replace_after,
+                                                  .fixed_replicas = options_.fixed_replicas},
                         *membership_, directory_);
     loops_.Start();
     spdlog::info("compute node {} serves at {}, RESP at {}, metrics at {}; {} lanes", self.name,

@@ -25,6 +25,7 @@ struct ComputeOptions {
   uint64_t range_size = kGiB;           // --range-size
   Duration lease_timeout = 15ms;        // --lease-timeout
   Duration replace_after = 60s;         // --replace-after
+  bool fixed_replicas = false;          // --fixed-replicas
 };
 
 struct MemoryOptions {

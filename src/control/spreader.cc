@@ -1,0 +1,315 @@
+#include "control/spreader.h"
+
+#include <functional>
+
+namespace weir::control {
+namespace {
+
+using Node = Placement::Node;
+
+// A range weighs this share of a full one more than it holds. So small ones are spread by number,
+// and no copy moves for a few megabytes' sake.
+constexpr double kEmptyRangeShare = 1.0 / 16;
+
+// How far a move must leave its target below where its source was, as a share of a node's fair
+// burden: to be made at once, and to be made at all, once that has lasted.
+constexpr double kUrgentSlack = 0.4;
+constexpr double kLastingSlack = 0.15;
+constexpr Duration kLastingTime = 2s;
+
+// Copies are dear to move, so a range's load is averaged over this many looks, unless it leaps.
+constexpr int kLoadLooksMax = 100;
+constexpr double kLeapFactor = 1.6;
+
+// A node that is fuller than this sheds copies, to nodes that stay emptier by the margin.
+constexpr double kCrowdedFill = 0.85;
+constexpr double kFillMargin = 0.1;
+
+// A lane with more links than this has its small ranges gathered on the nodes that it uses most.
+constexpr size_t kLinksWanted = 2 * kReplicaCount;
+constexpr uint64_t kCheapBytesMax = 32 * kMiB;
+
+// A move is called off after this time, and a second for each of these bytes.
+constexpr Duration kMovePatience = 30s;
+constexpr uint64_t kMoveBytesPerSecondMin = kMiB;
+
+bool Has(const std::vector<std::string>& nodes, std::string_view node) {
+  return std::ranges::find(nodes, node) != nodes.end();
+}
+
+}  // namespace
+
+// Finds swaps of one member for another node, each on the placement that the last one left.
+class Spreader::Search {
+ public:
+  struct Range {
+    const RangeView* view = nullptr;
+    bool is_new_tail = false;
+    uint64_t bytes = 0;
+    Burden burden;
+    const Links* links = nullptr;
+    std::vector<const Node*> members;
+    std::vector<const Node*> nodes;  // With the swaps so far.
+  };
+  struct Swap {
+    Range* range = nullptr;
+    const Node* from = nullptr;
+    const Node* to = nullptr;
+    std::tuple<int, int, double> rank;
+  };
+  using Wanted = std::function<bool(const Range&, const Node& from, const Node& to)>;
+  struct Swaps {
+    std::vector<Swap> list;
+    Wanted wanted;
+  };
+
+  Search(Spreader& spreader, Instant now, Placement& placement,
+         const std::vector<Candidate>& candidates)
+      : spreader_(spreader), now_(now), placement_(placement) {
+    for (const auto& [view, is_new_tail] : candidates) {
+      Range range{view, is_new_tail, view->bytes(), placement.BurdenOf(*view),
+                  &placement.LinksOf(*view)};
+      for (const std::string& name : view->route.range.replicas) {
+        if (const Node* node = placement.Find(name)) range.members.push_back(node);
+      }
+      range.nodes = range.members;
+      if (range.nodes.size() == kReplicaCount) ranges_.push_back(std::move(range));
+    }
+    for (const Node& node : placement.nodes()) {
+      if (!node.draining && !node.ailing) targets_.push_back(&node);
+    }
+  }
+
+  void PartZones() {
+    const auto in_first_zone = [&](const Node* node) { return node->zone == targets_[0]->zone; };
+    if (std::ranges::all_of(targets_, in_first_zone)) return;
+    Make(Find([](const Range& range, const Node& from) { return ZoneMates(range, from, from) > 0; },
+              [](const Range& range, const Node& from, const Node& to) {
+                return ZoneMates(range, from, to) < ZoneMates(range, from, from);
+              }));
+  }
+
+  void PlaceTails() {
+    Make(Find([](const Range& range, const Node&) { return range.is_new_tail; },
+              [](const Range& range, const Node& from, const Node& to) {
+                return from.burden.bytes - to.burden.bytes > 1.5 * range.burden.bytes;
+              }));
+  }
+
+  void Shed() {
+    Make(Find(
+        [](const Range&, const Node& from) { return from.Fill() > kCrowdedFill; },
+        [](const Range&, const Node& from, const Node&) { return from.Fill() > kCrowdedFill; }));
+  }
+
+  // The swaps that gain more than `slack`, to be given to Make().
+  Swaps FindUneven(double slack) {
+    Burden least{1, 1};
+    for (const Node* node : targets_) {
+      least = {std::min(least.bytes, node->burden.bytes), std::min(least.load, node->burden.load)};
+    }
+    return Find(
+        [=](const Range& range, const Node& from) {
+          return !range.is_new_tail && Gain(range, from.burden, least) > slack;
+        },
+        [=](const Range& range, const Node& from, const Node& to) {
+          return Gain(range, from.burden, to.burden) > slack;
+        });
+  }
+
+  // Both nodes stay so near their shares that this leaves nothing to even out.
+  void CutLinks() {
+    Make(Find(
+        [](const Range& range, const Node& from) {
+          return range.links->count() > kLinksWanted && range.bytes <= kCheapBytesMax &&
+                 StaysNearShare(range, from, -1);
+        },
+        [](const Range& range, const Node& from, const Node& to) {
+          return StaysNearShare(range, from, -1) && StaysNearShare(range, to, 1) &&
+                 range.links->To(to.name) >= range.links->To(from.name);
+        }));
+  }
+
+  // A copy waits for its best node. If it took any that is free, its owner would soon use them all.
+  void Make(Swaps swaps) {
+    std::ranges::stable_sort(swaps.list, std::greater(), [](const Swap& swap) {
+      const auto& [fit, affinity, gain] = swap.rank;
+      const Seat& owner = swap.range->view->route.owner;
+      return std::tie(fit, affinity, owner.node, owner.lane, gain);
+    });
+    for (const Swap& found : swaps.list) {
+      const std::optional<Swap> swap = Best(*found.range, *found.from, swaps.wanted);
+      if (!swap) continue;
+      Arrivals& arrivals = spreader_.arrivals_[std::string(swap->to->name)];
+      const uint64_t bytes = arrivals.bytes + swap->range->bytes;
+      if (arrivals.count >= (bytes > kArrivingBytesMax ? 1 : kArrivalsPerNodeMax)) continue;
+      arrivals = {arrivals.count + 1, bytes};
+      Record(*swap);
+    }
+  }
+
+ private:
+  // How many of the range's other nodes are in the zone of `node`.
+  static size_t ZoneMates(const Range& range, const Node& leaver, const Node& node) {
+    return std::ranges::count_if(range.nodes, [&](const Node* other) {
+      return other != &leaver && other->zone == node.zone;
+    });
+  }
+
+  // Half of what a swap takes off the sum of the nodes' squared burdens, for each unit moved. That
+  // sum only falls, so evening out comes to an end.
+  static double Gain(const Range& range, const Burden& from, const Burden& to) {
+    const Burden& own = range.burden;
+    return own.Rate({from.bytes - to.bytes - own.bytes, from.load - to.load - own.load});
+  }
+
+  // Whether the node does not overshoot its share when it gains the copy, or with -1, loses it.
+  static bool StaysNearShare(const Range& range, const Node& node, int sign) {
+    const Burden& own = range.burden;
+    return sign * (own.Rate(node.burden) - 1) + own.Rate(own) <= kLastingSlack / 2;
+  }
+
+  static bool Allows(const Range& range, const Node& from, const Node& to) {
+    const double fill_max =
+        std::clamp(from.Fill() - kFillMargin, Placement::kRoomyFillMax, 1 - kFillMargin);
+    return std::ranges::count(range.nodes, &to) + std::ranges::count(range.members, &to) == 0 &&
+           to.Fill(range.bytes, 1) <= fill_max &&
+           ZoneMates(range, from, to) <= ZoneMates(range, from, from);
+  }
+
+  // The better swap need not be corrected later, or else leaves the range's owner with fewer links.
+  static std::tuple<int, int, double> Rank(const Range& range, const Node& from, const Node& to) {
+    if (range.is_new_tail) return {0, 0, from.burden.bytes - to.burden.bytes};
+    return {2 * StaysNearShare(range, to, 1) + StaysNearShare(range, from, -1),
+            range.links->To(to.name) - range.links->To(from.name),
+            Gain(range, from.burden, to.burden)};
+  }
+
+  std::optional<Swap> Best(Range& range, const Node& from, const Wanted& wanted) const {
+    std::optional<Swap> best;
+    for (const Node* to : targets_) {
+      if (!wanted(range, from, *to)) continue;
+      const auto rank = Rank(range, from, *to);
+      if ((!best || rank > best->rank) && Allows(range, from, *to))
+        best = {&range, &from, to, rank};
+    }
+    return best;
+  }
+
+  Swaps Find(absl::FunctionRef<bool(const Range&, const Node& from)> may_leave, Wanted wanted) {
+    Swaps swaps{.wanted = std::move(wanted)};
+    for (Range& range : ranges_) {
+      for (size_t i = 0; i < kReplicaCount; ++i) {
+        const Node& from = *range.nodes[i];
+        if (&from != range.members[i] || !may_leave(range, from)) continue;
+        if (const auto swap = Best(range, from, swaps.wanted)) swaps.list.push_back(*swap);
+      }
+    }
+    return swaps;
+  }
+
+  // The new node takes the old one's place in the list, which pairs them in the owner's changes.
+  void Record(const Swap& swap) {
+    Range& range = *swap.range;
+    std::ranges::replace(range.nodes, swap.from, swap.to);
+    placement_.Remove(*range.view, swap.from->name);
+    placement_.Add(*range.view, swap.to->name);
+    Move& move = spreader_.moves_[range.view->id()];
+    move = {.deadline = now_ + kMovePatience + 1s * (range.bytes / kMoveBytesPerSecondMin)};
+    for (const Node* node : range.nodes) move.replicas.emplace_back(node->name);
+  }
+
+  Spreader& spreader_;
+  Instant now_;
+  Placement& placement_;
+  std::vector<Range> ranges_;
+  std::vector<const Node*> targets_;
+};
+
+Placement Spreader::Review(Instant now, const ClusterState& state, const Survey& survey,
+                           const Chart& chart, const Traffic& traffic) {
+  Placement placement(state, survey);
+  WeighRanges(chart, traffic, placement);
+  auto earlier = std::exchange(moves_, {});
+  arrivals_.clear();
+  const auto takes_copies = [&](const std::string& name) {
+    const Node* node = placement.Find(name);
+    return node != nullptr && !node->draining;
+  };
+  for (const RangeView& view : chart.ranges) {
+    const auto move = earlier.find(view.id());
+    if (move == earlier.end()) continue;
+    const std::vector<std::string>& members = view.route.range.replicas;
+    const std::vector<std::string>& wanted = move->second.replicas;
+    if (view.served == nullptr || view.served->caught_up.size() < members.size() ||
+        now > move->second.deadline || std::ranges::is_permutation(wanted, members) ||
+        !std::ranges::all_of(wanted, takes_copies)) {
+      continue;
+    }
+    for (const std::string& node : members) {
+      if (!Has(wanted, node)) placement.Remove(view, node);
+    }
+    for (const std::string& node : wanted) {
+      if (view.HasMember(node)) continue;
+      placement.Add(view, node);
+      ++arrivals_[node].count;
+      arrivals_[node].bytes += view.bytes();
+    }
+    moves_.insert(earlier.extract(move));
+  }
+  return placement;
+}
+
+void Spreader::WeighRanges(const Chart& chart, const Traffic& traffic, Placement& placement) {
+  if (!traffic.idle()) {
+    auto earlier = std::exchange(loads_, {});
+    for (const RangeView& view : chart.ranges) {
+      // An ascending load moves on by itself, and the other ranges must not flee from it.
+      if (traffic.Ascends(view.id())) continue;
+      const double share = traffic.rate(view.id()) / traffic.total_rate();
+      Load& load = loads_[view.id()] = earlier[view.id()];
+      const bool leaps = std::max(share, load.share) > kLeapFactor * std::min(share, load.share);
+      load.looks = leaps ? 1 : std::min(load.looks + 1, kLoadLooksMax);
+      load.share += (share - load.share) / load.looks;
+    }
+  }
+  const auto size = [&](const RangeView& view) {
+    return view.bytes() + kEmptyRangeShare * range_size_;
+  };
+  double total_size = 0;
+  for (const RangeView& view : chart.ranges) total_size += size(view);
+  const double set_count =
+      static_cast<double>(std::ranges::count(placement.nodes(), false, &Node::draining)) /
+      kReplicaCount;
+  for (const RangeView& view : chart.ranges) {
+    const auto load = loads_.find(view.id());
+    placement.Weigh(view, {size(view) / total_size * set_count,
+                           load == loads_.end() ? 0 : load->second.share * set_count});
+  }
+}
+
+void Spreader::Start(Instant now, Placement& placement, const std::vector<Candidate>& candidates) {
+  const std::optional<Instant> uneven_since = std::exchange(uneven_since_, std::nullopt);
+  Search search(*this, now, placement, candidates);
+  search.PartZones();
+  search.PlaceTails();
+  search.Shed();
+  search.Make(search.FindUneven(kUrgentSlack));
+  Search::Swaps swaps = search.FindUneven(kLastingSlack);
+  if (swaps.list.empty()) search.CutLinks();
+  if (swaps.list.empty() && moves_.empty()) return;
+  uneven_since_ = uneven_since.value_or(now);
+  if (now >= *uneven_since_ + kLastingTime) search.Make(std::move(swaps));
+}
+
+void Spreader::AddSteps(const Chart& chart, std::vector<Repairs::Regroup>& regroups) {
+  for (const RangeView& view : chart.ranges) {
+    const auto move = moves_.find(view.id());
+    if (move == moves_.end()) continue;
+    regroups.push_back({view.route.owner,
+                        {view.id(), view.route.range.replicas, move->second.replicas},
+                        std::exchange(move->second.is_news, false)});
+  }
+}
+
+}  // namespace weir::control

@@ -1,0 +1,197 @@
+#include "control/spreader.h"
+
+#include <gmock/gmock.h>
+
+#include "control/test_trial.h"
+
+namespace weir::control {
+namespace {
+
+using testing::IsEmpty;
+
+struct Spread : Trial {
+  using Trial::Trial;
+
+  Spread& Fill(int range_count, uint64_t bytes = kRangeSize / 2) {
+    Form(range_count);
+    for (auto& [start, range] : ranges) range.bytes = bytes;
+    return *this;
+  }
+
+  // In steps of the golden ratio, which is as smooth as a real load of that rate.
+  void RunUniform(Duration time) {
+    uint64_t key = 0;
+    Run(time, [&] { return Key((key += 618'033'989) % kKeyCount); });
+  }
+
+  // By memory node, against the mean.
+  std::map<std::string, double> Shares(const std::function<double(const Range&)>& measure) const {
+    std::map<std::string, double> shares;
+    for (const auto& [name, member] : state.members) {
+      if (member.role == Role::kMemory) shares[name] = 0;
+    }
+    double total = 0;
+    for (const auto& [start, range] : ranges) total += measure(range) * kReplicaCount;
+    for (const auto& [start, range] : ranges) {
+      for (const std::string& node : range.route.range.replicas) {
+        shares[node] += measure(range) * shares.size() / total;
+      }
+    }
+    return shares;
+  }
+  std::map<std::string, double> ByteShares() const { return Shares(&Range::bytes); }
+  // Of a uniform load on the keys below `end`.
+  std::map<std::string, double> LoadShares(uint64_t end = kKeyCount) const {
+    return Shares([&](const Range& range) {
+      const Bounds bounds = range.route.range.bounds.Intersect({"", Key(end - 1)});
+      return bounds.empty() ? 0 : std::stod(bounds.end) - std::stod("0" + bounds.start);
+    });
+  }
+
+  double MeanLinks() const {
+    std::set<std::pair<std::string, uint32_t>> lanes;
+    std::set<std::tuple<std::string, uint32_t, std::string>> links;
+    for (const auto& [start, range] : ranges) {
+      const Seat& owner = range.route.owner;
+      lanes.emplace(owner.node, owner.lane);
+      for (const auto& node : range.route.range.replicas)
+        links.emplace(owner.node, owner.lane, node);
+    }
+    return static_cast<double>(links.size()) / lanes.size();
+  }
+
+  size_t CopiesDuring(const std::function<void()>& run) {
+    const size_t before = copy_count;
+    run();
+    return copy_count - before;
+  }
+};
+
+auto AllNear(double tolerance) {
+  return testing::Each(testing::Pair(testing::_, testing::DoubleNear(1, tolerance)));
+}
+
+TEST(Spreader, ANewClusterSpreadsItsLoadOnFewLinksAndThenRests) {
+  for (const auto& [nodes, lanes, memory] : {std::tuple(2, 1, 6), {3, 4, 7}, {20, 2, 40}}) {
+    Spread trial(nodes, lanes, memory);
+    trial.Fill(1, 0).RunUniform(6s);
+    EXPECT_THAT(trial.LoadShares(), AllNear(0.5));
+    trial.RunUniform(14s);
+    EXPECT_THAT(trial.LoadShares(), AllNear(0.35));
+    EXPECT_LT(trial.MeanLinks(), 5);
+    EXPECT_LE(trial.CopiesDuring([&] { trial.RunUniform(20s); }), 1);
+    EXPECT_EQ(trial.CopiesDuring([&] { trial.Run(20s); }), 0);
+    EXPECT_FALSE(trial.Look().unsettled);
+  }
+}
+
+TEST(Spreader, ANewNodeIsFilledByFewCopiesAtATimeAndNoOthersMove) {
+  Spread trial(2, 2, 5);
+  trial.Fill(100).Run(30s);
+  trial.Add({"m5", Role::kMemory});
+  EXPECT_EQ(trial.Look().repairs.regroups.size(), Spreader::kArrivalsPerNodeMax);
+  const size_t copies = Spreader::kArrivalsPerNodeMax + trial.CopiesDuring([&] { trial.Run(30s); });
+  EXPECT_THAT(trial.ByteShares(), AllNear(0.15));
+  EXPECT_EQ(copies, trial.Inventory("m5").replicas.size());
+}
+
+TEST(Spreader, BytesAndLoadAreBothEvenedOut) {
+  Spread trial(2, 2, 6);
+  trial.Fill(60).Run(30s);
+  constexpr uint64_t kBusyEnd = Trial::kKeyCount / 10;
+  trial.Run(30s, [&] { return Trial::Key(trial.random() % kBusyEnd); });
+  EXPECT_THAT(trial.ByteShares(), AllNear(0.2));
+  EXPECT_THAT(trial.LoadShares(kBusyEnd), AllNear(0.3));
+}
+
+TEST(Spreader, OneHotKeyMovesNothingWhenItPausesAndReturns) {
+  Spread trial(1, 1, 6);
+  const auto hot = [&] { return trial.random() % 2 ? Trial::Key(7) : trial.Uniform(); };
+  trial.Fill(30).Run(60s, hot);
+  trial.copy_count = 0;
+  trial.Run(30s);
+  trial.Run(30s, hot);
+  EXPECT_EQ(trial.copy_count, 0);
+}
+
+TEST(Spreader, CopiesLeaveASharedZoneAndNeverJoinOne) {
+  Spread trial(1, 1, 4);
+  for (auto& [name, member] : trial.state.members) member.zone = "a";
+  trial.Fill(12).Run(10s);
+  trial.Add({.name = "m4", .role = Role::kMemory, .zone = "b"});
+  trial.Add({.name = "m5", .role = Role::kMemory, .zone = "c"});
+  trial.RunUniform(30s);
+  EXPECT_EQ(trial.Inventory("m4").replicas.size(), trial.ranges.size());
+  EXPECT_EQ(trial.Inventory("m5").replicas.size(), trial.ranges.size());
+}
+
+TEST(Spreader, ANodeTakesNoMoreThanItsDiskAllowsAndShedsWhenNearlyFull) {
+  Spread trial(1, 1, 5);
+  trial.disk_limits["m4"] = 4 * kRangeSize;
+  trial.Fill(40).Run(30s);
+  EXPECT_EQ(trial.Inventory("m4").disk_bytes_used, 3 * kRangeSize);
+  trial.disk_limits["m0"] = 10 * kRangeSize;
+  trial.Run(30s);
+  EXPECT_LE(trial.Inventory("m0").disk_bytes_used, 8.5 * kRangeSize);
+  EXPECT_EQ(trial.CopiesDuring([&] { trial.Run(30s); }), 0);
+}
+
+TEST(Spreader, RangesThatLackACopyStayAndRepairsComeFirst) {
+  Spread trial(1, 1);
+  trial.Fill(40).Run(2s);
+  trial.silent = {"m0"};
+  trial.Add({"m3", Role::kMemory});
+  trial.Add({"m4", Role::kMemory});
+  trial.Run(20s);
+  EXPECT_EQ(trial.copy_count, 0);
+  trial.state.members["m0"].lost = true;
+  while (!trial.Inventory("m0").replicas.empty()) {
+    for (const auto& regroup : trial.Look().repairs.regroups) {
+      EXPECT_THAT(regroup.call.from, testing::Contains("m0"));
+    }
+  }
+}
+
+TEST(Spreader, ADrainingNodeIsEmptiedEvenlyAndOnlyOntoOthers) {
+  for (const bool fixed : {false, true}) {
+    Spread trial(2, 2, 6);
+    trial.Fill(60).Run(30s);
+    trial.planner = Planner({.range_size = kRangeSize, .fixed_replicas = fixed});
+    trial.state.drains = {{"m1", "m1"}, {"m2", "m2"}};
+    const size_t held =
+        trial.Inventory("m1").replicas.size() + trial.Inventory("m2").replicas.size();
+    EXPECT_LE(trial.CopiesDuring([&] { trial.Run(20s); }), held * 1.1);
+    EXPECT_THAT(trial.Inventory("m1").replicas, IsEmpty());
+    EXPECT_THAT(trial.Inventory("m2").replicas, IsEmpty());
+    trial.state.drains.clear();
+    EXPECT_EQ(trial.CopiesDuring([&] { trial.Run(20s); }) == 0, fixed);
+  }
+}
+
+TEST(Spreader, AscendingKeysFillAllDisksWithFullRangesAndLittleCopying) {
+  Spread trial(2, 2, 7);
+  trial.keys_ascend = true;
+  trial.bytes_per_operation = 30;
+  uint64_t next = 0;
+  trial.Form().Run(120s, [&] { return Trial::Key(next++); });
+  const uint64_t written = next * 100 * trial.bytes_per_operation;
+  EXPECT_LE(trial.ranges.size(), written / (kRangeSize * 3 / 4) + 6);
+  EXPECT_THAT(trial.ByteShares(), AllNear(0.2));
+  EXPECT_LT(trial.copied_bytes, written / 2);
+}
+
+TEST(Spreader, ThousandsOfRangesEndOnFewLinksAlsoAfterAFailOver) {
+  Spread trial(20, 1, 40);
+  trial.Fill(1000).Run(40s);
+  EXPECT_THAT(trial.ByteShares(), AllNear(0.15));
+  EXPECT_LT(trial.MeanLinks(), 10);
+  for (auto& [start, range] : trial.ranges) {
+    if (range.route.owner.node == "c7")
+      trial.Give(start, {fmt::format("c{}", 8 + trial.random() % 12)});
+  }
+  trial.Run(10s);
+  EXPECT_LT(trial.MeanLinks(), 10);
+}
+
+}  // namespace
+}  // namespace weir::control
