@@ -54,7 +54,7 @@ class Trials:
     def run(self, target: str, means: str) -> None:
         self._await_even_load()
         self._rest()
-        victims = [] if target == "memory" else [COMPUTE_VICTIM]
+        victims = [] if target == "memory" else [self._compute_victim()]
         if target != "compute":
             held = Counter(name for part in self.cluster.status()["ranges"]
                            for name in part["replicas"])
@@ -68,6 +68,9 @@ class Trials:
         self._restore(victims, means)
         self._await_even_load()
         self._note("nodes return", start)
+
+    def _compute_victim(self) -> str:
+        return COMPUTE_VICTIM
 
     def _note(self, name: str, start: float) -> None:
         """Also waits out the second in which the span ends, so that no two share one."""
@@ -158,8 +161,33 @@ def start_load(cluster: Cluster, flags: argparse.Namespace) -> "subprocess.Popen
     return load
 
 
-def parse_flags() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+def run_trials(trials: Trials, flags: argparse.Namespace) -> int:
+    """Prints the result, and returns the bench's exit code."""
+    cluster = trials.cluster
+    load = start_load(cluster, flags)
+    try:
+        for _ in range(flags.trials):
+            for target in flags.targets:
+                for means in flags.means:
+                    trials.run(target, means)
+    finally:
+        load.send_signal(signal.SIGINT)
+        output = load.communicate()[0]
+        if flags.logs:
+            shutil.copytree(cluster.dir / "logs", flags.logs, dirs_exist_ok=True)
+    result = json.loads(output.splitlines()[-1])
+    rows = [measure(span, result) for span in trials.spans]
+    report(rows)
+    print(f"{result['wrong']} wrong answers, {result['writes']['refused']} writes refused, "
+          f"{result['writes']['unknown']} unknown, lookup p99 {result['lookups']['p99_ms']} ms, "
+          f"{trials.false_alarms} ranges taken over with no fault")
+    if flags.json:
+        flags.json.write_text(json.dumps({"spans": rows, "bench": result}))
+    return load.returncode
+
+
+def make_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--ack", choices=["disk", "memory"], default="disk")
     parser.add_argument("--interface", choices=["client", "resp"], default="client")
     parser.add_argument("--targets", choices=TARGETS, nargs="+", default=TARGETS)
@@ -173,11 +201,11 @@ def parse_flags() -> argparse.Namespace:
     parser.add_argument("--dir", type=Path, help="where to make the cluster's temporary folder")
     parser.add_argument("--json", type=Path, help="write every span and the bench's result here")
     parser.add_argument("--logs", type=Path, help="copy the nodes' logs to this folder")
-    return parser.parse_args()
+    return parser
 
 
 def main() -> int:
-    flags = parse_flags()
+    flags = make_parser(__doc__).parse_args()
     network = Network()
     with tempfile.TemporaryDirectory(dir=flags.dir) as folder, \
             closing(Cluster(Path(folder) / "cluster")) as cluster:
@@ -185,27 +213,7 @@ def main() -> int:
         cluster.run("local", "up", f"--compute={COMPUTE_COUNT}", "--memory=4", f"--ack={flags.ack}",
                     f"--pool-size={flags.pool_size}", f"--compute-lanes={flags.compute_lanes}",
                     f"--memory-lanes={flags.memory_lanes}", "--compute-args=--replace-after 1s")
-        trials = Trials(cluster, network)
-        load = start_load(cluster, flags)
-        try:
-            for _ in range(flags.trials):
-                for target in flags.targets:
-                    for means in flags.means:
-                        trials.run(target, means)
-        finally:
-            load.send_signal(signal.SIGINT)
-            output = load.communicate()[0]
-            if flags.logs:
-                shutil.copytree(cluster.dir / "logs", flags.logs, dirs_exist_ok=True)
-    result = json.loads(output.splitlines()[-1])
-    rows = [measure(span, result) for span in trials.spans]
-    report(rows)
-    print(f"{result['wrong']} wrong answers, {result['writes']['refused']} writes refused, "
-          f"{result['writes']['unknown']} unknown, lookup p99 {result['lookups']['p99_ms']} ms, "
-          f"{trials.false_alarms} ranges taken over with no fault")
-    if flags.json:
-        flags.json.write_text(json.dumps({"spans": rows, "bench": result}))
-    return load.returncode
+        return run_trials(Trials(cluster, network), flags)
 
 
 if __name__ == "__main__":
