@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "wire/lease_messages.h"
 
@@ -9,9 +10,10 @@ namespace weir::lease {
 // The ranges that one compute node's lanes serve or are taking over.
 class Claims {
  public:
-  void Apply(const wire::Claim& claim) {
-    if (claim.epoch == 0) return void(claims_.erase({claim.range, claim.lane}));
-    claims_[{claim.range, claim.lane}] = claim;
+  // False if that changes nothing.
+  bool Apply(const wire::Claim& claim) {
+    if (claim.epoch == 0) return claims_.erase({claim.range, claim.lane}) > 0;
+    return std::exchange(claims_[{claim.range, claim.lane}], claim).epoch != claim.epoch;
   }
 
   // The range's claim with the highest epoch; null if it has none.

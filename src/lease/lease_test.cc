@@ -20,7 +20,7 @@ using testing::Le;
 using testing::SizeIs;
 
 constexpr Duration kTimeout = 16ms;
-const std::vector<std::string> kMemories = {"m0", "m1", "m2"};
+const std::vector<std::string> kMemories = {"m0", "m1", "m2"};  // They hold all the ranges.
 
 Descriptor RangeNumber(RangeId id) {
   return {id, {fmt::format("{:04}", id), fmt::format("{:04}", id + 1)}, kMemories};
@@ -31,8 +31,10 @@ class Leases : public testing::Test {
   // Each has addresses of its own for the memory nodes, so that its links can be stalled singly.
   struct Compute final : Tenant::Lane {
     Compute(Leases& leases, std::string node) : test(leases), name(std::move(node)) {
-      for (const std::string& memory : kMemories) directory.SetAddress(memory, name + memory);
-      directory.Learn({RangeNumber(1)});
+      for (const std::string& memory : test.memories_) {
+        directory.SetAddress(memory, name + memory);
+        directory.AddMemoryNode(memory);
+      }
       tenant.emplace(test.loop_, directory, name, kTimeout);
       tenant->AddLane(test.loop_, *this);
     }
@@ -61,11 +63,15 @@ class Leases : public testing::Test {
     std::vector<std::string> regained;
   };
 
-  Leases() {
+  explicit Leases(size_t empty_count = 0) {
+    for (size_t i = 0; i < empty_count; ++i) {
+      lacking_.insert(memories_.emplace_back(fmt::format("empty{}", i)));
+    }
     for (const std::string name : {"c0", "c1", "c2", "c3"}) computes_.emplace_back(*this, name);
-    for (const std::string& memory : kMemories) {
+    for (const std::string& memory : memories_) {
       Registrar& registrar =
           registrars_.emplace_back(loop_, [this, memory](Registrar::Visit visit) {
+            ++survey_count_;
             for (const auto& [id, route] : fenced_) {
               if (!lacking_.contains(memory)) {
                 visit(route.range, route.epoch, route.owner);
@@ -113,6 +119,8 @@ class Leases : public testing::Test {
   static constexpr size_t kRangeCount = 90;
 
   rpc::TestLoop loop_;
+  std::vector<std::string> memories_ = kMemories;
+  size_t survey_count_ = 0;
   std::map<RangeId, Route> fenced_;
   std::set<std::string> lacking_;  // Memory nodes that hold no range.
   Epoch promised_by_lacking_ = 0;
@@ -235,6 +243,74 @@ TEST_F(Leases, ARangeThatALiveNodeGaveUpIsOffered) {
   EXPECT_EQ(fenced_[7].epoch, 2);
 }
 
+TEST_F(Leases, AReluctantNodeSucceedsOnlyIfNoOtherCan) {
+  computes_[1].tenant->SetReluctant(true);
+  loop_.RunFor(1ms);
+  owner().tenant.reset();
+  TimeToTakeAll();
+  EXPECT_THAT(computes_[1].taken, IsEmpty());
+  loop_.RunFor(1s);
+  for (const size_t i : {2, 3}) computes_[i].tenant.reset();
+  loop_.RunFor(1s);
+  EXPECT_THAT(computes_[1].taken, SizeIs(kRangeCount));
+}
+
+// Most of a node's watchers now hold none of its ranges.
+class ManyLeases : public Leases {
+ protected:
+  ManyLeases() : Leases(37) {}
+};
+
+TEST_F(ManyLeases, AnOwnerKeepsItsRangesWhetherBusyOrIdle) {
+  Load();
+  loop_.RunFor(30s);
+  Load();
+  EXPECT_EQ(TakenCount(), 0);
+}
+
+TEST_F(ManyLeases, WatchersAlertTheReplicasWithinOneTimeout) {
+  Load();
+  Stall(owner(), memories_);
+  EXPECT_THAT(TimeToTakeAll(), AllOf(Ge(kTimeout * 3 / 4), Le(kTimeout * 5 / 4)));
+  loop_.RunFor(10s);
+  EXPECT_EQ(TakenCount(), kRangeCount);
+}
+
+TEST_F(ManyLeases, WatchersAlertTheReplicasOfAnIdleOwnerToo) {
+  Stall(owner(), memories_);
+  EXPECT_LE(TimeToTakeAll(), 1s);
+}
+
+TEST_F(ManyLeases, WatchersAloneCannotDeposeAnOwner) {
+  Load();
+  Stall(owner(), {lacking_.begin(), lacking_.end()});
+  loop_.RunFor(10s);
+  EXPECT_EQ(TakenCount(), 0);
+}
+
+TEST_F(ManyLeases, AnOwnerThatOnlyItsReplicasMissIsReplacedOnADoubt) {
+  Load();
+  Stall(owner());
+  computes_[1].tenant->Doubt(fenced_[1]);
+  EXPECT_LE(TimeToTakeAll(), kTimeout * 5 / 4);
+}
+
+TEST_F(ManyLeases, AnOwnerThatOnlyItsReplicasMissIsReplacedInTheEnd) {
+  Stall(owner());
+  loop_.RunFor(10s);
+  EXPECT_EQ(TakenCount(), kRangeCount);
+}
+
+TEST_F(ManyLeases, ClaimsToOtherNodesRangesCauseNoSurveys) {
+  loop_.RunFor(10s);
+  survey_count_ = 0;
+  for (RangeId range = 1000; range < 1100; ++range) {
+    owner().tenant->Claim({.range = range, .epoch = 1});
+    loop_.RunFor(10ms);
+  }
+  EXPECT_LE(survey_count_, 2 * memories_.size());
+}
+
 // Returns how long a pulse that is looked at on time takes to lapse.
 Duration TimeToLapse(Pulse& pulse, Instant& now) {
   const Instant start = now;
@@ -245,7 +321,7 @@ Duration TimeToLapse(Pulse& pulse, Instant& now) {
 TEST(Pulse, DiscountsTheJudgesOwnStall) {
   Instant now(1h);
   Pulse pulse(now, kTimeout);
-  pulse.Hear(now, /*brisk=*/true);
+  pulse.Hear(now, wire::Pace::kBrisk);
   pulse.Count(now += 10s);
   EXPECT_GE(TimeToLapse(pulse, now), kTimeout / 2);
 }
@@ -253,13 +329,13 @@ TEST(Pulse, DiscountsTheJudgesOwnStall) {
 TEST(Pulse, GrowsPatientAfterAFalseAlarmAndThenForgetsIt) {
   Instant now(1h);
   Pulse pulse(now, kTimeout);
-  pulse.Hear(now, /*brisk=*/true);
+  pulse.Hear(now, wire::Pace::kBrisk);
   EXPECT_EQ(TimeToLapse(pulse, now), kTimeout);
-  pulse.Hear(now += 24ms, /*brisk=*/true);
+  pulse.Hear(now += 24ms, wire::Pace::kBrisk);
   EXPECT_EQ(TimeToLapse(pulse, now), 60ms);
   // An outage is no late beat.
   for (int i = 0; i < 4; ++i) pulse.Count(now += pulse.look_period());
-  for (int i = 0; i < 3000; ++i) pulse.Hear(now += 4ms, /*brisk=*/true);
+  for (int i = 0; i < 3000; ++i) pulse.Hear(now += 4ms, wire::Pace::kBrisk);
   EXPECT_EQ(TimeToLapse(pulse, now), kTimeout);
 }
 

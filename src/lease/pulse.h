@@ -15,37 +15,42 @@ class Pulse {
  public:
   Pulse(Instant now, Duration timeout) : timeout_(timeout), counted_to_(now), period_end_(now) {}
 
-  void Hear(Instant now, bool brisk) {
+  void Hear(Instant now, wire::Pace pace) {
     Count(now);
-    if (brisk_ && silence_ < kOutageMin) gaps_[0] = std::max(gaps_[0], silence_);
+    if (brisk() && silence_ < kOutageMin) gaps_[0] = std::max(gaps_[0], silence_);
     silence_ = 0ns;
-    brisk_ = brisk;
+    pace_ = pace;
+    hurried_ = false;
   }
 
-  // Gives an idle node one time-out to beat. False if it is expected to already.
-  bool Hurry(Instant now) {
-    if (brisk_ || lapsed()) return false;
-    Hear(now, /*brisk=*/true);
-    return true;
+  // Gives a node that is not brisk so long to beat. True if it has to be asked for that.
+  bool Hurry(Instant now, Duration grace) {
+    if (lapsed() || (brisk() && !hurried_)) return false;
+    const bool is_news = !hurried_;
+    is_news ? Hear(now, wire::Pace::kBrisk) : Count(now);
+    silence_ = std::max(silence_, timeout_ - grace);
+    hurried_ = true;
+    return is_news;
   }
 
-  // To be called each look_period().
+  // To be called look_period() after the last call of any of these, until it has lapsed.
   void Count(Instant now) {
-    silence_ += std::min(now - std::exchange(counted_to_, now), 2 * look_period());
+    const Duration elapsed = now - std::exchange(counted_to_, now);
+    silence_ += lapsed() ? elapsed : std::min(elapsed, look_period() + beat_period() / 4);
     if (now < period_end_) return;
     gaps_ = {0ns, gaps_[0]};
     period_end_ = now + kMemoryPeriod;
   }
 
   Duration timeout() const { return timeout_; }
-  Duration look_period() const {
-    return brisk_ && !lapsed() ? timeout_ / 8 : wire::kIdleBeatPeriod;
+  // A beat that is on time comes before the first look, which then costs no wake-up.
+  Duration look_period() const { return beat_period() * (silence_ == 0ns ? 3 : 1) / 2; }
+  // A beat that the node promised is missing.
+  bool overdue() const {
+    return silence_ >= std::max(2 * beat_period(), brisk() ? lateness() : 0ns);
   }
-  // An idle node has missed a beat. Its clock may just be slow, so it is worth asking for one.
-  bool overdue() const { return !brisk_ && !lapsed() && silence_ >= 2 * wire::kIdleBeatPeriod; }
   bool lapsed() const {
-    const Duration patience = std::max(timeout_, std::max(gaps_[0], gaps_[1]) * 3 / 2);
-    return silence_ >= patience + (brisk_ ? 0ns : 3 * wire::kIdleBeatPeriod);
+    return silence_ >= std::max(timeout_, lateness()) + (brisk() ? 0ns : 3 * beat_period());
   }
 
  private:
@@ -53,8 +58,13 @@ class Pulse {
   static constexpr Duration kOutageMin = 400ms;
   static constexpr Duration kMemoryPeriod = 5s;
 
+  bool brisk() const { return pace_ == wire::Pace::kBrisk; }
+  Duration beat_period() const { return wire::BeatPeriod(pace_, timeout_); }
+  Duration lateness() const { return std::max(gaps_[0], gaps_[1]) * 3 / 2; }
+
   Duration timeout_;
-  bool brisk_ = false;
+  wire::Pace pace_ = wire::Pace::kSlow;
+  bool hurried_ = false;
   Duration silence_{};
   Instant counted_to_;
   // The longest gap between brisk beats in this period and in the last.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/counter.h"
 #include "base/hash.h"
 
@@ -9,12 +11,15 @@ namespace weir::lease {
 namespace {
 
 // Once one compute node has found this one, the others that are running do within this time.
-constexpr Duration kGatheringTime = 2 * wire::kIdleBeatPeriod;
+constexpr Duration kGatheringTime = 2 * wire::kSlowBeatPeriod;
 constexpr Duration kPeriodMax = 1s;
 constexpr Duration kTimeoutMin = 1ms;
 constexpr size_t kUnsentMax = 4 * kMiB;
+// One of them may have failed too.
+constexpr size_t kAlarmRelayCount = 2;
 
 Counter lapses("weir_lease_lapses_total", "Times that a compute node's beat stopped");
+Counter alarms("weir_lease_alarms_total", "Times that a watched beat was overdue");
 Counter offers("weir_lease_offers_total", "Vacant ranges offered to a successor");
 
 }  // namespace
@@ -27,14 +32,13 @@ void Registrar::Session::Send(const Message& message) {
 bool Registrar::Session::OnFrame(std::string_view frame) {
   const auto handle = [this](const auto& message) { registrar.Handle(*this, message); };
   if (!pulse) return wire::DispatchLeaseMessage<wire::Hello>(frame, handle);
-  return wire::DispatchLeaseMessage<wire::Beat, wire::Claim, wire::Doubt, wire::Served,
+  return wire::DispatchLeaseMessage<wire::Beat, wire::Claim, wire::Doubt, wire::Alarm, wire::Served,
                                     wire::Vacancy>(frame, handle);
 }
 
 Registrar::Registrar(io::Loop& loop, absl::AnyInvocable<void(Visit)> visit_replicas)
     : loop_(loop),
       visit_replicas_(std::move(visit_replicas)),
-      silence_timer_(loop, [this] { CountSilences(); }),
       survey_timer_(loop, [this] { Survey(); }) {}
 
 void Registrar::Accept(std::unique_ptr<io::Stream> stream) {
@@ -53,30 +57,30 @@ void Registrar::Handle(Session& session, const wire::Hello& hello) {
   timeout_ = kPeriodMax;
   for (const auto& [node, lease] : leases_) timeout_ = std::min(timeout_, lease->pulse->timeout());
   if (!gathered_at_) gathered_at_ = loop_.now() + kGatheringTime;
-  silence_timer_.Within(session.pulse->look_period());
+  session.look_timer.After(session.pulse->look_period());
   Stir();
 }
 
 void Registrar::Handle(Session& session, const wire::Beat& beat) {
   if (session.pulse->lapsed()) Stir();
-  session.pulse->Hear(loop_.now(), beat.brisk);
-  silence_timer_.Within(session.pulse->look_period());
+  session.pulse->Hear(loop_.now(), beat.pace);
+  session.last_beat = beat;
+  session.look_timer.After(session.pulse->look_period());
   if (beat.wants_echo) session.Send(wire::Echo{});
 }
 
 void Registrar::Handle(Session& session, const wire::Claim& claim) {
   session.claims.Apply(claim);
-  Stir();
+  if (surveyed_.contains(claim.range)) Stir(timeout_ / 4);
 }
 
-void Registrar::Handle(Session& /*session*/, const wire::Doubt& doubt) {
-  const auto found = leases_.find(doubt.node);
-  if (found == leases_.end() || !found->second->pulse->Hurry(loop_.now())) return;
-  found->second->Send(wire::Nudge{});
-  silence_timer_.Within(found->second->pulse->look_period());
-}
+void Registrar::Handle(Session& /*session*/, const wire::Doubt& doubt) { Hurry(doubt.node, 2); }
+
+// The node has been silent for half its time-out already.
+void Registrar::Handle(Session& /*session*/, const wire::Alarm& alarm) { Hurry(alarm.node, 1); }
 
 void Registrar::Handle(Session& session, const wire::Served& served) {
+  Stir(timeout_ / 4);
   for (const auto& [node, lease] : leases_) {
     if (lease != &session) lease->Send(served);
   }
@@ -101,24 +105,43 @@ void Registrar::Close(Session& session) {
   sessions_.Remove(session.id);
 }
 
-void Registrar::CountSilences() {
-  for (const auto& [node, lease] : leases_) {
-    Pulse& pulse = *lease->pulse;
-    const bool had_lapsed = pulse.lapsed();
-    const bool was_overdue = pulse.overdue();
-    pulse.Count(loop_.now());
-    silence_timer_.Within(pulse.look_period());
-    if (pulse.overdue() && !was_overdue) lease->Send(wire::Nudge{});
-    if (had_lapsed || !pulse.lapsed()) continue;
-    lapses.Add();
-    spdlog::info("the beat of {} has stopped", Printable(node));
-    Stir();
+void Registrar::Hurry(const std::string& node, int timeout_halves) {
+  const auto found = leases_.find(node);
+  if (found == leases_.end() || found->second->pulse->lapsed()) return;
+  Session& lease = *found->second;
+  if (lease.pulse->Hurry(loop_.now(), lease.pulse->timeout() * timeout_halves / 2)) {
+    lease.Send(wire::Nudge{});
+  }
+  lease.look_timer.Within(lease.pulse->look_period());
+}
+
+void Registrar::Look(Session& lease) {
+  Pulse& pulse = *lease.pulse;
+  const bool was_overdue = pulse.overdue();
+  pulse.Count(loop_.now());
+  if (pulse.overdue() && !was_overdue) {
+    // Its clock may just be slow.
+    lease.Send(wire::Nudge{});
+    if (lease.last_beat.watch) RaiseAlarm(lease);
+  }
+  if (!pulse.lapsed()) return lease.look_timer.After(pulse.look_period());
+  lapses.Add();
+  spdlog::info("the beat of {} has stopped", Printable(lease.node));
+  Stir();
+}
+
+void Registrar::RaiseAlarm(const Session& late) {
+  alarms.Add();
+  std::vector<Session*> relays = Ranking(Hash(late.node));
+  std::erase(relays, &late);
+  for (Session* relay : relays | std::views::take(kAlarmRelayCount)) {
+    relay->Send(wire::Alarm{late.node});
   }
 }
 
-void Registrar::Stir() {
+void Registrar::Stir(Duration delay) {
   stirred_at_ = loop_.now();
-  survey_timer_.Within(0ns);
+  survey_timer_.Within(delay);
 }
 
 void Registrar::Survey() {
@@ -126,7 +149,9 @@ void Registrar::Survey() {
   // A successor's start record may apply a split, whose upper part nobody has claimed.
   survey_timer_.After(std::clamp((now - stirred_at_) / 2, timeout_ / 4, kPeriodMax));
   std::map<RangeId, Vacancy> earlier = std::exchange(vacancies_, {});
+  surveyed_.clear();
   visit_replicas_([&](const Descriptor& range, Epoch promised, const Seat& holder) {
+    surveyed_.insert(range.id);
     if (Covered(range.id, promised, holder)) return;
     Vacancy& vacancy = vacancies_[range.id];
     const auto known = earlier.find(range.id);
@@ -143,12 +168,14 @@ void Registrar::Survey() {
 // An owner that was deposed without noticing still claims the range, but with an old epoch. The
 // holder's claim may be old too, since it does not report each attempt of a take-over.
 bool Registrar::Covered(RangeId range, Epoch promised, const Seat& holder) const {
-  return std::ranges::any_of(leases_, [&](const auto& entry) {
+  const auto covers = [&](const auto& entry) {
     const auto& [node, lease] = entry;
     const wire::Claim* claim = lease->claims.Find(range);
     return claim != nullptr && !lease->pulse->lapsed() &&
            (claim->epoch >= promised || node == holder.node);
-  });
+  };
+  const auto likeliest = leases_.find(holder.node);
+  return (likeliest != leases_.end() && covers(*likeliest)) || std::ranges::any_of(leases_, covers);
 }
 
 // Unless the lease that covered it has failed, a range may seem vacant only because a claim is on
@@ -165,19 +192,25 @@ Instant Registrar::FirstOffer(RangeId range, const Vacancy& vacancy, const Seat&
                   vacancy.since + (holder.node.empty() ? timeout_ / 4 : 4 * timeout_));
 }
 
-// Every replica ranks the nodes alike, and each range differently.
-void Registrar::Offer(const Descriptor& range, Vacancy& vacancy) {
-  std::map<uint64_t, Session*> successors;
+std::vector<Registrar::Session*> Registrar::Ranking(uint64_t seed) const {
+  std::vector<Session*> ranking;
   for (const auto& [node, lease] : leases_) {
-    if (!lease->pulse->lapsed()) successors[Hash(node, range.id)] = lease;
+    if (!lease->pulse->lapsed()) ranking.push_back(lease);
   }
+  std::ranges::sort(ranking, {}, [seed](const Session* lease) {
+    return std::pair(lease->last_beat.reluctant, Hash(lease->node, seed));
+  });
+  return ranking;
+}
+
+void Registrar::Offer(const Descriptor& range, Vacancy& vacancy) {
+  const std::vector<Session*> successors = Ranking(range.id);
   const Duration pause = std::clamp((loop_.now() - vacancy.since) / 4, timeout_, kPeriodMax);
   vacancy.next_offer = loop_.now() + pause;
-  size_t left = successors.empty() ? 0 : ++vacancy.offer_count;
-  for (auto it = successors.begin(); left > 0 && it != successors.end(); ++it, --left) {
+  if (!successors.empty()) ++vacancy.offer_count;
+  for (Session* successor : successors | std::views::take(vacancy.offer_count)) {
     offers.Add();
-    it->second->Send(
-        wire::Vacancy{range, vacancy.promised, static_cast<uint32_t>(2 * pause / 1us)});
+    successor->Send(wire::Vacancy{range, vacancy.promised, static_cast<uint32_t>(2 * pause / 1us)});
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <optional>
@@ -26,7 +27,8 @@ class Registrar {
 
  private:
   struct Session final : rpc::Channel::Receiver {
-    explicit Session(Registrar& owner) : registrar(owner) {}
+    explicit Session(Registrar& owner)
+        : registrar(owner), look_timer(owner.loop_, [this] { registrar.Look(*this); }) {}
     bool OnFrame(std::string_view frame) override;
     void OnClose(const absl::Status& /*reason*/) override { registrar.Close(*this); }
 
@@ -40,7 +42,9 @@ class Registrar {
     // From the Hello on.
     std::string node;
     std::optional<Pulse> pulse;
+    wire::Beat last_beat;
     Claims claims;
+    io::Timer look_timer;
   };
 
   struct Vacancy {
@@ -54,16 +58,21 @@ class Registrar {
   void Handle(Session& session, const wire::Beat& beat);
   void Handle(Session& session, const wire::Claim& claim);
   void Handle(Session& session, const wire::Doubt& doubt);
+  void Handle(Session& session, const wire::Alarm& alarm);
   void Handle(Session& session, const wire::Served& served);
   void Handle(Session& session, wire::Vacancy vacancy);
   void Close(Session& session);
 
-  void CountSilences();
-  // A lease or a claim has changed.
-  void Stir();
+  void Hurry(const std::string& node, int timeout_halves);
+  void Look(Session& lease);
+  void RaiseAlarm(const Session& late);
+  // A lease or a claim has changed, which calls for a survey within that time.
+  void Stir(Duration delay = 0ns);
   void Survey();
   bool Covered(RangeId range, Epoch promised, const Seat& holder) const;
   Instant FirstOffer(RangeId range, const Vacancy& vacancy, const Seat& holder) const;
+  // The live nodes, in an order that is the same on every memory node and differs for each seed.
+  std::vector<Session*> Ranking(uint64_t seed) const;
   void Offer(const Descriptor& range, Vacancy& vacancy);
 
   io::Loop& loop_;
@@ -72,10 +81,10 @@ class Registrar {
   std::map<std::string, Session*> leases_;
   std::map<std::string, Claims> departed_;  // Their connections closed.
   Duration timeout_ = 1s;                   // The shortest of any lease.
+  absl::flat_hash_set<RangeId> surveyed_;
   std::map<RangeId, Vacancy> vacancies_;
   std::optional<Instant> gathered_at_;  // Nothing until a compute node has come.
   Instant stirred_at_;
-  io::Timer silence_timer_;
   io::Timer survey_timer_;
 };
 

@@ -2,10 +2,17 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+
 namespace weir::lease {
 namespace {
 
-constexpr int kBeatsPerTimeout = 4;
+// One may fail together with this node, and another be cut off from it.
+constexpr size_t kWatcherCount = 3;
+// Each doubt wakes the doubted node, and overloaded clients doubt all the time.
+constexpr Duration kDoubtSpacing = 100ms;
+// A successor's claims wait so many time-outs before they go to nodes that should not need them.
+constexpr int kPostponedTimeouts = 4;
 // After a partition, TCP alone would take about as long again to resend.
 constexpr size_t kEchoesOwedMax = 6;
 constexpr Duration kDialSpacing = 20ms;
@@ -16,10 +23,18 @@ bool MostAreIn(const std::vector<std::string>& nodes, const auto& set) {
   return count > nodes.size() / 2;
 }
 
+// True at most once in each `spacing`.
+bool Due(Instant& next, Instant now, Duration spacing) {
+  if (now < next) return false;
+  next = now + spacing;
+  return true;
+}
+
 }  // namespace
 
 bool Tenant::Link::OnFrame(std::string_view frame) {
-  return wire::DispatchLeaseMessage<wire::Echo, wire::Nudge, wire::Served, wire::Vacancy>(
+  return wire::DispatchLeaseMessage<wire::Echo, wire::Nudge, wire::Alarm, wire::Served,
+                                    wire::Vacancy>(
       frame, [this](const auto& message) { tenant.Handle(*this, message); });
 }
 
@@ -27,8 +42,8 @@ void Tenant::Link::OnClose(const absl::Status& /*reason*/) {
   channel.reset();
   if (!answered) return;
   tenant.SetAnswered(*this, false);
-  heard_at.reset();
-  tenant.timer_.Within(0ns);
+  silent_since.reset();
+  tenant.chores_timer_.Within(0ns);
 }
 
 Tenant::Tenant(io::Loop& loop, Directory& directory, std::string node, Duration timeout)
@@ -36,8 +51,10 @@ Tenant::Tenant(io::Loop& loop, Directory& directory, std::string node, Duration 
       directory_(directory),
       node_(std::move(node)),
       timeout_(timeout),
-      timer_(loop, [this] { Tick(); }) {
-  timer_.After(0ns);
+      chores_timer_(loop, [this] { DoChores(); }),
+      brisk_timer_(loop, [this] { BeatBriskly(); }),
+      postponed_timer_(loop, [this] { SendPostponed(); }) {
+  chores_timer_.After(0ns);
 }
 
 template <class Call>
@@ -46,12 +63,12 @@ void Tenant::Tell(const Seated& seated, Call call) {
 }
 
 void Tenant::Claim(const wire::Claim& claim) {
-  loop_.Post([this, claim] { Record(claim); });
+  loop_.Post([this, claim] { Broadcast(claim); });
 }
 
 void Tenant::Announce(const Route& route) {
   loop_.Post([this, route] {
-    Record({route.range.id, route.owner.lane, route.epoch});
+    Broadcast({route.range.id, route.owner.lane, route.epoch});
     for (const std::string& node : route.range.replicas) LinkTo(node).Send(wire::Served{route});
     TellRivals(route);
   });
@@ -60,7 +77,8 @@ void Tenant::Announce(const Route& route) {
 void Tenant::Touch(const std::string& node) {
   loop_.Post([this, node] {
     const Instant now = loop_.now();
-    if (std::exchange(LinkTo(node).brisk_until, now + kBriskTime) <= now) timer_.Within(0ns);
+    LinkTo(node).used_until = now + kBusyTime;
+    if (std::exchange(busy_until_, now + kBusyTime) <= now) BeatBriskly();
   });
 }
 
@@ -75,14 +93,26 @@ bool Tenant::InTouch(const std::vector<std::string>& nodes) {
 void Tenant::Doubt(const Route& route) {
   loop_.Post([this, route] {
     for (const std::string& node : route.range.replicas) {
-      LinkTo(node).Send(wire::Doubt{route.owner.node});
+      Link& link = LinkTo(node);
+      if (!Due(link.next_doubts[route.owner.node], loop_.now(), kDoubtSpacing)) continue;
+      link.Send(wire::Doubt{route.owner.node});
     }
+  });
+}
+
+void Tenant::SetReluctant(bool reluctant) {
+  loop_.Post([this, reluctant] {
+    if (std::exchange(reluctant_, reluctant) == reluctant) return;
+    for (auto& [node, link] : links_) Beat(link);
   });
 }
 
 Tenant::Link& Tenant::LinkTo(const std::string& node) {
   const auto [link, is_new] = links_.try_emplace(node, *this, node);
-  if (is_new) Dial(link->second);
+  if (is_new) {
+    Dial(link->second);
+    chores_timer_.Within(0ns);
+  }
   return link->second;
 }
 
@@ -92,71 +122,116 @@ void Tenant::SetAnswered(Link& link, bool answered) {
   answered ? void(in_touch_.insert(link.node)) : void(in_touch_.erase(link.node));
 }
 
-void Tenant::Tick() {
+void Tenant::DoChores() {
   const Instant now = loop_.now();
-  if (now >= next_chores_) {
-    next_chores_ = now + wire::kIdleBeatPeriod;
-    for (const std::string& node : directory_.MemoryNodes()) LinkTo(node);
-    std::erase_if(offers_, [&](const auto& range) {
-      return std::ranges::all_of(range.second,
-                                 [&](const auto& offer) { return offer.second.expiry < now; });
-    });
-  }
-  timer_.At(next_chores_);
+  chores_timer_.After(wire::kSlowBeatPeriod);
+  std::erase_if(offers_, [&](const auto& range) {
+    return std::ranges::all_of(range.second,
+                               [&](const auto& offer) { return offer.second.expiry < now; });
+  });
+  for (const std::string& node : directory_.MemoryNodes()) LinkTo(node);
   for (auto& [node, link] : links_) {
     if (link.answered && link.echoes_owed > 1) SetAnswered(link, false);
     if (link.echoes_owed >= kEchoesOwedMax) link.channel.reset();
+  }
+  ChooseWatchers();
+  for (auto& [node, link] : links_) {
+    const wire::Beat next = NextBeat(link);
+    const Duration period = next.pace == wire::Pace::kRare && link.echoes_owed == 0
+                                ? wire::kRareBeatPeriod
+                                : wire::kSlowBeatPeriod;
     if (!link.channel) {
       Dial(link);
-    } else if (link.brisk || now < link.brisk_until || now >= link.next_echo) {
+    } else if (now + wire::kSlowBeatPeriod / 2 >= link.asked_at + period) {
+      Beat(link, /*wants_echo=*/true);
+    } else if (next.pace != link.last_beat.pace || next.watch != link.last_beat.watch) {
       Beat(link);
     }
-    if (link.channel) timer_.NoLaterThan(link.next_echo);
   }
 }
 
+void Tenant::ChooseWatchers() {
+  std::vector<Link*> ranking;
+  for (auto& [node, link] : links_) ranking.push_back(&link);
+  std::ranges::sort(ranking, {}, [seed = Hash(node_)](const Link* link) {
+    return std::pair(!link->answered, Hash(link->node, seed));
+  });
+  for (size_t rank = 0; rank < ranking.size(); ++rank)
+    ranking[rank]->watches = rank < kWatcherCount;
+}
+
+void Tenant::BeatBriskly() {
+  for (auto& [node, link] : links_) {
+    if (!link.watches) continue;
+    link.channel ? Beat(link) : Dial(link);
+  }
+}
+
+wire::Beat Tenant::NextBeat(const Link& link) const {
+  wire::Beat beat{.pace = wire::Pace::kRare, .watch = link.watches, .reluctant = reluctant_};
+  if (link.watches || loop_.now() < link.used_until) beat.pace = wire::Pace::kSlow;
+  if (link.watches && loop_.now() < busy_until_) beat.pace = wire::Pace::kBrisk;
+  return beat;
+}
+
 void Tenant::Dial(Link& link) {
-  if (loop_.now() < link.next_dial) return;
-  link.next_dial = loop_.now() + kDialSpacing;
+  if (!Due(link.next_dial, loop_.now(), kDialSpacing)) return;
   link.channel.emplace(loop_.Dial({directory_.AddressOf(link.node), io::Service::kLease}),
                        rpc::Channel::Role::kAsks, link);
   link.echoes_owed = 0;
-  link.next_echo = {};
   link.Send(wire::Hello{node_, static_cast<uint32_t>(timeout_ / 1us)});
   for (const auto& [place, claim] : claims_.all()) link.Send(claim);
-  Beat(link);
+  Beat(link, /*wants_echo=*/true);
 }
 
-void Tenant::Beat(Link& link) {
-  const Instant now = loop_.now();
-  const wire::Beat beat{.brisk = now < link.brisk_until, .wants_echo = now >= link.next_echo};
-  link.Send(beat);
-  link.brisk = beat.brisk;
-  if (beat.brisk) timer_.Within(timeout_ / kBeatsPerTimeout);
-  if (!beat.wants_echo) return;
-  ++link.echoes_owed;
-  link.next_echo = now + wire::kIdleBeatPeriod;
+void Tenant::Beat(Link& link, bool wants_echo) {
+  link.last_beat = NextBeat(link);
+  link.last_beat.wants_echo = wants_echo;
+  link.Send(link.last_beat);
+  if (link.last_beat.pace == wire::Pace::kBrisk) {
+    brisk_timer_.Within(wire::BeatPeriod(wire::Pace::kBrisk, timeout_));
+  }
+  if (!wants_echo) return;
+  link.asked_at = loop_.now();
+  if (link.echoes_owed++ == 0 && link.answered) link.silent_since = loop_.now();
 }
 
-void Tenant::Record(const wire::Claim& claim) {
+bool Tenant::Record(const wire::Claim& claim) {
   const size_t count = claims_.all().size();
-  claims_.Apply(claim);
+  const bool is_news = claims_.Apply(claim);
   lanes_[claim.lane].claim_count += claims_.all().size() - count;
+  return is_news;
+}
+
+void Tenant::Broadcast(const wire::Claim& claim) {
+  if (!Record(claim)) return;
+  SendPostponed();
   for (auto& [node, link] : links_) link.Send(claim);
+}
+
+void Tenant::SendPostponed() {
+  for (const wire::Claim& claim : std::exchange(postponed_, {})) {
+    for (auto& [node, link] : links_) link.Send(claim);
+  }
 }
 
 void Tenant::Handle(Link& link, const wire::Echo& /*echo*/) {
   link.echoes_owed = 0;
-  const std::optional<Instant> silent_since = std::exchange(link.heard_at, loop_.now());
   if (link.answered) return;
   SetAnswered(link, true);
   for (const Seated& seated : lanes_) {
-    Tell(seated,
-         [node = link.node, silent_since](Lane& lane) { lane.OnReachable(node, silent_since); });
+    Tell(seated, [node = link.node, since = link.silent_since](Lane& lane) {
+      lane.OnReachable(node, since);
+    });
   }
 }
 
 void Tenant::Handle(Link& link, const wire::Nudge& /*nudge*/) { Beat(link); }
+
+void Tenant::Handle(Link& /*link*/, const wire::Alarm& alarm) {
+  if (!Due(next_alarms_[alarm.node], loop_.now(), timeout_ / 4)) return;
+  for (auto& [node, link] : links_) link.Send(alarm);
+}
 
 void Tenant::Handle(Link& /*link*/, const wire::Served& served) {
   const Route& route = served.route;
@@ -202,7 +277,12 @@ void Tenant::Succeed(const Descriptor& range, Epoch promised) {
           ? claim->lane
           : std::ranges::min_element(lanes_, {}, &Seated::claim_count) - lanes_.begin();
   // At once, so that the next range goes to another lane.
-  if (claim == nullptr) Record({range.id, number, promised + 1});
+  if (claim == nullptr) {
+    const wire::Claim& own = postponed_.emplace_back(wire::Claim{range.id, number, promised + 1});
+    Record(own);
+    for (const std::string& node : range.replicas) LinkTo(node).Send(own);
+    postponed_timer_.Within(kPostponedTimeouts * timeout_);
+  }
   Tell(lanes_[number], [range, promised](Lane& lane) { lane.OnVacancy(range, promised); });
 }
 

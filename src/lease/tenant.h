@@ -11,10 +11,10 @@
 
 namespace weir::lease {
 
-// A compute node's side of leases. It keeps a connection to every memory node,
-// beats on it, and passes its lanes' claims on. When most of a range's replicas have offered it the
-// range, it has a lane take over. It should have a loop to itself, so that a busy lane is not
-// taken for a dead node.
+// A compute node's side of leases. It keeps a connection to every memory node, beats on it, and
+// passes its lanes' claims on. Only a few memory nodes, its watchers, get brisk beats; they alert
+// the others. When most of a range's replicas have offered it the range, it has a lane take over.
+// It should have a loop to itself, so that a busy lane is not taken for a dead node.
 class Tenant {
  public:
   // Called on the lane's own loop.
@@ -39,13 +39,15 @@ class Tenant {
   void Claim(const wire::Claim& claim);
   // Also tells every compute node.
   void Announce(const Route& route);
-  // Makes the beats to a memory node brisk for kBriskTime.
+  // Counts this node as busy, and that memory node as in use, for kBusyTime.
   void Touch(const std::string& node);
-  static constexpr Duration kBriskTime = 1s;
+  static constexpr Duration kBusyTime = 1s;
   // Whether most of these memory nodes answer. Those that were unknown are dialled.
   bool InTouch(const std::vector<std::string>& nodes);
   // Has the route's replicas make sure of its owner.
   void Doubt(const Route& route);
+  // A reluctant node succeeds another only if no willing one does.
+  void SetReluctant(bool reluctant);
 
  private:
   struct Link final : rpc::Channel::Receiver {
@@ -61,13 +63,16 @@ class Tenant {
     Tenant& tenant;
     std::string node;
     std::optional<rpc::Channel> channel;
-    bool answered = false;            // On this connection, and lately.
-    std::optional<Instant> heard_at;  // Nothing if the node then closed the connection.
-    Instant next_dial;
-    Instant next_echo;
+    bool answered = false;  // On this connection, and lately.
+    // When the first unanswered echo was asked for. Nothing if the node then closed the connection.
+    std::optional<Instant> silent_since;
     size_t echoes_owed = 0;
-    Instant brisk_until;
-    bool brisk = false;  // As its last beat said.
+    Instant next_dial;
+    Instant asked_at;  // For an echo, last.
+    Instant used_until;
+    bool watches = false;
+    wire::Beat last_beat;
+    std::map<std::string, Instant> next_doubts;  // By compute node.
   };
 
   struct Seated {
@@ -83,15 +88,22 @@ class Tenant {
 
   void Handle(Link& link, const wire::Echo& echo);
   void Handle(Link& link, const wire::Nudge& nudge);
+  void Handle(Link& link, const wire::Alarm& alarm);
   void Handle(Link& link, const wire::Served& served);
   void Handle(Link& link, const wire::Vacancy& vacancy);
 
   Link& LinkTo(const std::string& node);
   void SetAnswered(Link& link, bool answered);
-  void Tick();
+  void DoChores();
+  void ChooseWatchers();
+  void BeatBriskly();
+  wire::Beat NextBeat(const Link& link) const;
   void Dial(Link& link);
-  void Beat(Link& link);
-  void Record(const wire::Claim& claim);
+  void Beat(Link& link, bool wants_echo = false);
+  // False if it is no news.
+  bool Record(const wire::Claim& claim);
+  void Broadcast(const wire::Claim& claim);
+  void SendPostponed();
   void TellRivals(const Route& route);
   void Succeed(const Descriptor& range, Epoch promised);
   template <class Call>
@@ -105,8 +117,13 @@ class Tenant {
   std::map<std::string, Link> links_;
   Claims claims_;
   std::map<RangeId, std::map<std::string, Offer>> offers_;  // By range and memory node.
-  Instant next_chores_;
-  io::Timer timer_;
+  std::vector<wire::Claim> postponed_;                      // Only their replicas have heard.
+  std::map<std::string, Instant> next_alarms_;              // By compute node.
+  Instant busy_until_;
+  bool reluctant_ = false;
+  io::Timer chores_timer_;
+  io::Timer brisk_timer_;
+  io::Timer postponed_timer_;
 
   std::mutex mutex_;  // Guards the rest.
   std::set<std::string> in_touch_;

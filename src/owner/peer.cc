@@ -31,8 +31,8 @@ void Peer::BreakVerbs() {
 
 void Peer::Reconnect(std::optional<Instant> silent_since) {
   if (silent_since) {
-    if (completed_at_ <= *silent_since + wire::kIdleBeatPeriod) BreakVerbs();
-    if (calls_.last_heard() <= *silent_since + wire::kIdleBeatPeriod) calls_.Reset();
+    if (completed_at_ <= *silent_since) BreakVerbs();
+    if (calls_.last_heard() <= *silent_since) calls_.Reset();
   }
   // Both are refused, having no handle.
   verbs().Read(0, 0, 0, {});
@@ -41,7 +41,7 @@ void Peer::Reconnect(std::optional<Instant> silent_since) {
 
 pool::QueuePair& Peer::verbs() {
   if (loop_.now() >= next_touch_) {
-    next_touch_ = loop_.now() + lease::Tenant::kBriskTime / 4;
+    next_touch_ = loop_.now() + lease::Tenant::kBusyTime / 4;
     tenant_.Touch(name_);
   }
   if (verbs_ == nullptr) {

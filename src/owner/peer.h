@@ -37,7 +37,7 @@ class Peer final : pool::QueuePair::Listener {
   const std::string& name() const { return name_; }
   const std::string& address() const { return calls_.endpoint().address; }
   rpc::Caller& calls() { return calls_; }
-  // Using it keeps the node's beats to this peer brisk.
+  // Using it keeps the node's beats brisk.
   pool::QueuePair& verbs();
 
   // To be called with each read sent. The peer is quiet while it leaves them all unanswered.

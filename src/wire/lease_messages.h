@@ -16,10 +16,19 @@ enum class LeaseMessage : uint8_t {
   kEcho = 6,
   kNudge = 7,
   kVacancy = 8,
+  kAlarm = 9,
 };
 
-// A node that is not brisk beats this often.
-inline constexpr Duration kIdleBeatPeriod = 250ms;
+// How soon the next beat follows.
+enum class Pace : uint8_t { kRare, kSlow, kBrisk };
+
+inline constexpr Duration kRareBeatPeriod = 2s;
+inline constexpr Duration kSlowBeatPeriod = 250ms;
+
+constexpr Duration BeatPeriod(Pace pace, Duration timeout) {
+  if (pace == Pace::kBrisk) return timeout / 4;
+  return pace == Pace::kSlow ? kSlowBeatPeriod : kRareBeatPeriod;
+}
 
 // From the compute node, first. Its lease lasts while it beats and the connection is open.
 struct Hello {
@@ -33,9 +42,11 @@ struct Hello {
 struct Beat {
   static constexpr LeaseMessage kType = LeaseMessage::kBeat;
 
-  bool brisk = false;  // The next one follows well within the time-out.
+  Pace pace = Pace::kSlow;
   bool wants_echo = false;
-  WEIR_FIELDS(brisk, wants_echo)
+  bool watch = false;      // Raise the alarm if the next one is overdue.
+  bool reluctant = false;  // Rank this node last among successors.
+  WEIR_FIELDS(pace, wants_echo, watch, reluctant)
 };
 
 // The lease covers a range that this lane serves or is taking over; with epoch 0, no longer.
@@ -51,6 +62,15 @@ struct Claim {
 // A client is looking for the owner of one of that node's ranges, so the node should beat now.
 struct Doubt {
   static constexpr LeaseMessage kType = LeaseMessage::kDoubt;
+
+  std::string node;
+  WEIR_FIELDS(node)
+};
+
+// That node's beat is overdue. From a memory node that watches it to a few compute nodes, which
+// pass it on to every memory node.
+struct Alarm {
+  static constexpr LeaseMessage kType = LeaseMessage::kAlarm;
 
   std::string node;
   WEIR_FIELDS(node)
