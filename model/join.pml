@@ -357,7 +357,9 @@ end:
                  assert(last_epoch[key] == tail.epoch && me.log[0].value[key] == truth[key])
                }
             :: d_step { MAY_APPEND && HOLDS(o, key) && key > 0 && written_key == NONE -> erase() }
-            :: d_step { MAY_APPEND && HOLDS(o, key) && key > mine.start && splits < SPLITS -> split() }
+            :: d_step { MAY_APPEND && HOLDS(o, key) && key > mine.start && splits < SPLITS ->
+                 split()
+               }
             :: d_step { SERVES(o, key) && key > 0 && stamps < STAMPS -> stamp() }
             :: else
             fi

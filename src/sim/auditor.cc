@@ -54,6 +54,7 @@ void Auditor::WatchOwner(size_t compute, uint32_t lane, const owner::Replicator&
     Audit(range);
   }
   CheckBeliefs(range, log);
+  CheckPins(range, reign, log);
   if (log.urgent() > reign.reshaped_at) {
     reign.reshaped_at = log.urgent();
     reign.set = log.range().replicas;
@@ -180,6 +181,20 @@ void Auditor::CheckBeliefs(Range& range, const owner::Replicator& log) {
     if (!is_wrong() || !TicketWorks(follower)) continue;
     Audit(range);  // For what has arrived since the last look.
     if (is_wrong()) Fail(range, NodeAt(memory).name() + " holds less than its owner believes");
+  }
+}
+
+// A pin ends on time, however often the range moves. With wrong clocks, it still ends once one
+// owner has had it for its whole time, at the slowest pace.
+void Auditor::CheckPins(const Range& range, Reign& reign, const owner::Replicator& log) {
+  for (const log::Pin& pin : log.state().pins) {
+    const Duration ttl = pin.ttl_ms * 1ms;
+    const Duration made_at =
+        pins_made_at_.try_emplace({pin.snapshot, pin.deadline}, world_.now()).first->second;
+    const Duration due =
+        world_.clocks_are_right() ? std::max(made_at + ttl, world_.now()) : world_.now() + 2 * ttl;
+    const auto known = reign.pins_due.try_emplace({pin.snapshot, pin.deadline}, due).first;
+    if (world_.now() > known->second + 1ms) Fail(range, "a pin has outlived its time");
   }
 }
 

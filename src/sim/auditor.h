@@ -21,6 +21,9 @@ class Auditor {
   Auditor& operator=(const Auditor&) = delete;
 
  private:
+  // By a pin's snapshot and deadline.
+  using PinTimes = std::map<std::pair<uint64_t, uint64_t>, Duration>;
+
   // One memory node's part in one range.
   struct Copy {
     std::optional<Holding> holding;  // Nothing while the node is down or the replica has failed.
@@ -42,6 +45,7 @@ class Auditor {
     // The end of its newest start record, split or change of the set, and the set there.
     Position reshaped_at = 0;
     std::vector<std::string> set;
+    PinTimes pins_due;  // When this owner must have ended each.
   };
 
   struct Range {
@@ -71,6 +75,7 @@ class Auditor {
 
   void Audit(Range& range);
   void CheckBeliefs(Range& range, const owner::Replicator& log);
+  void CheckPins(const Range& range, Reign& reign, const owner::Replicator& log);
   void CheckLatestReign(const Range& range);
   void CheckCopy(const Range& range, size_t memory);
   void CheckAdoptable(const Range& range, size_t memory);
@@ -86,6 +91,7 @@ class Auditor {
   Cluster& cluster_;
   std::function<void(const Moment&)> on_moment_;
   std::map<RangeId, Range> ranges_;
+  PinTimes pins_made_at_;
 };
 
 }  // namespace weir::sim

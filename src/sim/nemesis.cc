@@ -323,6 +323,7 @@ void Nemesis::JumpClock() {
   if (chance_.OneIn(2)) jump = -jump;
   world_.Note("the wall clock of {} jumps by {:.3f} s", node.name(), jump.count() / 1e9);
   node.host().wall_offset += jump;
+  world_.DistrustClocks();
 }
 
 Node& Nemesis::PickNode() {

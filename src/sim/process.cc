@@ -14,6 +14,7 @@ Host::Host(std::string name, World& world, const Physics& physics) : name(std::m
   Chance& chance = world.chance();
   boot_offset = chance.Spread(1s, 1000h);
   if (!physics.skewed_clocks) return;
+  world.DistrustClocks();
   clock_percent = static_cast<int64_t>(chance.Spread(50, 200));
   wall_offset = chance.Spread(1ms, 1000s);
   if (chance.OneIn(2)) wall_offset = -wall_offset;

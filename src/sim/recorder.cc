@@ -13,6 +13,8 @@ namespace {
 Counter done_calls("weir_sim_calls_done_total", "Simulated calls that succeeded.");
 Counter busy_calls("weir_sim_calls_busy_total", "Simulated calls that were refused.");
 Counter unknown_calls("weir_sim_calls_unknown_total", "Simulated writes of unknown outcome.");
+Counter pages("weir_sim_snapshot_pages_total", "Simulated reads of lasting snapshots.");
+Counter expired_calls("weir_sim_calls_expired_total", "Simulated calls whose snapshot was gone.");
 
 }  // namespace
 
@@ -150,33 +152,101 @@ void Recorder::MultiGet(const Caller& caller, std::span<const KeyId> keys) {
       });
 }
 
-void Recorder::Scan(const Caller& caller, KeyId first, KeyId end, uint64_t limit, bool reverse) {
-  ScanQuery query = {.limit = limit, .reverse = reverse};
-  if (first > 0) query.start = history_.keys[first];
-  if (end < history_.keys.size()) query.end = history_.keys[end];
+ScanQuery Recorder::Express(const Query& query) const {
+  ScanQuery scan = {.limit = query.limit, .reverse = query.reverse};
+  if (query.keys.first > 0) scan.start = history_.keys[query.keys.first];
+  if (query.keys.end < history_.keys.size()) scan.end = history_.keys[query.keys.end];
+  world_.Note("on [{}, {}), for {} rows{}", scan.start, scan.end, scan.limit,
+              scan.reverse ? " in reverse" : "");
+  return scan;
+}
+
+void Recorder::Scan(const Caller& caller, Query query) {
   const size_t index = Begin(caller, {});
-  world_.Note("scans [{}, {}) for {} rows{}", query.start, query.end, limit,
-              reverse ? " in reverse" : "");
-  caller.store.Scan(query, [=, this, then = caller.then](Status status, std::span<const Row> rows) {
-    End(index, status, [&](Call& call) { ReadRows(call, rows, first, end, limit, reverse); });
-    then();
-  });
+  caller.store.Scan(
+      Express(query), [=, this, then = caller.then](Status status, std::span<const Row> rows) {
+        End(index, status, [&](Call& call) { call.steps = ReadRows(call, query, rows); });
+        then();
+      });
 }
 
 // Walks the interval as the scan did. Each key that it passed without a row was absent.
-void Recorder::ReadRows(Call& call, std::span<const Row> rows, KeyId first, KeyId end,
-                        uint64_t limit, bool reverse) {
+std::vector<Step> Recorder::ReadRows(const Call& call, const Query& query,
+                                     std::span<const Row> rows) {
+  const auto [first, end] = query.keys;
+  std::vector<Step> steps;
   size_t used = 0;
-  for (KeyId passed = 0; passed < end - first && used < limit; ++passed) {
-    const KeyId key = reverse ? end - 1 - passed : first + passed;
+  for (KeyId passed = 0; passed < end - first && used < query.limit; ++passed) {
+    const KeyId key = query.reverse ? end - 1 - passed : first + passed;
     const bool found = used < rows.size() && rows[used].key == history_.keys[key];
-    call.steps.push_back(Step::Read(key, found ? Identify(rows[used++].value) : kNoValue));
+    steps.push_back(Step::Read(key, found ? Identify(rows[used++].value) : kNoValue));
   }
-  if (reverse) std::ranges::reverse(call.steps);
+  if (query.reverse) std::ranges::reverse(steps);
   if (used < rows.size()) {
     world_.Fail(fmt::format("call {}, a scan, has the row {} out of order, bounds or limit",
                             call.began, Printable(rows[used].key)));
   }
+  return steps;
+}
+
+void Recorder::Open(const Caller& caller, Interval keys, std::chrono::milliseconds ttl) {
+  const size_t index = Begin(caller, {});
+  world_.Note("opens a snapshot for {} ms", ttl.count());
+  const ScanQuery bounds = Express({keys});
+  caller.store.OpenSnapshot(
+      {bounds.start, bounds.end, ttl},
+      [=, this, end = world_.now() + ttl, then = caller.then](Status status, std::string_view id) {
+        End(index, status,
+            [&](Call& /*call*/) { snapshots_.push_back({std::string(id), keys, index, end}); });
+        then();
+      });
+}
+
+void Recorder::ReadPage(const Caller& caller, size_t snapshot, Query query) {
+  const size_t index = Begin(caller, {});
+  world_.Note("reads the snapshot of call {}", history_.calls[snapshots_[snapshot].call].began);
+  ScanQuery scan = Express(query);
+  scan.snapshot = snapshots_[snapshot].id;
+  caller.store.Scan(scan, [=, this, then = caller.then](Status status, std::span<const Row> rows) {
+    EndUseOf(snapshot, index, status, [&](Call& call) {
+      pages.Add();
+      for (const Step& read : ReadRows(call, query, rows)) AddToSnapshot(snapshots_[snapshot], read);
+    });
+    then();
+  });
+}
+
+void Recorder::AddToSnapshot(const Snapshot& snapshot, const Step& read) {
+  Call& call = history_.calls[snapshot.call];
+  const auto place = std::ranges::lower_bound(call.steps, read.key, {}, &Step::key);
+  if (place == call.steps.end() || place->key != read.key) {
+    call.steps.insert(place, read);
+  } else if (place->old_value != read.old_value) {
+    world_.Fail(fmt::format("a page has v{} for {}, but earlier pages of its snapshot were {}",
+                            read.old_value, history_.keys[read.key], history_.Describe(call)));
+  }
+}
+
+void Recorder::Close(const Caller& caller, size_t snapshot) {
+  const size_t index = Begin(caller, {});
+  world_.Note("closes the snapshot of call {}", history_.calls[snapshots_[snapshot].call].began);
+  snapshots_[snapshot].end = {};
+  caller.store.CloseSnapshot(snapshots_[snapshot].id, [=, this, then = caller.then](Status status) {
+    EndUseOf(snapshot, index, status, [](Call& /*call*/) {});
+    then();
+  });
+}
+
+void Recorder::EndUseOf(size_t snapshot, size_t index, Status status, const Reply& read_reply) {
+  if (status.code != Status::Code::kExpired) return End(index, std::move(status), read_reply);
+  expired_calls.Add();
+  world_.Note("the snapshot has expired");
+  if (world_.now() < snapshots_[snapshot].end && world_.clocks_are_right()) {
+    world_.Fail(fmt::format("the snapshot of call {} expired early, for call {}: {}",
+                            history_.calls[snapshots_[snapshot].call].began,
+                            history_.calls[index].began, status.message));
+  }
+  End(index, {}, [](Call& /*call*/) {});
 }
 
 }  // namespace weir::sim

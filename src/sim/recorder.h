@@ -20,6 +20,26 @@ class Recorder {
     std::function<void()> then;
   };
 
+  // Keys by their ids. `end` may be the number of keys.
+  struct Interval {
+    KeyId first = 0;
+    KeyId end = 0;
+  };
+
+  struct Query {
+    Interval keys;
+    uint64_t limit = UINT64_MAX;
+    bool reverse = false;
+  };
+
+  // A lasting snapshot. All that is ever read from it counts as read by the call that opened it.
+  struct Snapshot {
+    std::string id;
+    Interval keys;
+    size_t call = 0;
+    Duration end{};  // It must last until then.
+  };
+
   Recorder(World& world, std::vector<std::string> keys);
 
   ValueId NewValue(size_t size);
@@ -27,13 +47,19 @@ class Recorder {
   // A Put, an Erase or a Get if `plain`, which needs one step that such a call can express.
   void Run(const Caller& caller, std::vector<Step> steps, bool plain);
   void MultiGet(const Caller& caller, std::span<const KeyId> keys);
-  // `end` may be the number of keys.
-  void Scan(const Caller& caller, KeyId first, KeyId end, uint64_t limit, bool reverse);
+  void Scan(const Caller& caller, Query query);
+
+  void Open(const Caller& caller, Interval keys, std::chrono::milliseconds ttl);
+  // These two take an index into snapshots().
+  void ReadPage(const Caller& caller, size_t snapshot, Query query);
+  void Close(const Caller& caller, size_t snapshot);
 
   // From now on a call that begins must succeed.
   void DemandSuccess() { must_succeed_from_ = tick_ + 1; }
 
   const History& history() const { return history_; }
+  // All that were ever opened.
+  const std::vector<Snapshot>& snapshots() const { return snapshots_; }
   // The value that the key was last seen to have; a good guess for a condition.
   ValueId LastSeen(KeyId key) const { return last_seen_[key]; }
 
@@ -44,14 +70,18 @@ class Recorder {
   // `read_reply` adds the outcomes to a call that succeeded.
   void End(size_t index, Status status, const Reply& read_reply);
   void Transact(const Caller& caller, size_t index);
-  void ReadRows(Call& call, std::span<const Row> rows, KeyId first, KeyId end, uint64_t limit,
-                bool reverse);
+  // Like End(), for a call that may find the snapshot gone.
+  void EndUseOf(size_t snapshot, size_t index, Status status, const Reply& read_reply);
+  ScanQuery Express(const Query& query) const;
+  std::vector<Step> ReadRows(const Call& call, const Query& query, std::span<const Row> rows);
+  void AddToSnapshot(const Snapshot& snapshot, const Step& read);
   std::string Bytes(ValueId value) const;
   ValueId Identify(Value bytes);
 
   World& world_;
   History history_;
   std::vector<bool> answered_;
+  std::vector<Snapshot> snapshots_;
   std::vector<size_t> value_sizes_{0};
   std::vector<ValueId> last_seen_;
   Tick tick_ = 0;

@@ -22,6 +22,10 @@ void DrawLoad(Chance& chance, Settings& settings) {
   }
   for (uint64_t& weight : settings.requests) weight = chance.Spread(1, 16) - 1;
   settings.requests[static_cast<size_t>(Request::kPut)] += 4;
+  // A pin keeps its range from being joined, and old versions from being dropped.
+  if (chance.OneIn(2)) settings.requests[static_cast<size_t>(Request::kSnapshot)] = 0;
+  settings.snapshot_count = chance.Spread(2, 40);
+  settings.close_odds = OddsOrNever(chance, 4, 100);
 }
 
 void DrawNodes(Chance& chance, Settings& settings) {

@@ -64,7 +64,17 @@ enum class Blow : uint8_t {
   kCount,
 };
 
-enum class Request : uint8_t { kPut, kErase, kGet, kTransact, kMultiGet, kScan, kChain, kCount };
+enum class Request : uint8_t {
+  kPut,
+  kErase,
+  kGet,
+  kTransact,
+  kMultiGet,
+  kScan,
+  kChain,
+  kSnapshot,  // Opens, reads or closes a lasting one.
+  kCount,
+};
 
 template <class Enum>
 using Weights = std::array<uint64_t, static_cast<size_t>(Enum::kCount)>;
@@ -105,6 +115,8 @@ struct Settings {
   size_t group_count = 0;
   size_t value_size_max = 0;
   Weights<Request> requests{};
+  size_t snapshot_count = 0;  // Of lasting ones, roughly, while faults last.
+  uint64_t close_odds = 0;
 
   Duration storm_length{};  // How long faults keep coming.
   Duration fault_length_max{};

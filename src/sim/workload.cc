@@ -94,6 +94,7 @@ void Client::Issue(const std::vector<KeyId>& group) {
   if (request == Request::kChain && !own_chain_keys_.empty()) return ExtendChain();
   --calls_left_;
   if (request == Request::kTransact) return Transact(group);
+  if (request == Request::kSnapshot) return UseSnapshot();
   if (request == Request::kScan || request == Request::kMultiGet) return Read(request);
 
   Step step = {.key = chance().Pick(group)};
@@ -138,7 +139,7 @@ void Client::Transact(const std::vector<KeyId>& group) {
 }
 
 void Client::Read(Request request) {
-  const size_t key_count = space_.keys.size();
+  const KeyId key_count = space_.keys.size();
   if (request == Request::kMultiGet) {
     std::vector<KeyId> keys(chance().Between(1, 8));
     for (KeyId& key : keys) {
@@ -146,10 +147,46 @@ void Client::Read(Request request) {
     }
     return recorder_.MultiGet(NewCall(), keys);
   }
-  const KeyId first = chance().OneIn(2) ? 0 : chance().Below(key_count);
-  const KeyId end = chance().OneIn(2) ? key_count : chance().Between(first + 1, key_count);
+  const Recorder::Interval keys = PartOf({0, key_count});
   const uint64_t limit = chance().OneIn(2) ? UINT64_MAX : chance().Spread(1, key_count);
-  recorder_.Scan(NewCall(), first, end, limit, chance().OneIn(2));
+  recorder_.Scan(NewCall(), {keys, limit, chance().OneIn(2)});
+}
+
+Recorder::Interval Client::PartOf(Recorder::Interval whole) {
+  if (chance().OneIn(2)) whole.first = chance().Between(whole.first, whole.end - 1);
+  if (chance().OneIn(2)) whole.end = chance().Between(whole.first + 1, whole.end);
+  return whole;
+}
+
+// Any client uses any snapshot, also one that is gone.
+void Client::UseSnapshot() {
+  const std::vector<Recorder::Snapshot>& all = recorder_.snapshots();
+  const Duration storm = settings_.storm_length;
+  if (all.size() <= settings_.snapshot_count * std::min(world().now(), storm) / storm) {
+    const Duration ttl = chance().OneIn(4) ? 1h : chance().Spread(storm / 32, 2 * storm);
+    return recorder_.Open(NewCall(), PartOf({0, static_cast<KeyId>(space_.keys.size())}),
+                          ceil<std::chrono::milliseconds>(ttl));
+  }
+  size_t snapshot = chance().Below(all.size());
+  for (int tries = 0; tries < 4 && all[snapshot].end < world().now(); ++tries) {
+    snapshot = chance().Below(all.size());
+  }
+  if (chance().OneIn(settings_.close_odds)) return recorder_.Close(NewCall(), snapshot);
+  const Recorder::Interval keys = PartOf(all[snapshot].keys);
+  Page(snapshot, keys, chance().OneIn(2));
+}
+
+void Client::Page(size_t snapshot, Recorder::Interval keys, bool reverse) {
+  const KeyId size = chance().Spread(1, keys.end - keys.first);
+  // A page of so many rows reaches at least so many keys.
+  const Recorder::Interval rest = reverse ? Recorder::Interval{keys.first, keys.end - size}
+                                          : Recorder::Interval{keys.first + size, keys.end};
+  const auto follow = [=, this] {
+    if (rest.first == rest.end || !MayCall()) return;
+    --calls_left_;
+    Page(snapshot, rest, reverse);
+  };
+  recorder_.ReadPage(NewCall(follow), snapshot, {keys, size, reverse});
 }
 
 void Client::ReadBack() {
@@ -159,7 +196,10 @@ void Client::ReadBack() {
       recorder_.Run(NewCall(), {Step{.key = key}}, /*plain=*/true);
     }
     for (const bool reverse : {false, true}) {
-      recorder_.Scan(NewCall(), 0, key_count, UINT64_MAX, reverse);
+      recorder_.Scan(NewCall(), {.keys = {0, key_count}, .reverse = reverse});
+    }
+    for (size_t index = 0; index < recorder_.snapshots().size(); ++index) {
+      recorder_.ReadPage(NewCall(), index, {recorder_.snapshots()[index].keys});
     }
     --in_flight_;
   });

@@ -27,7 +27,7 @@ class Client final : public Node {
   void Stir();
   // It makes this many more calls, one `pause` apart on average.
   void Allow(size_t call_count, Duration pause);
-  // Reads every key by itself, and all of them in one scan each way.
+  // Reads every key by itself, all of them in one scan each way, and each lasting snapshot.
   void ReadBack();
 
   // Whether it has made all its calls and they have been answered.
@@ -41,6 +41,10 @@ class Client final : public Node {
   void ExtendChain();
   void Transact(const std::vector<KeyId>& group);
   void Read(Request request);
+  void UseSnapshot();
+  // Reads the keys one page after another.
+  void Page(size_t snapshot, Recorder::Interval keys, bool reverse);
+  Recorder::Interval PartOf(Recorder::Interval whole);
   Step Put(KeyId key);
   const std::vector<KeyId>& PickGroup();
   Chance& chance() { return world().chance(); }

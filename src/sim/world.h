@@ -39,6 +39,10 @@ class World {
   void Calm() { calm_ = true; }
   bool calm() const { return calm_; }
 
+  // Whether all clocks have agreed and kept pace so far.
+  bool clocks_are_right() const { return clocks_are_right_; }
+  void DistrustClocks() { clocks_are_right_ = false; }
+
   // Only the first failure is kept.
   void Fail(std::string reason);
   bool failed() const { return !failure_.empty(); }
@@ -76,6 +80,7 @@ class World {
   uint64_t event_count_ = 0;
   Duration disturbed_until_{};
   bool calm_ = false;
+  bool clocks_are_right_ = true;
   std::string failure_;
   uint64_t digest_ = 0;
   std::string_view actor_;
