@@ -93,6 +93,18 @@ void Nemesis::Strike(Blow blow, const Moment& moment, size_t memory, Duration le
       planner_.Choose(moment.range);
       if (victims_.size() > wire::kReplicaCount) planner_.RegroupAgain();
       break;
+    case Blow::kRivalNextDoor:
+      planner_.Choose(moment.range);
+      planner_.ChooseNeighbour();
+      planner_.TakeAgain();
+      break;
+    case Blow::kSplit:
+      planner_.Split(chance_.Pick(space_.keys));
+      break;
+    case Blow::kJoin:
+      planner_.Choose(moment.range);
+      if (settings_.actions[static_cast<size_t>(Action::kJoin)] > 0) planner_.JoinAround();
+      break;
     case Blow::kCount:
       break;
   }

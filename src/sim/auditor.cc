@@ -37,8 +37,11 @@ Auditor::Auditor(World& world, Cluster& cluster, std::function<void(const Moment
 
 void Auditor::WatchOwner(size_t compute, uint32_t lane, const owner::Replicator& log) {
   Range& range = ranges_[log.range().id];
-  range.id = log.range().id;
-  range.copies.resize(cluster_.memories.size());
+  if (range.copies.empty()) {
+    range.id = log.range().id;
+    range.first = log.range();
+    range.copies.resize(cluster_.memories.size());
+  }
   Reign& reign = ReignOf(range, compute, lane, log);
   if (log.commit() > reign.commit) {
     if (reign.commit < reign.reshaped_at && reign.reshaped_at <= log.commit()) {
@@ -46,8 +49,9 @@ void Auditor::WatchOwner(size_t compute, uint32_t lane, const owner::Replicator&
         range.committed_set = reign.set;
         range.committed_set_at = reign.reshaped_at;
       }
-      Announce(reign.commit < log.first_commit() ? Phase::kStarted : Phase::kReshaped, range,
-               compute, std::nullopt);
+      Phase phase = reign.commit < log.first_commit() ? Phase::kStarted : Phase::kReshaped;
+      if (phase == Phase::kStarted && log.range().joined == log.epoch()) phase = Phase::kJoined;
+      Announce(reign.sealed ? Phase::kSealed : phase, range, compute, std::nullopt);
     }
     reign.commit = log.commit();
     Commit(range, log);
@@ -58,7 +62,39 @@ void Auditor::WatchOwner(size_t compute, uint32_t lane, const owner::Replicator&
   if (log.urgent() > reign.reshaped_at) {
     reign.reshaped_at = log.urgent();
     reign.set = log.range().replicas;
-    Announce(Phase::kReshaping, range, compute, std::nullopt);
+    if (log.state().sealed == 0) Announce(Phase::kReshaping, range, compute, std::nullopt);
+  }
+  if (log.state().sealed != 0 && !std::exchange(reign.sealed, true)) {
+    Announce(Phase::kSealing, range, compute, std::nullopt);
+  }
+  WatchKeys(range, reign, log);
+}
+
+// No two ranges' latest owners serve one key, and each owner of a key has a higher epoch than those
+// before. Keys are gained only with a start record, so that is the time to look.
+void Auditor::WatchKeys(Range& range, Reign& reign, const owner::Replicator& log) {
+  if (!log.serving()) return;
+  const Bounds& keys = log.range().bounds;
+  reign.keys = reign.sealed ? std::nullopt : std::optional(keys);
+  if (reign.first_keys || reign.sealed) return;
+  reign.first_keys = keys;
+  const auto overlaps = [&](const std::optional<Bounds>& other) {
+    return other && !other->Intersect(keys).empty();
+  };
+  const bool is_latest = &reign == &range.reigns.rbegin()->second;
+  for (auto& [id, other] : ranges_) {
+    if (id == range.id) continue;
+    if (keys.Contains(other.first.bounds.start) && log.range().joined > other.first.joined) {
+      other.joined_away = true;
+    }
+    if (!is_latest) continue;
+    if (overlaps(other.reigns.rbegin()->second.keys)) {
+      Fail(range, fmt::format("it serves keys that range {:016x} serves too", id));
+    }
+    for (auto later = other.reigns.lower_bound(log.epoch()); later != other.reigns.end(); ++later) {
+      if (!overlaps(later->second.first_keys)) continue;
+      Fail(range, fmt::format("epoch {} serves keys after epoch {}", log.epoch(), later->first));
+    }
   }
 }
 
@@ -73,7 +109,8 @@ Auditor::Reign& Auditor::ReignOf(Range& range, size_t compute, uint32_t lane,
              .adopted_set = log.range().replicas,
              .reshaped_at = log.urgent(),
              .set = log.range().replicas};
-    Announce(Phase::kAdopted, range, compute, std::nullopt);
+    Announce(log.range().joined == log.epoch() ? Phase::kJoining : Phase::kAdopted, range, compute,
+             std::nullopt);
     Audit(range);
   } else if (reign.compute != compute || reign.lane != lane ||
              reign.adopted.terms.back() != log.history().terms.back()) {
@@ -149,10 +186,14 @@ void Auditor::OnChange(Range& range, size_t memory, const Holding& before, const
   if (now.votes() && !before.votes()) Announce(Phase::kRejoined, range, compute, memory);
   CheckSplits(range, memory, before);
   if (!now.empty()) return;
-  if (Has(range.committed_set, name)) Fail(range, name + " was freed, but is a member");
+  if (now.buried && !range.joined_away) Fail(range, name + " has buried it before its join");
+  if (!range.joined_away && Has(range.committed_set, name)) {
+    Fail(range, name + " was freed, but is a member");
+  }
   copy.freed = true;
   copy.counted = 0;
-  Announce(Phase::kFreed, range, compute, std::nullopt);
+  now.buried ? Announce(Phase::kBuried, range, compute, memory)
+             : Announce(Phase::kFreed, range, compute, std::nullopt);
 }
 
 void Auditor::Audit(Range& range) {

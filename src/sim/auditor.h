@@ -45,11 +45,17 @@ class Auditor {
     // The end of its newest start record, split or change of the set, and the set there.
     Position reshaped_at = 0;
     std::vector<std::string> set;
+    bool sealed = false;  // At the end of its log.
+    // The keys that it began to serve, and those that it serves now.
+    std::optional<Bounds> first_keys;
+    std::optional<Bounds> keys;
     PinTimes pins_due;  // When this owner must have ended each.
   };
 
   struct Range {
     RangeId id = 0;
+    Descriptor first;  // As its first owner adopted it.
+    bool joined_away = false;
     log::History committed;  // All that any owner has called so, with every term.
     std::vector<std::string> committed_set;
     Position committed_set_at = 0;
@@ -68,6 +74,7 @@ class Auditor {
 
   void WatchOwner(size_t compute, uint32_t lane, const owner::Replicator& log);
   Reign& ReignOf(Range& range, size_t compute, uint32_t lane, const owner::Replicator& log);
+  void WatchKeys(Range& range, Reign& reign, const owner::Replicator& log);
   void Commit(Range& range, const owner::Replicator& log);
   // Returns whether the copy has changed.
   bool Refresh(Range& range, size_t memory);

@@ -30,6 +30,7 @@ Holding Holding::Of(replica::Replica& replica) {
   Holding holding{.standing = replica.standing(), .promised = replica.promised()};
   if (const auto tombstone = log::Tombstone::Parse(replica.tombstone())) {
     holding.tombstone = tombstone->rank();
+    holding.buried = tombstone->final();
   }
   replica::Contents* contents = replica.contents();
   if (contents == nullptr) return holding;

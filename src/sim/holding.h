@@ -22,6 +22,7 @@ struct Holding {
   wire::Standing standing = wire::Standing::kEmpty;
   Epoch promised = 0;
   log::Rank tombstone;  // Zero if it has none.
+  bool buried = false;  // The tombstone is final.
   Position applied = 0;
   // With all that has arrived, committed or not.
   log::History history;

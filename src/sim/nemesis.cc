@@ -76,6 +76,9 @@ void Nemesis::Do(Action action) {
       return planner_.TakeAny(chance_.Between(2, 3));
     case Action::kSplit:
       return planner_.Split(chance_.Pick(space_.keys));
+    case Action::kJoin:
+      planner_.TakeAny(0);
+      return planner_.JoinAround();
     case Action::kRegroup:
       return planner_.RegroupAny();
     case Action::kExile:

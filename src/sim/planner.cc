@@ -11,6 +11,7 @@ namespace {
 
 // An answer counts for this many survey periods.
 constexpr int kPatience = 4;
+constexpr int kJoinTryCount = 3;
 
 // Whether the bounds follow one another from the first key to the last.
 bool Tile(std::vector<Bounds> all) {
@@ -110,29 +111,117 @@ void Planner::StartCompute(ComputeNode& node) {
 
 void Planner::TakeAny(size_t count) {
   if (!founded_) return;
-  last_chosen_ = std::next(ranges_.begin(), world().chance().Below(ranges_.size()))->first;
+  const auto& all = !joined_.empty() && world().chance().OneIn(8) ? joined_ : ranges_;
+  last_chosen_ = std::next(all.begin(), world().chance().Below(all.size()))->first;
   for (size_t i = 0; i < count; ++i) TakeAgain();
 }
 
 void Planner::Choose(RangeId range) {
-  if (ranges_.contains(range)) last_chosen_ = range;
+  if (ranges_.contains(range) || joined_.contains(range)) last_chosen_ = range;
+}
+
+void Planner::ChooseNeighbour() {
+  if (!founded_) return;
+  const Bounds& bounds = chosen().route.range.bounds;
+  const bool above = world().chance().OneIn(2);
+  for (const auto& [id, range] : ranges_) {
+    const Bounds& other = range.route.range.bounds;
+    if (above ? other.start == bounds.end : other.end == bounds.start) last_chosen_ = id;
+  }
+}
+
+const Planner::Range& Planner::chosen() const {
+  return ranges_.contains(last_chosen_) ? ranges_.at(last_chosen_) : joined_.at(last_chosen_);
 }
 
 void Planner::TakeAgain() {
-  if (founded_ && !world().calm()) Take(ranges_.at(last_chosen_));
+  if (founded_ && !world().calm()) Take(chosen());
 }
 
-void Planner::Split(const std::string& key) {
+void Planner::Split(std::string key) {
+  if (!joined_.empty() && world().chance().OneIn(2)) {
+    const auto former = std::next(joined_.begin(), world().chance().Below(joined_.size()));
+    key = former->second.route.range.bounds.start;
+  }
+  SplitAt(key);
+}
+
+void Planner::SplitAt(const std::string& key) {
   if (ranges_.size() >= settings_.range_count_max) return;
+  const wire::Split split{key, /*reserved=*/world().chance().OneIn(16)};
   // Every lane that has claimed the key, so deposed owners are asked too.
   for (Lane& lane : lanes_) {
     const auto claims = [&](const auto& owned) { return owned.route.range.bounds.Contains(key); };
-    if (std::ranges::none_of(lane.answer, claims)) continue;
+    const auto owns = [&](const auto& range) {
+      return claims(range.second) && lane.Is(range.second.route.owner);
+    };
+    if (std::ranges::none_of(lane.answer, claims) && std::ranges::none_of(ranges_, owns)) continue;
     world().Note("asks {}/{} to split at {}", lane.caller->endpoint().address,
                  lane.caller->endpoint().lane, key);
-    lane.caller->Call(wire::Split{key}, [this](const rpc::Result<Route>& result) {
+    lane.caller->Call(split, [this](const rpc::Result<Route>& result) {
       if (result.ok()) Learn(result.reply);
     });
+  }
+}
+
+void Planner::JoinAround() {
+  if (!founded_ || world().calm()) return;
+  Chance& chance = world().chance();
+  std::vector<Route> run;
+  for (const auto& [id, range] : ranges_) run.push_back(range.route);
+  const auto start = [](const Route& route) { return route.range.bounds.start; };
+  std::ranges::stable_sort(run, {}, start);
+  const size_t place =
+      std::ranges::lower_bound(run, start(chosen().route), {}, start) - run.begin();
+  run.resize(std::min(run.size(), std::max<size_t>(place, 1) + chance.Between(1, 2)));
+  run.erase(run.begin(), run.end() - std::min(run.size(), chance.Between(2, 4)));
+  if (run.size() < 2) return;
+  const Seat owner = chance.Pick(run).owner;
+  const auto found = std::ranges::find_if(lanes_, [&](const Lane& one) { return one.Is(owner); });
+  rpc::Caller& lane = *(found != lanes_.end() ? *found : chance.Pick(lanes_)).caller;
+  world().Note("wants {} ranges from {} on joined at {}/{}", run.size(), start(run.front()),
+               lane.endpoint().address, lane.endpoint().lane);
+  const auto unanswered = std::make_shared<size_t>(run.size());
+  for (const Route& route : run) {
+    lane.Call(wire::Take{route.range, route.epoch}, [=, this, &lane](const auto& result) {
+      if (result.ok()) Learn(result.reply);
+      if (--*unanswered > 0) return;
+      // From the top, so that several may be sealed before any is joined.
+      for (size_t i = run.size() - 1; i > 0; --i) Join(lane, run[i].range.id, kJoinTryCount);
+    });
+  }
+}
+
+void Planner::Join(rpc::Caller& lane, RangeId range, int try_count) {
+  if (world().calm() || try_count == 0) return;
+  lane.Call(wire::Join{range}, [=, this, &lane](const auto& result) {
+    world().Note("range {:016x} is {}sealed {}", range, result.ok() ? "" : "not ", result.detail);
+    if (result.ok()) return;
+    world().After(settings_.physics.latency + settings_.physics.disk_delay,
+                  [=, this, &lane] { Join(lane, range, try_count - 1); });
+  });
+}
+
+// A range never gives up its first key, and only what has held that key since has a later join.
+void Planner::NoticeJoins() {
+  for (auto range = ranges_.begin(); range != ranges_.end();) {
+    const Descriptor& known = range->second.route.range;
+    const bool has_heir = std::ranges::any_of(ranges_, [&](const auto& other) {
+      const Descriptor& heir = other.second.route.range;
+      return other.second.served && heir.joined > known.joined &&
+             heir.bounds.Contains(known.bounds.start);
+    });
+    if (!has_heir) {
+      ++range;
+      continue;
+    }
+    world().Note("learns that {} was joined", Describe(known));
+    if (!world().calm() && world().chance().OneIn(settings_.resplit_odds)) {
+      world().After(world().chance().Spread(1us, period()), [this, key = known.bounds.start] {
+        if (!world().calm()) SplitAt(key);
+      });
+    }
+    joined_.insert(ranges_.extract(range++));
   }
 }
 
@@ -157,7 +246,7 @@ void Planner::RegroupAgain() {
     if (!Has(wanted, node)) wanted.push_back(node);
   }
   world().Note("wants range {:016x} on {}", last_chosen_, fmt::join(wanted, " "));
-  AskClaimants(wire::Regroup{last_chosen_, ranges_.at(last_chosen_).route.range.replicas, wanted});
+  AskClaimants(wire::Regroup{last_chosen_, chosen().route.range.replicas, wanted});
 }
 
 // Frees copies at every chance, on old news too. Sets of four are left standing during the storm.
@@ -278,8 +367,9 @@ void Planner::AskMemory(size_t index) {
       memory.whole = true;
     }
     for (const wire::ReplicaSummary& replica : memory.answer) {
-      if (replica.standing == wire::Standing::kEmpty) continue;
-      ranges_.try_emplace(replica.route.range.id, Range{.route = replica.route});
+      const RangeId id = replica.route.range.id;
+      if (replica.standing == wire::Standing::kEmpty || joined_.contains(id)) continue;
+      if (ranges_.try_emplace(id, Range{.route = replica.route}).second) NoticeJoins();
     }
   });
 }
@@ -312,6 +402,7 @@ void Planner::Take(const Range& range) {
 }
 
 void Planner::Learn(const Route& route) {
+  if (joined_.contains(route.range.id)) return;
   Range& range = ranges_[route.range.id];
   if (range.served && route.epoch == range.route.epoch && route.owner != range.route.owner) {
     world().Fail(
@@ -322,6 +413,7 @@ void Planner::Learn(const Route& route) {
                Describe(route.range), route.epoch);
   range = {.route = route, .served = true, .next_take = world().now() + kPatience * period()};
   for (const auto& node : cluster_.computes) Tell(*node, route);
+  NoticeJoins();
 }
 
 void Planner::Tell(ComputeNode& node, const Route& route) {
@@ -362,6 +454,12 @@ std::string Planner::Diagnose(Duration since) const {
     if (memory.name() == exile_) continue;
     if (std::string trouble = DiagnoseCopies(memory, since); !trouble.empty()) return trouble;
   }
+  for (const Lane& lane : lanes_) {
+    for (const wire::OwnedRange& owned : lane.answer) {
+      if (!joined_.contains(owned.route.range.id)) continue;
+      return lane.caller->endpoint().address + " still claims " + Describe(owned.route.range);
+    }
+  }
   return {};
 }
 
@@ -377,6 +475,10 @@ std::string Planner::DiagnoseCopies(const Memory& memory, Duration since) const 
     } else if (!copy->damage.empty()) {
       return memory.name() + " is damaged: " + copy->damage;
     }
+  }
+  for (const auto& [id, range] : joined_) {
+    if (memory.CopyOf(id) == nullptr) continue;
+    return memory.name() + " has not buried " + Describe(range.route.range);
   }
   return {};
 }

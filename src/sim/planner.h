@@ -23,9 +23,13 @@ class Planner final : public Node {
   void TakeAny(size_t count);
   // Chooses that range instead, if the planner has heard of it.
   void Choose(RangeId range);
-  // Has a random lane take the range that was last chosen.
+  void ChooseNeighbour();
+  // Has a random lane take the range that was last chosen, even if it has been joined away.
   void TakeAgain();
-  void Split(const std::string& key);
+  // Sometimes at a key where ranges were joined instead.
+  void Split(std::string key);
+  // Brings that range and up to three neighbours to one lane, and has them all joined at once.
+  void JoinAround();
   // Asks for a random replica set for a random range, which TakeAgain() will then take.
   void RegroupAny();
   void RegroupAgain();
@@ -41,7 +45,7 @@ class Planner final : public Node {
   bool IsWhole(size_t memory) const { return memories_[memory].whole; }
   void Suspect(size_t memory);
   // Empty if, by what was asked after `since`, each range has an owner and three replicas that
-  // have caught up, and no other copies. Otherwise what is amiss.
+  // have caught up, and nothing else is left. Otherwise what is amiss.
   std::string Diagnose(Duration since) const;
 
  private:
@@ -53,7 +57,11 @@ class Planner final : public Node {
     Duration answer_asked_at{};
     std::vector<Answer> answer;
   };
-  struct Lane : Peer<wire::OwnedRange> {};
+  struct Lane : Peer<wire::OwnedRange> {
+    bool Is(const Seat& seat) const {
+      return caller->endpoint().address == seat.node && caller->endpoint().lane == seat.lane;
+    }
+  };
   struct Memory : Peer<wire::ReplicaSummary> {
     const std::string& name() const { return caller->endpoint().address; }
     // Null if it has none.
@@ -68,10 +76,15 @@ class Planner final : public Node {
     Duration next_take{};
   };
 
+  void SplitAt(const std::string& key);
+  void Join(rpc::Caller& lane, RangeId range, int try_count);
+  void NoticeJoins();
+
   void Survey();
   void AskLane(Lane& lane);
   void AskMemory(size_t index);
   void Found();
+  const Range& chosen() const;
   void Take(const Range& range);
   void Tidy(const Range& range);
   template <class Request>
@@ -88,6 +101,7 @@ class Planner final : public Node {
   std::vector<Lane> lanes_;
   std::vector<Memory> memories_;
   std::map<RangeId, Range> ranges_;
+  std::map<RangeId, Range> joined_;  // Into the ranges below.
   Descriptor first_range_;
   RangeId last_chosen_ = 0;
   std::string exile_;

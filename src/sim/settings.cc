@@ -67,6 +67,12 @@ void DrawFaults(Chance& chance, Settings& settings) {
   for (uint64_t& weight : settings.actions) weight = OddsOrNever(chance, 1, 8);
   settings.actions[static_cast<size_t>(Action::kTake)] += 1;
   settings.actions[static_cast<size_t>(Action::kSplit)] += 2;
+  if (chance.OneIn(4)) {
+    settings.range_count_max += 2;
+    settings.actions[static_cast<size_t>(Action::kSplit)] += 4;
+    settings.actions[static_cast<size_t>(Action::kJoin)] += 8;
+  }
+  settings.resplit_odds = OddsOrNever(chance, 1, 4);
   if (settings.memory_count > 3) {
     settings.actions[static_cast<size_t>(Action::kRegroup)] += chance.Spread(2, 16);
   }

@@ -14,6 +14,7 @@ enum class Action : uint8_t {
   kTake,
   kRacingTakes,
   kSplit,
+  kJoin,
   kRegroup,  // Up to here, no faults.
   kExile,
   kCrashCompute,
@@ -39,11 +40,16 @@ enum class Phase : uint8_t {
   kFenced,       // The first replica has promised a new epoch.
   kAdopted,      // A lane has won a range, and has logged its start record.
   kStarted,      // That record has committed.
-  kReshaping,    // An owner has logged a split or a new replica set.
+  kReshaping,    // An owner has logged a split, a pin or a new replica set.
   kReshaped,     // That record has committed.
   kQuarantined,  // A replica has restarted, or has been given a first copy.
   kRejoined,     // It has left quarantine.
   kFreed,        // A former member has given up its copy.
+  kSealing,      // An owner has logged a seal, or adopted one.
+  kSealed,       // That record has committed.
+  kJoining,      // A lane has won the range below, and has logged the join.
+  kJoined,       // That record has committed.
+  kBuried,       // A replica of the upper range has given up its copy.
   kCount,
 };
 
@@ -61,6 +67,9 @@ enum class Blow : uint8_t {
   kExileReplica,
   kCrashReplicas,
   kRegroup,
+  kRivalNextDoor,
+  kSplit,
+  kJoin,
   kCount,
 };
 
@@ -124,6 +133,7 @@ struct Settings {
   Duration news_delay_max{};  // From the planner to a directory.
   size_t episode_count = 0;
   size_t range_count_max = 0;
+  uint64_t resplit_odds = 0;  // One in so many joins is undone as soon as the planner hears of it.
   bool faults_while_founding = false;
   bool planner_adopts = false;  // Otherwise leases alone must find an orphaned range an owner.
   // The left-over copies on so many memory nodes are not freed until the storm is over.
