@@ -74,13 +74,10 @@ void Auditor::WatchOwner(size_t compute, uint32_t lane, const owner::Replicator&
 // before. Keys are gained only with a start record, so that is the time to look.
 void Auditor::WatchKeys(Range& range, Reign& reign, const owner::Replicator& log) {
   if (!log.serving()) return;
-  const Bounds& keys = log.range().bounds;
-  reign.keys = reign.sealed ? std::nullopt : std::optional(keys);
-  if (reign.first_keys || reign.sealed) return;
-  reign.first_keys = keys;
-  const auto overlaps = [&](const std::optional<Bounds>& other) {
-    return other && !other->Intersect(keys).empty();
-  };
+  if (reign.keys != log.range().bounds) reign.keys = log.range().bounds;
+  if (reign.sealed || std::exchange(reign.has_served, true)) return;
+  const Bounds& keys = reign.first_keys;
+  const auto overlaps = [&](const Bounds& other) { return !other.Intersect(keys).empty(); };
   const bool is_latest = &reign == &range.reigns.rbegin()->second;
   for (auto& [id, other] : ranges_) {
     if (id == range.id) continue;
@@ -88,11 +85,12 @@ void Auditor::WatchKeys(Range& range, Reign& reign, const owner::Replicator& log
       other.joined_away = true;
     }
     if (!is_latest) continue;
-    if (overlaps(other.reigns.rbegin()->second.keys)) {
+    const Reign& latest = other.reigns.rbegin()->second;
+    if (latest.has_served && !latest.sealed && overlaps(latest.keys)) {
       Fail(range, fmt::format("it serves keys that range {:016x} serves too", id));
     }
     for (auto later = other.reigns.lower_bound(log.epoch()); later != other.reigns.end(); ++later) {
-      if (!overlaps(later->second.first_keys)) continue;
+      if (!later->second.has_served || !overlaps(later->second.first_keys)) continue;
       Fail(range, fmt::format("epoch {} serves keys after epoch {}", log.epoch(), later->first));
     }
   }
@@ -108,7 +106,8 @@ Auditor::Reign& Auditor::ReignOf(Range& range, size_t compute, uint32_t lane,
              .adopted = log.history(),
              .adopted_set = log.range().replicas,
              .reshaped_at = log.urgent(),
-             .set = log.range().replicas};
+             .set = log.range().replicas,
+             .first_keys = log.range().bounds};
     Announce(log.range().joined == log.epoch() ? Phase::kJoining : Phase::kAdopted, range, compute,
              std::nullopt);
     Audit(range);

@@ -46,9 +46,9 @@ class Auditor {
     Position reshaped_at = 0;
     std::vector<std::string> set;
     bool sealed = false;  // At the end of its log.
-    // The keys that it began to serve, and those that it serves now.
-    std::optional<Bounds> first_keys;
-    std::optional<Bounds> keys;
+    bool has_served = false;
+    Bounds first_keys;  // With those of its join.
+    Bounds keys;        // At the end of its log.
     PinTimes pins_due;  // When this owner must have ended each.
   };
 

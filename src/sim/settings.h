@@ -126,6 +126,7 @@ struct Settings {
   Weights<Request> requests{};
   size_t snapshot_count = 0;  // Of lasting ones, roughly, while faults last.
   uint64_t close_odds = 0;
+  Duration ttl_max = 1h;
 
   Duration storm_length{};  // How long faults keep coming.
   Duration fault_length_max{};

@@ -163,7 +163,8 @@ void Client::UseSnapshot() {
   const std::vector<Recorder::Snapshot>& all = recorder_.snapshots();
   const Duration storm = settings_.storm_length;
   if (all.size() <= settings_.snapshot_count * std::min(world().now(), storm) / storm) {
-    const Duration ttl = chance().OneIn(4) ? 1h : chance().Spread(storm / 32, 2 * storm);
+    const Duration ttl = std::min<Duration>(
+        settings_.ttl_max, chance().OneIn(4) ? 1h : chance().Spread(storm / 32, 2 * storm));
     return recorder_.Open(NewCall(), PartOf({0, static_cast<KeyId>(space_.keys.size())}),
                           ceil<std::chrono::milliseconds>(ttl));
   }
