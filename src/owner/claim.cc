@@ -118,9 +118,9 @@ void Claim::Adopt(Adoption adoption) {
   takeover_.reset();
   // Unless another lane has started on the range since the split.
   if (adoption.state.history.epoch() == parents_epoch_) adoption.floor = parents_floor_;
-  const std::shared_ptr<const Bequest> bequest = bequest_.lock();
-  if (bequest && adoption.epoch > bequest->sealed && !adoption.decree &&
-      adoption.state.sealed == 0 && bequest->Fits(adoption.state)) {
+  const Bequest* bequest = host_.BequestFor(adoption.state);
+  if (bequest != nullptr && adoption.epoch > bequest->sealed && !adoption.decree &&
+      adoption.state.sealed == 0) {
     adoption.join = bequest->record();
   }
   take_ = {adoption.state.range, adoption.epoch};
@@ -129,8 +129,7 @@ void Claim::Adopt(Adoption adoption) {
                   static_cast<Joiner::Listener&>(*this));
 }
 
-void Claim::Inherit(const wire::Take& take, const std::shared_ptr<const Bequest>& bequest) {
-  bequest_ = bequest;
+void Claim::Inherit(const wire::Take& take) {
   if (takeover_ || (tenure_ && !serving_)) return;
   DropTenure();
   take_ = take;

@@ -16,6 +16,8 @@ class Claim final : Replicator::Listener, Joiner::Listener {
  public:
   class Host : public Joiner::Neighbours {
    public:
+    // That of any sealed range on this lane; null if none fits.
+    virtual const Bequest* BequestFor(const log::RangeState& lower) = 0;
     virtual void OnServing(Claim& claim) = 0;
     virtual void OnStoppedServing(Claim& claim) = 0;
     // Must destroy the claim.
@@ -41,7 +43,8 @@ class Claim final : Replicator::Listener, Joiner::Listener {
 
   void Join(rpc::ReplyTo to) { joiner_->Try(to); }
   // Takes the range anew, in order to add the keys of the sealed one above, if they fit.
-  void Inherit(const wire::Take& take, const std::shared_ptr<const Bequest>& bequest);
+  void Inherit(const wire::Take& take);
+  const Bequest* bequest() const { return joiner_ ? joiner_->bequest() : nullptr; }
   void OnOtherServing() {
     if (joiner_) joiner_->Hurry();
   }
@@ -95,7 +98,6 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   std::optional<Takeover> takeover_;
   std::optional<Tenure> tenure_;
   std::optional<Joiner> joiner_;  // Lasts as long as the tenure.
-  std::weak_ptr<const Bequest> bequest_;
   bool serving_ = false;
   Descriptor announced_;
   WaitQueue<rpc::ReplyTo> takers_;

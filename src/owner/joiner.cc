@@ -86,18 +86,21 @@ void Joiner::OnProgress() {
 }
 
 void Joiner::Hurry() {
-  if (bequest_ != nullptr) timer_.After(0s);
+  if (bequest_) timer_.After(0s);
 }
 
 void Joiner::Step() {
   const log::RangeState& state = log_.state();
   const Bounds& bounds = state.range.bounds;
-  if (bequest_ == nullptr) {
+  if (!bequest_) {
     return ReadRows(bounds, SIZE_MAX, "", lifetime_.Guard([&](std::optional<std::string> rows) {
       if (!rows) return StepLater();
-      bequest_ = std::make_shared<Bequest>(Bequest{bounds.start, state.sealed, bounds.end,
-                                                   state.end_epoch,
-                                                   Encoded(state.retries.ToImage()), *std::move(rows)});
+      bequest_ = {bounds.start,
+                  state.sealed,
+                  bounds.end,
+                  state.end_epoch,
+                  Encoded(state.retries.ToImage()),
+                  *std::move(rows)};
       timer_.After(0s);
     }));
   }
@@ -106,7 +109,7 @@ void Joiner::Step() {
   if (lower != nullptr && lower->epoch() > state.sealed && !bequest_->Fits(lower->state())) {
     return Finish();
   }
-  neighbours_.TakeBelow(bequest_);
+  neighbours_.TakeBelow(*bequest_);
   log_.NextRound();  // Or it would not notice that another lane has taken over from it.
   StepLater();
 }
@@ -119,8 +122,8 @@ void Joiner::StepLater() {
 void Joiner::Finish() {
   joins.Add();
   spdlog::debug("range {:016x} is joined to the one below", log_.range().id);
-  const wire::Bury bury{log_.range().id,
-                        {.epoch = log_.epoch(), .commit = log_.commit(), .history = log_.history()}};
+  const wire::Bury bury{
+      log_.range().id, {.epoch = log_.epoch(), .commit = log_.commit(), .history = log_.history()}};
   for (const Follower& follower : log_.followers()) {
     follower.peer().calls().Call(bury, [](const auto& /*result*/) {});
   }

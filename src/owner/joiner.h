@@ -40,7 +40,7 @@ class Joiner {
     // The one that is served here and has the keys just below; null if there is none.
     virtual const Replicator* ServedBelow(std::string_view key) = 0;
     // Tries to have it served here, in an epoch after the seal.
-    virtual void TakeBelow(const std::shared_ptr<const Bequest>& bequest) = 0;
+    virtual void TakeBelow(const Bequest& bequest) = 0;
 
    protected:
     ~Neighbours() = default;
@@ -62,6 +62,8 @@ class Joiner {
   // Answers a wire::Join. Requires that the range is served.
   void Try(rpc::ReplyTo to);
   bool sealed() const { return log_.state().sealed != 0; }
+  // Null until the seal has committed and the rows have been read.
+  const Bequest* bequest() const { return bequest_ ? &*bequest_ : nullptr; }
   // To be called whenever the sealed log makes progress.
   void OnProgress();
   // The range below may have changed.
@@ -84,7 +86,7 @@ class Joiner {
   Neighbours& neighbours_;
   Listener& listener_;
   bool stepping_ = false;
-  std::shared_ptr<const Bequest> bequest_;
+  std::optional<Bequest> bequest_;
   Duration backoff_ = 2ms;
   io::Timer timer_;
   Lifetime lifetime_;

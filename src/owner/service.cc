@@ -252,15 +252,23 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
     return lower == nullptr ? nullptr : &lower->log();
   }
 
-  void TakeBelow(const std::shared_ptr<const Bequest>& bequest) override {
-    Tenure* served = FindServed({bequest->start, /*below=*/true});
+  const Bequest* BequestFor(const log::RangeState& lower) override {
+    for (const RangeId id : unsettled_) {
+      const Bequest* bequest = claims_.at(id).bequest();
+      if (bequest != nullptr && bequest->Fits(lower)) return bequest;
+    }
+    return nullptr;
+  }
+
+  void TakeBelow(const Bequest& bequest) override {
+    Tenure* served = FindServed({bequest.start, /*below=*/true});
     const std::optional<Route> lower =
-        served != nullptr ? served->route() : lane_.directory.FindBelow(bequest->start);
+        served != nullptr ? served->route() : lane_.directory.FindBelow(bequest.start);
     if (!lower) return;
-    const wire::Take take{lower->range, std::max(lower->epoch, bequest->sealed)};
+    const wire::Take take{lower->range, std::max(lower->epoch, bequest.sealed)};
     Claim& claim = ClaimFor(take);
     // If it is served here without those keys, the hint is from before a split.
-    if (claim.serving() == served) claim.Inherit(take, bequest);
+    if (claim.serving() == served) claim.Inherit(take);
   }
 
   // A scan resumes just after a key, which can take one byte more than a key may have.
