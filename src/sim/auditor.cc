@@ -42,6 +42,8 @@ void Auditor::WatchOwner(size_t compute, uint32_t lane, const owner::Replicator&
     range.first = log.range();
     range.copies.resize(cluster_.memories.size());
   }
+  // Whatever the owners of a sealed range still do, its keys are elsewhere.
+  if (range.joined_away && log.state().sealed != 0) return;
   Reign& reign = ReignOf(range, compute, lane, log);
   if (log.commit() > reign.commit) {
     if (reign.commit < reign.reshaped_at && reign.reshaped_at <= log.commit()) {
@@ -57,7 +59,7 @@ void Auditor::WatchOwner(size_t compute, uint32_t lane, const owner::Replicator&
     Commit(range, log);
     Audit(range);
   }
-  CheckBeliefs(range, log);
+  if (!range.joined_away) CheckBeliefs(range, log);
   CheckPins(range, reign, log);
   if (log.urgent() > reign.reshaped_at) {
     reign.reshaped_at = log.urgent();
@@ -101,6 +103,8 @@ Auditor::Reign& Auditor::ReignOf(Range& range, size_t compute, uint32_t lane,
   const auto [entry, is_new] = range.reigns.try_emplace(log.epoch());
   Reign& reign = entry->second;
   if (is_new) {
+    if (range.joined_away && log.epoch() > range.committed.epoch())
+      Fail(range, "it was adopted unsealed after its join");
     reign = {.compute = compute,
              .lane = lane,
              .adopted = log.history(),
@@ -197,11 +201,11 @@ void Auditor::OnChange(Range& range, size_t memory, const Holding& before, const
 
 void Auditor::Audit(Range& range) {
   for (size_t memory = 0; memory < range.copies.size(); ++memory) Refresh(range, memory);
-  CheckLatestReign(range);
+  if (!range.joined_away) CheckLatestReign(range);
   for (size_t memory = 0; memory < range.copies.size(); ++memory) {
     if (!range.copies[memory].holding) continue;
-    CheckCopy(range, memory);
-    CheckAdoptable(range, memory);
+    if (!range.joined_away) CheckCopy(range, memory);
+    if (!range.joined_away || !range.copies[memory].holding->sealed) CheckAdoptable(range, memory);
   }
 }
 

@@ -12,6 +12,7 @@ void Extend(Holding& holding, std::string_view records) {
     if (record->start() != holding.history.end.position) continue;
     holding.history.end = record->end();
     const log::Kind kind = record->kind();
+    holding.sealed = holding.sealed || kind == log::Kind::kSeal;
     if (log::Start start; kind == log::Kind::kStart && Decode(record->body(), start)) {
       holding.history.terms.push_back({start.epoch, record->start()});
     }
@@ -37,6 +38,7 @@ Holding Holding::Of(replica::Replica& replica) {
   holding.applied = contents->applied();
   holding.history = contents->state().history;
   holding.set = contents->state().range.replicas;
+  holding.sealed = contents->state().sealed != 0;
   for (Position from = holding.applied; from < contents->end();) {
     const std::string_view records = contents->tail().From(from).records;
     Extend(holding, records);
