@@ -289,7 +289,8 @@ void Auditor::CheckAdoptable(const Range& range, size_t memory) {
   size_t faultless = 0;
   for (const std::string& name : stale.set) {
     const std::optional<Holding>& other = range.copies[IndexOf(name)].holding;
-    if (!other || std::max(other->history.rank(), other->tombstone) > stale.history.rank())
+    if (!other || other->buried ||
+        std::max(other->history.rank(), other->tombstone) > stale.history.rank())
       continue;
     const bool forgetful = other->standing == Standing::kForgetful;
     ++outranked;
