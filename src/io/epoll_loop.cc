@@ -21,6 +21,9 @@ constexpr Duration kPollLength = 15us;
 // Turns closer together than this are not worth a sleep.
 constexpr Duration kSpacingMin = 50us;
 
+// No watcher has so low an id.
+constexpr uint64_t kCrowdId = 1;
+
 Counter turn_count("weir_loop_turns_total", "Turns of all event loops.");
 Counter stall_count("weir_loop_stalls_total", "Turns that took over 10 ms.");
 
@@ -45,10 +48,13 @@ EpollLoop::EpollLoop(Credentials credentials)
     : EventLoop(RandomSeed()),
       credentials_(std::move(credentials)),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      crowd_epoll_(epoll_create1(EPOLL_CLOEXEC)),
       read_buffer_(std::make_unique_for_overwrite<char[]>(kReadBufferSize)) {
-  Require(epoll_ && inbox_.doorbell(), "cannot create an event loop");
+  Require(epoll_ && crowd_epoll_ && inbox_.doorbell(), "cannot create an event loop");
   epoll_event ring{.events = EPOLLIN | EPOLLET, .data = {.u64 = 0}};
   Require(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, inbox_.doorbell().get(), &ring) == 0, "epoll_ctl");
+  epoll_event crowd{.events = EPOLLIN, .data = {.u64 = kCrowdId}};
+  Require(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, crowd_epoll_.get(), &crowd) == 0, "epoll_ctl");
   RefreshClock();
 }
 
@@ -101,9 +107,7 @@ void EpollLoop::WaitAndTurn(Instant deadline) {
   RefreshClock();
   const Instant start = now();
   inbox_.Run();
-  for (const epoll_event& event : ready) {
-    if (Watcher** watcher = watchers_.Find(event.data.u64)) (*watcher)->OnEvents(event.events);
-  }
+  Dispatch(ready);
   FinishTurn();
   FlushAll();
   turn_count.Add();
@@ -123,6 +127,21 @@ std::span<epoll_event> EpollLoop::Wait(Instant deadline) {
   const int count = epoll_pwait2(epoll_.get(), events_.data(), kEventCountMax, limit, nullptr);
   Require(count >= 0 || errno == EINTR, "epoll_pwait2 (Linux 5.11 or later)");
   return std::span(events_).first(std::max(count, 0));
+}
+
+void EpollLoop::Dispatch(std::span<const epoll_event> ready) {
+  for (const epoll_event& event : ready) {
+    if (event.data.u64 == kCrowdId) ServeCrowd();
+    if (Watcher** watcher = watchers_.Find(event.data.u64)) (*watcher)->OnEvents(event.events);
+  }
+}
+
+// Epoll puts what it has reported behind what it has not, so all get their turn.
+void EpollLoop::ServeCrowd() {
+  std::array<epoll_event, kCrowdEventCountMax> events;
+  const int count = epoll_wait(crowd_epoll_.get(), events.data(), events.size(), 0);
+  crowd_size_ = 0;
+  Dispatch(std::span(events).first(std::max(count, 0)));
 }
 
 void EpollLoop::FlushAll() {
@@ -150,7 +169,7 @@ Watcher::~Watcher() {
 }
 
 FileDescriptor Watcher::Exchange(FileDescriptor socket) {
-  if (watched_) epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, socket_.get(), nullptr);
+  if (watched_) epoll_ctl(epoll(), EPOLL_CTL_DEL, socket_.get(), nullptr);
   watched_.reset();
   return std::exchange(socket_, std::move(socket));
 }
@@ -159,7 +178,7 @@ absl::Status Watcher::Watch(uint32_t events) {
   if (watched_ == events) return absl::OkStatus();
   epoll_event event{.events = events, .data = {.u64 = id_}};
   const int operation = watched_ ? EPOLL_CTL_MOD : EPOLL_CTL_ADD;
-  if (epoll_ctl(loop_.epoll_.get(), operation, socket_.get(), &event) != 0) {
+  if (epoll_ctl(epoll(), operation, socket_.get(), &event) != 0) {
     return SocketError(errno);
   }
   watched_ = events;

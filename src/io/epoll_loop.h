@@ -16,6 +16,9 @@ class Watcher;
 
 // The only EventLoop, as this folder's sockets see it. Descriptors are level-triggered, so one
 // read a turn is enough and what it leaves behind is reported again.
+//
+// The connections accepted on plain ports, the crowd, may be thousands. They have an epoll of their
+// own, of which a turn takes only some, so the cluster's own connections are served in every turn.
 class EpollLoop final : public EventLoop {
  public:
   explicit EpollLoop(Credentials credentials);
@@ -34,6 +37,9 @@ class EpollLoop final : public EventLoop {
   const Credentials& credentials() const { return credentials_; }
   // Shared by all streams; its contents last for one OnEvents() call.
   std::span<char> read_buffer() { return {read_buffer_.get(), kReadBufferSize}; }
+  // How many bytes a connection of the crowd may move now. It reports them with CountCrowdBytes().
+  size_t crowd_ration() const { return crowd_size_ < kCrowdSizeMax ? kReadBufferSize : kLeanRation; }
+  void CountCrowdBytes(size_t size) { crowd_size_ += size; }
   // Where names are looked up.
   Executor& resolver();
 
@@ -43,14 +49,21 @@ class EpollLoop final : public EventLoop {
   // Also the most that one stream reads in a turn.
   static constexpr size_t kReadBufferSize = 256 * kKiB;
   static constexpr size_t kEventCountMax = 256;
+  static constexpr size_t kCrowdEventCountMax = 128;
+  static constexpr size_t kCrowdSizeMax = 1 * kMiB;
+  static constexpr size_t kLeanRation = 8 * kKiB;
 
   void WaitAndTurn(Instant deadline);
   std::span<epoll_event> Wait(Instant deadline);
+  void Dispatch(std::span<const epoll_event> ready);
+  void ServeCrowd();
   void FlushAll();
   void ReportStall(Duration length);
 
   const Credentials credentials_;
   FileDescriptor epoll_;
+  FileDescriptor crowd_epoll_;
+  size_t crowd_size_ = 0;  // Moved in this turn.
   SlotTable<Watcher*> watchers_;
   std::vector<uint64_t> dirty_;
   std::array<epoll_event, kEventCountMax> events_{};
@@ -68,7 +81,8 @@ class Watcher {
   Watcher& operator=(const Watcher&) = delete;
 
  protected:
-  explicit Watcher(EpollLoop& loop) : loop_(loop), id_(loop.watchers_.Add(this)) {}
+  explicit Watcher(EpollLoop& loop, bool in_crowd = false)
+      : loop_(loop), id_(loop.watchers_.Add(this)), in_crowd_(in_crowd) {}
   ~Watcher();
 
   virtual void OnEvents(uint32_t events) = 0;
@@ -77,6 +91,7 @@ class Watcher {
 
   EpollLoop& loop() const { return loop_; }
   const FileDescriptor& socket() const { return socket_; }
+  bool in_crowd() const { return in_crowd_; }
 
   // Stops watching the present socket, and returns it.
   FileDescriptor Exchange(FileDescriptor socket);
@@ -95,8 +110,11 @@ class Watcher {
  private:
   friend class EpollLoop;
 
+  int epoll() const { return (in_crowd_ ? loop_.crowd_epoll_ : loop_.epoll_).get(); }
+
   EpollLoop& loop_;
   const uint64_t id_;
+  const bool in_crowd_;
   FileDescriptor socket_;
   std::optional<uint32_t> watched_;
   bool dirty_ = false;

@@ -12,6 +12,7 @@
 #include <system_error>
 
 #include "base/keys.h"
+#include "base/types.h"
 
 namespace weir::io {
 namespace {
@@ -129,6 +130,8 @@ void TuneConnection(const FileDescriptor& socket, bool own_protocol) {
   SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, own_protocol ? 5 : 60);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, own_protocol ? 1 : 5);
   if (own_protocol) SetOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 10'000);
+  // Replies that a client leaves unread should wait where they are counted, not in the kernel.
+  if (!own_protocol) SetOption(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, 128 * kKiB);
 }
 
 absl::Status SocketError(int error_number) {

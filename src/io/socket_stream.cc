@@ -17,6 +17,7 @@ constexpr size_t kSmallRemainderSize = 16 * kKiB;
 // What an idle stream may keep in each direction.
 constexpr size_t kKeptCapacity = 2 * kKiB;
 constexpr Duration kTrimPeriod = 1s;
+constexpr size_t kSentPieceCountMax = 16;
 
 // Indexed by Service.
 SocketStream::Traffic traffic[] = {
@@ -51,7 +52,7 @@ SocketStream::SocketStream(EpollLoop& loop, const std::string& address,
 }
 
 SocketStream::SocketStream(EpollLoop& loop, FileDescriptor socket, std::optional<Service> service)
-    : Watcher(loop), traffic_(TrafficOf(service)), ever_connected_(true) {
+    : Watcher(loop, /*in_crowd=*/!service), traffic_(TrafficOf(service)), ever_connected_(true) {
   Exchange(std::move(socket));
 }
 
@@ -92,7 +93,8 @@ void SocketStream::Read() {
   const size_t held = remainder_.size();
   const bool in_place = held > kSmallRemainderSize;
   char* room = in_place ? remainder_.Reserve(shared.size()) : shared.data() + held;
-  const ssize_t count = recv(socket().get(), room, shared.size() - (in_place ? 0 : held), 0);
+  const size_t size_max = std::min(shared.size() - (in_place ? 0 : held), ration());
+  const ssize_t count = recv(socket().get(), room, size_max, 0);
   if (count == 0) {
     if (!std::exchange(input_ended_, true) && receiver_->OnEndOfInput()) return MarkDirty();
     return Close(absl::UnavailableError("the peer closed the connection"));
@@ -102,6 +104,7 @@ void SocketStream::Read() {
     return;
   }
   traffic_.received.Add(count);
+  if (in_crowd()) loop().CountCrowdBytes(count);
   if (in_place) {
     remainder_.Commit(count);
     NoteUse(remainder_.size());
@@ -136,7 +139,7 @@ void SocketStream::Flush() {
   }
   if (!backed_up_ && !output_.empty()) {
     // After an error the output stays, and the socket reports the error in the next turn.
-    Send();
+    Send(SIZE_MAX);
     backed_up_ = !output_.empty();
     // The receiver may have paused because of output that then went all at once.
     if (!backed_up_ && paused_) {
@@ -152,17 +155,26 @@ void SocketStream::Flush() {
   }
 }
 
-int SocketStream::Send() {
+int SocketStream::Send(size_t size_max) {
   NoteUse(output_.size());
-  const ssize_t count = send(socket().get(), output_.data(), output_.size(), MSG_NOSIGNAL);
+  std::array<iovec, kSentPieceCountMax> pieces;
+  msghdr message{.msg_iov = pieces.data()};
+  output_.VisitPieces([&](std::string_view piece) {
+    const size_t size = std::min(piece.size(), size_max);
+    pieces[message.msg_iovlen++] = {const_cast<char*>(piece.data()), size};
+    size_max -= size;
+    return size_max > 0 && message.msg_iovlen < pieces.size();
+  });
+  const ssize_t count = sendmsg(socket().get(), &message, MSG_NOSIGNAL);
   if (count < 0) return errno == EAGAIN ? 0 : errno;
   traffic_.sent.Add(count);
+  if (in_crowd()) loop().CountCrowdBytes(count);
   output_.Consume(count);
   return 0;
 }
 
 void SocketStream::OnWritable() {
-  if (const int error = Send()) return Close(SocketError(error));
+  if (const int error = Send(ration())) return Close(SocketError(error));
   if (!output_.empty()) return;
   backed_up_ = false;
   MarkDirty();
@@ -183,20 +195,15 @@ void SocketStream::Later(Task task) {
 void SocketStream::NoteUse(size_t size) {
   peak_size_ = std::max(peak_size_, size);
   if (trim_timer_.armed()) return;
-  if (std::max(output_.capacity(), remainder_.capacity()) > kKeptCapacity) {
-    trim_timer_.After(kTrimPeriod);
-  }
+  if (capacity() > kKeptCapacity) trim_timer_.After(kTrimPeriod);
 }
 
 // Gives back buffers that are far larger than recent traffic needed.
 void SocketStream::Trim() {
   const size_t capacity_max = std::max(kKeptCapacity, 16 * std::exchange(peak_size_, 0));
-  bool large = false;
-  for (Buffer* buffer : {&output_, &remainder_}) {
-    if (buffer->empty() && buffer->capacity() > capacity_max) *buffer = Buffer();
-    large |= buffer->capacity() > kKeptCapacity;
-  }
-  if (large) trim_timer_.After(kTrimPeriod);
+  if (output_.empty() && output_.kept_capacity() > capacity_max) output_ = ByteQueue();
+  if (remainder_.empty() && remainder_.capacity() > capacity_max) remainder_ = Buffer();
+  if (capacity() > kKeptCapacity) trim_timer_.After(kTrimPeriod);
 }
 
 }  // namespace weir::io

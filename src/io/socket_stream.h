@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/byte_queue.h"
 #include "io/opener.h"
 
 namespace weir::io {
@@ -15,7 +16,11 @@ class SocketStream final : public Stream, Watcher {
   void Start(Receiver& receiver) override;
   Buffer& Output() override {
     MarkDirty();
-    return output_;
+    return output_.Back();
+  }
+  void Splice(Buffer& bytes) override {
+    MarkDirty();
+    output_.Splice(bytes);
   }
   size_t unsent() const override { return output_.size(); }
   void Pause(bool paused) override;
@@ -28,23 +33,25 @@ class SocketStream final : public Stream, Watcher {
   void Flush() override;
 
   void OnOpened(absl::StatusOr<FileDescriptor> socket);
+  size_t ration() const { return in_crowd() ? loop().crowd_ration() : SIZE_MAX; }
   void Read();
   void Offer(std::string_view bytes);
   void OfferRemainder();
   // Returns errno, or 0.
-  int Send();
+  int Send(size_t size_max);
   void OnWritable();
   void Close(const absl::Status& reason);
 
   // Runs the task after the present call has returned, unless the stream has closed by then.
   void Later(Task task);
+  size_t capacity() const { return std::max(output_.kept_capacity(), remainder_.capacity()); }
   void NoteUse(size_t size);
   void Trim();
 
   Traffic& traffic_;
   Receiver* receiver_ = nullptr;
   std::unique_ptr<Opener> opener_;
-  Buffer output_;
+  ByteQueue output_;
   Buffer remainder_;  // Input that the receiver has not used.
   bool ever_connected_ = false;
   bool paused_ = false;

@@ -55,7 +55,13 @@ class Stream {
 
   // Bytes appended here in this turn are sent at its end, or as soon as the stream is connected.
   // A stream that is backed up may send some sooner, so do not leave a frame unfinished here.
+  // The buffer holds only the end of what is unsent.
   virtual Buffer& Output() = 0;
+  // Moves the bytes to the output, if it can without copying them.
+  virtual void Splice(Buffer& bytes) {
+    Output().Append(bytes.view());
+    bytes.Clear();
+  }
   virtual size_t unsent() const = 0;
 
   // While paused nothing is read. On resuming, unused input is offered again.
