@@ -36,6 +36,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
         rpc::Audience::kAll);
     Offer<wire::Take, wire::Split, wire::Report, wire::Regroup, wire::Evict, wire::Join>(
         rpc::Audience::kTrusted);
+    lane_.server.Bound<wire::Get, wire::Scan>(loop);
   }
 
   void Accept(std::unique_ptr<io::Stream> stream, bool trusted) override {

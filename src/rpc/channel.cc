@@ -25,16 +25,21 @@ size_t Channel::OnData(std::string_view bytes) {
     if (size <= kFrameSizeMax && frame.size() < size) break;
     used += sizeof(uint32_t) + frame.size();
     const bool well_formed = size <= kFrameSizeMax && receiver_.OnFrame(frame);
-    if (alive.expired()) break;
+    if (alive.expired()) return used;
     if (!well_formed) {
       receiver_.OnClose(absl::InvalidArgumentError("the peer sent a malformed frame"));
-      break;
+      return used;
     }
   }
+  unused_size_ = bytes.size() - used;
+  receiver_.OnBuffersChanged();
   return used;
 }
 
-void Channel::OnDrained() { stream_->Pause(false); }
+void Channel::OnDrained() {
+  stream_->Pause(false);
+  receiver_.OnBuffersChanged();
+}
 
 void Channel::OnClose(const absl::Status& reason) { receiver_.OnClose(reason); }
 

@@ -19,6 +19,8 @@ class Channel final : io::Stream::Receiver {
    public:
     // Returns false if the frame is malformed, which closes the channel.
     virtual bool OnFrame(std::string_view frame) = 0;
+    // Input has been dealt with, or all output has left. It must not destroy the channel.
+    virtual void OnBuffersChanged() {}
     // The last call. The receiver should destroy the channel.
     virtual void OnClose(const absl::Status& reason) = 0;
 
@@ -31,16 +33,19 @@ class Channel final : io::Stream::Receiver {
 
   Channel(std::unique_ptr<io::Stream> stream, Role role, Receiver& receiver);
 
-  // Sends the encoded values as one frame.
+  // Sends the encoded values as one frame, and returns its size.
   template <class... Values>
-  void Send(const Values&... values) {
+  size_t Send(const Values&... values) {
     Buffer& out = stream_->Output();
     const size_t start = out.size();
     out.Extend(sizeof(uint32_t));
     Encode(out, values...);
     Save(out.data() + start, static_cast<uint32_t>(out.size() - start - sizeof(uint32_t)));
+    return out.size() - start;
   }
 
+  // Input that waits in the stream.
+  size_t unused_size() const { return unused_size_; }
   io::Stream& stream() { return *stream_; }
   const io::Stream& stream() const { return *stream_; }
 
@@ -52,6 +57,7 @@ class Channel final : io::Stream::Receiver {
   std::unique_ptr<io::Stream> stream_;
   Role role_;
   Receiver& receiver_;
+  size_t unused_size_ = 0;
   Lifetime lifetime_;
 };
 

@@ -1,6 +1,21 @@
 #include "rpc/server.h"
 
+#include "base/counter.h"
+
 namespace weir::rpc {
+namespace {
+
+// Past this, metered replies are dropped. Only ones far larger than their charges get so far.
+constexpr size_t kUnsentSizeMax = 64 * kMiB;
+
+Counter dropped_total("weir_rpc_dropped_replies_total",
+                      "Answers to reads that were dropped because the client was not reading.");
+Counter evicted_total("weir_rpc_evicted_total",
+                      "Clients' connections closed because they held the most of a full lane.");
+
+bool ReadHeader(Reader& frame, uint8_t& type, ReplyTo& to) { return frame(type, to.call); }
+
+}  // namespace
 
 void Server::Accept(std::unique_ptr<io::Stream> stream, bool trusted) {
   const uint64_t id = sessions_.Add(*this);
@@ -8,28 +23,84 @@ void Server::Accept(std::unique_ptr<io::Stream> stream, bool trusted) {
   session.id = id;
   session.trusted = trusted;
   session.channel.emplace(std::move(stream), Channel::Role::kServes, session);
+  if (holdings_) session.account.emplace(session);
 }
 
 void Server::Fail(ReplyTo to, Code code, std::string_view detail) {
-  if (Session* session = sessions_.Find(to.session)) session->channel->Send(to.call, code, detail);
+  if (Session* session = sessions_.Find(to.session)) {
+    session->channel->Send(to.call, code, detail);
+    if (session->account) session->account->OnReply(to, 0);
+  }
 }
 
-bool Server::Session::OnFrame(std::string_view frame) {
+bool Server::DropIfUnread(Session& session, ReplyTo to) {
+  if (session.channel->stream().unsent() <= kUnsentSizeMax) return false;
+  dropped_total.Add();
+  Fail(to, Code::kRetry, "too many replies are waiting to be read");
+  return true;
+}
+
+bool Server::Session::Serve(std::string_view frame, Meter::Charge charge) {
   Reader reader(frame);
   uint8_t type = 0;
-  ReplyTo to{.session = id};
-  if (!reader(type, to.call)) return false;
+  ReplyTo to{.session = id, .charge = charge};
+  if (!ReadHeader(reader, type, to)) return false;
   if (type >= server.handlers_.size() || !server.handlers_[type].run) {
     server.Fail(to, Code::kInvalid, "this node does not serve that call");
     return true;
   }
-  if (server.handlers_[type].audience == Audience::kTrusted && !trusted) {
+  Entry& handler = server.handlers_[type];
+  if (handler.audience == Audience::kTrusted && !trusted) {
     server.Fail(to, Code::kInvalid, "that call needs the cluster secret");
     return true;
   }
-  return server.handlers_[type].run(to, reader.rest());
+  if (handler.metered && charge.size == 0) {
+    const std::optional<Meter::Charge> admitted = account->meter.Admit(frame);
+    if (!admitted) return true;
+    to.charge = *admitted;
+  }
+  return handler.run(to, reader.rest());
+}
+
+void Server::Session::OnBuffersChanged() {
+  if (account) account->OnBuffersChanged();
 }
 
 void Server::Session::OnClose(const absl::Status& /*reason*/) { server.sessions_.Remove(id); }
+
+Server::Account::Account(Session& owner)
+    : Holder(*owner.server.holdings_), session(owner), meter(*owner.server.loop_, *this) {}
+
+void Server::Account::OnBuffersChanged() {
+  Declare(held_size());
+  if (unsent() == 0) meter.OnDrained();
+}
+
+size_t Server::Account::unsent() const { return session.channel->stream().unsent(); }
+
+bool Server::Account::Begin(std::string_view call, Meter::Charge charge) {
+  if (session.Serve(call, charge)) return true;
+  session.server.sessions_.Remove(session.id);
+  return false;
+}
+
+void Server::Account::Refuse(std::string_view call) {
+  Reader reader(call);
+  uint8_t type = 0;
+  ReplyTo to{.session = session.id};
+  if (ReadHeader(reader, type, to)) {
+    session.server.Fail(to, Code::kBusy, "this client has too many reads waiting");
+  }
+}
+
+size_t Server::Account::held_size() const {
+  return session.channel->unused_size() + meter.waiting_size() + unsent();
+}
+
+// The client sends its calls again on a new connection.
+void Server::Account::Shed() {
+  evicted_total.Add();
+  session.server.sessions_.Remove(session.id);
+}
 
 }  // namespace weir::rpc

@@ -3,8 +3,10 @@
 #include <optional>
 
 #include "base/slot_table.h"
+#include "io/holdings.h"
 #include "rpc/channel.h"
 #include "rpc/code.h"
+#include "rpc/meter.h"
 
 namespace weir::rpc {
 
@@ -12,6 +14,7 @@ namespace weir::rpc {
 struct ReplyTo {
   uint64_t session = 0;
   uint64_t call = 0;
+  Meter::Charge charge;
 };
 
 // Who may make a call.
@@ -34,34 +37,74 @@ class Server {
     };
   }
 
+  // For a server whose callers may be many or greedy; call it after Handle() and before Accept().
+  // It bounds what all connections keep (io::Holdings), and meters these calls (Meter). They must
+  // change nothing, because later calls may overtake them and their replies may be dropped.
+  template <class... Requests>
+  void Bound(io::Loop& loop, size_t held_size_max = io::Holdings::kSizeMax) {
+    loop_ = &loop;
+    holdings_.emplace(loop, held_size_max);
+    ((handlers_.at(static_cast<size_t>(Requests::kType)).metered = true), ...);
+  }
+
   void Accept(std::unique_ptr<io::Stream> stream, bool trusted = false);
 
   template <class Message>
   void Reply(ReplyTo to, const Message& reply) {
-    if (Session* session = sessions_.Find(to.session)) {
-      session->channel->Send(to.call, Code::kOk, reply);
-    }
+    Session* session = sessions_.Find(to.session);
+    if (session == nullptr || (to.charge.size > 0 && DropIfUnread(*session, to))) return;
+    const size_t size = session->channel->Send(to.call, Code::kOk, reply);
+    if (session->account) session->account->OnReply(to, size);
   }
   void Fail(ReplyTo to, Code code, std::string_view detail = {});
 
  private:
+  struct Session;
+
+  // What a session costs a server with bounds.
+  struct Account final : io::Holdings::Holder, Meter::Host {
+    explicit Account(Session& owner);
+    void OnReply(ReplyTo to, size_t size) {
+      if (to.charge.size > 0) meter.Settle(to.charge, size);
+      Declare(held_size());
+    }
+    void OnBuffersChanged();
+
+    size_t unsent() const override;
+    bool Begin(std::string_view call, Meter::Charge charge) override;
+    void Refuse(std::string_view call) override;
+    size_t held_size() const override;
+    void Shed() override;
+
+    Session& session;
+    Meter meter;
+  };
+
   struct Session final : Channel::Receiver {
     explicit Session(Server& owner) : server(owner) {}
-    bool OnFrame(std::string_view frame) override;
+    bool OnFrame(std::string_view frame) override { return Serve(frame, {}); }
+    bool Serve(std::string_view frame, Meter::Charge charge);
+    void OnBuffersChanged() override;
     void OnClose(const absl::Status& reason) override;
 
     Server& server;
     uint64_t id = 0;
     bool trusted = false;
     std::optional<Channel> channel;
+    std::optional<Account> account;
   };
 
   struct Entry {
     Audience audience = Audience::kAll;
+    bool metered = false;
     absl::AnyInvocable<bool(ReplyTo, std::string_view)> run;
   };
 
+  bool DropIfUnread(Session& session, ReplyTo to);
+
   std::vector<Entry> handlers_;
+  io::Loop* loop_ = nullptr;
+  std::optional<io::Holdings> holdings_;
   SlotTable<Session> sessions_;
 };
 
