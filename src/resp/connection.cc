@@ -20,20 +20,25 @@ constexpr Allowance kAuthenticated = {{}, 16 * kMiB, 128 * kMiB};
 constexpr Allowance kStranger = {
     {.announced_size = 4 * kKiB, .announced_count = 10, .line_size = 4 * kKiB}, 64 * kKiB, 0};
 
-// The share of one turn of the loop that a connection may take.
-constexpr size_t kTurnCommandCountMax = 1024;
-constexpr size_t kTurnInputSizeMax = 1 * kMiB;
+// Input that is read whatever the connection waits for, because pausing costs system calls.
+constexpr size_t kReadAheadSize = 16 * kKiB;
+// Unsent replies that stop a connection while the lane is short of memory.
+constexpr size_t kThriftyUnsentSize = 64 * kKiB;
 
 // How long a client may read nothing while nothing else can be done for it.
 constexpr Duration kReaderPatience = 10s;
 constexpr Duration kFirstWatchDelay = 1ms;
 constexpr Duration kWatchPeriod = 250ms;
 
+constexpr std::string_view kNoMemory = "BUSY too many large commands are waiting on this node";
+
 Counter commands_total("weir_resp_commands_total", "Commands received over RESP.");
 Counter malformed_total("weir_resp_malformed_total",
                         "RESP connections closed because their input was malformed.");
 Counter stalled_total("weir_resp_stalled_total",
                       "RESP connections closed because they did not read their replies.");
+Counter evicted_total("weir_resp_evicted_total",
+                      "RESP connections closed because they held the most of a full lane.");
 
 const Allowance& AllowanceOf(const Session& session) {
   return session.authenticated ? kAuthenticated : kStranger;
@@ -43,65 +48,106 @@ const Allowance& AllowanceOf(const Session& session) {
 
 Connection::Connection(Shared& shared, int64_t id, std::unique_ptr<io::Stream> stream,
                        Task on_finished)
-    : shared_(shared),
+    : Holder(shared.holdings),
+      shared_(shared),
       stream_(std::move(stream)),
       on_finished_(std::move(on_finished)),
       session_(shared.options, id),
-      pipeline_(shared.loop, shared.store, shared.pool, *this),
+      pipeline_(shared.loop, shared.store, shared.pool, shared.rota, *this),
       review_timer_(shared.loop, [this] { Review(); }) {
   stream_->Start(*this);
 }
 
-size_t Connection::OnData(std::string_view bytes) {
-  pipeline_.BeginBatch();
-  std::string_view input = bytes;
-  backlog_size_ = 0;
-  for (size_t count = 0; !input.empty() && !session_.quitting; ++count) {
-    if (count == kTurnCommandCountMax || bytes.size() - input.size() > kTurnInputSizeMax ||
-        !HasRoom()) {
-      backlog_size_ = input.size();
-      break;
-    }
-    if (!RunCommand(input)) break;
-  }
-  if (input_ended_ && backlog_size_ == 0) session_.quitting = true;
-  if (session_.quitting) {
-    // Input is still read, and dropped, so that a client that is sending gets to see its replies.
-    if (!review_timer_.armed()) ReviewSoon();
-    return bytes.size();
-  }
-  if (backlog_size_ > 0) {
-    stream_->Pause(!ShouldReadAhead());
-    if (input.size() < bytes.size() || !review_timer_.armed()) ReviewSoon();
-  }
-  return bytes.size() - input.size();
+void Connection::Dismiss(std::string_view error) {
+  SubmitError(error);
+  session_.quitting = true;
+  ReviewSoon();
 }
 
-bool Connection::RunCommand(std::string_view& input) {
+size_t Connection::OnData(std::string_view bytes) {
+  // Input is still read, and dropped, so that a client that is sending gets to see its replies.
+  if (session_.quitting) return bytes.size();
+  pipeline_.BeginBatch();
+  std::string_view input = bytes;
+  if (wait_ == Wait::kInput && input_.empty()) {
+    Rota::Visit visit(shared_.rota, *this);
+    wait_ = RunCommands(input, visit);
+    input_.Back().Append(input);
+    AfterCommands();
+  } else {
+    input_.Back().Append(input);
+    wait_ == Wait::kInput ? OnCalled() : AfterCommands();
+  }
+  return bytes.size();
+}
+
+void Connection::OnCalled() {
+  if (session_.quitting) return;
+  Rota::Visit visit(shared_.rota, *this);
+  for (bool more = true; more;) {
+    std::string_view input = input_.front();
+    wait_ = RunCommands(input, visit);
+    input_.Consume(input_.front().size() - input.size());
+    more = wait_ == Wait::kInput && !session_.quitting &&
+           (input.empty() ? !input_.empty() : input_.ExtendFront());
+  }
+  AfterCommands();
+}
+
+Connection::Wait Connection::RunCommands(std::string_view& input, Rota::Visit& visit) {
+  while (!session_.quitting && (next_ || !input.empty())) {
+    if (!HasRoom()) return Wait::kRoom;
+    if (!visit.HasTime()) return Wait::kTurn;
+    if (!next_) {
+      const size_t size_before = input.size();
+      if (!Parse(input)) break;
+      visit.CountCommand(size_before - input.size());
+      if (!next_) continue;
+    }
+    if (!visit.Admits(pipeline_.load(), pipeline_.LoadOf(*next_))) return Wait::kLaneRoom;
+    pipeline_.Submit(std::move(next_));
+  }
+  return Wait::kInput;
+}
+
+bool Connection::Parse(std::string_view& input) {
   using enum Parser::Verdict;
   const Parser::Verdict verdict = parser_.Next(input, AllowanceOf(session_).parser);
   if (verdict == kIncomplete || verdict == kNothing) return verdict == kNothing;
 
   commands_total.Add();
-  std::unique_ptr<Request> request = shared_.pool.Take();
   if (verdict == kCommand) {
-    Execute(session_, parser_.words(), *request);
+    next_ = shared_.pool.Take();
+    Execute(session_, parser_.words(), *next_);
+    if (!next_->plan.empty()) next_->Prepare();
   } else if (verdict == kTooLarge) {
-    Refuse(session_, fmt::format("ERR {}", parser_.problem()), *request);
+    SubmitError(fmt::format("ERR {}", parser_.problem()));
   } else {
     malformed_total.Add();
-    Refuse(session_, fmt::format("ERR Protocol error: {}", parser_.problem()), *request);
-    session_.quitting = true;
+    Dismiss(fmt::format("ERR Protocol error: {}", parser_.problem()));
   }
-  pipeline_.Submit(std::move(request));
   return true;
+}
+
+void Connection::SubmitError(std::string_view error) {
+  std::unique_ptr<Request> request = shared_.pool.Take();
+  Refuse(session_, error, *request);
+  pipeline_.Submit(std::move(request));
+}
+
+void Connection::AfterCommands() {
+  if (input_ended_ && wait_ == Wait::kInput) session_.quitting = true;
+  if (session_.quitting || input_.empty()) input_ = ByteQueue();
+  parser_.Trim();
+  stream_->Pause(!ShouldRead());
+  Declare(held_size());
+  if (session_.quitting || (AwaitsReader() && !review_timer_.armed())) ReviewSoon();
 }
 
 // A client that has only stopped sending, as `nc -N` does, still gets all its replies.
 bool Connection::OnEndOfInput() {
   input_ended_ = true;
-  if (backlog_size_ == 0) session_.quitting = true;
-  ReviewSoon();
+  AfterCommands();
   return true;
 }
 
@@ -109,28 +155,70 @@ void Connection::OnClose(const absl::Status& /*reason*/) { Close(); }
 
 Buffer& Connection::Output() {
   if (stream_) return stream_->Output();
-  discarded_.Clear();
+  discarded_ = Buffer();
   return discarded_;
 }
 
-void Connection::OnReplies() {
-  if (backlog_size_ > 0 || session_.quitting) ReviewSoon();
+void Connection::Splice(Buffer& reply) { stream_ ? stream_->Splice(reply) : reply.Clear(); }
+
+void Connection::OnProgress() {
+  if (stream_) Declare(held_size());
+  if (session_.quitting) return ReviewSoon();
+  if (wait_ == Wait::kInput || wait_ == Wait::kTurn) return;
+  if (HasRoom()) {
+    watched_unsent_size_ = 0;
+    return shared_.rota.Call(*this);
+  }
+  if (pipeline_.empty()) ReviewSoon();
+}
+
+size_t Connection::held_size() const {
+  const size_t queued_size =
+      session_.transaction ? std::min(session_.transaction->size, kTransactionSizeMax) : 0;
+  return input_.size() + (next_ ? next_->bytes.size() : 0) + queued_size +
+         pipeline_.answered_size() + unsent();
+}
+
+// A large command that has not begun can be refused. Replies can only be dropped with the client.
+void Connection::Shed() {
+  const size_t half = held_size() / 2;
+  if (next_ && next_->bytes.size() >= half) {
+    next_->plan.Clear();
+    next_->bytes = Buffer();
+    next_->writer().Error(kNoMemory);
+    pipeline_.Submit(std::move(next_));
+  } else if (std::string_view input = input_.front();
+             wait_ == Wait::kInput && input.size() >= half && parser_.SkipUnfinished(input)) {
+    input_.Consume(input_.front().size() - input.size());
+    SubmitError(kNoMemory);
+  } else {
+    evicted_total.Add();
+    return Close();
+  }
+  OnCalled();
 }
 
 bool Connection::HasRoom() const {
   const size_t size_max = AllowanceOf(session_).held_size;
-  return pipeline_.HasRoom(size_max - std::min(size_max, stream_->unsent()));
+  const size_t unsent_size = stream_->unsent();
+  if (unsent_size > kThriftyUnsentSize && shared_.holdings.half_used()) return false;
+  return pipeline_.HasRoom(size_max - std::min(size_max, unsent_size));
 }
 
-bool Connection::AwaitsReader() const { return pipeline_.empty() && !HasRoom(); }
+bool Connection::AwaitsReader() const { return wait_ == Wait::kRoom && pipeline_.empty(); }
 
 // While the store is what holds a client back, it is enough not to read.
-bool Connection::ShouldReadAhead() const {
-  return AwaitsReader() && backlog_size_ < AllowanceOf(session_).backlog_size;
+bool Connection::ShouldRead() const {
+  if (wait_ == Wait::kInput || session_.quitting || input_.size() < kReadAheadSize) return true;
+  return AwaitsReader() && !HasRoom() && HasBacklogRoom();
 }
 
-// Runs from a timer, so never in the turn that asked for it: other connections go first.
+bool Connection::HasBacklogRoom() const {
+  return input_.size() < AllowanceOf(session_).backlog_size;
+}
+
 void Connection::Review() {
+  if (stream_) Declare(held_size());
   if (session_.quitting) {
     if (!pipeline_.empty()) return;
     if (!stream_) {
@@ -139,15 +227,13 @@ void Connection::Review() {
     }
     return stream_->unsent() == 0 ? Close() : WatchReader();
   }
-  if (backlog_size_ == 0) return;
+  if (wait_ == Wait::kInput || wait_ == Wait::kTurn) return;
   if (HasRoom()) {
     watched_unsent_size_ = 0;
-    // Only resuming makes the stream offer the backlog again.
-    stream_->Pause(true);
-    stream_->Pause(false);
-    return;
+    return shared_.rota.Call(*this);
   }
-  stream_->Pause(!ShouldReadAhead());
+  wait_ = Wait::kRoom;
+  stream_->Pause(!ShouldRead());
   if (AwaitsReader()) WatchReader();
 }
 
@@ -159,7 +245,7 @@ void Connection::WatchReader() {
     last_progress_ = now;
     return review_timer_.After(kFirstWatchDelay);
   }
-  if (!session_.quitting && ShouldReadAhead()) last_progress_ = now;
+  if (!session_.quitting && HasBacklogRoom()) last_progress_ = now;
   if (now - last_progress_ < kReaderPatience) return review_timer_.After(kWatchPeriod);
   stalled_total.Add();
   Close();
@@ -168,6 +254,11 @@ void Connection::WatchReader() {
 void Connection::Close() {
   stream_.reset();
   session_.quitting = true;
+  session_.transaction.reset();
+  input_ = ByteQueue();
+  next_.reset();
+  pipeline_.DropReplies();
+  Declare(0);
   ReviewSoon();
 }
 

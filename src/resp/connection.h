@@ -2,16 +2,18 @@
 
 #include <memory>
 
-#include "io/loop.h"
+#include "base/byte_queue.h"
+#include "io/holdings.h"
 #include "resp/parser.h"
 #include "resp/pipeline.h"
+#include "resp/rota.h"
 #include "resp/session.h"
 
 namespace weir::resp {
 
 // One client: reads its commands as fast as the store and the client itself take the results.
 // Commands that it has begun are carried out even if the client goes away.
-class Connection final : io::Stream::Receiver, Pipeline::Sink {
+class Connection final : io::Stream::Receiver, Pipeline::Sink, Rota::Member, io::Holdings::Holder {
  public:
   // What the connections of one server have in common.
   struct Shared {
@@ -19,25 +21,50 @@ class Connection final : io::Stream::Receiver, Pipeline::Sink {
     Store& store;
     Options options;
     RequestPool pool;
+    Rota rota{loop};
+    io::Holdings holdings{loop, options.held_size_max};
   };
 
   // `on_finished` runs once the stream is closed and no command is left, and destroys this.
   Connection(Shared& shared, int64_t id, std::unique_ptr<io::Stream> stream, Task on_finished);
 
+  // Sends the error, and closes.
+  void Dismiss(std::string_view error);
+
  private:
+  // What the next command waits for.
+  enum class Wait : uint8_t {
+    kInput,
+    kRoom,  // For earlier commands to be answered, or their replies read.
+    kTurn,
+    kLaneRoom,
+  };
+
   size_t OnData(std::string_view bytes) override;
   void OnDrained() override { ReviewSoon(); }
   bool OnEndOfInput() override;
   void OnClose(const absl::Status& reason) override;
 
   Buffer& Output() override;
-  void OnReplies() override;
+  void Splice(Buffer& reply) override;
+  size_t unsent() const override { return stream_ ? stream_->unsent() : 0; }
+  void OnProgress() override;
 
-  // False if more input is needed.
-  bool RunCommand(std::string_view& input);
+  void OnCalled() override;
+
+  size_t held_size() const override;
+  void Shed() override;
+
+  Wait RunCommands(std::string_view& input, Rota::Visit& visit);
+  // Sets next_ if a command is complete. False if more input is needed.
+  bool Parse(std::string_view& input);
+  void SubmitError(std::string_view error);
+  void AfterCommands();
+
   bool HasRoom() const;
   bool AwaitsReader() const;
-  bool ShouldReadAhead() const;
+  bool ShouldRead() const;
+  bool HasBacklogRoom() const;
 
   void ReviewSoon() { review_timer_.Within(0ns); }
   void Review();
@@ -52,7 +79,9 @@ class Connection final : io::Stream::Receiver, Pipeline::Sink {
   Pipeline pipeline_;
   Buffer discarded_;
 
-  size_t backlog_size_ = 0;  // Input that was left in the stream for want of room or time.
+  ByteQueue input_;
+  std::unique_ptr<Request> next_;  // Parsed, but not begun.
+  Wait wait_ = Wait::kInput;
   bool input_ended_ = false;
   size_t watched_unsent_size_ = 0;
   Instant last_progress_;

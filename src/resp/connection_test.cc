@@ -42,7 +42,7 @@ TEST(Connection, StopsReadingWhileTheStoreIsSlow) {
   SendMany(rig.peer, "SET k v\n", 100'000);
   for (int i = 0; i < 100; ++i) rig.Turn(1s);
   EXPECT_EQ(rig.store.pending_count(), 1024);
-  EXPECT_LE(rig.peer.unused.size(), rig.peer.packet_size);
+  EXPECT_GE(rig.peer.unsent.size(), 100'000 * strlen("SET k v\n") - rig.peer.packet_size);
   EXPECT_EQ(rig.Ask("").size(), 100'000 * strlen("+OK\r\n"));
 }
 
@@ -83,8 +83,12 @@ TEST(Connection, DropsAClientThatSendsPastTheLimitWithoutReading) {
   Rig rig;
   rig.peer.reads = false;
   const std::string echo = Encoding({"ECHO", std::string(200'000, 'v')});
-  for (int i = 0; i < 2000 && rig.peer.unsent.size() < 4 * kMiB; ++i) rig.Send(echo);
-  EXPECT_NEAR(rig.peer.unused.size(), 128 * kMiB, kMiB);
+  size_t sent_size = 0;
+  for (int i = 0; i < 2000 && rig.peer.unsent.size() < 4 * kMiB; ++i, sent_size += echo.size()) {
+    rig.Send(echo);
+  }
+  const size_t backlog_size = sent_size - rig.peer.unsent.size() - rig.peer.output.size();
+  EXPECT_NEAR(backlog_size, 128 * kMiB, kMiB);
   for (int i = 0; i < 8; ++i) rig.Turn(1s);
   EXPECT_FALSE(rig.peer.closed());
   for (int i = 0; i < 4; ++i) rig.Turn(1s);
@@ -110,7 +114,8 @@ TEST(Connection, AllowsAStrangerLittle) {
   rig.peer.reads = false;
   SendMany(rig.peer, "PING\n", 1'000'000);
   for (int i = 0; i < 20; ++i) rig.Turn(1s);
-  EXPECT_LT(rig.peer.output.size() + rig.peer.unused.size(), 400 * kKiB);
+  const size_t taken_size = 1'000'000 * strlen("PING\n") - rig.peer.unsent.size();
+  EXPECT_LT(rig.peer.output.size() + taken_size, 400 * kKiB);
   EXPECT_TRUE(rig.peer.closed());
 }
 

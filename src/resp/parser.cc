@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::string_view kLineEnd = "\r\n";
 constexpr size_t kDigitCountMax = 18;
+constexpr size_t kKeptWordCount = 128;
+constexpr size_t kKeptLineSize = 2 * kKiB;
 
 bool IsSpace(char c) { return absl::ascii_isspace(c); }
 
@@ -53,6 +55,18 @@ Parser::Verdict Parser::Next(std::string_view& input, const Limits& limits) {
   if (input.empty()) return Verdict::kIncomplete;
   if (skipping_) return Skip(input, limits);
   return input.front() == '*' ? ReadArray(input, limits) : ReadLine(input, limits);
+}
+
+bool Parser::SkipUnfinished(std::string_view& input) {
+  if (skipping_ || words_left_ == 0) return false;
+  Refuse(input, "");
+  return true;
+}
+
+void Parser::Trim() {
+  if (words_.capacity() > kKeptWordCount) words_ = std::vector<std::string_view>();
+  if (extents_.capacity() > kKeptWordCount && extents_.empty()) extents_ = std::vector<Extent>();
+  if (unquoted_.capacity() > kKeptLineSize) std::string().swap(unquoted_);
 }
 
 Parser::Verdict Parser::ReadLine(std::string_view& input, const Limits& limits) {

@@ -45,6 +45,12 @@ class Parser {
   Words words() const { return words_; }
   std::string_view problem() const { return problem_; }
 
+  // Gives up on the array that Next() found incomplete, as if it were too large. False if it was
+  // something else.
+  bool SkipUnfinished(std::string_view& input);
+  // Frees what a long command needed, and so ends the life of words().
+  void Trim();
+
  private:
   struct Extent {
     size_t offset = 0;

@@ -14,6 +14,12 @@ using State = Request::State;
 constexpr size_t kExpectedValueSizeMin = 64 * kKiB;
 // A read whose answer finds this much waiting is refused. Only scans and MGETs can get so far.
 constexpr size_t kWaitingSizeMax = 320 * kMiB;
+// A small request costs the lane and the owner as much as so many bytes.
+constexpr size_t kRequestLoad = 256;
+// The load of a connection's first reads. Many new connections may all ask for the largest values.
+constexpr size_t kFirstValueSize = 256 * kKiB;
+// Riders copy their leader's value.
+constexpr size_t kTurnCopySizeMax = 2 * kMiB;
 // So many rows fit in an answer whatever their size.
 constexpr uint64_t kSafeRowCount = kAnswerSizeMax / (kKeySizeMax + kValueSizeMax) - 1;
 
@@ -30,21 +36,47 @@ void Pipeline::Submit(std::unique_ptr<Request> submitted) {
     if (window_.size() == 1) Retire();
     return;
   }
-  submitted->Prepare();
+  const size_t load = LoadOf(*submitted);
   Request& request = window_.Push(std::move(submitted));
   request.state = State::kWaiting;
   request.arrival_batch = batch_;
+  window_.load_of(request) = load;
+  load_ += load;
+  rota_.AddLoad(load);
   Charge(request, request.value_count * expected_value_size_);
   if (request.predecessors.empty()) return Send(request);
   Review(request);
   if (request.follows()) followers_.push_back(&request);
 }
 
+void Pipeline::DropReplies() {
+  dropping_ = true;
+  answered_size_ = 0;
+  window_.ForEach([](Request& request) {
+    if (request.state == State::kDone) request.reply = Buffer();
+  });
+}
+
+size_t Pipeline::LoadOf(const Request& request) const {
+  if (request.plan.empty()) return 0;
+  // A scan has one page in flight at a time.
+  const size_t value_size = std::min(likely_value_size_.value_or(kFirstValueSize), kValueSizeMax);
+  return kRequestLoad + request.bytes.size() + request.value_count * value_size;
+}
+
 void Pipeline::Advance() {
   advance_due_ = false;
-  for (Request* request : followers_) Review(*request);
+  const size_t answered_size_max = answered_size_ + kTurnCopySizeMax;
+  for (Request* request : followers_) {
+    if (answered_size_ > answered_size_max) {
+      advance_timer_.After(0ns);
+      return sink_.OnProgress();
+    }
+    Review(*request);
+  }
   std::erase_if(followers_, [](const Request* request) { return !request->follows(); });
   Retire();
+  sink_.OnProgress();
 }
 
 void Pipeline::Review(Request& request) {
@@ -221,11 +253,10 @@ void Pipeline::OnOutcomes(Request& request, Status status, std::span<const Outco
 template <class WriteReply>
 void Pipeline::OnAnswer(Request& request, Status status, WriteReply write_reply) {
   const bool may_retire = followers_.empty() && &request == &window_.front();
-  Buffer& output = sink_.Output();
-  if (!request.is_write() && answered_size_ + output.size() > kWaitingSizeMax) {
+  if (!request.is_write() && (dropping_ || answered_size_ + sink_.unsent() > kWaitingSizeMax)) {
     status = {Status::Code::kBusy, "too many replies are waiting to be read"};
   }
-  Buffer& out = may_retire ? output : request.reply;
+  Buffer& out = may_retire ? sink_.Output() : request.reply;
   const size_t size_before = out.size();
   request.failed = !status.ok();
   const Writer reply(out, request.protocol);
@@ -237,17 +268,23 @@ void Pipeline::OnAnswer(Request& request, Status status, WriteReply write_reply)
   } else if (!followers_.empty() && !std::exchange(advance_due_, true)) {
     loop_.Defer(lifetime_.Guard([this] { Advance(); }));
   }
+  sink_.OnProgress();
 }
 
 void Pipeline::Finish(Request& request, size_t reply_size) {
   request.state = State::kDone;
   answered_size_ += request.reply.size();
   Charge(request, reply_size);
+  if (request.plan.empty()) return;
+  const size_t load = std::exchange(window_.load_of(request), 0);
+  load_ -= load;
+  rota_.RemoveLoad(load);
   if (request.value_count == 0) return;
   const size_t value_size =
       request.value_count == 1 ? reply_size : reply_size / request.value_count;
   expected_value_size_ =
       std::max({kExpectedValueSizeMin, expected_value_size_ / 4 * 3, value_size});
+  likely_value_size_ = std::max(likely_value_size_.value_or(0) / 4, value_size);
 }
 
 void Pipeline::Charge(Request& request, size_t reply_size) {
@@ -257,16 +294,13 @@ void Pipeline::Charge(Request& request, size_t reply_size) {
 }
 
 void Pipeline::Retire() {
-  if (window_.empty() || !window_.front().settled()) return;
-  Buffer& output = sink_.Output();
-  do {
+  while (!window_.empty() && window_.front().settled()) {
     std::unique_ptr<Request> request = window_.Pop();
-    output.Append(request->reply.view());
     answered_size_ -= request->reply.size();
+    if (!request->reply.empty()) sink_.Splice(request->reply);
     held_size_ -= std::exchange(request->charged_size, 0);
     pool_.Return(std::move(request));
-  } while (!window_.empty() && window_.front().settled());
-  sink_.OnReplies();
+  }
 }
 
 }  // namespace weir::resp

@@ -6,6 +6,7 @@
 #include "base/lifetime.h"
 #include "io/loop.h"
 #include "resp/request.h"
+#include "resp/rota.h"
 #include "resp/window.h"
 #include "weir/store.h"
 
@@ -28,31 +29,44 @@ class Pipeline {
   class Sink {
    public:
     virtual Buffer& Output() = 0;
-    // Some replies were written. It must not call Submit() or destroy the pipeline.
-    virtual void OnReplies() = 0;
+    // Moves the reply to the output.
+    virtual void Splice(Buffer& reply) = 0;
+    virtual size_t unsent() const = 0;
+    // Requests were answered or retired. It must not call Submit() or destroy the pipeline.
+    virtual void OnProgress() = 0;
 
    protected:
     ~Sink() = default;
   };
 
-  Pipeline(io::Loop& loop, Store& store, RequestPool& pool, Sink& sink)
-      : loop_(loop), store_(store), pool_(pool), sink_(sink) {}
+  Pipeline(io::Loop& loop, Store& store, RequestPool& pool, Rota& rota, Sink& sink)
+      : loop_(loop), store_(store), pool_(pool), rota_(rota), sink_(sink) {}
 
   // Says that all requests submitted until the next call have already arrived.
   void BeginBatch() { ++batch_; }
+  // Requires that a request with a plan has been prepared.
   void Submit(std::unique_ptr<Request> submitted);
+  // Nobody will read the replies, so none is kept from now on.
+  void DropReplies();
+
+  // What a request would add to the load: see Rota.
+  size_t LoadOf(const Request& request) const;
+  size_t load() const { return load_; }
+  // Of the replies that wait for earlier ones.
+  size_t answered_size() const { return answered_size_; }
 
   bool empty() const { return window_.empty(); }
   // Whether another request may be submitted. Requests and replies, those still to come counted
   // at an estimate, should stay within `size_max`.
   bool HasRoom(size_t size_max) const {
     return window_.size() < kRequestCountMax && window_.scan_count() < kScanCountMax &&
-           held_size_ < size_max;
+           held_size_ < size_max && load_ < kLoadMax;
   }
 
  private:
   static constexpr size_t kRequestCountMax = 1024;
   static constexpr size_t kScanCountMax = 64;
+  static constexpr size_t kLoadMax = 2 * kMiB;
 
   void Advance();
   void Review(Request& request);
@@ -77,6 +91,7 @@ class Pipeline {
   io::Loop& loop_;
   Store& store_;
   RequestPool& pool_;
+  Rota& rota_;
   Sink& sink_;
 
   Window window_;
@@ -87,8 +102,13 @@ class Pipeline {
   uint64_t batch_ = 0;
 
   size_t held_size_ = 0;
-  size_t answered_size_ = 0;  // Of the replies that wait for earlier ones.
+  size_t answered_size_ = 0;
+  size_t load_ = 0;
+  bool dropping_ = false;
+  // A cautious guess for the memory that a value will need, and a fair one for its load.
   size_t expected_value_size_ = kValueSizeMax;
+  std::optional<size_t> likely_value_size_;
+  io::Timer advance_timer_{loop_, [this] { Advance(); }};
   Lifetime lifetime_;
 };
 

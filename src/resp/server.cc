@@ -1,16 +1,25 @@
 #include "resp/server.h"
 
-#include <absl/container/flat_hash_map.h>
+#include <sys/resource.h>
 
 #include <atomic>
 
+#include "base/counter.h"
+#include "base/slot_table.h"
 #include "resp/connection.h"
 
 namespace weir::resp {
 namespace {
 
+constexpr rlim_t kFileCountMax = 65536;
+
+Counter accepted_total("weir_resp_connections_total", "RESP connections accepted.");
+Counter dismissed_total("weir_resp_connections_refused_total",
+                        "RESP connections refused because the node had too many.");
+
 // Shared by a node's servers, so that CLIENT ID tells all its connections apart.
 std::atomic<int64_t> last_connection_id = 0;
+std::atomic<size_t> connection_count = 0;
 
 class ConnectionSet final : public Server {
  public:
@@ -18,17 +27,36 @@ class ConnectionSet final : public Server {
       : shared_{loop, store, std::move(options)} {}
 
   void Accept(std::unique_ptr<io::Stream> stream) override {
-    const int64_t id = ++last_connection_id;
-    connections_[id] = std::make_unique<Connection>(shared_, id, std::move(stream),
-                                                    [this, id] { connections_.erase(id); });
+    const uint64_t id = entries_.Add();
+    Entry& entry = *entries_.Find(id);
+    entry.connection.emplace(shared_, ++last_connection_id, std::move(stream),
+                             [this, id] { entries_.Remove(id); });
+    if (entry.rank <= shared_.options.connection_count_max) return accepted_total.Add();
+    dismissed_total.Add();
+    // Stock clients know these words.
+    entry.connection->Dismiss("ERR max number of clients reached");
   }
 
  private:
+  struct Entry {
+    Entry() : rank(++connection_count) {}
+    ~Entry() { --connection_count; }
+
+    const size_t rank;
+    std::optional<Connection> connection;
+  };
+
   Connection::Shared shared_;
-  absl::flat_hash_map<int64_t, std::unique_ptr<Connection>> connections_;
+  SlotTable<Entry> entries_;
 };
 
 }  // namespace
+
+size_t ConnectionCountMax() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::min(limit.rlim_cur, kFileCountMax) / 4 * 3;
+}
 
 std::unique_ptr<Server> Server::Create(io::Loop& loop, Store& store, Options options) {
   return std::make_unique<ConnectionSet>(loop, store, std::move(options));

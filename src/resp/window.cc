@@ -5,6 +5,8 @@
 namespace weir::resp {
 namespace {
 
+constexpr size_t kKeptKeyCount = 512;
+
 bool Overlaps(const Bounds& bounds, const Request& request) {
   const auto starts_below = [](std::string_view start, std::string_view end) {
     return end.empty() || start < end;
@@ -26,12 +28,12 @@ Request& Window::Push(std::unique_ptr<Request> request) {
   } else if (!request->plan.empty()) {
     FollowKeys(*request);
   }
-  return *requests_.emplace_back(std::move(request));
+  return *entries_.emplace_back(Entry{std::move(request)}).request;
 }
 
 std::unique_ptr<Request> Window::Pop() {
-  std::unique_ptr<Request> request = std::move(requests_.front());
-  requests_.pop_front();
+  std::unique_ptr<Request> request = std::move(entries_.front().request);
+  entries_.pop_front();
   ++front_number_;
   if (request->plan.scan) scans_.erase(scans_.begin());
   for (const uint64_t hash : request->key_hashes) {
@@ -39,6 +41,9 @@ std::unique_ptr<Request> Window::Pop() {
     if (latest != latest_by_key_hash_.end() && latest->second == request->number) {
       latest_by_key_hash_.erase(latest);
     }
+  }
+  if (entries_.empty() && latest_by_key_hash_.capacity() > kKeptKeyCount) {
+    latest_by_key_hash_.rehash(0);
   }
   return request;
 }
@@ -61,7 +66,7 @@ void Window::FollowKeys(Request& request) {
 }
 
 void Window::FollowOverlaps(Request& scan) {
-  for (const auto& earlier : requests_) {
+  for (const auto& [earlier, load] : entries_) {
     if (!earlier->settled() && Overlaps(scan.plan.scan->bounds, *earlier)) {
       scan.predecessors.push_back(earlier->number);
     }

@@ -20,19 +20,30 @@ class Window {
   std::unique_ptr<Request> Pop();
 
   // Requires that it has not been popped.
-  Request& at(Request::Number number) { return *requests_[number - front_number_]; }
+  Request& at(Request::Number number) { return *entries_[number - front_number_].request; }
+  // What it adds to the lane's load until it is answered.
+  size_t& load_of(const Request& request) { return entries_[request.number - front_number_].load; }
   bool IsSettled(Request::Number number) { return number < front_number_ || at(number).settled(); }
 
-  Request& front() { return *requests_.front(); }
-  bool empty() const { return requests_.empty(); }
+  Request& front() { return *entries_.front().request; }
+  bool empty() const { return entries_.empty(); }
   size_t size() const { return end_number_ - front_number_; }
+  template <class Visit>
+  void ForEach(Visit visit) {
+    for (const Entry& entry : entries_) visit(*entry.request);
+  }
   size_t scan_count() const { return scans_.size(); }
 
  private:
+  struct Entry {
+    std::unique_ptr<Request> request;
+    size_t load = 0;
+  };
+
   void FollowKeys(Request& request);
   void FollowOverlaps(Request& scan);
 
-  std::deque<std::unique_ptr<Request>> requests_;
+  std::deque<Entry> entries_;
   Request::Number front_number_ = 0;
   Request::Number end_number_ = 0;
   absl::flat_hash_map<uint64_t, Request::Number> latest_by_key_hash_;

@@ -1,0 +1,106 @@
+#include "resp/rota.h"
+
+#include <algorithm>
+
+namespace weir::resp {
+namespace {
+
+// A turn has two rounds: the connections that input came for, and those that were waiting.
+constexpr size_t kRoundEffortMax = 2048;
+constexpr size_t kModestEffort = 16;
+constexpr size_t kSharedEffortMax = 128;
+constexpr size_t kLoneEffortMax = 1024;
+constexpr size_t kVisitEffort = 8;  // Its system calls.
+
+constexpr size_t kLaneLoadMax = 4 * kMiB;
+constexpr size_t kModestLoad = 32 * kKiB;
+constexpr size_t kGrantSize = 128 * kKiB;
+// The load may be stuck on a range that is away. That must not stop work on the others.
+constexpr Duration kStandstillMax = 10ms;
+
+}  // namespace
+
+Rota::Member::~Member() {
+  for_turn_.Leave();
+  for_room_.Leave();
+}
+
+void Rota::Member::Place::Take(std::list<Member*>& in, Member& member) {
+  if (queue != nullptr) return;
+  queue = &in;
+  entry = in.insert(in.end(), &member);
+}
+
+void Rota::Member::Place::Leave() {
+  if (queue != nullptr) std::exchange(queue, nullptr)->erase(entry);
+}
+
+Rota::Visit::Visit(Rota& rota, Member& member) : rota_(rota), member_(member) {
+  if (rota.round_ != rota.loop_.now()) rota.BeginRound();
+  rota.effort_ += kVisitEffort;
+}
+
+bool Rota::Visit::HasTime() {
+  if (effort_ < kModestEffort) return true;
+  const size_t effort_max = rota_.awaiting_turn_.empty() ? kLoneEffortMax : kSharedEffortMax;
+  if (effort_ < effort_max && rota_.effort_ < kRoundEffortMax) return true;
+  rota_.Call(member_);
+  return false;
+}
+
+bool Rota::Visit::Admits(size_t own_load, size_t load) {
+  if (rota_.granted_ > 0) {
+    rota_.granted_ -= std::min(rota_.granted_, load);
+    return true;
+  }
+  if (load == 0 || own_load + load <= kModestLoad) return true;
+  if (rota_.awaiting_room_.empty()) {
+    if (rota_.load_ < kLaneLoadMax) return true;
+    rota_.last_movement_ = rota_.loop_.now();
+    rota_.timer_.Within(kStandstillMax);
+  }
+  member_.for_room_.Take(rota_.awaiting_room_, member_);
+  return false;
+}
+
+void Rota::Call(Member& member) {
+  member.for_turn_.Take(awaiting_turn_, member);
+  timer_.Within(0ns);
+}
+
+void Rota::RemoveLoad(size_t load) {
+  load_ -= load;
+  if (awaiting_room_.empty()) return;
+  if (load > kModestLoad) last_movement_ = loop_.now();
+  if (load_ < kLaneLoadMax) timer_.Within(0ns);
+}
+
+void Rota::BeginRound() {
+  round_ = loop_.now();
+  effort_ = 0;
+}
+
+void Rota::Serve() {
+  BeginRound();
+  const auto has_room = [this] {
+    return load_ < kLaneLoadMax || loop_.now() - last_movement_ >= kStandstillMax;
+  };
+  while (!awaiting_room_.empty() && has_room() && effort_ < kRoundEffortMax) {
+    Member& member = *awaiting_room_.front();
+    member.for_room_.Leave();
+    last_movement_ = loop_.now();
+    granted_ = kGrantSize;
+    member.OnCalled();
+    granted_ = 0;
+  }
+  for (size_t left = awaiting_turn_.size(); left > 0; --left) {
+    Member& member = *awaiting_turn_.front();
+    member.for_turn_.Leave();
+    member.OnCalled();
+    if (effort_ >= kRoundEffortMax) break;
+  }
+  if (!awaiting_turn_.empty()) timer_.Within(0ns);
+  if (!awaiting_room_.empty()) timer_.NoLaterThan(has_room() ? round_ : last_movement_ + kStandstillMax);
+}
+
+}  // namespace weir::resp
