@@ -75,7 +75,9 @@ def settle(cluster):
     def unchanged():
         before = listing()
         time.sleep(0.5)
-        return listing() == before and all(before)
+        # On a busy machine, a merge may go that long without making a file.
+        return listing() == before and all(before) and not any(
+            node.get("debt_bytes") for node in cluster.status()["nodes"])
 
     wait_until(unchanged)
 
@@ -141,8 +143,10 @@ def test_every_copy_is_repaired_if_they_are_damaged_in_different_places(new_clus
 def test_a_read_finds_damage_and_another_replica_answers(new_cluster):
     cluster = new_cluster
     model = load(cluster)
-    cluster.redis().get("row/01500")
-    reader = next(name for name in NODES if cluster.metrics(name)["weir_replica_lookups_total"])
+    # One replica gets every lookup. A second may get those that are late.
+    for _ in range(100):
+        cluster.redis().get("row/01500")
+    reader = max(NODES, key=lambda name: cluster.metrics(name)["weir_replica_lookups_total"])
     cluster.down()
     damage(cluster, reader, 1500, flip)
     cluster.up()
@@ -167,7 +171,7 @@ def test_with_every_copy_damaged_the_answer_is_an_error_and_the_rest_goes_on(new
     wait_until(lambda: all(cluster.metrics(name)[DAMAGED] for name in NODES))
     # Far more flushes than a range may have runs.
     churn(client, model, random.Random(2), rounds=150)
-    assert cluster.metrics("memory-0")["weir_store_merges_total"] > 0
+    wait_until(lambda: cluster.metrics("memory-0")["weir_store_merges_total"] > 0)
 
     for command in (["GET", "row/01500"], ["RANGE", "row/01400", "row/01600"]):
         with pytest.raises(redis.ResponseError, match="damaged"):

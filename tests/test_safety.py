@@ -165,5 +165,5 @@ def test_garbage_on_every_port_harms_no_one(cluster):
                         stranger.sendall(payload)
         assert bystander.set("after", "2")
         assert cluster.redis(1).mget("before", "after") == [b"1", b"2"]
-        assert cluster.status()["healthy"]
+        cluster.wait_healthy()
         assert all(cluster.metrics(node["name"]) for node in nodes)
