@@ -87,11 +87,15 @@ def test_parts_run_side_by_side(shared_cluster):
 
 
 def test_costs_come_from_the_nodes(shared_cluster):
-    result = bench(shared_cluster, "--value-size", "4KiB", "--duration", "3s")
+    def run_with_a_merge():  # A slow disk makes fewer runs, which need one less often.
+        result = bench(shared_cluster, "--value-size", "4KiB", "--duration", "3s")
+        return result["merges"] > 0 and result
+
+    result = wait_until(run_with_a_merge, 180)
     cpu = result["cpu_s_per_million"]
     assert cpu["by_role"].keys() == {"compute", "memory"}
     assert 0 < cpu["nodes"] == pytest.approx(sum(cpu["by_role"].values()))
-    assert result["flushes"] > 0 and result["merges"] > 0
+    assert result["flushes"] > 0
     assert result["disk_bytes_per_user_byte"] > 2
     assert result["unread_nodes"] == []
 

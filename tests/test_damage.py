@@ -169,9 +169,15 @@ def test_with_every_copy_damaged_the_answer_is_an_error_and_the_rest_goes_on(new
     cluster.up()
     client = cluster.redis()
     wait_until(lambda: all(cluster.metrics(name)[DAMAGED] for name in NODES))
-    # Far more flushes than a range may have runs.
-    churn(client, model, random.Random(2), rounds=150)
-    wait_until(lambda: cluster.metrics("memory-0")["weir_store_merges_total"] > 0)
+    chance = random.Random(2)
+    churn(client, model, chance, rounds=150)
+
+    # A slow disk makes fewer and larger runs of the same writes.
+    def churn_until_merged():
+        churn(client, model, chance, rounds=1)
+        return all(cluster.metrics(name)["weir_store_merges_total"] > 0 for name in NODES)
+
+    wait_until(churn_until_merged, 180)
 
     for command in (["GET", "row/01500"], ["RANGE", "row/01400", "row/01600"]):
         with pytest.raises(redis.ResponseError, match="damaged"):
