@@ -218,7 +218,7 @@ void Pipeline::SendMultiGet(Request& request) {
 }
 
 void Pipeline::SendScan(Request& request) {
-  const ScanPlan& asked = *request.plan.scan;
+  ScanPlan& asked = *request.plan.scan;
   const auto& [start, end] = asked.bounds;
   if (asked.action != ScanPlan::Action::kRead) request.covered = asked.bounds;
   if (asked.action == ScanPlan::Action::kOpen) {
@@ -232,7 +232,8 @@ void Pipeline::SendScan(Request& request) {
       OnAnswer(request, status, [](Writer reply) { reply.Ok(); });
     });
   }
-  const ScanQuery query = {start, end, asked.limit, asked.reverse, asked.snapshot};
+  RowSink* const sink = asked.pattern ? nullptr : &asked.early_rows;
+  const ScanQuery query = {start, end, asked.limit, asked.reverse, asked.snapshot, sink};
   store_.Scan(query, [this, &request](Status status, std::span<const Row> rows) {
     ScanPlan& scan = *request.plan.scan;
     // SCAN's COUNT is only a hint, so large values make a shorter page rather than an error.
@@ -240,7 +241,11 @@ void Pipeline::SendScan(Request& request) {
       scan.limit = kSafeRowCount;
       return SendScan(request);
     }
+    if (!status.ok()) scan.early_rows.Clear();
     request.covered = scan.CoveredBy(rows);
+    if (LongReply early = std::exchange(scan.early_rows, {}); early.row_count() > 0) {
+      return OnAnswer(request, status, [&](Writer) { request.reply = early.Finish(rows); });
+    }
     OnAnswer(request, status, [&](Writer reply) { WriteRows(reply, scan, rows, loop_.Random()); });
   });
 }

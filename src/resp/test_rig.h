@@ -136,7 +136,11 @@ class FakeStore : public Store {
         std::vector<Row> rows;
         rows.reserve(found.size());
         for (const auto& [key, value] : found) rows.push_back({key, value});
-        done(status, status.ok() ? rows : std::span<const Row>());
+        std::span<const Row> rest = rows;
+        for (; query.sink && rest.size() > kPageRowCount; rest = rest.subspan(kPageRowCount)) {
+          query.sink->Add(rest.first(kPageRowCount));
+        }
+        done(status, status.ok() ? rest : std::span<const Row>());
       };
     };
   }
@@ -191,6 +195,8 @@ class FakeStore : public Store {
   size_t row_count_max = SIZE_MAX;
 
  private:
+  static constexpr size_t kPageRowCount = 2;
+
   struct Pending {
     std::set<std::string> ordered_keys;
     std::function<Task(Status)> apply;
