@@ -77,6 +77,9 @@ class Faults:
     def _owner(self) -> str:
         return str(self._busy_range()["owner"])
 
+    def _replica(self) -> str:
+        return str(self._chance.choice(self._busy_range()["replicas"]))
+
     def _others(self, name: str) -> list[str]:
         """The other nodes of its role."""
         return [other for other in self._names(self._cluster.node(name)["role"]) if other != name]

@@ -51,9 +51,6 @@ class Replacements(Faults):
             self._cluster.run("node", "lost", name)
             self._wait_until_replaced(name)
 
-    def _replica(self) -> str:
-        return str(self._chance.choice(self._busy_range()["replicas"]))
-
     def _wait_until_copying(self, name: str) -> None:
         def copied() -> float:
             return sum(self._cluster.metrics(other)["weir_replica_imports_total"]

@@ -25,6 +25,7 @@ from damage import Damage
 from network import NamespaceRefused, Network
 from partitions import Partitions
 from preload import preload
+from rebalances import Rebalances
 from recorder import Server
 from replacements import Replacements
 from traffic import Traffic
@@ -156,6 +157,11 @@ def test_crashes(tmp_path, seed, ack):
 @ack_modes("disk")
 def test_replacements(tmp_path, seed, ack):
     record(tmp_path, seed, ack, Replacements)
+
+
+@ack_modes("disk")
+def test_rebalances(tmp_path, seed, ack):
+    record(tmp_path, seed, ack, Rebalances)
 
 
 @ack_modes("disk")

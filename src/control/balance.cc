@@ -4,10 +4,16 @@
 #include <numeric>
 
 namespace weir::control {
+namespace {
+
+constexpr double kRounding = 1e-6;
+
+}  // namespace
 
 void Scales::AddLane(const std::string& node, bool closed) {
   const size_t index = std::ranges::find(nodes_, node, &Node::name) - nodes_.begin();
   if (index == nodes_.size()) nodes_.push_back({node});
+  ++nodes_[index].lane_count;
   lanes_.push_back({index, closed});
 }
 
@@ -67,9 +73,15 @@ std::vector<Scales::Move> Scales::Even(double slack, size_t move_count_max) && {
     const size_t to = Lightest();
     const double gap = lanes_[*from].load - lanes_[to].load;
     if (gap <= slack) break;
+    const Node& source = nodes_[lanes_[*from].node];
+    const Node& target = nodes_[lanes_[to].node];
     const auto gain = [&](const Item& item) {
       const double left = gap - item.load;
-      return item.load > load_min && left > slack ? std::min(item.load, left) : 0;
+      if (item.load <= load_min || left < -kRounding) return 0.0;
+      if (left > slack) return std::min(item.load, left);
+      const bool evens_nodes = (target.load + item.load) / target.lane_count <=
+                               (source.load - item.load) / source.lane_count;
+      return evens_nodes ? kRounding : 0;
     };
     if (!MoveBest(*from, to, gain)) sources.erase(from);
   }

@@ -31,7 +31,8 @@ class Scales {
   size_t Lightest() const;
 
   // Each move leaves the lighter of its two lanes more than `slack` below where the heavier was. So
-  // no move is undone unless loads change by that much.
+  // no move is undone unless loads change by that much. A move that only swaps the two lanes' loads
+  // is made if its target's node then has no more for each lane than its source's.
   std::vector<Move> Even(double slack, size_t move_count_max) &&;
   std::vector<Move> EmptyClosedLanes(size_t move_count_max) &&;
 
@@ -45,6 +46,7 @@ class Scales {
   };
   struct Node {
     std::string name;
+    size_t lane_count = 0;
     double load = 0;
   };
 

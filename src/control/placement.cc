@@ -27,7 +27,7 @@ Placement::Placement(const ClusterState& state, const Survey& survey) : state_(s
                       .count = inventory->replicas.size(),
                       .count_max = inventory->pool_bytes_max / kPoolBytesPerReplica,
                       .disk_bytes = inventory->disk_bytes_used,
-                      .disk_bytes_max = inventory->disk_bytes_max});
+                      .disk_bytes_max = inventory->disk_bytes_max / 5 * 4});
   }
 }
 

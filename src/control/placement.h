@@ -32,7 +32,7 @@ class Placement {
     size_t count = 0;
     size_t count_max = 0;
     uint64_t disk_bytes = 0;
-    uint64_t disk_bytes_max = 0;
+    uint64_t disk_bytes_max = 0;  // A fifth of its limit is left for merges.
     Burden burden;
   };
 

@@ -13,6 +13,8 @@ constexpr size_t kAdoptionsPerLookMax = 256;
 
 // Until they have flushed, both parts of a split count all of the memtables that they share.
 constexpr Duration kSizeSettlingTime = 1s;
+// A node keeps as much disk free as its largest range takes, for merging that.
+constexpr uint64_t kRangesPerDiskMin = 8;
 // No split starts while this many steps are under way, or one for each lane if that is more.
 constexpr size_t kStepCountMax = 16;
 
@@ -92,6 +94,7 @@ struct Planner::Look {
   std::vector<Seat> lanes;  // Those that answered.
   std::map<std::pair<std::string, uint32_t>, size_t> lane_numbers;
   size_t open_lane_count = 0;
+  uint64_t range_size = 0;
   Plan plan;
 };
 
@@ -102,6 +105,12 @@ Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& surve
     look.lane_numbers[{lane.seat.node, lane.seat.lane}] = look.lanes.size();
     look.lanes.push_back(lane.seat);
     if (!state.IsDraining(lane.seat.node)) ++look.open_lane_count;
+  }
+  look.range_size = options_.range_size;
+  for (const auto& [node, inventory] : survey.inventories) {
+    if (!inventory.reply) continue;
+    look.range_size =
+        std::min(look.range_size, inventory.reply->disk_bytes_max / kRangesPerDiskMin);
   }
   if (look.open_lane_count == 0) look.open_lane_count = look.lanes.size();
   if (!state.record || look.lanes.empty()) return {.unsettled = true};
@@ -177,12 +186,12 @@ void Planner::AdoptOrphans(Look& look) {
 }
 
 bool Planner::IsOversized(const Look& look, const RangeView& view) const {
-  // A split would leave its upper part on the old nodes.
-  const bool waits = spreader_.IsMoving(view.id());
-  // What a split near the tail leaves behind should not need another.
-  const double size_max = options_.range_size * (waits                         ? 2
-                                                 : traffic_.Ascends(view.id()) ? 0.75
-                                                                               : 1);
+  uint64_t size_max = look.range_size;
+  if (spreader_.IsMoving(view.id())) {
+    size_max *= 2;  // A split would leave its upper part on the old nodes.
+  } else if (traffic_.Ascends(view.id())) {
+    size_max = size_max / 4 * 3;  // What a split near the tail leaves behind should need no other.
+  }
   return view.bytes() > size_max &&
          look.now >= paces_.at(view.id()).reshaped_at + kSizeSettlingTime;
 }

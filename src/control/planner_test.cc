@@ -95,6 +95,14 @@ TEST(Planner, SplitsBySize) {
   EXPECT_EQ(trial.state.routes.size(), 8);
 }
 
+TEST(Planner, KeepsRangesSmallEnoughForTheDisks) {
+  Trial trial(1, 1);
+  trial.disk_limits["m1"] = 2 * kRangeSize;
+  trial.Form().At("").bytes = kRangeSize;
+  trial.Run(4s);
+  EXPECT_EQ(trial.ranges.size(), 4);
+}
+
 TEST(Planner, GivesThePartsOfASplitTimeToReportTheirOwnSizes) {
   Trial trial(1, 1);
   trial.Form();
@@ -205,6 +213,14 @@ TEST(Planner, ANewLaneGetsItsShareOfManyLightRanges) {
   trial.Add({"c2", Role::kCompute});
   trial.Run(10s, uniform);
   EXPECT_GT(trial.CountByNode()["c2"], 75);
+}
+
+TEST(Planner, ANewNodeGetsItsShareOfFewerRangesThanLanes) {
+  Trial trial(2, 4);
+  trial.Form(6).Run(10s);
+  trial.Add({"c2", Role::kCompute}, 4);
+  trial.Run(10s);
+  EXPECT_EQ(trial.CountByNode(), (std::map<std::string, int>{{"c0", 2}, {"c1", 2}, {"c2", 2}}));
 }
 
 TEST(Planner, ADrainingNodeLosesAllItsRangesAndGetsNone) {

@@ -127,12 +127,12 @@ TEST(Spreader, CopiesLeaveASharedZoneAndNeverJoinOne) {
 
 TEST(Spreader, ANodeTakesNoMoreThanItsDiskAllowsAndShedsWhenNearlyFull) {
   Spread trial(1, 1, 5);
-  trial.disk_limits["m4"] = 4 * kRangeSize;
+  trial.disk_limits["m4"] = 10 * kRangeSize;
   trial.Fill(40).Run(30s);
-  EXPECT_EQ(trial.Inventory("m4").disk_bytes_used, 3 * kRangeSize);
-  trial.disk_limits["m0"] = 10 * kRangeSize;
+  EXPECT_EQ(trial.Inventory("m4").disk_bytes_used, 6 * kRangeSize);
+  trial.disk_limits["m0"] = 12 * kRangeSize;
   trial.Run(30s);
-  EXPECT_LE(trial.Inventory("m0").disk_bytes_used, 8.5 * kRangeSize);
+  EXPECT_LE(trial.Inventory("m0").disk_bytes_used, 8.2 * kRangeSize);
   EXPECT_EQ(trial.CopiesDuring([&] { trial.Run(30s); }), 0);
 }
 

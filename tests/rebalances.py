@@ -1,0 +1,69 @@
+"""Nodes that join, drain and restart while the planner moves owners and copies, and faults amid."""
+
+import contextlib
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Iterator
+
+from faults import Fault, Faults, single_node
+from waiting import wait_until
+from workloads import Chain
+
+
+class Rebalances(Faults):
+    FLAGS = {"memory": 4}
+
+    def _faults(self, ack: str) -> list[Fault]:
+        return [self.add_nodes, self.drain_compute, self.kill_planner_amid_drain,
+                self.kill_memory_amid_drain, self.restart_every_node]
+
+    @single_node
+    def add_nodes(self) -> None:
+        for role in ("compute", "memory"):
+            self._cluster.run("local", "add", role)
+            self._wait_for_share(self._names(role)[-1])
+
+    @single_node
+    def drain_compute(self) -> None:
+        with self._drained(self._owner()):
+            pass
+
+    def kill_planner_amid_drain(self) -> None:
+        with self._drained(self._replica()):
+            planner = wait_until(lambda: self._cluster.status()["planner"])
+            with self._dead(planner):
+                self._traffic.wait_for_service()
+
+    def kill_memory_amid_drain(self) -> None:
+        """A source, a target, or the draining node itself."""
+        with self._drained(self._replica()), self._dead(self._any("memory")):
+            self._traffic.wait_for_service()
+
+    @single_node
+    def restart_every_node(self) -> None:
+        for name in self._names("memory") + self._names("compute"):
+            self._cluster.kill(name, signal.SIGTERM)
+            self._cluster.start(name)
+            self._cluster.wait_healthy()
+
+    def _status_of(self, name: str) -> Any:
+        return next(node for node in self._cluster.status()["nodes"] if node["name"] == name)
+
+    def _wait_for_share(self, name: str) -> None:
+        if name.startswith("compute"):  # The planner leaves the chain's ranges where they were put.
+            self._cluster.run("move", self._chance.choice(Chain.LINKS), name)
+        wait_until(lambda: self._status_of(name)["ranges"] > 0)
+
+    @contextlib.contextmanager
+    def _drained(self, name: str) -> Iterator[None]:
+        """The block runs while the node drains. Afterwards it is filled again."""
+        with ThreadPoolExecutor() as pool:
+            # A fault may outlast its patience, so only the repeated command must succeed.
+            pool.submit(self._cluster.run, "node", "drain", name, check=False)
+            wait_until(lambda: self._status_of(name)["draining"])
+            yield
+        self._cluster.run("node", "drain", name)
+        self._traffic.wait_for_service()
+        wait_until(lambda: self._status_of(name)["ranges"] == 0)
+        self._cluster.run("node", "undrain", name)
+        self._wait_for_share(name)
