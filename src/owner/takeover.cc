@@ -110,6 +110,12 @@ void Takeover::Bury(const Tombstone& tombstone) {
   std::exchange(done_, nullptr)(std::nullopt);
 }
 
+bool Takeover::IsSealed(const Fenced* best) {
+  if (best == nullptr) return false;
+  const std::optional<log::RangeState> state = log::RangeState::Parse(best->reply.state);
+  return state && state->sealed != 0;
+}
+
 // Every final tombstone may have gone with its disk. But a range never gives up its first key, so
 // it is over if another has been served with that key, after a join that is later than this log.
 bool Takeover::BuryIfJoinedAway(const Fenced* best) {
@@ -200,10 +206,10 @@ void Takeover::GiveUpAttempt() {
   const bool falls_short = best != nullptr && best->reply.history.rank() < own_commit_ &&
                            committed_ == own_commit_ && !take_.accept_loss;
   sole_witness_ = falls_short && LossIsUnrecorded();
-  if (!AllFenced(best == nullptr || take_.accept_loss ? nodes_ : best->set)) {
-    return RetrySoon(obstacle_);
-  }
-  if (BuryIfJoinedAway(best)) return;
+  const bool all_heard = AllFenced(best == nullptr || take_.accept_loss ? nodes_ : best->set);
+  // An unsealed log may not know that its last split committed, and a node that is away may.
+  if ((all_heard || IsSealed(best)) && BuryIfJoinedAway(best)) return;
+  if (!all_heard) return RetrySoon(obstacle_);
   if (take_.accept_loss) {
     take_.found = true;
     return RetrySoon("no replica holds it");

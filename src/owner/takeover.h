@@ -22,7 +22,7 @@ struct Adoption {
   // An operator's word on the range's replicas and its last key, which overrules the log's.
   std::optional<Descriptor> decree;
   std::optional<log::Join> join;  // To follow the start record.
-  std::optional<Floor> floor;  // The last owner's, if it is known.
+  std::optional<Floor> floor;     // The last owner's, if it is known.
 };
 
 // Wins a range. It fences the replicas that it was told of, and any more that their logs name,
@@ -59,6 +59,7 @@ class Takeover {
   void OnFenced(const std::string& node, const rpc::Result<wire::Fence::Reply>& result);
   void Hear(const std::string& node, const wire::Fence::Reply& reply);
   void Bury(const log::Tombstone& tombstone);
+  static bool IsSealed(const Fenced* best);
   bool BuryIfJoinedAway(const Fenced* best);
   void Decide();
   Names VotersOf(Names nodes) const;
