@@ -24,7 +24,7 @@ void DrawLoad(Chance& chance, Settings& settings) {
   settings.requests[static_cast<size_t>(Request::kPut)] += 4;
   // A pin keeps its range from being joined, and old versions from being dropped.
   if (chance.OneIn(2)) settings.requests[static_cast<size_t>(Request::kSnapshot)] = 0;
-  settings.snapshot_count = chance.Spread(2, 40);
+  settings.snapshot_count = chance.Spread(2, 100);
   settings.close_odds = OddsOrNever(chance, 4, 100);
 }
 

@@ -168,7 +168,8 @@ void Client::UseSnapshot() {
     return recorder_.Open(NewCall(), PartOf({0, static_cast<KeyId>(space_.keys.size())}),
                           ceil<std::chrono::milliseconds>(ttl));
   }
-  size_t snapshot = chance().Below(all.size());
+  // The newest is the likeliest to be unknown to a deposed owner.
+  size_t snapshot = chance().OneIn(2) ? all.size() - 1 : chance().Below(all.size());
   for (int tries = 0; tries < 4 && all[snapshot].end < world().now(); ++tries) {
     snapshot = chance().Below(all.size());
   }
