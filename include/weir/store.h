@@ -30,6 +30,10 @@ class Store {
   virtual void OpenSnapshot(const SnapshotQuery& query, OpenCallback done) = 0;
   // kExpired if it was gone already.
   virtual void CloseSnapshot(std::string_view id, CloseCallback done) = 0;
+
+  // For a program that serves many users: the operations issued from now on are for this one. Under
+  // overload each party gets a fair share, so one that asks for little is not refused.
+  virtual void ActFor(uint64_t /*party*/) {}
 };
 
 }  // namespace weir

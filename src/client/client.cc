@@ -34,6 +34,7 @@ class PolledClient final : public Client {
   void CloseSnapshot(std::string_view id, CloseCallback done) override {
     router_->CloseSnapshot(id, std::move(done));
   }
+  void ActFor(uint64_t party) override { router_->ActFor(party); }
 
   void Poll(std::chrono::nanoseconds timeout) override { loop_->Turn(timeout); }
   void Drain() override {

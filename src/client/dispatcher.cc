@@ -13,6 +13,9 @@ using rpc::Code;
 constexpr Duration kTick = 4ms;
 // A longer gap between two ticks counts as this long.
 constexpr Duration kStallMax = 100ms;
+constexpr Duration kInattentionMax = 2 * kTick;
+// A client with so few errands overloads nobody, however slow their answers are.
+constexpr size_t kModestErrandCount = 512;
 // Reviews are this far apart for each errand, which keeps them to a fraction of the thread's time.
 constexpr Duration kReviewSpacing = 200ns;
 constexpr Duration kOverdue = 16ms;
@@ -20,6 +23,7 @@ constexpr Duration kOverdue = 16ms;
 constexpr uint32_t kPromptRetriesMax = 8;
 
 Counter retries("weir_client_retries_total", "Attempts that failed and were to be sent again.");
+Counter shed("weir_client_shed_total", "Calls refused unsent, because their owner was overloaded.");
 
 }  // namespace
 
@@ -29,7 +33,19 @@ Dispatcher::Dispatcher(io::Loop& loop, const std::vector<std::string>& seeds)
       tick_timer_(loop, [this] { Tick(); }),
       review_timer_(loop, [this] { Review(); }) {}
 
+bool Dispatcher::Sheds(std::string_view key) {
+  if (errand_count_ < kModestErrandCount) return false;
+  const Path& path = locator_.PathOf(key);
+  if (!path.open() ||
+      path.link()->shares().Allows(Shares::FlowOf(party_, path.range()), loop_.now())) {
+    return false;
+  }
+  shed.Add();
+  return true;
+}
+
 void Dispatcher::Start(Errand& errand) {
+  errand.party_ = party_;
   errand.started_ = clock_;
   errand.older_ = std::exchange(newest_, &errand);
   (errand.older_ ? errand.older_->newer_ : oldest_) = &errand;
@@ -40,6 +56,19 @@ void Dispatcher::Start(Errand& errand) {
   }
   TrySend(errand, locator_.PathOf(errand.key_));
   if (!errand.in_flight_) locator_.Search();
+}
+
+Link& Dispatcher::Answered(Errand& errand, Code code) {
+  Link& link = *errand.link_;
+  errand.in_flight_ = false;
+  link.Note(code);
+  link.shares().OnEnded(errand.flow_);
+  if (!link.down()) link.shares().OnAnswered(loop_.now(), AttentiveTime() - errand.sent_);
+  return link;
+}
+
+Duration Dispatcher::AttentiveTime() const {
+  return attentive_clock_ + std::min(loop_.now() - last_tick_, kInattentionMax);
 }
 
 void Dispatcher::Finish(Errand& errand) {
@@ -63,6 +92,7 @@ void Dispatcher::ReviewBy(Instant deadline) {
 }
 
 void Dispatcher::Tick() {
+  attentive_clock_ = AttentiveTime();
   const Duration elapsed =
       std::min(loop_.now() - std::exchange(last_tick_, loop_.now()), kStallMax);
   clock_ += elapsed;
@@ -126,11 +156,15 @@ void Dispatcher::TrySend(Errand& errand, Path& path) {
   if (!errand.Prepare(link)) return;
   errand.link_ = &link;
   errand.in_flight_ = true;
+  errand.sent_ = AttentiveTime();
+  errand.flow_ = Shares::FlowOf(errand.party_, path.range());
+  link.shares().OnSent(errand.flow_);
   errand.call_ = errand.Send(link.caller());
 }
 
 void Dispatcher::Abandon(Errand& errand) {
   errand.link_->Abandon(errand.call_);
+  errand.link_->shares().OnEnded(errand.flow_);
   errand.in_flight_ = false;
   errand.OnUncertain();
 }

@@ -31,6 +31,7 @@ class Errand {
 
   std::string_view key_;
   Patience patience_;
+  uint64_t party_ = 0;
 
  private:
   friend class Dispatcher;
@@ -40,8 +41,10 @@ class Errand {
   Link* link_ = nullptr;  // Of the last attempt.
   rpc::Caller::CallId call_ = 0;
   Duration started_{};
+  Duration sent_{};
   Instant not_before_;
   uint32_t failure_count_ = 0;
+  Shares::Flow flow_ = 0;
   bool in_flight_ = false;
 };
 
@@ -53,14 +56,14 @@ class Dispatcher {
  public:
   Dispatcher(io::Loop& loop, const std::vector<std::string>& seeds);
 
+  // For the errands that are started from now on.
+  void ActFor(uint64_t party) { party_ = party; }
+  // Whether an errand for that key should be refused, because its owner is overloaded.
+  bool Sheds(std::string_view key);
   // Runs none of the errand's callbacks but Prepare() and Send().
   void Start(Errand& errand);
   // Ends the attempt in flight, and returns where it went.
-  Link& Answered(Errand& errand, rpc::Code code) {
-    errand.in_flight_ = false;
-    errand.link_->Note(code);
-    return *errand.link_;
-  }
+  Link& Answered(Errand& errand, rpc::Code code);
   void Retry(Errand& errand, rpc::Code code, std::string_view detail);
   void Finish(Errand& errand);
 
@@ -71,6 +74,7 @@ class Dispatcher {
 
  private:
   void ReviewBy(Instant deadline);
+  Duration AttentiveTime() const;
   void Tick();
   void Inquire(Errand& errand);
   void Review();
@@ -86,6 +90,9 @@ class Dispatcher {
   size_t errand_count_ = 0;
   // Measures patience. It skips this thread's own stalls, in which nothing could have been sent.
   Duration clock_{};
+  // Measures owners' delays. It skips far more, as a program may be slow to poll for answers.
+  Duration attentive_clock_{};
+  uint64_t party_ = 0;
   Instant last_tick_;
   Instant last_review_;
   io::Timer tick_timer_;

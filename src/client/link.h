@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/shares.h"
 #include "rpc/caller.h"
 
 namespace weir::client {
@@ -10,6 +11,7 @@ class Link {
   Link(io::Loop& loop, io::Endpoint endpoint) : loop_(loop), caller_(loop, std::move(endpoint)) {}
 
   rpc::Caller& caller() { return caller_; }
+  Shares& shares() { return shares_; }
   const std::string& address() const { return caller_.endpoint().address; }
 
   // Must be told how each call ended.
@@ -58,6 +60,7 @@ class Link {
 
   io::Loop& loop_;
   rpc::Caller caller_;
+  Shares shares_;
   bool down_ = false;
   bool owes_abandoned_ = false;
   bool owed_ = false;  // At the last Watch().

@@ -18,6 +18,8 @@ class Path : public std::enable_shared_from_this<Path> {
 
   // Null if no route is known.
   Link* link() const { return link_; }
+  // Requires a link.
+  RangeId range() const { return route_->range.id; }
   // Whether operations may be sent. If not, they wait for a search.
   bool open() const { return !refused_ && !link_->down(); }
 

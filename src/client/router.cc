@@ -55,7 +55,7 @@ class LoopRouter final : public Router {
   }
 
   void Get(std::string_view key, GetCallback done) override {
-    const Status status = Admit(ValidateKey(key), key.size());
+    const Status status = AdmitCall(ValidateKey(key), key.size(), key);
     if (!status.ok()) return AnswerEmpty(std::move(done), status);
     reads_.Ask(key, wire::Get{},
                [share = Allowance::Share(allowance_, key.size()), done = std::move(done)](
@@ -113,13 +113,15 @@ class LoopRouter final : public Router {
     reads_.Add<Closing>(id, allowance_, std::move(done)).Start();
   }
 
+  void ActFor(uint64_t party) override { dispatcher_.ActFor(party); }
+
   bool idle() const override { return allowance_.unused() && answers_.empty(); }
 
  private:
   void Write(std::span<const Operation> steps, Writes::Callback done) {
     const Status validity = wire::Validate(steps);
     const size_t size = validity.ok() ? Writes::SizeOf(steps) : 0;
-    const Status status = Admit(validity, size);
+    const Status status = AdmitCall(validity, size, validity.ok() ? steps.front().key : "");
     if (status.ok()) return writes_.Start(steps, size, allowance_, std::move(done));
     AnswerLater([done = std::move(done), status]() mutable { Writes::Run(done, status); });
   }
@@ -128,6 +130,13 @@ class LoopRouter final : public Router {
     if (!validity.ok()) return validity;
     if (!has_addresses_) return {Status::Code::kInvalid, "the client was given no node's address"};
     return allowance_.HasRoom(size) ? Status{} : Allowance::kExhausted;
+  }
+
+  // For an operation that is one call to the key's owner.
+  Status AdmitCall(Status validity, size_t size, std::string_view key) {
+    const Status status = Admit(validity, size);
+    if (!status.ok() || !dispatcher_.Sheds(key)) return status;
+    return {Status::Code::kBusy, "the key's owner is overloaded"};
   }
 
   template <class Callback>

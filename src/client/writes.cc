@@ -27,7 +27,8 @@ class Writes::Write final : public Errand {
         writes_(writes),
         share_(allowance, size),
         done_(std::move(done)),
-        step_count_(steps.size()) {
+        step_count_(steps.size()),
+        puts_(wire::HasPut(steps)) {
     bytes_.Reserve(size);
     bytes_.Append(steps.front().key);
     for (const Operation& step : steps) wire::EncodeOperation(bytes_, step);
@@ -70,7 +71,8 @@ class Writes::Write final : public Errand {
                                    .number = number_,
                                    .floor_distance = number_ - writes_.unresolved_.front().number_,
                                    .after_distance = number_ - sent_after_,
-                                   .operations = bytes_.view().substr(key_.size())},
+                                   .operations = bytes_.view().substr(key_.size()),
+                                   .party = party_},
                        [this](const auto& result) { OnAnswer(result); });
   }
 
@@ -102,8 +104,10 @@ class Writes::Write final : public Errand {
 
   // A busy owner refuses only a chain's first write as kBusy, and the rest as kOutOfOrder. Once
   // that has happened twice, resending the rest for each further refusal would add to the overload.
+  // An erasure, or another party's write, may well be let in.
   void ShedRestOfChain() {
     for (Write* write = behind_; write != nullptr && !write->shed_; write = write->behind_) {
+      if (write->party_ != party_ || (puts_ && !write->puts_)) return;
       write->shed_ = true;
     }
   }
@@ -140,6 +144,7 @@ class Writes::Write final : public Errand {
   Callback done_;
   Buffer bytes_;  // The first key, then the encoded steps.
   size_t step_count_;
+  bool puts_;
   std::list<Write>::iterator place_;
   uint64_t number_ = 0;
   uint64_t group_ = 0;

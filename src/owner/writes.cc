@@ -35,8 +35,7 @@ void Refuse(rpc::Server& server, rpc::ReplyTo to, std::string_view why) {
 size_t CostOf(const wire::Write& request) { return 256 + request.operations.size(); }
 
 wire::Priority PriorityOf(std::span<const Operation> operations) {
-  const bool puts = std::ranges::count(operations, Operation::Kind::kPut, &Operation::kind) > 0;
-  return puts ? wire::Priority::kPut : wire::Priority::kErase;
+  return wire::HasPut(operations) ? wire::Priority::kPut : wire::Priority::kErase;
 }
 
 bool HasRoomToRemember(const log::RetryTable& retries, const wire::Write& request,

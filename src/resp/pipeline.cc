@@ -182,6 +182,7 @@ void Pipeline::Send(Request& request) {
   request.state = State::kSent;
   request.sent_batch = batch_;
   request.leader = &request;
+  store_.ActFor(party_);
   // Each callback is two pointers, which std::function holds without allocating.
   switch (request.kind) {
     case Kind::kGet:

@@ -94,6 +94,7 @@ class Pipeline {
   Rota& rota_;
   Sink& sink_;
 
+  const uint64_t party_ = loop_.Random();
   Window window_;
   // The requests that follow others, in order. Nothing is retired before they have been
   // reviewed, so a rider's leader and a tentative scan's predecessors are always there.

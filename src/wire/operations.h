@@ -2,6 +2,7 @@
 
 // A transaction's steps, its outcomes and a scan's rows, each encoded one after another.
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -21,6 +22,10 @@ inline bool IsBlind(const Operation& operation) {
   return operation.kind != Operation::Kind::kRead &&
          operation.condition == Operation::Condition::kAlways &&
          operation.report == Operation::Report::kNothing;
+}
+
+inline bool HasPut(std::span<const Operation> operations) {
+  return std::ranges::count(operations, Operation::Kind::kPut, &Operation::kind) > 0;
 }
 
 // A transaction of blind steps alone has no encoded outcomes: all were applied.
