@@ -127,6 +127,7 @@ Json OutcomesJson(const Outcomes& outcomes, double rate) {
                {"refused", outcomes.refused},
                {"unknown", outcomes.unknown},
                {"unissued", outcomes.unissued},
+               {"slow_refused", outcomes.slow_refused},
                {"worst_failure_ms", Milliseconds(outcomes.worst_failure_wait)},
                {"histogram_ns", outcomes.waits.Buckets()}});
   return json;

@@ -26,6 +26,7 @@ void Outcomes::Merge(const Outcomes& other) {
   waits.Merge(other.waits);
   slow += other.slow;
   refused += other.refused;
+  slow_refused += other.slow_refused;
   unknown += other.unknown;
   unissued += other.unissued;
   worst_failure_wait = std::max(worst_failure_wait, other.worst_failure_wait);
@@ -39,6 +40,7 @@ void Tally::Answered(Kind kind, Duration due, Duration now, const Status& status
   if (kind == kLookup && (wait >= kLookupP99Max || !status.ok())) second.slow_lookups.Add();
   if (!status.ok()) {
     ++(status.code == Status::Code::kUnknown ? outcome.unknown : outcome.refused);
+    if (status.code != Status::Code::kUnknown && wait > kWriteWaitMax) ++outcome.slow_refused;
     outcome.worst_failure_wait = std::max(outcome.worst_failure_wait, wait);
     second.misses.Add();
     if (first_failure.empty()) first_failure = Printable(status.message);

@@ -56,8 +56,9 @@ struct Outcomes {
   Histogram waits;    // Of those that succeeded.
   uint64_t slow = 0;  // Writes and deletes that succeeded after more than kWriteWaitMax.
   uint64_t refused = 0;
-  uint64_t unknown = 0;   // Also those that were never answered.
-  uint64_t unissued = 0;  // The backlog was full, or the generator too far behind.
+  uint64_t slow_refused = 0;  // Those of them that took more than kWriteWaitMax.
+  uint64_t unknown = 0;       // Also those that were never answered.
+  uint64_t unissued = 0;      // The backlog was full, or the generator too far behind.
   Duration worst_failure_wait{};
 
   uint64_t failed() const { return refused + unknown + unissued; }
