@@ -11,8 +11,10 @@ constexpr size_t kReadCountMax = 200'000;
 constexpr Duration kLookPeriod = 5ms;
 constexpr size_t kPromptLookCount = 4;
 constexpr Duration kOverduePeriod = 100ms;
-constexpr size_t kHedgeCost = 20;
-constexpr size_t kHedgeCreditMax = 1000 * kHedgeCost;
+constexpr int64_t kHedgeCost = 20;
+constexpr int64_t kHedgeCreditMax = 1000 * kHedgeCost;
+// For the reads that a node had when it went quiet. One that is overloaded goes quiet all the time.
+constexpr int64_t kHedgeDebtMax = 2000 * kHedgeCost;
 
 Counter hedges("weir_owner_read_hedges_total", "Reads sent to a second replica for being late");
 
@@ -92,6 +94,13 @@ void Reads<Call>::OnAnswer(uint64_t id, const Result& result) {
 }
 
 template <class Call>
+bool Reads<Call>::MayHedge(const Read& read) const {
+  if (hedge_credit_ >= kHedgeCost) return true;
+  return read.attempts.back().follower->peer().quiet() &&
+         (hedge_credit_ - kHedgeCost >= -kHedgeDebtMax || read.look_count >= kPromptLookCount);
+}
+
+template <class Call>
 void Reads<Call>::OnLate(uint64_t id) {
   Read* read = reads_.Find(id);
   if (read == nullptr) return;
@@ -101,10 +110,9 @@ void Reads<Call>::OnLate(uint64_t id) {
   if (read->look_count == 0) lateness_.CountLate();
   if (read->attempts.empty()) {
     Send(id, *read);
-  } else if (const bool free = read->attempts.back().follower->peer().quiet();
-             (free || hedge_credit_ >= kHedgeCost) && Send(id, *read)) {
+  } else if (MayHedge(*read) && Send(id, *read)) {
     hedges.Add();
-    hedge_credit_ -= free ? 0 : kHedgeCost;
+    hedge_credit_ = std::max(hedge_credit_ - kHedgeCost, -kHedgeDebtMax);
   }
   // Looking often at all the reads of an overloaded lane would add to the overload.
   (++read->look_count < kPromptLookCount ? watched_ : overdue_).Add(0, id);

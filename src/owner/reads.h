@@ -48,6 +48,7 @@ class Reads {
   const Follower* Choose(const Read& read) const;
   bool Send(uint64_t id, Read& read);
   void OnAnswer(uint64_t id, const Result& result);
+  bool MayHedge(const Read& read) const;
   void OnLate(uint64_t id);
   void Finish(uint64_t id, const Result& result);
 
@@ -59,7 +60,7 @@ class Reads {
   WaitQueue<uint64_t> overdue_;
   Lateness lateness_;
   // Earned by reads and spent by hedges, which keeps hedges to a twentieth.
-  size_t hedge_credit_ = 0;
+  int64_t hedge_credit_ = 0;
 };
 
 extern template class Reads<wire::Lookup>;

@@ -28,11 +28,14 @@ Counter delays("weir_replica_grants_paced_total", "Requests for a segment that w
 
 }  // namespace
 
-double Inbox::PoolStrain(uint64_t unflushed_bytes) const {
-  const double own = static_cast<double>(unflushed_bytes) /
-                     static_cast<double>(node_.environment.arena.budget(kLog));
-  return (node_.log_pressure() + kOwnWeight * own - kPacedPressure) /
-         (kFullPressure - kPacedPressure);
+Ration::Strain Inbox::Strain(uint64_t unflushed_bytes) const {
+  constexpr double kPacedShare = kFullPressure - kPacedPressure;
+  const auto budget = static_cast<double>(node_.environment.arena.budget(kLog));
+  const double pressure =
+      node_.log_pressure() + kOwnWeight * static_cast<double>(unflushed_bytes) / budget;
+  return {.pool = (pressure - kPacedPressure) / kPacedShare,
+          .pool_bytes = kPacedShare * budget / static_cast<double>(node_.replica_count()),
+          .backlog = node_.backlog};
 }
 
 size_t Inbox::OrdinarySize(size_t size_wanted) const {
@@ -62,7 +65,7 @@ pool::Block Inbox::Allocate(size_t size, Priority priority) const {
 wire::Room Inbox::Grant(const wire::Grant& request, Instant now, uint64_t unflushed_bytes,
                         Task on_news) {
   if (segments_.size() >= kSegmentCountMax) return {.shortage = Shortage::kPace};
-  const double strain = std::max<double>(PoolStrain(unflushed_bytes), node_.backlog);
+  const Ration::Strain strain = Strain(unflushed_bytes);
   ration_.Update(now, strain);
   const size_t ordinary_size = OrdinarySize(request.size_wanted);
   const size_t size = std::max(ordinary_size, request.size_needed);
@@ -71,9 +74,9 @@ wire::Room Inbox::Grant(const wire::Grant& request, Instant now, uint64_t unflus
   auto region = std::make_shared<pool::Region>();
   if (node_.disk_full || node_.disk_exhausted) {
     room.shortage = Shortage::kDisk;
-  } else if (strain >= 1) {
-    room.shortage = node_.backlog >= 1 ? Shortage::kPace : Shortage::kPool;
-  } else if (ration_.pause() > 0us) {
+  } else if (strain.pool >= 1) {
+    room.shortage = Shortage::kPool;
+  } else if (strain.backlog >= 1 || ration_.pause() > 0us) {
     room.shortage = Shortage::kPace;
   } else if (region->block = Allocate(size, Priority::kPut); region->block == nullptr) {
     room.shortage = Shortage::kPool;
@@ -86,7 +89,7 @@ wire::Room Inbox::Grant(const wire::Grant& request, Instant now, uint64_t unflus
   if (region->block == nullptr && request.size_wanted == 0 && segments_.empty()) {
     region->block = HeapBlock(kSyncReserve);
   }
-  if (region->block != nullptr && strain < 1) ration_.Charge(region->block->size());
+  if (region->block != nullptr && strain.pool < 1) ration_.Charge(region->block->size());
   room.pause_us = static_cast<uint32_t>(ration_.pause() / 1us);
   if (region->block == nullptr) return room;
 

@@ -38,7 +38,7 @@ class Inbox {
     std::shared_ptr<pool::Region> region;
   };
 
-  double PoolStrain(uint64_t unflushed_bytes) const;
+  Ration::Strain Strain(uint64_t unflushed_bytes) const;
   size_t OrdinarySize(size_t size_wanted) const;
   pool::Block Allocate(size_t size, wire::Priority priority) const;
 
