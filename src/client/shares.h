@@ -11,9 +11,9 @@ namespace weir::client {
 class Shares {
  public:
   // Flows that collide are treated as one.
-  using Flow = uint8_t;
+  using Flow = uint16_t;
   static Flow FlowOf(uint64_t party, uint64_t range) {
-    return static_cast<Flow>((party ^ range) * 0x9e3779b97f4a7c15 >> 56);
+    return static_cast<Flow>((party ^ range) * 0x9e3779b97f4a7c15 >> (64 - kFlowBits));
   }
 
   void OnSent(Flow flow) {
@@ -33,9 +33,11 @@ class Shares {
   }
 
  private:
+  static constexpr int kFlowBits = 10;
+
   // Above what an owner allows itself, so that a slow disk is dealt with there, range by range.
   rpc::Throttle throttle_{{.tolerated = 45ms, .wanted = 22ms}};
-  std::array<uint32_t, 256> counts_{};
+  std::array<uint32_t, 1 << kFlowBits> counts_{};
   uint32_t flow_count_ = 0;
   uint32_t total_ = 0;
 };

@@ -8,8 +8,9 @@ using wire::Shortage;
 
 constexpr Duration kPatience = 20ms;
 constexpr Duration kShortPatience = 5ms;
-// For a grant that is merely on its way, which is no sign of overload.
+// For a grant that is merely on its way, which by itself is no sign of overload.
 constexpr Duration kGrantPatience = 1s;
+constexpr Duration kOverloadMemory = 250ms;
 constexpr Duration kExpiryPeriod = 2ms;
 
 constexpr rpc::Throttle::Delays kCommitDelays{.tolerated = 35ms, .wanted = 15ms};
@@ -26,8 +27,18 @@ Admission::Admission(Lane& lane, Replicator& log)
       counted_(log.appended()),
       expiry_timer_(lane.loop, [this] { Expire(); }) {}
 
+Admission::Applicant Admission::Apply(uint64_t party, size_t size, bool puts) const {
+  using enum wire::Priority;
+  const bool modest = usage_.IsModest(party, size);
+  return {.party = party,
+          .need = {size, !puts    ? kErase
+                         : modest ? kModestPut
+                                  : kPut},
+          .modest = modest};
+}
+
 bool Admission::Passes(const Applicant& applicant) {
-  return (applicant.decided || QueueOf(applicant).empty()) &&
+  return (applicant.decided || applicant.modest || QueueOf(applicant).empty()) &&
          ObstacleTo(applicant) == Obstacle::kNone;
 }
 
@@ -64,16 +75,17 @@ void Admission::Abort() {
   }
 }
 
-bool Admission::Backlogged() {
+bool Admission::Backlogged(bool modest) {
   const size_t backlog = log_.backlog();
   if (backlog >= lane_.options.uncommitted_bytes_max) return true;
   if (backlog < kRangeBacklogMin || lane_.window_bytes < kLaneBacklogMin) return false;
-  return lane_.window_bytes > Lane::kWindowBytesMax || !throttle_.Allows(lane_.loop.now(), backlog);
+  if (lane_.window_bytes > Lane::kWindowBytesMax) return true;
+  return !modest && !throttle_.Allows(lane_.loop.now(), backlog);
 }
 
 Admission::Obstacle Admission::ObstacleTo(const Applicant& applicant) {
   if (!log_.responsive()) return Obstacle::kQuorum;
-  if (!applicant.decided && Backlogged()) return Obstacle::kBacklog;
+  if (!applicant.decided && Backlogged(applicant.modest)) return Obstacle::kBacklog;
   if (log_.FindRoom(applicant.need)) return Obstacle::kNone;
   switch (log_.ShortageFor(applicant.need)) {
     case Shortage::kNone:
@@ -88,8 +100,8 @@ Admission::Obstacle Admission::ObstacleTo(const Applicant& applicant) {
 }
 
 void Admission::Expire() {
-  constexpr std::array kReasons = {"",
-                                   "the range's replicas do not answer",
+  constexpr std::array kReasons = {"the range is overloaded",
+"the range's replicas are slow to grant room",
                                    "the range's replicas are behind with flushes or merges",
                                    "the pool of the range's replicas is full",
                                    "the disks of the range's replicas are full",
@@ -100,7 +112,8 @@ void Admission::Expire() {
     if (queue.empty()) continue;
     const Obstacle obstacle = ObstacleTo(queue.front().applicant);
     const Instant now = lane_.loop.now();
-    for (Waiter& waiter : obstacle <= Obstacle::kGrant
+    if (obstacle > Obstacle::kGrant) overloaded_until_ = now + kOverloadMemory;
+    for (Waiter& waiter : now >= overloaded_until_
                               ? queue.Expire(now, kGrantPatience, kGrantPatience)
                               : queue.Expire(now, kPatience, kShortPatience)) {
       waiter.done(Code::kBusy, kReasons[static_cast<size_t>(obstacle)]);

@@ -2,13 +2,15 @@
 
 #include "owner/fair_queue.h"
 #include "owner/replicator.h"
+#include "owner/usage.h"
 #include "rpc/throttle.h"
 
 namespace weir::owner {
 
 // Decides when a range's writes may be logged. One may once a quorum has granted room for its very
 // bytes, so no full pool or disk can strand it, and only a short backlog is ahead of it. Until
-// then it waits for its party's turn, and soon it is refused. Erasures wait apart from puts.
+// then it waits for its party's turn, and soon it is refused.
+// Erasures wait apart from puts, and so do modest parties, whom neither backlog nor pace stops.
 class Admission {
  public:
   struct Applicant {
@@ -16,11 +18,15 @@ class Admission {
     Need need;
     // It was let in once already, has read its keys since, and lacks only room.
     bool decided = false;
+    bool modest = false;
   };
   // With kOk the write may be logged, before anything else is.
   using Done = absl::AnyInvocable<void(rpc::Code, std::string_view why)>;
 
   Admission(Lane& lane, Replicator& log);
+
+  Applicant Apply(uint64_t party, size_t size, bool puts) const;
+  void OnLogged(uint64_t party, size_t size) { usage_.Add(party, size, lane_.loop.now()); }
 
   // Whether it may be logged at once.
   bool Passes(const Applicant& applicant);
@@ -46,16 +52,18 @@ class Admission {
     return queues_[static_cast<size_t>(applicant.need.priority)];
   }
   Obstacle ObstacleTo(const Applicant& applicant);
-  bool Backlogged();
+  bool Backlogged(bool modest);
   void Expire();
   void AskForRoom();
 
   Lane& lane_;
   Replicator& log_;
-  std::array<Queue, 2> queues_;  // By priority.
+  std::array<Queue, 3> queues_;  // By priority.
   size_t next_queue_ = 0;
+  Usage usage_;
   rpc::Throttle throttle_;
   Position counted_;  // The commit point, as the throttle knows it.
+  Instant overloaded_until_;
   io::Timer expiry_timer_;
 };
 

@@ -37,8 +37,8 @@ class Replicator {
   using Waiter = absl::AnyInvocable<void(bool)>;
   static constexpr Duration kPatience = 2s;
 
-  // What the first waiting put and the first waiting erasure need.
-  using Wants = std::array<std::optional<Need>, 2>;
+  // What the first waiting write of each priority needs.
+  using Wants = std::array<std::optional<Need>, 3>;
 
   // Appends the start record.
   Replicator(Lane& lane, Listener& listener, Adoption adoption);

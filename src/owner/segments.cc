@@ -1,6 +1,7 @@
 #include "owner/segments.h"
 
 #include <algorithm>
+#include <span>
 
 namespace weir::owner {
 namespace {
@@ -18,23 +19,28 @@ constexpr Duration kSinglePatience = 100ms;
 void Segments::Add(const wire::Room& room, Priority priority, Instant now) {
   const Duration pause = room.pause_us * 1us;
   paced_ = pause > 0us;
-  State& puts = states_.front();
-  State& own = states_[static_cast<size_t>(priority)];
+  const bool is_full = room.shortage > Shortage::kPace;
   if (!room.segment) {
-    takes_puts_ = takes_puts_ && room.shortage == Shortage::kPace;
-    own.shortage = room.shortage;
+    if (is_full) lowest_ = Priority::kErase;
+    State& own = states_[static_cast<size_t>(priority)];
     own.backoff = paced_ ? 0ns : std::clamp(2 * own.backoff, kBackoffMin, kBackoffMax);
     own.next_request = now + own.backoff + pause;
-    if (priority != Priority::kPut) puts.shortage = room.shortage;
+    for (State& state : std::span(states_.data(), &own + 1)) state.shortage = room.shortage;
     return;
   }
   granted_.push_back(*room.segment);
   if (room.segment->single) single_since_ = now;
-  takes_puts_ = room.shortage == Shortage::kNone;
-  std::fill(states_.begin() + (takes_puts_ ? 0 : static_cast<size_t>(priority)), states_.end(),
-            State{});
-  puts.shortage = room.shortage;
-  puts.next_request = std::max(puts.next_request, now + pause);
+  lowest_ = is_full                            ? Priority::kErase
+            : room.shortage == Shortage::kPace ? Priority::kModestPut
+                                               : Priority::kPut;
+  for (size_t i = 0; i < states_.size(); ++i) {
+    if (i < static_cast<size_t>(lowest_)) {
+      states_[i].shortage = room.shortage;
+    } else {
+      states_[i] = {};
+    }
+  }
+  states_.front().next_request = std::max(states_.front().next_request, now + pause);
 }
 
 size_t Segments::Find(size_t size) const {
@@ -48,7 +54,7 @@ size_t Segments::Find(size_t size) const {
 }
 
 bool Segments::Fits(Need need) const {
-  return (takes_puts_ || need.priority != Priority::kPut) && Find(need.size) < granted_.size();
+  return need.priority >= lowest_ && Find(need.size) < granted_.size();
 }
 
 std::optional<Segments::Place> Segments::Take(size_t size, Instant now) {
@@ -78,7 +84,7 @@ Shortage Segments::ShortageFor(Priority priority, Instant now) const {
 
 // A range that is hardly written needs no spare, and one that is refused asks only when in need.
 size_t Segments::spares_wanted() const {
-  if (!takes_puts_) return 0;
+  if (lowest_ != Priority::kPut) return 0;
   const size_t idle_count = used_ > wire::kSegmentSizeMin / 2 ? 2 : 1;
   const size_t count = size_wanted_ > wire::kSegmentSizeMin ? 4 : idle_count;
   return std::min(count - std::min(count, granted_.size()), paced_ ? 1 : count);

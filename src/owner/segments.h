@@ -62,9 +62,9 @@ class Segments {
   Instant current_since_;
   Instant single_since_;
   size_t size_wanted_ = wire::kSegmentSizeMin;
-  bool takes_puts_ = true;
+  wire::Priority lowest_ = wire::Priority::kPut;  // That may use the segments.
   bool paced_ = false;
-  std::array<State, 3> states_;
+  std::array<State, 4> states_;
 };
 
 }  // namespace weir::owner

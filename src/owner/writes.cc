@@ -34,9 +34,7 @@ void Refuse(rpc::Server& server, rpc::ReplyTo to, std::string_view why) {
 
 size_t CostOf(const wire::Write& request) { return 256 + request.operations.size(); }
 
-wire::Priority PriorityOf(std::span<const Operation> operations) {
-  return wire::HasPut(operations) ? wire::Priority::kPut : wire::Priority::kErase;
-}
+uint64_t PartyOf(const wire::Write& request) { return request.client + request.party; }
 
 bool HasRoomToRemember(const log::RetryTable& retries, const wire::Write& request,
                        std::span<const Operation> operations) {
@@ -89,7 +87,7 @@ Admission::Applicant Writes::ApplicantFor(const wire::Write& request,
   const size_t size = std::ranges::all_of(operations, wire::IsBlind)
                           ? Replicator::SizeOf(MutationsOf(operations), "")
                           : std::min(CostOf(request), kKiB);
-  return {request.client + request.party, {size, PriorityOf(operations)}};
+  return admission_.Apply(PartyOf(request), size, wire::HasPut(operations));
 }
 
 std::span<const log::Mutation> Writes::MutationsOf(std::span<const Operation> operations) {
@@ -184,6 +182,7 @@ void Writes::Log(rpc::ReplyTo to, const wire::Write& request,
                    mutations);
   for (const log::Mutation& mutation : mutations) recent_keys_.Add(mutation.key, log_.appended());
   logged.Add();
+  admission_.OnLogged(PartyOf(request), Replicator::SizeOf(mutations, outcomes));
   Acknowledge(to, outcomes);
   RaiseHorizonIfDue();
 }
@@ -298,10 +297,10 @@ bool Writes::Decide(Groups::iterator group) {
     lane_.server.Fail(write.to, Code::kTooLarge, "a transaction's answer is limited to 8 MiB");
     return true;
   }
-  const Need need{Replicator::SizeOf(effect->mutations, effect->outcomes.view()),
-                  PriorityOf(write.operations)};
-  if (const Admission::Applicant applicant{.need = need, .decided = true};
-      !admission_.Passes(applicant)) {
+  const size_t size = Replicator::SizeOf(effect->mutations, effect->outcomes.view());
+  auto applicant = admission_.Apply(PartyOf(write.request), size, wire::HasPut(write.operations));
+  applicant.decided = true;
+  if (!admission_.Passes(applicant)) {
     admission_.Wait(applicant, lifetime_.Guard([this, group](Code code, std::string_view why) {
       group->second.failure = code;
       group->second.why = why;

@@ -53,6 +53,7 @@ pool::Block Inbox::Allocate(size_t size, Priority priority) const {
   const size_t budget = arena.budget(kLog);
   switch (priority) {
     case Priority::kPut:
+    case Priority::kModestPut:
       return arena.AllocateUpTo(static_cast<size_t>(kFullPressure * static_cast<double>(budget)),
                                 size, kLog);
     case Priority::kErase:
@@ -78,13 +79,14 @@ wire::Room Inbox::Grant(const wire::Grant& request, Instant now, uint64_t unflus
     room.shortage = Shortage::kPool;
   } else if (strain.backlog >= 1 || ration_.pause() > 0us) {
     room.shortage = Shortage::kPace;
+    if (request.priority == Priority::kModestPut) region->block = Allocate(size, request.priority);
   } else if (region->block = Allocate(size, Priority::kPut); region->block == nullptr) {
     room.shortage = Shortage::kPool;
   }
   if (room.shortage != Shortage::kNone) {
     (room.shortage == Shortage::kPace ? delays : refusals).Add();
     node_.wake_upkeep();
-    if (request.priority != Priority::kPut) region->block = Allocate(size, request.priority);
+    if (request.priority >= Priority::kErase) region->block = Allocate(size, request.priority);
   }
   if (region->block == nullptr && request.size_wanted == 0 && segments_.empty()) {
     region->block = HeapBlock(kSyncReserve);

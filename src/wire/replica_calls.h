@@ -30,6 +30,7 @@ struct Segment {
 // What a segment is wanted for. Each may dig deeper into a node's reserves than the one before.
 enum class Priority : uint8_t {
   kPut,
+  kModestPut,  // Of a party that writes little. It is not paced.
   kErase,
   kLogged,  // A record that is in the log already, and cannot commit without the segment.
 };
@@ -39,8 +40,8 @@ enum class Shortage : uint8_t { kNone, kPace, kPool, kDisk };
 // The answer to a request for a segment.
 struct Room {
   std::optional<Segment> segment;
-  // Why a put would have been refused. After a segment that was granted nonetheless, the owner
-  // admits no put until it gets one without a shortage.
+  // Why a put would have been refused. If a segment was granted nonetheless, the owner admits only
+  // what outranks that shortage, until the next.
   Shortage shortage = Shortage::kNone;
   uint32_t pause_us = 0;  // Before the next request for puts.
   WEIR_FIELDS(segment, shortage, pause_us)
