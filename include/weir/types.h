@@ -63,17 +63,25 @@ struct Row {
   std::string_view value;
 };
 
-// Takes the first rows of a long answer as they arrive, about 1 MiB at a time, so that no one turn
-// of the caller's loop has to handle them all. They count only if the scan then succeeds.
-class RowSink {
+// A value, or nothing if the key is absent.
+using Value = std::optional<std::string_view>;
+
+// Takes the start of a long answer as it arrives, a page at a time, so that no one turn of the
+// caller's loop has to handle it all. The callback then gets only the rest. The pages count only if
+// the operation succeeds.
+template <class Item>
+class Sink {
  public:
-  virtual void Add(std::span<const Row> rows) = 0;
-  // The scan starts again.
+  virtual void Add(std::span<const Item> page) = 0;
+  // The answer starts again.
   virtual void Clear() = 0;
 
  protected:
-  ~RowSink() = default;
+  ~Sink() = default;
 };
+
+using RowSink = Sink<Row>;
+using ValueSink = Sink<Value>;
 
 // The keys from `start` up to but excluding `end`, in byte order. An empty `end` is unbounded.
 struct ScanQuery {
@@ -83,7 +91,6 @@ struct ScanQuery {
   bool reverse = false;
   // The id of an open snapshot to read from. The interval must lie inside the snapshot's.
   std::optional<std::string_view> snapshot;
-  // If set, the callback gets only the rows that follow those given to this.
   RowSink* sink = nullptr;
 };
 
@@ -93,9 +100,6 @@ struct SnapshotQuery {
   std::string_view end;
   std::chrono::milliseconds ttl = std::chrono::seconds(60);
 };
-
-// A value, or nothing if the key is absent.
-using Value = std::optional<std::string_view>;
 
 using WriteCallback = std::function<void(Status)>;
 using TransactionCallback = std::function<void(Status, std::span<const Outcome>)>;

@@ -25,6 +25,10 @@ class PolledClient final : public Client {
   void MultiGet(std::span<const std::string_view> keys, MultiGetCallback done) override {
     router_->MultiGet(keys, std::move(done));
   }
+  void MultiGetInto(std::span<const std::string_view> keys, ValueSink* sink,
+                    MultiGetCallback done) override {
+    router_->MultiGetInto(keys, sink, std::move(done));
+  }
   void Scan(const ScanQuery& query, ScanCallback done) override {
     router_->Scan(query, std::move(done));
   }

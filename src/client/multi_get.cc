@@ -4,40 +4,51 @@ namespace weir::client {
 namespace {
 
 constexpr size_t kUnansweredMax = 256;
+// With more keys, the snapshot takes all ranges from the least to the greatest.
+constexpr size_t kSortedCountMax = 4096;
+constexpr size_t kPageSize = 256 * kKiB;
 constexpr Status kTooLarge{
     Status::Code::kInvalid,
     "an answer is limited to 64 MiB: page through the keys, fewer at a time"};
 
 }  // namespace
 
-MultiGet::MultiGet(Reads& reads, std::span<const std::string_view> keys, Allowance::Share share,
-                   MultiGetCallback done)
-    : reads_(reads),
-      share_(std::move(share)),
-      done_(std::move(done)),
-      keys_(keys.begin(), keys.end()),
-      distinct_(keys_.begin(), keys_.end()) {
-  std::ranges::sort(distinct_);
-  distinct_.erase(std::unique(distinct_.begin(), distinct_.end()), distinct_.end());
-  snapshot_.emplace(
-      reads, static_cast<Reader&>(*this),
-      Snapshot::Scope{.interval = {std::string(distinct_.front()), ""}, .keys = distinct_});
+MultiGet::MultiGet(Reads& reads, std::span<const std::string_view> keys, ValueSink* sink,
+                   Allowance::Share share, MultiGetCallback done)
+    : reads_(reads), sink_(sink), share_(std::move(share)), done_(std::move(done)) {
+  size_t size = 0;
+  for (const std::string_view key : keys) size += key.size();
+  key_bytes_.Reserve(size);
+  keys_.reserve(keys.size());
+  for (const std::string_view key : keys) {
+    key_bytes_.Append(key);
+    keys_.push_back(key_bytes_.view().substr(key_bytes_.size() - key.size()));
+  }
+  if (keys_.size() <= kSortedCountMax) sorted_keys_ = keys_;
+  std::ranges::sort(sorted_keys_);
+  const auto [least, greatest] = std::ranges::minmax(keys_);
+  snapshot_.emplace(reads, static_cast<Reader&>(*this),
+                    Snapshot::Scope{.interval = {std::string(least), std::string(greatest) + '\0'},
+                                    .keys = sorted_keys_});
 }
 
 void MultiGet::OnSnapshot(Status status) {
   if (!status.ok()) return End(status);
   share_.Shrink(values_size_);
-  values_.assign(distinct_.size(), std::nullopt);
-  values_size_ = asked_count_ = answered_count_ = part_index_ = 0;
+  if (sink_) sink_->Clear();
+  answers_.clear();
+  sunk_count_ = ready_count_ = ready_size_ = values_size_ = 0;
   AskMore();
 }
 
 void MultiGet::AskMore() {
-  const std::vector<Snapshot::Part>& parts = snapshot_->parts();
-  while (asked_count_ < std::min(distinct_.size(), answered_count_ + kUnansweredMax)) {
-    const size_t index = asked_count_++;
-    while (!parts[part_index_].bounds.Contains(distinct_[index])) ++part_index_;
-    reads_.Ask(distinct_[index], wire::Get{.at = parts[part_index_].at},
+  while (sunk_count_ + answers_.size() < keys_.size() &&
+         answers_.size() < ready_count_ + kUnansweredMax) {
+    const size_t index = sunk_count_ + answers_.size();
+    answers_.emplace_back();
+    const auto above = std::ranges::partition_point(
+        snapshot_->parts(), [&](const auto& part) { return part.bounds.start <= keys_[index]; });
+    reads_.Ask(keys_[index], wire::Get{.at = std::prev(above)->at},
                reading_.Guard(
                    [this, index](const auto& result, Link* /*link*/) { OnValue(index, result); }));
   }
@@ -49,27 +60,31 @@ void MultiGet::OnValue(size_t index, const rpc::Result<wire::Get::Reply>& result
     return snapshot_->Retake();
   }
   if (!result.ok()) return End(ToStatus(result.code, result.detail));
-  if (const Value& value = result.reply.value) {
-    values_[index] = *value;
+  const Value& value = result.reply.value;
+  answers_[index - sunk_count_] = {true, std::optional<std::string>(value)};
+  if (value) {
     values_size_ += value->size();
-    if (values_size_ > kAnswerSizeMax) return End(kTooLarge);
+    if (key_bytes_.size() + values_size_ > kAnswerSizeMax) return End(kTooLarge);
     if (!share_.Grow(value->size())) return End(Allowance::kExhausted);
   }
-  if (++answered_count_ == distinct_.size()) return Succeed();
+  for (; ready_count_ < answers_.size() && answers_[ready_count_].arrived; ++ready_count_) {
+    const std::optional<std::string>& ready = answers_[ready_count_].value;
+    ready_size_ += sizeof(Answer) + (ready ? ready->size() : 0);
+  }
+  if (sunk_count_ + ready_count_ == keys_.size()) return End({}, ReadyValues());
+  if (sink_ && ready_size_ >= kPageSize) {
+    sink_->Add(ReadyValues());
+    answers_.erase(answers_.begin(), answers_.begin() + static_cast<ptrdiff_t>(ready_count_));
+    sunk_count_ += std::exchange(ready_count_, 0);
+    ready_size_ = 0;
+  }
   AskMore();
 }
 
-void MultiGet::Succeed() {
-  std::vector<Value> values;
-  values.reserve(keys_.size());
-  size_t answer_size = 0;
-  for (const std::string_view key : keys_) {
-    const auto& value = values_[std::ranges::lower_bound(distinct_, key) - distinct_.begin()];
-    values.emplace_back(value);
-    answer_size += key.size() + (value ? value->size() : 0);
-  }
-  if (answer_size > kAnswerSizeMax) return End(kTooLarge);
-  End({}, values);
+std::vector<Value> MultiGet::ReadyValues() const {
+  std::vector<Value> values(ready_count_);
+  for (size_t i = 0; i < ready_count_; ++i) values[i] = answers_[i].value;
+  return values;
 }
 
 void MultiGet::End(Status status, std::span<const Value> values) {

@@ -67,6 +67,11 @@ class LoopRouter final : public Router {
   }
 
   void MultiGet(std::span<const std::string_view> keys, MultiGetCallback done) override {
+    MultiGetInto(keys, nullptr, std::move(done));
+  }
+
+  void MultiGetInto(std::span<const std::string_view> keys, ValueSink* sink,
+                    MultiGetCallback done) override {
     if (keys.size() == 1) {
       GetCallback as_list = [done = std::move(done)](Status status, Value value) {
         done(status, {&value, status.ok() ? 1U : 0U});
@@ -81,7 +86,8 @@ class LoopRouter final : public Router {
     }
     status = Admit(status, size);
     if (!status.ok() || keys.empty()) return AnswerEmpty(std::move(done), status);
-    reads_.Add<client::MultiGet>(keys, Allowance::Share(allowance_, size), std::move(done)).Start();
+    reads_.Add<client::MultiGet>(keys, sink, Allowance::Share(allowance_, size), std::move(done))
+        .Start();
   }
 
   void Scan(const ScanQuery& query, ScanCallback done) override {

@@ -250,6 +250,35 @@ TEST_F(SnapshotTest, MultiGetHoldsOnlyWhatItMust) {
   EXPECT_EQ(freeze_count, 4);
 }
 
+TEST_F(SnapshotTest, ALongMultiGetGivesASinkItsValuesInOrderThroughARestart) {
+  struct : ValueSink {
+    void Add(std::span<const Value> page) override {
+      for (const Value& value : page) values.emplace_back(value);
+    }
+    void Clear() override { values.clear(); }
+    std::vector<std::optional<std::string>> values;
+  } sink;
+  for (auto& [key, value] : data) value = std::string(500, 'v') + key;
+  std::vector<std::string> keys;
+  std::vector<std::optional<std::string>> expected(5000);
+  for (std::optional<std::string>& value : expected) {
+    keys.push_back(Key(loop.Random() % 120));
+    if (data.contains(keys.back())) value = data[keys.back()];
+  }
+  Next(kGet, 2000, [&, count = 0](const Call& call) mutable {
+    if (++count == 2000) return call.Fail(Code::kExpired);
+    After(loop.Random() % 5 * 100us, [call] { call.Serve(); });
+  });
+  router->MultiGetInto(std::vector<std::string_view>(keys.begin(), keys.end()), &sink,
+                       [&](Status status, std::span<const Value> last) {
+                         EXPECT_TRUE(status.ok());
+                         EXPECT_LT(last.size(), 1000);
+                         sink.Add(last);
+                       });
+  Drain();
+  EXPECT_TRUE(sink.values == expected);
+}
+
 TEST_F(SnapshotTest, ALastingSnapshotIsReadAndClosedByAnyClientAfterSplitsAndMoves) {
   const Rows before = Expected({"05", "95"});
   const Answer& opened = Open({"05", "95"});

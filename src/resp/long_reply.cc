@@ -13,29 +13,7 @@ constexpr size_t kRoomSize = kAnswerSizeMax / 2 * 3;
 
 }  // namespace
 
-void LongReply::Add(std::span<const Row> rows) {
-  if (bytes_.empty()) bytes_.Extend(kHeaderSizeMax);
-  if (bytes_.size() > kCopiedSizeMax && bytes_.capacity() < kRoomSize) bytes_.Reserve(kRoomSize);
-  Writer writer(bytes_);
-  WriteEachRow(writer, rows);
-  row_count_ += rows.size();
-}
-
-void LongReply::Clear() {
-  bytes_ = Buffer();
-  row_count_ = 0;
-}
-
-Buffer LongReply::Finish(std::span<const Row> last_rows) {
-  Add(last_rows);
-  Buffer header;
-  Writer(header).Array(2 * std::exchange(row_count_, 0));
-  bytes_.Consume(kHeaderSizeMax - header.size());
-  std::memcpy(bytes_.data(), header.data(), header.size());
-  return std::move(bytes_);
-}
-
-void WriteEachRow(Writer& writer, std::span<const Row> rows) {
+void WriteElements(Writer writer, std::span<const Row> rows) {
   size_t size = 0;
   for (const Row& row : rows) size += row.key.size() + row.value.size();
   writer.Reserve(2 * rows.size(), size);
@@ -43,6 +21,31 @@ void WriteEachRow(Writer& writer, std::span<const Row> rows) {
     writer.Bulk(row.key);
     writer.Bulk(row.value);
   }
+}
+
+void LongReply::Add(std::span<const Row> rows) {
+  WriteElements(MakeRoom(), rows);
+  count_ += rows.size();
+}
+
+void LongReply::Add(std::span<const Value> values) {
+  Writer writer = MakeRoom();
+  for (const Value& value : values) value ? writer.Bulk(*value) : writer.Null();
+  count_ += values.size();
+}
+
+Writer LongReply::MakeRoom() {
+  if (bytes_.empty()) bytes_.Extend(kHeaderSizeMax);
+  if (bytes_.size() > kCopiedSizeMax && bytes_.capacity() < kRoomSize) bytes_.Reserve(kRoomSize);
+  return Writer(bytes_, protocol_);
+}
+
+Buffer LongReply::WithHeader(size_t element_count) {
+  Buffer header;
+  Writer(header).Array(element_count);
+  bytes_.Consume(kHeaderSizeMax - header.size());
+  std::memcpy(bytes_.data(), header.data(), header.size());
+  return std::move(bytes_);
 }
 
 }  // namespace weir::resp

@@ -219,7 +219,7 @@ void Pipeline::SendMultiGet(Request& request) {
 }
 
 void Pipeline::SendScan(Request& request) {
-  ScanPlan& asked = *request.plan.scan;
+  const ScanPlan& asked = *request.plan.scan;
   const auto& [start, end] = asked.bounds;
   if (asked.action != ScanPlan::Action::kRead) request.covered = asked.bounds;
   if (asked.action == ScanPlan::Action::kOpen) {
@@ -233,7 +233,7 @@ void Pipeline::SendScan(Request& request) {
       OnAnswer(request, status, [](Writer reply) { reply.Ok(); });
     });
   }
-  RowSink* const sink = asked.pattern ? nullptr : &asked.early_rows;
+  RowSink* const sink = asked.pattern ? nullptr : &request.early;
   const ScanQuery query = {start, end, asked.limit, asked.reverse, asked.snapshot, sink};
   store_.Scan(query, [this, &request](Status status, std::span<const Row> rows) {
     ScanPlan& scan = *request.plan.scan;
@@ -242,10 +242,11 @@ void Pipeline::SendScan(Request& request) {
       scan.limit = kSafeRowCount;
       return SendScan(request);
     }
-    if (!status.ok()) scan.early_rows.Clear();
-    request.covered = scan.CoveredBy(rows);
-    if (LongReply early = std::exchange(scan.early_rows, {}); early.row_count() > 0) {
-      return OnAnswer(request, status, [&](Writer) { request.reply = early.Finish(rows); });
+    LongReply early = std::exchange(request.early, LongReply());
+    request.covered = scan.CoveredBy(status.ok() ? early.count() : 0, rows);
+    if (early.count() > 0) {
+      return OnAnswer(request, status,
+                      [&](Writer) { request.reply = std::move(early).Finish(rows); });
     }
     OnAnswer(request, status, [&](Writer reply) { WriteRows(reply, scan, rows, loop_.Random()); });
   });

@@ -6,6 +6,7 @@
 
 #include "resp/cursor_table.h"
 #include "resp/glob.h"
+#include "resp/long_reply.h"
 
 namespace weir::resp {
 namespace {
@@ -78,8 +79,8 @@ void WritePage(Writer& reply, const ScanPlan& scan, std::span<const Row> rows, u
 
 }  // namespace
 
-Bounds ScanPlan::CoveredBy(std::span<const Row> rows) const {
-  if (early_rows.row_count() + rows.size() < limit) return bounds;
+Bounds ScanPlan::CoveredBy(size_t earlier_count, std::span<const Row> rows) const {
+  if (earlier_count + rows.size() < limit) return bounds;
   const std::string last(rows.back().key);
   return reverse ? Bounds{last, bounds.end} : Bounds{bounds.start, last + '\0'};
 }
@@ -111,7 +112,7 @@ void WriteOutcomes(Writer reply, const Plan& plan, std::span<const Outcome> outc
 void WriteRows(Writer reply, const ScanPlan& scan, std::span<const Row> rows, uint64_t random) {
   if (scan.pattern) return WritePage(reply, scan, rows, random);
   reply.Array(2 * rows.size());
-  WriteEachRow(reply, rows);
+  WriteElements(reply, rows);
 }
 
 }  // namespace weir::resp

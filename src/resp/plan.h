@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/keys.h"
-#include "resp/long_reply.h"
 #include "resp/writer.h"
 #include "weir/types.h"
 
@@ -40,11 +39,10 @@ struct ScanPlan {
   std::optional<std::string> pattern;
   std::optional<std::string> snapshot;  // The id to read at, or to close.
   std::chrono::milliseconds ttl = SnapshotQuery().ttl;
-  LongReply early_rows;
 
-  // The part of the bounds that the early rows and these tell of: all, unless they reached the
-  // limit.
-  Bounds CoveredBy(std::span<const Row> rows) const;
+  // The part of the bounds that these rows, after so many others, tell of: all, unless they reached
+  // the limit.
+  Bounds CoveredBy(size_t earlier_count, std::span<const Row> rows) const;
 };
 
 // What a command asks of the store, which is some steps or a scan, and how it is then answered.

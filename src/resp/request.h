@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "resp/long_reply.h"
 #include "resp/plan.h"
 #include "resp/writer.h"
 
@@ -37,6 +38,7 @@ struct Request {
   // The command fills in the plan, or else the reply.
   Plan plan;
   Buffer reply;
+  LongReply early;  // What a RANGE or an MGET has been given so far.
   Protocol protocol = Protocol::kResp2;
 
   // Set by Prepare().
