@@ -27,6 +27,7 @@ wire::Fence::Reply Replica::Fence(const wire::Fence& fence) {
   inbox_.Clear();
   Promise(fence.epoch);
   holder_ = fence.holder;
+  in_take_over_ = fence.take_over;
   if (fence.lost_writes && standing_ == Standing::kRestarted) {
     MarkForgetful();
     Journal(EntryKind::kForget, "");
@@ -128,7 +129,8 @@ void Replica::DrainInbox() {
 }
 
 void Replica::ApplyCommitted() {
-  if (!contents_->Apply([this](Contents child) { OnSplit(std::move(child)); }, [this] { checkpoints_.OnJoin(); })) {
+  if (!contents_->Apply([this](Contents child) { OnSplit(std::move(child)); },
+                        [this] { checkpoints_.OnJoin(); })) {
     Fail(absl::DataLossError("its log holds a record of an unknown kind"));
   }
 }
@@ -148,7 +150,19 @@ void Replica::OnSplit(Contents child) {
 
 wire::Room Replica::Grant(const wire::Grant& request, Instant now, Task on_news) {
   copies_.reset();  // Catching up is over, and this would keep its last block for ever.
+  if (std::exchange(in_take_over_, false)) ClearIfNew();
   return inbox_.Grant(request, now, contents_->applied() - flushed_at_, std::move(on_news));
+}
+
+// It holds the log that a take-over has adopted, and is about to be counted. If it stayed suspect,
+// as both copies of a new range may be, the loss of the third disk would close the range.
+void Replica::ClearIfNew() {
+  if (standing_ != Standing::kForgetful || contents_->state().complete) return;
+  // What an earlier split makes here is still suspect.
+  const std::optional<log::RangeState> state = contents_->StateAtEnd();
+  if (!state || state->history.splits != contents_->state().history.splits) return;
+  standing_ = Standing::kRestarted;
+  Journal(EntryKind::kRejoin, Encoded(contents_->end(), promised_));
 }
 
 void Replica::ReturnSegments() {
@@ -230,7 +244,8 @@ void Replica::Bury(const log::Tombstone& tombstone) {
   if (!contents_ || !failure_.empty()) return;
   const std::optional<log::RangeState> state = contents_->StateAtEnd();
   if (!state) return;
-  Absorb({.commit = std::min(log::CommonPrefix(state->history, tombstone.history), tombstone.commit)});
+  Absorb(
+      {.commit = std::min(log::CommonPrefix(state->history, tombstone.history), tombstone.commit)});
   promised_ = std::max(promised_, tombstone.epoch);
   std::ignore = Discard(Encoded(tombstone), [](bool /*durable*/) {});
 }

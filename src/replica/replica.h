@@ -142,6 +142,7 @@ class Replica {
   };
 
   void Revoke();
+  void ClearIfNew();
   void DrainInbox();
   void ApplyCommitted();
   void OnSplit(Contents child);
@@ -168,6 +169,7 @@ class Replica {
   std::optional<CarriedPromise> carried_;
   Seat holder_;
   pool::Handle ticket_ = 0;
+  bool in_take_over_ = false;  // The ticket is a take-over's, and has got no segment yet.
   std::string failure_;
   std::string tombstone_;
   std::vector<absl::AnyInvocable<void(bool)>> discards_;  // Waiting for the next checkpoint.

@@ -139,6 +139,27 @@ TEST_F(ReplicaTest, AParentWaitsForItsChildAndNeverMakesADiscardedOneAgain) {
   EXPECT_TRUE(next.replica().Discard("parent", [](bool) {}));
 }
 
+TEST_F(ReplicaTest, ANewRangesCopyIsNoSuspectOnceATakeOverCountsOnIt) {
+  const auto standing_after = [](bool take_over, const std::function<void(Life&)>& fill) {
+    Life life;
+    life.Found();
+    life.replica().MarkForgetful();
+    life.replica().Fence({.range = kRange, .epoch = 2, .take_over = take_over});
+    fill(life);
+    life.replica().Grant({}, life.loop->now(), [] {});
+    return life.replica().standing();
+  };
+  const auto write = [](Life& life) { life.Write("k", "v"); };
+  EXPECT_EQ(standing_after(true, write), Standing::kRestarted);
+  EXPECT_EQ(standing_after(false, write), Standing::kForgetful);
+  EXPECT_EQ(standing_after(true, [](Life& life) { life.Log(log::Kind::kComplete); }),
+            Standing::kForgetful);
+  const auto split = [](Life& life) {
+    ASSERT_TRUE(life.Append(log::Kind::kSplit, log::Split{"m", kChild}).ok());
+  };
+  EXPECT_EQ(standing_after(true, split), Standing::kForgetful);
+}
+
 TEST_F(ReplicaTest, AGapInTheJournalCountsOnlyIfItIsNeededAndUntilARejoin) {
   for (const bool flushed : {false, true}) {
     Life life;
