@@ -7,6 +7,8 @@ namespace {
 
 Counter evicted_bytes("weir_store_cache_evicted_bytes_total", "Bytes of files put out of memory.");
 
+constexpr auto kUse = pool::Arena::Use::kFiles;
+
 // How many chunks one allocation may look at.
 constexpr size_t kSpareStepsMax = 64;
 constexpr size_t kWantedStepsMax = 8192;
@@ -20,9 +22,10 @@ void Chunk::Fill(pool::Block block, uint8_t heat) {
   state_.store(block_ ? kResident : kAbsent, std::memory_order_release);
 }
 
-void FileCache::Add(uint64_t file, std::span<Chunk> chunks) {
+void FileCache::Add(uint64_t file, std::span<Chunk> chunks, size_t index_bytes) {
   const std::lock_guard lock(mutex_);
-  files_.emplace(file, chunks);
+  files_.emplace(file, File{chunks, index_bytes});
+  index_bytes_ += index_bytes;
   chunk_count_ += chunks.size();
 }
 
@@ -34,14 +37,14 @@ void FileCache::Remove(uint64_t file) {
     ++hand_file_;
     hand_chunk_ = 0;
   }
-  chunk_count_ -= found->second.size();
+  chunk_count_ -= found->second.chunks.size();
+  index_bytes_ -= found->second.index_bytes;
   files_.erase(found);
 }
 
 pool::Block FileCache::Allocate(size_t size, Demand demand) {
-  constexpr auto kUse = pool::Arena::Use::kFiles;
   if (size > arena_.budget(kUse)) return nullptr;
-  if (pool::Block block = arena_.Allocate(size, kUse)) return block;
+  if (pool::Block block = TryAllocate(size)) return block;
 
   const std::lock_guard lock(mutex_);
   size_t steps = demand == Demand::kWanted
@@ -54,19 +57,24 @@ pool::Block FileCache::Allocate(size_t size, Demand demand) {
     } else if (chunk.Change(Chunk::kResident, Chunk::kClaimed)) {
       chunk.Fill(nullptr, 0);
       evicted_bytes.Add(chunk.size);
-      if (pool::Block block = arena_.Allocate(size, kUse)) return block;
+      if (pool::Block block = TryAllocate(size)) return block;
     }
   }
   return nullptr;
 }
 
+pool::Block FileCache::TryAllocate(size_t size) {
+  if (arena_.used(kUse) + index_bytes_ + size > arena_.budget(kUse)) return nullptr;
+  return arena_.Allocate(size, kUse);
+}
+
 Chunk& FileCache::AdvanceHand() {
-  if (hand_file_ != files_.end() && hand_chunk_ == hand_file_->second.size()) {
+  if (hand_file_ != files_.end() && hand_chunk_ == hand_file_->second.chunks.size()) {
     ++hand_file_;
     hand_chunk_ = 0;
   }
   if (hand_file_ == files_.end()) hand_file_ = files_.begin();
-  return hand_file_->second[hand_chunk_++];
+  return hand_file_->second.chunks[hand_chunk_++];
 }
 
 }  // namespace weir::store

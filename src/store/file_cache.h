@@ -64,8 +64,8 @@ class Chunk {
   pool::Block block_;
 };
 
-// Shares the arena's budget for files among all chunks, by a clock. Thread-safe, but not for event
-// loops.
+// Shares the arena's budget for files among all chunks, by a clock. Filters and indexes are on the
+// heap, and leave that much less for chunks. Thread-safe, but not for event loops.
 class FileCache {
  public:
   enum class Demand : uint8_t {
@@ -75,18 +75,25 @@ class FileCache {
 
   explicit FileCache(pool::Arena& arena) : arena_(arena) {}
 
-  void Add(uint64_t file, std::span<Chunk> chunks);
+  void Add(uint64_t file, std::span<Chunk> chunks, size_t index_bytes);
   void Remove(uint64_t file);
 
   // Null if no room could be made.
   pool::Block Allocate(size_t size, Demand demand);
 
  private:
+  struct File {
+    std::span<Chunk> chunks;
+    size_t index_bytes;
+  };
+
+  pool::Block TryAllocate(size_t size);
   Chunk& AdvanceHand();
 
   pool::Arena& arena_;
   std::mutex mutex_;
-  std::map<uint64_t, std::span<Chunk>> files_;
+  std::map<uint64_t, File> files_;
+  std::atomic<size_t> index_bytes_ = 0;
   size_t chunk_count_ = 0;
   decltype(files_)::iterator hand_file_ = files_.end();
   size_t hand_chunk_ = 0;

@@ -66,7 +66,7 @@ absl::StatusOr<FilePtr> FileWriter::Finish() {
   Encode(encoded, FileMeta{kFileFormat, salt_, first_key_, last_key_, stats_, block_entries_.view(),
                            filter.bytes()});
   if (encoded.size() > kMetaSizeMax || memories_.size() > kChunkCountMax) {
-    return absl::ResourceExhaustedError("One key has more retained versions than a file can hold");
+    return absl::OutOfRangeError("One key has more retained versions than a file can hold");
   }
   io::SectorBuffer meta(encoded.size());
   CopyBytes(encoded.view(), meta.data());

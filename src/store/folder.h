@@ -32,6 +32,8 @@ class Folder {
   Chores chores;
   std::atomic<uint64_t> next_file_id = 1;
   std::atomic<uint64_t> disk_bytes = 0;
+  std::atomic<uint64_t> memtable_heap_bytes = 0;
+  std::atomic<uint64_t> claim_change_count = 0;
   std::atomic<uint64_t> cold_read_count = 0;
   std::atomic<uint64_t> damaged_count = 0;  // Files that were found damaged, so far.
   std::atomic<size_t> loading_count = 0;    // Chunks on their way into memory.

@@ -22,9 +22,11 @@ class Layout {
   struct Due {
     double urgency = 0;  // As in TreeStats.
     uint64_t bytes = 0;
+    uint64_t output_bytes = 0;  // An estimate, which counts moved files too.
     size_t first_run = 0;
     size_t end_run = 0;
-    bool thorough = false;  // Rewrites every file that holds any garbage.
+    bool thorough = false;       // Rewrites every file that holds any garbage.
+    uint64_t garbage_bytes = 0;  // What a merge of everything could drop, due or not.
     // With the same files and pins, the answer stands while the floor is below this.
     Position floor_limit = kNewest;
   };
@@ -32,6 +34,8 @@ class Layout {
   virtual ~Layout() = default;
 
   virtual Due Assess(const View& view) const = 0;
+  // From 0 to 1, as flushes come near to waiting for a merge.
+  virtual double RunPressure(size_t run_count) const = 0;
   virtual std::unique_ptr<RunJob> PlanMerge(const View& view, const Due& due) const = 0;
   // The memtables are oldest first.
   virtual std::unique_ptr<RunJob> PlanFlush(const View& view,

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/hash.h"
+#include "store/file_claims.h"
 #include "store/layout.h"
 #include "store/memtables.h"
 #include "store/middle_key.h"
@@ -39,7 +40,7 @@ class LsmTree final : public Tree {
       : folder_(folder),
         seed_(seed),
         layout_(NewTieredLayout(folder, seed)),
-        memtables_(folder.chores, seed),
+        memtables_(folder, seed),
         retention_(files->retention) {
     SetFiles(std::move(files));
     if (!files_->runs.empty()) last_rank_ = files_->runs.front()->rank();
@@ -47,6 +48,8 @@ class LsmTree final : public Tree {
 
   void Insert(std::string_view key, std::optional<std::string_view> value, Position version,
               const pool::Block& block) override {
+    TakeReports();
+    if (value) dead_spans_.OnValue(key);
     memtables_.Insert({key, value, version}, block);
     last_version_ = version;
   }
@@ -76,7 +79,15 @@ class LsmTree final : public Tree {
 
   std::unique_ptr<PageReader> Scan(const PageQuery& query) override {
     quiet_flush_count_ = 0;
-    ScanInputs inputs{.files = files_, .dead_count = scanned_dead_count_};
+    PageQuery fixed{query.interval.Intersect(files_->bounds), query.reverse,
+                    std::min(query.at, last_version_), query.row_count_max, query.bytes_max};
+    TakeReports();
+    std::optional<Bounds> rest = dead_spans_.Skip(fixed);
+    if (!rest)
+      return NewPageReader({.files = std::make_shared<FileSet>(), .reports = reports_}, fixed);
+    fixed.interval = *std::move(rest);
+
+    ScanInputs inputs{.files = files_, .reports = reports_};
     const std::vector<SealedMemtable>& sealed = memtables_.sealed();
     inputs.memtables.reserve(sealed.size() + 1);
     if (const auto& active = memtables_.active())
@@ -84,8 +95,6 @@ class LsmTree final : public Tree {
     for (const SealedMemtable& one : std::views::reverse(sealed)) {
       inputs.memtables.push_back({one.memtable, one.memtable->count(), one.cut});
     }
-    PageQuery fixed{query.interval.Intersect(files_->bounds), query.reverse,
-                    std::min(query.at, last_version_), query.row_count_max, query.bytes_max};
     return NewPageReader(std::move(inputs), std::move(fixed));
   }
 
@@ -104,6 +113,12 @@ class LsmTree final : public Tree {
     if (due.urgency == 0) return nullptr;
     merge_cut_ = {};
     return layout_->PlanMerge(View(), due);
+  }
+
+  std::unique_ptr<Job> PlanSweep() override {
+    if (GarbageBytes() == 0) return nullptr;
+    merge_cut_ = {};
+    return layout_->PlanMerge(View(), {.end_run = files_->runs.size(), .thorough = true});
   }
 
   void Install(std::unique_ptr<Job> job) override {
@@ -141,6 +156,7 @@ class LsmTree final : public Tree {
     if (!rebuilt_) rebuilt_rank_ = 0;
     upper->rebuilt_ = rebuilt_;
     upper->rebuilt_rank_ = rebuilt_rank_;
+    upper->dead_spans_ = dead_spans_;
     upper->last_rank_ = last_rank_;
     upper->retention_ = retention_;
     upper->last_version_ = last_version_;
@@ -171,14 +187,23 @@ class LsmTree final : public Tree {
   std::shared_ptr<const FileSet> Files() const override { return files_; }
 
   TreeStats Stats() const override {
+    const Layout::Due& due = Due();
+    const size_t unheld_count = files_->runs.size() - HeldCount();
     return {.active_bytes = memtables_.active() ? memtables_.active()->bytes() : 0,
             .sealed_bytes = memtables_.sealed_bytes(),
             .sealed_count = memtables_.sealed().size(),
-            .file_bytes = file_bytes_,
+            .file_bytes = claims_->inside_bytes(),
+            .stored_bytes = claims_->inside_bytes() + claims_->UnclaimedBytes(),
+            .garbage_bytes = GarbageBytes(),
+            .erased_bytes = ErasedBytes(),
+            .held_bytes = claims_->whole_bytes(),
+            .last_version = last_version_,
             .run_count = files_->runs.size(),
-            .debt_bytes = Due().bytes,
-            .merge_urgency = Due().urgency,
-            .runs_full = files_->runs.size() - HeldCount() >= folder_.options.run_count_max,
+            .debt_bytes = due.bytes,
+            .merge_output_bytes = due.output_bytes,
+            .merge_urgency = due.urgency,
+            .run_pressure = layout_->RunPressure(unheld_count),
+            .runs_full = unheld_count >= folder_.options.run_count_max,
             .damaged = DamagedRank() > 0,
             .rebuilding = rebuilt_rank_ > 0 && !rebuilt_,
             .rebuilt_at = rebuilt_ ? std::optional(rebuilt_->retention.floor) : std::nullopt};
@@ -198,7 +223,7 @@ class LsmTree final : public Tree {
       files->Add(++last_rank_, std::move(change.files), change.cut);
     } else {
       if (files->runs.empty() || files->runs.back()->rank() >= change.rank_min) {
-        *scanned_dead_count_ = 0;
+        reports_->dead_count = 0;
       }
       std::erase_if(files->runs, [&](const RunPtr& run) {
         return run->rank() >= change.rank_min && run->rank() <= change.rank_max;
@@ -208,9 +233,28 @@ class LsmTree final : public Tree {
     SetFiles(std::move(files));
   }
 
+  void TakeReports() {
+    if (reports_->empty()) return;
+    for (DeadSpan& span : reports_->Take())
+      dead_spans_.Add(std::move(span), memtables_, flushed_version_);
+  }
+
+  uint64_t GarbageBytes() const {
+    return HeldCount() > 0 ? 0 : Due().garbage_bytes + claims_->UnclaimedBytes();
+  }
+
+  // Each tombstone is taken to hide a value of the mean size.
+  uint64_t ErasedBytes() const {
+    const Memtable* active = memtables_.active().get();
+    if (active == nullptr || active->tombstone_count() == 0) return 0;
+    const uint64_t value_count = file_value_count_ + active->count() - active->tombstone_count();
+    const uint64_t bytes = claims_->whole_bytes() + active->bytes();
+    return active->tombstone_count() * (bytes / std::max<uint64_t>(value_count, 1) + 1);
+  }
+
   Layout::View View() const {
     using enum FileCache::Demand;
-    return {*files_, retention_, *scanned_dead_count_,
+    return {*files_, retention_, reports_->dead_count,
             quiet_flush_count_ < kQuietFlushCount ? kWanted : kSpare, HeldCount()};
   }
 
@@ -227,6 +271,7 @@ class LsmTree final : public Tree {
 
   size_t HeldCount() const {
     const uint64_t rank = std::max(DamagedRank(), rebuilt_rank_);
+    if (rank == 0) return 0;
     return std::ranges::count_if(files_->runs,
                                  [rank](const RunPtr& run) { return run->rank() <= rank; });
   }
@@ -251,14 +296,15 @@ class LsmTree final : public Tree {
     files_ = std::move(files);
     due_.reset();
     seen_damaged_count_.reset();
-    file_bytes_ = 0;
+    claims_ = std::make_unique<FileClaims>(folder_, *files_);
+    file_value_count_ = 0;
     for (const RunPtr& run : files_->runs) {
-      const Bounds bounds = files_->BoundsOf(*run);
       for (const FilePtr& file : run->files()) {
-        file_bytes_ += BytesInside(*file, bounds);
-        last_version_ = std::max(last_version_, file->stats().version_max);
+        file_value_count_ += file->stats().value_count;
+        flushed_version_ = std::max(flushed_version_, file->stats().version_max);
       }
     }
+    last_version_ = std::max(last_version_, flushed_version_);
   }
 
   Folder& folder_;
@@ -270,10 +316,12 @@ class LsmTree final : public Tree {
   Retention retention_;
   Position last_version_ = 0;
   uint64_t last_rank_ = 0;
-  uint64_t file_bytes_ = 0;
+  Position flushed_version_ = 0;
+  std::unique_ptr<FileClaims> claims_;
+  uint64_t file_value_count_ = 0;
   size_t quiet_flush_count_ = kQuietFlushCount;
-  const std::shared_ptr<std::atomic<uint64_t>> scanned_dead_count_ =
-      std::make_shared<std::atomic<uint64_t>>(0);
+  const std::shared_ptr<ScanReports> reports_ = std::make_shared<ScanReports>();
+  DeadSpans dead_spans_;
   mutable std::optional<Layout::Due> due_;
   mutable uint64_t assessed_dead_count_ = 0;
   mutable std::optional<uint64_t> seen_damaged_count_;

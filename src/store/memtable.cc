@@ -3,9 +3,17 @@
 #include "store/memtable_walk.h"
 
 namespace weir::store {
+namespace {
 
-Memtable::Memtable() : scan_indexes_(std::make_unique<ScanIndexes>(*this)) {}
-Memtable::~Memtable() = default;
+// A full sheet, with its entries' slots in the hash index and in what scans may build.
+constexpr size_t kSheetCost = sizeof(Sheet) + kSheetSize * 40;
+
+}  // namespace
+
+Memtable::Memtable(std::atomic<uint64_t>& heap_bytes)
+    : heap_bytes_(heap_bytes), scan_indexes_(std::make_unique<ScanIndexes>(*this)) {}
+
+Memtable::~Memtable() { heap_bytes_ -= count_ / kSheetSize * kSheetCost; }
 
 Entry& Memtable::Append(const Record& record, const pool::Block& block) {
   if (count_ % kSheetSize == 0) {
@@ -23,8 +31,10 @@ Entry& Memtable::Append(const Record& record, const pool::Block& block) {
     prefix_ = prefix_.substr(0, SharedPrefixSize(prefix_, record.key));
   }
   bytes_ += record.size();
+  if (!record.value) ++tombstone_count_;
 
   Entry& entry = sheets_.back()->entries[count_++ % kSheetSize];
+  if (count_ % kSheetSize == 0) heap_bytes_ += kSheetCost;
   entry.key_data = record.key.data();
   entry.key_size = record.key.size();
   entry.value_data = record.value ? record.value->data() : nullptr;

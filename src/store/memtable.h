@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -44,13 +45,19 @@ struct ScanIndexes;
 // move or change, so other threads may follow the sheets up to a count() that they were given.
 class Memtable {
  public:
-  Memtable();
+  // It keeps its part of `heap_bytes` up to date.
+  explicit Memtable(std::atomic<uint64_t>& heap_bytes);
   ~Memtable();
 
   Entry& Append(const Record& record, const pool::Block& block);
 
   size_t count() const { return count_; }
+  size_t tombstone_count() const { return tombstone_count_; }
   uint64_t bytes() const { return bytes_; }
+  // Not for other threads while it takes entries.
+  const Entry& operator[](size_t number) const {
+    return sheets_[number / kSheetSize]->entries[number % kSheetSize];
+  }
   // How many leading bytes all keys share.
   size_t prefix_size() const { return prefix_.size(); }
   // Requires an entry.
@@ -58,10 +65,12 @@ class Memtable {
   ScanIndexes& scan_indexes() const { return *scan_indexes_; }
 
  private:
+  std::atomic<uint64_t>& heap_bytes_;
   std::vector<std::unique_ptr<Sheet>> sheets_;
   const Sheet* first_sheet_ = nullptr;
   std::vector<pool::Block> blocks_;
   size_t count_ = 0;
+  size_t tombstone_count_ = 0;
   uint64_t bytes_ = 0;
   std::string_view prefix_;
   const std::unique_ptr<ScanIndexes> scan_indexes_;

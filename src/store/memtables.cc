@@ -15,8 +15,9 @@ constexpr size_t kSampleCount = 128;
 }  // namespace
 
 void Memtables::Insert(const Record& record, const pool::Block& block) {
-  if (!active_) active_ = chores_.Share(std::make_unique<Memtable>());
-  if (!index_) index_ = chores_.Share(std::make_unique<MemtableIndex>(seed_));
+  if (!active_)
+    active_ = folder_.chores.Share(std::make_unique<Memtable>(folder_.memtable_heap_bytes));
+  if (!index_) index_ = folder_.chores.Share(std::make_unique<MemtableIndex>(seed_));
   index_->Add(active_, active_->Append(record, block), Hash(record.key));
 }
 
@@ -60,7 +61,7 @@ void Memtables::Drop(size_t count) {
   if (index_->memtables().empty()) {
     index_ = nullptr;
   } else if (auto outgrown = index_->Shrink(peak_count)) {
-    chores_.Dispose(std::move(outgrown));
+    folder_.chores.Dispose(std::move(outgrown));
   }
 }
 
@@ -91,6 +92,18 @@ void Memtables::Sample(absl::FunctionRef<void(const Entry&, size_t)> visit) cons
   };
   for (const Frozen& frozen : frozen_) sample(*frozen.index, frozen.cut);
   if (index_) sample(*index_, {});
+}
+
+bool Memtables::VisitAbove(Position version, absl::FunctionRef<bool(const Entry&)> visit) const {
+  const auto visit_all = [&](const Memtable& memtable) {
+    for (size_t end = memtable.count(); end > 0 && memtable[end - 1].version > version; --end) {
+      if (!visit(memtable[end - 1])) return false;
+    }
+    return true;
+  };
+  return (!active_ || visit_all(*active_)) &&
+         std::ranges::all_of(std::views::reverse(sealed_),
+                             [&](const SealedMemtable& one) { return visit_all(*one.memtable); });
 }
 
 }  // namespace weir::store

@@ -2,7 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "store/chores.h"
+#include "store/folder.h"
 #include "store/memtable_index.h"
 
 namespace weir::store {
@@ -11,7 +11,7 @@ namespace weir::store {
 // gives it to both trees, each of which starts another.
 class Memtables {
  public:
-  Memtables(Chores& chores, uint64_t seed) : chores_(chores), seed_(seed) {}
+  Memtables(Folder& folder, uint64_t seed) : folder_(folder), seed_(seed) {}
 
   void Insert(const Record& record, const pool::Block& block);
   void Prefetch(uint64_t hash) const {
@@ -29,6 +29,9 @@ class Memtables {
   // Visits some of the entries, with how many each stands for.
   void Sample(absl::FunctionRef<void(const Entry&, size_t)> visit) const;
 
+  // Visits the entries above that version, newest first, for as long as `visit` returns true.
+  bool VisitAbove(Position version, absl::FunctionRef<bool(const Entry&)> visit) const;
+
   // Oldest first.
   const std::vector<SealedMemtable>& sealed() const { return sealed_; }
   // Null if it would be empty.
@@ -42,7 +45,7 @@ class Memtables {
     Cut cut;
   };
 
-  Chores& chores_;
+  Folder& folder_;
   const uint64_t seed_;
   std::vector<SealedMemtable> sealed_;
   std::shared_ptr<Memtable> active_;

@@ -52,7 +52,13 @@ class PageBuilder {
       page_.rest = query_.reverse ? Bounds{query_.interval.start, key_}
                                   : Bounds{std::string(heap_.front().key), query_.interval.end};
     }
-    if (dead_count_ > kDeadCountIgnored + row_count_) *inputs_.dead_count += dead_count_;
+    if (dead_count_ > kDeadCountIgnored + row_count_) inputs_.reports->dead_count += dead_count_;
+    const Bounds& interval = query_.interval;
+    if (query_.reverse) {
+      EndDeadSpan(page_.rest ? page_.rest->end : interval.start);
+    } else {
+      EndDeadSpan(page_.rest ? page_.rest->start : interval.end);
+    }
     return std::move(page_);
   }
 
@@ -109,7 +115,9 @@ class PageBuilder {
 
   // Moves every walk past the next key, and adds its row if it has one.
   absl::Status TakeKey() {
+    previous_key_.swap(key_);
     key_ = heap_.front().key;
+    const uint64_t earlier_row_count = row_count_;
     const bool in_memtable = heap_.front().age < memtable_count_;
     std::optional<Record> found;
     do {
@@ -133,7 +141,29 @@ class PageBuilder {
       }
       SiftDown(std::span(heap_), Order());
     } while (!heap_.empty() && heap_.front().key == key_);
+    if (row_count_ == earlier_row_count) {
+      ExtendDeadSpan();
+    } else if (span_.key_count > 0) {
+      EndDeadSpan(query_.reverse ? key_ + '\0' : key_);
+    }
     return absl::OkStatus();
+  }
+
+  void ExtendDeadSpan() {
+    if (span_.key_count++ > 0) return;
+    if (query_.reverse) {
+      span_.keys.end = row_count_ > 0 ? previous_key_ : query_.interval.end;
+    } else {
+      span_.keys.start = row_count_ > 0 ? previous_key_ + '\0' : query_.interval.start;
+    }
+  }
+
+  void EndDeadSpan(std::string_view bound) {
+    if (span_.key_count > kDeadCountIgnored) {
+      (query_.reverse ? span_.keys.start : span_.keys.end) = bound;
+      inputs_.reports->Add(span_);
+    }
+    span_.key_count = 0;
   }
 
   const ScanInputs& inputs_;
@@ -144,6 +174,8 @@ class PageBuilder {
   absl::InlinedVector<std::unique_ptr<KeyWalk>, 16> walks_;  // Newest first.
   absl::InlinedVector<Head, 16> heap_;
   std::string key_;
+  std::string previous_key_;
+  DeadSpan span_{.since = query_.at, .reverse = query_.reverse};  // Since the last row.
   Page page_;
   uint64_t row_count_ = 0;
   uint64_t dead_count_ = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/dead_spans.h"
 #include "store/file_set.h"
 #include "store/memtable.h"
 
@@ -15,8 +16,7 @@ struct ScanInputs {
 
   std::vector<Part> memtables;  // Newest first.
   std::shared_ptr<const FileSet> files;
-  // A page that is mostly dead keys from files adds their number here.
-  std::shared_ptr<std::atomic<uint64_t>> dead_count;
+  std::shared_ptr<ScanReports> reports;
 };
 
 std::unique_ptr<PageReader> NewPageReader(ScanInputs inputs, PageQuery query);

@@ -105,6 +105,7 @@ class DiskShelf final : public Shelf {
   }
 
   uint64_t disk_bytes() const override { return folder_.disk_bytes; }
+  uint64_t memtable_heap_bytes() const override { return folder_.memtable_heap_bytes; }
 
  private:
   using Sets = std::vector<std::shared_ptr<const FileSet>>;

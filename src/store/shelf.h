@@ -89,7 +89,10 @@ class Shelf {
   // files that they name, round and round. After a restart it goes on from the last saved place.
   virtual Scrubbed ScrubNext(bool save_place) = 0;
 
+  // Of sorted files, unfinished ones and those that wait to be removed too.
   virtual uint64_t disk_bytes() const = 0;
+  // About what the indexes of memtables take, outside the arena.
+  virtual uint64_t memtable_heap_bytes() const = 0;
 };
 
 }  // namespace weir::store

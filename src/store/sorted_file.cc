@@ -48,7 +48,7 @@ absl::StatusOr<FilePtr> SortedFile::Parse(std::unique_ptr<StoredFile>& stored, c
   if (!file->IndexBlocks(meta.blocks)) return stored->Damaged("its index is malformed");
 
   Folder& folder = stored->folder();
-  folder.cache.Add(stored->id(), file->chunks_);
+  folder.cache.Add(stored->id(), file->chunks_, file->index_bytes());
   file->stored_ = std::move(stored);
   return FilePtr(folder.chores.Share(std::move(file)));
 }

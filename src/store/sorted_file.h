@@ -66,6 +66,9 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
   size_t index_bytes() const;
   bool stands_in() const { return stands_in_; }
 
+  // By the trees that use only a part of it.
+  mutable std::atomic<uint64_t> claimed_bytes = 0;
+
  private:
   struct Place {
     uint16_t chunk;

@@ -11,7 +11,7 @@ namespace weir::store {
 namespace {
 
 // The garbage for each live byte at which a tree merges everything is drawn from this interval.
-// A node's trees are at all stages of that cycle, so on average they hold half as much.
+// Its node usually sweeps it sooner, to bound the garbage of all trees together.
 constexpr double kGarbageRatioMin = 0.6;
 constexpr double kGarbageRatioMax = 1.0;
 // A shared file's part outside the bounds is probably alive in a neighbour, so it counts for less.
@@ -26,6 +26,7 @@ constexpr double kScannedDeadShare = 0.25;
 // In bytes, for one file and its run's bounds.
 struct Weight {
   double inside = 0;
+  double stored = 0;    // The same, with index and padding.
   double outside = 0;   // 0 unless that is most of the file.
   double stale = 0;     // What rewriting it would drop.
   double buried = 0;    // Its tombstones, which go when they reach the oldest run.
@@ -37,7 +38,9 @@ Weight Weigh(const SortedFile& file, const Bounds& bounds, const Layout::View& v
   const FileStats& stats = file.stats();
   const double share = ShareInside(file, bounds);
   const auto part = [share](uint64_t whole) { return share * static_cast<double>(whole); };
-  Weight weight{.inside = part(stats.record_bytes), .records = part(stats.record_count)};
+  Weight weight{.inside = part(stats.record_bytes),
+                .stored = part(file.ref().size()),
+                .records = part(stats.record_count)};
   if (share < kMostlyOutside) weight.outside = weight.inside / share - weight.inside;
   // Garbage counts once a merge could drop it, and only if the last one could not have.
   if (view.retention.floor < stats.version_max) return weight;
@@ -87,6 +90,7 @@ class TieredLayout final : public Layout {
     Due due;
     std::vector<double> sizes(runs.size());
     double total = 0;
+    double stored = 0;
     double garbage = 0;
     double outside = 0;
     double records = 0;
@@ -98,6 +102,7 @@ class TieredLayout final : public Layout {
         garbage += weight.stale + weight.buried + (i + 1 < runs.size() ? weight.shadowed : 0);
         outside += weight.outside;
         records += weight.records;
+        stored += weight.stored;
         if (const Position newest = file->stats().version_max; newest > view.retention.floor) {
           due.floor_limit = std::min(due.floor_limit, newest);
         }
@@ -123,7 +128,14 @@ class TieredLayout final : public Layout {
       due.urgency = by_runs;
     }
     for (size_t i = due.first_run; i < due.end_run; ++i) due.bytes += std::llround(sizes[i]);
+    due.garbage_bytes = total > 0 ? std::llround(std::min(garbage, total) / total * stored) : 0;
+    due.output_bytes = due.bytes;
+    if (due.end_run == runs.size()) due.output_bytes -= std::min(due.bytes, due.garbage_bytes);
     return due;
+  }
+
+  double RunPressure(size_t run_count) const override {
+    return std::clamp((RunUrgency(run_count) - 2) / 2, 0.0, 1.0);
   }
 
   std::unique_ptr<RunJob> PlanMerge(const View& view, const Due& due) const override {
@@ -201,7 +213,8 @@ class TieredLayout final : public Layout {
     const Weight weight = Weigh(file, view.files.bounds, view);
     const bool to_oldest = due.end_run == view.files.runs.size();
     const double garbage = weight.stale + (to_oldest ? weight.buried : 0);
-    return weight.outside == 0 &&
+    const bool shared = weight.stored < static_cast<double>(file.ref().size());
+    return weight.outside == 0 && !(due.thorough && shared) &&
            weight.inside >= kMovedSizeMin * static_cast<double>(folder_.options.file_size) &&
            garbage <= (due.thorough ? 0 : kMovedGarbageMax * weight.inside);
   }

@@ -117,10 +117,19 @@ struct TreeStats {
   uint64_t sealed_bytes = 0;
   uint64_t sealed_count = 0;
   uint64_t file_bytes = 0;  // Inside the bounds, estimated where files are shared.
+  // These three are estimates too.
+  uint64_t stored_bytes = 0;   // The same, with its share of what no tree uses of shared files.
+  uint64_t garbage_bytes = 0;  // The part of that which a sweep could free now.
+  uint64_t erased_bytes = 0;   // What the active memtable's tombstones make garbage of.
+  uint64_t held_bytes = 0;     // Of whole files, shared or not.
+  Position last_version = 0;
   uint64_t run_count = 0;
-  uint64_t debt_bytes = 0;  // What the merges that are due would read.
+  uint64_t debt_bytes = 0;          // What the merges that are due would read.
+  uint64_t merge_output_bytes = 0;  // And about what they would write.
   // 0 if no merge is due, and otherwise from 1 up with how overdue it is.
   double merge_urgency = 0;
+  // From 0 to 1, as the runs go from well beyond a due merge to their bound.
+  double run_pressure = 0;
   // At the bound on sorted runs: flushes should wait for a merge.
   bool runs_full = false;
   // A file has been found damaged. Until a rebuild, merges leave its run and all older ones alone.
@@ -159,6 +168,8 @@ class Tree {
   virtual std::unique_ptr<Job> PlanFlush() = 0;
   // Null if no merge is due.
   virtual std::unique_ptr<Job> PlanMerge() = 0;
+  // A merge, due or not, that frees all the garbage it can; null if there is none.
+  virtual std::unique_ptr<Job> PlanSweep() = 0;
   // Puts a finished job's output in place of its inputs, also if the bounds changed meanwhile.
   virtual void Install(std::unique_ptr<Job> job) = 0;
 
