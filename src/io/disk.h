@@ -32,7 +32,8 @@ class File {
   virtual absl::StatusOr<uint64_t> Size() const = 0;
 };
 
-// One flat folder. All calls block and are thread-safe. A missing file is a NotFound error.
+// One flat folder. All calls block and are thread-safe. A missing file is a NotFound error, and a
+// lack of space a ResourceExhausted one, though never from a sync.
 class Disk {
  public:
   virtual ~Disk() = default;
@@ -49,6 +50,8 @@ class Disk {
   virtual absl::StatusOr<std::vector<std::string>> List() = 0;
   // Makes all creations, renames and removals so far durable.
   virtual absl::Status Sync() = 0;
+  // What the device has left, which others may take too.
+  virtual absl::StatusOr<uint64_t> FreeBytes() = 0;
 };
 
 // Small files of any length, checksummed and replaced atomically. Saving ends with Disk::Sync().

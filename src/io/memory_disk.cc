@@ -90,12 +90,30 @@ struct MemoryDisk::State {
   bool writes_fail = false;
   bool syncs_fail = false;
   uint64_t changes_left = UINT64_MAX;
+  uint64_t capacity = UINT64_MAX;
   uint64_t read_count = 0;
   uint64_t written_bytes = 0;
 
   absl::Status Admit(bool failing = false) {
     if (failing || changes_left == 0) return absl::InternalError("injected disk failure");
     --changes_left;
+    return absl::OkStatus();
+  }
+
+  uint64_t UsedBytes() const {
+    uint64_t total = 0;
+    for (const auto& [name, inode] : names) total += inode->size;
+    return total;
+  }
+
+  uint64_t FreeBytes() const {
+    return capacity == UINT64_MAX ? capacity : capacity - std::min(capacity, UsedBytes());
+  }
+
+  absl::Status Grow(Inode& inode, uint64_t size) const {
+    if (size <= inode.size) return absl::OkStatus();
+    if (size - inode.size > FreeBytes()) return absl::ResourceExhaustedError("the disk is full");
+    inode.size = size;
     return absl::OkStatus();
   }
 
@@ -147,12 +165,12 @@ class MemoryDisk::OpenFile final : public File {
     CheckAligned(offset, bytes.data(), bytes.size());
     const std::lock_guard lock(state_->mutex);
     WEIR_TRY(state_->Admit(state_->writes_fail));
+    WEIR_TRY(state_->Grow(*inode_, offset + bytes.size()));
     for (size_t done = 0; done < bytes.size(); done += kSectorSize) {
       const auto sector = MakeSector(bytes.substr(done, kSectorSize));
       const uint64_t index = (offset + done) / kSectorSize;
       inode_->overwritten.try_emplace(index, std::exchange(inode_->sectors[index], sector));
     }
-    inode_->size = std::max(inode_->size, offset + bytes.size());
     state_->written_bytes += bytes.size();
     return absl::OkStatus();
   }
@@ -160,8 +178,7 @@ class MemoryDisk::OpenFile final : public File {
   absl::Status Allocate(uint64_t size) override {
     const std::lock_guard lock(state_->mutex);
     WEIR_TRY(state_->Admit(state_->writes_fail));
-    inode_->size = std::max(inode_->size, size);
-    return absl::OkStatus();
+    return state_->Grow(*inode_, size);
   }
 
   absl::Status Sync() override {
@@ -223,6 +240,11 @@ absl::Status MemoryDisk::Sync() {
   return absl::OkStatus();
 }
 
+absl::StatusOr<uint64_t> MemoryDisk::FreeBytes() {
+  const std::lock_guard lock(state_->mutex);
+  return state_->FreeBytes();
+}
+
 std::unique_ptr<MemoryDisk> MemoryDisk::Clone() const {
   auto copy = std::make_unique<MemoryDisk>();
   const std::lock_guard lock(state_->mutex);
@@ -276,6 +298,11 @@ void MemoryDisk::FailAfter(uint64_t count) {
   state_->changes_left = count;
 }
 
+void MemoryDisk::SetCapacity(uint64_t bytes) {
+  const std::lock_guard lock(state_->mutex);
+  state_->capacity = bytes;
+}
+
 uint64_t MemoryDisk::read_count() const {
   const std::lock_guard lock(state_->mutex);
   return state_->read_count;
@@ -288,9 +315,7 @@ uint64_t MemoryDisk::written_bytes() const {
 
 uint64_t MemoryDisk::used_bytes() const {
   const std::lock_guard lock(state_->mutex);
-  uint64_t total = 0;
-  for (const auto& [name, inode] : state_->names) total += inode->size;
-  return total;
+  return state_->UsedBytes();
 }
 
 }  // namespace weir::io

@@ -16,6 +16,7 @@ class MemoryDisk final : public Disk {
   absl::Status Remove(const std::string& name) override;
   absl::StatusOr<std::vector<std::string>> List() override;
   absl::Status Sync() override;
+  absl::StatusOr<uint64_t> FreeBytes() override;
 
   // Both give an independent, healthy disk on which everything is durable.
   // As it is now, unsynced changes included.
@@ -34,6 +35,8 @@ class MemoryDisk final : public Disk {
   // Lets `count` more changes or syncs through and fails all later ones, so that a test can cut
   // the power between any two.
   void FailAfter(uint64_t count);
+  // No file may grow so that used_bytes() would pass this.
+  void SetCapacity(uint64_t bytes);
 
   uint64_t read_count() const;
   uint64_t written_bytes() const;

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -89,6 +90,13 @@ class PosixFile final : public File {
 
   absl::Status SyncFolder() { return SyncWith(fsync); }
 
+  absl::StatusOr<uint64_t> FreeBytes() const {
+    struct statvfs facts = {};
+    WEIR_TRY(Check(fstatvfs(descriptor_, &facts), "get the free space of"));
+    // Some file systems keep no count.
+    return facts.f_blocks == 0 ? UINT64_MAX : facts.f_bavail * facts.f_frsize;
+  }
+
   absl::Status EmptyInSteps() {
     constexpr uint64_t kStepSize = 2 * kMiB;
     const absl::StatusOr<uint64_t> size = Size();
@@ -114,7 +122,8 @@ class PosixFile final : public File {
   // The kernel reports a lost write once, and the next sync would succeed without it.
   absl::Status SyncWith(int (*sync)(int)) {
     if (sync(descriptor_) != 0) sync_error_ = errno;
-    return sync_error_ == 0 ? absl::OkStatus() : Failure("sync", path_, sync_error_);
+    if (sync_error_ == 0) return absl::OkStatus();
+    return absl::InternalError(Failure("sync", path_, sync_error_).message());
   }
 
   const int descriptor_;
@@ -172,6 +181,7 @@ class PosixDisk final : public Disk {
   }
 
   absl::Status Sync() override { return folder_->SyncFolder(); }
+  absl::StatusOr<uint64_t> FreeBytes() override { return folder_->FreeBytes(); }
 
  private:
   const fs::path path_;

@@ -1,6 +1,7 @@
 #include "journal/file_set.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/check.h"
@@ -13,6 +14,9 @@ namespace {
 // Files start small and grow to their full size, so that a quiet node takes little disk.
 constexpr uint64_t kFirstFileSize = kMiB;
 constexpr uint64_t kFileSizeGrowth = 4;
+constexpr uint64_t kFilesPerRoom = 8;
+// A name that the next start removes.
+constexpr char kDroppedFile[] = ".journal-dropped.tmp";
 
 Counter created_files("weir_journal_created_files_total", "Journal files made from new space.");
 Counter recycled_files("weir_journal_recycled_files_total", "Journal files used again.");
@@ -23,23 +27,27 @@ FileSet::FileSet(io::Disk& disk, io::Executor& background, const Journal::Option
                  Recovered recovered)
     : disk_(disk),
       background_(background),
-      file_size_(io::RoundUpToSector(options.file_size)),
+      file_size_max_(io::RoundUpToSector(options.file_size)),
       spare_count_max_(options.spare_count_max),
       extent_(recovered.extent),
-      next_size_(std::min(kFirstFileSize, file_size_)),
+      next_size_(kFirstFileSize),
       durable_end_(recovered.extent.durable_end) {
-  WEIR_CHECK(file_size_ > 0);
+  WEIR_CHECK(file_size_max_ > 0);
   closed_ = std::move(recovered.files);
   for (const ClosedFile& file : closed_) bytes_ += file.size;
   spares_ = std::move(recovered.spares);
   for (const SpareFile& file : spares_) bytes_ += file.size;
-  if (!spares_.empty()) next_size_ = file_size_;
+  if (!spares_.empty()) next_size_ = spares_.back().size;
   TendSoon(Lock(mutex_));
 }
 
 absl::StatusOr<SpareFile> FileSet::Take() {
-  if (SpareCount() == 0) WEIR_TRY(EnsureSpare());
   Lock lock(mutex_);
+  while (spares_.empty()) {
+    lock.unlock();
+    WEIR_TRY(EnsureSpare());
+    lock.lock();
+  }
   SpareFile spare = std::move(spares_.front());
   spares_.pop_front();
   wants_spare_ = spares_.empty();
@@ -50,6 +58,10 @@ absl::StatusOr<SpareFile> FileSet::Take() {
 void FileSet::Close(const ClosedFile& file) {
   const Lock lock(mutex_);
   closed_.push_back(file);
+  if (const std::optional<Offset> start = std::exchange(last_closed_end_, file.end)) {
+    expansion_ =
+        std::max(static_cast<double>(file.size) / static_cast<double>(file.end - *start), 1.0);
+  }
 }
 
 absl::Status FileSet::Committed(Offset end) {
@@ -66,6 +78,13 @@ void FileSet::Trim(Offset offset) {
   TendSoon(std::move(lock));
 }
 
+void FileSet::Fit(uint64_t bytes) {
+  Lock lock(mutex_);
+  room_ = bytes;
+  starved_ = false;
+  TendSoon(std::move(lock));
+}
+
 Offset FileSet::trimmed() {
   const Lock lock(mutex_);
   return trimmed_;
@@ -77,13 +96,15 @@ Offset FileSet::durable_end() {
 }
 
 void FileSet::TendSoon(Lock lock) {
-  if (tending_ || !failure_.ok() || !(wants_spare_ || CanRetire())) return;
+  if (tending_ || starved_ || !failure_.ok() || !(wants_spare_ || CanRetire() || HasExcess()))
+    return;
   tending_ = true;
   lock.unlock();
   background_.Submit([this] {
     absl::Status status = Tend();
     Lock relock(mutex_);
-    failure_ = std::move(status);
+    starved_ = absl::IsResourceExhausted(status);
+    if (!starved_) failure_ = std::move(status);
     tending_ = false;
     TendSoon(std::move(relock));
   });
@@ -93,10 +114,13 @@ absl::Status FileSet::Tend() {
   Lock lock(mutex_);
   while (CanRetire()) {
     const ClosedFile oldest = closed_.front();
-    closed_.pop_front();
     lock.unlock();
     WEIR_TRY(Retire(oldest));
     lock.lock();
+  }
+  if (HasExcess()) {
+    lock.unlock();
+    return DropSpare();
   }
   if (!std::exchange(wants_spare_, false)) return absl::OkStatus();
   lock.unlock();
@@ -108,49 +132,87 @@ absl::Status FileSet::Tend() {
 absl::Status FileSet::Retire(const ClosedFile& oldest) {
   Lock numbering(numbering_mutex_);
   if (extent_.start < oldest.end) {
-    extent_.start = std::max(oldest.end, std::min(trimmed(), durable_end()));
-    WEIR_TRY(SaveExtent(extent_.last_file));
+    WEIR_TRY(
+        SaveExtent(std::max(oldest.end, std::min(trimmed(), durable_end())), extent_.last_file));
+  }
+  {
+    const Lock lock(mutex_);
+    closed_.pop_front();
   }
   const std::string name = FileName(oldest.number);
   auto file = disk_.Open(name);
   const absl::StatusOr<uint64_t> size = file.ok() ? (*file)->Size() : file.status();
   // A file that was lost or cut short since it was written is no longer missed.
-  if (size.value_or(0) != file_size_ || oldest.size != file_size_ ||
-      SpareCount() >= spare_count_max_) {
+  const bool suits = size.value_or(0) == oldest.size && oldest.size >= FileSize() / 2 &&
+                     oldest.size <= std::min(2 * FileSize(), file_size_max_);
+  if (!suits ||
+      SpareCount() >= (bytes_ > room_ ? std::min<size_t>(spare_count_max_, 1) : spare_count_max_)) {
     numbering.unlock();
     bytes_ -= oldest.size;
     return absl::IsNotFound(size.status()) ? absl::OkStatus() : disk_.Shred(name);
   }
   WEIR_TRY(disk_.Rename(name, FileName(extent_.last_file + 1)));
   recycled_files.Add();
-  return AddSpare({extent_.last_file + 1, oldest.size, *std::move(file)});
+  const absl::Status status = AddSpare({extent_.last_file + 1, oldest.size, *std::move(file)});
+  if (!status.ok()) bytes_ -= oldest.size;
+  return status;
+}
+
+// The newest goes, so that no number is skipped.
+absl::Status FileSet::DropSpare() {
+  Lock numbering(numbering_mutex_);
+  Lock lock(mutex_);
+  if (!HasExcess()) return absl::OkStatus();
+  SpareFile spare = std::move(spares_.back());
+  spares_.pop_back();
+  lock.unlock();
+  const absl::Status saved = SaveExtent(extent_.start, spare.number - 1);
+  lock.lock();
+  if (!saved.ok()) {
+    spares_.push_back(std::move(spare));
+    return saved;
+  }
+  wants_spare_ = spares_.empty();
+  lock.unlock();
+  bytes_ -= spare.size;
+  WEIR_TRY(disk_.Rename(FileName(spare.number), kDroppedFile));
+  numbering.unlock();
+  return disk_.Shred(kDroppedFile);
 }
 
 // A failure leaves the number unused, so the next attempt replaces whatever this one left.
 absl::Status FileSet::EnsureSpare() {
   const Lock numbering(numbering_mutex_);
   if (SpareCount() > 0) return absl::OkStatus();
-  auto file = disk_.Create(FileName(extent_.last_file + 1));
+  const std::string name = FileName(extent_.last_file + 1);
+  const uint64_t size = std::min(next_size_, FileSize());
+  auto file = disk_.Create(name);
   WEIR_TRY(file.status());
-  WEIR_TRY((*file)->Allocate(next_size_));
-  WEIR_TRY((*file)->Sync());
-  WEIR_TRY(AddSpare({extent_.last_file + 1, next_size_, *std::move(file)}));
+  absl::Status status = (*file)->Allocate(size);
+  if (status.ok()) status = (*file)->Sync();
+  if (status.ok()) status = AddSpare({extent_.last_file + 1, size, *std::move(file)});
+  if (absl::IsResourceExhausted(status)) {
+    // It may have taken all that was left.
+    disk_.Remove(name).IgnoreError();
+    next_size_ = kFirstFileSize;
+  }
+  WEIR_TRY(status);
   created_files.Add();
-  bytes_ += next_size_;
-  next_size_ = std::min(next_size_ * kFileSizeGrowth, file_size_);
+  bytes_ += size;
+  next_size_ = size * kFileSizeGrowth;
   return absl::OkStatus();
 }
 
 absl::Status FileSet::AddSpare(SpareFile spare) {
   WEIR_TRY(disk_.Sync());
-  WEIR_TRY(SaveExtent(spare.number));
+  WEIR_TRY(SaveExtent(extent_.start, spare.number));
   const Lock lock(mutex_);
   spares_.push_back(std::move(spare));
   return absl::OkStatus();
 }
 
-absl::Status FileSet::SaveExtent(uint64_t last_file) {
-  const Extent next{.start = extent_.start, .durable_end = durable_end(), .last_file = last_file};
+absl::Status FileSet::SaveExtent(Offset start, uint64_t last_file) {
+  const Extent next{.start = start, .durable_end = durable_end(), .last_file = last_file};
   WEIR_TRY(io::SaveSmallFile(disk_, kExtentFile, Encoded(next)));
   extent_ = next;
   return absl::OkStatus();
@@ -159,6 +221,16 @@ absl::Status FileSet::SaveExtent(uint64_t last_file) {
 size_t FileSet::SpareCount() {
   const Lock lock(mutex_);
   return spares_.size();
+}
+
+uint64_t FileSet::FileSize() const {
+  return std::min(std::max(std::bit_floor(room_ / kFilesPerRoom), kFirstFileSize), file_size_max_);
+}
+
+bool FileSet::HasExcess() const {
+  if (spares_.empty()) return false;
+  return spares_.back().size > 4 * FileSize() ||
+         (spares_.size() > 1 && bytes_ - bytes_ / 8 > room_);
 }
 
 // The file with the last durable entry stays, so that offsets go on from there after a restart.

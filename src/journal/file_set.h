@@ -27,6 +27,10 @@ class FileSet {
   absl::Status Committed(Offset end);
 
   void Trim(Offset offset);
+  void Fit(uint64_t bytes);
+  // Whether the background's work waits for the next Fit(), as it found no room.
+  bool starved() const { return starved_; }
+  double expansion() const { return expansion_; }
   Offset trimmed();
   Offset durable_end();
   uint64_t bytes() const { return bytes_; }
@@ -37,17 +41,24 @@ class FileSet {
   void TendSoon(Lock lock);
   absl::Status Tend();
   absl::Status Retire(const ClosedFile& oldest);
+  absl::Status DropSpare();
   absl::Status EnsureSpare();
-  absl::Status SaveExtent(uint64_t last_file);  // Requires numbering_mutex_.
+  absl::Status SaveExtent(Offset start, uint64_t last_file);  // Requires numbering_mutex_.
   absl::Status AddSpare(SpareFile spare);
   size_t SpareCount();
-  bool CanRetire() const;  // Requires mutex_.
+  uint64_t FileSize() const;
+  // These two require mutex_.
+  bool CanRetire() const;
+  bool HasExcess() const;
 
   io::Disk& disk_;
   io::Executor& background_;
-  const uint64_t file_size_;
+  const uint64_t file_size_max_;
   const size_t spare_count_max_;
   std::atomic<uint64_t> bytes_ = 0;
+  std::atomic<uint64_t> room_ = UINT64_MAX;
+  std::atomic<double> expansion_ = 1;
+  std::atomic<bool> starved_ = false;
 
   // Held, across disk calls, from choosing a number until the file is a spare. Before mutex_.
   std::mutex numbering_mutex_;
@@ -59,6 +70,7 @@ class FileSet {
   std::deque<SpareFile> spares_;
   Offset trimmed_ = 0;
   Offset durable_end_;
+  std::optional<Offset> last_closed_end_;
   bool wants_spare_ = true;
   bool tending_ = false;
   absl::Status failure_;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/counter.h"
 #include "journal/file_set.h"
 #include "journal/format.h"
 #include "journal/recovery.h"
@@ -17,6 +18,8 @@
 namespace weir::journal {
 namespace {
 
+Counter stalls("weir_journal_stalls_total", "Times that a commit found no room on the disk.");
+
 // Callers only queue. One task at a time takes all that is queued and commits it, so a commit
 // grows with the time that the one before it took. The queue is bounded by the memory it pins.
 class GroupJournal final : public Journal {
@@ -24,6 +27,7 @@ class GroupJournal final : public Journal {
   GroupJournal(io::Disk& disk, io::Executor& writer, io::Executor& background,
                const Options& options, Recovered recovered)
       : executor_(writer),
+        on_stall_(options.on_stall),
         end_(std::max(recovered.extent.durable_end, options.offset_min)),
         files_(disk, background, options, std::move(recovered)),
         writer_(files_, files_.durable_end(), end_, options.skip_trimmed) {}
@@ -46,6 +50,21 @@ class GroupJournal final : public Journal {
   Offset end() const override { return end_; }
   Offset durable_end() override { return files_.durable_end(); }
   void Trim(Offset offset) override { files_.Trim(offset); }
+
+  void Fit(uint64_t bytes) override {
+    files_.Fit(bytes);
+    Resume(Lock(mutex_));
+  }
+
+  bool wants_room() const override { return stalled_ || files_.starved(); }
+
+  void StopWaitingForRoom() override {
+    Lock lock(mutex_);
+    patient_ = false;
+    Resume(std::move(lock));
+  }
+
+  double expansion() const override { return files_.expansion(); }
   uint64_t disk_bytes() const override { return files_.bytes(); }
 
   absl::Status failure() const override {
@@ -68,15 +87,33 @@ class GroupJournal final : public Journal {
     entries_.swap(queue_);
     std::ranges::move(waiting_for_queue_, std::back_inserter(waiting_for_current_));
     waiting_for_queue_.clear();
+    unwritten_ = entries_;
+    Write(std::move(lock));
+  }
+
+  void Resume(Lock lock) {
+    if (!stalled_.exchange(false)) return;
+    lock.unlock();
+    executor_.Submit([this] { Write(Lock(mutex_)); });
+  }
+
+  void Write(Lock lock) {
     absl::Status status = failure_;
     lock.unlock();
 
-    if (status.ok() && !entries_.empty()) status = WriteEntries();
+    if (status.ok() && !entries_.empty()) status = writer_.Commit(unwritten_);
 
     lock.lock();
-    failure_ = status;
+    if (!status.ok() && writer_.wants_room() && patient_) {
+      stalls.Add();
+      stalled_ = true;
+      lock.unlock();
+      return on_stall_();
+    }
+    const bool newly_failed = std::exchange(failure_, status).ok() && !status.ok();
     answered_.swap(waiting_for_current_);
     lock.unlock();
+    if (newly_failed) spdlog::error("the journal has failed: {}", std::string(status.message()));
     for (auto& done : answered_) done(status.ok());
     answered_.clear();
     entries_.clear();
@@ -86,18 +123,15 @@ class GroupJournal final : public Journal {
     if (!queue_.empty() || !waiting_for_current_.empty()) CommitSoon(lock);
   }
 
-  absl::Status WriteEntries() {
-    absl::Status status = writer_.Commit(entries_);
-    if (!status.ok()) spdlog::error("the journal has failed: {}", std::string(status.message()));
-    return status;
-  }
-
   io::Executor& executor_;
+  const std::function<void()> on_stall_;
 
   mutable std::mutex mutex_;
   std::vector<QueuedEntry> queue_;
   std::atomic<Offset> end_;
   bool committing_ = false;
+  std::atomic<bool> stalled_ = false;  // The commit under way waits for room.
+  bool patient_ = true;
   Waiters waiting_for_current_;  // All came before those below.
   Waiters waiting_for_queue_;
   absl::Status failure_;
@@ -107,6 +141,7 @@ class GroupJournal final : public Journal {
   // Only the committing task changes these.
   FrameWriter writer_;
   std::vector<QueuedEntry> entries_;
+  std::span<QueuedEntry> unwritten_;
   Waiters answered_;
 };
 

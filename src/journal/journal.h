@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <memory>
 
 #include "io/disk.h"
@@ -23,7 +24,7 @@ struct Entry {
 class Journal {
  public:
   struct Options {
-    // Space is reserved and reclaimed in files of this size. An entry may be larger.
+    // Space is reserved and reclaimed in files of up to this size. An entry may be larger.
     size_t file_size = 64 * kMiB;
     // New entries get offsets from here on at least, even if the journal ends earlier or is gone.
     Offset offset_min = 0;
@@ -34,6 +35,8 @@ class Journal {
     bool skip_trimmed = false;
     // A durable_end() that the journal is known to have reached. If it has less, that is a gap.
     Offset durable_end_min = 0;
+    // Runs, on the writer, when a commit has found no room and waits for Fit().
+    std::function<void()> on_stall = [] {};
   };
 
   using Replay = absl::FunctionRef<void(Offset, const Entry&)>;
@@ -55,7 +58,8 @@ class Journal {
 
   // Runs `done`, on any thread, once every entry appended so far is durable, or with false once
   // the disk has failed, which is final. Callbacks run in order, and never inside this call.
-  // An entry that nobody waits for is written too, without a further call.
+  // An entry that nobody waits for is written too, without a further call. While the disk has no
+  // room for a file, entries and callbacks wait.
   virtual void WhenDurable(absl::AnyInvocable<void(bool)> done) = 0;
 
   // Earlier entries have lower offsets than this, and later ones have this or a higher one.
@@ -64,6 +68,14 @@ class Journal {
   virtual Offset durable_end() = 0;
   // The entries below `offset` are no longer needed. They may still be replayed.
   virtual void Trim(Offset offset) = 0;
+  // Sizes its files and their spares for about that much disk, and tries again what found no room.
+  virtual void Fit(uint64_t bytes) = 0;
+  // Whether something waits for the next Fit().
+  virtual bool wants_room() const = 0;
+  // From now on a lack of room is a failure.
+  virtual void StopWaitingForRoom() = 0;
+  // The disk that a step of one in the offsets has lately taken, as each commit fills up a sector.
+  virtual double expansion() const = 0;
 
   // Spare files count too, so trimming need not lower this. To judge the pressure on the journal,
   // compare end() with the oldest offset that is still needed.

@@ -149,7 +149,7 @@ class Recovery {
       WEIR_TRY(file.status());
       const absl::StatusOr<uint64_t> size = (*file)->Size();
       WEIR_TRY(size.status());
-      if (*size != options.file_size) break;
+      if (*size == 0 || *size > options.file_size || *size % io::kSectorSize != 0) break;
       WEIR_TRY((*file)->Sync());
       spares_.push_back({++extent_.last_file, *size, *std::move(file)});
     }

@@ -24,10 +24,14 @@ Counter written_bytes("weir_journal_written_bytes_total",
 
 }  // namespace
 
-absl::Status FrameWriter::Commit(std::span<QueuedEntry> entries) {
+absl::Status FrameWriter::Commit(std::span<QueuedEntry>& entries) {
+  wants_room_ = false;
   for (SkipTrimmed(entries); !entries.empty(); SkipTrimmed(entries)) {
-    const bool fits = position_ + FrameSize(SpanOf(entries.front().entry)) <= current_.size;
-    if (!fits) WEIR_TRY(NextFile());
+    const absl::Status status = MakeRoom(FrameSize(SpanOf(entries.front().entry)));
+    wants_room_ = absl::IsResourceExhausted(status);
+    // What is durable can then be trimmed.
+    if (wants_room_) WEIR_TRY(files_.Committed(durable_end_));
+    WEIR_TRY(status);
     WEIR_TRY(WriteFrame(entries));
   }
   WEIR_TRY(Sync());
@@ -63,13 +67,6 @@ absl::Status FrameWriter::WriteFrame(std::span<QueuedEntry>& entries) {
   entries = entries.subspan(count);
   const size_t size = FrameSize(end - start);
   std::fill(end, buffer_.data() + size, 0);
-  if (position_ + size > current_.size) {
-    // Durably first, so that a file is short of a frame only if it is damaged.
-    WEIR_TRY(current_.file->Allocate(position_ + size));
-    WEIR_TRY(current_.file->Sync());
-    files_.CountGrowth(position_ + size - current_.size);
-    current_.size = position_ + size;
-  }
   Save(buffer_.data(), FrameHeader{.stamp = FrameStamp(current_.number, position_),
                                    .entries_size = static_cast<uint32_t>(end - start),
                                    .previous_end = stored_end_,
@@ -87,16 +84,29 @@ absl::Status FrameWriter::WriteFrame(std::span<QueuedEntry>& entries) {
   return absl::OkStatus();
 }
 
+absl::Status FrameWriter::MakeRoom(size_t frame_size) {
+  if (position_ + frame_size <= current_.size) return absl::OkStatus();
+  // No file may be left without a frame.
+  if (position_ > 0 || !current_.file) WEIR_TRY(NextFile());
+  if (frame_size <= current_.size) return absl::OkStatus();
+  // Durably first, so that a file is short of a frame only if it is damaged.
+  WEIR_TRY(current_.file->Allocate(frame_size));
+  WEIR_TRY(current_.file->Sync());
+  files_.CountGrowth(frame_size - std::exchange(current_.size, frame_size));
+  return absl::OkStatus();
+}
+
 absl::Status FrameWriter::NextFile() {
   if (current_.file) {
     // Or a power cut could leave a gap, which recovery would take for damage.
     WEIR_TRY(Sync());
     files_.Close({current_.number, current_.size, stored_end_});
   }
+  current_ = {};
+  position_ = synced_position_ = 0;
   auto next = files_.Take();
   WEIR_TRY(next.status());
   current_ = *std::move(next);
-  position_ = synced_position_ = 0;
   return absl::OkStatus();
 }
 

@@ -13,7 +13,8 @@ struct QueuedEntry {
 };
 
 // Turns entries into frames on the disk. Each frame starts on a fresh sector, so a torn write
-// cannot harm what is already durable. Not thread-safe, and unusable after an error.
+// cannot harm what is already durable. Not thread-safe, and unusable after an error unless it
+// wants_room().
 class FrameWriter {
  public:
   // The stored entries end at `stored_end`, and the next one has the offset `next`.
@@ -24,13 +25,17 @@ class FrameWriter {
         durable_end_(stored_end),
         next_(next) {}
 
-  // Makes the entries durable, and lets go of each one's memory as it passes.
-  absl::Status Commit(std::span<QueuedEntry> entries);
+  // Makes the entries durable, and lets go of each one's memory as it passes. Those that
+  // are written are dropped from `entries`.
+  absl::Status Commit(std::span<QueuedEntry>& entries);
+  // Whether the last commit failed for lack of space, before it touched the remaining entries.
+  bool wants_room() const { return wants_room_; }
 
  private:
   // Writes as many as suit one frame in this file, and drops them from `entries`.
   absl::Status WriteFrame(std::span<QueuedEntry>& entries);
   void SkipTrimmed(std::span<QueuedEntry>& entries);
+  absl::Status MakeRoom(size_t frame_size);
   absl::Status NextFile();
   absl::Status Sync();
 
@@ -42,6 +47,7 @@ class FrameWriter {
   SpareFile current_;
   uint64_t position_ = 0;
   uint64_t synced_position_ = 0;
+  bool wants_room_ = false;
   io::SectorBuffer buffer_;
 };
 

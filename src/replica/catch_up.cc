@@ -67,6 +67,8 @@ void CatchUp::FetchLog() {
   if (!replica_.durable()) return FetchLogAfter(kRetryPeriod);
   const Position end = replica_.contents()->end();
   if (end >= sync_.target && !chasing_) return Finish(Code::kOk);
+  // Beyond its limit the node takes only a checkpoint, and only if that leaves it with less.
+  if (sync_.paced && shop_.node.disk_room < 0) return FetchCheckpoint();
   Ask(wire::FetchLog{sync_.source.value_or(wire::Source{}).ticket, end, sync_.target, chasing_},
       [this](const wire::FetchLog::Reply& reply) {
         fetched.Add(reply.records.size());
@@ -102,10 +104,20 @@ void CatchUp::FetchCheckpoint() {
         if (!state || state->range.id != replica_.id() || !import.ok()) {
           return Finish(Code::kDamaged, "the source's checkpoint is malformed");
         }
+        if (sync_.paced && !Fits(*state, (*import)->missing_bytes())) {
+          return Finish(Code::kBusy, "the disk is full");
+        }
         imported_state_ = std::move(*state);
         import_ = std::move(*import);
         FetchPiece();
       });
+}
+
+bool CatchUp::Fits(const log::RangeState& state, uint64_t bytes) {
+  if (static_cast<double>(bytes) <= shop_.node.disk_room) return true;
+  Contents* old = replica_.contents();
+  return old != nullptr && (sync_.start_over || state.position() > old->end()) &&
+         bytes < old->tree().Stats().file_bytes;
 }
 
 void CatchUp::FetchPiece() {
@@ -154,6 +166,7 @@ void CatchUp::FinishImport() {
 
 // An empty replica has no service to be taken out of, and every attempt writes new files.
 void CatchUp::FailImport(const absl::Status& status) {
+  if (absl::IsResourceExhausted(status)) return Finish(Code::kBusy, std::string(status.message()));
   const bool bad_input = absl::IsDataLoss(status) || absl::IsInvalidArgument(status);
   if (!bad_input && replica_.contents() != nullptr) replica_.Fail(status);
   Finish(Code::kDamaged, std::string(status.message()));

@@ -34,6 +34,7 @@ class CatchUp {
   void FetchLog();
   void FetchLogAfter(Duration delay);
   void FetchCheckpoint();
+  bool Fits(const log::RangeState& state, uint64_t bytes);
   void FetchPiece();
   void FinishImport();
   void FailImport(const absl::Status& status);

@@ -15,6 +15,10 @@ class HeldJournal final : public journal::Journal {
   journal::Offset end() const override { return 0; }
   journal::Offset durable_end() override { return 0; }
   void Trim(journal::Offset /*offset*/) override {}
+  void Fit(uint64_t /*bytes*/) override {}
+  bool wants_room() const override { return false; }
+  void StopWaitingForRoom() override {}
+  double expansion() const override { return 1; }
   uint64_t disk_bytes() const override { return 0; }
   absl::Status failure() const override { return absl::OkStatus(); }
 

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <limits>
 #include <map>
 #include <mutex>
 
@@ -36,7 +37,7 @@ class Node {
   void SetResting(Replica& replica, bool resting);
 
   uint64_t disk_bytes() const { return shelf->disk_bytes() + journal->disk_bytes(); }
-  // The share of the pool's budget for logs that is in use.
+  // The share of the pool's budget for logs that they and their indexes use.
   double log_pressure() const;
 
   // Books that much of the rate for paced copies, and says when it may be used.
@@ -52,6 +53,8 @@ class Node {
   std::function<void()> wake_upkeep = [] {};
   std::atomic<bool> disk_full = false;       // Ordinary writes are refused.
   std::atomic<bool> disk_exhausted = false;  // Deletes are refused too.
+  // What is left under the limit once all log is flushed; negative beyond it.
+  std::atomic<double> disk_room = std::numeric_limits<double>::infinity();
   // From 0 to 1: how far flushes and merges are behind. 0 under any load that the node sustains.
   std::atomic<double> backlog = 0;
 

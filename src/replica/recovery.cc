@@ -57,7 +57,7 @@ absl::Status ReplayJournal(Node& node, journal::Offset offset_min) {
   auto journal = journal::Journal::Open(
       environment.journal, environment.journal_writer, environment.flushers,
       {file_size, offset_min, spare_count_max, /*skip_trimmed=*/!options.ack_disk,
-       environment.journal_durable_end},
+       environment.journal_durable_end, [&node] { node.wake_upkeep(); }},
       [&](journal::Offset offset, const journal::Entry& entry) {
         journal::Offset end = 0;
         if (entry.kind == static_cast<uint8_t>(EntryKind::kGap) && Decode(entry.bytes, end)) {

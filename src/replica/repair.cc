@@ -20,9 +20,7 @@ template <class Step>
 auto Repair::Resume(Step step) {
   return lifetime_.Guard([this, step = std::move(step)](auto&&... results) mutable {
     const std::lock_guard lock(replica_);
-    // A split and a join may have left the bounds as they were.
-    if (replica_.Outdated(rebuilding_) || !replica_.contents()->tree().Stats().rebuilding)
-      return Finish();
+    if (replica_.Outdated(rebuilding_)) return Finish();
     step(std::forward<decltype(results)>(results)...);
   });
 }
@@ -34,6 +32,10 @@ void Repair::Feed(Add add, Step otherwise) {
       [rebuild = rebuilding_.rebuild, add = std::move(add)] { return add(*rebuild); },
       Resume([this, otherwise](const absl::StatusOr<uint64_t>& bytes) {
         if (absl::IsDataLoss(bytes.status())) return otherwise();
+        if (absl::IsResourceExhausted(bytes.status())) {
+          replica_.SetRepairObstacle("the disk has no room for the repair");
+          return pace_.After(kBackoffMax, Resume([this] { Finish(); }));
+        }
         if (!bytes.ok()) {
           replica_.Fail(bytes.status());
           return Finish();

@@ -67,7 +67,7 @@ void Replica::JournalPromise() {
 }
 
 // If it forgot, and then applied the split that makes it, it would look like any restarted replica.
-std::optional<journal::Offset> Replica::CarryPromise() {
+std::optional<journal::Offset> Replica::CarryPromise(uint64_t journal_lag_max) {
   if (!carried_) return std::nullopt;
   if (node_.journal->durable_end() >= carried_->to) {
     carried_->needed_from = carried_->from;
@@ -75,7 +75,7 @@ std::optional<journal::Offset> Replica::CarryPromise() {
       carried_.reset();
       return std::nullopt;
     }
-    if (journal_end() - carried_->from > node_.options.journal_size / 2) JournalPromise();
+    if (journal_end() - carried_->from > journal_lag_max) JournalPromise();
   }
   return carried_->needed_from;
 }

@@ -7,6 +7,7 @@
 #include "replica/contents.h"
 #include "replica/inbox.h"
 #include "replica/stored.h"
+#include "replica/tidier.h"
 
 namespace weir::replica {
 
@@ -19,7 +20,10 @@ class Replica {
  public:
   Replica(Node& node, RangeId id) : node_(node), id_(id), inbox_(node, id) {}
 
-  void lock() { mutex_.lock(); }
+  void lock() {
+    mutex_.lock();
+    if (resting_) EndRest();
+  }
   void unlock() { mutex_.unlock(); }
 
   RangeId id() const { return id_; }
@@ -85,12 +89,13 @@ class Replica {
   struct Survey {
     std::optional<journal::Offset> journal_needed_from;
     uint64_t unflushed_bytes = 0;
+    uint64_t saved_log_bytes = 0;  // Kept for peers alone.
+    store::TreeStats tree;
+    Tidier::Wishes tidying;
     bool can_flush = false;
     bool flush_due = false;
     bool flushing = false;
-    double merge_urgency = 0;  // 0 if it is merging or has nothing to merge.
-    uint64_t debt_bytes = 0;
-    bool runs_full = false;
+    bool can_merge = false;
     bool can_rebuild = false;  // Its files are damaged, and nothing is in the way.
     bool wants_another_look = false;
   };
@@ -101,7 +106,6 @@ class Replica {
   struct Rebuilding {
     std::shared_ptr<store::Rebuild> rebuild;
     Position position = 0;  // Of the files that it replaces.
-    Bounds bounds;
     uint64_t generation = 0;
   };
   struct Saving {
@@ -110,16 +114,23 @@ class Replica {
   };
 
   // `journal_end` must have been read before the lock was taken.
-  Survey Inspect(Instant now, journal::Offset journal_end);
+  Survey Inspect(Instant now, journal::Offset journal_end, uint64_t journal_lag_max = UINT64_MAX,
+                 bool disk_tight = false);
+  // If it is empty and has nothing to save, it leaves Node::All() until its lock is next taken.
+  bool Rest();
   // Without contents there is no checkpoint to hold a promise, so it is carried along in the
   // journal. Returns the offset from which the journal is needed for that.
-  std::optional<journal::Offset> CarryPromise();
+  std::optional<journal::Offset> CarryPromise(uint64_t journal_lag_max);
   Work BeginFlush();
   void EndFlush(Work work);
-  Work BeginMerge();
+  Work BeginMerge(bool sweep);
   void EndMerge(Work work);
   std::optional<Saving> BeginSave();
   void EndSave(Saving saving);
+  // In place of an End, for a job that is to be done again.
+  void AbandonFlush();
+  void AbandonMerge() { merging_ = false; }
+  void AbandonSave();
   void SaveAgain();
   // Whether the files reach that position, which is applied. If not, they soon will.
   bool FlushTo(Position position);
@@ -131,7 +142,7 @@ class Replica {
   void SetRepairObstacle(std::string obstacle) { repair_obstacle_ = std::move(obstacle); }
   // Whether the job's result would be of no use any more.
   bool Outdated(const Work& work) const { return work.generation != generation_; }
-  bool Outdated(const Rebuilding& rebuilding) const;
+  bool Outdated(const Rebuilding& rebuilding);
 
  private:
   // The latest entry lies between `from` and `to`. Until it is durable, an earlier one is needed.
@@ -155,6 +166,7 @@ class Replica {
   // Copies records into the pool. If that is full, the heap takes a few, or all while recovering
   // or while no flush could free anything of this replica's.
   absl::Status AddCopy(std::string_view records);
+  void EndRest();
   void TrimLog();
   bool CanRebuild();
   void InstallRebuilt(Position position);
@@ -185,10 +197,13 @@ class Replica {
   Checkpoints checkpoints_;
   journal::Offset replay_from_ = 0;
   Position sealed_at_ = 0;
-  Position flushed_at_ = 0;  // Counting the flush under way.
+  Position flushed_at_ = 0;      // Counting the flush under way.
+  Position flushed_before_ = 0;  // Without that one.
   Position flush_wanted_ = 0;
   bool flushing_ = false;
   bool merging_ = false;
+  bool resting_ = false;
+  Tidier tidier_;
   std::optional<Checkpoints::Saved> exported_;
   Position exported_log_from_ = 0;
   Instant export_ends_;

@@ -83,14 +83,14 @@ void Replica::PrepareToStop() {
   if (standing_ == Standing::kForgetful) Journal(EntryKind::kForget, "");
 }
 
-Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end) {
+Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end, uint64_t journal_lag_max,
+                                 bool disk_tight) {
   if (!contents_ && checkpoints_.saved()) return {};
   // A failed replica is restored from the journal at the next start, like any other.
   if (!contents_ || !failure_.empty()) {
     return {.journal_needed_from = checkpoints_.NeedsFrom(journal_end, /*quiet=*/false)};
   }
-  const Options& options = node_.options;
-  if (contents_->applied() - sealed_at_ >= options.memtable_size) {
+  if (contents_->applied() - sealed_at_ >= node_.options.memtable_size) {
     contents_->tree().Seal();
     sealed_at_ = contents_->applied();
   }
@@ -102,22 +102,40 @@ Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end) {
     InstallRebuilt(*stats.rebuilt_at);
     stats = contents_->tree().Stats();
   }
+  const Position kept_from = contents_->tail().start();
+  const Position saved = checkpoints_.saved() ? checkpoints_.saved()->mark.position : 0;
   Survey survey{.journal_needed_from = checkpoints_.NeedsFrom(journal_end, !inbox_.has_news()),
                 .unflushed_bytes = contents_->applied() - flushed_at_,
+                .saved_log_bytes = saved - std::min(saved, kept_from),
+                .tree = stats,
+                .tidying = tidier_.Judge(stats, now, disk_tight),
                 .can_flush = !flushing_ && !stats.runs_full,
                 .flushing = flushing_ || checkpoints_.save_pending(),
-                .merge_urgency = merging_ ? 0 : stats.merge_urgency,
-                .debt_bytes = stats.debt_bytes,
-                .runs_full = stats.runs_full,
+                .can_merge = !merging_,
                 .can_rebuild = stats.damaged && CanRebuild()};
   // Each range has its own limit, so that those written evenly do not all flush at once.
-  const uint64_t lag_max = options.journal_size / 64 * (40 + (node_.seed ^ id_) % 16);
+  const uint64_t lag_max = journal_lag_max / 64 * (40 + (node_.seed ^ id_) % 16);
   const journal::Offset old = journal_end - std::min(journal_end, lag_max);
   survey.flush_due =
-      checkpoints_.needs_flush() || std::max(sealed_at_, flush_wanted_) > flushed_at_ ||
+      checkpoints_.needs_flush() || survey.tidying.flush ||
+      std::max(sealed_at_, flush_wanted_) > flushed_at_ ||
       (*survey.journal_needed_from < old && checkpoints_.flush_would_free_journal(old));
   survey.wants_another_look = survey.flush_due || survey.flushing || exported_.has_value();
   return survey;
+}
+
+bool Replica::Rest() {
+  if (contents_ || checkpoints_.save_pending()) return false;
+  resting_ = true;
+  node_.SetResting(*this, true);
+  return true;
+}
+
+// Before it can put anything in the journal, which a look would otherwise trim.
+void Replica::EndRest() {
+  resting_ = false;
+  node_.SetResting(*this, false);
+  node_.wake_upkeep();
 }
 
 // The log after the saved checkpoint stays, so that a peer can always be given the two together.
@@ -141,7 +159,9 @@ Replica::Work Replica::BeginFlush() {
   note.records = contents_->Copy(contents_->applied(), contents_->end());
   note.promised = promised_;
   note.forgetful = standing_ == Standing::kForgetful;
+  flushed_before_ = flushed_at_;
   sealed_at_ = flushed_at_ = contents_->applied();
+  tidier_.OnFlush();
   checkpoints_.OnFlushBegun(checkpoints_.MarkNow(Encoded(note), flushed_at_, note.replay_from));
   flushing_ = true;
   contents_->tree().Seal();
@@ -155,10 +175,17 @@ void Replica::EndFlush(Work work) {
   checkpoints_.OnFlushed();
 }
 
-Replica::Work Replica::BeginMerge() {
+void Replica::AbandonFlush() {
+  flushing_ = false;
+  flush_wanted_ = std::max(flush_wanted_, flushed_at_);
+  flushed_at_ = std::min(flushed_at_, flushed_before_);
+}
+
+Replica::Work Replica::BeginMerge(bool sweep) {
   if (!contents_) return {};
   merging_ = true;
-  return {contents_->tree().PlanMerge(), generation_};
+  store::Tree& tree = contents_->tree();
+  return {sweep ? tree.PlanSweep() : tree.PlanMerge(), generation_};
 }
 
 void Replica::EndMerge(Work work) {
@@ -182,6 +209,11 @@ void Replica::EndSave(Saving saving) {
   EndDiscards(true);
 }
 
+void Replica::AbandonSave() {
+  checkpoints_.EndSave(std::nullopt);
+  checkpoints_.SaveAgain();
+}
+
 void Replica::SaveAgain() {
   checkpoints_.SaveAgain();
   node_.wake_upkeep();
@@ -203,8 +235,7 @@ bool Replica::CanRebuild() {
 std::optional<Replica::Rebuilding> Replica::BeginRebuild() {
   if (!CanRebuild()) return std::nullopt;
   const Position position = *checkpoints_.files_position();
-  return Rebuilding{contents_->tree().PlanRebuild(position), position,
-                    contents_->state().range.bounds, generation_};
+  return Rebuilding{contents_->tree().PlanRebuild(position), position, generation_};
 }
 
 void Replica::EndRebuild(const Rebuilding& rebuilding) {
@@ -221,9 +252,9 @@ void Replica::InstallRebuilt(Position position) {
   SaveAgain();
 }
 
-bool Replica::Outdated(const Rebuilding& rebuilding) const {
+bool Replica::Outdated(const Rebuilding& rebuilding) {
   return rebuilding.generation != generation_ || !failure_.empty() ||
-         rebuilding.bounds != contents_->state().range.bounds;
+         !contents_->tree().Stats().rebuilding;
 }
 
 }  // namespace weir::replica

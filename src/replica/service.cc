@@ -60,6 +60,7 @@ class MemoryService final : public Service {
       const std::lock_guard lock(*replica);
       replica->PrepareToStop();
     }
+    node_.journal->StopWaitingForRoom();
     node_.journal->WhenDurable([this, done = std::move(done)](bool durable) mutable {
       done(durable ? MarkCleanStop(node_.environment.files) : node_.journal->failure());
     });

@@ -19,9 +19,9 @@ class Replica;
 struct Options {
   bool ack_disk = true;
   size_t memtable_size = 64 * kMiB;
-  // The oldest memtables are flushed to keep the journal near this size.
+  // The oldest memtables are flushed to keep the journal small, and near this size at most.
   size_t journal_size = 4 * kGiB;
-  // Writes are refused while files and journal together exceed this.
+  // For files and journal together. Writes are refused early enough to stay within it.
   uint64_t disk_limit = UINT64_MAX;
   Duration verb_latency = 2us;
   // How many flushes, and how many merges, may run at once.

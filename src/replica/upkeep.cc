@@ -1,11 +1,17 @@
 #include "replica/upkeep.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+
+#include "base/counter.h"
 
 namespace weir::replica {
 namespace {
 
 constexpr Duration kLookPeriod = 20ms;
+// While only time or the disk's other users can change anything.
+constexpr Duration kSlowLookPeriod = 250ms;
 // After a job ends. Not at once, so that one look serves several.
 constexpr Duration kLookDelay = 500us;
 // Above this share of the pool's log budget, the largest memtables are flushed early.
@@ -16,6 +22,24 @@ constexpr double kUrgentPressure = 0.75;
 // Merges run at the pace that would pay off the debt in this time.
 constexpr double kDebtSeconds = 4;
 constexpr double kMergeBytesPerSecondMin = 64 * kMiB;
+// One range's trouble may slow the node's other ranges, but never stops them.
+constexpr double kBacklogMax = 0.65;
+
+// No tree is rewritten for less garbage than this.
+constexpr double kSweptShareMin = 1.0 / 32;
+constexpr uint64_t kTightLogShare = 32;
+constexpr Duration kMeasurementPeriod = 100ms;
+constexpr Duration kCrampedPatience = 1s;
+constexpr Duration kNoRoomPause = 500ms;
+constexpr Duration kWarningPeriod = 10s;
+
+Counter fillings("weir_replica_disk_full_total", "Times that writes were stopped for lack of disk");
+Counter postponements("weir_replica_jobs_postponed_total",
+                      "Flushes, merges and checkpoints that found no room on the device");
+
+double GarbageShare(const store::TreeStats& tree) {
+  return static_cast<double>(tree.garbage_bytes) / static_cast<double>(tree.stored_bytes + 1);
+}
 
 }  // namespace
 
@@ -25,9 +49,14 @@ Upkeep::Upkeep(Node& node, io::Loop& loop)
       offloader_(loop),
       gate_(loop, *node.journal),
       look_timer_(loop, [this] { Look(); }),
+      budget_(node.options),
+      postponed_timer_(loop, [this] { RetryPostponed(); }),
       pace_timer_(loop, [this] { StepPacedMerges(); }),
       shop_(node, loop),
-      scrubber_(shop_) {}
+      scrubber_(shop_) {
+  const Capacity capacity = MeasureCapacity();
+  budget_.SetCapacity(capacity.all, capacity.journal);
+}
 
 void Upkeep::Wake() {
   if (woken_ || woken_.exchange(true) || awake_.exchange(true)) return;
@@ -36,56 +65,164 @@ void Upkeep::Wake() {
 
 void Upkeep::Look() {
   bool busy = woken_.exchange(false);
+  journal::Journal& journal = *node_.journal;
+  const journal::Offset journal_end = journal.end();
+  journal.Trim(SurveyReplicas(journal_end));
+  AssessDisk(journal_end);
+  AssessBacklog(journal_end);
+  // A journal without room waits for flushes, so they must not wait for it.
+  gate_.SetOpen(!node_.options.ack_disk || node_.log_pressure() > kUrgentPressure ||
+                journal.wants_room());
+  journal.Fit(budget_.verdict().journal_bytes);
+  StartFlushes();
+  StartRepairs();
+  StartMerges();
+
+  bool drifting = budget_.verdict().drifting || cramped_since_ || journal.wants_room();
+  for (const auto& [replica, survey] : candidates_) {
+    busy = busy || survey.wants_another_look;
+    drifting = drifting || survey.tidying.later;
+  }
+  // A Wake() that found this awake has set `woken_`, and is seen here or by the next look.
+  awake_ = busy;
+  if (busy || (woken_ && !awake_.exchange(true))) look_timer_.Within(kLookPeriod);
+  if (drifting) look_timer_.Within(kSlowLookPeriod);
+}
+
+journal::Offset Upkeep::SurveyReplicas(journal::Offset journal_end) {
+  const DiskBudget::Verdict& verdict = budget_.verdict();
+  const uint64_t promise_lag_max = verdict.journal_lag_max / 2;
+  while (!resting_promises_.empty() &&
+         journal_end - resting_promises_.begin()->first > promise_lag_max) {
+    // Taking its lock ends its rest.
+    const std::lock_guard lock(node_.Obtain(resting_promises_.begin()->second));
+    resting_promises_.erase(resting_promises_.begin());
+  }
+  journal::Offset needed_from =
+      resting_promises_.empty() ? journal_end : resting_promises_.begin()->first;
+
   const absl::Status journal_failure = node_.journal->failure();
-  const journal::Offset journal_end = node_.journal->end();
-  journal::Offset needed_from = journal_end;
-  std::vector<Candidate> candidates;
+  candidates_.clear();
   for (Replica* replica : node_.All()) {
     const std::lock_guard lock(*replica);
     if (!journal_failure.ok()) replica->Fail(journal_failure);
     if (std::optional<Replica::Saving> saving = replica->BeginSave()) {
       Save(*replica, std::move(*saving));
     }
-    const Replica::Survey survey = replica->Inspect(loop_.now(), journal_end);
+    const Replica::Survey survey =
+        replica->Inspect(loop_.now(), journal_end, verdict.journal_lag_max, verdict.tight);
+    const std::optional<journal::Offset> promise = replica->CarryPromise(promise_lag_max);
     needed_from = std::min({needed_from, survey.journal_needed_from.value_or(journal_end),
-                            replica->CarryPromise().value_or(journal_end)});
-    busy = busy || survey.wants_another_look;
-    candidates.push_back({replica, survey});
-  }
-  node_.journal->Trim(needed_from);
-  node_.disk_full = node_.disk_bytes() > node_.options.disk_limit;
-  gate_.SetOpen(!node_.options.ack_disk || node_.log_pressure() > kUrgentPressure);
-  StartFlushes(candidates);
-  StartRepairs(candidates);
-  StartMerges(candidates);
-
-  // A Wake() that found this awake has set `woken_`, and is seen here or by the next look.
-  awake_ = busy;
-  if (busy || (woken_ && !awake_.exchange(true))) look_timer_.Within(kLookPeriod);
-}
-
-void Upkeep::StartFlushes(std::vector<Candidate>& candidates) {
-  std::ranges::stable_sort(candidates, std::greater(), [](const Candidate& candidate) {
-    return candidate.survey.unflushed_bytes;
-  });
-  const bool pressed = node_.log_pressure() > kFlushPressure;
-  // Under pressure: the largest first, and none so small that its flush would be a waste.
-  const uint64_t worthwhile = candidates.empty() ? 0 : candidates[0].survey.unflushed_bytes / 2;
-  for (const bool due : {true, false}) {
-    for (const auto& [replica, survey] : candidates) {
-      if (flush_count_ >= node_.options.job_count_max) return;
-      if (!survey.can_flush || survey.flush_due != due) continue;
-      if (!due && (!pressed || survey.flushing || survey.unflushed_bytes <= worthwhile)) continue;
-      const std::lock_guard lock(*replica);
-      Start({replica, replica->BeginFlush(), /*is_merge=*/false});
+                            promise.value_or(journal_end)});
+    if (survey.journal_needed_from || !replica->Rest()) {
+      candidates_.push_back({replica, survey});
+    } else if (promise) {
+      resting_promises_.emplace(std::min(*promise, journal_end), replica->id());
     }
   }
+  return needed_from;
 }
 
-void Upkeep::StartRepairs(const std::vector<Candidate>& candidates) {
+void Upkeep::AssessDisk(journal::Offset journal_end) {
+  uint64_t stored = 0;
+  uint64_t garbage = 0;
+  uint64_t largest = 0;
+  uint64_t unsaved = node_.environment.arena.used(pool::Arena::Use::kLog);
+  for (const auto& [replica, survey] : candidates_) {
+    const store::TreeStats& tree = survey.tree;
+    stored += tree.stored_bytes;
+    garbage += tree.garbage_bytes;
+    largest = std::max(largest, tree.held_bytes - std::min(tree.held_bytes, tree.garbage_bytes) +
+                                    tree.active_bytes + tree.sealed_bytes);
+    unsaved -= std::min(unsaved, survey.saved_log_bytes);
+  }
+  const bool was_full = budget_.verdict().full;
+  const DiskBudget::Verdict& verdict =
+      budget_.Assess({.disk_bytes = static_cast<double>(node_.disk_bytes()),
+                      .stored_bytes = static_cast<double>(stored),
+                      .garbage_bytes = static_cast<double>(garbage),
+                      .unsaved_bytes = static_cast<double>(unsaved),
+                      .largest_merge_bytes = static_cast<double>(largest),
+                      .tree_count = candidates_.size(),
+                      .journal_end = journal_end,
+                      .journal_expansion = node_.journal->expansion()},
+                     loop_.now());
+  if (verdict.full && !was_full) fillings.Add();
+  node_.disk_full = verdict.full;
+  node_.disk_room = verdict.room;
+  // Beyond the limit, only deletes can lead back. So they wait only for work that is under way.
+  node_.disk_exhausted = verdict.device_room <= 0 || node_.journal->wants_room() ||
+                         (verdict.room <= 0 && flush_count_ + merge_count_ > 0);
+
+  if (measuring_ || loop_.now() < next_measurement_) return;
+  measuring_ = true;
+  next_measurement_ = loop_.now() + kMeasurementPeriod;
+  offloader_.Run(
+      node_.environment.readers, [this] { return MeasureCapacity(); },
+      [this](Capacity capacity) {
+        measuring_ = false;
+        budget_.SetCapacity(capacity.all, capacity.journal);
+      });
+}
+
+Upkeep::Capacity Upkeep::MeasureCapacity() const {
+  const auto free_bytes = [](io::Disk& disk) {
+    return static_cast<double>(disk.FreeBytes().value_or(UINT64_MAX));
+  };
+  return {free_bytes(node_.environment.files) + static_cast<double>(node_.disk_bytes()),
+          free_bytes(node_.environment.journal) + static_cast<double>(node_.journal->disk_bytes())};
+}
+
+// Runs count by how much is being written to their trees.
+void Upkeep::AssessBacklog(journal::Offset journal_end) {
+  double weighted = 0;
+  double weight = 1;
+  journal::Offset oldest = journal_end;
+  for (const auto& [replica, survey] : candidates_) {
+    const auto bytes = static_cast<double>(survey.tree.active_bytes + survey.tree.sealed_bytes);
+    weighted += bytes * survey.tree.run_pressure;
+    weight += bytes;
+    if (bytes > 0) oldest = std::min(oldest, survey.journal_needed_from.value_or(journal_end));
+  }
+  const uint64_t usual_lag = std::max(node_.options.journal_size,
+                                      2 * node_.environment.arena.budget(pool::Arena::Use::kLog));
+  const double by_journal =
+      static_cast<double>(journal_end - oldest) / static_cast<double>(usual_lag) - 1;
+  node_.backlog = kBacklogMax * std::clamp(by_journal, std::min(weighted / weight, 1.0), 1.0);
+}
+
+void Upkeep::StartFlushes() {
+  if (flush_count_ >= node_.options.job_count_max) return;
+  uint64_t largest = 0;
+  uint64_t sum = 0;
+  for (const auto& [replica, survey] : candidates_) {
+    largest = std::max(largest, survey.unflushed_bytes);
+    sum += survey.unflushed_bytes;
+  }
+  // Log counts in full against the disk, though a flush may find it mostly overwritten.
+  const bool pressed = node_.log_pressure() > kFlushPressure ||
+                       (budget_.verdict().tight && sum > node_.disk_bytes() / kTightLogShare);
+  std::vector<const Candidate*> wanted;
+  for (const Candidate& candidate : candidates_) {
+    const Replica::Survey& survey = candidate.survey;
+    // Under pressure: none so small that its flush would be a waste.
+    const bool relieves = pressed && !survey.flushing && survey.unflushed_bytes > largest / 2;
+    if (survey.can_flush && (survey.flush_due || relieves)) wanted.push_back(&candidate);
+  }
+  std::ranges::stable_sort(wanted, std::greater(), [](const Candidate* candidate) {
+    return std::pair(candidate->survey.flush_due, candidate->survey.unflushed_bytes);
+  });
+  for (const Candidate* candidate : wanted) {
+    if (flush_count_ >= node_.options.job_count_max) return;
+    const std::lock_guard lock(*candidate->replica);
+    Start({candidate->replica, candidate->replica->BeginFlush(), /*is_merge=*/false});
+  }
+}
+
+void Upkeep::StartRepairs() {
   size_t busy_count =
       std::ranges::count_if(repairs_, [](const auto& entry) { return !entry.second.idle(); });
-  for (const auto& [replica, survey] : candidates) {
+  for (const auto& [replica, survey] : candidates_) {
     if (busy_count >= node_.options.job_count_max) return;
     if (!survey.can_rebuild || repairs_.contains(replica->id())) continue;
     const std::lock_guard lock(*replica);
@@ -100,30 +237,71 @@ void Upkeep::StartRepairs(const std::vector<Candidate>& candidates) {
   }
 }
 
-void Upkeep::StartMerges(std::vector<Candidate>& candidates) {
+// Merges that a tree asks for go first. Then the trees with the most garbage for their size are
+// swept, for as long as the node has too much of it.
+void Upkeep::StartMerges() {
   double debt = 0;
+  double excess = -budget_.verdict().garbage_bytes_max;
   bool holding_up_flushes = false;
-  for (const auto& [replica, survey] : candidates) {
-    debt += static_cast<double>(survey.debt_bytes);
-    holding_up_flushes = holding_up_flushes || survey.runs_full;
+  std::vector<const Candidate*> wanted;
+  for (const Candidate& candidate : candidates_) {
+    const store::TreeStats& tree = candidate.survey.tree;
+    debt += static_cast<double>(tree.debt_bytes);
+    holding_up_flushes = holding_up_flushes || tree.runs_full;
+    if (!candidate.survey.can_merge) continue;
+    excess += static_cast<double>(tree.garbage_bytes);
+    if (tree.merge_urgency > 0 || GarbageShare(tree) >= kSweptShareMin)
+      wanted.push_back(&candidate);
   }
-  merge_bytes_per_second_ = holding_up_flushes ? std::numeric_limits<double>::infinity()
-                                               : kMergeBytesPerSecondMin + 2 * debt / kDebtSeconds;
-
-  std::ranges::stable_sort(candidates, std::greater(), [](const Candidate& candidate) {
-    return std::pair(candidate.survey.runs_full, candidate.survey.merge_urgency);
+  std::erase_if(wanted, [&](const Candidate* candidate) {
+    const Replica::Survey& survey = candidate->survey;
+    return excess <= 0 && survey.tree.merge_urgency == 0 && !survey.tidying.sweep;
   });
-  for (const auto& [replica, survey] : candidates) {
-    if (merge_count_ >= node_.options.job_count_max) return;
-    if (survey.merge_urgency == 0) continue;
-    const std::lock_guard lock(*replica);
-    Start({replica, replica->BeginMerge(), /*is_merge=*/true});
+  std::ranges::stable_sort(wanted, std::greater(), [](const Candidate* candidate) {
+    const store::TreeStats& tree = candidate->survey.tree;
+    return std::tuple(tree.runs_full, tree.merge_urgency, GarbageShare(tree));
+  });
+
+  if (wanted.empty() || merge_count_ > 0) cramped_since_.reset();
+  for (const Candidate* candidate : wanted) {
+    const auto& [replica, survey] = *candidate;
+    const store::TreeStats& tree = survey.tree;
+    const bool sweep = tree.merge_urgency == 0;
+    if (sweep && excess <= 0 && !survey.tidying.sweep) continue;
+    const uint64_t output_bytes =
+        sweep ? tree.stored_bytes - tree.garbage_bytes : tree.merge_output_bytes;
+    const uint64_t sweep_bytes = sweep ? tree.file_bytes : 0;
+    if (merge_count_ < node_.options.job_count_max && Affords(survey, output_bytes)) {
+      const std::lock_guard lock(*replica);
+      Start({replica, replica->BeginMerge(sweep), /*is_merge=*/true, output_bytes, sweep_bytes});
+    } else {
+      debt += static_cast<double>(sweep_bytes);
+    }
+    if (sweep || tree.merge_output_bytes < tree.debt_bytes)
+      excess -= static_cast<double>(tree.garbage_bytes);
   }
+  debt += static_cast<double>(sweep_bytes_);
+  merge_bytes_per_second_ = holding_up_flushes || budget_.verdict().full
+                                ? std::numeric_limits<double>::infinity()
+                                : kMergeBytesPerSecondMin + 2 * debt / kDebtSeconds;
+}
+
+// If no merge fits for some time, one passes the limit, as nothing else would free any space.
+bool Upkeep::Affords(const Replica::Survey& survey, uint64_t output_bytes) {
+  const DiskBudget::Verdict& verdict = budget_.verdict();
+  const auto needed = static_cast<double>(merge_output_bytes_ + output_bytes);
+  if (needed <= verdict.room || output_bytes == 0) return true;
+  if (merge_count_ > 0) return false;
+  if (!cramped_since_) cramped_since_ = loop_.now();
+  return loop_.now() >= *cramped_since_ + kCrampedPatience &&
+         (needed <= verdict.device_room || survey.tree.runs_full);
 }
 
 // With the replica's lock held.
 void Upkeep::Start(Running running) {
   ++(running.is_merge ? merge_count_ : flush_count_);
+  merge_output_bytes_ += running.output_bytes;
+  sweep_bytes_ += running.sweep_bytes;
   if (running.work.job == nullptr) return Finish(running);
   Step(std::make_unique<Running>(std::move(running)));
 }
@@ -150,6 +328,11 @@ void Upkeep::OnStepped(std::unique_ptr<Running> running,
   {
     Replica& replica = *running->replica;
     const std::lock_guard lock(replica);
+    if (absl::IsResourceExhausted(progress.status())) {
+      Release(*running);
+      return Postpone(replica, progress.status(),
+                      running->is_merge ? &Replica::AbandonMerge : &Replica::AbandonFlush);
+    }
     if (!progress.ok()) {
       // A merge that meets damage has marked the file, which leads to a repair.
       if (!running->is_merge || !absl::IsDataLoss(progress.status()))
@@ -162,6 +345,9 @@ void Upkeep::OnStepped(std::unique_ptr<Running> running,
     }
   }
   if (!running->is_merge) return Step(std::move(running));
+  const uint64_t written = std::min(running->output_bytes, progress->written_bytes);
+  running->output_bytes -= written;
+  merge_output_bytes_ -= written;
   // A merge that is served from memory still takes CPU, so no step counts as free.
   const std::chrono::duration<double> cost(
       static_cast<double>(std::max<uint64_t>(progress->bytes, 64 * kKiB)) /
@@ -177,9 +363,15 @@ void Upkeep::StepPacedMerges() {
   for (std::unique_ptr<Running>& running : std::exchange(paced_, {})) Step(std::move(running));
 }
 
+void Upkeep::Release(const Running& running) {
+  --(running.is_merge ? merge_count_ : flush_count_);
+  merge_output_bytes_ -= running.output_bytes;
+  sweep_bytes_ -= running.sweep_bytes;
+}
+
 // With the replica's lock held.
 void Upkeep::Finish(Running& running) {
-  --(running.is_merge ? merge_count_ : flush_count_);
+  Release(running);
   const bool did_something = !running.is_merge || running.work.job != nullptr;
   running.is_merge ? running.replica->EndMerge(std::move(running.work))
                    : running.replica->EndFlush(std::move(running.work));
@@ -195,9 +387,30 @@ void Upkeep::Save(Replica& replica, Replica::Saving saving) {
       },
       [this, &replica, saving = std::move(saving)](const absl::Status& status) mutable {
         const std::lock_guard lock(replica);
+        if (absl::IsResourceExhausted(status))
+          return Postpone(replica, status, &Replica::AbandonSave);
         status.ok() ? replica.EndSave(std::move(saving)) : replica.Fail(status);
         look_timer_.Within(kLookDelay);
       });
+}
+
+void Upkeep::Postpone(Replica& replica, const absl::Status& cause, void (Replica::*abandon)()) {
+  postponements.Add();
+  if (loop_.now() >= next_warning_) {
+    next_warning_ = loop_.now() + kWarningPeriod;
+    spdlog::warn("range {:016x} will try again: {}", replica.id(), std::string(cause.message()));
+  }
+  postponed_.emplace_back(&replica, abandon);
+  postponed_timer_.Within(kNoRoomPause);
+  look_timer_.Within(kLookDelay);
+}
+
+void Upkeep::RetryPostponed() {
+  for (const auto& [replica, abandon] : std::exchange(postponed_, {})) {
+    const std::lock_guard lock(*replica);
+    (replica->*abandon)();
+  }
+  look_timer_.Within(kLookDelay);
 }
 
 }  // namespace weir::replica

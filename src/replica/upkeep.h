@@ -1,12 +1,16 @@
 #pragma once
 
+#include <set>
+
+#include "replica/disk_budget.h"
 #include "replica/repair.h"
 #include "replica/scrubber.h"
 
 namespace weir::replica {
 
-// Decides which of a node's replicas flush, merge, save and are repaired, paces that work, and
-// trims the journal. It runs on one loop, and but for the scrub it sleeps while the node is idle.
+// Decides which of a node's replicas flush, merge, save and are repaired, paces that work, trims
+// the journal and says when the disk is full. It runs on one loop, and but for the scrub it sleeps
+// while the node is idle and tidy.
 class Upkeep {
  public:
   // The node must have been recovered.
@@ -25,19 +29,36 @@ class Upkeep {
     Replica* replica;
     Replica::Work work;
     bool is_merge;
+    uint64_t output_bytes = 0;  // What a merge is expected to write yet.
+    uint64_t sweep_bytes = 0;   // What it reads, if that is not part of its tree's debt.
+  };
+
+  struct Capacity {
+    double all;
+    double journal;
   };
 
   void Look();
-  void StartFlushes(std::vector<Candidate>& candidates);
-  void StartRepairs(const std::vector<Candidate>& candidates);
-  void StartMerges(std::vector<Candidate>& candidates);
+  // Returns the offset from which the journal is needed.
+  journal::Offset SurveyReplicas(journal::Offset journal_end);
+  void AssessDisk(journal::Offset journal_end);
+  void AssessBacklog(journal::Offset journal_end);
+  Capacity MeasureCapacity() const;
+  void StartFlushes();
+  void StartRepairs();
+  void StartMerges();
+  bool Affords(const Replica::Survey& survey, uint64_t output_bytes);
   void Start(Running running);
   void Step(std::unique_ptr<Running> running);
   void StepNow(std::unique_ptr<Running> running);
   void OnStepped(std::unique_ptr<Running> running, absl::StatusOr<store::Job::Progress> progress);
   void StepPacedMerges();
+  void Release(const Running& running);
   void Finish(Running& running);
   void Save(Replica& replica, Replica::Saving saving);
+  // For a job that found no room. After a pause, `abandon` lets the replica plan it again.
+  void Postpone(Replica& replica, const absl::Status& cause, void (Replica::*abandon)());
+  void RetryPostponed();
 
   Node& node_;
   io::Loop& loop_;
@@ -47,8 +68,22 @@ class Upkeep {
   std::atomic<bool> awake_ = false;
   std::atomic<bool> woken_ = false;  // Since the last look.
 
+  std::vector<Candidate> candidates_;  // Of the look under way.
+  // Empty replicas at rest, by the offset from which the journal keeps their promise.
+  std::set<std::pair<journal::Offset, RangeId>> resting_promises_;
+
+  DiskBudget budget_;
+  Instant next_measurement_;
+  bool measuring_ = false;
+  std::optional<Instant> cramped_since_;  // No merge is running, and one has not fitted since.
+  std::vector<std::pair<Replica*, void (Replica::*)()>> postponed_;
+  io::Timer postponed_timer_;
+  Instant next_warning_;
+
   size_t flush_count_ = 0;
   size_t merge_count_ = 0;
+  uint64_t merge_output_bytes_ = 0;
+  uint64_t sweep_bytes_ = 0;
 
   double merge_bytes_per_second_ = 0;
   Instant next_merge_step_;

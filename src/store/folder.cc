@@ -47,10 +47,10 @@ StoredFile::~StoredFile() {
       folder_.descriptors_.erase(found);
     }
   }
+  const absl::Status status =
+      folder_.closed_ || !owned_ ? absl::OkStatus() : folder_.disk.Shred(name());
   folder_.disk_bytes -= size_;
-  if (folder_.closed_ || !owned_) return;
-  if (const absl::Status status = folder_.disk.Shred(name());
-      !status.ok() && !absl::IsNotFound(status)) {
+  if (!status.ok() && !absl::IsNotFound(status)) {
     spdlog::warn("Cannot remove {}, which stays until the next start: {}", name(),
                  status.ToString());
   }

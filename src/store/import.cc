@@ -37,6 +37,14 @@ class FileImport final : public Import {
     return Piece{ref.id, offset, std::min(kPieceSizeMax, ref.size() - offset)};
   }
 
+  uint64_t missing_bytes() const override {
+    uint64_t bytes = 0;
+    for (const FileRef& ref : std::span(refs_).subspan(files_.size())) {
+      if (!held_.contains(ref.meta_checksum)) bytes += ref.size();
+    }
+    return bytes;
+  }
+
   absl::Status Add(std::string_view bytes) override {
     const std::optional<Piece> piece = Next();
     if (!piece || bytes.size() != piece->size) {

@@ -133,7 +133,7 @@ absl::StatusOr<Job::Progress> RunJob::Step() {
     work_ = nullptr;
     done_ = true;
   }
-  return Progress{read + written, done_};
+  return Progress{read + written, written, done_};
 }
 
 Change RunJob::TakeChange() {

@@ -26,6 +26,8 @@ class Import {
   virtual ~Import() = default;
   // The piece to get from the source's ReadPiece() next; nothing once all have been added.
   virtual std::optional<Piece> Next() const = 0;
+  // Of the files that it has yet to copy in full.
+  virtual uint64_t missing_bytes() const = 0;
   virtual absl::Status Add(std::string_view bytes) = 0;
   // Every checksum has been verified when this succeeds.
   virtual absl::StatusOr<std::shared_ptr<const FileSet>> Finish() = 0;

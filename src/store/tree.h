@@ -68,7 +68,8 @@ class Job {
  public:
   struct Progress {
     uint64_t bytes = 0;  // Read from and written to the disk in this step.
-    bool done = false;   // The output's contents are durable.
+    uint64_t written_bytes = 0;
+    bool done = false;  // The output's contents are durable.
   };
 
   virtual ~Job() = default;
