@@ -99,10 +99,12 @@ void AddMemory(CLI::App& app) {
   AddSizeFlag(command, "--pool-size", options.pool_size, "Memory for memtables and files");
   AddSizeFlag(command, "--memtable-size", options.memtable_size,
               "Flush a memtable at this size (default: to suit the pool)");
-  AddSizeFlag(command, "--journal-size", options.journal_size,
-              "Keep the journal near this size (default: to suit the pool and the disk limit)");
+  AddSizeFlag(
+      command, "--journal-size", options.journal_size,
+      "Keep the journal within about this size (default: to suit the pool and the disk limit)");
   AddSizeFlag(command, "--disk-limit", options.disk_limit,
-              "Refuse writes while files and journal exceed this (default: none)");
+              "Keep files and journal within this, by refusing writes")
+      ->default_str("none");
   AddDurationFlag(command, "--verb-latency", options.verb_latency,
                   "The latency injected into one-sided verbs");
   AddDurationFlag(command, "--scrub-period", options.scrub_period,

@@ -69,13 +69,14 @@ class Leases : public testing::Test {
     }
     for (const std::string name : {"c0", "c1", "c2", "c3"}) computes_.emplace_back(*this, name);
     for (const std::string& memory : memories_) {
-      Registrar& registrar =
-          registrars_.emplace_back(loop_, [this, memory](Registrar::Visit visit) {
-            ++survey_count_;
+      Registrar& registrar = registrars_.emplace_back(
+          loop_, [this, memory](std::optional<RangeId> only, Registrar::Visit visit) {
+            if (!only) ++survey_count_;
             for (const auto& [id, route] : fenced_) {
+              if (only.value_or(id) != id) continue;
               if (!lacking_.contains(memory)) {
                 visit(route.range, route.epoch, route.owner);
-              } else if (promised_by_lacking_ > 0) {
+              } else if (only && promised_by_lacking_ > 0) {
                 visit({id}, promised_by_lacking_, {});
               }
             }

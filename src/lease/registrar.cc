@@ -36,7 +36,7 @@ bool Registrar::Session::OnFrame(std::string_view frame) {
                                     wire::Vacancy>(frame, handle);
 }
 
-Registrar::Registrar(io::Loop& loop, absl::AnyInvocable<void(Visit)> visit_replicas)
+Registrar::Registrar(io::Loop& loop, VisitReplicas visit_replicas)
     : loop_(loop),
       visit_replicas_(std::move(visit_replicas)),
       survey_timer_(loop, [this] { Survey(); }) {}
@@ -90,6 +90,12 @@ void Registrar::Handle(Session& session, wire::Vacancy vacancy) {
   // A left-over copy offers its range with an old epoch, with which no successor could win it.
   if (const auto own = vacancies_.find(vacancy.range.id); own != vacancies_.end()) {
     vacancy.promised = std::max(vacancy.promised, own->second.promised);
+  } else if (!surveyed_.contains(vacancy.range.id)) {
+    visit_replicas_(vacancy.range.id,
+                    [&](const Descriptor& empty, Epoch promised, const Seat& holder) {
+                      if (!Covered(empty.id, promised, holder))
+                        vacancy.promised = std::max(vacancy.promised, promised);
+                    });
   }
   if (loop_.now() < *gathered_at_ || Covered(vacancy.range.id, vacancy.promised, {})) return;
   vacancy.seconded = true;
@@ -150,15 +156,13 @@ void Registrar::Survey() {
   survey_timer_.After(std::clamp((now - stirred_at_) / 2, timeout_ / 4, kPeriodMax));
   std::map<RangeId, Vacancy> earlier = std::exchange(vacancies_, {});
   surveyed_.clear();
-  visit_replicas_([&](const Descriptor& range, Epoch promised, const Seat& holder) {
+  visit_replicas_(std::nullopt, [&](const Descriptor& range, Epoch promised, const Seat& holder) {
     surveyed_.insert(range.id);
     if (Covered(range.id, promised, holder)) return;
     Vacancy& vacancy = vacancies_[range.id];
     const auto known = earlier.find(range.id);
     vacancy = known != earlier.end() && known->second.promised == promised ? known->second
                                                                            : Vacancy{promised, now};
-    // An empty replica can only second another's offer.
-    if (range.replicas.empty()) return;
     const Instant due = std::max(vacancy.next_offer, FirstOffer(range.id, vacancy, holder));
     if (now >= due) Offer(range, vacancy);
     survey_timer_.NoLaterThan(std::max(due, vacancy.next_offer));

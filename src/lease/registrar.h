@@ -19,9 +19,11 @@ namespace weir::lease {
 class Registrar {
  public:
   using Visit = absl::FunctionRef<void(const Descriptor&, Epoch promised, const Seat& holder)>;
+  // Shows the node's replicas that have contents. Given a range, it shows only that one's, even if
+  // it is empty.
+  using VisitReplicas = absl::AnyInvocable<void(std::optional<RangeId>, Visit)>;
 
-  // `visit_replicas` shows the node's replicas. For an empty one, the descriptor has only an id.
-  Registrar(io::Loop& loop, absl::AnyInvocable<void(Visit)> visit_replicas);
+  Registrar(io::Loop& loop, VisitReplicas visit_replicas);
 
   void Accept(std::unique_ptr<io::Stream> stream);
 
@@ -76,7 +78,7 @@ class Registrar {
   void Offer(const Descriptor& range, Vacancy& vacancy);
 
   io::Loop& loop_;
-  absl::AnyInvocable<void(Visit)> visit_replicas_;
+  VisitReplicas visit_replicas_;
   SlotTable<Session> sessions_;
   std::map<std::string, Session*> leases_;
   std::map<std::string, Claims> departed_;  // Their connections closed.

@@ -38,7 +38,7 @@ absl::Status AtMostHalf(std::string_view flag, uint64_t size, std::string_view w
 
 absl::StatusOr<Budgets> PlanBudgets(const MemoryOptions& options) {
   const uint64_t pool = options.pool_size;
-  const uint64_t disk = options.disk_limit == 0 ? UINT64_MAX : options.disk_limit;
+  const uint64_t disk = options.disk_limit;
   WEIR_TRY(AtLeast("--pool-size", pool, kPoolSizeMin));
   WEIR_TRY(AtLeast("--disk-limit", disk, kDiskLimitMin));
 
@@ -47,8 +47,8 @@ absl::StatusOr<Budgets> PlanBudgets(const MemoryOptions& options) {
   }
 
   uint64_t log = std::max(pool / 3, std::min(pool / 2, kSmallLogBudget));
-  const uint64_t memtable =
-      options.memtable_size != 0 ? options.memtable_size : std::min(64 * kMiB, log / 4);
+  const uint64_t memtable = options.memtable_size != 0 ? options.memtable_size
+                                                       : std::min({64 * kMiB, log / 4, disk / 16});
   WEIR_TRY(AtLeast("--memtable-size", memtable, kMemtableSizeMin));
   WEIR_TRY(AtMostHalf("--memtable-size", memtable, "--pool-size", pool));
   // One memtable fills while another is flushed.

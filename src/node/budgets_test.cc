@@ -9,7 +9,7 @@ using testing::HasSubstr;
 
 TEST(Budgets, DefaultsFitEveryPoolAndDisk) {
   for (uint64_t pool = 16 * kMiB; pool <= 200 * kGiB; pool += pool / 2) {
-    for (const uint64_t disk : {size_t{0}, 16 * kMiB, 2 * kGiB, 4000 * kGiB}) {
+    for (const uint64_t disk : {UINT64_MAX, 16 * kMiB, 2 * kGiB, 4000 * kGiB}) {
       const auto budgets = PlanBudgets({.pool_size = pool, .disk_limit = disk});
       ASSERT_TRUE(budgets.ok()) << budgets.status();
       EXPECT_GE(budgets->arena.log_budget, pool / 3);
@@ -35,6 +35,7 @@ TEST(Budgets, RefusalsNameTheFlags) {
   EXPECT_THAT(refusal({.journal_size = kKiB}), HasSubstr("--journal-size"));
   EXPECT_THAT(refusal({.journal_size = kGiB, .disk_limit = kGiB}), HasSubstr("half of --disk"));
   EXPECT_THAT(refusal({.disk_limit = kMiB}), HasSubstr("--disk-limit"));
+  EXPECT_THAT(refusal({.disk_limit = 0}), HasSubstr("--disk-limit"));
 }
 
 }  // namespace

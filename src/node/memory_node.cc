@@ -136,7 +136,8 @@ class MemoryNode final : public Node {
     WEIR_TRY(service.status());
     service_ = *std::move(service);
     clerk_->Start([this] { return service_->journal_durable_end(); });
-    registrar_.emplace(lease_loop_, [this](auto visit) { service_->VisitReplicas(visit); });
+    registrar_.emplace(lease_loop_,
+                       [this](auto only, auto visit) { service_->VisitReplicas(only, visit); });
     return absl::OkStatus();
   }
 

@@ -30,15 +30,15 @@ struct ComputeOptions {
 
 struct MemoryOptions {
   NodeOptions node{.listen = "127.0.0.1:7500", .metrics = "127.0.0.1:7501"};
-  std::string data_dir;         // --data-dir
-  std::string journal_dir;      // --journal-dir. Empty: inside the data folder.
-  uint64_t pool_size = kGiB;    // --pool-size
-  uint64_t memtable_size = 0;   // --memtable-size. 0: to suit the pool.
-  uint64_t journal_size = 0;    // --journal-size. 0: to suit the pool and the disk limit.
-  uint64_t disk_limit = 0;      // --disk-limit. 0: none.
-  Duration verb_latency = 2us;  // --verb-latency
-  Duration scrub_period = 24h;  // --scrub-period
-  bool poison = false;          // --poison, for tests.
+  std::string data_dir;              // --data-dir
+  std::string journal_dir;           // --journal-dir. Empty: inside the data folder.
+  uint64_t pool_size = kGiB;         // --pool-size
+  uint64_t memtable_size = 0;        // --memtable-size. 0: to suit the pool.
+  uint64_t journal_size = 0;         // --journal-size. 0: to suit the pool and the disk limit.
+  uint64_t disk_limit = UINT64_MAX;  // --disk-limit
+  Duration verb_latency = 2us;       // --verb-latency
+  Duration scrub_period = 24h;       // --scrub-period
+  bool poison = false;               // --poison, for tests.
 };
 
 }  // namespace weir::node

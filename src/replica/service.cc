@@ -42,10 +42,13 @@ class MemoryService final : public Service {
   }
 
   void VisitReplicas(
+      std::optional<RangeId> only,
       absl::FunctionRef<void(const Descriptor&, Epoch, const Seat&)> visit) override {
-    for (Replica* replica : node_.All()) {
+    for (Replica* replica : only ? std::vector{node_.Find(*only)} : node_.All()) {
+      if (replica == nullptr) continue;
       const std::lock_guard lock(*replica);
       const Contents* contents = replica->contents();
+      if (contents == nullptr && !only) continue;
       const Descriptor unknown{replica->id()};
       visit(contents ? contents->state().range : unknown, replica->promised(), replica->holder());
     }

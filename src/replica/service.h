@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "io/disk.h"
@@ -68,8 +69,10 @@ class Service {
   virtual void AcceptVerbs(size_t lane, std::unique_ptr<io::Stream> stream) = 0;
   virtual void AcceptCalls(size_t lane, std::unique_ptr<io::Stream> stream) = 0;
 
-  // Shows each replica's range and last fence; of an empty one's range, only the id. Thread-safe.
+  // Shows the range and last fence of each replica with contents, or of only one. That one may be
+  // empty, and its range then has only an id. Thread-safe.
   virtual void VisitReplicas(
+      std::optional<RangeId> only,
       absl::FunctionRef<void(const Descriptor&, Epoch promised, const Seat& holder)> visit) = 0;
 
   // For the simulator's audit. Null if the node has not heard of the range.

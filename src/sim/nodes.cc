@@ -68,7 +68,8 @@ void MemoryNode::Start() {
   service_ = *std::move(service);
   watch_();
   Loop* lease_loop = &process.AddLoop();
-  registrar_.emplace(*lease_loop, [this](auto visit) { service_->VisitReplicas(visit); });
+  registrar_.emplace(*lease_loop,
+                     [this](auto only, auto visit) { service_->VisitReplicas(only, visit); });
   network_.Listen(host_, [=, this](const io::Endpoint& endpoint) -> Network::Destination {
     if (endpoint.service == io::Service::kLease) {
       return {lease_loop, [this](auto stream) { registrar_->Accept(std::move(stream)); }};
