@@ -26,6 +26,7 @@ MIB = 1 << 20
 VALUE_SIZE = 300
 ROW_SIZE = 36 + VALUE_SIZE
 BATCH_SIZE = 1000
+WRITERS = {"journal": "journal", "flushes": "store_flush", "merges": "store_merge"}
 
 
 class Sample(NamedTuple):
@@ -74,7 +75,7 @@ def churn(cluster: Cluster, flags: argparse.Namespace) -> None:
         output.seek(0)
         result = json.loads(output.readlines()[-1])
     live = result["live_keys"] * ROW_SIZE
-    start, elapsed = result["started_at"], result["elapsed_s"]
+    start, elapsed, user_bytes = result["started_at"], result["elapsed_s"], result["user_bytes"]
     print(f"{live / MIB:.0f} MiB live. The fullest memory node, and its highest values:\n"
           "  up to s  ranges  pool MiB  journal MiB  disk MiB  disk / live: mean  highest")
     for tenth in range(10):
@@ -87,10 +88,13 @@ def churn(cluster: Cluster, flags: argparse.Namespace) -> None:
               f"{disk / live:9.2f}")
     writes = result["writes"]
     print(f"{writes['rate']:.0f} writes/s and {result['deletes']['rate']:.0f} deletes/s, "
-          f"p99 {writes['p99_ms']} ms, worst {writes['worst_ms']} ms, {writes['misses']} missed; "
-          f"{result['flushes']} flushes, {result['merges']} merges, "
-          f"{result['disk_bytes_per_user_byte']:.2f} bytes to disk for each one set; "
+          f"worst {writes['worst_ms']:.0f} ms, {writes['slow']} slow, {writes['refused']} refused; "
           f"{result['wrong']} wrong answers, {result['keys_read_back']} keys read back")
+    totals = result["node_totals"]["memory"]
+    shares = (f"{name} {totals[f'weir_{counter}_written_bytes_total'] / 3 / user_bytes:.2f}"
+              for name, counter in WRITERS.items())
+    print(f"{result['flushes']:.0f} flushes and {result['merges']:.0f} merges. "
+          f"Written by one copy for each byte set: {', '.join(shares)}")
     assert bench.returncode == 0
 
 
