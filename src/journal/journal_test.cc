@@ -347,6 +347,60 @@ TEST_F(JournalFaults, ARemovalThatACrashLeftUnsyncedIsSyncedBeforeTheNext) {
   }
 }
 
+TEST(Journal, WaitsForRoomAndLosesNothing) {
+  for (const size_t size : {1000, 100000}) {
+    io::MemoryDisk disk;
+    Life life(disk);
+    disk.SetCapacity(300 * kKiB);
+    std::vector<Logged> logged = life.Commit(100, size);
+    std::optional<bool> durable;
+    life.journal->WhenDurable([&](bool outcome) { durable = outcome; });
+    life.journal->Fit(kMiB);
+    life.Settle();
+    EXPECT_TRUE(life.journal->wants_room());
+    EXPECT_FALSE(durable);
+
+    disk.SetCapacity(kGiB);
+    life.journal->Fit(kMiB);
+    life.Settle();
+    EXPECT_EQ(durable, true);
+    EXPECT_FALSE(life.journal->wants_room());
+    EXPECT_TRUE(Survivors(disk) == logged);
+    EXPECT_EQ(life.journal->disk_bytes() + kExtentSize, disk.used_bytes());
+  }
+}
+
+TEST_F(JournalFaults, AStopEndsTheWaitForRoom) {
+  io::MemoryDisk disk;
+  Life life(disk);
+  disk.SetCapacity(0);
+  life.Commit(1, 10);
+  std::optional<bool> durable;
+  life.journal->WhenDurable([&](bool outcome) { durable = outcome; });
+  life.journal->StopWaitingForRoom();
+  life.Settle();
+  EXPECT_EQ(durable, false);
+}
+
+TEST(Journal, ShrinksToFit) {
+  io::MemoryDisk disk;
+  Life life(disk, {.file_size = 16 * kMiB, .spare_count_max = 16});
+  life.Commit(60, kMiB);
+  life.journal->Trim(life.journal->end());
+  life.Settle();
+  EXPECT_GT(disk.used_bytes(), 48 * kMiB);
+  life.journal->Fit(4 * kMiB);
+  std::vector<Logged> last;
+  for (int i = 0; i < 200; ++i) {
+    life.journal->Trim(life.journal->end());
+    last = life.Commit(1, 100 * kKiB);
+  }
+  EXPECT_LE(disk.used_bytes(), 5 * kMiB);
+  const Life next(*disk.AfterPowerCut(0));
+  EXPECT_THAT(next.gap_ends, IsEmpty());
+  EXPECT_TRUE(next.replayed.back() == last.back());
+}
+
 // What the user of a journal knows through a series of crashes.
 class Witness {
  public:
@@ -405,6 +459,30 @@ TEST_F(JournalFaults, CrashesAtAnyStepLoseNothingDurableAndReviveNothingLost) {
       }
       // Otherwise only the process dies, and what it left unsynced stays so.
       if (random() % 3 != 0) disk = disk->AfterPowerCut(random());
+    }
+  }
+}
+
+TEST_F(JournalFaults, NorDoesADiskThatFillsOrAJournalThatShrinks) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(~seed);
+    Witness witness(seed);
+    auto disk = std::make_unique<io::MemoryDisk>();
+    for (int crash = 0; crash < 8; ++crash) {
+      disk->FailAfter(random() % 300);
+      Life life(*disk, {.file_size = 32 * kKiB});
+      if (life.journal) {
+        ASSERT_THAT(life.gap_ends, IsEmpty());
+        ASSERT_NO_FATAL_FAILURE(witness.Check(life.replayed));
+        for (int step = 0; step < 300 && life.journal->failure().ok(); ++step) {
+          if (random() % 20 == 0) disk->SetCapacity(disk->used_bytes() + random() % 3 * (random() % kKiB) * 64);
+          if (random() % 10 == 0) life.journal->Fit(random() % (256 * kKiB));
+          witness.Step(life);
+        }
+        ASSERT_FALSE(absl::IsResourceExhausted(life.journal->failure()));
+      }
+      disk = disk->AfterPowerCut(random());
     }
   }
 }

@@ -246,7 +246,11 @@ void Replica::EndRebuild(const Rebuilding& rebuilding) {
 // The new files lack the keys that were overwritten by the time that a source read them. So the
 // newer runs must hold those writes first, and nobody may read below them any more.
 void Replica::InstallRebuilt(Position position) {
-  if (!FlushTo(position) || !contents_->tree().InstallRebuilt()) return;
+  if (!FlushTo(position)) return;
+  const bool installed = contents_->tree().InstallRebuilt();
+  const bool pinned = std::ranges::any_of(contents_->state().pins, [&](const log::Pin& pin) { return pin.position < position; });
+  repair_obstacle_ = !installed && pinned ? "its repair waits for an open snapshot" : "";
+  if (!installed) return;
   repairs.Add();
   spdlog::info("range {:016x} is repaired", id_);
   SaveAgain();

@@ -28,6 +28,7 @@ class Life {
   Replica& replica(RangeId range = kRange) { return node.Obtain(range); }
 
   wire::Fence::Reply Fence(Epoch epoch, RangeId range = kRange) {
+    const std::lock_guard lock(replica(range));
     return replica(range).Fence({.range = range, .epoch = epoch});
   }
   void Found() { replica().Fence({.range = kRange, .epoch = 1, .found = Descriptor{kRange}}); }
@@ -257,6 +258,73 @@ TEST_F(ReplicaTest, AnEmptyReplicaKeepsItsPromiseWithoutHoldingTheJournalBack) {
     life.RunUntil([&] { return life.node.journal->disk_bytes() < 2 * kMiB; });
     disk = life.disk->AfterPowerCut(epoch);
   }
+}
+
+TEST_F(ReplicaTest, EmptyReplicasRestUntilTheyAreAskedAndKeepAllTheyKnow) {
+  Life life;
+  life.Found();
+  for (RangeId range = 100; range < 150; ++range) {
+    life.replica(range).Fence({.range = range, .epoch = 1, .found = Descriptor{range}});
+    ASSERT_TRUE(life.replica(range).Discard("gone", [](bool) {}));
+    ASSERT_TRUE(life.Fence(3, range + 100).granted);
+  }
+  life.RunUntil([&] { return life.node.All().size() == 1; });
+  EXPECT_EQ(life.node.replica_count(), 1);
+  EXPECT_EQ(life.Fence(4, 100).tombstone, "gone");
+  for (int count = 0; count < 30; ++count) {
+    life.Write("key", std::string(100 * kKiB, 'v'));
+    life.Flush();
+  }
+  life.RunUntil([&] { return life.node.All().size() == 1 && life.node.journal->disk_bytes() < 2 * kMiB; });
+
+  Life next(life.disk->AfterPowerCut(0));
+  next.RunUntil([&] { return next.node.All().size() == 1; });
+  EXPECT_EQ(next.Fence(1, 100).promised, 4);
+  EXPECT_EQ(next.Fence(1, 249).promised, 3);
+  EXPECT_EQ(next.Fence(9, 149).tombstone, "gone");
+}
+
+// The capacities let the journal, the flush or the checkpoint be the first to find no room.
+TEST_F(ReplicaTest, WorkThatFindsNoRoomIsDoneOnceThereIsSome) {
+  for (const size_t room : {0, 108, 216}) {
+    Life life;
+    life.Found();
+    life.Flush();
+    const std::string value(100 * kKiB, 'v');
+    life.Write("first", "1");
+    life.Flush();
+    life.disk->SetCapacity(life.disk->used_bytes() + room * kKiB);
+    life.Write("second", value);
+    const Position end = life.replica().contents()->applied();
+    life.replica().FlushTo(end);
+    life.RunUntil([&] { return life.node.disk_full && life.node.disk_exhausted; });
+
+    life.disk->SetCapacity(kGiB);
+    life.Flush();
+    life.RunUntil([&] { return !life.node.disk_full && !life.node.disk_exhausted; });
+    EXPECT_EQ(life.replica().failure(), "");
+    Life next(life.disk->AfterPowerCut(room));
+    EXPECT_EQ(store::ScanAll(next.replica().contents()->tree()).value(),
+              (store::Rows{{"first", "1"}, {"second", value}}));
+  }
+}
+
+TEST(Tidier, WaitsForQuietUnlessMuchIsErasedOrTheDiskIsTight) {
+  const auto flushes_after = [](uint64_t erased, bool quiet, bool tight) {
+    Tidier tidier;
+    store::TreeStats stats{.file_bytes = 100 * kMiB, .erased_bytes = erased};
+    Duration passed = {};
+    for (; passed < 60s; passed += 250ms) {
+      if (!quiet) ++stats.last_version;
+      if (tidier.Judge(stats, Instant(passed), tight).flush) break;
+    }
+    return passed;
+  };
+  EXPECT_EQ(flushes_after(5 * kMiB, true, false), 60s);
+  EXPECT_EQ(flushes_after(20 * kMiB, false, false), 60s);
+  EXPECT_EQ(flushes_after(20 * kMiB, true, false), 4s);
+  EXPECT_EQ(flushes_after(50 * kMiB, false, false), 2s);
+  EXPECT_EQ(flushes_after(5 * kMiB, false, true), 250ms);
 }
 
 TEST_F(ReplicaTest, TheSegmentsOfManyIdleRangesLeaveRoomInThePool) {

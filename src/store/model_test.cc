@@ -72,7 +72,8 @@ class Driver {
     if (draw < 900) return Advance(range, range.merge);
     if (draw < 930) return Retain();
     if (draw < 960) return rig_.background.RunAll();
-    if (draw < 975) return RunHeldReader();
+    if (draw < 972) return RunHeldReader();
+    if (draw < 975) return EraseStretch(range);
     if (draw < 980) return SplitAndJoin(range);
     if (draw < 982) return Salvage(range);
     if (draw < 984) return Join(range);
@@ -172,8 +173,11 @@ class Driver {
 
   void Scan(Range& range) {
     const std::string group = PickGroup();
-    const Bounds wanted = Below(2) == 0 ? Bounds{group, group.substr(0, group.size() - 1) + '~'}
-                                        : Bounds{PickKey(), Below(4) == 0 ? "" : PickKey()};
+    Scan(range, Below(2) == 0 ? Bounds{group, group.substr(0, group.size() - 1) + '~'}
+                                        : Bounds{PickKey(), Below(4) == 0 ? "" : PickKey()});
+  }
+
+  void Scan(Range& range, const Bounds& wanted) {
     const Bounds interval = wanted.Intersect(range.bounds);
     const PageQuery query{interval, Below(2) == 0, PickPosition(interval), 1 + Below(100),
                           Below(20000)};
@@ -214,7 +218,7 @@ class Driver {
     ASSERT_TRUE(!stats.runs_full || stats.merge_urgency >= 1);
     if (!job) {
       if (&job == &range.merge) {
-        job = range.tree->PlanMerge();
+        job = stats.merge_urgency == 0 && Below(16) == 0 ? range.tree->PlanSweep() : range.tree->PlanMerge();
       } else if (!stats.runs_full) {
         job = range.tree->PlanFlush();
       }
@@ -282,6 +286,23 @@ class Driver {
     for (const std::string& key : erased_) Get(key);
   }
 
+  // Long enough for scans to remember.
+  void EraseStretch(Range& range) {
+    const std::string group = PickGroup();
+    const auto key = [&](size_t number) { return fmt::format("{}{:03}", group, number); };
+    if (!range.bounds.Contains(key(0)) || !range.bounds.Contains(key(300))) return;
+    const auto write = [&](size_t number, const std::optional<std::string>& value) {
+      rig_.log.Write(*range.tree, key(number), value);
+      model_.Write(key(number), value, rig_.log.position);
+    };
+    for (size_t number = 0; number < 300; ++number) write(number, std::nullopt);
+    for (int round = 0; round < 12; ++round) {
+      Scan(range, {key(Below(2) * Below(100)), key(300 - Below(2) * Below(100))});
+      if (Below(2) == 0) write(Below(300), "v");
+      if (Below(2) == 0) RunHeldReader();
+    }
+  }
+
   void Salvage(Range& range) {
     const std::shared_ptr<const FileSet> files = FlushAll(range);
     Rows rows;
@@ -346,11 +367,13 @@ TEST_P(ModelTest, AgreesWithAMap) {
   const uint64_t merges = CounterValue("merges");
   // --gtest_shuffle --gtest_repeat=N tries other seeds.
   const int seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1;
+  const uint64_t leaps = CounterValue("scan_leaps");
   Driver driver(setting, seed);
   for (size_t step = 0; step < setting.step_count; ++step) {
     ASSERT_NO_FATAL_FAILURE(driver.Step()) << "at step " << step;
   }
   driver.CheckEverything();
+  EXPECT_GT(CounterValue("scan_leaps"), leaps);
   EXPECT_GE(CounterValue("flushes") - flushes, setting.flush_count_min);
   EXPECT_GE(CounterValue("merges") - merges, setting.merge_count_min);
 }

@@ -259,6 +259,66 @@ TEST_F(TreeTest, ScansOverTombstonesEndTheirPagesAndAskForAMerge) {
   EXPECT_EQ(count_pages_to_head(), 1);
 }
 
+TEST_F(TreeTest, ScansLeapOverWhatAnEarlierOneFoundDead) {
+  constexpr uint64_t kCount = 20000;
+  Fill(0, kCount, "v");
+  const Position before = rig_.log.position;
+  for (const bool reverse : {false, true}) {
+    const auto key = [&](uint64_t i) { return NumberedKey(reverse ? kCount - 1 - i : i); };
+    const auto first_page = [&](Position at) {
+      Rows rows;
+      AppendRows(ReadPage(*tree_->Scan({{}, reverse, at, 1, 16 * kKiB})).value(), rows);
+      return rows;
+    };
+    for (uint64_t i = 0; i < 5000; ++i) Erase(key(i));
+    EXPECT_EQ(first_page(kNewest), Rows());
+    for (int page = 0; page < 100 && first_page(kNewest).empty();) ++page;
+    for (uint64_t i = 5000; i < 9000; ++i) {
+      ASSERT_EQ(first_page(kNewest), (Rows{{key(i), "v"}}));
+      Erase(key(i));
+    }
+    EXPECT_EQ(first_page(before), (Rows{{key(0), "v"}}));
+    Put(key(7000), "again");
+    EXPECT_EQ(first_page(kNewest), (Rows{{key(7000), "again"}}));
+  }
+}
+
+TEST_F(TreeTest, AScanThatRunsLateHidesNoLaterWrite) {
+  for (const bool flushed : {false, true}) {
+    tree_ = rig_.shelf->NewTree({}, 1);
+    for (uint64_t i = 0; i < 1000; ++i) Erase(NumberedKey(i));
+    const auto late = tree_->Scan({{}, false, kNewest, 1, kMiB});
+    Put(NumberedKey(500), "v");
+    if (flushed) Flush(*tree_);
+    EXPECT_TRUE(late->Read()->rows.empty());
+    EXPECT_EQ(ScanAll(*tree_).value(), (Rows{{NumberedKey(500), "v"}}));
+  }
+}
+
+TEST_F(TreeTest, WhatNoTreeUsesOfASharedFileIsGarbage) {
+  Fill(0, 10000, std::string(300, 'v'));
+  ReleaseHistory();
+  Flush(*tree_);
+  const auto whole = static_cast<double>(rig_.shelf->disk_bytes());
+  auto upper = tree_->Split(NumberedKey(8000));
+  EXPECT_EQ(tree_->PlanSweep(), nullptr);
+  upper = nullptr;
+  EXPECT_NEAR(tree_->Stats().garbage_bytes, 0.2 * whole, 0.01 * whole);
+  ASSERT_TRUE(Complete(*tree_, tree_->PlanSweep()).ok());
+  EXPECT_EQ(tree_->PlanSweep(), nullptr);
+  rig_.background.RunAll();
+  EXPECT_NEAR(rig_.shelf->disk_bytes(), 0.8 * whole, 0.01 * whole);
+  EXPECT_EQ(ScanAll(*tree_)->size(), 8000);
+}
+
+TEST_F(TreeTest, TheIndexesOfMemtablesAreCountedUntilTheyAreFlushed) {
+  Fill(0, 10000, "");
+  EXPECT_GE(rig_.shelf->memtable_heap_bytes(), 10000 * 50);
+  Flush(*tree_);
+  rig_.background.RunAll();
+  EXPECT_EQ(rig_.shelf->memtable_heap_bytes(), 0);
+}
+
 TEST_F(SmallTreeTest, AscendingKeysAreNotRewritten) {
   const uint64_t written = CounterValue("merge_written_bytes");
   for (uint64_t i = 0; i < 50; ++i) {
