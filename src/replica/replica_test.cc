@@ -275,7 +275,8 @@ TEST_F(ReplicaTest, EmptyReplicasRestUntilTheyAreAskedAndKeepAllTheyKnow) {
     life.Write("key", std::string(100 * kKiB, 'v'));
     life.Flush();
   }
-  life.RunUntil([&] { return life.node.All().size() == 1 && life.node.journal->disk_bytes() < 2 * kMiB; });
+  life.RunUntil(
+      [&] { return life.node.All().size() == 1 && life.node.journal->disk_bytes() < 2 * kMiB; });
 
   Life next(life.disk->AfterPowerCut(0));
   next.RunUntil([&] { return next.node.All().size() == 1; });
@@ -284,26 +285,35 @@ TEST_F(ReplicaTest, EmptyReplicasRestUntilTheyAreAskedAndKeepAllTheyKnow) {
   EXPECT_EQ(next.Fence(9, 149).tombstone, "gone");
 }
 
-// The capacities let the journal, the flush or the checkpoint be the first to find no room.
 TEST_F(ReplicaTest, WorkThatFindsNoRoomIsDoneOnceThereIsSome) {
-  for (const size_t room : {0, 108, 216}) {
+  const std::vector<const Counter*> counters = Counter::All();
+  const Counter& postponed =
+      **std::ranges::find(counters, "weir_replica_jobs_postponed_total", &Counter::name);
+  for (const std::string_view victim : {"journal", "flush", "checkpoint"}) {
+    SCOPED_TRACE(victim);
     Life life;
-    life.Found();
-    life.Flush();
+    const uint64_t earlier_count = postponed.value();
     const std::string value(100 * kKiB, 'v');
+    life.Found();
     life.Write("first", "1");
     life.Flush();
-    life.disk->SetCapacity(life.disk->used_bytes() + room * kKiB);
     life.Write("second", value);
-    const Position end = life.replica().contents()->applied();
-    life.replica().FlushTo(end);
-    life.RunUntil([&] { return life.node.disk_full && life.node.disk_exhausted; });
+    if (victim != "journal") life.executor.RunAll();
+    if (victim == "checkpoint") life.Flush();
+    life.disk->SetCapacity(life.disk->used_bytes());
+    life.replica().FlushTo(life.replica().contents()->applied());
+    life.replica().SaveAgain();
+    life.RunUntil([&] {
+      return postponed.value() > earlier_count && life.node.disk_full && life.node.disk_exhausted;
+    });
+    EXPECT_TRUE(victim != "journal" || life.node.journal->wants_room());
 
     life.disk->SetCapacity(kGiB);
     life.Flush();
     life.RunUntil([&] { return !life.node.disk_full && !life.node.disk_exhausted; });
     EXPECT_EQ(life.replica().failure(), "");
-    Life next(life.disk->AfterPowerCut(room));
+    EXPECT_EQ(life.replica().Summary().memtables, 0);
+    Life next(life.disk->AfterPowerCut(0));
     EXPECT_EQ(store::ScanAll(next.replica().contents()->tree()).value(),
               (store::Rows{{"first", "1"}, {"second", value}}));
   }
