@@ -91,12 +91,13 @@ class Scenario:
               f"had {max(shares):.2f} of the mean")
 
     def ascending(self) -> None:
-        with self._load("--shape=time-ordered", "--warm-up=5s"):
-            before = self._totals("memory")
+        """At a third of the rate, as one lane takes all the writes."""
+        with self._load("--shape=time-ordered", "--warm-up=5s", f"--rate={self.flags.rate // 3}"):
+            before, copied = self._totals("memory"), -self._copied_bytes()
             with self._span("ascending keys"):
                 time.sleep(30)
             taken = [total - before[name] for name, total in self._totals("memory").items()]
-            copied = sum(self._totals("memory", "weir_replica_fetched_bytes_total").values())
+            copied += self._copied_bytes()
             count = len(self.cluster.status()["ranges"])
         print(f"ascending keys: {count} ranges; the memory nodes took "
               + " ".join(f"{size / sum(taken):.0%}" for size in taken)
@@ -114,6 +115,9 @@ class Scenario:
         names = (node["name"] for node in self.cluster.nodes(role))
         return {name: self.cluster.metrics(name)[metric or WORK[role]]
                 for name in names if name not in self.drained}
+
+    def _copied_bytes(self) -> float:
+        return sum(self._totals("memory", "weir_replica_fetched_bytes_total").values())
 
     def _shares(self) -> list[float]:
         """Each node's part of the writes, against the mean of its role."""

@@ -37,11 +37,13 @@ absl::Status Write(Etcd& etcd, const Plan& plan) {
 }  // namespace
 
 Controller::Controller(std::string node_name, const Access& access, Planner::Options options,
-                       const Membership& membership, Directory& directory)
+                       const Membership& membership, Directory& directory,
+                       std::function<void(bool)> set_draining)
     : node_name_(std::move(node_name)),
       options_(options),
       membership_(membership),
       directory_(directory),
+      set_draining_(std::move(set_draining)),
       thread_("planner", access.credentials),
       etcd_(access.etcd_endpoints),
       mirror_(access.etcd_endpoints, [this](const ClusterState& news) { Learn(news); }) {
@@ -58,6 +60,11 @@ void Controller::Learn(const ClusterState& news) {
     if (member.role == Role::kMemory) directory_.AddMemoryNode(name);
   }
   for (const auto& [id, route] : news.routes) directory_.Learn(route);
+  // The news leave out deletions, and the whole state is dear to copy.
+  if (draining_ || news.IsDraining(node_name_)) {
+    draining_ = mirror_.state()->IsDraining(node_name_);
+    set_draining_(draining_);
+  }
   thread_.loop().Post([this] { Wake(); });
 }
 
@@ -133,12 +140,13 @@ void Controller::Take(const Plan::Take& take) {
 }
 
 void Controller::Split(const ClusterState& state, const Plan::Split& split) {
-  if (split.ask_replica.empty()) return SplitAt(split.route, split.key, split.reason);
+  if (split.ask_replica.empty()) return SplitAt(split.route, split.key, "load");
   const auto replica = state.members.find(split.ask_replica);
   if (replica == state.members.end()) return;
   fleet_.Call(Fleet::EndpointOf(replica->second), wire::MiddleKey{split.route.range.id},
-              [this, route = split.route](const auto& result) {
-                if (result.ok()) SplitAt(route, result.reply.key, "size");
+              [this, split](const auto& result) {
+                if (result.ok())
+                  SplitAt(split.route, std::max(split.key, result.reply.key), "size");
               });
 }
 

@@ -16,9 +16,11 @@ namespace weir::control {
 // A planner that loses touch with etcd carries on, since no step needs to be the only one.
 class Controller {
  public:
-  // The membership and the directory must outlive it. It picks the planner's seed itself.
+  // The membership and the directory must outlive it. It picks the planner's seed itself. It tells
+  // `set_draining`, on any thread, whether this node is draining.
   Controller(std::string node_name, const Access& access, Planner::Options options,
-             const Membership& membership, Directory& directory);
+             const Membership& membership, Directory& directory,
+             std::function<void(bool)> set_draining);
   ~Controller();
 
  private:
@@ -39,6 +41,8 @@ class Controller {
   Planner::Options options_;
   const Membership& membership_;
   Directory& directory_;
+  const std::function<void(bool)> set_draining_;
+  bool draining_ = false;  // On the mirror's thread.
 
   io::LoopThread thread_;
   // On the loop's thread.

@@ -27,6 +27,11 @@ constexpr size_t kSmallRangesPerLaneMax = 6;
 // A range that was split this lately may be split again, so its copies stay where they are.
 constexpr Duration kSplittingTime = 500ms;
 
+// The upper part of an ascending range is cheap to move while it is this young, and holds a quarter
+// of a full range or these bytes.
+constexpr Duration kNewTailTime = 3s;
+constexpr uint64_t kNewTailBytes = 64 * kMiB;
+
 // How far a move must leave its new lane below where the old one was, as a share of a lane's fair
 // load: to be made at once, and to be made at all, once that has lasted.
 constexpr double kUrgentSlack = 0.4;
@@ -225,12 +230,11 @@ void Planner::SplitRanges(Look& look) {
     const std::string& busy_key = view->served->busy_key;
     if (IsOversized(look, *view)) {
       // Halves of an ascending load would never fill, and the upper one would be dear to move.
-      const bool at_tail = traffic_.Ascends(view->id()) && CanSplitAt(view->bounds(), busy_key);
       look.plan.splits.push_back({.route = view->route,
-                                  .key = at_tail ? busy_key : "",
-                                  .ask_replica = at_tail ? "" : view->LargestReplica()});
+                                  .key = traffic_.Ascends(view->id()) ? busy_key : "",
+                                  .ask_replica = view->LargestReplica()});
     } else if (small_count++ < kSmallRangesPerLaneMax * look.Width()) {
-      look.plan.splits.push_back({.route = view->route, .key = busy_key, .reason = "load"});
+      look.plan.splits.push_back({.route = view->route, .key = busy_key});
       split_for_load_at_ = look.now;
     } else {
       continue;
@@ -319,7 +323,8 @@ std::vector<Spreader::Candidate> Planner::FreeToSpread(const Look& look) const {
       continue;
     }
     const Duration age = look.now - pace.reshaped_at;
-    const bool is_new_tail = traffic_.Ascends(view.id()) && age < kSizeSettlingTime;
+    const bool is_new_tail = traffic_.Ascends(view.id()) && age < kNewTailTime &&
+                             view.bytes() <= std::max(look.range_size / 4, kNewTailBytes);
     // Copies are placed to suit their owners, so those settle first.
     if (is_new_tail || (age >= kSplittingTime && look.plan.takes.empty()))
       candidates.push_back({&view, is_new_tail});

@@ -18,10 +18,10 @@ struct Plan {
   };
   struct Split {
     Route route;
-    // One of the two is empty: the key to split at, or the memory node to ask for the middle.
+    // It splits at the key, or at the middle by this memory node's word if that is higher. Either
+    // may be empty.
     std::string key;
     std::string ask_replica;
-    std::string_view reason = "size";
   };
 
   // Record this as the first range, unless the cluster has one or is formed.

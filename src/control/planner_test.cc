@@ -166,6 +166,13 @@ TEST(Planner, AscendingKeysDoNotRunAway) {
   EXPECT_LT(trial.take_count, trial.ranges.size());
 }
 
+TEST(Planner, NorDoAscendingKeysThatStayInUseForAWhile) {
+  Trial trial(4, 4);
+  uint64_t next = 0;
+  trial.Form().Run(120s, [&] { return Trial::Key(next++ + trial.random() % 5000); });
+  EXPECT_LE(trial.ranges.size(), 8);
+}
+
 TEST(Planner, AWanderingHotSpotMakesABoundedNumberOfRanges) {
   Trial trial(2, 1);
   uint64_t next = 0;

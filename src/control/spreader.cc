@@ -1,11 +1,13 @@
 #include "control/spreader.h"
 
+#include <cmath>
 #include <functional>
 
 namespace weir::control {
 namespace {
 
 using Node = Placement::Node;
+using Seconds = std::chrono::duration<double>;
 
 // A range weighs this share of a full one more than it holds. So small ones are spread by number,
 // and no copy moves for a few megabytes' sake.
@@ -17,9 +19,10 @@ constexpr double kUrgentSlack = 0.4;
 constexpr double kLastingSlack = 0.15;
 constexpr Duration kLastingTime = 2s;
 
-// Copies are dear to move, so a range's load is averaged over this many looks, unless it leaps.
-constexpr int kLoadLooksMax = 100;
-constexpr double kLeapFactor = 1.6;
+// Copies are too dear to chase a passing load. So a range's load counts only as it lasts, while a
+// clear drop counts at once.
+constexpr Seconds kLoadSettlingTime = 8s;
+constexpr double kDropFactor = 0.65;
 
 // A node that is fuller than this sheds copies, to nodes that stay emptier by the margin.
 constexpr double kCrowdedFill = 0.85;
@@ -28,6 +31,9 @@ constexpr double kFillMargin = 0.1;
 // A lane with more links than this has its small ranges gathered on the nodes that it uses most.
 constexpr size_t kLinksWanted = 2 * kReplicaCount;
 constexpr uint64_t kCheapBytesMax = 32 * kMiB;
+
+// A new copy stays for this long. Small ones would otherwise follow every swing of the large.
+constexpr Duration kRestTime = 10s;
 
 // A move is called off after this time, and a second for each of these bytes.
 constexpr Duration kMovePatience = 30s;
@@ -202,6 +208,7 @@ class Spreader::Search {
       for (size_t i = 0; i < kReplicaCount; ++i) {
         const Node& from = *range.nodes[i];
         if (&from != range.members[i] || !may_leave(range, from)) continue;
+        if (spreader_.resting_.contains({range.view->id(), std::string(from.name)})) continue;
         if (const auto swap = Best(range, from, swaps.wanted)) swaps.list.push_back(*swap);
       }
     }
@@ -215,7 +222,9 @@ class Spreader::Search {
     placement_.Remove(*range.view, swap.from->name);
     placement_.Add(*range.view, swap.to->name);
     Move& move = spreader_.moves_[range.view->id()];
-    move = {.deadline = now_ + kMovePatience + 1s * (range.bytes / kMoveBytesPerSecondMin)};
+    move.deadline = now_ + kMovePatience + 1s * (range.bytes / kMoveBytesPerSecondMin);
+    move.newcomers.emplace_back(swap.to->name);
+    move.replicas.clear();
     for (const Node* node : range.nodes) move.replicas.emplace_back(node->name);
   }
 
@@ -229,9 +238,10 @@ class Spreader::Search {
 Placement Spreader::Review(Instant now, const ClusterState& state, const Survey& survey,
                            const Chart& chart, const Traffic& traffic) {
   Placement placement(state, survey);
-  WeighRanges(chart, traffic, placement);
+  WeighRanges(now, chart, traffic, placement);
   auto earlier = std::exchange(moves_, {});
   arrivals_.clear();
+  std::erase_if(resting_, [&](const auto& copy) { return copy.second <= now; });
   const auto takes_copies = [&](const std::string& name) {
     const Node* node = placement.Find(name);
     return node != nullptr && !node->draining;
@@ -241,6 +251,8 @@ Placement Spreader::Review(Instant now, const ClusterState& state, const Survey&
     if (move == earlier.end()) continue;
     const std::vector<std::string>& members = view.route.range.replicas;
     const std::vector<std::string>& wanted = move->second.replicas;
+    for (const std::string& node : move->second.newcomers)
+      resting_[{view.id(), node}] = now + kRestTime;
     if (view.served == nullptr || view.served->caught_up.size() < members.size() ||
         now > move->second.deadline || std::ranges::is_permutation(wanted, members) ||
         !std::ranges::all_of(wanted, takes_copies)) {
@@ -260,19 +272,21 @@ Placement Spreader::Review(Instant now, const ClusterState& state, const Survey&
   return placement;
 }
 
-void Spreader::WeighRanges(const Chart& chart, const Traffic& traffic, Placement& placement) {
+void Spreader::WeighRanges(Instant now, const Chart& chart, const Traffic& traffic,
+                           Placement& placement) {
   if (!traffic.idle()) {
-    auto earlier = std::exchange(loads_, {});
+    const auto earlier = std::exchange(loads_, {});
+    const double kept = std::exp(-Seconds(now - weighed_at_) / kLoadSettlingTime);
+    double lasting = 0;  // The upper part of a split starts from what the whole had.
     for (const RangeView& view : chart.ranges) {
-      // An ascending load moves on by itself, and the other ranges must not flee from it.
-      if (traffic.Ascends(view.id())) continue;
+      if (const auto it = earlier.find(view.id()); it != earlier.end()) lasting = it->second;
       const double share = traffic.rate(view.id()) / traffic.total_rate();
-      Load& load = loads_[view.id()] = earlier[view.id()];
-      const bool leaps = std::max(share, load.share) > kLeapFactor * std::min(share, load.share);
-      load.looks = leaps ? 1 : std::min(load.looks + 1, kLoadLooksMax);
-      load.share += (share - load.share) / load.looks;
+      // An ascending load moves on by itself, and the other ranges must not flee from it.
+      const double staying = traffic.Ascends(view.id()) ? 0 : share;
+      loads_[view.id()] = share < kDropFactor * lasting ? share : std::lerp(staying, lasting, kept);
     }
   }
+  weighed_at_ = now;
   const auto size = [&](const RangeView& view) {
     return view.bytes() + kEmptyRangeShare * range_size_;
   };
@@ -284,7 +298,7 @@ void Spreader::WeighRanges(const Chart& chart, const Traffic& traffic, Placement
   for (const RangeView& view : chart.ranges) {
     const auto load = loads_.find(view.id());
     placement.Weigh(view, {size(view) / total_size * set_count,
-                           load == loads_.end() ? 0 : load->second.share * set_count});
+                           load == loads_.end() ? 0 : load->second * set_count});
   }
 }
 

@@ -33,11 +33,12 @@ class Spreader {
 
   bool IsMoving(RangeId range) const { return moves_.contains(range); }
   // Whether the next look should come soon.
-  bool restless() const { return !moves_.empty() || uneven_since_; }
+  bool restless() const { return !moves_.empty() || !resting_.empty() || uneven_since_; }
 
  private:
   struct Move {
     std::vector<std::string> replicas;
+    std::vector<std::string> newcomers;
     Instant deadline;
     bool is_news = true;
   };
@@ -45,19 +46,17 @@ class Spreader {
     size_t count = 0;
     uint64_t bytes = 0;
   };
-  struct Load {
-    double share = 0;  // Of all load.
-    int looks = 0;
-  };
   class Search;
 
-  void WeighRanges(const Chart& chart, const Traffic& traffic, Placement& placement);
+  void WeighRanges(Instant now, const Chart& chart, const Traffic& traffic, Placement& placement);
 
   uint64_t range_size_;
   std::map<RangeId, Move> moves_;
   std::map<std::string, Arrivals, std::less<>> arrivals_;
-  // These stay while the cluster idles, so that a pause moves nothing.
-  std::map<RangeId, Load> loads_;
+  std::map<std::pair<RangeId, std::string>, Instant> resting_;
+  // Shares of all load. They stay while the cluster idles, so that a pause moves nothing.
+  std::map<RangeId, double> loads_;
+  Instant weighed_at_;
   std::optional<Instant> uneven_since_;
 };
 

@@ -114,6 +114,14 @@ TEST(Spreader, OneHotKeyMovesNothingWhenItPausesAndReturns) {
   EXPECT_EQ(trial.copy_count, 0);
 }
 
+TEST(Spreader, CopiesDoNotChaseADriftingLoad) {
+  Spread trial(2, 2, 6);
+  trial.Fill(120).Run(30s);
+  uint64_t front = 0;
+  const auto drift = [&] { return Trial::Key((front += 2000) + trial.random() % 10'000'000); };
+  EXPECT_LT(trial.CopiesDuring([&] { trial.Run(60s, drift); }), 10);
+}
+
 TEST(Spreader, CopiesLeaveASharedZoneAndNeverJoinOne) {
   Spread trial(1, 1, 4);
   for (auto& [name, member] : trial.state.members) member.zone = "a";

@@ -24,6 +24,7 @@ void Traffic::Observe(Instant now, const Chart& chart) {
   std::map<RangeId, History> earlier = std::exchange(ranges_, {});
   active_ = false;
   History* lower = nullptr;
+  std::string lower_key;  // Its busy key as of the last look.
   for (const RangeView& view : chart.ranges) {
     History& history = ranges_[view.id()];
     if (const auto it = earlier.find(view.id()); it != earlier.end()) {
@@ -34,8 +35,9 @@ void Traffic::Observe(Instant now, const Chart& chart) {
       }
     } else if (lower != nullptr) {
       if (lower->on_trial) history.rate = lower->rate;
-      history.rises = std::exchange(lower->rises, 0);
+      if (lower_key >= view.bounds().start) history.rises = std::exchange(lower->rises, 0);
     }
+    lower_key = history.busy_key;
     FollowBusyKey(view, history);
     Sample(now, view, history);
     if (lower != nullptr && lower->on_trial && lower->measured && history.measured) {
@@ -74,16 +76,24 @@ void Traffic::FollowBusyKey(const RangeView& view, History& history) {
   const std::string before = std::exchange(history.busy_key, key);
   // A split lowers the median, and that is no fall.
   if (before.empty() || key == before || history.route.range.bounds != view.bounds()) return;
-  history.rises = key > before ? std::min(history.rises + 1, kRisesMin) : 0;
+  // A long ascent outlasts a fall or two.
+  const int after_fall = history.rises >= kRisesMin ? history.rises - kRisesMin / 2 : 0;
+  history.rises = key > before ? std::min(history.rises + 1, 2 * kRisesMin) : after_fall;
 }
 
-bool Traffic::Ascends(RangeId range) const { return ranges_.at(range).rises == kRisesMin; }
+bool Traffic::Ascends(RangeId range) const { return ranges_.at(range).rises >= kRisesMin; }
 
 void Traffic::Judge(Instant now, History& lower, History& upper) {
   lower.on_trial = false;
   const int futile_before = std::exchange(lower.futile_splits, 0);
-  if (std::min(lower.rate, upper.rate) >= kUsefulShareMin * (lower.rate + upper.rate)) return;
-  History& hot = lower.rate > upper.rate ? lower : upper;
+  // An ascending load is divided only until it has left the lower part.
+  const bool ascends = upper.rises >= kRisesMin;
+  if (ascends) {
+    lower.rests_until = now + 2 * kFirstRest;
+  } else if (std::min(lower.rate, upper.rate) >= kUsefulShareMin * (lower.rate + upper.rate)) {
+    return;
+  }
+  History& hot = lower.rate > upper.rate && !ascends ? lower : upper;
   hot.futile_splits = std::min(futile_before + 1, kFutileSplitsMax);
   hot.rests_until = now + kFirstRest * (1 << (2 * (hot.futile_splits - 1)));
 }

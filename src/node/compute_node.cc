@@ -44,7 +44,8 @@ class ComputeNode final : public Node {
                         control::Planner::Options{.range_size = options_.range_size,
                                                   .replace_after = options_.replace_after,
                                                   .fixed_replicas = options_.fixed_replicas},
-                        *membership_, directory_);
+                        *membership_, directory_,
+                        [this](bool draining) { tenant_->SetReluctant(draining); });
     loops_.Start();
     spdlog::info("compute node {} serves at {}, RESP at {}, metrics at {}; {} lanes", self.name,
                  self.address, self.resp, self.metrics, self.lanes);
