@@ -5,8 +5,8 @@
 namespace weir::control {
 namespace {
 
-// etcd's watches can lose changes and a frozen member sends nothing, so no watch is trusted for
-// longer than this.
+// etcd's watches can lose changes, which leaves a gap in the revisions. So do another program's
+// keys, so a gap has the keys listed again only when this time is over.
 constexpr Duration kWatchTime = 30s;
 
 }  // namespace
@@ -36,7 +36,9 @@ std::string Mirror::planner() {
 
 void Mirror::Expect(int64_t revision) {
   const int64_t reached = watched_to_;
-  if (reached != 0 && reached < revision) etcd_.Interrupt();
+  // Listing everything would only add to the load that makes a watch trail.
+  const bool stuck = std::exchange(watched_to_when_expected_, reached) == reached;
+  if (reached != 0 && reached < revision && stuck) etcd_.Interrupt();
 }
 
 void Mirror::Run() {
@@ -48,14 +50,29 @@ void Mirror::Run() {
 bool Mirror::Follow() {
   const auto listing = etcd_.List(kKeyPrefix);
   if (!listing.ok() || !Absorb(listing->entries, /*replace=*/true)) return false;
-  const Instant end = std::chrono::steady_clock::now() + kWatchTime;
   watched_to_ = listing->revision;
-  etcd_.Watch(kKeyPrefix, listing->revision, kWatchTime, [&](const auto& changes) {
-    watched_to_ = changes.back().revision;
-    return Absorb(changes, /*replace=*/false) && std::chrono::steady_clock::now() < end;
-  });
+  while (Watch()) {
+  }
   watched_to_ = 0;
   return true;
+}
+
+bool Mirror::Watch() {
+  const Instant end = std::chrono::steady_clock::now() + kWatchTime;
+  bool whole = true;
+  bool ours = true;
+  etcd_.Watch(kKeyPrefix, watched_to_, kWatchTime, [&](const auto& changes) {
+    for (const Etcd::Entry& change : changes) {
+      whole = change.revision <= watched_to_.exchange(change.revision) + 1 && whole;
+    }
+    ours = Absorb(changes, /*replace=*/false);
+    return ours && std::chrono::steady_clock::now() < end;
+  });
+  if (!whole || !ours || std::chrono::steady_clock::now() < end) return false;
+  // Silence may also mean that etcd was replaced.
+  const auto record = etcd_.List(kClusterKey);
+  return record.ok() && record->revision >= watched_to_ && !record->entries.empty() &&
+         Absorb(record->entries, /*replace=*/false);
 }
 
 bool Mirror::Absorb(const std::vector<Etcd::Entry>& entries, bool replace) {

@@ -28,19 +28,23 @@ class Mirror {
   std::shared_ptr<const ClusterState> state();
   std::string planner();
 
-  // Says that etcd had reached this revision a while ago. If the copy has not, it is read afresh.
+  // Says that etcd had reached this revision a while ago. If the copy has not, and has stood still
+  // since the last call, it is read afresh. Only for one thread.
   void Expect(int64_t revision);
 
  private:
   void Run();
-  // Lists the keys and follows their changes for a while. False if it could not.
+  // Lists the keys and follows their changes while it can. False if it could not.
   bool Follow();
+  // True if its time ran out and no change was missed.
+  bool Watch();
   bool Absorb(const std::vector<Etcd::Entry>& entries, bool replace);
 
   Etcd etcd_;
   Listener listener_;
   std::string cluster_id_;
   std::atomic<int64_t> watched_to_ = 0;  // A revision, or 0 between watches.
+  int64_t watched_to_when_expected_ = 0;
 
   std::mutex mutex_;
   ClusterState state_;
