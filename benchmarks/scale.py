@@ -10,7 +10,6 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Iterator
@@ -50,8 +49,10 @@ def timed(step: str) -> Iterator[None]:
 
 def split_evenly(cluster: Cluster, count: int) -> None:
     keys = [f"ledger/{{trip:{number * 16**6 // count:06x}" for number in range(1, count)]
-    with ThreadPoolExecutor(16) as threads:
-        list(threads.map(lambda key: cluster.run("split", key), keys))
+    # A few first, as the three memory nodes that a cluster starts on have no room for all.
+    for some in keys[::max(count // (2 * len(cluster.nodes("memory"))), 1)], keys:
+        cluster.run("split", "", *(f"--and={key}" for key in some))
+        await_rest(cluster)
 
 
 def await_rest(cluster: Cluster) -> None:
@@ -99,7 +100,6 @@ def build(cluster: Cluster, flags: argparse.Namespace) -> None:
                     f"--memory-lanes={flags.memory_lanes}")
     with timed("split and spread"):
         split_evenly(cluster, flags.ranges)
-        await_rest(cluster)
 
 
 def main() -> int:

@@ -17,6 +17,7 @@ struct AdminFlags {
   bool json = false;
   bool accept_loss = false;
   std::string key;
+  std::vector<std::string> more_keys;
   std::string node;
 };
 
@@ -39,7 +40,12 @@ absl::Status ShowStatus(const control::Access& access, const AdminFlags& flags) 
 }
 
 absl::Status Split(const control::Access& access, const AdminFlags& flags) {
-  return PrintRoute(control::SplitRange(access, flags.key));
+  std::vector<std::string> keys = flags.more_keys;
+  keys.push_back(flags.key);
+  const auto routes = control::SplitRanges(access, keys);
+  WEIR_TRY(routes.status());
+  for (const Route& route : *routes) WEIR_TRY(PrintRoute(route));
+  return absl::OkStatus();
 }
 
 absl::Status Move(const control::Access& access, const AdminFlags& flags) {
@@ -84,9 +90,12 @@ void AddAdminCommands(CLI::App& app) {
   add(app, "status", "Show the nodes, the ranges, and what is wrong", ShowStatus)
       .add_flag("--json", flags->json, "Print one line of JSON");
 
-  add(app, "split", "Split the range that holds a key", Split)
-      .add_option("KEY", flags->key, "The upper range starts at this key's group")
-      ->required();
+  CLI::App& split = add(app, "split", "Split the range that holds a key", Split);
+  split.add_option("KEY", flags->key, "The upper range starts at this key's group")->required();
+  // One at a time, or the parser would take a key such as [a,b] for a list.
+  split.add_option("--and", flags->more_keys, "Another key; may be repeated")
+      ->type_name("KEY")
+      ->allow_extra_args(false);
 
   CLI::App& move = add(app, "move", "Give the range that holds a key to a compute node", Move);
   move.add_option("KEY", flags->key, "Any key of the range")->required();

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "base/check.h"
 #include "control/console.h"
 #include "control/registry.h"
@@ -39,29 +41,64 @@ absl::Status Pin(Etcd& etcd, const std::string& key, const std::string& node) {
   return etcd.Commit({}, {&pin, 1}).status();
 }
 
+// Splits each range at the middle one of the keys inside it. OK if there was none.
+absl::Status SplitOnce(Console& console, const std::set<std::string_view>& starts) {
+  std::map<const RangeView*, std::vector<std::string_view>> inside;
+  absl::Status outcome;
+  for (const std::string_view start : starts) {
+    const RangeView* view = console.chart().Find(start);
+    if (view == nullptr || view->served == nullptr) {
+      outcome = Unserved();
+    } else if (view->bounds().start != start) {
+      inside[view].push_back(start);
+    }
+  }
+  std::map<std::string, size_t> added;  // Replicas, by memory node.
+  for (const auto& [view, keys] : inside) {
+    size_t most_added = 0;
+    for (const std::string& node : view->route.range.replicas) {
+      most_added = std::max(most_added, ++added[node]);
+    }
+    if (const std::string node = FullNode(*view, console.survey(), most_added); !node.empty()) {
+      return absl::ResourceExhaustedError(
+          node + " has no room for another range; give it a larger --pool-size");
+    }
+    outcome =
+        console.Step(view->route.owner, wire::Split{keys[keys.size() / 2], /*reserved=*/true});
+    if (!absl::IsAborted(outcome)) break;
+  }
+  return outcome;
+}
+
 }  // namespace
 
-absl::StatusOr<Route> SplitRange(const Access& access, const std::string& key) {
-  WEIR_TRY(CheckKey(key));
+absl::StatusOr<std::vector<Route>> SplitRanges(const Access& access,
+                                               const std::vector<std::string>& keys) {
+  std::set<std::string_view> starts;
+  for (const std::string& key : keys) {
+    WEIR_TRY(CheckKey(key));
+    starts.insert(GroupOf(key));
+  }
   Console console(access);
-  return console.Persist([&]() -> absl::StatusOr<Route> {
-    const RangeView* view = console.chart().Find(GroupOf(key));
-    if (view == nullptr || view->served == nullptr) return Unserved();
-    if (view->bounds().start != GroupOf(key)) {
-      if (const std::string node = FullNode(*view, console.survey(), 1); !node.empty()) {
-        return absl::ResourceExhaustedError(
-            node + " has no room for another range; give it a larger --pool-size");
-      }
-      return console.Step(view->route.owner, wire::Split{key, /*reserved=*/true});
-    }
-    std::vector<Route> routes;
+  std::vector<Route> made;
+  size_t made_max = 0;
+  const auto attempt = [&]() -> absl::StatusOr<Route> {
+    made.clear();
+    std::vector<Route> changed;
     for (const RangeView& part : console.chart().ranges) {
-      const bool adjoins = part.bounds().end == view->bounds().start;
-      if (part.served != nullptr && (adjoins || &part == view)) routes.push_back(part.route);
+      if (part.served == nullptr) continue;
+      const bool is_made = starts.contains(part.bounds().start);
+      if (is_made) made.push_back(part.route);
+      if (is_made || starts.contains(part.bounds().end)) changed.push_back(part.route);
     }
-    WEIR_TRY(WriteRoutes(console.etcd(), routes));
-    return view->route;
-  });
+    if (made.size() > made_max) console.RenewPatience();
+    made_max = std::max(made_max, made.size());
+    WEIR_TRY(SplitOnce(console, starts));
+    WEIR_TRY(WriteRoutes(console.etcd(), changed));
+    return Route{};
+  };
+  WEIR_TRY(console.Persist(attempt).status());
+  return made;
 }
 
 absl::StatusOr<Route> MoveRange(const Access& access, const std::string& key,

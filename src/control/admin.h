@@ -7,8 +7,9 @@
 
 namespace weir::control {
 
-// Returns the range that now starts at the key's group.
-absl::StatusOr<Route> SplitRange(const Access& access, const std::string& key);
+// Returns the ranges that now start at the keys' groups. Its time starts anew with each split.
+absl::StatusOr<std::vector<Route>> SplitRanges(const Access& access,
+                                               const std::vector<std::string>& keys);
 
 // For the next ten minutes the planner moves the range that holds the key only if its owner fails.
 absl::StatusOr<Route> MoveRange(const Access& access, const std::string& key,
