@@ -302,6 +302,18 @@ TEST_F(ManyLeases, AnOwnerThatOnlyItsReplicasMissIsReplacedInTheEnd) {
   EXPECT_EQ(TakenCount(), kRangeCount);
 }
 
+TEST_F(ManyLeases, ANewRouteSpreadsAtOnceOrElseThroughItsReplicas) {
+  const auto known_epoch = [&] { return computes_[2].directory.Find("0007")->epoch; };
+  computes_[1].Serve(7, 2);
+  loop_.RunFor(1ms);
+  EXPECT_EQ(known_epoch(), 2);
+  Stall(computes_[1], {lacking_.begin(), lacking_.end()});
+  Stall(computes_[1], {"m0"});
+  computes_[1].Serve(7, 3);
+  loop_.RunFor(5 * kTimeout);
+  EXPECT_EQ(known_epoch(), 3);
+}
+
 TEST_F(ManyLeases, ClaimsToOtherNodesRangesCauseNoSurveys) {
   loop_.RunFor(10s);
   survey_count_ = 0;

@@ -71,7 +71,7 @@ void Registrar::Handle(Session& session, const wire::Beat& beat) {
 
 void Registrar::Handle(Session& session, const wire::Claim& claim) {
   session.claims.Apply(claim);
-  if (surveyed_.contains(claim.range)) Stir(timeout_ / 4);
+  if (surveyed_.contains(claim.range)) Stir(timeout_);
 }
 
 void Registrar::Handle(Session& /*session*/, const wire::Doubt& doubt) { Hurry(doubt.node, 2); }
@@ -80,7 +80,7 @@ void Registrar::Handle(Session& /*session*/, const wire::Doubt& doubt) { Hurry(d
 void Registrar::Handle(Session& /*session*/, const wire::Alarm& alarm) { Hurry(alarm.node, 1); }
 
 void Registrar::Handle(Session& session, const wire::Served& served) {
-  Stir(timeout_ / 4);
+  Stir(timeout_);
   for (const auto& [node, lease] : leases_) {
     if (lease != &session) lease->Send(served);
   }
@@ -153,7 +153,7 @@ void Registrar::Stir(Duration delay) {
 void Registrar::Survey() {
   const Instant now = loop_.now();
   // A successor's start record may apply a split, whose upper part nobody has claimed.
-  survey_timer_.After(std::clamp((now - stirred_at_) / 2, timeout_ / 4, kPeriodMax));
+  survey_timer_.After(std::clamp((now - stirred_at_) / 2, timeout_, kPeriodMax));
   std::map<RangeId, Vacancy> earlier = std::exchange(vacancies_, {});
   surveyed_.clear();
   visit_replicas_(std::nullopt, [&](const Descriptor& range, Epoch promised, const Seat& holder) {

@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kWatcherCount = 3;
 // Each doubt wakes the doubted node, and overloaded clients doubt all the time.
 constexpr Duration kDoubtSpacing = 100ms;
-// A successor's claims wait so many time-outs before they go to nodes that should not need them.
+// News waits so many time-outs before it goes to nodes that should not need it.
 constexpr int kPostponedTimeouts = 4;
 // After a partition, TCP alone would take about as long again to resend.
 constexpr size_t kEchoesOwedMax = 6;
@@ -33,6 +33,7 @@ bool Due(Instant& next, Instant now, Duration spacing) {
 }  // namespace
 
 bool Tenant::Link::OnFrame(std::string_view frame) {
+  heard_at = tenant.loop_.now();
   return wire::DispatchLeaseMessage<wire::Echo, wire::Nudge, wire::Alarm, wire::Served,
                                     wire::Vacancy>(
       frame, [this](const auto& message) { tenant.Handle(*this, message); });
@@ -69,7 +70,13 @@ void Tenant::Claim(const wire::Claim& claim) {
 void Tenant::Announce(const Route& route) {
   loop_.Post([this, route] {
     Broadcast({route.range.id, route.owner.lane, route.epoch});
-    for (const std::string& node : route.range.replicas) LinkTo(node).Send(wire::Served{route});
+    // Its replicas pass it on again, in case the herald has just failed.
+    Link* herald = Herald();
+    if (herald != nullptr) herald->Send(wire::Served{route});
+    for (const std::string& node : route.range.replicas) {
+      if (Link& link = LinkTo(node); &link != herald) link.postponed.push_back({route});
+    }
+    postponed_timer_.Within(kPostponedTimeouts * timeout_);
     TellRivals(route);
   });
 }
@@ -160,6 +167,15 @@ void Tenant::ChooseWatchers() {
     ranking[rank]->watches = rank < kWatcherCount;
 }
 
+// All nodes tend to choose the same, so that a fail-over's routes travel in few sends.
+Tenant::Link* Tenant::Herald() {
+  const auto freshness = [&](const auto& entry) {
+    const Link& link = entry.second;
+    return std::pair(link.answered, std::min(link.heard_at, loop_.now() - timeout_ / 2));
+  };
+  return links_.empty() ? nullptr : &std::ranges::max_element(links_, {}, freshness)->second;
+}
+
 void Tenant::BeatBriskly() {
   for (auto& [node, link] : links_) {
     if (!link.watches) continue;
@@ -205,12 +221,19 @@ bool Tenant::Record(const wire::Claim& claim) {
 
 void Tenant::Broadcast(const wire::Claim& claim) {
   if (!Record(claim)) return;
-  SendPostponed();
+  SendPostponedClaims();
   for (auto& [node, link] : links_) link.Send(claim);
 }
 
 void Tenant::SendPostponed() {
-  for (const wire::Claim& claim : std::exchange(postponed_, {})) {
+  SendPostponedClaims();
+  for (auto& [node, link] : links_) {
+    for (const wire::Served& served : std::exchange(link.postponed, {})) link.Send(served);
+  }
+}
+
+void Tenant::SendPostponedClaims() {
+  for (const wire::Claim& claim : std::exchange(postponed_claims_, {})) {
     for (auto& [node, link] : links_) link.Send(claim);
   }
 }
@@ -278,7 +301,8 @@ void Tenant::Succeed(const Descriptor& range, Epoch promised) {
           : std::ranges::min_element(lanes_, {}, &Seated::claim_count) - lanes_.begin();
   // At once, so that the next range goes to another lane.
   if (claim == nullptr) {
-    const wire::Claim& own = postponed_.emplace_back(wire::Claim{range.id, number, promised + 1});
+    const wire::Claim& own =
+        postponed_claims_.emplace_back(wire::Claim{range.id, number, promised + 1});
     Record(own);
     for (const std::string& node : range.replicas) LinkTo(node).Send(own);
     postponed_timer_.Within(kPostponedTimeouts * timeout_);

@@ -67,11 +67,13 @@ class Tenant {
     // When the first unanswered echo was asked for. Nothing if the node then closed the connection.
     std::optional<Instant> silent_since;
     size_t echoes_owed = 0;
+    Instant heard_at;
     Instant next_dial;
     Instant asked_at;  // For an echo, last.
     Instant used_until;
     bool watches = false;
     wire::Beat last_beat;
+    std::vector<wire::Served> postponed;
     std::map<std::string, Instant> next_doubts;  // By compute node.
   };
 
@@ -96,6 +98,8 @@ class Tenant {
   void SetAnswered(Link& link, bool answered);
   void DoChores();
   void ChooseWatchers();
+  // The memory node that passes new routes on: the first that was heard from just now.
+  Link* Herald();
   void BeatBriskly();
   wire::Beat NextBeat(const Link& link) const;
   void Dial(Link& link);
@@ -104,6 +108,7 @@ class Tenant {
   bool Record(const wire::Claim& claim);
   void Broadcast(const wire::Claim& claim);
   void SendPostponed();
+  void SendPostponedClaims();
   void TellRivals(const Route& route);
   void Succeed(const Descriptor& range, Epoch promised);
   template <class Call>
@@ -117,7 +122,7 @@ class Tenant {
   std::map<std::string, Link> links_;
   Claims claims_;
   std::map<RangeId, std::map<std::string, Offer>> offers_;  // By range and memory node.
-  std::vector<wire::Claim> postponed_;                      // Only their replicas have heard.
+  std::vector<wire::Claim> postponed_claims_;               // Only their replicas have heard.
   std::map<std::string, Instant> next_alarms_;              // By compute node.
   Instant busy_until_;
   bool reluctant_ = false;
