@@ -78,6 +78,8 @@ void AddCompute(CLI::App& app) {
   AddSizeFlag(command, "--range-size", options.range_size, "Split ranges larger than this");
   AddDurationFlag(command, "--lease-timeout", options.lease_timeout,
                   "Others take over this node's ranges when it is silent for this long");
+  AddDurationFlag(command, "--turn-spacing", options.turn_spacing,
+                  "How long a busy lane lets requests gather, to save CPU");
   AddDurationFlag(command, "--replace-after", options.replace_after,
                   "Replace the replicas of a memory node that stays away for this long");
   command.add_flag("--fixed-replicas", options.fixed_replicas,

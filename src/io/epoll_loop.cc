@@ -7,7 +7,6 @@
 
 #include "base/check.h"
 #include "base/counter.h"
-#include "io/pacer.h"
 #include "io/socket_stream.h"
 
 namespace weir::io {
@@ -88,10 +87,9 @@ void EpollLoop::Turn(Duration timeout) {
 void EpollLoop::Run() {
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
   Turn(0ns);
-  Pacer pacer;
   while (!stopping_) {
     WaitAndTurn(Instant::max());
-    const Duration spacing = pacer.Spacing(now(), request_count());
+    const Duration spacing = pacer_.Spacing(now(), request_count());
     // Away from epoll, so that what arrives meanwhile costs its sender no wake-up.
     if (spacing > kSpacingMin) std::this_thread::sleep_until(now() + spacing);
   }

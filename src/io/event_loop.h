@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "io/loop.h"
+#include "io/pacer.h"
 
 namespace weir::io {
 
@@ -31,12 +32,16 @@ class EventLoop : public Loop {
   // Turns until Stop(), which is thread-safe.
   virtual void Run() = 0;
   virtual void Stop() = 0;
+  // How far apart Run() may space its turns when it is busy. Only before that.
+  void set_turn_spacing(Duration spacing_max) { pacer_ = Pacer(spacing_max); }
 
   // A plain TCP connection, without Weir's handshake.
   virtual std::unique_ptr<Stream> DialPlain(const std::string& address) = 0;
 
  protected:
   using Loop::Loop;
+
+  Pacer pacer_;
 };
 
 }  // namespace weir::io

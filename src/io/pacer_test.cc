@@ -18,5 +18,10 @@ TEST(Pacer, SpacesTurnsOnlyWhileTheLoopIsBusy) {
   EXPECT_EQ(after_a_second_at(1), 0us);
 }
 
+TEST(Pacer, ALongerSpacingBeginsAtALowerRate) {
+  EXPECT_EQ(Pacer(1ms).Spacing(Instant{1s}, 20'000), 500us);
+  EXPECT_EQ(Pacer(0ms).Spacing(Instant{1s}, 1'000'000), 0us);
+}
+
 }  // namespace
 }  // namespace weir::io

@@ -72,6 +72,7 @@ std::vector<std::string> WeirArguments(const Layout& layout, const Node& node) {
   if (node.role == Role::kCompute) {
     pass("resp", layout.RespAddress(node));
     pass_setting("range-size");
+    pass_setting("turn-spacing");
   } else {
     pass("data-dir", layout.DataDir(node));
     for (const char* flag : {"pool-size", "memtable-size", "disk-limit", "verb-latency"}) {

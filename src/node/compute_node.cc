@@ -20,6 +20,7 @@ using Destination = io::Listener::Destination;
 constexpr uint64_t kRangeSizeMin = 256 * kKiB;
 constexpr Duration kLeaseTimeoutMin = 2ms;
 constexpr Duration kLeaseTimeoutMax = 60s;
+constexpr Duration kTurnSpacingMax = 2ms;
 
 class ComputeNode final : public Node {
  public:
@@ -88,6 +89,7 @@ class ComputeNode final : public Node {
     const NodeOptions& node = options_.node;
     Lane& lane = lanes_.emplace_back();
     lane.loop = &loops_.Add(fmt::format("lane-{}", seat.lane));
+    lane.loop->set_turn_spacing(options_.turn_spacing);
     lane.owner = owner::Service::Create(*lane.loop, directory_, *tenant_,
                                         {.seat = seat, .ack_disk = node.ack_disk});
     // The router learns of other nodes from this node's lanes, which answer from the directory.
@@ -136,6 +138,10 @@ absl::StatusOr<std::unique_ptr<Node>> StartComputeNode(const ComputeOptions& opt
     return absl::InvalidArgumentError(fmt::format("--lease-timeout must be from {} to {}",
                                                   ExactDuration(kLeaseTimeoutMin),
                                                   ExactDuration(kLeaseTimeoutMax)));
+  }
+  if (options.turn_spacing > kTurnSpacingMax) {
+    return absl::InvalidArgumentError("--turn-spacing must be at most " +
+                                      ExactDuration(kTurnSpacingMax));
   }
   auto node = std::make_unique<ComputeNode>(options);
   WEIR_TRY(node->Start());
