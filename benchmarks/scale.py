@@ -20,6 +20,7 @@ from cluster import Cluster
 from network import Network
 from waiting import wait_until
 
+SETTLING_SECONDS = 3
 IDLE_SECONDS = 10
 
 
@@ -56,7 +57,7 @@ def split_evenly(cluster: Cluster, count: int) -> None:
 
 
 def await_rest(cluster: Cluster) -> None:
-    """Until the cluster is healthy, and under 1% of its ranges changed places in a second."""
+    """Until the cluster is healthy, and hardly a range changed places in a second."""
     def places() -> set[tuple[str, ...]]:
         status = cluster.status()
         return {(part["start_hex"], part["owner"], *part["replicas"])
@@ -65,7 +66,7 @@ def await_rest(cluster: Cluster) -> None:
     def at_rest() -> bool:
         before = places()
         time.sleep(1)
-        return len(before & places()) > 0.99 * len(before)
+        return len(before & places()) > 0.998 * len(before)
 
     wait_until(at_rest, timeout=900)
 
@@ -86,6 +87,7 @@ def cpu_seconds(cluster: Cluster, role: str) -> float:
 
 
 def idle_cores(cluster: Cluster) -> str:
+    time.sleep(SETTLING_SECONDS)
     before = {role: cpu_seconds(cluster, role) for role in ["compute", "memory", "etcd"]}
     time.sleep(IDLE_SECONDS)
     return ", ".join(f"{role} {(cpu_seconds(cluster, role) - used) / IDLE_SECONDS:.2f}"
