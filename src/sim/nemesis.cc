@@ -11,6 +11,7 @@ Counter compute_crashes("weir_sim_compute_crashes_total", "Simulated ends of com
 Counter memory_crashes("weir_sim_memory_crashes_total", "Simulated kills and power cuts.");
 Counter clean_stops("weir_sim_clean_stops_total", "Simulated clean stops of memory nodes.");
 Counter empty_disks("weir_sim_empty_disks_total", "Simulated restarts on an empty disk.");
+Counter full_disks("weir_sim_full_disks_total", "Simulated disks that others filled.");
 Counter exiles("weir_sim_exiles_total", "Simulated memory nodes that stayed away.");
 Counter old_disks("weir_sim_old_disks_total", "Simulated restarts on an old disk.");
 
@@ -89,6 +90,8 @@ void Nemesis::Do(Action action) {
       return CrashMemory(memory, coin);
     case Action::kFailDisk:
       return FailDisk(memory);
+    case Action::kFillDisk:
+      return FillDisks(memory);
     case Action::kLoseDisk:
       return LoseDisk(memory);
     case Action::kStopMemory:
@@ -203,6 +206,22 @@ void Nemesis::FailDisk(size_t memory) {
     node.CutPower();
     StartLater(memory);
   });
+}
+
+// Another program takes the room, on this node or on all.
+void Nemesis::FillDisks(size_t memory) {
+  const bool all = chance_.OneIn(2);
+  const Duration end = FaultEnd();
+  for (size_t index = 0; index < victims_.size(); ++index) {
+    const bool may_be_stopping = victims_[index].busy && !settings_.replica.ack_disk;
+    if ((index != memory && !all) || may_be_stopping) continue;
+    MemoryNode& node = *victims_[index].node;
+    const uint64_t room = chance_.Spread(1, 4 * kMiB);
+    full_disks.Add();
+    world_.Note("{} has room for {} B until {:.3f} ms", node.name(), room, end.count() / 1e6);
+    node.LimitDisks(room);
+    world_.At(end, [&node] { node.LimitDisks(std::nullopt); });
+  }
 }
 
 // Always on the first node, whether it is running or not.

@@ -41,6 +41,7 @@ class Nemesis {
   bool Claim(size_t memory, bool loses_data);
   void CrashMemory(size_t memory, bool cut_power);
   void FailDisk(size_t memory);
+  void FillDisks(size_t memory);
   void BackUp(size_t memory);
   void LoseDisk(size_t memory);
   void DamageFile();

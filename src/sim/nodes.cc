@@ -62,6 +62,12 @@ void MemoryNode::Start() {
       .journal_durable_end = journal_mark_,
       .name = name()};
   auto service = replica::Service::Open(environment, settings_.replica);
+  if (absl::IsResourceExhausted(service.status()) && disks_limited_) {
+    world().Note("{} cannot start until it is given room", name());
+    End();
+    LimitDisks(std::nullopt);
+    return Start();
+  }
   if (!service.ok()) {
     return world().Fail(fmt::format("{} cannot start: {}", name(), service.status().ToString()));
   }
@@ -86,9 +92,13 @@ void MemoryNode::Start() {
 
 void MemoryNode::StopCleanly(Task stopped) {
   network_.Listen(host_, nullptr);
+  // A stop that fails is a crash, which would then lose data.
+  if (!settings_.replica.ack_disk) LimitDisks(std::nullopt);
   process_->StopLoops();
   service_->Close([this, stopped = std::move(stopped)](const absl::Status& status) mutable {
-    if (!status.ok()) world().Fail(fmt::format("{} cannot stop: {}", name(), status.ToString()));
+    const bool excused = absl::IsResourceExhausted(status) && settings_.replica.ack_disk;
+    if (!status.ok() && !excused)
+      world().Fail(fmt::format("{} cannot stop: {}", name(), status.ToString()));
     world().After(1us, [this, stopped = std::move(stopped)]() mutable {
       world().Note("{} has stopped", name());
       End();
@@ -115,6 +125,11 @@ void MemoryNode::ReplaceDisks(Disks disks) {
 }
 
 void MemoryNode::FailDiskAfter(uint64_t count) { world().chance().Pick(disks_)->FailAfter(count); }
+
+void MemoryNode::LimitDisks(std::optional<uint64_t> room) {
+  disks_limited_ = room.has_value();
+  for (const auto& disk : disks_) disk->SetCapacity(room ? disk->used_bytes() + *room : UINT64_MAX);
+}
 
 void MemoryNode::DamageFile() {
   Chance& chance = world().chance();

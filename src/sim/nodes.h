@@ -81,6 +81,8 @@ class MemoryNode final : public Node {
 
   // One disk fails after so many more changes, until the power is cut.
   void FailDiskAfter(uint64_t count);
+  // The disks take only so many more bytes, or with nothing, any number.
+  void LimitDisks(std::optional<uint64_t> room);
   // Flips bits in one file, cuts it short or removes it.
   void DamageFile();
   // As a power cut could leave them now.
@@ -106,6 +108,7 @@ class MemoryNode final : public Node {
 
   std::function<void()> watch_;
   Disks disks_;
+  bool disks_limited_ = false;
   uint64_t loss_count_ = 0;
   bool damaged_ = false;  // Any later start may be the one that comes upon it.
   std::unique_ptr<pool::Arena> arena_;

@@ -20,6 +20,7 @@ enum class Action : uint8_t {
   kCrashCompute,
   kCrashMemory,
   kFailDisk,
+  kFillDisk,
   kLoseDisk,
   kStopMemory,
   kStopAll,

@@ -47,6 +47,7 @@ TEST(Simulation, KeepsThePromisesAndReachesTheRarePaths) {
            "weir_sim_calls_busy_total",
            "weir_sim_empty_disks_total",
            "weir_sim_old_disks_total",
+           "weir_sim_full_disks_total",
        }) {
     ASSERT_TRUE(result.reach.contains(counter)) << counter;
     EXPECT_GT(result.reach.at(counter).seed_count, 0) << counter;
