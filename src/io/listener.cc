@@ -42,12 +42,16 @@ class Acceptor final : Watcher {
   };
 
   void OnEvents(uint32_t /*events*/) override {
+    // The lowest free number is always given out, so the top ones stay free for the node's own use.
+    const size_t first_reserved = DescriptorCountMax() / 16 * 15;
     for (size_t i = 0; i < kAcceptsPerTurn; ++i) {
       if (callers_.size() >= kHandshakeCountMax) return Rest();
       SocketAddress address{.size = sizeof(sockaddr_storage)};
       FileDescriptor accepted(accept4(socket().get(), reinterpret_cast<sockaddr*>(&address.storage),
                                       &address.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
-      if (accepted) {
+      if (accepted && std::cmp_greater_equal(accepted.get(), first_reserved)) {
+        Warn("closed a new connection", SocketError(EMFILE));
+      } else if (accepted) {
         Welcome(std::move(accepted), address);
       } else if (errno == EAGAIN) {
         return;

@@ -5,6 +5,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -132,6 +133,12 @@ void TuneConnection(const FileDescriptor& socket, bool own_protocol) {
   if (own_protocol) SetOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 10'000);
   // Replies that a client leaves unread should wait where they are counted, not in the kernel.
   if (!own_protocol) SetOption(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, 128 * kKiB);
+}
+
+size_t DescriptorCountMax() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
 }
 
 absl::Status SocketError(int error_number) {

@@ -54,6 +54,9 @@ SocketAddress LocalAddress(const FileDescriptor& socket);
 // read, so they get seconds. Others may leave replies unread for as long as they like.
 void TuneConnection(const FileDescriptor& socket, bool own_protocol);
 
+// The process's limit on open files.
+size_t DescriptorCountMax();
+
 absl::Status SocketError(int error_number);
 
 }  // namespace weir::io

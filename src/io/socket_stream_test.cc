@@ -170,7 +170,43 @@ TEST(Listener, RestsWhileOutOfDescriptors) {
   }
   EXPECT_TRUE(network.TurnUntil([&] { return network.accepted.size() == 1; }));
 }
+
+TEST(Listener, LeavesTheLastDescriptorsToTheNode) {
+  TestNetwork network;
+  network.ListenPlain();
+  std::deque<TestPeer> callers;
+  for (int i = 0; i < 100; ++i) callers.emplace_back(network.loop->DialPlain(network.address()));
+  rlimit before{};
+  getrlimit(RLIMIT_NOFILE, &before);
+  const rlimit few{160, before.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &few);
+  const absl::Cleanup restore = [&] { setrlimit(RLIMIT_NOFILE, &before); };
+  ASSERT_TRUE(network.TurnUntil([&] { return callers.back().closed.has_value(); }));
+  EXPECT_FALSE(network.accepted.empty());
+  std::vector<FileDescriptor> own;
+  for (int i = 0; i < 10; ++i) EXPECT_TRUE(own.emplace_back(dup(STDERR_FILENO)));
+}
 #endif
+
+TEST(Crowd, MovesOnlyAFewMegabytesInATurn) {
+  TestNetwork network;
+  network.ListenPlain();
+  constexpr size_t kCrowdSize = 300;
+  const std::string bytes = Noise(100'000);
+  std::deque<TestPeer> crowd;
+  while (crowd.size() < kCrowdSize) crowd.emplace_back(network.loop->DialPlain(network.address()));
+  ASSERT_TRUE(network.TurnUntil([&] { return network.accepted.size() == kCrowdSize; }));
+
+  for (const TestPeer& caller : crowd) caller.stream->Output().Append(bytes);
+  size_t total = 0;
+  ASSERT_TRUE(network.TurnUntil([&] {
+    const size_t before = std::exchange(total, 0);
+    for (const TestPeer& served : network.accepted) total += served.received.size();
+    EXPECT_LT(total - before, 3 * kMiB);
+    return total == kCrowdSize * bytes.size();
+  }));
+  EXPECT_TRUE(network.accepted.back().received == bytes);
+}
 
 TEST(Listener, KnowsLoopbackAddresses) {
   for (const char* address : {"127.0.0.1:1", "127.9.9.9:0", "[::1]:1", "localhost:1"}) {

@@ -1,17 +1,16 @@
 #include "resp/server.h"
 
-#include <sys/resource.h>
-
 #include <atomic>
 
 #include "base/counter.h"
 #include "base/slot_table.h"
+#include "io/socket.h"
 #include "resp/connection.h"
 
 namespace weir::resp {
 namespace {
 
-constexpr rlim_t kFileCountMax = 65536;
+constexpr size_t kFileCountMax = 65536;
 
 Counter accepted_total("weir_resp_connections_total", "RESP connections accepted.");
 Counter dismissed_total("weir_resp_connections_refused_total",
@@ -52,11 +51,7 @@ class ConnectionSet final : public Server {
 
 }  // namespace
 
-size_t ConnectionCountMax() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return std::min(limit.rlim_cur, kFileCountMax) / 4 * 3;
-}
+size_t ConnectionCountMax() { return std::min(io::DescriptorCountMax(), kFileCountMax) / 4 * 3; }
 
 std::unique_ptr<Server> Server::Create(io::Loop& loop, Store& store, Options options) {
   return std::make_unique<ConnectionSet>(loop, store, std::move(options));
