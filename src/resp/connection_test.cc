@@ -99,7 +99,7 @@ TEST(Connection, TakesOnlyItsShareOfATurn) {
   Rig rig;
   SendMany(rig.peer, "PING\n", 10'000);
   rig.Turn();
-  EXPECT_EQ(rig.peer.received.size(), 1024 * strlen("+PONG\r\n"));
+  EXPECT_EQ(rig.peer.received.size(), 256 * strlen("+PONG\r\n"));
   EXPECT_EQ(rig.Ask("").size(), 10'000 * strlen("+PONG\r\n"));
 }
 

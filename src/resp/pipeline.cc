@@ -16,8 +16,6 @@ constexpr size_t kExpectedValueSizeMin = 64 * kKiB;
 constexpr size_t kWaitingSizeMax = 320 * kMiB;
 // A small request costs the lane and the owner as much as so many bytes.
 constexpr size_t kRequestLoad = 256;
-// The load of a connection's first reads. Many new connections may all ask for the largest values.
-constexpr size_t kFirstValueSize = 256 * kKiB;
 // Riders copy their leader's value.
 constexpr size_t kTurnCopySizeMax = 2 * kMiB;
 // So many rows fit in an answer whatever their size.
@@ -60,7 +58,8 @@ void Pipeline::DropReplies() {
 size_t Pipeline::LoadOf(const Request& request) const {
   if (request.plan.empty()) return 0;
   // A scan has one page in flight at a time.
-  const size_t value_size = std::min(likely_value_size_.value_or(kFirstValueSize), kValueSizeMax);
+  const size_t value_size =
+      std::min(likely_value_size_.value_or(rota_.first_value_size()), kValueSizeMax);
   return kRequestLoad + request.bytes.size() + request.value_count * value_size;
 }
 
@@ -268,7 +267,7 @@ void Pipeline::OnAnswer(Request& request, Status status, WriteReply write_reply)
   request.failed = !status.ok();
   const Writer reply(out, request.protocol);
   status.ok() ? write_reply(reply) : WriteFailure(reply, status);
-  Finish(request, out.size() - size_before);
+  Finish(request, request.reply.size() + (may_retire ? out.size() - size_before : 0));
 
   if (may_retire) {
     Retire();
@@ -291,6 +290,7 @@ void Pipeline::Finish(Request& request, size_t reply_size) {
       request.value_count == 1 ? reply_size : reply_size / request.value_count;
   expected_value_size_ =
       std::max({kExpectedValueSizeMin, expected_value_size_ / 4 * 3, value_size});
+  if (!likely_value_size_) rota_.NoteFirstValue(std::min(value_size, kValueSizeMax));
   likely_value_size_ = std::max(likely_value_size_.value_or(0) / 4, value_size);
 }
 

@@ -5,11 +5,12 @@
 namespace weir::resp {
 namespace {
 
-// A turn has two rounds: the connections that input came for, and those that were waiting.
-constexpr size_t kRoundEffortMax = 2048;
+// A turn has a round for the connections that input came for, and one for each queue. A
+// write takes several turns, so they must be short.
+constexpr size_t kRoundEffortMax = 288;
 constexpr size_t kModestEffort = 16;
-constexpr size_t kSharedEffortMax = 128;
-constexpr size_t kLoneEffortMax = 1024;
+constexpr size_t kSharedEffortMax = 64;
+constexpr size_t kLoneEffortMax = 256;
 constexpr size_t kVisitEffort = 8;  // Its system calls.
 
 constexpr size_t kLaneLoadMax = 4 * kMiB;
@@ -37,13 +38,14 @@ void Rota::Member::Place::Leave() {
 
 Rota::Visit::Visit(Rota& rota, Member& member) : rota_(rota), member_(member) {
   if (rota.round_ != rota.loop_.now()) rota.BeginRound();
+  effort_max_ = rota.effort_ >= kRoundEffortMax ? kModestEffort
+                : rota.awaiting_turn_.empty()   ? kLoneEffortMax
+                                                : kSharedEffortMax;
   rota.effort_ += kVisitEffort;
 }
 
 bool Rota::Visit::HasTime() {
-  if (effort_ < kModestEffort) return true;
-  const size_t effort_max = rota_.awaiting_turn_.empty() ? kLoneEffortMax : kSharedEffortMax;
-  if (effort_ < effort_max && rota_.effort_ < kRoundEffortMax) return true;
+  if (effort_ < effort_max_) return true;
   rota_.Call(member_);
   return false;
 }
@@ -93,6 +95,7 @@ void Rota::Serve() {
     member.OnCalled();
     granted_ = 0;
   }
+  BeginRound();
   for (size_t left = awaiting_turn_.size(); left > 0; --left) {
     Member& member = *awaiting_turn_.front();
     member.for_turn_.Leave();
@@ -100,7 +103,8 @@ void Rota::Serve() {
     if (effort_ >= kRoundEffortMax) break;
   }
   if (!awaiting_turn_.empty()) timer_.Within(0ns);
-  if (!awaiting_room_.empty()) timer_.NoLaterThan(has_room() ? round_ : last_movement_ + kStandstillMax);
+  if (!awaiting_room_.empty())
+    timer_.NoLaterThan(has_room() ? round_ : last_movement_ + kStandstillMax);
 }
 
 }  // namespace weir::resp

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <list>
 
 #include "io/loop.h"
@@ -59,6 +60,7 @@ class Rota {
     Rota& rota_;
     Member& member_;
     size_t effort_ = 0;
+    size_t effort_max_ = 0;
   };
 
   explicit Rota(io::Loop& loop) : loop_(loop), timer_(loop, [this] { Serve(); }) {}
@@ -69,9 +71,16 @@ class Rota {
   void AddLoad(size_t load) { load_ += load; }
   void RemoveLoad(size_t load);
 
+  // A guess for a connection that has read nothing yet: many new ones may all want large values.
+  size_t first_value_size() const { return first_value_size_; }
+  void NoteFirstValue(size_t size) {
+    first_value_size_ = std::max({kFirstValueSizeMin, first_value_size_ / 4 * 3, size});
+  }
+
  private:
   // The effort of a small command is 1, and takes about a microsecond.
   static constexpr size_t kBytesPerEffort = kKiB;
+  static constexpr size_t kFirstValueSizeMin = 256 * kKiB;
 
   void BeginRound();
   void Serve();
@@ -82,7 +91,8 @@ class Rota {
   Instant round_;
   size_t effort_ = 0;  // In this round.
   size_t load_ = 0;
-  size_t granted_ = 0;  // What the member that is being called may add to the load.
+  size_t first_value_size_ = kFirstValueSizeMin;
+  size_t granted_ = 0;     // What the member that is being called may add to the load.
   Instant last_movement_;  // Of the queue for room, or of a large load.
   io::Timer timer_;
 };

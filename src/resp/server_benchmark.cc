@@ -51,16 +51,12 @@ void GetsAndSets(benchmark::State& state) {
   }
 
   int64_t round_trips = 0;
-  std::vector<std::string_view> inputs(connection_count);
   for (int64_t round = 0; state.KeepRunningBatch(connection_count * depth); ++round) {
-    std::ranges::fill(inputs, batches[round % 2]);
-    while (!inputs[0].empty()) {
-      for (size_t i = 0; i < peers.size(); ++i) {
-        peers[i].output.Clear();
-        inputs[i].remove_prefix(peers[i].receiver->OnData(inputs[i]));
-      }
-      for (; store.Answer(); ++round_trips) loop.Turn();
+    for (Peer& peer : peers) {
+      peer.output.Clear();
+      peer.receiver->OnData(batches[round % 2]);
     }
+    for (loop.Turn(); store.Answer(); ++round_trips) loop.Turn();
   }
   state.counters["commands_per_round_trip"] =
       static_cast<double>(state.iterations()) / static_cast<double>(round_trips * connection_count);

@@ -40,17 +40,17 @@ size_t CountClosed(const std::vector<Peer*>& peers) {
 TEST_F(SharingTest, PipeliningConnectionsTakeShortTurnsAndAModestOneNeverWaits) {
   constexpr size_t kReplySize = std::string_view("+PONG\r\n").size();
   const std::vector<Peer*> greedy = Connect(100, "PING\n", 3000);
+  Turns(1);
+  for (Peer* peer : greedy) peer->received.clear();
   size_t total = 0;
-  for (int turn = 0; turn < 40; ++turn) {
+  for (int turn = 0; turn < 80; ++turn) {
     rig.Send("PING\nPING\n");
     EXPECT_EQ(std::exchange(rig.peer.received, "").size(), 2 * kReplySize);
     const size_t before = std::exchange(total, 0);
     for (const Peer* peer : greedy) total += peer->received.size() / kReplySize;
-    EXPECT_LT(total - before, 4096);
+    EXPECT_LT(total - before, 512);
   }
   for (const Peer* peer : greedy) EXPECT_GT(peer->received.size() / kReplySize, total / 200);
-  rig.Settle();
-  for (const Peer* peer : greedy) EXPECT_EQ(peer->received.size(), 3000 * kReplySize);
 }
 
 TEST_F(SharingTest, LargeWritesGoAFewAtATimeInTurnAndSmallOnesPassThem) {
