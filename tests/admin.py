@@ -47,6 +47,23 @@ def write(client: Any, rows: Rows) -> None:
     pipeline.execute()
 
 
+def write_patiently(client: Any, rows: Rows) -> None:
+    """Sends again what is refused, as tiny pools on a busy machine may."""
+    unwritten = dict(rows)
+
+    def written() -> bool:
+        pipeline = client.pipeline(transaction=False)
+        for key, value in unwritten.items():
+            pipeline.set(key, value)
+        for key, reply in zip(list(unwritten), pipeline.execute(raise_on_error=False)):
+            assert reply is True or str(reply).startswith("BUSY"), reply
+            if reply is True:
+                del unwritten[key]
+        return not unwritten
+
+    wait_until(written)
+
+
 def everything(client: Any) -> Rows:
     flat = client.execute_command("RANGE", "", "")
     return dict(zip(flat[::2], flat[1::2]))

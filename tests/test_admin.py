@@ -6,7 +6,8 @@ import signal
 import subprocess
 import time
 
-from admin import everything, fill_four_ranges, owner_of, owners, starts, write, writer
+from admin import (everything, fill_four_ranges, owner_of, owners, starts, write, write_patiently,
+                   writer)
 from cluster import weir
 from waiting import wait_until
 
@@ -53,7 +54,9 @@ def test_bad_commands_name_their_cause(shared_cluster, tmp_path):
     assert "No range is closed" in shared_cluster.run("recover", "--accept-loss").stdout
 
 
-def test_splits_and_moves_under_writes_lose_nothing_and_stay(cluster):
+def test_splits_and_moves_under_writes_lose_nothing_and_stay(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute_args="--lease-timeout=60s")  # A false alarm would move ranges.
     with writer(cluster.redis(0)) as acknowledged:
         for turn in range(8):
             cluster.run("split", "bkzjyacx"[turn])
@@ -73,7 +76,7 @@ def test_large_ranges_split_and_spread(new_cluster):
     cluster = new_cluster
     cluster.up(range_size="1MiB")
     rows = {os.urandom(8): os.urandom(2000) for _ in range(3000)}
-    write(cluster.redis(), rows)
+    write_patiently(cluster.redis(), rows)
 
     def settled():
         ranges = cluster.status()["ranges"]
@@ -105,7 +108,7 @@ def test_a_hot_range_splits_and_spreads(cluster):
 
 def test_the_ranges_of_a_killed_planner_find_a_new_owner(cluster):
     rows = fill_four_ranges(cluster)
-    victim = cluster.status()["planner"]
+    victim = wait_until(lambda: cluster.status()["planner"])
     survivor = 1 - int(victim[-1])
     cluster.kill(victim)
     wait_until(lambda: owners(cluster) == {f"compute-{survivor}": 4})
@@ -120,7 +123,7 @@ def test_the_ranges_of_a_killed_planner_find_a_new_owner(cluster):
 
 def test_a_frozen_owner_is_replaced_and_wakes_to_new_values(cluster):
     rows = fill_four_ranges(cluster)
-    survivor = int(cluster.status()["planner"][-1])
+    survivor = int(wait_until(lambda: cluster.status()["planner"])[-1])
     victim = f"compute-{1 - survivor}"
     cluster.kill(victim, signal.SIGSTOP)
     wait_until(lambda: owners(cluster) == {f"compute-{survivor}": 4})
@@ -149,7 +152,7 @@ def test_two_lost_disks_close_the_store_until_the_loss_is_accepted(cluster):
     cluster.down()
     for name in ("memory-0", "memory-2"):
         shutil.rmtree(cluster.node(name)["data_dir"])
-    assert "recover --accept-loss" in cluster.up(check=False, timeout="5s").stderr
+    wait_until(lambda: "recover --accept-loss" in cluster.up(check=False, timeout="5s").stderr)
     assert owners(cluster) == {None: 4}
 
     report = cluster.run("recover", "--accept-loss").stdout

@@ -6,7 +6,7 @@ import signal
 import pytest
 import redis
 
-from admin import everything, fill_four_ranges, write, writer
+from admin import everything, fill_four_ranges, write, write_patiently, writer
 from closures import wait_until_closed
 from waiting import wait_until
 
@@ -117,13 +117,7 @@ def test_a_replacement_outlasts_the_compute_nodes(new_cluster):
     cluster = new_cluster
     rows = start_with_spares(cluster, 1, compute_args="--replace-after=1s")
     more = {b"e%d" % i: bytes([i % 256]) * 10000 for i in range(1000)}
-    client = cluster.redis()
-    while unwritten := [key for key in more if not client.exists(key)]:
-        pipeline = client.pipeline(transaction=False)
-        for key in unwritten:
-            pipeline.set(key, more[key])
-        for reply in pipeline.execute(raise_on_error=False):
-            assert reply is True or str(reply).startswith("BUSY")  # The pools are tiny.
+    write_patiently(cluster.redis(), more)
     cluster.kill("memory-0")
     wait_until(lambda: any(node["name"] == "memory-3" and node["ranges"] > 0
                            for node in cluster.status()["nodes"]))
