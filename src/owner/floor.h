@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 
 #include "base/types.h"
 
@@ -19,9 +20,27 @@ class Floor {
     lowest_[0] = std::min(lowest_[0], position);
   }
 
+  // Stays at or below that position until it is released. Positions are held in rising order.
+  void Hold(Position position) {
+    if (held_.empty() || held_.back().position != position) held_.push_back({position});
+    ++held_.back().count;
+  }
+  void Release(Position position) {
+    --std::ranges::lower_bound(held_, position, {}, &Held::position)->count;
+    while (!held_.empty() && held_.front().count == 0) held_.pop_front();
+  }
+  // For the upper part of a split, which hears of no releases.
+  Floor Inherited(Instant now) const {
+    Floor copy = *this;
+    if (!held_.empty()) copy.Keep(held_.front().position, now);
+    copy.held_.clear();
+    return copy;
+  }
+
   Position At(Position commit, Instant now) {
     Rotate(now);
-    const Position floor = std::min({commit, lowest_[0], lowest_[1]});
+    const Position floor =
+        std::min({held_.empty() ? commit : held_.front().position, lowest_[0], lowest_[1]});
     highest_ = std::max(highest_, floor);
     return floor;
   }
@@ -32,6 +51,11 @@ class Floor {
  private:
   static constexpr Duration kPeriod = 1500ms;
 
+  struct Held {
+    Position position;
+    size_t count = 0;
+  };
+
   void Rotate(Instant now) {
     if (now < period_end_) return;
     lowest_ = {UINT64_MAX, lowest_[0]};
@@ -40,6 +64,7 @@ class Floor {
 
   std::array<Position, 2> lowest_ = {0, 0};  // Read in this period, and in the last.
   Instant period_end_;
+  std::deque<Held> held_;
   Position highest_ = 0;
 };
 

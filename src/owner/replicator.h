@@ -82,7 +82,7 @@ class Replicator {
   void Freeze(bool frozen);
   // Keeps a position readable for a second at least.
   void KeepReadable(Position position) { floor_.Keep(position, lane_.loop.now()); }
-  const Floor& floor() const { return floor_; }
+  Floor& floor() { return floor_; }
 
   // Whether a quorum follows the log, and has not left it uncommitted for long.
   bool responsive() const;

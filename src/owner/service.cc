@@ -190,7 +190,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
       return lane_.server.Fail(to, Code::kBusy, "the range's replicas are full or away");
     }
     const wire::Take child{parent->Split(key, request.reserved), parent->log().epoch()};
-    ClaimFor(child).AwaitSplit(to, parent->log().floor());
+    ClaimFor(child).AwaitSplit(to, parent->log().floor().Inherited(lane_.loop.now()));
     parent->log().AfterCommit([this, id = child.range.id](bool committed) {
       const auto claim = claims_.find(id);
       if (claim != claims_.end()) claim->second.Proceed(committed);

@@ -81,7 +81,10 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Scan& request) {
   const Bounds& bounds = log_.range().bounds;
   const Bounds part = request.interval.Intersect(bounds);
   wire::Scan::Reply reply{.at = latest ? stamp() : request.at, .bounds = bounds};
-  if (request.snapshot == 0) {
+  if (latest) {
+    // Most scans end with their first page, and need not make flushes keep old versions.
+    log_.floor().Hold(reply.at.position);
+  } else if (request.snapshot == 0) {
     log_.KeepReadable(reply.at.position);
   } else if (const log::Pin* pin = log_.state().FindPin(request.snapshot); Covers(pin, part)) {
     reply.at = {log_.epoch(), pin->position};
@@ -92,12 +95,14 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Scan& request) {
       {.at = reply.at.position}, part, request.limit, request.reverse, !latest};
   reads_.scans.Start(
       log_, read, latest ? Confirm::kYes : Confirm::kNo,
-      [this, &server = lane_.server, to, request, part, reply](const auto& result) mutable {
+      [this, &server = lane_.server, to, request, part, reply, latest](const auto& result) mutable {
+        if (latest) log_.floor().Release(reply.at.position);
         if (!result.ok()) return server.Fail(to, result.code, result.detail);
         // Scans that merely cross an emptied range must not keep it from being joined.
         if (!result.reply.rows.empty()) load_.CountRead(part.start);
         reply.rows = result.reply.rows;
         reply.rest = RestOf(request.interval, part, request.reverse, result.reply.rest);
+        if (latest && reply.rest) log_.KeepReadable(reply.at.position);
         server.Reply(to, reply);
       });
 }

@@ -14,6 +14,9 @@ constexpr Duration kLookPeriod = 20ms;
 constexpr Duration kSlowLookPeriod = 250ms;
 // After a job ends. Not at once, so that one look serves several.
 constexpr Duration kLookDelay = 500us;
+// A look costs about a microsecond for each replica. Unless the node is short of memory or disk, it
+// waits at least this long for each, and four times as long for a look that no job has called for.
+constexpr Duration kDelayPerReplica = 50us;
 // Above this share of the pool's log budget, the largest memtables are flushed early.
 constexpr double kFlushPressure = 0.5;
 // Above this, writes would soon be refused, which is worse than a slow journal.
@@ -60,8 +63,10 @@ Upkeep::Upkeep(Node& node, io::Loop& loop)
 
 void Upkeep::Wake() {
   if (woken_ || woken_.exchange(true) || awake_.exchange(true)) return;
-  loop_.Post([this] { look_timer_.Within(kLookDelay); });
+  loop_.Post([this] { LookSoon(); });
 }
+
+void Upkeep::LookSoon() { look_timer_.Within(std::max(kLookDelay, look_delay_)); }
 
 void Upkeep::Look() {
   bool busy = woken_.exchange(false);
@@ -78,6 +83,8 @@ void Upkeep::Look() {
   StartRepairs();
   StartMerges();
 
+  const bool relaxed = node_.log_pressure() <= kFlushPressure && !budget_.verdict().tight;
+  look_delay_ = relaxed ? kDelayPerReplica * static_cast<int>(candidates_.size()) : 0us;
   bool drifting = budget_.verdict().drifting || cramped_since_ || journal.wants_room();
   for (const auto& [replica, survey] : candidates_) {
     busy = busy || survey.wants_another_look;
@@ -85,7 +92,8 @@ void Upkeep::Look() {
   }
   // A Wake() that found this awake has set `woken_`, and is seen here or by the next look.
   awake_ = busy;
-  if (busy || (woken_ && !awake_.exchange(true))) look_timer_.Within(kLookPeriod);
+  if (busy || (woken_ && !awake_.exchange(true)))
+    look_timer_.Within(std::max(kLookPeriod, 4 * look_delay_));
   if (drifting) look_timer_.Within(kSlowLookPeriod);
 }
 
@@ -232,7 +240,7 @@ void Upkeep::StartRepairs() {
     repairs_.try_emplace(replica->id(), shop_, *replica, *std::move(rebuilding),
                          [this, id = replica->id()] {
                            repairs_.erase(id);
-                           look_timer_.Within(kLookDelay);
+                           LookSoon();
                          });
   }
 }
@@ -337,7 +345,7 @@ void Upkeep::OnStepped(std::unique_ptr<Running> running,
       // A merge that meets damage has marked the file, which leads to a repair.
       if (!running->is_merge || !absl::IsDataLoss(progress.status()))
         replica.Fail(progress.status());
-      look_timer_.Within(kLookDelay);
+      LookSoon();
       running->work = {};
     }
     if (!progress.ok() || progress->done || replica.Outdated(running->work)) {
@@ -375,7 +383,7 @@ void Upkeep::Finish(Running& running) {
   const bool did_something = !running.is_merge || running.work.job != nullptr;
   running.is_merge ? running.replica->EndMerge(std::move(running.work))
                    : running.replica->EndFlush(std::move(running.work));
-  if (did_something) look_timer_.Within(kLookDelay);
+  if (did_something) LookSoon();
 }
 
 void Upkeep::Save(Replica& replica, Replica::Saving saving) {
@@ -390,7 +398,7 @@ void Upkeep::Save(Replica& replica, Replica::Saving saving) {
         if (absl::IsResourceExhausted(status))
           return Postpone(replica, status, &Replica::AbandonSave);
         status.ok() ? replica.EndSave(std::move(saving)) : replica.Fail(status);
-        look_timer_.Within(kLookDelay);
+        LookSoon();
       });
 }
 
@@ -402,7 +410,7 @@ void Upkeep::Postpone(Replica& replica, const absl::Status& cause, void (Replica
   }
   postponed_.emplace_back(&replica, abandon);
   postponed_timer_.Within(kNoRoomPause);
-  look_timer_.Within(kLookDelay);
+  LookSoon();
 }
 
 void Upkeep::RetryPostponed() {
@@ -410,7 +418,7 @@ void Upkeep::RetryPostponed() {
     const std::lock_guard lock(*replica);
     (replica->*abandon)();
   }
-  look_timer_.Within(kLookDelay);
+  LookSoon();
 }
 
 }  // namespace weir::replica

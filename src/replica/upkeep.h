@@ -38,6 +38,7 @@ class Upkeep {
     double journal;
   };
 
+  void LookSoon();
   void Look();
   // Returns the offset from which the journal is needed.
   journal::Offset SurveyReplicas(journal::Offset journal_end);
@@ -65,6 +66,7 @@ class Upkeep {
   Offloader offloader_;
   DiskGate gate_;
   io::Timer look_timer_;
+  Duration look_delay_ = {};
   std::atomic<bool> awake_ = false;
   std::atomic<bool> woken_ = false;  // Since the last look.
 
