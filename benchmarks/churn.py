@@ -90,6 +90,8 @@ def churn(cluster: Cluster, flags: argparse.Namespace) -> None:
     print(f"{writes['rate']:.0f} writes/s and {result['deletes']['rate']:.0f} deletes/s, "
           f"worst {writes['worst_ms']:.0f} ms, {writes['slow']} slow, {writes['refused']} refused; "
           f"{result['wrong']} wrong answers, {result['keys_read_back']} keys read back")
+    if writes["refused"]:
+        print("Refused inserts left fewer live bytes than the table assumes.")
     totals = result["node_totals"]["memory"]
     shares = (f"{name} {totals[f'weir_{counter}_written_bytes_total'] / 3 / user_bytes:.2f}"
               for name, counter in WRITERS.items())
