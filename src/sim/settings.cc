@@ -76,6 +76,7 @@ void DrawFaults(Chance& chance, Settings& settings) {
   if (settings.memory_count > 3) {
     settings.actions[static_cast<size_t>(Action::kRegroup)] += chance.Spread(2, 16);
   }
+  if (chance.OneIn(2)) settings.actions[static_cast<size_t>(Action::kFillDisk)] = 0;
   // Damage may lie unnoticed, so no other node may lose anything in the same run.
   uint64_t& damage = settings.actions[static_cast<size_t>(Action::kDamageFile)];
   if (!settings.replica.ack_disk) damage = 0;
