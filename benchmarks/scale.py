@@ -20,7 +20,6 @@ from cluster import Cluster
 from network import Network
 from waiting import wait_until
 
-SETTLING_SECONDS = 3
 IDLE_SECONDS = 10
 
 
@@ -38,7 +37,7 @@ class ScaleTrials(Trials):
         return str(name)
 
     def _await_even_load(self) -> None:
-        await_rest(self.cluster)
+        await_rest(self.cluster, 2)
 
 
 @contextmanager
@@ -53,11 +52,11 @@ def split_evenly(cluster: Cluster, count: int) -> None:
     # A few first, as the three memory nodes that a cluster starts on have no room for all.
     for some in keys[::max(count // (2 * len(cluster.nodes("memory"))), 1)], keys:
         cluster.run("split", "", *(f"--and={key}" for key in some))
-        await_rest(cluster)
+        await_rest(cluster, 6)  # The planner lets a range that it has moved lie for 5 s.
 
 
-def await_rest(cluster: Cluster) -> None:
-    """Until the cluster is healthy, and hardly a range changed places in a second."""
+def await_rest(cluster: Cluster, seconds: float) -> None:
+    """Until the cluster is healthy, and hardly a range has changed places for so long."""
     def places() -> set[tuple[str, ...]]:
         status = cluster.status()
         return {(part["start_hex"], part["owner"], *part["replicas"])
@@ -65,7 +64,7 @@ def await_rest(cluster: Cluster) -> None:
 
     def at_rest() -> bool:
         before = places()
-        time.sleep(1)
+        time.sleep(seconds)
         return len(before & places()) > 0.998 * len(before)
 
     wait_until(at_rest, timeout=900)
@@ -87,7 +86,6 @@ def cpu_seconds(cluster: Cluster, role: str) -> float:
 
 
 def idle_cores(cluster: Cluster) -> str:
-    time.sleep(SETTLING_SECONDS)
     before = {role: cpu_seconds(cluster, role) for role in ["compute", "memory", "etcd"]}
     time.sleep(IDLE_SECONDS)
     return ", ".join(f"{role} {(cpu_seconds(cluster, role) - used) / IDLE_SECONDS:.2f}"
