@@ -13,6 +13,7 @@ namespace {
 // Once one compute node has found this one, the others that are running do within this time.
 constexpr Duration kGatheringTime = 2 * wire::kSlowBeatPeriod;
 constexpr Duration kPeriodMax = 1s;
+constexpr Duration kSurveyPeriodMax = 10s;
 constexpr Duration kTimeoutMin = 1ms;
 constexpr size_t kUnsentMax = 4 * kMiB;
 // One of them may have failed too.
@@ -153,7 +154,7 @@ void Registrar::Stir(Duration delay) {
 void Registrar::Survey() {
   const Instant now = loop_.now();
   // A successor's start record may apply a split, whose upper part nobody has claimed.
-  survey_timer_.After(std::clamp((now - stirred_at_) / 2, timeout_, kPeriodMax));
+  survey_timer_.After(std::clamp((now - stirred_at_) / 2, timeout_, kSurveyPeriodMax));
   std::map<RangeId, Vacancy> earlier = std::exchange(vacancies_, {});
   surveyed_.clear();
   visit_replicas_(std::nullopt, [&](const Descriptor& range, Epoch promised, const Seat& holder) {
