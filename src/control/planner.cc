@@ -21,8 +21,10 @@ constexpr size_t kStepCountMax = 16;
 // A range is hot with more than this share of a lane's fair load. Halving then ends at two to four
 // ranges a lane.
 constexpr double kHotShare = 0.55;
-// Splits for load stop at this many small ranges a lane, which bounds them whatever the traffic.
+// Splits for load stop at this many small ranges a lane. Small ranges that have piled up must not
+// block a surge, so half as many splits in this time are still made, of ranges too busy for a lane.
 constexpr size_t kSmallRangesPerLaneMax = 6;
+constexpr Duration kLoadSplitMemory = 10min;
 
 // A range that was split this lately may be split again, so its copies stay where they are.
 constexpr Duration kSplittingTime = 500ms;
@@ -141,7 +143,7 @@ Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& surve
                    !plan.takes.empty() || !plan.splits.empty() || !plan.joins.joins.empty() ||
                    !plan.repairs.regroups.empty() || !plan.repairs.evictions.empty() ||
                    some_range_waits || spreader_.restless();
-  plan.hurried = now < split_for_load_at_ + 2 * kSplittingTime;
+  plan.hurried = !load_splits_.empty() && now < load_splits_.back() + 2 * kSplittingTime;
   return std::move(plan);
 }
 
@@ -210,6 +212,8 @@ bool Planner::IsHot(const Look& look, const RangeView& view) const {
 }
 
 void Planner::SplitRanges(Look& look) {
+  std::erase_if(load_splits_, [&](Instant at) { return at + kLoadSplitMemory < look.now; });
+  const size_t small_count_max = kSmallRangesPerLaneMax * look.Width();
   size_t small_count = 0;
   size_t step_count = 0;
   // Those tried least lately come first, so that ranges that cannot be split starve no others.
@@ -233,9 +237,11 @@ void Planner::SplitRanges(Look& look) {
       look.plan.splits.push_back({.route = view->route,
                                   .key = traffic_.Ascends(view->id()) ? busy_key : "",
                                   .ask_replica = view->LargestReplica()});
-    } else if (small_count++ < kSmallRangesPerLaneMax * look.Width()) {
+    } else if (small_count++ < small_count_max ||
+               (load_splits_.size() < small_count_max / 2 &&
+                traffic_.rate(view->id()) > traffic_.total_rate() / look.Width())) {
       look.plan.splits.push_back({.route = view->route, .key = busy_key});
-      split_for_load_at_ = look.now;
+      load_splits_.push_back(look.now);
     } else {
       continue;
     }

@@ -91,7 +91,7 @@ class Planner {
   Repairs repairs_;
   Spreader spreader_;
   std::map<RangeId, Pace> paces_;
-  Instant split_for_load_at_ = Instant::min();
+  std::vector<Instant> load_splits_;  // The recent ones, in order.
   Instant loaded_at_ = Instant::min();
   std::optional<Instant> uneven_since_;
 };

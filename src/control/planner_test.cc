@@ -191,6 +191,12 @@ TEST(Planner, SplitsAPrefixThatSuddenlyTakesHalfTheLoad) {
   EXPECT_GE(lanes.size(), 4);
 }
 
+TEST(Planner, SplitsASurgeEvenAmongManySmallRanges) {
+  Trial trial(2, 4);
+  trial.Form(200).Run(5s, [&] { return "x" + trial.Uniform(); });
+  EXPECT_GE(std::distance(trial.ranges.lower_bound("x"), trial.ranges.end()), 7);
+}
+
 TEST(Planner, EvensOutAnIdleClusterByCountFewAtATime) {
   Trial trial(3, 2);
   trial.Form(3);
