@@ -31,8 +31,9 @@ Status Validate(const SnapshotQuery& query, const Bounds& interval) {
 // Checks and admits each operation, and hands it to the part that carries it out.
 class LoopRouter final : public Router {
  public:
-  LoopRouter(io::Loop& loop, const std::vector<std::string>& addresses)
+  LoopRouter(io::Loop& loop, const std::vector<std::string>& addresses, Shedding shedding)
       : has_addresses_(!addresses.empty()),
+        shedding_(shedding),
         dispatcher_(loop, addresses),
         writes_(loop, dispatcher_),
         reads_(loop, dispatcher_),
@@ -141,7 +142,7 @@ class LoopRouter final : public Router {
   // For an operation that is one call to the key's owner.
   Status AdmitCall(Status validity, size_t size, std::string_view key) {
     const Status status = Admit(validity, size);
-    if (!status.ok() || !dispatcher_.Sheds(key)) return status;
+    if (!status.ok() || shedding_ == Shedding::kOff || !dispatcher_.Sheds(key)) return status;
     return {Status::Code::kBusy, "the key's owner is overloaded"};
   }
 
@@ -157,6 +158,7 @@ class LoopRouter final : public Router {
   }
 
   const bool has_addresses_;
+  const Shedding shedding_;
   Allowance allowance_;
   Dispatcher dispatcher_;
   Writes writes_;
@@ -167,8 +169,9 @@ class LoopRouter final : public Router {
 
 }  // namespace
 
-std::unique_ptr<Router> MakeRouter(io::Loop& loop, const std::vector<std::string>& addresses) {
-  return std::make_unique<LoopRouter>(loop, addresses);
+std::unique_ptr<Router> MakeRouter(io::Loop& loop, const std::vector<std::string>& addresses,
+                                   Shedding shedding) {
+  return std::make_unique<LoopRouter>(loop, addresses, shedding);
 }
 
 }  // namespace weir::client

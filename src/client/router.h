@@ -17,7 +17,11 @@ class Router : public Store {
   virtual bool idle() const = 0;
 };
 
+// Whether a router refuses calls to a lane that is late. Its caller may limit them by itself.
+enum class Shedding : bool { kOff, kOn };
+
 // `addresses` are compute nodes to ask when no owner is known or the known one does not answer.
-std::unique_ptr<Router> MakeRouter(io::Loop& loop, const std::vector<std::string>& addresses);
+std::unique_ptr<Router> MakeRouter(io::Loop& loop, const std::vector<std::string>& addresses,
+                                   Shedding shedding = Shedding::kOn);
 
 }  // namespace weir::client

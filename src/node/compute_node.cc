@@ -93,7 +93,7 @@ class ComputeNode final : public Node {
     lane.owner = owner::Service::Create(*lane.loop, directory_, *tenant_,
                                         {.seat = seat, .ack_disk = node.ack_disk});
     // The router learns of other nodes from this node's lanes, which answer from the directory.
-    lane.router = client::MakeRouter(*lane.loop, {seat.address});
+    lane.router = client::MakeRouter(*lane.loop, {seat.address}, client::Shedding::kOff);
     lane.resp = resp::Server::Create(
         *lane.loop, *lane.router,
         {.node_name = node.name, .password = node.access.credentials.password});

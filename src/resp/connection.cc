@@ -31,7 +31,13 @@ constexpr Duration kFirstWatchDelay = 1ms;
 constexpr Duration kWatchPeriod = 250ms;
 
 constexpr std::string_view kNoMemory = "BUSY too many large commands are waiting on this node";
+constexpr std::string_view kFlooded = "BUSY commands arrive faster than they are served";
+// In one turn, and waiting to be read.
+constexpr size_t kRefusalCountMax = 4096;
+constexpr size_t kFloodRepliesMax = 2 * kMiB;
 
+Counter flooded_total("weir_resp_refused_total",
+                      "Commands refused because too many were ahead of them.");
 Counter commands_total("weir_resp_commands_total", "Commands received over RESP.");
 Counter malformed_total("weir_resp_malformed_total",
                         "RESP connections closed because their input was malformed.");
@@ -72,17 +78,26 @@ size_t Connection::OnData(std::string_view bytes) {
   if (wait_ == Wait::kInput && input_.empty()) {
     Rota::Visit visit(shared_.rota, *this);
     wait_ = RunCommands(input, visit);
-    input_.Back().Append(input);
+    AddInput(input);
     AfterCommands();
   } else {
-    input_.Back().Append(input);
-    wait_ == Wait::kInput ? OnCalled() : AfterCommands();
+    AddInput(input);
+    const bool is_due =
+        wait_ == Wait::kInput || flood_.StaleSize(shared_.loop.now(), input_.size()) > 0;
+    is_due ? OnCalled() : AfterCommands();
   }
   return bytes.size();
 }
 
+void Connection::AddInput(std::string_view input) {
+  input_.Back().Append(input);
+  flood_.OnBacklog(shared_.loop.now(), input.size(), input_.size());
+}
+
 void Connection::OnCalled() {
   if (session_.quitting) return;
+  if (pipeline_.answered_size() + unsent() > kFloodRepliesMax) flood_.MarkBulk();
+  if (wait_ != Wait::kInput) stale_size_ = flood_.StaleSize(shared_.loop.now(), input_.size());
   Rota::Visit visit(shared_.rota, *this);
   for (bool more = true; more;) {
     std::string_view input = input_.front();
@@ -91,10 +106,12 @@ void Connection::OnCalled() {
     more = wait_ == Wait::kInput && !session_.quitting &&
            (input.empty() ? !input_.empty() : input_.ExtendFront());
   }
+  stale_size_ = 0;
   AfterCommands();
 }
 
 Connection::Wait Connection::RunCommands(std::string_view& input, Rota::Visit& visit) {
+  if (stale_size_ > 0) RefuseStale(input);
   while (!session_.quitting && (next_ || !input.empty())) {
     if (!HasRoom()) return Wait::kRoom;
     if (!visit.HasTime()) return Wait::kTurn;
@@ -119,7 +136,7 @@ bool Connection::Parse(std::string_view& input) {
   if (verdict == kCommand) {
     next_ = shared_.pool.Take();
     Execute(session_, parser_.words(), *next_);
-    if (!next_->plan.empty()) next_->Prepare();
+    if (!next_->plan.empty() && stale_size_ == 0) next_->Prepare();
   } else if (verdict == kTooLarge) {
     SubmitError(fmt::format("ERR {}", parser_.problem()));
   } else {
@@ -129,7 +146,36 @@ bool Connection::Parse(std::string_view& input) {
   return true;
 }
 
+// Commands that need no store are carried out as ever.
+void Connection::RefuseStale(std::string_view& input) {
+  for (size_t count = 0; stale_size_ > 0 && !session_.quitting; ++count) {
+    if (count == kRefusalCountMax) {
+      stale_size_ = 0;
+      shared_.rota.Call(*this);
+      break;
+    }
+    const size_t size_before = input.size();
+    if (!next_ && (input.empty() || !Parse(input))) break;
+    stale_size_ -= std::min(stale_size_, size_before - input.size());
+    if (!next_) continue;
+    if (!refusals_) refusals_ = shared_.pool.Take();
+    if (next_->plan.empty()) {
+      refusals_->reply.Append(next_->reply.view());
+    } else {
+      refusals_->writer().Error(kFlooded);
+      flooded_total.Add();
+    }
+    shared_.pool.Return(std::move(next_));
+  }
+  SubmitRefusals();
+}
+
+void Connection::SubmitRefusals() {
+  if (refusals_) pipeline_.Submit(std::move(refusals_));
+}
+
 void Connection::SubmitError(std::string_view error) {
+  SubmitRefusals();
   std::unique_ptr<Request> request = shared_.pool.Take();
   Refuse(session_, error, *request);
   pipeline_.Submit(std::move(request));
@@ -138,6 +184,11 @@ void Connection::SubmitError(std::string_view error) {
 void Connection::AfterCommands() {
   if (input_ended_ && wait_ == Wait::kInput) session_.quitting = true;
   if (session_.quitting || input_.empty()) input_ = ByteQueue();
+  if (wait_ == Wait::kInput) {
+    flood_.OnDrained();
+  } else if (AwaitsReader() || !session_.authenticated || shared_.holdings.half_used()) {
+    flood_.MarkBulk();
+  }
   parser_.Trim();
   stream_->Pause(!ShouldRead());
   Declare(held_size());
@@ -210,6 +261,7 @@ bool Connection::AwaitsReader() const { return wait_ == Wait::kRoom && pipeline_
 // While the store is what holds a client back, it is enough not to read.
 bool Connection::ShouldRead() const {
   if (wait_ == Wait::kInput || session_.quitting || input_.size() < kReadAheadSize) return true;
+  if (!flood_.is_bulk()) return input_.size() < Flood::kBulkSize;
   return AwaitsReader() && !HasRoom() && HasBacklogRoom();
 }
 

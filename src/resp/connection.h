@@ -4,6 +4,7 @@
 
 #include "base/byte_queue.h"
 #include "io/holdings.h"
+#include "resp/flood.h"
 #include "resp/parser.h"
 #include "resp/pipeline.h"
 #include "resp/rota.h"
@@ -58,6 +59,9 @@ class Connection final : io::Stream::Receiver, Pipeline::Sink, Rota::Member, io:
   Wait RunCommands(std::string_view& input, Rota::Visit& visit);
   // Sets next_ if a command is complete. False if more input is needed.
   bool Parse(std::string_view& input);
+  void AddInput(std::string_view input);
+  void RefuseStale(std::string_view& input);
+  void SubmitRefusals();
   void SubmitError(std::string_view error);
   void AfterCommands();
 
@@ -81,6 +85,9 @@ class Connection final : io::Stream::Receiver, Pipeline::Sink, Rota::Member, io:
 
   ByteQueue input_;
   std::unique_ptr<Request> next_;  // Parsed, but not begun.
+  Flood flood_;
+  size_t stale_size_ = 0;              // Of the input, while it is being refused.
+  std::unique_ptr<Request> refusals_;  // Holds all their replies, which is cheapest.
   Wait wait_ = Wait::kInput;
   bool input_ended_ = false;
   size_t watched_unsent_size_ = 0;

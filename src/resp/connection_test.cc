@@ -1,6 +1,8 @@
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "resp/flood.h"
 #include "resp/test_rig.h"
 
 namespace weir::resp {
@@ -39,11 +41,36 @@ TEST(Connection, FinishesCommandsInFlightAfterTheClientHasGone) {
 
 TEST(Connection, StopsReadingWhileTheStoreIsSlow) {
   Rig rig;
-  SendMany(rig.peer, "SET k v\n", 100'000);
+  const std::string command = fmt::format("SET k {}\n", std::string(100, 'v'));
+  SendMany(rig.peer, command, 100'000);
   for (int i = 0; i < 100; ++i) rig.Turn(1s);
   EXPECT_EQ(rig.store.pending_count(), 1024);
-  EXPECT_GE(rig.peer.unsent.size(), 100'000 * strlen("SET k v\n") - rig.peer.packet_size);
+  EXPECT_GE(rig.peer.unsent.size(),
+            100'000 * command.size() - Flood::kBulkSize - rig.peer.packet_size);
   EXPECT_EQ(rig.Ask("").size(), 100'000 * strlen("+OK\r\n"));
+}
+
+TEST(Connection, RefusesStaleInputOfAClientThatKeepsSendingTooFast) {
+  Rig rig;
+  // The store does 1,024 commands in 10 ms, and the client sends twice as many.
+  int sent = 0;
+  for (int ms = 0; ms < 400; ++ms) {
+    for (int i = 0; i < 100; ++i, ++sent) {
+      rig.peer.unsent.Append(fmt::format("SET {0} v\nECHO {0}\n", 100'000 + sent));
+    }
+    rig.Turn(1ms);
+    if (ms % 10 == 0) rig.store.AnswerAll();
+  }
+  const auto answered = std::ranges::count(rig.peer.received, '$');
+  EXPECT_GT(answered, sent - 30 * 100);
+  EXPECT_GT(rig.store.data.size(), sent * 0.4);
+
+  const std::vector<std::string> lines = absl::StrSplit(rig.Ask(""), "\r\n");
+  ASSERT_EQ(lines.size(), 3 * sent + 1);
+  for (size_t i = 0; i + 1 < lines.size(); i += 3) {
+    ASSERT_EQ(lines[i + 2], std::to_string(100'000 + i / 3));
+    ASSERT_THAT(lines[i], StartsWith(rig.store.data.contains(lines[i + 2]) ? "+OK" : "-BUSY"));
+  }
 }
 
 TEST(Connection, HoldsLittleForAMillionLargeGetsThatAreNeverRead) {

@@ -38,6 +38,7 @@ void Pipeline::Submit(std::unique_ptr<Request> submitted) {
   Request& request = window_.Push(std::move(submitted));
   request.state = State::kWaiting;
   request.arrival_batch = batch_;
+  request.arrived = loop_.now();
   window_.load_of(request) = load;
   load_ += load;
   rota_.AddLoad(load);
@@ -284,7 +285,7 @@ void Pipeline::Finish(Request& request, size_t reply_size) {
   if (request.plan.empty()) return;
   const size_t load = std::exchange(window_.load_of(request), 0);
   load_ -= load;
-  rota_.RemoveLoad(load);
+  rota_.RemoveLoad(load, request.arrived);
   if (request.value_count == 0) return;
   const size_t value_size =
       request.value_count == 1 ? reply_size : reply_size / request.value_count;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/types.h"
 #include "resp/long_reply.h"
 #include "resp/plan.h"
 #include "resp/writer.h"
@@ -55,6 +56,7 @@ struct Request {
   bool failed = false;
   bool overtaken = false;  // A later write was sent past this one's riders.
   bool tentative = false;  // A scan that was sent ahead of the scans that it follows.
+  Instant arrived;
   uint64_t arrival_batch = 0;
   uint64_t sent_batch = 0;
   Request* leader = nullptr;  // While sent or riding: the request that the store is working on.

@@ -13,6 +13,7 @@ constexpr size_t kSharedEffortMax = 64;
 constexpr size_t kLoneEffortMax = 256;
 constexpr size_t kVisitEffort = 8;  // Its system calls.
 
+constexpr size_t kLaneLoadMin = 256 * kKiB;
 constexpr size_t kLaneLoadMax = 4 * kMiB;
 constexpr size_t kModestLoad = 32 * kKiB;
 constexpr size_t kGrantSize = 128 * kKiB;
@@ -55,9 +56,10 @@ bool Rota::Visit::Admits(size_t own_load, size_t load) {
     rota_.granted_ -= std::min(rota_.granted_, load);
     return true;
   }
-  if (load == 0 || own_load + load <= kModestLoad) return true;
+  const size_t modest_load = rota_.throttle_.engaged() ? kModestLoad / 8 : kModestLoad;
+  if (load == 0 || own_load + load <= modest_load) return true;
   if (rota_.awaiting_room_.empty()) {
-    if (rota_.load_ < kLaneLoadMax) return true;
+    if (rota_.HasRoom()) return true;
     rota_.last_movement_ = rota_.loop_.now();
     rota_.timer_.Within(kStandstillMax);
   }
@@ -70,11 +72,16 @@ void Rota::Call(Member& member) {
   timer_.Within(0ns);
 }
 
-void Rota::RemoveLoad(size_t load) {
+bool Rota::HasRoom() {
+  return load_ < kLaneLoadMin || (throttle_.Allows(loop_.now(), load_) && load_ < kLaneLoadMax);
+}
+
+void Rota::RemoveLoad(size_t load, Instant added) {
+  throttle_.OnAnswer(loop_.now(), loop_.now() - added, load);
   load_ -= load;
   if (awaiting_room_.empty()) return;
   if (load > kModestLoad) last_movement_ = loop_.now();
-  if (load_ < kLaneLoadMax) timer_.Within(0ns);
+  if (HasRoom()) timer_.Within(0ns);
 }
 
 void Rota::BeginRound() {
@@ -85,7 +92,7 @@ void Rota::BeginRound() {
 void Rota::Serve() {
   BeginRound();
   const auto has_room = [this] {
-    return load_ < kLaneLoadMax || loop_.now() - last_movement_ >= kStandstillMax;
+    return HasRoom() || loop_.now() - last_movement_ >= kStandstillMax;
   };
   while (!awaiting_room_.empty() && has_room() && effort_ < kRoundEffortMax) {
     Member& member = *awaiting_room_.front();

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "io/loop.h"
+#include "rpc/throttle.h"
 
 namespace weir::resp {
 
@@ -69,7 +70,7 @@ class Rota {
   void Call(Member& member);
 
   void AddLoad(size_t load) { load_ += load; }
-  void RemoveLoad(size_t load);
+  void RemoveLoad(size_t load, Instant added);
 
   // A guess for a connection that has read nothing yet: many new ones may all want large values.
   size_t first_value_size() const { return first_value_size_; }
@@ -82,6 +83,7 @@ class Rota {
   static constexpr size_t kBytesPerEffort = kKiB;
   static constexpr size_t kFirstValueSizeMin = 256 * kKiB;
 
+  bool HasRoom();
   void BeginRound();
   void Serve();
 
@@ -92,6 +94,8 @@ class Rota {
   size_t effort_ = 0;  // In this round.
   size_t load_ = 0;
   size_t first_value_size_ = kFirstValueSizeMin;
+  // Keeps an excess in the connections' input, where it costs least to hold or to refuse.
+  rpc::Throttle throttle_{{.tolerated = 30ms, .wanted = 14ms}};
   size_t granted_ = 0;     // What the member that is being called may add to the load.
   Instant last_movement_;  // Of the queue for room, or of a large load.
   io::Timer timer_;
