@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Finds the rate that a local cluster sustains, offers it twice that, and lets it recover.
 
-The sustainable rate is that of a closed loop. A modest client writes to the same ranges throughout
-the overload, and half the sustainable rate follows it without a pause.
+The sustainable rate is that of a closed loop. Throughout the overload a modest client writes to the
+same ranges, and another to a range of its own. Half the sustainable rate follows without a pause.
 """
 
 import argparse
@@ -16,6 +16,8 @@ import time
 from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Any
+
+import redis
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
@@ -96,6 +98,22 @@ def describe(outcomes: Any) -> str:
             f"{outcomes['unknown']} unknown, {outcomes['unissued']} not issued")
 
 
+def write_quietly(cluster: Cluster, begin: float, end: float) -> str:
+    """Writes one key at a time through RESP, away from the load's keys."""
+    client, waits, refused = cluster.redis(), [], 0
+    time.sleep(max(0, begin - time.time()))
+    while (sent := time.time()) < end:
+        try:
+            client.set("quiet", bytes(300))
+        except redis.ResponseError:
+            refused += 1
+        waits.append(1000 * (time.time() - sent))
+        time.sleep(0.005)
+    waits.sort()
+    return (f"{len(waits):,} writes; p50 {waits[len(waits) // 2]:.1f} ms, "
+            f"p99 {waits[len(waits) * 99 // 100]:.1f}, worst {waits[-1]:.0f}; {refused} failed")
+
+
 def peak_mib(cluster: Cluster, role: str) -> int:
     pages = [Path(f"/proc/{node['pid']}/status").read_text() for node in cluster.nodes(role)]
     return max(int(re.findall(r"VmHWM:\s*(\d+)", page)[0]) for page in pages) // 1024
@@ -107,7 +125,7 @@ def main() -> None:
         folder = stack.enter_context(tempfile.TemporaryDirectory(dir=flags.folder))
         cluster = stack.enter_context(closing(Cluster(Path(folder) / "cluster")))
         start(cluster, flags)
-        way: dict[str, object] = {"interface": flags.interface, "lookups": flags.lookups, "scans": 0}
+        way = {"interface": flags.interface, "lookups": flags.lookups, "scans": 0}
         heavy = {**way, "keys": flags.keys, "threads": flags.threads}
         if flags.interface == "resp":
             heavy["connections"] = flags.connections
@@ -117,12 +135,14 @@ def main() -> None:
         rate = flags.rate or probe["writes"]["rate"]
         print(f"sustained: {rate:,.0f} writes/s; {describe(probe['writes'])}", flush=True)
 
+        cluster.run("split", "quiet")
         begin = int(time.time() + 3 * probe["load_s"]) + 3
         during = {"start_at": begin, "duration": f"{flags.duration}s"}
         loads = [Load(stack, cluster, **heavy, **during, rate=flags.factor * rate),
                  Load(stack, cluster, **way, **during, rate=MODEST_RATE, keys=1000),
                  Load(stack, cluster, **{**heavy, "keys": 10_000}, rate=rate / 2,
                       start_at=begin + flags.duration, duration=f"{flags.recovery}s")]
+        quiet = write_quietly(cluster, begin, begin + flags.duration)
         overload, modest, after = (load.result() for load in loads)
 
         seconds = overload["timeline"]["writes"][:flags.duration]
@@ -134,6 +154,7 @@ def main() -> None:
               f"generator's worst stall {overload['worst_stall_ms']:.0f} ms")
         print(f"modest client: {modest['writes']['count']:,} acknowledged; "
               f"{describe(modest['writes'])}")
+        print(f"quiet range: {quiet}")
         missed = [i for i, count in enumerate(after["timeline"]["misses"]) if count]
         print(f"afterwards: seconds with a miss {missed}; {describe(after['writes'])}")
         print(f"peak RSS: memory nodes {peak_mib(cluster, 'memory')} MiB with a pool of "

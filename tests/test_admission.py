@@ -98,6 +98,25 @@ def test_full_disks_refuse_only_puts_until_keys_are_deleted(new_cluster):
         assert insist(client, "SET", key, bytes(MIB))
 
 
+def test_writes_in_flight_during_moves_to_filling_disks_are_never_left_unknown(new_cluster):
+    new_cluster.up(disk_limit="32MiB")
+
+    def write(name):
+        client, outcomes = new_cluster.redis(name % 2), {}
+        while list(outcomes.values()).count(None) < 20:
+            key = b"%d/%d" % (name, len(outcomes))
+            outcomes[key] = send(client, "SET", key, bytes(20_000))
+        return {key for key, outcome in outcomes.items() if outcome}
+
+    with ThreadPoolExecutor(6) as threads:
+        writers = [threads.submit(write, name) for name in range(6)]
+        for node in itertools.cycle(["compute-0", "compute-1"]):
+            if all(writer.done() for writer in writers):
+                break
+            new_cluster.run("move", "0", node, check=False)
+    assert set(contents(new_cluster.redis())) == set().union(*(w.result() for w in writers))
+
+
 def test_the_largest_transactions_of_several_ranges_share_the_smallest_pool(new_cluster):
     new_cluster.up(pool_size="16MiB")
     for key in "bcd":

@@ -3,7 +3,6 @@
 import contextlib
 import random
 import shutil
-import time
 
 import pytest
 import redis
@@ -92,7 +91,8 @@ def test_flushes_and_merges_move_no_data_through_compute_nodes(cluster):
     user_bytes = 20000 * 10000
 
     assert total(cluster, "memory", "weir_store_flush_written_bytes_total") > 2 * user_bytes
-    assert total(cluster, "memory", "weir_store_merge_written_bytes_total") > user_bytes / 2
+    wait_until(lambda: total(cluster, "memory", "weir_store_merge_written_bytes_total")
+               > user_bytes / 2)
     # Three copies of each write go out, and next to nothing comes back.
     sent = total(cluster, "compute", "weir_net_verbs_sent_bytes_total",
                  "weir_net_replica_sent_bytes_total")
@@ -143,9 +143,12 @@ def test_killing_every_node_loses_nothing_under_ack_disk(cluster):
 def test_writes_are_refused_without_a_quorum_and_never_land(cluster):
     client = cluster.redis()
     client.set("kept", "yes")
+    cluster.wait_healthy()
+    metric = "weir_owner_replica_detaches_total"
+    detaches = total(cluster, "compute", metric)
     cluster.kill("memory-1")
     cluster.kill("memory-2")
-    time.sleep(0.5)
+    wait_until(lambda: total(cluster, "compute", metric) >= detaches + 2)
     with pytest.raises(Exception, match="^BUSY"):
         client.set("refused", "no")
     cluster.up()

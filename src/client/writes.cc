@@ -72,13 +72,15 @@ class Writes::Write final : public Errand {
                                    .floor_distance = number_ - writes_.unresolved_.front().number_,
                                    .after_distance = number_ - sent_after_,
                                    .operations = bytes_.view().substr(key_.size()),
-                                   .party = party_},
+                                   .party = party_,
+                                   .in_doubt = uncertain_},
                        [this](const auto& result) { OnAnswer(result); });
   }
 
   void OnAnswer(const rpc::Result<wire::Write::Reply>& result) {
     Code code = result.code;
-    if (result.ok() &&
+    const bool refused_for_good = result.ok() && result.reply.outcomes == wire::kRefusedOutcomes;
+    if (result.ok() && !refused_for_good &&
         !wire::DecodeOutcomes(result.reply.outcomes, step_count_, writes_.outcomes_)) {
       code = Code::kLost;
     }
@@ -87,7 +89,7 @@ class Writes::Write final : public Errand {
     if (code == Code::kOk) {
       dispatcher.Finish(*this);
       overtaken_ = true;
-      return End({}, writes_.outcomes_);
+      return refused_for_good ? End(ToStatus(Code::kBusy, "")) : End({}, writes_.outcomes_);
     }
     if (!uncertain_ && (IsFinal(code) || (code == Code::kOutOfOrder && shed_))) {
       if (code == Code::kBusy && was_out_of_order_) ShedRestOfChain();

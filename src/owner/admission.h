@@ -16,7 +16,7 @@ class Admission {
   struct Applicant {
     uint64_t party = 0;
     Need need;
-    // It was let in once already, has read its keys since, and lacks only room.
+    // It has been through admission once already, and lacks only room.
     bool decided = false;
     bool modest = false;
   };

@@ -26,6 +26,8 @@ constexpr Duration kHorizonDistance = 30s;
 Counter logged("weir_owner_writes_total", "Writes appended to a log");
 Counter repeated("weir_owner_write_retries_matched_total", "Attempts found in the log already");
 Counter refused("weir_owner_writes_refused_total", "Write attempts refused as busy");
+Counter refusals_logged("weir_owner_refusals_logged_total",
+                        "Writes in doubt that were refused for good");
 
 void Refuse(rpc::Server& server, rpc::ReplyTo to, std::string_view why) {
   refused.Add();
@@ -76,7 +78,7 @@ void Writes::Submit(rpc::ReplyTo to, const wire::Write& request,
     EndWait(write.request);
     if (code == Code::kRetry) return lane_.server.Fail(write.to, code);
     if (AnswerIfLogged(write.to, write.request)) return;
-    if (code == Code::kBusy) return Refuse(lane_.server, write.to, why);
+    if (code == Code::kBusy) return TurnAway(write, code, why);
     Admit(write.to, write.request, write.operations);
   });
 }
@@ -173,6 +175,26 @@ void Writes::Admit(rpc::ReplyTo to, const wire::Write& request,
   if (is_first) group = groups_.try_emplace(std::string(GroupOf(key))).first;
   group->second.queue.emplace_back(to, request);
   if (is_first) BeginTurn(group);
+}
+
+// A write in doubt would be retried until it ended as unknown. Its refusal is as small as an
+// erasure, and is logged like one.
+void Writes::TurnAway(const Waiting& write, Code code, std::string_view why) {
+  if (code != Code::kBusy) return lane_.server.Fail(write.to, code, why);
+  if (!write.request.in_doubt) return Refuse(lane_.server, write.to, why);
+  if (!HasRoomToWait(write.to, write.request)) return;
+  const Need need{Replicator::SizeOf({}, wire::kRefusedOutcomes), wire::Priority::kErase};
+  admission_.Wait(
+      {.party = PartyOf(write.request), .need = need, .decided = true},
+      [this, write = Waiting(write.to, write.request)](Code code, std::string_view why) {
+        EndWait(write.request);
+        if (code != Code::kOk) return lane_.server.Fail(write.to, code, why);
+        if (AnswerIfLogged(write.to, write.request) ||
+            RefuseIfOutOfPlace(write.to, write.request, write.operations))
+          return;
+        refusals_logged.Add();
+        Log(write.to, write.request, {}, wire::kRefusedOutcomes);
+      });
 }
 
 void Writes::Log(rpc::ReplyTo to, const wire::Write& request,
@@ -274,7 +296,7 @@ void Writes::FinishTurn(Groups::iterator group) {
     const Waiting& write = turn.queue.front();
     if (!AnswerIfLogged(write.to, write.request)) {
       if (turn.failure != Code::kOk) {
-        lane_.server.Fail(write.to, turn.failure, turn.why);
+        TurnAway(write, turn.failure, turn.why);
       } else if (!RefuseIfOutOfPlace(write.to, write.request, write.operations) && !Decide(group)) {
         return;
       }

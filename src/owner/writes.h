@@ -69,6 +69,7 @@ class Writes {
                                     std::span<const Operation> operations);
   std::span<const log::Mutation> MutationsOf(std::span<const Operation> operations);
   void Admit(rpc::ReplyTo to, const wire::Write& request, std::span<const Operation> operations);
+  void TurnAway(const Waiting& write, rpc::Code code, std::string_view why);
   void Log(rpc::ReplyTo to, const wire::Write& request, std::span<const log::Mutation> mutations,
            std::string_view outcomes);
   void Acknowledge(rpc::ReplyTo to, std::string_view outcomes);

@@ -112,6 +112,7 @@ void Connection::OnCalled() {
 
 Connection::Wait Connection::RunCommands(std::string_view& input, Rota::Visit& visit) {
   if (stale_size_ > 0) RefuseStale(input);
+  if (stale_size_ > 0) return Wait::kInput;
   while (!session_.quitting && (next_ || !input.empty())) {
     if (!HasRoom()) return Wait::kRoom;
     if (!visit.HasTime()) return Wait::kTurn;

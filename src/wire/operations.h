@@ -28,6 +28,9 @@ inline bool HasPut(std::span<const Operation> operations) {
   return std::ranges::count(operations, Operation::Kind::kPut, &Operation::kind) > 0;
 }
 
+// In place of outcomes: the write was refused, and so is every other attempt at it.
+inline constexpr std::string_view kRefusedOutcomes = "\x02";
+
 // A transaction of blind steps alone has no encoded outcomes: all were applied.
 void EncodeOutcome(Buffer& out, const Outcome& outcome);
 [[nodiscard]] bool DecodeOutcomes(std::string_view bytes, size_t step_count,

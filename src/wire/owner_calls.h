@@ -66,7 +66,9 @@ struct Write {
   uint64_t after_distance = 0;
   std::string_view operations;
   uint64_t party = 0;  // Which of the client's users it is for. Overload is shared out among those.
-  WEIR_FIELDS(client, number, floor_distance, after_distance, operations, party)
+  // An earlier attempt may yet be logged, so only a refusal that is logged too settles anything.
+  bool in_doubt = false;
+  WEIR_FIELDS(client, number, floor_distance, after_distance, operations, party, in_doubt)
 };
 
 struct Get {
