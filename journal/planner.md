@@ -22,8 +22,9 @@ Ranges made in two minutes:
 | Both (chosen) | 6 | 90 |
 
 Backing off was meant to be enough. It is blind to a drifting spot, where each split does divide the load, for a moment. The
-cap alone is safe, but lets one ascending load use up the ranges that a later surge needs. Its price: once small ranges have
-piled up, nothing splits for load until they grow, since ranges are not joined yet.
+cap alone is safe, but lets one ascending load use up the ranges that a later surge needs. Its price was that once small ranges had
+piled up, nothing split for load. So a range that is too busy for a lane may still split, at a bounded rate.
+[placing-copies.md](placing-copies.md) has a case that backing off missed.
 
 Uniform load. The gain is what a move must take off the heavier lane, as a share of a lane's fair load:
 

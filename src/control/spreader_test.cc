@@ -122,6 +122,18 @@ TEST(Spreader, CopiesDoNotChaseADriftingLoad) {
   EXPECT_LT(trial.CopiesDuring([&] { trial.Run(60s, drift); }), 10);
 }
 
+TEST(Spreader, RangesThatComeOneByOneEndOnFewLinksToo) {
+  Spread trial(20, 1, 40);
+  trial.Fill(1, kMiB);
+  while (trial.ranges.size() < 600) {
+    for (int i = 0; i < 5; ++i) trial.Split(trial.Uniform());
+    trial.Look();
+  }
+  trial.Run(40s);
+  EXPECT_LT(trial.MeanLinks(), 9);
+  EXPECT_EQ(trial.CopiesDuring([&] { trial.Run(15s); }), 0);
+}
+
 TEST(Spreader, CopiesLeaveASharedZoneAndNeverJoinOne) {
   Spread trial(1, 1, 4);
   for (auto& [name, member] : trial.state.members) member.zone = "a";
