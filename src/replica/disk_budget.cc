@@ -67,6 +67,7 @@ const DiskBudget::Verdict& DiskBudget::Assess(const Usage& usage, Instant now) {
                   full ? 0 : std::min(live * kGarbageShare, (spare + usage.garbage_bytes) / 2),
               .room = limit - taken,
               .device_room = capacity_ - taken,
+              .easy_room = limit * (1 - 2 * kDeleteReserve) - taken,
               .tight = tight,
               .full = full,
               .drifting = full || recent > at_rest};

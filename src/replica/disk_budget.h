@@ -32,9 +32,10 @@ class DiskBudget {
     // Under the limit, and on the device, once all log is flushed. Negative beyond them.
     double room = kUnlimited;
     double device_room = kUnlimited;
-    bool tight = false;     // Nearly full, so that freeing space comes before saving work.
-    bool full = false;      // What is left is needed for deletes and merges.
-    bool drifting = false;  // It may change without any writes.
+    double easy_room = kUnlimited;  // What merges may take without making it tight.
+    bool tight = false;             // Nearly full, so that freeing space comes before saving work.
+    bool full = false;              // What is left is needed for deletes and merges.
+    bool drifting = false;          // It may change without any writes.
   };
 
   explicit DiskBudget(const Options& options) : options_(options) {}

@@ -298,8 +298,9 @@ void Upkeep::StartMerges() {
 bool Upkeep::Affords(const Replica::Survey& survey, uint64_t output_bytes) {
   const DiskBudget::Verdict& verdict = budget_.verdict();
   const auto needed = static_cast<double>(merge_output_bytes_ + output_bytes);
-  if (needed <= verdict.room || output_bytes == 0) return true;
-  if (merge_count_ > 0) return false;
+  if (output_bytes == 0) return true;
+  if (merge_count_ > 0) return needed <= (verdict.full ? verdict.room : verdict.easy_room);
+  if (needed <= verdict.room) return true;
   if (!cramped_since_) cramped_since_ = loop_.now();
   return loop_.now() >= *cramped_since_ + kCrampedPatience &&
          (needed <= verdict.device_room || survey.tree.runs_full);
