@@ -8,7 +8,7 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 // Of the live bytes. With the files' overhead and the merges under way, all stays under 1.6.
-constexpr double kGarbageShare = 0.22;
+constexpr double kGarbageShare = 0.25;
 constexpr double kJournalShare = 0.1;
 
 // A smaller journal would make flushes too frequent or too small to be worth their syncs.
