@@ -1,5 +1,7 @@
 #include "client/multi_get.h"
 
+#include "base/counter.h"
+
 namespace weir::client {
 namespace {
 
@@ -10,6 +12,9 @@ constexpr size_t kPageSize = 256 * kKiB;
 constexpr Status kTooLarge{
     Status::Code::kInvalid,
     "an answer is limited to 64 MiB: page through the keys, fewer at a time"};
+
+Counter conflicts("weir_client_multi_get_conflicts_total",
+                  "Reads of keys in several ranges that met a write, and so froze those ranges.");
 
 }  // namespace
 
@@ -29,7 +34,8 @@ MultiGet::MultiGet(Reads& reads, std::span<const std::string_view> keys, ValueSi
   const auto [least, greatest] = std::ranges::minmax(keys_);
   snapshot_.emplace(reads, static_cast<Reader&>(*this),
                     Snapshot::Scope{.interval = {std::string(least), std::string(greatest) + '\0'},
-                                    .keys = sorted_keys_});
+                                    .keys = sorted_keys_,
+                                    .watch = keys_.size() <= kUnansweredMax});
 }
 
 void MultiGet::OnSnapshot(Status status) {
@@ -48,7 +54,8 @@ void MultiGet::AskMore() {
     answers_.emplace_back();
     const auto above = std::ranges::partition_point(
         snapshot_->parts(), [&](const auto& part) { return part.bounds.start <= keys_[index]; });
-    reads_.Ask(keys_[index], wire::Get{.at = std::prev(above)->at},
+    reads_.Ask(keys_[index],
+               wire::Get{.at = std::prev(above)->at, .unchanged = snapshot_->watched()},
                reading_.Guard(
                    [this, index](const auto& result, Link* /*link*/) { OnValue(index, result); }));
   }
@@ -57,7 +64,10 @@ void MultiGet::AskMore() {
 void MultiGet::OnValue(size_t index, const rpc::Result<wire::Get::Reply>& result) {
   if (result.code == rpc::Code::kExpired) {
     reading_.Renew();
-    return snapshot_->Retake();
+    if (!snapshot_->watched()) return snapshot_->Retake();
+    conflicts.Add();
+    snapshot_->scope().watch = false;
+    return snapshot_->Take();
   }
   if (!result.ok()) return End(ToStatus(result.code, result.detail));
   const Value& value = result.reply.value;

@@ -8,6 +8,7 @@
 namespace weir::client {
 
 // One Store::MultiGet(): a snapshot of the keys' ranges, then a Get of each key at its position.
+// The ranges are frozen only if the keys are many, or if one was written during a first try.
 class MultiGet final : public Reads::Job, Snapshot::Reader {
  public:
   // Requires at least one key. The sink may be null.

@@ -84,7 +84,8 @@ void Snapshot::Advance() {
     return;
   }
   if (phase_ == Phase::kFreeze) return ReleaseAll();
-  if (range_count > 1) return AwaitFreeze(range_count);
+  if (phase_ == Phase::kWatch) return Succeed();
+  if (range_count > 1) return scope_.watch ? Begin(Phase::kWatch) : AwaitFreeze(range_count);
   // One range's position is a snapshot by itself.
   if (parts_.size() == 1) return Succeed();
   Begin(Phase::kConfirm);
@@ -150,7 +151,7 @@ const Snapshot::Part* Snapshot::FindHeard(std::string_view key) const {
 void Snapshot::Hold(const std::string& key) {
   ++unanswered_count_;
   const bool freeze = phase_ == Phase::kFreeze;
-  reads_.Ask(key, wire::Hold{.freeze = freeze},
+  reads_.Ask(key, wire::Hold{.freeze = freeze, .watch = phase_ == Phase::kWatch},
              [this, attempt = attempt_.watch(), key, freeze](const auto& result, Link* link) {
                if (freeze && result.ok()) {
                  const wire::Release release{result.reply.route.range.id, result.reply.hold};
@@ -191,7 +192,7 @@ void Snapshot::ReleaseAll() {
 }
 
 void Snapshot::Succeed() {
-  phase_ = Phase::kRead;
+  watched_ = std::exchange(phase_, Phase::kRead) == Phase::kWatch;
   read_count_ = 0;
   timer_.After(kRenewInterval);
   reader_.OnSnapshot({});

@@ -29,6 +29,8 @@ class Snapshot {
     bool reverse = false;
     // Only this many ranges are taken, from the interval's start, or its end if `reverse`.
     size_t range_count_max = SIZE_MAX;
+    // Freezes nothing, and leaves it to the reader to find its keys unchanged. See wire::Hold.
+    bool watch = false;
   };
 
   // Only keys inside the bounds may be read at the position.
@@ -48,6 +50,8 @@ class Snapshot {
   const std::vector<Part>& parts() const { return parts_; }
   // False if `range_count_max` left some of the scope out.
   bool complete() const { return complete_; }
+  // Whether the reader has that to do. One range never needs it.
+  bool watched() const { return watched_; }
   // Stops keeping this many of the first parts readable.
   void MarkRead(size_t part_count) { read_count_ = part_count; }
 
@@ -55,7 +59,8 @@ class Snapshot {
   enum class Phase : uint8_t {
     kWarm,     // Asks about keys that have no route.
     kConfirm,  // Asks every range, without freezing it.
-    kWait,     // At the gate.
+    kWatch,
+    kWait,  // At the gate.
     kFreeze,
     kRelease,
     kRead,
@@ -94,6 +99,7 @@ class Snapshot {
   std::vector<Held> held_;
   std::vector<Part> parts_;
   bool complete_ = false;
+  bool watched_ = false;
   size_t read_count_ = 0;
   io::Timer timer_;
   Lifetime attempt_;

@@ -140,9 +140,8 @@ TEST_F(SnapshotTest, GreedyReadersOnManyClientsLeaveWritesMostOfTheTime) {
   script = [&](const Call& call) { After(400us, [call] { call.Serve(); }); };
   std::vector<std::unique_ptr<Router>> routers;
   std::vector<int> read_counts(24);
-  const std::vector<std::string_view> keys = {"05", "55"};
   const std::function<void(size_t)> read = [&](size_t reader) {
-    routers[reader / 3]->MultiGet(keys, [&, reader](Status status, auto /*values*/) {
+    routers[reader / 3]->Scan({"09", "11"}, [&, reader](Status status, auto /*rows*/) {
       EXPECT_TRUE(status.ok());
       ++read_counts[reader];
       read(reader);
@@ -244,10 +243,16 @@ TEST_F(SnapshotTest, MultiGetHoldsOnlyWhatItMust) {
   EXPECT_EQ(call_counts[kHold], 1);
   EXPECT_EQ(freeze_count, 0);
   EXPECT_EQ(read({"95", "", "05"}), (Rows{{"95", "0"}, {"05", "0"}}));
-  EXPECT_EQ(freeze_count, 2);
+  EXPECT_EQ(call_counts[kHold], 3);
   Split("15", "a");
   EXPECT_EQ(read({"11", "19"}).size(), 2);
-  EXPECT_EQ(freeze_count, 4);
+  EXPECT_EQ(freeze_count, 0);
+  Next(kGet, 1, [&](const Call& call) {
+    data["19"] = applied.emplace_back("19", "new").second;
+    call.Serve();
+  });
+  EXPECT_EQ(read({"11", "19"}), (Rows{{"11", "0"}, {"19", "new"}}));
+  EXPECT_EQ(freeze_count, 2);
 }
 
 TEST_F(SnapshotTest, ALongMultiGetGivesASinkItsValuesInOrderThroughARestart) {

@@ -185,6 +185,7 @@ class TestCluster {
     Bounds bounds;
     std::map<std::string, std::string, std::less<>> data;
     Instant last_used;
+    size_t applied_count = 0;
   };
 
   struct Asker {
@@ -247,7 +248,7 @@ class TestCluster {
   }
 
   wire::Stamp NewPosition(const Range& range) {
-    pins_.push_back({range.route.range.bounds, data, loop.now()});
+    pins_.push_back({range.route.range.bounds, data, loop.now(), applied.size()});
     return {range.route.epoch, pins_.size()};
   }
 
@@ -296,6 +297,12 @@ class TestCluster {
       if (pin == nullptr) return;
       EXPECT_TRUE(pin->bounds.Contains(get.key));
       state = &pin->data;
+      const auto is_key = [&](const auto& write) { return write.first == get.key; };
+      if (get.unchanged &&
+          (get.at.epoch != RouteOf(get.key).epoch ||
+           std::ranges::any_of(std::span(applied).subspan(pin->applied_count), is_key))) {
+        return asker.server.Fail(asker.to, Code::kExpired);
+      }
     }
     const auto found = state->find(get.key);
     asker.server.Reply(asker.to, wire::Get::Reply{found == state->end() ? Value() : found->second});

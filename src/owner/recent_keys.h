@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "base/hash.h"
 #include "base/types.h"
@@ -12,31 +12,58 @@ class RecentKeys {
  public:
   // The write has committed once the commit point reaches `mark`.
   void Add(std::string_view key, Position mark) {
-    newer_.keys.insert(Hash(key));
+    newer_.marks[Hash(key)] = mark;
     newer_.mark = mark;
   }
 
-  bool MayContain(std::string_view key) const {
+  // Whether the key may have an uncommitted write.
+  bool MayContain(std::string_view key) const { return MayHaveChanged(key, commit_); }
+
+  // Whether it may have one that had not committed when the commit point stood there.
+  bool MayHaveChanged(std::string_view key, Position since) const {
     const uint64_t hash = Hash(key);
-    return newer_.keys.contains(hash) || older_.keys.contains(hash);
+    return forgotten_ > since || newer_.Changed(hash, since) || older_.Changed(hash, since);
   }
+
+  // Keeps what that needs for the present commit point, until hundreds more keys were written.
+  void Watch() { slow_turn_count_ = 2; }
 
   // Keys are forgotten a generation at a time, which costs far less than one by one.
   void OnCommit(Position commit) {
+    commit_ = commit;
     if (commit < older_.mark) return;
-    older_.keys.clear();
+    if (slow_turn_count_ > 0) {
+      if (newer_.marks.size() < kWatchedCount) return;
+      --slow_turn_count_;
+    }
+    ForgetOlder();
     std::swap(older_, newer_);
-    if (commit >= older_.mark) older_.keys.clear();
+    if (slow_turn_count_ == 0 && commit >= older_.mark) ForgetOlder();
   }
 
  private:
+  static constexpr size_t kWatchedCount = 400;
+
   struct Generation {
-    absl::flat_hash_set<uint64_t> keys;
+    bool Changed(uint64_t hash, Position since) const {
+      const auto found = marks.find(hash);
+      return found != marks.end() && found->second > since;
+    }
+
+    absl::flat_hash_map<uint64_t, Position> marks;
     Position mark = 0;
   };
 
+  void ForgetOlder() {
+    older_.marks.clear();
+    forgotten_ = std::max(forgotten_, older_.mark);
+  }
+
   Generation older_;
   Generation newer_;
+  Position commit_ = 0;
+  Position forgotten_ = 0;
+  int slow_turn_count_ = 0;
 };
 
 }  // namespace weir::owner

@@ -64,13 +64,19 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Get& request) {
   lookups.Add();
   load_.CountRead(request.key);
   if (RefuseIfForeign(to, request.at)) return;
+  if (request.unchanged &&
+      (request.at.epoch != log_.epoch() ||
+       writes_.recent_keys().MayHaveChanged(request.key, request.at.position))) {
+    return lane_.server.Fail(to, Code::kExpired, "the key may have changed");
+  }
   if (request.at != wire::kLatest) log_.KeepReadable(request.at.position);
-  reads_.lookups.Start(log_, {{.at = request.at.position}, request.key},
-                       request.at == wire::kLatest ? Confirm::kYes : Confirm::kNo,
-                       [&server = lane_.server, to](const auto& result) {
-                         if (!result.ok()) return server.Fail(to, result.code, result.detail);
-                         server.Reply(to, wire::Get::Reply{result.reply.value});
-                       });
+  reads_.lookups.Start(
+      log_, {{.at = request.at.position}, request.key},
+      request.at == wire::kLatest || request.unchanged ? Confirm::kYes : Confirm::kNo,
+      [&server = lane_.server, to](const auto& result) {
+        if (!result.ok()) return server.Fail(to, result.code, result.detail);
+        server.Reply(to, wire::Get::Reply{result.reply.value});
+      });
 }
 
 void Tenure::Serve(rpc::ReplyTo to, const wire::Scan& request) {
@@ -133,8 +139,9 @@ void Tenure::ExpireOnceConfirmed(rpc::ReplyTo to) {
 void Tenure::Serve(rpc::ReplyTo to, const wire::Hold& request) {
   wire::Hold::Reply reply{stamp(), route()};
   log_.KeepReadable(reply.at.position);
-  if (!request.freeze) return ReplyOnceConfirmed(to, std::move(reply));
-  reply.hold = holds_.Begin();
+  if (!request.freeze && !request.watch) return ReplyOnceConfirmed(to, std::move(reply));
+  if (request.watch) writes_.recent_keys().Watch();
+  if (request.freeze) reply.hold = holds_.Begin();
   lane_.server.Reply(to, reply);
 }
 

@@ -28,6 +28,8 @@ class Writes {
   // Answers all that is waiting, as the range is lost.
   void Abort();
 
+  RecentKeys& recent_keys() { return recent_keys_; }
+
  private:
   static constexpr std::string_view kUnread = "the keys could not be read";
 

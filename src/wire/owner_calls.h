@@ -80,7 +80,9 @@ struct Get {
 
   std::string_view key;
   Stamp at = kLatest;
-  WEIR_FIELDS(key, at)
+  // kExpired unless the owner can confirm that the key has had no write since `at`.
+  bool unchanged = false;
+  WEIR_FIELDS(key, at, unchanged)
 };
 
 // Reads one page, of about 1 MiB at most, from the range that holds the interval's first key, or
@@ -117,6 +119,10 @@ struct Scan {
 // there was an instant at which each stood at its position.
 //
 // Without `freeze` it names a confirmed position of this one range, and needs no Release.
+//
+// With `watch` it holds and confirms nothing either. If Gets that were sent after the last such
+// Hold was answered find their keys `unchanged`, there was an instant at which all had those
+// values.
 struct Hold {
   static constexpr OwnerCall kType = OwnerCall::kHold;
   struct Reply {
@@ -128,7 +134,8 @@ struct Hold {
 
   std::string_view key;
   bool freeze = false;
-  WEIR_FIELDS(key, freeze)
+  bool watch = false;
+  WEIR_FIELDS(key, freeze, watch)
 };
 
 // Sent, once, to the lane that answered the Hold. kRetry if the hold did not last.
