@@ -8,6 +8,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 from threading import Event
+from unittest import mock
 
 import pytest
 import redis
@@ -16,6 +17,7 @@ from admin import owner_of, write
 from check_snapshots import check_snapshots
 from conftest import managed_cluster
 from history import Call, Violation, check_outcomes
+from preload import preload
 from recorder import Connection, Server
 from waiting import wait_until
 
@@ -118,8 +120,11 @@ class Chains:
 def chains(tmp_path_factory):
     """One recorded run. A snapshot from its start must read the same after every fault."""
     chance = Random(1)
-    with managed_cluster(tmp_path_factory.mktemp("chains") / "cluster") as cluster:
-        cluster.up(compute=len(NODES))
+    folder = tmp_path_factory.mktemp("chains")
+    with mock.patch.dict(os.environ), managed_cluster(folder / "cluster") as cluster:
+        # Without it, a read reaches all its owners before any write can slip in between.
+        preload("uneven_sends", folder)
+        cluster.up(compute=len(NODES), ack="memory")
         for area, owner in zip(AREAS, itertools.cycle(NODES)):
             cluster.run("split", area.decode())
             cluster.run("move", area.decode(), owner)
