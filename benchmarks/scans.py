@@ -22,6 +22,7 @@ from pathlib import Path
 from typing import Any, Callable
 
 from failover import COMPUTE_COUNT, Span, measure, start_load
+from scale import split_evenly
 
 from cluster import Cluster  # Importing failover has put the tests on the path.
 from recorder import encode
@@ -168,6 +169,7 @@ def parse_flags() -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=10, help="of each trial")
     parser.add_argument("--rate", type=int, default=300_000)
     parser.add_argument("--keys", type=int, default=2_000_000)
+    parser.add_argument("--ranges", type=int, help="split into this many first")
     parser.add_argument("--compute-lanes", type=int, default=4)
     parser.add_argument("--memory-lanes", type=int, default=2)
     parser.add_argument("--pool-size", default="4GiB")
@@ -184,6 +186,8 @@ def main() -> int:
                     f"--compute={COMPUTE_COUNT}", "--memory=3", f"--pool-size={flags.pool_size}",
                     f"--compute-lanes={flags.compute_lanes}",
                     f"--memory-lanes={flags.memory_lanes}")
+        if flags.ranges:
+            split_evenly(cluster, flags.ranges)
         load = start_load(cluster, flags)
         try:
             trials = [run_trial(cluster, kind, flags.seconds)
