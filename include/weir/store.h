@@ -22,6 +22,7 @@ class Store {
   virtual void Get(std::string_view key, GetCallback done) = 0;
   // The values come from one snapshot.
   virtual void MultiGet(std::span<const std::string_view> keys, MultiGetCallback done) = 0;
+  // The same, with a sink that may be null.
   virtual void MultiGetInto(std::span<const std::string_view> keys, ValueSink* /*sink*/,
                             MultiGetCallback done) {
     MultiGet(keys, std::move(done));
