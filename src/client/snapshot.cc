@@ -72,6 +72,7 @@ void Snapshot::OnTimer() {
 
 void Snapshot::Begin(Phase phase) {
   phase_ = phase;
+  began_ = reads_.loop().now();
   round_count_ = 0;
   heard_.clear();
   Advance();

@@ -52,6 +52,8 @@ class Snapshot {
   bool complete() const { return complete_; }
   // Whether the reader has that to do. One range never needs it.
   bool watched() const { return watched_; }
+  // No position was named before this.
+  Instant began() const { return began_; }
   // Stops keeping this many of the first parts readable.
   void MarkRead(size_t part_count) { read_count_ = part_count; }
 
@@ -93,6 +95,7 @@ class Snapshot {
   Phase phase_ = Phase::kWarm;
   int failure_count_ = 0;
   Instant first_failure_;
+  Instant began_;                                   // Of this phase.
   int round_count_ = 0;                             // In this phase.
   size_t unanswered_count_ = 0;                     // In this round.
   std::map<std::string, Part, std::less<>> heard_;  // In this phase, by start.

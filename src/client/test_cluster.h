@@ -373,13 +373,13 @@ class TestCluster {
     Range& range = RangeOf(pin.interval.start);
     if (!Owns(asker, range)) return;
     if (!range.pinned.contains(pin.snapshot)) {
-      if (pin.at.epoch != range.route.epoch) return asker.server.Fail(asker.to, Code::kExpired);
       const Pin* state = Use(asker, pin.at);
       if (state == nullptr) return;
       EXPECT_EQ(state->bounds.Intersect(pin.interval), pin.interval);
       range.pinned[pin.snapshot] = pin.at;
     }
-    asker.server.Reply(asker.to, wire::Pin::Reply{range.route.range.bounds});
+    asker.server.Reply(
+        asker.to, wire::Pin::Reply{range.route.range.bounds, pin.at.epoch != range.route.epoch});
   }
 
   void Serve(const Asker& asker, const wire::Unpin& unpin) {

@@ -11,7 +11,9 @@ Counter frozen("weir_owner_frozen_microseconds_total", "Time for which snapshots
 
 }  // namespace
 
-uint64_t Holds::Begin() {
+uint64_t Holds::Begin(Bounds& bounds) {
+  DropCommittedSplits();
+  if (!splits_.empty()) bounds.end = splits_.front().end_before;
   if (holders_.empty()) {
     log_.Freeze(true);
     began_ = loop_.now();
@@ -24,6 +26,17 @@ bool Holds::End(uint64_t hold) {
   if (std::erase(holders_, hold) == 0) return false;
   if (holders_.empty()) Thaw();
   return true;
+}
+
+void Holds::OnSplit(const std::string& end) {
+  DropCommittedSplits();
+  splits_.push_back({log_.appended(), end});
+  // The upper part copies the floor now, and so will not hear of the holds until its split commits.
+  log_.KeepReadable(log_.commit());
+}
+
+void Holds::DropCommittedSplits() {
+  std::erase_if(splits_, [this](const Split& split) { return split.mark <= log_.commit(); });
 }
 
 void Holds::Thaw() {

@@ -141,7 +141,7 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Hold& request) {
   log_.KeepReadable(reply.at.position);
   if (!request.freeze && !request.watch) return ReplyOnceConfirmed(to, std::move(reply));
   if (request.watch) writes_.recent_keys().Watch();
-  if (request.freeze) reply.hold = holds_.Begin();
+  if (request.freeze) reply.hold = holds_.Begin(reply.route.range.bounds);
   lane_.server.Reply(to, reply);
 }
 
@@ -154,8 +154,8 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Release& request) {
 void Tenure::Serve(rpc::ReplyTo to, const wire::Pin& request) {
   const log::Pin* pin = log_.state().FindPin(request.snapshot);
   if (!Covers(pin, request.interval.Intersect(log_.range().bounds))) {
-    // What floors earlier owners have sent is unknown.
-    if (pin != nullptr || request.at.epoch != log_.epoch() || request.at.position > log_.commit() ||
+    if (RefuseIfForeign(to, request.at)) return;
+    if (pin != nullptr || request.at == wire::kLatest ||
         request.at.position < log_.floor().highest()) {
       return lane_.server.Fail(to, Code::kExpired, "that position can no longer be pinned");
     }
@@ -166,7 +166,7 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Pin& request) {
       return lane_.server.Fail(to, Code::kBusy, "a range has too many open snapshots");
     }
   }
-  ReplyOnceCommitted(to, wire::Pin::Reply{log_.range().bounds});
+  ReplyOnceCommitted(to, wire::Pin::Reply{log_.range().bounds, request.at.epoch != log_.epoch()});
 }
 
 void Tenure::Serve(rpc::ReplyTo to, const wire::Unpin& request) {
@@ -205,6 +205,7 @@ Descriptor Tenure::Split(std::string_view key, bool reserved) {
   child.bounds.start = key;
   log_.Append(log::Kind::kSplit, log::Split{key, child.id, reserved});
   log_.MarkUrgent();
+  holds_.OnSplit(child.bounds.end);
   return child;
 }
 

@@ -149,14 +149,18 @@ struct Release {
 };
 
 // Keeps the keys that one range holds of the interval, from its start, readable at a stamp, through
-// splits, moves and restarts. Safe to repeat. kExpired if the stamp is from another epoch or over a
-// second old; kBusy if the range has too many pins.
+// splits, moves and restarts. Safe to repeat. kExpired if the stamp is over a second old or from
+// before a join; kBusy if the range has too many pins.
 struct Pin {
   static constexpr OwnerCall kType = OwnerCall::kPin;
   static constexpr Duration kTtlMax = 24h;
+  static constexpr Duration kPromptness = 500ms;
   struct Reply {
     Bounds bounds;  // The range's. The rest of the interval needs another call.
-    WEIR_FIELDS(bounds)
+    // The stamp is an earlier owner's, who may have let it go. But every owner keeps all for its
+    // first second, so the pin is good if this answer came within kPromptness of the Hold.
+    bool unchecked = false;
+    WEIR_FIELDS(bounds, unchecked)
   };
 
   Bounds interval;  // Not empty.
