@@ -11,7 +11,8 @@ namespace weir::control {
 class Links {
  public:
   void Add(std::string_view node, int count = 1) {
-    if ((counts_[node] += count) == 0) counts_.erase(node);
+    counts_[node] += count;
+    if (To(node) == 0) counts_.erase(node);
   }
 
   size_t count() const { return counts_.size(); }
