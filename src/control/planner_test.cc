@@ -197,6 +197,19 @@ TEST(Planner, SplitsASurgeEvenAmongManySmallRanges) {
   EXPECT_GE(std::distance(trial.ranges.lower_bound("x"), trial.ranges.end()), 7);
 }
 
+TEST(Planner, SplitsTheLastRangeForLoadAfterAJoin) {
+  Trial trial(2, 1);
+  trial.Form(2).Run(2s);
+  const auto upper = std::prev(trial.ranges.end());
+  trial.state.routes.erase(upper->second.route.range.id);
+  trial.ranges.erase(upper);
+  Route& joined = trial.At("").route;
+  joined.range.bounds.end.clear();
+  joined.range.joined = joined.epoch += 10;
+  trial.Run(3s, [&] { return trial.Uniform(); });
+  EXPECT_GE(trial.ranges.size(), 4);
+}
+
 TEST(Planner, EvensOutAnIdleClusterByCountFewAtATime) {
   Trial trial(3, 2);
   trial.Form(3);

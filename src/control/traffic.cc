@@ -29,9 +29,11 @@ void Traffic::Observe(Instant now, const Chart& chart) {
     History& history = ranges_[view.id()];
     if (const auto it = earlier.find(view.id()); it != earlier.end()) {
       history = std::move(it->second);
-      if (history.route.range.bounds != view.bounds()) {
-        history.rate /= 2;
-        history.on_trial = std::exchange(history.measured, false);
+      const Bounds& before = history.route.range.bounds;
+      if (before != view.bounds()) {
+        const bool split = before.Intersect(view.bounds()) == view.bounds();
+        if (split) history.rate /= 2;
+        history.on_trial = std::exchange(history.measured, false) && split;
       }
     } else if (lower != nullptr) {
       if (lower->on_trial) history.rate = lower->rate;
