@@ -37,7 +37,8 @@ class Throttle {
     const uint64_t fitting =
         amount_ * ((least_ever_ + delays_.wanted) / 1us) / ((now - began_) / 1us);
     if (engaged()) {
-      limit_ = (limit_ + fitting) / 2;
+      // Slow to fall, because a passing delay from elsewhere would not shorten with it.
+      limit_ = fitting > limit_ ? (limit_ + fitting) / 2 : (7 * limit_ + fitting) / 8;
     } else if (late_count_ >= kLateCountMax) {
       limit_ = fitting;
       met_at_ = now;
