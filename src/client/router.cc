@@ -9,6 +9,9 @@
 namespace weir::client {
 namespace {
 
+// Keeps a caller that retries at once from spinning.
+constexpr Duration kSheddingDelay = 5ms;
+
 Status ValidateKey(std::string_view key) {
   const Operation read{.key = key};
   return wire::Validate({&read, 1});
@@ -143,6 +146,7 @@ class LoopRouter final : public Router {
   Status AdmitCall(Status validity, size_t size, std::string_view key) {
     const Status status = Admit(validity, size);
     if (!status.ok() || shedding_ == Shedding::kOff || !dispatcher_.Sheds(key)) return status;
+    answer_delay_ = kSheddingDelay;
     return {Status::Code::kBusy, "the key's owner is overloaded"};
   }
 
@@ -153,7 +157,7 @@ class LoopRouter final : public Router {
 
   // In the next turn, so that a callback that always tries again cannot starve the loop.
   void AnswerLater(Task answer) {
-    if (answers_.empty()) answer_timer_.After(0ns);
+    answer_timer_.Within(std::exchange(answer_delay_, 0ns));
     answers_.push_back(std::move(answer));
   }
 
@@ -163,7 +167,8 @@ class LoopRouter final : public Router {
   Dispatcher dispatcher_;
   Writes writes_;
   Reads reads_;
-  std::vector<Task> answers_;  // Emptied in every turn.
+  std::vector<Task> answers_;  // Soon emptied.
+  Duration answer_delay_{};  // For the next of them.
   io::Timer answer_timer_;
 };
 
