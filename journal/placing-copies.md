@@ -54,6 +54,16 @@ between nodes as the large ones shifted, so a new copy stays for 10 s.
 A move of an owner had to gain 15% of a lane's fair load. With 150 ranges a lane none can, and a new compute node stayed empty. The slack now
 applies to the gap that is left after the move.
 
+That made the planner restless. On 60 real processes on an overloaded machine it moved about 10 owners and 12 copies a second for
+minutes. Among 20 lanes some pair is always 15% apart over one second, and each range that changed owner was then gathered. A small gap must now
+also show in rates averaged over 8 s, and copies follow an owner only after 15 s. With noisy rates in the pretend cluster, 15 moves and 9 copies in 20 s
+became at most 3 of each. The real run was not repeated with that overload.
+
+## Joins
+
+Any change of a range's bounds was taken for a split, to be judged against the range above. After a join the last range had none, so it was
+never split for load again. A recorded test with joins found that.
+
 ## Draining
 
 A drain of a memory node is a repair that waits its turn, so it shares that code. Its mark has a key of its own in etcd, because a node

@@ -29,6 +29,8 @@ constexpr Duration kLoadSplitMemory = 10min;
 // A range that was split this lately may be split again, so its copies stay where they are.
 constexpr Duration kSplittingTime = 500ms;
 
+// Copies follow an owner only after this time, in which a fail-over or a move may well be undone.
+constexpr Duration kOwnerSettlingTime = 15s;
 // The upper part of an ascending range is cheap to move while it is this young, and holds a quarter
 // of a full range or these bytes.
 constexpr Duration kNewTailTime = 3s;
@@ -154,6 +156,7 @@ void Planner::UpdatePaces(const Look& look) {
     if (view.served != nullptr && pace.route != view.route) {
       if (pace.route.range.id == 0 || pace.route.range.bounds != view.bounds())
         pace.reshaped_at = look.now;
+      if (pace.route.owner != view.route.owner) pace.owned_since = look.now;
       pace.route = view.route;
       pace.busy_until = {};
     }
@@ -182,7 +185,7 @@ void Planner::AdoptOrphans(Look& look) {
     const Pace& pace = paces_.at(view.id());
     if (pace.looks_unowned < kLooksUntilOrphan || look.now < pace.busy_until) continue;
     if (look.plan.takes.size() == kAdoptionsPerLookMax) break;
-    if (!scales) scales = Weigh(look, /*by_load=*/false);
+    if (!scales) scales = Weigh(look, By::kCount);
     // Clients still look for the range where it was, so a restarted owner gets it back.
     std::optional<size_t> lane = look.LaneOf(view.route.owner);
     if (!lane || look.IsClosed(view.route.owner)) {
@@ -264,7 +267,7 @@ std::vector<Scales::Move> Planner::ChooseMoves(const Look& look) {
       std::max<size_t>({2, look.lanes.size() / 4, look.chart.ranges.size() / 32});
   const size_t urgent_count_max = std::max(count_max, look.lanes.size());
   const std::optional<Instant> uneven_since = std::exchange(uneven_since_, std::nullopt);
-  Scales scales = Weigh(look, /*by_load=*/!traffic_.idle());
+  Scales scales = Weigh(look, traffic_.idle() ? By::kCount : By::kRate);
   if (look.open_lane_count < look.lanes.size()) {
     auto moves = Scales(scales).EmptyClosedLanes(urgent_count_max);
     if (!moves.empty()) return moves;
@@ -278,13 +281,15 @@ std::vector<Scales::Move> Planner::ChooseMoves(const Look& look) {
   auto moves = Scales(scales).Even(kUrgentSlack * fair_load, urgent_count_max);
   if (!moves.empty()) return moves;
   moves = std::move(scales).Even(kLastingSlack * fair_load, count_max);
-  if (moves.empty()) return {};
+  // Among many lanes, some pair is always that far apart for a moment.
+  if (moves.empty() || Weigh(look, By::kLastingRate).Even(kLastingSlack * fair_load, 1).empty())
+    return {};
   uneven_since_ = uneven_since.value_or(look.now);
   if (look.now < *uneven_since_ + kLastingTime) return {};
   return moves;
 }
 
-Scales Planner::Weigh(const Look& look, bool by_load) const {
+Scales Planner::Weigh(const Look& look, By by) const {
   Scales scales;
   for (const Seat& seat : look.lanes) scales.AddLane(seat.node, look.IsClosed(seat));
   for (size_t i = 0; i < look.chart.ranges.size(); ++i) {
@@ -301,7 +306,9 @@ Scales Planner::Weigh(const Look& look, bool by_load) const {
                                       (view.served->learner.empty() &&
                                        look.now >= pace.moved_at + kTimeBetweenMoves &&
                                        !look.state.IsPinned(view.bounds())));
-    scales.Add(*lane, {i, 1 + (by_load ? traffic_.rate(view.id()) : 0), replicas}, movable);
+    const double rate =
+        by == By::kRate ? traffic_.rate(view.id()) : traffic_.lasting_rate(view.id());
+    scales.Add(*lane, {i, 1 + (by == By::kCount ? 0 : rate), replicas}, movable);
   }
   return scales;
 }
@@ -333,7 +340,7 @@ std::vector<Spreader::Candidate> Planner::FreeToSpread(const Look& look) const {
                              view.bytes() <= std::max(look.range_size / 4, kNewTailBytes);
     // Copies are placed to suit their owners, so those settle first.
     if (is_new_tail || (age >= kSplittingTime && look.plan.takes.empty()))
-      candidates.push_back({&view, is_new_tail});
+      candidates.push_back({&view, is_new_tail, look.now >= pace.owned_since + kOwnerSettlingTime});
   }
   return candidates;
 }

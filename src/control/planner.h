@@ -66,10 +66,12 @@ class Planner {
     // A step is under way. It is over once the route changes, or at this time.
     Instant busy_until;
     Instant reshaped_at;
+    Instant owned_since;
     Instant moved_at = Instant::min();
     int looks_unowned = 0;
   };
   struct Look;
+  enum class By : uint8_t { kCount, kRate, kLastingRate };
 
   void UpdatePaces(const Look& look);
   void Found(Look& look);
@@ -81,7 +83,7 @@ class Planner {
   std::vector<Scales::Move> ChooseMoves(const Look& look);
   void PlaceCopies(Look& look);
   std::vector<Spreader::Candidate> FreeToSpread(const Look& look) const;
-  Scales Weigh(const Look& look, bool by_load) const;
+  Scales Weigh(const Look& look, By by) const;
   void Give(Look& look, const RangeView& view, const Seat& seat, std::string_view reason);
 
   Options options_;

@@ -51,6 +51,7 @@ class Spreader::Search {
   struct Range {
     const RangeView* view = nullptr;
     bool is_new_tail = false;
+    bool has_settled_owner = false;
     uint64_t bytes = 0;
     Burden burden;
     const Links* links = nullptr;
@@ -72,8 +73,12 @@ class Spreader::Search {
   Search(Spreader& spreader, Instant now, Placement& placement,
          const std::vector<Candidate>& candidates)
       : spreader_(spreader), now_(now), placement_(placement) {
-    for (const auto& [view, is_new_tail] : candidates) {
-      Range range{view, is_new_tail, view->bytes(), placement.BurdenOf(*view),
+    for (const auto& [view, is_new_tail, has_settled_owner] : candidates) {
+      Range range{view,
+                  is_new_tail,
+                  has_settled_owner,
+                  view->bytes(),
+                  placement.BurdenOf(*view),
                   &placement.LinksOf(*view)};
       for (const std::string& name : view->route.range.replicas) {
         if (const Node* node = placement.Find(name)) range.members.push_back(node);
@@ -127,8 +132,8 @@ class Spreader::Search {
   void CutLinks() {
     Make(Find(
         [](const Range& range, const Node& from) {
-          return range.links->count() > kLinksWanted && range.bytes <= kCheapBytesMax &&
-                 StaysNearShare(range, from, -1);
+          return range.has_settled_owner && range.links->count() > kLinksWanted &&
+                 range.bytes <= kCheapBytesMax && StaysNearShare(range, from, -1);
         },
         [](const Range& range, const Node& from, const Node& to) {
           return StaysNearShare(range, from, -1) && StaysNearShare(range, to, 1) &&

@@ -15,6 +15,7 @@ class Spreader {
     const RangeView* view = nullptr;
     // It is about to take an ascending load, so it goes to the emptiest nodes while that is cheap.
     bool is_new_tail = false;
+    bool has_settled_owner = false;
   };
 
   // A node receives at most this many copies at a time, and beyond the first this many bytes.

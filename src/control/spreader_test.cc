@@ -134,6 +134,15 @@ TEST(Spreader, RangesThatComeOneByOneEndOnFewLinksToo) {
   EXPECT_EQ(trial.CopiesDuring([&] { trial.Run(15s); }), 0);
 }
 
+TEST(Spreader, NoisyRatesOfManyLightRangesMoveNextToNothing) {
+  Spread trial(20, 1, 40);
+  const auto noisy = [&] { return trial.Uniform(); };
+  trial.Fill(400, kMiB).Run(40s, noisy);
+  trial.take_count = 0;
+  EXPECT_LE(trial.CopiesDuring([&] { trial.Run(20s, noisy); }), 3);
+  EXPECT_LE(trial.take_count, 3);
+}
+
 TEST(Spreader, CopiesLeaveASharedZoneAndNeverJoinOne) {
   Spread trial(1, 1, 4);
   for (auto& [name, member] : trial.state.members) member.zone = "a";

@@ -8,6 +8,7 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 constexpr Seconds kSmoothingTime = 1s;
+constexpr Duration kLastingTime = 8s;
 // Over less than this, one batch more or less would distort a rate.
 constexpr Duration kSampleTimeMin = 100ms;
 // A split is futile if it leaves less than this share of the load to one part.
@@ -66,6 +67,9 @@ void Traffic::Sample(Instant now, const RangeView& view, History& history) {
     const double rate = static_cast<double>(operations - *history.operations) / elapsed.count();
     const double kept = history.measured ? std::exp(-(elapsed / kSmoothingTime)) : 0;
     history.rate = kept * history.rate + (1 - kept) * rate;
+    const Duration before = history.measured ? std::min(history.measured_for, kLastingTime) : 0s;
+    history.measured_for = before + (now - history.reported_at);
+    history.lasting_rate += (rate - history.lasting_rate) * (elapsed / history.measured_for);
     history.measured = true;
   }
   history.operations = operations;

@@ -15,6 +15,8 @@ class Traffic {
 
   // Operations per second, smoothed. A split's parts get half each until they have been measured.
   double rate(RangeId range) const { return ranges_.at(range).rate; }
+  // The same, averaged over several seconds.
+  double lasting_rate(RangeId range) const { return ranges_.at(range).lasting_rate; }
   double total_rate() const { return total_rate_; }
   bool idle() const { return total_rate_ < kRateMin; }
   // Whether any range had a request between the last two observations.
@@ -32,6 +34,8 @@ class Traffic {
     std::optional<uint64_t> operations;  // As last reported for this route.
     Instant reported_at;
     double rate = 0;
+    double lasting_rate = 0;
+    Duration measured_for{};
     bool measured = false;
     bool on_trial = false;  // It was split, and it is not yet known whether that helped.
     bool below_on_trial = false;
