@@ -66,7 +66,7 @@ def impositions(cluster: Cluster, flags: argparse.Namespace) -> dict[str, Imposi
     node, many = everywhere[0], flags.connections
     small_sets = b"".join(command("SET", f"small:{n}", "v" * 300) for n in range(10_000))
     large_sets = b"".join(command("SET", key, greedy.large_value(key)) for key in LARGE_KEYS[:8])
-    unfinished = command("MSET", *["{g}", b"v" * MIB] * 7)
+    unfinished = command("MSET", *[b"{g}", b"v" * MIB] * 7)
     return {
         "nothing": nullcontext,
         "idle": lambda: greedy.connections([node], many),

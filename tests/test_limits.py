@@ -5,6 +5,7 @@ import resource
 import time
 
 import pytest
+import redis
 
 import greedy
 from cluster import wait_until, weir
@@ -49,12 +50,19 @@ def stored(client, key, value):
     return reply == b"+OK\r\n"
 
 
+def read(store, key):
+    try:
+        return store.redis().get(key) or b"absent"
+    except redis.ResponseError as error:
+        assert str(error).startswith("BUSY")
+
+
 def check_service(store):
     """On connections to each of the node's lanes."""
     with greedy.connections([address(store)], 4) as clients:
         for number, client in enumerate(clients):
             wait_until(lambda: stored(client, "modest", str(number)))
-            assert store.redis().get("modest") == b"%d" % number
+            assert wait_until(lambda: read(store, "modest")) == b"%d" % number
 
 
 @pytest.mark.skipif(FILE_LIMIT < 14_000, reason="the limit on open files is too low")

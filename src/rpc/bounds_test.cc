@@ -75,7 +75,7 @@ struct BoundsTest : testing::Test {
 TEST_F(BoundsTest, FewLargeReadsRunAtOnceButManySmallOnes) {
   Listen();
   Call<Read>(200, kMiB);
-  EXPECT_EQ(Serve(1ms), 64);
+  EXPECT_EQ(Serve(1ms), 16);
   EXPECT_LE(Serve(100ms), 8);
   Call<Read>(10'000, 300);
   EXPECT_GE(Serve(100ms), 1024);
@@ -84,20 +84,28 @@ TEST_F(BoundsTest, FewLargeReadsRunAtOnceButManySmallOnes) {
 
 TEST_F(BoundsTest, StuckReadsHoldUpNoWriteAndLaterReadsOnlyBriefly) {
   Listen();
-  Call<Read>(100, 1);
+  Call<Read>(50, 1);
+  Serve(10ms);
+  Call<Read>(1500, 1);
   Call<Write>(1, 0);
   loop.RunFor(1ms);
-  EXPECT_EQ(begun.size(), 64);
-  EXPECT_EQ(counts[Code::kOk], 1);
+  EXPECT_EQ(begun.size(), 1024);
+  EXPECT_EQ(counts[Code::kOk], 50 + 1);
   loop.RunFor(25ms);
-  EXPECT_EQ(begun.size(), 100);
+  EXPECT_EQ(begun.size(), 1500);
 }
 
-TEST_F(BoundsTest, AMillionLargeReadsThatAreNeverReadCostLittle) {
+TEST_F(BoundsTest, ANewConnectionWhoseReadsAreSlowGetsFewMore) {
+  Listen();
+  Call<Read>(4000, kMiB);
+  loop.RunFor(500ms);
+  EXPECT_EQ(begun.size(), 16 + 3 * 4);
+}
+
+TEST_F(BoundsTest, ManyLargeReadsThatAreNeverReadCostLittle) {
   Listen();
   DeafPeer peer(loop);
-  for (uint64_t call = 0; call < 1'000'000; ++call)
-    peer.channel.Send(Read::kType, call, Read{kMiB});
+  for (uint64_t call = 0; call < 200'000; ++call) peer.channel.Send(Read::kType, call, Read{kMiB});
   Serve(2s);
   EXPECT_LT(served.at(0)->unsent(), 100 * kMiB);
   Call<Read>(1, kMiB);

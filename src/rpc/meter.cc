@@ -7,18 +7,21 @@ namespace {
 
 constexpr size_t kOwedSizeMax = 4 * kMiB;
 constexpr size_t kChargeMin = 4 * kKiB;
-// Calls that are stuck on one range must not shut out the others, so charges lapse.
-constexpr Duration kEraLength = 20ms;
+constexpr size_t kLargeReplySize = 1 * kMiB;
 constexpr size_t kWaitingSizeMax = 8 * kMiB;
 constexpr Duration kPatience = 1s;
 constexpr size_t kTurnCallCountMax = 4096;
+
+// Calls that are stuck on one range must not shut out the others, so charges lapse. Large replies
+// may merely be slow, and more of them would make that worse.
+Duration EraLength(size_t reply_size) { return reply_size < kLargeReplySize / 2 ? 20ms : 200ms; }
 
 }  // namespace
 
 std::optional<Meter::Charge> Meter::Admit(std::string_view call) {
   if (waiting_.empty()) {
     if (HasRoom()) return TakeCharge();
-    era_end_ = loop_.now() + kEraLength;
+    era_end_ = loop_.now() + EraLength(reply_size_);
     timer_.Within(0ns);
   }
   if (waiting_.size() >= kWaitingSizeMax) {
@@ -35,6 +38,7 @@ std::optional<Meter::Charge> Meter::Admit(std::string_view call) {
 void Meter::Settle(Charge charge, size_t reply_size) {
   if (charge.era == era_) charged_ -= std::min<size_t>(charged_, charge.size);
   if (reply_size > 0) reply_size_ = (3 * reply_size_ + reply_size) / 4;
+  answered_ |= reply_size > 0;
   OnDrained();
 }
 
@@ -48,9 +52,11 @@ Meter::Charge Meter::TakeCharge() {
 
 void Meter::Review() {
   if (loop_.now() >= era_end_) {
+    // The calls may be slow because their replies are large.
+    if (!answered_) reply_size_ = kLargeReplySize;
     ++era_;
     charged_ = 0;
-    era_end_ = loop_.now() + kEraLength;
+    era_end_ = loop_.now() + EraLength(reply_size_);
   }
   for (size_t count = 0; !waiting_.empty(); ++count) {
     if (count == kTurnCallCountMax) return timer_.Within(0ns);

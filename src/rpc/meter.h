@@ -27,7 +27,8 @@ class Meter {
     ~Host() = default;
   };
 
-  Meter(io::Loop& loop, Host& host) : loop_(loop), host_(host), timer_(loop, [this] { Review(); }) {}
+  Meter(io::Loop& loop, Host& host)
+      : loop_(loop), host_(host), timer_(loop, [this] { Review(); }) {}
 
   // Nothing if the call was queued or refused.
   std::optional<Charge> Admit(std::string_view call);
@@ -52,8 +53,9 @@ class Meter {
   io::Loop& loop_;
   Host& host_;
   ByteQueue waiting_;  // A header and a call, in turn.
-  size_t reply_size_ = 64 * kKiB;
-  size_t charged_ = 0;  // In this era.
+  size_t reply_size_ = 256 * kKiB;
+  bool answered_ = false;  // Until then, reply_size_ is a mere guess.
+  size_t charged_ = 0;     // In this era.
   uint32_t era_ = 0;
   Instant era_end_;
   io::Timer timer_;
