@@ -20,6 +20,9 @@ constexpr size_t kGrantSize = 128 * kKiB;
 // The load may be stuck on a range that is away. That must not stop work on the others.
 constexpr Duration kStandstillMax = 10ms;
 
+constexpr size_t kUnknownValueSize = 256 * kKiB;
+constexpr Duration kFirstValueLife = 100ms;
+
 }  // namespace
 
 Rota::Member::~Member() {
@@ -82,6 +85,15 @@ void Rota::RemoveLoad(size_t load, Instant added) {
   if (awaiting_room_.empty()) return;
   if (load > kModestLoad) last_movement_ = loop_.now();
   if (HasRoom()) timer_.Within(0ns);
+}
+
+size_t Rota::first_value_size() const {
+  return loop_.now() < first_value_expiry_ ? first_value_size_ : kUnknownValueSize;
+}
+
+void Rota::NoteFirstValue(size_t size) {
+  first_value_size_ = std::max({kModestLoad, first_value_size() / 4 * 3, size});
+  first_value_expiry_ = loop_.now() + kFirstValueLife;
 }
 
 void Rota::BeginRound() {

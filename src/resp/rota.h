@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <list>
 
 #include "io/loop.h"
@@ -73,15 +72,12 @@ class Rota {
   void RemoveLoad(size_t load, Instant added);
 
   // A guess for a connection that has read nothing yet: many new ones may all want large values.
-  size_t first_value_size() const { return first_value_size_; }
-  void NoteFirstValue(size_t size) {
-    first_value_size_ = std::max({kFirstValueSizeMin, first_value_size_ / 4 * 3, size});
-  }
+  size_t first_value_size() const;
+  void NoteFirstValue(size_t size);
 
  private:
   // The effort of a small command is 1, and takes about a microsecond.
   static constexpr size_t kBytesPerEffort = kKiB;
-  static constexpr size_t kFirstValueSizeMin = 256 * kKiB;
 
   bool HasRoom();
   void BeginRound();
@@ -93,7 +89,8 @@ class Rota {
   Instant round_;
   size_t effort_ = 0;  // In this round.
   size_t load_ = 0;
-  size_t first_value_size_ = kFirstValueSizeMin;
+  size_t first_value_size_ = 0;
+  Instant first_value_expiry_;
   // Keeps an excess in the connections' input, where it costs least to hold or to refuse.
   rpc::Throttle throttle_{{.tolerated = 30ms, .wanted = 14ms}};
   size_t granted_ = 0;     // What the member that is being called may add to the load.

@@ -81,6 +81,9 @@ TEST_F(SharingTest, ManyNewConnectionsDoNotAllReadAtOnce) {
   const std::vector<Peer*> peers = Connect(500, "GET k\n");
   Turns(5);
   EXPECT_EQ(rig.store.pending_count(), 16);
+  rig.store.AnswerAll();
+  Turns(10);
+  EXPECT_GT(rig.store.pending_count(), 100);
   rig.Settle();
   for (const Peer* peer : peers) EXPECT_EQ(peer->received, "$-1\r\n");
 }
