@@ -43,9 +43,11 @@ def _parts(call: Call) -> Iterator[tuple[bytes, Call]]:
         return
     if not isinstance(call.reply, tuple) or len(call.reply) != len(call.words) - 1:
         raise Violation(f"not one value for each key: {call}")
-    pairs = list(zip(call.words[1:], call.reply))
-    for group in {group_of(key) for key, _ in pairs}:
-        keys, values = zip(*(pair for pair in pairs if group_of(pair[0]) == group))
+    pairs = defaultdict(list)
+    for key, value in zip(call.words[1:], call.reply):
+        pairs[group_of(key)].append((key, value))
+    for group in pairs:
+        keys, values = zip(*pairs[group])
         yield group, replace(call, words=(b"MGET", *keys), reply=values)
 
 

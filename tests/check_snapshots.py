@@ -5,6 +5,7 @@ versions is known. A read then lies after each version that it shows and before 
 constraints must have no cycle, and must leave each call an instant between its request and reply.
 """
 
+from bisect import bisect_left
 from collections import defaultdict
 from graphlib import CycleError, TopologicalSorter
 
@@ -16,8 +17,9 @@ View = dict[bytes, Reply]
 
 def check_snapshots(calls: list[Call]) -> None:
     writes = [call for call in calls if call.writes and call.outcome != "BUSY"]
-    keys = {call.words[1] for call in writes}
-    views = {call: _view(call, keys) for call in calls if not call.writes and call.outcome == "OK"}
+    keys = sorted({call.words[1] for call in writes})
+    views = {call: view_of(call, keys) for call in calls
+             if not call.writes and call.outcome == "OK"}
     shown = {row for view in views.values() for row in view.items()}
 
     # Versions by key and value; None is the version before the first write.
@@ -44,8 +46,8 @@ def check_snapshots(calls: list[Call]) -> None:
     _check_order(before)
 
 
-def _view(read: Call, keys: set[bytes]) -> View:
-    """What the reply says about each key that it covers, absent ones too."""
+def view_of(read: Call, keys: list[bytes]) -> View:
+    """What the reply says about each key that it covers, absent ones too. `keys` are sorted."""
     words, reply = read.words, read.reply
     if words[0] == b"GET":
         return {words[1]: reply}
@@ -53,7 +55,8 @@ def _view(read: Call, keys: set[bytes]) -> View:
     if words[0] == b"MGET":
         return dict(zip(words[1:], reply, strict=True))
     view = {key: value for key, value in zip(reply[::2], reply[1::2]) if isinstance(key, bytes)}
-    inside = sorted((key for key in keys | set(view) if words[1] <= key < words[2]),
+    known = keys[bisect_left(keys, words[1]):bisect_left(keys, words[2])]
+    inside = sorted([*known, *(key for key in view.keys() - known if words[1] <= key < words[2])],
                     reverse=b"REV" in words)
     if tuple([key for key in inside if key in view][:limit_of(words)]) != reply[::2]:
         raise Violation(f"rows out of order, bounds or limit: {read}")

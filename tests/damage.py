@@ -26,6 +26,7 @@ def cut(path: Path, share: float) -> None:
 
 class Damage(Faults):
     FLAGS = {"memory_args": "--poison --scrub-period=2s"}
+    KEEPS_SNAPSHOTS = False  # A repair waits for the snapshots that are older than it.
 
     def _faults(self, ack: str) -> list[Fault]:
         return [self.flip_bits, self.truncate_files, self.damage_and_kill, self.damage_everything]

@@ -4,6 +4,7 @@ A fault waits for service wherever the promises say that it goes on.
 """
 
 import contextlib
+import os
 import signal
 import time
 from pathlib import Path
@@ -11,9 +12,9 @@ from random import Random
 from typing import Any, Callable, Iterator, TypeVar
 
 from cluster import Cluster
-from traffic import Traffic
+from traffic import Shape, Traffic
 from waiting import wait_until
-from workloads import Chain
+from workloads import Chain, spreading
 
 Fault = Callable[[], None]
 F = TypeVar("F")
@@ -32,10 +33,33 @@ class Faults:
     # Writes must get each of these, or the faults were too mild to test the promises.
     OUTCOMES = {"OK"}
 
+    # And each of these counters must rise on some node.
+    COUNTERS = {"weir_owner_splits_total", "weir_owner_pins_total", "weir_owner_pins_expired_total"}
+
+    # A run that names its seeds may take longer.
+    THOROUGH = "WEIR_PROMISE_SEEDS" in os.environ
+
+    SHAPE = Shape()
+    BENCH_FLAGS = ["--rate=2000", "--keys=10000"]
+
+    # Whether a snapshot of each pinned interval is read from before the first fault to the end.
+    KEEPS_SNAPSHOTS = True
+
     def __init__(self, cluster: Cluster, traffic: Traffic, seed: int) -> None:
         self._cluster = cluster
         self._traffic = traffic
         self._chance = Random(f"faults {seed}")
+
+    def prepare(self) -> None:
+        """Runs before the clients start."""
+        for words in spreading("", self._names("compute")):
+            self._cluster.run(*words)
+
+    def warm_up(self, range_count: int) -> None:
+        """Waits until the load has split one of the ranges that there were, flushed and merged."""
+        wait_until(lambda: len(self._cluster.status()["ranges"]) > range_count)
+        for metric in ("weir_store_flushes_total", "weir_store_merges_total"):
+            wait_until(lambda: self._cluster.metrics("memory-0")[metric] > 0)
 
     def schedule(self, ack: str) -> list[Fault]:
         """Every fault, in the seed's order."""
@@ -53,7 +77,8 @@ class Faults:
         yield
         time.sleep(5)
         for call in self._traffic.calls():
-            assert call.sent < began or call.outcome != "OK", f"served without a quorum: {call}"
+            if b"AT" not in call.words:  # One copy may tell what a lasting snapshot holds.
+                assert call.sent < began or call.outcome != "OK", f"served without a quorum: {call}"
 
     def _names(self, role: str) -> list[str]:
         return [node["name"] for node in self._cluster.nodes(role)]

@@ -12,6 +12,8 @@ from workloads import Chain
 
 class Rebalances(Faults):
     FLAGS = {"memory": 4}
+    COUNTERS = Faults.COUNTERS | {"weir_owner_replica_changes_total", "weir_replica_imports_total",
+                                  "weir_replica_discards_total", "weir_planner_takes_total"}
 
     def _faults(self, ack: str) -> list[Fault]:
         return [self.add_nodes, self.drain_compute, self.kill_planner_amid_drain,
@@ -30,7 +32,7 @@ class Rebalances(Faults):
 
     def kill_planner_amid_drain(self) -> None:
         with self._drained(self._replica()):
-            planner = wait_until(lambda: self._cluster.status()["planner"])
+            planner = wait_until(lambda: str(self._cluster.status()["planner"] or ""))
             with self._dead(planner):
                 self._traffic.wait_for_service()
 
@@ -49,10 +51,13 @@ class Rebalances(Faults):
     def _status_of(self, name: str) -> Any:
         return next(node for node in self._cluster.status()["nodes"] if node["name"] == name)
 
+    def _range_count(self, name: str) -> int:
+        return int(self._status_of(name)["ranges"])
+
     def _wait_for_share(self, name: str) -> None:
         if name.startswith("compute"):  # The planner leaves the chain's ranges where they were put.
             self._cluster.run("move", self._chance.choice(Chain.LINKS), name)
-        wait_until(lambda: self._status_of(name)["ranges"] > 0)
+        wait_until(lambda: self._range_count(name) > 0)
 
     @contextlib.contextmanager
     def _drained(self, name: str) -> Iterator[None]:
@@ -60,10 +65,10 @@ class Rebalances(Faults):
         with ThreadPoolExecutor() as pool:
             # A fault may outlast its patience, so only the repeated command must succeed.
             pool.submit(self._cluster.run, "node", "drain", name, check=False)
-            wait_until(lambda: self._status_of(name)["draining"])
+            wait_until(lambda: bool(self._status_of(name)["draining"]))
             yield
         self._cluster.run("node", "drain", name)
         self._traffic.wait_for_service()
-        wait_until(lambda: self._status_of(name)["ranges"] == 0)
+        wait_until(lambda: self._range_count(name) == 0)
         self._cluster.run("node", "undrain", name)
         self._wait_for_share(name)

@@ -20,7 +20,7 @@ from threading import Event
 
 from history import Call, Undecided, Violation
 from recorder import Server
-from traffic import Traffic
+from traffic import Shape, Traffic
 from workloads import spreading
 
 KEPT, BROKEN, UNDECIDED = 0, 1, 3
@@ -98,8 +98,8 @@ def main() -> int:
     prefix = f"check-{secrets.token_hex(4)}/"
     if options.admin:
         spread(options.admin, prefix)
-    traffic = Traffic(servers, options.seed, prefix.encode(), excused=OSError,
-                      pause_s=Traffic.CLIENTS_PER_SERVER * len(servers) / options.rate)
+    shape = Shape(pause_s=Traffic.CLIENTS_PER_SERVER * len(servers) / options.rate)
+    traffic = Traffic(servers, options.seed, prefix.encode(), OSError, shape)
     stop = Event()
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, lambda *_: stop.set())

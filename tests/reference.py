@@ -1,6 +1,6 @@
 """What docs/commands.md says that each command does, on a dictionary."""
 
-from history import Reply, Words, queued
+from history import Call, Reply, Words, queued
 
 Rows = dict[bytes, bytes]
 
@@ -15,6 +15,11 @@ def named_keys(words: Words) -> Words:
     if words[0] == b"MULTI":
         return tuple(key for command in queued(words) for key in named_keys(command))
     return {b"SET": words[1:2], b"MSET": words[1::2]}.get(words[0], words[1:])
+
+
+def written_keys(calls: list[Call]) -> list[bytes]:
+    """In order. Refused writes count too."""
+    return sorted({key for call in calls if call.writes for key in named_keys(call.words)})
 
 
 def execute(rows: Rows, words: Words) -> tuple[Rows, Reply]:

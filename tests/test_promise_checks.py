@@ -3,14 +3,16 @@
 import pytest
 
 from check_groups import check_groups
+from check_lasting import fold_lasting
 from check_snapshots import check_snapshots
 from history import Call, Error, Violation, check_outcomes
+from reference import written_keys
 
 
 def parse_reply(text):
     if text.startswith("["):
         return tuple(map(parse_reply, text[1:-1].split()))
-    if text in ("BUSY", "UNKNOWN", "LOST", "ERR"):
+    if text in ("BUSY", "UNKNOWN", "LOST", "ERR", "EXPIRED"):
         return Error(text)
     return None if text == "nil" else int(text) if text.isdigit() else text.encode()
 
@@ -94,6 +96,71 @@ SNAPSHOTS = {
     "row out of bounds": ("1 0-1 SET k a > OK; 2 2-3 RANGE a ? > [k a]", "l", "k"),
     "row twice": ("1 0-1 SET k a > OK; 2 2-3 RANGE a z > [k a ?]", "", "k a"),
 }
+
+OPENED = "1 0-1 SET k a > OK; 2 2-3 SNAPSHOT OPEN a z TTL 60 > s;"
+
+LASTING = {
+    "page shows a later write": (
+        OPENED + "1 ?-5 SET k b > OK; 3 6-7 RANGE a z AT s > [k b]", "2.5", "4"),
+    "page shows a later key": (
+        OPENED + "1 4-5 SET j b > OK; 3 6-7 RANGE a k AT s > ?", "[]", "[j b]"),
+    "page loses a row": (OPENED + "1 4-5 SET k b > OK; 3 6-7 RANGE a z AT s > ?", "[k a]", "[]"),
+    "page is stale": (
+        "1 0-1 SET k a > OK; 1 1-? SET k b > OK; 2 2-3 SNAPSHOT OPEN a z TTL 60 > s;"
+        "3 6-7 RANGE a z AT s > [k a]", "2.5", "1.5"),
+    "page invents a key": (OPENED + "3 6-7 RANGE a k AT s > ?", "[]", "[j b]"),
+    "page shows a refused write": (
+        OPENED + "1 1-3 SET k b > ?; 3 6-7 RANGE a z AT s > [k b]", "UNKNOWN", "BUSY"),
+    "page changes": (
+        OPENED + "1 1-9 SET k b > OK; 3 4-5 RANGE a z AT s > [k a]; 4 6-7 RANGE k l AT s > [k ?]",
+        "a", "b"),
+    "page skips a row": (
+        "1 0-1 SET j b > OK;" + OPENED + "3 4-5 RANGE a z ? LIMIT 1 AT s > [k a]", "REV", ""),
+    "early end": (OPENED + "3 4-? RANGE a z AT s > EXPIRED", "62", "61"),
+    "end before CLOSE": (
+        OPENED + "3 4-5 RANGE a z AT s > EXPIRED; 4 ?-9 SNAPSHOT CLOSE s > BUSY", "4.5", "6"),
+    "read after CLOSE": (
+        OPENED + "4 4-5 SNAPSHOT CLOSE s > OK; 3 ?-7 RANGE a z AT s > [k a]", "4.5", "6"),
+    "id given twice": (OPENED + "3 4-5 SNAPSHOT OPEN a z TTL 60 > ?", "t", "s"),
+    "OPEN expires": ("2 2-3 SNAPSHOT OPEN a z TTL 60 > ?", "BUSY", "EXPIRED"),
+    "page fails": (OPENED + "3 4-5 RANGE a z AT s > ?", "BUSY", "ERR"),
+}
+
+LASTING_GROUPS = {
+    "pages tear an MSET": (
+        "1 0-9 MSET {g}x a {g}y b > OK; 2 2-3 SNAPSHOT OPEN { ~ TTL 60 > s;"
+        "3 4-5 RANGE { ~ LIMIT 1 AT s > [{g}x a]; 3 6-7 RANGE {g}y ~ AT s > ?", "[{g}y b]", "[]"),
+    "a later DEL shows": (OPENED + "1 4-5 DEL k > 1; 3 6-7 RANGE a z AT s > ?", "[k a]", "[]"),
+}
+
+LASTING_SNAPSHOTS = {
+    "pages of two instants": (
+        "1 1-2 SET j a > OK; 1 3-4 SET k b > OK; 2 0-5 SNAPSHOT OPEN a z TTL 60 > s;"
+        "3 6-7 RANGE a k AT s > ?; 4 8-9 RANGE k z AT s > [k b]", "[j a]", "[]"),
+    "pages disagree with a scan": (
+        "1 0-9 SET j a > OK; 2 0-9 SET k b > OK; 3 0-9 MGET j k > [a nil];"
+        "4 0-1 SNAPSHOT OPEN a z TTL 60 > s; 5 20-21 RANGE a k AT s > ?;"
+        "6 22-23 RANGE k z AT s > [k b]", "[j a]", "[]"),
+}
+
+
+def with_lasting(check):
+    def check_all(calls):
+        lasting = [call for call in calls if {b"SNAPSHOT", b"AT"} & set(call.words)]
+        others = [call for call in calls if call not in lasting]
+        check(others + fold_lasting(lasting, written_keys(others)))
+
+    return check_all
+
+
+@pytest.mark.parametrize("case", LASTING | LASTING_GROUPS)
+def test_lasting_groups(case):
+    assert_tells_apart(with_lasting(check_groups), *(LASTING | LASTING_GROUPS)[case])
+
+
+@pytest.mark.parametrize("case", LASTING | LASTING_SNAPSHOTS)
+def test_lasting_snapshots(case):
+    assert_tells_apart(with_lasting(check_snapshots), *(LASTING | LASTING_SNAPSHOTS)[case])
 
 
 @pytest.mark.parametrize("case", ONE_WRITER | GROUPS)

@@ -1,38 +1,41 @@
 """Records what clients see while real nodes fail under load, and checks it against the promises.
 
-WEIR_PROMISE_SEEDS=FIRST-LAST runs more seeds. A seed fixes the faults and each client's choices,
-but not their timing, so a failed run leaves its history in the cluster's folder.
+WEIR_PROMISE_SEEDS=FIRST-LAST runs more seeds, and more faults amid joins.
+A seed fixes the faults and each client's choices, but not their timing, so a failed run leaves its
+history in the cluster's folder.
 WEIR_PROMISE_FAULTS="NAME ..." leaves out the other faults.
 """
 
 import contextlib
 import functools
-import json
 import multiprocessing
 import os
-import signal
-import subprocess
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 
-from cluster import CRASH, WEIR, wait_until
+from cluster import wait_until
 from conftest import managed_cluster
 from crashes import Crashes
 from damage import Damage
+from faults import Faults
+from load import background_load
 from network import NamespaceRefused, Network
+from overloads import Overloads
 from partitions import Partitions
 from preload import preload
 from rebalances import Rebalances
 from recorder import Server
 from replacements import Replacements
+from tides import Tides
 from traffic import Traffic
-from workloads import spreading
 
 BOUNDS = [int(word) for word in os.environ.get("WEIR_PROMISE_SEEDS", "1").split("-")]
 ONLY = os.environ.get("WEIR_PROMISE_FAULTS", "").split()
+
+FLAGS = {"compute": 3, "memtable_size": "64KiB", "range_size": "2MiB", "pool_size": "128MiB"}
 
 # A write that has been sent is retried for five seconds before it gets UNKNOWN.
 RETRY_S = 4.9
@@ -43,46 +46,33 @@ pytestmark = pytest.mark.parametrize("seed", range(BOUNDS[0], BOUNDS[-1] + 1))
 def ack_modes(*usual):
     """Both in a run that names its seeds, which may take longer."""
     return pytest.mark.parametrize(
-        "ack", ["disk", "memory"] if "WEIR_PROMISE_SEEDS" in os.environ else usual)
+        "ack", ["disk", "memory"] if Faults.THOROUGH else usual)
 
 
-@contextlib.contextmanager
-def background_load(cluster):
-    """`weir bench`, which uses the C++ client and checks its own answers."""
-    log = cluster.dir / "logs/bench.log"
-    words = [WEIR, "bench", "--dir", cluster.dir, "--rate=2000", "--keys=10000", "--duration=1h",
-             "--json"]
-    with open(log, "w") as errors, subprocess.Popen(
-            words, stdout=subprocess.PIPE, stderr=errors, text=True) as bench:
-        try:
-            yield
-        finally:
-            bench.send_signal(signal.SIGINT)
-            report = bench.communicate()[0]
-    assert bench.returncode == 0 and not CRASH.search(log.read_text()), report + log.read_text()
-    assert json.loads(report.splitlines()[-1])["wrong"] == 0, report
+class Tally:
+    """The nodes' counters, as far as they were seen before each process ended."""
 
+    def __init__(self, cluster):
+        self._cluster, self._by_process = cluster, {}
 
-def start(cluster, ack, flags):
-    cluster.up(ack=ack, compute=3, memtable_size="64KiB", range_size="2MiB", pool_size="128MiB",
-               **flags)
-    for words in spreading("", [node["name"] for node in cluster.nodes("compute")]):
-        cluster.run(*words)
+    def update(self):
+        for node in self._cluster.nodes("compute") + self._cluster.nodes("memory"):
+            self._by_process[node["name"], node["pid"]] = self._cluster.metrics(node["name"])
 
-
-def wait_for_background_work(cluster, ranges_by_hand):
-    wait_until(lambda: len(cluster.status()["ranges"]) > ranges_by_hand)
-    for metric in ("weir_store_flushes_total", "weir_store_merges_total"):
-        wait_until(lambda: cluster.metrics("memory-0")[metric] > 0)
+    def totals(self, names):
+        return {name: sum(int(seen[name]) for seen in self._by_process.values()) for name in names}
 
 
 def report(spans, calls):
     for fault, began, ended in spans:
         answered = [call for call in calls if began <= call.received < ended]
-        wait = max(call.received - call.sent for call in answered)
+        slowest = max(answered, key=lambda call: call.received - call.sent)
+        wait = slowest.received - slowest.sent
         outcomes = dict(Counter(call.outcome for call in answered))
         print(f"{began:.3f} {fault.__name__:22} {ended - began:5.1f} s, "
               f"longest wait {wait:.3f} s {outcomes}", flush=True)
+        if wait > 1:
+            print(f"  {slowest!s:.160}", flush=True)
 
 
 def check_single_node_faults(spans, calls):
@@ -93,7 +83,7 @@ def check_single_node_faults(spans, calls):
                 assert call.received - call.sent > RETRY_S, f"in {fault.__name__}: {call}"
 
 
-def strike(cluster, traffic, faults, spans):
+def strike(cluster, traffic, faults, spans, tally):
     for fault in faults:
         if fault.__name__ in ONLY or not ONLY:
             began = time.monotonic()
@@ -102,6 +92,7 @@ def strike(cluster, traffic, faults, spans):
                 cluster.wait_healthy()
                 traffic.wait_for_answers()
                 traffic.wait_for_service()
+                tally.update()
             except Exception as error:
                 error.add_note(f"In {fault.__name__}, begun at {began:.3f}. The status is now:\n"
                                + cluster.run("status", check=False).stdout)
@@ -111,16 +102,19 @@ def strike(cluster, traffic, faults, spans):
 
 def record(folder, seed, ack, kind, *means):
     with managed_cluster(folder / "cluster") as cluster:
-        start(cluster, ack, kind.FLAGS)
-        ranges_by_hand, spans = len(cluster.status()["ranges"]), []
+        cluster.up(ack=ack, **FLAGS | kind.FLAGS)
         servers = {node["name"]: Server(node["resp"]) for node in cluster.nodes("compute")}
-        traffic = Traffic(servers, seed)
+        traffic = Traffic(servers, seed, shape=kind.SHAPE)
+        faults = kind(cluster, traffic, seed, *means)
+        faults.prepare()
+        ranges_by_hand, spans, tally = len(cluster.status()["ranges"]), [], Tally(cluster)
         try:
-            with background_load(cluster):
-                with traffic.running():
-                    wait_for_background_work(cluster, ranges_by_hand)
-                    faults = kind(cluster, traffic, seed, *means).schedule(ack)
-                    strike(cluster, traffic, faults, spans)
+            with background_load(cluster, kind.BENCH_FLAGS):
+                with traffic.running(), contextlib.ExitStack() as snapshots:
+                    faults.warm_up(ranges_by_hand)
+                    for bounds in kind.SHAPE.pinned if kind.KEEPS_SNAPSHOTS else ():
+                        snapshots.enter_context(traffic.snapshot(bounds))
+                    strike(cluster, traffic, faults.schedule(ack), spans, tally)
                 for name in servers:
                     wait_until(functools.partial(traffic.read_everything, name))
                 traffic.check()
@@ -131,16 +125,27 @@ def record(folder, seed, ack, kind, *means):
         finally:
             report(spans, traffic.calls())
     outcomes = {call.outcome for call in traffic.calls() if call.writes}
-    assert outcomes >= kind.OUTCOMES or ONLY, "the faults were too mild to test the promises"
+    print(totals := tally.totals(sorted(kind.COUNTERS)))
+    assert (outcomes >= kind.OUTCOMES and all(totals.values())) or ONLY, (
+        "the faults were too mild to test the promises")
 
 
-def record_crashes(folder, seed, ack):
+def record_with_stalls(folder, seed, ack, kind):
     preload("stalled_flushes", folder)
-    record(folder, seed, ack, Crashes)
+    record(folder, seed, ack, kind)
 
 
 def record_partitions(folder, seed, ack):
     record(folder, seed, ack, Partitions, Network())
+
+
+def record_tides(folder, seed, ack):
+    try:
+        network = Network()
+    except NamespaceRefused as refusal:
+        print(f"without partitions: {refusal}")
+        network = None
+    record(folder, seed, ack, Tides, network)
 
 
 def in_own_process(function, *args):
@@ -151,7 +156,7 @@ def in_own_process(function, *args):
 
 @ack_modes("disk", "memory")
 def test_crashes(tmp_path, seed, ack):
-    in_own_process(record_crashes, tmp_path, seed, ack)
+    in_own_process(record_with_stalls, tmp_path, seed, ack, Crashes)
 
 
 @ack_modes("disk")
@@ -162,6 +167,16 @@ def test_replacements(tmp_path, seed, ack):
 @ack_modes("disk")
 def test_rebalances(tmp_path, seed, ack):
     record(tmp_path, seed, ack, Rebalances)
+
+
+@ack_modes("disk")
+def test_tides(tmp_path, seed, ack):
+    in_own_process(record_tides, tmp_path, seed, ack)
+
+
+@ack_modes("memory")
+def test_overloads(tmp_path, seed, ack):
+    in_own_process(record_with_stalls, tmp_path, seed, ack, Overloads)
 
 
 @ack_modes("disk")

@@ -7,13 +7,15 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 from threading import Event, get_ident
-from typing import Callable, ContextManager, Iterator
+from typing import Callable, ContextManager, Iterable, Iterator, Sequence
 
 from check_groups import check_groups
+from check_lasting import fold_lasting
 from check_snapshots import check_snapshots
 from history import Call, Words, check_outcomes
+from pagers import Interval, Pagers, next_page, opening, page
 from recorder import PATIENCE_S, Connection, Server
-from reference import named_keys
+from reference import named_keys, written_keys
 from waiting import wait_until
 from workloads import Chain, Groups
 
@@ -27,33 +29,48 @@ class LateRequests:
     send: Callable[[], None]
 
 
-class Traffic:
-    """A client reconnects after an `excused` error, and rests `pause_s` for each call it made."""
+@dataclass(frozen=True)
+class Shape:
+    pause_s: float = 0  # A client rests this long for each call that it made.
+    value_size_max: int = 3000
+    mget_count: int = 10  # In one pipeline.
+    pinned: Sequence[tuple[str, str]] = (Groups.INTERVAL, Chain.INTERVAL)  # By lasting snapshots.
 
-    CLIENTS_PER_SERVER = 4
+
+class Traffic:
+    """A client reconnects after an `excused` error."""
+
+    CLIENTS_PER_SERVER = 5
 
     def __init__(self, servers: dict[str, Server], seed: int, prefix: bytes = b"",
-                 excused: type[OSError] = ConnectionError, pause_s: float = 0) -> None:
+                 excused: type[OSError] = ConnectionError, shape: Shape = Shape()) -> None:
         self._group_calls: list[Call] = []
         self._chain_calls: list[Call] = []
+        self._lasting_calls: list[Call] = []
         self._servers = servers
         self._prefix = prefix
         self._excused = excused
-        self._pause_s = pause_s
+        self._pause_s = shape.pause_s
         self._chance = Random(f"traffic {seed}")
-        self._groups, self._chain = Groups(prefix), Chain(prefix)
+        self._groups = Groups(prefix, shape.value_size_max)
+        self._chain = Chain(prefix, shape.mget_count)
+        self._pagers = Pagers([self._interval(bounds) for bounds in shape.pinned],
+                              lambda: self._groups.open_groups() + self._chain.links)
         self._stop = Event()
         self._clients: list[Future[None]] = []
         self._last_sent: dict[int, float] = {}  # By thread.
 
     def calls(self) -> list[Call]:
-        return self._group_calls + self._chain_calls
+        return self._group_calls + self._chain_calls + self._lasting_calls
 
     def check(self) -> None:
         """Raises Violation unless the promises allow all that the clients saw."""
-        check_outcomes(self.calls())
-        check_snapshots(self._chain_calls)
-        check_groups(self._group_calls)
+        calls = self._group_calls + self._chain_calls
+        check_outcomes(calls)
+        lasting = fold_lasting(self._lasting_calls, written_keys(calls))
+        of_chain = [read for read in lasting if read.words[1].startswith(self._chain.scan[1])]
+        check_snapshots(self._chain_calls + of_chain)
+        check_groups(self._group_calls + [read for read in lasting if read not in of_chain])
 
     def save(self, path: Path) -> None:
         with open(path, "w") as file:
@@ -65,7 +82,8 @@ class Traffic:
         sources: list[tuple[Source, list[Call]]] = [
             *[(lambda chance, _: self._groups.batch(chance), self._group_calls)] * 2,
             (self._chain.write, self._chain_calls),
-            (lambda chance, _: self._chain.read(chance), self._chain_calls)]
+            (lambda chance, _: self._chain.read(chance), self._chain_calls),
+            (self._pagers.commands, self._lasting_calls)]
         with ThreadPoolExecutor(self.CLIENTS_PER_SERVER * len(self._servers)) as pool:
             self._clients = [
                 pool.submit(self._client, server, source, history, Random(self._chance.random()))
@@ -92,6 +110,12 @@ class Traffic:
 
         wait_until(served, PATIENCE_S)
 
+    def wait_for_reads(self) -> None:
+        """Returns once new scans across ranges succeed."""
+        start = len(self._chain_calls)
+        wait_until(lambda: sum(call.words == self._chain.scan and call.outcome == "OK"
+                               for call in self._chain_calls[start:]) >= 5, PATIENCE_S)
+
     def wait_for_answers(self) -> None:
         """Returns once every call so far has its answer or has lost its connection."""
         now = time.monotonic()
@@ -105,6 +129,23 @@ class Traffic:
     def connect(self, name: str) -> ContextManager[Connection]:
         """One more client of the groups."""
         return contextlib.closing(Connection(self._servers[name], self._group_calls))
+
+    def insist(self, commands: Iterable[Words]) -> None:
+        """Sends each command on groups until it is carried out, to any node: none may be frozen."""
+        for words in commands:
+            self._insist(words, self._group_calls)
+
+    @contextlib.contextmanager
+    def snapshot(self, bounds: tuple[str, str]) -> Iterator[None]:
+        """One that outlasts the block. The clients read in it, and in the end all of it is read."""
+        opened = self._insist(opening(self._interval(bounds), 3600), self._lasting_calls)
+        snapshot = self._pagers.share(opened)
+        yield
+        words: Words | None = page(snapshot.id, snapshot.interval, 50)
+        while words:
+            words = next_page(self._insist(words, self._lasting_calls))
+        self._pagers.withdraw(snapshot)
+        self._insist((b"SNAPSHOT", b"CLOSE", snapshot.id), self._lasting_calls)
 
     @contextlib.contextmanager
     def late_requests(self, name: str) -> Iterator[LateRequests]:
@@ -138,6 +179,22 @@ class Traffic:
                         return False
         return True
 
+    def _interval(self, bounds: tuple[str, str]) -> Interval:
+        return self._prefix + bounds[0].encode(), self._prefix + bounds[1].encode()
+
+    def _insist(self, words: Words, history: list[Call]) -> Call:
+        def attempt() -> Call | None:
+            server = self._chance.choice(list(self._servers.values()))
+            with contextlib.suppress(self._excused):
+                with contextlib.closing(Connection(server, history)) as connection:
+                    if (call := connection.call([words])[0]).outcome not in ("BUSY", "UNKNOWN"):
+                        return call
+            return None
+
+        call = wait_until(attempt, PATIENCE_S)
+        assert call
+        return call
+
     def _raise_failures(self) -> None:
         for client in self._clients:
             if client.done():
@@ -152,4 +209,7 @@ class Traffic:
                         calls = connection.call(source(chance, connection.id))
                         refused = any(call.outcome == "BUSY" for call in calls)
                         rest = 0.02 if refused else chance.choice([0, 0, 0, 0.01])
+                        if history is self._lasting_calls:
+                            self._pagers.hear(chance, calls[0])
+                            rest = 0.02
                         time.sleep(max(rest, self._pause_s * len(calls)))

@@ -31,9 +31,11 @@ class Groups:
     PREFIXES = "abcdefgh"
     OPEN_GROUPS = 5
     BATCHES_PER_GROUP = 40
+    INTERVAL = ("a", "i")
 
-    def __init__(self, prefix: bytes) -> None:
+    def __init__(self, prefix: bytes, value_size_max: int) -> None:
         self._prefix = prefix
+        self._value_size_max = value_size_max
         self._batches = 0
         self._last_sent: dict[bytes, bytes] = {}
 
@@ -52,6 +54,9 @@ class Groups:
         groups = map(self._name, range(self._first_open() + self.OPEN_GROUPS))
         return [(b"RANGE", group, group + b"~") for group in groups]
 
+    def open_groups(self) -> list[bytes]:
+        return [self._name(self._first_open() + number) for number in range(self.OPEN_GROUPS)]
+
     def _first_open(self) -> int:
         return self._batches // self.BATCHES_PER_GROUP
 
@@ -66,7 +71,7 @@ class Groups:
         return group + chance.choice([b"x", b"x", b"y", b"z"])
 
     def _value(self, chance: Random, key: bytes) -> bytes:
-        value = self._last_sent[key] = _new_value(chance, 3000)
+        value = self._last_sent[key] = _new_value(chance, self._value_size_max)
         return value
 
     def _several(self, chance: Random, group: bytes) -> list[bytes]:
@@ -103,10 +108,12 @@ class Chain:
     """Each writing connection has one key in every link. The links lie in different ranges."""
 
     LINKS = [f"snapshot/{link}" for link in range(5)]
+    INTERVAL = ("snapshot/", "snapshot/~")
 
-    def __init__(self, prefix: bytes) -> None:
-        self.scan: Words = (b"RANGE", prefix + b"snapshot/", prefix + b"snapshot/~")
-        self._links = [prefix + link.encode() for link in self.LINKS]
+    def __init__(self, prefix: bytes, mget_count: int) -> None:
+        self._mget_count = mget_count
+        self.scan: Words = (b"RANGE", *(prefix + bound.encode() for bound in self.INTERVAL))
+        self.links = [prefix + link.encode() for link in self.LINKS]
         self._writers: list[int] = []
 
     def write(self, chance: Random, connection: int) -> list[Words]:
@@ -123,10 +130,10 @@ class Chain:
     def read(self, chance: Random) -> list[Words]:
         keys = [key for writer in self._writers[-3:] or [0] for key in self._keys(writer)]
         chance.shuffle(keys)
-        start = chance.choice(self._links)
+        start = chance.choice(self.links)
         limit = b"%d" % chance.randint(1, 3 * len(self._writers) + 1)
         if chance.random() < 0.3:
-            return [(b"MGET", *keys)] * 10
+            return [(b"MGET", *keys)] * self._mget_count
         return [chance.choice([
             self.scan,
             (*self.scan, b"LIMIT", limit, b"REV"),
@@ -136,4 +143,4 @@ class Chain:
             (b"GET", keys[0])])]
 
     def _keys(self, connection: int) -> list[bytes]:
-        return [b"%b/%d" % (link, connection) for link in self._links]
+        return [b"%b/%d" % (link, connection) for link in self.links]

@@ -1,0 +1,82 @@
+"""Pools and disks that fill up, and more load than the nodes can take, with faults meanwhile."""
+
+import itertools
+
+from faults import Fault, Faults, single_node
+from history import Error
+from load import background_load
+from waiting import wait_until
+from workloads import Chain, Groups
+
+
+class Overloads(Faults):
+    """The nodes need stalled_flushes.cc preloaded."""
+
+    FLAGS = {"pool_size": "32MiB", "disk_limit": "64MiB"}
+    OUTCOMES = {"OK", "BUSY"}
+    COUNTERS = Faults.COUNTERS | {"weir_owner_writes_refused_total",
+                                  "weir_replica_grants_refused_total"}
+    BENCH_FLAGS = ["--rate=500", "--keys=5000"]
+    KEEPS_SNAPSHOTS = False  # They would keep the disks full.
+
+    _serials = itertools.count()
+
+    def _faults(self, ack: str) -> list[Fault]:
+        return [self.fill_pools, self.fill_disks, self.flood]
+
+    @single_node
+    def fill_pools(self) -> None:
+        """The journals grow meanwhile, so the disks may be full first."""
+        stall = self._cluster.dir / "stall-flushes"
+        stall.touch()
+        try:
+            with self._traffic.snapshot(Chain.INTERVAL):
+                ballast = self._fill("full")
+                self._shake()
+        finally:
+            stall.unlink()
+        self._delete(ballast)
+
+    @single_node
+    def fill_disks(self) -> None:
+        with self._traffic.snapshot(Chain.INTERVAL):
+            ballast = self._fill("disks")
+            self._shake()
+        self._delete(ballast)
+
+    def flood(self) -> None:
+        """C++ clients write as fast as they can. Moves catch writes whose retries are refused."""
+        flags = ["--closed-loop", "--window=2000", "--threads=2", "--keys=1000",
+                 "--value-size=2KiB", "--clean-up"]
+        with background_load(self._cluster, flags, "flood"):
+            self._traffic.wait_for_service()
+            for key in self._chance.choices([*Groups.PREFIXES, *Chain.LINKS], k=10):
+                self._cluster.run("move", key, self._any("compute"))
+            self._shake()
+            with self._frozen(self._any("memory")):
+                self._traffic.wait_for_service()
+
+    def _shake(self) -> None:
+        """A range moves and its new owner dies. Scans must still work."""
+        owner = self._any("compute")
+        self._cluster.run("move", self._chance.choice(Chain.LINKS), owner)
+        with self._dead(owner):
+            self._traffic.wait_for_reads()
+
+    def _fill(self, cause: str) -> list[bytes]:
+        """Adds large values until one is refused for that cause, and returns their keys."""
+        keys: list[bytes] = []
+        with self._traffic.connect(self._any("compute")) as client:
+            def refused() -> bool:
+                for _ in range(16):
+                    keys.append(b"z{%d}" % next(self._serials))
+                    call = client.call([(b"SET", keys[-1], keys[-1].ljust(200_000, b"."))])[0]
+                    if isinstance(call.reply, Error):
+                        return cause in call.reply.text
+                return False
+
+            wait_until(refused, 120)
+        return keys
+
+    def _delete(self, keys: list[bytes]) -> None:
+        self._traffic.insist((b"DEL", key) for key in keys)
