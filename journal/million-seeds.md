@@ -80,7 +80,8 @@ The models are unchanged. They drop no terms, and `split.pml` already lets any t
 
 - Until a new range's `complete` record, three losses go unnoticed if no surviving copy has applied a record of the range. Two
   went unnoticed already.
-- One loss still closes a new range if it falls between its first applied record and the first vote of two replicas that copied it.
+- One loss closed a new range if it fell between its first applied record and the first vote of two replicas that copied it.
+  That is [nearly closed](#the-last-seed) now.
 - Idle ranges still hold 4 KiB each, so the smallest pool fills at about 2,000 replicas at most.
 
 ## Third and fourth sweeps
@@ -90,7 +91,7 @@ At c81874e two of a million seeds failed.
 | Seed | Symptom | Cause | Fix |
 | --- | --- | --- | --- |
 | 861903 | **Could lose data.** An epoch was won, but a majority had not promised it. | Two replicas were fenced before they had applied the range's split. Having no checkpoint, they lost the promise when their journals were trimmed and they restarted. They then applied the split, and looked like any restarted replicas. With the third's disk lost, a lower epoch could have been won, and the first owner could later have cut its writes. | An empty replica repeats its promise in the journal. |
-| 120150 | A new range closed after one lost disk | Two replicas had copied it and not yet voted: the second point above. | None |
+| 120150 | A new range closed after one lost disk | Two replicas had copied it and not yet voted: the second point above. | [Later](#the-last-seed) |
 
 I had thought an empty replica's promise worthless, since it never votes. But a split makes it whole without any owner's help.
 A checkpoint could hold the promise instead, but would leave a file for every range that a node was ever asked about. Or an
@@ -98,3 +99,18 @@ owner could start over whenever a fenced replica restarts before its start recor
 
 At 2e06401 only 120150 failed. That million made 14.6 million take-overs, 2.4 million fail-overs, 3.0 million changes of a replica
 set and 191,000 repairs, and took about 12 core-hours.
+
+## The last seed
+
+In 120150 a take-over of all three counted on two replicas that had only just copied the range. They stayed suspect until a
+later message ended their quarantine, and it never came.
+
+| Option | Why not |
+| --- | --- |
+| Let three suspects reopen any new range | Under `--ack memory`, two crashes while the third replica is away would silently lose writes |
+| Clear a copy when it applies the start record | One of the two was killed before that |
+| Clear it once it holds the adopted log, before its first segment (chosen) | It is still in quarantine, and holds all that committed. Not if that log has an unapplied split, whose upper part would inherit too good a standing. |
+
+The seed passes on 2e06401 with this change, but that shows little, as its run differs before the fault. So the state was counted
+instead: an owner of a new range commits, with a suspect among those counted and two suspects in all. That was so in 117 of 6,000
+seeds without the change, and in 8 with it. Those 8 were not examined.

@@ -128,6 +128,55 @@ owner learns the truth from the next write that reaches it. Stale reads appeared
 given sides too, for long enough to go looking for another owner. The first settings also never
 filled the pool; allowing budgets of 512 KiB brought out three of the bugs above.
 
+## Joins, lasting snapshots and full devices
+
+A lasting snapshot needed no new checker. Its pages, read by any client at any time, are added to the call that opened it,
+so it is judged as one scan between that call's start and end. About one seed in five makes a join, and two in five open a
+snapshot. A seed went from 30 to 33 ms of CPU, measured side by side, and to about 41 ms with full devices on a busier machine.
+
+| Found by | Bug | Fix |
+| --- | --- | --- |
+| About 1 seed in 300 | **Keys out of service for good.** Two sealed ranges on one lane, one with a stale hint, both asked for the same lower range. Each replaced the other's rows before the take-over ended: 31,000 epochs in 30 s, and no join. | A take-over uses the rows of any sealed range on its lane that fit |
+| 1 of 15,000 | A power cut undid a burial while the third replica stayed away, and the two copies were taken over for ever. | A sealed log that the directory shows to be joined is buried without the third. An unsealed one still waits: it may hold the only copy of a split's upper part. |
+| 4% of seeds | A repair does not take effect while a snapshot from before it is open. | None. Runs with damaged files keep their snapshots under 4 s. |
+| 3 of 40,000 | A journal file that was cut short, on a device that is then full, fails the journal until the next start. | None. The two faults no longer meet on one node. |
+
+A node on a full device refuses to start, and cannot mark a stop as clean. The simulator then makes room, as an operator would.
+It also waits 1.5 s after room returns, since 17 of 40,000 seeds were refused a write (the four examined, within 0.4 s). Admission now paces
+writes from 65% of a pool, which the last calls of 2 seeds in 40,000 reached by themselves, so a refusal is allowed there.
+
+The auditor gave two false alarms. It missed a join when a parked split narrowed the range in the very turn in which it began
+to serve. And it asked that copies of a joined range keep start records that a late owner had added behind the seal.
+
+| Rule removed | Failing seeds | Seen by |
+| --- | --- | --- |
+| Merges keep what a pin can see | 7 of 448 | clients |
+| A split's upper part inherits the pins | 16 of 192 | clients |
+| A snapshot is open only once its pins have committed | 3 of 448 | clients |
+| A pin serves only the keys that it was made for | 5 of 1,984 | clients |
+| An owner that lacks a pin is confirmed before it says so | 2 of 6,080 | clients |
+| A successor ends the pins that it adopts | 17 of 64 | auditor |
+| A range with a pin is not sealed | 5 of 192 | clients |
+| A write that was waiting is not logged behind the seal | 4 of 960 | clients |
+| A successor that adopts a seal serves nothing | 3 of 192 | auditor |
+| The rows are read only once the seal has committed | 4 of 192 | clients |
+| A join's epoch is above the seal's | 11 of 64 | auditor |
+| Nothing is joined to a sealed range | 2 of 3,000 | auditor |
+| A join does not apply after a later split at the same key | 3 of 960 | auditor |
+| A join takes the upper range's end epoch | 4 of 64 | auditor |
+| An owner serves only once its join has committed | 4 of 448 | clients |
+| A join carries the retry table | 5 of 1,984 | clients |
+| Keys that a split left behind stay dead after a join | 4 of 64 | clients |
+| Files are not saved with a state from before a join | 5 of 1,984 | a crash |
+| A stamp from before a join is refused | 4 of 64 | clients |
+| A stamp from a later epoch is refused | **0 of 16,000** | missed; Spin sees it |
+| Only an owner from after the seal shows that a range was joined | **0 of 16,000** | missed; Spin sees it |
+| A copy applies its log before it is buried | 2 of 3,000 | auditor |
+| A take-over of a joined range buries what is left of it | 1 of 3,000 | auditor; 257 more stall |
+
+Both misses need a deposed owner that stays unaware through a whole split and join, while its lane is in touch with the replicas.
+Leases tell it too soon. The unconfirmed expiry was missed in 3,000 seeds until clients favoured the newest snapshot.
+
 ## The checker
 
 Groups are checked by a search for a linearization. Snapshots are checked by looking for a cycle, but
@@ -160,3 +209,8 @@ Revoking a placeholder's handles when the split fills it turned out not to matte
 
 The model at first assumed that a replica holding the split record always applies it. The code did not,
 which is the second bug above.
+
+The join model has no lanes and no directories: any range may be taken on behalf of any sealed one. That covers every stale
+hint with fewer states, but it cannot show the first bug of joins above, which is one of liveness. It passes with up to
+3.3 million states in `model/run`, and once with 17.8 million (three take-overs, a split and a stamp). Each of 16 removals
+fails. One rule proved needless for safety: that the lower range be unsealed when it shows that a join is done.

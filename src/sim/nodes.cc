@@ -162,7 +162,7 @@ MemoryNode::Disks MemoryNode::EmptyDisks() const {
 
 bool MemoryNode::IsFull() const {
   constexpr auto kLog = pool::Arena::Use::kLog;
-  return arena_ != nullptr && arena_->used(kLog) > arena_->budget(kLog) / 10 * 9;
+  return arena_ != nullptr && arena_->used(kLog) > arena_->budget(kLog) / 10 * 6;
 }
 
 void MemoryNode::End() {

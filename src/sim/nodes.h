@@ -98,7 +98,7 @@ class MemoryNode final : public Node {
   // How many faults so far may have cost it what it had acknowledged.
   uint64_t loss_count() const { return loss_count_; }
 
-  // Whether it runs, with its memory for logs nearly used up.
+  // Whether it runs, with so much memory for logs in use that writes are about to be paced.
   bool IsFull() const;
   // Changes whenever it stops.
   uint64_t incarnation() const { return incarnation_; }

@@ -72,6 +72,7 @@ void Recorder::End(size_t index, Status status, const Reply& read_reply) {
   } else if (status.code == Status::Code::kBusy) {
     busy_calls.Add();
     call.end = Call::End::kRefused;
+    allowed = allowed || (std::ranges::any_of(call.steps, &Step::writes) && overloaded_());
   } else {
     unknown_calls.Add();
     allowed = allowed && status.code == Status::Code::kUnknown &&

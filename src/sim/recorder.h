@@ -54,8 +54,11 @@ class Recorder {
   void ReadPage(const Caller& caller, size_t snapshot, Query query);
   void Close(const Caller& caller, size_t snapshot);
 
-  // From now on a call that begins must succeed.
-  void DemandSuccess() { must_succeed_from_ = tick_ + 1; }
+  // From now on a call that begins must succeed, except that a write may be refused in overload.
+  void DemandSuccess(std::function<bool()> overloaded) {
+    must_succeed_from_ = tick_ + 1;
+    overloaded_ = std::move(overloaded);
+  }
 
   const History& history() const { return history_; }
   // All that were ever opened.
@@ -86,6 +89,7 @@ class Recorder {
   std::vector<ValueId> last_seen_;
   Tick tick_ = 0;
   Tick must_succeed_from_ = kNever;
+  std::function<bool()> overloaded_;
 };
 
 }  // namespace weir::sim

@@ -141,7 +141,7 @@ class Simulation {
 
   void Serve() {
     world_.Note("the cluster has healed");
-    recorder_.DemandSuccess();
+    recorder_.DemandSuccess([this] { return std::ranges::any_of(cluster_.memories, &MemoryNode::IsFull); });
     clients_.front()->ReadBack();
     AwaitAnswers();
     for (const auto& client : clients_) client->Allow(kHealedCallCount, 100us);
