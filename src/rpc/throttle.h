@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "base/types.h"
 
@@ -34,8 +35,9 @@ class Throttle {
     least_ever_ = std::min(least_ever_, delay);
     if (now - began_ < kPeriod) return;
     late_count_ = least_ > least_ever_ + delays_.tolerated ? late_count_ + 1 : 0;
-    const uint64_t fitting =
-        amount_ * ((least_ever_ + delays_.wanted) / 1us) / ((now - began_) / 1us);
+    const std::chrono::duration<double> wanted = least_ever_ + delays_.wanted;
+    const auto fitting =
+        static_cast<uint64_t>(static_cast<double>(amount_) * (wanted / (now - began_)));
     if (engaged()) {
       // Slow to fall, because a passing delay from elsewhere would not shorten with it.
       limit_ = fitting > limit_ ? (limit_ + fitting) / 2 : (7 * limit_ + fitting) / 8;
