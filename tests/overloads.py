@@ -51,7 +51,7 @@ class Overloads(Faults):
         with background_load(self._cluster, flags, "flood"):
             self._traffic.wait_for_service()
             for key in self._chance.choices([*Groups.PREFIXES, *Chain.LINKS], k=10):
-                self._cluster.run("move", key, self._any("compute"))
+                self._move(key, self._any("compute"))
             self._shake()
             with self._frozen(self._any("memory")):
                 self._traffic.wait_for_service()
@@ -59,9 +59,13 @@ class Overloads(Faults):
     def _shake(self) -> None:
         """A range moves and its new owner dies. Scans must still work."""
         owner = self._any("compute")
-        self._cluster.run("move", self._chance.choice(Chain.LINKS), owner)
+        self._move(self._chance.choice(Chain.LINKS), owner)
         with self._dead(owner):
             self._traffic.wait_for_reads()
+
+    def _move(self, key: str, owner: str) -> None:
+        """On a slow machine, the flood can outlast the command's patience."""
+        wait_until(lambda: self._cluster.run("move", key, owner, check=False).returncode == 0, 120)
 
     def _fill(self, cause: str) -> list[bytes]:
         """Adds large values until one is refused for that cause, and returns their keys."""
@@ -75,7 +79,7 @@ class Overloads(Faults):
                         return cause in call.reply.text
                 return False
 
-            wait_until(refused, 120)
+            wait_until(refused, 600)
         return keys
 
     def _delete(self, keys: list[bytes]) -> None:

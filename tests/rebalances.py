@@ -17,7 +17,7 @@ class Rebalances(Faults):
 
     def _faults(self, ack: str) -> list[Fault]:
         return [self.add_nodes, self.drain_compute, self.kill_planner_amid_drain,
-                self.kill_memory_amid_drain, self.restart_every_node]
+                self.kill_memory_amid_drain, self.restart_every_node, self.lose_and_return]
 
     @single_node
     def add_nodes(self) -> None:
@@ -47,6 +47,15 @@ class Rebalances(Faults):
             self._cluster.kill(name, signal.SIGTERM)
             self._cluster.start(name)
             self._cluster.wait_healthy()
+
+    @single_node
+    def lose_and_return(self) -> None:
+        """Its copies are replaced while others are being balanced, and then it gets a new share."""
+        name = self._replica()
+        with self._dead(name):
+            self._cluster.run("node", "lost", name)
+        wait_until(lambda: any(name in entry["caught_up"]
+                               for entry in self._cluster.status()["ranges"]))
 
     def _status_of(self, name: str) -> Any:
         return next(node for node in self._cluster.status()["nodes"] if node["name"] == name)

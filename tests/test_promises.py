@@ -112,6 +112,7 @@ def record(folder, seed, ack, kind, *means):
             with background_load(cluster, kind.BENCH_FLAGS):
                 with traffic.running(), contextlib.ExitStack() as snapshots:
                     faults.warm_up(ranges_by_hand)
+                    tally.update()
                     for bounds in kind.SHAPE.pinned if kind.KEEPS_SNAPSHOTS else ():
                         snapshots.enter_context(traffic.snapshot(bounds))
                     strike(cluster, traffic, faults.schedule(ack), spans, tally)

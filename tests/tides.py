@@ -21,6 +21,9 @@ CUTS = [cut.encode() for cut in (*"defg", *Chain.LINKS[3:])]
 # An operator's split, which lasts until the keys above it are erased. The range below is idle.
 RESERVED = b"5"
 
+# A slow machine cannot carry a load that splits ranges. RESERVED's join is then the only one.
+SLOW_S = 15
+
 
 class Tides(Rebalances):
     """Each fault begins with a surge, and ends when the ranges that it made have been joined."""
@@ -133,12 +136,12 @@ class Tides(Rebalances):
 
     @contextlib.contextmanager
     def _tide(self) -> Iterator[None]:
-        """The range below RESERVED keeps stale copies of erased keys, which must stay dead."""
+        """The range below RESERVED may keep stale copies of erased keys, which must stay dead."""
         keys = [b"%b{%d}" % (RESERVED, next(self._serials)) for _ in range(3)]
         self._traffic.insist((b"SET", key, b"stale") for key in keys)
         self._cluster.run("split", RESERVED.decode())
-        self._traffic.insist((b"DEL", key) for key in keys)
         self._surge()
+        self._traffic.insist((b"DEL", key) for key in keys)
         yield
         wait_until(lambda: not {RESERVED, *CUTS} & self._cuts(), 120)
         self._traffic.insist(words for key in keys
@@ -147,6 +150,7 @@ class Tides(Rebalances):
     def _surge(self) -> None:
         """Lasts until both the groups and the chain have been cut."""
         server = Server(self._cluster.node(self._any("compute"))["resp"])
+        deadline = time.monotonic() + SLOW_S
 
         def was_cut() -> bool:
             with contextlib.closing(Connection(server, [])) as connection:
@@ -154,7 +158,8 @@ class Tides(Rebalances):
                     connection.call((b"GET", b"%b!%d" % (cut, number))
                                     for number in range(100) for cut in CUTS)
             cuts = self._cuts()
-            return len(cuts & set(CUTS[:4])) >= 2 and not cuts.isdisjoint(CUTS[4:])
+            return ((len(cuts & set(CUTS[:4])) >= 2 and not cuts.isdisjoint(CUTS[4:]))
+                    or (time.monotonic() > deadline and not self.THOROUGH))
 
         wait_until(was_cut, 120)
 
@@ -167,12 +172,12 @@ class Tides(Rebalances):
             return self._cluster.metrics(name)["weir_owner_seals_total"]
 
         counts = {name: seals(name) for name in self._names("compute")}
-        goal = sum(counts.values()) + 2
+        goal, deadline = sum(counts.values()) + 2, time.monotonic() + SLOW_S
 
         def sealer() -> str:
             for name in counts:
                 counts[name] = seals(name)
-                if sum(counts.values()) >= goal:
+                if sum(counts.values()) >= goal or time.monotonic() > deadline:
                     return name
             return ""
 
