@@ -82,7 +82,7 @@ def churn(cluster: Cluster, flags: argparse.Namespace) -> None:
         part = [one for one in samples if tenth <= (one.time - start) / elapsed * 10 < tenth + 1]
         if not part:
             continue
-        _, pool, disk, journal, ranges = map(max, zip(*part))
+        _, pool, disk, journal, ranges = Sample._make(max(column) for column in zip(*part))
         print(f"{elapsed * (tenth + 1) / 10:9.0f}{ranges:8}{pool / MIB:10.0f}{journal / MIB:13.0f}"
               f"{disk / MIB:10.0f}{statistics.mean(one.disk for one in part) / live:19.2f}"
               f"{disk / live:9.2f}")
