@@ -50,3 +50,5 @@ will be nearer the last two rows, and a floor that lags keeps more overwrites in
 
 The aim for space holds as an average over many trees. One tree reaches up to twice its live bytes just before a full merge, and
 about three times while that merge's output and inputs both exist. A node with few ranges needs that room.
+
+Once the journal was counted this proved too loose. A node now [sweeps its trees sooner](space.md).

@@ -121,7 +121,7 @@ def small_device(tmp_path):
     image, folder = tmp_path / "image", tmp_path / "device"
     folder.mkdir()
     with image.open("wb") as file:
-        file.truncate(160 * MIB)
+        file.truncate(112 * MIB)
     for command in (["mkfs.ext4", "-q", "-m0", "-b4096", image],
                     ["mount", "-o", "loop", image, folder]):
         try:

@@ -166,7 +166,7 @@ absl::Status FileSet::DropSpare() {
   SpareFile spare = std::move(spares_.back());
   spares_.pop_back();
   lock.unlock();
-  const absl::Status saved = SaveExtent(extent_.start, spare.number - 1);
+  absl::Status saved = SaveExtent(extent_.start, spare.number - 1);
   lock.lock();
   if (!saved.ok()) {
     spares_.push_back(std::move(spare));

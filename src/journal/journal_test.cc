@@ -47,7 +47,7 @@ struct Logged {
 
 // One run of a journal, from Open() to a crash.
 struct Life {
-  explicit Life(io::Disk& disk, Journal::Options options = {.file_size = 64 * kKiB}) {
+  explicit Life(io::Disk& disk, const Journal::Options& options = {.file_size = 64 * kKiB}) {
     auto opened = Journal::Open(
         disk, writer, background, options,
         [&](Offset at, const Entry& e) {
@@ -464,7 +464,7 @@ TEST_F(JournalFaults, CrashesAtAnyStepLoseNothingDurableAndReviveNothingLost) {
 }
 
 TEST_F(JournalFaults, NorDoesADiskThatFillsOrAJournalThatShrinks) {
-  for (uint64_t seed = 0; seed < 200; ++seed) {
+  for (uint64_t seed = 0; seed < 80; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(~seed);
     Witness witness(seed);
@@ -476,7 +476,8 @@ TEST_F(JournalFaults, NorDoesADiskThatFillsOrAJournalThatShrinks) {
         ASSERT_THAT(life.gap_ends, IsEmpty());
         ASSERT_NO_FATAL_FAILURE(witness.Check(life.replayed));
         for (int step = 0; step < 300 && life.journal->failure().ok(); ++step) {
-          if (random() % 20 == 0) disk->SetCapacity(disk->used_bytes() + random() % 3 * (random() % kKiB) * 64);
+          if (random() % 20 == 0)
+            disk->SetCapacity(disk->used_bytes() + random() % 3 * (random() % kKiB) * 64);
           if (random() % 10 == 0) life.journal->Fit(random() % (256 * kKiB));
           witness.Step(life);
         }

@@ -12,12 +12,19 @@ constexpr double kGarbageShare = 0.25;
 constexpr double kJournalShare = 0.1;
 
 // A smaller journal would make flushes too frequent or too small to be worth their syncs.
-constexpr Seconds kJournalTime = 2s;
+constexpr Seconds kJournalTime = 1s;
 constexpr double kJournalBytesPerTree = 512 * kKiB;
 constexpr double kJournalBytesMin = 4 * kMiB;
 constexpr double kJournalLagMin = 128 * kKiB;
 // Its oldest and newest files are partly unused, and one is spare.
 constexpr double kJournalSlack = 1.25;
+
+// Where that time's writes are this much of the live bytes, no effort could keep the disk near
+// them. If they also keep the disk busy, the node rather saves writes: fully from twice as much on.
+constexpr double kHopelessShare = 0.2;
+constexpr double kBusyBytes = 32 * kMiB;
+constexpr double kRelaxedJournalFactor = 16;
+constexpr double kRelaxedGarbageShare = 1;
 
 constexpr Seconds kRateWindow = 250ms;
 constexpr Seconds kRateHalfLife = 4s;
@@ -50,7 +57,11 @@ const DiskBudget::Verdict& DiskBudget::Assess(const Usage& usage, Instant now) {
   const double at_rest = std::max({live * kJournalShare, kJournalBytesMin,
                                    kJournalBytesPerTree * static_cast<double>(usage.tree_count)});
   const double recent = RecentWrites(usage.journal_end, now) * usage.journal_expansion;
-  const double journal = std::min(std::max(at_rest, recent), journal_max);
+  const double relaxed =
+      std::clamp(recent / std::max(live * kHopelessShare, kBusyBytes) - 1, 0.0, 1.0);
+  const double journal = std::min(
+      std::max(at_rest, recent * std::lerp(1, kRelaxedJournalFactor, relaxed)), journal_max);
+  const double garbage = live * std::lerp(kGarbageShare, kRelaxedGarbageShare, relaxed);
   const double lag =
       std::max(journal / usage.journal_expansion, std::min(journal_size, kJournalLagMin));
 
@@ -63,8 +74,7 @@ const DiskBudget::Verdict& DiskBudget::Assess(const Usage& usage, Instant now) {
   const bool tight = for_writes <= limit * kDeleteReserve;
   verdict_ = {.journal_bytes = static_cast<uint64_t>(journal),
               .journal_lag_max = static_cast<uint64_t>(lag),
-              .garbage_bytes_max =
-                  full ? 0 : std::min(live * kGarbageShare, (spare + usage.garbage_bytes) / 2),
+              .garbage_bytes_max = full ? 0 : std::min(garbage, (spare + usage.garbage_bytes) / 2),
               .room = limit - taken,
               .device_room = capacity_ - taken,
               .easy_room = limit * (1 - 2 * kDeleteReserve) - taken,

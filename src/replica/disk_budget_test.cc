@@ -43,11 +43,13 @@ TEST(DiskBudget, TheJournalFollowsTheDataAndTheRateOfWrites) {
   DiskBudget::Usage usage = Holding(kGiB, 0);
   const uint64_t at_rest = budget.Assess(usage, {}).journal_bytes;
   EXPECT_LE(at_rest, kGiB / 10);
-  usage.journal_end += 100 * kMiB;
-  EXPECT_EQ(budget.Assess(usage, Instant(1s)).journal_bytes, 200 * kMiB);
+  usage.journal_end += 150 * kMiB;
+  EXPECT_EQ(budget.Assess(usage, Instant(1s)).journal_bytes, 150 * kMiB);
+  EXPECT_EQ(budget.verdict().garbage_bytes_max, kGiB / 4);
   EXPECT_TRUE(budget.verdict().drifting);
-  usage.journal_end += 10 * kGiB;
+  usage.journal_end += 500 * kMiB;
   EXPECT_EQ(budget.Assess(usage, Instant(2s)).journal_bytes, kGiB);
+  EXPECT_EQ(budget.verdict().garbage_bytes_max, kGiB);
 
   usage.journal_expansion = 8;
   EXPECT_EQ(budget.Assess(usage, Instant(100s)).journal_bytes, at_rest);

@@ -178,7 +178,8 @@ class LsmTree final : public Tree {
 
   void Widen(std::string_view end, Position version) override {
     const Bounds& bounds = files_->bounds;
-    WEIR_CHECK(!bounds.end.empty() && (end.empty() || end > bounds.end));
+    WEIR_CHECK(!bounds.end.empty());
+    WEIR_CHECK(end.empty() || end > bounds.end);
     if (!rebuilt_) rebuilt_rank_ = 0;
     last_version_ = std::max(last_version_, version);
     SetFiles(Within({bounds.start, std::string(end)}));
