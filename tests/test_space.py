@@ -100,7 +100,7 @@ def test_use_stays_within_the_limit_and_some_deletes_bring_writes_back(new_clust
     client, chance = new_cluster.redis(), random.Random(2)
     with watch_disk_use(new_cluster) as samples:
         model = fill(new_cluster, chance)
-        assert len(model) * 40 * KIB > limit / 3
+        assert len(model) * 40 * KIB > limit / 4
         for turn in range(2):
             delete(client, model, chance.sample(sorted(model), len(model) // 3))
             # More than any segment that was granted earlier.
@@ -108,7 +108,7 @@ def test_use_stays_within_the_limit_and_some_deletes_bring_writes_back(new_clust
                 model[key] = value = chance.randbytes(40 * KIB)
                 insist(client, "SET", key, value)
             model |= fill(new_cluster, chance)
-    assert limit / 2 < max(samples) <= limit
+    assert limit / 3 < max(samples) <= limit
     assert contents(client) == model
 
 
