@@ -138,6 +138,17 @@ TEST_F(Commands, WritesSeveralKeysOnlyInOneGroup) {
   EXPECT_EQ(Run("DEL t{1}a t{1}b t{1}c"), ":2\r\n");
 }
 
+TEST_F(Commands, EncodesAnswersThatComeInPages) {
+  store.data = {{"a", "1"}, {"b", "2"}, {"c", "3"}};
+  Run("HELLO 3");
+  EXPECT_EQ(Run("MGET x a y z c\nEXISTS a b c x"),
+            "*5\r\n_\r\n$1\r\n1\r\n_\r\n_\r\n$1\r\n3\r\n:3\r\n");
+  store.row_count_max = 2;
+  EXPECT_EQ(Run("RANGE a z"), "-ERR too large: page\r\n");
+  store.row_count_max = 3;
+  EXPECT_EQ(Run("RANGE a z REV"), Encoding({"c", "3", "b", "2", "a", "1"}));
+}
+
 TEST_F(Commands, ReadsAtASnapshotInTheOrderOfThePipeline) {
   const std::string opened = Run("SET b 1\nSNAPSHOT OPEN b d\nSET b 2\nSET c 2");
   ASSERT_EQ(store.snapshots.size(), 1);

@@ -211,7 +211,15 @@ void Pipeline::Send(Request& request) {
 void Pipeline::SendMultiGet(Request& request) {
   absl::InlinedVector<std::string_view, 16> keys;
   for (const Operation& step : request.plan.steps) keys.push_back(step.key);
-  store_.MultiGet(keys, [this, &request](Status status, std::span<const Value> values) {
+  const Plan& plan = request.plan;
+  const bool is_mget = !plan.is_exec && plan.parts.front().shape == Part::Shape::kValues;
+  request.early = LongReply(request.protocol);
+  ValueSink* const sink = is_mget ? &request.early : nullptr;
+  store_.MultiGetInto(keys, sink, [this, &request](Status status, std::span<const Value> values) {
+    if (LongReply early = std::exchange(request.early, LongReply()); early.count() > 0) {
+      return OnAnswer(request, status,
+                      [&](Writer) { request.reply = std::move(early).Finish(values); });
+    }
     absl::InlinedVector<Outcome, 16> outcomes;
     for (const Value& value : values) outcomes.push_back(OutcomeOf(value));
     OnOutcomes(request, status, outcomes);

@@ -119,6 +119,10 @@ class FakeStore : public Store {
       done(status, values);
     });
   }
+  void MultiGetInto(std::span<const std::string_view> keys, ValueSink* sink,
+                    MultiGetCallback done) override {
+    MultiGet(keys, [=](Status status, auto values) { done(status, SinkPages(sink, values)); });
+  }
   void Scan(const ScanQuery& query, ScanCallback done) override {
     const Bounds bounds = {std::string(query.start), std::string(query.end)};
     const std::optional<std::string> id(query.snapshot);
@@ -136,10 +140,7 @@ class FakeStore : public Store {
         std::vector<Row> rows;
         rows.reserve(found.size());
         for (const auto& [key, value] : found) rows.push_back({key, value});
-        std::span<const Row> rest = rows;
-        for (; query.sink && rest.size() > kPageRowCount; rest = rest.subspan(kPageRowCount)) {
-          query.sink->Add(rest.first(kPageRowCount));
-        }
+        const auto rest = SinkPages<Row>(query.sink, rows);
         done(status, status.ok() ? rest : std::span<const Row>());
       };
     };
@@ -195,7 +196,12 @@ class FakeStore : public Store {
   size_t row_count_max = SIZE_MAX;
 
  private:
-  static constexpr size_t kPageRowCount = 2;
+  // Returns the last page.
+  template <class Item>
+  static std::span<const Item> SinkPages(Sink<Item>* sink, std::span<const Item> items) {
+    for (; sink && items.size() > 2; items = items.subspan(2)) sink->Add(items.first(2));
+    return items;
+  }
 
   struct Pending {
     std::set<std::string> ordered_keys;
