@@ -6,9 +6,8 @@
 namespace weir::client {
 namespace {
 
-// It takes both to give up.
+// To give up, the patience must have run out too.
 constexpr int kFailureCountMax = 12;
-constexpr Duration kPatience = 3s;
 // A first freeze that meets a move or a slow owner lets go early. Later ones last as long as
 // owners allow.
 constexpr Duration kFirstFreezeMax = 5ms;
@@ -63,7 +62,8 @@ void Snapshot::Retake() {
 void Snapshot::OnTimer() {
   if (phase_ == Phase::kRead) return Renew();
   if (phase_ != Phase::kPause) return Retake();
-  if (failure_count_ >= kFailureCountMax && reads_.loop().now() >= first_failure_ + kPatience) {
+  if (failure_count_ >= kFailureCountMax &&
+      reads_.loop().now() >= first_failure_ + scope_.patience) {
     return Fail({Status::Code::kBusy, "the ranges kept changing during the read"});
   }
   // Waits out a dead owner, and learns every split, before any write is held again.

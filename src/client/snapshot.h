@@ -31,6 +31,7 @@ class Snapshot {
     size_t range_count_max = SIZE_MAX;
     // Freezes nothing, and leaves it to the reader to find its keys unchanged. See wire::Hold.
     bool watch = false;
+    Duration patience = 3s;  // From the first failure.
   };
 
   // Only keys inside the bounds may be read at the position.

@@ -1,0 +1,69 @@
+# Snapshots that leave writers alone
+
+A snapshot across ranges freezes their commit points for a round trip. That is harmless once, but nothing limited how
+often. `benchmarks/scans.py` lets greedy readers loose beside 300,000 writes/s on 33 ranges (`--ack memory`). All figures
+here are from a 32-core machine with other work on it, at load averages of 20 to 170: they show causes, not best cases.
+
+## Freezes that never end
+
+Holds that overlap share one freeze. With 24 connections they overlapped for good: a range thawed only at the 20 ms
+deadline, which failed its holders, and froze again at once.
+
+| 16-key `MGET`s, back to back | connections | ranges frozen | calls/s | median, worst call |
+| --- | --- | --- | --- | --- |
+| As found | 1 | 8.5% | 200 | 4.9, 12 ms |
+| | 24 | 74% | 2,530 | 6.4, 204 ms |
+| Batches at round times ("Space out freezes, and hand a long scan's rows over page by page") | 1 | 5.3% | 99 | 8.8, 27 ms |
+| | 24 | 25% | 2,190 | 10, 32 ms |
+
+For 24 connections of `OPEN` and `CLOSE`, batches took the frozen share from 67% to between 22 and 34%.
+
+We rejected three other ways on paper. An owner that rests between freezes makes holders wait while they hold other
+ranges, and two can then wait for each other. An owner that refuses holds lets narrow readers starve a wide one. A later
+holder cannot be given a newer position than an earlier one: on two ranges they might come in opposite orders. A pause in
+each client is not enough either, as a cluster has a client in every lane; the wall clock makes their batches coincide
+without a message.
+
+The batches doubled a lone `MGET`'s wait, and that is the commonest read across ranges. So it no longer freezes: owners
+name their commit points, and each lookup then confirms that its key has had no write since. Owners already kept the
+hashes of uncommitted keys, and now keep a few hundred more while they are watched. A conflict falls back on a freeze, so
+hot keys cannot starve it.
+
+## Long replies
+
+A lane both answers Redis clients and owns ranges. Encoding 64 MB in one turn, into fresh pages, held its writes for
+71 ms. Replies are now encoded as their pages arrive. The longest wait of a `PING` on that lane, in five
+tries on an idle cluster:
+
+| reply | in one turn | by pages |
+| --- | --- | --- |
+| `RANGE`, 64 MB | not taken | 9 to 15 ms |
+| `MGET`, 63 values of 1 MiB | 37 to 57 ms | 11 to 14 ms |
+| `MGET`, 131,000 keys | 135 to 172 ms | 14 to 40 ms |
+
+The last row also stopped sorting its keys: a long list takes all ranges between its least and greatest key.
+
+## Opening on 3,000 ranges
+
+At rest `OPEN` took 24 ms, with a freeze of 5 ms. A lane's first took 1.5 s, as it learns routes one by one. Drains and
+new nodes only delayed it. But while 1,000 splits ran back to back, 5 of 10 got `BUSY`, for two reasons:
+
+- A range with an uncommitted split named its new, narrower bounds. The client went on to the upper part, which its own
+  freeze kept from being born. A hold now names the bounds at the commit point.
+- A pin was refused if its range had changed epoch since the hold, as a successor cannot know what floors were sent. But
+  every owner keeps everything for its first 1.5 s. So it accepts the pin, and the client trusts that only within 500 ms
+  of the hold. A wrong clock costs an early `EXPIRED`, never wrong rows.
+
+Then none of 28 failed, at a median of 227 ms; the worst took 2.8 s, so `OPEN` now persists for 10 s. A move during the
+freeze itself still spoils the attempt.
+
+## A test that proved nothing
+
+The first chain test on real nodes passed with the freeze removed. On one machine all holds arrive within microseconds,
+and no write fits between them. With a preloaded library that delays every 37th send by 3 ms, the chain test and the order
+test both fail in 3 of 3 runs without the freeze, and in 2 of 3 without the `MGET`'s check.
+
+## Left as it is
+
+One scan reads 50 to 80 MB/s under that load, a page at a time. A profile put the time on the replica: about half in
+ordering memtables, and a third in page faults for the page's buffer. Across 3,000 tiny ranges a scan takes 0.3 ms for each.
