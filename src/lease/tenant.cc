@@ -159,6 +159,7 @@ void Tenant::DoChores() {
 
 void Tenant::ChooseWatchers() {
   std::vector<Link*> ranking;
+  ranking.reserve(links_.size());
   for (auto& [node, link] : links_) ranking.push_back(&link);
   std::ranges::sort(ranking, {}, [seed = Hash(node_)](const Link* link) {
     return std::pair(!link->answered, Hash(link->node, seed));
