@@ -37,7 +37,16 @@ class ScaleTrials(Trials):
         return str(name)
 
     def _await_even_load(self) -> None:
-        await_rest(self.cluster, 2)
+        def even() -> bool:
+            status = self.cluster.status()
+            owned = Counter(part["owner"] for part in status["ranges"])
+            names = [node["name"] for node in self.cluster.nodes("compute")]
+            # The owner of a hot key has fewer.
+            least = owned.total() // len(names) // 3
+            time.sleep(1)
+            return bool(status["healthy"]) and all(owned[name] >= least for name in names)
+
+        wait_until(even, timeout=120)
 
 
 @contextmanager
@@ -52,11 +61,11 @@ def split_evenly(cluster: Cluster, count: int) -> None:
     # A few first, as the three memory nodes that a cluster starts on have no room for all.
     for some in keys[::max(count // (2 * len(cluster.nodes("memory"))), 1)], keys:
         cluster.run("split", "", *(f"--and={key}" for key in some))
-        await_rest(cluster, 6)  # The planner lets a range that it has moved lie for 5 s.
+        await_rest(cluster)
 
 
-def await_rest(cluster: Cluster, seconds: float) -> None:
-    """Until the cluster is healthy, and hardly a range has changed places for so long."""
+def await_rest(cluster: Cluster) -> None:
+    """Until the cluster is healthy, and hardly a range has changed places for a while."""
     def places() -> set[tuple[str, ...]]:
         status = cluster.status()
         return {(part["start_hex"], part["owner"], *part["replicas"])
@@ -64,7 +73,7 @@ def await_rest(cluster: Cluster, seconds: float) -> None:
 
     def at_rest() -> bool:
         before = places()
-        time.sleep(seconds)
+        time.sleep(6)  # The planner lets a range that it has moved lie for 5 s.
         return len(before & places()) > 0.998 * len(before)
 
     wait_until(at_rest, timeout=900)
