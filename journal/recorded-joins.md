@@ -6,7 +6,7 @@ The recorded test never met a join: its ranges were split by hand and busy, and 
 | --- | --- |
 | Split by hand and erase | Joins only empty ranges. Kept, for splits at the same key and for slow machines. |
 | Ballast between the keys, deleted later | Not built: every scan of the chain would return it. |
-| A surge of reads of absent keys, then calm | Chosen. It puts the cuts among live keys. About 9 joins a cycle of 13 s. |
+| A surge of reads of absent keys, then calm | Chosen. It puts the cuts among live keys. 5 to 12 joins in a cycle of about 15 s. |
 
 Wrong guesses: repeated `GET`s of one key cause no load, as a pipeline shares one lookup among them; `weir move` keeps its
 range from being joined; and the usual ten `MGET`s in a row keep a range above the rate for a join.
