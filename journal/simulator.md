@@ -173,8 +173,13 @@ to serve. And it asked that copies of a joined range keep start records that a l
 | Only an owner from after the seal shows that a range was joined | **0 of 16,000** | missed; Spin sees it |
 | A copy applies its log before it is buried | 2 of 3,000 | auditor |
 | A take-over of a joined range buries what is left of it | 1 of 3,000 | auditor; 257 more stall |
+| A MultiGet without a freeze finds its keys unchanged | 3 of 192 | clients |
+| Such a read is confirmed | 1 of 448 | clients |
+| A pin at an earlier epoch's stamp counts only if it was prompt | **0 of 4,000** | missed |
 
-Both misses need a deposed owner that stays unaware through a whole split and join, while its lane is in touch with the replicas.
+The 38 older removals that had been noticed still are, the slowest (the learner, and the import of less) only after about 8,000 seeds.
+
+The two misses of joins need a deposed owner that stays unaware through a whole split and join, while its lane is in touch with the replicas.
 Leases tell it too soon. The unconfirmed expiry was missed in 3,000 seeds until clients favoured the newest snapshot.
 
 ## The checker

@@ -168,6 +168,7 @@ void Planner::JoinAround() {
   if (!founded_ || world().calm()) return;
   Chance& chance = world().chance();
   std::vector<Route> run;
+  run.reserve(ranges_.size());
   for (const auto& [id, range] : ranges_) run.push_back(range.route);
   const auto start = [](const Route& route) { return route.range.bounds.start; };
   std::ranges::stable_sort(run, {}, start);

@@ -239,7 +239,7 @@ void Recorder::Close(const Caller& caller, size_t snapshot) {
 }
 
 void Recorder::EndUseOf(size_t snapshot, size_t index, Status status, const Reply& read_reply) {
-  if (status.code != Status::Code::kExpired) return End(index, std::move(status), read_reply);
+  if (status.code != Status::Code::kExpired) return End(index, status, read_reply);
   expired_calls.Add();
   world_.Note("the snapshot has expired");
   if (world_.now() < snapshots_[snapshot].end && world_.clocks_are_right()) {
