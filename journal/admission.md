@@ -39,6 +39,9 @@ Every range of a node gets the same cap on its rate of grants, which is max-min 
 | In proportion to the room left | 18% refused (100 MiB/s). |
 | The same, and parties with under half an equal share pass pace and backlog | None refused; 105% of the sustainable rate acknowledged; 0.5% of refusals over 50 ms. |
 
+With disks of 50 MiB/s, three later runs acknowledged 97%, 100% and 108%. In them 6%, 84% and 13% of refusals were late,
+as the generator itself stalled for up to 0.1, 1.1 and 0.3 s.
+
 Taking turns in the queue was expected to protect the modest client, and did not: when nothing is let in for 20 ms,
 everyone's turn is too late.
 

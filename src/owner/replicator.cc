@@ -184,7 +184,7 @@ size_t Replicator::backlog() const {
 
 bool Replicator::responsive() const {
   const bool overdue = lane_.loop.now() - uncommitted_since_ > kUnresponsiveAfter;
-  return !(overdue && backlog() > writes_.size()) && OfMajority(&Follower::streaming);
+  return (!overdue || backlog() <= writes_.size()) && OfMajority(&Follower::streaming);
 }
 
 bool Replicator::FindRoom(Need need) {

@@ -75,13 +75,13 @@ wire::Room Inbox::Grant(const wire::Grant& request, Instant now, uint64_t unflus
   auto region = std::make_shared<pool::Region>();
   if (node_.disk_full || node_.disk_exhausted) {
     room.shortage = Shortage::kDisk;
-  } else if (strain.pool >= 1) {
-    room.shortage = Shortage::kPool;
-  } else if (strain.backlog >= 1 || ration_.pause() > 0us) {
-    room.shortage = Shortage::kPace;
-    if (request.priority == Priority::kModestPut) region->block = Allocate(size, request.priority);
-  } else if (region->block = Allocate(size, Priority::kPut); region->block == nullptr) {
-    room.shortage = Shortage::kPool;
+  } else {
+    const bool paced = strain.pool < 1 && (strain.backlog >= 1 || ration_.pause() > 0us);
+    if (strain.pool < 1 && (!paced || request.priority == Priority::kModestPut)) {
+      region->block = Allocate(size, Priority::kPut);
+    }
+    if (paced || region->block == nullptr)
+      room.shortage = paced ? Shortage::kPace : Shortage::kPool;
   }
   if (room.shortage != Shortage::kNone) {
     (room.shortage == Shortage::kPace ? delays : refusals).Add();

@@ -97,7 +97,7 @@ TEST_F(InboxTest, ThePaceFallsByDegreesAsThePoolFills) {
 
 TEST_F(InboxTest, ABacklogPacesAllButModestPutsAndErasures) {
   node_.backlog = 0.5;
-  EXPECT_NEAR(BytesGrantedInASecond(), 8 * kMiB, kMiB / 2);
+  EXPECT_NEAR(BytesGrantedInASecond(), 8 * kMiB, 512 * kKiB);
   while (Ask(kPut).segment) continue;
   EXPECT_TRUE(Ask(kModestPut).segment);
   EXPECT_TRUE(Ask(kErase).segment);
