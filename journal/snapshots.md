@@ -29,6 +29,9 @@ name their commit points, and each lookup then confirms that its key has had no 
 hashes of uncommitted keys, and now keep a few hundred more while they are watched. A conflict falls back on a freeze, so
 hot keys cannot starve it.
 
+With that, 24 connections of `MGET` froze ranges for 1.3% of the time. That run says nothing about waits: the machine was
+so busy that writes waited 132 ms with no reader at all.
+
 ## Long replies
 
 A lane both answers Redis clients and owns ranges. Encoding 64 MB in one turn, into fresh pages, held its writes for
