@@ -60,6 +60,15 @@ It fails with each of 16 rules removed. Reading the design for that model found 
 | Two disks that are replaced one after the other lose both final tombstones. A third node that returns with the range from before its seal could then be adopted, and two ranges would own its keys. | A take-over also ends if a served route has its first key, under a join later than its log |
 | A pin for the upper range that arrived after the join found the lower range's pin of that snapshot, and was answered with success | The pin must cover the keys |
 
+The [simulator](simulator.md) then found two faults of liveness, and no wrong answer:
+
+| Found in | Fault | Fix |
+| --- | --- | --- |
+| About 1 seed in 300, and once on 3,000 real ranges | Two sealed ranges on one lane, with a stale hint, each replaced what the other had left with the lower range's claim. That range was taken over 31,000 times without a join. | The claim asks the lane for any sealed range that fits |
+| 1 seed in 15,000 | Sealed copies that came back after a power cut were taken again for ever, as burial waited for an absent replica | A sealed log needs no other to be heard |
+
+The recorded fault test found that the planner took a join for a split that had yet to be judged, so the last range was never split for load again.
+
 ## Not closed
 
 Each joined range leaves a tombstone of a few hundred bytes on its three nodes for ever, and a range's history keeps 16 bytes for each

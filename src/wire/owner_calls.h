@@ -216,8 +216,8 @@ struct Split {
   using Reply = Route;
 
   std::string_view key;
-  bool reserved =
-      false;  // The upper part is not joined again until it has been emptied by erasing.
+  // The upper part is not joined again until it has been emptied by erasing.
+  bool reserved = false;
   WEIR_FIELDS(key, reserved)
 };
 
