@@ -143,7 +143,9 @@ snapshot. A seed went from 30 to 33 ms of CPU, measured side by side, and to abo
 
 A node on a full device refuses to start, and cannot mark a stop as clean. The simulator then makes room, as an operator would.
 It also waits 1.5 s after room returns, since 17 of 40,000 seeds were refused a write (the four examined, within 0.4 s). Admission now paces
-writes from 65% of a pool, which the last calls of 2 seeds in 40,000 reached by themselves, so a refusal is allowed there.
+writes from 65% of a pool, and by the backlog of merges. The last calls of 4 seeds in 95,000 caused that by themselves. Allowing a
+refusal only while a pool was still that full left two of them. Now a round of calls that was paced is repeated, and one of ten must
+pass whole.
 
 The auditor gave two false alarms. It missed a join when a parked split narrowed the range in the very turn in which it began
 to serve. And it asked that copies of a joined range keep start records that a late owner had added behind the seal.

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/counter.h"
 #include "sim/auditor.h"
 #include "sim/checker.h"
@@ -18,9 +19,20 @@ namespace {
 constexpr Duration kWaitMax = 30s;
 constexpr Duration kExileWaitMax = 3s;
 constexpr size_t kHealedCallCount = 20;
+constexpr int kRoundCountMax = 10;
 
 Counter healings_without_exile("weir_sim_healings_without_exile_total",
                                "Runs that healed while a memory node stayed away.");
+
+uint64_t PacedGrantCount() {
+  static const Counter& counter = *[] {
+    const std::vector<const Counter*> all = Counter::All();
+    const auto found = std::ranges::find(all, "weir_replica_grants_paced_total", &Counter::name);
+    WEIR_CHECK(found != all.end());
+    return *found;
+  }();
+  return counter.value();
+}
 
 // Puts the nodes' log lines into the trace.
 class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
@@ -141,11 +153,20 @@ class Simulation {
 
   void Serve() {
     world_.Note("the cluster has healed");
-    recorder_.DemandSuccess([this] { return std::ranges::any_of(cluster_.memories, &MemoryNode::IsFull); });
+    recorder_.DemandSuccess([this] {
+      // These calls alone may outrun the flushes and merges of tiny memtables.
+      return refused_ = PacedGrantCount() > paced_before_;
+    });
     clients_.front()->ReadBack();
     AwaitAnswers();
-    for (const auto& client : clients_) client->Allow(kHealedCallCount, 100us);
-    AwaitAnswers();
+    for (int round = 1; !world_.failed(); ++round) {
+      refused_ = false;
+      paced_before_ = PacedGrantCount();
+      for (const auto& client : clients_) client->Allow(kHealedCallCount, 100us * round * round);
+      AwaitAnswers();
+      if (!refused_) break;
+      if (round == kRoundCountMax) world_.Fail("stuck: writes are still paced");
+    }
     clients_.back()->ReadBack();
     AwaitAnswers();
     AwaitHealth();
@@ -161,6 +182,9 @@ class Simulation {
   std::vector<std::unique_ptr<Client>> clients_;
   Nemesis nemesis_;
   Auditor auditor_;
+  // For the current round of calls after healing.
+  uint64_t paced_before_ = 0;
+  bool refused_ = false;
 };
 
 }  // namespace
