@@ -168,7 +168,7 @@ class LoopRouter final : public Router {
   Writes writes_;
   Reads reads_;
   std::vector<Task> answers_;  // Soon emptied.
-  Duration answer_delay_{};  // For the next of them.
+  Duration answer_delay_{};    // For the next of them.
   io::Timer answer_timer_;
 };
 

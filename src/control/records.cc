@@ -44,13 +44,14 @@ json ToJson(const Descriptor& range) {
           {"start_hex", Hex(range.bounds.start)},
           {"end_hex", Hex(range.bounds.end)},
           {"replicas", range.replicas},
-{"joined", range.joined}};
+          {"joined", range.joined}};
 }
 
 Descriptor ParseDescriptor(const json& value) {
   return {ParseRangeName(value.at("id")),
           {Unhex(value.at("start_hex")), Unhex(value.at("end_hex"))},
-          value.at("replicas"), value.value("joined", Epoch{0})};
+          value.at("replicas"),
+          value.value("joined", Epoch{0})};
 }
 
 ClusterRecord ParseRecord(const json& value) {

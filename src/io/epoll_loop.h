@@ -38,7 +38,9 @@ class EpollLoop final : public EventLoop {
   // Shared by all streams; its contents last for one OnEvents() call.
   std::span<char> read_buffer() { return {read_buffer_.get(), kReadBufferSize}; }
   // How many bytes a connection of the crowd may move now. It reports them with CountCrowdBytes().
-  size_t crowd_ration() const { return crowd_size_ < kCrowdSizeMax ? kReadBufferSize : kLeanRation; }
+  size_t crowd_ration() const {
+    return crowd_size_ < kCrowdSizeMax ? kReadBufferSize : kLeanRation;
+  }
   void CountCrowdBytes(size_t size) { crowd_size_ += size; }
   // Where names are looked up.
   Executor& resolver();

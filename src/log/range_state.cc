@@ -80,7 +80,8 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
   uint8_t version = 0;
   RangeState state;
   RetryTable::Image retries;
-  if (!Decode(bytes, version, state.range, state.history, retries, state.complete, state.pins, state.end_epoch, state.sealed, state.reserved, state.erased) ||
+  if (!Decode(bytes, version, state.range, state.history, retries, state.complete, state.pins,
+              state.end_epoch, state.sealed, state.reserved, state.erased) ||
       version != kStateVersion) {
     return std::nullopt;
   }
@@ -97,7 +98,8 @@ std::optional<Descriptor> RangeState::ParseRange(std::string_view bytes) {
 }
 
 std::string RangeState::Serialize() const {
-  return Encoded(kStateVersion, range, history, retries.ToImage(), complete, pins, end_epoch, sealed, reserved, erased);
+  return Encoded(kStateVersion, range, history, retries.ToImage(), complete, pins, end_epoch,
+                 sealed, reserved, erased);
 }
 
 const Pin* RangeState::FindPin(uint64_t snapshot) const {
@@ -106,7 +108,8 @@ const Pin* RangeState::FindPin(uint64_t snapshot) const {
   return found == pins.end() ? nullptr : &*found;
 }
 
-bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_split, OnJoin on_join) {
+bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_split,
+                       OnJoin on_join) {
   history.end = record.end();
   switch (record.kind()) {
     case Kind::kStart: {

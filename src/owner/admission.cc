@@ -101,7 +101,7 @@ Admission::Obstacle Admission::ObstacleTo(const Applicant& applicant) {
 
 void Admission::Expire() {
   constexpr std::array kReasons = {"the range is overloaded",
-"the range's replicas are slow to grant room",
+                                   "the range's replicas are slow to grant room",
                                    "the range's replicas are behind with flushes or merges",
                                    "the pool of the range's replicas is full",
                                    "the disks of the range's replicas are full",

@@ -93,8 +93,8 @@ bool Regrouper::Evict(const std::string& node) {
 // The replica first applies what it holds, so that a split in there makes its child.
 void Regrouper::Discard(const std::string& node, const wire::Fence::Reply& fenced) {
   const Position held = std::min(log::CommonPrefix(fenced.history, log_.history()), log_.commit());
-  const std::string tombstone = Encoded(
-      log::Tombstone{.epoch = log_.epoch(), .commit = log_.commit(), .replicas = log_.range().replicas});
+  const std::string tombstone = Encoded(log::Tombstone{
+      .epoch = log_.epoch(), .commit = log_.commit(), .replicas = log_.range().replicas});
   rpc::Caller& calls = lane_.PeerNamed(node).calls();
   const auto discard = [&calls,
                         call = wire::Discard{fenced.ticket, tombstone}](const auto& applied) {

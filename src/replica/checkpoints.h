@@ -13,8 +13,8 @@ namespace weir::replica {
 // The replica's lock guards all but ever_saved().
 //
 // Two rules make splits safe. A note from before a split or a join is never paired with files from
-// after it, which may lack the upper keys. And nothing is saved until each range split off has a checkpoint
-// of its own, because until then only this one's can re-create it.
+// after it, which may lack the upper keys. And nothing is saved until each range split off has a
+// checkpoint of its own, because until then only this one's can re-create it.
 class Checkpoints {
  public:
   // Where a set of files stands in the log and in the journal.

@@ -248,7 +248,8 @@ void Replica::EndRebuild(const Rebuilding& rebuilding) {
 void Replica::InstallRebuilt(Position position) {
   if (!FlushTo(position)) return;
   const bool installed = contents_->tree().InstallRebuilt();
-  const bool pinned = std::ranges::any_of(contents_->state().pins, [&](const log::Pin& pin) { return pin.position < position; });
+  const bool pinned = std::ranges::any_of(
+      contents_->state().pins, [&](const log::Pin& pin) { return pin.position < position; });
   repair_obstacle_ = !installed && pinned ? "its repair waits for an open snapshot" : "";
   if (!installed) return;
   repairs.Add();

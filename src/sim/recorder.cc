@@ -211,7 +211,8 @@ void Recorder::ReadPage(const Caller& caller, size_t snapshot, Query query) {
   caller.store.Scan(scan, [=, this, then = caller.then](Status status, std::span<const Row> rows) {
     EndUseOf(snapshot, index, status, [&](Call& call) {
       pages.Add();
-      for (const Step& read : ReadRows(call, query, rows)) AddToSnapshot(snapshots_[snapshot], read);
+      for (const Step& read : ReadRows(call, query, rows))
+        AddToSnapshot(snapshots_[snapshot], read);
     });
     then();
   });

@@ -174,7 +174,7 @@ class Driver {
   void Scan(Range& range) {
     const std::string group = PickGroup();
     Scan(range, Below(2) == 0 ? Bounds{group, group.substr(0, group.size() - 1) + '~'}
-                                        : Bounds{PickKey(), Below(4) == 0 ? "" : PickKey()});
+                              : Bounds{PickKey(), Below(4) == 0 ? "" : PickKey()});
   }
 
   void Scan(Range& range, const Bounds& wanted) {
@@ -218,7 +218,8 @@ class Driver {
     ASSERT_TRUE(!stats.runs_full || stats.merge_urgency >= 1);
     if (!job) {
       if (&job == &range.merge) {
-        job = stats.merge_urgency == 0 && Below(16) == 0 ? range.tree->PlanSweep() : range.tree->PlanMerge();
+        job = stats.merge_urgency == 0 && Below(16) == 0 ? range.tree->PlanSweep()
+                                                         : range.tree->PlanMerge();
       } else if (!stats.runs_full) {
         job = range.tree->PlanFlush();
       }
