@@ -59,13 +59,15 @@ def timed(step: str) -> Iterator[None]:
 def split_evenly(cluster: Cluster, count: int) -> None:
     keys = [f"ledger/{{trip:{number * 16**6 // count:06x}" for number in range(1, count)]
     # A few first, as the three memory nodes that a cluster starts on have no room for all.
-    for some in keys[::max(count // (2 * len(cluster.nodes("memory"))), 1)], keys:
+    few = keys[::max(count // (2 * len(cluster.nodes("memory"))), 1)]
+    # The planner gathers a range's copies 15 s after its last change of owner.
+    for some, seconds in (few, 3), (keys, 17):
         cluster.run("split", "", *(f"--and={key}" for key in some))
-        await_rest(cluster)
+        await_rest(cluster, seconds)
 
 
-def await_rest(cluster: Cluster) -> None:
-    """Until the cluster is healthy, and hardly a range has changed places for a while."""
+def await_rest(cluster: Cluster, seconds: float) -> None:
+    """Until the cluster is healthy, and hardly a range has changed places for so long."""
     def places() -> set[tuple[str, ...]]:
         status = cluster.status()
         return {(part["start_hex"], part["owner"], *part["replicas"])
@@ -73,7 +75,7 @@ def await_rest(cluster: Cluster) -> None:
 
     def at_rest() -> bool:
         before = places()
-        time.sleep(6)  # The planner lets a range that it has moved lie for 5 s.
+        time.sleep(seconds)
         return len(before & places()) > 0.998 * len(before)
 
     wait_until(at_rest, timeout=900)
