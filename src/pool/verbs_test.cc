@@ -108,11 +108,13 @@ TEST_F(Verbs, CompareAndSwap) {
 TEST_F(Verbs, Bounds) {
   const Handle handle = AddRegion(4096);
   const Handle empty = AddRegion(0);
+  // Before the first verb dials, as a slow machine could spend the handshake's time on this.
+  const Handle large = AddRegion(32 * kMiB);
   pair_->Write(handle, 4095, "x", {1});
   pair_->Write(handle, 4095, "yy", {2});
   pair_->Write(handle, UINT64_MAX, "yy", {3});
   pair_->Read(handle, 1, SIZE_MAX, {4});
-  pair_->Read(AddRegion(32 * kMiB), 0, kTransferSizeMax + 1, {5});
+  pair_->Read(large, 0, kTransferSizeMax + 1, {5});
   pair_->Read(empty, 0, 0, {6});
   pair_->Read(empty, 0, 1, {7});
   pair_->Read(handle, 4095, 1, {8});
