@@ -6,8 +6,6 @@ One `weir bench` runs throughout, with connections on every lane of the node tha
 
 import argparse
 import json
-import shutil
-import signal
 import subprocess
 import sys
 import tempfile
@@ -20,7 +18,7 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
 import greedy  # noqa: E402
 from cluster import WEIR, Cluster  # noqa: E402
-from failover import COMPUTE_COUNT, Span, measure, start_load  # noqa: E402
+from failover import COMPUTE_COUNT, Span, checked_load, measure  # noqa: E402
 from greedy import LARGE_GETS, LARGE_KEYS, MIB, command, flood  # noqa: E402
 
 Imposition = Callable[[], AbstractContextManager[object]]
@@ -131,16 +129,9 @@ def main() -> int:
                     f"--memory-lanes={flags.lanes}", "--pool-size=2GiB")
         greedy.store_large_values(cluster)
         known = impositions(cluster, flags)
-        load = start_load(cluster, flags)
-        try:
+        with checked_load(cluster, flags) as result:
             spans = [impose(cluster, name, known[name], flags.seconds)
                      for name in flags.only or known]
-        finally:
-            load.send_signal(signal.SIGINT)
-            output = load.communicate()[0]
-            if flags.logs:
-                shutil.copytree(cluster.dir / "logs", flags.logs, dirs_exist_ok=True)
-    result = json.loads(output.splitlines()[-1])
     print("beside           worst ms: write  lookup  misses  MiB: before  growth  greedy MiB/s")
     for span, memory in spans:
         row = measure(span, result)
@@ -148,7 +139,7 @@ def main() -> int:
               + memory)
     print(f"{result['wrong']} wrong answers, {result['writes']['refused']} writes refused; "
           f"the generator's own worst stall was {result['worst_stall_ms']} ms")
-    return load.returncode
+    return int(result["exit_code"])
 
 
 if __name__ == "__main__":

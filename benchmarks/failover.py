@@ -17,10 +17,10 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from contextlib import closing
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, Iterator
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
@@ -148,7 +148,9 @@ def report(rows: list[dict[str, Any]]) -> None:
               f"{statistics.median(row['seconds'] for row in own):8.1f}")
 
 
-def start_load(cluster: Cluster, flags: argparse.Namespace) -> "subprocess.Popen[str]":
+@contextmanager
+def checked_load(cluster: Cluster, flags: argparse.Namespace) -> Iterator[dict[str, Any]]:
+    """Runs `weir bench` meanwhile. The dictionary then gets its result and its "exit_code"."""
     words = [str(WEIR), "bench", f"--dir={cluster.dir}", f"--rate={flags.rate}", "--json",
              f"--keys={flags.keys}", "--duration=2h", "--warm-up=10s"]
     if flags.interface == "resp":
@@ -158,24 +160,24 @@ def start_load(cluster: Cluster, flags: argparse.Namespace) -> "subprocess.Popen
     with progress.open("w") as log:
         load = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=log, text=True)
     wait_until(lambda: load.poll() is not None or " writes, worst" in progress.read_text(), 600)
-    return load
-
-
-def run_trials(trials: Trials, flags: argparse.Namespace) -> int:
-    """Prints the result, and returns the bench's exit code."""
-    cluster = trials.cluster
-    load = start_load(cluster, flags)
+    result: dict[str, Any] = {}
     try:
-        for _ in range(flags.trials):
-            for target in flags.targets:
-                for means in flags.means:
-                    trials.run(target, means)
+        yield result
     finally:
         load.send_signal(signal.SIGINT)
         output = load.communicate()[0]
         if flags.logs:
             shutil.copytree(cluster.dir / "logs", flags.logs, dirs_exist_ok=True)
-    result = json.loads(output.splitlines()[-1])
+    result.update(json.loads(output.splitlines()[-1]), exit_code=load.returncode)
+
+
+def run_trials(trials: Trials, flags: argparse.Namespace) -> int:
+    """Prints the result, and returns the bench's exit code."""
+    with checked_load(trials.cluster, flags) as result:
+        for _ in range(flags.trials):
+            for target in flags.targets:
+                for means in flags.means:
+                    trials.run(target, means)
     rows = [measure(span, result) for span in trials.spans]
     report(rows)
     print(f"{result['wrong']} wrong answers, {result['writes']['refused']} writes refused, "
@@ -183,7 +185,7 @@ def run_trials(trials: Trials, flags: argparse.Namespace) -> int:
           f"{trials.false_alarms} ranges taken over with no fault")
     if flags.json:
         flags.json.write_text(json.dumps({"spans": rows, "bench": result}))
-    return load.returncode
+    return int(result["exit_code"])
 
 
 def make_parser(description: str | None) -> argparse.ArgumentParser:

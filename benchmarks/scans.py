@@ -9,7 +9,6 @@ import argparse
 import json
 import random
 import re
-import signal
 import socket
 import statistics
 import sys
@@ -21,7 +20,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any, Callable
 
-from failover import COMPUTE_COUNT, Span, measure, start_load
+from failover import COMPUTE_COUNT, Span, checked_load, measure
 from scale import split_evenly
 
 from cluster import Cluster  # Importing failover has put the tests on the path.
@@ -175,6 +174,7 @@ def parse_flags() -> argparse.Namespace:
     parser.add_argument("--pool-size", default="4GiB")
     parser.add_argument("--dir", type=Path, help="where to make the cluster's temporary folder")
     parser.add_argument("--json", type=Path, help="write every trial and the bench's result here")
+    parser.add_argument("--logs", type=Path, help="copy the nodes' logs to this folder")
     return parser.parse_args()
 
 
@@ -188,22 +188,17 @@ def main() -> int:
                     f"--memory-lanes={flags.memory_lanes}")
         if flags.ranges:
             split_evenly(cluster, flags.ranges)
-        load = start_load(cluster, flags)
-        try:
+        with checked_load(cluster, flags) as result:
             trials = [run_trial(cluster, kind, flags.seconds)
                       for _ in range(flags.trials) for kind in flags.kinds]
             time.sleep(1)
-        finally:
-            load.send_signal(signal.SIGINT)
-            output = load.communicate()[0]
-    result = json.loads(output.splitlines()[-1])
     rows = [measure(span, result) | figures for span, figures in trials]
     report(rows)
     print(f"{result['wrong']} wrong answers, {result['writes']['refused']} writes refused, "
           f"lookup p99 {result['lookups']['p99_ms']} ms")
     if flags.json:
         flags.json.write_text(json.dumps({"trials": rows, "bench": result}))
-    return load.returncode
+    return int(result["exit_code"])
 
 
 if __name__ == "__main__":
