@@ -333,7 +333,7 @@ TEST(Tidier, WaitsForQuietUnlessMuchIsErasedOrTheDiskIsTight) {
   EXPECT_EQ(flushes_after(5 * kMiB, true, false), 60s);
   EXPECT_EQ(flushes_after(20 * kMiB, false, false), 60s);
   EXPECT_EQ(flushes_after(20 * kMiB, true, false), 4s);
-  EXPECT_EQ(flushes_after(50 * kMiB, false, false), 2s);
+  EXPECT_EQ(flushes_after(50 * kMiB, false, false), 15s);
   EXPECT_EQ(flushes_after(5 * kMiB, false, true), 250ms);
 }
 

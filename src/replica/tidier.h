@@ -42,7 +42,8 @@ class Tidier {
 
  private:
   static constexpr Duration kTightDelay = 250ms;
-  static constexpr Duration kBusyDelay = 2s;
+  // Under steady deletes a shorter one would take the disk from the journal.
+  static constexpr Duration kBusyDelay = 15s;
   // By then the owner's floor has usually passed the last write.
   static constexpr Duration kIdleDelay = 4s;
   static constexpr uint64_t kErasedBytesMin = 4 * kMiB;

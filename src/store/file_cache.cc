@@ -44,7 +44,7 @@ void FileCache::Remove(uint64_t file) {
 
 pool::Block FileCache::Allocate(size_t size, Demand demand) {
   if (size > arena_.budget(kUse)) return nullptr;
-  if (pool::Block block = TryAllocate(size)) return block;
+  if (pool::Block block = TryAllocate(size); block || demand == Demand::kFree) return block;
 
   const std::lock_guard lock(mutex_);
   size_t steps = demand == Demand::kWanted

@@ -69,6 +69,7 @@ class Chunk {
 class FileCache {
  public:
   enum class Demand : uint8_t {
+    kFree,    // Evicts nothing.
     kSpare,   // Takes only free memory and that of chunks that nobody reads.
     kWanted,  // Also cools the chunks that it passes, until one can be evicted.
   };

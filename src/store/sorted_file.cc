@@ -17,6 +17,8 @@ constexpr size_t kLoadingCountMax = 4;
 // Loading a chunk moves as many bytes as some hundred cold lookups. So only one in this many may
 // displace data that is being read, and it is most likely one for a popular chunk.
 constexpr uint64_t kColdReadsPerDisplacement = 512;
+// Steady flushes keep cooling the cache, so even loads that evict only cold chunks must be rare.
+constexpr uint64_t kColdReadsPerEviction = 64;
 
 absl::Status VerifyMeta(const StoredFile& stored, const FileRef& ref, std::string_view bytes) {
   if (Hash(bytes) == ref.meta_checksum) return absl::OkStatus();
@@ -184,9 +186,11 @@ absl::StatusOr<std::string> SortedFile::ReadVerified(uint64_t offset, uint64_t s
 
 void SortedFile::Missed(Chunk& chunk) const {
   Folder& folder = stored_->folder();
-  const auto demand = ++folder.cold_read_count % kColdReadsPerDisplacement == 0
-                          ? FileCache::Demand::kWanted
-                          : FileCache::Demand::kSpare;
+  using enum FileCache::Demand;
+  const uint64_t count = ++folder.cold_read_count;
+  const auto demand = count % kColdReadsPerDisplacement == 0 ? kWanted
+                      : count % kColdReadsPerEviction == 0   ? kSpare
+                                                             : kFree;
   if (folder.loading_count >= kLoadingCountMax || !chunk.Claim()) return;
   pool::Block memory = folder.cache.Allocate(chunk.size, demand);
   if (!memory) return chunk.Fill(nullptr, 0);
