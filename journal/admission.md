@@ -73,3 +73,13 @@ default. They differ at the start: a bulk fills 2 MiB at once, while a paced sen
 
 RESP still misses the 50 ms bound on the busy machine. CPU-bound, 120% was acknowledged and 41% of refusals were late.
 Storage-bound, 110% and 92%, and in another run 76% and 45%. A refusal waits for the admitted commands before it.
+
+## Five minutes on a quiet machine
+
+Twenty seconds had flattered it. At twice the closed loop's rate for five minutes, 60% of that rate was acknowledged. I blamed the disk, whose
+burst rate the closed loop still enjoys. With the files in memory it was 63%, so that guess was wrong. The counters showed
+[the file cache](file-cache.md) loading 3 GB/s, as refused deletes let the data outgrow it. With that mended it is 73%.
+
+Most of the rest is the mix. The closed loop sends one `DEL` for two `SET`s. The open loop deletes every trip whether or not its `SET`s landed, and
+the owners logged about as many of one as of the other: 846,000 a second together, against the 886,000 that the closed loop's rate implies.
+Not tried: shedding lookups before writes.

@@ -31,7 +31,7 @@ A clock passes over all chunks. A user's read makes a chunk hot; a merge's does 
 |---|---|
 | Output of a tree that was read during its last two flushes | Anything unpinned, cooling chunks as it passes |
 | Output of any other tree | Free memory and cold chunks |
-| A cold read, to load its chunk in the background | The same; one in 512 may also cool others |
+| A cold read, to load its chunk in the background | Free memory; one in 64 also cold chunks, and one in 512 may cool others |
 
 Loading a chunk for every cold read would move 1 MiB for each 4 KiB wanted. With the limit, and memory for half of the live data
 (`Ledger/live:64/memtable:4/memory:32`), there were 0.36 disk reads and 345 loaded bytes for each lookup. A lookup then averaged
@@ -39,6 +39,11 @@ Loading a chunk for every cold read would move 1 MiB for each 4 KiB wanted. With
 
 Jobs work with no memory at all, from a heap buffer. With a budget of 0, merging cost 625 ns a SET against 457 to 483 with
 everything resident, and flushing cost the same.
+
+That limit was not enough. In five minutes of overload, with more data than cache, 2.3 million cold reads loaded 880 GB: flushes keep cooling
+chunks, so two cold reads in five found one to evict. Now only one in 64 may evict at all, and the rest take free memory or nothing.
+The same run then loaded 75 GB for 3.1 million cold reads. Its closed loop rose from 490,000 to 590,000 writes/s, and the rate under overload
+from 311,000 to 431,000. That is one run each, and the second also [flushed less eagerly](space.md).
 
 ## Index and filter
 

@@ -69,6 +69,12 @@ The [simulator](simulator.md) then found two faults of liveness, and no wrong an
 
 The recorded fault test found that the planner took a join for a split that had yet to be judged, so the last range was never split for load again.
 
+## The pause
+
+64 emptied ranges were joined into the last range of a ledger that took 300,000 writes/s. That took about a second after the five that the
+planner waits. The worst write of those seconds waited 6 ms under `--ack memory`, against 3 otherwise. Under `--ack disk` it waited 31 ms, and
+up to 60 in seconds with no join. One run each.
+
 ## Not closed
 
 Each joined range leaves a tombstone of a few hundred bytes on its three nodes for ever, and a range's history keeps 16 bytes for each

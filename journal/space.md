@@ -36,6 +36,19 @@ Sweeping the worst tree whenever the sum is too high gives a flat line, and stag
 A node whose data turns over within seconds cannot meet the bound, whatever it does, so there it keeps the old policy. That
 rule rests on arithmetic: the runs meant to show its gain were starved of CPU.
 
+## Flushing for deletes took the disk from the journal
+
+A range flushed 2 s after deletes hid a quarter of it. On a million keys at 300,000 writes/s that is always. `benchmarks/failover.py
+--keys 1000000 --targets compute --means kill freeze --trials 3` under `--ack disk`, the first two alternately; median of the trials' worst writes, ms:
+
+| Build | No fault | Killed | Frozen |
+| --- | --- | --- | --- |
+| Before the bound on space, three runs | 15, 13, 18 | 26, 17, 26 | 34, 36, 38 |
+| Flush after 2 s, two runs | 21, 26 | 31, 41 | 45, 40 |
+| After 15 s (kept), one run | 15 | 26 | 31 |
+
+The builds differ in much else, and the last row has one trial of 82 ms. So this is thin evidence.
+
 ## The floor
 
 A scan kept the owner's floor back for up to 3 s, so that its next page would find its versions. Under a trickle of short scans
