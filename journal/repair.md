@@ -70,3 +70,10 @@ and inherited, but waited for the floor. A new owner holds the floor at 0 for 3 
 readers, and the upper part of each split got a new owner. So a range whose upper part kept splitting never moved its
 floor. The lane that splits a range does know its readers, and now hands them on. Eight runs then took 26 to 34 s, and each
 of their faults 3 to 9 s. The test's scrub takes up to 2 s of that, and the floor up to 3 s.
+
+## A repair that waited for a pin that waited for the repair
+
+One seed in 10,000 had a node away, a damaged file on the second, and a third that had to copy from it. The repair waited for a snapshot's pin, whose
+end could not commit without the third. I first blamed the floor, which stood still until a start record committed; that was needless without pins, but
+not the cause. A replica that waits to install a repair now drops the pins that its log has ended, committed or not. Such a range still stays closed
+until the snapshot's TTL is over.

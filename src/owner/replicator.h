@@ -114,9 +114,11 @@ class Replicator {
   Position first_commit() const { return first_commit_; }
   Position urgent() const { return urgent_; }
   uint64_t round() const { return round_; }
-  // The floor waits for any pin to commit, so that each replica applies the pin first.
+  // The floor waits for any pin to commit, so that each replica applies the pin first. Without pins
+  // it rises even before the start record commits, as that may need a repair that waits for it.
   log::Progress progress() {
-    return {commit_, settled() ? floor_.At(commit_, lane_.loop.now()) : 0};
+    const bool may_rise = settled() || state_.pins.empty();
+    return {commit_, may_rise ? floor_.At(commit_, lane_.loop.now()) : 0};
   }
   Position held_by_all() const;
   const Wants& wants() const { return wants_; }

@@ -104,6 +104,14 @@ bool Contents::Apply(OnSplit on_split, log::RangeState::OnJoin on_join) {
   return understood;
 }
 
+void Contents::DropEndedPins() {
+  if (state_.pins.empty()) return;
+  const std::optional<log::RangeState> last = StateAtEnd();
+  // A split's upper part may still need them.
+  if (!last || last->history.splits != state_.history.splits) return;
+  tree_->Retain(RetentionOf(*last, progress_.floor));
+}
+
 std::optional<log::RangeState> Contents::StateAtEnd() const {
   std::optional<log::RangeState> state = state_;
   Walk(applied(), [&](const log::Record& record, const pool::Block&) {

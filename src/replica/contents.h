@@ -30,6 +30,9 @@ class Contents {
   // Applies what is known to be committed. False if a record cannot be understood.
   [[nodiscard]] bool Apply(OnSplit on_split, log::RangeState::OnJoin on_join);
 
+  // Lets go of the pins that the log has ended, even if that is not committed: their time is up.
+  void DropEndedPins();
+
   // The state as it would be if the whole log were committed.
   std::optional<log::RangeState> StateAtEnd() const;
   // The records from `from` that end by `to`, or as many as first pass `size_wanted`.

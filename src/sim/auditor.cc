@@ -189,6 +189,7 @@ void Auditor::OnChange(Range& range, size_t memory, const Holding& before, const
   if (now.votes() && !before.votes()) Announce(Phase::kRejoined, range, compute, memory);
   CheckSplits(range, memory, before);
   if (!now.empty()) return;
+  range.joined_away = range.joined_away || (now.buried && JoinIsOnMajority(range));
   if (now.buried && !range.joined_away) Fail(range, name + " has buried it before its join");
   if (!range.joined_away && Has(range.committed_set, name)) {
     Fail(range, name + " was freed, but is a member");
@@ -197,6 +198,25 @@ void Auditor::OnChange(Range& range, size_t memory, const Holding& before, const
   copy.counted = 0;
   now.buried ? Announce(Phase::kBuried, range, compute, memory)
              : Announce(Phase::kFreed, range, compute, std::nullopt);
+}
+
+// An owner may serve and be deposed within one turn, unseen. Its replicas show what it committed.
+bool Auditor::JoinIsOnMajority(const Range& upper) const {
+  for (const auto& [id, lower] : ranges_) {
+    for (const auto& [epoch, reign] : lower.reigns) {
+      if (id == upper.id || epoch <= upper.reigns.begin()->first ||
+          !reign.first_keys.Contains(upper.first.bounds.start)) {
+        continue;
+      }
+      const log::History& adopted = reign.adopted;
+      const size_t count = std::ranges::count_if(reign.adopted_set, [&](const std::string& name) {
+        const std::optional<Holding>& holding = lower.copies[IndexOf(name)].holding;
+        return holding && log::CommonPrefix(adopted, holding->history) == adopted.end.position;
+      });
+      if (count > reign.adopted_set.size() / 2) return true;
+    }
+  }
+  return false;
 }
 
 void Auditor::Audit(Range& range) {

@@ -80,6 +80,7 @@ class Auditor {
   bool Refresh(Range& range, size_t memory);
   void OnChange(Range& range, size_t memory, const Holding& before, const Seat& holder);
 
+  bool JoinIsOnMajority(const Range& upper) const;
   void Audit(Range& range);
   void CheckBeliefs(Range& range, const owner::Replicator& log);
   void CheckPins(const Range& range, Reign& reign, const owner::Replicator& log);
