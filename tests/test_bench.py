@@ -76,7 +76,7 @@ def test_closed_loop_claims_no_rate(shared_cluster):
     assert not result["held"]
 
 
-def test_parts_run_side_by_side(shared_cluster):
+def test_parts_run_side_by_side(shared_cluster, tmp_path):
     start_at = int(time.time()) + 6
     flags = ["--keys", 200, "--start-at", start_at, "--part"]
     with ThreadPoolExecutor() as pool:
@@ -84,6 +84,13 @@ def test_parts_run_side_by_side(shared_cluster):
     for result in results:
         assert offered(result["writes"]) == 500
         assert result["started_at"] == pytest.approx(start_at, abs=0.5)
+
+    files = [tmp_path / "1", tmp_path / "2"]
+    for file, result in zip(files, results):
+        file.write_text(json.dumps(result))
+    whole = json.loads(weir("bench", "--merge", *files, "--json").stdout.splitlines()[-1])
+    assert offered(whole["writes"]) == 1000
+    assert "part 2/2 is missing" in weir("bench", "--merge", files[0], check=False).stderr
 
 
 def test_costs_come_from_the_nodes(shared_cluster):

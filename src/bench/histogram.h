@@ -14,11 +14,11 @@ namespace weir::bench {
 // so histograms are merged by adding counts.
 class Histogram {
  public:
-  void Add(Duration wait) {
+  void Add(Duration wait, uint64_t count = 1) {
     const uint64_t ns = std::max<int64_t>(wait.count(), 0);
     const int shift = std::bit_width(ns >> (kPrecisionBits + 1));
-    ++counts_[(shift << kPrecisionBits) + (ns >> shift)];
-    ++count_;
+    counts_[(shift << kPrecisionBits) + (ns >> shift)] += count;
+    count_ += count;
     worst_ = std::max(worst_, wait);
   }
   void Merge(const Histogram& other);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "bench/parts.h"
 #include "bench/random.h"
 #include "bench/report.h"
 
@@ -60,6 +61,44 @@ TEST_F(VerdictTest, OneMissedWriteOrDeleteIsEnough) {
 TEST_F(VerdictTest, QuickRefusalsDoNotImproveThePercentiles) {
   Add(11, kLookup, 1us, Status::Code::kBusy);
   EXPECT_THAT(result_.ReasonsNotHeld(), ElementsAre(HasSubstr("lookup p99")));
+}
+
+TEST_F(VerdictTest, MergedPartsReadAsOneRun) {
+  result_.costs = {.own_cpu_s = 2, .by_role = {{"memory", {{std::string(kCpuTotal), 8}}}}};
+  result_.settings.threads = 3;
+  result_.settings.parts = 2;
+  const Result first = ParseReport(TextReport(result_) + JsonReport(result_) + "\n").value();
+  EXPECT_EQ(JsonReport(first), JsonReport(result_));
+
+  result_.settings.part = 2;
+  Add(1, kWrite, 51ms);
+  Add(2, kScan, 1ms, Status::Code::kBusy);
+  result_.wrong.count.Add();
+  result_.afterwards = absl::UnavailableError("cannot read back");
+  const Result second = ParseReport(JsonReport(result_)).value();
+
+  Add(1000, kWrite, 50ms);
+  Add(990, kLookup, 19ms);
+  result_.costs.own_cpu_s = 4;
+  result_.settings = {.threads = 6};
+  EXPECT_EQ(JsonReport(MergeParts({{first, second}}).value()), JsonReport(result_));
+}
+
+TEST_F(VerdictTest, OnlyAllPartsOfOneRunAreMerged) {
+  const auto problem = [](const std::vector<Result>& parts) {
+    return std::string(MergeParts(parts).status().message());
+  };
+  result_.settings.parts = 2;
+  EXPECT_EQ(problem({result_}), "part 2/2 is missing");
+  EXPECT_EQ(problem({result_, result_}), "part 1/2 is given twice");
+  Result other = result_;
+  other.settings.part = 2;
+  other.started_at += 1;
+  EXPECT_THAT(problem({result_, other}), HasSubstr("another time"));
+  other.settings.shape.rate *= 2;
+  EXPECT_THAT(problem({result_, other}), HasSubstr("other flags"));
+  for (const char* output : {"", "held: yes\n", "{}", "[1]"})
+    EXPECT_FALSE(ParseReport(output).ok());
 }
 
 TEST_F(VerdictTest, CostsCountOnlyNodesThatRanThroughout) {

@@ -39,6 +39,8 @@ struct Shape {
   // For RESP. Zero means a few connections for each server, and no limit.
   uint32_t connections = 0;
   uint32_t pipeline = 0;
+
+  bool operator==(const Shape&) const = default;
 };
 
 // The shapes that the command line can name.

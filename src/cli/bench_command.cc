@@ -3,8 +3,11 @@
 #include <httplib.h>
 
 #include <csignal>
+#include <fstream>
+#include <sstream>
 
 #include "base/check.h"
+#include "bench/parts.h"
 #include "bench/report.h"
 #include "bench/resp_client.h"
 #include "bench/run.h"
@@ -36,6 +39,21 @@ std::optional<std::string> FetchMetrics(const std::string& address) {
   return response->body;
 }
 
+absl::StatusOr<bench::Result> MergeFiles(const std::vector<std::string>& paths) {
+  std::vector<bench::Result> parts;
+  for (const std::string& path : paths) {
+    std::ostringstream output;
+    output << std::ifstream(path).rdbuf();
+    absl::StatusOr<bench::Result> part = bench::ParseReport(output.view());
+    if (!part.ok()) {
+      return absl::InvalidArgumentError(
+          fmt::format("{}: {}", path, std::string(part.status().message())));
+    }
+    parts.push_back(*std::move(part));
+  }
+  return bench::MergeParts(parts);
+}
+
 class BenchCommand {
  public:
   explicit BenchCommand(CLI::App& command) {
@@ -45,15 +63,7 @@ class BenchCommand {
   }
 
   absl::Status Run() {
-    WEIR_TRY(Settle());
-    bench::Surroundings surroundings;
-    surroundings.progress = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
-    WEIR_TRY(FindTarget(surroundings));
-
-    std::signal(SIGINT, RequestStop);
-    std::signal(SIGTERM, RequestStop);
-    const absl::StatusOr<bench::Result> result =
-        bench::Run(settings_, surroundings, stop_requested);
+    const absl::StatusOr<bench::Result> result = merged_.empty() ? Measure() : MergeFiles(merged_);
     WEIR_TRY(result.status());
     fmt::print("{}", bench::TextReport(*result));
     if (json_) fmt::print("{}\n", bench::JsonReport(*result));
@@ -63,6 +73,17 @@ class BenchCommand {
   }
 
  private:
+  absl::StatusOr<bench::Result> Measure() {
+    WEIR_TRY(Settle());
+    bench::Surroundings surroundings;
+    surroundings.progress = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
+    WEIR_TRY(FindTarget(surroundings));
+
+    std::signal(SIGINT, RequestStop);
+    std::signal(SIGTERM, RequestStop);
+    return bench::Run(settings_, surroundings, stop_requested);
+  }
+
   void AddTargetFlags(CLI::App& command) {
     cluster_.AddTo(command);
     auto* choice =
@@ -143,6 +164,10 @@ class BenchCommand {
         ->type_name("I/N");
     command.add_option("--start-at", settings_.start_at, "After loading, wait until this time")
         ->type_name("UNIX_SECONDS");
+    command
+        .add_option("--merge", merged_, "Run nothing; report on the parts' --json output as one")
+        ->check(CLI::ExistingFile.description(""))
+        ->type_name("FILE");
     command.add_flag("--read-back", settings_.read_back, "Afterwards, check every live key");
     command.add_flag("--clean-up", settings_.clean_up, "Afterwards, delete this run's keys");
     command.add_flag("--json", json_, "Print one line of JSON last");
@@ -214,6 +239,7 @@ class BenchCommand {
   bench::Shape flagged_;
   std::vector<std::function<void()>> overrides_;
   std::string part_ = "1/1";
+  std::vector<std::string> merged_;
   bool json_ = false;
 };
 
