@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <array>
 #include <deque>
+#include <map>
 
 #include "base/hash.h"
+#include "base/keys.h"
+#include "bench/driver.h"
 #include "bench/resp_connection.h"
 
 namespace weir::bench {
@@ -19,23 +22,27 @@ std::array<std::string_view, sizeof...(Words)> Command(const Words&... words) {
 
 class RespClient final : public Client {
  public:
-  explicit RespClient(const RespOptions& options) {
+  explicit RespClient(const RespOptions& options) : wait_replicas_(options.wait_replicas) {
+    // By address, so that all clients number the shards alike.
+    std::map<std::string, Shard> shards;
     for (const std::string& address : options.addresses) {
-      connections_.emplace_back(*loop_, address, options.password,
-                                options.pipeline == 0 ? SIZE_MAX : options.pipeline);
+      shards[options.sharded ? address : ""].lines.push_back(&lines_.emplace_back(Line{
+          std::make_unique<RespConnection>(*loop_, address, options.password,
+                                           options.pipeline == 0 ? SIZE_MAX : options.pipeline)}));
     }
+    for (auto& [address, shard] : shards) shards_.push_back(std::move(shard));
   }
 
   void Put(std::string_view key, std::string_view value, WriteCallback done) override {
-    ForWrite(key).Send(Command("SET", key, value), std::move(done));
+    Write(Command("SET", key, value), std::move(done));
   }
 
   void Erase(std::string_view key, WriteCallback done) override {
-    ForWrite(key).Send(Command("DEL", key), std::move(done));
+    Write(Command("DEL", key), std::move(done));
   }
 
   void Get(std::string_view key, GetCallback done) override {
-    ForRead().Send(Command("GET", key), std::move(done));
+    ForRead(key).Send(Command("GET", key), std::move(done));
   }
 
   void Scan(const ScanQuery& query, ScanCallback done) override {
@@ -43,7 +50,7 @@ class RespClient final : public Client {
     std::vector<std::string_view> words = {"RANGE", query.start, query.end};
     if (query.limit != UINT64_MAX) words.insert(words.end(), {"LIMIT", limit});
     if (query.reverse) words.emplace_back("REV");
-    ForRead().Send(words, std::move(done));
+    ForRead(query.start).Send(words, std::move(done));
   }
 
   void Transact(std::span<const Operation>, TransactionCallback done) override {
@@ -66,19 +73,68 @@ class RespClient final : public Client {
 
   void Drain() override {
     Poll(0s);
-    while (!std::ranges::all_of(connections_, &RespConnection::idle)) Poll(1s);
+    while (!std::ranges::all_of(lines_, &RespConnection::idle, &Line::connection)) Poll(1s);
   }
 
  private:
-  // These two are all the routing there is. A key's writes share a connection, which orders them.
-  RespConnection& ForWrite(std::string_view key) {
-    return connections_[Hash(key) % connections_.size()];
-  }
-  RespConnection& ForRead() { return connections_[reads_++ % connections_.size()]; }
+  struct Line {
+    std::unique_ptr<RespConnection> connection;
+    std::vector<WriteCallback> unconfirmed;  // Answered since the last WAIT was.
+    bool wait_due = false;
+  };
 
+  struct Shard {
+    std::vector<Line*> lines;
+    size_t read_count = 0;
+  };
+
+  Shard& ShardOf(std::string_view key) {
+    // The high bits, because a key's own hash picks among the shard's connections.
+    return shards_[shards_.size() == 1 ? 0 : (Hash(GroupOf(key)) >> 32) % shards_.size()];
+  }
+
+  // A WAIT holds up what is behind it, so lookups then keep to a connection of their own.
+  size_t ReservedCount(const Shard& shard) const {
+    return wait_replicas_ > 0 && shard.lines.size() > 1 ? 1 : 0;
+  }
+
+  RespConnection& ForRead(std::string_view key) {
+    Shard& shard = ShardOf(key);
+    const size_t index = ReservedCount(shard) > 0 ? 0 : shard.read_count++ % shard.lines.size();
+    return *shard.lines[index]->connection;
+  }
+
+  // A key's writes share a connection, which orders them.
+  void Write(std::span<const std::string_view> words, WriteCallback done) {
+    const Shard& shard = ShardOf(words[1]);
+    const auto lines = std::span(shard.lines).subspan(ReservedCount(shard));
+    Line& line = *lines[Hash(words[1]) % lines.size()];
+    if (wait_replicas_ == 0) return line.connection->Send(words, std::move(done));
+    line.connection->Send(
+        words, WriteCallback([&line, done = std::move(done)](Status status) mutable {
+          status.ok() ? line.unconfirmed.push_back(std::move(done)) : done(status);
+        }));
+    if (!std::exchange(line.wait_due, true)) loop_->Defer([this, &line] { Wait(line); });
+  }
+
+  // One WAIT covers all of a turn's writes. Without a time-out, any count that it returns is
+  // enough.
+  void Wait(Line& line) {
+    line.wait_due = false;
+    line.connection->Send(Command("WAIT", std::to_string(wait_replicas_), "0"),
+                          WriteCallback([&line](Status status) {
+                            if (!status.ok() && status.code != Status::Code::kInvalid) {
+                              status = {Status::Code::kUnknown, kConnectionBroke};
+                            }
+                            for (const WriteCallback& done : std::exchange(line.unconfirmed, {}))
+                              done(status);
+                          }));
+  }
+
+  const uint32_t wait_replicas_;
   std::unique_ptr<io::EventLoop> loop_ = io::EventLoop::Create();
-  std::deque<RespConnection> connections_;
-  size_t reads_ = 0;
+  std::deque<Line> lines_;
+  std::vector<Shard> shards_;
 };
 
 }  // namespace

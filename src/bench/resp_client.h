@@ -9,10 +9,14 @@
 namespace weir::bench {
 
 struct RespOptions {
-  // One entry for each connection. Every address must accept every key.
+  // One entry for each connection.
   std::vector<std::string> addresses;
   std::string password;
   size_t pipeline = 0;  // Commands on the wire for each connection; zero for no limit.
+  // Each address holds the groups that hash to it. Otherwise every address must accept every key.
+  bool sharded = false;
+  // A write succeeds only once a WAIT says that so many replicas have it.
+  uint32_t wait_replicas = 0;
 };
 
 // Drives a Redis-protocol store through the interface of Weir's own client, as far as the load

@@ -119,5 +119,55 @@ TEST_F(RespClientTest, ReplyOfTheWrongTypeBreaksTheConnection) {
   EXPECT_THAT(answers_, ElementsAre("busy", "broke"));
 }
 
+TEST_F(RespClientTest, WritesAreAnsweredOnlyByTheWaitBehindThem) {
+  const std::string wait = "*3\r\n$4\r\nWAIT\r\n$1\r\n1\r\n$1\r\n0\r\n";
+  client_ = CreateRespClient({.addresses = {network_.address()}, .wait_replicas = 1});
+  client_->Put("a", "v", Note());
+  client_->Erase("b", Note());
+  AwaitRequest("b\r\n" + wait);
+  server().stream->Output().Append("+OK\r\n-BUSY x\r\n");
+  AwaitAnswers(1);
+  client_->Erase("c", Note());
+  AwaitRequest("c\r\n" + wait);
+  server().stream->Output().Append(":1\r\n:0\r\n");
+  AwaitAnswers(2);
+  network_.accepted.clear();
+  AwaitAnswers(3);
+  EXPECT_THAT(answers_, ElementsAre("busy", "ok", "broke"));
+}
+
+TEST_F(RespClientTest, AGroupGoesToOneShardWhateverTheOrderOfAddresses) {
+  io::TestNetwork other;
+  other.ListenPlain();
+  std::vector<std::string> addresses = {network_.address(), other.address()};
+  constexpr size_t kGroupCount = 40;
+  const auto received_by = [](const io::TestNetwork& shard) {
+    std::string received;
+    for (const io::TestPeer& peer : shard.accepted) received += peer.received;
+    return received;
+  };
+  for (size_t round = 1; round <= 2; ++round) {
+    client_ = CreateRespClient({.addresses = addresses, .sharded = true});
+    std::swap(addresses[0], addresses[1]);
+    for (size_t i = 0; i < kGroupCount; ++i) {
+      client_->Erase("{" + std::to_string(i) + "}a", Note());
+      Get("{" + std::to_string(i) + "}b");
+    }
+    Await([&] {
+      other.loop->Turn(0s);
+      return std::ranges::count(received_by(network_) + received_by(other), '}') ==
+             static_cast<int>(2 * round * kGroupCount);
+    });
+  }
+  size_t first_count = 0;
+  for (size_t i = 0; i < kGroupCount; ++i) {
+    const std::string group = "{" + std::to_string(i) + "}";
+    const bool in_first = received_by(network_).find(group) != std::string::npos;
+    EXPECT_NE(in_first, received_by(other).find(group) != std::string::npos) << group;
+    first_count += in_first;
+  }
+  EXPECT_THAT(first_count, testing::AllOf(testing::Gt(5), testing::Lt(kGroupCount - 5)));
+}
+
 }  // namespace
 }  // namespace weir::bench
