@@ -89,9 +89,10 @@ void EpollLoop::Run() {
   Turn(0ns);
   while (!stopping_) {
     WaitAndTurn(Instant::max());
-    const Duration spacing = pacer_.Spacing(now(), request_count());
+    const Duration spacing =
+        pacer_.Spacing(now(), WallTime(), {request_count(), socket_call_count_});
     // Away from epoll, so that what arrives meanwhile costs its sender no wake-up.
-    if (spacing > kSpacingMin) std::this_thread::sleep_until(now() + spacing);
+    if (spacing > kSpacingMin && !hurried()) std::this_thread::sleep_until(now() + spacing);
   }
   stopping_ = false;
 }
@@ -105,6 +106,7 @@ void EpollLoop::WaitAndTurn(Instant deadline) {
   RefreshClock();
   const Instant start = now();
   inbox_.Run();
+  if (ready.size() == kEventCountMax) Hurry();
   Dispatch(ready);
   FinishTurn();
   FlushAll();
@@ -139,6 +141,7 @@ void EpollLoop::ServeCrowd() {
   std::array<epoll_event, kCrowdEventCountMax> events;
   const int count = epoll_wait(crowd_epoll_.get(), events.data(), events.size(), 0);
   crowd_size_ = 0;
+  if (count == kCrowdEventCountMax) Hurry();
   Dispatch(std::span(events).first(std::max(count, 0)));
 }
 

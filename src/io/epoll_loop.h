@@ -42,6 +42,12 @@ class EpollLoop final : public EventLoop {
     return crowd_size_ < kCrowdSizeMax ? kReadBufferSize : kLeanRation;
   }
   void CountCrowdBytes(size_t size) { crowd_size_ += size; }
+  // A socket was read or written. If that `fell_short` of all there was to move, the rest should
+  // not wait.
+  void CountSocketCall(bool fell_short) {
+    ++socket_call_count_;
+    if (fell_short) Hurry();
+  }
   // Where names are looked up.
   Executor& resolver();
 
@@ -66,6 +72,7 @@ class EpollLoop final : public EventLoop {
   FileDescriptor epoll_;
   FileDescriptor crowd_epoll_;
   size_t crowd_size_ = 0;  // Moved in this turn.
+  uint64_t socket_call_count_ = 0;
   SlotTable<Watcher*> watchers_;
   std::vector<uint64_t> dirty_;
   std::array<epoll_event, kEventCountMax> events_{};

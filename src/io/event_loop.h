@@ -41,7 +41,8 @@ class EventLoop : public Loop {
  protected:
   using Loop::Loop;
 
-  Pacer pacer_;
+  // Short enough for a memory node's answers to reach a paced lane by its next turn.
+  Pacer pacer_{500us};
 };
 
 }  // namespace weir::io

@@ -25,6 +25,7 @@ Instant Loop::next_deadline() const {
 
 void Timer::At(Instant deadline) {
   Cancel();
+  if (deadline <= loop_.now()) loop_.Hurry();
   // Never in this turn, so that a timer that sets itself again cannot starve the loop.
   entry_ = loop_.timers_.emplace(std::max(deadline, loop_.now() + 1ns), this);
   armed_ = true;

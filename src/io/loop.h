@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <random>
@@ -35,7 +36,9 @@ class Loop {
   void Defer(Task task) { deferred_.push_back(std::move(task)); }
 
   // A loop that counts many requests may space its turns out, to serve them in larger batches.
-  void CountRequest() { ++request_count_; }
+  void CountRequest(uint64_t count = 1) { request_count_ += count; }
+  // The next turn follows without a pause, and so does that of any turn within that time.
+  void Hurry(Duration length = 0ns) { hurried_until_ = std::max(hurried_until_, now_ + length); }
 
   // Never blocks or fails: trouble is reported by closing the stream.
   virtual std::unique_ptr<Stream> Dial(const Endpoint& endpoint) = 0;
@@ -47,12 +50,14 @@ class Loop {
   // When a turn is next needed even without input; Instant::max() if never.
   Instant next_deadline() const;
   uint64_t request_count() const { return request_count_; }
+  bool hurried() const { return now_ <= hurried_until_; }
 
  private:
   friend class Timer;
 
   Instant now_;
   uint64_t request_count_ = 0;
+  Instant hurried_until_;
   std::mt19937_64 random_;
   std::multimap<Instant, Timer*> timers_;
   std::vector<Task> deferred_;

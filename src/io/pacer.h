@@ -1,43 +1,47 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
 #include "base/types.h"
 
 namespace weir::io {
 
-inline constexpr Duration kSpacingMaxDefault = 500us;
+inline constexpr Duration kSpacingMaxDefault = 2ms;
 
 // Chooses how far apart a loop's turns should be. A send or a wake-up costs as much CPU as dozens
-// of requests, so a busy loop gains by letting them gather. A quiet one is never held back, and
-// clients that wait for each answer cannot be slowed below the rate at which pacing begins.
+// of requests, so a busy loop gains by letting them gather. It doubles its spacing while it makes
+// many socket calls, unless that lowers the request rate: its clients then wait for their answers.
+//
+// It finds that out by trying half and twice the spacing for a moment. All loops do so at the same
+// times of the wall clock, because a client that waits on many would not show a change in one.
 class Pacer {
  public:
-  explicit Pacer(Duration spacing_max = kSpacingMaxDefault) : spacing_max_(spacing_max) {}
+  // A loop's running totals.
+  struct Totals {
+    uint64_t requests = 0;
+    uint64_t socket_calls = 0;
+  };
 
-  // `request_count` is the loop's running total.
-  Duration Spacing(Instant now, uint64_t request_count) {
-    const std::chrono::duration<double> elapsed = now - window_start_;
-    if (elapsed < kWindow) return spacing_;
-    const double batch = static_cast<double>(request_count - counted_) * (spacing_max_ / elapsed);
-    const double share = std::clamp((batch - kBatchMin) / (kBatchFull - kBatchMin), 0.0, 1.0);
-    spacing_ = std::chrono::round<Duration>(share * spacing_max_);
-    window_start_ = now;
-    counted_ = request_count;
-    return spacing_;
-  }
+  explicit Pacer(Duration spacing_max) : spacing_max_(spacing_max) {}
+
+  // To be called after each turn. A jump of `wall_time` spoils one trial.
+  Duration Spacing(Instant now, uint64_t wall_time, Totals totals);
 
  private:
-  static constexpr Duration kWindow = 10ms;
-  // Requests that arrive in the longest spacing.
-  static constexpr double kBatchMin = 10;
-  static constexpr double kBatchFull = 30;
+  enum class Phase : uint8_t { kSteady, kShorter, kLonger };
+
+  static Phase PhaseAt(uint64_t wall_time);
+  int LevelTried() const;
+  void Conclude(double request_rate, double call_rate);
 
   Duration spacing_max_;
-  Instant window_start_;
-  uint64_t counted_ = 0;
-  Duration spacing_{};
+  int level_ = 0;  // 0 is no spacing, and each further one is twice the last.
+  Phase phase_ = Phase::kSteady;
+  Instant phase_start_;
+  Totals counted_;
+  // Of the last steady phase.
+  double request_rate_ = 0;
+  bool wants_longer_ = false;
 };
 
 }  // namespace weir::io

@@ -104,6 +104,7 @@ void SocketStream::Read() {
     return;
   }
   traffic_.received.Add(count);
+  loop().CountSocketCall(std::cmp_equal(count, size_max));
   if (in_crowd()) loop().CountCrowdBytes(count);
   if (in_place) {
     remainder_.Commit(count);
@@ -170,6 +171,7 @@ int SocketStream::Send(size_t size_max) {
   traffic_.sent.Add(count);
   if (in_crowd()) loop().CountCrowdBytes(count);
   output_.Consume(count);
+  loop().CountSocketCall(!output_.empty());
   return 0;
 }
 

@@ -12,6 +12,8 @@ using rpc::Code;
 constexpr Duration kTakerPatience = 1s;
 constexpr Duration kTakeoverPatience = 5s;
 constexpr Duration kParkingPatience = 100ms;
+// Each half of a take-over is a few round trips, which should not wait for spaced turns.
+constexpr Duration kHurryLength = 5ms;
 constexpr size_t kLaneParkedBytesMax = 64 * kMiB;
 
 Counter takeovers("weir_owner_takeovers_total", "Ranges taken over");
@@ -106,6 +108,7 @@ void Claim::Proceed(bool split_committed) {
 }
 
 void Claim::TakeOver() {
+  lane_.loop.Hurry(kHurryLength);
   Register(take_.epoch + 1);
   give_up_.After(kTakeoverPatience);
   takeover_.emplace(lane_, take_, commit_, [this](std::optional<Adoption> adoption) {
@@ -114,6 +117,7 @@ void Claim::TakeOver() {
 }
 
 void Claim::Adopt(Adoption adoption) {
+  lane_.loop.Hurry(kHurryLength);
   give_up_.Cancel();
   takeover_.reset();
   // Unless another lane has started on the range since the split.

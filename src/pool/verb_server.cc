@@ -19,6 +19,8 @@ constexpr size_t kHeldBytesMax = 4 * kMiB;
 constexpr size_t kHeldRepliesMax = 65536;
 // Past this, a connection's batches share the next call, so a stalled disk costs no memory.
 constexpr size_t kDurabilityCallsMax = 1024;
+// For pacing. The count of verbs would not do: it falls as the owners' turns grow longer.
+constexpr size_t kRequestSize = 256;
 
 struct Context {
   io::Loop& loop;
@@ -117,7 +119,8 @@ class Mailbox : public std::enable_shared_from_this<Mailbox> {
  private:
   void Deliver() {
     std::unique_lock lock(mutex_);
-    const auto outcomes = std::exchange(outcomes_, {});
+    const auto outcomes = outcomes_;
+    outcomes_.clear();
     lock.unlock();
     for (const bool durable : outcomes) deliver_(durable);
   }
@@ -142,6 +145,7 @@ class Connection final : rpc::Channel::Receiver {
 
  private:
   bool OnFrame(std::string_view batch) override {
+    context_.loop.CountRequest(batch.size() / kRequestSize);
     BatchOutcome outcome = {};
     replies_.Add(ReplyKind::kExecuted, [&](Buffer& results) {
       outcome = ExecuteBatch(context_.regions, batch, results);
