@@ -1,10 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
-#include <deque>
-#include <optional>
 #include <utility>
 #include <vector>
+
+#include "base/shelf.h"
 
 namespace weir {
 
@@ -17,57 +18,52 @@ class SlotTable {
 
   template <class... Args>
   Id Add(Args&&... args) {
-    if (free_.empty()) {
-      free_.push_back(slots_.size());
-      slots_.emplace_back().id = free_.back();
-    }
-    Slot& slot = slots_[free_.back()];
-    free_.pop_back();
-    slot.id += kSlotCountMax;
-    slot.value.emplace(std::forward<Args>(args)...);
-    return slot.id;
+    const Id index = slots_.Add(std::in_place, std::forward<Args>(args)...);
+    serial_ = std::max(serial_ + kSlotCountMax, kSlotCountMax);
+    return slots_[index].id = serial_ + index;
   }
 
   T* Find(Id id) {
-    const size_t index = id % kSlotCountMax;
-    if (index >= slots_.size()) return nullptr;
-    Slot& slot = slots_[index];
-    return slot.id == id && slot.value ? &*slot.value : nullptr;
+    if (id == 0 || !slots_.Has(id % kSlotCountMax)) return nullptr;
+    Slot& slot = slots_[id % kSlotCountMax];
+    return slot.id == id ? &slot.value : nullptr;
   }
 
-  // Requires a live id.
+  // These require a live id. The first does not touch the value's memory.
+  T& operator[](Id id) { return slots_[id % kSlotCountMax].value; }
   void Remove(Id id) {
-    slots_[id % kSlotCountMax].value.reset();
-    free_.push_back(id % kSlotCountMax);
+    slots_[id % kSlotCountMax].id = 0;
+    slots_.Remove(id % kSlotCountMax);
   }
-
-  // Requires a live id.
   T Take(Id id) {
-    T value = std::move(*Find(id));
+    T value = std::move((*this)[id]);
     Remove(id);
     return value;
   }
 
   std::vector<Id> Ids() const {
     std::vector<Id> ids;
-    for (const Slot& slot : slots_) {
-      if (slot.value) ids.push_back(slot.id);
+    for (Id index = 0; index < slots_.end(); ++index) {
+      if (slots_.Has(index) && slots_[index].id != 0) ids.push_back(slots_[index].id);
     }
     return ids;
   }
 
-  size_t size() const { return slots_.size() - free_.size(); }
+  size_t size() const { return slots_.size(); }
 
  private:
   static constexpr Id kSlotCountMax = Id{1} << 24;
 
   struct Slot {
-    Id id = 0;
-    std::optional<T> value;
+    template <class... Args>
+    explicit Slot(std::in_place_t /*tag*/, Args&&... args) : value(std::forward<Args>(args)...) {}
+
+    Id id = 0;  // Also while the value is being made or destroyed.
+    T value;
   };
 
-  std::deque<Slot> slots_;
-  std::vector<uint32_t> free_;
+  Shelf<Slot> slots_;
+  Id serial_ = 0;
 };
 
 }  // namespace weir
