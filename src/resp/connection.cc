@@ -59,7 +59,7 @@ Connection::Connection(Shared& shared, int64_t id, std::unique_ptr<io::Stream> s
       stream_(std::move(stream)),
       on_finished_(std::move(on_finished)),
       session_(shared.options, id),
-      pipeline_(shared.loop, shared.store, shared.pool, shared.rota, *this),
+      pipeline_(shared.loop, shared.store, shared.pools, shared.rota, *this),
       review_timer_(shared.loop, [this] { Review(); }) {
   stream_->Start(*this);
 }
@@ -135,7 +135,7 @@ bool Connection::Parse(std::string_view& input) {
 
   commands_total.Add();
   if (verdict == kCommand) {
-    next_ = shared_.pool.Take();
+    next_ = shared_.pools.requests.Take();
     Execute(session_, parser_.words(), *next_);
     if (!next_->plan.empty() && stale_size_ == 0) next_->Prepare();
   } else if (verdict == kTooLarge) {
@@ -159,14 +159,14 @@ void Connection::RefuseStale(std::string_view& input) {
     if (!next_ && (input.empty() || !Parse(input))) break;
     stale_size_ -= std::min(stale_size_, size_before - input.size());
     if (!next_) continue;
-    if (!refusals_) refusals_ = shared_.pool.Take();
+    if (!refusals_) refusals_ = shared_.pools.requests.Take();
     if (next_->plan.empty()) {
       refusals_->reply.Append(next_->reply.view());
     } else {
       refusals_->writer().Error(kFlooded);
       flooded_total.Add();
     }
-    shared_.pool.Return(std::move(next_));
+    shared_.pools.requests.Return(std::move(next_));
   }
   SubmitRefusals();
 }
@@ -177,12 +177,13 @@ void Connection::SubmitRefusals() {
 
 void Connection::SubmitError(std::string_view error) {
   SubmitRefusals();
-  std::unique_ptr<Request> request = shared_.pool.Take();
+  std::unique_ptr<Request> request = shared_.pools.requests.Take();
   Refuse(session_, error, *request);
   pipeline_.Submit(std::move(request));
 }
 
 void Connection::AfterCommands() {
+  pipeline_.EndVisit();
   if (input_ended_ && wait_ == Wait::kInput) session_.quitting = true;
   if (session_.quitting || input_.empty()) input_ = ByteQueue();
   if (wait_ == Wait::kInput) {

@@ -21,7 +21,7 @@ class Connection final : io::Stream::Receiver, Pipeline::Sink, Rota::Member, io:
     io::Loop& loop;
     Store& store;
     Options options;
-    RequestPool pool;
+    Pipeline::Pools pools;
     Rota rota{loop};
     io::Holdings holdings{loop, options.held_size_max};
   };

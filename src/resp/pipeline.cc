@@ -8,7 +8,7 @@ namespace weir::resp {
 namespace {
 
 using Kind = Request::Kind;
-using State = Request::State;
+using State = Ticket::State;
 
 // However small recent values were, the next ones may be of the largest size.
 constexpr size_t kExpectedValueSizeMin = 64 * kKiB;
@@ -28,31 +28,41 @@ Outcome OutcomeOf(Value value) {
 }  // namespace
 
 void Pipeline::Submit(std::unique_ptr<Request> submitted) {
+  std::unique_ptr<Ticket> taken = pools_.tickets.Take();
+  taken->Fill(*submitted);
   if (submitted->plan.empty()) {
-    Finish(*submitted, submitted->reply.size());
-    window_.Push(std::move(submitted));
+    pools_.requests.Return(std::move(submitted));
+    Finish(*taken, taken->reply.size());
+    window_.Push(std::move(taken));
     if (window_.size() == 1) Retire();
     return;
   }
-  const size_t load = LoadOf(*submitted);
-  Request& request = window_.Push(std::move(submitted));
-  request.state = State::kWaiting;
-  request.arrival_batch = batch_;
-  request.arrived = loop_.now();
-  window_.load_of(request) = load;
-  load_ += load;
-  rota_.AddLoad(load);
-  Charge(request, request.value_count * expected_value_size_);
-  if (request.predecessors.empty()) return Send(request);
-  Review(request);
-  if (request.follows()) followers_.push_back(&request);
+  taken->load = LoadOf(*submitted);
+  taken->request = std::move(submitted);
+  Ticket& ticket = window_.Push(std::move(taken));
+  ticket.batch = batch_;
+  ticket.arrived = loop_.now();
+  load_ += ticket.load;
+  rota_.AddLoad(ticket.load);
+  Charge(ticket, ticket.value_count * expected_value_size_);
+  ticket.predecessors.empty() ? Send(ticket) : Review(ticket);
+  if (ticket.follows()) followers_.push_back(&ticket);
+  if (!ticket.simple || ticket.state != State::kSent) return;
+  ticket.kind == Kind::kPut ? fresh_puts_.push_back(&ticket) : Release(ticket);
+}
+
+void Pipeline::EndVisit() {
+  for (Ticket* put : fresh_puts_) {
+    if (!put->ridden) Release(*put);
+  }
+  fresh_puts_.clear();
 }
 
 void Pipeline::DropReplies() {
   dropping_ = true;
   answered_size_ = 0;
-  window_.ForEach([](Request& request) {
-    if (request.state == State::kDone) request.reply = Buffer();
+  window_.ForEach([](Ticket& ticket) {
+    if (ticket.state == State::kDone) ticket.reply = Buffer();
   });
 }
 
@@ -67,74 +77,74 @@ size_t Pipeline::LoadOf(const Request& request) const {
 void Pipeline::Advance() {
   advance_due_ = false;
   const size_t answered_size_max = answered_size_ + kTurnCopySizeMax;
-  for (Request* request : followers_) {
+  for (Ticket* ticket : followers_) {
     if (answered_size_ > answered_size_max) {
       advance_timer_.After(0ns);
       return sink_.OnProgress();
     }
-    Review(*request);
+    Review(*ticket);
   }
-  std::erase_if(followers_, [](const Request* request) { return !request->follows(); });
+  std::erase_if(followers_, [](const Ticket* ticket) { return !ticket->follows(); });
   Retire();
   sink_.OnProgress();
 }
 
-void Pipeline::Review(Request& request) {
-  std::vector<Request::Number>& predecessors = request.predecessors;
-  if (request.state == State::kRiding && request.leader->state == State::kDone) FinishRide(request);
-  if (request.tentative) NoteCoverage(request);
-  std::erase_if(predecessors, [this](Request::Number other) { return window_.IsSettled(other); });
-  if (request.tentative && request.state == State::kDone && predecessors.empty())
-    ConfirmOrUndo(request);
-  if (request.state != State::kWaiting) return;
+void Pipeline::Review(Ticket& ticket) {
+  std::vector<Ticket::Number>& predecessors = ticket.predecessors;
+  if (ticket.state == State::kRiding && ticket.leader->state == State::kDone) FinishRide(ticket);
+  if (ticket.tentative) NoteCoverage(ticket);
+  std::erase_if(predecessors, [this](Ticket::Number other) { return window_.IsSettled(other); });
+  if (ticket.tentative && ticket.state == State::kDone && predecessors.empty())
+    ConfirmOrUndo(ticket);
+  if (ticket.state != State::kWaiting) return;
 
   if (predecessors.empty()) {
-    Send(request);
-  } else if (request.kind == Kind::kGet && predecessors.size() == 1) {
-    TryToRide(request);
-  } else if (request.kind == Kind::kScan) {
-    TryTentatively(request);
-  } else if (request.is_write() && std::ranges::all_of(predecessors, [this](Request::Number other) {
+    Send(ticket);
+  } else if (ticket.kind == Kind::kGet && predecessors.size() == 1) {
+    TryToRide(ticket);
+  } else if (ticket.kind == Kind::kScan) {
+    TryTentatively(ticket);
+  } else if (ticket.is_write() && std::ranges::all_of(predecessors, [this](Ticket::Number other) {
                return LetsWritesPass(other);
              })) {
-    for (const Request::Number other : predecessors) {
+    for (const Ticket::Number other : predecessors) {
       if (window_.at(other).state == State::kRiding) window_.at(other).leader->overtaken = true;
     }
-    Send(request);
+    Send(ticket);
   }
 }
 
-bool Pipeline::LetsWritesPass(Request::Number number) {
-  const Request& request = window_.at(number);
-  if (request.state == State::kRiding) return request.leader->is_write();
-  return request.is_write() && request.state != State::kWaiting;
+bool Pipeline::LetsWritesPass(Ticket::Number number) {
+  const Ticket& ticket = window_.at(number);
+  if (ticket.state == State::kRiding) return ticket.leader->is_write();
+  return ticket.is_write() && ticket.state != State::kWaiting;
 }
 
-void Pipeline::TryToRide(Request& read) {
-  const Request& ahead = window_.at(read.predecessors.front());
+void Pipeline::TryToRide(Ticket& read) {
+  const Ticket& ahead = window_.at(read.predecessors.front());
   if (ahead.state != State::kSent && ahead.state != State::kRiding) return;
-  Request& leader = *ahead.leader;
-  if (leader.sent_batch < read.arrival_batch) return;
+  Ticket& leader = *ahead.leader;
+  if (leader.batch < read.batch) return;
   // A GET's answer is kept only as its reply, so the rider's must look the same.
-  const auto is_plain_get = [](const Request& request) {
-    return request.kind == Kind::kGet && !request.plan.is_exec &&
-           request.plan.parts.front().shape == Part::Shape::kValue;
+  const auto is_plain_get = [](const Ticket& ticket) {
+    return ticket.simple && ticket.shape == Part::Shape::kValue && ticket.kind == Kind::kGet;
   };
   const bool tells_value =
-      leader.kind == Kind::kPut ||
+      (leader.kind == Kind::kPut && leader.request) ||
       (is_plain_get(leader) && is_plain_get(read) && leader.protocol == read.protocol);
-  if (!tells_value || leader.least_key != read.least_key) return;
+  if (!tells_value || leader.least_key() != read.least_key()) return;
+  leader.ridden = true;
   read.state = State::kRiding;
   read.leader = &leader;
 }
 
-void Pipeline::FinishRide(Request& rider) {
-  const Request& leader = *rider.leader;
+void Pipeline::FinishRide(Ticket& rider) {
+  const Ticket& leader = *rider.leader;
   if (!leader.is_write()) {
     rider.reply.Append(leader.reply.view());
   } else if (!leader.failed) {
-    const Outcome outcome = OutcomeOf(leader.plan.steps.front().value);
-    WriteOutcomes(rider.writer(), rider.plan, {&outcome, 1});
+    const Outcome outcome = OutcomeOf(leader.request->plan.steps.front().value);
+    WriteOutcomes(rider.writer(), rider.request->plan, {&outcome, 1});
   } else if (leader.overtaken) {
     WriteFailure(rider.writer(), {Status::Code::kBusy, "the write ahead of this read failed"});
   } else {
@@ -144,139 +154,143 @@ void Pipeline::FinishRide(Request& rider) {
   Finish(rider, rider.reply.size());
 }
 
-void Pipeline::TryTentatively(Request& scan) {
-  const auto is_scan = [this](Request::Number other) {
+void Pipeline::TryTentatively(Ticket& scan) {
+  const auto is_scan = [this](Ticket::Number other) {
     return window_.at(other).kind == Kind::kScan;
   };
-  if (scan.plan.scan->limit == UINT64_MAX || scan.plan.scan->pattern) return;
+  if (scan.request->plan.scan->limit == UINT64_MAX || scan.request->plan.scan->pattern) return;
   scan.tentative = std::ranges::all_of(scan.predecessors, is_scan);
   if (scan.tentative) Send(scan);
 }
 
 // One span is enough, because the scan covers its bounds from one end without a gap.
-void Pipeline::NoteCoverage(Request& scan) {
-  for (const Request::Number number : scan.predecessors) {
-    const Request& earlier = window_.at(number);
+void Pipeline::NoteCoverage(Ticket& scan) {
+  for (const Ticket::Number number : scan.predecessors) {
+    const Ticket& earlier = window_.at(number);
     if (!earlier.settled()) continue;
-    Bounds shared = earlier.covered.Intersect(scan.plan.scan->bounds);
+    Bounds shared = earlier.request->covered.Intersect(scan.request->plan.scan->bounds);
     if (shared.empty()) continue;
-    if (const auto& before = scan.contested) {
+    if (const auto& before = scan.request->contested) {
       shared.start = std::min(shared.start, before->start);
       if (!shared.end.empty() && (before->end.empty() || before->end > shared.end))
         shared.end = before->end;
     }
-    scan.contested = std::move(shared);
+    scan.request->contested = std::move(shared);
   }
 }
 
-void Pipeline::ConfirmOrUndo(Request& scan) {
+void Pipeline::ConfirmOrUndo(Ticket& scan) {
   scan.tentative = false;
-  const std::optional<Bounds> contested = std::exchange(scan.contested, std::nullopt);
-  if (!contested || contested->Intersect(scan.covered).empty()) return;
+  const std::optional<Bounds> contested = std::exchange(scan.request->contested, std::nullopt);
+  if (!contested || contested->Intersect(scan.request->covered).empty()) return;
   answered_size_ -= scan.reply.size();
   scan.reply.Clear();
   scan.state = State::kWaiting;
 }
 
-void Pipeline::Send(Request& request) {
-  request.state = State::kSent;
-  request.sent_batch = batch_;
-  request.leader = &request;
+void Pipeline::Send(Ticket& ticket) {
+  ticket.state = State::kSent;
+  ticket.batch = batch_;
+  ticket.leader = &ticket;
   store_.ActFor(party_);
   // Each callback is two pointers, which std::function holds without allocating.
-  switch (request.kind) {
+  switch (ticket.kind) {
     case Kind::kGet:
-      return store_.Get(request.least_key, [this, &request](Status status, Value value) {
+      return store_.Get(ticket.request->least_key, [this, &ticket](Status status, Value value) {
         const Outcome outcome = OutcomeOf(value);
-        OnOutcomes(request, status, {&outcome, 1});
+        OnOutcomes(ticket, status, {&outcome, 1});
       });
     case Kind::kPut:
-      return store_.Put(request.least_key, request.plan.steps.front().value,
-                        [this, &request](Status status) {
+      return store_.Put(ticket.request->least_key, ticket.request->plan.steps.front().value,
+                        [this, &ticket](Status status) {
                           const Outcome outcome = {.applied = true};
-                          OnOutcomes(request, status, {&outcome, 1});
+                          OnOutcomes(ticket, status, {&outcome, 1});
                         });
     case Kind::kTransact:
-      return store_.Transact(request.plan.steps,
-                             [this, &request](Status status, std::span<const Outcome> outcomes) {
-                               OnOutcomes(request, status, outcomes);
+      return store_.Transact(ticket.request->plan.steps,
+                             [this, &ticket](Status status, std::span<const Outcome> outcomes) {
+                               OnOutcomes(ticket, status, outcomes);
                              });
     case Kind::kMultiGet:
-      return SendMultiGet(request);
+      return SendMultiGet(ticket);
     case Kind::kScan:
-      return SendScan(request);
+      return SendScan(ticket);
   }
 }
 
-void Pipeline::SendMultiGet(Request& request) {
+void Pipeline::SendMultiGet(Ticket& ticket) {
   absl::InlinedVector<std::string_view, 16> keys;
-  for (const Operation& step : request.plan.steps) keys.push_back(step.key);
-  const Plan& plan = request.plan;
+  for (const Operation& step : ticket.request->plan.steps) keys.push_back(step.key);
+  const Plan& plan = ticket.request->plan;
   const bool is_mget = !plan.is_exec && plan.parts.front().shape == Part::Shape::kValues;
-  request.early = LongReply(request.protocol);
-  ValueSink* const sink = is_mget ? &request.early : nullptr;
-  store_.MultiGetInto(keys, sink, [this, &request](Status status, std::span<const Value> values) {
-    if (LongReply early = std::exchange(request.early, LongReply()); early.count() > 0) {
-      return OnAnswer(request, status,
-                      [&](Writer) { request.reply = std::move(early).Finish(values); });
+  ticket.request->early = LongReply(ticket.protocol);
+  ValueSink* const sink = is_mget ? &ticket.request->early : nullptr;
+  store_.MultiGetInto(keys, sink, [this, &ticket](Status status, std::span<const Value> values) {
+    if (LongReply early = std::exchange(ticket.request->early, LongReply()); early.count() > 0) {
+      return OnAnswer(ticket, status,
+                      [&](Writer) { ticket.reply = std::move(early).Finish(values); });
     }
     absl::InlinedVector<Outcome, 16> outcomes;
     for (const Value& value : values) outcomes.push_back(OutcomeOf(value));
-    OnOutcomes(request, status, outcomes);
+    OnOutcomes(ticket, status, outcomes);
   });
 }
 
-void Pipeline::SendScan(Request& request) {
-  const ScanPlan& asked = *request.plan.scan;
+void Pipeline::SendScan(Ticket& ticket) {
+  const ScanPlan& asked = *ticket.request->plan.scan;
   const auto& [start, end] = asked.bounds;
-  if (asked.action != ScanPlan::Action::kRead) request.covered = asked.bounds;
+  if (asked.action != ScanPlan::Action::kRead) ticket.request->covered = asked.bounds;
   if (asked.action == ScanPlan::Action::kOpen) {
     return store_.OpenSnapshot({start, end, asked.ttl},
-                               [this, &request](Status status, std::string_view id) {
-                                 OnAnswer(request, status, [&](Writer reply) { reply.Bulk(id); });
+                               [this, &ticket](Status status, std::string_view id) {
+                                 OnAnswer(ticket, status, [&](Writer reply) { reply.Bulk(id); });
                                });
   }
   if (asked.action == ScanPlan::Action::kClose) {
-    return store_.CloseSnapshot(*asked.snapshot, [this, &request](Status status) {
-      OnAnswer(request, status, [](Writer reply) { reply.Ok(); });
+    return store_.CloseSnapshot(*asked.snapshot, [this, &ticket](Status status) {
+      OnAnswer(ticket, status, [](Writer reply) { reply.Ok(); });
     });
   }
-  RowSink* const sink = asked.pattern ? nullptr : &request.early;
+  RowSink* const sink = asked.pattern ? nullptr : &ticket.request->early;
   const ScanQuery query = {start, end, asked.limit, asked.reverse, asked.snapshot, sink};
-  store_.Scan(query, [this, &request](Status status, std::span<const Row> rows) {
-    ScanPlan& scan = *request.plan.scan;
+  store_.Scan(query, [this, &ticket](Status status, std::span<const Row> rows) {
+    ScanPlan& scan = *ticket.request->plan.scan;
     // SCAN's COUNT is only a hint, so large values make a shorter page rather than an error.
     if (status.code == Status::Code::kInvalid && scan.pattern && scan.limit > kSafeRowCount) {
       scan.limit = kSafeRowCount;
-      return SendScan(request);
+      return SendScan(ticket);
     }
-    LongReply early = std::exchange(request.early, LongReply());
-    request.covered = scan.CoveredBy(status.ok() ? early.count() : 0, rows);
+    LongReply early = std::exchange(ticket.request->early, LongReply());
+    ticket.request->covered = scan.CoveredBy(status.ok() ? early.count() : 0, rows);
     if (early.count() > 0) {
-      return OnAnswer(request, status,
-                      [&](Writer) { request.reply = std::move(early).Finish(rows); });
+      return OnAnswer(ticket, status,
+                      [&](Writer) { ticket.reply = std::move(early).Finish(rows); });
     }
-    OnAnswer(request, status, [&](Writer reply) { WriteRows(reply, scan, rows, loop_.Random()); });
+    OnAnswer(ticket, status, [&](Writer reply) { WriteRows(reply, scan, rows, loop_.Random()); });
   });
 }
 
-void Pipeline::OnOutcomes(Request& request, Status status, std::span<const Outcome> outcomes) {
-  if (status.ok()) WEIR_CHECK(outcomes.size() == request.plan.steps.size());
-  OnAnswer(request, status, [&](Writer reply) { WriteOutcomes(reply, request.plan, outcomes); });
+void Pipeline::OnOutcomes(Ticket& ticket, Status status, std::span<const Outcome> outcomes) {
+  const size_t step_count = ticket.simple ? 1 : ticket.request->plan.steps.size();
+  if (status.ok()) WEIR_CHECK(outcomes.size() == step_count);
+  OnAnswer(ticket, status, [&](Writer reply) {
+    ticket.simple ? WritePart(reply, ticket.shape, outcomes)
+                  : WriteOutcomes(reply, ticket.request->plan, outcomes);
+  });
 }
 
 template <class WriteReply>
-void Pipeline::OnAnswer(Request& request, Status status, WriteReply write_reply) {
-  const bool may_retire = followers_.empty() && &request == &window_.front();
-  if (!request.is_write() && (dropping_ || answered_size_ + sink_.unsent() > kWaitingSizeMax)) {
+void Pipeline::OnAnswer(Ticket& ticket, Status status, WriteReply write_reply) {
+  const bool may_retire = followers_.empty() && &ticket == &window_.front();
+  if (!ticket.is_write() && (dropping_ || answered_size_ + sink_.unsent() > kWaitingSizeMax)) {
     status = {Status::Code::kBusy, "too many replies are waiting to be read"};
   }
-  Buffer& out = may_retire ? sink_.Output() : request.reply;
+  Buffer& out = may_retire ? sink_.Output() : ticket.reply;
   const size_t size_before = out.size();
-  request.failed = !status.ok();
-  const Writer reply(out, request.protocol);
+  ticket.failed = !status.ok();
+  const Writer reply(out, ticket.protocol);
   status.ok() ? write_reply(reply) : WriteFailure(reply, status);
-  Finish(request, request.reply.size() + (may_retire ? out.size() - size_before : 0));
+  Finish(ticket, ticket.reply.size() + (may_retire ? out.size() - size_before : 0));
 
   if (may_retire) {
     Retire();
@@ -286,36 +300,37 @@ void Pipeline::OnAnswer(Request& request, Status status, WriteReply write_reply)
   sink_.OnProgress();
 }
 
-void Pipeline::Finish(Request& request, size_t reply_size) {
-  request.state = State::kDone;
-  answered_size_ += request.reply.size();
-  Charge(request, reply_size);
-  if (request.plan.empty()) return;
-  const size_t load = std::exchange(window_.load_of(request), 0);
+void Pipeline::Finish(Ticket& ticket, size_t reply_size) {
+  ticket.state = State::kDone;
+  answered_size_ += ticket.reply.size();
+  Charge(ticket, reply_size);
+  if (!ticket.simple && !ticket.request) return;
+  const size_t load = std::exchange(ticket.load, 0);
   load_ -= load;
-  rota_.RemoveLoad(load, request.arrived);
-  if (request.value_count == 0) return;
-  const size_t value_size =
-      request.value_count == 1 ? reply_size : reply_size / request.value_count;
+  rota_.RemoveLoad(load, ticket.arrived);
+  if (ticket.value_count == 0) return;
+  const size_t value_size = ticket.value_count == 1 ? reply_size : reply_size / ticket.value_count;
   expected_value_size_ =
       std::max({kExpectedValueSizeMin, expected_value_size_ / 4 * 3, value_size});
   if (!likely_value_size_) rota_.NoteFirstValue(std::min(value_size, kValueSizeMax));
   likely_value_size_ = std::max(likely_value_size_.value_or(0) / 4, value_size);
 }
 
-void Pipeline::Charge(Request& request, size_t reply_size) {
-  const size_t size = request.bytes.size() + request.plan.literals.size() +
-                      request.plan.steps.size() * sizeof(Operation) + reply_size;
-  held_size_ += size - std::exchange(request.charged_size, size);
+void Pipeline::Charge(Ticket& ticket, size_t reply_size) {
+  const size_t size = ticket.own_size + reply_size;
+  held_size_ += size - std::exchange(ticket.charged_size, size);
 }
+
+void Pipeline::Release(Ticket& ticket) { pools_.requests.Return(std::move(ticket.request)); }
 
 void Pipeline::Retire() {
   while (!window_.empty() && window_.front().settled()) {
-    std::unique_ptr<Request> request = window_.Pop();
-    answered_size_ -= request->reply.size();
-    if (!request->reply.empty()) sink_.Splice(request->reply);
-    held_size_ -= std::exchange(request->charged_size, 0);
-    pool_.Return(std::move(request));
+    std::unique_ptr<Ticket> ticket = window_.Pop();
+    answered_size_ -= ticket->reply.size();
+    if (!ticket->reply.empty()) sink_.Splice(ticket->reply);
+    held_size_ -= std::exchange(ticket->charged_size, 0);
+    if (ticket->request) Release(*ticket);
+    pools_.tickets.Return(std::move(ticket));
   }
 }
 

@@ -5,7 +5,6 @@
 
 #include "base/lifetime.h"
 #include "io/loop.h"
-#include "resp/request.h"
 #include "resp/rota.h"
 #include "resp/window.h"
 #include "weir/store.h"
@@ -39,13 +38,20 @@ class Pipeline {
     ~Sink() = default;
   };
 
-  Pipeline(io::Loop& loop, Store& store, RequestPool& pool, Rota& rota, Sink& sink)
-      : loop_(loop), store_(store), pool_(pool), rota_(rota), sink_(sink) {}
+  struct Pools {
+    Spares<Request> requests;
+    Spares<Ticket> tickets;
+  };
+
+  Pipeline(io::Loop& loop, Store& store, Pools& pools, Rota& rota, Sink& sink)
+      : loop_(loop), store_(store), pools_(pools), rota_(rota), sink_(sink) {}
 
   // Says that all requests submitted until the next call have already arrived.
   void BeginBatch() { ++batch_; }
   // Requires that a request with a plan has been prepared.
   void Submit(std::unique_ptr<Request> submitted);
+  // Must follow Submit() in the same turn. No further GET rides on the SETs that have gone out.
+  void EndVisit();
   // Nobody will read the replies, so none is kept from now on.
   void DropReplies();
 
@@ -69,36 +75,38 @@ class Pipeline {
   static constexpr size_t kLoadMax = 2 * kMiB;
 
   void Advance();
-  void Review(Request& request);
-  bool LetsWritesPass(Request::Number number);
-  void TryToRide(Request& read);
-  void FinishRide(Request& rider);
-  void TryTentatively(Request& scan);
-  void NoteCoverage(Request& scan);
-  void ConfirmOrUndo(Request& scan);
+  void Review(Ticket& ticket);
+  bool LetsWritesPass(Ticket::Number number);
+  void TryToRide(Ticket& read);
+  void FinishRide(Ticket& rider);
+  void TryTentatively(Ticket& scan);
+  void NoteCoverage(Ticket& scan);
+  void ConfirmOrUndo(Ticket& scan);
 
-  void Send(Request& request);
-  void SendMultiGet(Request& request);
-  void SendScan(Request& request);
-  void OnOutcomes(Request& request, Status status, std::span<const Outcome> outcomes);
+  void Send(Ticket& ticket);
+  void SendMultiGet(Ticket& ticket);
+  void SendScan(Ticket& ticket);
+  void OnOutcomes(Ticket& ticket, Status status, std::span<const Outcome> outcomes);
   template <class WriteReply>
-  void OnAnswer(Request& request, Status status, WriteReply write_reply);
+  void OnAnswer(Ticket& ticket, Status status, WriteReply write_reply);
 
-  void Finish(Request& request, size_t reply_size);
-  void Charge(Request& request, size_t reply_size);
+  void Finish(Ticket& ticket, size_t reply_size);
+  void Charge(Ticket& ticket, size_t reply_size);
+  void Release(Ticket& ticket);
   void Retire();
 
   io::Loop& loop_;
   Store& store_;
-  RequestPool& pool_;
+  Pools& pools_;
   Rota& rota_;
   Sink& sink_;
 
   const uint64_t party_ = loop_.Random();
   Window window_;
-  // The requests that follow others, in order. Nothing is retired before they have been
+  // The tickets that follow others, in order. Nothing is retired before they have been
   // reviewed, so a rider's leader and a tentative scan's predecessors are always there.
-  std::vector<Request*> followers_;
+  std::vector<Ticket*> followers_;
+  std::vector<Ticket*> fresh_puts_;  // Sent in this visit, and still holding their values.
   bool advance_due_ = false;
   uint64_t batch_ = 0;
 

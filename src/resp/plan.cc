@@ -39,24 +39,6 @@ size_t SizeOfValues(std::span<const Outcome> outcomes) {
   return size;
 }
 
-void WritePart(Writer& reply, Part::Shape shape, std::span<const Outcome> outcomes) {
-  switch (shape) {
-    case Part::Shape::kOkIfApplied:
-      return outcomes[0].applied ? reply.Ok() : reply.Null();
-    case Part::Shape::kValue:
-      return WriteValue(reply, outcomes[0]);
-    case Part::Shape::kValues:
-      reply.Array(outcomes.size());
-      reply.Reserve(outcomes.size(), SizeOfValues(outcomes));
-      for (const Outcome& outcome : outcomes) WriteValue(reply, outcome);
-      return;
-    case Part::Shape::kPresentCount:
-      return reply.Integer(std::ranges::count(outcomes, true, &Outcome::was_present));
-    default:
-      return reply.Ok();
-  }
-}
-
 // The least possible key above this one; empty if there is none.
 std::string NextKey(std::string_view key) {
   return key.size() < kKeySizeMax ? std::string(key) + '\0' : PrefixEnd(std::string(key));
@@ -93,6 +75,24 @@ std::string PrefixEnd(std::string prefix) {
 
 void WriteFailure(Writer reply, Status status) {
   reply.Error(fmt::format("{} {}", ErrorPrefix(status.code), status.message));
+}
+
+void WritePart(Writer reply, Part::Shape shape, std::span<const Outcome> outcomes) {
+  switch (shape) {
+    case Part::Shape::kOkIfApplied:
+      return outcomes[0].applied ? reply.Ok() : reply.Null();
+    case Part::Shape::kValue:
+      return WriteValue(reply, outcomes[0]);
+    case Part::Shape::kValues:
+      reply.Array(outcomes.size());
+      reply.Reserve(outcomes.size(), SizeOfValues(outcomes));
+      for (const Outcome& outcome : outcomes) WriteValue(reply, outcome);
+      return;
+    case Part::Shape::kPresentCount:
+      return reply.Integer(std::ranges::count(outcomes, true, &Outcome::was_present));
+    default:
+      return reply.Ok();
+  }
 }
 
 void WriteOutcomes(Writer reply, const Plan& plan, std::span<const Outcome> outcomes) {

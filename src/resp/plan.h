@@ -70,6 +70,7 @@ struct Plan {
 std::string PrefixEnd(std::string prefix);
 
 void WriteFailure(Writer reply, Status status);
+void WritePart(Writer reply, Part::Shape shape, std::span<const Outcome> outcomes);
 void WriteOutcomes(Writer reply, const Plan& plan, std::span<const Outcome> outcomes);
 // `random` goes into a new cursor.
 void WriteRows(Writer reply, const ScanPlan& scan, std::span<const Row> rows, uint64_t random);

@@ -9,9 +9,6 @@
 namespace weir::resp {
 namespace {
 
-constexpr size_t kSpareCountMax = 8192;
-constexpr size_t kSpareSizeMax = 8 * kKiB;
-
 void MoveTo(char*& room, std::string_view& bytes) {
   if (!bytes.empty()) std::memcpy(room, bytes.data(), bytes.size());
   bytes = {room, bytes.size()};
@@ -57,27 +54,16 @@ void Request::Prepare() {
   }
 }
 
-std::unique_ptr<Request> RequestPool::Take() {
-  if (spare_.empty()) return std::make_unique<Request>();
-  std::unique_ptr<Request> request = std::move(spare_.back());
-  spare_.pop_back();
-  return request;
-}
-
-void RequestPool::Return(std::unique_ptr<Request> request) {
-  const size_t size = request->covered.start.capacity() + request->covered.end.capacity() +
-                      request->bytes.capacity() + request->reply.capacity() +
-                      request->plan.literals.capacity() +
-                      request->plan.steps.capacity() * sizeof(Operation) +
-                      request->plan.parts.capacity() * sizeof(Part);
-  if (size > kSpareSizeMax || spare_.size() == kSpareCountMax) return;
-  request->plan.Clear();
-  request->reply.Clear();
-  request->bytes.Clear();
-  request->key_hashes.clear();
-  request->value_count = 0;
-  request->overtaken = false;
-  spare_.push_back(std::move(request));
+bool Request::Recycle() {
+  plan.Clear();
+  reply.Clear();
+  bytes.Clear();
+  key_hashes.clear();
+  value_count = 0;
+  return covered.start.capacity() + covered.end.capacity() + bytes.capacity() + reply.capacity() +
+             plan.literals.capacity() + plan.steps.capacity() * sizeof(Operation) +
+             plan.parts.capacity() * sizeof(Part) <=
+         kSpareSizeMax;
 }
 
 }  // namespace weir::resp

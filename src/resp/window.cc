@@ -6,68 +6,72 @@ namespace weir::resp {
 namespace {
 
 constexpr size_t kKeptKeyCount = 512;
+constexpr size_t kSweepSizeMin = 6;
 
-bool Overlaps(const Bounds& bounds, const Request& request) {
+bool Overlaps(const Bounds& bounds, const Ticket& ticket) {
   const auto starts_below = [](std::string_view start, std::string_view end) {
     return end.empty() || start < end;
   };
-  if (!request.plan.scan) {
-    return request.greatest_key >= bounds.start && starts_below(request.least_key, bounds.end);
+  if (!ticket.is_scan()) {
+    return ticket.greatest_key() >= bounds.start && starts_below(ticket.least_key(), bounds.end);
   }
-  const Bounds& other = request.plan.scan->bounds;
+  const Bounds& other = ticket.request->plan.scan->bounds;
   return starts_below(other.start, bounds.end) && starts_below(bounds.start, other.end);
 }
 
 }  // namespace
 
-Request& Window::Push(std::unique_ptr<Request> request) {
-  request->number = end_number_++;
-  if (request->plan.scan) {
-    FollowOverlaps(*request);
-    scans_.push_back(request.get());
-  } else if (!request->plan.empty()) {
-    FollowKeys(*request);
+Ticket& Window::Push(std::unique_ptr<Ticket> ticket) {
+  ticket->number = end_number_++;
+  if (ticket->is_scan()) {
+    FollowOverlaps(*ticket);
+    scans_.push_back(ticket.get());
+  } else if (ticket->request) {
+    FollowKeys(*ticket);
   }
-  return *entries_.emplace_back(Entry{std::move(request)}).request;
+  return *tickets_.emplace_back(std::move(ticket));
 }
 
-std::unique_ptr<Request> Window::Pop() {
-  std::unique_ptr<Request> request = std::move(entries_.front().request);
-  entries_.pop_front();
+std::unique_ptr<Ticket> Window::Pop() {
+  std::unique_ptr<Ticket> ticket = std::move(tickets_.front());
+  tickets_.pop_front();
   ++front_number_;
-  if (request->plan.scan) scans_.erase(scans_.begin());
-  for (const uint64_t hash : request->key_hashes) {
-    const auto latest = latest_by_key_hash_.find(hash);
-    if (latest != latest_by_key_hash_.end() && latest->second == request->number) {
-      latest_by_key_hash_.erase(latest);
-    }
+  if (ticket->is_scan()) scans_.erase(scans_.begin());
+  if (tickets_.empty() && latest_by_key_hash_.capacity() > kKeptKeyCount) {
+    decltype(latest_by_key_hash_)().swap(latest_by_key_hash_);
   }
-  if (entries_.empty() && latest_by_key_hash_.capacity() > kKeptKeyCount) {
-    latest_by_key_hash_.rehash(0);
-  }
-  return request;
+  return ticket;
 }
 
-void Window::FollowKeys(Request& request) {
-  std::vector<Request::Number>& predecessors = request.predecessors;
-  for (const uint64_t hash : request.key_hashes) {
-    Request::Number& latest = latest_by_key_hash_.try_emplace(hash, request.number).first->second;
-    if (latest != request.number) predecessors.push_back(std::exchange(latest, request.number));
+void Window::Sweep() {
+  absl::erase_if(latest_by_key_hash_,
+                 [this](const auto& entry) { return entry.second < front_number_; });
+  sweep_size_ = std::max(
+      {kSweepSizeMin, 3 * latest_by_key_hash_.size(), std::min(sweep_size_, kKeptKeyCount / 2)});
+}
+
+void Window::FollowKeys(Ticket& ticket) {
+  std::vector<Ticket::Number>& predecessors = ticket.predecessors;
+  if (latest_by_key_hash_.size() >= sweep_size_) Sweep();
+  for (const uint64_t hash : ticket.request->key_hashes) {
+    const Ticket::Number latest = std::exchange(
+        latest_by_key_hash_.try_emplace(hash, ticket.number).first->second, ticket.number);
+    if (latest != ticket.number && latest >= front_number_) predecessors.push_back(latest);
   }
   if (predecessors.size() > 1) {
     std::ranges::sort(predecessors);
     predecessors.erase(std::unique(predecessors.begin(), predecessors.end()), predecessors.end());
   }
-  for (const Request* scan : scans_) {
-    if (!scan->settled() && Overlaps(scan->plan.scan->bounds, request)) {
+  for (const Ticket* scan : scans_) {
+    if (!scan->settled() && Overlaps(scan->request->plan.scan->bounds, ticket)) {
       predecessors.push_back(scan->number);
     }
   }
 }
 
-void Window::FollowOverlaps(Request& scan) {
-  for (const auto& [earlier, load] : entries_) {
-    if (!earlier->settled() && Overlaps(scan.plan.scan->bounds, *earlier)) {
+void Window::FollowOverlaps(Ticket& scan) {
+  for (const auto& earlier : tickets_) {
+    if (!earlier->settled() && Overlaps(scan.request->plan.scan->bounds, *earlier)) {
       scan.predecessors.push_back(earlier->number);
     }
   }

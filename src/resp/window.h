@@ -6,48 +6,44 @@
 #include <memory>
 #include <vector>
 
-#include "resp/request.h"
+#include "resp/ticket.h"
 
 namespace weir::resp {
 
-// A connection's unanswered requests in order, and which of them touch the same keys.
+// A connection's unanswered tickets in order, and which of them touch the same keys.
 class Window {
  public:
-  // Numbers the request and lists its predecessors: for each of its keys the latest request that
-  // names it, and every request that overlaps it where either is a scan. A false match, between
+  // Numbers the ticket and lists its predecessors: for each of its keys the latest ticket that
+  // names it, and every ticket that overlaps it where either is a scan. A false match, between
   // hashes or with the gaps among a request's keys, only costs a wait.
-  Request& Push(std::unique_ptr<Request> request);
-  std::unique_ptr<Request> Pop();
+  Ticket& Push(std::unique_ptr<Ticket> ticket);
+  std::unique_ptr<Ticket> Pop();
 
   // Requires that it has not been popped.
-  Request& at(Request::Number number) { return *entries_[number - front_number_].request; }
-  // What it adds to the lane's load until it is answered.
-  size_t& load_of(const Request& request) { return entries_[request.number - front_number_].load; }
-  bool IsSettled(Request::Number number) { return number < front_number_ || at(number).settled(); }
+  Ticket& at(Ticket::Number number) { return *tickets_[number - front_number_]; }
+  bool IsSettled(Ticket::Number number) { return number < front_number_ || at(number).settled(); }
 
-  Request& front() { return *entries_.front().request; }
-  bool empty() const { return entries_.empty(); }
+  Ticket& front() { return *tickets_.front(); }
+  bool empty() const { return tickets_.empty(); }
   size_t size() const { return end_number_ - front_number_; }
   template <class Visit>
   void ForEach(Visit visit) {
-    for (const Entry& entry : entries_) visit(*entry.request);
+    for (const auto& ticket : tickets_) visit(*ticket);
   }
   size_t scan_count() const { return scans_.size(); }
 
  private:
-  struct Entry {
-    std::unique_ptr<Request> request;
-    size_t load = 0;
-  };
+  void FollowKeys(Ticket& ticket);
+  void FollowOverlaps(Ticket& scan);
+  void Sweep();
 
-  void FollowKeys(Request& request);
-  void FollowOverlaps(Request& scan);
-
-  std::deque<Entry> entries_;
-  Request::Number front_number_ = 0;
-  Request::Number end_number_ = 0;
-  absl::flat_hash_map<uint64_t, Request::Number> latest_by_key_hash_;
-  std::vector<const Request*> scans_;
+  std::deque<std::unique_ptr<Ticket>> tickets_;
+  Ticket::Number front_number_ = 0;
+  Ticket::Number end_number_ = 0;
+  // Popped tickets stay until they are most of it: one sweep is cheaper than finding each again.
+  absl::flat_hash_map<uint64_t, Ticket::Number> latest_by_key_hash_;
+  size_t sweep_size_ = 0;
+  std::vector<const Ticket*> scans_;
 };
 
 }  // namespace weir::resp

@@ -1,0 +1,30 @@
+#include "resp/ticket.h"
+
+namespace weir::resp {
+
+void Ticket::Fill(Request& from) {
+  const Plan& plan = from.plan;
+  simple = plan.steps.size() == 1 && !plan.is_exec;
+  ridden = overtaken = false;
+  if (plan.empty()) {
+    std::swap(reply, from.reply);
+    kind = Request::Kind::kGet;
+    own_size = value_count = 0;
+    return;
+  }
+  state = State::kWaiting;
+  kind = from.kind;
+  protocol = from.protocol;
+  own_size = from.bytes.size() + plan.literals.size() + plan.steps.size() * sizeof(Operation);
+  value_count = from.value_count;
+  if (!simple) return;
+  shape = plan.parts.front().shape;
+  key.assign(from.least_key.begin(), from.least_key.end());
+}
+
+bool Ticket::Recycle() {
+  reply.Clear();
+  return reply.capacity() + key.capacity() <= kSpareSizeMax;
+}
+
+}  // namespace weir::resp
