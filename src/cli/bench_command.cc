@@ -90,12 +90,18 @@ class BenchCommand {
         command.add_option("--interface", settings_.interface, "How to reach a Weir cluster")
             ->check(CLI::IsMember({"client", "resp"}))
             ->default_val("client");
-    command
-        .add_option("--resp", resp_addresses_,
-                    "Drive these Redis-protocol servers; a cluster named too gives only its costs")
-        ->type_name("HOST:PORT,...")
-        ->delimiter(',')
-        ->excludes(choice);
+    auto* servers =
+        command
+            .add_option(
+                "--resp", resp_addresses_,
+                "Drive these Redis-protocol servers; a cluster named too gives only its costs")
+            ->type_name("HOST:PORT,...")
+            ->delimiter(',')
+            ->excludes(choice);
+    command.add_flag("--sharded", resp_.sharded, "Each server holds the groups that hash to it")
+        ->needs(servers);
+    command.add_option("--wait-replicas", resp_.wait_replicas, "Confirm each write with WAIT")
+        ->needs(servers);
   }
 
   // A flag that changes one setting of the chosen shape.
@@ -217,8 +223,9 @@ class BenchCommand {
     }
     surroundings.connect = [this, addresses, password = credentials->password](uint32_t thread) {
       if (settings_.interface != "resp") return Client::Create({addresses, password});
-      return bench::CreateRespClient(
-          {ConnectionsOf(thread, addresses), password, settings_.shape.pipeline});
+      return bench::CreateRespClient({ConnectionsOf(thread, addresses), password,
+                                      settings_.shape.pipeline, resp_.sharded,
+                                      resp_.wait_replicas});
     };
     return absl::OkStatus();
   }
@@ -235,6 +242,7 @@ class BenchCommand {
 
   ClusterFlags cluster_;
   std::vector<std::string> resp_addresses_;
+  bench::RespOptions resp_;
   bench::Settings settings_;
   bench::Shape flagged_;
   std::vector<std::function<void()>> overrides_;
