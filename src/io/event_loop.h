@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <functional>
 #include <memory>
 
 #include "io/loop.h"
@@ -34,6 +35,9 @@ class EventLoop : public Loop {
   virtual void Stop() = 0;
   // How far apart Run() may space its turns when it is busy. Only before that.
   void set_turn_spacing(Duration spacing_max) { pacer_ = Pacer(spacing_max); }
+  // Dial() asks this first, and uses TCP if it returns null.
+  using Shortcut = std::function<std::unique_ptr<Stream>(const Endpoint&)>;
+  void set_shortcut(Shortcut shortcut) { shortcut_ = std::move(shortcut); }
 
   // A plain TCP connection, without Weir's handshake.
   virtual std::unique_ptr<Stream> DialPlain(const std::string& address) = 0;
@@ -43,6 +47,7 @@ class EventLoop : public Loop {
 
   // Short enough for a memory node's answers to reach a paced lane by its next turn.
   Pacer pacer_{500us};
+  Shortcut shortcut_;
 };
 
 }  // namespace weir::io

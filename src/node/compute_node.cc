@@ -5,6 +5,7 @@
 #include "client/router.h"
 #include "control/controller.h"
 #include "io/listener.h"
+#include "io/local_stream.h"
 #include "node/addresses.h"
 #include "node/loops.h"
 #include "node/metrics.h"
@@ -90,6 +91,10 @@ class ComputeNode final : public Node {
     Lane& lane = lanes_.emplace_back();
     lane.loop = &loops_.Add(fmt::format("lane-{}", seat.lane));
     lane.loop->set_turn_spacing(options_.turn_spacing);
+    lane.loop->set_shortcut(
+        [this, &loop = *lane.loop, own = seat.address](const io::Endpoint& endpoint) {
+          return endpoint.address == own ? DialWithin(loop, endpoint) : nullptr;
+        });
     lane.owner = owner::Service::Create(*lane.loop, directory_, *tenant_,
                                         {.seat = seat, .ack_disk = node.ack_disk});
     // The router learns of other nodes from this node's lanes, which answer from the directory.
@@ -105,6 +110,11 @@ class ComputeNode final : public Node {
     return {lane.loop, [&lane, trusted = guest.trusted](auto stream) {
               lane.owner->Accept(std::move(stream), trusted);
             }};
+  }
+
+  std::unique_ptr<io::Stream> DialWithin(io::Loop& from, const io::Endpoint& endpoint) {
+    Destination to = Direct({endpoint.service, endpoint.lane, /*trusted=*/true});
+    return to.loop ? io::DialLocal(from, *to.loop, std::move(to.accept)) : nullptr;
   }
 
   Destination DirectResp() {
