@@ -1,14 +1,17 @@
 #include "log/range_state.h"
 
+#include "log/write_coder.h"
+
 namespace weir::log {
 namespace {
 
 constexpr uint8_t kStateVersion = 3;
 
 bool ApplyWrites(RangeState& state, std::string_view body, RangeState::OnMutation on_mutation) {
+  WriteCoder coder;
   for (Reader reader(body); !reader.done();) {
     Write write;
-    if (!reader(write)) return false;
+    if (!coder.Get(reader, write)) return false;
     state.retries.Add(write);
     for (uint32_t i = 0; i < write.mutation_count; ++i) {
       Mutation mutation;
@@ -85,7 +88,7 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
       version != kStateVersion) {
     return std::nullopt;
   }
-  state.retries = RetryTable(std::move(retries));
+  state.retries = RetryTable(retries);
   return state;
 }
 

@@ -37,7 +37,7 @@ TEST_F(RangeStateTest, AChildInheritsRetriesAndContinuesThePositions) {
   const RangeState child = *RangeState::Parse(child_->Serialize());
   EXPECT_EQ(child.range, (Descriptor{2, {"m", "y"}, {"m0", "m1", "m2"}}));
   EXPECT_EQ(child.history.rank(), state_.history.rank());
-  EXPECT_EQ(child.retries.Find(5, 100)->outcomes, "done");
+  EXPECT_EQ(child.retries.Find(5, 100), "done");
 }
 
 TEST_F(RangeStateTest, AChildIsNotCompleteBecauseItsParentIs) {
@@ -77,9 +77,9 @@ TEST_F(RangeStateTest, AJoinBringsBoundsRowsAndRetries) {
   EXPECT_EQ(changes_, "y1=v ");
   EXPECT_EQ(state.range, (Descriptor{1, {"b", "z"}, {"m0", "m1", "m2"}, 9}));
   EXPECT_EQ(state.end_epoch, 4);
-  EXPECT_EQ(state.retries.Find(5, 100)->outcomes, "shared");
-  EXPECT_EQ(state.retries.Find(5, 101)->outcomes, "upper");
-  EXPECT_EQ(state.retries.Find(6, 50)->outcomes, "other");
+  EXPECT_EQ(state.retries.Find(5, 100), "shared");
+  EXPECT_EQ(state.retries.Find(5, 101), "upper");
+  EXPECT_EQ(state.retries.Find(6, 50), "other");
   EXPECT_EQ(state.retries.FloorOf(5), 100);
 
   ASSERT_TRUE(Append(Kind::kSplit, Split{"y", 2}));

@@ -12,7 +12,7 @@
 
 namespace weir::log {
 
-inline constexpr uint8_t kRecordVersion = 1;
+inline constexpr uint8_t kRecordVersion = 2;
 
 enum class Kind : uint8_t {
   kStart = 1,
@@ -88,7 +88,7 @@ struct Start {
   WEIR_FIELDS(epoch)
 };
 
-// Kind::kWrites holds any number of these, each followed by its mutations.
+// Kind::kWrites holds any number of these, each followed by its mutations. See WriteCoder.
 struct Write {
   Fixed64 client;
   Fixed64 number;

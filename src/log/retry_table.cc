@@ -5,37 +5,42 @@
 namespace weir::log {
 namespace {
 
-size_t SizeOf(const RetryTable::Entry& entry) { return 12 + entry.outcomes.size(); }
+constexpr size_t kEntryOverhead = 12;
 
 }  // namespace
 
-RetryTable::RetryTable(Image image) : horizon_(image.horizon) {
-  for (Image::Client& client : image.clients) {
-    for (const Entry& entry : client.entries) bytes_ += SizeOf(entry);
-    clients_[client.id] = {.floor = client.floor, .entries = std::move(client.entries)};
+RetryTable::RetryTable(const Image& image) : horizon_(image.horizon) {
+  for (const Image::Client& stored : image.clients) {
+    Client& client = clients_[stored.id];
+    client.floor = stored.floor;
+    for (const Entry& entry : stored.entries) Insert(client, entry.number, entry.outcomes);
   }
 }
 
 RetryTable::Image RetryTable::ToImage() const {
   Image image{.horizon = horizon_};
   for (const auto& [id, client] : clients_) {
-    image.clients.push_back(
-        {id, client.floor, {client.entries.begin() + client.first, client.entries.end()}});
+    Image::Client& stored = image.clients.emplace_back(id, client.floor);
+    for (size_t i = client.first; i < client.numbers.size(); ++i) {
+      stored.entries.push_back({client.numbers[i], std::string(client.OutcomesAt(i))});
+    }
   }
+  std::ranges::sort(image.clients, {}, [](const Image::Client& one) { return one.id.value; });
   return image;
 }
 
-auto RetryTable::Client::LowerBound(uint64_t number) const -> std::vector<Entry>::const_iterator {
-  if (entries.empty() || entries.back().number < number) return entries.end();
-  return std::partition_point(entries.begin() + first, entries.end(),
-                              [&](const Entry& entry) { return entry.number < number; });
+size_t RetryTable::Client::LowerBound(uint64_t number) const {
+  if (number > highest) return numbers.size();
+  return std::lower_bound(numbers.begin() + first, numbers.end(), number) - numbers.begin();
 }
 
-const RetryTable::Entry* RetryTable::Find(uint64_t client, uint64_t number) const {
+std::optional<std::string_view> RetryTable::Find(uint64_t client, uint64_t number) const {
   const auto known = clients_.find(client);
-  if (known == clients_.end()) return nullptr;
-  const auto entry = known->second.LowerBound(number);
-  return entry != known->second.entries.end() && entry->number == number ? &*entry : nullptr;
+  if (known == clients_.end()) return std::nullopt;
+  const Client& state = known->second;
+  const size_t index = state.LowerBound(number);
+  if (index == state.numbers.size() || state.numbers[index] != number) return std::nullopt;
+  return state.OutcomesAt(index);
 }
 
 uint64_t RetryTable::FloorOf(uint64_t client) const {
@@ -46,16 +51,27 @@ uint64_t RetryTable::FloorOf(uint64_t client) const {
 void RetryTable::Add(const Write& write) {
   Client& client = clients_[write.client];
   RaiseFloor(client, write.number - write.floor_distance);
-  bytes_ += SizeOf(*client.entries.insert(client.LowerBound(write.number),
-                                          {write.number, std::string(write.outcomes)}));
+  Insert(client, write.number, write.outcomes);
+}
+
+void RetryTable::Insert(Client& client, uint64_t number, std::string_view outcomes) {
+  const size_t index = client.LowerBound(number);
+  if (!outcomes.empty() || !client.outcomes.empty()) {
+    client.outcomes.resize(client.numbers.size());
+    client.outcomes.emplace(client.outcomes.begin() + index, outcomes);
+  }
+  client.numbers.push_back(number);
+  std::rotate(client.numbers.begin() + index, client.numbers.end() - 1, client.numbers.end());
+  client.highest = std::max(client.highest, number);
+  bytes_ += kEntryOverhead + outcomes.size();
 }
 
 void RetryTable::Merge(const Image& other) {
   for (const Image::Client& client : other.clients) {
     RaiseFloor(clients_[client.id], client.floor);
     for (const Entry& entry : client.entries) {
-      if (entry.number < FloorOf(client.id) || Find(client.id, entry.number) != nullptr) continue;
-      Add({client.id, entry.number, /*floor_distance=*/entry.number, entry.outcomes});
+      if (entry.number < FloorOf(client.id) || Find(client.id, entry.number)) continue;
+      Insert(clients_[client.id], entry.number, entry.outcomes);
     }
   }
   Forget(other.horizon);
@@ -63,33 +79,36 @@ void RetryTable::Merge(const Image& other) {
 
 void RetryTable::Forget(uint64_t horizon) {
   horizon_ = std::max(horizon_, horizon);
-  for (auto it = clients_.begin(); it != clients_.end();) {
-    RaiseFloor(it->second, horizon_);
-    const bool says_nothing = it->second.entries.empty() && it->second.floor == horizon_;
-    it = says_nothing ? clients_.erase(it) : std::next(it);
+  for (auto next = clients_.begin(); next != clients_.end();) {
+    const auto known = next++;
+    RaiseFloor(known->second, horizon_);
+    if (known->second.numbers.empty() && known->second.floor == horizon_) clients_.erase(known);
   }
 }
 
-size_t RetryTable::BytesWithFloor(uint64_t client, uint64_t floor) const {
-  size_t bytes = bytes_;
-  if (const auto known = clients_.find(client); known != clients_.end()) {
-    const Client& state = known->second;
-    std::for_each(state.entries.begin() + state.first, state.LowerBound(floor),
-                  [&](const Entry& entry) { bytes -= SizeOf(entry); });
-  }
+size_t RetryTable::Client::BytesBefore(size_t index) const {
+  size_t bytes = (index - first) * kEntryOverhead;
+  for (size_t i = first; i < std::min(index, outcomes.size()); ++i) bytes += outcomes[i].size();
   return bytes;
+}
+
+size_t RetryTable::BytesWithFloor(uint64_t client, uint64_t floor) const {
+  const auto known = clients_.find(client);
+  if (known == clients_.end()) return bytes_;
+  return bytes_ - known->second.BytesBefore(known->second.LowerBound(floor));
 }
 
 void RetryTable::RaiseFloor(Client& client, uint64_t floor) {
   if (floor <= client.floor) return;
   client.floor = floor;
-  std::vector<Entry>& entries = client.entries;
-  for (; client.first < entries.size() && entries[client.first].number < floor; ++client.first) {
-    bytes_ -= SizeOf(entries[client.first]);
-  }
-  if (2 * client.first >= entries.size()) {
-    entries.erase(entries.begin(), entries.begin() + std::exchange(client.first, 0));
-  }
+  const size_t first = client.LowerBound(floor);
+  bytes_ -= client.BytesBefore(first);
+  client.first = first;
+  if (2 * first < client.numbers.size()) return;
+  client.first = 0;
+  client.numbers.erase(client.numbers.begin(), client.numbers.begin() + first);
+  if (client.outcomes.empty()) return;
+  client.outcomes.erase(client.outcomes.begin(), client.outcomes.begin() + first);
 }
 
 }  // namespace weir::log

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <string>
 #include <vector>
@@ -35,10 +36,11 @@ class RetryTable {
   };
 
   RetryTable() = default;
-  explicit RetryTable(Image image);
+  explicit RetryTable(const Image& image);
   Image ToImage() const;
 
-  const Entry* Find(uint64_t client, uint64_t number) const;
+  // The write's outcomes, valid until the next change.
+  std::optional<std::string_view> Find(uint64_t client, uint64_t number) const;
   // Lower numbers from this client must be refused.
   uint64_t FloorOf(uint64_t client) const;
 
@@ -56,16 +58,23 @@ class RetryTable {
  private:
   struct Client {
     uint64_t floor = 0;
+    uint64_t highest = 0;  // Spares a new write the search.
     // Ascending. Those before `first` are below the floor, and wait to be erased in bulk.
-    std::vector<Entry> entries;
     size_t first = 0;
+    absl::InlinedVector<uint64_t, 4> numbers;
+    std::vector<std::string> outcomes;  // One for each number, or none if all are empty.
 
-    std::vector<Entry>::const_iterator LowerBound(uint64_t number) const;
+    size_t LowerBound(uint64_t number) const;
+    std::string_view OutcomesAt(size_t index) const {
+      return outcomes.empty() ? std::string_view() : outcomes[index];
+    }
+    size_t BytesBefore(size_t index) const;
   };
 
+  void Insert(Client& client, uint64_t number, std::string_view outcomes);
   void RaiseFloor(Client& client, uint64_t floor);
 
-  absl::btree_map<uint64_t, Client> clients_;
+  absl::flat_hash_map<uint64_t, Client> clients_;
   uint64_t horizon_ = 0;
   size_t bytes_ = 0;
 };

@@ -12,15 +12,15 @@ TEST(RetryTable, KeepsOutcomesUntilTheClientStopsWaiting) {
   RetryTable table;
   table.Add({.client = 1, .number = 100, .outcomes = "first"});
   table.Add({.client = 1, .number = 110, .floor_distance = 10, .outcomes = "second"});
-  EXPECT_EQ(table.Find(1, 100)->outcomes, "first");
-  EXPECT_EQ(table.Find(2, 100), nullptr);
-  EXPECT_EQ(table.Find(1, 105), nullptr);
+  EXPECT_EQ(table.Find(1, 100), "first");
+  EXPECT_EQ(table.Find(2, 100), std::nullopt);
+  EXPECT_EQ(table.Find(1, 105), std::nullopt);
 
   const size_t with_higher_floor = table.BytesWithFloor(1, 110);
   EXPECT_LT(with_higher_floor, table.bytes());
   table.Add({.client = 1, .number = 120, .floor_distance = 10});
-  EXPECT_EQ(table.Find(1, 100), nullptr);
-  EXPECT_EQ(table.Find(1, 110)->outcomes, "second");
+  EXPECT_EQ(table.Find(1, 100), std::nullopt);
+  EXPECT_EQ(table.Find(1, 110), "second");
   EXPECT_EQ(table.FloorOf(1), 110);
 }
 
@@ -32,7 +32,7 @@ TEST(RetryTable, AForgottenClientIsRefusedBelowTheHorizon) {
   table.Forget(150);
   EXPECT_EQ(table.FloorOf(1), 200);
   EXPECT_EQ(table.FloorOf(99), 200);
-  EXPECT_NE(table.Find(2, 300), nullptr);
+  EXPECT_NE(table.Find(2, 300), std::nullopt);
   EXPECT_EQ(table.ToImage().clients.size(), 1);
 }
 
@@ -43,12 +43,13 @@ TEST(RetryTable, NoWriteCanEverBeAppliedTwice) {
   for (uint64_t clock = 100; clock < 20'000; ++clock) {
     const uint64_t client = random() % 4;
     const uint64_t number = clock - random() % 60;
-    const RetryTable::Entry* found = table.Find(client, number);
+    const std::optional<std::string_view> found = table.Find(client, number);
     if (const auto first = applied.find({client, number}); first != applied.end()) {
-      ASSERT_TRUE(found ? found->outcomes == first->second : number < table.FloorOf(client));
+      ASSERT_TRUE(found ? *found == first->second : number < table.FloorOf(client));
     } else if (number >= table.FloorOf(client)) {
-      ASSERT_EQ(found, nullptr);
-      const std::string& outcomes = applied[{client, number}] = std::to_string(clock);
+      ASSERT_FALSE(found);
+      const std::string& outcomes = applied[{client, number}] =
+          random() % 32 < clock / 1000 ? "" : std::to_string(clock);
       table.Add({client, number, 20 + random() % 20, outcomes});
     }
     if (clock % 97 == 0) table.Forget(clock - 30);

@@ -77,11 +77,12 @@ size_t Replicator::SizeOf(std::span<const log::Mutation> mutations, std::string_
 
 void Replicator::AppendWrite(const log::Write& write, std::span<const log::Mutation> mutations) {
   if (writes_.empty()) {
+    coder_ = {};
     writes_.Reserve(kKiB);
     writes_.Extend(log::Record::kHeaderSize);
     ScheduleTurnEnd();
   }
-  Encode(writes_, write);
+  coder_.Put(writes_, write);
   for (const log::Mutation& mutation : mutations) {
     Encode(writes_, mutation);
     state_.erased = state_.erased || !mutation.value;

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/check.h"
+#include "log/write_coder.h"
 #include "owner/follower.h"
 #include "owner/log_window.h"
 #include "owner/takeover.h"
@@ -152,6 +153,7 @@ class Replicator {
   log::RangeState state_;  // At the end of the log, with the unsealed writes in its retry table.
   LogWindow window_;
   Buffer writes_;  // The record being filled.
+  log::WriteCoder coder_;
   std::deque<Follower> followers_;
   Wants wants_;
   Instant began_;

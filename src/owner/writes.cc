@@ -135,10 +135,10 @@ void Writes::EndWait(const wire::Write& request) {
 }
 
 bool Writes::AnswerIfLogged(rpc::ReplyTo to, const wire::Write& request) {
-  const log::RetryTable::Entry* first = log_.retries().Find(request.client, request.number);
-  if (first == nullptr) return false;
+  const auto outcomes = log_.retries().Find(request.client, request.number);
+  if (!outcomes) return false;
   repeated.Add();
-  Acknowledge(to, first->outcomes);
+  Acknowledge(to, *outcomes);
   return true;
 }
 
@@ -152,7 +152,7 @@ bool Writes::RefuseIfOutOfPlace(rpc::ReplyTo to, const wire::Write& request,
   } else if (const uint64_t floor = retries.FloorOf(request.client); request.number < floor) {
     lane_.server.Fail(to, Code::kStaleNumber, Encoded(Fixed64(floor)));
   } else if (follows_awaited &&
-             retries.Find(request.client, request.number - request.after_distance) == nullptr) {
+             !retries.Find(request.client, request.number - request.after_distance)) {
     lane_.server.Fail(to, Code::kOutOfOrder);
   } else if (!HasRoomToRemember(retries, request, operations)) {
     Refuse(lane_.server, to, "the range remembers too many unacknowledged writes");
