@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "base/check.h"
@@ -108,6 +109,7 @@ void EpollLoop::WaitAndTurn(Instant deadline) {
   const Instant start = now();
   inbox_.Run();
   if (ready.size() == kEventCountMax) Hurry();
+  SortByRank(ready);
   Dispatch(ready);
   FinishTurn();
   FlushAll();
@@ -128,6 +130,15 @@ std::span<epoll_event> EpollLoop::Wait(Instant deadline) {
   const int count = epoll_pwait2(epoll_.get(), events_.data(), kEventCountMax, limit, nullptr);
   Require(count >= 0 || errno == EINTR, "epoll_pwait2 (Linux 5.11 or later)");
   return std::span(events_).first(std::max(count, 0));
+}
+
+void EpollLoop::SortByRank(std::span<epoll_event> ready) {
+  for (const Watcher::Rank rank : {Watcher::Rank::kCompletions, Watcher::Rank::kAnswers}) {
+    ready = std::ranges::partition(ready, [&](const epoll_event& event) {
+      Watcher** watcher = watchers_.Find(event.data.u64);
+      return watcher != nullptr && (*watcher)->rank_ == rank;
+    });
+  }
 }
 
 void EpollLoop::Dispatch(std::span<const epoll_event> ready) {

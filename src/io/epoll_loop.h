@@ -63,6 +63,7 @@ class EpollLoop final : public EventLoop {
 
   void WaitAndTurn(Instant deadline);
   std::span<epoll_event> Wait(Instant deadline);
+  void SortByRank(std::span<epoll_event> ready);
   void Dispatch(std::span<const epoll_event> ready);
   void ServeCrowd();
   void FlushAll();
@@ -90,8 +91,12 @@ class Watcher {
   Watcher& operator=(const Watcher&) = delete;
 
  protected:
-  explicit Watcher(EpollLoop& loop, bool in_crowd = false)
-      : loop_(loop), id_(loop.watchers_.Add(this)), in_crowd_(in_crowd) {}
+  // The order within a turn. A read's answer is held until the verbs that confirm it are seen, and
+  // answers make room for requests.
+  enum class Rank : uint8_t { kCompletions, kAnswers, kOther };
+
+  explicit Watcher(EpollLoop& loop, bool in_crowd = false, Rank rank = Rank::kOther)
+      : loop_(loop), id_(loop.watchers_.Add(this)), in_crowd_(in_crowd), rank_(rank) {}
   ~Watcher();
 
   virtual void OnEvents(uint32_t events) = 0;
@@ -124,6 +129,7 @@ class Watcher {
   EpollLoop& loop_;
   const uint64_t id_;
   const bool in_crowd_;
+  const Rank rank_;
   FileDescriptor socket_;
   std::optional<uint32_t> watched_;
   bool dirty_ = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <memory>
+#include <optional>
 #include <random>
 #include <vector>
 
@@ -53,6 +54,7 @@ class Loop {
   bool hurried() const { return now_ <= hurried_until_; }
 
  private:
+  friend class Deferred;
   friend class Timer;
 
   Instant now_;
@@ -61,6 +63,32 @@ class Loop {
   std::mt19937_64 random_;
   std::multimap<Instant, Timer*> timers_;
   std::vector<Task> deferred_;
+};
+
+// A task that is deferred often. Unlike a guarded one, it costs no allocation.
+class Deferred {
+ public:
+  Deferred(Loop& loop, Task task) : loop_(loop), task_(std::move(task)) {}
+  Deferred(const Deferred&) = delete;
+  Deferred& operator=(const Deferred&) = delete;
+  ~Deferred() {
+    if (place_) loop_.deferred_[*place_] = [] {};
+  }
+
+  // Does nothing if the task is waiting already. The task may destroy this, as its last act.
+  void Schedule() {
+    if (place_) return;
+    place_ = loop_.deferred_.size();
+    loop_.Defer([this] {
+      place_.reset();
+      task_();
+    });
+  }
+
+ private:
+  Loop& loop_;
+  Task task_;
+  std::optional<size_t> place_;
 };
 
 // A one-shot timer that can be set again. Its task may destroy it, as the last thing it does.

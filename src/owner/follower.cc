@@ -181,7 +181,7 @@ void Follower::Book() {
     const size_t size = window.At(link_.booked).size();
     const auto place = size > 0 ? link_.segments.Take(size, lane_.loop.now()) : std::nullopt;
     if (!place) return;
-    link_.places.push_back(*place);
+    link_.places.Push(*place);
     link_.booked += size;
     link_.starved = false;
   }
@@ -206,8 +206,7 @@ void Follower::PostVerbs() {
   // A WRITE that completes shows that the ticket worked, so it doubles as the round's probe.
   while (!link_.places.empty() && link_.sent - link_.written < kBytesPendingMax) {
     const std::string_view record = window.At(link_.sent);
-    const Segments::Place place = link_.places.front();
-    link_.places.pop_front();
+    const Segments::Place place = link_.places.Pop();
     link_.sent += record.size();
     link_.probed_round = round;
     verbs.Write(place.handle, place.offset, record, {link_.subscription, link_.sent, round});
@@ -312,7 +311,8 @@ bool Follower::Shrink() {
   wire::Advance advance = NextAdvance();
   advance.return_segments = true;
   Send(advance);
-  link_.segments = {};
+  const Segments none;
+  link_.segments = none;
   RequestSegments();
   return true;
 }

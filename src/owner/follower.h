@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/fifo.h"
 #include "owner/lane.h"
 #include "owner/segments.h"
 #include "wire/replica_calls.h"
@@ -96,7 +97,7 @@ class Follower final : Peer::Subscriber {
 
     Segments segments;
     Position booked = 0;
-    std::deque<Segments::Place> places;  // For the records from `sent` to `booked`.
+    Fifo<Segments::Place> places;  // For the records from `sent` to `booked`.
     size_t grants_pending = 0;
     bool starved = false;  // It refused room for a record in the log.
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <algorithm>
-#include <deque>
 
+#include "base/fifo.h"
 #include "log/record.h"
 
 namespace weir::owner {
@@ -22,21 +22,21 @@ class LogWindow {
   void Append(Buffer record) {
     total_bytes_ += record.size();
     const Position start = std::exchange(end_, end_ + record.size());
-    records_.push_back({start, std::move(record)});
+    records_.Push({start, std::move(record)});
   }
 
   // The record that starts there; empty if none does.
   std::string_view At(Position position) const {
     if (!records_.empty() && records_.back().start == position) return records_.back().bytes.view();
-    const auto found = std::ranges::lower_bound(records_, position, {}, &Entry::start);
-    return found != records_.end() && found->start == position ? found->bytes.view() : "";
+    const std::span<const Entry> all = records_.items();
+    const auto found = std::ranges::lower_bound(all, position, {}, &Entry::start);
+    return found != all.end() && found->start == position ? found->bytes.view() : "";
   }
 
   // Drops the records that end by that position.
   void DropBelow(Position position) {
     while (!records_.empty() && start() + records_.front().bytes.size() <= position) {
-      total_bytes_ -= records_.front().bytes.size();
-      records_.pop_front();
+      total_bytes_ -= records_.Pop().bytes.size();
     }
   }
 
@@ -46,7 +46,7 @@ class LogWindow {
     Buffer bytes;
   };
 
-  std::deque<Entry> records_;
+  Fifo<Entry, 4> records_;
   Position end_;
   size_t& total_bytes_;
 };

@@ -21,25 +21,29 @@ Counter hedges("weir_owner_read_hedges_total", "Reads sent to a second replica f
 }  // namespace
 
 template <class Call>
-Reads<Call>::Reads(io::Loop& loop)
-    : loop_(loop),
-      fresh_(loop, kLookPeriod, [this](uint64_t id) { OnLate(id); }),
-      watched_(loop, kLookPeriod, [this](uint64_t id) { OnLate(id); }),
-      overdue_(loop, kOverduePeriod, [this](uint64_t id) { OnLate(id); }) {}
+Reads<Call>::Reads(Lane& lane)
+    : loop_(lane.loop),
+      server_(lane.server),
+      fresh_(loop_, kLookPeriod, [this](uint64_t id) { OnLate(id); }),
+      watched_(loop_, kLookPeriod, [this](uint64_t id) { OnLate(id); }),
+      overdue_(loop_, kOverduePeriod, [this](uint64_t id) { OnLate(id); }) {}
 
 template <class Call>
-void Reads<Call>::Start(Replicator& log, Call call, Confirm confirm, Done done) {
+void Reads<Call>::Start(Replicator& log, Call call, Confirm confirm, Recipient recipient) {
   if (reads_.size() >= kReadCountMax) {
-    return done({.code = Code::kBusy, .detail = "too many reads are waiting"});
+    return Deliver(recipient, {.code = Code::kBusy, .detail = "too many reads are waiting"});
   }
   const uint64_t id = reads_.Add();
   Read& read = *reads_.Find(id);
   read.log = &log;
   read.call = std::move(call);
   read.call.point.commit = log.commit();
-  if constexpr (requires { call.key; }) read.call.key = read.key = read.call.key;
+  if constexpr (requires { call.key; }) {
+    read.key.assign(read.call.key.begin(), read.call.key.end());
+    read.call.key = {read.key.data(), read.key.size()};
+  }
   read.round = confirm == Confirm::kYes ? log.NextRound() : 0;
-  read.done = std::move(done);
+  read.recipient = std::move(recipient);
   read.deadline = loop_.now() + Replicator::kPatience;
   hedge_credit_ = std::min(hedge_credit_ + 1, kHedgeCreditMax);
   Send(id, read);
@@ -126,14 +130,23 @@ void Reads<Call>::Finish(uint64_t id, const Result& result) {
   }
   Replicator& log = *read.log;
   const uint64_t round = read.round;
-  Done done = std::move(read.done);
+  Recipient recipient = std::move(read.recipient);
   reads_.Remove(id);
-  if (!result.ok() || log.confirmed(round)) return done(result);
-  log.AfterRound(round, [done = std::move(done), reply = Encoded(result.reply)](bool ours) mutable {
+  if (!result.ok() || log.confirmed(round)) return Deliver(recipient, result);
+  Buffer reply;
+  Encode(reply, result.reply);
+  log.AfterRound(round, [this, recipient = std::move(recipient), reply = std::move(reply)](bool ours) mutable {
     Result held{.code = ours ? Code::kOk : Code::kRetry};
-    WEIR_CHECK(Decode(reply, held.reply));
-    done(held);
+    WEIR_CHECK(Decode(reply.view(), held.reply));
+    Deliver(recipient, held);
   });
+}
+
+template <class Call>
+void Reads<Call>::Deliver(Recipient& recipient, const Result& result) {
+  if (Done* done = std::get_if<Done>(&recipient)) return (*done)(result);
+  const rpc::ReplyTo to = std::get<rpc::ReplyTo>(recipient);
+  result.ok() ? server_.Reply(to, result.reply) : server_.Fail(to, result.code, result.detail);
 }
 
 template <class Call>

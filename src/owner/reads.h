@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <variant>
+
 #include "owner/lateness.h"
 #include "owner/replicator.h"
 
@@ -15,14 +17,16 @@ class Reads {
   using Result = rpc::Result<typename Call::Reply>;
   // Never runs inside Start(), unless the lane has too many reads already.
   using Done = absl::AnyInvocable<void(const Result&)>;
+  // A client gets the result as it is. A closure that did so would cost an allocation.
+  using Recipient = std::variant<rpc::ReplyTo, Done>;
 
   enum class Confirm : bool { kNo, kYes };
 
-  explicit Reads(io::Loop& loop);
+  explicit Reads(Lane& lane);
 
   // With Confirm::kYes, an answer is held back until a round that began after this call has shown
   // that the lane is still the owner. Only `call.point.at` need be set in the point.
-  void Start(Replicator& log, Call call, Confirm confirm, Done done);
+  void Start(Replicator& log, Call call, Confirm confirm, Recipient recipient);
   // Fails the reads of a range that is about to go.
   void Abort(const Replicator& log);
 
@@ -35,16 +39,17 @@ class Reads {
   struct Read {
     Replicator* log = nullptr;
     Call call;
-    std::string key;  // What `call` points into.
+    absl::InlinedVector<char, 48> key;  // What `call` points into.
     uint64_t round = 0;
-    Done done;
+    Recipient recipient;
     Instant deadline;
     absl::InlinedVector<Attempt, 2> attempts;
-    size_t failures = 0;
-    size_t damaged = 0;
-    size_t look_count = 0;
+    uint16_t failures = 0;
+    uint16_t damaged = 0;
+    uint16_t look_count = 0;
   };
 
+  void Deliver(Recipient& recipient, const Result& result);
   const Follower* Choose(const Read& read) const;
   bool Send(uint64_t id, Read& read);
   void OnAnswer(uint64_t id, const Result& result);
@@ -53,6 +58,7 @@ class Reads {
   void Finish(uint64_t id, const Result& result);
 
   io::Loop& loop_;
+  rpc::Server& server_;
   SlotTable<Read> reads_;
   // Every read is in one of these, until it is found to have finished.
   WaitQueue<uint64_t> fresh_;

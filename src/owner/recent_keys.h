@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <vector>
+
 #include "base/hash.h"
 #include "base/types.h"
 
@@ -12,15 +14,15 @@ class RecentKeys {
  public:
   // The write has committed once the commit point reaches `mark`.
   void Add(std::string_view key, Position mark) {
-    newer_.marks[Hash(key)] = mark;
+    newer_.unindexed.emplace_back(Hash(key), mark);
     newer_.mark = mark;
   }
 
   // Whether the key may have an uncommitted write.
-  bool MayContain(std::string_view key) const { return MayHaveChanged(key, commit_); }
+  bool MayContain(std::string_view key) { return MayHaveChanged(key, commit_); }
 
   // Whether it may have one that had not committed when the commit point stood there.
-  bool MayHaveChanged(std::string_view key, Position since) const {
+  bool MayHaveChanged(std::string_view key, Position since) {
     const uint64_t hash = Hash(key);
     return forgotten_ > since || newer_.Changed(hash, since) || older_.Changed(hash, since);
   }
@@ -33,6 +35,7 @@ class RecentKeys {
     commit_ = commit;
     if (commit < older_.mark) return;
     if (slow_turn_count_ > 0) {
+      newer_.Index();
       if (newer_.marks.size() < kWatchedCount) return;
       --slow_turn_count_;
     }
@@ -45,16 +48,25 @@ class RecentKeys {
   static constexpr size_t kWatchedCount = 400;
 
   struct Generation {
-    bool Changed(uint64_t hash, Position since) const {
+    void Index() {
+      for (const auto& [hash, added] : unindexed) marks[hash] = added;
+      unindexed.clear();
+    }
+    bool Changed(uint64_t hash, Position since) {
+      if (mark <= since) return false;
+      Index();
       const auto found = marks.find(hash);
       return found != marks.end() && found->second > since;
     }
 
+    // Most generations are forgotten without ever being asked.
+    std::vector<std::pair<uint64_t, Position>> unindexed;
     absl::flat_hash_map<uint64_t, Position> marks;
     Position mark = 0;
   };
 
   void ForgetOlder() {
+    older_.unindexed.clear();
     older_.marks.clear();
     forgotten_ = std::max(forgotten_, older_.mark);
   }

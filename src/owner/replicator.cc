@@ -37,6 +37,7 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
       commit_waiters_(lane.loop, kPatience, GiveUp),
       round_waiters_(lane.loop, kPatience, GiveUp),
       floor_(adoption.floor.value_or(Floor(began_))),
+      turn_end_(lane.loop, [this] { EndTurn(); }),
       idle_timer_(lane.loop, [this] { OnIdle(); }),
       rival_timer_(lane.loop, [this] { OnRivalTimeout(); }),
       lost_log_timer_(lane.loop, [this] { listener_.OnStuck(epoch()); }) {
@@ -78,7 +79,7 @@ size_t Replicator::SizeOf(std::span<const log::Mutation> mutations, std::string_
 void Replicator::AppendWrite(const log::Write& write, std::span<const log::Mutation> mutations) {
   if (writes_.empty()) {
     coder_ = {};
-    writes_.Reserve(kKiB);
+    writes_.Reserve(record_size_expected_);
     writes_.Extend(log::Record::kHeaderSize);
     ScheduleTurnEnd();
   }
@@ -94,6 +95,7 @@ void Replicator::AppendWrite(const log::Write& write, std::span<const log::Mutat
 void Replicator::SealWrites() {
   if (writes_.empty()) return;
   state_.history.end = Seal(writes_, log::Kind::kWrites).end();
+  record_size_expected_ = std::clamp(2 * writes_.size(), kKiB, kRecordSizeWanted + kKiB);
   window_.Append(std::exchange(writes_, {}));
 }
 
@@ -139,6 +141,10 @@ uint64_t Replicator::NextRound() {
   if (std::exchange(round_posted_, false)) ++round_;
   ScheduleTurnEnd();
   return round_;
+}
+
+uint64_t Replicator::LastConfirmed() {
+  return confirmed_round_ = std::max(confirmed_round_, OnMajority(&Follower::confirmed_round));
 }
 
 void Replicator::AfterRound(uint64_t round, Waiter waiter) {
@@ -258,7 +264,7 @@ bool Replicator::CanSpare(const Follower& follower) const {
 
 void Replicator::ScheduleTurnEnd() {
   if (std::exchange(turn_end_scheduled_, true)) return;
-  lane_.loop.Defer(lifetime_.Guard([this] { EndTurn(); }));
+  turn_end_.Schedule();
 }
 
 void Replicator::EndTurn() {
@@ -290,8 +296,7 @@ void Replicator::AdvanceQuorum() {
     if (urgent_commits) std::ranges::for_each(followers_, &Follower::Tell);
     commit_waiters_.Release(commit_, Succeed);
   }
-  confirmed_round_ = std::max(confirmed_round_, OnMajority(&Follower::confirmed_round));
-  round_waiters_.Release(confirmed_round_, Succeed);
+  round_waiters_.Release(LastConfirmed(), Succeed);
   listener_.OnProgress();
 }
 

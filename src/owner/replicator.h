@@ -74,7 +74,8 @@ class Replicator {
   void ChangeReplicas(std::vector<std::string> names);
 
   uint64_t NextRound();
-  bool confirmed(uint64_t round) const { return round <= confirmed_round_; }
+  // Counts this turn's completions too, so that an answer need not be held until its end.
+  bool confirmed(uint64_t round) { return round <= confirmed_round_ || round <= LastConfirmed(); }
   // May run the waiter at once.
   void AfterRound(uint64_t round, Waiter waiter);
   void GiveUpWaiters();
@@ -139,6 +140,7 @@ class Replicator {
   void ScheduleTurnEnd();
   void EndTurn();
   void AdvanceQuorum();
+  uint64_t LastConfirmed();
   void TrimWindow();
   void OnIdle();
   void OnRivalTimeout();
@@ -154,6 +156,7 @@ class Replicator {
   LogWindow window_;
   Buffer writes_;  // The record being filled.
   log::WriteCoder coder_;
+  size_t record_size_expected_ = kKiB;
   std::deque<Follower> followers_;
   Wants wants_;
   Instant began_;
@@ -176,10 +179,10 @@ class Replicator {
   Epoch rival_epoch_ = 0;
   Seat rival_;
   bool turn_end_scheduled_ = false;
+  io::Deferred turn_end_;
   io::Timer idle_timer_;
   io::Timer rival_timer_;
   io::Timer lost_log_timer_;
-  Lifetime lifetime_;
 };
 
 }  // namespace weir::owner

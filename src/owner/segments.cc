@@ -64,12 +64,13 @@ std::optional<Segments::Place> Segments::Take(size_t size, Instant now) {
     const Duration lasted = now - std::exchange(current_since_, now);
     if (lasted < 50ms) size_wanted_ = std::min(2 * size_wanted_, kSizeMax);
     if (lasted > 400ms) size_wanted_ = std::max(size_wanted_ / 2, wire::kSegmentSizeMin);
+    brisk_ = lasted <= 400ms;
     granted_.erase(granted_.begin(), granted_.begin() + index);
     used_ = 0;
   }
   const Place place{granted_.front().handle, used_};
   if (granted_.front().single) {
-    granted_.pop_front();
+    granted_.erase(granted_.begin());
   } else {
     used_ += size;
   }
@@ -86,7 +87,7 @@ Shortage Segments::ShortageFor(Priority priority, Instant now) const {
 size_t Segments::spares_wanted() const {
   if (lowest_ != Priority::kPut) return 0;
   const size_t idle_count = used_ > wire::kSegmentSizeMin / 2 ? 2 : 1;
-  const size_t count = size_wanted_ > wire::kSegmentSizeMin ? 4 : idle_count;
+  const size_t count = size_wanted_ > wire::kSegmentSizeMin ? 4 : idle_count + (brisk_ ? 1 : 0);
   return std::min(count - std::min(count, granted_.size()), paced_ ? 1 : count);
 }
 

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
-#include <deque>
 #include <optional>
 
 #include "wire/replica_calls.h"
@@ -57,13 +58,14 @@ class Segments {
   // The index of the first segment with that much room, or their count.
   size_t Find(size_t size) const;
 
-  std::deque<wire::Segment> granted_;
+  absl::InlinedVector<wire::Segment, 4> granted_;
   size_t used_ = 0;  // Of the first.
   Instant current_since_;
   Instant single_since_;
   size_t size_wanted_ = wire::kSegmentSizeMin;
   wire::Priority lowest_ = wire::Priority::kPut;  // That may use the segments.
   bool paced_ = false;
+  bool brisk_ = false;  // A burst may use up even the smallest segment before another can come.
   std::array<State, 4> states_;
 };
 

@@ -30,7 +30,7 @@ struct Target {
 class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
  public:
   Dispatcher(io::Loop& loop, Directory& directory, lease::Tenant& tenant, Options options)
-      : lane_{loop, directory, tenant, std::move(options)}, reads_(loop) {
+      : lane_{loop, directory, tenant, std::move(options)}, reads_(lane_) {
     tenant.AddLane(loop, *this);
     Offer<wire::Write, wire::Get, wire::Scan, wire::Hold, wire::Release, wire::Pin, wire::Unpin>(
         rpc::Audience::kAll);

@@ -72,11 +72,7 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Get& request) {
   if (request.at != wire::kLatest) log_.KeepReadable(request.at.position);
   reads_.lookups.Start(
       log_, {{.at = request.at.position}, request.key},
-      request.at == wire::kLatest || request.unchanged ? Confirm::kYes : Confirm::kNo,
-      [&server = lane_.server, to](const auto& result) {
-        if (!result.ok()) return server.Fail(to, result.code, result.detail);
-        server.Reply(to, wire::Get::Reply{result.reply.value});
-      });
+      request.at == wire::kLatest || request.unchanged ? Confirm::kYes : Confirm::kNo, to);
 }
 
 void Tenure::Serve(rpc::ReplyTo to, const wire::Scan& request) {

@@ -9,7 +9,7 @@
 namespace weir::owner {
 
 struct LaneReads {
-  explicit LaneReads(io::Loop& loop) : lookups(loop), scans(loop) {}
+  explicit LaneReads(Lane& lane) : lookups(lane), scans(lane) {}
 
   Reads<wire::Lookup> lookups;
   Reads<wire::ReadRows> scans;

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <utility>
 
+#include "base/fifo.h"
 #include "io/loop.h"
 
 namespace weir::owner {
@@ -19,7 +19,7 @@ class WaitQueue {
         timer_(loop, [this] { Expire(); }) {}
 
   void Add(uint64_t mark, T item) {
-    entries_.push_back({mark, loop_.now() + patience_, std::move(item)});
+    entries_.Push({mark, loop_.now() + patience_, std::move(item)});
     if (!timer_.armed()) timer_.At(entries_.front().deadline);
   }
 
@@ -32,11 +32,7 @@ class WaitQueue {
   }
 
   // Requires that the queue is not empty.
-  T Pop() {
-    T item = std::move(entries_.front().item);
-    entries_.pop_front();
-    return item;
-  }
+  T Pop() { return entries_.Pop().item; }
 
   void GiveUpAll() { Release(UINT64_MAX, std::ref(give_up_)); }
 
@@ -65,7 +61,7 @@ class WaitQueue {
   io::Loop& loop_;
   Duration patience_;
   absl::AnyInvocable<void(T&)> give_up_;
-  std::deque<Entry> entries_;
+  Fifo<Entry> entries_;
   io::Timer timer_;
 };
 

@@ -227,7 +227,7 @@ void Writes::RaiseHorizonIfDue() {
 }
 
 // A long queue is not worth looking through.
-bool Writes::MayReadAtOnce(const Group& group) const {
+bool Writes::MayReadAtOnce(const Group& group) {
   return group.queue.size() <= kTurnKeyCountWanted &&
          std::ranges::all_of(group.queue, [&](const Waiting& write) {
            return std::ranges::all_of(write.operations, [&](const Operation& step) {

@@ -79,7 +79,7 @@ class Writes {
   bool HasRoomToWait(rpc::ReplyTo to, const wire::Write& request);
   void EndWait(const wire::Write& request);
 
-  bool MayReadAtOnce(const Group& group) const;
+  bool MayReadAtOnce(const Group& group);
   void BeginTurn(Groups::iterator group);
   void ReadValues(Groups::iterator group);
   void OnRead(Groups::iterator group, std::optional<std::string>& value,

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/check.h"
+#include "base/fifo.h"
 #include "pool/verb_format.h"
 #include "rpc/channel.h"
 
@@ -13,23 +14,6 @@ namespace {
 constexpr size_t kBatchBytesGoal = 256 * kKiB;
 // A node that leaves this many verbs unanswered is taken for broken.
 constexpr size_t kIncompleteVerbsMax = size_t{1} << 20;
-
-// A queue of plain values that, unlike std::deque, stops allocating once it has grown.
-template <class T>
-class Fifo {
- public:
-  void Push(const T& value) { Save(bytes_.Extend(sizeof(T)), value); }
-  T Pop() {
-    const T value = Load<T>(bytes_.data());
-    bytes_.Consume(sizeof(T));
-    return value;
-  }
-  size_t size() const { return bytes_.size() / sizeof(T); }
-  bool empty() const { return bytes_.empty(); }
-
- private:
-  Buffer bytes_;
-};
 
 class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
  public:
@@ -82,7 +66,6 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     Fifo<Posted> posted;
     Fifo<Tag> flushes;          // Accepted, and waiting for the disk.
     Fifo<size_t> flush_counts;  // How many of those each batch has; never 0.
-    Lifetime lifetime;
   };
 
   // Enters a verb in a batch with room for it, and returns where to encode it.
@@ -90,7 +73,7 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     if (!link_) link_.emplace(loop_.Dial(endpoint_), static_cast<rpc::Channel::Receiver&>(*this));
     Link& link = *link_;
     if (link.batch_verb_count == 0) {
-      loop_.Defer(link.lifetime.Guard([this] { EndTurn(); }));
+      turn_end_.Schedule();
     } else if (link.batch_verb_count == kBatchVerbsMax ||
                (transfer_size > 0 && link.batch_transfer_size + transfer_size > kBatchBytesGoal)) {
       SendBatch();
@@ -110,6 +93,7 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
   }
 
   void EndTurn() {
+    if (!link_) return;
     SendBatch();
     if (link_->posted.size() + link_->flushes.size() > kIncompleteVerbsMax) Break();
   }
@@ -174,6 +158,7 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
   const io::Endpoint endpoint_;
   Listener& listener_;
   std::optional<Link> link_;
+  io::Deferred turn_end_{loop_, [this] { EndTurn(); }};
 };
 
 }  // namespace

@@ -2,10 +2,10 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <deque>
 #include <mutex>
 #include <utility>
 
+#include "base/fifo.h"
 #include "base/slot_table.h"
 #include "pool/verb_batch.h"
 #include "pool/verb_format.h"
@@ -44,11 +44,9 @@ class DelayLine {
     const uint64_t arrival = delayed ? context_.loop.WallTime() : 0;
     const size_t start = bodies_.size();
     fill(bodies_);
-    held_.push_back({kind, bodies_.size() - start, due, arrival});
+    held_.Push({kind, bodies_.size() - start, due, arrival});
     while (bodies_.size() > kHeldBytesMax || held_.size() > kHeldRepliesMax) SendOldest();
-    if (!std::exchange(release_deferred_, true)) {
-      context_.loop.Defer(lifetime_.Guard([this] { EndTurn(); }));
-    }
+    turn_end_.Schedule();
   }
 
  private:
@@ -62,7 +60,6 @@ class DelayLine {
   // The loop's clock stands still during a turn, but a turn usually outlasts a latency of
   // microseconds. The wall clock shows that, and saves the timer. Its jumps change no answer.
   void EndTurn() {
-    release_deferred_ = false;
     const uint64_t wall_time = context_.loop.WallTime();
     while (!held_.empty() && Duration(wall_time - held_.front().arrival) >= context_.latency) {
       SendOldest();
@@ -80,20 +77,18 @@ class DelayLine {
   }
 
   void SendOldest() {
-    const Held& oldest = held_.front();
+    const Held oldest = held_.Pop();
     channel_.Send(oldest.kind, bodies_.view().substr(0, oldest.size));
     bodies_.Consume(oldest.size);
-    held_.pop_front();
     if (held_.empty() && bodies_.capacity() > kHeldBytesMax) bodies_ = Buffer();
   }
 
   const Context& context_;
   rpc::Channel& channel_;
-  std::deque<Held> held_;
+  Fifo<Held> held_;
   Buffer bodies_;
-  bool release_deferred_ = false;
   io::Timer timer_;
-  Lifetime lifetime_;
+  io::Deferred turn_end_{context_.loop, [this] { EndTurn(); }};
 };
 
 // Carries the disk's outcomes from any thread to a loop, with one posted task for a run of them.
@@ -161,14 +156,13 @@ class Connection final : rpc::Channel::Receiver {
 
   void CallDisk() {
     if (batches_without_call_ == 0 || batches_by_call_.size() == kDurabilityCallsMax) return;
-    batches_by_call_.push_back(std::exchange(batches_without_call_, 0));
+    batches_by_call_.Push(std::exchange(batches_without_call_, 0));
     context_.when_durable([mailbox = mailbox_](bool durable) { mailbox->Put(durable); });
   }
 
   void OnDurable(bool durable) {
     replies_.Add(ReplyKind::kFlushed,
-                 [&](Buffer& body) { Encode(body, durable, batches_by_call_.front()); });
-    batches_by_call_.pop_front();
+                 [&](Buffer& body) { Encode(body, durable, batches_by_call_.Pop()); });
     CallDisk();
   }
 
@@ -176,7 +170,7 @@ class Connection final : rpc::Channel::Receiver {
   rpc::Channel channel_;
   DelayLine replies_;
   std::shared_ptr<Mailbox> mailbox_;
-  std::deque<size_t> batches_by_call_;
+  Fifo<size_t> batches_by_call_;
   size_t batches_without_call_ = 0;
   Task on_close_;
 };

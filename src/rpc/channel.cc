@@ -4,6 +4,7 @@ namespace weir::rpc {
 namespace {
 
 constexpr size_t kUnsentRepliesMax = 16 * kMiB;
+constexpr size_t kForeseenCount = 8;
 
 }  // namespace
 
@@ -15,7 +16,9 @@ Channel::Channel(std::unique_ptr<io::Stream> stream, Role role, Receiver& receiv
 size_t Channel::OnData(std::string_view bytes) {
   const auto alive = lifetime_.watch();
   size_t used = 0;
+  size_t foreseen = role_ == Role::kAsks ? Foresee(bytes, 0, kForeseenCount) : bytes.size();
   while (bytes.size() - used >= sizeof(uint32_t)) {
+    foreseen = Foresee(bytes, foreseen, 1);
     if (role_ == Role::kServes && stream_->unsent() > kUnsentRepliesMax) {
       stream_->Pause(true);
       break;
@@ -34,6 +37,17 @@ size_t Channel::OnData(std::string_view bytes) {
   unused_size_ = bytes.size() - used;
   receiver_.OnBuffersChanged();
   return used;
+}
+
+size_t Channel::Foresee(std::string_view bytes, size_t from, size_t frame_count) {
+  for (; frame_count > 0 && bytes.size() - from >= sizeof(uint32_t); --frame_count) {
+    const size_t size = Load<uint32_t>(bytes.data() + from);
+    const std::string_view frame = bytes.substr(from + sizeof(uint32_t), size);
+    if (frame.size() < size) break;
+    receiver_.Foresee(frame);
+    from += sizeof(uint32_t) + size;
+  }
+  return from;
 }
 
 void Channel::OnDrained() {

@@ -19,6 +19,8 @@ class Channel final : io::Stream::Receiver {
    public:
     // Returns false if the frame is malformed, which closes the channel.
     virtual bool OnFrame(std::string_view frame) = 0;
+    // Shows a reply a little before OnFrame() gets it, so that it can prefetch.
+    virtual void Foresee(std::string_view /*frame*/) {}
     // Input has been dealt with, or all output has left. It must not destroy the channel.
     virtual void OnBuffersChanged() {}
     // The last call. The receiver should destroy the channel.
@@ -51,6 +53,8 @@ class Channel final : io::Stream::Receiver {
 
  private:
   size_t OnData(std::string_view bytes) override;
+  // Shows the next frames to the receiver, and returns where it stopped.
+  size_t Foresee(std::string_view bytes, size_t from, size_t frame_count);
   void OnDrained() override;
   void OnClose(const absl::Status& reason) override;
 

@@ -7,6 +7,7 @@
 #include "log/tombstone.h"
 #include "weir/types.h"
 #include "wire/inventory_calls.h"
+#include "wire/owner_calls.h"
 
 namespace weir::wire {
 
@@ -178,10 +179,7 @@ struct ReadPoint {
 // Both reads fail with kElsewhere if a split has taken their keys away.
 struct Lookup {
   static constexpr ReplicaCall kType = ReplicaCall::kLookup;
-  struct Reply {
-    std::optional<std::string_view> value;
-    WEIR_FIELDS(value)
-  };
+  using Reply = Get::Reply;  // The owner passes it on.
 
   ReadPoint point;
   std::string_view key;
