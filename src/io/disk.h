@@ -30,6 +30,8 @@ class File {
   // sync, of either kind, never succeeds again once it has failed.
   virtual absl::Status Sync() = 0;
   virtual absl::StatusOr<uint64_t> Size() const = 0;
+  // For ReadQueue. Negative unless this is a file of the operating system.
+  virtual int descriptor() const { return -1; }
 };
 
 // One flat folder. All calls block and are thread-safe. A missing file is a NotFound error, and a

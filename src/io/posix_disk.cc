@@ -51,8 +51,7 @@ class PosixFile final : public File {
         return absl::DataLossError(Failure("read", path_).message());
       }
       if (count < 0) return Failure("read", path_);
-      device_reads.Add();
-      read_bytes.Add(count);
+      CountDeviceRead(count);
       offset += count;
       if (count == 0 || count % kSectorSize != 0) {
         return absl::DataLossError(
@@ -87,6 +86,8 @@ class PosixFile final : public File {
     WEIR_TRY(Check(fstat(descriptor_, &facts), "get the size of"));
     return facts.st_size;
   }
+
+  int descriptor() const override { return descriptor_; }
 
   absl::Status SyncFolder() { return SyncWith(fsync); }
 
@@ -199,6 +200,11 @@ absl::Status MakeFolder(const fs::path& path) {
 }
 
 }  // namespace
+
+void CountDeviceRead(size_t size) {
+  device_reads.Add();
+  read_bytes.Add(size);
+}
 
 absl::StatusOr<std::unique_ptr<Disk>> OpenPosixDisk(const std::string& folder) {
   std::error_code error;

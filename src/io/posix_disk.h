@@ -9,4 +9,6 @@ namespace weir::io {
 // A full device is a ResourceExhausted error.
 absl::StatusOr<std::unique_ptr<Disk>> OpenPosixDisk(const std::string& folder);
 
+void CountDeviceRead(size_t size);
+
 }  // namespace weir::io

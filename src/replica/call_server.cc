@@ -13,6 +13,7 @@ constexpr size_t kPageSize = kMiB;
 constexpr size_t kQuickPageSize = 128 * kKiB;
 constexpr size_t kFetchSize = 256 * kKiB;
 constexpr size_t kDiskReadCountMax = 8192;
+constexpr std::string_view kDiskIsBusy = "too many reads wait for the disk";
 
 Counter lookups("weir_replica_lookups_total", "Lookups answered by replicas");
 
@@ -54,7 +55,7 @@ void CallServer::OfferWithTicket() {
 }
 
 CallServer::CallServer(Node& node, io::Loop& loop)
-    : node_(node), loop_(loop), shop_(node, loop), indexer_(loop) {
+    : node_(node), loop_(loop), shop_(node, loop), indexer_(loop), reads_(loop) {
   Offer<wire::Fence, wire::Inventory, wire::MiddleKey, wire::FetchRows, wire::Bury>();
   OfferWithTicket<wire::Sync, wire::Advance, wire::Discard, wire::Grant, wire::Lookup,
                   wire::ReadRows, wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile>();
@@ -227,13 +228,25 @@ std::optional<Position> CallServer::PrepareRead(ReplyTo to, const wire::ReadPoin
 template <class Read, class MakeReply>
 void CallServer::ReadFromDisk(ReplyTo to, Read read, MakeReply reply) {
   if (shop_.offloader.size() >= kDiskReadCountMax) {
-    return server_.Fail(to, Code::kBusy, "too many reads wait for the disk");
+    return server_.Fail(to, Code::kBusy, kDiskIsBusy);
   }
   shop_.offloader.Run(node_.environment.readers, std::move(read), [this, to, reply](auto result) {
     if (!result.ok())
       return server_.Fail(to, Code::kDamaged, std::string(result.status().message()));
     server_.Reply(to, reply(*result));
   });
+}
+
+template <class MakeReply>
+void CallServer::Pursue(ReplyTo to, std::unique_ptr<store::ColdLookup> cold, MakeReply reply) {
+  const store::ColdLookup::Step step = cold->Advance();
+  if (step.done) return server_.Reply(to, reply(step.value));
+  if (reads_.size() >= kDiskReadCountMax) return server_.Fail(to, Code::kBusy, kDiskIsBusy);
+  auto next = [this, to, cold = std::move(cold), reply](bool filled) mutable {
+    if (filled) return Pursue(to, std::move(cold), reply);
+    ReadFromDisk(to, [cold = std::move(cold)] { return cold->Run(); }, reply);
+  };
+  step.read ? reads_.Add(*step.read, std::move(next)) : next(false);
 }
 
 void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replica) {
@@ -249,7 +262,7 @@ void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replic
   };
   store::Lookup found = contents.tree().Get(request.key, *at);
   if (found.cold == nullptr) return server_.Reply(to, reply(found.value));
-  ReadFromDisk(to, [cold = std::move(found.cold)] { return cold->Run(); }, reply);
+  Pursue(to, std::move(found.cold), reply);
 }
 
 void CallServer::Handle(ReplyTo to, const wire::ReadRows& request, Replica& replica) {

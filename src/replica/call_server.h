@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "io/read_queue.h"
 #include "replica/catch_up.h"
 #include "replica/indexer.h"
 #include "rpc/server.h"
@@ -49,12 +50,16 @@ class CallServer {
   // Runs `read` off the loop, and answers with what `reply` makes of its result.
   template <class Read, class MakeReply>
   void ReadFromDisk(rpc::ReplyTo to, Read read, MakeReply reply);
+  // Each step that needs the disk is left to the kernel, or failing that to a thread.
+  template <class MakeReply>
+  void Pursue(rpc::ReplyTo to, std::unique_ptr<store::ColdLookup> cold, MakeReply reply);
 
   Node& node_;
   io::Loop& loop_;
   rpc::Server server_;
   Workshop shop_;
   Indexer indexer_;
+  io::ReadQueue reads_;
   absl::flat_hash_map<RangeId, Replica*> known_;  // Spares the node's lock.
   size_t import_count_ = 0;
   std::map<RangeId, CatchUp> catch_ups_;

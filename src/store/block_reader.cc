@@ -19,11 +19,18 @@ absl::Status BlockReader::Read(const SortedFile& file, size_t block, BlockView& 
     view = BlockView({pin_->data() + extent.offset, extent.size});
     return absl::OkStatus();
   }
-  if (access_ == Access::kResident) return WouldBlock();
-  if (file.stands_in()) return file.stored().Damaged("its index is lost");
-
   if (buffered_ != &extent.chunk || extent.offset < begin_ || extent.offset + extent.size > end_) {
-    WEIR_TRY(Fetch(file, extent));
+    if (access_ == Access::kResident) {
+      missed_file_ = &file;
+      missed_block_ = block;
+      return WouldBlock();
+    }
+    if (file.stands_in()) return file.stored().Damaged("its index is lost");
+    const std::span<char> into = Prepare(file, extent);
+    if (absl::Status read = file.stored().Read(extent.chunk.offset + begin_, into); !read.ok()) {
+      buffered_ = nullptr;
+      return read;
+    }
   }
   const std::string_view bytes = buffer_.view().substr(extent.offset - begin_, extent.size);
   WEIR_TRY(file.Verify(block, bytes));
@@ -31,7 +38,17 @@ absl::Status BlockReader::Read(const SortedFile& file, size_t block, BlockView& 
   return absl::OkStatus();
 }
 
-absl::Status BlockReader::Fetch(const SortedFile& file, const SortedFile::Extent& extent) {
+std::optional<io::ReadRequest> BlockReader::RequestMissed() {
+  const SortedFile* file = std::exchange(missed_file_, nullptr);
+  if (file == nullptr || file->stands_in()) return std::nullopt;
+  requested_ = file->stored().IfOpen();
+  if (!requested_) return std::nullopt;
+  const SortedFile::Extent extent = file->ExtentOf(missed_block_);
+  const std::span<char> into = Prepare(*file, extent);
+  return io::ReadRequest{requested_.get(), extent.chunk.offset + begin_, into};
+}
+
+std::span<char> BlockReader::Prepare(const SortedFile& file, const SortedFile::Extent& extent) {
   Chunk& chunk = extent.chunk;
   const bool onward = buffered_ != nullptr && buffered_file_ == &file;
   const bool backward = onward && chunk.offset + extent.offset < buffered_->offset + begin_;
@@ -39,22 +56,21 @@ absl::Status BlockReader::Fetch(const SortedFile& file, const SortedFile::Extent
   const size_t before = backward ? std::min(extra, extent.offset) : 0;
   const size_t after = backward ? 0 : extra;
 
-  buffered_ = nullptr;
   begin_ = (extent.offset - before) / io::kSectorSize * io::kSectorSize;
   end_ =
       std::min<size_t>(RoundUp(extent.offset + extent.size + after, io::kSectorSize), chunk.size);
   const size_t size = end_ - begin_;
   if (buffer_.size() < size) buffer_ = io::SectorBuffer(size);
-  WEIR_TRY(file.stored().Read(chunk.offset + begin_, buffer_.span().first(size)));
   buffered_ = &chunk;
   buffered_file_ = &file;
   disk_bytes_ += size;
-  if (access_ == Access::kBlocking) {
+  if (access_ <= Access::kBlocking) {
     cold_reads.Add();
     cold_bytes.Add(size);
+    chunk.Touch();
     file.Missed(chunk);
   }
-  return absl::OkStatus();
+  return buffer_.span().first(size);
 }
 
 }  // namespace weir::store

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "io/read_queue.h"
 #include "store/sorted_file.h"
 
 namespace weir::store {
@@ -27,13 +28,21 @@ class BlockReader {
     buffered_ = nullptr;
   }
 
+  // After Read() would have blocked: what the caller may fetch in its own way. Once that has
+  // succeeded, Read() finds the block. Nothing if even this would block.
+  std::optional<io::ReadRequest> RequestMissed();
+
   uint64_t disk_bytes() const { return disk_bytes_; }
 
  private:
-  absl::Status Fetch(const SortedFile& file, const SortedFile::Extent& extent);
+  // Sizes the buffer for the block and any reading ahead. The caller fills what it returns.
+  std::span<char> Prepare(const SortedFile& file, const SortedFile::Extent& extent);
 
   Access access_;
   Chunk::Pin pin_;
+  const SortedFile* missed_file_ = nullptr;
+  size_t missed_block_ = 0;
+  std::shared_ptr<io::File> requested_;
   io::SectorBuffer buffer_;
   // The buffer holds these bytes of this chunk.
   const SortedFile* buffered_file_ = nullptr;

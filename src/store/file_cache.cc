@@ -6,19 +6,30 @@ namespace weir::store {
 namespace {
 
 Counter evicted_bytes("weir_store_cache_evicted_bytes_total", "Bytes of files put out of memory.");
+Counter index_bytes_gauge("weir_store_index_bytes", "Memory of all files' indexes and filters.");
 
 constexpr auto kUse = pool::Arena::Use::kFiles;
 
-// How many chunks one allocation may look at.
-constexpr size_t kSpareStepsMax = 64;
-constexpr size_t kWantedStepsMax = 8192;
+// A victim is the coldest of this many chunks in memory, if that few steps find them.
+constexpr size_t kSampleSize = 16;
+constexpr size_t kStepsMax = 8192;
+// A large chunk may have to displace many small ones.
+constexpr size_t kVictimCountMax = 256;
+
+// Loading a chunk costs the disk as much as some hundred small reads. One in this many may ask.
+constexpr uint64_t kMissesPerLoad = 256;
+// Heat is halved after this many misses for each chunk. A wanted output counts as several.
+constexpr uint64_t kMissesPerAging = 32;
+constexpr uint64_t kMissesPerOutput = 128;
+constexpr uint64_t kAgedCountMin = 64;
+// Chunks that are equally popular must not displace each other by chance.
+constexpr uint32_t kHeatMargin = 8;
 
 }  // namespace
 
-void Chunk::Fill(pool::Block block, uint8_t heat) {
+void Chunk::Fill(pool::Block block) {
   block_ = std::move(block);
   data_ = block_ ? block_->data() : nullptr;
-  heat_.store(heat, std::memory_order_relaxed);
   state_.store(block_ ? kResident : kAbsent, std::memory_order_release);
 }
 
@@ -26,7 +37,9 @@ void FileCache::Add(uint64_t file, std::span<Chunk> chunks, size_t index_bytes) 
   const std::lock_guard lock(mutex_);
   files_.emplace(file, File{chunks, index_bytes});
   index_bytes_ += index_bytes;
+  index_bytes_gauge.Add(index_bytes);
   chunk_count_ += chunks.size();
+  chunk_bytes_ += chunks.back().offset + chunks.back().size;
 }
 
 void FileCache::Remove(uint64_t file) {
@@ -37,35 +50,76 @@ void FileCache::Remove(uint64_t file) {
     ++hand_file_;
     hand_chunk_ = 0;
   }
-  chunk_count_ -= found->second.chunks.size();
-  index_bytes_ -= found->second.index_bytes;
+  const auto& [chunks, index_bytes] = found->second;
+  chunk_count_ -= chunks.size();
+  chunk_bytes_ -= chunks.back().offset + chunks.back().size;
+  index_bytes_ -= index_bytes;
+  index_bytes_gauge.Add(-index_bytes);
   files_.erase(found);
 }
 
-pool::Block FileCache::Allocate(size_t size, Demand demand) {
-  if (size > arena_.budget(kUse)) return nullptr;
-  if (pool::Block block = TryAllocate(size); block || demand == Demand::kFree) return block;
-
+pool::Block FileCache::AllocateOutput(size_t size, Demand demand) {
   const std::lock_guard lock(mutex_);
-  size_t steps = demand == Demand::kWanted
-                     ? std::min(chunk_count_ * (Chunk::kHeatMax + 1), kWantedStepsMax)
-                     : std::min(chunk_count_, kSpareStepsMax);
-  for (; steps > 0; --steps) {
-    Chunk& chunk = AdvanceHand();
-    if (const uint8_t heat = chunk.heat_.load(std::memory_order_relaxed); heat > 0) {
-      if (demand == Demand::kWanted) chunk.heat_.store(heat - 1, std::memory_order_relaxed);
-    } else if (chunk.Change(Chunk::kResident, Chunk::kClaimed)) {
-      chunk.Fill(nullptr, 0);
-      evicted_bytes.Add(chunk.size);
-      if (pool::Block block = TryAllocate(size)) return block;
+  if (demand == Demand::kWanted) Age(kMissesPerOutput);
+  return Allocate(size, demand == Demand::kWanted ? UINT32_MAX : 1);
+}
+
+void FileCache::FillOutput(Chunk& chunk, pool::Block memory, Demand demand) {
+  if (!memory || !chunk.Claim()) return;
+  if (demand == Demand::kWanted) chunk.set_heat(std::max<uint32_t>(usual_heat_, 1));
+  chunk.Fill(std::move(memory));
+}
+
+bool FileCache::CountMiss() {
+  return ++miss_count_ % kMissesPerLoad == 0 || chunk_bytes_ + index_bytes_ <= arena_.budget(kUse);
+}
+
+pool::Block FileCache::AllocateLoad(const Chunk& chunk) {
+  const std::lock_guard lock(mutex_);
+  const uint64_t miss_count = miss_count_;
+  Age(miss_count - std::exchange(aged_miss_count_, miss_count));
+  return Allocate(chunk.size, (std::max(chunk.heat(), kHeatMargin) - kHeatMargin) / 2);
+}
+
+pool::Block FileCache::Allocate(size_t size, uint32_t heat_limit) {
+  if (size > arena_.budget(kUse)) return nullptr;
+  for (size_t i = 0; i < kVictimCountMax; ++i) {
+    if (arena_.used(kUse) + index_bytes_ + size <= arena_.budget(kUse)) {
+      if (pool::Block block = arena_.Allocate(size, kUse)) return block;
     }
+    Chunk* victim = ChooseVictim();
+    if (victim == nullptr || victim->heat() >= heat_limit) break;
+    if (!victim->Change(Chunk::kResident, Chunk::kClaimed)) continue;
+    victim->Fill(nullptr);
+    evicted_bytes.Add(victim->size);
   }
   return nullptr;
 }
 
-pool::Block FileCache::TryAllocate(size_t size) {
-  if (arena_.used(kUse) + index_bytes_ + size > arena_.budget(kUse)) return nullptr;
-  return arena_.Allocate(size, kUse);
+Chunk* FileCache::ChooseVictim() {
+  Chunk* coldest = nullptr;
+  uint32_t sampled_count = 0;
+  uint32_t heat_sum = 0;
+  for (size_t steps = std::min(chunk_count_, kStepsMax); steps > 0; --steps) {
+    Chunk& chunk = AdvanceHand();
+    if (chunk.state_.load(std::memory_order_relaxed) != Chunk::kResident) continue;
+    if (chunk.heat() == 0) return &chunk;
+    if (coldest == nullptr || chunk.heat() < coldest->heat()) coldest = &chunk;
+    heat_sum += chunk.heat();
+    if (++sampled_count == kSampleSize) break;
+  }
+  if (sampled_count > 0) usual_heat_ = (3 * usual_heat_ + heat_sum / sampled_count) / 4;
+  return coldest;
+}
+
+void FileCache::Age(uint64_t miss_count) {
+  age_ += miss_count;
+  if (age_ < std::max(chunk_count_, kAgedCountMin) * kMissesPerAging) return;
+  age_ = 0;
+  usual_heat_ = usual_heat_ / 2;
+  for (const auto& [id, file] : files_) {
+    for (Chunk& chunk : file.chunks) chunk.set_heat(chunk.heat() / 2);
+  }
 }
 
 Chunk& FileCache::AdvanceHand() {

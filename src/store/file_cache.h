@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <map>
 #include <mutex>
@@ -19,8 +20,6 @@ class Chunk {
   // Keeps a chunk in memory. The holder must also keep the file.
   using Pin = std::unique_ptr<Chunk, Unpin>;
 
-  static constexpr uint8_t kHeatMax = 2;
-
   // Null if the chunk is not in memory.
   Pin TryPin() {
     uint32_t state = state_.load(std::memory_order_relaxed);
@@ -33,12 +32,12 @@ class Chunk {
   }
   // Requires a pin.
   const char* data() const { return data_; }
-  // Notes a user's read, which puts off eviction.
-  void Touch() { heat_.store(kHeatMax, std::memory_order_relaxed); }
+  // Notes a user's read, whether the chunk is in memory or not. Racing reads may count as one.
+  void Touch() { set_heat(std::min(heat() + 1, kHeatMax)); }
 
   // True for one caller if the chunk is absent. That caller must call Fill(), with null to give up.
   bool Claim() { return Change(kAbsent, kClaimed); }
-  void Fill(pool::Block block, uint8_t heat);
+  void Fill(pool::Block block);
 
   // Set before the chunk is shared.
   uint64_t offset = 0;
@@ -53,25 +52,28 @@ class Chunk {
   static constexpr uint32_t kAbsent = 0;
   static constexpr uint32_t kClaimed = 1;
   static constexpr uint32_t kResident = 2;
+  static constexpr uint32_t kHeatMax = 1 << 24;
+
+  uint32_t heat() const { return heat_.load(std::memory_order_relaxed); }
+  void set_heat(uint32_t heat) { heat_.store(heat, std::memory_order_relaxed); }
 
   bool Change(uint32_t from, uint32_t to) {
     return state_.compare_exchange_strong(from, to, std::memory_order_acquire);
   }
 
   std::atomic<uint32_t> state_ = kAbsent;
-  std::atomic<uint8_t> heat_ = 0;
+  std::atomic<uint32_t> heat_ = 0;  // Reads, halved as time passes.
   const char* data_ = nullptr;
   pool::Block block_;
 };
 
-// Shares the arena's budget for files among all chunks, by a clock. Filters and indexes are on the
-// heap, and leave that much less for chunks. Thread-safe, but not for event loops.
+// Spends the arena's budget for files on the chunks that are read most. Filters and indexes are on
+// the heap, and leave that much less for chunks. Thread-safe, but not for event loops.
 class FileCache {
  public:
   enum class Demand : uint8_t {
-    kFree,    // Evicts nothing.
     kSpare,   // Takes only free memory and that of chunks that nobody reads.
-    kWanted,  // Also cools the chunks that it passes, until one can be evicted.
+    kWanted,  // Also displaces the chunks that are read least.
   };
 
   explicit FileCache(pool::Arena& arena) : arena_(arena) {}
@@ -79,8 +81,16 @@ class FileCache {
   void Add(uint64_t file, std::span<Chunk> chunks, size_t index_bytes);
   void Remove(uint64_t file);
 
-  // Null if no room could be made.
-  pool::Block Allocate(size_t size, Demand demand);
+  // For a chunk that is being written. Null if no room could be made.
+  pool::Block AllocateOutput(size_t size, Demand demand);
+  void FillOutput(Chunk& chunk, pool::Block memory, Demand demand);
+
+  // After a user's read from the disk: whether to try a load. This one takes no lock.
+  bool CountMiss();
+  // Null unless memory is free, or holds a chunk that is read far less than this one.
+  pool::Block AllocateLoad(const Chunk& chunk);
+
+  std::atomic<double> usual_read_share = 0;  // For Interest.
 
  private:
   struct File {
@@ -88,14 +98,22 @@ class FileCache {
     size_t index_bytes;
   };
 
-  pool::Block TryAllocate(size_t size);
+  // These require the lock. The first evicts only chunks whose heat is below the limit.
+  pool::Block Allocate(size_t size, uint32_t heat_limit);
+  Chunk* ChooseVictim();
+  void Age(uint64_t miss_count);
   Chunk& AdvanceHand();
 
   pool::Arena& arena_;
   std::mutex mutex_;
   std::map<uint64_t, File> files_;
   std::atomic<size_t> index_bytes_ = 0;
+  std::atomic<uint64_t> chunk_bytes_ = 0;
+  std::atomic<uint64_t> miss_count_ = 0;
+  std::atomic<uint32_t> usual_heat_ = 0;  // Of chunks in memory.
   size_t chunk_count_ = 0;
+  uint64_t aged_miss_count_ = 0;
+  uint64_t age_ = 0;  // Misses since heat was last halved.
   decltype(files_)::iterator hand_file_ = files_.end();
   size_t hand_chunk_ = 0;
 };

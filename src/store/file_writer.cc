@@ -76,10 +76,8 @@ absl::StatusOr<FilePtr> FileWriter::Finish() {
 
   absl::StatusOr<FilePtr> file = SortedFile::Parse(stored_, ref_, meta.view());
   WEIR_TRY(file.status());
-  const uint8_t heat = demand_ == FileCache::Demand::kWanted ? Chunk::kHeatMax : 0;
   for (size_t i = 0; i < memories_.size(); ++i) {
-    Chunk& chunk = (*file)->chunks()[i];
-    if (chunk.Claim()) chunk.Fill(std::move(memories_[i]), heat);
+    folder_.cache.FillOutput((*file)->chunks()[i], std::move(memories_[i]), demand_);
   }
   return file;
 }
@@ -122,7 +120,7 @@ void FileWriter::EndBlock(bool ends_chunk) {
 void FileWriter::StartChunk(size_t size_min) {
   const size_t usual = std::clamp(folder_.options.file_size, io::kSectorSize, kChunkSize);
   const size_t size = std::bit_ceil(std::max(usual, size_min));
-  const pool::Block& memory = memories_.emplace_back(folder_.cache.Allocate(size, demand_));
+  const pool::Block& memory = memories_.emplace_back(folder_.cache.AllocateOutput(size, demand_));
   if (!memory && heap_.size() < size) heap_ = io::SectorBuffer(size);
   chunk_ = (memory ? *memory : heap_.span()).first(size);
   block_.Start(chunk_.data());
@@ -132,7 +130,7 @@ absl::Status FileWriter::EndChunk() {
   const std::string_view bytes(chunk_.data(), std::exchange(chunk_used_, 0));
   WEIR_TRY(stored_->Append(bytes));
   if (bytes.size() <= chunk_.size() / 2) {
-    pool::Block smaller = folder_.cache.Allocate(bytes.size(), demand_);
+    pool::Block smaller = folder_.cache.AllocateOutput(bytes.size(), demand_);
     if (smaller) {
       CopyBytes(bytes, smaller->data());
       memories_.back() = std::move(smaller);

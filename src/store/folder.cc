@@ -96,11 +96,21 @@ absl::Status StoredFile::Damaged(std::string_view what) const {
   return absl::DataLossError(message);
 }
 
+std::shared_ptr<io::File> StoredFile::IfOpen() const {
+  const std::unique_lock lock(folder_.mutex_, std::try_to_lock);
+  return lock ? FindOpen() : nullptr;
+}
+
+std::shared_ptr<io::File> StoredFile::FindOpen() const {
+  const auto found = folder_.descriptors_.find(id_ % Folder::kDescriptorCountMax);
+  const bool open = found != folder_.descriptors_.end() && found->second.id == id_;
+  return open ? found->second.file : nullptr;
+}
+
 absl::StatusOr<std::shared_ptr<io::File>> StoredFile::Open() const {
   {
     const std::lock_guard lock(folder_.mutex_);
-    const auto found = folder_.descriptors_.find(id_ % Folder::kDescriptorCountMax);
-    if (found != folder_.descriptors_.end() && found->second.id == id_) return found->second.file;
+    if (std::shared_ptr<io::File> file = FindOpen()) return file;
   }
   return OpenAfresh();
 }

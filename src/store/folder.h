@@ -34,7 +34,6 @@ class Folder {
   std::atomic<uint64_t> disk_bytes = 0;
   std::atomic<uint64_t> memtable_heap_bytes = 0;
   std::atomic<uint64_t> claim_change_count = 0;
-  std::atomic<uint64_t> cold_read_count = 0;
   std::atomic<uint64_t> damaged_count = 0;  // Files that were found damaged, so far.
   std::atomic<size_t> loading_count = 0;    // Chunks on their way into memory.
 
@@ -74,6 +73,8 @@ class StoredFile {
 
   // Thread-safe. A missing or short file is a DataLoss error.
   absl::Status Read(uint64_t offset, std::span<char> into) const;
+  // Never blocks. Null if the file would have to be opened, or waited for.
+  std::shared_ptr<io::File> IfOpen() const;
   // Looks at what has the file's name now, which an open descriptor would not show.
   absl::Status CheckSize() const;
   // Marks the file as damaged, for as long as the node runs.
@@ -85,6 +86,8 @@ class StoredFile {
   uint64_t size() const { return size_; }
 
  private:
+  // Requires the folder's lock.
+  std::shared_ptr<io::File> FindOpen() const;
   absl::StatusOr<std::shared_ptr<io::File>> Open() const;
   absl::StatusOr<std::shared_ptr<io::File>> OpenAfresh() const;
   std::string name() const { return NameOf(kSortedPrefix, id_); }

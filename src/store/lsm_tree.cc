@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/hash.h"
 #include "store/file_claims.h"
+#include "store/interest.h"
 #include "store/layout.h"
 #include "store/memtables.h"
 #include "store/middle_key.h"
@@ -20,7 +21,15 @@ class RunsLookup final : public ColdLookup {
              Position at)
       : files_(std::move(files)), search_(std::move(search)), key_(key), at_(at) {}
 
+  Step Advance() override {
+    Step step;
+    step.done = search_.Find(key_, at_, reader_, step.value).ok();
+    if (!step.done) step.read = reader_.RequestMissed();
+    return step;
+  }
+
   absl::StatusOr<std::optional<std::string_view>> Run() override {
+    reader_ = BlockReader(Access::kBlocking);
     std::optional<std::string_view> value;
     WEIR_TRY(search_.Find(key_, at_, reader_, value));
     return value;
@@ -31,7 +40,7 @@ class RunsLookup final : public ColdLookup {
   RunSearch search_;
   const std::string key_;
   const Position at_;
-  BlockReader reader_{Access::kBlocking};
+  BlockReader reader_{Access::kResident};
 };
 
 class LsmTree final : public Tree {
@@ -49,6 +58,7 @@ class LsmTree final : public Tree {
   void Insert(std::string_view key, std::optional<std::string_view> value, Position version,
               const pool::Block& block) override {
     TakeReports();
+    interest_.CountWrite();
     if (value) dead_spans_.OnValue(key);
     memtables_.Insert({key, value, version}, block);
     last_version_ = version;
@@ -65,7 +75,7 @@ class LsmTree final : public Tree {
   }
 
   Lookup Get(std::string_view key, Position at) override {
-    quiet_flush_count_ = 0;
+    interest_.CountRead();
     const uint64_t hash = Hash(key);
     memtables_.Prefetch(hash);
     RunSearch search(*files_, key, hash);
@@ -78,7 +88,7 @@ class LsmTree final : public Tree {
   }
 
   std::unique_ptr<PageReader> Scan(const PageQuery& query) override {
-    quiet_flush_count_ = 0;
+    interest_.CountRead();
     PageQuery fixed{query.interval.Intersect(files_->bounds), query.reverse,
                     std::min(query.at, last_version_), query.row_count_max, query.bytes_max};
     TakeReports();
@@ -102,8 +112,8 @@ class LsmTree final : public Tree {
 
   std::unique_ptr<Job> PlanFlush() override {
     if (memtables_.sealed().empty()) return nullptr;
+    interest_.OnFlush(folder_.cache);
     auto job = layout_->PlanFlush(View(), memtables_.sealed());
-    ++quiet_flush_count_;
     flush_cut_ = {};
     return job;
   }
@@ -160,7 +170,7 @@ class LsmTree final : public Tree {
     upper->last_rank_ = last_rank_;
     upper->retention_ = retention_;
     upper->last_version_ = last_version_;
-    upper->quiet_flush_count_ = quiet_flush_count_;
+    upper->interest_ = interest_;
     double inside = 0;
     double above = 0;
     memtables_.Sample([&](const Entry& entry, size_t count) {
@@ -213,9 +223,6 @@ class LsmTree final : public Tree {
   std::string MiddleKey() override { return FindMiddleKey(*files_, memtables_); }
 
  private:
-  // A tree that nobody has read for this many flushes no longer competes for memory.
-  static constexpr size_t kQuietFlushCount = 2;
-
   void Apply(Change change) {
     auto files = std::make_shared<FileSet>(*files_);
     files->retention = Intersect(files->retention, change.retention);
@@ -254,9 +261,7 @@ class LsmTree final : public Tree {
   }
 
   Layout::View View() const {
-    using enum FileCache::Demand;
-    return {*files_, retention_, reports_->dead_count,
-            quiet_flush_count_ < kQuietFlushCount ? kWanted : kSpare, HeldCount()};
+    return {*files_, retention_, reports_->dead_count, interest_.demand(), HeldCount()};
   }
 
   // Of the newest run with a damaged file; 0 if there is none.
@@ -320,7 +325,7 @@ class LsmTree final : public Tree {
   Position flushed_version_ = 0;
   std::unique_ptr<FileClaims> claims_;
   uint64_t file_value_count_ = 0;
-  size_t quiet_flush_count_ = kQuietFlushCount;
+  Interest interest_;
   const std::shared_ptr<ScanReports> reports_ = std::make_shared<ScanReports>();
   DeadSpans dead_spans_;
   mutable std::optional<Layout::Due> due_;

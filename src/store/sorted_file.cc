@@ -14,11 +14,6 @@ Counter loaded_bytes("weir_store_cache_loaded_bytes_total",
 Counter damaged_blocks("weir_store_damaged_blocks_total", "Blocks that failed their checksum.");
 
 constexpr size_t kLoadingCountMax = 4;
-// Loading a chunk moves as many bytes as some hundred cold lookups. So only one in this many may
-// displace data that is being read, and it is most likely one for a popular chunk.
-constexpr uint64_t kColdReadsPerDisplacement = 512;
-// Steady flushes keep cooling the cache, so even loads that evict only cold chunks must be rare.
-constexpr uint64_t kColdReadsPerEviction = 64;
 
 absl::Status VerifyMeta(const StoredFile& stored, const FileRef& ref, std::string_view bytes) {
   if (Hash(bytes) == ref.meta_checksum) return absl::OkStatus();
@@ -186,19 +181,15 @@ absl::StatusOr<std::string> SortedFile::ReadVerified(uint64_t offset, uint64_t s
 
 void SortedFile::Missed(Chunk& chunk) const {
   Folder& folder = stored_->folder();
-  using enum FileCache::Demand;
-  const uint64_t count = ++folder.cold_read_count;
-  const auto demand = count % kColdReadsPerDisplacement == 0 ? kWanted
-                      : count % kColdReadsPerEviction == 0   ? kSpare
-                                                             : kFree;
-  if (folder.loading_count >= kLoadingCountMax || !chunk.Claim()) return;
-  pool::Block memory = folder.cache.Allocate(chunk.size, demand);
-  if (!memory) return chunk.Fill(nullptr, 0);
+  if (!folder.cache.CountMiss() || folder.loading_count >= kLoadingCountMax || !chunk.Claim()) {
+    return;
+  }
   ++folder.loading_count;
-  folder.chores.Post([file = shared_from_this(), &chunk, memory = std::move(memory)]() mutable {
-    if (!file->Load(chunk, memory->data()).ok()) memory = nullptr;
-    chunk.Fill(std::move(memory), Chunk::kHeatMax);
-    --file->stored_->folder().loading_count;
+  folder.chores.Post([file = shared_from_this(), &folder, &chunk] {
+    pool::Block memory = folder.cache.AllocateLoad(chunk);
+    if (memory && !file->Load(chunk, memory->data()).ok()) memory = nullptr;
+    chunk.Fill(std::move(memory));
+    --folder.loading_count;
   });
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/keys.h"
+#include "io/read_queue.h"
 #include "pool/arena.h"
 
 namespace weir::store {
@@ -24,7 +25,15 @@ struct Retention {
 // time, on any thread.
 class ColdLookup {
  public:
+  struct Step {
+    bool done = false;
+    std::optional<std::string_view> value;
+    std::optional<io::ReadRequest> read;
+  };
+
   virtual ~ColdLookup() = default;
+  // Never blocks. Unless it is done, call it again once `read` has succeeded, or else call Run().
+  virtual Step Advance() = 0;
   // Blocks. The value lasts as long as this object. A failed checksum is a DataLoss error.
   virtual absl::StatusOr<std::optional<std::string_view>> Run() = 0;
 };

@@ -1,0 +1,85 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "store/test_rig.h"
+
+namespace weir::store {
+namespace {
+
+class FileCacheTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kChunkKeyCount = 200;
+
+  void Fill(Tree& tree, uint64_t first, uint64_t end) {
+    for (uint64_t i = first; i < end; ++i) rig_.log.Write(tree, NumberedKey(i), value_);
+  }
+
+  // Returns the share that needed the disk.
+  double Read(Tree& tree, uint64_t first, uint64_t end, size_t count) {
+    size_t cold_count = 0;
+    for (size_t i = 0; i < count; ++i) {
+      Lookup lookup = tree.Get(NumberedKey(first + random_() % (end - first)), kNewest);
+      cold_count += lookup.cold ? 1 : 0;
+      EXPECT_EQ(Answer(std::move(lookup)).value(), value_);
+      rig_.background.RunAll();
+    }
+    return static_cast<double>(cold_count) / static_cast<double>(count);
+  }
+
+  const std::string value_ = std::string(300, 'v');
+  std::mt19937_64 random_{1};
+  Rig rig_{{.file_size = 64 * kKiB}, 640 * kKiB};
+  std::unique_ptr<Tree> tree_ = rig_.shelf->NewTree({}, 1);
+};
+
+TEST_F(FileCacheTest, EvenReadsLoadAlmostNothingButAPopularChunkIsLoaded) {
+  constexpr uint64_t kCount = 80 * kChunkKeyCount;
+  Fill(*tree_, 0, kCount);
+  Flush(*tree_);
+  const uint64_t loaded = CounterValue("cache_loaded_bytes");
+  EXPECT_GT(Read(*tree_, 0, kCount, 10000), 0.8);
+  EXPECT_LE(CounterValue("cache_loaded_bytes") - loaded, 2 * 64 * kKiB);
+  Read(*tree_, 5000, 5100, 3000);
+  EXPECT_EQ(Read(*tree_, 5000, 5100, 100), 0);
+}
+
+TEST_F(FileCacheTest, ATreeThatGetsOnlyHedgesDisplacesNothing) {
+  const auto hedged = rig_.shelf->NewTree({}, 2);
+  for (uint64_t round = 0; round < 40; ++round) {
+    for (Tree* tree : {tree_.get(), hedged.get()}) {
+      Fill(*tree, 0, kChunkKeyCount);
+      Read(*tree, 0, kChunkKeyCount, tree == hedged.get() ? 5 : kChunkKeyCount);
+      Flush(*tree);
+    }
+    ASSERT_EQ(Read(*tree_, 0, kChunkKeyCount, 50), 0);
+  }
+  Fill(*hedged, 0, 20 * kChunkKeyCount);
+  Read(*hedged, 0, kChunkKeyCount, kChunkKeyCount);
+  Flush(*hedged);
+  EXPECT_EQ(Read(*tree_, 0, kChunkKeyCount, 50), 0);
+  EXPECT_GT(Read(*hedged, 0, 20 * kChunkKeyCount, 100), 0.3);
+}
+
+TEST_F(FileCacheTest, AColdLookupNamesItsReadAndSurvivesItsFailure) {
+  Fill(*tree_, 0, 30 * kChunkKeyCount);
+  Flush(*tree_);
+  size_t cold_count = 0;
+  for (uint64_t i = 0; i < 30 * kChunkKeyCount; i += 50) {
+    Lookup lookup = tree_->Get(NumberedKey(i), kNewest);
+    if (!lookup.cold) continue;
+    ASSERT_EQ(Answer(tree_->Get(NumberedKey(i), kNewest)).value(), value_);  // Opens the file.
+    const std::optional<io::ReadRequest> read = lookup.cold->Advance().read;
+    ASSERT_TRUE(read);
+    if (++cold_count % 2 == 0) {
+      ASSERT_TRUE(read->file->Read(read->offset, read->into).ok());
+      EXPECT_EQ(lookup.cold->Advance().value, value_);
+    } else {
+      EXPECT_EQ(lookup.cold->Run().value(), value_);
+    }
+  }
+  EXPECT_GT(cold_count, 50);
+}
+
+}  // namespace
+}  // namespace weir::store
