@@ -58,6 +58,8 @@ def measure(cluster: Cluster, shape: str, flags: argparse.Namespace) -> None:
 
     writes, lookups = result["writes"], result["lookups"]
     verdict = "held" if result["held"] else "NOT held: " + "; ".join(result["not_held_because"])
+    if result["first_failure"]:
+        verdict += f" ({result['first_failure']})"
     print(f"{shape}: {verdict}\n"
           f"  {writes['rate']:.0f} writes/s, worst {writes['worst_ms']:.0f} ms; "
           f"{lookups['rate']:.0f} lookups/s, median {lookups['p50_ms'] or 0:.1f} ms, "

@@ -28,13 +28,13 @@ ReadQueue::~ReadQueue() {
 
 void ReadQueue::Add(const ReadRequest& request, Done done) {
   waiting_.push_back({request, std::move(done)});
-  timer_.Within({});
+  if (!std::exchange(deferred_, true)) loop_.Defer([this] { Poll(); });
 }
 
 void ReadQueue::Poll() {
-  const bool was_idle = started_.size() == 0;
-  const bool fruitless = !was_idle && Gather() == 0;
+  const bool fruitless = started_.size() > 0 && Gather() == 0 && waiting_.empty();
   Start();
+  deferred_ = false;
   if (size() == 0) return timer_.Cancel();
   pause_ = fruitless ? std::min(2 * pause_, kPauseMax)
                      : std::clamp<Duration>(started_.size() * kPauseForEach, kPauseMin, kBusyPause);

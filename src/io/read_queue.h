@@ -3,6 +3,7 @@
 #include <linux/aio_abi.h>
 
 #include <deque>
+#include <optional>
 
 #include "base/slot_table.h"
 #include "io/disk.h"
@@ -47,6 +48,7 @@ class ReadQueue {
   Loop& loop_;
   Timer timer_;
   Duration pause_{};
+  bool deferred_ = false;
   std::optional<aio_context_t> context_;  // 0 if the kernel has refused one.
   std::deque<Read> waiting_;
   SlotTable<Read> started_;

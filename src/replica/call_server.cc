@@ -36,29 +36,40 @@ void CallServer::Offer() {
 
 template <class... Requests>
 void CallServer::OfferWithTicket() {
-  const auto handle = [this]<class Request>(ReplyTo to, const Request& request) {
-    Replica* replica = Find(TicketOf(request).range);
-    if (replica == nullptr) return server_.Fail(to, Code::kRevoked, "the range is unknown");
-    const std::lock_guard lock(*replica);
-    if (!replica->Honours(TicketOf(request))) {
-      return server_.Fail(to, Code::kRevoked, "the ticket was revoked");
-    }
-    constexpr bool kSuitsEmpty = std::same_as<Request, wire::Sync> ||
-                                 std::same_as<Request, wire::Advance> ||
-                                 std::same_as<Request, wire::Discard>;
-    if (!kSuitsEmpty && replica->contents() == nullptr) {
-      return server_.Fail(to, Code::kRetry, "the replica is empty");
-    }
-    Handle(to, request, *replica);
+  const auto handle = [this](ReplyTo to, const auto& request) {
+    CheckTicket(to, request, Find(TicketOf(request).range));
   };
   (server_.Handle<Requests>(handle), ...);
 }
 
+template <class Request>
+void CallServer::CheckTicket(ReplyTo to, const Request& request, Replica* replica) {
+  if (replica == nullptr) return server_.Fail(to, Code::kRevoked, "the range is unknown");
+  const std::lock_guard lock(*replica);
+  if (!replica->Honours(TicketOf(request))) {
+    return server_.Fail(to, Code::kRevoked, "the ticket was revoked");
+  }
+  constexpr bool kSuitsEmpty = std::same_as<Request, wire::Sync> ||
+                               std::same_as<Request, wire::Advance> ||
+                               std::same_as<Request, wire::Discard>;
+  if (!kSuitsEmpty && replica->contents() == nullptr) {
+    return server_.Fail(to, Code::kRetry, "the replica is empty");
+  }
+  Handle(to, request, *replica);
+}
+
 CallServer::CallServer(Node& node, io::Loop& loop)
-    : node_(node), loop_(loop), shop_(node, loop), indexer_(loop), reads_(loop) {
-  Offer<wire::Fence, wire::Inventory, wire::MiddleKey, wire::FetchRows, wire::Bury>();
-  OfferWithTicket<wire::Sync, wire::Advance, wire::Discard, wire::Grant, wire::Lookup,
-                  wire::ReadRows, wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile>();
+    : node_(node),
+      loop_(loop),
+      shop_(node, loop),
+      indexer_(loop),
+      reads_(loop),
+      lookups_(loop, [this](ReplyTo to, const wire::Lookup& request, Replica* replica) {
+        CheckTicket(to, request, replica);
+      }) {
+  Offer<wire::Fence, wire::Inventory, wire::MiddleKey, wire::FetchRows, wire::Bury, wire::Lookup>();
+  OfferWithTicket<wire::Sync, wire::Advance, wire::Discard, wire::Grant, wire::ReadRows,
+                  wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile>();
 }
 
 Replica* CallServer::Find(RangeId range) {
@@ -249,6 +260,11 @@ void CallServer::Pursue(ReplyTo to, std::unique_ptr<store::ColdLookup> cold, Mak
   step.read ? reads_.Add(*step.read, std::move(next)) : next(false);
 }
 
+void CallServer::Handle(ReplyTo to, const wire::Lookup& request) {
+  loop_.CountRequest();
+  lookups_.Add(to, request, Find(request.point.ticket.range));
+}
+
 void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replica) {
   const std::optional<Position> at = PrepareRead(to, request.point, replica);
   if (!at) return;
@@ -266,6 +282,7 @@ void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replic
 }
 
 void CallServer::Handle(ReplyTo to, const wire::ReadRows& request, Replica& replica) {
+  loop_.CountRequest();
   if (request.interval.empty() || request.limit == 0) return server_.Fail(to, Code::kInvalid);
   const std::optional<Position> at = PrepareRead(to, request.point, replica);
   if (!at) return;

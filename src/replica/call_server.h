@@ -7,6 +7,7 @@
 #include "io/read_queue.h"
 #include "replica/catch_up.h"
 #include "replica/indexer.h"
+#include "replica/lookup_batch.h"
 #include "rpc/server.h"
 
 namespace weir::replica {
@@ -23,12 +24,15 @@ class CallServer {
   void Offer();
   template <class... Requests>
   void OfferWithTicket();
+  template <class Request>
+  void CheckTicket(rpc::ReplyTo to, const Request& request, Replica* replica);
 
   void Handle(rpc::ReplyTo to, const wire::Fence& request);
   void Handle(rpc::ReplyTo to, const wire::Inventory& request);
   void Handle(rpc::ReplyTo to, const wire::MiddleKey& request);
   void Handle(rpc::ReplyTo to, const wire::Bury& request);
   void Handle(rpc::ReplyTo to, const wire::FetchRows& request);
+  void Handle(rpc::ReplyTo to, const wire::Lookup& request);
 
   // These get the ticket's replica, locked. All but the first three require its contents.
   void Handle(rpc::ReplyTo to, const wire::Sync& request, Replica& replica);
@@ -60,6 +64,7 @@ class CallServer {
   Workshop shop_;
   Indexer indexer_;
   io::ReadQueue reads_;
+  LookupBatch lookups_;
   absl::flat_hash_map<RangeId, Replica*> known_;  // Spares the node's lock.
   size_t import_count_ = 0;
   std::map<RangeId, CatchUp> catch_ups_;

@@ -32,17 +32,29 @@ bool RecordFits(std::string_view bytes) {
 }  // namespace
 
 BlockView::BlockView(std::string_view bytes) : data_(bytes.data()) {
-  Prefetch(bytes.substr(bytes.size() - std::min(bytes.size(), kCacheLineSize)));
+  PrefetchTrailer(bytes);
   count_ = CountOf(bytes);
   offsets_ = data_ + bytes.size() - kFooterSize - count_ * kSlotSize;
 }
 
-std::optional<Record> BlockView::Find(std::string_view key, uint64_t hash, Position at) const {
+void BlockView::PrefetchTrailer(std::string_view bytes) {
+  Prefetch(bytes.substr(bytes.size() - std::min(bytes.size(), kCacheLineSize)));
+}
+
+size_t BlockView::NextMatch(uint64_t hash, size_t slot) const {
   const std::string_view tags(offsets_ + count_ * sizeof(uint16_t), count_);
-  const auto tag = static_cast<char>(Tag(hash));
-  for (size_t slot = tags.find(tag); slot < count_; slot = tags.find(tag, slot + 1)) {
-    const size_t end = slot + 1 < count_ ? OffsetOf(slot + 1) : offsets_ - data_;
-    Prefetch({data_ + OffsetOf(slot), static_cast<uint16_t>(end - OffsetOf(slot))});
+  return tags.find(static_cast<char>(Tag(hash)), slot);
+}
+
+void BlockView::PrefetchMatch(uint64_t hash) const {
+  const size_t slot = NextMatch(hash, 0);
+  if (slot >= count_) return;
+  const size_t end = slot + 1 < count_ ? OffsetOf(slot + 1) : offsets_ - data_;
+  Prefetch({data_ + OffsetOf(slot), static_cast<uint16_t>(end - OffsetOf(slot))});
+}
+
+std::optional<Record> BlockView::Find(std::string_view key, uint64_t hash, Position at) const {
+  for (size_t slot = NextMatch(hash, 0); slot < count_; slot = NextMatch(hash, slot + 1)) {
     const Record record = (*this)[slot];
     if (record.version <= at && record.key == key) return record;
   }

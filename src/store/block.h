@@ -17,6 +17,10 @@ class BlockView {
   BlockView() = default;
   explicit BlockView(std::string_view bytes);
 
+  static void PrefetchTrailer(std::string_view bytes);
+  // The first record that Find() will look at.
+  void PrefetchMatch(uint64_t hash) const;
+
   size_t count() const { return count_; }
 
   Record operator[](size_t slot) const {
@@ -36,6 +40,9 @@ class BlockView {
 
  private:
   size_t OffsetOf(size_t slot) const { return Load<uint16_t>(offsets_ + slot * sizeof(uint16_t)); }
+
+  // From `slot` on, the first whose key may have that hash; at least count() if there is none.
+  size_t NextMatch(uint64_t hash, size_t slot) const;
 
   static uint64_t TakeVarint(const char*& next) {
     uint64_t value = 0;

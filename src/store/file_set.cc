@@ -57,11 +57,15 @@ RunSearch::RunSearch(const FileSet& files, std::string_view key, uint64_t hash) 
   }
 }
 
+const SortedFile* RunSearch::Candidate() {
+  while (next_ < files_.size() && !files_[next_]->filter().MayContain(hash_)) ++next_;
+  return next_ < files_.size() ? files_[next_] : nullptr;
+}
+
 absl::Status RunSearch::Find(std::string_view key, Position at, BlockReader& reader,
                              std::optional<std::string_view>& value) {
-  for (; next_ < files_.size(); ++next_) {
+  for (; Candidate() != nullptr; ++next_) {
     const SortedFile& file = *files_[next_];
-    if (!file.filter().MayContain(hash_)) continue;
     if (file.stands_in() && (key < file.first_key() || key > file.last_key())) continue;
     BlockView block;
     WEIR_TRY(reader.Read(file, file.BlockFor(key, at), block));

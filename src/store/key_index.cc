@@ -20,21 +20,26 @@ size_t CountLess(std::span<const uint64_t> words, uint64_t word) {
 KeyIndex::KeyIndex(std::span<const std::string_view> keys) {
   if (keys.empty()) return;
   prefix_ = keys.front().substr(0, SharedPrefixSize(keys.front(), keys.back()));
-  words_.reserve(keys.size());
+  std::vector<uint64_t>& words = levels_.back();
+  words.reserve(keys.size());
   tail_ends_.reserve(keys.size());
   for (std::string_view key : keys) {
     key.remove_prefix(prefix_.size());
-    words_.push_back(Abbreviate(key));
-    if (words_.size() % kStride == 0) summary_.push_back(words_.back());
-    if (IsPartial(words_.back())) tails_ += key.substr(kAbbreviatedSize);
+    words.push_back(Abbreviate(key));
+    if (IsPartial(words.back())) tails_ += key.substr(kAbbreviatedSize);
     tail_ends_.push_back(tails_.size());
+  }
+  for (size_t depth = kLevelCount - 1; depth > 0; --depth) {
+    std::vector<uint64_t>& above = levels_[depth - 1];
+    above.resize(levels_[depth].size() / kStride);
+    for (size_t i = 0; i < above.size(); ++i) above[i] = levels_[depth][(i + 1) * kStride - 1];
   }
   tails_.shrink_to_fit();
   if (tails_.empty()) tail_ends_ = std::vector<uint32_t>();
 }
 
 std::string KeyIndex::Key(size_t index) const {
-  const uint64_t word = words_[index];
+  const uint64_t word = words()[index];
   char bytes[sizeof word];
   Save(bytes, __builtin_bswap64(word));
   std::string key = prefix_;
@@ -44,12 +49,13 @@ std::string KeyIndex::Key(size_t index) const {
 }
 
 size_t KeyIndex::memory_bytes() const {
-  return prefix_.size() + (words_.capacity() + summary_.capacity()) * sizeof(uint64_t) +
-         tail_ends_.capacity() * sizeof(uint32_t) + tails_.size();
+  size_t bytes = prefix_.size() + tail_ends_.capacity() * sizeof(uint32_t) + tails_.size();
+  for (const auto& level : levels_) bytes += level.capacity() * sizeof(uint64_t);
+  return bytes;
 }
 
 size_t KeyIndex::Count(std::string_view key, bool with_equal, const char* beside) const {
-  if (words_.empty()) return 0;
+  if (words().empty()) return 0;
   if (const int order = key.substr(0, prefix_.size()).compare(prefix_); order != 0) {
     return order < 0 ? 0 : size();
   }
@@ -58,20 +64,37 @@ size_t KeyIndex::Count(std::string_view key, bool with_equal, const char* beside
   if (!IsPartial(word)) return CountWordsBelow(with_equal ? word + 1 : word, beside);
 
   const size_t low = CountWordsBelow(word, beside);
-  if (low == size() || words_[low] != word) return low;
+  if (low == size() || words()[low] != word) return low;
   key.remove_prefix(kAbbreviatedSize);
   return PartitionPoint(low, CountWordsBelow(word + 1), [&](size_t index) {
     return with_equal ? Tail(index) <= key : Tail(index) < key;
   });
 }
 
+bool KeyIndex::PrefetchLevel(std::string_view key, size_t depth, const char* beside) const {
+  if (depth >= kLevelCount) return false;
+  Descend(Abbreviate(key.substr(std::min(key.size(), prefix_.size()))), depth, beside);
+  return true;
+}
+
 size_t KeyIndex::CountWordsBelow(uint64_t word, const char* beside) const {
-  const size_t first = CountLess(summary_, word) * kStride;
-  const auto stride = std::span(words_).subspan(first, std::min(kStride, size() - first));
+  const std::span<const uint64_t> stride = Descend(word, kLevelCount - 1, beside);
+  return stride.data() - words().data() + CountLess(stride, word);
+}
+
+std::span<const uint64_t> KeyIndex::Descend(uint64_t word, size_t depth, const char* beside) const {
+  std::span<const uint64_t> stride = levels_[0];
+  size_t first = 0;
+  for (size_t next = 1; next <= depth; ++next) {
+    first = (first + CountLess(stride, word)) * kStride;
+    const std::span<const uint64_t> rest = std::span(levels_[next]).subspan(first);
+    stride = rest.first(std::min(kStride, rest.size()));
+  }
   Prefetch({reinterpret_cast<const char*>(stride.data()), stride.size_bytes()});
-  if (beside != nullptr)
+  if (beside != nullptr && depth == kLevelCount - 1) {
     Prefetch({beside, (kStride + 2) * sizeof(uint32_t)}, first * sizeof(uint32_t));
-  return first + CountLess(stride, word);
+  }
+  return stride;
 }
 
 std::string_view KeyIndex::Tail(size_t index) const {

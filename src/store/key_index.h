@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <span>
 #include <string>
 #include <string_view>
@@ -21,20 +22,29 @@ class KeyIndex {
     return Count(key, true, beside);
   }
 
+  // Fetches the part of one level that a search needs, which is quick once the levels above have
+  // been. False if there is no level at that depth.
+  bool PrefetchLevel(std::string_view key, size_t depth, const char* beside) const;
+
   std::string Key(size_t index) const;
-  size_t size() const { return words_.size(); }
+  size_t size() const { return words().size(); }
   size_t memory_bytes() const;
 
  private:
   static constexpr size_t kStride = 32;
+  static constexpr size_t kLevelCount = 3;
 
   size_t Count(std::string_view key, bool with_equal, const char* beside) const;
   size_t CountWordsBelow(uint64_t word, const char* beside = nullptr) const;
+  // Where the search goes on at that depth.
+  std::span<const uint64_t> Descend(uint64_t word, size_t depth, const char* beside) const;
+  const std::vector<uint64_t>& words() const { return levels_.back(); }
   std::string_view Tail(size_t index) const;
 
   std::string prefix_;
-  std::vector<uint64_t> words_;      // Each key's abbreviation, after the prefix.
-  std::vector<uint64_t> summary_;    // The last word of each whole stride.
+  // The last has each key's abbreviation, after the prefix. Each other has the last word of every
+  // whole stride of the next.
+  std::array<std::vector<uint64_t>, kLevelCount> levels_;
   std::vector<uint32_t> tail_ends_;  // Empty if no key has a tail.
   std::string tails_;
 };

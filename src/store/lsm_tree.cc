@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/hash.h"
 #include "store/file_claims.h"
+#include "store/forecast.h"
 #include "store/interest.h"
 #include "store/layout.h"
 #include "store/memtables.h"
@@ -77,15 +78,16 @@ class LsmTree final : public Tree {
   Lookup Get(std::string_view key, Position at) override {
     interest_.CountRead();
     const uint64_t hash = Hash(key);
-    memtables_.Prefetch(hash);
-    RunSearch search(*files_, key, hash);
     if (const Entry* entry = memtables_.Find(key, hash, at)) return {entry->value()};
+    RunSearch search(*files_, key, hash);
     Lookup lookup;
     if (!search.Find(key, at, reader_, lookup.value).ok()) {
       lookup.cold = std::make_unique<RunsLookup>(files_, std::move(search), key, at);
     }
     return lookup;
   }
+
+  void Foresee(Forecast& forecast) override { forecast.Step(memtables_, files_); }
 
   std::unique_ptr<PageReader> Scan(const PageQuery& query) override {
     interest_.CountRead();

@@ -12,29 +12,32 @@ constexpr size_t kRelinkedCountMax = 4096;
 
 void MemtableIndex::Add(const std::shared_ptr<Memtable>& memtable, Entry& entry, uint64_t hash) {
   if (memtables_.empty() || memtables_.back() != memtable) {
+    Settle();
     memtables_.push_back(memtable);
     window_.end = window_.first + sheets_.size() * kSheetSize;
   }
   if (window_.end % kSheetSize == 0) sheets_.push_back({&entry, 0});
   ++sheets_.back().used;
-  Link(entry, window_.end++, hash);
+  entry.previous = TagOf(hash);
+  pending_ = {&entry - pending_.size(), pending_.size() + 1};
+  if (++window_.end % kSheetSize == 0) Settle();
 }
 
-void MemtableIndex::Link(Entry& entry, uint32_t number, uint64_t hash) {
-  if (pending_count_ == kPendingMax) Settle();
-  const uint32_t tag = TagOf(hash);
-  slots_.Prefetch(tag);
-  pending_[pending_count_++] = {&entry, tag, number};
-}
-
-void MemtableIndex::Settle() {
-  for (const auto& [entry, tag, number] : std::span(pending_).first(pending_count_)) {
-    const uint32_t previous = slots_.Exchange(tag, number, window_);
+void MemtableIndex::Link(std::span<Entry> entries, uint32_t end) {
+  for (const Entry& entry : entries) slots_.Prefetch(entry.previous);
+  uint32_t number = end - entries.size();
+  for (Entry& entry : entries) {
+    const uint32_t previous = slots_.Exchange(entry.previous, number, window_);
     const bool same_era = previous / kEraSize == number / kEraSize && Precedes(previous, number);
-    entry->previous = previous;
-    entry->skip = same_era ? At(previous).skip : previous;
+    entry.previous = previous;
+    entry.skip = same_era ? At(previous).skip : previous;
+    ++number;
   }
-  pending_count_ = 0;
+}
+
+const Entry* MemtableIndex::Guess(uint64_t hash) const {
+  const uint32_t* newest = slots_.Find(TagOf(hash));
+  return newest != nullptr && Names(*newest) ? &At(*newest) : nullptr;
 }
 
 // A slot that was left alone while the numbers wrapped around leads into another key's chain.
@@ -72,10 +75,9 @@ std::unique_ptr<SlotDirectory> MemtableIndex::Shrink(size_t peak_count) {
   Settle();
   auto old = std::make_unique<SlotDirectory>(std::exchange(slots_, {}));
   for (size_t i = 0; i < sheets_.size(); ++i) {
-    uint32_t number = window_.first + i * kSheetSize;
-    for (Entry& entry : std::span(sheets_[i].entries, sheets_[i].used)) {
-      Link(entry, number++, Hash(entry.key()));
-    }
+    const std::span<Entry> entries(sheets_[i].entries, sheets_[i].used);
+    for (Entry& entry : entries) entry.previous = TagOf(Hash(entry.key()));
+    Link(entries, window_.first + i * kSheetSize + entries.size());
   }
   return old;
 }

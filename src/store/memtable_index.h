@@ -17,10 +17,15 @@ class MemtableIndex {
 
   // For each entry, just after it was appended to the memtable, which is the newest.
   void Add(const std::shared_ptr<Memtable>& memtable, Entry& entry, uint64_t hash);
-  // Add() only starts to fetch the slot. This completes all earlier calls, as Find() requires.
-  void Settle();
+  // Add() leaves up to a sheet of entries out of the table, so that their cache misses overlap.
+  // This puts them in, as Guess() and Find() require.
+  void Settle() {
+    if (!pending_.empty()) Link(std::exchange(pending_, {}), window_.end);
+  }
 
   void Prefetch(uint64_t hash) const { slots_.Prefetch(TagOf(hash)); }
+  // The newest entry in the hash's slot, or null.
+  const Entry* Guess(uint64_t hash) const;
   // The key's newest entry up to `at`, or null.
   const Entry* Find(std::string_view key, uint64_t hash, Position at) const;
 
@@ -45,22 +50,17 @@ class MemtableIndex {
   size_t entry_count() const { return window_.end - window_.first; }
 
  private:
-  static constexpr size_t kPendingMax = 16;
   // An entry's skip leads to the newest entry of its chain in an earlier era, so a read at an old
   // position passes a hot key's versions an era at a time.
   static constexpr uint32_t kEraSize = 2048;
 
-  struct Pending {
-    Entry* entry;
-    uint32_t tag;
-    uint32_t number;
-  };
   struct SheetRef {
     Entry* entries;
     size_t used;
   };
 
-  void Link(Entry& entry, uint32_t number, uint64_t hash);
+  // Each entry's `previous` holds its tag until now. Their numbers come just before `end`.
+  void Link(std::span<Entry> entries, uint32_t end);
   uint32_t TagOf(uint64_t hash) const { return std::max<uint32_t>((hash * multiplier_) >> 32, 1); }
   const Entry& At(uint32_t number) const {
     return sheets_[(number - window_.first) / kSheetSize].entries[number % kSheetSize];
@@ -80,8 +80,7 @@ class MemtableIndex {
   // It starts just short of wrapping around, so that wrapping is not a rare event.
   Window window_{0 - kEraSize, 0 - kEraSize};
   SlotDirectory slots_;
-  std::array<Pending, kPendingMax> pending_;
-  size_t pending_count_ = 0;
+  std::span<Entry> pending_;
 };
 
 }  // namespace weir::store

@@ -20,8 +20,7 @@ class MemtableSource final : public Source {
     if (next_ == settled_) settled_ += SettleTie(std::span(items_).subspan(next_), depth_);
     // Sorted order is random in memory: fetch entries far ahead, and their bytes less far.
     if (next_ + 2 * kLookAhead < items_.size()) {
-      const Entry& far = EntryOf(items_[next_ + 2 * kLookAhead]);
-      Prefetch({reinterpret_cast<const char*>(&far), sizeof far});
+      PrefetchObject(EntryOf(items_[next_ + 2 * kLookAhead]));
       const Entry& near = EntryOf(items_[next_ + kLookAhead]);
       Prefetch(near.key());
       Prefetch(near.value().value_or(std::string_view()));

@@ -21,6 +21,12 @@ void Memtables::Insert(const Record& record, const pool::Block& block) {
   index_->Add(active_, active_->Append(record, block), Hash(record.key));
 }
 
+const Entry* Memtables::Guess(uint64_t hash) {
+  if (!index_) return nullptr;
+  index_->Settle();
+  return index_->Guess(hash);
+}
+
 const Entry* Memtables::Find(std::string_view key, uint64_t hash, Position at) {
   if (index_) {
     index_->Settle();

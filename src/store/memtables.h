@@ -17,6 +17,8 @@ class Memtables {
   void Prefetch(uint64_t hash) const {
     if (index_) index_->Prefetch(hash);
   }
+  // The entry that Find() will probably look at first, which this does not touch.
+  const Entry* Guess(uint64_t hash);
   const Entry* Find(std::string_view key, uint64_t hash, Position at);
 
   void Seal();

@@ -25,4 +25,9 @@ inline void Prefetch(std::string_view bytes, size_t distance = 0) {
   }
 }
 
+template <class T>
+void PrefetchObject(const T& object) {
+  Prefetch({reinterpret_cast<const char*>(&object), sizeof object});
+}
+
 }  // namespace weir::store

@@ -142,7 +142,7 @@ std::pair<size_t, size_t> SortedFile::BlocksIn(const Bounds& bounds) const {
 }
 
 SortedFile::Extent SortedFile::ExtentOf(size_t block) const {
-  Chunk& chunk = chunks_[places_[block].chunk];
+  Chunk& chunk = ChunkOf(block);
   const size_t offset = places_[block].offset * kBlockAlignment;
   const size_t end =
       block + 1 == chunk.end_block ? chunk.size : places_[block + 1].offset * kBlockAlignment;

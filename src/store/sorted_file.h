@@ -37,6 +37,10 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
 
   // The only block that can hold the key's newest version up to `at`.
   size_t BlockFor(std::string_view key, Position at) const;
+  // For BlockFor(), as KeyIndex::PrefetchLevel().
+  bool PrefetchIndex(std::string_view key, size_t depth) const {
+    return separators_.PrefetchLevel(key, depth, reinterpret_cast<const char*>(places_.data()));
+  }
   // No later block holds a key below this one.
   size_t BlockBefore(std::string_view key) const { return separators_.CountBelow(key); }
   // No key of the block is below it.
@@ -45,6 +49,7 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
   std::pair<size_t, size_t> BlocksIn(const Bounds& bounds) const;
   size_t block_count() const { return places_.size(); }
 
+  Chunk& ChunkOf(size_t block) const { return chunks_[places_[block].chunk]; }
   Extent ExtentOf(size_t block) const;
   // For bytes that came from the disk.
   absl::Status Verify(size_t block, std::string_view bytes) const;

@@ -88,6 +88,7 @@ class Job {
 
 // An immutable set of a tree's files, with its bounds and retention. It keeps them on disk.
 class FileSet;
+class Forecast;
 
 // The live keys in a part of a set of files, each with its newest value.
 struct Salvage {
@@ -169,6 +170,8 @@ class Tree {
 
   // The newest version up to `at`. All unflushed memtables together cost one probe.
   virtual Lookup Get(std::string_view key, Position at) = 0;
+  // One step of a hint that a Get() will follow.
+  virtual void Foresee(Forecast& forecast) = 0;
   virtual std::unique_ptr<PageReader> Scan(const PageQuery& query) = 0;
 
   // Ends the active memtable, if it holds anything. Only between versions.
