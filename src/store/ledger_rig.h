@@ -27,6 +27,8 @@ class LedgerKeys {
   static constexpr uint64_t kTripKeys = 5;
   static constexpr uint64_t kOpenTrips = 256;
 
+  explicit LedgerKeys(bool time_ordered = false) : time_ordered_(time_ordered) {}
+
   static uint64_t TripOf(uint64_t key) {
     return key / (kTripKeys * kOpenTrips) * kOpenTrips + key % kOpenTrips;
   }
@@ -35,7 +37,7 @@ class LedgerKeys {
   std::string_view Key(uint64_t key) { return Field(TripOf(key), key / kOpenTrips % kTripKeys); }
   std::string_view Field(uint64_t trip, uint64_t field) {
     uint64_t id = (trip + 1) * 0x9e3779b97f4a7c15;
-    id = (id ^ id >> 32) * 0xd6e8feb86659fd93;
+    id = time_ordered_ ? trip : (id ^ id >> 32) * 0xd6e8feb86659fd93;
     for (size_t i = 0; i < 16; ++i) name_[kIdAt + i] = "0123456789abcdef"[id >> (60 - 4 * i) & 15];
     name_.back() = static_cast<char>('0' + field);
     return name_;
@@ -49,22 +51,39 @@ class LedgerKeys {
  private:
   static constexpr size_t kIdAt = 13;
 
+  const bool time_ordered_;
   std::string name_ = "ledger/{trip:0000000000000000}field0";
 };
 
-// Half of the SETs add a key and delete the oldest. The others overwrite the status of a recent
-// trip, or now and then a hot key.
+enum class Shape : uint8_t {
+  // Half of the SETs add a key and delete the oldest. The others overwrite the status of a recent
+  // trip, or now and then a hot key.
+  kLedger,
+  kTimeOrdered,  // The same, with rising trip ids.
+  kUniform,      // Overwrites of any key.
+  kSkewed,       // Nine overwrites in ten go to a tenth of the keys.
+  kGrowing,      // New keys only.
+};
+
 class LedgerLoad {
  public:
-  explicit LedgerLoad(uint64_t live_count) : live_count_(live_count) {}
+  explicit LedgerLoad(uint64_t live_count, Shape shape = Shape::kLedger, uint64_t seed = 1)
+      : live_count_(live_count),
+        shape_(shape),
+        keys_(shape == Shape::kTimeOrdered),
+        random_(seed) {}
 
   // Calls `write` with the key and value of one SET, and of the delete that goes with it.
   template <class Write>
   void Set(Write write) {
-    if (next_ < live_count_ || (++count_ & 1) == 0) {
+    if (next_ < live_count_ || shape_ == Shape::kGrowing) {
+      write(keys_.Key(next_++), value_);
+    } else if (shape_ == Shape::kUniform || shape_ == Shape::kSkewed) {
+      const bool hot = shape_ == Shape::kSkewed && random_() % 10 != 0;
+      write(keys_.Key(Uniform() / (hot ? 10 : 1)), value_);
+    } else if ((++count_ & 1) == 0) {
       write(keys_.Key(next_), value_);
-      if (next_ >= live_count_) write(keys_.Key(next_ - live_count_), std::nullopt);
-      ++next_;
+      write(keys_.Key(next_++ - live_count_), std::nullopt);
     } else if (count_ % 32 == 1) {
       write(keys_.Field(~(random_() % 4), 0), value_);
     } else {
@@ -74,8 +93,10 @@ class LedgerLoad {
 
   // Half are uniform over the live keys.
   std::string_view KeyToRead() { return keys_.Key(random_() % 2 == 0 ? Uniform() : Recent()); }
+  std::string_view AnyKey() { return keys_.Key(Uniform()); }
   Bounds TripToScan() { return keys_.Trip(LedgerKeys::TripOf(Uniform())); }
 
+  uint64_t live_count() const { return shape_ == Shape::kGrowing ? next_ : live_count_; }
   uint64_t record_size() { return keys_.Key(0).size() + value_.size(); }
 
  private:
@@ -83,9 +104,10 @@ class LedgerLoad {
   uint64_t Recent() { return next_ - 1 - random_() % (live_count_ / 100); }
 
   const uint64_t live_count_;
+  const Shape shape_;
   const std::string value_ = std::string(300, 'v');
   LedgerKeys keys_;
-  std::mt19937_64 random_{1};
+  std::mt19937_64 random_;
   uint64_t next_ = 0;
   uint64_t count_ = 0;
 };

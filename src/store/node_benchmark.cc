@@ -1,0 +1,149 @@
+// What a memory node's trees write, keep and read under each shape of load, on a disk in memory.
+// The node sweeps as replica::Upkeep does. All figures but the times are counts, and repeat
+// exactly.
+
+#include <benchmark/benchmark.h>
+
+#include "store/ledger_rig.h"
+
+namespace weir::store {
+namespace {
+
+constexpr size_t kTreeCount = 8;
+// A twentieth of a usual range. Files and memtables shrink with it.
+constexpr uint64_t kLiveBytes = 32 * kMiB;
+constexpr size_t kFileSize = 4 * kMiB;
+constexpr size_t kColdReadCount = 20;
+
+// Sums, by name.
+using Totals = std::map<std::string, double>;
+
+class Node {
+ public:
+  Node(Shape shape, size_t memtable_size, double garbage_share)
+      : memtable_size_(memtable_size), garbage_share_(garbage_share) {
+    for (size_t i = 0; i < kTreeCount; ++i) {
+      replicas_.emplace_back(LedgerLoad(kLiveBytes / LedgerLoad(1).record_size(), shape, i),
+                             rig_.shelf->NewTree({}, i));
+    }
+  }
+
+  // Gives the next tree a memtable's worth of SETs, flushes it, and merges what is due.
+  void Turn() {
+    auto& [load, tree] = replicas_[turn_++ % kTreeCount];
+    for (size_t bytes = 0; bytes < memtable_size_; bytes += load.record_size()) {
+      load.Set([&](std::string_view key, std::optional<std::string_view> value) {
+        rig_.log.Write(*tree, key, value);
+      });
+      totals["user_bytes"] += static_cast<double>(load.record_size());
+    }
+    tree->Retain({rig_.log.position});
+    AddCpuTime(totals["flush_ns"], [&] { Flush(*tree); });
+    AddCpuTime(totals["merge_ns"], [&] {
+      MergeWhileDue(*tree);
+      while (Tree* swept = NextToSweep()) WEIR_CHECK(Complete(*swept, swept->PlanSweep()).ok());
+    });
+    rig_.background.RunAll();
+
+    double live = 0;
+    for (Replica& replica : replicas_) {
+      live += static_cast<double>(replica.load.live_count() * replica.load.record_size());
+    }
+    totals["space"] += static_cast<double>(rig_.shelf->disk_bytes()) / live;
+    totals["runs"] += static_cast<double>(tree->Stats().run_count);
+  }
+
+  // Nothing is cached, so these are the device's reads for data far larger than memory.
+  void ReadCold() {
+    auto& [load, tree] = replicas_[turn_ % kTreeCount];
+    const auto count = [&](const char* name, auto read) {
+      const uint64_t before = rig_.disk->read_count();
+      for (size_t i = 0; i < kColdReadCount; ++i) read();
+      totals[name] += static_cast<double>(rig_.disk->read_count() - before) / kColdReadCount;
+    };
+    const auto scan = [&](Bounds interval, uint64_t row_count) {
+      WEIR_CHECK(
+          ReadPage(*tree->Scan({std::move(interval), false, kNewest, row_count, kMiB})).ok());
+    };
+    count("get_reads", [&] {
+      WEIR_CHECK(Answer(tree->Get(load.AnyKey(), kNewest)).value() == std::string(300, 'v'));
+    });
+    count("trip_reads", [&] { scan(load.TripToScan(), 5); });
+    count("scan50_reads", [&] { scan({std::string(load.AnyKey())}, 50); });
+  }
+
+  Totals totals;
+
+ private:
+  struct Replica {
+    LedgerLoad load;
+    std::unique_ptr<Tree> tree;
+  };
+
+  Tree* NextToSweep() {
+    double excess = 0;
+    double best_merit = 0;
+    Tree* best = nullptr;
+    for (const Replica& replica : replicas_) {
+      const TreeStats stats = replica.tree->Stats();
+      const auto garbage = static_cast<double>(stats.garbage_bytes);
+      excess += garbage - garbage_share_ * (static_cast<double>(stats.stored_bytes) - garbage);
+      const double merit = garbage / static_cast<double>(stats.stored_bytes + 1);
+      if (merit > best_merit) std::tie(best_merit, best) = std::pair(merit, replica.tree.get());
+    }
+    return excess > 0 ? best : nullptr;
+  }
+
+  const size_t memtable_size_;
+  const double garbage_share_;
+  Rig rig_{{.file_size = kFileSize}, 0};
+  std::deque<Replica> replicas_;
+  size_t turn_ = 0;
+};
+
+// Arguments: how many memtables make the live bytes, and the garbage allowed, in percent of those.
+// After the load it writes three times the live bytes, and then measures over four times more.
+void Space(benchmark::State& state, Shape shape) {
+  const size_t lap = kTreeCount * state.range(0);
+  Node node(shape, kLiveBytes / state.range(0), static_cast<double>(state.range(1)) / 100);
+  const bool growing = shape == Shape::kGrowing;
+  for (size_t turn = 0; turn < (growing ? 0 : 4 * lap); ++turn) node.Turn();
+  node.totals.clear();
+  const std::map<std::string, std::string> counters{{"flushed", "flush_written_bytes"},
+                                                    {"merged", "merge_written_bytes"},
+                                                    {"merge_read", "merge_read_bytes"}};
+  Totals before;
+  for (const auto& [name, counter] : counters)
+    before[name] = static_cast<double>(CounterValue(counter));
+  const size_t turn_count = (growing ? 1 : 4) * lap;
+  for ([[maybe_unused]] auto iteration : state) {
+    for (size_t turn = 0; turn < turn_count; ++turn) {
+      node.Turn();
+      if (!growing) node.ReadCold();
+    }
+  }
+
+  const double user_bytes = node.totals.extract("user_bytes").mapped();
+  const double set_count = user_bytes / static_cast<double>(LedgerLoad(1).record_size());
+  for (const auto& [name, sum] : node.totals) {
+    state.counters[name] =
+        sum / (name.ends_with("_ns") ? set_count : static_cast<double>(turn_count));
+  }
+  for (const auto& [name, counter] : counters) {
+    state.counters[name] = (static_cast<double>(CounterValue(counter)) - before[name]) / user_bytes;
+  }
+}
+
+void Sizes(benchmark::internal::Benchmark* benchmark) {
+  benchmark->ArgNames({"memtables", "garbage"})->ArgsProduct({{12, 64, 256}, {25}});
+  benchmark->Iterations(1)->Unit(benchmark::kSecond);
+}
+
+BENCHMARK_CAPTURE(Space, ledger, Shape::kLedger)->Apply(Sizes);
+BENCHMARK_CAPTURE(Space, time_ordered, Shape::kTimeOrdered)->Apply(Sizes);
+BENCHMARK_CAPTURE(Space, uniform, Shape::kUniform)->Apply(Sizes);
+BENCHMARK_CAPTURE(Space, skewed, Shape::kSkewed)->Apply(Sizes);
+BENCHMARK_CAPTURE(Space, growing, Shape::kGrowing)->Apply(Sizes);
+
+}  // namespace
+}  // namespace weir::store
