@@ -245,7 +245,7 @@ void Upkeep::StartRepairs() {
   }
 }
 
-// Merges that a tree asks for go first. Then the trees with the most garbage for their size are
+// Merges that a tree asks for go first. Then the trees that free the most for the work are
 // swept, for as long as the node has too much of it.
 void Upkeep::StartMerges() {
   double debt = 0;
@@ -256,7 +256,12 @@ void Upkeep::StartMerges() {
     const store::TreeStats& tree = candidate.survey.tree;
     debt += static_cast<double>(tree.debt_bytes);
     holding_up_flushes = holding_up_flushes || tree.runs_full;
-    if (!candidate.survey.can_merge) continue;
+    if (!candidate.survey.can_merge) {
+      // A merge that is under way is taken to free what a sweep would.
+      excess += static_cast<double>(tree.garbage_bytes -
+                                    std::min(tree.garbage_bytes, tree.sweep.freed_bytes));
+      continue;
+    }
     excess += static_cast<double>(tree.garbage_bytes);
     if (tree.merge_urgency > 0 || GarbageShare(tree) >= kSweptShareMin)
       wanted.push_back(&candidate);
@@ -267,7 +272,7 @@ void Upkeep::StartMerges() {
   });
   std::ranges::stable_sort(wanted, std::greater(), [](const Candidate* candidate) {
     const store::TreeStats& tree = candidate->survey.tree;
-    return std::tuple(tree.runs_full, tree.merge_urgency, GarbageShare(tree));
+    return std::tuple(tree.runs_full, tree.merge_urgency, tree.sweep.merit);
   });
 
   if (wanted.empty() || merge_count_ > 0) cramped_since_.reset();
@@ -276,17 +281,15 @@ void Upkeep::StartMerges() {
     const store::TreeStats& tree = survey.tree;
     const bool sweep = tree.merge_urgency == 0;
     if (sweep && excess <= 0 && !survey.tidying.sweep) continue;
-    const uint64_t output_bytes =
-        sweep ? tree.stored_bytes - tree.garbage_bytes : tree.merge_output_bytes;
-    const uint64_t sweep_bytes = sweep ? tree.file_bytes : 0;
+    const uint64_t output_bytes = sweep ? tree.sweep.written_bytes : tree.merge_output_bytes;
+    const uint64_t sweep_bytes = sweep ? tree.sweep.read_bytes : 0;
     if (merge_count_ < node_.options.job_count_max && Affords(survey, output_bytes)) {
       const std::lock_guard lock(*replica);
       Start({replica, replica->BeginMerge(sweep), /*is_merge=*/true, output_bytes, sweep_bytes});
     } else {
       debt += static_cast<double>(sweep_bytes);
     }
-    if (sweep || tree.merge_output_bytes < tree.debt_bytes)
-      excess -= static_cast<double>(tree.garbage_bytes);
+    excess -= static_cast<double>(sweep ? tree.sweep.freed_bytes : tree.merge_freed_bytes);
   }
   debt += static_cast<double>(sweep_bytes_);
   merge_bytes_per_second_ = holding_up_flushes || budget_.verdict().full

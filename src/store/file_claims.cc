@@ -26,12 +26,19 @@ uint64_t FileClaims::UnclaimedBytes() const {
   const uint64_t count = folder_.claim_change_count;
   if (std::exchange(seen_change_count_, count) == count) return unclaimed_bytes_;
   double sum = 0;
-  for (const auto& [file, bytes] : partial_) {
-    const auto claimed = static_cast<double>(std::max<uint64_t>(file->claimed_bytes, 1));
-    const double unclaimed = std::max(static_cast<double>(file->ref().size()) - claimed, 0.0);
-    sum += unclaimed * static_cast<double>(bytes) / claimed;
-  }
+  for (const Claim& claim : partial_) sum += claim.Unclaimed();
   return unclaimed_bytes_ = static_cast<uint64_t>(sum);
+}
+
+double FileClaims::UnclaimedBytes(const SortedFile& file) const {
+  const auto claim = std::ranges::find(partial_, &file, [](auto& one) { return one.file.get(); });
+  return claim == partial_.end() ? 0 : claim->Unclaimed();
+}
+
+double FileClaims::Claim::Unclaimed() const {
+  const auto claimed = static_cast<double>(std::max<uint64_t>(file->claimed_bytes, 1));
+  const double unclaimed = std::max(static_cast<double>(file->ref().size()) - claimed, 0.0);
+  return unclaimed * static_cast<double>(bytes) / claimed;
 }
 
 }  // namespace weir::store

@@ -16,11 +16,14 @@ class FileClaims {
   uint64_t whole_bytes() const { return whole_bytes_; }
   // This tree's share of what nobody claims.
   uint64_t UnclaimedBytes() const;
+  double UnclaimedBytes(const SortedFile& file) const;
 
  private:
   struct Claim {
     FilePtr file;
     uint64_t bytes;
+
+    double Unclaimed() const;
   };
 
   Folder& folder_;

@@ -7,7 +7,7 @@
 
 namespace weir::store {
 
-inline constexpr uint32_t kFileFormat = 1;
+inline constexpr uint32_t kFileFormat = 2;
 
 // A block starts within this distance of its chunk's start.
 inline constexpr size_t kChunkSize = kMiB;
@@ -33,15 +33,14 @@ struct FileStats {
   uint64_t record_count = 0;
   uint64_t value_count = 0;
   Position version_max = 0;
-  uint64_t record_bytes = 0;     // The next two are parts of it.
-  uint64_t tombstone_bytes = 0;  // Of those kept only because an older run may hold the key.
-  uint64_t stale_bytes = 0;      // Of records under a newer one in this file.
-  uint64_t shadowed_bytes = 0;   // Of older runs' records under this file's; an estimate.
+  uint64_t record_bytes = 0;
+  uint64_t stale_bytes = 0;  // The part of that which is under a newer record in this file.
   // The retention for which the stale records were kept: its floor, and its pins below version_max.
   Position floor = 0;
   uint64_t pin_count = 0;
-  WEIR_FIELDS(record_count, value_count, version_max, record_bytes, tombstone_bytes, stale_bytes,
-              shadowed_bytes, floor, pin_count)
+  std::string samples;  // Of its keys, as store/samples.h encodes them.
+  WEIR_FIELDS(record_count, value_count, version_max, record_bytes, stale_bytes, floor, pin_count,
+              samples)
 };
 
 struct BlockEntry {

@@ -121,16 +121,15 @@ class LsmTree final : public Tree {
   }
 
   std::unique_ptr<Job> PlanMerge() override {
-    const Layout::Due due = Due();
-    if (due.urgency == 0) return nullptr;
+    if (Due().urgency == 0) return nullptr;
     merge_cut_ = {};
-    return layout_->PlanMerge(View(), due);
+    return layout_->PlanMerge(View(), Due().merge);
   }
 
   std::unique_ptr<Job> PlanSweep() override {
     if (GarbageBytes() == 0) return nullptr;
     merge_cut_ = {};
-    return layout_->PlanMerge(View(), {.end_run = files_->runs.size(), .thorough = true});
+    return layout_->PlanMerge(View(), Due().sweep);
   }
 
   void Install(std::unique_ptr<Job> job) override {
@@ -212,8 +211,10 @@ class LsmTree final : public Tree {
             .held_bytes = claims_->whole_bytes(),
             .last_version = last_version_,
             .run_count = files_->runs.size(),
-            .debt_bytes = due.bytes,
-            .merge_output_bytes = due.output_bytes,
+            .debt_bytes = due.merge.estimate.read_bytes,
+            .merge_output_bytes = due.merge.estimate.written_bytes,
+            .merge_freed_bytes = due.merge.estimate.freed_bytes,
+            .sweep = due.sweep.estimate,
             .merge_urgency = due.urgency,
             .run_pressure = layout_->RunPressure(unheld_count),
             .runs_full = unheld_count >= folder_.options.run_count_max,
@@ -263,7 +264,7 @@ class LsmTree final : public Tree {
   }
 
   Layout::View View() const {
-    return {*files_, retention_, reports_->dead_count, interest_.demand(), HeldCount()};
+    return {*files_, retention_, *claims_, reports_->dead_count, interest_.demand(), HeldCount()};
   }
 
   // Of the newest run with a damaged file; 0 if there is none.
@@ -286,10 +287,8 @@ class LsmTree final : public Tree {
 
   const Layout::Due& Due() const {
     const Layout::View view = View();
-    if (!due_ || assessed_dead_count_ != view.scanned_dead_count) {
-      assessed_dead_count_ = view.scanned_dead_count;
-      due_ = layout_->Assess(view);
-    }
+    const std::pair inputs(view.scanned_dead_count, claims_->UnclaimedBytes());
+    if (std::exchange(assessed_, inputs) != inputs || !due_) due_ = layout_->Assess(view);
     return *due_;
   }
 
@@ -331,7 +330,7 @@ class LsmTree final : public Tree {
   const std::shared_ptr<ScanReports> reports_ = std::make_shared<ScanReports>();
   DeadSpans dead_spans_;
   mutable std::optional<Layout::Due> due_;
-  mutable uint64_t assessed_dead_count_ = 0;
+  mutable std::pair<uint64_t, uint64_t> assessed_;  // Dead keys scanned, and unclaimed bytes.
   mutable std::optional<uint64_t> seen_damaged_count_;
   mutable uint64_t damaged_rank_ = 0;
   uint64_t rebuilt_rank_ = 0;  // Of the newest run that a rebuild is replacing.

@@ -369,12 +369,14 @@ TEST_P(ModelTest, AgreesWithAMap) {
   // --gtest_shuffle --gtest_repeat=N tries other seeds.
   const int seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1;
   const uint64_t leaps = CounterValue("scan_leaps");
+  const uint64_t witnessed = CounterValue("merge_witnessed_bytes");
   Driver driver(setting, seed);
   for (size_t step = 0; step < setting.step_count; ++step) {
     ASSERT_NO_FATAL_FAILURE(driver.Step()) << "at step " << step;
   }
   driver.CheckEverything();
   EXPECT_GT(CounterValue("scan_leaps"), leaps);
+  EXPECT_GT(CounterValue("merge_witnessed_bytes"), witnessed);
   EXPECT_GE(CounterValue("flushes") - flushes, setting.flush_count_min);
   EXPECT_GE(CounterValue("merges") - merges, setting.merge_count_min);
 }

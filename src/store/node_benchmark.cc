@@ -88,7 +88,7 @@ class Node {
       const TreeStats stats = replica.tree->Stats();
       const auto garbage = static_cast<double>(stats.garbage_bytes);
       excess += garbage - garbage_share_ * (static_cast<double>(stats.stored_bytes) - garbage);
-      const double merit = garbage / static_cast<double>(stats.stored_bytes + 1);
+      const double merit = stats.sweep.merit;
       if (merit > best_merit) std::tie(best_merit, best) = std::pair(merit, replica.tree.get());
     }
     return excess > 0 ? best : nullptr;

@@ -12,6 +12,8 @@ Counter flush_written("weir_store_flush_written_bytes_total", "Bytes that flushe
 Counter merges("weir_store_merges_total", "Merges finished.");
 Counter merge_written("weir_store_merge_written_bytes_total", "Bytes that merges wrote.");
 Counter merge_read("weir_store_merge_read_bytes_total", "Bytes that merges read from the disk.");
+Counter witnessed("weir_store_merge_witnessed_bytes_total",
+                  "Bytes of newer runs that merges passed only to drop what they hide.");
 Counter merge_moved("weir_store_merge_moved_bytes_total", "Bytes that merges did not rewrite.");
 
 }  // namespace
@@ -44,25 +46,31 @@ class RunJob::Work {
 
   std::deque<Stretch> stretches;
   RunWriter writer;
+  uint64_t witnessed_bytes = 0;
 
  private:
   struct Head {
-    std::string_view key;
+    uint64_t word;  // Of the key, after the stretch's prefix.
     size_t age;
     Source* source;
 
     bool operator<(const Head& other) const {
-      const int order = key.compare(other.key);
+      if (word != other.word) return word < other.word;
+      const int order = source->record()->key.compare(other.source->record()->key);
       return order != 0 ? order < 0 : age < other.age;
     }
   };
+
+  static uint64_t WordOf(const Source& source, size_t prefix_size) {
+    return LeadingWord(source.record()->key.substr(prefix_size));
+  }
 
   // Starting sorts a memtable or reads a chunk, so it takes a good part of a step.
   absl::Status Start(Source& source, size_t& budget) {
     budget /= 2;
     WEIR_TRY(source.Advance());
     if (source.record()) {
-      const Head head{source.record()->key, started_count_, &source};
+      const Head head{WordOf(source, stretches.front().prefix_size), started_count_, &source};
       heap_.insert(std::upper_bound(heap_.begin(), heap_.end(), head), head);
     }
     ++started_count_;
@@ -70,14 +78,24 @@ class RunJob::Work {
   }
 
   absl::Status Merge(size_t& budget) {
+    const Stretch& stretch = stretches.front();
     while (budget > 0 && !heap_.empty()) {
       Source& source = *heap_.front().source;
-      budget -= std::min(budget, BlockBuilder::UsualSize(*source.record()));
-      WEIR_TRY(writer.Add(*source.record()));
+      const size_t size = BlockBuilder::UsualSize(*source.record());
+      budget -= std::min(budget, size);
+      const bool witness = heap_.front().age < stretch.witness_count;
+      if (witness) {
+        witnessed_bytes += size;
+        writer.Hide(*source.record());
+      } else {
+        WEIR_TRY(writer.Add(*source.record()));
+      }
       WEIR_TRY(source.Advance());
       if (source.record()) {
-        heap_.front().key = source.record()->key;
-        if (!source.coming_tombstone().empty()) writer.ExpectTombstone(source.coming_tombstone());
+        heap_.front().word = WordOf(source, stretch.prefix_size);
+        if (!witness && !source.coming_tombstone().empty()) {
+          writer.ExpectTombstone(source.coming_tombstone());
+        }
       } else {
         heap_.front() = heap_.back();
         heap_.pop_back();
@@ -127,6 +145,7 @@ absl::StatusOr<Job::Progress> RunJob::Step() {
   const bool flush = change_.flushed_count > 0;
   (flush ? flush_written : merge_written).Add(written);
   merge_read.Add(read);
+  witnessed.Add(std::exchange(work_->witnessed_bytes, 0));
   if (work_->stretches.empty()) {
     (flush ? flushes : merges).Add();
     change_.files = std::move(work_->writer.files());

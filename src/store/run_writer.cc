@@ -6,13 +6,6 @@
 #include "base/hash.h"
 
 namespace weir::store {
-namespace {
-
-// One in this many small values is looked up in the older runs' filters, to estimate garbage.
-constexpr uint64_t kShadowSampling = 16;
-constexpr size_t kSampledValueSizeMax = 2 * kKiB;
-
-}  // namespace
 
 absl::Status RunWriter::Add(const Record& record) {
   bool visible = true;
@@ -25,6 +18,10 @@ absl::Status RunWriter::Add(const Record& record) {
     key_ = record.key;
     hash_ = Hash(record.key);
     written_ = false;
+    if (hidden_by_ && record.key == hidden_key_) {
+      newer_ = *hidden_by_;
+      visible = Visible(record.version);
+    }
   }
   newer_ = record.version;
   if (!visible) return absl::OkStatus();
@@ -34,17 +31,16 @@ absl::Status RunWriter::Add(const Record& record) {
     return absl::OkStatus();
   }
   if (tombstone_) WEIR_TRY(Write({key_, std::nullopt, *std::exchange(tombstone_, std::nullopt)}));
-
-  const uint64_t weight = record.value->size() > kSampledValueSizeMax ? 1 : kShadowSampling;
-  const bool sampled = !written_ && (weight == 1 || (hash_ >> 8) % kShadowSampling == 0);
-  if (sampled) PrefetchOlder(key_, hash_, setting_.older_runs.size());
-  WEIR_TRY(Write(record));
-  if (const SortedFile* older = sampled ? FindOlder() : nullptr) CountShadowed(*older, weight);
-  return absl::OkStatus();
+  return Write(record);
 }
 
 void RunWriter::ExpectTombstone(std::string_view key) const {
-  if (!setting_.older_runs.empty()) PrefetchOlder(key, Hash(key), 2);
+  const std::span<const RunPtr> runs = setting_.older_runs;
+  if (runs.empty()) return;
+  const uint64_t hash = Hash(key);
+  for (const RunPtr& run : runs.last(std::min<size_t>(2, runs.size()))) {
+    run->FileFor(key).filter().Prefetch(hash);
+  }
 }
 
 absl::Status RunWriter::Cut() {
@@ -64,24 +60,21 @@ absl::Status RunWriter::EndKey() {
   in_key_ = false;
   if (!tombstone_) return absl::OkStatus();
   const Record record{key_, std::nullopt, *std::exchange(tombstone_, std::nullopt)};
-  const SortedFile* older = FindOlder();
-  if (older == nullptr) return absl::OkStatus();
-  const bool only_version = !written_;
-  WEIR_TRY(Write(record));
-  if (only_version) {
-    file_->stats().tombstone_bytes += BlockBuilder::UsualSize(record);
-    CountShadowed(*older, 1);
-  }
-  return absl::OkStatus();
+  return OlderMayHold() ? Write(record, !written_) : absl::OkStatus();
 }
 
-absl::Status RunWriter::Write(const Record& record) {
+absl::Status RunWriter::Write(const Record& record, bool bare_tombstone) {
   if (!file_) file_.emplace(folder_, setting_.seed, setting_.demand);
+  if (!written_) {
+    sampler_.Offer({record.key, record.version, BlockBuilder::UsualSize(record), bare_tombstone},
+                   hash_);
+  }
   return file_->Add(record, hash_, !std::exchange(written_, true));
 }
 
 absl::Status RunWriter::EndFile() {
   FileStats& stats = file_->stats();
+  stats.samples = sampler_.Take();
   stats.floor = setting_.retention.floor;
   stats.pin_count = CountPinsBelow(setting_.retention, stats.version_max);
   absl::StatusOr<FilePtr> file = file_->Finish();
@@ -92,27 +85,11 @@ absl::Status RunWriter::EndFile() {
   return absl::OkStatus();
 }
 
-void RunWriter::PrefetchOlder(std::string_view key, uint64_t hash, size_t run_count) const {
-  const std::span<const RunPtr> runs = setting_.older_runs;
-  for (const RunPtr& run : runs.last(std::min(run_count, runs.size()))) {
-    run->FileFor(key).filter().Prefetch(hash);
-  }
-}
-
-// Oldest first, since the oldest run is the largest and so the likeliest.
-const SortedFile* RunWriter::FindOlder() const {
-  for (const RunPtr& run : std::views::reverse(setting_.older_runs)) {
-    const SortedFile& file = run->FileFor(key_);
-    if (file.filter().MayContain(hash_)) return &file;
-  }
-  return nullptr;
-}
-
-void RunWriter::CountShadowed(const SortedFile& older, uint64_t weight) {
-  const FileStats& stats = older.stats();
-  if (stats.value_count == 0) return;
-  file_->stats().shadowed_bytes +=
-      weight * (stats.record_bytes - stats.tombstone_bytes) / stats.value_count;
+// Oldest first, since what is deleted is usually old.
+bool RunWriter::OlderMayHold() const {
+  return std::ranges::any_of(std::views::reverse(setting_.older_runs), [&](const RunPtr& run) {
+    return run->FileFor(key_).filter().MayContain(hash_);
+  });
 }
 
 }  // namespace weir::store

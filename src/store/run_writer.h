@@ -2,6 +2,7 @@
 
 #include "store/file_set.h"
 #include "store/file_writer.h"
+#include "store/samples.h"
 
 namespace weir::store {
 
@@ -24,6 +25,11 @@ class RunWriter {
 
   // Records come in order; of equal versions, the one that counts comes first.
   absl::Status Add(const Record& record);
+  // Takes its place in that order, but stays in a newer run: it only hides the records under it.
+  void Hide(const Record& record) {
+    hidden_key_ = record.key;
+    hidden_by_ = record.version;
+  }
   // Starts to fetch what adding it will need.
   void ExpectTombstone(std::string_view key) const;
   // Ends the file that is being written, if any.
@@ -38,17 +44,18 @@ class RunWriter {
  private:
   bool Visible(Position version) const;
   absl::Status EndKey();
-  absl::Status Write(const Record& record);
+  absl::Status Write(const Record& record, bool bare_tombstone = false);
   absl::Status EndFile();
-  void PrefetchOlder(std::string_view key, uint64_t hash, size_t run_count) const;
-  const SortedFile* FindOlder() const;
-  void CountShadowed(const SortedFile& older, uint64_t weight);
+  bool OlderMayHold() const;
 
   Folder& folder_;
   const Setting setting_;
   std::vector<FilePtr> files_;
   std::optional<FileWriter> file_;
   uint64_t finished_bytes_ = 0;
+  Sampler sampler_;
+  std::string hidden_key_;
+  std::optional<Position> hidden_by_;
 
   bool in_key_ = false;
   std::string key_;

@@ -204,9 +204,9 @@ absl::Status SortedFile::Load(const Chunk& chunk, char* into) const {
 }
 
 size_t SortedFile::index_bytes() const {
-  return sizeof *this + filter_.bytes().size() + separators_.memory_bytes() +
-         places_.capacity() * sizeof(Place) + continuations_.capacity() * sizeof(Continuation) +
-         chunks_.size() * sizeof(Chunk);
+  return sizeof *this + stats_.samples.size() + filter_.bytes().size() +
+         separators_.memory_bytes() + places_.capacity() * sizeof(Place) +
+         continuations_.capacity() * sizeof(Continuation) + chunks_.size() * sizeof(Chunk);
 }
 
 }  // namespace weir::store

@@ -1,7 +1,8 @@
 // Merges as late as two bounds allow. With too many runs, it merges the adjacent ones that are most
-// alike in size. With too much garbage, it merges them all.
+// alike in size. With too much garbage, it rewrites those that free the most for the work.
 
 #include <cmath>
+#include <numeric>
 #include <ranges>
 
 #include "base/hash.h"
@@ -10,12 +11,11 @@
 namespace weir::store {
 namespace {
 
-// The garbage for each live byte at which a tree merges everything is drawn from this interval.
+// The garbage for each live byte at which a tree asks for a sweep is drawn from this interval.
 // Its node usually sweeps it sooner, to bound the garbage of all trees together.
 constexpr double kGarbageRatioMin = 0.6;
 constexpr double kGarbageRatioMax = 1.0;
 // A shared file's part outside the bounds is probably alive in a neighbour, so it counts for less.
-constexpr double kMostlyOutside = 0.45;
 constexpr double kOutsideWeight = 0.5;
 // A file is moved only if it has at least this share of the full size, and at most that of garbage.
 constexpr double kMovedSizeMin = 1.0 / 8;
@@ -23,56 +23,116 @@ constexpr double kMovedGarbageMax = 1.0 / 8;
 // Everything is merged once scans have passed this many dead keys for each record in the files.
 constexpr double kScannedDeadShare = 0.25;
 
-// In bytes, for one file and its run's bounds.
-struct Weight {
-  double inside = 0;
-  double stored = 0;    // The same, with index and padding.
-  double outside = 0;   // 0 unless that is most of the file.
-  double stale = 0;     // What rewriting it would drop.
-  double buried = 0;    // Its tombstones, which go when they reach the oldest run.
-  double shadowed = 0;  // What it makes garbage of in older runs.
-  double records = 0;
+// What reading a byte costs beside writing one, and what any job costs, as a share of the tree.
+constexpr double kReadCost = 0.4;
+constexpr double kJobCost = 1.0 / 64;
+// A newer run is read as a witness if it hides this share of its own size. Samples miss what small
+// runs hide, so each is taken to hide that share of the merged runs more.
+constexpr double kWitnessYieldMin = 1.0 / 12;
+constexpr double kUnseenShare = 1.0 / 256;
+// Much data dies before the day that a large merge prepares for, so a smaller one is favoured.
+constexpr double kThrift = 0.2;
+
+using Tallies = std::span<const Census::RunTally>;
+
+double Sum(std::span<const double> values) {
+  return std::accumulate(values.begin(), values.end(), 0.0);
+}
+
+// Prices the merges that start at one run, from the shortest to the longest.
+class Pricer {
+ public:
+  Pricer(Tallies runs, size_t first) : runs_(runs), first_(first), garbage_(runs.size()) {
+    for (const Census::RunTally& run : runs) job_cost_ += kJobCost * run.inside;
+  }
+
+  Layout::Merge UpTo(size_t end) {
+    for (; end_ < end; ++end_) {
+      const Census::RunTally& run = runs_[end_];
+      inside_ += run.inside;
+      unclaimed_ += run.unclaimed;
+      for (size_t by = 0; by < garbage_.size(); ++by) garbage_[by] += run.garbage[by];
+    }
+    Layout::Merge merge{.first_run = first_, .end_run = end};
+    double dropped = Sum(std::span(garbage_).subspan(first_, end - first_));
+    double read = inside_;
+    const bool hidden = Sum(std::span(garbage_).first(first_)) > kWitnessYieldMin * inside_ / 2;
+    for (size_t newer = 0; hidden && newer < first_; ++newer) {
+      const double size = runs_[newer].inside;
+      if (garbage_[newer] + kUnseenShare * inside_ < kWitnessYieldMin * size) continue;
+      merge.witnesses.push_back(newer);
+      dropped += garbage_[newer];
+      read += size;
+    }
+    dropped = std::max(dropped, 0.0);
+    const double written = std::max(inside_ - dropped, 0.0);
+    const double freed = dropped + unclaimed_;
+    merge.estimate = {static_cast<uint64_t>(read), static_cast<uint64_t>(written),
+                      static_cast<uint64_t>(freed),
+                      freed / (written + kReadCost * read + job_cost_)};
+    merge.moved_garbage_max = std::min(kMovedGarbageMax, freed / (inside_ + 1) / 2);
+    return merge;
+  }
+
+ private:
+  const Tallies runs_;
+  const size_t first_;
+  size_t end_ = first_;
+  double job_cost_ = 1;
+  double inside_ = 0;
+  double unclaimed_ = 0;
+  std::vector<double> garbage_;
 };
 
-Weight Weigh(const SortedFile& file, const Bounds& bounds, const Layout::View& view) {
-  const FileStats& stats = file.stats();
-  const double share = ShareInside(file, bounds);
-  const auto part = [share](uint64_t whole) { return share * static_cast<double>(whole); };
-  Weight weight{.inside = part(stats.record_bytes),
-                .stored = part(file.ref().size()),
-                .records = part(stats.record_count)};
-  if (share < kMostlyOutside) weight.outside = weight.inside / share - weight.inside;
-  // Garbage counts once a merge could drop it, and only if the last one could not have.
-  if (view.retention.floor < stats.version_max) return weight;
-  if (stats.floor < stats.version_max ||
-      CountPinsBelow(view.retention, stats.version_max) < stats.pin_count) {
-    weight.stale = part(stats.stale_bytes);
+// Filters give false matches, which no rewriting frees. A sweep of several runs leaves fewer, and a
+// run is swept alone only if it predates what may hide it, so sweeps always come to an end.
+Layout::Merge BestSweep(const Layout::View& view, Tallies runs) {
+  Position settled = 0;
+  for (const FilePtr& file : view.files.runs.front()->files()) {
+    settled = std::max(settled, std::min(file->stats().version_max, view.retention.floor));
   }
-  weight.buried = part(stats.tombstone_bytes);
-  weight.shadowed = part(stats.shadowed_bytes);
-  return weight;
+  Layout::Merge best = Pricer(runs, 0).UpTo(runs.size());
+  for (size_t first = 0; first < runs.size(); ++first) {
+    const bool alone =
+        std::ranges::all_of(view.files.runs[first]->files(),
+                            [&](const FilePtr& file) { return file->stats().floor < settled; });
+    Pricer pricer(runs, first);
+    for (size_t end = first + (alone ? 1 : 2); end <= runs.size(); ++end) {
+      Layout::Merge merge = pricer.UpTo(end);
+      if (merge.estimate.merit > best.estimate.merit) best = std::move(merge);
+    }
+  }
+  return best;
 }
 
 // The adjacent runs whose sizes have the highest entropy: merging them multiplies the size of the
 // run that the average byte is in by the most, so each byte is rewritten the fewest times.
-std::pair<size_t, size_t> MostAlike(std::span<const double> sizes) {
+Layout::Merge MostAlike(Tallies runs, size_t run_count) {
   std::pair<size_t, size_t> best;
-  double best_entropy = -1;
-  for (size_t first = 0; first < sizes.size(); ++first) {
+  double best_entropy = -HUGE_VAL;
+  for (size_t first = 0; first < run_count; ++first) {
     double sum = 0;
     double weighted = 0;
-    for (size_t last = first; last < sizes.size(); ++last) {
-      const double size = sizes[last] + 1;
+    for (size_t last = first; last < run_count; ++last) {
+      const double size = runs[last].inside + 1;
       sum += size;
       weighted += size * std::log(size);
-      const double entropy = std::log(sum) - weighted / sum;
+      const double entropy = (1 - kThrift) * std::log(sum) - weighted / sum;
       if (last > first && entropy > best_entropy) {
         best_entropy = entropy;
         best = {first, last + 1};
       }
     }
   }
-  return best;
+  Layout::Merge merge = Pricer(runs, best.first).UpTo(best.second);
+  merge.moved_garbage_max = kMovedGarbageMax;
+  return merge;
+}
+
+// The run's files that overlap the bounds, as a source; null if there are none.
+std::unique_ptr<Source> ReadOverlap(std::vector<FilePtr> files, const Bounds& bounds) {
+  std::erase_if(files, [&](const FilePtr& file) { return !file->Overlaps(bounds); });
+  return files.empty() || bounds.empty() ? nullptr : ReadFiles(std::move(files), bounds);
 }
 
 class TieredLayout final : public Layout {
@@ -85,52 +145,52 @@ class TieredLayout final : public Layout {
     run_count_due_ = std::max<size_t>(2, bound * 2 / 3 - (draw >> 32) % (bound / 8 + 1));
   }
 
-  Due Assess(const View& view) const override {
+  Due Assess(const View& view) override {
     const std::vector<RunPtr>& runs = view.files.runs;
+    tallies_ = census_.Take(view.files, view.retention, view.claims);
     Due due;
-    std::vector<double> sizes(runs.size());
     double total = 0;
-    double stored = 0;
     double garbage = 0;
     double outside = 0;
     double records = 0;
     for (size_t i = 0; i < runs.size(); ++i) {
-      const Bounds bounds = view.files.BoundsOf(*runs[i]);
-      for (const FilePtr& file : runs[i]->files()) {
-        const Weight weight = Weigh(*file, bounds, view);
-        sizes[i] += weight.inside;
-        garbage += weight.stale + weight.buried + (i + 1 < runs.size() ? weight.shadowed : 0);
-        outside += weight.outside;
-        records += weight.records;
-        stored += weight.stored;
-        if (const Position newest = file->stats().version_max; newest > view.retention.floor) {
-          due.floor_limit = std::min(due.floor_limit, newest);
+      total += tallies_[i].inside;
+      garbage += Sum(tallies_[i].garbage);
+      for (size_t file = 0; file < runs[i]->files().size(); ++file) {
+        const FileStats& stats = runs[i]->files()[file]->stats();
+        const Census::FileTally& tally = tallies_[i].files[file];
+        outside += kOutsideWeight * tally.outside;
+        records += tally.inside / static_cast<double>(stats.record_bytes + 1) *
+                   static_cast<double>(stats.record_count);
+        if (stats.version_max > view.retention.floor) {
+          due.floor_limit = std::min(due.floor_limit, stats.version_max);
         }
       }
-      total += sizes[i];
     }
 
-    // Garbage goes only in a merge that reaches the oldest run.
+    garbage = std::max(garbage, 0.0);
+    // Nothing is swept while damage holds runs back.
     if (view.held_count > 0) garbage = outside = 0;
-    sizes.resize(runs.size() - view.held_count);
+    if (view.held_count == 0 && !runs.empty()) due.sweep = BestSweep(view, tallies_);
+    due.garbage_bytes = std::llround(std::min(garbage / std::max(total, 1.0), 1.0) *
+                                     static_cast<double>(view.claims.inside_bytes()));
 
-    // The estimate of garbage may exceed the total.
     const double live = std::max(total - garbage, total / 4) + 1;
-    const double by_garbage = (garbage + outside * kOutsideWeight) / (live * garbage_ratio_);
-    const double by_runs = RunUrgency(sizes.size());
-    due.thorough =
+    const double by_garbage = (garbage + outside) / (live * garbage_ratio_);
+    const double by_runs = RunUrgency(runs.size() - view.held_count);
+    const bool scanned =
         garbage > 0 && static_cast<double>(view.scanned_dead_count) >= records * kScannedDeadShare;
-    if (by_garbage >= 1 || due.thorough) {
-      due.end_run = runs.size();
-      due.urgency = std::max({1.0, by_garbage, by_runs});
+    if (scanned || (by_garbage >= 1 && outside > garbage)) {
+      due.merge = Pricer(tallies_, 0).UpTo(runs.size());
+      if (scanned) due.merge.moved_garbage_max = 0;
+    } else if (by_garbage >= std::max(by_runs, 1.0)) {
+      due.merge = due.sweep;
     } else if (by_runs >= 1) {
-      std::tie(due.first_run, due.end_run) = MostAlike(sizes);
-      due.urgency = by_runs;
+      due.merge = MostAlike(tallies_, runs.size() - view.held_count);
+    } else {
+      return due;
     }
-    for (size_t i = due.first_run; i < due.end_run; ++i) due.bytes += std::llround(sizes[i]);
-    due.garbage_bytes = total > 0 ? std::llround(std::min(garbage, total) / total * stored) : 0;
-    due.output_bytes = due.bytes;
-    if (due.end_run == runs.size()) due.output_bytes -= std::min(due.bytes, due.garbage_bytes);
+    due.urgency = std::max({1.0, by_garbage, by_runs});
     return due;
   }
 
@@ -138,23 +198,13 @@ class TieredLayout final : public Layout {
     return std::clamp((RunUrgency(run_count) - 2) / 2, 0.0, 1.0);
   }
 
-  std::unique_ptr<RunJob> PlanMerge(const View& view, const Due& due) const override {
+  std::unique_ptr<RunJob> PlanMerge(const View& view, const Merge& merge) const override {
     const std::vector<RunPtr>& runs = view.files.runs;
     auto job = NewJob(
-        view, due.end_run,
-        {.rank_min = runs[due.end_run - 1]->rank(), .rank_max = runs[due.first_run]->rank()});
-    const std::vector<Input> inputs = InKeyOrder(runs, due);
-    std::vector<std::vector<FilePtr>> rewritten(runs.size());
-    const auto end_stretch = [&](FilePtr moved) {
-      Stretch stretch{.moved = std::move(moved)};
-      for (size_t run = 0; run < runs.size(); ++run) {
-        if (rewritten[run].empty()) continue;
-        stretch.sources.push_back(
-            ReadFiles(std::exchange(rewritten[run], {}), view.files.BoundsOf(*runs[run])));
-      }
-      job->Add(std::move(stretch));
-    };
-
+        view, merge.end_run,
+        {.rank_min = runs[merge.end_run - 1]->rank(), .rank_max = runs[merge.first_run]->rank()});
+    const std::vector<Input> inputs = InKeyOrder(view, merge);
+    size_t first = 0;          // Of the inputs that no stretch has yet.
     std::string_view reached;  // The highest key of the inputs so far.
     for (size_t i = 0; i < inputs.size(); ++i) {
       const SortedFile& file = *inputs[i].file;
@@ -164,13 +214,13 @@ class TieredLayout final : public Layout {
       reached = std::max<std::string_view>(reached, file.last_key());
       // The output has no cut, so it must take no dead keys along.
       const bool whole = runs[inputs[i].run]->cut().Spares(file.last_key());
-      if (alone && whole && WorthMoving(file, view, due)) {
-        end_stretch(inputs[i].file);
-      } else {
-        rewritten[inputs[i].run].push_back(inputs[i].file);
-      }
+      if (!alone || !whole || !WorthMoving(*inputs[i].tally, merge)) continue;
+      Stretch stretch = Rewrite(view, merge, std::span(inputs).subspan(first, i - first));
+      stretch.moved = inputs[i].file;
+      job->Add(std::move(stretch));
+      first = i + 1;
     }
-    end_stretch(nullptr);
+    job->Add(Rewrite(view, merge, std::span(inputs).subspan(first)));
     return job;
   }
 
@@ -189,17 +239,43 @@ class TieredLayout final : public Layout {
  private:
   struct Input {
     FilePtr file;
+    const Census::FileTally* tally;
     size_t run;
   };
 
-  static std::vector<Input> InKeyOrder(const std::vector<RunPtr>& runs, const Due& due) {
+  std::vector<Input> InKeyOrder(const View& view, const Merge& merge) const {
     std::vector<Input> inputs;
-    for (size_t run = due.first_run; run < due.end_run; ++run) {
-      for (const FilePtr& file : runs[run]->files()) inputs.push_back({file, run});
+    for (size_t run = merge.first_run; run < merge.end_run; ++run) {
+      const std::vector<FilePtr>& files = view.files.runs[run]->files();
+      for (size_t i = 0; i < files.size(); ++i) {
+        inputs.push_back({files[i], &tallies_[run].files[i], run});
+      }
     }
     std::ranges::sort(inputs, {},
                       [](const Input& input) -> auto& { return input.file->first_key(); });
     return inputs;
+  }
+
+  static Stretch Rewrite(const View& view, const Merge& merge, std::span<const Input> inputs) {
+    if (inputs.empty()) return {};
+    const std::vector<RunPtr>& runs = view.files.runs;
+    std::vector<std::vector<FilePtr>> files(runs.size());
+    const std::string& low = inputs.front().file->first_key();
+    std::string_view high;
+    for (const Input& input : inputs) {
+      files[input.run].push_back(input.file);
+      high = std::max<std::string_view>(high, input.file->last_key());
+    }
+    const Bounds span{low, std::string(high) + '\0'};
+    Stretch stretch{.prefix_size = SharedPrefixSize(low, high)};
+    const auto add = [&](size_t run, std::vector<FilePtr> of_run) {
+      auto source = ReadOverlap(std::move(of_run), view.files.BoundsOf(*runs[run]).Intersect(span));
+      if (source) stretch.sources.push_back(std::move(source));
+    };
+    for (const size_t run : merge.witnesses) add(run, runs[run]->files());
+    stretch.witness_count = stretch.sources.size();
+    for (size_t run = merge.first_run; run < merge.end_run; ++run) add(run, std::move(files[run]));
+    return stretch;
   }
 
   // From 1 when a merge is due to 4 at the bound.
@@ -209,14 +285,10 @@ class TieredLayout final : public Layout {
     return 1 + 3 * static_cast<double>(run_count - run_count_due_) / static_cast<double>(slack);
   }
 
-  bool WorthMoving(const SortedFile& file, const View& view, const Due& due) const {
-    const Weight weight = Weigh(file, view.files.bounds, view);
-    const bool to_oldest = due.end_run == view.files.runs.size();
-    const double garbage = weight.stale + (to_oldest ? weight.buried : 0);
-    const bool shared = weight.stored < static_cast<double>(file.ref().size());
-    return weight.outside == 0 && !(due.thorough && shared) &&
-           weight.inside >= kMovedSizeMin * static_cast<double>(folder_.options.file_size) &&
-           garbage <= (due.thorough ? 0 : kMovedGarbageMax * weight.inside);
+  bool WorthMoving(const Census::FileTally& file, const Merge& merge) const {
+    const double garbage = file.dead + (merge.end_run == tallies_.size() ? file.buried : 0);
+    return file.outside == 0 && garbage <= merge.moved_garbage_max * file.inside &&
+           file.inside >= kMovedSizeMin * static_cast<double>(folder_.options.file_size);
   }
 
   std::unique_ptr<RunJob> NewJob(const View& view, size_t first_older, Change change) const {
@@ -230,6 +302,8 @@ class TieredLayout final : public Layout {
   const uint64_t seed_;
   double garbage_ratio_;
   size_t run_count_due_;
+  Census census_;
+  std::vector<Census::RunTally> tallies_;  // At the last assessment.
 };
 
 }  // namespace

@@ -123,6 +123,13 @@ class Rebuild {
   virtual absl::StatusOr<uint64_t> Add(const Salvage& salvage, Position position) = 0;
 };
 
+struct MergeEstimate {
+  uint64_t read_bytes = 0;
+  uint64_t written_bytes = 0;  // Counts moved files too.
+  uint64_t freed_bytes = 0;
+  double merit = 0;  // The bytes freed for the work.
+};
+
 struct TreeStats {
   uint64_t active_bytes = 0;  // Keys and values in the memtable that takes inserts.
   uint64_t sealed_bytes = 0;
@@ -130,13 +137,15 @@ struct TreeStats {
   uint64_t file_bytes = 0;  // Inside the bounds, estimated where files are shared.
   // These three are estimates too.
   uint64_t stored_bytes = 0;   // The same, with its share of what no tree uses of shared files.
-  uint64_t garbage_bytes = 0;  // The part of that which a sweep could free now.
+  uint64_t garbage_bytes = 0;  // The part of that which sweeps could free now.
   uint64_t erased_bytes = 0;   // What the active memtable's tombstones make garbage of.
   uint64_t held_bytes = 0;     // Of whole files, shared or not.
   Position last_version = 0;
   uint64_t run_count = 0;
   uint64_t debt_bytes = 0;          // What the merges that are due would read.
   uint64_t merge_output_bytes = 0;  // And about what they would write.
+  uint64_t merge_freed_bytes = 0;
+  MergeEstimate sweep;
   // 0 if no merge is due, and otherwise from 1 up with how overdue it is.
   double merge_urgency = 0;
   // From 0 to 1, as the runs go from well beyond a due merge to their bound.
@@ -181,7 +190,7 @@ class Tree {
   virtual std::unique_ptr<Job> PlanFlush() = 0;
   // Null if no merge is due.
   virtual std::unique_ptr<Job> PlanMerge() = 0;
-  // A merge, due or not, that frees all the garbage it can; null if there is none.
+  // The merge, due or not, that frees the most for its work; null if there is no garbage.
   virtual std::unique_ptr<Job> PlanSweep() = 0;
   // Puts a finished job's output in place of its inputs, also if the bounds changed meanwhile.
   virtual void Install(std::unique_ptr<Job> job) = 0;

@@ -237,6 +237,58 @@ TEST_F(TreeTest, SpaceReturnsWhenAPinGoes) {
   EXPECT_EQ(rig_.shelf->disk_bytes(), 0);
 }
 
+// Three generations of keys that interleave, and tombstones for nine in ten of the oldest.
+class AgedTreeTest : public TreeTest {
+ protected:
+  static constexpr uint64_t kCount = 3000;
+
+  AgedTreeTest() {
+    for (uint64_t age = 0; age < 3; ++age) {
+      for (uint64_t i = 0; i < kCount; ++i) Put(NumberedKey(3 * i + age), std::string(300, 'v'));
+      Flush(*tree_);
+    }
+    for (uint64_t i = 0; i < kCount; ++i) {
+      if (i % 10 != 0) Erase(NumberedKey(3 * i));
+    }
+    Flush(*tree_);
+  }
+
+  // Returns the bytes written.
+  uint64_t Sweep() {
+    const uint64_t before = CounterValue("merge_written_bytes");
+    EXPECT_TRUE(Complete(*tree_, tree_->PlanSweep()).ok());
+    return CounterValue("merge_written_bytes") - before;
+  }
+};
+
+TEST_F(AgedTreeTest, ASweepRewritesOnlyWhatIsLeftOfTheRunThatDied) {
+  const Rows rows = ScanAll(*tree_).value();
+  EXPECT_EQ(tree_->PlanSweep(), nullptr);
+  ReleaseHistory();
+  EXPECT_NEAR(tree_->Stats().garbage_bytes, kCount * 320, kCount * 60);
+  EXPECT_LT(Sweep(), kCount * 40);
+  EXPECT_EQ(ScanAll(*tree_).value(), rows);
+  // The tombstones now hide nothing.
+  EXPECT_LT(Sweep(), kCount * 4);
+  EXPECT_LT(tree_->Stats().file_bytes, rows.size() * 335);
+  EXPECT_EQ(ScanAll(*tree_).value(), rows);
+}
+
+TEST_F(AgedTreeTest, SweepsComeToAnEndAndSpareWhatAPinSees) {
+  const Position pin = rig_.log.position - kCount / 2;
+  const Rows pinned = ScanAll(*tree_, {}, pin).value();
+  tree_->Retain({rig_.log.position, {pin}});
+  Fill(0, 3 * kCount, std::string(300, 'w'));
+  Flush(*tree_);
+  Fill(0, 3 * kCount, "x");
+  Flush(*tree_);
+  tree_->Retain({rig_.log.position, {pin}});
+  for (int sweep = 0; sweep < 12; ++sweep) Sweep();
+  EXPECT_EQ(tree_->PlanSweep(), nullptr);
+  EXPECT_LT(tree_->Stats().file_bytes, 3 * kCount * 370);
+  EXPECT_EQ(ScanAll(*tree_, {}, pin).value(), pinned);
+}
+
 TEST_F(TreeTest, ScansOverTombstonesEndTheirPagesAndAskForAMerge) {
   constexpr uint64_t kDead = 40000;
   Fill(0, 6 * kDead, "v");
