@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/types.h"
 
 namespace weir {
@@ -40,6 +41,9 @@ class Shelf {
     const Index index = open_row_ * kRowSize + std::countr_one(row.taken);
     row.taken |= BitOf(index);
     ++size_;
+    if (row.taken != UINT64_MAX) {
+      Prefetch(row.places + std::countr_one(row.taken), std::min(sizeof(T), kKiB));
+    }
     T* place = &(*this)[index];
     ASAN_UNPOISON_MEMORY_REGION(place, sizeof(T));
     std::construct_at(place, std::forward<Args>(args)...);

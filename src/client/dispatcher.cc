@@ -16,6 +16,8 @@ constexpr Duration kStallMax = 100ms;
 constexpr Duration kInattentionMax = 2 * kTick;
 // A client with so few errands overloads nobody, however slow their answers are.
 constexpr size_t kModestErrandCount = 512;
+// A lane's limit has lapsed this long after its last answer.
+constexpr Duration kLimitLifetime = 1s;
 // Reviews are this far apart for each errand, which keeps them to a fraction of the thread's time.
 constexpr Duration kReviewSpacing = 200ns;
 constexpr Duration kOverdue = 16ms;
@@ -34,7 +36,7 @@ Dispatcher::Dispatcher(io::Loop& loop, const std::vector<std::string>& seeds)
       review_timer_(loop, [this] { Review(); }) {}
 
 bool Dispatcher::Sheds(std::string_view key) {
-  if (errand_count_ < kModestErrandCount) return false;
+  if (errand_count_ < kModestErrandCount || loop_.now() > limited_until_) return false;
   const Path& path = locator_.PathOf(key);
   if (!path.open() ||
       path.link()->shares().Allows(Shares::FlowOf(party_, path.range()), loop_.now())) {
@@ -64,6 +66,7 @@ Link& Dispatcher::Answered(Errand& errand, Code code) {
   link.Note(code);
   link.shares().OnEnded(errand.flow_);
   if (!link.down()) link.shares().OnAnswered(loop_.now(), AttentiveTime() - errand.sent_);
+  if (link.shares().limited()) limited_until_ = loop_.now() + kLimitLifetime;
   return link;
 }
 

@@ -95,6 +95,7 @@ class Dispatcher {
   uint64_t party_ = 0;
   Instant last_tick_;
   Instant last_review_;
+  Instant limited_until_;  // After it, no link limits its calls.
   io::Timer tick_timer_;
   io::Timer review_timer_;
 };

@@ -40,7 +40,7 @@ void Opening::OnPinned() {
 }
 
 void Opening::End(Status status, std::string_view id) {
-  const std::unique_ptr<Job> self = reads_.Take(*this);
+  const auto self = reads_.Take(*this);
   share_.Return();
   done_(status, id);
 }
@@ -53,7 +53,7 @@ Closing::Closing(Reads& reads, SnapshotId id, Allowance& allowance, CloseCallbac
       unpins_(reads, [this] { End(); }) {}
 
 void Closing::End() {
-  const std::unique_ptr<Job> self = reads_.Take(*this);
+  const auto self = reads_.Take(*this);
   share_.Return();
   const Status status = unpins_.status();
   done_(status.ok() && !unpins_.found() ? kSnapshotGone : status);

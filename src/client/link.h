@@ -60,7 +60,6 @@ class Link {
 
   io::Loop& loop_;
   rpc::Caller caller_;
-  Shares shares_;
   bool down_ = false;
   bool owes_abandoned_ = false;
   bool owed_ = false;  // At the last Watch().
@@ -70,6 +69,7 @@ class Link {
   Instant retry_at_;
   Instant distrusted_until_;
   size_t probe_count_ = 0;
+  Shares shares_;
 };
 
 }  // namespace weir::client

@@ -33,6 +33,17 @@ Link& Locator::LinkTo(const std::string& address, uint32_t lane) {
 }
 
 Path& Locator::PathOf(std::string_view key) {
+  if (!edges_) {
+    if (++uses_since_learning_ <= routes_.edge_count()) return FindPath(key);
+    edges_.emplace(routes_.Edges());
+    path_by_rank_.assign(routes_.edge_count() + 1, nullptr);
+  }
+  Path*& path = path_by_rank_[edges_->Rank(key)];
+  if (path == nullptr) path = &FindPath(key);
+  return *path;
+}
+
+Path& Locator::FindPath(std::string_view key) {
   const RouteMap::Entry& route = routes_.Find(key);
   std::shared_ptr<Path>& path = paths_[route.get()];
   if (path == nullptr) {
@@ -45,6 +56,8 @@ Path& Locator::PathOf(std::string_view key) {
 
 void Locator::Learn(const Route& route) {
   LinkTo(route.owner.address, route.owner.lane).Revive();
+  edges_.reset();
+  uses_since_learning_ = 0;
   routes_.Learn(route);
   if (paths_.size() > 2 * paths_in_use_) {
     absl::erase_if(paths_, [](const auto& entry) { return entry.second->route_.use_count() == 1; });

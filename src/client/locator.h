@@ -5,6 +5,7 @@
 #include <map>
 
 #include "client/link.h"
+#include "topology/key_ranks.h"
 #include "topology/route_map.h"
 #include "wire/owner_calls.h"
 
@@ -14,21 +15,25 @@ namespace weir::client {
 class Path : public std::enable_shared_from_this<Path> {
  public:
   Path(RouteMap::Entry route, Link* link)
-      : route_(std::move(route)), link_(link), refused_(link == nullptr) {}
+      : link_(link),
+        range_(route ? route->range.id : 0),
+        refused_(link == nullptr),
+        route_(std::move(route)) {}
 
   // Null if no route is known.
   Link* link() const { return link_; }
   // Requires a link.
-  RangeId range() const { return route_->range.id; }
+  RangeId range() const { return range_; }
   // Whether operations may be sent. If not, they wait for a search.
   bool open() const { return !refused_ && !link_->down(); }
 
  private:
   friend class Locator;
 
-  RouteMap::Entry route_;
   Link* link_;
+  RangeId range_;
   bool refused_;
+  RouteMap::Entry route_;
 
   // The search for a better route, which goes in rounds.
   Link* hinted_ = nullptr;  // Named by a hint too old to replace the route.
@@ -82,6 +87,7 @@ class Locator {
   const std::string& obstacle() const { return obstacle_; }
 
  private:
+  Path& FindPath(std::string_view key);
   Link& LinkTo(const std::string& address, uint32_t lane);
   void Learn(const Route& route);
   void TakeHint(std::string_view key, const Link& from, std::string_view detail);
@@ -99,6 +105,10 @@ class Locator {
   RouteMap routes_;
   absl::flat_hash_map<const Route*, std::shared_ptr<Path>> paths_;
   size_t paths_in_use_ = 0;  // When unused ones were last dropped.
+  // A quicker way from keys to paths, made once the routes have been used enough to pay for it.
+  std::optional<KeyRanks> edges_;
+  std::vector<Path*> path_by_rank_;  // Null until needed.
+  size_t uses_since_learning_ = 0;
   std::vector<std::shared_ptr<Path>> due_;
   std::string denial_;
   std::string obstacle_ = "no node answered";

@@ -98,7 +98,7 @@ std::vector<Value> MultiGet::ReadyValues() const {
 }
 
 void MultiGet::End(Status status, std::span<const Value> values) {
-  const std::unique_ptr<Job> self = reads_.Take(*this);
+  const auto self = reads_.Take(*this);
   share_.Return();
   done_(status, values);
 }

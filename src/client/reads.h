@@ -1,10 +1,11 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
+#include <absl/cleanup/cleanup.h>
 
-#include "base/slot_table.h"
+#include "base/shelf.h"
 #include "client/dispatcher.h"
 #include "client/freeze_gate.h"
+#include "client/kept_bytes.h"
 
 namespace weir::client {
 
@@ -18,7 +19,7 @@ class Reads {
 
    private:
     friend class Reads;
-    uint64_t id_ = 0;
+    uint32_t place_ = 0;
   };
 
   Reads(io::Loop& loop, Dispatcher& dispatcher)
@@ -26,12 +27,15 @@ class Reads {
 
   template <class Kind, class... Args>
   Kind& Add(Args&&... args) {
-    auto owned = std::make_unique<Kind>(*this, std::forward<Args>(args)...);
-    Kind& job = *owned;
-    static_cast<Job&>(job).id_ = jobs_.Add(std::move(owned));
+    const uint32_t place = jobs_.Add();
+    Kind& job = jobs_[place].Make<Kind>(*this, std::forward<Args>(args)...);
+    static_cast<Job&>(job).place_ = place;
     return job;
   }
-  [[nodiscard]] std::unique_ptr<Job> Take(Job& job) { return jobs_.Take(job.id_); }
+  // The job lasts as long as what this returns.
+  [[nodiscard]] auto Take(Job& job) {
+    return absl::Cleanup([this, place = job.place_] { jobs_.Remove(place); });
+  }
 
   // Sends the request to the key's owner until it gets a final answer; kRetry if none came in time.
   // It fills in the request's own `key`, if there is one. `done` takes the rpc::Result and the
@@ -46,16 +50,39 @@ class Reads {
   FreezeGate& freeze_gate() { return freeze_gate_; }
 
  private:
+  // Owns a job. One as small as a lookup needs no allocation.
+  class Room {
+   public:
+    Room() : job_(nullptr) {}  // Not defaulted, which would clear the bytes.
+    Room(const Room&) = delete;
+    Room& operator=(const Room&) = delete;
+    ~Room() { is_inside_ ? job_->~Job() : delete job_; }
+
+    template <class Kind, class... Args>
+    Kind& Make(Args&&... args) {
+      Kind* job = nullptr;
+      if constexpr (sizeof(Kind) <= sizeof bytes_) {
+        job = new (bytes_.data()) Kind(std::forward<Args>(args)...);
+        is_inside_ = true;
+      } else {
+        job = new Kind(std::forward<Args>(args)...);
+      }
+      job_ = job;
+      return *job;
+    }
+
+   private:
+    Job* job_;
+    bool is_inside_ = false;
+    alignas(std::max_align_t) std::array<std::byte, 368> bytes_;
+  };
+
   template <class Request, class Callback>
   class Question final : public Job, public Errand {
    public:
     Question(Reads& reads, std::string_view key, Request request, Callback done)
-        : Errand({3s, 3s}),
-          reads_(reads),
-          key_bytes_(key.begin(), key.end()),
-          request_(std::move(request)),
-          done_(std::move(done)) {
-      key_ = {key_bytes_.data(), key_bytes_.size()};
+        : Errand({3s, 3s}), reads_(reads), done_(std::move(done)), request_(std::move(request)) {
+      key_ = key_bytes_.Copy(key);
       if constexpr (requires { request_.key; }) request_.key = key_;
       if constexpr (requires { request_.freeze; }) {
         // Other ranges' writes are being held meanwhile.
@@ -67,7 +94,7 @@ class Reads {
     using Result = rpc::Result<typename Request::Reply>;
 
     rpc::Caller::CallId Send(rpc::Caller& caller) override {
-      return caller.Call(request_, [this](const Result& result) { OnAnswer(result); });
+      return caller.Call(request_, [this](const Result& result) { OnAnswer(result); }, this);
     }
 
     void OnAnswer(const Result& result) {
@@ -94,20 +121,20 @@ class Reads {
     }
 
     void End(const Result& result, Link* link) {
-      const std::unique_ptr<Job> self = reads_.Take(*this);
+      const auto self = reads_.Take(*this);
       done_(result, link);
     }
 
     Reads& reads_;
-    absl::InlinedVector<char, 64> key_bytes_;
-    Request request_;
     Callback done_;
+    Request request_;
+    KeptBytes<64> key_bytes_;
   };
 
   io::Loop& loop_;
   Dispatcher& dispatcher_;
   FreezeGate freeze_gate_;
-  SlotTable<std::unique_ptr<Job>> jobs_;
+  Shelf<Room> jobs_;
 };
 
 }  // namespace weir::client

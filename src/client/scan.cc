@@ -118,7 +118,7 @@ void Scan::Succeed() {
 }
 
 void Scan::End(Status status, std::span<const Row> rows) {
-  const std::unique_ptr<Job> self = reads_.Take(*this);
+  const auto self = reads_.Take(*this);
   share_.Return();
   done_(status, rows);
 }

@@ -18,14 +18,15 @@ class Shares {
 
   void OnSent(Flow flow) {
     ++total_;
-    if (counts_[flow]++ == 0) ++flow_count_;
+    flow_count_ += counts_[flow]++ == 0;
   }
   void OnEnded(Flow flow) {
     --total_;
-    if (--counts_[flow] == 0) --flow_count_;
+    flow_count_ -= --counts_[flow] == 0;
   }
   void OnAnswered(Instant now, Duration delay) { throttle_.OnAnswer(now, delay, 1); }
 
+  bool limited() const { return throttle_.engaged(); }
   // A flow with less than half of an equal share is not what overloads the lane.
   bool Allows(Flow flow, Instant now) {
     return throttle_.Allows(now, total_) ||
@@ -37,9 +38,9 @@ class Shares {
 
   // Above what an owner allows itself, so that a slow disk is dealt with there, range by range.
   rpc::Throttle throttle_{{.tolerated = 45ms, .wanted = 22ms}};
-  std::array<uint32_t, 1 << kFlowBits> counts_{};
   uint32_t flow_count_ = 0;
   uint32_t total_ = 0;
+  std::array<uint32_t, 1 << kFlowBits> counts_{};
 };
 
 }  // namespace weir::client

@@ -2,6 +2,7 @@
 
 #include "base/counter.h"
 #include "base/hash.h"
+#include "client/kept_bytes.h"
 #include "wire/operations.h"
 
 namespace weir::client {
@@ -13,6 +14,8 @@ constexpr Duration kRefusedPatience = 1s;
 constexpr Duration kUncertainPatience = 5s;
 // How far a range's floor for all clients trails its owner's clock.
 constexpr uint64_t kHorizonLagNs = Duration(30s).count();
+
+constexpr size_t kInlineSize = 448;
 
 Counter unknown_writes("weir_client_unknown_writes_total",
                        "Writes whose outcome was never learnt.");
@@ -29,10 +32,13 @@ class Writes::Write final : public Errand {
         done_(std::move(done)),
         step_count_(steps.size()),
         puts_(wire::HasPut(steps)) {
-    bytes_.Reserve(size);
-    bytes_.Append(steps.front().key);
-    for (const Operation& step : steps) wire::EncodeOperation(bytes_, step);
-    key_ = bytes_.view().substr(0, steps.front().key.size());
+    Buffer& scratch = writes.scratch_;
+    scratch.Reserve(size);
+    scratch.Append(steps.front().key);
+    for (const Operation& step : steps) wire::EncodeOperation(scratch, step);
+    const std::string_view bytes = bytes_.Take(scratch);
+    key_ = bytes.substr(0, steps.front().key.size());
+    operations_ = bytes.substr(key_.size());
   }
 
  private:
@@ -67,14 +73,15 @@ class Writes::Write final : public Errand {
     attempt_ = ++writes_.attempt_count_;
     sent_after_ = before_ != nullptr ? before_->number_ : number_;
     out_of_order_ = false;
-    return caller.Call(wire::Write{.client = writes_.client_,
-                                   .number = number_,
-                                   .floor_distance = number_ - writes_.unresolved_.front().number_,
-                                   .after_distance = number_ - sent_after_,
-                                   .operations = bytes_.view().substr(key_.size()),
-                                   .party = party_,
-                                   .in_doubt = uncertain_},
-                       [this](const auto& result) { OnAnswer(result); });
+    return caller.Call(
+        wire::Write{.client = writes_.client_,
+                    .number = number_,
+                    .floor_distance = number_ - writes_.lowest_->number_,
+                    .after_distance = number_ - sent_after_,
+                    .operations = operations_,
+                    .party = party_,
+                    .in_doubt = uncertain_},
+        [this](const auto& result) { OnAnswer(result); }, this);
   }
 
   void OnAnswer(const rpc::Result<wire::Write::Reply>& result) {
@@ -132,7 +139,7 @@ class Writes::Write final : public Errand {
     Writes& writes = writes_;
     share_.Return();
     if (given_up_) {
-      bytes_ = {};
+      bytes_.Drop();
       writes.dispatcher_.Wake();
     } else {
       writes.Remove(*this);
@@ -144,10 +151,11 @@ class Writes::Write final : public Errand {
   Writes& writes_;
   Allowance::Share share_;
   Callback done_;
-  Buffer bytes_;  // The first key, then the encoded steps.
-  size_t step_count_;
-  bool puts_;
-  std::list<Write>::iterator place_;
+  std::string_view operations_;
+  uint32_t step_count_;
+  Shelf<Write>::Index place_ = 0;
+  Write* lower_ = nullptr;
+  Write* higher_ = nullptr;
   uint64_t number_ = 0;
   uint64_t group_ = 0;
   Write* before_ = nullptr;
@@ -158,12 +166,15 @@ class Writes::Write final : public Errand {
   uint64_t sent_after_ = 0;
   bool out_of_order_ = false;
 
+  bool puts_;
   bool was_out_of_order_ = false;
   bool shed_ = false;
   bool stale_ = false;      // It needs a new number, and may have one.
   bool uncertain_ = false;  // Some attempt may take effect.
   bool overtaken_ = false;  // It or a later write of its chain was acknowledged.
   bool given_up_ = false;   // It ended as kUnknown, and stays until the floor passes it.
+
+  KeptBytes<kInlineSize> bytes_;  // The first key, then the encoded steps.
 };
 
 Writes::Writes(io::Loop& loop, Dispatcher& dispatcher)
@@ -183,10 +194,13 @@ size_t Writes::SizeOf(std::span<const Operation> steps) {
 
 void Writes::Start(std::span<const Operation> steps, size_t size, Allowance& allowance,
                    Callback done) {
-  Write& write = unresolved_.emplace_back(*this, steps, size, allowance, std::move(done));
-  write.place_ = std::prev(unresolved_.end());
-  write.number_ = NextNumber();
-  write.group_ = Hash(GroupOf(steps.front().key));
+  const uint64_t group = Hash(GroupOf(steps.front().key));
+  chain_ends_.prefetch(group);
+  const auto place = unresolved_.Add(*this, steps, size, allowance, std::move(done));
+  Write& write = unresolved_[place];
+  write.place_ = place;
+  Number(write);
+  write.group_ = group;
   write.before_ = std::exchange(chain_ends_[write.group_], &write);
   if (write.before_ != nullptr) write.before_->behind_ = &write;
   dispatcher_.Start(write);
@@ -198,9 +212,17 @@ void Writes::Run(Callback& done, Status status, std::span<const Outcome> outcome
              done);
 }
 
-uint64_t Writes::NextNumber() {
-  last_number_ = std::max(last_number_ + 1, loop_.WallTime() + clock_offset_);
-  return last_number_;
+void Writes::Number(Write& write) {
+  if (std::exchange(wall_time_read_, loop_.now()) != loop_.now()) wall_time_ = loop_.WallTime();
+  write.number_ = last_number_ = std::max(last_number_ + 1, wall_time_ + clock_offset_);
+  write.higher_ = nullptr;
+  write.lower_ = std::exchange(highest_, &write);
+  (write.lower_ ? write.lower_->higher_ : lowest_) = &write;
+}
+
+void Writes::Unlist(Write& write) {
+  (write.lower_ ? write.lower_->higher_ : lowest_) = write.higher_;
+  (write.higher_ ? write.higher_->lower_ : highest_) = write.lower_;
 }
 
 void Writes::RaiseNumbersPast(std::string_view stale_detail) {
@@ -214,9 +236,9 @@ void Writes::RaiseNumbersPast(std::string_view stale_detail) {
 
 void Writes::Renumber(Write& first) {
   for (Write* write = &first; write != nullptr; write = write->behind_) {
-    write->number_ = NextNumber();
+    Unlist(*write);
+    Number(*write);
     write->stale_ = false;
-    unresolved_.splice(unresolved_.end(), unresolved_, write->place_);
   }
   AdvanceFloor();
 }
@@ -235,11 +257,12 @@ void Writes::Remove(Write& write) {
   } else {
     chain_ends_.erase(write.group_);
   }
-  unresolved_.erase(write.place_);
+  Unlist(write);
+  unresolved_.Remove(write.place_);
 }
 
 void Writes::AdvanceFloor() {
-  while (!unresolved_.empty() && unresolved_.front().given_up_) Remove(unresolved_.front());
+  while (lowest_ != nullptr && lowest_->given_up_) Remove(*lowest_);
 }
 
 }  // namespace weir::client

@@ -2,9 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <list>
 #include <variant>
 
+#include "base/buffer.h"
+#include "base/shelf.h"
 #include "client/allowance.h"
 #include "client/dispatcher.h"
 
@@ -34,8 +35,9 @@ class Writes {
  private:
   class Write;
 
-  uint64_t NextNumber();
   void RaiseNumbersPast(std::string_view stale_detail);
+  void Number(Write& write);
+  void Unlist(Write& write);
   void Renumber(Write& first);
   void Remove(Write& write);
   void AdvanceFloor();
@@ -46,10 +48,15 @@ class Writes {
   uint64_t last_number_ = 0;
   uint64_t clock_offset_ = 0;
   uint64_t attempt_count_ = 0;
-  // By number. The first is still awaited, and its number is the floor.
-  std::list<Write> unresolved_;
+  uint64_t wall_time_ = 0;
+  Instant wall_time_read_ = Instant::min();
+  Shelf<Write> unresolved_;
+  // The ends of a list of them by number. The lowest is still awaited, and its number is the floor.
+  Write* lowest_ = nullptr;
+  Write* highest_ = nullptr;
   // The end of each chain, by the hash of its group. A collision only makes a write wait.
   absl::flat_hash_map<uint64_t, Write*> chain_ends_;
+  Buffer scratch_;
   std::vector<Outcome> outcomes_;
 };
 

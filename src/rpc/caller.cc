@@ -2,7 +2,14 @@
 
 #include <fmt/core.h>
 
+#include "base/prefetch.h"
+
 namespace weir::rpc {
+namespace {
+
+constexpr size_t kSubjectSize = 5 * kCacheLineSize;
+
+}  // namespace
 
 void Caller::Abandon(CallId id) {
   if (pending_.Find(id) != nullptr) pending_.Remove(id);
@@ -10,6 +17,12 @@ void Caller::Abandon(CallId id) {
 
 void Caller::Reset() {
   if (channel_) OnClose(absl::DeadlineExceededError("no answer"));
+}
+
+void Caller::Foresee(std::string_view frame) {
+  CallId id = 0;
+  const Pending* call = Reader(frame)(id) ? pending_.Find(id) : nullptr;
+  if (call != nullptr && call->subject != nullptr) Prefetch(call->subject, kSubjectSize);
 }
 
 bool Caller::OnFrame(std::string_view frame) {
@@ -20,7 +33,7 @@ bool Caller::OnFrame(std::string_view frame) {
   std::string_view body = reader.rest();
   if (code != Code::kOk && !Decode(reader.rest(), body)) return false;
   last_heard_ = loop_.now();
-  if (pending_.Find(id) != nullptr) pending_.Take(id)(code, body);
+  if (pending_.Find(id) != nullptr) pending_.Take(id).done(code, body);
   return true;
 }
 
@@ -32,7 +45,7 @@ void Caller::OnClose(const absl::Status& reason) {
   channel_.reset();
   const auto alive = lifetime_.watch();
   for (const CallId id : pending_.Ids()) {
-    if (pending_.Find(id) != nullptr) pending_.Take(id)(code, detail);
+    if (pending_.Find(id) != nullptr) pending_.Take(id).done(code, detail);
     if (alive.expired()) return;
   }
 }

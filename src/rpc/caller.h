@@ -22,12 +22,13 @@ class Caller final : Channel::Receiver {
 
   Caller(io::Loop& loop, io::Endpoint endpoint) : loop_(loop), endpoint_(std::move(endpoint)) {}
 
-  // `done` takes a const Result<Request::Reply>&.
+  // `done` takes a const Result<Request::Reply>&. If it works on some object that will have left
+  // the cache by then, `subject` names it, and its first few lines are fetched ahead.
   template <class Request, class Callback>
-  CallId Call(const Request& request, Callback done) {
+  CallId Call(const Request& request, Callback done, const void* subject = nullptr) {
     if (!channel_) channel_.emplace(loop_.Dial(endpoint_), Channel::Role::kAsks, AsReceiver());
     const CallId id =
-        pending_.Add([done = std::move(done)](Code code, std::string_view body) mutable {
+        pending_.Add(subject, [done = std::move(done)](Code code, std::string_view body) mutable {
           Result<typename Request::Reply> result{.code = code};
           if (code != Code::kOk) {
             result.detail = body;
@@ -56,14 +57,24 @@ class Caller final : Channel::Receiver {
   const absl::Status& close_reason() const { return close_reason_; }
 
  private:
+  struct Pending {
+    template <class Callback>
+    Pending(const void* its_subject, Callback callback)
+        : subject(its_subject), done(std::move(callback)) {}
+
+    const void* subject;
+    absl::AnyInvocable<void(Code, std::string_view)> done;
+  };
+
   Channel::Receiver& AsReceiver() { return *this; }
+  void Foresee(std::string_view frame) override;
   bool OnFrame(std::string_view frame) override;
   void OnClose(const absl::Status& reason) override;
 
   io::Loop& loop_;
   io::Endpoint endpoint_;
   std::optional<Channel> channel_;
-  SlotTable<absl::AnyInvocable<void(Code, std::string_view)>> pending_;
+  SlotTable<Pending> pending_;
   Instant last_heard_;
   absl::Status close_reason_;
   Lifetime lifetime_;

@@ -32,4 +32,11 @@ const RouteMap::Entry& RouteMap::FindBelow(std::string_view end) const {
   return std::prev(end.empty() ? pieces_.end() : pieces_.lower_bound(end))->second;
 }
 
+std::vector<std::string_view> RouteMap::Edges() const {
+  std::vector<std::string_view> edges;
+  edges.reserve(pieces_.size());
+  for (const auto& [edge, route] : pieces_) edges.push_back(edge);
+  return edges;
+}
+
 }  // namespace weir

@@ -24,6 +24,10 @@ class RouteMap {
   // The route of the keys just below `end`; an empty `end` is the end of the key space.
   const Entry& FindBelow(std::string_view end) const;
 
+  // The first key of each run of keys that share a route. They last until the next Learn().
+  std::vector<std::string_view> Edges() const;
+  size_t edge_count() const { return pieces_.size(); }
+
  private:
   // Each piece runs up to the next one's key.
   absl::btree_map<std::string, Entry, KeyLess> pieces_;

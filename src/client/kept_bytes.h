@@ -1,0 +1,35 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "base/buffer.h"
+
+namespace weir::client {
+
+// What an errand keeps for its retries. Up to kInlineSize bytes need no allocation.
+template <size_t kInlineSize>
+class KeptBytes {
+ public:
+  // Both return where the bytes now are. The second leaves the buffer empty.
+  std::string_view Copy(std::string_view bytes) {
+    // Not memcpy, which the compiler would make a slow string instruction, knowing the bound.
+    if (bytes.size() <= kInlineSize)
+      return {small_.data(), std::ranges::copy(bytes, small_.data()).out};
+    large_.Append(bytes);
+    return large_.view();
+  }
+  std::string_view Take(Buffer& bytes) {
+    if (bytes.size() > kInlineSize) return (large_ = std::move(bytes)).view();
+    const std::string_view copy = Copy(bytes.view());
+    bytes.Clear();
+    return copy;
+  }
+  void Drop() { large_ = {}; }
+
+ private:
+  Buffer large_;
+  std::array<char, kInlineSize> small_;
+};
+
+}  // namespace weir::client
