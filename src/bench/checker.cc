@@ -64,16 +64,10 @@ void Checker::CancelRead(Slot slot, Ticket ticket) { Unpin(slot, Open(slot), tic
 Checker::History& Checker::Open(Slot slot) {
   uint32_t& word = words_[slot];
   if (word & kHasHistory) return histories_[word - kHasHistory];
-  if (free_histories_.empty()) {
-    free_histories_.push_back(histories_.size());
-    histories_.emplace_back();
-  }
-  History& history = histories_[free_histories_.back()];
-  history.writes.clear();
+  const uint32_t index = histories_.Add();
+  History& history = histories_[index];
   history.writes.push_back({.version = word, .fate = Fate::kAcknowledged});
-  history.first = history.floor = history.unused = 0;
-  word = kHasHistory + free_histories_.back();
-  free_histories_.pop_back();
+  word = kHasHistory + index;
   return history;
 }
 
@@ -104,9 +98,8 @@ void Checker::Unpin(Slot slot, History& history, Ticket ticket) {
   const uint32_t floor_index = history.floor - history.first;
   const auto refused = [](const Write& write) { return write.fate == Fate::kRefused; };
   if (--history.pins == 0 && std::all_of(writes.begin() + floor_index + 1, writes.end(), refused)) {
-    free_histories_.push_back(words_[slot] - kHasHistory);
-    words_[slot] = writes[floor_index].version;
-    return;
+    return histories_.Remove(std::exchange(words_[slot], writes[floor_index].version) -
+                             kHasHistory);
   }
   while (history.unused < floor_index && writes[history.unused].pins == 0) ++history.unused;
   if (history.unused > writes.size() / 2) {

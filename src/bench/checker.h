@@ -5,9 +5,11 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <string_view>
 #include <vector>
+
+#include "base/prefetch.h"
+#include "base/shelf.h"
 
 namespace weir::bench {
 
@@ -53,7 +55,9 @@ class Checker {
 
   // True if the key is surely absent and has nothing in flight, so that another may take its slot.
   bool Vacant(Slot slot) const { return words_[slot] == kAbsent; }
-  void Prefetch(Slot slot) const { __builtin_prefetch(&words_[slot]); }
+  void PrefetchWord(Slot slot) const { Prefetch(&words_[slot]); }
+  // Requires an operation in flight on the key. It reads the word.
+  void PrefetchHistory(Slot slot) const { Prefetch(&histories_[words_[slot] - kHasHistory]); }
 
  private:
   struct Write {
@@ -86,8 +90,7 @@ class Checker {
   void Unpin(Slot slot, History& history, Ticket ticket);
 
   std::vector<uint32_t> words_;
-  std::deque<History> histories_;
-  std::vector<uint32_t> free_histories_;
+  Shelf<History> histories_;
   absl::flat_hash_set<Version> strays_;
   Version last_version_ = kAbsent;
 };

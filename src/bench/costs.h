@@ -21,6 +21,7 @@ using Totals = std::map<std::string, double, std::less<>>;
 Totals ParseTotals(std::string_view page);
 
 inline constexpr std::string_view kCpuTotal = "process_cpu_seconds_total";
+inline constexpr std::string_view kDiskBytesTotal = "weir_disk_written_bytes_total";
 
 // What was spent during a run.
 struct Costs {

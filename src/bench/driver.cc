@@ -7,6 +7,9 @@
 namespace weir::bench {
 namespace {
 
+constexpr size_t kWaitingCountMax = 32;
+constexpr size_t kWaitingValueSizeMax = 2 * kKiB;
+
 Checker::Fate FateOf(const Status& status) {
   if (status.ok()) return Checker::Fate::kAcknowledged;
   if (status.code != Status::Code::kUnknown) return Checker::Fate::kRefused;
@@ -33,7 +36,7 @@ void WrongAnswers::Merge(const WrongAnswers& other) {
 
 void Driver::Issue(const Request& request) {
   const Id id = flights_.Add(Flight{.request = request});
-  Flight& flight = *flights_.Find(id);
+  Flight& flight = flights_[id];
   backlog_ += KeyCount(request);
   if (request.kind == kLookup) {
     Lookup(id, flight);
@@ -42,6 +45,11 @@ void Driver::Issue(const Request& request) {
   } else {
     Write(id, flight);
   }
+}
+
+void Driver::Poll(Duration timeout) {
+  store_.Poll(timeout);
+  CheckWaiting();
 }
 
 std::vector<Request> Driver::Abandon() {
@@ -62,7 +70,7 @@ void Driver::Write(Id id, Flight& flight) {
   flight.claim.ticket = trips.checker().BeginWrite(flight.claim.slot, version);
 
   const std::string_view name = trips.Name(key);
-  const auto done = [this, id](Status status) { OnWritten(id, status); };
+  const auto done = [this, id](Status status) { OnAnswer(id, status, {}); };
   if (version == kAbsent) return store_.Erase(name, done);
   const std::string_view value = values_.Make(trips.Salt(key), version);
   flight.size = name.size() + value.size();
@@ -72,19 +80,16 @@ void Driver::Write(Id id, Flight& flight) {
 void Driver::Lookup(Id id, Flight& flight) {
   Trips& trips = *flight.request.trips;
   flight.claim = BeginRead(trips, flight.request.key);
-  store_.Get(trips.Name(flight.request.key), [this, id](Status status, Value value) {
-    const Flight& answered = *flights_.Find(id);
-    EndRead(answered.request, answered.request.key, answered.claim, status.ok(), value);
-    Finish(id, answered, status);
-  });
+  store_.Get(trips.Name(flight.request.key),
+             [this, id](Status status, Value value) { OnAnswer(id, status, value); });
 }
 
 void Driver::Scan(Id id, Flight& flight) {
   const Request& request = flight.request;
   Trips& trips = *request.trips;
-  flight.row_claims.reserve(trips.trip_keys());
+  flight.row_claims = std::make_unique<Claim[]>(trips.trip_keys());
   for (uint32_t step = 0; step < trips.trip_keys(); ++step) {
-    flight.row_claims.push_back(BeginRead(trips, ScannedKey(request, step)));
+    flight.row_claims[step] = BeginRead(trips, ScannedKey(request, step));
   }
   const std::string start = trips.TripPrefix(request.key);
   std::string end = start;
@@ -93,20 +98,54 @@ void Driver::Scan(Id id, Flight& flight) {
               [this, id](Status status, std::span<const Row> rows) { OnRows(id, status, rows); });
 }
 
-void Driver::OnWritten(Id id, const Status& status) {
+// Checking an answer takes three cache misses in a row, which a few answers can take side by side.
+// They are still checked in the order in which they came, and before anything else is issued.
+void Driver::OnAnswer(Id id, const Status& status, Value value) {
+  if (!status.ok() || (value && value->size() > kWaitingValueSizeMax)) {
+    CheckWaiting();
+    return Check(id, status, value, Now());
+  }
+  Prefetch(&flights_[id], sizeof(Flight));
+  waiting_.push_back({id, value ? std::optional<uint32_t>(value->size()) : std::nullopt});
+  if (value) waiting_values_.Append(*value);
+  if (waiting_.size() == kWaitingCountMax) CheckWaiting();
+}
+
+void Driver::CheckWaiting() {
+  if (waiting_.empty()) return;
+  for (const auto prefetch : {&Checker::PrefetchWord, &Checker::PrefetchHistory}) {
+    for (const Answer& answer : waiting_) {
+      const Flight& flight = flights_[answer.id];
+      (flight.request.trips->checker().*prefetch)(flight.claim.slot);
+    }
+  }
+  const Instant now = Now();
+  for (const auto& [id, size] : waiting_) {
+    Check(id, {}, size ? Value(waiting_values_.view().substr(0, *size)) : std::nullopt, now);
+    waiting_values_.Consume(size.value_or(0));
+  }
+  waiting_.clear();
+}
+
+void Driver::Check(Id id, const Status& status, Value value, Instant now) {
   const Flight& flight = *flights_.Find(id);
-  Trips& trips = *flight.request.trips;
-  const std::string_view problem =
-      trips.checker().EndWrite(flight.claim.slot, flight.claim.ticket, FateOf(status));
-  if (!problem.empty()) Report(flight.request.kind, trips.Name(flight.request.key), problem);
-  Finish(id, flight, status);
+  const Request& request = flight.request;
+  if (request.kind == kLookup) {
+    EndRead(request, request.key, flight.claim, status.ok(), value);
+  } else {
+    const std::string_view problem =
+        request.trips->checker().EndWrite(flight.claim.slot, flight.claim.ticket, FateOf(status));
+    if (!problem.empty()) Report(request.kind, request.trips->Name(request.key), problem);
+  }
+  Finish(id, flight, status, now);
 }
 
 void Driver::OnRows(Id id, const Status& status, std::span<const Row> rows) {
+  CheckWaiting();
   const Flight& flight = *flights_.Find(id);
   const Request& request = flight.request;
   // A row that is out of place is never matched, and neither is any after it.
-  std::vector<Value> values(flight.row_claims.size());
+  std::vector<Value> values(request.trips->trip_keys());
   for (uint32_t step = 0; step < values.size() && !rows.empty(); ++step) {
     if (rows.front().key != request.trips->Name(ScannedKey(request, step))) continue;
     values[step] = rows.front().value;
@@ -119,13 +158,13 @@ void Driver::OnRows(Id id, const Status& status, std::span<const Row> rows) {
     EndRead(request, ScannedKey(request, step), flight.row_claims[step],
             status.ok() && rows.empty(), values[step]);
   }
-  Finish(id, flight, status);
+  Finish(id, flight, status, Now());
 }
 
-void Driver::Finish(Id id, const Flight& flight, const Status& status) {
+void Driver::Finish(Id id, const Flight& flight, const Status& status, Instant now) {
   if (!flight.abandoned) {
     backlog_ -= KeyCount(flight.request);
-    listener_.OnAnswer(flight.request, status, flight.size);
+    listener_.OnAnswer(flight.request, status, flight.size, now);
   }
   flights_.Remove(id);
 }

@@ -5,13 +5,16 @@
 #include <string_view>
 #include <vector>
 
+#include "base/buffer.h"
 #include "base/slot_table.h"
 #include "bench/tally.h"
 #include "bench/trips.h"
 #include "bench/values.h"
-#include "weir/store.h"
+#include "weir/client.h"
 
 namespace weir::bench {
+
+inline Instant Now() { return std::chrono::steady_clock::now(); }
 
 // The message of a kUnknown status whose write may take effect even after later ones to its key.
 inline constexpr std::string_view kConnectionBroke = "the connection broke";
@@ -40,17 +43,20 @@ class Driver {
  public:
   class Listener {
    public:
-    // `size` is that of a SET's key and value.
-    virtual void OnAnswer(const Request& request, const Status& status, size_t size) = 0;
+    // `size` is that of a SET's key and value. The answer came no later than `now`.
+    virtual void OnAnswer(const Request& request, const Status& status, size_t size,
+                          Instant now) = 0;
 
    protected:
     ~Listener() = default;
   };
 
-  Driver(Store& store, const Shape& shape, Listener& listener)
+  Driver(Client& store, const Shape& shape, Listener& listener)
       : store_(store), listener_(listener), values_(shape.value_size, shape.value_size_max) {}
 
   void Issue(const Request& request);
+  // Polls the store, and deals with every answer that came.
+  void Poll(Duration timeout);
 
   // Counts a scan once for each of its keys.
   size_t backlog() const { return backlog_; }
@@ -68,27 +74,37 @@ class Driver {
   struct Flight {
     Request request;
     Claim claim;
-    std::vector<Claim> row_claims;  // For a scan.
-    size_t size = 0;
+    std::unique_ptr<Claim[]> row_claims;  // For a scan.
+    uint32_t size = 0;
     bool abandoned = false;
   };
   using Id = SlotTable<Flight>::Id;
 
+  // A success that has yet to be checked.
+  struct Answer {
+    Id id = 0;
+    std::optional<uint32_t> value_size;
+  };
+
   void Write(Id id, Flight& flight);
   void Lookup(Id id, Flight& flight);
   void Scan(Id id, Flight& flight);
-  void OnWritten(Id id, const Status& status);
+  void OnAnswer(Id id, const Status& status, Value value);
+  void CheckWaiting();
+  void Check(Id id, const Status& status, Value value, Instant now);
   void OnRows(Id id, const Status& status, std::span<const Row> rows);
-  void Finish(Id id, const Flight& flight, const Status& status);
+  void Finish(Id id, const Flight& flight, const Status& status, Instant now);
 
   static Claim BeginRead(Trips& trips, KeyNumber key);
   void EndRead(const Request& request, KeyNumber key, Claim claim, bool answered, Value value);
   void Report(Kind kind, std::string_view key, std::string_view problem);
 
-  Store& store_;
+  Client& store_;
   Listener& listener_;
   Values values_;
   SlotTable<Flight> flights_;
+  std::vector<Answer> waiting_;
+  Buffer waiting_values_;
   size_t backlog_ = 0;
   WrongAnswers wrong_;
 };

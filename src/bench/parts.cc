@@ -89,6 +89,7 @@ Result ReadResult(const Json& json) {
   Result result = {.settings = ReadSettings(json.at("settings")),
                    .live_keys = json.at("live_keys"),
                    .load_time = ToDuration(json.at("load_s"), 1s),
+                   .settle_time = ToDuration(json.at("settle_s"), 1s),
                    .started_at = json.at("started_at"),
                    .elapsed = ToDuration(json.at("elapsed_s"), 1s),
                    .interrupted = json.at("interrupted"),

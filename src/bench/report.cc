@@ -110,7 +110,7 @@ Json SettingsJson(const Settings& settings) {
           {"part", settings.part},
           {"parts", settings.parts},
           {"threads", settings.threads},
-          {"tick_ms", Milliseconds(settings.tick)},
+          {"tick_ms", Milliseconds(settings.tick.value_or(0ms))},
           {"window", settings.window},
           {"backlog", settings.backlog}};
 }
@@ -189,6 +189,7 @@ std::string JsonReport(const Result& result) {
                {"settings", SettingsJson(result.settings)},
                {"live_keys", result.live_keys},
                {"load_s", Seconds(result.load_time)},
+               {"settle_s", Seconds(result.settle_time)},
                {"started_at", result.started_at},
                {"elapsed_s", Seconds(result.elapsed)},
                {"interrupted", result.interrupted},

@@ -7,7 +7,6 @@ namespace {
 
 constexpr std::string_view kFlushesTotal = "weir_store_flushes_total";
 constexpr std::string_view kMergesTotal = "weir_store_merges_total";
-constexpr std::string_view kDiskBytesTotal = "weir_disk_written_bytes_total";
 
 std::optional<double> Ratio(std::optional<double> amount, double per) {
   if (!amount || per == 0) return std::nullopt;

@@ -22,6 +22,7 @@ struct Result {
   Settings settings;
   uint64_t live_keys = 0;  // This part's.
   Duration load_time{};
+  Duration settle_time{};
 
   double started_at = 0;  // Seconds since 1970.
   // From the start to the end of the schedule or to the last answer, whichever is later.

@@ -19,6 +19,12 @@ constexpr Duration kScrapeLead = 50ms;
 // Lets the threads finish a second before it is shown.
 constexpr Duration kProgressLag = 20ms;
 
+constexpr Duration kSettleStep = 500ms;
+// Of what the nodes wrote to disk each second while loading.
+constexpr double kSettledShare = 0.1;
+
+double DiskBytes(const CostMeter& meter) { return meter.Read().Sum(kDiskBytesTotal).value_or(0); }
+
 double UnixSeconds() { return Seconds(std::chrono::system_clock::now().time_since_epoch()); }
 
 // Never chosen by the user: a run that met an earlier one's keys could not be checked.
@@ -65,9 +71,11 @@ class Runner {
   }
 
   absl::StatusOr<Result> Run() && {
+    const CostMeter load_meter(surroundings_.metrics);
     const Instant load_began = Now();
     WEIR_TRY(Sweep(kWrite, "load"));
     result_.load_time = Now() - load_began;
+    if (!settings_.start_at) Settle(load_meter);
 
     const absl::StatusOr<Instant> begin = ChooseBeginning();
     WEIR_TRY(begin.status());
@@ -99,6 +107,22 @@ class Runner {
     }
     show();
     return status;
+  }
+
+  // Loading at the store's peak leaves a debt of flushes and merges that the run did not cause.
+  void Settle(const CostMeter& load_meter) {
+    const Duration longest = std::min(settings_.settle, result_.load_time);
+    if (longest < kSettleStep) return;
+    const double loading_rate = DiskBytes(load_meter) / Seconds(result_.load_time);
+    const Instant began = Now();
+    for (bool busy = loading_rate > 0; busy && !stop_ && result_.settle_time < longest;) {
+      const CostMeter meter(surroundings_.metrics);
+      std::this_thread::sleep_for(kSettleStep);
+      const double rate = DiskBytes(meter) / Seconds(kSettleStep);
+      busy = rate > kSettledShare * loading_rate;
+      result_.settle_time = Now() - began;
+      surroundings_.progress(fmt::format("settle: the nodes write {:.0f} MB/s", rate / 1e6));
+    }
   }
 
   uint64_t Swept() const {

@@ -264,6 +264,19 @@ TEST_F(RunTest, WarmUpIsLeftOutOfTheFigures) {
   EXPECT_EQ(lookups, 3500 + result.live_keys);
 }
 
+TEST_F(RunTest, SettlesWhileTheNodesWriteButNoLongerThanTheLoadingTook) {
+  store_.watch = [stalled = false](Kind, const std::string&, bool) mutable {
+    if (!std::exchange(stalled, true)) std::this_thread::sleep_for(600ms);
+  };
+  int written = 0;
+  const auto ever_busy = [&written] {
+    return std::string(kDiskBytesTotal) + " " + std::to_string(++written);
+  };
+  surroundings_.metrics = {{"m0", "memory", ever_busy}};
+  const Result result = Run();
+  EXPECT_GE(result.settle_time, result.load_time);
+}
+
 TEST_F(RunTest, BeginsAtTheCommonTime) {
   settings_.start_at = Seconds(std::chrono::system_clock::now().time_since_epoch()) + 1.5;
   EXPECT_NEAR(Run().started_at, *settings_.start_at, 0.1);

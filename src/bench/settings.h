@@ -16,6 +16,7 @@ struct Settings {
   Shape shape;
 
   Duration duration = 10s;
+  Duration settle = 60s;  // At most, and no longer than the loading took.
   Duration warm_up{};
   // When the warm-up or else the timed run begins, in seconds since 1970.
   std::optional<double> start_at;
@@ -26,7 +27,8 @@ struct Settings {
   uint32_t threads = 0;  // Zero to choose from the rate and the cores.
 
   // At high rates a thread wakes once a tick, not once an operation. That only adds to the waits.
-  Duration tick = 200us;
+  // Nothing to choose from the rate.
+  std::optional<Duration> tick;
 
   bool closed_loop = false;
   // Operations in flight on each thread: always in a closed loop, and at most in an open one.

@@ -102,12 +102,29 @@ bool Trips::Advance() {
   return true;
 }
 
-// Picks one call ahead, so that the key's slot is in the cache by the time it is needed.
 KeyNumber Trips::PickUniform(Random& random) {
   const KeyNumber key = std::max(next_uniform_, oldest_);
   next_uniform_ = oldest_ + random.Below(live_keys_);
-  checker_.Prefetch(next_uniform_ % ring_slots_);
+  PrefetchSlot(next_uniform_);
   return key;
+}
+
+KeyNumber Trips::PickRecent(Random& random) {
+  const KeyNumber key = TakeRecent(next_recent_, random);
+  PrefetchSlot(next_recent_);
+  return key;
+}
+
+KeyNumber Trips::PickRecentStatus(Random& random) {
+  const KeyNumber key = TakeRecent(next_recent_for_status_, random);
+  PrefetchSlot(Sibling(next_recent_for_status_, 0));
+  return Sibling(key, 0);
+}
+
+KeyNumber Trips::TakeRecent(KeyNumber& next, Random& random) const {
+  const auto pick = [&] { return newest() - random.Below(recent_keys_); };
+  const KeyNumber key = std::exchange(next, pick());
+  return newest() - key < recent_keys_ ? key : pick();
 }
 
 KeyNumber Trips::PickDeleted(Random& random) const {

@@ -62,7 +62,9 @@ class Trips {
 
   KeyNumber PickUniform(Random& random);
   // Among the newest hundredth of the live keys.
-  KeyNumber PickRecent(Random& random) const { return newest() - random.Below(recent_keys_); }
+  KeyNumber PickRecent(Random& random);
+  // The status of such a key's trip.
+  KeyNumber PickRecentStatus(Random& random);
   KeyNumber PickHot(Random& random) const { return Live(live_keys_ + random.Below(hot_keys_)); }
   KeyNumber PickDeleted(Random& random) const;
   static KeyNumber PickUnwritten(Random& random);
@@ -71,6 +73,8 @@ class Trips {
 
  private:
   uint64_t block_keys() const { return uint64_t{trip_keys_} << open_bits_; }
+  KeyNumber TakeRecent(KeyNumber& next, Random& random) const;
+  void PrefetchSlot(KeyNumber key) const { checker_.PrefetchWord(key % ring_slots_); }
 
   uint64_t origin_;
   uint64_t live_keys_;
@@ -83,7 +87,10 @@ class Trips {
   Checker checker_;
 
   KeyNumber oldest_ = 0;
+  // Picked one call ahead, so that their slots are in the cache by the time that they are needed.
   KeyNumber next_uniform_ = 0;
+  KeyNumber next_recent_ = 0;
+  KeyNumber next_recent_for_status_ = 0;
   std::string name_;
   size_t id_at_;
   size_t field_at_;

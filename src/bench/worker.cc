@@ -8,8 +8,9 @@
 namespace weir::bench {
 namespace {
 
-// Answers are read between batches, even while catching up.
-constexpr size_t kBatchMax = 1024;
+// Answers are read between batches, even while catching up. A batch must be worth a send on each
+// of dozens of connections, or a thread that fell behind would stay there.
+constexpr size_t kBatchMax = 2048;
 constexpr Duration kPollMax = 10ms;
 // Waits do not matter outside the timed run, and few threads must keep the whole store busy.
 constexpr size_t kSweepWindows = 4;
@@ -65,7 +66,7 @@ absl::Status Worker::SweepOne(Kind kind, Trips& trips) {
       }
     }
     const int64_t swept_before = swept_;
-    client_->Poll(kRetryPause);
+    driver_.Poll(kRetryPause);
     if (swept_ != swept_before) progress_at = Now();
   }
   return absl::OkStatus();
@@ -91,16 +92,16 @@ void Worker::RunOpenLoop(Schedule& schedule, Instant end) {
     const Instant now = Now();
     const Instant limit = std::min(now, end - 1ns);
     if (schedule.due() <= limit) {
-      next_tick = now + settings_.tick;
+      next_tick = now + *settings_.tick;
       if (now >= start_) tally_.Reached(std::max(schedule.due(), start_) - start_, now - start_);
     }
     for (size_t i = 0; i < kBatchMax && schedule.due() <= limit; ++i, schedule.Step()) {
       Offer(schedule.kind(), schedule.due(), now);
     }
     if (schedule.due() >= next_tick) {
-      client_->Poll(std::clamp<Duration>(schedule.due() - Now(), 0s, kPollMax));
+      driver_.Poll(std::clamp<Duration>(schedule.due() - Now(), 0s, kPollMax));
     } else {
-      client_->Poll(0s);
+      driver_.Poll(0s);
       if (schedule.due() > now) std::this_thread::sleep_until(next_tick);
     }
   }
@@ -113,7 +114,7 @@ void Worker::RunClosedLoop(Schedule& schedule, Instant begin, Instant end) {
     for (size_t i = 0; i < kBatchMax && has_room(); ++i, schedule.Step()) {
       Offer(schedule.kind(), now, now);
     }
-    client_->Poll(has_room() ? 0ms : 1ms);
+    driver_.Poll(has_room() ? 0ms : 1ms);
   }
 }
 
@@ -130,7 +131,7 @@ void Worker::AwaitLastAnswers() {
   const Instant since = Now();
   while (driver_.backlog() > 0 &&
          Now() - since < (stop_ ? kPatienceWhenStopped : settings_.patience)) {
-    client_->Poll(kPollMax);
+    driver_.Poll(kPollMax);
   }
   const Duration now = Now() - start_;
   for (const Request& request : driver_.Abandon()) {
@@ -138,11 +139,11 @@ void Worker::AwaitLastAnswers() {
   }
 }
 
-void Worker::OnAnswer(const Request& request, const Status& status, size_t size) {
+void Worker::OnAnswer(const Request& request, const Status& status, size_t size, Instant now) {
   if (sweeping_) return OnSweepAnswer(request, status);
   if (request.kind == kDelete && !status.ok()) workload_.undeleted().push_back(request);
   if (request.due < start_) return;
-  tally_.Answered(request.kind, request.due - start_, Now() - start_, status);
+  tally_.Answered(request.kind, request.due - start_, now - start_, status);
   if (status.ok()) tally_.written_bytes += size;
 }
 

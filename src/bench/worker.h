@@ -15,8 +15,6 @@
 
 namespace weir::bench {
 
-inline Instant Now() { return std::chrono::steady_clock::now(); }
-
 // One thread's share of a run. Its phases are run one at a time, and end early once `stop` is set.
 // Meanwhile other threads may read its gauges.
 class Worker final : private Driver::Listener {
@@ -42,7 +40,7 @@ class Worker final : private Driver::Listener {
   void RunClosedLoop(Schedule& schedule, Instant begin, Instant end);
   void Offer(Kind kind, Instant due, Instant now);
   void AwaitLastAnswers();
-  void OnAnswer(const Request& request, const Status& status, size_t size) override;
+  void OnAnswer(const Request& request, const Status& status, size_t size, Instant now) override;
   void OnSweepAnswer(const Request& request, const Status& status);
 
   const Settings& settings_;

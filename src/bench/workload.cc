@@ -55,8 +55,7 @@ bool Workload::Issue(Kind kind, Instant due, bool surging, Driver& driver) {
   } else {
     const double draw = random_.Fraction() - shape_.new_share;
     if (draw < 0) return IssueNewKey(trips, due, driver);
-    request.key = draw < HotShare(trips) ? trips.PickHot(random_)
-                                         : trips.Sibling(trips.PickRecent(random_), 0);
+    request.key = draw < HotShare(trips) ? trips.PickHot(random_) : trips.PickRecentStatus(random_);
   }
   driver.Issue(request);
   return true;

@@ -152,11 +152,15 @@ class BenchCommand {
   void AddRunFlags(CLI::App& command) {
     command.option_defaults()->group("Run");
     AddDurationFlag(command, "--duration", settings_.duration, "Of the timed run");
+    AddDurationFlag(command, "--settle", settings_.settle,
+                    "After loading, the longest wait for the nodes' disks to calm down");
     AddDurationFlag(command, "--warm-up", settings_.warm_up, "Run this long before the timed run");
     AddDurationFlag(command, "--patience", settings_.patience,
                     "How long to wait for the last answers, or for progress in loading");
-    AddDurationFlag(command, "--tick", settings_.tick,
-                    "Wake no more often than this; 0 costs more CPU and adds least to the waits");
+    AddDurationFlag(command, "--tick", tick_,
+                    "Wake no more often than this; by default 200us to 1ms, from the rate")
+        ->default_str("")
+        ->each([this](const std::string&) { tick_given_ = true; });
     command.add_flag("--closed-loop", settings_.closed_loop,
                      "Find the peak: ignore --rate and keep --window operations in flight");
     const auto positive = CLI::Range(1, 1 << 22).description("");
@@ -182,6 +186,7 @@ class BenchCommand {
   absl::Status Settle() {
     settings_.shape = bench::Shapes().at(settings_.shape_name);
     for (const auto& apply : overrides_) apply();
+    if (tick_given_) settings_.tick = tick_;
 
     const size_t slash = part_.find('/');
     if (slash == std::string::npos || !absl::SimpleAtoi(part_.substr(0, slash), &settings_.part) ||
@@ -248,6 +253,8 @@ class BenchCommand {
   std::vector<std::function<void()>> overrides_;
   std::string part_ = "1/1";
   std::vector<std::string> merged_;
+  Duration tick_{};
+  bool tick_given_ = false;
   bool json_ = false;
 };
 
