@@ -1,5 +1,7 @@
 #include "owner/transaction.h"
 
+#include <map>
+
 #include "base/check.h"
 #include "wire/operations.h"
 
@@ -22,14 +24,33 @@ bool Holds(const Operation& step, Value current) {
 
 }  // namespace
 
+void Values::Want(std::span<const Operation> steps) {
+  for (const Operation& step : steps) {
+    if (wire::IsBlind(step)) continue;
+    entries_.push_back({.key = step.key,
+                        .whole = step.condition == Operation::Condition::kEquals ||
+                                 step.report == Operation::Report::kValue});
+  }
+}
+
+void Values::Sort() {
+  std::ranges::sort(entries_, {}, [](const Entry& it) { return std::pair(it.key, !it.whole); });
+  entries_.erase(std::ranges::unique(entries_, {}, &Entry::key).begin(), entries_.end());
+}
+
+Values::Entry* Values::Find(std::string_view key) {
+  const auto found = std::ranges::lower_bound(entries_, key, {}, &Entry::key);
+  return found != entries_.end() && found->key == key ? found : nullptr;
+}
+
 std::optional<Effect> Evaluate(std::span<const Operation> operations, const Values& values) {
   Effect effect;
   std::map<std::string_view, Value> written;
   const auto value_of = [&](std::string_view key) -> Value {
     if (const auto own = written.find(key); own != written.end()) return own->second;
-    const auto read = values.find(key);
-    WEIR_CHECK(read != values.end());
-    return read->second;
+    const Values::Entry* read = values.Find(key);
+    WEIR_CHECK(read != nullptr);
+    return read->value;
   };
   for (const Operation& step : operations) {
     const Value current = wire::IsBlind(step) ? std::nullopt : value_of(step.key);
@@ -38,7 +59,9 @@ std::optional<Effect> Evaluate(std::span<const Operation> operations, const Valu
     if (step.report == Operation::Report::kValue) outcome.old_value = current.value_or("");
     wire::EncodeOutcome(effect.outcomes, outcome);
     if (effect.outcomes.size() > kTransactionSizeMax) return std::nullopt;
-    if (outcome.applied) written[step.key] = effect.mutations.emplace_back(MutationOf(step)).value;
+    if (!outcome.applied) continue;
+    effect.mutations.push_back(MutationOf(step));
+    if (&step != &operations.back()) written[step.key] = effect.mutations.back().value;
   }
   return effect;
 }

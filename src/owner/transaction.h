@@ -1,21 +1,43 @@
 #pragma once
 
-#include <map>
+#include <absl/container/inlined_vector.h>
+
 #include <optional>
 #include <span>
 #include <string>
-#include <vector>
 
 #include "log/record.h"
 #include "weir/types.h"
 
 namespace weir::owner {
 
-// Current values; nothing for a key that is absent.
-using Values = std::map<std::string, std::optional<std::string>, std::less<>>;
+// The current values of the keys that some transactions must read. It does not own the keys.
+class Values {
+ public:
+  struct Entry {
+    std::string_view key;
+    std::optional<std::string> value;  // Nothing if it is absent.
+    bool whole = false;                // More than its presence matters.
+  };
+
+  Values() = default;
+  Values(std::initializer_list<Entry> entries) : entries_(entries) { Sort(); }
+
+  // Adds the keys of the steps that are not blind. Sort() must follow the last call.
+  void Want(std::span<const Operation> steps);
+  // Leaves one entry for each key.
+  void Sort();
+
+  Entry* Find(std::string_view key);
+  const Entry* Find(std::string_view key) const { return const_cast<Values*>(this)->Find(key); }
+  std::span<Entry> entries() { return {entries_.data(), entries_.size()}; }
+
+ private:
+  absl::InlinedVector<Entry, 2> entries_;
+};
 
 struct Effect {
-  std::vector<log::Mutation> mutations;  // They point into the operations.
+  absl::InlinedVector<log::Mutation, 1> mutations;  // They point into the operations.
   Buffer outcomes;
 };
 

@@ -43,6 +43,22 @@ TEST(Transaction, EachStepSeesThoseBeforeIt) {
   EXPECT_EQ(effect.mutations.back().value, std::nullopt);
 }
 
+TEST(Transaction, AKeyIsReadOnceAndWholeIfAnyStepNeedsThat) {
+  const std::vector<Operation> steps = {
+      {.kind = Kind::kErase, .key = "b", .report = Report::kPresence},
+      {.kind = Kind::kPut, .key = "blind"},
+      {.kind = Kind::kRead, .key = "b", .report = Report::kValue},
+      {.kind = Kind::kPut, .key = "a", .condition = Condition::kAbsent}};
+  Values values;
+  values.Want(steps);
+  values.Want(steps);
+  values.Sort();
+  EXPECT_EQ(values.entries().size(), 2);
+  EXPECT_FALSE(values.Find("a")->whole);
+  EXPECT_TRUE(values.Find("b")->whole);
+  EXPECT_EQ(values.Find("blind"), nullptr);
+}
+
 TEST(Transaction, AnAnswerPastTheLimitHasNoEffect) {
   const Values values = {{"k", std::string(kValueSizeMax, 'v')}};
   std::vector<Operation> steps(7, {.kind = Kind::kRead, .key = "k", .report = Report::kValue});

@@ -1,7 +1,5 @@
 #include "owner/writes.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include "base/counter.h"
 #include "wire/operations.h"
 
@@ -51,11 +49,17 @@ bool HasRoomToRemember(const log::RetryTable& retries, const wire::Write& reques
 
 }  // namespace
 
-Writes::Waiting::Waiting(rpc::ReplyTo reply_to, const wire::Write& attempt)
-    : to(reply_to), request(attempt) {
+Writes::Waiting::Waiting(rpc::ReplyTo reply_to, const wire::Write& attempt,
+                         std::span<const Operation> steps)
+    : to(reply_to), request(attempt), operations(steps.begin(), steps.end()) {
   bytes_.Append(attempt.operations);
   request.operations = bytes_.view();
-  WEIR_CHECK(wire::DecodeOperations(request.operations, operations));
+  for (Operation& step : operations) {
+    for (std::string_view* field : {&step.key, &step.value, &step.expected}) {
+      const size_t offset = field->empty() ? 0 : field->data() - attempt.operations.data();
+      *field = request.operations.substr(offset, field->size());
+    }
+  }
 }
 
 Writes::Writes(Lane& lane, Replicator& log, Reads<wire::Lookup>& lookups)
@@ -74,13 +78,14 @@ void Writes::Submit(rpc::ReplyTo to, const wire::Write& request,
   const Admission::Applicant applicant = ApplicantFor(request, operations);
   if (admission_.Passes(applicant)) return Admit(to, request, operations);
   if (!HasRoomToWait(to, request)) return;
-  admission_.Wait(applicant, [this, write = Waiting(to, request)](Code code, std::string_view why) {
-    EndWait(write.request);
-    if (code == Code::kRetry) return lane_.server.Fail(write.to, code);
-    if (AnswerIfLogged(write.to, write.request)) return;
-    if (code == Code::kBusy) return TurnAway(write, code, why);
-    Admit(write.to, write.request, write.operations);
-  });
+  admission_.Wait(
+      applicant, [this, write = Waiting(to, request, operations)](Code code, std::string_view why) {
+        EndWait(write.request);
+        if (code == Code::kRetry) return lane_.server.Fail(write.to, code);
+        if (AnswerIfLogged(write.to, write.request)) return;
+        if (code == Code::kBusy) return TurnAway(write, code, why);
+        Admit(write.to, write.request, write.operations);
+      });
 }
 
 // The size of a write that must read is known only afterwards, and it then applies again.
@@ -113,8 +118,10 @@ void Writes::Abort() {
   lifetime_.Renew();
   uncommitted_.GiveUpAll();
   admission_.Abort();
+  new_groups_.clear();
   for (const auto& [name, group] : std::exchange(groups_, {})) {
-    for (const Waiting& write : group.queue) lane_.server.Fail(write.to, Code::kRetry);
+    for (const Waiting& write : group.queue.items().subspan(group.decided_count))
+      lane_.server.Fail(write.to, Code::kRetry);
   }
 }
 
@@ -165,16 +172,19 @@ bool Writes::RefuseIfOutOfPlace(rpc::ReplyTo to, const wire::Write& request,
 void Writes::Admit(rpc::ReplyTo to, const wire::Write& request,
                    std::span<const Operation> operations) {
   const std::string_view key = operations.front().key;
-  auto group = groups_.empty() ? groups_.end() : groups_.find(GroupOf(key));
+  auto group = groups_.empty() ? groups_.end() : groups_.find(Hash(GroupOf(key)));
   if (group == groups_.end() && std::ranges::all_of(operations, wire::IsBlind)) {
     if (RefuseIfOutOfPlace(to, request, operations)) return;
     return Log(to, request, MutationsOf(operations), "");
   }
   if (!HasRoomToWait(to, request)) return;
-  const bool is_first = group == groups_.end();
-  if (is_first) group = groups_.try_emplace(std::string(GroupOf(key))).first;
-  group->second.queue.emplace_back(to, request);
-  if (is_first) BeginTurn(group);
+  if (group == groups_.end()) {
+    group = groups_.try_emplace(Hash(GroupOf(key))).first;
+    // So that the writes that arrive together share the first turn.
+    if (new_groups_.empty()) lane_.loop.Defer(lifetime_.Guard([this] { BeginFirstTurns(); }));
+    new_groups_.push_back(group);
+  }
+  group->second.queue.Push(Waiting(to, request, operations));
 }
 
 // A write in doubt would be retried until it ended as unknown. Its refusal is as small as an
@@ -184,17 +194,17 @@ void Writes::TurnAway(const Waiting& write, Code code, std::string_view why) {
   if (!write.request.in_doubt) return Refuse(lane_.server, write.to, why);
   if (!HasRoomToWait(write.to, write.request)) return;
   const Need need{Replicator::SizeOf({}, wire::kRefusedOutcomes), wire::Priority::kErase};
-  admission_.Wait(
-      {.party = PartyOf(write.request), .need = need, .decided = true},
-      [this, write = Waiting(write.to, write.request)](Code code, std::string_view why) {
-        EndWait(write.request);
-        if (code != Code::kOk) return lane_.server.Fail(write.to, code, why);
-        if (AnswerIfLogged(write.to, write.request) ||
-            RefuseIfOutOfPlace(write.to, write.request, write.operations))
-          return;
-        refusals_logged.Add();
-        Log(write.to, write.request, {}, wire::kRefusedOutcomes);
-      });
+  admission_.Wait({.party = PartyOf(write.request), .need = need, .decided = true},
+                  [this, write = Waiting(write.to, write.request, write.operations)](
+                      Code code, std::string_view why) {
+                    EndWait(write.request);
+                    if (code != Code::kOk) return lane_.server.Fail(write.to, code, why);
+                    if (AnswerIfLogged(write.to, write.request) ||
+                        RefuseIfOutOfPlace(write.to, write.request, write.operations))
+                      return;
+                    refusals_logged.Add();
+                    Log(write.to, write.request, {}, wire::kRefusedOutcomes);
+                  });
 }
 
 void Writes::Log(rpc::ReplyTo to, const wire::Write& request,
@@ -229,11 +239,15 @@ void Writes::RaiseHorizonIfDue() {
 // A long queue is not worth looking through.
 bool Writes::MayReadAtOnce(const Group& group) {
   return group.queue.size() <= kTurnKeyCountWanted &&
-         std::ranges::all_of(group.queue, [&](const Waiting& write) {
+         std::ranges::all_of(group.queue.items(), [&](const Waiting& write) {
            return std::ranges::all_of(write.operations, [&](const Operation& step) {
              return wire::IsBlind(step) || !recent_keys_.MayContain(step.key);
            });
          });
+}
+
+void Writes::BeginFirstTurns() {
+  for (const Groups::iterator group : std::exchange(new_groups_, {})) BeginTurn(group);
 }
 
 void Writes::BeginTurn(Groups::iterator group) {
@@ -249,28 +263,23 @@ void Writes::BeginTurn(Groups::iterator group) {
 // The reads need no confirmation, because their outcomes are answered only once they commit.
 void Writes::ReadValues(Groups::iterator group) {
   Group& turn = group->second;
-  absl::flat_hash_set<std::string_view> wanted_whole;
-  for (; turn.turn_size < turn.queue.size(); ++turn.turn_size) {
-    const std::vector<Operation>& steps = turn.queue[turn.turn_size].operations;
-    const bool is_full =
-        turn.values.size() >= kTurnKeyCountWanted || steps.size() > kTurnKeyCountWanted;
+  for (const Waiting& write : turn.queue.items()) {
+    const bool is_full = turn.values.entries().size() >= kTurnKeyCountWanted ||
+                         write.operations.size() > kTurnKeyCountWanted;
     if (turn.turn_size > 0 && is_full) break;
-    for (const Operation& step : steps) {
-      if (!wire::IsBlind(step)) turn.values.try_emplace(std::string(step.key));
-      if (step.condition == Operation::Condition::kEquals ||
-          step.report == Operation::Report::kValue) {
-        wanted_whole.insert(step.key);
-      }
-    }
+    turn.values.Want(write.operations);
+    if (turn.values.entries().size() >= kTurnKeyCountWanted) turn.values.Sort();
+    ++turn.turn_size;
   }
+  turn.values.Sort();
   // The extra one keeps the turn open until all reads have been started.
-  turn.reads_pending = turn.values.size() + 1;
-  for (auto& [key, value] : turn.values) {
+  turn.reads_pending = turn.values.entries().size() + 1;
+  for (auto& [key, value, whole] : turn.values.entries()) {
     const auto on_read = [this, group, &value = value](const auto& result) {
       OnRead(group, value, result);
     };
-    lookups_.Start(log_, {.key = key, .presence_only = !wanted_whole.contains(key)},
-                   Reads<wire::Lookup>::Confirm::kNo, lifetime_.Guard(on_read));
+    lookups_.Start(log_, {.key = key, .presence_only = !whole}, Reads<wire::Lookup>::Confirm::kNo,
+                   lifetime_.Guard(on_read));
   }
   if (--turn.reads_pending == 0) FinishTurn(group);
 }
@@ -292,8 +301,8 @@ void Writes::OnRead(Groups::iterator group, std::optional<std::string>& value,
 
 void Writes::FinishTurn(Groups::iterator group) {
   Group& turn = group->second;
-  for (; turn.turn_size > 0; --turn.turn_size, turn.queue.pop_front()) {
-    const Waiting& write = turn.queue.front();
+  for (; turn.decided_count < turn.turn_size; ++turn.decided_count) {
+    const Waiting& write = turn.queue.items()[turn.decided_count];
     if (!AnswerIfLogged(write.to, write.request)) {
       if (turn.failure != Code::kOk) {
         TurnAway(write, turn.failure, turn.why);
@@ -303,8 +312,10 @@ void Writes::FinishTurn(Groups::iterator group) {
     }
     EndWait(write.request);
   }
-  if (turn.queue.empty()) return void(groups_.erase(group));
-  turn.values.clear();
+  if (turn.queue.size() == turn.turn_size) return void(groups_.erase(group));
+  for (; turn.turn_size > 0; --turn.turn_size) turn.queue.Pop();
+  turn.decided_count = 0;
+  turn.values = {};
   turn.value_bytes = 0;
   turn.failure = Code::kOk;
   turn.why = kUnread;
@@ -312,7 +323,7 @@ void Writes::FinishTurn(Groups::iterator group) {
 }
 
 bool Writes::Decide(Groups::iterator group) {
-  const Waiting& write = group->second.queue.front();
+  const Waiting& write = group->second.queue.items()[group->second.decided_count];
   Values& values = group->second.values;
   const std::optional<Effect> effect = Evaluate(write.operations, values);
   if (!effect) {
@@ -332,9 +343,7 @@ bool Writes::Decide(Groups::iterator group) {
   }
   Log(write.to, write.request, effect->mutations, effect->outcomes.view());
   for (const log::Mutation& mutation : effect->mutations) {
-    if (const auto known = values.find(mutation.key); known != values.end()) {
-      known->second = mutation.value;
-    }
+    if (Values::Entry* known = values.Find(mutation.key)) known->value = mutation.value;
   }
   return true;
 }

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
+#include "base/fifo.h"
 #include "owner/admission.h"
 #include "owner/reads.h"
 #include "owner/recent_keys.h"
@@ -36,11 +36,11 @@ class Writes {
   // An attempt that outlives the frame it came in.
   class Waiting {
    public:
-    Waiting(rpc::ReplyTo reply_to, const wire::Write& attempt);
+    Waiting(rpc::ReplyTo reply_to, const wire::Write& attempt, std::span<const Operation> steps);
 
     rpc::ReplyTo to;
     wire::Write request;
-    std::vector<Operation> operations;
+    absl::InlinedVector<Operation, 1> operations;
 
    private:
     Buffer bytes_;
@@ -53,16 +53,19 @@ class Writes {
   };
 
   struct Group {
-    std::deque<Waiting> queue;
-    // This turn: how many of the queue it covers, and the values that they need.
+    Fifo<Waiting> queue;
+    // This turn: how many of the queue it covers, and the values that they need. Those point into
+    // the writes, which therefore stay until the turn is over.
     size_t turn_size = 0;
+    size_t decided_count = 0;
     Values values;  // Empty where only presence matters.
     size_t value_bytes = 0;
     size_t reads_pending = 0;
     rpc::Code failure = rpc::Code::kOk;
     std::string_view why = kUnread;
   };
-  using Groups = std::map<std::string, Group, std::less<>>;
+  // By the hash of the name. Groups that share one only wait for each other.
+  using Groups = std::map<uint64_t, Group>;
 
   bool AnswerIfLogged(rpc::ReplyTo to, const wire::Write& request);
   bool RefuseIfOutOfPlace(rpc::ReplyTo to, const wire::Write& request,
@@ -80,6 +83,7 @@ class Writes {
   void EndWait(const wire::Write& request);
 
   bool MayReadAtOnce(const Group& group);
+  void BeginFirstTurns();
   void BeginTurn(Groups::iterator group);
   void ReadValues(Groups::iterator group);
   void OnRead(Groups::iterator group, std::optional<std::string>& value,
@@ -95,7 +99,8 @@ class Writes {
   WaitQueue<Acknowledgment> uncommitted_;
   RecentKeys recent_keys_;
   Groups groups_;
-  size_t waiting_bytes_ = 0;  // In `admission_` and `groups_`.
+  std::vector<Groups::iterator> new_groups_;  // Of this turn of the loop.
+  size_t waiting_bytes_ = 0;                  // In `admission_` and `groups_`.
   std::vector<log::Mutation> mutations_;
   Instant horizon_raised_;
   Lifetime lifetime_;
