@@ -134,6 +134,7 @@ bool Connection::Parse(std::string_view& input) {
   if (verdict == kIncomplete || verdict == kNothing) return verdict == kNothing;
 
   commands_total.Add();
+  shared_.loop.CountRequest();
   if (verdict == kCommand) {
     next_ = shared_.pools.requests.Take();
     Execute(session_, parser_.words(), *next_);

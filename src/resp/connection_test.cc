@@ -44,9 +44,9 @@ TEST(Connection, StopsReadingWhileTheStoreIsSlow) {
   const std::string command = fmt::format("SET k {}\n", std::string(100, 'v'));
   SendMany(rig.peer, command, 100'000);
   for (int i = 0; i < 100; ++i) rig.Turn(1s);
-  EXPECT_EQ(rig.store.pending_count(), 1024);
+  EXPECT_EQ(rig.store.pending_count(), 4096);
   EXPECT_GE(rig.peer.unsent.size(),
-            100'000 * command.size() - Flood::kBulkSize - rig.peer.packet_size);
+            (100'000 - 4096) * command.size() - Flood::kBulkSize - rig.peer.packet_size);
   EXPECT_EQ(rig.Ask("").size(), 100'000 * strlen("+OK\r\n"));
 }
 

@@ -70,7 +70,7 @@ class Pipeline {
   }
 
  private:
-  static constexpr size_t kRequestCountMax = 1024;
+  static constexpr size_t kRequestCountMax = 4096;
   static constexpr size_t kScanCountMax = 64;
   static constexpr size_t kLoadMax = 2 * kMiB;
 

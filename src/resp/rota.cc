@@ -8,6 +8,8 @@ namespace {
 // A turn has a round for the connections that input came for, and one for each queue. A
 // write takes several turns, so they must be short.
 constexpr size_t kRoundEffortMax = 288;
+// While nobody queues, the first round takes all that gathers between two paced turns.
+constexpr size_t kCalmEffortMax = 1024;
 constexpr size_t kModestEffort = 16;
 constexpr size_t kSharedEffortMax = 64;
 constexpr size_t kLoneEffortMax = 256;
@@ -42,9 +44,10 @@ void Rota::Member::Place::Leave() {
 
 Rota::Visit::Visit(Rota& rota, Member& member) : rota_(rota), member_(member) {
   if (rota.round_ != rota.loop_.now()) rota.BeginRound();
-  effort_max_ = rota.effort_ >= kRoundEffortMax ? kModestEffort
-                : rota.awaiting_turn_.empty()   ? kLoneEffortMax
-                                                : kSharedEffortMax;
+  const bool is_calm = rota.awaiting_turn_.empty();
+  effort_max_ = rota.effort_ >= (is_calm ? kCalmEffortMax : kRoundEffortMax) ? kModestEffort
+                : is_calm                                                    ? kLoneEffortMax
+                                                                             : kSharedEffortMax;
   rota.effort_ += kVisitEffort;
 }
 
@@ -115,11 +118,10 @@ void Rota::Serve() {
     granted_ = 0;
   }
   BeginRound();
-  for (size_t left = awaiting_turn_.size(); left > 0; --left) {
+  while (!awaiting_turn_.empty() && effort_ < kRoundEffortMax) {
     Member& member = *awaiting_turn_.front();
     member.for_turn_.Leave();
     member.OnCalled();
-    if (effort_ >= kRoundEffortMax) break;
   }
   if (!awaiting_turn_.empty()) timer_.Within(0ns);
   if (!awaiting_room_.empty())
