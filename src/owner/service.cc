@@ -1,11 +1,11 @@
 #include "owner/service.h"
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <set>
 
 #include "owner/claim.h"
+#include "owner/range_index.h"
 #include "wire/operations.h"
 
 namespace weir::owner {
@@ -59,10 +59,10 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
 
   // Null if no range that is served here has it.
   Tenure* FindServed(Target target) {
-    auto next = !target.below        ? serving_.upper_bound(target.key)
-                : target.key.empty() ? serving_.end()
-                                     : serving_.lower_bound(target.key);
-    Claim* nearest = next == serving_.begin() ? nullptr : std::prev(next)->second;
+    const size_t count = !target.below        ? serving_.CountUpTo(target.key)
+                : target.key.empty() ? serving_.values().size()
+                                     : serving_.CountBelow(target.key);
+    Claim* nearest = count == 0 ? nullptr : serving_.values()[count - 1];
     return nearest != nullptr && target.IsIn(nearest->bounds()) ? nearest->serving() : nullptr;
   }
 
@@ -227,18 +227,16 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
   void OnServing(Claim& claim) override {
     unsettled_.erase(claim.id());
     // Any that start inside were joined away. They would hide it until they found that out.
-    for (auto it = serving_.lower_bound(claim.bounds().start);
-         it != serving_.end() && claim.bounds().Contains(it->first); ++it) {
-      it->second->serving()->log().NextRound();
+    for (Claim* other : serving_.values().subspan(serving_.CountBelow(claim.bounds().start))) {
+      if (!claim.bounds().Contains(other->bounds().start)) break;
+      other->serving()->log().NextRound();
     }
-    serving_.emplace(claim.bounds().start, &claim);
+    serving_.Add(claim.bounds().start, &claim);
     for (const RangeId id : unsettled_) claims_.at(id).OnOtherServing();
   }
 
   void OnStoppedServing(Claim& claim) override {
-    auto entry = serving_.lower_bound(claim.bounds().start);
-    while (entry->second != &claim) ++entry;
-    serving_.erase(entry);
+    serving_.Remove(&claim);
     unsettled_.insert(claim.id());
   }
 
@@ -280,7 +278,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
   LaneReads reads_;
   std::map<RangeId, Claim> claims_;
   // Each claim is in one of these two. A range's first key never changes.
-  absl::btree_multimap<std::string, Claim*, KeyLess> serving_;
+  RangeIndex<Claim*> serving_;
   std::set<RangeId> unsettled_;
   absl::flat_hash_map<RangeId, Instant> next_doubts_;
   std::vector<Operation> operations_;

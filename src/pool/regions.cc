@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/hash.h"
+#include "base/prefetch.h"
 
 namespace weir::pool {
 namespace {
@@ -30,6 +31,7 @@ class RegionTable final : public Regions {
     do {
       slot.handle = ((slot.handle ^ key_) + kSlotCount) ^ key_;
     } while (slot.handle == 0);
+    slot.address.store(region.get(), std::memory_order_relaxed);
     slot.region = std::move(region);
     return slot.handle;
   }
@@ -45,6 +47,17 @@ class RegionTable final : public Regions {
     }
     const std::lock_guard lock(mutex_);
     free_.push_back(IndexOf(handle));
+  }
+
+  void Prefetch(std::span<const Handle> handles) override {
+    for (const Handle handle : handles) {
+ if (const Slot* slot = Find(handle)) weir::Prefetch(slot, sizeof(Slot));
+}
+    for (const Handle handle : handles) {
+      if (const Slot* slot = Find(handle)) {
+        weir::Prefetch(slot->address.load(std::memory_order_relaxed), sizeof(Region));
+      }
+    }
   }
 
   bool Access(Handle handle, absl::FunctionRef<void(Region&)> verb) override {
@@ -63,6 +76,7 @@ class RegionTable final : public Regions {
     std::mutex mutex;
     Handle handle = 0;  // The last one issued, live only while there is a region.
     std::shared_ptr<Region> region;
+    std::atomic<const Region*> address = nullptr;  // For prefetching; it may dangle.
 
     bool Holds(Handle wanted) const { return handle == wanted && region != nullptr; }
   };

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <span>
 
 #include "pool/arena.h"
 #include "pool/queue_pair.h"
@@ -39,6 +40,8 @@ class Regions {
   // does nothing. Must not be called from inside Access() or `on_append` of the same region.
   virtual void Revoke(Handle handle) = 0;
 
+  // Starts to load what Access() will need of each. That takes two steps, so it pays for several.
+  virtual void Prefetch(std::span<const Handle> handles) = 0;
   // Runs `verb` on the region, excluding revocation and other verbs. False if there is none.
   virtual bool Access(Handle handle, absl::FunctionRef<void(Region&)> verb) = 0;
 };

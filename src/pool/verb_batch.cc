@@ -1,5 +1,7 @@
 #include "pool/verb_batch.h"
 
+#include <array>
+
 #include "base/codec.h"
 #include "base/counter.h"
 #include "pool/verb_format.h"
@@ -20,46 +22,82 @@ bool Fits(uint64_t offset, uint64_t size, size_t limit) {
   return offset <= limit && size <= limit - offset;
 }
 
-// Each verb's method reads its arguments and appends its result; false means malformed.
+// A verb with its arguments.
+struct Order {
+  Verb verb = {};
+  Fixed64 handle;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  std::string_view bytes;
+  uint64_t expected = 0;
+  uint64_t desired = 0;
+};
+
+bool Parse(Reader& batch, Order& order) {
+  if (!batch(order.verb, order.handle)) return false;
+  switch (order.verb) {
+    case Verb::kRead:
+      return batch(order.offset, order.size);
+    case Verb::kWrite:
+      return batch(order.offset, order.bytes);
+    case Verb::kCompareAndSwap:
+      return batch(order.offset, order.expected, order.desired);
+    case Verb::kFlush:
+      return true;
+  }
+  return false;
+}
+
+// Each verb's method appends its result.
 class Execution {
  public:
   Execution(Regions& regions, std::string_view batch, Buffer& results)
       : regions_(regions), batch_(batch), results_(results) {}
 
   BatchOutcome Run() {
-    size_t verb_count = 0;
-    for (; !batch_.done(); ++verb_count) {
-      if (verb_count == kBatchVerbsMax || !RunVerb()) return BatchOutcome::kMalformed;
+    while (!batch_.done()) {
+      if (!RunGroup()) return BatchOutcome::kMalformed;
     }
     batches.Add();
-    verbs.Add(verb_count);
+    verbs.Add(verb_count_);
     written_bytes.Add(written_size_);
     if (read_size_ > 0) read_bytes.Add(read_size_);
     return awaits_disk_ ? BatchOutcome::kAwaitsDisk : BatchOutcome::kDone;
   }
 
  private:
-  bool RunVerb() {
-    Verb verb = {};
-    Fixed64 handle;
-    if (!batch_(verb, handle)) return false;
-    switch (verb) {
-      case Verb::kRead:
-        return Read(handle);
-      case Verb::kWrite:
-        return Write(handle);
-      case Verb::kCompareAndSwap:
-        return CompareAndSwap(handle);
-      case Verb::kFlush:
-        return Flush(handle);
+  static constexpr size_t kGroupSize = 16;
+
+  // Most verbs are for different regions, whose cache misses a group takes side by side.
+  bool RunGroup() {
+    std::array<Order, kGroupSize> orders;
+    std::array<Handle, kGroupSize> handles{};
+    size_t count = 0;
+    bool well_formed = true;
+    for (; count < kGroupSize && !batch_.done(); ++count) {
+      well_formed = ++verb_count_ <= kBatchVerbsMax && Parse(batch_, orders[count]);
+      if (!well_formed) break;
+      handles[count] = orders[count].handle;
     }
-    return false;
+    regions_.Prefetch(std::span(handles).first(count));
+    for (const Order& order : std::span(orders).first(count)) RunVerb(order);
+    return well_formed;
   }
 
-  bool Read(Handle handle) {
-    uint64_t offset = 0;
-    uint64_t size = 0;
-    if (!batch_(offset, size)) return false;
+  void RunVerb(const Order& order) {
+    switch (order.verb) {
+      case Verb::kRead:
+        return Read(order.handle, order.offset, order.size);
+      case Verb::kWrite:
+        return Write(order.handle, order.offset, order.bytes);
+      case Verb::kCompareAndSwap:
+        return CompareAndSwap(order.handle, order.offset, order.expected, order.desired);
+      case Verb::kFlush:
+        return Flush(order.handle);
+    }
+  }
+
+  void Read(Handle handle, uint64_t offset, uint64_t size) {
     Access(handle, [&](Region& region) {
       const size_t limit = region.on_append ? region.filled.load() : BytesOf(region).size();
       if (!Fits(offset, size, limit) || !Fits(read_size_, size, kTransferSizeMax)) return false;
@@ -67,13 +105,9 @@ class Execution {
       Encode(results_, VerbStatus::kOk, std::string_view(BytesOf(region).data() + offset, size));
       return true;
     });
-    return true;
   }
 
-  bool Write(Handle handle) {
-    uint64_t offset = 0;
-    std::string_view bytes;
-    if (!batch_(offset, bytes)) return false;
+  void Write(Handle handle, uint64_t offset, std::string_view bytes) {
     Access(handle, [&](Region& region) {
       if (!Fits(offset, bytes.size(), BytesOf(region).size())) return false;
       if (region.on_append && offset != region.filled) return false;
@@ -87,14 +121,9 @@ class Execution {
       Encode(results_, VerbStatus::kOk);
       return true;
     });
-    return true;
   }
 
-  bool CompareAndSwap(Handle handle) {
-    uint64_t offset = 0;
-    uint64_t expected = 0;
-    uint64_t desired = 0;
-    if (!batch_(offset, expected, desired)) return false;
+  void CompareAndSwap(Handle handle, uint64_t offset, uint64_t expected, uint64_t desired) {
     Access(handle, [&](Region& region) {
       if (region.on_append || offset % sizeof desired != 0) return false;
       if (!Fits(offset, sizeof desired, BytesOf(region).size())) return false;
@@ -104,16 +133,14 @@ class Execution {
       Encode(results_, VerbStatus::kOk, previous);
       return true;
     });
-    return true;
   }
 
-  bool Flush(Handle handle) {
+  void Flush(Handle handle) {
     Access(handle, [&](Region& /*region*/) {
       awaits_disk_ = true;
       Encode(results_, VerbStatus::kOk);
       return true;
     });
-    return true;
   }
 
   // `verb` appends its own result, or returns false if it is out of bounds.
@@ -130,6 +157,7 @@ class Execution {
   Regions& regions_;
   Reader batch_;
   Buffer& results_;
+  size_t verb_count_ = 0;
   size_t read_size_ = 0;
   size_t written_size_ = 0;
   bool awaits_disk_ = false;
