@@ -5,7 +5,10 @@
 namespace weir::client {
 namespace {
 
-constexpr size_t kUnansweredMax = 256;
+// Lookups in flight. There are more than the least once the values have proved small.
+constexpr size_t kUnansweredMin = 256;
+constexpr size_t kUnansweredMax = 1024;
+constexpr size_t kUnansweredSizeMax = 1 * kMiB;
 // With more keys, the snapshot takes all ranges from the least to the greatest.
 constexpr size_t kSortedCountMax = 4096;
 constexpr size_t kPageSize = 256 * kKiB;
@@ -35,7 +38,7 @@ MultiGet::MultiGet(Reads& reads, std::span<const std::string_view> keys, ValueSi
   snapshot_.emplace(reads, static_cast<Reader&>(*this),
                     Snapshot::Scope{.interval = {std::string(least), std::string(greatest) + '\0'},
                                     .keys = sorted_keys_,
-                                    .watch = keys_.size() <= kUnansweredMax});
+                                    .watch = keys_.size() <= kUnansweredMin});
 }
 
 void MultiGet::OnSnapshot(Status status) {
@@ -48,8 +51,11 @@ void MultiGet::OnSnapshot(Status status) {
 }
 
 void MultiGet::AskMore() {
-  while (sunk_count_ + answers_.size() < keys_.size() &&
-         answers_.size() < ready_count_ + kUnansweredMax) {
+  const size_t answered_count = sunk_count_ + ready_count_;
+  const size_t window = std::clamp(
+      std::min(answered_count * kUnansweredSizeMax / (values_size_ + 1), 16 * answered_count),
+      kUnansweredMin, kUnansweredMax);
+  while (sunk_count_ + answers_.size() < keys_.size() && answers_.size() < ready_count_ + window) {
     const size_t index = sunk_count_ + answers_.size();
     answers_.emplace_back();
     const auto above = std::ranges::partition_point(

@@ -1,13 +1,19 @@
 #pragma once
 
+#include <list>
+
 #include "client/allowance.h"
 #include "client/snapshot.h"
+#include "client/stride.h"
 
 namespace weir::client {
 
 // One Store::Scan(). It tries the first range alone, which needs no snapshot. If that does not
 // yield enough, it starts again on a snapshot of more ranges, and so on. At a lasting
-// snapshot it just reads page after page.
+// snapshot it just reads on.
+//
+// What is left to read is a list of pieces, of which the first few are asked for at once. They are
+// cut where pages are expected to end. A bad guess costs only time: the pieces always adjoin.
 class Scan final : public Reads::Job, Snapshot::Reader {
  public:
   // Requires an interval that is not empty, and a limit above 0. `pin` is the lasting snapshot's
@@ -20,18 +26,33 @@ class Scan final : public Reads::Job, Snapshot::Reader {
  private:
   using Page = wire::Scan::Reply;
 
+  struct Piece {
+    enum class State : uint8_t { kUnread, kAsked, kRead };
+
+    Bounds bounds;  // Not empty.
+    wire::Stamp at;
+    size_t part = 0;  // Of the snapshot.
+    State state = State::kUnread;
+    bool guessed = false;
+    std::vector<Row> rows;
+    Buffer bytes;  // Of the rows, if they must outlast their reply.
+  };
+  using Place = std::list<Piece>::iterator;
+
   bool IsInside(const Bounds& range) const { return range.Intersect(interval_) == interval_; }
   bool unlimited() const { return limit_ == UINT64_MAX; }
+  bool IsEndedBy(size_t next_row_count) const;
   Snapshot& snapshot();
 
-  void ReadPage();
-  void OnPage(const rpc::Result<Page>& result);
-  void Continue(const Page& page);
+  void AskMore();
+  void Cut(Place piece);
+  void Ask(Place piece);
+  void OnPage(Place piece, uint64_t limit, const rpc::Result<Page>& result);
+  void Measure(const Piece& piece, const Page& page);
+  void Deliver();
   void StartOver();
-  void ReadNextPart();
   void Widen();
   void OnSnapshot(Status status) override;
-  void Succeed();
   void End(Status status, std::span<const Row> rows = {});
 
   Reads& reads_;
@@ -44,15 +65,17 @@ class Scan final : public Reads::Job, Snapshot::Reader {
   RowSink* const sink_;
 
   std::optional<Snapshot> snapshot_;
-  size_t parts_begun_ = 0;
-  // What is left to read at one position, and whether the interval ends with it.
-  Snapshot::Part unread_;
-  bool is_last_part_ = true;
+  std::list<Piece> pieces_;  // In the scan's order. The first has always been asked for.
+  bool reaches_end_ = true;  // The interval ends with them.
+  bool reads_ahead_ = true;
+  std::optional<Stride> stride_;
+  Lifetime reading_;
 
-  std::vector<std::string> pages_;  // Unless there is a sink.
   size_t kept_size_ = 0;
+  // Of the pieces that have been delivered.
   uint64_t row_count_ = 0;
   size_t answer_size_ = 0;
+  std::vector<Buffer> pages_;  // These two stay empty if there is a sink.
   std::vector<Row> rows_;
 };
 
