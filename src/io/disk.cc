@@ -39,13 +39,17 @@ absl::Status Disk::Shred(const std::string& name) {
   return Sync();
 }
 
+std::string TemporaryName(std::string_view name) {
+  return fmt::format(".{}{}", name, kTemporarySuffix);
+}
+
 absl::Status SaveSmallFile(Disk& disk, const std::string& name, std::string_view contents) {
   SectorBuffer image(sizeof(SmallFileHeader) + contents.size());
   Save(image.data(), SmallFileHeader{0, kMagic, kVersion, contents.size()});
   std::ranges::copy(contents, image.data() + sizeof(SmallFileHeader));
   Save(image.data(), Checksum(image, contents.size()));
 
-  const std::string temporary = fmt::format(".{}{}", name, kTemporarySuffix);
+  const std::string temporary = TemporaryName(name);
   const auto file = disk.Create(temporary);
   WEIR_TRY(file.status());
   WEIR_TRY((*file)->Write(0, image.view()));

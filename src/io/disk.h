@@ -26,6 +26,8 @@ class File {
   virtual absl::Status Write(uint64_t offset, std::string_view bytes) = 0;
   // Grows the file with zeros and reserves the space, so that later writes need not.
   virtual absl::Status Allocate(uint64_t size) = 0;
+  // Frees all from there on. Durable only after Sync().
+  virtual absl::Status Shorten(uint64_t size) = 0;
   // Makes the contents durable. The name is durable only after Disk::Sync(). A real disk's
   // sync, of either kind, never succeeds again once it has failed.
   virtual absl::Status Sync() = 0;
@@ -42,6 +44,11 @@ class Disk {
 
   // An empty file, which takes the place of any other of that name.
   virtual absl::StatusOr<std::unique_ptr<File>> Create(const std::string& name) = 0;
+  // Like Create(), for a file that will have about that size. It may have an old file's contents,
+  // and keeps as much of them as has been written over or allocated by its first Sync().
+  virtual absl::StatusOr<std::unique_ptr<File>> Reuse(const std::string& name, uint64_t /*size*/) {
+    return Create(name);
+  }
   virtual absl::StatusOr<std::unique_ptr<File>> Open(const std::string& name) = 0;
   virtual absl::Status Rename(const std::string& from, const std::string& to) = 0;
   virtual absl::Status Remove(const std::string& name) = 0;
@@ -60,7 +67,8 @@ class Disk {
 // Loading a damaged one is a DataLoss error. Saves of one name must not overlap.
 absl::Status SaveSmallFile(Disk& disk, const std::string& name, std::string_view contents);
 absl::StatusOr<std::string> LoadSmallFile(Disk& disk, const std::string& name);
-// Removes the temporary files (".NAME.tmp") of saves that a crash cut short. For start-up only.
+std::string TemporaryName(std::string_view name);
+// Removes the files with such names, as of saves that a crash cut short. For start-up only.
 absl::Status RemoveUnfinishedSmallFiles(Disk& disk);
 
 constexpr uint64_t RoundUpToSector(uint64_t size) {

@@ -181,6 +181,13 @@ class MemoryDisk::OpenFile final : public File {
     return state_->Grow(*inode_, size);
   }
 
+  absl::Status Shorten(uint64_t size) override {
+    const std::lock_guard lock(state_->mutex);
+    WEIR_TRY(state_->Admit(state_->writes_fail));
+    if (size < inode_->size) inode_->Cut(size);
+    return absl::OkStatus();
+  }
+
   absl::Status Sync() override {
     const std::lock_guard lock(state_->mutex);
     WEIR_TRY(state_->Admit(state_->syncs_fail));

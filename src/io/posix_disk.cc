@@ -98,12 +98,15 @@ class PosixFile final : public File {
     return facts.f_blocks == 0 ? UINT64_MAX : facts.f_bavail * facts.f_frsize;
   }
 
-  absl::Status EmptyInSteps() {
+  // A file system mounted with `discard` tells the device of all the freed space in one request,
+  // behind which the journal's writes wait. So it goes in steps.
+  absl::Status Shorten(uint64_t size) override {
     constexpr uint64_t kStepSize = 2 * kMiB;
-    const absl::StatusOr<uint64_t> size = Size();
-    WEIR_TRY(size.status());
-    for (uint64_t left = *size; left > kStepSize; left -= kStepSize) {
-      WEIR_TRY(Check(ftruncate(descriptor_, left - kStepSize), "shorten"));
+    const absl::StatusOr<uint64_t> old_size = Size();
+    WEIR_TRY(old_size.status());
+    for (uint64_t left = *old_size; left > size;) {
+      left -= std::min(kStepSize, left - size);
+      WEIR_TRY(Check(ftruncate(descriptor_, left), "shorten"));
     }
     return absl::OkStatus();
   }
@@ -160,13 +163,12 @@ class PosixDisk final : public Disk {
     return unlink(path.c_str()) == 0 ? absl::OkStatus() : Failure("remove", path);
   }
 
-  // A file system mounted with `discard` tells the device of all the freed space in one request,
-  // behind which the journal's writes wait. The name goes first, so no crash leaves a cut file.
+  // The name goes first, so no crash leaves a cut file.
   absl::Status Shred(const std::string& name) override {
     const auto file = PosixFile::Open(path_ / name, O_RDWR);
     WEIR_TRY(file.status());
     WEIR_TRY(Disk::Shred(name));
-    return (*file)->EmptyInSteps();
+    return (*file)->Shorten(0);
   }
 
   absl::StatusOr<std::vector<std::string>> List() override {

@@ -45,12 +45,12 @@ absl::StatusOr<SpareFile> FileSet::Take() {
   Lock lock(mutex_);
   while (spares_.empty()) {
     lock.unlock();
-    WEIR_TRY(EnsureSpare());
+    WEIR_TRY(EnsureSpares(1));
     lock.lock();
   }
   SpareFile spare = std::move(spares_.front());
   spares_.pop_front();
-  wants_spare_ = spares_.empty();
+  wants_spare_ = spares_.size() < SpareCountMin();
   TendSoon(std::move(lock));
   return spare;
 }
@@ -78,9 +78,10 @@ void FileSet::Trim(Offset offset) {
   TendSoon(std::move(lock));
 }
 
-void FileSet::Fit(uint64_t bytes) {
+void FileSet::Fit(uint64_t bytes, uint64_t busy_bytes) {
   Lock lock(mutex_);
   room_ = bytes;
+  busy_bytes_ = busy_bytes;
   starved_ = false;
   TendSoon(std::move(lock));
 }
@@ -114,18 +115,23 @@ absl::Status FileSet::Tend() {
   Lock lock(mutex_);
   while (CanRetire()) {
     const ClosedFile oldest = closed_.front();
+    // A removal takes long, and the writer may need a file before it ends.
+    if (wants_spare_ && !Suits(oldest.size)) break;
     lock.unlock();
     WEIR_TRY(Retire(oldest));
     lock.lock();
   }
-  if (HasExcess()) {
+  if (HasExcess() && !CanRetire()) {
     lock.unlock();
     return DropSpare();
   }
   if (!std::exchange(wants_spare_, false)) return absl::OkStatus();
   lock.unlock();
   // There may be room again by the time the writer needs the file.
-  const absl::Status status = EnsureSpare();
+  absl::Status status;
+  for (size_t count = 1; status.ok() && count <= SpareCountMin(); ++count) {
+    status = EnsureSpares(count);
+  }
   return absl::IsResourceExhausted(status) ? absl::OkStatus() : status;
 }
 
@@ -143,10 +149,8 @@ absl::Status FileSet::Retire(const ClosedFile& oldest) {
   auto file = disk_.Open(name);
   const absl::StatusOr<uint64_t> size = file.ok() ? (*file)->Size() : file.status();
   // A file that was lost or cut short since it was written is no longer missed.
-  const bool suits = size.value_or(0) == oldest.size && oldest.size >= FileSize() / 2 &&
-                     oldest.size <= std::min(2 * FileSize(), file_size_max_);
-  if (!suits ||
-      SpareCount() >= (bytes_ > room_ ? std::min<size_t>(spare_count_max_, 1) : spare_count_max_)) {
+  const size_t wanted = std::min(spare_count_max_, bytes_ > BytesMax() ? SpareCountMin() : SIZE_MAX);
+  if (size.value_or(0) != oldest.size || !Suits(oldest.size) || SpareCount() >= wanted) {
     numbering.unlock();
     bytes_ -= oldest.size;
     return absl::IsNotFound(size.status()) ? absl::OkStatus() : disk_.Shred(name);
@@ -181,9 +185,9 @@ absl::Status FileSet::DropSpare() {
 }
 
 // A failure leaves the number unused, so the next attempt replaces whatever this one left.
-absl::Status FileSet::EnsureSpare() {
+absl::Status FileSet::EnsureSpares(size_t count) {
   const Lock numbering(numbering_mutex_);
-  if (SpareCount() > 0) return absl::OkStatus();
+  if (SpareCount() >= count) return absl::OkStatus();
   const std::string name = FileName(extent_.last_file + 1);
   const uint64_t size = std::min(next_size_, FileSize());
   auto file = disk_.Create(name);
@@ -227,10 +231,17 @@ uint64_t FileSet::FileSize() const {
   return std::min(std::max(std::bit_floor(room_ / kFilesPerRoom), kFirstFileSize), file_size_max_);
 }
 
+bool FileSet::Suits(uint64_t file_size) const {
+  return file_size >= FileSize() / 2 && file_size <= std::min(2 * FileSize(), file_size_max_);
+}
+
+// On a busy disk, making a file can take as long as filling one.
+size_t FileSet::SpareCountMin() const { return busy_bytes_ > 0 ? 2 : 1; }
+
 bool FileSet::HasExcess() const {
   if (spares_.empty()) return false;
   return spares_.back().size > 4 * FileSize() ||
-         (spares_.size() > 1 && bytes_ - bytes_ / 8 > room_);
+         (spares_.size() > SpareCountMin() && bytes_ - bytes_ / 8 > BytesMax());
 }
 
 // The file with the last durable entry stays, so that offsets go on from there after a restart.

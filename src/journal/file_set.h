@@ -27,7 +27,7 @@ class FileSet {
   absl::Status Committed(Offset end);
 
   void Trim(Offset offset);
-  void Fit(uint64_t bytes);
+  void Fit(uint64_t bytes, uint64_t busy_bytes);
   // Whether the background's work waits for the next Fit(), as it found no room.
   bool starved() const { return starved_; }
   double expansion() const { return expansion_; }
@@ -42,11 +42,14 @@ class FileSet {
   absl::Status Tend();
   absl::Status Retire(const ClosedFile& oldest);
   absl::Status DropSpare();
-  absl::Status EnsureSpare();
+  absl::Status EnsureSpares(size_t count);  // Makes at most one.
   absl::Status SaveExtent(Offset start, uint64_t last_file);  // Requires numbering_mutex_.
   absl::Status AddSpare(SpareFile spare);
   size_t SpareCount();
   uint64_t FileSize() const;
+  bool Suits(uint64_t file_size) const;
+  size_t SpareCountMin() const;
+  uint64_t BytesMax() const { return std::max<uint64_t>(room_, busy_bytes_); }
   // These two require mutex_.
   bool CanRetire() const;
   bool HasExcess() const;
@@ -57,6 +60,7 @@ class FileSet {
   const size_t spare_count_max_;
   std::atomic<uint64_t> bytes_ = 0;
   std::atomic<uint64_t> room_ = UINT64_MAX;
+  std::atomic<uint64_t> busy_bytes_ = 0;
   std::atomic<double> expansion_ = 1;
   std::atomic<bool> starved_ = false;
 

@@ -19,6 +19,18 @@ namespace weir::journal {
 namespace {
 
 Counter stalls("weir_journal_stalls_total", "Times that a commit found no room on the disk.");
+Counter commit_time("weir_journal_commit_microseconds_total", "Time that commits took.");
+Counter over_4ms("weir_journal_commits_over_4ms_total", "Commits that took over 4 ms.");
+Counter over_16ms("weir_journal_commits_over_16ms_total", "Commits that took over 16 ms.");
+Counter over_64ms("weir_journal_commits_over_64ms_total", "Commits that took over 64 ms.");
+
+// Nothing but these counters depends on the clock.
+void CountCommit(Duration time) {
+  commit_time.Add(time / 1us);
+  if (time > 4ms) over_4ms.Add();
+  if (time > 16ms) over_16ms.Add();
+  if (time > 64ms) over_64ms.Add();
+}
 
 // Callers only queue. One task at a time takes all that is queued and commits it, so a commit
 // grows with the time that the one before it took. The queue is bounded by the memory it pins.
@@ -51,8 +63,8 @@ class GroupJournal final : public Journal {
   Offset durable_end() override { return files_.durable_end(); }
   void Trim(Offset offset) override { files_.Trim(offset); }
 
-  void Fit(uint64_t bytes) override {
-    files_.Fit(bytes);
+  void Fit(uint64_t bytes, uint64_t busy_bytes) override {
+    files_.Fit(bytes, busy_bytes);
     Resume(Lock(mutex_));
   }
 
@@ -101,7 +113,11 @@ class GroupJournal final : public Journal {
     absl::Status status = failure_;
     lock.unlock();
 
-    if (status.ok() && !entries_.empty()) status = writer_.Commit(unwritten_);
+    if (status.ok() && !entries_.empty()) {
+      const Instant began = std::chrono::steady_clock::now();
+      status = writer_.Commit(unwritten_);
+      CountCommit(std::chrono::steady_clock::now() - began);
+    }
 
     lock.lock();
     if (!status.ok() && writer_.wants_room() && patient_) {

@@ -69,7 +69,8 @@ class Journal {
   // The entries below `offset` are no longer needed. They may still be replayed.
   virtual void Trim(Offset offset) = 0;
   // Sizes its files and their spares for about that much disk, and tries again what found no room.
-  virtual void Fit(uint64_t bytes) = 0;
+  // It keeps more spares while all is within `busy_bytes`, and then also makes them further ahead.
+  virtual void Fit(uint64_t bytes, uint64_t busy_bytes) = 0;
   // Whether something waits for the next Fit().
   virtual bool wants_room() const = 0;
   // From now on a lack of room is a failure.

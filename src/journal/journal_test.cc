@@ -168,6 +168,32 @@ TEST(Journal, TrimmedFilesAreRecycledAndTheirOldFramesStayDead) {
   EXPECT_EQ(life.journal->disk_bytes() + kExtentSize, disk.used_bytes());
 }
 
+TEST(Journal, ABusyOneKeepsTheSparesThatItsNextBurstNeeds) {
+  io::MemoryDisk disk;
+  Life life(disk, {.file_size = 64 * kKiB, .spare_count_max = 32});
+  life.journal->Fit(128 * kKiB, 2 * kMiB);
+  uint64_t created = 0;
+  for (int burst = 0; burst < 6; ++burst) {
+    if (burst == 2) created = io::CounterValue("weir_journal_created_files_total");
+    life.Commit(16, 60000);
+    life.journal->Trim(life.journal->end());
+    life.Settle();
+  }
+  EXPECT_EQ(io::CounterValue("weir_journal_created_files_total"), created);
+  life.journal->Fit(128 * kKiB, 0);
+  life.Settle();
+  EXPECT_LE(life.journal->disk_bytes(), 128 * kKiB);
+}
+
+TEST(Journal, ACommitOfManyFramesSurvives) {
+  io::MemoryDisk disk;
+  Life life(disk, {});
+  std::vector<Logged> logged;
+  while (logged.size() < 100) logged.push_back(life.Append(400000));
+  life.Settle();
+  EXPECT_TRUE(Survivors(disk) == logged);
+}
+
 TEST(Journal, SparesOutlastARestart) {
   io::MemoryDisk disk;
   Life first(disk);
@@ -355,13 +381,13 @@ TEST(Journal, WaitsForRoomAndLosesNothing) {
     std::vector<Logged> logged = life.Commit(100, size);
     std::optional<bool> durable;
     life.journal->WhenDurable([&](bool outcome) { durable = outcome; });
-    life.journal->Fit(kMiB);
+    life.journal->Fit(kMiB, 0);
     life.Settle();
     EXPECT_TRUE(life.journal->wants_room());
     EXPECT_FALSE(durable);
 
     disk.SetCapacity(kGiB);
-    life.journal->Fit(kMiB);
+    life.journal->Fit(kMiB, 0);
     life.Settle();
     EXPECT_EQ(durable, true);
     EXPECT_FALSE(life.journal->wants_room());
@@ -389,7 +415,7 @@ TEST(Journal, ShrinksToFit) {
   life.journal->Trim(life.journal->end());
   life.Settle();
   EXPECT_GT(disk.used_bytes(), 48 * kMiB);
-  life.journal->Fit(4 * kMiB);
+  life.journal->Fit(4 * kMiB, 0);
   std::vector<Logged> last;
   for (int i = 0; i < 200; ++i) {
     life.journal->Trim(life.journal->end());
@@ -478,7 +504,7 @@ TEST_F(JournalFaults, NorDoesADiskThatFillsOrAJournalThatShrinks) {
         for (int step = 0; step < 300 && life.journal->failure().ok(); ++step) {
           if (random() % 20 == 0)
             disk->SetCapacity(disk->used_bytes() + random() % 3 * (random() % kKiB) * 64);
-          if (random() % 10 == 0) life.journal->Fit(random() % (256 * kKiB));
+          if (random() % 10 == 0) life.journal->Fit(random() % (256 * kKiB), seed % 2 * 256 * kKiB);
           witness.Step(life);
         }
         ASSERT_FALSE(absl::IsResourceExhausted(life.journal->failure()));

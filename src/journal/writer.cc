@@ -1,7 +1,6 @@
 #include "journal/writer.h"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "base/check.h"
@@ -14,6 +13,9 @@ namespace {
 
 // Only a frame of one entry is larger.
 constexpr size_t kFrameSizeGoal = kMiB;
+// A write waits its turn at the device whatever its size. So a journal that has fallen behind takes
+// a larger share by writing many frames at once.
+constexpr size_t kWriteSizeGoal = 8 * kMiB;
 
 Counter commits("weir_journal_commits_total", "Group commits of the journal.");
 Counter entry_bytes("weir_journal_entry_bytes_total", "Bytes of entries put in the journal.");
@@ -27,12 +29,15 @@ Counter written_bytes("weir_journal_written_bytes_total",
 absl::Status FrameWriter::Commit(std::span<QueuedEntry>& entries) {
   wants_room_ = false;
   for (SkipTrimmed(entries); !entries.empty(); SkipTrimmed(entries)) {
-    const absl::Status status = MakeRoom(FrameSize(SpanOf(entries.front().entry)));
+    const size_t size = FrameSize(SpanOf(entries.front().entry));
+    // Or a power cut could leave a gap, which recovery would take for damage.
+    if (position_ + size > current_.size) WEIR_TRY(Sync());
+    const absl::Status status = MakeRoom(size);
     wants_room_ = absl::IsResourceExhausted(status);
     // What is durable can then be trimmed.
     if (wants_room_) WEIR_TRY(files_.Committed(durable_end_));
     WEIR_TRY(status);
-    WEIR_TRY(WriteFrame(entries));
+    WEIR_TRY(AddFrame(entries));
   }
   WEIR_TRY(Sync());
   commits.Add();
@@ -48,7 +53,7 @@ void FrameWriter::SkipTrimmed(std::span<QueuedEntry>& entries) {
   }
 }
 
-absl::Status FrameWriter::WriteFrame(std::span<QueuedEntry>& entries) {
+absl::Status FrameWriter::AddFrame(std::span<QueuedEntry>& entries) {
   const size_t room = std::min(current_.size - position_, kFrameSizeGoal);
   size_t span = SpanOf(entries.front().entry);
   size_t count = 1;
@@ -56,9 +61,13 @@ absl::Status FrameWriter::WriteFrame(std::span<QueuedEntry>& entries) {
     if (FrameSize(span + SpanOf(entries[count].entry)) > room) break;
     span += SpanOf(entries[count].entry);
   }
-  if (buffer_.size() < FrameSize(span)) buffer_ = io::SectorBuffer(std::bit_ceil(FrameSize(span)));
+  if (const size_t needed = buffered_size_ + FrameSize(span); needed > buffer_.size()) {
+    WEIR_TRY(WriteOut());
+    buffer_.Reserve(std::max(std::min(needed, kWriteSizeGoal), FrameSize(span)));
+  }
 
-  char* const start = buffer_.data() + sizeof(FrameHeader);
+  char* const frame = buffer_.data() + buffered_size_;
+  char* const start = frame + sizeof(FrameHeader);
   char* end = start;
   for (QueuedEntry& queued : entries.first(count)) {
     end = PutEntry(end, queued.entry);
@@ -66,22 +75,28 @@ absl::Status FrameWriter::WriteFrame(std::span<QueuedEntry>& entries) {
   }
   entries = entries.subspan(count);
   const size_t size = FrameSize(end - start);
-  std::fill(end, buffer_.data() + size, 0);
-  Save(buffer_.data(), FrameHeader{.stamp = FrameStamp(current_.number, position_),
-                                   .entries_size = static_cast<uint32_t>(end - start),
-                                   .previous_end = stored_end_,
-                                   .start = next_,
-                                   .durable_end = durable_end_,
-                                   .file_size = current_.size});
-  Save(buffer_.data(), FrameChecksum({buffer_.data(), end}));
+  std::fill(end, frame + size, 0);
+  Save(frame, FrameHeader{.stamp = FrameStamp(current_.number, position_),
+                          .entries_size = static_cast<uint32_t>(end - start),
+                          .previous_end = stored_end_,
+                          .start = next_,
+                          .durable_end = durable_end_,
+                          .file_size = current_.size});
+  Save(frame, FrameChecksum({frame, end}));
 
-  WEIR_TRY(current_.file->Write(position_, buffer_.view().substr(0, size)));
   entry_bytes.Add(end - start);
-  written_bytes.Add(size);
+  buffered_size_ += size;
   position_ += size;
   next_ += span;
   stored_end_ = next_;
   return absl::OkStatus();
+}
+
+absl::Status FrameWriter::WriteOut() {
+  const size_t size = std::exchange(buffered_size_, 0);
+  if (size == 0) return absl::OkStatus();
+  written_bytes.Add(size);
+  return current_.file->Write(position_ - size, {buffer_.data(), size});
 }
 
 absl::Status FrameWriter::MakeRoom(size_t frame_size) {
@@ -97,11 +112,7 @@ absl::Status FrameWriter::MakeRoom(size_t frame_size) {
 }
 
 absl::Status FrameWriter::NextFile() {
-  if (current_.file) {
-    // Or a power cut could leave a gap, which recovery would take for damage.
-    WEIR_TRY(Sync());
-    files_.Close({current_.number, current_.size, stored_end_});
-  }
+  if (current_.file) files_.Close({current_.number, current_.size, stored_end_});
   current_ = {};
   position_ = synced_position_ = 0;
   auto next = files_.Take();
@@ -112,6 +123,7 @@ absl::Status FrameWriter::NextFile() {
 
 absl::Status FrameWriter::Sync() {
   if (synced_position_ == position_) return absl::OkStatus();
+  WEIR_TRY(WriteOut());
   WEIR_TRY(current_.file->Sync());
   synced_position_ = position_;
   durable_end_ = stored_end_;

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "journal/file_set.h"
+#include "journal/write_buffer.h"
 
 namespace weir::journal {
 
@@ -32,11 +33,12 @@ class FrameWriter {
   bool wants_room() const { return wants_room_; }
 
  private:
-  // Writes as many as suit one frame in this file, and drops them from `entries`.
-  absl::Status WriteFrame(std::span<QueuedEntry>& entries);
+  // Buffers as many as suit one frame in this file, and drops them from `entries`.
+  absl::Status AddFrame(std::span<QueuedEntry>& entries);
+  absl::Status WriteOut();
   void SkipTrimmed(std::span<QueuedEntry>& entries);
   absl::Status MakeRoom(size_t frame_size);
-  absl::Status NextFile();
+  absl::Status NextFile();  // Requires a Sync().
   absl::Status Sync();
 
   FileSet& files_;
@@ -45,10 +47,11 @@ class FrameWriter {
   Offset durable_end_;
   Offset next_;
   SpareFile current_;
-  uint64_t position_ = 0;
+  uint64_t position_ = 0;  // After the buffered frames.
+  size_t buffered_size_ = 0;
   uint64_t synced_position_ = 0;
   bool wants_room_ = false;
-  io::SectorBuffer buffer_;
+  WriteBuffer buffer_;
 };
 
 }  // namespace weir::journal

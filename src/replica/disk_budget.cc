@@ -78,6 +78,7 @@ const DiskBudget::Verdict& DiskBudget::Assess(const Usage& usage, Instant now) {
               .room = limit - taken,
               .device_room = capacity_ - taken,
               .easy_room = limit * (1 - 2 * kDeleteReserve) - taken,
+              .write_rate = recent / kJournalTime.count(),
               .tight = tight,
               .full = full,
               .drifting = full || recent > at_rest};

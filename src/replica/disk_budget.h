@@ -33,6 +33,7 @@ class DiskBudget {
     double room = kUnlimited;
     double device_room = kUnlimited;
     double easy_room = kUnlimited;  // What merges may take without making it tight.
+    double write_rate = 0;          // The journal's, in bytes a second.
     bool tight = false;             // Nearly full, so that freeing space comes before saving work.
     bool full = false;              // What is left is needed for deletes and merges.
     bool drifting = false;          // It may change without any writes.

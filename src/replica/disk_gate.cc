@@ -7,7 +7,7 @@
 namespace weir::replica {
 namespace {
 
-constexpr Duration kDelayWanted = 4ms;
+constexpr Duration kDelayWanted = 10ms;
 constexpr int kPausePerDelay = 2;
 constexpr Duration kPauseMax = 100ms;
 
@@ -22,18 +22,21 @@ void DiskGate::SetOpen(bool open) {
 
 void DiskGate::Pass(std::deque<Task>& queue, Task step) {
   if (open_) return step();
-  queue.push_back(std::move(step));
+  loop_.now() < clear_until_ ? step() : queue.push_back(std::move(step));
   Probe();
 }
 
 void DiskGate::Probe() {
-  if (probing_ || pause_.armed() || (flushes_.empty() && merges_.empty())) return;
+  if (probing_ || pause_.armed()) return;
   probing_ = true;
   journal_.WhenDurable([this, began = loop_.now()](bool /*durable*/) {
     loop_.Post([this, began] {
       probing_ = false;
       const Duration delay = loop_.now() - began;
-      if (delay <= kDelayWanted) return Admit(SIZE_MAX);
+      if (delay <= kDelayWanted) {
+        clear_until_ = loop_.now() + kDelayWanted;
+        return Admit(SIZE_MAX);
+      }
       pauses.Add();
       pause_.After(std::min(kPausePerDelay * (delay - kDelayWanted), kPauseMax));
     });
@@ -48,7 +51,7 @@ void DiskGate::Admit(size_t count) {
       step();
     }
   }
-  Probe();
+  if (!flushes_.empty() || !merges_.empty()) Probe();
 }
 
 }  // namespace weir::replica

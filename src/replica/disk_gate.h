@@ -7,9 +7,9 @@
 
 namespace weir::replica {
 
-// Gives the journal the first claim on the disk. A step of a flush or a merge waits until the
-// journal has committed all that it held when the step arrived. If that was quick, all waiting
-// steps go. Otherwise one goes, a flush if there is one, after a pause that grows with the delay.
+// Gives the journal the first claim on the disk. While steps of flushes and merges arrive, it times
+// how long the journal takes to commit what it holds. If that was quick, all steps go for a moment.
+// Otherwise one goes, a flush if there is one, after a pause that grows with the delay.
 class DiskGate {
  public:
   DiskGate(io::Loop& loop, journal::Journal& journal)
@@ -33,6 +33,7 @@ class DiskGate {
   std::deque<Task> merges_;
   bool open_ = false;
   bool probing_ = false;
+  Instant clear_until_;
   io::Timer pause_;
 };
 

@@ -15,7 +15,7 @@ class HeldJournal final : public journal::Journal {
   journal::Offset end() const override { return 0; }
   journal::Offset durable_end() override { return 0; }
   void Trim(journal::Offset /*offset*/) override {}
-  void Fit(uint64_t /*bytes*/) override {}
+  void Fit(uint64_t /*bytes*/, uint64_t /*busy_bytes*/) override {}
   bool wants_room() const override { return false; }
   void StopWaitingForRoom() override {}
   double expansion() const override { return 1; }
@@ -50,6 +50,14 @@ class DiskGateTest : public testing::Test {
 TEST_F(DiskGateTest, AQuickCommitLetsAllStepsGo) {
   CommitAfter(1ms);
   EXPECT_EQ(passed_, "fm");
+}
+
+TEST_F(DiskGateTest, LaterStepsWaitOnlyOnceACommitIsOverdue) {
+  CommitAfter(1ms);
+  gate_.PassMerge([this] { passed_ += "n"; });
+  loop_.RunFor(20ms);
+  gate_.PassMerge([this] { passed_ += "o"; });
+  EXPECT_EQ(passed_, "fmn");
 }
 
 TEST_F(DiskGateTest, ASlowCommitLetsOneFlushGoAfterAPause) {

@@ -6,6 +6,7 @@
 #include <map>
 #include <mutex>
 
+#include "io/recycling_disk.h"
 #include "journal/journal.h"
 #include "pool/regions.h"
 #include "replica/service.h"
@@ -36,7 +37,10 @@ class Node {
   // With the replica's lock held.
   void SetResting(Replica& replica, bool resting);
 
-  uint64_t disk_bytes() const { return shelf->disk_bytes() + journal->disk_bytes(); }
+  // With the spare files.
+  uint64_t disk_bytes() const {
+    return shelf->disk_bytes() + files_disk.spare_bytes() + journal->disk_bytes();
+  }
   // The share of the pool's budget for logs that they and their indexes use.
   double log_pressure() const;
 
@@ -47,6 +51,7 @@ class Node {
   const Options options;
   const uint64_t seed;
   const std::unique_ptr<pool::Regions> regions;
+  io::RecyclingDisk files_disk{environment.files};
   std::unique_ptr<store::Shelf> shelf;
   std::unique_ptr<journal::Journal> journal;  // Null while it is being replayed.
   // Says that there may be something to flush, merge or save.

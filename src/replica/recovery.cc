@@ -20,7 +20,7 @@ absl::StatusOr<journal::Offset> RestoreCheckpoints(Node& node) {
   const Environment& environment = node.environment;
   std::vector<store::Shelf::Recovered> recovered;
   auto shelf = store::Shelf::Open(
-      environment.files, environment.arena, environment.flushers,
+      node.files_disk, environment.arena, environment.flushers,
       {.file_size = node.options.memtable_size, .on_damage = [&node] { node.wake_upkeep(); }},
       recovered);
   WEIR_TRY(shelf.status());

@@ -27,6 +27,8 @@ struct Options {
   Duration verb_latency = 2us;
   // How many flushes, and how many merges, may run at once.
   size_t job_count_max = 2;
+  // Old files are kept to be overwritten while the journal takes more bytes a second than this.
+  uint64_t recycling_rate = 16 * kMiB;
   // How long the scrub takes to read all files once.
   Duration scrub_period = 24h;
   // For all copies and repairs together that no quorum waits for.

@@ -28,6 +28,10 @@ constexpr double kMergeBytesPerSecondMin = 64 * kMiB;
 // One range's trouble may slow the node's other ranges, but never stops them.
 constexpr double kBacklogMax = 0.65;
 
+// Spare files hold at most the writes of this time.
+constexpr double kSpareSeconds = 16;
+constexpr double kYieldWeight = 0.25;
+
 // No tree is rewritten for less garbage than this.
 constexpr double kSweptShareMin = 1.0 / 32;
 constexpr uint64_t kTightLogShare = 32;
@@ -53,6 +57,7 @@ Upkeep::Upkeep(Node& node, io::Loop& loop)
       gate_(loop, *node.journal),
       look_timer_(loop, [this] { Look(); }),
       budget_(node.options),
+      spare_files_(node.files_disk, loop, node.environment.flushers),
       postponed_timer_(loop, [this] { RetryPostponed(); }),
       pace_timer_(loop, [this] { StepPacedMerges(); }),
       shop_(node, loop),
@@ -72,20 +77,22 @@ void Upkeep::Look() {
   bool busy = woken_.exchange(false);
   journal::Journal& journal = *node_.journal;
   const journal::Offset journal_end = journal.end();
-  journal.Trim(SurveyReplicas(journal_end));
+  const journal::Offset needed_from = SurveyReplicas(journal_end);
+  journal.Trim(needed_from);
   AssessDisk(journal_end);
   AssessBacklog(journal_end);
   // A journal without room waits for flushes, so they must not wait for it.
   gate_.SetOpen(!node_.options.ack_disk || node_.log_pressure() > kUrgentPressure ||
                 journal.wants_room());
-  journal.Fit(budget_.verdict().journal_bytes);
+  KeepSpares(journal_end - needed_from);
   StartFlushes();
   StartRepairs();
   StartMerges();
 
   const bool relaxed = node_.log_pressure() <= kFlushPressure && !budget_.verdict().tight;
   look_delay_ = relaxed ? kDelayPerReplica * static_cast<int>(candidates_.size()) : 0us;
-  bool drifting = budget_.verdict().drifting || cramped_since_ || journal.wants_room();
+  bool drifting = budget_.verdict().drifting || cramped_since_ || journal.wants_room() ||
+                  spare_files_.active();
   for (const auto& [replica, survey] : candidates_) {
     busy = busy || survey.wants_another_look;
     drifting = drifting || survey.tidying.later;
@@ -173,6 +180,18 @@ void Upkeep::AssessDisk(journal::Offset journal_end) {
       });
 }
 
+void Upkeep::KeepSpares(uint64_t journal_lag) {
+  const DiskBudget::Verdict& verdict = budget_.verdict();
+  const bool worthwhile =
+      !verdict.tight && verdict.write_rate > static_cast<double>(node_.options.recycling_rate);
+  const double bytes_max = std::min(kSpareSeconds * verdict.write_rate, verdict.easy_room);
+  const auto allowed = static_cast<uint64_t>(worthwhile ? std::max(bytes_max, 0.0) : 0);
+  spare_files_.Look(node_.shelf->disk_bytes(), allowed);
+  // Its oldest and newest files are partly unused, and two are made ahead.
+  const uint64_t needed = static_cast<uint64_t>(static_cast<double>(journal_lag) * node_.journal->expansion()) + verdict.journal_bytes / 4;
+  node_.journal->Fit(verdict.journal_bytes, std::min(journal_peak_.With(needed, loop_.now()), allowed));
+}
+
 Upkeep::Capacity Upkeep::MeasureCapacity() const {
   const auto free_bytes = [](io::Disk& disk) {
     return static_cast<double>(disk.FreeBytes().value_or(UINT64_MAX));
@@ -223,7 +242,10 @@ void Upkeep::StartFlushes() {
   for (const Candidate* candidate : wanted) {
     if (flush_count_ >= node_.options.job_count_max) return;
     const std::lock_guard lock(*candidate->replica);
-    Start({candidate->replica, candidate->replica->BeginFlush(), /*is_merge=*/false});
+    Start({.replica = candidate->replica,
+           .work = candidate->replica->BeginFlush(),
+           .is_merge = false,
+           .log_bytes = candidate->survey.unflushed_bytes});
   }
 }
 
@@ -315,6 +337,9 @@ void Upkeep::Start(Running running) {
   merge_output_bytes_ += running.output_bytes;
   sweep_bytes_ += running.sweep_bytes;
   if (running.work.job == nullptr) return Finish(running);
+  running.work.job->Expect(
+      running.output_bytes +
+      static_cast<uint64_t>(flush_yield_ * static_cast<double>(running.log_bytes)));
   Step(std::make_unique<Running>(std::move(running)));
 }
 
@@ -351,6 +376,12 @@ void Upkeep::OnStepped(std::unique_ptr<Running> running,
         replica.Fail(progress.status());
       LookSoon();
       running->work = {};
+    }
+    if (progress.ok()) running->written_bytes += progress->written_bytes;
+    if (progress.ok() && progress->done && running->log_bytes >= kMiB) {
+      const double yield =
+          static_cast<double>(running->written_bytes) / static_cast<double>(running->log_bytes);
+      flush_yield_ = std::lerp(flush_yield_, yield, kYieldWeight);
     }
     if (!progress.ok() || progress->done || replica.Outdated(running->work)) {
       return Finish(*running);

@@ -5,6 +5,7 @@
 #include "replica/disk_budget.h"
 #include "replica/repair.h"
 #include "replica/scrubber.h"
+#include "replica/spare_keeper.h"
 
 namespace weir::replica {
 
@@ -31,6 +32,8 @@ class Upkeep {
     bool is_merge;
     uint64_t output_bytes = 0;  // What a merge is expected to write yet.
     uint64_t sweep_bytes = 0;   // What it reads, if that is not part of its tree's debt.
+    uint64_t log_bytes = 0;     // What a flush saves.
+    uint64_t written_bytes = 0;
   };
 
   struct Capacity {
@@ -44,6 +47,7 @@ class Upkeep {
   journal::Offset SurveyReplicas(journal::Offset journal_end);
   void AssessDisk(journal::Offset journal_end);
   void AssessBacklog(journal::Offset journal_end);
+  void KeepSpares(uint64_t journal_lag);
   Capacity MeasureCapacity() const;
   void StartFlushes();
   void StartRepairs();
@@ -75,6 +79,9 @@ class Upkeep {
   std::set<std::pair<journal::Offset, RangeId>> resting_promises_;
 
   DiskBudget budget_;
+  SpareKeeper spare_files_;
+  RecentPeak journal_peak_;
+  double flush_yield_ = 1;  // Bytes of file for each of log, lately.
   Instant next_measurement_;
   bool measuring_ = false;
   std::optional<Instant> cramped_since_;  // No merge is running, and one has not fitted since.

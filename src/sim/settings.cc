@@ -44,6 +44,7 @@ void DrawNodes(Chance& chance, Settings& settings) {
   settings.replica.journal_size = chance.Spread(64 * kKiB, 2 * kMiB);
   settings.replica.verb_latency = chance.OneIn(2) ? 0us : 2us;
   settings.replica.job_count_max = chance.Between(1, 3);
+  settings.replica.recycling_rate = settings.replica.journal_size % 2 * kGiB;
 
   // From just enough for a few segments in each range, so that the pool fills up.
   const size_t needed = std::max(512 * kKiB, 64 * settings.value_size_max);

@@ -11,6 +11,7 @@ class FileWriter {
  public:
   FileWriter(Folder& folder, uint64_t seed, FileCache::Demand demand);
 
+  void Expect(uint64_t size) { stored_->Expect(size); }
   // Records come in order. `hash` is the key's, and `new_key` says that it differs from the last.
   absl::Status Add(const Record& record, uint64_t hash, bool new_key);
   // Requires a record. The contents are durable when this succeeds.

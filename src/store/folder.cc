@@ -58,7 +58,7 @@ StoredFile::~StoredFile() {
 
 absl::Status StoredFile::Append(std::string_view bytes) {
   if (!writing_) {
-    auto created = folder_.disk.Create(name());
+    auto created = folder_.disk.Reuse(name(), expected_size_);
     WEIR_TRY(created.status());
     writing_ = *std::move(created);
   }

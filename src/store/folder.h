@@ -66,6 +66,8 @@ class StoredFile {
   // Keeps the destructor from removing the file.
   void Disown() { owned_ = false; }
 
+  // A guess at the final size, by which the first Append() finds an old file to overwrite.
+  void Expect(uint64_t size) { expected_size_ = size; }
   // In whole sectors.
   absl::Status Append(std::string_view bytes);
   // Makes the contents durable and ends the writing.
@@ -95,6 +97,7 @@ class StoredFile {
   Folder& folder_;
   const uint64_t id_;
   uint64_t size_;
+  uint64_t expected_size_ = 0;
   bool owned_ = true;
   mutable std::atomic<bool> damaged_ = false;
   std::unique_ptr<io::File> writing_;

@@ -134,6 +134,8 @@ RunJob::~RunJob() {
 
 void RunJob::Add(Stretch stretch) { work_->stretches.push_back(std::move(stretch)); }
 
+void RunJob::Expect(uint64_t bytes) { work_->writer.Expect(bytes); }
+
 absl::StatusOr<Job::Progress> RunJob::Step() {
   if (done_) return Progress{.done = true};
   const uint64_t read_before = work_->read_bytes();

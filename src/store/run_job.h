@@ -33,6 +33,7 @@ class RunJob final : public Job {
   // In key order, before the first step.
   void Add(Stretch stretch);
 
+  void Expect(uint64_t bytes) override;
   absl::StatusOr<Progress> Step() override;
   // Requires a finished job.
   Change TakeChange();

@@ -64,7 +64,11 @@ absl::Status RunWriter::EndKey() {
 }
 
 absl::Status RunWriter::Write(const Record& record, bool bare_tombstone) {
-  if (!file_) file_.emplace(folder_, setting_.seed, setting_.demand);
+  if (!file_) {
+    file_.emplace(folder_, setting_.seed, setting_.demand);
+    file_->Expect(std::min<uint64_t>(expected_bytes_ - std::min(expected_bytes_, finished_bytes_),
+                                     folder_.options.file_size));
+  }
   if (!written_) {
     sampler_.Offer({record.key, record.version, BlockBuilder::UsualSize(record), bare_tombstone},
                    hash_);

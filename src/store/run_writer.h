@@ -23,6 +23,7 @@ class RunWriter {
 
   RunWriter(Folder& folder, Setting setting) : folder_(folder), setting_(std::move(setting)) {}
 
+  void Expect(uint64_t bytes) { expected_bytes_ = bytes; }
   // Records come in order; of equal versions, the one that counts comes first.
   absl::Status Add(const Record& record);
   // Takes its place in that order, but stays in a newer run: it only hides the records under it.
@@ -52,6 +53,7 @@ class RunWriter {
   const Setting setting_;
   std::vector<FilePtr> files_;
   std::optional<FileWriter> file_;
+  uint64_t expected_bytes_ = 0;
   uint64_t finished_bytes_ = 0;
   Sampler sampler_;
   std::string hidden_key_;

@@ -82,6 +82,8 @@ class Job {
   };
 
   virtual ~Job() = default;
+  // A guess at the bytes that it will write, before the first step.
+  virtual void Expect(uint64_t /*bytes*/) {}
   // Blocks for a slice of about 1 MiB of output. After an error the job can only be dropped.
   virtual absl::StatusOr<Progress> Step() = 0;
 };
