@@ -135,7 +135,7 @@ void Space(benchmark::State& state, Shape shape) {
 }
 
 void Sizes(benchmark::internal::Benchmark* benchmark) {
-  benchmark->ArgNames({"memtables", "garbage"})->ArgsProduct({{12, 64, 256}, {25}});
+  benchmark->ArgNames({"memtables", "garbage"})->ArgsProduct({{8, 12, 64, 256}, {25}});
   benchmark->Iterations(1)->Unit(benchmark::kSecond);
 }
 

@@ -16,7 +16,7 @@ absl::Status RunWriter::Add(const Record& record) {
     if (file_ && file_->size() >= folder_.options.file_size) WEIR_TRY(EndFile());
     in_key_ = true;
     key_ = record.key;
-    hash_ = Hash(record.key);
+    hash_.reset();
     written_ = false;
     if (hidden_by_ && record.key == hidden_key_) {
       newer_ = *hidden_by_;
@@ -71,9 +71,9 @@ absl::Status RunWriter::Write(const Record& record, bool bare_tombstone) {
   }
   if (!written_) {
     sampler_.Offer({record.key, record.version, BlockBuilder::UsualSize(record), bare_tombstone},
-                   hash_);
+                   KeyHash());
   }
-  return file_->Add(record, hash_, !std::exchange(written_, true));
+  return file_->Add(record, KeyHash(), !std::exchange(written_, true));
 }
 
 absl::Status RunWriter::EndFile() {
@@ -89,10 +89,15 @@ absl::Status RunWriter::EndFile() {
   return absl::OkStatus();
 }
 
+uint64_t RunWriter::KeyHash() {
+  if (!hash_) hash_ = Hash(key_);
+  return *hash_;
+}
+
 // Oldest first, since what is deleted is usually old.
-bool RunWriter::OlderMayHold() const {
+bool RunWriter::OlderMayHold() {
   return std::ranges::any_of(std::views::reverse(setting_.older_runs), [&](const RunPtr& run) {
-    return run->FileFor(key_).filter().MayContain(hash_);
+    return run->FileFor(key_).filter().MayContain(KeyHash());
   });
 }
 

@@ -47,7 +47,8 @@ class RunWriter {
   absl::Status EndKey();
   absl::Status Write(const Record& record, bool bare_tombstone = false);
   absl::Status EndFile();
-  bool OlderMayHold() const;
+  uint64_t KeyHash();
+  bool OlderMayHold();
 
   Folder& folder_;
   const Setting setting_;
@@ -61,7 +62,7 @@ class RunWriter {
 
   bool in_key_ = false;
   std::string key_;
-  uint64_t hash_ = 0;
+  std::optional<uint64_t> hash_;       // Once it is needed.
   Position newer_ = 0;                 // The version before the record in hand.
   bool written_ = false;               // Whether any version of the key has been.
   std::optional<Position> tombstone_;  // Held back until it is known what lies under it.

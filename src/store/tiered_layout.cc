@@ -24,14 +24,20 @@ constexpr double kMovedGarbageMax = 1.0 / 8;
 constexpr double kScannedDeadShare = 0.25;
 
 // What reading a byte costs beside writing one, and what any job costs, as a share of the tree.
-constexpr double kReadCost = 0.4;
+constexpr double kReadCost = 0.75;
 constexpr double kJobCost = 1.0 / 64;
+// The newest runs, up to this share of the tree, show how fast the others are dying.
+constexpr double kRecentShare = 1.0 / 8;
 // A newer run is read as a witness if it hides this share of its own size. Samples miss what small
 // runs hide, so each is taken to hide that share of the merged runs more.
 constexpr double kWitnessYieldMin = 1.0 / 12;
 constexpr double kUnseenShare = 1.0 / 256;
 // Much data dies before the day that a large merge prepares for, so a smaller one is favoured.
 constexpr double kThrift = 0.2;
+// Data of one age dies together. So in a tree with this much garbage, merges for the bound on runs
+// avoid making a run of more than that share, which would be swept again and again as it died.
+constexpr double kMortalGarbageShare = 1.0 / 32;
+constexpr double kMortalRunShare = 0.3;
 
 using Tallies = std::span<const Census::RunTally>;
 
@@ -43,7 +49,10 @@ double Sum(std::span<const double> values) {
 class Pricer {
  public:
   Pricer(Tallies runs, size_t first) : runs_(runs), first_(first), garbage_(runs.size()) {
-    for (const Census::RunTally& run : runs) job_cost_ += kJobCost * run.inside;
+    for (const Census::RunTally& run : runs) total_ += run.inside;
+    while (recent_count_ < runs.size() && recent_ < kRecentShare * total_) {
+      recent_ += runs[recent_count_++].inside;
+    }
   }
 
   Layout::Merge UpTo(size_t end) {
@@ -51,6 +60,7 @@ class Pricer {
       const Census::RunTally& run = runs_[end_];
       inside_ += run.inside;
       unclaimed_ += run.unclaimed;
+      dying_ += Sum(std::span(run.garbage).first(std::min(recent_count_, end_)));
       for (size_t by = 0; by < garbage_.size(); ++by) garbage_[by] += run.garbage[by];
     }
     Layout::Merge merge{.first_run = first_, .end_run = end};
@@ -67,9 +77,11 @@ class Pricer {
     dropped = std::max(dropped, 0.0);
     const double written = std::max(inside_ - dropped, 0.0);
     const double freed = dropped + unclaimed_;
+    // Runs that are dying fast will soon be cheaper to sweep, or need it again.
+    const double regrowth = std::max(dying_, 0.0) / recent_ * total_ / (freed + 1);
+    const double cost = (written + kReadCost * read + kJobCost * total_) * std::sqrt(1 + regrowth);
     merge.estimate = {static_cast<uint64_t>(read), static_cast<uint64_t>(written),
-                      static_cast<uint64_t>(freed),
-                      freed / (written + kReadCost * read + job_cost_)};
+                      static_cast<uint64_t>(freed), freed / cost};
     merge.moved_garbage_max = std::min(kMovedGarbageMax, freed / (inside_ + 1) / 2);
     return merge;
   }
@@ -78,7 +90,10 @@ class Pricer {
   const Tallies runs_;
   const size_t first_;
   size_t end_ = first_;
-  double job_cost_ = 1;
+  double total_ = 1;
+  size_t recent_count_ = 0;
+  double recent_ = 1;
+  double dying_ = 0;  // What those recent runs hide in the merged ones.
   double inside_ = 0;
   double unclaimed_ = 0;
   std::vector<double> garbage_;
@@ -107,7 +122,7 @@ Layout::Merge BestSweep(const Layout::View& view, Tallies runs) {
 
 // The adjacent runs whose sizes have the highest entropy: merging them multiplies the size of the
 // run that the average byte is in by the most, so each byte is rewritten the fewest times.
-Layout::Merge MostAlike(Tallies runs, size_t run_count) {
+Layout::Merge MostAlike(Tallies runs, size_t run_count, double size_max) {
   std::pair<size_t, size_t> best;
   double best_entropy = -HUGE_VAL;
   for (size_t first = 0; first < run_count; ++first) {
@@ -117,7 +132,8 @@ Layout::Merge MostAlike(Tallies runs, size_t run_count) {
       const double size = runs[last].inside + 1;
       sum += size;
       weighted += size * std::log(size);
-      const double entropy = (1 - kThrift) * std::log(sum) - weighted / sum;
+      const double entropy =
+          (1 - kThrift) * std::log(sum) - weighted / sum - std::max(0.0, std::log(sum / size_max));
       if (last > first && entropy > best_entropy) {
         best_entropy = entropy;
         best = {first, last + 1};
@@ -186,7 +202,8 @@ class TieredLayout final : public Layout {
     } else if (by_garbage >= std::max(by_runs, 1.0)) {
       due.merge = due.sweep;
     } else if (by_runs >= 1) {
-      due.merge = MostAlike(tallies_, runs.size() - view.held_count);
+      const double share = garbage > kMortalGarbageShare * total ? kMortalRunShare : 1;
+      due.merge = MostAlike(tallies_, runs.size() - view.held_count, share * total + 1);
     } else {
       return due;
     }

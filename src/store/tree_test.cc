@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "store/file_set.h"
-#include "store/test_rig.h"
+#include "store/ledger_rig.h"
 
 namespace weir::store {
 namespace {
@@ -287,6 +287,27 @@ TEST_F(AgedTreeTest, SweepsComeToAnEndAndSpareWhatAPinSees) {
   EXPECT_EQ(tree_->PlanSweep(), nullptr);
   EXPECT_LT(tree_->Stats().file_bytes, 3 * kCount * 370);
   EXPECT_EQ(ScanAll(*tree_, {}, pin).value(), pinned);
+}
+
+TEST_F(TreeTest, ALedgersRecordsAreRewrittenAboutOnce) {
+  constexpr uint64_t kLiveCount = 16000;
+  LedgerLoad load(kLiveCount);
+  const uint64_t live_bytes = kLiveCount * load.record_size();
+  const uint64_t before = CounterValue("merge_written_bytes");
+  for (int flush = 0; flush < 8 * 9; ++flush) {
+    for (uint64_t i = 0; i < kLiveCount / 8; ++i) {
+      load.Set([&](std::string_view key, auto value) { rig_.log.Write(*tree_, key, value); });
+    }
+    ReleaseHistory();
+    Flush(*tree_);
+    MergeWhileDue(*tree_);
+    while (tree_->Stats().garbage_bytes > live_bytes * 2 / 5) {
+      ASSERT_TRUE(Complete(*tree_, tree_->PlanSweep()).ok());
+    }
+    ASSERT_LT(tree_->Stats().file_bytes, live_bytes * 8 / 5);
+  }
+  // After the load it has taken in new keys for four times the live bytes.
+  EXPECT_LT(CounterValue("merge_written_bytes") - before, 4 * live_bytes * 3 / 2);
 }
 
 TEST_F(TreeTest, ScansOverTombstonesEndTheirPagesAndAskForAMerge) {
