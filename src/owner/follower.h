@@ -62,6 +62,8 @@ class Follower final : Peer::Subscriber {
   // Whether its last fence was refused for a later epoch.
   bool outranked() const { return outranked_; }
 
+  // Where that record lies, if it is in one of the last few segments.
+  std::optional<Segments::Place> PlaceOf(Position record) const;
   // How much of the owner's log it has room for.
   Position booked() const { return link_.booked; }
   // How much of the owner's log it has in memory, and how much of that counts as held.
@@ -97,7 +99,8 @@ class Follower final : Peer::Subscriber {
 
     Segments segments;
     Position booked = 0;
-    Fifo<Segments::Place> places;  // For the records from `sent` to `booked`.
+    Fifo<Segments::Place> places;                      // For the records from `sent` to `booked`.
+    Fifo<std::pair<Position, Segments::Place>> begun;  // The first record of each segment.
     size_t grants_pending = 0;
     bool starved = false;  // It refused room for a record in the log.
 
