@@ -182,19 +182,9 @@ void Follower::Book() {
     const auto place = size > 0 ? link_.segments.Take(size, lane_.loop.now()) : std::nullopt;
     if (!place) return;
     link_.places.Push(*place);
-    if (place->offset == 0) link_.begun.Push({link_.booked, *place});
-    if (link_.begun.size() > 8) link_.begun.Pop();
     link_.booked += size;
     link_.starved = false;
   }
-}
-
-std::optional<Segments::Place> Follower::PlaceOf(Position record) const {
-  const auto begun = link_.begun.items();
-  for (auto it = begun.rbegin(); it != begun.rend(); ++it) {
-    if (it->first <= record) return Segments::Place{it->second.handle, record - it->first};
-  }
-  return std::nullopt;
 }
 
 bool Follower::HasRoom(Need need) const {

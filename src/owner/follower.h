@@ -62,8 +62,6 @@ class Follower final : Peer::Subscriber {
   // Whether its last fence was refused for a later epoch.
   bool outranked() const { return outranked_; }
 
-  // Where that record lies, if it is in one of the last few segments.
-  std::optional<Segments::Place> PlaceOf(Position record) const;
   // How much of the owner's log it has room for.
   Position booked() const { return link_.booked; }
   // How much of the owner's log it has in memory, and how much of that counts as held.
@@ -99,8 +97,7 @@ class Follower final : Peer::Subscriber {
 
     Segments segments;
     Position booked = 0;
-    Fifo<Segments::Place> places;                      // For the records from `sent` to `booked`.
-    Fifo<std::pair<Position, Segments::Place>> begun;  // The first record of each segment.
+    Fifo<Segments::Place> places;  // For the records from `sent` to `booked`.
     size_t grants_pending = 0;
     bool starved = false;  // It refused room for a record in the log.
 

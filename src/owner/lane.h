@@ -5,7 +5,6 @@
 #include "base/hash.h"
 #include "owner/peer.h"
 #include "owner/service.h"
-#include "owner/value_cache.h"
 #include "rpc/server.h"
 
 namespace weir::owner {
@@ -26,8 +25,6 @@ struct Lane {
   size_t parked_bytes = 0;
   // Bytes of writes that are not yet logged.
   size_t waiting_bytes = 0;
-  ValueCache cache;
-  uint64_t log_count = 0;
 
   // Also looks the node's address up again.
   Peer& PeerNamed(const std::string& name) {

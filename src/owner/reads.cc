@@ -16,7 +16,6 @@ constexpr int64_t kHedgeCreditMax = 1000 * kHedgeCost;
 // For the reads that a node had when it went quiet. One that is overloaded goes quiet all the time.
 constexpr int64_t kHedgeDebtMax = 2000 * kHedgeCost;
 
-Counter hits("weir_owner_cache_hits_total", "Lookups that needed no call to a replica");
 Counter hedges("weir_owner_read_hedges_total", "Reads sent to a second replica for being late");
 
 }  // namespace
@@ -25,7 +24,6 @@ template <class Call>
 Reads<Call>::Reads(Lane& lane)
     : loop_(lane.loop),
       server_(lane.server),
-      cache_(lane.cache),
       fresh_(loop_, kLookPeriod, [this](uint64_t id) { OnLate(id); }),
       watched_(loop_, kLookPeriod, [this](uint64_t id) { OnLate(id); }),
       overdue_(loop_, kOverduePeriod, [this](uint64_t id) { OnLate(id); }) {}
@@ -48,48 +46,10 @@ void Reads<Call>::Start(Replicator& log, Call call, Confirm confirm, Recipient r
   read.recipient = std::move(recipient);
   read.deadline = loop_.now() + Replicator::kPatience;
   hedge_credit_ = std::min(hedge_credit_ + 1, kHedgeCreditMax);
-  if (!TryCache(id, read)) Send(id, read);
+  Send(id, read);
   lateness_.CountRead();
   fresh_.set_patience(lateness_.threshold());
   fresh_.Add(0, id);
-}
-
-template <class Call>
-bool Reads<Call>::TryCache(uint64_t id, Read& read) {
-  if constexpr (std::same_as<Call, wire::Lookup>) {
-    if (read.round == 0 || read.call.point.at != 0) return false;
-    const auto entry = cache_.Find(read.log->serial(), read.call.key, read.call.point.commit);
-    if (!entry) return false;
-    if (cache_.has_values()) {
-      read.cached = *entry;
-      cache_.Prefetch(*entry);
-      read.log->AfterRound(read.round, [this, id](bool /*ours*/) {
-        if (Read* waiting = reads_.Find(id)) OnCached(id, cache_.BytesOf(waiting->cached));
-      });
-      return true;
-    }
-    const Follower* follower = Choose(read);
-    const auto place = follower != nullptr ? follower->PlaceOf(entry->record) : std::nullopt;
-    if (!place) return false;
-    uint64_t& subscription = subscriptions_[&follower->peer()];
-    if (subscription == 0) subscription = follower->peer().Subscribe(*this);
-    follower->peer().verbs().Read(place->handle, place->offset + entry->offset, entry->size,
-                                  {subscription, id});
-    return true;
-  }
-  return false;
-}
-
-template <class Call>
-void Reads<Call>::OnCached(uint64_t id, std::string_view mutation) {
-  if constexpr (std::same_as<Call, wire::Lookup>) {
-    Read* read = reads_.Find(id);
-    if (read == nullptr) return;
-    log::Mutation found;
-    if (!Decode(mutation, found) || found.key != read->call.key) return void(Send(id, *read));
-    hits.Add();
-    Finish(id, {.reply = {found.value}});
-  }
 }
 
 // A range's reads favour one replica, so that only that one's memory need hold its hot data.
@@ -175,12 +135,11 @@ void Reads<Call>::Finish(uint64_t id, const Result& result) {
   if (!result.ok() || log.confirmed(round)) return Deliver(recipient, result);
   Buffer reply;
   Encode(reply, result.reply);
-  log.AfterRound(
-      round, [this, recipient = std::move(recipient), reply = std::move(reply)](bool ours) mutable {
-        Result held{.code = ours ? Code::kOk : Code::kRetry};
-        WEIR_CHECK(Decode(reply.view(), held.reply));
-        Deliver(recipient, held);
-      });
+  log.AfterRound(round, [this, recipient = std::move(recipient), reply = std::move(reply)](bool ours) mutable {
+    Result held{.code = ours ? Code::kOk : Code::kRetry};
+    WEIR_CHECK(Decode(reply.view(), held.reply));
+    Deliver(recipient, held);
+  });
 }
 
 template <class Call>

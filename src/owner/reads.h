@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <variant>
@@ -13,7 +12,7 @@ namespace weir::owner {
 // One lane's reads of one kind, wire::Lookup or wire::ReadRows, on their way to the replicas.
 // Each goes to one voter that holds the commit point, and to another if that one fails or is late.
 template <class Call>
-class Reads final : Peer::Subscriber {
+class Reads {
  public:
   using Result = rpc::Result<typename Call::Reply>;
   // Never runs inside Start(), unless the lane has too many reads already.
@@ -42,7 +41,6 @@ class Reads final : Peer::Subscriber {
     Call call;
     absl::InlinedVector<char, 48> key;  // What `call` points into.
     uint64_t round = 0;
-    ValueCache::Entry cached;
     Recipient recipient;
     Instant deadline;
     absl::InlinedVector<Attempt, 2> attempts;
@@ -52,12 +50,6 @@ class Reads final : Peer::Subscriber {
   };
 
   void Deliver(Recipient& recipient, const Result& result);
-  bool TryCache(uint64_t id, Read& read);
-  void OnCached(uint64_t id, std::string_view mutation);
-  void OnCompletion(const pool::Completion& completion) override {
-    OnCached(completion.tag.position, completion.bytes);
-  }
-  void OnBroken() override {}
   const Follower* Choose(const Read& read) const;
   bool Send(uint64_t id, Read& read);
   void OnAnswer(uint64_t id, const Result& result);
@@ -67,8 +59,6 @@ class Reads final : Peer::Subscriber {
 
   io::Loop& loop_;
   rpc::Server& server_;
-  ValueCache& cache_;
-  absl::flat_hash_map<const Peer*, uint64_t> subscriptions_;
   SlotTable<Read> reads_;
   // Every read is in one of these, until it is found to have finished.
   WaitQueue<uint64_t> fresh_;

@@ -85,9 +85,7 @@ void Replicator::AppendWrite(const log::Write& write, std::span<const log::Mutat
   }
   coder_.Put(writes_, write);
   for (const log::Mutation& mutation : mutations) {
-    const size_t offset = writes_.size();
     Encode(writes_, mutation);
-    lane_.cache.Add(serial_, mutation.key, window_.end(), offset, writes_.view().substr(offset));
     state_.erased = state_.erased || !mutation.value;
   }
   state_.retries.Add(write);

@@ -101,7 +101,6 @@ class Replicator {
   // The start record has committed.
   bool serving() const { return commit_ >= first_commit_; }
   Epoch epoch() const { return state_.history.epoch(); }
-  uint64_t serial() const { return serial_; }
   Position commit() const { return commit_; }
   // At the end of the log.
   const log::RangeState& state() const { return state_; }
@@ -152,7 +151,6 @@ class Replicator {
   bool OfMajority(Test test) const;
 
   Lane& lane_;
-  const uint64_t serial_ = ++lane_.log_count;
   Listener& listener_;
   log::RangeState state_;  // At the end of the log, with the unsealed writes in its retry table.
   LogWindow window_;

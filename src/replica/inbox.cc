@@ -119,11 +119,7 @@ void Inbox::Drain(absl::FunctionRef<void(std::string_view, const pool::Block&)> 
     drained_ = filled;
     const wire::Segment& segment = segments_.front().segment;
     if (!moved_on && filled < (segment.single ? 1 : segment.size)) return;
-    readable_.push_back(segment.handle);
-    if (readable_.size() > (std::getenv("WEIR_READABLE") != nullptr ? 8 : 0)) {
-      node_.regions->Revoke(readable_.front());
-      readable_.pop_front();
-    }
+    node_.regions->Revoke(segment.handle);
     segments_.pop_front();
     drained_ = 0;
   }
@@ -138,7 +134,6 @@ void Inbox::Peek(absl::FunctionRef<void(std::string_view)> visit) const {
 }
 
 void Inbox::Revoke() {
-  for (const uint64_t handle : std::exchange(readable_, {})) node_.regions->Revoke(handle);
   // Newest first, so that no WRITE can land after one before it has failed.
   std::for_each(segments_.rbegin(), segments_.rend(),
                 [&](const Granted& granted) { node_.regions->Revoke(granted.segment.handle); });

@@ -46,8 +46,6 @@ class Inbox {
   RangeId range_;
   Ration ration_;
   std::deque<Granted> segments_;
-  std::deque<uint64_t> readable_;  // Full segments that the owner may still READ.
-
   size_t drained_ = 0;  // Of the first segment.
   std::atomic<bool> has_news_ = false;
 };
