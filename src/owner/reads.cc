@@ -76,7 +76,7 @@ bool Reads<Call>::Send(uint64_t id, Read& read) {
   read.call.point.ticket = follower->ticket();
   follower->peer().ExpectAnswer();
   const auto call = follower->peer().calls().Call(
-      read.call, [this, id](const Result& result) { OnAnswer(id, result); });
+      read.call, [this, id](const Result& result) { OnAnswer(id, result); }, &read);
   read.attempts.push_back({follower, call});
   return true;
 }
@@ -135,11 +135,12 @@ void Reads<Call>::Finish(uint64_t id, const Result& result) {
   if (!result.ok() || log.confirmed(round)) return Deliver(recipient, result);
   Buffer reply;
   Encode(reply, result.reply);
-  log.AfterRound(round, [this, recipient = std::move(recipient), reply = std::move(reply)](bool ours) mutable {
-    Result held{.code = ours ? Code::kOk : Code::kRetry};
-    WEIR_CHECK(Decode(reply.view(), held.reply));
-    Deliver(recipient, held);
-  });
+  log.AfterRound(
+      round, [this, recipient = std::move(recipient), reply = std::move(reply)](bool ours) mutable {
+        Result held{.code = ours ? Code::kOk : Code::kRetry};
+        WEIR_CHECK(Decode(reply.view(), held.reply));
+        Deliver(recipient, held);
+      });
 }
 
 template <class Call>

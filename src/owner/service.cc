@@ -1,11 +1,12 @@
 #include "owner/service.h"
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <set>
 
 #include "owner/claim.h"
-#include "owner/range_index.h"
+#include "topology/key_ranks.h"
 #include "wire/operations.h"
 
 namespace weir::owner {
@@ -59,11 +60,27 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
 
   // Null if no range that is served here has it.
   Tenure* FindServed(Target target) {
-    const size_t count = !target.below        ? serving_.CountUpTo(target.key)
-                : target.key.empty() ? serving_.values().size()
-                                     : serving_.CountBelow(target.key);
-    Claim* nearest = count == 0 ? nullptr : serving_.values()[count - 1];
+    Claim* nearest = target.below ? NearestBelow(target.key) : NearestUpTo(target.key);
     return nearest != nullptr && target.IsIn(nearest->bounds()) ? nearest->serving() : nullptr;
+  }
+
+  Claim* NearestBelow(std::string_view key) {
+    const auto next = key.empty() ? serving_.end() : serving_.lower_bound(key);
+    return next == serving_.begin() ? nullptr : std::prev(next)->second;
+  }
+
+  Claim* NearestUpTo(std::string_view key) {
+    if (!ranks_) {
+      std::vector<std::string_view> starts;
+      ranked_ = {nullptr};
+      for (const auto& [start, claim] : serving_) {
+        if (starts.empty() || starts.back() != start) starts.push_back(start);
+        ranked_.resize(starts.size());
+        ranked_.push_back(claim);
+      }
+      ranks_.emplace(std::move(starts));
+    }
+    return ranked_[ranks_->Rank(key)];
   }
 
   // Null if the request was parked or redirected instead.
@@ -227,16 +244,20 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
   void OnServing(Claim& claim) override {
     unsettled_.erase(claim.id());
     // Any that start inside were joined away. They would hide it until they found that out.
-    for (Claim* other : serving_.values().subspan(serving_.CountBelow(claim.bounds().start))) {
-      if (!claim.bounds().Contains(other->bounds().start)) break;
-      other->serving()->log().NextRound();
+    for (auto it = serving_.lower_bound(claim.bounds().start);
+         it != serving_.end() && claim.bounds().Contains(it->first); ++it) {
+      it->second->serving()->log().NextRound();
     }
-    serving_.Add(claim.bounds().start, &claim);
+    serving_.emplace(claim.bounds().start, &claim);
+    ranks_.reset();
     for (const RangeId id : unsettled_) claims_.at(id).OnOtherServing();
   }
 
   void OnStoppedServing(Claim& claim) override {
-    serving_.Remove(&claim);
+    auto entry = serving_.lower_bound(claim.bounds().start);
+    while (entry->second != &claim) ++entry;
+    serving_.erase(entry);
+    ranks_.reset();
     unsettled_.insert(claim.id());
   }
 
@@ -278,8 +299,11 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
   LaneReads reads_;
   std::map<RangeId, Claim> claims_;
   // Each claim is in one of these two. A range's first key never changes.
-  RangeIndex<Claim*> serving_;
+  absl::btree_multimap<std::string, Claim*, KeyLess> serving_;
   std::set<RangeId> unsettled_;
+  // A quicker form of `serving_`, made when it is needed.
+  std::optional<KeyRanks> ranks_;
+  std::vector<Claim*> ranked_;
   absl::flat_hash_map<RangeId, Instant> next_doubts_;
   std::vector<Operation> operations_;
 };
