@@ -56,7 +56,8 @@ void Dispatcher::Start(Errand& errand) {
     last_tick_ = loop_.now();
     tick_timer_.After(kTick);
   }
-  TrySend(errand, locator_.PathOf(errand.key_));
+  const Target target = locator_.QuickTarget(errand.key_);
+  target.link ? TrySend(errand, target) : TrySend(errand, locator_.PathOf(errand.key_));
   if (!errand.in_flight_) locator_.Search();
 }
 
@@ -153,14 +154,18 @@ void Dispatcher::Review(Errand& errand) {
 
 void Dispatcher::TrySend(Errand& errand, Path& path) {
   if (!path.open()) return locator_.Want(path, errand.key_);
-  Link& link = *path.link();
+  TrySend(errand, {path.link(), path.range()});
+}
+
+void Dispatcher::TrySend(Errand& errand, Target target) {
+  Link& link = *target.link;
   const bool rerouted = &link != errand.link_ && errand.failure_count_ < kPromptRetriesMax;
   if (!rerouted && loop_.now() < errand.not_before_) return ReviewBy(errand.not_before_);
   if (!errand.Prepare(link)) return;
   errand.link_ = &link;
   errand.in_flight_ = true;
   errand.sent_ = AttentiveTime();
-  errand.flow_ = Shares::FlowOf(errand.party_, path.range());
+  errand.flow_ = Shares::FlowOf(errand.party_, target.range);
   link.shares().OnSent(errand.flow_);
   errand.call_ = errand.Send(link.caller());
 }

@@ -80,6 +80,7 @@ class Dispatcher {
   void Review();
   void Review(Errand& errand);
   void TrySend(Errand& errand, Path& path);
+  void TrySend(Errand& errand, Target target);
   void Abandon(Errand& errand);
   void GiveUp(Errand& errand, rpc::Code code, std::string_view why);
 

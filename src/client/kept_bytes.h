@@ -13,11 +13,13 @@ class KeptBytes {
  public:
   // Both return where the bytes now are. The second leaves the buffer empty.
   std::string_view Copy(std::string_view bytes) {
-    // Not memcpy, which the compiler would make a slow string instruction, knowing the bound.
-    if (bytes.size() <= kInlineSize)
-      return {small_.data(), std::ranges::copy(bytes, small_.data()).out};
-    large_.Append(bytes);
-    return large_.view();
+    if (bytes.size() > kInlineSize) {
+      large_.Append(bytes);
+      return large_.view();
+    }
+    // A memcpy of bounded size would be compiled to a slow string instruction.
+    std::copy(bytes.begin(), bytes.end(), small_.data());
+    return {small_.data(), bytes.size()};
   }
   std::string_view Take(Buffer& bytes) {
     if (bytes.size() > kInlineSize) return (large_ = std::move(bytes)).view();

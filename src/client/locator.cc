@@ -34,13 +34,28 @@ Link& Locator::LinkTo(const std::string& address, uint32_t lane) {
 
 Path& Locator::PathOf(std::string_view key) {
   if (!edges_) {
-    if (++uses_since_learning_ <= routes_.edge_count()) return FindPath(key);
+    if (++uses_without_edges_ <= routes_.edge_count()) return FindPath(key);
     edges_.emplace(routes_.Edges());
-    path_by_rank_.assign(routes_.edge_count() + 1, nullptr);
+    ranked_paths_.assign(routes_.edge_count() + 1, nullptr);
+    targets_.assign(ranked_paths_.size(), {});
   }
-  Path*& path = path_by_rank_[edges_->Rank(key)];
+  Path*& path = ranked_paths_[edges_->Rank(key)];
   if (path == nullptr) path = &FindPath(key);
   return *path;
+}
+
+Target Locator::QuickTarget(std::string_view key) {
+  if (!edges_) return {};
+  Target& target = targets_[edges_->Rank(key)];
+  if (target.link == nullptr) {
+    if (const Path& path = PathOf(key); path.open()) target = {path.link(), path.range()};
+  }
+  return target.link != nullptr && !target.link->down() ? target : Target{};
+}
+
+void Locator::ForgetEdges() {
+  edges_.reset();
+  uses_without_edges_ = 0;
 }
 
 Path& Locator::FindPath(std::string_view key) {
@@ -56,8 +71,7 @@ Path& Locator::FindPath(std::string_view key) {
 
 void Locator::Learn(const Route& route) {
   LinkTo(route.owner.address, route.owner.lane).Revive();
-  edges_.reset();
-  uses_since_learning_ = 0;
+  ForgetEdges();
   routes_.Learn(route);
   if (paths_.size() > 2 * paths_in_use_) {
     absl::erase_if(paths_, [](const auto& entry) { return entry.second->route_.use_count() == 1; });
@@ -68,7 +82,8 @@ void Locator::Learn(const Route& route) {
 
 void Locator::Refused(std::string_view key, const Link& by, std::string_view detail) {
   TakeHint(key, by, detail);
-  if (Path& path = PathOf(key); path.link_ == &by) path.refused_ = true;
+  Path& path = PathOf(key);
+  if (path.link_ == &by && !std::exchange(path.refused_, true)) ForgetEdges();
 }
 
 void Locator::TakeHint(std::string_view key, const Link& from, std::string_view detail) {

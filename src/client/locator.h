@@ -11,29 +11,31 @@
 
 namespace weir::client {
 
+// Where to send a call, and for which range.
+struct Target {
+  Link* link = nullptr;
+  RangeId range = 0;
+};
+
 // The way to the keys that share one cached route, or that have none.
 class Path : public std::enable_shared_from_this<Path> {
  public:
   Path(RouteMap::Entry route, Link* link)
-      : link_(link),
-        range_(route ? route->range.id : 0),
-        refused_(link == nullptr),
-        route_(std::move(route)) {}
+      : route_(std::move(route)), link_(link), refused_(link == nullptr) {}
 
   // Null if no route is known.
   Link* link() const { return link_; }
   // Requires a link.
-  RangeId range() const { return range_; }
+  RangeId range() const { return route_->range.id; }
   // Whether operations may be sent. If not, they wait for a search.
   bool open() const { return !refused_ && !link_->down(); }
 
  private:
   friend class Locator;
 
-  Link* link_;
-  RangeId range_;
-  bool refused_;
   RouteMap::Entry route_;
+  Link* link_;
+  bool refused_;
 
   // The search for a better route, which goes in rounds.
   Link* hinted_ = nullptr;  // Named by a hint too old to replace the route.
@@ -64,6 +66,8 @@ class Locator {
   const RouteMap& routes() const { return routes_; }
   // The reference lasts until the next route is learnt.
   Path& PathOf(std::string_view key);
+  // That of an open path, without a look at the path. It may have no link even so.
+  Target QuickTarget(std::string_view key);
 
   // Takes in a kElsewhere.
   void Refused(std::string_view key, const Link& by, std::string_view detail);
@@ -88,6 +92,7 @@ class Locator {
 
  private:
   Path& FindPath(std::string_view key);
+  void ForgetEdges();
   Link& LinkTo(const std::string& address, uint32_t lane);
   void Learn(const Route& route);
   void TakeHint(std::string_view key, const Link& from, std::string_view detail);
@@ -107,8 +112,10 @@ class Locator {
   size_t paths_in_use_ = 0;  // When unused ones were last dropped.
   // A quicker way from keys to paths, made once the routes have been used enough to pay for it.
   std::optional<KeyRanks> edges_;
-  std::vector<Path*> path_by_rank_;  // Null until needed.
-  size_t uses_since_learning_ = 0;
+  // Both by rank, and filled in when needed. A refused path has no target.
+  std::vector<Path*> ranked_paths_;
+  std::vector<Target> targets_;
+  size_t uses_without_edges_ = 0;
   std::vector<std::shared_ptr<Path>> due_;
   std::string denial_;
   std::string obstacle_ = "no node answered";
