@@ -81,7 +81,7 @@ void AddUp(CLI::App& parent) {
       ->check(CLI::IsMember({"disk", "memory"}));
   flags.Size("pool-size", "Each memory node's pool (default: 40% of memory, shared out)");
   flags.Size("memtable-size", "Flush a memtable at this size (default: to suit the pool)");
-  flags.Time("turn-spacing", "How long a busy lane lets requests gather (default: 500us or 1ms)");
+  flags.Time("turn-spacing", "How long a busy lane lets requests gather (default: 2ms)");
   flags.Size("range-size", "The size of a full range (default: 1GiB)");
   flags.Size("disk-limit", "The disk that each memory node may use (default: no limit)");
   flags.Time("verb-latency", "Added to every batch of one-sided verbs (default: 2us)");

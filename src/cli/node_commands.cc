@@ -23,8 +23,8 @@ void AddAddressFlag(CLI::App& command, const std::string& name, std::string& add
   command.add_option(name, address, help)->type_name("HOST:PORT")->capture_default_str();
 }
 
-void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t threads_per_lane) {
-  node.lanes = std::clamp(std::thread::hardware_concurrency() / threads_per_lane, 1U,
+void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_per_lane) {
+  node.lanes = std::clamp(std::thread::hardware_concurrency() / cores_per_lane, 1U,
                           control::kLaneCountMax);
   command.add_option("--name", node.name, "The node's name, unique in the cluster")->required();
   AddEtcdEndpointsFlag(command, node.access.etcd_endpoints)->required();
@@ -72,7 +72,7 @@ void AddCompute(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("compute", "Run a compute node in the foreground");
   const auto flags = std::make_shared<NodeFlags<node::ComputeOptions>>();
   node::ComputeOptions& options = flags->options;
-  AddCommonFlags(command, options.node, /*threads_per_lane=*/1);
+  AddCommonFlags(command, options.node, /*cores_per_lane=*/2);
   flags->credentials.AddTo(command);
   AddAddressFlag(command, "--resp", options.resp, "Where to serve Redis clients");
   AddSizeFlag(command, "--range-size", options.range_size, "Split ranges larger than this");
@@ -91,7 +91,7 @@ void AddMemory(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("memory", "Run a memory node in the foreground");
   const auto flags = std::make_shared<NodeFlags<node::MemoryOptions>>();
   node::MemoryOptions& options = flags->options;
-  AddCommonFlags(command, options.node, /*threads_per_lane=*/2);
+  AddCommonFlags(command, options.node, /*cores_per_lane=*/4);
   flags->credentials.AddTo(command);
   command.add_option("--data-dir", options.data_dir, "The folder for all that the node keeps")
       ->type_name("DIR")

@@ -349,7 +349,10 @@ TEST(Pulse, GrowsPatientAfterAFalseAlarmAndThenForgetsIt) {
   // An outage is no late beat.
   for (int i = 0; i < 4; ++i) pulse.Count(now += pulse.look_period());
   for (int i = 0; i < 3000; ++i) pulse.Hear(now += 4ms, wire::Pace::kBrisk);
-  EXPECT_EQ(TimeToLapse(pulse, now), kTimeout);
+  Pulse later = pulse;
+  EXPECT_EQ(TimeToLapse(pulse, now), 2 * kTimeout);
+  for (int i = 0; i < 30'000; ++i) later.Hear(now += 4ms, wire::Pace::kBrisk);
+  EXPECT_EQ(TimeToLapse(later, now), kTimeout);
 }
 
 }  // namespace

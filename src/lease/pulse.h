@@ -10,14 +10,16 @@ namespace weir::lease {
 // Judges from its beats whether a compute node is alive.
 //
 // Silence counts only while the judge is running, so its own stalls accuse nobody. And it is as
-// patient as the node's recent late beats call for, so that overload cannot move ranges about.
+// patient as the node's late beats call for, so that neither overload nor a jittery network can
+// move ranges about.
 class Pulse {
  public:
-  Pulse(Instant now, Duration timeout) : timeout_(timeout), counted_to_(now), period_end_(now) {}
+  Pulse(Instant now, Duration timeout) : timeout_(timeout), counted_to_(now) {}
 
   void Hear(Instant now, wire::Pace pace) {
     Count(now);
-    if (brisk() && silence_ < kOutageMin) gaps_[0] = std::max(gaps_[0], silence_);
+    if (brisk() && silence_ < kOutageMin) gaps_.Add(silence_);
+    if (brisk() && silence_ < 3 * timeout_) jitter_.Add(silence_);
     silence_ = 0ns;
     pace_ = pace;
     hurried_ = false;
@@ -37,9 +39,8 @@ class Pulse {
   void Count(Instant now) {
     const Duration elapsed = now - std::exchange(counted_to_, now);
     silence_ += lapsed() ? elapsed : std::min(elapsed, look_period() + beat_period() / 4);
-    if (now < period_end_) return;
-    gaps_ = {0ns, gaps_[0]};
-    period_end_ = now + kMemoryPeriod;
+    gaps_.Age(now, 5s);
+    jitter_.Age(now, 1min);
   }
 
   Duration timeout() const { return timeout_; }
@@ -56,20 +57,37 @@ class Pulse {
  private:
   // A longer gap was a failure, and says nothing of how late a working node can be.
   static constexpr Duration kOutageMin = 400ms;
-  static constexpr Duration kMemoryPeriod = 5s;
+
+  // The longest gap between brisk beats in this period and in the last.
+  class Longest {
+   public:
+    void Add(Duration gap) { gaps_[0] = std::max(gaps_[0], gap); }
+    void Age(Instant now, Duration period) {
+      if (now < period_end_) return;
+      gaps_ = {0ns, gaps_[0]};
+      period_end_ = now + period;
+    }
+    Duration with_margin() const { return std::max(gaps_[0], gaps_[1]) * 3 / 2; }
+
+   private:
+    std::array<Duration, 2> gaps_{};
+    Instant period_end_;
+  };
 
   bool brisk() const { return pace_ == wire::Pace::kBrisk; }
   Duration beat_period() const { return wire::BeatPeriod(pace_, timeout_); }
-  Duration lateness() const { return std::max(gaps_[0], gaps_[1]) * 3 / 2; }
+  // Jitter is remembered for long, so it may only double the time that a real failure costs.
+  Duration lateness() const {
+    return std::max(gaps_.with_margin(), std::min(jitter_.with_margin(), 2 * timeout_));
+  }
 
   Duration timeout_;
   wire::Pace pace_ = wire::Pace::kSlow;
   bool hurried_ = false;
   Duration silence_{};
   Instant counted_to_;
-  // The longest gap between brisk beats in this period and in the last.
-  std::array<Duration, 2> gaps_{};
-  Instant period_end_;
+  Longest gaps_;
+  Longest jitter_;
 };
 
 }  // namespace weir::lease

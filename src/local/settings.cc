@@ -27,10 +27,6 @@ Settings WithDefaults(Settings settings, const Machine& machine) {
       std::clamp<uint64_t>((machine.core_count / node_count + 1) / 2, 1, control::kLaneCountMax);
   settings.emplace("compute-lanes", std::to_string(lane_count));
   settings.emplace("memory-lanes", std::to_string(lane_count));
-  // So many lanes can fill the machine while each is still too quiet to make batches.
-  if (NumberIn(settings, "compute") > std::max<uint64_t>(machine.core_count / 2, 8)) {
-    settings.emplace("turn-spacing", "1ms");
-  }
 
   const uint64_t pool_size = machine.memory_size / 10 * 4 / memory_count / kMiB * kMiB;
   settings.emplace("pool-size", ExactSize(std::max(pool_size, 64 * kMiB)));

@@ -39,8 +39,8 @@ std::string Page() {
       Family("process_resident_memory_bytes", "Resident memory.", MetricType::Gauge,
              ResidentBytes())};
   for (const Counter* counter : Counter::All()) {
-    families.push_back(
-        Family(counter->name(), counter->help(), MetricType::Counter, counter->value()));
+    const auto type = counter->name().ends_with("_total") ? MetricType::Counter : MetricType::Gauge;
+    families.push_back(Family(counter->name(), counter->help(), type, counter->value()));
   }
   std::ranges::sort(families, {}, &MetricFamily::name);
   return prometheus::TextSerializer().Serialize(families);

@@ -1,6 +1,7 @@
 #include "owner/segments.h"
 
 #include <algorithm>
+#include <bit>
 #include <span>
 
 namespace weir::owner {
@@ -27,6 +28,11 @@ void Segments::Add(const wire::Room& room, Priority priority, Instant now) {
     own.next_request = now + own.backoff + pause;
     for (State& state : std::span(states_.data(), &own + 1)) state.shortage = room.shortage;
     return;
+  }
+  // A take-over's first segment has the size that the range's last owner had come to.
+  if (current_since_ == Instant() && !room.segment->single && room.segment->size > size_wanted_) {
+    size_wanted_ = std::min<size_t>(std::bit_floor(room.segment->size), kSizeMax);
+    current_since_ = now;
   }
   granted_.push_back(*room.segment);
   if (room.segment->single) single_since_ = now;

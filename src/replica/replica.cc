@@ -11,6 +11,8 @@ namespace {
 using wire::Standing;
 
 constexpr Duration kExportPatience = 5s;
+constexpr Duration kGrantMemory = 1s;
+constexpr double kRoomyPressure = 0.75;
 
 Counter splits("weir_replica_splits_total", "Ranges made by applying a split record");
 Counter discards("weir_replica_discards_total", "Replicas that gave up all they held");
@@ -145,13 +147,23 @@ void Replica::OnSplit(Contents child) {
   splits.Add();
   upper.Revoke();
   upper.replay_from_ = replay_from_;  // What this one's checkpoint covers, the child has too.
+  upper.last_grant_ = last_grant_;
   upper.Become(std::move(child), standing_);
 }
 
 wire::Room Replica::Grant(const wire::Grant& request, Instant now, Task on_news) {
   copies_.reset();  // Catching up is over, and this would keep its last block for ever.
-  if (std::exchange(in_take_over_, false)) ClearIfNew();
-  return inbox_.Grant(request, now, contents_->applied() - flushed_at_, std::move(on_news));
+  wire::Grant sized = request;
+  if (std::exchange(in_take_over_, false)) {
+    ClearIfNew();
+    // A busy range's new owner would spend round trips on growing its segments, with writes
+    // waiting.
+    const bool has_room = node_.log_pressure() < kRoomyPressure;
+    if (has_room && now < last_grant_.at + kGrantMemory)
+      sized.size_wanted = last_grant_.size_wanted;
+  }
+  if (request.size_wanted > 0) last_grant_ = {now, request.size_wanted};
+  return inbox_.Grant(sized, now, contents_->applied() - flushed_at_, std::move(on_news));
 }
 
 // It holds the log that a take-over has adopted, and is about to be counted. If it stayed suspect,

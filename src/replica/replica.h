@@ -152,6 +152,11 @@ class Replica {
     journal::Offset to = 0;
   };
 
+  struct LastGrant {
+    Instant at;
+    uint64_t size_wanted = 0;
+  };
+
   void Revoke();
   void ClearIfNew();
   void DrainInbox();
@@ -187,6 +192,7 @@ class Replica {
   std::vector<absl::AnyInvocable<void(bool)>> discards_;  // Waiting for the next checkpoint.
 
   Inbox inbox_;
+  LastGrant last_grant_;
   std::optional<Contents> contents_;
   uint64_t generation_ = 0;  // Counts replacements of the contents.
   bool replaced_ = false;

@@ -12,7 +12,8 @@ namespace weir::rpc {
 //
 // There is no limit until even the quickest answers have been late for a while, which a burst or a
 // stall does not bring about. The limit is then what is answered in the wanted time, and it is
-// lifted once nothing has met it for a while.
+// lifted once nothing has met it for a while. It grows while some answers find no queue, or it
+// would go on refusing bursts where the delay merely varies.
 class Throttle {
  public:
   // Both on top of the quickest answer ever seen.
@@ -38,7 +39,9 @@ class Throttle {
     const std::chrono::duration<double> wanted = least_ever_ + delays_.wanted;
     const auto fitting =
         static_cast<uint64_t>(static_cast<double>(amount_) * (wanted / (now - began_)));
-    if (engaged()) {
+    if (engaged() && least_ < least_ever_ + delays_.wanted / 2) {
+      limit_ = std::min(std::max(limit_, fitting) * 5 / 4 + 1, kNoLimit / 8);
+    } else if (engaged()) {
       // Slow to fall, because a passing delay from elsewhere would not shorten with it.
       limit_ = fitting > limit_ ? (limit_ + fitting) / 2 : (7 * limit_ + fitting) / 8;
     } else if (late_count_ >= kLateCountMax) {

@@ -60,6 +60,19 @@ TEST(Throttle, RefusesNothingForABurstOrAStall) {
   }
 }
 
+TEST(Throttle, LetsGoOfAServerThatOnlyHiccups) {
+  Model model;
+  model.Run(1s, 200);
+  ASSERT_TRUE(model.throttle.engaged());
+  int refused = 0;
+  for (int round = 0; round < 40; ++round) {
+    model.Run(30ms, 50, 0);
+    if (round >= 20) refused += model.refused;
+    model.Run(20ms, 50, 1000);
+  }
+  EXPECT_EQ(refused, 0);
+}
+
 TEST(Throttle, DoesNotTakeDistanceForOverload) {
   Model model{.latency = 100ms};
   model.Run(2s, 90);
