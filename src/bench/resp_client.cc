@@ -80,7 +80,8 @@ class RespClient final : public Client {
   struct Line {
     std::unique_ptr<RespConnection> connection;
     std::vector<WriteCallback> unconfirmed;  // Answered since the last WAIT was.
-    bool wait_due = false;
+    bool uncovered = false;                  // A write was sent after the last WAIT.
+    bool waiting = false;
   };
 
   struct Shard {
@@ -114,21 +115,23 @@ class RespClient final : public Client {
         words, WriteCallback([&line, done = std::move(done)](Status status) mutable {
           status.ok() ? line.unconfirmed.push_back(std::move(done)) : done(status);
         }));
-    if (!std::exchange(line.wait_due, true)) loop_->Defer([this, &line] { Wait(line); });
+    line.uncovered = true;
+    if (!std::exchange(line.waiting, true)) loop_->Defer([this, &line] { Wait(line); });
   }
 
-  // One WAIT covers all of a turn's writes. Without a time-out, any count that it returns is
-  // enough.
+  // A WAIT costs its connection a round trip, so there is one at a time, for all the writes since
+  // the last. Without a time-out, any count that it returns is enough.
   void Wait(Line& line) {
-    line.wait_due = false;
-    line.connection->Send(Command("WAIT", std::to_string(wait_replicas_), "0"),
-                          WriteCallback([&line](Status status) {
-                            if (!status.ok() && status.code != Status::Code::kInvalid) {
-                              status = {Status::Code::kUnknown, kConnectionBroke};
-                            }
-                            for (const WriteCallback& done : std::exchange(line.unconfirmed, {}))
-                              done(status);
-                          }));
+    line.waiting = std::exchange(line.uncovered, false);
+    if (!line.waiting) return;
+    const WriteCallback on_answer = [this, &line](Status status) {
+      if (!status.ok() && status.code != Status::Code::kInvalid) {
+        status = {Status::Code::kUnknown, kConnectionBroke};
+      }
+      for (const WriteCallback& done : std::exchange(line.unconfirmed, {})) done(status);
+      loop_->Defer([this, &line] { Wait(line); });
+    };
+    line.connection->Send(Command("WAIT", std::to_string(wait_replicas_), "0"), on_answer);
   }
 
   const uint32_t wait_replicas_;

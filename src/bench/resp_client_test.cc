@@ -128,9 +128,10 @@ TEST_F(RespClientTest, WritesAreAnsweredOnlyByTheWaitBehindThem) {
   server().stream->Output().Append("+OK\r\n-BUSY x\r\n");
   AwaitAnswers(1);
   client_->Erase("c", Note());
-  AwaitRequest("c\r\n" + wait);
+  AwaitRequest("c\r\n");
   server().stream->Output().Append(":1\r\n:0\r\n");
-  AwaitAnswers(2);
+  AwaitRequest("c\r\n" + wait);
+  EXPECT_EQ(answers_.size(), 2);
   network_.accepted.clear();
   AwaitAnswers(3);
   EXPECT_THAT(answers_, ElementsAre("busy", "ok", "broke"));
