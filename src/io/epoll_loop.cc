@@ -92,7 +92,8 @@ void EpollLoop::Run() {
   while (!stopping_) {
     WaitAndTurn(Instant::max());
     const Duration spacing =
-        pacer_.Spacing(now(), WallTime(), {request_count(), socket_call_count_});
+        pacer_.Spacing(now(), WallTime(), {request_count(), socket_call_count_}) /
+        (spacing_halved() ? 2 : 1);
     // Away from epoll, so that what arrives meanwhile costs its sender no wake-up.
     if (spacing > kSpacingMin && !hurried()) std::this_thread::sleep_until(now() + spacing);
   }

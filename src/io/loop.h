@@ -40,6 +40,8 @@ class Loop {
   void CountRequest(uint64_t count = 1) { request_count_ += count; }
   // The next turn follows without a pause, and so does that of any turn within that time.
   void Hurry(Duration length = 0ns) { hurried_until_ = std::max(hurried_until_, now_ + length); }
+  // For a while, paced turns are half as far apart. It is for requests that take many turns.
+  void HalveSpacing() { halved_until_ = now_ + 100ms; }
 
   // Never blocks or fails: trouble is reported by closing the stream.
   virtual std::unique_ptr<Stream> Dial(const Endpoint& endpoint) = 0;
@@ -52,6 +54,7 @@ class Loop {
   Instant next_deadline() const;
   uint64_t request_count() const { return request_count_; }
   bool hurried() const { return now_ <= hurried_until_; }
+  bool spacing_halved() const { return now_ < halved_until_; }
 
  private:
   friend class Deferred;
@@ -60,6 +63,7 @@ class Loop {
   Instant now_;
   uint64_t request_count_ = 0;
   Instant hurried_until_;
+  Instant halved_until_;
   std::mt19937_64 random_;
   std::multimap<Instant, Timer*> timers_;
   std::vector<Task> deferred_;

@@ -100,6 +100,8 @@ void Rota::NoteFirstValue(size_t size) {
 }
 
 void Rota::BeginRound() {
+  // Replies leave in order, so all wait for the slowest, which takes about ten turns of lanes.
+  loop_.HalveSpacing();
   round_ = loop_.now();
   effort_ = 0;
 }
