@@ -22,19 +22,29 @@ void AddCpuTime(double& total_ns, Work work) {
   total_ns += now_ns();
 }
 
+enum class Shape : uint8_t {
+  // Half of the SETs add a key and delete the oldest. The others overwrite the status of a recent
+  // trip, or now and then a hot key.
+  kLedger,
+  kTimeOrdered,  // The same, with rising trip ids.
+  kLongTrips,    // The same, with about 50 keys in a trip, as for heavy scanning.
+  kUniform,      // Overwrites of any key.
+  kSkewed,       // Nine overwrites in ten go to a tenth of the keys.
+  kGrowing,      // New keys only.
+};
+
 class LedgerKeys {
  public:
-  static constexpr uint64_t kTripKeys = 5;
-  static constexpr uint64_t kOpenTrips = 256;
+  static constexpr uint64_t kOpenKeys = 1280;  // Of the trips that are being written.
 
-  explicit LedgerKeys(bool time_ordered = false) : time_ordered_(time_ordered) {}
+  explicit LedgerKeys(Shape shape = Shape::kLedger)
+      : time_ordered_(shape == Shape::kTimeOrdered),
+        open_trips_(kOpenKeys / (shape == Shape::kLongTrips ? 50 : 5)) {}
 
-  static uint64_t TripOf(uint64_t key) {
-    return key / (kTripKeys * kOpenTrips) * kOpenTrips + key % kOpenTrips;
-  }
+  uint64_t TripOf(uint64_t key) const { return key / kOpenKeys * open_trips_ + key % open_trips_; }
 
   // Both last until the next call.
-  std::string_view Key(uint64_t key) { return Field(TripOf(key), key / kOpenTrips % kTripKeys); }
+  std::string_view Key(uint64_t key) { return Field(TripOf(key), key % kOpenKeys / open_trips_); }
   std::string_view Field(uint64_t trip, uint64_t field) {
     uint64_t id = (trip + 1) * 0x9e3779b97f4a7c15;
     id = time_ordered_ ? trip : (id ^ id >> 32) * 0xd6e8feb86659fd93;
@@ -52,26 +62,14 @@ class LedgerKeys {
   static constexpr size_t kIdAt = 13;
 
   const bool time_ordered_;
+  const uint64_t open_trips_;
   std::string name_ = "ledger/{trip:0000000000000000}field0";
-};
-
-enum class Shape : uint8_t {
-  // Half of the SETs add a key and delete the oldest. The others overwrite the status of a recent
-  // trip, or now and then a hot key.
-  kLedger,
-  kTimeOrdered,  // The same, with rising trip ids.
-  kUniform,      // Overwrites of any key.
-  kSkewed,       // Nine overwrites in ten go to a tenth of the keys.
-  kGrowing,      // New keys only.
 };
 
 class LedgerLoad {
  public:
   explicit LedgerLoad(uint64_t live_count, Shape shape = Shape::kLedger, uint64_t seed = 1)
-      : live_count_(live_count),
-        shape_(shape),
-        keys_(shape == Shape::kTimeOrdered),
-        random_(seed) {}
+      : live_count_(live_count), shape_(shape), keys_(shape), random_(seed) {}
 
   // Calls `write` with the key and value of one SET, and of the delete that goes with it.
   template <class Write>
@@ -87,14 +85,14 @@ class LedgerLoad {
     } else if (count_ % 32 == 1) {
       write(keys_.Field(~(random_() % 4), 0), value_);
     } else {
-      write(keys_.Field(LedgerKeys::TripOf(Recent()), 0), value_);
+      write(keys_.Field(keys_.TripOf(Recent()), 0), value_);
     }
   }
 
   // Half are uniform over the live keys.
   std::string_view KeyToRead() { return keys_.Key(random_() % 2 == 0 ? Uniform() : Recent()); }
   std::string_view AnyKey() { return keys_.Key(Uniform()); }
-  Bounds TripToScan() { return keys_.Trip(LedgerKeys::TripOf(Uniform())); }
+  Bounds TripToScan() { return keys_.Trip(keys_.TripOf(Uniform())); }
 
   uint64_t live_count() const { return shape_ == Shape::kGrowing ? next_ : live_count_; }
   uint64_t record_size() { return keys_.Key(0).size() + value_.size(); }

@@ -13,15 +13,17 @@ constexpr size_t kTreeCount = 8;
 // A twentieth of a usual range. Files and memtables shrink with it.
 constexpr uint64_t kLiveBytes = 32 * kMiB;
 constexpr size_t kFileSize = 4 * kMiB;
-constexpr size_t kColdReadCount = 20;
+constexpr size_t kReadCount = 50;
 
 // Sums, by name.
 using Totals = std::map<std::string, double>;
 
 class Node {
  public:
-  Node(Shape shape, size_t memtable_size, double garbage_share)
-      : memtable_size_(memtable_size), garbage_share_(garbage_share) {
+  Node(Shape shape, size_t memtable_size, double garbage_share, bool cached)
+      : memtable_size_(memtable_size),
+        garbage_share_(garbage_share),
+        rig_({.file_size = kFileSize}, cached ? kGiB : 0) {
     for (size_t i = 0; i < kTreeCount; ++i) {
       replicas_.emplace_back(LedgerLoad(kLiveBytes / LedgerLoad(1).record_size(), shape, i),
                              rig_.shelf->NewTree({}, i));
@@ -53,23 +55,27 @@ class Node {
     totals["runs"] += static_cast<double>(tree->Stats().run_count);
   }
 
-  // Nothing is cached, so these are the device's reads for data far larger than memory.
-  void ReadCold() {
+  // Counts the device's reads, and the time, for each kind of read.
+  void Read() {
     auto& [load, tree] = replicas_[turn_ % kTreeCount];
-    const auto count = [&](const char* name, auto read) {
+    const auto count = [&](const std::string& name, auto read) {
       const uint64_t before = rig_.disk->read_count();
-      for (size_t i = 0; i < kColdReadCount; ++i) read();
-      totals[name] += static_cast<double>(rig_.disk->read_count() - before) / kColdReadCount;
+      double ns = 0;
+      AddCpuTime(ns, [&] {
+        for (size_t i = 0; i < kReadCount; ++i) read();
+      });
+      totals[name + "_reads"] += static_cast<double>(rig_.disk->read_count() - before) / kReadCount;
+      totals[name + "_us"] += ns / 1000 / kReadCount;
     };
     const auto scan = [&](Bounds interval, uint64_t row_count) {
       WEIR_CHECK(
           ReadPage(*tree->Scan({std::move(interval), false, kNewest, row_count, kMiB})).ok());
     };
-    count("get_reads", [&] {
+    count("get", [&] {
       WEIR_CHECK(Answer(tree->Get(load.AnyKey(), kNewest)).value() == std::string(300, 'v'));
     });
-    count("trip_reads", [&] { scan(load.TripToScan(), 5); });
-    count("scan50_reads", [&] { scan({std::string(load.AnyKey())}, 50); });
+    count("trip", [&] { scan(load.TripToScan(), 100); });
+    count("scan50", [&] { scan({std::string(load.AnyKey())}, 50); });
   }
 
   Totals totals;
@@ -96,16 +102,18 @@ class Node {
 
   const size_t memtable_size_;
   const double garbage_share_;
-  Rig rig_{{.file_size = kFileSize}, 0};
+  Rig rig_;
   std::deque<Replica> replicas_;
   size_t turn_ = 0;
 };
 
-// Arguments: how many memtables make the live bytes, and the garbage allowed, in percent of those.
-// After the load it writes three times the live bytes, and then measures over four times more.
+// Arguments: how many memtables make the live bytes, the garbage allowed in percent of those, and
+// whether all files are in memory or none. After the load it writes three times the live bytes, and
+// then measures over four times more.
 void Space(benchmark::State& state, Shape shape) {
   const size_t lap = kTreeCount * state.range(0);
-  Node node(shape, kLiveBytes / state.range(0), static_cast<double>(state.range(1)) / 100);
+  Node node(shape, kLiveBytes / state.range(0), static_cast<double>(state.range(1)) / 100,
+            state.range(2) != 0);
   const bool growing = shape == Shape::kGrowing;
   for (size_t turn = 0; turn < (growing ? 0 : 4 * lap); ++turn) node.Turn();
   node.totals.clear();
@@ -119,7 +127,7 @@ void Space(benchmark::State& state, Shape shape) {
   for ([[maybe_unused]] auto iteration : state) {
     for (size_t turn = 0; turn < turn_count; ++turn) {
       node.Turn();
-      if (!growing) node.ReadCold();
+      if (!growing) node.Read();
     }
   }
 
@@ -135,12 +143,15 @@ void Space(benchmark::State& state, Shape shape) {
 }
 
 void Sizes(benchmark::internal::Benchmark* benchmark) {
-  benchmark->ArgNames({"memtables", "garbage"})->ArgsProduct({{8, 12, 64, 256}, {25}});
+  benchmark->ArgNames({"memtables", "garbage", "cached"})
+      ->ArgsProduct({{8, 12, 64, 256}, {25}, {0}})
+      ->Args({12, 25, 1});
   benchmark->Iterations(1)->Unit(benchmark::kSecond);
 }
 
 BENCHMARK_CAPTURE(Space, ledger, Shape::kLedger)->Apply(Sizes);
 BENCHMARK_CAPTURE(Space, time_ordered, Shape::kTimeOrdered)->Apply(Sizes);
+BENCHMARK_CAPTURE(Space, long_trips, Shape::kLongTrips)->Apply(Sizes);
 BENCHMARK_CAPTURE(Space, uniform, Shape::kUniform)->Apply(Sizes);
 BENCHMARK_CAPTURE(Space, skewed, Shape::kSkewed)->Apply(Sizes);
 BENCHMARK_CAPTURE(Space, growing, Shape::kGrowing)->Apply(Sizes);
