@@ -5,7 +5,6 @@
 #include <benchmark/benchmark.h>
 
 #include "store/ledger_rig.h"
-#include "store/value_store.h"
 
 namespace weir::store {
 namespace {
@@ -15,22 +14,16 @@ constexpr size_t kTreeCount = 8;
 constexpr uint64_t kLiveBytes = 32 * kMiB;
 constexpr size_t kFileSize = 4 * kMiB;
 constexpr size_t kReadCount = 50;
-// What one collection of values frees, as a share of the live bytes.
-constexpr double kCollected = 0.08;
 
 // Sums, by name.
 using Totals = std::map<std::string, double>;
 
 class Node {
  public:
-  Node(Shape shape, size_t memtable_size, double garbage_share, bool cached, int64_t layout)
+  Node(Shape shape, size_t memtable_size, double garbage_share, bool cached)
       : memtable_size_(memtable_size),
-        garbage_share_(layout == 1 ? garbage_share : 0.5),
-        space_max_(1.04 + garbage_share),
+        garbage_share_(garbage_share),
         rig_({.file_size = kFileSize}, cached ? kGiB : 0) {
-    if (layout == 2) values.emplace(*rig_.disk, *rig_.arena, ValueStore::Mode::kAtFlush, kFileSize);
-    if (layout == 3)
-      values.emplace(*rig_.disk, *rig_.arena, ValueStore::Mode::kInJournal, kFileSize);
     for (size_t i = 0; i < kTreeCount; ++i) {
       replicas_.emplace_back(LedgerLoad(kLiveBytes / LedgerLoad(1).record_size(), shape, i),
                              rig_.shelf->NewTree({}, i));
@@ -42,17 +35,12 @@ class Node {
     auto& [load, tree] = replicas_[turn_++ % kTreeCount];
     for (size_t bytes = 0; bytes < memtable_size_; bytes += load.record_size()) {
       load.Set([&](std::string_view key, std::optional<std::string_view> value) {
-        if (values) return values->Write(*tree, key, value, ++rig_.log.position);
         rig_.log.Write(*tree, key, value);
       });
       totals["user_bytes"] += static_cast<double>(load.record_size());
     }
     tree->Retain({rig_.log.position});
-    if (values) values->Retain({rig_.log.position});
-    AddCpuTime(totals["flush_ns"], [&] {
-      if (values) values->BeforeFlush(*tree);
-      Flush(*tree);
-    });
+    AddCpuTime(totals["flush_ns"], [&] { Flush(*tree); });
     AddCpuTime(totals["merge_ns"], [&] {
       MergeWhileDue(*tree);
       while (Tree* swept = NextToSweep()) WEIR_CHECK(Complete(*swept, swept->PlanSweep()).ok());
@@ -63,11 +51,7 @@ class Node {
     for (Replica& replica : replicas_) {
       live += static_cast<double>(replica.load.live_count() * replica.load.record_size());
     }
-    const auto space = [&] { return static_cast<double>(rig_.disk->used_bytes()) / live; };
-    if (values && space() > space_max_ + kCollected / 2) {
-      AddCpuTime(totals["merge_ns"], [&] { values->Collect(std::llround(kCollected * live)); });
-    }
-    totals["space"] += space();
+    totals["space"] += static_cast<double>(rig_.shelf->disk_bytes()) / live;
     totals["runs"] += static_cast<double>(tree->Stats().run_count);
   }
 
@@ -76,35 +60,25 @@ class Node {
     auto& [load, tree] = replicas_[turn_ % kTreeCount];
     const auto count = [&](const std::string& name, auto read) {
       const uint64_t before = rig_.disk->read_count();
-      const uint64_t values_before = values ? values->counts().read_count : 0;
       double ns = 0;
       AddCpuTime(ns, [&] {
         for (size_t i = 0; i < kReadCount; ++i) read();
       });
       totals[name + "_reads"] += static_cast<double>(rig_.disk->read_count() - before) / kReadCount;
-      if (values) {
-        totals["value_" + name + "_reads"] +=
-            static_cast<double>(values->counts().read_count - values_before) / kReadCount;
-      }
       totals[name + "_us"] += ns / 1000 / kReadCount;
     };
     const auto scan = [&](Bounds interval, uint64_t row_count) {
-      if (values) {
-        values->Scan(*tree, {std::move(interval), false, kNewest, row_count, kMiB});
-        return;
-      }
       WEIR_CHECK(
           ReadPage(*tree->Scan({std::move(interval), false, kNewest, row_count, kMiB})).ok());
     };
     count("get", [&] {
-      const std::string_view key = load.AnyKey();
-      const auto value =
-          values ? values->Get(*tree, key, kNewest) : Answer(tree->Get(key, kNewest)).value();
-      WEIR_CHECK(value == std::string(300, 'v'));
+      WEIR_CHECK(Answer(tree->Get(load.AnyKey(), kNewest)).value() == std::string(300, 'v'));
     });
     count("trip", [&] { scan(load.TripToScan(), 100); });
     count("scan50", [&] { scan({std::string(load.AnyKey())}, 50); });
   }
+
+  Totals totals;
 
  private:
   struct Replica {
@@ -128,14 +102,9 @@ class Node {
 
   const size_t memtable_size_;
   const double garbage_share_;
-  const double space_max_;
   Rig rig_;
   std::deque<Replica> replicas_;
   size_t turn_ = 0;
-
- public:
-  Totals totals;
-  std::optional<ValueStore> values;
 };
 
 // Arguments: how many memtables make the live bytes, the garbage allowed in percent of those, and
@@ -144,15 +113,13 @@ class Node {
 void Space(benchmark::State& state, Shape shape) {
   const size_t lap = kTreeCount * state.range(0);
   Node node(shape, kLiveBytes / state.range(0), static_cast<double>(state.range(1)) / 100,
-            state.range(2) != 0, state.range(3));
+            state.range(2) != 0);
   const bool growing = shape == Shape::kGrowing;
   for (size_t turn = 0; turn < (growing ? 0 : 4 * lap); ++turn) node.Turn();
   node.totals.clear();
   const std::map<std::string, std::string> counters{{"flushed", "flush_written_bytes"},
                                                     {"merged", "merge_written_bytes"},
                                                     {"merge_read", "merge_read_bytes"}};
-  const ValueStore::Counts values_before =
-      node.values ? node.values->counts() : ValueStore::Counts();
   Totals before;
   for (const auto& [name, counter] : counters)
     before[name] = static_cast<double>(CounterValue(counter));
@@ -173,20 +140,12 @@ void Space(benchmark::State& state, Shape shape) {
   for (const auto& [name, counter] : counters) {
     state.counters[name] = (static_cast<double>(CounterValue(counter)) - before[name]) / user_bytes;
   }
-  if (!node.values) return;
-  const auto report = [&](const char* name, uint64_t ValueStore::Counts::* count) {
-    state.counters[name] =
-        static_cast<double>(node.values->counts().*count - values_before.*count) / user_bytes;
-  };
-  report("values_first", &ValueStore::Counts::first_bytes);
-  report("values_moved", &ValueStore::Counts::moved_bytes);
-  report("values_read", &ValueStore::Counts::collection_read_bytes);
 }
 
 void Sizes(benchmark::internal::Benchmark* benchmark) {
-  benchmark->ArgNames({"memtables", "garbage", "cached", "layout"});
-  // A log of values has the journal's room too.
-  benchmark->ArgsProduct({{12, 64}, {25}, {0}, {1, 2}})->ArgsProduct({{12, 64}, {37}, {0}, {3}});
+  benchmark->ArgNames({"memtables", "garbage", "cached"})
+      ->ArgsProduct({{8, 12, 64, 256}, {25}, {0}})
+      ->Args({12, 25, 1});
   benchmark->Iterations(1)->Unit(benchmark::kSecond);
 }
 
