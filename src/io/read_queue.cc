@@ -13,7 +13,7 @@ namespace weir::io {
 namespace {
 
 // The journal's writes wait behind what the device has been given.
-constexpr size_t kDepth = 64;
+constexpr size_t kDepth = 32;
 // A lone read is looked for soon. Many are left to gather, so that their answers share a send.
 constexpr Duration kPauseMin = 100us;
 constexpr Duration kPauseForEach = 25us;

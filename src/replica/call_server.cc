@@ -16,6 +16,8 @@ constexpr size_t kDiskReadCountMax = 8192;
 constexpr std::string_view kDiskIsBusy = "too many reads wait for the disk";
 
 Counter lookups("weir_replica_lookups_total", "Lookups answered by replicas");
+Counter threaded_lookups("weir_replica_threaded_lookups_total",
+                         "Cold lookups that needed a thread");
 
 template <class Request>
 const wire::Ticket& TicketOf(const Request& request) {
@@ -255,6 +257,7 @@ void CallServer::Pursue(ReplyTo to, std::unique_ptr<store::ColdLookup> cold, Mak
   if (reads_.size() >= kDiskReadCountMax) return server_.Fail(to, Code::kBusy, kDiskIsBusy);
   auto next = [this, to, cold = std::move(cold), reply](bool filled) mutable {
     if (filled) return Pursue(to, std::move(cold), reply);
+    threaded_lookups.Add();
     ReadFromDisk(to, [cold = std::move(cold)] { return cold->Run(); }, reply);
   };
   step.read ? reads_.Add(*step.read, std::move(next)) : next(false);

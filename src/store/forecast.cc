@@ -22,8 +22,7 @@ void Forecast::Step(Memtables& memtables, const std::shared_ptr<const FileSet>& 
     PrefetchObject(*entry);
     stage_ = Stage::kEntry;
   } else {
-    Prefetch(entry->key());
-    Prefetch(entry->value().value_or(std::string_view()));
+    entry->Prefetch();
     stage_ = Stage::kDone;
   }
 }

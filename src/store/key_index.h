@@ -31,7 +31,7 @@ class KeyIndex {
   size_t memory_bytes() const;
 
  private:
-  static constexpr size_t kStride = 32;
+  static constexpr size_t kStride = 16;
   static constexpr size_t kLevelCount = 3;
 
   size_t Count(std::string_view key, bool with_equal, const char* beside) const;

@@ -21,6 +21,10 @@ struct Entry {
     return std::string_view(value_data, value_size);
   }
   Record record() const { return {key(), value(), version}; }
+  void Prefetch() const {
+    store::Prefetch(key());
+    store::Prefetch(value().value_or(std::string_view()));
+  }
 
   const char* key_data;
   const char* value_data;

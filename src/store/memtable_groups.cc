@@ -1,5 +1,7 @@
 #include "store/memtable_groups.h"
 
+#include <ranges>
+
 #include "base/hash.h"
 #include "base/keys.h"
 
@@ -7,7 +9,7 @@ namespace weir::store {
 namespace {
 
 // Cache misses overlap within a batch.
-constexpr size_t kBatchSize = 16;
+constexpr size_t kBatchSize = 32;
 
 uint32_t TagOf(uint64_t hash) { return std::max<uint32_t>(hash >> 32, 1); }
 
@@ -15,36 +17,49 @@ uint32_t TagOf(uint64_t hash) { return std::max<uint32_t>(hash >> 32, 1); }
 
 void MemtableGroups::Extend(size_t count) {
   while (feed_.count() < count) {
-    const size_t size = std::min(kBatchSize, count - feed_.count());
-    std::array<const Entry*, kBatchSize> entries;
+    const size_t first = feed_.count();
+    const size_t size = std::min(kBatchSize, count - first);
+    std::array<std::string_view, kBatchSize> keys;
     std::array<uint32_t, kBatchSize> tags;
     for (size_t i = 0; i < size; ++i) {
-      entries[i] = &feed_.Take();
-      Prefetch(entries[i]->key());
+      const Entry& entry = feed_.Take();
+      if ((first + i) % kSheetSize == 0) sheets_.push_back(&entry);
+      keys[i] = entry.key();
+      Prefetch(keys[i]);
     }
+    for (size_t i = 0; i < size; ++i) tags[i] = TagOf(Hash(GroupOf(keys[i])));
+    for (size_t i = 0; i < size; ++i) slots_.Prefetch(tags[i]);
     for (size_t i = 0; i < size; ++i) {
-      tags[i] = TagOf(Hash(GroupOf(entries[i]->key())));
-      slots_.Prefetch(tags[i]);
+      if (const uint32_t* newest = slots_.Find(tags[i])) PrefetchLine(&nodes_[*newest]);
     }
-    for (size_t i = 0; i < size; ++i) {
-      const auto number = static_cast<uint32_t>(links_.size());
-      links_.push_back({entries[i], slots_.Exchange(tags[i], number, {0, number})});
-    }
+    for (size_t i = 0; i < size; ++i) Add(tags[i], first + i);
   }
 }
 
-bool MemtableGroups::Collect(uint64_t group_hash, size_t count_max,
-                             std::vector<const Entry*>& entries) const {
+void MemtableGroups::Add(uint32_t tag, uint32_t number) {
+  const uint32_t* newest = slots_.Find(tag);
+  if (newest != nullptr && nodes_[*newest].numbers.back() == kNone) {
+    *std::ranges::find(nodes_[*newest].numbers, kNone) = number;
+    return;
+  }
+  const auto fresh = static_cast<uint32_t>(nodes_.size());
+  nodes_.push_back({.previous = newest != nullptr ? *newest : kNone});
+  nodes_.back().numbers.front() = number;
+  slots_.Exchange(tag, fresh, {0, fresh});
+}
+
+bool MemtableGroups::Collect(uint64_t group_hash, size_t count_max, Entries& entries) const {
   const uint32_t* newest = slots_.Find(TagOf(group_hash));
   if (newest == nullptr) return true;
-  for (uint32_t number = *newest; count_max > 0; --count_max) {
-    const Link& link = links_[number];
-    PrefetchLine(link.entry);
-    entries.push_back(link.entry);
-    if (link.previous == number) return true;
-    number = link.previous;
+  for (uint32_t next = *newest; next != kNone; next = nodes_[next].previous) {
+    for (const uint32_t number : std::views::reverse(nodes_[next].numbers)) {
+      if (number == kNone) continue;
+      if (count_max-- == 0) return false;
+      entries.push_back(sheets_[number / kSheetSize] + number % kSheetSize);
+      PrefetchLine(entries.back());
+    }
   }
-  return false;
+  return true;
 }
 
 }  // namespace weir::store

@@ -21,9 +21,7 @@ class MemtableSource final : public Source {
     // Sorted order is random in memory: fetch entries far ahead, and their bytes less far.
     if (next_ + 2 * kLookAhead < items_.size()) {
       PrefetchObject(EntryOf(items_[next_ + 2 * kLookAhead]));
-      const Entry& near = EntryOf(items_[next_ + kLookAhead]);
-      Prefetch(near.key());
-      Prefetch(near.value().value_or(std::string_view()));
+      EntryOf(items_[next_ + kLookAhead]).Prefetch();
       const Entry& soon = EntryOf(items_[next_ + kLookAhead / 2]);
       coming_tombstone_ = soon.value() ? std::string_view() : soon.key();
     }

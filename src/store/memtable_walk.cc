@@ -12,6 +12,7 @@ constexpr size_t kOrderingCost = 5;
 constexpr size_t kGroupEntryCountMax = 256;
 constexpr size_t kBatchSizeMin = 8;
 constexpr size_t kBatchSizeMax = 256;
+constexpr size_t kLookAhead = 8;
 
 // Takes a small group whole, and other keys in growing batches, so that it holds the lock briefly.
 class MemtableWalk final : public KeyWalk {
@@ -21,6 +22,9 @@ class MemtableWalk final : public KeyWalk {
 
   absl::Status Advance(std::string_view /*key*/) override {
     if (++next_ >= batch_.size() && !last_batch_) WEIR_TRY(Refill());
+    for (; fetched_ < std::min(next_ + kLookAhead, batch_.size()); ++fetched_) {
+      if (const Entry* entry = batch_[fetched_].visible) entry->Prefetch();
+    }
     key_ = next_ < batch_.size() ? std::optional(batch_[next_].key) : std::nullopt;
     return absl::OkStatus();
   }
@@ -40,11 +44,11 @@ class MemtableWalk final : public KeyWalk {
     }
     const size_t size = std::clamp(2 * batch_.size(), kBatchSizeMin, kBatchSizeMax);
     batch_.clear();
-    next_ = 0;
+    next_ = fetched_ = 0;
 
     if (scan_.group_hash && !key_) {
       WEIR_TRY(CatchUp(indexes_.groups, kGroupingCost));
-      std::vector<const Entry*> entries;
+      MemtableGroups::Entries entries;
       if (indexes_.groups.Collect(*scan_.group_hash, kGroupEntryCountMax, entries)) {
         TakeGroup(entries);
         return absl::OkStatus();
@@ -68,17 +72,32 @@ class MemtableWalk final : public KeyWalk {
   }
 
   // The entries are newest first.
-  void TakeGroup(const std::vector<const Entry*>& entries) {
-    for (const Entry* entry : entries) Prefetch(entry->key());
-    const auto before = [&](std::string_view a, std::string_view b) {
-      return query_.reverse ? a > b : a < b;
+  void TakeGroup(const MemtableGroups::Entries& entries) {
+    struct Ref {
+      uint64_t word;
+      size_t age;
     };
-    for (const Entry* entry : entries) {
-      const std::string_view key = entry->key();
-      if (entry->version > query_.at || !query_.interval.Contains(key)) continue;
-      const auto place = std::ranges::lower_bound(batch_, key, before, &MemtableOrder::Item::key);
-      if (place == batch_.end() || place->key != key) batch_.insert(place, {key, entry});
+    for (const Entry* entry : entries) Prefetch(entry->key());
+    const size_t depth = SharedPrefixSize(query_.interval.start, query_.interval.end);
+    absl::InlinedVector<Ref, 64> refs;
+    for (size_t age = 0; age < entries.size(); ++age) {
+      const std::string_view key = entries[age]->key();
+      if (entries[age]->version > query_.at || !query_.interval.Contains(key)) continue;
+      refs.push_back({Abbreviate(key.substr(depth)), age});
     }
+    std::ranges::sort(refs, [&](const Ref& a, const Ref& b) {
+      if (a.word != b.word) return a.word < b.word;
+      const int order =
+          IsPartial(a.word) ? entries[a.age]->key().compare(entries[b.age]->key()) : 0;
+      return order != 0 ? order < 0 : a.age < b.age;
+    });
+    batch_.reserve(refs.size());
+    for (size_t i = 0; i < refs.size(); ++i) {
+      const Entry* entry = entries[refs[i].age];
+      if (i > 0 && refs[i].word == refs[i - 1].word && entry->key() == batch_.back().key) continue;
+      batch_.push_back({entry->key(), entry});
+    }
+    if (query_.reverse) std::ranges::reverse(batch_);
     last_batch_ = true;
   }
 
@@ -88,6 +107,7 @@ class MemtableWalk final : public KeyWalk {
   MemtableScan& scan_;
   std::vector<MemtableOrder::Item> batch_;
   size_t next_ = 0;
+  size_t fetched_ = 0;
   bool last_batch_ = false;
 };
 

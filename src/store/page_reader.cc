@@ -15,6 +15,7 @@ namespace {
 // What passing an entry counts as beyond its key, so that short dead keys end a page too.
 constexpr size_t kPassedSize = 32;
 constexpr uint64_t kDeadCountIgnored = 64;
+constexpr size_t kShortPageSize = 24 * kKiB;
 
 // The hash of the group that all keys of the interval are in, if they are.
 std::optional<uint64_t> SoleGroup(const Bounds& interval) {
@@ -124,6 +125,7 @@ class PageBuilder {
       KeyWalk& walk = *walks_[heap_.front().age];
       if (!found) WEIR_TRY(walk.Resolve(key_, found));
       if (found && found->value) {
+        MakeRoom(found->size());
         Encode(page_.rows, key_, *found->value);
         ++row_count_;
         bytes_ += key_.size() + found->value->size();
@@ -147,6 +149,15 @@ class PageBuilder {
       EndDeadSpan(query_.reverse ? key_ + '\0' : key_);
     }
     return absl::OkStatus();
+  }
+
+  // In at most two steps for most pages, where doubling would copy them twice.
+  void MakeRoom(size_t row_size) {
+    const size_t size = row_size + 2 * kVarintSizeMax;
+    if (page_.rows.capacity() - page_.rows.size() >= size) return;
+    const size_t left = query_.bytes_max - std::min(bytes_, query_.bytes_max);
+    const size_t bytes = std::min(left, row_count_ == 0 ? kShortPageSize : kMiB) / 8 * 9;
+    page_.rows.Reserve(size * std::min(query_.row_count_max - row_count_, bytes / size + 1));
   }
 
   void ExtendDeadSpan() {
