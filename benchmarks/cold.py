@@ -54,7 +54,7 @@ def measure(cluster: Cluster, shape: str, flags: argparse.Namespace) -> None:
     grown = {name: last[name] - inside[0][name] for name in last}
 
     def each(name: str) -> float:
-        return grown[name] / grown["replica_lookups"]
+        return grown.get(name, 0) / grown["replica_lookups"]
 
     writes, lookups = result["writes"], result["lookups"]
     verdict = "held" if result["held"] else "NOT held: " + "; ".join(result["not_held_because"])
@@ -69,7 +69,8 @@ def measure(cluster: Cluster, shape: str, flags: argparse.Namespace) -> None:
           f"  by the nodes' count: {each('store_cold_reads'):.3f} reads and "
           f"{each('store_cold_read_bytes'):.0f} bytes for itself, "
           f"{each('store_cache_loaded_bytes'):.0f} bytes into the cache, "
-          f"{each('store_merge_read_bytes'):.0f} for merges\n"
+          f"{each('store_merge_read_bytes'):.0f} for merges; "
+          f"{each('replica_threaded_lookups'):.3f} went to a thread\n"
           f"  memory nodes: {result['cpu_s_per_million']['by_role']['memory']:.1f} CPU-s per "
           f"million operations, {grown['loop_stalls']:.0f} turns over 10 ms; each has "
           f"{last['process_resident_memory_bytes'] / 3 / MIB:.0f} MiB resident, with "

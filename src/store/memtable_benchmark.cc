@@ -1,5 +1,6 @@
 #include <benchmark/benchmark.h>
 
+#include "store/forecast.h"
 #include "store/ledger_rig.h"
 #include "store/record.h"
 
@@ -25,6 +26,54 @@ void LookupWithWaitingMemtables(benchmark::State& state) {
   }
 }
 BENCHMARK(LookupWithWaitingMemtables)->Arg(1)->Arg(20);
+
+// Of a million keys, in one memtable or in ten runs. A batch of 1 goes without a forecast.
+void LookupInBatches(benchmark::State& state) {
+  constexpr uint64_t kCount = 1000000;
+  Rig rig({}, kGiB);
+  TestLog log(*rig.arena, kMiB);
+  const auto tree = rig.shelf->NewTree({}, 1);
+  LedgerKeys keys;
+  for (uint64_t i = 1; i <= kCount; ++i) {
+    log.Write(*tree, keys.Key(i), std::string(300, 'v'));
+    if (state.range(0) != 0 && i % (kCount / 10) == 0) Flush(*tree);
+  }
+  std::mt19937_64 random(1);
+  std::vector<std::string> batch(state.range(1));
+  std::vector<std::optional<Forecast>> forecasts(batch.size() > 1 ? batch.size() : 0);
+  Buffer reply;
+  while (state.KeepRunningBatch(std::ssize(batch))) {
+    for (std::string& key : batch) key = keys.Key(1 + random() % kCount);
+    for (size_t i = 0; i < forecasts.size(); ++i) forecasts[i].emplace(batch[i]);
+    while (!std::ranges::all_of(forecasts, [](const auto& one) { return one->done(); })) {
+      for (auto& one : forecasts) one->needs_tree() ? tree->Foresee(*one) : one->Step();
+    }
+    reply.Clear();
+    for (const std::string& key : batch) reply.Append(tree->Get(key, kNewest).value.value());
+  }
+}
+BENCHMARK(LookupInBatches)->ArgNames({"flushed", "batch"})->ArgsProduct({{0, 1}, {1, 4, 32}});
+
+// Trips of that many rows, of which 256 grow at a time.
+void ScanOfATripInAMemtable(benchmark::State& state) {
+  const uint64_t trip_count = kKeyCount / state.range(0) / 256 * 256;
+  const auto trip = [](uint64_t number) { return fmt::format("ledger/{{trip:{:016x}", number); };
+  Rig rig;
+  TestLog log(*rig.arena, kMiB);
+  const auto tree = rig.shelf->NewTree({}, 1);
+  for (uint64_t i = 0; i < trip_count * state.range(0); ++i) {
+    const uint64_t round = i / 256;
+    const uint64_t number = round / state.range(0) * 256 + i % 256;
+    log.Write(*tree, fmt::format("{}}}t{:05}", trip(number), round % state.range(0)),
+              std::string(300, 'v'));
+  }
+  std::mt19937_64 random(1);
+  for ([[maybe_unused]] auto iteration : state) {
+    const std::string stem = trip(random() % trip_count);
+    WEIR_CHECK(ReadPage(*tree->Scan({{stem + '}', stem + '~'}, false, kNewest, 100, kMiB})).ok());
+  }
+}
+BENCHMARK(ScanOfATripInAMemtable)->Arg(5)->Arg(50);
 
 void OldVersionOfAHotKey(benchmark::State& state) {
   Rig rig;

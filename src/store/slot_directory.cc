@@ -1,14 +1,12 @@
 #include "store/slot_directory.h"
 
 #include <algorithm>
-#include <bit>
-#include <utility>
 
 namespace weir::store {
 
 const uint32_t* SlotDirectory::Find(uint32_t tag) const {
   if (segments_.empty()) return nullptr;
-  const Slot slot = Probe(BucketsOf(tag), tag);
+  const Slot& slot = Probe(SlotsOf(tag), tag);
   return slot.tag == tag ? &slot.number : nullptr;
 }
 
@@ -19,49 +17,38 @@ uint32_t SlotDirectory::Exchange(uint32_t tag, uint32_t number, Window window) {
   }
   while (segments_[routes_[RouteOf(tag)]].used >= kSlotCount * 3 / 4) MakeRoom(tag, window);
   Segment& segment = segments_[routes_[RouteOf(tag)]];
-  const Slot slot = Probe(*segment.buckets, tag);
-  const bool fresh = std::exchange(slot.tag, tag) == 0;
-  const uint32_t replaced = std::exchange(slot.number, number);
-  segment.used += fresh ? 1 : 0;
-  return fresh ? number : replaced;
+  Slot& slot = Probe(*segment.slots, tag);
+  if (slot.tag == 0) {
+    slot = {tag, number};
+    ++segment.used;
+  }
+  const uint32_t replaced = slot.number;
+  slot.number = number;
+  return replaced;
 }
 
-// The tag's slot, or the empty one where it belongs. Branches here would be mispredicted.
-SlotDirectory::Slot SlotDirectory::Probe(Buckets& buckets, uint32_t tag) {
-  for (uint32_t home = tag;; ++home) {
-    Bucket& bucket = buckets[home % kBucketCount];
-    uint32_t fitting = 0;
-#pragma GCC unroll 8
-    for (uint32_t i = 0; i < kBucketSize; ++i) {
-      fitting |= (static_cast<uint32_t>(bucket.tags[i] == tag) | (bucket.tags[i] == 0 ? 1 : 0))
-                 << i;
-    }
-    if (fitting == 0) continue;
-    const int first = std::countr_zero(fitting);
-    return {bucket.tags[first], bucket.numbers[first]};
+// The tag's slot, or the empty one where it belongs.
+SlotDirectory::Slot& SlotDirectory::Probe(Slots& slots, uint32_t tag) {
+  for (uint32_t i = tag;; ++i) {
+    Slot& slot = slots[i % kSlotCount];
+    if (slot.tag == tag || slot.tag == 0) return slot;
   }
 }
 
 void SlotDirectory::MakeRoom(uint32_t tag, Window window) {
   Segment& full = segments_[routes_[RouteOf(tag)]];
-  std::array<uint32_t, kSlotCount> tags;
-  std::array<uint32_t, kSlotCount> numbers;
+  Slots live;
   size_t live_count = 0;
-  for (const Bucket& bucket : *full.buckets) {
-    for (size_t i = 0; i < kBucketSize; ++i) {
-      tags[live_count] = bucket.tags[i];
-      numbers[live_count] = bucket.numbers[i];
-      live_count += static_cast<size_t>(bucket.tags[i] != 0) & window.Contains(bucket.numbers[i]);
-    }
+  for (const Slot slot : *full.slots) {
+    live[live_count] = slot;
+    live_count += static_cast<size_t>(slot.tag != 0) & window.Contains(slot.number);
   }
-  full.buckets->fill({});
+  full.slots->fill({});
   full.used = 0;
   if (live_count > kSlotCount * 3 / 8) Split(tag);
   for (size_t i = 0; i < live_count; ++i) {
-    Segment& segment = segments_[routes_[RouteOf(tags[i])]];
-    const Slot slot = Probe(*segment.buckets, tags[i]);
-    slot.tag = tags[i];
-    slot.number = numbers[i];
+    Segment& segment = segments_[routes_[RouteOf(live[i].tag)]];
+    Probe(*segment.slots, live[i].tag) = live[i];
     ++segment.used;
   }
 }

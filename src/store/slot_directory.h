@@ -27,34 +27,27 @@ class SlotDirectory {
   uint32_t Exchange(uint32_t tag, uint32_t number, Window window);
 
   void Prefetch(uint32_t tag) const {
-    if (!segments_.empty()) PrefetchLine(&BucketsOf(tag)[tag % kBucketCount]);
+    if (!segments_.empty()) PrefetchLine(&SlotsOf(tag)[tag % kSlotCount]);
   }
   size_t capacity() const { return segments_.size() * kSlotCount; }
 
  private:
-  static constexpr uint32_t kBucketSize = 8;
-  static constexpr uint32_t kBucketCount = 64;
-  static constexpr uint32_t kSlotCount = kBucketSize * kBucketCount;
+  static constexpr uint32_t kSlotCount = 512;
 
-  // Filled from the front. A full one overflows into the next.
-  struct alignas(kCacheLineSize) Bucket {
-    std::array<uint32_t, kBucketSize> tags = {};
-    std::array<uint32_t, kBucketSize> numbers = {};
-  };
-  using Buckets = std::array<Bucket, kBucketCount>;
   struct Slot {
-    uint32_t& tag;
-    uint32_t& number;
+    uint32_t tag = 0;
+    uint32_t number = 0;
   };
+  using Slots = std::array<Slot, kSlotCount>;
   struct Segment {
-    std::unique_ptr<Buckets> buckets = std::make_unique<Buckets>();
+    std::unique_ptr<Slots> slots = std::make_unique<Slots>();
     uint32_t used = 0;
     uint32_t depth = 0;  // Its tags share this many leading bits.
   };
 
-  static Slot Probe(Buckets& buckets, uint32_t tag);
+  static Slot& Probe(Slots& slots, uint32_t tag);
   size_t RouteOf(uint32_t tag) const { return uint64_t{tag} >> (32 - depth_); }
-  Buckets& BucketsOf(uint32_t tag) const { return *segments_[routes_[RouteOf(tag)]].buckets; }
+  Slots& SlotsOf(uint32_t tag) const { return *segments_[routes_[RouteOf(tag)]].slots; }
   void MakeRoom(uint32_t tag, Window window);
   void Split(uint32_t tag);
 
