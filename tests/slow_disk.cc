@@ -1,5 +1,6 @@
 // Preloaded into a local cluster's nodes. Each process then writes its files as if it had a disk of
-// its own that takes WEIR_TEST_DISK_RATE bytes a second, one write after another.
+// its own that takes WEIR_TEST_DISK_RATE bytes a second, one write after another. A sync of a
+// file takes WEIR_TEST_SYNC_TIME seconds longer. Either may be unset.
 
 #include <dlfcn.h>
 #include <unistd.h>
@@ -14,8 +15,14 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
+double Setting(const char* name) {
+  const char* text = std::getenv(name);
+  return text != nullptr ? std::atof(text) : 0;
+}
+
 ssize_t Delay(ssize_t size) {
-  static const double rate = std::atof(std::getenv("WEIR_TEST_DISK_RATE"));
+  static const double rate = Setting("WEIR_TEST_DISK_RATE");
+  if (rate <= 0) return size;
   static std::mutex mutex;
   static Clock::time_point free_at;
   const std::chrono::duration<double> cost(std::max<ssize_t>(size, 0) / rate);
@@ -28,6 +35,13 @@ ssize_t Delay(ssize_t size) {
 }
 
 }  // namespace
+
+extern "C" int fdatasync(int descriptor) {
+  static const auto next = reinterpret_cast<decltype(&fdatasync)>(dlsym(RTLD_NEXT, "fdatasync"));
+  static const std::chrono::duration<double> time(Setting("WEIR_TEST_SYNC_TIME"));
+  std::this_thread::sleep_for(time);
+  return next(descriptor);
+}
 
 extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
   static const auto next = reinterpret_cast<decltype(&pwrite)>(dlsym(RTLD_NEXT, "pwrite"));

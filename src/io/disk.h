@@ -59,6 +59,9 @@ class Disk {
   virtual absl::StatusOr<std::vector<std::string>> List() = 0;
   // Makes all creations, renames and removals so far durable.
   virtual absl::Status Sync() = 0;
+  // Says that others must not wait long behind writes to the files that are opened from now on.
+  // Unlike the rest, it must not overlap with any call.
+  virtual void SliceWrites() {}
   // What the device has left, which others may take too.
   virtual absl::StatusOr<uint64_t> FreeBytes() = 0;
 };

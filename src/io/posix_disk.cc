@@ -13,6 +13,7 @@
 
 #include "base/check.h"
 #include "base/counter.h"
+#include "io/write_slicer.h"
 
 namespace weir::io {
 namespace {
@@ -32,13 +33,15 @@ absl::Status Failure(std::string_view action, const fs::path& path, int error = 
 // A file or a folder.
 class PosixFile final : public File {
  public:
-  static absl::StatusOr<std::unique_ptr<PosixFile>> Open(const fs::path& path, int flags) {
+  static absl::StatusOr<std::unique_ptr<PosixFile>> Open(
+      const fs::path& path, int flags, std::shared_ptr<WriteSlicer> slicer = nullptr) {
     const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0600);
-    if (descriptor >= 0) return std::make_unique<PosixFile>(descriptor, path);
+    if (descriptor >= 0) return std::make_unique<PosixFile>(descriptor, path, std::move(slicer));
     return Failure(errno == EINVAL ? "use direct I/O on" : "open", path);
   }
 
-  PosixFile(int descriptor, fs::path path) : descriptor_(descriptor), path_(std::move(path)) {}
+  PosixFile(int descriptor, fs::path path, std::shared_ptr<WriteSlicer> slicer)
+      : descriptor_(descriptor), path_(std::move(path)), slicer_(std::move(slicer)) {}
   PosixFile(const PosixFile&) = delete;
   PosixFile& operator=(const PosixFile&) = delete;
   ~PosixFile() override { close(descriptor_); }
@@ -64,9 +67,14 @@ class PosixFile final : public File {
 
   absl::Status Write(uint64_t offset, std::string_view bytes) override {
     while (!bytes.empty()) {
-      const ssize_t count = pwrite(descriptor_, bytes.data(), bytes.size(), offset);
+      // A short rest is not worth a request of its own.
+      const size_t slice = slicer_ ? slicer_->size() : bytes.size();
+      const size_t size = bytes.size() > slice + slice / 2 ? slice : bytes.size();
+      const Instant began = std::chrono::steady_clock::now();
+      const ssize_t count = pwrite(descriptor_, bytes.data(), size, offset);
       if (count < 0 && errno == EINTR) continue;
       if (count < 0) return Failure("write", path_);
+      if (slicer_) slicer_->OnWritten(count, std::chrono::steady_clock::now() - began);
       written_bytes.Add(count);
       offset += count;
       bytes.remove_prefix(count);
@@ -132,6 +140,7 @@ class PosixFile final : public File {
 
   const int descriptor_;
   const fs::path path_;
+  const std::shared_ptr<WriteSlicer> slicer_;  // May be null.
   std::atomic<int> sync_error_ = 0;
 };
 
@@ -145,11 +154,11 @@ class PosixDisk final : public Disk {
     if (absl::Status removal = Remove(name); !removal.ok() && !absl::IsNotFound(removal)) {
       return removal;
     }
-    return PosixFile::Open(path_ / name, O_RDWR | O_DIRECT | O_CREAT | O_EXCL);
+    return PosixFile::Open(path_ / name, O_RDWR | O_DIRECT | O_CREAT | O_EXCL, slicer_);
   }
 
   absl::StatusOr<std::unique_ptr<File>> Open(const std::string& name) override {
-    return PosixFile::Open(path_ / name, O_RDWR | O_DIRECT);
+    return PosixFile::Open(path_ / name, O_RDWR | O_DIRECT, slicer_);
   }
 
   absl::Status Rename(const std::string& from, const std::string& to) override {
@@ -184,11 +193,13 @@ class PosixDisk final : public Disk {
   }
 
   absl::Status Sync() override { return folder_->SyncFolder(); }
+  void SliceWrites() override { slicer_ = std::make_shared<WriteSlicer>(); }
   absl::StatusOr<uint64_t> FreeBytes() override { return folder_->FreeBytes(); }
 
  private:
   const fs::path path_;
   const std::unique_ptr<PosixFile> folder_;
+  std::shared_ptr<WriteSlicer> slicer_;
 };
 
 // Makes every missing folder of an absolute path, each durable in its parent.

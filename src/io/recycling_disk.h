@@ -37,6 +37,7 @@ class RecyclingDisk final : public Disk {
   absl::Status Remove(const std::string& name) override { return inner_.Remove(name); }
   absl::StatusOr<std::vector<std::string>> List() override { return inner_.List(); }
   absl::Status Sync() override { return inner_.Sync(); }
+  void SliceWrites() override { inner_.SliceWrites(); }
   absl::StatusOr<uint64_t> FreeBytes() override { return inner_.FreeBytes(); }
 
  private:

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 
 #include "io/loop.h"
@@ -8,32 +9,46 @@
 namespace weir::replica {
 
 // Gives the journal the first claim on the disk. While steps of flushes and merges arrive, it times
-// how long the journal takes to commit what it holds. If that was quick, all steps go for a moment.
-// Otherwise one goes, a flush if there is one, after a pause that grows with the delay.
+// how long the journal takes to commit what it holds. The longer that is, the fewer steps of each
+// kind run at once, down to one. If it is far too long, they also pause.
 class DiskGate {
  public:
+  enum class Mode : uint8_t {
+    kPatient,
+    kPressed,  // The work cannot wait, whatever slows the journal. No pauses, and more at once.
+    kOpen,     // Nothing is held back.
+  };
+  enum Kind : uint8_t { kFlush, kMerge };
+
   DiskGate(io::Loop& loop, journal::Journal& journal)
-      : loop_(loop), journal_(journal), pause_(loop, [this] { Admit(1); }) {}
+      : loop_(loop), journal_(journal), pause_(loop, [this] { EndPause(); }) {}
 
-  void PassFlush(Task step) { Pass(flushes_, std::move(step)); }
-  void PassMerge(Task step) { Pass(merges_, std::move(step)); }
+  void Pass(Kind kind, Task step);
+  // Only the steps that report these count as running.
+  void OnStepBegun(Kind kind) { ++lines_[kind].running_count; }
+  void OnStepEnded(Kind kind);
 
-  // An open gate holds nothing back.
-  void SetOpen(bool open);
+  void SetMode(Mode mode);
 
  private:
-  void Pass(std::deque<Task>& queue, Task step);
+  struct Line {
+    std::deque<Task> waiting;  // Each job has one step at a time, which bounds this.
+    size_t running_count = 0;
+  };
+
   void Probe();
-  void Admit(size_t count);
+  void OnProbed(Duration delay);
+  void EndPause();
+  void Admit();
+  bool HasRoom(const Line& line) const;
 
   io::Loop& loop_;
   journal::Journal& journal_;
-  // Each job has one step at a time, which bounds these.
-  std::deque<Task> flushes_;
-  std::deque<Task> merges_;
-  bool open_ = false;
+  std::array<Line, 2> lines_;
+  Mode mode_ = Mode::kPatient;
+  size_t window_ = 1;    // Of each kind.
+  Instant clear_until_;  // By the last commit that was timed.
   bool probing_ = false;
-  Instant clear_until_;
   io::Timer pause_;
 };
 

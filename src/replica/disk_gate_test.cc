@@ -31,10 +31,16 @@ class HeldJournal final : public journal::Journal {
 class DiskGateTest : public testing::Test {
  protected:
   DiskGateTest() {
-    gate_.PassMerge([this] { passed_ += "m"; });
-    gate_.PassFlush([this] { passed_ += "f"; });
+    for (const char name : {'m', 'n', 'o'}) Pass(DiskGate::kMerge, name);
+    Pass(DiskGate::kFlush, 'f');
   }
 
+  void Pass(DiskGate::Kind kind, char name) {
+    gate_.Pass(kind, [this, kind, name] {
+      gate_.OnStepBegun(kind);
+      passed_ += name;
+    });
+  }
   void CommitAfter(Duration delay) {
     loop_.RunFor(delay);
     journal_.Commit();
@@ -47,30 +53,46 @@ class DiskGateTest : public testing::Test {
   std::string passed_;
 };
 
-TEST_F(DiskGateTest, AQuickCommitLetsAllStepsGo) {
-  CommitAfter(1ms);
-  EXPECT_EQ(passed_, "fm");
+TEST_F(DiskGateTest, QuickCommitsLetMoreAndMoreStepsGo) {
+  for (const char* expected : {"fm", "fmn", "fmno"}) {
+    CommitAfter(1ms);
+    EXPECT_EQ(passed_, expected);
+  }
 }
 
-TEST_F(DiskGateTest, LaterStepsWaitOnlyOnceACommitIsOverdue) {
-  CommitAfter(1ms);
-  gate_.PassMerge([this] { passed_ += "n"; });
-  loop_.RunFor(20ms);
-  gate_.PassMerge([this] { passed_ += "o"; });
+TEST_F(DiskGateTest, SlowCommitsLetOneOfEachKindGoWithoutABreak) {
+  for (int i = 0; i < 3; ++i) CommitAfter(14ms);
+  EXPECT_EQ(passed_, "fm");
+  gate_.OnStepEnded(DiskGate::kMerge);
   EXPECT_EQ(passed_, "fmn");
 }
 
-TEST_F(DiskGateTest, ASlowCommitLetsOneFlushGoAfterAPause) {
-  CommitAfter(20ms);
+TEST_F(DiskGateTest, StepsWaitOnceACommitIsOverdue) {
+  CommitAfter(1ms);
+  loop_.RunFor(40ms);
+  gate_.OnStepEnded(DiskGate::kMerge);
+  EXPECT_EQ(passed_, "fm");
+}
+
+TEST_F(DiskGateTest, AVerySlowCommitLetsOneFlushGoAfterAPause) {
+  CommitAfter(40ms);
   EXPECT_EQ(passed_, "");
   loop_.RunFor(1s);
   EXPECT_EQ(passed_, "f");
 }
 
-TEST_F(DiskGateTest, AnOpenGateDoesNotWaitForTheJournal) {
-  gate_.SetOpen(true);
-  gate_.PassMerge([this] { passed_ += "n"; });
+TEST_F(DiskGateTest, PressedWorkGoesOnHoweverSlowTheJournalIs) {
+  CommitAfter(40ms);
+  gate_.SetMode(DiskGate::Mode::kPressed);
+  loop_.RunFor(1s);
+  gate_.OnStepEnded(DiskGate::kMerge);
   EXPECT_EQ(passed_, "fmn");
+}
+
+TEST_F(DiskGateTest, AnOpenGateDoesNotWaitForTheJournal) {
+  gate_.SetMode(DiskGate::Mode::kOpen);
+  Pass(DiskGate::kMerge, 'p');
+  EXPECT_EQ(passed_, "fmnop");
 }
 
 }  // namespace

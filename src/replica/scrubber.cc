@@ -26,7 +26,7 @@ void Scrubber::Step() {
   due_ = shop_.loop.now();
   const bool save_place = due_ >= next_save_;
   if (save_place) next_save_ = due_ + kSavePeriod;
-  shop_.gate.PassMerge([this, save_place] {
+  shop_.gate.Pass(DiskGate::kMerge, [this, save_place] {
     Node& node = shop_.node;
     shop_.offloader.Run(
         node.environment.mergers, [&node, save_place] { return node.shelf->ScrubNext(save_place); },

@@ -17,6 +17,7 @@ class MemoryService final : public Service {
       : node_(environment, options) {}
 
   absl::Status Start() {
+    if (node_.options.ack_disk) node_.files_disk.SliceWrites();
     WEIR_TRY(Recover(node_));
     for (io::Loop* loop : node_.environment.call_loops) call_servers_.emplace_back(node_, *loop);
     for (io::Loop* loop : node_.environment.verb_loops) {

@@ -19,8 +19,8 @@ constexpr Duration kLookDelay = 500us;
 constexpr Duration kDelayPerReplica = 50us;
 // Above this share of the pool's log budget, the largest memtables are flushed early.
 constexpr double kFlushPressure = 0.5;
-// Above this, writes would soon be refused, which is worse than a slow journal.
-constexpr double kUrgentPressure = 0.75;
+// Above this, writes would soon be paced, which is worse than a slow journal.
+constexpr double kUrgentPressure = 0.58;
 
 // Merges run at the pace that would pay off the debt in this time.
 constexpr double kDebtSeconds = 4;
@@ -81,9 +81,7 @@ void Upkeep::Look() {
   journal.Trim(needed_from);
   AssessDisk(journal_end);
   AssessBacklog(journal_end);
-  // A journal without room waits for flushes, so they must not wait for it.
-  gate_.SetOpen(!node_.options.ack_disk || node_.log_pressure() > kUrgentPressure ||
-                journal.wants_room());
+  gate_.SetMode(GateMode());
   KeepSpares(journal_end - needed_from);
   StartFlushes();
   StartRepairs();
@@ -91,8 +89,8 @@ void Upkeep::Look() {
 
   const bool relaxed = node_.log_pressure() <= kFlushPressure && !budget_.verdict().tight;
   look_delay_ = relaxed ? kDelayPerReplica * static_cast<int>(candidates_.size()) : 0us;
-  bool drifting = budget_.verdict().drifting || cramped_since_ || journal.wants_room() ||
-                  spare_files_.active();
+  bool drifting =
+      budget_.verdict().drifting || cramped_since_ || journal.wants_room() || spare_files_.active();
   for (const auto& [replica, survey] : candidates_) {
     busy = busy || survey.wants_another_look;
     drifting = drifting || survey.tidying.later;
@@ -180,6 +178,14 @@ void Upkeep::AssessDisk(journal::Offset journal_end) {
       });
 }
 
+DiskGate::Mode Upkeep::GateMode() const {
+  // A journal without room waits for flushes, so they must not wait for it.
+  if (!node_.options.ack_disk || node_.journal->wants_room()) return DiskGate::Mode::kOpen;
+  const bool pressed =
+      node_.log_pressure() > kUrgentPressure || node_.backlog > 0 || budget_.verdict().tight;
+  return pressed ? DiskGate::Mode::kPressed : DiskGate::Mode::kPatient;
+}
+
 void Upkeep::KeepSpares(uint64_t journal_lag) {
   const DiskBudget::Verdict& verdict = budget_.verdict();
   const bool worthwhile =
@@ -188,8 +194,11 @@ void Upkeep::KeepSpares(uint64_t journal_lag) {
   const auto allowed = static_cast<uint64_t>(worthwhile ? std::max(bytes_max, 0.0) : 0);
   spare_files_.Look(node_.shelf->disk_bytes(), allowed);
   // Its oldest and newest files are partly unused, and two are made ahead.
-  const uint64_t needed = static_cast<uint64_t>(static_cast<double>(journal_lag) * node_.journal->expansion()) + verdict.journal_bytes / 4;
-  node_.journal->Fit(verdict.journal_bytes, std::min(journal_peak_.With(needed, loop_.now()), allowed));
+  const uint64_t needed =
+      static_cast<uint64_t>(static_cast<double>(journal_lag) * node_.journal->expansion()) +
+      verdict.journal_bytes / 4;
+  node_.journal->Fit(verdict.journal_bytes,
+                     std::min(journal_peak_.With(needed, loop_.now()), allowed));
 }
 
 Upkeep::Capacity Upkeep::MeasureCapacity() const {
@@ -344,18 +353,20 @@ void Upkeep::Start(Running running) {
 }
 
 void Upkeep::Step(std::unique_ptr<Running> running) {
-  const bool is_merge = running->is_merge;
+  const DiskGate::Kind kind = running->kind();
   Task step = [this, running = std::move(running)]() mutable { StepNow(std::move(running)); };
-  is_merge ? gate_.PassMerge(std::move(step)) : gate_.PassFlush(std::move(step));
+  gate_.Pass(kind, std::move(step));
 }
 
 void Upkeep::StepNow(std::unique_ptr<Running> running) {
+  gate_.OnStepBegun(running->kind());
   store::Job* job = running->work.job.get();
   io::Executor& executor =
       running->is_merge ? node_.environment.mergers : node_.environment.flushers;
   offloader_.Run(
       executor, [job] { return job->Step(); },
       [this, running = std::move(running)](absl::StatusOr<store::Job::Progress> progress) mutable {
+        gate_.OnStepEnded(running->kind());
         OnStepped(std::move(running), std::move(progress));
       });
 }

@@ -34,6 +34,8 @@ class Upkeep {
     uint64_t sweep_bytes = 0;   // What it reads, if that is not part of its tree's debt.
     uint64_t log_bytes = 0;     // What a flush saves.
     uint64_t written_bytes = 0;
+
+    DiskGate::Kind kind() const { return is_merge ? DiskGate::kMerge : DiskGate::kFlush; }
   };
 
   struct Capacity {
@@ -47,6 +49,7 @@ class Upkeep {
   journal::Offset SurveyReplicas(journal::Offset journal_end);
   void AssessDisk(journal::Offset journal_end);
   void AssessBacklog(journal::Offset journal_end);
+  DiskGate::Mode GateMode() const;
   void KeepSpares(uint64_t journal_lag);
   Capacity MeasureCapacity() const;
   void StartFlushes();

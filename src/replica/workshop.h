@@ -11,7 +11,7 @@ namespace weir::replica {
 struct Workshop {
   Workshop(Node& of, io::Loop& on)
       : node(of), loop(on), offloader(on), gate(on, *of.journal), sources(on) {
-    gate.SetOpen(!node.options.ack_disk);
+    if (!node.options.ack_disk) gate.SetMode(DiskGate::Mode::kOpen);
   }
 
   Node& node;
@@ -35,7 +35,7 @@ class Pace {
   // Also waits for the journal, like a flush.
   void AfterJournal(Task step) {
     After({}, [&gate = shop_.gate, step = std::move(step)]() mutable {
-      gate.PassFlush(std::move(step));
+      gate.Pass(DiskGate::kFlush, std::move(step));
     });
   }
   // Waits until the node's paced copies can afford that many bytes, and then like a merge.
@@ -43,7 +43,7 @@ class Pace {
     const Instant now = shop_.loop.now();
     After(shop_.node.BookCopy(now, bytes) - now,
           [&gate = shop_.gate, step = std::move(step)]() mutable {
-            gate.PassMerge(std::move(step));
+            gate.Pass(DiskGate::kMerge, std::move(step));
           });
   }
 

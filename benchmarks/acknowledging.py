@@ -1,0 +1,83 @@
+#!/usr/bin/python3
+"""Finds the highest of some rates that a cluster holds, under `--ack disk` and `--ack memory`.
+
+Each run has a new cluster. The two settings alternate, and each ends at its first miss. With a
+slowed disk, put the folder in memory, so that the real one adds nothing.
+"""
+
+import argparse
+import json
+import os
+import sys
+import tempfile
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
+
+from cluster import Cluster  # noqa: E402
+from preload import preload  # noqa: E402
+
+MIB = 1 << 20
+
+
+def parse_flags() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("--rates", type=int, nargs="+", default=list(range(200_000, 1_300_000, 100_000)))
+    add("--acks", nargs="+", choices=["disk", "memory"], default=["disk", "memory"])
+    add("--keys", type=int, default=10_000_000)
+    add("--duration", type=int, default=60, help="seconds of each run")
+    add("--disk-rate", type=int, default=0, help="slow each memory node's writes to so many MiB/s")
+    add("--sync-ms", type=float, default=0, help="make each sync so much slower")
+    add("--folder", help="for the clusters' data")
+    add("--up", default="", help="more flags for `weir local up`")
+    add("--bench", default="", help="more flags for `weir bench`")
+    return parser.parse_args()
+
+
+def run(flags: argparse.Namespace, folder: Path, ack: str, rate: int) -> Any:
+    with (tempfile.TemporaryDirectory(dir=folder) as own,
+          closing(Cluster(Path(own) / "cluster")) as cluster):
+        cluster.run("local", "up", f"--base-port={cluster.base_port}", f"--ack={ack}",
+                    *flags.up.split())
+        output = cluster.run("bench", f"--rate={rate}", f"--keys={flags.keys}", "--json",
+                             f"--duration={flags.duration}s", *flags.bench.split()).stdout
+    return json.loads(output.splitlines()[-1])
+
+
+def describe(result: Any) -> str:
+    writes, totals = result["writes"], result["node_totals"]["memory"]
+    waits = ", ".join("failed" if writes[name] is None else f"{writes[name]:.1f}"
+                      for name in ("p50_ms", "p99_ms", "worst_ms"))
+    written = totals["weir_disk_written_bytes_total"] / result["elapsed_s"] / MIB
+    commit_ms = (totals.get("weir_journal_commit_microseconds_total", 0) / 1000
+                 / max(totals["weir_journal_commits_total"], 1))
+    return (f"{'held' if result['held'] else 'MISSED'}; p50, p99, worst {waits} ms; "
+            f"{writes['slow']:,} slow, {writes['refused']:,} refused; "
+            f"all disks {written:.0f} MiB/s, a commit {commit_ms:.1f} ms")
+
+
+def main() -> None:
+    flags = parse_flags()
+    held = dict.fromkeys(flags.acks, 0)
+    with tempfile.TemporaryDirectory(dir=flags.folder) as folder:
+        if flags.disk_rate or flags.sync_ms:
+            os.environ["WEIR_TEST_DISK_RATE"] = str(flags.disk_rate * MIB)
+            os.environ["WEIR_TEST_SYNC_TIME"] = str(flags.sync_ms / 1000)
+            preload("slow_disk", Path(folder))
+        holding = list(flags.acks)
+        for rate in sorted(flags.rates):
+            for ack in list(holding):
+                result = run(flags, Path(folder), ack, rate)
+                print(f"{ack:6} {rate:9,}: {describe(result)}", flush=True)
+                if result["held"]:
+                    held[ack] = rate
+                else:
+                    holding.remove(ack)
+    print("highest held:", ", ".join(f"{ack} {rate:,}" for ack, rate in held.items()))
+
+
+if __name__ == "__main__":
+    main()
