@@ -79,7 +79,8 @@ void Driver::Write(Id id, Flight& flight) {
 
 void Driver::Lookup(Id id, Flight& flight) {
   Trips& trips = *flight.request.trips;
-  flight.claim = BeginRead(trips, flight.request.key);
+  flight.claim.slot = trips.SlotOf(flight.request.key);
+  flight.claim.ticket = trips.checker().BeginRead(flight.claim.slot);
   store_.Get(trips.Name(flight.request.key),
              [this, id](Status status, Value value) { OnAnswer(id, status, value); });
 }
@@ -88,9 +89,12 @@ void Driver::Scan(Id id, Flight& flight) {
   const Request& request = flight.request;
   Trips& trips = *request.trips;
   flight.row_claims = std::make_unique<Claim[]>(trips.trip_keys());
-  for (uint32_t step = 0; step < trips.trip_keys(); ++step) {
-    flight.row_claims[step] = BeginRead(trips, ScannedKey(request, step));
+  const std::span claims(flight.row_claims.get(), trips.trip_keys());
+  for (uint32_t step = 0; step < claims.size(); ++step) {
+    claims[step].slot = trips.SlotOf(ScannedKey(request, step));
+    trips.checker().PrefetchWord(claims[step].slot);
   }
+  for (Claim& claim : claims) claim.ticket = trips.checker().BeginRead(claim.slot);
   const std::string start = trips.TripPrefix(request.key);
   std::string end = start;
   ++end.back();
@@ -147,6 +151,7 @@ void Driver::OnRows(Id id, const Status& status, std::span<const Row> rows) {
   // A row that is out of place is never matched, and neither is any after it.
   std::vector<Value> values(request.trips->trip_keys());
   for (uint32_t step = 0; step < values.size() && !rows.empty(); ++step) {
+    request.trips->checker().PrefetchWord(flight.row_claims[step].slot);
     if (rows.front().key != request.trips->Name(ScannedKey(request, step))) continue;
     values[step] = rows.front().value;
     rows = rows.subspan(1);
@@ -167,11 +172,6 @@ void Driver::Finish(Id id, const Flight& flight, const Status& status, Instant n
     listener_.OnAnswer(flight.request, status, flight.size, now);
   }
   flights_.Remove(id);
-}
-
-Driver::Claim Driver::BeginRead(Trips& trips, KeyNumber key) {
-  const Checker::Slot slot = trips.SlotOf(key);
-  return {slot, trips.checker().BeginRead(slot)};
 }
 
 void Driver::EndRead(const Request& request, KeyNumber key, Claim claim, bool answered,

@@ -95,7 +95,6 @@ class Driver {
   void OnRows(Id id, const Status& status, std::span<const Row> rows);
   void Finish(Id id, const Flight& flight, const Status& status, Instant now);
 
-  static Claim BeginRead(Trips& trips, KeyNumber key);
   void EndRead(const Request& request, KeyNumber key, Claim claim, bool answered, Value value);
   void Report(Kind kind, std::string_view key, std::string_view problem);
 

@@ -15,8 +15,10 @@ namespace {
 
 // Leaves a thread room to catch up. More threads would only send smaller batches, at a higher cost.
 constexpr double kOperationsPerThread = 500'000;
-// In operations: what one costs through RESP, and how many bytes of its value cost another.
+// What an operation counts as through RESP, and there if it needs a send of its own.
 constexpr double kRespWeight = 2;
+constexpr double kUnbatchedWeight = 16;
+// So many bytes of a value cost as much as an operation.
 constexpr double kBytesPerOperation = 2 * kKiB;
 // A busy thread gains most by a long tick, and a quiet one's waits would suffer most by it.
 constexpr Duration kTickMin = 200us;
@@ -62,8 +64,9 @@ Duration ChooseTick(const Settings& settings) {
 
 uint32_t ChooseThreads(const Settings& settings, double value_size, uint32_t cores) {
   const Shape& shape = settings.shape;
-  const double weight =
-      std::max(settings.interface == "resp" ? kRespWeight : 1, value_size / kBytesPerOperation);
+  const double weight = std::max({settings.interface == "resp" ? kRespWeight : 1,
+                                  shape.pipeline > 0 ? kUnbatchedWeight / shape.pipeline : 1,
+                                  value_size / kBytesPerOperation});
   const double wanted = settings.closed_loop
                             ? cores / 4.0
                             : weight * OperationsPerSecond(settings) / kOperationsPerThread;
