@@ -91,7 +91,7 @@ size_t Connection::OnData(std::string_view bytes) {
 
 void Connection::AddInput(std::string_view input) {
   input_.Back().Append(input);
-  flood_.OnBacklog(shared_.loop.now(), input.size(), input_.size());
+  flood_.OnBacklog(shared_.loop.now(), input.size(), input_.size(), pipeline_.load());
 }
 
 void Connection::OnCalled() {

@@ -52,18 +52,19 @@ TEST(Connection, StopsReadingWhileTheStoreIsSlow) {
 
 TEST(Connection, RefusesStaleInputOfAClientThatKeepsSendingTooFast) {
   Rig rig;
-  // The store does 1,024 commands in 10 ms, and the client sends twice as many.
+  // The store does 4,096 commands in 10 ms, and the client sends twice as many.
   int sent = 0;
-  for (int ms = 0; ms < 400; ++ms) {
+  for (int turn = 0; turn < 1200; ++turn) {
     for (int i = 0; i < 100; ++i, ++sent) {
       rig.peer.unsent.Append(fmt::format("SET {0} v\nECHO {0}\n", 100'000 + sent));
     }
-    rig.Turn(1ms);
-    if (ms % 10 == 0) rig.store.AnswerAll();
+    rig.Turn(250us);
+    if (turn % 40 == 0) rig.store.AnswerAll();
   }
   const auto answered = std::ranges::count(rig.peer.received, '$');
-  EXPECT_GT(answered, sent - 30 * 100);
+  EXPECT_GT(answered, sent - 30 * 400);
   EXPECT_GT(rig.store.data.size(), sent * 0.4);
+  EXPECT_LT(rig.store.data.size(), sent * 0.8);
 
   const std::vector<std::string> lines = absl::StrSplit(rig.Ask(""), "\r\n");
   ASSERT_EQ(lines.size(), 3 * sent + 1);
@@ -71,6 +72,19 @@ TEST(Connection, RefusesStaleInputOfAClientThatKeepsSendingTooFast) {
     ASSERT_EQ(lines[i + 2], std::to_string(100'000 + i / 3));
     ASSERT_THAT(lines[i], StartsWith(rig.store.data.contains(lines[i + 2]) ? "+OK" : "-BUSY"));
   }
+}
+
+TEST(Connection, NeverRefusesAClientThatSendsOnlyAsItIsAnswered) {
+  Rig rig;
+  const std::string command = Encoding({"SET", "k", std::string(10'000, 'v')});
+  size_t sent = 0;
+  for (int ms = 0; ms < 1000; ++ms) {
+    const size_t answered = std::ranges::count(rig.peer.received, '\n');
+    for (int i = 0; i < 10 && sent < answered + 250; ++i, ++sent) rig.peer.unsent.Append(command);
+    rig.Turn(1ms);
+    for (int i = 0; i < 2 && rig.store.pending_count() > 0; ++i) rig.store.Step(0);
+  }
+  EXPECT_EQ(rig.Ask("").size(), sent * strlen("+OK\r\n"));
 }
 
 TEST(Connection, HoldsLittleForAMillionLargeGetsThatAreNeverRead) {
