@@ -18,6 +18,7 @@ constexpr size_t kWaitingSizeMax = 320 * kMiB;
 constexpr size_t kRequestLoad = 256;
 // Riders copy their leader's value.
 constexpr size_t kTurnCopySizeMax = 2 * kMiB;
+constexpr size_t kPrefetchSizeMax = 512;
 // So many rows fit in an answer whatever their size.
 constexpr uint64_t kSafeRowCount = kAnswerSizeMax / (kKeySizeMax + kValueSizeMax) - 1;
 
@@ -271,6 +272,7 @@ void Pipeline::SendScan(Ticket& ticket) {
 }
 
 void Pipeline::OnOutcomes(Ticket& ticket, Status status, std::span<const Outcome> outcomes) {
+  Prefetch(&ticket.reply, sizeof(Buffer));
   const size_t step_count = ticket.simple ? 1 : ticket.request->plan.steps.size();
   if (status.ok()) WEIR_CHECK(outcomes.size() == step_count);
   OnAnswer(ticket, status, [&](Writer reply) {
@@ -325,6 +327,11 @@ void Pipeline::Release(Ticket& ticket) { pools_.requests.Return(std::move(ticket
 
 void Pipeline::Retire() {
   while (!window_.empty() && window_.front().settled()) {
+    if (const Ticket* later = window_.Peek(8))
+      Prefetch(later, sizeof(Ticket) - sizeof(Ticket::key));
+    if (const Ticket* soon = window_.Peek(4); soon && !soon->reply.empty()) {
+      Prefetch(soon->reply.view().data(), std::min(soon->reply.size(), kPrefetchSizeMax));
+    }
     std::unique_ptr<Ticket> ticket = window_.Pop();
     answered_size_ -= ticket->reply.size();
     if (!ticket->reply.empty()) sink_.Splice(ticket->reply);

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/types.h"
 
 namespace weir::resp {
@@ -18,7 +19,7 @@ class Spares {
     if (items_.empty()) return std::make_unique<Item>();
     std::unique_ptr<Item> item = std::move(items_.back());
     items_.pop_back();
-    if (!items_.empty()) Prefetch(*items_.back());
+    if (!items_.empty()) Prefetch(items_.back().get(), sizeof(Item));
     return item;
   }
 
@@ -28,12 +29,6 @@ class Spares {
 
  private:
   static constexpr size_t kCountMax = 8192;
-
-  static void Prefetch(const Item& item) {
-    for (size_t offset = 0; offset < sizeof(Item); offset += 64) {
-      __builtin_prefetch(reinterpret_cast<const char*>(&item) + offset);
-    }
-  }
 
   std::vector<std::unique_ptr<Item>> items_;
 };

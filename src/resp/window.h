@@ -23,6 +23,10 @@ class Window {
   Ticket& at(Ticket::Number number) { return *tickets_[number - front_number_]; }
   bool IsSettled(Ticket::Number number) { return number < front_number_ || at(number).settled(); }
 
+  // The ticket so far behind the front, if there is one.
+  const Ticket* Peek(size_t distance) const {
+    return distance < size() ? tickets_[distance].get() : nullptr;
+  }
   Ticket& front() { return *tickets_.front(); }
   bool empty() const { return tickets_.empty(); }
   size_t size() const { return end_number_ - front_number_; }
