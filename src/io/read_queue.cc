@@ -36,6 +36,7 @@ void ReadQueue::Poll() {
   Start();
   deferred_ = false;
   if (size() == 0) return timer_.Cancel();
+  if (!waiting_.empty()) loop_.Hurry();
   pause_ = fruitless ? std::min(2 * pause_, kPauseMax)
                      : std::clamp<Duration>(started_.size() * kPauseForEach, kPauseMin, kBusyPause);
   timer_.After(waiting_.empty() ? pause_ : kPauseMin);

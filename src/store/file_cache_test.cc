@@ -81,5 +81,26 @@ TEST_F(FileCacheTest, AColdLookupNamesItsReadAndSurvivesItsFailure) {
   EXPECT_GT(cold_count, 50);
 }
 
+// Fewer bits go to each key of a small group, so most runs must refuse it by its group.
+TEST(Filter, AbsentKeysOfSmallGroupsAlmostNeverRead) {
+  constexpr uint64_t kTripCount = 8000;
+  const auto key = [](uint64_t trip, int field) {
+    return fmt::format("ledger/{{trip:{:016x}}}field{}", trip * 0x9e3779b97f4a7c15, field);
+  };
+  Rig rig({}, 0);
+  const auto tree = rig.shelf->NewTree({}, 1);
+  for (uint64_t trip = 1; trip <= kTripCount; ++trip) {
+    for (int field = 0; field < 5; ++field) rig.log.Write(*tree, key(trip, field), "value");
+    if (trip % (kTripCount / 16) == 0) Flush(*tree);
+  }
+  for (const auto [first_trip, percent] : {std::array<uint64_t, 2>{1, 2}, {kTripCount + 1, 1}}) {
+    const uint64_t reads = rig.disk->read_count();
+    for (uint64_t i = 0; i < kTripCount; ++i) {
+      ASSERT_FALSE(Answer(tree->Get(key(first_trip + i, 5), kNewest)).value());
+    }
+    EXPECT_LT(rig.disk->read_count() - reads, kTripCount * percent / 100);
+  }
+}
+
 }  // namespace
 }  // namespace weir::store

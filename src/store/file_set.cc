@@ -66,6 +66,7 @@ absl::Status RunSearch::Find(std::string_view key, Position at, BlockReader& rea
                              std::optional<std::string_view>& value) {
   for (; Candidate() != nullptr; ++next_) {
     const SortedFile& file = *files_[next_];
+    if (!file.MayHold(key, hash_)) continue;
     if (file.stands_in() && (key < file.first_key() || key > file.last_key())) continue;
     BlockView block;
     WEIR_TRY(reader.Read(file, file.BlockFor(key, at), block));

@@ -66,7 +66,7 @@ class RunSearch {
   // Starts to fetch the filters, so that their cache misses overlap.
   RunSearch(const FileSet& files, std::string_view key, uint64_t hash);
 
-  // The next file whose filter passes the key; null if there is none.
+  // The next file whose filter passes the key's own hash; null if there is none.
   const SortedFile* Candidate();
   // Sets `value` from the first run with a version of the same key up to `at`; it lasts as long as
   // the reader's block. After a failure, another call goes on from the run that could not be read.

@@ -10,12 +10,16 @@ namespace {
 
 // A block would rather end between groups, which shortens separators and lets a scan of one group
 // read one block, and failing that between keys.
-constexpr size_t kBlockSizeBetweenGroups = 3584;
-constexpr size_t kBlockSizeBetweenKeys = 5120;
+constexpr size_t kBlockSizeBetweenGroups = 4608;
+constexpr size_t kBlockSizeBetweenKeys = 6656;
 constexpr size_t kBlockSizeBetweenVersions = 8192;
 
 constexpr size_t kFilterBitsPerHash = 16;
 constexpr size_t kFilterBitsPerKeyMax = 20;
+// A key must pass with its group too, and few runs hold any one small group. If nearly all keys are
+// in such groups, fewer bits do as well.
+constexpr size_t kFilterBitsPerGroupedHash = 10;
+constexpr size_t kSmallGroupKeyCount = 64;
 
 }  // namespace
 
@@ -60,8 +64,9 @@ absl::StatusOr<FilePtr> FileWriter::Finish() {
   EndBlock(true);
   WEIR_TRY(EndChunk());
 
-  const Filter filter(
-      hashes_, std::min(hashes_.size() * kFilterBitsPerHash, key_count_ * kFilterBitsPerKeyMax));
+  const bool grouped = grouped_key_count_ >= key_count_ - key_count_ / 16;
+  const size_t bits = hashes_.size() * (grouped ? kFilterBitsPerGroupedHash : kFilterBitsPerHash);
+  const Filter filter(hashes_, std::min(bits, key_count_ * kFilterBitsPerKeyMax));
   Buffer encoded;
   Encode(encoded, FileMeta{kFileFormat, salt_, first_key_, last_key_, stats_, block_entries_.view(),
                            filter.bytes()});
@@ -87,11 +92,16 @@ bool FileWriter::NoteKey(std::string_view key, uint64_t hash) {
   ++key_count_;
   hashes_.push_back(hash);
   if (group_size_ > 0 && key.starts_with(std::string_view(last_key_).substr(0, group_size_))) {
+    if (++group_key_count_ <= kSmallGroupKeyCount) ++grouped_key_count_;
     return false;
   }
   const std::string_view group = GroupOf(key);
-  if (group.size() < key.size()) hashes_.push_back(Hash(group));
   group_size_ = group.size() < key.size() ? group.size() : 0;
+  group_key_count_ = 1;
+  if (group_size_ > 0) {
+    hashes_.push_back(Hash(group));
+    ++grouped_key_count_;
+  }
   return true;
 }
 

@@ -49,8 +49,10 @@ class FileWriter {
   std::string first_key_;
   std::string last_key_;
   Position last_version_ = 0;
-  size_t group_size_ = 0;  // Of the last key; 0 if it is in no group.
+  size_t group_size_ = 0;       // Of the last key; 0 if it is in no group.
+  size_t group_key_count_ = 0;  // Of that group.
   size_t key_count_ = 0;
+  size_t grouped_key_count_ = 0;  // Those among the first few of a group.
   std::vector<uint64_t> hashes_;  // Of keys and groups.
 };
 

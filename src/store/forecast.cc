@@ -34,6 +34,7 @@ Forecast::Stage Forecast::Next() {
     case Stage::kFilters:
       file_ = search_->Candidate();
       if (file_ == nullptr) return Stage::kDone;
+      file_->filter().Prefetch(Hash(GroupOf(key_)));
       [[fallthrough]];
     case Stage::kIndex:
       if (file_->PrefetchIndex(key_, index_depth_++)) return Stage::kIndex;

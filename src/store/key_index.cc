@@ -22,11 +22,12 @@ KeyIndex::KeyIndex(std::span<const std::string_view> keys) {
   prefix_ = keys.front().substr(0, SharedPrefixSize(keys.front(), keys.back()));
   std::vector<uint64_t>& words = levels_.back();
   words.reserve(keys.size());
-  tail_ends_.reserve(keys.size());
   for (std::string_view key : keys) {
     key.remove_prefix(prefix_.size());
+    if (words.size() % kStride == 0) tail_counts_.push_back(tail_ends_.size());
     words.push_back(Abbreviate(key));
-    if (IsPartial(words.back())) tails_ += key.substr(kAbbreviatedSize);
+    if (!IsPartial(words.back())) continue;
+    tails_ += key.substr(kAbbreviatedSize);
     tail_ends_.push_back(tails_.size());
   }
   for (size_t depth = kLevelCount - 1; depth > 0; --depth) {
@@ -35,7 +36,9 @@ KeyIndex::KeyIndex(std::span<const std::string_view> keys) {
     for (size_t i = 0; i < above.size(); ++i) above[i] = levels_[depth][(i + 1) * kStride - 1];
   }
   tails_.shrink_to_fit();
-  if (tails_.empty()) tail_ends_ = std::vector<uint32_t>();
+  tail_ends_.shrink_to_fit();
+  if (tails_.empty()) tail_counts_.clear();
+  tail_counts_.shrink_to_fit();
 }
 
 std::string KeyIndex::Key(size_t index) const {
@@ -49,7 +52,9 @@ std::string KeyIndex::Key(size_t index) const {
 }
 
 size_t KeyIndex::memory_bytes() const {
-  size_t bytes = prefix_.size() + tail_ends_.capacity() * sizeof(uint32_t) + tails_.size();
+  size_t bytes = prefix_.size() +
+                 (tail_counts_.capacity() + tail_ends_.capacity()) * sizeof(uint32_t) +
+                 tails_.size();
   for (const auto& level : levels_) bytes += level.capacity() * sizeof(uint64_t);
   return bytes;
 }
@@ -98,8 +103,10 @@ std::span<const uint64_t> KeyIndex::Descend(uint64_t word, size_t depth, const c
 }
 
 std::string_view KeyIndex::Tail(size_t index) const {
-  const size_t begin = index == 0 ? 0 : tail_ends_[index - 1];
-  return std::string_view(tails_).substr(begin, tail_ends_[index] - begin);
+  const auto before = std::span(words()).first(index).last(index % kStride);
+  const size_t rank = tail_counts_[index / kStride] + std::ranges::count_if(before, IsPartial);
+  const size_t begin = rank == 0 ? 0 : tail_ends_[rank - 1];
+  return std::string_view(tails_).substr(begin, tail_ends_[rank] - begin);
 }
 
 }  // namespace weir::store

@@ -45,7 +45,9 @@ class KeyIndex {
   // The last has each key's abbreviation, after the prefix. Each other has the last word of every
   // whole stride of the next.
   std::array<std::vector<uint64_t>, kLevelCount> levels_;
-  std::vector<uint32_t> tail_ends_;  // Empty if no key has a tail.
+  // Only keys with partial words have tails. How many do before each stride; empty if none does.
+  std::vector<uint32_t> tail_counts_;
+  std::vector<uint32_t> tail_ends_;
   std::string tails_;
 };
 

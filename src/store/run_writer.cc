@@ -97,7 +97,7 @@ uint64_t RunWriter::KeyHash() {
 // Oldest first, since what is deleted is usually old.
 bool RunWriter::OlderMayHold() {
   return std::ranges::any_of(std::views::reverse(setting_.older_runs), [&](const RunPtr& run) {
-    return run->FileFor(key_).filter().MayContain(KeyHash());
+    return run->FileFor(key_).MayHold(key_, KeyHash());
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/hash.h"
 #include "base/keys.h"
 #include "store/block.h"
 #include "store/file_format.h"
@@ -35,6 +36,10 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
   SortedFile(FileRef ref, const FileMeta& meta);
   ~SortedFile();
 
+  // False only if it has no version of the key. Far more exact than the filter with `hash` alone.
+  bool MayHold(std::string_view key, uint64_t hash) const {
+    return filter_.MayContain(hash) && filter_.MayContain(Hash(GroupOf(key)));
+  }
   // The only block that can hold the key's newest version up to `at`.
   size_t BlockFor(std::string_view key, Position at) const;
   // For BlockFor(), as KeyIndex::PrefetchLevel().
