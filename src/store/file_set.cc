@@ -27,6 +27,17 @@ Run::Run(uint64_t rank, std::vector<FilePtr> files, Cut cut)
   std::vector<std::string_view> starts;
   for (size_t i = 1; i < files_.size(); ++i) starts.emplace_back(files_[i]->first_key());
   starts_ = KeyIndex(starts);
+  if (files_.size() == 1 && cut_.key.empty()) {
+    sole_file_ = files_.front().get();
+    sole_filter_ = sole_file_->filter().lines();
+  }
+}
+
+Run::Probe Run::ProbeFor(std::string_view key, uint64_t hash) const {
+  if (sole_file_ == nullptr && !cut_.Spares(key)) return {};
+  const SortedFile* file = sole_file_ != nullptr ? sole_file_ : &FileFor(key);
+  const auto lines = sole_file_ != nullptr ? sole_filter_ : file->filter().lines();
+  return {file, &lines[Filter::LineOf(hash, lines.size())]};
 }
 
 bool Run::damaged() const {
@@ -51,21 +62,21 @@ double ShareInside(const SortedFile& file, const Bounds& bounds) {
 
 RunSearch::RunSearch(const FileSet& files, std::string_view key, uint64_t hash) : hash_(hash) {
   for (const RunPtr& run : files.runs) {
-    if (!run->cut().Spares(key)) continue;
-    files_.push_back(&run->FileFor(key));
-    files_.back()->filter().Prefetch(hash);
+    const Run::Probe probe = run->ProbeFor(key, hash);
+    if (probe.file != nullptr) probes_.push_back(probe);
   }
+  for (const Run::Probe& probe : probes_) PrefetchLine(probe.line);
 }
 
 const SortedFile* RunSearch::Candidate() {
-  while (next_ < files_.size() && !files_[next_]->filter().MayContain(hash_)) ++next_;
-  return next_ < files_.size() ? files_[next_] : nullptr;
+  while (next_ < probes_.size() && !probes_[next_].line->MayContain(hash_)) ++next_;
+  return next_ < probes_.size() ? probes_[next_].file : nullptr;
 }
 
 absl::Status RunSearch::Find(std::string_view key, Position at, BlockReader& reader,
                              std::optional<std::string_view>& value) {
   for (; Candidate() != nullptr; ++next_) {
-    const SortedFile& file = *files_[next_];
+    const SortedFile& file = *probes_[next_].file;
     if (!file.MayHold(key, hash_)) continue;
     if (file.stands_in() && (key < file.first_key() || key > file.last_key())) continue;
     BlockView block;

@@ -23,6 +23,14 @@ class Run {
     return *files_[files_.size() == 1 ? 0 : starts_.CountUpTo(key)];
   }
 
+  // That file and its filter's line for the key's hash, neither of which this touches if it can
+  // help it. Null if the key is cut off.
+  struct Probe {
+    const SortedFile* file;
+    const Filter::Line* line;
+  };
+  Probe ProbeFor(std::string_view key, uint64_t hash) const;
+
   const std::vector<FilePtr>& files() const { return files_; }
   // Higher for a newer run of one tree. It lets a job name its inputs across a split.
   uint64_t rank() const { return rank_; }
@@ -32,6 +40,9 @@ class Run {
   bool damaged() const;
 
  private:
+  // Set if there is only one file, and no cut.
+  const SortedFile* sole_file_ = nullptr;
+  std::span<const Filter::Line> sole_filter_;
   std::vector<FilePtr> files_;
   KeyIndex starts_;  // Of all files but the first.
   uint64_t rank_;
@@ -75,7 +86,7 @@ class RunSearch {
 
  private:
   uint64_t hash_;
-  absl::InlinedVector<const SortedFile*, 32> files_;
+  absl::InlinedVector<Run::Probe, 24> probes_;
   size_t next_ = 0;
 };
 

@@ -9,7 +9,14 @@ Forecast::Forecast(std::string_view key) : key_(key), hash_(Hash(key)) {}
 
 void Forecast::Step(Memtables& memtables, const std::shared_ptr<const FileSet>& files) {
   if (stage_ == Stage::kNothing) {
+    memtables.PrefetchIndex();
+    PrefetchLine(&files->runs);
+    stage_ = Stage::kHeads;
+    return;
+  }
+  if (stage_ == Stage::kHeads) {
     memtables.Prefetch(hash_);
+    PrefetchAll(std::span(files->runs));
     stage_ = Stage::kSlot;
     return;
   }
@@ -34,6 +41,9 @@ Forecast::Stage Forecast::Next() {
     case Stage::kFilters:
       file_ = search_->Candidate();
       if (file_ == nullptr) return Stage::kDone;
+      PrefetchObject(*file_);
+      return Stage::kFile;
+    case Stage::kFile:
       file_->filter().Prefetch(Hash(GroupOf(key_)));
       [[fallthrough]];
     case Stage::kIndex:

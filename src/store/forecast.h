@@ -22,7 +22,18 @@ class Forecast {
 
  private:
   // What the last step has asked for.
-  enum class Stage : uint8_t { kNothing, kSlot, kEntry, kFilters, kIndex, kChunk, kTrailer, kDone };
+  enum class Stage : uint8_t {
+    kNothing,
+    kHeads,
+    kSlot,
+    kEntry,
+    kFilters,
+    kFile,
+    kIndex,
+    kChunk,
+    kTrailer,
+    kDone
+  };
 
   Stage Next();
 

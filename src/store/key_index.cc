@@ -95,7 +95,7 @@ std::span<const uint64_t> KeyIndex::Descend(uint64_t word, size_t depth, const c
     const std::span<const uint64_t> rest = std::span(levels_[next]).subspan(first);
     stride = rest.first(std::min(kStride, rest.size()));
   }
-  Prefetch({reinterpret_cast<const char*>(stride.data()), stride.size_bytes()});
+  PrefetchAll(stride);
   if (beside != nullptr && depth == kLevelCount - 1) {
     Prefetch({beside, (kStride + 2) * sizeof(uint32_t)}, first * sizeof(uint32_t));
   }

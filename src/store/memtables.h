@@ -14,6 +14,9 @@ class Memtables {
   Memtables(Folder& folder, uint64_t seed) : folder_(folder), seed_(seed) {}
 
   void Insert(const Record& record, const pool::Block& block);
+  void PrefetchIndex() const {
+    if (index_) PrefetchObject(*index_);
+  }
   void Prefetch(uint64_t hash) const {
     if (index_) index_->Prefetch(hash);
   }

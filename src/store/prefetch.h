@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <span>
 #include <string_view>
 
 namespace weir::store {
@@ -26,8 +27,13 @@ inline void Prefetch(std::string_view bytes, size_t distance = 0) {
 }
 
 template <class T>
+void PrefetchAll(std::span<T> objects) {
+  Prefetch({reinterpret_cast<const char*>(objects.data()), objects.size_bytes()});
+}
+
+template <class T>
 void PrefetchObject(const T& object) {
-  Prefetch({reinterpret_cast<const char*>(&object), sizeof object});
+  PrefetchAll(std::span(&object, 1));
 }
 
 }  // namespace weir::store
