@@ -94,6 +94,7 @@ void EpollLoop::Run() {
     const Duration spacing =
         pacer_.Spacing(now(), WallTime(), {request_count(), socket_call_count_}) /
         (spacing_halved() ? 2 : 1);
+    set_spacing(spacing);
     // Away from epoll, so that what arrives meanwhile costs its sender no wake-up.
     if (spacing > kSpacingMin && !hurried()) std::this_thread::sleep_until(now() + spacing);
   }

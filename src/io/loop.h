@@ -42,6 +42,9 @@ class Loop {
   void Hurry(Duration length = 0ns) { hurried_until_ = std::max(hurried_until_, now_ + length); }
   // For a while, paced turns are half as far apart. It is for requests that take many turns.
   void HalveSpacing() { halved_until_ = now_ + 100ms; }
+  // How far apart the turns are being kept. Whoever turns the loop sets it.
+  Duration spacing() const { return spacing_; }
+  void set_spacing(Duration spacing) { spacing_ = spacing; }
 
   // Never blocks or fails: trouble is reported by closing the stream.
   virtual std::unique_ptr<Stream> Dial(const Endpoint& endpoint) = 0;
@@ -64,6 +67,7 @@ class Loop {
   uint64_t request_count_ = 0;
   Instant hurried_until_;
   Instant halved_until_;
+  Duration spacing_{};
   std::mt19937_64 random_;
   std::multimap<Instant, Timer*> timers_;
   std::vector<Task> deferred_;

@@ -19,6 +19,7 @@ constexpr size_t kHeldBytesMax = 4 * kMiB;
 constexpr size_t kHeldRepliesMax = 65536;
 // Past this, a connection's batches share the next call, so a stalled disk costs no memory.
 constexpr size_t kDurabilityCallsMax = 1024;
+constexpr int kReportTurnCountMax = 4;
 // For pacing. The count of verbs would not do: it falls as the owners' turns grow longer.
 constexpr size_t kRequestSize = 256;
 
@@ -141,6 +142,7 @@ class Connection final : rpc::Channel::Receiver {
  private:
   bool OnFrame(std::string_view batch) override {
     context_.loop.CountRequest(batch.size() / kRequestSize);
+    ReportDurable();
     BatchOutcome outcome = {};
     replies_.Add(ReplyKind::kExecuted, [&](Buffer& results) {
       outcome = ExecuteBatch(context_.regions, batch, results);
@@ -160,10 +162,28 @@ class Connection final : rpc::Channel::Receiver {
     context_.when_durable([mailbox = mailbox_](bool durable) { mailbox->Put(durable); });
   }
 
+  // A loop that spaces its turns hears from many busy lanes. Each will soon send another batch, and
+  // the news can share a packet with that one's reply.
   void OnDurable(bool durable) {
-    replies_.Add(ReplyKind::kFlushed,
-                 [&](Buffer& body) { Encode(body, durable, batches_by_call_.Pop()); });
+    const size_t batch_count = batches_by_call_.Pop();
+    if (durable) {
+      batches_unreported_ += batch_count;
+      const Duration patience = kReportTurnCountMax * context_.loop.spacing();
+      patience > 0ns ? report_timer_.Within(patience) : ReportDurable();
+    } else {
+      ReportDurable();
+      Report(false, batch_count);
+    }
     CallDisk();
+  }
+
+  void ReportDurable() {
+    report_timer_.Cancel();
+    if (batches_unreported_ > 0) Report(true, std::exchange(batches_unreported_, 0));
+  }
+
+  void Report(bool durable, size_t batch_count) {
+    replies_.Add(ReplyKind::kFlushed, [&](Buffer& body) { Encode(body, durable, batch_count); });
   }
 
   const Context& context_;
@@ -172,6 +192,8 @@ class Connection final : rpc::Channel::Receiver {
   std::shared_ptr<Mailbox> mailbox_;
   Fifo<size_t> batches_by_call_;
   size_t batches_without_call_ = 0;
+  size_t batches_unreported_ = 0;
+  io::Timer report_timer_{context_.loop, [this] { ReportDurable(); }};
   Task on_close_;
 };
 

@@ -167,6 +167,31 @@ TEST_F(Verbs, AStalledFlushDelaysOnlyItself) {
   EXPECT_THAT(Await(1), ElementsAre("4 disk"));
 }
 
+TEST_F(Verbs, APacedLoopReportsAFlushWithItsNextReplyOrSoon) {
+  const Handle handle = AddRegion(4096);
+  const auto flush = [&](uint64_t source, size_t awaited = 1) {
+    pair_->Flush(handle, {source});
+    pair_->Read(handle, 0, 0, {});
+    return Await(awaited);
+  };
+  network_.loop->set_spacing(1h);
+  for (const uint64_t source : {1, 2, 3}) ASSERT_THAT(flush(source), ElementsAre("0 ok"));
+  FinishDiskCall(true);
+  FinishDiskCall(true);
+  for (int turn = 0; turn < 10; ++turn) network_.loop->Turn(1ms);
+  EXPECT_THAT(completions_, IsEmpty());
+  EXPECT_THAT(flush(4, 3), ElementsAre("1 ok", "2 ok", "0 ok"));
+
+  FinishDiskCall(true);
+  FinishDiskCall(false);
+  EXPECT_THAT(Await(2), ElementsAre("3 ok", "4 disk"));
+
+  network_.loop->set_spacing(1ms);
+  flush(5);
+  FinishDiskCall(true);
+  EXPECT_THAT(Await(1), ElementsAre("5 ok"));
+}
+
 TEST_F(Verbs, ALongStallCostsABoundedNumberOfDiskCalls) {
   const Handle handle = AddRegion(0);
   for (uint64_t source = 0; source < 1500; ++source) {
