@@ -7,7 +7,7 @@ The figures come from `store_benchmark`'s `Ledger`: live data flat, half of the 
 floor always at the newest write. They are counts, so the machine's load does not affect them. "Written" is for each byte of SET
 keys and values. "Space" is disk over live bytes, averaged over time and sampled between jobs.
 
-## The policy
+## The first policy
 
 Filters make a run cheap for lookups and for scans of one group, so the tree merges as late as it can.
 
@@ -52,3 +52,98 @@ The aim for space holds as an average over many trees. One tree reaches up to tw
 about three times while that merge's output and inputs both exist. A node with few ranges needs that room.
 
 Once the journal was counted this proved too loose. A node now [sweeps its trees sooner](space.md).
+
+## Sweeping only the dead runs
+
+### The problem
+
+With the node's garbage held to 0.25, merges wrote 1.5 to 1.7 bytes for each user byte, more than the journal, on a machine
+whose limit is its disk. A full merge rewrites every live record to free a third as much. But garbage is not spread evenly:
+in a ledger it is the oldest runs, which die nearly whole.
+
+### What was built (3ad61ed, e2a4393)
+
+- **Witnesses.** A merge may read newer runs without writing them. Their records hide older ones by the usual rule for floors
+  and pins. Any subset of the newer runs is safe, since leaving one out only keeps more. The output still replaces adjacent
+  runs, so checkpoints, splits, cuts and rebuilds did not change.
+- **A census.** Each file stores up to 64 sampled keys. Looking them up in the other runs' filters tells which run hides how
+  much of which, and which tombstones hide nothing any more. It needs no state but the files, so it survives restarts and copies.
+  The old figure, of what a file hid when it was written, could not say whose bytes those were, nor that they had gone.
+- **The best sweep** is the stretch of runs that frees the most for its bytes written plus 0.75 of its bytes read. It counts for
+  less if its runs are dying fast. The node sweeps the tree whose best is best.
+- **Merges for the bound on runs** stay under 0.3 of a tree that has garbage, and lean towards small ones.
+
+### Figures
+
+`store_benchmark`'s `Space`: eight trees of 32 MiB under the node's rule, in steady state, with nothing cached. Bytes that
+merges write for each user byte, before (8e33e9c) and after. Flushes did not change. Space is 1.24 to 1.28 before and 1.24 to
+1.30 after, or 1.05 without deletes.
+
+| Memtable, of its range | 1/12 | 1/64 | 1/256 |
+| --- | --- | --- | --- |
+| Ledger | 1.40, **0.61** | 1.99, **1.20** | 2.55, **2.06** |
+| Trips of 50 keys | 1.34, **0.55** | 1.91, **1.36** | 2.63, 2.73 |
+| Time-ordered, in one range | 1.41, **0.58** | 1.99, **1.19** | 2.55, **1.99** |
+| Skewed overwrites | 1.73, **0.86** | 1.95, **1.61** | 2.51, **2.29** |
+| Uniform overwrites | 2.16, **1.75** | 3.03, **2.70** | 3.82, **3.56** |
+| Inserts only | 0, 0 | 0.97, 0.97 | 2.22, **1.87** |
+
+`benchmarks/churn.py --parts churn --duration 200s --rate 80000 --keys 2000000 --ack memory --pool-size 2GiB`, on four cores and
+a file system in memory, one run each. Space leaves out the first 20 s.
+
+| Build | Ranges | Journal, flushes, merges | In all | Disk / live: means, highest |
+| --- | --- | --- | --- | --- |
+| Before | 5 or 6 | 1.18, 0.79, 1.69 | 3.66 | 1.47 to 1.54, 1.76 |
+| 3ad61ed | 5 | 1.18, 0.66, 0.72 | 2.56 | 1.43 to 1.45, 1.56 |
+| e2a4393 | 8 | 1.21, 0.66, 0.64 | 2.51 | 1.50 to 1.53, 1.55 |
+
+I do not know why the first row's flushes were higher. The peaks fell because a merge's output is smaller.
+
+The price, for the ledger at 1/12:
+
+| | Before | After |
+| --- | --- | --- |
+| Mean runs | 5.7 | 10.5 |
+| Reads for a cold lookup, a cold trip | 1.00, 1.42 | 1.00, 1.52 |
+| Reads for 50 cold rows across groups | 7.3 | **15.0** |
+| The same scan from memory, µs, two runs | 20, 19 | 25, 29 |
+| Bytes that merges read | 2.01 | 2.04 |
+| Merge CPU for a SET, from memory, ns | 420, 404 | 308, 393 |
+| The same from the disk | 430, 463 | 615, 553 |
+
+Uniform overwrites read a tenth more, and a cold trip there takes 3.5 reads, not 2.3. **Merge CPU did not measurably fall**; the
+machine was busy, and flushes, which hardly changed, varied as much. The time goes into passing records, and as many are passed as before.
+Comparing one word of each key, and hashing only what is written, are in those figures. Prefetching no values, a third as far, or only
+to the outer caches was no better.
+
+### What went wrong on the way
+
+| Step | Ledger at 1/8 | 1/12 | 1/64 | Uniform at 1/64 |
+| --- | --- | --- | --- | --- |
+| Witnesses and census | | 0.72 | 1.55 | 3.42 |
+| False matches subtracted | | 0.71 | 1.53 | 2.72 |
+| Leaning to small merges | 1.03 | 0.71 | 1.37 | 2.72 |
+| Dying runs count for less (square root) | 0.98 | 0.72 | 1.42 | |
+| The same at full weight | 1.05 | 1.02 | 1.41 | |
+| No large runs, without that discount | 0.56 | 0.63 | 1.22 | |
+| Both | 0.59 | 0.61 | 1.14 | |
+
+- A filter of keys that are each alone in their group passes about 1% of absent keys. Over ten runs that was garbage which did not
+  exist, and uniform overwrites got worse than before. Such garbage could also have been swept for ever, so a run is swept alone
+  only if it predates what may hide it.
+- 0.71 at 1/12 was luck: larger memtables gave 1.03. I blamed greed, and built the discount, which did nothing. A trace showed
+  the cause. The bound on runs merged fifteen like runs, the whole ledger, into one, which was then swept three times as it died.
+- Counting a byte read as 0.4 of one written gave uniform overwrites 1.67 written and 4.26 read; 0.75 gives 1.75 and 3.43.
+
+### Left as they are
+
+| Ledger | Merged at 1/12, 1/64, 1/256 | Mean runs at 1/12 | Reads for 50 cold rows |
+| --- | --- | --- | --- |
+| **At most 24 runs, garbage 0.25** | 0.61, 1.20, 2.06 | 10.5 | 15 |
+| Garbage 0.35 | 0.52 | 10.0 | 14 |
+| 36 runs | 0.47, 0.77, 1.30 | 17.6 | 23 |
+| 48 runs | 0.36, 0.65, 1.18 | 23.9 | 31 |
+
+More garbage now buys little. More runs buy much where memtables are small: with 24, the journal included, a ledger writes 3.2
+bytes at 1/64 and 4.3 at 1/256, so it **misses the aim of 3** there. Scans across groups have paid once already, so the bound stays.
+The next step is a bound that rises for trees that nobody scans so.

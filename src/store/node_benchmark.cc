@@ -32,7 +32,8 @@ class Node {
 
   // Gives the next tree a memtable's worth of SETs, flushes it, and merges what is due.
   void Turn() {
-    auto& [load, tree] = replicas_[turn_++ % kTreeCount];
+    LedgerLoad& load = replicas_[turn_ % kTreeCount].load;
+    Tree* tree = replicas_[turn_++ % kTreeCount].tree.get();
     for (size_t bytes = 0; bytes < memtable_size_; bytes += load.record_size()) {
       load.Set([&](std::string_view key, std::optional<std::string_view> value) {
         rig_.log.Write(*tree, key, value);
@@ -57,7 +58,8 @@ class Node {
 
   // Counts the device's reads, and the time, for each kind of read.
   void Read() {
-    auto& [load, tree] = replicas_[turn_ % kTreeCount];
+    LedgerLoad& load = replicas_[turn_ % kTreeCount].load;
+    Tree* tree = replicas_[turn_ % kTreeCount].tree.get();
     const auto count = [&](const std::string& name, auto read) {
       const uint64_t before = rig_.disk->read_count();
       double ns = 0;
