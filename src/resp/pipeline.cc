@@ -91,10 +91,14 @@ void Pipeline::Advance() {
 }
 
 void Pipeline::Review(Ticket& ticket) {
-  std::vector<Ticket::Number>& predecessors = ticket.predecessors;
+  auto& predecessors = ticket.predecessors;
   if (ticket.state == State::kRiding && ticket.leader->state == State::kDone) FinishRide(ticket);
   if (ticket.tentative) NoteCoverage(ticket);
-  std::erase_if(predecessors, [this](Ticket::Number other) { return window_.IsSettled(other); });
+  predecessors.erase(
+      std::ranges::remove_if(predecessors,
+                             [this](Ticket::Number other) { return window_.IsSettled(other); })
+          .begin(),
+      predecessors.end());
   if (ticket.tentative && ticket.state == State::kDone && predecessors.empty())
     ConfirmOrUndo(ticket);
   if (ticket.state != State::kWaiting) return;
@@ -272,7 +276,7 @@ void Pipeline::SendScan(Ticket& ticket) {
 }
 
 void Pipeline::OnOutcomes(Ticket& ticket, Status status, std::span<const Outcome> outcomes) {
-  Prefetch(&ticket.reply, sizeof(Buffer));
+  if (std::exchange(warmed_at_, loop_.now()) != loop_.now()) window_.Warm();
   const size_t step_count = ticket.simple ? 1 : ticket.request->plan.steps.size();
   if (status.ok()) WEIR_CHECK(outcomes.size() == step_count);
   OnAnswer(ticket, status, [&](Writer reply) {
@@ -327,8 +331,6 @@ void Pipeline::Release(Ticket& ticket) { pools_.requests.Return(std::move(ticket
 
 void Pipeline::Retire() {
   while (!window_.empty() && window_.front().settled()) {
-    if (const Ticket* later = window_.Peek(8))
-      Prefetch(later, sizeof(Ticket) - sizeof(Ticket::key));
     if (const Ticket* soon = window_.Peek(4); soon && !soon->reply.empty()) {
       Prefetch(soon->reply.view().data(), std::min(soon->reply.size(), kPrefetchSizeMax));
     }

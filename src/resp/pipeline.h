@@ -109,6 +109,7 @@ class Pipeline {
   std::vector<Ticket*> fresh_puts_;  // Sent in this visit, and still holding their values.
   bool advance_due_ = false;
   uint64_t batch_ = 0;
+  Instant warmed_at_;
 
   size_t held_size_ = 0;
   size_t answered_size_ = 0;

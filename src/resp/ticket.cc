@@ -24,7 +24,7 @@ void Ticket::Fill(Request& from) {
 
 bool Ticket::Recycle() {
   reply.Clear();
-  return reply.capacity() + key.capacity() <= kSpareSizeMax;
+  return reply.capacity() <= kSpareSizeMax;
 }
 
 }  // namespace weir::resp

@@ -3,7 +3,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include <memory>
-#include <vector>
 
 #include "resp/request.h"
 
@@ -41,7 +40,7 @@ struct alignas(64) Ticket {
 
   Buffer reply;
   std::unique_ptr<Request> request;  // Null if it had no plan, or is simple and no longer needed.
-  std::vector<Number> predecessors;
+  absl::InlinedVector<Number, 2> predecessors;
 
   Number number = 0;
   Ticket* leader = nullptr;  // While sent or riding: the one that the store is working on.

@@ -1,11 +1,13 @@
 #include "resp/window.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace weir::resp {
 namespace {
 
 constexpr size_t kKeptKeyCount = 512;
+constexpr ptrdiff_t kWarmCountMax = 768;
 constexpr size_t kSweepSizeMin = 6;
 
 bool Overlaps(const Bounds& bounds, const Ticket& ticket) {
@@ -43,6 +45,13 @@ std::unique_ptr<Ticket> Window::Pop() {
   return ticket;
 }
 
+void Window::Warm() const {
+  for (const auto& ticket : tickets_ | std::views::take(kWarmCountMax)) {
+    __builtin_prefetch(&ticket->reply);
+    __builtin_prefetch(&ticket->number);
+  }
+}
+
 void Window::Sweep() {
   absl::erase_if(latest_by_key_hash_,
                  [this](const auto& entry) { return entry.second < front_number_; });
@@ -51,11 +60,12 @@ void Window::Sweep() {
 }
 
 void Window::FollowKeys(Ticket& ticket) {
-  std::vector<Ticket::Number>& predecessors = ticket.predecessors;
+  auto& predecessors = ticket.predecessors;
   if (latest_by_key_hash_.size() >= sweep_size_) Sweep();
   for (const uint64_t hash : ticket.request->key_hashes) {
-    const Ticket::Number latest = std::exchange(
-        latest_by_key_hash_.try_emplace(hash, ticket.number).first->second, ticket.number);
+    const auto [entry, is_new] = latest_by_key_hash_.try_emplace(hash, ticket.number);
+    if (is_new) continue;
+    const Ticket::Number latest = std::exchange(entry->second, ticket.number);
     if (latest != ticket.number && latest >= front_number_) predecessors.push_back(latest);
   }
   if (predecessors.size() > 1) {

@@ -34,6 +34,8 @@ class Window {
   void ForEach(Visit visit) {
     for (const auto& ticket : tickets_) visit(*ticket);
   }
+  // Fetches the first tickets into the cache, all at once, for a turn that will answer many.
+  void Warm() const;
   size_t scan_count() const { return scans_.size(); }
 
  private:
