@@ -23,9 +23,9 @@ and nobody waits. A tree keeps its last pin until its next lookup, so a value is
 needs no atomic operation; in another chunk it needs two. Neither showed in a profile of the ledger benchmark, where the time goes
 to cache misses. A mutex for each file would have been simpler, but a descheduled merge could hold it.
 
-## What stays
+## What stayed at first
 
-A clock passes over all chunks. A user's read makes a chunk hot; a merge's does not.
+A clock passed over all chunks. A user's read makes a chunk hot; a merge's does not.
 
 | Who wants memory | May take |
 |---|---|
@@ -45,9 +45,30 @@ chunks, so two cold reads in five found one to evict. Now only one in 64 may evi
 The same run then loaded 75 GB for 3.1 million cold reads. Its closed loop rose from 490,000 to 590,000 writes/s, and the rate under overload
 from 311,000 to 431,000. That is one run each, and the second also [flushed less eagerly](space.md).
 
+## Counting reads
+
+`benchmarks/cold.py` showed that the limit still let loads move 9.4 KB for each uniform lookup, more than the lookups did, and for
+nothing: one chunk was as good as another. A clock cannot know that. Nor could it tell a range's chosen replica from the one that gets
+its hedged reads, since a single read made a tree's output wanted.
+
+Since 9f7d06a every chunk counts its reads, in memory or not. Counts are halved as misses and wanted outputs go by.
+
+| Who wants memory | May take |
+|---|---|
+| Output of a tree whose share of reads is over half of the node's usual share | The least read of 16 chunks. It starts with the usual count. |
+| Output of any other tree | Free memory, and chunks that nobody reads |
+| One cold read in 256, or each while all files would fit | Free memory, and a chunk that is read less than half as often as its own |
+
+Loads fell to between 70 and 300 bytes a lookup, and to 1,200 in the first seconds after loading the keys. They cannot pass 4 KiB for
+each miss. With memory for a quarter of the data, the ledger needed 0.22 reads a lookup and loaded 270 bytes, where 44d18a0
+needed 0.25 and loaded 3,200. So I had overrated the harm of hedges, in that small cluster at least. Half of its lookups are uniform, and a node
+serves a third of its files, which hold about 1.3 times the live bytes, so the best possible is about 0.21.
+
+My first version let every output age the counts. A test showed that the flushes of unread replicas then wiped out the counts of read ones.
+
 ## Index and filter
 
-They are always resident, and take 3.5 bytes a key for trips of five 300-byte values: 2.4 of filter, the rest index. Blocks end
+They are always resident; [Four bytes a key](index-size.md) has their size. Blocks end
 between groups where they can, so most separators fit in one 8-byte word after the file's common prefix. Tests hold, with ten
 runs, that a cold lookup averages under 1.02 reads and an absent key under 0.02.
 

@@ -67,4 +67,48 @@ that only prefetches has no effect that it must keep. `PrefetchLine()` adds an e
 
 Entries (40 bytes each), tables and filters are on the heap, outside the pool's budget. Huge pages for that heap were faster in
 every pair of runs. What remains of a lookup in a file is a chain of four dependent misses: filter, index, block trailer, record.
-Overlapping them would take a call that looks up several keys at once; that has not been tried.
+
+## Many misses at once
+
+In a cluster those chains, and the insert's own, were over half of a call thread. A dependent miss took 200 to 360 ns on the busy machine,
+and one of 64 prefetches in a tight loop about 10.
+
+An insert now only notes its tag, and a sheet's 128 entries go into the table together. Lookups wait for the end of the turn, or for
+32 of them, of whatever ranges. A `Forecast` then walks each one's chain, a link in each round, and only prefetches. The lookup itself
+follows unchanged, with all its checks. That does the arithmetic twice, but needs no lock across rounds and cannot give a wrong answer.
+
+| `LookupInBatches`, ns, four runs | Alone | 4 at a time | 32 |
+|---|---|---|---|
+| In a memtable | 1,160 to 1,560 | 400 to 520 | 250 to 550 |
+| In ten runs | 1,360 to 1,600 | 820 to 930 | 580 to 900 |
+
+The call threads of three one-lane nodes, at 100,000 writes/s and as many lookups in a few ranges, fell from 3.0 CPU-s per million
+operations to between 1.9 and 2.5 (ce64d2c).
+
+Three ideas came to nothing.
+
+- **Huge pages for the heap.** A tight loop of prefetches over 256 MiB took 10 ns each with them and 12 without, and a cluster showed no
+  clear gain. The first touch of one took about 8 ms on this machine, which an event loop cannot afford.
+- **Buckets of one cache line**, probed without branches. A profile blamed the probe's loop, but its cost stayed the same.
+- **No index on a replica that serves no reads.** Rejected on paper. Hedged reads reach it anyway, and after a fail-over a node
+  with 5 GB of logs would have a second or two of indexing between it and its first answers.
+
+## Hundreds of ranges
+
+All that was measured with a few ranges. With 256, as on a node of the full cluster, the call threads took three times as much. A range then
+gets one write in 2 ms, and each visit to take it in missed the cache on the inbox, the log's tail, the retry table, the tree and the index.
+
+| Call threads, CPU-s per million operations; one run each | 100,000 writes/s | 70,000 |
+|---|---|---|
+| Every replica with news is visited every 2 ms | 6.1 | |
+| A sixteenth of them, and at least four (73ce40c) | 4.7 | 7.2 |
+| A lookup does not make its replica catch up unless its key was written lately | | 5.7 |
+| A run keeps its filter's address, and the forecast starts two links earlier (097c9b8) | | 4.9 |
+
+The ranges had 4 MiB each, so these figures also hold far more flushes and merges than a real node's would.
+
+## Scans of a trip
+
+A scan of 50 rows in a memtable followed a chain of 50 dependent misses, and then missed on each value. A link now holds seven entries,
+values are fetched eight ahead, and keys are sorted by one word. `ScanOfATripInAMemtable/50` fell from 13.0 and 17.4 µs to 8.7 and 9.1. Five rows still take 2.3 µs.
+A long scan costs its replica 270 ns a row, which is over 1 GB/s for a thread, so its rate is set by the round trips of its pages.
