@@ -371,9 +371,11 @@ TEST_P(ModelTest, AgreesWithAMap) {
   const uint64_t leaps = CounterValue("scan_leaps");
   const uint64_t witnessed = CounterValue("merge_witnessed_bytes");
   Driver driver(setting, seed);
-  // With few keys a scan seldom leaps, so the steps go on until one has.
+  // With few keys a scan seldom leaps and a merge seldom has a witness, so it goes on until both.
   const auto step_count = [&] {
-    return setting.step_count * (CounterValue("scan_leaps") > leaps ? 1 : 4);
+    const bool met =
+        CounterValue("scan_leaps") > leaps && CounterValue("merge_witnessed_bytes") > witnessed;
+    return setting.step_count * (met ? 1 : 4);
   };
   for (size_t step = 0; step < step_count(); ++step) {
     ASSERT_NO_FATAL_FAILURE(driver.Step()) << "at step " << step;
