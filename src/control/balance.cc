@@ -1,20 +1,24 @@
 #include "control/balance.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 namespace weir::control {
 namespace {
 
 constexpr double kRounding = 1e-6;
+// As a share of the way from the lightest lane's load to the source's.
+constexpr double kNearlyLightest = 0.3;
 
 }  // namespace
 
-void Scales::AddLane(const std::string& node, bool closed) {
+void Scales::AddLane(const std::string& node, bool closed, Fitness fitness) {
   const size_t index = std::ranges::find(nodes_, node, &Node::name) - nodes_.begin();
   if (index == nodes_.size()) nodes_.push_back({node});
   ++nodes_[index].lane_count;
-  lanes_.push_back({index, closed});
+  nodes_[index].load += fitness.handicap;
+  lanes_.push_back({index, closed, fitness.strained, fitness.handicap});
 }
 
 void Scales::Add(size_t lane, const Item& item, bool movable) {
@@ -35,12 +39,36 @@ std::pair<double, double> Scales::Weight(size_t lane) const {
 }
 
 size_t Scales::Lightest() const {
-  const auto rank = [&](size_t lane) { return std::pair(lanes_[lane].closed, Weight(lane)); };
+  const auto rank = [&](size_t lane) {
+    return std::tuple(lanes_[lane].closed, lanes_[lane].strained, Weight(lane));
+  };
   size_t lightest = 0;
   for (size_t lane = 1; lane < lanes_.size(); ++lane) {
     if (rank(lane) < rank(lightest)) lightest = lane;
   }
   return lightest;
+}
+
+size_t Scales::TargetFor(size_t from, double slack) const {
+  const size_t lightest = Lightest();
+  const double source_load = lanes_[from].load;
+  const double load_max = std::lerp(lanes_[lightest].load, source_load, kNearlyLightest);
+  const auto new_links = [&](const Lane& lane) {
+    ptrdiff_t fewest = PTRDIFF_MAX;
+    for (const Item& item : lanes_[from].items) {
+      if (source_load - lane.load - item.load <= slack) continue;
+      fewest = std::min(fewest, std::ranges::count_if(item.replicas, [&](const std::string& node) {
+                          return lane.links.To(node) == 0;
+                        }));
+    }
+    return fewest;
+  };
+  std::pair best(new_links(lanes_[lightest]), lightest);
+  for (size_t i = 0; i < lanes_.size() && best.first > 0; ++i) {
+    if (lanes_[i].closed || lanes_[i].strained || lanes_[i].load > load_max) continue;
+    if (const ptrdiff_t count = new_links(lanes_[i]); count < best.first) best = {count, i};
+  }
+  return best.second;
 }
 
 template <class Gain>
@@ -70,9 +98,9 @@ std::vector<Scales::Move> Scales::Even(double slack, size_t move_count_max) && {
   std::iota(sources.begin(), sources.end(), 0);
   while (moves_.size() < move_count_max && !sources.empty()) {
     const auto from = std::ranges::max_element(sources, {}, [&](size_t i) { return Weight(i); });
-    const size_t to = Lightest();
+    if (lanes_[*from].load - lanes_[Lightest()].load <= slack) break;
+    const size_t to = TargetFor(*from, std::max(slack, kRounding));
     const double gap = lanes_[*from].load - lanes_[to].load;
-    if (gap <= slack) break;
     const Node& source = nodes_[lanes_[*from].node];
     const Node& target = nodes_[lanes_[to].node];
     const auto gain = [&](const Item& item) {

@@ -16,6 +16,10 @@ class Scales {
     double load = 0;
     std::span<const std::string> replicas;  // They outlive the scales.
   };
+  struct Fitness {
+    bool strained = false;  // It is given nothing while another open lane is not.
+    double handicap = 0;    // Counts as load.
+  };
   struct Move {
     size_t item = 0;
     size_t to_lane = 0;
@@ -23,7 +27,7 @@ class Scales {
 
   // Lanes are numbered in the order in which they are added. A closed one is given nothing, and at
   // least one must be open.
-  void AddLane(const std::string& node, bool closed);
+  void AddLane(const std::string& node, bool closed, Fitness fitness);
   // One that is not movable only weighs on its lane.
   void Add(size_t lane, const Item& item, bool movable);
 
@@ -40,6 +44,7 @@ class Scales {
   struct Lane {
     size_t node = 0;
     bool closed = false;
+    bool strained = false;
     double load = 0;
     std::vector<Item> items;
     Links links;
@@ -52,6 +57,9 @@ class Scales {
 
   std::pair<double, double> Weight(size_t lane) const;
   void Count(size_t lane, const Item& item, int sign);
+  // Of the lanes that are nearly as light as the lightest, the one that could take an item from
+  // this one with the fewest new links.
+  size_t TargetFor(size_t from, double slack) const;
   // Of the items that gain at least half as much as the best, moves the one whose replicas suit the
   // new lane most. False if none gains.
   template <class Gain>

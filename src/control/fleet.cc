@@ -30,6 +30,7 @@ void Fleet::Ask(const io::Endpoint& endpoint, const std::shared_ptr<Round>& roun
     if (round->awaited == 0) return;
     if (result.ok()) {
       answer.reply = result.reply;
+      answer.delay = loop_.now() - (deadline - kSurveyTimeout);
     } else {
       answer.trouble = result.detail;
       answer.refused = result.code == rpc::Code::kUnreachable && !peer.silent;

@@ -125,6 +125,7 @@ Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& surve
   if (!state.record || look.lanes.empty()) return {.unsettled = true};
 
   traffic_.Observe(now, look.chart);
+  ObserveStrain(look);
   UpdatePaces(look);
   AdoptOrphans(look);
   if (state.record->formed) {
@@ -162,6 +163,15 @@ void Planner::UpdatePaces(const Look& look) {
     }
     pace.looks_unowned = IsOrphan(look.state, look.survey, view) ? pace.looks_unowned + 1 : 0;
   }
+}
+
+void Planner::ObserveStrain(const Look& look) {
+  std::vector<double> rates(look.lanes.size());
+  for (const RangeView& view : look.chart.ranges) {
+    if (const auto lane = look.LaneOf(view.route.owner)) rates[*lane] += traffic_.rate(view.id());
+  }
+  strain_.Observe(look.now, look.survey,
+                  [&](const Seat& seat) { return rates[*look.LaneOf(seat)] > Traffic::kRateMin; });
 }
 
 void Planner::Found(Look& look) {
@@ -291,7 +301,11 @@ std::vector<Scales::Move> Planner::ChooseMoves(const Look& look) {
 
 Scales Planner::Weigh(const Look& look, By by) const {
   Scales scales;
-  for (const Seat& seat : look.lanes) scales.AddLane(seat.node, look.IsClosed(seat));
+  const double fair_load = by == By::kCount ? 0 : traffic_.total_rate() / look.open_lane_count;
+  for (const Seat& seat : look.lanes) {
+    scales.AddLane(seat.node, look.IsClosed(seat),
+                   {strain_.strained(seat), strain_.handicap(seat) * fair_load});
+  }
   for (size_t i = 0; i < look.chart.ranges.size(); ++i) {
     const RangeView& view = look.chart.ranges[i];
     // An orphan weighs on the lane that will get it back, if there is one.

@@ -5,6 +5,7 @@
 #include "control/balance.h"
 #include "control/joins.h"
 #include "control/spreader.h"
+#include "control/strain.h"
 
 namespace weir::control {
 
@@ -74,6 +75,7 @@ class Planner {
   enum class By : uint8_t { kCount, kRate, kLastingRate };
 
   void UpdatePaces(const Look& look);
+  void ObserveStrain(const Look& look);
   void Found(Look& look);
   void AdoptOrphans(Look& look);
   void SplitRanges(Look& look);
@@ -89,6 +91,7 @@ class Planner {
   Options options_;
   std::mt19937_64 random_;
   Traffic traffic_;
+  Strain strain_;
   Joins joins_;
   Repairs repairs_;
   Spreader spreader_;

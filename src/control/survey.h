@@ -15,6 +15,7 @@ struct Answer {
   std::string trouble = "no answer";  // Why there is no reply.
   // The connection failed outright, as it does to a dead process and not to a slow one.
   bool refused = false;
+  Duration delay{};  // Of the reply.
 };
 
 struct LaneAnswer : Answer<wire::Report::Reply> {

@@ -73,6 +73,7 @@ struct TestCluster {
       for (uint32_t lane = 0; lane < member.lanes; ++lane) {
         LaneAnswer& answer = survey.lanes.emplace_back();
         answer.seat = {name, lane};
+        if (delays.contains(name)) answer.delay = delays.at(name);
         answer.refused = refusing.contains(name);
         if (!answer.refused && !silent.contains(name)) answer.reply = Report(answer.seat);
       }
@@ -147,7 +148,8 @@ struct TestCluster {
 
   uint64_t pool_size = kGiB;
   std::map<std::string, uint64_t> disk_limits;
-  bool keys_ascend = false;  // So a range's busy key is near the end of its bytes.
+  std::map<std::string, Duration> delays;  // Of compute nodes' answers.
+  bool keys_ascend = false;                // So a range's busy key is near the end of its bytes.
   size_t copy_count = 0;
   uint64_t copied_bytes = 0;
   ClusterState state;

@@ -1,0 +1,50 @@
+#include "control/strain.h"
+
+#include <cmath>
+
+namespace weir::control {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+using Milliseconds = std::chrono::duration<double, std::milli>;
+
+constexpr Seconds kSmoothingTime = 2s;
+// So that one stall does not look like a queue.
+constexpr Duration kExcessMax = 40ms;
+// On top of twice the median lane's excess.
+constexpr double kToleratedMs = 4;
+
+constexpr double kHandicapPerSecond = 0.05;
+constexpr double kHandicapMax = 0.6;
+constexpr Seconds kFadingTime = 3min;
+
+}  // namespace
+
+void Strain::Observe(Instant now, const Survey& survey,
+                     absl::FunctionRef<bool(const Seat&)> is_busy) {
+  const Seconds elapsed = std::min<Duration>(now - std::exchange(observed_at_, now), 500ms);
+  auto earlier = std::exchange(lanes_, {});
+  std::vector<double> excesses;
+  for (const LaneAnswer& answer : survey.lanes) {
+    if (!answer.reply) continue;
+    const std::pair key(answer.seat.node, answer.seat.lane);
+    Lane& lane = lanes_[key] = earlier[key];
+    lane.least = std::min(lane.least, answer.delay);
+    const Milliseconds excess = std::min(answer.delay - lane.least, kExcessMax);
+    lane.excess_ms = std::lerp(excess.count(), lane.excess_ms, std::exp(-elapsed / kSmoothingTime));
+    excesses.push_back(lane.excess_ms);
+  }
+  if (excesses.empty()) return;
+  const auto median = excesses.begin() + (std::ssize(excesses) - 1) / 2;
+  std::ranges::nth_element(excesses, median);
+  for (const LaneAnswer& answer : survey.lanes) {
+    if (!answer.reply) continue;
+    Lane& lane = lanes_.at({answer.seat.node, answer.seat.lane});
+    lane.strained = lane.excess_ms > 2 * *median + kToleratedMs && is_busy(answer.seat);
+    lane.handicap =
+        lane.strained ? std::min(lane.handicap + kHandicapPerSecond * elapsed.count(), kHandicapMax)
+                      : lane.handicap * std::exp(-elapsed / kFadingTime);
+  }
+}
+
+}  // namespace weir::control
