@@ -345,7 +345,8 @@ std::vector<Spreader::Candidate> Planner::FreeToSpread(const Look& look) const {
   if (!look.plan.repairs.regroups.empty()) return candidates;
   for (const RangeView& view : look.chart.ranges) {
     const Pace& pace = paces_.at(view.id());
-    if (!view.IsWhole() || view.CaughtUp().size() < kReplicaCount || !view.takers.empty() ||
+    if (!view.HasQuorum() || !view.served->learner.empty() ||
+        view.route.range.replicas.size() != kReplicaCount || !view.takers.empty() ||
         look.now < pace.busy_until || spreader_.IsMoving(view.id())) {
       continue;
     }
@@ -353,8 +354,11 @@ std::vector<Spreader::Candidate> Planner::FreeToSpread(const Look& look) const {
     const bool is_new_tail = traffic_.Ascends(view.id()) && age < kNewTailTime &&
                              view.bytes() <= std::max(look.range_size / 4, kNewTailBytes);
     // Copies are placed to suit their owners, so those settle first.
-    if (is_new_tail || (age >= kSplittingTime && look.plan.takes.empty()))
-      candidates.push_back({&view, is_new_tail, look.now >= pace.owned_since + kOwnerSettlingTime});
+    if (!is_new_tail && (age < kSplittingTime || !look.plan.takes.empty())) continue;
+    const bool has_laggard = view.CaughtUp().size() < kReplicaCount;
+    if (has_laggard && traffic_.idle()) continue;
+    candidates.push_back(
+        {&view, is_new_tail, look.now >= pace.owned_since + kOwnerSettlingTime, has_laggard});
   }
   return candidates;
 }

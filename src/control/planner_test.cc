@@ -241,6 +241,30 @@ TEST(Planner, ANewLaneGetsItsShareOfManyLightRanges) {
   EXPECT_GT(trial.CountByNode()["c2"], 75);
 }
 
+// Its clients hold back, so it reports far less than its share of the load.
+TEST(Planner, AnOverloadedLaneIsNotTakenForAnIdleOne) {
+  Trial trial(5, 1);
+  trial.Form(100).Run(10s, [&] { return trial.Uniform(); });
+  const int count_before = trial.CountByNode()["c2"];
+  trial.delays["c2"] = 30ms;
+  trial.Run(30s, [&] {
+    std::string key = trial.Uniform();
+    while (trial.At(key).route.owner.node == "c2" && trial.random() % 2 == 0) key = trial.Uniform();
+    return key;
+  });
+  EXPECT_LE(trial.CountByNode()["c2"], count_before + 1);
+}
+
+TEST(Planner, ALaneThatStaysLateGivesUpSomeOfItsRanges) {
+  Trial trial(5, 1);
+  const auto uniform = [&] { return trial.Uniform(); };
+  trial.Form(100).Run(10s, uniform);
+  trial.delays["c2"] = 30ms;
+  trial.Run(30s, uniform);
+  EXPECT_LT(trial.CountByNode()["c2"], 15);
+  EXPECT_GT(trial.CountByNode()["c2"], 5);
+}
+
 TEST(Planner, ANewNodeGetsItsShareOfFewerRangesThanLanes) {
   Trial trial(2, 4);
   trial.Form(6).Run(10s);

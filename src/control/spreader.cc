@@ -17,6 +17,8 @@ constexpr double kEmptyRangeShare = 1.0 / 16;
 // burden: to be made at once, and to be made at all, once that has lasted.
 constexpr double kUrgentSlack = 0.4;
 constexpr double kLastingSlack = 0.15;
+// For a range with a member that lags.
+constexpr double kSwampedSlack = 1.5;
 constexpr Duration kLastingTime = 2s;
 
 // Copies are too dear to chase a passing load. So a range's load counts only as it lasts, while a
@@ -52,6 +54,7 @@ class Spreader::Search {
     const RangeView* view = nullptr;
     bool is_new_tail = false;
     bool has_settled_owner = false;
+    bool has_laggard = false;
     uint64_t bytes = 0;
     Burden burden;
     const Links* links = nullptr;
@@ -73,10 +76,11 @@ class Spreader::Search {
   Search(Spreader& spreader, Instant now, Placement& placement,
          const std::vector<Candidate>& candidates)
       : spreader_(spreader), now_(now), placement_(placement) {
-    for (const auto& [view, is_new_tail, has_settled_owner] : candidates) {
+    for (const auto& [view, is_new_tail, has_settled_owner, has_laggard] : candidates) {
       Range range{view,
                   is_new_tail,
                   has_settled_owner,
+                  has_laggard,
                   view->bytes(),
                   placement.BurdenOf(*view),
                   &placement.LinksOf(*view)};
@@ -200,6 +204,7 @@ class Spreader::Search {
     std::optional<Swap> best;
     for (const Node* to : targets_) {
       if (!wanted(range, from, *to)) continue;
+      if (range.has_laggard && Gain(range, from.burden, to->burden) <= kSwampedSlack) continue;
       const auto rank = Rank(range, from, *to);
       if ((!best || rank > best->rank) && Allows(range, from, *to))
         best = {&range, &from, to, rank};
@@ -258,7 +263,7 @@ Placement Spreader::Review(Instant now, const ClusterState& state, const Survey&
     const std::vector<std::string>& wanted = move->second.replicas;
     for (const std::string& node : move->second.newcomers)
       resting_[{view.id(), node}] = now + kRestTime;
-    if (view.served == nullptr || view.served->caught_up.size() < members.size() ||
+    if (view.served == nullptr || view.served->caught_up.size() + 1 < members.size() ||
         now > move->second.deadline || std::ranges::is_permutation(wanted, members) ||
         !std::ranges::all_of(wanted, takes_copies)) {
       continue;

@@ -16,6 +16,9 @@ class Spreader {
     // It is about to take an ascending load, so it goes to the emptiest nodes while that is cheap.
     bool is_new_tail = false;
     bool has_settled_owner = false;
+    // It goes only from a node that is swamped. Such a node could otherwise never be relieved,
+    // because its own copies are the ones that lag.
+    bool has_laggard = false;
   };
 
   // A node receives at most this many copies at a time, and beyond the first this many bytes.

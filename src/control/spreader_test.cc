@@ -181,6 +181,14 @@ TEST(Spreader, RangesThatLackACopyStayAndRepairsComeFirst) {
   }
 }
 
+TEST(Spreader, SwampedNodesAreRelievedThoughOneOfThemLags) {
+  Spread trial(6, 1, 18);
+  trial.Fill(1, 0);
+  trial.lagging = {trial.At("").route.range.replicas.front()};
+  trial.RunUniform(10s);
+  EXPECT_THAT(trial.LoadShares(), testing::Each(testing::Pair(testing::_, testing::Lt(3))));
+}
+
 TEST(Spreader, ADrainingNodeIsEmptiedEvenlyAndOnlyOntoOthers) {
   for (const bool fixed : {false, true}) {
     Spread trial(2, 2, 6);

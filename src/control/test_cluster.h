@@ -99,7 +99,9 @@ struct TestCluster {
       if (!range.served || range.route.owner != seat) continue;
       std::vector<std::string> keys = range.recent_keys;
       std::ranges::sort(keys);
-      reply.ranges.push_back({range.route, true, range.route.range.replicas, range.operations, 0,
+      std::vector<std::string> caught_up = range.route.range.replicas;
+      std::erase_if(caught_up, [&](const std::string& node) { return lagging.contains(node); });
+      reply.ranges.push_back({range.route, true, caught_up, range.operations, 0,
                               keys.size() < 8 ? "" : keys[keys.size() / 2]});
     }
     return reply;
@@ -157,6 +159,7 @@ struct TestCluster {
   std::set<std::string> silent;
   std::set<std::string> refusing;
   std::set<std::string> wiped;
+  std::set<std::string> lagging;
 };
 
 }  // namespace weir::control
