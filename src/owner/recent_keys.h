@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
+#include <array>
 #include <vector>
 
 #include "base/hash.h"
@@ -14,8 +16,17 @@ class RecentKeys {
  public:
   // The write has committed once the commit point reaches `mark`.
   void Add(std::string_view key, Position mark) {
-    newer_.unindexed.emplace_back(Hash(key), mark);
-    newer_.mark = mark;
+    const uint64_t hash = Hash(key);
+    newer_.unindexed.emplace_back(hash, mark);
+    newer_.mark = last_marks_[hash % last_marks_.size()] = mark;
+  }
+
+  // How far short of the commit point a replica may stand, and still have the key's last write.
+  uint64_t Slack(std::string_view key, Position commit) {
+    // Earlier owners' writes lie below any commit point at which this one serves.
+    first_commit_ = std::min(first_commit_, commit);
+    const Position mark = last_marks_[Hash(key) % last_marks_.size()];
+    return commit - std::clamp(mark, first_commit_, commit);
   }
 
   // Whether the key may have an uncommitted write.
@@ -76,6 +87,8 @@ class RecentKeys {
   Position commit_ = 0;
   Position forgotten_ = 0;
   int slow_turn_count_ = 0;
+  Position first_commit_ = UINT64_MAX;
+  std::array<Position, 256> last_marks_ = {};  // By the key's hash.
 };
 
 }  // namespace weir::owner

@@ -31,5 +31,14 @@ TEST(RecentKeys, MissesNoChangeAndKnowsOfFewOthersWhileWatched) {
   }
 }
 
+TEST(RecentKeys, SlackStopsAtTheKeysLastWriteAndAtWhatEarlierOwnersWrote) {
+  RecentKeys recent;
+  EXPECT_EQ(recent.Slack("old", 100), 0);
+  recent.Add("new", 150);
+  EXPECT_EQ(recent.Slack("new", 120), 0);
+  EXPECT_EQ(recent.Slack("new", 200), 50);
+  EXPECT_EQ(recent.Slack("old", 200), 100);
+}
+
 }  // namespace
 }  // namespace weir::owner

@@ -70,8 +70,9 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Get& request) {
     return lane_.server.Fail(to, Code::kExpired, "the key may have changed");
   }
   if (request.at != wire::kLatest) log_.KeepReadable(request.at.position);
+  const uint64_t slack = writes_.recent_keys().Slack(request.key, log_.commit());
   reads_.lookups.Start(
-      log_, {{.at = request.at.position}, request.key},
+      log_, {.point = {.at = request.at.position}, .key = request.key, .slack = slack},
       request.at == wire::kLatest || request.unchanged ? Confirm::kYes : Confirm::kNo, to);
 }
 

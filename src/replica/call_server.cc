@@ -269,11 +269,17 @@ void CallServer::Handle(ReplyTo to, const wire::Lookup& request) {
 }
 
 void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replica) {
-  const std::optional<Position> at = PrepareRead(to, request.point, replica);
-  if (!at) return;
   Contents& contents = *replica.contents();
-  if (!contents.state().range.bounds.Contains(request.key))
-    return server_.Fail(to, Code::kElsewhere);
+  const Bounds& bounds = contents.state().range.bounds;
+  wire::ReadPoint point = request.point;
+  // Taking in a few records costs several lookups. A key outside may have come with a join.
+  if (point.at == 0 && contents.applied() + request.slack >= point.commit &&
+      bounds.Contains(request.key)) {
+    point.commit = 0;
+  }
+  const std::optional<Position> at = PrepareRead(to, point, replica);
+  if (!at) return;
+  if (!bounds.Contains(request.key)) return server_.Fail(to, Code::kElsewhere);
   lookups.Add();
   const auto reply = [presence_only =
                           request.presence_only](std::optional<std::string_view> value) {

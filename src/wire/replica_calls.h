@@ -184,7 +184,9 @@ struct Lookup {
   ReadPoint point;
   std::string_view key;
   bool presence_only = false;  // A value is then sent as an empty one.
-  WEIR_FIELDS(point, key, presence_only)
+  // No write to the key has committed within this distance below `point.commit`.
+  uint64_t slack = 0;
+  WEIR_FIELDS(point, key, presence_only, slack)
 };
 
 struct ReadRows {
