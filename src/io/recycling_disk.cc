@@ -16,6 +16,7 @@ constexpr uint64_t kOversizeMax = 2;
 Counter reused_bytes("weir_disk_reused_bytes_total", "Bytes of old files that new ones took over.");
 Counter dropped_bytes("weir_disk_dropped_spare_bytes_total",
                       "Bytes of old files that were kept for reuse in vain.");
+Counter cut_bytes("weir_disk_cut_spare_bytes_total", "Bytes by which reused files were too long.");
 
 class ReusedFile final : public File {
  public:
@@ -41,7 +42,7 @@ class ReusedFile final : public File {
     const uint64_t reused = std::min(claimed_, old_size_);
     if (reused < old_size_) WEIR_TRY(inner_->Shorten(reused));
     reused_bytes.Add(reused);
-    dropped_bytes.Add(std::exchange(old_size_, 0) - reused);
+    cut_bytes.Add(std::exchange(old_size_, 0) - reused);
     lock.unlock();
     return inner_->Sync();
   }
@@ -84,13 +85,24 @@ absl::StatusOr<std::unique_ptr<File>> RecyclingDisk::Reuse(const std::string& na
   return inner_.Create(name);
 }
 
-absl::Status RecyclingDisk::DropSpare() {
+absl::Status RecyclingDisk::FreeSome(uint64_t bytes_max) {
   std::unique_lock lock(mutex_);
   if (spares_.empty()) return absl::OkStatus();
-  const Spare spare = std::move(spares_.front());
+  Spare spare = std::move(spares_.front());
   spares_.pop_front();
   lock.unlock();
-  absl::Status status = inner_.Shred(spare.name);
+  if (spare.size > bytes_max) {
+    const auto file = inner_.Open(spare.name);
+    if (file.ok() && (*file)->Shorten(spare.size - bytes_max).ok()) {
+      spare.size -= bytes_max;
+      spare_bytes_ -= bytes_max;
+      dropped_bytes.Add(bytes_max);
+      lock.lock();
+      spares_.push_front(std::move(spare));
+      return absl::OkStatus();
+    }
+  }
+  absl::Status status = inner_.Remove(spare.name);
   spare_bytes_ -= spare.size;
   dropped_bytes.Add(spare.size);
   return status;

@@ -19,8 +19,8 @@ class RecyclingDisk final : public Disk {
 
   void SetKeeping(bool keeping) { keeping_ = keeping; }
   uint64_t spare_bytes() const { return spare_bytes_; }
-  // Shreds the oldest spare, if there is one.
-  absl::Status DropSpare();
+  // Frees up to so many bytes, whole sectors, of the oldest spare.
+  absl::Status FreeSome(uint64_t bytes_max);
 
   absl::StatusOr<std::unique_ptr<File>> Reuse(const std::string& name, uint64_t size) override;
   absl::Status Shred(const std::string& name) override;

@@ -64,10 +64,10 @@ TEST_F(RecyclingDiskTest, NoPowerCutShowsNewContentsUnderAnOldName) {
   }
 }
 
-TEST_F(RecyclingDiskTest, SparesGoOneByOneOrAtTheNextStart) {
+TEST_F(RecyclingDiskTest, SparesGoBitByBitOrAtTheNextStart) {
   Spare(2);
-  Spare(3);
-  ASSERT_TRUE(disk_.DropSpare().ok());
+  Spare(4);
+  for (int i = 0; i < 3; ++i) ASSERT_TRUE(disk_.FreeSome(kSectorSize).ok());
   disk_.SetKeeping(false);
   Spare(5);
   EXPECT_EQ(inner_.used_bytes(), 3 * kSectorSize);

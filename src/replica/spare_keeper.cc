@@ -8,6 +8,7 @@ namespace weir::replica {
 namespace {
 
 constexpr Duration kPeakWindow = 10s;
+constexpr uint64_t kDropSize = 4 * kMiB;
 
 }  // namespace
 
@@ -27,15 +28,20 @@ void SpareKeeper::Look(uint64_t used_bytes, uint64_t spare_bytes_max) {
   DropExcess();
 }
 
-// One at a time, which leaves the device to the journal in between.
+// A discard can cost the device as much as a write, so it waits its turn like a step of a merge.
 void SpareKeeper::DropExcess() {
-  if (offloader_.size() > 0 || disk_.spare_bytes() <= allowance_) return;
-  offloader_.Run(
-      executor_, [this] { return disk_.DropSpare(); },
-      [this](const absl::Status& status) {
-        if (!status.ok()) spdlog::warn("a spare file stays: {}", std::string(status.message()));
-        DropExcess();
-      });
+  if (disk_.spare_bytes() <= allowance_ || std::exchange(dropping_, true)) return;
+  gate_.Pass(DiskGate::kMerge, [this] {
+    gate_.OnStepBegun(DiskGate::kMerge);
+    offloader_.Run(
+        executor_, [this] { return disk_.FreeSome(kDropSize); },
+        [this](const absl::Status& status) {
+          if (!status.ok()) spdlog::warn("a spare file stays: {}", std::string(status.message()));
+          gate_.OnStepEnded(DiskGate::kMerge);
+          dropping_ = false;
+          DropExcess();
+        });
+  });
 }
 
 }  // namespace weir::replica

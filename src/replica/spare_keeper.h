@@ -3,6 +3,7 @@
 #include <array>
 
 #include "io/recycling_disk.h"
+#include "replica/disk_gate.h"
 #include "replica/offloader.h"
 
 namespace weir::replica {
@@ -21,8 +22,8 @@ class RecentPeak {
 // disk's user needs, so they do not raise the peaks.
 class SpareKeeper {
  public:
-  SpareKeeper(io::RecyclingDisk& disk, io::Loop& loop, io::Executor& executor)
-      : disk_(disk), loop_(loop), executor_(executor), offloader_(loop) {}
+  SpareKeeper(io::RecyclingDisk& disk, io::Loop& loop, io::Executor& executor, DiskGate& gate)
+      : disk_(disk), loop_(loop), executor_(executor), gate_(gate), offloader_(loop) {}
 
   // To be called often while it is active(). No spare is kept if `spare_bytes_max` is 0.
   void Look(uint64_t used_bytes, uint64_t spare_bytes_max);
@@ -34,8 +35,10 @@ class SpareKeeper {
   io::RecyclingDisk& disk_;
   io::Loop& loop_;
   io::Executor& executor_;
+  DiskGate& gate_;
   Offloader offloader_;
   RecentPeak peak_;
+  bool dropping_ = false;
   bool keeping_ = false;
   uint64_t allowance_ = 0;
 };

@@ -57,7 +57,7 @@ Upkeep::Upkeep(Node& node, io::Loop& loop)
       gate_(loop, *node.journal),
       look_timer_(loop, [this] { Look(); }),
       budget_(node.options),
-      spare_files_(node.files_disk, loop, node.environment.flushers),
+      spare_files_(node.files_disk, loop, node.environment.flushers, gate_),
       postponed_timer_(loop, [this] { RetryPostponed(); }),
       pace_timer_(loop, [this] { StepPacedMerges(); }),
       shop_(node, loop),
