@@ -1,5 +1,6 @@
 #include "store/lsm_tree.h"
 
+#include <array>
 #include <ranges>
 
 #include "base/check.h"
@@ -121,15 +122,12 @@ class LsmTree final : public Tree {
   }
 
   std::unique_ptr<Job> PlanMerge() override {
-    if (Due().urgency == 0) return nullptr;
-    merge_cut_ = {};
-    return layout_->PlanMerge(View(), Due().merge);
+    const Layout::Due& due = Due();
+    return due.urgency > 0 ? Plan(due.merge) : nullptr;
   }
 
   std::unique_ptr<Job> PlanSweep() override {
-    if (GarbageBytes() == 0) return nullptr;
-    merge_cut_ = {};
-    return layout_->PlanMerge(View(), Due().sweep);
+    return GarbageBytes() > 0 ? Plan(Due().sweep) : nullptr;
   }
 
   void Install(std::unique_ptr<Job> job) override {
@@ -226,6 +224,13 @@ class LsmTree final : public Tree {
   std::string MiddleKey() override { return FindMiddleKey(*files_, memtables_); }
 
  private:
+  // Damage that another thread has just found leaves a sweep with no runs.
+  std::unique_ptr<Job> Plan(const Layout::Merge& merge) {
+    if (merge.end_run == 0) return nullptr;
+    merge_cut_ = {};
+    return layout_->PlanMerge(View(), merge);
+  }
+
   void Apply(Change change) {
     auto files = std::make_shared<FileSet>(*files_);
     files->retention = Intersect(files->retention, change.retention);
@@ -273,7 +278,6 @@ class LsmTree final : public Tree {
       seen_damaged_count_ = count;
       const auto run = std::ranges::find_if(files_->runs, &Run::damaged);
       damaged_rank_ = run == files_->runs.end() ? 0 : (*run)->rank();
-      due_.reset();
     }
     return damaged_rank_;
   }
@@ -285,9 +289,11 @@ class LsmTree final : public Tree {
                                  [rank](const RunPtr& run) { return run->rank() <= rank; });
   }
 
+  // Other threads change its inputs, so each call may give another answer, in the same place.
   const Layout::Due& Due() const {
     const Layout::View view = View();
-    const std::pair inputs(view.scanned_dead_count, claims_->UnclaimedBytes());
+    const std::array<uint64_t, 3> inputs = {view.scanned_dead_count, claims_->UnclaimedBytes(),
+                                            view.held_count};
     if (std::exchange(assessed_, inputs) != inputs || !due_) due_ = layout_->Assess(view);
     return *due_;
   }
@@ -330,7 +336,7 @@ class LsmTree final : public Tree {
   const std::shared_ptr<ScanReports> reports_ = std::make_shared<ScanReports>();
   DeadSpans dead_spans_;
   mutable std::optional<Layout::Due> due_;
-  mutable std::pair<uint64_t, uint64_t> assessed_;  // Dead keys scanned, and unclaimed bytes.
+  mutable std::array<uint64_t, 3> assessed_ = {};  // The inputs of that which can change unseen.
   mutable std::optional<uint64_t> seen_damaged_count_;
   mutable uint64_t damaged_rank_ = 0;
   uint64_t rebuilt_rank_ = 0;  // Of the newest run that a rebuild is replacing.

@@ -118,8 +118,15 @@ inline void MergeWhileDue(Tree& tree) {
   while (auto job = tree.PlanMerge()) WEIR_CHECK(Complete(tree, std::move(job)).ok());
 }
 
+// Goes as a call loop does: step by step, and blocking only once that fails.
 inline absl::StatusOr<std::optional<std::string>> Answer(Lookup lookup) {
-  if (lookup.cold) {
+  ColdLookup::Step step{.done = !lookup.cold, .value = lookup.value};
+  while (!step.done) {
+    step = lookup.cold->Advance();
+    if (!step.read || !step.read->file->Read(step.read->offset, step.read->into).ok()) break;
+  }
+  lookup.value = step.value;
+  if (!step.done) {
     const auto value = lookup.cold->Run();
     WEIR_TRY(value.status());
     lookup.value = *value;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "store/file_set.h"
 #include "store/ledger_rig.h"
 
@@ -287,6 +289,24 @@ TEST_F(AgedTreeTest, SweepsComeToAnEndAndSpareWhatAPinSees) {
   EXPECT_EQ(tree_->PlanSweep(), nullptr);
   EXPECT_LT(tree_->Stats().file_bytes, 3 * kCount * 370);
   EXPECT_EQ(ScanAll(*tree_, {}, pin).value(), pinned);
+}
+
+// Any thread may find damage at any time, in any of the shelf's trees.
+TEST_F(AgedTreeTest, ASweepIsPlannedFromOneAssessmentWhileDamageIsFound) {
+  const Rows rows = ScanAll(*tree_).value();
+  ReleaseHistory();
+  Folder& folder = tree_->Files()->runs.front()->files().front()->stored().folder();
+  const std::jthread finder([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) ++folder.damaged_count;
+  });
+  for (int overlap_count = 0; overlap_count < 50;) {
+    const uint64_t before = folder.damaged_count;
+    ASSERT_NE(tree_->PlanSweep(), nullptr);
+    overlap_count += folder.damaged_count > before ? 1 : 0;
+    rig_.background.RunAll();
+  }
+  EXPECT_LT(Sweep(), kCount * 40);
+  EXPECT_EQ(ScanAll(*tree_).value(), rows);
 }
 
 TEST_F(TreeTest, ALedgersRecordsAreRewrittenAboutOnce) {
