@@ -85,11 +85,12 @@ follows unchanged, with all its checks. That does the arithmetic twice, but need
 The call threads of three one-lane nodes, at 100,000 writes/s and as many lookups in a few ranges, fell from 3.0 CPU-s per million
 operations to between 1.9 and 2.5 (ce64d2c).
 
-Three ideas came to nothing.
+Four ideas came to nothing.
 
 - **Huge pages for the heap.** A tight loop of prefetches over 256 MiB took 10 ns each with them and 12 without, and a cluster showed no
   clear gain. The first touch of one took about 8 ms on this machine, which an event loop cannot afford.
 - **Buckets of one cache line**, probed without branches. A profile blamed the probe's loop, but its cost stayed the same.
+- **Prefetching a whole log record** before its checksum and its writes are read. No gain in two pairs of runs.
 - **No index on a replica that serves no reads.** Rejected on paper. Hedged reads reach it anyway, and after a fail-over a node
   with 5 GB of logs would have a second or two of indexing between it and its first answers.
 
@@ -102,7 +103,7 @@ gets one write in 2 ms, and each visit to take it in missed the cache on the inb
 |---|---|---|
 | Every replica with news is visited every 2 ms | 6.1 | |
 | A sixteenth of them, and at least four (73ce40c) | 4.7 | 7.2 |
-| A lookup does not make its replica catch up unless its key was written lately | | 5.7 |
+| A lookup does not make its replica catch up unless its key was written lately (c4b0e7a) | | 5.7 |
 | A run keeps its filter's address, and the forecast starts two links earlier (097c9b8) | | 4.9 |
 
 The ranges had 4 MiB each, so these figures also hold far more flushes and merges than a real node's would.

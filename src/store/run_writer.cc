@@ -35,12 +35,9 @@ absl::Status RunWriter::Add(const Record& record) {
 }
 
 void RunWriter::ExpectTombstone(std::string_view key) const {
-  const std::span<const RunPtr> runs = setting_.older_runs;
-  if (runs.empty()) return;
+  if (setting_.older_runs.empty()) return;
   const uint64_t hash = Hash(key);
-  for (const RunPtr& run : runs.last(std::min<size_t>(2, runs.size()))) {
-    run->FileFor(key).filter().Prefetch(hash);
-  }
+  for (const RunPtr& run : setting_.older_runs) PrefetchLine(run->ProbeFor(key, hash).line);
 }
 
 absl::Status RunWriter::Cut() {
