@@ -3,6 +3,8 @@
 #include <cmath>
 #include <functional>
 
+#include "base/lists.h"
+
 namespace weir::control {
 namespace {
 
@@ -40,10 +42,6 @@ constexpr Duration kRestTime = 10s;
 // A move is called off after this time, and a second for each of these bytes.
 constexpr Duration kMovePatience = 30s;
 constexpr uint64_t kMoveBytesPerSecondMin = kMiB;
-
-bool Has(const std::vector<std::string>& nodes, std::string_view node) {
-  return std::ranges::find(nodes, node) != nodes.end();
-}
 
 }  // namespace
 

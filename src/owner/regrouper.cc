@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "base/lists.h"
 #include "log/tombstone.h"
 
 namespace weir::owner {
@@ -13,10 +14,6 @@ constexpr Duration kLapTimeMax = 5ms;
 
 Counter changes("weir_owner_replica_changes_total", "Replicas added to or removed from a set");
 Counter evictions("weir_owner_evictions_total", "Left-over replicas that were freed");
-
-bool Has(const std::vector<std::string>& nodes, const std::string& node) {
-  return std::ranges::count(nodes, node) > 0;
-}
 
 }  // namespace
 

@@ -4,14 +4,12 @@
 
 #include <algorithm>
 
+#include "base/lists.h"
+
 namespace weir::sim {
 namespace {
 
 using wire::Standing;
-
-bool Has(const std::vector<std::string>& nodes, const std::string& node) {
-  return std::ranges::count(nodes, node) > 0;
-}
 
 template <class Nodes>
 size_t IndexIn(const Nodes& nodes, const std::string& name) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/lists.h"
 #include "sim/holding.h"
 
 namespace weir::sim {
@@ -23,10 +24,6 @@ bool Tile(std::vector<Bounds> all) {
     if (next.empty()) return &bounds == &all.back();
   }
   return false;
-}
-
-bool Has(const std::vector<std::string>& nodes, const std::string& node) {
-  return std::ranges::count(nodes, node) > 0;
 }
 
 bool Votes(const wire::ReplicaSummary* replica) {
