@@ -184,7 +184,8 @@ class ClientPlayer final : public Player {
     std::vector<std::string_view> keys;
     keys.reserve(plan.steps.size());
     for (const Operation& step : plan.steps) keys.push_back(step.key);
-    client_->MultiGet(keys, on_values);
+    requests_[index].kind == Kind::kExists ? client_->Exists(keys, on_values)
+                                           : client_->MultiGet(keys, on_values);
   }
 
   void SendScan(const resp::ScanPlan& scan, const auto& check) {
@@ -250,4 +251,9 @@ int Main(int count, char** words) {
 }  // namespace
 }  // namespace weir
 
-int main(int count, char** words) { return weir::Main(count, words); }
+int main(int count, char** words) try {
+  return weir::Main(count, words);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "weir-replay: %s\n", error.what());
+  return 2;
+}

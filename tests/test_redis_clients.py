@@ -85,6 +85,9 @@ def test_every_command_on_every_node(cluster, node, prefix):
     assert client.mset({state: "paid", tip: ""})
     assert client.mget(fare, "absent", "missing", tip) == ["3", None, None, ""]
     assert client.exists(fare, tip, "absent") == 2
+    assert client.set(fare + "large", bytes(1 << 20))
+    assert client.exists(*[fare + "large"] * 100) == 100  # More than a reply's 64 MiB.
+    assert client.delete(fare + "large") == 1
     assert run("RANGE", group, group + "~") == [fare, "3", state, "paid", tip, ""]
     assert run("RANGE", group, tip, "REV", "LIMIT", 1) == [state, "paid"]
     assert list(client.scan_iter(match=group + "*", count=2)) == [fare, state, tip]

@@ -27,6 +27,10 @@ class Store {
                             MultiGetCallback done) {
     MultiGet(keys, std::move(done));
   }
+  // Like MultiGet(), but only says which keys are present: their values may be left empty.
+  virtual void Exists(std::span<const std::string_view> keys, MultiGetCallback done) {
+    MultiGet(keys, std::move(done));
+  }
   // The rows come from one snapshot.
   virtual void Scan(const ScanQuery& query, ScanCallback done) = 0;
 

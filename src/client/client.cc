@@ -29,6 +29,9 @@ class PolledClient final : public Client {
                     MultiGetCallback done) override {
     router_->MultiGetInto(keys, sink, std::move(done));
   }
+  void Exists(std::span<const std::string_view> keys, MultiGetCallback done) override {
+    router_->Exists(keys, std::move(done));
+  }
   void Scan(const ScanQuery& query, ScanCallback done) override {
     router_->Scan(query, std::move(done));
   }

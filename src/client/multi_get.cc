@@ -21,9 +21,13 @@ Counter conflicts("weir_client_multi_get_conflicts_total",
 
 }  // namespace
 
-MultiGet::MultiGet(Reads& reads, std::span<const std::string_view> keys, ValueSink* sink,
-                   Allowance::Share share, MultiGetCallback done)
-    : reads_(reads), sink_(sink), share_(std::move(share)), done_(std::move(done)) {
+MultiGet::MultiGet(Reads& reads, std::span<const std::string_view> keys, bool presence_only,
+                   ValueSink* sink, Allowance::Share share, MultiGetCallback done)
+    : reads_(reads),
+      presence_only_(presence_only),
+      sink_(sink),
+      share_(std::move(share)),
+      done_(std::move(done)) {
   size_t size = 0;
   for (const std::string_view key : keys) size += key.size();
   key_bytes_.Reserve(size);
@@ -61,7 +65,9 @@ void MultiGet::AskMore() {
     const auto above = std::ranges::partition_point(
         snapshot_->parts(), [&](const auto& part) { return part.bounds.start <= keys_[index]; });
     reads_.Ask(keys_[index],
-               wire::Get{.at = std::prev(above)->at, .unchanged = snapshot_->watched()},
+               wire::Get{.at = std::prev(above)->at,
+                         .unchanged = snapshot_->watched(),
+                         .presence_only = presence_only_},
                reading_.Guard(
                    [this, index](const auto& result, Link* /*link*/) { OnValue(index, result); }));
   }

@@ -12,8 +12,8 @@ namespace weir::client {
 class MultiGet final : public Reads::Job, Snapshot::Reader {
  public:
   // Requires at least one key. The sink may be null.
-  MultiGet(Reads& reads, std::span<const std::string_view> keys, ValueSink* sink,
-           Allowance::Share share, MultiGetCallback done);
+  MultiGet(Reads& reads, std::span<const std::string_view> keys, bool presence_only,
+           ValueSink* sink, Allowance::Share share, MultiGetCallback done);
 
   void Start() { snapshot_->Take(); }
 
@@ -30,6 +30,7 @@ class MultiGet final : public Reads::Job, Snapshot::Reader {
   void End(Status status, std::span<const Value> values = {});
 
   Reads& reads_;
+  const bool presence_only_;
   ValueSink* const sink_;
   Allowance::Share share_;
   MultiGetCallback done_;

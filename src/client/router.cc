@@ -59,15 +59,7 @@ class LoopRouter final : public Router {
   }
 
   void Get(std::string_view key, GetCallback done) override {
-    const Status status = AdmitCall(ValidateKey(key), key.size(), key);
-    if (!status.ok()) return AnswerEmpty(std::move(done), status);
-    reads_.Ask(key, wire::Get{},
-               [share = Allowance::Share(allowance_, key.size()), done = std::move(done)](
-                   const auto& result, Link* /*link*/) mutable {
-                 share.Return();
-                 if (result.ok()) return done({}, result.reply.value);
-                 done(ToStatus(result.code, result.detail), {});
-               });
+    Read(key, /*presence_only=*/false, std::move(done));
   }
 
   void MultiGet(std::span<const std::string_view> keys, MultiGetCallback done) override {
@@ -76,22 +68,11 @@ class LoopRouter final : public Router {
 
   void MultiGetInto(std::span<const std::string_view> keys, ValueSink* sink,
                     MultiGetCallback done) override {
-    if (keys.size() == 1) {
-      GetCallback as_list = [done = std::move(done)](Status status, Value value) {
-        done(status, {&value, status.ok() ? 1U : 0U});
-      };
-      return Get(keys.front(), std::move(as_list));
-    }
-    Status status;
-    size_t size = 0;
-    for (const std::string_view key : keys) {
-      if (status.ok()) status = ValidateKey(key);
-      size += sizeof(std::string) + key.size();
-    }
-    status = Admit(status, size);
-    if (!status.ok() || keys.empty()) return AnswerEmpty(std::move(done), status);
-    reads_.Add<client::MultiGet>(keys, sink, Allowance::Share(allowance_, size), std::move(done))
-        .Start();
+    ReadMany(keys, /*presence_only=*/false, sink, std::move(done));
+  }
+
+  void Exists(std::span<const std::string_view> keys, MultiGetCallback done) override {
+    ReadMany(keys, /*presence_only=*/true, nullptr, std::move(done));
   }
 
   void Scan(const ScanQuery& query, ScanCallback done) override {
@@ -128,6 +109,40 @@ class LoopRouter final : public Router {
   bool idle() const override { return allowance_.unused() && answers_.empty(); }
 
  private:
+  void Read(std::string_view key, bool presence_only, GetCallback done) {
+    const Status status = AdmitCall(ValidateKey(key), key.size(), key);
+    if (!status.ok()) return AnswerEmpty(std::move(done), status);
+    reads_.Ask(key, wire::Get{.presence_only = presence_only},
+               [share = Allowance::Share(allowance_, key.size()), done = std::move(done)](
+                   const auto& result, Link* /*link*/) mutable {
+                 share.Return();
+                 if (result.ok()) return done({}, result.reply.value);
+                 done(ToStatus(result.code, result.detail), {});
+               });
+  }
+
+  void ReadMany(std::span<const std::string_view> keys, bool presence_only, ValueSink* sink,
+                MultiGetCallback done) {
+    if (keys.size() == 1) {
+      GetCallback as_list = [done = std::move(done)](Status status, Value value) {
+        done(status, {&value, status.ok() ? 1U : 0U});
+      };
+      return Read(keys.front(), presence_only, std::move(as_list));
+    }
+    Status status;
+    size_t size = 0;
+    for (const std::string_view key : keys) {
+      if (status.ok()) status = ValidateKey(key);
+      size += sizeof(std::string) + key.size();
+    }
+    status = Admit(status, size);
+    if (!status.ok() || keys.empty()) return AnswerEmpty(std::move(done), status);
+    reads_
+        .Add<client::MultiGet>(keys, presence_only, sink, Allowance::Share(allowance_, size),
+                               std::move(done))
+        .Start();
+  }
+
   void Write(std::span<const Operation> steps, Writes::Callback done) {
     const Status validity = wire::Validate(steps);
     const size_t size = validity.ok() ? Writes::SizeOf(steps) : 0;

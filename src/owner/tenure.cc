@@ -72,7 +72,11 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Get& request) {
   if (request.at != wire::kLatest) log_.KeepReadable(request.at.position);
   const uint64_t slack = writes_.recent_keys().Slack(request.key, log_.commit());
   reads_.lookups.Start(
-      log_, {.point = {.at = request.at.position}, .key = request.key, .slack = slack},
+      log_,
+      {.point = {.at = request.at.position},
+       .key = request.key,
+       .presence_only = request.presence_only,
+       .slack = slack},
       request.at == wire::kLatest || request.unchanged ? Confirm::kYes : Confirm::kNo, to);
 }
 

@@ -72,7 +72,8 @@ size_t Pipeline::LoadOf(const Request& request) const {
   // A scan has one page in flight at a time.
   const size_t value_size =
       std::min(likely_value_size_.value_or(rota_.first_value_size()), kValueSizeMax);
-  return kRequestLoad + request.bytes.size() + request.value_count * value_size;
+  const size_t lookup_count = request.kind == Kind::kExists ? request.plan.steps.size() : 1;
+  return lookup_count * kRequestLoad + request.bytes.size() + request.value_count * value_size;
 }
 
 void Pipeline::Advance() {
@@ -105,7 +106,8 @@ void Pipeline::Review(Ticket& ticket) {
 
   if (predecessors.empty()) {
     Send(ticket);
-  } else if (ticket.kind == Kind::kGet && predecessors.size() == 1) {
+  } else if ((ticket.kind == Kind::kGet || (ticket.kind == Kind::kExists && ticket.simple)) &&
+             predecessors.size() == 1) {
     TryToRide(ticket);
   } else if (ticket.kind == Kind::kScan) {
     TryTentatively(ticket);
@@ -217,6 +219,7 @@ void Pipeline::Send(Ticket& ticket) {
                                OnOutcomes(ticket, status, outcomes);
                              });
     case Kind::kMultiGet:
+    case Kind::kExists:
       return SendMultiGet(ticket);
     case Kind::kScan:
       return SendScan(ticket);
@@ -230,15 +233,19 @@ void Pipeline::SendMultiGet(Ticket& ticket) {
   const bool is_mget = !plan.is_exec && plan.parts.front().shape == Part::Shape::kValues;
   ticket.request->early = LongReply(ticket.protocol);
   ValueSink* const sink = is_mget ? &ticket.request->early : nullptr;
-  store_.MultiGetInto(keys, sink, [this, &ticket](Status status, std::span<const Value> values) {
-    if (LongReply early = std::exchange(ticket.request->early, LongReply()); early.count() > 0) {
+  const auto on_values = [this, &ticket](Status status, std::span<const Value> values) {
+    if (LongReply early =
+            ticket.request ? std::exchange(ticket.request->early, LongReply()) : LongReply();
+        early.count() > 0) {
       return OnAnswer(ticket, status,
                       [&](Writer) { ticket.reply = std::move(early).Finish(values); });
     }
     absl::InlinedVector<Outcome, 16> outcomes;
     for (const Value& value : values) outcomes.push_back(OutcomeOf(value));
     OnOutcomes(ticket, status, outcomes);
-  });
+  };
+  ticket.kind == Kind::kExists ? store_.Exists(keys, on_values)
+                               : store_.MultiGetInto(keys, sink, on_values);
 }
 
 void Pipeline::SendScan(Ticket& ticket) {

@@ -44,7 +44,10 @@ void Request::Prepare() {
     least_key = std::min(least_key, step.key);
     greatest_key = std::max(greatest_key, step.key);
   }
-  if (plan.steps.size() > 1) {
+  if (!writes && !plan.is_exec && first.report == Operation::Report::kPresence) {
+    kind = Kind::kExists;
+    value_count = 0;
+  } else if (plan.steps.size() > 1) {
     kind = writes ? Kind::kTransact : Kind::kMultiGet;
   } else if (!writes) {
     kind = Kind::kGet;

@@ -82,7 +82,8 @@ struct Get {
   Stamp at = kLatest;
   // kExpired unless the owner can confirm that the key has had no write since `at`.
   bool unchanged = false;
-  WEIR_FIELDS(key, at, unchanged)
+  bool presence_only = false;  // A value that is there comes back empty.
+  WEIR_FIELDS(key, at, unchanged, presence_only)
 };
 
 // Reads one page, of about 1 MiB at most, from the range that holds the interval's first key, or
