@@ -46,7 +46,7 @@ def parse_flags() -> argparse.Namespace:
     parser.add_argument("--keys", type=int, default=1_000_000)
     parser.add_argument("--seconds", type=int, default=8, help="of each run")
     parser.add_argument("--steps", type=int, default=2, help="open loops for each store")
-    parser.add_argument("--window", type=int, default=4096, help="of each thread in a closed loop")
+    parser.add_argument("--window", type=int, default=stores.WINDOW, help="in a closed loop")
     parser.add_argument("--bench-flags", default="", metavar="FLAGS", help="for `weir bench`")
     parser.add_argument("--json", type=Path, help="write every run's report here")
     return parser.parse_args()

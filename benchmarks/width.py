@@ -2,7 +2,7 @@
 """Times every command and every bench shape, through both of Weir's interfaces and on its peers.
 
 Each command is sent on one connection, alone and then pipelined, by weir-replay, which checks every
-reply. docs/width.md describes the method.
+reply. docs/peers.md describes the method.
 """
 
 import argparse
@@ -221,8 +221,9 @@ def time_shape(shape: str, target: Target, seconds: int) -> str:
     is_peer = target.name in stores.PEERS
     if shape == ("scan-heavy" if is_peer else "connections") and target.name != "weir-resp":
         return ""
+    window = [] if shape == "mixed-sizes" else [f"--window={stores.WINDOW}"]
     report = target.store.bench(f"--shape={shape}", "--closed-loop", f"--duration={seconds}s",
-                                "--settle=0s", *(["--scans=0"] if is_peer else []))
+                                "--settle=0s", *window, *(["--scans=0"] if is_peer else []))
     writes = report["writes"]
     refusals = "!" if writes["misses"] > writes["slow"] else " "
     return f"{report['cpu']:,.1f} {writes['rate']:9,.0f}{refusals}"
@@ -239,7 +240,7 @@ def parse_flags() -> argparse.Namespace:
     stores.add_flags(parser)
     parser.add_argument("--only", nargs="+", choices=NAMES, default=NAMES)
     parser.add_argument("--rows", default="", metavar="REGEX", help="only the rows that match")
-    parser.add_argument("--milliseconds", type=int, default=200, help="for each command's figure")
+    parser.add_argument("--milliseconds", type=int, default=150, help="for each command's figure")
     parser.add_argument("--seconds", type=int, default=2, help="for each shape")
     return parser.parse_args()
 
