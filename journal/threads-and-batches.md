@@ -83,7 +83,7 @@ changes below.)
 
 Memory nodes' loops use the same pacer, up to 500 µs; it engages when many lanes feed one loop. With ten, it saved verb threads
 8% and lanes 2%, and call threads nothing. Such a loop also holds the news of a FLUSH for up to 2 ms, to share a packet with
-its next reply: 10% more, for 0.3 ms on a write.
+its next reply: 10% more, for roughly 0.6 ms on a write.
 
 ## The cost of an operation
 
