@@ -33,6 +33,10 @@ failed its test: the lane's throttle moves commands from flight into the backlog
 rule now counts both. In the next run `MGET` and two of three shapes had no refusals. `surge` still had some; a closed loop's
 window can gather on its slowest connection, which may be why.
 
+**Not solved:** a closed loop that saturates the lanes, with 4,096 in flight on each of two threads, still had 5% to 7% of its writes refused. Also
+requiring the backlog to be 40 ms old gave 3.4% and 0.2%, but in one run of true overload the median lookup rose from 37 to 86 ms. It was one more condition,
+and was not kept.
+
 ## Left as it is
 
 - A lone small command takes 120 to 650 µs, against 25 to 160 on the peers. It crosses two or three processes and theirs one.
