@@ -31,7 +31,7 @@ The file system is mounted with `discard`. Beside a loop of 64 KiB synced writes
 
 I thought this was the cause of the long stalls. It was only a small one.
 
-### Holding flushes and merges at a gate (b80d534): kept
+### Holding flushes and merges at a gate (b80d534): since replaced
 
 Before, only merges slowed for the journal, by at most four times. Now each step of either waits for a
 journal commit, and pauses if that took over 4 ms. The other side is 4156ad0, or this code with the gate open.
@@ -81,8 +81,92 @@ guessed that they caused the slow commits. The other guess was a shortage of CPU
 Neither helped the tail. The runs with refusals were not looked into; the kept files may have filled that disk. Each variant
 is a one-line change, and has no commit. Wider spacing does save a sixth of the CPU.
 
+## Tracing the slow commits
+
+`--ack disk` still failed at 300,000 writes/s where `--ack memory` held 500,000. So I recorded the nodes' system calls and
+the block layer's events (`perf record`), and listed all that was under way during each slow commit. Unless a section says
+otherwise the runs have three one-lane memory nodes on seven cores, a million keys, no lookups, and values of 1,500 bytes,
+so that 100,000 writes/s bring the bytes of 460,000 ordinary ones. Other work shared the machine and the disk.
+
+The device serves its queue one request after another, and answers in batches. A commit needs three turns: the data, often the
+inode, and the flush. Each turn waits for all that others have queued. What the commits waited for:
+
+| Cause | Evidence | Remedy |
+| --- | --- | --- |
+| Discards, and writes to fresh space | 660 MB/s were discarded beside 1,000 written, at about the same cost a byte | Overwrite old files |
+| The journal's own files | 12 to 23 were made each second, each with several syncs, sometimes by the writer. A journal over its size kept one spare, so it freed its files at each burst of trimming and then made them again. | Keep spares up to the recent peak, and two ahead. Now 2 to 4 are made. |
+| A turn for each MiB | A journal that fell behind wrote one frame a call, and so got no larger share | One write a commit, up to 8 MiB |
+| Small pages | A direct write of 1 MiB ran at 1.5 to 2.0 GB/s from small pages, and 2.6 to 2.9 from huge ones | The journal's buffer is in huge pages |
+| The gate | It paused 100 to 180 times a second and left merges 90 to 130 MB/s or less, until the pool opened it altogether | Narrow before pausing |
+| Other programs | The worst wait of one run, 24 ms, lay behind their buffered writes | None |
+
+### Overwriting old files (71d75ca): kept
+
+One thread writing 64 MiB files in a ring of 3 GiB, in MB/s for each of 24 seconds:
+
+| | This disk | A second machine's, 8 s |
+| --- | --- | --- |
+| Remove the oldest and create one | 1,090 to 1,910, mostly 1,300 | 2,160 to 2,980 |
+| Overwrite the oldest | 2,560 to 3,710, mostly 2,850 | 3,510 to 3,710 |
+
+This is why never freeing files had not helped: it saved the discard, but still wrote to fresh space.
+
+Sorted files vary in size, so each job says what it expects to write and takes the nearest spare. In a steady state 73% of the bytes
+of sorted files overwrite a spare. Spares only fill the troughs under the recent peak, so they cost no peak space:
+`benchmarks/churn.py` at 60,000 writes/s on three million keys stayed between 1.45 and 1.52 times the live bytes after its first 15 s.
+Allowing 4% above the peak raised the reuse only to 75%, and was dropped. The same kind of pool was tried for the journal.
+It saved the discards but not the syncs of making a file, so the journal keeps its own spares.
+
+### A window instead of pauses (76e1dd9): kept
+
+The old gate took any commit over 4 ms for its own fault. On machines whose syncs were slow anyway it starved the merges of an idle disk.
+And it had two states, nearly shut and wide open, and opened only after pacing had begun. Now the delay sets how many steps run at once,
+and one flush and one merge always may. Pauses remain for delays over 20 ms, until the pool or the debt nears pacing.
+
+With disks slowed to 150 MiB/s that alone gained nothing: 110,000 ordinary writes/s held, as before, because one write of 1 MiB takes 7 ms there.
+Cutting bulk writes to about 2 ms each raised it to between 150,000 and 170,000, which is 84 to 94% of the bandwidth. The size follows the quickest
+recent write and not the delay, because on the fast disk writes of 128 KiB reach a third of the bandwidth, and cutting them under load would feed itself.
+
+### Real-time disk priority for the journal: dropped
+
+Beside a program that wrote 100 MB every two seconds, 3,491 and 1,614 writes were late without it, and 1,658 and 167 with it. It needs
+a privilege and `mq-deadline`, and held neither run. It is a one-line change, and has no commit.
+
+### Together
+
+Runs of 20 s straight after the load. "After" also has the cheaper sweeps and other changes of the same day.
+
+| Writes/s of 1,500 bytes | Before (44d18a0): refused, late, worst ms | After (2ebbfa1) |
+| --- | --- | --- |
+| 70,000 | 0, 0, 35; and 6,031, 17,521, 127 | Not run |
+| 90,000 | 291,164, 43,051, 156 | 0, 0, 40 |
+| 110,000 | 192,382, 124,517, 164 | 0, 0, 43; and 0, 603, 55 |
+| 130,000 | Not run | 3,003, 137,934, 177 |
+
+The main workload for 30 s on a second machine that ran nothing else, one run each. Its disk falls to about 450 MB/s once some 15 GB have been written.
+
+| Writes/s, keys | Before: refused, late, worst ms | After (76e1dd9) |
+| --- | --- | --- |
+| 250,000, 10 million | 1,765,877, 1,026,586, 251 | 0, 7,138, 65 |
+| 350,000, 10 million | Not run | 0, 47,312, 85 |
+| 400,000, 4 million | 1,324,706, 455,775, 417 | 0, 35,326, 89 |
+| 550,000, 4 million | Not run | 781,770, 2,529,391, 319 |
+
+So none of these held, though below 550,000 only one to four seconds of each had a late write. Before the window, at 400,000 and 500,000 on ten million keys,
+overwriting alone had made no clear difference there: the merges hardly ran, so there were no spares.
+
+The journal's thread takes 0.37 to 0.49 CPU-seconds a GB, where it took 0.47 to 0.55. Copying is 22% of that and the checksum 11%; most of
+the rest is the kernel's cost for each commit. So commits that are slow anyway are now spaced up to 2 ms apart.
+
+### Wrong guesses
+
+- That each sync waited for ext4's own journal. This file system has none.
+- That copying and checksumming between writes needed a pipeline. They take 0.15 ms a MiB.
+- That a sync made 6 ms slower would show the old gate's fault in 20 s. Both builds held 150,000; the old one only wrote a fifth less, and ran up debt.
+
 ## What is left
 
 Fewer bytes. Values left in the journal would remove the flush's copy, a third of the total. Journalling on only
 the two replicas that are needed for a commit would remove a third of the journal's, but then a slow disk costs a
-pause. The 22 bytes of retry header on each write could be about 9. None of these is built.
+pause. The 22 bytes of retry header on each write could be about 9. None of these is built. Nor is
+an even pace for flushes, which still run as fast as the window lets them.
