@@ -66,6 +66,7 @@ The [simulator](simulator.md) then found two faults of liveness, and no wrong an
 | --- | --- | --- |
 | About 1 seed in 300, and once on 3,000 real ranges | Two sealed ranges on one lane, with a stale hint, each replaced what the other had left with the lower range's claim. That range was taken over 31,000 times without a join. | The claim asks the lane for any sealed range that fits |
 | 1 seed in 15,000 | Sealed copies that came back after a power cut were taken again for ever, as burial waited for an absent replica | A sealed log needs no other to be heard |
+| 1 seed in 20,000 | A sealed range was taken again in the epoch of its join, and then its two other copies lost their disks. The last was never buried, as the join seemed no later than its log. | The join is compared with the seal's epoch |
 
 The recorded fault test found that the planner took a join for a split that had yet to be judged, so the last range was never split for load again.
 

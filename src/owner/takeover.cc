@@ -110,10 +110,10 @@ void Takeover::Bury(const Tombstone& tombstone) {
   std::exchange(done_, nullptr)(std::nullopt);
 }
 
-bool Takeover::IsSealed(const Fenced* best) {
-  if (best == nullptr) return false;
+Epoch Takeover::SealOf(const Fenced* best) {
+  if (best == nullptr) return 0;
   const std::optional<log::RangeState> state = log::RangeState::Parse(best->reply.state);
-  return state && state->sealed != 0;
+  return state ? state->sealed : 0;
 }
 
 // Every final tombstone may have gone with its disk. But a range never gives up its first key, so
@@ -123,7 +123,10 @@ bool Takeover::BuryIfJoinedAway(const Fenced* best) {
   if (best == nullptr || !heir || heir->range.id == take_.range.id) return false;
   const log::History& history = best->reply.history;
   // Epoch 0 is that of a range that an operator is founding anew.
-  if (history.epoch() == 0 || heir->range.joined <= history.epoch()) return false;
+  if (history.epoch() == 0) return false;
+  // A sealed range may have been taken again, in epochs beyond that of its join.
+  const Epoch sealed = SealOf(best);
+  if (heir->range.joined <= (sealed != 0 ? sealed : history.epoch())) return false;
   Bury({.epoch = history.epoch(), .commit = best->reply.applied, .history = history});
   return true;
 }
@@ -208,7 +211,7 @@ void Takeover::GiveUpAttempt() {
   sole_witness_ = falls_short && LossIsUnrecorded();
   const bool all_heard = AllFenced(best == nullptr || take_.accept_loss ? nodes_ : best->set);
   // An unsealed log may not know that its last split committed, and a node that is away may.
-  if ((all_heard || IsSealed(best)) && BuryIfJoinedAway(best)) return;
+  if ((all_heard || SealOf(best) != 0) && BuryIfJoinedAway(best)) return;
   if (!all_heard) return RetrySoon(obstacle_);
   if (take_.accept_loss) {
     take_.found = true;

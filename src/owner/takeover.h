@@ -59,7 +59,7 @@ class Takeover {
   void OnFenced(const std::string& node, const rpc::Result<wire::Fence::Reply>& result);
   void Hear(const std::string& node, const wire::Fence::Reply& reply);
   void Bury(const log::Tombstone& tombstone);
-  static bool IsSealed(const Fenced* best);
+  static Epoch SealOf(const Fenced* best);  // 0 if its log is not sealed.
   bool BuryIfJoinedAway(const Fenced* best);
   void Decide();
   Names VotersOf(Names nodes) const;
