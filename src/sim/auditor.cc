@@ -199,11 +199,13 @@ void Auditor::OnChange(Range& range, size_t memory, const Holding& before, const
 }
 
 // An owner may serve and be deposed within one turn, unseen. Its replicas show what it committed.
+// One that is still there has been seen, and its own commit point decides.
 bool Auditor::JoinIsOnMajority(const Range& upper) const {
   for (const auto& [id, lower] : ranges_) {
     for (const auto& [epoch, reign] : lower.reigns) {
       if (id == upper.id || epoch <= upper.reigns.begin()->first ||
-          !reign.first_keys.Contains(upper.first.bounds.start)) {
+          !reign.first_keys.Contains(upper.first.bounds.start) ||
+          cluster_.computes[reign.compute]->HasLog(reign.lane, id, epoch)) {
         continue;
       }
       const log::History& adopted = reign.adopted;

@@ -1,5 +1,7 @@
 #include "sim/nodes.h"
 
+#include "owner/replicator.h"
+
 namespace weir::sim {
 
 void ComputeNode::Start() {
@@ -23,6 +25,15 @@ void ComputeNode::Start() {
               lanes_[lane]->Accept(std::move(stream), /*trusted=*/true);
             }};
   });
+}
+
+bool ComputeNode::HasLog(uint32_t lane, RangeId range, Epoch epoch) const {
+  if (lane >= lanes_.size()) return false;
+  bool found = false;
+  lanes_[lane]->VisitLogs([&](const owner::Replicator& log) {
+    found = found || (log.range().id == range && log.epoch() == epoch);
+  });
+  return found;
 }
 
 void ComputeNode::Kill() {

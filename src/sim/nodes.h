@@ -51,6 +51,9 @@ class ComputeNode final : public Node {
   using Watch = std::function<void(uint32_t lane, const owner::Replicator&)>;
   void set_watch(Watch watch) { watch_ = std::move(watch); }
 
+  // Whether the lane still has the log that it won in that epoch.
+  bool HasLog(uint32_t lane, RangeId range, Epoch epoch) const;
+
   Seat seat(uint32_t lane) const { return {name(), lane, name()}; }
   // Null while it is down.
   Directory* directory() { return directory_ ? &*directory_ : nullptr; }

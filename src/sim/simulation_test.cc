@@ -26,6 +26,8 @@ TEST(Simulation, KeepsThePromisesAndReachesTheRarePaths) {
            "weir_store_flushes_total",
            "weir_store_merges_total",
            "weir_store_cold_reads_total",
+           "weir_store_merge_witnessed_bytes_total",
+           "weir_disk_reused_bytes_total",
            "weir_journal_recycled_files_total",
            "weir_replica_splits_total",
            "weir_replica_log_cuts_total",
