@@ -21,7 +21,9 @@ def _remove(folder: str) -> None:
 class Crashes(Faults):
     """The nodes need stalled_flushes.cc preloaded."""
 
+    FLAGS = {"memory_args": "--recycling-rate=0"}  # As under a heavy load.
     OUTCOMES = {"OK", "BUSY", "LOST"}
+    COUNTERS = Faults.COUNTERS | {"weir_disk_reused_bytes_total", "weir_store_cold_reads_total"}
 
     def _faults(self, ack: str) -> list[Fault]:
         return [self.kill_compute, self.kill_owner, self.delay_a_retry, self.kill_memory,
@@ -244,3 +246,14 @@ class Crashes(Faults):
                                        f"{self._chance.choice(Chain.LINKS)}/{number}"])
             commands += [("split", key), ("move", key, self._any("compute"))]
         return commands
+
+
+class ColdCrashes(Crashes):
+    """The same faults with several times as much data as the pools hold."""
+
+    FLAGS = {"memory_args": "--recycling-rate=0 --poison", "pool_size": "32MiB",
+             "range_size": "16MiB"}
+    BENCH_FLAGS = ["--rate=2000", "--keys=20000", "--value-size=2KiB"]
+    COUNTERS = Crashes.COUNTERS | {
+        "weir_journal_recycled_files_total", "weir_store_cache_evicted_bytes_total",
+        "weir_store_merge_witnessed_bytes_total"}

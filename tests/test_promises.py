@@ -18,7 +18,7 @@ import pytest
 
 from cluster import wait_until
 from conftest import managed_cluster
-from crashes import Crashes
+from crashes import ColdCrashes, Crashes
 from damage import Damage
 from faults import Faults
 from load import background_load
@@ -158,6 +158,12 @@ def in_own_process(function, *args):
 @ack_modes("disk", "memory")
 def test_crashes(tmp_path, seed, ack):
     in_own_process(record_with_stalls, tmp_path, seed, ack, Crashes)
+
+
+@pytest.mark.skipif(not Faults.THOROUGH, reason="only with WEIR_PROMISE_SEEDS")
+@ack_modes("disk")
+def test_cold_crashes(tmp_path, seed, ack):
+    in_own_process(record_with_stalls, tmp_path, seed, ack, ColdCrashes)
 
 
 @ack_modes("disk")

@@ -24,8 +24,8 @@ void AddAddressFlag(CLI::App& command, const std::string& name, std::string& add
 }
 
 void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_per_lane) {
-  node.lanes = std::clamp(std::thread::hardware_concurrency() / cores_per_lane, 1U,
-                          control::kLaneCountMax);
+  node.lanes =
+      std::clamp(std::thread::hardware_concurrency() / cores_per_lane, 1U, control::kLaneCountMax);
   command.add_option("--name", node.name, "The node's name, unique in the cluster")->required();
   AddEtcdEndpointsFlag(command, node.access.etcd_endpoints)->required();
   AddDurationFlag(command, "--etcd-timeout", node.etcd_timeout, "How long to wait for etcd");
@@ -111,6 +111,7 @@ void AddMemory(CLI::App& app) {
                   "The latency injected into one-sided verbs");
   AddDurationFlag(command, "--scrub-period", options.scrub_period,
                   "Read and check all files once in this time");
+  command.add_option("--recycling-rate", options.recycling_rate, "In bytes a second")->group("");
   command.add_flag("--poison", options.poison, "Overwrite freed pool memory")->group("");
   OnRun(command, [flags] { return RunUntilSignal(*flags, node::StartMemoryNode); });
 }

@@ -61,18 +61,20 @@ absl::StatusOr<Budgets> PlanBudgets(const MemoryOptions& options) {
   WEIR_TRY(AtLeast("--journal-size", journal, kJournalSizeMin));
   WEIR_TRY(AtMostHalf("--journal-size", journal, "--disk-limit", disk));
 
-  return Budgets{{.budget = pool,
-                  .log_budget = log,
-                  .log_overdraft_max = std::bit_ceil(wire::kRecordSizeMax),
-                  .prefault = true,
-                  .poison = options.poison},
-                 {.ack_disk = options.node.ack_disk,
-                  .memtable_size = memtable,
-                  .journal_size = journal,
-                  .disk_limit = disk,
-                  .verb_latency = options.verb_latency,
-                  .job_count_max = std::max<size_t>(2, options.node.lanes),
-                  .scrub_period = options.scrub_period}};
+  return Budgets{
+      {.budget = pool,
+       .log_budget = log,
+       .log_overdraft_max = std::bit_ceil(wire::kRecordSizeMax),
+       .prefault = true,
+       .poison = options.poison},
+      {.ack_disk = options.node.ack_disk,
+       .memtable_size = memtable,
+       .journal_size = journal,
+       .disk_limit = disk,
+       .verb_latency = options.verb_latency,
+       .job_count_max = std::max<size_t>(2, options.node.lanes),
+       .recycling_rate = options.recycling_rate.value_or(replica::Options().recycling_rate),
+       .scrub_period = options.scrub_period}};
 }
 
 }  // namespace weir::node

@@ -2,6 +2,8 @@
 
 // The settings of `weir compute` and `weir memory`. Each comment names its flag.
 
+#include <optional>
+
 #include "base/types.h"
 #include "control/cluster.h"
 
@@ -40,6 +42,7 @@ struct MemoryOptions {
   Duration verb_latency = 2us;       // --verb-latency
   Duration scrub_period = 24h;       // --scrub-period
   bool poison = false;               // --poison, for tests.
+  std::optional<uint64_t> recycling_rate;  // --recycling-rate, for tests.
 };
 
 }  // namespace weir::node
