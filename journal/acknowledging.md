@@ -11,7 +11,7 @@ Each memory node has a simulated disk of its own, which serves one write after a
 300-byte values, no lookups, runs of 20 s, on a machine that other work was using:
 
 ```sh
-benchmarks/acknowledging.py --folder /dev/shm --keys 1000000 --duration 20 --disk-rate 150 \
+benchmarks/held.py --folder /dev/shm --keys 1000000 --duration 20 --disk-rate 150 \
   --rates 130000 150000 170000 190000 210000 240000 270000 \
   --up "--compute=2 --compute-lanes=1 --memory-lanes=1 --pool-size=1GiB" \
   --bench "--lookups=0 --scans=0 --threads=1 --tick=500us"

@@ -1,12 +1,13 @@
 #!/usr/bin/python3
 """Finds the highest of some rates that a cluster holds, under `--ack disk` and `--ack memory`.
 
-Each run has a new cluster. The two settings alternate, and each ends at its first miss. With a
-slowed disk, put the folder in memory, so that the real one adds nothing.
+Each run has a new cluster. The two settings alternate, and each ends at the first rate with a miss.
+With a slowed disk, put the folder in memory, so that the real one adds nothing.
 """
 
 import argparse
 import json
+import math
 import os
 import sys
 import tempfile
@@ -29,6 +30,9 @@ def parse_flags() -> argparse.Namespace:
     add("--acks", nargs="+", choices=["disk", "memory"], default=["disk", "memory"])
     add("--keys", type=int, default=10_000_000)
     add("--duration", type=int, default=60, help="seconds of each run")
+    add("--runs", type=int, default=1, help="at each rate; all must hold")
+    add("--keep-going", action="store_true", help="run the higher rates after a miss too")
+    add("--save", type=Path, help="a folder for each run's JSON, which plot.py draws")
     add("--disk-rate", type=int, default=0, help="slow each memory node's writes to so many MiB/s")
     add("--sync-ms", type=float, default=0, help="make each sync so much slower")
     add("--folder", help="for the clusters' data")
@@ -51,12 +55,28 @@ def describe(result: Any) -> str:
     writes, totals = result["writes"], result["node_totals"]["memory"]
     waits = ", ".join("failed" if writes[name] is None else f"{writes[name]:.1f}"
                       for name in ("p50_ms", "p99_ms", "worst_ms"))
+    cpu = result["cpu_s_per_million"]
     written = totals["weir_disk_written_bytes_total"] / result["elapsed_s"] / MIB
     commit_ms = (totals.get("weir_journal_commit_microseconds_total", 0) / 1000
                  / max(totals["weir_journal_commits_total"], 1))
     return (f"{'held' if result['held'] else 'MISSED'}; p50, p99, worst {waits} ms; "
             f"{writes['slow']:,} slow, {writes['refused']:,} refused; "
-            f"all disks {written:.0f} MiB/s, a commit {commit_ms:.1f} ms")
+            f"lookup p99 {result['lookups']['p99_ms'] or math.inf:.1f} ms; "
+            f"CPU-s per million {cpu['nodes']:.1f}, generator {cpu['generator']:.1f}; "
+            f"all disks {written:.0f} MiB/s, {result['disk_bytes_per_user_byte'] / 3:.2f} "
+            f"bytes a user byte a copy, a commit {commit_ms:.1f} ms")
+
+
+def holds(flags: argparse.Namespace, folder: Path, ack: str, rate: int) -> bool:
+    verdicts = []
+    for number in range(flags.runs):
+        result = run(flags, folder, ack, rate)
+        print(f"{ack:6} {rate:9,}: {describe(result)}", flush=True)
+        verdicts.append(result["held"])
+        if flags.save:
+            flags.save.mkdir(parents=True, exist_ok=True)
+            (flags.save / f"{ack}-{rate}-{number}.json").write_text(json.dumps(result))
+    return all(verdicts)
 
 
 def main() -> None:
@@ -70,11 +90,9 @@ def main() -> None:
         holding = list(flags.acks)
         for rate in sorted(flags.rates):
             for ack in list(holding):
-                result = run(flags, Path(folder), ack, rate)
-                print(f"{ack:6} {rate:9,}: {describe(result)}", flush=True)
-                if result["held"]:
+                if holds(flags, Path(folder), ack, rate):
                     held[ack] = rate
-                else:
+                elif not flags.keep_going:
                     holding.remove(ack)
     print("highest held:", ", ".join(f"{ack} {rate:,}" for ack, rate in held.items()))
 
