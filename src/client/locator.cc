@@ -153,7 +153,7 @@ Link* Locator::NextToAsk(Path& path) {
 void Locator::Probe(Path& path, Link& link, const std::string& key) {
   probes.Add();
   link.BeginProbe();
-  link.caller().Call(wire::Hold{.key = key},
+  link.caller().Call(wire::Hold{.key = key, .route_only = true},
                      [this, path = path.shared_from_this(), &link, key](const auto& result) {
                        link.EndProbe();
                        OnProbed(*path, link, key, result);

@@ -139,7 +139,7 @@ void Tenure::ExpireOnceConfirmed(rpc::ReplyTo to) {
 
 void Tenure::Serve(rpc::ReplyTo to, const wire::Hold& request) {
   wire::Hold::Reply reply{stamp(), route()};
-  log_.KeepReadable(reply.at.position);
+  if (!request.route_only) log_.KeepReadable(reply.at.position);
   if (!request.freeze && !request.watch) return ReplyOnceConfirmed(to, std::move(reply));
   if (request.watch) writes_.recent_keys().Watch();
   if (request.freeze) reply.hold = holds_.Begin(reply.route.range.bounds);

@@ -136,7 +136,9 @@ struct Hold {
   std::string_view key;
   bool freeze = false;
   bool watch = false;
-  WEIR_FIELDS(key, freeze, watch)
+  // Nothing will be read at the position, so flushes need not keep its versions.
+  bool route_only = false;
+  WEIR_FIELDS(key, freeze, watch, route_only)
 };
 
 // Sent, once, to the lane that answered the Hold. kRetry if the hold did not last.
