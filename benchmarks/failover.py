@@ -195,7 +195,7 @@ def make_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--targets", choices=TARGETS, nargs="+", default=TARGETS)
     parser.add_argument("--means", choices=MEANS, nargs="+", default=MEANS)
     parser.add_argument("--trials", type=int, default=10, help="of each target by each means")
-    parser.add_argument("--rate", type=int, default=300_000)
+    parser.add_argument("--rate", type=int, default=350_000)
     parser.add_argument("--keys", type=int, default=2_000_000)
     parser.add_argument("--compute-lanes", type=int, default=4)
     parser.add_argument("--memory-lanes", type=int, default=2)

@@ -184,7 +184,7 @@ def parse_flags() -> argparse.Namespace:
     parser.add_argument("--scenarios", choices=SCENARIOS, nargs="+", default=list(SCENARIOS))
     parser.add_argument("--trials", type=int, default=1, help="of each scenario")
     parser.add_argument("--ack", choices=["disk", "memory"], default="disk")
-    parser.add_argument("--rate", type=int, default=300_000)
+    parser.add_argument("--rate", type=int, default=350_000)
     parser.add_argument("--keys", type=int, default=2_000_000)
     parser.add_argument("--compute", type=int, default=3)
     parser.add_argument("--memory", type=int, default=5)

@@ -38,7 +38,7 @@ class Peer:
 
 
 KVROCKS: dict[str, object] = {
-    "workers": 2,
+    "workers": 1,
     "log-level": "warning",
     "slowlog-log-slower-than": -1,
     "replication-delay-bytes": 262144,
@@ -48,8 +48,8 @@ KVROCKS: dict[str, object] = {
     "rocksdb.compression": "no",
 }
 PEERS = {
-    "kvrocks": Peer("kvrocks", 4, KVROCKS),
-    "kvrocks-durable": Peer("kvrocks", 4, KVROCKS, {
+    "kvrocks": Peer("kvrocks", 2, KVROCKS),
+    "kvrocks-durable": Peer("kvrocks", 4, KVROCKS | {"workers": 2}, {
         "rocksdb.write_options.sync": "yes",
         "replication-group-sync": "yes",
     }, waits=True),

@@ -10,6 +10,7 @@ namespace {
 constexpr double kRounding = 1e-6;
 // As a share of the way from the lightest lane's load to the source's.
 constexpr double kNearlyLightest = 0.3;
+constexpr double kCrowdedFactor = 1.4;
 
 }  // namespace
 
@@ -30,6 +31,7 @@ void Scales::Add(size_t lane, const Item& item, bool movable) {
 
 void Scales::Count(size_t lane, const Item& item, int sign) {
   lanes_[lane].load += sign * item.load;
+  lanes_[lane].count += sign;
   nodes_[lanes_[lane].node].load += sign * item.load;
   for (const std::string& node : item.replicas) lanes_[lane].links.Add(node, sign);
 }
@@ -38,9 +40,14 @@ std::pair<double, double> Scales::Weight(size_t lane) const {
   return {lanes_[lane].load, nodes_[lanes_[lane].node].load};
 }
 
+bool Scales::IsUnfit(const Lane& lane) const {
+  const double mean_count = static_cast<double>(item_count_) / static_cast<double>(lanes_.size());
+  return lane.strained || lane.count > kCrowdedFactor * mean_count + 1;
+}
+
 size_t Scales::Lightest() const {
   const auto rank = [&](size_t lane) {
-    return std::tuple(lanes_[lane].closed, lanes_[lane].strained, Weight(lane));
+    return std::tuple(lanes_[lane].closed, IsUnfit(lanes_[lane]), Weight(lane));
   };
   size_t lightest = 0;
   for (size_t lane = 1; lane < lanes_.size(); ++lane) {
@@ -65,7 +72,7 @@ size_t Scales::TargetFor(size_t from, double slack) const {
   };
   std::pair best(new_links(lanes_[lightest]), lightest);
   for (size_t i = 0; i < lanes_.size() && best.first > 0; ++i) {
-    if (lanes_[i].closed || lanes_[i].strained || lanes_[i].load > load_max) continue;
+    if (lanes_[i].closed || IsUnfit(lanes_[i]) || lanes_[i].load > load_max) continue;
     if (const ptrdiff_t count = new_links(lanes_[i]); count < best.first) best = {count, i};
   }
   return best.second;

@@ -46,6 +46,7 @@ class Scales {
     bool closed = false;
     bool strained = false;
     double load = 0;
+    int count = 0;
     std::vector<Item> items;
     Links links;
   };
@@ -56,6 +57,8 @@ class Scales {
   };
 
   std::pair<double, double> Weight(size_t lane) const;
+  // Strained, or with so many items that it may be light only because it cannot serve them.
+  bool IsUnfit(const Lane& lane) const;
   void Count(size_t lane, const Item& item, int sign);
   // Of the lanes that are nearly as light as the lightest, the one that could take an item from
   // this one with the fewest new links.

@@ -255,6 +255,17 @@ TEST(Planner, AnOverloadedLaneIsNotTakenForAnIdleOne) {
   EXPECT_LE(trial.CountByNode()["c2"], count_before + 1);
 }
 
+TEST(Planner, ALaneThatServesNoMoreForMoreRangesGetsOnlyAFew) {
+  Trial trial(5, 1);
+  trial.Form(100).Run(10s, [&] { return trial.Uniform(); });
+  trial.Run(30s, [&] {
+    std::string key = trial.Uniform();
+    while (trial.At(key).route.owner.node == "c2" && trial.random() % 8 != 0) key = trial.Uniform();
+    return key;
+  });
+  EXPECT_LT(trial.CountByNode()["c2"], 31);
+}
+
 TEST(Planner, ALaneThatStaysLateGivesUpSomeOfItsRanges) {
   Trial trial(5, 1);
   const auto uniform = [&] { return trial.Uniform(); };

@@ -11,8 +11,9 @@ using Milliseconds = std::chrono::duration<double, std::milli>;
 constexpr Seconds kSmoothingTime = 2s;
 // So that one stall does not look like a queue.
 constexpr Duration kExcessMax = 40ms;
-// On top of twice the median lane's excess.
-constexpr double kToleratedMs = 4;
+// Against the median lane's excess.
+constexpr double kToleratedFactor = 1.5;
+constexpr double kToleratedMs = 3;
 
 constexpr double kHandicapPerSecond = 0.05;
 constexpr double kHandicapMax = 0.6;
@@ -40,7 +41,8 @@ void Strain::Observe(Instant now, const Survey& survey,
   for (const LaneAnswer& answer : survey.lanes) {
     if (!answer.reply) continue;
     Lane& lane = lanes_.at({answer.seat.node, answer.seat.lane});
-    lane.strained = lane.excess_ms > 2 * *median + kToleratedMs && is_busy(answer.seat);
+    lane.strained =
+        lane.excess_ms > kToleratedFactor * *median + kToleratedMs && is_busy(answer.seat);
     lane.handicap =
         lane.strained ? std::min(lane.handicap + kHandicapPerSecond * elapsed.count(), kHandicapMax)
                       : lane.handicap * std::exp(-elapsed / kFadingTime);

@@ -44,8 +44,13 @@ class Throttle {
     } else if (engaged()) {
       // Slow to fall, because a passing delay from elsewhere would not shorten with it.
       limit_ = fitting > limit_ ? (limit_ + fitting) / 2 : (7 * limit_ + fitting) / 8;
+      if (trend_.FallsInVain(limit_, fitting)) {
+        limit_ = kNoLimit;
+        late_count_ = 0;
+      }
     } else if (late_count_ >= kLateCountMax) {
       limit_ = fitting;
+      trend_ = {};
       met_at_ = now;
     }
     Restart(now);
@@ -68,6 +73,35 @@ class Throttle {
   static constexpr Duration kSilence = 200ms;
   static constexpr Duration kCalm = 500ms;
 
+  // A server with a queue answers as much under a lower limit. Where the answers keep falling with
+  // the limit, the delay comes from elsewhere, and the limit would fall to nothing.
+  class Trend {
+   public:
+    // Once a period, with any measure of the rate of answers.
+    bool FallsInVain(uint64_t limit, uint64_t rate) {
+      sums_.limit += static_cast<double>(limit);
+      sums_.rate += static_cast<double>(rate);
+      if (++period_count_ % kSpanLength != 0) return false;
+      const bool fell = sums_.limit < kFall * before_.limit && sums_.rate < kFall * before_.rate;
+      before_ = std::exchange(sums_, {});
+      return std::exchange(fell_, fell) && fell;
+    }
+
+   private:
+    static constexpr int kSpanLength = 4;
+    static constexpr double kFall = 0.95;
+
+    struct Sums {
+      double limit;
+      double rate;
+    };
+
+    Sums sums_{};
+    Sums before_{};
+    uint64_t period_count_ = 0;
+    bool fell_ = false;
+  };
+
   void Restart(Instant now) {
     began_ = now;
     amount_ = 0;
@@ -80,6 +114,7 @@ class Throttle {
   Instant met_at_;
   Duration least_ever_ = Duration::max();
   int late_count_ = 0;
+  Trend trend_;
   // The current period.
   Instant began_;
   uint64_t amount_ = 0;

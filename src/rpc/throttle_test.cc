@@ -73,6 +73,25 @@ TEST(Throttle, LetsGoOfAServerThatOnlyHiccups) {
   EXPECT_EQ(refused, 0);
 }
 
+TEST(Throttle, LetsGoWhereHoldingBackDoesNotShortenTheDelay) {
+  Model model;
+  model.Run(1s, 200);
+  ASSERT_TRUE(model.throttle.engaged());
+  model.latency = 35ms;
+  model.Run(2s, 80);
+  model.Run(1s, 80);
+  EXPECT_EQ(model.refused, 0);
+}
+
+TEST(Throttle, FollowsAServerThatHasBecomeSlower) {
+  Model model;
+  model.Run(2s, 200);
+  model.Run(1500ms, 200, 40);
+  model.Run(1s, 200, 40);
+  EXPECT_EQ(model.answered, 40'000);
+  EXPECT_LE(model.worst, 25ms);
+}
+
 TEST(Throttle, DoesNotTakeDistanceForOverload) {
   Model model{.latency = 100ms};
   model.Run(2s, 90);
