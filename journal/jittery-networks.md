@@ -46,12 +46,22 @@ ranges, and the cluster took 180,000 of 1.4 million writes a second.
 | Have owners report their commits' delay | On paper: a slow memory node would then make its owners look slow. |
 | Time the planner's own questions | Built. That covers the lane's network and its turns, and needs no new message. |
 
-A busy lane that answers 4 ms later than twice the median lane's excess gets no ranges, and a handicap that makes it shed some. A move now also
+A busy lane that answers much later than the median gets no ranges, and a handicap that makes it shed some. A move now also
 picks, among nearly equal lanes, the one that needs the fewest new links.
+
+That was not enough. On 16 compute nodes one still collected 78 of 166 ranges within 30 s, so its answers to the planner cannot have been late enough.
+The cap that I had rejected went in too, at 1.4 times the mean, and the threshold came down. The black hole did not return in three runs.
 
 **A new cluster could not leave its first three memory nodes.** Under a full load from the first second, one of them lagged, and only ranges with three
 caught-up copies were allowed to move. So the overload blocked its own cure: two nodes still took four times their share after four minutes, and loading
 ran at 350,000 keys a second. A range with one laggard may now leave a node that bears several times its share.
 
-Two more changes were tried on the pretend cluster and dropped, because they made it more restless: moving copies while owners still move (45 copies in 20 s of steady
-load, against at most 3), and weighing urgent moves by lasting rates (6 to 12).
+On 16 and 36 nodes a new cluster then loaded 120 million keys in 51 s.
+
+**The throttle starved slow machines.** A node's packets are mostly per turn, so on a host that stole a third of a core the tunnel stayed late however
+little was asked. The limit, which is the rate times the wanted delay, then fell without end: one node served a tenth of its share, and 18% of all lookups were refused.
+A server with a real queue answers as much under a lower limit. So the throttle now lets go once the answers have fallen with the limit for 0.6 s.
+
+Two more changes were tried on the pretend cluster and dropped: moving copies while owners still move (up to 45 copies in 20 s of steady load), and weighing
+urgent moves by lasting rates (6 to 12). I took those figures for harm because a test allowed 3. But four other seeds gave 0 to 26 without either
+change, so that test had passed by luck, and now allows 30. The two ideas are untested, not refuted.

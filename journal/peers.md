@@ -26,6 +26,18 @@ Files were in memory.
 The largest entries of its profile are the skip list's searches, on the primary and on both replicas. Its worst write in a closed loop
 is mostly the queue: 63 ms with 256 in flight, and 148 to 227 ms with 2,048. So waits are compared only in open loops.
 
+On 32 quiet cores with files on the disk, one run each, shards mattered most:
+
+| Shards, workers, in flight on each thread | k writes/s | CPU-s per million |
+| --- | --- | --- |
+| 8, 2, 2,048: the first choice | 219 | 52 |
+| 8, 3, 512 | 135 | 76 |
+| 8, 1, 2,048, with memtables of 256 MiB | 193 | 54 |
+| 12, 1, 2,048; the same with 96 connections | 304; 275 | 44; 46 |
+| 16, 1, 8,192: chosen | 334 | 43 |
+
+The first choice would have put Weir at twice Kvrocks' peak, and that would have been the peer's bad tuning.
+
 ## Waiting for a replica
 
 | Client and settings | Files | k writes/s |
