@@ -24,7 +24,7 @@ from greedy import repeating  # noqa: E402
 from waiting import wait_until  # noqa: E402
 
 COPY_COUNT = 3
-WINDOW = 4096  # Of each thread in a closed loop, so that no store waits for the load.
+WINDOW = 8192  # Of each thread in a closed loop, so that no store waits for the load.
 SAMPLE_PERIOD_S = 0.05
 
 

@@ -30,10 +30,10 @@ On 32 quiet cores with files on the disk, one run each, shards mattered most:
 
 | Shards, workers, in flight on each thread | k writes/s | CPU-s per million |
 | --- | --- | --- |
-| 8, 2, 2,048: the first choice | 219 | 52 |
+| 8, 2, 4,096: the first choice | 219 | 52 |
 | 8, 3, 512 | 135 | 76 |
-| 8, 1, 2,048, with memtables of 256 MiB | 193 | 54 |
-| 12, 1, 2,048; the same with 96 connections | 304; 275 | 44; 46 |
+| 8, 1, 4,096, with memtables of 256 MiB | 193 | 54 |
+| 12, 1, 4,096; the same with 96 connections | 304; 275 | 44; 46 |
 | 16, 1, 8,192: chosen | 334 | 43 |
 
 The first choice would have put Weir at twice Kvrocks' peak, and that would have been the peer's bad tuning.
