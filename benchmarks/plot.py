@@ -46,7 +46,7 @@ def draw_rates(figure: Figure, words: list[str]) -> None:
         axes.plot([rate for rate, _ in refused], [wait for _, wait in refused], "rx",
                   markersize=11, label="some were refused")
         axes.set_title(label)
-        finish(axes, "thousand writes/s, with as many lookups")
+        finish(axes, "thousand writes/s")
     panels[0].legend()
 
 

@@ -65,3 +65,14 @@ A server with a real queue answers as much under a lower limit. So the throttle 
 Two more changes were tried on the pretend cluster and dropped: moving copies while owners still move (up to 45 copies in 20 s of steady load), and weighing
 urgent moves by lasting rates (6 to 12). I took those figures for harm because a test allowed 3. But four other seeds gave 0 to 26 without either
 change, so that test had passed by luck, and now allows 30. The two ideas are untested, not refuted.
+
+## Where it stands
+
+With one lane a node, 16 and 36 nodes carried 1.44 million writes/s for ten minutes through four faults, and 1.8 million for one. The run before it, with two lanes
+and the old throttle, had collapsed. I changed both at once, so I do not know how much each gave, and two lanes remain the default because RESP needs them.
+
+No second of the ten minutes had its worst write under 50 ms. On 10 and 20 nodes at the same rate for each, 0.01% of the writes were late, so a few slow
+hosts decide the result. The lookups' p99 was 370 to 500 ms wherever data outgrew memory, while scans, which read the same disks through threads, stayed near 50.
+That fits a full queue of cold lookups, 8,192 deep at some 25,000 a second, on the node that serves the most. I did not confirm it. Two things to try: refuse a cold lookup
+early while another replica has not been asked, and let the planner choose which replica a range reads from. After faults a node also reached 11 to 23 memory nodes,
+against 7 to 18 without, and copies over 32 MiB do not follow their owners.
