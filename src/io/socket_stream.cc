@@ -43,7 +43,9 @@ SocketStream::Traffic& TrafficOf(std::optional<Service> service) {
 
 SocketStream::SocketStream(EpollLoop& loop, const std::string& address,
                            std::optional<Purpose> purpose)
-    : Watcher(loop, /*in_crowd=*/false, purpose && purpose->service == Service::kVerbs ? Rank::kCompletions : Rank::kAnswers), traffic_(TrafficOf(purpose ? std::optional(purpose->service) : std::nullopt)) {
+    : Watcher(loop, /*in_crowd=*/false,
+              purpose && purpose->service == Service::kVerbs ? Rank::kCompletions : Rank::kAnswers),
+      traffic_(TrafficOf(purpose ? std::optional(purpose->service) : std::nullopt)) {
   std::optional<Handshake> handshake;
   if (purpose) handshake.emplace(Handshake::Side::kCaller, loop.credentials(), *purpose);
   opener_ = std::make_unique<Opener>(loop, std::move(handshake),

@@ -149,7 +149,8 @@ absl::Status FileSet::Retire(const ClosedFile& oldest) {
   auto file = disk_.Open(name);
   const absl::StatusOr<uint64_t> size = file.ok() ? (*file)->Size() : file.status();
   // A file that was lost or cut short since it was written is no longer missed.
-  const size_t wanted = std::min(spare_count_max_, bytes_ > BytesMax() ? SpareCountMin() : SIZE_MAX);
+  const size_t wanted =
+      std::min(spare_count_max_, bytes_ > BytesMax() ? SpareCountMin() : SIZE_MAX);
   if (size.value_or(0) != oldest.size || !Suits(oldest.size) || SpareCount() >= wanted) {
     numbering.unlock();
     bytes_ -= oldest.size;

@@ -42,7 +42,7 @@ class FileSet {
   absl::Status Tend();
   absl::Status Retire(const ClosedFile& oldest);
   absl::Status DropSpare();
-  absl::Status EnsureSpares(size_t count);  // Makes at most one.
+  absl::Status EnsureSpares(size_t count);                    // Makes at most one.
   absl::Status SaveExtent(Offset start, uint64_t last_file);  // Requires numbering_mutex_.
   absl::Status AddSpare(SpareFile spare);
   size_t SpareCount();

@@ -51,8 +51,8 @@ class RegionTable final : public Regions {
 
   void Prefetch(std::span<const Handle> handles) override {
     for (const Handle handle : handles) {
- if (const Slot* slot = Find(handle)) weir::Prefetch(slot, sizeof(Slot));
-}
+      if (const Slot* slot = Find(handle)) weir::Prefetch(slot, sizeof(Slot));
+    }
     for (const Handle handle : handles) {
       if (const Slot* slot = Find(handle)) {
         weir::Prefetch(slot->address.load(std::memory_order_relaxed), sizeof(Region));

@@ -15,8 +15,7 @@ class LookupBatch {
  public:
   using Serve = absl::AnyInvocable<void(rpc::ReplyTo, const wire::Lookup&, Replica*)>;
 
-  LookupBatch(io::Loop& loop, Serve serve)
-      : loop_(loop), serve_(std::move(serve)) {}
+  LookupBatch(io::Loop& loop, Serve serve) : loop_(loop), serve_(std::move(serve)) {}
 
   // No replica's lock may be held. `replica` is null if the range is unknown.
   void Add(rpc::ReplyTo to, const wire::Lookup& request, Replica* replica);
