@@ -57,7 +57,7 @@ applies to the gap that is left after the move.
 That made the planner restless. On 60 real processes on an overloaded machine it moved about 10 owners and 12 copies a second for
 minutes. Among 20 lanes some pair is always 15% apart over one second, and each range that changed owner was then gathered. A small gap must now
 also show in rates averaged over 8 s, and copies follow an owner only after 15 s. With noisy rates in the pretend cluster, 15 moves and 9 copies in 20 s
-became at most 3 of each. The real run was not repeated with that overload.
+became at most 3 of each, for one seed; [others give more](jittery-networks.md). The real run was not repeated with that overload.
 
 ## Joins
 
