@@ -1,54 +1,21 @@
 #include "node/metrics.h"
 
 #include <fmt/core.h>
-#include <prometheus/text_serializer.h>
-#include <unistd.h>
-
-#include <ctime>
-#include <fstream>
 
 #include "base/check.h"
-#include "base/counter.h"
 #include "base/types.h"
+#include "node/metrics_page.h"
 
 namespace weir::node {
 namespace {
-
-using prometheus::MetricFamily;
-using prometheus::MetricType;
 
 constexpr size_t kVisitCountMax = 256;
 constexpr size_t kRequestSizeMax = 16 * kKiB;
 constexpr Duration kVisitTime = 5s;
 
-MetricFamily Family(std::string_view name, std::string_view help, MetricType type, double value) {
-  return {std::string(name), std::string(help), type, {{.counter = {value}, .gauge = {value}}}};
-}
-
-double ResidentBytes() {
-  double total_pages = 0;
-  double resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> total_pages >> resident_pages;
-  return resident_pages * sysconf(_SC_PAGESIZE);
-}
-
-std::string Page() {
-  std::vector<MetricFamily> families = {
-      Family("process_cpu_seconds_total", "User and system CPU time.", MetricType::Counter,
-             static_cast<double>(std::clock()) / CLOCKS_PER_SEC),
-      Family("process_resident_memory_bytes", "Resident memory.", MetricType::Gauge,
-             ResidentBytes())};
-  for (const Counter* counter : Counter::All()) {
-    const auto type = counter->name().ends_with("_total") ? MetricType::Counter : MetricType::Gauge;
-    families.push_back(Family(counter->name(), counter->help(), type, counter->value()));
-  }
-  std::ranges::sort(families, {}, &MetricFamily::name);
-  return prometheus::TextSerializer().Serialize(families);
-}
-
 std::string Answer(std::string_view request) {
   const bool found = request.starts_with("GET /metrics ") || request.starts_with("GET /metrics?");
-  const std::string body = found ? Page() : "Try /metrics\n";
+  const std::string body = found ? MetricsPage() : "Try /metrics\n";
   return fmt::format(
       "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\n"
       "Connection: close\r\n\r\n{}",
