@@ -210,12 +210,24 @@ def test_a_split_on_full_disks_leaves_every_key_readable(new_cluster):
 
 
 def test_large_answers_to_idle_clients_do_not_shut_out_other_writes(cluster):
+    def admitted(write):
+        """Megabytes into tiny memtables may overload the range. No other refusal is allowed."""
+        try:
+            return write()
+        except redis.ResponseError as error:
+            assert str(error).startswith(("BUSY the range's replicas", "BUSY the range is overl"))
+            return None
+
+    def read_all_and_write(client):
+        pipe = client.pipeline()
+        for key in keys:
+            pipe.get(key)
+        return admitted(pipe.set("{big}", "x").execute)
+
     keys = [b"{big}%d" % i for i in range(7)]
     pipelined(cluster.redis(), [("SET", key, bytes(MIB)) for key in keys])
     # Connections go to a node's lanes in turn, and each lane is one client to the owner.
-    for node in (0, 1):
-        pipe = cluster.redis(node).pipeline()
-        for key in keys:
-            pipe.get(key)
-        assert pipe.set("{big}", "x").execute() == [bytes(MIB)] * 7 + [True]
-    assert cluster.redis().set("a", "b")
+    for client in (cluster.redis(0), cluster.redis(1)):
+        assert wait_until(lambda: read_all_and_write(client)) == [bytes(MIB)] * 7 + [True]
+    client = cluster.redis()
+    wait_until(lambda: admitted(lambda: client.set("a", "b")))
