@@ -24,7 +24,7 @@ from failover import COMPUTE_COUNT, Span, checked_load, measure
 from scale import split_evenly
 
 from cluster import Cluster  # Importing failover has put the tests on the path.
-from recorder import encode
+from recorded.recorder import encode
 
 KEY = re.compile(rb"\r\n(ledger/[^\r]*)\r\n")
 END = b"$12\r\nend of reply\r\n"

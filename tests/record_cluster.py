@@ -18,10 +18,10 @@ from itertools import pairwise
 from pathlib import Path
 from threading import Event
 
-from history import Call, Undecided, Violation
-from recorder import Server
-from traffic import Shape, Traffic
-from workloads import spreading
+from recorded.history import Call, Undecided, Violation
+from recorded.recorder import Server
+from recorded.traffic import Shape, Traffic
+from recorded.workloads import spreading
 
 KEPT, BROKEN, UNDECIDED = 0, 1, 3
 

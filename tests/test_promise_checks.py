@@ -2,11 +2,11 @@
 
 import pytest
 
-from check_groups import check_groups
-from check_lasting import fold_lasting
-from check_snapshots import check_snapshots
-from history import Call, Error, Violation, check_outcomes
-from reference import written_keys
+from recorded.check_groups import check_groups
+from recorded.check_lasting import fold_lasting
+from recorded.check_snapshots import check_snapshots
+from recorded.history import Call, Error, Violation, check_outcomes
+from recorded.reference import written_keys
 
 
 def parse_reply(text):

@@ -18,19 +18,19 @@ import pytest
 
 from cluster import wait_until
 from conftest import managed_cluster
-from crashes import ColdCrashes, Crashes
-from damage import Damage
-from faults import Faults
-from load import background_load
 from network import NamespaceRefused, Network
-from overloads import Overloads
-from partitions import Partitions
 from preload import preload
-from rebalances import Rebalances
-from recorder import Server
-from replacements import Replacements
-from tides import Tides
-from traffic import Traffic
+from recorded.crashes import ColdCrashes, Crashes
+from recorded.damage import Damage
+from recorded.faults import Faults
+from recorded.load import background_load
+from recorded.overloads import Overloads
+from recorded.partitions import Partitions
+from recorded.rebalances import Rebalances
+from recorded.recorder import Server
+from recorded.replacements import Replacements
+from recorded.tides import Tides
+from recorded.traffic import Traffic
 
 BOUNDS = [int(word) for word in os.environ.get("WEIR_PROMISE_SEEDS", "1").split("-")]
 ONLY = os.environ.get("WEIR_PROMISE_FAULTS", "").split()

@@ -14,11 +14,11 @@ import pytest
 import redis
 
 from admin import owner_of, write
-from check_snapshots import check_snapshots
 from conftest import managed_cluster
-from history import Call, Violation, check_outcomes
 from preload import preload
-from recorder import Connection, Server
+from recorded.check_snapshots import check_snapshots
+from recorded.history import Call, Violation, check_outcomes
+from recorded.recorder import Connection, Server
 from waiting import wait_until
 
 # Each writer has a key in every area, and each area starts in a range of its own.

@@ -9,8 +9,8 @@ from bisect import bisect_left
 from collections import defaultdict
 from graphlib import CycleError, TopologicalSorter
 
-from history import Call, Reply, Violation
-from reference import limit_of
+from recorded.history import Call, Reply, Violation
+from recorded.reference import limit_of
 
 View = dict[bytes, Reply]
 

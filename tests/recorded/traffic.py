@@ -9,15 +9,15 @@ from random import Random
 from threading import Event, get_ident
 from typing import Callable, ContextManager, Iterable, Iterator, Sequence
 
-from check_groups import check_groups
-from check_lasting import fold_lasting
-from check_snapshots import check_snapshots
-from history import Call, Words, check_outcomes
-from pagers import Interval, Pagers, next_page, opening, page
-from recorder import PATIENCE_S, Connection, Server
-from reference import named_keys, written_keys
+from recorded.check_groups import check_groups
+from recorded.check_lasting import fold_lasting
+from recorded.check_snapshots import check_snapshots
+from recorded.history import Call, Words, check_outcomes
+from recorded.pagers import Interval, Pagers, next_page, opening, page
+from recorded.recorder import PATIENCE_S, Connection, Server
+from recorded.reference import named_keys, written_keys
+from recorded.workloads import Chain, Groups
 from waiting import wait_until
-from workloads import Chain, Groups
 
 # Makes the next commands for the connection with this id.
 Source = Callable[[Random, int], list[Words]]

@@ -5,9 +5,9 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Iterator
 
-from faults import Fault, Faults, single_node
+from recorded.faults import Fault, Faults, single_node
+from recorded.workloads import Chain
 from waiting import wait_until
-from workloads import Chain
 
 
 class Rebalances(Faults):

@@ -12,9 +12,9 @@ from random import Random
 from typing import Any, Callable, Iterator, TypeVar
 
 from cluster import Cluster
-from traffic import Shape, Traffic
+from recorded.traffic import Shape, Traffic
+from recorded.workloads import Chain, spreading
 from waiting import wait_until
-from workloads import Chain, spreading
 
 Fault = Callable[[], None]
 F = TypeVar("F")

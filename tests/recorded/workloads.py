@@ -4,7 +4,7 @@ import itertools
 from random import Random
 from typing import Iterator
 
-from history import Words, transaction
+from recorded.history import Words, transaction
 
 _serials = itertools.count()
 

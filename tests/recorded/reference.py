@@ -1,6 +1,6 @@
 """What docs/commands.md says that each command does, on a dictionary."""
 
-from history import Call, Reply, Words, queued
+from recorded.history import Call, Reply, Words, queued
 
 Rows = dict[bytes, bytes]
 

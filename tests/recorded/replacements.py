@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from faults import Fault, Faults, single_node
+from recorded.faults import Fault, Faults, single_node
 from waiting import wait_until
 
 

@@ -5,9 +5,9 @@ import time
 from typing import Iterable, Iterator
 
 from cluster import Cluster
-from faults import Fault, Faults, single_node
 from network import CLIENTS, Network, Node
-from traffic import Traffic
+from recorded.faults import Fault, Faults, single_node
+from recorded.traffic import Traffic
 from waiting import wait_until
 
 

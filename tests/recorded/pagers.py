@@ -7,7 +7,7 @@ from random import Random
 from threading import Lock
 from typing import Callable
 
-from history import Call, Words
+from recorded.history import Call, Words
 
 Interval = tuple[bytes, bytes]
 

@@ -7,13 +7,13 @@ from typing import Iterator
 
 from admin import starts
 from cluster import Cluster
-from faults import Fault, single_node
 from network import Network
-from rebalances import Rebalances
-from recorder import Connection, Server
-from traffic import Shape, Traffic
+from recorded.faults import Fault, single_node
+from recorded.rebalances import Rebalances
+from recorded.recorder import Connection, Server
+from recorded.traffic import Shape, Traffic
+from recorded.workloads import Chain, Groups
 from waiting import wait_until
-from workloads import Chain, Groups
 
 # A surge reads absent keys just above these, so that ranges are split there again and again.
 CUTS = [cut.encode() for cut in (*"defg", *Chain.LINKS[3:])]

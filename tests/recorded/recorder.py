@@ -6,7 +6,7 @@ import time
 from dataclasses import dataclass
 from typing import Iterable
 
-from history import Call, Error, Reply, Words, queued
+from recorded.history import Call, Error, Reply, Words, queued
 
 # Far beyond any fault. A call left unanswered for so long has been dropped.
 PATIENCE_S = 120

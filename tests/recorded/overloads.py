@@ -2,11 +2,11 @@
 
 import itertools
 
-from faults import Fault, Faults, single_node
-from history import Error
-from load import background_load
+from recorded.faults import Fault, Faults, single_node
+from recorded.history import Error
+from recorded.load import background_load
+from recorded.workloads import Chain, Groups
 from waiting import wait_until
-from workloads import Chain, Groups
 
 
 class Overloads(Faults):

@@ -10,8 +10,8 @@ from collections import defaultdict
 from dataclasses import dataclass, replace
 from typing import Iterator
 
-from history import Call, Undecided, Violation
-from reference import Rows, execute, group_of, named_keys
+from recorded.history import Call, Undecided, Violation
+from recorded.reference import Rows, execute, group_of, named_keys
 
 MAX_STATES = 2_000_000
 

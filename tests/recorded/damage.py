@@ -5,7 +5,7 @@ import os
 from pathlib import Path
 from typing import Callable
 
-from faults import Fault, Faults, single_node
+from recorded.faults import Fault, Faults, single_node
 from waiting import wait_until
 
 # Damages a file at a share of its length.

@@ -7,10 +7,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Callable, ContextManager
 
-from faults import Fault, Faults, single_node
-from sockets import unread_bytes
+from recorded.faults import Fault, Faults, single_node
+from recorded.sockets import unread_bytes
+from recorded.workloads import Chain, Groups
 from waiting import wait_until
-from workloads import Chain, Groups
 
 
 def _remove(folder: str) -> None:

@@ -7,8 +7,8 @@ made in the time that SNAPSHOT OPEN took.
 from collections import defaultdict
 from dataclasses import replace
 
-from check_snapshots import View, view_of
-from history import Call, Reply, Violation, check_outcomes
+from recorded.check_snapshots import View, view_of
+from recorded.history import Call, Reply, Violation, check_outcomes
 
 # The owners count a TTL on clocks of their own.
 CLOCK_SLACK_S = 0.5
