@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/shelf.h"
+#include "base/slab.h"
 
 namespace weir {
 
@@ -62,7 +62,7 @@ class SlotTable {
     T value;
   };
 
-  Shelf<Slot> slots_;
+  Slab<Slot> slots_;
   Id serial_ = 0;
 };
 

@@ -1,9 +1,8 @@
 #include "bench/checker.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
-#include <memory>
+
+#include "base/huge_pages.h"
 
 namespace weir::bench {
 namespace {
@@ -14,11 +13,8 @@ constexpr std::string_view kRefusedYetRead = "a refused write took effect";
 
 // Uniform lookups would otherwise miss the TLB every time. All pages are touched before any run.
 Checker::Checker(size_t slot_count) {
-  constexpr size_t kHugePageSize = size_t{2} << 20;
   words_.reserve(slot_count);
-  void* start = words_.data();
-  size_t size = slot_count * sizeof(uint32_t);
-  if (std::align(kHugePageSize, kHugePageSize, start, size)) madvise(start, size, MADV_HUGEPAGE);
+  PreferHugePages(words_.data(), slot_count * sizeof(uint32_t));
   words_.resize(slot_count);
 }
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
-#include "base/shelf.h"
+#include "base/slab.h"
 
 namespace weir::bench {
 
@@ -55,9 +55,9 @@ class Checker {
 
   // True if the key is surely absent and has nothing in flight, so that another may take its slot.
   bool Vacant(Slot slot) const { return words_[slot] == kAbsent; }
-  void PrefetchWord(Slot slot) const { Prefetch(&words_[slot]); }
+  void PrefetchWord(Slot slot) const { PrefetchLine(&words_[slot]); }
   // Requires an operation in flight on the key. It reads the word.
-  void PrefetchHistory(Slot slot) const { Prefetch(&histories_[words_[slot] - kHasHistory]); }
+  void PrefetchHistory(Slot slot) const { PrefetchLine(&histories_[words_[slot] - kHasHistory]); }
 
  private:
   struct Write {
@@ -90,7 +90,7 @@ class Checker {
   void Unpin(Slot slot, History& history, Ticket ticket);
 
   std::vector<uint32_t> words_;
-  Shelf<History> histories_;
+  Slab<History> histories_;
   absl::flat_hash_set<Version> strays_;
   Version last_version_ = kAbsent;
 };

@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "base/shelf.h"
+#include "base/slab.h"
 #include "client/dispatcher.h"
 #include "client/freeze_gate.h"
 #include "client/kept_bytes.h"
@@ -134,7 +134,7 @@ class Reads {
   io::Loop& loop_;
   Dispatcher& dispatcher_;
   FreezeGate freeze_gate_;
-  Shelf<Room> jobs_;
+  Slab<Room> jobs_;
 };
 
 }  // namespace weir::client

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/key_words.h"
+
 namespace weir::client {
 namespace {
 
@@ -9,17 +11,13 @@ constexpr size_t kSampleCount = 256;
 // Places after the first at which the page's ends differ.
 constexpr size_t kPrecision = 8;
 
-size_t CommonSize(std::string_view a, std::string_view b) {
-  return std::ranges::mismatch(a, b).in1 - a.begin();
-}
-
 }  // namespace
 
 // A little short of the page, so that a slightly denser stretch still fits in one.
 Stride::Stride(std::span<const Row> rows) : row_count_(rows.size() * 7 / 8) {
   const size_t gap = rows.size() / kSampleCount + 1;
   for (size_t i = gap; i < rows.size(); i += gap) {
-    const size_t place = CommonSize(rows[i - gap].key, rows[i].key);
+    const size_t place = SharedPrefixSize(rows[i - gap].key, rows[i].key);
     for (const std::string_view key : {rows[i - gap].key, rows[i].key}) {
       if (place == key.size()) continue;
       const auto at = digits_.begin() + Rank(key[place]);
@@ -29,7 +27,7 @@ Stride::Stride(std::span<const Row> rows) : row_count_(rows.size() * 7 / 8) {
   }
   const std::string_view first = rows.front().key;
   const std::string_view last = rows[row_count_].key;
-  steps_.resize(std::min({first.size(), last.size(), CommonSize(first, last) + kPrecision}));
+  steps_.resize(std::min({first.size(), last.size(), SharedPrefixSize(first, last) + kPrecision}));
   for (size_t i = 0; i < steps_.size(); ++i) steps_[i] = Rank(last[i]) - Rank(first[i]);
 }
 

@@ -153,7 +153,7 @@ class Writes::Write final : public Errand {
   Callback done_;
   std::string_view operations_;
   uint32_t step_count_;
-  Shelf<Write>::Index place_ = 0;
+  Slab<Write>::Index place_ = 0;
   Write* lower_ = nullptr;
   Write* higher_ = nullptr;
   uint64_t number_ = 0;

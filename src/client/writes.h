@@ -5,7 +5,7 @@
 #include <variant>
 
 #include "base/buffer.h"
-#include "base/shelf.h"
+#include "base/slab.h"
 #include "client/allowance.h"
 #include "client/dispatcher.h"
 
@@ -50,7 +50,7 @@ class Writes {
   uint64_t attempt_count_ = 0;
   uint64_t wall_time_ = 0;
   Instant wall_time_read_ = Instant::min();
-  Shelf<Write> unresolved_;
+  Slab<Write> unresolved_;
   // The ends of a list of them by number. The lowest is still awaited, and its number is the floor.
   Write* lowest_ = nullptr;
   Write* highest_ = nullptr;

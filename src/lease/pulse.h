@@ -1,8 +1,8 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 
+#include "base/recent_peak.h"
 #include "wire/lease_messages.h"
 
 namespace weir::lease {
@@ -39,8 +39,8 @@ class Pulse {
   void Count(Instant now) {
     const Duration elapsed = now - std::exchange(counted_to_, now);
     silence_ += lapsed() ? elapsed : std::min(elapsed, look_period() + beat_period() / 4);
-    gaps_.Age(now, 5s);
-    jitter_.Age(now, 1min);
+    gaps_.Age(now);
+    jitter_.Age(now);
   }
 
   Duration timeout() const { return timeout_; }
@@ -58,27 +58,11 @@ class Pulse {
   // A longer gap was a failure, and says nothing of how late a working node can be.
   static constexpr Duration kOutageMin = 400ms;
 
-  // The longest gap between brisk beats in this period and in the last.
-  class Longest {
-   public:
-    void Add(Duration gap) { gaps_[0] = std::max(gaps_[0], gap); }
-    void Age(Instant now, Duration period) {
-      if (now < period_end_) return;
-      gaps_ = {0ns, gaps_[0]};
-      period_end_ = now + period;
-    }
-    Duration with_margin() const { return std::max(gaps_[0], gaps_[1]) * 3 / 2; }
-
-   private:
-    std::array<Duration, 2> gaps_{};
-    Instant period_end_;
-  };
-
   bool brisk() const { return pace_ == wire::Pace::kBrisk; }
   Duration beat_period() const { return wire::BeatPeriod(pace_, timeout_); }
   // Jitter is remembered for long, so it may only double the time that a real failure costs.
   Duration lateness() const {
-    return std::max(gaps_.with_margin(), std::min(jitter_.with_margin(), 2 * timeout_));
+    return std::max(gaps_.peak() * 3 / 2, std::min(jitter_.peak() * 3 / 2, 2 * timeout_));
   }
 
   Duration timeout_;
@@ -86,8 +70,9 @@ class Pulse {
   bool hurried_ = false;
   Duration silence_{};
   Instant counted_to_;
-  Longest gaps_;
-  Longest jitter_;
+  // The longest gaps between brisk beats: of any length, and of the short ones.
+  RecentPeak<Duration> gaps_{5s};
+  RecentPeak<Duration> jitter_{1min};
 };
 
 }  // namespace weir::lease

@@ -13,7 +13,6 @@ namespace weir::pool {
 namespace {
 
 constexpr size_t kPageSize = 4 * kKiB;
-constexpr size_t kHugePageSize = 2 * kMiB;
 constexpr size_t kMappingSizeMin = 256 * kMiB;
 // The reserve covers about this long at the recent rate of allocation, within these bounds.
 constexpr std::chrono::duration<double> kReserveTime = 200ms;
@@ -35,9 +34,8 @@ WarmMemory::~WarmMemory() {
   }
   work_.notify_one();
   thread_.join();
-  for (const std::span<char> mapping : mappings_) {
-    ASAN_UNPOISON_MEMORY_REGION(mapping.data(), mapping.size());
-    munmap(mapping.data(), mapping.size());
+  for (const Mapping& mapping : mappings_) {
+    ASAN_UNPOISON_MEMORY_REGION(mapping.bytes().data(), mapping.bytes().size());
   }
 }
 
@@ -111,15 +109,12 @@ void WarmMemory::Cool(Lock& lock) {
 
 std::span<char> WarmMemory::TakeCold(size_t size) {
   if (const std::span<char> block = cold_.Take(size); !block.empty()) return block;
-  // Twice the size, so that an aligned part lies within.
-  const size_t usable = std::max(size, kMappingSizeMin);
-  size_t mapped = 2 * usable;
-  void* start = mmap(nullptr, mapped, PROT_READ | PROT_WRITE,
-                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (start == MAP_FAILED) return {};
-  mappings_.emplace_back(static_cast<char*>(start), mapped);
-  madvise(start, mapped, MADV_HUGEPAGE);
-  cold_.Put({static_cast<char*>(std::align(usable, usable, start, mapped)), usable});
+  // A free list's blocks are aligned to their size.
+  const size_t block_size = std::max(size, kMappingSizeMin);
+  Mapping mapping(block_size, block_size);
+  if (mapping.bytes().empty()) return {};
+  cold_.Put(mapping.bytes());
+  mappings_.push_back(std::move(mapping));
   return cold_.Take(size);
 }
 

@@ -5,6 +5,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/huge_pages.h"
 #include "base/types.h"
 #include "pool/free_list.h"
 
@@ -46,7 +47,7 @@ class WarmMemory {
   std::condition_variable work_;
   FreeList warm_;
   FreeList cold_;
-  std::vector<std::span<char>> mappings_;
+  std::vector<Mapping> mappings_;
   size_t taken_ = 0;
   size_t demand_ = 0;  // Bytes taken lately; it fades with time.
   Instant demand_faded_at_ = std::chrono::steady_clock::now();

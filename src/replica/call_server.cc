@@ -335,10 +335,11 @@ void CallServer::Handle(ReplyTo to, const wire::FetchCheckpoint& /*request*/, Re
   if (saved == nullptr || !Decode(saved->mark.note, note)) {
     return server_.Fail(to, Code::kRetry, "the source has no checkpoint yet");
   }
-  if (node_.shelf->Damaged(*saved->files)) {
+  if (node_.engine->Damaged(*saved->files)) {
     return server_.Fail(to, Code::kDamaged, "the source is waiting for its own repair");
   }
-  server_.Reply(to, wire::FetchCheckpoint::Reply{node_.shelf->Describe(*saved->files), note.state});
+  server_.Reply(to,
+                wire::FetchCheckpoint::Reply{node_.engine->Describe(*saved->files), note.state});
 }
 
 void CallServer::Handle(ReplyTo to, const wire::FetchFile& request, Replica& replica) {
@@ -347,7 +348,7 @@ void CallServer::Handle(ReplyTo to, const wire::FetchFile& request, Replica& rep
   ReadFromDisk(
       to,
       [this, files = saved->files, request] {
-        return node_.shelf->ReadPiece(*files, {request.file, request.offset, request.size});
+        return node_.engine->ReadPiece(*files, {request.file, request.offset, request.size});
       },
       [](const std::string& bytes) { return wire::FetchFile::Reply{bytes}; });
 }

@@ -99,7 +99,7 @@ void CatchUp::FetchCheckpoint() {
       [this](const wire::FetchCheckpoint::Reply& reply) {
         std::optional<log::RangeState> state = log::RangeState::Parse(reply.state);
         Contents* old = replica_.contents();
-        auto import = shop_.node.shelf->BeginImport(
+        auto import = shop_.node.engine->BeginImport(
             reply.listing, old != nullptr ? old->tree().Files().get() : nullptr);
         if (!state || state->range.id != replica_.id() || !import.ok()) {
           return Finish(Code::kDamaged, "the source's checkpoint is malformed");

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "journal/journal.h"
-#include "store/shelf.h"
+#include "store/engine.h"
 
 namespace weir::replica {
 

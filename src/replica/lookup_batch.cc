@@ -8,7 +8,7 @@ void LookupBatch::Add(rpc::ReplyTo to, const wire::Lookup& request, Replica* rep
   held.request = request;
   held.request.key = held.key = request.key;
   held.replica = replica;
-  if (replica != nullptr) store::PrefetchObject(*replica);
+  if (replica != nullptr) PrefetchObject(*replica);
   if (size_ == kSizeMax) return Run();
   if (size_ == 1) loop_.Defer([this] { Run(); });
 }

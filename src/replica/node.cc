@@ -67,7 +67,7 @@ Instant Node::BookCopy(Instant now, uint64_t bytes) {
 
 double Node::log_pressure() const {
   const pool::Arena& arena = environment.arena;
-  return static_cast<double>(arena.used(pool::Arena::Use::kLog) + shelf->memtable_heap_bytes()) /
+  return static_cast<double>(arena.used(pool::Arena::Use::kLog) + engine->memtable_heap_bytes()) /
          static_cast<double>(arena.budget(pool::Arena::Use::kLog));
 }
 

@@ -10,7 +10,7 @@
 #include "journal/journal.h"
 #include "pool/regions.h"
 #include "replica/service.h"
-#include "store/shelf.h"
+#include "store/engine.h"
 
 namespace weir::replica {
 
@@ -39,7 +39,7 @@ class Node {
 
   // With the spare files.
   uint64_t disk_bytes() const {
-    return shelf->disk_bytes() + files_disk.spare_bytes() + journal->disk_bytes();
+    return engine->disk_bytes() + files_disk.spare_bytes() + journal->disk_bytes();
   }
   // The share of the pool's budget for logs that they and their indexes use.
   double log_pressure() const;
@@ -52,7 +52,7 @@ class Node {
   const uint64_t seed;
   const std::unique_ptr<pool::Regions> regions;
   io::RecyclingDisk files_disk{environment.files};
-  std::unique_ptr<store::Shelf> shelf;
+  std::unique_ptr<store::Engine> engine;
   std::unique_ptr<journal::Journal> journal;  // Null while it is being replayed.
   // Says that there may be something to flush, merge or save.
   std::function<void()> wake_upkeep = [] {};

@@ -18,13 +18,13 @@ Counter gaps("weir_replica_journal_gaps_total", "Starts that found durable entri
 // Returns the highest journal offset that a checkpoint names.
 absl::StatusOr<journal::Offset> RestoreCheckpoints(Node& node) {
   const Environment& environment = node.environment;
-  std::vector<store::Shelf::Recovered> recovered;
-  auto shelf = store::Shelf::Open(
+  std::vector<store::Engine::Recovered> recovered;
+  auto engine = store::Engine::Open(
       node.files_disk, environment.arena, environment.flushers,
       {.file_size = node.options.memtable_size, .on_damage = [&node] { node.wake_upkeep(); }},
       recovered);
-  WEIR_TRY(shelf.status());
-  node.shelf = std::move(*shelf);
+  WEIR_TRY(engine.status());
+  node.engine = std::move(*engine);
   journal::Offset highest = 0;
   for (auto& [range, checkpoint] : recovered) {
     CheckpointNote note;
@@ -97,7 +97,7 @@ absl::Status Recover(Node& node) {
 
   WEIR_TRY(ReplayJournal(node, *offset_min));
   // The journal may have made it anew, without what was copied from a peer since.
-  for (const RangeId range : node.shelf->LostRanges()) node.Obtain(range).MarkForgetful();
+  for (const RangeId range : node.engine->LostRanges()) node.Obtain(range).MarkForgetful();
   if (!node.options.ack_disk && !*stopped_cleanly) {
     for (Replica* replica : node.All()) replica->MarkForgetful();
   }

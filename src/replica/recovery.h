@@ -4,7 +4,7 @@
 
 namespace weir::replica {
 
-// Opens the node's shelf and journal, and rebuilds its replicas from them, all in quarantine.
+// Opens the node's engine and journal, and rebuilds its replicas from them, all in quarantine.
 absl::Status Recover(Node& node);
 
 // Records that the journal holds all that the node ever took in. Blocks.

@@ -91,7 +91,7 @@ void Replica::Journal(EntryKind kind, std::string bytes) {
 }
 
 void Replica::Found(const Descriptor& range) {
-  Become({log::RangeState::Found(range), node_.shelf->NewTree(range.bounds, node_.seed ^ id_)},
+  Become({log::RangeState::Found(range), node_.engine->NewTree(range.bounds, node_.seed ^ id_)},
          tombstone_.empty() ? Standing::kRestarted : Standing::kForgetful);
   Journal(EntryKind::kFound, Encoded(range));
 }
@@ -225,7 +225,7 @@ absl::Status Replica::AddCopy(std::string_view records) {
 }
 
 void Replica::Replace(log::RangeState state, std::shared_ptr<const store::FileSet> files) {
-  Become({std::move(state), node_.shelf->OpenTree(std::move(files), node_.seed ^ id_)},
+  Become({std::move(state), node_.engine->OpenTree(std::move(files), node_.seed ^ id_)},
          contents_ ? standing_ : Standing::kForgetful);
   replaced_ = true;
 }
@@ -268,7 +268,7 @@ void Replica::EndDiscards(bool durable) {
 
 const Checkpoints::Saved* Replica::Export(Instant now, bool may_begin) {
   if (may_begin && (!exported_ || exported_->mark.position < contents_->tail().start() ||
-                    node_.shelf->Damaged(*exported_->files))) {
+                    node_.engine->Damaged(*exported_->files))) {
     exported_ = checkpoints_.saved();
   }
   if (!exported_) return nullptr;

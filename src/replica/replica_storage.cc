@@ -21,7 +21,7 @@ void Replica::Restore(const CheckpointNote& note, std::optional<log::RangeState>
   tombstone_ = note.tombstone;
   const Position position = state ? state->position() : 0;
   if (state) {
-    Become({*std::move(state), node_.shelf->OpenTree(checkpoint.files, node_.seed ^ id_)},
+    Become({*std::move(state), node_.engine->OpenTree(checkpoint.files, node_.seed ^ id_)},
            note.forgetful ? Standing::kForgetful : Standing::kRestarted);
     if (!note.records.empty() && !AddCopy(note.records).ok()) MarkForgetful();
   }
@@ -199,7 +199,7 @@ std::optional<Replica::Saving> Replica::BeginSave() {
   if (!failure_.empty()) return std::nullopt;
   std::optional<Checkpoints::Mark> mark = checkpoints_.BeginSave();
   if (!mark) return std::nullopt;
-  auto files = contents_ ? contents_->tree().Files() : node_.shelf->NewTree({}, 0)->Files();
+  auto files = contents_ ? contents_->tree().Files() : node_.engine->NewTree({}, 0)->Files();
   return Saving{{std::move(files), std::move(*mark)}, generation_};
 }
 

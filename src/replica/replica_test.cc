@@ -102,14 +102,14 @@ TEST_F(ReplicaTest, APowerCutLeavesADiscardedReplicaWholeOrEmpty) {
     life.Fence(5);
     ASSERT_TRUE(life.replica().Discard("gone", [&](bool outcome) { durable = outcome; }));
     life.RunUntil([&] { return durable.has_value(); });
-    finished = *durable && life.node.shelf->disk_bytes() == 0;
+    finished = *durable && life.node.engine->disk_bytes() == 0;
     for (uint64_t seed = 0; seed < 6; ++seed) {
       Life next(life.disk->AfterPowerCut(8 * point + seed));
       const wire::Fence::Reply fenced = next.Fence(5);
       if (*durable || fenced.standing == Standing::kEmpty) {
         ASSERT_EQ(fenced.standing, Standing::kEmpty) << point;
         ASSERT_EQ(fenced.tombstone, "gone");
-        ASSERT_EQ(next.node.shelf->disk_bytes(), 0);
+        ASSERT_EQ(next.node.engine->disk_bytes(), 0);
       } else {
         ASSERT_EQ(fenced.standing, Standing::kRestarted) << point;
         ASSERT_EQ(fenced.history.end.position, end);
@@ -209,7 +209,7 @@ TEST_F(ReplicaTest, ARebuildIsInstalledOnlyOnceFlushesReachItsSource) {
   life.Write("key", "old");
   life.Flush();
   life.disk->FlipBit("sorted-0000000000000001", 0);
-  while (life.replica().Summary().damage.empty()) life.node.shelf->ScrubNext(false);
+  while (life.replica().Summary().damage.empty()) life.node.engine->ScrubNext(false);
   const Replica::Rebuilding rebuilding = life.replica().BeginRebuild().value();
   life.Write("key", "new");
   ASSERT_TRUE(rebuilding.rebuild->Add({}, life.replica().contents()->applied()).ok());

@@ -29,12 +29,13 @@ void Scrubber::Step() {
   shop_.gate.Pass(DiskGate::kMerge, [this, save_place] {
     Node& node = shop_.node;
     shop_.offloader.Run(
-        node.environment.mergers, [&node, save_place] { return node.shelf->ScrubNext(save_place); },
-        [this](const store::Shelf::Scrubbed& scrubbed) { OnStepped(scrubbed); });
+        node.environment.mergers,
+        [&node, save_place] { return node.engine->ScrubNext(save_place); },
+        [this](const store::Engine::Scrubbed& scrubbed) { OnStepped(scrubbed); });
   });
 }
 
-void Scrubber::OnStepped(const store::Shelf::Scrubbed& scrubbed) {
+void Scrubber::OnStepped(const store::Engine::Scrubbed& scrubbed) {
   Node& node = shop_.node;
   if (scrubbed.checkpoint) {
     Replica& replica = node.Obtain(*scrubbed.checkpoint);
@@ -43,7 +44,7 @@ void Scrubber::OnStepped(const store::Shelf::Scrubbed& scrubbed) {
     if (Contents* contents = replica.contents()) replica.FlushTo(contents->applied());
   }
   const double share = static_cast<double>(std::max(scrubbed.bytes, kStepSizeMin)) /
-                       static_cast<double>(std::max(node.shelf->disk_bytes(), kPassSizeMin));
+                       static_cast<double>(std::max(node.engine->disk_bytes(), kPassSizeMin));
   const auto pause =
       std::chrono::duration_cast<Duration>(node.options.scrub_period * std::min(share, 1.0));
   pace_.After(due_ + pause - shop_.loop.now(), [this] { Step(); });

@@ -4,7 +4,7 @@
 
 namespace weir::replica {
 
-// Has the shelf read all its files once in each scrub period, at an even pace and low priority.
+// Has the engine read all its files once in each scrub period, at an even pace and low priority.
 // Damage that it finds is repaired like any other. The journal is not read: instead each replica
 // is flushed once in a period, so that nothing depends on old entries.
 class Scrubber {
@@ -13,7 +13,7 @@ class Scrubber {
 
  private:
   void Step();
-  void OnStepped(const store::Shelf::Scrubbed& scrubbed);
+  void OnStepped(const store::Engine::Scrubbed& scrubbed);
 
   Workshop& shop_;
   Pace pace_;

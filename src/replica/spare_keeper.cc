@@ -7,19 +7,9 @@
 namespace weir::replica {
 namespace {
 
-constexpr Duration kPeakWindow = 10s;
 constexpr uint64_t kDropSize = 4 * kMiB;
 
 }  // namespace
-
-uint64_t RecentPeak::With(uint64_t value, Instant now) {
-  if (now >= window_end_) {
-    peaks_ = {0, now < window_end_ + kPeakWindow ? peaks_[0] : 0};
-    window_end_ = now + kPeakWindow;
-  }
-  peaks_[0] = std::max(peaks_[0], value);
-  return std::ranges::max(peaks_);
-}
 
 void SpareKeeper::Look(uint64_t used_bytes, uint64_t spare_bytes_max) {
   allowance_ = std::min(peak_.With(used_bytes, loop_.now()) - used_bytes, spare_bytes_max);

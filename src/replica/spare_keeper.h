@@ -1,22 +1,14 @@
 #pragma once
 
-#include <array>
-
+#include "base/recent_peak.h"
 #include "io/recycling_disk.h"
 #include "replica/disk_gate.h"
 #include "replica/offloader.h"
 
 namespace weir::replica {
 
-// The highest value of the last 10 to 20 seconds.
-class RecentPeak {
- public:
-  uint64_t With(uint64_t value, Instant now);
-
- private:
-  std::array<uint64_t, 2> peaks_ = {};  // In this window and the one before.
-  Instant window_end_;
-};
+// Spare files are kept for the peak use of the last one or two such windows.
+inline constexpr Duration kPeakWindow = 10s;
 
 // Bounds a disk's spare files. They only fill the troughs between the recent peaks of what the
 // disk's user needs, so they do not raise the peaks.
@@ -37,7 +29,7 @@ class SpareKeeper {
   io::Executor& executor_;
   DiskGate& gate_;
   Offloader offloader_;
-  RecentPeak peak_;
+  RecentPeak<uint64_t> peak_{kPeakWindow};
   bool dropping_ = false;
   bool keeping_ = false;
   uint64_t allowance_ = 0;

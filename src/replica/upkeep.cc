@@ -192,7 +192,7 @@ void Upkeep::KeepSpares(uint64_t journal_lag) {
       !verdict.tight && verdict.write_rate > static_cast<double>(node_.options.recycling_rate);
   const double bytes_max = std::min(kSpareSeconds * verdict.write_rate, verdict.easy_room);
   const auto allowed = static_cast<uint64_t>(worthwhile ? std::max(bytes_max, 0.0) : 0);
-  spare_files_.Look(node_.shelf->disk_bytes(), allowed);
+  spare_files_.Look(node_.engine->disk_bytes(), allowed);
   // Its oldest and newest files are partly unused, and two are made ahead.
   const uint64_t needed =
       static_cast<uint64_t>(static_cast<double>(journal_lag) * node_.journal->expansion()) +
@@ -437,7 +437,7 @@ void Upkeep::Save(Replica& replica, Replica::Saving saving) {
   offloader_.Run(
       node_.environment.flushers,
       [this, id = replica.id(), checkpoint = std::move(checkpoint)] {
-        return node_.shelf->Save(id, checkpoint);
+        return node_.engine->Save(id, checkpoint);
       },
       [this, &replica, saving = std::move(saving)](const absl::Status& status) mutable {
         const std::lock_guard lock(replica);

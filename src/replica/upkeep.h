@@ -83,7 +83,7 @@ class Upkeep {
 
   DiskBudget budget_;
   SpareKeeper spare_files_;
-  RecentPeak journal_peak_;
+  RecentPeak<uint64_t> journal_peak_{kPeakWindow};
   double flush_yield_ = 1;  // Bytes of file for each of log, lately.
   Instant next_measurement_;
   bool measuring_ = false;

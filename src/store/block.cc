@@ -38,7 +38,7 @@ BlockView::BlockView(std::string_view bytes) : data_(bytes.data()) {
 }
 
 void BlockView::PrefetchTrailer(std::string_view bytes) {
-  Prefetch(bytes.substr(bytes.size() - std::min(bytes.size(), kCacheLineSize)));
+  PrefetchHead(bytes.substr(bytes.size() - std::min(bytes.size(), kCacheLineSize)));
 }
 
 size_t BlockView::NextMatch(uint64_t hash, size_t slot) const {
@@ -50,7 +50,7 @@ void BlockView::PrefetchMatch(uint64_t hash) const {
   const size_t slot = NextMatch(hash, 0);
   if (slot >= count_) return;
   const size_t end = slot + 1 < count_ ? OffsetOf(slot + 1) : offsets_ - data_;
-  Prefetch({data_ + OffsetOf(slot), static_cast<uint16_t>(end - OffsetOf(slot))});
+  PrefetchHead({data_ + OffsetOf(slot), static_cast<uint16_t>(end - OffsetOf(slot))});
 }
 
 std::optional<Record> BlockView::Find(std::string_view key, uint64_t hash, Position at) const {
@@ -98,7 +98,7 @@ void BlockBuilder::Add(const Record& record, uint64_t hash) {
   out = PutVarint(out, record.version);
   out = CopyBytes(record.key, out);
   if (record.value) out = CopyBytes(*record.value, out);
-  Prefetch({data_ + used_, out}, kWriteAhead);
+  PrefetchHead({data_ + used_, out}, kWriteAhead);
   used_ = out - data_;
 }
 

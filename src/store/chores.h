@@ -38,7 +38,7 @@ class Chores {
 
     std::mutex mutex;
     std::condition_variable idle;
-    std::deque<Task> tasks;  // At most one for each object that the shelf has handed out.
+    std::deque<Task> tasks;  // At most one for each object that the engine has handed out.
     size_t running_count = 0;
     bool closed = false;
   };

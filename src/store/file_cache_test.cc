@@ -30,7 +30,7 @@ class FileCacheTest : public testing::Test {
   const std::string value_ = std::string(300, 'v');
   std::mt19937_64 random_{1};
   Rig rig_{{.file_size = 64 * kKiB}, 640 * kKiB};
-  std::unique_ptr<Tree> tree_ = rig_.shelf->NewTree({}, 1);
+  std::unique_ptr<Tree> tree_ = rig_.engine->NewTree({}, 1);
 };
 
 TEST_F(FileCacheTest, EvenReadsLoadAlmostNothingButAPopularChunkIsLoaded) {
@@ -45,7 +45,7 @@ TEST_F(FileCacheTest, EvenReadsLoadAlmostNothingButAPopularChunkIsLoaded) {
 }
 
 TEST_F(FileCacheTest, ATreeThatGetsOnlyHedgesDisplacesNothing) {
-  const auto hedged = rig_.shelf->NewTree({}, 2);
+  const auto hedged = rig_.engine->NewTree({}, 2);
   for (uint64_t round = 0; round < 40; ++round) {
     for (Tree* tree : {tree_.get(), hedged.get()}) {
       Fill(*tree, 0, kChunkKeyCount);
@@ -88,7 +88,7 @@ TEST(Filter, AbsentKeysOfSmallGroupsAlmostNeverRead) {
     return fmt::format("ledger/{{trip:{:016x}}}field{}", trip * 0x9e3779b97f4a7c15, field);
   };
   Rig rig({}, 0);
-  const auto tree = rig.shelf->NewTree({}, 1);
+  const auto tree = rig.engine->NewTree({}, 1);
   for (uint64_t trip = 1; trip <= kTripCount; ++trip) {
     for (int field = 0; field < 5; ++field) rig.log.Write(*tree, key(trip, field), "value");
     if (trip % (kTripCount / 16) == 0) Flush(*tree);

@@ -21,8 +21,8 @@ class FileSource final : public Source {
     coming_tombstone_ = inside && !record_->value ? record_->key : std::string_view();
     // The hardware loses track of this many streams.
     if (inside) {
-      Prefetch(record_->key, kReadAhead);
-      Prefetch(record_->value.value_or(std::string_view()), kReadAhead);
+      PrefetchHead(record_->key, kReadAhead);
+      PrefetchHead(record_->value.value_or(std::string_view()), kReadAhead);
     }
     return absl::OkStatus();
   }

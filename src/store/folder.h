@@ -4,30 +4,30 @@
 
 #include "io/disk.h"
 #include "store/chores.h"
+#include "store/engine.h"
 #include "store/file_cache.h"
-#include "store/shelf.h"
 
 namespace weir::store {
 
-// A shelf's names are a kind's prefix and 16 hexadecimal digits.
+// An engine's names are a kind's prefix and 16 hexadecimal digits.
 inline constexpr std::string_view kSortedPrefix = "sorted-";
 inline constexpr std::string_view kCheckpointPrefix = "range-";
 inline constexpr std::string_view kCheckpointCopyPrefix = "range-copy-";
 std::string NameOf(std::string_view prefix, uint64_t number);
 std::optional<uint64_t> NumberOf(std::string_view prefix, std::string_view name);
 
-// What all the files of one shelf share. Thread-safe.
+// What all the files of one engine share. Thread-safe.
 class Folder {
  public:
   Folder(io::Disk& disk, pool::Arena& arena, io::Executor& background,
-         const Shelf::Options& options)
+         const Engine::Options& options)
       : disk(disk), options(options), cache(arena), chores(background) {}
 
   // From now on no file is removed.
   void Close();
 
   io::Disk& disk;
-  const Shelf::Options options;
+  const Engine::Options options;
   FileCache cache;
   Chores chores;
   std::atomic<uint64_t> next_file_id = 1;

@@ -16,7 +16,7 @@ void Forecast::Step(Memtables& memtables, const std::shared_ptr<const FileSet>& 
   }
   if (stage_ == Stage::kHeads) {
     memtables.Prefetch(hash_);
-    PrefetchAll(std::span(files->runs));
+    PrefetchObjects(std::span(files->runs));
     stage_ = Stage::kSlot;
     return;
   }

@@ -1,11 +1,11 @@
 #pragma once
 
+#include "store/engine.h"
 #include "store/listing.h"
-#include "store/shelf.h"
 
 namespace weir::store {
 
-// The two ends of copying a FileSet between nodes, for the Shelf's calls of the same names.
+// The two ends of copying a FileSet between nodes, for the Engine's calls of the same names.
 absl::StatusOr<std::string> ReadPiece(const FileSet& files, const Import::Piece& piece);
 absl::StatusOr<std::unique_ptr<Import>> BeginImport(Folder& folder, std::string_view listing,
                                                     const FileSet* held);

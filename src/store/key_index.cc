@@ -95,9 +95,9 @@ std::span<const uint64_t> KeyIndex::Descend(uint64_t word, size_t depth, const c
     const std::span<const uint64_t> rest = std::span(levels_[next]).subspan(first);
     stride = rest.first(std::min(kStride, rest.size()));
   }
-  PrefetchAll(stride);
+  PrefetchObjects(stride);
   if (beside != nullptr && depth == kLevelCount - 1) {
-    Prefetch({beside, (kStride + 2) * sizeof(uint32_t)}, first * sizeof(uint32_t));
+    PrefetchHead({beside, (kStride + 2) * sizeof(uint32_t)}, first * sizeof(uint32_t));
   }
   return stride;
 }

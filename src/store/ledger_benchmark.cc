@@ -59,7 +59,7 @@ class Replica {
         background_.RunAll();
       });
     }
-    totals.disk_bytes += static_cast<double>(shelf_->disk_bytes());
+    totals.disk_bytes += static_cast<double>(engine_->disk_bytes());
     totals.run_count += static_cast<double>(tree_->Stats().run_count);
   }
 
@@ -89,10 +89,10 @@ class Replica {
   const std::unique_ptr<io::Disk> disk_ = io::OpenPosixDisk(folder_.path()).value();
   const std::unique_ptr<pool::Arena> arena_;
   HeldExecutor background_;
-  std::vector<Shelf::Recovered> recovered_;
-  const std::unique_ptr<Shelf> shelf_ =
-      Shelf::Open(*disk_, *arena_, background_, {}, recovered_).value();
-  const std::unique_ptr<Tree> tree_ = shelf_->NewTree({}, 4);
+  std::vector<Engine::Recovered> recovered_;
+  const std::unique_ptr<Engine> engine_ =
+      Engine::Open(*disk_, *arena_, background_, {}, recovered_).value();
+  const std::unique_ptr<Tree> tree_ = engine_->NewTree({}, 4);
   Position position_ = 0;
   std::vector<std::pair<std::string_view, std::optional<std::string_view>>> writes_;
   std::vector<std::string> keys_;

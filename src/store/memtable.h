@@ -22,8 +22,8 @@ struct Entry {
   }
   Record record() const { return {key(), value(), version}; }
   void Prefetch() const {
-    store::Prefetch(key());
-    store::Prefetch(value().value_or(std::string_view()));
+    PrefetchHead(key());
+    PrefetchHead(value().value_or(std::string_view()));
   }
 
   const char* key_data;

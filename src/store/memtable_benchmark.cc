@@ -13,7 +13,7 @@ constexpr uint64_t kKeyCount = 200000;  // About 64 MiB.
 void LookupWithWaitingMemtables(benchmark::State& state) {
   Rig rig;
   TestLog log(*rig.arena, kMiB);
-  const auto tree = rig.shelf->NewTree({}, 1);
+  const auto tree = rig.engine->NewTree({}, 1);
   LedgerKeys keys;
   const std::string value(300, 'v');
   for (uint64_t i = 0; i < kKeyCount; ++i) {
@@ -32,7 +32,7 @@ void LookupInBatches(benchmark::State& state) {
   constexpr uint64_t kCount = 1000000;
   Rig rig({}, kGiB);
   TestLog log(*rig.arena, kMiB);
-  const auto tree = rig.shelf->NewTree({}, 1);
+  const auto tree = rig.engine->NewTree({}, 1);
   LedgerKeys keys;
   for (uint64_t i = 1; i <= kCount; ++i) {
     log.Write(*tree, keys.Key(i), std::string(300, 'v'));
@@ -60,7 +60,7 @@ void ScanOfATripInAMemtable(benchmark::State& state) {
   const auto trip = [](uint64_t number) { return fmt::format("ledger/{{trip:{:016x}", number); };
   Rig rig;
   TestLog log(*rig.arena, kMiB);
-  const auto tree = rig.shelf->NewTree({}, 1);
+  const auto tree = rig.engine->NewTree({}, 1);
   for (uint64_t i = 0; i < trip_count * state.range(0); ++i) {
     const uint64_t round = i / 256;
     const uint64_t number = round / state.range(0) * 256 + i % 256;
@@ -77,7 +77,7 @@ BENCHMARK(ScanOfATripInAMemtable)->Arg(5)->Arg(50);
 
 void OldVersionOfAHotKey(benchmark::State& state) {
   Rig rig;
-  const auto tree = rig.shelf->NewTree({}, 1);
+  const auto tree = rig.engine->NewTree({}, 1);
   for (int64_t i = 0; i < state.range(0); ++i) rig.log.Write(*tree, "hot", "value");
   std::mt19937_64 random(1);
   for ([[maybe_unused]] auto iteration : state) {
@@ -90,7 +90,7 @@ BENCHMARK(OldVersionOfAHotKey)->Arg(1000000);
 void LongestCalls(benchmark::State& state) {
   Rig rig;
   const pool::Block block = rig.arena->Allocate(256 * kMiB, pool::Arena::Use::kLog);
-  std::unique_ptr<Tree> tree = rig.shelf->NewTree({}, 1);
+  std::unique_ptr<Tree> tree = rig.engine->NewTree({}, 1);
   const auto time = [&](const char* name, auto call) {
     double spent_ns = 0;
     AddCpuTime(spent_ns, call);

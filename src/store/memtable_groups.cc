@@ -25,7 +25,7 @@ void MemtableGroups::Extend(size_t count) {
       const Entry& entry = feed_.Take();
       if ((first + i) % kSheetSize == 0) sheets_.push_back(&entry);
       keys[i] = entry.key();
-      Prefetch(keys[i]);
+      PrefetchHead(keys[i]);
     }
     for (size_t i = 0; i < size; ++i) tags[i] = TagOf(Hash(GroupOf(keys[i])));
     for (size_t i = 0; i < size; ++i) slots_.Prefetch(tags[i]);

@@ -48,7 +48,7 @@ const Entry* MemtableIndex::Find(std::string_view key, uint64_t hash, Position a
   for (uint32_t number = *newest;;) {
     const Entry& entry = At(number);
     if (entry.version <= at) {
-      store::Prefetch(entry.value().value_or(std::string_view()));
+      PrefetchHead(entry.value().value_or(std::string_view()));
       if (entry.key() == key) return &entry;
     }
     const bool skips =

@@ -77,7 +77,7 @@ class MemtableWalk final : public KeyWalk {
       uint64_t word;
       size_t age;
     };
-    for (const Entry* entry : entries) Prefetch(entry->key());
+    for (const Entry* entry : entries) PrefetchHead(entry->key());
     const size_t depth = SharedPrefixSize(query_.interval.start, query_.interval.end);
     absl::InlinedVector<Ref, 64> refs;
     for (size_t age = 0; age < entries.size(); ++age) {

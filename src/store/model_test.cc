@@ -12,7 +12,7 @@ namespace {
 
 struct Setting {
   const char* name;
-  Shelf::Options options;
+  Engine::Options options;
   size_t file_budget;
   size_t group_count;
   size_t value_size_max;
@@ -58,7 +58,7 @@ class Driver {
  public:
   Driver(const Setting& setting, uint64_t seed)
       : setting_(setting), random_(seed), rig_(setting.options, setting.file_budget) {
-    ranges_.push_back({.tree = rig_.shelf->NewTree({}, seed)});
+    ranges_.push_back({.tree = rig_.engine->NewTree({}, seed)});
   }
 
   void Step() {
@@ -328,24 +328,24 @@ class Driver {
   }
 
   void Import(Range& range) {
-    range.tree =
-        rig_.shelf->OpenTree(Copy(*rig_.shelf, *FlushAll(range), *rig_.shelf).value(), random_());
+    range.tree = rig_.engine->OpenTree(Copy(*rig_.engine, *FlushAll(range), *rig_.engine).value(),
+                                       random_());
   }
 
   void Reopen() {
     while (!held_readers_.empty()) RunHeldReader();
     for (size_t i = 0; i < ranges_.size(); ++i) {
-      ASSERT_TRUE(rig_.shelf->Save(i + 1, {FlushAll(ranges_[i]), "note"}).ok());
+      ASSERT_TRUE(rig_.engine->Save(i + 1, {FlushAll(ranges_[i]), "note"}).ok());
       ranges_[i].tree = nullptr;
     }
     for (size_t i = ranges_.size(); i < kRangeCountMax; ++i) {
-      ASSERT_TRUE(rig_.shelf->Save(i + 1, {rig_.shelf->NewTree({}, 0)->Files()}).ok());
+      ASSERT_TRUE(rig_.engine->Save(i + 1, {rig_.engine->NewTree({}, 0)->Files()}).ok());
     }
     rig_.Reopen(rig_.disk->AfterPowerCut(random_()));
     ASSERT_EQ(rig_.recovered.size(), kRangeCountMax);
     for (const auto& [range, checkpoint] : std::exchange(rig_.recovered, {})) {
       if (range > ranges_.size()) continue;
-      ranges_[range - 1].tree = rig_.shelf->OpenTree(checkpoint.files, random_());
+      ranges_[range - 1].tree = rig_.engine->OpenTree(checkpoint.files, random_());
     }
   }
 

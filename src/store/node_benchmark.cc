@@ -26,7 +26,7 @@ class Node {
         rig_({.file_size = kFileSize}, cached ? kGiB : 0) {
     for (size_t i = 0; i < kTreeCount; ++i) {
       replicas_.emplace_back(LedgerLoad(kLiveBytes / LedgerLoad(1).record_size(), shape, i),
-                             rig_.shelf->NewTree({}, i));
+                             rig_.engine->NewTree({}, i));
     }
   }
 
@@ -52,7 +52,7 @@ class Node {
     for (Replica& replica : replicas_) {
       live += static_cast<double>(replica.load.live_count() * replica.load.record_size());
     }
-    totals["space"] += static_cast<double>(rig_.shelf->disk_bytes()) / live;
+    totals["space"] += static_cast<double>(rig_.engine->disk_bytes()) / live;
     totals["runs"] += static_cast<double>(tree->Stats().run_count);
   }
 

@@ -15,7 +15,7 @@ constexpr uint64_t kKeyCount = 400;
 // Nothing stays in memory, so every read meets the disk.
 struct Replica {
   Rig rig{{.file_size = 32 * kKiB, .run_count_max = 4}, 0};
-  std::unique_ptr<Tree> tree = rig.shelf->NewTree({}, 1);
+  std::unique_ptr<Tree> tree = rig.engine->NewTree({}, 1);
   Position flushed = 0;
 
   void Flush() {
@@ -29,10 +29,10 @@ struct Replica {
   }
 
   void Restart() {
-    ASSERT_TRUE(rig.shelf->Save(1, {tree->Files()}).ok());
+    ASSERT_TRUE(rig.engine->Save(1, {tree->Files()}).ok());
     tree = nullptr;
     rig.Reopen();
-    tree = rig.shelf->OpenTree(rig.recovered.at(0).checkpoint.files, 1);
+    tree = rig.engine->OpenTree(rig.recovered.at(0).checkpoint.files, 1);
   }
 
   std::vector<FileRef> files() const {
@@ -98,7 +98,7 @@ TEST_P(RebuildTest, AgreesWithAMapThoughWritesGoOn) {
                        : own_.rig.disk->Truncate(name, byte);
   }
   if (GetParam() % 2 == 0) own_.Restart();
-  for (int step = 0; step < 100; ++step) own_.rig.shelf->ScrubNext(false);
+  for (int step = 0; step < 100; ++step) own_.rig.engine->ScrubNext(false);
   ASSERT_TRUE(own_.tree->Stats().damaged);
   Write(600);
   CountUnreadable(own_);

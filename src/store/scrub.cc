@@ -20,7 +20,7 @@ Scrub::Scrub(Folder& folder) : folder_(folder) {
   }
 }
 
-Shelf::Scrubbed Scrub::Step(const Saved& saved) {
+Engine::Scrubbed Scrub::Step(const Saved& saved) {
   if (const FilePtr file = NextFile(saved)) return {.bytes = ReadPiece(*file)};
   place_.file = place_.end_file;
   const auto next = place_.last_range ? saved.upper_bound(*place_.last_range) : saved.begin();

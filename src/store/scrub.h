@@ -6,7 +6,7 @@
 
 namespace weir::store {
 
-// Goes round a shelf's checkpoints and their files, reading each from the disk. A pass takes the
+// Goes round an engine's checkpoints and their files, reading each from the disk. A pass takes the
 // files that existed at its start, by id, and then the checkpoints. All calls block.
 class Scrub {
  public:
@@ -15,7 +15,7 @@ class Scrub {
   // Goes on from where SavePlace() was last called.
   explicit Scrub(Folder& folder);
 
-  Shelf::Scrubbed Step(const Saved& saved);
+  Engine::Scrubbed Step(const Saved& saved);
   absl::Status SavePlace();
 
  private:

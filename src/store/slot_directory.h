@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "store/prefetch.h"
+#include "base/prefetch.h"
 
 namespace weir::store {
 

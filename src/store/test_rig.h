@@ -9,7 +9,7 @@
 #include "base/check.h"
 #include "base/counter.h"
 #include "io/memory_disk.h"
-#include "store/shelf.h"
+#include "store/engine.h"
 
 namespace weir::store {
 
@@ -63,9 +63,9 @@ class TestLog {
   size_t used_ = 0;
 };
 
-// A shelf on a disk in memory, with freed memory poisoned.
+// An engine on a disk in memory, with freed memory poisoned.
 struct Rig {
-  explicit Rig(const Shelf::Options& options = {}, size_t file_budget = 64 * kMiB)
+  explicit Rig(const Engine::Options& options = {}, size_t file_budget = 64 * kMiB)
       : options(options),
         arena(pool::Arena::Create(
             {.budget = kGiB + file_budget, .log_budget = kGiB, .poison = true})) {
@@ -75,9 +75,9 @@ struct Rig {
   // All trees, jobs and readers must be gone. Changes to `next_disk`, if it is given.
   void Reopen(std::unique_ptr<io::MemoryDisk> next_disk = nullptr) {
     recovered.clear();
-    shelf = nullptr;
+    engine = nullptr;
     if (next_disk) disk = std::move(next_disk);
-    shelf = Shelf::Open(*disk, *arena, background, options, recovered).value();
+    engine = Engine::Open(*disk, *arena, background, options, recovered).value();
   }
 
   size_t CountSortedFiles() {
@@ -86,12 +86,12 @@ struct Rig {
         disk->List().value(), [](const std::string& name) { return name.starts_with("sorted"); });
   }
 
-  const Shelf::Options options;
+  const Engine::Options options;
   const std::unique_ptr<pool::Arena> arena;
   std::unique_ptr<io::MemoryDisk> disk = std::make_unique<io::MemoryDisk>();
   HeldExecutor background;
-  std::unique_ptr<Shelf> shelf;
-  std::vector<Shelf::Recovered> recovered;
+  std::unique_ptr<Engine> engine;
+  std::vector<Engine::Recovered> recovered;
   TestLog log{*arena};
 };
 
@@ -159,8 +159,8 @@ inline absl::StatusOr<Rows> ScanAll(Tree& tree, const Bounds& interval = {}, Pos
   return rows;
 }
 
-inline absl::StatusOr<std::shared_ptr<const FileSet>> Copy(Shelf& from, const FileSet& files,
-                                                           Shelf& to,
+inline absl::StatusOr<std::shared_ptr<const FileSet>> Copy(Engine& from, const FileSet& files,
+                                                           Engine& to,
                                                            const FileSet* held = nullptr) {
   auto import = to.BeginImport(from.Describe(files), held);
   WEIR_TRY(import.status());

@@ -21,7 +21,7 @@ std::string Expected(uint64_t key, Position at) { return ValueOf(at - (at - key)
 // One tree with a thread for each role, as in a replica.
 class SharedTree {
  public:
-  SharedTree(Shelf& shelf, pool::Arena& arena) : tree_(shelf.NewTree({}, 1)), log_(arena) {
+  SharedTree(Engine& engine, pool::Arena& arena) : tree_(engine.NewTree({}, 1)), log_(arena) {
     for (uint64_t i = 0; i < kKeyCount; ++i) Write();
   }
 
@@ -75,9 +75,9 @@ TEST(ThreadsTest, ReadersJobsAndEvictionRunBesideWritesOnARealDisk) {
   const auto arena = pool::Arena::Create(
       {.budget = 256 * kMiB + 768 * kKiB, .log_budget = 256 * kMiB, .poison = true});
   io::ThreadPool background("chores", 2);
-  std::vector<Shelf::Recovered> recovered;
-  const auto shelf = Shelf::Open(*disk, *arena, background, {128 * kKiB, 6}, recovered).value();
-  SharedTree tree(*shelf, *arena);
+  std::vector<Engine::Recovered> recovered;
+  const auto engine = Engine::Open(*disk, *arena, background, {128 * kKiB, 6}, recovered).value();
+  SharedTree tree(*engine, *arena);
 
   std::atomic<int> merge_count = 0;
   std::vector<std::jthread> threads;

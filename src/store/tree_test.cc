@@ -15,7 +15,7 @@ using testing::Pair;
 
 class TreeTest : public testing::Test {
  protected:
-  explicit TreeTest(const Shelf::Options& options = {}, size_t file_budget = 64 * kMiB)
+  explicit TreeTest(const Engine::Options& options = {}, size_t file_budget = 64 * kMiB)
       : rig_(options, file_budget) {}
 
   void Put(std::string_view key, std::string_view value) { rig_.log.Write(*tree_, key, value); }
@@ -29,7 +29,7 @@ class TreeTest : public testing::Test {
   }
 
   Rig rig_;
-  std::unique_ptr<Tree> tree_ = rig_.shelf->NewTree({}, 1);
+  std::unique_ptr<Tree> tree_ = rig_.engine->NewTree({}, 1);
 };
 
 class ColdTreeTest : public TreeTest {
@@ -183,7 +183,7 @@ TEST_F(SmallTreeTest, AValueSurvivesAnotherTreesDemandForMemory) {
   Put("key", std::string(1000, 'a'));
   Flush(*tree_);
   const Lookup lookup = tree_->Get("key", kNewest);
-  const auto other = rig_.shelf->NewTree({}, 2);
+  const auto other = rig_.engine->NewTree({}, 2);
   for (uint64_t i = 0; i < 10000; ++i)
     rig_.log.Write(*other, NumberedKey(i), std::string(300, 'b'));
   other->Get("wanted", kNewest);
@@ -195,7 +195,7 @@ TEST_F(SmallTreeTest, DataThatIsReadStaysInMemory) {
   Fill(0, 500, std::string(300, 'a'));
   Flush(*tree_);
   ASSERT_EQ(ScanAll(*tree_)->size(), 500);
-  const auto unread = rig_.shelf->NewTree({}, 2);
+  const auto unread = rig_.engine->NewTree({}, 2);
   for (uint64_t i = 0; i < 10000; ++i) {
     rig_.log.Write(*unread, NumberedKey(i), std::string(300, 'b'));
     if (i % 300 == 0) Flush(*unread);
@@ -216,7 +216,7 @@ TEST_F(TreeTest, AReopenedTreeRefusesWhatItsJobsDropped) {
   for (const char* value : {"1", "2", "3", "4"}) Put("key", value);
   tree_->Retain({4, {2}});
   Flush(*tree_);
-  tree_ = rig_.shelf->OpenTree(Copy(*rig_.shelf, *tree_->Files(), *rig_.shelf).value(), 1);
+  tree_ = rig_.engine->OpenTree(Copy(*rig_.engine, *tree_->Files(), *rig_.engine).value(), 1);
   EXPECT_FALSE(tree_->Readable(1) || tree_->Readable(3));
   ASSERT_TRUE(tree_->Readable(2));
   EXPECT_EQ(Get("key", 2), "2");
@@ -236,7 +236,7 @@ TEST_F(TreeTest, SpaceReturnsWhenAPinGoes) {
   MergeWhileDue(*tree_);
   EXPECT_EQ(tree_->Stats().run_count, 0);
   EXPECT_EQ(rig_.CountSortedFiles(), 0);
-  EXPECT_EQ(rig_.shelf->disk_bytes(), 0);
+  EXPECT_EQ(rig_.engine->disk_bytes(), 0);
 }
 
 // Three generations of keys that interleave, and tombstones for nine in ten of the oldest.
@@ -291,7 +291,7 @@ TEST_F(AgedTreeTest, SweepsComeToAnEndAndSpareWhatAPinSees) {
   EXPECT_EQ(ScanAll(*tree_, {}, pin).value(), pinned);
 }
 
-// Any thread may find damage at any time, in any of the shelf's trees.
+// Any thread may find damage at any time, in any of the engine's trees.
 TEST_F(AgedTreeTest, ASweepIsPlannedFromOneAssessmentWhileDamageIsFound) {
   const Rows rows = ScanAll(*tree_).value();
   ReleaseHistory();
@@ -378,7 +378,7 @@ TEST_F(TreeTest, ScansLeapOverWhatAnEarlierOneFoundDead) {
 
 TEST_F(TreeTest, AScanThatRunsLateHidesNoLaterWrite) {
   for (const bool flushed : {false, true}) {
-    tree_ = rig_.shelf->NewTree({}, 1);
+    tree_ = rig_.engine->NewTree({}, 1);
     for (uint64_t i = 0; i < 1000; ++i) Erase(NumberedKey(i));
     const auto late = tree_->Scan({{}, false, kNewest, 1, kMiB});
     Put(NumberedKey(500), "v");
@@ -392,7 +392,7 @@ TEST_F(TreeTest, WhatNoTreeUsesOfASharedFileIsGarbage) {
   Fill(0, 10000, std::string(300, 'v'));
   ReleaseHistory();
   Flush(*tree_);
-  const auto whole = static_cast<double>(rig_.shelf->disk_bytes());
+  const auto whole = static_cast<double>(rig_.engine->disk_bytes());
   auto upper = tree_->Split(NumberedKey(8000));
   EXPECT_EQ(tree_->PlanSweep(), nullptr);
   upper = nullptr;
@@ -400,16 +400,16 @@ TEST_F(TreeTest, WhatNoTreeUsesOfASharedFileIsGarbage) {
   ASSERT_TRUE(Complete(*tree_, tree_->PlanSweep()).ok());
   EXPECT_EQ(tree_->PlanSweep(), nullptr);
   rig_.background.RunAll();
-  EXPECT_NEAR(rig_.shelf->disk_bytes(), 0.8 * whole, 0.01 * whole);
+  EXPECT_NEAR(rig_.engine->disk_bytes(), 0.8 * whole, 0.01 * whole);
   EXPECT_EQ(ScanAll(*tree_)->size(), 8000);
 }
 
 TEST_F(TreeTest, TheIndexesOfMemtablesAreCountedUntilTheyAreFlushed) {
   Fill(0, 10000, "");
-  EXPECT_GE(rig_.shelf->memtable_heap_bytes(), 10000 * 50);
+  EXPECT_GE(rig_.engine->memtable_heap_bytes(), 10000 * 50);
   Flush(*tree_);
   rig_.background.RunAll();
-  EXPECT_EQ(rig_.shelf->memtable_heap_bytes(), 0);
+  EXPECT_EQ(rig_.engine->memtable_heap_bytes(), 0);
 }
 
 TEST_F(SmallTreeTest, AscendingKeysAreNotRewritten) {

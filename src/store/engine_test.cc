@@ -1,4 +1,4 @@
-#include "store/shelf.h"
+#include "store/engine.h"
 
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
@@ -12,7 +12,7 @@
 namespace weir::store {
 namespace {
 
-const Shelf::Options kSmall{.file_size = 16 * kKiB, .run_count_max = 3};
+const Engine::Options kSmall{.file_size = 16 * kKiB, .run_count_max = 3};
 constexpr uint64_t kKeyCount = 60;
 
 Rows RowsOfRound(size_t round, const Bounds& bounds = {}) {
@@ -30,16 +30,16 @@ void WriteRound(Rig& rig, Tree& tree, size_t round, const Bounds& bounds = {}) {
   tree.Seal();
 }
 
-class ShelfTest : public testing::Test {
+class EngineTest : public testing::Test {
  protected:
-  ShelfTest() { spdlog::set_level(spdlog::level::err); }
+  EngineTest() { spdlog::set_level(spdlog::level::err); }
 
   // Saves a tree as range 1.
   std::unique_ptr<Tree> SaveOne(Rig& rig) {
-    auto tree = rig.shelf->NewTree({}, 1);
+    auto tree = rig.engine->NewTree({}, 1);
     WriteRound(rig, *tree, 0);
     Flush(*tree);
-    EXPECT_TRUE(rig.shelf->Save(1, {tree->Files(), "note"}).ok());
+    EXPECT_TRUE(rig.engine->Save(1, {tree->Files(), "note"}).ok());
     return tree;
   }
 
@@ -59,7 +59,7 @@ class ShelfTest : public testing::Test {
 
   bool FindsDamageAfterRestart(Rig& rig) {
     rig.Reopen();
-    const auto tree = rig.shelf->OpenTree(rig.recovered.at(0).checkpoint.files, 1);
+    const auto tree = rig.engine->OpenTree(rig.recovered.at(0).checkpoint.files, 1);
     const bool found = FindsDamage(*tree);
     rig.background.RunAll();  // Damage must not get into memory either.
     EXPECT_EQ(FindsDamage(*tree), found);
@@ -69,10 +69,10 @@ class ShelfTest : public testing::Test {
   Rig rig_{kSmall};
 };
 
-TEST_F(ShelfTest, KeepsSavedFilesThroughShutdownAndRemovesOthers) {
+TEST_F(EngineTest, KeepsSavedFilesThroughShutdownAndRemovesOthers) {
   auto tree = SaveOne(rig_);
   const size_t saved_count = rig_.CountSortedFiles();
-  const uint64_t saved_bytes = rig_.shelf->disk_bytes();
+  const uint64_t saved_bytes = rig_.engine->disk_bytes();
   WriteRound(rig_, *tree, 1);
   Flush(*tree);
   MergeWhileDue(*tree);
@@ -81,47 +81,47 @@ TEST_F(ShelfTest, KeepsSavedFilesThroughShutdownAndRemovesOthers) {
   rig_.Reopen();
 
   EXPECT_EQ(rig_.CountSortedFiles(), saved_count);
-  EXPECT_EQ(rig_.shelf->disk_bytes(), saved_bytes);
+  EXPECT_EQ(rig_.engine->disk_bytes(), saved_bytes);
   EXPECT_EQ(io::LoadSmallFile(*rig_.disk, "node-id").value(), "7");
   ASSERT_EQ(rig_.recovered.size(), 1);
   EXPECT_EQ(rig_.recovered[0].checkpoint.note, "note");
-  tree = rig_.shelf->OpenTree(rig_.recovered[0].checkpoint.files, 1);
+  tree = rig_.engine->OpenTree(rig_.recovered[0].checkpoint.files, 1);
   EXPECT_EQ(ScanAll(*tree).value(), RowsOfRound(0));
 }
 
-TEST_F(ShelfTest, ASharedFileGoesWithItsLastCheckpoint) {
+TEST_F(EngineTest, ASharedFileGoesWithItsLastCheckpoint) {
   auto lower = SaveOne(rig_);
   auto upper = lower->Split(NumberedKey(1));
-  ASSERT_TRUE(rig_.shelf->Save(2, {upper->Files()}).ok());
+  ASSERT_TRUE(rig_.engine->Save(2, {upper->Files()}).ok());
   const size_t count = rig_.CountSortedFiles();
   lower = nullptr;
   upper = nullptr;
-  const Checkpoint empty{rig_.shelf->NewTree({}, 1)->Files()};
-  ASSERT_TRUE(rig_.shelf->Save(1, empty).ok());
+  const Checkpoint empty{rig_.engine->NewTree({}, 1)->Files()};
+  ASSERT_TRUE(rig_.engine->Save(1, empty).ok());
   EXPECT_EQ(rig_.CountSortedFiles(), count);
-  ASSERT_TRUE(rig_.shelf->Save(2, empty).ok());
+  ASSERT_TRUE(rig_.engine->Save(2, empty).ok());
   EXPECT_EQ(rig_.CountSortedFiles(), 0);
 }
 
-TEST_F(ShelfTest, DroppedJobsAndImportsLeaveNothing) {
+TEST_F(EngineTest, DroppedJobsAndImportsLeaveNothing) {
   const auto tree = SaveOne(rig_);
   const size_t count = rig_.CountSortedFiles();
   for (size_t round = 1; round < 5; ++round) WriteRound(rig_, *tree, round);
   tree->Retain({});
   auto job = tree->PlanFlush();
   while (rig_.CountSortedFiles() == count) ASSERT_TRUE(job->Step().ok());
-  auto import = rig_.shelf->BeginImport(rig_.shelf->Describe(*tree->Files())).value();
-  ASSERT_TRUE(import->Add(rig_.shelf->ReadPiece(*tree->Files(), *import->Next()).value()).ok());
+  auto import = rig_.engine->BeginImport(rig_.engine->Describe(*tree->Files())).value();
+  ASSERT_TRUE(import->Add(rig_.engine->ReadPiece(*tree->Files(), *import->Next()).value()).ok());
   EXPECT_FALSE(import->Finish().ok());
   job = nullptr;
   import = nullptr;
   EXPECT_EQ(rig_.CountSortedFiles(), count);
 }
 
-TEST_F(ShelfTest, DataThatIsReadReturnsToMemoryAfterARestart) {
+TEST_F(EngineTest, DataThatIsReadReturnsToMemoryAfterARestart) {
   SaveOne(rig_);
   rig_.Reopen();
-  const auto tree = rig_.shelf->OpenTree(rig_.recovered[0].checkpoint.files, 1);
+  const auto tree = rig_.engine->OpenTree(rig_.recovered[0].checkpoint.files, 1);
   EXPECT_TRUE(tree->Get(NumberedKey(0), kNewest).cold);
   EXPECT_FALSE(FindsDamage(*tree));
   rig_.background.RunAll();
@@ -133,7 +133,7 @@ TEST_F(ShelfTest, DataThatIsReadReturnsToMemoryAfterARestart) {
 // Two ranges that share files write rounds until the disk fails. `saved` has the last round that
 // each is known to have saved.
 absl::Status WriteUntilFailure(Rig& rig, std::span<const Bounds> bounds, std::span<size_t> saved) {
-  std::unique_ptr<Tree> trees[2] = {rig.shelf->NewTree({}, 1)};
+  std::unique_ptr<Tree> trees[2] = {rig.engine->NewTree({}, 1)};
   WriteRound(rig, *trees[0], 1);
   WEIR_TRY(Complete(*trees[0], trees[0]->PlanFlush()));
   trees[1] = trees[0]->Split(bounds[1].start);
@@ -142,7 +142,7 @@ absl::Status WriteUntilFailure(Rig& rig, std::span<const Bounds> bounds, std::sp
       if (round > 1) WriteRound(rig, *trees[i], round, bounds[i]);
       WEIR_TRY(Complete(*trees[i], trees[i]->PlanFlush()));
       WEIR_TRY(Complete(*trees[i], trees[i]->PlanMerge()));
-      WEIR_TRY(rig.shelf->Save(i + 1, {trees[i]->Files(), std::to_string(round)}));
+      WEIR_TRY(rig.engine->Save(i + 1, {trees[i]->Files(), std::to_string(round)}));
       saved[i] = round;
       rig.background.RunAll();
     }
@@ -150,7 +150,7 @@ absl::Status WriteUntilFailure(Rig& rig, std::span<const Bounds> bounds, std::sp
   return absl::OkStatus();
 }
 
-TEST_F(ShelfTest, SurvivesAPowerCutAtEveryPoint) {
+TEST_F(EngineTest, SurvivesAPowerCutAtEveryPoint) {
   const Bounds bounds[] = {{"", NumberedKey(25)}, {NumberedKey(25), ""}};
   bool finished = false;
   for (uint64_t point = 0; !finished; ++point) {
@@ -166,7 +166,7 @@ TEST_F(ShelfTest, SurvivesAPowerCutAtEveryPoint) {
       size_t found[2] = {};
       for (const auto& [range, checkpoint] : after.recovered) {
         found[range - 1] = std::stoul(checkpoint.note);
-        ASSERT_EQ(ScanAll(*after.shelf->OpenTree(checkpoint.files, 1)).value(),
+        ASSERT_EQ(ScanAll(*after.engine->OpenTree(checkpoint.files, 1)).value(),
                   RowsOfRound(found[range - 1], bounds[range - 1]));
       }
       ASSERT_TRUE(found[0] >= saved[0] && found[1] >= saved[1]) << "at point " << point;
@@ -174,7 +174,7 @@ TEST_F(ShelfTest, SurvivesAPowerCutAtEveryPoint) {
   }
 }
 
-TEST_F(ShelfTest, AnyFlippedBitOrTruncationIsDataLossOrHarmless) {
+TEST_F(EngineTest, AnyFlippedBitOrTruncationIsDataLossOrHarmless) {
   SaveOne(rig_);
   const std::vector<std::string> names = rig_.disk->List().value();
   for (const std::string& name : names) {
@@ -196,7 +196,7 @@ TEST_F(ShelfTest, AnyFlippedBitOrTruncationIsDataLossOrHarmless) {
   }
 }
 
-TEST_F(ShelfTest, DamageFailsReadsMergesAndImports) {
+TEST_F(EngineTest, DamageFailsReadsMergesAndImports) {
   for (const bool truncate : {false, true}) {
     Rig rig(kSmall, 0);
     const auto tree = SaveOne(rig);
@@ -207,13 +207,13 @@ TEST_F(ShelfTest, DamageFailsReadsMergesAndImports) {
     Flush(*tree);
     EXPECT_TRUE(absl::IsDataLoss(Complete(*tree, tree->PlanMerge())));
     EXPECT_TRUE(tree->Stats().damaged);
-    EXPECT_TRUE(FindsDamage(*rig.shelf->OpenTree(damaged, 1)));
-    EXPECT_TRUE(absl::IsDataLoss(Copy(*rig.shelf, *damaged, *rig_.shelf).status()));
+    EXPECT_TRUE(FindsDamage(*rig.engine->OpenTree(damaged, 1)));
+    EXPECT_TRUE(absl::IsDataLoss(Copy(*rig.engine, *damaged, *rig_.engine).status()));
   }
   EXPECT_EQ(rig_.CountSortedFiles(), 0);
 }
 
-TEST_F(ShelfTest, ALostCopyOfACheckpointIsWrittenAgain) {
+TEST_F(EngineTest, ALostCopyOfACheckpointIsWrittenAgain) {
   SaveOne(rig_);
   for (const std::string_view prefix :
        {kCheckpointPrefix, kCheckpointCopyPrefix, kCheckpointPrefix}) {
@@ -222,15 +222,15 @@ TEST_F(ShelfTest, ALostCopyOfACheckpointIsWrittenAgain) {
   }
 }
 
-TEST_F(ShelfTest, TheFilesOfALostCheckpointStayUntilItIsReplaced) {
+TEST_F(EngineTest, TheFilesOfALostCheckpointStayUntilItIsReplaced) {
   SaveOne(rig_);
   const size_t count = rig_.CountSortedFiles();
   rig_.disk->FlipBit(NameOf(kCheckpointPrefix, 1), 0);
   rig_.disk->Truncate(NameOf(kCheckpointCopyPrefix, 1), 0);
   for (int start = 0; start < 2; ++start) {
     rig_.Reopen();
-    EXPECT_EQ(rig_.shelf->LostRanges(), std::vector<RangeId>{1});
-    ASSERT_TRUE(rig_.shelf->Save(2, {rig_.shelf->NewTree({}, 1)->Files()}).ok());
+    EXPECT_EQ(rig_.engine->LostRanges(), std::vector<RangeId>{1});
+    ASSERT_TRUE(rig_.engine->Save(2, {rig_.engine->NewTree({}, 1)->Files()}).ok());
     EXPECT_EQ(rig_.CountSortedFiles(), count);
   }
   SaveOne(rig_);
@@ -238,20 +238,20 @@ TEST_F(ShelfTest, TheFilesOfALostCheckpointStayUntilItIsReplaced) {
   EXPECT_FALSE(FindsDamageAfterRestart(rig_));
 }
 
-TEST_F(ShelfTest, TheScrubReadsTheDiskAndGoesOnAfterARestart) {
+TEST_F(EngineTest, TheScrubReadsTheDiskAndGoesOnAfterARestart) {
   SaveOne(rig_);
   const std::vector<std::string> names = rig_.disk->List().value();
   for (const std::string& name : names) {
     Rig rig(kSmall);
     rig.Reopen(rig_.disk->Clone());
-    const auto tree = rig.shelf->OpenTree(rig.recovered[0].checkpoint.files, 1);
+    const auto tree = rig.engine->OpenTree(rig.recovered[0].checkpoint.files, 1);
     FindsDamage(*tree);
     rig.background.RunAll();
     rig.disk->FlipBit(name, 100);
     ASSERT_FALSE(FindsDamage(*tree));
     bool checkpoint_damaged = false;
     for (size_t step = 0; step < names.size(); ++step) {
-      checkpoint_damaged |= rig.shelf->ScrubNext(false).checkpoint_damaged;
+      checkpoint_damaged |= rig.engine->ScrubNext(false).checkpoint_damaged;
     }
     EXPECT_EQ(tree->Stats().damaged, name.starts_with(kSortedPrefix));
     EXPECT_NE(tree->Stats().damaged, checkpoint_damaged);
@@ -260,49 +260,49 @@ TEST_F(ShelfTest, TheScrubReadsTheDiskAndGoesOnAfterARestart) {
   uint64_t bytes = 0;
   for (size_t start = 0; start < names.size(); ++start) {
     rig_.Reopen();
-    bytes += rig_.shelf->ScrubNext(/*save_place=*/true).bytes;
+    bytes += rig_.engine->ScrubNext(/*save_place=*/true).bytes;
   }
-  EXPECT_EQ(bytes, rig_.shelf->disk_bytes());
+  EXPECT_EQ(bytes, rig_.engine->disk_bytes());
   EXPECT_EQ(CounterValue("scrub_passes"), passes + 1);
 }
 
-TEST_F(ShelfTest, ASecondImportCopiesOnlyNewFiles) {
+TEST_F(EngineTest, ASecondImportCopiesOnlyNewFiles) {
   const auto tree = SaveOne(rig_);
   Rig other(kSmall);
-  const auto first = Copy(*rig_.shelf, *tree->Files(), *other.shelf).value();
+  const auto first = Copy(*rig_.engine, *tree->Files(), *other.engine).value();
   rig_.log.Write(*tree, "new", "value");
   Flush(*tree);
-  const auto second = Copy(*rig_.shelf, *tree->Files(), *other.shelf, first.get()).value();
+  const auto second = Copy(*rig_.engine, *tree->Files(), *other.engine, first.get()).value();
   EXPECT_EQ(other.CountSortedFiles(), rig_.CountSortedFiles());
-  EXPECT_EQ(ScanAll(*other.shelf->OpenTree(second, 1)).value(), ScanAll(*tree).value());
+  EXPECT_EQ(ScanAll(*other.engine->OpenTree(second, 1)).value(), ScanAll(*tree).value());
 }
 
-TEST_F(ShelfTest, AnUnknownFormatStopsTheStartAndRemovesNothing) {
+TEST_F(EngineTest, AnUnknownFormatStopsTheStartAndRemovesNothing) {
   SaveOne(rig_);
   const std::string name = NameOf(kCheckpointPrefix, 1);
   std::string contents = io::LoadSmallFile(*rig_.disk, name).value();
   contents[0] = kListingFormat + 1;
   ASSERT_TRUE(io::SaveSmallFile(*rig_.disk, name, contents).ok());
   const size_t count = rig_.CountSortedFiles();
-  rig_.shelf = nullptr;
+  rig_.engine = nullptr;
   EXPECT_TRUE(absl::IsUnimplemented(
-      Shelf::Open(*rig_.disk, *rig_.arena, rig_.background, kSmall, rig_.recovered).status()));
+      Engine::Open(*rig_.disk, *rig_.arena, rig_.background, kSmall, rig_.recovered).status()));
   EXPECT_EQ(rig_.CountSortedFiles(), count);
 }
 
-TEST_F(ShelfTest, RefusesPiecesOutsideAFile) {
+TEST_F(EngineTest, RefusesPiecesOutsideAFile) {
   const auto files = SaveOne(rig_)->Files();
   const FileRef ref = ListingOf(*files).runs[0][0];
   for (const Import::Piece& piece : {Import::Piece{ref.id + 100, 0, 4096},
                                      {ref.id, 1, 4096},
                                      {ref.id, ref.size(), 4096},
                                      {ref.id, UINT64_MAX - 4095, 4096}}) {
-    EXPECT_FALSE(rig_.shelf->ReadPiece(*files, piece).ok());
+    EXPECT_FALSE(rig_.engine->ReadPiece(*files, piece).ok());
   }
 }
 
 // The peer changes a listing or a file's metadata, and mends the checksum.
-TEST_F(ShelfTest, ImportsMalformedInputWithoutCrashing) {
+TEST_F(EngineTest, ImportsMalformedInputWithoutCrashing) {
   const auto files = SaveOne(rig_)->Files();
   std::mt19937_64 random(1);
   size_t refused_count = 0;
@@ -310,15 +310,15 @@ TEST_F(ShelfTest, ImportsMalformedInputWithoutCrashing) {
     Listing listing = ListingOf(*files);
     listing.runs[0].resize(1);
     FileRef& ref = listing.runs[0][0];
-    std::string file = rig_.shelf->ReadPiece(*files, {ref.id, 0, ref.size()}).value();
+    std::string file = rig_.engine->ReadPiece(*files, {ref.id, 0, ref.size()}).value();
     if (trial % 2 == 0) file[ref.data_size + random() % 160] = static_cast<char>(random());
     ref.meta_checksum = Hash(file.substr(ref.data_size));
     std::string encoded = Encoded(listing);
     if (trial % 2 == 1) encoded[random() % encoded.size()] = static_cast<char>(random());
 
-    const auto import = rig_.shelf->BeginImport(encoded);
+    const auto import = rig_.engine->BeginImport(encoded);
     if (import.ok() && (*import)->Add(file).ok() && (*import)->Finish().ok()) {
-      const auto tree = rig_.shelf->OpenTree((*import)->Finish().value(), 1);
+      const auto tree = rig_.engine->OpenTree((*import)->Finish().value(), 1);
       EXPECT_LE(ReadPage(*tree->Scan({{}, trial % 4 < 2, kNewest, 100, kMiB}))->rows.size(),
                 file.size());
       EXPECT_TRUE(Answer(tree->Get(NumberedKey(7), kNewest)).ok());

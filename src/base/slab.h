@@ -19,14 +19,14 @@ namespace weir {
 // Each takes the lowest free place, so those added together lie together, and all stay on a few
 // pages. A free list would scatter them over all the memory that the worst burst ever needed.
 template <class T>
-class Shelf {
+class Slab {
  public:
   using Index = uint32_t;
 
-  Shelf() = default;
-  Shelf(const Shelf&) = delete;
-  Shelf& operator=(const Shelf&) = delete;
-  ~Shelf() {
+  Slab() = default;
+  Slab(const Slab&) = delete;
+  Slab& operator=(const Slab&) = delete;
+  ~Slab() {
     for (Index index = 0; size_ > 0; ++index) {
       if (Has(index)) Remove(index);
     }

@@ -36,7 +36,7 @@ class Import {
 // The sorted files and checkpoints of one memory node, and the part of them held in memory.
 // Thread-safe. It must outlive all that it hands out. A file is removed, in the background, once no
 // saved checkpoint names it and nothing pins it.
-class Shelf {
+class Engine {
  public:
   struct Options {
     // Merges cut their output into files of about this size.
@@ -59,11 +59,11 @@ class Shelf {
 
   // Blocks. Loads every checkpoint and removes files that none names. A file that is missing or has
   // lost its metadata stays in its set, as a damaged one. An unknown format is an error.
-  static absl::StatusOr<std::unique_ptr<Shelf>> Open(io::Disk& disk, pool::Arena& arena,
-                                                     io::Executor& background,
-                                                     const Options& options,
-                                                     std::vector<Recovered>& recovered);
-  virtual ~Shelf() = default;
+  static absl::StatusOr<std::unique_ptr<Engine>> Open(io::Disk& disk, pool::Arena& arena,
+                                                      io::Executor& background,
+                                                      const Options& options,
+                                                      std::vector<Recovered>& recovered);
+  virtual ~Engine() = default;
 
   // The ranges whose checkpoints could not be loaded. Their files cannot be told from strays, so
   // none of those is removed until each of these ranges has been saved again.

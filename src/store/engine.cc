@@ -1,4 +1,4 @@
-#include "store/shelf.h"
+#include "store/engine.h"
 
 #include <spdlog/spdlog.h>
 
@@ -14,11 +14,11 @@
 namespace weir::store {
 namespace {
 
-class DiskShelf final : public Shelf {
+class DiskEngine final : public Engine {
  public:
-  DiskShelf(io::Disk& disk, pool::Arena& arena, io::Executor& background, const Options& options)
+  DiskEngine(io::Disk& disk, pool::Arena& arena, io::Executor& background, const Options& options)
       : folder_(disk, arena, background, options) {}
-  ~DiskShelf() override { folder_.Close(); }
+  ~DiskEngine() override { folder_.Close(); }
 
   absl::Status Recover(std::vector<Recovered>& recovered) {
     // A crash may have left a checkpoint's replacement visible but not durable.
@@ -184,15 +184,16 @@ class DiskShelf final : public Shelf {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Shelf>> Shelf::Open(io::Disk& disk, pool::Arena& arena,
-                                                   io::Executor& background, const Options& options,
-                                                   std::vector<Recovered>& recovered) {
+absl::StatusOr<std::unique_ptr<Engine>> Engine::Open(io::Disk& disk, pool::Arena& arena,
+                                                     io::Executor& background,
+                                                     const Options& options,
+                                                     std::vector<Recovered>& recovered) {
   if (options.run_count_max < 2 || options.file_size == 0 || options.file_size > kGiB) {
     return absl::InvalidArgumentError("A tree needs at least 2 runs, and files of up to 1 GiB");
   }
-  auto shelf = std::make_unique<DiskShelf>(disk, arena, background, options);
-  WEIR_TRY(shelf->Recover(recovered));
-  return shelf;
+  auto engine = std::make_unique<DiskEngine>(disk, arena, background, options);
+  WEIR_TRY(engine->Recover(recovered));
+  return engine;
 }
 
 }  // namespace weir::store
