@@ -51,11 +51,6 @@ constexpr Quantity kTime{"time", "2us, 50ms, 10s or 3m", kTimeUnits, {kTimeUnits
 
 constexpr std::string_view kNumberCharacters = "0123456789.";
 
-std::string_view Trimmed(std::string_view text) {
-  text.remove_prefix(std::min(text.find_first_not_of(" \t"), text.size()));
-  return text.substr(0, text.find_last_not_of(" \t") + 1);
-}
-
 // Removes and returns the first `size` characters, or all of them.
 std::string_view Take(std::string_view& text, size_t size) {
   const std::string_view taken = text.substr(0, size);
@@ -119,6 +114,11 @@ std::string Exact(const Quantity& quantity, uint64_t amount) {
 }
 
 }  // namespace
+
+std::string_view Trimmed(std::string_view text, std::string_view blanks) {
+  text.remove_prefix(std::min(text.find_first_not_of(blanks), text.size()));
+  return text.substr(0, text.find_last_not_of(blanks) + 1);
+}
 
 absl::StatusOr<uint64_t> ParseSize(std::string_view text) { return Parse(kSize, text); }
 

@@ -9,6 +9,8 @@
 
 namespace weir {
 
+std::string_view Trimmed(std::string_view text, std::string_view blanks = " \t");
+
 // Reads "4096", "64MB", "64 MiB" or "1.5g", in any case. kB, MB, GB and TB are powers of 1000;
 // KiB, MiB, GiB, TiB and the bare letters are powers of 1024.
 absl::StatusOr<uint64_t> ParseSize(std::string_view text);

@@ -69,10 +69,11 @@ class SettingFlags {
 
 void AddUp(CLI::App& parent) {
   const auto given = std::make_shared<local::Settings>();
-  SettingFlags flags(
+  CLI::App& command =
       AddCommand(parent, "up", "Start a cluster, or what is not running of the one in the folder",
-                 [given](const local::Request& request) { return local::Up(request, *given); }),
-      given);
+                 [given](const local::Request& request) { return local::Up(request, *given); });
+  command.allow_config_extras(CLI::config_extras_mode::error);
+  SettingFlags flags(command, given);
   flags.Number("compute", "Compute nodes (default: 3, or 2 on fewer than 8 cores)");
   flags.Number("memory", "Memory nodes (default: 3)");
   flags.Number("etcd", "etcd members (default: 1)");

@@ -8,6 +8,7 @@
 
 #include <csignal>
 
+#include "cli/command_line.h"
 #include "cli/commands.h"
 
 namespace {
@@ -34,15 +35,7 @@ void PrepareProcess() {
   spdlog::cfg::load_env_levels();
 }
 
-// Whether the command line stopped at a group of commands, such as `weir` or `weir local`.
-bool LacksCommand(const CLI::App& command) {
-  const auto chosen = command.get_subcommands();
-  if (!chosen.empty()) return LacksCommand(*chosen.front());
-  return !command.get_subcommands([](const CLI::App* sub) { return !sub->get_name().empty(); })
-              .empty();
-}
-
-int Run(int argc, char** argv) {
+int Run(const std::vector<std::string>& words) {
   CLI::App app("Weir: a sorted key-value store whose memtables and merges live on memory nodes.",
                "weir");
   app.set_version_flag("--version", "weir " WEIR_VERSION);
@@ -51,13 +44,11 @@ int Run(int argc, char** argv) {
   weir::cli::AddNodeCommands(app);
   weir::cli::AddAdminCommands(app);
   weir::cli::AddBenchCommand(app);
-  try {
-    app.parse(argc, argv);
-  } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : 1;
-  }
-  if (LacksCommand(app)) fmt::print("{}", app.help());
-  return 0;
+  const absl::Status status = weir::cli::RunCommandLine(app, words);
+  if (status.ok()) return 0;
+  std::fflush(stdout);
+  fmt::print(stderr, "weir: {}\n", std::string(status.message()));
+  return 1;
 }
 
 }  // namespace
@@ -65,7 +56,7 @@ int Run(int argc, char** argv) {
 int main(int argc, char** argv) {
   try {
     PrepareProcess();
-    return Run(argc, argv);
+    return Run({argv + 1, argv + argc});
   } catch (const std::exception& error) {
     std::fprintf(stderr, "weir: %s\n", error.what());
     return 1;

@@ -26,6 +26,7 @@ void AddAddressFlag(CLI::App& command, const std::string& name, std::string& add
 void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_per_lane) {
   node.lanes =
       std::clamp(std::thread::hardware_concurrency() / cores_per_lane, 1U, control::kLaneCountMax);
+  command.allow_config_extras(CLI::config_extras_mode::error);
   command.add_option("--name", node.name, "The node's name, unique in the cluster")->required();
   AddEtcdEndpointsFlag(command, node.access.etcd_endpoints)->required();
   AddDurationFlag(command, "--etcd-timeout", node.etcd_timeout, "How long to wait for etcd");
