@@ -34,6 +34,10 @@ bool LooksLikeFlag(const std::string& word) {
   return (letter == 1 || letter == 2) && absl::ascii_isalpha(word[letter]);
 }
 
+std::string NameOf(const CLI::Option& option) {
+  return (option.get_positional() ? "" : "--") + option.get_single_name();
+}
+
 bool IsSwitch(const CLI::Option& option) { return option.get_items_expected_max() == 0; }
 bool IsList(const CLI::Option& option) { return option.get_items_expected_max() > 1; }
 bool HasType(const CLI::Option& option, std::string_view type) {
@@ -47,15 +51,15 @@ absl::StatusOr<std::string> SwitchValue(const CLI::Option& option, const std::st
   if (word.empty() || word == "on" || word == "off" || absl::SimpleAtob(word, &on)) {
     return on ? "true" : "false";
   }
-  return Refusal(fmt::format("{} is true or false, not {}", option.get_name(), Printable(text)));
+  return Refusal(fmt::format("{} is true or false, not {}", NameOf(option), Printable(text)));
 }
 
 // No shell has seen a path in a file, or one that follows "=".
 absl::StatusOr<std::string> PathValue(const CLI::Option& option, const std::string& text,
                                       const fs::path& base) {
-  if (text.empty()) return Refusal(option.get_name() + " is empty");
+  if (text.empty()) return Refusal(NameOf(option) + " is empty");
   if (text.starts_with('$')) {
-    return Refusal(fmt::format("{}: {} names a variable; write the path out", option.get_name(),
+    return Refusal(fmt::format("{}: {} names a variable; write the path out", NameOf(option),
                                Printable(text)));
   }
   const char* home = secure_getenv("HOME");
@@ -74,7 +78,7 @@ absl::Status Give(CLI::Option& option, const std::string& text, const fs::path& 
   } else if (const std::vector<std::string> items = ListItems(*value); !items.empty()) {
     option.add_result(items);
   } else {
-    return Refusal(option.get_name() + " is empty");
+    return Refusal(NameOf(option) + " is empty");
   }
   return absl::OkStatus();
 }
@@ -85,7 +89,7 @@ absl::Status Convert(CLI::Option& option) {
     option.run_callback();
     return absl::OkStatus();
   } catch (const CLI::ConversionError&) {
-    return Refusal(fmt::format("{}: {} is not a number that it can take", option.get_name(),
+    return Refusal(fmt::format("{}: {} is not a number that it can take", NameOf(option),
                                Printable(option.results().back())));
   } catch (const CLI::ParseError& error) {
     return Refusal(error.what());
@@ -145,7 +149,7 @@ class CommandLine {
     CLI::Option* option = FindFlag(*command_, name);
     if (option == nullptr) return Refusal(UnknownFlag(*command_, name, "--"));
     if (*option && !IsSwitch(*option) && !IsList(*option)) {
-      return Refusal(option->get_name() + " is given twice");
+      return Refusal(NameOf(*option) + " is given twice");
     }
     if (equals != word.npos || IsSwitch(*option)) {
       return Give(*option,
@@ -153,7 +157,7 @@ class CommandLine {
     }
     if (words.empty() ||
         (words.front().starts_with("--") && FindFlag(*command_, PlainName(words.front())))) {
-      return Refusal(option->get_name() + " needs a value");
+      return Refusal(NameOf(*option) + " needs a value");
     }
     do {
       const std::string& value = TakeWord(words);
@@ -242,8 +246,8 @@ class CommandLine {
   std::string WithOrigins(const std::string& message) const {
     std::string notes;
     for (const auto& [option, origin] : origins_) {
-      if ((message + " ").find(option->get_name() + " ") == message.npos) continue;
-      notes += fmt::format("\n  {} is set at {}", PlainName(option->get_name()), origin);
+      if ((message + " ").find(NameOf(*option) + " ") == message.npos) continue;
+      notes += fmt::format("\n  {} is set at {}", option->get_single_name(), origin);
     }
     return message + notes;
   }

@@ -1,4 +1,5 @@
 #include <spdlog/spdlog.h>
+#include <systemd/sd-daemon.h>
 
 #include <csignal>
 #include <thread>
@@ -61,6 +62,7 @@ absl::Status RunUntilSignal(NodeFlags<Options>& flags,
 
   const auto node = start(flags.options);
   WEIR_TRY(node.status());
+  sd_notify(0, "READY=1");
   int received = 0;
   sigwait(&signals, &received);
   spdlog::info("stopping");
