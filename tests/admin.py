@@ -4,6 +4,7 @@ import base64
 import contextlib
 import json
 import os
+import time
 import urllib.request
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +14,7 @@ from typing import Any, Iterator
 import redis
 
 from cluster import Cluster
+from patience import has_timed_out, patiently, pipelined
 from waiting import wait_until
 
 Rows = dict[bytes, bytes]
@@ -41,31 +43,11 @@ def call_etcd(cluster: Cluster, method: str, folder: str) -> Any:
 
 
 def write(client: Any, rows: Rows) -> None:
-    pipeline = client.pipeline(transaction=False)
-    for key, value in rows.items():
-        pipeline.set(key, value)
-    pipeline.execute()
-
-
-def write_patiently(client: Any, rows: Rows) -> None:
-    """Sends again what is refused, as tiny pools on a busy machine may."""
-    unwritten = dict(rows)
-
-    def written() -> bool:
-        pipeline = client.pipeline(transaction=False)
-        for key, value in unwritten.items():
-            pipeline.set(key, value)
-        for key, reply in zip(list(unwritten), pipeline.execute(raise_on_error=False)):
-            assert reply is True or str(reply).startswith("BUSY"), reply
-            if reply is True:
-                del unwritten[key]
-        return not unwritten
-
-    wait_until(written)
+    pipelined(client, [("SET", *row) for row in rows.items()])
 
 
 def everything(client: Any) -> Rows:
-    flat = client.execute_command("RANGE", "", "")
+    flat = patiently(lambda: client.execute_command("RANGE", "", ""))
     return dict(zip(flat[::2], flat[1::2]))
 
 
@@ -81,7 +63,10 @@ def fill_four_ranges(cluster: Cluster) -> Rows:
 
 @contextlib.contextmanager
 def writer(client: Any) -> Iterator[Rows]:
-    """Writes new keys all over the key space, and yields those that were acknowledged."""
+    """Writes new keys all over the key space, and yields those that were acknowledged.
+
+    A refused key is not written again, so that a test notices if it lands after all.
+    """
     acknowledged: Rows = {}
     stop = Event()
 
@@ -91,12 +76,15 @@ def writer(client: Any) -> Iterator[Rows]:
         while not stop.wait(0.001):
             number += 1
             key, value = b"%c%06d" % (b"akz"[number % 3], number), os.urandom(20)
+            sent = time.monotonic()
             try:
                 client.set(key, value)
             except redis.ResponseError as error:
-                assert str(error).startswith("BUSY"), error
-            else:
-                acknowledged[key] = value
+                if str(error).startswith("BUSY"):
+                    continue
+                assert has_timed_out(error, sent), error
+                patiently(lambda: client.set(key, value))
+            acknowledged[key] = value
 
     with ThreadPoolExecutor() as pool:
         running = pool.submit(run)

@@ -14,6 +14,7 @@ from typing import Any
 
 import redis
 
+from patience import Patient
 from waiting import wait_until as wait_until
 
 WEIR = Path(os.environ.get("WEIR", Path(__file__).parents[1] / "build/weir")).resolve()
@@ -120,6 +121,10 @@ class Cluster:
         host, port = self.node(f"compute-{index}")["resp"].split(":")
         options.setdefault("socket_timeout", 60)
         return redis.Redis(host, int(port), **options)
+
+    def patient(self, index: int = 0, **options: Any) -> Any:
+        """The same, but it sends again what a stalled machine has refused."""
+        return Patient(connection_pool=self.redis(index, **options).connection_pool)
 
     def metrics(self, name: str) -> dict[str, float]:
         """The node's metrics page, by name with labels."""

@@ -6,8 +6,7 @@ import signal
 import subprocess
 import time
 
-from admin import (everything, fill_four_ranges, owner_of, owners, starts, write, write_patiently,
-                   writer)
+from admin import everything, fill_four_ranges, owner_of, owners, starts, write, writer
 from cluster import weir
 from waiting import wait_until
 
@@ -76,7 +75,7 @@ def test_large_ranges_split_and_spread(new_cluster):
     cluster = new_cluster
     cluster.up(range_size="1MiB")
     rows = {os.urandom(8): os.urandom(2000) for _ in range(3000)}
-    write_patiently(cluster.redis(), rows)
+    write(cluster.redis(), rows)
 
     def settled():
         ranges = cluster.status()["ranges"]
@@ -136,7 +135,7 @@ def test_a_frozen_owner_is_replaced_and_wakes_to_new_values(cluster):
 
 def test_status_names_a_dead_memory_node_until_it_has_caught_up(cluster):
     cluster.kill("memory-1")
-    cluster.redis().set("key", "value")
+    cluster.patient().set("key", "value")
     status = cluster.status()
     assert not status["healthy"]
     assert [node["name"] for node in status["nodes"] if not node["up"]] == ["memory-1"]

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import redis
 
 from cluster import wait_until
+from patience import patiently
 from preload import preload
 
 MIB = 1 << 20
@@ -24,7 +25,7 @@ def send(client, *command):
 
 
 def insist(client, *command):
-    return wait_until(lambda: send(client, *command))
+    return patiently(lambda: client.execute_command(*command), never="UNKNOWN")
 
 
 def fill(client, cause):
@@ -93,7 +94,7 @@ def test_full_disks_refuse_only_puts_until_keys_are_deleted(new_cluster):
     model = fill(client, "disk")
     check_all_but_puts_work(new_cluster, model)
     for key in model:
-        insist(client, "DEL", key)
+        assert insist(client, "DEL", key) == 1
     for key in range(4):
         assert insist(client, "SET", key, bytes(MIB))
 

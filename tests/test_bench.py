@@ -39,7 +39,7 @@ def offered(outcomes):
 
 
 def ledger_keys(cluster):
-    return cluster.redis().execute_command("RANGE", "ledger/", "ledger0")[::2]
+    return cluster.patient().execute_command("RANGE", "ledger/", "ledger0")[::2]
 
 
 def start_long_run(cluster):
@@ -120,7 +120,7 @@ def test_value_changed_behind_its_back_fails_the_run(cluster):
 
     def noticed():
         for key in ledger_keys(cluster):
-            cluster.redis().set(key, "forged")
+            cluster.patient().set(key, "forged")
         return not process.stderr.readline().endswith(" 0 wrong\n")
 
     try:

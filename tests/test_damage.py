@@ -12,7 +12,8 @@ import pytest
 import redis
 
 from cluster import wait_until
-from test_storage import churn, everything, pipelined
+from patience import pipelined
+from test_storage import churn, everything
 
 NODES = ["memory-0", "memory-1", "memory-2"]
 REPAIRS = "weir_replica_repairs_total"
@@ -135,7 +136,7 @@ def test_every_copy_is_repaired_if_they_are_damaged_in_different_places(new_clus
         damage(cluster, name, 300 + 1200 * index, harm)
     cluster.up()
     churn(cluster.redis(), model, random.Random(1), rounds=5, value_size=500)
-    assert cluster.redis().mget(list(model)) == list(model.values())
+    assert cluster.patient().mget(list(model)) == list(model.values())
     wait_until(lambda: all(cluster.metrics(name)[REPAIRS] > 0 for name in NODES))
     check_alone(cluster, model, NODES)
 
@@ -145,7 +146,7 @@ def test_a_read_finds_damage_and_another_replica_answers(new_cluster):
     model = load(cluster)
     # One replica gets every lookup. A second may get those that are late.
     for _ in range(100):
-        cluster.redis().get("row/01500")
+        cluster.patient().get("row/01500")
     reader = max(NODES, key=lambda name: cluster.metrics(name)["weir_replica_lookups_total"])
     cluster.down()
     damage(cluster, reader, 1500, flip)
@@ -153,7 +154,7 @@ def test_a_read_finds_damage_and_another_replica_answers(new_cluster):
     cluster.wait_healthy()
 
     def read_until_repaired():
-        assert cluster.redis().get("row/01500") == value_of(1500)
+        assert cluster.patient().get("row/01500") == value_of(1500)
         return cluster.metrics(reader)[REPAIRS]
 
     wait_until(read_until_repaired)
@@ -167,7 +168,7 @@ def test_with_every_copy_damaged_the_answer_is_an_error_and_the_rest_goes_on(new
     cluster.down()
     places = {name: damage(cluster, name, 1500, flip) for name in NODES}
     cluster.up()
-    client = cluster.redis()
+    client = cluster.patient()
     wait_until(lambda: all(cluster.metrics(name)[DAMAGED] for name in NODES))
     chance = random.Random(2)
     churn(client, model, chance, rounds=150)
@@ -232,7 +233,7 @@ def crash_with_unflushed_writes(cluster):
     cluster.up(memtable_size="8MiB")
     model = {b"row/%05d" % number: value_of(number) for number in range(300)}
     for row in model.items():
-        cluster.redis().set(*row)
+        cluster.patient().set(*row)
     places = {}
 
     def journalled():

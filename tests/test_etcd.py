@@ -168,7 +168,7 @@ def test_a_dead_owner_is_replaced_while_etcd_is_down(new_cluster):
     cluster.up(compute=3)
     victim, bystander = sorted({0, 1, 2} - {int(cluster.status()["planner"][-1])})
     cluster.run("move", "key", f"compute-{victim}")
-    cluster.redis(bystander).set("key", "value")
+    cluster.patient(bystander).set("key", "value")
     cluster.kill("etcd-0")
     cluster.kill(f"compute-{victim}")
 

@@ -11,7 +11,7 @@ from waiting import wait_until
 
 def give_to(cluster, name):
     cluster.run("move", "key", name)
-    cluster.redis(1).set("key", "before")
+    cluster.patient(1).set("key", "before")
 
 
 def test_an_idle_frozen_owner_is_replaced_without_etcd_and_then_passes_requests_on(cluster):
@@ -21,10 +21,10 @@ def test_an_idle_frozen_owner_is_replaced_without_etcd_and_then_passes_requests_
     cluster.kill("compute-0", signal.SIGSTOP)
     try:
         wait_until(lambda: cluster.metrics("compute-1")["weir_owner_failovers_total"] > 0)
-        assert cluster.redis(1).set("key", "after", get=True) == b"before"
+        assert cluster.patient(1).set("key", "after", get=True) == b"before"
     finally:
         cluster.kill("compute-0", signal.SIGCONT)
-    assert cluster.redis(0).get("key") == b"after"
+    assert cluster.patient(0).get("key") == b"after"
 
 
 def test_a_pause_within_the_time_out_moves_nothing_but_a_kill_needs_no_time_out(new_cluster):

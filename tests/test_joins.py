@@ -3,15 +3,14 @@
 import os
 
 from admin import call_etcd, everything, fill_four_ranges, starts, write, writer
+from patience import pipelined
 from waiting import wait_until
 
 
 def erase(client, rows, keys):
-    pipeline = client.pipeline(transaction=False)
+    pipelined(client, [("DEL", key) for key in keys])
     for key in keys:
-        pipeline.delete(key)
         del rows[key]
-    pipeline.execute()
 
 
 def wait_for_starts(cluster, *wanted):
@@ -43,7 +42,7 @@ def test_ranges_that_split_by_size_are_joined_once_nearly_empty(new_cluster):
 
 def test_an_operators_split_stays_until_all_keys_above_it_are_erased(cluster):
     """The range below still has the erased keys, in the memtable that the split left shared."""
-    client = cluster.redis()
+    client = cluster.patient()
     rows = fill_four_ranges(cluster)
     cluster.run("split", "e")
     erase(client, rows, [b"d0"])

@@ -5,11 +5,11 @@ import resource
 import time
 
 import pytest
-import redis
 
 import greedy
 from cluster import wait_until, weir
 from greedy import LARGE_GETS, LARGE_KEYS, MIB, ask, command, flood
+from patience import pipelined
 from test_storage import SANITIZED, total
 
 FILE_LIMIT = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -50,19 +50,12 @@ def stored(client, key, value):
     return reply == b"+OK\r\n"
 
 
-def read(store, key):
-    try:
-        return store.redis().get(key) or b"absent"
-    except redis.ResponseError as error:
-        assert str(error).startswith("BUSY")
-
-
 def check_service(store):
     """On connections to each of the node's lanes."""
     with greedy.connections([address(store)], 4) as clients:
         for number, client in enumerate(clients):
             wait_until(lambda: stored(client, "modest", str(number)))
-            assert wait_until(lambda: read(store, "modest")) == b"%d" % number
+            assert store.patient().get("modest") == b"%d" % number
 
 
 @pytest.mark.skipif(FILE_LIMIT < 14_000, reason="the limit on open files is too low")
@@ -74,7 +67,7 @@ def test_ten_thousand_connections_are_cheap_and_all_served(store):
             if greedy.read_line(client) != b"+OK\r\n":
                 wait_until(lambda: stored(client, f"crowd:{number:05}", str(number)))
         check_service(store)
-    values = store.redis().execute_command("RANGE", "crowd:", "crowd;")[1::2]
+    values = store.patient().execute_command("RANGE", "crowd:", "crowd;")[1::2]
     assert values == [b"%d" % number for number in range(10_000)]
 
 
@@ -101,11 +94,8 @@ def test_a_million_large_gets_that_are_never_read(store):
 
 def test_a_long_pipeline_that_is_read_late_gets_every_reply(store):
     keys = LARGE_KEYS[:40]
-    pipeline = store.redis().pipeline(transaction=False)
-    for key in keys:
-        pipeline.get(key)
-        pipeline.echo(key * 100_000)
-    replies = pipeline.execute()
+    commands = [words for key in keys for words in [("GET", key), ("ECHO", key * 100_000)]]
+    replies = pipelined(store.redis(), commands, never="replies are waiting")
     assert all(reply == greedy.large_value(key) for reply, key in zip(replies[::2], keys))
     assert all(reply == key.encode() * 100_000 for reply, key in zip(replies[1::2], keys))
 

@@ -58,7 +58,7 @@ def test_an_outage_and_a_silent_node_break_no_promise(cluster, tmp_path):
 
 def test_a_value_that_nobody_sent_is_noticed(cluster):
     with recording(cluster) as tool:
-        client = cluster.redis()
+        client = cluster.patient()
         for key in client.execute_command("RANGE", "check-", "check.", "LIMIT", 10)[::2]:
             client.set(key, "from nowhere")
         code, output = finish(tool)

@@ -6,7 +6,7 @@ import signal
 import pytest
 import redis
 
-from admin import everything, fill_four_ranges, write, write_patiently, writer
+from admin import everything, fill_four_ranges, write, writer
 from closures import wait_until_closed
 from waiting import wait_until
 
@@ -117,7 +117,7 @@ def test_a_replacement_outlasts_the_compute_nodes(new_cluster):
     cluster = new_cluster
     rows = start_with_spares(cluster, 1, compute_args="--replace-after=1s")
     more = {b"e%d" % i: bytes([i % 256]) * 10000 for i in range(1000)}
-    write_patiently(cluster.redis(), more)
+    write(cluster.redis(), more)
     cluster.kill("memory-0")
     wait_until(lambda: any(node["name"] == "memory-3" and node["ranges"] > 0
                            for node in cluster.status()["nodes"]))
@@ -176,7 +176,7 @@ def test_a_survivor_from_before_a_split_leaves_the_upper_range_alone(new_cluster
     cluster.run("local", "add", "memory")
     outcome = cluster.run("recover", "--accept-loss", check=False)
     assert outcome.stdout.count("Reopened") == 1 and "no copy of it answers" in outcome.stderr
-    assert cluster.redis().get("a") == b"old"
+    assert cluster.patient().get("a") == b"old"
     assert [entry["start_hex"] for entry in cluster.status()["ranges"]] == ["", b"m".hex()]
 
     for name in ("memory-1", "memory-2"):

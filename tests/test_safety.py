@@ -11,6 +11,7 @@ import pytest
 import redis
 
 from cluster import CRASH, WEIR, reserve_ports, wait_until, weir
+from patience import Patient
 
 SECRET, PASSWORD = "the-secret-4f1c", "the-password-9b2e"
 
@@ -86,7 +87,7 @@ def secured(tmp_path_factory):
 
 def client_of(made, password):
     host, port = made.nodes[0]["resp"].split(":")
-    return redis.Redis(host, int(port), password=password, socket_timeout=60)
+    return Patient(host, int(port), password=password, socket_timeout=60)
 
 
 @pytest.mark.parametrize("role, flag", [("compute", "listen"), ("compute", "resp"),
@@ -150,7 +151,7 @@ def test_garbage_on_every_port_harms_no_one(cluster):
                 b"GET /metrics HTTP/1.1\r\nRange: bytes=99999999-5,-0\r\n\r\n",
                 b"GET /" + b"a" * 100_000 + b" HTTP/1.1\r\n\r\n",
                 *(rng.randbytes(size) for size in (1, 7, 64, 1000, 1 << 20))]
-    bystander = cluster.redis()
+    bystander = cluster.patient()
     bystander.set("before", "1")
     nodes = cluster.nodes("compute") + cluster.nodes("memory")
     addresses = [node[port] for node in nodes for port in ("address", "resp", "metrics")
@@ -164,6 +165,6 @@ def test_garbage_on_every_port_harms_no_one(cluster):
                     with contextlib.suppress(ConnectionError):
                         stranger.sendall(payload)
         assert bystander.set("after", "2")
-        assert cluster.redis(1).mget("before", "after") == [b"1", b"2"]
+        assert cluster.patient(1).mget("before", "after") == [b"1", b"2"]
         cluster.wait_healthy()
         assert all(cluster.metrics(node["name"]) for node in nodes)

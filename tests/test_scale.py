@@ -3,6 +3,7 @@
 import signal
 from collections import Counter
 
+from patience import pipelined
 from waiting import wait_until
 
 RANGE_COUNT = 200
@@ -14,19 +15,7 @@ def owners(cluster):
 
 def write_to_all(client, keys, value):
     """Returns what the keys held. A write that is refused has not happened, and is sent again."""
-    held = {}
-
-    def write_the_rest():
-        rest = [key for key in keys if key not in held]
-        pipeline = client.pipeline(transaction=False)
-        for key in rest:
-            pipeline.set(key, value, get=True)
-        held.update((key, reply) for key, reply in zip(rest, pipeline.execute(raise_on_error=False))
-                    if not str(reply).startswith("BUSY"))
-        return len(held) == len(keys)
-
-    wait_until(write_the_rest)
-    return [held[key] for key in keys]
+    return pipelined(client, [("SET", key, value, "GET") for key in keys], never="UNKNOWN")
 
 
 def test_many_ranges_change_hands_without_etcd_when_nodes_freeze_and_die(new_cluster):

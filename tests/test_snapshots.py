@@ -15,6 +15,7 @@ import redis
 
 from admin import owner_of, write
 from conftest import managed_cluster
+from patience import pipelined
 from preload import preload
 from recorded.check_snapshots import check_snapshots
 from recorded.history import Call, Violation, check_outcomes
@@ -212,7 +213,7 @@ def test_a_snapshot_outlives_merges_and_a_restart_of_every_node(cluster):
     rows = {b"%04d" % number: os.urandom(1000) for number in range(1000)}
     write(cluster.redis(), rows)
     cluster.run("split", "0500")
-    snapshot = cluster.redis().execute_command("SNAPSHOT", "OPEN", "", "", "TTL", 3600)
+    snapshot = cluster.patient().execute_command("SNAPSHOT", "OPEN", "", "", "TTL", 3600)
 
     # Owners keep a position for some seconds without any pin.
     began = time.monotonic()
@@ -224,7 +225,7 @@ def test_a_snapshot_outlives_merges_and_a_restart_of_every_node(cluster):
     cluster.down()
     cluster.up()
 
-    opener, other = cluster.redis(0), cluster.redis(1)
+    opener, other = cluster.patient(0), cluster.patient(1)
     flat = other.execute_command("RANGE", "", "", "AT", snapshot)
     assert dict(zip(flat[::2], flat[1::2])) == rows
     assert other.execute_command("SNAPSHOT", "CLOSE", snapshot) == b"OK"
@@ -237,16 +238,13 @@ def test_an_abandoned_snapshot_expires_and_its_space_returns(cluster):
     def stored():
         return sum(part["bytes"] for part in cluster.status()["ranges"])
 
-    client = cluster.redis()
+    client = cluster.patient()
     keys = [b"%04d" % number for number in range(1000)]
     for batch in range(0, len(keys), 50):
         write(client, {key: os.urandom(8000) for key in keys[batch:batch + 50]})
     wait_until(lambda: stored() > 7_000_000)
     snapshot = client.execute_command("SNAPSHOT", "OPEN", "", "", "TTL", 5)
-    deletes = client.pipeline(transaction=False)
-    for key in keys:
-        deletes.delete(key)
-    deletes.execute()
+    pipelined(client, [("DEL", key) for key in keys])
     cluster.run("split", "0500")
     cluster.run("move", "0500", "compute-1")
 

@@ -162,7 +162,7 @@ def test_a_device_that_fills_up_needs_no_restart(small_device, new_cluster):
                 return str(error).startswith("BUSY")
 
         wait_until(crowded_out)
-        assert client.get("room") == model[b"room"]
+        assert insist(client, "GET", "room") == model[b"room"]
     filler.unlink()
 
     model[b"again"] = bytes(MIB)

@@ -8,6 +8,7 @@ import pytest
 import redis
 
 from cluster import WEIR, wait_until
+from patience import patiently, pipelined
 
 MIB = 1 << 20
 # The sanitizers keep freed memory, so resident size says nothing under them.
@@ -19,21 +20,9 @@ def total(cluster, role, *metrics):
     return sum(page[metric] for page in pages for metric in metrics)
 
 
-def pipelined(client, commands):
-    """Sends commands whose keys differ, and sends again those that were refused."""
-    while commands:
-        pipe = client.pipeline(transaction=False)
-        for command in commands:
-            pipe.execute_command(*command)
-        replies = pipe.execute(raise_on_error=False)
-        errors = [(c, r) for c, r in zip(commands, replies) if isinstance(r, Exception)]
-        assert all(str(error).startswith("BUSY") for _, error in errors), errors[0][1]
-        commands = [command for command, _ in errors]
-
-
 def everything(client):
     rows, start = {}, b""
-    while page := client.execute_command("RANGE", start, "", "LIMIT", 2000):
+    while page := patiently(lambda: client.execute_command("RANGE", start, "", "LIMIT", 2000)):
         rows.update(zip(page[::2], page[1::2]))
         start = page[-2] + b"\0"
     return rows
@@ -57,7 +46,7 @@ def churn(client, model, chance, rounds, key_count=3000, value_size=4000):
 def test_agrees_with_a_map_through_flushes_merges_splits_and_a_restart(new_cluster, ack):
     cluster, chance, model = new_cluster, random.Random(1), {}
     cluster.up(ack=ack, range_size="4MiB")
-    clients = [cluster.redis(0), cluster.redis(1)]
+    clients = [cluster.patient(0), cluster.patient(1)]
     while total(cluster, "memory", "weir_store_flushes_total", "weir_store_merges_total") < 1000:
         churn(chance.choice(clients), model, chance, rounds=10)
         client = chance.choice(clients)
@@ -142,7 +131,7 @@ def test_killing_every_node_loses_nothing_under_ack_disk(cluster):
 
 def test_writes_are_refused_without_a_quorum_and_never_land(cluster):
     client = cluster.redis()
-    client.set("kept", "yes")
+    patiently(lambda: client.set("kept", "yes"))
     cluster.wait_healthy()
     metric = "weir_owner_replica_detaches_total"
     detaches = total(cluster, "compute", metric)
@@ -173,19 +162,16 @@ def test_the_largest_record_passes_through_the_smallest_pool(new_cluster):
     # The log record holds both the new values and the answer, just under 8 MiB each.
     old = {b"{big}%d" % i: chance.randbytes(MIB - 5) for i in range(8)}
     new = {key: chance.randbytes(MIB - 512) for key in old}
-    pipelined(client, [("SET", *row) for row in old.items()])
+    pipelined(client, [("SET", *row) for row in old.items()], never="UNKNOWN")
 
     def swap():
         pipe = client.pipeline()
         for key, value in new.items():
             pipe.set(key, value, get=True)
-        try:
-            return pipe.execute()
-        except redis.ResponseError as error:  # The old values may not be flushed yet.
-            assert str(error).startswith("BUSY"), error
+        return pipe.execute()
 
-    assert wait_until(swap) == list(old.values())
-    pipelined(client, [("SET", b"after", b"yes")])
+    assert patiently(swap, never="UNKNOWN") == list(old.values())
+    pipelined(client, [("SET", b"after", b"yes")], never="UNKNOWN")
     assert everything(client) == new | {b"after": b"yes"}
 
 
@@ -194,7 +180,7 @@ def test_a_split_on_full_disks_leaves_every_key_readable(new_cluster):
     client = new_cluster.redis()
     chance = random.Random(7)
     new_cluster.run("split", "l")
-    client.set("z", "upper")
+    patiently(lambda: client.set("z", "upper"))
 
     def fill():
         try:
@@ -210,24 +196,21 @@ def test_a_split_on_full_disks_leaves_every_key_readable(new_cluster):
 
 
 def test_large_answers_to_idle_clients_do_not_shut_out_other_writes(cluster):
-    def admitted(write):
-        """Megabytes into tiny memtables may overload the range. No other refusal is allowed."""
-        try:
-            return write()
-        except redis.ResponseError as error:
-            assert str(error).startswith(("BUSY the range's replicas", "BUSY the range is overl"))
-            return None
+    # Megabytes into tiny memtables may cause other refusals. This one would pass in half a minute.
+    shut_out = "remembers too many"
+    assert shut_out.encode() in WEIR.read_bytes()
 
     def read_all_and_write(client):
         pipe = client.pipeline()
         for key in keys:
             pipe.get(key)
-        return admitted(pipe.set("{big}", "x").execute)
+        return pipe.set("{big}", "x").execute()
 
     keys = [b"{big}%d" % i for i in range(7)]
     pipelined(cluster.redis(), [("SET", key, bytes(MIB)) for key in keys])
     # Connections go to a node's lanes in turn, and each lane is one client to the owner.
     for client in (cluster.redis(0), cluster.redis(1)):
-        assert wait_until(lambda: read_all_and_write(client)) == [bytes(MIB)] * 7 + [True]
+        replies = patiently(lambda: read_all_and_write(client), never=shut_out)
+        assert replies == [bytes(MIB)] * 7 + [True]
     client = cluster.redis()
-    wait_until(lambda: admitted(lambda: client.set("a", "b")))
+    assert patiently(lambda: client.set("a", "b"), never=shut_out)
