@@ -127,12 +127,16 @@ class Cluster:
         return Patient(connection_pool=self.redis(index, **options).connection_pool)
 
     def metrics(self, name: str) -> dict[str, float]:
-        """The node's metrics page, by name with labels."""
+        """The node's metrics page, by name with labels. A bare name has the sum over them."""
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         with direct.open(f"http://{self.node(name)['metrics']}/metrics", timeout=30) as page:
             lines = page.read().decode().splitlines()
         samples = (line.rsplit(" ", 1) for line in lines if line and not line.startswith("#"))
-        return {metric: float(value) for metric, value in samples}
+        values: dict[str, float] = {}
+        for series, value in samples:
+            for key in {series, series.partition("{")[0]}:
+                values[key] = values.get(key, 0) + float(value)
+        return values
 
     def close(self) -> None:
         """Stops the nodes. Fails if one would not stop, or has ever crashed."""

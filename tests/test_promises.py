@@ -60,7 +60,8 @@ class Tally:
             self._by_process[node["name"], node["pid"]] = self._cluster.metrics(node["name"])
 
     def totals(self, names):
-        return {name: sum(int(seen[name]) for seen in self._by_process.values()) for name in names}
+        return {name: sum(int(seen.get(name, 0)) for seen in self._by_process.values())
+                for name in names}
 
 
 def report(spans, calls):

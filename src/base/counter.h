@@ -2,26 +2,23 @@
 
 #include <atomic>
 #include <cstdint>
-#include <string_view>
-#include <vector>
+
+#include "base/metric.h"
 
 namespace weir {
 
-// A process-wide running total for the metrics page. Define each one at namespace scope.
+// A total that only rises. Its name ends in _total.
 // Threads add to separate cache lines, so it is cheap enough for the write path.
-class Counter {
+class Counter : public Metric<Counter> {
  public:
-  Counter(std::string_view name, std::string_view help) noexcept;
+  Counter(std::string_view name, std::string_view help, Label label = {}) noexcept
+      : Metric(name, help, label) {}
 
   void Add(uint64_t amount = 1) {
     shares_[ThreadIndex() % kShareCount].total.fetch_add(amount, std::memory_order_relaxed);
   }
 
   uint64_t value() const;
-  std::string_view name() const { return name_; }
-  std::string_view help() const { return help_; }
-
-  static std::vector<const Counter*> All();
 
  private:
   static constexpr size_t kShareCount = 32;
@@ -37,9 +34,6 @@ class Counter {
   }
 
   Share shares_[kShareCount];
-  std::string_view name_;
-  std::string_view help_;
-  const Counter* next_;
 };
 
 }  // namespace weir

@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/counter.h"
+#include "base/histogram.h"
 #include "journal/file_set.h"
 #include "journal/format.h"
 #include "journal/recovery.h"
@@ -20,16 +21,12 @@ namespace {
 
 Counter stalls("weir_journal_stalls_total", "Times that a commit found no room on the disk.");
 Counter commit_time("weir_journal_commit_microseconds_total", "Time that commits took.");
-Counter over_4ms("weir_journal_commits_over_4ms_total", "Commits that took over 4 ms.");
-Counter over_16ms("weir_journal_commits_over_16ms_total", "Commits that took over 16 ms.");
-Counter over_64ms("weir_journal_commits_over_64ms_total", "Commits that took over 64 ms.");
+Histogram commit_lengths("weir_journal_commit_seconds", "Time to write and sync a group commit.");
 
 // Nothing but these counters depends on the clock.
 void CountCommit(Duration time) {
   commit_time.Add(time / 1us);
-  if (time > 4ms) over_4ms.Add();
-  if (time > 16ms) over_16ms.Add();
-  if (time > 64ms) over_64ms.Add();
+  commit_lengths.Observe(time);
 }
 
 // Callers only queue. One task at a time takes all that is queued and commits it, so a commit

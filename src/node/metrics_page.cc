@@ -6,18 +6,62 @@
 #include <algorithm>
 #include <ctime>
 #include <fstream>
+#include <limits>
 
 #include "base/counter.h"
+#include "base/gauge.h"
+#include "base/histogram.h"
+#include "node/background_log.h"
 
 namespace weir::node {
 namespace {
 
+using control::Role;
+using prometheus::ClientMetric;
 using prometheus::MetricFamily;
 using prometheus::MetricType;
 
-MetricFamily Family(std::string_view name, std::string_view help, MetricType type, double value) {
-  return {std::string(name), std::string(help), type, {{.counter = {value}, .gauge = {value}}}};
-}
+// Both roles list what is not here.
+constexpr auto kRolesByPrefix = std::to_array<std::pair<std::string_view, Role>>({
+    {"weir_client_", Role::kCompute},
+    {"weir_owner_", Role::kCompute},
+    {"weir_planner_", Role::kCompute},
+    {"weir_resp_", Role::kCompute},
+    {"weir_journal_", Role::kMemory},
+    {"weir_lease_", Role::kMemory},
+    {"weir_pool_", Role::kMemory},
+    {"weir_replica_", Role::kMemory},
+    {"weir_store_", Role::kMemory},
+});
+
+const std::time_t start_time = std::time(nullptr);
+
+class Page {
+ public:
+  ClientMetric& Add(std::string_view name, std::string_view help, MetricType type,
+                    Label label = {}) {
+    MetricFamily& family =
+        families_.try_emplace(name, MetricFamily{std::string(name), std::string(help), type})
+            .first->second;
+    ClientMetric& series = family.metric.emplace_back();
+    if (!label.name.empty()) series.label = {{std::string(label.name), std::string(label.value)}};
+    return series;
+  }
+
+  std::string Write(std::optional<Role> role) && {
+    std::vector<MetricFamily> listed;
+    for (auto& [name, family] : families_) {
+      const auto is_foreign = [&, name = name](const auto& entry) {
+        return name.starts_with(entry.first) && role && entry.second != role;
+      };
+      if (std::ranges::none_of(kRolesByPrefix, is_foreign)) listed.push_back(std::move(family));
+    }
+    return prometheus::TextSerializer().Serialize(listed);
+  }
+
+ private:
+  std::map<std::string_view, MetricFamily> families_;
+};
 
 double ResidentBytes() {
   double total_pages = 0;
@@ -26,20 +70,52 @@ double ResidentBytes() {
   return resident_pages * sysconf(_SC_PAGESIZE);
 }
 
+void AddProcess(Page& page) {
+  page.Add("process_cpu_seconds_total", "User and system CPU time.", MetricType::Counter)
+      .counter.value = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+  page.Add("process_resident_memory_bytes", "Resident memory.", MetricType::Gauge).gauge.value =
+      ResidentBytes();
+  page.Add("process_start_time_seconds", "When the process started, since 1970.", MetricType::Gauge)
+      .gauge.value = start_time;
+  page.Add("weir_build_info", "Always 1.", MetricType::Gauge, {"version", WEIR_VERSION})
+      .gauge.value = 1;
+  page.Add("weir_log_dropped_lines_total", "Lines of the log that its reader was too slow for.",
+           MetricType::Counter)
+      .counter.value = BackgroundLog::DroppedLineCount();
+}
+
+ClientMetric::Histogram Cumulative(const Histogram::Totals& totals) {
+  ClientMetric::Histogram result{.sample_sum = totals.seconds};
+  for (size_t i = 0; i < totals.counts.size(); ++i) {
+    result.sample_count += totals.counts[i];
+    const double bound = i < Histogram::kBounds.size()
+                             ? std::chrono::duration<double>(Histogram::kBounds[i]).count()
+                             : std::numeric_limits<double>::infinity();
+    result.bucket.push_back({result.sample_count, bound});
+  }
+  return result;
+}
+
 }  // namespace
 
-std::string MetricsPage() {
-  std::vector<MetricFamily> families = {
-      Family("process_cpu_seconds_total", "User and system CPU time.", MetricType::Counter,
-             static_cast<double>(std::clock()) / CLOCKS_PER_SEC),
-      Family("process_resident_memory_bytes", "Resident memory.", MetricType::Gauge,
-             ResidentBytes())};
+std::string MetricsPage(std::optional<Role> role) {
+  Page page;
+  AddProcess(page);
   for (const Counter* counter : Counter::All()) {
-    const auto type = counter->name().ends_with("_total") ? MetricType::Counter : MetricType::Gauge;
-    families.push_back(Family(counter->name(), counter->help(), type, counter->value()));
+    page.Add(counter->name(), counter->help(), MetricType::Counter, counter->label())
+        .counter.value = counter->value();
   }
-  std::ranges::sort(families, {}, &MetricFamily::name);
-  return prometheus::TextSerializer().Serialize(families);
+  for (const Gauge* gauge : Gauge::All()) {
+    for (const auto& [label, level] : gauge->levels()) {
+      page.Add(gauge->name(), gauge->help(), MetricType::Gauge, {gauge->label().name, label})
+          .gauge.value = level;
+    }
+  }
+  for (const Histogram* histogram : Histogram::All()) {
+    page.Add(histogram->name(), histogram->help(), MetricType::Histogram, histogram->label())
+        .histogram = Cumulative(histogram->totals());
+  }
+  return std::move(page).Write(role);
 }
 
 }  // namespace weir::node

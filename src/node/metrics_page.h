@@ -1,10 +1,13 @@
 #pragma once
 
+#include <optional>
 #include <string>
+
+#include "control/records.h"
 
 namespace weir::node {
 
-// The process's counters, in Prometheus's text format.
-std::string MetricsPage();
+// The process's metrics that belong to the role, in Prometheus's text format.
+std::string MetricsPage(std::optional<control::Role> role = {});
 
 }  // namespace weir::node
