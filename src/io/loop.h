@@ -73,15 +73,14 @@ class Loop {
   std::vector<Task> deferred_;
 };
 
-// A task that is deferred often. Unlike a guarded one, it costs no allocation.
+// A task that is often deferred to the end of a turn. Unlike one that a Lifetime guards, it costs
+// no allocation.
 class Deferred {
  public:
   Deferred(Loop& loop, Task task) : loop_(loop), task_(std::move(task)) {}
   Deferred(const Deferred&) = delete;
   Deferred& operator=(const Deferred&) = delete;
-  ~Deferred() {
-    if (place_) loop_.deferred_[*place_] = [] {};
-  }
+  ~Deferred() { Cancel(); }
 
   // Does nothing if the task is waiting already. The task may destroy this, as its last act.
   void Schedule() {
@@ -91,6 +90,9 @@ class Deferred {
       place_.reset();
       task_();
     });
+  }
+  void Cancel() {
+    if (place_) loop_.deferred_[*std::exchange(place_, std::nullopt)] = [] {};
   }
 
  private:

@@ -6,11 +6,17 @@
 
 namespace weir::io {
 
-LoopThread::LoopThread(const std::string& name, Credentials credentials)
-    : loop_(EventLoop::Create(std::move(credentials))), thread_([this, name] {
-        NameThisThread(name);
-        loop_->Run();
-      }) {}
+LoopThread::LoopThread(std::string name, Credentials credentials, Begin begin)
+    : name_(std::move(name)), loop_(EventLoop::Create(std::move(credentials))) {
+  if (begin == Begin::kAtOnce) Start();
+}
+
+void LoopThread::Start() {
+  thread_ = std::thread([this] {
+    NameThisThread(name_);
+    loop_->Run();
+  });
+}
 
 void LoopThread::Call(Task task) {
   std::packaged_task<void()> call(std::move(task));

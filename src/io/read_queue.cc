@@ -1,11 +1,10 @@
 #include "io/read_queue.h"
 
-#include <linux/fs.h>
-#include <spdlog/spdlog.h>
-#include <sys/syscall.h>
-#include <unistd.h>
+#include <libaio.h>
+#include <sys/uio.h>
 
 #include <array>
+#include <bit>
 
 #include "io/posix_disk.h"
 
@@ -22,19 +21,22 @@ constexpr Duration kPauseMax = 1ms;
 
 }  // namespace
 
+ReadQueue::ReadQueue(Loop& loop)
+    : loop_(loop), turn_end_(loop, [this] { Poll(); }), timer_(loop, [this] { Poll(); }) {}
+
 ReadQueue::~ReadQueue() {
-  if (context_.value_or(0) != 0) syscall(SYS_io_destroy, *context_);
+  if (context_ != nullptr) io_destroy(context_);
 }
 
 void ReadQueue::Add(const ReadRequest& request, Done done) {
   waiting_.push_back({request, std::move(done)});
-  if (!std::exchange(deferred_, true)) loop_.Defer([this] { Poll(); });
+  turn_end_.Schedule();
 }
 
 void ReadQueue::Poll() {
   const bool fruitless = started_.size() > 0 && Gather() == 0 && waiting_.empty();
   Start();
-  deferred_ = false;
+  turn_end_.Cancel();  // Start() has seen all that was added.
   if (size() == 0) return timer_.Cancel();
   if (!waiting_.empty()) loop_.Hurry();
   pause_ = fruitless ? std::min(2 * pause_, kPauseMax)
@@ -45,10 +47,9 @@ void ReadQueue::Poll() {
 size_t ReadQueue::Gather() {
   std::array<io_event, kDepth> events;
   timespec at_once{};
-  const auto count = static_cast<size_t>(
-      std::max(syscall(SYS_io_getevents, *context_, 0L, kDepth, events.data(), &at_once), 0L));
+  const size_t count = std::max(io_getevents(context_, 0, kDepth, events.data(), &at_once), 0);
   for (const io_event& event : std::span(events).first(count)) {
-    Read read = started_.Take(event.data);
+    Read read = started_.Take(std::bit_cast<uint64_t>(event.data));
     const bool filled = std::cmp_equal(event.res, read.request.into.size());
     if (filled) CountDeviceRead(event.res);
     read.done(filled);
@@ -58,7 +59,7 @@ size_t ReadQueue::Gather() {
 
 void ReadQueue::Start() {
   while (!waiting_.empty() && started_.size() < kDepth) {
-    if (waiting_.front().request.file->descriptor() < 0 || !Open()) {
+    if (waiting_.front().request.file->descriptor() < 0) {
       Done done = std::move(waiting_.front().done);
       waiting_.pop_front();
       done(false);
@@ -69,29 +70,26 @@ void ReadQueue::Start() {
     size_t count = 0;
     for (; !waiting_.empty() && started_.size() < kDepth; ++count) {
       const ReadRequest request = waiting_.front().request;
-      blocks[count] = {.aio_data = started_.Add(std::move(waiting_.front())),
-                       .aio_rw_flags = RWF_NOWAIT,
-                       .aio_lio_opcode = IOCB_CMD_PREAD,
-                       .aio_fildes = static_cast<uint32_t>(request.file->descriptor()),
-                       .aio_buf = reinterpret_cast<uintptr_t>(request.into.data()),
-                       .aio_nbytes = request.into.size(),
-                       .aio_offset = static_cast<int64_t>(request.offset)};
-      list[count] = &blocks[count];
+      iocb& block = blocks[count];
+      io_prep_pread(&block, request.file->descriptor(), request.into.data(), request.into.size(),
+                    static_cast<off_t>(request.offset));
+      block.aio_rw_flags = RWF_NOWAIT;
+      block.data = std::bit_cast<void*>(started_.Add(std::move(waiting_.front())));
+      list[count] = &block;
       waiting_.pop_front();
     }
-    const long taken = syscall(SYS_io_submit, *context_, count, list.data());
-    for (size_t i = std::max(taken, 0L); i < count; ++i) {
-      started_.Take(blocks[i].aio_data).done(false);
+    const int taken = io_submit(Context(), static_cast<long>(count), list.data());
+    for (size_t i = std::max(taken, 0); i < count; ++i) {
+      started_.Take(std::bit_cast<uint64_t>(blocks[i].data)).done(false);
     }
   }
 }
 
-bool ReadQueue::Open() {
-  if (!context_ && syscall(SYS_io_setup, kDepth, &context_.emplace(0)) != 0) {
-    spdlog::warn("cold lookups will use threads, as asynchronous reads were refused: {}",
-                 std::generic_category().message(errno));
-  }
-  return *context_ != 0;
+// Made when first needed, as destroying one takes many milliseconds. If the kernel has none to
+// give, it takes no read.
+io_context* ReadQueue::Context() {
+  if (context_ == nullptr) io_setup(kDepth, &context_);
+  return context_;
 }
 
 }  // namespace weir::io

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <linux/aio_abi.h>
-
 #include <deque>
-#include <optional>
 
 #include "base/slot_table.h"
 #include "io/disk.h"
 #include "io/loop.h"
+
+struct io_context;  // From libaio.h.
 
 namespace weir::io {
 
@@ -22,10 +21,11 @@ struct ReadRequest {
 // call, and their ends wake nobody: they are gathered in the turns that follow.
 class ReadQueue {
  public:
-  // False if the read failed or could not be done this way; File::Read() then has the last word.
+  // False if the read would have blocked, failed or came back short, or if the file is not one of
+  // the operating system. File::Read(), which alone decides what is damage, then has the last word.
   using Done = absl::AnyInvocable<void(bool filled)>;
 
-  explicit ReadQueue(Loop& loop) : loop_(loop), timer_(loop, [this] { Poll(); }) {}
+  explicit ReadQueue(Loop& loop);
   // Waits for the device, and calls no `done`.
   ~ReadQueue();
 
@@ -43,13 +43,13 @@ class ReadQueue {
   void Poll();
   size_t Gather();
   void Start();
-  bool Open();
+  io_context* Context();
 
   Loop& loop_;
+  Deferred turn_end_;
   Timer timer_;
   Duration pause_{};
-  bool deferred_ = false;
-  std::optional<aio_context_t> context_;  // 0 if the kernel has refused one.
+  io_context* context_ = nullptr;
   std::deque<Read> waiting_;
   SlotTable<Read> started_;
 };

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <thread>
-#include <vector>
+#include <deque>
 
-#include "io/event_loop.h"
+#include "io/loop_thread.h"
 #include "io/thread_pool.h"
 
 namespace weir::node {
@@ -16,9 +15,8 @@ class Loops {
   ~Loops() { Stop(); }
 
   io::EventLoop& Add(std::string thread_name) {
-    return *entries_
-                .emplace_back(Entry{std::move(thread_name), io::EventLoop::Create(credentials_)})
-                .loop;
+    threads_.emplace_back(std::move(thread_name), credentials_, io::LoopThread::Begin::kOnStart);
+    return threads_.back().loop();
   }
 
   // For leases, which must be on time however busy the machine is.
@@ -29,30 +27,18 @@ class Loops {
   }
 
   void Start() {
-    for (Entry& entry : entries_) {
-      entry.thread = std::thread([&entry] {
-        io::NameThisThread(entry.name);
-        entry.loop->Run();
-      });
-    }
+    for (io::LoopThread& thread : threads_) thread.Start();
   }
 
   void Stop() {
-    for (Entry& entry : entries_) entry.loop->Stop();
-    for (Entry& entry : entries_) {
-      if (entry.thread.joinable()) entry.thread.join();
-    }
+    // All are told before any is waited for.
+    for (io::LoopThread& thread : threads_) thread.loop().Stop();
+    for (io::LoopThread& thread : threads_) thread.Stop();
   }
 
  private:
-  struct Entry {
-    std::string name;
-    std::unique_ptr<io::EventLoop> loop;
-    std::thread thread;
-  };
-
   io::Credentials credentials_;
-  std::vector<Entry> entries_;
+  std::deque<io::LoopThread> threads_;
 };
 
 }  // namespace weir::node

@@ -262,17 +262,12 @@ bool Replicator::CanSpare(const Follower& follower) const {
   return others >= majority();
 }
 
-void Replicator::ScheduleTurnEnd() {
-  if (std::exchange(turn_end_scheduled_, true)) return;
-  turn_end_.Schedule();
-}
-
 void Replicator::EndTurn() {
   // This may admit waiting writes and start reads, which then leave with the rest.
   AdvanceQuorum();
   if (CompleteIsDue()) Append(log::Kind::kComplete, log::Complete{});
   SealWrites();
-  turn_end_scheduled_ = false;
+  turn_end_.Cancel();  // What the steps above have scheduled it for leaves now.
   round_posted_ = true;
   for (Follower& follower : followers_) follower.Pump();
   TrimWindow();

@@ -137,7 +137,7 @@ class Replicator {
   log::Record Seal(Buffer& record, log::Kind kind);
   void SealWrites();
   bool CompleteIsDue() const;
-  void ScheduleTurnEnd();
+  void ScheduleTurnEnd() { turn_end_.Schedule(); }
   void EndTurn();
   void AdvanceQuorum();
   uint64_t LastConfirmed();
@@ -178,7 +178,6 @@ class Replicator {
 
   Epoch rival_epoch_ = 0;
   Seat rival_;
-  bool turn_end_scheduled_ = false;
   io::Deferred turn_end_;
   io::Timer idle_timer_;
   io::Timer rival_timer_;

@@ -10,7 +10,7 @@ void LookupBatch::Add(rpc::ReplyTo to, const wire::Lookup& request, Replica* rep
   held.replica = replica;
   if (replica != nullptr) PrefetchObject(*replica);
   if (size_ == kSizeMax) return Run();
-  if (size_ == 1) loop_.Defer([this] { Run(); });
+  turn_end_.Schedule();
 }
 
 void LookupBatch::Run() {

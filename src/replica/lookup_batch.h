@@ -15,7 +15,8 @@ class LookupBatch {
  public:
   using Serve = absl::AnyInvocable<void(rpc::ReplyTo, const wire::Lookup&, Replica*)>;
 
-  LookupBatch(io::Loop& loop, Serve serve) : loop_(loop), serve_(std::move(serve)) {}
+  LookupBatch(io::Loop& loop, Serve serve)
+      : serve_(std::move(serve)), turn_end_(loop, [this] { Run(); }) {}
 
   // No replica's lock may be held. `replica` is null if the range is unknown.
   void Add(rpc::ReplyTo to, const wire::Lookup& request, Replica* replica);
@@ -35,8 +36,8 @@ class LookupBatch {
   // False once it has no more to do.
   static bool Step(Held& held);
 
-  io::Loop& loop_;
   Serve serve_;
+  io::Deferred turn_end_;
   size_t size_ = 0;
   std::array<Held, kSizeMax> held_;
 };
