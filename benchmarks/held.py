@@ -57,7 +57,7 @@ def describe(result: Any) -> str:
                       for name in ("p50_ms", "p99_ms", "worst_ms"))
     cpu = result["cpu_s_per_million"]
     written = totals["weir_disk_written_bytes_total"] / result["elapsed_s"] / MIB
-    commit_ms = (totals.get("weir_journal_commit_microseconds_total", 0) / 1000
+    commit_ms = (totals.get("weir_journal_commit_seconds_sum", 0) * 1000
                  / max(totals["weir_journal_commits_total"], 1))
     return (f"{'held' if result['held'] else 'MISSED'}; p50, p99, worst {waits} ms; "
             f"{writes['slow']:,} slow, {writes['refused']:,} refused; "

@@ -105,8 +105,8 @@ KINDS: dict[str, tuple[Callable[[Reader], None], int]] = {
 
 
 def frozen_seconds(cluster: Cluster) -> float:
-    return sum(cluster.metrics(node["name"])["weir_owner_frozen_microseconds_total"]
-               for node in cluster.nodes("compute")) / 1e6
+    return sum(cluster.metrics(node["name"])["weir_owner_freeze_seconds_sum"]
+               for node in cluster.nodes("compute"))
 
 
 def run_trial(cluster: Cluster, kind: str, seconds: float) -> tuple[Span, dict[str, Any]]:

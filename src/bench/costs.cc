@@ -28,7 +28,8 @@ Totals ParseTotals(std::string_view page) {
   for (std::string line; std::getline(lines, line);) {
     const std::string name = line.substr(0, line.find_first_of("{ "));
     double value = 0;
-    if (name.ends_with("_total") && absl::SimpleAtod(line.substr(line.rfind(' ') + 1), &value)) {
+    const bool is_total = name.ends_with("_total") || name.ends_with("_sum");
+    if (is_total && absl::SimpleAtod(line.substr(line.rfind(' ') + 1), &value)) {
       totals[name] += value;
     }
   }

@@ -73,7 +73,10 @@ SweepResult Collect(const Board& board) {
   std::ranges::sort(result.failed_seeds);
   const std::vector<const Counter*> counters = Counter::All();
   for (size_t i = 0; i < counters.size(); ++i) {
-    result.reach[std::string(counters[i]->name())] = {board.totals[i], board.seed_counts[i]};
+    std::string name(counters[i]->name());
+    const std::string_view label = counters[i]->label().value;
+    if (!label.empty()) name += fmt::format("{{{}}}", label);
+    result.reach[name] = {board.totals[i], board.seed_counts[i]};
   }
   return result;
 }

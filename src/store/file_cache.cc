@@ -1,12 +1,13 @@
 #include "store/file_cache.h"
 
 #include "base/counter.h"
+#include "base/gauge.h"
 
 namespace weir::store {
 namespace {
 
 Counter evicted_bytes("weir_store_cache_evicted_bytes_total", "Bytes of files put out of memory.");
-Counter index_bytes_gauge("weir_store_index_bytes", "Memory of all files' indexes and filters.");
+Gauge index_bytes_gauge("weir_store_index_bytes", "Memory of all files' indexes and filters.");
 
 constexpr auto kUse = pool::Arena::Use::kFiles;
 
@@ -37,7 +38,7 @@ void FileCache::Add(uint64_t file, std::span<Chunk> chunks, size_t index_bytes) 
   const std::lock_guard lock(mutex_);
   files_.emplace(file, File{chunks, index_bytes});
   index_bytes_ += index_bytes;
-  index_bytes_gauge.Add(index_bytes);
+  index_bytes_gauge.Add(static_cast<int64_t>(index_bytes));
   chunk_count_ += chunks.size();
   chunk_bytes_ += chunks.back().offset + chunks.back().size;
 }
@@ -54,7 +55,7 @@ void FileCache::Remove(uint64_t file) {
   chunk_count_ -= chunks.size();
   chunk_bytes_ -= chunks.back().offset + chunks.back().size;
   index_bytes_ -= index_bytes;
-  index_bytes_gauge.Add(-index_bytes);
+  index_bytes_gauge.Add(-static_cast<int64_t>(index_bytes));
   files_.erase(found);
 }
 
