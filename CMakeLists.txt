@@ -45,7 +45,8 @@ weir_module(control weir_wire PkgConfig::httplib nlohmann_json::nlohmann_json)
 weir_module(node weir_control weir_owner weir_replica weir_resp prometheus-cpp::core)
 weir_module(bench weir_resp nlohmann_json::nlohmann_json)
 weir_module(local weir_control)
-weir_module(cli weir_bench weir_local weir_node CLI11::CLI11 PkgConfig::systemd)
+weir_module(backup weir_client weir_control PkgConfig::zstd)
+weir_module(cli weir_backup weir_bench weir_local weir_node CLI11::CLI11 PkgConfig::systemd)
 weir_program(weir src/cli/main.cc weir_cli)
 
 # For scripts/package.

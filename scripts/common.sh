@@ -31,7 +31,7 @@ install_packages() {
 install_build_packages() {
   install_packages g++ cmake ninja-build pkgconf etcd-server libabsl-dev libaio-dev \
     libcli11-dev libcpp-httplib-dev libfmt-dev libisal-dev libmimalloc-dev libspdlog-dev \
-    libssl-dev libsystemd-dev libxxhash-dev nlohmann-json3-dev prometheus-cpp-dev "$@"
+    libssl-dev libsystemd-dev libxxhash-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev "$@"
 }
 
 install_test_packages() {
