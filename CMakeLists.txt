@@ -49,6 +49,10 @@ weir_module(backup weir_client weir_control PkgConfig::zstd)
 weir_module(cli weir_backup weir_bench weir_local weir_node CLI11::CLI11 PkgConfig::systemd)
 weir_program(weir src/cli/main.cc weir_cli)
 
+if(NOT WEIR_SANITIZE)
+  include(cmake/install.cmake)
+endif()
+
 # For scripts/package.
 add_executable(weir-launcher EXCLUDE_FROM_ALL packaging/launcher.cc)
 target_link_options(weir-launcher PRIVATE -static)

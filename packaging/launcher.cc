@@ -20,7 +20,7 @@ int main(int argc, char** argv) {
   const std::filesystem::path top = self.parent_path().parent_path();
   const std::string loader = top / "libexec" / self.filename();
   const std::string program = loader + ".elf";
-  const std::string libraries = top / "lib";
+  const std::string libraries = (top / "lib/weir:").string() + (top / "libexec/runtime").string();
 
   std::vector<const char*> words = {loader.c_str(), "--library-path", libraries.c_str(),
                                     program.c_str()};

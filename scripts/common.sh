@@ -36,7 +36,7 @@ install_build_packages() {
 
 install_test_packages() {
   install_build_packages libgtest-dev libgmock-dev libbenchmark-dev python3-pytest python3-redis \
-    redis-tools iproute2 libnftables1
+    redis-tools iproute2 libnftables1 dpkg-dev patchelf systemd
 }
 
 # One compiler for each core, as far as each can have 1.5 GiB. JOBS overrides it.
@@ -61,9 +61,9 @@ configure() {
   cmake -S . -B "$1" "${generator[@]}" --log-level=WARNING "${@:2}"
 }
 
-# compile FOLDER [TARGET]
+# compile FOLDER [TARGET...]
 compile() {
-  cmake --build "$1" --parallel "$(job_count)" --target "${2:-all}"
+  cmake --build "$1" --parallel "$(job_count)" --target "${2:-all}" "${@:3}"
 }
 
 # run_tests FOLDER: the C++ tests, then the tests of real clusters.
