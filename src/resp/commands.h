@@ -45,6 +45,8 @@ struct Command {
   Keys keys;
   uint8_t flags;
   std::string_view summary;
+  // Words with spaces between, and brackets around those that are optional together.
+  std::string_view arguments = {};
 };
 
 std::span<const Command> AllCommands();

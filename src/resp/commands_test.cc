@@ -97,7 +97,7 @@ TEST_F(Commands, RefusesBadRequestsAndChangesNothing) {
                            "SCAN x",
                            "SCAN 12345",
                            "SCAN 0 COUNT 0",
-                           "SCAN 0 TYPE string",
+                           "SCAN 0 TYPE",
                            "SCAN 0 MATCH",
                            "SELECT 1",
                            "EXEC",
@@ -225,6 +225,39 @@ TEST_F(Commands, ScanEndsAPageEarlyOnACostlyPattern) {
   std::string cursor = "0";
   EXPECT_EQ(Page(cursor, options).size(), 1);
   EXPECT_EQ(ScanAll(options).size(), 10);
+}
+
+TEST_F(Commands, ScansOnlyStrings) {
+  store.data["k"] = "v";
+  EXPECT_THAT(ScanAll({"TYPE", "STRING"}), ElementsAre("k"));
+  EXPECT_THAT(ScanAll({"TYPE", "hash"}), ElementsAre());
+}
+
+TEST_F(Commands, DescribesAKeyInTheOrderOfThePipeline) {
+  const std::string commands = "SET k abc\nTYPE k\nSTRLEN k\nGET k\nUNLINK k\nTYPE k\nSTRLEN k\n";
+  const std::string replies = "+OK\r\n+string\r\n:3\r\n$3\r\nabc\r\n:1\r\n+none\r\n:0\r\n";
+  EXPECT_EQ(Ask(commands), replies);
+  EXPECT_THAT(Run("MULTI\n" + commands + "EXEC"), EndsWith("*7\r\n" + replies));
+  store.data["k"] = "v";
+  EXPECT_EQ(Run("GET k\nSTRLEN k\nGET k\nTYPE k"), "$1\r\nv\r\n:1\r\n$1\r\nv\r\n+string\r\n");
+}
+
+TEST_F(Commands, ListsAndCountsKeysOrSaysThatThereAreTooMany) {
+  EXPECT_EQ(Run("KEYS *\nDBSIZE\nSET a 1\nKEYS *\nDBSIZE\nDEL a\nDBSIZE"),
+            "*0\r\n:0\r\n+OK\r\n*1\r\n$1\r\na\r\n:1\r\n:1\r\n:0\r\n");
+  for (int i = 0; i < 1000; ++i) store.data[fmt::format("trip/{:03}", i)] = "v";
+  EXPECT_EQ(Run("DBSIZE"), ":1000\r\n");
+  store.row_count_max = 100;
+  EXPECT_EQ(Run("KEYS trip/4[19]7"), Encoding({"trip/417", "trip/497"}));
+  for (const char* line : {"KEYS *7", "DBSIZE"}) {
+    EXPECT_THAT(Run(line), AllOf(StartsWith("-ERR "), HasSubstr("use SCAN")));
+  }
+}
+
+TEST_F(Commands, RefusesKeysWithACostlyPattern) {
+  store.data[std::string(kKeySizeMax, 'a')] = "v";
+  EXPECT_THAT(Run("KEYS *" + std::string(2000, '?') + "b"), StartsWith("-ERR the pattern"));
+  EXPECT_EQ(Run("KEYS *" + std::string(2000, 'b')), "*0\r\n");
 }
 
 TEST_F(Commands, NamesEachFailureOfTheStore) {

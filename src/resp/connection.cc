@@ -52,6 +52,8 @@ const Allowance& AllowanceOf(const Session& session) {
 
 }  // namespace
 
+uint64_t CommandTotal() { return commands_total.value(); }
+
 Connection::Connection(Shared& shared, int64_t id, std::unique_ptr<io::Stream> stream,
                        Task on_finished)
     : Holder(shared.holdings),

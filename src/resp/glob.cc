@@ -38,15 +38,27 @@ bool TakeElement(std::string_view& pattern, uint8_t byte) {
 }  // namespace
 
 bool GlobMatches(std::string_view pattern, std::string_view text) {
+  size_t steps = 0;
+  return GlobMatches(pattern, text, steps);
+}
+
+bool GlobMatches(std::string_view pattern, std::string_view text, size_t& steps) {
   // Only the latest star ever needs to take more: it can stand in for any earlier one.
   std::optional<std::string_view> after_star;
   std::string_view text_at_star;
+  const auto take_element = [&] {
+    const size_t size_before = pattern.size();
+    const bool matches = TakeElement(pattern, text.front());
+    steps += size_before - pattern.size();
+    return matches;
+  };
   while (!text.empty()) {
     if (TakeIf(pattern, '*')) {
+      ++steps;
       if (pattern.empty()) return true;
       after_star = pattern;
       text_at_star = text;
-    } else if (!pattern.empty() && TakeElement(pattern, text.front())) {
+    } else if (!pattern.empty() && take_element()) {
       text.remove_prefix(1);
     } else if (after_star) {
       text_at_star.remove_prefix(1);
@@ -56,7 +68,9 @@ bool GlobMatches(std::string_view pattern, std::string_view text) {
       return false;
     }
   }
-  return pattern.find_first_not_of('*') == std::string_view::npos;
+  const size_t star_count = std::min(pattern.find_first_not_of('*'), pattern.size());
+  steps += star_count;
+  return star_count == pattern.size();
 }
 
 std::string GlobPrefix(std::string_view pattern) {

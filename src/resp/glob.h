@@ -8,6 +8,8 @@ namespace weir::resp {
 
 // Takes at most pattern.size() * text.size() steps.
 bool GlobMatches(std::string_view pattern, std::string_view text);
+// The same, and adds the steps that it took.
+bool GlobMatches(std::string_view pattern, std::string_view text, size_t& steps);
 
 // What every matching text starts with.
 std::string GlobPrefix(std::string_view pattern);

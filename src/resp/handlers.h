@@ -10,6 +10,8 @@ void Get(const Call& call);
 void Set(const Call& call);
 void Del(const Call& call);
 void Exists(const Call& call);
+void Type(const Call& call);
+void Strlen(const Call& call);
 void Mget(const Call& call);
 void Mset(const Call& call);
 void Multi(const Call& call);
@@ -19,6 +21,8 @@ void Discard(const Call& call);
 // scan_commands.cc
 void Range(const Call& call);
 void Scan(const Call& call);
+void Keys(const Call& call);
+void Dbsize(const Call& call);
 void Snapshot(const Call& call);
 
 // session_commands.cc

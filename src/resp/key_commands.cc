@@ -35,6 +35,10 @@ void Exists(const Call& call) {
   PlanEachKey(call, Kind::kRead, Report::kPresence, Shape::kPresentCount);
 }
 
+void Type(const Call& call) { PlanEachKey(call, Kind::kRead, Report::kPresence, Shape::kType); }
+
+void Strlen(const Call& call) { PlanEachKey(call, Kind::kRead, Report::kValue, Shape::kLength); }
+
 void Del(const Call& call) {
   PlanEachKey(call, Kind::kErase, Report::kPresence, Shape::kPresentCount);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "resp/census.h"
 
 namespace weir::resp {
 namespace {
@@ -252,6 +253,7 @@ void Pipeline::SendScan(Ticket& ticket) {
   const ScanPlan& asked = *ticket.request->plan.scan;
   const auto& [start, end] = asked.bounds;
   if (asked.action != ScanPlan::Action::kRead) ticket.request->covered = asked.bounds;
+  if (asked.action == ScanPlan::Action::kCensus) return SendCensus(ticket);
   if (asked.action == ScanPlan::Action::kOpen) {
     return store_.OpenSnapshot({start, end, asked.ttl},
                                [this, &ticket](Status status, std::string_view id) {
@@ -282,10 +284,25 @@ void Pipeline::SendScan(Ticket& ticket) {
   });
 }
 
+void Pipeline::SendCensus(Ticket& ticket) {
+  const ScanPlan& asked = *ticket.request->plan.scan;
+  const auto census = std::make_shared<Census>(asked.pattern);
+  store_.Scan({.start = asked.bounds.start, .end = asked.bounds.end, .sink = census.get()},
+              [this, &ticket, census](Status status, std::span<const Row> rows) {
+                OnAnswer(ticket, census->End(status, rows),
+                         [&](Writer) { ticket.reply = std::move(*census).Reply(); });
+              });
+}
+
 void Pipeline::OnOutcomes(Ticket& ticket, Status status, std::span<const Outcome> outcomes) {
   if (std::exchange(warmed_at_, loop_.now()) != loop_.now()) window_.Warm();
   const size_t step_count = ticket.simple ? 1 : ticket.request->plan.steps.size();
   if (status.ok()) WEIR_CHECK(outcomes.size() == step_count);
+  // STRLEN moves a value, of whose size its reply's says nothing.
+  if (ticket.simple && ticket.shape == Part::Shape::kLength && status.ok()) {
+    ticket.value_count = 0;
+    NoteValueSize(outcomes[0].old_value.size());
+  }
   OnAnswer(ticket, status, [&](Writer reply) {
     ticket.simple ? WritePart(reply, ticket.shape, outcomes)
                   : WriteOutcomes(reply, ticket.request->plan, outcomes);
@@ -322,7 +339,10 @@ void Pipeline::Finish(Ticket& ticket, size_t reply_size) {
   load_ -= load;
   rota_.RemoveLoad(load, ticket.arrived);
   if (ticket.value_count == 0) return;
-  const size_t value_size = ticket.value_count == 1 ? reply_size : reply_size / ticket.value_count;
+  NoteValueSize(ticket.value_count == 1 ? reply_size : reply_size / ticket.value_count);
+}
+
+void Pipeline::NoteValueSize(size_t value_size) {
   expected_value_size_ =
       std::max({kExpectedValueSizeMin, expected_value_size_ / 4 * 3, value_size});
   if (!likely_value_size_) rota_.NoteFirstValue(std::min(value_size, kValueSizeMax));

@@ -86,11 +86,13 @@ class Pipeline {
   void Send(Ticket& ticket);
   void SendMultiGet(Ticket& ticket);
   void SendScan(Ticket& ticket);
+  void SendCensus(Ticket& ticket);
   void OnOutcomes(Ticket& ticket, Status status, std::span<const Outcome> outcomes);
   template <class WriteReply>
   void OnAnswer(Ticket& ticket, Status status, WriteReply write_reply);
 
   void Finish(Ticket& ticket, size_t reply_size);
+  void NoteValueSize(size_t value_size);
   void Charge(Ticket& ticket, size_t reply_size);
   void Release(Ticket& ticket);
   void Retire();

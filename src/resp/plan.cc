@@ -90,6 +90,10 @@ void WritePart(Writer reply, Part::Shape shape, std::span<const Outcome> outcome
       return;
     case Part::Shape::kPresentCount:
       return reply.Integer(std::ranges::count(outcomes, true, &Outcome::was_present));
+    case Part::Shape::kType:
+      return reply.Simple(outcomes[0].was_present ? "string" : "none");
+    case Part::Shape::kLength:
+      return reply.Integer(std::ssize(outcomes[0].old_value));
     default:
       return reply.Ok();
   }

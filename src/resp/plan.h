@@ -20,6 +20,8 @@ struct Part {
     kValue,
     kValues,
     kPresentCount,
+    kType,
+    kLength,
     kLiteral,  // No steps: the reply is the next `count` bytes of Plan::literals.
   };
 
@@ -29,13 +31,13 @@ struct Part {
 
 // A command on an interval of keys, which is ordered as if it named them all.
 struct ScanPlan {
-  enum class Action : uint8_t { kRead, kOpen, kClose };
+  enum class Action : uint8_t { kRead, kCensus, kOpen, kClose };
 
   Action action = Action::kRead;
   Bounds bounds;
   uint64_t limit = UINT64_MAX;
   bool reverse = false;
-  // Set for a page of SCAN, whose reply is a cursor and the keys that match.
+  // Set for KEYS, and for a page of SCAN, whose reply is a cursor and the keys that match.
   std::optional<std::string> pattern;
   std::optional<std::string> snapshot;  // The id to read at, or to close.
   std::chrono::milliseconds ttl = SnapshotQuery().ttl;

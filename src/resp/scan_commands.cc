@@ -31,6 +31,17 @@ bool ParseBounds(const Call& call, size_t index, Bounds& bounds) {
   return true;
 }
 
+// The keys that have the pattern's literal prefix.
+bool ParsePattern(const Call& call, std::string_view pattern, Bounds& bounds) {
+  if (pattern.size() > kKeySizeMax) {
+    call.Fail("ERR a pattern is limited to 4 KiB");
+    return false;
+  }
+  const std::string prefix = GlobPrefix(pattern);
+  bounds = {prefix, PrefixEnd(prefix)};
+  return true;
+}
+
 bool Check(const Call& call, Status status) {
   if (!status.ok()) WriteFailure(call.reply(), status);
   return status.ok();
@@ -99,28 +110,37 @@ void Scan(const Call& call) {
   if (!ParseNumber(words[1], cursor)) return call.Fail("ERR invalid cursor");
   std::string_view pattern = "*";
   uint64_t count = kPageRowCountDefault;
+  bool wants_strings = true;
   for (size_t i = 2; i < words.size(); i += 2) {
     if (i + 1 == words.size()) return FailOption(call, words[i]);
     if (Is(words[i], "match")) {
       pattern = words[i + 1];
+    } else if (Is(words[i], "type")) {
+      wants_strings = Is(words[i + 1], "string");
     } else if (!Is(words[i], "count")) {
       return FailOption(call, words[i]);
     } else if (!ParseNumber(words[i + 1], count) || count == 0) {
       return call.Fail("ERR COUNT must be an integer, 1 or more");
     }
   }
-  if (pattern.size() > kKeySizeMax) return call.Fail("ERR a pattern is limited to 4 KiB");
-
-  const std::string prefix = GlobPrefix(pattern);
-  Bounds bounds = {prefix, PrefixEnd(prefix)};
+  Bounds bounds;
+  if (!ParsePattern(call, pattern, bounds)) return;
+  if (!wants_strings) return WriteRows(call.reply(), {.pattern = ""}, {}, 0);
   if (cursor != 0) {
     const std::optional<std::string> next = CursorTable::Shared().Use(cursor);
     if (!next) return call.Fail("ERR invalid cursor: it has expired, or is another node's");
-    bounds.start = std::max(prefix, *next);
+    bounds.start = std::max(bounds.start, *next);
   }
   PlanScan(call, {.bounds = std::move(bounds),
                   .limit = std::min(count, kPageRowCountMax),
                   .pattern = std::string(pattern)});
 }
+
+void Keys(const Call& call) {
+  ScanPlan scan = {.action = ScanPlan::Action::kCensus, .pattern = std::string(call.words[1])};
+  if (ParsePattern(call, call.words[1], scan.bounds)) call.request.plan.scan = std::move(scan);
+}
+
+void Dbsize(const Call& call) { call.request.plan.scan = {.action = ScanPlan::Action::kCensus}; }
 
 }  // namespace weir::resp::handlers

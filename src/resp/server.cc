@@ -53,6 +53,10 @@ class ConnectionSet final : public Server {
 
 size_t ConnectionCountMax() { return std::min(io::DescriptorCountMax(), kFileCountMax) / 4 * 3; }
 
+size_t ConnectionCount() { return connection_count; }
+
+uint64_t AcceptedTotal() { return accepted_total.value(); }
+
 std::unique_ptr<Server> Server::Create(io::Loop& loop, Store& store, Options options) {
   return std::make_unique<ConnectionSet>(loop, store, std::move(options));
 }

@@ -12,6 +12,11 @@ namespace weir::resp {
 // As many as the limit on open files allows, with a quarter left for the node's own use.
 size_t ConnectionCountMax();
 
+// Of all of the process's servers.
+size_t ConnectionCount();
+uint64_t AcceptedTotal();
+uint64_t CommandTotal();
+
 struct Options {
   std::string node_name;
   // If not empty, a connection must AUTH with it first.

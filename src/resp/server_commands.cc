@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "io/resident.h"
 #include "resp/glob.h"
 #include "resp/handlers.h"
 
@@ -26,8 +27,7 @@ constexpr std::pair<Command::Flag, std::string_view> kFlagNames[] = {
     {Command::kNoMulti, "no_multi"},
 };
 
-void WriteTexts(Writer reply, std::span<const Pair> pairs) {
-  reply.Map(pairs.size());
+void WritePairs(Writer reply, const std::vector<Pair>& pairs) {
   for (const auto& [name, value] : pairs) {
     reply.Bulk(name);
     reply.Bulk(value);
@@ -50,13 +50,34 @@ void WriteCommandInfo(Writer reply, const Command* command) {
   reply.Set(0);  // Access control categories.
 }
 
+// redis-cli shows these in its help, and as hints while a command is typed.
+void WriteArguments(Writer reply, std::string_view rest) {
+  std::vector<std::string_view> arguments;
+  while (!rest.empty()) {
+    arguments.push_back(rest.substr(0, rest.find(' ', rest[0] == '[' ? rest.find(']') : 0)));
+    rest.remove_prefix(std::min(arguments.back().size() + 1, rest.size()));
+  }
+  reply.Array(arguments.size());
+  for (const std::string_view argument : arguments) {
+    const bool optional = argument[0] == '[';
+    reply.Map(3);
+    WritePairs(reply, {{"name", optional ? argument.substr(1, argument.size() - 2) : argument},
+                       {"type", "string"}});
+    reply.Bulk("flags");
+    reply.Set(optional ? 1 : 0);
+    if (optional) reply.Simple("optional");
+  }
+}
+
 void WriteCommandDocs(Writer reply, std::vector<const Command*> commands) {
   std::erase(commands, nullptr);
   reply.Map(commands.size());
   for (const Command* command : commands) {
     reply.Bulk(command->name);
-    const Pair docs[] = {{"summary", command->summary}, {"since", "0.1.0"}, {"group", "generic"}};
-    WriteTexts(reply, docs);
+    reply.Map(4);
+    WritePairs(reply, {{"summary", command->summary}, {"since", "0.1.0"}, {"group", "generic"}});
+    reply.Bulk("arguments");
+    WriteArguments(reply, command->arguments);
   }
 }
 
@@ -77,6 +98,12 @@ void Info(const Call& call) {
       {"server", fmt::format("# Server\r\nredis_version:{}\r\nredis_mode:standalone\r\n"
                              "server_name:weir\r\nweir_version:{}\r\nnode_name:{}\r\n",
                              kRedisVersion, WEIR_VERSION, call.session.options.node_name)},
+      {"clients", fmt::format("# Clients\r\nconnected_clients:{}\r\nblocked_clients:0\r\n",
+                              ConnectionCount())},
+      {"memory", fmt::format("# Memory\r\nused_memory:{}\r\n", io::ResidentBytes())},
+      {"stats", fmt::format("# Stats\r\ntotal_connections_received:{}\r\n"
+                            "total_commands_processed:{}\r\n",
+                            AcceptedTotal(), CommandTotal())},
       {"persistence", "# Persistence\r\nloading:0\r\n"},
       {"replication", "# Replication\r\nrole:master\r\n"},
       {"cluster", "# Cluster\r\ncluster_enabled:0\r\n"},
@@ -104,7 +131,8 @@ void Config(const Call& call) {
     };
     if (std::ranges::any_of(call.words.subspan(2), selects)) found.push_back(setting);
   }
-  WriteTexts(call.reply(), found);
+  call.reply().Map(found.size());
+  WritePairs(call.reply(), found);
 }
 
 void Commands(const Call& call) {
