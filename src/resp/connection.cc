@@ -1,6 +1,7 @@
 #include "resp/connection.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "base/counter.h"
 #include "resp/commands.h"
@@ -145,6 +146,10 @@ bool Connection::Parse(std::string_view& input) {
     SubmitError(fmt::format("ERR {}", parser_.problem()));
   } else {
     malformed_total.Add();
+    if (parser_.problem() == Parser::kNoTls && shared_.loop.now() >= shared_.next_warning) {
+      shared_.next_warning = shared_.loop.now() + 10s;
+      spdlog::warn("a Redis client tried TLS, but this node has no --tls-cert-file");
+    }
     Dismiss(fmt::format("ERR Protocol error: {}", parser_.problem()));
   }
   return true;

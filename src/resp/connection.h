@@ -24,6 +24,7 @@ class Connection final : io::Stream::Receiver, Pipeline::Sink, Rota::Member, io:
     Pipeline::Pools pools;
     Rota rota{loop};
     io::Holdings holdings{loop, options.held_size_max};
+    Instant next_warning;
   };
 
   // `on_finished` runs once the stream is closed and no command is left, and destroys this.

@@ -19,6 +19,9 @@ using Words = std::span<const std::string_view>;
 // far it has read an unfinished command, so the work is linear however the input is divided.
 class Parser {
  public:
+  // The problem with a client that opens a TLS handshake, and would wait for ever for its answer.
+  static constexpr std::string_view kNoTls = "this port does not speak TLS";
+
   struct Limits {
     // Past one of these, the command is skipped without being kept.
     size_t word_size = kValueSizeMax;
