@@ -23,6 +23,10 @@ bool ApplyWrites(RangeState& state, std::string_view body, RangeState::OnMutatio
   return true;
 }
 
+void RemovePin(RangeState& state, uint64_t snapshot) {
+  std::erase_if(state.pins, [&](const Pin& pin) { return pin.snapshot == snapshot; });
+}
+
 void NarrowPins(RangeState& state) {
   for (Pin& pin : state.pins) pin.bounds = pin.bounds.Intersect(state.range.bounds);
   std::erase_if(state.pins, [](const Pin& pin) { return pin.bounds.empty(); });
@@ -146,12 +150,17 @@ bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_
       return record.body().empty();
     case Kind::kJoin:
       return ApplyJoin(*this, record.body(), on_mutation, on_join);
-    case Kind::kPin:
-      return Decode(record.body(), pins.emplace_back());
+    case Kind::kPin: {
+      Pin pin;
+      if (!Decode(record.body(), pin)) return false;
+      RemovePin(*this, pin.snapshot);
+      pins.push_back(std::move(pin));
+      return true;
+    }
     case Kind::kUnpin: {
       Unpin unpin;
       if (!Decode(record.body(), unpin)) return false;
-      std::erase_if(pins, [&](const Pin& pin) { return pin.snapshot == unpin.snapshot; });
+      RemovePin(*this, unpin.snapshot);
       return true;
     }
   }

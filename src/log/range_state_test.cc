@@ -61,6 +61,13 @@ TEST_F(RangeStateTest, EachPartOfASplitKeepsItsOwnKeysOfAPin) {
   EXPECT_EQ(child.FindPin(8), nullptr);
 }
 
+TEST_F(RangeStateTest, ARenewedPinReplacesTheOldOne) {
+  ASSERT_TRUE(Append(Kind::kPin, Pin{7, 10, {"c", "p"}, 100}));
+  ASSERT_TRUE(Append(Kind::kPin, Pin{7, 10, {"c", "p"}, 200}));
+  ASSERT_EQ(state_.pins.size(), 1);
+  EXPECT_EQ(state_.FindPin(7)->deadline, 200);
+}
+
 TEST_F(RangeStateTest, AJoinBringsBoundsRowsAndRetries) {
   ASSERT_TRUE(Append(Kind::kWrites, Write{5, 100, 10, "shared"}));
   RetryTable upper = state_.retries;

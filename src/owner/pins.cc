@@ -21,15 +21,18 @@ Pins::Pins(io::Loop& loop, Replicator& log)
 bool Pins::Add(const wire::Pin& request) {
   if (log_.state().pins.size() >= kPinCountMax) return false;
   added.Add();
-  const log::Pin pin{.snapshot = request.snapshot,
-                     .position = request.at.position,
-                     .bounds = request.interval.Intersect(log_.range().bounds),
-                     .deadline = loop_.WallTime() + Duration(request.ttl_ms * 1ms).count(),
-                     .ttl_ms = request.ttl_ms};
-  log_.KeepReadable(pin.position);
-  log_.Append(log::Kind::kPin, pin);
-  log_.MarkUrgent();
-  Watch(pin);
+  log_.KeepReadable(request.at.position);
+  Log({.snapshot = request.snapshot,
+       .position = request.at.position,
+       .bounds = request.interval.Intersect(log_.range().bounds),
+       .ttl_ms = request.ttl_ms});
+  return true;
+}
+
+bool Pins::Renew(uint64_t snapshot) {
+  const log::Pin* pin = log_.state().FindPin(snapshot);
+  if (pin == nullptr) return false;
+  Log(*pin);
   return true;
 }
 
@@ -38,6 +41,13 @@ bool Pins::Remove(uint64_t snapshot) {
   if (log_.state().FindPin(snapshot) == nullptr) return false;
   log_.Append(log::Kind::kUnpin, log::Unpin{snapshot});
   return true;
+}
+
+void Pins::Log(log::Pin pin) {
+  pin.deadline = loop_.WallTime() + Duration(pin.ttl_ms * 1ms).count();
+  log_.Append(log::Kind::kPin, pin);
+  log_.MarkUrgent();
+  Watch(pin);
 }
 
 void Pins::Watch(const log::Pin& pin) {

@@ -13,10 +13,12 @@ class Pins {
 
   // False if the range has too many. The position must still be readable.
   [[nodiscard]] bool Add(const wire::Pin& request);
-  // Whether there was one.
+  // These two say whether there was one.
+  bool Renew(uint64_t snapshot);
   bool Remove(uint64_t snapshot);
 
  private:
+  void Log(log::Pin pin);
   void Watch(const log::Pin& pin);
   void Expire();
 

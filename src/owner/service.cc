@@ -33,8 +33,8 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
   Dispatcher(io::Loop& loop, Directory& directory, lease::Tenant& tenant, Options options)
       : lane_{loop, directory, tenant, std::move(options)}, reads_(lane_) {
     tenant.AddLane(loop, *this);
-    Offer<wire::Write, wire::Get, wire::Scan, wire::Hold, wire::Release, wire::Pin, wire::Unpin>(
-        rpc::Audience::kAll);
+    Offer<wire::Write, wire::Get, wire::Scan, wire::Hold, wire::Release, wire::Pin, wire::Unpin,
+          wire::Renew>(rpc::Audience::kAll);
     Offer<wire::Take, wire::Split, wire::Report, wire::Regroup, wire::Evict, wire::Join>(
         rpc::Audience::kTrusted);
     lane_.server.Bound<wire::Get, wire::Scan>(loop);
@@ -137,7 +137,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
 
   template <class Request>
     requires std::same_as<Request, wire::Get> || std::same_as<Request, wire::Hold> ||
-             std::same_as<Request, wire::Unpin>
+             std::same_as<Request, wire::Unpin> || std::same_as<Request, wire::Renew>
   void Handle(ReplyTo to, const Request& request) {
     if (RefuseIfLong(to, request.key, kBoundSizeMax)) return;
     if (Tenure* tenure = Locate(to, request, {request.key})) tenure->Serve(to, request);

@@ -176,6 +176,14 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Unpin& request) {
                                   : ReplyOnceConfirmed(to, std::move(reply));
 }
 
+void Tenure::Serve(rpc::ReplyTo to, const wire::Renew& request) {
+  if (!log_.quorum_keeps_up()) {
+    return lane_.server.Fail(to, Code::kBusy, "the range's replicas are full or away");
+  }
+  const wire::Renew::Reply reply{log_.range().bounds};
+  pins_.Renew(request.snapshot) ? ReplyOnceCommitted(to, reply) : ReplyOnceConfirmed(to, reply);
+}
+
 void Tenure::Serve(rpc::ReplyTo to, const wire::Regroup& request) {
   if (request.replicas.size() != wire::kReplicaCount ||
       std::set(request.replicas.begin(), request.replicas.end()).size() != wire::kReplicaCount ||

@@ -28,6 +28,7 @@ class Tenure {
   void Serve(rpc::ReplyTo to, const wire::Release& request);
   void Serve(rpc::ReplyTo to, const wire::Pin& request);
   void Serve(rpc::ReplyTo to, const wire::Unpin& request);
+  void Serve(rpc::ReplyTo to, const wire::Renew& request);
   void Serve(rpc::ReplyTo to, const wire::Regroup& request);
   void Serve(rpc::ReplyTo to, const wire::Evict& request);
 

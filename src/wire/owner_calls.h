@@ -18,6 +18,7 @@ enum class OwnerCall : uint8_t {
   kRelease = 5,
   kPin = 6,
   kUnpin = 7,
+  kRenew = 8,
   // From here on: for the planner and operators.
   kTake = 16,
   kSplit = 17,
@@ -180,6 +181,19 @@ struct Unpin {
     Bounds bounds;  // The range's.
     bool found = false;
     WEIR_FIELDS(bounds, found)
+  };
+
+  std::string_view key;
+  Fixed64 snapshot;
+  WEIR_FIELDS(key, snapshot)
+};
+
+// Starts the time of the snapshot's pin anew, if there is one, in the range that holds the key.
+struct Renew {
+  static constexpr OwnerCall kType = OwnerCall::kRenew;
+  struct Reply {
+    Bounds bounds;  // The range's.
+    WEIR_FIELDS(bounds)
   };
 
   std::string_view key;
