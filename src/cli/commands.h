@@ -10,9 +10,10 @@ namespace weir::cli {
 // Sets what a subcommand does. A failure's message is printed, and the program exits with 1.
 void OnRun(CLI::App& command, std::function<absl::Status()> run);
 
-void AddNodeCommands(CLI::App& app);   // compute, memory
-void AddLocalCommands(CLI::App& app);  // local up, start, add, down
-void AddAdminCommands(CLI::App& app);  // status, split, move, recover
+void AddNodeCommands(CLI::App& app);    // compute, memory
+void AddLocalCommands(CLI::App& app);   // local up, start, add, down
+void AddAdminCommands(CLI::App& app);   // status, split, move, recover
+void AddBackupCommands(CLI::App& app);  // dump, restore
 void AddBenchCommand(CLI::App& app);
 
 }  // namespace weir::cli

@@ -43,6 +43,7 @@ int Run(const std::vector<std::string>& words) {
   weir::cli::AddLocalCommands(app);
   weir::cli::AddNodeCommands(app);
   weir::cli::AddAdminCommands(app);
+  weir::cli::AddBackupCommands(app);
   weir::cli::AddBenchCommand(app);
   const absl::Status status = weir::cli::RunCommandLine(app, words);
   if (status.ok()) return 0;

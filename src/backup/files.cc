@@ -1,0 +1,158 @@
+#include "backup/files.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/check.h"
+
+namespace weir::backup {
+namespace {
+
+constexpr uint64_t kWriteBackSize = 2 * kMiB;
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<OutputFile>> OutputFile::Create(const std::string& path) {
+  std::unique_ptr<OutputFile> output(new OutputFile(path == "-" ? "standard output" : path));
+  struct stat facts = {};
+  if (path == "-") {
+    WEIR_TRY(output->OpenStream(dup(STDOUT_FILENO)));
+  } else if (stat(path.c_str(), &facts) == 0 && !S_ISREG(facts.st_mode)) {
+    WEIR_TRY(output->OpenStream(open(path.c_str(), O_WRONLY | O_CLOEXEC)));
+  } else {
+    WEIR_TRY(output->OpenDraft(path));
+  }
+  return output;
+}
+
+OutputFile::~OutputFile() {
+  if (!draft_.empty()) unlink(draft_.c_str());
+}
+
+absl::Status OutputFile::OpenStream(int descriptor) {
+  file_ = io::FileDescriptor(descriptor);
+  struct stat facts = {};
+  if (!file_ || fstat(descriptor, &facts) != 0) return Failure(errno);
+  is_regular_ = S_ISREG(facts.st_mode);
+  if (isatty(descriptor) == 0) return absl::OkStatus();
+  return absl::InvalidArgumentError(name_ + " is a terminal; send the dump to a file or a pipe");
+}
+
+// The draft's name is fixed, so that what killed dumps leave does not pile up.
+absl::Status OutputFile::OpenDraft(const std::string& path) {
+  std::error_code error;
+  target_ = std::filesystem::absolute(path, error);
+  if (!error) target_ = std::filesystem::weakly_canonical(target_, error);
+  if (error) return Failure(error.value());
+  // Renaming would not heed that the old file is read-only.
+  if (access(target_.c_str(), W_OK) != 0 && errno != ENOENT) return Failure(errno);
+
+  const std::string draft = target_.string() + ".weir-partial";
+  if (access(draft.c_str(), F_OK) == 0) {
+    WEIR_TRY(OpenLocked(draft, O_NONBLOCK));
+    if (unlink(draft.c_str()) != 0) return Failure(errno);
+  }
+  WEIR_TRY(OpenLocked(draft, O_CREAT | O_EXCL));
+  draft_ = draft;
+  is_regular_ = true;
+  return absl::OkStatus();
+}
+
+// Only the holder of the lock may remove or rename a draft.
+absl::Status OutputFile::OpenLocked(const std::string& draft, int flags) {
+  file_ = io::FileDescriptor(open(draft.c_str(), flags | O_WRONLY | O_CLOEXEC, 0600));
+  if (!file_) return Failure(errno);
+  const bool locked = flock(file_.get(), LOCK_EX | LOCK_NB) == 0;
+  if (!locked && errno != EWOULDBLOCK) return Failure(errno);
+  struct stat opened = {};
+  struct stat named = {};
+  if (locked && fstat(file_.get(), &opened) == 0 && stat(draft.c_str(), &named) == 0 &&
+      opened.st_ino == named.st_ino) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError("another dump is writing " + name_);
+}
+
+absl::Status OutputFile::Write(std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count = TEMP_FAILURE_RETRY(write(file_.get(), bytes.data(), bytes.size()));
+    if (count < 0) return Failure(errno);
+    bytes.remove_prefix(count);
+    size_ += count;
+  }
+  return is_regular_ && size_ >= writing_back_ + kWriteBackSize ? WriteBack() : absl::OkStatus();
+}
+
+// Left alone, the kernel would gather gigabytes and write them at once, ahead of any journal on the
+// same device.
+absl::Status OutputFile::WriteBack() {
+  constexpr unsigned kWait =
+      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+  const uint64_t older_size = writing_back_ - written_back_;
+  if (sync_file_range(file_.get(), writing_back_, 0, SYNC_FILE_RANGE_WRITE) != 0 ||
+      (older_size > 0 && sync_file_range(file_.get(), written_back_, older_size, kWait) != 0)) {
+    return Failure(errno);
+  }
+  written_back_ = std::exchange(writing_back_, size_);
+  return absl::OkStatus();
+}
+
+absl::Status OutputFile::Commit() {
+  if (is_regular_ && fsync(file_.get()) != 0) return Failure(errno);
+  if (draft_.empty()) return absl::OkStatus();
+  if (rename(draft_.c_str(), target_.c_str()) != 0) return Failure(errno);
+  draft_.clear();
+  const io::FileDescriptor folder(open(target_.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  return folder && fsync(folder.get()) == 0 ? absl::OkStatus() : Failure(errno);
+}
+
+absl::Status OutputFile::Failure(int error_number) const {
+  return absl::ErrnoToStatus(error_number, "cannot write " + name_);
+}
+
+absl::StatusOr<InputFile> InputFile::Open(const std::string& path) {
+  InputFile input;
+  input.name_ = path == "-" ? "standard input" : path;
+  input.file_ = io::FileDescriptor(path == "-" ? dup(STDIN_FILENO)
+                                               : open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat facts = {};
+  const bool opened = input.file_ && fstat(input.file_.get(), &facts) == 0;
+  if (!opened || S_ISDIR(facts.st_mode)) {
+    const int error_number = opened ? EISDIR : errno;
+    return absl::ErrnoToStatus(error_number, "cannot read " + input.name_);
+  }
+  if (isatty(input.file_.get()) == 1) {
+    return absl::InvalidArgumentError(input.name_ + " is a terminal, not a dump");
+  }
+  input.is_regular_ = S_ISREG(facts.st_mode);
+  input.size_ = input.is_regular_ ? facts.st_size : 0;
+  return input;
+}
+
+DumpReader InputFile::ReaderAt(Mark mark) const {
+  auto fill = [this, offset = mark.offset](std::span<char> into) mutable -> absl::StatusOr<size_t> {
+    size_t size = 0;
+    while (size < into.size()) {
+      const std::span<char> rest = into.subspan(size);
+      const ssize_t count =
+          TEMP_FAILURE_RETRY(is_regular_ ? pread(file_.get(), rest.data(), rest.size(), offset)
+                                         : read(file_.get(), rest.data(), rest.size()));
+      if (count < 0) return absl::ErrnoToStatus(errno, "cannot read it");
+      if (count == 0) break;
+      size += count;
+      offset += count;
+    }
+    return size;
+  };
+  return DumpReader(fill, mark);
+}
+
+absl::Status InputFile::Blame(const absl::Status& status) const {
+  if (status.ok()) return status;
+  return {status.code(), fmt::format("{}: {}", name_, std::string(status.message()))};
+}
+
+}  // namespace weir::backup

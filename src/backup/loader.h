@@ -1,0 +1,38 @@
+#pragma once
+
+#include <deque>
+
+#include "backup/session.h"
+#include "client/router.h"
+
+namespace weir::backup {
+
+// One thread's writes.
+class Loader {
+ public:
+  Loader(const Target& target, Crew& crew);
+
+  // Returns once the store holds all the rows.
+  absl::Status Load(std::span<const Row> rows);
+
+ private:
+  using Batch = std::span<const Row>;  // Of one group.
+
+  void Send(Batch batch);
+  void OnAnswer(Batch batch, Status status, std::span<const Outcome> outcomes);
+
+  const Target& target_;
+  Crew& crew_;
+  const std::unique_ptr<io::EventLoop> loop_;
+  const std::unique_ptr<client::Router> router_;
+  std::vector<Operation> steps_;
+  std::deque<Batch> unsent_;
+  size_t in_flight_ = 0;  // Rows.
+  size_t window_;
+  bool progressed_ = false;
+  // Of a write that failed, until the rest have been answered.
+  Status::Code code_ = Status::Code::kOk;
+  std::string message_;
+};
+
+}  // namespace weir::backup
