@@ -56,7 +56,11 @@ absl::Status Loader::Load(std::span<const Row> rows) {
 void Loader::Send(Batch batch) {
   steps_.clear();
   for (const Row& row : batch) {
-    steps_.push_back({.kind = Operation::Kind::kPut, .key = row.key, .value = row.value});
+    steps_.push_back({.kind = Operation::Kind::kPut,
+                      .key = row.key,
+                      .value = row.value,
+                      .condition = Operation::Condition::kAbsent,
+                      .report = Operation::Report::kValue});
   }
   in_flight_ += batch.size();
   router_->Transact(steps_, [this, batch](Status status, std::span<const Outcome> outcomes) {
@@ -64,12 +68,19 @@ void Loader::Send(Batch batch) {
   });
 }
 
-void Loader::OnAnswer(Batch batch, Status status, std::span<const Outcome> /*outcomes*/) {
+void Loader::OnAnswer(Batch batch, Status status, std::span<const Outcome> outcomes) {
   in_flight_ -= batch.size();
   if (!status.ok()) {
     unsent_.push_back(batch);
     code_ = status.code;
     message_ = status.message;
+    return;
+  }
+  for (size_t i = 0; i < batch.size(); ++i) {
+    if (outcomes[i].applied || outcomes[i].old_value == batch[i].value) continue;
+    unsent_.push_back(batch);
+    code_ = Code::kInvalid;
+    message_ = "someone else has set the key " + Printable(batch[i].key) + " meanwhile";
     return;
   }
   progressed_ = true;

@@ -7,12 +7,13 @@
 
 namespace weir::backup {
 
-// One thread's writes.
+// One thread's writes. It never replaces a value, so nothing that anyone else wrote is lost, and a
+// write that lands late does no harm.
 class Loader {
  public:
   Loader(const Target& target, Crew& crew);
 
-  // Returns once the store holds all the rows.
+  // Returns once the store holds all the rows. It fails if a key has another value.
   absl::Status Load(std::span<const Row> rows);
 
  private:
