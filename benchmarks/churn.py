@@ -6,23 +6,17 @@ node's folder, journal included. Live bytes are the keys and values of one copy.
 """
 
 import argparse
-import json
 import os
 import statistics
-import subprocess
-import sys
-import tempfile
 import time
-from collections.abc import Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
+from harness import MIB, cluster_words, local_cluster, sample_bench, words_of
 
-from cluster import WEIR, Cluster  # noqa: E402
+from cluster import Cluster
 
-MIB = 1 << 20
 VALUE_SIZE = 300
 ROW_SIZE = 36 + VALUE_SIZE
 BATCH_SIZE = 1000
@@ -37,14 +31,6 @@ class Sample(NamedTuple):
     disk: int
     journal: int
     ranges: int
-
-
-@contextmanager
-def local_cluster(flags: argparse.Namespace) -> Iterator[Cluster]:
-    with tempfile.TemporaryDirectory() as folder, closing(Cluster(Path(folder) / "c")) as cluster:
-        cluster.run("local", "up", f"--base-port={cluster.base_port}", "--memory=3",
-                    f"--pool-size={flags.pool_size}", f"--ack={flags.ack}", *flags.up.split())
-        yield cluster
 
 
 def disk_use(folder: str) -> tuple[int, int]:
@@ -64,16 +50,9 @@ def take_sample(cluster: Cluster) -> Sample:
 
 
 def churn(cluster: Cluster, flags: argparse.Namespace) -> None:
-    samples = []
-    with tempfile.TemporaryFile("w+") as output, subprocess.Popen(
-            [WEIR, "bench", "--dir", cluster.dir, f"--rate={flags.rate}", f"--keys={flags.keys}",
-             f"--duration={flags.duration}", "--read-back", "--json"],
-            stdout=output, stderr=subprocess.DEVNULL) as bench:
-        while bench.poll() is None:
-            samples.append(take_sample(cluster))
-            time.sleep(1)
-        output.seek(0)
-        result = json.loads(output.readlines()[-1])
+    words = words_of(dir=cluster.dir, rate=flags.rate, keys=flags.keys, duration=flags.duration,
+                     read_back=True)
+    result, samples = sample_bench(words, lambda: take_sample(cluster), 1)
     live = result["live_keys"] * ROW_SIZE
     start, elapsed, user_bytes = result["started_at"], result["elapsed_s"], result["user_bytes"]
     print(f"{live / MIB:.0f} MiB live. The fullest memory node, and its highest values:\n"
@@ -97,7 +76,6 @@ def churn(cluster: Cluster, flags: argparse.Namespace) -> None:
               for name, counter in WRITERS.items())
     print(f"{result['flushes']:.0f} flushes and {result['merges']:.0f} merges. "
           f"Written by one copy for each byte set: {', '.join(shares)}")
-    assert bench.returncode == 0
 
 
 class Queue:
@@ -180,7 +158,7 @@ def main() -> None:
     flags = parser.parse_args()
     print(f"{len(os.sched_getaffinity(0))} cores, --ack {flags.ack}")
     for part in flags.parts:
-        with local_cluster(flags) as cluster:
+        with local_cluster(None, *cluster_words(flags), "--memory=3", *flags.up.split()) as cluster:
             {"churn": churn, "queue": scan_queue}[part](cluster, flags)
 
 

@@ -6,20 +6,14 @@ counted by the kernel at the block device that holds them, so keep other work of
 """
 
 import argparse
-import json
 import os
-import subprocess
-import sys
-import tempfile
 import time
-from contextlib import closing
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
+from harness import MIB, local_cluster, sample_bench, words_of
 
-from cluster import WEIR, Cluster  # noqa: E402
+from cluster import Cluster
 
-MIB = 1 << 20
 ROW_SIZE = 336
 
 Totals = dict[str, float]
@@ -37,17 +31,9 @@ def take_totals(cluster: Cluster) -> Totals:
 
 
 def measure(cluster: Cluster, shape: str, flags: argparse.Namespace) -> None:
-    samples = []
-    with tempfile.TemporaryFile("w+") as output, subprocess.Popen(
-            [WEIR, "bench", "--dir", cluster.dir, f"--shape={shape}", f"--keys={flags.keys}",
-             f"--rate={flags.rate}", f"--lookups={flags.lookups}", "--scans=0",
-             f"--warm-up={flags.warm_up}", f"--duration={flags.duration}", "--json",
-             *flags.bench.split()], stdout=output, stderr=subprocess.DEVNULL) as bench:
-        while bench.poll() is None:
-            samples.append(take_totals(cluster))
-            time.sleep(0.5)
-        output.seek(0)
-        result = json.loads(output.readlines()[-1])
+    words = words_of(dir=cluster.dir, shape=shape, keys=flags.keys, rate=flags.rate, scans=0,
+                     lookups=flags.lookups, warm_up=flags.warm_up, duration=flags.duration)
+    result, samples = sample_bench(words + flags.bench.split(), lambda: take_totals(cluster), 0.5)
     start = result["started_at"]
     inside = [one for one in samples if start <= one["time"] <= start + result["elapsed_s"]]
     last = inside[-1]
@@ -76,7 +62,6 @@ def measure(cluster: Cluster, shape: str, flags: argparse.Namespace) -> None:
           f"{last['process_resident_memory_bytes'] / 3 / MIB:.0f} MiB resident, with "
           f"{last.get('store_index_bytes', 0) / 3 / result['live_keys']:.2f} bytes of index and "
           "filter for each live key", flush=True)
-    assert bench.returncode == 0
 
 
 def main() -> None:
@@ -95,9 +80,7 @@ def main() -> None:
     pool = int(live / flags.ratio)
     print(f"{len(os.sched_getaffinity(0))} cores; {live} MiB live, {pool} MiB in each pool")
     for shape in flags.shapes:
-        with tempfile.TemporaryDirectory() as folder, closing(Cluster(Path(folder) / "c")) as one:
-            one.run("local", "up", f"--base-port={one.base_port}", "--memory=3",
-                    f"--pool-size={pool}MiB", *flags.up.split())
+        with local_cluster(None, "--memory=3", f"--pool-size={pool}MiB", *flags.up.split()) as one:
             measure(one, shape, flags)
 
 

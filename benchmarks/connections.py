@@ -8,18 +8,18 @@ import argparse
 import json
 import subprocess
 import sys
-import tempfile
 import time
-from contextlib import AbstractContextManager, closing, contextmanager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from pathlib import Path
 from typing import Callable, Iterator
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
+from failover import COMPUTE_COUNT, checked_load
+from harness import MIB, cluster_words, local_cluster, make_parser, result_of
+from spans import Span, measure
 
-import greedy  # noqa: E402
-from cluster import WEIR, Cluster  # noqa: E402
-from failover import COMPUTE_COUNT, Span, checked_load, measure  # noqa: E402
-from greedy import LARGE_GETS, LARGE_KEYS, MIB, command, flood  # noqa: E402
+import greedy
+from cluster import WEIR, Cluster
+from greedy import LARGE_GETS, LARGE_KEYS, command, flood
 
 Imposition = Callable[[], AbstractContextManager[object]]
 
@@ -54,7 +54,7 @@ def ledger(cluster: Cluster, addresses: list[str], flags: argparse.Namespace) ->
              f"--duration={flags.seconds}s"]
     with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as bench:
         yield
-        result = json.loads(bench.communicate()[0].splitlines()[-1])
+        result = result_of(bench.communicate()[0])
     print(f"{flags.connections} connections to {len(addresses)} node(s): their own worst write "
           f"{result['writes']['worst_ms']} ms, {result['wrong']} wrong answers")
 
@@ -106,39 +106,33 @@ def impose(cluster: Cluster, name: str, begin: Imposition, seconds: int) -> tupl
 
 
 def parse_flags() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = make_parser(__doc__)
     parser.add_argument("--only", nargs="+", metavar="NAME", help="of the rows that it prints")
     parser.add_argument("--seconds", type=int, default=5, help="for each row")
     parser.add_argument("--connections", type=int, default=10_000)
     parser.add_argument("--interface", choices=["client", "resp"], default="resp")
-    parser.add_argument("--ack", choices=["disk", "memory"], default="disk")
-    parser.add_argument("--rate", type=int, default=20_000)
-    parser.add_argument("--keys", type=int, default=100_000)
-    parser.add_argument("--lanes", type=int, default=2, help="of each node")
-    parser.add_argument("--dir", type=Path, help="where to make the cluster's temporary folder")
-    parser.add_argument("--logs", type=Path, help="copy the nodes' logs to this folder")
+    parser.set_defaults(rate=20_000, keys=100_000, compute_lanes=2, pool_size="2GiB")
     return parser.parse_args()
 
 
 def main() -> int:
     flags = parse_flags()
-    with tempfile.TemporaryDirectory(dir=flags.dir) as folder, \
-            closing(Cluster(Path(folder) / "cluster")) as cluster:
-        cluster.run("local", "up", f"--base-port={cluster.base_port}", f"--ack={flags.ack}",
-                    f"--compute={COMPUTE_COUNT}", f"--compute-lanes={flags.lanes}",
-                    f"--memory-lanes={flags.lanes}", "--pool-size=2GiB")
+    with local_cluster(flags.dir, *cluster_words(flags), f"--compute={COMPUTE_COUNT}",
+                       logs=flags.logs) as cluster:
         greedy.store_large_values(cluster)
         known = impositions(cluster, flags)
         with checked_load(cluster, flags) as result:
             spans = [impose(cluster, name, known[name], flags.seconds)
                      for name in flags.only or known]
     print("beside           worst ms: write  lookup  misses  MiB: before  growth  greedy MiB/s")
-    for span, memory in spans:
-        row = measure(span, result)
+    rows = [measure(span, result) for span, _ in spans]
+    for row, (span, memory) in zip(rows, spans):
         print(f"{span.name:16} {row['write_ms']:15.1f} {row['lookup_ms']:7.1f} {row['misses']:7} "
               + memory)
     print(f"{result['wrong']} wrong answers, {result['writes']['refused']} writes refused; "
           f"the generator's own worst stall was {result['worst_stall_ms']} ms")
+    if flags.json:
+        flags.json.write_text(json.dumps({"spans": rows, "bench": result}))
     return int(result["exit_code"])
 
 

@@ -7,41 +7,26 @@ without it, and brings it back. docs/performance.md describes the method.
 
 import argparse
 import json
-import math
 import os
-import shutil
 import signal
-import statistics
-import subprocess
 import sys
-import tempfile
 import time
 from collections import Counter
-from contextlib import closing, contextmanager
-from dataclasses import dataclass
-from pathlib import Path
-from typing import Any, Iterator
+from contextlib import AbstractContextManager
+from typing import Any
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
+from harness import background_bench, cluster_words, local_cluster, make_parser
+from spans import Span, measure, report
 
-from cluster import WEIR, Cluster  # noqa: E402
-from network import CLIENTS, Network  # noqa: E402
-from waiting import wait_until  # noqa: E402
+from cluster import Cluster
+from network import CLIENTS, Network
+from waiting import wait_until
 
 TARGETS = ["memory", "compute", "both"]
 MEANS = ["kill", "freeze", "cut"]
 COMPUTE_COUNT = 3
 # Redis clients connect to the others.
 COMPUTE_VICTIM = f"compute-{COMPUTE_COUNT - 1}"
-
-
-@dataclass
-class Span:
-    """A stretch of the run, in seconds since 1970."""
-
-    name: str
-    start: float
-    end: float
 
 
 class Trials:
@@ -122,53 +107,13 @@ class Trials:
                 self.cluster.start(name)
 
 
-def measure(span: Span, result: Any) -> dict[str, Any]:
-    first, last = (math.floor(at - result["started_at"]) for at in (span.start, span.end))
-    series = {name: values[first:last + 1] for name, values in result["timeline"].items()}
-    return {
-        "span": span.name,
-        "seconds": round(span.end - span.start, 1),
-        "write_ms": max(series["writes_worst_ms"] + series["deletes_worst_ms"]),
-        "lookup_ms": max(series["lookups_worst_ms"]),
-        "slow_lookup_share": max(slow / max(count, 1) for slow, count
-                                 in zip(series["lookups_slow"], series["lookups"])),
-        "misses": sum(series["misses"]),
-    }
-
-
-def report(rows: list[dict[str, Any]]) -> None:
-    print("span             trials  worst write, ms: median   worst  over 50  misses  "
-          "slow lookups  seconds")
-    for name in dict.fromkeys(row["span"] for row in rows):
-        own = [row for row in rows if row["span"] == name]
-        waits = [row["write_ms"] for row in own]
-        print(f"{name:16} {len(own):6} {statistics.median(waits):24.1f} {max(waits):7.1f} "
-              f"{sum(wait >= 50 for wait in waits):8} {sum(row['misses'] for row in own):7} "
-              f"{max(row['slow_lookup_share'] for row in own):13.2%} "
-              f"{statistics.median(row['seconds'] for row in own):8.1f}")
-
-
-@contextmanager
-def checked_load(cluster: Cluster, flags: argparse.Namespace) -> Iterator[dict[str, Any]]:
-    """Runs `weir bench` meanwhile. The dictionary then gets its result and its "exit_code"."""
-    words = [str(WEIR), "bench", f"--dir={cluster.dir}", f"--rate={flags.rate}", "--json",
-             f"--keys={flags.keys}", "--duration=2h", "--warm-up=10s"]
+def checked_load(cluster: Cluster, flags: argparse.Namespace) -> AbstractContextManager[Any]:
+    """A background_bench() through the interface that the flags name."""
+    options = {"rate": flags.rate, "keys": flags.keys, "warm_up": "10s"}
     if flags.interface == "resp":
         survivors = (node for node in cluster.nodes("compute") if node["name"] != COMPUTE_VICTIM)
-        words += ["--connections=64", "--resp=" + ",".join(node["resp"] for node in survivors)]
-    progress = cluster.dir / "bench.log"
-    with progress.open("w") as log:
-        load = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=log, text=True)
-    wait_until(lambda: load.poll() is not None or " writes, worst" in progress.read_text(), 600)
-    result: dict[str, Any] = {}
-    try:
-        yield result
-    finally:
-        load.send_signal(signal.SIGINT)
-        output = load.communicate()[0]
-        if flags.logs:
-            shutil.copytree(cluster.dir / "logs", flags.logs, dirs_exist_ok=True)
-    result.update(json.loads(output.splitlines()[-1]), exit_code=load.returncode)
+        options |= {"connections": 64, "resp": ",".join(node["resp"] for node in survivors)}
+    return background_bench(cluster, **options)
 
 
 def run_trials(trials: Trials, flags: argparse.Namespace) -> int:
@@ -188,33 +133,21 @@ def run_trials(trials: Trials, flags: argparse.Namespace) -> int:
     return int(result["exit_code"])
 
 
-def make_parser(description: str | None) -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(description=description)
-    parser.add_argument("--ack", choices=["disk", "memory"], default="disk")
+def make_trials_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = make_parser(description)
     parser.add_argument("--interface", choices=["client", "resp"], default="client")
     parser.add_argument("--targets", choices=TARGETS, nargs="+", default=TARGETS)
     parser.add_argument("--means", choices=MEANS, nargs="+", default=MEANS)
     parser.add_argument("--trials", type=int, default=10, help="of each target by each means")
-    parser.add_argument("--rate", type=int, default=350_000)
-    parser.add_argument("--keys", type=int, default=2_000_000)
-    parser.add_argument("--compute-lanes", type=int, default=4)
-    parser.add_argument("--memory-lanes", type=int, default=2)
-    parser.add_argument("--pool-size", default="4GiB")
-    parser.add_argument("--dir", type=Path, help="where to make the cluster's temporary folder")
-    parser.add_argument("--json", type=Path, help="write every span and the bench's result here")
-    parser.add_argument("--logs", type=Path, help="copy the nodes' logs to this folder")
     return parser
 
 
 def main() -> int:
-    flags = make_parser(__doc__).parse_args()
+    flags = make_trials_parser(__doc__).parse_args()
     network = Network()
-    with tempfile.TemporaryDirectory(dir=flags.dir) as folder, \
-            closing(Cluster(Path(folder) / "cluster")) as cluster:
-        # A fourth memory node to replace the failed one, without the default minute's wait.
-        cluster.run("local", "up", f"--compute={COMPUTE_COUNT}", "--memory=4", f"--ack={flags.ack}",
-                    f"--pool-size={flags.pool_size}", f"--compute-lanes={flags.compute_lanes}",
-                    f"--memory-lanes={flags.memory_lanes}", "--compute-args=--replace-after 1s")
+    # A fourth memory node to replace the failed one, without the default minute's wait.
+    with local_cluster(flags.dir, *cluster_words(flags), f"--compute={COMPUTE_COUNT}", "--memory=4",
+                       "--compute-args=--replace-after 1s", logs=flags.logs) as cluster:
         return run_trials(Trials(cluster, network), flags)
 
 

@@ -8,19 +8,11 @@ With a slowed disk, put the folder in memory, so that the real one adds nothing.
 import argparse
 import json
 import math
-import os
-import sys
 import tempfile
-from contextlib import closing
 from pathlib import Path
 from typing import Any
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-
-from cluster import Cluster  # noqa: E402
-from preload import preload  # noqa: E402
-
-MIB = 1 << 20
+from harness import MIB, local_cluster, result_of, slow_disks
 
 
 def parse_flags() -> argparse.Namespace:
@@ -42,13 +34,10 @@ def parse_flags() -> argparse.Namespace:
 
 
 def run(flags: argparse.Namespace, folder: Path, ack: str, rate: int) -> Any:
-    with (tempfile.TemporaryDirectory(dir=folder) as own,
-          closing(Cluster(Path(own) / "cluster")) as cluster):
-        cluster.run("local", "up", f"--base-port={cluster.base_port}", f"--ack={ack}",
-                    *flags.up.split())
+    with local_cluster(folder, f"--ack={ack}", *flags.up.split()) as cluster:
         output = cluster.run("bench", f"--rate={rate}", f"--keys={flags.keys}", "--json",
                              f"--duration={flags.duration}s", *flags.bench.split()).stdout
-    return json.loads(output.splitlines()[-1])
+    return result_of(output)
 
 
 def describe(result: Any) -> str:
@@ -84,9 +73,7 @@ def main() -> None:
     held = dict.fromkeys(flags.acks, 0)
     with tempfile.TemporaryDirectory(dir=flags.folder) as folder:
         if flags.disk_rate or flags.sync_ms:
-            os.environ["WEIR_TEST_DISK_RATE"] = str(flags.disk_rate * MIB)
-            os.environ["WEIR_TEST_SYNC_TIME"] = str(flags.sync_ms / 1000)
-            preload("slow_disk", Path(folder))
+            slow_disks(Path(folder), flags.disk_rate, flags.sync_ms)
         holding = list(flags.acks)
         for rate in sorted(flags.rates):
             for ack in list(holding):

@@ -6,25 +6,21 @@ same ranges, and another to a range of its own. Half the sustainable rate follow
 """
 
 import argparse
-import json
 import os
 import re
 import subprocess
-import sys
 import tempfile
 import time
-from contextlib import ExitStack, closing
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
 import redis
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
+from harness import local_cluster, result_of, slow_disks, words_of
 
-from cluster import WEIR, Cluster  # noqa: E402
-from preload import preload  # noqa: E402
+from cluster import WEIR, Cluster
 
-MIB = 1 << 20
 WAIT_MAX_MS = 50
 MODEST_RATE = 500
 
@@ -56,11 +52,9 @@ class Load:
     """One `weir bench`, which starts at once and is ended with the stack."""
 
     def __init__(self, stack: ExitStack, cluster: Cluster, **flags: object) -> None:
-        words = [f"--{name.replace('_', '-')}" + ("" if value is True else f"={value}")
-                 for name, value in flags.items()]
         self.errors = stack.enter_context(tempfile.TemporaryFile("w+"))
         self.process = stack.enter_context(subprocess.Popen(
-            [str(WEIR), "bench", f"--dir={cluster.dir}", "--json", *words],
+            [str(WEIR), "bench", f"--dir={cluster.dir}", "--json", *words_of(**flags)],
             stdout=subprocess.PIPE, stderr=self.errors))
         stack.callback(self.process.kill)
 
@@ -68,18 +62,20 @@ class Load:
         output = self.process.communicate()[0]
         self.errors.seek(0)
         assert self.process.returncode == 0, f"{self.errors.read()[-2000:]}{output[:2000]!r}"
-        return json.loads(output.splitlines()[-1])
+        return result_of(output)
 
 
-def start(cluster: Cluster, flags: argparse.Namespace) -> None:
+def start(stack: ExitStack, flags: argparse.Namespace) -> Cluster:
+    """The nodes inherit the last cores. This process, and so the loads, keep the rest."""
     cores = sorted(os.sched_getaffinity(0))
+    folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=flags.folder)))
     if flags.disk_rate:
-        os.environ["WEIR_TEST_DISK_RATE"] = str(flags.disk_rate * MIB)
-        preload("slow_disk", cluster.dir.parent)
+        slow_disks(folder, flags.disk_rate)
     os.sched_setaffinity(0, cores[-flags.cores:])
-    cluster.run("local", "up", f"--base-port={cluster.base_port}", f"--ack={flags.ack}",
-                f"--pool-size={flags.pool_mib}MiB")
+    cluster = stack.enter_context(
+        local_cluster(folder, f"--ack={flags.ack}", f"--pool-size={flags.pool_mib}MiB"))
     os.sched_setaffinity(0, cores[:-flags.cores] or cores)
+    return cluster
 
 
 def success_quantile_ms(outcomes: Any, quantile: float) -> float:
@@ -122,9 +118,7 @@ def peak_mib(cluster: Cluster, role: str) -> int:
 def main() -> None:
     flags = parse_flags()
     with ExitStack() as stack:
-        folder = stack.enter_context(tempfile.TemporaryDirectory(dir=flags.folder))
-        cluster = stack.enter_context(closing(Cluster(Path(folder) / "cluster")))
-        start(cluster, flags)
+        cluster = start(stack, flags)
         way = {"interface": flags.interface, "lookups": flags.lookups, "scans": 0}
         heavy = {**way, "keys": flags.keys, "threads": flags.threads}
         if flags.interface == "resp":

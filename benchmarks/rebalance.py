@@ -8,21 +8,17 @@ import argparse
 import contextlib
 import json
 import random
-import shutil
 import signal
-import subprocess
 import sys
-import tempfile
 import time
 from collections import Counter
-from pathlib import Path
 from typing import Any, Callable, Iterator
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
+from harness import background_bench, cluster_words, local_cluster, make_parser
+from spans import Span, measure, report
 
-from cluster import WEIR, Cluster  # noqa: E402
-from failover import Span, measure, report  # noqa: E402
-from waiting import wait_until  # noqa: E402
+from cluster import Cluster
+from waiting import wait_until
 
 WORK = {"compute": "weir_owner_writes_total", "memory": "weir_pool_written_bytes_total"}
 # A load is spread once every node has between these shares of the mean.
@@ -40,7 +36,7 @@ class Scenario:
 
     def spread(self) -> None:
         """With so few keys that loading them spreads nothing."""
-        with self._load("--keys=10000", wait=False):
+        with self._load(keys=10_000, wait=False):
             wait_until(lambda: sum(self._totals("compute").values()) > 0)
             with self._span("first spread"):
                 self._await_even()
@@ -48,7 +44,7 @@ class Scenario:
                 time.sleep(5)
 
     def changes(self) -> None:
-        with self._load("--warm-up=5s"):
+        with self._load(warm_up="5s"):
             self._await_even()
             with self._span("no change"):
                 time.sleep(3)
@@ -64,7 +60,7 @@ class Scenario:
                 self.drained.add(f"{role}-0")
 
     def restart(self) -> None:
-        with self._load("--warm-up=5s"):
+        with self._load(warm_up="5s"):
             self._await_even()
             for role in ("etcd", *WORK):
                 for node in self.cluster.nodes(role):
@@ -77,7 +73,7 @@ class Scenario:
     def surge(self) -> None:
         """It lasts for the middle third of the run."""
         third_s = 10
-        with self._load("--shape=surge", "--warm-up=5s", f"--duration={3 * third_s}s"):
+        with self._load(shape="surge", warm_up="5s", duration=f"{3 * third_s}s"):
             with self._span("before surge"):
                 time.sleep(third_s - 3)
             with self._span("surge"):
@@ -92,7 +88,7 @@ class Scenario:
 
     def ascending(self) -> None:
         """At a third of the rate, as one lane takes all the writes."""
-        with self._load("--shape=time-ordered", "--warm-up=5s", f"--rate={self.flags.rate // 3}"):
+        with self._load(shape="time-ordered", warm_up="5s", rate=self.flags.rate // 3):
             before, copied = self._totals("memory"), -self._copied_bytes()
             with self._span("ascending keys"):
                 time.sleep(30)
@@ -141,21 +137,10 @@ class Scenario:
         time.sleep(1)
 
     @contextlib.contextmanager
-    def _load(self, *more: str, wait: bool = True) -> Iterator[None]:
-        options = {"--dir": self.cluster.dir, "--rate": self.flags.rate, "--keys": self.flags.keys,
-                   "--duration": "2h"} | dict(word.split("=") for word in more)
-        words = [str(WEIR), "bench", "--json", *(f"{k}={v}" for k, v in options.items())]
-        progress = self.cluster.dir / "logs/bench.log"
-        with progress.open("w") as log:
-            load = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=log, text=True)
-        try:
-            wait_until(lambda: not wait or load.poll() is not None
-                       or " writes, worst" in progress.read_text(), 600)
+    def _load(self, **more: Any) -> Iterator[None]:
+        options = {"rate": self.flags.rate, "keys": self.flags.keys, **more}
+        with background_bench(self.cluster, **options) as self.result:
             yield
-        finally:
-            load.send_signal(signal.SIGINT)
-            output = load.communicate()[0]
-        self.result = json.loads(output.splitlines()[-1])
 
 
 SCENARIOS: dict[str, Callable[[Scenario], None]] = {
@@ -164,37 +149,21 @@ SCENARIOS: dict[str, Callable[[Scenario], None]] = {
 
 
 def play(name: str, flags: argparse.Namespace) -> Scenario:
-    with tempfile.TemporaryDirectory(dir=flags.dir) as folder, \
-            contextlib.closing(Cluster(Path(folder) / "cluster")) as cluster:
-        settings = ("ack", "compute", "memory", "compute_lanes", "memory_lanes", "pool_size",
-                    "range_size")
-        cluster.run("local", "up", f"--base-port={cluster.base_port}",
-                    *(f"--{key.replace('_', '-')}={getattr(flags, key)}" for key in settings))
+    with local_cluster(flags.dir, *cluster_words(flags),
+                       logs=flags.logs and flags.logs / name) as cluster:
         scenario = Scenario(cluster, flags)
-        try:
-            SCENARIOS[name](scenario)
-        finally:
-            if flags.logs:
-                shutil.copytree(cluster.dir / "logs", flags.logs / name, dirs_exist_ok=True)
+        SCENARIOS[name](scenario)
     return scenario
 
 
 def parse_flags() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = make_parser(__doc__)
     parser.add_argument("--scenarios", choices=SCENARIOS, nargs="+", default=list(SCENARIOS))
     parser.add_argument("--trials", type=int, default=1, help="of each scenario")
-    parser.add_argument("--ack", choices=["disk", "memory"], default="disk")
-    parser.add_argument("--rate", type=int, default=350_000)
-    parser.add_argument("--keys", type=int, default=2_000_000)
     parser.add_argument("--compute", type=int, default=3)
     parser.add_argument("--memory", type=int, default=5)
-    parser.add_argument("--compute-lanes", type=int, default=3)
-    parser.add_argument("--memory-lanes", type=int, default=2)
-    parser.add_argument("--pool-size", default="3GiB")
     parser.add_argument("--range-size", default="256MiB")
-    parser.add_argument("--dir", type=Path, help="where to make the clusters' temporary folders")
-    parser.add_argument("--json", type=Path, help="write every span and the bench's results here")
-    parser.add_argument("--logs", type=Path, help="copy the nodes' logs to this folder")
+    parser.set_defaults(compute_lanes=3, pool_size="3GiB")
     return parser.parse_args()
 
 

@@ -5,17 +5,11 @@ A closed-loop `weir bench` runs on a local cluster, beside processes that only s
 """
 
 import argparse
-import json
 import os
 import subprocess
-import sys
-import tempfile
-from contextlib import ExitStack, closing
-from pathlib import Path
+from contextlib import ExitStack
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-
-from cluster import Cluster  # noqa: E402
+from harness import local_cluster, result_of
 
 
 def main() -> None:
@@ -23,10 +17,7 @@ def main() -> None:
     parser.add_argument("--duration", default="60s")
     parser.add_argument("--spinners-per-core", type=int, default=2)
     flags = parser.parse_args()
-    with ExitStack() as stack:
-        folder = stack.enter_context(tempfile.TemporaryDirectory())
-        cluster = stack.enter_context(closing(Cluster(Path(folder) / "cluster")))
-        cluster.run("local", "up", f"--base-port={cluster.base_port}", "--pool-size=2GiB")
+    with local_cluster(None, "--pool-size=2GiB") as cluster, ExitStack() as stack:
         for _ in range(flags.spinners_per_core * len(os.sched_getaffinity(0))):
             # Linux shares the cores out by session first, and each node has its own.
             spinner = subprocess.Popen(["sh", "-c", "while :; do :; done"], start_new_session=True)
@@ -34,7 +25,7 @@ def main() -> None:
             stack.callback(spinner.kill)
         output = cluster.run("bench", "--closed-loop", "--keys=1000000", "--json",
                              f"--duration={flags.duration}").stdout
-    result = json.loads(output.splitlines()[-1])
+    result = result_of(output)
     totals = result["node_totals"]
     print(f"{result['writes']['rate']:.0f} writes/s, worst {result['writes']['worst_ms']:.0f} ms, "
           f"{result['wrong']} wrong answers; "

@@ -5,16 +5,15 @@ It splits the benchmark's keys evenly, waits until the planner has spread the ra
 runs the trials of failover.py on nodes that own at least their share.
 """
 
-import argparse
 import sys
-import tempfile
 import time
 from collections import Counter
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Iterator
 
-from failover import Trials, make_parser, run_trials
+from failover import Trials, make_trials_parser, run_trials
+from harness import cluster_words, local_cluster
 
 from cluster import Cluster
 from network import Network
@@ -103,18 +102,8 @@ def idle_cores(cluster: Cluster) -> str:
                      for role, used in before.items())
 
 
-def build(cluster: Cluster, flags: argparse.Namespace) -> None:
-    with timed("start"):
-        cluster.run("local", "up", f"--compute={flags.compute}", f"--memory={flags.memory}",
-                    f"--base-port={cluster.base_port}", f"--ack={flags.ack}",
-                    f"--pool-size={flags.pool_size}", f"--compute-lanes={flags.compute_lanes}",
-                    f"--memory-lanes={flags.memory_lanes}")
-    with timed("split and spread"):
-        split_evenly(cluster, flags.ranges)
-
-
 def main() -> int:
-    parser = make_parser(__doc__)
+    parser = make_trials_parser(__doc__)
     parser.add_argument("--compute", type=int, default=20)
     parser.add_argument("--memory", type=int, default=40)
     parser.add_argument("--ranges", type=int, default=3000)
@@ -122,9 +111,12 @@ def main() -> int:
                         compute_lanes=1, memory_lanes=1, pool_size="1GiB")
     flags = parser.parse_args()
     network = Network()
-    with tempfile.TemporaryDirectory(dir=flags.dir) as folder, \
-            closing(Cluster(Path(folder) / "cluster")) as cluster:
-        build(cluster, flags)
+    with ExitStack() as stack:
+        with timed("start"):
+            cluster = stack.enter_context(
+                local_cluster(flags.dir, *cluster_words(flags), logs=flags.logs))
+        with timed("split and spread"):
+            split_evenly(cluster, flags.ranges)
         with timed("status"):
             cluster.status()
         print(describe(cluster))

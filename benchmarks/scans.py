@@ -12,18 +12,18 @@ import re
 import socket
 import statistics
 import sys
-import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from pathlib import Path
 from typing import Any, Callable
 
-from failover import COMPUTE_COUNT, Span, checked_load, measure
+from failover import COMPUTE_COUNT, checked_load
+from harness import cluster_words, local_cluster, make_parser
 from scale import split_evenly
+from spans import Span, measure
 
-from cluster import Cluster  # Importing failover has put the tests on the path.
+from cluster import Cluster
 from recorded.recorder import encode
 
 KEY = re.compile(rb"\r\n(ledger/[^\r]*)\r\n")
@@ -159,33 +159,21 @@ def report(rows: list[dict[str, Any]]) -> None:
 
 
 def parse_flags() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--ack", choices=["disk", "memory"], default="disk")
+    parser = make_parser(__doc__)
     parser.add_argument("--interface", choices=["client", "resp"], default="client",
                         help="of the load")
     parser.add_argument("--kinds", choices=KINDS, nargs="+", default=list(KINDS))
     parser.add_argument("--trials", type=int, default=1, help="of each kind")
     parser.add_argument("--seconds", type=float, default=10, help="of each trial")
-    parser.add_argument("--rate", type=int, default=300_000)
-    parser.add_argument("--keys", type=int, default=2_000_000)
     parser.add_argument("--ranges", type=int, help="split into this many first")
-    parser.add_argument("--compute-lanes", type=int, default=4)
-    parser.add_argument("--memory-lanes", type=int, default=2)
-    parser.add_argument("--pool-size", default="4GiB")
-    parser.add_argument("--dir", type=Path, help="where to make the cluster's temporary folder")
-    parser.add_argument("--json", type=Path, help="write every trial and the bench's result here")
-    parser.add_argument("--logs", type=Path, help="copy the nodes' logs to this folder")
+    parser.set_defaults(rate=300_000)
     return parser.parse_args()
 
 
 def main() -> int:
     flags = parse_flags()
-    with tempfile.TemporaryDirectory(dir=flags.dir) as folder, \
-            closing(Cluster(Path(folder) / "cluster")) as cluster:
-        cluster.run("local", "up", f"--base-port={cluster.base_port}", f"--ack={flags.ack}",
-                    f"--compute={COMPUTE_COUNT}", "--memory=3", f"--pool-size={flags.pool_size}",
-                    f"--compute-lanes={flags.compute_lanes}",
-                    f"--memory-lanes={flags.memory_lanes}")
+    with local_cluster(flags.dir, *cluster_words(flags), f"--compute={COMPUTE_COUNT}", "--memory=3",
+                       logs=flags.logs) as cluster:
         if flags.ranges:
             split_evenly(cluster, flags.ranges)
         with checked_load(cluster, flags) as result:

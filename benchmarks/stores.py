@@ -4,10 +4,8 @@ docs/peers.md gives the reason for each setting.
 """
 
 import argparse
-import json
 import os
 import subprocess
-import sys
 import tempfile
 import time
 from contextlib import ExitStack, closing, contextmanager
@@ -17,11 +15,11 @@ from typing import Any, Iterator
 
 import redis
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
+from harness import local_cluster, sample_bench
 
-from cluster import WEIR, Cluster, reserve_ports  # noqa: E402
-from greedy import repeating  # noqa: E402
-from waiting import wait_until  # noqa: E402
+from cluster import reserve_ports
+from greedy import repeating
+from waiting import wait_until
 
 COPY_COUNT = 3
 WINDOW = 8192  # Of each thread in a closed loop, so that no store waits for the load.
@@ -81,18 +79,9 @@ class Store:
 
     def bench(self, *flags: str) -> dict[str, Any]:
         """The report, with "cpu": the store's CPU-seconds for a million SETs and lookups."""
-        samples = []
-        with tempfile.TemporaryFile("w+") as output, \
-                subprocess.Popen([str(WEIR), "bench", *self.bench_flags, *flags, "--json"],
-                                 stdout=output, stderr=subprocess.STDOUT) as load:
-            while load.poll() is None:
-                samples.append((time.time(), self.cpu_seconds()))
-                time.sleep(SAMPLE_PERIOD_S)
-            output.seek(0)
-            text = output.read()
-        if load.returncode != 0:
-            raise RuntimeError(f"weir bench {' '.join(flags)} failed:\n{text[-2000:]}")
-        report: dict[str, Any] = json.loads(text.splitlines()[-1])
+        report: dict[str, Any]
+        report, samples = sample_bench([*self.bench_flags, *flags],
+                                       lambda: (time.time(), self.cpu_seconds()), SAMPLE_PERIOD_S)
         start = report["started_at"]
         timed = [sample for sample in samples if 0 <= sample[0] - start <= report["elapsed_s"]]
         cores = (timed[-1][1] - timed[0][1]) / (timed[-1][0] - timed[0][0])
@@ -122,8 +111,7 @@ def running(name: str, flags: argparse.Namespace) -> Iterator[Store]:
         if name in PEERS:
             yield start_peer(PEERS[name], Path(folder), flags, stack)
             return
-        cluster = stack.enter_context(closing(Cluster(Path(folder) / "cluster")))
-        cluster.run("local", "up", f"--base-port={cluster.base_port}", *flags.weir_flags.split())
+        cluster = stack.enter_context(local_cluster(folder, *flags.weir_flags.split()))
         compute = cluster.nodes("compute")
         yield Store([f"--dir={cluster.dir}", "--interface=" + name.removeprefix("weir-")],
                     [node["resp"] for node in compute], [node["pid"] for node in cluster.nodes()],

@@ -16,7 +16,7 @@ struct MetricsSource {
   std::function<std::optional<std::string>()> fetch;
 };
 
-// The series of a page whose names end in "_total", each summed over its labels.
+// The series of a page whose names end in "_total" or "_sum", each summed over its labels.
 using Totals = std::map<std::string, double, std::less<>>;
 Totals ParseTotals(std::string_view page);
 
