@@ -31,7 +31,7 @@ struct Request {
 struct WrongAnswers {
   static constexpr size_t kExamplesMax = 5;
 
-  Gauge count;
+  SharedNumber count;
   std::vector<std::string> examples;
 
   void Merge(const WrongAnswers& other);

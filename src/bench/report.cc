@@ -12,7 +12,7 @@ using Json = nlohmann::ordered_json;
 constexpr std::pair<std::string_view, double> kQuantiles[] = {
     {"p50", 0.5}, {"p90", 0.9}, {"p99", 0.99}, {"p99.9", 0.999}, {"p99.99", 0.9999}};
 
-double Milliseconds(const Gauge& ns) { return ns / 1e6; }
+double Milliseconds(const SharedNumber& ns) { return ns / 1e6; }
 using bench::Milliseconds;
 
 std::string Heading(const Result& result) {

@@ -15,7 +15,7 @@ using testing::HasSubstr;
 TEST(HistogramTest, RanksAreNeverUnderstatedAndCloseAfterMerging) {
   Random random(1);
   std::vector<Duration> waits;
-  Histogram halves[2];
+  WaitHistogram halves[2];
   for (int i = 0; i < 5000; ++i) {
     halves[i % 2].Add(waits.emplace_back(random.Next() >> (8 + random.Below(56))));
   }

@@ -73,7 +73,7 @@ class Runner {
   absl::StatusOr<Result> Run() && {
     const CostMeter load_meter(surroundings_.metrics);
     const Instant load_began = Now();
-    WEIR_TRY(Sweep(kWrite, "load"));
+    WEIR_TRY(RunPass(kWrite, "load"));
     result_.load_time = Now() - load_began;
     if (!settings_.start_at) Settle(load_meter);
 
@@ -82,20 +82,20 @@ class Runner {
     RunTimed(*begin + settings_.warm_up);
 
     if (settings_.read_back && !stop_) {
-      result_.afterwards = Sweep(kLookup, "read back");
-      result_.keys_read_back = Swept();
+      result_.afterwards = RunPass(kLookup, "read back");
+      result_.keys_read_back = PassedCount();
     }
-    if (settings_.clean_up && !stop_) result_.afterwards.Update(Sweep(kDelete, "clean up"));
+    if (settings_.clean_up && !stop_) result_.afterwards.Update(RunPass(kDelete, "clean up"));
     for (const Worker& worker : workers_) result_.wrong.Merge(worker.wrong());
     return std::move(result_);
   }
 
  private:
-  absl::Status Sweep(Kind kind, std::string_view name) {
+  absl::Status RunPass(Kind kind, std::string_view name) {
     const Instant began = Now();
-    Phase phase(workers_, [kind](Worker& worker) { return worker.Sweep(kind); });
+    Phase phase(workers_, [kind](Worker& worker) { return worker.RunPass(kind); });
     const auto show = [&] {
-      const uint64_t done = std::min(Swept(), result_.live_keys);
+      const uint64_t done = std::min(PassedCount(), result_.live_keys);
       surroundings_.progress(fmt::format("{}: {} of {} keys, {:.0f}/s", name, done,
                                          result_.live_keys, done / Seconds(Now() - began)));
     };
@@ -125,9 +125,9 @@ class Runner {
     }
   }
 
-  uint64_t Swept() const {
+  uint64_t PassedCount() const {
     uint64_t count = 0;
-    for (const Worker& worker : workers_) count += worker.swept();
+    for (const Worker& worker : workers_) count += worker.passed_count();
     return count;
   }
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/types.h"
-#include "bench/histogram.h"
+#include "bench/wait_histogram.h"
 #include "weir/types.h"
 
 namespace weir::bench {
@@ -22,11 +22,11 @@ inline constexpr Duration kWriteWaitMax = 50ms;
 inline constexpr Duration kLookupP99Max = 20ms;
 
 // A number that one thread changes, with plain loads and stores, while others read it.
-class Gauge {
+class SharedNumber {
  public:
-  Gauge() = default;
-  Gauge(const Gauge& other) { Set(other); }
-  Gauge& operator=(const Gauge& other) {
+  SharedNumber() = default;
+  SharedNumber(const SharedNumber& other) { Set(other); }
+  SharedNumber& operator=(const SharedNumber& other) {
     Set(other);
     return *this;
   }
@@ -42,19 +42,19 @@ class Gauge {
 
 // What ended within one second of the run.
 struct Second {
-  std::array<Gauge, kKindCount> done;
-  std::array<Gauge, kKindCount> worst_ns;
-  Gauge misses;
-  Gauge slow_lookups;  // Those that failed, or took kLookupP99Max or longer.
-  Gauge stall_ns;
+  std::array<SharedNumber, kKindCount> done;
+  std::array<SharedNumber, kKindCount> worst_ns;
+  SharedNumber misses;
+  SharedNumber slow_lookups;  // Those that failed, or took kLookupP99Max or longer.
+  SharedNumber stall_ns;
 
   void Merge(const Second& other);
 };
 
 // What became of the operations of one kind.
 struct Outcomes {
-  Histogram waits;    // Of those that succeeded.
-  uint64_t slow = 0;  // Writes and deletes that succeeded after more than kWriteWaitMax.
+  WaitHistogram waits;  // Of those that succeeded.
+  uint64_t slow = 0;    // Writes and deletes that succeeded after more than kWriteWaitMax.
   uint64_t refused = 0;
   uint64_t slow_refused = 0;  // Those of them that took more than kWriteWaitMax.
   uint64_t unknown = 0;       // Also those that were never answered.

@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kBatchMax = 2048;
 constexpr Duration kPollMax = 10ms;
 // Waits do not matter outside the timed run, and few threads must keep the whole store busy.
-constexpr size_t kSweepWindows = 4;
+constexpr size_t kPassWindows = 4;
 constexpr Duration kRetryPause = 5ms;
 constexpr Duration kPatienceWhenStopped = 1s;
 
@@ -31,31 +31,31 @@ Worker::Worker(const Settings& settings, RunId run, uint32_t thread, std::unique
   for (const Trips& trips : workload_.populations()) live_count_ += trips.live_count();
 }
 
-absl::Status Worker::Sweep(Kind kind) {
-  sweeping_ = true;
-  swept_.Set(0);
+absl::Status Worker::RunPass(Kind kind) {
+  in_pass_ = true;
+  passed_count_.Set(0);
   retries_.clear();
   if (kind == kDelete) retries_.swap(workload_.undeleted());
   absl::Status status;
   for (Trips& trips : workload_.populations()) {
-    if (status.ok()) status = SweepOne(kind, trips);
+    if (status.ok()) status = PassOver(kind, trips);
   }
   driver_.Abandon();
-  sweeping_ = false;
+  in_pass_ = false;
   return status;
 }
 
-absl::Status Worker::SweepOne(Kind kind, Trips& trips) {
-  sweep_failure_ = absl::UnavailableError("no answer");
+absl::Status Worker::PassOver(Kind kind, Trips& trips) {
+  pass_failure_ = absl::UnavailableError("no answer");
   Instant progress_at = Now();
   uint64_t next = 0;
   while (next < trips.live_count() || !retries_.empty() || driver_.backlog() > 0) {
     if (stop_) return absl::CancelledError("interrupted");
-    if (absl::IsInvalidArgument(sweep_failure_)) return sweep_failure_;
+    if (absl::IsInvalidArgument(pass_failure_)) return pass_failure_;
     const Instant now = Now();
-    if (now - progress_at > settings_.patience) return sweep_failure_;
+    if (now - progress_at > settings_.patience) return pass_failure_;
 
-    while (now >= resume_at_ && driver_.backlog() < kSweepWindows * settings_.window) {
+    while (now >= resume_at_ && driver_.backlog() < kPassWindows * settings_.window) {
       if (!retries_.empty()) {
         driver_.Issue(retries_.front());
         retries_.pop_front();
@@ -65,9 +65,9 @@ absl::Status Worker::SweepOne(Kind kind, Trips& trips) {
         break;
       }
     }
-    const int64_t swept_before = swept_;
+    const int64_t count_before = passed_count_;
     driver_.Poll(kRetryPause);
-    if (swept_ != swept_before) progress_at = Now();
+    if (passed_count_ != count_before) progress_at = Now();
   }
   return absl::OkStatus();
 }
@@ -140,20 +140,20 @@ void Worker::AwaitLastAnswers() {
 }
 
 void Worker::OnAnswer(const Request& request, const Status& status, size_t size, Instant now) {
-  if (sweeping_) return OnSweepAnswer(request, status);
+  if (in_pass_) return OnPassAnswer(request, status);
   if (request.kind == kDelete && !status.ok()) workload_.undeleted().push_back(request);
   if (request.due < start_) return;
   tally_.Answered(request.kind, request.due - start_, now - start_, status);
   if (status.ok()) tally_.written_bytes += size;
 }
 
-void Worker::OnSweepAnswer(const Request& request, const Status& status) {
-  if (status.ok()) return swept_.Add();
+void Worker::OnPassAnswer(const Request& request, const Status& status) {
+  if (status.ok()) return passed_count_.Add();
   retries_.push_back(request);
   resume_at_ = Now() + kRetryPause;
   const std::string message = Printable(status.message);
-  sweep_failure_ = status.code == Status::Code::kInvalid ? absl::InvalidArgumentError(message)
-                                                         : absl::UnavailableError(message);
+  pass_failure_ = status.code == Status::Code::kInvalid ? absl::InvalidArgumentError(message)
+                                                        : absl::UnavailableError(message);
 }
 
 }  // namespace weir::bench

@@ -39,7 +39,7 @@ bool Dispatcher::Sheds(std::string_view key) {
   if (errand_count_ < kModestErrandCount || loop_.now() > limited_until_) return false;
   const Path& path = locator_.PathOf(key);
   if (!path.open() ||
-      path.link()->shares().Allows(Shares::FlowOf(party_, path.range()), loop_.now())) {
+      path.link()->flows().Allows(FlowLimiter::FlowOf(party_, path.range()), loop_.now())) {
     return false;
   }
   shed.Add();
@@ -65,9 +65,9 @@ Link& Dispatcher::Answered(Errand& errand, Code code) {
   Link& link = *errand.link_;
   errand.in_flight_ = false;
   link.Note(code);
-  link.shares().OnEnded(errand.flow_);
-  if (!link.down()) link.shares().OnAnswered(loop_.now(), AttentiveTime() - errand.sent_);
-  if (link.shares().limited()) limited_until_ = loop_.now() + kLimitLifetime;
+  link.flows().OnEnded(errand.flow_);
+  if (!link.down()) link.flows().OnAnswered(loop_.now(), AttentiveTime() - errand.sent_);
+  if (link.flows().limited()) limited_until_ = loop_.now() + kLimitLifetime;
   return link;
 }
 
@@ -165,14 +165,14 @@ void Dispatcher::TrySend(Errand& errand, Target target) {
   errand.link_ = &link;
   errand.in_flight_ = true;
   errand.sent_ = AttentiveTime();
-  errand.flow_ = Shares::FlowOf(errand.party_, target.range);
-  link.shares().OnSent(errand.flow_);
+  errand.flow_ = FlowLimiter::FlowOf(errand.party_, target.range);
+  link.flows().OnSent(errand.flow_);
   errand.call_ = errand.Send(link.caller());
 }
 
 void Dispatcher::Abandon(Errand& errand) {
   errand.link_->Abandon(errand.call_);
-  errand.link_->shares().OnEnded(errand.flow_);
+  errand.link_->flows().OnEnded(errand.flow_);
   errand.in_flight_ = false;
   errand.OnUncertain();
 }

@@ -44,7 +44,7 @@ class Errand {
   Duration sent_{};
   Instant not_before_;
   uint32_t failure_count_ = 0;
-  Shares::Flow flow_ = 0;
+  FlowLimiter::Flow flow_ = 0;
   bool in_flight_ = false;
 };
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/shares.h"
+#include "client/flow_limiter.h"
 #include "rpc/caller.h"
 
 namespace weir::client {
@@ -11,7 +11,7 @@ class Link {
   Link(io::Loop& loop, io::Endpoint endpoint) : loop_(loop), caller_(loop, std::move(endpoint)) {}
 
   rpc::Caller& caller() { return caller_; }
-  Shares& shares() { return shares_; }
+  FlowLimiter& flows() { return flows_; }
   const std::string& address() const { return caller_.endpoint().address; }
 
   // Must be told how each call ended.
@@ -69,7 +69,7 @@ class Link {
   Instant retry_at_;
   Instant distrusted_until_;
   size_t probe_count_ = 0;
-  Shares shares_;
+  FlowLimiter flows_;
 };
 
 }  // namespace weir::client

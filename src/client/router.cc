@@ -19,7 +19,7 @@ Status ValidateKey(std::string_view key) {
 
 // Further bytes cannot change how a bound compares with any valid key.
 Bounds IntervalOf(std::string_view start, std::string_view end) {
-  constexpr size_t kBoundSizeMax = kKeySizeMax + 1;
+  using wire::kBoundSizeMax;
   return {std::string(start.substr(0, kBoundSizeMax)), std::string(end.substr(0, kBoundSizeMax))};
 }
 

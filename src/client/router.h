@@ -11,6 +11,10 @@ namespace weir::client {
 
 // A Store on a loop: what weir::Client, the Redis front end and the simulator all use. Destroying
 // it drops the callbacks that have not run, and must not be done from one of them.
+//
+// It checks each operation, and takes a share of its Allowance. Writes then numbers a write, and
+// Reads runs the rest, such as a Scan or a MultiGet over a Snapshot. Each call that they make is an
+// Errand, which the Dispatcher sends, and sends again, on the Link that the Locator finds.
 class Router : public Store {
  public:
   // Whether every callback has run.

@@ -12,8 +12,6 @@ using rpc::Code;
 
 constexpr Duration kRefusedPatience = 1s;
 constexpr Duration kUncertainPatience = 5s;
-// How far a range's floor for all clients trails its owner's clock.
-constexpr uint64_t kHorizonLagNs = Duration(30s).count();
 
 constexpr size_t kInlineSize = 448;
 
@@ -154,10 +152,12 @@ class Writes::Write final : public Errand {
   std::string_view operations_;
   uint32_t step_count_;
   Slab<Write>::Index place_ = 0;
+  // Its neighbours by number, among all unresolved writes.
   Write* lower_ = nullptr;
   Write* higher_ = nullptr;
   uint64_t number_ = 0;
   uint64_t group_ = 0;
+  // And in its chain.
   Write* before_ = nullptr;
   Write* behind_ = nullptr;
 
@@ -168,7 +168,7 @@ class Writes::Write final : public Errand {
 
   bool puts_;
   bool was_out_of_order_ = false;
-  bool shed_ = false;
+  bool shed_ = false;       // See ShedRestOfChain().
   bool stale_ = false;      // It needs a new number, and may have one.
   bool uncertain_ = false;  // Some attempt may take effect.
   bool overtaken_ = false;  // It or a later write of its chain was acknowledged.
@@ -229,7 +229,7 @@ void Writes::RaiseNumbersPast(std::string_view stale_detail) {
   Fixed64 floor;
   // No clock reads that much, and numbers that followed it could wrap around.
   if (!Decode(stale_detail, floor) || floor > uint64_t{INT64_MAX}) return;
-  const uint64_t owners_time = floor + kHorizonLagNs;
+  const uint64_t owners_time = floor + wire::Write::kHorizonLag.count();
   const uint64_t own_time = loop_.WallTime();
   if (owners_time > own_time) clock_offset_ = std::max(clock_offset_, owners_time - own_time);
 }

@@ -14,8 +14,10 @@ namespace weir::client {
 // Numbers a client's writes and retries them, so that each is applied at most once and those of one
 // group in the order of issue. See wire::Write for what owners do with the numbers.
 //
-// 1. Numbers rise along each group's chain of unresolved writes, and every attempt names the write
-//    before it in the chain.
+// A chain is the unresolved writes of one group. The floor is the lowest number that is still
+// awaited; every attempt carries it, and a range that has logged it refuses all lower numbers.
+//
+// 1. Numbers rise along each chain, and every attempt names the write before it in the chain.
 // 2. A write leaves its chain only once it cannot land behind a later one: it was acknowledged,
 //    every attempt was refused, or the floor that later attempts carry has passed it.
 // 3. A write gets a new number only if every attempt under the old one was refused.

@@ -14,7 +14,7 @@ constexpr double kCrowdedFactor = 1.4;
 
 }  // namespace
 
-void Scales::AddLane(const std::string& node, bool closed, Fitness fitness) {
+void LaneBalancer::AddLane(const std::string& node, bool closed, Fitness fitness) {
   const size_t index = std::ranges::find(nodes_, node, &Node::name) - nodes_.begin();
   if (index == nodes_.size()) nodes_.push_back({node});
   ++nodes_[index].lane_count;
@@ -22,30 +22,30 @@ void Scales::AddLane(const std::string& node, bool closed, Fitness fitness) {
   lanes_.push_back({index, closed, fitness.strained, fitness.handicap});
 }
 
-void Scales::Add(size_t lane, const Item& item, bool movable) {
+void LaneBalancer::Add(size_t lane, const Item& item, bool movable) {
   Count(lane, item, 1);
   ++item_count_;
   total_load_ += item.load;
   if (movable) lanes_[lane].items.push_back(item);
 }
 
-void Scales::Count(size_t lane, const Item& item, int sign) {
+void LaneBalancer::Count(size_t lane, const Item& item, int sign) {
   lanes_[lane].load += sign * item.load;
   lanes_[lane].count += sign;
   nodes_[lanes_[lane].node].load += sign * item.load;
   for (const std::string& node : item.replicas) lanes_[lane].links.Add(node, sign);
 }
 
-std::pair<double, double> Scales::Weight(size_t lane) const {
+std::pair<double, double> LaneBalancer::Weight(size_t lane) const {
   return {lanes_[lane].load, nodes_[lanes_[lane].node].load};
 }
 
-bool Scales::IsUnfit(const Lane& lane) const {
+bool LaneBalancer::IsUnfit(const Lane& lane) const {
   const double mean_count = static_cast<double>(item_count_) / static_cast<double>(lanes_.size());
   return lane.strained || lane.count > kCrowdedFactor * mean_count + 1;
 }
 
-size_t Scales::Lightest() const {
+size_t LaneBalancer::Lightest() const {
   const auto rank = [&](size_t lane) {
     return std::tuple(lanes_[lane].closed, IsUnfit(lanes_[lane]), Weight(lane));
   };
@@ -56,7 +56,7 @@ size_t Scales::Lightest() const {
   return lightest;
 }
 
-size_t Scales::TargetFor(size_t from, double slack) const {
+size_t LaneBalancer::TargetFor(size_t from, double slack) const {
   const size_t lightest = Lightest();
   const double source_load = lanes_[from].load;
   const double load_max = std::lerp(lanes_[lightest].load, source_load, kNearlyLightest);
@@ -79,7 +79,7 @@ size_t Scales::TargetFor(size_t from, double slack) const {
 }
 
 template <class Gain>
-bool Scales::MoveBest(size_t from, size_t to, Gain gain) {
+bool LaneBalancer::MoveBest(size_t from, size_t to, Gain gain) {
   std::vector<Item>& items = lanes_[from].items;
   if (items.empty()) return false;
   const double gain_max = gain(*std::ranges::max_element(items, {}, gain));
@@ -98,7 +98,7 @@ bool Scales::MoveBest(size_t from, size_t to, Gain gain) {
   return true;
 }
 
-std::vector<Scales::Move> Scales::Even(double slack, size_t move_count_max) && {
+std::vector<LaneBalancer::Move> LaneBalancer::Even(double slack, size_t move_count_max) && {
   // Many light items can add up to a gap, but the lightest are not worth their moves.
   const double load_min = std::min(slack, total_load_ / std::max<size_t>(item_count_, 1) / 2);
   std::vector<size_t> sources(lanes_.size());
@@ -123,7 +123,7 @@ std::vector<Scales::Move> Scales::Even(double slack, size_t move_count_max) && {
   return std::move(moves_);
 }
 
-std::vector<Scales::Move> Scales::EmptyClosedLanes(size_t move_count_max) && {
+std::vector<LaneBalancer::Move> LaneBalancer::EmptyClosedLanes(size_t move_count_max) && {
   for (size_t from = 0; from < lanes_.size(); ++from) {
     while (lanes_[from].closed && moves_.size() < move_count_max &&
            MoveBest(from, Lightest(), [](const Item& item) { return item.load; })) {

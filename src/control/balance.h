@@ -8,13 +8,13 @@
 
 namespace weir::control {
 
-// Loads on lanes, and the moves that would even them out.
-class Scales {
+// Takes the loads on lanes, an item for each range, and finds the moves that would even them out.
+class LaneBalancer {
  public:
   struct Item {
     size_t id = 0;
     double load = 0;
-    std::span<const std::string> replicas;  // They outlive the scales.
+    std::span<const std::string> replicas;  // They outlive the balancer.
   };
   struct Fitness {
     bool strained = false;  // It is given nothing while another open lane is not.

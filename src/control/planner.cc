@@ -190,16 +190,16 @@ void Planner::Found(Look& look) {
 }
 
 void Planner::AdoptOrphans(Look& look) {
-  std::optional<Scales> scales;
+  std::optional<LaneBalancer> balancer;
   for (const RangeView& view : look.chart.ranges) {
     const Pace& pace = paces_.at(view.id());
     if (pace.looks_unowned < kLooksUntilOrphan || look.now < pace.busy_until) continue;
     if (look.plan.takes.size() == kAdoptionsPerLookMax) break;
-    if (!scales) scales = Weigh(look, By::kCount);
+    if (!balancer) balancer = Weigh(look, By::kCount);
     // Clients still look for the range where it was, so a restarted owner gets it back.
     std::optional<size_t> lane = look.LaneOf(view.route.owner);
     if (!lane || look.IsClosed(view.route.owner)) {
-      scales->Add(lane.emplace(scales->Lightest()), {.load = 1}, /*movable=*/false);
+      balancer->Add(lane.emplace(balancer->Lightest()), {.load = 1}, /*movable=*/false);
     }
     Give(look, view, look.lanes[*lane], "nobody serves it");
   }
@@ -264,7 +264,7 @@ void Planner::SplitRanges(Look& look) {
 }
 
 void Planner::EvenOut(Look& look) {
-  for (const Scales::Move& move : ChooseMoves(look)) {
+  for (const LaneBalancer::Move& move : ChooseMoves(look)) {
     const RangeView& view = look.chart.ranges[move.item];
     paces_.at(view.id()).moved_at = look.now;
     Give(look, view, look.lanes[move.to_lane],
@@ -272,25 +272,25 @@ void Planner::EvenOut(Look& look) {
   }
 }
 
-std::vector<Scales::Move> Planner::ChooseMoves(const Look& look) {
+std::vector<LaneBalancer::Move> Planner::ChooseMoves(const Look& look) {
   const size_t count_max =
       std::max<size_t>({2, look.lanes.size() / 4, look.chart.ranges.size() / 32});
   const size_t urgent_count_max = std::max(count_max, look.lanes.size());
   const std::optional<Instant> uneven_since = std::exchange(uneven_since_, std::nullopt);
-  Scales scales = Weigh(look, traffic_.idle() ? By::kCount : By::kRate);
+  LaneBalancer balancer = Weigh(look, traffic_.idle() ? By::kCount : By::kRate);
   if (look.open_lane_count < look.lanes.size()) {
-    auto moves = Scales(scales).EmptyClosedLanes(urgent_count_max);
+    auto moves = LaneBalancer(balancer).EmptyClosedLanes(urgent_count_max);
     if (!moves.empty()) return moves;
   }
   if (traffic_.idle()) {
     if (look.now < loaded_at_ + kIdleTime) return {};
-    return std::move(scales).Even(0, count_max);
+    return std::move(balancer).Even(0, count_max);
   }
   loaded_at_ = look.now;
   const double fair_load = traffic_.total_rate() / look.open_lane_count;
-  auto moves = Scales(scales).Even(kUrgentSlack * fair_load, urgent_count_max);
+  auto moves = LaneBalancer(balancer).Even(kUrgentSlack * fair_load, urgent_count_max);
   if (!moves.empty()) return moves;
-  moves = std::move(scales).Even(kLastingSlack * fair_load, count_max);
+  moves = std::move(balancer).Even(kLastingSlack * fair_load, count_max);
   // Among many lanes, some pair is always that far apart for a moment.
   if (moves.empty() || Weigh(look, By::kLastingRate).Even(kLastingSlack * fair_load, 1).empty())
     return {};
@@ -299,12 +299,12 @@ std::vector<Scales::Move> Planner::ChooseMoves(const Look& look) {
   return moves;
 }
 
-Scales Planner::Weigh(const Look& look, By by) const {
-  Scales scales;
+LaneBalancer Planner::Weigh(const Look& look, By by) const {
+  LaneBalancer balancer;
   const double fair_load = by == By::kCount ? 0 : traffic_.total_rate() / look.open_lane_count;
   for (const Seat& seat : look.lanes) {
-    scales.AddLane(seat.node, look.IsClosed(seat),
-                   {strain_.strained(seat), strain_.handicap(seat) * fair_load});
+    balancer.AddLane(seat.node, look.IsClosed(seat),
+                     {strain_.strained(seat), strain_.handicap(seat) * fair_load});
   }
   for (size_t i = 0; i < look.chart.ranges.size(); ++i) {
     const RangeView& view = look.chart.ranges[i];
@@ -322,9 +322,9 @@ Scales Planner::Weigh(const Look& look, By by) const {
                                        !look.state.IsPinned(view.bounds())));
     const double rate =
         by == By::kRate ? traffic_.rate(view.id()) : traffic_.lasting_rate(view.id());
-    scales.Add(*lane, {i, 1 + (by == By::kCount ? 0 : rate), replicas}, movable);
+    balancer.Add(*lane, {i, 1 + (by == By::kCount ? 0 : rate), replicas}, movable);
   }
-  return scales;
+  return balancer;
 }
 
 void Planner::PlaceCopies(Look& look) {

@@ -43,6 +43,13 @@ struct Plan {
 // Decides who owns each range, where ranges split, and where their copies are. It does no I/O
 // and reads no clock. What it remembers only paces it, so a new planner can start from nothing at
 // any time.
+//
+// Each Decide() is one look at the cluster. It draws a Chart from the nodes' answers, and then:
+//   1. gives the ranges that no lane serves an owner, where leases have not;
+//   2. splits those that are too large or too hot, and joins those that stay small (Joins);
+//   3. evens out the lanes, by Traffic and Strain (LaneBalancer);
+//   4. replaces copies that are lost (Repairs), and evens out the memory nodes (Spreader);
+//   5. brings the range map in etcd up to date.
 class Planner {
  public:
   struct Options {
@@ -62,6 +69,7 @@ class Planner {
   Plan Decide(Instant now, const ClusterState& state, const Survey& survey);
 
  private:
+  // What keeps the steps on one range apart.
   struct Pace {
     Route route;
     // A step is under way. It is over once the route changes, or at this time.
@@ -82,10 +90,10 @@ class Planner {
   bool IsOversized(const Look& look, const RangeView& view) const;
   bool IsHot(const Look& look, const RangeView& view) const;
   void EvenOut(Look& look);
-  std::vector<Scales::Move> ChooseMoves(const Look& look);
+  std::vector<LaneBalancer::Move> ChooseMoves(const Look& look);
   void PlaceCopies(Look& look);
   std::vector<Spreader::Candidate> FreeToSpread(const Look& look) const;
-  Scales Weigh(const Look& look, By by) const;
+  LaneBalancer Weigh(const Look& look, By by) const;
   void Give(Look& look, const RangeView& view, const Seat& seat, std::string_view reason);
 
   Options options_;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "base/check.h"
 #include "base/codec.h"
@@ -34,7 +35,7 @@ absl::Status Damaged(const std::string& name, std::string_view how) {
 
 }  // namespace
 
-absl::Status Disk::Shred(const std::string& name) {
+absl::Status Disk::RemoveLarge(const std::string& name) {
   WEIR_TRY(Remove(name));
   return Sync();
 }
@@ -86,6 +87,17 @@ absl::Status RemoveUnfinishedSmallFiles(Disk& disk) {
     if (name.starts_with('.') && name.ends_with(kTemporarySuffix)) WEIR_TRY(disk.Remove(name));
   }
   return absl::OkStatus();
+}
+
+std::string NumberedName(std::string_view prefix, uint64_t number) {
+  return fmt::format("{}{:016x}", prefix, number);
+}
+
+std::optional<uint64_t> NumberInName(std::string_view prefix, std::string_view name) {
+  if (!name.starts_with(prefix)) return std::nullopt;
+  uint64_t number = 0;
+  std::from_chars(name.data() + prefix.size(), name.data() + name.size(), number, 16);
+  return name == NumberedName(prefix, number) ? std::optional(number) : std::nullopt;
 }
 
 }  // namespace weir::io

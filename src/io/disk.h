@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -54,7 +55,7 @@ class Disk {
   virtual absl::Status Remove(const std::string& name) = 0;
   // Durably removes a large file that nobody will read again, even through an open File. It takes
   // longer than Remove(), but holds up the device's other work far less.
-  virtual absl::Status Shred(const std::string& name);
+  virtual absl::Status RemoveLarge(const std::string& name);
   // In byte order.
   virtual absl::StatusOr<std::vector<std::string>> List() = 0;
   // Makes all creations, renames and removals so far durable.
@@ -73,6 +74,11 @@ absl::StatusOr<std::string> LoadSmallFile(Disk& disk, const std::string& name);
 std::string TemporaryName(std::string_view name);
 // Removes the files with such names, as of saves that a crash cut short. For start-up only.
 absl::Status RemoveUnfinishedSmallFiles(Disk& disk);
+
+// The prefix and 16 hexadecimal digits, so that names sort like their numbers.
+std::string NumberedName(std::string_view prefix, uint64_t number);
+// Nothing unless NumberedName() gives exactly that name.
+std::optional<uint64_t> NumberInName(std::string_view prefix, std::string_view name);
 
 constexpr uint64_t RoundUpToSector(uint64_t size) {
   return (size + kSectorSize - 1) / kSectorSize * kSectorSize;

@@ -173,10 +173,10 @@ class PosixDisk final : public Disk {
   }
 
   // The name goes first, so no crash leaves a cut file.
-  absl::Status Shred(const std::string& name) override {
+  absl::Status RemoveLarge(const std::string& name) override {
     const auto file = PosixFile::Open(path_ / name, O_RDWR);
     WEIR_TRY(file.status());
-    WEIR_TRY(Disk::Shred(name));
+    WEIR_TRY(Disk::RemoveLarge(name));
     return (*file)->Shorten(0);
   }
 

@@ -9,6 +9,7 @@ namespace weir::io {
 // A full device is a ResourceExhausted error.
 absl::StatusOr<std::unique_ptr<Disk>> OpenPosixDisk(const std::string& folder);
 
+// For the metrics, from those who read a File::descriptor() by themselves.
 void CountDeviceRead(size_t size);
 
 }  // namespace weir::io

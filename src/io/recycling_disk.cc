@@ -61,13 +61,13 @@ class ReusedFile final : public File {
 
 }  // namespace
 
-absl::Status RecyclingDisk::Shred(const std::string& name) {
-  if (!keeping_) return inner_.Shred(name);
+absl::Status RecyclingDisk::RemoveLarge(const std::string& name) {
+  if (!keeping_) return inner_.RemoveLarge(name);
   const auto file = inner_.Open(name);
   WEIR_TRY(file.status());
   const absl::StatusOr<uint64_t> size = (*file)->Size();
   Spare spare{TemporaryName(fmt::format("spare-{}", next_number_++)), size.value_or(0)};
-  if (spare.size == 0 || !inner_.Rename(name, spare.name).ok()) return inner_.Shred(name);
+  if (spare.size == 0 || !inner_.Rename(name, spare.name).ok()) return inner_.RemoveLarge(name);
   // Before it is overwritten, or a power cut could leave other contents under the old name.
   WEIR_TRY(inner_.Sync());
   const std::lock_guard lock(mutex_);

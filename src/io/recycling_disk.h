@@ -9,8 +9,9 @@
 
 namespace weir::io {
 
-// Keeps shredded files as spares, which Reuse() hands out again. Overwriting a file spares the file
-// system an allocation and the device a discard, which together can cost more than the write.
+// Keeps what RemoveLarge() is given as spares, which Reuse() hands out again. Overwriting a file
+// spares the file system an allocation and the device a discard, which together can cost more than
+// the write.
 //
 // It keeps nothing until told to, and no spare outlasts a restart.
 class RecyclingDisk final : public Disk {
@@ -23,7 +24,7 @@ class RecyclingDisk final : public Disk {
   absl::Status FreeSome(uint64_t bytes_max);
 
   absl::StatusOr<std::unique_ptr<File>> Reuse(const std::string& name, uint64_t size) override;
-  absl::Status Shred(const std::string& name) override;
+  absl::Status RemoveLarge(const std::string& name) override;
 
   absl::StatusOr<std::unique_ptr<File>> Create(const std::string& name) override {
     return inner_.Create(name);

@@ -22,7 +22,7 @@ class RecyclingDiskTest : public testing::Test {
   }
   void Spare(size_t sectors) {
     Write("old", 0, sectors);
-    ASSERT_TRUE(disk_.Shred("old").ok());
+    ASSERT_TRUE(disk_.RemoveLarge("old").ok());
   }
   static std::string Read(Disk& disk, const std::string& name) {
     const auto file = *disk.Open(name);

@@ -154,7 +154,7 @@ absl::Status FileSet::Retire(const ClosedFile& oldest) {
   if (size.value_or(0) != oldest.size || !Suits(oldest.size) || SpareCount() >= wanted) {
     numbering.unlock();
     bytes_ -= oldest.size;
-    return absl::IsNotFound(size.status()) ? absl::OkStatus() : disk_.Shred(name);
+    return absl::IsNotFound(size.status()) ? absl::OkStatus() : disk_.RemoveLarge(name);
   }
   WEIR_TRY(disk_.Rename(name, FileName(extent_.last_file + 1)));
   recycled_files.Add();
@@ -182,7 +182,7 @@ absl::Status FileSet::DropSpare() {
   bytes_ -= spare.size;
   WEIR_TRY(disk_.Rename(FileName(spare.number), kDroppedFile));
   numbering.unlock();
-  return disk_.Shred(kDroppedFile);
+  return disk_.RemoveLarge(kDroppedFile);
 }
 
 // A failure leaves the number unused, so the next attempt replaces whatever this one left.

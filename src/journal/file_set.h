@@ -38,6 +38,8 @@ class FileSet {
  private:
   using Lock = std::unique_lock<std::mutex>;
 
+  // The background's work, as one task at a time: it retires trimmed files, and makes or drops
+  // spares.
   void TendSoon(Lock lock);
   absl::Status Tend();
   absl::Status Retire(const ClosedFile& oldest);

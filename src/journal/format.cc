@@ -1,10 +1,8 @@
 #include "journal/format.h"
 
-#include <fmt/core.h>
 #include <isa-l/crc64.h>
 
 #include <bit>
-#include <charconv>
 
 #include "base/hash.h"
 
@@ -64,13 +62,10 @@ bool ForEachEntry(std::string_view entries, absl::FunctionRef<void(const Entry&)
       entries, [&](const StoredEntry& entry) { visit({entry.range, entry.kind, entry.bytes}); });
 }
 
-std::string FileName(uint64_t number) { return fmt::format("{}{:016x}", kNamePrefix, number); }
+std::string FileName(uint64_t number) { return io::NumberedName(kNamePrefix, number); }
 
 std::optional<uint64_t> ParseFileName(std::string_view name) {
-  if (!name.starts_with(kNamePrefix)) return std::nullopt;
-  uint64_t number = 0;
-  std::from_chars(name.data() + kNamePrefix.size(), name.data() + name.size(), number, 16);
-  return name == FileName(number) ? std::optional(number) : std::nullopt;
+  return io::NumberInName(kNamePrefix, name);
 }
 
 }  // namespace weir::journal

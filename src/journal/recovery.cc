@@ -161,7 +161,7 @@ class Recovery {
       if (std::ranges::binary_search(files_, number, {}, &ClosedFile::number) ||
           std::ranges::binary_search(spares_, number, {}, &SpareFile::number))
         continue;
-      WEIR_TRY(disk_.Shred(FileName(number)));
+      WEIR_TRY(disk_.RemoveLarge(FileName(number)));
     }
     return absl::OkStatus();
   }

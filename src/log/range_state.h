@@ -17,16 +17,17 @@ struct RangeState {
   Descriptor range;
   History history;
   RetryTable retries;
-  // Until then a replica may lack the range without having lost it: it missed the split.
+  // Set by a Complete record. Until then a replica may lack the range without having lost it: it
+  // missed the split.
   bool complete = false;
   std::vector<Pin> pins;  // Each inside the range's bounds.
   Epoch end_epoch = 0;    // That of the split that made its end.
   Epoch sealed = 0;       // That of its seal; 0 if it has none.
   // An operator made its start, which stays until keys were erased here and none are left.
   bool reserved = false;
-  bool erased = false;
+  bool erased = false;  // Some key has been, since the split that made the range.
 
-  // A new cluster's first range.
+  // Founds a range that no split has made, as a new cluster's first.
   static RangeState Found(const Descriptor& range);
 
   static std::optional<RangeState> Parse(std::string_view bytes);

@@ -37,7 +37,7 @@ struct Point {
 // What the owner knew when it wrote a record or made a call.
 struct Progress {
   Position commit = 0;
-  Position floor = 0;  // No read will be below this.
+  Position floor = 0;  // The read floor: no read will be below this, except at a pin.
   WEIR_FIELDS(commit, floor)
 
   bool operator==(const Progress&) const = default;
@@ -92,7 +92,7 @@ struct Start {
 struct Write {
   Fixed64 client;
   Fixed64 number;
-  uint64_t floor_distance = 0;
+  uint64_t floor_distance = 0;  // As in wire::Write.
   std::string_view outcomes;
   uint32_t mutation_count = 0;
   WEIR_FIELDS(client, number, floor_distance, outcomes, mutation_count)

@@ -12,7 +12,8 @@ namespace weir::log {
 
 // The logged writes that their clients may still retry, with their outcomes.
 //
-// Invariant: a write that was ever added is either found here or below its client's floor.
+// A client's floor is the lowest write number that it still awaits, and the horizon is a floor for
+// all clients. Invariant: a write that was ever added is either found here or below its floor.
 class RetryTable {
  public:
   struct Entry {

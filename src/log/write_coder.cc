@@ -10,8 +10,8 @@ constexpr uint64_t kHasOutcomes = 4;
 constexpr int kFlagCount = 3;
 
 // Makes small steps small numbers, backward ones too.
-uint64_t Fold(uint64_t step) { return step >> 63 != 0 ? ~(step << 1) : step << 1; }
-uint64_t Unfold(uint64_t folded) { return folded % 2 != 0 ? ~(folded >> 1) : folded >> 1; }
+uint64_t ZigZag(uint64_t step) { return step >> 63 != 0 ? ~(step << 1) : step << 1; }
+uint64_t UnZigZag(uint64_t coded) { return coded % 2 != 0 ? ~(coded >> 1) : coded >> 1; }
 
 }  // namespace
 
@@ -23,7 +23,7 @@ void WriteCoder::Put(Buffer& out, const Write& write) {
   const uint64_t flags = (write.client != client_ ? kHasClient : 0) |
                          (write.number - write.floor_distance != floor_ ? kHasFloor : 0) |
                          (!write.outcomes.empty() ? kHasOutcomes : 0);
-  Encode(out, uint64_t{write.mutation_count} << kFlagCount | flags, Fold(write.number - number_));
+  Encode(out, uint64_t{write.mutation_count} << kFlagCount | flags, ZigZag(write.number - number_));
   if ((flags & kHasClient) != 0) Encode(out, write.client);
   if ((flags & kHasFloor) != 0) Encode(out, write.floor_distance);
   if ((flags & kHasOutcomes) != 0) Encode(out, write.outcomes);
@@ -39,7 +39,7 @@ bool WriteCoder::Get(Reader& reader, Write& write) {
   uint64_t flags = 0;
   uint64_t step = 0;
   if (!reader(flags, step) || flags >> kFlagCount > UINT32_MAX) return false;
-  const uint64_t number = number_ + Unfold(step);
+  const uint64_t number = number_ + UnZigZag(step);
   write = {client_, number, number - floor_, {}, static_cast<uint32_t>(flags >> kFlagCount)};
   if ((flags & kHasClient) != 0 && !reader(write.client)) return false;
   if ((flags & kHasFloor) != 0 && !reader(write.floor_distance)) return false;

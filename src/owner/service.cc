@@ -14,6 +14,7 @@ namespace {
 
 using rpc::Code;
 using rpc::ReplyTo;
+using wire::kBoundSizeMax;
 
 // The key that a request is routed by, or with `below`, the key just before it.
 struct Target {
@@ -291,8 +292,6 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
     if (claim.serving() == served) claim.Inherit(take);
   }
 
-  // A scan resumes just after a key, which can take one byte more than a key may have.
-  static constexpr size_t kBoundSizeMax = kKeySizeMax + 1;
   static constexpr Duration kDoubtPeriod = 10ms;
 
   owner::Lane lane_;

@@ -19,7 +19,6 @@ constexpr size_t kTurnValueBytesMax = 2 * kTurnKeyCountWanted * kValueSizeMax;
 constexpr size_t kRetryBytesMax = 24 * kMiB;
 constexpr size_t kRetryBytesMaxForValues = 12 * kMiB;
 constexpr Duration kHorizonPeriod = 10s;
-constexpr Duration kHorizonDistance = 30s;
 
 Counter logged("weir_owner_writes_total", "Writes appended to a log");
 Counter repeated("weir_owner_write_retries_matched_total", "Attempts found in the log already");
@@ -230,7 +229,7 @@ void Writes::RaiseHorizonIfDue() {
   if (elapsed < kHorizonPeriod) return;
   horizon_raised_ = lane_.loop.now();
   const uint64_t wall = lane_.loop.WallTime();
-  const uint64_t by_clock = wall - std::min<uint64_t>(wall, kHorizonDistance.count());
+  const uint64_t by_clock = wall - std::min<uint64_t>(wall, wire::Write::kHorizonLag.count());
   const uint64_t previous = log_.retries().horizon();
   log_.Append(log::Kind::kHorizon,
               log::Horizon{by_clock > previous ? by_clock : previous + elapsed.count()});

@@ -23,7 +23,7 @@ bool Fits(uint64_t offset, uint64_t size, size_t limit) {
 }
 
 // A verb with its arguments.
-struct Order {
+struct Request {
   Verb verb = {};
   Fixed64 handle;
   uint64_t offset = 0;
@@ -33,15 +33,15 @@ struct Order {
   uint64_t desired = 0;
 };
 
-bool Parse(Reader& batch, Order& order) {
-  if (!batch(order.verb, order.handle)) return false;
-  switch (order.verb) {
+bool Parse(Reader& batch, Request& request) {
+  if (!batch(request.verb, request.handle)) return false;
+  switch (request.verb) {
     case Verb::kRead:
-      return batch(order.offset, order.size);
+      return batch(request.offset, request.size);
     case Verb::kWrite:
-      return batch(order.offset, order.bytes);
+      return batch(request.offset, request.bytes);
     case Verb::kCompareAndSwap:
-      return batch(order.offset, order.expected, order.desired);
+      return batch(request.offset, request.expected, request.desired);
     case Verb::kFlush:
       return true;
   }
@@ -70,30 +70,30 @@ class Execution {
 
   // Most verbs are for different regions, whose cache misses a group takes side by side.
   bool RunGroup() {
-    std::array<Order, kGroupSize> orders;
+    std::array<Request, kGroupSize> requests;
     std::array<Handle, kGroupSize> handles{};
     size_t count = 0;
     bool well_formed = true;
     for (; count < kGroupSize && !batch_.done(); ++count) {
-      well_formed = ++verb_count_ <= kBatchVerbsMax && Parse(batch_, orders[count]);
+      well_formed = ++verb_count_ <= kBatchVerbsMax && Parse(batch_, requests[count]);
       if (!well_formed) break;
-      handles[count] = orders[count].handle;
+      handles[count] = requests[count].handle;
     }
     regions_.Prefetch(std::span(handles).first(count));
-    for (const Order& order : std::span(orders).first(count)) RunVerb(order);
+    for (const Request& request : std::span(requests).first(count)) RunVerb(request);
     return well_formed;
   }
 
-  void RunVerb(const Order& order) {
-    switch (order.verb) {
+  void RunVerb(const Request& request) {
+    switch (request.verb) {
       case Verb::kRead:
-        return Read(order.handle, order.offset, order.size);
+        return Read(request.handle, request.offset, request.size);
       case Verb::kWrite:
-        return Write(order.handle, order.offset, order.bytes);
+        return Write(request.handle, request.offset, request.bytes);
       case Verb::kCompareAndSwap:
-        return CompareAndSwap(order.handle, order.offset, order.expected, order.desired);
+        return CompareAndSwap(request.handle, request.offset, request.expected, request.desired);
       case Verb::kFlush:
-        return Flush(order.handle);
+        return Flush(request.handle);
     }
   }
 

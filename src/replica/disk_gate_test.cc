@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "replica/held_journal.h"
+#include "replica/test_journal.h"
 #include "rpc/test_loop.h"
 
 namespace weir::replica {

@@ -16,7 +16,7 @@ void LookupBatch::Add(rpc::ReplyTo to, const wire::Lookup& request, Replica* rep
 void LookupBatch::Run() {
   const std::span<Held> batch = std::span(held_).first(std::exchange(size_, 0));
   for (Held& held : batch) {
-    if (held.replica != nullptr && batch.size() > 1) held.forecast.emplace(held.request.key);
+    if (held.replica != nullptr && batch.size() > 1) held.prefetch.emplace(held.request.key);
   }
   for (bool more = true; more;) {
     more = false;
@@ -24,18 +24,18 @@ void LookupBatch::Run() {
   }
   for (Held& held : batch) {
     serve_(held.to, held.request, held.replica);
-    held.forecast.reset();
+    held.prefetch.reset();
   }
 }
 
 bool LookupBatch::Step(Held& held) {
-  if (!held.forecast || held.forecast->done()) return false;
-  if (held.forecast->needs_tree()) {
+  if (!held.prefetch || held.prefetch->done()) return false;
+  if (held.prefetch->needs_tree()) {
     const std::lock_guard lock(*held.replica);
     if (held.replica->contents() == nullptr) return false;
-    held.replica->contents()->tree().Foresee(*held.forecast);
+    held.replica->contents()->tree().StepPrefetch(*held.prefetch);
   } else {
-    held.forecast->Step();
+    held.prefetch->Step();
   }
   return true;
 }

@@ -5,7 +5,7 @@
 #include "io/loop.h"
 #include "replica/replica.h"
 #include "rpc/server.h"
-#include "store/forecast.h"
+#include "store/lookup_prefetch.h"
 
 namespace weir::replica {
 
@@ -29,7 +29,7 @@ class LookupBatch {
     wire::Lookup request;
     std::string key;
     Replica* replica = nullptr;
-    std::optional<store::Forecast> forecast;
+    std::optional<store::LookupPrefetch> prefetch;
   };
 
   void Run();

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "io/memory_disk.h"
-#include "replica/held_journal.h"
+#include "replica/test_journal.h"
 #include "rpc/test_loop.h"
 
 namespace weir::replica {
@@ -20,7 +20,7 @@ class SpareKeeperTest : public testing::Test {
     gate_.SetMode(DiskGate::Mode::kOpen);
     keeper_.Look(100 * kMiB, kGiB);
     for (int i = 0; i < 20; ++i) {
-      EXPECT_TRUE((*disk_.Create("file"))->Allocate(kMiB).ok() && disk_.Shred("file").ok());
+      EXPECT_TRUE((*disk_.Create("file"))->Allocate(kMiB).ok() && disk_.RemoveLarge("file").ok());
     }
   }
 

@@ -145,7 +145,8 @@ void Upkeep::AssessDisk(journal::Offset journal_end) {
     const store::TreeStats& tree = survey.tree;
     stored += tree.stored_bytes;
     garbage += tree.garbage_bytes;
-    largest = std::max(largest, tree.held_bytes - std::min(tree.held_bytes, tree.garbage_bytes) +
+    largest = std::max(largest, tree.whole_file_bytes -
+                                    std::min(tree.whole_file_bytes, tree.garbage_bytes) +
                                     tree.active_bytes + tree.sealed_bytes);
     unsaved -= std::min(unsaved, survey.saved_log_bytes);
   }

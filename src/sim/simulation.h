@@ -6,6 +6,11 @@
 
 namespace weir::sim {
 
+// A World runs events in virtual time, on one thread. In it the real owners, replicas and clients
+// run on simulated loops, sockets and disks, while a careless Planner moves ranges and the Nemesis
+// causes faults. The Auditor checks the nodes' insides after every turn. The Recorder writes down
+// what the clients saw, and checker.h judges that at the end.
+
 struct Verdict {
   std::string failure;  // Empty if every promise was kept.
   uint64_t digest = 0;  // Of every byte sent, and when. The same seed gives the same one.

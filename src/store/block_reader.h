@@ -5,6 +5,7 @@
 
 namespace weir::store {
 
+// Who reads, and so what a block that is not in memory may cost.
 enum class Access : uint8_t {
   kResident,  // For a user, without blocking.
   kBlocking,  // For a user.

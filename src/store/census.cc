@@ -85,77 +85,112 @@ bool StaleCanGo(const FileStats& stats, const Retention& retention) {
           CountPinsBelow(retention, stats.version_max) < stats.pin_count);
 }
 
+// What a census needs to know of a run as a whole.
+struct RunSummary {
+  explicit RunSummary(const Run& run)
+      : false_match_rate(FalseMatchRate(run.files().front()->filter())) {
+    for (const FilePtr& file : run.files()) {
+      fingerprint = fingerprint * 0x9e3779b97f4a7c15 + file->ref().id;
+      version_max = std::max(version_max, file->stats().version_max);
+    }
+  }
+
+  double false_match_rate;
+  uint64_t fingerprint = 0;
+  Position version_max = 0;
+};
+
 }  // namespace
+
+// One call of Take().
+class Census::Count {
+ public:
+  Count(const FileSet& files, const Retention& retention, const FileClaims& claims,
+        Matches& matches)
+      : files_(files),
+        retention_(retention),
+        claims_(claims),
+        known_(std::exchange(matches, {})),
+        matches_(matches) {
+    matches_.reserve(known_.size());
+    for (const RunPtr& run : files.runs) summaries_.emplace_back(*run);
+  }
+
+  RunTally TallyOf(size_t run) {
+    RunTally tally{.garbage = std::vector<double>(summaries_.size())};
+    const Bounds bounds = files_.BoundsOf(*files_.runs[run]);
+    for (const FilePtr& file : files_.runs[run]->files()) AddFile(run, *file, bounds, tally);
+    return tally;
+  }
+
+ private:
+  void AddFile(size_t run, const SortedFile& file, const Bounds& bounds, RunTally& tally) {
+    const FileStats& stats = file.stats();
+    const double share = ShareInside(file, bounds);
+    const double inside = share * static_cast<double>(stats.record_bytes);
+    const double stale = share * static_cast<double>(stats.stale_bytes);
+    FileTally& part = tally.files.emplace_back(inside);
+    if (share < kMostlyOutside) part.outside = inside / share - inside;
+    part.dead = claims_.UnclaimedBytes(file);
+    tally.inside += inside;
+    tally.unclaimed += part.dead;
+    const auto count = [&](size_t by, double bytes) {
+      tally.garbage[by] += bytes;
+      (by > run ? part.buried : part.dead) += bytes;
+    };
+    if (StaleCanGo(stats, retention_)) count(run, stale);
+
+    Samples samples(file, bounds);
+    double scale = (inside - stale) / std::max(samples.Bytes(samples.inside), 1.0);
+    uint64_t left = samples.inside;
+    const auto take = [&](size_t by, uint64_t those) {
+      count(by, scale * samples.Bytes(those & left));
+      left &= ~those;
+    };
+    // Records that a newer run hides.
+    for (size_t newer = 0; newer < run; ++newer) {
+      const RunSummary& summary = summaries_[newer];
+      if (summary.version_max > retention_.floor) continue;
+      const uint64_t held = HeldBy(newer, file, samples, samples.inside);
+      take(newer, samples.Unpinned(held & left, retention_, summary.version_max));
+      // Those that are left also stand for those that matched falsely.
+      const double lost = scale * summary.false_match_rate / (1 - summary.false_match_rate);
+      count(newer, -lost * samples.Bytes(left));
+      scale += lost;
+    }
+    // Tombstones, which go with the oldest run that may have their keys, or else by themselves.
+    left &= samples.tombstones;
+    const bool settled =
+        stats.version_max <= retention_.floor && CountPinsBelow(retention_, stats.version_max) == 0;
+    for (size_t older = summaries_.size() - 1; older > run && left != 0; --older) {
+      const uint64_t held = HeldBy(older, file, samples, samples.inside & samples.tombstones);
+      if (settled) take(older, held);
+      left &= ~held;
+    }
+    take(run, left);
+  }
+
+  uint64_t HeldBy(size_t run, const SortedFile& file, Samples& samples, uint64_t among) {
+    const std::pair key(file.ref().id, summaries_[run].fingerprint);
+    const auto found = known_.find(key);
+    return matches_[key] =
+               found != known_.end() ? found->second : samples.HeldBy(*files_.runs[run], among);
+  }
+
+  const FileSet& files_;
+  const Retention& retention_;
+  const FileClaims& claims_;
+  const Matches known_;  // From the last census.
+  Matches& matches_;
+  std::vector<RunSummary> summaries_;
+};
 
 std::vector<Census::RunTally> Census::Take(const FileSet& files, const Retention& retention,
                                            const FileClaims& claims) {
-  const std::vector<RunPtr>& runs = files.runs;
-  std::vector<uint64_t> marks(runs.size());
-  std::vector<Position> newest(runs.size());
-  std::vector<double> false_rates(runs.size());
-  for (size_t run = 0; run < runs.size(); ++run) {
-    false_rates[run] = FalseMatchRate(runs[run]->files().front()->filter());
-    for (const FilePtr& file : runs[run]->files()) {
-      marks[run] = marks[run] * 0x9e3779b97f4a7c15 + file->ref().id;
-      newest[run] = std::max(newest[run], file->stats().version_max);
-    }
-  }
-
-  const Matches known = std::exchange(matches_, {});
-  matches_.reserve(known.size());
-  std::vector<RunTally> tallies(runs.size(), {.garbage = std::vector<double>(runs.size())});
-  for (size_t run = 0; run < runs.size(); ++run) {
-    const Bounds bounds = files.BoundsOf(*runs[run]);
-    RunTally& tally = tallies[run];
-    for (const FilePtr& file : runs[run]->files()) {
-      const FileStats& stats = file->stats();
-      const double share = ShareInside(*file, bounds);
-      const double inside = share * static_cast<double>(stats.record_bytes);
-      const double stale = share * static_cast<double>(stats.stale_bytes);
-      FileTally& part = tally.files.emplace_back(inside);
-      if (share < kMostlyOutside) part.outside = inside / share - inside;
-      part.dead = claims.UnclaimedBytes(*file);
-      tally.inside += inside;
-      tally.unclaimed += part.dead;
-      const auto count = [&](size_t by, double bytes) {
-        tally.garbage[by] += bytes;
-        (by > run ? part.buried : part.dead) += bytes;
-      };
-      if (StaleCanGo(stats, retention)) count(run, stale);
-
-      Samples samples(*file, bounds);
-      double scale = (inside - stale) / std::max(samples.Bytes(samples.inside), 1.0);
-      uint64_t left = samples.inside;
-      const auto take = [&](size_t by, uint64_t those) {
-        count(by, scale * samples.Bytes(those & left));
-        left &= ~those;
-      };
-      const auto held_by = [&](size_t other) {
-        const std::pair key(file->ref().id, marks[other]);
-        const auto found = known.find(key);
-        const uint64_t among = samples.inside & (other < run ? UINT64_MAX : samples.tombstones);
-        return matches_[key] =
-                   found != known.end() ? found->second : samples.HeldBy(*runs[other], among);
-      };
-      for (size_t newer = 0; newer < run; ++newer) {
-        if (newest[newer] > retention.floor) continue;
-        take(newer, samples.Unpinned(held_by(newer) & left, retention, newest[newer]));
-        // Those that are left also stand for those that matched falsely.
-        const double lost = scale * false_rates[newer] / (1 - false_rates[newer]);
-        count(newer, -lost * samples.Bytes(left));
-        scale += lost;
-      }
-      left &= samples.tombstones;
-      const bool settled =
-          stats.version_max <= retention.floor && CountPinsBelow(retention, stats.version_max) == 0;
-      for (size_t older = runs.size() - 1; older > run && left != 0; --older) {
-        const uint64_t held = held_by(older);
-        if (settled) take(older, held);
-        left &= ~held;
-      }
-      take(run, left);
-    }
-  }
+  Count count(files, retention, claims, matches_);
+  std::vector<RunTally> tallies;
+  tallies.reserve(files.runs.size());
+  for (size_t run = 0; run < files.runs.size(); ++run) tallies.push_back(count.TallyOf(run));
   return tallies;
 }
 

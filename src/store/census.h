@@ -1,5 +1,7 @@
 #pragma once
 
+#include <numeric>
+
 #include <absl/container/flat_hash_map.h>
 
 #include "store/file_claims.h"
@@ -27,6 +29,8 @@ class Census {
     // these may be a little below 0.
     std::vector<double> garbage;
     std::vector<FileTally> files;
+
+    double all_garbage() const { return std::accumulate(garbage.begin(), garbage.end(), 0.0); }
   };
 
   // One for each run. It probes only for the files and runs that are new since the last call.
@@ -34,7 +38,8 @@ class Census {
                              const FileClaims& claims);
 
  private:
-  // For a file's id and another run's mark, a bit for each sample that the run may hold.
+  class Count;
+  // For a file's id and another run's fingerprint, a bit for each sample that the run may hold.
   using Matches = absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint64_t>;
 
   Matches matches_;

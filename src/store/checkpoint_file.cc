@@ -18,7 +18,7 @@ constexpr std::string_view kPrefixes[] = {kCheckpointPrefix, kCheckpointCopyPref
 
 absl::Status SaveCheckpointFile(io::Disk& disk, RangeId range, std::string_view contents) {
   for (const std::string_view prefix : kPrefixes) {
-    WEIR_TRY(io::SaveSmallFile(disk, NameOf(prefix, range), contents));
+    WEIR_TRY(io::SaveSmallFile(disk, io::NumberedName(prefix, range), contents));
   }
   return absl::OkStatus();
 }
@@ -26,7 +26,7 @@ absl::Status SaveCheckpointFile(io::Disk& disk, RangeId range, std::string_view 
 absl::StatusOr<CheckpointFile> LoadCheckpointFile(io::Disk& disk, RangeId range) {
   std::vector<std::string> copies;
   for (const std::string_view prefix : kPrefixes) {
-    absl::StatusOr<std::string> copy = io::LoadSmallFile(disk, NameOf(prefix, range));
+    absl::StatusOr<std::string> copy = io::LoadSmallFile(disk, io::NumberedName(prefix, range));
     if (absl::IsDataLoss(copy.status()) || absl::IsNotFound(copy.status())) {
       damaged_copies.Add();
       spdlog::warn("{}", std::string(copy.status().message()));
@@ -40,8 +40,8 @@ absl::StatusOr<CheckpointFile> LoadCheckpointFile(io::Disk& disk, RangeId range)
 }
 
 std::optional<RangeId> RangeOfCheckpointFile(std::string_view name) {
-  const std::optional<RangeId> range = NumberOf(kCheckpointPrefix, name);
-  return range ? range : NumberOf(kCheckpointCopyPrefix, name);
+  const std::optional<RangeId> range = io::NumberInName(kCheckpointPrefix, name);
+  return range ? range : io::NumberInName(kCheckpointCopyPrefix, name);
 }
 
 }  // namespace weir::store

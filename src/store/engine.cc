@@ -152,10 +152,10 @@ class DiskEngine final : public Engine {
   absl::Status ClearStrays(const std::vector<std::string>& names) {
     uint64_t last_id = opened_.empty() ? 0 : opened_.rbegin()->first;
     for (const std::string& name : names) {
-      const std::optional<uint64_t> id = NumberOf(kSortedPrefix, name);
+      const std::optional<uint64_t> id = io::NumberInName(kSortedPrefix, name);
       if (!id || opened_.contains(*id)) continue;
       last_id = std::max(last_id, *id);
-      WEIR_TRY(lost_.empty() ? folder_.disk.Shred(name) : KeepStray(name, *id));
+      WEIR_TRY(lost_.empty() ? folder_.disk.RemoveLarge(name) : KeepStray(name, *id));
     }
     folder_.next_file_id = last_id + 1;
     return io::RemoveUnfinishedSmallFiles(folder_.disk);

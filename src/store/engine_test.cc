@@ -200,7 +200,8 @@ TEST_F(EngineTest, DamageFailsReadsMergesAndImports) {
   for (const bool truncate : {false, true}) {
     Rig rig(kSmall, 0);
     const auto tree = SaveOne(rig);
-    const std::string name = NameOf(kSortedPrefix, ListingOf(*tree->Files()).runs[0][0].id);
+    const std::string name =
+        io::NumberedName(kSortedPrefix, ListingOf(*tree->Files()).runs[0][0].id);
     truncate ? rig.disk->Truncate(name, io::kSectorSize) : rig.disk->FlipBit(name, 50000);
     const auto damaged = tree->Files();
     WriteRound(rig, *tree, 0);
@@ -217,7 +218,7 @@ TEST_F(EngineTest, ALostCopyOfACheckpointIsWrittenAgain) {
   SaveOne(rig_);
   for (const std::string_view prefix :
        {kCheckpointPrefix, kCheckpointCopyPrefix, kCheckpointPrefix}) {
-    ASSERT_TRUE(rig_.disk->Remove(NameOf(prefix, 1)).ok());
+    ASSERT_TRUE(rig_.disk->Remove(io::NumberedName(prefix, 1)).ok());
     EXPECT_FALSE(FindsDamageAfterRestart(rig_));
   }
 }
@@ -225,8 +226,8 @@ TEST_F(EngineTest, ALostCopyOfACheckpointIsWrittenAgain) {
 TEST_F(EngineTest, TheFilesOfALostCheckpointStayUntilItIsReplaced) {
   SaveOne(rig_);
   const size_t count = rig_.CountSortedFiles();
-  rig_.disk->FlipBit(NameOf(kCheckpointPrefix, 1), 0);
-  rig_.disk->Truncate(NameOf(kCheckpointCopyPrefix, 1), 0);
+  rig_.disk->FlipBit(io::NumberedName(kCheckpointPrefix, 1), 0);
+  rig_.disk->Truncate(io::NumberedName(kCheckpointCopyPrefix, 1), 0);
   for (int start = 0; start < 2; ++start) {
     rig_.Reopen();
     EXPECT_EQ(rig_.engine->LostRanges(), std::vector<RangeId>{1});
@@ -279,7 +280,7 @@ TEST_F(EngineTest, ASecondImportCopiesOnlyNewFiles) {
 
 TEST_F(EngineTest, AnUnknownFormatStopsTheStartAndRemovesNothing) {
   SaveOne(rig_);
-  const std::string name = NameOf(kCheckpointPrefix, 1);
+  const std::string name = io::NumberedName(kCheckpointPrefix, 1);
   std::string contents = io::LoadSmallFile(*rig_.disk, name).value();
   contents[0] = kListingFormat + 1;
   ASSERT_TRUE(io::SaveSmallFile(*rig_.disk, name, contents).ok());

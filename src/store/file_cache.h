@@ -69,6 +69,10 @@ class Chunk {
 
 // Spends the arena's budget for files on the chunks that are read most. Filters and indexes are on
 // the heap, and leave that much less for chunks. Thread-safe, but not for event loops.
+//
+// A chunk's heat counts its reads, in memory or not, and all heats are halved as misses add up. A
+// clock hand finds the coldest of a few resident chunks, which gives way only to a wanted output or
+// to a chunk with twice its heat. A pinned chunk is never evicted.
 class FileCache {
  public:
   enum class Demand : uint8_t {

@@ -51,7 +51,9 @@ class Run {
 
 using RunPtr = std::shared_ptr<const Run>;
 
-// Files that a split left shared also hold keys outside the bounds. Those are never read.
+// A tree's files at one moment. It is not changed once it is shared, so whoever holds one can read
+// it without a lock. Files that a split left shared also hold keys outside the bounds, which are
+// never read.
 class FileSet {
  public:
   // Adds a run at its rank, cut at the end of the bounds or earlier, and without the files that are

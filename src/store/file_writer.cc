@@ -41,9 +41,9 @@ absl::Status FileWriter::Add(const Record& record, uint64_t hash, bool new_key) 
     StartChunk(needed);
   } else if (const size_t end = chunk_used_ + block_size;
              end + needed > chunk_.size() || end >= kChunkSize) {
-    WEIR_TRY(Cut(record, new_key, true));
+    WEIR_TRY(StartNextBlock(record, new_key, true));
   } else if (block_size >= size_max || needed >= kBlockSizeBetweenVersions) {
-    WEIR_TRY(Cut(record, new_key, false));
+    WEIR_TRY(StartNextBlock(record, new_key, false));
   }
   block_.Add(record, hash);
 
@@ -105,7 +105,7 @@ bool FileWriter::NoteKey(std::string_view key, uint64_t hash) {
   return true;
 }
 
-absl::Status FileWriter::Cut(const Record& next, bool new_key, bool ends_chunk) {
+absl::Status FileWriter::StartNextBlock(const Record& next, bool new_key, bool ends_chunk) {
   EndBlock(ends_chunk);
   separator_ = next.key.substr(0, SharedPrefixSize(last_key_, next.key) + 1);
   continues_below_ = new_key ? std::nullopt : std::optional(last_version_);

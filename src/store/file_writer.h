@@ -23,7 +23,7 @@ class FileWriter {
   uint64_t disk_bytes() const { return stored_ ? stored_->size() : ref_.size(); }
 
  private:
-  absl::Status Cut(const Record& next, bool new_key, bool ends_chunk);
+  absl::Status StartNextBlock(const Record& next, bool new_key, bool ends_chunk);
   void EndBlock(bool ends_chunk);
   void StartChunk(size_t size_min);
   absl::Status EndChunk();

@@ -3,8 +3,6 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
-#include <charconv>
-
 #include "base/check.h"
 #include "base/counter.h"
 
@@ -14,18 +12,6 @@ namespace {
 Counter damaged_files("weir_store_damaged_files_total", "Sorted files that were found damaged.");
 
 }  // namespace
-
-std::string NameOf(std::string_view prefix, uint64_t number) {
-  return fmt::format("{}{:016x}", prefix, number);
-}
-
-std::optional<uint64_t> NumberOf(std::string_view prefix, std::string_view name) {
-  if (!name.starts_with(prefix)) return std::nullopt;
-  uint64_t number = 0;
-  std::from_chars(name.data() + prefix.size(), name.data() + name.size(), number, 16);
-  if (NameOf(prefix, number) != name) return std::nullopt;
-  return number;
-}
 
 void Folder::Close() {
   closed_ = true;
@@ -48,7 +34,7 @@ StoredFile::~StoredFile() {
     }
   }
   const absl::Status status =
-      folder_.closed_ || !owned_ ? absl::OkStatus() : folder_.disk.Shred(name());
+      folder_.closed_ || !owned_ ? absl::OkStatus() : folder_.disk.RemoveLarge(name());
   folder_.disk_bytes -= size_;
   if (!status.ok() && !absl::IsNotFound(status)) {
     spdlog::warn("Cannot remove {}, which stays until the next start: {}", name(),

@@ -9,12 +9,10 @@
 
 namespace weir::store {
 
-// An engine's names are a kind's prefix and 16 hexadecimal digits.
+// For io::NumberedName().
 inline constexpr std::string_view kSortedPrefix = "sorted-";
 inline constexpr std::string_view kCheckpointPrefix = "range-";
 inline constexpr std::string_view kCheckpointCopyPrefix = "range-copy-";
-std::string NameOf(std::string_view prefix, uint64_t number);
-std::optional<uint64_t> NumberOf(std::string_view prefix, std::string_view name);
 
 // What all the files of one engine share. Thread-safe.
 class Folder {
@@ -92,7 +90,7 @@ class StoredFile {
   std::shared_ptr<io::File> FindOpen() const;
   absl::StatusOr<std::shared_ptr<io::File>> Open() const;
   absl::StatusOr<std::shared_ptr<io::File>> OpenAfresh() const;
-  std::string name() const { return NameOf(kSortedPrefix, id_); }
+  std::string name() const { return io::NumberedName(kSortedPrefix, id_); }
 
   Folder& folder_;
   const uint64_t id_;

@@ -5,7 +5,7 @@
 
 namespace weir::store {
 
-// Decides how records are laid out in runs: which merge is due, and what flushes and merges write.
+// A tree's compaction policy: which merge is due, and what flushes and merges write.
 class Layout {
  public:
   // What a tree tells its layout.
@@ -17,7 +17,7 @@ class Layout {
     uint64_t scanned_dead_count = 0;
     FileCache::Demand demand = FileCache::Demand::kSpare;
     // The oldest runs that no merge may touch, because of damage.
-    size_t held_count = 0;
+    size_t blocked_run_count = 0;
   };
 
   // A merge of adjacent runs.

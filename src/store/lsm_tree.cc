@@ -6,9 +6,9 @@
 #include "base/check.h"
 #include "base/hash.h"
 #include "store/file_claims.h"
-#include "store/forecast.h"
 #include "store/interest.h"
 #include "store/layout.h"
+#include "store/lookup_prefetch.h"
 #include "store/memtables.h"
 #include "store/middle_key.h"
 #include "store/page_reader.h"
@@ -88,7 +88,7 @@ class LsmTree final : public Tree {
     return lookup;
   }
 
-  void Foresee(Forecast& forecast) override { forecast.Step(memtables_, files_); }
+  void StepPrefetch(LookupPrefetch& prefetch) override { prefetch.Step(memtables_, files_); }
 
   std::unique_ptr<PageReader> Scan(const PageQuery& query) override {
     interest_.CountRead();
@@ -198,7 +198,7 @@ class LsmTree final : public Tree {
 
   TreeStats Stats() const override {
     const Layout::Due& due = Due();
-    const size_t unheld_count = files_->runs.size() - HeldCount();
+    const size_t mergeable_count = files_->runs.size() - BlockedRunCount();
     return {.active_bytes = memtables_.active() ? memtables_.active()->bytes() : 0,
             .sealed_bytes = memtables_.sealed_bytes(),
             .sealed_count = memtables_.sealed().size(),
@@ -206,7 +206,7 @@ class LsmTree final : public Tree {
             .stored_bytes = claims_->inside_bytes() + claims_->UnclaimedBytes(),
             .garbage_bytes = GarbageBytes(),
             .erased_bytes = ErasedBytes(),
-            .held_bytes = claims_->whole_bytes(),
+            .whole_file_bytes = claims_->whole_bytes(),
             .last_version = last_version_,
             .run_count = files_->runs.size(),
             .debt_bytes = due.merge.estimate.read_bytes,
@@ -214,8 +214,8 @@ class LsmTree final : public Tree {
             .merge_freed_bytes = due.merge.estimate.freed_bytes,
             .sweep = due.sweep.estimate,
             .merge_urgency = due.urgency,
-            .run_pressure = layout_->RunPressure(unheld_count),
-            .runs_full = unheld_count >= folder_.options.run_count_max,
+            .run_pressure = layout_->RunPressure(mergeable_count),
+            .runs_full = mergeable_count >= folder_.options.run_count_max,
             .damaged = DamagedRank() > 0,
             .rebuilding = rebuilt_rank_ > 0 && !rebuilt_,
             .rebuilt_at = rebuilt_ ? std::optional(rebuilt_->retention.floor) : std::nullopt};
@@ -256,7 +256,7 @@ class LsmTree final : public Tree {
   }
 
   uint64_t GarbageBytes() const {
-    return HeldCount() > 0 ? 0 : Due().garbage_bytes + claims_->UnclaimedBytes();
+    return BlockedRunCount() > 0 ? 0 : Due().garbage_bytes + claims_->UnclaimedBytes();
   }
 
   // Each tombstone is taken to hide a value of the mean size.
@@ -269,7 +269,8 @@ class LsmTree final : public Tree {
   }
 
   Layout::View View() const {
-    return {*files_, retention_, *claims_, reports_->dead_count, interest_.demand(), HeldCount()};
+    return {*files_,          retention_, *claims_, reports_->dead_count, interest_.demand(),
+            BlockedRunCount()};
   }
 
   // Of the newest run with a damaged file; 0 if there is none.
@@ -282,7 +283,7 @@ class LsmTree final : public Tree {
     return damaged_rank_;
   }
 
-  size_t HeldCount() const {
+  size_t BlockedRunCount() const {
     const uint64_t rank = std::max(DamagedRank(), rebuilt_rank_);
     if (rank == 0) return 0;
     return std::ranges::count_if(files_->runs,
@@ -293,7 +294,7 @@ class LsmTree final : public Tree {
   const Layout::Due& Due() const {
     const Layout::View view = View();
     const std::array<uint64_t, 3> inputs = {view.scanned_dead_count, claims_->UnclaimedBytes(),
-                                            view.held_count};
+                                            view.blocked_run_count};
     if (std::exchange(assessed_, inputs) != inputs || !due_) due_ = layout_->Assess(view);
     return *due_;
   }

@@ -5,6 +5,7 @@
 
 namespace weir::store {
 
+// For Engine::OpenTree(). This is the only kind of Tree.
 std::unique_ptr<Tree> NewLsmTree(Folder& folder, std::shared_ptr<const FileSet> files,
                                  uint64_t seed);
 

@@ -38,6 +38,7 @@ struct Entry {
 
 inline constexpr size_t kSheetSize = 128;
 
+// Entries are allocated a sheet at a time.
 struct Sheet {
   std::array<Entry, kSheetSize> entries;
   Sheet* next;

@@ -1,7 +1,7 @@
 #include <benchmark/benchmark.h>
 
-#include "store/forecast.h"
 #include "store/ledger_rig.h"
+#include "store/lookup_prefetch.h"
 #include "store/record.h"
 
 namespace weir::store {
@@ -27,7 +27,7 @@ void LookupWithWaitingMemtables(benchmark::State& state) {
 }
 BENCHMARK(LookupWithWaitingMemtables)->Arg(1)->Arg(20);
 
-// Of a million keys, in one memtable or in ten runs. A batch of 1 goes without a forecast.
+// Of a million keys, in one memtable or in ten runs. A batch of 1 goes without a prefetch.
 void LookupInBatches(benchmark::State& state) {
   constexpr uint64_t kCount = 1000000;
   Rig rig({}, kGiB);
@@ -40,13 +40,13 @@ void LookupInBatches(benchmark::State& state) {
   }
   std::mt19937_64 random(1);
   std::vector<std::string> batch(state.range(1));
-  std::vector<std::optional<Forecast>> forecasts(batch.size() > 1 ? batch.size() : 0);
+  std::vector<std::optional<LookupPrefetch>> prefetchs(batch.size() > 1 ? batch.size() : 0);
   Buffer reply;
   while (state.KeepRunningBatch(std::ssize(batch))) {
     for (std::string& key : batch) key = keys.Key(1 + random() % kCount);
-    for (size_t i = 0; i < forecasts.size(); ++i) forecasts[i].emplace(batch[i]);
-    while (!std::ranges::all_of(forecasts, [](const auto& one) { return one->done(); })) {
-      for (auto& one : forecasts) one->needs_tree() ? tree->Foresee(*one) : one->Step();
+    for (size_t i = 0; i < prefetchs.size(); ++i) prefetchs[i].emplace(batch[i]);
+    while (!std::ranges::all_of(prefetchs, [](const auto& one) { return one->done(); })) {
+      for (auto& one : prefetchs) one->needs_tree() ? tree->StepPrefetch(*one) : one->Step();
     }
     reply.Clear();
     for (const std::string& key : batch) reply.Append(tree->Get(key, kNewest).value.value());

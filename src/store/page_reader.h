@@ -19,6 +19,7 @@ struct ScanInputs {
   std::shared_ptr<ScanReports> reports;
 };
 
+// It merges one KeyWalk for each memtable and run, and reports the dead keys that it passes.
 std::unique_ptr<PageReader> NewPageReader(ScanInputs inputs, PageQuery query);
 
 }  // namespace weir::store

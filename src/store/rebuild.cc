@@ -130,7 +130,7 @@ absl::StatusOr<uint64_t> RunRebuild::Add(const Salvage& salvage, Position positi
   if (salvage.next) {
     rest_->start = *salvage.next;
   } else {
-    WEIR_TRY(writer_->Cut());
+    WEIR_TRY(writer_->FinishFile());
     rest_.reset();
   }
   return salvage.rows.size();

@@ -4,6 +4,7 @@
 
 namespace weir::store {
 
+// For Tree::PlanRebuild(). Its output replaces the runs of `files`.
 class RunRebuild final : public Rebuild {
  public:
   // `files` is not without runs.

@@ -90,7 +90,7 @@ TEST_P(RebuildTest, AgreesWithAMapThoughWritesGoOn) {
   for (int round = 0; round < 3; ++round) {
     const std::vector<FileRef> files = own_.files();
     const FileRef& file = files[random_() % files.size()];
-    const std::string name = NameOf(kSortedPrefix, file.id);
+    const std::string name = io::NumberedName(kSortedPrefix, file.id);
     const uint64_t size = own_.rig.disk->Open(name).value()->Size().value();
     if (size == 0) continue;
     const uint64_t byte = random_() % size;

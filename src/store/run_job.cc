@@ -34,7 +34,7 @@ class RunJob::Work {
         WEIR_TRY(EndStretch());
       }
     }
-    return stretches.empty() ? writer.Cut() : absl::OkStatus();
+    return stretches.empty() ? writer.FinishFile() : absl::OkStatus();
   }
 
   uint64_t read_bytes() const {
@@ -107,7 +107,7 @@ class RunJob::Work {
 
   absl::Status EndStretch() {
     if (FilePtr& moved = stretches.front().moved) {
-      WEIR_TRY(writer.Cut());
+      WEIR_TRY(writer.FinishFile());
       merge_moved.Add(moved->ref().size());
       writer.Adopt(std::move(moved));
     }

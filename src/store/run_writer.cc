@@ -40,7 +40,7 @@ void RunWriter::ExpectTombstone(std::string_view key) const {
   for (const RunPtr& run : setting_.older_runs) PrefetchLine(run->ProbeFor(key, hash).line);
 }
 
-absl::Status RunWriter::Cut() {
+absl::Status RunWriter::FinishFile() {
   WEIR_TRY(EndKey());
   return file_ ? EndFile() : absl::OkStatus();
 }

@@ -34,11 +34,11 @@ class RunWriter {
   // Starts to fetch what adding it will need.
   void ExpectTombstone(std::string_view key) const;
   // Ends the file that is being written, if any.
-  absl::Status Cut();
-  // Takes a whole file as it is. Requires a Cut().
+  absl::Status FinishFile();
+  // Takes a whole file as it is. Requires FinishFile().
   void Adopt(FilePtr file) { files_.push_back(std::move(file)); }
 
-  // Complete after a Cut().
+  // Complete after FinishFile().
   std::vector<FilePtr>& files() { return files_; }
   uint64_t disk_bytes() const { return finished_bytes_ + (file_ ? file_->disk_bytes() : 0); }
 

@@ -24,7 +24,8 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
     size_t size;
   };
 
-  // Both block, and take `stored` only if they succeed. The first reads and checks the metadata.
+  // Both wait for the disk, and take `stored` only if they succeed. The first reads and checks the
+  // metadata.
   static absl::StatusOr<FilePtr> Open(std::unique_ptr<StoredFile>& stored, const FileRef& ref);
   static absl::StatusOr<FilePtr> Parse(std::unique_ptr<StoredFile>& stored, const FileRef& ref,
                                        std::string_view meta_bytes);

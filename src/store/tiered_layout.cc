@@ -1,12 +1,16 @@
-// Merges as late as two bounds allow. With too many runs, it merges the adjacent ones that are most
-// alike in size. With too much garbage, it rewrites those that free the most for the work.
+// A tree is a list of sorted runs, newest first. A flush adds one at the front, and a merge
+// replaces adjacent ones by one, so a key's versions never rise along the list.
+//
+// It merges as late as two bounds allow. With too many runs, it merges those that are most alike in
+// size. With too much garbage, it sweeps: it rewrites those that free the most for the work. A file
+// that overlaps no other input, and has little garbage, moves to the output without being read.
 
 #include <cmath>
-#include <numeric>
 #include <ranges>
 
 #include "base/hash.h"
 #include "store/layout.h"
+#include "store/merge_choice.h"
 
 namespace weir::store {
 namespace {
@@ -17,133 +21,15 @@ constexpr double kGarbageRatioMin = 0.6;
 constexpr double kGarbageRatioMax = 1.0;
 // A shared file's part outside the bounds is probably alive in a neighbour, so it counts for less.
 constexpr double kOutsideWeight = 0.5;
-// A file is moved only if it has at least this share of the full size, and at most that of garbage.
+// A file is moved only if it has at least this share of the full size.
 constexpr double kMovedSizeMin = 1.0 / 8;
-constexpr double kMovedGarbageMax = 1.0 / 8;
 // Everything is merged once scans have passed this many dead keys for each record in the files.
 constexpr double kScannedDeadShare = 0.25;
 
-// What reading a byte costs beside writing one, and what any job costs, as a share of the tree.
-constexpr double kReadCost = 0.75;
-constexpr double kJobCost = 1.0 / 64;
-// The newest runs, up to this share of the tree, show how fast the others are dying.
-constexpr double kRecentShare = 1.0 / 8;
-// A newer run is read as a witness if it hides this share of its own size. Samples miss what small
-// runs hide, so each is taken to hide that share of the merged runs more.
-constexpr double kWitnessYieldMin = 1.0 / 12;
-constexpr double kUnseenShare = 1.0 / 256;
-// Much data dies before the day that a large merge prepares for, so a smaller one is favoured.
-constexpr double kThrift = 0.2;
 // Data of one age dies together. So in a tree with this much garbage, merges for the bound on runs
 // avoid making a run of more than that share, which would be swept again and again as it died.
 constexpr double kMortalGarbageShare = 1.0 / 32;
 constexpr double kMortalRunShare = 0.3;
-
-using Tallies = std::span<const Census::RunTally>;
-
-double Sum(std::span<const double> values) {
-  return std::accumulate(values.begin(), values.end(), 0.0);
-}
-
-// Prices the merges that start at one run, from the shortest to the longest.
-class Pricer {
- public:
-  Pricer(Tallies runs, size_t first) : runs_(runs), first_(first), garbage_(runs.size()) {
-    for (const Census::RunTally& run : runs) total_ += run.inside;
-    while (recent_count_ < runs.size() && recent_ < kRecentShare * total_) {
-      recent_ += runs[recent_count_++].inside;
-    }
-  }
-
-  Layout::Merge UpTo(size_t end) {
-    for (; end_ < end; ++end_) {
-      const Census::RunTally& run = runs_[end_];
-      inside_ += run.inside;
-      unclaimed_ += run.unclaimed;
-      dying_ += Sum(std::span(run.garbage).first(std::min(recent_count_, end_)));
-      for (size_t by = 0; by < garbage_.size(); ++by) garbage_[by] += run.garbage[by];
-    }
-    Layout::Merge merge{.first_run = first_, .end_run = end};
-    double dropped = Sum(std::span(garbage_).subspan(first_, end - first_));
-    double read = inside_;
-    const bool hidden = Sum(std::span(garbage_).first(first_)) > kWitnessYieldMin * inside_ / 2;
-    for (size_t newer = 0; hidden && newer < first_; ++newer) {
-      const double size = runs_[newer].inside;
-      if (garbage_[newer] + kUnseenShare * inside_ < kWitnessYieldMin * size) continue;
-      merge.witnesses.push_back(newer);
-      dropped += garbage_[newer];
-      read += size;
-    }
-    dropped = std::max(dropped, 0.0);
-    const double written = std::max(inside_ - dropped, 0.0);
-    const double freed = dropped + unclaimed_;
-    // Runs that are dying fast will soon be cheaper to sweep, or need it again.
-    const double regrowth = std::max(dying_, 0.0) / recent_ * total_ / (freed + 1);
-    const double cost = (written + kReadCost * read + kJobCost * total_) * std::sqrt(1 + regrowth);
-    merge.estimate = {static_cast<uint64_t>(read), static_cast<uint64_t>(written),
-                      static_cast<uint64_t>(freed), freed / cost};
-    merge.moved_garbage_max = std::min(kMovedGarbageMax, freed / (inside_ + 1) / 2);
-    return merge;
-  }
-
- private:
-  const Tallies runs_;
-  const size_t first_;
-  size_t end_ = first_;
-  double total_ = 1;
-  size_t recent_count_ = 0;
-  double recent_ = 1;
-  double dying_ = 0;  // What those recent runs hide in the merged ones.
-  double inside_ = 0;
-  double unclaimed_ = 0;
-  std::vector<double> garbage_;
-};
-
-// Filters give false matches, which no rewriting frees. A sweep of several runs leaves fewer, and a
-// run is swept alone only if it predates what may hide it, so sweeps always come to an end.
-Layout::Merge BestSweep(const Layout::View& view, Tallies runs) {
-  Position settled = 0;
-  for (const FilePtr& file : view.files.runs.front()->files()) {
-    settled = std::max(settled, std::min(file->stats().version_max, view.retention.floor));
-  }
-  Layout::Merge best = Pricer(runs, 0).UpTo(runs.size());
-  for (size_t first = 0; first < runs.size(); ++first) {
-    const bool alone =
-        std::ranges::all_of(view.files.runs[first]->files(),
-                            [&](const FilePtr& file) { return file->stats().floor < settled; });
-    Pricer pricer(runs, first);
-    for (size_t end = first + (alone ? 1 : 2); end <= runs.size(); ++end) {
-      Layout::Merge merge = pricer.UpTo(end);
-      if (merge.estimate.merit > best.estimate.merit) best = std::move(merge);
-    }
-  }
-  return best;
-}
-
-// The adjacent runs whose sizes have the highest entropy: merging them multiplies the size of the
-// run that the average byte is in by the most, so each byte is rewritten the fewest times.
-Layout::Merge MostAlike(Tallies runs, size_t run_count, double size_max) {
-  std::pair<size_t, size_t> best;
-  double best_entropy = -HUGE_VAL;
-  for (size_t first = 0; first < run_count; ++first) {
-    double sum = 0;
-    double weighted = 0;
-    for (size_t last = first; last < run_count; ++last) {
-      const double size = runs[last].inside + 1;
-      sum += size;
-      weighted += size * std::log(size);
-      const double entropy =
-          (1 - kThrift) * std::log(sum) - weighted / sum - std::max(0.0, std::log(sum / size_max));
-      if (last > first && entropy > best_entropy) {
-        best_entropy = entropy;
-        best = {first, last + 1};
-      }
-    }
-  }
-  Layout::Merge merge = Pricer(runs, best.first).UpTo(best.second);
-  merge.moved_garbage_max = kMovedGarbageMax;
-  return merge;
-}
 
 // The run's files that overlap the bounds, as a source; null if there are none.
 std::unique_ptr<Source> ReadOverlap(std::vector<FilePtr> files, const Bounds& bounds) {
@@ -171,7 +57,7 @@ class TieredLayout final : public Layout {
     double records = 0;
     for (size_t i = 0; i < runs.size(); ++i) {
       total += tallies_[i].inside;
-      garbage += Sum(tallies_[i].garbage);
+      garbage += tallies_[i].all_garbage();
       for (size_t file = 0; file < runs[i]->files().size(); ++file) {
         const FileStats& stats = runs[i]->files()[file]->stats();
         const Census::FileTally& tally = tallies_[i].files[file];
@@ -186,24 +72,24 @@ class TieredLayout final : public Layout {
 
     garbage = std::max(garbage, 0.0);
     // Nothing is swept while damage holds runs back.
-    if (view.held_count > 0) garbage = outside = 0;
-    if (view.held_count == 0 && !runs.empty()) due.sweep = BestSweep(view, tallies_);
+    if (view.blocked_run_count > 0) garbage = outside = 0;
+    if (view.blocked_run_count == 0 && !runs.empty()) due.sweep = BestSweep(view, tallies_);
     due.garbage_bytes = std::llround(std::min(garbage / std::max(total, 1.0), 1.0) *
                                      static_cast<double>(view.claims.inside_bytes()));
 
     const double live = std::max(total - garbage, total / 4) + 1;
     const double by_garbage = (garbage + outside) / (live * garbage_ratio_);
-    const double by_runs = RunUrgency(runs.size() - view.held_count);
+    const double by_runs = RunUrgency(runs.size() - view.blocked_run_count);
     const bool scanned =
         garbage > 0 && static_cast<double>(view.scanned_dead_count) >= records * kScannedDeadShare;
     if (scanned || (by_garbage >= 1 && outside > garbage)) {
-      due.merge = Pricer(tallies_, 0).UpTo(runs.size());
+      due.merge = MergeOfAll(tallies_);
       if (scanned) due.merge.moved_garbage_max = 0;
     } else if (by_garbage >= std::max(by_runs, 1.0)) {
       due.merge = due.sweep;
     } else if (by_runs >= 1) {
       const double share = garbage > kMortalGarbageShare * total ? kMortalRunShare : 1;
-      due.merge = MostAlike(tallies_, runs.size() - view.held_count, share * total + 1);
+      due.merge = MostAlike(tallies_, runs.size() - view.blocked_run_count, share * total + 1);
     } else {
       return due;
     }

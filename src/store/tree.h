@@ -90,7 +90,7 @@ class Job {
 
 // An immutable set of a tree's files, with its bounds and retention. It keeps them on disk.
 class FileSet;
-class Forecast;
+class LookupPrefetch;
 
 // The live keys in a part of a set of files, each with its newest value.
 struct Salvage {
@@ -138,10 +138,10 @@ struct TreeStats {
   uint64_t sealed_count = 0;
   uint64_t file_bytes = 0;  // Inside the bounds, estimated where files are shared.
   // These three are estimates too.
-  uint64_t stored_bytes = 0;   // The same, with its share of what no tree uses of shared files.
-  uint64_t garbage_bytes = 0;  // The part of that which sweeps could free now.
-  uint64_t erased_bytes = 0;   // What the active memtable's tombstones make garbage of.
-  uint64_t held_bytes = 0;     // Of whole files, shared or not.
+  uint64_t stored_bytes = 0;      // The same, with its share of what no tree uses of shared files.
+  uint64_t garbage_bytes = 0;     // The part of that which sweeps could free now.
+  uint64_t erased_bytes = 0;      // What the active memtable's tombstones make garbage of.
+  uint64_t whole_file_bytes = 0;  // Shared or not.
   Position last_version = 0;
   uint64_t run_count = 0;
   uint64_t debt_bytes = 0;          // What the merges that are due would read.
@@ -160,7 +160,14 @@ struct TreeStats {
   std::optional<Position> rebuilt_at;  // Of the rebuild that waits to be installed.
 };
 
-// One replica's LSM tree: memtables that index the log where it lies, and sorted files.
+// One replica's LSM tree: memtables that index the log where it lies, and runs of sorted files.
+//
+//   Insert -> active memtable -> Seal -> sealed ones -> flush -> a new run -> merge -> fewer runs
+//
+// A version is a position in the log. Along that row, and from the newest run to the oldest, a
+// key's versions never rise, so a read ends at the first one that is not above its position. A
+// version is dropped only if no Readable() position sees it. The tree starts no work: its caller
+// asks Stats() what is due, plans a Job, runs that elsewhere, and installs it.
 //
 // The caller serialises calls on one tree, but not across trees, even ones related by a split. No
 // call waits for the disk or for a job, and none takes more than about a millisecond, whatever the
@@ -181,8 +188,8 @@ class Tree {
 
   // The newest version up to `at`. All unflushed memtables together cost one probe.
   virtual Lookup Get(std::string_view key, Position at) = 0;
-  // One step of a hint that a Get() will follow.
-  virtual void Foresee(Forecast& forecast) = 0;
+  // For a Get() that will follow: a step of its prefetch that LookupPrefetch::needs_tree().
+  virtual void StepPrefetch(LookupPrefetch& prefetch) = 0;
   virtual std::unique_ptr<PageReader> Scan(const PageQuery& query) = 0;
 
   // Ends the active memtable, if it holds anything. Only between versions.

@@ -14,6 +14,9 @@ namespace weir::wire {
 void EncodeOperation(Buffer& out, const Operation& operation);
 [[nodiscard]] bool DecodeOperations(std::string_view bytes, std::vector<Operation>& operations);
 
+// For the bounds of an interval. A scan resumes just after a key, which takes one byte more.
+inline constexpr size_t kBoundSizeMax = kKeySizeMax + 1;
+
 // The limits and the one-group rule. The message is a constant.
 Status Validate(std::span<const Operation> operations);
 

@@ -52,6 +52,8 @@ inline constexpr Stamp kLatest;
 // clock costs a kStaleNumber and never a second application.
 struct Write {
   static constexpr OwnerCall kType = OwnerCall::kWrite;
+  // How old that is, by the owner's clock. The number below which it refuses all is its horizon.
+  static constexpr Duration kHorizonLag = 30s;
   struct Reply {
     std::string_view outcomes;  // See wire/operations.h.
     WEIR_FIELDS(outcomes)

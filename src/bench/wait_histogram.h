@@ -12,7 +12,7 @@ namespace weir::bench {
 
 // Counts waits in buckets no wider than 1/64 of their bound. The bounds are the same everywhere,
 // so histograms are merged by adding counts.
-class Histogram {
+class WaitHistogram {
  public:
   void Add(Duration wait, uint64_t count = 1) {
     const uint64_t ns = std::max<int64_t>(wait.count(), 0);
@@ -21,7 +21,7 @@ class Histogram {
     count_ += count;
     worst_ = std::max(worst_, wait);
   }
-  void Merge(const Histogram& other);
+  void Merge(const WaitHistogram& other);
 
   uint64_t count() const { return count_; }
   Duration worst() const { return worst_; }

@@ -8,7 +8,7 @@ namespace weir::client {
 
 // The calls in flight to one lane, by flow: one party's calls to one range. A lane that lacks the
 // CPU for its calls cannot afford to refuse them either, so once it is late they are refused here.
-class Shares {
+class FlowLimiter {
  public:
   // Flows that collide are treated as one.
   using Flow = uint16_t;

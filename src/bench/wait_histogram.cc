@@ -1,14 +1,14 @@
-#include "bench/histogram.h"
+#include "bench/wait_histogram.h"
 
 namespace weir::bench {
 
-void Histogram::Merge(const Histogram& other) {
+void WaitHistogram::Merge(const WaitHistogram& other) {
   for (size_t i = 0; i < counts_.size(); ++i) counts_[i] += other.counts_[i];
   count_ += other.count_;
   worst_ = std::max(worst_, other.worst_);
 }
 
-Duration Histogram::AtRank(uint64_t rank) const {
+Duration WaitHistogram::AtRank(uint64_t rank) const {
   for (const auto& [bound_ns, count] : Buckets()) {
     if (rank <= count) return std::min(Duration(bound_ns), worst_);
     rank -= count;
@@ -16,7 +16,7 @@ Duration Histogram::AtRank(uint64_t rank) const {
   return worst_;
 }
 
-std::vector<std::pair<int64_t, uint64_t>> Histogram::Buckets() const {
+std::vector<std::pair<int64_t, uint64_t>> WaitHistogram::Buckets() const {
   std::vector<std::pair<int64_t, uint64_t>> buckets;
   for (uint64_t i = 0; i < counts_.size(); ++i) {
     if (counts_[i] == 0) continue;

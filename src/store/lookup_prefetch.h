@@ -8,20 +8,20 @@ class Memtables;
 
 // Fetches into the processor's cache what a lookup will touch, one dependent miss in each step, so
 // that the misses of many lookups overlap. It is only a hint, and no answer depends on it.
-class Forecast {
+class LookupPrefetch {
  public:
   // The key must outlive it.
-  explicit Forecast(std::string_view key);
+  explicit LookupPrefetch(std::string_view key);
 
   bool done() const { return stage_ == Stage::kDone; }
-  // If so the next step is Tree::Foresee(), and otherwise Step(), which needs no lock.
+  // If so the next step is Tree::StepPrefetch(), and otherwise Step(), which needs no lock.
   bool needs_tree() const { return stage_ < Stage::kFilters; }
 
   void Step(Memtables& memtables, const std::shared_ptr<const FileSet>& files);
   void Step();
 
  private:
-  // What the last step has asked for.
+  // What the last step has asked for, in the order in which a lookup needs it.
   enum class Stage : uint8_t {
     kNothing,
     kHeads,

@@ -1,13 +1,13 @@
-#include "store/forecast.h"
+#include "store/lookup_prefetch.h"
 
 #include "base/hash.h"
 #include "store/memtables.h"
 
 namespace weir::store {
 
-Forecast::Forecast(std::string_view key) : key_(key), hash_(Hash(key)) {}
+LookupPrefetch::LookupPrefetch(std::string_view key) : key_(key), hash_(Hash(key)) {}
 
-void Forecast::Step(Memtables& memtables, const std::shared_ptr<const FileSet>& files) {
+void LookupPrefetch::Step(Memtables& memtables, const std::shared_ptr<const FileSet>& files) {
   if (stage_ == Stage::kNothing) {
     memtables.PrefetchIndex();
     PrefetchLine(&files->runs);
@@ -34,9 +34,9 @@ void Forecast::Step(Memtables& memtables, const std::shared_ptr<const FileSet>& 
   }
 }
 
-void Forecast::Step() { stage_ = Next(); }
+void LookupPrefetch::Step() { stage_ = Next(); }
 
-Forecast::Stage Forecast::Next() {
+LookupPrefetch::Stage LookupPrefetch::Next() {
   switch (stage_) {
     case Stage::kFilters:
       file_ = search_->Candidate();
