@@ -3,18 +3,18 @@
 #include "base/check.h"
 #include "cli/cluster_flags.h"
 #include "cli/commands.h"
+#include "cli/status_command.h"
 #include "control/admin.h"
 #include "control/chart.h"
 #include "control/drain.h"
 #include "control/losses.h"
-#include "control/status.h"
 
 namespace weir::cli {
 namespace {
 
 struct AdminFlags {
   ClusterFlags cluster;
-  bool json = false;
+  StatusFlags status;
   bool accept_loss = false;
   std::string key;
   std::vector<std::string> more_keys;
@@ -32,11 +32,8 @@ absl::Status PrintRoute(const absl::StatusOr<Route>& route) {
   return absl::OkStatus();
 }
 
-absl::Status ShowStatus(const control::Access& access, const AdminFlags& flags) {
-  const auto status = control::ReadStatus(access);
-  WEIR_TRY(status.status());
-  fmt::print("{}", flags.json ? control::FormatJson(*status) : control::FormatText(*status));
-  return absl::OkStatus();
+absl::Status Show(const control::Access& access, const AdminFlags& flags) {
+  return ShowStatus(access, flags.status);
 }
 
 absl::Status Split(const control::Access& access, const AdminFlags& flags) {
@@ -87,8 +84,7 @@ void AddAdminCommands(CLI::App& app) {
     return command;
   };
 
-  add(app, "status", "Show the nodes, the ranges, and what is wrong", ShowStatus)
-      .add_flag("--json", flags->json, "Print one line of JSON");
+  flags->status.AddTo(add(app, "status", "Show the nodes, the ranges, and what is wrong", Show));
 
   CLI::App& split = add(app, "split", "Split the range that holds a key", Split);
   split.add_option("KEY", flags->key, "The upper range starts at this key's group")->required();

@@ -21,12 +21,20 @@ void Console::Refresh(ClusterState state) {
   state_ = std::move(state);
   bool done = false;
   loop_->RefreshClock();
+  surveyed_at_ = loop_->now();
   fleet_.TakeSurvey(state_, /*with_inventories=*/true, [&](Survey survey) {
     survey_ = std::move(survey);
     done = true;
   });
   while (!done) loop_->Turn(1s);
   chart_ = Chart::Draw(state_, survey_);
+}
+
+void Console::Pause(Duration length) {
+  loop_->RefreshClock();
+  for (const Instant end = loop_->now() + length; loop_->now() < end;) {
+    loop_->Turn(end - loop_->now());
+  }
 }
 
 absl::StatusOr<Route> Console::Persist(absl::FunctionRef<absl::StatusOr<Route>()> attempt) {

@@ -17,6 +17,9 @@ class Console {
   absl::Status Refresh();
   // Asks the nodes of a state that came from elsewhere.
   void Refresh(ClusterState state);
+  // Waits, while late answers and closed connections are still noticed.
+  void Pause(Duration length);
+  Instant surveyed_at() const { return surveyed_at_; }
   const ClusterState& state() const { return state_; }
   const Survey& survey() const { return survey_; }
   const Chart& chart() const { return chart_; }
@@ -50,6 +53,7 @@ class Console {
   Fleet fleet_{*loop_};
   ClusterState state_;
   Survey survey_;
+  Instant surveyed_at_;
   Chart chart_;
   Instant deadline_;
 };

@@ -2,18 +2,14 @@
 
 #include <fmt/format.h>
 
-#include <thread>
-
-#include "base/check.h"
-#include "control/console.h"
+#include "control/chart.h"
 #include "control/placement.h"
 
 namespace weir::control {
 namespace {
 
-// A survey that overlaps a move or a split shows a range without an owner, so it is repeated.
-constexpr int kSurveyCountMax = 4;
-constexpr Duration kSurveyPause = 30ms;
+constexpr const char* kPoolRemedy =
+    "write less until flushes catch up; if this lasts, check the disks or raise --pool-size";
 
 // Puts memory-2 before memory-10.
 std::tuple<std::string_view, size_t, std::string_view> NumericOrder(const NodeStatus& node) {
@@ -37,20 +33,31 @@ class Doctor {
     } else {
       for (const Bounds& gap : chart.gaps) ExplainGap(gap);
     }
-    for (const auto& [finding, ranges] : findings_) {
-      const std::string subject =
-          ranges.size() == 1
-              ? "the range " + Describe(ranges[0])
-              : fmt::format("{} ranges, the first {}", ranges.size(), Describe(ranges[0]));
-      status_.problems.push_back({subject + ": " + finding.first, finding.second});
-    }
-    status_.healthy = status_.record.formed && chart.gaps.empty() && findings_.empty();
+    std::vector<Problem>& problems = status_.problems;
+    List(weaknesses_, problems.end());
+    List(shortages_, problems.begin());
+    List(outages_, problems.begin());
+    status_.healthy =
+        status_.record.formed && chart.gaps.empty() && outages_.empty() && weaknesses_.empty();
     for (NodeStatus& node : status_.nodes) node.ranges = range_counts_[node.member.name];
     std::ranges::sort(status_.nodes, {}, NumericOrder);
     return std::move(status_);
   }
 
  private:
+  // By cause and remedy, so that a thousand ranges with one trouble make one line.
+  using Findings = std::map<std::pair<std::string, std::string>, std::vector<Bounds>>;
+
+  void List(const Findings& findings, std::vector<Problem>::iterator place) {
+    for (const auto& [finding, ranges] : findings) {
+      const std::string subject =
+          ranges.size() == 1
+              ? "the range " + Describe(ranges[0])
+              : fmt::format("{} ranges, the first {}", ranges.size(), Describe(ranges[0]));
+      place = status_.problems.insert(place, {subject + ": " + finding.first, finding.second}) + 1;
+    }
+  }
+
   void ExamineNode(const Member& member) {
     NodeStatus node{
         .member = member, .up = !member.lost, .draining = state_.IsDraining(member.name)};
@@ -72,7 +79,17 @@ class Doctor {
     if (const auto* inventory = survey_.FindInventory(member.name)) {
       node.pool_bytes_used = inventory->pool_bytes_used;
       node.pool_bytes_max = inventory->pool_bytes_max;
+      node.log_bytes_used = inventory->log_bytes_used;
+      node.log_bytes_max = inventory->log_bytes_max;
       node.disk_bytes_used = inventory->disk_bytes_used;
+      node.disk_bytes_usable = inventory->disk_bytes_usable;
+      if (inventory->disk_bytes_for_puts == 0) {
+        node.full = true;
+        status_.problems.push_back({"the disk of " + member.name + " is full", DiskRemedy()});
+      } else if (std::ranges::any_of(inventory->replicas, &wire::ReplicaSummary::pool_full)) {
+        node.full = true;
+        status_.problems.push_back({"the pool of " + member.name + " is full", kPoolRemedy});
+      }
       range_counts_[member.name] = inventory->replicas.size();
       for (const auto& replica : inventory->replicas) {
         node.debt_bytes += replica.debt_bytes;
@@ -103,6 +120,7 @@ class Doctor {
     }
     if (range.serving) {
       ++range_counts_[view.route.owner.node];
+      range.full = ExplainIfFull(view, range.caught_up);
     } else if (status_.record.formed) {
       ExplainUnserved(view);
     }
@@ -129,13 +147,29 @@ class Doctor {
     }
   }
 
+  // A put needs room on a majority. The full nodes are named in problems of their own.
+  bool ExplainIfFull(const RangeView& view, const std::vector<std::string>& voters) {
+    size_t roomy_count = 0;
+    bool for_disk = false;
+    for (const std::string& node : voters) {
+      const bool disk_full = survey_.FindInventory(node)->disk_bytes_for_puts == 0;
+      for_disk = for_disk || disk_full;
+      if (!disk_full && !view.replicas.at(node)->pool_full) ++roomy_count;
+    }
+    if (roomy_count > view.route.range.replicas.size() / 2) return false;
+    const std::string cause =
+        fmt::format("puts get BUSY, because {} are full", for_disk ? "disks" : "pools");
+    shortages_[{cause, for_disk ? DiskRemedy() : kPoolRemedy}].push_back(view.bounds());
+    return true;
+  }
+
   void ExplainUnserved(const RangeView& view) {
     if (const std::optional<Closure> closure = WhyClosed(view, survey_)) {
       ExplainClosed(view, *closure);
     } else if (CountUp(Role::kCompute) == 0) {
-      Note(view, "not served, because no compute node answers", "start a compute node");
+      NoteOutage(view, "not served, because no compute node answers", "start a compute node");
     } else {
-      Note(view, view.served ? "waiting for a quorum" : "waiting for a new owner", "wait");
+      NoteOutage(view, view.served ? "waiting for a quorum" : "waiting for a new owner", "wait");
     }
   }
 
@@ -156,10 +190,11 @@ class Doctor {
     }
     const std::string safe_way =
         remedies.empty() ? "" : fmt::format("{}, or ", fmt::join(remedies, " and "));
-    Note(view,
-         fmt::format("not served, because too few copies can vote: {}", fmt::join(causes, ", ")),
-         safe_way +
-             "give up any writes that the other copies lack: " + Command("recover --accept-loss"));
+    NoteOutage(
+        view,
+        fmt::format("not served, because too few copies can vote: {}", fmt::join(causes, ", ")),
+        safe_way +
+            "give up any writes that the other copies lack: " + Command("recover --accept-loss"));
   }
 
   // The copy still votes, so the cluster may be healthy.
@@ -186,7 +221,11 @@ class Doctor {
   }
 
   void Note(const RangeView& view, const std::string& cause, const std::string& remedy) {
-    findings_[{cause, remedy}].push_back(view.bounds());
+    weaknesses_[{cause, remedy}].push_back(view.bounds());
+  }
+
+  void NoteOutage(const RangeView& view, const std::string& cause, const std::string& remedy) {
+    outages_[{cause, remedy}].push_back(view.bounds());
   }
 
   size_t CountUp(Role role) const {
@@ -196,6 +235,11 @@ class Doctor {
 
   std::string Command(const std::string& words) const {
     return control::Command(words, local_dir_);
+  }
+
+  std::string DiskRemedy() const {
+    return "delete keys, free disk space or raise --disk-limit; or: " +
+           AddMemoryCommand(local_dir_);
   }
 
   std::string StartCommand(const std::string& node) const {
@@ -211,40 +255,16 @@ class Doctor {
   const std::string& local_dir_;
   ClusterStatus status_;
   std::map<std::string, size_t> range_counts_;
-  // By cause and remedy, so that a thousand ranges with one trouble make one line.
-  std::map<std::pair<std::string, std::string>, std::vector<Bounds>> findings_;
+  Findings outages_;
+  Findings shortages_;
+  Findings weaknesses_;
 };
-
-ClusterState StateOf(const std::vector<Member>& members) {
-  ClusterState state{.record = ClusterRecord{.formed = true}};
-  for (const Member& member : members) state.members[member.name] = member;
-  return state;
-}
 
 }  // namespace
 
 ClusterStatus Diagnose(const ClusterState& state, const Survey& survey,
                        const std::string& local_dir) {
   return Doctor(state, survey, local_dir).Examine();
-}
-
-absl::StatusOr<ClusterStatus> ReadStatus(const Access& access) {
-  Console console(access);
-  absl::Status etcd;
-  for (int count = 1;; ++count) {
-    if (etcd.ok()) etcd = console.Refresh();
-    if (!etcd.ok()) {
-      if (access.listed_members.empty()) return etcd;
-      console.Refresh(StateOf(access.listed_members));
-    }
-    ClusterStatus status = Diagnose(console.state(), console.survey(), access.local_dir);
-    if (!etcd.ok()) {
-      status.problems.insert(status.problems.begin(), {std::string(etcd.message()),
-                                                       "weir local up --dir " + access.local_dir});
-    }
-    if (status.healthy || !status.record.formed || count == kSurveyCountMax) return status;
-    std::this_thread::sleep_for(kSurveyPause);
-  }
 }
 
 }  // namespace weir::control

@@ -5,15 +5,36 @@
 
 namespace weir::control {
 
+// Requests a second, as wire::LaneTotals counts them.
+struct Rates {
+  double writes = 0;
+  double late_writes = 0;
+  double refused_writes = 0;
+  double reads = 0;
+
+  Rates& operator+=(const Rates& other) {
+    writes += other.writes;
+    late_writes += other.late_writes;
+    refused_writes += other.refused_writes;
+    reads += other.reads;
+    return *this;
+  }
+};
+
 struct NodeStatus {
   Member member;
   bool up = false;  // It answered, on every lane.
   bool draining = false;
-  size_t ranges = 0;  // That it serves, or holds a replica of.
+  size_t ranges = 0;           // That it serves, or holds a replica of.
+  std::optional<Rates> rates;  // Of a compute node that has answered twice.
   // Memory nodes only.
   uint64_t pool_bytes_used = 0;
   uint64_t pool_bytes_max = 0;
+  uint64_t log_bytes_used = 0;
+  uint64_t log_bytes_max = 0;
   uint64_t disk_bytes_used = 0;
+  uint64_t disk_bytes_usable = 0;
+  bool full = false;  // Its disk or its pool refuses puts.
   uint64_t debt_bytes = 0;
   uint64_t memtables = 0;  // The most that one of its ranges has unflushed.
 };
@@ -21,6 +42,7 @@ struct NodeStatus {
 struct RangeStatus {
   Route route;           // With the last known owner, if none serves it.
   bool serving = false;  // Its owner answered, serves it, and has a quorum.
+  bool full = false;     // It is served, but too few of its replicas have room for puts.
   // The replicas that follow the log, on nodes that answered.
   std::vector<std::string> caught_up;
   uint64_t bytes = 0;       // Of one copy.
@@ -35,13 +57,14 @@ struct Problem {
 struct ClusterStatus {
   // The ranges cover the key space, and each has a serving owner and three caught-up replicas.
   // A node that holds nothing may be down in a healthy cluster; it is still among the problems,
-  // unless it was declared lost.
+  // unless it was declared lost. So is a range that is full.
   bool healthy = false;
+  std::chrono::system_clock::time_point time = std::chrono::system_clock::now();
   ClusterRecord record;
   std::string planner;
   std::vector<NodeStatus> nodes;    // By name.
   std::vector<RangeStatus> ranges;  // In key order.
-  std::vector<Problem> problems;
+  std::vector<Problem> problems;    // Those that stop requests come first.
 };
 
 // Asks etcd for the members, and the members for the rest. Blocks for about a second if a node is
@@ -53,6 +76,9 @@ ClusterStatus Diagnose(const ClusterState& state, const Survey& survey,
                        const std::string& local_dir);
 
 std::string FormatJson(const ClusterStatus& status);
-std::string FormatText(const ClusterStatus& status);
+
+enum class Detail : bool { kSummary, kAll };
+// No line is over 100 columns, unless a command or long names need more.
+std::string FormatText(const ClusterStatus& status, Detail detail = Detail::kSummary);
 
 }  // namespace weir::control

@@ -1,5 +1,7 @@
 #include "control/status.h"
 
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
@@ -19,7 +21,9 @@ struct StatusTest : testing::Test, TestCluster {
   }
 
   ClusterStatus Status() const { return Diagnose(state, TakeSurvey(), "/d"); }
-  std::string Text() const { return FormatText(Status()); }
+  std::string Text() const {
+    return absl::StrReplaceAll(FormatText(Status(), Detail::kAll), {{"\n      ", " "}});
+  }
 };
 
 TEST_F(StatusTest, Healthy) {
@@ -103,6 +107,59 @@ TEST_F(StatusTest, APoolThatIsFullOfRangesIsAProblemButHealthy) {
   pool_size = 2 * kPoolBytesPerReplica;
   EXPECT_TRUE(Status().healthy);
   EXPECT_THAT(Text(), HasSubstr("m0 has no room for more ranges"));
+}
+
+TEST_F(StatusTest, ARangeWithoutRoomOnTwoCopiesIsAProblemButHealthy) {
+  Survey survey = TakeSurvey();
+  survey.inventories["m0"].reply->disk_bytes_for_puts = 0;
+  ClusterStatus status = Diagnose(state, survey, "/d");
+  EXPECT_THAT(FormatText(status), HasSubstr("the disk of m0 is full"));
+  EXPECT_FALSE(status.ranges[0].full);
+
+  survey.inventories["m1"].reply->replicas[0].pool_full = true;
+  status = Diagnose(state, survey, "/d");
+  EXPECT_TRUE(status.healthy);
+  EXPECT_TRUE(status.ranges[0].full);
+  EXPECT_FALSE(status.ranges[1].full);
+  EXPECT_THAT(status.problems[0].cause, HasSubstr("puts get BUSY, because disks are full"));
+  EXPECT_THAT(FormatText(status), testing::StartsWith("Healthy, but REFUSING PUTS"));
+}
+
+TEST_F(StatusTest, OneFullCopyStopsPutsWhileAnotherIsAway) {
+  silent = {"m2"};
+  Survey survey = TakeSurvey();
+  survey.inventories["m0"].reply->disk_bytes_for_puts = 0;
+  EXPECT_TRUE(Diagnose(state, survey, "/d").ranges[0].full);
+}
+
+TEST(StatusText, IsShortAndNarrowForALargeBrokenCluster) {
+  TestCluster cluster(20, 2, 40);
+  cluster.state.record->formed = true;
+  cluster.ranges[""] = {.route = {{1, {}, {"m0", "m1", "m2"}}, 1, {"c0"}}};
+  for (int i = 1; i < 3000; ++i) {
+    auto& range = cluster.Split(fmt::format("{:04}{}", i, std::string(200, '\x1b'))).route.range;
+    for (int copy = 0; copy < 3; ++copy) range.replicas[copy] = fmt::format("m{}", (i + copy) % 40);
+  }
+  for (int i = 20; i < 40; ++i) cluster.silent.insert(fmt::format("m{}", i));
+  const ClusterStatus status = Diagnose(cluster.state, cluster.TakeSurvey(), "/d");
+
+  const auto lines = [&](Detail detail) -> std::vector<std::string> {
+    return absl::StrSplit(FormatText(status, detail), '\n');
+  };
+  EXPECT_LE(lines(Detail::kSummary).size(), 50);
+  EXPECT_THAT(lines(Detail::kSummary), testing::Contains(testing::ContainsRegex("m20 +DOWN")));
+  EXPECT_THAT(status.problems[0].cause, HasSubstr("not served"));
+  EXPECT_GT(lines(Detail::kAll).size(), 3060);
+  for (const std::string& line : lines(Detail::kAll)) {
+    EXPECT_LE(line.size(), 100) << line;
+    EXPECT_EQ(line.find('\x1b'), std::string::npos);
+  }
+}
+
+TEST(StatusText, NeverBreaksACommand) {
+  const std::string command = "weir local start --dir /" + std::string(120, 'd') + " m0";
+  const ClusterStatus status{.problems = {{"cause", "try: " + command + "; or wait"}}};
+  EXPECT_THAT(FormatText(status), HasSubstr("try:\n      " + command + ";\n      or wait\n"));
 }
 
 TEST_F(StatusTest, AGapIsNotHealthy) {

@@ -1,6 +1,6 @@
 #include "io/epoll_loop.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/core.h>
 #include <sys/prctl.h>
 
 #include <algorithm>
@@ -13,7 +13,6 @@
 namespace weir::io {
 namespace {
 
-constexpr Duration kStallLength = 10ms;
 // The kernel's default of 50 us would dwarf the injected latency of a verb.
 constexpr Duration kTimerSlack = 1us;
 // Sleeping costs about this much CPU, so a shorter wait is cheaper polled, and ends on time.
@@ -25,11 +24,10 @@ constexpr Duration kSpacingMin = 50us;
 constexpr uint64_t kCrowdId = 1;
 
 Counter turn_count("weir_loop_turns_total", "Turns of all event loops.");
-Counter stall_count("weir_loop_stalls_total", "Turns that took over 10 ms.");
 
 // For what no loop can run without.
 void Require(bool succeeded, std::string_view call) {
-  if (!succeeded) spdlog::critical("{}: {}", call, std::string(SocketError(errno).message()));
+  if (!succeeded) fmt::print(stderr, "{}: {}\n", call, std::string(SocketError(errno).message()));
   WEIR_CHECK(succeeded);
 }
 
@@ -88,6 +86,7 @@ void EpollLoop::Turn(Duration timeout) {
 
 void EpollLoop::Run() {
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
+  stall_watch_.emplace(*this);
   Turn(0ns);
   while (!stopping_) {
     WaitAndTurn(Instant::max());
@@ -96,8 +95,11 @@ void EpollLoop::Run() {
         (spacing_halved() ? 2 : 1);
     set_spacing(spacing);
     // Away from epoll, so that what arrives meanwhile costs its sender no wake-up.
-    if (spacing > kSpacingMin && !hurried()) std::this_thread::sleep_until(now() + spacing);
+    if (spacing <= kSpacingMin || hurried()) continue;
+    std::this_thread::sleep_until(now() + spacing);
+    if (stall_watch_) stall_watch_->OnPaused(now() + spacing, std::chrono::steady_clock::now());
   }
+  stall_watch_.reset();
   stopping_ = false;
 }
 
@@ -106,9 +108,10 @@ void EpollLoop::Stop() {
 }
 
 void EpollLoop::WaitAndTurn(Instant deadline) {
-  const std::span<epoll_event> ready = Wait(std::min(deadline, next_deadline()));
+  const Instant due = std::min(deadline, next_deadline());
+  const std::span<epoll_event> ready = Wait(due);
   RefreshClock();
-  const Instant start = now();
+  if (stall_watch_) stall_watch_->OnTurnBegun(due);
   inbox_.Run();
   if (ready.size() == kEventCountMax) Hurry();
   SortByRank(ready);
@@ -116,8 +119,7 @@ void EpollLoop::WaitAndTurn(Instant deadline) {
   FinishTurn();
   FlushAll();
   turn_count.Add();
-  const Duration length = std::chrono::steady_clock::now() - start;
-  if (length > kStallLength) ReportStall(length);
+  if (stall_watch_) stall_watch_->OnTurnEnded(std::chrono::steady_clock::now());
 }
 
 std::span<epoll_event> EpollLoop::Wait(Instant deadline) {
@@ -167,15 +169,6 @@ void EpollLoop::FlushAll() {
     }
   }
   dirty_.clear();
-}
-
-void EpollLoop::ReportStall(Duration length) {
-  stall_count.Add();
-  if (now() < next_stall_report_) return;
-  next_stall_report_ = now() + 1s;
-  char thread[16] = "";
-  prctl(PR_GET_NAME, thread);
-  spdlog::warn("one turn of the event loop on thread {} took {} ms", thread, length / 1ms);
 }
 
 Watcher::~Watcher() {

@@ -8,6 +8,7 @@
 #include "base/slot_table.h"
 #include "io/event_loop.h"
 #include "io/inbox.h"
+#include "io/stall_watch.h"
 #include "io/thread_pool.h"
 
 namespace weir::io {
@@ -67,7 +68,6 @@ class EpollLoop final : public EventLoop {
   void Dispatch(std::span<const epoll_event> ready);
   void ServeCrowd();
   void FlushAll();
-  void ReportStall(Duration length);
 
   const Credentials credentials_;
   FileDescriptor epoll_;
@@ -79,9 +79,9 @@ class EpollLoop final : public EventLoop {
   std::array<epoll_event, kEventCountMax> events_{};
   std::unique_ptr<char[]> read_buffer_;
   bool stopping_ = false;
-  Instant next_stall_report_;
-  Inbox inbox_;                         // Its tasks may own watchers.
-  std::optional<ThreadPool> resolver_;  // Its tasks post to the inbox.
+  std::optional<StallWatch> stall_watch_;  // During Run(): a caller of Turn() keeps its own time.
+  Inbox inbox_;                            // Its tasks may own watchers.
+  std::optional<ThreadPool> resolver_;     // Its tasks post to the inbox.
 };
 
 // Owns a socket and hears when it is ready. It may be destroyed in its own OnEvents().

@@ -20,14 +20,8 @@ namespace weir::journal {
 namespace {
 
 Counter stalls("weir_journal_stalls_total", "Times that a commit found no room on the disk.");
-Counter commit_time("weir_journal_commit_microseconds_total", "Time that commits took.");
+// Nothing but this depends on the clock.
 Histogram commit_lengths("weir_journal_commit_seconds", "Time to write and sync a group commit.");
-
-// Nothing but these counters depends on the clock.
-void CountCommit(Duration time) {
-  commit_time.Add(time / 1us);
-  commit_lengths.Observe(time);
-}
 
 // Callers only queue. One task at a time takes all that is queued and commits it, so a commit
 // grows with the time that the one before it took. The queue is bounded by the memory it pins.
@@ -113,7 +107,7 @@ class GroupJournal final : public Journal {
     if (status.ok() && !entries_.empty()) {
       const Instant began = std::chrono::steady_clock::now();
       status = writer_.Commit(unwritten_);
-      CountCommit(std::chrono::steady_clock::now() - began);
+      commit_lengths.Observe(std::chrono::steady_clock::now() - began);
     }
 
     lock.lock();

@@ -1,5 +1,7 @@
 #include "owner/admission.h"
 
+#include "owner/refusals.h"
+
 namespace weir::owner {
 namespace {
 
@@ -100,13 +102,8 @@ Admission::Obstacle Admission::ObstacleTo(const Applicant& applicant) {
 }
 
 void Admission::Expire() {
-  constexpr std::array kReasons = {"the range is overloaded",
-                                   "the range's replicas are slow to grant room",
-                                   "the range's replicas are behind with flushes or merges",
-                                   "the pool of the range's replicas is full",
-                                   "the disks of the range's replicas are full",
-                                   "the range is overloaded",
-                                   "the range has no quorum"};
+  using namespace refusal;
+  constexpr std::array kReasons = {kBacklog, kGrant, kPace, kPool, kDisk, kBacklog, kQuorum};
   OnProgress();
   for (Queue& queue : queues_) {
     if (queue.empty()) continue;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "base/histogram.h"
 
 namespace weir::owner {
 namespace {
@@ -20,6 +21,8 @@ Counter takeovers("weir_owner_takeovers_total", "Ranges taken over");
 Counter failovers("weir_owner_failovers_total",
                   "Take-overs begun because no lease covered a range");
 Counter depositions("weir_owner_depositions_total", "Ranges lost to a later epoch");
+Histogram takeover_lengths("weir_owner_takeover_seconds",
+                           "Time from starting a take-over to serving the range");
 
 }  // namespace
 
@@ -108,6 +111,7 @@ void Claim::Proceed(bool split_committed) {
 }
 
 void Claim::TakeOver() {
+  if (!takeover_began_) takeover_began_ = lane_.loop.now();
   lane_.loop.Hurry(kHurryLength);
   Register(take_.epoch + 1);
   give_up_.After(kTakeoverPatience);
@@ -168,6 +172,7 @@ void Claim::OnProgress() {
   if (serving_ || !tenure_->log().serving()) return;
   serving_ = true;
   takeovers.Add();
+  takeover_lengths.Observe(lane_.loop.now() - *std::exchange(takeover_began_, std::nullopt));
   const Route route = tenure_->route();
   spdlog::debug("range {:016x}: serving from {} at epoch {}", id(),
                 Printable(route.range.bounds.start), route.epoch);

@@ -96,6 +96,7 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   std::optional<Floor> parents_floor_;
   Epoch parents_epoch_ = 0;
   std::optional<Takeover> takeover_;
+  std::optional<Instant> takeover_began_;  // The first, since the claim last served.
   std::optional<Tenure> tenure_;
   std::optional<Joiner> joiner_;  // Lasts as long as the tenure.
   bool serving_ = false;

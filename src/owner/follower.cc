@@ -117,6 +117,11 @@ void Follower::Become(Role role) {
   outranked_ = false;
 }
 
+uint64_t Follower::lag() const {
+  const Position known = std::max({held(), once_held_, log_.first_commit()});
+  return log_.commit() - std::min(log_.commit(), known);
+}
+
 std::optional<Position> Follower::needs_from() const {
   if (link_.phase < Phase::kSyncing) return std::nullopt;
   return link_.sent;

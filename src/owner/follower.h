@@ -52,6 +52,7 @@ class Follower final : Peer::Subscriber {
   bool counts() const { return member() && link_.counts; }
   // Whether it is out of quarantine.
   bool votes() const { return link_.votes; }
+  bool caught_up() const { return votes() && streaming(); }
   // Whether it takes records now.
   bool keeps_up() const { return streaming() && !link_.starved; }
   // Whether it has room for the whole log, and then for that.
@@ -67,6 +68,8 @@ class Follower final : Peer::Subscriber {
   // How much of the owner's log it has in memory, and how much of that counts as held.
   Position written() const { return link_.written; }
   Position held() const { return lane_.options.ack_disk ? link_.durable : link_.written; }
+  // What has committed under this owner, and is not known to have been held by it.
+  uint64_t lag() const;
   // From where it needs the owner's window; nothing if it does not.
   std::optional<Position> needs_from() const;
   // The last round in which its ticket was seen to work.

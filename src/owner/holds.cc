@@ -1,6 +1,5 @@
 #include "owner/holds.h"
 
-#include "base/counter.h"
 #include "base/histogram.h"
 
 namespace weir::owner {
@@ -8,7 +7,6 @@ namespace {
 
 constexpr Duration kFreezeMax = 20ms;
 
-Counter frozen("weir_owner_frozen_microseconds_total", "Time for which snapshots held ranges");
 Histogram freezes("weir_owner_freeze_seconds", "Time for which a snapshot held a range's writes");
 
 }  // namespace
@@ -42,7 +40,6 @@ void Holds::DropCommittedSplits() {
 }
 
 void Holds::Thaw() {
-  frozen.Add((loop_.now() - began_) / 1us);
   freezes.Observe(loop_.now() - began_);
   holders_.clear();
   deadline_.Cancel();

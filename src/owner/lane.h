@@ -6,6 +6,7 @@
 #include "owner/peer.h"
 #include "owner/service.h"
 #include "rpc/server.h"
+#include "wire/owner_calls.h"
 
 namespace weir::owner {
 
@@ -25,6 +26,7 @@ struct Lane {
   size_t parked_bytes = 0;
   // Bytes of writes that are not yet logged.
   size_t waiting_bytes = 0;
+  wire::LaneTotals totals;
 
   // Also looks the node's address up again.
   Peer& PeerNamed(const std::string& name) {

@@ -17,6 +17,8 @@ constexpr int64_t kHedgeCreditMax = 1000 * kHedgeCost;
 constexpr int64_t kHedgeDebtMax = 2000 * kHedgeCost;
 
 Counter hedges("weir_owner_read_hedges_total", "Reads sent to a second replica for being late");
+Counter refused("weir_owner_reads_refused_total",
+                "Reads that found too many waiting, or no replica");
 
 }  // namespace
 
@@ -145,8 +147,10 @@ void Reads<Call>::Finish(uint64_t id, const Result& result) {
 
 template <class Call>
 void Reads<Call>::Deliver(Recipient& recipient, const Result& result) {
+  if (result.code == Code::kBusy) refused.Add();
   if (Done* done = std::get_if<Done>(&recipient)) return (*done)(result);
-  const rpc::ReplyTo to = std::get<rpc::ReplyTo>(recipient);
+  const Asker to = std::get<Asker>(recipient);
+  if (result.ok()) lookup_waits.Observe(loop_.now() - to.arrived);
   result.ok() ? server_.Reply(to, result.reply) : server_.Fail(to, result.code, result.detail);
 }
 

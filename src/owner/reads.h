@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "owner/lateness.h"
+#include "owner/metrics.h"
 #include "owner/replicator.h"
 
 namespace weir::owner {
@@ -17,8 +18,8 @@ class Reads {
   using Result = rpc::Result<typename Call::Reply>;
   // Never runs inside Start(), unless the lane has too many reads already.
   using Done = absl::AnyInvocable<void(const Result&)>;
-  // A client gets the result as it is. A closure that did so would cost an allocation.
-  using Recipient = std::variant<rpc::ReplyTo, Done>;
+  // A client gets a lookup's result as it is. A closure that did so would cost an allocation.
+  using Recipient = std::variant<Asker, Done>;
 
   enum class Confirm : bool { kNo, kYes };
 

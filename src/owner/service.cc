@@ -6,6 +6,7 @@
 #include <set>
 
 #include "owner/claim.h"
+#include "owner/gauges.h"
 #include "topology/key_ranks.h"
 #include "wire/operations.h"
 
@@ -13,7 +14,6 @@ namespace weir::owner {
 namespace {
 
 using rpc::Code;
-using rpc::ReplyTo;
 using wire::kBoundSizeMax;
 
 // The key that a request is routed by, or with `below`, the key just before it.
@@ -55,7 +55,10 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
   template <class... Requests>
   void Offer(rpc::Audience audience) {
     (lane_.server.Handle<Requests>(
-         [this](ReplyTo to, const Requests& request) { Handle(to, request); }, audience),
+         [this](rpc::ReplyTo to, const Requests& request) {
+           Handle({to, lane_.loop.now()}, request);
+         },
+         audience),
      ...);
   }
 
@@ -86,7 +89,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
 
   // Null if the request was parked or redirected instead.
   template <class Request>
-  Tenure* Locate(ReplyTo to, const Request& request, Target target) {
+  Tenure* Locate(Asker to, const Request& request, Target target) {
     lane_.loop.CountRequest();
     if (Tenure* tenure = FindServed(target)) return tenure;
     for (const RangeId id : unsettled_) {
@@ -117,7 +120,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
     lane_.tenant.Doubt(route);
   }
 
-  void Handle(ReplyTo to, const wire::Write& request) {
+  void Handle(Asker to, const wire::Write& request) {
     if (!wire::DecodeOperations(request.operations, operations_) ||
         std::max(request.floor_distance, request.after_distance) > request.number) {
       return lane_.server.Fail(to, Code::kInvalid, "the write is malformed");
@@ -130,7 +133,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
     }
   }
 
-  bool RefuseIfLong(ReplyTo to, std::string_view key, size_t size_max = kKeySizeMax) {
+  bool RefuseIfLong(Asker to, std::string_view key, size_t size_max = kKeySizeMax) {
     if (key.size() <= size_max) return false;
     lane_.server.Fail(to, Code::kInvalid, "a key is limited to 4 KiB");
     return true;
@@ -139,17 +142,17 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
   template <class Request>
     requires std::same_as<Request, wire::Get> || std::same_as<Request, wire::Hold> ||
              std::same_as<Request, wire::Unpin> || std::same_as<Request, wire::Renew>
-  void Handle(ReplyTo to, const Request& request) {
+  void Handle(Asker to, const Request& request) {
     if (RefuseIfLong(to, request.key, kBoundSizeMax)) return;
     if (Tenure* tenure = Locate(to, request, {request.key})) tenure->Serve(to, request);
   }
 
-  bool RefuseIfLong(ReplyTo to, const Bounds& interval) {
+  bool RefuseIfLong(Asker to, const Bounds& interval) {
     return RefuseIfLong(to, interval.start, kBoundSizeMax) ||
            RefuseIfLong(to, interval.end, kBoundSizeMax);
   }
 
-  void Handle(ReplyTo to, const wire::Pin& request) {
+  void Handle(Asker to, const wire::Pin& request) {
     if (request.interval.empty() || request.snapshot == 0 || request.at.position == 0 ||
         std::cmp_greater(request.ttl_ms, wire::Pin::kTtlMax / 1ms)) {
       return lane_.server.Fail(to, Code::kInvalid, "the pin is malformed");
@@ -158,7 +161,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
     if (Tenure* tenure = Locate(to, request, {request.interval.start})) tenure->Serve(to, request);
   }
 
-  void Handle(ReplyTo to, const wire::Scan& request) {
+  void Handle(Asker to, const wire::Scan& request) {
     const Bounds& interval = request.interval;
     if (interval.empty() || request.limit == 0) {
       return lane_.server.Fail(to, Code::kInvalid, "the scan asks for nothing");
@@ -170,7 +173,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
 
   template <class Request>
     requires std::same_as<decltype(Request::range), RangeId>
-  void Handle(ReplyTo to, const Request& request) {
+  void Handle(Asker to, const Request& request) {
     const auto claim = claims_.find(request.range);
     if (claim == claims_.end() || claim->second.serving() == nullptr) {
       return lane_.server.Fail(to, Code::kRetry, "the range has moved");
@@ -182,7 +185,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
     }
   }
 
-  void Handle(ReplyTo to, const wire::Take& request) {
+  void Handle(Asker to, const wire::Take& request) {
     const std::vector<std::string>& replicas = request.range.replicas;
     if (request.range.id == 0 || replicas.empty() ||
         std::set(replicas.begin(), replicas.end()).size() != replicas.size()) {
@@ -197,7 +200,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
     ClaimFor(request).Take(to, request);
   }
 
-  void Handle(ReplyTo to, const wire::Split& request) {
+  void Handle(Asker to, const wire::Split& request) {
     if (RefuseIfLong(to, request.key)) return;
     const std::string_view key = GroupOf(request.key);
     Tenure* parent = Locate(to, request, {key});
@@ -215,8 +218,8 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
     });
   }
 
-  void Handle(ReplyTo to, const wire::Report& /*request*/) {
-    wire::Report::Reply reply;
+  void Handle(Asker to, const wire::Report& /*request*/) {
+    wire::Report::Reply reply{.totals = lane_.totals};
     for (auto& [id, claim] : claims_) reply.ranges.push_back(claim.Report());
     lane_.server.Reply(to, reply);
   }
@@ -225,7 +228,13 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
     Claim::Host& host = *this;
     const auto [claim, is_new] = claims_.try_emplace(take.range.id, lane_, reads_, host, take);
     if (is_new) unsettled_.insert(take.range.id);
+    gauge_timer_.Within(kGaugePeriod);
     return claim->second;
+  }
+
+  void UpdateGauges() {
+    gauges_.Update(claims_);
+    if (!claims_.empty()) gauge_timer_.After(kGaugePeriod);
   }
 
   void OnVacancy(const Descriptor& range, Epoch promised) override {
@@ -293,6 +302,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
   }
 
   static constexpr Duration kDoubtPeriod = 10ms;
+  static constexpr Duration kGaugePeriod = 1s;
 
   owner::Lane lane_;
   LaneReads reads_;
@@ -305,6 +315,8 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
   std::vector<Claim*> ranked_;
   absl::flat_hash_map<RangeId, Instant> next_doubts_;
   std::vector<Operation> operations_;
+  Gauges gauges_;
+  io::Timer gauge_timer_{lane_.loop, [this] { UpdateGauges(); }};
 };
 
 }  // namespace

@@ -43,8 +43,7 @@ Tenure::Tenure(Lane& lane, LaneReads& reads, Replicator::Listener& listener, Ado
       regrouper_(lane, log_),
       load_(lane.loop) {}
 
-void Tenure::Serve(rpc::ReplyTo to, const wire::Write& request,
-                   std::span<const Operation> operations) {
+void Tenure::Serve(Asker to, const wire::Write& request, std::span<const Operation> operations) {
   load_.CountWrite(operations.front().key);
   writes_.Submit(to, request, operations);
 }
@@ -59,9 +58,10 @@ bool Tenure::RefuseIfForeign(rpc::ReplyTo to, wire::Stamp at) {
   return true;
 }
 
-void Tenure::Serve(rpc::ReplyTo to, const wire::Get& request) {
+void Tenure::Serve(Asker to, const wire::Get& request) {
   using Confirm = Reads<wire::Lookup>::Confirm;
   lookups.Add();
+  ++lane_.totals.reads;
   load_.CountRead(request.key);
   if (RefuseIfForeign(to, request.at)) return;
   if (request.unchanged &&
@@ -80,9 +80,10 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Get& request) {
       request.at == wire::kLatest || request.unchanged ? Confirm::kYes : Confirm::kNo, to);
 }
 
-void Tenure::Serve(rpc::ReplyTo to, const wire::Scan& request) {
+void Tenure::Serve(Asker to, const wire::Scan& request) {
   using Confirm = Reads<wire::ReadRows>::Confirm;
   pages.Add();
+  ++lane_.totals.reads;
   if (RefuseIfForeign(to, request.at)) return;
   const bool latest = request.at == wire::kLatest && request.snapshot == 0;
   const Bounds& bounds = log_.range().bounds;
@@ -110,6 +111,7 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Scan& request) {
         reply.rows = result.reply.rows;
         reply.rest = RestOf(request.interval, part, request.reverse, result.reply.rest);
         if (latest && reply.rest) log_.KeepReadable(reply.at.position);
+        scan_waits.Observe(lane_.loop.now() - to.arrived);
         server.Reply(to, reply);
       });
 }
@@ -234,7 +236,7 @@ wire::OwnedRange Tenure::Report() const {
                           .starting = !log_.serving(),
                           .joinable = MayBeSealed(log_.state())};
   for (const Follower& follower : log_.followers()) {
-    if (follower.member() && follower.votes() && follower.streaming()) {
+    if (follower.member() && follower.caught_up()) {
       report.caught_up.push_back(follower.peer().name());
     }
   }

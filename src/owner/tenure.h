@@ -21,9 +21,9 @@ class Tenure {
  public:
   Tenure(Lane& lane, LaneReads& reads, Replicator::Listener& listener, Adoption adoption);
 
-  void Serve(rpc::ReplyTo to, const wire::Write& request, std::span<const Operation> operations);
-  void Serve(rpc::ReplyTo to, const wire::Get& request);
-  void Serve(rpc::ReplyTo to, const wire::Scan& request);
+  void Serve(Asker to, const wire::Write& request, std::span<const Operation> operations);
+  void Serve(Asker to, const wire::Get& request);
+  void Serve(Asker to, const wire::Scan& request);
   void Serve(rpc::ReplyTo to, const wire::Hold& request);
   void Serve(rpc::ReplyTo to, const wire::Release& request);
   void Serve(rpc::ReplyTo to, const wire::Pin& request);

@@ -22,14 +22,8 @@ constexpr Duration kHorizonPeriod = 10s;
 
 Counter logged("weir_owner_writes_total", "Writes appended to a log");
 Counter repeated("weir_owner_write_retries_matched_total", "Attempts found in the log already");
-Counter refused("weir_owner_writes_refused_total", "Write attempts refused as busy");
 Counter refusals_logged("weir_owner_refusals_logged_total",
                         "Writes in doubt that were refused for good");
-
-void Refuse(rpc::Server& server, rpc::ReplyTo to, std::string_view why) {
-  refused.Add();
-  server.Fail(to, Code::kBusy, why);
-}
 
 size_t CostOf(const wire::Write& request) { return 256 + request.operations.size(); }
 
@@ -48,7 +42,7 @@ bool HasRoomToRemember(const log::RetryTable& retries, const wire::Write& reques
 
 }  // namespace
 
-Writes::Waiting::Waiting(rpc::ReplyTo reply_to, const wire::Write& attempt,
+Writes::Waiting::Waiting(Asker reply_to, const wire::Write& attempt,
                          std::span<const Operation> steps)
     : to(reply_to), request(attempt), operations(steps.begin(), steps.end()) {
   bytes_.Append(attempt.operations);
@@ -71,8 +65,7 @@ Writes::Writes(Lane& lane, Replicator& log, Reads<wire::Lookup>& lookups)
           [this](Acknowledgment& write) { lane_.server.Fail(write.to, Code::kUncertain); }),
       horizon_raised_(lane.loop.now()) {}
 
-void Writes::Submit(rpc::ReplyTo to, const wire::Write& request,
-                    std::span<const Operation> operations) {
+void Writes::Submit(Asker to, const wire::Write& request, std::span<const Operation> operations) {
   if (AnswerIfLogged(to, request)) return;
   const Admission::Applicant applicant = ApplicantFor(request, operations);
   if (admission_.Passes(applicant)) return Admit(to, request, operations);
@@ -106,7 +99,7 @@ void Writes::OnProgress() {
   recent_keys_.OnCommit(log_.commit());
   std::optional<Instant> newest;
   uncommitted_.Release(log_.commit(), [&](const Acknowledgment& write) {
-    lane_.server.Reply(write.to, wire::Write::Reply{write.outcomes});
+    Answer(write.to, write.outcomes);
     newest = write.since;
   });
   if (newest) admission_.OnCommit(lane_.loop.now() - *newest);
@@ -124,10 +117,10 @@ void Writes::Abort() {
   }
 }
 
-bool Writes::HasRoomToWait(rpc::ReplyTo to, const wire::Write& request) {
+bool Writes::HasRoomToWait(Asker to, const wire::Write& request) {
   const bool crowded = lane_.waiting_bytes >= 2 * kWaitingBytesMax;
   if (waiting_bytes_ >= (crowded ? kWaitingBytesMin : kWaitingBytesMax)) {
-    Refuse(lane_.server, to, "too many writes are waiting for the range");
+    Refuse(to, refusal::kQueue);
     return false;
   }
   waiting_bytes_ += CostOf(request);
@@ -140,7 +133,7 @@ void Writes::EndWait(const wire::Write& request) {
   lane_.waiting_bytes -= CostOf(request);
 }
 
-bool Writes::AnswerIfLogged(rpc::ReplyTo to, const wire::Write& request) {
+bool Writes::AnswerIfLogged(Asker to, const wire::Write& request) {
   const auto outcomes = log_.retries().Find(request.client, request.number);
   if (!outcomes) return false;
   repeated.Add();
@@ -148,7 +141,7 @@ bool Writes::AnswerIfLogged(rpc::ReplyTo to, const wire::Write& request) {
   return true;
 }
 
-bool Writes::RefuseIfOutOfPlace(rpc::ReplyTo to, const wire::Write& request,
+bool Writes::RefuseIfOutOfPlace(Asker to, const wire::Write& request,
                                 std::span<const Operation> operations) {
   const log::RetryTable& retries = log_.retries();
   const bool follows_awaited =
@@ -161,15 +154,14 @@ bool Writes::RefuseIfOutOfPlace(rpc::ReplyTo to, const wire::Write& request,
              !retries.Find(request.client, request.number - request.after_distance)) {
     lane_.server.Fail(to, Code::kOutOfOrder);
   } else if (!HasRoomToRemember(retries, request, operations)) {
-    Refuse(lane_.server, to, "the range remembers too many unacknowledged writes");
+    Refuse(to, refusal::kRetries);
   } else {
     return false;
   }
   return true;
 }
 
-void Writes::Admit(rpc::ReplyTo to, const wire::Write& request,
-                   std::span<const Operation> operations) {
+void Writes::Admit(Asker to, const wire::Write& request, std::span<const Operation> operations) {
   const std::string_view key = operations.front().key;
   auto group = groups_.empty() ? groups_.end() : groups_.find(Hash(GroupOf(key)));
   if (group == groups_.end() && std::ranges::all_of(operations, wire::IsBlind)) {
@@ -190,7 +182,7 @@ void Writes::Admit(rpc::ReplyTo to, const wire::Write& request,
 // erasure, and is logged like one.
 void Writes::TurnAway(const Waiting& write, Code code, std::string_view why) {
   if (code != Code::kBusy) return lane_.server.Fail(write.to, code, why);
-  if (!write.request.in_doubt) return Refuse(lane_.server, write.to, why);
+  if (!write.request.in_doubt) return Refuse(write.to, why);
   if (!HasRoomToWait(write.to, write.request)) return;
   const Need need{Replicator::SizeOf({}, wire::kRefusedOutcomes), wire::Priority::kErase};
   admission_.Wait({.party = PartyOf(write.request), .need = need, .decided = true},
@@ -206,8 +198,8 @@ void Writes::TurnAway(const Waiting& write, Code code, std::string_view why) {
                   });
 }
 
-void Writes::Log(rpc::ReplyTo to, const wire::Write& request,
-                 std::span<const log::Mutation> mutations, std::string_view outcomes) {
+void Writes::Log(Asker to, const wire::Write& request, std::span<const log::Mutation> mutations,
+                 std::string_view outcomes) {
   log_.AppendWrite({request.client, request.number, request.floor_distance, outcomes,
                     static_cast<uint32_t>(mutations.size())},
                    mutations);
@@ -218,9 +210,23 @@ void Writes::Log(rpc::ReplyTo to, const wire::Write& request,
   RaiseHorizonIfDue();
 }
 
-void Writes::Acknowledge(rpc::ReplyTo to, std::string_view outcomes) {
-  if (log_.commit() >= log_.appended()) return lane_.server.Reply(to, wire::Write::Reply{outcomes});
+void Writes::Acknowledge(Asker to, std::string_view outcomes) {
+  if (log_.commit() >= log_.appended()) return Answer(to, outcomes);
   uncommitted_.Add(log_.appended(), {to, std::string(outcomes), lane_.loop.now()});
+}
+
+void Writes::Answer(Asker to, std::string_view outcomes) {
+  const Duration wait = lane_.loop.now() - to.arrived;
+  write_waits.Observe(wait);
+  ++lane_.totals.writes;
+  if (wait > wire::LaneTotals::kLateAfter) ++lane_.totals.late_writes;
+  lane_.server.Reply(to, wire::Write::Reply{outcomes});
+}
+
+void Writes::Refuse(Asker to, std::string_view why) {
+  refusal::Count(why);
+  ++lane_.totals.refused_writes;
+  lane_.server.Fail(to, Code::kBusy, why);
 }
 
 // The horizon keeps moving even if a wrong clock once put it far ahead of this node's.
@@ -317,7 +323,7 @@ void Writes::FinishTurn(Groups::iterator group) {
   turn.values = {};
   turn.value_bytes = 0;
   turn.failure = Code::kOk;
-  turn.why = kUnread;
+  turn.why = refusal::kUnread;
   BeginTurn(group);
 }
 

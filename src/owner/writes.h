@@ -6,6 +6,7 @@
 #include "owner/admission.h"
 #include "owner/reads.h"
 #include "owner/recent_keys.h"
+#include "owner/refusals.h"
 #include "owner/transaction.h"
 
 namespace weir::owner {
@@ -22,7 +23,7 @@ class Writes {
   ~Writes() { lane_.waiting_bytes -= waiting_bytes_; }
 
   // The operations are the request's, decoded and valid.
-  void Submit(rpc::ReplyTo to, const wire::Write& request, std::span<const Operation> operations);
+  void Submit(Asker to, const wire::Write& request, std::span<const Operation> operations);
   // Answers what has committed, and admits what there is room for.
   void OnProgress();
   // Answers all that is waiting, as the range is lost.
@@ -31,14 +32,12 @@ class Writes {
   RecentKeys& recent_keys() { return recent_keys_; }
 
  private:
-  static constexpr std::string_view kUnread = "the keys could not be read";
-
   // An attempt that outlives the frame it came in.
   class Waiting {
    public:
-    Waiting(rpc::ReplyTo reply_to, const wire::Write& attempt, std::span<const Operation> steps);
+    Waiting(Asker reply_to, const wire::Write& attempt, std::span<const Operation> steps);
 
-    rpc::ReplyTo to;
+    Asker to;
     wire::Write request;
     absl::InlinedVector<Operation, 1> operations;
 
@@ -47,7 +46,7 @@ class Writes {
   };
 
   struct Acknowledgment {
-    rpc::ReplyTo to;
+    Asker to;
     std::string outcomes;
     Instant since;
   };
@@ -62,24 +61,26 @@ class Writes {
     size_t value_bytes = 0;
     size_t reads_pending = 0;
     rpc::Code failure = rpc::Code::kOk;
-    std::string_view why = kUnread;
+    std::string_view why = refusal::kUnread;
   };
   // By the hash of the name. Groups that share one only wait for each other.
   using Groups = std::map<uint64_t, Group>;
 
-  bool AnswerIfLogged(rpc::ReplyTo to, const wire::Write& request);
-  bool RefuseIfOutOfPlace(rpc::ReplyTo to, const wire::Write& request,
+  bool AnswerIfLogged(Asker to, const wire::Write& request);
+  bool RefuseIfOutOfPlace(Asker to, const wire::Write& request,
                           std::span<const Operation> operations);
   Admission::Applicant ApplicantFor(const wire::Write& request,
                                     std::span<const Operation> operations);
   std::span<const log::Mutation> MutationsOf(std::span<const Operation> operations);
-  void Admit(rpc::ReplyTo to, const wire::Write& request, std::span<const Operation> operations);
+  void Admit(Asker to, const wire::Write& request, std::span<const Operation> operations);
   void TurnAway(const Waiting& write, rpc::Code code, std::string_view why);
-  void Log(rpc::ReplyTo to, const wire::Write& request, std::span<const log::Mutation> mutations,
+  void Log(Asker to, const wire::Write& request, std::span<const log::Mutation> mutations,
            std::string_view outcomes);
-  void Acknowledge(rpc::ReplyTo to, std::string_view outcomes);
+  void Acknowledge(Asker to, std::string_view outcomes);
+  void Answer(Asker to, std::string_view outcomes);
+  void Refuse(Asker to, std::string_view why);
   void RaiseHorizonIfDue();
-  bool HasRoomToWait(rpc::ReplyTo to, const wire::Write& request);
+  bool HasRoomToWait(Asker to, const wire::Write& request);
   void EndWait(const wire::Write& request);
 
   bool MayReadAtOnce(const Group& group);

@@ -1,6 +1,7 @@
 #include "replica/call_server.h"
 
 #include "base/counter.h"
+#include "replica/inventory.h"
 
 namespace weir::replica {
 namespace {
@@ -99,18 +100,7 @@ void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
 }
 
 void CallServer::Handle(ReplyTo to, const wire::Inventory& /*request*/) {
-  using Use = pool::Arena::Use;
-  const pool::Arena& arena = node_.environment.arena;
-  wire::Inventory::Reply reply{
-      .pool_bytes_used = arena.used(Use::kLog) + arena.used(Use::kFiles),
-      .pool_bytes_max = arena.budget(Use::kLog) + arena.budget(Use::kFiles),
-      .disk_bytes_used = node_.disk_bytes(),
-      .disk_bytes_max = node_.options.disk_limit};
-  for (Replica* replica : node_.All()) {
-    const std::lock_guard lock(*replica);
-    if (replica->contents() != nullptr) reply.replicas.push_back(replica->Summary());
-  }
-  server_.Reply(to, reply);
+  server_.Reply(to, TakeInventory(node_));
 }
 
 void CallServer::Handle(ReplyTo to, const wire::MiddleKey& request) {

@@ -75,6 +75,8 @@ const DiskBudget::Verdict& DiskBudget::Assess(const Usage& usage, Instant now) {
   verdict_ = {.journal_bytes = static_cast<uint64_t>(journal),
               .journal_lag_max = static_cast<uint64_t>(lag),
               .garbage_bytes_max = full ? 0 : std::min(garbage, (spare + usage.garbage_bytes) / 2),
+              .limit = limit,
+              .put_room = for_writes,
               .room = limit - taken,
               .device_room = capacity_ - taken,
               .easy_room = limit * (1 - 2 * kDeleteReserve) - taken,

@@ -29,6 +29,8 @@ class DiskBudget {
     uint64_t journal_bytes = UINT64_MAX;    // The disk that it should take.
     uint64_t journal_lag_max = UINT64_MAX;  // The same in offsets.
     double garbage_bytes_max = kUnlimited;
+    double limit = kUnlimited;     // As set, or what the device leaves.
+    double put_room = kUnlimited;  // Until it is full.
     // Under the limit, and on the device, once all log is flushed. Negative beyond them.
     double room = kUnlimited;
     double device_room = kUnlimited;

@@ -73,7 +73,7 @@ wire::Room Inbox::Grant(const wire::Grant& request, Instant now, uint64_t unflus
 
   wire::Room room;
   auto region = std::make_shared<pool::Region>();
-  if (node_.disk_full || node_.disk_exhausted) {
+  if (node_.disk_refuses_puts()) {
     room.shortage = Shortage::kDisk;
   } else {
     const bool paced = strain.pool < 1 && (strain.backlog >= 1 || ration_.pause() > 0us);

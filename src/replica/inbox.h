@@ -20,6 +20,8 @@ class Inbox {
   // gets room for a start record.
   wire::Room Grant(const wire::Grant& request, Instant now, uint64_t unflushed_bytes, Task on_news);
 
+  bool PoolIsFull(uint64_t unflushed_bytes) const { return Strain(unflushed_bytes).pool >= 1; }
+
   // Set before a WRITE reaches the journal, and cleared only by Drain().
   bool has_news() const { return has_news_; }
   // Hands over what has arrived since the last call, in order.

@@ -65,10 +65,13 @@ Instant Node::BookCopy(Instant now, uint64_t bytes) {
   return start;
 }
 
+uint64_t Node::log_bytes() const {
+  return environment.arena.used(pool::Arena::Use::kLog) + engine->memtable_heap_bytes();
+}
+
 double Node::log_pressure() const {
-  const pool::Arena& arena = environment.arena;
-  return static_cast<double>(arena.used(pool::Arena::Use::kLog) + engine->memtable_heap_bytes()) /
-         static_cast<double>(arena.budget(pool::Arena::Use::kLog));
+  return static_cast<double>(log_bytes()) /
+         static_cast<double>(environment.arena.budget(pool::Arena::Use::kLog));
 }
 
 }  // namespace weir::replica

@@ -41,7 +41,9 @@ class Node {
   uint64_t disk_bytes() const {
     return engine->disk_bytes() + files_disk.spare_bytes() + journal->disk_bytes();
   }
-  // The share of the pool's budget for logs that they and their indexes use.
+  bool disk_refuses_puts() const { return disk_full || disk_exhausted; }
+  // What logs and their indexes use, and its share of the pool's budget for logs.
+  uint64_t log_bytes() const;
   double log_pressure() const;
 
   // Books that much of the rate for paced copies, and says when it may be used.
@@ -60,6 +62,9 @@ class Node {
   std::atomic<bool> disk_exhausted = false;  // Deletes are refused too.
   // What is left under the limit once all log is flushed; negative beyond it.
   std::atomic<double> disk_room = std::numeric_limits<double>::infinity();
+  // For operators: what files and journal may take, and what is left for puts.
+  std::atomic<double> disk_usable = std::numeric_limits<double>::infinity();
+  std::atomic<double> disk_for_puts = std::numeric_limits<double>::infinity();
   // From 0 to 1: how far flushes and merges are behind. 0 under any load that the node sustains.
   std::atomic<double> backlog = 0;
 

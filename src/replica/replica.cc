@@ -306,7 +306,9 @@ wire::ReplicaSummary Replica::Summary() {
           .memtables = stats.sealed_count + (stats.active_bytes > 0 ? 1 : 0),
           .runs = stats.run_count,
           .failure = failure_,
-          .damage = std::move(damage)};
+          .damage = std::move(damage),
+          .sealed_memtables = stats.sealed_count,
+          .pool_full = inbox_.PoolIsFull(contents_->applied() - flushed_at_)};
 }
 
 }  // namespace weir::replica

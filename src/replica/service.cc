@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "pool/verb_server.h"
 #include "replica/call_server.h"
+#include "replica/inventory.h"
 #include "replica/recovery.h"
 #include "replica/upkeep.h"
 
@@ -31,6 +32,7 @@ class MemoryService final : public Service {
     upkeep_.emplace(node_, *node_.environment.call_loops.front());
     node_.wake_upkeep = [this] { upkeep_->Wake(); };
     upkeep_->Wake();
+    gauges_.emplace(node_, *node_.environment.call_loops.back());
     return absl::OkStatus();
   }
 
@@ -73,6 +75,7 @@ class MemoryService final : public Service {
  private:
   Node node_;
   std::optional<Upkeep> upkeep_;
+  std::optional<Gauges> gauges_;
   std::deque<CallServer> call_servers_;
   std::vector<std::unique_ptr<pool::VerbServer>> verb_servers_;
 };

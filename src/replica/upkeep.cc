@@ -164,6 +164,8 @@ void Upkeep::AssessDisk(journal::Offset journal_end) {
   if (verdict.full && !was_full) fillings.Add();
   node_.disk_full = verdict.full;
   node_.disk_room = verdict.room;
+  node_.disk_usable = verdict.limit;
+  node_.disk_for_puts = verdict.put_room;
   // Beyond the limit, only deletes can lead back. So they wait only for work that is under way.
   node_.disk_exhausted = verdict.device_room <= 0 || node_.journal->wants_room() ||
                          (verdict.room <= 0 && flush_count_ + merge_count_ > 0);

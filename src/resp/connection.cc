@@ -5,6 +5,7 @@
 
 #include "base/counter.h"
 #include "resp/commands.h"
+#include "resp/metrics.h"
 
 namespace weir::resp {
 namespace {
@@ -37,8 +38,6 @@ constexpr std::string_view kFlooded = "BUSY commands arrive faster than they are
 constexpr size_t kRefusalCountMax = 4096;
 constexpr size_t kFloodRepliesMax = 2 * kMiB;
 
-Counter flooded_total("weir_resp_refused_total",
-                      "Commands refused because too many were ahead of them.");
 Counter commands_total("weir_resp_commands_total", "Commands received over RESP.");
 Counter malformed_total("weir_resp_malformed_total",
                         "RESP connections closed because their input was malformed.");
@@ -172,7 +171,7 @@ void Connection::RefuseStale(std::string_view& input) {
       refusals_->reply.Append(next_->reply.view());
     } else {
       refusals_->writer().Error(kFlooded);
-      flooded_total.Add();
+      refused_for_flood.Add();
     }
     shared_.pools.requests.Return(std::move(next_));
   }
@@ -256,6 +255,7 @@ void Connection::Shed() {
     evicted_total.Add();
     return Close();
   }
+  refused_for_memory.Add();
   OnCalled();
 }
 

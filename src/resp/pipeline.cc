@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/histogram.h"
 #include "resp/census.h"
+#include "resp/metrics.h"
 
 namespace weir::resp {
 namespace {
@@ -22,6 +24,24 @@ constexpr size_t kTurnCopySizeMax = 2 * kMiB;
 constexpr size_t kPrefetchSizeMax = 512;
 // So many rows fit in an answer whatever their size.
 constexpr uint64_t kSafeRowCount = kAnswerSizeMax / (kKeySizeMax + kValueSizeMax) - 1;
+
+Histogram WaitHistogram(std::string_view operation) noexcept {
+  return {"weir_resp_wait_seconds",
+          "Time from beginning a command to its reply's turn to be sent.",
+          {"operation", operation}};
+}
+
+const Histogram write_waits = WaitHistogram("write");
+const Histogram lookup_waits = WaitHistogram("lookup");
+const Histogram scan_waits = WaitHistogram("scan");
+
+void CountWait(const Ticket& ticket, Instant now) {
+  if (!ticket.planned) return;
+  const Histogram& waits = ticket.is_write()  ? write_waits
+                           : ticket.is_scan() ? scan_waits
+                                              : lookup_waits;
+  waits.Observe(now - ticket.arrived);
+}
 
 Outcome OutcomeOf(Value value) {
   return {.was_present = value.has_value(), .old_value = value.value_or("")};
@@ -155,6 +175,7 @@ void Pipeline::FinishRide(Ticket& rider) {
     WriteOutcomes(rider.writer(), rider.request->plan, {&outcome, 1});
   } else if (leader.overtaken) {
     WriteFailure(rider.writer(), {Status::Code::kBusy, "the write ahead of this read failed"});
+    refused_by_store.Add();
   } else {
     rider.state = State::kWaiting;
     return;
@@ -318,6 +339,7 @@ void Pipeline::OnAnswer(Ticket& ticket, Status status, WriteReply write_reply) {
   Buffer& out = may_retire ? sink_.Output() : ticket.reply;
   const size_t size_before = out.size();
   ticket.failed = !status.ok();
+  if (status.code == Status::Code::kBusy) refused_by_store.Add();
   const Writer reply(out, ticket.protocol);
   status.ok() ? write_reply(reply) : WriteFailure(reply, status);
   Finish(ticket, ticket.reply.size() + (may_retire ? out.size() - size_before : 0));
@@ -362,6 +384,7 @@ void Pipeline::Retire() {
       Prefetch(soon->reply.view().data(), std::min(soon->reply.size(), kPrefetchSizeMax));
     }
     std::unique_ptr<Ticket> ticket = window_.Pop();
+    CountWait(*ticket, loop_.now());
     answered_size_ -= ticket->reply.size();
     if (!ticket->reply.empty()) sink_.Splice(ticket->reply);
     held_size_ -= std::exchange(ticket->charged_size, 0);

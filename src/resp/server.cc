@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/counter.h"
+#include "base/gauge.h"
 #include "base/slot_table.h"
 #include "io/socket.h"
 #include "resp/connection.h"
@@ -15,6 +16,7 @@ constexpr size_t kFileCountMax = 65536;
 Counter accepted_total("weir_resp_connections_total", "RESP connections accepted.");
 Counter dismissed_total("weir_resp_connections_refused_total",
                         "RESP connections refused because the node had too many.");
+Gauge open_connections("weir_resp_open_connections", "RESP connections that are open.");
 
 // Shared by a node's servers, so that CLIENT ID tells all its connections apart.
 std::atomic<int64_t> last_connection_id = 0;
@@ -38,8 +40,11 @@ class ConnectionSet final : public Server {
 
  private:
   struct Entry {
-    Entry() : rank(++connection_count) {}
-    ~Entry() { --connection_count; }
+    Entry() : rank(++connection_count) { open_connections.Add(1); }
+    ~Entry() {
+      --connection_count;
+      open_connections.Add(-1);
+    }
 
     const size_t rank;
     std::optional<Connection> connection;

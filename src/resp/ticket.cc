@@ -4,6 +4,7 @@ namespace weir::resp {
 
 void Ticket::Fill(Request& from) {
   const Plan& plan = from.plan;
+  planned = !plan.empty();
   simple = plan.steps.size() == 1 && !plan.is_exec;
   ridden = overtaken = false;
   if (plan.empty()) {

@@ -54,7 +54,8 @@ struct alignas(64) Ticket {
   Part::Shape shape = Part::Shape::kOk;  // Of the reply, if it is simple.
   Protocol protocol = Protocol::kResp2;
   State state = State::kWaiting;
-  bool simple : 1 = false;  // One command on one key.
+  bool planned : 1 = false;  // It needs the store.
+  bool simple : 1 = false;   // One command on one key.
   bool failed : 1 = false;
   bool ridden : 1 = false;
   bool overtaken : 1 = false;  // A later write was sent past this one's riders.

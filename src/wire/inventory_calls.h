@@ -44,7 +44,10 @@ struct ReplicaSummary {
   uint64_t runs = 0;
   std::string failure;  // Why it is out of service; empty if it is not.
   std::string damage;   // How the repair of its files stands; empty if none is damaged.
-  WEIR_FIELDS(route, standing, applied, bytes, debt_bytes, memtables, runs, failure, damage)
+  uint64_t sealed_memtables = 0;
+  bool pool_full = false;  // Its node's pool has no room for this range's puts.
+  WEIR_FIELDS(route, standing, applied, bytes, debt_bytes, memtables, runs, failure, damage,
+              sealed_memtables, pool_full)
 };
 
 // Every replica that holds something. The range map can be rebuilt from these.
@@ -55,8 +58,14 @@ struct Inventory {
     uint64_t pool_bytes_used = 0;
     uint64_t pool_bytes_max = 0;
     uint64_t disk_bytes_used = 0;
-    uint64_t disk_bytes_max = UINT64_MAX;
-    WEIR_FIELDS(replicas, pool_bytes_used, pool_bytes_max, disk_bytes_used, disk_bytes_max)
+    uint64_t disk_bytes_max = UINT64_MAX;  // Its --disk-limit.
+    // The pool's part for logs. The use includes their indexes.
+    uint64_t log_bytes_used = 0;
+    uint64_t log_bytes_max = 0;
+    uint64_t disk_bytes_usable = UINT64_MAX;    // Within the limit, and on the device.
+    uint64_t disk_bytes_for_puts = UINT64_MAX;  // What is left for them. At 0 they are refused.
+    WEIR_FIELDS(replicas, pool_bytes_used, pool_bytes_max, disk_bytes_used, disk_bytes_max,
+                log_bytes_used, log_bytes_max, disk_bytes_usable, disk_bytes_for_puts)
   };
 
   WEIR_FIELDS()

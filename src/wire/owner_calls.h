@@ -295,12 +295,24 @@ struct OwnedRange {
   WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting, joinable)
 };
 
+// Since the lane started.
+struct LaneTotals {
+  static constexpr Duration kLateAfter = 50ms;
+
+  uint64_t writes = 0;  // Acknowledged.
+  uint64_t late_writes = 0;
+  uint64_t refused_writes = 0;
+  uint64_t reads = 0;  // Lookups and pages of scans.
+  WEIR_FIELDS(writes, late_writes, refused_writes, reads)
+};
+
 // The ranges that this lane serves or is taking over.
 struct Report {
   static constexpr OwnerCall kType = OwnerCall::kReport;
   struct Reply {
     std::vector<OwnedRange> ranges;
-    WEIR_FIELDS(ranges)
+    LaneTotals totals;
+    WEIR_FIELDS(ranges, totals)
   };
 
   WEIR_FIELDS()

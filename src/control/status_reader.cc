@@ -1,0 +1,78 @@
+#include "control/status_reader.h"
+
+namespace weir::control {
+namespace {
+
+// A survey that overlaps a move or a split shows a range without an owner, so it is repeated.
+constexpr int kSurveyCountMax = 4;
+constexpr Duration kSurveyPause = 30ms;
+
+// Nothing if the lane has restarted between the two.
+std::optional<Rates> RatesBetween(const wire::LaneTotals& before, const wire::LaneTotals& after,
+                                  Duration elapsed) {
+  bool fell = false;
+  const auto rate = [&](uint64_t wire::LaneTotals::* total) {
+    fell = fell || after.*total < before.*total;
+    return static_cast<double>(after.*total - before.*total) / (elapsed / 1.0s);
+  };
+  using Totals = wire::LaneTotals;
+  const Rates rates{rate(&Totals::writes), rate(&Totals::late_writes),
+                    rate(&Totals::refused_writes), rate(&Totals::reads)};
+  return fell ? std::nullopt : std::optional(rates);
+}
+
+}  // namespace
+
+StatusReader::StatusReader(const Access& access)
+    : local_dir_(access.local_dir),
+      console_(access),
+      known_{.record = ClusterRecord{.formed = true}} {
+  for (const Member& member : access.listed_members) known_.members[member.name] = member;
+}
+
+absl::StatusOr<ClusterStatus> StatusReader::Read() {
+  absl::Status etcd;
+  for (int count = 1;; ++count) {
+    if (etcd.ok()) etcd = console_.Refresh();
+    if (etcd.ok()) {
+      known_ = console_.state();
+      known_.planner.clear();
+    } else if (known_.members.empty()) {
+      return etcd;
+    } else {
+      console_.Refresh(known_);
+    }
+    ClusterStatus status = Diagnose(console_.state(), console_.survey(), local_dir_);
+    if (!etcd.ok()) {
+      status.problems.insert(status.problems.begin(),
+                             {std::string(etcd.message()),
+                              local_dir_.empty() ? "start etcd" : Command("local up", local_dir_)});
+    }
+    if (status.healthy || !status.record.formed || count == kSurveyCountMax) {
+      AddRates(status);
+      return status;
+    }
+    Pause(kSurveyPause);
+  }
+}
+
+void StatusReader::AddRates(ClusterStatus& status) {
+  const Duration elapsed = console_.surveyed_at() - last_surveyed_at_;
+  for (const LaneAnswer& lane : console_.survey().lanes) {
+    const LaneAnswer* before = last_survey_.FindLane(lane.seat);
+    if (!lane.reply || before == nullptr || !before->reply) continue;
+    const auto rates = RatesBetween(before->reply->totals, lane.reply->totals, elapsed);
+    if (!rates) continue;
+    NodeStatus& node = *std::ranges::find(status.nodes, lane.seat.node,
+                                          [](const NodeStatus& one) { return one.member.name; });
+    (node.rates ? *node.rates : node.rates.emplace()) += *rates;
+  }
+  last_survey_ = console_.survey();
+  last_surveyed_at_ = console_.surveyed_at();
+}
+
+absl::StatusOr<ClusterStatus> ReadStatus(const Access& access) {
+  return StatusReader(access).Read();
+}
+
+}  // namespace weir::control
