@@ -50,10 +50,11 @@ class Doctor {
 
   void List(const Findings& findings, std::vector<Problem>::iterator place) {
     for (const auto& [finding, ranges] : findings) {
-      const std::string subject =
-          ranges.size() == 1
-              ? "the range " + Describe(ranges[0])
-              : fmt::format("{} ranges, the first {}", ranges.size(), Describe(ranges[0]));
+      const std::string& start = ranges[0].start;
+      const std::string subject = ranges.size() == 1
+                                      ? "the range " + Describe(ranges[0])
+                                      : fmt::format("{} ranges, the first from {}", ranges.size(),
+                                                    start.empty() ? "the start" : Printable(start));
       place = status_.problems.insert(place, {subject + ": " + finding.first, finding.second}) + 1;
     }
   }

@@ -13,7 +13,8 @@ std::optional<Rates> RatesBetween(const wire::LaneTotals& before, const wire::La
   bool fell = false;
   const auto rate = [&](uint64_t wire::LaneTotals::* total) {
     fell = fell || after.*total < before.*total;
-    return static_cast<double>(after.*total - before.*total) / (elapsed / 1.0s);
+    return static_cast<double>(after.*total - before.*total) /
+           std::chrono::duration<double>(elapsed).count();
   };
   using Totals = wire::LaneTotals;
   const Rates rates{rate(&Totals::writes), rate(&Totals::late_writes),

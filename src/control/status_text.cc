@@ -1,6 +1,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <span>
+
 #include "base/units.h"
 #include "control/status.h"
 

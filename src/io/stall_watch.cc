@@ -23,6 +23,8 @@ std::string ThreadName() {
   return name;
 }
 
+double Ms(Duration length) { return std::chrono::duration<double, std::milli>(length).count(); }
+
 Duration ThreadCpuTime() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -67,13 +69,13 @@ void StallWatch::Report(Duration turn_length) {
   spdlog::warn(
       "event loop {} stalled for {:.1f} ms: it woke {:.1f} ms late, ran for {:.1f} ms, and was off "
       "the CPU for {:.1f} ms of its turn",
-      name_, length / 1.0ms, lateness_ / 1.0ms, running / 1.0ms, (turn_length - running) / 1.0ms);
+      name_, Ms(length), Ms(lateness_), Ms(running), Ms(turn_length - running));
 }
 
 void StallWatch::SumUp() {
   if (unlogged_count_ == 0) return;
   spdlog::warn("event loop {} stalled again, for up to {:.1f} ms; stalls since its last line: {}",
-               name_, unlogged_longest_ / 1.0ms, unlogged_count_);
+               name_, Ms(unlogged_longest_), unlogged_count_);
   unlogged_count_ = 0;
   unlogged_longest_ = {};
   quiet_timer_.After(kQuietTime);

@@ -1,16 +1,15 @@
 #include "node/metrics_page.h"
 
 #include <prometheus/text_serializer.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <ctime>
-#include <fstream>
 #include <limits>
 
 #include "base/counter.h"
 #include "base/gauge.h"
 #include "base/histogram.h"
+#include "io/resident.h"
 #include "node/background_log.h"
 
 namespace weir::node {
@@ -63,18 +62,11 @@ class Page {
   std::map<std::string_view, MetricFamily> families_;
 };
 
-double ResidentBytes() {
-  double total_pages = 0;
-  double resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> total_pages >> resident_pages;
-  return resident_pages * sysconf(_SC_PAGESIZE);
-}
-
 void AddProcess(Page& page) {
   page.Add("process_cpu_seconds_total", "User and system CPU time.", MetricType::Counter)
       .counter.value = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   page.Add("process_resident_memory_bytes", "Resident memory.", MetricType::Gauge).gauge.value =
-      ResidentBytes();
+      io::ResidentBytes();
   page.Add("process_start_time_seconds", "When the process started, since 1970.", MetricType::Gauge)
       .gauge.value = start_time;
   page.Add("weir_build_info", "Always 1.", MetricType::Gauge, {"version", WEIR_VERSION})
