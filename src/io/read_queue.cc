@@ -29,7 +29,7 @@ ReadQueue::~ReadQueue() {
 }
 
 void ReadQueue::Add(const ReadRequest& request, Done done) {
-  waiting_.push_back({request, std::move(done)});
+  waiting_.push_back({request, std::move(done), loop_.now()});
   turn_end_.Schedule();
 }
 

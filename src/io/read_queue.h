@@ -33,11 +33,14 @@ class ReadQueue {
   void Add(const ReadRequest& request, Done done);
 
   size_t size() const { return waiting_.size() + started_.size(); }
+  // How long the first in line has waited to be given to the device.
+  Duration delay() const { return waiting_.empty() ? 0ns : loop_.now() - waiting_.front().since; }
 
  private:
   struct Read {
     ReadRequest request;
     Done done;
+    Instant since;
   };
 
   void Poll();

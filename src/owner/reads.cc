@@ -20,6 +20,9 @@ Counter hedges("weir_owner_read_hedges_total", "Reads sent to a second replica f
 Counter refused("weir_owner_reads_refused_total",
                 "Reads that found too many waiting, or no replica");
 
+void SetDeclinable(wire::Lookup& call, bool declinable) { call.declinable = declinable; }
+void SetDeclinable(wire::ReadRows& /*call*/, bool /*declinable*/) {}
+
 }  // namespace
 
 template <class Call>
@@ -48,13 +51,16 @@ void Reads<Call>::Start(Replicator& log, Call call, Confirm confirm, Recipient r
   read.recipient = std::move(recipient);
   read.deadline = loop_.now() + Replicator::kPatience;
   hedge_credit_ = std::min(hedge_credit_ + 1, kHedgeCreditMax);
+  SetDeclinable(read.call, true);
   Send(id, read);
+  SetDeclinable(read.call, false);
   lateness_.CountRead();
   fresh_.set_patience(lateness_.threshold());
   fresh_.Add(0, id);
 }
 
-// A range's reads favour one replica, so that only that one's memory need hold its hot data.
+// A range's reads favour one replica, so that only that one's memory need hold its hot data. A lookup
+// that it declines needs a disk wherever it goes.
 template <class Call>
 const Follower* Reads<Call>::Choose(const Read& read) const {
   const std::deque<Follower>& followers = read.log->followers();

@@ -14,9 +14,13 @@ constexpr size_t kPageSize = kMiB;
 constexpr size_t kQuickPageSize = 128 * kKiB;
 constexpr size_t kFetchSize = 256 * kKiB;
 constexpr size_t kDiskReadCountMax = 8192;
+// Above the round trip that it takes to ask another replica.
+constexpr Duration kDiskDelayTolerated = 4ms;
 constexpr std::string_view kDiskIsBusy = "too many reads wait for the disk";
 
 Counter lookups("weir_replica_lookups_total", "Lookups answered by replicas");
+Counter declined_lookups("weir_replica_declined_lookups_total",
+                         "Cold lookups left to another replica, as this one's disk was behind");
 Counter threaded_lookups("weir_replica_threaded_lookups_total",
                          "Cold lookups that needed a thread");
 
@@ -277,6 +281,10 @@ void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replic
   };
   store::Lookup found = contents.tree().Get(request.key, *at);
   if (found.cold == nullptr) return server_.Reply(to, reply(found.value));
+  if (request.declinable && reads_.delay() > kDiskDelayTolerated) {
+    declined_lookups.Add();
+    return server_.Fail(to, Code::kBusy);
+  }
   Pursue(to, std::move(found.cold), reply);
 }
 

@@ -186,7 +186,9 @@ struct Lookup {
   bool presence_only = false;  // A value is then sent as an empty one.
   // No write to the key has committed within this distance below `point.commit`.
   uint64_t slack = 0;
-  WEIR_FIELDS(point, key, presence_only, slack)
+  // Others have yet to be asked, so kBusy is better than a long wait for the disk.
+  bool declinable = false;
+  WEIR_FIELDS(point, key, presence_only, slack, declinable)
 };
 
 struct ReadRows {
