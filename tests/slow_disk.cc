@@ -1,8 +1,10 @@
 // Preloaded into a local cluster's nodes. Each process then writes its files as if it had a disk of
 // its own that takes WEIR_TEST_DISK_RATE bytes a second, one write after another. A sync of a
-// file takes WEIR_TEST_SYNC_TIME seconds longer. Either may be unset.
+// file takes WEIR_TEST_SYNC_TIME seconds longer. Each thread's asynchronous reads end at
+// WEIR_TEST_READ_RATE a second at most. Any may be unset.
 
 #include <dlfcn.h>
+#include <libaio.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,6 +12,7 @@
 #include <cstdlib>
 #include <mutex>
 #include <thread>
+#include <utility>
 
 namespace {
 
@@ -46,4 +49,21 @@ extern "C" int fdatasync(int descriptor) {
 extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
   static const auto next = reinterpret_cast<decltype(&pwrite)>(dlsym(RTLD_NEXT, "pwrite"));
   return Delay(next(descriptor, bytes, size, offset));
+}
+
+extern "C" int io_getevents(io_context_t context, long least, long most, io_event* events,
+                            timespec* timeout) {
+  static const auto next =
+      reinterpret_cast<decltype(&io_getevents)>(dlsym(RTLD_NEXT, "io_getevents"));
+  static const double rate = Setting("WEIR_TEST_READ_RATE");
+  if (rate <= 0) return next(context, least, most, events, timeout);
+  thread_local double credit = 0;
+  thread_local Clock::time_point credited_at;
+  const Clock::time_point now = Clock::now();
+  const std::chrono::duration<double> passed = now - std::exchange(credited_at, now);
+  credit = std::min<double>(credit + passed.count() * rate, most);
+  const int count =
+      credit < 1 ? 0 : next(context, least, static_cast<long>(credit), events, timeout);
+  credit -= std::max(count, 0);
+  return count;
 }
