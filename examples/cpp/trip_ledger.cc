@@ -14,7 +14,7 @@ using Rows = std::vector<std::pair<std::string, std::string>>;
 
 // Keys that are equal up to the "}" form a group, which can be written atomically.
 std::string Key(int trip, const std::string& field) {
-  return "ledger/{trip:" + std::to_string(trip) + "}" + field;
+  return "trips/{trip:" + std::to_string(trip) + "}" + field;
 }
 
 // After kBusy nothing has happened. After kUnknown the write may have, so `issue` must be safe to

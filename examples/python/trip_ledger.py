@@ -12,7 +12,7 @@ Rows = list[tuple[str, str]]
 
 def key(trip: int, field: str) -> str:
     """Keys that are equal up to the "}" form a group, which can be written atomically."""
-    return f"ledger/{{trip:{trip}}}{field}"
+    return f"trips/{{trip:{trip}}}{field}"
 
 
 def retry(client: redis.Redis, *command: object, **options: bool) -> Any:
