@@ -49,10 +49,13 @@ def home(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def served(home):
-    """A cluster of the .deb's program."""
+    """A cluster of the .deb's program, with what its checked load leaves behind."""
+    weir = home / "deb/usr/bin/weir"
     with managed_cluster(home.parent / "cluster") as cluster:
-        run(home / "deb/usr/bin/weir", "local", "up", "--dir", cluster.dir, "--pool-size=64MiB",
+        run(weir, "local", "up", "--dir", cluster.dir, "--pool-size=64MiB",
             f"--base-port={cluster.base_port}", "--compute-lanes=1", "--memory-lanes=1")
+        run(weir, "bench", "--dir", cluster.dir, "--keys=10000", "--rate=500", "--duration=1s",
+            "--settle=0s")
         yield cluster
 
 
