@@ -1,11 +1,13 @@
 #include "base/units.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <regex>
 #include <span>
 
 #include "base/keys.h"
@@ -20,23 +22,30 @@ struct Unit {
 };
 
 constexpr uint64_t kSecond = 1'000'000'000;
+// It can be added to any clock's reading.
+constexpr uint64_t kCentury = 36525 * (86400 * kSecond);
 
 // Both tables begin with the units that are printed, in ascending order.
 constexpr Unit kSizeUnits[] = {
-    {"B", 1, " b byte bytes "},         {"KiB", kKiB, " k ki kib "},
-    {"MiB", kMiB, " m mi mib "},        {"GiB", kGiB, " g gi gib "},
-    {"TiB", 1024 * kGiB, " t ti tib "}, {"kB", 1'000, " kb "},
-    {"MB", 1'000'000, " mb "},          {"GB", 1'000'000'000, " gb "},
-    {"TB", 1'000'000'000'000, " tb "},
+    {"B", 1, " b byte bytes "},
+    {"KiB", kKiB, " k ki kib kibibyte kibibytes "},
+    {"MiB", kMiB, " m mi mib mebibyte mebibytes "},
+    {"GiB", kGiB, " g gi gib gibibyte gibibytes "},
+    {"TiB", 1024 * kGiB, " t ti tib tebibyte tebibytes "},
+    {"kB", 1'000, " kb kilobyte kilobytes "},
+    {"MB", 1'000'000, " mb megabyte megabytes "},
+    {"GB", 1'000'000'000, " gb gigabyte gigabytes "},
+    {"TB", 1'000'000'000'000, " tb terabyte terabytes "},
 };
 constexpr Unit kTimeUnits[] = {
-    {"ns", 1, " ns "},
-    {"us", 1'000, " us µs μs usec "},
-    {"ms", 1'000'000, " ms msec "},
+    {"ns", 1, " ns nsec nanosecond nanoseconds "},
+    {"us", 1'000, " us µs μs usec microsecond microseconds "},
+    {"ms", 1'000'000, " ms msec millis millisecond milliseconds "},
     {"s", kSecond, " s sec secs second seconds "},
     {"min", 60 * kSecond, " m min mins minute minutes "},
-    {"h", 3600 * kSecond, " h hr hour hours "},
+    {"h", 3600 * kSecond, " h hr hrs hour hours "},
     {"d", 86400 * kSecond, " d day days "},
+    {"w", 7 * 86400 * kSecond, " w week weeks "},
 };
 
 struct Quantity {
@@ -44,10 +53,11 @@ struct Quantity {
   std::string_view examples;
   std::span<const Unit> units;
   std::span<const Unit> printed_units;
+  uint64_t max;
 };
 
-constexpr Quantity kSize{"size", "4096, 64MB or 1.5GiB", kSizeUnits, {kSizeUnits, 5}};
-constexpr Quantity kTime{"time", "2us, 50ms, 10s or 3m", kTimeUnits, {kTimeUnits, 6}};
+constexpr Quantity kSize{"size", "4096, 64MB or 1.5GiB", kSizeUnits, {kSizeUnits, 5}, INT64_MAX};
+constexpr Quantity kTime{"time", "2us, 50ms, 10s or 3m", kTimeUnits, {kTimeUnits, 6}, kCentury};
 
 constexpr std::string_view kNumberCharacters = "0123456789.";
 
@@ -85,13 +95,14 @@ absl::StatusOr<uint64_t> Parse(const Quantity& quantity, std::string_view text) 
     long double number = 0;
     const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
     if (error != std::errc() || end != digits.end()) return fail("it must start with a number");
+    if (name.starts_with(',')) return fail("it has a comma, and decimals follow a point");
     if (name.empty() && !is_size && number != 0) return fail("the unit is missing");
     const Unit* unit = name.empty() ? quantity.units.data() : FindUnit(quantity, name);
     if (unit == nullptr) return fail(fmt::format("{} is no unit", Printable(name)));
     if (unit->scale == 1 && number != std::floor(number)) return fail("it needs a larger unit");
     total += std::round(number * unit->scale);
   } while (!rest.empty());
-  if (total > INT64_MAX) return fail("it is too large");
+  if (total > quantity.max) return fail("it is too large");
   return static_cast<uint64_t>(total);
 }
 
@@ -126,6 +137,26 @@ absl::StatusOr<Duration> ParseDuration(std::string_view text) {
   const auto count = Parse(kTime, text);
   if (!count.ok()) return count.status();
   return Duration(*count);
+}
+
+std::optional<long double> ParseNumber(std::string_view text) {
+  static const std::regex pattern(
+      R"(\s*((?:\d{1,3}(?:,\d{3})+|[\d_]*)\.?\d*)(?:e\+?(\d\d?)| ?([kmg]))?\s*)",
+      std::regex::icase);
+  constexpr size_t kTextSizeMax = 40;
+  std::cmatch match;
+  if (text.size() > kTextSizeMax || !std::regex_match(text.begin(), text.end(), match, pattern)) {
+    return std::nullopt;
+  }
+  // As an exponent, so that 1.1k is exactly 1100.
+  const size_t prefix = std::string_view("kmg").find(absl::AsciiStrToLower(match.str(3)));
+  const std::string exponent = match[3].matched ? std::to_string(3 * prefix + 3) : match.str(2);
+  const std::string plain =
+      absl::StrReplaceAll(match.str(1), {{",", ""}, {"_", ""}}) + "e0" + exponent;
+  long double number = 0;
+  const auto result = std::from_chars(plain.data(), plain.data() + plain.size(), number);
+  if (result.ec != std::errc() || number > INT64_MAX) return std::nullopt;
+  return number;
 }
 
 std::string FormatSize(uint64_t bytes) { return Rounded(kSize, bytes); }

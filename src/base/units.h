@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -16,6 +17,9 @@ std::string_view Trimmed(std::string_view text, std::string_view blanks = " \t")
 absl::StatusOr<uint64_t> ParseSize(std::string_view text);
 // Reads "2us", "50 ms", "1.5s", "3m" or "1h30m". Only 0 needs no unit.
 absl::StatusOr<Duration> ParseDuration(std::string_view text);
+// Reads "3", "0.5", "1e6", "1_000_000", "1,000,000" or "1.8M": k, M and G are powers of 1000. It is
+// never negative, and fits 63 bits.
+std::optional<long double> ParseNumber(std::string_view text);
 
 // For people: rounded to about three digits, such as "1.5 GiB" and "2.25 ms".
 std::string FormatSize(uint64_t bytes);

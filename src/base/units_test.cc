@@ -26,12 +26,25 @@ TEST(Units, ReadsTimesAsPeopleTypeThem) {
   EXPECT_EQ(*ParseDuration("1h 30m"), 90min);
 }
 
+TEST(Units, ReadsNumbersAsPeopleTypeThem) {
+  for (const char* text : {"1800000", "1,800,000", "1_800_000", "1.8M", "1800k", "1.8e6"}) {
+    EXPECT_EQ(ParseNumber(text), 1'800'000) << text;
+  }
+  EXPECT_EQ(ParseNumber("010"), 10);
+  EXPECT_EQ(ParseNumber(".5"), 0.5);
+  EXPECT_EQ(ParseNumber("9007199254740993"), 9007199254740993);
+  for (const char* text : {"", ".", "k", "-1", "1,5", "nan", "0x10", "1e99", "3 4", "64MB"}) {
+    EXPECT_EQ(ParseNumber(text), std::nullopt) << text;
+  }
+}
+
 TEST(Units, ErrorsNameTheCause) {
   EXPECT_THAT(ParseSize("").status().ToString(), HasSubstr("start with a number"));
   EXPECT_THAT(ParseSize("1.2.3k").status().ToString(), HasSubstr("start with a number"));
   EXPECT_THAT(ParseSize("-1k").status().ToString(), HasSubstr("negative"));
   EXPECT_THAT(ParseSize("64 ms").status().ToString(), HasSubstr("is no unit"));
-  EXPECT_THAT(ParseSize("1,5GB").status().ToString(), HasSubstr("is no unit"));
+  EXPECT_THAT(ParseSize("1,5GB").status().ToString(), HasSubstr("comma"));
+  EXPECT_THAT(ParseDuration("100000d").status().ToString(), HasSubstr("too large"));
   EXPECT_THAT(ParseSize("1.5").status().ToString(), HasSubstr("larger unit"));
   EXPECT_THAT(ParseSize("99999999TiB").status().ToString(), HasSubstr("too large"));
   EXPECT_THAT(ParseDuration("50").status().ToString(), HasSubstr("unit is missing"));

@@ -8,6 +8,7 @@
 
 #include "base/keys.h"
 #include "cli/config_file.h"
+#include "cli/values.h"
 
 namespace weir::cli {
 namespace {
@@ -145,6 +146,19 @@ std::string UnexpectedWord(CLI::App& command, const std::string& word) {
   if (!FileFlagFor(name).empty()) return UnknownFlag(command, name, "--");
   return fmt::format("`{}` does not expect {}{}", FullName(command), Printable(word),
                      OrHelp(Suggestion(name, FlagsOf(command, "--")), command));
+}
+
+std::string MissingFlags(const CLI::App& command) {
+  std::vector<std::string> names;
+  for (const CLI::Option* option : command.get_options()) {
+    if (option->get_required() && !*option) names.push_back(NameOf(*option));
+  }
+  return fmt::format("`{}` needs {}{}", FullName(command), fmt::join(names, ", "),
+                     OrHelp("", command));
+}
+
+std::string NearFlag(const CLI::App& command, const std::string& name) {
+  return Suggestion(name, FlagsOf(command, ""));
 }
 
 }  // namespace weir::cli

@@ -24,5 +24,8 @@ std::vector<CLI::App*> CommandsWithFlag(CLI::App& any_command, const std::string
 std::string UnknownCommand(CLI::App& group, const std::string& word);
 std::string UnknownFlag(CLI::App& command, const std::string& name, const std::string& dashes);
 std::string UnexpectedWord(CLI::App& command, const std::string& word);
+std::string MissingFlags(const CLI::App& command);
+// "; did you mean NAME?", or empty.
+std::string NearFlag(const CLI::App& command, const std::string& name);
 
 }  // namespace weir::cli

@@ -2,12 +2,12 @@
 #include <systemd/sd-daemon.h>
 
 #include <csignal>
-#include <thread>
 
 #include "base/check.h"
 #include "cli/cluster_flags.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
+#include "local/machine.h"
 #include "node/node.h"
 
 namespace weir::cli {
@@ -25,8 +25,8 @@ void AddAddressFlag(CLI::App& command, const std::string& name, std::string& add
 }
 
 void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_per_lane) {
-  node.lanes =
-      std::clamp(std::thread::hardware_concurrency() / cores_per_lane, 1U, control::kLaneCountMax);
+  node.lanes = std::clamp<uint64_t>(local::ThisMachine().core_count / cores_per_lane, 1,
+                                    control::kLaneCountMax);
   command.allow_config_extras(CLI::config_extras_mode::error);
   command.add_option("--name", node.name, "The node's name, unique in the cluster")->required();
   AddEtcdEndpointsFlag(command, node.access.etcd_endpoints)->required();
@@ -116,7 +116,10 @@ void AddMemory(CLI::App& app) {
                   "Read and check all files once in this time");
   command.add_option("--recycling-rate", options.recycling_rate, "In bytes a second")->group("");
   command.add_flag("--poison", options.poison, "Overwrite freed pool memory")->group("");
-  OnRun(command, [flags] { return RunUntilSignal(*flags, node::StartMemoryNode); });
+  OnRun(command, [flags] {
+    WEIR_TRY(local::CheckPoolFits(flags->options.pool_size, local::ThisMachine()));
+    return RunUntilSignal(*flags, node::StartMemoryNode);
+  });
 }
 
 }  // namespace

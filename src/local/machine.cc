@@ -1,12 +1,14 @@
 #include "local/machine.h"
 
 #include <absl/strings/str_split.h>
+#include <fmt/core.h>
 #include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <sstream>
 
+#include "base/units.h"
 #include "local/system_files.h"
 
 namespace weir::local {
@@ -48,6 +50,13 @@ Machine ThisMachine() {
     for (const Path& part : Path(fields[2]).relative_path()) ApplyLimits(group /= part, machine);
   }
   return machine;
+}
+
+absl::Status CheckPoolFits(uint64_t pool_size, const Machine& machine) {
+  if (pool_size <= machine.memory_size) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("--pool-size is {}, but this machine gives Weir only {} of memory",
+                  FormatSize(pool_size), FormatSize(machine.memory_size)));
 }
 
 }  // namespace weir::local

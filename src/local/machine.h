@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/status/status.h>
+
 #include <cstdint>
 
 namespace weir::local {
@@ -11,5 +13,8 @@ struct Machine {
 };
 
 Machine ThisMachine();
+
+// A pool is only taken as it fills, so one that is too large would end the node much later.
+absl::Status CheckPoolFits(uint64_t pool_size, const Machine& machine);
 
 }  // namespace weir::local

@@ -14,6 +14,7 @@ namespace {
 
 constexpr uint64_t kPoolSizeMin = 16 * kMiB;
 constexpr uint64_t kMemtableSizeMin = 64 * kKiB;
+constexpr uint64_t kMemtableSizeMax = kGiB;
 constexpr uint64_t kJournalSizeMin = 4 * kMiB;
 constexpr uint64_t kDiskLimitMin = 4 * kJournalSizeMin;
 constexpr Duration kScrubPeriodMin = 100ms;
@@ -50,14 +51,19 @@ absl::StatusOr<Budgets> PlanBudgets(const MemoryOptions& options) {
   const uint64_t memtable = options.memtable_size != 0 ? options.memtable_size
                                                        : std::min({64 * kMiB, log / 4, disk / 16});
   WEIR_TRY(AtLeast("--memtable-size", memtable, kMemtableSizeMin));
+  if (memtable > kMemtableSizeMax) {
+    return absl::InvalidArgumentError("--memtable-size must be at most " +
+                                      FormatSize(kMemtableSizeMax));
+  }
   WEIR_TRY(AtMostHalf("--memtable-size", memtable, "--pool-size", pool));
   // One memtable fills while another is flushed.
   log = std::max(log, std::min(2 * memtable, pool / 4 * 3));
 
-  // Twice the logs' memory, so that memory and not the journal usually decides when to flush.
+  // Twice the logs' memory, so that memory and not this bound decides when to flush. It needs no
+  // fixed cap: within it the journal follows the node's data and the room on its device.
   const uint64_t journal = options.journal_size != 0
                                ? options.journal_size
-                               : std::min(std::clamp(2 * log, 64 * kMiB, 4 * kGiB), disk / 4);
+                               : std::min(std::max(2 * log, 64 * kMiB), disk / 4);
   WEIR_TRY(AtLeast("--journal-size", journal, kJournalSizeMin));
   WEIR_TRY(AtMostHalf("--journal-size", journal, "--disk-limit", disk));
 

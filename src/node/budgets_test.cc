@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "replica/disk_budget.h"
+
 namespace weir::node {
 namespace {
 
@@ -20,6 +22,13 @@ TEST(Budgets, DefaultsFitEveryPoolAndDisk) {
   }
 }
 
+TEST(Budgets, TheJournalOfALargeNodeHoldsATenthOfItsData) {
+  replica::DiskBudget budget(PlanBudgets({.pool_size = 48 * kGiB})->replica);
+  budget.SetCapacity(1e12, 1e12);
+  EXPECT_EQ(budget.Assess({.stored_bytes = 150e9, .tree_count = 225}, {}).journal_bytes, 15e9);
+  EXPECT_EQ(budget.Assess({.stored_bytes = 1e9, .tree_count = 9}, {}).journal_bytes, 1e8);
+}
+
 TEST(Budgets, LargeMemtablesGetALargerShareOfThePool) {
   EXPECT_EQ(PlanBudgets({.pool_size = 256 * kMiB, .memtable_size = 64 * kMiB})->arena.log_budget,
             128 * kMiB);
@@ -32,6 +41,7 @@ TEST(Budgets, RefusalsNameTheFlags) {
   EXPECT_THAT(refusal({.pool_size = kMiB}), HasSubstr("--pool-size is 1 MiB"));
   EXPECT_THAT(refusal({.memtable_size = 100}), HasSubstr("--memtable-size"));
   EXPECT_THAT(refusal({.memtable_size = kGiB}), HasSubstr("half of --pool-size"));
+  EXPECT_THAT(refusal({.pool_size = 8 * kGiB, .memtable_size = 2 * kGiB}), HasSubstr("most 1 GiB"));
   EXPECT_THAT(refusal({.journal_size = kKiB}), HasSubstr("--journal-size"));
   EXPECT_THAT(refusal({.journal_size = kGiB, .disk_limit = kGiB}), HasSubstr("half of --disk"));
   EXPECT_THAT(refusal({.disk_limit = kMiB}), HasSubstr("--disk-limit"));
