@@ -35,7 +35,7 @@ def refusal(done):
 def test_a_new_cluster_is_empty_detached_and_described(shared_cluster):
     cluster = shared_cluster
     assert cluster.status()["healthy"]
-    assert cluster.redis().execute_command("RANGE", "", "") == []
+    assert cluster.patient().execute_command("RANGE", "", "") == []
     assert cluster.node("compute-0")["resp"] == f"127.0.0.1:{cluster.base_port}"
     assert sorted(pids(cluster)) == [
         "compute-0", "compute-1", "etcd-0", "memory-0", "memory-1", "memory-2"]
@@ -70,33 +70,33 @@ def test_a_copy_of_the_folder_does_not_own_the_processes(shared_cluster, tmp_pat
 def test_down_and_up_keep_the_data(new_cluster, ack):
     new_cluster.up(ack=ack)
     rows = {f"key-{i:04}".encode(): os.urandom(1000) for i in range(2000)}
-    client = new_cluster.redis()
+    client = new_cluster.patient()
     for key, value in rows.items():
         client.set(key, value)
     new_cluster.down()
     assert processes_in(new_cluster.dir) == []
 
     weir("local", "up", "--dir", new_cluster.dir.name, cwd=new_cluster.dir.parent)
-    found = new_cluster.redis(1).execute_command("RANGE", "", "")
+    found = new_cluster.patient(1).execute_command("RANGE", "", "")
     assert dict(zip(found[::2], found[1::2])) == rows
 
 
 def test_killed_nodes_start_again(cluster):
-    cluster.redis().set("key", "value")
+    cluster.patient().set("key", "value")
     for name in ("memory-1", "compute-0", "etcd-0"):
         before = pids(cluster)
         os.kill(before[name], signal.SIGKILL)
         cluster.start(name)
         assert [other for other, pid in pids(cluster).items() if pid != before[other]] == [name]
         cluster.wait_healthy()
-    assert cluster.redis().get("key") == b"value"
+    assert cluster.patient().get("key") == b"value"
 
 
 def test_added_nodes_serve_and_outlast_a_restart(cluster):
-    cluster.redis().set("key", "value")
+    cluster.patient().set("key", "value")
     cluster.run("local", "add", "compute")
     cluster.run("local", "add", "memory")
-    assert cluster.redis(2).get("key") == b"value"
+    assert cluster.patient(2).get("key") == b"value"
     cluster.down()
     assert "weir local up" in refusal(cluster.run("local", "add", "memory", check=False))
     cluster.up(compute=3, memory=3)
@@ -119,7 +119,7 @@ def test_concurrent_ups_make_one_cluster_with_three_etcd_members(new_cluster):
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda _: new_cluster.up(etcd=3), range(3)))
     assert len(processes_in(new_cluster.dir)) == 8
-    assert new_cluster.redis().set("key", "value")
+    assert new_cluster.patient().set("key", "value")
 
 
 @pytest.mark.parametrize("flags, cause", [

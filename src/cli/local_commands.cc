@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
+#include "cli/names.h"
 #include "control/records.h"
 #include "local/cluster.h"
 
@@ -45,6 +46,7 @@ class SettingFlags {
   }
   void Size(const std::string& name, const std::string& help) {
     Add<std::string>(name, help, [name](const std::string& text) {
+      if (name == "disk-limit" && text == "none") return text;
       return ExactSize(FlagValue("--" + name, ParseSize(text)));
     })->type_name("SIZE");
   }
@@ -83,13 +85,17 @@ void AddUp(CLI::App& parent) {
   flags.Size("pool-size", "Each memory node's pool (default: 40% of memory, shared out)");
   flags.Size("memtable-size", "Flush a memtable at this size (default: to suit the pool)");
   flags.Time("turn-spacing", "How long a busy lane lets requests gather (default: 2ms)");
-  flags.Size("range-size", "The size of a full range (default: 1GiB)");
-  flags.Size("disk-limit", "The disk that each memory node may use (default: no limit)");
+  flags.Size("range-size", "Split ranges larger than this (default: 1GiB)");
+  flags.Size("disk-limit", "The disk that each memory node may use (default: none)");
   flags.Time("verb-latency", "Added to every batch of one-sided verbs (default: 2us)");
   for (const std::string role : {"compute", "memory"}) {
-    flags.Number(role + "-lanes", "Event loops in each " + role + " node (default: cores / nodes)")
+    flags
+        .Number(role + "-lanes",
+                "Event loops in each " + role + " node (default: half the cores, shared out)")
         ->check(CLI::Range(1U, control::kLaneCountMax));
-    flags.Text(role + "-args", "More flags for `weir " + role + "`, separated by spaces");
+    flags.Text(role + "-args", "More flags for `weir " + role + "`, separated by spaces")
+        ->type_name("FLAGS")
+        ->check(CLI::Validator(SecretAmong, ""));
   }
 }
 
@@ -103,7 +109,7 @@ void AddLocalCommands(CLI::App& app) {
   const auto name = std::make_shared<std::string>();
   AddCommand(parent, "start", "Start one stopped node again",
              [name](const local::Request& request) { return local::Start(request, *name); })
-      .add_option("name", *name, "Such as memory-1")
+      .add_option("NAME", *name, "Such as memory-1")
       ->required();
 
   const auto role = std::make_shared<std::string>();
@@ -112,7 +118,7 @@ void AddLocalCommands(CLI::App& app) {
                return local::Add(request,
                                  *role == "compute" ? local::Role::kCompute : local::Role::kMemory);
              })
-      .add_option("role", *role, "The new node's role")
+      .add_option("ROLE", *role, "compute or memory")
       ->check(CLI::IsMember({"compute", "memory"}))
       ->required();
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <ranges>
 
 #include "base/keys.h"
 #include "cli/config_file.h"
@@ -68,13 +69,18 @@ Candidates FlagsOf(const CLI::App& command, const std::string& dashes) {
   return flags;
 }
 
-// The flag to use instead of one that would show a secret to all who can list processes.
-std::string FileFlagFor(const std::string& name) {
-  if (name.ends_with("secret")) return "secret-file";
+// Empty, unless the name is one that people give a password or secret by.
+std::string SecretRefusal(const std::string& name, const std::string& dashes) {
   const bool password =
       name.ends_with("password") || name.ends_with("pass") || name == "passwd" || name == "auth";
-  return password ? "password-file" : "";
+  if (!password && !name.ends_with("secret")) return "";
+  return fmt::format(
+      "{0}{1} is refused, because others could read it there. Put it in a file of its own, and "
+      "name that with {0}{2}-file",
+      dashes, name, password ? "password" : "secret");
 }
+
+std::string NameIn(const std::string& word) { return PlainName(word.substr(0, word.find('='))); }
 
 }  // namespace
 
@@ -122,28 +128,24 @@ std::string UnknownCommand(CLI::App& group, const std::string& word) {
 }
 
 std::string UnknownFlag(CLI::App& command, const std::string& name, const std::string& dashes) {
-  if (const std::string instead = FileFlagFor(name); !instead.empty()) {
-    return fmt::format(
-        "{0}{1} is refused, because others could read it there. Put it in a file of its own, and "
-        "name that with {0}{2}",
-        dashes, name, instead);
-  }
+  if (std::string refusal = SecretRefusal(name, dashes); !refusal.empty()) return refusal;
   const std::string shown = Printable(dashes + name);
   const std::vector<CLI::App*> owners = CommandsWithFlag(command, name);
   if (!owners.empty() && !CommandsIn(command).empty()) {
     return fmt::format("{} must come after the command{}", shown, OrHelp("", command));
   }
   std::string advice = Suggestion(name, FlagsOf(command, dashes));
-  if (!owners.empty() && owners.size() <= 2) {
-    advice = fmt::format(", but of `{}`{}", FullName(*owners.back()), advice);
+  if (!owners.empty() && owners.size() <= 3) {
+    const auto names = owners | std::views::transform([](auto* one) { return FullName(*one); });
+    advice = fmt::format(", but of `{}`{}", fmt::join(names, "` and `"), advice);
   }
   return fmt::format("{} is not a {} of `{}`{}", shown, dashes.empty() ? "setting" : "flag",
                      FullName(command), OrHelp(advice, command));
 }
 
 std::string UnexpectedWord(CLI::App& command, const std::string& word) {
-  const std::string name = PlainName(word.substr(0, word.find('=')));
-  if (!FileFlagFor(name).empty()) return UnknownFlag(command, name, "--");
+  const std::string name = NameIn(word);
+  if (std::string refusal = SecretRefusal(name, "--"); !refusal.empty()) return refusal;
   return fmt::format("`{}` does not expect {}{}", FullName(command), Printable(word),
                      OrHelp(Suggestion(name, FlagsOf(command, "--")), command));
 }
@@ -155,6 +157,14 @@ std::string MissingFlags(const CLI::App& command) {
   }
   return fmt::format("`{}` needs {}{}", FullName(command), fmt::join(names, ", "),
                      OrHelp("", command));
+}
+
+std::string SecretAmong(const std::string& flags) {
+  for (const std::string& word : ListItems(flags)) {
+    std::string refusal = SecretRefusal(NameIn(word), "--");
+    if (word.starts_with('-') && !refusal.empty()) return refusal;
+  }
+  return "";
 }
 
 std::string NearFlag(const CLI::App& command, const std::string& name) {

@@ -25,6 +25,8 @@ std::string UnknownCommand(CLI::App& group, const std::string& word);
 std::string UnknownFlag(CLI::App& command, const std::string& name, const std::string& dashes);
 std::string UnexpectedWord(CLI::App& command, const std::string& word);
 std::string MissingFlags(const CLI::App& command);
+// Empty, unless one of these flags, which are separated by spaces, would show a secret.
+std::string SecretAmong(const std::string& flags);
 // "; did you mean NAME?", or empty.
 std::string NearFlag(const CLI::App& command, const std::string& name);
 

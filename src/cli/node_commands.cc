@@ -4,10 +4,12 @@
 #include <csignal>
 
 #include "base/check.h"
+#include "base/units.h"
 #include "cli/cluster_flags.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
 #include "local/machine.h"
+#include "node/background_log.h"
 #include "node/node.h"
 
 namespace weir::cli {
@@ -28,16 +30,22 @@ void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_p
   node.lanes = std::clamp<uint64_t>(local::ThisMachine().core_count / cores_per_lane, 1,
                                     control::kLaneCountMax);
   command.allow_config_extras(CLI::config_extras_mode::error);
-  command.add_option("--name", node.name, "The node's name, unique in the cluster")->required();
+  command.add_option("--name", node.name, "The node's name, unique in the cluster")
+      ->type_name("NAME")
+      ->required();
   AddEtcdEndpointsFlag(command, node.access.etcd_endpoints)->required();
-  AddDurationFlag(command, "--etcd-timeout", node.etcd_timeout, "How long to wait for etcd");
-  AddAddressFlag(command, "--listen", node.listen, "Where to serve Weir's own protocols");
+  AddDurationFlag(command, "--etcd-timeout", node.etcd_timeout,
+                  "How long to wait for etcd when starting");
+  AddAddressFlag(command, "--listen", node.listen, "Where to serve other nodes and the C++ client");
   AddAddressFlag(command, "--advertise", node.advertise, "Where others connect, if not --listen");
   AddAddressFlag(command, "--metrics", node.metrics, "Where to serve /metrics");
-  command.add_option("--lanes", node.lanes, "How many event loops serve requests")
+  command
+      .add_option("--lanes", node.lanes,
+                  "How many event loops serve requests; the default follows the CPUs")
       ->check(CLI::Range(1U, control::kLaneCountMax))
       ->capture_default_str();
-  command.add_option("--zone", node.zone, "The node's failure zone");
+  command.add_option("--zone", node.zone, "Such as the node's rack; copies go to different zones")
+      ->type_name("NAME");
   command
       .add_option_function<std::string>(
           "--ack", [&node](const std::string& mode) { node.ack_disk = mode == "disk"; },
@@ -60,6 +68,7 @@ absl::Status RunUntilSignal(NodeFlags<Options>& flags,
   sigaddset(&signals, SIGINT);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 
+  const node::BackgroundLog log;
   const auto node = start(flags.options);
   WEIR_TRY(node.status());
   sd_notify(0, "READY=1");
@@ -107,8 +116,14 @@ void AddMemory(CLI::App& app) {
   AddSizeFlag(
       command, "--journal-size", options.journal_size,
       "Keep the journal within about this size (default: to suit the pool and the disk limit)");
-  AddSizeFlag(command, "--disk-limit", options.disk_limit,
-              "Keep files and journal within this, by refusing writes")
+  command
+      .add_option_function<std::string>(
+          "--disk-limit",
+          [&limit = options.disk_limit](const std::string& text) {
+            if (text != "none") limit = FlagValue("--disk-limit", ParseSize(text));
+          },
+          "Keep files and journal within this, by refusing writes")
+      ->type_name("SIZE")
       ->default_str("none");
   AddDurationFlag(command, "--verb-latency", options.verb_latency,
                   "The latency injected into one-sided verbs");

@@ -169,6 +169,7 @@ std::string Welcome(const Layout& layout) {
 absl::StatusOr<std::string> Up(const Request& request, const Settings& given) {
   const Settings settings = WithDefaults(given, ThisMachine());
   WEIR_TRY(CheckSettings(settings));
+  WEIR_TRY(CheckPools(settings, ThisMachine()));
   std::error_code error;
   fs::create_directories(request.dir, error);
   if (error) return PathError("create", request.dir, error.value());

@@ -2,9 +2,11 @@
 
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/units.h"
 #include "control/records.h"
 #include "local/layout.h"
@@ -51,6 +53,17 @@ absl::Status CheckSettings(const Settings& settings) {
     if (number >= min && number <= max) continue;
     return absl::InvalidArgumentError(
         fmt::format("--{} must be from {} to {}{}", name, min, max, reason));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckPools(const Settings& settings, const Machine& machine) {
+  const uint64_t pool_size = ParseSize(settings.at("pool-size")).value_or(0);
+  const uint64_t count = NumberIn(settings, "memory");
+  WEIR_TRY(CheckPoolFits(pool_size, machine));
+  if (pool_size * count > machine.memory_size) {
+    spdlog::warn("{} pools of {} will not fit in this machine's {} of memory once they fill", count,
+                 FormatSize(pool_size), FormatSize(machine.memory_size));
   }
   return absl::OkStatus();
 }

@@ -19,6 +19,9 @@ Settings WithDefaults(Settings settings, const Machine& machine);
 // Refuses counts and ports that cannot make a cluster.
 absl::Status CheckSettings(const Settings& settings);
 
+// Refuses a pool that is larger than the machine's memory, and warns if only all together are.
+absl::Status CheckPools(const Settings& settings, const Machine& machine);
+
 // Refuses a flag whose value differs from the saved one.
 absl::Status CheckAgreement(const Settings& given, const Settings& saved);
 

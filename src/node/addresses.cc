@@ -37,7 +37,11 @@ absl::StatusOr<HostAndPort> ParseAddress(const std::string& address) {
   uint32_t port = 0;
   if (colon == 0 || colon == std::string::npos ||
       !absl::SimpleAtoi(address.substr(colon + 1), &port) || port > UINT16_MAX) {
-    return absl::InvalidArgumentError(Printable(address) + " is not an address like HOST:PORT");
+    const bool only_port =
+        absl::SimpleAtoi(address.substr(colon == 0 ? 1 : 0), &port) && port <= UINT16_MAX;
+    return absl::InvalidArgumentError(
+        fmt::format("{} is not an address like HOST:PORT{}", Printable(address),
+                    only_port ? fmt::format("; did you mean 127.0.0.1:{}?", port) : ""));
   }
   return HostAndPort{address.substr(0, colon), static_cast<uint16_t>(port)};
 }

@@ -15,6 +15,7 @@
 #include "node/loops.h"
 #include "node/metrics.h"
 #include "node/node.h"
+#include "node/reserve.h"
 
 namespace weir::node {
 namespace {
@@ -38,8 +39,12 @@ class MemoryNode final : public Node {
   absl::Status Start() {
     WEIR_TRY(OpenPorts());
     auto application = Application(options_.node, listener_->port(), metrics_.port());
-    WEIR_TRY(Join(application));
-    WEIR_TRY(Recover());
+    WEIR_TRY(WithRemedy(Join(application)));
+    for (const auto& disk : disks_) ReleaseReserve(*disk);
+    const size_t folder_count = disks_.size();
+    const absl::Status recovered = Recover();
+    for (size_t i = 0; i < folder_count; ++i) KeepReserve(*disks_[i]);
+    WEIR_TRY(WithRemedy(recovered));
     loops_.Start();
     const control::Member& self = application.member;
     spdlog::info(
@@ -92,6 +97,7 @@ class MemoryNode final : public Node {
       const auto cluster_id = ReadIdentity(**disk, folder, name);
       WEIR_TRY(cluster_id.status());
       if (cluster_id->empty()) {
+        WEIR_TRY(ProveUsable(**disk, folder));
         unmarked.push_back(*disk);
       } else if (application.cluster_id.empty()) {
         application.cluster_id = *cluster_id;
