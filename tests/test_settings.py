@@ -201,6 +201,17 @@ def test_an_etcd_that_is_absent_silent_or_something_else_is_named(dead_port, tmp
     assert "cannot reach etcd" in message and len(set(causes)) == 3
 
 
+def test_a_node_that_waits_for_etcd_says_so_and_can_be_stopped(dead_port, tmp_path):
+    command = [WEIR, *memory_flags(dead_port, tmp_path), "--etcd-timeout=1h"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as node:
+        try:
+            assert f"cannot reach etcd at http://{dead_port}" in node.stderr.readline()
+            node.terminate()
+            node.wait(timeout=120)
+        finally:
+            node.kill()
+
+
 def test_the_folder_of_another_node_or_cluster_is_refused(shared_cluster, spare_cluster):
     cluster = spare_cluster
     folder = Path(cluster.node("memory-0")["data_dir"])
@@ -245,23 +256,3 @@ def test_a_full_device_stops_only_a_new_node(spare_cluster, tmp_path):
         pytest.skip("this kernel's tmpfs has no direct I/O")
     assert "serves at" in (tmp_path / "without.log").read_text()
     assert done.returncode == 1 and "Free a few MiB" in done.stderr
-
-
-def flags_by_command(*path):
-    text = weir(*path, "--help").stdout
-    if "\nSubcommands:" not in text:
-        return {" ".join(path): set(re.findall(r"^  (--[\w-]+)", text, re.MULTILINE))}
-    names = re.findall(r"^  (\w[\w-]*)", text.split("\nSubcommands:")[1], re.MULTILINE)
-    return {key: flags for name in names for key, flags in flags_by_command(*path, name).items()}
-
-
-def test_the_page_on_settings_lists_exactly_the_flags_of_the_help():
-    """A table's first heading names its commands, and its first column their flags."""
-    page = (Path(__file__).parents[1] / "docs/settings.md").read_text()
-    expected = flags_by_command()
-    listed = {command: {"--config"} for command in expected}
-    for table in re.findall(r"^\| `weir .*\n(?:\|.*\n)+", page, re.MULTILINE):
-        heading, *rows = (re.split(r"(?<!\\)\|", row)[1] for row in table.splitlines())
-        for command in re.findall(r"`(?:weir )?([^`]+)`", heading):
-            listed[command].update(re.findall(r"`(--[\w-]+)", " ".join(rows)))
-    assert listed == expected

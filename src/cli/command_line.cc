@@ -87,18 +87,23 @@ class CommandLine {
     const std::string name = PlainName(word.substr(0, equals));
     CLI::Option* option = FindFlag(*command_, name);
     if (option == nullptr) return Refusal(UnknownFlag(*command_, name, "--"));
-    if (IsSwitch(*option)) return Give(*option, equals == word.npos ? "" : word.substr(equals + 1));
-    if (*option && !IsList(*option)) return Refusal(NameOf(*option) + " is given twice");
-    if (equals != word.npos) return GiveWords(*option, word.substr(equals + 1), words);
-    if (words.empty() ||
-        (words.front().starts_with("--") && FindFlag(*command_, PlainName(words.front())))) {
-      return Refusal(NameOf(*option) + " needs a value");
+    if (*option && !IsSwitch(*option) && !IsList(*option)) {
+      return Refusal(NameOf(*option) + " is given twice");
     }
+    if (equals != word.npos) return GiveWords(*option, word.substr(equals + 1), words);
+    if (!TakesNextWord(*option, words)) return GiveNothing(*option);
     do {
       const std::string& value = TakeWord(words);
       WEIR_TRY(GiveWords(*option, value, words));
     } while (option->get_allow_extra_args() && ValueFollows(words));
     return absl::OkStatus();
+  }
+
+  // A value that is required may start with a dash, unless it is one of the command's flags.
+  bool TakesNextWord(const CLI::Option& option, Words words) const {
+    if (IsSwitch(option) || words.empty()) return false;
+    if (!NeedsValue(option)) return ValueFollows(words);
+    return !words.front().starts_with("--") || !FindFlag(*command_, PlainName(words.front()));
   }
 
   absl::Status GiveWords(CLI::Option& option, std::string value, Words& words) const {
@@ -160,8 +165,11 @@ class CommandLine {
     if (on_command_line(option) || std::ranges::any_of(option->get_excludes(), on_command_line)) {
       return absl::OkStatus();
     }
-    if (line.value.empty() && !IsSwitch(*option)) return Refusal(line.name + " needs a value");
     origins_.emplace(option, line.origin);
+    if (line.value.empty()) {
+      WEIR_TRY(GiveNothing(*option));
+      return Store(*option);
+    }
     const bool several = option->get_allow_extra_args();
     for (const std::string& value :
          several ? ListItems(line.value) : std::vector{Unquoted(line.value)}) {

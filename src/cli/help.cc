@@ -36,7 +36,8 @@ class Formatter final : public CLI::Formatter {
     if (IsSwitch(*option) || option->get_positional()) return "";
     const std::vector<std::string> choices = ChoicesOf(*option);
     if (choices.size() == 2) return fmt::format(" {}", fmt::join(choices, "|"));
-    return " " + TypeOf(*option);
+    const std::string type = TypeOf(*option);
+    return NeedsValue(*option) ? " " + type : " [" + type + "]";
   }
 
   std::string make_option_desc(const CLI::Option* option) const override {

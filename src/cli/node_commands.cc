@@ -41,7 +41,8 @@ void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_p
   AddAddressFlag(command, "--metrics", node.metrics, "Where to serve /metrics");
   command
       .add_option("--lanes", node.lanes,
-                  "How many event loops serve requests; the default follows the CPUs")
+                  fmt::format("Event loops that serve requests; unless given, one for {} CPUs",
+                              cores_per_lane))
       ->check(CLI::Range(1U, control::kLaneCountMax))
       ->capture_default_str();
   command.add_option("--zone", node.zone, "Such as the node's rack; copies go to different zones")

@@ -26,7 +26,7 @@ absl::Status MustBe(const CLI::Option& option, std::string_view what, std::strin
 absl::StatusOr<std::string> SwitchValue(const CLI::Option& option, const std::string& text) {
   const std::string word = absl::AsciiStrToLower(text);
   bool on = word != "off";
-  if (word.empty() || word == "on" || word == "off" || absl::SimpleAtob(word, &on)) {
+  if (word == "on" || word == "off" || absl::SimpleAtob(word, &on)) {
     return on ? "true" : "false";
   }
   return MustBe(option, "true or false", text);
@@ -78,7 +78,7 @@ std::string NameOf(const CLI::Option& option) {
 
 // CLI11 appends a colon and the description of each check.
 std::string TypeOf(const CLI::Option& option) {
-  std::string type = option.get_type_name();
+  std::string type(Trimmed(option.get_type_name(), "[]"));
   if (!type.starts_with("HOST:PORT")) type.erase(std::min(type.find(':'), type.size()));
   return type == "INT" || type == "UINT" || type == "FLOAT" ? "N" : type;
 }
@@ -99,6 +99,12 @@ absl::Status Give(CLI::Option& option, const std::string& text, const fs::path& 
     WEIR_TRY(value.status());
     option.add_result(*value);
   }
+  return absl::OkStatus();
+}
+
+absl::Status GiveNothing(CLI::Option& option) {
+  if (NeedsValue(option)) return absl::InvalidArgumentError(NameOf(option) + " needs a value");
+  option.add_result(option.get_flag_value(option.get_single_name(), ""));
   return absl::OkStatus();
 }
 

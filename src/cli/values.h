@@ -20,11 +20,14 @@ std::string TypeOf(const CLI::Option& option);
 std::vector<std::string> ChoicesOf(const CLI::Option& option);
 
 inline bool IsSwitch(const CLI::Option& option) { return option.get_items_expected_max() == 0; }
+inline bool NeedsValue(const CLI::Option& option) { return option.get_items_expected_min() > 0; }
 inline bool IsList(const CLI::Option& option) { return option.get_items_expected_max() > 1; }
 
 // Hands a value to CLI11, as its own parser would. A relative path starts at `base`.
 absl::Status Give(CLI::Option& option, const std::string& text,
                   const std::filesystem::path& base = {});
+// For a flag that stands alone.
+absl::Status GiveNothing(CLI::Option& option);
 
 // Checks what an option was given, and stores it in the option's variable.
 absl::Status Store(CLI::Option& option);

@@ -1,10 +1,14 @@
 #include "control/membership.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
+
+#include <csignal>
 
 #include <random>
 
 #include "base/check.h"
+#include "base/units.h"
 #include "control/registry.h"
 
 namespace weir::control {
@@ -20,6 +24,14 @@ std::string NewClusterId() {
   return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
 }
 
+// A starting node holds its stop signals back, but has nothing to save before it has joined.
+void SleepOpenToSignals() {
+  const timespec pause{.tv_nsec = 100ms / 1ns};
+  sigset_t none;
+  sigemptyset(&none);
+  ppoll(nullptr, 0, &pause, &none);
+}
+
 }  // namespace
 
 Membership::Membership(Options options)
@@ -29,8 +41,13 @@ absl::StatusOr<std::unique_ptr<Membership>> Membership::Join(Options options) {
   const Instant deadline = std::chrono::steady_clock::now() + options.patience;
   std::unique_ptr<Membership> membership(new Membership(std::move(options)));
   absl::Status status = membership->Register();
-  while (absl::IsUnavailable(status) && std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(100ms);
+  for (bool told = false;
+       absl::IsUnavailable(status) && std::chrono::steady_clock::now() < deadline; told = true) {
+    if (!told) {
+      spdlog::warn("{}; trying for {}", std::string(status.message()),
+                   FormatDuration(membership->options_.patience));
+    }
+    SleepOpenToSignals();
     status = membership->Register();
   }
   WEIR_TRY(status);
@@ -73,9 +90,10 @@ absl::Status Membership::Admit(std::optional<ClusterRecord>& record) const {
   } else if (record->id.empty() && options_.member.role == Role::kMemory) {
     record->id = NewClusterId();
   } else if (!own_id.empty() && record->id != own_id) {
-    return absl::FailedPreconditionError(fmt::format(
-        "this node's data belongs to another cluster: it is of cluster {}, but etcd holds {}",
-        Printable(own_id), Printable(record->id)));
+    return absl::FailedPreconditionError(
+        fmt::format("the folder that --data-dir names belongs to another cluster: it is of cluster "
+                    "{}, but etcd holds {}",
+                    Printable(own_id), Printable(record->id)));
   }
   return absl::OkStatus();
 }
