@@ -10,7 +10,6 @@ import time
 from unittest import mock
 
 import pytest
-import redis
 
 from admin import call_etcd, everything, fill_four_ranges, owners, starts, write, writer
 from cluster import weir
@@ -171,12 +170,7 @@ def test_a_dead_owner_is_replaced_while_etcd_is_down(new_cluster):
     cluster.patient(bystander).set("key", "value")
     cluster.kill("etcd-0")
     cluster.kill(f"compute-{victim}")
-
-    def readable():
-        with contextlib.suppress(redis.ResponseError):
-            return [cluster.redis(bystander).get("key")]
-
-    assert wait_until(readable) == [b"value"]
+    assert cluster.patient(bystander).get("key") == b"value"
 
 
 def test_a_frozen_etcd_member_is_passed_over(new_cluster):

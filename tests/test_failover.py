@@ -36,7 +36,7 @@ def test_a_pause_within_the_time_out_moves_nothing_but_a_kill_needs_no_time_out(
     cluster.kill("compute-0", signal.SIGSTOP)
     time.sleep(1)
     cluster.kill("compute-0", signal.SIGCONT)
-    assert cluster.redis(1).get("key") == b"before"
+    assert cluster.patient(1).get("key") == b"before"
     assert cluster.metrics("compute-1")["weir_owner_failovers_total"] == failovers
 
     cluster.kill("compute-0")
