@@ -9,7 +9,8 @@ using Code = Status::Code;
 
 constexpr size_t kBatchRowsMax = 256;
 constexpr size_t kBatchSizeMax = 64 * kKiB;
-constexpr size_t kWindowMax = 8192;
+constexpr double kWindowMax = 8192;
+constexpr double kWindowGrowth = 0.125;  // For each row written. A refusal halves the window.
 
 size_t BatchLength(std::span<const Row> rows) {
   const std::string_view group = GroupOf(rows.front().key);
@@ -49,7 +50,6 @@ absl::Status Loader::Load(std::span<const Row> rows) {
       window_ = window_ / 2 + 1;
     }
   }
-  window_ = std::min(window_ + window_ / 4 + 1, kWindowMax);
   return crew_.status();
 }
 
@@ -84,6 +84,7 @@ void Loader::OnAnswer(Batch batch, Status status, std::span<const Outcome> outco
     return;
   }
   progressed_ = true;
+  window_ = std::min(window_ + kWindowGrowth * batch.size(), kWindowMax);
 }
 
 }  // namespace weir::backup

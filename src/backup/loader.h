@@ -29,7 +29,7 @@ class Loader {
   std::vector<Operation> steps_;
   std::deque<Batch> unsent_;
   size_t in_flight_ = 0;  // Rows.
-  size_t window_;
+  double window_;
   bool progressed_ = false;
   // Of a write that failed, until the rest have been answered.
   Status::Code code_ = Status::Code::kOk;
