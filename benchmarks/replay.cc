@@ -199,6 +199,8 @@ class ClientPlayer final : public Player {
         return client_->CloseSnapshot(scan.snapshot.value_or(""), [check](Status status) {
           check(status, [](resp::Writer reply) { reply.Ok(); });
         });
+      case resp::ScanPlan::Action::kCensus:
+        CheckFailed("the library has no KEYS or DBSIZE", __FILE__, __LINE__);
       case resp::ScanPlan::Action::kRead:
         return client_->Scan({start, end, scan.limit, scan.reverse, scan.snapshot},
                              [check, &scan](Status status, std::span<const Row> rows) {

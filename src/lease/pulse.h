@@ -7,7 +7,7 @@
 
 namespace weir::lease {
 
-// Judges from its beats whether a compute node is alive.
+// The failure detector: judges from its heartbeats whether a compute node is alive.
 //
 // Silence counts only while the judge is running, so its own stalls accuse nobody. And it is as
 // patient as the node's late beats call for, so that neither overload nor a jittery network can

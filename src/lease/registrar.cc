@@ -59,11 +59,11 @@ void Registrar::Handle(Session& session, const wire::Hello& hello) {
   for (const auto& [node, lease] : leases_) timeout_ = std::min(timeout_, lease->pulse->timeout());
   if (!gathered_at_) gathered_at_ = loop_.now() + kGatheringTime;
   session.look_timer.After(session.pulse->look_period());
-  Stir();
+  SurveyWithin(0ns);
 }
 
 void Registrar::Handle(Session& session, const wire::Beat& beat) {
-  if (session.pulse->lapsed()) Stir();
+  if (session.pulse->lapsed()) SurveyWithin(0ns);
   session.pulse->Hear(loop_.now(), beat.pace);
   session.last_beat = beat;
   session.look_timer.After(session.pulse->look_period());
@@ -72,7 +72,7 @@ void Registrar::Handle(Session& session, const wire::Beat& beat) {
 
 void Registrar::Handle(Session& session, const wire::Claim& claim) {
   session.claims.Apply(claim);
-  if (surveyed_.contains(claim.range)) Stir(timeout_);
+  if (surveyed_.contains(claim.range)) SurveyWithin(timeout_);
 }
 
 void Registrar::Handle(Session& /*session*/, const wire::Doubt& doubt) { Hurry(doubt.node, 2); }
@@ -81,7 +81,7 @@ void Registrar::Handle(Session& /*session*/, const wire::Doubt& doubt) { Hurry(d
 void Registrar::Handle(Session& /*session*/, const wire::Alarm& alarm) { Hurry(alarm.node, 1); }
 
 void Registrar::Handle(Session& session, const wire::Served& served) {
-  Stir(timeout_);
+  SurveyWithin(timeout_);
   for (const auto& [node, lease] : leases_) {
     if (lease != &session) lease->Send(served);
   }
@@ -107,7 +107,7 @@ void Registrar::Close(Session& session) {
   if (session.pulse) {
     leases_.erase(session.node);
     departed_[session.node] = std::move(session.claims);
-    Stir();
+    SurveyWithin(0ns);
   }
   sessions_.Remove(session.id);
 }
@@ -134,7 +134,7 @@ void Registrar::Look(Session& lease) {
   if (!pulse.lapsed()) return lease.look_timer.After(pulse.look_period());
   lapses.Add();
   spdlog::info("the beat of {} has stopped", Printable(lease.node));
-  Stir();
+  SurveyWithin(0ns);
 }
 
 void Registrar::RaiseAlarm(const Session& late) {
@@ -146,15 +146,15 @@ void Registrar::RaiseAlarm(const Session& late) {
   }
 }
 
-void Registrar::Stir(Duration delay) {
-  stirred_at_ = loop_.now();
+void Registrar::SurveyWithin(Duration delay) {
+  changed_at_ = loop_.now();
   survey_timer_.Within(delay);
 }
 
 void Registrar::Survey() {
   const Instant now = loop_.now();
   // A successor's start record may apply a split, whose upper part nobody has claimed.
-  survey_timer_.After(std::clamp((now - stirred_at_) / 2, timeout_, kSurveyPeriodMax));
+  survey_timer_.After(std::clamp((now - changed_at_) / 2, timeout_, kSurveyPeriodMax));
   std::map<RangeId, Vacancy> earlier = std::exchange(vacancies_, {});
   surveyed_.clear();
   visit_replicas_(std::nullopt, [&](const Descriptor& range, Epoch promised, const Seat& holder) {

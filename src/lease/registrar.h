@@ -28,6 +28,7 @@ class Registrar {
   void Accept(std::unique_ptr<io::Stream> stream);
 
  private:
+  // A compute node's connection. From its Hello on, it is that node's lease.
   struct Session final : rpc::Channel::Receiver {
     explicit Session(Registrar& owner)
         : registrar(owner), look_timer(owner.loop_, [this] { registrar.Look(*this); }) {}
@@ -65,11 +66,12 @@ class Registrar {
   void Handle(Session& session, wire::Vacancy vacancy);
   void Close(Session& session);
 
+  // Demands a beat of the node within so many halves of its time-out.
   void Hurry(const std::string& node, int timeout_halves);
   void Look(Session& lease);
   void RaiseAlarm(const Session& late);
   // A lease or a claim has changed, which calls for a survey within that time.
-  void Stir(Duration delay = 0ns);
+  void SurveyWithin(Duration delay);
   void Survey();
   bool Covered(RangeId range, Epoch promised, const Seat& holder) const;
   Instant FirstOffer(RangeId range, const Vacancy& vacancy, const Seat& holder) const;
@@ -86,7 +88,7 @@ class Registrar {
   absl::flat_hash_set<RangeId> surveyed_;
   std::map<RangeId, Vacancy> vacancies_;
   std::optional<Instant> gathered_at_;  // Nothing until a compute node has come.
-  Instant stirred_at_;
+  Instant changed_at_;
   io::Timer survey_timer_;
 };
 

@@ -286,7 +286,7 @@ void Tenant::Handle(Link& link, const wire::Vacancy& vacancy) {
     Epoch promised = 0;
     for (const auto& [node, offer] : offers) promised = std::max(promised, offer.vacancy.promised);
     offers_.erase(id);
-    return Succeed(vacancy.range, promised);
+    return HandToLane(vacancy.range, promised);
   }
   if (vacancy.seconded) return;
   for (const std::string& node : vacancy.range.replicas) {
@@ -294,7 +294,7 @@ void Tenant::Handle(Link& link, const wire::Vacancy& vacancy) {
   }
 }
 
-void Tenant::Succeed(const Descriptor& range, Epoch promised) {
+void Tenant::HandToLane(const Descriptor& range, Epoch promised) {
   const wire::Claim* claim = claims_.Find(range.id);
   const uint32_t number =
       claim != nullptr

@@ -110,7 +110,7 @@ class Tenant {
   void SendPostponed();
   void SendPostponedClaims();
   void TellRivals(const Route& route);
-  void Succeed(const Descriptor& range, Epoch promised);
+  void HandToLane(const Descriptor& range, Epoch promised);
   template <class Call>
   void Tell(const Seated& seated, Call call);
 

@@ -29,7 +29,7 @@ Admission::Admission(Lane& lane, Replicator& log)
       counted_(log.appended()),
       expiry_timer_(lane.loop, [this] { Expire(); }) {}
 
-Admission::Applicant Admission::Apply(uint64_t party, size_t size, bool puts) const {
+Admission::Applicant Admission::ApplicantOf(uint64_t party, size_t size, bool puts) const {
   using enum wire::Priority;
   const bool modest = usage_.IsModest(party, size);
   return {.party = party,

@@ -25,7 +25,7 @@ class Admission {
 
   Admission(Lane& lane, Replicator& log);
 
-  Applicant Apply(uint64_t party, size_t size, bool puts) const;
+  Applicant ApplicantOf(uint64_t party, size_t size, bool puts) const;
   void OnLogged(uint64_t party, size_t size) { usage_.Add(party, size, lane_.loop.now()); }
 
   // Whether it may be logged at once.

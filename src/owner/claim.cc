@@ -69,7 +69,7 @@ void Claim::Take(rpc::ReplyTo to, const wire::Take& take) {
   }
 }
 
-void Claim::Succeed(const wire::Take& take) {
+void Claim::TakeVacant(const wire::Take& take) {
   if (takeover_ || (tenure_ && take.epoch <= tenure_->log().epoch())) return;
   failovers.Add();
   DropTenure();

@@ -14,6 +14,7 @@ namespace weir::owner {
 // A tenure that is stuck goes back to taking over. Unless it serves, requests are parked.
 class Claim final : Replicator::Listener, Joiner::Listener {
  public:
+  // The lane's service.
   class Host : public Joiner::Neighbours {
    public:
     // That of any sealed range on this lane; null if none fits.
@@ -34,7 +35,7 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   // the range is known to be served here.
   void Take(rpc::ReplyTo to, const wire::Take& take);
   // Like Take(), for a range that its replicas have found vacant.
-  void Succeed(const wire::Take& take);
+  void TakeVacant(const wire::Take& take);
   // Another lane has just announced that it serves the range. May destroy the claim.
   void HearOfRival(Epoch epoch);
   // For a split's upper part: answers `to` like Take(), and waits for Proceed().

@@ -10,7 +10,7 @@
 namespace weir::owner {
 
 // Items of several parties. Each party's leave in order, and the parties take turns, so that all
-// who keep waiting get about the same number of bytes.
+// who keep waiting get about the same number of bytes (deficit round robin).
 template <class T>
 class FairQueue {
  public:

@@ -8,7 +8,8 @@
 
 namespace weir::owner {
 
-// Follows the lowest position at which a range's readers may still read.
+// The read floor: the lowest position at which a range's readers may still read, pins apart.
+// Replicas may drop any version that was overwritten at or below it.
 class Floor {
  public:
   // A new owner does not know what the old one's readers use, so it starts at 0.
@@ -20,27 +21,27 @@ class Floor {
     lowest_[0] = std::min(lowest_[0], position);
   }
 
-  // Stays at or below that position until it is released. Positions are held in rising order.
-  void Hold(Position position) {
-    if (held_.empty() || held_.back().position != position) held_.push_back({position});
-    ++held_.back().count;
+  // Stays at or below that position until EndRead(). Reads begin in rising order.
+  void BeginRead(Position position) {
+    if (reads_.empty() || reads_.back().position != position) reads_.push_back({position});
+    ++reads_.back().count;
   }
-  void Release(Position position) {
-    --std::ranges::lower_bound(held_, position, {}, &Held::position)->count;
-    while (!held_.empty() && held_.front().count == 0) held_.pop_front();
+  void EndRead(Position position) {
+    --std::ranges::lower_bound(reads_, position, {}, &Read::position)->count;
+    while (!reads_.empty() && reads_.front().count == 0) reads_.pop_front();
   }
-  // For the upper part of a split, which hears of no releases.
+  // For the upper part of a split, which hears of no EndRead().
   Floor Inherited(Instant now) const {
     Floor copy = *this;
-    if (!held_.empty()) copy.Keep(held_.front().position, now);
-    copy.held_.clear();
+    if (!reads_.empty()) copy.Keep(reads_.front().position, now);
+    copy.reads_.clear();
     return copy;
   }
 
   Position At(Position commit, Instant now) {
     Rotate(now);
     const Position floor =
-        std::min({held_.empty() ? commit : held_.front().position, lowest_[0], lowest_[1]});
+        std::min({reads_.empty() ? commit : reads_.front().position, lowest_[0], lowest_[1]});
     highest_ = std::max(highest_, floor);
     return floor;
   }
@@ -51,7 +52,7 @@ class Floor {
  private:
   static constexpr Duration kPeriod = 1500ms;
 
-  struct Held {
+  struct Read {
     Position position;
     size_t count = 0;
   };
@@ -64,7 +65,7 @@ class Floor {
 
   std::array<Position, 2> lowest_ = {0, 0};  // Read in this period, and in the last.
   Instant period_end_;
-  std::deque<Held> held_;
+  std::deque<Read> reads_;
   Position highest_ = 0;
 };
 

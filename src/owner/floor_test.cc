@@ -9,12 +9,12 @@ TEST(Floor, AHoldCountsOnlyUntilItsRelease) {
   Floor floor({});
   floor.At(0, Instant(1min));
   const Instant now(2min);
-  for (const Position position : {10, 10, 20}) floor.Hold(position);
+  for (const Position position : {10, 10, 20}) floor.BeginRead(position);
   Floor inherited = floor.Inherited(now);
-  floor.Release(20);
-  floor.Release(10);
+  floor.EndRead(20);
+  floor.EndRead(10);
   EXPECT_EQ(floor.At(30, now), 10);
-  floor.Release(10);
+  floor.EndRead(10);
   EXPECT_EQ(floor.At(30, now), 30);
   EXPECT_EQ(inherited.At(30, now + 2s), 10);
   EXPECT_EQ(inherited.At(30, now + 4s), 30);

@@ -33,7 +33,7 @@ class Follower final : Peer::Subscriber {
 
   // Sends whatever is due: a sync, records, a probe, a request for segments, an end of quarantine.
   void Pump();
-  // Sets room aside for the records that have been sealed, as far as there is any.
+  // Sets room aside for the records that have been closed, as far as there is any.
   void Book();
   // Sends the commit point and floor, if they are news. False if there will be more to tell.
   bool Tell();

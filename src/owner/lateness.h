@@ -6,8 +6,8 @@
 
 namespace weir::owner {
 
-// Follows the wait that one read in a hundred exceeds: every read lowers it a little, and a late
-// one raises it by a hundred times that.
+// When to hedge. It follows the wait that one read in a hundred exceeds: every read lowers it a
+// little, and a late one raises it by a hundred times that.
 class Lateness {
  public:
   Duration threshold() const { return std::chrono::duration_cast<Duration>(threshold_); }

@@ -39,20 +39,20 @@ class RecentKeys {
   }
 
   // Keeps what that needs for the present commit point, until hundreds more keys were written.
-  void Watch() { slow_turn_count_ = 2; }
+  void Watch() { watched_generation_count_ = 2; }
 
   // Keys are forgotten a generation at a time, which costs far less than one by one.
   void OnCommit(Position commit) {
     commit_ = commit;
     if (commit < older_.mark) return;
-    if (slow_turn_count_ > 0) {
+    if (watched_generation_count_ > 0) {
       newer_.Index();
       if (newer_.marks.size() < kWatchedCount) return;
-      --slow_turn_count_;
+      --watched_generation_count_;
     }
     ForgetOlder();
     std::swap(older_, newer_);
-    if (slow_turn_count_ == 0 && commit >= older_.mark) ForgetOlder();
+    if (watched_generation_count_ == 0 && commit >= older_.mark) ForgetOlder();
   }
 
  private:
@@ -86,7 +86,7 @@ class RecentKeys {
   Generation newer_;
   Position commit_ = 0;
   Position forgotten_ = 0;
-  int slow_turn_count_ = 0;
+  int watched_generation_count_ = 0;  // So many more generations are kept until they are full.
   Position first_commit_ = UINT64_MAX;
   std::array<Position, 256> last_marks_ = {};  // By the key's hash.
 };

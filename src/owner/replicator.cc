@@ -89,17 +89,17 @@ void Replicator::AppendWrite(const log::Write& write, std::span<const log::Mutat
     state_.erased = state_.erased || !mutation.value;
   }
   state_.retries.Add(write);
-  if (writes_.size() >= kRecordSizeWanted) SealWrites();
+  if (writes_.size() >= kRecordSizeWanted) CloseWrites();
 }
 
-void Replicator::SealWrites() {
+void Replicator::CloseWrites() {
   if (writes_.empty()) return;
-  state_.history.end = Seal(writes_, log::Kind::kWrites).end();
+  state_.history.end = CloseRecord(writes_, log::Kind::kWrites).end();
   record_size_expected_ = std::clamp(2 * writes_.size(), kKiB, kRecordSizeWanted + kKiB);
   window_.Append(std::exchange(writes_, {}));
 }
 
-log::Record Replicator::Seal(Buffer& record, log::Kind kind) {
+log::Record Replicator::CloseRecord(Buffer& record, log::Kind kind) {
   appended_at_ = lane_.loop.now();
   if (commit_ == window_.end()) uncommitted_since_ = appended_at_;
   ScheduleTurnEnd();
@@ -201,7 +201,7 @@ bool Replicator::FindRoom(Need need) {
   };
   if (fits()) return true;
   // The write may yet fit in a record of its own.
-  SealWrites();
+  CloseWrites();
   std::ranges::for_each(followers_, &Follower::Book);
   return fits();
 }
@@ -266,7 +266,7 @@ void Replicator::EndTurn() {
   // This may admit waiting writes and start reads, which then leave with the rest.
   AdvanceQuorum();
   if (CompleteIsDue()) Append(log::Kind::kComplete, log::Complete{});
-  SealWrites();
+  CloseWrites();
   turn_end_.Cancel();  // What the steps above have scheduled it for leaves now.
   round_posted_ = true;
   for (Follower& follower : followers_) follower.Pump();

@@ -15,6 +15,14 @@ namespace weir::owner {
 // A range's log under one epoch: appends records, has the followers copy them, and works out what
 // has committed and whether this lane is still the owner.
 //
+// The writes of one turn of the loop fill one record. The turn's end closes it, and has each
+// follower send what its replica lacks. Invariants:
+//   1. The commit point never falls, and a majority has held the log up to it. Only the
+//      members whose Follower::counts() make up a majority.
+//   2. It does not move until a majority holds this epoch's start record. An earlier epoch's record
+//      could be on a majority and yet be cut by a log of a higher rank.
+//   3. The window has every record of this epoch that has yet to commit.
+//
 // Ownership is confirmed in numbered rounds. Round n is confirmed once a majority has completed a
 // verb that was posted after NextRound() returned n. Every majority is one of the newest replica
 // set in the log, committed or not.
@@ -49,11 +57,11 @@ class Replicator {
   void AppendWrite(const log::Write& write, std::span<const log::Mutation> mutations);
   template <class Body>
   void Append(log::Kind kind, const Body& body) {
-    SealWrites();
+    CloseWrites();
     Buffer record;
     record.Extend(log::Record::kHeaderSize);
     Encode(record, body);
-    WEIR_CHECK(state_.Apply(Seal(record, kind)));
+    WEIR_CHECK(state_.Apply(CloseRecord(record, kind)));
     window_.Append(std::move(record));
   }
 
@@ -134,8 +142,8 @@ class Replicator {
   void OnOutranked(Epoch epoch, const Seat& rival);
 
  private:
-  log::Record Seal(Buffer& record, log::Kind kind);
-  void SealWrites();
+  log::Record CloseRecord(Buffer& record, log::Kind kind);
+  void CloseWrites();
   bool CompleteIsDue() const;
   void ScheduleTurnEnd() { turn_end_.Schedule(); }
   void EndTurn();
@@ -145,6 +153,7 @@ class Replicator {
   void OnIdle();
   void OnRivalTimeout();
   size_t majority() const { return range().replicas.size() / 2 + 1; }
+  // The highest value that a majority of the followers has reached, and whether a majority passes.
   template <class Measure>
   uint64_t OnMajority(Measure measure) const;
   template <class Test>
@@ -152,7 +161,8 @@ class Replicator {
 
   Lane& lane_;
   Listener& listener_;
-  log::RangeState state_;  // At the end of the log, with the unsealed writes in its retry table.
+  log::RangeState
+      state_;  // At the end of the log, with the writes of the open record in its retry table.
   LogWindow window_;
   Buffer writes_;  // The record being filled.
   log::WriteCoder coder_;
@@ -163,7 +173,7 @@ class Replicator {
 
   Position commit_;
   Position first_commit_ = 0;  // The end of the start record.
-  Position urgent_ = 0;
+  Position urgent_ = 0;        // See MarkUrgent().
   bool frozen_ = false;
   Instant appended_at_;
   Instant uncommitted_since_;  // Since the last progress, or since there has been any to make.

@@ -46,6 +46,7 @@ class Segments {
   std::optional<Instant> single_expiry() const;
 
  private:
+  // Of the requests of one priority.
   struct State {
     wire::Shortage shortage = wire::Shortage::kNone;  // For which the last request was refused.
     Duration backoff{};

@@ -29,9 +29,9 @@ struct Target {
 };
 
 // Finds the range that a request is for.
-class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
+class LaneService final : public Service, Claim::Host, lease::Tenant::Lane {
  public:
-  Dispatcher(io::Loop& loop, Directory& directory, lease::Tenant& tenant, Options options)
+  LaneService(io::Loop& loop, Directory& directory, lease::Tenant& tenant, Options options)
       : lane_{loop, directory, tenant, std::move(options)}, reads_(lane_) {
     tenant.AddLane(loop, *this);
     Offer<wire::Write, wire::Get, wire::Scan, wire::Hold, wire::Release, wire::Pin, wire::Unpin,
@@ -239,7 +239,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
 
   void OnVacancy(const Descriptor& range, Epoch promised) override {
     const wire::Take take{.range = range, .epoch = promised, .yields = true};
-    ClaimFor(take).Succeed(take);
+    ClaimFor(take).TakeVacant(take);
   }
 
   void OnRival(const Route& route) override {
@@ -323,7 +323,7 @@ class Dispatcher final : public Service, Claim::Host, lease::Tenant::Lane {
 
 std::unique_ptr<Service> Service::Create(io::Loop& loop, Directory& directory,
                                          lease::Tenant& tenant, Options options) {
-  return std::make_unique<Dispatcher>(loop, directory, tenant, std::move(options));
+  return std::make_unique<LaneService>(loop, directory, tenant, std::move(options));
 }
 
 }  // namespace weir::owner

@@ -24,6 +24,13 @@ struct Options {
 // One lane of a compute node: serves wire/owner_calls.h for the ranges that it has been told to
 // take, by a call or by the tenant. It lives on its loop's thread, and tells the directory what it
 // learns.
+//
+//   Claim            one for each range that the lane has or wants
+//     Takeover       wins an epoch
+//     Tenure         serves requests in that epoch, through Writes, Holds, Pins and Regrouper
+//       Replicator   the log and its commit point, with a Follower for each replica
+//     Joiner         joins the range to the one below
+//   Reads, Peer      lookups, scans and connections to memory nodes, shared by all the ranges
 class Service {
  public:
   // It becomes the tenant's next lane.

@@ -29,6 +29,11 @@ struct Adoption {
 // until it has a basis: a majority of voters of one replica set, or else all of that set, whose
 // best log ends with that very set. It then checks that each of their tickets still works, and
 // adopts that log. It tries until it is destroyed, or until it yields to a rival.
+//
+// A committed record is on a majority of its set, which shares a member with the basis, and no
+// earlier owner can commit another once the basis is fenced. The second round trip shows that no
+// member has restarted, and so perhaps forgotten its fence, before the last one had answered.
+// model/range.pml checks these rules.
 class Takeover {
  public:
   // Gets nothing if the take-over yielded, or the range is no more. It may destroy this object.

@@ -91,7 +91,7 @@ void Tenure::Serve(Asker to, const wire::Scan& request) {
   wire::Scan::Reply reply{.at = latest ? stamp() : request.at, .bounds = bounds};
   if (latest) {
     // Most scans end with their first page, and need not make flushes keep old versions.
-    log_.floor().Hold(reply.at.position);
+    log_.floor().BeginRead(reply.at.position);
   } else if (request.snapshot == 0) {
     log_.KeepReadable(reply.at.position);
   } else if (const log::Pin* pin = log_.state().FindPin(request.snapshot); Covers(pin, part)) {
@@ -104,7 +104,7 @@ void Tenure::Serve(Asker to, const wire::Scan& request) {
   reads_.scans.Start(
       log_, read, latest ? Confirm::kYes : Confirm::kNo,
       [this, &server = lane_.server, to, request, part, reply, latest](const auto& result) mutable {
-        if (latest) log_.floor().Release(reply.at.position);
+        if (latest) log_.floor().EndRead(reply.at.position);
         if (!result.ok()) return server.Fail(to, result.code, result.detail);
         // Scans that merely cross an emptied range must not keep it from being joined.
         if (!result.reply.rows.empty()) load_.CountRead(part.start);

@@ -8,7 +8,7 @@
 namespace weir::owner {
 namespace {
 
-bool Holds(const Operation& step, Value current) {
+bool MeetsCondition(const Operation& step, Value current) {
   switch (step.condition) {
     case Operation::Condition::kAlways:
       return true;
@@ -54,7 +54,8 @@ std::optional<Effect> Evaluate(std::span<const Operation> operations, const Valu
   };
   for (const Operation& step : operations) {
     const Value current = wire::IsBlind(step) ? std::nullopt : value_of(step.key);
-    Outcome outcome{.applied = step.kind != Operation::Kind::kRead && Holds(step, current)};
+    Outcome outcome{.applied =
+                        step.kind != Operation::Kind::kRead && MeetsCondition(step, current)};
     if (step.report != Operation::Report::kNothing) outcome.was_present = current.has_value();
     if (step.report == Operation::Report::kValue) outcome.old_value = current.value_or("");
     wire::EncodeOutcome(effect.outcomes, outcome);

@@ -11,9 +11,9 @@ using rpc::Code;
 // For a range. Once its lane has twice as much waiting, a range gets only the lower bound.
 constexpr size_t kWaitingBytesMax = 32 * kMiB;
 constexpr size_t kWaitingBytesMin = 64 * kKiB;
-constexpr size_t kTurnKeyCountWanted = 64;
-// Only a transaction that has a turn to itself can read more.
-constexpr size_t kTurnValueBytesMax = 2 * kTurnKeyCountWanted * kValueSizeMax;
+constexpr size_t kBatchKeyCountWanted = 64;
+// Only a transaction that has a batch to itself can read more.
+constexpr size_t kBatchValueBytesMax = 2 * kBatchKeyCountWanted * kValueSizeMax;
 // A fence's reply carries the retry table, and must fit one frame even with one more transaction.
 // Writes that return values stop sooner, so that their answers cannot shut the others out.
 constexpr size_t kRetryBytesMax = 24 * kMiB;
@@ -86,7 +86,7 @@ Admission::Applicant Writes::ApplicantFor(const wire::Write& request,
   const size_t size = std::ranges::all_of(operations, wire::IsBlind)
                           ? Replicator::SizeOf(MutationsOf(operations), "")
                           : std::min(CostOf(request), kKiB);
-  return admission_.Apply(PartyOf(request), size, wire::HasPut(operations));
+  return admission_.ApplicantOf(PartyOf(request), size, wire::HasPut(operations));
 }
 
 std::span<const log::Mutation> Writes::MutationsOf(std::span<const Operation> operations) {
@@ -171,8 +171,8 @@ void Writes::Admit(Asker to, const wire::Write& request, std::span<const Operati
   if (!HasRoomToWait(to, request)) return;
   if (group == groups_.end()) {
     group = groups_.try_emplace(Hash(GroupOf(key))).first;
-    // So that the writes that arrive together share the first turn.
-    if (new_groups_.empty()) lane_.loop.Defer(lifetime_.Guard([this] { BeginFirstTurns(); }));
+    // So that the writes that arrive together share the first batch.
+    if (new_groups_.empty()) lane_.loop.Defer(lifetime_.Guard([this] { BeginFirstBatches(); }));
     new_groups_.push_back(group);
   }
   group->second.queue.Push(Waiting(to, request, operations));
@@ -243,7 +243,7 @@ void Writes::RaiseHorizonIfDue() {
 
 // A long queue is not worth looking through.
 bool Writes::MayReadAtOnce(const Group& group) {
-  return group.queue.size() <= kTurnKeyCountWanted &&
+  return group.queue.size() <= kBatchKeyCountWanted &&
          std::ranges::all_of(group.queue.items(), [&](const Waiting& write) {
            return std::ranges::all_of(write.operations, [&](const Operation& step) {
              return wire::IsBlind(step) || !recent_keys_.MayContain(step.key);
@@ -251,80 +251,80 @@ bool Writes::MayReadAtOnce(const Group& group) {
          });
 }
 
-void Writes::BeginFirstTurns() {
-  for (const Groups::iterator group : std::exchange(new_groups_, {})) BeginTurn(group);
+void Writes::BeginFirstBatches() {
+  for (const Groups::iterator group : std::exchange(new_groups_, {})) BeginBatch(group);
 }
 
-void Writes::BeginTurn(Groups::iterator group) {
+void Writes::BeginBatch(Groups::iterator group) {
   if (MayReadAtOnce(group->second)) return ReadValues(group);
   log_.AfterCommit(lifetime_.Guard([this, group](bool committed) {
     if (committed) return ReadValues(group);
-    group->second.turn_size = group->second.queue.size();
+    group->second.batch_size = group->second.queue.size();
     group->second.failure = Code::kBusy;
-    FinishTurn(group);
+    FinishBatch(group);
   }));
 }
 
 // The reads need no confirmation, because their outcomes are answered only once they commit.
 void Writes::ReadValues(Groups::iterator group) {
-  Group& turn = group->second;
-  for (const Waiting& write : turn.queue.items()) {
-    const bool is_full = turn.values.entries().size() >= kTurnKeyCountWanted ||
-                         write.operations.size() > kTurnKeyCountWanted;
-    if (turn.turn_size > 0 && is_full) break;
-    turn.values.Want(write.operations);
-    if (turn.values.entries().size() >= kTurnKeyCountWanted) turn.values.Sort();
-    ++turn.turn_size;
+  Group& batch = group->second;
+  for (const Waiting& write : batch.queue.items()) {
+    const bool is_full = batch.values.entries().size() >= kBatchKeyCountWanted ||
+                         write.operations.size() > kBatchKeyCountWanted;
+    if (batch.batch_size > 0 && is_full) break;
+    batch.values.Want(write.operations);
+    if (batch.values.entries().size() >= kBatchKeyCountWanted) batch.values.Sort();
+    ++batch.batch_size;
   }
-  turn.values.Sort();
-  // The extra one keeps the turn open until all reads have been started.
-  turn.reads_pending = turn.values.entries().size() + 1;
-  for (auto& [key, value, whole] : turn.values.entries()) {
+  batch.values.Sort();
+  // The extra one keeps the batch open until all reads have been started.
+  batch.reads_pending = batch.values.entries().size() + 1;
+  for (auto& [key, value, whole] : batch.values.entries()) {
     const auto on_read = [this, group, &value = value](const auto& result) {
       OnRead(group, value, result);
     };
     lookups_.Start(log_, {.key = key, .presence_only = !whole}, Reads<wire::Lookup>::Confirm::kNo,
                    lifetime_.Guard(on_read));
   }
-  if (--turn.reads_pending == 0) FinishTurn(group);
+  if (--batch.reads_pending == 0) FinishBatch(group);
 }
 
 void Writes::OnRead(Groups::iterator group, std::optional<std::string>& value,
                     const Reads<wire::Lookup>::Result& result) {
-  Group& turn = group->second;
-  turn.value_bytes += result.reply.value.value_or("").size();
-  if (turn.value_bytes > kTurnValueBytesMax) {
-    turn.failure = Code::kTooLarge;
-    turn.why = "a transaction may read 128 MiB of values at most";
+  Group& batch = group->second;
+  batch.value_bytes += result.reply.value.value_or("").size();
+  if (batch.value_bytes > kBatchValueBytesMax) {
+    batch.failure = Code::kTooLarge;
+    batch.why = "a transaction may read 128 MiB of values at most";
   } else if (result.ok()) {
     value = result.reply.value;
   } else {
-    turn.failure = result.code;
+    batch.failure = result.code;
   }
-  if (--turn.reads_pending == 0) FinishTurn(group);
+  if (--batch.reads_pending == 0) FinishBatch(group);
 }
 
-void Writes::FinishTurn(Groups::iterator group) {
-  Group& turn = group->second;
-  for (; turn.decided_count < turn.turn_size; ++turn.decided_count) {
-    const Waiting& write = turn.queue.items()[turn.decided_count];
+void Writes::FinishBatch(Groups::iterator group) {
+  Group& batch = group->second;
+  for (; batch.decided_count < batch.batch_size; ++batch.decided_count) {
+    const Waiting& write = batch.queue.items()[batch.decided_count];
     if (!AnswerIfLogged(write.to, write.request)) {
-      if (turn.failure != Code::kOk) {
-        TurnAway(write, turn.failure, turn.why);
+      if (batch.failure != Code::kOk) {
+        TurnAway(write, batch.failure, batch.why);
       } else if (!RefuseIfOutOfPlace(write.to, write.request, write.operations) && !Decide(group)) {
         return;
       }
     }
     EndWait(write.request);
   }
-  if (turn.queue.size() == turn.turn_size) return void(groups_.erase(group));
-  for (; turn.turn_size > 0; --turn.turn_size) turn.queue.Pop();
-  turn.decided_count = 0;
-  turn.values = {};
-  turn.value_bytes = 0;
-  turn.failure = Code::kOk;
-  turn.why = refusal::kUnread;
-  BeginTurn(group);
+  if (batch.queue.size() == batch.batch_size) return void(groups_.erase(group));
+  for (; batch.batch_size > 0; --batch.batch_size) batch.queue.Pop();
+  batch.decided_count = 0;
+  batch.values = {};
+  batch.value_bytes = 0;
+  batch.failure = Code::kOk;
+  batch.why = refusal::kUnread;
+  BeginBatch(group);
 }
 
 bool Writes::Decide(Groups::iterator group) {
@@ -336,13 +336,14 @@ bool Writes::Decide(Groups::iterator group) {
     return true;
   }
   const size_t size = Replicator::SizeOf(effect->mutations, effect->outcomes.view());
-  auto applicant = admission_.Apply(PartyOf(write.request), size, wire::HasPut(write.operations));
+  auto applicant =
+      admission_.ApplicantOf(PartyOf(write.request), size, wire::HasPut(write.operations));
   applicant.decided = true;
   if (!admission_.Passes(applicant)) {
     admission_.Wait(applicant, lifetime_.Guard([this, group](Code code, std::string_view why) {
       group->second.failure = code;
       group->second.why = why;
-      FinishTurn(group);
+      FinishBatch(group);
     }));
     return false;
   }

@@ -16,7 +16,7 @@ namespace weir::owner {
 //
 // A write that must read its keys blocks its group: it waits for earlier writes to those keys to
 // commit, reads, and is then logged with its outcomes. The writes that queue behind it share one
-// such turn.
+// such batch.
 class Writes {
  public:
   Writes(Lane& lane, Replicator& log, Reads<wire::Lookup>& lookups);
@@ -53,9 +53,9 @@ class Writes {
 
   struct Group {
     Fifo<Waiting> queue;
-    // This turn: how many of the queue it covers, and the values that they need. Those point into
-    // the writes, which therefore stay until the turn is over.
-    size_t turn_size = 0;
+    // This batch: how many of the queue it covers, and the values that they need. Those point into
+    // the writes, which therefore stay until the batch is over.
+    size_t batch_size = 0;
     size_t decided_count = 0;
     Values values;  // Empty where only presence matters.
     size_t value_bytes = 0;
@@ -84,13 +84,13 @@ class Writes {
   void EndWait(const wire::Write& request);
 
   bool MayReadAtOnce(const Group& group);
-  void BeginFirstTurns();
-  void BeginTurn(Groups::iterator group);
+  void BeginFirstBatches();
+  void BeginBatch(Groups::iterator group);
   void ReadValues(Groups::iterator group);
   void OnRead(Groups::iterator group, std::optional<std::string>& value,
               const Reads<wire::Lookup>::Result& result);
-  void FinishTurn(Groups::iterator group);
-  // False if the turn must wait for room.
+  void FinishBatch(Groups::iterator group);
+  // False if the batch must wait for room.
   bool Decide(Groups::iterator group);
 
   Lane& lane_;

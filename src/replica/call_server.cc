@@ -68,7 +68,7 @@ void CallServer::CheckTicket(ReplyTo to, const Request& request, Replica* replic
 CallServer::CallServer(Node& node, io::Loop& loop)
     : node_(node),
       loop_(loop),
-      shop_(node, loop),
+      context_(node, loop),
       indexer_(loop),
       reads_(loop),
       lookups_(loop, [this](ReplyTo to, const wire::Lookup& request, Replica* replica) {
@@ -157,7 +157,7 @@ void CallServer::Handle(ReplyTo to, const wire::Sync& request, Replica& replica)
   };
   // One that is still here had an earlier ticket.
   if (const auto old = catch_ups_.find(replica.id()); old != catch_ups_.end()) old->second.Cancel();
-  catch_ups_.try_emplace(replica.id(), shop_, import_count_, replica, request, done)
+  catch_ups_.try_emplace(replica.id(), context_, import_count_, replica, request, done)
       .first->second.Start();
 }
 
@@ -234,14 +234,15 @@ std::optional<Position> CallServer::PrepareRead(ReplyTo to, const wire::ReadPoin
 
 template <class Read, class MakeReply>
 void CallServer::ReadFromDisk(ReplyTo to, Read read, MakeReply reply) {
-  if (shop_.offloader.size() >= kDiskReadCountMax) {
+  if (context_.offloader.size() >= kDiskReadCountMax) {
     return server_.Fail(to, Code::kBusy, kDiskIsBusy);
   }
-  shop_.offloader.Run(node_.environment.readers, std::move(read), [this, to, reply](auto result) {
-    if (!result.ok())
-      return server_.Fail(to, Code::kDamaged, std::string(result.status().message()));
-    server_.Reply(to, reply(*result));
-  });
+  context_.offloader.Run(
+      node_.environment.readers, std::move(read), [this, to, reply](auto result) {
+        if (!result.ok())
+          return server_.Fail(to, Code::kDamaged, std::string(result.status().message()));
+        server_.Reply(to, reply(*result));
+      });
 }
 
 template <class MakeReply>

@@ -61,7 +61,7 @@ class CallServer {
   Node& node_;
   io::Loop& loop_;
   rpc::Server server_;
-  Workshop shop_;
+  JobContext context_;
   Indexer indexer_;
   io::ReadQueue reads_;
   LookupBatch lookups_;

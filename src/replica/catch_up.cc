@@ -30,27 +30,29 @@ auto CatchUp::Resume(Step step) {
 template <class Request, class Step>
 void CatchUp::Ask(const Request& request, Step step) {
   if (!sync_.source) return Finish(Code::kRetry, "the replica needs a source");
-  shop_.sources.Call(sync_.source->address, request,
-                     Resume([this, step = std::move(step)](const auto& result) mutable {
-                       if (result.code == Code::kExpired && !importing_) return FetchCheckpoint();
-                       result.ok() ? step(result.reply) : Finish(Code::kRetry, result.detail);
-                     }));
+  context_.sources.Call(sync_.source->address, request,
+                        Resume([this, step = std::move(step)](const auto& result) mutable {
+                          if (result.code == Code::kExpired && !importing_)
+                            return FetchCheckpoint();
+                          result.ok() ? step(result.reply) : Finish(Code::kRetry, result.detail);
+                        }));
 }
 
 template <class Work, class Step>
 void CatchUp::Offload(Work work, Step step) {
-  const Environment& environment = shop_.node.environment;
-  shop_.offloader.Run(sync_.paced ? environment.mergers : environment.flushers, std::move(work),
-                      Resume(std::move(step)));
+  const Environment& environment = context_.node.environment;
+  context_.offloader.Run(sync_.paced ? environment.mergers : environment.flushers, std::move(work),
+                         Resume(std::move(step)));
 }
 
-CatchUp::CatchUp(Workshop& shop, size_t& import_count, Replica& replica, wire::Sync sync, Done done)
-    : shop_(shop),
+CatchUp::CatchUp(JobContext& context, size_t& import_count, Replica& replica, wire::Sync sync,
+                 Done done)
+    : context_(context),
       import_count_(import_count),
       replica_(replica),
       sync_(std::move(sync)),
       done_(std::move(done)),
-      pace_(shop) {}
+      next_step_(context) {}
 
 CatchUp::~CatchUp() { EndImport(); }
 
@@ -68,7 +70,7 @@ void CatchUp::FetchLog() {
   const Position end = replica_.contents()->end();
   if (end >= sync_.target && !chasing_) return Finish(Code::kOk);
   // Beyond its limit the node takes only a checkpoint, and only if that leaves it with less.
-  if (sync_.paced && shop_.node.disk_room < 0) return FetchCheckpoint();
+  if (sync_.paced && context_.node.disk_room < 0) return FetchCheckpoint();
   Ask(wire::FetchLog{sync_.source.value_or(wire::Source{}).ticket, end, sync_.target, chasing_},
       [this](const wire::FetchLog::Reply& reply) {
         fetched.Add(reply.records.size());
@@ -81,12 +83,12 @@ void CatchUp::FetchLog() {
         // Only the journal holds it back, as it must gain on the owner's writes.
         if (!sync_.paced || ungated_bytes_ < kUngatedBytesMax) return FetchLog();
         ungated_bytes_ = 0;
-        pace_.AfterJournal(Resume([this] { FetchLog(); }));
+        next_step_.AfterJournal(Resume([this] { FetchLog(); }));
       });
 }
 
 void CatchUp::FetchLogAfter(Duration delay) {
-  pace_.After(delay, Resume([this] { FetchLog(); }));
+  next_step_.After(delay, Resume([this] { FetchLog(); }));
 }
 
 void CatchUp::FetchCheckpoint() {
@@ -99,7 +101,7 @@ void CatchUp::FetchCheckpoint() {
       [this](const wire::FetchCheckpoint::Reply& reply) {
         std::optional<log::RangeState> state = log::RangeState::Parse(reply.state);
         Contents* old = replica_.contents();
-        auto import = shop_.node.engine->BeginImport(
+        auto import = context_.node.engine->BeginImport(
             reply.listing, old != nullptr ? old->tree().Files().get() : nullptr);
         if (!state || state->range.id != replica_.id() || !import.ok()) {
           return Finish(Code::kDamaged, "the source's checkpoint is malformed");
@@ -114,7 +116,7 @@ void CatchUp::FetchCheckpoint() {
 }
 
 bool CatchUp::Fits(const log::RangeState& state, uint64_t bytes) {
-  if (static_cast<double>(bytes) <= shop_.node.disk_room) return true;
+  if (static_cast<double>(bytes) <= context_.node.disk_room) return true;
   Contents* old = replica_.contents();
   return old != nullptr && (sync_.start_over || state.position() > old->end()) &&
          bytes < old->tree().Stats().file_bytes;
@@ -129,7 +131,7 @@ void CatchUp::FetchPiece() {
         Offload([import = import_, bytes = std::string(reply.bytes)] { return import->Add(bytes); },
                 [this, size = reply.bytes.size()](const absl::Status& added) {
                   if (!added.ok()) return FailImport(added);
-                  sync_.paced ? pace_.AfterBytes(size, Resume([this] { FetchPiece(); }))
+                  sync_.paced ? next_step_.AfterBytes(size, Resume([this] { FetchPiece(); }))
                               : FetchPiece();
                 });
       });

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "replica/job_context.h"
 #include "replica/replica.h"
-#include "replica/workshop.h"
 
 namespace weir::replica {
 
@@ -13,7 +13,7 @@ class CatchUp {
   using Done = absl::AnyInvocable<void(rpc::Code, std::string_view detail)>;
 
   // `import_count` is the loop's count of checkpoint copies under way.
-  CatchUp(Workshop& shop, size_t& import_count, Replica& replica, wire::Sync sync, Done done);
+  CatchUp(JobContext& context, size_t& import_count, Replica& replica, wire::Sync sync, Done done);
   CatchUp(const CatchUp&) = delete;
   CatchUp& operator=(const CatchUp&) = delete;
   ~CatchUp();
@@ -41,7 +41,7 @@ class CatchUp {
   void EndImport();
   void Finish(rpc::Code code, std::string_view detail = {});
 
-  Workshop& shop_;
+  JobContext& context_;
   size_t& import_count_;
   Replica& replica_;
   wire::Sync sync_;
@@ -53,7 +53,7 @@ class CatchUp {
   size_t ungated_bytes_ = 0;  // Of log, since it last waited for the journal.
   log::RangeState imported_state_;
   std::shared_ptr<store::Import> import_;
-  Pace pace_;
+  StepTimer next_step_;
   Lifetime lifetime_;
 };
 

@@ -28,7 +28,7 @@ Counter delays("weir_replica_grants_paced_total", "Requests for a segment that w
 
 }  // namespace
 
-Ration::Strain Inbox::Strain(uint64_t unflushed_bytes) const {
+GrantPacer::Strain Inbox::Strain(uint64_t unflushed_bytes) const {
   constexpr double kPacedShare = kFullPressure - kPacedPressure;
   const auto budget = static_cast<double>(node_.environment.arena.budget(kLog));
   const double pressure =
@@ -42,7 +42,7 @@ size_t Inbox::OrdinarySize(size_t size_wanted) const {
   const size_t budget = node_.environment.arena.budget(kLog);
   // A segment is freed only with the last memtable in it, so it must be small beside one.
   const size_t size = std::min({size_wanted, std::bit_floor(node_.options.memtable_size / 4),
-                                budget / 256, std::bit_floor(ration_.size_max())});
+                                budget / 256, std::bit_floor(pacer_.size_max())});
   // An idle range keeps a segment, which no flush can free. Together they must leave room.
   const size_t share = std::bit_floor(budget / 4 / node_.replica_count());
   return std::max(size, std::clamp(share, kSyncReserve, wire::kSegmentSizeMin));
@@ -66,8 +66,8 @@ pool::Block Inbox::Allocate(size_t size, Priority priority) const {
 wire::Room Inbox::Grant(const wire::Grant& request, Instant now, uint64_t unflushed_bytes,
                         Task on_news) {
   if (segments_.size() >= kSegmentCountMax) return {.shortage = Shortage::kPace};
-  const Ration::Strain strain = Strain(unflushed_bytes);
-  ration_.Update(now, strain);
+  const GrantPacer::Strain strain = Strain(unflushed_bytes);
+  pacer_.Update(now, strain);
   const size_t ordinary_size = OrdinarySize(request.size_wanted);
   const size_t size = std::max(ordinary_size, request.size_needed);
 
@@ -76,7 +76,7 @@ wire::Room Inbox::Grant(const wire::Grant& request, Instant now, uint64_t unflus
   if (node_.disk_refuses_puts()) {
     room.shortage = Shortage::kDisk;
   } else {
-    const bool paced = strain.pool < 1 && (strain.backlog >= 1 || ration_.pause() > 0us);
+    const bool paced = strain.pool < 1 && (strain.backlog >= 1 || pacer_.pause() > 0us);
     if (strain.pool < 1 && (!paced || request.priority == Priority::kModestPut)) {
       region->block = Allocate(size, Priority::kPut);
     }
@@ -91,8 +91,8 @@ wire::Room Inbox::Grant(const wire::Grant& request, Instant now, uint64_t unflus
   if (region->block == nullptr && request.size_wanted == 0 && segments_.empty()) {
     region->block = HeapBlock(kSyncReserve);
   }
-  if (region->block != nullptr && strain.pool < 1) ration_.Charge(region->block->size());
-  room.pause_us = static_cast<uint32_t>(ration_.pause() / 1us);
+  if (region->block != nullptr && strain.pool < 1) pacer_.Charge(region->block->size());
+  room.pause_us = static_cast<uint32_t>(pacer_.pause() / 1us);
   if (region->block == nullptr) return room;
 
   region->on_append = [this, on_news = std::move(on_news)](const pool::Block& block,

@@ -2,8 +2,8 @@
 
 #include <deque>
 
+#include "replica/grant_pacer.h"
 #include "replica/node.h"
-#include "replica/ration.h"
 #include "wire/replica_calls.h"
 
 namespace weir::replica {
@@ -40,13 +40,13 @@ class Inbox {
     std::shared_ptr<pool::Region> region;
   };
 
-  Ration::Strain Strain(uint64_t unflushed_bytes) const;
+  GrantPacer::Strain Strain(uint64_t unflushed_bytes) const;
   size_t OrdinarySize(size_t size_wanted) const;
   pool::Block Allocate(size_t size, wire::Priority priority) const;
 
   Node& node_;
   RangeId range_;
-  Ration ration_;
+  GrantPacer pacer_;
   std::deque<Granted> segments_;
   size_t drained_ = 0;  // Of the first segment.
   std::atomic<bool> has_news_ = false;

@@ -18,25 +18,25 @@ class Offloader {
   template <class Work, class Done>
   void Run(io::Executor& executor, Work work, Done done) {
     const uint64_t id =
-        errands_.Add(std::make_unique<Errand<Work, Done>>(std::move(work), std::move(done)));
-    executor.Submit([this, id, errand = errands_.Find(id)->get()] {
-      errand->Run();
-      loop_.Post([this, id] { errands_.Take(id)->Finish(); });
+        items_.Add(std::make_unique<Item<Work, Done>>(std::move(work), std::move(done)));
+    executor.Submit([this, id, item = items_.Find(id)->get()] {
+      item->Run();
+      loop_.Post([this, id] { items_.Take(id)->Finish(); });
     });
   }
 
-  size_t size() const { return errands_.size(); }
+  size_t size() const { return items_.size(); }
 
  private:
-  struct AnyErrand {
-    virtual ~AnyErrand() = default;
+  struct AnyItem {
+    virtual ~AnyItem() = default;
     virtual void Run() = 0;
     virtual void Finish() = 0;
   };
 
   template <class Work, class Done>
-  struct Errand final : AnyErrand {
-    Errand(Work to_run, Done then) : work(std::move(to_run)), done(std::move(then)) {}
+  struct Item final : AnyItem {
+    Item(Work to_run, Done then) : work(std::move(to_run)), done(std::move(then)) {}
     void Run() override { result.emplace(work()); }
     void Finish() override { done(std::move(*result)); }
 
@@ -46,7 +46,7 @@ class Offloader {
   };
 
   io::Loop& loop_;
-  SlotTable<std::unique_ptr<AnyErrand>> errands_;
+  SlotTable<std::unique_ptr<AnyItem>> items_;
 };
 
 }  // namespace weir::replica

@@ -27,14 +27,14 @@ auto Repair::Resume(Step step) {
 
 template <class Add, class Step>
 void Repair::Feed(Add add, Step otherwise) {
-  shop_.offloader.Run(
-      shop_.node.environment.mergers,
+  context_.offloader.Run(
+      context_.node.environment.mergers,
       [rebuild = rebuilding_.rebuild, add = std::move(add)] { return add(*rebuild); },
       Resume([this, otherwise](const absl::StatusOr<uint64_t>& bytes) {
         if (absl::IsDataLoss(bytes.status())) return otherwise();
         if (absl::IsResourceExhausted(bytes.status())) {
           replica_.SetRepairObstacle("the disk has no room for the repair");
-          return pace_.After(kBackoffMax, Resume([this] { Finish(); }));
+          return next_step_.After(kBackoffMax, Resume([this] { Finish(); }));
         }
         if (!bytes.ok()) {
           replica_.Fail(bytes.status());
@@ -43,17 +43,17 @@ void Repair::Feed(Add add, Step otherwise) {
         idle_ = false;
         backoff_ = {};
         replica_.SetRepairObstacle("");
-        pace_.AfterBytes(std::max(*bytes, kStepSizeMin), Resume([this] { Next(); }));
+        next_step_.AfterBytes(std::max(*bytes, kStepSizeMin), Resume([this] { Next(); }));
       }));
 }
 
-Repair::Repair(Workshop& shop, Replica& replica, Replica::Rebuilding rebuilding, Task done)
-    : shop_(shop),
+Repair::Repair(JobContext& context, Replica& replica, Replica::Rebuilding rebuilding, Task done)
+    : context_(context),
       replica_(replica),
       rebuilding_(std::move(rebuilding)),
       done_(std::move(done)),
-      pace_(shop) {
-  pace_.After({}, Resume([this] { Next(); }));
+      next_step_(context) {
+  next_step_.After({}, Resume([this] { Next(); }));
 }
 
 void Repair::Next() {
@@ -66,7 +66,7 @@ void Repair::Next() {
 }
 
 void Repair::AskPeer(size_t index) {
-  const Environment& environment = shop_.node.environment;
+  const Environment& environment = context_.node.environment;
   const log::RangeState& state = replica_.contents()->state();
   const Bounds& rest = *rebuilding_.rebuild->rest();
   std::vector<std::string> peers = state.range.replicas;
@@ -79,25 +79,25 @@ void Repair::AskPeer(size_t index) {
   }
   const std::string address = environment.address_of(peers[index]);
   if (address.empty()) return AskPeer(index + 1);
-  shop_.sources.Call(address,
-                     wire::FetchRows{replica_.id(), state.history, rebuilding_.position, rest},
-                     Resume([this, index](const rpc::Result<wire::FetchRows::Reply>& result) {
-                       if (result.code == rpc::Code::kDamaged) ++damaged_peer_count_;
-                       if (!result.ok()) return AskPeer(index + 1);
-                       const wire::FetchRows::Reply& reply = result.reply;
-                       fetched.Add(reply.rows.size());
-                       Feed([salvage = store::Salvage{std::string(reply.rows), reply.next},
-                             position = reply.position](
-                                store::Rebuild& rebuild) { return rebuild.Add(salvage, position); },
-                            [this, index] { AskPeer(index + 1); });
-                     }));
+  context_.sources.Call(
+      address, wire::FetchRows{replica_.id(), state.history, rebuilding_.position, rest},
+      Resume([this, index](const rpc::Result<wire::FetchRows::Reply>& result) {
+        if (result.code == rpc::Code::kDamaged) ++damaged_peer_count_;
+        if (!result.ok()) return AskPeer(index + 1);
+        const wire::FetchRows::Reply& reply = result.reply;
+        fetched.Add(reply.rows.size());
+        Feed([salvage = store::Salvage{std::string(reply.rows), reply.next},
+              position = reply.position](
+                 store::Rebuild& rebuild) { return rebuild.Add(salvage, position); },
+             [this, index] { AskPeer(index + 1); });
+      }));
 }
 
 void Repair::Wait(std::string obstacle) {
-  if (!std::exchange(idle_, true)) shop_.node.wake_upkeep();
+  if (!std::exchange(idle_, true)) context_.node.wake_upkeep();
   replica_.SetRepairObstacle(std::move(obstacle));
   backoff_ = std::clamp(2 * backoff_, kBackoffMin, kBackoffMax);
-  pace_.After(backoff_, Resume([this] { Next(); }));
+  next_step_.After(backoff_, Resume([this] { Next(); }));
 }
 
 void Repair::Finish() {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "replica/job_context.h"
 #include "replica/replica.h"
-#include "replica/workshop.h"
 
 namespace weir::replica {
 
@@ -11,7 +11,7 @@ namespace weir::replica {
 class Repair {
  public:
   // `done` runs when it is finished or outdated, with the replica's lock held, and may destroy it.
-  Repair(Workshop& shop, Replica& replica, Replica::Rebuilding rebuilding, Task done);
+  Repair(JobContext& context, Replica& replica, Replica::Rebuilding rebuilding, Task done);
 
   // Whether it is waiting for others, and so costs nothing.
   bool idle() const { return idle_; }
@@ -29,14 +29,14 @@ class Repair {
   void Wait(std::string obstacle);
   void Finish();
 
-  Workshop& shop_;
+  JobContext& context_;
   Replica& replica_;
   const Replica::Rebuilding rebuilding_;
   Task done_;
   bool idle_ = false;
   size_t damaged_peer_count_ = 0;  // In this round.
   Duration backoff_{};
-  Pace pace_;
+  StepTimer next_step_;
   Lifetime lifetime_;
 };
 

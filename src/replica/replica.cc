@@ -100,7 +100,7 @@ void Replica::Become(Contents contents, Standing standing) {
   contents_ = std::move(contents);
   standing_ = standing;
   ++generation_;
-  flush_wanted_ = sealed_at_ = flushed_at_ = contents_->applied();
+  flush_wanted_ = memtable_sealed_at_ = flushed_at_ = contents_->applied();
   exported_.reset();
   checkpoints_.Restart(journal_end());
   // Again, as its checkpoints answer for the journal only from here on.

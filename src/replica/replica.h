@@ -14,6 +14,16 @@ namespace weir::replica {
 // One memory node's copy of one range. Lock it around every call. Only event loops take the lock,
 // never a verb thread or a job, and a range's lock may be held while taking its child's.
 //
+//   WRITE -> Inbox -> the log's tail -> (committed) applied to the tree -> flushed -> checkpoint
+//
+// Invariants:
+//   1. While the node runs, the promised epoch never falls, and only the ticket and the segments of
+//      the last granted fence work.
+//   2. Only committed records are applied, and only unapplied ones are ever cut.
+//   3. The saved checkpoint and the journal from the offset in its note restore all that was
+//      durable. Where that is in doubt, the replica is forgetful: see wire::Standing.
+//   4. It becomes a voter only on an owner's word, or by the split of a voter; never by itself.
+//
 // replica.cc has what owners and peers ask of it; replica_storage.cc has recovery, upkeep and
 // repair.
 class Replica {
@@ -202,7 +212,7 @@ class Replica {
 
   Checkpoints checkpoints_;
   journal::Offset replay_from_ = 0;
-  Position sealed_at_ = 0;
+  Position memtable_sealed_at_ = 0;
   Position flushed_at_ = 0;      // Counting the flush under way.
   Position flushed_before_ = 0;  // Without that one.
   Position flush_wanted_ = 0;

@@ -9,7 +9,7 @@ namespace {
 using wire::Standing;
 
 // Above this share of the pool, no log is kept for the sake of peers.
-constexpr double kSelfishPressure = 0.7;
+constexpr double kPeerLogPressureMax = 0.7;
 
 Counter repairs("weir_replica_repairs_total", "Replicas whose damaged files were rebuilt");
 
@@ -90,9 +90,9 @@ Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end, uint6
   if (!contents_ || !failure_.empty()) {
     return {.journal_needed_from = checkpoints_.NeedsFrom(journal_end, /*quiet=*/false)};
   }
-  if (contents_->applied() - sealed_at_ >= node_.options.memtable_size) {
+  if (contents_->applied() - memtable_sealed_at_ >= node_.options.memtable_size) {
     contents_->tree().Seal();
-    sealed_at_ = contents_->applied();
+    memtable_sealed_at_ = contents_->applied();
   }
   if (now >= export_ends_) exported_.reset();
   TrimLog();
@@ -118,7 +118,7 @@ Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end, uint6
   const journal::Offset old = journal_end - std::min(journal_end, lag_max);
   survey.flush_due =
       checkpoints_.needs_flush() || survey.tidying.flush ||
-      std::max(sealed_at_, flush_wanted_) > flushed_at_ ||
+      std::max(memtable_sealed_at_, flush_wanted_) > flushed_at_ ||
       (*survey.journal_needed_from < old && checkpoints_.flush_would_free_journal(old));
   survey.wants_another_look = survey.flush_due || survey.flushing || exported_.has_value();
   return survey;
@@ -145,7 +145,7 @@ void Replica::TrimLog() {
   const uint64_t kept_max = 2 * node_.options.memtable_size;
   Position keep_from = std::max(held_by_all_, saved - std::min(saved, kept_max));
   if (exported_) keep_from = std::min(keep_from, exported_log_from_);
-  if (node_.log_pressure() > kSelfishPressure) keep_from = saved;
+  if (node_.log_pressure() > kPeerLogPressureMax) keep_from = saved;
   contents_->tail().DropBelow(std::min(keep_from, saved));
 }
 
@@ -160,7 +160,7 @@ Replica::Work Replica::BeginFlush() {
   note.promised = promised_;
   note.forgetful = standing_ == Standing::kForgetful;
   flushed_before_ = flushed_at_;
-  sealed_at_ = flushed_at_ = contents_->applied();
+  memtable_sealed_at_ = flushed_at_ = contents_->applied();
   tidier_.OnFlush();
   checkpoints_.OnFlushBegun(checkpoints_.MarkNow(Encoded(note), flushed_at_, note.replay_from));
   flushing_ = true;

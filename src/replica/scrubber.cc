@@ -14,21 +14,21 @@ constexpr uint64_t kPassSizeMin = 16 * kStepSizeMin;
 
 }  // namespace
 
-Scrubber::Scrubber(Workshop& shop) : shop_(shop), pace_(shop) {
-  shop_.loop.Post([this] {
-    const Duration delay = std::min(shop_.node.options.scrub_period / 10, kFirstDelayMax);
-    next_save_ = shop_.loop.now();
-    pace_.After(delay, [this] { Step(); });
+Scrubber::Scrubber(JobContext& context) : context_(context), next_step_(context) {
+  context_.loop.Post([this] {
+    const Duration delay = std::min(context_.node.options.scrub_period / 10, kFirstDelayMax);
+    next_save_ = context_.loop.now();
+    next_step_.After(delay, [this] { Step(); });
   });
 }
 
 void Scrubber::Step() {
-  due_ = shop_.loop.now();
+  due_ = context_.loop.now();
   const bool save_place = due_ >= next_save_;
   if (save_place) next_save_ = due_ + kSavePeriod;
-  shop_.gate.Pass(DiskGate::kMerge, [this, save_place] {
-    Node& node = shop_.node;
-    shop_.offloader.Run(
+  context_.gate.Pass(DiskGate::kMerge, [this, save_place] {
+    Node& node = context_.node;
+    context_.offloader.Run(
         node.environment.mergers,
         [&node, save_place] { return node.engine->ScrubNext(save_place); },
         [this](const store::Engine::Scrubbed& scrubbed) { OnStepped(scrubbed); });
@@ -36,7 +36,7 @@ void Scrubber::Step() {
 }
 
 void Scrubber::OnStepped(const store::Engine::Scrubbed& scrubbed) {
-  Node& node = shop_.node;
+  Node& node = context_.node;
   if (scrubbed.checkpoint) {
     Replica& replica = node.Obtain(*scrubbed.checkpoint);
     const std::lock_guard lock(replica);
@@ -47,7 +47,7 @@ void Scrubber::OnStepped(const store::Engine::Scrubbed& scrubbed) {
                        static_cast<double>(std::max(node.engine->disk_bytes(), kPassSizeMin));
   const auto pause =
       std::chrono::duration_cast<Duration>(node.options.scrub_period * std::min(share, 1.0));
-  pace_.After(due_ + pause - shop_.loop.now(), [this] { Step(); });
+  next_step_.After(due_ + pause - context_.loop.now(), [this] { Step(); });
 }
 
 }  // namespace weir::replica

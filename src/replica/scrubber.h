@@ -1,6 +1,6 @@
 #pragma once
 
-#include "replica/workshop.h"
+#include "replica/job_context.h"
 
 namespace weir::replica {
 
@@ -9,14 +9,14 @@ namespace weir::replica {
 // is flushed once in a period, so that nothing depends on old entries.
 class Scrubber {
  public:
-  explicit Scrubber(Workshop& shop);
+  explicit Scrubber(JobContext& context);
 
  private:
   void Step();
   void OnStepped(const store::Engine::Scrubbed& scrubbed);
 
-  Workshop& shop_;
-  Pace pace_;
+  JobContext& context_;
+  StepTimer next_step_;
   Instant next_save_;
   Instant due_;  // When the step in hand was.
 };

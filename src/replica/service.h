@@ -58,6 +58,10 @@ struct Environment {
 
 // A memory node: its replicas, the verbs on their logs and the calls in wire/replica_calls.h.
 //
+// A verb loop executes owners' WRITEs into each replica's Inbox and the journal, and takes no
+// replica's lock. A call loop runs a CallServer, which fences, applies the log and answers reads.
+// Upkeep, on the first of those, plans the flushes and merges that the executors carry out.
+//
 // Open it before the loops run. To stop, stop the loops, call Close() and wait for its callback,
 // stop the executors, and only then destroy the service, before the loops.
 class Service {

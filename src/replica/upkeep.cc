@@ -60,8 +60,8 @@ Upkeep::Upkeep(Node& node, io::Loop& loop)
       spare_files_(node.files_disk, loop, node.environment.flushers, gate_),
       postponed_timer_(loop, [this] { RetryPostponed(); }),
       pace_timer_(loop, [this] { StepPacedMerges(); }),
-      shop_(node, loop),
-      scrubber_(shop_) {
+      context_(node, loop),
+      scrubber_(context_) {
   const Capacity capacity = MeasureCapacity();
   budget_.SetCapacity(capacity.all, capacity.journal);
 }
@@ -271,7 +271,7 @@ void Upkeep::StartRepairs() {
     std::optional<Replica::Rebuilding> rebuilding = replica->BeginRebuild();
     if (!rebuilding) continue;
     ++busy_count;
-    repairs_.try_emplace(replica->id(), shop_, *replica, *std::move(rebuilding),
+    repairs_.try_emplace(replica->id(), context_, *replica, *std::move(rebuilding),
                          [this, id = replica->id()] {
                            repairs_.erase(id);
                            LookSoon();

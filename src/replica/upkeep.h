@@ -12,6 +12,11 @@ namespace weir::replica {
 // Decides which of a node's replicas flush, merge, save and are repaired, paces that work, trims
 // the journal and says when the disk is full. It runs on one loop, and but for the scrub it sleeps
 // while the node is idle and tidy.
+//
+// Each Look() surveys all replicas, and then decides for the node as a whole, since they share one
+// pool, one journal and one disk. The shortages that it finds go into the Node, where each Inbox
+// reads them to pace or refuse its grants; no write ever waits for a job itself. A job runs a step
+// at a time, and each step first passes the DiskGate.
 class Upkeep {
  public:
   // The node must have been recovered.
@@ -102,7 +107,7 @@ class Upkeep {
   std::deque<std::unique_ptr<Running>> paced_;
   io::Timer pace_timer_;
 
-  Workshop shop_;  // With a gate of its own, which pressure on the pool does not open.
+  JobContext context_;  // With a gate of its own, which pressure on the pool does not open.
   std::map<RangeId, Repair> repairs_;
   Scrubber scrubber_;
 };

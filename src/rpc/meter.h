@@ -8,7 +8,8 @@
 namespace weir::rpc {
 
 // Paces one connection's calls whose replies may be large. Each is charged what recent replies
-// weighed, and waits while the charges and the unsent output come to a few megabytes.
+// weighed, and waits while the charges and the unsent output come to a few megabytes. A charge
+// counts until its reply is sent, or until the era in which it was made is over.
 class Meter {
  public:
   struct Charge {

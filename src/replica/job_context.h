@@ -8,8 +8,8 @@
 namespace weir::replica {
 
 // What the catch-ups, repairs or scrub on one loop work with. The node must have been recovered.
-struct Workshop {
-  Workshop(Node& of, io::Loop& on)
+struct JobContext {
+  JobContext(Node& of, io::Loop& on)
       : node(of), loop(on), offloader(on), gate(on, *of.journal), sources(on) {
     if (!node.options.ack_disk) gate.SetMode(DiskGate::Mode::kOpen);
   }
@@ -23,10 +23,10 @@ struct Workshop {
 
 // Puts off the next step of one such job. No step runs inside the call that is given it, and a
 // step may destroy this object. A step may still run once it is gone.
-class Pace {
+class StepTimer {
  public:
-  explicit Pace(Workshop& shop)
-      : shop_(shop), timer_(shop.loop, [this] { std::exchange(step_, nullptr)(); }) {}
+  explicit StepTimer(JobContext& context)
+      : context_(context), timer_(context.loop, [this] { std::exchange(step_, nullptr)(); }) {}
 
   void After(Duration delay, Task step) {
     step_ = std::move(step);
@@ -34,21 +34,21 @@ class Pace {
   }
   // Also waits for the journal, like a flush.
   void AfterJournal(Task step) {
-    After({}, [&gate = shop_.gate, step = std::move(step)]() mutable {
+    After({}, [&gate = context_.gate, step = std::move(step)]() mutable {
       gate.Pass(DiskGate::kFlush, std::move(step));
     });
   }
   // Waits until the node's paced copies can afford that many bytes, and then like a merge.
   void AfterBytes(uint64_t bytes, Task step) {
-    const Instant now = shop_.loop.now();
-    After(shop_.node.BookCopy(now, bytes) - now,
-          [&gate = shop_.gate, step = std::move(step)]() mutable {
+    const Instant now = context_.loop.now();
+    After(context_.node.BookCopy(now, bytes) - now,
+          [&gate = context_.gate, step = std::move(step)]() mutable {
             gate.Pass(DiskGate::kMerge, std::move(step));
           });
   }
 
  private:
-  Workshop& shop_;
+  JobContext& context_;
   io::Timer timer_;
   Task step_;
 };

@@ -9,7 +9,7 @@ namespace weir::replica {
 
 // The pace at which one range is granted room. All ranges of a node get about the same, so the
 // busiest are slowed first and the rest not at all.
-class Ration {
+class GrantPacer {
  public:
   // Both shares are 0 or less where slowing begins, and 1 where puts end.
   struct Strain {
