@@ -28,7 +28,7 @@ include(cmake/module.cmake)
 weir_module(base absl::any_invocable absl::flat_hash_map absl::flat_hash_set absl::btree
             absl::inlined_vector absl::statusor absl::strings absl::cleanup absl::function_ref
             fmt::fmt spdlog::spdlog PkgConfig::xxhash PkgConfig::isal Threads::Threads)
-weir_module(io weir_base OpenSSL::Crypto ${aio})
+weir_module(io weir_base OpenSSL::SSL OpenSSL::Crypto ${aio})
 weir_module(rpc weir_io)
 weir_module(topology weir_base)
 weir_module(log weir_topology)

@@ -75,6 +75,14 @@ Executor& EpollLoop::resolver() {
   return *resolver_;
 }
 
+Executor& EpollLoop::securer(bool for_crowd) {
+  std::optional<ThreadPool>& pool = securers_[for_crowd ? 1 : 0];
+  if (!pool) {
+    pool.emplace("tls", 2, for_crowd ? ThreadPool::Priority::kLow : ThreadPool::Priority::kNormal);
+  }
+  return *pool;
+}
+
 void EpollLoop::Turn(Duration timeout) {
   RefreshClock();
   // What runs here may be just what the caller is waiting for.

@@ -51,6 +51,10 @@ class EpollLoop final : public EventLoop {
   }
   // Where names are looked up.
   Executor& resolver();
+  // Where TLS handshakes are computed. The crowd's give way to all else.
+  Executor& securer(bool for_crowd);
+  // Holds TLS records on their way to or from a socket, for one call.
+  Buffer& record_buffer() { return record_buffer_; }
 
  private:
   friend class Watcher;
@@ -78,10 +82,12 @@ class EpollLoop final : public EventLoop {
   std::vector<uint64_t> dirty_;
   std::array<epoll_event, kEventCountMax> events_{};
   std::unique_ptr<char[]> read_buffer_;
+  Buffer record_buffer_;
   bool stopping_ = false;
   std::optional<StallWatch> stall_watch_;  // During Run(): a caller of Turn() keeps its own time.
   Inbox inbox_;                            // Its tasks may own watchers.
   std::optional<ThreadPool> resolver_;     // Its tasks post to the inbox.
+  std::array<std::optional<ThreadPool>, 2> securers_;  // So do theirs.
 };
 
 // Owns a socket and hears when it is ready. It may be destroyed in its own OnEvents().

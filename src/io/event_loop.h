@@ -5,17 +5,11 @@
 #include <functional>
 #include <memory>
 
+#include "io/credentials.h"
 #include "io/loop.h"
 #include "io/pacer.h"
 
 namespace weir::io {
-
-// What a node or a client knows. Peers prove it by challenge and response; it is never sent.
-// A node demands only those that it has been given.
-struct Credentials {
-  std::string secret;    // The cluster's, for nodes and operators.
-  std::string password;  // For clients.
-};
 
 // The production loop: epoll, TCP and the real clock. It runs on whichever thread turns it, one at
 // a time. Its streams and timers must be destroyed before it, while it is not being turned by
@@ -39,7 +33,7 @@ class EventLoop : public Loop {
   using Shortcut = std::function<std::unique_ptr<Stream>(const Endpoint&)>;
   void set_shortcut(Shortcut shortcut) { shortcut_ = std::move(shortcut); }
 
-  // A plain TCP connection, without Weir's handshake.
+  // A connection without Weir's handshake. It still uses TLS if the credentials have that.
   virtual std::unique_ptr<Stream> DialPlain(const std::string& address) = 0;
 
  protected:

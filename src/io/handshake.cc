@@ -1,8 +1,6 @@
 #include "io/handshake.h"
 
 #include <fmt/core.h>
-#include <openssl/crypto.h>
-#include <openssl/hmac.h>
 #include <sys/random.h>
 
 #include "base/check.h"
@@ -39,12 +37,13 @@ T Front(std::string_view bytes) {
 
 bool Absent(std::string_view proof) { return proof.find_first_not_of('\0') == proof.npos; }
 
-bool SameProof(std::string_view given, std::string_view expected) {
-  return CRYPTO_memcmp(given.data(), expected.data(), kProofSize) == 0;
-}
+Preamble PreambleOf(bool tls) { return {.transport = static_cast<uint16_t>(tls ? 1 : 0)}; }
 
-absl::Status CheckPreamble(const Preamble& peer) {
-  const Preamble own;
+absl::Status CheckPreamble(const Preamble& peer, const Preamble& own) {
+  // The start of a TLS record.
+  if (peer.magic[0] == 0x16 && peer.magic[1] == 0x03) {
+    return absl::UnauthenticatedError("the peer speaks TLS, but this node has no --tls-cert-file");
+  }
   if (peer.magic != own.magic) {
     return absl::FailedPreconditionError("the peer does not speak Weir's own protocol");
   }
@@ -54,7 +53,7 @@ absl::Status CheckPreamble(const Preamble& peer) {
                     peer.version, own.version));
   }
   if (peer.transport != own.transport) {
-    return absl::FailedPreconditionError("the peer wants a transport other than plain TCP");
+    return absl::UnauthenticatedError("the node demands TLS, and no CA file was given");
   }
   return absl::OkStatus();
 }
@@ -68,6 +67,7 @@ enum class Handshake::Outcome : uint8_t {
   kSecretWrong = 3,
   kPasswordMissing = 4,
   kPasswordWrong = 5,
+  kCertificateMissing = 6,
 };
 
 absl::Status Handshake::Explain(Outcome outcome) {
@@ -82,6 +82,9 @@ absl::Status Handshake::Explain(Outcome outcome) {
       return absl::UnauthenticatedError("the node demands a password, and none was given");
     case Outcome::kPasswordWrong:
       return absl::UnauthenticatedError("wrong password");
+    case Outcome::kCertificateMissing:
+      return absl::UnauthenticatedError(
+          "the node demands --tls-cert-file beside the cluster secret");
     case Outcome::kNotOffered:
       break;
   }
@@ -99,7 +102,16 @@ Handshake::Handshake(Side side, Credentials credentials, Purpose purpose)
   own_greeting_ = BytesOf(greeting);
 }
 
-std::string Handshake::opening() const { return BytesOf(Preamble()) + own_greeting_; }
+std::string Handshake::TlsDemand() { return BytesOf(PreambleOf(/*tls=*/true)); }
+
+void Handshake::OnSecured(std::string binding, bool peer_certified) {
+  binding_ = std::move(binding);
+  peer_certified_ = peer_certified;
+}
+
+std::string Handshake::opening() const {
+  return BytesOf(PreambleOf(!binding_.empty())) + own_greeting_;
+}
 
 size_t Handshake::wanted() const {
   constexpr size_t kSizes[] = {sizeof(Preamble), sizeof(Greeting), 2 * kProofSize, 1 + kProofSize,
@@ -111,7 +123,7 @@ absl::StatusOr<std::string> Handshake::Next(std::string_view bytes) {
   WEIR_CHECK(step_ != Step::kDone);
   WEIR_CHECK(bytes.size() == wanted());
   if (step_ == Step::kPreamble) {
-    WEIR_TRY(CheckPreamble(Front<Preamble>(bytes)));
+    WEIR_TRY(CheckPreamble(Front<Preamble>(bytes), PreambleOf(!binding_.empty())));
     step_ = Step::kGreeting;
   } else if (step_ == Step::kGreeting) {
     step_ = side_ == Side::kCaller ? Step::kVerdict : Step::kProofs;
@@ -127,13 +139,9 @@ absl::StatusOr<std::string> Handshake::Next(std::string_view bytes) {
 }
 
 std::string Handshake::Proof(Side side, const std::string& credential) const {
-  std::string proof(kProofSize, '\0');
-  if (credential.empty()) return proof;
-  const std::string text = (side == Side::kCaller ? "weir caller" : "weir node") + both_greetings_;
-  WEIR_CHECK(HMAC(EVP_sha256(), credential.data(), static_cast<int>(credential.size()),
-                  reinterpret_cast<const uint8_t*>(text.data()), text.size(),
-                  reinterpret_cast<uint8_t*>(proof.data()), nullptr) != nullptr);
-  return proof;
+  if (credential.empty()) return std::string(kProofSize, '\0');
+  const char* label = side == Side::kCaller ? "weir caller" : "weir node";
+  return Sign(credential, label + both_greetings_ + binding_);
 }
 
 std::string Handshake::OnGreeting(std::string_view greeting) {
@@ -152,13 +160,16 @@ Handshake::Outcome Handshake::Judge(std::string_view secret_proof,
   if (purpose_.service < Service::kOwner || purpose_.service > Service::kLease) {
     return Outcome::kNotOffered;
   }
-  const auto& [secret, password] = credentials_;
+  const std::string& secret = credentials_.secret;
+  const std::string& password = credentials_.password;
   if (!secret.empty() && !Absent(secret_proof)) {
-    if (!SameProof(secret_proof, Proof(Side::kCaller, secret))) return Outcome::kSecretWrong;
+    if (!binding_.empty() && !peer_certified_) return Outcome::kCertificateMissing;
+    if (!SameSignature(secret_proof, Proof(Side::kCaller, secret))) return Outcome::kSecretWrong;
     proven_credential_ = secret;
   } else if (!password.empty() && purpose_.service == Service::kOwner) {
     if (Absent(password_proof)) return Outcome::kPasswordMissing;
-    if (!SameProof(password_proof, Proof(Side::kCaller, password))) return Outcome::kPasswordWrong;
+    if (!SameSignature(password_proof, Proof(Side::kCaller, password)))
+      return Outcome::kPasswordWrong;
     proven_credential_ = password;
   } else if (!secret.empty()) {
     return Outcome::kSecretMissing;
@@ -181,7 +192,7 @@ absl::Status Handshake::CheckVerdict(std::string_view verdict) const {
   const bool by_secret = !credentials_.secret.empty();
   if (!by_secret && purpose_.service != Service::kOwner) return absl::OkStatus();
   const std::string& credential = by_secret ? credentials_.secret : credentials_.password;
-  if (credential.empty() || SameProof(verdict.substr(1), Proof(Side::kNode, credential))) {
+  if (credential.empty() || SameSignature(verdict.substr(1), Proof(Side::kNode, credential))) {
     return absl::OkStatus();
   }
   const char* name = by_secret ? "cluster secret" : "password";

@@ -7,10 +7,12 @@
 //   caller:  proofs     of the secret (32), of the password (32)
 //   node:    verdict    outcome (1), proof (32)
 //
-// Both sides speak at once, so each learns the other's version even if they differ. The only
-// transport is 0, plain TCP. A proof is an HMAC-SHA256, keyed with the credential, of a label for
-// the side and of both greetings; it is zeros where there is no credential. The node proves the
-// credential by which it admitted the caller, and nothing to a caller that it refuses.
+// Both sides speak at once, so each learns the other's version even if they differ. Transport 0 is
+// plain TCP. Under transport 1 all this follows a TLS 1.3 handshake; a caller that skips that gets
+// only the preamble, in plain text. A proof is an HMAC-SHA256, keyed with the credential, of a
+// label for the side, both greetings and TLS's channel binding; it is zeros where there is no
+// credential. The node proves the credential by which it admitted the caller, and nothing to a
+// caller that it refuses.
 
 #include <absl/status/statusor.h>
 
@@ -22,7 +24,7 @@
 namespace weir::io {
 
 // Covers the handshake and every message of the services behind it.
-inline constexpr uint16_t kWireVersion = 4;
+inline constexpr uint16_t kWireVersion = 5;
 
 struct Purpose {
   Service service = Service::kOwner;
@@ -37,6 +39,11 @@ class Handshake {
 
   // A node learns the purpose from its caller.
   Handshake(Side side, Credentials credentials, Purpose purpose = {});
+
+  // What a node with TLS says to a caller without.
+  static std::string TlsDemand();
+  // Comes first, if there is TLS. The proofs then hold for that session alone.
+  void OnSecured(std::string binding, bool peer_certified);
 
   std::string opening() const;
   size_t wanted() const;
@@ -65,6 +72,8 @@ class Handshake {
   Step step_ = Step::kPreamble;
   std::string own_greeting_;
   std::string both_greetings_;  // The caller's first.
+  std::string binding_;
+  bool peer_certified_ = false;
   Outcome outcome_{};
   std::string proven_credential_;
   bool trusted_ = false;

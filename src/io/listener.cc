@@ -22,15 +22,16 @@ Counter refused_count("weir_net_refused_handshakes_total", "Callers that failed 
 using Destination = Listener::Destination;
 using Choose = std::function<Destination(const Listener::Guest&)>;
 
+struct Port {
+  Listener::Guard guard;
+  bool own_protocol = false;
+  Choose choose;
+};
+
 class Acceptor final : Watcher {
  public:
-  // Without credentials there is no handshake.
-  Acceptor(EpollLoop& loop, FileDescriptor socket, std::optional<Credentials> credentials,
-           Choose choose)
-      : Watcher(loop),
-        port_(LocalAddress(socket).port()),
-        credentials_(std::move(credentials)),
-        choose_(std::move(choose)) {
+  Acceptor(EpollLoop& loop, FileDescriptor socket, Port port)
+      : Watcher(loop), number_(LocalAddress(socket).port()), port_(std::move(port)) {
     Exchange(std::move(socket));
     Resume();
   }
@@ -73,22 +74,25 @@ class Acceptor final : Watcher {
   }
 
   void Welcome(FileDescriptor socket, const SocketAddress& address) {
-    if (!credentials_) {
+    const Credentials& credentials = port_.guard.credentials;
+    if (!port_.own_protocol && !credentials.tls) {
       TuneConnection(socket, /*own_protocol=*/false);
-      return HandOver(choose_({}), std::move(socket), std::nullopt);
+      return HandOver(port_.choose({}), {std::move(socket)}, std::nullopt);
     }
+    std::optional<Handshake> handshake;
+    if (port_.own_protocol) handshake.emplace(Handshake::Side::kNode, credentials);
     const uint64_t id = callers_.Add();
     Caller& caller = *callers_.Find(id);
     caller.address = address;
-    caller.opener.emplace(loop(), Handshake(Handshake::Side::kNode, *credentials_),
+    caller.opener.emplace(loop(), credentials, std::move(handshake),
                           [this, id](auto greeted) { OnGreeted(id, std::move(greeted)); });
-    caller.opener->Accept(std::move(socket));
+    caller.opener->Accept(std::move(socket), port_.guard.tls_demand);
   }
 
-  void OnGreeted(uint64_t id, absl::StatusOr<FileDescriptor> socket) {
+  void OnGreeted(uint64_t id, absl::StatusOr<Connection> connection) {
     const Caller& caller = *callers_.Find(id);
     const absl::Status status =
-        socket.ok() ? Admit(caller.opener->handshake(), *std::move(socket)) : socket.status();
+        connection.ok() ? Admit(*caller.opener, *std::move(connection)) : connection.status();
     // A caller that merely hangs up is probing the port, or has changed its mind.
     if (!status.ok() && !absl::IsUnavailable(status)) {
       refused_count.Add();
@@ -97,36 +101,41 @@ class Acceptor final : Watcher {
     callers_.Remove(id);
   }
 
-  absl::Status Admit(const Handshake& handshake, FileDescriptor socket) {
+  absl::Status Admit(const Opener& opener, Connection connection) {
+    if (!port_.own_protocol) {
+      HandOver(port_.choose({}), std::move(connection), std::nullopt);
+      return absl::OkStatus();
+    }
+    const Handshake& handshake = opener.handshake();
     const auto [service, lane] = handshake.purpose();
     Destination destination;
-    if (handshake.admission().ok()) destination = choose_({service, lane, handshake.trusted()});
+    if (handshake.admission().ok())
+      destination = port_.choose({service, lane, handshake.trusted()});
     const std::string verdict = handshake.Verdict(destination.loop != nullptr);
-    if (send(socket.get(), verdict.data(), verdict.size(), MSG_NOSIGNAL) == std::ssize(verdict)) {
-      HandOver(std::move(destination), std::move(socket), service);
+    if (Opener::Send(connection.socket, connection.tls.get(), verdict).ok()) {
+      HandOver(std::move(destination), std::move(connection), service);
     }
     return handshake.admission();
   }
 
-  static void HandOver(Destination destination, FileDescriptor socket,
+  static void HandOver(Destination destination, Connection connection,
                        std::optional<Service> service) {
     if (destination.loop == nullptr) return;
     EpollLoop& loop = EpollLoop::Of(*destination.loop);
-    loop.Post([&loop, accept = std::move(destination.accept), socket = std::move(socket),
+    loop.Post([&loop, accept = std::move(destination.accept), connection = std::move(connection),
                service]() mutable {
-      accept(std::make_unique<SocketStream>(loop, std::move(socket), service));
+      accept(std::make_unique<SocketStream>(loop, std::move(connection), service));
     });
   }
 
   void Warn(std::string_view what, const absl::Status& why) {
     if (loop().now() < next_warning_) return;
     next_warning_ = loop().now() + 1s;
-    spdlog::warn("port {}: {}: {}", port_, what, std::string(why.message()));
+    spdlog::warn("port {}: {}: {}", number_, what, std::string(why.message()));
   }
 
-  const uint16_t port_;
-  const std::optional<Credentials> credentials_;
-  const Choose choose_;
+  const uint16_t number_;
+  const Port port_;
   SlotTable<Caller> callers_;
   Timer rest_timer_{loop(), [this] { Resume(); }};
   Instant next_warning_;
@@ -135,13 +144,11 @@ class Acceptor final : Watcher {
 // Listens at once, but sets up its acceptor on the loop's thread, which may be running already.
 class SocketListener final : public Listener {
  public:
-  SocketListener(EventLoop& loop, FileDescriptor socket, std::optional<Credentials> credentials,
-                 Choose choose)
+  SocketListener(EventLoop& loop, FileDescriptor socket, Port port)
       : port_(LocalAddress(socket).port()), socket_(std::move(socket)) {
-    loop.Post(lifetime_.Guard(
-        [this, &loop, credentials = std::move(credentials), choose = std::move(choose)] {
-          acceptor_.emplace(EpollLoop::Of(loop), std::move(socket_), credentials, choose);
-        }));
+    loop.Post(lifetime_.Guard([this, &loop, port = std::move(port)] {
+      acceptor_.emplace(EpollLoop::Of(loop), std::move(socket_), port);
+    }));
   }
 
   uint16_t port() const override { return port_; }
@@ -154,8 +161,7 @@ class SocketListener final : public Listener {
 };
 
 absl::StatusOr<std::unique_ptr<Listener>> OpenListener(EventLoop& loop, const std::string& address,
-                                                       std::optional<Credentials> credentials,
-                                                       Choose choose) {
+                                                       Port port) {
   const auto resolved = Resolve(address);
   WEIR_TRY(resolved.status());
   auto socket = Listen(resolved->front());
@@ -163,8 +169,7 @@ absl::StatusOr<std::unique_ptr<Listener>> OpenListener(EventLoop& loop, const st
     return absl::UnavailableError(
         fmt::format("cannot listen on {}: {}", address, std::string(socket.status().message())));
   }
-  return std::make_unique<SocketListener>(loop, *std::move(socket), std::move(credentials),
-                                          std::move(choose));
+  return std::make_unique<SocketListener>(loop, *std::move(socket), std::move(port));
 }
 
 }  // namespace
@@ -172,14 +177,18 @@ absl::StatusOr<std::unique_ptr<Listener>> OpenListener(EventLoop& loop, const st
 absl::StatusOr<std::unique_ptr<Listener>> Listener::Open(
     EventLoop& loop, const std::string& address, Credentials credentials,
     std::function<Destination(const Guest&)> choose) {
-  return OpenListener(loop, address, std::move(credentials), std::move(choose));
+  return OpenListener(
+      loop, address,
+      {{std::move(credentials), Handshake::TlsDemand()}, /*own_protocol=*/true, std::move(choose)});
 }
 
 absl::StatusOr<std::unique_ptr<Listener>> Listener::OpenPlain(EventLoop& loop,
                                                               const std::string& address,
-                                                              std::function<Destination()> choose) {
-  return OpenListener(loop, address, std::nullopt,
-                      [choose = std::move(choose)](const Guest& /*guest*/) { return choose(); });
+                                                              std::function<Destination()> choose,
+                                                              Guard guard) {
+  return OpenListener(loop, address,
+                      {std::move(guard), /*own_protocol=*/false,
+                       [choose = std::move(choose)](const Guest& /*guest*/) { return choose(); }});
 }
 
 absl::StatusOr<bool> IsLoopback(const std::string& address) {

@@ -30,10 +30,15 @@ class Listener {
   static absl::StatusOr<std::unique_ptr<Listener>> Open(
       EventLoop& loop, const std::string& address, Credentials credentials,
       std::function<Destination(const Guest&)> choose);
-  // For plain TCP.
+  // What guards a port that has no handshake of Weir's.
+  struct Guard {
+    Credentials credentials;  // Only their TLS counts.
+    std::string tls_demand;   // For a caller that does not speak it, in the port's protocol.
+  };
   static absl::StatusOr<std::unique_ptr<Listener>> OpenPlain(EventLoop& loop,
                                                              const std::string& address,
-                                                             std::function<Destination()> choose);
+                                                             std::function<Destination()> choose,
+                                                             Guard guard = {});
   virtual ~Listener() = default;
 
   virtual uint16_t port() const = 0;

@@ -41,13 +41,12 @@ FileDescriptor NewSocket(const SocketAddress& address) {
 absl::StatusOr<std::vector<SocketAddress>> LookUp(const std::string& address, int flags) {
   const size_t colon = address.rfind(':');
   uint32_t port = 0;
-  if (colon == std::string::npos || colon == 0 ||
+  if (colon == std::string::npos || HostOf(address).empty() ||
       !absl::SimpleAtoi(address.substr(colon + 1), &port) || port > UINT16_MAX) {
     return absl::InvalidArgumentError(
         fmt::format("{} is not host:port, such as 127.0.0.1:7000", Printable(address)));
   }
-  std::string host = address.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  const std::string host = HostOf(address);
 
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* first = nullptr;
@@ -84,6 +83,11 @@ std::string SocketAddress::ToString() const {
   getnameinfo(get(), size, host, sizeof host, nullptr, 0, NI_NUMERICHOST);
   return storage.ss_family == AF_INET6 ? fmt::format("[{}]:{}", host, port())
                                        : fmt::format("{}:{}", host, port());
+}
+
+std::string HostOf(const std::string& address) {
+  const std::string host = address.substr(0, address.rfind(':'));
+  return host.starts_with('[') && host.ends_with(']') ? host.substr(1, host.size() - 2) : host;
 }
 
 absl::StatusOr<std::vector<SocketAddress>> Resolve(const std::string& address) {
@@ -143,6 +147,10 @@ size_t DescriptorCountMax() {
 
 absl::Status SocketError(int error_number) {
   return absl::UnavailableError(std::generic_category().message(error_number));
+}
+
+absl::Status HungUpInHandshake() {
+  return absl::UnavailableError("the peer hung up in the handshake");
 }
 
 }  // namespace weir::io

@@ -38,6 +38,8 @@ struct SocketAddress {
   std::string ToString() const;
 };
 
+// The host of "host:port" or "[host]:port".
+std::string HostOf(const std::string& address);
 // Everything that "host:port" or "[host]:port" stands for; never empty. May block on DNS.
 absl::StatusOr<std::vector<SocketAddress>> Resolve(const std::string& address);
 // Never blocks, and fails unless the host is written as a number.
@@ -58,5 +60,6 @@ void TuneConnection(const FileDescriptor& socket, bool own_protocol);
 size_t DescriptorCountMax();
 
 absl::Status SocketError(int error_number);
+absl::Status HungUpInHandshake();
 
 }  // namespace weir::io

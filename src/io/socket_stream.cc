@@ -18,6 +18,9 @@ constexpr size_t kSmallRemainderSize = 16 * kKiB;
 constexpr size_t kKeptCapacity = 2 * kKiB;
 constexpr Duration kTrimPeriod = 1s;
 constexpr size_t kSentPieceCountMax = 16;
+// Plain text that is encrypted for one send, and for one turn.
+constexpr size_t kBatchSize = 128 * kKiB;
+constexpr size_t kSealedSizeMax = 2 * kMiB;
 
 // Indexed by Service.
 SocketStream::Traffic traffic[] = {
@@ -48,14 +51,25 @@ SocketStream::SocketStream(EpollLoop& loop, const std::string& address,
       traffic_(TrafficOf(purpose ? std::optional(purpose->service) : std::nullopt)) {
   std::optional<Handshake> handshake;
   if (purpose) handshake.emplace(Handshake::Side::kCaller, loop.credentials(), *purpose);
-  opener_ = std::make_unique<Opener>(loop, std::move(handshake),
-                                     [this](auto socket) { OnOpened(std::move(socket)); });
+  opener_ = std::make_unique<Opener>(loop, loop.credentials(), std::move(handshake),
+                                     [this](auto opened) { OnOpened(std::move(opened)); });
   opener_->Dial(address);
 }
 
-SocketStream::SocketStream(EpollLoop& loop, FileDescriptor socket, std::optional<Service> service)
-    : Watcher(loop, /*in_crowd=*/!service), traffic_(TrafficOf(service)), ever_connected_(true) {
-  Exchange(std::move(socket));
+SocketStream::SocketStream(EpollLoop& loop, Connection connection, std::optional<Service> service)
+    : Watcher(loop, /*in_crowd=*/!service),
+      traffic_(TrafficOf(service)),
+      tls_(std::move(connection.tls)),
+      ever_connected_(true) {
+  Exchange(std::move(connection.socket));
+}
+
+// Some TLS clients take a close without notice for an attack.
+SocketStream::~SocketStream() {
+  if (!tls_ || !socket() || !output_.empty()) return;
+  Buffer notice;
+  tls_->SealEnd(notice);
+  send(socket().get(), notice.data(), notice.size(), MSG_NOSIGNAL);
 }
 
 void SocketStream::Start(Receiver& receiver) {
@@ -63,10 +77,11 @@ void SocketStream::Start(Receiver& receiver) {
   MarkDirty();
 }
 
-void SocketStream::OnOpened(absl::StatusOr<FileDescriptor> socket) {
+void SocketStream::OnOpened(absl::StatusOr<Connection> connection) {
   opener_.reset();
-  if (!socket.ok()) return Close(socket.status());
-  Exchange(*std::move(socket));
+  if (!connection.ok()) return Close(connection.status());
+  Exchange(std::move(connection->socket));
+  tls_ = std::move(connection->tls);
   ever_connected_ = true;
   MarkDirty();
 }
@@ -95,12 +110,11 @@ void SocketStream::Read() {
   const size_t held = remainder_.size();
   const bool in_place = held > kSmallRemainderSize;
   char* room = in_place ? remainder_.Reserve(shared.size()) : shared.data() + held;
-  const size_t size_max = std::min(shared.size() - (in_place ? 0 : held), ration());
-  const ssize_t count = recv(socket().get(), room, size_max, 0);
-  if (count == 0) {
-    if (!std::exchange(input_ended_, true) && receiver_->OnEndOfInput()) return MarkDirty();
-    return Close(absl::UnavailableError("the peer closed the connection"));
-  }
+  const size_t room_size = shared.size() - (in_place ? 0 : held);
+  const size_t size_max = std::min(room_size - (tls_ ? TlsSession::kRecordSize : 0), ration());
+  char* landing = tls_ ? loop().record_buffer().Reserve(size_max) : room;
+  ssize_t count = recv(socket().get(), landing, size_max, 0);
+  if (count == 0) return OnInputEnded();
   if (count < 0) {
     if (errno != EAGAIN) Close(SocketError(errno));
     return;
@@ -108,6 +122,14 @@ void SocketStream::Read() {
   traffic_.received.Add(count);
   loop().CountSocketCall(std::cmp_equal(count, size_max));
   if (in_crowd()) loop().CountCrowdBytes(count);
+  if (tls_) {
+    const auto opened = tls_->Open({landing, static_cast<size_t>(count)}, {room, room_size});
+    if (!opened.ok()) return Close(absl::UnavailableError(opened.status().message()));
+    // The socket then reports the end of the input in its turn.
+    if (tls_->peer_ended()) shutdown(socket().get(), SHUT_RD);
+    if (*opened == 0) return;
+    count = static_cast<ssize_t>(*opened);
+  }
   if (in_place) {
     remainder_.Commit(count);
     NoteUse(remainder_.size());
@@ -116,6 +138,11 @@ void SocketStream::Read() {
   std::copy_n(remainder_.data(), held, shared.data());
   remainder_.Clear();
   Offer({shared.data(), held + count});
+}
+
+void SocketStream::OnInputEnded() {
+  if (!std::exchange(input_ended_, true) && receiver_->OnEndOfInput()) return MarkDirty();
+  Close(absl::UnavailableError("the peer closed the connection"));
 }
 
 void SocketStream::Offer(std::string_view bytes) {
@@ -160,6 +187,7 @@ void SocketStream::Flush() {
 
 int SocketStream::Send(size_t size_max) {
   NoteUse(output_.size());
+  if (tls_) return SendSealed(std::min(size_max, kSealedSizeMax));
   std::array<iovec, kSentPieceCountMax> pieces;
   msghdr message{.msg_iov = pieces.data()};
   output_.VisitPieces([&](std::string_view piece) {
@@ -170,11 +198,54 @@ int SocketStream::Send(size_t size_max) {
   });
   const ssize_t count = sendmsg(socket().get(), &message, MSG_NOSIGNAL);
   if (count < 0) return errno == EAGAIN ? 0 : errno;
+  output_.Consume(count);
+  CountSent(count, !output_.empty());
+  return 0;
+}
+
+int SocketStream::SendSealed(size_t size_max) {
+  for (size_t size = 0; size < size_max && !output_.empty();) {
+    const bool fresh = sealed_size_ == 0;
+    Buffer& records = fresh ? loop().record_buffer() : unsent_records_;
+    if (fresh && !SealBatch(std::min(kBatchSize, size_max - size), records)) return EPROTO;
+    const ssize_t count = send(socket().get(), records.data(), records.size(), MSG_NOSIGNAL);
+    const int error = count < 0 && errno != EAGAIN ? errno : 0;
+    if (count > 0) records.Consume(count);
+    const bool all_went = records.empty();
+    if (all_went) {
+      size += sealed_size_;
+      output_.Consume(std::exchange(sealed_size_, 0));
+      unsent_records_ = Buffer();
+    } else if (fresh) {
+      unsent_records_.Append(records.view());
+      records.Clear();
+    }
+    if (count > 0) CountSent(count, !all_went || (size >= size_max && !output_.empty()));
+    if (!all_went) return error;
+  }
+  return 0;
+}
+
+bool SocketStream::SealBatch(size_t size_max, Buffer& records) {
+  bool sealed = true;
+  output_.VisitPieces([&](std::string_view piece) {
+    piece = piece.substr(0, size_max - sealed_size_);
+    sealed = tls_->Seal(piece, records);
+    sealed_size_ += piece.size();
+    return sealed && sealed_size_ < size_max;
+  });
+  if (sealed) return true;
+  // The socket then reports the break.
+  shutdown(socket().get(), SHUT_RDWR);
+  records.Clear();
+  sealed_size_ = 0;
+  return false;
+}
+
+void SocketStream::CountSent(size_t count, bool fell_short) {
   traffic_.sent.Add(count);
   if (in_crowd()) loop().CountCrowdBytes(count);
-  output_.Consume(count);
-  loop().CountSocketCall(!output_.empty());
-  return 0;
+  loop().CountSocketCall(fell_short);
 }
 
 void SocketStream::OnWritable() {

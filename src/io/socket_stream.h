@@ -5,13 +5,15 @@
 
 namespace weir::io {
 
-// A TCP connection on an EpollLoop. In a turn it reads at most once, and sends at most once.
+// A TCP connection on an EpollLoop. In a turn it reads at most once, and sends at most once, or
+// under TLS once for each batch of records.
 class SocketStream final : public Stream, Watcher {
  public:
   // Dials. Without a purpose there is no handshake.
   SocketStream(EpollLoop& loop, const std::string& address, std::optional<Purpose> purpose);
   // Takes over a connection that is ready for payload.
-  SocketStream(EpollLoop& loop, FileDescriptor socket, std::optional<Service> service);
+  SocketStream(EpollLoop& loop, Connection connection, std::optional<Service> service);
+  ~SocketStream() override;
 
   void Start(Receiver& receiver) override;
   Buffer& Output() override {
@@ -32,13 +34,17 @@ class SocketStream final : public Stream, Watcher {
   void OnEvents(uint32_t events) override;
   void Flush() override;
 
-  void OnOpened(absl::StatusOr<FileDescriptor> socket);
+  void OnOpened(absl::StatusOr<Connection> connection);
   size_t ration() const { return in_crowd() ? loop().crowd_ration() : SIZE_MAX; }
   void Read();
+  void OnInputEnded();
   void Offer(std::string_view bytes);
   void OfferRemainder();
   // Returns errno, or 0.
   int Send(size_t size_max);
+  int SendSealed(size_t size_max);
+  bool SealBatch(size_t size_max, Buffer& records);
+  void CountSent(size_t count, bool fell_short);
   void OnWritable();
   void Close(const absl::Status& reason);
 
@@ -51,7 +57,12 @@ class SocketStream final : public Stream, Watcher {
   Traffic& traffic_;
   Receiver* receiver_ = nullptr;
   std::unique_ptr<Opener> opener_;
+  std::unique_ptr<TlsSession> tls_;
   ByteQueue output_;
+  // Under TLS, the first `sealed_size_` bytes of the output stay there until the socket has taken
+  // all their records, of which these are the rest.
+  Buffer unsent_records_;
+  size_t sealed_size_ = 0;
   Buffer remainder_;  // Input that the receiver has not used.
   bool ever_connected_ = false;
   bool paused_ = false;

@@ -1,0 +1,74 @@
+#include "io/credentials.h"
+
+#include <absl/strings/escaping.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+#include <openssl/sha.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/check.h"
+#include "io/socket.h"
+
+namespace weir::io {
+
+absl::StatusOr<std::string> ReadFlagFile(std::string_view flag, const std::string& path,
+                                         Secrecy secrecy, size_t size_max) {
+  const auto unreadable = [&] {
+    return absl::InvalidArgumentError(
+        fmt::format("cannot read {} {}: {}", flag, path, std::generic_category().message(errno)));
+  };
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat facts{};
+  if (!file || fstat(file.get(), &facts) != 0) return unreadable();
+  if (secrecy == Secrecy::kPrivate && S_ISREG(facts.st_mode) &&
+      (facts.st_mode & (S_IROTH | S_IWOTH)) != 0) {
+    return absl::InvalidArgumentError(
+        fmt::format("{0} {1} is open to every user of this machine; mend that with: chmod o-rw {1}",
+                    flag, path));
+  }
+  std::string text;
+  for (char part[4096]; text.size() <= size_max;) {
+    const ssize_t count = read(file.get(), part, sizeof part);
+    if (count < 0) return unreadable();
+    if (count == 0) return text;
+    text.append(part, count);
+  }
+  return absl::InvalidArgumentError(
+      fmt::format("{} {} must hold at most {} bytes", flag, path, size_max));
+}
+
+absl::StatusOr<std::string> ReadCredential(std::string_view flag, const std::string& path) {
+  if (path.empty()) return "";
+  auto text = ReadFlagFile(flag, path, Secrecy::kPrivate, 4096);
+  WEIR_TRY(text.status());
+  if (text->ends_with('\n')) text->pop_back();
+  if (text->ends_with('\r')) text->pop_back();
+  if (!text->empty()) return text;
+  return absl::InvalidArgumentError(fmt::format("{} {} must hold at least one byte", flag, path));
+}
+
+std::string Sign(std::string_view credential, std::string_view text) {
+  std::string signature(SHA256_DIGEST_LENGTH, '\0');
+  WEIR_CHECK(HMAC(EVP_sha256(), credential.data(), static_cast<int>(credential.size()),
+                  reinterpret_cast<const uint8_t*>(text.data()), text.size(),
+                  reinterpret_cast<uint8_t*>(signature.data()), nullptr) != nullptr);
+  return signature;
+}
+
+bool SameSignature(std::string_view given, std::string_view expected) {
+  return given.size() == expected.size() &&
+         CRYPTO_memcmp(given.data(), expected.data(), given.size()) == 0;
+}
+
+std::string MetricsToken(std::string_view credential) {
+  return credential.empty() ? "" : absl::BytesToHexString(Sign(credential, "weir metrics"));
+}
+
+std::string MetricsToken(const Credentials& credentials) {
+  return MetricsToken(credentials.secret.empty() ? credentials.password : credentials.secret);
+}
+
+}  // namespace weir::io

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <string>
+
+namespace weir::io {
+
+class TlsContext;
+
+// What a node or a client knows. Peers prove the secret and the password by challenge and response;
+// they are never sent. A node demands only those that it has been given.
+struct Credentials {
+  std::string secret;    // The cluster's, for nodes and operators.
+  std::string password;  // For clients.
+  // If set, every connection uses TLS, and whoever proves the secret must show a certificate too.
+  std::shared_ptr<TlsContext> tls;
+  bool all_callers_certified = false;  // So must clients and readers of the metrics.
+};
+
+enum class Secrecy : uint8_t { kPublic, kPrivate };
+
+// The file that `flag` names, of at most `size_max` bytes. A private one is refused if users
+// outside its owner and group may use it.
+absl::StatusOr<std::string> ReadFlagFile(std::string_view flag, const std::string& path,
+                                         Secrecy secrecy, size_t size_max);
+
+// A secret or a password: the file's text, less a final line break. Empty if the path is.
+absl::StatusOr<std::string> ReadCredential(std::string_view flag, const std::string& path);
+
+// HMAC-SHA256.
+std::string Sign(std::string_view credential, std::string_view text);
+// Takes equally long wherever they differ.
+bool SameSignature(std::string_view given, std::string_view expected);
+
+// Opens the metrics page of nodes that have this secret or password, and nothing else.
+std::string MetricsToken(std::string_view credential);
+// Of the secret, or else the password. Empty if there is neither.
+std::string MetricsToken(const Credentials& credentials);
+
+}  // namespace weir::io
