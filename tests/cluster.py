@@ -7,6 +7,7 @@ import re
 import select
 import signal
 import socket
+import ssl
 import subprocess
 import urllib.request
 from pathlib import Path
@@ -66,6 +67,7 @@ class Cluster:
 
     def __init__(self, folder: Path) -> None:
         self.dir = folder
+        self.tls = folder / "tls"  # Made by `up(tls=True)`.
         self.base_port, self._reservation = reserve_ports()
 
     def run(self, *args: object, check: bool = True) -> "subprocess.CompletedProcess[str]":
@@ -116,10 +118,16 @@ class Cluster:
     def wait_healthy(self) -> None:
         wait_until(lambda: bool(self.status()["healthy"]))
 
+    def credential(self, name: str) -> str:
+        return (self.tls / name).read_text().strip()
+
     def redis(self, index: int = 0, **options: Any) -> Any:
         """A stock client of compute node `index`."""
         host, port = self.node(f"compute-{index}")["resp"].split(":")
         options.setdefault("socket_timeout", 60)
+        if self.tls.exists():
+            options = {"ssl": True, "ssl_ca_certs": str(self.tls / "ca.crt"),
+                       "password": self.credential("password"), **options}
         return redis.Redis(host, int(port), **options)
 
     def patient(self, index: int = 0, **options: Any) -> Any:
@@ -128,8 +136,14 @@ class Cluster:
 
     def metrics(self, name: str) -> dict[str, float]:
         """The node's metrics page, by name with labels. A bare name has the sum over them."""
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with direct.open(f"http://{self.node(name)['metrics']}/metrics", timeout=30) as page:
+        url, headers, context = f"http://{self.node(name)['metrics']}/metrics", {}, None
+        if self.tls.exists():
+            url = url.replace("http", "https")
+            headers = {"Authorization": "Bearer " + self.credential("metrics-token")}
+            context = ssl.create_default_context(cafile=self.tls / "ca.crt")
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}),
+                                             urllib.request.HTTPSHandler(context=context))
+        with direct.open(urllib.request.Request(url, headers=headers), timeout=30) as page:
             lines = page.read().decode().splitlines()
         samples = (line.rsplit(" ", 1) for line in lines if line and not line.startswith("#"))
         values: dict[str, float] = {}

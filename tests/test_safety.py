@@ -32,6 +32,7 @@ class HandMade:
     def file(self, text):
         path = self.dir / f"credential-{len(text)}"
         path.write_text(text + "\n")
+        path.chmod(0o600)
         return path
 
     def node_words(self, role, name, **flags):

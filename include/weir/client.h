@@ -13,10 +13,16 @@ struct ClientOptions {
   // host:port of one or more compute nodes' native ports. The rest are learnt from them.
   std::vector<std::string> addresses;
   std::string password;
+  // Turns TLS on: a PEM file with the authorities that signed the nodes' certificates. If a file
+  // cannot be used, requests fail with kInvalid and the cause.
+  std::string tls_ca_file;
+  // The client's own certificate and its key, for nodes that demand one.
+  std::string tls_cert_file;
+  std::string tls_key_file;
 };
 
-// An asynchronous client that sends each request straight to the key's owner. It has no thread of
-// its own: requests leave, and callbacks run, inside Poll(). Use one for each thread.
+// An asynchronous client that sends each request straight to the key's owner. Requests leave, and
+// callbacks run, only inside Poll(). Use one for each thread.
 // Destroying it drops the callbacks that have not run.
 class Client : public Store {
  public:

@@ -22,12 +22,13 @@ std::array<std::string_view, sizeof...(Words)> Command(const Words&... words) {
 
 class RespClient final : public Client {
  public:
-  explicit RespClient(const RespOptions& options) : wait_replicas_(options.wait_replicas) {
+  explicit RespClient(const RespOptions& options)
+      : wait_replicas_(options.wait_replicas), loop_(io::EventLoop::Create(options.credentials)) {
     // By address, so that all clients number the shards alike.
     std::map<std::string, Shard> shards;
     for (const std::string& address : options.addresses) {
       shards[options.sharded ? address : ""].lines.push_back(&lines_.emplace_back(Line{
-          std::make_unique<RespConnection>(*loop_, address, options.password,
+          std::make_unique<RespConnection>(*loop_, address, options.credentials.password,
                                            options.pipeline == 0 ? SIZE_MAX : options.pipeline)}));
     }
     for (auto& [address, shard] : shards) shards_.push_back(std::move(shard));
@@ -135,7 +136,7 @@ class RespClient final : public Client {
   }
 
   const uint32_t wait_replicas_;
-  std::unique_ptr<io::EventLoop> loop_ = io::EventLoop::Create();
+  std::unique_ptr<io::EventLoop> loop_;
   std::deque<Line> lines_;
   std::vector<Shard> shards_;
 };

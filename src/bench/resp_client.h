@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "io/credentials.h"
 #include "weir/client.h"
 
 namespace weir::bench {
@@ -11,8 +12,8 @@ namespace weir::bench {
 struct RespOptions {
   // One entry for each connection.
   std::vector<std::string> addresses;
-  std::string password;
-  size_t pipeline = 0;  // Commands on the wire for each connection; zero for no limit.
+  io::Credentials credentials;  // The password and TLS.
+  size_t pipeline = 0;          // Commands on the wire for each connection; zero for no limit.
   // Each address holds the groups that hash to it. Otherwise every address must accept every key.
   bool sharded = false;
   // A write succeeds only once a WAIT says that so many replicas have it.

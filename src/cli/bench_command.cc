@@ -1,6 +1,5 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
-#include <httplib.h>
 
 #include <csignal>
 #include <fstream>
@@ -14,6 +13,8 @@
 #include "cli/cluster_flags.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
+#include "client/polled_client.h"
+#include "control/http_client.h"
 #include "local/machine.h"
 
 namespace weir::cli {
@@ -30,13 +31,9 @@ void RequestStop(int signal) {
   std::signal(signal, SIG_DFL);
 }
 
-std::optional<std::string> FetchMetrics(const std::string& address) {
-  httplib::Client client("http://" + address);
-  client.set_connection_timeout(1s);
-  client.set_read_timeout(1s);
-  const httplib::Result response = client.Get("/metrics");
-  if (!response || response->status != 200) return std::nullopt;
-  return response->body;
+io::Credentials AsClient(io::Credentials credentials) {
+  credentials.secret.clear();
+  return credentials;
 }
 
 absl::StatusOr<bench::Result> MergeFiles(const std::vector<std::string>& paths) {
@@ -207,7 +204,7 @@ class BenchCommand {
 
   absl::Status FindTarget(bench::Surroundings& surroundings) {
     std::vector<std::string> addresses = resp_addresses_;
-    absl::StatusOr<io::Credentials> credentials = cluster_.credentials().Read();
+    absl::StatusOr<io::Credentials> credentials;
     if (cluster_.given() || addresses.empty()) {
       const absl::StatusOr<control::Access> access = cluster_.Resolve();
       WEIR_TRY(access.status());
@@ -215,20 +212,23 @@ class BenchCommand {
       const auto members = control::ReadMembers(*access);
       WEIR_TRY(members.status());
       for (const control::Member& member : *members) {
-        surroundings.metrics.push_back({member.name, std::string(NameOf(member.role)),
-                                        std::bind_front(FetchMetrics, member.metrics)});
+        surroundings.metrics.push_back(
+            {member.name, std::string(NameOf(member.role)),
+             std::bind_front(control::FetchMetrics, member.metrics, *credentials)});
         if (member.role != control::Role::kCompute || !resp_addresses_.empty()) continue;
         addresses.push_back(settings_.interface == "resp" ? member.resp : member.address);
       }
+    } else {
+      credentials = cluster_.ReadCredentials();
     }
     WEIR_TRY(credentials.status());
     if (addresses.empty()) return absl::NotFoundError("the cluster has no compute node");
     if (settings_.interface == "resp" && settings_.shape.connections == 0) {
       settings_.shape.connections = kConnectionsPerServer * addresses.size();
     }
-    surroundings.connect = [this, addresses, password = credentials->password](uint32_t thread) {
-      if (settings_.interface != "resp") return Client::Create({addresses, password});
-      return bench::CreateRespClient({ConnectionsOf(thread, addresses), password,
+    surroundings.connect = [this, addresses, as_client = AsClient(*credentials)](uint32_t thread) {
+      if (settings_.interface != "resp") return client::CreateClient(addresses, as_client);
+      return bench::CreateRespClient({ConnectionsOf(thread, addresses), as_client,
                                       settings_.shape.pipeline, resp_.sharded,
                                       resp_.wait_replicas});
     };

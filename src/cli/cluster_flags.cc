@@ -7,34 +7,23 @@
 #include <regex>
 
 #include "base/check.h"
+#include "local/credentials.h"
 
 namespace weir::cli {
 namespace {
 
-constexpr size_t kCredentialSizeMax = 4096;
+// What cluster.json says.
+struct Listing {
+  std::vector<std::string> etcd_urls;
+  std::vector<control::Member> members;
+  bool tls = false;
+};
 
-absl::StatusOr<std::string> ReadCredential(std::string_view flag, const std::string& path) {
-  if (path.empty()) return "";
-  std::ifstream file(path, std::ios::binary);
-  if (!file) return absl::ErrnoToStatus(errno, fmt::format("cannot read {} {}", flag, path));
-  std::string text(kCredentialSizeMax + 1, '\0');
-  text.resize(file.read(text.data(), std::ssize(text)).gcount());
-  const bool too_long = text.size() > kCredentialSizeMax;
-  if (text.ends_with('\n')) text.pop_back();
-  if (text.ends_with('\r')) text.pop_back();
-  if (text.empty() || too_long) {
-    return absl::InvalidArgumentError(
-        fmt::format("{} {} must hold from 1 to {} bytes", flag, path, kCredentialSizeMax));
-  }
-  return text;
-}
-
-void AddListed(const nlohmann::json& node, const nlohmann::json& settings,
-               control::Access& access) {
+void AddListed(const nlohmann::json& node, const nlohmann::json& settings, Listing& listing) {
   const std::string role = node.at("role");
-  if (role == "etcd") return access.etcd_endpoints.push_back(node.at("address"));
+  if (role == "etcd") return listing.etcd_urls.push_back(node.at("address"));
   const uint32_t lanes = std::stoul(settings.value(role + "-lanes", "1"));
-  access.listed_members.push_back(
+  listing.members.push_back(
       {.name = node.at("name"),
        .role = role == "compute" ? control::Role::kCompute : control::Role::kMemory,
        .address = node.at("address"),
@@ -43,28 +32,47 @@ void AddListed(const nlohmann::json& node, const nlohmann::json& settings,
        .lanes = std::clamp(lanes, 1U, control::kLaneCountMax)});
 }
 
-absl::Status ReadClusterFile(control::Access& access) {
-  const std::string path = access.local_dir + "/cluster.json";
+absl::StatusOr<Listing> ReadClusterFile(const std::string& dir) {
+  const std::string path = dir + "/cluster.json";
+  Listing listing;
   std::ifstream file(path);
   if (!file) return absl::ErrnoToStatus(errno, "no local cluster here: cannot read " + path);
   try {
     const nlohmann::json cluster = nlohmann::json::parse(file);
-    for (const auto& node : cluster.at("nodes")) AddListed(node, cluster.at("settings"), access);
+    for (const auto& node : cluster.at("nodes")) AddListed(node, cluster.at("settings"), listing);
+    listing.tls = cluster.at("settings").contains("tls");
   } catch (const std::exception& error) {
     return absl::DataLossError(fmt::format("cannot read {}: {}", path, error.what()));
   }
-  if (access.etcd_endpoints.empty()) return absl::DataLossError(path + " names no etcd");
-  return absl::OkStatus();
+  if (listing.etcd_urls.empty()) return absl::DataLossError(path + " names no etcd");
+  return listing;
+}
+
+void FillIn(io::TlsContext::Files& given, const io::TlsContext::Files& own) {
+  if (given.ca.empty()) given.ca = own.ca;
+  if (!given.cert.empty() || !given.key.empty()) return;
+  given.cert = own.cert;
+  given.key = own.key;
+}
+
+void FillIn(control::AccessFiles& given, const control::AccessFiles& own) {
+  if (given.secret.empty() && given.password.empty()) given.secret = own.secret;
+  if (given.password.empty()) given.password = own.password;
+  FillIn(given.tls, own.tls);
+  FillIn(given.etcd, own.etcd);
 }
 
 // Returns the complaint, if there is one.
 std::string NormalizeEndpoint(std::string& url) {
-  static const std::regex pattern(R"((?:http://)?((?:[\w.-]+|\[[\da-fA-F:]+\]):(\d{1,5}))/?)");
+  if (url.find('@') != std::string::npos) {
+    return "a URL must not hold a user or a password; etcd knows Weir by --etcd-cert-file";
+  }
+  static const std::regex pattern(R"(((?:https?://)?(?:[\w.-]+|\[[\da-fA-F:]+\]):(\d{1,5}))/?)");
   std::smatch match;
   if (url.size() > 300 || !std::regex_match(url, match, pattern) || stoi(match[2]) > UINT16_MAX) {
-    return Printable(url) + " is not a URL like http://HOST:PORT";
+    return Printable(url) + " is not a URL like http://HOST:PORT or https://HOST:PORT";
   }
-  url = "http://" + match.str(1);
+  url = match.str(1);
   return "";
 }
 
@@ -78,35 +86,47 @@ CLI::Option* AddEtcdEndpointsFlag(CLI::App& command, std::vector<std::string>& e
       ->transform(CLI::Validator(NormalizeEndpoint, ""));
 }
 
-void CredentialFlags::AddTo(CLI::App& command) {
-  command.add_option("--secret-file", secret_file_, "File with the cluster's secret")
-      ->type_name("FILE");
-  command.add_option("--password-file", password_file_, "File with the clients' password")
-      ->type_name("FILE");
-}
-
-absl::StatusOr<io::Credentials> CredentialFlags::Read() const {
-  const auto secret = ReadCredential("--secret-file", secret_file_);
-  WEIR_TRY(secret.status());
-  const auto password = ReadCredential("--password-file", password_file_);
-  WEIR_TRY(password.status());
-  return io::Credentials{*secret, *password};
+void AddCredentialFlags(CLI::App& command, control::AccessFiles& files) {
+  const auto add = [&](const char* name, std::string& path, const char* help) {
+    command.add_option(name, path, help)->type_name("FILE")->group("Security");
+  };
+  add("--secret-file", files.secret, "The cluster's secret");
+  add("--password-file", files.password, "The clients' password");
+  add("--tls-ca-file", files.tls.ca,
+      "Use TLS, and trust the certificates that these authorities signed");
+  add("--tls-cert-file", files.tls.cert, "The certificate to show");
+  add("--tls-key-file", files.tls.key, "Its private key");
+  add("--etcd-ca-file", files.etcd.ca, "The authorities of etcd's certificates, for https");
+  add("--etcd-cert-file", files.etcd.cert, "The certificate to show to etcd");
+  add("--etcd-key-file", files.etcd.key, "Its private key");
 }
 
 void ClusterFlags::AddTo(CLI::App& command) {
   CLI::Option* dir = command.add_option("--dir", dir_, "The folder of a local cluster");
   dir->type_name("DIR")->excludes(AddEtcdEndpointsFlag(command, etcd_endpoints_));
-  credentials_.AddTo(command);
+  AddCredentialFlags(command, files_);
 }
 
 absl::StatusOr<control::Access> ClusterFlags::Resolve() const {
   if (!given())
     return absl::InvalidArgumentError("name the cluster with --dir or --etcd-endpoints");
-  const auto credentials = credentials_.Read();
-  WEIR_TRY(credentials.status());
-  control::Access access{etcd_endpoints_, *credentials, dir_};
-  if (!dir_.empty()) WEIR_TRY(ReadClusterFile(access));
+  if (dir_.empty()) return files_.Read(etcd_endpoints_);
+  auto listing = ReadClusterFile(dir_);
+  WEIR_TRY(listing.status());
+  control::AccessFiles files = files_;
+  if (listing->tls) FillIn(files, local::AccessFilesIn(dir_));
+  auto access = files.Read(listing->etcd_urls);
+  WEIR_TRY(access.status());
+  access->local_dir = dir_;
+  access->listed_members = std::move(listing->members);
   return access;
+}
+
+absl::StatusOr<io::Credentials> ClusterFlags::ReadCredentials() const {
+  if (!given()) return files_.ReadCredentials();
+  const auto access = Resolve();
+  WEIR_TRY(access.status());
+  return access->credentials;
 }
 
 }  // namespace weir::cli

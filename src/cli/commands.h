@@ -15,5 +15,6 @@ void AddLocalCommands(CLI::App& app);   // local up, start, add, down
 void AddAdminCommands(CLI::App& app);   // status, split, move, recover
 void AddBackupCommands(CLI::App& app);  // dump, restore
 void AddBenchCommand(CLI::App& app);
+void AddTokenCommand(CLI::App& app);  // metrics-token
 
 }  // namespace weir::cli

@@ -88,6 +88,9 @@ void AddUp(CLI::App& parent) {
   flags.Size("range-size", "Split ranges larger than this (default: 1GiB)");
   flags.Size("disk-limit", "The disk that each memory node may use (default: none)");
   flags.Time("verb-latency", "Added to every batch of one-sided verbs (default: 2us)");
+  command.add_flag_callback(
+      "--tls", [given] { (*given)["tls"] = "true"; },
+      "Use TLS, a secret and a password, all made in the folder");
   for (const std::string role : {"compute", "memory"}) {
     flags
         .Number(role + "-lanes",

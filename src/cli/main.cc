@@ -45,6 +45,7 @@ int Run(const std::vector<std::string>& words) {
   weir::cli::AddAdminCommands(app);
   weir::cli::AddBackupCommands(app);
   weir::cli::AddBenchCommand(app);
+  weir::cli::AddTokenCommand(app);
   const absl::Status status = weir::cli::RunCommandLine(app, words);
   if (status.ok()) return 0;
   std::fflush(stdout);

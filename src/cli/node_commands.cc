@@ -18,7 +18,7 @@ namespace {
 template <class Options>
 struct NodeFlags {
   Options options;
-  CredentialFlags credentials;
+  control::AccessFiles files;
 };
 
 void AddAddressFlag(CLI::App& command, const std::string& name, std::string& address,
@@ -33,7 +33,7 @@ void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_p
   command.add_option("--name", node.name, "The node's name, unique in the cluster")
       ->type_name("NAME")
       ->required();
-  AddEtcdEndpointsFlag(command, node.access.etcd_endpoints)->required();
+  AddEtcdEndpointsFlag(command, node.access.etcd_endpoints.urls)->required();
   AddDurationFlag(command, "--etcd-timeout", node.etcd_timeout,
                   "How long to wait for etcd when starting");
   AddAddressFlag(command, "--listen", node.listen, "Where to serve other nodes and the C++ client");
@@ -53,14 +53,20 @@ void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_p
           "Where two replicas must hold a write before it is acknowledged")
       ->check(CLI::IsMember({"disk", "memory"}))
       ->default_str("disk");
+  command
+      .add_flag("--tls-require-client-cert", node.access.credentials.all_callers_certified,
+                "Clients and readers of the metrics must show a certificate too")
+      ->group("Security");
 }
 
 template <class Options>
 absl::Status RunUntilSignal(NodeFlags<Options>& flags,
                             absl::StatusOr<std::unique_ptr<node::Node>> (*start)(const Options&)) {
-  const auto credentials = flags.credentials.Read();
-  WEIR_TRY(credentials.status());
-  flags.options.node.access.credentials = *credentials;
+  control::Access& access = flags.options.node.access;
+  auto read = flags.files.Read(access.etcd_endpoints.urls);
+  WEIR_TRY(read.status());
+  read->credentials.all_callers_certified = access.credentials.all_callers_certified;
+  access = *std::move(read);
 
   // Threads inherit the mask, so only sigwait() sees these.
   sigset_t signals;
@@ -86,7 +92,7 @@ void AddCompute(CLI::App& app) {
   const auto flags = std::make_shared<NodeFlags<node::ComputeOptions>>();
   node::ComputeOptions& options = flags->options;
   AddCommonFlags(command, options.node, /*cores_per_lane=*/2);
-  flags->credentials.AddTo(command);
+  AddCredentialFlags(command, flags->files);
   AddAddressFlag(command, "--resp", options.resp, "Where to serve Redis clients");
   AddSizeFlag(command, "--range-size", options.range_size, "Split ranges larger than this");
   AddDurationFlag(command, "--lease-timeout", options.lease_timeout,
@@ -105,7 +111,7 @@ void AddMemory(CLI::App& app) {
   const auto flags = std::make_shared<NodeFlags<node::MemoryOptions>>();
   node::MemoryOptions& options = flags->options;
   AddCommonFlags(command, options.node, /*cores_per_lane=*/4);
-  flags->credentials.AddTo(command);
+  AddCredentialFlags(command, flags->files);
   command.add_option("--data-dir", options.data_dir, "The folder for all that the node keeps")
       ->type_name("DIR")
       ->required();

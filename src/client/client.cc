@@ -1,16 +1,18 @@
 #include "weir/client.h"
 
+#include "client/polled_client.h"
 #include "client/router.h"
 #include "io/event_loop.h"
+#include "io/tls_context.h"
 
 namespace weir {
 namespace {
 
 class PolledClient final : public Client {
  public:
-  explicit PolledClient(ClientOptions options)
-      : loop_(io::EventLoop::Create({.password = std::move(options.password)})),
-        router_(client::MakeRouter(*loop_, options.addresses)) {}
+  PolledClient(const std::vector<std::string>& addresses, io::Credentials credentials)
+      : loop_(io::EventLoop::Create(std::move(credentials))),
+        router_(client::MakeRouter(*loop_, addresses)) {}
 
   void Put(std::string_view key, std::string_view value, WriteCallback done) override {
     router_->Put(key, value, std::move(done));
@@ -55,8 +57,17 @@ class PolledClient final : public Client {
 
 }  // namespace
 
+std::unique_ptr<Client> client::CreateClient(const std::vector<std::string>& addresses,
+                                             io::Credentials credentials) {
+  return std::make_unique<PolledClient>(addresses, std::move(credentials));
+}
+
 std::unique_ptr<Client> Client::Create(ClientOptions options) {
-  return std::make_unique<PolledClient>(std::move(options));
+  io::Credentials credentials{.password = std::move(options.password)};
+  io::TlsContext::Files files{options.tls_ca_file, options.tls_cert_file, options.tls_key_file,
+                              "tls_{}_file"};
+  if (files.any()) credentials.tls = std::make_shared<io::TlsContext>(std::move(files));
+  return client::CreateClient(options.addresses, std::move(credentials));
 }
 
 }  // namespace weir

@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include "control/etcd_endpoints.h"
 #include "control/records.h"
 #include "io/event_loop.h"
 
@@ -9,7 +10,7 @@ namespace weir::control {
 
 // How to reach a cluster.
 struct Access {
-  std::vector<std::string> etcd_endpoints;  // Such as http://127.0.0.1:2379.
+  EtcdEndpoints etcd_endpoints;
   io::Credentials credentials;
   // The folder of a local cluster, for the commands that messages suggest. Otherwise empty.
   std::string local_dir;

@@ -2,13 +2,13 @@
 
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
-#include <httplib.h>
 
 #include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
 #include "base/keys.h"
+#include "control/http_client.h"
 
 // The gateway sends 64-bit numbers as strings and leaves out every field that is false, zero or
 // empty. It ignores fields that it does not know, so etcd_test.cc checks each against a real etcd.
@@ -17,7 +17,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr auto kConnectTimeout = 1s;
 constexpr auto kAnswerTimeout = 2s;
 constexpr size_t kWatchLineSizeMax = 64 * kMiB;
 // Makes a member without a leader fail at once, where it would otherwise block for seconds.
@@ -71,25 +70,23 @@ httplib::Request PostRequest(const char* path, const json& body) {
 }
 
 // Returns why the member did not answer for the cluster; empty if it did, even with a refusal.
-std::string Exchange(httplib::Client& client, httplib::Request request, httplib::Response& reply) {
-  httplib::Error error = httplib::Error::Success;
-  client.set_read_timeout(kAnswerTimeout);
+std::string Exchange(HttpClient& client, httplib::Request request, httplib::Response& reply) {
+  client->set_read_timeout(kAnswerTimeout);
   // A refusal ends with an HTTP trailer, which httplib takes for a broken connection. The body has
   // arrived by then.
-  const bool answered = client.send(request, reply, error) || reply.status >= 400;
-  if (!answered) return error == httplib::Error::Read ? "no answer" : "cannot connect";
+  std::string why = client.Send(request, reply);
+  if (!why.empty() && reply.status < 400) return why;
   return reply.status >= 500 ? Printable(reply.body) : "";
 }
 
 }  // namespace
 
-Etcd::Etcd(std::vector<std::string> endpoints) : endpoints_(std::move(endpoints)) {
+Etcd::Etcd(const EtcdEndpoints& endpoints) : endpoints_(endpoints.urls) {
   std::signal(SIGPIPE, SIG_IGN);  // httplib does not send with MSG_NOSIGNAL.
   for (const std::string& endpoint : endpoints_) {
-    auto& client = *clients_.emplace_back(std::make_unique<httplib::Client>(endpoint));
+    auto& client = **clients_.emplace_back(std::make_unique<HttpClient>(endpoint, endpoints.tls));
     client.set_keep_alive(true);
     client.set_tcp_nodelay(true);
-    client.set_connection_timeout(kConnectTimeout);
     client.set_write_timeout(kAnswerTimeout);
     client.set_default_headers({{kLeaderHeader, "true"}});
   }
@@ -114,7 +111,7 @@ absl::Status Etcd::Post(const char* path, const json& request,
         read(reply);
         return absl::OkStatus();
       } catch (const json::exception&) {
-        why = "unexpected answer " + Printable(result.body);
+        why = "this is not etcd: it answered " + Printable(result.body);
       }
     }
     failures.push_back(fmt::format("{} ({})", endpoint, why));
@@ -202,12 +199,14 @@ void Etcd::Watch(const std::string& prefix, int64_t revision, Duration silence,
     }
     return unparsed.size() <= kWatchLineSizeMax;
   };
-  clients_[current_]->set_read_timeout(silence);
-  clients_[current_]->send(request);
+  HttpClient& client = *clients_[current_];
+  client->set_read_timeout(silence);
+  httplib::Response reply;
+  client.Send(request, reply);
 }
 
 void Etcd::Interrupt() {
-  for (const auto& client : clients_) client->stop();
+  for (const auto& client : clients_) (*client)->stop();
 }
 
 }  // namespace weir::control

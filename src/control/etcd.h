@@ -11,12 +11,11 @@
 #include <vector>
 
 #include "base/types.h"
-
-namespace httplib {
-class Client;
-}
+#include "control/etcd_endpoints.h"
 
 namespace weir::control {
+
+class HttpClient;
 
 // A client of etcd's JSON gateway. Calls block, and only Interrupt() may come from another thread.
 //
@@ -43,7 +42,7 @@ class Etcd {
   // keys.
   static constexpr size_t kChangeCountMax = 48;
 
-  explicit Etcd(std::vector<std::string> endpoints);
+  explicit Etcd(const EtcdEndpoints& endpoints);
   ~Etcd();
 
   absl::StatusOr<Entry> Get(const std::string& key);
@@ -73,7 +72,7 @@ class Etcd {
   absl::StatusOr<Listing> Range(const nlohmann::json& request);
 
   std::vector<std::string> endpoints_;
-  std::vector<std::unique_ptr<httplib::Client>> clients_;
+  std::vector<std::unique_ptr<HttpClient>> clients_;
   size_t current_ = 0;
 };
 

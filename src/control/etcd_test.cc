@@ -73,8 +73,7 @@ TEST_F(EtcdTest, WatchesFromARevisionUntilItIsCompacted) {
   EXPECT_THAT(sizes, ElementsAre(100'000, -1));
 
   const std::string request = fmt::format(R"({{"revision": {}}})", revision + 3);
-  ASSERT_EQ(httplib::Client(server.endpoints()[0]).Post("/v3/kv/compaction", request, "")->status,
-            200);
+  ASSERT_EQ(httplib::Client(server.url()).Post("/v3/kv/compaction", request, "")->status, 200);
   etcd.Watch("a/", revision, 1h, collect);
   etcd.Watch("a/", revision + 3, 50ms, collect);
   EXPECT_EQ(sizes.size(), 2);
@@ -83,7 +82,7 @@ TEST_F(EtcdTest, WatchesFromARevisionUntilItIsCompacted) {
 
 TEST_F(EtcdTest, TriesEveryEndpointAndNamesThemAll) {
   const std::string dead = UnusedUrl();
-  Etcd both({dead, server.endpoints()[0]});
+  Etcd both({.urls = {dead, server.url()}});
   EXPECT_TRUE(both.Get("key").ok());
   server.Kill();
   const absl::Status status = both.Get("key").status();

@@ -14,7 +14,7 @@ namespace weir::control {
 class Membership {
  public:
   struct Options {
-    std::vector<std::string> etcd_endpoints;
+    EtcdEndpoints etcd_endpoints;
     // Its port must be bound already: that proves that an earlier node at its address is gone.
     Member member;
     bool ack_disk = true;

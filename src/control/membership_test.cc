@@ -50,9 +50,10 @@ TEST_F(MembershipTest, RefusalsNameTheirCause) {
   EXPECT_THAT(Refusal(options), HasSubstr("in use by the node at \"m0:1\""));
   options.member.role = Role::kCompute;
   EXPECT_THAT(Refusal(options), HasSubstr("belongs to a memory node"));
-  options.etcd_endpoints = {UnusedUrl()};
+  options.etcd_endpoints.urls = {UnusedUrl()};
   options.patience = 0s;
-  EXPECT_THAT(Refusal(options), HasSubstr("cannot reach etcd at " + options.etcd_endpoints[0]));
+  EXPECT_THAT(Refusal(options),
+              HasSubstr("cannot reach etcd at " + options.etcd_endpoints.urls[0]));
   EXPECT_EQ(State().members.size(), 1);
   EXPECT_TRUE(State().leases.contains("m0"));
 }

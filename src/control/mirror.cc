@@ -11,8 +11,8 @@ constexpr Duration kWatchTime = 30s;
 
 }  // namespace
 
-Mirror::Mirror(std::vector<std::string> etcd_endpoints, Listener listener)
-    : etcd_(std::move(etcd_endpoints)), listener_(std::move(listener)) {}
+Mirror::Mirror(const EtcdEndpoints& etcd_endpoints, Listener listener)
+    : etcd_(etcd_endpoints), listener_(std::move(listener)) {}
 
 Mirror::~Mirror() {
   stop_.Open();

@@ -18,7 +18,7 @@ class Mirror {
   // Runs on the mirror's thread after each change, with the keys that were written.
   using Listener = std::function<void(const ClusterState& news)>;
 
-  Mirror(std::vector<std::string> etcd_endpoints, Listener listener);
+  Mirror(const EtcdEndpoints& etcd_endpoints, Listener listener);
   ~Mirror();
 
   // Apart from construction, so that the listener may use the mirror. Must be called once.

@@ -36,7 +36,8 @@ class TestEtcd {
   TestEtcd() { Start(); }
   ~TestEtcd() { Kill(); }
 
-  std::vector<std::string> endpoints() const { return {url_}; }
+  const std::string& url() const { return url_; }
+  EtcdEndpoints endpoints() const { return {{url_}}; }
 
   void Start() {
     std::vector<std::string> words = {"etcd",

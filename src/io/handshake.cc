@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "io/tls_context.h"
 
 namespace weir::io {
 namespace {
@@ -40,8 +41,7 @@ bool Absent(std::string_view proof) { return proof.find_first_not_of('\0') == pr
 Preamble PreambleOf(bool tls) { return {.transport = static_cast<uint16_t>(tls ? 1 : 0)}; }
 
 absl::Status CheckPreamble(const Preamble& peer, const Preamble& own) {
-  // The start of a TLS record.
-  if (peer.magic[0] == 0x16 && peer.magic[1] == 0x03) {
+  if (BeginsTls({peer.magic.data(), peer.magic.size()})) {
     return absl::UnauthenticatedError("the peer speaks TLS, but this node has no --tls-cert-file");
   }
   if (peer.magic != own.magic) {

@@ -204,7 +204,7 @@ std::vector<int64_t> Stamp(const TlsContext::Files& files) {
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<TlsContext>> TlsContext::Load(Files files) {
-  if (files.ca.empty() && files.cert.empty() && files.key.empty()) return nullptr;
+  if (!files.any()) return nullptr;
   auto context = std::make_shared<TlsContext>(std::move(files));
   context->logs_ = true;
   WEIR_TRY(context->Current().status());

@@ -23,6 +23,8 @@ class TlsContext {
     std::string key;
     // How messages name the three: {} stands for ca, cert or key.
     std::string flag_pattern = "--tls-{}-file";
+
+    bool any() const { return !ca.empty() || !cert.empty() || !key.empty(); }
   };
 
   explicit TlsContext(Files files) : files_(std::move(files)) {}
@@ -54,6 +56,9 @@ void AdoptTls(SSL_CTX* to, SSL_CTX* from, const std::string& host);
 
 // The peer's certificate must name this DNS name or IP address.
 void ExpectHost(X509_VERIFY_PARAM* check, const std::string& host);
+
+// Whether a connection's first bytes are those of a TLS handshake.
+inline bool BeginsTls(std::string_view bytes) { return bytes.starts_with("\x16\x03"); }
 
 // Why TLS has failed on this thread since the last call. Empty if it has not.
 std::string TakeTlsError();

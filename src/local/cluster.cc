@@ -13,6 +13,7 @@
 #include "base/keys.h"
 #include "control/status.h"
 #include "local/cluster_file.h"
+#include "local/credentials.h"
 #include "local/launch.h"
 
 namespace weir::local {
@@ -43,8 +44,10 @@ absl::StatusOr<LockedCluster> OpenCluster(const Path& dir) {
   return LockedCluster{*std::move(lock), *std::move(layout)};
 }
 
-control::Access AccessTo(const Layout& layout) {
-  return {.etcd_endpoints = layout.EtcdEndpoints(), .local_dir = layout.dir};
+absl::StatusOr<control::ClusterStatus> StatusOf(const Layout& layout) {
+  const auto access = AccessTo(layout);
+  WEIR_TRY(access.status());
+  return control::ReadStatus(*access);
 }
 
 std::string Text(const absl::Status& status) { return std::string(status.message()); }
@@ -52,7 +55,8 @@ std::string Text(const absl::Status& status) { return std::string(status.message
 // The obstacles for Launch::Await().
 
 std::string EtcdObstacle(const Layout& layout) {
-  return Text(control::ReadMembers(AccessTo(layout)).status());
+  const auto access = AccessTo(layout);
+  return Text(access.ok() ? control::ReadMembers(*access).status() : access.status());
 }
 
 std::string NodeObstacle(const control::ClusterStatus& status, const Node& node) {
@@ -68,12 +72,12 @@ std::string OneNodeObstacle(const Layout& layout, const Node& node) {
     if (layout.Count(Role::kEtcd) == 1) return EtcdObstacle(layout);
     return Listening(layout.MetricsAddress(node)) ? "" : node.name() + " does not listen";
   }
-  const auto status = control::ReadStatus(AccessTo(layout));
+  const auto status = StatusOf(layout);
   return status.ok() ? NodeObstacle(*status, node) : Text(status.status());
 }
 
 std::string StoreObstacle(const Layout& layout) {
-  const auto status = control::ReadStatus(AccessTo(layout));
+  const auto status = StatusOf(layout);
   if (!status.ok()) return Text(status.status());
   for (const Node& node : layout.nodes) {
     if (std::string obstacle = NodeObstacle(*status, node); !obstacle.empty()) return obstacle;
@@ -155,13 +159,21 @@ std::string ShellWord(const std::string& text) {
   return "'" + absl::StrReplaceAll(text, {{"'", "'\\''"}}) + "'";
 }
 
+std::string RedisCli(const Layout& layout) {
+  if (!layout.tls()) return "redis-cli";
+  const control::AccessFiles files = AccessFilesIn(layout.dir);
+  return fmt::format("REDISCLI_AUTH=$(cat {}) redis-cli --tls --cacert {}",
+                     ShellWord(files.password), ShellWord(files.tls.ca));
+}
+
 std::string Welcome(const Layout& layout) {
   return fmt::format(
       "Weir is up: {} compute, {} memory and {} etcd nodes.\n"
-      "  Try it:   redis-cli -p {}\n"
+      "  Try it:   {} -p {}\n"
       "  Stop it:  {} local down --dir {}",
       layout.Count(Role::kCompute), layout.Count(Role::kMemory), layout.Count(Role::kEtcd),
-      NumberIn(layout.settings, "base-port"), ShellWord(OwnProgram()), ShellWord(layout.dir));
+      RedisCli(layout), NumberIn(layout.settings, "base-port"), ShellWord(OwnProgram()),
+      ShellWord(layout.dir));
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "base/units.h"
 #include "local/cluster_file.h"
+#include "local/credentials.h"
 
 namespace weir::local {
 namespace {
@@ -90,6 +91,7 @@ Launch::Launch(Layout& layout, Duration timeout)
 absl::Status Launch::Start(Node& node) {
   const absl::StatusOr<Path> program = node.role == Role::kEtcd ? FindEtcd() : OwnProgram();
   WEIR_TRY(program.status());
+  WEIR_TRY(MakeCredentials(layout_));
   std::vector<std::string> argv = layout_.Arguments(node);
   argv.insert(argv.begin(), *program);
 

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <random>
 
+#include "local/credentials.h"
+
 namespace weir::local {
 namespace {
 
@@ -25,7 +27,7 @@ std::string HostPort(const Layout& layout, PortBlock block, uint64_t index) {
 }
 
 std::string Url(const Layout& layout, PortBlock block, uint64_t index) {
-  return "http://" + HostPort(layout, block, index);
+  return (layout.tls() ? "https://" : "http://") + HostPort(layout, block, index);
 }
 
 std::vector<std::string> EtcdArguments(const Layout& layout, const Node& node) {
@@ -146,7 +148,10 @@ std::vector<std::string> Layout::EtcdEndpoints() const {
 }
 
 std::vector<std::string> Layout::Arguments(const Node& node) const {
-  return node.role == Role::kEtcd ? EtcdArguments(*this, node) : WeirArguments(*this, node);
+  auto arguments =
+      node.role == Role::kEtcd ? EtcdArguments(*this, node) : WeirArguments(*this, node);
+  std::ranges::move(CredentialArguments(*this, node.role), std::back_inserter(arguments));
+  return arguments;
 }
 
 }  // namespace weir::local

@@ -42,6 +42,7 @@ struct Layout {
   static Layout Create(Path dir, Settings settings);
   Node& Add(Role role);
   uint64_t Count(Role role) const;
+  bool tls() const { return settings.contains("tls"); }
 
   // Where Weir's own protocols are served; for etcd, its client URL.
   std::string Address(const Node& node) const;

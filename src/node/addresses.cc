@@ -6,6 +6,8 @@
 
 #include "base/check.h"
 #include "io/listener.h"
+#include "io/socket.h"
+#include "io/tls_context.h"
 
 namespace weir::node {
 namespace {
@@ -28,6 +30,19 @@ absl::Status CheckName(const std::string& name) {
   return absl::InvalidArgumentError(
       fmt::format("--name {} is not 1 to {} letters, digits, dots, dashes and underscores",
                   Printable(name), kNameSizeMax));
+}
+
+absl::Status CheckTls(const NodeOptions& options) {
+  const io::Credentials& credentials = options.access.credentials;
+  if (!credentials.tls) {
+    if (!credentials.all_callers_certified) return absl::OkStatus();
+    return absl::InvalidArgumentError(
+        "--tls-require-client-cert needs --tls-ca-file, --tls-cert-file and --tls-key-file");
+  }
+  WEIR_TRY(credentials.tls->RequireNodeAt(io::HostOf(Advertised(options))));
+  if (!credentials.secret.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      "a node with TLS needs --secret-file too, or any client could act as a node");
 }
 
 }  // namespace
@@ -69,7 +84,13 @@ absl::Status CheckExposure(const NodeOptions& options, const std::string& resp) 
         "other nodes cannot connect to {}: give their way to this node with --advertise HOST:PORT",
         Advertised(options)));
   }
-  return absl::OkStatus();
+  return CheckTls(options);
+}
+
+absl::Status Blame(std::string_view flag, const absl::Status& status) {
+  if (status.ok()) return status;
+  return {status.code(),
+          fmt::format("{}; give {} another address", std::string(status.message()), flag)};
 }
 
 std::string PublicAddress(const NodeOptions& options, const std::string& listen, uint16_t port) {

@@ -12,8 +12,12 @@ struct HostAndPort {
 absl::StatusOr<HostAndPort> ParseAddress(const std::string& address);
 
 // Refuses a malformed name or address, and any address beyond loopback without the credentials
-// that guard it. `resp` is empty for a memory node.
+// that guard it, and a certificate that peers would reject.
+// `resp` is empty for a memory node.
 absl::Status CheckExposure(const NodeOptions& options, const std::string& resp);
+
+// Adds the flag to a failure's message.
+absl::Status Blame(std::string_view flag, const absl::Status& status);
 
 // Where other machines reach a port that the node has bound for `listen`. The options must have
 // passed CheckExposure().

@@ -22,6 +22,8 @@ constexpr uint64_t kRangeSizeMin = 256 * kKiB;
 constexpr Duration kLeaseTimeoutMin = 2ms;
 constexpr Duration kLeaseTimeoutMax = 60s;
 constexpr Duration kTurnSpacingMax = 2ms;
+constexpr const char* kTlsDemand =
+    "-ERR this port needs TLS, as with redis-cli --tls --cacert FILE\r\n";
 
 class ComputeNode final : public Node {
  public:
@@ -78,12 +80,13 @@ class ComputeNode final : public Node {
     const NodeOptions& node = options_.node;
     auto listener = io::Listener::Open(door_, node.listen, node.access.credentials,
                                        [this](const auto& guest) { return Direct(guest); });
-    WEIR_TRY(listener.status());
+    WEIR_TRY(Blame("--listen", listener.status()));
     listener_ = *std::move(listener);
-    listener = io::Listener::OpenPlain(door_, options_.resp, [this] { return DirectResp(); });
-    WEIR_TRY(listener.status());
+    listener = io::Listener::OpenPlain(door_, options_.resp, [this] { return DirectResp(); },
+                                       {node.access.credentials, kTlsDemand});
+    WEIR_TRY(Blame("--resp", listener.status()));
     resp_listener_ = *std::move(listener);
-    return metrics_.Open(node.metrics);
+    return Blame("--metrics", metrics_.Open(node.metrics));
   }
 
   void AddLane(const Seat& seat) {
@@ -131,7 +134,7 @@ class ComputeNode final : public Node {
   size_t resp_connection_count_ = 0;
   std::unique_ptr<io::Listener> listener_;
   std::unique_ptr<io::Listener> resp_listener_;
-  MetricsServer metrics_{door_};
+  MetricsServer metrics_{door_, control::Role::kCompute, options_.node.access.credentials};
   std::unique_ptr<control::Membership> membership_;
   std::optional<control::Controller> controller_;
 };

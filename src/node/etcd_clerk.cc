@@ -15,9 +15,9 @@ constexpr int kMarkVersion = 1;
 
 }  // namespace
 
-EtcdClerk::EtcdClerk(std::vector<std::string> etcd_endpoints, std::string cluster_id,
+EtcdClerk::EtcdClerk(const control::EtcdEndpoints& etcd_endpoints, std::string cluster_id,
                      const std::string& node_name)
-    : etcd_(std::move(etcd_endpoints)),
+    : etcd_(etcd_endpoints),
       cluster_id_(std::move(cluster_id)),
       key_(control::kKeyPrefix + "journals/" + node_name) {}
 

@@ -17,7 +17,7 @@ namespace weir::node {
 // never accuses a disk wrongly. It also looks up the addresses that repairs ask for.
 class EtcdClerk {
  public:
-  EtcdClerk(std::vector<std::string> etcd_endpoints, std::string cluster_id,
+  EtcdClerk(const control::EtcdEndpoints& etcd_endpoints, std::string cluster_id,
             const std::string& node_name);
   ~EtcdClerk() { Stop(); }
 

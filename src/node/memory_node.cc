@@ -77,12 +77,13 @@ class MemoryNode final : public Node {
  private:
   absl::Status OpenPorts() {
     const NodeOptions& node = options_.node;
-    auto listener =
-        io::Listener::Open(door_, node.listen, {.secret = node.access.credentials.secret},
-                           [this](const auto& guest) { return Direct(guest); });
-    WEIR_TRY(listener.status());
+    io::Credentials credentials = node.access.credentials;
+    credentials.password.clear();
+    auto listener = io::Listener::Open(door_, node.listen, credentials,
+                                       [this](const auto& guest) { return Direct(guest); });
+    WEIR_TRY(Blame("--listen", listener.status()));
     listener_ = *std::move(listener);
-    return metrics_.Open(node.metrics);
+    return Blame("--metrics", metrics_.Open(node.metrics));
   }
 
   // Touches no data until the folders are known to be this node's, in this cluster.
@@ -190,7 +191,7 @@ class MemoryNode final : public Node {
   std::optional<EtcdClerk> clerk_;
   std::optional<lease::Registrar> registrar_;
   std::unique_ptr<io::Listener> listener_;
-  MetricsServer metrics_{door_};
+  MetricsServer metrics_{door_, control::Role::kMemory, options_.node.access.credentials};
   std::unique_ptr<control::Membership> membership_;
 };
 

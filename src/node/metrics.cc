@@ -1,9 +1,12 @@
 #include "node/metrics.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include "base/check.h"
 #include "base/types.h"
+#include "io/tls_context.h"
 #include "node/metrics_page.h"
 
 namespace weir::node {
@@ -13,21 +16,35 @@ constexpr size_t kVisitCountMax = 256;
 constexpr size_t kRequestSizeMax = 16 * kKiB;
 constexpr Duration kVisitTime = 5s;
 
-std::string Answer(std::string_view request) {
-  const bool found = request.starts_with("GET /metrics ") || request.starts_with("GET /metrics?");
-  const std::string body = found ? MetricsPage() : "Try /metrics\n";
+std::string Reply(std::string_view status, std::string_view body, std::string_view header = "") {
   return fmt::format(
       "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\n"
-      "Connection: close\r\n\r\n{}",
-      found ? "200 OK" : "404 Not Found", body.size(), body);
+      "{}Connection: close\r\n\r\n{}",
+      status, body.size(), header, body);
+}
+
+std::string BearerToken(std::string_view request) {
+  for (const auto line : absl::StrSplit(std::string(request), "\r\n")) {
+    const std::vector<std::string> words =
+        absl::StrSplit(line, absl::ByAnyChar(": \t"), absl::SkipEmpty());
+    if (words.size() == 3 && absl::EqualsIgnoreCase(words[0], "Authorization") &&
+        absl::EqualsIgnoreCase(words[1], "Bearer")) {
+      return words[2];
+    }
+  }
+  return "";
 }
 
 }  // namespace
 
 absl::Status MetricsServer::Open(const std::string& address) {
-  auto listener = io::Listener::OpenPlain(loop_, address, [this] {
-    return io::Listener::Destination{&loop_, [this](auto stream) { Accept(std::move(stream)); }};
-  });
+  auto listener = io::Listener::OpenPlain(
+      loop_, address,
+      [this] {
+        return io::Listener::Destination{&loop_,
+                                         [this](auto stream) { Accept(std::move(stream)); }};
+      },
+      {credentials_, Reply("400 Bad Request", "This port needs TLS: use https://\n")});
   WEIR_TRY(listener.status());
   listener_ = *std::move(listener);
   return absl::OkStatus();
@@ -39,6 +56,22 @@ void MetricsServer::Accept(std::unique_ptr<io::Stream> stream) {
   visits_.Find(id)->id = id;
 }
 
+bool MetricsServer::Admits(std::string_view request) const {
+  if (credentials_.secret.empty() && credentials_.password.empty()) return true;
+  const std::string token = BearerToken(request);
+  return !token.empty() && (io::SameSignature(token, io::MetricsToken(credentials_.secret)) ||
+                            io::SameSignature(token, io::MetricsToken(credentials_.password)));
+}
+
+std::string MetricsServer::Answer(std::string_view request) const {
+  if (!Admits(request)) {
+    return Reply("401 Unauthorized", "Send the bearer token that `weir metrics-token` prints\n",
+                 "WWW-Authenticate: Bearer\r\n");
+  }
+  const bool found = request.starts_with("GET /metrics ") || request.starts_with("GET /metrics?");
+  return found ? Reply("200 OK", MetricsPage(role_)) : Reply("404 Not Found", "Try /metrics\n");
+}
+
 MetricsServer::Visit::Visit(MetricsServer& owner, std::unique_ptr<io::Stream> connection)
     : server(owner), stream(std::move(connection)), deadline(owner.loop_, [this] { End(); }) {
   stream->Start(*this);
@@ -48,10 +81,13 @@ MetricsServer::Visit::Visit(MetricsServer& owner, std::unique_ptr<io::Stream> co
 size_t MetricsServer::Visit::OnData(std::string_view bytes) {
   if (answered || bytes.size() > kRequestSizeMax) {
     End();
+  } else if (io::BeginsTls(bytes)) {
+    stream->Output().Append(Reply("400 Bad Request", "This port has no TLS: use http://\n"));
+    answered = true;
   } else if (bytes.find("\r\n\r\n") == std::string_view::npos) {
     return 0;
   } else {
-    stream->Output().Append(Answer(bytes));
+    stream->Output().Append(server.Answer(bytes));
     answered = true;
   }
   return bytes.size();

@@ -1,16 +1,19 @@
 #pragma once
 
 #include "base/slot_table.h"
+#include "control/records.h"
 #include "io/listener.h"
 
 namespace weir::node {
 
 // Serves the process's counters at /metrics, in Prometheus's text format. It speaks just enough
 // HTTP for that, because cpp-httplib's server buffers a request line of any length.
+// With a secret or a password, it demands the token of either.
 // Destroy it as a listener: after its loop has stopped.
 class MetricsServer {
  public:
-  explicit MetricsServer(io::EventLoop& loop) : loop_(loop) {}
+  MetricsServer(io::EventLoop& loop, control::Role role, io::Credentials credentials)
+      : loop_(loop), role_(role), credentials_(std::move(credentials)) {}
 
   absl::Status Open(const std::string& address);
   uint16_t port() const { return listener_->port(); }
@@ -31,8 +34,12 @@ class MetricsServer {
   };
 
   void Accept(std::unique_ptr<io::Stream> stream);
+  bool Admits(std::string_view request) const;
+  std::string Answer(std::string_view request) const;
 
   io::EventLoop& loop_;
+  const control::Role role_;
+  const io::Credentials credentials_;
   SlotTable<Visit> visits_;
   std::unique_ptr<io::Listener> listener_;
 };
