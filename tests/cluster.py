@@ -141,6 +141,7 @@ class Cluster:
             url = url.replace("http", "https")
             headers = {"Authorization": "Bearer " + self.credential("metrics-token")}
             context = ssl.create_default_context(cafile=self.tls / "ca.crt")
+            context.load_cert_chain(self.tls / "client.crt", self.tls / "client.key")
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}),
                                              urllib.request.HTTPSHandler(context=context))
         with direct.open(urllib.request.Request(url, headers=headers), timeout=30) as page:

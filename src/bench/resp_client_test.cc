@@ -41,7 +41,7 @@ class RespClientTest : public testing::Test {
   RespClientTest() { network_.ListenPlain(); }
 
   void Connect(size_t pipeline = 0, const std::string& password = "") {
-    client_ = CreateRespClient({{network_.address()}, password, pipeline});
+    client_ = CreateRespClient({{network_.address()}, {.password = password}, pipeline});
   }
   void Await(const std::function<bool()>& done) {
     ASSERT_TRUE(network_.TurnUntil([&] {

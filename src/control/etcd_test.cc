@@ -87,7 +87,7 @@ TEST_F(EtcdTest, TriesEveryEndpointAndNamesThemAll) {
   server.Kill();
   const absl::Status status = both.Get("key").status();
   EXPECT_TRUE(absl::IsUnavailable(status));
-  EXPECT_THAT(status.ToString(), AllOf(HasSubstr(dead), HasSubstr(server.endpoints()[0])));
+  EXPECT_THAT(status.ToString(), AllOf(HasSubstr(dead), HasSubstr(server.url())));
   server.Start();
   EXPECT_TRUE(both.Get("key").ok());
 }

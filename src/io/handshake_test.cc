@@ -1,32 +1,11 @@
 #include "io/handshake.h"
 
-#include "io/test_peer.h"
+#include "io/test_meeting.h"
 
 namespace weir::io {
 namespace {
 
 using testing::HasSubstr;
-
-// "trusted", "untrusted", or why the caller's stream closed.
-std::string Meet(const Credentials& caller, const Credentials& node, Service service,
-                 uint32_t lane = 5) {
-  TestNetwork network(caller);
-  network.Listen(node);
-  const TestPeer peer(network.loop->Dial({network.address(), service, lane}));
-  peer.stream->Output().Append("payload");
-  EXPECT_TRUE(network.TurnUntil([&] { return peer.closed || peer.stream->ever_connected(); }));
-  if (peer.closed) {
-    EXPECT_EQ(peer.stream->unsent(), 7);
-    return peer.closed->ToString();
-  }
-  EXPECT_EQ(network.guests.at(0).service, service);
-  EXPECT_EQ(network.guests.at(0).lane, lane);
-  return network.guests.at(0).trusted ? "trusted" : "untrusted";
-}
-
-auto Refused(const std::string& cause) {
-  return testing::AllOf(testing::StartsWith("UNAUTHENTICATED"), HasSubstr(cause));
-}
 
 TEST(Handshake, AdmitsByTheCredentialProved) {
   const Credentials both{"s", "p"};
@@ -55,19 +34,6 @@ TEST(Handshake, TheNodeMustProveItselfToo) {
   EXPECT_THAT(Meet({.secret = "s"}, {}, Service::kVerbs), Refused("did not prove"));
   EXPECT_THAT(Meet({.password = "p"}, {}, Service::kOwner), Refused("did not prove"));
   EXPECT_THAT(Meet({"s", "p"}, {.password = "p"}, Service::kOwner), Refused("did not prove"));
-}
-
-// Passes on all the bytes, and returns the answers.
-absl::StatusOr<std::string> Feed(Handshake& side, std::string_view bytes) {
-  std::string answers;
-  while (!bytes.empty()) {
-    const size_t size = side.wanted();
-    auto answer = side.Next(bytes.substr(0, size));
-    if (!answer.ok()) return answer;
-    answers += *answer;
-    bytes.remove_prefix(size);
-  }
-  return answers;
 }
 
 TEST(Handshake, AProofHoldsNoSecretAndWorksOnce) {

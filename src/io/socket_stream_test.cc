@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include "io/test_peer.h"
+#include "io/test_tls.h"
 
 namespace weir::io {
 namespace {
@@ -16,10 +17,15 @@ std::string Noise(size_t size) {
   return bytes;
 }
 
-class Connected : public testing::Test, public TestNetwork {
+class Connected : TestAuthority, public testing::TestWithParam<bool>, public TestNetwork {
  protected:
+  Connected() : TestNetwork(credentials()) {}
+
+  static bool tls() { return GetParam(); }
+  Credentials credentials() const { return tls() ? WithTls(Issue("node")) : Credentials(); }
+
   void SetUp() override {
-    Listen();
+    Listen(credentials());
     caller_.emplace(loop->Dial({address(), Service::kVerbs}));
     ASSERT_TRUE(TurnUntil([&] { return !accepted.empty() && caller().stream->ever_connected(); }));
   }
@@ -31,18 +37,21 @@ class Connected : public testing::Test, public TestNetwork {
   std::optional<TestPeer> caller_;
 };
 
-TEST_F(Connected, CarriesBytesBothWaysAndCountsThem) {
+INSTANTIATE_TEST_SUITE_P(PlainAndTls, Connected, testing::Bool());
+
+TEST_P(Connected, CarriesBytesBothWaysAndCountsThem) {
   const uint64_t sent = CounterValue("weir_net_verbs_sent_bytes_total");
   const uint64_t received = CounterValue("weir_net_verbs_received_bytes_total");
   caller().stream->Output().Append("question");
   node().stream->Output().Append("answer");
   ASSERT_TRUE(
       TurnUntil([&] { return node().received == "question" && caller().received == "answer"; }));
-  EXPECT_EQ(CounterValue("weir_net_verbs_sent_bytes_total") - sent, 14);
-  EXPECT_EQ(CounterValue("weir_net_verbs_received_bytes_total") - received, 14);
+  const uint64_t size = tls() ? 14 + 2 * 22 : 14;  // A record adds 22 bytes.
+  EXPECT_EQ(CounterValue("weir_net_verbs_sent_bytes_total") - sent, size);
+  EXPECT_EQ(CounterValue("weir_net_verbs_received_bytes_total") - received, size);
 }
 
-TEST_F(Connected, OffersUnusedBytesAgainWhateverTheFrameSize) {
+TEST_P(Connected, OffersUnusedBytesAgainWhateverTheFrameSize) {
   for (const size_t frame_size : {7, 5'000, 100'000, 6'000'000}) {
     const std::string bytes = Noise(12'000'000 / frame_size * frame_size);
     node().received.clear();
@@ -53,7 +62,7 @@ TEST_F(Connected, OffersUnusedBytesAgainWhateverTheFrameSize) {
   }
 }
 
-TEST_F(Connected, APausedReaderBacksUpTheWriterUntilItResumes) {
+TEST_P(Connected, APausedReaderBacksUpTheWriterUntilItResumes) {
   const std::string bytes = Noise(48 * kMiB);
   node().stream->Pause(true);
   caller().stream->Output().Append(bytes);
@@ -67,7 +76,7 @@ TEST_F(Connected, APausedReaderBacksUpTheWriterUntilItResumes) {
   EXPECT_EQ(caller().drained_count, 1);
 }
 
-TEST_F(Connected, ResumingOffersUnusedInputWithoutNewBytes) {
+TEST_P(Connected, ResumingOffersUnusedInputWithoutNewBytes) {
   node().on_data = [&](std::string_view /*bytes*/) {
     node().stream->Pause(true);
     return 1;
@@ -80,13 +89,13 @@ TEST_F(Connected, ResumingOffersUnusedInputWithoutNewBytes) {
   }
 }
 
-TEST_F(Connected, APausedStreamHearsOfOutputThatWentAtOnce) {
+TEST_P(Connected, APausedStreamHearsOfOutputThatWentAtOnce) {
   node().stream->Output().Append("reply");
   node().stream->Pause(true);
   EXPECT_TRUE(TurnUntil([&] { return node().drained_count == 1; }));
 }
 
-TEST_F(Connected, BytesOutlastAStreamDestroyedInItsCallback) {
+TEST_P(Connected, BytesOutlastAStreamDestroyedInItsCallback) {
   const std::string bytes = Noise(kMiB);
   node().on_data = [&](std::string_view data) -> size_t {
     if (data.size() < bytes.size()) return 0;
@@ -99,7 +108,7 @@ TEST_F(Connected, BytesOutlastAStreamDestroyedInItsCallback) {
   EXPECT_FALSE(node().closed);
 }
 
-TEST_F(Connected, APausedStreamNoticesAReset) {
+TEST_P(Connected, APausedStreamNoticesAReset) {
   node().stream->Pause(true);
   caller().stream->Pause(true);
   node().stream->Output().Append("left unread");
@@ -108,7 +117,7 @@ TEST_F(Connected, APausedStreamNoticesAReset) {
   EXPECT_TRUE(TurnUntil([&] { return node().closed.has_value(); }));
 }
 
-TEST_F(Connected, AnIdleStreamGivesItsBufferBack) {
+TEST_P(Connected, AnIdleStreamGivesItsBufferBack) {
   caller().stream->Output().Append(Noise(kMiB));
   EXPECT_TRUE(TurnUntil([&] { return caller().stream->Output().capacity() == 0; }));
   EXPECT_EQ(node().received.size(), kMiB);

@@ -20,6 +20,8 @@ constexpr const char* kSuites13 =
     "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256";
 constexpr const char* kSuites12 = "ECDHE+AES128+AESGCM:ECDHE+AESGCM:ECDHE+CHACHA20";
 
+Gauge expiry("weir_tls_certificate_expiry_timestamp_seconds", "When the node's certificate expires, since 1970. 0 without TLS.");
+
 using Chain = Owned<STACK_OF(X509)>;
 
 // OpenSSL's queue of errors says only that a certificate was rejected.
@@ -67,6 +69,12 @@ void SetRules(SSL_CTX* context) {
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+}
+
+int64_t ExpiryOf(const X509* certificate) {
+  std::tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
+  return timegm(&time);
 }
 
 // One of the three files.
@@ -143,7 +151,7 @@ absl::Status Show(SSL_CTX* context, PemFile& cert, PemFile& key) {
   if (X509_check_private_key(own.get(), private_key->get()) != 1) {
     return key.Complain("is not the key of " + cert.name());
   }
-  if (X509_cmp_current_time(X509_get0_notAfter(own.get())) < 0) return cert.Complain("has expired");
+  if (ExpiryOf(own.get()) < std::time(nullptr)) return cert.Complain("has expired");
   ERR_clear_error();
   if (SSL_CTX_use_cert_and_key(context, own.get(), private_key->get(), chain->get(), 1) != 1) {
     return cert.Complain("cannot be used: " + TakeTlsError());
@@ -203,6 +211,8 @@ std::vector<int64_t> Stamp(const TlsContext::Files& files) {
 
 }  // namespace
 
+TlsContext::TlsContext(Files files) : files_(std::move(files)), expiry_(expiry) {}
+
 absl::StatusOr<std::shared_ptr<TlsContext>> TlsContext::Load(Files files) {
   if (!files.any()) return nullptr;
   auto context = std::make_shared<TlsContext>(std::move(files));
@@ -240,8 +250,10 @@ absl::Status TlsContext::Reload() {
   auto built = Build(files_, node_host_);
   ERR_clear_error();
   trouble_ = built.status();
-  if (built.ok()) current_ = *std::move(built);
-  return trouble_;
+  WEIR_TRY(trouble_);
+  current_ = *std::move(built);
+  if (!node_host_.empty()) expiry_.Set(ExpiryOf(SSL_CTX_get0_certificate(current_.get())));
+  return absl::OkStatus();
 }
 
 void AdoptTls(SSL_CTX* to, SSL_CTX* from, const std::string& host) {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/gauge.h"
 #include "base/types.h"
 
 namespace weir::io {
@@ -27,7 +28,7 @@ class TlsContext {
     bool any() const { return !ca.empty() || !cert.empty() || !key.empty(); }
   };
 
-  explicit TlsContext(Files files) : files_(std::move(files)) {}
+  explicit TlsContext(Files files);
   // Null if no file is named. Unlike the constructor, it fails if they cannot be used, and has
   // renewals logged.
   static absl::StatusOr<std::shared_ptr<TlsContext>> Load(Files files);
@@ -49,6 +50,7 @@ class TlsContext {
   absl::Status trouble_;
   std::vector<int64_t> stamp_;  // Of the files, when they were last read.
   Instant next_look_;
+  Gauge::Part expiry_;
 };
 
 // Gives another library's client the trust, the certificate and the rules of `from`.

@@ -11,7 +11,7 @@ namespace weir::io {
 namespace {
 
 // AES-GCM's margin of safety ends at about 360 GiB a key, which a busy link sends within an hour.
-constexpr uint64_t kKeySizeMax = 4 * kGiB;
+constexpr uint64_t kKeySizeMax = kGiB;
 // Of records without payload in one read. Each may ask for a new key, which is costly to make.
 constexpr size_t kIdleRecordCountMax = 32;
 

@@ -64,6 +64,7 @@ bool MetricsServer::Admits(std::string_view request) const {
 }
 
 std::string MetricsServer::Answer(std::string_view request) const {
+  if (io::BeginsTls(request)) return Reply("400 Bad Request", "This port has no TLS\n");
   if (!Admits(request)) {
     return Reply("401 Unauthorized", "Send the bearer token that `weir metrics-token` prints\n",
                  "WWW-Authenticate: Bearer\r\n");
@@ -79,16 +80,13 @@ MetricsServer::Visit::Visit(MetricsServer& owner, std::unique_ptr<io::Stream> co
 }
 
 size_t MetricsServer::Visit::OnData(std::string_view bytes) {
-  if (answered || bytes.size() > kRequestSizeMax) {
+  if (bytes.size() > kRequestSizeMax) {
     End();
-  } else if (io::BeginsTls(bytes)) {
-    stream->Output().Append(Reply("400 Bad Request", "This port has no TLS: use http://\n"));
-    answered = true;
-  } else if (bytes.find("\r\n\r\n") == std::string_view::npos) {
-    return 0;
-  } else {
+  } else if (io::BeginsTls(bytes) || bytes.find("\r\n\r\n") != std::string_view::npos) {
     stream->Output().Append(server.Answer(bytes));
-    answered = true;
+    stream->Pause(true);
+  } else {
+    return 0;
   }
   return bytes.size();
 }

@@ -19,10 +19,11 @@ class MetricsServer {
   uint16_t port() const { return listener_->port(); }
 
  private:
-  // One request. The connection lasts until the peer closes it, or for a few seconds.
+  // One request. The connection lasts until the answer is sent, or for a few seconds.
   struct Visit final : io::Stream::Receiver {
     Visit(MetricsServer& owner, std::unique_ptr<io::Stream> connection);
     size_t OnData(std::string_view bytes) override;
+    void OnDrained() override { End(); }
     void OnClose(const absl::Status& /*reason*/) override { End(); }
     void End() { server.visits_.Remove(id); }
 
@@ -30,7 +31,6 @@ class MetricsServer {
     uint64_t id = 0;
     std::unique_ptr<io::Stream> stream;
     io::Timer deadline;
-    bool answered = false;
   };
 
   void Accept(std::unique_ptr<io::Stream> stream);
