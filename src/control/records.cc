@@ -5,6 +5,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/format_version.h"
+
 namespace weir::control {
 namespace {
 
@@ -24,9 +26,13 @@ std::string Versioned(json value) {
 
 // The parsers throw; ClusterState::Apply() turns that into a status.
 
+struct OtherVersion {
+  uint64_t found = 0;
+};
+
 json Parse(const std::string& text) {
   json value = json::parse(text);
-  if (value.at("version") != kVersion) throw std::invalid_argument("unknown format version");
+  if (const uint64_t found = value.at("version"); found != kVersion) throw OtherVersion{found};
   return value;
 }
 
@@ -114,6 +120,8 @@ absl::Status ClusterState::Apply(const std::string& key, const std::optional<std
     Update(drains, key.substr(kDrainPrefix.size()), value, ParseNode);
   }
   return absl::OkStatus();
+} catch (const OtherVersion& version) {
+  return CheckVersion(Printable(key) + " in etcd", version.found, kVersion);
 } catch (const std::exception& error) {
   return absl::DataLossError(
       fmt::format("cannot read {} in etcd: {}", Printable(key), Printable(error.what())));

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/format_version.h"
 #include "base/hash.h"
 
 namespace weir::io {
@@ -73,10 +74,7 @@ absl::StatusOr<std::string> LoadSmallFile(Disk& disk, const std::string& name) {
       header.checksum != Checksum(image, header.size)) {
     return Damaged(name, "its checksum does not match");
   }
-  if (header.version != kVersion) {
-    return absl::FailedPreconditionError(fmt::format(
-        "{} has format version {}, but this build reads {}", name, header.version, kVersion));
-  }
+  WEIR_TRY(CheckVersion(name, header.version, kVersion));
   return std::string(image.view().substr(sizeof header, header.size));
 }
 

@@ -1,11 +1,10 @@
 #include "journal/frame_reader.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <bit>
 
 #include "base/check.h"
+#include "base/format_version.h"
 
 namespace weir::journal {
 namespace {
@@ -65,11 +64,7 @@ absl::StatusOr<std::optional<Frame>> FrameReader::ReadHere() {
   }
 
   header = Load<FrameHeader>(bytes->data());
-  if (header.version != kFormatVersion) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} has format version {}, but this build reads {}", FileName(number_),
-                    header.version, kFormatVersion));
-  }
+  WEIR_TRY(CheckVersion(FileName(number_), header.version, kFormatVersion));
   size_claimed_ = header.file_size;
   position_ += FrameSize(header.entries_size);
   return Frame{header, {bytes->data() + sizeof header, header.entries_size}, mended};

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/counter.h"
+#include "base/format_version.h"
 #include "journal/frame_reader.h"
 
 namespace weir::journal {
@@ -78,9 +79,8 @@ class Recovery {
       end_cut_ = used_.empty() && options.offset_min > 0;
     } else {
       WEIR_TRY(saved.status());
-      if (!Decode(*saved, extent_) || extent_.version != kFormatVersion) {
-        return absl::FailedPreconditionError("the journal was written by another version of Weir");
-      }
+      WEIR_TRY(CheckLeadingVersion("the journal", *saved, kFormatVersion));
+      if (!Decode(*saved, extent_)) return absl::DataLossError("the journal's extent is malformed");
     }
     extent_.durable_end = std::max(extent_.durable_end, options.durable_end_min);
     // A crash may have kept files that were being removed.

@@ -5,13 +5,12 @@
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
+#include "base/format_version.h"
 
 namespace weir::local {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-constexpr int kFormatVersion = 1;
 
 Json ToJson(const Layout& layout, const Node& node) {
   Json entry = {{"name", node.name()}, {"role", NameOf(node.role)}};
@@ -28,10 +27,7 @@ Json ToJson(const Layout& layout, const Node& node) {
 
 // Throws if a field is missing or has the wrong type.
 absl::StatusOr<Layout> FromJson(const Path& dir, const Json& file) {
-  if (const int version = file.at("version"); version != kFormatVersion) {
-    return absl::FailedPreconditionError(
-        fmt::format("it has version {}, and this program reads {}", version, kFormatVersion));
-  }
+  WEIR_TRY(CheckVersion("it", file.at("version"), kClusterFileVersion));
   Layout layout{dir, file.at("settings").get<Settings>(), file.at("etcd_token")};
   WEIR_TRY(CheckSettings(layout.settings));
   for (const Json& entry : file.at("nodes")) {
@@ -71,7 +67,7 @@ absl::StatusOr<Layout> LoadLayout(const Path& dir) {
 }
 
 absl::Status SaveLayout(const Layout& layout) {
-  Json file = {{"version", kFormatVersion},
+  Json file = {{"version", kClusterFileVersion},
                {"settings", layout.settings},
                {"etcd_token", layout.etcd_token}};
   for (const Node& node : layout.nodes) file["nodes"].push_back(ToJson(layout, node));

@@ -6,6 +6,8 @@
 
 namespace weir::local {
 
+inline constexpr int kClusterFileVersion = 1;
+
 Path ClusterFile(const Path& dir);
 
 // NotFound if the folder holds no cluster.

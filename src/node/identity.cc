@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "base/format_version.h"
 #include "base/keys.h"
 
 namespace weir::node {
@@ -23,12 +24,12 @@ absl::StatusOr<std::string> ReadIdentity(io::Disk& disk, const std::string& fold
     return "";
   }
   WEIR_TRY(contents.status());
+  WEIR_TRY(CheckLeadingVersion(folder + "/" + kFileName, *contents, kVersion));
   uint8_t version = 0;
   std::string cluster_id;
   std::string owner;
-  if (!Decode(*contents, version, cluster_id, owner) || version != kVersion) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} was written by another version of Weir", folder));
+  if (!Decode(*contents, version, cluster_id, owner)) {
+    return absl::DataLossError(fmt::format("{}/{} is malformed", folder, kFileName));
   }
   if (owner != node_name) {
     return absl::FailedPreconditionError(fmt::format("{} holds the data of the node {}, not of {}",

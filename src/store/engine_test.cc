@@ -286,7 +286,7 @@ TEST_F(EngineTest, AnUnknownFormatStopsTheStartAndRemovesNothing) {
   ASSERT_TRUE(io::SaveSmallFile(*rig_.disk, name, contents).ok());
   const size_t count = rig_.CountSortedFiles();
   rig_.engine = nullptr;
-  EXPECT_TRUE(absl::IsUnimplemented(
+  EXPECT_TRUE(absl::IsFailedPrecondition(
       Engine::Open(*rig_.disk, *rig_.arena, rig_.background, kSmall, rig_.recovered).status()));
   EXPECT_EQ(rig_.CountSortedFiles(), count);
 }

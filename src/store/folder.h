@@ -83,6 +83,7 @@ class StoredFile {
 
   Folder& folder() const { return folder_; }
   uint64_t id() const { return id_; }
+  std::string name() const { return io::NumberedName(kSortedPrefix, id_); }
   uint64_t size() const { return size_; }
 
  private:
@@ -90,7 +91,6 @@ class StoredFile {
   std::shared_ptr<io::File> FindOpen() const;
   absl::StatusOr<std::shared_ptr<io::File>> Open() const;
   absl::StatusOr<std::shared_ptr<io::File>> OpenAfresh() const;
-  std::string name() const { return io::NumberedName(kSortedPrefix, id_); }
 
   Folder& folder_;
   const uint64_t id_;

@@ -1,9 +1,9 @@
 #include "store/listing.h"
 
 #include <absl/container/flat_hash_set.h>
-#include <fmt/core.h>
 
 #include "base/check.h"
+#include "base/format_version.h"
 
 namespace weir::store {
 namespace {
@@ -47,10 +47,8 @@ Listing ListingOf(const FileSet& files) {
 }
 
 absl::StatusOr<Listing> ReadListing(Reader& reader) {
+  WEIR_TRY(CheckLeadingVersion("a checkpoint", reader.rest(), kListingFormat));
   Listing listing;
-  if (Reader{reader.rest()}(listing.format) && listing.format != kListingFormat) {
-    return absl::UnimplementedError(fmt::format("A list of files has format {}", listing.format));
-  }
   if (!reader(listing) || !Plausible(listing)) {
     return absl::DataLossError("A list of files is malformed");
   }

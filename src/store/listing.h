@@ -21,7 +21,7 @@ struct Listing {
 
 Listing ListingOf(const FileSet& files);
 
-// Reads untrusted bytes: DataLoss if they are malformed, Unimplemented for another format.
+// Reads untrusted bytes: DataLoss if they are malformed, FailedPrecondition for another version.
 absl::StatusOr<Listing> ReadListing(Reader& reader);
 
 // DataLoss if the files do not form runs.

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/counter.h"
+#include "base/format_version.h"
 #include "base/hash.h"
 
 namespace weir::store {
@@ -32,10 +33,8 @@ absl::StatusOr<FilePtr> SortedFile::Open(std::unique_ptr<StoredFile>& stored, co
 
 absl::StatusOr<FilePtr> SortedFile::Parse(std::unique_ptr<StoredFile>& stored, const FileRef& ref,
                                           std::string_view meta_bytes) {
+  WEIR_TRY(CheckLeadingVersion(stored->name(), meta_bytes, kFileFormat));
   FileMeta meta;
-  if (Reader{meta_bytes}(meta.format) && meta.format != kFileFormat) {
-    return absl::UnimplementedError(fmt::format("A sorted file has format {}", meta.format));
-  }
   if (!Reader{meta_bytes}(meta) || meta.first_key > meta.last_key || meta.filter.empty() ||
       meta.filter.size() % kCacheLineSize != 0) {
     return stored->Damaged("its metadata is malformed");
