@@ -5,8 +5,6 @@
 namespace weir::log {
 namespace {
 
-constexpr uint8_t kStateVersion = 3;
-
 bool ApplyWrites(RangeState& state, std::string_view body, RangeState::OnMutation on_mutation) {
   WriteCoder coder;
   for (Reader reader(body); !reader.done();) {
@@ -35,7 +33,8 @@ void NarrowPins(RangeState& state) {
 bool ApplySplit(RangeState& state, std::string_view body, RangeState::OnSplit on_split) {
   Split split;
   Bounds& bounds = state.range.bounds;
-  if (!Decode(body, split) || !bounds.Contains(split.key) || split.key == bounds.start) {
+  if (!Decode(body, split) || !bounds.Contains(split.key) || split.key == bounds.start ||
+      split.child == state.range.id) {
     return false;
   }
   RangeState child = state;
@@ -52,7 +51,7 @@ bool ApplySplit(RangeState& state, std::string_view body, RangeState::OnSplit on
   state.end_epoch = split.child != 0 ? first.epoch : 0;
   NarrowPins(state);
   NarrowPins(child);
-  if (split.child != 0) on_split(std::move(child));
+  on_split(std::move(child));
   return true;
 }
 
@@ -89,7 +88,7 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
   RetryTable::Image retries;
   if (!Decode(bytes, version, state.range, state.history, retries, state.complete, state.pins,
               state.end_epoch, state.sealed, state.reserved, state.erased) ||
-      version != kStateVersion) {
+      version != kVersion) {
     return std::nullopt;
   }
   state.retries = RetryTable(retries);
@@ -100,13 +99,13 @@ std::optional<Descriptor> RangeState::ParseRange(std::string_view bytes) {
   Reader reader(bytes);
   uint8_t version = 0;
   Descriptor range;
-  if (!reader(version) || version != kStateVersion || !reader(range)) return std::nullopt;
+  if (!reader(version) || version != kVersion || !reader(range)) return std::nullopt;
   return range;
 }
 
 std::string RangeState::Serialize() const {
-  return Encoded(kStateVersion, range, history, retries.ToImage(), complete, pins, end_epoch,
-                 sealed, reserved, erased);
+  return Encoded(kVersion, range, history, retries.ToImage(), complete, pins, end_epoch, sealed,
+                 reserved, erased);
 }
 
 const Pin* RangeState::FindPin(uint64_t snapshot) const {
@@ -117,6 +116,7 @@ const Pin* RangeState::FindPin(uint64_t snapshot) const {
 
 bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_split,
                        OnJoin on_join) {
+  if (record.version() != kRecordVersion) return false;
   history.end = record.end();
   switch (record.kind()) {
     case Kind::kStart: {

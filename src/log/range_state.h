@@ -14,6 +14,8 @@ namespace weir::log {
 // All that a range's log says apart from keys and values. It depends on the log alone, so it is
 // the same on every node, and it is what a new owner adopts.
 struct RangeState {
+  static constexpr uint8_t kVersion = 3;
+
   Descriptor range;
   History history;
   RetryTable retries;
@@ -36,12 +38,13 @@ struct RangeState {
   std::string Serialize() const;
 
   using OnMutation = absl::FunctionRef<void(const Mutation&)>;
+  // Keys that are only given up come as a child with id 0.
   using OnSplit = absl::FunctionRef<void(RangeState child)>;
   // Comes before the join's rows.
   using OnJoin = absl::FunctionRef<void()>;
 
-  // Applies the record that follows. False if its kind is unknown or its body is malformed; the
-  // state may then be half changed.
+  // Applies the record that follows. False if its version or kind is unknown or its body is
+  // malformed; the state may then be half changed.
   [[nodiscard]] bool Apply(
       const Record& record, OnMutation on_mutation = [](const Mutation&) {},
       OnSplit on_split = [](const RangeState&) {}, OnJoin on_join = [] {});

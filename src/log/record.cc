@@ -45,7 +45,7 @@ Record Record::Seal(Buffer& bytes, RangeId range, Point previous, Kind kind, Pro
 }
 
 bool Record::Follows(RangeId range, Point previous) const {
-  return header_.version == kRecordVersion && header_.position == previous.position &&
+  return header_.position == previous.position &&
          header_.checksum == ChecksumOf(bytes_, range, previous);
 }
 

@@ -53,9 +53,11 @@ class Record {
   // Fills in the header, for which `bytes` starts with kHeaderSize spare bytes.
   static Record Seal(Buffer& bytes, RangeId range, Point previous, Kind kind, Progress progress);
 
-  // Whether it is intact and was written to follow exactly that log of that range.
+  // Whether it is intact and was written to follow exactly that log of that range. It may be of
+  // any version, so that a newer one is not taken for damage.
   bool Follows(RangeId range, Point previous) const;
 
+  uint8_t version() const { return header_.version; }
   Kind kind() const { return header_.kind; }
   Position start() const { return header_.position; }
   Point end() const { return {header_.position + header_.size, header_.checksum}; }

@@ -56,6 +56,7 @@ void RetryTable::Add(const Write& write) {
 
 void RetryTable::Insert(Client& client, uint64_t number, std::string_view outcomes) {
   const size_t index = client.LowerBound(number);
+  if (index < client.numbers.size() && client.numbers[index] == number) return;
   if (!outcomes.empty() || !client.outcomes.empty()) {
     client.outcomes.resize(client.numbers.size());
     client.outcomes.emplace(client.outcomes.begin() + index, outcomes);

@@ -1,6 +1,7 @@
 #include "replica/catch_up.h"
 
 #include "base/counter.h"
+#include "store/file_set.h"
 
 namespace weir::replica {
 namespace {
@@ -12,6 +13,7 @@ constexpr Duration kRetryPeriod = 2ms;
 constexpr size_t kImportCountMax = 4;
 constexpr size_t kPacedImportCountMax = 2;
 constexpr size_t kUngatedBytesMax = 2 * kMiB;
+constexpr std::string_view kMalformedCheckpoint = "the source's checkpoint is malformed";
 
 Counter imports("weir_replica_imports_total", "Checkpoints copied from a peer");
 Counter fetched("weir_replica_fetched_bytes_total", "Bytes of log and files copied from peers");
@@ -104,7 +106,7 @@ void CatchUp::FetchCheckpoint() {
         auto import = context_.node.engine->BeginImport(
             reply.listing, old != nullptr ? old->tree().Files().get() : nullptr);
         if (!state || state->range.id != replica_.id() || !import.ok()) {
-          return Finish(Code::kDamaged, "the source's checkpoint is malformed");
+          return Finish(Code::kDamaged, kMalformedCheckpoint);
         }
         if (sync_.paced && !Fits(*state, (*import)->missing_bytes())) {
           return Finish(Code::kBusy, "the disk is full");
@@ -141,6 +143,9 @@ void CatchUp::FinishImport() {
   Offload([import = import_] { return import->Finish(); },
           [this](absl::StatusOr<std::shared_ptr<const store::FileSet>> files) {
             if (!files.ok()) return FailImport(files.status());
+            if ((*files)->bounds != imported_state_.range.bounds) {
+              return Finish(Code::kDamaged, kMalformedCheckpoint);
+            }
             // It must never hold less of the owner's log than it did: it may have been counted.
             Contents* old = replica_.contents();
             if (old != nullptr && !sync_.start_over && imported_state_.position() <= old->end()) {

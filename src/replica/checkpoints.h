@@ -58,6 +58,7 @@ class Checkpoints {
     Invalidate();
   }
 
+  void OnKeysGivenUp() { Invalidate(); }
   void OnJoin() { Invalidate(); }
 
   // Until the next flush, there is no note that matches the files.

@@ -6,7 +6,9 @@
 
 #include "base/check.h"
 #include "base/counter.h"
+#include "base/format_version.h"
 #include "replica/replica.h"
+#include "store/file_set.h"
 
 namespace weir::replica {
 namespace {
@@ -27,13 +29,15 @@ absl::StatusOr<journal::Offset> RestoreCheckpoints(Node& node) {
   node.engine = std::move(*engine);
   journal::Offset highest = 0;
   for (auto& [range, checkpoint] : recovered) {
+    const std::string what = fmt::format("the checkpoint of range {:016x}", range);
+    WEIR_TRY(CheckLeadingVersion(what + ": its note", checkpoint.note, CheckpointNote::kVersion));
     CheckpointNote note;
-    std::optional<log::RangeState> state;
-    const bool known = Decode(checkpoint.note, note) && note.version == CheckpointNote::kVersion;
-    if (known) state = log::RangeState::Parse(note.state);
-    if (!known || (!state && !note.state.empty())) {
-      return absl::FailedPreconditionError(fmt::format(
-          "the checkpoint of range {:016x} has a format that this version cannot read", range));
+    if (!Decode(checkpoint.note, note)) return absl::DataLossError(what + " is malformed");
+    WEIR_TRY(CheckLeadingVersion(what + ": its state", note.state, log::RangeState::kVersion));
+    std::optional<log::RangeState> state = log::RangeState::Parse(note.state);
+    if (state ? state->range.id != range || state->range.bounds != checkpoint.files->bounds
+              : !note.state.empty()) {
+      return absl::DataLossError(what + " is malformed, or is another range's");
     }
     highest = std::max(highest, note.replay_from);
     node.Obtain(range).Restore(note, std::move(state), std::move(checkpoint));
@@ -89,13 +93,13 @@ absl::StatusOr<bool> TakeCleanStopMark(io::Disk& disk) {
 }  // namespace
 
 absl::Status Recover(Node& node) {
-  const Environment& environment = node.environment;
-  const absl::StatusOr<bool> stopped_cleanly = TakeCleanStopMark(environment.files);
-  WEIR_TRY(stopped_cleanly.status());
   const absl::StatusOr<journal::Offset> offset_min = RestoreCheckpoints(node);
   WEIR_TRY(offset_min.status());
 
   WEIR_TRY(ReplayJournal(node, *offset_min));
+  // Last, or a start that is refused would make the stop look like a crash.
+  const absl::StatusOr<bool> stopped_cleanly = TakeCleanStopMark(node.environment.files);
+  WEIR_TRY(stopped_cleanly.status());
   // The journal may have made it anew, without what was copied from a peer since.
   for (const RangeId range : node.engine->LostRanges()) node.Obtain(range).MarkForgetful();
   if (!node.options.ack_disk && !*stopped_cleanly) {

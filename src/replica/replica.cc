@@ -13,6 +13,8 @@ using wire::Standing;
 constexpr Duration kExportPatience = 5s;
 constexpr Duration kGrantMemory = 1s;
 constexpr double kRoomyPressure = 0.75;
+constexpr char kUnknownRecord[] =
+    "its log holds a record that this Weir cannot read: use a newer release";
 
 Counter splits("weir_replica_splits_total", "Ranges made by applying a split record");
 Counter discards("weir_replica_discards_total", "Replicas that gave up all they held");
@@ -38,7 +40,7 @@ wire::Fence::Reply Replica::Fence(const wire::Fence& fence) {
       .granted = true, .promised = promised_, .standing = standing_, .tombstone = tombstone_};
   if (contents_) {
     const std::optional<log::RangeState> state = contents_->StateAtEnd();
-    if (!state) Fail(absl::DataLossError("its log holds a record of an unknown kind"));
+    if (!state) Fail(absl::DataLossError(kUnknownRecord));
     if (!failure_.empty()) return {};
     reply.applied = contents_->applied();
     reply.history = state->history;
@@ -133,12 +135,13 @@ void Replica::DrainInbox() {
 void Replica::ApplyCommitted() {
   if (!contents_->Apply([this](Contents child) { OnSplit(std::move(child)); },
                         [this] { checkpoints_.OnJoin(); })) {
-    Fail(absl::DataLossError("its log holds a record of an unknown kind"));
+    Fail(absl::DataLossError(kUnknownRecord));
   }
 }
 
 // A child that this node holds already was recovered from its own checkpoint or copied from a peer.
 void Replica::OnSplit(Contents child) {
+  if (child.state().range.id == 0) return checkpoints_.OnKeysGivenUp();
   Journal(EntryKind::kCommit, Encoded(child.state().history.end));
   Replica& upper = node_.Obtain(child.state().range.id);
   checkpoints_.OnSplit(upper.checkpoints_);

@@ -45,7 +45,7 @@ void Replica::Replay(journal::Offset offset, const journal::Entry& entry) {
       if (!contents_) carried_ = {offset, offset, offset};
       break;
     case EntryKind::kFound:
-      if (!contents_ && Decode(entry.bytes, range)) Found(range);
+      if (!contents_ && Decode(entry.bytes, range) && range.id == id_) Found(range);
       break;
     case EntryKind::kCommit:
       if (log::Point end; contents_ && Decode(entry.bytes, end) && contents_->Holds(end)) {
@@ -64,7 +64,8 @@ void Replica::Replay(journal::Offset offset, const journal::Entry& entry) {
       MarkForgetful();
       break;
     default:
-      return Fail(absl::DataLossError("the journal holds an entry of an unknown kind"));
+      return Fail(absl::DataLossError(
+          "the journal holds an entry that this Weir cannot read: use a newer release"));
   }
   if (contents_) ApplyCommitted();
 }

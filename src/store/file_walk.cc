@@ -13,7 +13,8 @@ class FileWalk final : public KeyWalk {
       : cursor_(files, access), query_(query) {}
 
   absl::Status Advance(std::string_view key) override {
-    if (!key_) {
+    const bool first = !key_;
+    if (first) {
       WEIR_TRY(query_.reverse ? cursor_.SeekBefore(query_.interval.end)
                               : cursor_.Seek(query_.interval.start, kNewest));
     } else if (query_.reverse && key.empty()) {
@@ -26,6 +27,12 @@ class FileWalk final : public KeyWalk {
     if (!cursor_.valid()) return absl::OkStatus();
     const std::string_view reached = cursor_.record().key;
     const Bounds& interval = query_.interval;
+    // Or the scan would never end.
+    const std::string_view from = !first ? key : query_.reverse ? interval.end : interval.start;
+    if (query_.reverse ? !from.empty() && reached >= from
+                       : reached.compare(from) < (first ? 0 : 1)) {
+      return cursor_.file().stored().Damaged("its keys are out of order");
+    }
     if (query_.reverse ? reached >= interval.start
                        : interval.end.empty() || reached < interval.end) {
       key_ = reached;

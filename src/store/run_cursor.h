@@ -23,6 +23,7 @@ class RunCursor {
   absl::Status Previous();
 
   bool valid() const { return valid_; }
+  const SortedFile& file() const { return *files_[file_]; }
   // Lasts until the cursor moves.
   const Record& record() const { return record_; }
   // True only if this is the newest version of its key. It may be false even so.

@@ -62,7 +62,9 @@ class RunJob::Work {
   };
 
   static uint64_t WordOf(const Source& source, size_t prefix_size) {
-    return LeadingWord(source.record()->key.substr(prefix_size));
+    // Only a file that misstates its first or last key has a shorter one.
+    const std::string_view key = source.record()->key;
+    return LeadingWord(key.substr(std::min(prefix_size, key.size())));
   }
 
   // Starting sorts a memtable or reads a chunk, so it takes a good part of a step.
