@@ -19,7 +19,7 @@ std::unique_ptr<io::Stream> Network::Dial(Loop& loop, const io::Endpoint& endpoi
   const Duration deadline = world_.now() + kConnectTimeout;
   world_.At(ArrivalTime(world_.now() + latency(), 0),
             [this, caller, endpoint, deadline] { Connect(caller, endpoint, deadline); });
-  return caller->MakeStream();
+  return tap_(caller->MakeStream(), endpoint.service, /*accepted=*/false);
 }
 
 void Network::Connect(const std::shared_ptr<Socket>& caller, const io::Endpoint& endpoint,
@@ -42,7 +42,8 @@ void Network::Connect(const std::shared_ptr<Socket>& caller, const io::Endpoint&
   Socket::Join(caller, callee);
   sockets_.push_back(caller);
   sockets_.push_back(callee);
-  destination.loop->Post([accept = destination.accept, stream = callee->MakeStream()]() mutable {
+  auto stream = tap_(callee->MakeStream(), endpoint.service, /*accepted=*/true);
+  destination.loop->Post([accept = destination.accept, stream = std::move(stream)]() mutable {
     accept(std::move(stream));
   });
 }

@@ -16,12 +16,16 @@ class Network {
     std::function<void(std::unique_ptr<io::Stream>)> accept;
   };
   using Listener = std::function<Destination(const io::Endpoint&)>;
+  // Gets each end of each new connection, and returns the stream to use in its place.
+  using Tap = std::function<std::unique_ptr<io::Stream>(std::unique_ptr<io::Stream>, io::Service,
+                                                        bool accepted)>;
 
   Network(World& world, const Physics& physics) : world_(world), physics_(physics) {}
 
   // A null listener refuses connections.
   void Listen(const Host& host, Listener listener);
   std::unique_ptr<io::Stream> Dial(Loop& loop, const io::Endpoint& endpoint);
+  void set_tap(Tap tap) { tap_ = std::move(tap); }
 
   // In one direction.
   void Cut(const Host& from, const Host& to, Duration until);
@@ -53,6 +57,7 @@ class Network {
 
   World& world_;
   const Physics& physics_;
+  Tap tap_ = [](auto stream, io::Service /*service*/, bool /*accepted*/) { return stream; };
   std::map<std::string, Port> ports_;
   std::map<std::pair<const Host*, const Host*>, Duration> cuts_;  // Never iterated.
   std::vector<std::weak_ptr<Socket>> sockets_;
