@@ -231,16 +231,20 @@ def test_a_node_that_lost_both_copies_of_a_checkpoint_is_filled_again(new_cluste
 def crash_with_unflushed_writes(cluster):
     """Returns the data, and the place in each journal of a write that no sorted file holds."""
     cluster.up(memtable_size="8MiB")
-    model = {b"row/%05d" % number: value_of(number) for number in range(300)}
-    for row in model.items():
-        cluster.patient().set(*row)
-    places = {}
+    # The scrub flushes once, ten seconds after the start. A slow machine then writes new values.
+    for first in (0, 300):
+        model = {b"row/%05d" % number: value_of(first + number) for number in range(300)}
+        for row in model.items():
+            cluster.patient().set(*row)
+        if not any(files(cluster, name, "files/sorted-*") for name in NODES):
+            break
+    middle, places = value_of(first + 150), {}
 
     def journalled():
         for name in NODES:
             for path in files(cluster, name, "journal/journal-*"):
-                if value_of(150) in (data := path.read_bytes()):
-                    places[name] = path, (data.index(value_of(150)) + 0.5) / len(data)
+                if middle in (data := path.read_bytes()):
+                    places[name] = path, (data.index(middle) + 0.5) / len(data)
         return len(places) == len(NODES)
 
     wait_until(journalled)
