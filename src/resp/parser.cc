@@ -6,11 +6,12 @@
 #include <charconv>
 #include <utility>
 
+#include "io/tls_context.h"
+
 namespace weir::resp {
 namespace {
 
 constexpr std::string_view kLineEnd = "\r\n";
-constexpr std::string_view kTlsHello = "\x16\x03";
 constexpr size_t kDigitCountMax = 18;
 constexpr size_t kKeptWordCount = 128;
 constexpr size_t kKeptLineSize = 2 * kKiB;
@@ -71,7 +72,7 @@ void Parser::Trim() {
 }
 
 Parser::Verdict Parser::ReadLine(std::string_view& input, const Limits& limits) {
-  if (input.starts_with(kTlsHello)) return Fail(kNoTls);
+  if (io::BeginsTls(input)) return Fail(kNoTls);
   const size_t end = input.substr(0, limits.line_size).find('\n', read_size_);
   if (end == std::string_view::npos) {
     read_size_ = input.size();
