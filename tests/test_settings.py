@@ -256,3 +256,25 @@ def test_a_full_device_stops_only_a_new_node(spare_cluster, tmp_path):
         pytest.skip("this kernel's tmpfs has no direct I/O")
     assert "serves at" in (tmp_path / "without.log").read_text()
     assert done.returncode == 1 and "Free a few MiB" in done.stderr
+
+
+def flags_by_command(*path):
+    text = weir(*path, "--help").stdout
+    if "\nSubcommands:" not in text:
+        return {" ".join(path): set(re.findall(r"^  (--[\w-]+)", text, re.MULTILINE))}
+    names = re.findall(r"^  (\w[\w-]*)", text.split("\nSubcommands:")[1], re.MULTILINE)
+    return {key: flags for name in names for key, flags in flags_by_command(*path, name).items()}
+
+
+def test_the_page_on_settings_lists_exactly_the_flags_of_the_help():
+    """A table's first heading names its commands, and its first column their flags."""
+    docs = Path(__file__).parents[1] / "docs"
+    page = (docs / "settings.md").read_text()
+    page += (docs / "benchmark.md").read_text().replace("| Flag |", "| `weir bench` |")
+    expected = flags_by_command()
+    listed = {command: {"--config"} for command in expected}
+    for table in re.findall(r"^\| `weir .*\n(?:\|.*\n)+", page, re.MULTILINE):
+        heading, *rows = (re.split(r"(?<!\\)\|", row)[1] for row in table.splitlines())
+        for command in re.findall(r"`(?:weir )?([^`]+)`", heading):
+            listed[command].update(re.findall(r"`(--[\w-]+)", " ".join(rows)))
+    assert listed == expected
