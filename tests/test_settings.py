@@ -75,6 +75,7 @@ def test_a_node_starts_from_a_file_as_people_write_it(spare_cluster, tmp_path, d
         "; the second answers", "etcd-endpoints = [", f'  "http://{dead_port}",',
         f"  {etcd_of(spare_cluster)},", "]", "--listen 127.0.0.1:0", "\tmetrics=127.0.0.1:0",
         'data_dir = "my #1 data"', "POOL_SIZE = 96 MiB", 'memtable-size = "1 mib"',
+        "journal-dir = './my #1 data/'",
         "journal-size = 8m", "disk-limit = none", "scrub-period = 1h 30m", "poison = off"]
     config = tmp_path / "memory.conf"
     config.write_bytes("\r\n".join(lines).encode())
@@ -114,6 +115,7 @@ def test_other_commands_take_what_applies(shared_cluster, tmp_path, dead_port):
     ("lanes = 0", "1 to 256"),
     ("ack = always", "must be disk or memory"),
     ("poison = perhaps", "must be true or false"),
+    ("listen = localhost", "not an address like HOST:PORT"),
     ("zone =", "the value is missing"),
     ("zone", "zone needs a value"),
     ('zone = "a', "a quote is not closed"),
@@ -176,7 +178,7 @@ def test_files_that_hold_no_settings_are_named(tmp_path):
     (f"local up --dir d --compute-args --password={SECRET}", "--password-file"),
     ("local up --dir d --pool-size 900TiB", "this machine gives Weir only"),
     ("memory --name m --etcd-endpoints 127.0.0.1:0 --data-dir d --pool-size 900TiB", "of memory"),
-    ("compute --name c --etcd-endpoints 127.0.0.1:0 --resp 6380", "mean 127.0.0.1:6380?"),
+    ("bench --resp 6380", "mean 127.0.0.1:6380?"),
 ])
 def test_a_bad_command_line_gets_its_cause_and_makes_nothing(tmp_path, words, cause):
     assert cause in refusal(*words.split(), cwd=tmp_path)
@@ -227,7 +229,7 @@ def test_the_folder_of_another_node_or_cluster_is_refused(shared_cluster, spare_
     ("-t ramfs", "without direct I/O"),
     ("-t tmpfs -o ro", "Read-only file system"),
 ])
-def test_a_folder_that_is_of_no_use_is_named_before_etcd_is_asked(tmp_path, dead_port, mount, cause):
+def test_a_useless_folder_is_named_before_etcd_is_asked(tmp_path, dead_port, mount, cause):
     command = in_own_mounts(f'mount {mount} none "$PWD"; exec "$@"', WEIR,
                             *memory_flags(dead_port, tmp_path))
     done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)

@@ -131,7 +131,9 @@ std::string_view Trimmed(std::string_view text, std::string_view blanks) {
   return text.substr(0, text.find_last_not_of(blanks) + 1);
 }
 
-absl::StatusOr<uint64_t> ParseSize(std::string_view text) { return Parse(kSize, text); }
+absl::StatusOr<uint64_t> ParseSize(std::string_view text) {
+  return Parse(kSize, text.substr(0, text.size() - (text.ends_with("/s") ? 2 : 0)));
+}
 
 absl::StatusOr<Duration> ParseDuration(std::string_view text) {
   const auto count = Parse(kTime, text);

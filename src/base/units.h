@@ -13,7 +13,7 @@ namespace weir {
 std::string_view Trimmed(std::string_view text, std::string_view blanks = " \t");
 
 // Reads "4096", "64MB", "64 MiB" or "1.5g", in any case. kB, MB, GB and TB are powers of 1000;
-// KiB, MiB, GiB, TiB and the bare letters are powers of 1024.
+// KiB, MiB, GiB, TiB and the bare letters are powers of 1024. A rate may end in "/s".
 absl::StatusOr<uint64_t> ParseSize(std::string_view text);
 // Reads "2us", "50 ms", "1.5s", "3m" or "1h30m". Only 0 needs no unit.
 absl::StatusOr<Duration> ParseDuration(std::string_view text);

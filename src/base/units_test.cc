@@ -11,6 +11,7 @@ TEST(Units, ReadsSizesAsPeopleTypeThem) {
   EXPECT_EQ(*ParseSize("4096"), 4096);
   EXPECT_EQ(*ParseSize("64MB"), 64'000'000);
   EXPECT_EQ(*ParseSize(" 64 MiB "), 64 * kMiB);
+  EXPECT_EQ(*ParseSize("64 MB/s"), 64'000'000);
   EXPECT_EQ(*ParseSize("256kib"), 256 * kKiB);
   EXPECT_EQ(*ParseSize("1.5g"), 1536 * kMiB);
   EXPECT_EQ(*ParseSize("9007199254740993"), 9007199254740993);

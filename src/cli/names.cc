@@ -129,7 +129,7 @@ std::string UnknownCommand(CLI::App& group, const std::string& word) {
 
 std::string UnknownFlag(CLI::App& command, const std::string& name, const std::string& dashes) {
   if (std::string refusal = SecretRefusal(name, dashes); !refusal.empty()) return refusal;
-  const std::string shown = Printable(dashes + name);
+  const std::string shown = Printable(dashes.substr(0, name.size()) + name);
   const std::vector<CLI::App*> owners = CommandsWithFlag(command, name);
   if (!owners.empty() && !CommandsIn(command).empty()) {
     return fmt::format("{} must come after the command{}", shown, OrHelp("", command));

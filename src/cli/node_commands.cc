@@ -2,6 +2,7 @@
 #include <systemd/sd-daemon.h>
 
 #include <csignal>
+#include <filesystem>
 
 #include "base/check.h"
 #include "base/units.h"
@@ -106,6 +107,11 @@ void AddCompute(CLI::App& app) {
   OnRun(command, [flags] { return RunUntilSignal(*flags, node::StartComputeNode); });
 }
 
+std::filesystem::path PlainFolder(const std::string& folder) {
+  std::error_code ignored;
+  return (std::filesystem::absolute(folder, ignored) / "").lexically_normal();
+}
+
 void AddMemory(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("memory", "Run a memory node in the foreground");
   const auto flags = std::make_shared<NodeFlags<node::MemoryOptions>>();
@@ -139,7 +145,10 @@ void AddMemory(CLI::App& app) {
   command.add_option("--recycling-rate", options.recycling_rate, "In bytes a second")->group("");
   command.add_flag("--poison", options.poison, "Overwrite freed pool memory")->group("");
   OnRun(command, [flags] {
-    WEIR_TRY(local::CheckPoolFits(flags->options.pool_size, local::ThisMachine()));
+    node::MemoryOptions& given = flags->options;
+    WEIR_TRY(local::CheckPoolFits(given.pool_size, local::ThisMachine()));
+    // The node could not lock one folder twice.
+    if (PlainFolder(given.journal_dir) == PlainFolder(given.data_dir)) given.journal_dir.clear();
     return RunUntilSignal(*flags, node::StartMemoryNode);
   });
 }

@@ -12,6 +12,7 @@
 #include "base/keys.h"
 #include "base/units.h"
 #include "cli/config_file.h"
+#include "node/addresses.h"
 
 namespace weir::cli {
 namespace {
@@ -36,7 +37,10 @@ absl::StatusOr<std::string> ChoiceValue(const CLI::Option& option, const std::st
   const std::vector<std::string> choices = ChoicesOf(option);
   std::string word = absl::AsciiStrToLower(text);
   if (std::ranges::find(choices, word) != choices.end()) return word;
-  return MustBe(option, fmt::to_string(fmt::join(choices, " or ")), text);
+  return MustBe(
+      option,
+      fmt::format("{} or {}", fmt::join(choices.begin(), choices.end() - 1, ", "), choices.back()),
+      text);
 }
 
 absl::StatusOr<std::string> NumberValue(const CLI::Option& option, const std::string& text) {
@@ -60,11 +64,18 @@ absl::StatusOr<std::string> PathValue(const CLI::Option& option, const std::stri
   return (base / text).string();
 }
 
+absl::StatusOr<std::string> AddressValue(const CLI::Option& option, const std::string& text) {
+  const absl::Status status = node::ParseAddress(text).status();
+  if (status.ok()) return text;
+  return absl::InvalidArgumentError(NameOf(option) + ": " + std::string(status.message()));
+}
+
 absl::StatusOr<std::string> PlainValue(const CLI::Option& option, const std::string& text,
                                        const fs::path& base) {
   const std::string type = TypeOf(option);
   if (IsSwitch(option)) return SwitchValue(option, text);
   if (!ChoicesOf(option).empty()) return ChoiceValue(option, text);
+  if (type.starts_with("HOST:PORT")) return AddressValue(option, text);
   if (type == "N") return NumberValue(option, text);
   if (type == "FILE" || type == "DIR") return PathValue(option, text, base);
   return text;

@@ -1,7 +1,7 @@
 #pragma once
 
 // Reading a flag's value as people type it. An option's type name says how: FILE, DIR, SIZE, TIME,
-// a kind of number, or a set of choices.
+// HOST:PORT, a kind of number, or a set of choices.
 
 #include <absl/status/status.h>
 

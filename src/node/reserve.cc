@@ -22,7 +22,7 @@ void KeepReserve(io::Disk& disk) { MakeReserve(disk).IgnoreError(); }
 void ReleaseReserve(io::Disk& disk) { disk.Remove(kFileName).IgnoreError(); }
 
 absl::Status ProveUsable(io::Disk& disk, const std::string& folder) {
-  const absl::Status status = MakeReserve(disk);
+  absl::Status status = MakeReserve(disk);
   ReleaseReserve(disk);
   if (status.ok()) return status;
   if (absl::IsInvalidArgument(status) || absl::IsUnimplemented(status)) {
