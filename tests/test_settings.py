@@ -61,6 +61,7 @@ def running(command, log, **options):
             yield next(line for line in log.read_text().splitlines() if "serves at" in line)
         finally:
             node.terminate()
+    assert node.returncode == 0, log.read_text()
 
 
 def in_own_mounts(script, *args):
