@@ -26,7 +26,7 @@ from waiting import wait_until  # noqa: E402
 MIB = 1 << 20
 # Flags of a script that go to `weir local up` under the same name.
 CLUSTER_FLAGS = ["ack", "compute", "memory", "compute_lanes", "memory_lanes", "pool_size",
-                 "range_size"]
+                 "range_size", "tls"]
 
 Sample = TypeVar("Sample")
 
@@ -40,6 +40,8 @@ def make_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--compute-lanes", type=int, default=4)
     parser.add_argument("--memory-lanes", type=int, default=2)
     parser.add_argument("--pool-size", default="4GiB")
+    parser.add_argument("--tls", action="store_true", default=argparse.SUPPRESS,
+                        help="run every connection over TLS")
     parser.add_argument("--dir", type=Path, help="where to make the cluster's temporary folder")
     parser.add_argument("--json", type=Path, help="write every row and the bench's result here")
     parser.add_argument("--logs", type=Path, help="copy the nodes' logs to this folder")
