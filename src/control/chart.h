@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/lists.h"
 #include "control/records.h"
 #include "control/survey.h"
 
@@ -22,9 +23,7 @@ struct RangeView {
 
   RangeId id() const { return route.range.id; }
   const Bounds& bounds() const { return route.range.bounds; }
-  bool HasMember(const std::string& node) const {
-    return std::ranges::count(route.range.replicas, node) > 0;
-  }
+  bool HasMember(const std::string& node) const { return Has(route.range.replicas, node); }
   // The members that vote, by their own word and their owner's. Needs inventories.
   std::vector<std::string> CaughtUp() const;
   // Whether by its owner's word it has just the usual number of replicas, all caught up.

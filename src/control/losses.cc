@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "base/lists.h"
 #include "control/console.h"
 #include "control/placement.h"
 #include "control/registry.h"
@@ -111,8 +112,7 @@ absl::StatusOr<wire::Take> PlanReopening(const Access& access, const Console& co
                   /*accept_loss=*/true};
   take.range.bounds.end = LastKeyToReclaim(console, view);
   std::vector<std::string>& replicas = take.range.replicas;
-  std::erase_if(replicas,
-                [&](const auto& node) { return std::ranges::count(closure.absent, node); });
+  std::erase_if(replicas, [&](const auto& node) { return Has(closure.absent, node); });
   Placement placement(console.state(), console.survey());
   while (replicas.size() < kReplicaCount) {
     std::string node = placement.Choose(view, replicas);

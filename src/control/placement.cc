@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "base/lists.h"
+
 namespace weir::control {
 namespace {
 
@@ -81,7 +83,7 @@ std::string Placement::Choose(const RangeView& view, const std::vector<std::stri
   std::optional<std::tuple<bool, size_t, bool, bool, bool, double, double, std::string>> best;
   for (const Node& node : nodes_) {
     const std::string name(node.name);
-    if (node.draining || view.HasMember(name) || std::ranges::count(company, name) > 0) continue;
+    if (node.draining || view.HasMember(name) || Has(company, name)) continue;
     const auto copy = view.replicas.find(name);
     const bool lacks = copy == view.replicas.end();
     const double fill = node.Fill(bytes, 1);

@@ -1,5 +1,7 @@
 #include "control/repairs.h"
 
+#include "base/lists.h"
+
 namespace weir::control {
 namespace {
 
@@ -92,7 +94,7 @@ void Repairs::PlanRegroups(Instant now, const ClusterState& state, const Chart& 
         wanted, [&](const std::string& node) { return state.IsDraining(node); });
     if (draining != wanted.end() && wanted == members &&
         std::ranges::all_of(members, [&](const std::string& node) {
-          return node == *draining || std::ranges::count(view.served->caught_up, node) > 0;
+          return node == *draining || Has(view.served->caught_up, node);
         })) {
       wanted.erase(draining);
     }
@@ -105,7 +107,7 @@ void Repairs::PlanRegroups(Instant now, const ClusterState& state, const Chart& 
     }
     // A member stays until it can be replaced.
     for (const std::string& node : members) {
-      if (wanted.size() < kReplicaCount && std::ranges::count(wanted, node) == 0) {
+      if (wanted.size() < kReplicaCount && !Has(wanted, node)) {
         wanted.push_back(node);
       }
     }

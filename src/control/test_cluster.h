@@ -6,6 +6,7 @@
 
 #include <set>
 
+#include "base/lists.h"
 #include "control/planner.h"
 
 namespace weir::control {
@@ -84,8 +85,7 @@ struct TestCluster {
   wire::Inventory::Reply Inventory(const std::string& node) const {
     wire::Inventory::Reply reply{.pool_bytes_max = pool_size};
     for (const auto& [start, range] : ranges) {
-      if (std::ranges::count(range.route.range.replicas, node) == 0 || wiped.contains(node))
-        continue;
+      if (!Has(range.route.range.replicas, node) || wiped.contains(node)) continue;
       reply.replicas.push_back({range.route, wire::Standing::kVoter, 0, range.bytes});
       reply.disk_bytes_used += range.bytes;
     }
@@ -114,7 +114,7 @@ struct TestCluster {
                    })->second;
     std::vector<std::string>& members = range.route.range.replicas;
     const auto lacks = [](const std::vector<std::string>& nodes) {
-      return [&nodes](const std::string& node) { return std::ranges::count(nodes, node) == 0; };
+      return [&nodes](const std::string& node) { return !Has(nodes, node); };
     };
     const auto newcomer = std::ranges::find_if(call.replicas, lacks(members));
     if (newcomer == call.replicas.end()) return;

@@ -195,7 +195,7 @@ TEST(Formats, ANewerRecordTakesItsReplicaOutOfServiceAndIsKept) {
     const log::Point end = node->replica(kSampleRange).contents()->tail().end();
     Buffer bytes;
     bytes.Extend(log::Record::kHeaderSize);
-    log::Record::Seal(bytes, kSampleRange, end, log::Kind::kComplete, {});
+    log::Record::Close(bytes, kSampleRange, end, log::Kind::kComplete, {});
     bytes.data()[offset] = 100;
     Save(bytes.data(), Hash(bytes.view().substr(sizeof(uint64_t)), kSampleRange ^ end.checksum));
     ASSERT_EQ(node->replica(kSampleRange).AddFetched(bytes.view()), absl::OkStatus());

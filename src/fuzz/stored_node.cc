@@ -80,7 +80,7 @@ void StoredNode::Log(RangeId range, log::Kind kind, std::string_view body) {
   Buffer bytes;
   bytes.Append(std::string(log::Record::kHeaderSize, '\0'));
   bytes.Append(body);
-  const log::Record record = log::Record::Seal(bytes, range, end, kind, {end.position});
+  const log::Record record = log::Record::Close(bytes, range, end, kind, {end.position});
   one.AddFetched(record.bytes()).IgnoreError();
   one.Absorb({.commit = record.end().position});
 }

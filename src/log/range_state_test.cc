@@ -13,7 +13,7 @@ class RangeStateTest : public testing::Test {
     bytes.Extend(Record::kHeaderSize);
     Encode(bytes, parts...);
     return state_.Apply(
-        Record::Seal(bytes, state_.range.id, state_.history.end, kind, {.commit = commit_}),
+        Record::Close(bytes, state_.range.id, state_.history.end, kind, {.commit = commit_}),
         [&](const Mutation& change) {
           changes_ += std::string(change.key) + "=" + std::string(change.value.value_or("-")) + " ";
         },

@@ -31,7 +31,7 @@ std::optional<Record> Record::Peek(std::string_view bytes) {
   return Record(header, bytes.substr(0, header.size));
 }
 
-Record Record::Seal(Buffer& bytes, RangeId range, Point previous, Kind kind, Progress progress) {
+Record Record::Close(Buffer& bytes, RangeId range, Point previous, Kind kind, Progress progress) {
   Header header{.position = previous.position,
                 .size = static_cast<uint32_t>(bytes.size()),
                 .version = kRecordVersion,

@@ -51,7 +51,7 @@ class Record {
   // The record at the front of `bytes`, if it is all there. Nothing else is checked.
   static std::optional<Record> Peek(std::string_view bytes);
   // Fills in the header, for which `bytes` starts with kHeaderSize spare bytes.
-  static Record Seal(Buffer& bytes, RangeId range, Point previous, Kind kind, Progress progress);
+  static Record Close(Buffer& bytes, RangeId range, Point previous, Kind kind, Progress progress);
 
   // Whether it is intact and was written to follow exactly that log of that range. It may be of
   // any version, so that a newer one is not taken for damage.

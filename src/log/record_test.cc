@@ -12,7 +12,7 @@ std::string Make(Point previous, Progress progress) {
   Buffer bytes;
   bytes.Extend(Record::kHeaderSize);
   bytes.Append("some body");
-  return std::string(Record::Seal(bytes, kRange, previous, Kind::kWrites, progress).bytes());
+  return std::string(Record::Close(bytes, kRange, previous, Kind::kWrites, progress).bytes());
 }
 
 bool Parses(std::string_view bytes, RangeId range, Point previous) {

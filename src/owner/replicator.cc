@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/lists.h"
+
 namespace weir::owner {
 namespace {
 
@@ -103,7 +105,7 @@ log::Record Replicator::CloseRecord(Buffer& record, log::Kind kind) {
   appended_at_ = lane_.loop.now();
   if (commit_ == window_.end()) uncommitted_since_ = appended_at_;
   ScheduleTurnEnd();
-  return log::Record::Seal(record, range().id, state_.history.end, kind, progress());
+  return log::Record::Close(record, range().id, state_.history.end, kind, progress());
 }
 
 void Replicator::AfterCommit(Waiter waiter) {
@@ -132,7 +134,7 @@ void Replicator::ChangeReplicas(std::vector<std::string> names) {
   Append(log::Kind::kReplicas, log::Replicas{std::move(names)});
   MarkUrgent();
   for (Follower& follower : followers_) {
-    const bool stays = std::ranges::count(range().replicas, follower.peer().name()) > 0;
+    const bool stays = Has(range().replicas, follower.peer().name());
     follower.Become(stays ? Role::kMember : Role::kRetired);
   }
 }

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/lists.h"
+
 namespace weir::owner {
 namespace {
 
@@ -35,7 +37,7 @@ Takeover::Takeover(Lane& lane, wire::Take take, log::Rank own_commit, Done done)
         backoff_ = std::min(2 * backoff_, kBackoffMax);
         Attempt();
       }) {
-  std::erase_if(nodes_, [&](const auto& node) { return std::ranges::count(take_.absent, node); });
+  std::erase_if(nodes_, [&](const auto& node) { return Has(take_.absent, node); });
   Attempt();
 }
 
@@ -52,12 +54,11 @@ void Takeover::Attempt() {
 
 void Takeover::Ask(const Names& nodes) {
   for (const std::string& node : nodes) {
-    if (std::ranges::count(nodes_, node) > 0) continue;
+    if (Has(nodes_, node)) continue;
     nodes_.push_back(node);
     ++unanswered_;
     wire::Fence fence{take_.range.id, epoch_, lane_.options.seat, /*take_over=*/true};
-    if (take_.found && std::ranges::count(take_.range.replicas, node) > 0)
-      fence.found = take_.range;
+    if (take_.found && Has(take_.range.replicas, node)) fence.found = take_.range;
     fence.lost_writes = lost_writes_;
     lane_.PeerNamed(node).calls().Call(
         fence, phase_.Guard([this, node](const auto& result) { OnFenced(node, result); }));
@@ -197,7 +198,7 @@ bool Takeover::LossIsUnrecorded() const {
   size_t fenced_count = 0;
   size_t suspect_count = 0;
   for (const auto& [node, fenced] : fenced_) {
-    if (std::ranges::count(take_.range.replicas, node) == 0) continue;
+    if (!Has(take_.range.replicas, node)) continue;
     ++fenced_count;
     suspect_count += IsSuspect(fenced.reply);
   }

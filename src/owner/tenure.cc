@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/counter.h"
+#include "base/lists.h"
 #include "owner/joiner.h"
 
 namespace weir::owner {
@@ -189,7 +190,7 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Renew& request) {
 void Tenure::Serve(rpc::ReplyTo to, const wire::Regroup& request) {
   if (request.replicas.size() != wire::kReplicaCount ||
       std::set(request.replicas.begin(), request.replicas.end()).size() != wire::kReplicaCount ||
-      std::ranges::count(request.replicas, "") > 0) {
+      Has(request.replicas, "")) {
     return lane_.server.Fail(to, Code::kInvalid, "a range needs three distinct replicas");
   }
   if (request.from != log_.range().replicas) {

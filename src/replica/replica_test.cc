@@ -40,7 +40,7 @@ class Life {
     bytes.Append(std::string(log::Record::kHeaderSize, '\0'));
     Encode(bytes, parts...);
     const log::Record record =
-        log::Record::Seal(bytes, kRange, replica().contents()->tail().end(), kind, {});
+        log::Record::Close(bytes, kRange, replica().contents()->tail().end(), kind, {});
     return replica().AddFetched(record.bytes());
   }
   // Also commits it.
