@@ -11,8 +11,10 @@
 namespace weir::io {
 namespace {
 
-// The journal's writes wait behind what the device has been given.
-constexpr size_t kDepth = 32;
+// The journal's writes wait behind what the device has been given, so only a quick one gets more.
+constexpr size_t kDepthMin = 32;
+constexpr size_t kDepthMax = 128;
+constexpr Duration kQuickRead = 4ms;
 // A lone read is looked for soon. Many are left to gather, so that their answers share a send.
 constexpr Duration kPauseMin = 100us;
 constexpr Duration kPauseForEach = 25us;
@@ -22,7 +24,10 @@ constexpr Duration kPauseMax = 1ms;
 }  // namespace
 
 ReadQueue::ReadQueue(Loop& loop)
-    : loop_(loop), turn_end_(loop, [this] { Poll(); }), timer_(loop, [this] { Poll(); }) {}
+    : loop_(loop),
+      turn_end_(loop, [this] { Poll(); }),
+      timer_(loop, [this] { Poll(); }),
+      depth_(kDepthMin) {}
 
 ReadQueue::~ReadQueue() {
   if (context_ != nullptr) io_destroy(context_);
@@ -45,11 +50,13 @@ void ReadQueue::Poll() {
 }
 
 size_t ReadQueue::Gather() {
-  std::array<io_event, kDepth> events;
+  std::array<io_event, kDepthMax> events;
   timespec at_once{};
-  const size_t count = std::max(io_getevents(context_, 0, kDepth, events.data(), &at_once), 0);
+  const size_t count = std::max(io_getevents(context_, 0, kDepthMax, events.data(), &at_once), 0);
   for (const io_event& event : std::span(events).first(count)) {
     Read read = started_.Take(std::bit_cast<uint64_t>(event.data));
+    const bool quick = loop_.now() - read.since < kQuickRead;
+    depth_ = std::clamp(quick ? depth_ + 1 : depth_ - 1, kDepthMin, kDepthMax);
     const bool filled = std::cmp_equal(event.res, read.request.into.size());
     if (filled) CountDeviceRead(event.res);
     read.done(filled);
@@ -58,18 +65,19 @@ size_t ReadQueue::Gather() {
 }
 
 void ReadQueue::Start() {
-  while (!waiting_.empty() && started_.size() < kDepth) {
+  while (!waiting_.empty() && started_.size() < depth_) {
     if (waiting_.front().request.file->descriptor() < 0) {
       Done done = std::move(waiting_.front().done);
       waiting_.pop_front();
       done(false);
       continue;
     }
-    std::array<iocb, kDepth> blocks;
-    std::array<iocb*, kDepth> list;
+    std::array<iocb, kDepthMax> blocks;
+    std::array<iocb*, kDepthMax> list;
     size_t count = 0;
-    for (; !waiting_.empty() && started_.size() < kDepth; ++count) {
+    for (; !waiting_.empty() && started_.size() < depth_; ++count) {
       const ReadRequest request = waiting_.front().request;
+      waiting_.front().since = loop_.now();
       iocb& block = blocks[count];
       io_prep_pread(&block, request.file->descriptor(), request.into.data(), request.into.size(),
                     static_cast<off_t>(request.offset));
@@ -88,7 +96,7 @@ void ReadQueue::Start() {
 // Made when first needed, as destroying one takes many milliseconds. If the kernel has none to
 // give, it takes no read.
 io_context* ReadQueue::Context() {
-  if (context_ == nullptr) io_setup(kDepth, &context_);
+  if (context_ == nullptr) io_setup(kDepthMax, &context_);
   return context_;
 }
 

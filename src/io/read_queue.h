@@ -40,7 +40,7 @@ class ReadQueue {
   struct Read {
     ReadRequest request;
     Done done;
-    Instant since;
+    Instant since;  // It was added, or started.
   };
 
   void Poll();
@@ -51,6 +51,7 @@ class ReadQueue {
   Loop& loop_;
   Deferred turn_end_;
   Timer timer_;
+  size_t depth_;
   Duration pause_{};
   io_context* context_ = nullptr;
   std::deque<Read> waiting_;
