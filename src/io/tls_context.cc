@@ -10,6 +10,14 @@
 #include "io/credentials.h"
 #include "io/openssl.h"
 
+#ifdef __SANITIZE_THREAD__
+// The system's OpenSSL is not instrumented, so the sanitizer would see its calls of memcmp() and
+// free(), but not the atomics that order them.
+extern "C" [[gnu::visibility("default")]] const char* __tsan_default_suppressions() {
+  return "called_from_lib:libcrypto.so.3\ncalled_from_lib:libssl.so.3\n";
+}
+#endif
+
 namespace weir::io {
 namespace {
 
@@ -20,7 +28,8 @@ constexpr const char* kSuites13 =
     "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256";
 constexpr const char* kSuites12 = "ECDHE+AES128+AESGCM:ECDHE+AESGCM:ECDHE+CHACHA20";
 
-Gauge expiry("weir_tls_certificate_expiry_timestamp_seconds", "When the node's certificate expires, since 1970. 0 without TLS.");
+Gauge expiry("weir_tls_certificate_expiry_timestamp_seconds",
+             "When the node's certificate expires, since 1970. 0 without TLS.");
 
 using Chain = Owned<STACK_OF(X509)>;
 

@@ -51,7 +51,8 @@ std::vector<std::string> EtcdArguments(const Layout& layout, const Node& node) {
       // Half as many ticks as by default, with the same election time-out.
       "--heartbeat-interval=200",
       "--logger=zap",
-      "--log-level=warn",
+      // With client certificates, etcd warns of every request that comes through its gateway.
+      layout.tls() ? "--log-level=error" : "--log-level=warn",
   };
 }
 
