@@ -62,7 +62,8 @@ struct Dependents {
   bool copying = false;
 };
 
-void Conclude(const Access& access, const std::string& node, const Dependents& left, Tell tell) {
+void TellWhatIsLeft(const Access& access, const std::string& node, const Dependents& left,
+                    Tell tell) {
   if (left.homeless > 0) {
     tell(
         fmt::format("No memory node has room to replace it in {}, left with two copies. "
@@ -169,7 +170,7 @@ absl::Status DeclareLost(const Access& access, const std::string& node, Tell tel
       return absl::FailedPreconditionError(node + " has registered again, so it is not lost");
     }
     const Dependents left(console, node);
-    if (left.moving == 0) Conclude(access, node, left, tell);
+    if (left.moving == 0) TellWhatIsLeft(access, node, left, tell);
     return Progress{left.moving, left.copying};
   });
 }

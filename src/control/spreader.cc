@@ -37,7 +37,7 @@ constexpr size_t kLinksWanted = 2 * kReplicaCount;
 constexpr uint64_t kCheapBytesMax = 32 * kMiB;
 
 // A new copy stays for this long. Small ones would otherwise follow every swing of the large.
-constexpr Duration kRestTime = 10s;
+constexpr Duration kCooldown = 10s;
 
 // A move is called off after this time, and a second for each of these bytes.
 constexpr Duration kMovePatience = 30s;
@@ -216,7 +216,7 @@ class Spreader::Search {
       for (size_t i = 0; i < kReplicaCount; ++i) {
         const Node& from = *range.nodes[i];
         if (&from != range.members[i] || !may_leave(range, from)) continue;
-        if (spreader_.resting_.contains({range.view->id(), std::string(from.name)})) continue;
+        if (spreader_.cooldowns_.contains({range.view->id(), std::string(from.name)})) continue;
         if (const auto swap = Best(range, from, swaps.wanted)) swaps.list.push_back(*swap);
       }
     }
@@ -249,7 +249,7 @@ Placement Spreader::Review(Instant now, const ClusterState& state, const Survey&
   WeighRanges(now, chart, traffic, placement);
   auto earlier = std::exchange(moves_, {});
   arrivals_.clear();
-  std::erase_if(resting_, [&](const auto& copy) { return copy.second <= now; });
+  std::erase_if(cooldowns_, [&](const auto& copy) { return copy.second <= now; });
   const auto takes_copies = [&](const std::string& name) {
     const Node* node = placement.Find(name);
     return node != nullptr && !node->draining;
@@ -260,7 +260,7 @@ Placement Spreader::Review(Instant now, const ClusterState& state, const Survey&
     const std::vector<std::string>& members = view.route.range.replicas;
     const std::vector<std::string>& wanted = move->second.replicas;
     for (const std::string& node : move->second.newcomers)
-      resting_[{view.id(), node}] = now + kRestTime;
+      cooldowns_[{view.id(), node}] = now + kCooldown;
     if (view.served == nullptr || view.served->caught_up.size() + 1 < members.size() ||
         now > move->second.deadline || std::ranges::is_permutation(wanted, members) ||
         !std::ranges::all_of(wanted, takes_copies)) {

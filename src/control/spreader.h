@@ -37,7 +37,7 @@ class Spreader {
 
   bool IsMoving(RangeId range) const { return moves_.contains(range); }
   // Whether the next look should come soon.
-  bool restless() const { return !moves_.empty() || !resting_.empty() || uneven_since_; }
+  bool restless() const { return !moves_.empty() || !cooldowns_.empty() || uneven_since_; }
 
  private:
   struct Move {
@@ -57,7 +57,7 @@ class Spreader {
   uint64_t range_size_;
   std::map<RangeId, Move> moves_;
   std::map<std::string, Arrivals, std::less<>> arrivals_;
-  std::map<std::pair<RangeId, std::string>, Instant> resting_;
+  std::map<std::pair<RangeId, std::string>, Instant> cooldowns_;  // When a new copy may move on.
   // Shares of all load. They stay while the cluster idles, so that a pause moves nothing.
   std::map<RangeId, double> loads_;
   Instant weighed_at_;

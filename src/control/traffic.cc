@@ -13,8 +13,8 @@ constexpr Duration kLastingTime = 8s;
 constexpr Duration kSampleTimeMin = 100ms;
 // A split is futile if it leaves less than this share of the load to one part.
 constexpr double kUsefulShareMin = 0.1;
-// The rest after the first futile split. Each further one makes it four times as long.
-constexpr Duration kFirstRest = 1s;
+// The cooldown after the first futile split. Each further one makes it four times as long.
+constexpr Duration kFirstCooldown = 1s;
 constexpr int kFutileSplitsMax = 6;
 // Random keys rise this often in a row once in 40,000 tries.
 constexpr int kRisesMin = 7;
@@ -95,19 +95,19 @@ void Traffic::Judge(Instant now, History& lower, History& upper) {
   // An ascending load is divided only until it has left the lower part.
   const bool ascends = upper.rises >= kRisesMin;
   if (ascends) {
-    lower.rests_until = now + 2 * kFirstRest;
+    lower.cooldown_end = now + 2 * kFirstCooldown;
   } else if (std::min(lower.rate, upper.rate) >= kUsefulShareMin * (lower.rate + upper.rate)) {
     return;
   }
   History& hot = lower.rate > upper.rate && !ascends ? lower : upper;
   hot.futile_splits = std::min(futile_before + 1, kFutileSplitsMax);
-  hot.rests_until = now + kFirstRest * (1 << (2 * (hot.futile_splits - 1)));
+  hot.cooldown_end = now + kFirstCooldown * (1 << (2 * (hot.futile_splits - 1)));
 }
 
 bool Traffic::WorthSplitting(Instant now, RangeId range) const {
   const History& history = ranges_.at(range);
   return history.measured && !history.on_trial && !history.below_on_trial &&
-         now >= history.rests_until;
+         now >= history.cooldown_end;
 }
 
 }  // namespace weir::control

@@ -40,7 +40,7 @@ class Traffic {
     bool on_trial = false;  // It was split, and it is not yet known whether that helped.
     bool below_on_trial = false;
     int futile_splits = 0;
-    Instant rests_until;
+    Instant cooldown_end;
     std::string busy_key;
     int rises = 0;  // Of that key, since it last fell.
   };
