@@ -91,9 +91,9 @@ PARTS = {"load": load, "peak": peak, "storm": storm}
 
 
 def spread(values: list[float]) -> str:
-    digits = 0 if min(values) >= 1000 else 2
-    return "{:,.{d}f} ({:,.{d}f} to {:,.{d}f})".format(
-        statistics.median(values), min(values), max(values), d=digits)
+    form = "{:,.0f}" if min(values) >= 100 else "{:.2f}"
+    middle, low, high = (form.format(pick(values)) for pick in (statistics.median, min, max))
+    return middle if len(values) == 1 else f"{middle} ({low} to {high})"
 
 
 def main() -> None:
@@ -106,6 +106,7 @@ def main() -> None:
     parser.add_argument("--stormers", type=int, default=6, help="processes that reconnect")
     parser.add_argument("--bench", default="", help="more flags for `weir bench`, in load and peak")
     flags = parser.parse_args()
+    vars(flags).pop("tls", None)
     rows = []
     print(f"{'median (range)':44} {'plain':36} TLS")
     for part in flags.parts:
