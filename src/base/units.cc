@@ -143,7 +143,7 @@ absl::StatusOr<Duration> ParseDuration(std::string_view text) {
 
 std::optional<long double> ParseNumber(std::string_view text) {
   static const std::regex pattern(
-      R"(\s*((?:\d{1,3}(?:,\d{3})+|[\d_]*)\.?\d*)(?:e\+?(\d\d?)| ?([kmg]))?\s*)",
+      R"(\s*((?:\d{1,3}(?:,\d{3})+|[\d_]*)\.?\d*)(?:e([-+]?\d\d?)| ?([kmg]))?\s*)",
       std::regex::icase);
   constexpr size_t kTextSizeMax = 40;
   std::cmatch match;
@@ -153,8 +153,8 @@ std::optional<long double> ParseNumber(std::string_view text) {
   // As an exponent, so that 1.1k is exactly 1100.
   const size_t prefix = std::string_view("kmg").find(absl::AsciiStrToLower(match.str(3)));
   const std::string exponent = match[3].matched ? std::to_string(3 * prefix + 3) : match.str(2);
-  const std::string plain =
-      absl::StrReplaceAll(match.str(1), {{",", ""}, {"_", ""}}) + "e0" + exponent;
+  const std::string plain = absl::StrReplaceAll(match.str(1), {{",", ""}, {"_", ""}}) + "e" +
+                            (exponent.empty() ? "0" : exponent);
   long double number = 0;
   const auto result = std::from_chars(plain.data(), plain.data() + plain.size(), number);
   if (result.ec != std::errc() || number > INT64_MAX) return std::nullopt;

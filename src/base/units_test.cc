@@ -33,6 +33,7 @@ TEST(Units, ReadsNumbersAsPeopleTypeThem) {
   }
   EXPECT_EQ(ParseNumber("010"), 10);
   EXPECT_EQ(ParseNumber(".5"), 0.5);
+  EXPECT_EQ(ParseNumber("25e-02"), 0.25);
   EXPECT_EQ(ParseNumber("9007199254740993"), 9007199254740993);
   for (const char* text : {"", ".", "k", "-1", "1,5", "nan", "0x10", "1e99", "3 4", "64MB"}) {
     EXPECT_EQ(ParseNumber(text), std::nullopt) << text;
