@@ -1,0 +1,90 @@
+# Prometheus alert rules for a cluster that is scraped as the job "weir". See docs/monitoring.md.
+groups:
+  - name: weir
+    rules:
+      - alert: WeirNodeDown
+        expr: up{job="weir"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          action: Start it. If it is gone for good, run weir node lost NAME.
+
+      - alert: WeirRangesNotServed
+        expr: max_over_time(weir_owner_ranges_without_quorum[30s]) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Ranges of {{ $labels.instance }} have no quorum."
+          action: Run weir status, which names the memory nodes to bring back.
+
+      - alert: WeirWritesRefused
+        expr: sum without (instance) (rate(weir_owner_writes_refused_total[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes keep getting BUSY, for the reason {{ $labels.reason }}."
+          action: Run weir status, and look the reason up in docs/monitoring.md.
+
+      - alert: WeirComputeNodeFlooded
+        expr: rate(weir_resp_refused_total{reason!="store"}[1m]) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Redis clients send {{ $labels.instance }} more than it can take."
+          action: Spread the load over more connections and compute nodes, or add a node.
+
+      - alert: WeirWritesLate
+        expr: |
+          1 - rate(weir_owner_wait_seconds_bucket{operation="write", le="0.05"}[5m])
+            / ignoring (le) rate(weir_owner_wait_seconds_count{operation="write"}[5m]) > 0.001
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over one write in 1,000 waits more than 50 ms at {{ $labels.instance }}."
+          action: >-
+            If weir_journal_commit_seconds is high too, give the journals a device of their own.
+            If weir_loop_stalls_total rises, read the stalls in the logs, and add CPU.
+
+      - alert: WeirReplicaLagging
+        expr: |
+          sum without (instance) (weir_owner_replicas_behind) > 0
+          or sum without (instance) (weir_owner_replica_lag_bytes) > 64 * 2^20
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.replica }} is behind, so some writes have only two copies."
+          action: Check its disk and network. If it cannot be mended, drain it or declare it lost.
+
+      - alert: WeirCopiesUnsound
+        expr: weir_replica_copies{state!="sound"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Copies on {{ $labels.instance }} stay {{ $labels.state }}."
+          action: Run weir status, which names the cause and the way out.
+
+      - alert: WeirDiskFilling
+        expr: weir_replica_disk_room_bytes < 0.15 * weir_replica_disk_limit_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has under 15% of its disk left for puts."
+          action: Add a memory node, delete keys, free disk space or raise --disk-limit.
+
+      - alert: WeirFlushesBehind
+        expr: weir_pool_used_bytes{use="log"} > 0.65 * weir_pool_limit_bytes{use="log"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The pool of {{ $labels.instance }} is so full of log that writes are slowed."
+          action: Its disk is too slow for the load. Add a memory node, or write less.
+
+      - alert: WeirFailoversRepeat
+        expr: changes(weir_owner_failovers_total[30m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps taking over the ranges of silent nodes."
+          action: >-
+            If no node crashed, look for stalls of the lease loops in the logs. Give the nodes
+            CAP_SYS_NICE, or raise --lease-timeout.
