@@ -11,8 +11,9 @@ groups:
           action: Start it. If it is gone for good, run weir node lost NAME.
 
       - alert: WeirRangesNotServed
-        expr: max_over_time(weir_owner_ranges_without_quorum[30s]) > 0
-        for: 1m
+        # A closed range is given up and tried again every few seconds.
+        expr: max_over_time(weir_owner_ranges_without_quorum[1m]) > 0
+        for: 90s
         labels: {severity: critical}
         annotations:
           summary: "Ranges of {{ $labels.instance }} have no quorum."

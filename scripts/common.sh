@@ -34,6 +34,23 @@ install_build_packages() {
     libssl-dev libsystemd-dev libxxhash-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev "$@"
 }
 
+# Unpacks Debian's Prometheus, because installing it would start a server.
+provide_promtool() {
+  PATH+=:$PWD/build/prometheus/usr/bin
+  ! command -v promtool >/dev/null || return 0
+  step "Unpacking promtool"
+  mkdir -p build/prometheus/lists/partial
+  (
+    cd build/prometheus
+    # With package lists of its own, apt needs no root.
+    own=(-qq -o Dir::State::Lists="$PWD/lists" -o Dir::Cache="$PWD" -o APT::Sandbox::User="$(id -un)")
+    apt-get "${own[@]}" update || true
+    apt-get "${own[@]}" download prometheus
+    dpkg-deb --extract prometheus_*.deb .
+    rm -r lists ./*.deb
+  )
+}
+
 install_test_packages() {
   install_build_packages libgtest-dev libgmock-dev libbenchmark-dev python3-pytest python3-redis \
     redis-tools iproute2 libnftables1 dpkg-dev patchelf systemd
@@ -71,6 +88,7 @@ compile() {
 
 # run_tests FOLDER: the C++ tests, then the tests of real clusters.
 run_tests() {
+  provide_promtool
   ctest --test-dir "$1" --output-on-failure --no-tests=error --timeout 900 \
     --parallel "$((($(job_count) + 1) / 2))"
   WEIR=$PWD/$1/weir /usr/bin/python3 -m pytest tests

@@ -44,6 +44,29 @@ def fill(client, cause):
         assert sum(map(len, model.values())) < 100 * MIB, "nothing holds the writes back"
 
 
+def check_shows_as_full(cluster, client, cause):
+    """In the status and the metrics. Puts may find a little more room before they do."""
+    keys = []
+
+    def full():
+        status = cluster.status()
+        if not (refuses := status["healthy"] and any(part["full"] for part in status["ranges"])):
+            keys.append(b"more%d" % len(keys))
+            send(client, "SET", keys[-1], bytes(30_000))
+        return refuses and f"because {cause}s are full" in status["problems"][0]["cause"]
+
+    wait_until(full)
+    pages = [cluster.metrics(node["name"]) for node in cluster.nodes("compute")]
+    assert any(page[f'weir_owner_writes_refused_total{{reason="{cause}"}}'] for page in pages)
+    assert pages[0]['weir_resp_refused_total{reason="store"}'] > 0
+    for key in keys:
+        insist(client, "DEL", key)
+
+
+def highest(cluster, series):
+    return max(cluster.metrics(node["name"])[series] for node in cluster.nodes("memory"))
+
+
 def contents(client):
     rows = insist(client, "RANGE", "", "")
     return dict(zip(rows[::2], rows[1::2]))
@@ -79,6 +102,10 @@ def test_full_pools_refuse_only_puts_until_flushes_resume(new_cluster, tmp_path,
     stall.touch()
     try:
         model = fill(client, "pool")
+        check_shows_as_full(new_cluster, client, "pool")
+        wait_until(lambda: highest(new_cluster, "weir_store_memtables_waiting") > 0)
+        wait_until(lambda: highest(new_cluster, 'weir_pool_used_bytes{use="log"}')
+                   > 0.65 * highest(new_cluster, 'weir_pool_limit_bytes{use="log"}'))
         check_all_but_puts_work(new_cluster, model)
         assert send(client, "SET", "{0}refused", bytes(MIB)) is None
         assert send(client, "SET", "{2}refused", bytes(MIB), "NX") is None
@@ -92,6 +119,9 @@ def test_full_disks_refuse_only_puts_until_keys_are_deleted(new_cluster):
     new_cluster.up(disk_limit="32MiB")
     client = new_cluster.redis()
     model = fill(client, "disk")
+    check_shows_as_full(new_cluster, client, "disk")
+    wait_until(lambda: highest(new_cluster, "weir_replica_disk_used_bytes") > 4 * MIB)
+    assert highest(new_cluster, "weir_replica_disk_limit_bytes") == 32 * MIB
     check_all_but_puts_work(new_cluster, model)
     for key in model:
         assert insist(client, "DEL", key) == 1

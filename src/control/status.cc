@@ -84,7 +84,8 @@ class Doctor {
       node.log_bytes_max = inventory->log_bytes_max;
       node.disk_bytes_used = inventory->disk_bytes_used;
       node.disk_bytes_usable = inventory->disk_bytes_usable;
-      if (inventory->disk_bytes_for_puts == 0) {
+      node.disk_bytes_for_puts = inventory->disk_bytes_for_puts;
+      if (node.disk_bytes_for_puts == 0) {
         node.full = true;
         status_.problems.push_back({"the disk of " + member.name + " is full", DiskRemedy()});
       } else if (std::ranges::any_of(inventory->replicas, &wire::ReplicaSummary::pool_full)) {

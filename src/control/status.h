@@ -34,6 +34,7 @@ struct NodeStatus {
   uint64_t log_bytes_max = 0;
   uint64_t disk_bytes_used = 0;
   uint64_t disk_bytes_usable = 0;
+  uint64_t disk_bytes_for_puts = 0;
   bool full = false;  // Its disk or its pool refuses puts.
   uint64_t debt_bytes = 0;
   uint64_t memtables = 0;  // The most that one of its ranges has unflushed.

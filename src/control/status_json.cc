@@ -20,6 +20,7 @@ json NodeJson(const NodeStatus& node) {
                   {"log_bytes_max", node.log_bytes_max},
                   {"disk_bytes_used", node.disk_bytes_used},
                   {"disk_bytes_max", node.disk_bytes_usable},
+                  {"disk_bytes_room", node.disk_bytes_for_puts},
                   {"full", node.full},
                   {"debt_bytes", node.debt_bytes},
                   {"memtables", node.memtables}});

@@ -59,7 +59,7 @@ double Share(uint64_t used, uint64_t limit) {
 }
 
 std::string FormatUse(uint64_t used, uint64_t limit) {
-  return fmt::format("{:3.0f}% of {}", 100 * Share(used, limit), FormatSize(limit));
+  return fmt::format("{:.0f}% of {}", 100 * Share(used, limit), FormatSize(limit));
 }
 
 std::string Verdict(const ClusterStatus& status) {
@@ -126,7 +126,7 @@ std::vector<std::string> NodeRow(const NodeStatus& node, const ClusterStatus& st
                            FormatRate(rates->refused_writes), FormatRate(rates->reads)});
   } else if (!computes) {
     row.insert(row.end(), {FormatUse(node.log_bytes_used, node.log_bytes_max),
-                           FormatUse(node.disk_bytes_used, node.disk_bytes_usable),
+                           FormatSize(node.disk_bytes_used), FormatSize(node.disk_bytes_for_puts),
                            FormatSize(node.debt_bytes)});
   }
   return row;
@@ -138,7 +138,7 @@ auto Urgency(const NodeStatus* node) {
   return std::tuple(!node->member.lost, !node->up, node->full, node->draining,
                     rates.refused_writes + rates.late_writes, rates.writes + rates.reads,
                     std::max(Share(node->log_bytes_used, node->log_bytes_max),
-                             Share(node->disk_bytes_used, node->disk_bytes_usable)));
+                             1 - Share(node->disk_bytes_for_puts, node->disk_bytes_usable)));
 }
 
 std::string NodeTable(const ClusterStatus& status, Role role, Detail detail) {
@@ -161,7 +161,8 @@ std::string NodeTable(const ClusterStatus& status, Role role, Detail detail) {
     table[0] = {"COMPUTE",  "STATE",     "RESP",    "RANGES",
                 "WRITES/S", "OVER 50MS", "REFUSED", "READS/S"};
   } else {
-    table[0] = {"MEMORY", "STATE", "ADDRESS", "COPIES", "POOL FOR LOGS", "DISK", "MERGE DEBT"};
+    table[0] = {"MEMORY",        "STATE", "ADDRESS", "COPIES",
+                "POOL FOR LOGS", "DISK",  "ROOM",    "MERGE DEBT"};
   }
   for (const NodeStatus* node : nodes) table.push_back(NodeRow(*node, status));
   return Align(table) + rest;

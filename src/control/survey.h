@@ -12,7 +12,7 @@ namespace weir::control {
 template <class Reply>
 struct Answer {
   std::optional<Reply> reply;
-  std::string trouble = "no answer";  // Why there is no reply.
+  std::string trouble = "timed out";  // Why there is no reply.
   // The connection failed outright, as it does to a dead process and not to a slow one.
   bool refused = false;
   Duration delay{};  // Of the reply.

@@ -1,8 +1,12 @@
 #include "io/stall_watch.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
+#include <unistd.h>
 
+#include <cstdlib>
+#include <cstring>
 #include <ctime>
 
 #include "base/counter.h"
@@ -12,8 +16,8 @@ namespace {
 
 constexpr Duration kStallLength = 10ms;
 constexpr Duration kQuietTime = 1s;
-// Reading the thread's CPU time is a system call, so a turn's share may be too high by this much.
-constexpr Duration kCpuTimePeriod = 1ms;
+// A sample takes two system calls. The parts of a stall may be wrong by this much.
+constexpr Duration kSamplePeriod = 2ms;
 
 Counter stalls("weir_loop_stalls_total", "Times that a loop kept its work waiting for over 10 ms.");
 
@@ -25,16 +29,31 @@ std::string ThreadName() {
 
 double Ms(Duration length) { return std::chrono::duration<double, std::milli>(length).count(); }
 
-Duration ThreadCpuTime() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
-}
-
 }  // namespace
 
 StallWatch::StallWatch(Loop& loop)
-    : loop_(loop), name_(ThreadName()), quiet_timer_(loop, [this] { SumUp(); }) {}
+    : loop_(loop),
+      name_(ThreadName()),
+      schedstat_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)),
+      quiet_timer_(loop, [this] { SumUp(); }) {}
+
+// The file holds "RUNNING RUNNABLE SLICES", but its first figure is only as new as the last tick.
+StallWatch::Usage StallWatch::ReadUsage() const {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  Usage usage{.running = time.tv_sec * 1s + time.tv_nsec * 1ns};
+  char text[64] = "";
+  const bool has_text = pread(schedstat_.get(), text, sizeof(text) - 1, 0) > 0;
+  if (has_text) usage.runnable = std::strtoll(text + std::strcspn(text, " "), nullptr, 10) * 1ns;
+  return usage;
+}
+
+Duration StallWatch::Sample(Instant now) {
+  if (now - sampled_at_ < kSamplePeriod) return 0ns;
+  sampled_at_ = now;
+  const Usage before = std::exchange(usage_, ReadUsage());
+  return usage_.runnable - before.runnable;
+}
 
 void StallWatch::OnPaused(Instant due, Instant now) {
   lateness_ = now - std::max(due, free_since_);
@@ -43,15 +62,15 @@ void StallWatch::OnPaused(Instant due, Instant now) {
 
 void StallWatch::OnTurnBegun(Instant due) {
   const Instant now = loop_.now();
-  lateness_ += now - std::min(now, std::max(due, free_since_));
-  if (now - cpu_time_read_ < kCpuTimePeriod) return;
-  cpu_time_read_ = now;
-  cpu_time_ = ThreadCpuTime();
+  const Instant wanted = std::min(due, now - Sample(now));
+  lateness_ += now - std::max(wanted, free_since_);
 }
 
 void StallWatch::OnTurnEnded(Instant now) {
   const Duration turn_length = now - loop_.now();
   if (lateness_ + turn_length > kStallLength) Report(turn_length);
+  // Or what this turn waited for a CPU would be counted again for the next.
+  if (turn_length > kSamplePeriod) Sample(now);
   lateness_ = {};
   free_since_ = now;
 }
@@ -65,7 +84,7 @@ void StallWatch::Report(Duration turn_length) {
     return;
   }
   quiet_timer_.At(loop_.now() + turn_length + kQuietTime);
-  const Duration running = std::min(ThreadCpuTime() - cpu_time_, turn_length);
+  const Duration running = std::min(ReadUsage().running - usage_.running, turn_length);
   spdlog::warn(
       "event loop {} stalled for {:.1f} ms: it woke {:.1f} ms late, ran for {:.1f} ms, and was off "
       "the CPU for {:.1f} ms of its turn",

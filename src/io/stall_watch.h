@@ -3,12 +3,14 @@
 #include <string>
 
 #include "io/loop.h"
+#include "io/socket.h"
 
 namespace weir::io {
 
 // Counts and logs the times that a loop kept its work waiting for over 10 ms, whether a turn took
-// that long or the thread woke late for it. Only a timer or a pause between turns shows lateness:
-// nothing says since when input has been there.
+// that long or the thread woke late for it. A thread is late by what it overslept a timer or a
+// pause, or by what it waited for a CPU. So a frozen process shows only in loops that had a timer
+// due.
 //
 // It logs one stall, and then sums up the next second's in one line. It lives on the loop's thread.
 class StallWatch {
@@ -23,15 +25,25 @@ class StallWatch {
   void OnTurnEnded(Instant now);
 
  private:
+  // The thread's totals.
+  struct Usage {
+    Duration running{};
+    Duration runnable{};  // Waiting for a CPU.
+  };
+
+  Usage ReadUsage() const;
+  // Returns how long the thread has waited for a CPU since the last sample; 0 if that is recent.
+  Duration Sample(Instant now);
   void Report(Duration turn_length);
   void SumUp();
 
   Loop& loop_;
   const std::string name_;
-  Instant free_since_ = Instant::max();  // The end of the last turn or pause.
-  Duration lateness_{};                  // Of this turn.
-  Duration cpu_time_{};                  // The thread's, shortly before this turn.
-  Instant cpu_time_read_;
+  const FileDescriptor schedstat_;
+  Instant free_since_ = std::chrono::steady_clock::now();  // The end of the last turn or pause.
+  Duration lateness_{};                                    // Of this turn.
+  Usage usage_ = ReadUsage();
+  Instant sampled_at_;
   size_t unlogged_count_ = 0;
   Duration unlogged_longest_{};
   Timer quiet_timer_;
