@@ -89,3 +89,10 @@ groups:
           action: >-
             If no node crashed, look for stalls of the lease loops in the logs. Give the nodes
             CAP_SYS_NICE, or raise --lease-timeout.
+
+      - alert: WeirCertificateExpiring
+        expr: (weir_tls_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The TLS certificate of {{ $labels.instance }} has under 14 days left."
+          action: Renew it, as docs/security.md describes.

@@ -158,3 +158,18 @@ tests:
         eval_time: 12m
         exp_samples:
           - {labels: '{instance="bad"}', value: 1}
+
+  - name: WeirCertificateExpiring
+    interval: 15s
+    input_series:
+      - series: weir_tls_certificate_expiry_timestamp_seconds{instance="bad"}
+        values: 1.2e6x9
+      - series: weir_tls_certificate_expiry_timestamp_seconds{instance="ok"}
+        values: 1.3e6x9
+      - series: weir_tls_certificate_expiry_timestamp_seconds{instance="plain"}
+        values: 0x9
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate, severity) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{instance="bad"}', value: 1}

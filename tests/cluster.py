@@ -134,8 +134,7 @@ class Cluster:
         """The same, but it sends again what a stalled machine has refused."""
         return Patient(connection_pool=self.redis(index, **options).connection_pool)
 
-    def metrics(self, name: str) -> dict[str, float]:
-        """The node's metrics page, by name with labels. A bare name has the sum over them."""
+    def metrics_page(self, name: str) -> str:
         url, headers, context = f"http://{self.node(name)['metrics']}/metrics", {}, None
         if self.tls.exists():
             url = url.replace("http", "https")
@@ -145,7 +144,11 @@ class Cluster:
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}),
                                              urllib.request.HTTPSHandler(context=context))
         with direct.open(urllib.request.Request(url, headers=headers), timeout=30) as page:
-            lines = page.read().decode().splitlines()
+            return str(page.read().decode())
+
+    def metrics(self, name: str) -> dict[str, float]:
+        """The node's metrics page, by name with labels. A bare name has the sum over them."""
+        lines = self.metrics_page(name).splitlines()
         samples = (line.rsplit(" ", 1) for line in lines if line and not line.startswith("#"))
         values: dict[str, float] = {}
         for series, value in samples:

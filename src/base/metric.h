@@ -13,6 +13,7 @@ struct Label {
 };
 
 // What Counter, Gauge and Histogram share. Each is process-wide, and defined at namespace scope.
+// Never return one from a function: its address is kept, and GCC may build it in a temporary.
 // A name's second word is its module, by which the metrics page knows which nodes list it.
 template <class Kind>
 class Metric {
@@ -32,12 +33,13 @@ class Metric {
     return all;
   }
 
- protected:
+ private:
+  friend Kind;
+
   Metric(std::string_view name, std::string_view help, Label label) noexcept
       : name_(name), help_(help), label_(label), next_(std::exchange(newest, this)) {}
   ~Metric() = default;
 
- private:
   static inline constinit const Metric* newest = nullptr;
 
   std::string_view name_;

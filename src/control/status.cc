@@ -70,7 +70,9 @@ class Doctor {
           {fmt::format("{} does not answer ({})", member.name, answer.trouble),
            fmt::format(
                "{}{}; or if it is gone for good: {}",
-               running ? "if it runs, check the network and --secret-file; otherwise: " : "",
+               running
+                   ? "if it runs, check the network, --secret-file and the TLS files; otherwise: "
+                   : "",
                StartCommand(member.name), Command("node lost " + member.name))});
     };
     for (const LaneAnswer& lane : survey_.lanes) {

@@ -47,11 +47,11 @@ class Page {
     return series;
   }
 
-  std::string Write(std::optional<Role> role) && {
+  std::string Write(Role role) && {
     std::vector<MetricFamily> listed;
     for (auto& [name, family] : families_) {
       const auto is_foreign = [&, name = name](const auto& entry) {
-        return name.starts_with(entry.first) && role && entry.second != role;
+        return name.starts_with(entry.first) && entry.second != role;
       };
       if (std::ranges::none_of(kRolesByPrefix, is_foreign)) listed.push_back(std::move(family));
     }
@@ -90,7 +90,7 @@ ClientMetric::Histogram Cumulative(const Histogram::Totals& totals) {
 
 }  // namespace
 
-std::string MetricsPage(std::optional<Role> role) {
+std::string MetricsPage(Role role) {
   Page page;
   AddProcess(page);
   for (const Counter* counter : Counter::All()) {

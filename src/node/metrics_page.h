@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <string>
 
 #include "control/records.h"
@@ -8,6 +7,6 @@
 namespace weir::node {
 
 // The process's metrics that belong to the role, in Prometheus's text format.
-std::string MetricsPage(std::optional<control::Role> role = {});
+std::string MetricsPage(control::Role role);
 
 }  // namespace weir::node

@@ -12,14 +12,15 @@ struct Asker : rpc::ReplyTo {
   Instant arrived;
 };
 
-inline Histogram WaitHistogram(std::string_view operation) noexcept {
-  return {"weir_owner_wait_seconds",
-          "Time from a request's arrival at its owner to a successful answer",
-          {"operation", operation}};
-}
+struct WaitHistogram : Histogram {
+  explicit WaitHistogram(std::string_view operation) noexcept
+      : Histogram("weir_owner_wait_seconds",
+                  "Time from a request's arrival at its owner to a successful answer",
+                  {"operation", operation}) {}
+};
 
-inline const Histogram write_waits = WaitHistogram("write");
-inline const Histogram lookup_waits = WaitHistogram("lookup");
-inline const Histogram scan_waits = WaitHistogram("scan");
+inline const WaitHistogram write_waits("write");
+inline const WaitHistogram lookup_waits("lookup");
+inline const WaitHistogram scan_waits("scan");
 
 }  // namespace weir::owner

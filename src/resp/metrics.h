@@ -6,12 +6,13 @@
 
 namespace weir::resp {
 
-inline Counter RefusalCounter(std::string_view reason) noexcept {
-  return {"weir_resp_refused_total", "Commands answered with BUSY.", {"reason", reason}};
-}
+struct RefusalCounter : Counter {
+  explicit RefusalCounter(std::string_view reason) noexcept
+      : Counter("weir_resp_refused_total", "Commands answered with BUSY.", {"reason", reason}) {}
+};
 
-inline Counter refused_for_flood = RefusalCounter("flood");
-inline Counter refused_for_memory = RefusalCounter("memory");
-inline Counter refused_by_store = RefusalCounter("store");
+inline RefusalCounter refused_for_flood("flood");
+inline RefusalCounter refused_for_memory("memory");
+inline RefusalCounter refused_by_store("store");
 
 }  // namespace weir::resp

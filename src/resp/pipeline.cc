@@ -25,15 +25,16 @@ constexpr size_t kPrefetchSizeMax = 512;
 // So many rows fit in an answer whatever their size.
 constexpr uint64_t kSafeRowCount = kAnswerSizeMax / (kKeySizeMax + kValueSizeMax) - 1;
 
-Histogram WaitHistogram(std::string_view operation) noexcept {
-  return {"weir_resp_wait_seconds",
-          "Time from beginning a command to its reply's turn to be sent.",
-          {"operation", operation}};
-}
+struct WaitHistogram : Histogram {
+  explicit WaitHistogram(std::string_view operation) noexcept
+      : Histogram("weir_resp_wait_seconds",
+                  "Time from beginning a command to its reply's turn to be sent.",
+                  {"operation", operation}) {}
+};
 
-const Histogram write_waits = WaitHistogram("write");
-const Histogram lookup_waits = WaitHistogram("lookup");
-const Histogram scan_waits = WaitHistogram("scan");
+const WaitHistogram write_waits("write");
+const WaitHistogram lookup_waits("lookup");
+const WaitHistogram scan_waits("scan");
 
 void CountWait(const Ticket& ticket, Instant now) {
   if (!ticket.planned) return;
