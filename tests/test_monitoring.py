@@ -176,7 +176,7 @@ def test_a_log_that_nobody_reads_holds_nothing_up(cluster):
 
 
 def test_watch_appends_json_and_outlasts_etcd_and_nodes(cluster):
-    endpoint = "http://" + cluster.node("etcd-0")["address"]
+    endpoint = cluster.node("etcd-0")["address"]
     client = cluster.patient()
     with watching("--etcd-endpoints", endpoint, "--json", "--watch", "100ms") as watch:
         def see(condition):
