@@ -136,6 +136,12 @@ def test_dpkg_owns_no_data_and_keeps_edited_settings(home):
         f"/etc/weir/{file.name}" for file in (home / "deb/etc/weir").iterdir()}
 
 
+def test_every_install_has_the_alert_rules(home):
+    rules = (TOP / "monitoring/alerts.yml").read_text()
+    for prefix in ("deb/usr", "archive/opt", "prefix"):
+        assert (home / prefix / "share/weir/alerts.yml").read_text() == rules
+
+
 def start_unit(home, role, stack, **settings):
     """Sets lines of the shipped settings, and does as systemd would with the unit."""
     root = home / "deb"
