@@ -142,7 +142,8 @@ def test_pauses_and_kills_show_in_metrics_and_logs(cluster):
     heir = f"compute-{1 - int(owner[-1])}"
     before = cluster.metrics(heir)["weir_owner_takeover_seconds_count"]
     cluster.kill(owner)
-    wait_until(lambda: cluster.metrics(heir)["weir_owner_ranges"] == len(cluster.status()["ranges"]))
+    wait_until(lambda: cluster.metrics(heir)["weir_owner_ranges"]
+               == len(cluster.status()["ranges"]))
     page = cluster.metrics(heir)
     assert page["weir_owner_takeovers_total"] > 0 and page["weir_owner_takeover_seconds_sum"] > 0
     assert page["weir_owner_takeover_seconds_count"] >= max(before, 1)

@@ -18,7 +18,7 @@ struct Label {
 template <class Kind>
 class Metric {
  public:
-  Metric(const Metric&) = delete;
+  Metric(const Metric&) = delete;  // NOLINT(bugprone-crtp-constructor-accessibility)
   Metric& operator=(const Metric&) = delete;
 
   std::string_view name() const { return name_; }
