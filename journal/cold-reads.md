@@ -36,7 +36,7 @@ a file, which must open it. The simulator's files have no descriptor, so it take
 The first polled run happened to see no merge, so the gap is somewhat overstated. Of 100,000 lookups a second for absent
 or deleted keys, 0.2% read the disk.
 
-A lane has at most 32 reads at the device, since the journal's writes wait behind them. While more are queued it does not
+A lane had at most 32 reads at the device ([later up to 128](declining-cold-lookups.md)), since the journal's writes wait behind them. While more are queued it does not
 [space its turns](threads-and-batches.md), which would hold it to 32 reads for each pause.
 
 ## Smaller reads
