@@ -53,7 +53,7 @@ provide_promtool() {
 
 install_test_packages() {
   install_build_packages libgtest-dev libgmock-dev libbenchmark-dev python3-pytest python3-redis \
-    redis-tools iproute2 libnftables1 dpkg-dev patchelf systemd
+    openssl redis-tools iproute2 libnftables1 dpkg-dev patchelf systemd
   # Debian's npm would replace a Node.js from elsewhere, which brings its own.
   command -v npm >/dev/null || install_packages npm
   npm ls --prefix tests/node >/dev/null 2>&1 || npm ci --prefix tests/node --no-audit --no-fund

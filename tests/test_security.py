@@ -183,8 +183,12 @@ def test_mistakes_with_etcd_name_their_cause(cluster):
     assert "need https://" in refusal(url.replace("https", "http"))
     assert "this side's certificate" in refusal(url, ca)
     assert "no authority in the CA file" in refusal(url, f"--etcd-ca-file={tls}/ca.crt")
-    message = refusal(url.replace("//", "//user:hunter2@"), ca)
-    assert "must not hold" in message and "hunter2" not in message
+    assert "must not hold" in refusal(url.replace("//", "//user:word@"), ca)
+    for password in ("hunter2", "hunter,2"):
+        assert "hunter" not in refusal(url.replace("//", f"//user:{password}@"), ca)
+        done = weir("bench", f"--resp=rediss://:{password}@127.0.0.1:1", check=False)
+        assert "not a URL" in done.stderr and "hunter" not in done.stderr
+    assert "hunter" not in refusal(url, "https://user:hunter2@127.0.0.1:1")
 
 
 def test_the_documented_certificates_and_mistakes_with_them(tmp_path, wrong_file):

@@ -7,6 +7,8 @@
 #include <regex>
 
 #include "base/check.h"
+#include "base/format_version.h"
+#include "local/cluster_file.h"
 #include "local/credentials.h"
 
 namespace weir::cli {
@@ -39,6 +41,7 @@ absl::StatusOr<Listing> ReadClusterFile(const std::string& dir) {
   if (!file) return absl::ErrnoToStatus(errno, "no local cluster here: cannot read " + path);
   try {
     const nlohmann::json cluster = nlohmann::json::parse(file);
+    WEIR_TRY(CheckVersion(path, cluster.at("version"), local::kClusterFileVersion));
     for (const auto& node : cluster.at("nodes")) AddListed(node, cluster.at("settings"), listing);
     listing.tls = cluster.at("settings").contains("tls");
   } catch (const std::exception& error) {
@@ -70,7 +73,8 @@ std::string NormalizeEndpoint(std::string& url) {
   static const std::regex pattern(R"(((?:https?://)?(?:[\w.-]+|\[[\da-fA-F:]+\]):(\d{1,5}))/?)");
   std::smatch match;
   if (url.size() > 300 || !std::regex_match(url, match, pattern) || stoi(match[2]) > UINT16_MAX) {
-    return Printable(url) + " is not a URL like http://HOST:PORT or https://HOST:PORT";
+    // Not quoted, as it may be the part of a password that comes before a comma.
+    return "one is not a URL like http://HOST:PORT or https://HOST:PORT";
   }
   url = match.str(1);
   return "";

@@ -146,7 +146,9 @@ std::string UnknownFlag(CLI::App& command, const std::string& name, const std::s
 std::string UnexpectedWord(CLI::App& command, const std::string& word) {
   const std::string name = NameIn(word);
   if (std::string refusal = SecretRefusal(name, "--"); !refusal.empty()) return refusal;
-  return fmt::format("`{}` does not expect {}{}", FullName(command), Printable(word),
+  const bool may_hold_password = word.find("://") != word.npos && word.find('@') != word.npos;
+  return fmt::format("`{}` does not expect {}{}", FullName(command),
+                     may_hold_password ? "a URL" : Printable(word),
                      OrHelp(Suggestion(name, FlagsOf(command, "--")), command));
 }
 

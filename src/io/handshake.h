@@ -1,18 +1,6 @@
 #pragma once
 
-// How a connection to one of Weir's own ports begins. Integers are little-endian.
-//
-//   both:    preamble   "WEIR", version (2), transport (2)
-//            greeting   nonce (32), service (4), lane (4); the node's last two are 0
-//   caller:  proofs     of the secret (32), of the password (32)
-//   node:    verdict    outcome (1), proof (32)
-//
-// Both sides speak at once, so each learns the other's version even if they differ. Transport 0 is
-// plain TCP. Under transport 1 all this follows a TLS 1.3 handshake; a caller that skips that gets
-// only the preamble, in plain text. A proof is an HMAC-SHA256, keyed with the credential, of a
-// label for the side, both greetings and TLS's channel binding; it is zeros where there is no
-// credential. The node proves the credential by which it admitted the caller, and nothing to a
-// caller that it refuses.
+// How a connection to one of Weir's own ports begins: docs/formats/handshake.md.
 
 #include <absl/status/statusor.h>
 

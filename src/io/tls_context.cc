@@ -245,7 +245,7 @@ absl::StatusOr<std::shared_ptr<SSL_CTX>> TlsContext::Current() {
     // A certificate that was not yet valid may be so by now.
     if (changed || !trouble_.ok()) Reload().IgnoreError();
     if (renewal && trouble_.ok()) {
-      spdlog::info("read the renewed TLS files");
+      spdlog::info("read the renewed TLS files: {} {}", files_.ca, files_.cert);
     } else if (renewal) {
       spdlog::warn("keeping the old TLS files: {}", std::string(trouble_.message()));
     }

@@ -48,6 +48,10 @@ absl::Status CheckTls(const NodeOptions& options) {
 }  // namespace
 
 absl::StatusOr<HostAndPort> ParseAddress(const std::string& address) {
+  if (address.find_first_of("/@") != std::string::npos) {
+    // Not quoted, as it may hold a password.
+    return absl::InvalidArgumentError("write an address like HOST:PORT, not a URL");
+  }
   const size_t colon = address.rfind(':');
   uint32_t port = 0;
   if (colon == 0 || colon == std::string::npos ||
