@@ -26,7 +26,7 @@ const char* StateOf(const wire::ReplicaSummary& replica) {
   return replica.damage.empty() ? "sound" : "damaged";
 }
 
-uint64_t WholeBytes(double bytes) { return static_cast<uint64_t>(std::clamp(bytes, 0.0, 0x1p62)); }
+uint64_t WholeBytes(double bytes) { return static_cast<uint64_t>(std::clamp(bytes, 0.0, 0x1p53)); }
 
 }  // namespace
 
