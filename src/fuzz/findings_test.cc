@@ -82,6 +82,16 @@ TEST(Findings, AJournalCannotFoundARangeUnderAnothersId) {
   EXPECT_EQ(node.replica(kSampleRange).contents(), nullptr);
 }
 
+TEST(Findings, TheJournalsFirstFramesAreMissedThoughItsExtentIsLostToo) {
+  Files files = WriteSample();
+  files.erase("extent");
+  EXPECT_EQ(StoredNode(files).replica(kSampleRange).standing(), wire::Standing::kRestarted);
+  std::string& journal = files.at("journal-0000000000000001");
+  const size_t last_frame = journal.find_last_not_of('\0') / io::kSectorSize * io::kSectorSize;
+  std::fill_n(journal.begin(), last_frame, '\0');
+  EXPECT_EQ(StoredNode(files).replica(kSampleRange).standing(), wire::Standing::kForgetful);
+}
+
 TEST(Findings, APeersCheckpointMustAgreeWithItself) {
   bool tampered = false;
   const TourReport report = Tour([&](Passage passage, std::string& frame) {

@@ -71,11 +71,16 @@ class Recovery {
     return absl::OkStatus();
   }
 
+  // Whether the oldest file has its first frame.
+  bool BeginsWhole() const {
+    return !used_.empty() && used_.front().first.stamp == FrameStamp(numbers_.front(), 0);
+  }
+
   absl::Status LoadExtent(const Journal::Options& options) {
     const auto saved = io::LoadSmallFile(disk_, kExtentFile);
     if (absl::IsNotFound(saved.status()) || absl::IsDataLoss(saved.status())) {
-      // It only tells of damage to other files, so nothing is lost unless they are gone too.
-      if (!used_.empty()) extent_.start = used_.front().first.durable_end;
+      // It only tells of damage to other files, so nothing is lost unless they are damaged too.
+      if (BeginsWhole()) extent_.start = used_.front().first.durable_end;
       end_cut_ = used_.empty() && options.offset_min > 0;
     } else {
       WEIR_TRY(saved.status());
