@@ -223,8 +223,9 @@ class Guide {
   void ServeNewClient() {
     tamper_ = [](Passage /*passage*/, std::string& /*frame*/) {};
     const auto write_and_read = [this](auto done) {
-      newcomer_->Put("q", "new", [this, done](Status written) {
-        newcomer_->Get("q", [=](Status, Value value) { done(written.ok() && value == "new"); });
+      newcomer_->Put("q", ValueOf("q"), [this, done](Status written) {
+        newcomer_->Get("q",
+                       [=](Status, Value value) { done(written.ok() && value == ValueOf("q")); });
       });
     };
     for (int attempt = 0; attempt < 3 && !report_.recovered; ++attempt) {
