@@ -56,7 +56,7 @@ TEST(Findings, AScanOfKeysOutOfOrderEnds) {
 
 TEST(Findings, AMergeSurvivesAKeyThatItsFileDoesNotCover) {
   // The same record's size, with a key of one byte.
-  StoredNode node(Edited("sorted-0000000000000003", "\x03\xb4\x09", "\x01\xb6\x09"));
+  StoredNode node(Edited("sorted-0000000000000002", "\x03\xb2\x09", "\x01\xb4\x09"));
   node.Log(kSampleRange, log::Kind::kUnpin, Encoded(log::Unpin{77}));
   replica::Contents& contents = *node.replica(kSampleRange).contents();
   node.replica(kSampleRange).Absorb({contents.end(), contents.end()});
@@ -104,7 +104,7 @@ TEST(Findings, APeersCheckpointMustAgreeWithItself) {
       return;
     }
     tampered = true;
-    listing.bounds.end = "";
+    listing.bounds.end = listing.bounds.end.empty() ? "b" : "";
     reply.listing = Encoded(listing);
     frame = Encoded(call, code, reply);
   });

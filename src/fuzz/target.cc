@@ -20,8 +20,11 @@ void MutateOnce(std::string& input, std::string_view other, sim::Chance& chance)
   const size_t size = chance.Spread(1, input.size() - at);
   const uint64_t number = DrawNumber(chance);
   const std::string fixed = Encoded(Fixed64(number));
-  Reader varint(std::string_view(input).substr(at));
-  switch (uint64_t old = 0; chance.Below(12)) {
+  Reader field(std::string_view(input).substr(at));
+  const auto replace_field = [&](const std::string& encoded) {
+    input.replace(at, input.size() - at - field.rest().size(), encoded);
+  };
+  switch (chance.Below(14)) {
     case 0:
       input[at] ^= 1 << chance.Below(8);
       break;
@@ -52,8 +55,15 @@ void MutateOnce(std::string& input, std::string_view other, sim::Chance& chance)
     case 9:
       input.append(kPartMark).append(other);
       break;
+    case 10:
+    case 11:
+      if (std::string text; field(text)) {
+        text.resize(chance.Spread(1, 4 * text.size() + 8) - 1, static_cast<char>(number));
+        replace_field(Encoded(text));
+      }
+      break;
     default:
-      if (varint(old)) input.replace(at, input.size() - at - varint.rest().size(), Encoded(number));
+      if (uint64_t old = 0; field(old)) replace_field(Encoded(number));
   }
 }
 
@@ -61,8 +71,8 @@ void MutateOnce(std::string& input, std::string_view other, sim::Chance& chance)
 
 std::vector<Target> AllTargets() {
   std::vector<Target> all;
-  for (const auto& some :
-       {RespTargets(), CodecTargets(), ClusterTargets(), DiskTargets(), DumpTargets()}) {
+  for (const auto& some : {RespTargets(), CodecTargets(), ClusterTargets(), PoolTargets(),
+                           DiskTargets(), DumpTargets()}) {
     all.insert(all.end(), some.begin(), some.end());
   }
   return all;

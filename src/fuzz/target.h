@@ -26,6 +26,7 @@ std::vector<Target> AllTargets();
 std::vector<Target> RespTargets();
 std::vector<Target> CodecTargets();
 std::vector<Target> ClusterTargets();
+std::vector<Target> PoolTargets();
 std::vector<Target> DiskTargets();
 std::vector<Target> DumpTargets();
 
@@ -41,7 +42,7 @@ inline constexpr std::string_view kPartMark = "<\xfe\xfd>";
 std::string InputOf(const Part& part);
 std::vector<Part> PartsOf(std::string_view input);
 
-// Changes a few places, with a liking for the numbers at which sums overflow.
+// Changes a few places. It knows varints and strings, and likes numbers at which sums overflow.
 std::string Mutate(std::string input, std::string_view other, sim::Chance& chance);
 
 // A copy with nothing behind it, so that a sanitizer sees any read past its end.
