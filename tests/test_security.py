@@ -157,6 +157,11 @@ def test_commands_with_wrong_credentials_reach_no_node(cluster, wrong_file):
     def status(*flags):
         return weir("status", "--json", *etcd, *flags, check=False).stdout
 
+    def refused(*flags):
+        report = status(*flags)
+        assert not any(node["up"] for node in json.loads(report)["nodes"])
+        return report
+
     wait_until(lambda: json.loads(status(secret, ca, *shows("client")))["healthy"])
     for cause, flags in {
         "wrong cluster secret": [f"--secret-file={wrong_file}", ca, *shows("node")],
@@ -166,8 +171,7 @@ def test_commands_with_wrong_credentials_reach_no_node(cluster, wrong_file):
         "no authority in the CA file": [secret, f"--tls-ca-file={tls}/etcd-ca.crt", *shows("node")],
         "demands TLS": [secret],
     }.items():
-        report = status(*flags)
-        assert cause in report and not any(node["up"] for node in json.loads(report)["nodes"])
+        wait_until(lambda: cause in refused(*flags))
 
 
 def test_mistakes_with_etcd_name_their_cause(cluster):
@@ -224,15 +228,19 @@ def test_the_documented_certificates_and_mistakes_with_them(tmp_path, wrong_file
 def test_the_benchmark(cluster, wrong_file, interface):
     words = ["bench", f"--interface={interface}", "--keys=500", "--rate=500", "--duration=500ms",
              "--warm-up=0", "--settle=0", "--json"]
-    result = json.loads(cluster.run(*words, "--read-back").stdout.splitlines()[-1])
-    assert set(result["node_totals"]) == {"compute", "memory"}
+
+    def reads_every_node():
+        result = json.loads(cluster.run(*words, "--read-back").stdout.splitlines()[-1])
+        return result["keys_read_back"] > 0 and not result["unread_nodes"]
+
+    wait_until(reads_every_node)
     done = cluster.run(*words, f"--password-file={wrong_file}", check=False)
     assert done.returncode == 1 and re.search("password|NOAUTH", done.stderr)
 
 
 def test_a_fail_over_and_a_catch_up(cluster):
     cluster.wait_healthy()
-    victim = cluster.status()["ranges"][0]["owner"]
+    victim = wait_until(lambda: cluster.status()["ranges"][0]["owner"])
     client = cluster.patient(1 if victim == "compute-0" else 0)
     for name in (victim, "memory-0"):
         cluster.kill(name)

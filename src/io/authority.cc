@@ -37,7 +37,8 @@ Owned<X509> Certify(const std::string& name, EVP_PKEY* key, std::chrono::seconds
   for (const auto& [id, value] : extensions) {
     const Owned<X509_EXTENSION> extension(
         X509V3_EXT_conf_nid(nullptr, &context, id, value.c_str()));
-    WEIR_CHECK(extension && X509_add_ext(cert.get(), extension.get(), -1) == 1);
+    WEIR_CHECK(extension != nullptr);
+    WEIR_CHECK(X509_add_ext(cert.get(), extension.get(), -1) == 1);
   }
   WEIR_CHECK(X509_sign(cert.get(), issuer_key, EVP_sha256()) > 0);
   return cert;

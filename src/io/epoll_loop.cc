@@ -75,8 +75,8 @@ Executor& EpollLoop::resolver() {
   return *resolver_;
 }
 
-Executor& EpollLoop::securer(bool for_crowd) {
-  std::optional<ThreadPool>& pool = securers_[for_crowd ? 1 : 0];
+Executor& EpollLoop::securer(bool for_crowd, bool for_newcomer) {
+  std::optional<ThreadPool>& pool = securers_[(for_crowd ? 2 : 0) + (for_newcomer ? 1 : 0)];
   if (!pool) {
     pool.emplace("tls", 2, for_crowd ? ThreadPool::Priority::kLow : ThreadPool::Priority::kNormal);
   }

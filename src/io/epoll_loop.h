@@ -51,8 +51,9 @@ class EpollLoop final : public EventLoop {
   }
   // Where names are looked up.
   Executor& resolver();
-  // Where TLS handshakes are computed. The crowd's give way to all else.
-  Executor& securer(bool for_crowd);
+  // Where TLS handshakes are computed. The crowd's give way to all else. Newcomers queue apart, or
+  // in a storm those that have begun would all time out behind them.
+  Executor& securer(bool for_crowd, bool for_newcomer);
   // Holds TLS records on their way to or from a socket, for one call.
   Buffer& record_buffer() { return record_buffer_; }
 
@@ -87,7 +88,7 @@ class EpollLoop final : public EventLoop {
   std::optional<StallWatch> stall_watch_;  // During Run(): a caller of Turn() keeps its own time.
   Inbox inbox_;                            // Its tasks may own watchers.
   std::optional<ThreadPool> resolver_;     // Its tasks post to the inbox.
-  std::array<std::optional<ThreadPool>, 2> securers_;  // So do theirs.
+  std::array<std::optional<ThreadPool>, 4> securers_;  // So do theirs.
 };
 
 // Owns a socket and hears when it is ready. It may be destroyed in its own OnEvents().

@@ -91,20 +91,20 @@ absl::Status Opener::OnConnected() {
 
 // The task owns the connection meanwhile, so the opener may be destroyed at any time.
 void Opener::Secure() {
+  const bool accepted = terms_.host.empty();
+  Executor& securer = loop().securer(accepted && !handshake_, accepted && !tls_);
   Connection lent{Exchange(FileDescriptor()), std::move(tls_)};
-  loop()
-      .securer(/*for_crowd=*/!handshake_ && terms_.host.empty())
-      .Submit([this, &loop = loop(), alive = lifetime_.watch(), context = tls_context_,
-               terms = terms_, lent = std::move(lent)]() mutable {
-        if (alive.expired()) return;
-        absl::StatusOr<uint32_t> awaited = Shake(*context, terms, lent);
-        loop.Post([this, alive, lent = std::move(lent), awaited = std::move(awaited)]() mutable {
-          if (alive.expired()) return;
-          Exchange(std::move(lent.socket));
-          tls_ = std::move(lent.tls);
-          FinishIfOver(OnSecuring(awaited));
-        });
-      });
+  securer.Submit([this, &loop = loop(), alive = lifetime_.watch(), context = tls_context_,
+                  terms = terms_, lent = std::move(lent)]() mutable {
+    if (alive.expired()) return;
+    absl::StatusOr<uint32_t> awaited = Shake(*context, terms, lent);
+    loop.Post([this, alive, lent = std::move(lent), awaited = std::move(awaited)]() mutable {
+      if (alive.expired()) return;
+      Exchange(std::move(lent.socket));
+      tls_ = std::move(lent.tls);
+      FinishIfOver(OnSecuring(awaited));
+    });
+  });
 }
 
 absl::Status Opener::OnSecuring(const absl::StatusOr<uint32_t>& awaited) {

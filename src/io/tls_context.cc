@@ -80,6 +80,12 @@ void SetRules(SSL_CTX* context) {
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
 }
 
+Chain::pointer Intermediates(SSL_CTX* context) {
+  Chain::pointer chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
+  return chain;
+}
+
 int64_t ExpiryOf(const X509* certificate) {
   std::tm time{};
   ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
@@ -170,12 +176,10 @@ absl::Status Show(SSL_CTX* context, PemFile& cert, PemFile& key) {
 
 // Judges the process's own certificate as its peers will.
 absl::Status CheckNode(SSL_CTX* context, const PemFile& cert, const std::string& host) {
-  STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(context, &chain);
   for (const char* use : {"ssl_server", "ssl_client"}) {
     const Owned<X509_STORE_CTX> check(X509_STORE_CTX_new());
     X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context),
-                        SSL_CTX_get0_certificate(context), chain);
+                        SSL_CTX_get0_certificate(context), Intermediates(context));
     X509_STORE_CTX_set_default(check.get(), use);
     X509_STORE_CTX_set_flags(check.get(), X509_V_FLAG_PARTIAL_CHAIN);
     ExpectHost(X509_STORE_CTX_get0_param(check.get()), host);
@@ -270,9 +274,7 @@ void AdoptTls(SSL_CTX* to, SSL_CTX* from, const std::string& host) {
   SSL_CTX_set1_cert_store(to, SSL_CTX_get_cert_store(from));
   ExpectHost(SSL_CTX_get0_param(to), host);
   if (X509* own = SSL_CTX_get0_certificate(from)) {
-    STACK_OF(X509)* chain = nullptr;
-    SSL_CTX_get0_chain_certs(from, &chain);
-    SSL_CTX_use_cert_and_key(to, own, SSL_CTX_get0_privatekey(from), chain, 1);
+    SSL_CTX_use_cert_and_key(to, own, SSL_CTX_get0_privatekey(from), Intermediates(from), 1);
   }
 }
 
