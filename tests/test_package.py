@@ -42,7 +42,8 @@ def home(tmp_path_factory):
     run("dpkg-deb", "--raw-extract", deb, home / "deb")
     (home / "archive/opt").mkdir(parents=True)
     run("tar", "-xf", archive, "-C", home / "archive/opt", "--strip-components=1")
-    run("cmake", "--install", WEIR.parent, "--prefix", home / "prefix")
+    run("cmake", "--install", WEIR.parent, "--component", "Unspecified",
+        "--prefix", home / "prefix")
     yield home
     run("rm", "-r", home)
 
