@@ -91,7 +91,7 @@ def dump(source, tmp_path_factory):
 @pytest.fixture(scope="module")
 def second_cluster(tmp_path_factory):
     with managed_cluster(tmp_path_factory.mktemp("second") / "cluster") as cluster:
-        cluster.up()
+        cluster.up(tls=True)
         yield cluster
 
 

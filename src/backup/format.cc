@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "base/format_version.h"
 #include "base/hash.h"
 #include "wire/operations.h"
 
@@ -100,12 +101,7 @@ absl::StatusOr<uint64_t> DumpReader::Start() {
     return absl::InvalidArgumentError("it is not a Weir dump");
   }
   WEIR_TRY(Fill(std::span(header).subspan(*size)));
-  if (const auto version = Load<uint32_t>(&header[kMagic.size()]); version != kDumpVersion) {
-    return absl::FailedPreconditionError(
-        fmt::format("the dump has format version {}, and this program reads only version {}: "
-                    "it is from a newer Weir, or damaged",
-                    version, kDumpVersion));
-  }
+  WEIR_TRY(CheckVersion("the dump", Load<uint32_t>(&header[kMagic.size()]), kDumpVersion));
   WEIR_TRY(ReadChecksum(BytesOf(header), ""));
   return Load<uint64_t>(&header[kMagic.size() + sizeof kDumpVersion]);
 }

@@ -13,14 +13,6 @@
 namespace weir::cli {
 namespace {
 
-std::atomic<bool> interrupted = false;
-
-// A second signal ends the program at once.
-void Interrupt(int signal) {
-  interrupted = true;
-  std::signal(signal, SIG_DFL);
-}
-
 struct BackupFlags {
   ClusterFlags cluster;
   backup::Options options;
@@ -38,12 +30,10 @@ backup::Summary RunOnCluster(const BackupFlags& flags, bool dump, backup::Crew& 
 
 absl::Status Run(const BackupFlags& flags, bool dump) {
   if (flags.options.path.empty()) return absl::InvalidArgumentError("the file's name is empty");
-  std::signal(SIGINT, Interrupt);
-  std::signal(SIGTERM, Interrupt);
   std::signal(SIGXFSZ, SIG_IGN);
   // Warnings of this process's own stalls would only break up the progress line.
   if (spdlog::get_level() == spdlog::level::info) spdlog::set_level(spdlog::level::err);
-  backup::Crew crew(interrupted);
+  backup::Crew crew(CatchInterrupts());
   const backup::Summary summary =
       flags.verify ? backup::Verify(flags.options.path, crew) : RunOnCluster(flags, dump, crew);
   WEIR_TRY(summary.status());
@@ -55,7 +45,6 @@ absl::Status Run(const BackupFlags& flags, bool dump) {
 void AddSharedFlags(CLI::App& command, BackupFlags& flags, const std::string& default_rate) {
   flags.cluster.AddTo(command);
   const auto set_rate = [&flags](std::string_view text) {
-    if (text.ends_with("/s")) text.remove_suffix(2);
     flags.options.rate = FlagValue("--rate", ParseSize(text));
   };
   command

@@ -10,6 +10,7 @@ namespace {
 // Also keeps an id from starting with '-', which a command line would take for an option.
 constexpr std::string_view kPrefix = "s1";
 constexpr size_t kChecksumSize = sizeof(uint32_t);
+constexpr size_t kIdSizeMin = sizeof(uint64_t) + kChecksumSize;
 
 }  // namespace
 
@@ -27,6 +28,9 @@ Status SnapshotId::Parse(std::string_view text) {
   if (absl::WebSafeBase64Unescape({digits.data(), digits.size()}, &bytes) && Reader(bytes)(*this) &&
       number != 0 && !interval.empty() && Text() == text) {
     return {};
+  }
+  if (text.size() > kIdSizeMin && text[0] == kPrefix[0] && text[1] > kPrefix[1] && text[1] <= '9') {
+    return {Status::Code::kInvalid, "that snapshot's id is from a newer release of Weir"};
   }
   return {Status::Code::kInvalid, "that is not a snapshot's id"};
 }
