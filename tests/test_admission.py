@@ -49,11 +49,12 @@ def check_shows_as_full(cluster, client, cause):
     keys = []
 
     def full():
-        status = cluster.status()
-        if not (refuses := status["healthy"] and any(part["full"] for part in status["ranges"])):
+        while send(client, "SET", b"more%d" % len(keys), bytes(100_000)):
             keys.append(b"more%d" % len(keys))
-            send(client, "SET", keys[-1], bytes(30_000))
-        return refuses and f"because {cause}s are full" in status["problems"][0]["cause"]
+            assert len(keys) < 1000, "nothing holds the writes back"
+        status = cluster.status()
+        return (status["healthy"] and any(part["full"] for part in status["ranges"])
+                and f"because {cause}s are full" in status["problems"][0]["cause"])
 
     wait_until(full)
     pages = [cluster.metrics(node["name"]) for node in cluster.nodes("compute")]

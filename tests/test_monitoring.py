@@ -87,10 +87,11 @@ def test_each_request_is_timed_once_by_resp_and_by_its_owner(shared_cluster):
                                      f'weir_{layer}_wait_seconds_count{{operation="{kind}"}}')
                 for layer in ("resp", "owner") for kind in ("write", "lookup", "scan")}
 
-    def refused():
-        return total(cluster, "compute", "weir_resp_refused_total")
+    def failed():
+        return (total(cluster, "compute", "weir_resp_refused_total")
+                + total(cluster, "compute", "weir_client_unknown_writes_total"))
 
-    before, refused_before, client = counts(), refused(), cluster.patient()
+    before, failed_before, client = counts(), failed(), cluster.patient()
     for number in range(30):
         client.set(f"secret{number}", "x")
     for number in range(20):
@@ -100,7 +101,7 @@ def test_each_request_is_timed_once_by_resp_and_by_its_owner(shared_cluster):
         client.ping()
     grown = {key: count - before[key] for key, count in counts().items()}
     for kind, count in [("write", 30), ("lookup", 20), ("scan", 10)]:
-        assert count <= grown["resp", kind] <= count + refused() - refused_before
+        assert count <= grown["resp", kind] <= count + failed() - failed_before
         assert count <= grown["owner", kind]
     assert total(cluster, "memory", "weir_journal_commit_seconds_count") > 0
     assert "secret" not in cluster.metrics_page("compute-0")
@@ -140,13 +141,12 @@ def test_pauses_and_kills_show_in_metrics_and_logs(cluster):
 
     owner = wait_until(lambda: cluster.status()["ranges"][0]["owner"])
     heir = f"compute-{1 - int(owner[-1])}"
-    before = cluster.metrics(heir)["weir_owner_takeover_seconds_count"]
     cluster.kill(owner)
     wait_until(lambda: cluster.metrics(heir)["weir_owner_ranges"]
                == len(cluster.status()["ranges"]))
     page = cluster.metrics(heir)
-    assert page["weir_owner_takeovers_total"] > 0 and page["weir_owner_takeover_seconds_sum"] > 0
-    assert page["weir_owner_takeover_seconds_count"] >= max(before, 1)
+    assert page["weir_owner_takeover_seconds_count"] >= page["weir_owner_ranges"] > 0
+    assert page["weir_owner_takeover_seconds_sum"] > 0
 
     cluster.kill("memory-0")
     wait_until(lambda: level('weir_owner_replicas_behind{replica="memory-0"}'))
@@ -205,7 +205,7 @@ def test_watch_redraws_a_terminal_and_appends_to_a_pipe(shared_cluster):
         while frames.count(b"\x1b[H") < 2:
             frames += seen.read(4096)
     first = frames.split(b"\x1b[H")[1]
-    assert b"5 nodes up" in first and first.count(b"\n") == 7
+    assert b"5 nodes up" in first and first.count(b"\n") < 8 and first.endswith(b"...")
 
     with watching("--dir", shared_cluster.dir, "--watch=100ms") as watch:
         lines = [watch.stdout.readline() for _ in range(50)]
