@@ -32,5 +32,5 @@ install(FILES ${PROJECT_BINARY_DIR}/weirConfigVersion.cmake DESTINATION ${packag
 install(DIRECTORY packaging/etc packaging/systemd DESTINATION ${CMAKE_INSTALL_DATADIR}/weir)
 install(FILES monitoring/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/weir)
 install(FILES README.md TYPE DOC)
-install(FILES CHANGELOG.md TYPE DOC OPTIONAL)
+install(FILES CHANGELOG.md TYPE DOC)
 install(DIRECTORY docs examples TYPE DOC PATTERN build EXCLUDE PATTERN __pycache__ EXCLUDE)
