@@ -10,6 +10,7 @@ import json
 import secrets
 import shlex
 import signal
+import ssl
 import subprocess
 import sys
 import time
@@ -31,6 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("--resp", required=True, metavar="HOST:PORT,...", help="every compute node")
     add("--password-file", type=Path)
+    add("--tls-ca-file", type=Path, help="use TLS, and trust these authorities")
     add("--admin", metavar="COMMAND", help="how to run admin commands, with {} for their words, "
         "such as 'weir {} --dir D'; it is used first, to spread the keys over ranges and owners")
     add("--duration", type=float, default=60, help="in seconds (default: 60)")
@@ -93,13 +95,14 @@ def judge(traffic: Traffic, readers: list[str]) -> tuple[int, str]:
 def main() -> int:
     options = parse_arguments()
     password = options.password_file and options.password_file.read_bytes().rstrip(b"\r\n")
-    servers = {address: Server(address, password, options.patience)
+    tls = options.tls_ca_file and ssl.create_default_context(cafile=options.tls_ca_file)
+    servers = {address: Server(address, password, options.patience, tls)
                for address in options.resp.split(",")}
     prefix = f"check-{secrets.token_hex(4)}/"
     if options.admin:
         spread(options.admin, prefix)
     shape = Shape(pause_s=Traffic.CLIENTS_PER_SERVER * len(servers) / options.rate)
-    traffic = Traffic(servers, options.seed, prefix.encode(), OSError, shape)
+    traffic = Traffic(servers, options.seed, prefix.encode(), (OSError,), shape)
     stop = Event()
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, lambda *_: stop.set())

@@ -2,8 +2,9 @@
 
 import pytest
 
+from recorded.census import check_census
 from recorded.check_groups import check_groups
-from recorded.check_lasting import fold_lasting
+from recorded.check_lasting import fold_dumps, fold_lasting
 from recorded.check_snapshots import check_snapshots
 from recorded.history import Call, Error, Violation, check_outcomes
 from recorded.reference import written_keys
@@ -68,6 +69,12 @@ GROUPS = {
         "1 0-1 SET k a > OK; 1 2-3 SET k b IFEQ a > OK; 2 2-3 SET k c IFEQ a > ?", "nil", "OK"),
     "two DEL count": ("1 0-1 SET k a > OK; 1 2-3 DEL k > 1; 2 2-3 DEL k > ?", "0", "1"),
     "deleted key returns": ("1 0-1 SET k a > OK; 1 2-3 DEL k > 1; 2 4-5 GET k > ?", "nil", "a"),
+    "unlinked key returns": (
+        "1 0-1 SET k a > OK; 1 2-3 UNLINK k > 1; 2 4-5 TYPE k > ?", "none", "string"),
+    "stale STRLEN": ("1 0-1 SET k a > OK; 1 2-3 SET k bb > OK; 2 4-5 STRLEN k > ?", "2", "1"),
+    "torn EXISTS": ("1 0-9 MSET {g}x a {g}y b > OK; 2 1-2 EXISTS {g}x {g}y > ?", "2", "1"),
+    "torn KEYS": ("1 0-9 MSET {g}x a {g}y b > OK; 2 1-2 KEYS {g}* > ?", "[]", "[{g}y]"),
+    "KEYS overtakes SET": ("1 0-1 SET {g}x a > OK; ? 0-1 KEYS {g}* > []", "2", "1"),
     "torn MSET": (
         "1 0-9 MSET {g}x a {g}y b > OK; 2 1-2 MGET {g}x {h}x {g}y > [a nil ?]", "b", "nil"),
     "torn transaction": (
@@ -143,6 +150,28 @@ LASTING_SNAPSHOTS = {
         "6 22-23 RANGE k z AT s > [k b]", "[j a]", "[]"),
 }
 
+# A RANGE of everything stands for a dump. The keys that start with s are the chain's.
+DUMPS = {
+    "lost key": ("1 0-1 SET k a > OK; 0 2-3 RANGE a ~ > ?", "[k a]", "[]"),
+    "lost key of the chain": ("1 0-1 SET s a > OK; 0 2-3 RANGE a ~ > ?", "[s a]", "[]"),
+    "invented key": ("1 0-1 SET k a > OK; 0 2-3 RANGE a ~ > [k a ?]", "", "l b"),
+    "later write": ("0 0-1 RANGE a ~ > [k a]; 1 ?-3 SET k a > OK", "0.5", "2"),
+    "two instants": (
+        "1 1-2 SET s1 a > OK; 1 3-4 SET s2 b > OK; 0 0-9 RANGE a ~ > [? s2 b]", "s1 a", ""),
+}
+
+WALK = "1 0-1 SET j a > OK; 1 2-3 SET k a > OK; 1 4-5 UNLINK j > 1;"
+
+CENSUS = {
+    "a count of no instant": (WALK + "2 1.5-9 DBSIZE > ?", "2", "0"),
+    "a stale count": (WALK + "2 ?-9 DBSIZE > 2", "4.5", "6"),
+    "a count from the future": (WALK + "2 0-? DBSIZE > 2", "2.5", "1.5"),
+    "keys of no instant": (WALK + "2 1.5-9 KEYS * > ?", "[j k]", "[]"),
+    "a key that does not match": (WALK + "2 3.2-3.4 KEYS k* > ?", "[k]", "[j k]"),
+    "a repeated write is lost": (
+        "1 0-1 SET k a > UNKNOWN; 1 2-3 SET k a > OK; 2 ?-5 DBSIZE > 0", "2.5", "4"),
+}
+
 
 def with_lasting(check):
     def check_all(calls):
@@ -171,6 +200,22 @@ def test_groups(case):
 @pytest.mark.parametrize("case", ONE_WRITER | SNAPSHOTS)
 def test_snapshots(case):
     assert_tells_apart(check_snapshots, *(ONE_WRITER | SNAPSHOTS)[case])
+
+
+@pytest.mark.parametrize("case", DUMPS)
+def test_dumps(case):
+    def check(calls):
+        writes = [call for call in calls if call.writes]
+        calls = [*writes, *fold_dumps(set(calls) - set(writes), written_keys(writes), b"s")]
+        check_snapshots([call for call in calls if call.words[1].startswith(b"s")])
+        check_groups([call for call in calls if not call.words[1].startswith(b"s")])
+
+    assert_tells_apart(check, *DUMPS[case])
+
+
+@pytest.mark.parametrize("case", CENSUS)
+def test_census(case):
+    assert_tells_apart(check_census, *CENSUS[case])
 
 
 def test_outcomes():

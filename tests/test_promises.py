@@ -1,6 +1,7 @@
 """Records what clients see while real nodes fail under load, and checks it against the promises.
 
-WEIR_PROMISE_SEEDS=FIRST-LAST runs more seeds, and more faults amid joins.
+WEIR_PROMISE_SEEDS=FIRST-LAST runs more seeds and more faults amid joins, with dumps in every run,
+and even seeds under TLS.
 A seed fixes the faults and each client's choices, but not their timing, so a failed run leaves its
 history in the cluster's folder.
 WEIR_PROMISE_FAULTS="NAME ..." leaves out the other faults.
@@ -19,26 +20,27 @@ import pytest
 from cluster import wait_until
 from conftest import managed_cluster
 from network import NamespaceRefused, Network
+from patience import RETRY_S
 from preload import preload
+from recorded.backups import Backups
+from recorded.census import Census, check_census
 from recorded.crashes import ColdCrashes, Crashes
 from recorded.damage import Damage
-from recorded.faults import Faults
+from recorded.dumps import Dumps
+from recorded.faults import Faults, server_of
 from recorded.load import background_load
 from recorded.overloads import Overloads
 from recorded.partitions import Partitions
 from recorded.rebalances import Rebalances
-from recorded.recorder import Server
 from recorded.replacements import Replacements
 from recorded.tides import Tides
 from recorded.traffic import Traffic
+from recorded.workloads import Chain, spreading
 
 BOUNDS = [int(word) for word in os.environ.get("WEIR_PROMISE_SEEDS", "1").split("-")]
 ONLY = os.environ.get("WEIR_PROMISE_FAULTS", "").split()
 
 FLAGS = {"compute": 3, "memtable_size": "64KiB", "range_size": "2MiB", "pool_size": "128MiB"}
-
-# A write that has been sent is retried for five seconds before it gets UNKNOWN.
-RETRY_S = 4.9
 
 pytestmark = pytest.mark.parametrize("seed", range(BOUNDS[0], BOUNDS[-1] + 1))
 
@@ -101,13 +103,22 @@ def strike(cluster, traffic, faults, spans, tally):
             spans.append((fault, began, time.monotonic()))
 
 
+def restored(dumps, folder):
+    for dump in dumps.sample(10 if Faults.THOROUGH else 2):
+        with managed_cluster(folder / dump.path.name) as empty:
+            empty.up(compute=1, pool_size="256MiB")
+            yield dump.restore(empty)
+
+
 def record(folder, seed, ack, kind, *means):
     with managed_cluster(folder / "cluster") as cluster:
-        cluster.up(ack=ack, **FLAGS | kind.FLAGS)
-        servers = {node["name"]: Server(node["resp"]) for node in cluster.nodes("compute")}
+        cluster.up(ack=ack, **FLAGS | ({} if seed % 2 else {"tls": True}) | kind.FLAGS)
+        servers = {node["name"]: server_of(cluster, node["name"])
+                   for node in cluster.nodes("compute")}
         traffic = Traffic(servers, seed, shape=kind.SHAPE)
         faults = kind(cluster, traffic, seed, *means)
         faults.prepare()
+        dumps = Dumps(cluster, seed, kind.DUMP_REST_S)
         ranges_by_hand, spans, tally = len(cluster.status()["ranges"]), [], Tally(cluster)
         try:
             with background_load(cluster, kind.BENCH_FLAGS):
@@ -116,10 +127,11 @@ def record(folder, seed, ack, kind, *means):
                     tally.update()
                     for bounds in kind.SHAPE.pinned if kind.KEEPS_SNAPSHOTS else ():
                         snapshots.enter_context(traffic.snapshot(bounds))
-                    strike(cluster, traffic, faults.schedule(ack), spans, tally)
+                    with dumps.running() if kind.DUMPS else contextlib.nullcontext():
+                        strike(cluster, traffic, faults.schedule(ack), spans, tally)
                 for name in servers:
                     wait_until(functools.partial(traffic.read_everything, name))
-                traffic.check()
+                traffic.check(restored(dumps, folder) if kind.DUMPS else ())
                 check_single_node_faults(spans, traffic.calls())
         except Exception:
             traffic.save(cluster.dir / "history.txt")
@@ -135,6 +147,12 @@ def record(folder, seed, ack, kind, *means):
 def record_with_stalls(folder, seed, ack, kind):
     preload("stalled_flushes", folder)
     record(folder, seed, ack, kind)
+
+
+def record_backups(folder, seed, ack):
+    os.environ["WEIR_TEST_READ_RATE"] = str(Backups.READ_RATE)
+    preload("slow_disk", folder)
+    record(folder, seed, ack, Backups)
 
 
 def record_partitions(folder, seed, ack):
@@ -165,6 +183,31 @@ def test_crashes(tmp_path, seed, ack):
 @ack_modes("disk")
 def test_cold_crashes(tmp_path, seed, ack):
     in_own_process(record_with_stalls, tmp_path, seed, ack, ColdCrashes)
+
+
+@ack_modes("disk")
+def test_backups(tmp_path, seed, ack):
+    in_own_process(record_backups, tmp_path, seed, ack)
+
+
+@ack_modes("memory")
+def test_census(new_cluster, seed, ack):
+    cluster, names = new_cluster, ["compute-0", "compute-1", "compute-2"]
+    cluster.up(ack=ack, **FLAGS)
+    for words in spreading("", names):
+        cluster.run(*words)
+    census = Census([server_of(cluster, name) for name in names], seed)
+    with census.running():
+        for link, victim in zip(Chain.LINKS[1:], ["compute-1", f"memory-{seed % 3}", "compute-2"]):
+            census.wait_for_service()
+            cluster.run("split", f"{link}/5")
+            cluster.run("move", link, "compute-2")
+            cluster.kill(victim)
+            census.wait_for_service()
+            cluster.start(victim)
+            cluster.wait_healthy()
+    print(Counter((call.words[0], call.outcome) for call in census.calls))
+    check_census(census.calls)
 
 
 @ack_modes("disk")

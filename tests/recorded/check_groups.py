@@ -11,9 +11,10 @@ from dataclasses import dataclass, replace
 from typing import Iterator
 
 from recorded.history import Call, Undecided, Violation
-from recorded.reference import Rows, execute, group_of, named_keys
+from recorded.reference import Rows, covers, execute, group_of, named_keys
 
 MAX_STATES = 2_000_000
+SCANS = (b"RANGE", b"KEYS")
 
 
 @dataclass
@@ -27,7 +28,7 @@ class Step:
 
 
 def check_groups(calls: list[Call]) -> None:
-    """Each RANGE must lie within one group."""
+    """Each RANGE, KEYS and EXISTS must lie within one group."""
     groups = defaultdict(list)
     for call in calls:
         if call.outcome == "OK" or call.in_doubt:
@@ -52,14 +53,14 @@ def _parts(call: Call) -> Iterator[tuple[bytes, Call]]:
 
 
 def _steps(calls: list[Call]) -> list[Step]:
-    known = {key for call in calls if call.words[0] != b"RANGE" for key in named_keys(call.words)}
+    known = {key for call in calls if call.words[0] not in SCANS for key in named_keys(call.words)}
     doubtful = sum(1 << index for index, call in enumerate(calls) if call.in_doubt)
     earlier: dict[tuple[int, bytes], int] = defaultdict(int)
     steps = []
     for index, call in enumerate(calls):
         words, before = call.words, 0
-        scanned = (key for key in known if words[1] <= key < words[2])
-        for key in set(scanned if words[0] == b"RANGE" else named_keys(words)):
+        scanned = (key for key in known if covers(words, key))
+        for key in set(scanned if words[0] in SCANS else named_keys(words)):
             before |= earlier[call.connection, key]
             earlier[call.connection, key] |= 1 << index
         steps.append(Step(call, 1 << index, before & ~doubtful, before & doubtful * call.writes))

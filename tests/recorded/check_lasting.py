@@ -1,4 +1,4 @@
-"""Checks lasting snapshots, and turns each into one read that the other checks can judge.
+"""Checks lasting snapshots and dumps, and turns them into reads that the other checks can judge.
 
 All pages of a snapshot must agree. Together they stand for an MGET of every key that they covered,
 made in the time that SNAPSHOT OPEN took.
@@ -6,6 +6,7 @@ made in the time that SNAPSHOT OPEN took.
 
 from collections import defaultdict
 from dataclasses import replace
+from typing import Iterable, Iterator
 
 from recorded.check_snapshots import View, view_of
 from recorded.history import Call, Reply, Violation, check_outcomes
@@ -30,8 +31,21 @@ def fold_lasting(calls: list[Call], keys: list[bytes]) -> list[Call]:
         pages = [call for call in later if call.words[0] == b"RANGE"]
         _check_life(opening, pages, [call for call in later if call.words[0] != b"RANGE"])
         if view := _merge([page for page in pages if page.outcome == "OK"], keys):
-            reads.append(replace(opening, words=(b"MGET", *view), reply=tuple(view.values())))
+            reads.append(_as_mget(opening, view))
     return reads
+
+
+def fold_dumps(dumps: Iterable[Call], keys: list[bytes], prefix: bytes) -> Iterator[Call]:
+    """Each dump is a RANGE of all keys. It gives two reads: of those with the prefix, and not."""
+    for dump in dumps:
+        view = view_of(dump, keys)
+        for side in (True, False):
+            if part := {key: view[key] for key in view if key.startswith(prefix) == side}:
+                yield _as_mget(dump, part)
+
+
+def _as_mget(call: Call, view: View) -> Call:
+    return replace(call, words=(b"MGET", *view), reply=tuple(view.values()))
 
 
 def _opens(call: Call) -> bool:

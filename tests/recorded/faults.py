@@ -6,18 +6,28 @@ A fault waits for service wherever the promises say that it goes on.
 import contextlib
 import os
 import signal
+import ssl
 import time
 from pathlib import Path
 from random import Random
 from typing import Any, Callable, Iterator, TypeVar
 
 from cluster import Cluster
+from recorded.recorder import Server
 from recorded.traffic import Shape, Traffic
 from recorded.workloads import Chain, spreading
 from waiting import wait_until
 
 Fault = Callable[[], None]
 F = TypeVar("F")
+
+
+def server_of(cluster: Cluster, name: str) -> Server:
+    address = cluster.node(name)["resp"]
+    if not cluster.tls.exists():
+        return Server(address)
+    return Server(address, cluster.credential("password").encode(),
+                  tls=ssl.create_default_context(cafile=cluster.tls / "ca.crt"))
 
 
 def single_node(fault: F) -> F:
@@ -44,6 +54,10 @@ class Faults:
 
     # Whether a snapshot of each pinned interval is read from before the first fault to the end.
     KEEPS_SNAPSHOTS = True
+
+    # Whether dumps are taken amid the faults, and the longest pause between two.
+    DUMPS = THOROUGH
+    DUMP_REST_S = 0.5
 
     def __init__(self, cluster: Cluster, traffic: Traffic, seed: int) -> None:
         self._cluster = cluster

@@ -44,7 +44,7 @@ class Call:
 
     @property
     def writes(self) -> bool:
-        return self.words[0] in (b"SET", b"MSET", b"DEL", b"MULTI")
+        return self.words[0] in (b"SET", b"MSET", b"DEL", b"UNLINK", b"MULTI")
 
     @property
     def in_doubt(self) -> bool:

@@ -2,6 +2,7 @@
 
 import itertools
 import socket
+import ssl
 import time
 from dataclasses import dataclass
 from typing import Iterable
@@ -11,16 +12,20 @@ from recorded.history import Call, Error, Reply, Words, queued
 # Far beyond any fault. A call left unanswered for so long has been dropped.
 PATIENCE_S = 120
 
+# What a connection raises if its node has gone.
+CLOSED = (ConnectionError, ssl.SSLEOFError, ssl.SSLZeroReturnError)
+
 
 @dataclass(frozen=True)
 class Server:
     address: str
     password: bytes | None = None
     patience_s: float = PATIENCE_S
+    tls: ssl.SSLContext | None = None
 
 
 class Connection:
-    """Raises ConnectionError if the node has gone, and another OSError if it is silent."""
+    """Raises one of CLOSED if the node has gone, and another OSError if it is silent."""
 
     _ids = itertools.count(1)
 
@@ -31,6 +36,8 @@ class Connection:
         self._waiting: list[Call] = []
         self._socket = socket.create_connection((host.strip("[]"), int(port)), server.patience_s)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if server.tls:
+            self._socket = server.tls.wrap_socket(self._socket, server_hostname=host.strip("[]"))
         self._input = self._socket.makefile("rb")
         if server.password is not None:
             self._socket.sendall(encode((b"AUTH", server.password)))

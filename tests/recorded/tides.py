@@ -8,9 +8,9 @@ from typing import Iterator
 from admin import starts
 from cluster import Cluster
 from network import Network
-from recorded.faults import Fault, single_node
+from recorded.faults import Fault, server_of, single_node
 from recorded.rebalances import Rebalances
-from recorded.recorder import Connection, Server
+from recorded.recorder import Connection
 from recorded.traffic import Shape, Traffic
 from recorded.workloads import Chain, Groups
 from waiting import wait_until
@@ -35,6 +35,7 @@ class Tides(Rebalances):
     SHAPE = Shape(pause_s=0.03, value_size_max=100, mget_count=1,
                   pinned=[("a", "d"), (Chain.INTERVAL[0], Chain.LINKS[3])])
     BENCH_FLAGS = ["--rate=100", "--keys=500"]
+    DUMP_REST_S = 20  # No range is joined during a dump.
 
     def __init__(self, cluster: Cluster, traffic: Traffic, seed: int,
                  network: Network | None) -> None:
@@ -149,7 +150,7 @@ class Tides(Rebalances):
 
     def _surge(self) -> None:
         """Lasts until both the groups and the chain have been cut."""
-        server = Server(self._cluster.node(self._any("compute"))["resp"])
+        server = server_of(self._cluster, self._any("compute"))
         deadline = time.monotonic() + SLOW_S
 
         def was_cut() -> bool:

@@ -10,11 +10,11 @@ from threading import Event, get_ident
 from typing import Callable, ContextManager, Iterable, Iterator, Sequence
 
 from recorded.check_groups import check_groups
-from recorded.check_lasting import fold_lasting
+from recorded.check_lasting import fold_dumps, fold_lasting
 from recorded.check_snapshots import check_snapshots
 from recorded.history import Call, Words, check_outcomes
 from recorded.pagers import Interval, Pagers, next_page, opening, page
-from recorded.recorder import PATIENCE_S, Connection, Server
+from recorded.recorder import CLOSED, PATIENCE_S, Connection, Server
 from recorded.reference import named_keys, written_keys
 from recorded.workloads import Chain, Groups
 from waiting import wait_until
@@ -43,7 +43,7 @@ class Traffic:
     CLIENTS_PER_SERVER = 5
 
     def __init__(self, servers: dict[str, Server], seed: int, prefix: bytes = b"",
-                 excused: type[OSError] = ConnectionError, shape: Shape = Shape()) -> None:
+                 excused: tuple[type[OSError], ...] = CLOSED, shape: Shape = Shape()) -> None:
         self._group_calls: list[Call] = []
         self._chain_calls: list[Call] = []
         self._lasting_calls: list[Call] = []
@@ -63,11 +63,13 @@ class Traffic:
     def calls(self) -> list[Call]:
         return self._group_calls + self._chain_calls + self._lasting_calls
 
-    def check(self) -> None:
-        """Raises Violation unless the promises allow all that the clients saw."""
+    def check(self, dumps: Iterable[Call] = ()) -> None:
+        """Raises Violation unless the promises allow all that the clients saw and dumps hold."""
         calls = self._group_calls + self._chain_calls
         check_outcomes(calls)
-        lasting = fold_lasting(self._lasting_calls, written_keys(calls))
+        keys = written_keys(calls)
+        lasting = fold_lasting(self._lasting_calls, keys)
+        lasting += fold_dumps(dumps, keys, self._chain.scan[1])
         of_chain = [read for read in lasting if read.words[1].startswith(self._chain.scan[1])]
         check_snapshots(self._chain_calls + of_chain)
         check_groups(self._group_calls + [read for read in lasting if read not in of_chain])
@@ -185,7 +187,7 @@ class Traffic:
     def _insist(self, words: Words, history: list[Call]) -> Call:
         def attempt() -> Call | None:
             server = self._chance.choice(list(self._servers.values()))
-            with contextlib.suppress(self._excused):
+            with contextlib.suppress(*self._excused):
                 with contextlib.closing(Connection(server, history)) as connection:
                     if (call := connection.call([words])[0]).outcome not in ("BUSY", "UNKNOWN"):
                         return call
@@ -202,7 +204,7 @@ class Traffic:
 
     def _client(self, server: Server, source: Source, history: list[Call], chance: Random) -> None:
         while not self._stop.wait(0.02):
-            with contextlib.suppress(self._excused):
+            with contextlib.suppress(*self._excused):
                 with contextlib.closing(Connection(server, history)) as connection:
                     while not self._stop.is_set():
                         self._last_sent[get_ident()] = time.monotonic()

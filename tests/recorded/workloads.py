@@ -86,15 +86,18 @@ class Groups:
             return (b"SET", key, self._value(chance, key), *condition, *report)
         if kind < 0.83:
             return (b"MSET", *(word for k in several for word in (k, self._value(chance, k))))
-        return (b"DEL", *chance.choice([[key], several]))
+        return (chance.choice([b"DEL", b"UNLINK"]), *chance.choice([[key], several]))
 
     def _command(self, chance: Random, group: bytes) -> Words:
         key, several, kind = self._key(chance, group), self._several(chance, group), chance.random()
         if kind < 0.55:
             return self._write(chance, group)
         if kind < 0.6:
-            return transaction(
-                [self._write(chance, group), (b"GET", key), self._write(chance, group)])
+            read = (chance.choice([b"GET", b"GET", b"STRLEN", b"TYPE"]), key)
+            return transaction([self._write(chance, group), read, self._write(chance, group)])
+        if kind < 0.67:
+            return chance.choice([(b"STRLEN", key), (b"TYPE", key), (b"EXISTS", *several),
+                                  (b"KEYS", group + chance.choice([b"*", b"[xz]"]))])
         old = self._name(chance.randint(0, self._first_open()))
         return chance.choice([
             (b"GET", key),

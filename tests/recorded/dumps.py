@@ -1,0 +1,104 @@
+"""Runs of `weir dump` beside the recorded clients. Each becomes one read of the whole store.
+
+That read lasts from the command's start to its first byte, which follows its snapshot. A dump then
+gets only as far as its pipe is read, so it can be held while faults strike.
+"""
+
+import contextlib
+import itertools
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+from threading import Event
+from typing import Iterator
+
+from cluster import CRASH, WEIR, Cluster
+from recorded.history import Call, Violation
+from recorded.recorder import PATIENCE_S
+from waiting import wait_until
+
+# All keys but those of `weir bench`.
+RECORDED = [(b"", b"ledger/"), (b"ledger0", b"\xff")]
+
+
+@dataclass(eq=False)
+class Dump:
+    path: Path
+    sent: float
+    received: float
+    renewed: bool  # It was held for longer than its snapshot would have lasted by itself.
+
+    def restore(self, empty: Cluster) -> Call:
+        empty.run("restore", self.path)
+        client = empty.patient()
+        rows = (word for bounds in RECORDED for word in client.execute_command("RANGE", *bounds))
+        return Call(0, (b"RANGE", b"", b"\xff"), self.sent, self.received, tuple(rows))
+
+
+class Dumps:
+    """One series has the default patience. In the other, an outage may end a dump's snapshot."""
+
+    def __init__(self, cluster: Cluster, seed: int, rest_s: float) -> None:
+        self._cluster = cluster
+        self._chance = Random(f"dumps {seed}")
+        self._rest_s = rest_s
+        self._serials = itertools.count()
+        self._stop = Event()
+        self._whole: list[Dump] = []
+
+    @contextlib.contextmanager
+    def running(self) -> Iterator[None]:
+        """Goes on after the block until a dump has lived on renewals."""
+        with ThreadPoolExecutor(2) as pool:
+            series = [pool.submit(self._patient_series), pool.submit(self._hasty_series)]
+            try:
+                yield
+                wait_until(lambda: any(dump.renewed for dump in self._whole)
+                           or any(one.done() for one in series), PATIENCE_S)
+            finally:
+                self._stop.set()
+        for one in series:
+            one.result()
+
+    def sample(self, count: int) -> list[Dump]:
+        """In turn one that lived on renewals and one that did not, as long as there are both."""
+        self._chance.shuffle(self._whole)
+        kinds = [[dump for dump in self._whole if dump.renewed == kind] for kind in (True, False)]
+        print(f"of {next(self._serials)} dumps, {len(self._whole)} are whole, "
+              f"{len(kinds[0])} of them renewed")
+        return [dump for pair in itertools.zip_longest(*kinds) for dump in pair if dump][:count]
+
+    def _patient_series(self) -> None:
+        while not self._stop.wait(self._chance.uniform(0, self._rest_s)):
+            self._dump(self._chance.uniform(0, 1), None)
+
+    def _hasty_series(self) -> None:
+        patience_s = 1
+        while not self._stop.wait(self._chance.uniform(0, self._rest_s)):
+            whole = self._dump(patience_s * self._chance.uniform(1.5, 3), patience_s)
+            patience_s = 1 if whole else min(2 * patience_s, 16)
+
+    def _dump(self, hold_s: float, patience_s: int | None) -> bool:
+        path = self._cluster.dir / f"dump-{next(self._serials)}"
+        flags = ["--jobs=1", f"--patience={patience_s}s"] if patience_s else []
+        log, sent = self._cluster.dir / f"logs/{path.name}.log", time.monotonic()
+        with open(log, "w") as errors, subprocess.Popen(
+                [str(WEIR), "dump", "-", f"--dir={self._cluster.dir}", *flags],
+                stdout=subprocess.PIPE, stderr=errors) as process:
+            assert process.stdout
+            first, received = process.stdout.read(1), time.monotonic()
+            held = bool(first) and not self._stop.wait(hold_s) and process.poll() is None
+            contents = first + process.stdout.read()
+        if process.returncode == 0:
+            path.write_bytes(contents)
+            self._whole.append(Dump(path, sent, received, held and bool(patience_s)))
+            return True
+        said = log.read_text()
+        excused = ("etcd" in said and not first) or (
+            patience_s and ("ran out" in said or f"for {patience_s} s" in said))
+        if process.returncode != 1 or CRASH.search(said) or not excused:
+            raise Violation(f"a dump begun at {sent:.3f} exited with {process.returncode}: {said}")
+        return False
