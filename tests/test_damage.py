@@ -7,12 +7,14 @@ import shutil
 import signal
 import time
 from pathlib import Path
+from unittest import mock
 
 import pytest
 import redis
 
 from cluster import wait_until
 from patience import pipelined
+from preload import preload
 from test_storage import churn, everything
 
 NODES = ["memory-0", "memory-1", "memory-2"]
@@ -148,16 +150,26 @@ def test_a_read_finds_damage_and_another_replica_answers(new_cluster):
     for _ in range(100):
         cluster.patient().get("row/01500")
     reader = max(NODES, key=lambda name: cluster.metrics(name)["weir_replica_lookups_total"])
+    # Being older than some files, it holds up the repair. A refused read cannot wait that out.
+    snapshot = cluster.patient().execute_command("SNAPSHOT", "OPEN", "", "", "TTL", 3600)
+    later = {b"row/%05d" % number: value_of(number) for number in range(4000, 5000)}
+    pipelined(cluster.redis(), [("SET", *row) for row in later.items()])
+    model |= later
+    wait_until(lambda: holding(cluster, reader, value_of(4200)))
+    settle(cluster)
     cluster.down()
     damage(cluster, reader, 1500, flip)
     cluster.up()
     cluster.wait_healthy()
 
-    def read_until_repaired():
+    def read_until(counter):
         assert cluster.patient().get("row/01500") == value_of(1500)
-        return cluster.metrics(reader)[REPAIRS]
+        return cluster.metrics(reader)[counter]
 
-    wait_until(read_until_repaired)
+    wait_until(lambda: read_until(DAMAGED))
+    assert not read_until(REPAIRS)
+    cluster.patient().execute_command("SNAPSHOT", "CLOSE", snapshot)
+    wait_until(lambda: read_until(REPAIRS))
     assert cluster.metrics(reader)["weir_replica_repair_fetched_bytes_total"] > 0
     check_alone(cluster, model, [reader])
 
@@ -230,15 +242,14 @@ def test_a_node_that_lost_both_copies_of_a_checkpoint_is_filled_again(new_cluste
 
 def crash_with_unflushed_writes(cluster):
     """Returns the data, and the place in each journal of a write that no sorted file holds."""
-    cluster.up(memtable_size="8MiB")
-    # The scrub flushes once, ten seconds after the start. A slow machine then writes new values.
-    for first in (0, 300):
-        model = {b"row/%05d" % number: value_of(first + number) for number in range(300)}
-        for row in model.items():
-            cluster.patient().set(*row)
-        if not any(files(cluster, name, "files/sorted-*") for name in NODES):
-            break
-    middle, places = value_of(first + 150), {}
+    with mock.patch.dict(os.environ):
+        preload("stalled_flushes", cluster.dir.parent)
+        cluster.dir.mkdir()
+        stall = cluster.dir / "stall-flushes"  # The scrub would flush ten seconds after the start.
+        stall.touch()
+        cluster.up(memtable_size="8MiB")
+    model = {b"row/%05d" % number: value_of(number) for number in range(300)}
+    middle, places = value_of(150), {}
 
     def journalled():
         for name in NODES:
@@ -247,9 +258,14 @@ def crash_with_unflushed_writes(cluster):
                     places[name] = path, (data.index(middle) + 0.5) / len(data)
         return len(places) == len(NODES)
 
-    wait_until(journalled)
-    for node in cluster.nodes():
-        cluster.kill(node["name"])
+    try:
+        for row in model.items():
+            cluster.patient().set(*row)
+        wait_until(journalled)
+        for node in cluster.nodes():
+            cluster.kill(node["name"])
+    finally:
+        stall.unlink()
     return model, places
 
 

@@ -104,7 +104,7 @@ def strike(cluster, traffic, faults, spans, tally):
 
 
 def restored(dumps, folder):
-    for dump in dumps.sample(10 if Faults.THOROUGH else 2):
+    for dump in dumps.sample():
         with managed_cluster(folder / dump.path.name) as empty:
             empty.up(compute=1, pool_size="256MiB")
             yield dump.restore(empty)
@@ -118,7 +118,7 @@ def record(folder, seed, ack, kind, *means):
         traffic = Traffic(servers, seed, shape=kind.SHAPE)
         faults = kind(cluster, traffic, seed, *means)
         faults.prepare()
-        dumps = Dumps(cluster, seed, kind.DUMP_REST_S)
+        dumps = Dumps(cluster, seed, kind.DUMP_REST_S, 5 if Faults.THOROUGH else 1)
         ranges_by_hand, spans, tally = len(cluster.status()["ranges"]), [], Tally(cluster)
         try:
             with background_load(cluster, kind.BENCH_FLAGS):

@@ -33,7 +33,7 @@ def check_census(calls: list[Call]) -> None:
         if not read.writes and read.outcome == "OK":
             possible = states[bisect_left(ended, read.sent):bisect_left(began, read.received) + 1]
             if all(execute(rows, read.words)[1] != read.reply for rows in possible):
-                raise Violation(f"{read}\nshows none of {list(map(sorted, possible))}")
+                raise Violation(f"{read}\nshows none of {[sorted(rows) for rows in possible]}")
 
 
 class Census:

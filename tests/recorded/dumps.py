@@ -29,7 +29,6 @@ class Dump:
     path: Path
     sent: float
     received: float
-    renewed: bool  # It was held for longer than its snapshot would have lasted by itself.
 
     def restore(self, empty: Cluster) -> Call:
         empty.run("restore", self.path)
@@ -38,16 +37,35 @@ class Dump:
         return Call(0, (b"RANGE", b"", b"\xff"), self.sent, self.received, tuple(rows))
 
 
+class Sample:
+    """Keeps the files of a few dumps, each as likely as any other."""
+
+    def __init__(self, size: int, chance: Random) -> None:
+        self.dumps: list[Dump] = []
+        self.offered = 0
+        self._size = size
+        self._chance = chance
+
+    def offer(self, dump: Dump, contents: bytes) -> None:
+        self.offered += 1
+        if self._chance.randrange(self.offered) < self._size:
+            if len(self.dumps) == self._size:
+                self.dumps.pop(self._chance.randrange(self._size)).path.unlink()
+            dump.path.write_bytes(contents)
+            self.dumps.append(dump)
+
+
 class Dumps:
     """One series has the default patience. In the other, an outage may end a dump's snapshot."""
 
-    def __init__(self, cluster: Cluster, seed: int, rest_s: float) -> None:
+    def __init__(self, cluster: Cluster, seed: int, rest_s: float, sample_size: int) -> None:
         self._cluster = cluster
         self._chance = Random(f"dumps {seed}")
         self._rest_s = rest_s
         self._serials = itertools.count()
         self._stop = Event()
-        self._whole: list[Dump] = []
+        self._plain = Sample(sample_size, self._chance)
+        self._renewed = Sample(sample_size, self._chance)  # Held for longer than their patience.
 
     @contextlib.contextmanager
     def running(self) -> Iterator[None]:
@@ -56,20 +74,17 @@ class Dumps:
             series = [pool.submit(self._patient_series), pool.submit(self._hasty_series)]
             try:
                 yield
-                wait_until(lambda: any(dump.renewed for dump in self._whole)
-                           or any(one.done() for one in series), PATIENCE_S)
+                wait_until(lambda: self._renewed.offered or any(one.done() for one in series),
+                           PATIENCE_S)
             finally:
                 self._stop.set()
         for one in series:
             one.result()
 
-    def sample(self, count: int) -> list[Dump]:
-        """In turn one that lived on renewals and one that did not, as long as there are both."""
-        self._chance.shuffle(self._whole)
-        kinds = [[dump for dump in self._whole if dump.renewed == kind] for kind in (True, False)]
-        print(f"of {next(self._serials)} dumps, {len(self._whole)} are whole, "
-              f"{len(kinds[0])} of them renewed")
-        return [dump for pair in itertools.zip_longest(*kinds) for dump in pair if dump][:count]
+    def sample(self) -> list[Dump]:
+        print(f"of {next(self._serials)} dumps, {self._plain.offered} were plain, "
+              f"{self._renewed.offered} renewed, and the rest failed or were let go early")
+        return self._plain.dumps + self._renewed.dumps
 
     def _patient_series(self) -> None:
         while not self._stop.wait(self._chance.uniform(0, self._rest_s)):
@@ -93,8 +108,9 @@ class Dumps:
             held = bool(first) and not self._stop.wait(hold_s) and process.poll() is None
             contents = first + process.stdout.read()
         if process.returncode == 0:
-            path.write_bytes(contents)
-            self._whole.append(Dump(path, sent, received, held and bool(patience_s)))
+            if held or not patience_s:
+                sample = self._renewed if patience_s else self._plain
+                sample.offer(Dump(path, sent, received), contents)
             return True
         said = log.read_text()
         excused = ("etcd" in said and not first) or (
