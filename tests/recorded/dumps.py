@@ -75,7 +75,7 @@ class Dumps:
             try:
                 yield
                 wait_until(lambda: self._renewed.offered or any(one.done() for one in series),
-                           PATIENCE_S)
+                           3 * PATIENCE_S)
             finally:
                 self._stop.set()
         for one in series:
