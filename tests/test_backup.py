@@ -112,8 +112,11 @@ def test_any_rows_come_back_exactly(dump, rows, empty):
     assert len(starts(empty.status())) > 1
 
 
-def test_an_empty_store(empty, source, tmp_path):
-    assert "Dumped 0 keys" in empty.run("dump", tmp_path / "dump").stderr
+def test_an_empty_store(dump, empty, source, tmp_path):
+    assert "did you mean" in refusal(empty.run("dump", dump, check=False))
+    assert "is whole: 0 keys" not in weir("restore", "--verify", dump).stderr
+    for _ in range(2):
+        assert "Dumped 0 keys" in empty.run("dump", tmp_path / "dump").stderr
     assert "Restored 0 keys" in empty.run("restore", tmp_path / "dump").stderr
     done = source.run("restore", "--resume", tmp_path / "dump", check=False)
     assert "other data" in refusal(done)

@@ -109,6 +109,7 @@ class Dumper {
                        DescribeTime(taken_at));
   }
 
+  bool empty() const { return progress_.keys() == 0; }
   uint64_t size() const { return writer_.size(); }
 
  private:
@@ -166,6 +167,13 @@ Summary Dump(const control::Access& access, const Options& options, Crew& crew) 
   Dumper dumper(*target, options, crew, **output);
   const Summary contents = dumper.Run();
   WEIR_TRY(contents.status());
+  // In a recovery, one wrong word would otherwise destroy the only backup.
+  if (dumper.empty() && (*output)->OlderSize() > dumper.size()) {
+    return absl::FailedPreconditionError(
+        fmt::format("the cluster is empty, so {} was kept; did you mean `weir restore`? If not, "
+                    "remove it first",
+                    (*output)->name()));
+  }
   WEIR_TRY((*output)->Commit());
   return fmt::format("Dumped {}, to {} ({}) in {}.", *contents, (*output)->name(),
                      FormatSize(dumper.size()), FormatDuration(Now() - began));

@@ -109,6 +109,11 @@ absl::Status OutputFile::Commit() {
   return folder && fsync(folder.get()) == 0 ? absl::OkStatus() : Failure(errno);
 }
 
+uint64_t OutputFile::OlderSize() const {
+  struct stat facts = {};
+  return stat(target_.c_str(), &facts) == 0 ? facts.st_size : 0;
+}
+
 absl::Status OutputFile::Failure(int error_number) const {
   return absl::ErrnoToStatus(error_number, "cannot write " + name_);
 }

@@ -20,6 +20,8 @@ class OutputFile {
   absl::Status Commit();
 
   const std::string& name() const { return name_; }
+  // Of the file that Commit() would replace; 0 if there is none.
+  uint64_t OlderSize() const;
 
  private:
   explicit OutputFile(std::string name) : name_(std::move(name)) {}

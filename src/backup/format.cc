@@ -49,7 +49,8 @@ bool IsBeyondLimits(const Row& row) {
 
 Block Pack(uint32_t section, std::string_view encoded_rows) {
   const size_t size = encoded_rows.size();
-  WEIR_CHECK(size > 0 && size <= kBlockSizeMax);
+  WEIR_CHECK(size > 0);
+  WEIR_CHECK(size <= kBlockSizeMax);
   Block block{section, static_cast<uint32_t>(size)};
   const size_t packed_size = ZSTD_compress(block.body.Reserve(size), size - 1, encoded_rows.data(),
                                            size, kCompressionLevel);

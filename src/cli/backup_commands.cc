@@ -1,5 +1,3 @@
-#include <spdlog/spdlog.h>
-
 #include <csignal>
 
 #include "backup/backup.h"
@@ -31,8 +29,6 @@ backup::Summary RunOnCluster(const BackupFlags& flags, bool dump, backup::Crew& 
 absl::Status Run(const BackupFlags& flags, bool dump) {
   if (flags.options.path.empty()) return absl::InvalidArgumentError("the file's name is empty");
   std::signal(SIGXFSZ, SIG_IGN);
-  // Warnings of this process's own stalls would only break up the progress line.
-  if (spdlog::get_level() == spdlog::level::info) spdlog::set_level(spdlog::level::err);
   backup::Crew crew(CatchInterrupts());
   const backup::Summary summary =
       flags.verify ? backup::Verify(flags.options.path, crew) : RunOnCluster(flags, dump, crew);
