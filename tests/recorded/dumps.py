@@ -26,6 +26,7 @@ RECORDED = [(b"", b"ledger/"), (b"ledger0", b"\xff")]
 
 @dataclass(eq=False)
 class Dump:
+    number: int
     path: Path
     sent: float
     received: float
@@ -34,7 +35,8 @@ class Dump:
         empty.run("restore", self.path)
         client = empty.patient()
         rows = (word for bounds in RECORDED for word in client.execute_command("RANGE", *bounds))
-        return Call(0, (b"RANGE", b"", b"\xff"), self.sent, self.received, tuple(rows))
+        connection = -self.number  # Of its own: dumps that overlap keep no order.
+        return Call(connection, (b"RANGE", b"", b"\xff"), self.sent, self.received, tuple(rows))
 
 
 class Sample:
@@ -97,7 +99,8 @@ class Dumps:
             patience_s = 1 if whole else min(2 * patience_s, 16)
 
     def _dump(self, hold_s: float, patience_s: int | None) -> bool:
-        path = self._cluster.dir / f"dump-{next(self._serials)}"
+        number = next(self._serials)
+        path = self._cluster.dir / f"dump-{number}"
         flags = ["--jobs=1", f"--patience={patience_s}s"] if patience_s else []
         log, sent = self._cluster.dir / f"logs/{path.name}.log", time.monotonic()
         with open(log, "w") as errors, subprocess.Popen(
@@ -110,7 +113,7 @@ class Dumps:
         if process.returncode == 0:
             if held or not patience_s:
                 sample = self._renewed if patience_s else self._plain
-                sample.offer(Dump(path, sent, received), contents)
+                sample.offer(Dump(number, path, sent, received), contents)
             return True
         said = log.read_text()
         excused = ("etcd" in said and not first) or (
