@@ -55,8 +55,8 @@ TEST(Findings, AScanOfKeysOutOfOrderEnds) {
 }
 
 TEST(Findings, AMergeSurvivesAKeyThatItsFileDoesNotCover) {
-  // The same record's size, with a key of one byte.
-  StoredNode node(Edited("sorted-0000000000000002", "\x03\xb2\x09", "\x01\xb4\x09"));
+  // The last record keeps its size, but its key has one byte.
+  StoredNode node(Edited("sorted-0000000000000002", "\x03\xb2\x09\xe7", "\x01\xb4\x09\xe7"));
   node.Log(kSampleRange, log::Kind::kUnpin, Encoded(log::Unpin{77}));
   replica::Contents& contents = *node.replica(kSampleRange).contents();
   node.replica(kSampleRange).Absorb({contents.end(), contents.end()});

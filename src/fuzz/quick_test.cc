@@ -15,6 +15,15 @@ void PrintTo(const Target& target, std::ostream* out) { *out << target.name; }
 
 namespace {
 
+// The sanitizers are 15 and 30 times slower, and no target has a second thread.
+#if defined(__SANITIZE_THREAD__)
+constexpr size_t kThinning = 16;
+#elif defined(__SANITIZE_ADDRESS__)
+constexpr size_t kThinning = 3;
+#else
+constexpr size_t kThinning = 1;
+#endif
+
 std::string input;
 
 void PrintInput(int signal) {
@@ -34,7 +43,7 @@ TEST_P(QuickRun, FindsNothing) {
   const Inputs seeds = target.seeds();
   ASSERT_FALSE(seeds.empty());
   sim::Chance chance(GTEST_FLAG_GET(random_seed));
-  for (size_t i = 0; i < target.quick_count; ++i) {
+  for (size_t i = 0; i < target.quick_count / kThinning; ++i) {
     input = Mutate(seeds[i % seeds.size()], chance.Pick(seeds), chance);
     target.run(Exact(input).view());
   }

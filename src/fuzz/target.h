@@ -16,7 +16,7 @@ using Inputs = std::vector<std::string>;
 
 struct Target {
   std::string_view name;
-  size_t quick_count = 0;  // Of mutated inputs in the tests: about a second's worth.
+  size_t quick_count = 0;  // Of mutated inputs in the tests: up to a second's worth.
   // Well-formed inputs, from the real writers.
   std::function<Inputs()> seeds;
   std::function<void(std::string_view input)> run;
