@@ -13,7 +13,7 @@ namespace weir::fuzz {
 using Files = std::map<std::string, std::string>;
 using Rows = std::map<std::string, std::string>;
 
-Files FilesOn(const io::MemoryDisk& disk);
+Files FilesOn(const io::MemoryDisk& original);
 void Fill(io::MemoryDisk& disk, const Files& files);
 
 // One run of a memory node on such files, with no network and in made-up time.
