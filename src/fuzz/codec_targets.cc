@@ -63,7 +63,8 @@ void RunHandshake(std::string_view input) {
   if (node.handshake.trusted()) {
     WEIR_CHECK(given(0));
   } else {
-    WEIR_CHECK(given(1) && given(3) && purpose.service == io::Service::kOwner);
+    WEIR_CHECK(given(1) && given(3));
+    WEIR_CHECK(purpose.service == io::Service::kOwner);
   }
   WEIR_CHECK(node.handshake.purpose().service == purpose.service);
   WEIR_CHECK(node.handshake.purpose().lane == purpose.lane);
@@ -176,7 +177,10 @@ void RunEncodings(std::string_view input) {
   for (const Part& part : PartsOf(input)) {
     const auto rewrite = kRewriters[part.number % std::size(kRewriters)];
     const Rewritten once = rewrite(Exact(part.bytes).view());
-    if (once) WEIR_CHECK(rewrite(*once) == once && once->size() <= 2 * part.bytes.size());
+    if (once) {
+      WEIR_CHECK(rewrite(*once) == once);
+      WEIR_CHECK(once->size() <= 2 * part.bytes.size());
+    }
   }
 }
 

@@ -52,7 +52,8 @@ void RunVerbs(std::string_view input) {
   std::string expected(pool.memory.size(), Pool::kFiller);
   expected.replace(Pool::kSize, Pool::kSize, pool.memory, Pool::kSize, Pool::kSize);
   expected.replace(3 * Pool::kSize, pool.appended.size(), pool.appended);
-  WEIR_CHECK(pool.appended.size() <= Pool::kSize && pool.memory == expected);
+  WEIR_CHECK(pool.appended.size() <= Pool::kSize);
+  WEIR_CHECK(pool.memory == expected);
 }
 
 Inputs VerbSeeds() {
@@ -93,7 +94,8 @@ void RunRecords(std::string_view input) {
   replica::Replica& replica = Chain::Found(node);
   if (!input.empty()) replica.AddFetched(input).IgnoreError();
   const std::string held = replica.contents()->Copy(0, UINT64_MAX);
-  WEIR_CHECK(chain.records.starts_with(held) && held.size() == replica.contents()->end());
+  WEIR_CHECK(chain.records.starts_with(held));
+  WEIR_CHECK(held.size() == replica.contents()->end());
   if (input.starts_with(chain.records)) WEIR_CHECK(held == chain.records);
 }
 

@@ -33,6 +33,7 @@ Inputs Seeds() {
       "SET b 1;SET c 2;SET d 3;RANGE a z LIMIT 2 REV;DEL c;RANGE a z;SET e 4",
       "SET b 1;SNAPSHOT OPEN a z TTL 9;RANGE b c AT " + id + ";SNAPSHOT CLOSE " + id,
       "SET ab 1;SET ac 2;SCAN 0 MATCH a[b-d]*\\?[^x]? COUNT 1;SCAN 7",
+      "SET ab 12;TYPE ab;STRLEN ab;KEYS a*;DBSIZE;UNLINK ab;KEYS *;SCAN 0 TYPE string",
       "HELLO 3 AUTH default pw SETNAME n;GET a;CONFIG GET save;INFO;RESET;AUTH pw;SELECT 0",
       "CLIENT SETINFO LIB-NAME x;CLIENT SETNAME n;CLIENT GETNAME;CLIENT ID;COMMAND INFO get",
       "COMMAND DOCS get;COMMAND COUNT;ECHO \"a\\x41\\n\";ECHO 'b\\'';PING x;QUIT;PING"};
@@ -80,7 +81,7 @@ Parsed Parse(std::string_view input, size_t packet_size, const Parser::Limits& l
     }
     used = arrived - rest.size();
     // What it keeps is bounded, give or take a header.
-    WEIR_CHECK(parsed.malformed || rest.size() <= limits.command_size + 32);
+    if (!parsed.malformed) WEIR_CHECK(rest.size() <= limits.command_size + 32);
   }
   return parsed;
 }
@@ -98,7 +99,8 @@ void RunParser(std::string_view input) {
 // Requires one whole reply, of either version, at the front.
 void SkipReply(std::string_view& replies) {
   const size_t end = replies.find("\r\n");
-  WEIR_CHECK(end != std::string_view::npos && end == replies.find_first_of("\r\n"));
+  WEIR_CHECK(end != std::string_view::npos);
+  WEIR_CHECK(end == replies.find_first_of("\r\n"));
   const std::string_view line = replies.substr(0, end);
   replies.remove_prefix(end + 2);
   if (line.find_first_of("+-:_,#") == 0 || line == "$-1" || line == "*-1") return;
@@ -106,7 +108,8 @@ void SkipReply(std::string_view& replies) {
   size_t count = 0;
   WEIR_CHECK(std::from_chars(line.begin() + 1, line.end(), count).ptr == line.end());
   if (line.find_first_of("$=") == 0) {
-    WEIR_CHECK(count <= replies.size() && replies.substr(count, 2) == "\r\n");
+    WEIR_CHECK(count <= replies.size());
+    WEIR_CHECK(replies.substr(count, 2) == "\r\n");
     return replies.remove_prefix(count + 2);
   }
   for (count *= line.front() == '%' ? 2 : 1; count > 0; --count) SkipReply(replies);
@@ -115,14 +118,13 @@ void SkipReply(std::string_view& replies) {
 struct Served {
   std::string replies;
   resp::FakeStore::Data data;
-  bool closed = false;
 };
 
 Served Serve(std::string_view input, size_t packet_size, const std::string& password) {
   resp::Rig rig(password);
   rig.peer.packet_size = packet_size;
   std::string replies = rig.Ask(input);
-  return {std::move(replies), rig.store.data, rig.peer.closed()};
+  return {std::move(replies), rig.store.data};
 }
 
 bool Names(const Parsed& parsed, std::initializer_list<std::string_view> names) {
@@ -140,7 +142,7 @@ void RunServer(std::string_view input) {
   size_t reply_count = 0;
   for (std::string_view rest = cut.replies; !rest.empty(); ++reply_count) SkipReply(rest);
   WEIR_CHECK(reply_count <= parsed.commands.size() + (parsed.malformed ? 1 : 0));
-  WEIR_CHECK(reply_count >= parsed.commands.size() || Names(parsed, {"quit", "post", "host:"}));
+  if (reply_count < parsed.commands.size()) WEIR_CHECK(Names(parsed, {"quit", "post", "host:"}));
   WEIR_CHECK(cut.data == whole.data);
   // These tell of the connection or the process, or make up an id.
   if (!Names(parsed, {"scan", "info", "hello", "client", "snapshot", "time"})) {

@@ -135,12 +135,13 @@ class Guide {
 
   void Wait(Duration length) {
     world_.RunUntil(world_.now() + length);
-    WEIR_CHECK(!world_.failed() && world_.event_count() < kEventCountMax);
+    WEIR_CHECK(!world_.failed());
+    WEIR_CHECK(world_.event_count() < kEventCountMax);
   }
 
   // `begin` gets a callback for whether all went well. That may come late, or never.
   template <class Begin>
-  bool Step(const std::string& name, Begin begin, Duration patience = kStepPatience) {
+  bool Step(const std::string& name, const Begin& begin, Duration patience = kStepPatience) {
     const auto outcome = std::make_shared<std::optional<bool>>();
     loop_.Post([begin, outcome] { begin([outcome](bool ok) { *outcome = ok; }); });
     for (const Duration end = world_.now() + patience; !*outcome && world_.now() < end;) Wait(1ms);
@@ -150,7 +151,7 @@ class Guide {
 
   template <class Request>
   void Call(const std::string& name, rpc::Caller& caller, Request request, Route* route = nullptr) {
-    Step(name, [&caller, request, route](auto done) {
+    Step(name, [&caller, request, route](const auto& done) {
       caller.Call(request, [=](const auto& result) {
         if constexpr (std::same_as<typename Request::Reply, Route>) {
           if (result.ok() && route != nullptr) *route = result.reply;
@@ -168,11 +169,11 @@ class Guide {
 
   void Write() {
     for (const char* key : {"a", "b", "c", "n", "o", "p"}) {
-      Step("put", [=, this](auto done) {
+      Step("put", [=, this](const auto& done) {
         store_->Put(key, ValueOf(key), [done](Status status) { done(status.ok()); });
       });
     }
-    Step("transact", [this](auto done) {
+    Step("transact", [this](const auto& done) {
       const Operation steps[] = {
           {.key = "{g}a", .report = Operation::Report::kValue},
           {Operation::Kind::kErase, "{g}b", "", Operation::Condition::kAbsent}};
@@ -181,7 +182,7 @@ class Guide {
   }
 
   void Scan(const ScanQuery& query) {
-    Step("scan", [=, this](auto done) {
+    Step("scan", [=, this](const auto& done) {
       store_->Scan(query, [this, done](Status status, std::span<const Row> rows) {
         for (const Row& row : rows) Judge("scan", row.key, row.value);
         done(status.ok() && rows.size() == 6);
@@ -190,13 +191,13 @@ class Guide {
   }
 
   void Read() {
-    Step("get", [this](auto done) {
+    Step("get", [this](const auto& done) {
       store_->Get("a", [this, done](Status status, Value value) {
         Judge("get", "a", value);
         done(status.ok() && value);
       });
     });
-    Step("multi-get", [this](auto done) {
+    Step("multi-get", [this](const auto& done) {
       static constexpr std::string_view kKeys[] = {"b", "o"};
       store_->MultiGet(kKeys, [this, done](Status status, std::span<const Value> values) {
         for (size_t i = 0; i < values.size(); ++i) Judge("multi-get", kKeys[i], values[i]);
@@ -207,7 +208,7 @@ class Guide {
   }
 
   void Snapshot() {
-    Step("open snapshot", [this](auto done) {
+    Step("open snapshot", [this](const auto& done) {
       store_->OpenSnapshot({}, [this, done](Status status, std::string_view id) {
         snapshot_ = id;
         done(status.ok());
@@ -215,14 +216,14 @@ class Guide {
     });
     const std::string id = snapshot_;
     Scan({.snapshot = id});
-    Step("close snapshot", [this](auto done) {
+    Step("close snapshot", [this](const auto& done) {
       store_->CloseSnapshot(snapshot_, [done](Status status) { done(status.ok()); });
     });
   }
 
   void ServeNewClient() {
     tamper_ = [](Passage /*passage*/, std::string& /*frame*/) {};
-    const auto write_and_read = [this](auto done) {
+    const auto write_and_read = [this](const auto& done) {
       newcomer_->Put("q", ValueOf("q"), [this, done](Status written) {
         newcomer_->Get("q",
                        [=](Status, Value value) { done(written.ok() && value == ValueOf("q")); });
