@@ -36,6 +36,7 @@ from recorded.replacements import Replacements
 from recorded.tides import Tides
 from recorded.traffic import Traffic
 from recorded.workloads import Chain, spreading
+from test_storage import SANITIZED
 
 BOUNDS = [int(word) for word in os.environ.get("WEIR_PROMISE_SEEDS", "1").split("-")]
 ONLY = os.environ.get("WEIR_PROMISE_FAULTS", "").split()
@@ -185,6 +186,8 @@ def test_cold_crashes(tmp_path, seed, ack):
     in_own_process(record_with_stalls, tmp_path, seed, ack, ColdCrashes)
 
 
+@pytest.mark.skipif(SANITIZED and not Faults.THOROUGH, reason="under a sanitizer, dumps and TLS "
+                    "leave a few cores too slow for snapshots; WEIR_PROMISE_SEEDS runs it anyway")
 @ack_modes("disk")
 def test_backups(tmp_path, seed, ack):
     in_own_process(record_backups, tmp_path, seed, ack)
