@@ -5,7 +5,7 @@ Backups, TLS, `KEYS`, `DBSIZE` and declined lookups came after the recorded test
 | Question | Choice | Instead of |
 | --- | --- | --- |
 | How a dump is judged | It is restored and becomes one read, which ends at its first byte. The existing checks judge that. | Parsing the file in Python, which would skip the restore; a read that lasts until the command ends, which would let a dump of a later instant pass. |
-| How renewals are reached | A second series of dumps has a patience of one second and is held for longer. These may fail, and about one in eight did. One must succeed. | Demanding success, which any outage would break. |
+| How renewals are reached | A second series of dumps has a patience of one second and is held for longer. These may fail, and about a tenth did. One must succeed. | Demanding success, which any outage would break. |
 | `DBSIZE` | A store of its own with one writer, so that its states are a list. | Searching the orders of the whole store as one group. On paper, fifteen clients on unrelated keys make too many. |
 | Which dumps are restored | A random sample, chosen as they come. | Keeping all until the end, which took 4 GB in one run. |
 
