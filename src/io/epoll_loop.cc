@@ -78,11 +78,7 @@ Executor& EpollLoop::resolver() {
 Executor& EpollLoop::securer(bool for_crowd, bool for_newcomer) {
   std::optional<ThreadPool>& pool = securers_[(for_crowd ? 2 : 0) + (for_newcomer ? 1 : 0)];
   if (!pool) {
-    // A range that moves waits for several handshakes, which should then run side by side.
-    const size_t count =
-        for_crowd ? 2 : std::clamp(std::thread::hardware_concurrency() / 4, 2U, 8U);
-    pool.emplace("tls", count,
-                 for_crowd ? ThreadPool::Priority::kLow : ThreadPool::Priority::kNormal);
+    pool.emplace("tls", 2, for_crowd ? ThreadPool::Priority::kLow : ThreadPool::Priority::kNormal);
   }
   return *pool;
 }
