@@ -169,6 +169,11 @@ absl::StatusOr<size_t> TlsSession::Receive(std::span<char> room) {
 }
 
 bool TlsSession::Seal(std::string_view bytes, Buffer& records) {
+  // OpenSSL announces the key in its next call, which must not be a read: that has no output.
+  if (size_under_key_ >= kKeySizeMax && SSL_version(ssl_) >= TLS1_3_VERSION) {
+    size_under_key_ = 0;
+    SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED);
+  }
   socket_ = -1;
   output_ = &records;
   size_t count = 0;
@@ -176,10 +181,6 @@ bool TlsSession::Seal(std::string_view bytes, Buffer& records) {
   output_ = nullptr;
   if (!sealed) ERR_clear_error();
   size_under_key_ += count;
-  if (size_under_key_ >= kKeySizeMax && SSL_version(ssl_) >= TLS1_3_VERSION) {
-    size_under_key_ = 0;
-    SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED);
-  }
   return sealed;
 }
 

@@ -158,6 +158,10 @@ TEST_F(Records, GetANewKeyEveryGibibyte) {
     ASSERT_TRUE(sender->Seal(text, records));
     ASSERT_EQ(*receiver->Open(records.view(), room), text.size());
     ++counts_by_size[records.size()];
+    // A read may come between any two writes.
+    Buffer answer;
+    ASSERT_TRUE(receiver->Seal("x", answer));
+    ASSERT_TRUE(sender->Open(answer.view(), room).ok());
   }
   // The last batch begins with the record that announces the key.
   ASSERT_EQ(counts_by_size.size(), 2);
