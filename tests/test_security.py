@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 import redis
 
-from cluster import weir
+from cluster import WEIR, weir
 from conftest import managed_cluster
 from waiting import wait_until
 
@@ -193,6 +193,38 @@ def test_mistakes_with_etcd_name_their_cause(cluster):
         done = weir("bench", f"--resp=rediss://:{password}@127.0.0.1:1", check=False)
         assert "not a URL" in done.stderr and "hunter" not in done.stderr
     assert "hunter" not in refusal(url, "https://user:hunter2@127.0.0.1:1")
+
+
+def test_etcd_is_shown_a_renewed_certificate_of_another_kind(tmp_path):
+    cert, key, ca = tmp_path / "cert", tmp_path / "key", tmp_path / "ca"
+
+    def certify(name, *kind):
+        subprocess.run(["openssl", "req", "-x509", "-newkey", *kind, "-noenc", f"-subj=/CN={name}",
+                        "-addext=subjectAltName=IP:127.0.0.1", "-keyout", key, "-out", cert],
+                       check=True, capture_output=True)
+        etcd.load_verify_locations(cert)
+
+    def shown():
+        with contextlib.suppress(OSError), etcd.wrap_socket(door.accept()[0], True) as caller:
+            return caller.getpeercert()["subject"][0][0][1]
+
+    etcd = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    etcd.verify_mode = ssl.CERT_REQUIRED
+    certify("old", "ec", "-pkeyopt=ec_paramgen_curve:P-256")
+    etcd.load_cert_chain(cert, key)
+    ca.write_text(cert.read_text())
+    with socket.create_server(("127.0.0.1", 0)) as door, subprocess.Popen(
+        [WEIR, "status", "--watch=100ms", f"--etcd-endpoints=127.0.0.1:{door.getsockname()[1]}",
+         f"--etcd-ca-file={ca}", f"--etcd-cert-file={cert}", f"--etcd-key-file={key}"],
+        stdout=subprocess.DEVNULL,
+    ) as watcher:
+        try:
+            door.settimeout(10)
+            wait_until(lambda: shown() == "old")
+            certify("new", "rsa:2048")
+            wait_until(lambda: shown() == "new")
+        finally:
+            watcher.kill()
 
 
 def test_the_documented_certificates_and_mistakes_with_them(tmp_path, wrong_file):

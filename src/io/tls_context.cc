@@ -273,9 +273,14 @@ void AdoptTls(SSL_CTX* to, SSL_CTX* from, const std::string& host) {
   SetRules(to);
   SSL_CTX_set1_cert_store(to, SSL_CTX_get_cert_store(from));
   ExpectHost(SSL_CTX_get0_param(to), host);
-  if (X509* own = SSL_CTX_get0_certificate(from)) {
-    SSL_CTX_use_cert_and_key(to, own, SSL_CTX_get0_privatekey(from), Intermediates(from), 1);
-  }
+  if (SSL_CTX_get0_certificate(from) == nullptr) return;
+  // For each connection, as `to` would keep an older certificate whose key is of another kind.
+  const auto show = [](SSL* session, void* context) {
+    auto* own = static_cast<SSL_CTX*>(context);
+    return SSL_use_cert_and_key(session, SSL_CTX_get0_certificate(own),
+                                SSL_CTX_get0_privatekey(own), Intermediates(own), 1);
+  };
+  SSL_CTX_set_cert_cb(to, show, from);
 }
 
 void ExpectHost(X509_VERIFY_PARAM* check, const std::string& host) {

@@ -53,7 +53,8 @@ class TlsContext {
   Gauge::Part expiry_;
 };
 
-// Gives another library's client the trust, the certificate and the rules of `from`.
+// Gives another library's client the trust, the certificate and the rules of `from`, which must
+// last while the client connects.
 void AdoptTls(SSL_CTX* to, SSL_CTX* from, const std::string& host);
 
 // The peer's certificate must name this DNS name or IP address.
