@@ -92,7 +92,7 @@ PARTS = {"load": load, "peak": peak, "storm": storm}
 
 def spread(values: list[float]) -> str:
     form = "{:,.0f}" if min(values) >= 100 else "{:.2f}"
-    middle, low, high = (form.format(pick(values)) for pick in (statistics.median, min, max))
+    middle, low, high = map(form.format, (statistics.median(values), min(values), max(values)))
     return middle if len(values) == 1 else f"{middle} ({low} to {high})"
 
 
@@ -113,7 +113,8 @@ def main() -> None:
         for interface in flags.interfaces[:1] if part == "storm" else flags.interfaces:
             runs: dict[str, list[Figures]] = {"plain": [], "tls": []}
             for _ in range(flags.runs):
-                for name, words in (("plain", []), ("tls", ["--tls"])):
+                for name in runs:
+                    words = ["--tls"] if name == "tls" else []
                     with local_cluster(flags.dir, *cluster_words(flags), *words,
                                        logs=flags.logs) as cluster:
                         runs[name].append(PARTS[part](cluster, flags, interface))

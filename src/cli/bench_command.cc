@@ -1,7 +1,6 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
-#include <csignal>
 #include <fstream>
 #include <sstream>
 
@@ -22,14 +21,6 @@ namespace {
 
 // A server gives each connection one thread and a bounded pipeline, so one would be the limit.
 constexpr uint32_t kConnectionsPerServer = 8;
-
-std::atomic<bool> stop_requested = false;
-
-// A second signal ends the program at once.
-void RequestStop(int signal) {
-  stop_requested = true;
-  std::signal(signal, SIG_DFL);
-}
 
 io::Credentials AsClient(io::Credentials credentials) {
   credentials.secret.clear();
@@ -76,9 +67,7 @@ class BenchCommand {
     surroundings.progress = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
     WEIR_TRY(FindTarget(surroundings));
 
-    std::signal(SIGINT, RequestStop);
-    std::signal(SIGTERM, RequestStop);
-    return bench::Run(settings_, surroundings, stop_requested);
+    return bench::Run(settings_, surroundings, CatchInterrupts());
   }
 
   void AddTargetFlags(CLI::App& command) {

@@ -28,11 +28,11 @@ std::string HttpClient::Send(httplib::Request& request, httplib::Response& reply
   if (std::string cause = tls_ ? io::TakeTlsError() : ""; !cause.empty()) return cause;
   switch (error) {
     case httplib::Error::SSLConnection:
-      return "the TLS handshake broke off; if it has no TLS, write http://";
+      return "no answer in TLS; it may await its other members, be frozen, or need http://";
     case httplib::Error::Read:
     case httplib::Error::Write:
-      return tls_ ? "no answer; it may be frozen, or reject this side's certificate"
-                  : "no answer; it may be frozen, or need https://";
+      return tls_ ? "no answer; it may await its other members, be frozen, or reject this side's certificate"
+                  : "no answer; it may await its other members, be frozen, or need https://";
     case httplib::Error::ConnectionTimeout:
       return "cannot connect: timed out";
     default:

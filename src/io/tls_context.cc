@@ -297,6 +297,8 @@ std::string TakeTlsError() {
   if (!rejection.empty() || error == 0) return std::exchange(rejection, {});
   const char* reason = ERR_reason_error_string(error);
   switch (ERR_GET_LIB(error) == ERR_LIB_SSL ? ERR_GET_REASON(error) : 0) {
+    case SSL_R_SHUTDOWN_WHILE_IN_INIT:  // Only the aftermath of a handshake that broke off.
+      return "";
     case SSL_R_WRONG_VERSION_NUMBER:
       return "the peer does not speak TLS";
     case SSL_R_PEER_DID_NOT_RETURN_A_CERTIFICATE:
