@@ -31,7 +31,8 @@ std::string HttpClient::Send(httplib::Request& request, httplib::Response& reply
       return "no answer in TLS; it may await its other members, be frozen, or need http://";
     case httplib::Error::Read:
     case httplib::Error::Write:
-      return tls_ ? "no answer; it may await its other members, be frozen, or reject this side's certificate"
+      return tls_ ? "no answer; it may await its other members, be frozen, or reject this side's "
+                    "certificate"
                   : "no answer; it may await its other members, be frozen, or need https://";
     case httplib::Error::ConnectionTimeout:
       return "cannot connect: timed out";
