@@ -59,8 +59,8 @@ void Reads<Call>::Start(Replicator& log, Call call, Confirm confirm, Recipient r
   fresh_.Add(0, id);
 }
 
-// A range's reads favour one replica, so that only that one's memory need hold its hot data. A lookup
-// that it declines needs a disk wherever it goes.
+// A range's reads favour one replica, so that only that one's memory need hold its hot data. A
+// lookup that it declines needs a disk wherever it goes.
 template <class Call>
 const Follower* Reads<Call>::Choose(const Read& read) const {
   const std::deque<Follower>& followers = read.log->followers();
