@@ -62,7 +62,8 @@ Sessions are never resumed. That would save the signatures, but not the key exch
 
 A fail-over mostly uses connections that exist. A range that moves to a node that has just started needs new ones to the replicas
 and from the clients. We guessed that those queued for the two threads, and tried eight (ef08bdc). It helped the returns
-little and the fail-overs were worse, so it was taken out. The next thing to try is to have the new owner connect before it fences the old one.
+little and the fail-overs were worse, so it was taken out. A new node connects to the memory nodes when it starts, so what remains is probably the clients
+connecting to it, all at once. Telling them of a new node before it gets ranges is the next thing to try.
 
 ## Mistakes
 
