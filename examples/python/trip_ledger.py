@@ -1,5 +1,6 @@
-"""A trip ledger on redis-py. Usage: trip_ledger.py [HOST:PORT]"""
+"""A trip ledger on redis-py."""
 
+import argparse
 import contextlib
 import sys
 import time
@@ -82,5 +83,7 @@ def run(client: redis.Redis) -> None:
 
 
 if __name__ == "__main__":
-    address = sys.argv[1] if len(sys.argv) > 1 else "127.0.0.1:7000"
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("address", nargs="?", default="127.0.0.1:7000", help="a Redis port")
+    address = parser.parse_args().address
     run(redis.Redis.from_url(f"redis://{address}", decode_responses=True))

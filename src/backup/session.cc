@@ -1,6 +1,7 @@
 #include "backup/session.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "backup/format.h"
 #include "base/check.h"
@@ -31,6 +32,10 @@ absl::StatusOr<Target> Target::Find(const control::Access& access, Duration pati
     }
   }
   if (target.addresses.empty()) return absl::NotFoundError("the cluster has no compute node");
+  if (!status->locked_out && std::ranges::none_of(status->nodes, &control::NodeStatus::up)) {
+    spdlog::warn("no node answers; trying for {}; see `{}`", FormatDuration(patience),
+                 control::Command("status", access.local_dir));
+  }
   return target;
 }
 

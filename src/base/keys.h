@@ -40,5 +40,7 @@ inline std::string_view GroupOf(std::string_view key) {
 
 // A user's bytes, quoted, escaped and shortened for a log line or an error message.
 std::string Printable(std::string_view bytes);
+// A path, quoted if need be, for a command that a message suggests.
+std::string ShellWord(const std::string& text);
 
 }  // namespace weir

@@ -46,9 +46,12 @@ int Run(const std::vector<std::string>& words) {
   weir::cli::AddBackupCommands(app);
   weir::cli::AddBenchCommand(app);
   weir::cli::AddTokenCommand(app);
-  const absl::Status status = weir::cli::RunCommandLine(app, words);
+  absl::Status status = weir::cli::RunCommandLine(app, words);
+  // A reader such as `head` may leave early.
+  if (std::fflush(stdout) != 0 && errno != EPIPE) {
+    status.Update(absl::ErrnoToStatus(errno, "cannot write standard output"));
+  }
   if (status.ok()) return 0;
-  std::fflush(stdout);
   fmt::print(stderr, "weir: {}\n", std::string(status.message()));
   return 1;
 }

@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include "base/keys.h"
 #include "control/etcd_endpoints.h"
 #include "control/records.h"
 #include "io/event_loop.h"
@@ -20,7 +21,7 @@ struct Access {
 
 // A command to suggest, such as `weir status --dir D` for the word `status`.
 inline std::string Command(const std::string& words, const std::string& local_dir) {
-  return "weir " + words + (local_dir.empty() ? "" : " --dir " + local_dir);
+  return "weir " + words + (local_dir.empty() ? "" : " --dir " + ShellWord(local_dir));
 }
 inline std::string AddMemoryCommand(const std::string& local_dir) {
   return local_dir.empty() ? "start another node, with weir memory"

@@ -10,14 +10,20 @@
 namespace weir::control {
 
 absl::Status Console::Refresh() {
+  WEIR_TRY(Look());
+  const auto lockout = survey_.Lockout();
+  return lockout ? absl::UnauthenticatedError(*lockout + "; " + kLockoutRemedy) : absl::OkStatus();
+}
+
+absl::Status Console::Look() {
   auto state = ReadState(etcd_);
   WEIR_TRY(state.status());
   if (!state->record) return absl::NotFoundError("no Weir node has joined this etcd");
-  Refresh(*std::move(state));
+  Look(*std::move(state));
   return absl::OkStatus();
 }
 
-void Console::Refresh(ClusterState state) {
+void Console::Look(ClusterState state) {
   state_ = std::move(state);
   bool done = false;
   loop_->RefreshClock();

@@ -14,9 +14,11 @@ class Console {
       : etcd_(access.etcd_endpoints), loop_(io::EventLoop::Create(access.credentials)) {}
 
   // Reads etcd and asks every node. Fails if etcd does, or holds no cluster.
-  absl::Status Refresh();
+  absl::Status Look();
   // Asks the nodes of a state that came from elsewhere.
-  void Refresh(ClusterState state);
+  void Look(ClusterState state);
+  // A look to act on. It also fails if the nodes deny access, as they would pass for dead.
+  absl::Status Refresh();
   // Waits, while late answers and closed connections are still noticed.
   void Pause(Duration length);
   Instant surveyed_at() const { return surveyed_at_; }

@@ -34,6 +34,7 @@ void Fleet::Ask(const io::Endpoint& endpoint, const std::shared_ptr<Round>& roun
     } else {
       answer.trouble = result.detail;
       answer.refused = result.code == rpc::Code::kUnreachable && !peer.silent;
+      answer.denied = absl::IsUnauthenticated(peer.caller.close_reason());
     }
     if (awaited) round->CountDown();
   };

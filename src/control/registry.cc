@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <spdlog/spdlog.h>
+
 #include "base/check.h"
 #include "control/cluster.h"
 
@@ -25,7 +27,11 @@ absl::StatusOr<ClusterState> ReadState(Etcd& etcd, const std::string& prefix) {
 absl::StatusOr<std::vector<Member>> ReadMembers(const Access& access) {
   Etcd etcd(access.etcd_endpoints);
   const auto state = ReadState(etcd);
-  if (!state.ok() && !access.listed_members.empty()) return access.listed_members;
+  if (!state.ok() && !access.listed_members.empty()) {
+    spdlog::warn("{}; trying the nodes that cluster.json lists",
+                 std::string(state.status().message()));
+    return access.listed_members;
+  }
   WEIR_TRY(state.status());
   std::vector<Member> members;
   for (const auto& [name, member] : state->members) {

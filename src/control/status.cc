@@ -37,6 +37,10 @@ class Doctor {
     List(weaknesses_, problems.end());
     List(shortages_, problems.begin());
     List(outages_, problems.begin());
+    if (const auto lockout = survey_.Lockout()) {
+      status_.locked_out = true;
+      problems = {{*lockout, kLockoutRemedy}};
+    }
     status_.healthy =
         status_.record.formed && chart.gaps.empty() && outages_.empty() && weaknesses_.empty();
     for (NodeStatus& node : status_.nodes) node.ranges = range_counts_[node.member.name];
@@ -177,7 +181,12 @@ class Doctor {
     }
   }
 
-  void ExplainClosed(const RangeView& view, const Closure& closure) {
+  void ExplainClosed(const RangeView& view, Closure closure) {
+    // So that ranges on the same nodes make one problem.
+    for (auto* nodes : {&closure.forgetful, &closure.restarted, &closure.absent}) {
+      std::ranges::sort(*nodes);
+    }
+    std::vector<std::string> awaited;
     std::vector<std::string> causes;
     std::vector<std::string> remedies;
     if (!closure.forgetful.empty()) {
@@ -190,7 +199,10 @@ class Doctor {
     }
     for (const std::string& node : closure.absent) {
       causes.push_back(node + (state_.IsLost(node) ? " is lost" : " is out of service"));
-      if (!state_.IsLost(node)) remedies.push_back("bring back " + node);
+      if (!state_.IsLost(node)) awaited.push_back(node);
+    }
+    if (!awaited.empty()) {
+      remedies.push_back(fmt::format("bring back {}", fmt::join(awaited, " and ")));
     }
     const std::string safe_way =
         remedies.empty() ? "" : fmt::format("{}, or ", fmt::join(remedies, " and "));
@@ -247,7 +259,7 @@ class Doctor {
   }
 
   std::string StartCommand(const std::string& node) const {
-    if (!local_dir_.empty()) return fmt::format("weir local start --dir {} {}", local_dir_, node);
+    if (!local_dir_.empty()) return Command("local start") + " " + node;
     const auto it = state_.members.find(node);
     const Role role = it == state_.members.end() ? Role::kMemory : it->second.role;
     return fmt::format("on its machine, weir {} --name {} with its usual flags", NameOf(role),

@@ -60,6 +60,7 @@ struct ClusterStatus {
   // A node that holds nothing may be down in a healthy cluster; it is still among the problems,
   // unless it was declared lost. So is a range that is full.
   bool healthy = false;
+  bool locked_out = false;  // The nodes deny access, so nothing is known of them.
   std::chrono::system_clock::time_point time = std::chrono::system_clock::now();
   ClusterRecord record;
   std::string planner;

@@ -34,14 +34,14 @@ StatusReader::StatusReader(const Access& access)
 absl::StatusOr<ClusterStatus> StatusReader::Read() {
   absl::Status etcd;
   for (int count = 1;; ++count) {
-    if (etcd.ok()) etcd = console_.Refresh();
+    if (etcd.ok()) etcd = console_.Look();
     if (etcd.ok()) {
       known_ = console_.state();
       known_.planner.clear();
     } else if (known_.members.empty()) {
       return etcd;
     } else {
-      console_.Refresh(known_);
+      console_.Look(known_);
     }
     ClusterStatus status = Diagnose(console_.state(), console_.survey(), local_dir_);
     if (!etcd.ok()) {
@@ -49,7 +49,7 @@ absl::StatusOr<ClusterStatus> StatusReader::Read() {
                              {std::string(etcd.message()),
                               local_dir_.empty() ? "start etcd" : Command("local up", local_dir_)});
     }
-    if (status.healthy || !status.record.formed || count == kSurveyCountMax) {
+    if (status.healthy || status.locked_out || !status.record.formed || count == kSurveyCountMax) {
       AddRates(status);
       return status;
     }

@@ -78,7 +78,7 @@ TEST_F(StatusTest, TwoLostCopiesNeedAnOperator) {
 TEST_F(StatusTest, AnOwnerWithoutAQuorumDoesNotServe) {
   silent = {"m0", "m1"};
   EXPECT_THAT(Text(), HasSubstr("0 of 2 ranges served"));
-  EXPECT_THAT(Text(), HasSubstr("bring back m0 and bring back m1, or"));
+  EXPECT_THAT(Text(), HasSubstr("bring back m0 and m1, or"));
   state.members["m0"].lost = state.members["m1"].lost = true;
   EXPECT_THAT(Text(), HasSubstr("m0 is lost, m1 is lost\n    to mend: give up any writes"));
 }

@@ -197,6 +197,7 @@ std::string RangeTable(std::span<const RangeStatus> ranges, Detail detail) {
 }  // namespace
 
 std::string FormatText(const ClusterStatus& status, Detail detail) {
+  if (status.locked_out) return "NO ACCESS\n" + Problems(status.problems, detail);
   return Headline(status) + Traffic(status) + Problems(status.problems, detail) +
          NodeTable(status, Role::kCompute, detail) + NodeTable(status, Role::kMemory, detail) +
          RangeTable(status.ranges, detail);

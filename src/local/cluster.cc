@@ -1,13 +1,11 @@
 #include "local/cluster.h"
 
-#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
 #include <algorithm>
-#include <cstring>
 
 #include "base/check.h"
 #include "base/keys.h"
@@ -151,12 +149,6 @@ absl::Status CheckAgainst(const Layout& layout, Settings given) {
     if (NumberIn(given, NameOf(role)) == layout.Count(role)) given.erase(NameOf(role));
   }
   return CheckAgreement(given, layout.settings);
-}
-
-std::string ShellWord(const std::string& text) {
-  const auto plain = [](unsigned char c) { return std::isalnum(c) || std::strchr("/._-+", c); };
-  if (std::ranges::all_of(text, plain)) return text;
-  return "'" + absl::StrReplaceAll(text, {{"'", "'\\''"}}) + "'";
 }
 
 std::string RedisCli(const Layout& layout) {
