@@ -114,7 +114,7 @@ void ClusterFlags::AddTo(CLI::App& command) {
 absl::StatusOr<control::Access> ClusterFlags::Resolve() const {
   if (!given())
     return absl::InvalidArgumentError(
-        "name the cluster with --dir, --etcd-endpoints or a node's --config");
+        "name the cluster with --dir or --etcd-endpoints, or give a node's --config");
   if (dir_.empty()) return files_.Read(etcd_endpoints_);
   auto listing = ReadClusterFile(dir_);
   WEIR_TRY(listing.status());
