@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <spdlog/spdlog.h>
-
 #include "base/check.h"
 #include "control/cluster.h"
 
