@@ -114,3 +114,12 @@ later message ended their quarantine, and it never came.
 The seed passes on 2e06401 with this change, but that shows little, as its run differs before the fault. So the state was counted
 instead: an owner of a new range commits, with a suspect among those counted and two suspects in all. That was so in 117 of 6,000
 seeds without the change, and in 8 with it. Those 8 were not examined.
+
+## Two open seeds
+
+Seeds 6000001 to 6040000 passed at ecadf8d. Of the next 40,000, two failed at 6d0f46b. Neither is mended.
+
+| Seed | Symptom | What is known |
+| --- | --- | --- |
+| 6048076 | The auditor finds a stale log that could be adopted | A range was joined away while one replica lagged. The other two then lost their tombstones, to an empty disk and later an old one, before the laggard's copy was freed. That is the [first hole of joins](joins.md#what-the-checks-found), whose guard the auditor does not count. With this audit off the seed passes: a take-over is tried, and serves nothing. The guard depends on the taker's routes, so the audit stays. |
+| 6045547 | A memory node's pool for logs, of 512 KiB, stays over 60% full for 35 s without writes | The cause was not found. |
