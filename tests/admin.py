@@ -4,7 +4,6 @@ import base64
 import contextlib
 import json
 import os
-import time
 import urllib.request
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +13,7 @@ from typing import Any, Iterator
 import redis
 
 from cluster import Cluster
-from patience import has_timed_out, patiently, pipelined
+from patience import patiently, pipelined
 from waiting import wait_until
 
 Rows = dict[bytes, bytes]
@@ -76,15 +75,12 @@ def writer(client: Any) -> Iterator[Rows]:
         while not stop.wait(0.001):
             number += 1
             key, value = b"%c%06d" % (b"akz"[number % 3], number), os.urandom(20)
-            sent = time.monotonic()
             try:
                 client.set(key, value)
             except redis.ResponseError as error:
-                if str(error).startswith("BUSY"):
-                    continue
-                assert has_timed_out(error, sent), error
-                patiently(lambda: client.set(key, value))
-            acknowledged[key] = value
+                assert str(error).startswith("BUSY"), error
+            else:
+                acknowledged[key] = value
 
     with ThreadPoolExecutor() as pool:
         running = pool.submit(run)

@@ -1,35 +1,27 @@
-"""For commands whose refusal is not what a test is about: a stalled machine may refuse any."""
+"""For commands whose refusal is not what a test is about: a stalled machine may refuse any.
 
-import time
+Only BUSY is excused. UNKNOWN means that a write hung for seconds, which no test should pass over.
+"""
+
 from typing import Any, Callable, Iterable, Sequence
 
 import redis
 
 from waiting import wait_until
 
-# A write that has been sent is retried for five seconds before it gets UNKNOWN.
-RETRY_S = 4.9
 
-
-def has_timed_out(error: Exception, sent: float) -> bool:
-    return str(error).startswith("UNKNOWN") and time.monotonic() - sent > RETRY_S
-
-
-def _excuse(error: Exception, sent: float, never: str | None) -> None:
-    if never and never in str(error):
-        raise error
-    if not str(error).startswith("BUSY") and not has_timed_out(error, sent):
+def _excuse(error: Exception, never: str | None) -> None:
+    if not str(error).startswith("BUSY") or (never and never in str(error)):
         raise error
 
 
 def patiently(call: Callable[[], Any], never: str | None = None) -> Any:
-    """Repeats the call after BUSY or a time-out's UNKNOWN, unless the error contains `never`."""
+    """Repeats the call after BUSY, unless the error contains `never`."""
     def answered() -> list[Any]:
-        sent = time.monotonic()
         try:
             return [call()]
         except redis.ResponseError as error:
-            _excuse(error, sent, never)
+            _excuse(error, never)
             print(error)
             return []
 
@@ -42,13 +34,13 @@ def pipelined(client: Any, commands: Iterable[Sequence[object]],
     unanswered, replies = dict(enumerate(commands)), {}
 
     def answered() -> bool:
-        pipeline, sent = client.pipeline(transaction=False), time.monotonic()
+        pipeline = client.pipeline(transaction=False)
         pipeline.response_callbacks = {}
         for command in unanswered.values():
             pipeline.execute_command(*command)
         for index, reply in zip(list(unanswered), pipeline.execute(raise_on_error=False)):
             if isinstance(reply, Exception):
-                _excuse(reply, sent, never)
+                _excuse(reply, never)
             else:
                 replies[index] = reply
                 del unanswered[index]

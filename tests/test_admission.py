@@ -25,7 +25,7 @@ def send(client, *command):
 
 
 def insist(client, *command):
-    return patiently(lambda: client.execute_command(*command), never="UNKNOWN")
+    return patiently(lambda: client.execute_command(*command))
 
 
 def fill(client, cause):

@@ -20,7 +20,6 @@ import pytest
 from cluster import wait_until
 from conftest import managed_cluster
 from network import NamespaceRefused, Network
-from patience import RETRY_S
 from preload import preload
 from recorded.backups import Backups
 from recorded.census import Census, check_census
@@ -42,6 +41,9 @@ BOUNDS = [int(word) for word in os.environ.get("WEIR_PROMISE_SEEDS", "1").split(
 ONLY = os.environ.get("WEIR_PROMISE_FAULTS", "").split()
 
 FLAGS = {"compute": 3, "memtable_size": "64KiB", "range_size": "2MiB", "pool_size": "128MiB"}
+
+# A write that has been sent is retried for five seconds before it gets UNKNOWN.
+RETRY_S = 4.9
 
 pytestmark = pytest.mark.parametrize("seed", range(BOUNDS[0], BOUNDS[-1] + 1))
 

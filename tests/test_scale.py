@@ -15,7 +15,7 @@ def owners(cluster):
 
 def write_to_all(client, keys, value):
     """Returns what the keys held. A write that is refused has not happened, and is sent again."""
-    return pipelined(client, [("SET", key, value, "GET") for key in keys], never="UNKNOWN")
+    return pipelined(client, [("SET", key, value, "GET") for key in keys])
 
 
 def test_many_ranges_change_hands_without_etcd_when_nodes_freeze_and_die(new_cluster):

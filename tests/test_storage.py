@@ -165,7 +165,7 @@ def test_the_largest_record_passes_through_the_smallest_pool(new_cluster):
     # The log record holds both the new values and the answer, just under 8 MiB each.
     old = {b"{big}%d" % i: chance.randbytes(MIB - 5) for i in range(8)}
     new = {key: chance.randbytes(MIB - 512) for key in old}
-    pipelined(client, [("SET", *row) for row in old.items()], never="UNKNOWN")
+    pipelined(client, [("SET", *row) for row in old.items()])
 
     def swap():
         pipe = client.pipeline()
@@ -173,8 +173,8 @@ def test_the_largest_record_passes_through_the_smallest_pool(new_cluster):
             pipe.set(key, value, get=True)
         return pipe.execute()
 
-    assert patiently(swap, never="UNKNOWN") == list(old.values())
-    pipelined(client, [("SET", b"after", b"yes")], never="UNKNOWN")
+    assert patiently(swap) == list(old.values())
+    pipelined(client, [("SET", b"after", b"yes")])
     assert everything(client) == new | {b"after": b"yes"}
 
 
