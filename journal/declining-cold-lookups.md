@@ -47,3 +47,16 @@ moves between 32 and 128, by whether reads end within 4 ms. Declining stays for 
 The same run had 0.4% of its writes late, all in nine stalls of 90 to 150 ms. Each showed in a plain TCP echo between the same two machines and nowhere else, and their
 number matched the sender's retransmissions. A quorum hides such a stall between an owner and one replica. Between a client and an owner nothing does, since there is one path.
 Relaying through another compute node might; it would have about 20 ms to notice and 30 to get through, and was not tried.
+
+## Twenty compute and 40 memory nodes
+
+Both builds ran on the same machines, once each for 70 s, at 1.8 million writes/s on 120 million keys.
+
+| Build | Lookups' p99, ms | Write median, p99, ms | Writes late; refused | CPU-s a million |
+| --- | --- | --- | --- | --- |
+| 1e8574f, before both changes | 604 | 29, 105 | 11.4%; 2.8% | 13.9 |
+| With them | 93 | 26, 84 | 6.4%; 2.2% | 13.3 |
+
+Lookups now wait about as long as writes, so the network is what is left. Earlier hosts had given [2.6% late](jittery-networks.md) with the old build, and without this pair of runs
+I would have taken the new figure for a regression. Over ten minutes it rose to 12.6%, while the planner moved over 500 owners to even out the lanes and the median node's links stayed
+at 15. Weighing a move's cost in links, and letting large copies follow, are the next things to try; neither was.
