@@ -3,7 +3,7 @@
 TLS had to cover every port without touching the plain path or the 50 ms. It lies below `io::Stream`, so no protocol
 code knows of it, and a plain stream pays a few tests of a null pointer for each read and send.
 
-All figures are from 32-core AMD EPYC machines with OpenSSL 3.0.19. Their OpenSSL settings put P-384 first for the key
+The current cost is in docs/performance.md. All figures here are from 32-core AMD EPYC machines with OpenSSL 3.0.19. Their OpenSSL settings put P-384 first for the key
 exchange. Weir leaves that choice to the system, so the handshakes here are dearer than they need be.
 
 ## Who shows a certificate
