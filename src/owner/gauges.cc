@@ -24,7 +24,7 @@ void Gauges::Update(std::map<RangeId, Claim>& claims) {
   for (auto& [id, claim] : claims) {
     const Replicator* log = claim.log();
     if (log == nullptr || !log->serving() || !log->responsive()) ++without_quorum_count;
-    if (claim.serving() == nullptr) continue;
+    if (log == nullptr || claim.serving() == nullptr) continue;
     ++served_count;
     for (const Follower& follower : log->followers()) {
       if (!follower.member()) continue;
