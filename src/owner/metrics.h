@@ -12,15 +12,15 @@ struct Asker : rpc::ReplyTo {
   Instant arrived;
 };
 
-struct WaitHistogram : Histogram {
-  explicit WaitHistogram(std::string_view operation) noexcept
+struct RequestWaits : Histogram {
+  explicit RequestWaits(std::string_view operation) noexcept
       : Histogram("weir_owner_wait_seconds",
                   "Time from a request's arrival at its owner to a successful answer",
                   {"operation", operation}) {}
 };
 
-inline const WaitHistogram write_waits("write");
-inline const WaitHistogram lookup_waits("lookup");
-inline const WaitHistogram scan_waits("scan");
+inline const RequestWaits write_waits("write");
+inline const RequestWaits lookup_waits("lookup");
+inline const RequestWaits scan_waits("scan");
 
 }  // namespace weir::owner

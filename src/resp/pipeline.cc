@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "base/histogram.h"
-#include "resp/census.h"
+#include "resp/keys_reply.h"
 #include "resp/metrics.h"
 
 namespace weir::resp {
@@ -25,16 +25,16 @@ constexpr size_t kPrefetchSizeMax = 512;
 // So many rows fit in an answer whatever their size.
 constexpr uint64_t kSafeRowCount = kAnswerSizeMax / (kKeySizeMax + kValueSizeMax) - 1;
 
-struct WaitHistogram : Histogram {
-  explicit WaitHistogram(std::string_view operation) noexcept
+struct CommandWaits : Histogram {
+  explicit CommandWaits(std::string_view operation) noexcept
       : Histogram("weir_resp_wait_seconds",
                   "Time from beginning a command to its reply's turn to be sent.",
                   {"operation", operation}) {}
 };
 
-const WaitHistogram write_waits("write");
-const WaitHistogram lookup_waits("lookup");
-const WaitHistogram scan_waits("scan");
+const CommandWaits write_waits("write");
+const CommandWaits lookup_waits("lookup");
+const CommandWaits scan_waits("scan");
 
 void CountWait(const Ticket& ticket, Instant now) {
   if (!ticket.planned) return;
@@ -275,7 +275,7 @@ void Pipeline::SendScan(Ticket& ticket) {
   const ScanPlan& asked = *ticket.request->plan.scan;
   const auto& [start, end] = asked.bounds;
   if (asked.action != ScanPlan::Action::kRead) ticket.request->covered = asked.bounds;
-  if (asked.action == ScanPlan::Action::kCensus) return SendCensus(ticket);
+  if (asked.action == ScanPlan::Action::kListKeys) return ListKeys(ticket);
   if (asked.action == ScanPlan::Action::kOpen) {
     return store_.OpenSnapshot({start, end, asked.ttl},
                                [this, &ticket](Status status, std::string_view id) {
@@ -306,13 +306,13 @@ void Pipeline::SendScan(Ticket& ticket) {
   });
 }
 
-void Pipeline::SendCensus(Ticket& ticket) {
+void Pipeline::ListKeys(Ticket& ticket) {
   const ScanPlan& asked = *ticket.request->plan.scan;
-  const auto census = std::make_shared<Census>(asked.pattern);
-  store_.Scan({.start = asked.bounds.start, .end = asked.bounds.end, .sink = census.get()},
-              [this, &ticket, census](Status status, std::span<const Row> rows) {
-                OnAnswer(ticket, census->End(status, rows),
-                         [&](Writer) { ticket.reply = std::move(*census).Reply(); });
+  const auto keys = std::make_shared<KeysReply>(asked.pattern);
+  store_.Scan({.start = asked.bounds.start, .end = asked.bounds.end, .sink = keys.get()},
+              [this, &ticket, keys](Status status, std::span<const Row> rows) {
+                OnAnswer(ticket, keys->End(status, rows),
+                         [&](Writer) { ticket.reply = std::move(*keys).Reply(); });
               });
 }
 

@@ -86,7 +86,7 @@ class Pipeline {
   void Send(Ticket& ticket);
   void SendMultiGet(Ticket& ticket);
   void SendScan(Ticket& ticket);
-  void SendCensus(Ticket& ticket);
+  void ListKeys(Ticket& ticket);
   void OnOutcomes(Ticket& ticket, Status status, std::span<const Outcome> outcomes);
   template <class WriteReply>
   void OnAnswer(Ticket& ticket, Status status, WriteReply write_reply);

@@ -31,7 +31,7 @@ struct Part {
 
 // A command on an interval of keys, which is ordered as if it named them all.
 struct ScanPlan {
-  enum class Action : uint8_t { kRead, kCensus, kOpen, kClose };
+  enum class Action : uint8_t { kRead, kListKeys, kOpen, kClose };
 
   Action action = Action::kRead;
   Bounds bounds;

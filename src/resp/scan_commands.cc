@@ -137,10 +137,10 @@ void Scan(const Call& call) {
 }
 
 void Keys(const Call& call) {
-  ScanPlan scan = {.action = ScanPlan::Action::kCensus, .pattern = std::string(call.words[1])};
+  ScanPlan scan = {.action = ScanPlan::Action::kListKeys, .pattern = std::string(call.words[1])};
   if (ParsePattern(call, call.words[1], scan.bounds)) call.request.plan.scan = std::move(scan);
 }
 
-void Dbsize(const Call& call) { call.request.plan.scan = {.action = ScanPlan::Action::kCensus}; }
+void Dbsize(const Call& call) { call.request.plan.scan = {.action = ScanPlan::Action::kListKeys}; }
 
 }  // namespace weir::resp::handlers

@@ -1,4 +1,4 @@
-#include "resp/census.h"
+#include "resp/keys_reply.h"
 
 #include <vector>
 
@@ -18,7 +18,7 @@ constexpr Status kTooCostly{Status::Code::kInvalid,
 
 }  // namespace
 
-void Census::Add(std::span<const Row> rows) {
+void KeysReply::Add(std::span<const Row> rows) {
   row_count_ += std::ssize(rows);
   if (!pattern_ || too_costly_) return;
   std::vector<Value> found;
@@ -31,13 +31,13 @@ void Census::Add(std::span<const Row> rows) {
   keys_.Add(found);
 }
 
-Status Census::End(Status status, std::span<const Row> rows) {
+Status KeysReply::End(Status status, std::span<const Row> rows) {
   if (!status.ok()) return status.code == Status::Code::kInvalid ? kTooLarge : status;
   Add(rows);
   return too_costly_ ? kTooCostly : status;
 }
 
-Buffer Census::Reply() && {
+Buffer KeysReply::Reply() && {
   if (pattern_) return std::move(keys_).Finish<Value>({});
   Buffer reply;
   Writer(reply).Integer(row_count_);

@@ -8,12 +8,12 @@
 namespace weir::resp {
 
 // Makes the reply to KEYS, or without a pattern to DBSIZE, as the pages of a scan arrive.
-class Census final : public RowSink {
+class KeysReply final : public RowSink {
  public:
-  explicit Census(std::optional<std::string> pattern) : pattern_(std::move(pattern)) {}
+  explicit KeysReply(std::optional<std::string> pattern) : pattern_(std::move(pattern)) {}
 
   void Add(std::span<const Row> rows) override;
-  void Clear() override { *this = Census(std::move(pattern_)); }
+  void Clear() override { *this = KeysReply(std::move(pattern_)); }
 
   // Takes the scan's status and its last page. Returns what became of the command.
   Status End(Status status, std::span<const Row> rows);
