@@ -1,7 +1,5 @@
 #include "owner/admission.h"
 
-#include "owner/refusals.h"
-
 namespace weir::owner {
 namespace {
 
@@ -41,7 +39,7 @@ Admission::Applicant Admission::ApplicantOf(uint64_t party, size_t size, bool pu
 
 bool Admission::Passes(const Applicant& applicant) {
   return (applicant.decided || applicant.modest || QueueOf(applicant).empty()) &&
-         ObstacleTo(applicant) == Obstacle::kNone;
+         ObstacleTo(applicant) == Refusal::kNone;
 }
 
 void Admission::Wait(const Applicant& applicant, Done done) {
@@ -61,11 +59,11 @@ void Admission::OnCommit(Duration delay) {
 void Admission::OnProgress() {
   for (size_t stuck = 0; stuck < queues_.size(); next_queue_ = (next_queue_ + 1) % queues_.size()) {
     Queue& queue = queues_[next_queue_];
-    if (queue.empty() || ObstacleTo(queue.front().applicant) != Obstacle::kNone) {
+    if (queue.empty() || ObstacleTo(queue.front().applicant) != Refusal::kNone) {
       ++stuck;
     } else {
       stuck = 0;
-      queue.Pop().done(Code::kOk, "");
+      queue.Pop().done(Code::kOk, Refusal::kNone);
     }
   }
   AskForRoom();
@@ -73,7 +71,7 @@ void Admission::OnProgress() {
 
 void Admission::Abort() {
   for (Queue& queue : queues_) {
-    while (!queue.empty()) queue.Pop().done(Code::kRetry, "");
+    while (!queue.empty()) queue.Pop().done(Code::kRetry, Refusal::kNone);
   }
 }
 
@@ -85,35 +83,35 @@ bool Admission::Backlogged(bool modest) {
   return !modest && !throttle_.Allows(lane_.loop.now(), backlog);
 }
 
-Admission::Obstacle Admission::ObstacleTo(const Applicant& applicant) {
-  if (!log_.responsive()) return Obstacle::kQuorum;
-  if (!applicant.decided && Backlogged(applicant.modest)) return Obstacle::kBacklog;
-  if (log_.FindRoom(applicant.need)) return Obstacle::kNone;
+Refusal Admission::ObstacleTo(const Applicant& applicant) {
+  if (!log_.responsive()) return Refusal::kQuorum;
+  if (!applicant.decided && Backlogged(applicant.modest)) return Refusal::kBacklog;
+  if (log_.FindRoom(applicant.need)) return Refusal::kNone;
   switch (log_.ShortageFor(applicant.need)) {
     case Shortage::kNone:
-      return Obstacle::kGrant;
+      return Refusal::kGrant;
     case Shortage::kPace:
-      return Obstacle::kPace;
+      return Refusal::kPace;
     case Shortage::kPool:
-      return Obstacle::kPool;
+      return Refusal::kPool;
     default:
-      return Obstacle::kDisk;
+      return Refusal::kDisk;
   }
 }
 
 void Admission::Expire() {
-  using namespace refusal;
-  constexpr std::array kReasons = {kBacklog, kGrant, kPace, kPool, kDisk, kBacklog, kQuorum};
   OnProgress();
   for (Queue& queue : queues_) {
     if (queue.empty()) continue;
-    const Obstacle obstacle = ObstacleTo(queue.front().applicant);
+    const Refusal obstacle = ObstacleTo(queue.front().applicant);
     const Instant now = lane_.loop.now();
-    if (obstacle > Obstacle::kGrant) overloaded_until_ = now + kOverloadMemory;
+    if (obstacle != Refusal::kNone && obstacle != Refusal::kGrant) {
+      overloaded_until_ = now + kOverloadMemory;
+    }
     for (Waiter& waiter : now >= overloaded_until_
                               ? queue.Expire(now, kGrantPatience, kGrantPatience)
                               : queue.Expire(now, kPatience, kShortPatience)) {
-      waiter.done(Code::kBusy, kReasons[static_cast<size_t>(obstacle)]);
+      waiter.done(Code::kBusy, obstacle == Refusal::kNone ? Refusal::kBacklog : obstacle);
     }
     expiry_timer_.Within(kExpiryPeriod);
   }

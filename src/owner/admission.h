@@ -1,6 +1,7 @@
 #pragma once
 
 #include "owner/fair_queue.h"
+#include "owner/refusals.h"
 #include "owner/replicator.h"
 #include "owner/usage.h"
 #include "rpc/throttle.h"
@@ -21,7 +22,7 @@ class Admission {
     bool modest = false;
   };
   // With kOk the write may be logged, before anything else is.
-  using Done = absl::AnyInvocable<void(rpc::Code, std::string_view why)>;
+  using Done = absl::AnyInvocable<void(rpc::Code, Refusal why)>;
 
   Admission(Lane& lane, Replicator& log);
 
@@ -40,8 +41,6 @@ class Admission {
   void Abort();
 
  private:
-  enum class Obstacle : uint8_t { kNone, kGrant, kPace, kPool, kDisk, kBacklog, kQuorum };
-
   struct Waiter {
     Applicant applicant;
     Done done;
@@ -51,7 +50,7 @@ class Admission {
   Queue& QueueOf(const Applicant& applicant) {
     return queues_[static_cast<size_t>(applicant.need.priority)];
   }
-  Obstacle ObstacleTo(const Applicant& applicant);
+  Refusal ObstacleTo(const Applicant& applicant);
   bool Backlogged(bool modest);
   void Expire();
   void AskForRoom();

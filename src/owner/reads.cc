@@ -20,9 +20,6 @@ Counter hedges("weir_owner_read_hedges_total", "Reads sent to a second replica f
 Counter refused("weir_owner_reads_refused_total",
                 "Reads that found too many waiting, or no replica");
 
-void SetDeclinable(wire::Lookup& call, bool declinable) { call.declinable = declinable; }
-void SetDeclinable(wire::ReadRows& /*call*/, bool /*declinable*/) {}
-
 }  // namespace
 
 template <class Call>
@@ -51,9 +48,7 @@ void Reads<Call>::Start(Replicator& log, Call call, Confirm confirm, Recipient r
   read.recipient = std::move(recipient);
   read.deadline = loop_.now() + Replicator::kPatience;
   hedge_credit_ = std::min(hedge_credit_ + 1, kHedgeCreditMax);
-  SetDeclinable(read.call, true);
-  Send(id, read);
-  SetDeclinable(read.call, false);
+  Send(id, read, /*first=*/true);
   lateness_.CountRead();
   fresh_.set_patience(lateness_.threshold());
   fresh_.Add(0, id);
@@ -78,10 +73,11 @@ const Follower* Reads<Call>::Choose(const Read& read) const {
 }
 
 template <class Call>
-bool Reads<Call>::Send(uint64_t id, Read& read) {
+bool Reads<Call>::Send(uint64_t id, Read& read, bool first) {
   const Follower* follower = Choose(read);
   if (follower == nullptr) return false;
   read.call.point.ticket = follower->ticket();
+  if constexpr (std::is_same_v<Call, wire::Lookup>) read.call.declinable = first;
   follower->peer().ExpectAnswer();
   const auto call = follower->peer().calls().Call(
       read.call, [this, id](const Result& result) { OnAnswer(id, result); }, &read);

@@ -52,7 +52,8 @@ class Reads {
 
   void Deliver(Recipient& recipient, const Result& result);
   const Follower* Choose(const Read& read) const;
-  bool Send(uint64_t id, Read& read);
+  // Only the first replica that is asked may decline a lookup.
+  bool Send(uint64_t id, Read& read, bool first = false);
   void OnAnswer(uint64_t id, const Result& result);
   bool MayHedge(const Read& read) const;
   void OnLate(uint64_t id);

@@ -70,14 +70,14 @@ void Writes::Submit(Asker to, const wire::Write& request, std::span<const Operat
   const Admission::Applicant applicant = ApplicantFor(request, operations);
   if (admission_.Passes(applicant)) return Admit(to, request, operations);
   if (!HasRoomToWait(to, request)) return;
-  admission_.Wait(
-      applicant, [this, write = Waiting(to, request, operations)](Code code, std::string_view why) {
-        EndWait(write.request);
-        if (code == Code::kRetry) return lane_.server.Fail(write.to, code);
-        if (AnswerIfLogged(write.to, write.request)) return;
-        if (code == Code::kBusy) return TurnAway(write, code, why);
-        Admit(write.to, write.request, write.operations);
-      });
+  admission_.Wait(applicant,
+                  [this, write = Waiting(to, request, operations)](Code code, Refusal why) {
+                    EndWait(write.request);
+                    if (code == Code::kRetry) return lane_.server.Fail(write.to, code);
+                    if (AnswerIfLogged(write.to, write.request)) return;
+                    if (code == Code::kBusy) return TurnAway(write, code, why);
+                    Admit(write.to, write.request, write.operations);
+                  });
 }
 
 // The size of a write that must read is known only afterwards, and it then applies again.
@@ -120,7 +120,7 @@ void Writes::Abort() {
 bool Writes::HasRoomToWait(Asker to, const wire::Write& request) {
   const bool crowded = lane_.waiting_bytes >= 2 * kWaitingBytesMax;
   if (waiting_bytes_ >= (crowded ? kWaitingBytesMin : kWaitingBytesMax)) {
-    Refuse(to, refusal::kQueue);
+    Refuse(to, Refusal::kQueue);
     return false;
   }
   waiting_bytes_ += CostOf(request);
@@ -154,7 +154,7 @@ bool Writes::RefuseIfOutOfPlace(Asker to, const wire::Write& request,
              !retries.Find(request.client, request.number - request.after_distance)) {
     lane_.server.Fail(to, Code::kOutOfOrder);
   } else if (!HasRoomToRemember(retries, request, operations)) {
-    Refuse(to, refusal::kRetries);
+    Refuse(to, Refusal::kRetries);
   } else {
     return false;
   }
@@ -180,22 +180,22 @@ void Writes::Admit(Asker to, const wire::Write& request, std::span<const Operati
 
 // A write in doubt would be retried until it ended as unknown. Its refusal is as small as an
 // erasure, and is logged like one.
-void Writes::TurnAway(const Waiting& write, Code code, std::string_view why) {
-  if (code != Code::kBusy) return lane_.server.Fail(write.to, code, why);
+void Writes::TurnAway(const Waiting& write, Code code, Refusal why) {
+  if (code != Code::kBusy) return lane_.server.Fail(write.to, code, WordsOf(why));
   if (!write.request.in_doubt) return Refuse(write.to, why);
   if (!HasRoomToWait(write.to, write.request)) return;
   const Need need{Replicator::SizeOf({}, wire::kRefusedOutcomes), wire::Priority::kErase};
-  admission_.Wait({.party = PartyOf(write.request), .need = need, .decided = true},
-                  [this, write = Waiting(write.to, write.request, write.operations)](
-                      Code code, std::string_view why) {
-                    EndWait(write.request);
-                    if (code != Code::kOk) return lane_.server.Fail(write.to, code, why);
-                    if (AnswerIfLogged(write.to, write.request) ||
-                        RefuseIfOutOfPlace(write.to, write.request, write.operations))
-                      return;
-                    refusals_logged.Add();
-                    Log(write.to, write.request, {}, wire::kRefusedOutcomes);
-                  });
+  admission_.Wait(
+      {.party = PartyOf(write.request), .need = need, .decided = true},
+      [this, write = Waiting(write.to, write.request, write.operations)](Code code, Refusal why) {
+        EndWait(write.request);
+        if (code != Code::kOk) return lane_.server.Fail(write.to, code, WordsOf(why));
+        if (AnswerIfLogged(write.to, write.request) ||
+            RefuseIfOutOfPlace(write.to, write.request, write.operations))
+          return;
+        refusals_logged.Add();
+        Log(write.to, write.request, {}, wire::kRefusedOutcomes);
+      });
 }
 
 void Writes::Log(Asker to, const wire::Write& request, std::span<const log::Mutation> mutations,
@@ -223,10 +223,10 @@ void Writes::Answer(Asker to, std::string_view outcomes) {
   lane_.server.Reply(to, wire::Write::Reply{outcomes});
 }
 
-void Writes::Refuse(Asker to, std::string_view why) {
-  refusal::Count(why);
+void Writes::Refuse(Asker to, Refusal why) {
+  CountRefusal(why);
   ++lane_.totals.refused_writes;
-  lane_.server.Fail(to, Code::kBusy, why);
+  lane_.server.Fail(to, Code::kBusy, WordsOf(why));
 }
 
 // The horizon keeps moving even if a wrong clock once put it far ahead of this node's.
@@ -295,7 +295,6 @@ void Writes::OnRead(Groups::iterator group, std::optional<std::string>& value,
   batch.value_bytes += result.reply.value.value_or("").size();
   if (batch.value_bytes > kBatchValueBytesMax) {
     batch.failure = Code::kTooLarge;
-    batch.why = "a transaction may read 128 MiB of values at most";
   } else if (result.ok()) {
     value = result.reply.value;
   } else {
@@ -309,7 +308,10 @@ void Writes::FinishBatch(Groups::iterator group) {
   for (; batch.decided_count < batch.batch_size; ++batch.decided_count) {
     const Waiting& write = batch.queue.items()[batch.decided_count];
     if (!AnswerIfLogged(write.to, write.request)) {
-      if (batch.failure != Code::kOk) {
+      if (batch.failure == Code::kTooLarge) {
+        lane_.server.Fail(write.to, Code::kTooLarge,
+                          "a transaction may read 128 MiB of values at most");
+      } else if (batch.failure != Code::kOk) {
         TurnAway(write, batch.failure, batch.why);
       } else if (!RefuseIfOutOfPlace(write.to, write.request, write.operations) && !Decide(group)) {
         return;
@@ -323,7 +325,7 @@ void Writes::FinishBatch(Groups::iterator group) {
   batch.values = {};
   batch.value_bytes = 0;
   batch.failure = Code::kOk;
-  batch.why = refusal::kUnread;
+  batch.why = Refusal::kUnread;
   BeginBatch(group);
 }
 
@@ -340,7 +342,7 @@ bool Writes::Decide(Groups::iterator group) {
       admission_.ApplicantOf(PartyOf(write.request), size, wire::HasPut(write.operations));
   applicant.decided = true;
   if (!admission_.Passes(applicant)) {
-    admission_.Wait(applicant, lifetime_.Guard([this, group](Code code, std::string_view why) {
+    admission_.Wait(applicant, lifetime_.Guard([this, group](Code code, Refusal why) {
       group->second.failure = code;
       group->second.why = why;
       FinishBatch(group);

@@ -61,7 +61,7 @@ class Writes {
     size_t value_bytes = 0;
     size_t reads_pending = 0;
     rpc::Code failure = rpc::Code::kOk;
-    std::string_view why = refusal::kUnread;
+    Refusal why = Refusal::kUnread;
   };
   // By the hash of the name. Groups that share one only wait for each other.
   using Groups = std::map<uint64_t, Group>;
@@ -73,12 +73,12 @@ class Writes {
                                     std::span<const Operation> operations);
   std::span<const log::Mutation> MutationsOf(std::span<const Operation> operations);
   void Admit(Asker to, const wire::Write& request, std::span<const Operation> operations);
-  void TurnAway(const Waiting& write, rpc::Code code, std::string_view why);
+  void TurnAway(const Waiting& write, rpc::Code code, Refusal why);
   void Log(Asker to, const wire::Write& request, std::span<const log::Mutation> mutations,
            std::string_view outcomes);
   void Acknowledge(Asker to, std::string_view outcomes);
   void Answer(Asker to, std::string_view outcomes);
-  void Refuse(Asker to, std::string_view why);
+  void Refuse(Asker to, Refusal why);
   void RaiseHorizonIfDue();
   bool HasRoomToWait(Asker to, const wire::Write& request);
   void EndWait(const wire::Write& request);
