@@ -1,9 +1,11 @@
 #include "io/read_queue.h"
 
 #include <libaio.h>
+#include <spdlog/spdlog.h>
 #include <sys/uio.h>
 
 #include <array>
+#include <atomic>
 #include <bit>
 
 #include "io/posix_disk.h"
@@ -66,7 +68,7 @@ size_t ReadQueue::Gather() {
 
 void ReadQueue::Start() {
   while (!waiting_.empty() && started_.size() < depth_) {
-    if (waiting_.front().request.file->descriptor() < 0) {
+    if (waiting_.front().request.file->descriptor() < 0 || !SetUp()) {
       Done done = std::move(waiting_.front().done);
       waiting_.pop_front();
       done(false);
@@ -86,18 +88,24 @@ void ReadQueue::Start() {
       list[count] = &block;
       waiting_.pop_front();
     }
-    const int taken = io_submit(Context(), static_cast<long>(count), list.data());
+    const int taken = io_submit(context_, static_cast<long>(count), list.data());
     for (size_t i = std::max(taken, 0); i < count; ++i) {
       started_.Take(std::bit_cast<uint64_t>(blocks[i].data)).done(false);
     }
   }
 }
 
-// Made when first needed, as destroying one takes many milliseconds. If the kernel has none to
-// give, it takes no read.
-io_context* ReadQueue::Context() {
-  if (context_ == nullptr) io_setup(kDepthMax, &context_);
-  return context_;
+// The context is made when first needed, as destroying one takes many milliseconds.
+bool ReadQueue::SetUp() {
+  if (std::exchange(set_up_, true)) return context_ != nullptr;
+  const int error = -io_setup(kDepthMax, &context_);
+  static std::atomic_flag told;  // For all loops.
+  if (error != 0 && !told.test_and_set()) {
+    spdlog::warn("cold reads go to threads, which costs more CPU, as io_setup was refused: {}",
+                 error == EAGAIN ? "raise fs.aio-max-nr, and restart this node"
+                                 : std::generic_category().message(error));
+  }
+  return error == 0;
 }
 
 }  // namespace weir::io

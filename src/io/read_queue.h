@@ -46,13 +46,15 @@ class ReadQueue {
   void Poll();
   size_t Gather();
   void Start();
-  io_context* Context();
+  // False for good if the kernel refuses.
+  bool SetUp();
 
   Loop& loop_;
   Deferred turn_end_;
   Timer timer_;
   size_t depth_;
   Duration pause_{};
+  bool set_up_ = false;
   io_context* context_ = nullptr;
   std::deque<Read> waiting_;
   SlotTable<Read> started_;

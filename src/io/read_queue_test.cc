@@ -1,7 +1,14 @@
 #include "io/read_queue.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 
+#include "base/check.h"
 #include "io/event_loop.h"
 #include "io/memory_disk.h"
 #include "io/posix_disk.h"
@@ -47,6 +54,43 @@ TEST(ReadQueue, EndsEveryReadOnceAndNeverPassesOffAShortOne) {
   EXPECT_THAT(end_counts, testing::Each(0));
   while (queue.size() > 0) loop->Turn(1s);
   EXPECT_THAT(end_counts, testing::Each(1));
+}
+
+// Has the kernel meet this thread's later calls of io_setup() with a seccomp action.
+void OnIoSetup(uint32_t action) {
+  sock_filter steps[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_io_setup, 0, 1),
+                         BPF_STMT(BPF_RET | BPF_K, action),
+                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+  const sock_fprog program{std::size(steps), steps};
+  WEIR_CHECK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
+  WEIR_CHECK(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0);
+}
+
+void ReadWithoutContexts() {
+  spdlog::set_default_logger(spdlog::stderr_logger_st("test"));
+  spdlog::set_pattern("%v");
+  const TemporaryFolder folder;
+  const auto disk = OpenPosixDisk(folder.path()).value();
+  const auto file = NumberedSectors(*disk);
+  const auto loop = EventLoop::Create();
+  SectorBuffer buffer(kSectorSize);
+  ReadQueue queues[] = {ReadQueue(*loop), ReadQueue(*loop)};
+  for (const uint32_t action : {SECCOMP_RET_ERRNO | EAGAIN, SECCOMP_RET_KILL_PROCESS}) {
+    OnIoSetup(action);
+    for (ReadQueue& queue : queues) {
+      std::optional<bool> outcome;
+      queue.Add({file.get(), 0, buffer.span()}, [&](bool filled) { outcome = filled; });
+      while (!outcome) loop->Turn(1s);
+      WEIR_CHECK(!*outcome);
+    }
+  }
+}
+
+TEST(ReadQueue, AsksOnceForAContextAndSaysOnceThatItGotNone) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT((ReadWithoutContexts(), _exit(0)), testing::ExitedWithCode(0),
+              "^cold reads go to threads[^\n]*fs.aio-max-nr[^\n]*\n$");
 }
 
 }  // namespace
