@@ -6,12 +6,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <filesystem>
-#include <fstream>
 
 #include "base/check.h"
 #include "base/units.h"
-#include "local/system_files.h"
+#include "io/flag_file.h"
 
 namespace weir::cli {
 namespace {
@@ -70,8 +68,6 @@ bool IsOpenList(const ConfigLine& line) {
          std::ranges::count(line.value, '[') > std::ranges::count(line.value, ']');
 }
 
-}  // namespace
-
 absl::StatusOr<std::vector<ConfigLine>> ParseConfig(std::string_view text,
                                                     const std::string& path) {
   if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
@@ -110,12 +106,12 @@ absl::StatusOr<std::vector<ConfigLine>> ParseConfig(std::string_view text,
   return lines;
 }
 
+}  // namespace
+
 absl::StatusOr<std::vector<ConfigLine>> ReadConfig(const std::string& path) {
-  std::ifstream file(path, std::ios::binary);
-  std::string text(kFileSizeMax + 1, '\0');
-  if (file) text.resize(file.read(text.data(), std::ssize(text)).gcount());
-  if (!file.is_open() || file.bad()) return local::PathError("read --config", path, errno);
-  return ParseConfig(text, path);
+  const auto text = io::ReadFlagFileStart("--config", path, io::Secrecy::kPublic, kFileSizeMax + 1);
+  WEIR_TRY(text.status());
+  return ParseConfig(*text, path);
 }
 
 std::string PlainName(std::string_view name) {

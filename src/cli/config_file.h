@@ -19,7 +19,6 @@ struct ConfigLine {
 };
 
 // No error quotes the text, which may be a secret.
-absl::StatusOr<std::vector<ConfigLine>> ParseConfig(std::string_view text, const std::string& path);
 absl::StatusOr<std::vector<ConfigLine>> ReadConfig(const std::string& path);
 
 // "pool-size" for "--pool-size" and "POOL_SIZE" too.

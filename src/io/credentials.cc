@@ -1,44 +1,15 @@
 #include "io/credentials.h"
 
 #include <absl/strings/escaping.h>
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <openssl/crypto.h>
 #include <openssl/hmac.h>
 #include <openssl/sha.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include "base/check.h"
-#include "io/socket.h"
+#include "io/flag_file.h"
 
 namespace weir::io {
-
-absl::StatusOr<std::string> ReadFlagFile(std::string_view flag, const std::string& path,
-                                         Secrecy secrecy, size_t size_max) {
-  const auto unreadable = [&] {
-    return absl::InvalidArgumentError(
-        fmt::format("cannot read {} {}: {}", flag, path, std::generic_category().message(errno)));
-  };
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  struct stat facts{};
-  if (!file || fstat(file.get(), &facts) != 0) return unreadable();
-  if (secrecy == Secrecy::kPrivate && S_ISREG(facts.st_mode) &&
-      (facts.st_mode & (S_IROTH | S_IWOTH)) != 0) {
-    return absl::InvalidArgumentError(
-        fmt::format("{0} {1} is open to every user of this machine; mend that with: chmod o-rw {1}",
-                    flag, path));
-  }
-  std::string text;
-  for (char part[4096]; text.size() <= size_max;) {
-    const ssize_t count = read(file.get(), part, sizeof part);
-    if (count < 0) return unreadable();
-    if (count == 0) return text;
-    text.append(part, count);
-  }
-  return absl::InvalidArgumentError(
-      fmt::format("{} {} must hold at most {} bytes", flag, path, size_max));
-}
 
 absl::StatusOr<std::string> ReadCredential(std::string_view flag, const std::string& path) {
   if (path.empty()) return "";

@@ -19,13 +19,6 @@ struct Credentials {
   bool all_callers_certified = false;  // So must clients and readers of the metrics.
 };
 
-enum class Secrecy : uint8_t { kPublic, kPrivate };
-
-// The file that `flag` names, of at most `size_max` bytes. A private one is refused if users
-// outside its owner and group may use it.
-absl::StatusOr<std::string> ReadFlagFile(std::string_view flag, const std::string& path,
-                                         Secrecy secrecy, size_t size_max);
-
 // A secret or a password: the file's text, less a final line break. Empty if the path is.
 absl::StatusOr<std::string> ReadCredential(std::string_view flag, const std::string& path);
 

@@ -7,7 +7,7 @@
 
 #include "base/check.h"
 #include "base/keys.h"
-#include "io/credentials.h"
+#include "io/flag_file.h"
 #include "io/openssl.h"
 
 #ifdef __SANITIZE_THREAD__
@@ -122,8 +122,9 @@ class PemFile {
     Owned<EVP_PKEY> key(PEM_read_bio_PrivateKey(bio_.get(), nullptr, NoPassphrase, this));
     if (key) return key;
     if (!encrypted_) return Complain("holds no private key in PEM format");
-    return Complain(fmt::format(
-        "is encrypted; make a plain copy with: openssl pkey -in {} -out NEW_FILE", path_));
+    return Complain(
+        fmt::format("is encrypted; make a plain copy with: openssl pkey -in {} -out NEW_FILE",
+                    ShellWord(path_)));
   }
 
  private:

@@ -1,5 +1,6 @@
 #include <sys/epoll.h>
 
+#include "io/openssl.h"
 #include "io/test_meeting.h"
 #include "io/test_tls.h"
 #include "io/tls_session.h"
@@ -74,6 +75,21 @@ TEST_F(Tls, UnusableFilesAreRefusedByName) {
   EXPECT_EQ(refusal(node_files), "OK");
   std::filesystem::permissions(key, std::filesystem::perms(0644));
   EXPECT_THAT(refusal(node_files), HasSubstr("chmod o-rw " + key));
+}
+
+TEST_F(Tls, SuggestedCommandsQuoteThePath) {
+  const std::string key = ours.Write("my key", "");
+  const Owned<EVP_PKEY> locked(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"));
+  char passphrase[] = "word";
+  ASSERT_EQ(PEM_write_bio_PrivateKey(Owned<BIO>(BIO_new_file(key.c_str(), "w")).get(), locked.get(),
+                                     EVP_aes_128_cbc(), nullptr, 0, nullptr, passphrase),
+            1);
+  const auto refusal = [&] {
+    return TlsContext::Load({node_files.ca, node_files.cert, key}).status().ToString();
+  };
+  EXPECT_THAT(refusal(), HasSubstr("openssl pkey -in '" + key + "' -out"));
+  std::filesystem::permissions(key, std::filesystem::perms(0644));
+  EXPECT_THAT(refusal(), HasSubstr("chmod o-rw '" + key + "'"));
 }
 
 TEST_F(Tls, RenewedFilesAreTakenUpAndBrokenOnesAreNot) {

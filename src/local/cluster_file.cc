@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/format_version.h"
+#include "base/keys.h"
 
 namespace weir::local {
 namespace {
@@ -52,8 +53,8 @@ absl::StatusOr<Layout> LoadLayout(const Path& dir) {
   const Path path = ClusterFile(dir);
   if (std::error_code error; !std::filesystem::exists(path, error)) {
     if (error) return PathError("read", path, error.value());
-    return absl::NotFoundError(
-        fmt::format("{0} holds no cluster; `weir local up --dir {0}` makes one", dir.string()));
+    return absl::NotFoundError(fmt::format(
+        "{} holds no cluster; `weir local up --dir {}` makes one", dir.string(), ShellWord(dir)));
   }
   std::string cause;
   try {
