@@ -5,7 +5,7 @@ import itertools
 import os
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from random import Random
 from threading import Event
 from unittest import mock
@@ -14,6 +14,7 @@ import pytest
 import redis
 
 from admin import owner_of, write
+from background import in_background
 from conftest import managed_cluster
 from patience import pipelined
 from preload import preload
@@ -43,15 +44,10 @@ class Chains:
 
     @contextlib.contextmanager
     def running(self):
-        with ThreadPoolExecutor(len(WRITERS) + len(KINDS)) as threads:
-            self._clients = [*(threads.submit(self._write, writer) for writer in WRITERS),
-                             *(threads.submit(self._read, kind) for kind in KINDS)]
-            try:
-                yield
-            finally:
-                self._stop.set()
-        for client in self._clients:
-            client.result()
+        jobs = [*(partial(self._write, writer) for writer in WRITERS),
+                *(partial(self._read, kind) for kind in KINDS)]
+        with in_background(jobs, self._stop) as self._clients:
+            yield
 
     def wait_for_progress(self):
         write_count, read_counts = len(self.writes), self._read_counts.copy()

@@ -8,13 +8,13 @@ import contextlib
 import itertools
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 from threading import Event
 from typing import Iterator
 
+from background import in_background
 from cluster import CRASH, WEIR, Cluster
 from recorded.history import Call, Violation
 from recorded.recorder import PATIENCE_S
@@ -72,16 +72,10 @@ class Dumps:
     @contextlib.contextmanager
     def running(self) -> Iterator[None]:
         """Goes on after the block until a dump has lived on renewals."""
-        with ThreadPoolExecutor(2) as pool:
-            series = [pool.submit(self._patient_series), pool.submit(self._hasty_series)]
-            try:
-                yield
-                wait_until(lambda: self._renewed.offered or any(one.done() for one in series),
-                           3 * PATIENCE_S)
-            finally:
-                self._stop.set()
-        for one in series:
-            one.result()
+        with in_background([self._patient_series, self._hasty_series], self._stop) as series:
+            yield
+            wait_until(lambda: self._renewed.offered or any(one.done() for one in series),
+                       3 * PATIENCE_S)
 
     def sample(self) -> list[Dump]:
         print(f"of {next(self._serials)} dumps, {self._plain.offered} were plain, "

@@ -2,13 +2,15 @@
 
 import contextlib
 import time
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from random import Random
 from threading import Event, get_ident
 from typing import Callable, ContextManager, Iterable, Iterator, Sequence
 
+from background import in_background
 from recorded.check_groups import check_groups
 from recorded.check_lasting import fold_dumps, fold_lasting
 from recorded.check_snapshots import check_snapshots
@@ -86,16 +88,10 @@ class Traffic:
             (self._chain.write, self._chain_calls),
             (lambda chance, _: self._chain.read(chance), self._chain_calls),
             (self._pagers.commands, self._lasting_calls)]
-        with ThreadPoolExecutor(self.CLIENTS_PER_SERVER * len(self._servers)) as pool:
-            self._clients = [
-                pool.submit(self._client, server, source, history, Random(self._chance.random()))
+        jobs = [partial(self._client, server, source, history, Random(self._chance.random()))
                 for server in self._servers.values() for source, history in sources]
-            try:
-                yield
-            finally:
-                self._stop.set()
-        for client in self._clients:
-            client.result()
+        with in_background(jobs, self._stop) as self._clients:
+            yield
 
     def wait_for_service(self) -> None:
         """Returns once new scans across ranges and new writes all over the keys succeed."""
