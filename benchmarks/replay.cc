@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "base/check.h"
+#include "base/clock.h"
 #include "base/keys.h"
 #include "bench/reply_parser.h"
 #include "io/event_loop.h"
@@ -19,8 +20,6 @@ namespace weir {
 namespace {
 
 constexpr Duration kPatience = 60s;
-
-Instant Now() { return std::chrono::steady_clock::now(); }
 
 // One command or transaction. If no reply is given, it must be some bulk string.
 struct Exchange {
@@ -199,7 +198,7 @@ class ClientPlayer final : public Player {
         return client_->CloseSnapshot(scan.snapshot.value_or(""), [check](Status status) {
           check(status, [](resp::Writer reply) { reply.Ok(); });
         });
-      case resp::ScanPlan::Action::kCensus:
+      case resp::ScanPlan::Action::kListKeys:
         CheckFailed("the library has no KEYS or DBSIZE", __FILE__, __LINE__);
       case resp::ScanPlan::Action::kRead:
         return client_->Scan({start, end, scan.limit, scan.reverse, scan.snapshot},

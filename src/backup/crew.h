@@ -6,6 +6,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "base/clock.h"
 #include "base/latch.h"
 
 namespace weir::backup {
@@ -51,7 +52,5 @@ class RateLimit {
   std::mutex mutex_;
   Instant paid_until_;
 };
-
-inline Instant Now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace weir::backup

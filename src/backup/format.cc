@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "base/codec.h"
 #include "base/format_version.h"
 #include "base/hash.h"
 #include "wire/operations.h"
@@ -25,11 +26,6 @@ struct Frame {
   bool operator==(const Frame&) const = default;
 };
 constexpr Frame kEnd{UINT32_MAX, 0, 0};
-
-template <class T>
-std::string_view BytesOf(const T& value) {
-  return {reinterpret_cast<const char*>(&value), sizeof value};
-}
 
 Mark After(Mark mark, std::string_view fields, std::string_view body) {
   return {mark.offset + fields.size() + body.size() + sizeof mark.checksum,

@@ -44,6 +44,13 @@ void Save(char* bytes, const T& value) {
   std::memcpy(bytes, &value, sizeof value);
 }
 
+// Points into the value.
+template <class T>
+std::string_view BytesOf(const T& value) {
+  static_assert(std::has_unique_object_representations_v<T>);
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
 // For numbers that are always large, where a varint would be longer and slower.
 struct Fixed64 {
   uint64_t value = 0;

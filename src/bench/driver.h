@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/clock.h"
 #include "base/slot_table.h"
 #include "bench/tally.h"
 #include "bench/trips.h"
@@ -13,8 +14,6 @@
 #include "weir/client.h"
 
 namespace weir::bench {
-
-inline Instant Now() { return std::chrono::steady_clock::now(); }
 
 // The message of a kUnknown status whose write may take effect even after later ones to its key.
 inline constexpr std::string_view kConnectionBroke = "the connection broke";

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/lists.h"
 #include "bench/driver.h"
 #include "resp/writer.h"
 
@@ -16,7 +17,7 @@ Status::Code CodeOf(std::string_view error) {
                                             "CLUSTERDOWN", "MASTERDOWN", "NOREPLICAS"};
   const std::string_view word = error.substr(0, error.find(' '));
   if (word == "UNKNOWN") return Status::Code::kUnknown;
-  return std::ranges::count(kRefusals, word) > 0 ? Status::Code::kBusy : Status::Code::kInvalid;
+  return Has(kRefusals, word) ? Status::Code::kBusy : Status::Code::kInvalid;
 }
 
 bool Fits(const RespConnection::Callback& done, Type type) {

@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "base/check.h"
+#include "base/clock.h"
 #include "base/units.h"
 #include "cli/flags.h"
 #include "control/status_reader.h"
@@ -81,14 +82,14 @@ absl::Status Watch(control::StatusReader& reader, const StatusFlags& flags) {
   }
   reader.Pause(std::min(*flags.watch, kSampleTime));
   while (true) {
-    const Instant next = std::chrono::steady_clock::now() + *flags.watch;
+    const Instant next = Now() + *flags.watch;
     auto status = reader.Read();
     if (!status.ok()) {
       status = ClusterStatus{.problems = {{std::string(status.status().message()),
                                            "start etcd and the nodes, or check --etcd-endpoints"}}};
     }
     if (!Print(Frame(*status, flags))) return absl::OkStatus();
-    reader.Pause(next - std::chrono::steady_clock::now());
+    reader.Pause(next - Now());
   }
 }
 

@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/keys.h"
+#include "base/lists.h"
 #include "base/units.h"
 #include "cli/config_file.h"
 #include "node/addresses.h"
@@ -36,7 +37,7 @@ absl::StatusOr<std::string> SwitchValue(const CLI::Option& option, const std::st
 absl::StatusOr<std::string> ChoiceValue(const CLI::Option& option, const std::string& text) {
   const std::vector<std::string> choices = ChoicesOf(option);
   std::string word = absl::AsciiStrToLower(text);
-  if (std::ranges::find(choices, word) != choices.end()) return word;
+  if (Has(choices, word)) return word;
   return MustBe(
       option,
       fmt::format("{} or {}", fmt::join(choices.begin(), choices.end() - 1, ", "), choices.back()),

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/clock.h"
 #include "control/registry.h"
 
 namespace weir::control {
@@ -49,7 +50,7 @@ absl::StatusOr<Route> Console::Persist(absl::FunctionRef<absl::StatusOr<Route>()
   while (true) {
     WEIR_TRY(Refresh());
     auto outcome = attempt();
-    if (!absl::IsAborted(outcome.status()) || std::chrono::steady_clock::now() > deadline_) {
+    if (!absl::IsAborted(outcome.status()) || Now() > deadline_) {
       return outcome;
     }
     std::this_thread::sleep_for(kRetryPause);

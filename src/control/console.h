@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/clock.h"
 #include "control/chart.h"
 #include "control/cluster.h"
 #include "control/etcd.h"
@@ -29,7 +30,7 @@ class Console {
   // Refreshes before each attempt. One that returns Aborted is run again, for 20 s at most.
   absl::StatusOr<Route> Persist(absl::FunctionRef<absl::StatusOr<Route>()> attempt);
   // Has an attempt that sees progress start those 20 s anew.
-  void RenewPatience() { deadline_ = std::chrono::steady_clock::now() + 20s; }
+  void RenewPatience() { deadline_ = Now() + 20s; }
 
   // Ends an attempt with a Take or a Split. Even after that has succeeded, only the next survey
   // decides, so the result is Aborted unless the request is invalid.

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "base/check.h"
+#include "base/clock.h"
 #include "base/units.h"
 #include "control/registry.h"
 
@@ -38,11 +39,10 @@ Membership::Membership(Options options)
     : options_(std::move(options)), etcd_(options_.etcd_endpoints) {}
 
 absl::StatusOr<std::unique_ptr<Membership>> Membership::Join(Options options) {
-  const Instant deadline = std::chrono::steady_clock::now() + options.patience;
+  const Instant deadline = Now() + options.patience;
   std::unique_ptr<Membership> membership(new Membership(std::move(options)));
   absl::Status status = membership->Register();
-  for (bool told = false;
-       absl::IsUnavailable(status) && std::chrono::steady_clock::now() < deadline; told = true) {
+  for (bool told = false; absl::IsUnavailable(status) && Now() < deadline; told = true) {
     if (!told) {
       spdlog::warn("{}; trying for {}", std::string(status.message()),
                    FormatDuration(membership->options_.patience));

@@ -1,5 +1,6 @@
 #include "control/mirror.h"
 
+#include "base/clock.h"
 #include "control/registry.h"
 
 namespace weir::control {
@@ -58,7 +59,7 @@ bool Mirror::Follow() {
 }
 
 bool Mirror::Watch() {
-  const Instant end = std::chrono::steady_clock::now() + kWatchTime;
+  const Instant end = Now() + kWatchTime;
   bool whole = true;
   bool ours = true;
   etcd_.Watch(kKeyPrefix, watched_to_, kWatchTime, [&](const auto& changes) {
@@ -66,9 +67,9 @@ bool Mirror::Watch() {
       whole = change.revision <= watched_to_.exchange(change.revision) + 1 && whole;
     }
     ours = Absorb(changes, /*replace=*/false);
-    return ours && std::chrono::steady_clock::now() < end;
+    return ours && Now() < end;
   });
-  if (!whole || !ours || std::chrono::steady_clock::now() < end) return false;
+  if (!whole || !ours || Now() < end) return false;
   // Silence may also mean that etcd was replaced.
   const auto record = etcd_.List(kClusterKey);
   return record.ok() && record->revision >= watched_to_ && !record->entries.empty() &&

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/lists.h"
 #include "control/chart.h"
 #include "control/placement.h"
 
@@ -121,7 +122,7 @@ class Doctor {
     }
     if (view.bytes() > 0) range.bytes = view.bytes();
     for (const std::string& node : view.route.range.replicas) {
-      if (std::ranges::count(range.caught_up, node) == 0) ExplainReplica(view, node);
+      if (!Has(range.caught_up, node)) ExplainReplica(view, node);
     }
     if (view.route.range.replicas.size() > kReplicaCount) {
       Note(view, "a copy is being replaced", "wait");

@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "base/lists.h"
 #include "base/units.h"
 #include "control/status.h"
 
@@ -179,7 +180,7 @@ std::string RangeTable(std::span<const RangeStatus> ranges, Detail detail) {
     const Route& route = range.route;
     std::vector<std::string> replicas = route.range.replicas;
     for (std::string& node : replicas) {
-      if (std::ranges::count(range.caught_up, node) == 0) node = fmt::format("({})", node);
+      if (!Has(range.caught_up, node)) node = fmt::format("({})", node);
     }
     table.push_back(
         {range.serving ? fmt::format("{}/{}", route.owner.node, route.owner.lane) : "NONE",

@@ -11,6 +11,7 @@
 #include <functional>
 #include <thread>
 
+#include "base/clock.h"
 #include "control/etcd.h"
 #include "io/socket.h"
 #include "io/temporary_folder.h"
@@ -19,9 +20,9 @@ namespace weir::control {
 
 // False if it takes unreasonably long.
 [[nodiscard]] inline bool Eventually(const std::function<bool()>& holds) {
-  const Instant deadline = std::chrono::steady_clock::now() + 30s;
+  const Instant deadline = Now() + 30s;
   for (; !holds(); std::this_thread::sleep_for(20ms)) {
-    if (std::chrono::steady_clock::now() > deadline) return false;
+    if (Now() > deadline) return false;
   }
   return true;
 }

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "base/check.h"
+#include "base/lists.h"
 #include "fuzz/target.h"
 #include "resp/parser.h"
 #include "resp/test_rig.h"
@@ -129,7 +130,7 @@ Served Serve(std::string_view input, size_t packet_size, const std::string& pass
 
 bool Names(const Parsed& parsed, std::initializer_list<std::string_view> names) {
   return std::ranges::any_of(parsed.commands, [&](const Command& command) {
-    return !command.empty() && std::ranges::count(names, absl::AsciiStrToLower(command[0])) > 0;
+    return !command.empty() && Has(names, absl::AsciiStrToLower(command[0]));
   });
 }
 

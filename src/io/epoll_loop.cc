@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/clock.h"
 #include "base/counter.h"
 #include "io/socket_stream.h"
 
@@ -105,7 +106,7 @@ void EpollLoop::Run() {
     // Away from epoll, so that what arrives meanwhile costs its sender no wake-up.
     if (spacing <= kSpacingMin || hurried()) continue;
     std::this_thread::sleep_until(now() + spacing);
-    if (stall_watch_) stall_watch_->OnPaused(now() + spacing, std::chrono::steady_clock::now());
+    if (stall_watch_) stall_watch_->OnPaused(now() + spacing, Now());
   }
   stall_watch_.reset();
   stopping_ = false;
@@ -127,7 +128,7 @@ void EpollLoop::WaitAndTurn(Instant deadline) {
   FinishTurn();
   FlushAll();
   turn_count.Add();
-  if (stall_watch_) stall_watch_->OnTurnEnded(std::chrono::steady_clock::now());
+  if (stall_watch_) stall_watch_->OnTurnEnded(Now());
 }
 
 std::span<epoll_event> EpollLoop::Wait(Instant deadline) {
@@ -135,7 +136,7 @@ std::span<epoll_event> EpollLoop::Wait(Instant deadline) {
   const timespec* limit = &timeout;
   if (deadline == Instant::max()) {
     if (inbox_.PrepareToSleep()) limit = nullptr;
-  } else if (const Duration left = deadline - std::chrono::steady_clock::now();
+  } else if (const Duration left = deadline - Now();
              left > kPollLength && inbox_.PrepareToSleep()) {
     timeout = {.tv_sec = left / 1s, .tv_nsec = (left % 1s).count()};
   }

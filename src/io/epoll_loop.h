@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "base/clock.h"
 #include "base/slot_table.h"
 #include "io/event_loop.h"
 #include "io/inbox.h"
@@ -31,7 +32,7 @@ class EpollLoop final : public EventLoop {
   std::unique_ptr<Stream> Dial(const Endpoint& endpoint) override;
   std::unique_ptr<Stream> DialPlain(const std::string& address) override;
   void Turn(Duration timeout) override;
-  void RefreshClock() override { BeginTurn(std::chrono::steady_clock::now()); }
+  void RefreshClock() override { BeginTurn(Now()); }
   void Run() override;
   void Stop() override;
 

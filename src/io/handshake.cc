@@ -25,12 +25,6 @@ struct Greeting {
 };
 
 template <class T>
-std::string BytesOf(const T& value) {
-  static_assert(std::has_unique_object_representations_v<T>);
-  return {reinterpret_cast<const char*>(&value), sizeof value};
-}
-
-template <class T>
 T Front(std::string_view bytes) {
   WEIR_CHECK(bytes.size() >= sizeof(T));
   return Load<T>(bytes.begin());
@@ -102,7 +96,7 @@ Handshake::Handshake(Side side, Credentials credentials, Purpose purpose)
   own_greeting_ = BytesOf(greeting);
 }
 
-std::string Handshake::TlsDemand() { return BytesOf(PreambleOf(/*tls=*/true)); }
+std::string Handshake::TlsDemand() { return std::string(BytesOf(PreambleOf(/*tls=*/true))); }
 
 void Handshake::OnSecured(std::string binding, bool peer_certified) {
   binding_ = std::move(binding);
@@ -110,7 +104,7 @@ void Handshake::OnSecured(std::string binding, bool peer_certified) {
 }
 
 std::string Handshake::opening() const {
-  return BytesOf(PreambleOf(!binding_.empty())) + own_greeting_;
+  return std::string(BytesOf(PreambleOf(!binding_.empty()))) + own_greeting_;
 }
 
 size_t Handshake::wanted() const {
@@ -182,7 +176,7 @@ absl::Status Handshake::admission() const { return Explain(outcome_); }
 
 std::string Handshake::Verdict(bool service_offered) const {
   const bool withheld = outcome_ == Outcome::kAdmitted && !service_offered;
-  return BytesOf(withheld ? Outcome::kNotOffered : outcome_) +
+  return std::string(BytesOf(withheld ? Outcome::kNotOffered : outcome_)) +
          Proof(Side::kNode, withheld ? "" : proven_credential_);
 }
 

@@ -1,6 +1,7 @@
 #include "io/opener.h"
 
 #include "base/check.h"
+#include "base/clock.h"
 
 namespace weir::io {
 namespace {
@@ -32,8 +33,7 @@ Opener::Opener(EpollLoop& loop, const Credentials& credentials, std::optional<Ha
       failure_(absl::DeadlineExceededError("timed out while connecting")),
       timer_(loop, [this] { Finish(failure_); }) {
   // Outside a turn the loop's own clock may be far behind.
-  timer_.At(std::chrono::steady_clock::now() +
-            (tls_context_ && !handshake_ ? kCrowdOpeningTimeMax : kOpeningTimeMax));
+  timer_.At(Now() + (tls_context_ && !handshake_ ? kCrowdOpeningTimeMax : kOpeningTimeMax));
 }
 
 void Opener::Dial(const std::string& address) {

@@ -12,6 +12,7 @@
 #include <filesystem>
 
 #include "base/check.h"
+#include "base/clock.h"
 #include "base/counter.h"
 #include "io/write_slicer.h"
 
@@ -70,11 +71,11 @@ class PosixFile final : public File {
       // A short rest is not worth a request of its own.
       const size_t slice = slicer_ ? slicer_->size() : bytes.size();
       const size_t size = bytes.size() > slice + slice / 2 ? slice : bytes.size();
-      const Instant began = std::chrono::steady_clock::now();
+      const Instant began = Now();
       const ssize_t count = pwrite(descriptor_, bytes.data(), size, offset);
       if (count < 0 && errno == EINTR) continue;
       if (count < 0) return Failure("write", path_);
-      if (slicer_) slicer_->OnWritten(count, std::chrono::steady_clock::now() - began);
+      if (slicer_) slicer_->OnWritten(count, Now() - began);
       written_bytes.Add(count);
       offset += count;
       bytes.remove_prefix(count);

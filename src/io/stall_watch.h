@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/clock.h"
 #include "io/loop.h"
 #include "io/socket.h"
 
@@ -40,8 +41,8 @@ class StallWatch {
   Loop& loop_;
   const std::string name_;
   const FileDescriptor schedstat_;
-  Instant free_since_ = std::chrono::steady_clock::now();  // The end of the last turn or pause.
-  Duration lateness_{};                                    // Of this turn.
+  Instant free_since_ = Now();  // The end of the last turn or pause.
+  Duration lateness_{};         // Of this turn.
   Usage usage_ = ReadUsage();
   Instant sampled_at_;
   size_t unlogged_count_ = 0;

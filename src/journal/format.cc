@@ -21,7 +21,7 @@ struct StoredEntry {
 }  // namespace
 
 uint64_t FrameStamp(uint64_t file_number, uint64_t position) {
-  return Hash({reinterpret_cast<const char*>(&position), sizeof position}, file_number);
+  return Hash(BytesOf(position), file_number);
 }
 
 uint64_t FrameChecksum(std::string_view frame) {

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/clock.h"
 #include "base/units.h"
 #include "local/cluster_file.h"
 #include "local/credentials.h"
@@ -18,8 +19,6 @@ namespace {
 
 constexpr Duration kPollPeriod = 25ms;
 constexpr Duration kUndoPatience = 10s;
-
-Instant Now() { return std::chrono::steady_clock::now(); }
 
 std::string LastLines(const Path& log, uint64_t offset) {
   constexpr size_t kLineCountMax = 8;

@@ -14,7 +14,7 @@ Counter verbs("weir_pool_verbs_total", "One-sided verbs executed.");
 Counter written_bytes("weir_pool_written_bytes_total", "Bytes taken in by WRITE verbs.");
 Counter read_bytes("weir_pool_read_bytes_total", "Bytes handed out by READ verbs.");
 
-std::span<char> BytesOf(const Region& region) {
+std::span<char> MemoryOf(const Region& region) {
   return region.block ? *region.block : std::span<char>();
 }
 
@@ -99,19 +99,19 @@ class Execution {
 
   void Read(Handle handle, uint64_t offset, uint64_t size) {
     Access(handle, [&](Region& region) {
-      const size_t limit = region.on_append ? region.filled.load() : BytesOf(region).size();
+      const size_t limit = region.on_append ? region.filled.load() : MemoryOf(region).size();
       if (!Fits(offset, size, limit) || !Fits(read_size_, size, kTransferSizeMax)) return false;
       read_size_ += size;
-      Encode(results_, VerbStatus::kOk, std::string_view(BytesOf(region).data() + offset, size));
+      Encode(results_, VerbStatus::kOk, std::string_view(MemoryOf(region).data() + offset, size));
       return true;
     });
   }
 
   void Write(Handle handle, uint64_t offset, std::string_view bytes) {
     Access(handle, [&](Region& region) {
-      if (!Fits(offset, bytes.size(), BytesOf(region).size())) return false;
+      if (!Fits(offset, bytes.size(), MemoryOf(region).size())) return false;
       if (region.on_append && offset != region.filled) return false;
-      char* place = BytesOf(region).data() + offset;
+      char* place = MemoryOf(region).data() + offset;
       bytes.copy(place, bytes.size());
       written_size_ += bytes.size();
       if (region.on_append && !bytes.empty()) {
@@ -126,8 +126,8 @@ class Execution {
   void CompareAndSwap(Handle handle, uint64_t offset, uint64_t expected, uint64_t desired) {
     Access(handle, [&](Region& region) {
       if (region.on_append || offset % sizeof desired != 0) return false;
-      if (!Fits(offset, sizeof desired, BytesOf(region).size())) return false;
-      char* word = BytesOf(region).data() + offset;
+      if (!Fits(offset, sizeof desired, MemoryOf(region).size())) return false;
+      char* word = MemoryOf(region).data() + offset;
       const auto previous = Load<uint64_t>(word);
       if (previous == expected) Save(word, desired);
       Encode(results_, VerbStatus::kOk, previous);

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/clock.h"
 #include "base/counter.h"
 
 namespace weir::pool {
@@ -77,7 +78,7 @@ void WarmMemory::Tend() {
 }
 
 void WarmMemory::FollowDemand() {
-  const Instant now = std::chrono::steady_clock::now();
+  const Instant now = Now();
   const double fade = std::exp(-((now - demand_faded_at_) / kReserveTime));
   demand_ = static_cast<size_t>(static_cast<double>(demand_) * fade);
   demand_faded_at_ = now;

@@ -5,6 +5,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/huge_pages.h"
 #include "base/types.h"
 #include "pool/free_list.h"
@@ -50,7 +51,7 @@ class WarmMemory {
   std::vector<Mapping> mappings_;
   size_t taken_ = 0;
   size_t demand_ = 0;  // Bytes taken lately; it fades with time.
-  Instant demand_faded_at_ = std::chrono::steady_clock::now();
+  Instant demand_faded_at_ = Now();
   size_t reserve_goal_;
   bool stopping_ = false;
   std::thread thread_;
