@@ -94,7 +94,7 @@ def judge(traffic: Traffic, readers: list[str]) -> tuple[int, str]:
 
 def main() -> int:
     options = parse_arguments()
-    password = options.password_file and options.password_file.read_bytes().rstrip(b"\r\n")
+    password = options.password_file and options.password_file.read_bytes().strip()
     tls = options.tls_ca_file and ssl.create_default_context(cafile=options.tls_ca_file)
     servers = {address: Server(address, password, options.patience, tls)
                for address in options.resp.split(",")}

@@ -70,18 +70,17 @@ bool IsOpenList(const ConfigLine& line) {
 
 absl::StatusOr<std::vector<ConfigLine>> ParseConfig(std::string_view text,
                                                     const std::string& path) {
-  if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
-    return Refusal(path, "the file is in UTF-16; save it as UTF-8");
+  const bool too_large = text.size() > kFileSizeMax;
+  if (const absl::Status status = io::RemoveByteOrderMark(text); !status.ok()) {
+    return Refusal(path, std::string(status.message()));
   }
   if (std::ranges::any_of(
           text, [](char c) { return absl::ascii_iscntrl(c) && !absl::ascii_isspace(c); })) {
     return Refusal(path, "this is no text file");
   }
-  if (text.size() > kFileSizeMax) {
+  if (too_large) {
     return Refusal(path, "a settings file has at most " + FormatSize(kFileSizeMax));
   }
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
 
   const std::vector<std::string> rows = absl::StrSplit(
       absl::StrReplaceAll(std::string(text), {{"\r\n", "\n"}, {"\r", "\n"}, {"\u00a0", " "}}),

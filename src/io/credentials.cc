@@ -7,18 +7,24 @@
 #include <openssl/sha.h>
 
 #include "base/check.h"
+#include "base/units.h"
 #include "io/flag_file.h"
 
 namespace weir::io {
 
 absl::StatusOr<std::string> ReadCredential(std::string_view flag, const std::string& path) {
   if (path.empty()) return "";
-  auto text = ReadFlagFile(flag, path, Secrecy::kPrivate, 4096);
-  WEIR_TRY(text.status());
-  if (text->ends_with('\n')) text->pop_back();
-  if (text->ends_with('\r')) text->pop_back();
-  if (!text->empty()) return text;
-  return absl::InvalidArgumentError(fmt::format("{} {} must hold at least one byte", flag, path));
+  const auto bytes = ReadFlagFile(flag, path, Secrecy::kPrivate, 4096);
+  WEIR_TRY(bytes.status());
+  std::string_view text = *bytes;
+  if (const absl::Status status = RemoveByteOrderMark(text); !status.ok()) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} {}: {}", flag, path, std::string(status.message())));
+  }
+  text = Trimmed(text, " \t\r\n");
+  if (!text.empty()) return std::string(text);
+  return absl::InvalidArgumentError(
+      fmt::format("{} {} must hold more than white space", flag, path));
 }
 
 std::string Sign(std::string_view credential, std::string_view text) {

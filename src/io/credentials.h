@@ -19,7 +19,7 @@ struct Credentials {
   bool all_callers_certified = false;  // So must clients and readers of the metrics.
 };
 
-// A secret or a password: the file's text, less a final line break. Empty if the path is.
+// A secret or a password: the file's text, less the white space around it. Empty if the path is.
 absl::StatusOr<std::string> ReadCredential(std::string_view flag, const std::string& path);
 
 // HMAC-SHA256.

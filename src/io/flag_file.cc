@@ -43,4 +43,13 @@ absl::StatusOr<std::string> ReadFlagFile(std::string_view flag, const std::strin
       fmt::format("{} {} must hold at most {} bytes", flag, path, size_max));
 }
 
+absl::Status RemoveByteOrderMark(std::string_view& text) {
+  if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
+    return absl::InvalidArgumentError("the file is in UTF-16; save it as UTF-8");
+  }
+  constexpr std::string_view kMark = "\xef\xbb\xbf";
+  if (text.starts_with(kMark)) text.remove_prefix(kMark.size());
+  return absl::OkStatus();
+}
+
 }  // namespace weir::io

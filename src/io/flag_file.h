@@ -19,4 +19,7 @@ absl::StatusOr<std::string> ReadFlagFileStart(std::string_view flag, const std::
 absl::StatusOr<std::string> ReadFlagFile(std::string_view flag, const std::string& path,
                                          Secrecy secrecy, size_t size_max);
 
+// Removes the byte order mark that some editors write. Fails if it is that of UTF-16.
+absl::Status RemoveByteOrderMark(std::string_view& text);
+
 }  // namespace weir::io
