@@ -15,6 +15,7 @@ import redis
 from cluster import wait_until
 from patience import pipelined
 from preload import preload
+from recorded.damage import cut, flip
 from test_storage import churn, everything
 
 NODES = ["memory-0", "memory-1", "memory-2"]
@@ -23,22 +24,10 @@ DAMAGED = "weir_store_damaged_files_total"
 GAPS = "weir_replica_journal_gaps_total"
 
 
-def flip(path, share):
-    with open(path, "r+b") as file:
-        file.seek(int(path.stat().st_size * share))
-        byte = file.read(1)[0]
-        file.seek(-1, os.SEEK_CUR)
-        file.write(bytes([byte ^ 0x10]))
-
-
 def scribble(path, share):
     with open(path, "r+b") as file:
         file.seek(int(path.stat().st_size * share))
         file.write(b"\xa5" * 8192)
-
-
-def cut(path, share):
-    os.truncate(path, int(path.stat().st_size * share))
 
 
 def remove(path, _share):
