@@ -1,7 +1,5 @@
 #include "replica/upkeep.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "base/counter.h"
@@ -30,19 +28,14 @@ constexpr double kBacklogMax = 0.65;
 
 // Spare files hold at most the writes of this time.
 constexpr double kSpareSeconds = 16;
-constexpr double kYieldWeight = 0.25;
 
 // No tree is rewritten for less garbage than this.
 constexpr double kSweptShareMin = 1.0 / 32;
 constexpr uint64_t kTightLogShare = 32;
 constexpr Duration kMeasurementPeriod = 100ms;
 constexpr Duration kCrampedPatience = 1s;
-constexpr Duration kNoRoomPause = 500ms;
-constexpr Duration kWarningPeriod = 10s;
 
 Counter fillings("weir_replica_disk_full_total", "Times that writes were stopped for lack of disk");
-Counter postponements("weir_replica_jobs_postponed_total",
-                      "Flushes, merges and checkpoints that found no room on the device");
 
 double GarbageShare(const store::TreeStats& tree) {
   return static_cast<double>(tree.garbage_bytes) / static_cast<double>(tree.stored_bytes + 1);
@@ -58,8 +51,7 @@ Upkeep::Upkeep(Node& node, io::Loop& loop)
       look_timer_(loop, [this] { Look(); }),
       budget_(node.options),
       spare_files_(node.files_disk, loop, node.environment.flushers, gate_),
-      postponed_timer_(loop, [this] { RetryPostponed(); }),
-      pace_timer_(loop, [this] { StepPacedMerges(); }),
+      jobs_(node, loop, offloader_, gate_, [this] { LookSoon(); }),
       context_(node, loop),
       scrubber_(context_) {
   const Capacity capacity = MeasureCapacity();
@@ -120,7 +112,7 @@ journal::Offset Upkeep::SurveyReplicas(journal::Offset journal_end) {
     const std::lock_guard lock(*replica);
     if (!journal_failure.ok()) replica->Fail(journal_failure);
     if (std::optional<Replica::Saving> saving = replica->BeginSave()) {
-      Save(*replica, std::move(*saving));
+      jobs_.Save(*replica, std::move(*saving));
     }
     const Replica::Survey survey =
         replica->Inspect(loop_.now(), journal_end, verdict.journal_lag_max, verdict.tight);
@@ -168,7 +160,7 @@ void Upkeep::AssessDisk(journal::Offset journal_end) {
   node_.disk_for_puts = verdict.put_room;
   // Beyond the limit, only deletes can lead back. So they wait only for work that is under way.
   node_.disk_exhausted = verdict.device_room <= 0 || node_.journal->wants_room() ||
-                         (verdict.room <= 0 && flush_count_ + merge_count_ > 0);
+                         (verdict.room <= 0 && jobs_.flush_count() + jobs_.merge_count() > 0);
 
   if (measuring_ || loop_.now() < next_measurement_) return;
   measuring_ = true;
@@ -231,7 +223,7 @@ void Upkeep::AssessBacklog(journal::Offset journal_end) {
 }
 
 void Upkeep::StartFlushes() {
-  if (flush_count_ >= node_.options.job_count_max) return;
+  if (jobs_.flush_count() >= node_.options.job_count_max) return;
   uint64_t largest = 0;
   uint64_t sum = 0;
   for (const auto& [replica, survey] : candidates_) {
@@ -252,12 +244,12 @@ void Upkeep::StartFlushes() {
     return std::pair(candidate->survey.flush_due, candidate->survey.unflushed_bytes);
   });
   for (const Candidate* candidate : wanted) {
-    if (flush_count_ >= node_.options.job_count_max) return;
+    if (jobs_.flush_count() >= node_.options.job_count_max) return;
     const std::lock_guard lock(*candidate->replica);
-    Start({.replica = candidate->replica,
-           .work = candidate->replica->BeginFlush(),
-           .is_merge = false,
-           .log_bytes = candidate->survey.unflushed_bytes});
+    jobs_.Start({.replica = candidate->replica,
+                 .work = candidate->replica->BeginFlush(),
+                 .is_merge = false,
+                 .log_bytes = candidate->survey.unflushed_bytes});
   }
 }
 
@@ -309,7 +301,7 @@ void Upkeep::StartMerges() {
     return std::tuple(tree.runs_full, tree.merge_urgency, tree.sweep.merit);
   });
 
-  if (wanted.empty() || merge_count_ > 0) cramped_since_.reset();
+  if (wanted.empty() || jobs_.merge_count() > 0) cramped_since_.reset();
   for (const Candidate* candidate : wanted) {
     const auto& [replica, survey] = *candidate;
     const store::TreeStats& tree = survey.tree;
@@ -317,157 +309,31 @@ void Upkeep::StartMerges() {
     if (sweep && excess <= 0 && !survey.tidying.sweep) continue;
     const uint64_t output_bytes = sweep ? tree.sweep.written_bytes : tree.merge_output_bytes;
     const uint64_t sweep_bytes = sweep ? tree.sweep.read_bytes : 0;
-    if (merge_count_ < node_.options.job_count_max && Affords(survey, output_bytes)) {
+    if (jobs_.merge_count() < node_.options.job_count_max && Affords(survey, output_bytes)) {
       const std::lock_guard lock(*replica);
-      Start({replica, replica->BeginMerge(sweep), /*is_merge=*/true, output_bytes, sweep_bytes});
+      jobs_.Start(
+          {replica, replica->BeginMerge(sweep), /*is_merge=*/true, output_bytes, sweep_bytes});
     } else {
       debt += static_cast<double>(sweep_bytes);
     }
     excess -= static_cast<double>(sweep ? tree.sweep.freed_bytes : tree.merge_freed_bytes);
   }
-  debt += static_cast<double>(sweep_bytes_);
-  merge_bytes_per_second_ = holding_up_flushes || budget_.verdict().full
-                                ? std::numeric_limits<double>::infinity()
-                                : kMergeBytesPerSecondMin + 2 * debt / kDebtSeconds;
+  debt += static_cast<double>(jobs_.sweep_bytes());
+  jobs_.PaceMerges(holding_up_flushes || budget_.verdict().full
+                       ? std::numeric_limits<double>::infinity()
+                       : kMergeBytesPerSecondMin + 2 * debt / kDebtSeconds);
 }
 
 // If no merge fits for some time, one passes the limit, as nothing else would free any space.
 bool Upkeep::Affords(const Replica::Survey& survey, uint64_t output_bytes) {
   const DiskBudget::Verdict& verdict = budget_.verdict();
-  const auto needed = static_cast<double>(merge_output_bytes_ + output_bytes);
+  const auto needed = static_cast<double>(jobs_.merge_output_bytes() + output_bytes);
   if (output_bytes == 0) return true;
-  if (merge_count_ > 0) return needed <= (verdict.full ? verdict.room : verdict.easy_room);
+  if (jobs_.merge_count() > 0) return needed <= (verdict.full ? verdict.room : verdict.easy_room);
   if (needed <= verdict.room) return true;
   if (!cramped_since_) cramped_since_ = loop_.now();
   return loop_.now() >= *cramped_since_ + kCrampedPatience &&
          (needed <= verdict.device_room || survey.tree.runs_full);
-}
-
-// With the replica's lock held.
-void Upkeep::Start(Running running) {
-  ++(running.is_merge ? merge_count_ : flush_count_);
-  merge_output_bytes_ += running.output_bytes;
-  sweep_bytes_ += running.sweep_bytes;
-  if (running.work.job == nullptr) return Finish(running);
-  running.work.job->Expect(
-      running.output_bytes +
-      static_cast<uint64_t>(flush_yield_ * static_cast<double>(running.log_bytes)));
-  Step(std::make_unique<Running>(std::move(running)));
-}
-
-void Upkeep::Step(std::unique_ptr<Running> running) {
-  const DiskGate::Kind kind = running->kind();
-  Task step = [this, running = std::move(running)]() mutable { StepNow(std::move(running)); };
-  gate_.Pass(kind, std::move(step));
-}
-
-void Upkeep::StepNow(std::unique_ptr<Running> running) {
-  gate_.OnStepBegun(running->kind());
-  store::Job* job = running->work.job.get();
-  io::Executor& executor =
-      running->is_merge ? node_.environment.mergers : node_.environment.flushers;
-  offloader_.Run(
-      executor, [job] { return job->Step(); },
-      [this, running = std::move(running)](absl::StatusOr<store::Job::Progress> progress) mutable {
-        gate_.OnStepEnded(running->kind());
-        OnStepped(std::move(running), std::move(progress));
-      });
-}
-
-void Upkeep::OnStepped(std::unique_ptr<Running> running,
-                       absl::StatusOr<store::Job::Progress> progress) {
-  {
-    Replica& replica = *running->replica;
-    const std::lock_guard lock(replica);
-    if (absl::IsResourceExhausted(progress.status())) {
-      Release(*running);
-      return Postpone(replica, progress.status(),
-                      running->is_merge ? &Replica::AbandonMerge : &Replica::AbandonFlush);
-    }
-    if (!progress.ok()) {
-      // A merge that meets damage has marked the file, which leads to a repair.
-      if (!running->is_merge || !absl::IsDataLoss(progress.status()))
-        replica.Fail(progress.status());
-      LookSoon();
-      running->work = {};
-    }
-    if (progress.ok()) running->written_bytes += progress->written_bytes;
-    if (progress.ok() && progress->done && running->log_bytes >= kMiB) {
-      const double yield =
-          static_cast<double>(running->written_bytes) / static_cast<double>(running->log_bytes);
-      flush_yield_ = std::lerp(flush_yield_, yield, kYieldWeight);
-    }
-    if (!progress.ok() || progress->done || replica.Outdated(running->work)) {
-      return Finish(*running);
-    }
-  }
-  if (!running->is_merge) return Step(std::move(running));
-  const uint64_t written = std::min(running->output_bytes, progress->written_bytes);
-  running->output_bytes -= written;
-  merge_output_bytes_ -= written;
-  // A merge that is served from memory still takes CPU, so no step counts as free.
-  const std::chrono::duration<double> cost(
-      static_cast<double>(std::max<uint64_t>(progress->bytes, 64 * kKiB)) /
-      merge_bytes_per_second_);
-  next_merge_step_ = std::max(next_merge_step_, loop_.now() - kLookPeriod) +
-                     std::chrono::duration_cast<Duration>(cost);
-  paced_.push_back(std::move(running));
-  StepPacedMerges();
-}
-
-void Upkeep::StepPacedMerges() {
-  if (loop_.now() < next_merge_step_) return pace_timer_.At(next_merge_step_);
-  for (std::unique_ptr<Running>& running : std::exchange(paced_, {})) Step(std::move(running));
-}
-
-void Upkeep::Release(const Running& running) {
-  --(running.is_merge ? merge_count_ : flush_count_);
-  merge_output_bytes_ -= running.output_bytes;
-  sweep_bytes_ -= running.sweep_bytes;
-}
-
-// With the replica's lock held.
-void Upkeep::Finish(Running& running) {
-  Release(running);
-  const bool did_something = !running.is_merge || running.work.job != nullptr;
-  running.is_merge ? running.replica->EndMerge(std::move(running.work))
-                   : running.replica->EndFlush(std::move(running.work));
-  if (did_something) LookSoon();
-}
-
-void Upkeep::Save(Replica& replica, Replica::Saving saving) {
-  store::Checkpoint checkpoint{saving.checkpoint.files, saving.checkpoint.mark.note};
-  offloader_.Run(
-      node_.environment.flushers,
-      [this, id = replica.id(), checkpoint = std::move(checkpoint)] {
-        return node_.engine->Save(id, checkpoint);
-      },
-      [this, &replica, saving = std::move(saving)](const absl::Status& status) mutable {
-        const std::lock_guard lock(replica);
-        if (absl::IsResourceExhausted(status))
-          return Postpone(replica, status, &Replica::AbandonSave);
-        status.ok() ? replica.EndSave(std::move(saving)) : replica.Fail(status);
-        LookSoon();
-      });
-}
-
-void Upkeep::Postpone(Replica& replica, const absl::Status& cause, void (Replica::*abandon)()) {
-  postponements.Add();
-  if (loop_.now() >= next_warning_) {
-    next_warning_ = loop_.now() + kWarningPeriod;
-    spdlog::warn("range {:016x} will try again: {}", replica.id(), std::string(cause.message()));
-  }
-  postponed_.emplace_back(&replica, abandon);
-  postponed_timer_.Within(kNoRoomPause);
-  LookSoon();
-}
-
-void Upkeep::RetryPostponed() {
-  for (const auto& [replica, abandon] : std::exchange(postponed_, {})) {
-    const std::lock_guard lock(*replica);
-    (replica->*abandon)();
-  }
-  LookSoon();
 }
 
 }  // namespace weir::replica

@@ -3,20 +3,20 @@
 #include <set>
 
 #include "replica/disk_budget.h"
+#include "replica/job_runner.h"
 #include "replica/repair.h"
 #include "replica/scrubber.h"
 #include "replica/spare_keeper.h"
 
 namespace weir::replica {
 
-// Decides which of a node's replicas flush, merge, save and are repaired, paces that work, trims
+// Decides which of a node's replicas flush, merge, save and are repaired, and at what pace, trims
 // the journal and says when the disk is full. It runs on one loop, and but for the scrub it sleeps
 // while the node is idle and tidy.
 //
 // Each Look() surveys all replicas, and then decides for the node as a whole, since they share one
 // pool, one journal and one disk. The shortages that it finds go into the Node, where each Inbox
-// reads them to pace or refuse its grants; no write ever waits for a job itself. A job runs a step
-// at a time, and each step first passes the DiskGate.
+// reads them to pace or refuse its grants; no write ever waits for a job itself.
 class Upkeep {
  public:
   // The node must have been recovered.
@@ -29,18 +29,6 @@ class Upkeep {
   struct Candidate {
     Replica* replica;
     Replica::Survey survey;
-  };
-
-  struct Running {
-    Replica* replica;
-    Replica::Work work;
-    bool is_merge;
-    uint64_t output_bytes = 0;  // What a merge is expected to write yet.
-    uint64_t sweep_bytes = 0;   // What it reads, if that is not part of its tree's debt.
-    uint64_t log_bytes = 0;     // What a flush saves.
-    uint64_t written_bytes = 0;
-
-    DiskGate::Kind kind() const { return is_merge ? DiskGate::kMerge : DiskGate::kFlush; }
   };
 
   struct Capacity {
@@ -61,17 +49,6 @@ class Upkeep {
   void StartRepairs();
   void StartMerges();
   bool Affords(const Replica::Survey& survey, uint64_t output_bytes);
-  void Start(Running running);
-  void Step(std::unique_ptr<Running> running);
-  void StepNow(std::unique_ptr<Running> running);
-  void OnStepped(std::unique_ptr<Running> running, absl::StatusOr<store::Job::Progress> progress);
-  void StepPacedMerges();
-  void Release(const Running& running);
-  void Finish(Running& running);
-  void Save(Replica& replica, Replica::Saving saving);
-  // For a job that found no room. After a pause, `abandon` lets the replica plan it again.
-  void Postpone(Replica& replica, const absl::Status& cause, void (Replica::*abandon)());
-  void RetryPostponed();
 
   Node& node_;
   io::Loop& loop_;
@@ -89,24 +66,11 @@ class Upkeep {
   DiskBudget budget_;
   SpareKeeper spare_files_;
   RecentPeak<uint64_t> journal_peak_{kPeakWindow};
-  double flush_yield_ = 1;  // Bytes of file for each of log, lately.
   Instant next_measurement_;
   bool measuring_ = false;
   std::optional<Instant> cramped_since_;  // No merge is running, and one has not fitted since.
-  std::vector<std::pair<Replica*, void (Replica::*)()>> postponed_;
-  io::Timer postponed_timer_;
-  Instant next_warning_;
 
-  size_t flush_count_ = 0;
-  size_t merge_count_ = 0;
-  uint64_t merge_output_bytes_ = 0;
-  uint64_t sweep_bytes_ = 0;
-
-  double merge_bytes_per_second_ = 0;
-  Instant next_merge_step_;
-  std::deque<std::unique_ptr<Running>> paced_;
-  io::Timer pace_timer_;
-
+  JobRunner jobs_;
   JobContext context_;  // With a gate of its own, which pressure on the pool does not open.
   std::map<RangeId, Repair> repairs_;
   Scrubber scrubber_;
