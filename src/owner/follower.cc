@@ -263,8 +263,9 @@ void Follower::RequestSegments() {
 
 void Follower::Request(Need need) {
   ++link_.grants_pending;
-  const wire::Grant grant{link_.ticket, need.size, link_.segments.size_wanted(), log_.held_by_all(),
-                          need.priority};
+  link_.told_held_by_all = log_.held_by_all();
+  const wire::Grant grant{link_.ticket, need.size, link_.segments.size_wanted(),
+                          link_.told_held_by_all, need.priority};
   peer_.calls().Call(grant, link_lifetime_.Guard([this, need](const auto& result) {
     if (!result.ok()) return Detach(result.detail);
     --link_.grants_pending;
@@ -288,7 +289,8 @@ wire::Advance Follower::NextAdvance() {
   link_.told = log_.progress();
   // No floor goes with it then, as the records that the replica lacks may hold a pin.
   if (link_.told.commit > link_.written) link_.told = {.commit = link_.written};
-  return {link_.ticket, link_.told, log_.held_by_all()};
+  link_.told_held_by_all = log_.held_by_all();
+  return {link_.ticket, link_.told, link_.told_held_by_all};
 }
 
 void Follower::Send(const wire::Advance& advance) {
@@ -305,8 +307,9 @@ void Follower::Send(const wire::Advance& advance) {
 bool Follower::Tell() {
   if (!streaming()) return true;
   const log::Progress before = link_.told;
+  const Position held_before = link_.told_held_by_all;
   const wire::Advance advance = NextAdvance();
-  if (advance.progress != before) Send(advance);
+  if (advance.progress != before || advance.held_by_all > held_before) Send(advance);
   return link_.told.floor == log_.commit();
 }
 

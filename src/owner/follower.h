@@ -35,7 +35,8 @@ class Follower final : Peer::Subscriber {
   void Pump();
   // Sets room aside for the records that have been closed, as far as there is any.
   void Book();
-  // Sends the commit point and floor, if they are news. False if there will be more to tell.
+  // Sends the commit point, the floor and what all hold, if they are news. False if there will be
+  // more to tell.
   bool Tell();
   // Swaps large segments for a small one. False if it must be tried again later.
   bool Shrink();
@@ -97,6 +98,7 @@ class Follower final : Peer::Subscriber {
     uint64_t confirmed_round = 0;
     size_t verbs_pending = 0;
     log::Progress told;
+    Position told_held_by_all = 0;
 
     Segments segments;
     Position booked = 0;
