@@ -53,11 +53,11 @@ with no rows now counts for nothing.
 ## What the checks found
 
 `model/join.pml` passes with 3.3 million states: a chain of three, a second split at the same key, deposed owners and any hint.
-It fails with each of 16 rules removed. Reading the design for that model found two holes:
+It fails with each of 17 rules removed. Reading the design for that model found two holes:
 
 | Hole | Fix |
 | --- | --- |
-| Two disks that are replaced one after the other lose both final tombstones. A third node that returns with the range from before its seal could then be adopted, and two ranges would own its keys. | A take-over also ends if a served route has its first key, under a join later than its log |
+| Two disks that are replaced one after the other lose both final tombstones. A third node that returns with the range from before its seal could then be adopted, and two ranges would own its keys. | A take-over also ends if a served route has its first key, under a join later than its log. That [was not enough](#lost-tombstones). |
 | A pin for the upper range that arrived after the join found the lower range's pin of that snapshot, and was answered with success | The pin must cover the keys |
 
 The [simulator](simulator.md) then found two faults of liveness, and no wrong answer:
@@ -70,6 +70,33 @@ The [simulator](simulator.md) then found two faults of liveness, and no wrong an
 
 The recorded fault test found that the planner took a join for a split that had yet to be judged, so the last range was never split for load again.
 
+## Lost tombstones
+
+A [seed](million-seeds.md#lost-tombstones-and-a-full-pool) reached the first hole, and passed only because the taker's routes were fresh. A scripted run
+with a compute node that had just started then read an overwritten value. It takes three faults: one replica is away during the
+join, the second is wiped at any time after it, and the third gets an old disk that etcd does not unmask. The same three faults
+brought back a range that had moved to other nodes, where there was no guard at all.
+
+The wiped node is the weak one. An old disk shows a stale copy, which is found and buried again. An empty one shows nothing, so
+nobody restores its tombstone, and it counts as whole. A basis without a suspect therefore needs no guard. These options were
+weighed on paper; only the last was built.
+
+| Option | Against |
+| --- | --- |
+| The range below must confirm that it still ends here | The only one that is safe whoever answers. But after a power cut with one wiped disk, each range would wait for the one below, and a closed range would close those above. Nothing for moves. |
+| Seal only once all three replicas hold an intent to | A new record and state, and no join while a replica is away. Nothing for moves. |
+| Keep the sealed range alive until all three hold the seal | A dead node never does |
+| Former replicas restore each other's tombstones | Memory nodes do not know each other, and each restart would cost a message for every range that ever left |
+| With a suspect in the basis, ask all memory nodes what they hold (chosen) | One more round trip, and 0.5 s if a node is silent. The nodes outside the basis may not answer. |
+
+The search uses the planner's `Inventory` call, so no format changes, and a lane's take-overs share one call to each node. It bars the log
+if some copy has the range's first key by a later join, or has applied more of the same range. `join.pml` checks that the first test holds
+for every joined range and for no other. The search buries nothing, as a node that `recover --accept-loss` gave up may hold a join
+that was undone.
+
+Waiting for all nodes, or all but two, would not depend on time. But a compute node never forgets a memory node, so three retired
+ones would let one lost disk and one restart close a range.
+
 ## The pause
 
 64 emptied ranges were joined into the last range of a ledger that took 300,000 writes/s. That took about a second after the five that the
@@ -77,6 +104,10 @@ planner waits. The worst write of those seconds waited 6 ms under `--ack memory`
 up to 60 in seconds with no join. One run each.
 
 ## Not closed
+
+A stale log is still adopted if, on top of those three faults, the taker's routes are stale and no node that holds the keys answers
+within 0.5 s. Members of the basis must answer, so a cluster of three is safe once the wiped node has been refilled. The sweep still lets a
+larger cluster lose no second disk while a stale copy is about.
 
 Each joined range leaves a tombstone of a few hundred bytes on its three nodes for ever, and a range's history keeps 16 bytes for each
 of its splits. If `recover --accept-loss` goes back to before a join and nothing else remembers the join, the upper keys have no range.

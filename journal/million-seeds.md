@@ -115,11 +115,15 @@ The seed passes on 2e06401 with this change, but that shows little, as its run d
 instead: an owner of a new range commits, with a suspect among those counted and two suspects in all. That was so in 117 of 6,000
 seeds without the change, and in 8 with it. Those 8 were not examined.
 
-## Two open seeds
+## Lost tombstones and a full pool
 
-Seeds 6000001 to 6040000 passed at ecadf8d. Of the next 40,000, two failed at 6d0f46b. Neither is mended.
+Seeds 6000001 to 6040000 passed at ecadf8d. Of the next 40,000, two failed at 6d0f46b. Any fix changes their runs, so each has a
+scripted test in `src/sim/scenario_test.cc` that fails without it.
 
-| Seed | Symptom | What is known |
-| --- | --- | --- |
-| 6048076 | The auditor finds a stale log that could be adopted | A range was joined away while one replica lagged. The other two then lost their tombstones, to an empty disk and later an old one, before the laggard's copy was freed. That is the [first hole of joins](joins.md#what-the-checks-found), whose guard the auditor does not count. With this audit off the seed passes: a take-over is tried, and serves nothing. The guard depends on the taker's routes, so the audit stays. |
-| 6045547 | A memory node's pool for logs, of 512 KiB, stays over 60% full for 35 s without writes | The cause was not found. |
+| Seed | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 6048076 | **Could serve old data, and lose writes.** A stale log could be adopted. | A range was joined away while one replica lagged. The other two then lost their tombstones, to an empty disk and later an old one. Only the taker's routes stood in the way. | A take-over with a suspect in its basis [searches the memory nodes](joins.md#lost-tombstones). The auditor counts only what the basis itself would show. |
+| 6045547 | A pool of 512 KiB stayed 69% full without writes | Replicas keep flushed log until they are told that all peers hold it. An idle owner said so only along with a new commit point or floor, so never after a late peer had caught up. The 1,236 bytes kept for one range pinned 15 segments of 16 KiB, most with one start record. | An idle owner also tells when what all hold has grown. |
+
+The pool was not short of flushes, where I looked first: nothing was left to flush. Log that is kept for peers is dropped above 70%,
+and puts are paced from 65%. So while a peer is really away, a pool can still rest between the two.

@@ -300,6 +300,22 @@ inline stamp() {
   (stamp_key == written_key && state.since[stamp_key] < state.written_at && \
    stamp_position < state.written_at -> OLD : state.value[stamp_key]))
 
+#ifdef NO_HEIR_BY_SEAL
+#define LAST_EPOCH(state) state.epoch
+#else
+#define LAST_EPOCH(state) (state.sealed -> state.sealed : state.epoch)
+#endif
+#define IS_HEIR(q, r) (q != r && range[q].exists && !range[q].buried && \
+                       range[q].start <= range[r].start && range[r].start < range[q].committed.end && \
+                       range[q].committed.joined > LAST_EPOCH(range[r].committed))
+
+/* A take-over's search finds an heir just if the range was joined. A stale log has no later epoch. */
+inline search(r) {
+  n = 0;
+  for (k : 0 .. RANGES - 1) { n = n || IS_HEIR(k, r) }
+  assert(n == ((joined_ranges >> r) & 1))
+}
+
 #define MAY_TAKE (takes < TAKES && range[o].exists && !range[o].buried)
 #define LATE_TAIL owner[LATE].log[owner[LATE].ahead]
 #define LATE_TAIL_SURVIVES (owner[LATE].range == o && owner[LATE].ahead > 0 && \
@@ -341,6 +357,7 @@ end:
        pick(o, RANGES);
        if
        :: d_step { me.ahead > 0 -> commit() }
+       :: d_step { range[o].exists -> search(o) }
        :: d_step { me.exists && !me.serving && STARTED -> start_serving() }
        :: d_step { MAY_APPEND && seals < SEALS && mine.start > 0 && !tail.sealed ->
             seals++;

@@ -52,6 +52,21 @@ pool::QueuePair& Peer::verbs() {
   return *verbs_;
 }
 
+void Peer::AskInventory(OnInventory done) {
+  await_next_inventory_.push_back(std::move(done));
+  if (!inventory_asked_) SendInventoryCall();
+}
+
+void Peer::SendInventoryCall() {
+  inventory_asked_ = !await_next_inventory_.empty();
+  if (!inventory_asked_) return;
+  auto waiters = std::exchange(await_next_inventory_, {});
+  calls_.Call(wire::Inventory{}, [this, waiters = std::move(waiters)](const auto& result) mutable {
+    for (OnInventory& waiter : waiters) waiter(result);
+    SendInventoryCall();
+  });
+}
+
 void Peer::ExpectAnswer() {
   if (expecting_since_ <= calls_.last_heard()) expecting_since_ = loop_.now();
 }

@@ -6,6 +6,7 @@
 #include "lease/tenant.h"
 #include "pool/queue_pair.h"
 #include "rpc/caller.h"
+#include "wire/inventory_calls.h"
 
 namespace weir::owner {
 
@@ -40,6 +41,10 @@ class Peer final : pool::QueuePair::Listener {
   // Using it keeps the node's beats brisk.
   pool::QueuePair& verbs();
 
+  // The answer is from after this call. It lists all the node's copies, so callers share it.
+  using OnInventory = absl::AnyInvocable<void(const rpc::Result<wire::Inventory::Reply>&)>;
+  void AskInventory(OnInventory done);
+
   // To be called with each read sent. The peer is quiet while it leaves them all unanswered.
   void ExpectAnswer();
   bool quiet() const;
@@ -49,6 +54,7 @@ class Peer final : pool::QueuePair::Listener {
   void OnBroken() override;
 
   void BreakVerbs();
+  void SendInventoryCall();
 
   io::Loop& loop_;
   lease::Tenant& tenant_;
@@ -57,6 +63,8 @@ class Peer final : pool::QueuePair::Listener {
   std::unique_ptr<pool::QueuePair> verbs_;
   std::string verbs_address_;
   SlotTable<Subscriber*> subscribers_;
+  bool inventory_asked_ = false;
+  std::vector<OnInventory> await_next_inventory_;
   Instant expecting_since_;
   Instant completed_at_;
   Instant next_touch_;

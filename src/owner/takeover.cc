@@ -117,17 +117,22 @@ Epoch Takeover::SealOf(const Fenced* best) {
   return state ? state->sealed : 0;
 }
 
-// Every final tombstone may have gone with its disk. But a range never gives up its first key, so
-// it is over if another has been served with that key, after a join that is later than this log.
-bool Takeover::BuryIfJoinedAway(const Fenced* best) {
-  const std::optional<Route> heir = lane_.directory.Find(take_.range.bounds.start);
-  if (best == nullptr || !heir || heir->range.id == take_.range.id) return false;
-  const log::History& history = best->reply.history;
+// A range never gives up its first key, so it is over if another has that key by a later join.
+bool Takeover::IsHeir(const Descriptor& other, const Fenced& best) const {
+  if (other.id == take_.range.id || !other.bounds.Contains(take_.range.bounds.start)) return false;
+  const log::History& history = best.reply.history;
   // Epoch 0 is that of a range that an operator is founding anew.
   if (history.epoch() == 0) return false;
   // A sealed range may have been taken again, in epochs beyond that of its join.
-  const Epoch sealed = SealOf(best);
-  if (heir->range.joined <= (sealed != 0 ? sealed : history.epoch())) return false;
+  const Epoch sealed = SealOf(&best);
+  return other.joined > (sealed != 0 ? sealed : history.epoch());
+}
+
+// Every final tombstone may have gone with its disk.
+bool Takeover::BuryIfJoinedAway(const Fenced* best) {
+  const std::optional<Route> heir = lane_.directory.Find(take_.range.bounds.start);
+  if (best == nullptr || !heir || !IsHeir(heir->range, *best)) return false;
+  const log::History& history = best->reply.history;
   Bury({.epoch = history.epoch(), .commit = best->reply.applied, .history = history});
   return true;
 }
@@ -141,7 +146,8 @@ void Takeover::Decide() {
       const Names voters = VotersOf(set);
       if (voters.size() > set.size() / 2 && Supports(voters, set)) return Recheck(voters);
       // Also if the voters are a majority: only a restarted replica may have the newest set.
-      if (AllFenced(set) && !TooManySuspects(set) && Supports(set, set)) return Recheck(set);
+      if (AllFenced(set) && !TooManySuspects(set) && Supports(set, set))
+        return SearchIfSuspect(set);
     }
   }
   if (unanswered_ == 0) GiveUpAttempt();
@@ -221,6 +227,31 @@ void Takeover::GiveUpAttempt() {
   // The replicas must remember this, or the next lane to try would serve what is left.
   lost_writes_ = falls_short && AllFenced(take_.range.replicas);
   RetrySoon("most of its replicas may have lost writes; `weir recover --accept-loss` reopens it");
+}
+
+// What it finds only bars the log: a copy on a node that was given up must not bury a live range.
+void Takeover::SearchIfSuspect(const Names& basis) {
+  const auto suspect = [&](const std::string& node) { return IsSuspect(fenced_.at(node).reply); };
+  if (std::ranges::none_of(basis, suspect)) return Recheck(basis);
+  const Fenced* best = BestOf(basis);
+  if (BuryIfJoinedAway(best)) return;
+  phase_.Renew();
+  retry_.Cancel();
+  heir_on_.clear();
+  const auto visit = [this, best](const std::string& node, const wire::ReplicaSummary& copy) {
+    const auto [epoch, end] = best->reply.history.rank();
+    if (IsHeir(copy.route.range, *best)) heir_on_ = node;
+    if (copy.route.range.id == take_.range.id && copy.route.epoch >= epoch && copy.applied > end) {
+      committed_ = std::max(committed_, {epoch, copy.applied});
+      if (!Has(nodes_, node)) nodes_.push_back(node);
+    }
+  };
+  search_.emplace(lane_, basis, visit, [this, basis](bool complete) {
+    if (!complete) return RetrySoon("a replica stopped answering");
+    if (!heir_on_.empty()) return RetrySoon(heir_on_ + " holds the range that it was joined to");
+    if (!Supports(basis, basis)) return RetrySoon("another node holds a later log");
+    Recheck(basis);
+  });
 }
 
 void Takeover::Recheck(const Names& basis) {

@@ -7,6 +7,7 @@
 #include "log/range_state.h"
 #include "owner/floor.h"
 #include "owner/lane.h"
+#include "owner/search.h"
 #include "wire/owner_calls.h"
 #include "wire/replica_calls.h"
 
@@ -34,6 +35,9 @@ struct Adoption {
 // earlier owner can commit another once the basis is fenced. The second round trip shows that no
 // member has restarted, and so perhaps forgotten its fence, before the last one had answered.
 // model/range.pml checks these rules.
+//
+// Nothing restores a tombstone that was lost with its disk. So a basis with a suspect in it may be
+// what is left of a range that has moved or was joined away, and all nodes are searched first.
 class Takeover {
  public:
   // Gets nothing if the take-over yielded, or the range is no more. It may destroy this object.
@@ -65,6 +69,7 @@ class Takeover {
   void Hear(const std::string& node, const wire::Fence::Reply& reply);
   void Bury(const log::Tombstone& tombstone);
   static Epoch SealOf(const Fenced* best);  // 0 if its log is not sealed.
+  bool IsHeir(const Descriptor& other, const Fenced& best) const;
   bool BuryIfJoinedAway(const Fenced* best);
   void Decide();
   Names VotersOf(Names nodes) const;
@@ -76,6 +81,7 @@ class Takeover {
   const Fenced* BestOf(const Names& nodes) const;
   bool LossIsUnrecorded() const;
   void GiveUpAttempt();
+  void SearchIfSuspect(const Names& basis);
   void Recheck(const Names& basis);
   void Adopt(const Names& basis);
   void RetrySoon(std::string obstacle);
@@ -94,6 +100,8 @@ class Takeover {
   std::map<std::string, Fenced> fenced_;
   size_t unanswered_ = 0;
   bool met_rival_ = false;
+  std::optional<Search> search_;
+  std::string heir_on_;  // A node where it has found the range's first key joined to another.
   Lifetime phase_;
 
   std::string obstacle_ = "its replicas do not answer";

@@ -319,11 +319,28 @@ void Auditor::CheckAdoptable(const Range& range, size_t memory) {
     faultless += !forgetful && NodeAt(IndexOf(name)).loss_count() == 0 ? 1 : 0;
   }
   const size_t size = stale.set.size();
-  if ((stale.votes() && voters > size / 2) || (outranked == size && suspects <= 1)) {
+  const bool by_all =
+      outranked == size && (suspects == 0 || (suspects == 1 && !ShowsHeir(range, stale)));
+  if ((stale.votes() && voters > size / 2) || by_all) {
     Fail(range, fmt::format("the log on {} could be adopted, but lacks committed records", holder));
   } else if (faultless >= size - 1) {
     Fail(range, fmt::format("one old disk would let the stale log on {} be adopted", holder));
   }
+}
+
+// A take-over with a suspect in its basis hears what else those very nodes hold. Others may be
+// silent.
+bool Auditor::ShowsHeir(const Range& range, const Holding& stale) const {
+  bool found = false;
+  for (const std::string& name : stale.set) {
+    replica::Service* service = NodeAt(IndexOf(name)).service();
+    if (service == nullptr) continue;
+    service->VisitReplicas(std::nullopt, [&](const Descriptor& other, Epoch, const Seat&) {
+      found = found || (other.id != range.id && other.bounds.Contains(range.first.bounds.start) &&
+                        other.joined > stale.history.epoch());
+    });
+  }
+  return found;
 }
 
 // A replica that was counted for a split record is one of the copies that the upper keys have.

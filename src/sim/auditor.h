@@ -87,6 +87,7 @@ class Auditor {
   void CheckLatestReign(const Range& range);
   void CheckCopy(const Range& range, size_t memory);
   void CheckAdoptable(const Range& range, size_t memory);
+  bool ShowsHeir(const Range& range, const Holding& stale) const;
   void CheckSplits(const Range& range, size_t memory, const Holding& before);
 
   void Announce(Phase phase, const Range& range, size_t compute, std::optional<size_t> memory);

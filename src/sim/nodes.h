@@ -93,6 +93,8 @@ class MemoryNode final : public Node {
   Disks EmptyDisks() const;
   // Only while it is down.
   void ReplaceDisks(Disks disks);
+  // As if etcd had been lost, so that an old disk goes unnoticed.
+  void ForgetJournalMark() { journal_mark_ = 0; }
 
   // `watch` runs after each start, and after each turn that may have changed a replica.
   void set_watch(std::function<void()> watch) { watch_ = std::move(watch); }

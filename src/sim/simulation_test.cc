@@ -42,6 +42,7 @@ TEST(Simulation, KeepsThePromisesAndReachesTheRarePaths) {
            "weir_owner_replica_changes_total",
            "weir_owner_evictions_total",
            "weir_owner_joins_total",
+           "weir_owner_searches_total",
            "weir_owner_pins_expired_total",
            "weir_sim_snapshot_pages_total",
            "weir_sim_healings_without_exile_total",
