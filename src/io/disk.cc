@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
 #include <charconv>
 
 #include "base/check.h"
@@ -48,7 +47,7 @@ std::string TemporaryName(std::string_view name) {
 absl::Status SaveSmallFile(Disk& disk, const std::string& name, std::string_view contents) {
   SectorBuffer image(sizeof(SmallFileHeader) + contents.size());
   Save(image.data(), SmallFileHeader{0, kMagic, kVersion, contents.size()});
-  std::ranges::copy(contents, image.data() + sizeof(SmallFileHeader));
+  contents.copy(image.data() + sizeof(SmallFileHeader), contents.size());
   Save(image.data(), Checksum(image, contents.size()));
 
   const std::string temporary = TemporaryName(name);
