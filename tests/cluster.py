@@ -1,5 +1,6 @@
 """Real local clusters for the tests, driven through the weir program."""
 
+import contextlib
 import json
 import os
 import random
@@ -53,12 +54,13 @@ def reserve_ports() -> tuple[int, socket.socket]:
     bases = list(range(10000, 32000, PORT_COUNT))
     random.shuffle(bases)
     for base in bases:
-        try:
+        with contextlib.suppress(OSError), contextlib.ExitStack() as held:
+            # First, as a probe of another test's block could take a port from a starting node.
+            keeper = held.enter_context(socket.create_server(("127.0.0.1", base + PORT_COUNT - 1)))
             for port in range(base, base + PORT_COUNT - 1):
                 socket.create_server(("127.0.0.1", port)).close()
-            return base, socket.create_server(("127.0.0.1", base + PORT_COUNT - 1))
-        except OSError:
-            continue
+            held.pop_all()
+            return base, keeper
     raise RuntimeError("no block of ports is free")
 
 
