@@ -10,7 +10,7 @@ import redis
 from cluster import wait_until
 from patience import patiently
 from preload import preload
-from test_storage import SANITIZED
+from test_storage import despite_sanitizers
 
 MIB = 1 << 20
 
@@ -155,22 +155,12 @@ def test_the_largest_transactions_of_several_ranges_share_the_smallest_pool(new_
     for key in "bcd":
         new_cluster.run("split", "{%s}" % key)
 
-    def stored(client, rows):
-        try:
-            return insist(client, "MSET", *itertools.chain(*rows.items()))
-        except redis.ResponseError as error:
-            # A sanitizer can stretch one turn with such a record to seconds, past the write's
-            # time-out. The release build is the one that shows that they do not hold each other up.
-            if SANITIZED and str(error).startswith("UNKNOWN"):
-                return False
-            raise
-
     def write(group):
         client = new_cluster.redis(ord(group) % 2)
         for letter in b"xy":
             value = bytes([letter]) * (MIB - 99)
             rows = {b"{%s}%d" % (group.encode(), i): value for i in range(8)}
-            wait_until(lambda: stored(client, rows))
+            assert despite_sanitizers(lambda: client.mset(rows))
         return rows
 
     with ThreadPoolExecutor(4) as threads:

@@ -35,15 +35,12 @@ from recorded.replacements import Replacements
 from recorded.tides import Tides
 from recorded.traffic import Traffic
 from recorded.workloads import Chain, spreading
-from test_storage import SANITIZED
+from test_storage import RETRY_S, SANITIZED
 
 BOUNDS = [int(word) for word in os.environ.get("WEIR_PROMISE_SEEDS", "1").split("-")]
 ONLY = os.environ.get("WEIR_PROMISE_FAULTS", "").split()
 
 FLAGS = {"compute": 3, "memtable_size": "64KiB", "range_size": "2MiB", "pool_size": "128MiB"}
-
-# A write that has been sent is retried for five seconds before it gets UNKNOWN.
-RETRY_S = 4.9
 
 pytestmark = pytest.mark.parametrize("seed", range(BOUNDS[0], BOUNDS[-1] + 1))
 

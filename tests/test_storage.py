@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import shutil
+import time
 from unittest import mock
 
 import pytest
@@ -16,6 +17,27 @@ from preload import preload
 MIB = 1 << 20
 # The sanitizers keep freed memory, so resident size says nothing under them.
 SANITIZED = any(name in WEIR.read_bytes() for name in (b"__asan_init", b"__tsan_init"))
+# A write that has been sent is retried for five seconds before it gets UNKNOWN.
+RETRY_S = 4.9
+
+
+def despite_sanitizers(call, never=None):
+    """`patiently`, for records of several MiB. The call must be safe to repeat.
+
+    A sanitizer can take longer over one than a write is retried. Only then is UNKNOWN excused.
+    """
+    def answered():
+        began = time.monotonic()
+        try:
+            return [patiently(call, never)]
+        except redis.ResponseError as error:
+            if not (SANITIZED and str(error).startswith("UNKNOWN")
+                    and time.monotonic() - began > RETRY_S):
+                raise
+            print(error)
+            return []
+
+    return wait_until(answered, 300)[0]
 
 
 def total(cluster, role, *metrics):
@@ -151,8 +173,9 @@ def test_the_largest_keys_values_and_transactions_survive_a_restart(cluster):
     chance = random.Random(5)
     model = {chance.randbytes(4096): chance.randbytes(MIB) for _ in range(12)}
     group = {b"{big}%d" % i: chance.randbytes(MIB) for i in range(7)}
-    pipelined(cluster.redis(), [("SET", *row) for row in model.items()])
-    pipelined(cluster.redis(), [("MSET", *(part for row in group.items() for part in row))])
+    client = cluster.redis()
+    despite_sanitizers(lambda: pipelined(client, [("SET", *row) for row in model.items()]))
+    assert despite_sanitizers(lambda: client.mset(group))
     cluster.down()
     cluster.up()
     assert everything(cluster.redis()) == model | group
@@ -165,7 +188,6 @@ def test_the_largest_record_passes_through_the_smallest_pool(new_cluster):
     # The log record holds both the new values and the answer, just under 8 MiB each.
     old = {b"{big}%d" % i: chance.randbytes(MIB - 5) for i in range(8)}
     new = {key: chance.randbytes(MIB - 512) for key in old}
-    pipelined(client, [("SET", *row) for row in old.items()])
 
     def swap():
         pipe = client.pipeline()
@@ -173,7 +195,11 @@ def test_the_largest_record_passes_through_the_smallest_pool(new_cluster):
             pipe.set(key, value, get=True)
         return pipe.execute()
 
-    assert patiently(swap) == list(old.values())
+    def store_and_swap():
+        pipelined(client, [("SET", *row) for row in old.items()])
+        return patiently(swap)
+
+    assert despite_sanitizers(store_and_swap) == list(old.values())
     pipelined(client, [("SET", b"after", b"yes")])
     assert everything(client) == new | {b"after": b"yes"}
 
@@ -195,7 +221,7 @@ def test_a_split_on_full_disks_leaves_every_key_readable(new_cluster):
     with contextlib.suppress(redis.ResponseError):
         client.set("y", bytes(MIB))
     new_cluster.run("split", "m")
-    assert client.get("z") == b"upper"
+    assert patiently(lambda: client.get("z")) == b"upper"
 
 
 def test_large_answers_to_idle_clients_do_not_shut_out_other_writes(cluster):
@@ -213,7 +239,7 @@ def test_large_answers_to_idle_clients_do_not_shut_out_other_writes(cluster):
     pipelined(cluster.redis(), [("SET", key, bytes(MIB)) for key in keys])
     # Connections go to a node's lanes in turn, and each lane is one client to the owner.
     for client in (cluster.redis(0), cluster.redis(1)):
-        replies = patiently(lambda: read_all_and_write(client), never=shut_out)
+        replies = despite_sanitizers(lambda: read_all_and_write(client), never=shut_out)
         assert replies == [bytes(MIB)] * 7 + [True]
     client = cluster.redis()
     assert patiently(lambda: client.set("a", "b"), never=shut_out)
