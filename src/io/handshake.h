@@ -12,7 +12,7 @@
 namespace weir::io {
 
 // Covers the handshake and every message of the services behind it.
-inline constexpr uint16_t kWireVersion = 5;
+inline constexpr uint16_t kWireVersion = 6;
 
 struct Purpose {
   Service service = Service::kOwner;

@@ -35,20 +35,32 @@ ReadQueue::~ReadQueue() {
   if (context_ != nullptr) io_destroy(context_);
 }
 
-void ReadQueue::Add(const ReadRequest& request, Done done) {
-  waiting_.push_back({request, std::move(done), loop_.now()});
+void ReadQueue::Add(Line line, const ReadRequest& request, Done done) {
+  lines_[static_cast<size_t>(line)].push_back({request, std::move(done), loop_.now()});
   turn_end_.Schedule();
 }
 
+Duration ReadQueue::delay(Line line) const {
+  const std::deque<Read>& waiting = lines_[static_cast<size_t>(line)];
+  return waiting.empty() ? 0ns : loop_.now() - waiting.front().since;
+}
+
+ReadQueue::Read ReadQueue::TakeNext() {
+  if (!lines_[1 - last_line_].empty()) last_line_ = 1 - last_line_;
+  Read read = std::move(lines_[last_line_].front());
+  lines_[last_line_].pop_front();
+  return read;
+}
+
 void ReadQueue::Poll() {
-  const bool fruitless = started_.size() > 0 && Gather() == 0 && waiting_.empty();
+  const bool fruitless = started_.size() > 0 && Gather() == 0 && !any_waiting();
   Start();
   turn_end_.Cancel();  // Start() has seen all that was added.
-  if (size() == 0) return timer_.Cancel();
-  if (!waiting_.empty()) loop_.Hurry();
+  if (empty()) return timer_.Cancel();
+  if (any_waiting()) loop_.Hurry();
   pause_ = fruitless ? std::min(2 * pause_, kPauseMax)
                      : std::clamp<Duration>(started_.size() * kPauseForEach, kPauseMin, kBusyPause);
-  timer_.After(waiting_.empty() ? pause_ : kPauseMin);
+  timer_.After(any_waiting() ? kPauseMin : pause_);
 }
 
 size_t ReadQueue::Gather() {
@@ -67,27 +79,27 @@ size_t ReadQueue::Gather() {
 }
 
 void ReadQueue::Start() {
-  while (!waiting_.empty() && started_.size() < depth_) {
-    if (waiting_.front().request.file->descriptor() < 0 || !SetUp()) {
-      Done done = std::move(waiting_.front().done);
-      waiting_.pop_front();
-      done(false);
-      continue;
-    }
+  // A callback may add reads.
+  while (any_waiting() && started_.size() < depth_) {
     std::array<iocb, kDepthMax> blocks;
     std::array<iocb*, kDepthMax> list;
     size_t count = 0;
-    for (; !waiting_.empty() && started_.size() < depth_; ++count) {
-      const ReadRequest request = waiting_.front().request;
-      waiting_.front().since = loop_.now();
+    while (any_waiting() && started_.size() < depth_) {
+      Read read = TakeNext();
+      const ReadRequest request = read.request;
+      if (request.file->descriptor() < 0 || !SetUp()) {
+        read.done(false);
+        continue;
+      }
+      read.since = loop_.now();
       iocb& block = blocks[count];
       io_prep_pread(&block, request.file->descriptor(), request.into.data(), request.into.size(),
                     static_cast<off_t>(request.offset));
       block.aio_rw_flags = RWF_NOWAIT;
-      block.data = std::bit_cast<void*>(started_.Add(std::move(waiting_.front())));
-      list[count] = &block;
-      waiting_.pop_front();
+      block.data = std::bit_cast<void*>(started_.Add(std::move(read)));
+      list[count++] = &block;
     }
+    if (count == 0) return;
     const int taken = io_submit(context_, static_cast<long>(count), list.data());
     for (size_t i = std::max(taken, 0); i < count; ++i) {
       started_.Take(std::bit_cast<uint64_t>(blocks[i].data)).done(false);

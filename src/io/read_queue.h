@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 
 #include "base/slot_table.h"
@@ -25,16 +26,20 @@ class ReadQueue {
   // the operating system. File::Read(), which alone decides what is damage, then has the last word.
   using Done = absl::AnyInvocable<void(bool filled)>;
 
+  // The two lines take turns at the device, so that a flood in one hardly delays the other.
+  enum class Line : uint8_t { kForReaders, kForWriters };
+
   explicit ReadQueue(Loop& loop);
   // Waits for the device, and calls no `done`.
   ~ReadQueue();
 
   // `done` runs later, on the loop. The file and the buffer must last until then.
-  void Add(const ReadRequest& request, Done done);
+  void Add(Line line, const ReadRequest& request, Done done);
 
-  size_t size() const { return waiting_.size() + started_.size(); }
-  // How long the first in line has waited to be given to the device.
-  Duration delay() const { return waiting_.empty() ? 0ns : loop_.now() - waiting_.front().since; }
+  bool empty() const { return !any_waiting() && started_.size() == 0; }
+  // How many wait to be given to the device, and how long the first of them has.
+  size_t length(Line line) const { return lines_[static_cast<size_t>(line)].size(); }
+  Duration delay(Line line) const;
 
  private:
   struct Read {
@@ -43,6 +48,8 @@ class ReadQueue {
     Instant since;  // It was added, or started.
   };
 
+  bool any_waiting() const { return !lines_[0].empty() || !lines_[1].empty(); }
+  Read TakeNext();
   void Poll();
   size_t Gather();
   void Start();
@@ -56,7 +63,8 @@ class ReadQueue {
   Duration pause_{};
   bool set_up_ = false;
   io_context* context_ = nullptr;
-  std::deque<Read> waiting_;
+  std::array<std::deque<Read>, 2> lines_;
+  size_t last_line_ = 0;
   SlotTable<Read> started_;
 };
 

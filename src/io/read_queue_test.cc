@@ -17,6 +17,8 @@
 namespace weir::io {
 namespace {
 
+using enum ReadQueue::Line;
+
 constexpr size_t kSectorCount = 200;
 
 std::unique_ptr<File> NumberedSectors(Disk& disk) {
@@ -43,7 +45,7 @@ TEST(ReadQueue, EndsEveryReadOnceAndNeverPassesOffAShortOne) {
     const bool in_memory = i % 90 == 0;
     const ReadRequest read{in_memory ? other.get() : file.get(), i * kSectorSize,
                            buffers[i].span()};
-    queue.Add(read, [&, i, in_memory](bool filled) {
+    queue.Add(i % 3 == 0 ? kForWriters : kForReaders, read, [&, i, in_memory](bool filled) {
       ++end_counts[i];
       if (!filled) return;
       EXPECT_TRUE(i + 2 <= kSectorCount && !in_memory);
@@ -52,8 +54,25 @@ TEST(ReadQueue, EndsEveryReadOnceAndNeverPassesOffAShortOne) {
     });
   }
   EXPECT_THAT(end_counts, testing::Each(0));
-  while (queue.size() > 0) loop->Turn(1s);
+  while (!queue.empty()) loop->Turn(1s);
   EXPECT_THAT(end_counts, testing::Each(1));
+}
+
+TEST(ReadQueue, LinesTakeTurnsHoweverLongOneIs) {
+  MemoryDisk disk;
+  const auto file = NumberedSectors(disk);
+  const auto loop = EventLoop::Create();
+  ReadQueue queue(*loop);
+  SectorBuffer buffer(kSectorSize);
+  std::string order;
+  for (const char name : std::string_view("abcdefXY")) {
+    queue.Add(name >= 'a' ? kForReaders : kForWriters, {file.get(), 0, buffer.span()},
+              [&, name](bool) { order += name; });
+  }
+  EXPECT_EQ(queue.length(kForReaders), 6);
+  EXPECT_EQ(queue.length(kForWriters), 2);
+  while (!queue.empty()) loop->Turn(1s);
+  EXPECT_EQ(order, "XaYbcdef");
 }
 
 // Has the kernel meet this thread's later calls of io_setup() with a seccomp action.
@@ -80,7 +99,8 @@ void ReadWithoutContexts() {
     OnIoSetup(action);
     for (ReadQueue& queue : queues) {
       std::optional<bool> outcome;
-      queue.Add({file.get(), 0, buffer.span()}, [&](bool filled) { outcome = filled; });
+      queue.Add(kForReaders, {file.get(), 0, buffer.span()},
+                [&](bool filled) { outcome = filled; });
       while (!outcome) loop->Turn(1s);
       WEIR_CHECK(!*outcome);
     }

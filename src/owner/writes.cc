@@ -283,8 +283,8 @@ void Writes::ReadValues(Groups::iterator group) {
     const auto on_read = [this, group, &value = value](const auto& result) {
       OnRead(group, value, result);
     };
-    lookups_.Start(log_, {.key = key, .presence_only = !whole}, Reads<wire::Lookup>::Confirm::kNo,
-                   lifetime_.Guard(on_read));
+    lookups_.Start(log_, {.key = key, .presence_only = !whole, .for_write = true},
+                   Reads<wire::Lookup>::Confirm::kNo, lifetime_.Guard(on_read));
   }
   if (--batch.reads_pending == 0) FinishBatch(group);
 }

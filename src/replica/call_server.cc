@@ -7,6 +7,7 @@ namespace weir::replica {
 namespace {
 
 using rpc::Code;
+using Line = io::ReadQueue::Line;
 using rpc::ReplyTo;
 
 constexpr size_t kPageSize = kMiB;
@@ -246,16 +247,17 @@ void CallServer::ReadFromDisk(ReplyTo to, Read read, MakeReply reply) {
 }
 
 template <class MakeReply>
-void CallServer::Pursue(ReplyTo to, std::unique_ptr<store::ColdLookup> cold, MakeReply reply) {
+void CallServer::Pursue(ReplyTo to, Line line, std::unique_ptr<store::ColdLookup> cold,
+                        MakeReply reply) {
   const store::ColdLookup::Step step = cold->Advance();
   if (step.done) return server_.Reply(to, reply(step.value));
-  if (reads_.size() >= kDiskReadCountMax) return server_.Fail(to, Code::kBusy, kDiskIsBusy);
-  auto next = [this, to, cold = std::move(cold), reply](bool filled) mutable {
-    if (filled) return Pursue(to, std::move(cold), reply);
+  if (reads_.length(line) >= kDiskReadCountMax) return server_.Fail(to, Code::kBusy, kDiskIsBusy);
+  auto next = [this, to, line, cold = std::move(cold), reply](bool filled) mutable {
+    if (filled) return Pursue(to, line, std::move(cold), reply);
     threaded_lookups.Add();
     ReadFromDisk(to, [cold = std::move(cold)] { return cold->Run(); }, reply);
   };
-  step.read ? reads_.Add(*step.read, std::move(next)) : next(false);
+  step.read ? reads_.Add(line, *step.read, std::move(next)) : next(false);
 }
 
 void CallServer::Handle(ReplyTo to, const wire::Lookup& request) {
@@ -282,11 +284,12 @@ void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replic
   };
   store::Lookup found = contents.tree().Get(request.key, *at);
   if (found.cold == nullptr) return server_.Reply(to, reply(found.value));
-  if (request.declinable && reads_.delay() > kDiskDelayTolerated) {
+  const Line line = request.for_write ? Line::kForWriters : Line::kForReaders;
+  if (request.declinable && reads_.delay(line) > kDiskDelayTolerated) {
     declined_lookups.Add();
     return server_.Fail(to, Code::kBusy);
   }
-  Pursue(to, std::move(found.cold), reply);
+  Pursue(to, line, std::move(found.cold), reply);
 }
 
 void CallServer::Handle(ReplyTo to, const wire::ReadRows& request, Replica& replica) {

@@ -56,7 +56,8 @@ class CallServer {
   void ReadFromDisk(rpc::ReplyTo to, Read read, MakeReply reply);
   // Each step that needs the disk is left to the kernel, or failing that to a thread.
   template <class MakeReply>
-  void Pursue(rpc::ReplyTo to, std::unique_ptr<store::ColdLookup> cold, MakeReply reply);
+  void Pursue(rpc::ReplyTo to, io::ReadQueue::Line line, std::unique_ptr<store::ColdLookup> cold,
+              MakeReply reply);
 
   Node& node_;
   io::Loop& loop_;

@@ -188,7 +188,9 @@ struct Lookup {
   uint64_t slack = 0;
   // Others have yet to be asked, so kBusy is better than a long wait for the disk.
   bool declinable = false;
-  WEIR_FIELDS(point, key, presence_only, slack, declinable)
+  // A write waits for the answer.
+  bool for_write = false;
+  WEIR_FIELDS(point, key, presence_only, slack, declinable, for_write)
 };
 
 struct ReadRows {
