@@ -93,7 +93,9 @@ void Reads<Call>::OnAnswer(uint64_t id, const Result& result) {
   ++read.failures;
   read.damaged += result.code == Code::kDamaged ? 1 : 0;
   if (Send(id, read) || read.failures < read.attempts.size()) return;
-  if (result.code == Code::kExpired || read.damaged >= read.log->range().replicas.size()) {
+  // A first kBusy may only have declined. Asking full queues for longer would add to the overload.
+  if (result.code == Code::kExpired || read.damaged >= read.log->range().replicas.size() ||
+      (result.code == Code::kBusy && std::exchange(read.found_busy, true))) {
     return Finish(id, result);
   }
   // All who could be asked have failed. OnLate() starts over.

@@ -48,6 +48,7 @@ class Reads {
     uint16_t failures = 0;
     uint16_t damaged = 0;
     uint16_t look_count = 0;
+    bool found_busy = false;
   };
 
   void Deliver(Recipient& recipient, const Result& result);
