@@ -29,11 +29,14 @@ _RULES = """
 table ip weir {
   set requests { type ipv4_addr . inet_service; }
   set replies { type ipv4_addr . inet_service; }
+  set callers { type inet_service; }
   counter dropped {}
   chain input {
     type filter hook input priority 0;
     ip saddr . tcp dport @requests counter name dropped drop
     ip daddr . tcp sport @replies counter name dropped drop
+    tcp sport @callers counter name dropped drop
+    tcp dport @callers counter name dropped drop
   }
 }
 """
@@ -73,9 +76,18 @@ class Network:
         one, other = list(side), list(other_side)
         return self._run(_additions(one, other) + _additions(other, one))
 
+    def hold(self, node: Node) -> float:
+        """Loses the packets of the clients' busy connections to a node, and of no others."""
+        listing = subprocess.check_output(
+            ["/bin/ss", "-HOtni", "src", "127.0.0.1", "dst", node["address"]], text=True)
+        ports = [line.split()[3].split(":")[1] for line in listing.splitlines()
+                 if not re.search(r"lastsnd:\d{3}", line)]  # Silent for 100 ms or more.
+        return self._run(f"add element ip weir callers {{ {', '.join(ports)} }}")
+
     def heal(self) -> float:
         """Ends every partition. TCP resends what was lost when its own timers say so."""
-        return self._run("flush set ip weir requests; flush set ip weir replies")
+        return self._run("; ".join(f"flush set ip weir {name}"
+                                   for name in ["requests", "replies", "callers"]))
 
     def dropped(self) -> int:
         """How many packets have been lost so far."""

@@ -66,7 +66,11 @@ Link& Dispatcher::Answered(Errand& errand, Code code) {
   errand.in_flight_ = false;
   link.Note(code);
   link.flows().OnEnded(errand.flow_);
-  if (!link.down()) link.flows().OnAnswered(loop_.now(), AttentiveTime() - errand.sent_);
+  if (!link.down()) {
+    const Duration delay = AttentiveTime() - errand.sent_;
+    link.flows().OnAnswered(loop_.now(), delay);
+    link.line().OnAnswered(delay);
+  }
   if (link.flows().limited()) limited_until_ = loop_.now() + kLimitLifetime;
   return link;
 }

@@ -21,15 +21,7 @@ Counter probes("weir_client_probes_total", "Questions about who owns a key.");
 Locator::Locator(io::Loop& loop, const std::vector<std::string>& seeds,
                  absl::AnyInvocable<void(Instant)> wake)
     : loop_(loop), wake_(std::move(wake)) {
-  for (const std::string& address : seeds) LinkTo(address, 0);
-}
-
-Link& Locator::LinkTo(const std::string& address, uint32_t lane) {
-  const auto [it, added] =
-      links_.try_emplace({address, lane}, loop_, io::Endpoint{.address = address, .lane = lane});
-  const auto is_same_node = [&](const Link* node) { return node->address() == address; };
-  if (added && std::ranges::none_of(nodes_, is_same_node)) nodes_.push_back(&it->second);
-  return it->second;
+  for (const std::string& address : seeds) links_.To(address, 0);
 }
 
 Path& Locator::PathOf(std::string_view key) {
@@ -63,14 +55,14 @@ Path& Locator::FindPath(std::string_view key) {
   std::shared_ptr<Path>& path = paths_[route.get()];
   if (path == nullptr) {
     path = std::make_shared<Path>(
-        route, route ? &LinkTo(route->owner.address, route->owner.lane) : nullptr);
+        route, route ? &links_.To(route->owner.address, route->owner.lane) : nullptr);
     path->turn_ = static_cast<uint32_t>(loop_.Random());
   }
   return *path;
 }
 
 void Locator::Learn(const Route& route) {
-  LinkTo(route.owner.address, route.owner.lane).Revive();
+  links_.To(route.owner.address, route.owner.lane).Revive();
   ForgetEdges();
   routes_.Learn(route);
   if (paths_.size() > 2 * paths_in_use_) {
@@ -91,7 +83,7 @@ void Locator::TakeHint(std::string_view key, const Link& from, std::string_view 
   if (!Decode(detail, hint) || !hint || !hint->range.bounds.Contains(key)) return;
   Path& path = PathOf(key);
   if (path.route_ == nullptr || hint->epoch > path.route_->epoch) return Learn(*hint);
-  Link& named = LinkTo(hint->owner.address, hint->owner.lane);
+  Link& named = links_.To(hint->owner.address, hint->owner.lane);
   if (&named != &from && &named != path.link_) path.hinted_ = &named;
 }
 
@@ -142,10 +134,11 @@ void Locator::StartRound(Path& path) {
 
 // The next node in turn, apart from the route's own.
 Link* Locator::NextToAsk(Path& path) {
-  for (size_t tried = 0; tried < nodes_.size(); ++tried) {
-    Link* node = nodes_[path.turn_++ % nodes_.size()];
+  const std::vector<Link*>& nodes = links_.nodes();
+  for (size_t tried = 0; tried < nodes.size(); ++tried) {
+    Link* node = nodes[path.turn_++ % nodes.size()];
     const bool is_own = path.link_ != nullptr && node->address() == path.link_->address();
-    if (node != path.link_ && node->MayProbe() && (!is_own || nodes_.size() == 1)) return node;
+    if (node != path.link_ && node->MayProbe() && (!is_own || nodes.size() == 1)) return node;
   }
   return nullptr;
 }
@@ -190,17 +183,18 @@ void Locator::OnProbed(Path& path, Link& link, std::string_view key,
 }
 
 void Locator::Distrust(const std::string& address) {
-  for (auto& [seat, link] : links_) {
+  for (auto& [seat, link] : links_.all()) {
     if (link.address() == address) link.Distrust();
   }
 }
 
 bool Locator::Watch(Duration elapsed) {
   bool any_suspect = false;
-  for (auto& [seat, link] : links_) {
+  for (auto& [seat, link] : links_.all()) {
     link.Watch(elapsed);
     any_suspect |= link.suspect();
   }
+  greeter_.Watch();
   return any_suspect;
 }
 

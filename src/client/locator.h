@@ -2,8 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <map>
-
+#include "client/greeter.h"
 #include "client/link.h"
 #include "topology/key_ranks.h"
 #include "topology/route_map.h"
@@ -93,7 +92,6 @@ class Locator {
  private:
   Path& FindPath(std::string_view key);
   void ForgetEdges();
-  Link& LinkTo(const std::string& address, uint32_t lane);
   void Learn(const Route& route);
   void TakeHint(std::string_view key, const Link& from, std::string_view detail);
   void StartRound(Path& path);
@@ -104,9 +102,8 @@ class Locator {
 
   io::Loop& loop_;
   absl::AnyInvocable<void(Instant)> wake_;
-  // One for each lane ever heard of. None is removed, so pointers to them stay valid.
-  std::map<std::pair<std::string, uint32_t>, Link> links_;
-  std::vector<Link*> nodes_;  // One link for each address.
+  Links links_{loop_};
+  Greeter greeter_{loop_, links_};
   RouteMap routes_;
   absl::flat_hash_map<const Route*, std::shared_ptr<Path>> paths_;
   size_t paths_in_use_ = 0;  // When unused ones were last dropped.

@@ -137,7 +137,7 @@ TEST_F(LocatorTest, AConnectionThatStaysSilentIsReset) {
   loop.stalled.insert("a");
   After(4s, [&] { loop.stalled.clear(); });
   EXPECT_EQ(Await(Put("k", "1")), kOk);
-  EXPECT_EQ(loop.dial_counts["a"], 2);
+  EXPECT_EQ(loop.dial_counts["a"], 3) << "the first, a spare, and one after the reset";
 }
 
 TEST(Locator, TheCauseOfFailureIsNamed) {

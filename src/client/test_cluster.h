@@ -58,6 +58,7 @@ class TestCluster {
       Handle<wire::Release>(node);
       Handle<wire::Pin>(node);
       Handle<wire::Unpin>(node);
+      HandleAsides(servers_[node]);
     }
     router = MakeRouter(loop, seeds);
   }
@@ -171,6 +172,10 @@ class TestCluster {
   // Lets a write pass whose predecessor is below any floor, not only below its own.
   bool lenient = false;
   size_t page_rows_max = 3;
+  // Pings and rosters pass the script by.
+  Duration ping_delay{};
+  int ping_count = 0;
+  std::vector<RunningNode> roster;
   std::unique_ptr<Router> router;
 
  private:
@@ -216,6 +221,16 @@ class TestCluster {
       };
       ++call_counts[call.type];
       script(call);
+    });
+  }
+
+  void HandleAsides(rpc::Server& server) {
+    server.Handle<wire::Ping>([this, &server](rpc::ReplyTo to, const wire::Ping& /*ping*/) {
+      ++ping_count;
+      After(ping_delay, [&server, to] { server.Reply(to, rpc::Done{}); });
+    });
+    server.Handle<wire::Roster>([this, &server](rpc::ReplyTo to, const wire::Roster& /*call*/) {
+      server.Reply(to, wire::Roster::Reply{roster});
     });
   }
 

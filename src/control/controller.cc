@@ -60,6 +60,7 @@ void Controller::Learn(const ClusterState& news) {
     if (member.role == Role::kMemory) directory_.AddMemoryNode(name);
   }
   for (const auto& [id, route] : news.routes) directory_.Learn(route);
+  directory_.SetRoster(mirror_.Roster());
   // The news leave out deletions, and the whole state is dear to copy.
   if (draining_ || news.IsDraining(node_name_)) {
     draining_ = mirror_.state()->IsDraining(node_name_);

@@ -35,6 +35,18 @@ std::string Mirror::planner() {
   return state_.planner;
 }
 
+std::vector<RunningNode> Mirror::Roster() {
+  const std::lock_guard lock(mutex_);
+  std::vector<RunningNode> nodes;
+  for (const auto& [name, lease] : state_.leases) {
+    const auto member = state_.members.find(name);
+    if (member == state_.members.end() || member->second.role != Role::kCompute) continue;
+    nodes.push_back({member->second.address, static_cast<uint16_t>(member->second.lanes),
+                     static_cast<uint64_t>(lease)});
+  }
+  return nodes;
+}
+
 void Mirror::Expect(int64_t revision) {
   const int64_t reached = watched_to_;
   // Listing everything would only add to the load that makes a watch trail.

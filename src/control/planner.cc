@@ -127,6 +127,7 @@ Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& surve
   traffic_.Observe(now, look.chart);
   ObserveStrain(look);
   UpdatePaces(look);
+  NoteArrivals(look);
   AdoptOrphans(look);
   if (state.record->formed) {
     SplitRanges(look);
@@ -162,6 +163,14 @@ void Planner::UpdatePaces(const Look& look) {
       pace.busy_until = {};
     }
     pace.looks_unowned = IsOrphan(look.state, look.survey, view) ? pace.looks_unowned + 1 : 0;
+  }
+}
+
+void Planner::NoteArrivals(const Look& look) {
+  const std::map<std::string, Instant> earlier = std::exchange(greeted_at_, {});
+  const Instant for_new = look.now + (earlier.empty() ? 0ns : options_.greeting_time);
+  for (const Seat& seat : look.lanes) {
+    greeted_at_[seat.node] = earlier.contains(seat.node) ? earlier.at(seat.node) : for_new;
   }
 }
 
@@ -265,6 +274,7 @@ void Planner::SplitRanges(Look& look) {
 
 void Planner::EvenOut(Look& look) {
   for (const LaneBalancer::Move& move : ChooseMoves(look)) {
+    if (look.now < greeted_at_.at(look.lanes[move.to_lane].node)) continue;
     const RangeView& view = look.chart.ranges[move.item];
     paces_.at(view.id()).moved_at = look.now;
     Give(look, view, look.lanes[move.to_lane],

@@ -57,6 +57,8 @@ class Planner {
     uint64_t seed = 0;
     Duration replace_after = 60s;
     bool fixed_replicas = false;  // Copies move only for repairs and drains.
+    // A node that starts or comes back is given no served range for so long, while clients connect.
+    Duration greeting_time{};
   };
 
   explicit Planner(const Options& options)
@@ -83,6 +85,7 @@ class Planner {
   enum class By : uint8_t { kCount, kRate, kLastingRate };
 
   void UpdatePaces(const Look& look);
+  void NoteArrivals(const Look& look);
   void ObserveStrain(const Look& look);
   void Found(Look& look);
   void AdoptOrphans(Look& look);
@@ -104,7 +107,8 @@ class Planner {
   Repairs repairs_;
   Spreader spreader_;
   std::map<RangeId, Pace> paces_;
-  std::vector<Instant> load_splits_;  // The recent ones, in order.
+  std::map<std::string, Instant> greeted_at_;  // For the nodes that answered at the last look.
+  std::vector<Instant> load_splits_;           // The recent ones, in order.
   Instant loaded_at_ = Instant::min();
   std::optional<Instant> uneven_since_;
 };

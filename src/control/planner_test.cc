@@ -59,6 +59,18 @@ TEST(Planner, RestartedOwnerGetsItsRangesBack) {
   EXPECT_EQ(trial.CountByNode()["c1"], 2);
 }
 
+TEST(Planner, ANodeThatComesBackGetsNoRangesWhileClientsConnect) {
+  Trial trial(3, 1);
+  trial.planner = Planner({.range_size = kRangeSize, .seed = 1, .greeting_time = 2s});
+  trial.silent = {"c1"};
+  trial.Form(6).Run(10s);
+  trial.silent.clear();
+  trial.Run(2s);
+  EXPECT_EQ(trial.CountByNode()["c1"], 0);
+  trial.Run(2 * kLookPause);
+  EXPECT_EQ(trial.CountByNode()["c1"], 2);
+}
+
 TEST(Planner, SilentOwnerKeepsItsRangesUntilItsLeaseEnds) {
   Trial trial(3, 1);
   trial.Form(6).Run(10s);

@@ -22,6 +22,8 @@ constexpr uint64_t kRangeSizeMin = 256 * kKiB;
 constexpr Duration kLeaseTimeoutMin = 2ms;
 constexpr Duration kLeaseTimeoutMax = 60s;
 constexpr Duration kTurnSpacingMax = 2ms;
+// Enough for clients to hear of a new node, and for some hundreds of handshakes.
+constexpr Duration kTlsGreetingTime = 8 * wire::Roster::kPeriod;
 constexpr const char* kTlsDemand =
     "-ERR this port needs TLS, as with redis-cli --tls --cacert FILE\r\n";
 
@@ -45,9 +47,11 @@ class ComputeNode final : public Node {
     WEIR_TRY(membership.status());
     membership_ = *std::move(membership);
     controller_.emplace(self.name, node.access,
-                        control::Planner::Options{.range_size = options_.range_size,
-                                                  .replace_after = options_.replace_after,
-                                                  .fixed_replicas = options_.fixed_replicas},
+                        control::Planner::Options{
+                            .range_size = options_.range_size,
+                            .replace_after = options_.replace_after,
+                            .fixed_replicas = options_.fixed_replicas,
+                            .greeting_time = node.access.credentials.tls ? kTlsGreetingTime : 0ns},
                         *membership_, directory_,
                         [this](bool draining) { tenant_->SetReluctant(draining); });
     loops_.Start();

@@ -35,7 +35,7 @@ class LaneService final : public Service, Claim::Host, lease::Tenant::Lane {
       : lane_{loop, directory, tenant, std::move(options)}, reads_(lane_) {
     tenant.AddLane(loop, *this);
     Offer<wire::Write, wire::Get, wire::Scan, wire::Hold, wire::Release, wire::Pin, wire::Unpin,
-          wire::Renew>(rpc::Audience::kAll);
+          wire::Renew, wire::Ping, wire::Roster>(rpc::Audience::kAll);
     Offer<wire::Take, wire::Split, wire::Report, wire::Regroup, wire::Evict, wire::Join>(
         rpc::Audience::kTrusted);
     lane_.server.Bound<wire::Get, wire::Scan>(loop);
@@ -216,6 +216,12 @@ class LaneService final : public Service, Claim::Host, lease::Tenant::Lane {
       const auto claim = claims_.find(id);
       if (claim != claims_.end()) claim->second.Proceed(committed);
     });
+  }
+
+  void Handle(Asker to, const wire::Ping& /*request*/) { lane_.server.Reply(to, rpc::Done{}); }
+
+  void Handle(Asker to, const wire::Roster& /*request*/) {
+    lane_.server.Reply(to, wire::Roster::Reply{lane_.directory.Roster()});
   }
 
   void Handle(Asker to, const wire::Report& /*request*/) {

@@ -33,6 +33,8 @@ bool Caller::OnFrame(std::string_view frame) {
   std::string_view body = reader.rest();
   if (code != Code::kOk && !Decode(reader.rest(), body)) return false;
   last_heard_ = loop_.now();
+  ++reply_count_;
+  replies_size_ += sizeof(uint32_t) + frame.size();
   if (pending_.Find(id) != nullptr) pending_.Take(id).done(code, body);
   return true;
 }

@@ -19,6 +19,7 @@ namespace weir::rpc {
 class Caller final : Channel::Receiver {
  public:
   using CallId = uint64_t;
+  static constexpr size_t kBulkSize = 64 * kKiB;
 
   Caller(io::Loop& loop, io::Endpoint endpoint) : loop_(loop), endpoint_(std::move(endpoint)) {}
 
@@ -37,7 +38,7 @@ class Caller final : Channel::Receiver {
           }
           done(result);
         });
-    channel_->Send(Request::kType, id, request);
+    if (channel_->Send(Request::kType, id, request) > kBulkSize) last_bulk_sent_ = loop_.now();
     return id;
   }
 
@@ -51,6 +52,16 @@ class Caller final : Channel::Receiver {
   void set_address(std::string address) { endpoint_.address = std::move(address); }
   size_t waiting() const { return pending_.size(); }
   size_t unsent() const { return channel_ ? channel_->stream().unsent() : 0; }
+  // Whether there is a connection, perhaps still being made, and whether it has been made.
+  bool open() const { return channel_.has_value(); }
+  bool connected() const { return channel_ && channel_->stream().ever_connected(); }
+  // Over all connections. The size includes a reply that has partly arrived.
+  uint64_t reply_count() const { return reply_count_; }
+  uint64_t received_size() const {
+    return replies_size_ + (channel_ ? channel_->unused_size() : 0);
+  }
+  // When a call of over kBulkSize was last made.
+  Instant last_bulk_sent() const { return last_bulk_sent_; }
   // When the last reply came.
   Instant last_heard() const { return last_heard_; }
   // Why the last connection ended.
@@ -76,6 +87,9 @@ class Caller final : Channel::Receiver {
   std::optional<Channel> channel_;
   SlotTable<Pending> pending_;
   Instant last_heard_;
+  Instant last_bulk_sent_ = Instant::min();
+  uint64_t reply_count_ = 0;
+  uint64_t replies_size_ = 0;
   absl::Status close_reason_;
   Lifetime lifetime_;
 };

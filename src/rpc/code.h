@@ -27,6 +27,9 @@ enum class Code : uint8_t {
   kLost = 13,       // Made locally: the connection broke.
 };
 
+// Whether the peer sent it.
+inline bool IsReply(Code code) { return code != Code::kUnreachable && code != Code::kLost; }
+
 // The end of a call. The views in it last until the callback returns.
 template <class Reply>
 struct Result {

@@ -32,6 +32,21 @@ class TestLoop final : public io::Loop {
     for (Connection& connection : connections_) connection.broken |= connection.address == address;
   }
 
+  // Holds what the connections that are now open to an address carry one way, as a lost packet
+  // does.
+  enum class Way : uint8_t { kRequests, kReplies };
+  void HoldBack(const std::string& address, Way way, Duration length) {
+    for (Connection& connection : connections_) {
+      if (connection.address != address) continue;
+      connection.ends[static_cast<size_t>(way)].held_until = now() + length;
+    }
+  }
+  size_t ConnectionCount(const std::string& address) const {
+    return std::ranges::count_if(connections_, [&](const Connection& connection) {
+      return connection.address == address && !connection.broken;
+    });
+  }
+
   // False if that did not come about in time.
   [[nodiscard]] bool RunUntil(const std::function<bool()>& done, Duration limit = 30s) {
     const Instant end = now() + limit;
@@ -53,6 +68,7 @@ class TestLoop final : public io::Loop {
     io::Stream::Receiver* receiver = nullptr;
     Buffer output;
     Buffer input;
+    Instant held_until;
     bool paused = false;
     bool has_news = false;
     bool drained = false;
@@ -112,7 +128,7 @@ class TestLoop final : public io::Loop {
     for (const int side : {0, 1}) {
       End& from = connection.ends[side];
       End& to = connection.ends[1 - side];
-      if (!connection.broken && !to.paused && !from.output.empty()) {
+      if (!connection.broken && !to.paused && !from.output.empty() && now() >= from.held_until) {
         to.input.Append(from.output.view());
         from.output.Clear();
         to.has_news = from.drained = true;

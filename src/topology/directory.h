@@ -25,6 +25,16 @@ class Directory {
     return it == addresses_.end() ? "" : it->second;
   }
 
+  void SetRoster(std::vector<RunningNode> nodes) {
+    const std::lock_guard lock(mutex_);
+    roster_ = std::move(nodes);
+  }
+
+  std::vector<RunningNode> Roster() const {
+    const std::lock_guard lock(mutex_);
+    return roster_;
+  }
+
   void Learn(const Route& route) {
     const std::lock_guard lock(mutex_);
     routes_.Learn(route);
@@ -60,6 +70,7 @@ class Directory {
 
   mutable std::mutex mutex_;
   std::map<std::string, std::string> addresses_;
+  std::vector<RunningNode> roster_;
   RouteMap routes_;
   std::set<std::string> memory_nodes_;
 };

@@ -18,6 +18,14 @@ struct Seat {
   bool operator==(const Seat&) const = default;
 };
 
+// A compute node that holds a lease in etcd.
+struct RunningNode {
+  std::string address;
+  uint16_t lane_count = 0;
+  uint64_t run = 0;  // Differs each time that it starts or comes back. Not 0.
+  WEIR_FIELDS(address, lane_count, run)
+};
+
 // What a range covers and where its copies are. The range's log is the authority on this.
 struct Descriptor {
   RangeId id = 0;

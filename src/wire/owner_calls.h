@@ -19,6 +19,8 @@ enum class OwnerCall : uint8_t {
   kPin = 6,
   kUnpin = 7,
   kRenew = 8,
+  kPing = 9,
+  kRoster = 10,
   // From here on: for the planner and operators.
   kTake = 16,
   kSplit = 17,
@@ -201,6 +203,27 @@ struct Renew {
   std::string_view key;
   Fixed64 snapshot;
   WEIR_FIELDS(key, snapshot)
+};
+
+// Answered in the turn in which it is read.
+struct Ping {
+  static constexpr OwnerCall kType = OwnerCall::kPing;
+  using Reply = rpc::Done;
+
+  WEIR_FIELDS()
+};
+
+// The compute nodes that are running, as far as this one has heard.
+struct Roster {
+  static constexpr OwnerCall kType = OwnerCall::kRoster;
+  // How often a client that is in use asks.
+  static constexpr Duration kPeriod = 250ms;
+  struct Reply {
+    std::vector<RunningNode> nodes;
+    WEIR_FIELDS(nodes)
+  };
+
+  WEIR_FIELDS()
 };
 
 // Makes this lane the range's owner, fencing whoever was. A no-op if the lane serves the range

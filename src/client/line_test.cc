@@ -1,0 +1,96 @@
+#include "client/test_cluster.h"
+
+namespace weir::client::test {
+namespace {
+
+using Way = rpc::TestLoop::Way;
+
+struct LineTest : testing::Test, TestCluster {
+  LineTest() : TestCluster(1, {"a"}) {
+    Await(Get("k"));
+    call_counts.clear();
+  }
+
+  void DelayCalls(Duration delay) {
+    script = [this, delay](const Call& call) { After(delay, [call] { call.Serve(); }); };
+  }
+};
+
+TEST_F(LineTest, WritesPassAStuckConnectionOnceAndInOrder) {
+  for (const Way way : {Way::kRequests, Way::kReplies}) {
+    applied.clear();
+    Rows issued;
+    std::vector<const Answer*> answers;
+    loop.HoldBack("a", way, 200ms);
+    for (int i = 0; i < 300; ++i) {
+      const auto& [key, value] = issued.emplace_back("k", std::to_string(i));
+      answers.push_back(&Put(key, value));
+      answers.push_back(&Get("other"));
+      loop.RunFor(1ms);
+    }
+    for (const Answer* answer : answers) {
+      ASSERT_EQ(answer->code, kOk);
+      ASSERT_LT(answer->wait, 25ms);
+    }
+    EXPECT_EQ(applied, issued);
+    EXPECT_EQ(loop.ConnectionCount("a"), 1);
+  }
+  EXPECT_EQ(loop.dial_counts["a"], 3);
+}
+
+TEST_F(LineTest, ASlowOwnerGetsFewPingsAndNothingTwice) {
+  DelayCalls(900ms);
+  EXPECT_EQ(Await(Put("k", "1")), kOk);
+  EXPECT_EQ(call_counts[kWrite], 1);
+  EXPECT_EQ(loop.dial_counts["a"], 1);
+  EXPECT_LT(ping_count, 10);
+}
+
+TEST_F(LineTest, ALaneThatKeepsPausingGetsOneSpareForAWhileAndNothingTwice) {
+  for (int i = 0; i < 20; ++i) {
+    loop.stalled.insert("a");
+    After(100ms, [&] { loop.stalled.clear(); });
+    EXPECT_EQ(Await(Put("k", "1")), kOk);
+    loop.RunFor(100ms);
+  }
+  EXPECT_EQ(call_counts[kWrite], 20);
+  EXPECT_EQ(loop.dial_counts["a"], 2);
+  loop.RunFor(11s);
+  EXPECT_EQ(loop.ConnectionCount("a"), 1);
+}
+
+TEST_F(LineTest, ALaneThatIsLateOnEveryConnectionGetsNothingTwice) {
+  DelayCalls(200ms);
+  ping_delay = 30ms;
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(Await(Put("k", "1")), kOk);
+  EXPECT_EQ(call_counts[kWrite], 10);
+  EXPECT_LE(loop.dial_counts["a"], 2);
+}
+
+TEST(Line, AFarOwnerIsNotPinged) {
+  TestCluster cluster(1, {"a"});
+  cluster.ping_delay = 60ms;
+  cluster.script = [&](const Call& call) { cluster.After(60ms, [call] { call.Serve(); }); };
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(cluster.Await(cluster.Put("k", "1")), kOk);
+  EXPECT_EQ(cluster.ping_count, 0);
+  EXPECT_EQ(cluster.loop.dial_counts["a"], 1);
+}
+
+TEST_F(LineTest, ALargeCallIsGivenTimeToTravel) {
+  loop.HoldBack("a", Way::kRequests, 300ms);
+  EXPECT_EQ(Await(Put("k", std::string(kValueSizeMax, 'v'))), kOk);
+  EXPECT_EQ(loop.dial_counts["a"], 1);
+}
+
+TEST_F(LineTest, ConnectionsThatAllGetStuckAreReplacedRarely) {
+  script = [&](const Call& call) {
+    if (call.type == kWrite) loop.HoldBack("a", Way::kReplies, 1h);
+    call.Serve();
+  };
+  EXPECT_EQ(Await(Put("k", "1")), kUnknown);
+  EXPECT_THAT(loop.dial_counts["a"], testing::AllOf(testing::Gt(5), testing::Le(1 + 5s / 250ms)));
+  EXPECT_EQ(applied.size(), 1);
+}
+
+}  // namespace
+}  // namespace weir::client::test
