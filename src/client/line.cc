@@ -14,8 +14,9 @@ constexpr Duration kWaitForStraggler = 1ms;
 constexpr Duration kRest = 250ms;
 // A large call can keep a healthy connection silent while it travels.
 constexpr Duration kRestAfterBulk = 1s;
-// A spare is kept so long, so that a lane that often pauses is not dialled each time.
-constexpr Duration kSpareLifetime = 10s;
+// After a spare that was not needed.
+constexpr Duration kRestAfterAlarmMin = 500ms;
+constexpr Duration kRestAfterAlarmMax = 16s;
 
 Counter spares("weir_client_spare_connections_total",
                "Second connections opened to an owner that was silent.");
@@ -28,15 +29,15 @@ Line::Line(io::Loop& loop, const io::Endpoint& endpoint, Task on_replaced)
     : loop_(loop),
       on_replaced_(std::move(on_replaced)),
       connections_{{{{loop, endpoint}}, {{loop, endpoint}}}},
-      replace_timer_(loop, [this] { Replace(); }),
-      spare_timer_(loop, [this] { spare_->caller.Reset(); }) {}
+      replace_timer_(loop, [this] { Replace(); }) {}
 
 void Line::Watch(Duration elapsed, Duration owed_for) {
   if (stage_ == Stage::kIdle || !Stuck()) {
+    if (stage_ == Stage::kTryingSpare) DropSpare();
     return Enter(waiting() > 0 && caller().connected() ? Stage::kWaiting : Stage::kIdle);
   }
   stage_length_ += elapsed;
-  if (loop_.now() < std::max(rests_until_, caller().last_bulk_sent() + kRestAfterBulk)) return;
+  if (!MayAct()) return;
   const Duration round_trip = quickest_ * 3 / 2;
   if (stage_ == Stage::kWaiting) {
     if (stage_length_ < std::max({kWaitForAnswer, round_trip, owed_for / 2})) return;
@@ -44,8 +45,7 @@ void Line::Watch(Duration elapsed, Duration owed_for) {
     Ping();
   } else if (stage_ == Stage::kPinged && stage_length_ >= std::max(kWaitForPing, round_trip)) {
     Enter(Stage::kTryingSpare);
-    if (!spare_->caller.open()) spares.Add();
-    spare_timer_.Within(kSpareLifetime);
+    spares.Add();
     // A lane sends all of a turn's answers before it reads more, so by the time that it answers the
     // second of these, it has answered the ping on the other connection if it had that.
     PingSpare(2);
@@ -56,9 +56,21 @@ bool Line::Stuck() const {
   return waiting() > 0 && caller().connected() && caller().received_size() == received_size_;
 }
 
+// A lane that answers late is overloaded or far away, and another connection would not help.
+bool Line::MayAct() const {
+  return last_delay_ <= wire::LaneTotals::kLateAfter && loop_.now() >= rests_until_ &&
+         loop_.now() >= caller().last_bulk_sent() + kRestAfterBulk;
+}
+
+void Line::DropSpare() {
+  spare_->caller.Reset();
+  const bool recurs = loop_.now() < rests_until_ + rest_;
+  rest_ = recurs ? std::min(2 * rest_, kRestAfterAlarmMax) : kRestAfterAlarmMin;
+  rests_until_ = loop_.now() + rest_;
+}
+
 void Line::Enter(Stage stage) {
   stage_ = stage;
-  ++stage_count_;
   stage_length_ = 0ns;
   received_size_ = caller().received_size();
   replace_timer_.Cancel();
@@ -72,10 +84,8 @@ void Line::Ping() {
 
 void Line::PingSpare(int count) {
   if (count == 0) return replace_timer_.After(kWaitForStraggler);
-  Aside(*spare_, wire::Ping{}, [this, count, stage = stage_count_](const auto& result) {
-    if (!rpc::IsReply(result.code)) return;
-    spare_timer_.After(kSpareLifetime);
-    if (stage == stage_count_) PingSpare(count - 1);
+  Aside(*spare_, wire::Ping{}, [this, count](const auto& result) {
+    if (rpc::IsReply(result.code)) PingSpare(count - 1);
   });
 }
 
@@ -85,7 +95,6 @@ void Line::Replace() {
   rests_until_ = loop_.now() + kRest;
   std::swap(main_, spare_);
   Enter(Stage::kIdle);
-  spare_timer_.Cancel();
   spare_->caller.Reset();
   on_replaced_();
 }

@@ -12,7 +12,8 @@ namespace weir::client {
 // A line that waits in silence pings its lane, which answers at once however slow its ranges are.
 // If that brings nothing either, it pings on a spare connection. Only if the spare is answered
 // twice running, and the other still has nothing, does the spare take its place. So a lane that is
-// slow, stopped or out of reach is sent no call twice, and has two of a line's connections at most.
+// slow, stopped or out of reach is sent no call twice. A spare that was not needed is closed, and
+// the next is tried only after a rest, which grows while that keeps happening.
 class Line {
  public:
   // `on_replaced` runs after the old connection's calls have ended as kLost.
@@ -33,7 +34,10 @@ class Line {
     return main_->caller.reply_count() + spare_->caller.reply_count() - aside_reply_count_;
   }
 
-  void OnAnswered(Duration delay) { quickest_ = std::min(quickest_, delay); }
+  void OnAnswered(Duration delay) {
+    quickest_ = std::min(quickest_, delay);
+    last_delay_ = delay;
+  }
   // Called every few milliseconds while anything is in flight. `owed_for` is how long the lane has
   // answered nothing but asides.
   void Watch(Duration elapsed, Duration owed_for);
@@ -58,6 +62,8 @@ class Line {
   }
 
   bool Stuck() const;
+  bool MayAct() const;
+  void DropSpare();
   void Enter(Stage stage);
   void Ping();
   void PingSpare(int count);
@@ -70,14 +76,14 @@ class Line {
   Connection* spare_ = &connections_.back();
   uint64_t aside_reply_count_ = 0;
   Duration quickest_ = 1h;  // Until the first answer, the lane may be at any distance.
+  Duration last_delay_{};
 
   Stage stage_ = Stage::kIdle;
-  uint64_t stage_count_ = 0;
   Duration stage_length_{};
   uint64_t received_size_ = 0;  // When the stage began.
+  Duration rest_{};
   Instant rests_until_;
   io::Timer replace_timer_;
-  io::Timer spare_timer_;
 };
 
 }  // namespace weir::client

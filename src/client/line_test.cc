@@ -46,31 +46,31 @@ TEST_F(LineTest, ASlowOwnerGetsFewPingsAndNothingTwice) {
   EXPECT_LT(ping_count, 10);
 }
 
-TEST_F(LineTest, ALaneThatKeepsPausingGetsOneSpareForAWhileAndNothingTwice) {
-  for (int i = 0; i < 20; ++i) {
+TEST_F(LineTest, ALaneThatKeepsPausingIsDialledRarelyAndGetsNothingTwice) {
+  for (int i = 0; i < 600; ++i) {
     loop.stalled.insert("a");
-    After(100ms, [&] { loop.stalled.clear(); });
-    EXPECT_EQ(Await(Put("k", "1")), kOk);
-    loop.RunFor(100ms);
+    After(30ms, [&] { loop.stalled.clear(); });
+    ASSERT_EQ(Await(Put("k", "1")), kOk);
+    loop.RunFor(70ms);
+    ASSERT_EQ(loop.ConnectionCount("a"), 1);
   }
-  EXPECT_EQ(call_counts[kWrite], 20);
-  EXPECT_EQ(loop.dial_counts["a"], 2);
-  loop.RunFor(11s);
-  EXPECT_EQ(loop.ConnectionCount("a"), 1);
+  EXPECT_EQ(call_counts[kWrite], 600);
+  EXPECT_THAT(loop.dial_counts["a"], testing::AllOf(testing::Gt(1), testing::Lt(10)));
 }
 
-TEST_F(LineTest, ALaneThatIsLateOnEveryConnectionGetsNothingTwice) {
+TEST_F(LineTest, AnOverloadedLaneIsLeftAloneAfterItsFirstLateAnswer) {
   DelayCalls(200ms);
-  ping_delay = 30ms;
-  for (int i = 0; i < 10; ++i) EXPECT_EQ(Await(Put("k", "1")), kOk);
-  EXPECT_EQ(call_counts[kWrite], 10);
-  EXPECT_LE(loop.dial_counts["a"], 2);
+  ping_delay = 200ms;
+  for (int i = 0; i < 50; ++i) EXPECT_EQ(Await(Put("k", "1")), kOk);
+  EXPECT_EQ(call_counts[kWrite], 50);
+  EXPECT_EQ(loop.dial_counts["a"], 2);
+  EXPECT_EQ(ping_count, 2);
 }
 
 TEST(Line, AFarOwnerIsNotPinged) {
   TestCluster cluster(1, {"a"});
-  cluster.ping_delay = 60ms;
-  cluster.script = [&](const Call& call) { cluster.After(60ms, [call] { call.Serve(); }); };
+  cluster.ping_delay = 30ms;
+  cluster.script = [&](const Call& call) { cluster.After(30ms, [call] { call.Serve(); }); };
   for (int i = 0; i < 10; ++i) EXPECT_EQ(cluster.Await(cluster.Put("k", "1")), kOk);
   EXPECT_EQ(cluster.ping_count, 0);
   EXPECT_EQ(cluster.loop.dial_counts["a"], 1);
