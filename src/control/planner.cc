@@ -166,12 +166,14 @@ void Planner::UpdatePaces(const Look& look) {
   }
 }
 
+// Told by having no range, because the node that has just come back may be this planner's own.
 void Planner::NoteArrivals(const Look& look) {
   const std::map<std::string, Instant> earlier = std::exchange(greeted_at_, {});
-  const Instant for_new = look.now + (earlier.empty() ? 0ns : options_.greeting_time);
+  const Instant for_new = look.now + options_.greeting_time;
   for (const Seat& seat : look.lanes) {
     greeted_at_[seat.node] = earlier.contains(seat.node) ? earlier.at(seat.node) : for_new;
   }
+  for (const RangeView& view : look.chart.ranges) greeted_at_.erase(view.route.owner.node);
 }
 
 void Planner::ObserveStrain(const Look& look) {
@@ -274,7 +276,8 @@ void Planner::SplitRanges(Look& look) {
 
 void Planner::EvenOut(Look& look) {
   for (const LaneBalancer::Move& move : ChooseMoves(look)) {
-    if (look.now < greeted_at_.at(look.lanes[move.to_lane].node)) continue;
+    const auto greeted = greeted_at_.find(look.lanes[move.to_lane].node);
+    if (greeted != greeted_at_.end() && look.now < greeted->second) continue;
     const RangeView& view = look.chart.ranges[move.item];
     paces_.at(view.id()).moved_at = look.now;
     Give(look, view, look.lanes[move.to_lane],

@@ -107,7 +107,7 @@ class Planner {
   Repairs repairs_;
   Spreader spreader_;
   std::map<RangeId, Pace> paces_;
-  std::map<std::string, Instant> greeted_at_;  // For the nodes that answered at the last look.
+  std::map<std::string, Instant> greeted_at_;  // For the nodes that answer and have no range.
   std::vector<Instant> load_splits_;           // The recent ones, in order.
   Instant loaded_at_ = Instant::min();
   std::optional<Instant> uneven_since_;

@@ -60,15 +60,19 @@ TEST(Planner, RestartedOwnerGetsItsRangesBack) {
 }
 
 TEST(Planner, ANodeThatComesBackGetsNoRangesWhileClientsConnect) {
-  Trial trial(3, 1);
-  trial.planner = Planner({.range_size = kRangeSize, .seed = 1, .greeting_time = 2s});
-  trial.silent = {"c1"};
-  trial.Form(6).Run(10s);
-  trial.silent.clear();
-  trial.Run(2s);
-  EXPECT_EQ(trial.CountByNode()["c1"], 0);
-  trial.Run(2 * kLookPause);
-  EXPECT_EQ(trial.CountByNode()["c1"], 2);
+  const Planner::Options options{.range_size = kRangeSize, .seed = 1, .greeting_time = 2s};
+  for (const bool is_elected : {false, true}) {
+    Trial trial(3, 1);
+    trial.planner = Planner(options);
+    trial.silent = {"c1"};
+    trial.Form(6).Run(10s);
+    trial.silent.clear();
+    if (is_elected) trial.planner = Planner(options);
+    trial.Run(2s);
+    EXPECT_EQ(trial.CountByNode()["c1"], 0);
+    trial.Run(2 * kLookPause);
+    EXPECT_EQ(trial.CountByNode()["c1"], 2);
+  }
 }
 
 TEST(Planner, SilentOwnerKeepsItsRangesUntilItsLeaseEnds) {
