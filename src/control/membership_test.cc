@@ -79,6 +79,23 @@ TEST_F(MembershipTest, NodesRestoreAWipedEtcdWithoutFoundingAgain) {
   EXPECT_TRUE(State().record->formed);
 }
 
+TEST_F(MembershipTest, TheRosterHasEachRunOfAComputeNode) {
+  Mirror mirror(server.endpoints(), [](const auto& /*news*/) {});
+  mirror.Start();
+  const auto memory = *Membership::Join(Node("m0"));
+  uint64_t last_run = 0;
+  for (int start = 0; start < 2; ++start) {
+    auto compute = *Membership::Join(Node("c0"));
+    ASSERT_TRUE(Eventually([&] { return !mirror.Roster().empty(); }));
+    const RunningNode node = mirror.Roster().front();
+    EXPECT_EQ(node.address, "c0:1");
+    EXPECT_EQ(node.lane_count, 4);
+    EXPECT_NE(std::exchange(last_run, node.run), node.run);
+    compute.reset();
+    ASSERT_TRUE(Eventually([&] { return mirror.Roster().empty(); }));
+  }
+}
+
 TEST_F(MembershipTest, TheMirrorFollowsItsOwnClusterThroughRestarts) {
   std::atomic<int> news_count = 0;
   Mirror mirror(server.endpoints(), [&](const auto& news) { news_count += news.members.size(); });
