@@ -24,42 +24,6 @@ struct Spread : Trial {
     Run(time, [&] { return Key((key += 618'033'989) % kKeyCount); });
   }
 
-  // By memory node, against the mean.
-  std::map<std::string, double> Shares(const std::function<double(const Range&)>& measure) const {
-    std::map<std::string, double> shares;
-    for (const auto& [name, member] : state.members) {
-      if (member.role == Role::kMemory) shares[name] = 0;
-    }
-    double total = 0;
-    for (const auto& [start, range] : ranges) total += measure(range) * kReplicaCount;
-    for (const auto& [start, range] : ranges) {
-      for (const std::string& node : range.route.range.replicas) {
-        shares[node] += measure(range) * shares.size() / total;
-      }
-    }
-    return shares;
-  }
-  std::map<std::string, double> ByteShares() const { return Shares(&Range::bytes); }
-  // Of a uniform load on the keys below `end`.
-  std::map<std::string, double> LoadShares(uint64_t end = kKeyCount) const {
-    return Shares([&](const Range& range) {
-      const Bounds bounds = range.route.range.bounds.Intersect({"", Key(end - 1)});
-      return bounds.empty() ? 0 : std::stod(bounds.end) - std::stod("0" + bounds.start);
-    });
-  }
-
-  double MeanLinks() const {
-    std::set<std::pair<std::string, uint32_t>> lanes;
-    std::set<std::tuple<std::string, uint32_t, std::string>> links;
-    for (const auto& [start, range] : ranges) {
-      const Seat& owner = range.route.owner;
-      lanes.emplace(owner.node, owner.lane);
-      for (const auto& node : range.route.range.replicas)
-        links.emplace(owner.node, owner.lane, node);
-    }
-    return static_cast<double>(links.size()) / lanes.size();
-  }
-
   size_t CopiesDuring(const std::function<void()>& run) {
     const size_t before = copy_count;
     run();

@@ -18,6 +18,7 @@ struct TestCluster {
     uint64_t operations = 0;
     uint64_t bytes = 0;
     std::vector<std::string> recent_keys;
+    std::string learner;
   };
 
   TestCluster(int compute_count, uint32_t lanes, int memory_count = 3) {
@@ -102,7 +103,7 @@ struct TestCluster {
       std::vector<std::string> caught_up = range.route.range.replicas;
       std::erase_if(caught_up, [&](const std::string& node) { return lagging.contains(node); });
       reply.ranges.push_back({range.route, true, caught_up, range.operations, 0,
-                              keys.size() < 8 ? "" : keys[keys.size() / 2]});
+                              keys.size() < 8 ? "" : keys[keys.size() / 2], range.learner});
     }
     return reply;
   }

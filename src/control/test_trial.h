@@ -3,6 +3,7 @@
 // A planner at work on the pretend cluster.
 
 #include <functional>
+#include <numeric>
 
 #include "control/test_cluster.h"
 
@@ -55,6 +56,47 @@ struct Trial : TestCluster {
       heaviest = std::max(heaviest, share);
     }
     return heaviest;
+  }
+
+  // By memory node, against the mean.
+  std::map<std::string, double> Shares(const std::function<double(const Range&)>& measure) const {
+    std::map<std::string, double> shares;
+    for (const auto& [name, member] : state.members) {
+      if (member.role == Role::kMemory) shares[name] = 0;
+    }
+    double total = 0;
+    for (const auto& [start, range] : ranges) total += measure(range) * kReplicaCount;
+    for (const auto& [start, range] : ranges) {
+      for (const std::string& node : range.route.range.replicas) {
+        shares[node] += measure(range) * shares.size() / total;
+      }
+    }
+    return shares;
+  }
+  std::map<std::string, double> ByteShares() const { return Shares(&Range::bytes); }
+  // Of a uniform load on the keys below `end`.
+  std::map<std::string, double> LoadShares(uint64_t end = kKeyCount) const {
+    return Shares([&](const Range& range) {
+      const Bounds bounds = range.route.range.bounds.Intersect({"", Key(end - 1)});
+      return bounds.empty() ? 0 : std::stod(bounds.end) - std::stod("0" + bounds.start);
+    });
+  }
+
+  // Of each lane that has a range.
+  std::vector<double> LinkCounts() const {
+    std::map<std::pair<std::string, uint32_t>, std::set<std::string>> links;
+    for (const auto& [start, range] : ranges) {
+      const auto& [descriptor, epoch, owner] = range.route;
+      links[{owner.node, owner.lane}].insert(descriptor.replicas.begin(),
+                                             descriptor.replicas.end());
+    }
+    std::vector<double> counts;
+    for (const auto& [lane, nodes] : links) counts.push_back(nodes.size());
+    return counts;
+  }
+  double MeanLinks() const {
+    const std::vector<double> counts = LinkCounts();
+    return std::reduce(counts.begin(), counts.end()) / counts.size();
   }
 
   Planner planner{{.range_size = kRangeSize, .seed = 1}};
