@@ -75,4 +75,4 @@ No second of the ten minutes had its worst write under 50 ms. On 10 and 20 nodes
 hosts decide the result. The lookups' p99 was 370 to 500 ms wherever data outgrew memory, while scans, which read the same disks through threads, stayed near 50.
 That fits a full queue of cold lookups, 8,192 deep at some 25,000 a second, on the node that serves the most. I did not confirm it. Two things to try: refuse a cold lookup
 early while another replica has not been asked, and let the planner choose which replica a range reads from. After faults a node also reached 11 to 23 memory nodes,
-against 7 to 18 without, and copies over 32 MiB do not follow their owners.
+against 7 to 18 without; [placing-copies.md](placing-copies.md#links-that-last) has what was done about that.

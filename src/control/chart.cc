@@ -6,6 +6,7 @@ namespace weir::control {
 namespace {
 
 using Views = std::map<RangeId, RangeView>;
+using Copy = decltype(RangeView::replicas)::value_type;
 
 // A replica may know the newest epoch and still lag in its bounds, so the two are merged apart.
 RangeView& Hear(Views& views, const Route& route) {
@@ -76,6 +77,18 @@ Views Gather(const ClusterState& state, const Survey& survey) {
   return views;
 }
 
+const Copy* LargestCopy(const RangeView& view) {
+  const Copy* largest = nullptr;
+  for (const Copy& copy : view.replicas) {
+    const wire::ReplicaSummary& replica = *copy.second;
+    if ((largest == nullptr || replica.bytes > largest->second->bytes) &&
+        replica.standing == wire::Standing::kVoter && replica.route.range.bounds == view.bounds()) {
+      largest = &copy;
+    }
+  }
+  return largest;
+}
+
 }  // namespace
 
 std::vector<std::string> RangeView::CaughtUp() const {
@@ -90,19 +103,13 @@ std::vector<std::string> RangeView::CaughtUp() const {
 }
 
 std::string RangeView::LargestReplica() const {
-  std::string largest;
-  for (const auto& [node, replica] : replicas) {
-    if (replica->standing != wire::Standing::kVoter || replica->route.range.bounds != bounds()) {
-      continue;
-    }
-    if (largest.empty() || replica->bytes > replicas.at(largest)->bytes) largest = node;
-  }
-  return largest;
+  const Copy* largest = LargestCopy(*this);
+  return largest == nullptr ? "" : largest->first;
 }
 
 uint64_t RangeView::bytes() const {
-  const std::string node = LargestReplica();
-  return node.empty() ? 0 : replicas.at(node)->bytes;
+  const Copy* largest = LargestCopy(*this);
+  return largest == nullptr ? 0 : largest->second->bytes;
 }
 
 Chart Chart::Draw(const ClusterState& state, const Survey& survey) {

@@ -1,28 +1,35 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <algorithm>
+#include <vector>
 
-#include <string_view>
+#include "wire/owner_calls.h"
 
 namespace weir::control {
 
-// How many of one lane's ranges each memory node holds. A lane sends one batch a turn to each node
-// that holds any, so the fewer those are, the larger its batches. The names outlive it.
+// How many of one lane's ranges each memory node holds, by a number that the user gives the node.
+// A lane sends one batch a turn to each node that holds any, so the fewer those are, the larger its
+// batches.
 class Links {
  public:
-  void Add(std::string_view node, int count = 1) {
+  // No owner or copy moves for the sake of fewer.
+  static constexpr int kWanted = 2 * wire::kReplicaCount;
+
+  void Add(size_t node, int count = 1) {
+    if (node >= counts_.size()) counts_.resize(node + 1);
+    count_ -= counts_[node] != 0;
     counts_[node] += count;
-    if (To(node) == 0) counts_.erase(node);
+    count_ += counts_[node] != 0;
   }
 
-  size_t count() const { return counts_.size(); }
-  int To(std::string_view node) const {
-    const auto it = counts_.find(node);
-    return it == counts_.end() ? 0 : it->second;
-  }
+  int count() const { return count_; }
+  int To(size_t node) const { return node < counts_.size() ? counts_[node] : 0; }
+  // How many links are unwanted, with so many more.
+  int Excess(int more = 0) const { return std::max(count_ + more - kWanted, 0); }
 
  private:
-  absl::flat_hash_map<std::string_view, int> counts_;
+  std::vector<int> counts_;
+  int count_ = 0;
 };
 
 }  // namespace weir::control

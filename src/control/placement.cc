@@ -22,7 +22,8 @@ Placement::Placement(const ClusterState& state, const Survey& survey) : state_(s
     if (inventory == nullptr) continue;
     const auto failed = [](const wire::ReplicaSummary& copy) { return !copy.failure.empty(); };
     indexes_[name] = nodes_.size();
-    nodes_.push_back({.name = name,
+    nodes_.push_back({.number = nodes_.size(),
+                      .name = name,
                       .zone = member.zone,
                       .draining = state.IsDraining(name),
                       .ailing = std::ranges::any_of(inventory->replicas, failed),
@@ -55,7 +56,7 @@ void Placement::Bear(Node& node, const RangeView& view, int sign) {
   const Burden burden = BurdenOf(view);
   node.burden.bytes += sign * burden.bytes;
   node.burden.load += sign * burden.load;
-  links_[LaneOf(view)].Add(node.name, sign);
+  links_[LaneOf(view)].Add(node.number, sign);
 }
 
 void Placement::Count(const RangeView& view, std::string_view name, int sign) {
@@ -88,8 +89,8 @@ std::string Placement::Choose(const RangeView& view, const std::vector<std::stri
     const bool lacks = copy == view.replicas.end();
     const double fill = node.Fill(bytes, 1);
     if (lacks ? fill > 1 : !copy->second->failure.empty()) continue;
-    const double weight =
-        burden.Rate(node.burden) - (burden.bytes > 0 && links.To(name) > 0 ? kLinkAllowance : 0);
+    const double weight = burden.Rate(node.burden) -
+                          (burden.bytes > 0 && links.To(node.number) > 0 ? kLinkAllowance : 0);
     const std::tuple rank(view.served == nullptr || view.served->learner != name,
                           zones.count(node.zone), node.ailing, lacks, fill > kRoomyFillMax, weight,
                           fill, name);

@@ -1,9 +1,14 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "control/chart.h"
 #include "control/links.h"
 
 namespace weir::control {
+
+using Lane = std::pair<std::string_view, uint32_t>;
+inline Lane LaneOf(const RangeView& view) { return {view.route.owner.node, view.route.owner.lane}; }
 
 // What a copy adds to its node, or what a node bears, where 1 is a node's fair share.
 struct Burden {
@@ -25,6 +30,7 @@ class Placement {
     // The share in use of its disk limit or of its room for copies, whichever is larger.
     double Fill(uint64_t more_bytes = 0, size_t more_count = 0) const;
 
+    size_t number = 0;  // For Links.
     std::string_view name;
     std::string_view zone;
     bool draining = false;
@@ -62,10 +68,6 @@ class Placement {
   static constexpr double kRoomyFillMax = 0.75;
 
  private:
-  using Lane = std::pair<std::string_view, uint32_t>;
-  static Lane LaneOf(const RangeView& view) {
-    return {view.route.owner.node, view.route.owner.lane};
-  }
   void Count(const RangeView& view, std::string_view name, int sign);
   void Bear(Node& node, const RangeView& view, int sign);
 

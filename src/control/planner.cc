@@ -29,8 +29,6 @@ constexpr Duration kLoadSplitMemory = 10min;
 // A range that was split this lately may be split again, so its copies stay where they are.
 constexpr Duration kSplittingTime = 500ms;
 
-// Copies follow an owner only after this time, in which a fail-over or a move may well be undone.
-constexpr Duration kOwnerSettlingTime = 15s;
 // The upper part of an ascending range is cheap to move while it is this young, and holds a quarter
 // of a full range or these bytes.
 constexpr Duration kNewTailTime = 3s;
@@ -40,8 +38,13 @@ constexpr uint64_t kNewTailBytes = 64 * kMiB;
 // load: to be made at once, and to be made at all, once that has lasted.
 constexpr double kUrgentSlack = 0.4;
 constexpr double kLastingSlack = 0.15;
+// In place of the lasting slack, where a move may cost links.
+constexpr double kWideSlack = 0.2;
 constexpr Duration kLastingTime = 2s;
 constexpr Duration kTimeBetweenMoves = 5s;
+constexpr Duration kTimeBetweenLinkCuts = 1s;
+// A range with under this share of the mean rate is not moved for its links, which carry little.
+constexpr double kColdShare = 0.1;
 // A pause in the load shorter than this does not undo the balance by load.
 constexpr Duration kIdleTime = 5s;
 
@@ -65,6 +68,19 @@ bool IsOrphan(const ClusterState& state, const Survey& survey, const RangeView& 
   const LaneAnswer* owner = survey.FindLane(view.route.owner);
   return owner == nullptr || owner->reply || owner->refused ||
          !state.leases.contains(owner->seat.node);
+}
+
+// Of the moves by calmer rates, those off a lane that the present rates would relieve too.
+std::vector<LaneBalancer::Move> Seconded(const Chart& chart,
+                                         const std::vector<LaneBalancer::Move>& present,
+                                         std::vector<LaneBalancer::Move> calmer) {
+  const auto source = [&](const LaneBalancer::Move& move) -> const Seat& {
+    return chart.ranges[move.item].route.owner;
+  };
+  std::erase_if(calmer, [&](const LaneBalancer::Move& move) {
+    return std::ranges::count(present, source(move), source) == 0;
+  });
+  return calmer;
 }
 
 void UpdateMap(const ClusterState& state, const Chart& chart, Plan& plan) {
@@ -210,7 +226,7 @@ void Planner::AdoptOrphans(Look& look) {
     // Clients still look for the range where it was, so a restarted owner gets it back.
     std::optional<size_t> lane = look.LaneOf(view.route.owner);
     if (!lane || look.IsClosed(view.route.owner)) {
-      balancer->Add(lane.emplace(balancer->Lightest()), {.load = 1}, /*movable=*/false);
+      balancer->Add(lane.emplace(balancer->Lightest()), {.load = 1}, {}, /*movable=*/false);
     }
     Give(look, view, look.lanes[*lane], "nobody serves it");
   }
@@ -275,13 +291,19 @@ void Planner::SplitRanges(Look& look) {
 }
 
 void Planner::EvenOut(Look& look) {
-  for (const LaneBalancer::Move& move : ChooseMoves(look)) {
+  std::vector<LaneBalancer::Move> moves = ChooseMoves(look);
+  std::string_view reason = "to even out the lanes";
+  if (moves.empty()) {
+    moves = CutLinks(look);
+    reason = "to keep lanes on few memory nodes";
+  }
+  for (const LaneBalancer::Move& move : moves) {
     const auto greeted = greeted_at_.find(look.lanes[move.to_lane].node);
     if (greeted != greeted_at_.end() && look.now < greeted->second) continue;
     const RangeView& view = look.chart.ranges[move.item];
     paces_.at(view.id()).moved_at = look.now;
     Give(look, view, look.lanes[move.to_lane],
-         look.IsClosed(view.route.owner) ? "to drain its node" : "to even out the lanes");
+         look.IsClosed(view.route.owner) ? "to drain its node" : reason);
   }
 }
 
@@ -301,23 +323,48 @@ std::vector<LaneBalancer::Move> Planner::ChooseMoves(const Look& look) {
   }
   loaded_at_ = look.now;
   const double fair_load = traffic_.total_rate() / look.open_lane_count;
+  const bool links_matter = balancer.LinksMatter();
   auto moves = LaneBalancer(balancer).Even(kUrgentSlack * fair_load, urgent_count_max);
+  if (!moves.empty() && links_matter) {
+    // A lane that stalls for a moment looks light.
+    moves = Seconded(look.chart, moves,
+                     Weigh(look, By::kHigherRate).Even(kUrgentSlack * fair_load, urgent_count_max));
+  }
   if (!moves.empty()) return moves;
-  moves = std::move(balancer).Even(kLastingSlack * fair_load, count_max);
+  const double slack = (links_matter ? kWideSlack : kLastingSlack) * fair_load;
+  moves = std::move(balancer).Even(slack, count_max);
+  if (moves.empty()) return {};
   // Among many lanes, some pair is always that far apart for a moment.
-  if (moves.empty() || Weigh(look, By::kLastingRate).Even(kLastingSlack * fair_load, 1).empty())
-    return {};
+  auto lasting = Weigh(look, By::kLastingRate).Even(slack, count_max);
+  if (lasting.empty()) return {};
   uneven_since_ = uneven_since.value_or(look.now);
   if (look.now < *uneven_since_ + kLastingTime) return {};
-  return moves;
+  return links_matter ? Seconded(look.chart, moves, std::move(lasting)) : moves;
 }
 
-LaneBalancer Planner::Weigh(const Look& look, By by) const {
+// An idle cluster stays still: links cost it nothing, and the next load may need other owners.
+std::vector<LaneBalancer::Move> Planner::CutLinks(const Look& look) {
+  if (traffic_.idle() || look.now < links_cut_at_ + kTimeBetweenLinkCuts) return {};
+  links_cut_at_ = look.now;
+  const double fair_load = traffic_.total_rate() / look.open_lane_count;
+  const double rate_min = kColdShare * traffic_.total_rate() / look.chart.ranges.size();
+  const auto may_move = [&](const RangeView& view) {
+    return view.IsWhole() && !spreader_.IsMoving(view.id()) &&
+           traffic_.rate(view.id()) > rate_min && !traffic_.Ascends(view.id()) &&
+           look.now >= paces_.at(view.id()).reshaped_at + kTimeBetweenMoves;
+  };
+  return Weigh(look, By::kLastingRate, may_move)
+      .CutLinks(kWideSlack * fair_load, std::max<size_t>(2, look.chart.ranges.size() / 64));
+}
+
+LaneBalancer Planner::Weigh(const Look& look, By by,
+                            const std::function<bool(const RangeView&)>& may_move) const {
   LaneBalancer balancer;
   const double fair_load = by == By::kCount ? 0 : traffic_.total_rate() / look.open_lane_count;
   for (const Seat& seat : look.lanes) {
-    balancer.AddLane(seat.node, look.IsClosed(seat),
-                     {strain_.strained(seat), strain_.handicap(seat) * fair_load});
+    balancer.AddLane(
+        seat.node, look.IsClosed(seat),
+        {strain_.strained(seat), strain_.handicap(seat) * fair_load, strain_.swamped(seat)});
   }
   for (size_t i = 0; i < look.chart.ranges.size(); ++i) {
     const RangeView& view = look.chart.ranges[i];
@@ -333,9 +380,13 @@ LaneBalancer Planner::Weigh(const Look& look, By by) const {
                                       (view.served->learner.empty() &&
                                        look.now >= pace.moved_at + kTimeBetweenMoves &&
                                        !look.state.IsPinned(view.bounds())));
-    const double rate =
-        by == By::kRate ? traffic_.rate(view.id()) : traffic_.lasting_rate(view.id());
-    balancer.Add(*lane, {i, 1 + (by == By::kCount ? 0 : rate), replicas}, movable);
+    const double lasting_rate = traffic_.lasting_rate(view.id());
+    double rate = by == By::kLastingRate ? lasting_rate : traffic_.rate(view.id());
+    // Just after a split, the lasting rate is still that of the whole.
+    if (by == By::kHigherRate && look.now >= pace.reshaped_at + kSplittingTime)
+      rate = std::max(rate, lasting_rate);
+    balancer.Add(*lane, {i, 1 + (by == By::kCount ? 0 : rate)}, replicas,
+                 movable && (!may_move || may_move(view)));
   }
   return balancer;
 }
@@ -370,8 +421,7 @@ std::vector<Spreader::Candidate> Planner::FreeToSpread(const Look& look) const {
     if (!is_new_tail && (age < kSplittingTime || !look.plan.takes.empty())) continue;
     const bool has_laggard = view.CaughtUp().size() < kReplicaCount;
     if (has_laggard && traffic_.idle()) continue;
-    candidates.push_back(
-        {&view, is_new_tail, look.now >= pace.owned_since + kOwnerSettlingTime, has_laggard});
+    candidates.push_back({&view, is_new_tail, look.now - pace.owned_since, has_laggard});
   }
   return candidates;
 }

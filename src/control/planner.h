@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <random>
 
 #include "control/balance.h"
@@ -47,7 +48,7 @@ struct Plan {
 // Each Decide() is one look at the cluster. It draws a Chart from the nodes' answers, and then:
 //   1. gives the ranges that no lane serves an owner, where leases have not;
 //   2. splits those that are too large or too hot, and joins those that stay small (Joins);
-//   3. evens out the lanes, by Traffic and Strain (LaneBalancer);
+//   3. evens out the lanes, by Traffic and Strain, and keeps their Links few (LaneBalancer);
 //   4. replaces copies that are lost (Repairs), and evens out the memory nodes (Spreader);
 //   5. brings the range map in etcd up to date.
 class Planner {
@@ -82,7 +83,7 @@ class Planner {
     int looks_unowned = 0;
   };
   struct Look;
-  enum class By : uint8_t { kCount, kRate, kLastingRate };
+  enum class By : uint8_t { kCount, kRate, kLastingRate, kHigherRate };
 
   void UpdatePaces(const Look& look);
   void NoteArrivals(const Look& look);
@@ -94,9 +95,12 @@ class Planner {
   bool IsHot(const Look& look, const RangeView& view) const;
   void EvenOut(Look& look);
   std::vector<LaneBalancer::Move> ChooseMoves(const Look& look);
+  std::vector<LaneBalancer::Move> CutLinks(const Look& look);
   void PlaceCopies(Look& look);
   std::vector<Spreader::Candidate> FreeToSpread(const Look& look) const;
-  LaneBalancer Weigh(const Look& look, By by) const;
+  // Only ranges for which `may_move` holds, if it is given, are movable.
+  LaneBalancer Weigh(const Look& look, By by,
+                     const std::function<bool(const RangeView&)>& may_move = nullptr) const;
   void Give(Look& look, const RangeView& view, const Seat& seat, std::string_view reason);
 
   Options options_;
@@ -110,6 +114,7 @@ class Planner {
   std::map<std::string, Instant> greeted_at_;  // For the nodes that answer and have no range.
   std::vector<Instant> load_splits_;           // The recent ones, in order.
   Instant loaded_at_ = Instant::min();
+  Instant links_cut_at_ = Instant::min();
   std::optional<Instant> uneven_since_;
 };
 

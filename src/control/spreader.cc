@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <functional>
+#include <set>
 
 #include "base/lists.h"
 
@@ -27,14 +28,26 @@ constexpr Duration kLastingTime = 2s;
 // clear drop counts at once.
 constexpr Seconds kLoadSettlingTime = 8s;
 constexpr double kDropFactor = 0.65;
+// A lane is stalled if this share of its ranges have between these shares of their lasting rates.
+constexpr double kStalledRangesMin = 0.75;
+constexpr double kStalledShareMin = 0.1;
+constexpr double kStalledShareMax = 0.9;
 
 // A node that is fuller than this sheds copies, to nodes that stay emptier by the margin.
 constexpr double kCrowdedFill = 0.85;
 constexpr double kFillMargin = 0.1;
 
-// A lane with more links than this has its small ranges gathered on the nodes that it uses most.
-constexpr size_t kLinksWanted = 2 * kReplicaCount;
+// A lane with too many links has its copies gathered on the nodes that it uses most. They follow an
+// owner only after a time in which a fail-over or a move may well be undone.
+constexpr Duration kOwnerSettlingTime = 15s;
+// Larger copies wait longer, and go only while there is under one move for so many nodes.
 constexpr uint64_t kCheapBytesMax = 32 * kMiB;
+constexpr Duration kDearSettlingTime = 1min;
+constexpr size_t kNodesPerDearMove = 16;
+constexpr Duration kTimeBetweenDearSearches = 2s;
+// Nor do they go with under this share of the usual load for their size: an idle link costs
+// nothing.
+constexpr double kDearLoadShareMin = 0.5;
 
 // A new copy stays for this long. Small ones would otherwise follow every swing of the large.
 constexpr Duration kCooldown = 10s;
@@ -42,6 +55,24 @@ constexpr Duration kCooldown = 10s;
 // A move is called off after this time, and a second for each of these bytes.
 constexpr Duration kMovePatience = 30s;
 constexpr uint64_t kMoveBytesPerSecondMin = kMiB;
+
+// Those of whose ranges most, and over two, have slowed down without falling idle. That says
+// more about their machines than about the load.
+std::set<Lane> StalledLanes(const Chart& chart, const Traffic& traffic) {
+  absl::flat_hash_map<Lane, std::pair<size_t, size_t>> counts;
+  for (const RangeView& view : chart.ranges) {
+    const double rate = traffic.rate(view.id());
+    const double usual = traffic.lasting_rate(view.id());
+    auto& [count, slow_count] = counts[LaneOf(view)];
+    ++count;
+    slow_count += rate < kStalledShareMax * usual && rate > kStalledShareMin * usual;
+  }
+  std::set<Lane> stalled;
+  for (const auto& [lane, count] : counts) {
+    if (count.second > 2 && count.second >= kStalledRangesMin * count.first) stalled.insert(lane);
+  }
+  return stalled;
+}
 
 }  // namespace
 
@@ -51,7 +82,7 @@ class Spreader::Search {
   struct Range {
     const RangeView* view = nullptr;
     bool is_new_tail = false;
-    bool has_settled_owner = false;
+    Duration owned_for{};
     bool has_laggard = false;
     uint64_t bytes = 0;
     Burden burden;
@@ -74,10 +105,10 @@ class Spreader::Search {
   Search(Spreader& spreader, Instant now, Placement& placement,
          const std::vector<Candidate>& candidates)
       : spreader_(spreader), now_(now), placement_(placement) {
-    for (const auto& [view, is_new_tail, has_settled_owner, has_laggard] : candidates) {
+    for (const auto& [view, is_new_tail, owned_for, has_laggard] : candidates) {
       Range range{view,
                   is_new_tail,
-                  has_settled_owner,
+                  owned_for,
                   has_laggard,
                   view->bytes(),
                   placement.BurdenOf(*view),
@@ -132,15 +163,15 @@ class Spreader::Search {
 
   // Both nodes stay so near their shares that this leaves nothing to even out.
   void CutLinks() {
-    Make(Find(
-        [](const Range& range, const Node& from) {
-          return range.has_settled_owner && range.links->count() > kLinksWanted &&
-                 range.bytes <= kCheapBytesMax && StaysNearShare(range, from, -1);
-        },
-        [](const Range& range, const Node& from, const Node& to) {
-          return StaysNearShare(range, from, -1) && StaysNearShare(range, to, 1) &&
-                 range.links->To(to.name) >= range.links->To(from.name);
-        }));
+    seeks_dear_ = now_ >= spreader_.next_dear_search_;
+    if (seeks_dear_) spreader_.next_dear_search_ = now_ + kTimeBetweenDearSearches;
+    const auto may_leave = [this](const Range& range, const Node& from) {
+      return range.links->Excess() > 0 && MayFollowOwner(range) && StaysNearShare(range, from, -1);
+    };
+    Make(Find(may_leave, [=](const Range& range, const Node& from, const Node& to) {
+      return range.links->To(to.number) >= range.links->To(from.number) &&
+             StaysNearShare(range, to, 1) && may_leave(range, from);
+    }));
   }
 
   // A copy waits for its best node. If it took any that is free, its owner would soon use them all.
@@ -162,6 +193,13 @@ class Spreader::Search {
   }
 
  private:
+  bool MayFollowOwner(const Range& range) const {
+    if (range.bytes <= kCheapBytesMax) return range.owned_for >= kOwnerSettlingTime;
+    return seeks_dear_ && range.owned_for >= kDearSettlingTime &&
+           range.burden.load >= kDearLoadShareMin * range.burden.bytes &&
+           spreader_.moves_.size() * kNodesPerDearMove < targets_.size();
+  }
+
   // How many of the range's other nodes are in the zone of `node`.
   static size_t ZoneMates(const Range& range, const Node& leaver, const Node& node) {
     return std::ranges::count_if(range.nodes, [&](const Node* other) {
@@ -194,7 +232,7 @@ class Spreader::Search {
   static std::tuple<int, int, double> Rank(const Range& range, const Node& from, const Node& to) {
     if (range.is_new_tail) return {0, 0, from.burden.bytes - to.burden.bytes};
     return {2 * StaysNearShare(range, to, 1) + StaysNearShare(range, from, -1),
-            range.links->To(to.name) - range.links->To(from.name),
+            range.links->To(to.number) - range.links->To(from.number),
             Gain(range, from.burden, to.burden)};
   }
 
@@ -241,6 +279,7 @@ class Spreader::Search {
   Placement& placement_;
   std::vector<Range> ranges_;
   std::vector<const Node*> targets_;
+  bool seeks_dear_ = false;
 };
 
 Placement Spreader::Review(Instant now, const ClusterState& state, const Survey& survey,
@@ -285,9 +324,17 @@ void Spreader::WeighRanges(Instant now, const Chart& chart, const Traffic& traff
   if (!traffic.idle()) {
     const auto earlier = std::exchange(loads_, {});
     const double kept = std::exp(-Seconds(now - weighed_at_) / kLoadSettlingTime);
+    // Among few nodes, a lane that stalls lightens them all alike.
+    const std::set<Lane> stalled = std::ssize(placement.nodes()) > Links::kWanted
+                                       ? StalledLanes(chart, traffic)
+                                       : std::set<Lane>();
     double lasting = 0;  // The upper part of a split starts from what the whole had.
     for (const RangeView& view : chart.ranges) {
       if (const auto it = earlier.find(view.id()); it != earlier.end()) lasting = it->second;
+      if (stalled.contains(LaneOf(view)) && earlier.contains(view.id())) {
+        loads_[view.id()] = lasting;
+        continue;
+      }
       const double share = traffic.rate(view.id()) / traffic.total_rate();
       // An ascending load moves on by itself, and the other ranges must not flee from it.
       const double staying = traffic.Ascends(view.id()) ? 0 : share;

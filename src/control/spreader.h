@@ -15,7 +15,7 @@ class Spreader {
     const RangeView* view = nullptr;
     // It is about to take an ascending load, so it goes to the emptiest nodes while that is cheap.
     bool is_new_tail = false;
-    bool has_settled_owner = false;
+    Duration owned_for{};  // By its present lane.
     // It goes only from a node that is swamped. Such a node could otherwise never be relieved,
     // because its own copies are the ones that lag.
     bool has_laggard = false;
@@ -61,6 +61,7 @@ class Spreader {
   // Shares of all load. They stay while the cluster idles, so that a pause moves nothing.
   std::map<RangeId, double> loads_;
   Instant weighed_at_;
+  Instant next_dear_search_;  // For large copies that should follow their owners.
   std::optional<Instant> uneven_since_;
 };
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "control/test_trial.h"
+#include "control/test_hosts.h"
 
 namespace weir::control {
 namespace {
@@ -193,6 +193,90 @@ TEST(Spreader, ThousandsOfRangesEndOnFewLinksAlsoAfterAFailOver) {
   }
   trial.Run(10s);
   EXPECT_LT(trial.MeanLinks(), 10);
+}
+
+// Six lanes, each with six large ranges on four memory nodes of a ring.
+struct Homes : Spread {
+  Homes() : Spread(6, 1, 12) {
+    Fill(36, kRangeSize * 3 / 4);
+    int index = 0;
+    for (auto& [start, range] : ranges) {
+      const int lane = index++ / 6;
+      Give(start, {fmt::format("c{}", lane)});
+      range.route.range.replicas.clear();
+      for (const int place : {0, 1, 2 + index % 2})
+        range.route.range.replicas.push_back(fmt::format("m{}", (2 * lane + place) % 12));
+    }
+    RunUniform(10s);
+  }
+  std::string Start(int index) const { return std::next(ranges.begin(), index)->first; }
+};
+
+TEST(Links, AReturningNodeGetsBackTheRangesThatShareItsMemoryNodes) {
+  Homes trial;
+  trial.silent = {"c0"};
+  for (int i = 0; i < 6; ++i) trial.Give(trial.Start(i), {fmt::format("c{}", 1 + i % 5)});
+  trial.RunUniform(10s);
+  trial.silent.clear();
+  trial.RunUniform(10s);
+  EXPECT_LE(trial.WorstLinks(), Links::kWanted);
+  EXPECT_GE(trial.CountByNode()["c0"], 5);
+  EXPECT_EQ(trial.copy_count, 0);
+}
+
+TEST(Links, OwnersAreExchangedAtEqualLoads) {
+  Homes trial;
+  trial.Give(trial.Start(0), {"c3"});
+  trial.Give(trial.Start(18), {"c0"});
+  trial.RunUniform(10s);
+  EXPECT_EQ(trial.WorstLinks(), 4);
+  EXPECT_EQ(trial.take_count, 2);
+  EXPECT_EQ(trial.copy_count, 0);
+}
+
+TEST(Links, LargeCopiesFollowOwnersThatMustStayOneAtATimeAndThenRest) {
+  Spread trial(4, 1, 12);
+  trial.Fill(96, kRangeSize * 3 / 4).RunUniform(20s);
+  for (const auto& [start, range] : trial.ranges) trial.state.pins[start] = range.route.owner.node;
+  const std::string last = trial.ranges.rbegin()->first;
+  // To a lane that it does not suit.
+  for (int lane = 0; lane < 4; ++lane) {
+    trial.Give(last, {fmt::format("c{}", lane)});
+    if (trial.WorstLinks() > Links::kWanted) break;
+  }
+  ASSERT_GT(trial.WorstLinks(), Links::kWanted);
+  EXPECT_EQ(trial.CopiesDuring([&] { trial.RunUniform(35s); }), 0);
+  for (const Instant end = trial.now + 45s; trial.now < end;)
+    EXPECT_LE(trial.CopiesDuring([&] { trial.RunUniform(kLookPause); }), 1);
+  EXPECT_LE(trial.WorstLinks(), Links::kWanted);
+  EXPECT_THAT(trial.ByteShares(), AllNear(0.15));
+  EXPECT_EQ(trial.CopiesDuring([&] { trial.RunUniform(15s); }), 0);
+}
+
+TEST(Links, ALaneThatStallsForAMomentMovesNothing) {
+  Homes trial;
+  for (const Instant end = trial.now + 2s; trial.now < end; trial.Look()) {
+    for (const auto& [start, range] : trial.ranges)
+      trial.Use(start, range.route.owner.node == "c2" ? 800 : 2800);
+  }
+  trial.RunUniform(15s);
+  EXPECT_EQ(trial.take_count, 0);
+  EXPECT_EQ(trial.copy_count, 0);
+}
+
+// The benchmark History has twice the nodes, and more seeds.
+TEST(Links, StayFewThroughAHistoryOfUnequalMachinesAndFaults) {
+  Hosts hosts(10, /*seed=*/1);
+  hosts.Load(1min);
+  for (const char* node : {"m7", "c7", "c3"}) hosts.Interrupt(node, 15s);
+  hosts.Serve(30s);
+  hosts.Tally();
+  hosts.Serve(1min);
+  const Hosts::Figures figures = hosts.Tally();
+  EXPECT_LT(figures.mean_links, 6.8);
+  EXPECT_LT(figures.moves_a_minute, 20);
+  EXPECT_LT(figures.unserved_percent, 0.5);
+  EXPECT_LT(figures.fullest_memory, 1.2);
 }
 
 }  // namespace

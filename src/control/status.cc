@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "base/lists.h"
 #include "control/chart.h"
 #include "control/placement.h"
@@ -45,6 +47,7 @@ class Doctor {
     status_.healthy =
         status_.record.formed && chart.gaps.empty() && outages_.empty() && weaknesses_.empty();
     for (NodeStatus& node : status_.nodes) node.ranges = range_counts_[node.member.name];
+    CountLinks();
     std::ranges::sort(status_.nodes, {}, NumericOrder);
     return std::move(status_);
   }
@@ -134,6 +137,19 @@ class Doctor {
       ExplainUnserved(view);
     }
     status_.ranges.push_back(std::move(range));
+  }
+
+  void CountLinks() {
+    std::map<std::string, std::map<uint32_t, std::set<std::string>>> links;
+    for (const RangeStatus& range : status_.ranges) {
+      const auto& [descriptor, epoch, owner] = range.route;
+      if (!range.serving) continue;
+      links[owner.node][owner.lane].insert(descriptor.replicas.begin(), descriptor.replicas.end());
+    }
+    for (NodeStatus& node : status_.nodes) {
+      for (const auto& [lane, nodes] : links[node.member.name])
+        node.links = std::max(node.links, nodes.size());
+    }
   }
 
   // A member that is not caught up.

@@ -26,6 +26,7 @@ struct NodeStatus {
   bool up = false;  // It answered, on every lane.
   bool draining = false;
   size_t ranges = 0;           // That it serves, or holds a replica of.
+  size_t links = 0;            // The most memory nodes that one of its lanes writes to.
   std::optional<Rates> rates;  // Of a compute node that has answered twice.
   // Memory nodes only.
   uint64_t pool_bytes_used = 0;

@@ -24,6 +24,8 @@ json NodeJson(const NodeStatus& node) {
                   {"full", node.full},
                   {"debt_bytes", node.debt_bytes},
                   {"memtables", node.memtables}});
+  } else {
+    value["links"] = node.links;
   }
   if (const std::optional<Rates>& rates = node.rates) {
     value.update({{"writes_per_s", rates->writes},

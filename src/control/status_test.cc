@@ -43,6 +43,17 @@ TEST_F(StatusTest, Healthy) {
   EXPECT_EQ(Text().find('\xff'), std::string::npos);
 }
 
+TEST_F(StatusTest, CountsTheLinksOfANodesWidestLane) {
+  const auto links = [&](int node) {
+    return nlohmann::json::parse(FormatJson(Status()))["nodes"][node]["links"];
+  };
+  At("z").route.range.replicas = {"m1", "m2", "m3"};
+  EXPECT_EQ(links(0), 4);
+  EXPECT_EQ(links(1), 0);
+  Give(At("z").route.range.bounds.start, {"c0", 1});
+  EXPECT_EQ(links(0), 3);
+}
+
 TEST_F(StatusTest, ANodeThatHoldsNothingMayBeDown) {
   silent = {"m3", "c1"};
   EXPECT_TRUE(Status().healthy);

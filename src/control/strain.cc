@@ -18,8 +18,13 @@ constexpr double kToleratedMs = 3;
 constexpr double kHandicapPerSecond = 0.05;
 constexpr double kHandicapMax = 0.6;
 constexpr Seconds kFadingTime = 3min;
+constexpr Seconds kSwampingTime = 4s;
 
 }  // namespace
+
+bool Strain::swamped(const Seat& seat) const {
+  return lanes_.at({seat.node, seat.lane}).saturated_for >= kSwampingTime;
+}
 
 void Strain::Observe(Instant now, const Survey& survey,
                      absl::FunctionRef<bool(const Seat&)> is_busy) {
@@ -46,6 +51,8 @@ void Strain::Observe(Instant now, const Survey& survey,
     lane.handicap =
         lane.strained ? std::min(lane.handicap + kHandicapPerSecond * elapsed.count(), kHandicapMax)
                       : lane.handicap * std::exp(-elapsed / kFadingTime);
+    lane.saturated_for =
+        lane.handicap >= kHandicapMax && lane.strained ? lane.saturated_for + elapsed : 0s;
   }
 }
 

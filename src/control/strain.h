@@ -15,11 +15,13 @@ class Strain {
   // Only lanes for which `is_busy` holds can be strained.
   void Observe(Instant now, const Survey& survey, absl::FunctionRef<bool(const Seat&)> is_busy);
 
-  // These two require a lane that answered the last survey.
+  // These three require a lane that answered the last survey.
   bool strained(const Seat& seat) const { return lanes_.at({seat.node, seat.lane}).strained; }
   // How much less than a fair load it should get, as a share of that. It grows while the lane is
   // strained, and fades over minutes.
   double handicap(const Seat& seat) const { return lanes_.at({seat.node, seat.lane}).handicap; }
+  // Whether it stays strained though its handicap can grow no more.
+  bool swamped(const Seat& seat) const;
 
  private:
   struct Lane {
@@ -27,6 +29,7 @@ class Strain {
     double excess_ms = 0;  // Over `least`, smoothed.
     bool strained = false;
     double handicap = 0;
+    std::chrono::duration<double> saturated_for{};
   };
 
   std::map<std::pair<std::string, uint32_t>, Lane> lanes_;

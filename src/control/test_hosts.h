@@ -165,7 +165,8 @@ class Hosts : public Trial {
       const std::string learner = newcomer == regroup.call.replicas.end() ? "" : *newcomer;
       uint64_t& filled = filled_[regroup.call.range];
       if (std::exchange(range.learner, learner) != learner) filled = 0;
-      if ((filled += kCopyBytesPerLook) < range.bytes) return true;
+      filled += kCopyBytesPerLook;
+      if (filled < range.bytes) return true;
       range.learner.clear();
       return false;
     });
@@ -176,9 +177,8 @@ class Hosts : public Trial {
       return std::ranges::max(shares | std::views::values);
     };
     ++look_count_;
-    const std::vector<double> links = LinkCounts();
-    sums_.mean_links += std::reduce(links.begin(), links.end()) / links.size();
-    sums_.worst_links += std::ranges::max(links);
+    sums_.mean_links += MeanLinks();
+    sums_.worst_links += WorstLinks();
     sums_.busiest_memory += most(Shares(ShareOf));
     sums_.fullest_memory += most(ByteShares());
   }

@@ -91,9 +91,11 @@ struct Trial : TestCluster {
                                              descriptor.replicas.end());
     }
     std::vector<double> counts;
+    counts.reserve(links.size());
     for (const auto& [lane, nodes] : links) counts.push_back(nodes.size());
     return counts;
   }
+  double WorstLinks() const { return std::ranges::max(LinkCounts()); }
   double MeanLinks() const {
     const std::vector<double> counts = LinkCounts();
     return std::reduce(counts.begin(), counts.end()) / counts.size();
