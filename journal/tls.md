@@ -50,7 +50,7 @@ all the first ones, and 4 to 27 finished within the 2 s. With newcomers in a que
 
 Sessions are never resumed. That would save the signatures, but not the key exchange, and would keep an old certificate in force.
 
-## Fail-overs, and what is still too slow
+## Fail-overs and returns
 
 `benchmarks/failover.py --targets compute both --means kill freeze --trials 1`, with and without `--tls`, three times each. Worst write, in ms:
 
@@ -62,8 +62,23 @@ Sessions are never resumed. That would save the signatures, but not the key exch
 
 A fail-over mostly uses connections that exist. A range that moves to a node that has just started needs new ones to the replicas
 and from the clients. We guessed that those queued for the two threads, and tried eight (ef08bdc). It helped the returns
-little and the fail-overs were worse, so it was taken out. A new node connects to the memory nodes when it starts, so what remains is probably the clients
-connecting to it, all at once. Telling them of a new node before it gets ranges is the next thing to try.
+little and the fail-overs were worse, so it was taken out.
+
+The cause was the clients, connecting all at once. At the same 60,000 writes/s, a return's worst write had a median of 27 ms with one client and 109 with eight.
+So a client in use now asks four times a second which nodes are running, and connects to those that have started or come back. Under TLS the planner
+gives such a node nothing for 2 s. Connecting to every listed lane would be simpler, but a client of one key would then hold a connection to each.
+
+With eight clients, `--tls --targets compute --means kill freeze --trials 2 --rate 60000 --keys 300000` ran twice each, alternately, at load averages of 46 to 77:
+
+| | Before | After |
+| --- | --- | --- |
+| Returns: each run's median and worst, ms | 105, 164; 97, 109 | 24, 40; 24, 30 |
+| Returns over 50 ms | 8 of 8 | 0 of 8 |
+| Kills and freezes: each run's worst, ms | 63, 50 | 61, 42 |
+| Until the load is even again, s | 0.8 | 3 |
+
+At a load of 100, one return in eight took 56 ms. The first version waited only for a node that the planner had seen missing. In one run the node that
+returned was the planner, and writes waited up to 262 ms. A newcomer is now told by having no range.
 
 ## Mistakes
 
