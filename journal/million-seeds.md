@@ -127,3 +127,9 @@ scripted test in `src/sim/scenario_test.cc` that fails without it.
 
 The pool was not short of flushes, where I looked first: nothing was left to flush. Log that is kept for peers is dropped above 70%,
 and puts are paced from 65%. So while a peer is really away, a pool can still rest between the two.
+
+## A snapshot that expired early
+
+With those fixes, one of the 200,000 seeds from 7000001 on failed: 7150412 told a client that an open snapshot had expired. A split
+had overtaken a read on its way to a replica, and taken the pin to the upper part. The replica judged the position before the keys,
+and now judges the keys first. The seed then runs as before up to that read, and passes.

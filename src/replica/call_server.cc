@@ -218,13 +218,17 @@ void CallServer::Handle(ReplyTo to, const wire::Grant& request, Replica& replica
 }
 
 std::optional<Position> CallServer::PrepareRead(ReplyTo to, const wire::ReadPoint& point,
-                                                Replica& replica) {
+                                                Replica& replica, const Bounds* interval) {
   Contents& contents = *replica.contents();
   if (contents.applied() < point.commit) replica.Absorb({.commit = point.commit});
   const Position at = point.at == 0 ? store::kNewest : point.at;
   if (replica.standing() != wire::Standing::kVoter || !replica.Honours(point.ticket) ||
       contents.applied() < std::max(point.commit, point.at)) {
     server_.Fail(to, Code::kRetry, "the replica has not caught up");
+  } else if (interval != nullptr &&
+             interval->Intersect(contents.state().range.bounds) != *interval) {
+    // Before the position is judged: a split takes the pins along with the keys.
+    server_.Fail(to, Code::kElsewhere);
   } else if (!contents.tree().Readable(at)) {
     server_.Fail(to, Code::kExpired, "the position is no longer kept");
   } else {
@@ -295,12 +299,9 @@ void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replic
 void CallServer::Handle(ReplyTo to, const wire::ReadRows& request, Replica& replica) {
   loop_.CountRequest();
   if (request.interval.empty() || request.limit == 0) return server_.Fail(to, Code::kInvalid);
-  const std::optional<Position> at = PrepareRead(to, request.point, replica);
+  const std::optional<Position> at = PrepareRead(to, request.point, replica, &request.interval);
   if (!at) return;
   Contents& contents = *replica.contents();
-  if (request.interval.Intersect(contents.state().range.bounds) != request.interval) {
-    return server_.Fail(to, Code::kElsewhere);
-  }
   const auto reply = [](const store::Page& page) {
     return wire::ReadRows::Reply{page.rows.view(), page.rest};
   };

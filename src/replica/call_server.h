@@ -50,7 +50,7 @@ class CallServer {
   wire::Room Grant(Replica& replica, const wire::Grant& request);
   // The position to read at; nothing if the request was refused.
   std::optional<Position> PrepareRead(rpc::ReplyTo to, const wire::ReadPoint& point,
-                                      Replica& replica);
+                                      Replica& replica, const Bounds* interval = nullptr);
   // Runs `read` off the loop, and answers with what `reply` makes of its result.
   template <class Read, class MakeReply>
   void ReadFromDisk(rpc::ReplyTo to, Read read, MakeReply reply);

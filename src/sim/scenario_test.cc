@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "client/router.h"
+#include "owner/replicator.h"
 #include "replica/replica.h"
 #include "rpc/caller.h"
 #include "sim/nodes.h"
@@ -66,6 +67,16 @@ class Scene {
       lane_.Reset();  // The node may have restarted.
       lane_.Call(request, [&](const auto& result) {
         if (result.ok()) answer = result.reply;
+        answered = true;
+      });
+    });
+  }
+
+  rpc::Code AskMemory(size_t index, const wire::ReadRows& request) {
+    rpc::Caller caller(loop_, {memory(index).name(), io::Service::kReplica});
+    return *Await<rpc::Code>([&](auto& answer, bool& answered) {
+      caller.Call(request, [&](const auto& result) {
+        answer = result.code;
         answered = true;
       });
     });
@@ -190,6 +201,20 @@ TEST_F(Scenario, OneLostDiskInAPowerCutClosesNothingThoughOtherNodesStaySilent) 
   scene.StartCompute();
   EXPECT_TRUE(scene.Call(wire::Take{scene.first.range, scene.first.epoch}));
   EXPECT_EQ(scene.Get("x"), "kept");
+}
+
+// The upper part may have a pin there, so the reader must not hear that its snapshot has expired.
+TEST_F(Scenario, AReadThatASplitHasOvertakenIsSentElsewhereHoweverOld) {
+  Scene scene(3);
+  wire::ReadPoint point;
+  scene.compute().set_watch([&](uint32_t /*lane*/, const owner::Replicator& log) {
+    if (point.at == 0) point = {log.followers().front().ticket(), log.commit(), log.commit()};
+  });
+  scene.Put("x", "1");
+  ASSERT_TRUE(scene.Call(wire::Split{"m"}));
+  scene.Pass(5s);
+  EXPECT_EQ(scene.AskMemory(0, {point, {"a", "b"}, /*limit=*/1}), rpc::Code::kExpired);
+  EXPECT_EQ(scene.AskMemory(0, {point, {"x", "y"}, /*limit=*/1}), rpc::Code::kElsewhere);
 }
 
 // Each take-over leaves a segment with nothing but its start record.
