@@ -13,6 +13,8 @@ constexpr Duration kRetryPeriod = 2ms;
 constexpr size_t kImportCountMax = 4;
 constexpr size_t kPacedImportCountMax = 2;
 constexpr size_t kUngatedBytesMax = 2 * kMiB;
+// A byte of log is written to the journal, and again by a flush.
+constexpr size_t kLogCost = 2;
 constexpr std::string_view kMalformedCheckpoint = "the source's checkpoint is malformed";
 
 Counter imports("weir_replica_imports_total", "Checkpoints copied from a peer");
@@ -82,11 +84,20 @@ void CatchUp::FetchLog() {
         if (!added.ok()) return Finish(Code::kDamaged, std::string(added.message()));
         chasing_ = chasing_ && reply.more;
         ungated_bytes_ += reply.records.size();
-        // Only the journal holds it back, as it must gain on the owner's writes.
         if (!sync_.paced || ungated_bytes_ < kUngatedBytesMax) return FetchLog();
-        ungated_bytes_ = 0;
-        next_step_.AfterJournal(Resume([this] { FetchLog(); }));
+        FetchLogAfterPaying(std::exchange(ungated_bytes_, 0));
       });
+}
+
+// The log from a checkpoint to the target is a fixed amount that the source keeps, so it is paced
+// like the files. Only the journal holds any other back, as it must gain on the owner's writes.
+void CatchUp::FetchLogAfterPaying(size_t bytes) {
+  Task step = Resume([this] { FetchLog(); });
+  if (chasing_ && replica_.contents()->end() < sync_.target) {
+    next_step_.AfterBytes(kLogCost * bytes, std::move(step));
+  } else {
+    next_step_.AfterJournal(std::move(step));
+  }
 }
 
 void CatchUp::FetchLogAfter(Duration delay) {

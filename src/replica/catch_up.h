@@ -33,6 +33,7 @@ class CatchUp {
 
   void FetchLog();
   void FetchLogAfter(Duration delay);
+  void FetchLogAfterPaying(size_t bytes);
   void FetchCheckpoint();
   bool Fits(const log::RangeState& state, uint64_t bytes);
   void FetchPiece();

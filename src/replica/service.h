@@ -32,7 +32,7 @@ struct Options {
   // How long the scrub takes to read all files once.
   Duration scrub_period = 24h;
   // For all copies and repairs together that no quorum waits for.
-  uint64_t copy_bytes_per_second = 200 * kMiB;
+  uint64_t copy_bytes_per_second = 128 * kMiB;
 };
 
 // All that a memory node's logic gets from outside. It must outlive the service.

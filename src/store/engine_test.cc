@@ -1,4 +1,5 @@
 #include "store/engine.h"
+#include "io/recycling_disk.h"
 
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
@@ -265,6 +266,23 @@ TEST_F(EngineTest, TheScrubReadsTheDiskAndGoesOnAfterARestart) {
   }
   EXPECT_EQ(bytes, rig_.engine->disk_bytes());
   EXPECT_EQ(CounterValue("scrub_passes"), passes + 1);
+}
+
+TEST_F(EngineTest, AnImportOverwritesSpareFiles) {
+  const auto tree = SaveOne(rig_);
+  io::MemoryDisk inner;
+  io::RecyclingDisk disk(inner);
+  disk.SetKeeping(true);
+  HeldExecutor background;
+  std::vector<Engine::Recovered> none;
+  const auto engine = Engine::Open(disk, *rig_.arena, background, kSmall, none).value();
+  ASSERT_TRUE(Copy(*rig_.engine, *tree->Files(), *engine).ok());
+  background.RunAll();
+  ASSERT_GT(disk.spare_bytes(), 0);
+
+  const auto copy = Copy(*rig_.engine, *tree->Files(), *engine).value();
+  EXPECT_EQ(disk.spare_bytes(), 0);
+  EXPECT_EQ(ScanAll(*engine->OpenTree(copy, 1)).value(), ScanAll(*tree).value());
 }
 
 TEST_F(EngineTest, ASecondImportCopiesOnlyNewFiles) {

@@ -66,13 +66,16 @@ class FileImport final : public Import {
 
  private:
   absl::Status Store(std::string_view bytes) {
-    if (!partial_) partial_ = std::make_unique<StoredFile>(folder_);
+    const FileRef& ref = refs_[files_.size()];
+    if (!partial_) {
+      partial_ = std::make_unique<StoredFile>(folder_);
+      partial_->Expect(ref.size());
+    }
     io::SectorBuffer buffer(bytes.size());
     CopyBytes(bytes, buffer.data());
     WEIR_TRY(partial_->Append(buffer.view()));
     imported_bytes.Add(bytes.size());
 
-    const FileRef& ref = refs_[files_.size()];
     if (partial_->size() < ref.size()) return absl::OkStatus();
     WEIR_TRY(partial_->Finish());
     absl::StatusOr<FilePtr> file = SortedFile::Open(partial_, ref);
