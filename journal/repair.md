@@ -54,7 +54,7 @@ A memory node was killed under load, wiped and started again, with 4 million key
 | The same, following the source's log | 17.2 | 2.7 | 48 | 4.1 |
 
 The large range did not converge because a copy stopped at the owner's old target. The owner then chose a source at random,
-and the other peer had not kept the log. The pace of 200 MiB/s was the first guess, and no other was tried.
+and the other peer had not kept the log. These runs had a pace of 200 MiB/s, which was [lowered later](sharing-the-disk.md#while-copies-are-replaced).
 
 ## Restart
 

@@ -164,6 +164,37 @@ the rest is the kernel's cost for each commit. So commits that are slow anyway a
 - That copying and checksumming between writes needed a pipeline. They take 0.15 ms a MiB.
 - That a sync made 6 ms slower would show the old gate's fault in 20 s. Both builds held 150,000; the old one only wrote a fifth less, and ran up debt.
 
+## While copies are replaced
+
+At 350,000 writes/s a memory node's failure made writes wait over 50 ms. I logged every disk call, journal commit, late write and change of set in
+`benchmarks/failover.py --keys 1000000 --means kill --targets memory both --trials 2 --compute-lanes 3`, alone. With the files in memory
+a memory node's failure cost 22 ms at worst, so the disk is the cause. The late writes came at three times:
+
+| When | What they waited for | Remedy |
+| --- | --- | --- |
+| While the copies are made | Commits of 20 to 50 ms, with the device writing about 1,100 MB/s where it had 550. Half of the copied bytes were log, which no pace covered and which is written twice. | The log behind a checkpoint counts twice against the pace, which falls from 200 to 128 MiB/s. Copied files overwrite spares. |
+| When the node returns | Commits of 30 to 90 ms, while it discards 200 to 500 MB of journal and about 300 of stale copies in a second | A removal rests between its steps for eight times their length, up to 10 ms. The stale copies still go on several threads at once. |
+| When a compute node fails too, or returns | No slow commit. The longest take-over needs 13 to 32 ms, and the oldest write is often sent again 10 ms after that. | None |
+
+I had suspected the moment with four members, and stalled lanes. Neither stood out. Pacing the log at its plain size was tried first: two runs had 41 and 57 ms
+for a memory node, and still wrote over 1,000 MB/s. A restarted member's log is not paced, since at a pace below the write rate it would never catch up.
+
+Worst writes in ms, alone, the two sides in turn. The failures are from four runs of the traced build, the rest from seven of `benchmarks/rebalance.py --scenarios changes`.
+The remedies were measured only together.
+
+| | Before: median, worst, trials over 50 | After |
+| --- | --- | --- |
+| No fault | 25, 50, 1 of 16 | 31, 68, 1 of 16 |
+| A memory node is killed | 60, 204, 7 of 8 | 42, 60, 1 of 8 |
+| One of each | 72, 176, 7 of 8 | 57, 94, 8 of 8 |
+| The nodes return | 52, 310, 9 of 16 | 46, 129, 5 of 16 |
+| A memory node is added | 48, 91, 3 of 7 | 50, 99, 4 of 7 |
+| A memory node is drained | 62, 79, 7 of 7 | **82, 286**, 6 of 7 |
+| Seconds from a memory node's kill to three copies | 2.8 to 3.7 | 4.3 to 4.5 |
+
+The medians of the rows with 16 trials are those of the runs' medians. The drain got no better, and its worst write is higher, which is not explained.
+In its two worst runs the load generator itself stalled for 132 and 183 ms. The other five had 0 to 1,249 late writes, against 1 to 28,475 before.
+
 ## What is left
 
 Fewer bytes. Values left in the journal would remove the flush's copy, a third of the total. Journalling on only
