@@ -184,13 +184,13 @@ The remedies were measured only together.
 
 | | Before: median, worst, trials over 50 | After |
 | --- | --- | --- |
-| No fault | 25, 50, 1 of 16 | 31, 68, 1 of 16 |
+| No fault | 24, 50, 1 of 16 | 31, 68, 1 of 16 |
 | A memory node is killed | 60, 204, 7 of 8 | 42, 60, 1 of 8 |
 | One of each | 72, 176, 7 of 8 | 57, 94, 8 of 8 |
 | The nodes return | 52, 310, 9 of 16 | 46, 129, 5 of 16 |
 | A memory node is added | 48, 91, 3 of 7 | 50, 99, 4 of 7 |
 | A memory node is drained | 62, 79, 7 of 7 | **82, 286**, 6 of 7 |
-| Seconds from a memory node's kill to three copies | 2.8 to 3.7 | 4.3 to 4.5 |
+| Seconds from a memory node's kill to three copies, median of each run | 2.8 to 3.7 | 4.3 to 4.5 |
 
 The medians of the rows with 16 trials are those of the runs' medians. The drain got no better, and its worst write is higher, which is not explained.
 In its two worst runs the load generator itself stalled for 132 and 183 ms. The other five had 0 to 1,249 late writes, against 1 to 28,475 before.
