@@ -52,7 +52,7 @@ expected those to be a gain. They were a loss. Random reads, 64 at a time, two r
 
 The count of reads matters and their size hardly does, which also made it cheap to grow blocks [for a smaller index](index-size.md).
 
-## What is left
+## More lookups than the disk can read
 
 At 100,000 uniform lookups a second the disk gave about 63,000 reads. The rest queued for a second, and 8% of the writes were
-refused, for an overloaded owner, though none took over 90 ms. Lookups beyond the disk's means are not yet shed early enough to spare writes.
+refused. [Writes beside a flood of cold lookups](cold-floods.md) takes that up.

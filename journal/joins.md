@@ -94,19 +94,12 @@ if some copy has the range's first key by a later join, or has applied more of t
 for every joined range and for no other. The search buries nothing, as a node that `recover --accept-loss` gave up may hold a join
 that was undone.
 
-Waiting for all nodes, or all but two, would not depend on time. But a compute node never forgets a memory node, so three retired
-ones would let one lost disk and one restart close a range.
+The first version (a57f1aa) went on after 0.5 s, whoever had answered. Waiting for all had been rejected because a compute node never forgets a memory
+node, so retired ones would close ranges. But that made an answer depend on a clock: with the range's three new nodes down, the scripted run read the old value again.
+Retiring a node ends with `weir node lost`, which compute nodes hear of, so those are now left out, and all of the rest but one must answer. What has
+committed is on two nodes, so one of them is heard. The price is paid only with four nodes in trouble at once: the range waits for one of the two silent ones, or for an operator.
 
-## The pause
-
-64 emptied ranges were joined into the last range of a ledger that took 300,000 writes/s. That took about a second after the five that the
-planner waits. The worst write of those seconds waited 6 ms under `--ack memory`, against 3 otherwise. Under `--ack disk` it waited 31 ms, and
-up to 60 in seconds with no join. One run each.
-
-## Not closed
-
-A stale log is still adopted if, on top of those three faults, the taker's routes are stale and no node that holds the keys answers
-within 0.5 s. Members of the basis must answer, so a cluster of three is safe once the wiped node has been refilled. The sweep still lets a
+A compute node that has never heard of the nodes that hold the keys, neither from etcd nor from any route, cannot ask them. The sweep still lets a
 larger cluster lose no second disk while a stale copy is about.
 
 Each joined range leaves a tombstone of a few hundred bytes on its three nodes for ever, and a range's history keeps 16 bytes for each

@@ -57,6 +57,7 @@ Controller::~Controller() { thread_.Stop(); }
 void Controller::Learn(const ClusterState& news) {
   for (const auto& [name, member] : news.members) {
     directory_.SetAddress(name, member.lost ? "" : member.address);
+    directory_.SetLost(name, member.lost);
     if (member.role == Role::kMemory) directory_.AddMemoryNode(name);
   }
   for (const auto& [id, route] : news.routes) directory_.Learn(route);

@@ -1,6 +1,7 @@
 #include "owner/search.h"
 
 #include "base/counter.h"
+#include "base/lists.h"
 
 namespace weir::owner {
 namespace {
@@ -12,17 +13,16 @@ Counter searches("weir_owner_searches_total",
 
 }  // namespace
 
-Search::Search(Lane& lane, const std::vector<std::string>& required, Visit visit, Done done)
-    : required_(required.begin(), required.end()),
+Search::Search(Lane& lane, std::vector<std::string> required, Visit visit, Done done)
+    : required_(std::move(required)),
       awaited_(lane.directory.MemoryNodes()),
       visit_(std::move(visit)),
       done_(std::move(done)),
-      patience_(lane.loop, [this] {
-        awaited_ = required_;
-        if (awaited_.empty()) End(/*complete=*/true);
-      }) {
+      patience_(lane.loop, [this] { EndIfDue(); }) {
   searches.Add();
-  awaited_.insert(required.begin(), required.end());
+  std::erase_if(awaited_, [&](const std::string& node) { return lane.directory.IsLost(node); });
+  awaited_.insert(required_.begin(), required_.end());
+  unheard_ = awaited_;
   patience_.After(kPatience);
   for (const std::string& node : awaited_) {
     lane.PeerNamed(node).AskInventory(
@@ -31,16 +31,19 @@ Search::Search(Lane& lane, const std::vector<std::string>& required, Visit visit
 }
 
 void Search::OnAnswer(const std::string& node, const rpc::Result<wire::Inventory::Reply>& result) {
-  if (required_.erase(node) > 0 && !result.ok()) return End(/*complete=*/false);
   for (const wire::ReplicaSummary& copy : result.reply.replicas) visit_(node, copy);
   awaited_.erase(node);
-  if (awaited_.empty()) End(/*complete=*/true);
+  if (result.ok()) unheard_.erase(node);
+  EndIfDue();
 }
 
-void Search::End(bool complete) {
+void Search::EndIfDue() {
+  const auto awaited = [&](const std::string& node) { return awaited_.contains(node); };
+  if (patience_.armed() ? !awaited_.empty() : std::ranges::any_of(required_, awaited)) return;
   lifetime_.Renew();
   patience_.Cancel();
-  std::exchange(done_, nullptr)(complete);
+  if (unheard_.size() == 1 && !Has(required_, *unheard_.begin())) unheard_.clear();
+  std::exchange(done_, nullptr)(std::move(unheard_));
 }
 
 }  // namespace weir::owner

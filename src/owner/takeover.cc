@@ -246,8 +246,11 @@ void Takeover::SearchIfSuspect(const Names& basis) {
       if (!Has(nodes_, node)) nodes_.push_back(node);
     }
   };
-  search_.emplace(lane_, basis, visit, [this, basis](bool complete) {
-    if (!complete) return RetrySoon("a replica stopped answering");
+  search_.emplace(lane_, basis, visit, [this, basis](const std::set<std::string>& missing) {
+    if (!missing.empty()) {
+      return RetrySoon(fmt::format("a replica has lost data, and no answer comes from {}",
+                                   fmt::join(missing, ", ")));
+    }
     if (!heir_on_.empty()) return RetrySoon(heir_on_ + " holds the range that it was joined to");
     if (!Supports(basis, basis)) return RetrySoon("another node holds a later log");
     Recheck(basis);

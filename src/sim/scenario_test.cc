@@ -148,8 +148,9 @@ class Scenario : public testing::Test {
 
 // Node 0 is away while `leave` takes the key "x" from the range's copies on the first set. The
 // other two then lose their tombstones, and a compute node that knows no better is asked to take
-// the range.
-void ExpectNoRevival(Scene& scene, const Route& route, const std::function<void()>& leave) {
+// the range. The nodes in `silent` are down until it has tried.
+void ExpectNoRevival(Scene& scene, const Route& route, const std::function<void()>& leave,
+                     const std::vector<size_t>& silent = {}) {
   scene.Put("x", "old");
   scene.Pass(1s);
   MemoryNode::Disks backup = scene.memory(1).CopyDisks();
@@ -163,9 +164,11 @@ void ExpectNoRevival(Scene& scene, const Route& route, const std::function<void(
   scene.compute().Kill();
   scene.RestartOn(1, std::move(backup));
   scene.memory(0).Start();
+  for (const size_t index : silent) scene.memory(index).Kill();
   scene.StartCompute();
   const std::optional<Route> served = scene.Call(wire::Take{route.range, route.epoch});
   EXPECT_FALSE(served && served->range.replicas == kFirstSet);
+  for (const size_t index : silent) scene.memory(index).Start();
   EXPECT_EQ(scene.Get("x"), "new");
 }
 
@@ -189,7 +192,13 @@ TEST_F(Scenario, AMovedRangeDoesNotReturnWhenItsTombstonesAreLost) {
   ExpectNoRevival(scene, scene.first, [&] { scene.MoveToSecondSet(scene.first.range.id); });
 }
 
-TEST_F(Scenario, OneLostDiskInAPowerCutClosesNothingThoughOtherNodesStaySilent) {
+TEST_F(Scenario, AMovedRangeDoesNotReturnWhileItsNewNodesAreSilent) {
+  Scene scene(6);
+  ExpectNoRevival(scene, scene.first, [&] { scene.MoveToSecondSet(scene.first.range.id); },
+                  {3, 4, 5});
+}
+
+TEST_F(Scenario, OneLostDiskInAPowerCutClosesNothingOnceAllNodesButOneAreBackOrLost) {
   Scene scene(6);
   scene.Put("x", "kept");
   scene.Pass(1s);
@@ -198,7 +207,10 @@ TEST_F(Scenario, OneLostDiskInAPowerCutClosesNothingThoughOtherNodesStaySilent) 
   scene.memory(0).Start();
   scene.memory(1).Start();
   scene.RestartOn(2, scene.memory(2).EmptyDisks());
+  scene.memory(3).Start();
   scene.StartCompute();
+  EXPECT_FALSE(scene.Call(wire::Take{scene.first.range, scene.first.epoch}));
+  scene.compute().directory()->SetLost("memory-4", true);
   EXPECT_TRUE(scene.Call(wire::Take{scene.first.range, scene.first.epoch}));
   EXPECT_EQ(scene.Get("x"), "kept");
 }

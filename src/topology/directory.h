@@ -53,6 +53,18 @@ class Directory {
     return memory_nodes_;
   }
 
+  // Whether an operator has declared it gone for good.
+  void SetLost(const std::string& node, bool lost) {
+    const std::lock_guard lock(mutex_);
+    lost_.erase(node);
+    if (lost) lost_.insert(node);
+  }
+
+  bool IsLost(const std::string& node) const {
+    const std::lock_guard lock(mutex_);
+    return lost_.contains(node);
+  }
+
   std::optional<Route> Find(std::string_view key) const {
     const std::lock_guard lock(mutex_);
     return Copy(routes_.Find(key));
@@ -73,6 +85,7 @@ class Directory {
   std::vector<RunningNode> roster_;
   RouteMap routes_;
   std::set<std::string> memory_nodes_;
+  std::set<std::string> lost_;
 };
 
 }  // namespace weir
