@@ -10,10 +10,7 @@ import pytest
 from cluster import wait_until
 from patience import pipelined
 from preload import preload
-
-
-def total(cluster, metric):
-    return sum(cluster.metrics(node["name"])[metric] for node in cluster.nodes("memory"))
+from test_storage import total
 
 
 def cold_rows(cluster, folder, reads_per_second):
@@ -29,8 +26,21 @@ def cold_rows(cluster, folder, reads_per_second):
 
 def skip_without_asynchronous_reads(cluster):
     # The lookups that come before a file has been opened always need a thread.
-    if total(cluster, "weir_replica_threaded_lookups_total") > 30_000:
+    if total(cluster, "memory", "weir_replica_threaded_lookups_total") > 30_000:
         pytest.skip("this file system has no asynchronous reads")
+
+
+def test_a_replica_whose_disk_is_behind_leaves_cold_lookups_to_another(new_cluster, tmp_path):
+    rows = cold_rows(new_cluster, tmp_path, reads_per_second=1000)
+    client, chance = new_cluster.redis(), random.Random(7)
+
+    def declined():
+        keys = chance.sample(list(rows), 1000)
+        assert pipelined(client, [("GET", key) for key in keys]) == [rows[key] for key in keys]
+        skip_without_asynchronous_reads(new_cluster)
+        return total(new_cluster, "memory", "weir_replica_declined_lookups_total")
+
+    assert wait_until(declined)
 
 
 def test_lookups_that_no_disk_has_room_for_are_refused_with_that_cause(new_cluster, tmp_path):

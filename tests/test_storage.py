@@ -1,18 +1,15 @@
 """What the store keeps, and where, on real clusters."""
 
 import contextlib
-import os
 import random
 import shutil
 import time
-from unittest import mock
 
 import pytest
 import redis
 
 from cluster import WEIR, wait_until
 from patience import patiently, pipelined
-from preload import preload
 
 MIB = 1 << 20
 # The sanitizers keep freed memory, so resident size says nothing under them.
@@ -243,21 +240,3 @@ def test_large_answers_to_idle_clients_do_not_shut_out_other_writes(cluster):
         assert replies == [bytes(MIB)] * 7 + [True]
     client = cluster.redis()
     assert patiently(lambda: client.set("a", "b"), never=shut_out)
-
-
-def test_a_replica_whose_disk_is_behind_leaves_cold_lookups_to_another(new_cluster, tmp_path):
-    with mock.patch.dict(os.environ, WEIR_TEST_READ_RATE="1000"):
-        preload("slow_disk", tmp_path)
-        new_cluster.up(pool_size="16MiB")
-    client, chance = new_cluster.redis(), random.Random(7)
-    rows = {b"{one}%d" % i: chance.randbytes(10_000) for i in range(2500)}
-    pipelined(client, [("SET", *row) for row in rows.items()])
-
-    def declined_or_threaded():
-        keys = chance.sample(list(rows), 1000)
-        assert pipelined(client, [("GET", key) for key in keys]) == [rows[key] for key in keys]
-        if total(new_cluster, "memory", "weir_replica_threaded_lookups_total") > 1000:
-            pytest.skip("this file system has no asynchronous reads")
-        return total(new_cluster, "memory", "weir_replica_declined_lookups_total")
-
-    assert wait_until(declined_or_threaded)
