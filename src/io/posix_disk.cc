@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <atomic>
 #include <filesystem>
+#include <thread>
 
 #include "base/check.h"
 #include "base/clock.h"
@@ -107,15 +108,24 @@ class PosixFile final : public File {
     return facts.f_blocks == 0 ? UINT64_MAX : facts.f_bavail * facts.f_frsize;
   }
 
+  absl::Status Shorten(uint64_t size) override { return ShortenInSteps(size, /*resting=*/false); }
+
   // A file system mounted with `discard` tells the device of all the freed space in one request,
-  // behind which the journal's writes wait. So it goes in steps.
-  absl::Status Shorten(uint64_t size) override {
+  // behind which the journal's writes wait. So it goes in steps. Steps without a break still fill
+  // the device, and the time that one takes shows what it costs there.
+  absl::Status ShortenInSteps(uint64_t size, bool resting) {
     constexpr uint64_t kStepSize = 2 * kMiB;
+    constexpr int kRestPerStepTime = 8;
+    constexpr Duration kRestMax = 10ms;
     const absl::StatusOr<uint64_t> old_size = Size();
     WEIR_TRY(old_size.status());
     for (uint64_t left = *old_size; left > size;) {
       left -= std::min(kStepSize, left - size);
+      const Instant began = std::chrono::steady_clock::now();
       WEIR_TRY(Check(ftruncate(descriptor_, left), "shorten"));
+      if (!resting || left == size) continue;
+      const Duration taken = std::chrono::steady_clock::now() - began;
+      std::this_thread::sleep_for(std::min(kRestPerStepTime * taken, kRestMax));
     }
     return absl::OkStatus();
   }
@@ -178,7 +188,7 @@ class PosixDisk final : public Disk {
     const auto file = PosixFile::Open(path_ / name, O_RDWR);
     WEIR_TRY(file.status());
     WEIR_TRY(Disk::RemoveLarge(name));
-    return (*file)->Shorten(0);
+    return (*file)->ShortenInSteps(0, /*resting=*/true);
   }
 
   absl::StatusOr<std::vector<std::string>> List() override {
