@@ -29,14 +29,15 @@ _RULES = """
 table ip weir {
   set requests { type ipv4_addr . inet_service; }
   set replies { type ipv4_addr . inet_service; }
-  set callers { type inet_service; }
+  set mute_callers { type inet_service; }
+  set deaf_callers { type inet_service; }
   counter dropped {}
   chain input {
     type filter hook input priority 0;
     ip saddr . tcp dport @requests counter name dropped drop
     ip daddr . tcp sport @replies counter name dropped drop
-    tcp sport @callers counter name dropped drop
-    tcp dport @callers counter name dropped drop
+    tcp sport @mute_callers counter name dropped drop
+    tcp dport @deaf_callers counter name dropped drop
   }
 }
 """
@@ -78,16 +79,32 @@ class Network:
 
     def hold(self, node: Node) -> float:
         """Loses the packets of the clients' busy connections to a node, and of no others."""
+        return self.hold_ports(self.busy_ports(CLIENTS, node))
+
+    def busy_ports(self, caller: Node, node: Node) -> list[int]:
+        """The caller's ends of its connections to a node that have sent in the last 100 ms."""
         listing = subprocess.check_output(
-            ["/bin/ss", "-HOtni", "src", "127.0.0.1", "dst", node["address"]], text=True)
-        ports = [line.split()[3].split(":")[1] for line in listing.splitlines()
-                 if not re.search(r"lastsnd:\d{3}", line)]  # Silent for 100 ms or more.
-        return self._run(f"add element ip weir callers {{ {', '.join(ports)} }}")
+            ["/bin/ss", "-HOtni", "src", str(_sources(caller)[0]), "dst", node["address"]],
+            text=True)
+        return [int(line.split()[3].split(":")[1]) for line in listing.splitlines()
+                if not re.search(r"lastsnd:\d{3}", line)]
+
+    def hold_ports(self, ports: list[int], ways: Iterable[str] = ("mute", "deaf")) -> float:
+        """Loses what these ends of connections send, what is sent to them, or both."""
+        elements = ", ".join(map(str, ports))
+        return self._run("".join(f"add element ip weir {way}_callers {{ {elements} }}\n"
+                                 for way in ways))
+
+    def resend_after(self, milliseconds: int) -> None:
+        """Sets TCP's least retransmission time, for connections that are made from now on."""
+        for route in ("127.0.0.0/8", "127.0.0.1"):
+            subprocess.run(["/bin/ip", "route", "change", "local", route, "dev", "lo", "table",
+                            "local", "rto_min", f"{milliseconds}ms"], check=True)
 
     def heal(self) -> float:
         """Ends every partition. TCP resends what was lost when its own timers say so."""
-        return self._run("; ".join(f"flush set ip weir {name}"
-                                   for name in ["requests", "replies", "callers"]))
+        return self._run("; ".join(f"flush set ip weir {name}" for name in [
+            "requests", "replies", "mute_callers", "deaf_callers"]))
 
     def dropped(self) -> int:
         """How many packets have been lost so far."""

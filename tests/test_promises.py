@@ -30,8 +30,10 @@ from recorded.faults import Faults, server_of
 from recorded.load import background_load
 from recorded.overloads import Overloads
 from recorded.partitions import Partitions
+from recorded.power_cuts import PowerCuts
 from recorded.rebalances import Rebalances
 from recorded.replacements import Replacements
+from recorded.stuck import Stuck
 from recorded.tides import Tides
 from recorded.traffic import Traffic
 from recorded.workloads import Chain, spreading
@@ -243,3 +245,21 @@ def test_partitions(tmp_path, seed, ack):
         in_own_process(record_partitions, tmp_path, seed, ack)
     except NamespaceRefused as refusal:
         pytest.skip(str(refusal))
+
+
+def record_stuck(folder, seed, ack):
+    record(folder, seed, ack, Stuck, Network())
+
+
+@pytest.mark.skipif(not Faults.THOROUGH, reason="only with WEIR_PROMISE_SEEDS")
+@ack_modes("memory")
+def test_stuck_connections(tmp_path, seed, ack):
+    try:
+        in_own_process(record_stuck, tmp_path, seed, ack)
+    except NamespaceRefused as refusal:
+        pytest.skip(str(refusal))
+
+
+@pytest.mark.skipif(not Faults.THOROUGH, reason="only with WEIR_PROMISE_SEEDS")
+def test_power_cuts(tmp_path, seed):
+    record(tmp_path, seed, "disk", PowerCuts)
