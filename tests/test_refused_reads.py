@@ -72,8 +72,7 @@ def record(folder, seed):
         cluster.up()
         outcomes = Counter(str(call.reply) if call.outcome != "OK" else "OK"
                            for call in history[len(KEYS):])
-        early = sum(call.outcome == "BUSY" and call.received - call.sent < 1.9 for call in history)
-        print(outcomes, f"{early} were refused before a read could time out")
+        print(outcomes)
         began = time.monotonic()
         values = pipelined(cluster.redis(), [("GET", key) for key in KEYS])
         history += [Call(-1, (b"GET", key), began, time.monotonic(), value)

@@ -5,12 +5,11 @@ import time
 
 from recorded.faults import Fault
 from recorded.rebalances import Rebalances
-from waiting import wait_until
 
 
 class PowerCuts(Rebalances):
-    FLAGS = {"memory": 9, "memory_lanes": 1, "compute_lanes": 1, "range_size": "512KiB"}
-    BENCH_FLAGS = ["--rate=6000", "--keys=20000"]
+    FLAGS = {"memory": 10, "memory_lanes": 1, "range_size": "4MiB"}
+    BENCH_FLAGS = ["--rate=4000", "--keys=60000"]
     COUNTERS = Rebalances.COUNTERS | {"weir_owner_searches_total"}
 
     def _faults(self, ack: str) -> list[Fault]:
@@ -23,7 +22,7 @@ class PowerCuts(Rebalances):
             with self._dead(self._any("compute"), self._any("memory")):
                 self._traffic.wait_for_service()
             self._cluster.wait_healthy()
-            time.sleep(6)
+            time.sleep(12)
 
     def wipe_with_two_away(self) -> None:
         """Neither of the two holds a copy of one range, which stays closed until one is lost."""
@@ -38,6 +37,6 @@ class PowerCuts(Rebalances):
                 self._cluster.start(name)
         time.sleep(2)
         self._cluster.run("node", "lost", away[0], check=False)
-        wait_until(lambda: self._range(bytes.fromhex(entry["start_hex"]).decode()))
+        self._range(bytes.fromhex(entry["start_hex"]).decode())  # Waits for its owner.
         for name in away:
             self._cluster.start(name)
