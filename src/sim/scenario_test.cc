@@ -59,6 +59,15 @@ class Scene {
     memory(index).Start();
   }
 
+  Duration now() const { return world_.now(); }
+
+  // For `length`, from `delay` on.
+  void Freeze(size_t index, Duration delay, Duration length) {
+    world_.At(now() + delay, [this, index, length] {
+      for (Thread* thread : memory(index).process()->threads()) thread->StallUntil(now() + length);
+    });
+  }
+
   void Pass(Duration time) { world_.RunUntil(world_.now() + time); }
 
   template <class Request>
@@ -227,6 +236,48 @@ TEST_F(Scenario, AReadThatASplitHasOvertakenIsSentElsewhereHoweverOld) {
   scene.Pass(5s);
   EXPECT_EQ(scene.AskMemory(0, {point, {"a", "b"}, /*limit=*/1}), rpc::Code::kExpired);
   EXPECT_EQ(scene.AskMemory(0, {point, {"x", "y"}, /*limit=*/1}), rpc::Code::kElsewhere);
+}
+
+TEST_F(Scenario, ATakeOverGoesOnWhenAReplicaFreezesBetweenItsRoundTrips) {
+  for (size_t index = 0; index < 3; ++index) {
+    for (Duration delay = 0us; delay < 2ms; delay += 50us) {
+      Scene scene(3);
+      scene.Put("x", "kept");
+      scene.Pass(1s);
+      const Duration began = scene.now();
+      scene.Freeze(index, delay, 30s);
+      const bool taken =
+          scene.Call(wire::Take{scene.first.range, scene.first.epoch + 1}).has_value();
+      while (scene.Get("x") != "kept") ASSERT_LT(scene.now(), began + 40s);
+      EXPECT_TRUE(taken) << "memory-" << index << " froze after " << delay / 1us
+                         << " us; served again after " << (scene.now() - began) / 1ms << " ms";
+    }
+  }
+}
+
+TEST_F(Scenario, AReplicaThatSleptThroughASplitCanStandInForADeadOne) {
+  for (const bool split : {false, true}) {
+    SCOPED_TRACE(split);
+    Scene scene(3);
+    const auto outrun_the_log = [&] {
+      for (int count = 0; count < 300; ++count) scene.Put("a", std::string(4 * kKiB, 'a'));
+    };
+    scene.Put("x", "kept");
+    scene.Freeze(0, 0s, 10s);
+    const Duration wakes = scene.now() + 10s;
+    scene.Pass(1ms);
+    Route route = scene.Call(wire::Take{scene.first.range, scene.first.epoch + 1}).value();
+    ASSERT_TRUE(!split || scene.Call(wire::Split{"m"}));
+    outrun_the_log();
+    scene.Pass(3s);
+    scene.Call(wire::Take{route.range, route.epoch + 5}).value();
+    ASSERT_LT(scene.now(), wakes);
+    scene.Pass(wakes - scene.now() - 1ms);
+    scene.memory(2).Kill();
+    scene.Pass(30s);
+    EXPECT_EQ(scene.Get("a").size(), 4 * kKiB);
+    EXPECT_EQ(scene.Get("x"), "kept");
+  }
 }
 
 // Each take-over leaves a segment with nothing but its start record.
