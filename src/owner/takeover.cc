@@ -15,6 +15,10 @@ using wire::Standing;
 constexpr Duration kBackoffMax = 500ms;
 // How many back-offs an attempt that has met trouble still waits for its other replies.
 constexpr int kStragglerPatience = 10;
+// The second round trip may take this much, and so many times what the first one did. A replica
+// that falls silent between the two is then left out of the next attempt.
+constexpr Duration kRecheckPatienceMin = 20ms;
+constexpr int kRecheckPatience = 4;
 // Until the back-off has grown to this, replicas that lack a new range are given time to apply the
 // split. Copying the range instead leaves them suspect, and one real loss would then close it.
 constexpr Duration kSplitBackoff = 256ms;
@@ -46,6 +50,7 @@ void Takeover::Attempt() {
   retry_.Cancel();
   if (const Fenced* best = BestOf(nodes_)) replicas_ = best->set;
   epoch_ = ++take_.epoch;
+  began_ = lane_.loop.now();
   fenced_.clear();
   unanswered_ = 0;
   Ask(std::exchange(nodes_, {}));
@@ -259,7 +264,8 @@ void Takeover::SearchIfSuspect(const Names& basis) {
 
 void Takeover::Recheck(const Names& basis) {
   phase_.Renew();
-  retry_.Cancel();
+  retry_.After(std::max({kRecheckPatienceMin, kStragglerPatience * backoff_,
+                         kRecheckPatience * (lane_.loop.now() - began_)}));
   unanswered_ = basis.size();
   for (const std::string& node : basis) {
     const auto on_checked = [this, basis](const auto& result) {
@@ -273,6 +279,7 @@ void Takeover::Recheck(const Names& basis) {
 }
 
 void Takeover::Adopt(const Names& basis) {
+  retry_.Cancel();
   if (BuryIfJoinedAway(BestOf(basis))) return;
   const wire::Fence::Reply& best = BestOf(basis)->reply;
   std::optional<log::RangeState> state = log::RangeState::Parse(best.state);

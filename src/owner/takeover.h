@@ -98,6 +98,7 @@ class Takeover {
 
   Epoch epoch_ = 0;
   std::map<std::string, Fenced> fenced_;
+  Instant began_;
   size_t unanswered_ = 0;
   bool met_rival_ = false;
   std::optional<Search> search_;
