@@ -155,7 +155,10 @@ const RangeView* Chart::Find(std::string_view key) const {
   return &*std::prev(above);
 }
 
-std::optional<Closure> WhyClosed(const RangeView& view, const Survey& survey) {
+namespace {
+
+// The members that cannot vote, unless most can.
+std::optional<Closure> WithoutVote(const RangeView& view, const Survey& survey) {
   if (view.HasQuorum()) return std::nullopt;
   const std::vector<std::string>& members = view.route.range.replicas;
   Closure closure;
@@ -174,8 +177,29 @@ std::optional<Closure> WhyClosed(const RangeView& view, const Survey& survey) {
     }
   }
   if (voter_count > members.size() / 2) return std::nullopt;
-  if (closure.absent.empty() && closure.forgetful.size() < 2) return std::nullopt;
   return closure;
+}
+
+}  // namespace
+
+std::optional<Closure> WhyClosed(const RangeView& view, const Survey& survey) {
+  std::optional<Closure> closure = WithoutVote(view, survey);
+  if (closure && closure->absent.empty() && closure->forgetful.size() < 2) return std::nullopt;
+  return closure;
+}
+
+std::vector<std::string> SearchAwaits(const RangeView& view, const ClusterState& state,
+                                      const Survey& survey) {
+  const std::optional<Closure> closure = WithoutVote(view, survey);
+  if (!closure || closure->forgetful.empty()) return {};
+  std::vector<std::string> silent;
+  for (const auto& [name, member] : state.members) {
+    if (member.role == Role::kMemory && !member.lost && survey.FindInventory(name) == nullptr) {
+      silent.push_back(name);
+    }
+  }
+  if (silent.size() < 2) silent.clear();
+  return silent;
 }
 
 std::string FullNode(const RangeView& view, const Survey& survey, size_t more_count) {

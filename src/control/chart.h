@@ -62,6 +62,9 @@ struct Closure {
 };
 // Nothing if the range is served, or only needs an owner or some time.
 std::optional<Closure> WhyClosed(const RangeView& view, const Survey& survey);
+// The silent memory nodes, if an owner::Search needs more of them before the range can be taken.
+std::vector<std::string> SearchAwaits(const RangeView& view, const ClusterState& state,
+                                      const Survey& survey);
 
 // Even an idle range holds some of its replicas' log memory, and cannot be served without. So a
 // node takes one replica for each of these in its pool.

@@ -191,6 +191,11 @@ class Doctor {
   void ExplainUnserved(const RangeView& view) {
     if (const std::optional<Closure> closure = WhyClosed(view, survey_)) {
       ExplainClosed(view, *closure);
+    } else if (const auto silent = SearchAwaits(view, state_, survey_); !silent.empty()) {
+      NoteOutage(view,
+                 fmt::format("not served, because a copy has lost data, and {} may hold newer ones",
+                             fmt::join(silent, " and ")),
+                 "bring back all of those but one, or declare them lost");
     } else if (CountUp(Role::kCompute) == 0) {
       NoteOutage(view, "not served, because no compute node answers", "start a compute node");
     } else {

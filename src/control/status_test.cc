@@ -86,6 +86,24 @@ TEST_F(StatusTest, TwoLostCopiesNeedAnOperator) {
   EXPECT_TRUE(nlohmann::json::parse(FormatJson(Status()))["ranges"][0]["owner"].is_null());
 }
 
+TEST(StatusText, NamesTheSilentNodesThatARangeWithALostCopyWaitsFor) {
+  TestCluster cluster(1, 1, 5);
+  cluster.state.record->formed = true;
+  cluster.ranges[""] = {.route = {{1, {}, {"m0", "m1", "m2"}}, 1, {"c0"}}};
+  cluster.Restart("c0");
+  cluster.wiped = {"m0"};
+  cluster.silent = {"m3", "m4"};
+  const auto text = [&](wire::Standing standing) {
+    Survey survey = cluster.TakeSurvey();
+    survey.inventories["m1"].reply.value().replicas.at(0).standing = standing;
+    return FormatJson(Diagnose(cluster.state, survey, "/d"));
+  };
+  EXPECT_THAT(text(wire::Standing::kRestarted), HasSubstr("m3 and m4 may hold newer ones"));
+  EXPECT_THAT(text(wire::Standing::kVoter), HasSubstr("waiting for a new owner"));
+  cluster.state.members["m3"].lost = true;
+  EXPECT_THAT(text(wire::Standing::kRestarted), HasSubstr("waiting for a new owner"));
+}
+
 TEST_F(StatusTest, AnOwnerWithoutAQuorumDoesNotServe) {
   silent = {"m0", "m1"};
   EXPECT_THAT(Text(), HasSubstr("0 of 2 ranges served"));
