@@ -76,3 +76,18 @@ hosts decide the result. The lookups' p99 was 370 to 500 ms wherever data outgre
 That fits a full queue of cold lookups, 8,192 deep at some 25,000 a second, on the node that serves the most. I did not confirm it. Two things to try: refuse a cold lookup
 early while another replica has not been asked, and let the planner choose which replica a range reads from. After faults a node also reached 11 to 23 memory nodes,
 against 7 to 18 without; [placing-copies.md](placing-copies.md#links-that-last) has what was done about that.
+
+## Twenty and 40 nodes, with few links
+
+Both builds ran on the same machines, once each, at 1.8 million writes/s on 120 million keys. The later one [keeps lanes on few memory nodes](placing-copies.md#links-that-last)
+and [replaces stuck connections](stuck-connections.md); I did not run the two apart.
+
+| First 150 s, without faults | Links: mean, most | Ranges | Operations late or refused | Write p99, ms | CPU-s a million |
+| --- | --- | --- | --- | --- | --- |
+| 4b4d9ad | 11 to 13, 18 | 151 | 2,207,000 | 39 | 11.7 |
+| dd31a17 | 6, 10 | 107 | 244,000 | 32, in all ten minutes | 11.4, likewise |
+
+The pretend cluster had foretold 11.6 and 5.6 links. I expected half the links to save CPU, and it hardly did: four fifths of that is the memory nodes'.
+The same earlier build had had 6.4% of its writes late on other hosts, and had 0.3% here, so most of the gain in the published figure is the hosts'.
+
+At half the rate, two seconds in three still had a write over 50 ms, so no rate is likely to be held on these machines. At 3.6 million the ten generators gave out first.

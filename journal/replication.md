@@ -50,3 +50,15 @@ that queued meanwhile share the next turn, so a hot key is limited in batches a 
 RESP's `DEL` takes this path, because it must return a count, and a connection's replies come in order. So every
 command behind a `DEL` paid for two commits, and for each hiccup of the disk twice. The owner now keeps the hashes of
 its uncommitted keys, and reads at once unless one of them matches.
+
+## Two ways to stay closed
+
+A recorded run with a new seed found both, and a441ffb has a scripted run of each.
+
+A take-over's second round trip had no time-out. A replica that froze between the two held the range until the claim gave up, after 5 s; in the simulator 4 of 120
+freezing times did that. It now begins again after four times what the first round trip took, and 20 ms at least (c7a03a8). A fixed 10 ms would repeat
+take-overs on a slow network.
+
+The other is not mended. A replica that sleeps through a split, for longer than its peers keep the log, copies a checkpoint and so never makes the upper part. There it looks like
+an empty disk. If a second replica dies before it has been filled, that range waits for the dead one, with all its data intact. The sleeper could vouch that it never had
+the range, since its parent is whole, but that changes who may vote, and needs `split.pml` first.

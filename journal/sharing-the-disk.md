@@ -195,6 +195,16 @@ The remedies were measured only together.
 The medians of the rows with 16 trials are those of the runs' medians. The drain got no better, and its worst write is higher, which is not explained.
 In its two worst runs the load generator itself stalled for 132 and 183 ms. The other five had 0 to 1,249 late writes, against 1 to 28,475 before.
 
+I suspected the rests, which keep a flusher's thread asleep, and took them out (145110e). That was wrong. Worst writes in ms, four runs each, alone and in turn:
+
+| | With rests (kept) | Without |
+| --- | --- | --- |
+| A memory node is added | 41, 34, 48, 34 | 59, 83, 44, 59 |
+| It is drained | 49, 55, 67, 47 | 71, 97, 68, 71 |
+| A killed one returns | 38, 22, 41, 63 | 73, 53, 32, 35 |
+
+Those files were small. One of 1 GiB can hold a thread for five seconds, and several at once could delay that node's flushes. That was not measured.
+
 ## What is left
 
 Fewer bytes. Values left in the journal would remove the flush's copy, a third of the total. Journalling on only

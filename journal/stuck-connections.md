@@ -45,4 +45,4 @@ That shows no harm, and could not show a small one.
 ## What is left
 
 The stalls on separate machines [also showed in a plain TCP echo](declining-cold-lookups.md) between the same two machines. If the whole path stood still there, a second connection
-would have stood still too, and only a relay would help. That cluster has not been measured again.
+would have stood still too, and only a relay would help. That cluster has not been measured again; [a larger one](jittery-networks.md#twenty-and-40-nodes-with-few-links) has, and still has such stalls.
