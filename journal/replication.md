@@ -59,6 +59,10 @@ A take-over's second round trip had no time-out. A replica that froze between th
 freezing times did that. It now begins again after four times what the first round trip took, and 20 ms at least (c7a03a8). A fixed 10 ms would repeat
 take-overs on a slow network.
 
-The other is not mended. A replica that sleeps through a split, for longer than its peers keep the log, copies a checkpoint and so never makes the upper part. There it looks like
+The other is only narrowed. A replica that sleeps through a split, for longer than its peers keep the log, copies a checkpoint and so never makes the upper part. There it looks like
 an empty disk. If a second replica dies before it has been filled, that range waits for the dead one, with all its data intact. The sleeper could vouch that it never had
 the range, since its parent is whole, but that changes who may vote, and needs `split.pml` first.
+
+I first took it for rare, and then the usual crash test met it under the thread sanitizer: peers kept only two memtables of log, which there is 128 KiB. They now
+keep all of it while a peer lacks a split and their pool is under 45% full, so the sleeper applies the record and votes. The scripted run then wrote more than
+its pool holds; it now writes 100 KiB, and fails without this rule. With a fuller pool, or after the peer's restart, the range still waits.

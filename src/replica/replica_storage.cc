@@ -10,6 +10,8 @@ using wire::Standing;
 
 // Above this share of the pool, no log is kept for the sake of peers.
 constexpr double kPeerLogPressureMax = 0.7;
+// Above this, no extra is kept for a split, so that it never makes the node flush or pace.
+constexpr double kSplitLogPressureMax = 0.45;
 
 Counter repairs("weir_replica_repairs_total", "Replicas whose damaged files were rebuilt");
 
@@ -145,6 +147,12 @@ void Replica::TrimLog() {
   const Position saved = checkpoints_.saved()->mark.position;
   const uint64_t kept_max = 2 * node_.options.memtable_size;
   Position keep_from = std::max(held_by_all_, saved - std::min(saved, kept_max));
+  // A peer that copied a checkpoint from past a split would have no vote on the upper part.
+  const std::vector<log::History::Term>& splits = contents_->state().history.splits;
+  if (!splits.empty() && splits.back().start > std::max(held_by_all_, contents_->tail().start()) &&
+      node_.log_pressure() < kSplitLogPressureMax) {
+    keep_from = held_by_all_;
+  }
   if (exported_) keep_from = std::min(keep_from, exported_log_from_);
   if (node_.log_pressure() > kPeerLogPressureMax) keep_from = saved;
   contents_->tail().DropBelow(std::min(keep_from, saved));

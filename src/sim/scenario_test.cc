@@ -255,6 +255,29 @@ TEST_F(Scenario, ATakeOverGoesOnWhenAReplicaFreezesBetweenItsRoundTrips) {
   }
 }
 
+TEST_F(Scenario, AReplicaThatSleptThroughASplitCanStandInForADeadOne) {
+  for (const bool split : {false, true}) {
+    SCOPED_TRACE(split);
+    Scene scene(3);
+    scene.Put("x", "kept");
+    scene.Freeze(0, 0s, 10s);
+    const Duration wakes = scene.now() + 10s;
+    scene.Pass(1ms);
+    Route route = scene.Call(wire::Take{scene.first.range, scene.first.epoch + 1}).value();
+    ASSERT_TRUE(!split || scene.Call(wire::Split{"m"}));
+    // More than is kept of a log without a split, and less than the pool has to spare.
+    for (int count = 0; count < 25; ++count) scene.Put("a", std::string(4 * kKiB, 'a'));
+    scene.Pass(3s);
+    scene.Call(wire::Take{route.range, route.epoch + 5}).value();
+    ASSERT_LT(scene.now(), wakes);
+    scene.Pass(wakes - scene.now() - 1ms);
+    scene.memory(2).Kill();
+    scene.Pass(30s);
+    EXPECT_EQ(scene.Get("a").size(), 4 * kKiB);
+    EXPECT_EQ(scene.Get("x"), "kept");
+  }
+}
+
 // Each take-over leaves a segment with nothing but its start record.
 TEST_F(Scenario, AnIdleRangeFreesTheLogThatItKeptForAPeerOnceThatHasCaughtUp) {
   Scene scene(3);
