@@ -64,5 +64,6 @@ an empty disk. If a second replica dies before it has been filled, that range wa
 the range, since its parent is whole, but that changes who may vote, and needs `split.pml` first.
 
 I first took it for rare, and then the usual crash test met it under the thread sanitizer: peers kept only two memtables of log, which there is 128 KiB. They now
-keep all of it while a peer lacks a split and their pool is under 45% full, so the sleeper applies the record and votes. The scripted run then wrote more than
-its pool holds; it now writes 100 KiB, and fails without this rule. With a fuller pool, or after the peer's restart, the range still waits.
+keep all of it while a peer lacks a split and under 45% of their memory for logs is in use, so the sleeper applies the record and votes. The scripted run then wrote more than
+its pool holds; it now writes 100 KiB, and fails without this rule. The range still waits with a fuller pool (160 KiB in that run), after the peer's restart, or if the sleeper was
+two memtables behind before the split.
