@@ -173,7 +173,10 @@ def record_tides(folder, seed, ack):
 def in_own_process(function, *args):
     """Preloads and namespaces then end with the test."""
     with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as process:
-        process.submit(function, *args).result()
+        try:
+            process.submit(function, *args).result()
+        except NamespaceRefused as refusal:
+            pytest.skip(str(refusal))
 
 
 @ack_modes("disk", "memory")
@@ -241,10 +244,7 @@ def test_damage(tmp_path, seed, ack):
 
 @ack_modes("memory")
 def test_partitions(tmp_path, seed, ack):
-    try:
-        in_own_process(record_partitions, tmp_path, seed, ack)
-    except NamespaceRefused as refusal:
-        pytest.skip(str(refusal))
+    in_own_process(record_partitions, tmp_path, seed, ack)
 
 
 def record_stuck(folder, seed, ack):
@@ -254,10 +254,7 @@ def record_stuck(folder, seed, ack):
 @pytest.mark.skipif(not Faults.THOROUGH, reason="only with WEIR_PROMISE_SEEDS")
 @ack_modes("memory")
 def test_stuck_connections(tmp_path, seed, ack):
-    try:
-        in_own_process(record_stuck, tmp_path, seed, ack)
-    except NamespaceRefused as refusal:
-        pytest.skip(str(refusal))
+    in_own_process(record_stuck, tmp_path, seed, ack)
 
 
 @pytest.mark.skipif(not Faults.THOROUGH, reason="only with WEIR_PROMISE_SEEDS")

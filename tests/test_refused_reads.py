@@ -11,7 +11,7 @@ from unittest import mock
 import pytest
 
 from conftest import managed_cluster
-from network import NamespaceRefused, Network
+from network import Network
 from patience import pipelined
 from preload import preload
 from recorded.check_groups import check_groups
@@ -85,7 +85,4 @@ def record(folder, seed):
 @pytest.mark.skipif(not Faults.THOROUGH, reason="only with WEIR_PROMISE_SEEDS")
 @pytest.mark.parametrize("seed", range(BOUNDS[0], BOUNDS[-1] + 1))
 def test_a_write_whose_read_was_refused_never_lands(tmp_path, seed):
-    try:
-        in_own_process(record, tmp_path, seed)
-    except NamespaceRefused as refusal:
-        pytest.skip(str(refusal))
+    in_own_process(record, tmp_path, seed)
