@@ -4,7 +4,7 @@ include(GNUInstallDirs)
 
 # The client's modules go into both weir and libweir.so. No function of theirs can be replaced at
 # run time, so the compiler may still inline them.
-foreach(module base io rpc topology log pool wire client)
+foreach(module base io rpc topology log pool wire lease client)
   set_target_properties(weir_${module} PROPERTIES POSITION_INDEPENDENT_CODE ON)
   target_compile_options(weir_${module} PRIVATE -fno-semantic-interposition)
 endforeach()

@@ -1,3 +1,5 @@
+include(GoogleTest)
+
 # An executable. The sanitizers bring their own allocator; other builds use mimalloc.
 function(weir_program name sources)
   list(TRANSFORM sources PREPEND ${PROJECT_SOURCE_DIR}/ REGEX "^src/")
@@ -35,7 +37,9 @@ function(weir_module name)
 
   if(WEIR_TESTS AND tests)
     weir_program(${name}_test "${tests}" weir_${name} GTest::gmock_main)
-    add_test(NAME ${name} COMMAND ${name}_test)
+    # One entry for each test, so that ctest runs a module's tests side by side.
+    gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES
+                         DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
   endif()
   if(WEIR_TESTS AND WEIR_BENCHMARKS AND benchmarks)
     weir_program(${name}_benchmark "${benchmarks}" weir_${name} benchmark::benchmark_main)

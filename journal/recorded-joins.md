@@ -26,3 +26,19 @@ Those two are left to the simulator.
 
 It found two bugs. After a join the last range was never split for load again. And a write in flight during a move to
 nearly full replicas waited five seconds and got `UNKNOWN`.
+
+## A surge that was none
+
+With seed 58207, `test_tides` failed in both modes at 121896b, at a load average of 150 to 300 on 32 cores. The tracebacks were lost. At
+20 to 110 it passed in `disk` mode, in 302 s: eleven faults simply take that long. On four cores beside twelve busy loops it failed in two runs of two, both
+times because 120 s of surge did not bring the splits.
+
+I suspected the planner's back-off after futile splits, which grows to minutes. A build that logged the planner's view cleared it: in the
+328 samples of ranges from the surge that failed, the highest rate was 1,778 a second, and a range is split from 2,000 on. Only two samples were held back for any other reason.
+The fault was the test's. Its surge built and parsed each read in Python, beside the recorded clients' threads, and stood still while `weir status` ran.
+
+The surge now sends the same reads, encoded once, from a thread of its own, at up to 25,000 a second. The cuts that it waits for and all time limits are as they were.
+With the same program on as few cores, it reached that rate and got its first splits within a second, and the test passed in 263 s. It also passed in both modes on all cores, in 277 and 268 s.
+Seed 1 takes 56 s, and under the thread sanitizer 69 s on four cores and 102 s on two.
+
+Noticed and left: a split that is made as a surge ends is judged by the load that remains, and may count as futile. The next useful split clears that count, which was never seen above 2.

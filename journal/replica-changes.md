@@ -88,6 +88,7 @@ With one rule removed, of 3,000 seeds, before the simulator had its [auditor](si
 
 ## Not closed
 
+This was so until [lives and founders](who-may-vote.md).
 Two losses before a new range's `complete` record still go unnoticed. The survivor may hold only the split,
 and from there "one missed the split and one was wiped", which must reopen, looks exactly like "both took
 writes and were wiped". Logging who has voted does not help, as that survivor has none of the log. Only

@@ -59,7 +59,7 @@ A take-over's second round trip had no time-out. A replica that froze between th
 freezing times did that. It now begins again after four times what the first round trip took, and 20 ms at least (c7a03a8). A fixed 10 ms would repeat
 take-overs on a slow network.
 
-The other is only narrowed. A replica that sleeps through a split, for longer than its peers keep the log, copies a checkpoint and so never makes the upper part. There it looks like
+The other was at first only narrowed; [Who may vote](who-may-vote.md) closed it. A replica that sleeps through a split, for longer than its peers keep the log, copies a checkpoint and so never makes the upper part. There it looks like
 an empty disk. If a second replica dies before it has been filled, that range waits for the dead one, with all its data intact. The sleeper could vouch that it never had
 the range, since its parent is whole, but that changes who may vote, and needs `split.pml` first.
 

@@ -32,6 +32,20 @@ hot keys cannot starve it.
 With that, 24 connections of `MGET` froze ranges for 1.3% of the time. That run says nothing about waits: the machine was
 so busy that writes waited 132 ms with no reader at all.
 
+## Slow holders
+
+The 20 ms were first counted from the hold. So a client that was further away than that could never read across ranges, even on an idle
+store. It showed when eight clusters under TSan shared 32 cores: their loops stalled for 30 to 150 ms, and in six recorded runs 23 of 37 scans of
+the chain got `BUSY`.
+
+The limit is there for writers, so it now runs from the moment that a commit is held back. A freeze that holds nothing back may last 400 ms. After a first
+failure the client waits twice as long as the owners have just taken to answer, not a fixed time: a slow owner would otherwise keep the client's other snapshots
+at the gate for 400 ms. In the client's test, owners that answer after 60 ms gave `BUSY` before and give rows now.
+
+That does not help where ranges are both busy and slow. We considered letting a freeze delay a write by as long as it has already waited. That would turn a
+30 ms write into a late one for a reader's sake, so `BUSY` stays the answer there. A comparison of both builds under TSan on three cores said nothing, as writes
+waited for seconds in both.
+
 ## Long replies
 
 A lane both answers Redis clients and owns ranges. Encoding 64 MB in one turn, into fresh pages, held its writes for

@@ -1,64 +1,94 @@
 /*
- * One range of Weir: owners, three replicas, fence, adopt, cut, start record, commit, confirmed
- * reads, restart and catch-up. Safety only. takeover.pml and split.pml say how the range begins.
+ * One range of Weir: owners, three replicas, the voting rule, fence, adopt, cut, start record,
+ * commit, confirmed reads, quarantine and rejoining. takeover.pml and split.pml say how it begins.
  *
  * Every verb or call is one atomic step, taken at any time. That covers delay, loss, pause,
  * partition and an owner's crash: a crashed owner is one that takes no further step.
- * An owner remembers completions after they have stopped being true.
+ * An owner remembers replies and completions after they have stopped being true.
+ *
+ * A node may stop cleanly, crash, or lose anything and notice it, at any time and in any number.
+ * It may also go back unnoticed to an earlier disk, but not while another copy is lost.
  *
  * Not modelled: memory versus disk inside a replica, torn verbs, freeing the log,
- * changes of replica set, retries, snapshots, liveness.
+ * changes of replica set, retries, snapshots, and liveness beyond "a basis exists".
  *
  * Each NO_* macro removes one rule. The script `run` lists them with the expected result.
  *
- * The including file defines:
- *   OWNERS, WRITES (per owner), RESTARTS (in all; at most one replica lacks data at a time),
- *   MAXLEN, EPOCH(o), and FIRST_EPOCH, whose start record is implied before position 0.
+ * The script defines OWNERS, WRITES (per owner) and RESTARTS (in all, of any kind). CLEAN_STOPS and
+ * ROLLBACKS allow those kinds, and MAY_CLOSE leaves out the check that a basis exists.
+ * The including file defines MAXLEN, EPOCH(o), FOUNDERS (whether the log begins with any), and
+ * FIRST_EPOCH, whose start record is implied before position 0.
  */
 
+#include "voting.pml"
+
 #define ALL 7
-#define BIT(r) (1 << (r))
-#define HAS(set, r) (((set) & BIT(r)) != 0)
+#define NOBODY 7
+#define NOTHING 255
 #define TWO(set) ((set) == 3 || (set) >= 5)
 
 /* A start record is its epoch. */
+#define IS_START(record) ((record) < 15)
+#define COMPLETE 15
 #define DATA(o, n) (16 * ((o) + 1) + (n))
-#define IS_DATA(record) ((record) >= 16)
+#define IS_DATA(record) ((record) >= 16 && (record) < 128)
 #define AUTHOR(record) ((record) / 16 - 1)
+#define IDENTITY(r, incarnation) (128 + 8 * (r) + (incarnation))
+#define IS_IDENTITY(record) ((record) >= 128)
+#define NODE(record) ((record) / 8 - 16)
 
 #define FENCING 0
 #define CHECKING 1
 #define STARTING 2
 #define SERVING 3
 
-typedef Log { byte at[MAXLEN]; byte length }
+/* Without one of these rules an owner may log an outdated identity, which takes room. */
+#if defined(NO_RECHECK) || defined(NO_VOID_REPLIES) || defined(NO_VOID_EMPTY_REPLIES)
+#define SPARE 4
+#else
+#define SPARE 0
+#endif
+
+typedef Log { byte at[MAXLEN + SPARE]; byte length }
+
+/* What follows from a log. */
+typedef Outcome {
+  byte epoch;
+  byte rank;
+  byte named[3];        /* each replica's incarnation */
+  byte named_at[3];     /* the length of the log with the record that names it */
+  byte has_founders
+}
 
 typedef Replica {
   Log log;
+  Log old;              /* its log before the last cut or loss, which an old disk may bring back */
   byte epoch;
+  bool blank;           /* holds no copy, at most a promise */
+  Facts facts;
   byte handles;         /* owners whose handle works */
-  bool placeholder;     /* holds only an epoch, and is in quarantine like a restarted one */
-  bool restarted;       /* may have forgotten writes and fences */
-  bool lost             /* really did; only the fault budget reads this */
+  byte harm             /* since it last rejoined; only the fault budget and the checks read this */
 }
 
 typedef Owner {
   Log log;
   byte phase;
-  byte round;           /* replicas this take-over uses */
-  byte replies;         /* to the fence, then to the re-check */
-  bool found;           /* a reply came from more than a placeholder */
+  byte heard;           /* replicas that granted its take-over's fence */
+  Facts reply[3];
+  bool found;           /* one of them held a copy */
+  byte shown[3];        /* their incarnations, until the log names them */
+  byte unchecked;       /* still owe the second round trip */
+  byte witnesses;       /* must hold the start of this epoch: see ONE_ROUND_TRIP */
   byte aligned;         /* replicas that were cut since they were fenced */
-  byte voters;          /* replicas whose completions count */
+  byte counted;         /* replicas whose completions count */
   byte holds[3];        /* length that each replica is believed to hold */
-  byte start;           /* length of the log with its start record */
+  byte joining;         /* attached in quarantine */
+  byte to_hold[3];      /* lengths that such a one must hold, and that must commit, before it rejoins */
+  byte to_commit[3];
+  byte start;           /* length of the log with its start and first identity records */
   byte commit;
   byte writes;
-  bool reading;
-  byte read_confirmed;
-  byte joining;         /* the replica being caught up, as a set */
-  byte join_confirmed;
-  byte join_target
+  byte read_confirmed
 }
 
 Replica replica[3];
@@ -66,7 +96,10 @@ Owner owner[OWNERS];
 Log promised;           /* all that any owner has acknowledged or may show to a reader */
 byte restarts;
 
-hidden byte i, j, k, rank_a, rank_b, pair, best_rank;
+hidden byte i, j, k, n, record, standing, voters, lost, basis, asked, best, stays_open;
+hidden byte keeps_promises[3];
+hidden Outcome mine, its[3];
+hidden Facts said[3];
 
 #define me owner[o]
 #define it replica[r]
@@ -82,34 +115,32 @@ inline cut(records, n) {
 #define append(records, record) records.at[records.length] = record; records.length++
 
 inline copy(target, source) {
-  for (i : 0 .. MAXLEN - 1) { target.at[i] = source.at[i] }
+  for (i : 0 .. MAXLEN + SPARE - 1) { target.at[i] = source.at[i] }
   target.length = source.length
 }
 
-inline last_start(records, result) {
-  result = FIRST_EPOCH;
-  for (i : 0 .. records.length - 1) { result = (IS_DATA(records.at[i]) -> result : records.at[i]) }
-  skip
-}
-
-inline rank(records, result) {
+inline replay(records, state) {
+  state.epoch = FIRST_EPOCH;
+  state.has_founders = FOUNDERS;
+  for (i : 0 .. 2) { state.named[i] = 0; state.named_at[i] = 0 }
+  for (i : 0 .. records.length - 1) {
+    record = records.at[i];
+    if
+    :: IS_START(record) -> state.epoch = record
+    :: record == COMPLETE -> state.has_founders = false
+    :: IS_IDENTITY(record) ->
+       state.named[NODE(record)] = record % 8;
+       state.named_at[NODE(record)] = i + 1
+    :: else
+    fi
+  }
 #if defined(NO_EPOCH_IN_RANK)
-  result = records.length
+  state.rank = records.length
 #elif defined(NO_LENGTH_IN_RANK)
-  last_start(records, result)
+  state.rank = state.epoch
 #else
-  last_start(records, result);
-  result = result * 16 + records.length
+  state.rank = state.epoch * 16 + records.length
 #endif
-}
-
-inline keep_better(kept, other) {
-  rank(kept, rank_a);
-  rank(other, rank_b);
-  if
-  :: rank_b > rank_a -> copy(kept, other)
-  :: else
-  fi; skip
 }
 
 inline common_prefix(one, two, result) {
@@ -119,6 +150,29 @@ inline common_prefix(one, two, result) {
   :: else -> break
   od; skip
 }
+
+/* Sets `voters` and `basis`, given what those who answered have `said`, and the best log among them. */
+inline decide(state, answered) {
+  voters = 0;
+  lost = 0;
+  for (n : 0 .. 2) {
+    standing = (HAS(answered, n) -> JUDGE(said[n], state.named[n], state.has_founders) : LOST);
+    voters = voters | (standing == VOTER -> BIT(n) : 0);
+    lost = lost + (standing == LOST)
+  }
+#ifdef TWO_LOST_IF_NEW  /* a rule that Weir must not have: they only missed the split */
+  lost = (state.has_founders && answered == ALL && lost == 2 -> 1 : lost);
+#endif
+  basis = DECIDE(voters, lost, answered, ALL)
+}
+
+/* An operator may declare any silent node lost, except during a rollback of another. */
+#ifdef NO_ROLLBACK_ALONE
+#define MAY_DECLARE(heard) true
+#else
+#define UNDONE(heard, r) (HAS(heard, r) && replica[r].harm == ROLLED_BACK)
+#define MAY_DECLARE(heard) (heard == ALL || !UNDONE(heard, 0) && !UNDONE(heard, 1) && !UNDONE(heard, 2))
+#endif
 
 inline fence() {
   it.epoch = EPOCH(o);
@@ -130,11 +184,55 @@ inline fence() {
 #endif
 }
 
+/* Needs `mine` to be the outcome of the owner's log. */
+inline record_identity(r, seen) {
+  if
+  :: mine.named[r] != seen -> append(me.log, IDENTITY(r, seen)); mine.named_at[r] = me.log.length
+  :: else
+  fi; skip
+}
+
+/* Keeps only what the owner still needs of the replies. */
+inline note_replies() {
+  for (n : 0 .. 2) {
+    if
+    :: HAS(me.counted, n) ->
+       me.joining = me.joining | (me.reply[n].standing == VOTER && HAS(voters, n) -> 0 : BIT(n));
+       me.shown[n] = me.reply[n].incarnation
+    :: else
+    fi;
+    clear_facts(me.reply[n])
+  }
+  me.heard = 0;
+  me.found = false
+}
+
+inline adopt() {
+  me.phase = STARTING;
+  replay(me.log, mine);
+#ifdef NO_WAIT_FOR_START
+  me.phase = SERVING;
+  commit_to(me.log.length);
+#endif
+#ifndef NO_START_RECORD
+  append(me.log, EPOCH(o));
+#endif
+  for (n : 0 .. 2) {
+    if
+    :: HAS(me.counted, n) -> record_identity(n, me.shown[n]); me.shown[n] = 0
+    :: else
+    fi
+  }
+  me.start = me.log.length;
+  for (n : 0 .. 2) { me.to_hold[n] = (HAS(me.joining, n) -> me.start : 0) }
+  skip
+}
+
 #define no_fenced_write_lands (EPOCH(AUTHOR(me.log.at[k])) == j)
 #define no_acknowledged_write_lost (promised.at[k] == me.log.at[k])
 
-inline commit_to(n) {
-  me.commit = n;
+inline commit_to(end) {
+  me.commit = end;
   j = FIRST_EPOCH;
   for (k : 0 .. me.commit - 1) {
     if
@@ -145,27 +243,40 @@ inline commit_to(n) {
 #ifndef NO_START_RECORD
     :: IS_DATA(me.log.at[k]) -> assert(no_fenced_write_lands)
 #endif
-    :: else -> j = me.log.at[k]
+    :: IS_START(me.log.at[k]) -> j = me.log.at[k]
+    :: else
     fi
   }
   skip
 }
 
-#define HOLDS(r, n) (HAS(me.voters, r) && me.holds[r] >= (n))
+#define VOTES(replica) (replica.facts.standing == VOTER)
+#define HOLDS(r, n) (HAS(me.counted, r) && me.holds[r] >= (n))
 #ifdef NO_SECOND_COPY
 #define COPIES 1
 #else
 #define COPIES 2
 #endif
 #define ON_QUORUM(n) (HOLDS(0, n) + HOLDS(1, n) + HOLDS(2, n) >= COPIES)
+#define SAW(r) (!HAS(me.witnesses, r) || me.holds[r] >= me.start)
+#define ALL_HAVE_VOTED (me.counted == ALL && me.aligned == ALL && me.joining == 0)
 
-#ifdef NO_READ_CONFIRMATION
-#define READ_CONFIRMED (me.read_confirmed != 0)
-#else
-#define READ_CONFIRMED TWO(me.read_confirmed)
-#endif
-
-#define SOME_QUARANTINED (replica[0].restarted || replica[1].restarted || replica[2].restarted)
+/* The owner commits as soon as it can: a completion that is late only promises less. */
+inline advance() {
+  if
+  :: me.phase == STARTING && ON_QUORUM(me.start) && SAW(0) && SAW(1) && SAW(2) ->
+     me.phase = SERVING;
+     me.witnesses = 0;
+     me.commit = me.start;
+     me.start = 0
+  :: else
+  fi;
+  do
+  :: me.phase == SERVING && ON_QUORUM(me.commit + 1) -> me.commit++
+  :: else -> break
+  od;
+  commit_to(me.commit)
+}
 
 #ifdef NO_STATE_NEEDED
 #define FOUND true
@@ -176,60 +287,39 @@ inline commit_to(n) {
 proctype Own(byte o) {
 end:
   do
-  /* Any two replicas, or all three, which is the only way to use restarted ones. */
-  :: d_step { me.phase == FENCING && me.round == 0 -> me.round = 3 }
-  :: d_step { me.phase == FENCING && me.round == 0 -> me.round = 5 }
-  :: d_step { me.phase == FENCING && me.round == 0 -> me.round = 6 }
-  :: d_step { me.phase == FENCING && me.round == 0 && SOME_QUARANTINED -> me.round = ALL }
-
-  :: d_step { me.phase == FENCING && me.round != 0 && me.replies == me.round && FOUND ->
-       me.phase = CHECKING;
-       me.found = false;
-#ifndef NO_RECHECK
-       me.replies = 0
-#endif
+  :: d_step { me.phase == FENCING && TWO(me.heard) && FOUND ->
+       for (n : 0 .. 2) { copy_facts(said[n], me.reply[n]) }
+       replay(me.log, mine);
+       decide(mine, me.heard);
+       if
+       :: basis == MAJORITY_OF_VOTERS || basis == ALL_MEMBERS && MAY_DECLARE(me.heard) ->
+          me.phase = CHECKING;
+          me.counted = (basis == ALL_MEMBERS -> me.heard : voters);
+          me.witnesses = WITNESSES(basis, voters);
+          me.unchecked = (RECHECKS(basis) -> me.counted : 0);
+          note_replies()
+       :: else
+       fi; skip
      }
 
-  :: d_step { me.phase == CHECKING && me.replies == me.round ->
-       me.phase = STARTING;
-       me.voters = me.round;
-       me.replies = 0;
-#ifdef NO_WAIT_FOR_START
-       me.phase = SERVING;
-       commit_to(me.log.length);
-#endif
-#ifndef NO_START_RECORD
-       append(me.log, EPOCH(o));
-#endif
-       me.start = me.log.length
-     }
-
-  :: d_step { me.phase == STARTING && ON_QUORUM(me.start) ->
-       me.phase = SERVING;
-       me.round = 0;
-       commit_to(me.start);
-       me.start = 0
-     }
+  :: d_step { me.phase == CHECKING && me.unchecked == 0 -> adopt() }
 
   :: d_step { me.phase == SERVING && me.writes < WRITES ->
        append(me.log, DATA(o, me.writes));
        me.writes++
      }
 
-  :: d_step { me.phase == SERVING && ON_QUORUM(me.commit + 1) -> commit_to(me.commit + 1) }
-
-  /* Only reads that would be stale are started, so none may ever be confirmed. */
-  :: d_step { me.phase == SERVING && !me.reading && promised.length > me.commit &&
-              IS_DATA(promised.at[promised.length - 1]) -> me.reading = true }
-  :: d_step { me.reading && READ_CONFIRMED -> assert(!me.reading) }
+#if FOUNDERS && !defined(NO_COMPLETE)
+  :: d_step { me.phase == SERVING && ALL_HAVE_VOTED ->
+       replay(me.log, mine);
+       if
+       :: mine.has_founders -> append(me.log, COMPLETE)
+       :: else
+       fi; skip
+     }
+#endif
   od
 }
-
-#ifdef NO_QUARANTINE
-#define MAY_VOTE true
-#else
-#define MAY_VOTE (!it.restarted)
-#endif
 
 #ifdef NO_STRICT_FENCE
 #define OUTRANKS (EPOCH(o) >= it.epoch)
@@ -237,119 +327,145 @@ end:
 #define OUTRANKS (EPOCH(o) > it.epoch)
 #endif
 
-#ifdef NO_SAME_ROUND
-#define MAY_ATTACH (me.phase == SERVING || me.phase == STARTING && !it.restarted)
-#else
-#define MAY_ATTACH (me.phase == SERVING)
-#endif
-
-#ifdef NO_FRESH_QUORUM
-#define JOIN_CONFIRMED ((me.voters | me.joining) == ALL)
-#else
-#define JOIN_CONFIRMED ((me.join_confirmed | me.joining) == ALL)
-#endif
-
 #ifdef NO_CUT_BEFORE_LOOKUP
-#define MAY_ANSWER (MAY_VOTE && it.log.length >= me.commit)
+#define MAY_ANSWER (VOTES(it) && it.log.length >= me.commit)
 #else
-#define MAY_ANSWER (MAY_VOTE && it.log.length >= me.commit && HOLDS(r, me.commit))
+#define MAY_ANSWER (VOTES(it) && it.log.length >= me.commit && HOLDS(r, me.commit))
 #endif
+
+#ifdef NO_READ_CONFIRMATION
+#define no_stale_read (me.read_confirmed == 0)
+#else
+#define no_stale_read (!TWO(me.read_confirmed))
+#endif
+/* A read is modelled only if it would be stale, so none may ever be confirmed. */
+#define READ_IS_STALE (promised.length > me.commit)
+#ifdef NO_CONFIRM_AFTER_ARRIVAL
+#define MAY_CONFIRM true
+#else
+#define MAY_CONFIRM READ_IS_STALE
+#endif
+
+inline keep_old() {
+#ifdef ROLLBACKS
+  if
+  :: restarts < RESTARTS -> copy(it.old, it.log)
+  :: else
+  fi;
+#endif
+  skip
+}
+
+inline end_joining() { me.joining = me.joining & ~BIT(r); me.to_hold[r] = 0; me.to_commit[r] = 0 }
 
 /* What owner o does to replica r. */
 proctype Link(byte o; byte r) {
 end:
   do
   /* A take-over's fence compares epochs strictly, and returns the replica's log. */
-  :: d_step { me.phase == FENCING && HAS(me.round, r) && !HAS(me.replies, r) && OUTRANKS &&
-              (MAY_VOTE || me.round == ALL) ->
+  :: d_step { me.phase == FENCING && !HAS(me.heard, r) && OUTRANKS ->
        fence();
-       me.found = me.found || !it.placeholder;
-       keep_better(me.log, it.log);
-#ifdef NO_QUARANTINE_UNTIL_START
-       it.restarted = false;
-#endif
-       me.replies = me.replies | BIT(r)
-     }
-
-  /* After the last fence has completed, every handle of the round still works. */
-  :: d_step { me.phase == CHECKING && HAS(me.round, r) && !HAS(me.replies, r) && WORKS ->
-       me.replies = me.replies | BIT(r)
-     }
-
-  /* Cut to the common prefix; records follow later, or never. A placeholder imports the base. */
-  :: d_step { me.phase >= STARTING && WORKS && !HAS(me.aligned, r) ->
-#ifdef NO_KEEP_MATCHING
-       j = 0;
-#else
-       common_prefix(it.log, me.log, j);
-#endif
-#ifndef NO_DEAD_TAIL
-       cut(it.log, j);
-#endif
-       it.placeholder = false;
-       me.aligned = me.aligned | BIT(r);
-       me.holds[r] = j
-     }
-
-  /* WRITE the next record. */
-  :: d_step { me.phase >= STARTING && WORKS && HAS(me.aligned, r) && me.holds[r] < me.log.length ->
-       j = me.holds[r];
-       it.log.at[j] = me.log.at[j];
-       j++;
-       it.log.length = (j > it.log.length -> j : it.log.length);
-       me.holds[r] = j
-     }
-
-  /* A take-over of all three clears a restarted replica once it holds the start record. */
-  :: d_step { me.phase >= STARTING && WORKS && it.restarted && HAS(me.voters, r) &&
-              !HAS(me.joining, r) && HAS(me.aligned, r) &&
-              me.holds[r] >= me.start && me.holds[r] >= me.commit ->
-       it.restarted = false;
-       it.lost = false
-     }
-
-  /* Bring in the third replica, or one that restarted. This fence accepts an equal epoch. */
-  :: d_step { MAY_ATTACH && !WORKS && EPOCH(o) >= it.epoch ->
-       fence();
+       me.found = me.found || !it.blank;
+       replay(me.log, mine);
+       replay(it.log, its[r]);
        if
-       :: MAY_VOTE -> me.holds[r] = 0; me.voters = me.voters | BIT(r)
+       :: its[r].rank > mine.rank -> copy(me.log, it.log)
+       :: else
+       fi;
+       copy_facts(me.reply[r], it.facts);
+       me.heard = me.heard | BIT(r)
+     }
+
+  /* After the last fence has completed, every handle still works. */
+  :: d_step { HAS(me.unchecked, r) && WORKS -> me.unchecked = me.unchecked & ~BIT(r) }
+
+  /* Cut to the common prefix, or import the base, or else WRITE the next record. */
+  :: d_step { me.phase >= STARTING && WORKS && (!HAS(me.aligned, r) || me.holds[r] < me.log.length) ->
+       if
+       :: !HAS(me.aligned, r) ->
+#ifdef NO_KEEP_MATCHING
+          me.holds[r] = 0
+#else
+          common_prefix(it.log, me.log, me.holds[r])
+#endif
+       :: else
+       fi;
+       j = me.holds[r];
+       if
+       :: it.blank ->
+          it.blank = false;
+          come_into_being(it.facts, FOUNDERS);
+          if
+          :: VOTES(it) && HAS(me.counted, r) -> end_joining()
+          :: else
+          fi
+#ifndef NO_DEAD_TAIL
+       :: !HAS(me.aligned, r) && j < it.log.length -> keep_old(); cut(it.log, j)
+#endif
        :: else ->
-#ifndef NO_FORGET_COMPLETIONS
-          me.holds[r] = 0;
-          me.voters = me.voters & ~BIT(r);
+          if
+          :: j < me.log.length -> it.log.at[j] = me.log.at[j]; j++
+          :: else
+          fi;
+          it.log.length = MAX(j, it.log.length);
+          me.holds[r] = j
+       fi;
+       me.aligned = me.aligned | BIT(r);
+       advance()
+     }
+
+  /* Attach a replica that was not in the basis, or has restarted. This fence takes an equal epoch. */
+  :: d_step { me.phase >= STARTING && EPOCH(o) >= it.epoch &&
+              (!WORKS || !HAS(me.counted | me.joining, r)) ->
+       fence();
+       replay(me.log, mine);
+#ifdef NO_JUDGE_ON_ATTACH
+       standing = (it.facts.standing == EMPTY -> LOST : it.facts.standing);
+#else
+       standing = JUDGE(it.facts, mine.named[r], mine.has_founders);
 #endif
-          me.joining = BIT(r);
-          me.join_confirmed = 0;
-#ifndef NO_CATCH_UP_TARGET
-          me.join_target = me.commit
+       common_prefix(it.log, me.log, j);
+       standing = (standing == RESTARTED && j < me.holds[r] -> LOST : standing);
+       /* A rollback that the owner can see is no longer an unnoticed one. */
+       it.harm = (it.harm == ROLLED_BACK && standing == LOST -> FORGOT : it.harm);
+#ifndef NO_DEMOTE
+       it.facts.standing = (it.blank && standing != LOST -> it.facts.standing : standing);
 #endif
+       me.holds[r] = 0;
+       record_identity(r, it.facts.incarnation);
+       end_joining();
+       if
+       :: standing == VOTER -> me.counted = me.counted | BIT(r)
+       :: else ->
+#ifndef NO_COUNT_ONLY_VOTERS
+          me.counted = me.counted & ~BIT(r);
+#endif
+#ifndef NO_IDENTITY_COMMIT
+          me.to_commit[r] = mine.named_at[r];
+#endif
+#ifndef NO_CATCH_UP
+          me.to_hold[r] = MAX(me.commit, me.start);
+#endif
+          me.joining = me.joining | BIT(r)
        fi; skip
      }
 
-  :: d_step { me.joining != 0 && !HAS(me.joining, r) && HAS(me.voters, r) && WORKS ->
-       me.join_confirmed = me.join_confirmed | BIT(r)
+  :: d_step { me.phase == SERVING && WORKS && HAS(me.aligned & me.joining, r) &&
+              me.holds[r] >= me.to_hold[r] && me.commit >= me.to_commit[r] ->
+       it.facts.standing = VOTER;
+       it.harm = UNHARMED;
+       me.counted = me.counted | BIT(r);
+       end_joining();
+       advance()
      }
 
-  :: d_step { HAS(me.joining, r) && WORKS && JOIN_CONFIRMED && me.holds[r] >= me.join_target &&
-              it.log.length >= me.join_target && !it.placeholder ->
-       it.restarted = false;
-       it.lost = false;
-       me.voters = me.voters | BIT(r);
-       me.joining = 0;
-       me.join_confirmed = 0;
-       me.join_target = 0
-     }
-
-#ifdef NO_CONFIRM_AFTER_ARRIVAL
-  :: d_step { me.phase == SERVING && WORKS && HAS(me.voters, r) ->
-#else
-  :: d_step { me.reading && WORKS && HAS(me.voters, r) ->
-#endif
-       me.read_confirmed = me.read_confirmed | BIT(r)
+  :: d_step { me.phase == SERVING && MAY_CONFIRM && WORKS && HAS(me.counted, r) ->
+       me.read_confirmed = me.read_confirmed | BIT(r);
+       assert(!READ_IS_STALE || no_stale_read)
      }
 
   /* A lookup: the replica applies its log up to the owner's commit point. */
-  :: d_step { me.phase == SERVING && me.commit > 0 && MAY_ANSWER ->
+  :: d_step { me.phase == SERVING && me.commit > 0 && WORKS && MAY_ANSWER ->
        common_prefix(it.log, promised, j);
        assert(j >= me.commit)
      }
@@ -357,72 +473,137 @@ end:
 }
 
 #define MAY_RESTART (restarts < RESTARTS && (r == 0 || restarts > 0))  /* replicas are symmetric */
-#define OTHERS_INTACT (!replica[(r + 1) % 3].lost && !replica[(r + 2) % 3].lost)
+#define OTHERS_HARM MAX(replica[(r + 1) % 3].harm, replica[(r + 2) % 3].harm)
 
-#ifdef NO_LOSS_LIMIT
+#ifdef NO_ROLLBACK_ALONE
 #define MAY_LOSE MAY_RESTART
+#define MAY_ROLL_BACK MAY_RESTART
 #else
-#define MAY_LOSE (MAY_RESTART && OTHERS_INTACT)
+#define MAY_LOSE (MAY_RESTART && OTHERS_HARM < ROLLED_BACK)
+#define MAY_ROLL_BACK (MAY_RESTART && OTHERS_HARM < FORGOT)
 #endif
 
-/* The including file may define ON_RESTART, to restart whatever else the node holds. */
-#ifndef ON_RESTART
-#define ON_RESTART skip
+/* The including file may define ON_LOSS, to lose whatever else the node holds. */
+#ifndef ON_LOSS
+#define ON_LOSS skip
 #endif
 
-inline restart() { restarts++; it.handles = 0; it.restarted = true; ON_RESTART }
+inline restart(how) {
+  restarts++;
+  it.handles = 0;
+  it.harm = MAX(it.harm, how);
+  start_node(it.facts, how, it.blank);
+  if
+  :: restarts == RESTARTS -> for (k : 0 .. 2) { cut(replica[k].old, 0) }
+  :: else
+  fi; skip
+}
 
-proctype Crash(byte r) {
-  byte kept;
+/*
+ * Between cuts and losses a log only grows, so every earlier disk holds a prefix of `log` or `old`,
+ * or nothing. The worst of them has the lowest promise, the first life and no mark of loss.
+ */
+proctype Node(byte r) {
+  byte how, kept;
+  bool from_old;
 end:
   do
-  :: d_step { MAY_RESTART -> restart() }
-  :: atomic { MAY_LOSE && !it.placeholder ->
-       do
-       :: kept < it.log.length -> kept++
-       :: break
-       od;
+  :: atomic { MAY_RESTART ->
+       if
+#ifdef CLEAN_STOPS
+       :: how = UNHARMED
+#endif
+       :: how = CRASHED
+       :: MAY_LOSE -> how = FORGOT
+#ifdef ROLLBACKS
+       :: MAY_ROLL_BACK -> how = ROLLED_BACK
+#endif
+       fi;
+       if
+       :: how >= FORGOT && it.old.length > 0 -> from_old = true
+       :: true
+       fi;
+       if
+       :: how < FORGOT
+       :: how >= FORGOT -> kept = NOTHING
+       :: how >= FORGOT && (from_old || !it.blank) ->
+          do
+          :: kept < (from_old -> it.old.length : it.log.length) -> kept++
+          :: break
+          od
+       fi;
        d_step {
-         restart();
-         it.lost = true;
-         cut(it.log, kept);
-         last_start(it.log, it.epoch);
-         kept = 0
+         if
+         :: how >= FORGOT ->
+            if
+            :: from_old -> copy(it.log, it.old)
+            :: else -> keep_old()
+            fi;
+            it.blank = (kept == NOTHING);
+            cut(it.log, (it.blank -> 0 : kept));
+            replay(it.log, its[r]);
+            it.epoch = (it.blank -> 0 : its[r].epoch);
+            ON_LOSS
+         :: else
+         fi;
+         restart(how);
+         how = 0; kept = 0; from_old = false
        }
      }
   od
 }
 
-#define USABLE(r) (!HAS(pair, r) || !replica[r].restarted || pair == ALL)
+#define HARM(set, r) (HAS(set, r) -> replica[r].harm : UNHARMED)
+#define WORST(set) MAX(HARM(set, 0), MAX(HARM(set, 1), HARM(set, 2)))
+#define FORGOTTEN(set, r) (!HAS(set, r) || replica[r].harm >= FORGOT)
 
-/* One more successor, instantaneous: from any replicas it may use, it adopts all promises. */
+#define successor_adopts_all_promises keeps_promises[best]
+#define open_with_one_away (WORST(asked) > UNHARMED || basis == MAJORITY_OF_VOTERS)
+#define open_with_one_lost \
+  (FORGOTTEN(asked, 0) + FORGOTTEN(asked, 1) + FORGOTTEN(asked, 2) > 1 || basis != CLOSED)
+
+/* One more successor, instantaneous, which hears from any two replicas or all three. */
 proctype Probe() {
 end:
   do
   :: d_step {
-       for (pair : 3 .. ALL) {
+       for (k : 0 .. 2) {
+         copy_facts(said[k], replica[k].facts);
+         replay(replica[k].log, its[k]);
+         common_prefix(replica[k].log, promised, j);
+         keeps_promises[k] = (j == promised.length)
+       }
+       for (asked : 3 .. ALL) {
+         best = NOBODY;
+         for (k : 0 .. 2) {
+           if
+           :: HAS(asked, k) && !replica[k].blank && (best == NOBODY || its[k].rank > its[best].rank) ->
+              best = k
+           :: else
+           fi
+         }
          if
-         :: pair != 4 && USABLE(0) && USABLE(1) && USABLE(2) ->
-            best_rank = 0;
-            for (k : 0 .. 2) {
-              rank(replica[k].log, rank_a);
-              best_rank = (HAS(pair, k) && rank_a > best_rank -> rank_a : best_rank)
-            }
-            for (k : 0 .. 2) {
-              rank(replica[k].log, rank_a);
-              common_prefix(replica[k].log, promised, j);
-              assert(!HAS(pair, k) || rank_a < best_rank || j == promised.length)
-            }
+         :: asked != 4 && best != NOBODY ->
+            decide(its[best], asked);
+            if
+            :: basis == MAJORITY_OF_VOTERS || basis == ALL_MEMBERS && MAY_DECLARE(asked) ->
+               assert(successor_adopts_all_promises)
+            :: else
+            fi;
+            stays_open = open_with_one_away && open_with_one_lost;
+#ifndef MAY_CLOSE
+            assert(stays_open)
+#endif
          :: else
          fi
        }
-       pair = 0
+       skip
      }
   od
 }
 
 inline run_range() {
-  for (i : 0 .. OWNERS - 1) { run Own(i); run Link(i, 0); run Link(i, 1); run Link(i, 2) }
-  run Crash(0); run Crash(1); run Crash(2);
+  for (k : 0 .. OWNERS - 1) { run Own(k); run Link(k, 0); run Link(k, 1); run Link(k, 2) }
+  run Node(0); run Node(1); run Node(2);
   run Probe()
 }

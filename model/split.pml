@@ -1,12 +1,14 @@
 /*
- * A split. The child is the range of range.pml: it begins as three placeholders, and every owner
- * acquires it by a take-over, at any time. A node that lacks the child is a placeholder of epoch 0.
+ * A split. The child is the range of range.pml: its founders are the three nodes, none of which
+ * holds it yet, and every owner acquires it by a take-over, at any time.
  *
  * The parent is reduced to what takeover.pml shows of any range: a record that was appended is
  * either committed or dropped by a successor, and a successor adopts all that was committed.
+ * With PARENT_IMPORTS a replica may skip the record, which matters only to whether any has the keys.
  */
 
-#define MAXLEN (OWNERS * (WRITES + 1))
+#define MAXLEN (OWNERS * (WRITES + 1) + RESTARTS + 1)
+#define FOUNDERS 1
 #define FIRST_EPOCH 2   /* the parent's, when the split record was written */
 
 #ifdef OLD_HINT         /* owner 0 has heard only of an epoch from before the split */
@@ -22,13 +24,13 @@
 
 byte split_record;
 bool parent_serves_upper = true;  /* its owner accepts new reads and writes of the upper keys */
-bool parent_succeeded;
-bool parent_starting;             /* its successor's commit point is still below the record */
-bool parent_quarantined[3];
 bool parent_past_split[3];        /* the replica has applied the record, or skipped it */
 bool parent_lagged;               /* the one replica that the commit did without has skipped it */
 
-#define ON_RESTART parent_quarantined[r] = true
+#ifdef PARENT_IMPORTS
+bool overwhelmed;                 /* two copies have been lost at one time */
+#define ON_LOSS parent_past_split[r] = false; overwhelmed = overwhelmed || OTHERS_HARM >= FORGOT
+#endif
 
 #include "range.pml"
 
@@ -41,24 +43,17 @@ end:
        parent_serves_upper = false
 #endif
      }
-  :: d_step { split_record == APPENDED && !parent_starting -> split_record = COMMITTED }
+  :: d_step { split_record == APPENDED -> split_record = COMMITTED }
 
   /* A successor whose log lacks the record, and one whose log has it. */
-  :: d_step { !parent_succeeded && split_record == APPENDED ->
-       parent_succeeded = true;
-       split_record = DROPPED;
-       parent_serves_upper = true
-     }
-  :: d_step { !parent_succeeded && split_record != UNWRITTEN ->
-       parent_succeeded = true;
-       parent_starting = true;
+  :: d_step { split_record == APPENDED -> split_record = DROPPED; parent_serves_upper = true }
+  :: d_step { split_record == APPENDED || split_record == COMMITTED ->
 #ifdef NO_ADOPTED_BOUNDS
        parent_serves_upper = true
 #else
        parent_serves_upper = false
 #endif
      }
-  :: d_step { parent_starting -> parent_starting = false; split_record = COMMITTED }
   od
 }
 
@@ -71,26 +66,13 @@ end:
 #ifdef NO_LEAVE_ALONE
 #define MAY_CREATE true
 #else
-#define MAY_CREATE it.placeholder
-#endif
-
-#define APPLIED_TO_COMMIT (parent_past_split[r] || split_record != COMMITTED)
-#if defined(NO_APPLY_BEFORE_VOTE)
-#define MAY_REJOIN true
-#elif defined(NO_COMMIT_BEFORE_VOTE)
-#define MAY_REJOIN (parent_starting || APPLIED_TO_COMMIT)
-#else
-#define MAY_REJOIN (!parent_starting && APPLIED_TO_COMMIT)
+#define MAY_CREATE it.blank
 #endif
 
 inline create_child() {
-  it.placeholder = false;
+  it.blank = false;
   cut(it.log, 0);
-#ifdef NO_INHERITED_QUARANTINE
-  it.restarted = false;
-#else
-  it.restarted = parent_quarantined[r];
-#endif
+  come_into_being(it.facts, true);
 #if defined(NO_KEEP_HIGHER_EPOCH)
   it.epoch = FIRST_EPOCH;
 #elif !defined(NO_INHERITED_EPOCH)
@@ -102,74 +84,56 @@ inline create_child() {
   skip
 }
 
-inline lose_child() {
-  restart();
-  it.lost = true;
-  it.placeholder = true;
-  it.epoch = 0;
-  cut(it.log, 0)
-}
-
 #define A_PEER_IS_PAST (parent_past_split[(r + 1) % 3] || parent_past_split[(r + 2) % 3])
 
 /* A replica that holds the record applies it before it imports anything. */
 #ifdef NO_APPLY_BEFORE_IMPORT
 #define LACKS_RECORD true
 #else
-#define LACKS_RECORD (it.lost || !parent_lagged)
+#define LACKS_RECORD (it.harm >= FORGOT || !parent_lagged)
 #endif
 
 proctype ParentReplica(byte r) {
 end:
   do
   :: d_step { !parent_past_split[r] && MAY_APPLY ->
+#ifdef PARENT_IMPORTS
        parent_past_split[r] = true;
+#endif
        if
        :: MAY_CREATE -> create_child()
        :: else
        fi; skip
      }
 
+#ifdef PARENT_IMPORTS
   /* Importing a checkpoint from past the record creates nothing. */
   :: d_step { !parent_past_split[r] && A_PEER_IS_PAST && LACKS_RECORD ->
        parent_past_split[r] = true;
-       parent_lagged = parent_lagged || !it.lost
+       parent_lagged = parent_lagged || it.harm < FORGOT
      }
-
-  :: d_step { parent_quarantined[r] && MAY_REJOIN -> parent_quarantined[r] = false }
-
-  /* Besides the losses of Crash: the parent's progress, the whole child, or both. */
-  :: d_step { MAY_RESTART -> restart(); parent_past_split[r] = false }
-  :: d_step { MAY_LOSE -> lose_child() }
-  :: d_step { MAY_LOSE -> lose_child(); parent_past_split[r] = false }
-
-#ifdef NO_PLACEHOLDER_QUARANTINE
-  :: d_step { it.placeholder && it.epoch > 0 && it.restarted -> it.restarted = false }
 #endif
   od
 }
 
 #define CHILD_SERVED (owner[0].phase == SERVING || owner[OWNERS - 1].phase == SERVING)
 #define one_owner_per_key (!parent_serves_upper || !CHILD_SERVED)
-#define HAS_UPPER_KEYS(r) (!replica[r].placeholder || !parent_past_split[r] && !replica[r].lost)
-#define upper_keys_kept (HAS_UPPER_KEYS(0) || HAS_UPPER_KEYS(1) || HAS_UPPER_KEYS(2))
-#define BEREFT(r) (replica[r].placeholder && parent_past_split[r])
-#define at_most_one_bereft (BEREFT(0) + BEREFT(1) + BEREFT(2) <= 1)
+#define HAS_UPPER_KEYS(r) (!replica[r].blank || !parent_past_split[r] && replica[r].harm < FORGOT)
+#define upper_keys_kept (overwhelmed || HAS_UPPER_KEYS(0) || HAS_UPPER_KEYS(1) || HAS_UPPER_KEYS(2))
 
 proctype Watch() {
 end:
   do
   :: d_step { !one_owner_per_key -> assert(one_owner_per_key) }
+#ifdef PARENT_IMPORTS
   :: d_step { !upper_keys_kept -> assert(upper_keys_kept) }
-#ifdef ONE_PLACEHOLDER_AT_MOST
-  :: d_step { !at_most_one_bereft -> assert(at_most_one_bereft) }
 #endif
   od
 }
 
 init {
   d_step {
-    for (i : 0 .. 2) { replica[i].placeholder = true; replica[i].restarted = true }
+    for (i : 0 .. 2) { replica[i].blank = true; replica[i].facts.standing = EMPTY }
     skip
   }
   atomic {

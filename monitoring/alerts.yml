@@ -90,6 +90,22 @@ groups:
             If no node crashed, look for stalls of the lease loops in the logs. Give the nodes
             CAP_SYS_NICE, or raise --lease-timeout.
 
+      - alert: WeirEtcdFailing
+        expr: max without (instance) (weir_etcd_trouble) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd fails the nodes' calls, or is about to, for the reason {{ $labels.reason }}."
+          action: Restart no node, as it could not start. Run weir status, which names the way out.
+
+      - alert: WeirEtcdFilling
+        expr: max without (instance) (weir_etcd_used_bytes / weir_etcd_quota_bytes) > 0.6
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "etcd uses over 60% of its quota, although the nodes compact it."
+          action: Delete other programs' keys from it, or raise its --quota-backend-bytes.
+
       - alert: WeirCertificateExpiring
         expr: (weir_tls_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
         labels: {severity: warning}

@@ -159,6 +159,38 @@ tests:
         exp_samples:
           - {labels: '{instance="bad"}', value: 1}
 
+  - name: WeirEtcdFailing
+    interval: 15s
+    input_series:
+      - series: weir_etcd_trouble{instance="a", reason="full"}
+        values: 1x40
+      - series: weir_etcd_trouble{instance="b", reason="full"}
+        values: 0x40
+      - series: weir_etcd_trouble{instance="a", reason="no_leader"}
+        values: 0x25 1x15
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate, severity) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{reason="full"}', value: 1}
+
+  - name: WeirEtcdFilling
+    interval: 15s
+    input_series:
+      - series: weir_etcd_used_bytes{instance="a", job="bad"}
+        values: 70x99
+      - series: weir_etcd_quota_bytes{instance="a", job="bad"}
+        values: 100x99
+      - series: weir_etcd_used_bytes{instance="a", job="ok"}
+        values: 99x20 6x79
+      - series: weir_etcd_quota_bytes{instance="a", job="ok"}
+        values: 100x99
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate, severity) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{job="bad"}', value: 1}
+
   - name: WeirCertificateExpiring
     interval: 15s
     input_series:

@@ -4,8 +4,11 @@
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
+# A heading, with the minutes and seconds since the outermost script began.
+export WEIR_SCRIPT_BEGAN=${WEIR_SCRIPT_BEGAN:-$EPOCHSECONDS}
 step() {
-  printf '\n== %s\n' "$*"
+  local seconds=$((EPOCHSECONDS - WEIR_SCRIPT_BEGAN))
+  printf '\n== [%d:%02d] %s\n' $((seconds / 60)) $((seconds % 60)) "$*"
 }
 
 # Installs those of the Debian packages that are missing.
@@ -53,7 +56,7 @@ provide_promtool() {
 
 install_test_packages() {
   install_build_packages libgtest-dev libgmock-dev libbenchmark-dev python3-pytest python3-redis \
-    openssl redis-tools iproute2 libnftables1 dpkg-dev patchelf systemd
+    python3-pytest-xdist openssl redis-tools iproute2 libnftables1 dpkg-dev patchelf systemd
   # Debian's npm would replace a Node.js from elsewhere, which brings its own.
   command -v npm >/dev/null || install_packages npm
   npm ls --prefix tests/node >/dev/null 2>&1 || npm ci --prefix tests/node --no-audit --no-fund
@@ -84,12 +87,4 @@ configure() {
 # compile FOLDER [TARGET...]
 compile() {
   cmake --build "$1" --parallel "$(job_count)" --target "${2:-all}" "${@:3}"
-}
-
-# run_tests FOLDER: the C++ tests, then the tests of real clusters.
-run_tests() {
-  provide_promtool
-  ctest --test-dir "$1" --output-on-failure --no-tests=error --timeout 900 \
-    --parallel "$((($(job_count) + 1) / 2))"
-  WEIR=$PWD/$1/weir /usr/bin/python3 -m pytest tests
 }

@@ -37,6 +37,7 @@ class Rule:
     edits: list[list[str]]
     redundant: bool = False
     out_of_reach: bool = False
+    scenario: str = ""
 
     def edited_files(self, root: pathlib.Path) -> dict[pathlib.Path, str]:
         texts = {root / file: (root / file).read_text() for file, _, _ in self.edits}
@@ -64,10 +65,11 @@ class Copy:
         originals = {path: path.read_text() for path in edited}
         for path, text in edited.items():
             path.write_text(text)
-        self._cmake("--build", "build", "--target", "weir-sim", "--parallel", str(self.jobs))
+        target = "sim_test" if rule.scenario else "weir-sim"
+        self._cmake("--build", "build", "--target", target, "--parallel", str(self.jobs))
         for path, text in originals.items():
             path.write_text(text)
-        return (self.folder / "build/weir-sim").rename(self.folder / f"weir-sim-{rule.name}")
+        return (self.folder / "build" / target).rename(self.folder / f"{target}-{rule.name}")
 
     def _cmake(self, *arguments: str) -> None:
         cache = {"CCACHE_BASEDIR": str(self.folder), "CCACHE_NOHASHDIR": "1"}
@@ -104,9 +106,19 @@ def passes(program: pathlib.Path, seed: int) -> bool:
     return subprocess.run([program, f"--seed={seed}"], capture_output=True).returncode == 0
 
 
+def try_scenario(rule: Rule, without: pathlib.Path) -> bool:
+    command = [str(without), f"--gtest_filter=Scenario.{rule.scenario}"]
+    noticed = subprocess.run(command, capture_output=True).returncode != 0
+    print(f"| `{rule.name}` | {rule.rule} | | scenario | {'fails' if noticed else '**missed**'} |",
+          flush=True)
+    return noticed
+
+
 def try_rule(rule: Rule, without: pathlib.Path, intact: pathlib.Path,
              options: argparse.Namespace) -> bool:
     """Prints the rule's row of the table, and returns whether the result is as it should be."""
+    if rule.scenario:
+        return try_scenario(rule, without)
     kinds = collections.Counter[str]()
     noticed: list[int] = []
     unchanged = rule.redundant

@@ -31,14 +31,17 @@ def owners(cluster: Cluster) -> Counter[str]:
     return Counter(entry["owner"] for entry in cluster.status()["ranges"])
 
 
+def post_to_etcd(cluster: Cluster, path: str, request: Any, member: str = "etcd-0") -> Any:
+    url = f"{cluster.node(member)['address']}/v3/{path}"
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with direct.open(url, json.dumps(request).encode(), timeout=30) as reply:
+        return json.load(reply)
+
+
 def call_etcd(cluster: Cluster, method: str, folder: str) -> Any:
     """Calls `range` or `deleterange` on all keys in one of Weir's folders."""
     key, end = (base64.b64encode(f"/weir/{folder}{last}".encode()).decode() for last in "/0")
-    address = cluster.node("etcd-0")["address"].removeprefix("http://")
-    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    request = json.dumps({"key": key, "range_end": end}).encode()
-    with direct.open(f"http://{address}/v3/kv/{method}", request, timeout=30) as reply:
-        return json.load(reply)
+    return post_to_etcd(cluster, f"kv/{method}", {"key": key, "range_end": end})
 
 
 def write(client: Any, rows: Rows) -> None:

@@ -33,6 +33,12 @@ TINY = {
 }
 
 PORT_COUNT = 500
+EPHEMERAL_PORTS = [*map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())]
+# Outside a new network namespace's, and above the ports of a cluster started by hand.
+BLOCKS = [*range(10000, 32500, PORT_COUNT), *range(61000, 65500, PORT_COUNT)]
+# Outside this machine's too, if it leaves any.
+BASE_PORTS = [base for base in BLOCKS
+              if base + PORT_COUNT <= EPHEMERAL_PORTS[0] or base > EPHEMERAL_PORTS[1]] or BLOCKS
 CRASH = re.compile(r"\w+Sanitizer|runtime error:|broken invariant|terminate called", re.IGNORECASE)
 
 
@@ -47,21 +53,25 @@ def weir(*args: object, check: bool = True, **options: Any) -> "subprocess.Compl
 
 
 def reserve_ports() -> tuple[int, socket.socket]:
-    """A block of ports below the kernel's ephemeral ones, and the socket that keeps others off it.
+    """A block of ports, and the socket that keeps other tests off it, those of other runs too.
 
     The socket holds the block's last port, which only a hundredth memory node would use.
     """
-    bases = list(range(10000, 32000, PORT_COUNT))
-    random.shuffle(bases)
-    for base in bases:
-        with contextlib.suppress(OSError), contextlib.ExitStack() as held:
-            # First, as a probe of another test's block could take a port from a starting node.
-            keeper = held.enter_context(socket.create_server(("127.0.0.1", base + PORT_COUNT - 1)))
-            for port in range(base, base + PORT_COUNT - 1):
-                socket.create_server(("127.0.0.1", port)).close()
-            held.pop_all()
-            return base, keeper
-    raise RuntimeError("no block of ports is free")
+    def free_block() -> tuple[int, socket.socket] | None:
+        for base in random.sample(BASE_PORTS, len(BASE_PORTS)):
+            with contextlib.suppress(OSError), contextlib.ExitStack() as held:
+                # First, as a probe of another test's block could take a port from a starting node.
+                keeper = socket.create_server(("127.0.0.1", base + PORT_COUNT - 1))
+                held.enter_context(keeper)
+                for port in range(base, base + PORT_COUNT - 1):
+                    socket.create_server(("127.0.0.1", port)).close()
+                held.pop_all()
+                return base, keeper
+        return None
+
+    block = wait_until(free_block, timeout=600, pause=1)
+    assert block
+    return block
 
 
 class Cluster:

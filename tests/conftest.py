@@ -6,6 +6,10 @@ import shutil
 import pytest
 
 from cluster import Cluster
+from sanitizers import SANITIZED
+
+# Of the recorded tests, which are all long.
+LONGEST = {"test_crashes", "test_partitions"}
 
 
 @contextlib.contextmanager
@@ -40,3 +44,32 @@ def shared_cluster(tmp_path_factory):
     with managed_cluster(tmp_path_factory.mktemp("shared") / "cluster") as cluster:
         cluster.up()
         yield cluster
+
+
+def shares_fixtures(test):
+    return any(fixture.scope == "module"
+               for overrides in test._fixtureinfo.name2fixturedefs.values()
+               for fixture in overrides)
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(config, items):
+    """Shares the tests out under `--dist loadgroup`, so that the workers end together."""
+    if not hasattr(config, "workerinput"):
+        return
+    recorded, grouped, short = [], [], []
+    for test in items:
+        if shares_fixtures(test):
+            # One worker runs all such tests of a file, in their order.
+            test.add_marker(pytest.mark.xdist_group(test.path.stem))
+            grouped.append(test)
+        else:
+            (recorded if test.path.stem == "test_promises" else short).append(test)
+    recorded.sort(key=lambda test: test.originalname not in LONGEST)
+    count = config.workerinput["workercount"]
+    if SANITIZED:
+        # Each then takes six cores, and a worker has four. So fewer workers run them all.
+        for number, test in enumerate(recorded):
+            test.add_marker(pytest.mark.xdist_group(f"recorded-{number % max(count * 3 // 8, 1)}"))
+    # Each worker is dealt two tests at the start, and no long one should wait for another.
+    items[:] = recorded[:count] + short[:count] + recorded[count:] + grouped + short[count:]

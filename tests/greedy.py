@@ -28,9 +28,9 @@ def large_value(key: str) -> bytes:
 LARGE_GETS = b"".join(command("GET", key) for key in LARGE_KEYS)
 
 
-def store_large_values(cluster: Cluster) -> None:
+def store_large_values(cluster: Cluster, keys: list[str] = LARGE_KEYS) -> None:
     with connections([cluster.node("compute-0")["resp"]], 1) as [client]:
-        for key in LARGE_KEYS:
+        for key in keys:
             wait_until(lambda: ask(client, command("SET", key, large_value(key))) == b"+OK\r\n")
 
 

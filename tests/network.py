@@ -95,6 +95,11 @@ class Network:
         return self._run("".join(f"add element ip weir {way}_callers {{ {elements} }}\n"
                                  for way in ways))
 
+    def hold_only(self, ports: list[int]) -> float:
+        """As `hold_ports`, and ends every other partition."""
+        self.hold_ports(ports)
+        return self._run("flush set ip weir requests; flush set ip weir replies")
+
     def resend_after(self, milliseconds: int) -> None:
         """Sets TCP's least retransmission time, for connections that are made from now on."""
         for route in ("127.0.0.0/8", "127.0.0.1"):

@@ -42,9 +42,9 @@ def ledger_keys(cluster):
     return cluster.patient().execute_command("RANGE", "ledger/", "ledger0")[::2]
 
 
-def start_long_run(cluster):
+def start_long_run(cluster, rate=500):
     """Returns once the timed run is under way."""
-    words = [WEIR, "bench", "--dir", cluster.dir, "--json", "--keys=200", "--rate=500"]
+    words = [WEIR, "bench", "--dir", cluster.dir, "--json", "--keys=200", f"--rate={rate}"]
     process = subprocess.Popen(
         [*words, "--duration=5m"], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
     )

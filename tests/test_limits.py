@@ -10,7 +10,8 @@ import greedy
 from cluster import wait_until, weir
 from greedy import LARGE_GETS, LARGE_KEYS, MIB, ask, command, flood
 from patience import pipelined
-from test_storage import SANITIZED, total
+from sanitizers import SANITIZED
+from test_storage import total
 
 FILE_LIMIT = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
 

@@ -6,7 +6,7 @@ from recorded.census import check_census
 from recorded.check_groups import check_groups
 from recorded.check_lasting import fold_dumps, fold_lasting
 from recorded.check_snapshots import check_snapshots
-from recorded.history import Call, Error, Violation, check_outcomes
+from recorded.history import Call, Error, Violation, check_outcomes, fence
 from recorded.reference import written_keys
 
 
@@ -221,3 +221,29 @@ def test_census(case):
 def test_outcomes():
     assert_tells_apart(check_outcomes, "1 0-1 SET k a > ?", "UNKNOWN", "ERR")
     assert_tells_apart(check_outcomes, "1 0-1 GET k > ?", "BUSY", "UNKNOWN")
+
+
+# Connection 1 is to a node that has no lease from 10 to 20.
+FENCES = {
+    "lands after a write that followed the fence": (
+        "1 9-21 SET k a > LOST; 2 ?-12 SET k b > OK; 2 22-23 GET k > a", "10.05", "11"),
+    "is acknowledged, but as the later write": (
+        "1 9-21 SET k a > OK; 2 11-12 SET k b > OK; 2 22-23 GET k > ?", "b", "a"),
+    "overtakes a write to its group": (
+        "1 9-21 DEL {g}x > UNKNOWN; 2 1-2 SET {g}x a > OK;"
+        "2 11-12 MULTI SET {g}y b , GET {g}x > [OK a]; 2 22-23 GET {g}x > ?", "a", "nil"),
+    "is sent behind the fence and acknowledged": ("1 ?-21 SET k a > OK", "10.05", "15"),
+    "is sent behind the fence and lands": (
+        "1 ?-21 SET k a > LOST; 2 22-23 GET k > a", "20.5", "19"),
+    "is a transaction that writes": ("1 15-21 MULTI ? > [nil]", "GET k", "SET k a XX"),
+}
+
+
+@pytest.mark.parametrize("case", FENCES)
+def test_a_fenced_write(case):
+    def check(calls):
+        fence([call for call in calls if call.connection == 1], "", 10, 20)
+        check_outcomes(calls)
+        check_groups(calls)
+
+    assert_tells_apart(check, *FENCES[case])

@@ -21,6 +21,7 @@ from cluster import wait_until
 from conftest import managed_cluster
 from network import NamespaceRefused, Network
 from preload import preload
+from recorded.absences import Absences
 from recorded.backups import Backups
 from recorded.census import Census, check_census
 from recorded.crashes import ColdCrashes, Crashes
@@ -28,16 +29,19 @@ from recorded.damage import Damage
 from recorded.dumps import Dumps
 from recorded.faults import Faults, server_of
 from recorded.load import background_load
+from recorded.losses import Losses
 from recorded.overloads import Overloads
 from recorded.partitions import Partitions
 from recorded.power_cuts import PowerCuts
 from recorded.rebalances import Rebalances
+from recorded.reference import written_keys
 from recorded.replacements import Replacements
 from recorded.stuck import Stuck
 from recorded.tides import Tides
 from recorded.traffic import Traffic
 from recorded.workloads import Chain, spreading
-from test_storage import RETRY_S, SANITIZED
+from sanitizers import SANITIZED
+from test_storage import RETRY_S
 
 BOUNDS = [int(word) for word in os.environ.get("WEIR_PROMISE_SEEDS", "1").split("-")]
 ONLY = os.environ.get("WEIR_PROMISE_FAULTS", "").split()
@@ -112,18 +116,32 @@ def restored(dumps, folder):
             yield dump.restore(empty)
 
 
+def set_up(cluster, seed, ack, kind, *means):
+    cluster.up(ack=ack, **FLAGS | ({} if seed % 2 else {"tls": True}) | kind.FLAGS)
+    servers = {node["name"]: server_of(cluster, node["name"]) for node in cluster.nodes("compute")}
+    traffic = Traffic(servers, seed, shape=kind.SHAPE)
+    faults = kind(cluster, traffic, seed, *means)
+    faults.prepare()
+    return traffic, faults
+
+
+@contextlib.contextmanager
+def saving_history(cluster, traffic):
+    try:
+        yield
+    except Exception:
+        traffic.save(cluster.dir / "history.txt")
+        raise
+
+
 def record(folder, seed, ack, kind, *means):
     with managed_cluster(folder / "cluster") as cluster:
-        cluster.up(ack=ack, **FLAGS | ({} if seed % 2 else {"tls": True}) | kind.FLAGS)
-        servers = {node["name"]: server_of(cluster, node["name"])
-                   for node in cluster.nodes("compute")}
-        traffic = Traffic(servers, seed, shape=kind.SHAPE)
-        faults = kind(cluster, traffic, seed, *means)
-        faults.prepare()
+        traffic, faults = set_up(cluster, seed, ack, kind, *means)
+        servers = [node["name"] for node in cluster.nodes("compute")]
         dumps = Dumps(cluster, seed, kind.DUMP_REST_S, 5 if Faults.THOROUGH else 1)
         ranges_by_hand, spans, tally = len(cluster.status()["ranges"]), [], Tally(cluster)
         try:
-            with background_load(cluster, kind.BENCH_FLAGS):
+            with saving_history(cluster, traffic), background_load(cluster, kind.BENCH_FLAGS):
                 with traffic.running(), contextlib.ExitStack() as snapshots:
                     faults.warm_up(ranges_by_hand)
                     tally.update()
@@ -135,9 +153,6 @@ def record(folder, seed, ack, kind, *means):
                     wait_until(functools.partial(traffic.read_everything, name))
                 traffic.check(restored(dumps, folder) if kind.DUMPS else ())
                 check_single_node_faults(spans, traffic.calls())
-        except Exception:
-            traffic.save(cluster.dir / "history.txt")
-            raise
         finally:
             report(spans, traffic.calls())
     outcomes = {call.outcome for call in traffic.calls() if call.writes}
@@ -215,6 +230,30 @@ def test_census(new_cluster, seed, ack):
             cluster.wait_healthy()
     print(Counter((call.words[0], call.outcome) for call in census.calls))
     check_census(census.calls)
+
+
+@ack_modes("disk")
+def test_absences(tmp_path, seed, ack):
+    record(tmp_path, seed, ack, Absences)
+
+
+@ack_modes("disk")
+def test_two_lost_disks(new_cluster, seed, ack):
+    cluster = new_cluster
+    traffic, losses = set_up(cluster, seed, ack, Losses)
+    with saving_history(cluster, traffic):
+        with background_load(cluster, Losses.BENCH_FLAGS), traffic.running():
+            traffic.wait_for_service()
+            losses.wipe_two_disks()
+            traffic.read_keys(lambda key: True)
+        listed = losses.accept_loss()
+
+        def is_spared(key):
+            return not any(start <= key < end for start, end in listed)
+
+        wait_until(lambda: traffic.read_keys(is_spared))
+        traffic.check()
+    assert {is_spared(key) for key in written_keys(traffic.calls())} == {False, True}
 
 
 @ack_modes("disk")

@@ -135,7 +135,8 @@ def test_a_restart_while_the_third_is_gone_needs_the_operator(new_cluster, spare
     cluster.kill("memory-0")
     cluster.kill("memory-1")
     cluster.start("memory-1")
-    wait_until_closed(cluster, "memory-1 restarted, memory-0 is out of service")
+    wait_until_closed(cluster, "memory-1 restarted, memory-0 is out of service",
+                      "node lost memory-0")
     assert cluster.run("recover", "--accept-loss").stdout.count("Reopened") == 4
     assert everything(cluster.redis()) == rows
 

@@ -10,10 +10,9 @@ import redis
 
 from cluster import WEIR, wait_until
 from patience import patiently, pipelined
+from sanitizers import SANITIZED
 
 MIB = 1 << 20
-# The sanitizers keep freed memory, so resident size says nothing under them.
-SANITIZED = any(name in WEIR.read_bytes() for name in (b"__asan_init", b"__tsan_init"))
 # A write that has been sent is retried for five seconds before it gets UNKNOWN.
 RETRY_S = 4.9
 

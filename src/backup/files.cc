@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include "base/check.h"
+#include "io/file_error.h"
 
 namespace weir::backup {
 namespace {
@@ -115,7 +116,7 @@ uint64_t OutputFile::OlderSize() const {
 }
 
 absl::Status OutputFile::Failure(int error_number) const {
-  return absl::ErrnoToStatus(error_number, "cannot write " + name_);
+  return io::FileError(error_number, "cannot write " + name_);
 }
 
 absl::StatusOr<InputFile> InputFile::Open(const std::string& path) {
@@ -127,7 +128,7 @@ absl::StatusOr<InputFile> InputFile::Open(const std::string& path) {
   const bool opened = input.file_ && fstat(input.file_.get(), &facts) == 0;
   if (!opened || S_ISDIR(facts.st_mode)) {
     const int error_number = opened ? EISDIR : errno;
-    return absl::ErrnoToStatus(error_number, "cannot read " + input.name_);
+    return io::ReadError(error_number, "cannot read " + input.name_);
   }
   if (isatty(input.file_.get()) == 1) {
     return absl::InvalidArgumentError(input.name_ + " is a terminal, not a dump");
@@ -145,7 +146,7 @@ DumpReader InputFile::ReaderAt(Mark mark) const {
       const ssize_t count =
           TEMP_FAILURE_RETRY(is_regular_ ? pread(file_.get(), rest.data(), rest.size(), offset)
                                          : read(file_.get(), rest.data(), rest.size()));
-      if (count < 0) return absl::ErrnoToStatus(errno, "cannot read it");
+      if (count < 0) return io::ReadError(errno, "cannot read it");
       if (count == 0) break;
       size += count;
       offset += count;

@@ -3,6 +3,8 @@
 #include <absl/status/status.h>
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "base/codec.h"
 
 namespace weir {
@@ -17,9 +19,15 @@ inline absl::Status CheckVersion(std::string_view what, uint64_t found, uint64_t
 
 // For an encoding that starts with its version. Call it first, as the rest may have any layout.
 inline absl::Status CheckLeadingVersion(std::string_view what, std::string_view encoded,
-                                        uint64_t known) {
+                                        uint64_t oldest, uint64_t newest) {
   uint64_t found = 0;
-  return Reader(encoded)(found) ? CheckVersion(what, found, known) : absl::OkStatus();
+  if (!Reader(encoded)(found)) return absl::OkStatus();
+  return CheckVersion(what, found, std::clamp(found, oldest, newest));
+}
+
+inline absl::Status CheckLeadingVersion(std::string_view what, std::string_view encoded,
+                                        uint64_t known) {
+  return CheckLeadingVersion(what, encoded, known, known);
 }
 
 }  // namespace weir

@@ -15,7 +15,8 @@ constexpr Duration kPollMax = 10ms;
 // Waits do not matter outside the timed run, and few threads must keep the whole store busy.
 constexpr size_t kPassWindows = 4;
 constexpr Duration kRetryPause = 5ms;
-constexpr Duration kPatienceWhenStopped = 1s;
+// Longer than a client waits for an owner, so that a write it is about to refuse is not unknown.
+constexpr Duration kPatienceWhenStopped = 3s;
 
 }  // namespace
 

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/format_version.h"
+#include "io/file_error.h"
 #include "local/cluster_file.h"
 #include "local/credentials.h"
 
@@ -38,7 +39,7 @@ absl::StatusOr<Listing> ReadClusterFile(const std::string& dir) {
   const std::string path = dir + "/cluster.json";
   Listing listing;
   std::ifstream file(path);
-  if (!file) return absl::ErrnoToStatus(errno, "no local cluster here: cannot read " + path);
+  if (!file) return io::FileError(errno, "no local cluster here: cannot read " + path);
   try {
     const nlohmann::json cluster = nlohmann::json::parse(file);
     WEIR_TRY(CheckVersion(path, cluster.at("version"), local::kClusterFileVersion));

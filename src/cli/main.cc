@@ -10,6 +10,7 @@
 
 #include "cli/command_line.h"
 #include "cli/commands.h"
+#include "io/file_error.h"
 
 namespace {
 
@@ -49,7 +50,7 @@ int Run(const std::vector<std::string>& words) {
   absl::Status status = weir::cli::RunCommandLine(app, words);
   // A reader such as `head` may leave early.
   if (std::fflush(stdout) != 0 && errno != EPIPE) {
-    status.Update(absl::ErrnoToStatus(errno, "cannot write standard output"));
+    status.Update(weir::io::FileError(errno, "cannot write standard output"));
   }
   if (status.ok()) return 0;
   fmt::print(stderr, "weir: {}\n", std::string(status.message()));

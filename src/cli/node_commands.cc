@@ -46,6 +46,9 @@ void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_p
                               cores_per_lane))
       ->check(CLI::Range(1U, control::kLaneCountMax))
       ->capture_default_str();
+  node.machine_memory = local::ThisMachine().memory_size;
+  AddSizeFlag(command, "--memory-budget", node.memory_budget,
+              "Keep the whole process within this (default: to suit the lanes and any pool)");
   command.add_option("--zone", node.zone, "Such as the node's rack; copies go to different zones")
       ->type_name("NAME");
   command
@@ -74,6 +77,7 @@ absl::Status RunUntilSignal(NodeFlags<Options>& flags,
   sigemptyset(&signals);
   sigaddset(&signals, SIGTERM);
   sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGHUP);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 
   const node::BackgroundLog log;
@@ -81,7 +85,10 @@ absl::Status RunUntilSignal(NodeFlags<Options>& flags,
   WEIR_TRY(node.status());
   sd_notify(0, "READY=1");
   int received = 0;
-  sigwait(&signals, &received);
+  // A closed terminal sends SIGHUP, and so do tools that rotate logs.
+  while (sigwait(&signals, &received) == 0 && received == SIGHUP) {
+    spdlog::info("SIGHUP changes nothing; settings are read only at a start");
+  }
   spdlog::info("stopping");
   WEIR_TRY((*node)->Stop());
   spdlog::info("stopped cleanly");

@@ -12,6 +12,7 @@
 #include "base/clock.h"
 #include "base/units.h"
 #include "cli/flags.h"
+#include "control/etcd_trouble.h"
 #include "control/status_reader.h"
 
 namespace weir::cli {
@@ -85,8 +86,9 @@ absl::Status Watch(control::StatusReader& reader, const StatusFlags& flags) {
     const Instant next = Now() + *flags.watch;
     auto status = reader.Read();
     if (!status.ok()) {
-      status = ClusterStatus{.problems = {{std::string(status.status().message()),
-                                           "start etcd and the nodes, or check --etcd-endpoints"}}};
+      std::string remedy = control::RemedyOf(status.status());
+      if (remedy.empty()) remedy = "start etcd and the nodes, or check --etcd-endpoints";
+      status = ClusterStatus{.problems = {{control::CauseOf(status.status()), remedy}}};
     }
     if (!Print(Frame(*status, flags))) return absl::OkStatus();
     reader.Pause(next - Now());
@@ -108,20 +110,37 @@ void StatusFlags::AddTo(CLI::App& command) {
       ->type_name("[TIME]")
       ->expected(0, 1)
       ->default_str("1s");
+  command
+      .add_option_function<std::string>(
+          "--wait",
+          [this](const std::string& text) { wait = FlagValue("--wait", ParseDuration(text)); },
+          "Wait until the cluster is healthy and every node is up, and fail after this long")
+      ->type_name("[TIME]")
+      ->expected(0, 1)
+      ->default_str("10min")
+      ->excludes("--watch");
 }
 
 absl::Status ShowStatus(const control::Access& access, const StatusFlags& flags) {
   control::StatusReader reader(access);
   if (flags.watch) return Watch(reader, flags);
+  const Instant began = Now();
   auto status = reader.Read();
+  while (flags.wait && Now() - began < *flags.wait &&
+         (status.ok() ? !status->complete() : !absl::IsInvalidArgument(status.status()))) {
+    reader.Pause(kWatchPeriodMin);
+    status = reader.Read();
+  }
   // Scripts get their answer at once, and without rates.
-  if (status.ok() && !flags.json) {
+  if (status.ok() && !flags.json && !flags.wait) {
     reader.Pause(kSampleTime);
     status = reader.Read();
   }
   WEIR_TRY(status.status());
   fmt::print("{}", Format(*status, flags));
-  return absl::OkStatus();
+  if (!flags.wait || status->complete()) return absl::OkStatus();
+  return absl::DeadlineExceededError(fmt::format(
+      "after {}, the cluster is not healthy with every node up", FormatDuration(*flags.wait)));
 }
 
 }  // namespace weir::cli

@@ -14,6 +14,7 @@ struct StatusFlags {
   bool json = false;
   bool all = false;
   std::optional<Duration> watch;
+  std::optional<Duration> wait;
 };
 
 // With --watch, it goes on until a signal ends the process or nobody reads its output.

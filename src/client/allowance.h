@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "base/types.h"
+#include "base/quota.h"
 #include "weir/types.h"
 
 namespace weir::client {
@@ -10,8 +10,11 @@ namespace weir::client {
 // Bounds the operations that a router has in flight, and the bytes that they keep.
 class Allowance {
  public:
-  static constexpr size_t kOperationCountMax = size_t{1} << 18;
+  // One operation is allowed for this many bytes. It takes about half as many itself.
+  static constexpr size_t kBytesPerOperation = 2 * kKiB;
+  // Unless it is given another.
   static constexpr size_t kByteCountMax = 512 * kMiB;
+  static constexpr size_t kOperationCountMax = kByteCountMax / kBytesPerOperation;
   static constexpr Status kExhausted{Status::Code::kBusy, "this client has too much in flight"};
 
   // One operation's part, given back on destruction.
@@ -25,10 +28,12 @@ class Allowance {
         : whole_(std::exchange(other.whole_, nullptr)), size_(other.size_) {}
     ~Share() { Return(); }
 
+    // Large answers leave an eighth to the other operations.
     [[nodiscard]] bool Grow(size_t size) {
       size_ += size;
       whole_->byte_count_ += size;
-      return whole_->byte_count_ <= kByteCountMax;
+      const size_t most = whole_->byte_count_max_;
+      return whole_->byte_count_ <= (size_ <= Quota::kSmallSize ? most : most - most / 8);
     }
     void Shrink(size_t size) {
       size_ -= size;
@@ -46,12 +51,16 @@ class Allowance {
     size_t size_;
   };
 
+  explicit Allowance(size_t byte_count_max = kByteCountMax) : byte_count_max_(byte_count_max) {}
+
   bool HasRoom(size_t size) const {
-    return operation_count_ < kOperationCountMax && byte_count_ + size <= kByteCountMax;
+    return operation_count_ < byte_count_max_ / kBytesPerOperation &&
+           byte_count_ + size <= byte_count_max_;
   }
   bool unused() const { return operation_count_ == 0; }
 
  private:
+  const size_t byte_count_max_;
   size_t operation_count_ = 0;
   size_t byte_count_ = 0;
 };

@@ -59,6 +59,7 @@ class PolledClient final : public Client {
 
 std::unique_ptr<Client> client::CreateClient(const std::vector<std::string>& addresses,
                                              io::Credentials credentials) {
+  credentials.is_client = true;
   return std::make_unique<PolledClient>(addresses, std::move(credentials));
 }
 

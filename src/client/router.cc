@@ -34,11 +34,13 @@ Status Validate(const SnapshotQuery& query, const Bounds& interval) {
 // Checks and admits each operation, and hands it to the part that carries it out.
 class LoopRouter final : public Router {
  public:
-  LoopRouter(io::Loop& loop, const std::vector<std::string>& addresses, Shedding shedding)
+  LoopRouter(io::Loop& loop, const std::vector<std::string>& addresses, Shedding shedding,
+             const lease::Origin* origin, std::shared_ptr<Allowance> allowance)
       : has_addresses_(!addresses.empty()),
         shedding_(shedding),
+        allowance_(std::move(allowance)),
         dispatcher_(loop, addresses),
-        writes_(loop, dispatcher_),
+        writes_(loop, dispatcher_, origin),
         reads_(loop, dispatcher_),
         answer_timer_(loop, [this] {
           for (Task& answer : std::exchange(answers_, {})) answer();
@@ -84,7 +86,7 @@ class LoopRouter final : public Router {
     if (!status.ok() || interval.empty() || query.limit == 0) {
       return AnswerEmpty(std::move(done), status);
     }
-    Allowance::Share share(allowance_, SizeOf(interval));
+    Allowance::Share share(*allowance_, SizeOf(interval));
     reads_
         .Add<client::Scan>(std::move(interval), query, id.number, std::move(share), std::move(done))
         .Start();
@@ -94,26 +96,26 @@ class LoopRouter final : public Router {
     Bounds interval = IntervalOf(query.start, query.end);
     const Status status = Admit(Validate(query, interval), SizeOf(interval));
     if (!status.ok()) return AnswerEmpty(std::move(done), status);
-    reads_.Add<Opening>(std::move(interval), query.ttl, allowance_, std::move(done)).Start();
+    reads_.Add<Opening>(std::move(interval), query.ttl, *allowance_, std::move(done)).Start();
   }
 
   void CloseSnapshot(std::string_view text, CloseCallback done) override {
     SnapshotId id;
     const Status status = Admit(id.Parse(text), text.size());
     if (!status.ok()) return AnswerLater([done = std::move(done), status] { done(status); });
-    reads_.Add<Closing>(id, allowance_, std::move(done)).Start();
+    reads_.Add<Closing>(id, *allowance_, std::move(done)).Start();
   }
 
   void ActFor(uint64_t party) override { dispatcher_.ActFor(party); }
 
-  bool idle() const override { return allowance_.unused() && answers_.empty(); }
+  bool idle() const override { return allowance_->unused() && answers_.empty(); }
 
  private:
   void Read(std::string_view key, bool presence_only, GetCallback done) {
     const Status status = AdmitCall(ValidateKey(key), key.size(), key);
     if (!status.ok()) return AnswerEmpty(std::move(done), status);
     reads_.Ask(key, wire::Get{.presence_only = presence_only},
-               [share = Allowance::Share(allowance_, key.size()), done = std::move(done)](
+               [share = Allowance::Share(*allowance_, key.size()), done = std::move(done)](
                    const auto& result, Link* /*link*/) mutable {
                  share.Return();
                  if (result.ok()) return done({}, result.reply.value);
@@ -138,7 +140,7 @@ class LoopRouter final : public Router {
     status = Admit(status, size);
     if (!status.ok() || keys.empty()) return AnswerEmpty(std::move(done), status);
     reads_
-        .Add<client::MultiGet>(keys, presence_only, sink, Allowance::Share(allowance_, size),
+        .Add<client::MultiGet>(keys, presence_only, sink, Allowance::Share(*allowance_, size),
                                std::move(done))
         .Start();
   }
@@ -147,14 +149,14 @@ class LoopRouter final : public Router {
     const Status validity = wire::Validate(steps);
     const size_t size = validity.ok() ? Writes::SizeOf(steps) : 0;
     const Status status = AdmitCall(validity, size, validity.ok() ? steps.front().key : "");
-    if (status.ok()) return writes_.Start(steps, size, allowance_, std::move(done));
+    if (status.ok()) return writes_.Start(steps, size, *allowance_, std::move(done));
     AnswerLater([done = std::move(done), status]() mutable { Writes::Run(done, status); });
   }
 
   Status Admit(Status validity, size_t size) const {
     if (!validity.ok()) return validity;
     if (!has_addresses_) return {Status::Code::kInvalid, "the client was given no node's address"};
-    return allowance_.HasRoom(size) ? Status{} : Allowance::kExhausted;
+    return allowance_->HasRoom(size) ? Status{} : Allowance::kExhausted;
   }
 
   // For an operation that is one call to the key's owner.
@@ -178,7 +180,7 @@ class LoopRouter final : public Router {
 
   const bool has_addresses_;
   const Shedding shedding_;
-  Allowance allowance_;
+  const std::shared_ptr<Allowance> allowance_;
   Dispatcher dispatcher_;
   Writes writes_;
   Reads reads_;
@@ -190,8 +192,9 @@ class LoopRouter final : public Router {
 }  // namespace
 
 std::unique_ptr<Router> MakeRouter(io::Loop& loop, const std::vector<std::string>& addresses,
-                                   Shedding shedding) {
-  return std::make_unique<LoopRouter>(loop, addresses, shedding);
+                                   Shedding shedding, const lease::Origin* origin,
+                                   std::shared_ptr<Allowance> allowance) {
+  return std::make_unique<LoopRouter>(loop, addresses, shedding, origin, std::move(allowance));
 }
 
 }  // namespace weir::client

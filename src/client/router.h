@@ -4,7 +4,9 @@
 #include <string>
 #include <vector>
 
+#include "client/allowance.h"
 #include "io/loop.h"
+#include "lease/terms.h"
 #include "weir/store.h"
 
 namespace weir::client {
@@ -25,7 +27,12 @@ class Router : public Store {
 enum class Shedding : bool { kOff, kOn };
 
 // `addresses` are compute nodes to ask when no owner is known or the known one does not answer.
-std::unique_ptr<Router> MakeRouter(io::Loop& loop, const std::vector<std::string>& addresses,
-                                   Shedding shedding = Shedding::kOn);
+//
+// A process that writes for others passes an `origin`. A write that has not been logged when its
+// term ends is then refused. Routers on one loop may share an `allowance`.
+std::unique_ptr<Router> MakeRouter(
+    io::Loop& loop, const std::vector<std::string>& addresses, Shedding shedding = Shedding::kOn,
+    const lease::Origin* origin = nullptr,
+    std::shared_ptr<Allowance> allowance = std::make_shared<Allowance>());
 
 }  // namespace weir::client

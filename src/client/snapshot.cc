@@ -8,11 +8,9 @@ namespace {
 
 // To give up, the patience must have run out too.
 constexpr int kFailureCountMax = 12;
-// A first freeze that meets a move or a slow owner lets go early. Later ones last as long as
-// owners allow.
+// A first freeze that meets a move or a slow owner lets go early.
 constexpr Duration kFirstFreezeMax = 5ms;
 constexpr Duration kFreezeTimePerRange = 5us;
-constexpr Duration kFreezeMax = 20ms;
 // A split that the routes did not show costs another round, during which writes stay held.
 constexpr int kFreezeRoundsMax = 3;
 constexpr size_t kUnroutedKeysPerRound = 64;
@@ -93,12 +91,16 @@ void Snapshot::Advance() {
 }
 
 void Snapshot::AwaitFreeze(size_t range_count) {
+  const Duration first = kFirstFreezeMax + kFreezeTimePerRange * static_cast<int64_t>(range_count);
+  // A later freeze follows kConfirm, which has just shown how long the owners take to answer.
+  const Duration limit = failure_count_ == 0
+                             ? std::min(first, wire::Hold::kDelayMax)
+                             : std::clamp(2 * (reads_.loop().now() - began_), wire::Hold::kDelayMax,
+                                          wire::Hold::kLengthMax);
   phase_ = Phase::kWait;
-  reads_.freeze_gate().Enter(range_count, [this, range_count](bool admitted) {
+  reads_.freeze_gate().Enter(range_count, [this, limit](bool admitted) {
     if (!admitted) return Fail({Status::Code::kBusy, "too many reads across ranges are waiting"});
-    const Duration first =
-        kFirstFreezeMax + kFreezeTimePerRange * static_cast<int64_t>(range_count);
-    timer_.After(failure_count_ == 0 ? std::min(first, kFreezeMax) : kFreezeMax);
+    timer_.After(limit);
     Begin(Phase::kFreeze);
   });
 }

@@ -136,6 +136,12 @@ TEST_F(SnapshotTest, AFirstFreezeThatMeetsASlowOwnerLetsGoEarly) {
   EXPECT_THAT(put.wait, testing::AllOf(testing::Gt(3ms), testing::Lt(8ms)));
 }
 
+TEST_F(SnapshotTest, ADistantClientReadsAcrossQuietRanges) {
+  WarmRoutes();
+  script = [&](const Call& call) { After(60ms, [call] { call.Serve(); }); };
+  ExpectScan({"05", "25"});
+}
+
 TEST_F(SnapshotTest, GreedyReadersOnManyClientsLeaveWritesMostOfTheTime) {
   script = [&](const Call& call) { After(400us, [call] { call.Serve(); }); };
   std::vector<std::unique_ptr<Router>> routers;

@@ -284,7 +284,10 @@ class TestCluster {
     const std::vector<Operation> steps = StepsOf(write);
     Range& range = RangeOf(steps.front().key);
     if (!Owns(asker, range)) return;
-    if (IsHeld(range)) return asker.server.Fail(asker.to, Code::kRetry);
+    if (IsHeld(range)) {
+      range.held_until = std::min(range.held_until, loop.now() + wire::Hold::kDelayMax);
+      return asker.server.Fail(asker.to, Code::kRetry);
+    }
     const uint64_t floor = std::max(range.floor, horizon);
     if (write.number < floor) {
       return asker.server.Fail(asker.to, Code::kStaleNumber, Encoded(Fixed64(floor)));
@@ -370,7 +373,7 @@ class TestCluster {
     const wire::Stamp at = NewPosition(range);
     if (hold.freeze) {
       ++freeze_count;
-      if (!IsHeld(range)) range.held_until = loop.now() + 20ms;
+      if (!IsHeld(range)) range.held_until = loop.now() + wire::Hold::kLengthMax;
       range.holds.insert(at.position);
     }
     asker.server.Reply(asker.to, wire::Hold::Reply{at, range.route, at.position});

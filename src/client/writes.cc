@@ -12,6 +12,11 @@ using rpc::Code;
 
 constexpr Duration kRefusedPatience = 1s;
 constexpr Duration kUncertainPatience = 5s;
+// A deadline is at least three times as far off as this.
+constexpr Duration kExtensionPeriod = 20ms;
+constexpr Duration kPromptness = 15ms;
+
+constexpr std::string_view kFenced = "the node lost its lease before the write was done";
 
 constexpr size_t kInlineSize = 448;
 
@@ -29,6 +34,8 @@ class Writes::Write final : public Errand {
         share_(allowance, size),
         done_(std::move(done)),
         step_count_(steps.size()),
+        term_(writes.origin_ != nullptr ? writes.origin_->term : lease::kNoTerm),
+        began_(writes.loop_.now()),
         puts_(wire::HasPut(steps)) {
     Buffer& scratch = writes.scratch_;
     scratch.Reserve(size);
@@ -43,8 +50,17 @@ class Writes::Write final : public Errand {
   friend class Writes;
 
   bool Prepare(const Link& link) override {
+    if (!uncertain_ && fenced()) return GiveUpSoon();
     if (before_ != nullptr && !MayFollow(*before_, link)) return false;
     return !stale_ || TryRenumber();
+  }
+
+  bool fenced() const { return term_ != lease::kNoTerm && writes_.deadlines_->HasEnded(term_); }
+
+  bool GiveUpSoon() {
+    patience_.waiting = 0ns;
+    writes_.dispatcher_.Wake();
+    return false;
   }
 
   // Sending sooner would be safe, but would only earn a kOutOfOrder.
@@ -56,11 +72,7 @@ class Writes::Write final : public Errand {
   // The whole rest of the chain must move with this write, so all of it must have been refused.
   bool TryRenumber() {
     for (const Write* write = this; write != nullptr; write = write->behind_) {
-      if (write->uncertain_ || write->overtaken_) {
-        patience_.waiting = 0ns;
-        writes_.dispatcher_.Wake();
-        return false;
-      }
+      if (write->uncertain_ || write->overtaken_) return GiveUpSoon();
       if (write->in_flight_to() != nullptr) return false;
     }
     writes_.Renumber(*this);
@@ -71,6 +83,11 @@ class Writes::Write final : public Errand {
     attempt_ = ++writes_.attempt_count_;
     sent_after_ = before_ != nullptr ? before_->number_ : number_;
     out_of_order_ = false;
+    uint64_t deadline = 0;
+    if (term_ != lease::kNoTerm) {
+      deadline = writes_.deadlines_->For(*in_flight_to(), term_);
+      if (!writes_.extension_timer_.armed()) writes_.extension_timer_.After(kExtensionPeriod);
+    }
     return caller.Call(
         wire::Write{.client = writes_.client_,
                     .number = number_,
@@ -78,7 +95,10 @@ class Writes::Write final : public Errand {
                     .after_distance = number_ - sent_after_,
                     .operations = operations_,
                     .party = party_,
-                    .in_doubt = uncertain_},
+                    .in_doubt = uncertain_,
+                    .term = term_,
+                    .deadline = deadline,
+                    .withdrawn = uncertain_ && fenced()},
         [this](const auto& result) { OnAnswer(result); }, this);
   }
 
@@ -90,17 +110,19 @@ class Writes::Write final : public Errand {
       code = Code::kLost;
     }
     Dispatcher& dispatcher = writes_.dispatcher_;
-    dispatcher.Answered(*this, code);
+    Link& link = dispatcher.Answered(*this, code);
     if (code == Code::kOk) {
       dispatcher.Finish(*this);
       overtaken_ = true;
-      return refused_for_good ? End(ToStatus(Code::kBusy, "")) : End({}, writes_.outcomes_);
+      return refused_for_good ? End(ToStatus(Code::kBusy, fenced() ? kFenced : ""))
+                              : End({}, writes_.outcomes_);
     }
     if (!uncertain_ && (IsFinal(code) || (code == Code::kOutOfOrder && shed_))) {
       if (code == Code::kBusy && was_out_of_order_) ShedRestOfChain();
       dispatcher.Finish(*this);
       return End(ToStatus(code, IsFinal(code) ? result.detail : ""));
     }
+    if (code == Code::kRetry && term_ != lease::kNoTerm) writes_.deadlines_->Doubt(link);
     if (code == Code::kOutOfOrder) out_of_order_ = was_out_of_order_ = true;
     if (code == Code::kStaleNumber) {
       writes_.RaiseNumbersPast(result.detail);
@@ -125,7 +147,7 @@ class Writes::Write final : public Errand {
   }
 
   void OnGivenUp(Code code, std::string_view why) override {
-    if (!uncertain_) return End(ToStatus(code, why));
+    if (!uncertain_) return End(ToStatus(code, fenced() ? kFenced : why));
     unknown_writes.Add();
     given_up_ = true;
     End({Status::Code::kUnknown, why});
@@ -152,6 +174,8 @@ class Writes::Write final : public Errand {
   std::string_view operations_;
   uint32_t step_count_;
   Slab<Write>::Index place_ = 0;
+  lease::Term term_;
+  Instant began_;
   // Its neighbours by number, among all unresolved writes.
   Write* lower_ = nullptr;
   Write* higher_ = nullptr;
@@ -177,8 +201,14 @@ class Writes::Write final : public Errand {
   KeptBytes<kInlineSize> bytes_;  // The first key, then the encoded steps.
 };
 
-Writes::Writes(io::Loop& loop, Dispatcher& dispatcher)
-    : loop_(loop), dispatcher_(dispatcher), client_(loop.Random()) {}
+Writes::Writes(io::Loop& loop, Dispatcher& dispatcher, const lease::Origin* origin)
+    : loop_(loop),
+      dispatcher_(dispatcher),
+      client_(loop.Random()),
+      origin_(origin),
+      extension_timer_(loop, [this] { ExtendDeadlines(); }) {
+  if (origin != nullptr) deadlines_.emplace(loop, origin->terms, client_);
+}
 
 Writes::~Writes() = default;
 
@@ -263,6 +293,18 @@ void Writes::Remove(Write& write) {
 
 void Writes::AdvanceFloor() {
   while (lowest_ != nullptr && lowest_->given_up_) Remove(*lowest_);
+}
+
+void Writes::ExtendDeadlines() {
+  if (lowest_ != nullptr) extension_timer_.After(kExtensionPeriod);
+  const Link* last = nullptr;
+  for (const Write* write = lowest_; write != nullptr && loop_.now() - write->began_ >= kPromptness;
+       write = write->higher_) {
+    Link* link = write->in_flight_to();
+    if (link == nullptr || link == last || write->fenced()) continue;
+    deadlines_->Extend(*link);
+    last = link;
+  }
 }
 
 }  // namespace weir::client

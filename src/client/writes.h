@@ -7,6 +7,7 @@
 #include "base/buffer.h"
 #include "base/slab.h"
 #include "client/allowance.h"
+#include "client/deadlines.h"
 #include "client/dispatcher.h"
 
 namespace weir::client {
@@ -21,11 +22,13 @@ namespace weir::client {
 // 2. A write leaves its chain only once it cannot land behind a later one: it was acknowledged,
 //    every attempt was refused, or the floor that later attempts carry has passed it.
 // 3. A write gets a new number only if every attempt under the old one was refused.
+// 4. Once a write's term is over, no attempt at it can be logged. If an earlier one may have been,
+//    further attempts only find that out.
 class Writes {
  public:
   using Callback = std::variant<WriteCallback, TransactionCallback>;
 
-  Writes(io::Loop& loop, Dispatcher& dispatcher);
+  Writes(io::Loop& loop, Dispatcher& dispatcher, const lease::Origin* origin);
   ~Writes();
 
   // Requires steps that passed wire::Validate(), and `size` from SizeOf().
@@ -43,10 +46,14 @@ class Writes {
   void Renumber(Write& first);
   void Remove(Write& write);
   void AdvanceFloor();
+  void ExtendDeadlines();
 
   io::Loop& loop_;
   Dispatcher& dispatcher_;
   const uint64_t client_;
+  const lease::Origin* const origin_;
+  std::optional<Deadlines> deadlines_;  // With an origin.
+  io::Timer extension_timer_;
   uint64_t last_number_ = 0;
   uint64_t clock_offset_ = 0;
   uint64_t attempt_count_ = 0;

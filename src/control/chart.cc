@@ -1,6 +1,9 @@
 #include "control/chart.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "control/closure.h"
 
 namespace weir::control {
 namespace {
@@ -30,17 +33,22 @@ void ForEachOwned(const Survey& survey, Visit visit) {
   }
 }
 
-// A copy that was taken out of the set may have the newest epoch and an old set. The one that has
-// applied the most knows best, unless even that one is older than the map.
+// The one whose log a take-over would prefer; null if none answers.
+const wire::ReplicaSummary* BestCopy(const RangeView& view) {
+  const auto best = std::ranges::max_element(view.replicas, {}, [](const Copy& copy) {
+    return std::pair(copy.second->logged_epoch, copy.second->logged_end);
+  });
+  return best == view.replicas.end() ? nullptr : best->second;
+}
+
+// A copy that was taken out of the set may have promised the newest epoch, and have an old set. So
+// the best log decides, unless even that one is older than the map.
 void SettleReplicaSet(const ClusterState& state, RangeView& view) {
-  if (view.replicas.empty()) return;
-  const auto progress = [](const auto& entry) {
-    return std::pair(entry.second->route.epoch / kEpochLeap, entry.second->applied);
-  };
-  const wire::ReplicaSummary* best = std::ranges::max_element(view.replicas, {}, progress)->second;
+  const wire::ReplicaSummary* best = BestCopy(view);
+  if (best == nullptr) return;
   const auto mapped = state.routes.find(view.id());
-  if (mapped != state.routes.end() && mapped->second.epoch > best->route.epoch) return;
-  view.route.range.replicas = best->route.range.replicas;
+  const bool outdated = mapped != state.routes.end() && mapped->second.epoch > best->logged_epoch;
+  view.route.range.replicas = outdated ? mapped->second.range.replicas : best->logged().replicas;
 }
 
 Views Gather(const ClusterState& state, const Survey& survey) {
@@ -64,13 +72,8 @@ Views Gather(const ClusterState& state, const Survey& survey) {
   for (auto& [id, view] : views) SettleReplicaSet(state, view);
   ForEachOwned(survey, [&](const Seat& seat, const wire::OwnedRange& owned) {
     RangeView& view = views.at(owned.route.range.id);
-    if (!owned.serving) {
-      // It has seen the end of the log, which may hold a change that no replica has applied.
-      const std::vector<std::string>& replicas = owned.route.range.replicas;
-      if (view.served == nullptr && !replicas.empty()) view.route.range.replicas = replicas;
-      return;
-    }
-    if (owned.route.epoch < view.route.epoch) return;  // Fenced, and not yet aware of it.
+    // An owner may be fenced, and not yet aware of it.
+    if (!owned.serving || owned.route.epoch < view.route.epoch) return;
     view.served = &owned;
     view.route = {owned.route.range, owned.route.epoch, seat};
   });
@@ -89,7 +92,53 @@ const Copy* LargestCopy(const RangeView& view) {
   return largest;
 }
 
+bool HasAppliedJoin(const RangeView& lower, const RangeView& upper) {
+  return std::ranges::any_of(lower.replicas, [&](const Copy& copy) {
+    const Descriptor& range = copy.second->route.range;
+    return range.joined > upper.route.range.joined && range.bounds.Contains(upper.bounds().start);
+  });
+}
+
+// A route alone does not outweigh copies of both ranges: their disks may have been restored.
+bool HasJoined(const RangeView& lower, const RangeView& upper) {
+  if (lower.served != nullptr || !lower.HasCopy() || upper.replicas.empty()) {
+    return lower.route.range.joined > upper.route.range.joined;
+  }
+  return HasAppliedJoin(lower, upper);
+}
+
+bool HasLoggedJoin(const RangeView& lower, const RangeView& upper) {
+  const wire::ReplicaSummary* best = BestCopy(lower);
+  return best != nullptr && best->logged().joined > upper.route.range.joined &&
+         best->logged().bounds.Contains(upper.bounds().start);
+}
+
+// The logs of the unserved ranges just below may hold a split or a join that is not applied.
+void LookBelow(RangeView& view, const std::vector<RangeView>& below, const ClusterState& state,
+               const Survey& survey) {
+  const auto may_make_it = [&](const Copy& copy) {
+    return view.HasMember(copy.first) && !view.replicas.contains(copy.first) &&
+           copy.second->route.range.bounds.Contains(view.bounds().start);
+  };
+  if (view.served != nullptr) return;
+  for (const RangeView& lower : below | std::views::reverse) {
+    if (lower.served != nullptr) return;
+    view.may_be_joined = HasLoggedJoin(lower, view);
+    if (view.may_be_joined || std::ranges::any_of(lower.replicas, may_make_it)) {
+      view.awaits_lower = !WhyClosed(lower, state, survey);
+      return;
+    }
+    if (!lower.awaits_lower && !lower.may_be_joined) return;
+  }
+}
+
 }  // namespace
+
+bool RangeView::HasCopy() const {
+  return std::ranges::any_of(replicas, [&](const Copy& copy) {
+    return HasMember(copy.first) && copy.second->failure.empty();
+  });
+}
 
 std::vector<std::string> RangeView::CaughtUp() const {
   if (served == nullptr) return {};
@@ -115,11 +164,16 @@ uint64_t RangeView::bytes() const {
 Chart Chart::Draw(const ClusterState& state, const Survey& survey) {
   std::vector<RangeView> sorted;
   for (auto& [id, view] : Gather(state, survey)) {
+    const bool first =
+        state.record && state.record->first_range && state.record->first_range->id == id;
+    view.tentative =
+        view.replicas.empty() && view.served == nullptr && !first && !state.routes.contains(id);
     if (!view.bounds().empty()) sorted.push_back(std::move(view));
   }
   std::ranges::sort(sorted, [](const RangeView& a, const RangeView& b) {
-    return std::tie(a.bounds().start, b.route.range.joined, b.route.epoch, a.route.range.id) <
-           std::tie(b.bounds().start, a.route.range.joined, a.route.epoch, b.route.range.id);
+    return std::tie(a.bounds().start, b.route.range.joined, a.tentative, b.route.epoch,
+                    a.route.range.id) < std::tie(b.bounds().start, a.route.range.joined,
+                                                 b.tentative, a.route.epoch, b.route.range.id);
   });
 
   Chart chart;
@@ -127,16 +181,18 @@ Chart Chart::Draw(const ClusterState& state, const Survey& survey) {
     const std::string& start = view.bounds().start;
     if (chart.ranges.empty()) {
       if (!start.empty()) chart.gaps.push_back({"", start});
-    } else if (RangeView& lower = chart.ranges.back(); !lower.bounds().Contains(start)) {
+    } else if (RangeView& lower = chart.ranges.back();
+               !lower.bounds().Contains(start) && !HasAppliedJoin(lower, view)) {
       if (lower.bounds().end != start) chart.gaps.push_back({lower.bounds().end, start});
-    } else if (lower.bounds().start == start ||
-               lower.route.range.joined > view.route.range.joined ||
+    } else if ((view.tentative && !lower.tentative) || lower.bounds().start == start ||
+               HasJoined(lower, view) ||
                (lower.served != nullptr && lower.route.epoch > view.route.epoch)) {
       chart.obsolete.push_back(view.id());
       continue;
     } else {
       lower.route.range.bounds.end = start;
     }
+    LookBelow(view, chart.ranges, state, survey);
     chart.ranges.push_back(std::move(view));
   }
   if (chart.ranges.empty()) {
@@ -153,53 +209,6 @@ const RangeView* Chart::Find(std::string_view key) const {
   });
   if (above == ranges.begin() || !std::prev(above)->bounds().Contains(key)) return nullptr;
   return &*std::prev(above);
-}
-
-namespace {
-
-// The members that cannot vote, unless most can.
-std::optional<Closure> WithoutVote(const RangeView& view, const Survey& survey) {
-  if (view.HasQuorum()) return std::nullopt;
-  const std::vector<std::string>& members = view.route.range.replicas;
-  Closure closure;
-  size_t voter_count = 0;
-  for (const std::string& node : members) {
-    const auto it = view.replicas.find(node);
-    const wire::ReplicaSummary copy =
-        it == view.replicas.end() ? wire::ReplicaSummary{} : *it->second;
-    if (survey.FindInventory(node) == nullptr || !copy.failure.empty()) {
-      closure.absent.push_back(node);
-    } else if (copy.standing == wire::Standing::kVoter) {
-      ++voter_count;
-    } else {
-      const bool intact = copy.standing == wire::Standing::kRestarted;
-      (intact ? closure.restarted : closure.forgetful).push_back(node);
-    }
-  }
-  if (voter_count > members.size() / 2) return std::nullopt;
-  return closure;
-}
-
-}  // namespace
-
-std::optional<Closure> WhyClosed(const RangeView& view, const Survey& survey) {
-  std::optional<Closure> closure = WithoutVote(view, survey);
-  if (closure && closure->absent.empty() && closure->forgetful.size() < 2) return std::nullopt;
-  return closure;
-}
-
-std::vector<std::string> SearchAwaits(const RangeView& view, const ClusterState& state,
-                                      const Survey& survey) {
-  const std::optional<Closure> closure = WithoutVote(view, survey);
-  if (!closure || closure->forgetful.empty()) return {};
-  std::vector<std::string> silent;
-  for (const auto& [name, member] : state.members) {
-    if (member.role == Role::kMemory && !member.lost && survey.FindInventory(name) == nullptr) {
-      silent.push_back(name);
-    }
-  }
-  if (silent.size() < 2) silent.clear();
-  return silent;
 }
 
 std::string FullNode(const RangeView& view, const Survey& survey, size_t more_count) {

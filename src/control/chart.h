@@ -8,9 +8,6 @@ namespace weir::control {
 
 using wire::kReplicaCount;
 
-// Accepting a loss raises a range's epoch by this much, above any that its absent copies have seen.
-inline constexpr Epoch kEpochLeap = 1 << 24;
-
 // All that is known of one range. It points into the survey.
 struct RangeView {
   // Its owner's word if it is served, and otherwise the last known owner and the narrowest bounds.
@@ -18,12 +15,20 @@ struct RangeView {
   // Set if a lane serves it and nobody has heard of a later owner.
   const wire::OwnedRange* served = nullptr;
   std::vector<Seat> takers;
+  // Only takers speak of it. The split that would make it may never commit.
+  bool tentative = false;
+  // The log of an unserved range below may hold its join, which no copy has applied yet.
+  bool may_be_joined = false;
+  // Once a range below has an owner, members that lack this one may yet make it, or it may be gone.
+  bool awaits_lower = false;
   // By memory node, whether that is a member or not.
   std::map<std::string, const wire::ReplicaSummary*> replicas;
 
   RangeId id() const { return route.range.id; }
   const Bounds& bounds() const { return route.range.bounds; }
   bool HasMember(const std::string& node) const { return Has(route.range.replicas, node); }
+  // Whether a member answers with a copy that has not failed.
+  bool HasCopy() const;
   // The members that vote, by their own word and their owner's. Needs inventories.
   std::vector<std::string> CaughtUp() const;
   // Whether by its owner's word it has just the usual number of replicas, all caught up.
@@ -53,18 +58,6 @@ struct Chart {
   // Null in a gap.
   const RangeView* Find(std::string_view key) const;
 };
-
-// Why no owner can prove that it has every acknowledged write of a range. All are members.
-struct Closure {
-  std::vector<std::string> absent;     // They do not answer, or have failed.
-  std::vector<std::string> forgetful;  // Known to have lost writes, or the whole range.
-  std::vector<std::string> restarted;  // They cannot vote until the absent ones are heard.
-};
-// Nothing if the range is served, or only needs an owner or some time.
-std::optional<Closure> WhyClosed(const RangeView& view, const Survey& survey);
-// The silent memory nodes, if an owner::Search needs more of them before the range can be taken.
-std::vector<std::string> SearchAwaits(const RangeView& view, const ClusterState& state,
-                                      const Survey& survey);
 
 // Even an idle range holds some of its replicas' log memory, and cannot be served without. So a
 // node takes one replica for each of these in its pool.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "control/closure.h"
+
 namespace weir::control {
 namespace {
 
@@ -17,10 +19,12 @@ struct ChartTest : testing::Test {
     lane.seat = route.owner;
     lane.reply = {{{route, serving}}};
   }
-  void Hold(const std::string& node, const Route& route, uint64_t bytes = 0) {
+  wire::ReplicaSummary& Hold(const std::string& node, const Route& route, uint64_t bytes = 0) {
     auto& reply = survey.inventories[node].reply;
     if (!reply) reply.emplace();
     reply->replicas.push_back({route, wire::Standing::kVoter, 0, bytes});
+    reply->replicas.back().logged_epoch = route.epoch;
+    return reply->replicas.back();
   }
   Chart Draw() const { return Chart::Draw(state, survey); }
 
@@ -39,6 +43,102 @@ TEST_F(ChartTest, TheHigherEpochWins) {
   EXPECT_THAT(chart.ranges[0].takers, ElementsAre(Seat{"trying"}));
 }
 
+// All restarted before they had heard that the change committed, and m0's copy was freed.
+TEST_F(ChartTest, ARangeWithoutAnOwnerHasTheSetAtTheEndOfItsLog) {
+  Route route = MakeRoute(1, {}, 5, "dead");
+  route.range.replicas.emplace_back("m3");
+  Hold("m1", route).pending = {1, {}, {"m1", "m2", "m3"}};
+  EXPECT_THAT(Draw().ranges[0].route.range.replicas, ElementsAre("m1", "m2", "m3"));
+}
+
+// A deposed owner has logged two splits, and waits for them to commit.
+TEST_F(ChartTest, ARangeThatOnlyATakerKnowsHidesNoOther) {
+  Hold("m0", MakeRoute(1, {"", "m"}, 5, "new"));
+  Hold("m0", MakeRoute(2, {"m", ""}, 5, "new"));
+  Report(MakeRoute(3, {"m", "t"}, 5, "old"), /*serving=*/false);
+  Report(MakeRoute(4, {"t", ""}, 5, "old"), /*serving=*/false);
+  const Chart chart = Draw();
+  ASSERT_EQ(chart.ranges.size(), 2);
+  EXPECT_EQ(chart.ranges[1].id(), 2);
+  EXPECT_EQ(chart.ranges[1].bounds(), (Bounds{"m", ""}));
+}
+
+// The map has the bounds of a split that no copy has applied.
+TEST_F(ChartTest, AJoinedRangeDoesNotShowThroughAnUnappliedSplit) {
+  Route lower = MakeRoute(1, {}, 9, "dead");
+  lower.range.joined = 9;
+  Hold("m0", lower);
+  lower.range.bounds.end = "g";
+  state.routes[1] = lower;
+  Hold("m1", MakeRoute(2, {"m", ""}, 5, "dead"));
+  EXPECT_THAT(Draw().obsolete, ElementsAre(2));
+}
+
+// Its parent took those keys over, whether or not the split commits.
+TEST_F(ChartTest, ButItHidesARangeThatItsParentHadJoined) {
+  state.routes[2] = MakeRoute(2, {"m", ""}, 5, "dead");
+  for (const char* key : {"g", "m"}) {
+    survey = {};
+    Route lower = MakeRoute(1, {"", key}, 9, "owner");
+    Route upper = MakeRoute(3, {key, ""}, 9, "owner");
+    lower.range.joined = upper.range.joined = 9;
+    Report(lower);
+    Report(upper, /*serving=*/false);
+    EXPECT_THAT(Draw().obsolete, ElementsAre(2));
+  }
+}
+
+TEST_F(ChartTest, TheUpperPartOfASplitIsNotClosedBeforeItsReplicasHaveIt) {
+  Report(MakeRoute(1, {"", "m"}, 5, "owner"));
+  Report({{.id = 2, .bounds = {"m", ""}}, 5, {"owner"}}, /*serving=*/false);
+  const Chart chart = Draw();
+  ASSERT_EQ(chart.ranges.size(), 2);
+  EXPECT_FALSE(WhyClosed(chart.ranges[1], state, survey));
+}
+
+TEST_F(ChartTest, ARangeThatItsMembersHaveYetToMakeIsClosedOnlyWithItsParent) {
+  for (const char* node : {"m0", "m1", "m2"}) Hold(node, MakeRoute(1, {}, 5, "dead"));
+  Hold("learner", MakeRoute(2, {"m", ""}, 5, ""));
+  EXPECT_FALSE(WhyClosed(Draw().ranges.at(1), state, survey));
+  for (const char* node : {"m0", "m1"}) survey.inventories[node].reply->replicas.clear();
+  EXPECT_TRUE(WhyClosed(Draw().ranges.at(1), state, survey));
+}
+
+TEST_F(ChartTest, TheLogOfTheHighestRankHasTheReplicaSet) {
+  const Route route = MakeRoute(1, {}, 5, "dead");
+  const std::vector<std::string> grown = {"m0", "m1", "m2", "m3"};
+  Report(route, /*serving=*/false);
+  wire::ReplicaSummary& ahead = Hold("m0", route);
+  ahead.applied = ahead.logged_end = 10;
+  wire::ReplicaSummary& lagging = Hold("m1", route);
+  lagging.pending = {1, {}, grown};
+  for (const Position applied : {5, 10}) {
+    lagging.applied = applied;
+    lagging.logged_end = 11;
+    EXPECT_EQ(Draw().ranges.at(0).route.range.replicas, grown);
+  }
+  ++ahead.logged_epoch;
+  EXPECT_EQ(Draw().ranges.at(0).route.range.replicas, route.range.replicas);
+}
+
+TEST_F(ChartTest, TheMapKnowsBetterThanAStaleCopyThatWasFencedSince) {
+  state.routes[1] = {{1, {}, {"m3", "m4", "m5"}}, 7};
+  Hold("m0", MakeRoute(1, {}, 8, "trying")).logged_epoch = 5;
+  EXPECT_THAT(Draw().ranges.at(0).route.range.replicas, ElementsAre("m3", "m4", "m5"));
+}
+
+// The owner died between burying the upper copies and telling the lower ones of the commit.
+TEST_F(ChartTest, ARangeWhoseJoinIsNotAppliedIsClosedOnlyWithTheOneBelow) {
+  state.routes[2] = MakeRoute(2, {"m", "t"}, 5, "dead");
+  state.routes[3] = MakeRoute(3, {"t", ""}, 5, "dead");
+  for (const char* node : {"m0", "m1", "m2"}) {
+    Hold(node, MakeRoute(1, {"", "m"}, 6, "dead")).pending = {1, {}, {"m0", "m1", "m2"}, 6};
+  }
+  for (const size_t index : {1, 2}) EXPECT_FALSE(WhyClosed(Draw().ranges.at(index), state, survey));
+  for (const char* node : {"m0", "m1"}) survey.inventories[node].reply->replicas.clear();
+  for (const size_t index : {1, 2}) EXPECT_TRUE(WhyClosed(Draw().ranges.at(index), state, survey));
+}
+
 TEST_F(ChartTest, AnOwnerThatAReplicaHasFencedDoesNotServe) {
   Report(MakeRoute(1, {}, 4, "old"));
   Hold("m0", MakeRoute(1, {}, 5, "dead"));
@@ -50,8 +150,14 @@ TEST_F(ChartTest, AJoinOutranksOlderBoundsAndTheRangeThatItEnded) {
   Route joined = MakeRoute(1, {}, 6, "dead");
   joined.range.joined = 6;
   state.routes[1] = joined;
-  Hold("m0", MakeRoute(1, {"", "m"}, 7, "dead"));
   Hold("m0", MakeRoute(2, {"m", ""}, 9, "dead"));
+  // That copy could not reopen the lower range, which might later return with all its keys.
+  Hold("no member", MakeRoute(1, {"", "m"}, 3, "dead"));
+  EXPECT_EQ(Draw().ranges.size(), 1);
+  Hold("m0", MakeRoute(1, {"", "m"}, 7, "dead"));
+  // On a route's word alone, a recovery would give up rows of which it has a copy.
+  EXPECT_EQ(Draw().ranges.size(), 2);
+  Hold("m1", joined);
   const Chart chart = Draw();
   ASSERT_EQ(chart.ranges.size(), 1);
   EXPECT_EQ(chart.ranges[0].bounds(), Bounds{});

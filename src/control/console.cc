@@ -6,14 +6,15 @@
 
 #include "base/check.h"
 #include "base/clock.h"
+#include "control/lockout.h"
 #include "control/registry.h"
 
 namespace weir::control {
 
 absl::Status Console::Refresh() {
   WEIR_TRY(Look());
-  const auto lockout = survey_.Lockout();
-  return lockout ? absl::UnauthenticatedError(*lockout + "; " + kLockoutRemedy) : absl::OkStatus();
+  const std::optional<Lockout> lockout = FindLockout(state_, survey_);
+  return lockout && lockout->total ? lockout->error() : absl::OkStatus();
 }
 
 absl::Status Console::Look() {

@@ -64,7 +64,10 @@ void Controller::Learn(const ClusterState& news) {
   directory_.SetRoster(mirror_.Roster());
   // The news leave out deletions, and the whole state is dear to copy.
   if (draining_ || news.IsDraining(node_name_)) {
-    draining_ = mirror_.state()->IsDraining(node_name_);
+    const bool draining = mirror_.state()->IsDraining(node_name_);
+    if (std::exchange(draining_, draining) != draining) {
+      spdlog::info(draining ? "draining" : "no longer draining, as etcd has no mark of it");
+    }
     set_draining_(draining_);
   }
   thread_.loop().Post([this] { Wake(); });

@@ -54,18 +54,6 @@ absl::Status CheckRoom(const Access& access, const Console& console, const std::
   return absl::OkStatus();
 }
 
-absl::Status Mark(Console& console, const Member& member) {
-  Etcd::Entry mark{DrainKey(member.name), NodeValue(member.name)};
-  if (member.role == Role::kCompute) {
-    const auto lease = console.state().leases.find(member.name);
-    if (lease == console.state().leases.end()) {
-      return absl::UnavailableError(member.name + " is not registered in etcd; try again");
-    }
-    mark.lease = lease->second;
-  }
-  return console.etcd().Commit({}, {&mark, 1}).status();
-}
-
 // What a node still owns or holds, or is about to.
 Progress Remains(const Console& console, const std::string& node) {
   Progress left;
@@ -91,7 +79,8 @@ absl::Status Drain(const Access& access, const std::string& node, Tell tell) {
   WEIR_TRY(member.status());
   WEIR_TRY(CheckDrainable(access, console, *member));
   WEIR_TRY(CheckRoom(access, console, node));
-  WEIR_TRY(Mark(console, *member));
+  const Etcd::Entry mark{DrainKey(node), NodeValue(node)};
+  WEIR_TRY(console.etcd().Commit({}, {&mark, 1}).status());
   tell(node + " is draining.");
   int empty_looks = 0;
   WEIR_TRY(Follow(access, console, "Draining it", tell, [&]() -> absl::StatusOr<Progress> {

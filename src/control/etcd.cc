@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/keys.h"
+#include "control/etcd_trouble.h"
 #include "control/http_client.h"
 
 // The gateway sends 64-bit numbers as strings and leaves out every field that is false, zero or
@@ -17,7 +18,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr auto kAnswerTimeout = 2s;
+constexpr int64_t kDefaultQuota = 2 * kGiB;
 constexpr size_t kWatchLineSizeMax = 64 * kMiB;
 // Makes a member without a leader fail at once, where it would otherwise block for seconds.
 constexpr const char* kLeaderHeader = "Grpc-Metadata-hasleader";
@@ -69,14 +70,60 @@ httplib::Request PostRequest(const char* path, const json& body) {
   return request;
 }
 
-// Returns why the member did not answer for the cluster; empty if it did, even with a refusal.
-std::string Exchange(HttpClient& client, httplib::Request request, httplib::Response& reply) {
-  client->set_read_timeout(kAnswerTimeout);
+// Why one member did not serve a call.
+struct Failure {
+  EtcdTrouble trouble = EtcdTrouble::kUnreachable;
+  std::string why;
+  // Unless it is OK, this is the answer of the whole cluster, and no fault of the member.
+  absl::StatusCode verdict = absl::StatusCode::kOk;
+};
+
+Failure Refusal(const std::string& message) {
+  Failure failure{ClassifyRefusal(message), Printable(message)};
+  if (message.ends_with("lease not found")) failure.verdict = absl::StatusCode::kNotFound;
+  if (message.ends_with("has been compacted")) failure.verdict = absl::StatusCode::kOutOfRange;
+  return failure;
+}
+
+std::optional<Failure> Exchange(HttpClient& client, httplib::Request request, Duration timeout,
+                                absl::FunctionRef<void(const json&)> read) {
+  client->set_connection_timeout(std::min<Duration>(timeout, HttpClient::kConnectTimeout));
+  client->set_read_timeout(timeout);
+  httplib::Response response;
   // A refusal ends with an HTTP trailer, which httplib takes for a broken connection. The body has
   // arrived by then.
-  std::string why = client.Send(request, reply);
-  if (!why.empty() && reply.status < 400) return why;
-  return reply.status >= 500 ? Printable(reply.body) : "";
+  std::string why = client.Send(request, response);
+  if (!why.empty() && response.status < 400) return Failure{.why = std::move(why)};
+  try {
+    const json reply = json::parse(response.body);
+    // A stream's refusal is wrapped, and may come with any status.
+    const json& refusal =
+        reply.contains("error") && reply["error"].is_object() ? reply["error"] : reply;
+    if (response.status != 200 || &refusal != &reply) return Refusal(refusal.at("message"));
+    read(reply);
+    return std::nullopt;
+  } catch (const json::exception&) {
+    if (response.status == 404) {
+      return Failure{EtcdTrouble::kNoGateway, "its JSON gateway is off, or this is not etcd"};
+    }
+    if (Failure plain = Refusal(response.body); plain.trouble != EtcdTrouble::kOther) return plain;
+    return Failure{.why = "this is not etcd: it answered " + Printable(response.body)};
+  }
+}
+
+// Before 3.6, only the metrics tell. 0 if the member does not answer.
+int64_t FetchQuota(HttpClient& client) {
+  constexpr std::string_view kName = "\netcd_server_quota_backend_bytes ";
+  httplib::Request request;
+  request.method = "GET";
+  request.path = "/metrics";
+  httplib::Response page;
+  if (!client.Send(request, page).empty()) return 0;
+  const size_t at = page.body.find(kName);
+  const double quota =
+      at == std::string::npos ? 0 : std::strtod(&page.body[at + kName.size()], nullptr);
+  // An etcd without a quota is kept as small as one with the usual.
+  return quota >= 1 && quota < 0x1p62 ? static_cast<int64_t>(quota) : kDefaultQuota;
 }
 
 }  // namespace
@@ -95,28 +142,26 @@ Etcd::Etcd(const EtcdEndpoints& endpoints) : endpoints_(endpoints.urls) {
 Etcd::~Etcd() = default;
 
 absl::Status Etcd::Post(const char* path, const json& request,
-                        absl::FunctionRef<void(const json&)> read) {
+                        absl::FunctionRef<void(const json&)> read, Duration timeout) {
+  const auto take = [&](const json& reply) {
+    read(reply);
+    const json& answer = reply.contains("result") ? reply["result"] : reply;
+    if (answer.contains("header")) term_ = Number(answer["header"], "raft_term");
+  };
   std::vector<std::string> failures;
+  EtcdTrouble trouble = EtcdTrouble::kUnreachable;
   for (; failures.size() < clients_.size(); current_ = (current_ + 1) % clients_.size()) {
-    const std::string& endpoint = endpoints_[current_];
-    httplib::Response result;
-    std::string why = Exchange(*clients_[current_], PostRequest(path, request), result);
-    if (why.empty()) {
-      try {
-        const json reply = json::parse(result.body);
-        if (result.status != 200) {
-          return absl::FailedPreconditionError(fmt::format("etcd at {} refused: {}", endpoint,
-                                                           Printable(reply.value("message", ""))));
-        }
-        read(reply);
-        return absl::OkStatus();
-      } catch (const json::exception&) {
-        why = "this is not etcd: it answered " + Printable(result.body);
-      }
-    }
-    failures.push_back(fmt::format("{} ({})", endpoint, why));
+    const auto failure = Exchange(*clients_[current_], PostRequest(path, request), timeout, take);
+    if (!failure) return absl::OkStatus();
+    if (failure->verdict != absl::StatusCode::kOk) return {failure->verdict, failure->why};
+    trouble = std::max(trouble, failure->trouble);
+    failures.push_back(fmt::format("{} ({})", endpoints_[current_], failure->why));
+    quota_bytes_ = 0;
   }
-  return absl::UnavailableError(fmt::format("cannot reach etcd at {}", fmt::join(failures, ", ")));
+  const char* summary =
+      trouble == EtcdTrouble::kUnreachable ? "cannot reach etcd" : "etcd refuses requests";
+  return EtcdError(trouble, fmt::format("{} at {}", summary, fmt::join(failures, ", ")),
+                   endpoints_);
 }
 
 absl::StatusOr<Etcd::Listing> Etcd::Range(const json& request) {
@@ -137,6 +182,15 @@ absl::StatusOr<Etcd::Entry> Etcd::Get(const std::string& key) {
 
 absl::StatusOr<Etcd::Listing> Etcd::List(const std::string& prefix) {
   return Range(KeysUnder(prefix));
+}
+
+absl::StatusOr<int64_t> Etcd::Count(const std::string& prefix) {
+  json request = KeysUnder(prefix);
+  request["count_only"] = true;
+  int64_t count = 0;
+  WEIR_TRY(
+      Post("/v3/kv/range", request, [&](const json& reply) { count = Number(reply, "count"); }));
+  return count;
 }
 
 absl::StatusOr<bool> Etcd::Commit(std::span<const Entry> unchanged,
@@ -170,17 +224,64 @@ absl::StatusOr<int64_t> Etcd::GrantLease(std::chrono::seconds ttl) {
   return lease;
 }
 
-absl::StatusOr<Etcd::Renewal> Etcd::RenewLease(int64_t lease) {
+absl::StatusOr<Etcd::Renewal> Etcd::RenewLease(int64_t lease, Duration timeout) {
   Renewal renewal;
-  WEIR_TRY(Post("/v3/lease/keepalive", {{"ID", std::to_string(lease)}}, [&](const json& reply) {
+  const auto read = [&](const json& reply) {
+    const json& result = reply.at("result");
     // A dead lease is a success without a TTL.
-    renewal = {Number(reply.at("result"), "TTL") > 0, RevisionOf(reply["result"])};
-  }));
+    renewal = {Number(result, "TTL") > 0, RevisionOf(result)};
+  };
+  WEIR_TRY(Post("/v3/lease/keepalive", {{"ID", std::to_string(lease)}}, read, timeout));
   return renewal;
 }
 
 absl::Status Etcd::RevokeLease(int64_t lease) {
   return Post("/v3/lease/revoke", {{"ID", std::to_string(lease)}}, [](const json&) {});
+}
+
+absl::StatusOr<Etcd::Usage> Etcd::ReadUsage() {
+  Usage usage;
+  WEIR_TRY(Post("/v3/maintenance/status", json::object(), [&](const json& reply) {
+    const std::string errors = reply.value("errors", json::array()).dump();
+    usage = {.revision = RevisionOf(reply),
+             .used_bytes = Number(reply, "dbSizeInUse"),
+             .file_bytes = Number(reply, "dbSize"),
+             .no_space = errors.find("NOSPACE") != std::string::npos,
+             .corrupt = errors.find("CORRUPT") != std::string::npos};
+  }));
+  if (quota_bytes_ == 0 || quota_term_ != term_) {
+    quota_bytes_ = FetchQuota(*clients_[current_]);
+    quota_term_ = term_;
+  }
+  if (quota_bytes_ == 0) {
+    return EtcdError(EtcdTrouble::kUnreachable,
+                     fmt::format("etcd at {} does not tell its quota", endpoints_[current_]), {});
+  }
+  usage.quota_bytes = quota_bytes_;
+  return usage;
+}
+
+absl::Status Etcd::Compact(int64_t revision) {
+  return Post("/v3/kv/compaction", {{"revision", std::to_string(revision)}}, [](const json&) {});
+}
+
+absl::Status Etcd::Defragment() {
+  return Post("/v3/maintenance/defragment", json::object(), [](const json&) {});
+}
+
+absl::Status Etcd::DisarmSpaceAlarms() {
+  constexpr const char* kPath = "/v3/maintenance/alarm";
+  std::vector<std::string> members;
+  WEIR_TRY(Post(kPath, {{"action", "GET"}}, [&](const json& reply) {
+    for (const json& alarm : reply.value("alarms", json::array())) {
+      if (alarm.value("alarm", "") == "NOSPACE") members.push_back(alarm.value("memberID", "0"));
+    }
+  }));
+  for (const std::string& member : members) {
+    WEIR_TRY(Post(kPath, {{"action", "DEACTIVATE"}, {"memberID", member}, {"alarm", "NOSPACE"}},
+                  [](const json&) {}));
+  }
+  return absl::OkStatus();
 }
 
 void Etcd::Watch(const std::string& prefix, int64_t revision, Duration silence,

@@ -1,7 +1,6 @@
 #include "control/etcd.h"
 
 #include <gmock/gmock.h>
-#include <httplib.h>
 
 #include "control/registry.h"
 #include "control/test_etcd.h"
@@ -29,6 +28,7 @@ TEST_F(EtcdTest, KeepsAnyBytesAndTellsEmptyFromAbsent) {
   EXPECT_EQ(etcd.Get("a/empty")->value, "");
   EXPECT_EQ(etcd.Get("a/absent")->value, std::nullopt);
   EXPECT_EQ(etcd.List("a/")->entries.size(), 2);
+  EXPECT_EQ(*etcd.Count("a/"), 2);
   Put({bytes});
   EXPECT_EQ(etcd.List("a/")->entries.size(), 1);
 }
@@ -72,12 +72,22 @@ TEST_F(EtcdTest, WatchesFromARevisionUntilItIsCompacted) {
   etcd.Watch("a/", revision, 1h, collect);
   EXPECT_THAT(sizes, ElementsAre(100'000, -1));
 
-  const std::string request = fmt::format(R"({{"revision": {}}})", revision + 3);
-  ASSERT_EQ(httplib::Client(server.url()).Post("/v3/kv/compaction", request, "")->status, 200);
+  ASSERT_TRUE(etcd.Compact(revision + 3).ok());
+  EXPECT_TRUE(absl::IsOutOfRange(etcd.Compact(revision + 3)));
   etcd.Watch("a/", revision, 1h, collect);
   etcd.Watch("a/", revision + 3, 50ms, collect);
   EXPECT_EQ(sizes.size(), 2);
   EXPECT_TRUE(etcd.Get("a/before")->value);
+}
+
+TEST_F(EtcdTest, TellsItsUsage) {
+  Put({"key", "value"});
+  const Etcd::Usage usage = *etcd.ReadUsage();
+  EXPECT_EQ(usage.revision, etcd.Get("key")->revision);
+  EXPECT_GT(usage.used_bytes, 0);
+  EXPECT_GE(usage.file_bytes, usage.used_bytes);
+  EXPECT_EQ(usage.quota_bytes, 2 * kGiB);
+  EXPECT_FALSE(usage.no_space || usage.corrupt);
 }
 
 TEST_F(EtcdTest, TriesEveryEndpointAndNamesThemAll) {

@@ -1,5 +1,7 @@
 #include "control/fleet.h"
 
+#include "io/handshake.h"
+
 namespace weir::control {
 
 struct Fleet::Round {
@@ -35,6 +37,7 @@ void Fleet::Ask(const io::Endpoint& endpoint, const std::shared_ptr<Round>& roun
       answer.trouble = result.detail;
       answer.refused = result.code == rpc::Code::kUnreachable && !peer.silent;
       answer.denied = absl::IsUnauthenticated(peer.caller.close_reason());
+      answer.other_version = io::IsVersionMismatch(peer.caller.close_reason());
     }
     if (awaited) round->CountDown();
   };

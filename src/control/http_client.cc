@@ -12,7 +12,7 @@ HttpClient::HttpClient(const std::string& url, std::shared_ptr<io::TlsContext> t
   // httplib would check only after the handshake, and against the system's authorities too.
   // AdoptTls() has OpenSSL check instead.
   client_.enable_server_certificate_verification(false);
-  client_.set_connection_timeout(1s);
+  client_.set_connection_timeout(kConnectTimeout);
 }
 
 std::string HttpClient::Send(httplib::Request& request, httplib::Response& reply) {

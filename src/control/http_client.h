@@ -14,6 +14,8 @@ namespace weir::control {
 // if the URL says https.
 class HttpClient {
  public:
+  static constexpr std::chrono::seconds kConnectTimeout{1};
+
   HttpClient(const std::string& url, std::shared_ptr<io::TlsContext> tls);
 
   httplib::Client& operator*() { return client_; }

@@ -4,16 +4,27 @@
 
 #include "base/check.h"
 #include "base/lists.h"
+#include "control/closure.h"
 #include "control/console.h"
+#include "control/lockout.h"
 #include "control/placement.h"
 #include "control/registry.h"
+#include "control/reopening.h"
 
 namespace weir::control {
 namespace {
 
+constexpr Duration kGapPatience = 2s;
+
 absl::StatusOr<Member> FindSilentMember(const Console& console, const std::string& node) {
   if (console.survey().Answers(node)) {
     return absl::FailedPreconditionError(node + " answers; stop it before declaring it lost");
+  }
+  // Without a lease, it may be another cluster's node that has been given the address.
+  if (const auto lockout = FindLockout(console.state(), console.survey());
+      lockout && lockout->refusing.contains(node) && console.state().leases.contains(node)) {
+    return absl::FailedPreconditionError(fmt::format(
+        "{} runs; stop it before declaring it lost. For now, {}", node, lockout->cause));
   }
   const auto& members = console.state().members;
   if (members.contains(node)) return members.at(node);
@@ -44,8 +55,13 @@ struct Dependents {
     for (const RangeView& view : console.chart().ranges) {
       if (!view.HasMember(node) && (view.served != nullptr || view.route.owner.node != node))
         continue;
-      if (WhyClosed(view, console.survey())) {
+      if (WhyClosed(view, console.state(), console.survey())) {
         ++closed;
+      } else if (const auto silent = SearchAwaits(view, console.state(), console.survey());
+                 !silent.empty()) {
+        awaited = silent;
+      } else if (!view.HasQuorum()) {
+        ++moving;
       } else if (view.HasMember(node) && view.route.range.replicas.size() == kReplicaCount &&
                  placement.Choose(view, {}).empty()) {
         ++homeless;
@@ -60,6 +76,7 @@ struct Dependents {
   size_t homeless = 0;
   size_t moving = 0;
   bool copying = false;
+  std::vector<std::string> awaited;
 };
 
 void TellWhatIsLeft(const Access& access, const std::string& node, const Dependents& left,
@@ -74,86 +91,63 @@ void TellWhatIsLeft(const Access& access, const std::string& node, const Depende
     tell(fmt::format("Too few copies can vote in {}. Bring back the others, or run: {}",
                      CountRanges(left.closed), Command("recover --accept-loss", access.local_dir)));
   }
-  if (left.homeless + left.closed == 0) tell(fmt::format("No range needs {} any more.", node));
-}
-
-bool HasCopy(const RangeView& view) {
-  return std::ranges::any_of(view.replicas, [&](const auto& entry) {
-    return view.HasMember(entry.first) && entry.second->failure.empty();
-  });
-}
-
-// Whether nothing is left of the range, and nothing may come back.
-bool IsGone(const Console& console, const RangeView& view) {
-  const std::optional<Closure> closure = WhyClosed(view, console.survey());
-  return closure && !HasCopy(view) && std::ranges::all_of(closure->absent, [&](const auto& node) {
-           return console.state().IsLost(node);
-         });
-}
-
-// A copy from before a split has the upper keys too. It keeps them if their own range is gone.
-std::string LastKeyToReclaim(const Console& console, const RangeView& view) {
-  std::string end = view.bounds().end;
-  while (HasCopy(view) && !end.empty()) {
-    const RangeView* above = console.chart().Find(end);
-    if (above == nullptr || !IsGone(console, *above)) break;
-    end = above->bounds().end;
+  if (!left.awaited.empty()) {
+    tell(fmt::format("Its ranges reopen once all but one of {} are back or declared lost.",
+                     fmt::join(left.awaited, ", ")));
   }
-  return end;
-}
-
-absl::StatusOr<wire::Take> PlanReopening(const Access& access, const Console& console,
-                                         const RangeView& view, const Closure& closure) {
-  if (!HasCopy(view) && !IsGone(console, view)) {
-    return absl::FailedPreconditionError(fmt::format(
-        "no copy of it answers; bring back {}, or to start it empty, first run `{}` for each",
-        fmt::join(closure.absent, " or "), Command("node lost NAME", access.local_dir)));
-  }
-  wire::Take take{view.route.range, view.route.epoch + kEpochLeap, /*found=*/false,
-                  /*accept_loss=*/true};
-  take.range.bounds.end = LastKeyToReclaim(console, view);
-  std::vector<std::string>& replicas = take.range.replicas;
-  std::erase_if(replicas, [&](const auto& node) { return Has(closure.absent, node); });
-  Placement placement(console.state(), console.survey());
-  while (replicas.size() < kReplicaCount) {
-    std::string node = placement.Choose(view, replicas);
-    if (node.empty()) {
-      if (replicas.size() + 1 < kReplicaCount) {
-        return absl::ResourceExhaustedError(
-            "it needs two memory nodes that answer and have room; " +
-            AddMemoryCommand(access.local_dir));
-      }
-      node = take.absent.emplace_back(closure.absent.front());
-    }
-    replicas.push_back(std::move(node));
-  }
-  return take;
+  if (left.homeless + left.closed == 0 && left.awaited.empty())
+    tell(fmt::format("No range needs {} any more.", node));
 }
 
 // Returns no route if the range below has taken the keys back.
 absl::StatusOr<Route> Reopen(Console& console, const wire::Take& take) {
   std::optional<Seat> seat;
   return console.Persist([&]() -> absl::StatusOr<Route> {
-    const auto view = std::ranges::find(console.chart().ranges, take.range.id, &RangeView::id);
-    if (view == console.chart().ranges.end()) return Route{};
-    if (view->HasQuorum()) {
-      WEIR_TRY(WriteRoutes(console.etcd(), {&view->route, 1}));
-      return view->route;
+    const ReopeningStage stage = StageOf(take, seat, console.survey(), console.chart());
+    if (stage.served != nullptr) {
+      WEIR_TRY(WriteRoutes(console.etcd(), {stage.served, 1}));
+      return *stage.served;
     }
-    // An owner without a quorum would take seconds to find that it had been replaced.
-    if (!seat && view->served != nullptr) seat = view->route.owner;
-    // A take-over that is left running could outbid the decree, and close the range again.
-    if (!seat && !view->takers.empty()) seat = view->takers.front();
-    const LaneAnswer* lane = seat ? console.survey().FindLane(*seat) : nullptr;
-    if (lane == nullptr || !lane->reply) lane = console.survey().EmptiestLane();
-    if (lane == nullptr) return absl::UnavailableError("no compute node answers");
-    seat = lane->seat;
-    // A new copy may take long to fill.
-    for (const wire::OwnedRange& owned : lane->reply->ranges) {
-      if (owned.route.range.id == take.range.id && owned.starting) console.RenewPatience();
-    }
+    if (stage.done) return Route{};
+    if (stage.lane == nullptr) return absl::UnavailableError("no compute node answers");
+    seat = stage.lane->seat;
+    if (stage.filling) console.RenewPatience();
     return console.Step(*seat, take);
   });
+}
+
+absl::Status CarryOut(Console& console, const Reopening& reopening, Tell tell) {
+  const auto& [bounds, given_up, take] = reopening;
+  const absl::Status outcome = take.ok() ? Reopen(console, *take).status() : take.status();
+  if (!outcome.ok()) {
+    return absl::UnavailableError(fmt::format("could not reopen the range {}: {}", Describe(bounds),
+                                              std::string(outcome.message())));
+  }
+  tell(fmt::format("Reopened the range {}. {}", Describe(bounds),
+                   given_up.empty() ? "No copy of it was left, so it is empty."
+                                    : fmt::format("It may have lost writes that only {} held.",
+                                                  fmt::join(given_up, " and "))));
+  return absl::OkStatus();
+}
+
+// Returns how many there were.
+absl::StatusOr<size_t> RefoundGaps(const Access& access, Console& console, Tell tell) {
+  WEIR_TRY(console.Refresh());
+  const auto find_gaps = [&] {
+    return AbandonedGaps(console.state(), console.survey(), console.chart());
+  };
+  const std::vector<Bounds> gaps = find_gaps();
+  size_t count = 0;
+  if (!gaps.empty()) console.Pause(kGapPatience);
+  for (const Bounds& gap : gaps) {
+    WEIR_TRY(console.Refresh());
+    if (!Has(find_gaps(), gap)) continue;
+    const Reopening reopening =
+        PlanRefounding(gap, console.state(), console.survey(), console.chart(), access.local_dir);
+    WEIR_TRY(CarryOut(console, reopening, tell));
+    ++count;
+  }
+  return count;
 }
 
 }  // namespace
@@ -178,36 +172,27 @@ absl::Status DeclareLost(const Access& access, const std::string& node, Tell tel
 absl::Status AcceptLoss(const Access& access, Tell tell) {
   Console console(access);
   WEIR_TRY(console.Refresh());
-  struct Reopening {
-    std::string name;
-    std::vector<std::string> given_up;
-    absl::StatusOr<wire::Take> take;
-  };
-  std::vector<Reopening> reopenings;
-  for (const RangeView& view : console.chart().ranges) {
-    const std::optional<Closure> closure = WhyClosed(view, console.survey());
-    if (!closure) continue;
-    std::vector<std::string> given_up = closure->forgetful;
-    given_up.insert(given_up.end(), closure->absent.begin(), closure->absent.end());
-    reopenings.push_back({"the range " + Describe(view.bounds()), std::move(given_up),
-                          PlanReopening(access, console, view, *closure)});
-  }
-  if (reopenings.empty()) tell("No range is closed for fear of lost writes.");
-  // One at a time and from below: a range that takes back the keys of the one above must be seen
-  // to have them before that one is looked at.
-  absl::Status refusal;
-  for (const auto& [name, given_up, take] : reopenings) {
-    const absl::Status outcome = take.ok() ? Reopen(console, *take).status() : take.status();
-    if (outcome.ok()) {
-      tell(fmt::format("Reopened {}. It may have lost writes that only {} held.", name,
-                       fmt::join(given_up, " and ")));
-      continue;
+  if (const auto lockout = FindLockout(console.state(), console.survey())) return lockout->error();
+  // Filling a gap lets the ranges above it be reopened, in another round.
+  for (size_t waiting_before = SIZE_MAX;;) {
+    const std::vector<Reopening> reopenings =
+        PlanReopenings(console.state(), console.survey(), console.chart(), access.local_dir);
+    absl::Status refusal;
+    size_t waiting = 0;
+    for (const Reopening& reopening : reopenings) {
+      absl::Status outcome = CarryOut(console, reopening, tell);
+      if (outcome.ok()) continue;
+      if (reopening.take.ok()) return outcome;
+      if (waiting++ == 0) refusal = std::move(outcome);
     }
-    refusal = absl::UnavailableError(
-        fmt::format("could not reopen {}: {}", name, std::string(outcome.message())));
-    if (take.ok()) break;
+    const absl::StatusOr<size_t> gap_count = RefoundGaps(access, console, tell);
+    WEIR_TRY(gap_count.status());
+    if (waiting_before == SIZE_MAX && reopenings.empty() && *gap_count == 0)
+      tell("No range is closed for fear of lost writes.");
+    if (waiting == 0 || *gap_count == 0 || waiting >= waiting_before) return refusal;
+    waiting_before = waiting;
+    WEIR_TRY(console.Refresh());
   }
-  return refusal;
 }
 
 }  // namespace weir::control

@@ -19,6 +19,10 @@ namespace {
 // hangs on a memory node's, and there are more of those, so they trouble etcd less often.
 std::chrono::seconds LeaseTime(Role role) { return role == Role::kCompute ? 3s : 12s; }
 constexpr int kRenewalsPerLease = 3;
+// While a lease lasts, its renewal gives each of several members this long, and is tried again
+// soon. So there is time to pass over a frozen member, and to find the leader that replaces it.
+constexpr Duration kHurriedTimeout = 400ms;
+constexpr Duration kHurriedPause = 100ms;
 
 std::string NewClusterId() {
   std::random_device random;
@@ -39,16 +43,31 @@ Membership::Membership(Options options)
     : options_(std::move(options)), etcd_(options_.etcd_endpoints) {}
 
 absl::StatusOr<std::unique_ptr<Membership>> Membership::Join(Options options) {
-  const Instant deadline = Now() + options.patience;
+  Instant deadline = Now() + options.patience;
   std::unique_ptr<Membership> membership(new Membership(std::move(options)));
-  absl::Status status = membership->Register();
+  std::optional<EtcdMaintenance>& maintenance = membership->maintenance_;
+  const auto attempt = [&] {
+    absl::Status status = membership->Register();
+    // Not sooner, as a node that is turned away has no business with this etcd.
+    if (!maintenance && (status.ok() || TroubleOf(status) == EtcdTrouble::kFull)) {
+      maintenance.emplace(membership->options_.etcd_endpoints);
+    }
+    return status;
+  };
+  uint64_t progress = 0;
+  absl::Status status = attempt();
   for (bool told = false; absl::IsUnavailable(status) && Now() < deadline; told = true) {
     if (!told) {
-      spdlog::warn("{}; trying for {}", std::string(status.message()),
-                   FormatDuration(membership->options_.patience));
+      spdlog::warn("{}; trying for {}{}", std::string(status.message()),
+                   FormatDuration(membership->options_.patience),
+                   TroubleOf(status) == EtcdTrouble::kFull ? ", and while etcd gets emptier" : "");
     }
     SleepOpenToSignals();
-    status = membership->Register();
+    const uint64_t latest = maintenance ? maintenance->progress() : 0;
+    if (std::exchange(progress, latest) != latest) {
+      deadline = Now() + membership->options_.patience;
+    }
+    status = attempt();
   }
   WEIR_TRY(status);
   membership->joined_id_ = membership->options_.cluster_id;
@@ -59,7 +78,19 @@ absl::StatusOr<std::unique_ptr<Membership>> Membership::Join(Options options) {
 Membership::~Membership() {
   stop_.Open();
   if (thread_.joinable()) thread_.join();
-  if (lease_ != 0) etcd_.RevokeLease(lease_).IgnoreError();
+  if (lease_ != 0) Leave().IgnoreError();
+}
+
+absl::Status Membership::Leave() {
+  const Member& self = options_.member;
+  if (self.role == Role::kCompute) {
+    const auto live = etcd_.Get(LiveKey(self.name));
+    WEIR_TRY(live.status());
+    const Etcd::Entry undrain{DrainKey(self.name)};
+    // Another process may have the name by now.
+    if (live->lease == lease_) WEIR_TRY(etcd_.Commit({&*live, 1}, {&undrain, 1}).status());
+  }
+  return etcd_.RevokeLease(lease_);
 }
 
 absl::Status Membership::Register() {
@@ -140,13 +171,23 @@ absl::Status Membership::ClaimName() {
 
   const auto lease = etcd_.GrantLease(LeaseTime(self.role));
   WEIR_TRY(lease.status());
-  const Etcd::Entry changes[] = {{MemberKey(self.name), ToValue(self)},
-                                 {LiveKey(self.name), NodeValue(self.name), *lease}};
+  const int64_t term = etcd_.term();
+  std::vector<Etcd::Entry> changes = {{MemberKey(self.name), ToValue(self)},
+                                      {LiveKey(self.name), NodeValue(self.name), *lease}};
+  if (self.role == Role::kCompute) {
+    if (lease_ == 0) changes.push_back({DrainKey(self.name)});
+    const auto office = etcd_.Get(kPlannerKey);
+    WEIR_TRY(office.status());
+    if (old_lease != 0 && office->lease == old_lease) {
+      seen.push_back(*office);
+      changes.push_back({kPlannerKey, NodeValue(self.name), *lease});
+    }
+  }
   const auto claimed = etcd_.Commit(seen, changes);
   WEIR_TRY(claimed.status());
   if (!*claimed) return absl::UnavailableError("another node is registering as " + self.name);
   lease_ = *lease;
-  // This frees the planner's office at once, if the node held it before it died.
+  lease_term_ = term;
   if (old_lease != 0) etcd_.RevokeLease(old_lease).IgnoreError();
   return absl::OkStatus();
 }
@@ -158,12 +199,16 @@ absl::Status Membership::Campaign() {
   return etcd_.Commit({&*office, 1}, {&claim, 1}).status();
 }
 
-absl::Status Membership::Renew() {
-  const auto renewal = etcd_.RenewLease(lease_);
+absl::Status Membership::Renew(Duration timeout) {
+  const auto renewal = etcd_.RenewLease(lease_, timeout);
   WEIR_TRY(renewal.status());
   if (!renewal->alive) {
     WEIR_TRY(Register());
     spdlog::info("registered again: etcd had dropped this node's lease");
+  } else if (etcd_.term() != lease_term_) {
+    // A leader of etcd before 3.4.31 that wakes from a freeze revokes the leases that ran out by
+    // its own count, although its successor has renewed them. It does not know of a new one.
+    WEIR_TRY(ClaimName());
   } else if (options_.member.role == Role::kCompute &&
              renewal->revision != campaigned_at_revision_) {
     if (options_.cluster_id.empty()) WEIR_TRY(Enrol());  // It joined before any memory node.
@@ -175,16 +220,27 @@ absl::Status Membership::Renew() {
 }
 
 void Membership::Run() {
-  const Duration pause = Duration(LeaseTime(options_.member.role)) / kRenewalsPerLease;
+  const Duration lease_time = LeaseTime(options_.member.role);
+  Instant renewed_at = Now();
+  // Afterwards the members may all be slow, rather than one of them frozen.
+  const auto hurried = [&] {
+    return etcd_.endpoints().size() > 1 && Now() < renewed_at + 2 * lease_time;
+  };
   absl::Status last;
-  while (!stop_.WaitFor(last.ok() ? pause : 1s)) {
-    const absl::Status status = Renew();
-    if (!status.ok()) revision_ = 0;
-    if (status.code() == last.code()) continue;
+  while (!stop_.WaitFor(last.ok()   ? lease_time / kRenewalsPerLease
+                        : hurried() ? kHurriedPause
+                                    : 1s)) {
+    const absl::Status status = Renew(hurried() ? kHurriedTimeout : Etcd::kAnswerTimeout);
+    if (status.ok()) {
+      renewed_at = Now();
+    } else {
+      revision_ = 0;
+    }
+    if (status.code() == last.code() && TroubleOf(status) == TroubleOf(last)) continue;
     if (status.ok()) {
       spdlog::info("in touch with etcd again");
     } else {
-      spdlog::warn("{}; requests are not affected", std::string(status.message()));
+      spdlog::warn("requests are not affected, but: {}", std::string(status.message()));
     }
     last = status;
   }

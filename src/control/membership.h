@@ -5,12 +5,15 @@
 
 #include "base/latch.h"
 #include "control/etcd.h"
+#include "control/etcd_maintenance.h"
 #include "control/records.h"
 
 namespace weir::control {
 
 // A node's presence in etcd. A thread renews its lease, registers it again if etcd has forgotten
 // it, and puts a compute node up for planner whenever there is none. Nothing waits for that thread.
+//
+// A compute node's drain ends when it leaves or joins, and so never with a lease that is lost.
 class Membership {
  public:
   struct Options {
@@ -20,7 +23,7 @@ class Membership {
     bool ack_disk = true;
     // The cluster whose data the node holds; empty if it holds none.
     std::string cluster_id;
-    // How long to keep trying while etcd is out of reach.
+    // How long to keep trying while etcd is out of reach, or full and getting no emptier.
     Duration patience = 10s;
   };
 
@@ -43,13 +46,16 @@ class Membership {
   absl::Status CheckAddress();
   absl::Status ClaimName();
   absl::Status Campaign();
-  absl::Status Renew();
+  absl::Status Renew(Duration timeout);
+  absl::Status Leave();
   void Run();
 
   Options options_;
   std::string joined_id_;
   Etcd etcd_;
+  std::optional<EtcdMaintenance> maintenance_;
   int64_t lease_ = 0;
+  int64_t lease_term_ = 0;  // etcd's, when it granted the lease.
   int64_t campaigned_at_revision_ = 0;
   std::atomic<int64_t> revision_ = 1;
   Latch stop_;

@@ -69,6 +69,17 @@ TEST_F(MembershipTest, ARestartedNodeDoesNotWaitForItsOldLease) {
   EXPECT_EQ(etcd.Get(kPlannerKey)->lease, State().leases.at("c0"));
 }
 
+TEST_F(MembershipTest, AnElectionInEtcdMovesTheKeysToANewLease) {
+  const auto node = *Membership::Join(Node("c0"));
+  const int64_t old_lease = State().leases.at("c0");
+  server.Kill();
+  server.Start();
+  ASSERT_TRUE(Eventually([&] {
+    const int64_t lease = etcd.Get(LiveKey("c0"))->lease;
+    return lease != 0 && lease != old_lease && etcd.Get(kPlannerKey)->lease == lease;
+  }));
+}
+
 TEST_F(MembershipTest, NodesRestoreAWipedEtcdWithoutFoundingAgain) {
   const auto compute = *Membership::Join(Node("c0"));
   const auto memory = *Membership::Join(Node("m0"));

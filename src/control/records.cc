@@ -76,7 +76,10 @@ Member ParseMember(const json& value) {
                 .metrics = value.at("metrics"),
                 .lanes = value.at("lanes"),
                 .zone = value.at("zone"),
-                .lost = value.value("lost", false)};
+                .lost = value.value("lost", false),
+                // Only the first release left these out.
+                .release = value.value("release", "0.1.0"),
+                .wire_version = value.value("wire_version", 6U)};
   if (member.lanes == 0 || member.lanes > kLaneCountMax) throw std::out_of_range("bad lane count");
   return member;
 }
@@ -147,7 +150,8 @@ std::string ToValue(const ClusterRecord& record) {
 json ToJson(const Member& member) {
   json value = {{"name", member.name},       {"role", NameOf(member.role)},
                 {"address", member.address}, {"metrics", member.metrics},
-                {"lanes", member.lanes},     {"zone", member.zone}};
+                {"lanes", member.lanes},     {"zone", member.zone},
+                {"release", member.release}, {"wire_version", member.wire_version}};
   if (!member.resp.empty()) value["resp"] = member.resp;
   if (member.lost) value["lost"] = true;
   return value;

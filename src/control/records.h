@@ -32,6 +32,9 @@ struct Member {
   std::string zone;
   // An operator has declared it gone for good. It stops being so if it ever registers again.
   bool lost = false;
+  // Of the program that it last started with. Empty and 0 if they are not known.
+  std::string release;
+  uint32_t wire_version = 0;
 
   bool operator==(const Member&) const = default;
 };

@@ -5,8 +5,10 @@
 #include <set>
 
 #include "base/lists.h"
-#include "control/chart.h"
+#include "control/closure.h"
+#include "control/lockout.h"
 #include "control/placement.h"
+#include "control/reopening.h"
 
 namespace weir::control {
 namespace {
@@ -30,6 +32,7 @@ class Doctor {
     status_.planner = state_.planner;
     for (const auto& [name, member] : state_.members) ExamineNode(member);
     const Chart chart = Chart::Draw(state_, survey_);
+    if (!lockout_) abandoned_ = AbandonedGaps(state_, survey_, chart);
     for (const RangeView& view : chart.ranges) ExamineRange(view);
     if (!status_.record.formed) {
       ExplainForming();
@@ -40,9 +43,11 @@ class Doctor {
     List(weaknesses_, problems.end());
     List(shortages_, problems.begin());
     List(outages_, problems.begin());
-    if (const auto lockout = survey_.Lockout()) {
-      status_.locked_out = true;
-      problems = {{*lockout, kLockoutRemedy}};
+    if (lockout_ && !lockout_->refusing.empty()) {
+      status_.locked_out = lockout_->total;
+      status_.other_version = lockout_->kind == Lockout::Kind::kVersion;
+      if (lockout_->total) problems.clear();
+      problems.insert(problems.begin(), {lockout_->cause, lockout_->remedy});
     }
     status_.healthy =
         status_.record.formed && chart.gaps.empty() && outages_.empty() && weaknesses_.empty();
@@ -70,18 +75,16 @@ class Doctor {
   void ExamineNode(const Member& member) {
     NodeStatus node{
         .member = member, .up = !member.lost, .draining = state_.IsDraining(member.name)};
+    node.refuses = lockout_ && lockout_->refusing.contains(member.name);
     const auto hear = [&](const auto& answer) {
-      if (answer.reply || !std::exchange(node.up, false)) return;
+      if (answer.reply || !std::exchange(node.up, false) || node.refuses) return;
       // A node that keeps its lease is running, whatever keeps it from answering.
       const bool running = state_.leases.contains(member.name);
       status_.problems.push_back(
           {fmt::format("{} does not answer ({})", member.name, answer.trouble),
-           fmt::format(
-               "{}{}; or if it is gone for good: {}",
-               running
-                   ? "if it runs, check the network, --secret-file and the TLS files; otherwise: "
-                   : "",
-               StartCommand(member.name), Command("node lost " + member.name))});
+           fmt::format("{}{}; or if it is gone for good: {}",
+                       running ? "if it runs, check the network; otherwise: " : "",
+                       StartCommand(member.name), Command("node lost " + member.name))});
     };
     for (const LaneAnswer& lane : survey_.lanes) {
       if (lane.seat.node == member.name) hear(lane);
@@ -162,6 +165,8 @@ class Doctor {
            fmt::format("the copy on {} is lost, and {}", node,
                        has_spare ? "is being replaced" : "no other memory node has room for one"),
            has_spare ? "wait" : AddMemoryCommand(local_dir_));
+    } else if (lockout_ && lockout_->refusing.contains(node)) {
+      Note(view, fmt::format("the copy on {} cannot be asked", node), "see above");
     } else if (survey_.FindInventory(node) == nullptr) {
       Note(view, fmt::format("the copy on {} is out of reach", node), StartCommand(node));
     } else if (replica != view.replicas.end() && !replica->second->failure.empty()) {
@@ -189,9 +194,13 @@ class Doctor {
   }
 
   void ExplainUnserved(const RangeView& view) {
-    if (const std::optional<Closure> closure = WhyClosed(view, survey_)) {
+    const std::optional<Closure> closure = WhyClosed(view, state_, survey_);
+    const std::vector<std::string> silent = SearchAwaits(view, state_, survey_);
+    if (lockout_ && (closure || !silent.empty())) {
+      NoteOutage(view, "not known to be served, because " + lockout_->cause, lockout_->remedy);
+    } else if (closure) {
       ExplainClosed(view, *closure);
-    } else if (const auto silent = SearchAwaits(view, state_, survey_); !silent.empty()) {
+    } else if (!silent.empty()) {
       NoteOutage(view,
                  fmt::format("not served, because a copy has lost data, and {} may hold newer ones",
                              fmt::join(silent, " and ")),
@@ -199,7 +208,8 @@ class Doctor {
     } else if (CountUp(Role::kCompute) == 0) {
       NoteOutage(view, "not served, because no compute node answers", "start a compute node");
     } else {
-      NoteOutage(view, view.served ? "waiting for a quorum" : "waiting for a new owner", "wait");
+      NoteOutage(view, view.served ? "waiting for a quorum" : "waiting for a new owner",
+                 Has(abandoned_, view.bounds()) ? AbandonedRemedy() : "wait");
     }
   }
 
@@ -210,12 +220,10 @@ class Doctor {
     }
     std::vector<std::string> awaited;
     std::vector<std::string> causes;
-    std::vector<std::string> remedies;
     if (!closure.forgetful.empty()) {
       causes.push_back(fmt::format("{} may have lost acknowledged writes",
                                    fmt::join(closure.forgetful, " and ")));
     }
-    if (closure.forgetful.size() > 1) remedies.emplace_back("bring back their disks");
     if (!closure.restarted.empty()) {
       causes.push_back(fmt::format("{} restarted", fmt::join(closure.restarted, " and ")));
     }
@@ -223,16 +231,18 @@ class Doctor {
       causes.push_back(node + (state_.IsLost(node) ? " is lost" : " is out of service"));
       if (!state_.IsLost(node)) awaited.push_back(node);
     }
-    if (!awaited.empty()) {
-      remedies.push_back(fmt::format("bring back {}", fmt::join(awaited, " and ")));
-    }
-    const std::string safe_way =
-        remedies.empty() ? "" : fmt::format("{}, or ", fmt::join(remedies, " and "));
+    std::string safe_way;
+    if (!awaited.empty()) safe_way = fmt::format("bring back {}, or ", fmt::join(awaited, " and "));
+    // A node that has run on another disk takes its true one for an old one.
+    if (closure.forgetful.size() > 1) safe_way += "put their disks back if you can, and then ";
+    const std::string last_resort =
+        closure.awaits_one_node
+            ? "if it is gone for good: " + Command("node lost " + awaited.front())
+            : "give up any writes that the other copies lack: " + Command("recover --accept-loss");
     NoteOutage(
         view,
         fmt::format("not served, because too few copies can vote: {}", fmt::join(causes, ", ")),
-        safe_way +
-            "give up any writes that the other copies lack: " + Command("recover --accept-loss"));
+        safe_way + last_resort);
   }
 
   // The copy still votes, so the cluster may be healthy.
@@ -255,7 +265,14 @@ class Doctor {
 
   void ExplainGap(const Bounds& gap) {
     status_.problems.push_back({"no node knows of a range " + Describe(gap),
-                                "start every memory node, and wait for the range below it"});
+                                Has(abandoned_, gap)
+                                    ? AbandonedRemedy()
+                                    : "start every memory node, and wait for the range below it"});
+  }
+
+  std::string AbandonedRemedy() const {
+    return "if this lasts, all its copies are gone; bring back their disks, or start it empty: " +
+           Command("recover --accept-loss");
   }
 
   void Note(const RangeView& view, const std::string& cause, const std::string& remedy) {
@@ -291,7 +308,9 @@ class Doctor {
   const ClusterState& state_;
   const Survey& survey_;
   const std::string& local_dir_;
+  const std::optional<Lockout> lockout_ = FindLockout(state_, survey_);
   ClusterStatus status_;
+  std::vector<Bounds> abandoned_;
   std::map<std::string, size_t> range_counts_;
   Findings outages_;
   Findings shortages_;

@@ -23,7 +23,8 @@ struct Rates {
 
 struct NodeStatus {
   Member member;
-  bool up = false;  // It answered, on every lane.
+  bool up = false;       // It answered, on every lane.
+  bool refuses = false;  // It runs, but with another version or other credentials.
   bool draining = false;
   size_t ranges = 0;           // That it serves, or holds a replica of.
   size_t links = 0;            // The most memory nodes that one of its lanes writes to.
@@ -61,13 +62,21 @@ struct ClusterStatus {
   // A node that holds nothing may be down in a healthy cluster; it is still among the problems,
   // unless it was declared lost. So is a range that is full.
   bool healthy = false;
-  bool locked_out = false;  // The nodes deny access, so nothing is known of them.
+  bool locked_out = false;     // The nodes refuse the asker, so nothing is known of them.
+  bool other_version = false;  // Some do so because they speak another version.
   std::chrono::system_clock::time_point time = std::chrono::system_clock::now();
   ClusterRecord record;
   std::string planner;
   std::vector<NodeStatus> nodes;    // By name.
   std::vector<RangeStatus> ranges;  // In key order.
   std::vector<Problem> problems;    // Those that stop requests come first.
+
+  // Whether a node may be stopped: it is healthy, and every node that is not lost is up.
+  bool complete() const {
+    return healthy && std::ranges::all_of(nodes, [](const NodeStatus& node) {
+             return node.up || node.member.lost;
+           });
+  }
 };
 
 // Asks etcd for the members, and the members for the rest. Blocks for about a second if a node is

@@ -51,6 +51,7 @@ json RangeJson(const RangeStatus& range) {
 
 std::string FormatJson(const ClusterStatus& status) {
   json value = {{"healthy", status.healthy},
+                {"complete", status.complete()},
                 {"time", status.time.time_since_epoch() / 1ms / 1e3},
                 {"planner", status.planner.empty() ? json() : json(status.planner)},
                 {"nodes", json::array()},

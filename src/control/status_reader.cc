@@ -1,5 +1,7 @@
 #include "control/status_reader.h"
 
+#include "control/etcd_maintenance.h"
+
 namespace weir::control {
 namespace {
 
@@ -44,17 +46,28 @@ absl::StatusOr<ClusterStatus> StatusReader::Read() {
       console_.Look(known_);
     }
     ClusterStatus status = Diagnose(console_.state(), console_.survey(), local_dir_);
-    if (!etcd.ok()) {
-      status.problems.insert(status.problems.begin(),
-                             {std::string(etcd.message()),
-                              local_dir_.empty() ? "start etcd" : Command("local up", local_dir_)});
-    }
     if (status.healthy || status.locked_out || !status.record.formed || count == kSurveyCountMax) {
+      AddEtcdProblem(std::move(etcd), status);
       AddRates(status);
       return status;
     }
     Pause(kSurveyPause);
   }
+}
+
+void StatusReader::AddEtcdProblem(absl::Status etcd, ClusterStatus& status) {
+  std::vector<Problem>& problems = status.problems;
+  const auto place = etcd.ok() ? problems.end() : problems.begin();
+  if (etcd.ok()) {
+    const auto usage = console_.etcd().ReadUsage();
+    etcd = usage.ok() ? CheckUsage(*usage, console_.etcd().endpoints()) : usage.status();
+    if (etcd.ok()) return;
+  }
+  std::string remedy = RemedyOf(etcd);
+  if (!local_dir_.empty() && (remedy.empty() || TroubleOf(etcd) == EtcdTrouble::kNoLeader)) {
+    remedy = Command("local up", local_dir_);
+  }
+  problems.insert(place, {CauseOf(etcd), remedy.empty() ? "start etcd" : remedy});
 }
 
 void StatusReader::AddRates(ClusterStatus& status) {

@@ -16,6 +16,8 @@ class StatusReader {
   void Pause(Duration length) { console_.Pause(length); }
 
  private:
+  // `etcd` is how the last read of it went.
+  void AddEtcdProblem(absl::Status etcd, ClusterStatus& status);
   void AddRates(ClusterStatus& status);
 
   const std::string local_dir_;

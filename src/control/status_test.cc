@@ -12,6 +12,7 @@ namespace weir::control {
 namespace {
 
 using testing::HasSubstr;
+using testing::Not;
 
 struct StatusTest : testing::Test, TestCluster {
   StatusTest() : TestCluster(2, 2, 4) {
@@ -58,6 +59,35 @@ TEST_F(StatusTest, ANodeThatHoldsNothingMayBeDown) {
   silent = {"m3", "c1"};
   EXPECT_TRUE(Status().healthy);
   EXPECT_EQ(Status().problems.size(), 2);
+  EXPECT_FALSE(Status().complete());
+  EXPECT_THAT(Text(), testing::StartsWith("DEGRADED: 4 of 6 nodes up"));
+  for (const std::string& node : silent) state.members.at(node).lost = true;
+  EXPECT_TRUE(Status().complete());
+}
+
+TEST_F(StatusTest, GivesUpNothingForNodesThatOnlyTheAskerCannotTalkTo) {
+  const auto text_without = [&](const std::vector<std::string>& nodes, auto spoil) {
+    Survey survey = TakeSurvey();
+    for (const std::string& node : nodes) {
+      survey.inventories.at(node).reply.reset();
+      spoil(node, survey.inventories.at(node));
+    }
+    return absl::StrReplaceAll(FormatText(Diagnose(state, survey, "/d"), Detail::kAll),
+                               {{"\n      ", " "}});
+  };
+  const auto gives_up = testing::AnyOf(HasSubstr("accept-loss"), HasSubstr("node lost"));
+  state.leases.clear();
+  for (const auto& nodes : {std::vector<std::string>{"m0", "m1"}, {"m0", "m1", "m2", "m3"}}) {
+    EXPECT_THAT(text_without(nodes, [](auto&, auto&) {}), HasSubstr("accept-loss"));
+    EXPECT_THAT(text_without(nodes, [](auto&, auto& answer) { answer.other_version = true; }),
+                AllOf(testing::StartsWith("VERSION MISMATCH"), Not(gives_up)));
+    EXPECT_THAT(text_without(nodes, [](auto&, auto& answer) { answer.denied = true; }),
+                AllOf(HasSubstr("m0 denies access"), Not(gives_up)));
+    // As behind a firewall: etcd and the owners hear from them.
+    EXPECT_THAT(text_without(nodes, [&](auto& node, auto&) { state.leases[node] = 1; }),
+                AllOf(HasSubstr("m0 seems to run"), Not(HasSubstr("accept-loss"))));
+    state.leases.clear();
+  }
 }
 
 TEST_F(StatusTest, AReplicaThatItsOwnerStillCountsOnIsDown) {
@@ -106,6 +136,7 @@ TEST(StatusText, NamesTheSilentNodesThatARangeWithALostCopyWaitsFor) {
 
 TEST_F(StatusTest, AnOwnerWithoutAQuorumDoesNotServe) {
   silent = {"m0", "m1"};
+  for (const std::string& node : silent) state.leases.erase(node);
   EXPECT_THAT(Text(), HasSubstr("0 of 2 ranges served"));
   EXPECT_THAT(Text(), HasSubstr("bring back m0 and m1, or"));
   state.members["m0"].lost = state.members["m1"].lost = true;
@@ -170,6 +201,7 @@ TEST(StatusText, IsShortAndNarrowForALargeBrokenCluster) {
     for (int copy = 0; copy < 3; ++copy) range.replicas[copy] = fmt::format("m{}", (i + copy) % 40);
   }
   for (int i = 20; i < 40; ++i) cluster.silent.insert(fmt::format("m{}", i));
+  for (const std::string& node : cluster.silent) cluster.state.leases.erase(node);
   const ClusterStatus status = Diagnose(cluster.state, cluster.TakeSurvey(), "/d");
 
   const auto lines = [&](Detail detail) -> std::vector<std::string> {
@@ -195,6 +227,29 @@ TEST_F(StatusTest, AGapIsNotHealthy) {
   ranges.erase(std::next(ranges.begin()));
   EXPECT_FALSE(Status().healthy);
   EXPECT_THAT(Text(), HasSubstr("no node knows of a range"));
+}
+
+// A sealed range above has a lane try for the missing one again and again.
+TEST_F(StatusTest, KeysThatOnlyATakerSpeaksOfAreGivenUpOnceTheirSplitIsApplied) {
+  const Route upper = std::next(ranges.begin())->second.route;
+  ranges.erase(std::next(ranges.begin()));
+  Survey survey = TakeSurvey();
+  survey.lanes.back().reply->ranges.push_back({upper});
+  const auto text = [&] { return FormatJson(Diagnose(state, survey, "/d")); };
+  EXPECT_THAT(text(), HasSubstr("accept-loss"));
+  for (const char* node : {"m0", "m1", "m2"}) {
+    survey.inventories[node].reply->replicas[0].route.range.bounds = {};
+  }
+  EXPECT_THAT(text(), Not(HasSubstr("accept-loss")));
+}
+
+TEST_F(StatusTest, NothingIsGivenUpWhileTheClusterForms) {
+  state.record->first_range = {1, {}, {"m0", "m1", "m2"}};
+  ranges.clear();
+  silent = {"m2"};
+  EXPECT_THAT(Text(), HasSubstr("accept-loss"));
+  state.record->formed = false;
+  EXPECT_THAT(Text(), Not(HasSubstr("accept-loss")));
 }
 
 TEST_F(StatusTest, NotHealthyUntilFormed) {

@@ -1,3 +1,4 @@
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -64,7 +65,10 @@ std::string FormatUse(uint64_t used, uint64_t limit) {
 }
 
 std::string Verdict(const ClusterStatus& status) {
+  if (status.other_version) return "VERSION MISMATCH";
   if (!status.healthy) return "NOT HEALTHY";
+  // Whoever restarts nodes in turn waits for the word "healthy".
+  if (!status.complete()) return "DEGRADED";
   if (std::ranges::any_of(status.ranges, &RangeStatus::full)) return "Healthy, but REFUSING PUTS";
   return status.problems.empty() ? "Healthy" : "Healthy, but see below";
 }
@@ -110,15 +114,21 @@ std::string Problems(std::span<const Problem> problems, Detail detail) {
 }
 
 std::string StateOf(const NodeStatus& node, const ClusterStatus& status) {
+  if (node.refuses) return "NO ACCESS";
   if (!node.up) return node.member.lost ? "lost" : "DOWN";
   if (node.full) return "FULL";
   if (node.draining) return node.ranges > 0 ? "draining" : "drained";
   return node.member.name == status.planner ? "up, planner" : "up";
 }
 
+std::string VersionOf(const Member& member) {
+  if (member.release.empty()) return "?";
+  return fmt::format("{}/{}", absl::CHexEscape(member.release), member.wire_version);
+}
+
 std::vector<std::string> NodeRow(const NodeStatus& node, const ClusterStatus& status) {
   const bool computes = node.member.role == Role::kCompute;
-  std::vector row = {node.member.name, StateOf(node, status),
+  std::vector row = {node.member.name, StateOf(node, status), VersionOf(node.member),
                      computes ? node.member.resp : node.member.address};
   if (!node.up) return row;
   row.push_back(std::to_string(node.ranges));
@@ -159,10 +169,10 @@ std::string NodeTable(const ClusterStatus& status, Role role, Detail detail) {
   }
   Table table(1);
   if (role == Role::kCompute) {
-    table[0] = {"COMPUTE",  "STATE",     "RESP",    "RANGES",
+    table[0] = {"COMPUTE",  "STATE",     "VERSION", "RESP",   "RANGES",
                 "WRITES/S", "OVER 50MS", "REFUSED", "READS/S"};
   } else {
-    table[0] = {"MEMORY",        "STATE", "ADDRESS", "COPIES",
+    table[0] = {"MEMORY",        "STATE", "VERSION", "ADDRESS",   "COPIES",
                 "POOL FOR LOGS", "DISK",  "ROOM",    "MERGE DEBT"};
   }
   for (const NodeStatus* node : nodes) table.push_back(NodeRow(*node, status));
@@ -198,10 +208,12 @@ std::string RangeTable(std::span<const RangeStatus> ranges, Detail detail) {
 }  // namespace
 
 std::string FormatText(const ClusterStatus& status, Detail detail) {
-  if (status.locked_out) return "NO ACCESS\n" + Problems(status.problems, detail);
-  return Headline(status) + Traffic(status) + Problems(status.problems, detail) +
-         NodeTable(status, Role::kCompute, detail) + NodeTable(status, Role::kMemory, detail) +
-         RangeTable(status.ranges, detail);
+  const std::string problems = Problems(status.problems, detail);
+  if (status.locked_out && !status.other_version) return "NO ACCESS\n" + problems;
+  const std::string nodes =
+      NodeTable(status, Role::kCompute, detail) + NodeTable(status, Role::kMemory, detail);
+  if (status.locked_out) return Verdict(status) + '\n' + problems + nodes;
+  return Headline(status) + Traffic(status) + problems + nodes + RangeTable(status.ranges, detail);
 }
 
 }  // namespace weir::control

@@ -9,17 +9,15 @@
 
 namespace weir::control {
 
-inline constexpr const char* kLockoutRemedy =
-    "give the cluster's --secret-file and any TLS files, or a node's --config";
-
 template <class Reply>
 struct Answer {
   std::optional<Reply> reply;
   std::string trouble = "timed out";  // Why there is no reply.
   // The connection failed outright, as it does to a dead process and not to a slow one.
   bool refused = false;
-  bool denied = false;  // The node runs, but one side rejects the other's credentials.
-  Duration delay{};     // Of the reply.
+  bool denied = false;         // The node runs, but one side rejects the other's credentials.
+  bool other_version = false;  // It runs, but speaks another version of the protocol.
+  Duration delay{};            // Of the reply.
 };
 
 struct LaneAnswer : Answer<wire::Report::Reply> {
@@ -51,20 +49,6 @@ struct Survey {
   }
 
   bool Answers(const std::string& node) const { return FindInventory(node) || EmptiestLane(node); }
-
-  // Why the asker is locked out, if it is. The silence then says nothing about the nodes.
-  std::optional<std::string> Lockout() const {
-    std::optional<std::string> denial;
-    for (const auto& [name, answer] : inventories) {
-      if (answer.reply) return std::nullopt;
-      if (answer.denied && !denial) denial = name + " denies access (" + answer.trouble + ")";
-    }
-    for (const LaneAnswer& lane : lanes) {
-      if (lane.reply && !denial) return std::nullopt;
-      if (lane.denied && !denial) denial = lane.seat.node + " denies access (" + lane.trouble + ")";
-    }
-    return denial;
-  }
 
   // Null unless the node answered.
   const wire::Inventory::Reply* FindInventory(const std::string& node) const {

@@ -84,10 +84,14 @@ struct TestCluster {
   }
 
   wire::Inventory::Reply Inventory(const std::string& node) const {
-    wire::Inventory::Reply reply{.pool_bytes_max = pool_size};
+    wire::Inventory::Reply reply{.pool_bytes_max = pool_size, .continuity = {1, {1}}};
     for (const auto& [start, range] : ranges) {
       if (!Has(range.route.range.replicas, node) || wiped.contains(node)) continue;
       reply.replicas.push_back({range.route, wire::Standing::kVoter, 0, range.bytes});
+      reply.replicas.back().logged_epoch = range.route.epoch;
+      for (const std::string& member : range.route.range.replicas) {
+        reply.replicas.back().identities.latest.push_back({member, 1, 1});
+      }
       reply.disk_bytes_used += range.bytes;
     }
     if (disk_limits.contains(node)) reply.disk_bytes_max = disk_limits.at(node);

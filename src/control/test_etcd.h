@@ -13,7 +13,6 @@
 
 #include "base/clock.h"
 #include "control/etcd.h"
-#include "io/socket.h"
 #include "io/temporary_folder.h"
 
 namespace weir::control {
@@ -27,9 +26,13 @@ namespace weir::control {
   return true;
 }
 
+// Each process has a loopback address of its own, so no other test takes the port of an etcd that
+// is not running yet, or any more.
 inline std::string UnusedUrl() {
-  const auto socket = io::Listen(io::ResolveNumeric("127.0.0.1:0")->front());
-  return "http://" + io::LocalAddress(*socket).ToString();
+  static int port = 32500;
+  const pid_t pid = getpid();
+  return fmt::format("http://127.{}.{}.{}:{}", 128 + (pid >> 16), (pid >> 8) & 255, pid & 255,
+                     port++);
 }
 
 class TestEtcd {

@@ -134,9 +134,7 @@ using Rewritten = std::optional<std::string>;
 
 Rewritten RewriteState(std::string_view bytes) {
   const std::optional<log::RangeState> state = log::RangeState::Parse(bytes);
-  if (!state) return std::nullopt;
-  WEIR_CHECK(log::RangeState::ParseRange(bytes) == state->range);
-  return state->Serialize();
+  return state ? Rewritten(state->Serialize()) : std::nullopt;
 }
 
 Rewritten RewriteTombstone(std::string_view bytes) {

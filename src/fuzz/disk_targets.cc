@@ -179,6 +179,7 @@ Inputs LogSeeds() {
           seed(kPin, Encoded(log::Pin{78, 9000, {"t/b", "t/e"}, 1'000'000, 60'000})),
           seed(kUnpin, Encoded(log::Unpin{77})),
           seed(kSeal, ""),
+          seed(kIdentity, Encoded(log::Identity{"memory-0", 5, 6})),
           seed(kJoin, Encoded(log::Join{"x", 1, Encoded(retries),
                                         Encoded(std::string("t/n"), std::string("1"))}))};
 }

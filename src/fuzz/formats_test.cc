@@ -76,7 +76,7 @@ TEST(Formats, ReadsTheGoldenFolder) {
             (Descriptor{7, {"", "t/m"}, {"memory-0", "memory-1", "memory-2", "memory-3"}}));
   EXPECT_EQ(state.history.epoch(), 2);
   EXPECT_EQ(state.history.splits.size(), 1);
-  EXPECT_TRUE(state.complete && state.erased);
+  EXPECT_TRUE(state.identities.founders.empty() && state.erased);
   EXPECT_EQ(state.retries.horizon(), 3);
   EXPECT_TRUE(state.retries.Find(5, 15));
   ASSERT_NE(state.FindPin(77), nullptr);
@@ -87,6 +87,23 @@ TEST(Formats, ReadsTheGoldenFolder) {
   const auto tombstone = log::Tombstone::Parse(node.replica(kSampleFreed).tombstone()).value();
   EXPECT_EQ(tombstone.rank(), log::Rank(4, 900));
   EXPECT_EQ(tombstone.replicas.size(), 3);
+}
+
+TEST(Formats, ReadsTheGoldenRangeStateOfVersion4AndAnIdentityRecord) {
+  const std::string stored = absl::HexStringToBytes(
+      "040701610001016d000101050900000000000000000000000000000000000001016d010000000000"
+      "0000030000000000000001016d010000000000000002000000000000000000000001");
+  log::RangeState state = log::RangeState::Parse(stored).value();
+  EXPECT_EQ(state.range, (Descriptor{7, {"a", ""}, {"m"}}));
+  EXPECT_EQ(state.history.rank(), log::Rank(1, 9));
+  EXPECT_EQ(state.identities, (log::Identities{{{"m", 1, 3}}, {{"m", 1, 2}}}));
+  EXPECT_TRUE(state.erased);
+
+  Buffer bytes;
+  bytes.Extend(log::Record::kHeaderSize);
+  bytes.Append(absl::HexStringToBytes("016d04000000000000000500000000000000"));
+  ASSERT_TRUE(state.Apply(log::Record::Close(bytes, 7, state.history.end, log::Kind{11}, {})));
+  EXPECT_EQ(state.identities.latest, (std::vector<log::Identity>{{"m", 4, 5}}));
 }
 
 TEST(Formats, ReadsTheGoldenDumpIdentityAndSnapshotId) {
@@ -125,8 +142,8 @@ TEST(Formats, ReadsTheGoldenKeysOfEtcdAndNoNewerOnes) {
   const Descriptor descriptor{7, {"a", ""}, {"m"}, 3};
   EXPECT_TRUE(state.record->id == "c" && state.record->ack_disk && state.record->formed);
   EXPECT_EQ(state.record->first_range, descriptor);
-  EXPECT_EQ(state.members["m"],
-            (control::Member{"m", control::Role::kMemory, "h:1", "", "h:2", 2, "z"}));
+  EXPECT_EQ(state.members["m"], (control::Member{"m", control::Role::kMemory, "h:1", "", "h:2", 2,
+                                                 "z", false, "0.1.0", 6}));
   EXPECT_EQ(state.routes[7], (Route{descriptor, 4, {"c", 1, "h:3"}}));
   EXPECT_TRUE(state.leases["m"] == 8 && state.planner == "c");
   EXPECT_TRUE(state.IsPinned({"a", "b"}) && state.IsDraining("m"));

@@ -17,6 +17,8 @@ struct Credentials {
   // If set, every connection uses TLS, and whoever proves the secret must show a certificate too.
   std::shared_ptr<TlsContext> tls;
   bool all_callers_certified = false;  // So must clients and readers of the metrics.
+  // It tells nodes that it is an application, so that it takes no descriptor that a node needs.
+  bool is_client = false;
 };
 
 // A secret or a password: the file's text, less the white space around it. Empty if the path is.

@@ -37,8 +37,8 @@ class File {
   virtual int descriptor() const { return -1; }
 };
 
-// One flat folder. All calls block and are thread-safe. A missing file is a NotFound error, and a
-// lack of space a ResourceExhausted one, though never from a sync.
+// One flat folder. All calls block and are thread-safe. Errors have the codes that file_error.h
+// describes, but that of a sync is never a shortage.
 class Disk {
  public:
   virtual ~Disk() = default;
@@ -50,6 +50,7 @@ class Disk {
   virtual absl::StatusOr<std::unique_ptr<File>> Reuse(const std::string& name, uint64_t /*size*/) {
     return Create(name);
   }
+  // DataLoss if the file is too damaged even for that.
   virtual absl::StatusOr<std::unique_ptr<File>> Open(const std::string& name) = 0;
   virtual absl::Status Rename(const std::string& from, const std::string& to) = 0;
   virtual absl::Status Remove(const std::string& name) = 0;

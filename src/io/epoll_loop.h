@@ -27,6 +27,7 @@ class EpollLoop final : public EventLoop {
 
   static EpollLoop& Of(EventLoop& loop) { return static_cast<EpollLoop&>(loop); }
 
+  Instant ExactNow() const override { return Now(); }
   uint64_t WallTime() const override;
   void Post(Task task) override { inbox_.Post(std::move(task)); }
   std::unique_ptr<Stream> Dial(const Endpoint& endpoint) override;
@@ -57,6 +58,8 @@ class EpollLoop final : public EventLoop {
   Executor& securer(bool for_crowd, bool for_newcomer);
   // Holds TLS records on their way to or from a socket, for one call.
   Buffer& record_buffer() { return record_buffer_; }
+  // What its streams keep allocated for their next traffic.
+  size_t& kept_capacity() { return kept_capacity_; }
 
  private:
   friend class Watcher;
@@ -80,6 +83,7 @@ class EpollLoop final : public EventLoop {
   FileDescriptor crowd_epoll_;
   size_t crowd_size_ = 0;  // Moved in this turn.
   uint64_t socket_call_count_ = 0;
+  size_t kept_capacity_ = 0;
   SlotTable<Watcher*> watchers_;
   std::vector<uint64_t> dirty_;
   std::array<epoll_event, kEventCountMax> events_{};

@@ -11,6 +11,7 @@ namespace weir::io {
 namespace {
 
 constexpr size_t kProofSize = 32;
+constexpr const char* kVersionMismatch = "weir/version-mismatch";
 
 struct Preamble {
   std::array<char, 4> magic = {'W', 'E', 'I', 'R'};
@@ -20,7 +21,8 @@ struct Preamble {
 
 struct Greeting {
   std::array<char, 32> nonce{};
-  uint32_t service = 0;
+  uint16_t service = 0;
+  uint16_t is_client = 0;
   uint32_t lane = 0;
 };
 
@@ -42,9 +44,11 @@ absl::Status CheckPreamble(const Preamble& peer, const Preamble& own) {
     return absl::FailedPreconditionError("the peer does not speak Weir's own protocol");
   }
   if (peer.version != own.version) {
-    return absl::FailedPreconditionError(
+    absl::Status mismatch = absl::FailedPreconditionError(
         fmt::format("the peer speaks version {} of Weir's protocol, and this program version {}",
                     peer.version, own.version));
+    mismatch.SetPayload(kVersionMismatch, {});
+    return mismatch;
   }
   if (peer.transport != own.transport) {
     return absl::UnauthenticatedError("the node demands TLS, and no CA file was given");
@@ -53,6 +57,10 @@ absl::Status CheckPreamble(const Preamble& peer, const Preamble& own) {
 }
 
 }  // namespace
+
+bool IsVersionMismatch(const absl::Status& reason) {
+  return reason.GetPayload(kVersionMismatch).has_value();
+}
 
 enum class Handshake::Outcome : uint8_t {
   kNotOffered = 0,
@@ -90,7 +98,8 @@ Handshake::Handshake(Side side, Credentials credentials, Purpose purpose)
   Greeting greeting;
   WEIR_CHECK(getentropy(greeting.nonce.data(), greeting.nonce.size()) == 0);
   if (side == Side::kCaller) {
-    greeting.service = static_cast<uint32_t>(purpose.service);
+    greeting.service = static_cast<uint16_t>(purpose.service);
+    greeting.is_client = credentials_.is_client ? 1 : 0;
     greeting.lane = purpose.lane;
   }
   own_greeting_ = BytesOf(greeting);
@@ -146,6 +155,7 @@ std::string Handshake::OnGreeting(std::string_view greeting) {
   both_greetings_ = std::string(greeting) + own_greeting_;
   const auto caller = Front<Greeting>(greeting);
   purpose_ = {static_cast<Service>(std::min<uint32_t>(caller.service, UINT8_MAX)), caller.lane};
+  from_client_ = caller.is_client != 0;
   return "";
 }
 

@@ -12,7 +12,10 @@
 namespace weir::io {
 
 // Covers the handshake and every message of the services behind it.
-inline constexpr uint16_t kWireVersion = 6;
+inline constexpr uint16_t kWireVersion = 7;
+
+// Whether a connection ended because its two sides have different wire versions.
+bool IsVersionMismatch(const absl::Status& reason);
 
 struct Purpose {
   Service service = Service::kOwner;
@@ -41,6 +44,7 @@ class Handshake {
   absl::Status admission() const;
   Purpose purpose() const { return purpose_; }
   bool trusted() const { return trusted_; }
+  bool from_client() const { return from_client_ || !trusted_; }
   std::string Verdict(bool service_offered) const;
 
  private:
@@ -65,6 +69,7 @@ class Handshake {
   Outcome outcome_{};
   std::string proven_credential_;
   bool trusted_ = false;
+  bool from_client_ = false;
 };
 
 }  // namespace weir::io

@@ -28,6 +28,12 @@ struct Port {
   Choose choose;
 };
 
+absl::Status OutOfQuota() {
+  return absl::ResourceExhaustedError(
+      fmt::format("the limit of {} open files leaves no room; raise ulimit -n or LimitNOFILE",
+                  DescriptorCountMax()));
+}
+
 class Acceptor final : Watcher {
  public:
   Acceptor(EpollLoop& loop, FileDescriptor socket, Port port)
@@ -43,16 +49,23 @@ class Acceptor final : Watcher {
   };
 
   void OnEvents(uint32_t /*events*/) override {
-    // The lowest free number is always given out, so the top ones stay free for the node's own use.
+    // The lowest free number is always given out, so the top ones stay free whatever the quotas.
     const size_t first_reserved = DescriptorCountMax() / 16 * 15;
     for (size_t i = 0; i < kAcceptsPerTurn; ++i) {
       if (callers_.size() >= kHandshakeCountMax) return Rest();
+      // Others are few, and soon gone unless the limit is too low. A client should try elsewhere.
+      if (kind() != CallerKind::kClient && !HasQuota(kind())) {
+        Warn("callers must wait", OutOfQuota());
+        return Rest();
+      }
       SocketAddress address{.size = sizeof(sockaddr_storage)};
       FileDescriptor accepted(accept4(socket().get(), reinterpret_cast<sockaddr*>(&address.storage),
                                       &address.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
-      if (accepted && std::cmp_greater_equal(accepted.get(), first_reserved)) {
-        Warn("closed a new connection", SocketError(EMFILE));
+      if (accepted &&
+          (std::cmp_greater_equal(accepted.get(), first_reserved) || !HasQuota(kind()))) {
+        TurnAway(accepted);
       } else if (accepted) {
+        Charge(accepted, kind());
         Welcome(std::move(accepted), address);
       } else if (errno == EAGAIN) {
         return;
@@ -61,6 +74,14 @@ class Acceptor final : Watcher {
         return Rest();
       }
     }
+  }
+
+  CallerKind kind() const { return port_.guard.kind; }
+
+  void TurnAway(const FileDescriptor& socket) {
+    Warn("closed a new connection", OutOfQuota());
+    if (port_.guard.credentials.tls) return;
+    Opener::SendLast(loop(), socket, port_.guard.refusal);
   }
 
   // The socket stays readable while callers wait, so watching it would spin.
@@ -111,6 +132,10 @@ class Acceptor final : Watcher {
     Destination destination;
     if (handshake.admission().ok())
       destination = port_.choose({service, lane, handshake.trusted()});
+    if (destination.loop != nullptr && handshake.from_client()) {
+      if (!HasQuota(CallerKind::kClient)) return OutOfQuota();
+      Charge(connection.socket, CallerKind::kClient);
+    }
     const std::string verdict = handshake.Verdict(destination.loop != nullptr);
     if (Opener::Send(connection.socket, connection.tls.get(), verdict).ok()) {
       HandOver(std::move(destination), std::move(connection), service);
@@ -152,6 +177,11 @@ class SocketListener final : public Listener {
   }
 
   uint16_t port() const override { return port_; }
+  void Close() override {
+    lifetime_.Renew();
+    socket_ = FileDescriptor();
+    acceptor_.reset();
+  }
 
  private:
   const uint16_t port_;
@@ -177,9 +207,10 @@ absl::StatusOr<std::unique_ptr<Listener>> OpenListener(EventLoop& loop, const st
 absl::StatusOr<std::unique_ptr<Listener>> Listener::Open(
     EventLoop& loop, const std::string& address, Credentials credentials,
     std::function<Destination(const Guest&)> choose) {
-  return OpenListener(
-      loop, address,
-      {{std::move(credentials), Handshake::TlsDemand()}, /*own_protocol=*/true, std::move(choose)});
+  return OpenListener(loop, address,
+                      {{std::move(credentials), Handshake::TlsDemand(), CallerKind::kPeer},
+                       /*own_protocol=*/true,
+                       std::move(choose)});
 }
 
 absl::StatusOr<std::unique_ptr<Listener>> Listener::OpenPlain(EventLoop& loop,

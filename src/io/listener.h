@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "io/event_loop.h"
+#include "io/quotas.h"
 
 namespace weir::io {
 
@@ -34,6 +35,8 @@ class Listener {
   struct Guard {
     Credentials credentials;  // Only their TLS counts.
     std::string tls_demand;   // For a caller that does not speak it, in the port's protocol.
+    CallerKind kind;          // Clients, unless given.
+    std::string refusal;      // For a client that is past the quota, if there is no TLS.
   };
   static absl::StatusOr<std::unique_ptr<Listener>> OpenPlain(EventLoop& loop,
                                                              const std::string& address,
@@ -42,6 +45,8 @@ class Listener {
   virtual ~Listener() = default;
 
   virtual uint16_t port() const = 0;
+  // Frees the port, and drops the callers that have not been handed over. Only on `loop`.
+  virtual void Close() = 0;
 };
 
 // Whether every address that host:port stands for is a loopback address.

@@ -26,6 +26,8 @@ class Loop {
 
   // Monotonic; read at the start of the turn.
   Instant now() const { return now_; }
+  // The same clock, read afresh. The process may have been frozen since the turn began.
+  virtual Instant ExactNow() const { return now_; }
   // Nanoseconds since 1970. It may jump, so no answer may depend on it.
   virtual uint64_t WallTime() const = 0;
 

@@ -109,9 +109,7 @@ void Opener::Secure() {
 
 absl::Status Opener::OnSecuring(const absl::StatusOr<uint32_t>& awaited) {
   if (absl::IsFailedPrecondition(awaited.status())) {
-    Send(socket(), nullptr, tls_demand_).IgnoreError();
-    // Closing with input unread would reset the connection.
-    recv(socket().get(), loop().read_buffer().data(), loop().read_buffer().size(), 0);
+    SendLast(loop(), socket(), tls_demand_);
     return absl::UnauthenticatedError(awaited.status().message());
   }
   WEIR_TRY(awaited.status());
@@ -133,6 +131,12 @@ absl::Status Opener::Send(const FileDescriptor& socket, TlsSession* tls, std::st
   const ssize_t sent = send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (sent == std::ssize(bytes)) return absl::OkStatus();
   return SocketError(sent < 0 ? errno : ENOBUFS);
+}
+
+void Opener::SendLast(EpollLoop& loop, const FileDescriptor& socket, std::string_view bytes) {
+  Send(socket, nullptr, bytes).IgnoreError();
+  // Closing with input unread would reset the connection.
+  recv(socket.get(), loop.read_buffer().data(), loop.read_buffer().size(), 0);
 }
 
 absl::Status Opener::Receive() {

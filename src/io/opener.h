@@ -35,6 +35,8 @@ class Opener final : Watcher {
 
   // For the few bytes of a handshake, which a new socket's buffer has room for.
   static absl::Status Send(const FileDescriptor& socket, TlsSession* tls, std::string_view bytes);
+  // For a caller in plain text that is about to be closed.
+  static void SendLast(EpollLoop& loop, const FileDescriptor& socket, std::string_view bytes);
 
  private:
   enum class Stage : uint8_t { kConnecting, kSecuring, kGreeting };

@@ -15,6 +15,7 @@
 #include "base/check.h"
 #include "base/clock.h"
 #include "base/counter.h"
+#include "io/file_error.h"
 #include "io/write_slicer.h"
 
 namespace weir::io {
@@ -27,9 +28,11 @@ Counter read_bytes("weir_disk_read_bytes_total", "Bytes read from the device.");
 Counter written_bytes("weir_disk_written_bytes_total", "Bytes written to the device.");
 
 absl::Status Failure(std::string_view action, const fs::path& path, int error = errno) {
-  // Not absl::ErrnoToStatus(), whose table of messages ThreadSanitizer takes for a race.
-  return {absl::ErrnoToStatusCode(error), fmt::format("cannot {} {}: {}", action, path.native(),
-                                                      std::generic_category().message(error))};
+  return FileError(error, fmt::format("cannot {} {}", action, path.native()));
+}
+
+absl::Status ReadFailure(std::string_view action, const fs::path& path, int error = errno) {
+  return ReadError(error, fmt::format("cannot {} {}", action, path.native()));
 }
 
 // A file or a folder.
@@ -39,7 +42,9 @@ class PosixFile final : public File {
       const fs::path& path, int flags, std::shared_ptr<WriteSlicer> slicer = nullptr) {
     const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0600);
     if (descriptor >= 0) return std::make_unique<PosixFile>(descriptor, path, std::move(slicer));
-    return Failure(errno == EINVAL ? "use direct I/O on" : "open", path);
+    if (errno == EINVAL) return Failure("use direct I/O on", path);
+    return (flags & (O_CREAT | O_DIRECTORY)) != 0 ? Failure("open", path)
+                                                  : ReadFailure("open", path);
   }
 
   PosixFile(int descriptor, fs::path path, std::shared_ptr<WriteSlicer> slicer)
@@ -52,10 +57,7 @@ class PosixFile final : public File {
     while (!into.empty()) {
       const ssize_t count = pread(descriptor_, into.data(), into.size(), offset);
       if (count < 0 && errno == EINTR) continue;
-      if (count < 0 && errno == EIO) {
-        return absl::DataLossError(Failure("read", path_).message());
-      }
-      if (count < 0) return Failure("read", path_);
+      if (count < 0) return ReadFailure("read", path_);
       CountDeviceRead(count);
       offset += count;
       if (count == 0 || count % kSectorSize != 0) {
@@ -186,17 +188,20 @@ class PosixDisk final : public Disk {
   // The name goes first, so no crash leaves a cut file.
   absl::Status RemoveLarge(const std::string& name) override {
     const auto file = PosixFile::Open(path_ / name, O_RDWR);
-    WEIR_TRY(file.status());
     WEIR_TRY(Disk::RemoveLarge(name));
-    return (*file)->ShortenInSteps(0, /*resting=*/true);
+    // One that could not be opened has gone all at once.
+    return file.ok() ? (*file)->ShortenInSteps(0, /*resting=*/true) : absl::OkStatus();
   }
 
   absl::StatusOr<std::vector<std::string>> List() override {
     std::vector<std::string> names;
     std::error_code error;
     for (fs::directory_iterator entry(path_, error), end; entry != end; entry.increment(error)) {
-      std::error_code removed_meanwhile;
-      if (entry->is_regular_file(removed_meanwhile)) names.push_back(entry->path().filename());
+      // A file that cannot be examined must not pass for missing, unless it has just been removed.
+      std::error_code unknown;
+      if (entry->is_regular_file(unknown) || (unknown && unknown.value() != ENOENT)) {
+        names.push_back(entry->path().filename());
+      }
     }
     if (error) return Failure("list", path_, error.value());
     std::ranges::sort(names);

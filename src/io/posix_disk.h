@@ -6,7 +6,6 @@ namespace weir::io {
 
 // A real folder, created if it is missing, with direct I/O and files that only their owner can
 // read. It stays locked while the disk exists: opening it again is a FailedPrecondition error.
-// A full device is a ResourceExhausted error.
 absl::StatusOr<std::unique_ptr<Disk>> OpenPosixDisk(const std::string& folder);
 
 // For the metrics, from those who read a File::descriptor() by themselves.

@@ -71,7 +71,7 @@ size_t ReadQueue::Gather() {
     Read read = started_.Take(std::bit_cast<uint64_t>(event.data));
     const bool quick = loop_.now() - read.since < kQuickRead;
     depth_ = std::clamp(quick ? depth_ + 1 : depth_ - 1, kDepthMin, kDepthMax);
-    const bool filled = std::cmp_equal(event.res, read.request.into.size());
+    const bool filled = std::cmp_equal(event.res, read.request.size);
     if (filled) CountDeviceRead(event.res);
     read.done(filled);
   }
@@ -93,7 +93,7 @@ void ReadQueue::Start() {
       }
       read.since = loop_.now();
       iocb& block = blocks[count];
-      io_prep_pread(&block, request.file->descriptor(), request.into.data(), request.into.size(),
+      io_prep_pread(&block, request.file->descriptor(), request.Allocate().data(), request.size,
                     static_cast<off_t>(request.offset));
       block.aio_rw_flags = RWF_NOWAIT;
       block.data = std::bit_cast<void*>(started_.Add(std::move(read)));

@@ -11,11 +11,17 @@ struct io_context;  // From libaio.h.
 
 namespace weir::io {
 
-// As for File::Read().
+// As for File::Read(). The buffer gets its memory only when the read starts.
 struct ReadRequest {
+  std::span<char> Allocate() const {
+    if (into->size() < size) *into = SectorBuffer(size);
+    return into->span().first(size);
+  }
+
   const File* file = nullptr;
   uint64_t offset = 0;
-  std::span<char> into;
+  size_t size = 0;
+  SectorBuffer* into = nullptr;
 };
 
 // Small reads for one loop, by the kernel's asynchronous I/O. A turn's reads start with one system

@@ -39,12 +39,12 @@ TEST(ReadQueue, EndsEveryReadOnceAndNeverPassesOffAShortOne) {
   const auto loop = EventLoop::Create();
   ReadQueue queue(*loop);
 
-  std::vector<SectorBuffer> buffers(kSectorCount + 1, SectorBuffer(2 * kSectorSize));
+  std::vector<SectorBuffer> buffers(kSectorCount + 1);
   std::vector<int> end_counts(buffers.size());
   for (size_t i = 0; i < buffers.size(); ++i) {
     const bool in_memory = i % 90 == 0;
-    const ReadRequest read{in_memory ? other.get() : file.get(), i * kSectorSize,
-                           buffers[i].span()};
+    const ReadRequest read{in_memory ? other.get() : file.get(), i * kSectorSize, 2 * kSectorSize,
+                           &buffers[i]};
     queue.Add(i % 3 == 0 ? kForWriters : kForReaders, read, [&, i, in_memory](bool filled) {
       ++end_counts[i];
       if (!filled) return;
@@ -54,6 +54,7 @@ TEST(ReadQueue, EndsEveryReadOnceAndNeverPassesOffAShortOne) {
     });
   }
   EXPECT_THAT(end_counts, testing::Each(0));
+  EXPECT_THAT(buffers, testing::Each(testing::Property(&SectorBuffer::size, 0)));
   while (!queue.empty()) loop->Turn(1s);
   EXPECT_THAT(end_counts, testing::Each(1));
 }
@@ -66,7 +67,7 @@ TEST(ReadQueue, LinesTakeTurnsHoweverLongOneIs) {
   SectorBuffer buffer(kSectorSize);
   std::string order;
   for (const char name : std::string_view("abcdefXY")) {
-    queue.Add(name >= 'a' ? kForReaders : kForWriters, {file.get(), 0, buffer.span()},
+    queue.Add(name >= 'a' ? kForReaders : kForWriters, {file.get(), 0, kSectorSize, &buffer},
               [&, name](bool) { order += name; });
   }
   EXPECT_EQ(queue.length(kForReaders), 6);
@@ -99,7 +100,7 @@ void ReadWithoutContexts() {
     OnIoSetup(action);
     for (ReadQueue& queue : queues) {
       std::optional<bool> outcome;
-      queue.Add(kForReaders, {file.get(), 0, buffer.span()},
+      queue.Add(kForReaders, {file.get(), 0, kSectorSize, &buffer},
                 [&](bool filled) { outcome = filled; });
       while (!outcome) loop->Turn(1s);
       WEIR_CHECK(!*outcome);

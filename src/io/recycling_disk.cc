@@ -64,8 +64,7 @@ class ReusedFile final : public File {
 absl::Status RecyclingDisk::RemoveLarge(const std::string& name) {
   if (!keeping_) return inner_.RemoveLarge(name);
   const auto file = inner_.Open(name);
-  WEIR_TRY(file.status());
-  const absl::StatusOr<uint64_t> size = (*file)->Size();
+  const absl::StatusOr<uint64_t> size = file.ok() ? (*file)->Size() : file.status();
   Spare spare{TemporaryName(fmt::format("spare-{}", next_number_++)), size.value_or(0)};
   if (spare.size == 0 || !inner_.Rename(name, spare.name).ok()) return inner_.RemoveLarge(name);
   // Before it is overwritten, or a power cut could leave other contents under the old name.

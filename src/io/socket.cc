@@ -2,12 +2,15 @@
 
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
+#include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 #include <memory>
 #include <system_error>
@@ -67,6 +70,13 @@ absl::StatusOr<std::vector<SocketAddress>> LookUp(const std::string& address, in
 
 FileDescriptor::~FileDescriptor() {
   if (number_ >= 0) close(number_);
+  if (count_ != nullptr) --*count_;
+}
+
+void FileDescriptor::CountIn(std::atomic<size_t>& count) {
+  if (count_ != nullptr) --*count_;
+  count_ = &count;
+  ++count;
 }
 
 bool SocketAddress::loopback() const {
@@ -127,6 +137,12 @@ SocketAddress LocalAddress(const FileDescriptor& socket) {
   SocketAddress address{.size = sizeof(sockaddr_storage)};
   getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.size);
   return address;
+}
+
+bool IsAcknowledged(const FileDescriptor& socket) {
+  int size = 0;
+  ioctl(socket.get(), SIOCOUTQ, &size);
+  return size == 0;
 }
 
 void TuneConnection(const FileDescriptor& socket, bool own_protocol) {

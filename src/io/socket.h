@@ -3,10 +3,13 @@
 #include <absl/status/statusor.h>
 #include <sys/socket.h>
 
+#include <atomic>
 #include <optional>
 #include <string>
 #include <utility>
 #include <vector>
+
+#include "base/types.h"
 
 namespace weir::io {
 
@@ -14,18 +17,24 @@ namespace weir::io {
 class FileDescriptor {
  public:
   explicit FileDescriptor(int number = -1) : number_(number) {}
-  FileDescriptor(FileDescriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  FileDescriptor(FileDescriptor&& other) noexcept
+      : number_(std::exchange(other.number_, -1)), count_(std::exchange(other.count_, nullptr)) {}
   FileDescriptor& operator=(FileDescriptor other) noexcept {
     std::swap(number_, other.number_);
+    std::swap(count_, other.count_);
     return *this;
   }
   ~FileDescriptor();
+
+  // It is one of that count, and of no other, until it is closed.
+  void CountIn(std::atomic<size_t>& count);
 
   int get() const { return number_; }
   explicit operator bool() const { return number_ >= 0; }
 
  private:
   int number_;
+  std::atomic<size_t>* count_ = nullptr;
 };
 
 struct SocketAddress {
@@ -51,6 +60,8 @@ absl::StatusOr<FileDescriptor> Listen(const SocketAddress& address);
 absl::StatusOr<FileDescriptor> StartConnecting(const SocketAddress& address);
 int PendingError(const FileDescriptor& socket);
 SocketAddress LocalAddress(const FileDescriptor& socket);
+// Whether the peer's kernel has all that was sent.
+bool IsAcknowledged(const FileDescriptor& socket);
 
 // Sends without delay, and has the kernel notice a peer that vanished. Weir's own peers always
 // read, so they get seconds. Others may leave replies unread for as long as they like.

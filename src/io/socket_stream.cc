@@ -1,5 +1,9 @@
 #include "io/socket_stream.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+
 #include "base/check.h"
 #include "base/counter.h"
 
@@ -16,11 +20,19 @@ namespace {
 constexpr size_t kSmallRemainderSize = 16 * kKiB;
 // What an idle stream may keep in each direction.
 constexpr size_t kKeptCapacity = 2 * kKiB;
+// What all of a loop's streams may keep until they are trimmed.
+constexpr size_t kLoopKeptCapacity = 16 * kMiB;
 constexpr Duration kTrimPeriod = 1s;
+// A peer that has all the output, and has sent nothing for so long, is taken to have read it.
+constexpr Duration kLingerTime = 1s;
+constexpr Duration kLingerPeriod = 10ms;
 constexpr size_t kSentPieceCountMax = 16;
 // Plain text that is encrypted for one send, and for one turn.
 constexpr size_t kBatchSize = 128 * kKiB;
 constexpr size_t kSealedSizeMax = 2 * kMiB;
+
+// The kernel's times are coarse by this much at most.
+constexpr Duration kJiffy = 10ms;
 
 // Indexed by Service.
 SocketStream::Traffic traffic[] = {
@@ -40,6 +52,19 @@ SocketStream::Traffic& TrafficOf(std::optional<Service> service) {
   const size_t index = service ? static_cast<size_t>(*service) : 0;
   WEIR_CHECK(index < std::size(traffic));
   return traffic[index];
+}
+
+std::optional<tcp_info> InfoOf(const FileDescriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return std::nullopt;
+  return info;
+}
+
+// Since data last went either way.
+Duration QuietTime(const FileDescriptor& socket) {
+  const tcp_info info = InfoOf(socket).value_or(tcp_info{});
+  return std::min(info.tcpi_last_data_sent, info.tcpi_last_data_recv) * 1ms;
 }
 
 }  // namespace
@@ -64,9 +89,14 @@ SocketStream::SocketStream(EpollLoop& loop, Connection connection, std::optional
   Exchange(std::move(connection.socket));
 }
 
-// Some TLS clients take a close without notice for an attack.
 SocketStream::~SocketStream() {
-  if (!tls_ || !socket() || !output_.empty()) return;
+  loop().kept_capacity() -= kept_capacity_;
+  if (socket() && output_.empty() && !output_ended_) SendEndNotice();
+}
+
+// Some TLS clients take a close without notice for an attack.
+void SocketStream::SendEndNotice() {
+  if (!tls_) return;
   Buffer notice;
   tls_->SealEnd(notice);
   send(socket().get(), notice.data(), notice.size(), MSG_NOSIGNAL);
@@ -86,11 +116,50 @@ void SocketStream::OnOpened(absl::StatusOr<Connection> connection) {
   MarkDirty();
 }
 
+void SocketStream::Finish() {
+  if (linger_timer_) return;
+  Pause(false);
+  linger_timer_ = std::make_unique<Timer>(loop(), [this] { Linger(); });
+  linger_timer_->After(1ms);  // Behind the output of this turn.
+}
+
+// Polls, because a socket does not say when its peer has acknowledged the output.
+void SocketStream::Linger() {
+  if (!socket()) return;
+  if (output_.empty()) {
+    // Asked first, since the notice counts as traffic.
+    const bool is_over = IsAcknowledged(socket()) && QuietTime(socket()) >= kLingerTime;
+    if (!std::exchange(output_ended_, true)) {
+      SendEndNotice();
+      shutdown(socket().get(), SHUT_WR);
+    }
+    if (is_over) return Close(absl::UnavailableError("the connection has ended"));
+  }
+  linger_timer_->After(kLingerPeriod);
+}
+
 void SocketStream::Pause(bool paused) {
   if (paused_ == paused) return;
   paused_ = paused;
   MarkDirty();
   if (!paused) Later([this] { OfferRemainder(); });
+}
+
+// The peer had to wait for this side's last packet of TCP's handshake, or of TLS's. If that was
+// sent twice, there is no telling when the first one left.
+Instant SocketStream::opened_after() const {
+  const Instant now = Now();
+  const std::optional<tcp_info> info = InfoOf(socket());
+  if (!info || info->tcpi_total_retrans > 0) return Instant::min();
+  return now - info->tcpi_last_data_sent * 1ms - info->tcpi_rtt * 1us - kJiffy;
+}
+
+Stream::Inflow SocketStream::Acknowledge() {
+  const int on = 1;
+  setsockopt(socket().get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
+  int unread = 0;
+  ioctl(socket().get(), FIONREAD, &unread);
+  return {static_cast<size_t>(unread), InfoOf(socket()).value_or(tcp_info{}).tcpi_rtt * 1us};
 }
 
 void SocketStream::OnEvents(uint32_t events) {
@@ -159,7 +228,9 @@ void SocketStream::OfferRemainder() {
   // The bytes must outlast the stream, if the receiver destroys it.
   Buffer bytes = std::move(remainder_);
   bytes.Consume(receiver_->OnData(bytes.view()));
-  if (alive()) remainder_ = std::move(bytes);
+  if (!alive()) return;
+  remainder_ = std::move(bytes);
+  CountKept();
 }
 
 void SocketStream::Flush() {
@@ -246,6 +317,7 @@ void SocketStream::CountSent(size_t count, bool fell_short) {
   traffic_.sent.Add(count);
   if (in_crowd()) loop().CountCrowdBytes(count);
   loop().CountSocketCall(fell_short);
+  CountKept();
 }
 
 void SocketStream::OnWritable() {
@@ -278,7 +350,18 @@ void SocketStream::Trim() {
   const size_t capacity_max = std::max(kKeptCapacity, 16 * std::exchange(peak_size_, 0));
   if (output_.empty() && output_.kept_capacity() > capacity_max) output_ = ByteQueue();
   if (remainder_.empty() && remainder_.capacity() > capacity_max) remainder_ = Buffer();
+  CountKept();
   if (capacity() > kKeptCapacity) trim_timer_.After(kTrimPeriod);
+}
+
+void SocketStream::CountKept() {
+  size_t& total = loop().kept_capacity();
+  if (total > kLoopKeptCapacity) {
+    if (output_.empty() && output_.kept_capacity() > kKeptCapacity) output_ = ByteQueue();
+    if (remainder_.empty() && remainder_.capacity() > kKeptCapacity) remainder_ = Buffer();
+  }
+  const size_t kept = output_.kept_capacity() + remainder_.capacity();
+  total += kept - std::exchange(kept_capacity_, kept);
 }
 
 }  // namespace weir::io

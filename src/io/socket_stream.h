@@ -25,8 +25,11 @@ class SocketStream final : public Stream, Watcher {
     output_.Splice(bytes);
   }
   size_t unsent() const override { return output_.size(); }
+  void Finish() override;
   void Pause(bool paused) override;
   bool ever_connected() const override { return ever_connected_; }
+  Instant opened_after() const override;
+  Inflow Acknowledge() override;
 
   struct Traffic;
 
@@ -46,6 +49,8 @@ class SocketStream final : public Stream, Watcher {
   bool SealBatch(size_t size_max, Buffer& records);
   void CountSent(size_t count, bool fell_short);
   void OnWritable();
+  void Linger();
+  void SendEndNotice();
   void Close(const absl::Status& reason);
 
   // Runs the task after the present call has returned, unless the stream has closed by then.
@@ -53,6 +58,8 @@ class SocketStream final : public Stream, Watcher {
   size_t capacity() const { return std::max(output_.kept_capacity(), remainder_.capacity()); }
   void NoteUse(size_t size);
   void Trim();
+  // After a buffer may have been emptied.
+  void CountKept();
 
   Traffic& traffic_;
   Receiver* receiver_ = nullptr;
@@ -67,9 +74,12 @@ class SocketStream final : public Stream, Watcher {
   bool ever_connected_ = false;
   bool paused_ = false;
   bool input_ended_ = false;
-  bool backed_up_ = false;  // Output was left over, and waits for the socket to be writable.
-  size_t peak_size_ = 0;    // Of either buffer, since the last trim.
+  bool output_ended_ = false;
+  bool backed_up_ = false;    // Output was left over, and waits for the socket to be writable.
+  size_t kept_capacity_ = 0;  // Its part of the loop's.
+  size_t peak_size_ = 0;      // Of either buffer, since the last trim.
   Timer trim_timer_{loop(), [this] { Trim(); }};
+  std::unique_ptr<Timer> linger_timer_;  // Since Finish().
 };
 
 }  // namespace weir::io

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/buffer.h"
+#include "base/types.h"
 
 namespace weir::io {
 
@@ -64,11 +65,26 @@ class Stream {
   }
   virtual size_t unsent() const = 0;
 
+  // Nothing more will be output. The stream sends what is left, and closes once the peer has, or
+  // has had time to read it all. Closing sooner would answer the peer's next bytes with a reset,
+  // which can destroy what it has not read. The receiver must go on taking input meanwhile.
+  virtual void Finish() {}
+
   // While paused nothing is read. On resuming, unused input is offered again.
   virtual void Pause(bool paused) = 0;
 
   // False while no output can have reached the peer.
   virtual bool ever_connected() const = 0;
+
+  // For an accepted stream, before any output: the peer has sent no input before this time.
+  virtual Instant opened_after() const { return Instant::max(); }
+
+  struct Inflow {
+    size_t unread = 0;  // Input that has arrived, and has yet to be offered.
+    Duration round_trip{};
+  };
+  // Tells the peer at once what has arrived, so that it sends what it has queued behind that.
+  virtual Inflow Acknowledge() { return {}; }
 };
 
 }  // namespace weir::io

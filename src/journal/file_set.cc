@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/counter.h"
+#include "io/file_error.h"
 #include "journal/format.h"
 
 namespace weir::journal {
@@ -31,7 +32,8 @@ FileSet::FileSet(io::Disk& disk, io::Executor& background, const Journal::Option
       spare_count_max_(options.spare_count_max),
       extent_(recovered.extent),
       next_size_(kFirstFileSize),
-      durable_end_(recovered.extent.durable_end) {
+      durable_end_(recovered.extent.durable_end),
+      note_(recovered.extent.note) {
   WEIR_CHECK(file_size_max_ > 0);
   closed_ = std::move(recovered.files);
   for (const ClosedFile& file : closed_) bytes_ += file.size;
@@ -78,6 +80,16 @@ void FileSet::Trim(Offset offset) {
   TendSoon(std::move(lock));
 }
 
+void FileSet::SetNote(std::string note) {
+  const Lock lock(mutex_);
+  note_ = std::move(note);
+}
+
+std::string FileSet::note() {
+  const Lock lock(mutex_);
+  return note_;
+}
+
 void FileSet::Fit(uint64_t bytes, uint64_t busy_bytes) {
   Lock lock(mutex_);
   room_ = bytes;
@@ -104,7 +116,7 @@ void FileSet::TendSoon(Lock lock) {
   background_.Submit([this] {
     absl::Status status = Tend();
     Lock relock(mutex_);
-    starved_ = absl::IsResourceExhausted(status);
+    starved_ = io::IsShortage(status);
     if (!starved_) failure_ = std::move(status);
     tending_ = false;
     TendSoon(std::move(relock));
@@ -132,7 +144,7 @@ absl::Status FileSet::Tend() {
   for (size_t count = 1; status.ok() && count <= SpareCountMin(); ++count) {
     status = EnsureSpares(count);
   }
-  return absl::IsResourceExhausted(status) ? absl::OkStatus() : status;
+  return io::IsShortage(status) ? absl::OkStatus() : status;
 }
 
 absl::Status FileSet::Retire(const ClosedFile& oldest) {
@@ -196,7 +208,7 @@ absl::Status FileSet::EnsureSpares(size_t count) {
   absl::Status status = (*file)->Allocate(size);
   if (status.ok()) status = (*file)->Sync();
   if (status.ok()) status = AddSpare({extent_.last_file + 1, size, *std::move(file)});
-  if (absl::IsResourceExhausted(status)) {
+  if (io::IsShortage(status)) {
     // It may have taken all that was left.
     disk_.Remove(name).IgnoreError();
     next_size_ = kFirstFileSize;
@@ -217,7 +229,8 @@ absl::Status FileSet::AddSpare(SpareFile spare) {
 }
 
 absl::Status FileSet::SaveExtent(Offset start, uint64_t last_file) {
-  const Extent next{.start = start, .durable_end = durable_end(), .last_file = last_file};
+  const Extent next{
+      .start = start, .durable_end = durable_end(), .last_file = last_file, .note = note()};
   WEIR_TRY(io::SaveSmallFile(disk_, kExtentFile, Encoded(next)));
   extent_ = next;
   return absl::OkStatus();

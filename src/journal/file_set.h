@@ -27,6 +27,8 @@ class FileSet {
   absl::Status Committed(Offset end);
 
   void Trim(Offset offset);
+  void SetNote(std::string note);
+  std::string note();
   void Fit(uint64_t bytes, uint64_t busy_bytes);
   // Whether the background's work waits for the next Fit(), as it found no room.
   bool starved() const { return starved_; }
@@ -76,6 +78,7 @@ class FileSet {
   std::deque<SpareFile> spares_;
   Offset trimmed_ = 0;
   Offset durable_end_;
+  std::string note_;
   std::optional<Offset> last_closed_end_;
   bool wants_spare_ = true;
   bool tending_ = false;

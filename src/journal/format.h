@@ -28,11 +28,15 @@ struct FrameHeader {
 
 // What the files cannot say about themselves, because it must outlast the loss of any of them.
 struct Extent {
-  uint32_t version = kFormatVersion;
+  static constexpr uint32_t kVersion = 3;
+  static constexpr uint32_t kVersionWithoutNote = 2;
+
+  uint32_t version = kVersion;
   Offset start = 0;        // The entries below this were trimmed.
   Offset durable_end = 0;  // At least.
   uint64_t last_file = 0;  // No later file has been written to.
-  WEIR_FIELDS(version, start, durable_end, last_file)
+  std::string note;        // See Journal::SetNote().
+  WEIR_FIELDS(version, start, durable_end, last_file, note)
 };
 
 inline const std::string kExtentFile = "extent";

@@ -20,6 +20,7 @@ bool Intact(std::span<char> frame) {
 
 absl::StatusOr<FrameReader> FrameReader::Open(io::Disk& disk, uint64_t number) {
   auto file = disk.Open(FileName(number));
+  if (absl::IsDataLoss(file.status())) return FrameReader(nullptr, number, 0);
   WEIR_TRY(file.status());
   const auto size = (*file)->Size();
   WEIR_TRY(size.status());

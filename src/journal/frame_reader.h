@@ -13,6 +13,7 @@ struct Frame {
 // Finds the frames of one file, in order. All calls block.
 class FrameReader {
  public:
+  // A file that is too damaged to open reads as one that was cut to nothing.
   static absl::StatusOr<FrameReader> Open(io::Disk& disk, uint64_t number);
 
   // The frame that follows the last one directly or, with `search`, anywhere. It lasts until the
@@ -21,7 +22,7 @@ class FrameReader {
 
   // Whether it has needed a part of the file that is gone or unreadable.
   bool cut() const { return cut_; }
-  io::File& file() { return *file_; }
+  absl::Status Sync() { return file_ ? file_->Sync() : absl::OkStatus(); }
   uint64_t size() const { return size_; }
 
  private:

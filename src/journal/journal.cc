@@ -53,6 +53,8 @@ class GroupJournal final : public Journal {
   Offset end() const override { return end_; }
   Offset durable_end() override { return files_.durable_end(); }
   void Trim(Offset offset) override { files_.Trim(offset); }
+  void SetNote(std::string note) override { files_.SetNote(std::move(note)); }
+  std::string note() override { return files_.note(); }
 
   void Fit(uint64_t bytes, uint64_t busy_bytes) override {
     files_.Fit(bytes, busy_bytes);

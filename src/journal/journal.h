@@ -31,7 +31,8 @@ class Journal {
     // Trimmed files kept for reuse, which makes commits cheaper than on new space.
     size_t spare_count_max = 4;
     // Never writes entries that are trimmed before their turn, which leaves gaps in the replay. For
-    // a journal that nobody waits for, and that can therefore fall behind the flushes.
+    // a journal that nobody waits for, and that can therefore fall behind the flushes. Entries of
+    // range 0 are written all the same.
     bool skip_trimmed = false;
     // A durable_end() that the journal is known to have reached. If it has less, that is a gap.
     Offset durable_end_min = 0;
@@ -68,6 +69,11 @@ class Journal {
   virtual Offset durable_end() = 0;
   // The entries below `offset` are no longer needed. They may still be replayed.
   virtual void Trim(Offset offset) = 0;
+  // A few bytes that outlast trimming. They are saved, at the latest, before a file is next
+  // retired, and cost no write of their own.
+  virtual void SetNote(std::string note) = 0;
+  // The last that was set, or at first the last that was saved.
+  virtual std::string note() = 0;
   // Sizes its files and their spares for about that much disk, and tries again what found no room.
   // It keeps more spares while all is within `busy_bytes`, and then also makes them further ahead.
   virtual void Fit(uint64_t bytes, uint64_t busy_bytes) = 0;

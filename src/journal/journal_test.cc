@@ -150,6 +150,29 @@ TEST(Journal, EntriesTrimmedBeforeTheirTurnAreNeverWritten) {
   EXPECT_TRUE(Survivors(disk) == std::vector({first, last}));
 }
 
+TEST(Journal, EntriesOfRangeZeroAreWrittenThoughTheyAreTrimmed) {
+  io::MemoryDisk disk;
+  Life life(disk, {.file_size = 64 * kKiB, .skip_trimmed = true});
+  life.Append(1000);
+  const Logged kept{life.journal->end(), 0, 7, "gap"};
+  life.journal->Append({kept.range, kept.kind, kept.bytes}, nullptr);
+  life.journal->Trim(life.journal->end());
+  life.Settle();
+  EXPECT_TRUE(Survivors(disk) == std::vector({kept}));
+}
+
+TEST(Journal, TheNoteIsSavedBeforeAFileIsRetiredAndOutlastsRestarts) {
+  io::MemoryDisk disk;
+  Life life(disk);
+  life.Commit(40, 1000);
+  life.journal->SetNote("note");
+  life.journal->Trim(life.journal->end());
+  life.Settle();
+  const auto copy = disk.AfterPowerCut(1);
+  Life(*copy).Commit(40, 1000);
+  EXPECT_EQ(Life(*copy).journal->note(), "note");
+}
+
 TEST(Journal, TrimmedFilesAreRecycledAndTheirOldFramesStayDead) {
   io::MemoryDisk disk;
   Life life(disk);

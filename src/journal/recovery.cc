@@ -76,6 +76,17 @@ class Recovery {
     return !used_.empty() && used_.front().first.stamp == FrameStamp(numbers_.front(), 0);
   }
 
+  absl::Status DecodeExtent(std::string_view saved) {
+    uint32_t version = 0;
+    if (Decode(saved, version, extent_.start, extent_.durable_end, extent_.last_file) &&
+        version == Extent::kVersionWithoutNote) {
+      return absl::OkStatus();
+    }
+    WEIR_TRY(CheckLeadingVersion("the journal", saved, Extent::kVersion));
+    if (!Decode(saved, extent_)) return absl::DataLossError("the journal's extent is malformed");
+    return absl::OkStatus();
+  }
+
   absl::Status LoadExtent(const Journal::Options& options) {
     const auto saved = io::LoadSmallFile(disk_, kExtentFile);
     if (absl::IsNotFound(saved.status()) || absl::IsDataLoss(saved.status())) {
@@ -84,8 +95,7 @@ class Recovery {
       end_cut_ = used_.empty() && options.offset_min > 0;
     } else {
       WEIR_TRY(saved.status());
-      WEIR_TRY(CheckLeadingVersion("the journal", *saved, kFormatVersion));
-      if (!Decode(*saved, extent_)) return absl::DataLossError("the journal's extent is malformed");
+      WEIR_TRY(DecodeExtent(*saved));
     }
     extent_.durable_end = std::max(extent_.durable_end, options.durable_end_min);
     // A crash may have kept files that were being removed.
@@ -112,7 +122,7 @@ class Recovery {
     auto reader = FrameReader::Open(disk_, number);
     WEIR_TRY(reader.status());
     // After a crash of the process alone, what can be read may not be durable yet.
-    WEIR_TRY(reader->file().Sync());
+    WEIR_TRY(reader->Sync());
     const bool last = number == used_.back().number;
     while (last || end_ < durable_end) {
       const auto next = reader->Next(/*search=*/end_ < durable_end);

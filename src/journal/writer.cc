@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/counter.h"
+#include "io/file_error.h"
 #include "journal/format.h"
 
 namespace weir::journal {
@@ -33,7 +34,7 @@ absl::Status FrameWriter::Commit(std::span<QueuedEntry>& entries) {
     // Or a power cut could leave a gap, which recovery would take for damage.
     if (position_ + size > current_.size) WEIR_TRY(Sync());
     const absl::Status status = MakeRoom(size);
-    wants_room_ = absl::IsResourceExhausted(status);
+    wants_room_ = io::IsShortage(status);
     // What is durable can then be trimmed.
     if (wants_room_) WEIR_TRY(files_.Committed(durable_end_));
     WEIR_TRY(status);
@@ -46,7 +47,8 @@ absl::Status FrameWriter::Commit(std::span<QueuedEntry>& entries) {
 
 void FrameWriter::SkipTrimmed(std::span<QueuedEntry>& entries) {
   const Offset trimmed = skip_trimmed_ ? files_.trimmed() : 0;
-  for (; !entries.empty() && next_ < trimmed; entries = entries.subspan(1)) {
+  for (; !entries.empty() && next_ < trimmed && entries.front().entry.range != 0;
+       entries = entries.subspan(1)) {
     skipped_bytes.Add(SpanOf(entries.front().entry));
     next_ += SpanOf(entries.front().entry);
     entries.front().owner.reset();

@@ -34,7 +34,7 @@ bool Registrar::Session::OnFrame(std::string_view frame) {
   const auto handle = [this](const auto& message) { registrar.Handle(*this, message); };
   if (!pulse) return wire::DispatchLeaseMessage<wire::Hello>(frame, handle);
   return wire::DispatchLeaseMessage<wire::Beat, wire::Claim, wire::Doubt, wire::Alarm, wire::Served,
-                                    wire::Vacancy>(frame, handle);
+                                    wire::Vacancy, wire::Renewal>(frame, handle);
 }
 
 Registrar::Registrar(io::Loop& loop, VisitReplicas visit_replicas)
@@ -68,6 +68,10 @@ void Registrar::Handle(Session& session, const wire::Beat& beat) {
   session.last_beat = beat;
   session.look_timer.After(session.pulse->look_period());
   if (beat.wants_echo) session.Send(wire::Echo{});
+}
+
+void Registrar::Handle(Session& session, const wire::Renewal& renewal) {
+  session.Send(wire::Renewed{renewal.asked, clock_.Read()});
 }
 
 void Registrar::Handle(Session& session, const wire::Claim& claim) {

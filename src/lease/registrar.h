@@ -8,6 +8,7 @@
 #include "base/slot_table.h"
 #include "io/loop.h"
 #include "lease/claims.h"
+#include "lease/clock.h"
 #include "lease/pulse.h"
 #include "rpc/channel.h"
 
@@ -59,6 +60,7 @@ class Registrar {
 
   void Handle(Session& session, const wire::Hello& hello);
   void Handle(Session& session, const wire::Beat& beat);
+  void Handle(Session& session, const wire::Renewal& renewal);
   void Handle(Session& session, const wire::Claim& claim);
   void Handle(Session& session, const wire::Doubt& doubt);
   void Handle(Session& session, const wire::Alarm& alarm);
@@ -80,6 +82,7 @@ class Registrar {
   void Offer(const Descriptor& range, Vacancy& vacancy);
 
   io::Loop& loop_;
+  const Clock clock_{loop_};
   VisitReplicas visit_replicas_;
   SlotTable<Session> sessions_;
   std::map<std::string, Session*> leases_;

@@ -9,6 +9,8 @@ namespace {
 
 // One may fail together with this node, and another be cut off from it.
 constexpr size_t kWatcherCount = 3;
+// As for a commit. A node that only one memory node hears has lost all its ranges.
+constexpr size_t kWitnessQuorum = 2;
 // Each doubt wakes the doubted node, and overloaded clients doubt all the time.
 constexpr Duration kDoubtSpacing = 100ms;
 // News waits so many time-outs before it goes to nodes that should not need it.
@@ -35,7 +37,7 @@ bool Due(Instant& next, Instant now, Duration spacing) {
 bool Tenant::Link::OnFrame(std::string_view frame) {
   heard_at = tenant.loop_.now();
   return wire::DispatchLeaseMessage<wire::Echo, wire::Nudge, wire::Alarm, wire::Served,
-                                    wire::Vacancy>(
+                                    wire::Vacancy, wire::Renewed>(
       frame, [this](const auto& message) { tenant.Handle(*this, message); });
 }
 
@@ -54,7 +56,9 @@ Tenant::Tenant(io::Loop& loop, Directory& directory, std::string node, Duration 
       timeout_(timeout),
       chores_timer_(loop, [this] { DoChores(); }),
       brisk_timer_(loop, [this] { BeatBriskly(); }),
-      postponed_timer_(loop, [this] { SendPostponed(); }) {
+      postponed_timer_(loop, [this] { SendPostponed(); }),
+      terms_(loop, Terms::LengthFor(timeout), kWitnessQuorum,
+             [this](Instant asked, bool overdue) { AskForRenewal(asked, overdue); }) {
   chores_timer_.After(0ns);
 }
 
@@ -114,6 +118,13 @@ void Tenant::SetReluctant(bool reluctant) {
   });
 }
 
+void Tenant::Leave() {
+  loop_.Post([this] {
+    left_ = true;
+    for (auto& [node, link] : links_) link.channel.reset();
+  });
+}
+
 Tenant::Link& Tenant::LinkTo(const std::string& node) {
   const auto [link, is_new] = links_.try_emplace(node, *this, node);
   if (is_new) {
@@ -121,6 +132,10 @@ Tenant::Link& Tenant::LinkTo(const std::string& node) {
     chores_timer_.Within(0ns);
   }
   return link->second;
+}
+
+void Tenant::LinkToAll() {
+  for (const std::string& node : directory_.MemoryNodes()) LinkTo(node);
 }
 
 void Tenant::SetAnswered(Link& link, bool answered) {
@@ -136,7 +151,7 @@ void Tenant::DoChores() {
     return std::ranges::all_of(range.second,
                                [&](const auto& offer) { return offer.second.expiry < now; });
   });
-  for (const std::string& node : directory_.MemoryNodes()) LinkTo(node);
+  LinkToAll();
   for (auto& [node, link] : links_) {
     if (link.answered && link.echoes_owed > 1) SetAnswered(link, false);
     if (link.echoes_owed >= kEchoesOwedMax) link.channel.reset();
@@ -164,8 +179,10 @@ void Tenant::ChooseWatchers() {
   std::ranges::sort(ranking, {}, [seed = Hash(node_)](const Link* link) {
     return std::pair(!link->answered, Hash(link->node, seed));
   });
-  for (size_t rank = 0; rank < ranking.size(); ++rank)
+  for (size_t rank = 0; rank < ranking.size(); ++rank) {
     ranking[rank]->watches = rank < kWatcherCount;
+    ranking[rank]->stands_by = rank < 2 * kWatcherCount;
+  }
 }
 
 // All nodes tend to choose the same, so that a fail-over's routes travel in few sends.
@@ -184,6 +201,15 @@ void Tenant::BeatBriskly() {
   }
 }
 
+void Tenant::AskForRenewal(Instant asked, bool overdue) {
+  if (overdue) LinkToAll();
+  for (auto& [node, link] : links_) {
+    if (!link.watches && !(overdue && link.stands_by)) continue;
+    if (overdue && !link.channel) Dial(link);
+    link.Send(wire::Renewal{static_cast<uint64_t>(asked.time_since_epoch().count())});
+  }
+}
+
 wire::Beat Tenant::NextBeat(const Link& link) const {
   wire::Beat beat{.pace = wire::Pace::kRare, .watch = link.watches, .reluctant = reluctant_};
   if (link.watches || loop_.now() < link.used_until) beat.pace = wire::Pace::kSlow;
@@ -192,7 +218,7 @@ wire::Beat Tenant::NextBeat(const Link& link) const {
 }
 
 void Tenant::Dial(Link& link) {
-  if (!Due(link.next_dial, loop_.now(), kDialSpacing)) return;
+  if (left_ || !Due(link.next_dial, loop_.now(), kDialSpacing)) return;
   link.channel.emplace(loop_.Dial({directory_.AddressOf(link.node), io::Service::kLease}),
                        rpc::Channel::Role::kAsks, link);
   link.echoes_owed = 0;
@@ -248,6 +274,10 @@ void Tenant::Handle(Link& link, const wire::Echo& /*echo*/) {
       lane.OnReachable(node, since);
     });
   }
+}
+
+void Tenant::Handle(Link& link, const wire::Renewed& renewed) {
+  terms_.OnAnswer(link.node, Instant(Duration(static_cast<int64_t>(renewed.asked))), renewed.clock);
 }
 
 void Tenant::Handle(Link& link, const wire::Nudge& /*nudge*/) { Beat(link); }

@@ -6,6 +6,7 @@
 
 #include "io/loop.h"
 #include "lease/claims.h"
+#include "lease/terms.h"
 #include "rpc/channel.h"
 #include "topology/directory.h"
 
@@ -14,6 +15,7 @@ namespace weir::lease {
 // A compute node's side of leases. It keeps a connection to every memory node, beats on it, and
 // passes its lanes' claims on. Only a few memory nodes, its watchers, get brisk beats; they alert
 // the others. When most of a range's replicas have offered it the range, it has a lane take over.
+// It also keeps the node's Terms, with memory nodes as the witnesses.
 // It should have a loop to itself, so that a busy lane is not taken for a dead node.
 class Tenant {
  public:
@@ -36,6 +38,7 @@ class Tenant {
   void AddLane(io::Loop& loop, Lane& lane) { lanes_.push_back({&loop, &lane}); }
 
   // The rest is for lanes, and thread-safe.
+  Terms& terms() { return terms_; }
   void Claim(const wire::Claim& claim);
   // Also tells every compute node.
   void Announce(const Route& route);
@@ -48,6 +51,8 @@ class Tenant {
   void Doubt(const Route& route);
   // A reluctant node succeeds another only if no willing one does.
   void SetReluctant(bool reluctant);
+  // Gives up the lease for good, so that other nodes are offered this one's ranges at once.
+  void Leave();
 
  private:
   struct Link final : rpc::Channel::Receiver {
@@ -72,6 +77,7 @@ class Tenant {
     Instant asked_at;  // For an echo, last.
     Instant used_until;
     bool watches = false;
+    bool stands_by = false;  // As a witness, for when the watchers are late.
     wire::Beat last_beat;
     std::vector<wire::Served> postponed;
     std::map<std::string, Instant> next_doubts;  // By compute node.
@@ -89,18 +95,21 @@ class Tenant {
   };
 
   void Handle(Link& link, const wire::Echo& echo);
+  void Handle(Link& link, const wire::Renewed& renewed);
   void Handle(Link& link, const wire::Nudge& nudge);
   void Handle(Link& link, const wire::Alarm& alarm);
   void Handle(Link& link, const wire::Served& served);
   void Handle(Link& link, const wire::Vacancy& vacancy);
 
   Link& LinkTo(const std::string& node);
+  void LinkToAll();
   void SetAnswered(Link& link, bool answered);
   void DoChores();
   void ChooseWatchers();
   // The memory node that passes new routes on: the first that was heard from just now.
   Link* Herald();
   void BeatBriskly();
+  void AskForRenewal(Instant asked, bool overdue);
   wire::Beat NextBeat(const Link& link) const;
   void Dial(Link& link);
   void Beat(Link& link, bool wants_echo = false);
@@ -126,9 +135,11 @@ class Tenant {
   std::map<std::string, Instant> next_alarms_;              // By compute node.
   Instant busy_until_;
   bool reluctant_ = false;
+  bool left_ = false;
   io::Timer chores_timer_;
   io::Timer brisk_timer_;
   io::Timer postponed_timer_;
+  Terms terms_;
 
   std::mutex mutex_;  // Guards the rest.
   std::set<std::string> in_touch_;

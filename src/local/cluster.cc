@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/clock.h"
 #include "base/keys.h"
 #include "control/status.h"
 #include "local/cluster_file.h"
@@ -61,7 +62,9 @@ std::string NodeObstacle(const control::ClusterStatus& status, const Node& node)
   const bool up = std::ranges::any_of(status.nodes, [&](const control::NodeStatus& known) {
     return known.up && known.member.name == node.name();
   });
-  return up || node.role == Role::kEtcd ? "" : node.name() + " does not answer";
+  if (up || node.role == Role::kEtcd) return "";
+  return node.name() + " does not answer" +
+         (status.other_version ? "; some nodes run another version of Weir" : "");
 }
 
 std::string OneNodeObstacle(const Layout& layout, const Node& node) {
@@ -92,10 +95,21 @@ bool NeedsUndo(const absl::Status& outcome) {
   return !outcome.ok() && !absl::IsDeadlineExceeded(outcome);
 }
 
-absl::Status StartStopped(Layout& layout, Launch& launch) {
+// Waits for a compute node that is stopping, which it begins by closing its RESP port.
+bool RunsOn(const Layout& layout, const Node& node, Duration timeout) {
+  const std::optional<Process> process = FindProcess(layout, node);
+  if (!process || node.role != Role::kCompute) return process.has_value();
+  for (const Instant deadline = Now() + timeout;
+       Now() < deadline && !Listening(layout.RespAddress(node));) {
+    if (process->AwaitExit(25ms)) return false;
+  }
+  return true;
+}
+
+absl::Status StartStopped(Layout& layout, Launch& launch, Duration timeout) {
   std::vector<Node*> stopped;
   for (Node& node : layout.nodes) {
-    if (FindProcess(layout, node)) continue;
+    if (RunsOn(layout, node, timeout)) continue;
     WEIR_TRY(CheckPorts(layout, node));
     stopped.push_back(&node);
   }
@@ -110,7 +124,7 @@ absl::Status StartStopped(Layout& layout, Launch& launch) {
 
 absl::Status BringUp(Layout& layout, Duration timeout) {
   Launch launch(layout, timeout);
-  absl::Status outcome = StartStopped(layout, launch);
+  absl::Status outcome = StartStopped(layout, launch, timeout);
   if (NeedsUndo(outcome)) launch.Undo();
   return outcome;
 }
@@ -201,7 +215,7 @@ absl::StatusOr<std::string> Start(const Request& request, const std::string& nam
   for (Node& node : layout.nodes) {
     names.push_back(node.name());
     if (node.name() != name) continue;
-    if (FindProcess(layout, node)) return name + " is already running.";
+    if (RunsOn(layout, node, request.timeout)) return name + " is already running.";
     return StartOne(layout, node, request.timeout);
   }
   return absl::NotFoundError(fmt::format("there is no node {}; the nodes are {}", Printable(name),

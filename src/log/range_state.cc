@@ -1,5 +1,6 @@
 #include "log/range_state.h"
 
+#include "base/lists.h"
 #include "log/write_coder.h"
 
 namespace weir::log {
@@ -43,7 +44,7 @@ bool ApplySplit(RangeState& state, std::string_view body, RangeState::OnSplit on
   const History::Term first{state.history.epoch(), state.position()};
   child.history = {.terms = {first}, .end = state.history.end};
   state.history.splits.push_back(first);
-  child.complete = false;
+  child.identities.founders = state.identities.latest;
   child.reserved = split.reserved;
   child.erased = false;
   bounds.end = split.key;
@@ -60,11 +61,12 @@ bool ApplyJoin(RangeState& state, std::string_view body, RangeState::OnMutation 
   Join join;
   RetryTable::Image retries;
   Bounds& bounds = state.range.bounds;
-  if (!Decode(body, join) || !Decode(join.retries, retries) || !bounds.EndsBefore(join.end)) {
-    return false;
-  }
-  bounds.end = join.end;
+  if (!Decode(body, join) || !Decode(join.retries, retries)) return false;
+  const bool adds_keys = bounds.EndsBefore(join.end);
+  if (!adds_keys && (join.end != bounds.end || !join.rows.empty())) return false;
   state.range.joined = state.history.epoch();
+  if (!adds_keys) return true;
+  bounds.end = join.end;
   state.end_epoch = join.end_epoch;
   state.retries.Merge(retries);
   on_join();
@@ -76,6 +78,18 @@ bool ApplyJoin(RangeState& state, std::string_view body, RangeState::OnMutation 
   return true;
 }
 
+bool ApplyIdentity(RangeState& state, std::string_view body) {
+  Identity identity;
+  if (!Decode(body, identity)) return false;
+  const std::vector<std::string>& members = state.range.replicas;
+  const bool is_learner = !Has(members, identity.node);
+  std::erase_if(state.identities.latest, [&](const Identity& old) {
+    return old.node == identity.node || (is_learner && !Has(members, old.node));
+  });
+  state.identities.latest.push_back(std::move(identity));
+  return true;
+}
+
 }  // namespace
 
 RangeState RangeState::Found(const Descriptor& range) {
@@ -83,28 +97,23 @@ RangeState RangeState::Found(const Descriptor& range) {
 }
 
 std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
+  Reader reader(bytes);
   uint8_t version = 0;
   RangeState state;
   RetryTable::Image retries;
-  if (!Decode(bytes, version, state.range, state.history, retries, state.complete, state.pins,
-              state.end_epoch, state.sealed, state.reserved, state.erased) ||
-      version != kVersion) {
+  bool unused = false;  // What version 3 has in place of the identities.
+  if (!reader(version, state.range, state.history, retries) || version < kVersionMin ||
+      version > kVersion || !(version == 3 ? reader(unused) : reader(state.identities)) ||
+      !Decode(reader.rest(), state.pins, state.end_epoch, state.sealed, state.reserved,
+              state.erased)) {
     return std::nullopt;
   }
   state.retries = RetryTable(retries);
   return state;
 }
 
-std::optional<Descriptor> RangeState::ParseRange(std::string_view bytes) {
-  Reader reader(bytes);
-  uint8_t version = 0;
-  Descriptor range;
-  if (!reader(version) || version != kVersion || !reader(range)) return std::nullopt;
-  return range;
-}
-
 std::string RangeState::Serialize() const {
-  return Encoded(kVersion, range, history, retries.ToImage(), complete, pins, end_epoch, sealed,
+  return Encoded(kVersion, range, history, retries.ToImage(), identities, pins, end_epoch, sealed,
                  reserved, erased);
 }
 
@@ -136,7 +145,7 @@ bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_
       return true;
     }
     case Kind::kComplete:
-      complete = true;
+      identities.founders.clear();
       history.Trim(record.progress().commit);
       return record.body().empty();
     case Kind::kReplicas: {
@@ -145,6 +154,8 @@ bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_
       range.replicas = std::move(replicas.names);
       return true;
     }
+    case Kind::kIdentity:
+      return ApplyIdentity(*this, record.body());
     case Kind::kSeal:
       sealed = history.epoch();
       return record.body().empty();

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "log/history.h"
+#include "log/identities.h"
 #include "log/retry_table.h"
 #include "topology/route.h"
 
@@ -14,14 +15,13 @@ namespace weir::log {
 // All that a range's log says apart from keys and values. It depends on the log alone, so it is
 // the same on every node, and it is what a new owner adopts.
 struct RangeState {
-  static constexpr uint8_t kVersion = 3;
+  static constexpr uint8_t kVersion = 4;
+  static constexpr uint8_t kVersionMin = 3;
 
   Descriptor range;
   History history;
   RetryTable retries;
-  // Set by a Complete record. Until then a replica may lack the range without having lost it: it
-  // missed the split.
-  bool complete = false;
+  Identities identities;
   std::vector<Pin> pins;  // Each inside the range's bounds.
   Epoch end_epoch = 0;    // That of the split that made its end.
   Epoch sealed = 0;       // That of its seal; 0 if it has none.
@@ -33,8 +33,6 @@ struct RangeState {
   static RangeState Found(const Descriptor& range);
 
   static std::optional<RangeState> Parse(std::string_view bytes);
-  // Reads no further than the descriptor.
-  static std::optional<Descriptor> ParseRange(std::string_view bytes);
   std::string Serialize() const;
 
   using OnMutation = absl::FunctionRef<void(const Mutation&)>;

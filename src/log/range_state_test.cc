@@ -40,12 +40,27 @@ TEST_F(RangeStateTest, AChildInheritsRetriesAndContinuesThePositions) {
   EXPECT_EQ(child.retries.Find(5, 100), "done");
 }
 
-TEST_F(RangeStateTest, AChildIsNotCompleteBecauseItsParentIs) {
-  EXPECT_FALSE(state_.complete);
-  ASSERT_TRUE(Append(Kind::kComplete, Complete{}));
+TEST_F(RangeStateTest, AChildsFoundersAreItsParentsLatestIdentitiesUntilItIsComplete) {
+  const std::vector<Identity> at_split = {{"m1", 3, 4}, {"m0", 1, 5}};
+  ASSERT_TRUE(Append(Kind::kIdentity, Identity{"m0", 1, 2}));
+  for (const Identity& identity : at_split) ASSERT_TRUE(Append(Kind::kIdentity, identity));
   ASSERT_TRUE(Append(Kind::kSplit, Split{"m", 2}));
-  EXPECT_TRUE(RangeState::Parse(state_.Serialize())->complete);
-  EXPECT_FALSE(child_->complete);
+  EXPECT_TRUE(state_.identities.founders.empty());
+
+  state_ = *RangeState::Parse(child_->Serialize());
+  EXPECT_EQ(state_.identities, (Identities{at_split, at_split}));
+  ASSERT_TRUE(Append(Kind::kIdentity, Identity{"m1", 6, 7}));
+  EXPECT_EQ(state_.identities.founders, at_split);
+  ASSERT_TRUE(Append(Kind::kComplete, Complete{}));
+  EXPECT_EQ(state_.identities, (Identities{.latest = {{"m0", 1, 5}, {"m1", 6, 7}}}));
+}
+
+TEST_F(RangeStateTest, ItKeepsTheIdentitiesOfItsMembersAndOfOneLearner) {
+  for (const char* node : {"m0", "m7", "m8", "m1"}) {
+    ASSERT_TRUE(Append(Kind::kIdentity, Identity{node, 1, 1}));
+  }
+  EXPECT_EQ(state_.identities.latest,
+            (std::vector<Identity>{{"m0", 1, 1}, {"m8", 1, 1}, {"m1", 1, 1}}));
 }
 
 TEST_F(RangeStateTest, EachPartOfASplitKeepsItsOwnKeysOfAPin) {
@@ -148,7 +163,7 @@ TEST_F(RangeStateTest, AChildInheritsTheNewestReplicaSet) {
   const std::vector<std::string> four = {"m0", "m1", "m2", "m3"};
   ASSERT_TRUE(Append(Kind::kReplicas, Replicas{four}));
   ASSERT_TRUE(Append(Kind::kSplit, Split{"m", 2}));
-  EXPECT_EQ(RangeState::ParseRange(state_.Serialize())->replicas, four);
+  EXPECT_EQ(RangeState::Parse(state_.Serialize())->range.replicas, four);
   EXPECT_EQ(child_->range.replicas, four);
 }
 

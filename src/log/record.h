@@ -25,6 +25,7 @@ enum class Kind : uint8_t {
   kUnpin = 8,
   kSeal = 9,
   kJoin = 10,
+  kIdentity = 11,  // Its body is an Identity.
 };
 
 // The end of a log: all that is needed to check or make the next record.
@@ -121,7 +122,7 @@ struct Horizon {
   WEIR_FIELDS(number)
 };
 
-// Kind::kComplete: every replica has voted on this range, and holds the log up to this term.
+// Kind::kComplete: every member has a copy of this range, and holds the log up to this term.
 struct Complete {
   WEIR_FIELDS()
 };

@@ -104,6 +104,9 @@ void RetryTable::RaiseFloor(Client& client, uint64_t floor) {
   client.floor = floor;
   const size_t first = client.LowerBound(floor);
   bytes_ -= client.BytesBefore(first);
+  for (size_t i = client.first; i < std::min(first, client.outcomes.size()); ++i) {
+    std::string().swap(client.outcomes[i]);  // They may be large.
+  }
   client.first = first;
   if (2 * first < client.numbers.size()) return;
   client.first = 0;

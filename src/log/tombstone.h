@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "log/history.h"
+#include "topology/route.h"
 
 namespace weir::log {
 
@@ -20,6 +21,9 @@ struct Tombstone {
   Rank rank() const { return {epoch, commit}; }
   // The range was joined to its neighbour, so no copy of it is needed any more.
   bool final() const { return replicas.empty(); }
+  // Whether it is final for a log of that epoch. A later recovery may have reopened the range, from
+  // a copy that had missed the join.
+  bool Ends(Epoch of_log) const { return final() && !RecoveredBetween(epoch, of_log); }
 
   uint8_t version = kVersion;
   // The log had committed this far, with this replica set.

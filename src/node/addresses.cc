@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "base/check.h"
+#include "io/handshake.h"
 #include "io/listener.h"
 #include "io/socket.h"
 #include "io/tls_context.h"
@@ -111,7 +112,9 @@ control::Membership::Options Application(const NodeOptions& options, uint16_t po
                      .address = fmt::format("{}:{}", own.host, own.port == 0 ? port : own.port),
                      .metrics = PublicAddress(options, options.metrics, metrics_port),
                      .lanes = options.lanes,
-                     .zone = options.zone},
+                     .zone = options.zone,
+                     .release = WEIR_VERSION,
+                     .wire_version = io::kWireVersion},
           .ack_disk = options.ack_disk,
           .patience = options.etcd_timeout};
 }

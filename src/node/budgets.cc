@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/units.h"
+#include "io/holdings.h"
 #include "wire/replica_calls.h"
 
 namespace weir::node {
@@ -21,6 +22,20 @@ constexpr Duration kScrubPeriodMin = 100ms;
 // Logs get a third of the pool, but of a small pool half, up to this, so that large writes fit.
 constexpr uint64_t kSmallLogBudget = 32 * kMiB;
 
+// A memory node's memory beside its pool. docs/space.md says what each part is for.
+constexpr uint64_t kNodeMemory = 128 * kMiB;
+constexpr uint64_t kJobMemory = 64 * kMiB;  // This and the next two are for each lane.
+constexpr uint64_t kReadMemory = 64 * kMiB;
+constexpr uint64_t kReadMemoryMin = 32 * kMiB;
+// What indexes may take beyond the pool's share for files, as the cache is empty by then.
+constexpr uint64_t kIndexOverdraft = 32 * kMiB;
+
+constexpr uint64_t kComputeLaneMemory = 2 * kGiB;
+// Its shares still hold the largest command and the largest answer.
+constexpr uint64_t kComputeLaneMemoryMin = 512 * kMiB;
+// A connection may keep an eighth of this without being counted.
+constexpr uint64_t kMemoryPerConnection = 8 * io::Holdings::kUnit;
+
 absl::Status AtLeast(std::string_view flag, uint64_t size, uint64_t least) {
   if (size >= least) return absl::OkStatus();
   return absl::InvalidArgumentError(
@@ -33,6 +48,13 @@ absl::Status AtMostHalf(std::string_view flag, uint64_t size, std::string_view w
   return absl::InvalidArgumentError(fmt::format("{} is {}, but must be at most half of {}, {}",
                                                 flag, FormatSize(size), whole_flag,
                                                 FormatSize(whole)));
+}
+
+absl::Status BudgetAtLeast(uint64_t size, uint64_t least, std::string_view causes) {
+  if (size >= least) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("--memory-budget is {}, but must be at least {} MiB for this {}",
+                  FormatSize(size), (least + kMiB - 1) / kMiB, causes));
 }
 
 }  // namespace
@@ -67,7 +89,15 @@ absl::StatusOr<Budgets> PlanBudgets(const MemoryOptions& options) {
   WEIR_TRY(AtLeast("--journal-size", journal, kJournalSizeMin));
   WEIR_TRY(AtMostHalf("--journal-size", journal, "--disk-limit", disk));
 
+  const uint64_t lanes = options.node.lanes;
+  const uint64_t fixed = pool + pool / 8 + kNodeMemory + lanes * kJobMemory;
+  const uint64_t usual = fixed + lanes * kReadMemory;
+  const uint64_t memory = options.node.memory_budget != 0 ? options.node.memory_budget : usual;
+  WEIR_TRY(BudgetAtLeast(memory, fixed + lanes * kReadMemoryMin, "--pool-size and --lanes"));
+
   return Budgets{
+      memory,
+      /*usual_memory=*/pool + (memory - pool) / 4,
       {.budget = pool,
        .log_budget = log,
        .log_overdraft_max = std::bit_ceil(wire::kRecordSizeMax),
@@ -80,7 +110,31 @@ absl::StatusOr<Budgets> PlanBudgets(const MemoryOptions& options) {
        .verb_latency = options.verb_latency,
        .job_count_max = std::max<size_t>(2, options.node.lanes),
        .recycling_rate = options.recycling_rate.value_or(replica::Options().recycling_rate),
-       .scrub_period = options.scrub_period}};
+       .scrub_period = options.scrub_period,
+       .read_memory_size = std::min((memory - fixed) / lanes, kReadMemory),
+       .index_memory_size = pool - log + kIndexOverdraft + (memory - std::min(memory, usual))}};
+}
+
+absl::StatusOr<ComputeBudgets> PlanComputeBudgets(const NodeOptions& options) {
+  const uint64_t least = options.lanes * kComputeLaneMemoryMin;
+  const uint64_t memory =
+      options.memory_budget != 0
+          ? options.memory_budget
+          : std::clamp(options.machine_memory / 4 * 3, least, options.lanes * kComputeLaneMemory);
+  WEIR_TRY(BudgetAtLeast(memory, least, "--lanes"));
+  // The other eight parts are for the program, for what each connection and operation takes however
+  // modest it is, and for what the allocator keeps.
+  const size_t part = memory / options.lanes / 32;
+  return ComputeBudgets{.memory = memory,
+                        .resp_connection_count = memory / kMemoryPerConnection,
+                        .resp_connections = 8 * part,
+                        .resp_operations = 5 * part,
+                        .owner = {.connections = 3 * part,
+                                  .reads = 3 * part,
+                                  .log = 2 * part,
+                                  .waiting_writes = part,
+                                  .parked_calls = part,
+                                  .results = part}};
 }
 
 }  // namespace weir::node

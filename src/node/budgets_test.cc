@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "replica/disk_budget.h"
+#include "weir/types.h"
 
 namespace weir::node {
 namespace {
@@ -32,6 +33,28 @@ TEST(Budgets, TheJournalOfALargeNodeHoldsATenthOfItsData) {
 TEST(Budgets, LargeMemtablesGetALargerShareOfThePool) {
   EXPECT_EQ(PlanBudgets({.pool_size = 256 * kMiB, .memtable_size = 64 * kMiB})->arena.log_budget,
             128 * kMiB);
+}
+
+TEST(Budgets, AMemoryNodesBudgetFollowsItsPoolAndLanes) {
+  const auto plan = [](uint64_t memory) {
+    return PlanBudgets({.node = {.memory_budget = memory, .lanes = 2}, .pool_size = 256 * kMiB});
+  };
+  EXPECT_EQ(plan(0)->memory, 672 * kMiB);
+  EXPECT_EQ(plan(608 * kMiB)->replica.read_memory_size, 32 * kMiB);
+  EXPECT_EQ(plan(772 * kMiB)->replica.index_memory_size,
+            plan(0)->replica.index_memory_size + 100 * kMiB);
+  EXPECT_THAT(plan(607 * kMiB).status().ToString(), HasSubstr("at least 608 MiB"));
+}
+
+TEST(Budgets, AComputeNodesBudgetFollowsItsLanesAndItsMachine) {
+  EXPECT_EQ(PlanComputeBudgets({.lanes = 2})->memory, 4 * kGiB);
+  EXPECT_EQ(PlanComputeBudgets({.machine_memory = 4 * kGiB, .lanes = 2})->memory, 3 * kGiB);
+  EXPECT_THAT(PlanComputeBudgets({.memory_budget = kGiB, .lanes = 3}).status().ToString(),
+              HasSubstr("--memory-budget is 1 GiB, but must be at least 1536 MiB"));
+  const ComputeBudgets least = *PlanComputeBudgets({.machine_memory = kMiB});
+  EXPECT_EQ(least.memory, 512 * kMiB);
+  EXPECT_GT(least.resp_operations / 8 * 7, kAnswerSizeMax);
+  EXPECT_GT(least.resp_connections / 8 * 7, kAnswerSizeMax);
 }
 
 TEST(Budgets, RefusalsNameTheFlags) {

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include <nlohmann/json.hpp>
-
+#include "base/check.h"
+#include "base/clock.h"
 #include "control/registry.h"
 
 namespace weir::node {
@@ -11,7 +11,18 @@ namespace {
 
 constexpr Duration kTick = 500ms;
 constexpr uint64_t kTicksPerMark = 4;
-constexpr int kMarkVersion = 1;
+constexpr int kTakeAttemptsMax = 4;
+// So that an election in etcd does not stop a start.
+constexpr Duration kStartPatience = 5s;
+
+auto Patiently(const auto& call) {
+  const Instant deadline = Now() + kStartPatience;
+  auto result = call();
+  for (; absl::IsUnavailable(result.status()) && Now() < deadline; result = call()) {
+    std::this_thread::sleep_for(kTick);
+  }
+  return result;
+}
 
 }  // namespace
 
@@ -21,16 +32,29 @@ EtcdClerk::EtcdClerk(const control::EtcdEndpoints& etcd_endpoints, std::string c
       cluster_id_(std::move(cluster_id)),
       key_(control::kKeyPrefix + "journals/" + node_name) {}
 
-uint64_t EtcdClerk::ReadMark() {
-  const auto entry = etcd_.Get(key_);
-  if (!entry.ok()) spdlog::warn("etcd does not answer, so an old disk would not be noticed");
-  if (!entry.ok() || !entry->value) return 0;
-  auto mark = nlohmann::json::parse(*entry->value, nullptr, /*allow_exceptions=*/false);
-  if (mark.is_object() && mark["version"] == kMarkVersion && mark["cluster"] == cluster_id_ &&
-      mark["durable_end"].is_number_unsigned()) {
-    marked_ = mark["durable_end"];
+absl::StatusOr<uint64_t> EtcdClerk::ReadMark() {
+  absl::StatusOr<control::Etcd::Entry> entry = Patiently([&] { return etcd_.Get(key_); });
+  WEIR_TRY(entry.status());
+  found_ = *std::move(entry);
+  if (!found_.value) return 0;
+  const absl::StatusOr<JournalMark> mark = JournalMark::Parse(key_, *found_.value);
+  WEIR_TRY(mark.status());
+  if (mark->cluster_id == cluster_id_) found_mark_ = *mark;
+  return found_mark_.durable_end;
+}
+
+// A swap fails if the last stop's write landed late, or if this one was sent twice.
+absl::StatusOr<uint64_t> EtcdClerk::TakeToken() {
+  const JournalMark cleared{cluster_id_, found_mark_.durable_end};
+  for (int attempt = 0; attempt < kTakeAttemptsMax; ++attempt) {
+    const absl::StatusOr<control::Etcd::Entry> entry =
+        attempt == 0 ? found_ : Patiently([&] { return etcd_.Get(key_); });
+    WEIR_TRY(entry.status());
+    const absl::StatusOr<bool> swapped = Patiently([&] { return Replace(*entry, cleared); });
+    WEIR_TRY(swapped.status());
+    if (*swapped) return attempt == 0 ? found_mark_.token : 0;
   }
-  return marked_;
+  return absl::UnavailableError(key_ + " in etcd keeps changing: another node has this name");
 }
 
 void EtcdClerk::Start(std::function<uint64_t()> journal_durable_end) {
@@ -38,10 +62,12 @@ void EtcdClerk::Start(std::function<uint64_t()> journal_durable_end) {
   thread_ = std::thread(&EtcdClerk::Run, this);
 }
 
-void EtcdClerk::Stop() {
+void EtcdClerk::Stop(uint64_t token) {
   if (!thread_.joinable()) return;
   stop_.Open();
   thread_.join();
+  if (LeaveMark(token).ok() || token == 0) return;
+  spdlog::warn("etcd has no record of this stop, so the node will catch up before it votes again");
 }
 
 std::string EtcdClerk::AddressOf(const std::string& node_name) {
@@ -54,19 +80,22 @@ void EtcdClerk::Run() {
   ReadAddresses();
   for (uint64_t tick = 1; !stop_.WaitFor(kTick); ++tick) {
     if (addresses_wanted_.exchange(false)) ReadAddresses();
-    if (tick % kTicksPerMark == 0) LeaveMark();
+    if (tick % kTicksPerMark == 0) LeaveMark(/*token=*/0).IgnoreError();
   }
-  if (etcd_answers_) LeaveMark();
 }
 
-void EtcdClerk::LeaveMark() {
-  const uint64_t durable_end = journal_durable_end_();
-  if (durable_end == marked_) return;
-  const nlohmann::json mark = {
-      {"version", kMarkVersion}, {"cluster", cluster_id_}, {"durable_end", durable_end}};
-  const control::Etcd::Entry change{key_, mark.dump()};
-  etcd_answers_ = etcd_.Commit({}, {&change, 1}).ok();
-  if (etcd_answers_) marked_ = durable_end;
+// It reads first, as etcd may have been wiped or restored since the last write.
+absl::Status EtcdClerk::LeaveMark(uint64_t token) {
+  const JournalMark mark{cluster_id_, journal_durable_end_(), token};
+  const absl::StatusOr<control::Etcd::Entry> entry = etcd_.Get(key_);
+  WEIR_TRY(entry.status());
+  return entry->value == mark.ToJson() ? absl::OkStatus() : Replace(*entry, mark).status();
+}
+
+absl::StatusOr<bool> EtcdClerk::Replace(const control::Etcd::Entry& entry,
+                                        const JournalMark& mark) {
+  const control::Etcd::Entry change{key_, mark.ToJson()};
+  return etcd_.Commit({&entry, 1}, {&change, 1});
 }
 
 void EtcdClerk::ReadAddresses() {

@@ -6,6 +6,7 @@
 
 #include "base/latch.h"
 #include "control/etcd.h"
+#include "node/journal_mark.h"
 #include "topology/directory.h"
 
 namespace weir::node {
@@ -14,33 +15,42 @@ namespace weir::node {
 //
 // Every few seconds it leaves a mark of how far the journal is durable. A node that starts with
 // less than its mark has an old disk. A mark that is late, lost or restored is only lower, so it
-// never accuses a disk wrongly. It also looks up the addresses that repairs ask for.
+// never accuses a disk wrongly. From a clean stop to the next start, the mark also holds the stop's
+// token. The clerk also looks up the addresses that repairs ask for.
+//
+// Every write of the mark is a compare-and-swap, and every start makes one. So a write that timed
+// out cannot land after the next start.
 class EtcdClerk {
  public:
   EtcdClerk(const control::EtcdEndpoints& etcd_endpoints, std::string cluster_id,
             const std::string& node_name);
-  ~EtcdClerk() { Stop(); }
+  ~EtcdClerk() { Stop(/*token=*/0); }
 
-  // Blocks. 0 if there is none, or etcd does not answer. Only before Start().
-  uint64_t ReadMark();
+  // These two block, and come before Start(), in this order.
+  // How far the journal was durable; 0 if there is no mark.
+  absl::StatusOr<uint64_t> ReadMark();
+  // Leaves the mark without a token. Returns the one that this call surely removed, or 0.
+  absl::StatusOr<uint64_t> TakeToken();
+
   void Start(std::function<uint64_t()> journal_durable_end);
-  // Leaves a last mark.
-  void Stop();
+  // Leaves a last mark, with the token unless that is 0.
+  void Stop(uint64_t token);
 
   // Thread-safe. It may be empty or outdated, but is then right a moment later.
   std::string AddressOf(const std::string& node_name);
 
  private:
   void Run();
-  void LeaveMark();
+  absl::Status LeaveMark(uint64_t token);
+  absl::StatusOr<bool> Replace(const control::Etcd::Entry& entry, const JournalMark& mark);
   void ReadAddresses();
 
   control::Etcd etcd_;
   const std::string cluster_id_;
   const std::string key_;
   std::function<uint64_t()> journal_durable_end_;
-  uint64_t marked_ = 0;
-  bool etcd_answers_ = true;
+  control::Etcd::Entry found_;  // By ReadMark().
+  JournalMark found_mark_;
   Directory directory_;
   std::atomic<bool> addresses_wanted_ = false;
   Latch stop_;

@@ -10,9 +10,11 @@
 #include "lease/registrar.h"
 #include "node/addresses.h"
 #include "node/budgets.h"
+#include "node/descriptors.h"
 #include "node/etcd_clerk.h"
 #include "node/identity.h"
 #include "node/loops.h"
+#include "node/memory_watch.h"
 #include "node/metrics.h"
 #include "node/node.h"
 #include "node/reserve.h"
@@ -49,10 +51,10 @@ class MemoryNode final : public Node {
     const control::Member& self = application.member;
     spdlog::info(
         "memory node {} serves at {}, metrics at {}; {} lanes, pool {} with {} for logs, "
-        "memtables {}, journal {}",
+        "memtables {}, journal {}, memory budget {}",
         self.name, self.address, self.metrics, self.lanes, FormatSize(budgets_.arena.budget),
         FormatSize(budgets_.arena.log_budget), FormatSize(budgets_.replica.memtable_size),
-        FormatSize(budgets_.replica.journal_size));
+        FormatSize(budgets_.replica.journal_size), FormatSize(budgets_.memory));
     return absl::OkStatus();
   }
 
@@ -60,18 +62,17 @@ class MemoryNode final : public Node {
     loops_.Stop();
     listener_.reset();
     registrar_.reset();
-    std::promise<absl::Status> closed;
-    if (service_) {
-      service_->Close([&closed](absl::Status status) { closed.set_value(std::move(status)); });
-    }
-    absl::Status status = service_ ? closed.get_future().get() : absl::OkStatus();
+    std::promise<absl::StatusOr<uint64_t>> closed;
+    if (service_) service_->Close([&closed](auto token) { closed.set_value(std::move(token)); });
+    const absl::StatusOr<uint64_t> token = service_ ? closed.get_future().get() : 0;
     for (io::ThreadPool* executor : {&mergers_, &readers_, &flushers_, &journal_writer_}) {
       executor->Stop();
     }
+    if (clerk_) clerk_->Stop(token.value_or(0));
     clerk_.reset();
     service_.reset();
     membership_.reset();
-    return status;
+    return token.status();
   }
 
  private:
@@ -126,6 +127,8 @@ class MemoryNode final : public Node {
     }
     clerk_.emplace(options_.node.access.etcd_endpoints, membership_->cluster_id(),
                    options_.node.name);
+    const absl::StatusOr<uint64_t> marked_end = clerk_->ReadMark();
+    WEIR_TRY(marked_end.status());
     environment_.emplace(replica::Environment{
         .files = **files,
         .journal = **journal,
@@ -136,7 +139,8 @@ class MemoryNode final : public Node {
         .readers = readers_,
         .flushers = flushers_,
         .mergers = mergers_,
-        .journal_durable_end = clerk_->ReadMark(),
+        .journal_durable_end = *marked_end,
+        .take_token = [this] { return clerk_->TakeToken(); },
         .name = options_.node.name,
         .address_of = [this](const std::string& name) { return clerk_->AddressOf(name); }});
     auto service = replica::Service::Open(*environment_, budgets_.replica);
@@ -191,6 +195,7 @@ class MemoryNode final : public Node {
   std::optional<EtcdClerk> clerk_;
   std::optional<lease::Registrar> registrar_;
   std::unique_ptr<io::Listener> listener_;
+  MemoryWatch memory_watch_{door_, options_.node, budgets_.memory, budgets_.usual_memory};
   MetricsServer metrics_{door_, control::Role::kMemory, options_.node.access.credentials};
   std::unique_ptr<control::Membership> membership_;
 };
@@ -201,6 +206,10 @@ absl::StatusOr<std::unique_ptr<Node>> StartMemoryNode(const MemoryOptions& optio
   WEIR_TRY(CheckExposure(options.node, /*resp=*/""));
   const auto budgets = PlanBudgets(options);
   WEIR_TRY(budgets.status());
+  const DescriptorPlan descriptors = PlanMemoryDescriptors(
+      io::DescriptorCountMax(), options.node.lanes, budgets->replica.journal_size);
+  WEIR_TRY(descriptors.shortage);
+  io::SetQuotas(descriptors.quotas);
   auto node = std::make_unique<MemoryNode>(options, *budgets);
   WEIR_TRY(node->Start());
   return node;

@@ -44,7 +44,8 @@ absl::Status MetricsServer::Open(const std::string& address) {
         return io::Listener::Destination{&loop_,
                                          [this](auto stream) { Accept(std::move(stream)); }};
       },
-      {credentials_, Reply("400 Bad Request", "This port needs TLS: use https://\n")});
+      {credentials_, Reply("400 Bad Request", "This port needs TLS: use https://\n"),
+       io::CallerKind::kMonitor});
   WEIR_TRY(listener.status());
   listener_ = *std::move(listener);
   return absl::OkStatus();

@@ -10,15 +10,17 @@
 namespace weir::node {
 
 struct NodeOptions {
-  std::string name;             // --name
-  control::Access access;       // --etcd-endpoints URL,URL  --secret-file  --password-file
-  std::string listen;           // --listen HOST:PORT. Port 0, here and below, picks a free one.
-  std::string advertise;        // --advertise HOST:PORT. Empty: where it listens.
-  std::string metrics;          // --metrics HOST:PORT
-  uint32_t lanes = 1;           // --lanes
-  std::string zone;             // --zone
-  bool ack_disk = true;         // --ack disk|memory
-  Duration etcd_timeout = 10s;  // --etcd-timeout: how long to wait for etcd when starting.
+  std::string name;            // --name
+  control::Access access;      // --etcd-endpoints URL,URL  --secret-file  --password-file
+  std::string listen;          // --listen HOST:PORT. Port 0, here and below, picks a free one.
+  std::string advertise;       // --advertise HOST:PORT. Empty: where it listens.
+  std::string metrics;         // --metrics HOST:PORT
+  uint64_t memory_budget = 0;  // --memory-budget. 0: to suit the pool and the lanes.
+  uint64_t machine_memory = UINT64_MAX;  // What the process may have.
+  uint32_t lanes = 1;                    // --lanes
+  std::string zone;                      // --zone
+  bool ack_disk = true;                  // --ack disk|memory
+  Duration etcd_timeout = 10s;           // --etcd-timeout: how long to wait for etcd when starting.
 };
 
 struct ComputeOptions {

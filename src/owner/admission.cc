@@ -79,7 +79,7 @@ bool Admission::Backlogged(bool modest) {
   const size_t backlog = log_.backlog();
   if (backlog >= lane_.options.uncommitted_bytes_max) return true;
   if (backlog < kRangeBacklogMin || lane_.window_bytes < kLaneBacklogMin) return false;
-  if (lane_.window_bytes > Lane::kWindowBytesMax) return true;
+  if (lane_.window_bytes > lane_.options.shares.log) return true;
   return !modest && !throttle_.Allows(lane_.loop.now(), backlog);
 }
 

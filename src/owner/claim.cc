@@ -15,7 +15,6 @@ constexpr Duration kTakeoverPatience = 5s;
 constexpr Duration kParkingPatience = 100ms;
 // Each half of a take-over is a few round trips, which should not wait for spaced turns.
 constexpr Duration kHurryLength = 5ms;
-constexpr size_t kLaneParkedBytesMax = 64 * kMiB;
 
 Counter takeovers("weir_owner_takeovers_total", "Ranges taken over");
 Counter failovers("weir_owner_failovers_total",
@@ -126,6 +125,9 @@ void Claim::Adopt(Adoption adoption) {
   takeover_.reset();
   // Unless another lane has started on the range since the split.
   if (adoption.state.history.epoch() == parents_epoch_) adoption.floor = parents_floor_;
+  // Reads from before a recovery are given up. If the last copy is damaged, its repair waits for
+  // the floor, and the range for that repair.
+  if (adoption.decree) adoption.floor = Floor::WithoutReaders(lane_.loop.now());
   const Bequest* bequest = host_.BequestFor(adoption.state);
   if (bequest != nullptr && adoption.epoch > bequest->sealed && !adoption.decree &&
       adoption.state.sealed == 0) {
@@ -150,7 +152,7 @@ void Claim::OnJoined() {
 }
 
 void Claim::Park(rpc::ReplyTo to, size_t size, Task resume) {
-  if (lane_.parked_bytes >= kLaneParkedBytesMax)
+  if (lane_.parked_bytes >= lane_.options.shares.parked_calls)
     return lane_.server.Fail(to, Code::kRetry, Obstacle());
   lane_.parked_bytes += size;
   parked_.Add(0, {to, size, std::move(resume)});
@@ -230,9 +232,8 @@ void Claim::End() {
 
 wire::OwnedRange Claim::Report() {
   if (!tenure_) {
-    Descriptor range{.id = id(), .bounds = bounds(), .joined = take_.range.joined};
-    if (takeover_) range.replicas = takeover_->replicas();
-    return {.route = {std::move(range), take_.epoch, lane_.options.seat}};
+    const Descriptor range{.id = id(), .bounds = bounds(), .joined = take_.range.joined};
+    return {.route = {range, take_.epoch, lane_.options.seat}};
   }
   if (const std::optional<Route> heard = lane_.directory.Find(bounds().start)) {
     HearOfEpoch(heard->epoch);

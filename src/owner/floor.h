@@ -14,6 +14,12 @@ class Floor {
  public:
   // A new owner does not know what the old one's readers use, so it starts at 0.
   explicit Floor(Instant now) : period_end_(now + kPeriod) {}
+  // Keeps nothing for earlier owners' readers.
+  static Floor WithoutReaders(Instant now) {
+    Floor floor(now);
+    floor.lowest_.fill(UINT64_MAX);
+    return floor;
+  }
 
   // Stays at or below that position for a second at least.
   void Keep(Position position, Instant now) {

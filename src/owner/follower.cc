@@ -6,14 +6,17 @@
 
 #include "base/counter.h"
 #include "owner/replicator.h"
+#include "quorum/standing.h"
 
 namespace weir::owner {
 namespace {
 
+using wire::Standing;
+
 constexpr Duration kBackoffMin = 500us;
 constexpr Duration kBackoffMax = 200ms;
 constexpr Duration kPumpRetry = 2ms;
-// A replica that lacks a range this new has probably just not applied the split yet.
+// A replica that lacks a range this new is probably about to apply the split, which beats a copy.
 constexpr Duration kSplitGrace = 500ms;
 
 constexpr size_t kBytesPendingMax = 4 * kMiB;
@@ -40,9 +43,9 @@ Follower::~Follower() {
   if (attached()) peer_.Unsubscribe(link_.subscription);
 }
 
-void Follower::Attach(bool lost_writes) {
+void Follower::Attach(Standing standing_max) {
   wire::Fence fence{log_.range().id, log_.epoch(), lane_.options.seat};
-  fence.lost_writes = lost_writes;
+  fence.standing_max = standing_max;
   lane_.PeerNamed(peer_.name())
       .calls()
       .Call(fence, link_lifetime_.Guard([this](const auto& result) { OnFenced(result); }));
@@ -58,39 +61,53 @@ void Follower::OnFenced(const rpc::Result<wire::Fence::Reply>& result) {
   const wire::Fence::Reply& fenced = result.reply;
   outranked_ = !fenced.granted;
   if (outranked_) return log_.OnOutranked(fenced.promised, fenced.holder);
-  if (member() && fenced.standing == wire::Standing::kEmpty && log_.age() < kSplitGrace) {
-    return AttachLater();
+  const bool empty = fenced.standing == Standing::kEmpty;
+  if (member() && empty && log_.age() < kSplitGrace) return AttachLater();
+  // What it cannot know by itself it must hear first, or it would tell another owner otherwise.
+  const Standing standing = Judge(fenced);
+  if (empty ? standing == Standing::kForgetful && !fenced.forgotten : standing != fenced.standing) {
+    return Attach(standing);
   }
-  // It is back on an old disk, which it cannot know by itself.
-  if (fenced.standing == wire::Standing::kRestarted &&
-      log::CommonPrefix(fenced.history, log_.history()) < once_held_) {
-    old_disks.Add();
-    spdlog::debug("range {:016x}: {} held {} and is back with {}", log_.range().id, peer_.name(),
-                  once_held_, fenced.history.end.position);
-    return Attach(/*lost_writes=*/true);
-  }
-  if (fenced.standing > wire::Standing::kRestarted) once_held_ = 0;
-  Begin(fenced, /*counts=*/fenced.standing == wire::Standing::kVoter);
+  if (standing == Standing::kForgetful) once_held_ = 0;
+  Begin(fenced, /*votes=*/standing == Standing::kVoter);
   log_.OnFollowerChanged();
 }
 
-void Follower::Inherit(const wire::Fence::Reply& fenced) { Begin(fenced, /*counts=*/true); }
+Standing Follower::Judge(const wire::Fence::Reply& fenced) const {
+  const Standing standing =
+      quorum::Judge(peer_.name(), {fenced.standing, fenced.forgotten, fenced.continuity},
+                    log_.state().identities);
+  if (standing == Standing::kForgetful ||
+      log::CommonPrefix(fenced.history, log_.history()) >= once_held_) {
+    return standing;
+  }
+  old_disks.Add();
+  spdlog::debug("range {:016x}: {} held {} and is back with {}", log_.range().id, peer_.name(),
+                once_held_, fenced.history.end.position);
+  return Standing::kForgetful;
+}
 
-void Follower::Begin(const wire::Fence::Reply& fenced, bool counts) {
+void Follower::Inherit(const wire::Fence::Reply& fenced, bool votes) {
+  Begin(fenced, votes);
+  link_.counts = true;
+}
+
+void Follower::Begin(const wire::Fence::Reply& fenced, bool votes) {
   link_.phase = Phase::kFenced;
   link_.ticket = fenced.ticket;
   link_.subscription = peer_.Subscribe(*this);
-  link_.counts = counts;
-  link_.votes = fenced.standing == wire::Standing::kVoter;
+  link_.counts = votes;
+  // The checkpoint that an empty one copies may no longer name it as a founder.
+  link_.votes = votes && fenced.standing != Standing::kEmpty;
   link_.keep = log::CommonPrefix(fenced.history, log_.history());
   // Without a shared term, a cut might take records for which it was counted.
   const bool may_cut =
       link_.keep == fenced.history.end.position || log::ShareTerm(fenced.history, log_.history());
   link_.needs_checkpoint =
-      fenced.standing == wire::Standing::kEmpty || link_.keep < fenced.applied || !may_cut;
+      fenced.standing == Standing::kEmpty || link_.keep < fenced.applied || !may_cut;
   link_.written = link_.needs_checkpoint ? 0 : link_.keep;
   link_.rejoin_target = std::max(log_.commit(), log_.first_commit());
-  if (!counts) link_.rejoin_round = log_.NextRound();
+  link_.enrolled_at = log_.Enrol(peer_.name(), fenced.continuity);
 }
 
 void Follower::Detach(std::string_view why) {
@@ -149,7 +166,11 @@ void Follower::Pump() {
 void Follower::Sync() {
   wire::Sync sync{link_.ticket, link_.keep, log_.window().start()};
   if (link_.needs_checkpoint || sync.keep < sync.target) {
-    const Follower* source = log_.SourceFor(*this, sync.target);
+    // It may hold most of its last source's files, and holds none of another's.
+    const Follower*& source = link_.source;
+    if (source == nullptr || !source->CanSupply(sync.target)) {
+      source = log_.SourceFor(*this, sync.target);
+    }
     if (source == nullptr) return;
     sync.source = {source->peer().address(), source->ticket()};
   }
@@ -277,8 +298,7 @@ void Follower::Request(Need need) {
 }
 
 void Follower::EndQuarantineIfDue() {
-  if (link_.rejoining || !log_.serving() || held() < link_.rejoin_target) return;
-  if (!link_.counts && !log_.confirmed(link_.rejoin_round)) return;
+  if (link_.rejoining || held() < link_.rejoin_target || log_.commit() < link_.enrolled_at) return;
   link_.rejoining = true;
   wire::Advance advance = NextAdvance();
   advance.end_quarantine = true;

@@ -27,9 +27,9 @@ class Follower final : Peer::Subscriber {
   ~Follower();
 
   // Starts with a fence of its own.
-  void Attach(bool lost_writes = false);
+  void Attach(wire::Standing standing_max = wire::Standing::kVoter);
   // Starts from the take-over's fence. It then counts even while it is in quarantine.
-  void Inherit(const wire::Fence::Reply& fenced);
+  void Inherit(const wire::Fence::Reply& fenced, bool votes);
 
   // Sends whatever is due: a sync, records, a probe, a request for segments, an end of quarantine.
   void Pump();
@@ -69,6 +69,8 @@ class Follower final : Peer::Subscriber {
   // How much of the owner's log it has in memory, and how much of that counts as held.
   Position written() const { return link_.written; }
   Position held() const { return lane_.options.ack_disk ? link_.durable : link_.written; }
+  // Whether a peer can fetch the log up to there from it.
+  bool CanSupply(Position target) const { return attached() && written() >= target; }
   // What has committed under this owner, and is not known to have been held by it.
   uint64_t lag() const;
   // From where it needs the owner's window; nothing if it does not.
@@ -89,6 +91,7 @@ class Follower final : Peer::Subscriber {
     bool needs_checkpoint = false;
     bool paced = false;
     Position keep = 0;
+    const Follower* source = nullptr;  // Of its last sync.
 
     Position sent = 0;
     Position written = 0;
@@ -106,15 +109,17 @@ class Follower final : Peer::Subscriber {
     size_t grants_pending = 0;
     bool starved = false;  // It refused room for a record in the log.
 
-    // To leave quarantine it must hold this much, and unless it was part of the take-over, this
-    // round must be confirmed, which takes a majority without it.
+    // To leave quarantine it must hold the first, and the log must have committed to the second,
+    // which names its incarnation. Unless it was part of the take-over, that takes a majority
+    // without it, so no later owner can be relying on a fence that it has forgotten.
     Position rejoin_target = 0;
-    uint64_t rejoin_round = 0;
+    Position enrolled_at = 0;
     bool rejoining = false;
   };
 
   void OnFenced(const rpc::Result<wire::Fence::Reply>& result);
-  void Begin(const wire::Fence::Reply& fenced, bool counts);
+  wire::Standing Judge(const wire::Fence::Reply& fenced) const;
+  void Begin(const wire::Fence::Reply& fenced, bool votes);
   void Sync();
   void OnSynced(const rpc::Result<wire::Sync::Reply>& result);
   void PostVerbs();

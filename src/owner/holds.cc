@@ -1,11 +1,10 @@
 #include "owner/holds.h"
 
 #include "base/histogram.h"
+#include "wire/owner_calls.h"
 
 namespace weir::owner {
 namespace {
-
-constexpr Duration kFreezeMax = 20ms;
 
 Histogram freezes("weir_owner_freeze_seconds", "Time for which a snapshot held a range's writes");
 
@@ -17,7 +16,8 @@ uint64_t Holds::Begin(Bounds& bounds) {
   if (holders_.empty()) {
     log_.Freeze(true);
     began_ = loop_.now();
-    deadline_.After(kFreezeMax);
+    delaying_ = false;
+    deadline_.After(wire::Hold::kLengthMax);
   }
   return holders_.emplace_back(loop_.Random());
 }
@@ -26,6 +26,12 @@ bool Holds::End(uint64_t hold) {
   if (std::erase(holders_, hold) == 0) return false;
   if (holders_.empty()) Thaw();
   return true;
+}
+
+void Holds::OnProgress() {
+  if (delaying_ || !log_.delayed_by_freeze()) return;
+  delaying_ = true;
+  deadline_.After(wire::Hold::kDelayMax);
 }
 
 void Holds::OnSplit(const std::string& end) {

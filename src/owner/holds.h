@@ -7,7 +7,7 @@
 namespace weir::owner {
 
 // Freezes a range's commit point for the snapshots that are being taken. Those that arrive during
-// a freeze share its point and its deadline.
+// a freeze share its point and its deadline, which is near only once something waits to commit.
 class Holds {
  public:
   Holds(io::Loop& loop, Replicator& log)
@@ -18,6 +18,7 @@ class Holds {
   uint64_t Begin(Bounds& bounds);
   // Whether the commit point has stood still since that Begin().
   bool End(uint64_t hold);
+  void OnProgress();
   // A split has just been appended to a range that had this end.
   void OnSplit(const std::string& end);
 
@@ -35,6 +36,7 @@ class Holds {
   std::vector<uint64_t> holders_;
   std::vector<Split> splits_;
   Instant began_;
+  bool delaying_ = false;
   io::Timer deadline_;
 };
 

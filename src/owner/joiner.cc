@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "owner/heir.h"
 
 namespace weir::owner {
 namespace {
@@ -14,6 +15,7 @@ constexpr size_t kTrialPageCountMax = 3;
 constexpr size_t kGrowthMax = 64 * kKiB;
 constexpr size_t kRetryBytesMax = 256 * kKiB;
 constexpr Duration kBackoffMax = 500ms;
+constexpr Duration kHeirLookPeriod = 5s;
 
 Counter seals("weir_owner_seals_total", "Seal records appended");
 Counter joins("weir_owner_joins_total", "Sealed ranges seen to have been joined");
@@ -27,7 +29,8 @@ Joiner::Joiner(Lane& lane, Reads<wire::ReadRows>& scans, Replicator& log, Neighb
       log_(log),
       neighbours_(neighbours),
       listener_(listener),
-      timer_(lane.loop, [this] { Step(); }) {}
+      timer_(lane.loop, [this] { Step(); }),
+      heir_timer_(lane.loop, [this] { LookForHeir(); }) {}
 
 void Joiner::ReadRows(Bounds rest, size_t page_count_max, std::string rows, OnRows done) {
   scans_.Start(log_, {.interval = std::move(rest), .limit = UINT64_MAX, .continued = true},
@@ -81,7 +84,12 @@ void Joiner::Seal(rpc::ReplyTo to) {
   lane_.server.Reply(to, rpc::Done{});
 }
 
+const Bequest* Joiner::bequest() const {
+  return bequest_ && !IsBarredByHeir(lane_.directory, log_.state()) ? &*bequest_ : nullptr;
+}
+
 void Joiner::OnProgress() {
+  heir_timer_.Within(kHeirLookPeriod);
   if (log_.settled() && !std::exchange(stepping_, true)) timer_.After(0s);
 }
 
@@ -109,6 +117,8 @@ void Joiner::Step() {
   if (lower != nullptr && lower->epoch() > state.sealed && !bequest_->Fits(lower->state())) {
     return Finish();
   }
+  // The next take-over asks the heir's owner, and buries the copies.
+  if (IsBarredByHeir(lane_.directory, state)) return listener_.OnJoined();
   neighbours_.TakeBelow(*bequest_);
   log_.NextRound();  // Or it would not notice that another lane has taken over from it.
   StepLater();
@@ -117,6 +127,13 @@ void Joiner::Step() {
 void Joiner::StepLater() {
   timer_.After(backoff_);
   backoff_ = std::min(2 * backoff_, kBackoffMax);
+}
+
+// Another lane may have done the join, and left this one too few copies for a quorum. While this
+// claim lasts, nobody else would bury them. A take-over asks the heir's owner, and needs no quorum.
+void Joiner::LookForHeir() {
+  if (HintedHeir(lane_.directory, log_.state())) return listener_.OnStuck(log_.epoch());
+  heir_timer_.After(kHeirLookPeriod);
 }
 
 void Joiner::Finish() {

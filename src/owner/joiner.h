@@ -49,8 +49,10 @@ class Joiner {
   class Listener {
    public:
     virtual void OnSealed() = 0;
-    // May destroy the joiner.
+    // The keys are another range's now. May destroy the joiner.
     virtual void OnJoined() = 0;
+    // Only a new take-over, above that epoch, can get any further.
+    virtual void OnStuck(Epoch epoch) = 0;
 
    protected:
     ~Listener() = default;
@@ -62,8 +64,8 @@ class Joiner {
   // Answers a wire::Join. Requires that the range is served.
   void Try(rpc::ReplyTo to);
   bool sealed() const { return log_.state().sealed != 0; }
-  // Null until the seal has committed and the rows have been read.
-  const Bequest* bequest() const { return bequest_ ? &*bequest_ : nullptr; }
+  // Null until the seal has committed and the rows have been read, and once another has the keys.
+  const Bequest* bequest() const;
   // To be called whenever the sealed log makes progress.
   void OnProgress();
   // The range below may have changed.
@@ -79,6 +81,7 @@ class Joiner {
   void Step();
   void StepLater();
   void Finish();
+  void LookForHeir();
 
   Lane& lane_;
   Reads<wire::ReadRows>& scans_;
@@ -89,6 +92,7 @@ class Joiner {
   std::optional<Bequest> bequest_;
   Duration backoff_ = 2ms;
   io::Timer timer_;
+  io::Timer heir_timer_;
   Lifetime lifetime_;
 };
 

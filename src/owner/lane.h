@@ -3,8 +3,10 @@
 #include <map>
 
 #include "base/hash.h"
+#include "base/quota.h"
 #include "owner/peer.h"
 #include "owner/service.h"
+#include "owner/sessions.h"
 #include "rpc/server.h"
 #include "wire/owner_calls.h"
 
@@ -12,13 +14,12 @@ namespace weir::owner {
 
 // What all the ranges of one lane share.
 struct Lane {
-  static constexpr size_t kWindowBytesMax = 128 * kMiB;
-
   io::Loop& loop;
   Directory& directory;
   lease::Tenant& tenant;
   const Options options;
   rpc::Server server;
+  Sessions sessions{loop, server};
   std::map<std::string, Peer> peers;
   // Bytes in all the ranges' log windows.
   size_t window_bytes = 0;
@@ -26,6 +27,8 @@ struct Lane {
   size_t parked_bytes = 0;
   // Bytes of writes that are not yet logged.
   size_t waiting_bytes = 0;
+  Quota reads_memory{options.shares.reads};
+  Quota results_memory{options.shares.results};
   wire::LaneTotals totals;
 
   // Also looks the node's address up again.

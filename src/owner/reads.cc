@@ -7,7 +7,8 @@ namespace {
 
 using rpc::Code;
 
-constexpr size_t kReadCountMax = 200'000;
+// With its attempts. Its keys come on top, here and in each attempt that is unsent.
+constexpr size_t kReadSize = 768;
 constexpr Duration kLookPeriod = 5ms;
 constexpr size_t kPromptLookCount = 4;
 constexpr Duration kOverduePeriod = 100ms;
@@ -20,24 +21,32 @@ Counter hedges("weir_owner_read_hedges_total", "Reads sent to a second replica f
 Counter refused("weir_owner_reads_refused_total",
                 "Reads that found too many waiting, or no replica");
 
+size_t SizeOfKeys(const wire::Lookup& call) { return call.key.size(); }
+size_t SizeOfKeys(const wire::ReadRows& call) {
+  return call.interval.start.size() + call.interval.end.size();
+}
+
 }  // namespace
 
 template <class Call>
 Reads<Call>::Reads(Lane& lane)
     : loop_(lane.loop),
       server_(lane.server),
+      memory_(lane.reads_memory),
       fresh_(loop_, kLookPeriod, [this](uint64_t id) { OnLate(id); }),
       watched_(loop_, kLookPeriod, [this](uint64_t id) { OnLate(id); }),
       overdue_(loop_, kOverduePeriod, [this](uint64_t id) { OnLate(id); }) {}
 
 template <class Call>
 void Reads<Call>::Start(Replicator& log, Call call, Confirm confirm, Recipient recipient) {
-  if (reads_.size() >= kReadCountMax) {
+  const size_t size = kReadSize + 3 * SizeOfKeys(call);
+  if (!memory_.HasRoom(size)) {
     return Deliver(recipient, {.code = Code::kBusy, .detail = "too many reads are waiting"});
   }
   const uint64_t id = reads_.Add();
   Read& read = *reads_.Find(id);
   read.log = &log;
+  read.memory = {memory_, size};
   read.call = std::move(call);
   read.call.point.commit = log.commit();
   if constexpr (requires { call.key; }) {
@@ -93,8 +102,14 @@ void Reads<Call>::OnAnswer(uint64_t id, const Result& result) {
   ++read.failures;
   read.damaged += result.code == Code::kDamaged ? 1 : 0;
   if (Send(id, read) || read.failures < read.attempts.size()) return;
+  // An intact copy that is away gets half the time to return. The client would not wait for all.
+  const size_t member_count = read.log->range().replicas.size();
+  const bool waited = loop_.now() >= read.deadline - Replicator::kPatience / 2;
+  const bool all_damaged =
+      result.code == Code::kDamaged && (read.damaged + read.log->CountLost() >= member_count ||
+                                        (waited && read.damaged > member_count / 2));
   // A first kBusy may only have declined. Asking full queues for longer would add to the overload.
-  if (result.code == Code::kExpired || read.damaged >= read.log->range().replicas.size() ||
+  if (result.code == Code::kExpired || all_damaged ||
       (result.code == Code::kBusy && std::exchange(read.found_busy, true))) {
     return Finish(id, result);
   }
@@ -141,12 +156,16 @@ void Reads<Call>::Finish(uint64_t id, const Result& result) {
   if (!result.ok() || log.confirmed(round)) return Deliver(recipient, result);
   Buffer reply;
   Encode(reply, result.reply);
-  log.AfterRound(
-      round, [this, recipient = std::move(recipient), reply = std::move(reply)](bool ours) mutable {
-        Result held{.code = ours ? Code::kOk : Code::kRetry};
-        WEIR_CHECK(Decode(reply.view(), held.reply));
-        Deliver(recipient, held);
-      });
+  if (!memory_.HasRoom(reply.size())) {
+    return Deliver(recipient, {.code = Code::kBusy, .detail = "too many reads await their quorum"});
+  }
+  Quota::Charge memory(memory_, kReadSize + reply.size());
+  log.AfterRound(round, [this, recipient = std::move(recipient), reply = std::move(reply),
+                         memory = std::move(memory)](bool ours) mutable {
+    Result held{.code = ours ? Code::kOk : Code::kRetry};
+    WEIR_CHECK(Decode(reply.view(), held.reply));
+    Deliver(recipient, held);
+  });
 }
 
 template <class Call>

@@ -41,6 +41,7 @@ class Reads {
     Replicator* log = nullptr;
     Call call;
     absl::InlinedVector<char, 48> key;  // What `call` points into.
+    Quota::Charge memory;
     uint64_t round = 0;
     Recipient recipient;
     Instant deadline;
@@ -62,6 +63,7 @@ class Reads {
 
   io::Loop& loop_;
   rpc::Server& server_;
+  Quota& memory_;
   SlotTable<Read> reads_;
   // Every read is in one of these, until it is found to have finished.
   WaitQueue<uint64_t> fresh_;

@@ -22,6 +22,7 @@ constexpr Duration kShrinkAfter = 1s;
 constexpr Duration kRivalGrace = 200ms;
 // Long enough to fence the replicas again and hear of a rival.
 constexpr Duration kLostLogGrace = 20ms;
+constexpr Duration kLostNodeLookPeriod = 250ms;
 
 void Succeed(Replicator::Waiter& waiter) { waiter(true); }
 void GiveUp(Replicator::Waiter& waiter) { waiter(false); }
@@ -42,27 +43,33 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
       turn_end_(lane.loop, [this] { EndTurn(); }),
       idle_timer_(lane.loop, [this] { OnIdle(); }),
       rival_timer_(lane.loop, [this] { OnRivalTimeout(); }),
-      lost_log_timer_(lane.loop, [this] { listener_.OnStuck(epoch()); }) {
+      lost_log_timer_(lane.loop, [this] { listener_.OnStuck(epoch()); }),
+      lost_node_timer_(lane.loop, [this] { LookForLostNode(); }) {
   Append(log::Kind::kStart, log::Start{adoption.epoch});
   if (const std::optional<Descriptor>& decree = adoption.decree) {
     Append(log::Kind::kReplicas, log::Replicas{decree->replicas});
     const std::string& end = decree->bounds.end;
     if (end > range().bounds.start && range().bounds.Contains(end)) {
       Append(log::Kind::kSplit, log::Split{end});
-    } else if (decree->joined > range().joined && range().bounds.EndsBefore(end)) {
-      // The log has lost a join, and with it the rows.
-      const std::string retries = Encoded(log::RetryTable::Image{});
-      Append(log::Kind::kJoin, log::Join{.end = end, .retries = retries});
+    }
+    // A join, if only of no keys, ends any other range that turns up with some of these.
+    const bool lost_a_join = decree->joined > range().joined && range().bounds.EndsBefore(end);
+    const std::string new_end = lost_a_join ? end : range().bounds.end;
+    const std::string retries = Encoded(log::RetryTable::Image{});
+    if (lost_a_join || state_.sealed == 0) {
+      Append(log::Kind::kJoin, log::Join{.end = new_end, .retries = retries});
     }
   }
   if (adoption.join) Append(log::Kind::kJoin, *adoption.join);
-  first_commit_ = window_.end();
+  for (const auto& [name, fenced] : adoption.fenced) Enrol(name, fenced.continuity);
+  first_commit_ = enrolled_at_ = window_.end();
   // The adopted log may hold a split that the replicas have not applied.
   MarkUrgent();
   for (const std::string& name : range().replicas) {
     Follower& follower = followers_.emplace_back(lane, *this, name, Role::kMember);
     const auto fenced = adoption.fenced.find(name);
-    fenced != adoption.fenced.end() ? follower.Inherit(fenced->second) : follower.Attach();
+    fenced != adoption.fenced.end() ? follower.Inherit(fenced->second, Has(adoption.voters, name))
+                                    : follower.Attach();
   }
 }
 
@@ -185,6 +192,10 @@ bool Replicator::OfMajority(Test test) const {
   });
 }
 
+bool Replicator::delayed_by_freeze() const {
+  return frozen_ && OnMajority(&Follower::held) > commit_;
+}
+
 // What only a freeze keeps from committing is no sign of overload, and a freeze is short.
 size_t Replicator::backlog() const {
   const Position held = frozen_ ? std::max(commit_, OnMajority(&Follower::held)) : commit_;
@@ -238,6 +249,15 @@ wire::Priority Replicator::PriorityAt(Position position) const {
 
 bool Replicator::quorum_keeps_up() const { return OfMajority(&Follower::keeps_up); }
 
+Position Replicator::Enrol(const std::string& node, const wire::Continuity& continuity) {
+  const log::Identity identity{node, continuity.life, continuity.incarnation()};
+  if (!Has(state_.identities.latest, identity)) {
+    Append(log::Kind::kIdentity, identity);
+    enrolled_at_ = window_.end();
+  }
+  return enrolled_at_;
+}
+
 Position Replicator::held_by_all() const {
   Position lowest = commit_;
   for (const Follower& follower : followers_) {
@@ -249,7 +269,7 @@ Position Replicator::held_by_all() const {
 const Follower* Replicator::SourceFor(const Follower& follower, Position target) const {
   absl::InlinedVector<const Follower*, 4> sources;
   for (const Follower& other : followers_) {
-    if (&other != &follower && other.attached() && other.written() >= target) {
+    if (&other != &follower && other.CanSupply(target)) {
       sources.push_back(&other);
     }
   }
@@ -277,7 +297,8 @@ void Replicator::EndTurn() {
 }
 
 bool Replicator::CompleteIsDue() const {
-  if (state_.complete && !(state_.history.wants_trimming() && serving())) return false;
+  const bool wants_trimming = state_.history.wants_trimming() && serving();
+  if (state_.identities.founders.empty() && !wants_trimming) return false;
   return std::ranges::all_of(followers_, [](const Follower& follower) {
     return !follower.member() || (follower.votes() && follower.streaming());
   });
@@ -299,7 +320,7 @@ void Replicator::AdvanceQuorum() {
 
 void Replicator::TrimWindow() {
   Position keep_from = commit_;
-  if (lane_.window_bytes <= Lane::kWindowBytesMax) {
+  if (lane_.window_bytes <= lane_.options.shares.log) {
     for (const Follower& follower : followers_) {
       const std::optional<Position> needed = follower.needs_from();
       if (needed && window_.end() - *needed <= lane_.options.window_bytes_max) {
@@ -325,12 +346,29 @@ void Replicator::OnIdle() {
   if (!settled) idle_timer_.After(quiet < kIdleAfter ? kIdleAfter : 5 * kIdleAfter);
 }
 
-void Replicator::OnFollowerChanged() {
-  const size_t in_quarantine = std::ranges::count_if(followers_, [](const Follower& follower) {
+size_t Replicator::CountLost() const {
+  return std::ranges::count_if(
+      range().replicas, [&](const std::string& node) { return lane_.directory.IsLost(node); });
+}
+
+size_t Replicator::CountQuarantined() const {
+  return std::ranges::count_if(followers_, [](const Follower& follower) {
     return follower.member() && follower.attached() && !follower.counts();
   });
+}
+
+// A replica in quarantine would wait for ever for the word of a node that is declared lost.
+void Replicator::LookForLostNode() {
+  if (CountQuarantined() == 0 || commit_ >= enrolled_at_) return;
+  if (CountLost() > 0) return listener_.OnStuck(epoch());
+  lost_node_timer_.After(kLostNodeLookPeriod);
+}
+
+void Replicator::OnFollowerChanged() {
+  const size_t in_quarantine = CountQuarantined();
   // One replica can rejoin on the word of all the others; two cannot.
   if (in_quarantine > 1) return listener_.OnStuck(epoch());
+  if (in_quarantine == 1) lost_node_timer_.Within(kLostNodeLookPeriod);
   // Before the start record commits, the adopted log may have gone with its only holder. A rival's
   // fence looks the same at first, and two lanes that both struck back at once would never stop.
   const bool log_lost = !serving() && std::ranges::none_of(followers_, [&](const Follower& holder) {
@@ -354,6 +392,8 @@ void Replicator::OnOutranked(Epoch epoch, const Seat& rival) {
 
 // If a majority is still ours, the rival gave up, and only a higher epoch regains the rest.
 void Replicator::OnRivalTimeout() {
+  // With the third replica away, a round would only keep clients waiting until it timed out.
+  if (!OfMajority(&Follower::attached)) return listener_.OnDeposed(rival_);
   AfterRound(NextRound(), [this](bool ours) {
     ours ? listener_.OnStuck(rival_epoch_) : listener_.OnDeposed(rival_);
   });

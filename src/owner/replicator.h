@@ -90,6 +90,7 @@ class Replicator {
 
   // While frozen, the commit point stands still. Records are still copied.
   void Freeze(bool frozen);
+  bool delayed_by_freeze() const;
   // Keeps a position readable for a second at least.
   void KeepReadable(Position position) { floor_.Keep(position, lane_.loop.now()); }
   Floor& floor() { return floor_; }
@@ -117,6 +118,9 @@ class Replicator {
   // In any role. None is ever removed.
   const std::deque<Follower>& followers() const { return followers_; }
 
+  // The members that an operator has declared lost.
+  size_t CountLost() const;
+
   // For followers.
   const log::History& history() const { return state_.history; }
   const LogWindow& window() const { return window_; }
@@ -130,6 +134,8 @@ class Replicator {
     const bool may_rise = settled() || state_.pins.empty();
     return {commit_, may_rise ? floor_.At(commit_, lane_.loop.now()) : 0};
   }
+  // Has the log name the node's present identity. Returns a position by which it does.
+  Position Enrol(const std::string& node, const wire::Continuity& continuity);
   Position held_by_all() const;
   const Wants& wants() const { return wants_; }
   // With which to ask for room for the record that starts there.
@@ -152,6 +158,8 @@ class Replicator {
   void TrimWindow();
   void OnIdle();
   void OnRivalTimeout();
+  size_t CountQuarantined() const;
+  void LookForLostNode();
   size_t majority() const { return range().replicas.size() / 2 + 1; }
   // The highest value that a majority of the followers has reached, and whether a majority passes.
   template <class Measure>
@@ -173,6 +181,7 @@ class Replicator {
 
   Position commit_;
   Position first_commit_ = 0;  // The end of the start record.
+  Position enrolled_at_ = 0;   // The end of the last identity record, or of the start record.
   Position urgent_ = 0;        // See MarkUrgent().
   bool frozen_ = false;
   Instant appended_at_;
@@ -192,6 +201,7 @@ class Replicator {
   io::Timer idle_timer_;
   io::Timer rival_timer_;
   io::Timer lost_log_timer_;
+  io::Timer lost_node_timer_;
 };
 
 }  // namespace weir::owner

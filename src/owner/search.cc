@@ -1,7 +1,7 @@
 #include "owner/search.h"
 
 #include "base/counter.h"
-#include "base/lists.h"
+#include "quorum/verdict.h"
 
 namespace weir::owner {
 namespace {
@@ -42,7 +42,10 @@ void Search::EndIfDue() {
   if (patience_.armed() ? !awaited_.empty() : std::ranges::any_of(required_, awaited)) return;
   lifetime_.Renew();
   patience_.Cancel();
-  if (unheard_.size() == 1 && !Has(required_, *unheard_.begin())) unheard_.clear();
+  const auto unheard = [&](const std::string& node) { return unheard_.contains(node); };
+  if (quorum::HeardEnough(unheard_.size()) && std::ranges::none_of(required_, unheard)) {
+    unheard_.clear();
+  }
   std::exchange(done_, nullptr)(std::move(unheard_));
 }
 

@@ -35,14 +35,19 @@ class LaneService final : public Service, Claim::Host, lease::Tenant::Lane {
       : lane_{loop, directory, tenant, std::move(options)}, reads_(lane_) {
     tenant.AddLane(loop, *this);
     Offer<wire::Write, wire::Get, wire::Scan, wire::Hold, wire::Release, wire::Pin, wire::Unpin,
-          wire::Renew, wire::Ping, wire::Roster>(rpc::Audience::kAll);
-    Offer<wire::Take, wire::Split, wire::Report, wire::Regroup, wire::Evict, wire::Join>(
-        rpc::Audience::kTrusted);
-    lane_.server.Bound<wire::Get, wire::Scan>(loop);
+          wire::Renew, wire::Ping, wire::Roster, wire::Extend>(rpc::Audience::kAll);
+    Offer<wire::Take, wire::Split, wire::Report, wire::Regroup, wire::Evict, wire::Join,
+          wire::Confirm>(rpc::Audience::kTrusted);
+    lane_.server.Bound<wire::Get, wire::Scan>(loop, lane_.options.shares.connections);
   }
 
   void Accept(std::unique_ptr<io::Stream> stream, bool trusted) override {
     lane_.server.Accept(std::move(stream), trusted);
+  }
+
+  void Stop(Task on_answered, Task on_closed) override {
+    lane_.loop.Hurry(kStopHurryLength);
+    lane_.server.Stop(std::move(on_answered), std::move(on_closed));
   }
 
   void VisitLogs(const std::function<void(const Replicator&)>& visit) override {
@@ -87,6 +92,18 @@ class LaneService final : public Service, Claim::Host, lease::Tenant::Lane {
     return ranked_[ranks_->Rank(key)];
   }
 
+  // A task that handles the request anew, and its size.
+  template <class Request>
+  std::pair<size_t, Task> Keep(Asker to, const Request& request) {
+    std::string bytes = Encoded(request);
+    const size_t size = bytes.size() + sizeof(Request);
+    return {size, [this, to, bytes = std::move(bytes)] {
+              Request parked;
+              WEIR_CHECK(Decode(bytes, parked));
+              Handle(to, parked);
+            }};
+  }
+
   // Null if the request was parked or redirected instead.
   template <class Request>
   Tenure* Locate(Asker to, const Request& request, Target target) {
@@ -95,13 +112,8 @@ class LaneService final : public Service, Claim::Host, lease::Tenant::Lane {
     for (const RangeId id : unsettled_) {
       Claim& claim = claims_.at(id);
       if (!target.IsIn(claim.bounds())) continue;
-      std::string bytes = Encoded(request);
-      const size_t size = bytes.size() + sizeof(Request);
-      claim.Park(to, size, [this, to, bytes = std::move(bytes)] {
-        Request parked;
-        WEIR_CHECK(Decode(bytes, parked));
-        Handle(to, parked);
-      });
+      auto [size, resume] = Keep(to, request);
+      claim.Park(to, size, std::move(resume));
       return nullptr;
     }
     const Directory& directory = lane_.directory;
@@ -128,10 +140,14 @@ class LaneService final : public Service, Claim::Host, lease::Tenant::Lane {
     if (const Status status = wire::Validate(operations_); !status.ok()) {
       return lane_.server.Fail(to, Code::kInvalid, status.message);
     }
-    if (Tenure* tenure = Locate(to, request, {operations_.front().key})) {
-      tenure->Serve(to, request, operations_);
-    }
+    Tenure* tenure = Locate(to, request, {operations_.front().key});
+    if (tenure == nullptr) return;
+    if (lane_.sessions.Admits(request)) return tenure->Serve(to, request, operations_);
+    auto [size, resume] = Keep(to, request);
+    lane_.sessions.Park(to, request, size, std::move(resume));
   }
+
+  void Handle(Asker to, const wire::Extend& request) { lane_.sessions.Serve(to, request); }
 
   bool RefuseIfLong(Asker to, std::string_view key, size_t size_max = kKeySizeMax) {
     if (key.size() <= size_max) return false;
@@ -215,6 +231,16 @@ class LaneService final : public Service, Claim::Host, lease::Tenant::Lane {
     parent->log().AfterCommit([this, id = child.range.id](bool committed) {
       const auto claim = claims_.find(id);
       if (claim != claims_.end()) claim->second.Proceed(committed);
+    });
+  }
+
+  void Handle(Asker to, const wire::Confirm& request) {
+    if (RefuseIfLong(to, request.key)) return;
+    Tenure* tenure = Locate(to, request, {request.key});
+    if (tenure == nullptr) return;
+    Replicator& log = tenure->log();
+    log.AfterRound(log.NextRound(), [this, to, route = tenure->route()](bool ours) {
+      ours ? lane_.server.Reply(to, route) : lane_.server.Fail(to, Code::kRetry, "no quorum");
     });
   }
 
@@ -308,6 +334,8 @@ class LaneService final : public Service, Claim::Host, lease::Tenant::Lane {
   }
 
   static constexpr Duration kDoubtPeriod = 10ms;
+  // Nobody serves the lane's ranges until its last writes have committed.
+  static constexpr Duration kStopHurryLength = 20ms;
   static constexpr Duration kGaugePeriod = 1s;
 
   owner::Lane lane_;

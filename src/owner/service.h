@@ -5,6 +5,7 @@
 
 #include "io/loop.h"
 #include "lease/tenant.h"
+#include "owner/shares.h"
 #include "topology/directory.h"
 
 namespace weir::owner {
@@ -19,6 +20,7 @@ struct Options {
   // it keeps for a slow replica.
   size_t uncommitted_bytes_max = 8 * kMiB;
   size_t window_bytes_max = 32 * kMiB;
+  Shares shares;
 };
 
 // One lane of a compute node: serves wire/owner_calls.h for the ranges that it has been told to
@@ -40,6 +42,9 @@ class Service {
 
   // Only a trusted peer, one that proved the cluster secret, may make the planner's calls.
   virtual void Accept(std::unique_ptr<io::Stream> stream, bool trusted) = 0;
+
+  // Answers the calls that it has begun, and turns the rest away: see rpc::Server::Stop().
+  virtual void Stop(Task on_answered, Task on_closed) = 0;
 
   // For the simulator's audit: the log of each range that the lane has won, served or not.
   virtual void VisitLogs(const std::function<void(const Replicator&)>& visit) = 0;

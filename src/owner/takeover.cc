@@ -5,12 +5,14 @@
 #include <algorithm>
 
 #include "base/lists.h"
+#include "owner/heir.h"
 
 namespace weir::owner {
 namespace {
 
 using log::Tombstone;
 using wire::Standing;
+using Kind = quorum::Verdict::Kind;
 
 constexpr Duration kBackoffMax = 500ms;
 // How many back-offs an attempt that has met trouble still waits for its other replies.
@@ -20,12 +22,8 @@ constexpr int kStragglerPatience = 10;
 constexpr Duration kRecheckPatienceMin = 20ms;
 constexpr int kRecheckPatience = 4;
 // Until the back-off has grown to this, replicas that lack a new range are given time to apply the
-// split. Copying the range instead leaves them suspect, and one real loss would then close it.
+// split, which is far quicker than a copy.
 constexpr Duration kSplitBackoff = 256ms;
-
-bool IsSuspect(const wire::Fence::Reply& reply) {
-  return reply.standing == Standing::kEmpty || reply.standing == Standing::kForgetful;
-}
 
 }  // namespace
 
@@ -35,7 +33,7 @@ Takeover::Takeover(Lane& lane, wire::Take take, log::Rank own_commit, Done done)
       own_commit_(own_commit),
       done_(std::move(done)),
       nodes_(take_.range.replicas),
-      committed_(own_commit),
+      evidence_{.replicas = take_.range.replicas, .committed = own_commit},
       retry_(lane.loop, [this] {
         if (take_.yields && met_rival_) return std::exchange(done_, nullptr)(std::nullopt);
         backoff_ = std::min(2 * backoff_, kBackoffMax);
@@ -48,13 +46,15 @@ Takeover::Takeover(Lane& lane, wire::Take take, log::Rank own_commit, Done done)
 void Takeover::Attempt() {
   phase_.Renew();
   retry_.Cancel();
-  if (const Fenced* best = BestOf(nodes_)) replicas_ = best->set;
   epoch_ = ++take_.epoch;
   began_ = lane_.loop.now();
+  evidence_.copies.clear();
   fenced_.clear();
+  logs_.clear();
+  joined_.reset();
   unanswered_ = 0;
   Ask(std::exchange(nodes_, {}));
-  lost_writes_ = false;
+  stale_.clear();
 }
 
 void Takeover::Ask(const Names& nodes) {
@@ -64,7 +64,7 @@ void Takeover::Ask(const Names& nodes) {
     ++unanswered_;
     wire::Fence fence{take_.range.id, epoch_, lane_.options.seat, /*take_over=*/true};
     if (take_.found && Has(take_.range.replicas, node)) fence.found = take_.range;
-    fence.lost_writes = lost_writes_;
+    if (Has(stale_, node)) fence.standing_max = Standing::kForgetful;
     lane_.PeerNamed(node).calls().Call(
         fence, phase_.Guard([this, node](const auto& result) { OnFenced(node, result); }));
   }
@@ -79,31 +79,144 @@ void Takeover::OnFenced(const std::string& node, const rpc::Result<wire::Fence::
     take_.epoch = std::max(take_.epoch, result.reply.promised);
     const Seat& holder = result.reply.holder;
     met_rival_ = met_rival_ || (!holder.node.empty() && holder != lane_.options.seat);
-  } else if (const auto tombstone = Tombstone::Parse(result.reply.tombstone);
-             tombstone && tombstone->final()) {
-    return Bury(*tombstone);
   } else {
+    const std::optional<Tombstone> tombstone = Tombstone::Parse(result.reply.tombstone);
+    if (tombstone && tombstone->Ends(joined_ ? joined_->epoch : 0)) joined_ = tombstone;
     Hear(node, result.reply);
   }
   // A new attempt may do better: an empty replica, say, may just not have applied a split yet.
-  if (BestOf({node}) == nullptr) retry_.Within(kStragglerPatience * backoff_);
+  if (!logs_.contains(node)) retry_.Within(kStragglerPatience * backoff_);
   Decide();
 }
 
 void Takeover::Hear(const std::string& node, const wire::Fence::Reply& reply) {
-  std::optional<Descriptor> range = Descriptor{};
-  if (reply.standing != Standing::kEmpty) range = log::RangeState::ParseRange(reply.state);
+  const bool empty = reply.standing == Standing::kEmpty;
+  std::optional<log::RangeState> state =
+      empty ? log::RangeState{} : log::RangeState::Parse(reply.state);
   const std::optional<Tombstone> tombstone =
       reply.tombstone.empty() ? Tombstone{} : Tombstone::Parse(reply.tombstone);
-  if (!range || !tombstone) {
+  if (!state || !tombstone || state->range.replicas.empty() != empty) {
     obstacle_ = fmt::format("{} holds it in an unknown format", node);
     return;
   }
-  fenced_[node] = {reply, range->replicas};
+  const quorum::Copy& copy =
+      evidence_.copies[node] = {reply.standing,       reply.forgotten,       reply.continuity,
+                                reply.history.rank(), state->range.replicas, state->identities};
+  fenced_[node] = reply;
+  if (!empty) logs_[node] = *std::move(state);
   if (take_.accept_loss) return;
-  committed_ = std::max({committed_, tombstone->rank(), reply.history.RankAt(reply.applied)});
-  Ask(range->replicas);
+  evidence_.committed =
+      std::max({evidence_.committed, tombstone->rank(), reply.history.RankAt(reply.applied)});
+  Ask(copy.replicas);
   Ask(tombstone->replicas);
+}
+
+void Takeover::Decide() {
+  const log::RangeState* best = BestLog();
+  if (joined_ && joined_->Ends(best != nullptr ? best->history.epoch() : 0)) {
+    // After a recovery, a node that has yet to answer may hold the reopened range.
+    if (unanswered_ == 0 || joined_->Ends(epoch_)) Bury(*joined_);
+    return;
+  }
+  evidence_.declared_lost.clear();
+  for (const std::string& node : nodes_) {
+    if (lane_.directory.IsLost(node)) evidence_.declared_lost.insert(node);
+  }
+  const auto says_it_votes = [&](const std::string& node) {
+    return fenced_.at(node).standing == Standing::kVoter;
+  };
+  quorum::Verdict verdict = quorum::Decide(evidence_);
+  if (take_.accept_loss) {
+    verdict.best = quorum::BestOf(evidence_, nodes_);
+    verdict.basis = nodes_;
+    if (AllFenced(nodes_) && !verdict.best.empty()) return Recheck(verdict);
+  } else if (verdict.adoptable()) {
+    const log::RangeState& log = logs_.at(verdict.best);
+    const bool most_hold = HoldersAmong(verdict.basis).size() > log.range.replicas.size() / 2;
+    if (most_hold || backoff_ >= kSplitBackoff) {
+      if (IsBarredByHeir(lane_.directory, log)) return GiveUpAttempt(verdict);
+      return verdict.kind == Kind::kAllButLost ? SearchAllNodes(verdict) : Recheck(verdict);
+    }
+  } else if (std::ranges::any_of(verdict.restarted, says_it_votes)) {
+    // It has restarted and rejoined since it answered.
+    retry_.Within(kStragglerPatience * std::max(backoff_, lane_.loop.now() - began_));
+  }
+  if (unanswered_ == 0) GiveUpAttempt(verdict);
+}
+
+bool Takeover::AllFenced(const Names& nodes) const {
+  return std::ranges::all_of(nodes, [&](const auto& node) { return fenced_.contains(node); });
+}
+
+bool Takeover::AllAccountedFor(const Names& nodes) const {
+  return std::ranges::all_of(nodes, [&](const auto& node) {
+    return fenced_.contains(node) || evidence_.declared_lost.contains(node);
+  });
+}
+
+Takeover::Names Takeover::HoldersAmong(Names nodes) const {
+  std::erase_if(nodes, [&](const std::string& node) { return !logs_.contains(node); });
+  return nodes;
+}
+
+const log::RangeState* Takeover::BestLog() const {
+  const std::string best = quorum::BestOf(evidence_, nodes_);
+  return best.empty() ? nullptr : &logs_.at(best);
+}
+
+void Takeover::GiveUpAttempt(const quorum::Verdict& verdict) {
+  if (take_.accept_loss) {
+    return RetrySoon(AllFenced(nodes_) ? "no replica holds it" : obstacle_);
+  }
+  const log::RangeState* best = BestLog();
+  const bool all_heard = verdict.silent.empty();
+  // If no member has a log, a copy on some other node may be what keeps the range on offer.
+  const log::RangeState unseen{.range = take_.range};
+  const log::RangeState& log = best != nullptr ? *best : unseen;
+  const std::optional<Route> heir = HintedHeir(lane_.directory, log);
+  // An unsealed log may not know that its last split committed, and a node that is away may.
+  if (heir && (all_heard || log.sealed != 0)) BuryIfConfirmed(*heir, log);
+
+  const bool falls_short = best != nullptr && best->history.rank() < evidence_.committed;
+  const bool of_own_commit = falls_short && evidence_.committed == own_commit_;
+  // One replica may merely have lagged, so it is not marked until the rest have been heard.
+  sole_witness_ = of_own_commit && verdict.lost.size() < 2 &&
+                  verdict.silent.size() <= (best->range.replicas.size() - 1) / 2;
+  if ((falls_short && AllAccountedFor(of_own_commit ? take_.range.replicas : nodes_)) ||
+      (verdict.adoptable() && IsBarredByHeir(lane_.directory, log))) {
+    MarkStale(verdict);
+  } else if (verdict.adoptable()) {
+    return RetrySoon("most of its replicas have yet to apply the split that makes it");
+  } else if (!all_heard) {
+    return RetrySoon(obstacle_);
+  }
+  RetrySoon("most of its replicas may have lost writes; `weir recover --accept-loss` reopens it");
+}
+
+// They must remember it, or the next lane would serve what is left, and the status could not say
+// why the range is closed. A voter has most likely just lagged, so it is spared if the rest
+// suffice.
+void Takeover::MarkStale(const quorum::Verdict& verdict) {
+  stale_ = verdict.restarted;
+  if (stale_.size() + verdict.lost.size() >= 2) return;
+  stale_.insert(stale_.end(), verdict.voters.begin(), verdict.voters.end());
+}
+
+// Every final tombstone may have gone with its disk. But the route may have outlived the join, if
+// all disks were restored, so only the heir's owner can say that these copies are not needed.
+void Takeover::BuryIfConfirmed(const Route& heir, const log::RangeState& log) {
+  const std::string best = quorum::BestOf(evidence_, nodes_);
+  const Tombstone tombstone{.epoch = log.history.epoch(),
+                            .commit = best.empty() ? 0 : fenced_.at(best).applied,
+                            .history = log.history};
+  const Seat& owner = heir.owner;
+  if (heir_owner_ && heir_owner_->waiting() > 0 && heir_owner_->endpoint().address == owner.address)
+    return;
+  heir_owner_.emplace(lane_.loop, io::Endpoint{owner.address, io::Service::kOwner, owner.lane});
+  heir_owner_->Call(wire::Confirm{log.range.bounds.start},
+                    [this, log, tombstone](const rpc::Result<Route>& result) {
+                      if (result.ok() && IsHeir(result.reply.range, log)) Bury(tombstone);
+                    });
 }
 
 // The copy that led here may be left over on a node that no log names.
@@ -116,176 +229,62 @@ void Takeover::Bury(const Tombstone& tombstone) {
   std::exchange(done_, nullptr)(std::nullopt);
 }
 
-Epoch Takeover::SealOf(const Fenced* best) {
-  if (best == nullptr) return 0;
-  const std::optional<log::RangeState> state = log::RangeState::Parse(best->reply.state);
-  return state ? state->sealed : 0;
-}
-
-// A range never gives up its first key, so it is over if another has that key by a later join.
-bool Takeover::IsHeir(const Descriptor& other, const Fenced& best) const {
-  if (other.id == take_.range.id || !other.bounds.Contains(take_.range.bounds.start)) return false;
-  const log::History& history = best.reply.history;
-  // Epoch 0 is that of a range that an operator is founding anew.
-  if (history.epoch() == 0) return false;
-  // A sealed range may have been taken again, in epochs beyond that of its join.
-  const Epoch sealed = SealOf(&best);
-  return other.joined > (sealed != 0 ? sealed : history.epoch());
-}
-
-// Every final tombstone may have gone with its disk.
-bool Takeover::BuryIfJoinedAway(const Fenced* best) {
-  const std::optional<Route> heir = lane_.directory.Find(take_.range.bounds.start);
-  if (best == nullptr || !heir || !IsHeir(heir->range, *best)) return false;
-  const log::History& history = best->reply.history;
-  Bury({.epoch = history.epoch(), .commit = best->reply.applied, .history = history});
-  return true;
-}
-
-void Takeover::Decide() {
-  if (take_.accept_loss) {
-    if (AllFenced(nodes_) && BestOf(nodes_) != nullptr) return Recheck(nodes_);
-  } else {
-    for (const auto& [node, fenced] : fenced_) {
-      const Names& set = fenced.set;
-      const Names voters = VotersOf(set);
-      if (voters.size() > set.size() / 2 && Supports(voters, set)) return Recheck(voters);
-      // Also if the voters are a majority: only a restarted replica may have the newest set.
-      if (AllFenced(set) && !TooManySuspects(set) && Supports(set, set))
-        return SearchIfSuspect(set);
-    }
-  }
-  if (unanswered_ == 0) GiveUpAttempt();
-}
-
-Takeover::Names Takeover::VotersOf(Names nodes) const {
-  std::erase_if(nodes, [&](const std::string& node) {
-    return !fenced_.contains(node) || fenced_.at(node).reply.standing != Standing::kVoter;
-  });
-  return nodes;
-}
-
-bool Takeover::Supports(const Names& basis, const Names& set) const {
-  const Fenced* best = BestOf(basis);
-  return best != nullptr && best->set == set && best->reply.history.rank() >= committed_;
-}
-
-bool Takeover::AllFenced(const Names& nodes) const {
-  return std::ranges::all_of(nodes, [&](const auto& node) { return fenced_.contains(node); });
-}
-
-// One may have lost writes, also of four: the next set, of three, may have committed on two. Of a
-// new range, the others may never have had any: they missed the split, or have only copied the
-// range since. So that may be true of all, unless some copy shows that the range has been served.
-bool Takeover::TooManySuspects(const Names& set) const {
-  size_t suspect_count = 0;
-  bool complete = false;
-  bool served = false;
-  for (const std::string& node : set) {
-    const wire::Fence::Reply& reply = fenced_.at(node).reply;
-    suspect_count += IsSuspect(reply);
-    complete = complete || reply.complete;
-    const std::vector<log::History::Term>& terms = reply.history.terms;
-    served = served || (!terms.empty() && reply.applied > terms.front().start);
-  }
-  if (served && suspect_count == set.size()) return true;
-  return suspect_count > 1 && (complete || backoff_ < kSplitBackoff);
-}
-
-const Takeover::Fenced* Takeover::BestOf(const Names& nodes) const {
-  const Fenced* best = nullptr;
-  for (const std::string& node : nodes) {
-    const auto it = fenced_.find(node);
-    if (it == fenced_.end() || it->second.set.empty()) continue;
-    if (best == nullptr || it->second.reply.history.rank() > best->reply.history.rank()) {
-      best = &it->second;
-    }
-  }
-  return best;
-}
-
-// One replica may merely have lagged, so it is not marked until the rest have been heard.
-bool Takeover::LossIsUnrecorded() const {
-  size_t fenced_count = 0;
-  size_t suspect_count = 0;
-  for (const auto& [node, fenced] : fenced_) {
-    if (!Has(take_.range.replicas, node)) continue;
-    ++fenced_count;
-    suspect_count += IsSuspect(fenced.reply);
-  }
-  return fenced_count > take_.range.replicas.size() / 2 && suspect_count < 2;
-}
-
-void Takeover::GiveUpAttempt() {
-  const Fenced* best = BestOf(nodes_);
-  const bool falls_short = best != nullptr && best->reply.history.rank() < own_commit_ &&
-                           committed_ == own_commit_ && !take_.accept_loss;
-  sole_witness_ = falls_short && LossIsUnrecorded();
-  const bool all_heard = AllFenced(best == nullptr || take_.accept_loss ? nodes_ : best->set);
-  // An unsealed log may not know that its last split committed, and a node that is away may.
-  if ((all_heard || SealOf(best) != 0) && BuryIfJoinedAway(best)) return;
-  if (!all_heard) return RetrySoon(obstacle_);
-  if (take_.accept_loss) {
-    take_.found = true;
-    return RetrySoon("no replica holds it");
-  }
-  // The replicas must remember this, or the next lane to try would serve what is left.
-  lost_writes_ = falls_short && AllFenced(take_.range.replicas);
-  RetrySoon("most of its replicas may have lost writes; `weir recover --accept-loss` reopens it");
-}
-
 // What it finds only bars the log: a copy on a node that was given up must not bury a live range.
-void Takeover::SearchIfSuspect(const Names& basis) {
-  const auto suspect = [&](const std::string& node) { return IsSuspect(fenced_.at(node).reply); };
-  if (std::ranges::none_of(basis, suspect)) return Recheck(basis);
-  const Fenced* best = BestOf(basis);
-  if (BuryIfJoinedAway(best)) return;
+void Takeover::SearchAllNodes(const quorum::Verdict& verdict) {
   phase_.Renew();
   retry_.Cancel();
   heir_on_.clear();
-  const auto visit = [this, best](const std::string& node, const wire::ReplicaSummary& copy) {
-    const auto [epoch, end] = best->reply.history.rank();
-    if (IsHeir(copy.route.range, *best)) heir_on_ = node;
-    if (copy.route.range.id == take_.range.id && copy.route.epoch >= epoch && copy.applied > end) {
-      committed_ = std::max(committed_, {epoch, copy.applied});
-      if (!Has(nodes_, node)) nodes_.push_back(node);
-    }
+  const log::RangeState& log = logs_.at(verdict.best);
+  const auto visit = [this, &log](const std::string& node, const wire::ReplicaSummary& copy) {
+    if (IsHeir(copy.route.range, log)) heir_on_ = node;
+    const log::Rank applied{copy.applied_epoch, copy.applied};
+    if (copy.route.range.id != take_.range.id || applied <= log.history.rank()) return;
+    evidence_.committed = std::max(evidence_.committed, applied);
+    if (!Has(nodes_, node)) nodes_.push_back(node);
   };
-  search_.emplace(lane_, basis, visit, [this, basis](const std::set<std::string>& missing) {
+  const auto done = [this, verdict, &log](const std::set<std::string>& missing) {
     if (!missing.empty()) {
       return RetrySoon(fmt::format("a replica has lost data, and no answer comes from {}",
                                    fmt::join(missing, ", ")));
     }
-    if (!heir_on_.empty()) return RetrySoon(heir_on_ + " holds the range that it was joined to");
-    if (!Supports(basis, basis)) return RetrySoon("another node holds a later log");
-    Recheck(basis);
-  });
+    if (!heir_on_.empty() && log.sealed == 0) {
+      return RetrySoon(heir_on_ + " holds the range that it was joined to");
+    }
+    if (log.history.rank() < evidence_.committed) return RetrySoon("another node has a later log");
+    Recheck(verdict);
+  };
+  search_.emplace(lane_, verdict.basis, visit, done);
 }
 
-void Takeover::Recheck(const Names& basis) {
+void Takeover::Recheck(const quorum::Verdict& verdict) {
   phase_.Renew();
   retry_.After(std::max({kRecheckPatienceMin, kStragglerPatience * backoff_,
                          kRecheckPatience * (lane_.loop.now() - began_)}));
-  unanswered_ = basis.size();
-  for (const std::string& node : basis) {
-    const auto on_checked = [this, basis](const auto& result) {
+  unanswered_ = verdict.basis.size();
+  for (const std::string& node : verdict.basis) {
+    const auto on_checked = [this, verdict](const auto& result) {
       met_rival_ = met_rival_ || result.code == rpc::Code::kRevoked;
       if (!result.ok()) return RetrySoon("a replica was fenced again or restarted");
-      if (--unanswered_ == 0) Adopt(basis);
+      if (--unanswered_ == 0) Adopt(verdict);
     };
-    lane_.PeerNamed(node).calls().Call(wire::Advance{fenced_.at(node).reply.ticket},
+    lane_.PeerNamed(node).calls().Call(wire::Advance{fenced_.at(node).ticket},
                                        phase_.Guard(on_checked));
   }
 }
 
-void Takeover::Adopt(const Names& basis) {
+void Takeover::Adopt(const quorum::Verdict& verdict) {
   retry_.Cancel();
-  if (BuryIfJoinedAway(BestOf(basis))) return;
-  const wire::Fence::Reply& best = BestOf(basis)->reply;
-  std::optional<log::RangeState> state = log::RangeState::Parse(best.state);
-  if (!state) return RetrySoon("a replica's state has an unknown format");
-  Adoption adoption{epoch_, std::move(*state), best.applied};
-  for (const std::string& node : basis) adoption.fenced[node] = std::move(fenced_.at(node).reply);
+  Adoption adoption{.epoch = epoch_,
+                    .state = std::move(logs_.at(verdict.best)),
+                    .commit = fenced_.at(verdict.best).applied,
+                    .voters = verdict.voters};
+  // If the holders suffice, the others can wait for the split that makes the range.
+  const Names holders = HoldersAmong(verdict.basis);
+  const bool suffice =
+      !take_.accept_loss && holders.size() > adoption.state.range.replicas.size() / 2;
+  for (const std::string& node : suffice ? holders : verdict.basis) {
+    adoption.fenced[node] = std::move(fenced_.at(node));
+  }
   if (take_.accept_loss) adoption.decree = take_.range;
   std::exchange(done_, nullptr)(std::move(adoption));
 }

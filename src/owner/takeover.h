@@ -8,6 +8,7 @@
 #include "owner/floor.h"
 #include "owner/lane.h"
 #include "owner/search.h"
+#include "quorum/verdict.h"
 #include "wire/owner_calls.h"
 #include "wire/replica_calls.h"
 
@@ -18,8 +19,9 @@ struct Adoption {
   Epoch epoch = 0;
   log::RangeState state;
   Position commit = 0;  // Known to be committed.
-  // The replies to the fence on which the take-over rests, by node.
+  // The replies to the fence from the replicas that count at once, and which of those vote.
   std::map<std::string, wire::Fence::Reply> fenced;
+  quorum::Names voters;
   // An operator's word on the range's replicas and its last key, which overrules the log's.
   std::optional<Descriptor> decree;
   std::optional<log::Join> join;  // To follow the start record.
@@ -27,17 +29,12 @@ struct Adoption {
 };
 
 // Wins a range. It fences the replicas that it was told of, and any more that their logs name,
-// until it has a basis: a majority of voters of one replica set, or else all of that set, whose
-// best log ends with that very set. It then checks that each of their tickets still works, and
-// adopts that log. It tries until it is destroyed, or until it yields to a rival.
+// until quorum::Decide() finds a log to adopt. It tries until it is destroyed, or until it yields
+// to a rival.
 //
-// A committed record is on a majority of its set, which shares a member with the basis, and no
-// earlier owner can commit another once the basis is fenced. The second round trip shows that no
-// member has restarted, and so perhaps forgotten its fence, before the last one had answered.
-// model/range.pml checks these rules.
-//
-// Nothing restores a tombstone that was lost with its disk. So a basis with a suspect in it may be
-// what is left of a range that has moved or was joined away, and all nodes are searched first.
+// A second round trip then shows that no member of the basis has restarted, and so perhaps
+// forgotten its fence, before the last one had answered. If one member is lost, all memory nodes
+// are first searched for a later home of the keys.
 class Takeover {
  public:
   // Gets nothing if the take-over yielded, or the range is no more. It may destroy this object.
@@ -50,40 +47,29 @@ class Takeover {
   const std::string& obstacle() const { return obstacle_; }
   // Of the latest attempt.
   Epoch epoch() const { return epoch_; }
-  // As in the best log that a failed attempt has met; empty if none has.
-  const std::vector<std::string>& replicas() const { return replicas_; }
   // Whether most replicas lack what this lane saw commit, and another lane could not tell.
   bool sole_witness() const { return sole_witness_; }
 
  private:
-  using Names = std::vector<std::string>;
-
-  struct Fenced {
-    wire::Fence::Reply reply;
-    Names set;  // At the end of its log; empty if it has none.
-  };
+  using Names = quorum::Names;
 
   void Attempt();
   void Ask(const Names& nodes);
   void OnFenced(const std::string& node, const rpc::Result<wire::Fence::Reply>& result);
   void Hear(const std::string& node, const wire::Fence::Reply& reply);
-  void Bury(const log::Tombstone& tombstone);
-  static Epoch SealOf(const Fenced* best);  // 0 if its log is not sealed.
-  bool IsHeir(const Descriptor& other, const Fenced& best) const;
-  bool BuryIfJoinedAway(const Fenced* best);
   void Decide();
-  Names VotersOf(Names nodes) const;
-  // Whether the best of their logs ends with that set, and has all that is known to have committed.
-  bool Supports(const Names& basis, const Names& set) const;
   bool AllFenced(const Names& nodes) const;
-  bool TooManySuspects(const Names& set) const;
-  // Null if none of them holds a log.
-  const Fenced* BestOf(const Names& nodes) const;
-  bool LossIsUnrecorded() const;
-  void GiveUpAttempt();
-  void SearchIfSuspect(const Names& basis);
-  void Recheck(const Names& basis);
-  void Adopt(const Names& basis);
+  bool AllAccountedFor(const Names& nodes) const;
+  Names HoldersAmong(Names nodes) const;
+  // The end of the best log among all replies; null if none has a log.
+  const log::RangeState* BestLog() const;
+  void GiveUpAttempt(const quorum::Verdict& verdict);
+  void MarkStale(const quorum::Verdict& verdict);
+  void BuryIfConfirmed(const Route& heir, const log::RangeState& log);
+  void Bury(const log::Tombstone& tombstone);
+  void SearchAllNodes(const quorum::Verdict& verdict);
+  void Recheck(const quorum::Verdict& verdict);
+  void Adopt(const quorum::Verdict& verdict);
   void RetrySoon(std::string obstacle);
 
   Lane& lane_;
@@ -91,13 +77,16 @@ class Takeover {
   const log::Rank own_commit_;
   Done done_;
 
-  Names nodes_;          // All that were ever named.
-  log::Rank committed_;  // No log below this may be adopted.
-  bool lost_writes_ = false;
+  Names nodes_;  // All that were ever named.
+  Names stale_;  // The next attempt tells these that they have lost writes.
   bool sole_witness_ = false;
+  std::optional<rpc::Caller> heir_owner_;
 
   Epoch epoch_ = 0;
-  std::map<std::string, Fenced> fenced_;
+  quorum::Evidence evidence_;
+  std::map<std::string, wire::Fence::Reply> fenced_;
+  std::map<std::string, log::RangeState> logs_;
+  std::optional<log::Tombstone> joined_;  // The latest final one.
   Instant began_;
   size_t unanswered_ = 0;
   bool met_rival_ = false;
@@ -106,7 +95,6 @@ class Takeover {
   Lifetime phase_;
 
   std::string obstacle_ = "its replicas do not answer";
-  Names replicas_;
   Duration backoff_ = 1ms;
   io::Timer retry_;
 };

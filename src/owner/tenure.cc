@@ -163,8 +163,10 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Pin& request) {
         request.at.position < log_.floor().highest()) {
       return lane_.server.Fail(to, Code::kExpired, "that position can no longer be pinned");
     }
+    // This lane may just have been deposed.
+    if (!log_.responsive()) return lane_.server.Fail(to, Code::kRetry, "the range has no quorum");
     if (!log_.quorum_keeps_up()) {
-      return lane_.server.Fail(to, Code::kBusy, "the range's replicas are full or away");
+      return lane_.server.Fail(to, Code::kBusy, "the range's replicas are full");
     }
     if (!pins_.Add(request)) {
       return lane_.server.Fail(to, Code::kBusy, "a range has too many open snapshots");
@@ -206,6 +208,7 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Evict& request) {
 }
 
 void Tenure::OnProgress() {
+  holds_.OnProgress();
   writes_.OnProgress();
   regrouper_.Step();
 }

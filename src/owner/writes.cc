@@ -8,8 +8,7 @@ namespace {
 
 using rpc::Code;
 
-// For a range. Once its lane has twice as much waiting, a range gets only the lower bound.
-constexpr size_t kWaitingBytesMax = 32 * kMiB;
+// A range may use half of its lane's share. Once that is all in use, it gets only this.
 constexpr size_t kWaitingBytesMin = 64 * kKiB;
 constexpr size_t kBatchKeyCountWanted = 64;
 // Only a transaction that has a batch to itself can read more.
@@ -18,6 +17,8 @@ constexpr size_t kBatchValueBytesMax = 2 * kBatchKeyCountWanted * kValueSizeMax;
 // Writes that return values stop sooner, so that their answers cannot shut the others out.
 constexpr size_t kRetryBytesMax = 24 * kMiB;
 constexpr size_t kRetryBytesMaxForValues = 12 * kMiB;
+// A result that is no larger holds no values to speak of, and needs no room of its own.
+constexpr size_t kPlainResultSize = 64;
 constexpr Duration kHorizonPeriod = 10s;
 
 Counter logged("weir_owner_writes_total", "Writes appended to a log");
@@ -63,10 +64,18 @@ Writes::Writes(Lane& lane, Replicator& log, Reads<wire::Lookup>& lookups)
       uncommitted_(
           lane.loop, Replicator::kPatience,
           [this](Acknowledgment& write) { lane_.server.Fail(write.to, Code::kUncertain); }),
-      horizon_raised_(lane.loop.now()) {}
+      horizon_raised_(lane.loop.now()),
+      horizon_timer_(lane.loop, [this] {
+        if (log_.serving() && log_.quorum_keeps_up() && log_.state().sealed == 0)
+          RaiseHorizonIfDue();
+        CountResults();
+      }) {
+  CountResults();
+}
 
 void Writes::Submit(Asker to, const wire::Write& request, std::span<const Operation> operations) {
   if (AnswerIfLogged(to, request)) return;
+  if (request.withdrawn) return LogRefusal(Waiting(to, request, operations));
   const Admission::Applicant applicant = ApplicantFor(request, operations);
   if (admission_.Passes(applicant)) return Admit(to, request, operations);
   if (!HasRoomToWait(to, request)) return;
@@ -103,11 +112,13 @@ void Writes::OnProgress() {
     newest = write.since;
   });
   if (newest) admission_.OnCommit(lane_.loop.now() - *newest);
+  CountResults();
   admission_.OnProgress();
 }
 
 void Writes::Abort() {
   lifetime_.Renew();
+  horizon_timer_.Cancel();
   uncommitted_.GiveUpAll();
   admission_.Abort();
   new_groups_.clear();
@@ -118,8 +129,8 @@ void Writes::Abort() {
 }
 
 bool Writes::HasRoomToWait(Asker to, const wire::Write& request) {
-  const bool crowded = lane_.waiting_bytes >= 2 * kWaitingBytesMax;
-  if (waiting_bytes_ >= (crowded ? kWaitingBytesMin : kWaitingBytesMax)) {
+  const size_t share = lane_.options.shares.waiting_writes;
+  if (waiting_bytes_ >= (lane_.waiting_bytes >= share ? kWaitingBytesMin : share / 2)) {
     Refuse(to, Refusal::kQueue);
     return false;
   }
@@ -161,11 +172,18 @@ bool Writes::RefuseIfOutOfPlace(Asker to, const wire::Write& request,
   return true;
 }
 
+// Nothing that waits may come between this and Log().
+bool Writes::RefuseIfFenced(Asker to, const wire::Write& request) {
+  if (lane_.sessions.IsLive(request)) return false;
+  lane_.sessions.Refuse(to);
+  return true;
+}
+
 void Writes::Admit(Asker to, const wire::Write& request, std::span<const Operation> operations) {
   const std::string_view key = operations.front().key;
   auto group = groups_.empty() ? groups_.end() : groups_.find(Hash(GroupOf(key)));
   if (group == groups_.end() && std::ranges::all_of(operations, wire::IsBlind)) {
-    if (RefuseIfOutOfPlace(to, request, operations)) return;
+    if (RefuseIfOutOfPlace(to, request, operations) || RefuseIfFenced(to, request)) return;
     return Log(to, request, MutationsOf(operations), "");
   }
   if (!HasRoomToWait(to, request)) return;
@@ -178,11 +196,14 @@ void Writes::Admit(Asker to, const wire::Write& request, std::span<const Operati
   group->second.queue.Push(Waiting(to, request, operations));
 }
 
-// A write in doubt would be retried until it ended as unknown. Its refusal is as small as an
-// erasure, and is logged like one.
 void Writes::TurnAway(const Waiting& write, Code code, Refusal why) {
   if (code != Code::kBusy) return lane_.server.Fail(write.to, code, WordsOf(why));
-  if (!write.request.in_doubt) return Refuse(write.to, why);
+  write.request.in_doubt ? LogRefusal(write) : Refuse(write.to, why);
+}
+
+// A write in doubt would be retried until it ended as unknown. Its refusal is as small as an
+// erasure, and is logged like one.
+void Writes::LogRefusal(const Waiting& write) {
   if (!HasRoomToWait(write.to, write.request)) return;
   const Need need{Replicator::SizeOf({}, wire::kRefusedOutcomes), wire::Priority::kErase};
   admission_.Wait(
@@ -241,6 +262,20 @@ void Writes::RaiseHorizonIfDue() {
               log::Horizon{by_clock > previous ? by_clock : previous + elapsed.count()});
 }
 
+void Writes::CountResults() {
+  const size_t bytes = log_.retries().bytes();
+  results_memory_ = {lane_.results_memory, bytes};
+  if (bytes > Quota::kSmallSize && !horizon_timer_.armed()) horizon_timer_.After(kHorizonPeriod);
+}
+
+// The results that the write lets the range forget make room for its own.
+bool Writes::HasRoomForResult(const wire::Write& request, size_t size) const {
+  if (size <= kPlainResultSize || lane_.results_memory.HasRoom(size)) return true;
+  const log::RetryTable& retries = log_.retries();
+  return retries.BytesWithFloor(request.client, request.number - request.floor_distance) + size <=
+         retries.bytes();
+}
+
 // A long queue is not worth looking through.
 bool Writes::MayReadAtOnce(const Group& group) {
   return group.queue.size() <= kBatchKeyCountWanted &&
@@ -292,13 +327,18 @@ void Writes::ReadValues(Groups::iterator group) {
 void Writes::OnRead(Groups::iterator group, std::optional<std::string>& value,
                     const Reads<wire::Lookup>::Result& result) {
   Group& batch = group->second;
-  batch.value_bytes += result.reply.value.value_or("").size();
-  if (batch.value_bytes > kBatchValueBytesMax) {
-    batch.failure = Code::kTooLarge;
-  } else if (result.ok()) {
-    value = result.reply.value;
-  } else {
+  const size_t size = result.reply.value.value_or("").size();
+  if (batch.failure != Code::kOk) {
+    // Its values are of no more use.
+  } else if (!result.ok()) {
     batch.failure = result.code;
+  } else if (batch.value_memory.size() + size > kBatchValueBytesMax) {
+    batch.failure = Code::kTooLarge;
+  } else if (size > 0 && !lane_.reads_memory.HasRoom(size)) {
+    batch.failure = Code::kBusy;
+  } else {
+    value = result.reply.value;
+    batch.value_memory = {lane_.reads_memory, batch.value_memory.size() + size};
   }
   if (--batch.reads_pending == 0) FinishBatch(group);
 }
@@ -313,7 +353,8 @@ void Writes::FinishBatch(Groups::iterator group) {
                           "a transaction may read 128 MiB of values at most");
       } else if (batch.failure != Code::kOk) {
         TurnAway(write, batch.failure, batch.why);
-      } else if (!RefuseIfOutOfPlace(write.to, write.request, write.operations) && !Decide(group)) {
+      } else if (!RefuseIfOutOfPlace(write.to, write.request, write.operations) &&
+                 !RefuseIfFenced(write.to, write.request) && !Decide(group)) {
         return;
       }
     }
@@ -323,7 +364,7 @@ void Writes::FinishBatch(Groups::iterator group) {
   for (; batch.batch_size > 0; --batch.batch_size) batch.queue.Pop();
   batch.decided_count = 0;
   batch.values = {};
-  batch.value_bytes = 0;
+  batch.value_memory = {};
   batch.failure = Code::kOk;
   batch.why = Refusal::kUnread;
   BeginBatch(group);
@@ -335,6 +376,10 @@ bool Writes::Decide(Groups::iterator group) {
   const std::optional<Effect> effect = Evaluate(write.operations, values);
   if (!effect) {
     lane_.server.Fail(write.to, Code::kTooLarge, "a transaction's answer is limited to 8 MiB");
+    return true;
+  }
+  if (!HasRoomForResult(write.request, effect->outcomes.size())) {
+    TurnAway(write, Code::kBusy, Refusal::kRetries);
     return true;
   }
   const size_t size = Replicator::SizeOf(effect->mutations, effect->outcomes.view());
@@ -350,6 +395,7 @@ bool Writes::Decide(Groups::iterator group) {
     return false;
   }
   Log(write.to, write.request, effect->mutations, effect->outcomes.view());
+  CountResults();
   for (const log::Mutation& mutation : effect->mutations) {
     if (Values::Entry* known = values.Find(mutation.key)) known->value = mutation.value;
   }

@@ -58,7 +58,7 @@ class Writes {
     size_t batch_size = 0;
     size_t decided_count = 0;
     Values values;  // Empty where only presence matters.
-    size_t value_bytes = 0;
+    Quota::Charge value_memory;
     size_t reads_pending = 0;
     rpc::Code failure = rpc::Code::kOk;
     Refusal why = Refusal::kUnread;
@@ -69,17 +69,21 @@ class Writes {
   bool AnswerIfLogged(Asker to, const wire::Write& request);
   bool RefuseIfOutOfPlace(Asker to, const wire::Write& request,
                           std::span<const Operation> operations);
+  bool RefuseIfFenced(Asker to, const wire::Write& request);
   Admission::Applicant ApplicantFor(const wire::Write& request,
                                     std::span<const Operation> operations);
   std::span<const log::Mutation> MutationsOf(std::span<const Operation> operations);
   void Admit(Asker to, const wire::Write& request, std::span<const Operation> operations);
   void TurnAway(const Waiting& write, rpc::Code code, Refusal why);
+  void LogRefusal(const Waiting& write);
   void Log(Asker to, const wire::Write& request, std::span<const log::Mutation> mutations,
            std::string_view outcomes);
   void Acknowledge(Asker to, std::string_view outcomes);
   void Answer(Asker to, std::string_view outcomes);
   void Refuse(Asker to, Refusal why);
   void RaiseHorizonIfDue();
+  void CountResults();
+  bool HasRoomForResult(const wire::Write& request, size_t size) const;
   bool HasRoomToWait(Asker to, const wire::Write& request);
   void EndWait(const wire::Write& request);
 
@@ -104,6 +108,8 @@ class Writes {
   size_t waiting_bytes_ = 0;                  // In `admission_` and `groups_`.
   std::vector<log::Mutation> mutations_;
   Instant horizon_raised_;
+  Quota::Charge results_memory_;
+  io::Timer horizon_timer_;  // For large results that no later write makes the range forget.
   Lifetime lifetime_;
 };
 

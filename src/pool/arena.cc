@@ -44,6 +44,14 @@ class BudgetedArena final : public Arena {
     return {loan, &loan->bytes};
   }
 
+  void CountHeap(Use use, int64_t change) override {
+    AccountOf(use).heap_bytes += change;
+    if (warm_) warm_->Cede(change);
+  }
+  size_t heap_bytes(Use use) const override {
+    return accounts_[static_cast<size_t>(use)].heap_bytes;
+  }
+
   size_t used(Use use) const override {
     const Account& account = accounts_[static_cast<size_t>(use)];
     return account.used + account.overdraft;
@@ -55,6 +63,7 @@ class BudgetedArena final : public Arena {
     size_t budget = 0;
     size_t overdraft_max = 0;
     std::atomic<size_t> used = 0;
+    std::atomic<size_t> heap_bytes = 0;
     // Apart from the rest, so that it does not take what was left as a reserve.
     std::atomic<size_t> overdraft = 0;
 

@@ -11,7 +11,7 @@ namespace weir::pool {
 // reader that holds one can never see it reused.
 using Block = std::shared_ptr<const std::span<char>>;
 
-// A memory node's one memory budget. Thread-safe. It must outlive its blocks.
+// The accounts of a memory node's pool. Thread-safe. It must outlive its blocks.
 class Arena {
  public:
   enum class Use : uint8_t { kLog, kFiles };
@@ -38,6 +38,12 @@ class Arena {
   // The same, with another limit in place of the budget: to leave a reserve, or to draw on one.
   virtual Block AllocateUpTo(size_t limit, size_t size, Use use) = 0;
 
+  // Heap memory, such as an index, that stands in for part of that use's budget. The caller leaves
+  // room for it. The arena keeps that much less free memory resident.
+  virtual void CountHeap(Use use, int64_t change) = 0;
+  virtual size_t heap_bytes(Use use) const = 0;
+
+  // In blocks.
   virtual size_t used(Use use) const = 0;
   virtual size_t budget(Use use) const = 0;
 };

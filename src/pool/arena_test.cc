@@ -119,6 +119,25 @@ TEST(PrefaultedArena, FragmentsCostNeitherBudgetNorResidentMemory) {
   for (const Block& block : held) ASSERT_EQ(block->front() + block->back(), 2);
 }
 
+TEST(PrefaultedArena, FreeMemoryGivesWayToTheHeap) {
+  constexpr size_t kBudget = 64 * kMiB;
+  const auto arena = Arena::Create({.budget = kBudget, .log_budget = kBudget, .prefault = true});
+  std::vector<Block> held;
+  std::vector<std::span<char>> ever_used;
+  while (const Block block = arena->Allocate(kMiB, kLog)) {
+    std::ranges::fill(*block, 1);
+    ever_used.push_back(*block);
+    held.push_back(block);
+  }
+  held.clear();
+  arena->CountHeap(kLog, 40 * kMiB);
+  EXPECT_TRUE(Eventually([&] {
+    size_t resident = 0;
+    for (const std::span<char> bytes : ever_used) resident += ResidentBytes(bytes);
+    return resident <= 32 * kMiB;
+  }));
+}
+
 TEST(PrefaultedArena, PoisonsFreedBlocks) {
   const auto arena = Arena::Create({.prefault = true, .poison = true});
   Block block = arena->Allocate(4096, kFiles);

@@ -64,6 +64,12 @@ void WarmMemory::Give(std::span<char> block) {
   warm_.Put(block);
 }
 
+void WarmMemory::Cede(int64_t change) {
+  const Lock lock(mutex_);
+  taken_ += change;
+  if (OverBudget()) work_.notify_one();
+}
+
 void WarmMemory::Tend() {
   pthread_setname_np(pthread_self(), "prefault");
   Lock lock(mutex_);

@@ -28,6 +28,8 @@ class WarmMemory {
   // if the kernel refuses more address space.
   std::span<char> Take(size_t size);
   void Give(std::span<char> block);
+  // Leaves that much more of the budget to others, or less.
+  void Cede(int64_t change);
 
  private:
   using Lock = std::unique_lock<std::mutex>;
@@ -49,7 +51,7 @@ class WarmMemory {
   FreeList warm_;
   FreeList cold_;
   std::vector<Mapping> mappings_;
-  size_t taken_ = 0;
+  size_t taken_ = 0;   // With what was ceded.
   size_t demand_ = 0;  // Bytes taken lately; it fades with time.
   Instant demand_faded_at_ = Now();
   size_t reserve_goal_;

@@ -1,6 +1,7 @@
 #include "replica/call_server.h"
 
 #include "base/counter.h"
+#include "io/file_error.h"
 #include "replica/inventory.h"
 
 namespace weir::replica {
@@ -14,7 +15,9 @@ constexpr size_t kPageSize = kMiB;
 // A page that is read on the loop holds up the lookups behind it.
 constexpr size_t kQuickPageSize = 128 * kKiB;
 constexpr size_t kFetchSize = 256 * kKiB;
-constexpr size_t kDiskReadCountMax = 8192;
+// Of what peers fetch: about 1 MiB, from whole blocks. Rows come from all runs at once.
+constexpr store::ReadCost kPieceCost{kMiB, 4 * kMiB};
+constexpr store::ReadCost kSalvageCost{kMiB, 16 * kMiB};
 // Above the round trip that it takes to ask another replica.
 constexpr Duration kDiskDelayTolerated = 4ms;
 constexpr std::string_view kDiskIsBusy = "too many reads wait for the disk";
@@ -24,6 +27,12 @@ Counter declined_lookups("weir_replica_declined_lookups_total",
                          "Cold lookups left to another replica, as this one's disk was behind");
 Counter threaded_lookups("weir_replica_threaded_lookups_total",
                          "Cold lookups that needed a thread");
+
+Line LineOf(bool for_write) { return for_write ? Line::kForWriters : Line::kForReaders; }
+
+wire::Lookup::Reply LookupReply(Value value, bool presence_only) {
+  return {value && presence_only ? "" : value};
+}
 
 template <class Request>
 const wire::Ticket& TicketOf(const Request& request) {
@@ -50,8 +59,8 @@ void CallServer::OfferWithTicket() {
   (server_.Handle<Requests>(handle), ...);
 }
 
-template <class Request>
-void CallServer::CheckTicket(ReplyTo to, const Request& request, Replica* replica) {
+template <class Request, class... Rest>
+void CallServer::CheckTicket(ReplyTo to, const Request& request, Replica* replica, Rest... rest) {
   if (replica == nullptr) return server_.Fail(to, Code::kRevoked, "the range is unknown");
   const std::lock_guard lock(*replica);
   if (!replica->Honours(TicketOf(request))) {
@@ -63,12 +72,13 @@ void CallServer::CheckTicket(ReplyTo to, const Request& request, Replica* replic
   if (!kSuitsEmpty && replica->contents() == nullptr) {
     return server_.Fail(to, Code::kRetry, "the replica is empty");
   }
-  Handle(to, request, *replica);
+  Handle(to, request, *replica, std::move(rest)...);
 }
 
 CallServer::CallServer(Node& node, io::Loop& loop)
     : node_(node),
       loop_(loop),
+      gate_(loop, server_, node.options.read_memory_size),
       context_(node, loop),
       indexer_(loop),
       reads_(loop),
@@ -137,7 +147,7 @@ void CallServer::Handle(ReplyTo to, const wire::FetchRows& request) {
     return server_.Fail(to, Code::kRetry, "its files are at another position");
   }
   ReadFromDisk(
-      to,
+      {to, kSalvageCost},
       [files = replica->contents()->tree().Files(), request] {
         return store::ReadSalvage(*files, request.interval, request.position);
       },
@@ -238,30 +248,72 @@ std::optional<Position> CallServer::PrepareRead(ReplyTo to, const wire::ReadPoin
 }
 
 template <class Read, class MakeReply>
-void CallServer::ReadFromDisk(ReplyTo to, Read read, MakeReply reply) {
-  if (context_.offloader.size() >= kDiskReadCountMax) {
-    return server_.Fail(to, Code::kBusy, kDiskIsBusy);
-  }
-  context_.offloader.Run(
-      node_.environment.readers, std::move(read), [this, to, reply](auto result) {
-        if (!result.ok())
-          return server_.Fail(to, Code::kDamaged, std::string(result.status().message()));
-        server_.Reply(to, reply(*result));
-      });
+void CallServer::ReadFromDisk(const ReadGate::Read& at_gate, Read read, MakeReply reply) {
+  auto begin = [this, to = at_gate.to, read = std::move(read), reply](ReadGate::Pass pass) mutable {
+    Offload(to, std::move(read),
+            [reply, pass = std::move(pass)](const auto& result) { return reply(result); });
+  };
+  ReadGate::Pass pass = gate_.TryPass(at_gate);
+  pass ? begin(std::move(pass)) : gate_.Wait(at_gate, std::move(begin));
 }
 
-template <class MakeReply>
-void CallServer::Pursue(ReplyTo to, Line line, std::unique_ptr<store::ColdLookup> cold,
-                        MakeReply reply) {
-  const store::ColdLookup::Step step = cold->Advance();
-  if (step.done) return server_.Reply(to, reply(step.value));
-  if (reads_.length(line) >= kDiskReadCountMax) return server_.Fail(to, Code::kBusy, kDiskIsBusy);
-  auto next = [this, to, line, cold = std::move(cold), reply](bool filled) mutable {
-    if (filled) return Pursue(to, line, std::move(cold), reply);
+template <class Read, class MakeReply>
+void CallServer::Offload(ReplyTo to, Read read, MakeReply reply) {
+  context_.offloader.Run(node_.environment.readers, std::move(read),
+                         [this, to, reply = std::move(reply)](auto result) {
+                           if (!result.ok()) {
+                             const Code code =
+                                 io::IsShortage(result.status()) ? Code::kBusy : Code::kDamaged;
+                             return server_.Fail(to, code, std::string(result.status().message()));
+                           }
+                           gate_.Reply(to, reply(*result));
+                         });
+}
+
+void CallServer::Pursue(ColdRead read) {
+  const store::ColdLookup::Step step = read.lookup->Advance();
+  if (step.done) return gate_.Reply(read.to, LookupReply(step.value, read.presence_only));
+  if (step.block_size <= Quota::kSmallSize) {
+    Quota::Charge charge = gate_.ChargeSmall(read.key_size, read.for_write);
+    if (charge.size() == 0) return server_.Fail(read.to, Code::kBusy, kDiskIsBusy);
+    return ReadBlock(std::move(read), step.read, std::move(charge));
+  }
+  // Even if only its presence matters, the whole block must pass its checksum.
+  const ReadGate::Read at_gate{
+      read.to, {step.block_size, 2 * step.block_size}, read.key_size, read.for_write};
+  if (ReadGate::Pass pass = gate_.TryPass(at_gate)) {
+    return ReadBlock(std::move(read), step.read, std::move(pass));
+  }
+  if (read.declinable && gate_.delay(at_gate) > kDiskDelayTolerated) return Decline(read.to);
+  // So many are enough to keep the disk busy, so they give way to the journal.
+  gate_.Wait(at_gate,
+             [this, read = std::move(read), request = step.read](ReadGate::Pass pass) mutable {
+               context_.gate.Pass(DiskGate::kRead, [this, read = std::move(read), request,
+                                                    pass = std::move(pass)]() mutable {
+                 ReadBlock(std::move(read), request, std::move(pass));
+               });
+             });
+}
+
+template <class Memory>
+void CallServer::ReadBlock(ColdRead read, const std::optional<io::ReadRequest>& request,
+                           Memory memory) {
+  const Line line = LineOf(read.for_write);
+  auto next = [this, read = std::move(read), memory = std::move(memory)](bool filled) mutable {
+    if (filled) return Pursue(std::move(read));
     threaded_lookups.Add();
-    ReadFromDisk(to, [cold = std::move(cold)] { return cold->Run(); }, reply);
+    Offload(
+        read.to, [lookup = std::move(read.lookup)] { return lookup->Run(); },
+        [presence_only = read.presence_only, memory = std::move(memory)](Value value) {
+          return LookupReply(value, presence_only);
+        });
   };
-  step.read ? reads_.Add(line, *step.read, std::move(next)) : next(false);
+  request ? reads_.Add(line, *request, std::move(next)) : next(false);
+}
+
+void CallServer::Decline(ReplyTo to) {
+  declined_lookups.Add();
+  server_.Fail(to, Code::kBusy);
 }
 
 void CallServer::Handle(ReplyTo to, const wire::Lookup& request) {
@@ -269,7 +321,8 @@ void CallServer::Handle(ReplyTo to, const wire::Lookup& request) {
   lookups_.Add(to, request, Find(request.point.ticket.range));
 }
 
-void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replica) {
+void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replica,
+                        ReadGate::Pass pass) {
   Contents& contents = *replica.contents();
   const Bounds& bounds = contents.state().range.bounds;
   wire::ReadPoint point = request.point;
@@ -281,19 +334,26 @@ void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replic
   const std::optional<Position> at = PrepareRead(to, point, replica);
   if (!at) return;
   if (!bounds.Contains(request.key)) return server_.Fail(to, Code::kElsewhere);
-  lookups.Add();
-  const auto reply = [presence_only =
-                          request.presence_only](std::optional<std::string_view> value) {
-    return wire::Lookup::Reply{value && presence_only ? "" : value};
-  };
+  if (!pass) lookups.Add();
   store::Lookup found = contents.tree().Get(request.key, *at);
-  if (found.cold == nullptr) return server_.Reply(to, reply(found.value));
-  const Line line = request.for_write ? Line::kForWriters : Line::kForReaders;
-  if (request.declinable && reads_.delay(line) > kDiskDelayTolerated) {
-    declined_lookups.Add();
-    return server_.Fail(to, Code::kBusy);
+  if (found.cold != nullptr) {
+    if (request.declinable && reads_.delay(LineOf(request.for_write)) > kDiskDelayTolerated) {
+      return Decline(to);
+    }
+    return Pursue({to, std::move(found.cold), static_cast<uint32_t>(request.key.size()),
+                   request.presence_only, request.for_write, request.declinable});
   }
-  Pursue(to, line, std::move(found.cold), reply);
+  const wire::Lookup::Reply reply = LookupReply(found.value, request.presence_only);
+  const size_t size = reply.value.value_or("").size();
+  if (size <= Quota::kSmallSize || pass) return gate_.Reply(to, reply);
+  const ReadGate::Read at_gate{to, {size, size}, request.key.size(), request.for_write};
+  if (const ReadGate::Pass granted = gate_.TryPass(at_gate)) return gate_.Reply(to, reply);
+  // The value may be gone by then, so it is looked up again.
+  gate_.Wait(at_gate, [this, to, again = request, key = std::string(request.key),
+                       &replica](ReadGate::Pass granted) mutable {
+    again.key = key;
+    CheckTicket(to, again, &replica, std::move(granted));
+  });
 }
 
 void CallServer::Handle(ReplyTo to, const wire::ReadRows& request, Replica& replica) {
@@ -309,10 +369,17 @@ void CallServer::Handle(ReplyTo to, const wire::ReadRows& request, Replica& repl
       contents.tree().Scan({request.interval, request.reverse, *at, request.limit,
                             request.continued ? kPageSize : kQuickPageSize});
   node_.wake_upkeep();
-  if (!request.continued) {
-    if (const auto page = reader->ReadIfResident()) return server_.Reply(to, reply(*page));
+  const std::optional<store::Page> page =
+      request.continued ? std::nullopt : reader->ReadIfResident();
+  if (page) {
+    const size_t size = page->rows.size();
+    if (size <= Quota::kSmallSize || gate_.TryPass({to, {size, size}})) {
+      return gate_.Reply(to, reply(*page));
+    }
   }
-  ReadFromDisk(to, [reader = std::move(reader)] { return reader->Read(); }, reply);
+  const size_t request_size = request.interval.start.size() + request.interval.end.size();
+  const ReadGate::Read at_gate{to, reader->Cost(), request_size};
+  ReadFromDisk(at_gate, [reader = std::move(reader)] { return reader->Read(); }, reply);
 }
 
 void CallServer::Handle(ReplyTo to, const wire::FetchLog& request, Replica& replica) {
@@ -335,7 +402,7 @@ void CallServer::Handle(ReplyTo to, const wire::FetchLog& request, Replica& repl
 void CallServer::Handle(ReplyTo to, const wire::FetchCheckpoint& /*request*/, Replica& replica) {
   const Checkpoints::Saved* saved = replica.Export(loop_.now(), /*may_begin=*/true);
   CheckpointNote note;
-  if (saved == nullptr || !Decode(saved->mark.note, note)) {
+  if (saved == nullptr || !Decode(*saved->mark.note, note)) {
     return server_.Fail(to, Code::kRetry, "the source has no checkpoint yet");
   }
   if (node_.engine->Damaged(*saved->files)) {
@@ -349,7 +416,7 @@ void CallServer::Handle(ReplyTo to, const wire::FetchFile& request, Replica& rep
   const Checkpoints::Saved* saved = replica.Export(loop_.now(), /*may_begin=*/false);
   if (saved == nullptr) return server_.Fail(to, Code::kRetry, "the source let the checkpoint go");
   ReadFromDisk(
-      to,
+      {to, kPieceCost},
       [this, files = saved->files, request] {
         return node_.engine->ReadPiece(*files, {request.file, request.offset, request.size});
       },

@@ -8,6 +8,7 @@
 #include "replica/catch_up.h"
 #include "replica/indexer.h"
 #include "replica/lookup_batch.h"
+#include "replica/read_gate.h"
 #include "rpc/server.h"
 
 namespace weir::replica {
@@ -20,12 +21,21 @@ class CallServer {
   void Accept(std::unique_ptr<io::Stream> stream) { server_.Accept(std::move(stream)); }
 
  private:
+  struct ColdRead {
+    rpc::ReplyTo to;
+    std::unique_ptr<store::ColdLookup> lookup;
+    uint32_t key_size = 0;
+    bool presence_only = false;
+    bool for_write = false;
+    bool declinable = false;
+  };
+
   template <class... Requests>
   void Offer();
   template <class... Requests>
   void OfferWithTicket();
-  template <class Request>
-  void CheckTicket(rpc::ReplyTo to, const Request& request, Replica* replica);
+  template <class Request, class... Rest>
+  void CheckTicket(rpc::ReplyTo to, const Request& request, Replica* replica, Rest... rest);
 
   void Handle(rpc::ReplyTo to, const wire::Fence& request);
   void Handle(rpc::ReplyTo to, const wire::Inventory& request);
@@ -39,7 +49,8 @@ class CallServer {
   void Handle(rpc::ReplyTo to, const wire::Advance& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::Discard& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::Grant& request, Replica& replica);
-  void Handle(rpc::ReplyTo to, const wire::Lookup& request, Replica& replica);
+  void Handle(rpc::ReplyTo to, const wire::Lookup& request, Replica& replica,
+              ReadGate::Pass pass = {});
   void Handle(rpc::ReplyTo to, const wire::ReadRows& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::FetchLog& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::FetchCheckpoint& request, Replica& replica);
@@ -51,17 +62,24 @@ class CallServer {
   // The position to read at; nothing if the request was refused.
   std::optional<Position> PrepareRead(rpc::ReplyTo to, const wire::ReadPoint& point,
                                       Replica& replica, const Bounds* interval = nullptr);
-  // Runs `read` off the loop, and answers with what `reply` makes of its result.
+  // Once the gate lets it, runs `read` off the loop, and answers with what `reply` makes of its
+  // result.
   template <class Read, class MakeReply>
-  void ReadFromDisk(rpc::ReplyTo to, Read read, MakeReply reply);
+  void ReadFromDisk(const ReadGate::Read& at_gate, Read read, MakeReply reply);
+  // The same for a read that has its memory, which `reply` holds.
+  template <class Read, class MakeReply>
+  void Offload(rpc::ReplyTo to, Read read, MakeReply reply);
   // Each step that needs the disk is left to the kernel, or failing that to a thread.
-  template <class MakeReply>
-  void Pursue(rpc::ReplyTo to, io::ReadQueue::Line line, std::unique_ptr<store::ColdLookup> cold,
-              MakeReply reply);
+  void Pursue(ColdRead read);
+  // `memory` is a pass or a charge.
+  template <class Memory>
+  void ReadBlock(ColdRead read, const std::optional<io::ReadRequest>& request, Memory memory);
+  void Decline(rpc::ReplyTo to);
 
   Node& node_;
   io::Loop& loop_;
   rpc::Server server_;
+  ReadGate gate_;
   JobContext context_;
   Indexer indexer_;
   io::ReadQueue reads_;

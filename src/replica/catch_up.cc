@@ -1,6 +1,7 @@
 #include "replica/catch_up.h"
 
 #include "base/counter.h"
+#include "io/file_error.h"
 #include "store/file_set.h"
 
 namespace weir::replica {
@@ -36,8 +37,7 @@ void CatchUp::Ask(const Request& request, Step step) {
   if (!sync_.source) return Finish(Code::kRetry, "the replica needs a source");
   context_.sources.Call(sync_.source->address, request,
                         Resume([this, step = std::move(step)](const auto& result) mutable {
-                          if (result.code == Code::kExpired && !importing_)
-                            return FetchCheckpoint();
+                          if (result.code == Code::kExpired && !importing_) return OnLogExpired();
                           result.ok() ? step(result.reply) : Finish(Code::kRetry, result.detail);
                         }));
 }
@@ -104,6 +104,12 @@ void CatchUp::FetchLogAfter(Duration delay) {
   next_step_.After(delay, Resume([this] { FetchLog(); }));
 }
 
+// The owner may well have kept the log from the target on. Another checkpoint would again be too
+// old by the time that it had been copied.
+void CatchUp::OnLogExpired() {
+  replica_.contents()->end() >= sync_.target ? Finish(Code::kOk) : FetchCheckpoint();
+}
+
 void CatchUp::FetchCheckpoint() {
   if (import_count_ >= (sync_.paced ? kPacedImportCountMax : kImportCountMax)) {
     return Finish(Code::kBusy, "other copies go first");
@@ -120,6 +126,7 @@ void CatchUp::FetchCheckpoint() {
           return Finish(Code::kDamaged, kMalformedCheckpoint);
         }
         if (sync_.paced && !Fits(*state, (*import)->missing_bytes())) {
+          context_.node.wake_upkeep();  // An idle node does not measure its room.
           return Finish(Code::kBusy, "the disk is full");
         }
         imported_state_ = std::move(*state);
@@ -184,7 +191,7 @@ void CatchUp::FinishImport() {
 
 // An empty replica has no service to be taken out of, and every attempt writes new files.
 void CatchUp::FailImport(const absl::Status& status) {
-  if (absl::IsResourceExhausted(status)) return Finish(Code::kBusy, std::string(status.message()));
+  if (io::IsShortage(status)) return Finish(Code::kBusy, std::string(status.message()));
   const bool bad_input = absl::IsDataLoss(status) || absl::IsInvalidArgument(status);
   if (!bad_input && replica_.contents() != nullptr) replica_.Fail(status);
   Finish(Code::kDamaged, std::string(status.message()));

@@ -34,6 +34,7 @@ class CatchUp {
   void FetchLog();
   void FetchLogAfter(Duration delay);
   void FetchLogAfterPaying(size_t bytes);
+  void OnLogExpired();
   void FetchCheckpoint();
   bool Fits(const log::RangeState& state, uint64_t bytes);
   void FetchPiece();
@@ -48,8 +49,8 @@ class CatchUp {
   wire::Sync sync_;
   Done done_;
   bool importing_ = false;
-  // Only this source has kept the log after its checkpoint, and the next sync may name another. So
-  // an import is followed past the target, until little is left.
+  // The owner keeps less log than the source can, so an import is followed past the target, until
+  // little is left.
   bool chasing_ = false;
   size_t ungated_bytes_ = 0;  // Of log, since it last waited for the journal.
   log::RangeState imported_state_;

@@ -19,7 +19,7 @@ class Checkpoints {
  public:
   // Where a set of files stands in the log and in the journal.
   struct Mark {
-    std::string note;  // An encoded CheckpointNote.
+    std::shared_ptr<const std::string> note;  // An encoded CheckpointNote, which may be large.
     Position position = 0;
     journal::Offset replay_from = 0;
     uint64_t changes = 0;
@@ -33,7 +33,7 @@ class Checkpoints {
   // Something was put in the journal for this replica.
   void CountChange() { ++changes_; }
   Mark MarkNow(std::string note, Position position, journal::Offset replay_from) const {
-    return {std::move(note), position, replay_from, changes_};
+    return {std::make_shared<std::string>(std::move(note)), position, replay_from, changes_};
   }
 
   // The replica has new contents, which the journal from `now` on will not be enough to restore.

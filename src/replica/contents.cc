@@ -121,6 +121,17 @@ std::optional<log::RangeState> Contents::StateAtEnd() const {
   return state;
 }
 
+log::RangeState Contents::OutlineAtEnd() const {
+  log::RangeState outline{.range = state_.range,
+                          .history = {.terms = {{state_.history.epoch()}}},
+                          .sealed = state_.sealed};
+  Walk(applied(), [&](const log::Record& record, const pool::Block&) {
+    return record.kind() == log::Kind::kWrites || outline.Apply(record);
+  });
+  outline.history.end = tail_.end();
+  return outline;
+}
+
 std::string Contents::Copy(Position from, Position to, size_t size_wanted) const {
   std::string records;
   Walk(from, [&](const log::Record& record, const pool::Block&) {

@@ -35,6 +35,8 @@ class Contents {
 
   // The state as it would be if the whole log were committed.
   std::optional<log::RangeState> StateAtEnd() const;
+  // Just its range, seal and rank, which cost far less.
+  log::RangeState OutlineAtEnd() const;
   // The records from `from` that end by `to`, or as many as first pass `size_wanted`.
   std::string Copy(Position from, Position to, size_t size_wanted = SIZE_MAX) const;
 

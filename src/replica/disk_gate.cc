@@ -28,6 +28,7 @@ void DiskGate::Pass(Kind kind, Task step) {
   lines_[kind].waiting.push_back(std::move(step));
   Probe();
   Admit();
+  if (!lines_[kRead].waiting.empty()) reads_due_.Within(kPauseMax);
 }
 
 void DiskGate::OnStepEnded(Kind kind) {
@@ -83,6 +84,10 @@ void DiskGate::Admit() {
     while (!line.waiting.empty() && HasRoom(line)) RunFirst(line.waiting);
     if (!line.waiting.empty()) Probe();
   }
+}
+
+void DiskGate::AdmitReads() {
+  for (Task& read : std::exchange(lines_[kRead].waiting, {})) read();
 }
 
 bool DiskGate::HasRoom(const Line& line) const {

@@ -69,6 +69,14 @@ TEST_F(DiskGateTest, PressedWorkGoesOnHoweverSlowTheJournalIs) {
   EXPECT_EQ(passed_, "fmn");
 }
 
+TEST_F(DiskGateTest, ReadsPauseForAJournalThatNeverCommitsAndThenGoOn) {
+  for (const char name : {'r', 's'}) gate_.Pass(DiskGate::kRead, [this, name] { passed_ += name; });
+  loop_.RunFor(50ms);
+  EXPECT_EQ(passed_, "");
+  loop_.RunFor(1s);
+  EXPECT_EQ(passed_, "rs");
+}
+
 TEST_F(DiskGateTest, AnOpenGateDoesNotWaitForTheJournal) {
   gate_.SetMode(DiskGate::Mode::kOpen);
   Pass(DiskGate::kMerge, 'p');

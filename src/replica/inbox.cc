@@ -75,6 +75,9 @@ wire::Room Inbox::Grant(const wire::Grant& request, Instant now, uint64_t unflus
   auto region = std::make_shared<pool::Region>();
   if (node_.disk_refuses_puts()) {
     room.shortage = Shortage::kDisk;
+  } else if (node_.environment.arena.heap_bytes(pool::Arena::Use::kFiles) >
+             node_.options.index_memory_size) {
+    room.shortage = Shortage::kPool;
   } else {
     const bool paced = strain.pool < 1 && (strain.backlog >= 1 || pacer_.pause() > 0us);
     if (strain.pool < 1 && (!paced || request.priority == Priority::kModestPut)) {

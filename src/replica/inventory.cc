@@ -40,10 +40,12 @@ wire::Inventory::Reply TakeInventory(Node& node) {
       .log_bytes_used = node.log_bytes(),
       .log_bytes_max = arena.budget(Use::kLog),
       .disk_bytes_usable = WholeBytes(node.disk_usable),
-      .disk_bytes_for_puts = node.disk_refuses_puts() ? 0 : WholeBytes(node.disk_for_puts)};
+      .disk_bytes_for_puts = node.disk_refuses_puts() ? 0 : WholeBytes(node.disk_for_puts),
+      .continuity = node.continuity};
   for (Replica* replica : node.All()) {
     const std::lock_guard lock(*replica);
     if (replica->contents() != nullptr) reply.replicas.push_back(replica->Summary());
+    if (replica->forgotten()) reply.forgotten.push_back(replica->id());
   }
   return reply;
 }

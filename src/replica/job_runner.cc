@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/check.h"
 #include "base/counter.h"
+#include "io/file_error.h"
 
 namespace weir::replica {
 namespace {
@@ -13,7 +15,7 @@ namespace {
 // Merges that fall behind their pace may make up for this much time.
 constexpr Duration kPaceCredit = 20ms;
 constexpr double kYieldWeight = 0.25;
-constexpr Duration kNoRoomPause = 500ms;
+constexpr Duration kShortagePause = 500ms;
 constexpr Duration kWarningPeriod = 10s;
 
 Counter postponements("weir_replica_jobs_postponed_total",
@@ -66,7 +68,7 @@ void JobRunner::OnStepped(std::unique_ptr<Running> running,
   {
     Replica& replica = *running->replica;
     const std::lock_guard lock(replica);
-    if (absl::IsResourceExhausted(progress.status())) {
+    if (io::IsShortage(progress.status())) {
       Release(*running);
       return Postpone(replica, progress.status(),
                       running->is_merge ? &Replica::AbandonMerge : &Replica::AbandonFlush);
@@ -123,29 +125,33 @@ void JobRunner::Finish(Running& running) {
 }
 
 void JobRunner::Save(Replica& replica, Replica::Saving saving) {
-  store::Checkpoint checkpoint{saving.checkpoint.files, saving.checkpoint.mark.note};
+  store::Checkpoint checkpoint{saving.checkpoint.files, *saving.checkpoint.mark.note};
   offloader_.Run(
       node_.environment.flushers,
-      [this, id = replica.id(), checkpoint = std::move(checkpoint)] {
-        return node_.engine->Save(id, checkpoint);
+      [this, id = replica.id(), checkpoint = std::move(checkpoint)]() -> absl::Status {
+        WEIR_TRY(node_.engine->Save(id, checkpoint));
+        return node_.life_file.AddRange(id);
       },
       [this, &replica, saving = std::move(saving)](const absl::Status& status) mutable {
         const std::lock_guard lock(replica);
-        if (absl::IsResourceExhausted(status))
-          return Postpone(replica, status, &Replica::AbandonSave);
+        if (io::IsShortage(status)) return Postpone(replica, status, &Replica::AbandonSave);
+        if (status.ok()) {
+          node_.receipts.IssueForCheckpoint(*node_.journal, replica.id(),
+                                            saving.checkpoint.mark.replay_from);
+        }
         status.ok() ? replica.EndSave(std::move(saving)) : replica.Fail(status);
         on_change_();
       });
 }
 
 void JobRunner::Postpone(Replica& replica, const absl::Status& cause, void (Replica::*abandon)()) {
-  postponements.Add();
+  if (absl::IsResourceExhausted(cause)) postponements.Add();
   if (loop_.now() >= next_warning_) {
     next_warning_ = loop_.now() + kWarningPeriod;
     spdlog::warn("range {:016x} will try again: {}", replica.id(), std::string(cause.message()));
   }
   postponed_.emplace_back(&replica, abandon);
-  postponed_timer_.Within(kNoRoomPause);
+  postponed_timer_.Within(kShortagePause);
   on_change_();
 }
 

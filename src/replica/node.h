@@ -9,8 +9,11 @@
 #include "io/recycling_disk.h"
 #include "journal/journal.h"
 #include "pool/regions.h"
+#include "replica/life_file.h"
+#include "replica/receipts.h"
 #include "replica/service.h"
 #include "store/engine.h"
+#include "wire/continuity.h"
 
 namespace weir::replica {
 
@@ -53,6 +56,9 @@ class Node {
   const Options options;
   const uint64_t seed;
   const std::unique_ptr<pool::Regions> regions;
+  wire::Continuity continuity;  // Changes only during recovery.
+  LifeFile life_file{environment.files};
+  Receipts receipts;  // Not thread-safe.
   io::RecyclingDisk files_disk{environment.files};
   std::unique_ptr<store::Engine> engine;
   std::unique_ptr<journal::Journal> journal;  // Null while it is being replayed.

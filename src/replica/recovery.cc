@@ -13,18 +13,22 @@
 namespace weir::replica {
 namespace {
 
-constexpr char kCleanStopFile[] = "node-stopped-cleanly";
-
 Counter gaps("weir_replica_journal_gaps_total", "Starts that found durable entries missing");
+Counter losses("weir_replica_losses_noticed_total",
+               "Starts that found that the node may have lost something");
+Counter resumptions("weir_replica_resumptions_total", "Starts that resumed from a clean stop");
 
 // Returns the highest journal offset that a checkpoint names.
-absl::StatusOr<journal::Offset> RestoreCheckpoints(Node& node) {
+absl::StatusOr<journal::Offset> RestoreCheckpoints(Node& node, const LifeFile::Record& stored) {
   const Environment& environment = node.environment;
+  std::vector<RangeId> expected(stored.ranges.begin(), stored.ranges.end());
+  expected.insert(expected.end(), stored.lost_ranges.begin(), stored.lost_ranges.end());
   std::vector<store::Engine::Recovered> recovered;
-  auto engine = store::Engine::Open(
-      node.files_disk, environment.arena, environment.flushers,
-      {.file_size = node.options.memtable_size, .on_damage = [&node] { node.wake_upkeep(); }},
-      recovered);
+  auto engine = store::Engine::Open(node.files_disk, environment.arena, environment.flushers,
+                                    {.file_size = node.options.memtable_size,
+                                     .on_damage = [&node] { node.wake_upkeep(); },
+                                     .expected = std::move(expected)},
+                                    recovered);
   WEIR_TRY(engine.status());
   node.engine = std::move(*engine);
   journal::Offset highest = 0;
@@ -33,36 +37,44 @@ absl::StatusOr<journal::Offset> RestoreCheckpoints(Node& node) {
     WEIR_TRY(CheckLeadingVersion(what + ": its note", checkpoint.note, CheckpointNote::kVersion));
     CheckpointNote note;
     if (!Decode(checkpoint.note, note)) return absl::DataLossError(what + " is malformed");
-    WEIR_TRY(CheckLeadingVersion(what + ": its state", note.state, log::RangeState::kVersion));
+    WEIR_TRY(CheckLeadingVersion(what + ": its state", note.state, log::RangeState::kVersionMin,
+                                 log::RangeState::kVersion));
     std::optional<log::RangeState> state = log::RangeState::Parse(note.state);
     if (state ? state->range.id != range || state->range.bounds != checkpoint.files->bounds
               : !note.state.empty()) {
       return absl::DataLossError(what + " is malformed, or is another range's");
     }
     highest = std::max(highest, note.replay_from);
+    node.receipts.OnRestored(range, note.replay_from);
     node.Obtain(range).Restore(note, std::move(state), std::move(checkpoint));
   }
+  for (const RangeId range : node.engine->LostRanges()) node.receipts.OnLost(range);
   return highest;
 }
 
 // A gap counts where it was noticed, not where it lies: a replica may have rejoined in between.
-absl::Status ReplayJournal(Node& node, journal::Offset offset_min) {
+// Returns the end of the last gap that no entry has accounted for, or 0.
+absl::StatusOr<journal::Offset> ReplayJournal(Node& node, journal::Offset offset_min,
+                                              journal::Offset durable_end_min) {
   const Environment& environment = node.environment;
   const Options& options = node.options;
   const size_t file_size =
       std::clamp(std::bit_floor(options.journal_size / 16), 64 * kKiB, 64 * kMiB);
   // The journal shrinks in bursts, as many replicas flush together, and then grows back.
   const size_t spare_count_max = options.journal_size / file_size / 2;
-  journal::Offset gap_end = 0;  // Of the last gap that no entry has accounted for.
+  journal::Offset gap_end = 0;
   const auto account = [&](journal::Offset offset, journal::Offset end) {
     for (Replica* replica : node.All()) replica->ReplayGap(offset, end);
     gap_end = 0;
   };
   auto journal = journal::Journal::Open(
       environment.journal, environment.journal_writer, environment.flushers,
-      {file_size, offset_min, spare_count_max, /*skip_trimmed=*/!options.ack_disk,
-       environment.journal_durable_end, [&node] { node.wake_upkeep(); }},
+      {file_size, offset_min, spare_count_max, /*skip_trimmed=*/!options.ack_disk, durable_end_min,
+       [&node] { node.wake_upkeep(); }},
       [&](journal::Offset offset, const journal::Entry& entry) {
+        if (entry.kind == static_cast<uint8_t>(EntryKind::kReceipt)) {
+          return node.receipts.Replay(entry.bytes);
+        }
         journal::Offset end = 0;
         if (entry.kind == static_cast<uint8_t>(EntryKind::kGap) && Decode(entry.bytes, end)) {
           return account(offset, std::max(end, gap_end));
@@ -72,42 +84,136 @@ absl::Status ReplayJournal(Node& node, journal::Offset offset_min) {
       [&](journal::Offset end) { gap_end = end; });
   WEIR_TRY(journal.status());
   node.journal = std::move(*journal);
-  if (gap_end == 0) return absl::OkStatus();
-
-  gaps.Add();
-  spdlog::warn("the journal is damaged, old or gone: its replicas may have lost writes");
-  const auto bytes = std::make_shared<std::string>(Encoded(gap_end));
-  account(node.journal->end(), gap_end);
-  node.journal->Append({0, static_cast<uint8_t>(EntryKind::kGap), *bytes}, bytes);
-  return absl::OkStatus();
+  node.receipts.Replay(node.journal->note());
+  return gap_end;
 }
 
-absl::StatusOr<bool> TakeCleanStopMark(io::Disk& disk) {
-  const absl::Status removed = disk.Remove(kCleanStopFile);
-  if (absl::IsNotFound(removed)) return false;
-  WEIR_TRY(removed);
-  WEIR_TRY(disk.Sync());
-  return true;
+void AccountForGap(Node& node, journal::Offset gap_end) {
+  for (Replica* replica : node.All()) replica->ReplayGap(node.journal->end(), gap_end);
+  const auto bytes = std::make_shared<std::string>(Encoded(gap_end));
+  node.journal->Append({0, static_cast<uint8_t>(EntryKind::kGap), *bytes}, bytes);
+}
+
+// What a start has noticed.
+struct Losses {
+  journal::Offset gap_end = 0;
+  bool old_data = false;    // The data disk is older than the journal.
+  bool memory = false;      // A crash under --ack memory.
+  bool checkpoint = false;  // One that this life does not know to be lost.
+
+  bool any() const { return gap_end != 0 || old_data || memory || checkpoint; }
+};
+
+Losses FindLosses(Node& node, const LifeFile::Record& stored, const std::optional<CleanStop>& stop,
+                  journal::Offset gap_end) {
+  const uint64_t journal_life = node.receipts.life();
+  const bool other_life = stored.life != 0 && journal_life != 0 && journal_life != stored.life &&
+                          journal_life != stored.previous_life;
+  // Each start removes the record of the stop before it adds to the journal.
+  const bool stopped_cleanly =
+      stop && (stop->token() == 0 || node.journal->durable_end() <= stop->journal_end);
+  const bool has_run = stored.life != 0 || !node.All().empty();
+  return {.gap_end = gap_end,
+          .old_data = other_life || node.receipts.MissesCheckpoint(),
+          .memory = !node.options.ack_disk && has_run && !stopped_cleanly,
+          .checkpoint = !std::ranges::includes(stored.lost_ranges, node.engine->LostRanges(), {},
+                                               &Fixed64::value)};
+}
+
+absl::Status SaveLife(Node& node, const LifeFile::Record& stored, const Losses& found) {
+  LifeFile::Record record{.life = node.continuity.life, .previous_life = stored.previous_life};
+  // An old disk must still show as one if this start gets no further.
+  if (record.life != stored.life) record.previous_life = found.old_data ? 0 : node.receipts.life();
+  std::ranges::copy(node.receipts.saved_ranges(), std::back_inserter(record.ranges));
+  std::ranges::copy(node.engine->LostRanges(), std::back_inserter(record.lost_ranges));
+  return node.life_file.Save(std::move(record));
+}
+
+void OwnUp(Node& node, const Losses& found) {
+  if (found.any()) losses.Add();
+  if (found.gap_end != 0) {
+    gaps.Add();
+    spdlog::warn("the journal is damaged, old or gone: its replicas may have lost writes");
+  }
+  if (found.old_data) {
+    spdlog::warn("the data folder does not match the journal: its replicas may have lost writes");
+  }
+  if (found.gap_end != 0 || found.old_data) {
+    AccountForGap(node, found.old_data ? UINT64_MAX : found.gap_end);
+  }
+  // The journal may have made it anew, without what was copied from a peer since.
+  for (const RangeId range : node.engine->LostRanges()) node.Obtain(range).MarkForgetful();
+  if (found.memory) {
+    for (Replica* replica : node.All()) replica->MarkForgetful();
+  }
+  node.receipts.IssueForLife(*node.journal, node.continuity.life);
+}
+
+uint64_t DrawNonZero(const Node& node) {
+  return std::max<uint64_t>(node.environment.call_loops.front()->Random(), 1);
+}
+
+void Resume(Node& node, const CleanStop& stop) {
+  resumptions.Add();
+  std::vector<Fixed64>& incarnations = node.continuity.incarnations;
+  std::ranges::copy(stop.continuity.incarnations, std::back_inserter(incarnations));
+  incarnations.resize(std::min(incarnations.size(), wire::Continuity::kIncarnationCountMax));
+  for (const RangeId range : stop.voters) {
+    Replica* replica = node.Find(range);
+    if (replica && replica->standing() == wire::Standing::kRestarted) replica->EndQuarantine();
+  }
 }
 
 }  // namespace
 
 absl::Status Recover(Node& node) {
-  const absl::StatusOr<journal::Offset> offset_min = RestoreCheckpoints(node);
-  WEIR_TRY(offset_min.status());
+  const Environment& environment = node.environment;
+  const absl::StatusOr<std::optional<CleanStop>> stop = LoadCleanStop(environment.files);
+  WEIR_TRY(stop.status());
+  const absl::StatusOr<LifeFile::Record> stored = node.life_file.Load();
+  WEIR_TRY(stored.status());
+  const bool has_life = stored->life != 0;
+  node.continuity = {has_life ? stored->life.value : DrawNonZero(node), {DrawNonZero(node)}};
 
-  WEIR_TRY(ReplayJournal(node, *offset_min));
-  // Last, or a start that is refused would make the stop look like a crash.
-  const absl::StatusOr<bool> stopped_cleanly = TakeCleanStopMark(node.environment.files);
-  WEIR_TRY(stopped_cleanly.status());
-  // The journal may have made it anew, without what was copied from a peer since.
-  for (const RangeId range : node.engine->LostRanges()) node.Obtain(range).MarkForgetful();
-  if (!node.options.ack_disk && !*stopped_cleanly) {
-    for (Replica* replica : node.All()) replica->MarkForgetful();
+  const absl::StatusOr<journal::Offset> offset_min = RestoreCheckpoints(node, *stored);
+  WEIR_TRY(offset_min.status());
+  // A life is stored only once there is a journal, and an offset above 0 says that there was one.
+  const absl::StatusOr<journal::Offset> gap_end =
+      ReplayJournal(node, std::max<journal::Offset>(*offset_min, has_life ? 1 : 0),
+                    std::max(environment.journal_durable_end, *stop ? (*stop)->journal_end : 0));
+  WEIR_TRY(gap_end.status());
+
+  const Losses found = FindLosses(node, *stored, *stop, *gap_end);
+  if (found.any()) node.continuity.life = DrawNonZero(node);
+  // Before the evidence of a loss goes away.
+  WEIR_TRY(SaveLife(node, *stored, found));
+  // Last, so that a start that is refused neither spends the token nor looks like a crash.
+  const absl::StatusOr<uint64_t> token = environment.take_token();
+  WEIR_TRY(token.status());
+  if (*stop) WEIR_TRY(RemoveCleanStop(environment.files));
+
+  OwnUp(node, found);
+  if (*stop && *token != 0 && *token == (*stop)->token() &&
+      (*stop)->continuity.life == node.continuity.life) {
+    Resume(node, **stop);
   }
   return absl::OkStatus();
 }
 
-absl::Status MarkCleanStop(io::Disk& disk) { return io::SaveSmallFile(disk, kCleanStopFile, ""); }
+CleanStop PrepareToStop(Node& node) {
+  CleanStop stop{.continuity = node.continuity};
+  for (Replica* replica : node.All()) {
+    const std::lock_guard lock(*replica);
+    replica->PrepareToStop();
+  }
+  for (Replica* replica : node.All()) {
+    const std::lock_guard lock(*replica);
+    // One whose import is not saved yet returns with all that it was counted for.
+    if (replica->standing() == wire::Standing::kVoter && replica->failure().empty()) {
+      stop.voters.emplace_back(replica->id());
+    }
+  }
+  return stop;
+}
 
 }  // namespace weir::replica

@@ -1,13 +1,15 @@
 #pragma once
 
+#include "replica/clean_stop.h"
 #include "replica/node.h"
 
 namespace weir::replica {
 
-// Opens the node's engine and journal, and rebuilds its replicas from them, all in quarantine.
+// Opens the node's engine and journal, rebuilds its replicas from them, and sets its continuity.
+// The replicas are in quarantine, unless the node resumes from a clean stop at which they voted.
 absl::Status Recover(Node& node);
 
-// Records that the journal holds all that the node ever took in. Blocks.
-absl::Status MarkCleanStop(io::Disk& disk);
+// After the loops have stopped. Returns what to save once the journal is durable, but for its end.
+CleanStop PrepareToStop(Node& node);
 
 }  // namespace weir::replica

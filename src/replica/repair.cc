@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/counter.h"
+#include "io/file_error.h"
 
 namespace weir::replica {
 namespace {
@@ -32,8 +33,10 @@ void Repair::Feed(Add add, Step otherwise) {
       [rebuild = rebuilding_.rebuild, add = std::move(add)] { return add(*rebuild); },
       Resume([this, otherwise](const absl::StatusOr<uint64_t>& bytes) {
         if (absl::IsDataLoss(bytes.status())) return otherwise();
-        if (absl::IsResourceExhausted(bytes.status())) {
-          replica_.SetRepairObstacle("the disk has no room for the repair");
+        if (io::IsShortage(bytes.status())) {
+          replica_.SetRepairObstacle(absl::IsResourceExhausted(bytes.status())
+                                         ? "the disk has no room for the repair"
+                                         : std::string(bytes.status().message()));
           return next_step_.After(kBackoffMax, Resume([this] { Finish(); }));
         }
         if (!bytes.ok()) {

@@ -4,6 +4,8 @@
 
 #include "base/check.h"
 #include "base/counter.h"
+#include "quorum/standing.h"
+#include "store/file_set.h"
 
 namespace weir::replica {
 namespace {
@@ -32,24 +34,40 @@ wire::Fence::Reply Replica::Fence(const wire::Fence& fence) {
   Promise(fence.epoch);
   holder_ = fence.holder;
   in_take_over_ = fence.take_over;
-  if (fence.lost_writes && standing_ == Standing::kRestarted) {
-    MarkForgetful();
-    Journal(EntryKind::kForget, "");
-  }
-  wire::Fence::Reply reply{
-      .granted = true, .promised = promised_, .standing = standing_, .tombstone = tombstone_};
+  Demote(fence.standing_max);
+  wire::Fence::Reply reply{.granted = true,
+                           .promised = promised_,
+                           .standing = standing_,
+                           .forgotten = forgotten(),
+                           .continuity = node_.continuity,
+                           .tombstone = tombstone_};
   if (contents_) {
     const std::optional<log::RangeState> state = contents_->StateAtEnd();
     if (!state) Fail(absl::DataLossError(kUnknownRecord));
     if (!failure_.empty()) return {};
     reply.applied = contents_->applied();
     reply.history = state->history;
-    reply.complete = state->complete;
     if (fence.take_over) reply.state = state->Serialize();
   }
   ticket_ = node_.regions->Register(std::make_shared<pool::Region>());
   reply.ticket = {id_, ticket_};
   return reply;
+}
+
+void Replica::Demote(Standing standing_max) {
+  if (standing_max == Standing::kRestarted && standing_ == Standing::kVoter) {
+    standing_ = Standing::kRestarted;
+  }
+  if (standing_max != Standing::kForgetful || standing_ == standing_max || forgotten()) return;
+  MarkForgetful();
+  forgotten_ = !contents_;
+  forgotten_ ? JournalPromise() : Journal(EntryKind::kForget, "");
+}
+
+Standing Replica::JudgeAbsence(const log::RangeState& state) const {
+  return quorum::Judge(node_.environment.name,
+                       {.forgotten = forgotten(), .continuity = node_.continuity},
+                       state.identities);
 }
 
 void Replica::Revoke() {
@@ -66,6 +84,7 @@ void Replica::Promise(Epoch epoch) {
 void Replica::JournalPromise() {
   const journal::Offset from = journal_end();
   Journal(EntryKind::kPromise, Encoded(promised_));
+  if (forgotten_) Journal(EntryKind::kForget, "");
   if (node_.journal == nullptr || (contents_ && !carried_)) return;
   carried_ = {carried_ ? carried_->needed_from : from, from, journal_end()};
 }
@@ -94,13 +113,26 @@ void Replica::Journal(EntryKind kind, std::string bytes) {
 
 void Replica::Found(const Descriptor& range) {
   Become({log::RangeState::Found(range), node_.engine->NewTree(range.bounds, node_.seed ^ id_)},
-         tombstone_.empty() ? Standing::kRestarted : Standing::kForgetful);
+         forgotten() ? Standing::kForgetful : Standing::kRestarted);
   Journal(EntryKind::kFound, Encoded(range));
+}
+
+// A merge may have been told of a floor beyond the checkpoint, but had no later version to drop. If
+// the log in between is lost for good, that floor would refuse reads at the new end of the log.
+Contents Replica::Open(log::RangeState state, std::shared_ptr<const store::FileSet> files) {
+  if (const Position position = state.position(); files->retention.floor > position) {
+    const auto lowered = std::make_shared<store::FileSet>(*files);
+    lowered->retention.floor = position;
+    lowered->retention.pins.resize(store::CountPinsBelow(files->retention, position));
+    files = lowered;
+  }
+  return {std::move(state), node_.engine->OpenTree(std::move(files), node_.seed ^ id_)};
 }
 
 void Replica::Become(Contents contents, Standing standing) {
   contents_ = std::move(contents);
   standing_ = standing;
+  forgotten_ = false;
   ++generation_;
   flush_wanted_ = memtable_sealed_at_ = flushed_at_ = contents_->applied();
   exported_.reset();
@@ -151,14 +183,16 @@ void Replica::OnSplit(Contents child) {
   upper.Revoke();
   upper.replay_from_ = replay_from_;  // What this one's checkpoint covers, the child has too.
   upper.last_grant_ = last_grant_;
-  upper.Become(std::move(child), standing_);
+  // A log that release 0.1.0 wrote names no founders.
+  const bool judged = upper.forgotten() || !child.state().identities.founders.empty();
+  const Standing standing = judged ? upper.JudgeAbsence(child.state()) : standing_;
+  upper.Become(std::move(child), standing);
 }
 
 wire::Room Replica::Grant(const wire::Grant& request, Instant now, Task on_news) {
   copies_.reset();  // Catching up is over, and this would keep its last block for ever.
   wire::Grant sized = request;
   if (std::exchange(in_take_over_, false)) {
-    ClearIfNew();
     // A busy range's new owner would spend round trips on growing its segments, with writes
     // waiting.
     const bool has_room = node_.log_pressure() < kRoomyPressure;
@@ -167,17 +201,6 @@ wire::Room Replica::Grant(const wire::Grant& request, Instant now, Task on_news)
   }
   if (request.size_wanted > 0) last_grant_ = {now, request.size_wanted};
   return inbox_.Grant(sized, now, contents_->applied() - flushed_at_, std::move(on_news));
-}
-
-// It holds the log that a take-over has adopted, and is about to be counted. If it stayed suspect,
-// as both copies of a new range may be, the loss of the third disk would close the range.
-void Replica::ClearIfNew() {
-  if (standing_ != Standing::kForgetful || contents_->state().complete) return;
-  // What an earlier split makes here is still suspect.
-  const std::optional<log::RangeState> state = contents_->StateAtEnd();
-  if (!state || state->history.splits != contents_->state().history.splits) return;
-  standing_ = Standing::kRestarted;
-  Journal(EntryKind::kRejoin, Encoded(contents_->end(), promised_));
 }
 
 void Replica::ReturnSegments() {
@@ -228,8 +251,8 @@ absl::Status Replica::AddCopy(std::string_view records) {
 }
 
 void Replica::Replace(log::RangeState state, std::shared_ptr<const store::FileSet> files) {
-  Become({std::move(state), node_.engine->OpenTree(std::move(files), node_.seed ^ id_)},
-         contents_ ? standing_ : Standing::kForgetful);
+  const Standing standing = contents_ ? standing_ : JudgeAbsence(state);
+  Become(Open(std::move(state), std::move(files)), standing);
   replaced_ = true;
 }
 
@@ -258,7 +281,7 @@ void Replica::Bury(const log::Tombstone& tombstone) {
   Absorb();
   if (!contents_ || !failure_.empty()) return;
   const std::optional<log::RangeState> state = contents_->StateAtEnd();
-  if (!state) return;
+  if (!state || !tombstone.Ends(state->history.epoch())) return;
   Absorb(
       {.commit = std::min(log::CommonPrefix(state->history, tombstone.history), tombstone.commit)});
   promised_ = std::max(promised_, tombstone.epoch);
@@ -301,6 +324,8 @@ wire::ReplicaSummary Replica::Summary() {
   const store::TreeStats stats = contents_->tree().Stats();
   std::string damage;
   if (stats.damaged) damage = repair_obstacle_.empty() ? "it is being repaired" : repair_obstacle_;
+  const log::RangeState logged = contents_->OutlineAtEnd();
+  const bool changes = logged.range != contents_->state().range;
   return {.route = {contents_->state().range, promised_, holder_},
           .standing = standing_,
           .applied = contents_->applied(),
@@ -311,7 +336,13 @@ wire::ReplicaSummary Replica::Summary() {
           .failure = failure_,
           .damage = std::move(damage),
           .sealed_memtables = stats.sealed_count,
-          .pool_full = inbox_.PoolIsFull(contents_->applied() - flushed_at_)};
+          .pool_full = inbox_.PoolIsFull(contents_->applied() - flushed_at_),
+          .applied_epoch = contents_->state().history.epoch(),
+          .identities = contents_->state().identities,
+          .logged_epoch = logged.history.epoch(),
+          .logged_end = logged.position(),
+          .pending = changes ? std::optional(logged.range) : std::nullopt,
+          .sealed = logged.sealed != 0};
 }
 
 }  // namespace weir::replica

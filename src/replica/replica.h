@@ -22,7 +22,8 @@ namespace weir::replica {
 //   2. Only committed records are applied, and only unapplied ones are ever cut.
 //   3. The saved checkpoint and the journal from the offset in its note restore all that was
 //      durable. Where that is in doubt, the replica is forgetful: see wire::Standing.
-//   4. It becomes a voter only on an owner's word, or by the split of a voter; never by itself.
+//   4. It leaves quarantine only on an owner's word, or by resuming from a clean stop. A new copy
+//      has the standing that quorum::Judge() gave its absence.
 //
 // replica.cc has what owners and peers ask of it; replica_storage.cc has recovery, upkeep and
 // repair.
@@ -48,6 +49,8 @@ class Replica {
   const Inbox& inbox() const { return inbox_; }
   // Of its last Discard; empty if there was none.
   const std::string& tombstone() const { return tombstone_; }
+  // Whether it is empty, and knows that it may not always have been.
+  bool forgotten() const { return !contents_ && (forgotten_ || !tombstone_.empty()); }
   bool Honours(const wire::Ticket& ticket) const {
     return ticket_ != 0 && ticket.handle == ticket_;
   }
@@ -104,6 +107,7 @@ class Replica {
     Tidier::Wishes tidying;
     bool can_flush = false;
     bool flush_due = false;
+    bool flush_awaited = false;  // By a checkpoint or a repair, however little there is to flush.
     bool flushing = false;
     bool can_merge = false;
     bool can_rebuild = false;  // Its files are damaged, and nothing is in the way.
@@ -126,7 +130,8 @@ class Replica {
   // `journal_end` must have been read before the lock was taken.
   Survey Inspect(Instant now, journal::Offset journal_end, uint64_t journal_lag_max = UINT64_MAX,
                  bool disk_tight = false);
-  // If it is empty and has nothing to save, it leaves Node::All() until its lock is next taken.
+  // If it is empty and has nothing to save or to report, it leaves Node::All() until its lock is
+  // next taken.
   bool Rest();
   // Without contents there is no checkpoint to hold a promise, so it is carried along in the
   // journal. Returns the offset from which the journal is needed for that.
@@ -168,10 +173,12 @@ class Replica {
   };
 
   void Revoke();
-  void ClearIfNew();
+  void Demote(wire::Standing standing_max);
+  wire::Standing JudgeAbsence(const log::RangeState& state) const;
   void DrainInbox();
   void ApplyCommitted();
   void OnSplit(Contents child);
+  Contents Open(log::RangeState state, std::shared_ptr<const store::FileSet> files);
   void Become(Contents contents, wire::Standing standing);
   void EndDiscards(bool durable);
   void Found(const Descriptor& range);
@@ -192,6 +199,7 @@ class Replica {
   std::mutex mutex_;
 
   wire::Standing standing_ = wire::Standing::kEmpty;
+  bool forgotten_ = false;  // It is empty, and a fence or the journal has said so.
   Epoch promised_ = 0;
   std::optional<CarriedPromise> carried_;
   Seat holder_;

@@ -10,8 +10,6 @@ using wire::Standing;
 
 // Above this share of the pool, no log is kept for the sake of peers.
 constexpr double kPeerLogPressureMax = 0.7;
-// Above this, no extra is kept for a split, so that it never makes the node flush or pace.
-constexpr double kSplitLogPressureMax = 0.45;
 
 Counter repairs("weir_replica_repairs_total", "Replicas whose damaged files were rebuilt");
 
@@ -23,7 +21,7 @@ void Replica::Restore(const CheckpointNote& note, std::optional<log::RangeState>
   tombstone_ = note.tombstone;
   const Position position = state ? state->position() : 0;
   if (state) {
-    Become({*std::move(state), node_.engine->OpenTree(checkpoint.files, node_.seed ^ id_)},
+    Become(Open(*std::move(state), checkpoint.files),
            note.forgetful ? Standing::kForgetful : Standing::kRestarted);
     if (!note.records.empty() && !AddCopy(note.records).ok()) MarkForgetful();
   }
@@ -41,6 +39,7 @@ void Replica::Replay(journal::Offset offset, const journal::Entry& entry) {
   switch (static_cast<EntryKind>(entry.kind)) {
     case EntryKind::kRecords:
       if (contents_ && !AddCopy(entry.bytes).ok()) MarkForgetful();
+      forgotten_ = !contents_ && tombstone_.empty();
       break;
     case EntryKind::kPromise:
       if (Decode(entry.bytes, number)) Promise(number);
@@ -64,6 +63,7 @@ void Replica::Replay(journal::Offset offset, const journal::Entry& entry) {
     case EntryKind::kForget:
       checkpoints_.CountChange();
       MarkForgetful();
+      forgotten_ = !contents_;
       break;
     default:
       return Fail(absl::DataLossError(
@@ -83,6 +83,7 @@ void Replica::ReplayGap(journal::Offset offset, journal::Offset end) {
 }
 
 void Replica::PrepareToStop() {
+  Absorb();  // A split that is left to the replay would make its child in quarantine.
   if (standing_ == Standing::kForgetful) Journal(EntryKind::kForget, "");
 }
 
@@ -119,16 +120,16 @@ Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end, uint6
   // Each range has its own limit, so that those written evenly do not all flush at once.
   const uint64_t lag_max = journal_lag_max / 64 * (40 + (node_.seed ^ id_) % 16);
   const journal::Offset old = journal_end - std::min(journal_end, lag_max);
+  survey.flush_awaited = checkpoints_.needs_flush() || flush_wanted_ > flushed_at_;
   survey.flush_due =
-      checkpoints_.needs_flush() || survey.tidying.flush ||
-      std::max(memtable_sealed_at_, flush_wanted_) > flushed_at_ ||
+      survey.flush_awaited || survey.tidying.flush || memtable_sealed_at_ > flushed_at_ ||
       (*survey.journal_needed_from < old && checkpoints_.flush_would_free_journal(old));
   survey.wants_another_look = survey.flush_due || survey.flushing || exported_.has_value();
   return survey;
 }
 
 bool Replica::Rest() {
-  if (contents_ || checkpoints_.save_pending()) return false;
+  if (contents_ || forgotten_ || checkpoints_.save_pending()) return false;
   resting_ = true;
   node_.SetResting(*this, true);
   return true;
@@ -147,12 +148,6 @@ void Replica::TrimLog() {
   const Position saved = checkpoints_.saved()->mark.position;
   const uint64_t kept_max = 2 * node_.options.memtable_size;
   Position keep_from = std::max(held_by_all_, saved - std::min(saved, kept_max));
-  // A peer that copied a checkpoint from past a split would have no vote on the upper part.
-  const std::vector<log::History::Term>& splits = contents_->state().history.splits;
-  if (!splits.empty() && splits.back().start > std::max(held_by_all_, contents_->tail().start()) &&
-      node_.log_pressure() < kSplitLogPressureMax) {
-    keep_from = held_by_all_;
-  }
   if (exported_) keep_from = std::min(keep_from, exported_log_from_);
   if (node_.log_pressure() > kPeerLogPressureMax) keep_from = saved;
   contents_->tail().DropBelow(std::min(keep_from, saved));

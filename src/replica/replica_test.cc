@@ -1,9 +1,12 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "io/test_peer.h"
 #include "replica/recovery.h"
 #include "replica/upkeep.h"
+#include "store/file_set.h"
 #include "store/test_rig.h"
 
 namespace weir::replica {
@@ -17,8 +20,9 @@ constexpr RangeId kChild = 8;
 // One run of a memory node, with no network. Its upkeep runs only when it is told to.
 class Life {
  public:
-  explicit Life(std::unique_ptr<io::MemoryDisk> from = std::make_unique<io::MemoryDisk>())
-      : disk(std::move(from)) {
+  explicit Life(std::unique_ptr<io::MemoryDisk> from = std::make_unique<io::MemoryDisk>(),
+                size_t memtable = Options().memtable_size)
+      : memtable_size(memtable), disk(std::move(from)) {
     WEIR_CHECK(Recover(node).ok());
     upkeep_.emplace(node, *loop);
     node.wake_upkeep = [this] { upkeep_->Wake(); };
@@ -31,17 +35,23 @@ class Life {
     const std::lock_guard lock(replica(range));
     return replica(range).Fence({.range = range, .epoch = epoch});
   }
-  void Found() { replica().Fence({.range = kRange, .epoch = 1, .found = Descriptor{kRange}}); }
+  void Found(RangeId range = kRange) {
+    replica(range).Fence({.range = range, .epoch = 1, .found = Descriptor{range}});
+  }
 
   // Appends one record.
   template <class... Parts>
   absl::Status Append(log::Kind kind, const Parts&... parts) {
+    return AppendTo(kRange, kind, parts...);
+  }
+  template <class... Parts>
+  absl::Status AppendTo(RangeId range, log::Kind kind, const Parts&... parts) {
     Buffer bytes;
     bytes.Append(std::string(log::Record::kHeaderSize, '\0'));
     Encode(bytes, parts...);
     const log::Record record =
-        log::Record::Close(bytes, kRange, replica().contents()->tail().end(), kind, {});
-    return replica().AddFetched(record.bytes());
+        log::Record::Close(bytes, range, replica(range).contents()->tail().end(), kind, {});
+    return replica(range).AddFetched(record.bytes());
   }
   // Also commits it.
   template <class... Parts>
@@ -67,13 +77,14 @@ class Life {
     });
   }
 
+  const size_t memtable_size;
   const std::unique_ptr<io::MemoryDisk> disk;
   store::HeldExecutor executor;
   const std::unique_ptr<pool::Arena> arena =
       pool::Arena::Create({.budget = 2 * kMiB, .log_budget = kMiB, .poison = true});
   const std::unique_ptr<io::EventLoop> loop = io::EventLoop::Create({});
   Node node{{*disk, *disk, *arena, {}, {loop.get()}, executor, executor, executor, executor},
-            {.journal_size = kMiB}};
+            {.memtable_size = memtable_size, .journal_size = kMiB}};
 
  private:
   std::optional<Upkeep> upkeep_;
@@ -140,25 +151,50 @@ TEST_F(ReplicaTest, AParentWaitsForItsChildAndNeverMakesADiscardedOneAgain) {
   EXPECT_TRUE(next.replica().Discard("parent", [](bool) {}));
 }
 
-TEST_F(ReplicaTest, ANewRangesCopyIsNoSuspectOnceATakeOverCountsOnIt) {
-  const auto standing_after = [](bool take_over, const std::function<void(Life&)>& fill) {
+TEST_F(ReplicaTest, ASplitsChildHasTheStandingThatItsFoundersGiveTheNode) {
+  const auto standing_after = [](uint64_t life_change, uint64_t incarnation_change) {
     Life life;
     life.Found();
-    life.replica().MarkForgetful();
-    life.replica().Fence({.range = kRange, .epoch = 2, .take_over = take_over});
-    fill(life);
-    life.replica().Grant({}, life.loop->now(), [] {});
-    return life.replica().standing();
+    const wire::Continuity& own = life.node.continuity;
+    life.Log(log::Kind::kIdentity, log::Identity{life.node.environment.name, own.life + life_change,
+                                                 own.incarnation() + incarnation_change});
+    life.Log(log::Kind::kSplit, log::Split{"m", kChild});
+    return life.replica(kChild).standing();
   };
-  const auto write = [](Life& life) { life.Write("k", "v"); };
-  EXPECT_EQ(standing_after(true, write), Standing::kRestarted);
-  EXPECT_EQ(standing_after(false, write), Standing::kForgetful);
-  EXPECT_EQ(standing_after(true, [](Life& life) { life.Log(log::Kind::kComplete); }),
-            Standing::kForgetful);
-  const auto split = [](Life& life) {
-    ASSERT_TRUE(life.Append(log::Kind::kSplit, log::Split{"m", kChild}).ok());
-  };
-  EXPECT_EQ(standing_after(true, split), Standing::kForgetful);
+  EXPECT_EQ(standing_after(0, 0), Standing::kVoter);
+  EXPECT_EQ(standing_after(0, 1), Standing::kRestarted);
+  EXPECT_EQ(standing_after(1, 1), Standing::kForgetful);
+}
+
+TEST_F(ReplicaTest, AnEmptyReplicaRemembersBeingToldThatItHasLostTheRange) {
+  Life life;
+  life.Found();
+  EXPECT_FALSE(life.Fence(1, kChild).forgotten);
+  life.replica(kChild).Fence({.range = kChild, .epoch = 2, .standing_max = Standing::kForgetful});
+  for (int round = 0; round < 40; ++round) {  // Twice what the journal keeps.
+    life.Write("k", std::string(50 * kKiB, 'v'));
+    life.Flush();
+  }
+
+  Life next(life.disk->AfterPowerCut(0));
+  EXPECT_TRUE(next.Fence(2, kChild).forgotten);
+  next.Log(log::Kind::kSplit, log::Split{"m", kChild});
+  EXPECT_EQ(next.replica(kChild).standing(), Standing::kForgetful);
+}
+
+TEST_F(ReplicaTest, ACheckpointIsReadableAtItsPositionWhateverFloorItsMergesKnew) {
+  Life life;
+  life.Found();
+  life.Write("k", "v");
+  life.Flush();
+  const log::RangeState state = life.replica().contents()->state();
+  auto files = std::make_shared<store::FileSet>(*life.replica().contents()->tree().Files());
+  files->retention = {.floor = state.position() + 100, .pins = {1, state.position() + 1}};
+
+  life.replica().Replace(state, files);
+  const store::Tree& tree = life.replica().contents()->tree();
+  EXPECT_TRUE(tree.Readable(state.position()) && tree.Readable(1));
+  EXPECT_FALSE(tree.Readable(state.position() - 1));
 }
 
 TEST_F(ReplicaTest, AGapInTheJournalCountsOnlyIfItIsNeededAndUntilARejoin) {
@@ -239,6 +275,32 @@ TEST_F(ReplicaTest, ACatchUpWaitsForRoomOnlyWhileAFlushCanMakeSome) {
   EXPECT_TRUE(absl::IsResourceExhausted(append(too_much)));
   life.Flush();
   EXPECT_TRUE(append(too_much).ok());
+}
+
+// Under a steady load other ranges always have full memtables, and an imported copy has none.
+TEST_F(ReplicaTest, AnImportedCopyIsFlushedBeforeFullMemtables) {
+  Life life(std::make_unique<io::MemoryDisk>(), /*memtable=*/kKiB);
+  const auto busy = std::views::iota(kRange + 1, kRange + 1 + life.node.options.job_count_max);
+  const auto survey = [&](RangeId range) {
+    return life.replica(range).Inspect(life.loop->now(), 0);
+  };
+  const auto is_waiting = [&](RangeId range) { return survey(range).flush_due; };
+  life.Found();
+  for (const RangeId range : busy) life.Found(range);
+  life.Flush();
+  life.RunUntil([&] { return std::ranges::none_of(busy, is_waiting); });
+
+  Replica& imported = life.replica();
+  imported.Replace(imported.contents()->state(), imported.contents()->tree().Files());
+  for (const RangeId range : busy) {
+    ASSERT_TRUE(life.AppendTo(range, log::Kind::kWrites, log::Write{1, 1, 0, "", 1},
+                              log::Mutation{"key", std::string(kKiB, 'v')})
+                    .ok());
+    life.replica(range).Absorb({.commit = life.replica(range).contents()->end()});
+  }
+  // No flush of a memtable ends meanwhile, as the executor is held.
+  while (std::ranges::any_of(busy, is_waiting)) life.loop->Turn(200us);
+  EXPECT_FALSE(is_waiting(kRange));
 }
 
 TEST_F(ReplicaTest, AnEmptyReplicaKeepsItsPromiseWithoutHoldingTheJournalBack) {

@@ -61,15 +61,16 @@ class MemoryService final : public Service {
 
   uint64_t journal_durable_end() override { return node_.journal->durable_end(); }
 
-  void Close(absl::AnyInvocable<void(absl::Status)> done) override {
-    for (Replica* replica : node_.All()) {
-      const std::lock_guard lock(*replica);
-      replica->PrepareToStop();
-    }
+  void Close(absl::AnyInvocable<void(absl::StatusOr<uint64_t>)> done) override {
+    CleanStop stop = PrepareToStop(node_);
     node_.journal->StopWaitingForRoom();
-    node_.journal->WhenDurable([this, done = std::move(done)](bool durable) mutable {
-      done(durable ? MarkCleanStop(node_.environment.files) : node_.journal->failure());
-    });
+    node_.journal->WhenDurable(
+        [this, stop = std::move(stop), done = std::move(done)](bool durable) mutable {
+          if (!durable) return done(node_.journal->failure());
+          stop.journal_end = node_.journal->durable_end();
+          const absl::Status saved = SaveCleanStop(node_.environment.files, stop);
+          saved.ok() ? done(stop.token()) : done(saved);
+        });
   }
 
  private:

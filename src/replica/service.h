@@ -33,6 +33,10 @@ struct Options {
   Duration scrub_period = 24h;
   // For all copies and repairs together that no quorum waits for.
   uint64_t copy_bytes_per_second = 128 * kMiB;
+  // What each lane's reads may take: see ReadGate.
+  size_t read_memory_size = 64 * kMiB;
+  // Puts are refused while the files' indexes and the retry tables take more than this.
+  size_t index_memory_size = SIZE_MAX;
 };
 
 // All that a memory node's logic gets from outside. It must outlive the service.
@@ -49,6 +53,9 @@ struct Environment {
   io::Executor& mergers;         // Merges, paced copies, repairs and the scrub, at low priority.
   // A journal_durable_end() of this node's past, kept elsewhere. It unmasks an old disk.
   uint64_t journal_durable_end = 0;
+  // Durably removes the token that Close() gave from where it was left, and returns it; 0 if there
+  // is none. Open() calls it once, and fails if it does.
+  std::function<absl::StatusOr<uint64_t>()> take_token = [] { return 0; };
   // For repairs: this node's name, and another's address or nothing. It must not block.
   std::string name;
   std::function<std::string(const std::string& name)> address_of = [](const std::string& other) {
@@ -87,8 +94,9 @@ class Service {
   // Never falls, unless the journal's disk is damaged or swapped. Thread-safe.
   virtual uint64_t journal_durable_end() = 0;
 
-  // Makes all that arrived durable and marks the stop as clean. `done` runs on an executor.
-  virtual void Close(absl::AnyInvocable<void(absl::Status)> done) = 0;
+  // Makes all that arrived durable and marks the stop as clean. `done` runs on an executor,
+  // with a token. If the next start's take_token() returns that, the replicas keep their votes.
+  virtual void Close(absl::AnyInvocable<void(absl::StatusOr<uint64_t>)> done) = 0;
 };
 
 }  // namespace weir::replica

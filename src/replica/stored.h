@@ -15,6 +15,7 @@ enum class EntryKind : uint8_t {
   kRejoin = 5,   // The replica left quarantine: the Position it had applied, and its promise.
   kForget = 6,   // Nothing. The replica may have lost writes.
   kGap = 7,      // For all ranges: the Offset below which the journal was found to lack entries.
+  kReceipt = 8,  // For the node: a Receipt.
 };
 
 struct CheckpointNote {

@@ -14,6 +14,8 @@ class HeldJournal final : public journal::Journal {
   journal::Offset end() const override { return 0; }
   journal::Offset durable_end() override { return 0; }
   void Trim(journal::Offset /*offset*/) override {}
+  void SetNote(std::string note) override { note_ = std::move(note); }
+  std::string note() override { return note_; }
   void Fit(uint64_t /*bytes*/, uint64_t /*busy_bytes*/) override {}
   bool wants_room() const override { return false; }
   void StopWaitingForRoom() override {}
@@ -25,6 +27,7 @@ class HeldJournal final : public journal::Journal {
 
  private:
   absl::AnyInvocable<void(bool)> done_;
+  std::string note_;
 };
 
 }  // namespace weir::replica

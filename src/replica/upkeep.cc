@@ -108,8 +108,10 @@ journal::Offset Upkeep::SurveyReplicas(journal::Offset journal_end) {
 
   const absl::Status journal_failure = node_.journal->failure();
   candidates_.clear();
+  uint64_t retry_bytes = 0;
   for (Replica* replica : node_.All()) {
     const std::lock_guard lock(*replica);
+    if (replica->contents() != nullptr) retry_bytes += replica->contents()->state().retries.bytes();
     if (!journal_failure.ok()) replica->Fail(journal_failure);
     if (std::optional<Replica::Saving> saving = replica->BeginSave()) {
       jobs_.Save(*replica, std::move(*saving));
@@ -125,7 +127,15 @@ journal::Offset Upkeep::SurveyReplicas(journal::Offset journal_end) {
       resting_promises_.emplace(std::min(*promise, journal_end), replica->id());
     }
   }
+  CountHeap(pool::Arena::Use::kLog, node_.engine->memtable_heap_bytes());
+  // A retry table is kept as it is, and in the note of the last checkpoint.
+  CountHeap(pool::Arena::Use::kFiles, 2 * retry_bytes);
   return needed_from;
+}
+
+void Upkeep::CountHeap(pool::Arena::Use use, uint64_t bytes) {
+  const uint64_t before = std::exchange(heap_bytes_[static_cast<size_t>(use)], bytes);
+  if (bytes != before) node_.environment.arena.CountHeap(use, static_cast<int64_t>(bytes - before));
 }
 
 void Upkeep::AssessDisk(journal::Offset journal_end) {
@@ -240,8 +250,10 @@ void Upkeep::StartFlushes() {
     const bool relieves = pressed && !survey.flushing && survey.unflushed_bytes > largest / 2;
     if (survey.can_flush && (survey.flush_due || relieves)) wanted.push_back(&candidate);
   }
+  // By size alone, a steady load would keep a copy that was just imported waiting for ever.
   std::ranges::stable_sort(wanted, std::greater(), [](const Candidate* candidate) {
-    return std::pair(candidate->survey.flush_due, candidate->survey.unflushed_bytes);
+    const Replica::Survey& survey = candidate->survey;
+    return std::tuple(survey.flush_awaited, survey.flush_due, survey.unflushed_bytes);
   });
   for (const Candidate* candidate : wanted) {
     if (jobs_.flush_count() >= node_.options.job_count_max) return;

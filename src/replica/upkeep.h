@@ -40,6 +40,8 @@ class Upkeep {
   void Look();
   // Returns the offset from which the journal is needed.
   journal::Offset SurveyReplicas(journal::Offset journal_end);
+  // Tells the arena that the heap has that many bytes now.
+  void CountHeap(pool::Arena::Use use, uint64_t bytes);
   void AssessDisk(journal::Offset journal_end);
   void AssessBacklog(journal::Offset journal_end);
   DiskGate::Mode GateMode() const;
@@ -63,6 +65,7 @@ class Upkeep {
   // Empty replicas at rest, by the offset from which the journal keeps their promise.
   std::set<std::pair<journal::Offset, RangeId>> resting_promises_;
 
+  std::array<uint64_t, 2> heap_bytes_{};  // What the arena was told, for each use.
   DiskBudget budget_;
   SpareKeeper spare_files_;
   RecentPeak<uint64_t> journal_peak_{kPeakWindow};

@@ -32,8 +32,12 @@ constexpr Duration kReaderPatience = 10s;
 constexpr Duration kFirstWatchDelay = 1ms;
 constexpr Duration kWatchPeriod = 250ms;
 
+// How long a stop waits for a gap in a client's commands, and then again for its EXEC.
+constexpr Duration kStopPatience = 1s;
+
 constexpr std::string_view kNoMemory = "BUSY too many large commands are waiting on this node";
 constexpr std::string_view kFlooded = "BUSY commands arrive faster than they are served";
+constexpr std::string_view kFenced = "BUSY the node lost its lease, perhaps after this was sent";
 // In one turn, and waiting to be read.
 constexpr size_t kRefusalCountMax = 4096;
 constexpr size_t kFloodRepliesMax = 2 * kMiB;
@@ -61,7 +65,11 @@ Connection::Connection(Shared& shared, int64_t id, std::unique_ptr<io::Stream> s
       stream_(std::move(stream)),
       on_finished_(std::move(on_finished)),
       session_(shared.options, id),
-      pipeline_(shared.loop, shared.store, shared.pools, shared.rota, *this),
+      pipeline_(shared.loop, shared.store, shared.options, shared.pools, shared.rota, *this),
+      fence_(shared.loop, shared.options.origin ? &shared.options.origin->terms : nullptr, *stream_,
+             [this] {
+               if (wait_ == Wait::kFence) shared_.rota.Call(*this);
+             }),
       review_timer_(shared.loop, [this] { Review(); }) {
   stream_->Start(*this);
 }
@@ -72,9 +80,15 @@ void Connection::Dismiss(std::string_view error) {
   ReviewSoon();
 }
 
+void Connection::Stop() {
+  stop_began_ = shared_.loop.now();
+  ReviewSoon();
+}
+
 size_t Connection::OnData(std::string_view bytes) {
   // Input is still read, and dropped, so that a client that is sending gets to see its replies.
   if (session_.quitting) return bytes.size();
+  fence_.OnReceived(bytes.size());
   pipeline_.BeginBatch();
   std::string_view input = bytes;
   if (wait_ == Wait::kInput && input_.empty()) {
@@ -124,6 +138,16 @@ Connection::Wait Connection::RunCommands(std::string_view& input, Rota::Visit& v
       visit.CountCommand(size_before - input.size());
       if (!next_) continue;
     }
+    if (next_->is_write()) {
+      const InputFence::Verdict verdict = fence_.Judge(next_start_);
+      if (verdict == InputFence::Verdict::kWait) return Wait::kFence;
+      if (verdict == InputFence::Verdict::kRefuse) {
+        refused_for_lease.Add();
+        RefuseNext(kFenced);
+        continue;
+      }
+      next_->term = fence_.term();
+    }
     if (!visit.Admits(pipeline_.load(), pipeline_.LoadOf(*next_))) return Wait::kLaneRoom;
     pipeline_.Submit(std::move(next_));
   }
@@ -132,7 +156,10 @@ Connection::Wait Connection::RunCommands(std::string_view& input, Rota::Visit& v
 
 bool Connection::Parse(std::string_view& input) {
   using enum Parser::Verdict;
+  const size_t size_before = input.size();
   const Parser::Verdict verdict = parser_.Next(input, AllowanceOf(session_).parser);
+  parsed_size_ += size_before - input.size();
+  if (verdict != kIncomplete) next_start_ = std::exchange(next_end_, parsed_size_);
   if (verdict == kIncomplete || verdict == kNothing) return verdict == kNothing;
 
   commands_total.Add();
@@ -152,6 +179,13 @@ bool Connection::Parse(std::string_view& input) {
     Dismiss(fmt::format("ERR Protocol error: {}", parser_.problem()));
   }
   return true;
+}
+
+void Connection::RefuseNext(std::string_view error) {
+  next_->plan.Clear();
+  next_->bytes = Buffer();
+  next_->writer().Error(error);
+  pipeline_.Submit(std::move(next_));
 }
 
 // Commands that need no store are carried out as ever.
@@ -201,7 +235,7 @@ void Connection::AfterCommands() {
   parser_.Trim();
   stream_->Pause(!ShouldRead());
   Declare(held_size());
-  if (session_.quitting || (AwaitsReader() && !review_timer_.armed())) ReviewSoon();
+  if (session_.quitting || stop_began_ || (AwaitsReader() && !review_timer_.armed())) ReviewSoon();
 }
 
 // A client that has only stopped sending, as `nc -N` does, still gets all its replies.
@@ -223,7 +257,8 @@ void Connection::Splice(Buffer& reply) { stream_ ? stream_->Splice(reply) : repl
 
 void Connection::OnProgress() {
   if (stream_) Declare(held_size());
-  if (session_.quitting) return ReviewSoon();
+  if (session_.quitting || stop_began_) ReviewSoon();
+  if (session_.quitting) return;
   if (wait_ == Wait::kInput || wait_ == Wait::kTurn) return;
   if (HasRoom()) {
     watched_unsent_size_ = 0;
@@ -243,12 +278,10 @@ size_t Connection::held_size() const {
 void Connection::Shed() {
   const size_t half = held_size() / 2;
   if (next_ && next_->bytes.size() >= half) {
-    next_->plan.Clear();
-    next_->bytes = Buffer();
-    next_->writer().Error(kNoMemory);
-    pipeline_.Submit(std::move(next_));
+    RefuseNext(kNoMemory);
   } else if (std::string_view input = input_.front();
              wait_ == Wait::kInput && input.size() >= half && parser_.SkipUnfinished(input)) {
+    parsed_size_ += input_.front().size() - input.size();
     input_.Consume(input_.front().size() - input.size());
     SubmitError(kNoMemory);
   } else {
@@ -281,12 +314,14 @@ bool Connection::HasBacklogRoom() const {
 
 void Connection::Review() {
   if (stream_) Declare(held_size());
+  if (stop_began_) ReviewStop();
   if (session_.quitting) {
     if (!pipeline_.empty()) return;
     if (!stream_) {
       Task on_finished = std::move(on_finished_);
       return on_finished();
     }
+    if (stop_began_) return stream_->Finish();
     return stream_->unsent() == 0 ? Close() : WatchReader();
   }
   if (wait_ == Wait::kInput || wait_ == Wait::kTurn) return;
@@ -299,21 +334,40 @@ void Connection::Review() {
   if (AwaitsReader()) WatchReader();
 }
 
+void Connection::ReviewStop() {
+  const Duration waited = shared_.loop.now() - *stop_began_;
+  const bool in_gap = wait_ == Wait::kInput && input_.empty() && pipeline_.empty();
+  const bool is_last_call = waited >= 2 * kStopPatience;
+  if (is_last_call) {
+    pipeline_.RefuseUnsent();
+  } else {
+    review_timer_.Within(kStopPatience - waited % kStopPatience);
+  }
+  const bool may_end =
+      is_last_call || (!session_.transaction && (in_gap || waited >= kStopPatience));
+  if (session_.quitting || !may_end) return;
+  session_.quitting = true;
+  next_.reset();
+  input_ = ByteQueue();
+  stream_->Pause(false);
+}
+
 // Polls, because a stream does not say when part of its output has left.
 void Connection::WatchReader() {
   const Instant now = shared_.loop.now();
   const size_t unsent_size = stream_->unsent();
   if (std::exchange(watched_unsent_size_, unsent_size) != unsent_size) {
     last_progress_ = now;
-    return review_timer_.After(kFirstWatchDelay);
+    return review_timer_.Within(kFirstWatchDelay);
   }
   if (!session_.quitting && HasBacklogRoom()) last_progress_ = now;
-  if (now - last_progress_ < kReaderPatience) return review_timer_.After(kWatchPeriod);
+  if (now - last_progress_ < kReaderPatience) return review_timer_.Within(kWatchPeriod);
   stalled_total.Add();
   Close();
 }
 
 void Connection::Close() {
+  fence_.OnClosed();
   stream_.reset();
   session_.quitting = true;
   session_.transaction.reset();

@@ -5,6 +5,7 @@
 #include "base/byte_queue.h"
 #include "io/holdings.h"
 #include "resp/flood.h"
+#include "resp/input_fence.h"
 #include "resp/parser.h"
 #include "resp/pipeline.h"
 #include "resp/rota.h"
@@ -33,6 +34,12 @@ class Connection final : io::Stream::Receiver, Pipeline::Sink, Rota::Member, io:
   // Sends the error, and closes.
   void Dismiss(std::string_view error);
 
+  // Serves on until all that has arrived is answered and no MULTI is open, because some clients
+  // send a whole pipeline again if they get only a part of its replies. A client that leaves no
+  // such gap is cut off between two commands. Either way, a command that gets no reply was never
+  // begun, so it is safe to send again.
+  void Stop();
+
  private:
   // What the next command waits for.
   enum class Wait : uint8_t {
@@ -40,6 +47,7 @@ class Connection final : io::Stream::Receiver, Pipeline::Sink, Rota::Member, io:
     kRoom,  // For earlier commands to be answered, or their replies read.
     kTurn,
     kLaneRoom,
+    kFence,  // To learn whether it was sent before the node last lost its lease.
   };
 
   size_t OnData(std::string_view bytes) override;
@@ -60,6 +68,7 @@ class Connection final : io::Stream::Receiver, Pipeline::Sink, Rota::Member, io:
   Wait RunCommands(std::string_view& input, Rota::Visit& visit);
   // Sets next_ if a command is complete. False if more input is needed.
   bool Parse(std::string_view& input);
+  void RefuseNext(std::string_view error);
   void AddInput(std::string_view input);
   void RefuseStale(std::string_view& input);
   void SubmitRefusals();
@@ -73,6 +82,7 @@ class Connection final : io::Stream::Receiver, Pipeline::Sink, Rota::Member, io:
 
   void ReviewSoon() { review_timer_.Within(0ns); }
   void Review();
+  void ReviewStop();
   void WatchReader();
   void Close();
 
@@ -86,6 +96,11 @@ class Connection final : io::Stream::Receiver, Pipeline::Sink, Rota::Member, io:
 
   ByteQueue input_;
   std::unique_ptr<Request> next_;  // Parsed, but not begun.
+  // Offsets in the input: how far it has been parsed, and where `next_` begins and ends.
+  uint64_t parsed_size_ = 0;
+  uint64_t next_start_ = 0;
+  uint64_t next_end_ = 0;
+  InputFence fence_;
   Flood flood_;
   size_t stale_size_ = 0;              // Of the input, while it is being refused.
   std::unique_ptr<Request> refusals_;  // Holds all their replies, which is cheapest.
@@ -93,6 +108,7 @@ class Connection final : io::Stream::Receiver, Pipeline::Sink, Rota::Member, io:
   bool input_ended_ = false;
   size_t watched_unsent_size_ = 0;
   Instant last_progress_;
+  std::optional<Instant> stop_began_;
   io::Timer review_timer_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/histogram.h"
+#include "base/quota.h"
 #include "resp/keys_reply.h"
 #include "resp/metrics.h"
 
@@ -126,7 +127,12 @@ void Pipeline::Review(Ticket& ticket) {
     ConfirmOrUndo(ticket);
   if (ticket.state != State::kWaiting) return;
 
-  if (predecessors.empty()) {
+  if (refusing_) {
+    if (!predecessors.empty()) return;
+    ticket.failed = true;
+    WriteFailure(ticket.writer(), {Status::Code::kBusy, "the node is stopping"});
+    Finish(ticket, ticket.reply.size());
+  } else if (predecessors.empty()) {
     Send(ticket);
   } else if ((ticket.kind == Kind::kGet || (ticket.kind == Kind::kExists && ticket.simple)) &&
              predecessors.size() == 1) {
@@ -218,29 +224,37 @@ void Pipeline::ConfirmOrUndo(Ticket& scan) {
   scan.state = State::kWaiting;
 }
 
+// The reply to an EXISTS does not show what it cost, so a long row of them counts as large.
+Store& Pipeline::StoreFor(const Ticket& ticket) const {
+  const size_t load = ticket.kind == Kind::kExists ? load_ : ticket.load;
+  return !ticket.is_write() && load > Quota::kSmallSize ? large_store_ : store_;
+}
+
 void Pipeline::Send(Ticket& ticket) {
   ticket.state = State::kSent;
   ticket.batch = batch_;
   ticket.leader = &ticket;
-  store_.ActFor(party_);
+  Store& store = StoreFor(ticket);
+  store.ActFor(party_);
+  if (origin_ != nullptr) origin_->term = ticket.request->term;
   // Each callback is two pointers, which std::function holds without allocating.
   switch (ticket.kind) {
     case Kind::kGet:
-      return store_.Get(ticket.request->least_key, [this, &ticket](Status status, Value value) {
+      return store.Get(ticket.request->least_key, [this, &ticket](Status status, Value value) {
         const Outcome outcome = OutcomeOf(value);
         OnOutcomes(ticket, status, {&outcome, 1});
       });
     case Kind::kPut:
-      return store_.Put(ticket.request->least_key, ticket.request->plan.steps.front().value,
-                        [this, &ticket](Status status) {
-                          const Outcome outcome = {.applied = true};
-                          OnOutcomes(ticket, status, {&outcome, 1});
-                        });
+      return store.Put(ticket.request->least_key, ticket.request->plan.steps.front().value,
+                       [this, &ticket](Status status) {
+                         const Outcome outcome = {.applied = true};
+                         OnOutcomes(ticket, status, {&outcome, 1});
+                       });
     case Kind::kTransact:
-      return store_.Transact(ticket.request->plan.steps,
-                             [this, &ticket](Status status, std::span<const Outcome> outcomes) {
-                               OnOutcomes(ticket, status, outcomes);
-                             });
+      return store.Transact(ticket.request->plan.steps,
+                            [this, &ticket](Status status, std::span<const Outcome> outcomes) {
+                              OnOutcomes(ticket, status, outcomes);
+                            });
     case Kind::kMultiGet:
     case Kind::kExists:
       return SendMultiGet(ticket);
@@ -267,8 +281,9 @@ void Pipeline::SendMultiGet(Ticket& ticket) {
     for (const Value& value : values) outcomes.push_back(OutcomeOf(value));
     OnOutcomes(ticket, status, outcomes);
   };
-  ticket.kind == Kind::kExists ? store_.Exists(keys, on_values)
-                               : store_.MultiGetInto(keys, sink, on_values);
+  Store& store = StoreFor(ticket);
+  ticket.kind == Kind::kExists ? store.Exists(keys, on_values)
+                               : store.MultiGetInto(keys, sink, on_values);
 }
 
 void Pipeline::SendScan(Ticket& ticket) {
@@ -289,7 +304,7 @@ void Pipeline::SendScan(Ticket& ticket) {
   }
   RowSink* const sink = asked.pattern ? nullptr : &ticket.request->early;
   const ScanQuery query = {start, end, asked.limit, asked.reverse, asked.snapshot, sink};
-  store_.Scan(query, [this, &ticket](Status status, std::span<const Row> rows) {
+  StoreFor(ticket).Scan(query, [this, &ticket](Status status, std::span<const Row> rows) {
     ScanPlan& scan = *ticket.request->plan.scan;
     // SCAN's COUNT is only a hint, so large values make a shorter page rather than an error.
     if (status.code == Status::Code::kInvalid && scan.pattern && scan.limit > kSafeRowCount) {
@@ -309,11 +324,11 @@ void Pipeline::SendScan(Ticket& ticket) {
 void Pipeline::ListKeys(Ticket& ticket) {
   const ScanPlan& asked = *ticket.request->plan.scan;
   const auto keys = std::make_shared<KeysReply>(asked.pattern);
-  store_.Scan({.start = asked.bounds.start, .end = asked.bounds.end, .sink = keys.get()},
-              [this, &ticket, keys](Status status, std::span<const Row> rows) {
-                OnAnswer(ticket, keys->End(status, rows),
-                         [&](Writer) { ticket.reply = std::move(*keys).Reply(); });
-              });
+  StoreFor(ticket).Scan({.start = asked.bounds.start, .end = asked.bounds.end, .sink = keys.get()},
+                        [this, &ticket, keys](Status status, std::span<const Row> rows) {
+                          OnAnswer(ticket, keys->End(status, rows),
+                                   [&](Writer) { ticket.reply = std::move(*keys).Reply(); });
+                        });
 }
 
 void Pipeline::OnOutcomes(Ticket& ticket, Status status, std::span<const Outcome> outcomes) {
@@ -361,7 +376,8 @@ void Pipeline::Finish(Ticket& ticket, size_t reply_size) {
   const size_t load = std::exchange(ticket.load, 0);
   load_ -= load;
   rota_.RemoveLoad(load, ticket.arrived);
-  if (ticket.value_count == 0) return;
+  // A refusal is short whatever the values are.
+  if (ticket.value_count == 0 || ticket.failed) return;
   NoteValueSize(ticket.value_count == 1 ? reply_size : reply_size / ticket.value_count);
 }
 

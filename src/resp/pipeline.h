@@ -6,6 +6,7 @@
 #include "base/lifetime.h"
 #include "io/loop.h"
 #include "resp/rota.h"
+#include "resp/server.h"
 #include "resp/window.h"
 #include "weir/store.h"
 
@@ -43,8 +44,15 @@ class Pipeline {
     Spares<Ticket> tickets;
   };
 
-  Pipeline(io::Loop& loop, Store& store, Pools& pools, Rota& rota, Sink& sink)
-      : loop_(loop), store_(store), pools_(pools), rota_(rota), sink_(sink) {}
+  Pipeline(io::Loop& loop, Store& store, const Options& options, Pools& pools, Rota& rota,
+           Sink& sink)
+      : loop_(loop),
+        store_(store),
+        large_store_(options.store_for_large_reads ? *options.store_for_large_reads : store),
+        pools_(pools),
+        rota_(rota),
+        sink_(sink),
+        origin_(options.origin) {}
 
   // Says that all requests submitted until the next call have already arrived.
   void BeginBatch() { ++batch_; }
@@ -54,6 +62,8 @@ class Pipeline {
   void EndVisit();
   // Nobody will read the replies, so none is kept from now on.
   void DropReplies();
+  // From now on a request that has waited for others gets BUSY when its turn comes.
+  void RefuseUnsent() { refusing_ = true; }
 
   // What a request would add to the load: see Rota.
   size_t LoadOf(const Request& request) const;
@@ -83,6 +93,7 @@ class Pipeline {
   void NoteCoverage(Ticket& scan);
   void ConfirmOrUndo(Ticket& scan);
 
+  Store& StoreFor(const Ticket& ticket) const;
   void Send(Ticket& ticket);
   void SendMultiGet(Ticket& ticket);
   void SendScan(Ticket& ticket);
@@ -99,9 +110,11 @@ class Pipeline {
 
   io::Loop& loop_;
   Store& store_;
+  Store& large_store_;
   Pools& pools_;
   Rota& rota_;
   Sink& sink_;
+  lease::Origin* const origin_;
 
   const uint64_t party_ = loop_.Random();
   Window window_;
@@ -117,6 +130,7 @@ class Pipeline {
   size_t answered_size_ = 0;
   size_t load_ = 0;
   bool dropping_ = false;
+  bool refusing_ = false;
   // A cautious guess for the memory that a value will need, and a fair one for its load.
   size_t expected_value_size_ = kValueSizeMax;
   std::optional<size_t> likely_value_size_;

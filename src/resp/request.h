@@ -4,6 +4,7 @@
 
 #include "base/buffer.h"
 #include "base/types.h"
+#include "lease/terms.h"
 #include "resp/long_reply.h"
 #include "resp/plan.h"
 #include "resp/spares.h"
@@ -20,6 +21,7 @@ struct Request {
   void Prepare();
   bool Recycle();
 
+  bool is_write() const { return !plan.empty() && kind >= Kind::kPut; }
   Writer writer() { return Writer(reply, protocol); }
 
   // The command fills in the plan, or else the reply.
@@ -34,6 +36,8 @@ struct Request {
   std::string_view least_key;
   std::string_view greatest_key;
   size_t value_count = 0;  // How many values the store will return; 1 for a scan.
+
+  lease::Term term = lease::kNoTerm;  // In which a write was sent.
 
   // Kept by the pipeline.
   LongReply early;  // What a RANGE or an MGET has been given so far.

@@ -31,11 +31,19 @@ class ConnectionSet final : public Server {
     const uint64_t id = entries_.Add();
     Entry& entry = *entries_.Find(id);
     entry.connection.emplace(shared_, ++last_connection_id, std::move(stream),
-                             [this, id] { entries_.Remove(id); });
+                             [this, id] { Remove(id); });
+    if (stopping_) entry.connection->Stop();
     if (entry.rank <= shared_.options.connection_count_max) return accepted_total.Add();
     dismissed_total.Add();
     // Stock clients know these words.
     entry.connection->Dismiss("ERR max number of clients reached");
+  }
+
+  void Stop(Task done) override {
+    stopping_ = true;
+    on_stopped_ = std::move(done);
+    for (const uint64_t id : entries_.Ids()) entries_[id].connection->Stop();
+    FinishIfStopped();
   }
 
  private:
@@ -50,8 +58,19 @@ class ConnectionSet final : public Server {
     std::optional<Connection> connection;
   };
 
+  void Remove(uint64_t id) {
+    entries_.Remove(id);
+    FinishIfStopped();
+  }
+
+  void FinishIfStopped() {
+    if (on_stopped_ && entries_.size() == 0) std::exchange(on_stopped_, nullptr)();
+  }
+
   Connection::Shared shared_;
   SlotTable<Entry> entries_;
+  bool stopping_ = false;
+  Task on_stopped_;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include "io/holdings.h"
 #include "io/loop.h"
+#include "lease/terms.h"
 #include "weir/store.h"
 
 namespace weir::resp {
@@ -25,6 +26,11 @@ struct Options {
   size_t connection_count_max = ConnectionCountMax();
   // What one server's connections may keep in all: see io::Holdings.
   size_t held_size_max = io::Holdings::kSizeMax;
+  // The store's. With it, a write is begun only if it was sent in the lease's current term.
+  lease::Origin* origin = nullptr;
+  // Another way to the same data, with connections of its own, for reads that are likely to be
+  // large. Writes and small reads then do not queue behind them. It must end when the store does.
+  Store* store_for_large_reads = nullptr;
 };
 
 // Speaks RESP2 and RESP3 on one loop, and passes the commands to a store on the same loop.
@@ -35,6 +41,10 @@ class Server {
   virtual ~Server() = default;
 
   virtual void Accept(std::unique_ptr<io::Stream> stream) = 0;
+
+  // Ends each connection, later ones too, with a reply to every command that it has begun: see
+  // Connection::Stop(). Then runs `done`, which a client that does not read can put off for long.
+  virtual void Stop(Task done) = 0;
 };
 
 }  // namespace weir::resp

@@ -88,6 +88,25 @@ TEST_F(SharingTest, ManyNewConnectionsDoNotAllReadAtOnce) {
   for (const Peer* peer : peers) EXPECT_EQ(peer->received, "$-1\r\n");
 }
 
+TEST_F(SharingTest, ReadsThatAreLikelyToBeLargeGoTheirOwnWay) {
+  FakeStore other;
+  Configure({.store_for_large_reads = &other});
+  other.data["large"] = kLarge;
+  Peer& greedy = *Connect(1, "GET large\n").front();
+  Peer& modest = *Connect(1, "GET small\n").front();
+  Turns(5);
+  EXPECT_EQ(other.pending_count(), 2);  // Nothing is known of either yet.
+  other.AnswerAll();
+  Turns(20);
+  greedy.unsent.Append("GET large\nSET k 1\n");
+  modest.unsent.Append("GET small\n");
+  Turns(5);
+  EXPECT_EQ(other.pending_count(), 1);
+  EXPECT_EQ(rig.store.pending_count(), 2);
+  other.AnswerAll();
+  rig.Settle();
+}
+
 TEST_F(SharingTest, RidersCopyALargeValueOverSeveralTurns) {
   for (int i = 0; i < 20; ++i) rig.Run("GET k");
   rig.store.data["k"] = kLarge;

@@ -72,6 +72,7 @@ struct Peer {
   bool paused = false;
   bool resumed = false;
   bool backed_up = false;
+  bool finished = false;
 };
 
 class FakeStream : public io::Stream {
@@ -83,6 +84,7 @@ class FakeStream : public io::Stream {
   Buffer& Output() override { return peer_.output; }
   size_t unsent() const override { return peer_.output.size(); }
   void Pause(bool paused) override { peer_.resumed |= std::exchange(peer_.paused, paused); }
+  void Finish() override { peer_.finished = true; }
   bool ever_connected() const override { return true; }
 
  private:

@@ -32,6 +32,10 @@ bool Caller::OnFrame(std::string_view frame) {
   if (!reader(id, code)) return false;
   std::string_view body = reader.rest();
   if (code != Code::kOk && !Decode(reader.rest(), body)) return false;
+  if (id == 0 && code == Code::kUnreachable) {
+    Close(code, absl::UnavailableError(std::string(body)));
+    return true;
+  }
   last_heard_ = loop_.now();
   ++reply_count_;
   replies_size_ += sizeof(uint32_t) + frame.size();
@@ -40,7 +44,10 @@ bool Caller::OnFrame(std::string_view frame) {
 }
 
 void Caller::OnClose(const absl::Status& reason) {
-  const Code code = channel_->stream().ever_connected() ? Code::kLost : Code::kUnreachable;
+  Close(channel_->stream().ever_connected() ? Code::kLost : Code::kUnreachable, reason);
+}
+
+void Caller::Close(Code code, const absl::Status& reason) {
   const std::string detail =
       fmt::format("{}: {}", endpoint_.address, std::string(reason.message()));
   close_reason_ = reason;

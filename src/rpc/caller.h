@@ -13,6 +13,8 @@ namespace weir::rpc {
 //
 //   request frame: type, id, fields         reply frame: id, code, fields or detail
 //
+// A reply with id 0 is the last, and stands for every call that has had none: see Server::Stop().
+//
 // It connects on demand, also after a break, so the caller paces its retries. Calls reach the peer
 // in order, and replies may come in any. There are no time-outs: see Abandon() and Reset().
 // Callbacks never run inside Call(), and are dropped if the caller is destroyed, which they may do.
@@ -81,6 +83,7 @@ class Caller final : Channel::Receiver {
   void Foresee(std::string_view frame) override;
   bool OnFrame(std::string_view frame) override;
   void OnClose(const absl::Status& reason) override;
+  void Close(Code code, const absl::Status& reason);
 
   io::Loop& loop_;
   io::Endpoint endpoint_;

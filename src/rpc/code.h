@@ -21,7 +21,7 @@ enum class Code : uint8_t {
   kRevoked = 8,       // The ticket was revoked by a fence or a restart.
   kDamaged = 9,       // A checksum or a disk failed.
   kTooLarge = 10,     // The request or its answer is past a limit.
-  kUnreachable = 11,  // Made locally: no connection came about, so nothing was sent.
+  kUnreachable = 11,  // No connection came about, or the peer stopped before it began the call.
   // This attempt may take effect.
   kUncertain = 12,  // The owner logged the write but lost the range before it committed.
   kLost = 13,       // Made locally: the connection broke.

@@ -83,6 +83,29 @@ TEST_F(RpcTest, RepliesFindTheirCallsInAnyOrder) {
   EXPECT_EQ(caller->waiting(), 0);
 }
 
+TEST_F(RpcTest, AServerThatStopsLeavesNoCallInDoubt) {
+  Call(Postpone{});
+  Settle();
+  bool answered = false;
+  bool closed = false;
+  server->Stop([&] { answered = true; }, [&] { closed = true; });
+  Call(Echo{"while one is under way"});
+  Settle();
+  EXPECT_FALSE(answered);
+  server->Reply(postponed.at(0), std::string_view("begun"));
+  EXPECT_TRUE(answered);
+  EXPECT_FALSE(closed);
+  Call(Echo{"crosses the last reply"});
+  Settle();
+  EXPECT_TRUE(closed);
+  Call(Echo{"on a new connection"});
+  Settle();
+  EXPECT_THAT(results, ElementsAre(Pair(Code::kElsewhere, testing::_), Pair(Code::kOk, "begun"),
+                                   Pair(Code::kUnreachable, testing::HasSubstr("stopping")),
+                                   Pair(Code::kUnreachable, testing::HasSubstr("stopping"))));
+  EXPECT_EQ(echo_count, 0);
+}
+
 TEST_F(RpcTest, AnAbandonedCallsReplyReachesNoLaterCall) {
   caller->Abandon(Call(Echo{"abandoned"}));
   Call(Echo{"kept"});

@@ -43,6 +43,7 @@ class Server {
   template <class... Requests>
   void Bound(io::Loop& loop, size_t held_size_max = io::Holdings::kSizeMax) {
     loop_ = &loop;
+    unsent_size_max_ = std::min(kUnsentSizeMax, held_size_max / 3);
     holdings_.emplace(loop, held_size_max);
     ((handlers_.at(static_cast<size_t>(Requests::kType)).metered = true), ...);
   }
@@ -51,14 +52,30 @@ class Server {
 
   template <class Message>
   void Reply(ReplyTo to, const Message& reply) {
-    Session* session = sessions_.Find(to.session);
+    Session* session = FindOpen(to);
     if (session == nullptr || (to.charge.size > 0 && DropIfUnread(*session, to))) return;
     const size_t size = session->channel->Send(to.call, Code::kOk, reply);
-    if (session->account) session->account->OnReply(to, size);
+    OnAnswered(*session, to, size);
   }
   void Fail(ReplyTo to, Code code, std::string_view detail = {});
 
+  bool IsOpen(ReplyTo to) { return FindOpen(to) != nullptr; }
+  // Of that call's connection, and of all.
+  size_t unsent(ReplyTo to) {
+    Session* session = sessions_.Find(to.session);
+    return session != nullptr ? session->channel->stream().unsent() : 0;
+  }
+  size_t unsent();
+
+  // Begins no more calls. Once a connection's calls are answered it gets a last reply, which says
+  // that no other was begun, so that its caller is left in doubt about none. The tasks run when all
+  // connections have had that, and when all have closed. Requires one answer to each call.
+  void Stop(Task on_answered, Task on_closed);
+
  private:
+  // Past this, metered replies are dropped. Only ones far larger than their charges get so far.
+  static constexpr size_t kUnsentSizeMax = 64 * kMiB;
+
   struct Session;
 
   // What a session costs a server with bounds.
@@ -90,6 +107,8 @@ class Server {
     Server& server;
     uint64_t id = 0;
     bool trusted = false;
+    bool ended = false;  // It has had its last reply.
+    int64_t unanswered_count = 0;
     std::optional<Channel> channel;
     std::optional<Account> account;
   };
@@ -100,12 +119,29 @@ class Server {
     absl::AnyInvocable<bool(ReplyTo, std::string_view)> run;
   };
 
+  // Null if it has closed, or has had its last reply.
+  Session* FindOpen(ReplyTo to) {
+    Session* session = sessions_.Find(to.session);
+    return session != nullptr && !session->ended ? session : nullptr;
+  }
+  void OnAnswered(Session& session, ReplyTo to, size_t size) {
+    if (session.account) session.account->OnReply(to, size);
+    if (--session.unanswered_count == 0 && stopping_) End(session);
+  }
   bool DropIfUnread(Session& session, ReplyTo to);
+  void End(Session& session);
+  void Remove(Session& session);
+  void ReportStop();
 
   std::vector<Entry> handlers_;
   io::Loop* loop_ = nullptr;
+  size_t unsent_size_max_ = 0;  // Low enough that a lone connection is not closed instead.
   std::optional<io::Holdings> holdings_;
   SlotTable<Session> sessions_;
+  size_t ended_count_ = 0;  // Of the sessions.
+  bool stopping_ = false;
+  Task on_answered_;
+  Task on_closed_;
 };
 
 }  // namespace weir::rpc

@@ -89,6 +89,9 @@ void Nemesis::Strike(Blow blow, const Moment& moment, size_t memory, Duration le
     case Blow::kCrashReplicas:
       for (const size_t member : moment.members) CrashMemory(member, coin);
       break;
+    case Blow::kWipeReplicas:
+      LoseDisks(moment.members);
+      break;
     case Blow::kRegroup:
       planner_.Choose(moment.range);
       if (victims_.size() > wire::kReplicaCount) planner_.RegroupAgain();

@@ -18,8 +18,12 @@ size_t IndexIn(const Nodes& nodes, const std::string& name) {
 
 }  // namespace
 
-Auditor::Auditor(World& world, Cluster& cluster, std::function<void(const Moment&)> on_moment)
-    : world_(world), cluster_(cluster), on_moment_(std::move(on_moment)) {
+Auditor::Auditor(World& world, Cluster& cluster, bool losses_are_noticed,
+                 std::function<void(const Moment&)> on_moment)
+    : world_(world),
+      cluster_(cluster),
+      losses_are_noticed_(losses_are_noticed),
+      on_moment_(std::move(on_moment)) {
   for (size_t compute = 0; compute < cluster.computes.size(); ++compute) {
     cluster.computes[compute]->set_watch(
         [this, compute](uint32_t lane, const auto& log) { WatchOwner(compute, lane, log); });
@@ -33,7 +37,24 @@ Auditor::Auditor(World& world, Cluster& cluster, std::function<void(const Moment
   }
 }
 
+// Also the ranges within its keys of which nobody knows any more.
+void Auditor::AcceptLoss(const Descriptor& range, Epoch epoch) {
+  given_up_below_[range.id] = epoch;
+  for (const auto& [id, other] : ranges_) {
+    if (range.bounds.Contains(other.first.bounds.start)) given_up_below_[id] = epoch;
+  }
+  std::erase_if(ranges_, [&](const auto& entry) {
+    return IsGivenUp(entry.first, entry.second.reigns.rbegin()->first);
+  });
+}
+
+bool Auditor::IsGivenUp(RangeId range, Epoch epoch) const {
+  const auto below = given_up_below_.find(range);
+  return below != given_up_below_.end() && epoch < below->second;
+}
+
 void Auditor::WatchOwner(size_t compute, uint32_t lane, const owner::Replicator& log) {
+  if (IsGivenUp(log.range().id, log.epoch())) return;
   Range& range = ranges_[log.range().id];
   if (range.copies.empty()) {
     range.id = log.range().id;
@@ -155,16 +176,32 @@ bool Auditor::Refresh(Range& range, size_t memory) {
   if (std::exchange(copy.fingerprint, fingerprint) == fingerprint && !restarted) return false;
   const std::optional<Holding> before =
       std::exchange(copy.holding, replica != nullptr ? Holding::Of(*replica) : Holding());
-  if (restarted) {
-    if (std::exchange(copy.loss_count, node.loss_count()) != node.loss_count()) copy.counted = 0;
-    copy.owed = range.committed.end.position;
-    if (!copy.holding->empty() && !copy.holding->votes()) {
-      Announce(Phase::kQuarantined, range, range.reigns.rbegin()->second.compute, memory);
-    }
+  if (!copy.holding->empty() && IsGivenUp(range.id, copy.holding->history.epoch())) {
+    copy.holding.reset();
+    copy.owed_to_rejoin = 0;
+  } else if (restarted) {
+    OnStart(range, memory);
   } else if (before && replica != nullptr) {
     OnChange(range, memory, *before, replica->holder());
   }
   return true;
+}
+
+void Auditor::OnStart(Range& range, size_t memory) {
+  Copy& copy = range.copies[memory];
+  const MemoryNode& node = NodeAt(memory);
+  const Position committed = range.committed.end.position;
+  if (std::exchange(copy.loss_count, node.loss_count()) != node.loss_count()) {
+    copy.counted = 0;
+    copy.suspect = true;
+  }
+  const bool quarantined = !copy.holding->empty() && !copy.holding->votes();
+  if (quarantined || !node.took_token()) copy.owed = committed;
+  copy.owed_to_rejoin.reset();
+  if (copy.holding->votes() || copy.holding->fenced) copy.owed_to_rejoin = 0;
+  if (quarantined) {
+    Announce(Phase::kQuarantined, range, range.reigns.rbegin()->second.compute, memory);
+  }
 }
 
 void Auditor::OnChange(Range& range, size_t memory, const Holding& before, const Seat& holder) {
@@ -173,27 +210,36 @@ void Auditor::OnChange(Range& range, size_t memory, const Holding& before, const
   const std::string& name = NodeAt(memory).name();
   const size_t compute = holder.node.empty() ? range.reigns.rbegin()->second.compute
                                              : IndexIn(cluster_.computes, holder.node);
-  if (now.promised > before.promised && !holder.node.empty()) {
-    if (!now.votes()) copy.owed = range.committed.end.position;
+  if (now.fenced && !copy.owed_to_rejoin) {
+    // The parent's log may have named a node that has not crashed since the split.
+    const bool inherited = !range.first.bounds.start.empty() && copy.owed == 0;
+    copy.owed_to_rejoin = inherited ? 0 : range.committed.end.position;
+  }
+  if (now.votes()) {
+    if (!before.empty()) copy.owed = std::max(copy.owed, copy.owed_to_rejoin.value_or(0));
+    copy.owed_to_rejoin = 0;
+  }
+  if (now.promised > before.promised && now.fenced) {
     if (now.promised > range.promised) Announce(Phase::kFenced, range, compute, memory);
     range.promised = std::max(range.promised, now.promised);
   }
   if (before.empty()) {
-    // A split makes voters that owe nothing.
-    if (now.votes()) copy.owed = 0;
     if (!now.empty() && !now.votes()) Announce(Phase::kQuarantined, range, compute, memory);
     return;
   }
   if (now.votes() && !before.votes()) Announce(Phase::kRejoined, range, compute, memory);
   CheckSplits(range, memory, before);
   if (!now.empty()) return;
-  range.joined_away = range.joined_away || (now.buried && JoinIsOnMajority(range));
+  // A recovery may reopen a sealed range whose join has been given up.
+  const bool join_given_up = before.sealed && given_up_below_.contains(range.id);
+  range.joined_away =
+      range.joined_away || (now.buried && (join_given_up || JoinIsOnMajority(range)));
   if (now.buried && !range.joined_away) Fail(range, name + " has buried it before its join");
   if (!range.joined_away && Has(range.committed_set, name)) {
     Fail(range, name + " was freed, but is a member");
   }
   copy.freed = true;
-  copy.counted = 0;
+  copy.owed = std::max(copy.owed, std::exchange(copy.counted, 0));
   now.buried ? Announce(Phase::kBuried, range, compute, memory)
              : Announce(Phase::kFreed, range, compute, std::nullopt);
 }
@@ -269,9 +315,9 @@ void Auditor::CheckLatestReign(const Range& range) {
     Fail(range, fmt::format("the log that epoch {} adopted lacks committed records", epoch));
   }
   const size_t unfenced = std::ranges::count_if(reign.adopted_set, [&](const std::string& name) {
-    const std::optional<Holding>& holding = range.copies[IndexOf(name)].holding;
-    return holding && !holding->empty() && holding->promised < epoch &&
-           (holding->votes() || NodeAt(IndexOf(name)).loss_count() == 0);
+    const Copy& copy = range.copies[IndexOf(name)];
+    return copy.holding && copy.holding->promised < epoch &&
+           (copy.Votes() || (!copy.holding->empty() && NodeAt(IndexOf(name)).loss_count() == 0));
   });
   if (unfenced > reign.adopted_set.size() / 2) {
     Fail(range, fmt::format("epoch {} was won, but a majority has not promised it", epoch));
@@ -298,7 +344,7 @@ void Auditor::CheckCopy(const Range& range, size_t memory) {
 }
 
 // A log that lacks committed records must not be the best of any basis that a take-over may use,
-// now or after one node has gone back to an old disk.
+// now or after one node has gone back to an old disk or is declared lost.
 void Auditor::CheckAdoptable(const Range& range, size_t memory) {
   const Holding& stale = *range.copies[memory].holding;
   const std::string& holder = NodeAt(memory).name();
@@ -308,15 +354,18 @@ void Auditor::CheckAdoptable(const Range& range, size_t memory) {
   size_t suspects = 0;
   size_t faultless = 0;
   for (const std::string& name : stale.set) {
-    const std::optional<Holding>& other = range.copies[IndexOf(name)].holding;
+    const Copy& copy = range.copies[IndexOf(name)];
+    const std::optional<Holding>& other = copy.holding;
     if (!other || other->buried ||
         std::max(other->history.rank(), other->tombstone) > stale.history.rank())
       continue;
     const bool forgetful = other->standing == Standing::kForgetful;
+    const bool suspect = forgetful || (other->empty() && !copy.NeverHadIt());
+    const bool lost_nothing = NodeAt(IndexOf(name)).loss_count() == 0;
     ++outranked;
-    voters += other->votes() ? 1 : 0;
-    suspects += forgetful || other->empty() ? 1 : 0;
-    faultless += !forgetful && NodeAt(IndexOf(name)).loss_count() == 0 ? 1 : 0;
+    voters += copy.Votes() ? 1 : 0;
+    suspects += suspect ? 1 : 0;
+    faultless += (!forgetful && lost_nothing) || (!suspect && losses_are_noticed_) ? 1 : 0;
   }
   const size_t size = stale.set.size();
   const bool by_all =

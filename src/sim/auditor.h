@@ -16,9 +16,13 @@ namespace weir::sim {
 class Auditor {
  public:
   // `on_moment` must not stop a node at once.
-  Auditor(World& world, Cluster& cluster, std::function<void(const Moment&)> on_moment);
+  Auditor(World& world, Cluster& cluster, bool losses_are_noticed,
+          std::function<void(const Moment&)> on_moment);
   Auditor(const Auditor&) = delete;
   Auditor& operator=(const Auditor&) = delete;
+
+  // An operator gives up what the range held before that epoch, so its past binds it no more.
+  void AcceptLoss(const Descriptor& range, Epoch epoch);
 
  private:
   // By a pin's snapshot and deadline.
@@ -31,8 +35,16 @@ class Auditor {
     uint64_t loss_count = 0;
     uint64_t fingerprint = 0;
     Position counted = 0;  // Owners have counted on it for this much of the committed log.
-    Position owed = 0;     // What had committed when the node started, or was last fenced.
+    Position owed = 0;     // It must not vote with less.
+    // What had committed when it was first fenced since its node started, unless it has voted since
+    // then. It must not leave quarantine with less.
+    std::optional<Position> owed_to_rejoin;
     bool freed = false;    // Ever.
+    bool suspect = false;  // Its node may have lost data, perhaps before the range was made.
+
+    // It is a member whose log is empty.
+    bool NeverHadIt() const { return holding && holding->empty() && !freed && !suspect; }
+    bool Votes() const { return holding && (holding->votes() || (NeverHadIt() && owed == 0)); }
   };
 
   // One epoch that was won.
@@ -78,6 +90,7 @@ class Auditor {
   void Commit(Range& range, const owner::Replicator& log);
   // Returns whether the copy has changed.
   bool Refresh(Range& range, size_t memory);
+  void OnStart(Range& range, size_t memory);
   void OnChange(Range& range, size_t memory, const Holding& before, const Seat& holder);
 
   bool JoinIsOnMajority(const Range& upper) const;
@@ -92,14 +105,17 @@ class Auditor {
 
   void Announce(Phase phase, const Range& range, size_t compute, std::optional<size_t> memory);
   void Fail(const Range& range, std::string_view what);
+  bool IsGivenUp(RangeId range, Epoch epoch) const;
   bool TicketWorks(const owner::Follower& follower) const;
   size_t IndexOf(const std::string& memory) const;
   MemoryNode& NodeAt(size_t memory) const { return *cluster_.memories[memory]; }
 
   World& world_;
   Cluster& cluster_;
+  const bool losses_are_noticed_;
   std::function<void(const Moment&)> on_moment_;
   std::map<RangeId, Range> ranges_;
+  std::map<RangeId, Epoch> given_up_below_;
   PinTimes pins_made_at_;
 };
 

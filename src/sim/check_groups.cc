@@ -57,6 +57,7 @@ struct Part {
   }
   // For parts of which this one began first.
   bool MustPrecede(const Part& later) const {
+    if (call->fenced < later.call->began && writes() && later.writes()) return true;
     return call->client == later.call->client && std::ranges::any_of(steps, [&](const Step& s) {
              return s.writes() && later.Writes(s.key);
            });

@@ -39,6 +39,18 @@ std::string Complaint(std::vector<Call> calls) {
 const auto kNoOrder = HasSubstr("no order explains");
 const auto kTorn = HasSubstr("a snapshot is torn");
 
+TEST(Checker, AFencedWriteLandsBeforeLaterWritesOrNever) {
+  const auto complaint = [](Call late, Tick fenced, ValueId seen) {
+    late.fenced = fenced;
+    return Complaint({late, Done(1, 3, 5, {Put(kA, 2)}), Done(1, 7, 8, {Saw(kA, seen)})});
+  };
+  for (const Call& late : {Unknown(0, 1, {Put(kA, 1)}), Done(0, 1, 6, {Put(kA, 1)})}) {
+    EXPECT_EQ(complaint(late, 2, 2), "");
+    EXPECT_EQ(complaint(late, 4, 1), "");
+    EXPECT_THAT(complaint(late, 2, 1), kNoOrder);
+  }
+}
+
 TEST(Checker, AReadSeesWhatWasAcknowledged) {
   const auto read = [](ValueId seen) {
     return Complaint(

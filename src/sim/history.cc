@@ -36,6 +36,7 @@ std::string DescribeOutcome(const Step& step) {
 
 std::string History::Describe(const Call& call) const {
   std::string text = fmt::format("call {} of client {}, ", call.began, call.client);
+  if (call.fenced != kNever) text += fmt::format("fenced at {}, ", call.fenced);
   if (call.end == Call::End::kDone) {
     text += fmt::format("done at {}:", call.ended);
   } else {

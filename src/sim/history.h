@@ -52,6 +52,8 @@ struct Call {
   Tick ended = kNever;  // Only for kDone.
   End end = End::kUnknown;
   std::vector<Step> steps;  // Their outcomes count only for kDone.
+  // By then its client had lost its lease. If it writes, no write that began later precedes it.
+  Tick fenced = kNever;
 };
 
 struct History {

@@ -19,7 +19,8 @@ void Extend(Holding& holding, std::string_view records) {
     if (log::Replicas set; kind == log::Kind::kReplicas && Decode(record->body(), set)) {
       holding.set = std::move(set.names);
     }
-    if (log::Split split; kind == log::Kind::kSplit && Decode(record->body(), split)) {
+    if (log::Split split;
+        kind == log::Kind::kSplit && Decode(record->body(), split) && split.child != 0) {
       holding.unapplied_splits.push_back({record->end().position, split.child});
     }
   }
@@ -28,7 +29,9 @@ void Extend(Holding& holding, std::string_view records) {
 }  // namespace
 
 Holding Holding::Of(replica::Replica& replica) {
-  Holding holding{.standing = replica.standing(), .promised = replica.promised()};
+  Holding holding{.standing = replica.standing(),
+                  .promised = replica.promised(),
+                  .fenced = !replica.holder().node.empty()};
   if (const auto tombstone = log::Tombstone::Parse(replica.tombstone())) {
     holding.tombstone = tombstone->rank();
     holding.buried = tombstone->final();
@@ -49,7 +52,8 @@ Holding Holding::Of(replica::Replica& replica) {
 }
 
 uint64_t Holding::Fingerprint(replica::Replica& replica) {
-  std::array<uint64_t, 6> words = {static_cast<uint64_t>(replica.standing()), replica.promised()};
+  std::array<uint64_t, 7> words = {static_cast<uint64_t>(replica.standing()), replica.promised()};
+  words[6] = replica.holder().node.size();
   if (replica::Contents* contents = replica.contents()) {
     words[2] = contents->applied();
     words[3] = contents->end();

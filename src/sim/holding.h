@@ -21,6 +21,7 @@ struct Holding {
 
   wire::Standing standing = wire::Standing::kEmpty;
   Epoch promised = 0;
+  bool fenced = false;  // Since the node started.
   log::Rank tombstone;  // Zero if it has none.
   bool buried = false;  // The tombstone is final.
   Position applied = 0;

@@ -1,6 +1,7 @@
 #include "sim/nemesis.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/counter.h"
 
@@ -13,6 +14,8 @@ Counter clean_stops("weir_sim_clean_stops_total", "Simulated clean stops of memo
 Counter empty_disks("weir_sim_empty_disks_total", "Simulated restarts on an empty disk.");
 Counter full_disks("weir_sim_full_disks_total", "Simulated disks that others filled.");
 Counter exiles("weir_sim_exiles_total", "Simulated memory nodes that stayed away.");
+Counter declared_lost("weir_sim_declared_lost_total", "Simulated runs of `weir node lost`.");
+Counter excess_losses("weir_sim_excess_losses_total", "Simulated losses beyond the promises.");
 Counter old_disks("weir_sim_old_disks_total", "Simulated restarts on an old disk.");
 
 }  // namespace
@@ -36,6 +39,9 @@ Nemesis::Nemesis(Network& network, const Settings& settings, Cluster& cluster, P
 
 void Nemesis::Begin() {
   ambushes_left_ = settings_.ambush_count;
+  // Not always from the start, or they would be spent before there is much to lose.
+  world_.After(Duration(chance_.Below(settings_.storm_length.count())) * 3 / 4,
+               [this] { excess_losses_left_ = settings_.excess_loss_count; });
   for (size_t memory = 0; memory < victims_.size(); ++memory) BackUp(memory);
   for (size_t i = 0; i < settings_.episode_count; ++i) {
     world_.After(Duration(chance_.Below(settings_.storm_length.count())), [this] { Episode(); });
@@ -94,6 +100,11 @@ void Nemesis::Do(Action action) {
       return FillDisks(memory);
     case Action::kLoseDisk:
       return LoseDisk(memory);
+    case Action::kLoseDisks: {
+      std::vector<size_t> all(victims_.size());
+      std::iota(all.begin(), all.end(), 0);
+      return LoseDisks(all);
+    }
     case Action::kStopMemory:
       return StopMemory(memory);
     case Action::kStopAll:
@@ -102,6 +113,7 @@ void Nemesis::Do(Action action) {
       return;
     case Action::kCutAllPower:  // Under ack memory, Claim() lets only one memory node through.
       for (const auto& node : cluster_.computes) CrashCompute(*node, /*dark=*/true);
+      if (coin && settings_.actions[static_cast<size_t>(Action::kExile)] > 0) Exile(memory);
       for (size_t each = 0; each < victims_.size(); ++each) {
         CrashMemory((memory + each) % victims_.size(), /*cut_power=*/true);
       }
@@ -127,7 +139,7 @@ void Nemesis::Do(Action action) {
     case Action::kJumpClock:
       return JumpClock();
     case Action::kDamageFile:
-      return DamageFile();
+      return DamageFile(settings_.beyond_promises ? memory : 0);
     case Action::kCount:
       return;
   }
@@ -142,13 +154,26 @@ void Nemesis::CrashCompute(ComputeNode& node, bool dark) {
   world_.At(FaultEnd(), [this, &node] { planner_.StartCompute(node); });
 }
 
-bool Nemesis::Claim(size_t memory, bool loses_data) {
-  if (victims_[memory].busy) return false;
-  if (loses_data) {
-    for (size_t other = 0; other < victims_.size(); ++other) {
-      if (other != memory && (!planner_.IsWhole(other) || victims_[other].losing)) return false;
-    }
+bool Nemesis::MayLose(size_t memory) {
+  bool alone = memory == 0 || !DamagesFirstNode();
+  for (size_t other = 0; other < victims_.size(); ++other) {
+    alone = alone && (other == memory || (planner_.IsWhole(other) && !victims_[other].losing));
   }
+  if (alone) return true;
+  if (excess_losses_left_ == 0) return false;
+  --excess_losses_left_;
+  excess_losses.Add();
+  return true;
+}
+
+// Damage may lie unnoticed, so that node counts as having lost data throughout.
+bool Nemesis::DamagesFirstNode() const {
+  return !settings_.beyond_promises &&
+         settings_.actions[static_cast<size_t>(Action::kDamageFile)] > 0;
+}
+
+bool Nemesis::Claim(size_t memory, bool loses_data) {
+  if (victims_[memory].busy || (loses_data && !MayLose(memory))) return false;
   victims_[memory].busy = true;
   victims_[memory].losing = loses_data;
   return true;
@@ -156,9 +181,13 @@ bool Nemesis::Claim(size_t memory, bool loses_data) {
 
 void Nemesis::Restart(size_t memory) {
   Victim& victim = victims_[memory];
-  if (std::exchange(victim.losing, false)) planner_.Suspect(memory);
+  planner_.SetLost(victim.node->name(), false);
   victim.busy = false;
   victim.node->Start();
+  const bool lost_data = std::exchange(victim.losing, false);
+  if (lost_data || !victim.node->took_token() || (memory == 0 && DamagesFirstNode())) {
+    planner_.Suspect(memory, lost_data);
+  }
 }
 
 void Nemesis::StartLater(size_t memory) {
@@ -166,8 +195,7 @@ void Nemesis::StartLater(size_t memory) {
 }
 
 void Nemesis::Exile(size_t memory) {
-  if (victims_.size() == wire::kReplicaCount || exile_ || !planner_.founded() ||
-      !Claim(memory, /*loses_data=*/!settings_.replica.ack_disk)) {
+  if (exile_ || !planner_.founded() || !Claim(memory, /*loses_data=*/!settings_.replica.ack_disk)) {
     return;
   }
   MemoryNode& node = *victims_[memory].node;
@@ -178,6 +206,27 @@ void Nemesis::Exile(size_t memory) {
   world_.At(FaultEnd(), [&node] { node.host().dark = false; });
   exile_ = memory;
   planner_.set_exile(node.name());
+  if (chance_.OneIn(2)) return;
+  world_.At(FaultEnd(), [this] {
+    if (exile_) DeclareExileLost();
+  });
+}
+
+bool Nemesis::OthersAreSteady() const {
+  for (size_t other = 0; other < victims_.size(); ++other) {
+    if (other != exile_ && !planner_.IsSteady(other)) return false;
+  }
+  return true;
+}
+
+bool Nemesis::DeclareExileLost() {
+  Victim& victim = victims_[exile_.value()];
+  if (!victim.losing && !(world_.calm() && settings_.beyond_promises) && !MayLose(*exile_))
+    return false;
+  victim.losing = true;
+  declared_lost.Add();
+  planner_.SetLost(victim.node->name(), true);
+  return true;
 }
 
 void Nemesis::RecallExile() {
@@ -191,6 +240,11 @@ void Nemesis::CrashMemory(size_t memory, bool cut_power) {
   memory_crashes.Add();
   world_.Note("{} {}", node.name(), cut_power ? "loses power" : "is killed");
   cut_power ? node.CutPower() : node.Kill();
+  if (settings_.beyond_promises && chance_.OneIn(8) && MayLose(memory)) {
+    victims_[memory].losing = true;
+    declared_lost.Add();
+    planner_.SetLost(node.name(), true);
+  }
   StartLater(memory);
 }
 
@@ -228,10 +282,10 @@ void Nemesis::FillDisks(size_t memory) {
   }
 }
 
-// Always on the first node, whether it is running or not.
-void Nemesis::DamageFile() {
-  victims_.front().node->DamageFile();
-  if (chance_.OneIn(3)) CrashMemory(0, chance_.OneIn(2));
+// Whether the node is running or not.
+void Nemesis::DamageFile(size_t memory) {
+  victims_[memory].node->DamageFile();
+  if (chance_.OneIn(3)) CrashMemory(memory, chance_.OneIn(2));
 }
 
 void Nemesis::BackUp(size_t memory) {
@@ -239,17 +293,32 @@ void Nemesis::BackUp(size_t memory) {
 }
 
 void Nemesis::LoseDisk(size_t memory) {
-  if (settings_.actions[static_cast<size_t>(Action::kDamageFile)] > 0) return;
-  if (!Claim(memory, /*loses_data=*/true)) return;
+  if (DamagesFirstNode() || !Claim(memory, /*loses_data=*/true)) return;
   auto& [node, busy, losing, backups] = victims_[memory];
   const bool old = !backups.empty() && !chance_.OneIn(3);
   (old ? old_disks : empty_disks).Add();
   world_.Note("{} loses power and gets an {} disk", node->name(), old ? "old" : "empty");
   node->CutPower();
   if (old) std::swap(chance_.Pick(backups), backups.back());
-  node->ReplaceDisks(old ? std::move(backups.back()) : node->EmptyDisks());
+  MemoryNode::Disks disks = old ? std::move(backups.back()) : node->EmptyDisks();
   if (old) backups.pop_back();
+  if (disks.size() > 1 && chance_.OneIn(3)) {
+    const size_t kept = chance_.Below(disks.size());
+    world_.Note("but keeps its {} disk", kept == 0 ? "data" : "journal");
+    disks[kept].reset();
+  }
+  node->ReplaceDisks(std::move(disks));
   StartLater(memory);
+}
+
+// An owner that lives on would know what they held, so it often goes too.
+void Nemesis::LoseDisks(const std::vector<size_t>& memories) {
+  if (excess_losses_left_ == 0) return;
+  for (const size_t memory : memories) {
+    if (!chance_.OneIn(3)) LoseDisk(memory);
+  }
+  if (chance_.OneIn(2)) return;
+  for (const auto& node : cluster_.computes) CrashCompute(*node, /*dark=*/false);
 }
 
 void Nemesis::StopMemory(size_t memory) {

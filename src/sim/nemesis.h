@@ -6,9 +6,10 @@
 
 namespace weir::sim {
 
-// Causes the faults, in episodes of a few that come close together. It keeps to what Weir promises
-// to survive: a memory node loses data only while all others are known to lack none. Every
-// fault ends by itself, except that one memory node may be exiled: down until it is recalled.
+// Causes the faults, in episodes of a few that come close together. Within what Weir promises to
+// survive, a memory node loses data only while all others are known to lack none. Beyond that any
+// may, but each notices. Every fault ends by itself, except that one memory node may be exiled:
+// down until it is recalled.
 //
 // nemesis.cc has the faults that come at random times; ambush.cc has those that steps set off.
 class Nemesis {
@@ -24,6 +25,10 @@ class Nemesis {
   bool AllUp() const;
   bool has_exile() const { return exile_.has_value(); }
   void RecallExile();
+  // Whether every other node had regained its votes when the exile left, and has not crashed since.
+  bool OthersAreSteady() const;
+  // False, with no effect, if that would be a second loss within the promises.
+  bool DeclareExileLost();
 
  private:
   struct Victim {
@@ -37,6 +42,7 @@ class Nemesis {
   void Do(Action action);
   void Strike(Blow blow, const Moment& moment, size_t memory, Duration length);
   void CrashCompute(ComputeNode& node, bool dark);
+  bool MayLose(size_t memory);
   // False if the node is not free to be crashed.
   bool Claim(size_t memory, bool loses_data);
   void CrashMemory(size_t memory, bool cut_power);
@@ -44,7 +50,8 @@ class Nemesis {
   void FillDisks(size_t memory);
   void BackUp(size_t memory);
   void LoseDisk(size_t memory);
-  void DamageFile();
+  void LoseDisks(const std::vector<size_t>& memories);
+  void DamageFile(size_t memory);
   void StopMemory(size_t memory);
   void Exile(size_t memory);
   void Restart(size_t memory);
@@ -56,6 +63,7 @@ class Nemesis {
   void Scramble(size_t round_count);
   void JumpClock();
   Node& PickNode();
+  bool DamagesFirstNode() const;
   // When a fault that begins now ends.
   Duration FaultEnd();
 
@@ -69,6 +77,7 @@ class Nemesis {
   const KeySpace& space_;
   Duration fault_length_max_;
   size_t ambushes_left_ = 0;
+  size_t excess_losses_left_ = 0;
   bool scrambling_ = false;
   std::optional<size_t> exile_;
   std::vector<Victim> victims_;

@@ -1,6 +1,7 @@
 #include "sim/nodes.h"
 
 #include "owner/replicator.h"
+#include "replica/life_file.h"
 
 namespace weir::sim {
 
@@ -70,7 +71,8 @@ void MemoryNode::Start() {
       .readers = process.AddExecutor(world().chance().Between(1, 4)),
       .flushers = process.AddExecutor(world().chance().Between(1, 4)),
       .mergers = process.AddExecutor(world().chance().Between(1, 4)),
-      .journal_durable_end = journal_mark_,
+      .journal_durable_end = mark_.journal_durable_end,
+      .take_token = [this] { return TakeToken(); },
       .name = name()};
   auto service = replica::Service::Open(environment, settings_.replica);
   if (absl::IsResourceExhausted(service.status()) && disks_limited_) {
@@ -79,10 +81,16 @@ void MemoryNode::Start() {
     LimitDisks(std::nullopt);
     return Start();
   }
+  if (absl::IsUnavailable(service.status())) {
+    world().Note("{} cannot start until etcd answers", name());
+    End();
+    return Start();
+  }
   if (!service.ok()) {
     return world().Fail(fmt::format("{} cannot start: {}", name(), service.status().ToString()));
   }
   service_ = *std::move(service);
+  CheckLife();
   watch_();
   Loop* lease_loop = &process.AddLoop();
   registrar_.emplace(*lease_loop,
@@ -106,7 +114,9 @@ void MemoryNode::StopCleanly(Task stopped) {
   // A stop that fails is a crash, which would then lose data.
   if (!settings_.replica.ack_disk) LimitDisks(std::nullopt);
   process_->StopLoops();
-  service_->Close([this, stopped = std::move(stopped)](const absl::Status& status) mutable {
+  service_->Close([this, stopped = std::move(stopped)](absl::StatusOr<uint64_t> token) mutable {
+    const absl::Status& status = token.status();
+    if (token.ok() && !EtcdFails(/*one_in=*/4)) mark_ = {service_->journal_durable_end(), *token};
     const bool excused = absl::IsResourceExhausted(status) && settings_.replica.ack_disk;
     if (!status.ok() && !excused)
       world().Fail(fmt::format("{} cannot stop: {}", name(), status.ToString()));
@@ -132,7 +142,9 @@ void MemoryNode::CutPower() {
 
 void MemoryNode::ReplaceDisks(Disks disks) {
   ++loss_count_;
-  disks_ = std::move(disks);
+  for (size_t index = 0; index < disks.size(); ++index) {
+    if (disks[index] != nullptr) disks_[index] = std::move(disks[index]);
+  }
 }
 
 void MemoryNode::FailDiskAfter(uint64_t count) { world().chance().Pick(disks_)->FailAfter(count); }
@@ -176,9 +188,36 @@ bool MemoryNode::IsFull() const {
   return arena_ != nullptr && arena_->used(kLog) > arena_->budget(kLog) / 10 * 6;
 }
 
+// A false alarm counts as a lost copy, so one real loss would then close ranges.
+void MemoryNode::CheckLife() {
+  const uint64_t life = replica::LifeFile(*disks_.front()).Load()->life;
+  if (life_ != 0 && life != life_ && loss_count_ == recorded_loss_count_) {
+    world().Fail(name() + " has noticed a loss that did not happen");
+  }
+  life_ = life;
+  at_start_ = {loss_count_, service_->journal_durable_end()};
+}
+
+bool MemoryNode::EtcdFails(uint64_t one_in) {
+  return !etcd_reliable_ && world().chance().OneIn(one_in);
+}
+
+absl::StatusOr<uint64_t> MemoryNode::TakeToken() {
+  took_token_ = mark_.token != 0;
+  if (!EtcdFails(/*one_in=*/16)) return std::exchange(mark_.token, 0);
+  if (world().chance().OneIn(2)) mark_.token = 0;  // Only the answer was lost.
+  return absl::UnavailableError("etcd does not answer");
+}
+
 void MemoryNode::End() {
   ++incarnation_;
-  if (service_ && world().chance().OneIn(2)) journal_mark_ = service_->journal_durable_end();
+  if (service_ && service_->journal_durable_end() > at_start_.journal_durable_end) {
+    recorded_loss_count_ = at_start_.loss_count;
+  }
+  // Beyond the promises, no old disk may go unnoticed.
+  if (service_ && (settings_.beyond_promises || world().chance().OneIn(2))) {
+    mark_.journal_durable_end = service_->journal_durable_end();
+  }
   network_.Listen(host_, nullptr);
   if (process_) process_->Stop();
   registrar_.reset();

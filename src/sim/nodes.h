@@ -71,6 +71,12 @@ class MemoryNode final : public Node {
   // One for files and journal, or one for each.
   using Disks = std::vector<std::unique_ptr<io::MemoryDisk>>;
 
+  // What etcd holds of it.
+  struct Mark {
+    uint64_t journal_durable_end = 0;
+    uint64_t token = 0;
+  };
+
   MemoryNode(Network& network, const Settings& settings, std::string name);
   ~MemoryNode() { End(); }
 
@@ -91,10 +97,17 @@ class MemoryNode final : public Node {
   // As a power cut could leave them now.
   Disks CopyDisks();
   Disks EmptyDisks() const;
-  // Only while it is down.
+  // Only while it is down. A null one stays as it is.
   void ReplaceDisks(Disks disks);
   // As if etcd had been lost, so that an old disk goes unnoticed.
-  void ForgetJournalMark() { journal_mark_ = 0; }
+  void ForgetJournalMark() { mark_ = {}; }
+  const Mark& mark() const { return mark_; }
+  // As if etcd had been restored from a backup.
+  void set_mark(const Mark& mark) { mark_ = mark; }
+  // Whether its last start found a token, so that it may have resumed from a clean stop.
+  bool took_token() const { return took_token_; }
+  // Otherwise etcd sometimes fails it, so that a clean stop is followed by quarantine.
+  void MakeEtcdReliable() { etcd_reliable_ = true; }
 
   // `watch` runs after each start, and after each turn that may have changed a replica.
   void set_watch(std::function<void()> watch) { watch_ = std::move(watch); }
@@ -110,6 +123,9 @@ class MemoryNode final : public Node {
 
  private:
   void End();
+  void CheckLife();
+  bool EtcdFails(uint64_t one_in);
+  absl::StatusOr<uint64_t> TakeToken();
 
   std::function<void()> watch_;
   Disks disks_;
@@ -120,7 +136,15 @@ class MemoryNode final : public Node {
   std::unique_ptr<replica::Service> service_;
   std::optional<lease::Registrar> registrar_;
   uint64_t incarnation_ = 0;
-  uint64_t journal_mark_ = 0;  // As etcd would keep it.
+  uint64_t life_ = 0;
+  struct {
+    uint64_t loss_count = 0;
+    uint64_t journal_durable_end = 0;
+  } at_start_;
+  uint64_t recorded_loss_count_ = 0;  // Until its journal has a loss, each start finds it again.
+  Mark mark_;
+  bool took_token_ = false;
+  bool etcd_reliable_ = false;
 };
 
 struct Cluster {

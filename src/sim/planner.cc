@@ -40,6 +40,24 @@ bool VotesOnEveryKey(const std::vector<wire::ReplicaSummary>& replicas) {
   return Tile(std::move(all));
 }
 
+// A copy may rejoin before it has applied a split, and the upper part must then rejoin by itself.
+bool HasMadeEverySplit(const Cluster& cluster, const std::vector<wire::ReplicaSummary>& replicas) {
+  bool all = true;
+  for (const auto& node : cluster.memories) {
+    if (node->service() == nullptr) continue;
+    std::vector<RangeId> held;
+    node->service()->VisitReplicas(std::nullopt, [&](const Descriptor& range, Epoch, const Seat&) {
+      held.push_back(range.id);
+    });
+    for (const RangeId range : held) {
+      const auto id = [](const wire::ReplicaSummary& copy) { return copy.route.range.id; };
+      all = all && std::ranges::count(replicas, range, id) > 0 &&
+            Holding::Of(*node->service()->Find(range)).unapplied_splits.empty();
+    }
+  }
+  return all;
+}
+
 // An inventory shows only the applied one, but a take-over needs a quorum of this one.
 std::vector<std::string> NewestSet(const MemoryNode& node, RangeId range) {
   replica::Replica* replica = node.service() ? node.service()->Find(range) : nullptr;
@@ -73,7 +91,8 @@ Planner::Planner(Network& network, const Settings& settings, Cluster& cluster)
     : Node(network, settings, "planner"),
       cluster_(cluster),
       loop_(process_.emplace(network, host_).AddLoop()),
-      timer_(loop_, [this] { Survey(); }) {
+      timer_(loop_, [this] { Survey(); }),
+      adopts_(settings.planner_adopts) {
   for (const auto& node : cluster.computes) {
     for (uint32_t lane = 0; lane < settings.compute_lanes; ++lane) {
       lanes_.emplace_back().caller = std::make_unique<rpc::Caller>(
@@ -96,6 +115,7 @@ void Planner::StartCompute(ComputeNode& node) {
     for (const auto& peer : cluster_.memories) {
       node.directory()->SetAddress(peer->name(), peer->name());
       node.directory()->AddMemoryNode(peer->name());
+      node.directory()->SetLost(peer->name(), lost_.contains(peer->name()));
     }
     for (const auto& peer : cluster_.computes) {
       node.directory()->SetAddress(peer->name(), peer->name());
@@ -266,7 +286,54 @@ void Planner::Tidy(const Range& range) {
   AskClaimants(wire::Regroup{known.id, known.replicas, wanted});
 }
 
-void Planner::Suspect(size_t memory) {
+void Planner::SetLost(const std::string& name, bool lost) {
+  if (lost ? !lost_.insert(name).second : lost_.erase(name) == 0) return;
+  world().Note("{} is {} lost", name, lost ? "declared" : "no longer");
+  for (const auto& node : cluster_.computes) {
+    // For as long as any compute node takes it for lost, it counts as a loss.
+    const bool prompt = !lost && !settings_.beyond_promises;
+    world().At(prompt ? world().now() : NewsTime(), [this, &node, name] {
+      if (node->directory() != nullptr) node->directory()->SetLost(name, lost_.contains(name));
+    });
+  }
+}
+
+control::ClusterState Planner::State() const {
+  control::ClusterState state = {.record = {{.first_range = first_range_, .formed = founded_}}};
+  for (const auto& node : cluster_.computes) {
+    state.members[node->name()] = {.name = node->name(),
+                                   .address = node->name(),
+                                   .lanes = static_cast<uint32_t>(settings_.compute_lanes)};
+  }
+  for (const auto& node : cluster_.memories) {
+    state.members[node->name()] = {.name = node->name(),
+                                   .role = control::Role::kMemory,
+                                   .address = node->name(),
+                                   .lost = lost_.contains(node->name())};
+  }
+  for (const auto& [id, range] : ranges_) {
+    if (range.served) state.routes[id] = range.route;
+  }
+  return state;
+}
+
+void Planner::Believe(const control::Chart& chart) {
+  for (const control::RangeView& view : chart.ranges) {
+    if (!view.tentative && joined_.erase(view.id()) > 0) ranges_[view.id()] = {.route = view.route};
+  }
+  for (const RangeId id : chart.obsolete) joined_.insert(ranges_.extract(id));
+  // The real planner has no memory of its own.
+  std::erase_if(ranges_, [&](const auto& range) {
+    const control::RangeView* view = chart.Find(range.second.route.range.bounds.start);
+    return !range.second.served &&
+           (view == nullptr || view->tentative || view->id() != range.first);
+  });
+}
+
+void Planner::Suspect(size_t memory, bool of_loss) {
+  memories_[memory].steady = false;
+  memories_[memory].crashed_at = world().now();
+  if (!of_loss) return;
   memories_[memory].whole = false;
   memories_[memory].suspected_at = world().now();
 }
@@ -301,8 +368,19 @@ bool Planner::OnlyExileCanRepair() const {
       if (copy != nullptr && Has(members, memory.name())) copies.push_back(copy);
     }
     std::ranges::sort(copies, {}, &wire::ReplicaSummary::applied);
-    return Has(members, exile_) && copies.size() == 2 && copies[0]->applied < copies[1]->applied &&
-           copies[1]->damage.starts_with("no peer");
+    const bool alone_ahead =
+        copies.size() == 1 || (copies.size() == 2 && copies[0]->applied < copies[1]->applied);
+    return Has(members, exile_) && alone_ahead && copies.back()->damage.starts_with("no peer");
+  });
+}
+
+bool Planner::OnlyExileCanBury() const {
+  const auto waits = [&](const wire::ReplicaSummary& copy) {
+    return joined_.contains(copy.route.range.id) && !copy.sealed &&
+           Has(copy.logged().replicas, exile_);
+  };
+  return !lost_.contains(exile_) && std::ranges::any_of(memories_, [&](const Memory& memory) {
+    return std::ranges::any_of(memory.answer, waits);
   });
 }
 
@@ -315,7 +393,7 @@ void Planner::Survey() {
   timer_.After(period());
   if (!founded_) return Found();
   for (auto& [id, range] : ranges_) {
-    if (!settings_.planner_adopts || world().now() < range.next_take) continue;
+    if (!adopts_ || world().now() < range.next_take) continue;
     if (FindOwner(range, world().now() - kPatience * period()) != nullptr) continue;
     // Once calm, it gives a take-over the time to answer.
     range.next_take = world().now() + (world().calm() ? 1200ms : kPatience * period());
@@ -326,6 +404,7 @@ void Planner::Survey() {
     // A node may have lost a tombstone, which matters for as long as any stale copy is about.
     for (Memory& memory : memories_) {
       memory.whole = memory.whole || (exile_.empty() && Diagnose(memory.suspected_at).empty());
+      memory.steady = memory.steady || Diagnose(memory.crashed_at).empty();
     }
   }
   for (Lane& lane : lanes_) AskLane(lane);
@@ -361,8 +440,9 @@ void Planner::AskMemory(size_t index) {
     memory.answer = result.reply.replicas;
     if (!result.ok()) memory.answer_asked_at = Duration::min();
     if (memories_.size() == wire::kReplicaCount && node.incarnation() == incarnation &&
-        VotesOnEveryKey(memory.answer)) {
-      memory.whole = true;
+        !(memory.whole && memory.steady) && VotesOnEveryKey(memory.answer) &&
+        HasMadeEverySplit(cluster_, memory.answer)) {
+      memory.whole = memory.steady = true;
     }
     for (const wire::ReplicaSummary& replica : memory.answer) {
       const RangeId id = replica.route.range.id;
@@ -415,10 +495,14 @@ void Planner::Learn(const Route& route) {
 }
 
 void Planner::Tell(ComputeNode& node, const Route& route) {
-  const Duration delay = Duration(world().chance().Below(settings_.news_delay_max.count()));
-  world().At(world().calm() ? world().now() : world().Disturb(delay), [&node, route] {
+  world().At(NewsTime(), [&node, route] {
     if (node.directory() != nullptr) node.directory()->Learn(route);
   });
+}
+
+Duration Planner::NewsTime() {
+  const Duration delay = Duration(world().chance().Below(settings_.news_delay_max.count()));
+  return world().calm() ? world().now() : world().Disturb(delay);
 }
 
 const wire::OwnedRange* Planner::FindOwner(const Range& range, Duration since) const {
@@ -438,10 +522,12 @@ std::string Planner::Diagnose(Duration since) const {
     const wire::OwnedRange* owned = FindOwner(range, since);
     if (owned == nullptr) return Describe(range.route.range) + " has no owner";
     const std::vector<std::string>& members = range.route.range.replicas;
-    if (members.size() != wire::kReplicaCount || Has(members, exile_) || !owned->learner.empty()) {
+    const bool keeps_exile = Has(members, exile_);
+    if (members.size() != wire::kReplicaCount || !owned->learner.empty() ||
+        (keeps_exile && memories_.size() > wire::kReplicaCount)) {
       return Describe(range.route.range) + " has not finished its change of replicas";
     }
-    if (owned->caught_up.size() != members.size()) {
+    if (owned->caught_up.size() + (keeps_exile ? 1 : 0) != members.size()) {
       return fmt::format("{} is caught up only on {}", Describe(range.route.range),
                          fmt::join(owned->caught_up, " and "));
     }

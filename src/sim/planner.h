@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <set>
 
+#include "control/chart.h"
 #include "rpc/caller.h"
 #include "sim/nodes.h"
 #include "wire/inventory_calls.h"
@@ -35,15 +37,28 @@ class Planner final : public Node {
   void RegroupAgain();
   // Has the node's replicas replaced, and expects nothing of it. An empty name ends that.
   void set_exile(std::string node) { exile_ = std::move(node); }
+  // As `weir node lost` does, or as the node does when it registers again.
+  void SetLost(const std::string& name, bool lost);
+  // What etcd would hold.
+  control::ClusterState State() const;
+  // From now on it finds owners for the ranges that have none.
+  void AdoptOrphans() { adopts_ = true; }
+  // A recovery may give a range's keys to another, or bring back one that was joined.
+  void Believe(const control::Chart& chart);
   // Whether a node other than the exile lacks a vote on a range that it holds or should hold.
   bool SomeVoteIsMissing() const;
   // Whether a damaged replica asks in vain, with one peer in exile and the other behind it.
   bool OnlyExileCanRepair() const;
+  // Whether a copy of a joined range is from before its seal, and so waits for the exile's word.
+  bool OnlyExileCanBury() const;
 
   bool founded() const { return founded_; }
   // Whether the node has been seen to make up for its loss since Suspect() was last called for it.
   bool IsWhole(size_t memory) const { return memories_[memory].whole; }
-  void Suspect(size_t memory);
+  // Whether it has been seen to regain its votes since it last crashed.
+  bool IsSteady(size_t memory) const { return memories_[memory].steady; }
+  // The node has started without its votes, and perhaps without some data.
+  void Suspect(size_t memory, bool of_loss);
   // Empty if, by what was asked after `since`, each range has an owner and three replicas that
   // have caught up, and nothing else is left. Otherwise what is amiss.
   std::string Diagnose(Duration since) const;
@@ -68,7 +83,9 @@ class Planner final : public Node {
     const wire::ReplicaSummary* CopyOf(RangeId range) const;
 
     bool whole = false;
+    bool steady = false;
     Duration suspected_at{};
+    Duration crashed_at{};
   };
   struct Range {
     Route route;  // The newest that was served, or until then what a replica said.
@@ -92,6 +109,7 @@ class Planner final : public Node {
   std::string DiagnoseCopies(const Memory& memory, Duration since) const;
   void Learn(const Route& route);
   void Tell(ComputeNode& node, const Route& route);
+  Duration NewsTime();
   const wire::OwnedRange* FindOwner(const Range& range, Duration since) const;
   Duration period() const;
 
@@ -102,9 +120,11 @@ class Planner final : public Node {
   std::vector<Memory> memories_;
   std::map<RangeId, Range> ranges_;
   std::map<RangeId, Range> joined_;  // Into the ranges below.
+  std::set<std::string> lost_;
   Descriptor first_range_;
   RangeId last_chosen_ = 0;
   std::string exile_;
+  bool adopts_;
   bool founding_ = false;
   bool founded_ = false;
 };

@@ -4,8 +4,9 @@
 #include <charconv>
 #include <deque>
 
+#include "base/check.h"
 #include "base/counter.h"
-#include "base/keys.h"
+#include "sim/checker.h"
 
 namespace weir::sim {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 Counter done_calls("weir_sim_calls_done_total", "Simulated calls that succeeded.");
 Counter busy_calls("weir_sim_calls_busy_total", "Simulated calls that were refused.");
 Counter unknown_calls("weir_sim_calls_unknown_total", "Simulated writes of unknown outcome.");
+Counter fenced_calls("weir_sim_calls_fenced_total", "Simulated calls that were open at a fence.");
 Counter pages("weir_sim_snapshot_pages_total", "Simulated reads of lasting snapshots.");
 Counter expired_calls("weir_sim_calls_expired_total", "Simulated calls whose snapshot was gone.");
 
@@ -24,6 +26,29 @@ Recorder::Recorder(World& world, std::vector<std::string> keys)
 ValueId Recorder::NewValue(size_t size) {
   value_sizes_.push_back(size);
   return value_sizes_.size() - 1;
+}
+
+void Recorder::AcceptLoss(const Bounds& keys) {
+  lost_ranges_.push_back(keys);
+  if (loss_.keys.empty()) {
+    before_loss_ = history_;
+    loss_.keys.resize(history_.keys.size());
+  }
+  for (KeyId key = 0; key < history_.keys.size(); ++key) {
+    if (keys.Contains(history_.keys[key])) loss_.keys[key] = true;
+  }
+}
+
+void Recorder::EndLoss() {
+  loss_.until = tick_ + 1;
+  tick_ += 2;
+}
+
+absl::Status Recorder::Judge() const {
+  if (loss_.keys.empty()) return Check(history_);
+  WEIR_TRY(Check(before_loss_));
+  const absl::StatusOr<History> left = Forgive(history_, loss_);
+  return left.ok() ? Check(*left) : left.status();
 }
 
 // The id again and again, so that no part of one value can pass for part of another.
@@ -78,10 +103,25 @@ void Recorder::End(size_t index, Status status, const Reply& read_reply) {
     allowed = allowed && status.code == Status::Code::kUnknown &&
               std::ranges::any_of(call.steps, &Step::writes);
   }
+  // A write that cannot read its keys does not say why, nor does a read that awaits a third copy.
+  const bool met_damage = status.message.find(" is damaged: ") != std::string_view::npos ||
+                          status.message == "the keys could not be read" ||
+                          status.message == "no replica of the range answers";
+  allowed = allowed || (allows_damage_ && met_damage);
   if (allowed && world_.trace() == Trace::kNothing) return;
   const std::string text = fmt::format("{} status {} {}", history_.Describe(call),
                                        static_cast<int>(status.code), status.message);
   allowed ? world_.Note("{}", text) : world_.Fail("a call must not fail so: " + text);
+}
+
+void Recorder::Fence(uint32_t client) {
+  world_.Note("client {} is fenced", client);
+  ++tick_;
+  for (Call& call : history_.calls) {
+    if (call.client != client || call.end != Call::End::kUnknown || call.fenced != kNever) continue;
+    call.fenced = tick_;
+    fenced_calls.Add();
+  }
 }
 
 void Recorder::Run(const Caller& caller, std::vector<Step> steps, bool plain) {
@@ -194,11 +234,13 @@ void Recorder::Open(const Caller& caller, Interval keys, std::chrono::millisecon
   const size_t index = Begin(caller, {});
   world_.Note("opens a snapshot for {} ms", ttl.count());
   const ScanQuery bounds = Express({keys});
+  const Bounds covered{std::string(bounds.start), std::string(bounds.end)};
   caller.store.OpenSnapshot(
       {bounds.start, bounds.end, ttl},
       [=, this, end = world_.now() + ttl, then = caller.then](Status status, std::string_view id) {
-        End(index, status,
-            [&](Call& /*call*/) { snapshots_.push_back({std::string(id), keys, index, end}); });
+        End(index, status, [&](Call& /*call*/) {
+          snapshots_.push_back({std::string(id), keys, covered, index, end});
+        });
         then();
       });
 }
@@ -243,7 +285,12 @@ void Recorder::EndUseOf(size_t snapshot, size_t index, Status status, const Repl
   if (status.code != Status::Code::kExpired) return End(index, status, read_reply);
   expired_calls.Add();
   world_.Note("the snapshot has expired");
-  if (world_.now() < snapshots_[snapshot].end && world_.clocks_are_right()) {
+  const bool given_up =
+      history_.calls[snapshots_[snapshot].call].began < loss_.until &&
+      std::ranges::any_of(
+          lost_ranges_,
+          [&](const Bounds& lost) { return !lost.Intersect(snapshots_[snapshot].bounds).empty(); });
+  if (world_.now() < snapshots_[snapshot].end && world_.clocks_are_right() && !given_up) {
     world_.Fail(fmt::format("the snapshot of call {} expired early, for call {}: {}",
                             history_.calls[snapshots_[snapshot].call].began,
                             history_.calls[index].began, status.message));

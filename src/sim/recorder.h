@@ -2,7 +2,8 @@
 
 #include <functional>
 
-#include "sim/history.h"
+#include "base/keys.h"
+#include "sim/loss.h"
 #include "sim/world.h"
 #include "weir/store.h"
 
@@ -36,6 +37,7 @@ class Recorder {
   struct Snapshot {
     std::string id;
     Interval keys;
+    Bounds bounds;
     size_t call = 0;
     Duration end{};  // It must last until then.
   };
@@ -54,13 +56,25 @@ class Recorder {
   void ReadPage(const Caller& caller, size_t snapshot, Query query);
   void Close(const Caller& caller, size_t snapshot);
 
+  // The client has lost its lease, which fences all that it has begun.
+  void Fence(uint32_t client);
+
   // From now on a call that begins must succeed, except that a write may be refused in overload.
   void DemandSuccess(std::function<bool()> overloaded) {
     must_succeed_from_ = tick_ + 1;
     overloaded_ = std::move(overloaded);
   }
 
+  // From now on a call may fail because a file that it needs is damaged.
+  void AllowDamage() { allows_damage_ = true; }
+  // An operator has given up what these keys held. Their snapshots need not last.
+  void AcceptLoss(const Bounds& keys);
+  // They are open again. The next calls must read every key.
+  void EndLoss();
+
   const History& history() const { return history_; }
+  // Judges all calls up to a loss as they were then, and afterwards all but what was given up.
+  absl::Status Judge() const;
   // All that were ever opened.
   const std::vector<Snapshot>& snapshots() const { return snapshots_; }
   // The value that the key was last seen to have; a good guess for a condition.
@@ -83,6 +97,10 @@ class Recorder {
 
   World& world_;
   History history_;
+  History before_loss_;
+  Loss loss_;
+  std::vector<Bounds> lost_ranges_;  // Even one without any of the keys may have held a pin.
+  bool allows_damage_ = false;
   std::vector<bool> answered_;
   std::vector<Snapshot> snapshots_;
   std::vector<size_t> value_sizes_{0};

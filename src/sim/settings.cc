@@ -78,6 +78,7 @@ void DrawFaults(Chance& chance, Settings& settings) {
     settings.actions[static_cast<size_t>(Action::kRegroup)] += chance.Spread(2, 16);
   }
   if (chance.OneIn(2)) settings.actions[static_cast<size_t>(Action::kFillDisk)] = 0;
+  settings.actions[static_cast<size_t>(Action::kLoseDisks)] = 0;
   // Damage may lie unnoticed, so no other node may lose anything in the same run.
   uint64_t& damage = settings.actions[static_cast<size_t>(Action::kDamageFile)];
   if (!settings.replica.ack_disk) damage = 0;
@@ -122,28 +123,50 @@ void DrawPhysics(Chance& chance, Settings& settings) {
       std::max(chance.Spread(5ms, 100ms), settings.storm_length / 100) + 4 * physics.latency;
 }
 
+void GoBeyond(Chance& chance, Settings& settings) {
+  const auto weight = [&](Action action) -> uint64_t& {
+    return settings.actions[static_cast<size_t>(action)];
+  };
+  settings.beyond_promises = true;
+  // With many, every range is soon closed, and the rest of the storm meets nothing.
+  settings.excess_loss_count = chance.Spread(1, 12);
+  // Until a cluster is known to have formed, its first range may be founded again.
+  settings.faults_while_founding = false;
+  weight(Action::kLoseDisk) += chance.Spread(1, 4);
+  weight(Action::kLoseDisks) += OddsOrNever(chance, 1, 4);
+  weight(Action::kExile) += OddsOrNever(chance, 1, 4);
+  weight(Action::kDamageFile) = chance.OneIn(4) ? chance.Spread(1, 8) : 0;
+  if (weight(Action::kDamageFile) > 0) {
+    settings.ttl_max = 4s;
+    weight(Action::kFillDisk) = 0;
+  }
+  settings.blows[static_cast<size_t>(Blow::kWipeReplica)] += OddsOrNever(chance, 1, 8);
+}
+
 }  // namespace
 
-Settings Settings::Draw(Chance& chance) {
+Settings Settings::Draw(Chance& chance, Faults faults) {
   Settings settings;
   DrawLoad(chance, settings);
   DrawNodes(chance, settings);
   DrawFaults(chance, settings);
   DrawAmbushes(chance, settings);
   DrawPhysics(chance, settings);
+  const bool drawn = chance.OneIn(4);
+  if (faults == Faults::kBySeed ? drawn : faults == Faults::kBeyond) GoBeyond(chance, settings);
   return settings;
 }
 
 std::string Settings::Describe() const {
   const auto us = [](Duration time) { return duration_cast<std::chrono::microseconds>(time); };
   return fmt::format(
-      "ack {}, {} compute nodes of {} lanes, {} memory nodes of {} lanes, memtables of {} B, "
+      "{}ack {}, {} compute nodes of {} lanes, {} memory nodes of {} lanes, memtables of {} B, "
       "journals of {} B, windows of {} B, {} B for logs; {} clients, {} groups, values up to {} B; "
       "latency {}, disk delay {}, {} episodes in {}",
-      owner.ack_disk ? "disk" : "memory", compute_count, compute_lanes, memory_count, memory_lanes,
-      replica.memtable_size, replica.journal_size, owner.window_bytes_max, arena.log_budget,
-      client_count, group_count, value_size_max, us(physics.latency), us(physics.disk_delay),
-      episode_count, us(storm_length));
+      beyond_promises ? "beyond the promises, " : "", owner.ack_disk ? "disk" : "memory",
+      compute_count, compute_lanes, memory_count, memory_lanes, replica.memtable_size,
+      replica.journal_size, owner.window_bytes_max, arena.log_budget, client_count, group_count,
+      value_size_max, us(physics.latency), us(physics.disk_delay), episode_count, us(storm_length));
 }
 
 }  // namespace weir::sim

@@ -9,6 +9,9 @@
 
 namespace weir::sim {
 
+// Whether the faults keep to what Weir promises to survive. Beyond that, a range may close.
+enum class Faults : uint8_t { kBySeed, kPromised, kBeyond };
+
 // What the nemesis can do. A run leaves many of these out, so that the rest meet more often.
 enum class Action : uint8_t {
   kTake,
@@ -22,6 +25,7 @@ enum class Action : uint8_t {
   kFailDisk,
   kFillDisk,
   kLoseDisk,
+  kLoseDisks,  // Of several nodes at once, so only beyond the promises.
   kStopMemory,
   kStopAll,
   kCutAllPower,
@@ -67,6 +71,7 @@ enum class Blow : uint8_t {
   kWipeReplica,
   kExileReplica,
   kCrashReplicas,
+  kWipeReplicas,  // Likewise only beyond the promises.
   kRegroup,
   kRivalNextDoor,
   kSplit,
@@ -104,7 +109,7 @@ struct Physics {
 };
 
 struct Settings {
-  static Settings Draw(Chance& chance);
+  static Settings Draw(Chance& chance, Faults faults);
   std::string Describe() const;
 
   Physics physics;
@@ -129,7 +134,9 @@ struct Settings {
   uint64_t close_odds = 0;
   Duration ttl_max = 1h;
 
-  Duration storm_length{};  // How long faults keep coming.
+  bool beyond_promises = false;
+  size_t excess_loss_count = 0;  // At most so many losses come before the last has been made up.
+  Duration storm_length{};       // How long faults keep coming.
   Duration fault_length_max{};
   Duration survey_period{};
   Duration news_delay_max{};  // From the planner to a directory.

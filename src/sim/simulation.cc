@@ -9,8 +9,8 @@
 #include "base/check.h"
 #include "base/counter.h"
 #include "sim/auditor.h"
-#include "sim/checker.h"
 #include "sim/nemesis.h"
+#include "sim/operator.h"
 
 namespace weir::sim {
 namespace {
@@ -23,6 +23,10 @@ constexpr int kRoundCountMax = 10;
 
 Counter healings_without_exile("weir_sim_healings_without_exile_total",
                                "Runs that healed while a memory node stayed away.");
+
+Counter accepted_losses("weir_sim_accepted_losses_total", "Simulated ranges that were reopened.");
+Counter damaged_for_good("weir_sim_damaged_for_good_total",
+                         "Runs that ended early, with keys damaged on every copy.");
 
 uint64_t PacedGrantCount() {
   static const Counter& counter = *[] {
@@ -50,36 +54,37 @@ class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mu
 
 class Simulation {
  public:
-  explicit Simulation(World& world)
+  Simulation(World& world, Faults faults)
       : world_(world),
-        settings_(Settings::Draw(world.chance())),
+        settings_(Settings::Draw(world.chance(), faults)),
         network_(world, settings_.physics),
         cluster_(network_, settings_),
         planner_(network_, settings_, cluster_),
+        operator_(network_, settings_, planner_),
         space_(settings_, world.chance()),
         recorder_(world, space_.keys),
         clients_(MakeClients()),
         nemesis_(network_, settings_, cluster_, planner_, clients_, space_),
-        auditor_(world, cluster_, [this](const Moment& moment) { nemesis_.Ambush(moment); }) {}
+        auditor_(world, cluster_, /*losses_are_noticed=*/settings_.beyond_promises,
+                 [this](const Moment& moment) { nemesis_.Ambush(moment); }) {}
 
   void Run() {
     world_.Note("{}", settings_.Describe());
+    if (MayDamageEveryCopy()) recorder_.AllowDamage();
     for (const auto& node : cluster_.memories) node->Start();
     for (const auto& node : cluster_.computes) planner_.StartCompute(*node);
-    if (!settings_.faults_while_founding) {
-      Await([this] { return planner_.founded() ? "" : "the first range was not founded"; });
-    }
+    if (!settings_.faults_while_founding) AwaitFounding();
     Storm();
     Heal();
-    if (!world_.failed()) Serve();
-    if (world_.failed() || !nemesis_.has_exile()) return;
+    if (!over()) Serve();
+    if (over() || !nemesis_.has_exile()) return;
     healings_without_exile.Add();
     nemesis_.RecallExile();
     AwaitHealth();
-    if (!world_.failed()) Serve();
+    if (!over()) Serve();
   }
 
-  const History& history() const { return recorder_.history(); }
+  absl::Status Judge() const { return recorder_.Judge(); }
 
  private:
   std::vector<std::unique_ptr<Client>> MakeClients() {
@@ -90,13 +95,33 @@ class Simulation {
     return clients;
   }
 
+  bool over() const { return world_.failed() || damaged_for_good_; }
+
+  // Nothing mends keys that are damaged on every copy, so the run then ends early.
+  void FailAsStuck(const std::string& complaint) {
+    if (MayDamageEveryCopy()) {
+      operator_.Look();
+      damaged_for_good_ = operator_.FindsDamageForGood();
+    }
+    damaged_for_good_ ? damaged_for_good.Add() : world_.Fail("stuck: " + complaint);
+  }
+
+  bool MayDamageEveryCopy() const {
+    return settings_.beyond_promises &&
+           settings_.actions[static_cast<size_t>(Action::kDamageFile)] > 0;
+  }
+
   // Runs until there is no complaint. One that lasts is the run's failure.
   void Await(absl::FunctionRef<std::string()> complaint) {
     const Duration deadline = std::max(world_.now(), world_.disturbed_until()) + kWaitMax;
-    while (!world_.failed() && !complaint().empty()) {
-      if (world_.now() > deadline) return world_.Fail("stuck: " + complaint());
+    while (!over() && !complaint().empty()) {
+      if (world_.now() > deadline) return FailAsStuck(complaint());
       world_.RunUntil(world_.now() + 2ms);
     }
+  }
+
+  void AwaitFounding() {
+    Await([this] { return planner_.founded() ? "" : "the first range was not founded"; });
   }
 
   void AwaitAnswers() {
@@ -108,8 +133,10 @@ class Simulation {
 
   void AwaitHealth() {
     Await([this, since = world_.now()] {
-      if (world_.now() > since + kExileWaitMax && planner_.OnlyExileCanRepair())
+      if (world_.now() > since + kExileWaitMax &&
+          (planner_.OnlyExileCanRepair() || planner_.OnlyExileCanBury())) {
         nemesis_.RecallExile();
+      }
       return planner_.Diagnose(since);
     });
   }
@@ -128,26 +155,75 @@ class Simulation {
     for (const auto& client : clients_) client->Allow(0, {});
     Await([this] { return nemesis_.AllUp() ? "" : "a node did not stop or start"; });
     Await([this] { return world_.now() > world_.disturbed_until() ? "" : "faults go on"; });
-    RecallExileIfNeeded();
+    settings_.beyond_promises ? Recover() : SeeToExile();
     AwaitHealth();
     AwaitAnswers();
     // Until flushes have caught up with the storm's writes, a refusal is the right answer.
-    Await([this] {
+    Await([this, since = world_.now()] {
       const auto full = std::ranges::find_if(cluster_.memories, &MemoryNode::IsFull);
+      // Log is kept for an exile that cannot be replaced, and may by itself fill these tiny pools.
+      if (world_.now() > since + kExileWaitMax && nemesis_.has_exile() &&
+          cluster_.memories.size() == wire::kReplicaCount) {
+        nemesis_.RecallExile();
+      }
       return full == cluster_.memories.end() ? "" : (*full)->name() + " stays full";
     });
     AwaitHealth();
+    recorder_.EndLoss();
   }
 
-  // While one member is away, another that restarts cannot regain its vote.
-  void RecallExileIfNeeded() {
+  bool HealsWithin(Duration time) {
     const Duration since = world_.now();
-    while (nemesis_.has_exile() && !world_.failed() && !planner_.Diagnose(since).empty()) {
-      if (world_.now() > since + kExileWaitMax) {
-        if (planner_.SomeVoteIsMissing()) nemesis_.RecallExile();
+    while (!world_.failed() && !planner_.Diagnose(since).empty()) {
+      if (world_.now() > since + time) return false;
+      world_.RunUntil(world_.now() + 2ms);
+    }
+    return true;
+  }
+
+  // While one member is away, another that has crashed cannot regain its vote. The first must then
+  // be declared lost, or if the second may have lost data, return.
+  void SeeToExile() {
+    if (!nemesis_.has_exile()) {
+      AwaitFounding();  // Until then the status judges no range.
+      operator_.Look();
+      const std::string closed = operator_.FindClosed();
+      if (!closed.empty()) world_.Fail("the status advises giving up the range " + closed);
+      return;
+    }
+    if (HealsWithin(kExileWaitMax)) return;
+    if (nemesis_.OthersAreSteady() || !planner_.SomeVoteIsMissing()) return;
+    if (!nemesis_.DeclareExileLost()) nemesis_.RecallExile();
+  }
+
+  // The operator does as the status advises, sooner or later.
+  void Recover() {
+    planner_.AdoptOrphans();
+    Duration deadline = world_.now() + kWaitMax;
+    absl::Status outcome;
+    for (Duration patience = world_.chance().Spread(10ms, 2s); !HealsWithin(patience);
+         patience = 2s) {
+      if (world_.now() > deadline && planner_.OnlyExileCanRepair()) {
+        nemesis_.RecallExile();  // Ranges that wait for that one may still need a recovery.
+        deadline = world_.now() + kWaitMax;
+      }
+      if (world_.now() > deadline) {
+        if (!outcome.ok()) FailAsStuck("the recovery fails: " + outcome.ToString());
         return;
       }
-      world_.RunUntil(world_.now() + 2ms);
+      if (nemesis_.has_exile() && absl::IsResourceExhausted(outcome)) {
+        nemesis_.RecallExile();  // The command asks for another node.
+        continue;
+      }
+      const bool late = world_.now() > deadline - kWaitMax / 2;
+      if (nemesis_.has_exile() && (!outcome.ok() || late || world_.chance().OneIn(2))) {
+        nemesis_.DeclareExileLost();
+      }
+      outcome = operator_.AcceptLoss([this](const Descriptor& range, Epoch epoch) {
+        accepted_losses.Add();
+        auditor_.AcceptLoss(range, epoch);
+        recorder_.AcceptLoss(range.bounds);
+      });
     }
   }
 
@@ -159,7 +235,7 @@ class Simulation {
     });
     clients_.front()->ReadBack();
     AwaitAnswers();
-    for (int round = 1; !world_.failed(); ++round) {
+    for (int round = 1; !over(); ++round) {
       refused_ = false;
       paced_before_ = PacedGrantCount();
       for (const auto& client : clients_) client->Allow(kHealedCallCount, 100us * round * round);
@@ -177,6 +253,7 @@ class Simulation {
   Network network_;
   Cluster cluster_;
   Planner planner_;
+  Operator operator_;
   KeySpace space_;
   Recorder recorder_;
   std::vector<std::unique_ptr<Client>> clients_;
@@ -185,11 +262,12 @@ class Simulation {
   // For the current round of calls after healing.
   uint64_t paced_before_ = 0;
   bool refused_ = false;
+  bool damaged_for_good_ = false;
 };
 
 }  // namespace
 
-Verdict Simulate(uint64_t seed, Trace trace) {
+Verdict Simulate(uint64_t seed, Faults faults, Trace trace) {
   World world(seed, trace);
   const auto logger = std::make_shared<spdlog::logger>("sim", std::make_shared<TraceSink>(world));
   logger->set_level(trace == Trace::kNothing ? spdlog::level::off : spdlog::level::trace);
@@ -197,10 +275,10 @@ Verdict Simulate(uint64_t seed, Trace trace) {
   spdlog::set_default_logger(logger);
   Verdict verdict;
   {
-    Simulation simulation(world);
+    Simulation simulation(world, faults);
     simulation.Run();
     verdict = {world.failure(), world.digest(), world.event_count()};
-    if (const absl::Status checked = Check(simulation.history()); !checked.ok()) {
+    if (const absl::Status checked = simulation.Judge(); !checked.ok()) {
       verdict.failure += (world.failed() ? "\n  and " : "") + std::string(checked.message());
     }
   }

@@ -51,6 +51,9 @@ TEST(Simulation, KeepsThePromisesAndReachesTheRarePaths) {
            "weir_sim_empty_disks_total",
            "weir_sim_old_disks_total",
            "weir_sim_full_disks_total",
+           "weir_sim_declared_lost_total",
+           "weir_sim_accepted_losses_total",
+           "weir_replica_resumptions_total",
        }) {
     ASSERT_TRUE(result.reach.contains(counter)) << counter;
     EXPECT_GT(result.reach.at(counter).seed_count, 0) << counter;

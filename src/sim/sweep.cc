@@ -36,15 +36,17 @@ struct Board {
   std::array<Number, kCounterCountMax> totals;
   std::array<Number, kCounterCountMax> seed_counts;
 
-  void Report(uint64_t seed, std::string_view failure) {
+  void Report(uint64_t seed, Faults faults, std::string_view failure) {
+    constexpr std::array kFlags = {"", " --faults promised", " --faults beyond"};
     const size_t index = failure_count++;
     if (index < failed_seeds.size()) failed_seeds[index] = seed;
-    fmt::print("seed {0} failed: {1}\n  replay: weir-sim --seed {0} --trace\n", seed, failure);
+    fmt::print("seed {0} failed: {1}\n  replay: weir-sim --seed {0}{2} --trace\n", seed, failure,
+               kFlags[static_cast<size_t>(faults)]);
     std::fflush(stdout);
   }
 };
 
-void Work(Board& board, size_t job, uint64_t first_seed, uint64_t seed_count) {
+void Work(Board& board, size_t job, uint64_t first_seed, uint64_t seed_count, Faults faults) {
   const std::vector<const Counter*> counters = Counter::All();
   std::vector<uint64_t> before(counters.size());
   while (board.failure_count < kFailureCountMax) {
@@ -54,9 +56,9 @@ void Work(Board& board, size_t job, uint64_t first_seed, uint64_t seed_count) {
     ++board.run_count;
     std::ranges::transform(counters, before.begin(), &Counter::value);
     alarm(kHangSeconds);
-    const Verdict verdict = Simulate(seed);
+    const Verdict verdict = Simulate(seed, faults);
     board.digest += verdict.digest;
-    if (!verdict.failure.empty()) board.Report(seed, verdict.failure);
+    if (!verdict.failure.empty()) board.Report(seed, faults, verdict.failure);
     for (size_t i = 0; i < counters.size(); ++i) {
       const uint64_t added = counters[i]->value() - before[i];
       board.totals[i] += added;
@@ -83,7 +85,7 @@ SweepResult Collect(const Board& board) {
 
 }  // namespace
 
-SweepResult Sweep(uint64_t first_seed, uint64_t seed_count, size_t job_count) {
+SweepResult Sweep(uint64_t first_seed, uint64_t seed_count, size_t job_count, Faults faults) {
   WEIR_CHECK(Counter::All().size() <= kCounterCountMax);
   void* memory =
       mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
@@ -96,7 +98,7 @@ SweepResult Sweep(uint64_t first_seed, uint64_t seed_count, size_t job_count) {
     const pid_t child = fork();
     WEIR_CHECK(child >= 0);
     if (child == 0) {
-      Work(board, job, first_seed, seed_count);
+      Work(board, job, first_seed, seed_count, faults);
       std::exit(0);  // Not _exit(), which would skip the check for leaks.
     }
     jobs[child] = job;
@@ -106,7 +108,7 @@ SweepResult Sweep(uint64_t first_seed, uint64_t seed_count, size_t job_count) {
     int status = 0;
     const auto ended = jobs.extract(wait(&status));
     if (!ended || status == 0) continue;
-    board.Report(board.current_seeds[ended.mapped()],
+    board.Report(board.current_seeds[ended.mapped()], faults,
                  WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : "a sanitizer's report");
     if (board.claimed_count < seed_count) start(ended.mapped());
   }

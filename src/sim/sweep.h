@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "sim/settings.h"
+
 namespace weir::sim {
 
 // How often the runs of a sweep reached the code behind one Counter.
@@ -22,6 +24,7 @@ struct SweepResult {
 
 // Simulates consecutive seeds in `job_count` child processes, so that a crash or a hang costs only
 // its own seed. Prints each failure with the command that replays it. Call it with one thread.
-SweepResult Sweep(uint64_t first_seed, uint64_t seed_count, size_t job_count);
+SweepResult Sweep(uint64_t first_seed, uint64_t seed_count, size_t job_count,
+                  Faults faults = Faults::kBySeed);
 
 }  // namespace weir::sim

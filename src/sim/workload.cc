@@ -25,7 +25,8 @@ Client::Client(Network& network, const Settings& settings, const KeySpace& space
       space_(space),
       recorder_(recorder),
       index_(index),
-      identity_(index) {
+      identity_(index),
+      freeze_at_(chance().Below(2 * settings.storm_length.count())) {
   for (size_t i = index; i < space.chain_keys.size(); i += settings.client_count) {
     own_chain_keys_.push_back(space.chain_keys[i]);
   }
@@ -36,9 +37,10 @@ void Client::Restart() {
   if (process_) {
     process_->Stop();
     // Nothing orders the old client's open writes before the new one's.
-    if (in_flight_ > 0) identity_ += settings_.client_count;
+    if (in_flight_ > 0 || front_end_) identity_ += settings_.client_count;
   }
   store_.reset();
+  front_end_.reset();
   timer_.reset();
   in_flight_ = 0;
   loop_ = &process_.emplace(network_, host_).AddLoop();
@@ -46,7 +48,13 @@ void Client::Restart() {
   for (size_t i = 0; i < settings_.compute_count; ++i) {
     addresses[i] = fmt::format("compute-{}", (i + index_) % settings_.compute_count);
   }
-  store_ = client::MakeRouter(*loop_, addresses);
+  if (index_ % 2 == 1 && !settings_.physics.skewed_clocks) {
+    front_end_.emplace(world(), process_->AddLoop(), addresses,
+                       lease::Terms::LengthFor(settings_.lease_timeout),
+                       [&recorder = recorder_, client = identity_] { recorder.Fence(client); });
+  }
+  store_ = client::MakeRouter(*loop_, addresses, client::Shedding::kOn,
+                              front_end_ ? &front_end_->origin() : nullptr);
   timer_.emplace(*loop_, [this] { Burst(); });
   Stir();
 }
@@ -66,7 +74,21 @@ void Client::Burst() {
   const std::vector<KeyId>& group = PickGroup();
   const uint64_t size = chance().Between(1, settings_.calls_in_flight_max);
   for (uint64_t i = 0; i < size && MayCall(); ++i) Issue(one_group ? group : PickGroup());
+  if (front_end_ && !world().calm() && world().now() >= freeze_at_) Freeze();
   if (calls_left_ > 0) timer_->Within(chance().Spread(pause_, 8 * pause_) * size);
+}
+
+// The usual faults seldom outlast a lease while the network holds a write, which only its owner can
+// then stop.
+void Client::Freeze() {
+  freeze_at_ = Duration::max();
+  const Duration term = lease::Terms::LengthFor(settings_.lease_timeout);
+  const Duration length = chance().Spread(2 * term, 4 * term);
+  if (length > settings_.storm_length) return;
+  world().Note("{} is frozen with its calls on their way", name());
+  network_.HoldBack(host_, length);
+  const Duration end = world().Disturb(length);
+  for (Thread* thread : process_->threads()) thread->StallUntil(end);
 }
 
 const std::vector<KeyId>& Client::PickGroup() {
@@ -78,6 +100,7 @@ const std::vector<KeyId>& Client::PickGroup() {
 
 Recorder::Caller Client::NewCall(std::function<void()> then) {
   ++in_flight_;
+  if (front_end_) front_end_->Stamp();
   return {*store_, identity_, [this, then = std::move(then)] {
             --in_flight_;
             then();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/front_end.h"
 #include "sim/nodes.h"
 #include "sim/recorder.h"
 
@@ -15,7 +16,8 @@ struct KeySpace {
   std::vector<KeyId> chain_keys;
 };
 
-// The real client, making random calls in bursts.
+// The real client, making random calls in bursts. Every other one holds a lease, unless clocks
+// run at such different speeds that a lease would be lost all the time.
 class Client final : public Node {
  public:
   Client(Network& network, const Settings& settings, const KeySpace& space, Recorder& recorder,
@@ -30,11 +32,14 @@ class Client final : public Node {
   // Reads every key by itself, all of them in one scan each way, and each lasting snapshot.
   void ReadBack();
 
-  // Whether it has made all its calls and they have been answered.
-  bool idle() const { return calls_left_ == 0 && in_flight_ == 0; }
+  // Whether it has made all its calls and they have been answered, and any lease is safe.
+  bool idle() const {
+    return calls_left_ == 0 && in_flight_ == 0 && (!front_end_ || front_end_->settled());
+  }
 
  private:
   void Burst();
+  void Freeze();
   bool MayCall() const { return calls_left_ > 0 && in_flight_ < settings_.calls_in_flight_max; }
   void Issue(const std::vector<KeyId>& group);
   Recorder::Caller NewCall(std::function<void()> then = [] {});
@@ -53,9 +58,11 @@ class Client final : public Node {
   Recorder& recorder_;
   uint32_t index_;
   uint32_t identity_;
+  Duration freeze_at_;  // If it holds a lease. For every other client that is after the storm.
   std::vector<KeyId> own_chain_keys_;
   Loop* loop_ = nullptr;
   std::optional<io::Timer> timer_;
+  std::optional<FrontEnd> front_end_;
   std::unique_ptr<Store> store_;
   size_t calls_left_ = 0;
   size_t in_flight_ = 0;

@@ -26,10 +26,12 @@ absl::Status BlockReader::Read(const SortedFile& file, size_t block, BlockView& 
       return WouldBlock();
     }
     if (file.stands_in()) return file.stored().Damaged("its index is lost");
-    const std::span<char> into = Prepare(file, extent);
-    if (absl::Status read = file.stored().Read(extent.chunk.offset + begin_, into); !read.ok()) {
+    const bool reads_ahead = access_ != Access::kBulk && IsOnward(file);
+    const io::ReadRequest request = Prepare(file, extent);
+    if (absl::Status read = file.stored().Read(request.offset, request.Allocate()); !read.ok()) {
       buffered_ = nullptr;
-      return read;
+      // The damage may be in what it read ahead. This time it reads the block alone.
+      return reads_ahead && absl::IsDataLoss(read) ? Read(file, block, view) : read;
     }
   }
   const std::string_view bytes = buffer_.view().substr(extent.offset - begin_, extent.size);
@@ -43,14 +45,15 @@ std::optional<io::ReadRequest> BlockReader::RequestMissed() {
   if (file == nullptr || file->stands_in()) return std::nullopt;
   requested_ = file->stored().IfOpen();
   if (!requested_) return std::nullopt;
-  const SortedFile::Extent extent = file->ExtentOf(missed_block_);
-  const std::span<char> into = Prepare(*file, extent);
-  return io::ReadRequest{requested_.get(), extent.chunk.offset + begin_, into};
+  buffer_ = io::SectorBuffer();  // The read may have to wait.
+  io::ReadRequest request = Prepare(*file, file->ExtentOf(missed_block_));
+  request.file = requested_.get();
+  return request;
 }
 
-std::span<char> BlockReader::Prepare(const SortedFile& file, const SortedFile::Extent& extent) {
+io::ReadRequest BlockReader::Prepare(const SortedFile& file, const SortedFile::Extent& extent) {
   Chunk& chunk = extent.chunk;
-  const bool onward = buffered_ != nullptr && buffered_file_ == &file;
+  const bool onward = IsOnward(file);
   const bool backward = onward && chunk.offset + extent.offset < buffered_->offset + begin_;
   const size_t extra = access_ == Access::kBulk ? chunk.size : onward ? 2 * (end_ - begin_) : 0;
   const size_t before = backward ? std::min(extra, extent.offset) : 0;
@@ -60,7 +63,6 @@ std::span<char> BlockReader::Prepare(const SortedFile& file, const SortedFile::E
   end_ =
       std::min<size_t>(RoundUp(extent.offset + extent.size + after, io::kSectorSize), chunk.size);
   const size_t size = end_ - begin_;
-  if (buffer_.size() < size) buffer_ = io::SectorBuffer(size);
   buffered_ = &chunk;
   buffered_file_ = &file;
   disk_bytes_ += size;
@@ -70,7 +72,7 @@ std::span<char> BlockReader::Prepare(const SortedFile& file, const SortedFile::E
     chunk.Touch();
     file.Missed(chunk);
   }
-  return buffer_.span().first(size);
+  return {.offset = chunk.offset + begin_, .size = size, .into = &buffer_};
 }
 
 }  // namespace weir::store

@@ -29,6 +29,8 @@ class BlockReader {
     buffered_ = nullptr;
   }
 
+  // After Read() would have blocked: the size of the block that it needs.
+  size_t missed_size() const { return missed_file_->ExtentOf(missed_block_).size; }
   // After Read() would have blocked: what the caller may fetch in its own way. Once that has
   // succeeded, Read() finds the block. Nothing if even this would block.
   std::optional<io::ReadRequest> RequestMissed();
@@ -36,8 +38,11 @@ class BlockReader {
   uint64_t disk_bytes() const { return disk_bytes_; }
 
  private:
-  // Sizes the buffer for the block and any reading ahead. The caller fills what it returns.
-  std::span<char> Prepare(const SortedFile& file, const SortedFile::Extent& extent);
+  bool IsOnward(const SortedFile& file) const {
+    return buffered_ != nullptr && buffered_file_ == &file;
+  }
+  // Chooses the bytes for the block and any reading ahead. The caller reads them into the buffer.
+  io::ReadRequest Prepare(const SortedFile& file, const SortedFile::Extent& extent);
 
   Access access_;
   Chunk::Pin pin_;

@@ -1,8 +1,5 @@
 #include "store/checkpoint_file.h"
 
-#include <spdlog/spdlog.h>
-
-#include "base/check.h"
 #include "base/counter.h"
 #include "store/folder.h"
 
@@ -12,31 +9,25 @@ namespace {
 Counter damaged_copies("weir_store_damaged_checkpoints_total",
                        "Copies of checkpoints that were found damaged or missing.");
 
-constexpr std::string_view kPrefixes[] = {kCheckpointPrefix, kCheckpointCopyPrefix};
+io::TwinNames NamesOf(RangeId range) {
+  return {io::NumberedName(kCheckpointPrefix, range),
+          io::NumberedName(kCheckpointCopyPrefix, range)};
+}
 
 }  // namespace
 
 absl::Status SaveCheckpointFile(io::Disk& disk, RangeId range, std::string_view contents) {
-  for (const std::string_view prefix : kPrefixes) {
-    WEIR_TRY(io::SaveSmallFile(disk, io::NumberedName(prefix, range), contents));
-  }
-  return absl::OkStatus();
+  return io::SaveTwinFile(disk, NamesOf(range), contents);
 }
 
-absl::StatusOr<CheckpointFile> LoadCheckpointFile(io::Disk& disk, RangeId range) {
-  std::vector<std::string> copies;
-  for (const std::string_view prefix : kPrefixes) {
-    absl::StatusOr<std::string> copy = io::LoadSmallFile(disk, io::NumberedName(prefix, range));
-    if (absl::IsDataLoss(copy.status()) || absl::IsNotFound(copy.status())) {
-      damaged_copies.Add();
-      spdlog::warn("{}", std::string(copy.status().message()));
-      continue;
-    }
-    WEIR_TRY(copy.status());
-    copies.push_back(*std::move(copy));
+absl::StatusOr<io::TwinFile> LoadCheckpointFile(io::Disk& disk, RangeId range) {
+  absl::StatusOr<io::TwinFile> file = io::LoadTwinFile(disk, NamesOf(range));
+  if (absl::IsNotFound(file.status()) || absl::IsDataLoss(file.status())) {
+    damaged_copies.Add(2);
+    return absl::DataLossError(file.status().message());
   }
-  if (copies.empty()) return absl::DataLossError("Both of its copies are damaged");
-  return CheckpointFile{copies.front(), copies.size() == 1, copies.front() != copies.back()};
+  if (file.ok() && file->damaged) damaged_copies.Add();
+  return file;
 }
 
 std::optional<RangeId> RangeOfCheckpointFile(std::string_view name) {

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "io/disk.h"
+#include "io/twin_file.h"
 
 // A checkpoint is kept in two small files, so that damage to one loses nothing. All calls block.
 namespace weir::store {
@@ -10,13 +10,8 @@ namespace weir::store {
 // After a crash meanwhile, each copy is the old checkpoint or the new one.
 absl::Status SaveCheckpointFile(io::Disk& disk, RangeId range, std::string_view contents);
 
-struct CheckpointFile {
-  std::string contents;
-  bool damaged = false;  // One copy is, or is missing.
-  bool uneven = false;   // The second copy is of an earlier checkpoint.
-};
 // DataLoss if neither copy can be read.
-absl::StatusOr<CheckpointFile> LoadCheckpointFile(io::Disk& disk, RangeId range);
+absl::StatusOr<io::TwinFile> LoadCheckpointFile(io::Disk& disk, RangeId range);
 
 // Nothing unless the name is that of either copy.
 std::optional<RangeId> RangeOfCheckpointFile(std::string_view name);

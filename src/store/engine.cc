@@ -20,12 +20,12 @@ class DiskEngine final : public Engine {
       : folder_(disk, arena, background, options) {}
   ~DiskEngine() override { folder_.Close(); }
 
-  absl::Status Recover(std::vector<Recovered>& recovered) {
+  absl::Status Recover(std::span<const RangeId> expected, std::vector<Recovered>& recovered) {
     // A crash may have left a checkpoint's replacement visible but not durable.
     WEIR_TRY(folder_.disk.Sync());
     const auto names = folder_.disk.List();
     WEIR_TRY(names.status());
-    std::set<RangeId> ranges;
+    std::set<RangeId> ranges(expected.begin(), expected.end());
     for (const std::string& name : *names) {
       if (const std::optional<RangeId> range = RangeOfCheckpointFile(name)) ranges.insert(*range);
     }
@@ -117,7 +117,7 @@ class DiskEngine final : public Engine {
   }
 
   absl::StatusOr<Checkpoint> Load(RangeId range) {
-    const absl::StatusOr<CheckpointFile> file = LoadCheckpointFile(folder_.disk, range);
+    const absl::StatusOr<io::TwinFile> file = LoadCheckpointFile(folder_.disk, range);
     WEIR_TRY(file.status());
     Reader reader(file->contents);
     const absl::StatusOr<Listing> listing = ReadListing(reader);
@@ -192,7 +192,7 @@ absl::StatusOr<std::unique_ptr<Engine>> Engine::Open(io::Disk& disk, pool::Arena
     return absl::InvalidArgumentError("A tree needs at least 2 runs, and files of up to 1 GiB");
   }
   auto engine = std::make_unique<DiskEngine>(disk, arena, background, options);
-  WEIR_TRY(engine->Recover(recovered));
+  WEIR_TRY(engine->Recover(options.expected, recovered));
   return engine;
 }
 

@@ -44,6 +44,8 @@ class Engine {
     size_t run_count_max = 24;
     // Runs, on any thread, when a file is first found damaged.
     std::function<void()> on_damage = [] {};
+    // These ranges have had checkpoints, so they are lost if they have none.
+    std::vector<RangeId> expected;
   };
 
   struct Recovered {

@@ -37,7 +37,7 @@ void Chunk::Fill(pool::Block block) {
 void FileCache::Add(uint64_t file, std::span<Chunk> chunks, size_t index_bytes) {
   const std::lock_guard lock(mutex_);
   files_.emplace(file, File{chunks, index_bytes});
-  index_bytes_ += index_bytes;
+  arena_.CountHeap(kUse, static_cast<int64_t>(index_bytes));
   index_bytes_gauge.Add(static_cast<int64_t>(index_bytes));
   chunk_count_ += chunks.size();
   chunk_bytes_ += chunks.back().offset + chunks.back().size;
@@ -54,7 +54,7 @@ void FileCache::Remove(uint64_t file) {
   const auto& [chunks, index_bytes] = found->second;
   chunk_count_ -= chunks.size();
   chunk_bytes_ -= chunks.back().offset + chunks.back().size;
-  index_bytes_ -= index_bytes;
+  arena_.CountHeap(kUse, -static_cast<int64_t>(index_bytes));
   index_bytes_gauge.Add(-static_cast<int64_t>(index_bytes));
   files_.erase(found);
 }
@@ -72,7 +72,8 @@ void FileCache::FillOutput(Chunk& chunk, pool::Block memory, Demand demand) {
 }
 
 bool FileCache::CountMiss() {
-  return ++miss_count_ % kMissesPerLoad == 0 || chunk_bytes_ + index_bytes_ <= arena_.budget(kUse);
+  return ++miss_count_ % kMissesPerLoad == 0 ||
+         chunk_bytes_ + arena_.heap_bytes(kUse) <= arena_.budget(kUse);
 }
 
 pool::Block FileCache::AllocateLoad(const Chunk& chunk) {
@@ -85,11 +86,14 @@ pool::Block FileCache::AllocateLoad(const Chunk& chunk) {
 pool::Block FileCache::Allocate(size_t size, uint32_t heat_limit) {
   if (size > arena_.budget(kUse)) return nullptr;
   for (size_t i = 0; i < kVictimCountMax; ++i) {
-    if (arena_.used(kUse) + index_bytes_ + size <= arena_.budget(kUse)) {
+    const size_t used = arena_.used(kUse) + arena_.heap_bytes(kUse);
+    if (used + size <= arena_.budget(kUse)) {
       if (pool::Block block = arena_.Allocate(size, kUse)) return block;
     }
     Chunk* victim = ChooseVictim();
-    if (victim == nullptr || victim->heat() >= heat_limit) break;
+    // Indexes may outgrow the budget a little before they displace what is being read.
+    const bool overdrawn = used > arena_.budget(kUse) + arena_.budget(kUse) / 8;
+    if (victim == nullptr || (victim->heat() >= heat_limit && !overdrawn)) break;
     if (!victim->Change(Chunk::kResident, Chunk::kClaimed)) continue;
     victim->Fill(nullptr);
     evicted_bytes.Add(victim->size);

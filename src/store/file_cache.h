@@ -72,7 +72,7 @@ class Chunk {
 //
 // A chunk's heat counts its reads, in memory or not, and all heats are halved as misses add up. A
 // clock hand finds the coldest of a few resident chunks, which gives way only to a wanted output or
-// to a chunk with twice its heat. A pinned chunk is never evicted.
+// to a chunk with twice its heat, or to the heap. A pinned chunk is never evicted.
 class FileCache {
  public:
   enum class Demand : uint8_t {
@@ -111,7 +111,6 @@ class FileCache {
   pool::Arena& arena_;
   std::mutex mutex_;
   std::map<uint64_t, File> files_;
-  std::atomic<size_t> index_bytes_ = 0;
   std::atomic<uint64_t> chunk_bytes_ = 0;
   std::atomic<uint64_t> miss_count_ = 0;
   std::atomic<uint32_t> usual_heat_ = 0;  // Of chunks in memory.

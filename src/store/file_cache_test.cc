@@ -72,13 +72,57 @@ TEST_F(FileCacheTest, AColdLookupNamesItsReadAndSurvivesItsFailure) {
     const std::optional<io::ReadRequest> read = lookup.cold->Advance().read;
     ASSERT_TRUE(read);
     if (++cold_count % 2 == 0) {
-      ASSERT_TRUE(read->file->Read(read->offset, read->into).ok());
+      ASSERT_TRUE(read->file->Read(read->offset, read->Allocate()).ok());
       EXPECT_EQ(lookup.cold->Advance().value, value_);
     } else {
       EXPECT_EQ(lookup.cold->Run().value(), value_);
     }
   }
   EXPECT_GT(cold_count, 50);
+}
+
+TEST_F(FileCacheTest, AShortScanOfAscendingKeysReadsOneRun) {
+  for (uint64_t i = 0; i < 10; ++i) {
+    rig_.log.Write(*tree_, NumberedKey(i), "v");
+    Flush(*tree_);
+  }
+  ASSERT_TRUE(rig_.engine->Save(1, {tree_->Files()}).ok());
+  tree_ = nullptr;
+  rig_.Reopen();
+  tree_ = rig_.engine->OpenTree(rig_.recovered.at(0).checkpoint.files, 1);
+  const uint64_t before = CounterValue("cold_reads");
+  ASSERT_TRUE(ReadPage(*tree_->Scan({{}, false, kNewest, 1, kMiB})).ok());
+  EXPECT_EQ(CounterValue("cold_reads") - before, 1);
+}
+
+TEST_F(FileCacheTest, PagesOfOneLargeValueReadEachOnce) {
+  Rig rig({}, 0);
+  const auto tree = rig.engine->NewTree({}, 1);
+  Rows written;
+  for (uint64_t i = 0; i < 10; ++i) {
+    written.emplace_back(NumberedKey(i) + (i % 2 == 0 ? "" : "/long"), std::string(kMiB, 'v'));
+    rig.log.Write(*tree, written.back().first, written.back().second);
+  }
+  Flush(*tree);
+  const uint64_t before = CounterValue("cold_reads");
+  EXPECT_TRUE(ScanAll(*tree).value() == written);
+  EXPECT_EQ(CounterValue("cold_reads") - before, written.size());
+}
+
+TEST_F(FileCacheTest, AScanReadsNoLargeBlockOfARunThatItDoesNotReach) {
+  const std::string large(100 * kKiB, 'v');
+  for (uint64_t i = 0; i < 10; ++i) {
+    rig_.log.Write(*tree_, NumberedKey(i), large);
+    Flush(*tree_);
+  }
+  for (const bool reverse : {false, true}) {
+    const uint64_t before = CounterValue("cold_reads");
+    Rows rows;
+    AppendRows(ReadPage(*tree_->Scan({{}, reverse, kNewest, 1, kMiB})).value(), rows);
+    EXPECT_EQ(rows, (Rows{{NumberedKey(reverse ? 9 : 0), large}}));
+    EXPECT_LE(CounterValue("cold_reads") - before, 1);
+  }
+  EXPECT_GT(tree_->Scan({{}, false, kNewest, 1, kKiB})->Cost().memory_size, 10 * large.size());
 }
 
 // Fewer bits go to each key of a small group, so most runs must refuse it by its group.

@@ -78,9 +78,14 @@ absl::Status RunSearch::Find(std::string_view key, Position at, BlockReader& rea
   for (; Candidate() != nullptr; ++next_) {
     const SortedFile& file = *probes_[next_].file;
     if (!file.MayHold(key, hash_)) continue;
-    if (file.stands_in() && (key < file.first_key() || key > file.last_key())) continue;
+    const size_t number = file.BlockFor(key, at);
+    // A key outside the file leads to one of its ends. Others are spared the comparisons.
+    if ((number == 0 || number + 1 == file.block_count()) &&
+        (key < file.first_key() || key > file.last_key())) {
+      continue;
+    }
     BlockView block;
-    WEIR_TRY(reader.Read(file, file.BlockFor(key, at), block));
+    WEIR_TRY(reader.Read(file, number, block));
     if (const std::optional<Record> record = block.Find(key, hash_, at)) {
       value = record->value;
       break;

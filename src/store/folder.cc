@@ -27,7 +27,7 @@ StoredFile::~StoredFile() {
   std::shared_ptr<io::File> reading;
   {
     const std::lock_guard lock(folder_.mutex_);
-    const auto found = folder_.descriptors_.find(id_ % Folder::kDescriptorCountMax);
+    const auto found = folder_.descriptors_.find(folder_.SlotOf(id_));
     if (found != folder_.descriptors_.end() && found->second.id == id_) {
       reading = std::move(found->second.file);
       folder_.descriptors_.erase(found);
@@ -88,7 +88,7 @@ std::shared_ptr<io::File> StoredFile::IfOpen() const {
 }
 
 std::shared_ptr<io::File> StoredFile::FindOpen() const {
-  const auto found = folder_.descriptors_.find(id_ % Folder::kDescriptorCountMax);
+  const auto found = folder_.descriptors_.find(folder_.SlotOf(id_));
   const bool open = found != folder_.descriptors_.end() && found->second.id == id_;
   return open ? found->second.file : nullptr;
 }
@@ -104,11 +104,14 @@ absl::StatusOr<std::shared_ptr<io::File>> StoredFile::Open() const {
 absl::StatusOr<std::shared_ptr<io::File>> StoredFile::OpenAfresh() const {
   auto opened = folder_.disk.Open(name());
   if (absl::IsNotFound(opened.status())) return Damaged("it is missing");
+  if (absl::IsDataLoss(opened.status())) return Damaged(std::string(opened.status().message()));
   WEIR_TRY(opened.status());
   std::shared_ptr<io::File> file = *std::move(opened);
   Folder::Descriptor displaced{id_, file};  // Closed after the lock is released.
   const std::lock_guard lock(folder_.mutex_);
-  std::swap(folder_.descriptors_[id_ % Folder::kDescriptorCountMax], displaced);
+  // One that is being read would stay open without a slot, and thousands of reads may be queued.
+  Folder::Descriptor& slot = folder_.descriptors_[folder_.SlotOf(id_)];
+  if (slot.id == id_ || slot.file.use_count() <= 1) std::swap(slot, displaced);
   return file;
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "io/disk.h"
+#include "io/quotas.h"
 #include "store/chores.h"
 #include "store/engine.h"
 #include "store/file_cache.h"
@@ -38,14 +39,15 @@ class Folder {
  private:
   friend class StoredFile;
 
-  // Files compete for descriptors by their id modulo this.
-  static constexpr uint64_t kDescriptorCountMax = 8192;
+  // Files compete for descriptors by this.
+  uint64_t SlotOf(uint64_t id) const { return id % slot_count_; }
 
   struct Descriptor {
     uint64_t id = 0;
     std::shared_ptr<io::File> file;
   };
 
+  const size_t slot_count_ = std::min<size_t>(io::FileQuota(), 8192);
   std::atomic<bool> closed_ = false;
   std::mutex mutex_;
   absl::flat_hash_map<uint64_t, Descriptor> descriptors_;

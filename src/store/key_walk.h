@@ -16,6 +16,9 @@ class KeyWalk {
   // Sets `found` to the current key's newest version up to the query's position, if there is one.
   // It lasts until Advance(), which must come next.
   virtual absl::Status Resolve(std::string_view key, std::optional<Record>& found) = 0;
+  // After Advance() has met damage, which ends the walk: it has passed every key of its own that
+  // comes before these. They may be empty. Nothing if even that is in doubt.
+  virtual std::optional<Bounds> Unread() const { return std::nullopt; }
 
   // Nothing at the end. It lasts until the next call.
   const std::optional<std::string_view>& key() const { return key_; }

@@ -25,8 +25,11 @@ class RunsLookup final : public ColdLookup {
 
   Step Advance() override {
     Step step;
-    step.done = search_.Find(key_, at_, reader_, step.value).ok();
-    if (!step.done) step.read = reader_.RequestMissed();
+    const absl::Status found = search_.Find(key_, at_, reader_, step.value);
+    step.done = found.ok();
+    if (found != WouldBlock()) return step;
+    step.block_size = reader_.missed_size();
+    step.read = reader_.RequestMissed();
     return step;
   }
 
@@ -98,9 +101,9 @@ class LsmTree final : public Tree {
     std::optional<Bounds> rest = dead_spans_.Skip(fixed);
     if (!rest)
       return NewPageReader({.files = std::make_shared<FileSet>(), .reports = reports_}, fixed);
+    ScanInputs inputs{.files = files_, .reports = reports_, .leapt = *rest != fixed.interval};
     fixed.interval = *std::move(rest);
 
-    ScanInputs inputs{.files = files_, .reports = reports_};
     const std::vector<SealedMemtable>& sealed = memtables_.sealed();
     inputs.memtables.reserve(sealed.size() + 1);
     if (const auto& active = memtables_.active())

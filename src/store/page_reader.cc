@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "store/heap.h"
 #include "store/memtable_walk.h"
+#include "weir/types.h"
 
 namespace weir::store {
 namespace {
@@ -45,11 +46,13 @@ class PageBuilder {
 
   absl::StatusOr<Page> Build() {
     WEIR_TRY(StartWalks());
-    while (!heap_.empty()) {
+    while (HasKey()) {
       WEIR_TRY(TakeKey());
       if (row_count_ >= query_.row_count_max || bytes_ >= query_.bytes_max) break;
     }
-    if (!heap_.empty()) {
+    if (hidden_ == query_.interval && !inputs_.leapt) return damage_;
+    page_.rest = hidden_;
+    if (HasKey()) {
       page_.rest = query_.reverse ? Bounds{query_.interval.start, key_}
                                   : Bounds{std::string(heap_.front().key), query_.interval.end};
     }
@@ -107,11 +110,39 @@ class PageBuilder {
       walks_.push_back(WalkFiles(files, *query, scan_.access));
     }
     for (size_t age = 0; age < walks_.size(); ++age) {
-      WEIR_TRY(walks_[age]->Advance({}));
-      if (walks_[age]->key()) heap_.push_back({*walks_[age]->key(), age});
+      KeyWalk& walk = *walks_[age];
+      if (const absl::Status moved = walk.Advance({}); !moved.ok()) {
+        WEIR_TRY(StopShortOfUnread(walk, query_.interval, moved));
+      } else if (walk.key()) {
+        heap_.push_back({*walk.key(), age});
+      }
     }
     std::ranges::sort(heap_, Order());
     return absl::OkStatus();
+  }
+
+  bool HasKey() const {
+    return !heap_.empty() && !(hidden_ && hidden_->Contains(heap_.front().key));
+  }
+
+  // A walk has failed on its way to these keys. If for damage, the page ends before them, so that
+  // another replica can go on from there.
+  absl::Status StopShortOf(const Bounds& keys, const absl::Status& failure) {
+    if (!absl::IsDataLoss(failure)) return failure;
+    if (keys.empty()) return absl::OkStatus();
+    Bounds rest = query_.reverse ? Bounds{query_.interval.start, keys.end}
+                                 : Bounds{keys.start, query_.interval.end};
+    if (!hidden_ || rest.Intersect(*hidden_) == *hidden_) {
+      hidden_ = std::move(rest);
+      damage_ = failure;
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status StopShortOfUnread(const KeyWalk& walk, const Bounds& ahead,
+                                 const absl::Status& failure) {
+    const std::optional<Bounds> unread = walk.Unread();
+    return unread ? StopShortOf(unread->Intersect(ahead), failure) : failure;
   }
 
   // Moves every walk past the next key, and adds its row if it has one.
@@ -123,7 +154,11 @@ class PageBuilder {
     std::optional<Record> found;
     do {
       KeyWalk& walk = *walks_[heap_.front().age];
-      if (!found) WEIR_TRY(walk.Resolve(key_, found));
+      const absl::Status resolved = found ? absl::OkStatus() : walk.Resolve(key_, found);
+      if (!resolved.ok()) {
+        heap_.clear();  // The page ends here, and the walk's key is gone.
+        return StopShortOf({key_, key_ + '\0'}, resolved);
+      }
       if (found && found->value) {
         MakeRoom(found->size());
         Encode(page_.rows, key_, *found->value);
@@ -134,8 +169,12 @@ class PageBuilder {
         bytes_ += key_.size() + kPassedSize;
         if (!in_memtable) ++dead_count_;
       }
-      WEIR_TRY(walk.Advance(key_));
-      if (walk.key()) {
+      const absl::Status moved = walk.Advance(key_);
+      if (!moved.ok()) {
+        const Bounds beyond = query_.reverse ? Bounds{"", key_} : Bounds{key_ + '\0', ""};
+        WEIR_TRY(StopShortOfUnread(walk, beyond, moved));
+      }
+      if (moved.ok() && walk.key()) {
         heap_.front().key = *walk.key();
       } else {
         heap_.front() = heap_.back();
@@ -187,6 +226,8 @@ class PageBuilder {
   std::string key_;
   std::string previous_key_;
   DeadSpan span_{.since = query_.at, .reverse = query_.reverse};  // Since the last row.
+  std::optional<Bounds> hidden_;  // The interval, from the first key that damage may hide.
+  absl::Status damage_;
   Page page_;
   uint64_t row_count_ = 0;
   uint64_t dead_count_ = 0;
@@ -206,6 +247,21 @@ class TreePageReader final : public PageReader {
 
   absl::StatusOr<Page> Read() override {
     return PageBuilder(inputs_, query_, Access::kBlocking).Build();
+  }
+
+  // Each run holds a block. Together they read ahead twice what they have passed. The last row may
+  // be of any size, and the page may be moved to make room for it.
+  ReadCost Cost() const override {
+    ReadCost cost{query_.bytes_max, 4 * query_.bytes_max + 2 * kValueSizeMax};
+    for (const RunPtr& run : inputs_.files->runs) {
+      size_t block_size = 0;
+      for (const FilePtr& file : FilesIn(*run, query_.interval)) {
+        block_size = std::max(block_size, file->BlockSizeMaxIn(query_.interval));
+      }
+      cost.reply_size = std::max(cost.reply_size, query_.bytes_max + block_size);
+      cost.memory_size += block_size + 2 * io::kSectorSize;
+    }
+    return cost;
   }
 
  private:

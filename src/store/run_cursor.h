@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/quota.h"
 #include "store/file_set.h"
 
 namespace weir::store {
@@ -28,8 +29,16 @@ class RunCursor {
   const Record& record() const { return record_; }
   // True only if this is the newest version of its key. It may be false even so.
   bool AtNewest() const { return slot_ > 0 && block_[slot_ - 1].key != record_.key; }
+  // Whether Next() would read a large block of the same file.
+  bool BeforeLargeBlock() const {
+    return slot_ + 1 == block_.count() && block_number_ + 1 < file().block_count() &&
+           file().ExtentOf(block_number_ + 1).size > Quota::kSmallSize;
+  }
+  std::string NextBlockStart() const { return file().StartOf(block_number_ + 1); }
   // After a failure: no key that it could not read is below this.
   std::string BlockStart() const { return files_[file_]->StartOf(block_number_); }
+  // Likewise: every such key is below this.
+  std::string BlockEnd() const { return files_[file_]->EndOf(block_number_); }
   uint64_t disk_bytes() const { return reader_.disk_bytes(); }
 
  private:

@@ -30,7 +30,7 @@ Engine::Scrubbed Scrub::Step(const Saved& saved) {
     return {};
   }
   place_.last_range = next->first;
-  const absl::StatusOr<CheckpointFile> file = LoadCheckpointFile(folder_.disk, next->first);
+  const absl::StatusOr<io::TwinFile> file = LoadCheckpointFile(folder_.disk, next->first);
   return {.checkpoint = next->first,
           .checkpoint_damaged = file.ok() ? file->damaged : absl::IsDataLoss(file.status())};
 }

@@ -6,6 +6,7 @@
 #include "base/counter.h"
 #include "base/format_version.h"
 #include "base/hash.h"
+#include "base/quota.h"
 
 namespace weir::store {
 namespace {
@@ -105,6 +106,7 @@ bool SortedFile::IndexBlocks(std::string_view encoded) {
     places_.push_back(
         {static_cast<uint16_t>(number), static_cast<uint16_t>(chunk.size / kBlockAlignment)});
     chunk.size += entry.size;
+    block_size_max_ = std::max(block_size_max_, entry.size);
     chunk.end_block = places_.size();
     offset += entry.size;
     if (entry.ends_chunk) {
@@ -134,10 +136,23 @@ std::string SortedFile::StartOf(size_t block) const {
   return block == 0 ? first_key() : separators_.Key(block - 1);
 }
 
+std::string SortedFile::EndOf(size_t block) const {
+  if (block + 1 == block_count()) return last_key() + '\0';
+  const std::string next = StartOf(block + 1);
+  // A key's versions may go on in the next block.
+  return BlockFor(next, kNewest) <= block ? next + '\0' : next;
+}
+
 std::pair<size_t, size_t> SortedFile::BlocksIn(const Bounds& bounds) const {
   const size_t first = bounds.start <= first_key() ? 0 : BlockFor(bounds.start, kNewest);
   const bool to_end = bounds.end.empty() || bounds.end > last_key();
   return {first, std::max(first + 1, to_end ? block_count() : BlockBefore(bounds.end) + 1)};
+}
+
+size_t SortedFile::BlockSizeMaxIn(const Bounds& bounds) const {
+  if (block_size_max_ <= Quota::kSmallSize) return block_size_max_;
+  const auto [first, end] = BlocksIn(bounds);
+  return std::min<uint64_t>(block_size_max_, OffsetOf(end) - OffsetOf(first));
 }
 
 SortedFile::Extent SortedFile::ExtentOf(size_t block) const {

@@ -51,9 +51,13 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
   size_t BlockBefore(std::string_view key) const { return separators_.CountBelow(key); }
   // No key of the block is below it.
   std::string StartOf(size_t block) const;
+  // Every key of the block is below it.
+  std::string EndOf(size_t block) const;
   // The blocks that may hold keys inside the bounds, as a first and an end.
   std::pair<size_t, size_t> BlocksIn(const Bounds& bounds) const;
   size_t block_count() const { return places_.size(); }
+  // No block that may hold keys inside the bounds is larger.
+  size_t BlockSizeMaxIn(const Bounds& bounds) const;
 
   Chunk& ChunkOf(size_t block) const { return chunks_[places_[block].chunk]; }
   Extent ExtentOf(size_t block) const;
@@ -102,6 +106,7 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
   mutable std::vector<Chunk> chunks_;
   FileStats stats_;
   uint64_t salt_;
+  uint32_t block_size_max_ = 0;
   bool stands_in_ = false;
   FileRef ref_;
   std::unique_ptr<StoredFile> stored_;

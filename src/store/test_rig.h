@@ -123,7 +123,7 @@ inline absl::StatusOr<std::optional<std::string>> Answer(Lookup lookup) {
   ColdLookup::Step step{.done = !lookup.cold, .value = lookup.value};
   while (!step.done) {
     step = lookup.cold->Advance();
-    if (!step.read || !step.read->file->Read(step.read->offset, step.read->into).ok()) break;
+    if (!step.read || !step.read->file->Read(step.read->offset, step.read->Allocate()).ok()) break;
   }
   lookup.value = step.value;
   if (!step.done) {

@@ -21,6 +21,12 @@ struct Retention {
   std::vector<Position> pins;  // Ascending, and below the floor.
 };
 
+// What a read may take, as far as that is known beforehand.
+struct ReadCost {
+  size_t reply_size = 0;
+  size_t memory_size = 0;  // With the reply.
+};
+
 // The rest of a lookup that needs the disk. It pins what it reads, so it may run at any later
 // time, on any thread.
 class ColdLookup {
@@ -29,6 +35,7 @@ class ColdLookup {
     bool done = false;
     std::optional<std::string_view> value;
     std::optional<io::ReadRequest> read;
+    size_t block_size = 0;  // Of the block that it needs next.
   };
 
   virtual ~ColdLookup() = default;
@@ -67,8 +74,10 @@ class PageReader {
   virtual ~PageReader() = default;
   // Nothing if the page needs the disk or a long sort; Read() may then be called.
   virtual std::optional<Page> ReadIfResident() = 0;
-  // Blocks. A failed checksum is a DataLoss error.
+  // Blocks. The page ends short of damage. DataLoss if that is at the very start.
   virtual absl::StatusOr<Page> Read() = 0;
+  // Of Read().
+  virtual ReadCost Cost() const = 0;
 };
 
 // A flush or a merge. It pins its inputs and shares no lock with the tree, so its steps run on any

@@ -31,12 +31,19 @@ struct Descriptor {
   RangeId id = 0;
   Bounds bounds;
   std::vector<std::string> replicas;  // Names of memory nodes.
-  // The epoch that began with its last join, or with an ancestor's. Between joins it only shrinks.
+  // The epoch that began with its last join or reopening, or with an ancestor's. Any older range
+  // whose first key it holds is no more. Between joins it only shrinks.
   Epoch joined = 0;
   WEIR_FIELDS(id, bounds, replicas, joined)
 
   bool operator==(const Descriptor&) const = default;
 };
+
+// Accepting a loss raises a range's epoch by this much, above any that its absent copies have seen.
+inline constexpr Epoch kEpochLeap = 1 << 24;
+constexpr bool RecoveredBetween(Epoch from, Epoch to) {
+  return from / kEpochLeap < to / kEpochLeap;
+}
 
 // Who was seen to own a range. Always a hint. For any one key, a later owner has a higher epoch.
 struct Route {

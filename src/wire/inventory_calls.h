@@ -2,8 +2,10 @@
 
 // The calls that a memory node serves to the planner and to operators.
 
+#include "log/identities.h"
 #include "rpc/code.h"
 #include "topology/route.h"
+#include "wire/continuity.h"
 
 namespace weir::wire {
 
@@ -24,7 +26,8 @@ enum class ReplicaCall : uint8_t {
   kMiddleKey = 17,
 };
 
-// How far a replica can be trusted. Only a voter counts towards a quorum or answers reads.
+// How far a replica trusts itself. Only a voter answers reads, and others trust it no further than
+// quorum::Judge() does.
 enum class Standing : uint8_t {
   kVoter = 0,
   kRestarted = 1,  // In quarantine. As far as it knows, it lost nothing.
@@ -46,8 +49,19 @@ struct ReplicaSummary {
   std::string damage;   // How the repair of its files stands; empty if none is damaged.
   uint64_t sealed_memtables = 0;
   bool pool_full = false;  // Its node's pool has no room for this range's puts.
+  // Of the log up to `applied`.
+  Epoch applied_epoch = 0;
+  log::Identities identities;
+  // Of its whole log, applied or not, which is what a take-over would go by.
+  Epoch logged_epoch = 0;
+  Position logged_end = 0;
+  std::optional<Descriptor> pending;  // Only if the range is not as applied.
+  bool sealed = false;
   WEIR_FIELDS(route, standing, applied, bytes, debt_bytes, memtables, runs, failure, damage,
-              sealed_memtables, pool_full)
+              sealed_memtables, pool_full, applied_epoch, identities, logged_epoch, logged_end,
+              pending, sealed)
+
+  const Descriptor& logged() const { return pending ? *pending : route.range; }
 };
 
 // Every replica that holds something. The range map can be rebuilt from these.
@@ -64,8 +78,11 @@ struct Inventory {
     uint64_t log_bytes_max = 0;
     uint64_t disk_bytes_usable = UINT64_MAX;    // Within the limit, and on the device.
     uint64_t disk_bytes_for_puts = UINT64_MAX;  // What is left for them. At 0 they are refused.
+    Continuity continuity;
+    std::vector<RangeId> forgotten;  // It holds nothing of these, and knows that it once may have.
     WEIR_FIELDS(replicas, pool_bytes_used, pool_bytes_max, disk_bytes_used, disk_bytes_max,
-                log_bytes_used, log_bytes_max, disk_bytes_usable, disk_bytes_for_puts)
+                log_bytes_used, log_bytes_max, disk_bytes_usable, disk_bytes_for_puts, continuity,
+                forgotten)
   };
 
   WEIR_FIELDS()

@@ -1,7 +1,7 @@
 #pragma once
 
 // What a compute node and a memory node tell each other about leases. Each frame is a type and one
-// message, and nothing is a reply. None of it bears on any answer: it only says when to take over.
+// message. It only says when to take over, and when a compute node is fenced.
 
 #include "topology/route.h"
 
@@ -17,6 +17,8 @@ enum class LeaseMessage : uint8_t {
   kNudge = 7,
   kVacancy = 8,
   kAlarm = 9,
+  kRenewal = 10,
+  kRenewed = 11,
 };
 
 // How soon the next beat follows.
@@ -84,7 +86,23 @@ struct Served {
   WEIR_FIELDS(route)
 };
 
+// Asks the memory node to witness that the compute node is running and in reach: see lease::Terms.
+struct Renewal {
+  static constexpr LeaseMessage kType = LeaseMessage::kRenewal;
+
+  Fixed64 asked;  // By the compute node's clock.
+  WEIR_FIELDS(asked)
+};
+
 // The rest come from the memory node.
+struct Renewed {
+  static constexpr LeaseMessage kType = LeaseMessage::kRenewed;
+
+  Fixed64 asked;
+  Fixed64 clock;  // The memory node's, in nanoseconds from a random start.
+  WEIR_FIELDS(asked, clock)
+};
+
 struct Echo {
   static constexpr LeaseMessage kType = LeaseMessage::kEcho;
   WEIR_FIELDS()

@@ -21,6 +21,7 @@ enum class OwnerCall : uint8_t {
   kRenew = 8,
   kPing = 9,
   kRoster = 10,
+  kExtend = 11,
   // From here on: for the planner and operators.
   kTake = 16,
   kSplit = 17,
@@ -28,6 +29,7 @@ enum class OwnerCall : uint8_t {
   kRegroup = 19,
   kEvict = 20,
   kJoin = 21,
+  kConfirm = 22,
 };
 
 // A range has one more only for the moment in which a replica is replaced.
@@ -73,7 +75,28 @@ struct Write {
   uint64_t party = 0;  // Which of the client's users it is for. Overload is shared out among those.
   // An earlier attempt may yet be logged, so only a refusal that is logged too settles anything.
   bool in_doubt = false;
-  WEIR_FIELDS(client, number, floor_distance, after_distance, operations, party, in_doubt)
+  // If not 0, the client writes for others, who sent this in that term of its lease. The attempt is
+  // then logged only before `deadline`, or one from an Extend; otherwise it gets kRetry.
+  uint64_t term = 0;
+  uint64_t deadline = 0;  // By the lane's clock; 0 if the client has yet to read that.
+  // The term is over. Unless an earlier attempt was logged, a refusal is.
+  bool withdrawn = false;
+  WEIR_FIELDS(client, number, floor_distance, after_distance, operations, party, in_doubt, term,
+              deadline, withdrawn)
+};
+
+// Moves the deadline of all the client's Writes of one term, and reads the lane's clock.
+struct Extend {
+  static constexpr OwnerCall kType = OwnerCall::kExtend;
+  struct Reply {
+    Fixed64 clock;  // In nanoseconds from a random start.
+    WEIR_FIELDS(clock)
+  };
+
+  Fixed64 client;
+  uint64_t term = 0;
+  uint64_t deadline = 0;  // 0 moves nothing.
+  WEIR_FIELDS(client, term, deadline)
 };
 
 struct Get {
@@ -120,9 +143,9 @@ struct Scan {
 };
 
 // The first half of a snapshot. With `freeze`, the range that holds the key acknowledges and shows
-// no further write until every holder has released it, or for 20 ms. If ranges that cover some
-// keys were all held, and all were released with success after the last Hold was answered, then
-// there was an instant at which each stood at its position.
+// no further write until every holder has released it or a limit is reached. If ranges that cover
+// some keys were all held, and all were released with success after the last Hold was answered,
+// then there was an instant at which each stood at its position.
 //
 // Without `freeze` it names a confirmed position of this one range, and needs no Release.
 //
@@ -131,6 +154,9 @@ struct Scan {
 // values.
 struct Hold {
   static constexpr OwnerCall kType = OwnerCall::kHold;
+  // A freeze ends once it has delayed a commit by this much, and otherwise after kLengthMax.
+  static constexpr Duration kDelayMax = 20ms;
+  static constexpr Duration kLengthMax = 400ms;
   struct Reply {
     Stamp at;
     Route route;  // With the bounds at `at`.
@@ -235,7 +261,8 @@ struct Take {
   // As last heard of. The lane adopts the true bounds and replicas from the log.
   Descriptor range;
   Epoch epoch = 0;
-  // Creates the range, empty, on replicas that lack it. Only for a new cluster's first range.
+  // Creates the range, empty, on replicas that lack it. Only for a new cluster's first range, and
+  // with `accept_loss` for one under a new id.
   bool found = false;
   // Goes on although the replicas cannot prove that they hold every acknowledged write. Whatever
   // the log says, the range then has these replicas, and no key beyond these bounds. Any other
@@ -299,8 +326,17 @@ struct Evict {
   WEIR_FIELDS(range, node)
 };
 
+// The route of the range that holds the key, once a quorum has shown that this lane still owns it.
+struct Confirm {
+  static constexpr OwnerCall kType = OwnerCall::kConfirm;
+  using Reply = Route;
+
+  std::string_view key;
+  WEIR_FIELDS(key)
+};
+
 struct OwnedRange {
-  Route route;  // Without replicas while a take-over has yet to see a log.
+  Route route;  // Without replicas until a take-over has adopted a log.
   bool serving = false;
   // Replicas that may vote and follow the log.
   std::vector<std::string> caught_up;

@@ -68,11 +68,12 @@ struct Fence {
     Standing standing = Standing::kEmpty;
     Position applied = 0;
     log::History history;
-    bool complete = false;  // As in log::RangeState.
+    bool forgotten = false;  // It is empty, and knows that it may not always have been.
+    Continuity continuity;
     std::string state;      // For a take-over: the log::RangeState at the end of the log.
     std::string tombstone;  // Of the replica's last Discard, even if it has been filled since.
-    WEIR_FIELDS(granted, promised, holder, ticket, standing, applied, history, complete, state,
-                tombstone)
+    WEIR_FIELDS(granted, promised, holder, ticket, standing, applied, history, forgotten,
+                continuity, state, tombstone)
   };
 
   Fixed64 range;
@@ -83,10 +84,9 @@ struct Fence {
   bool take_over = false;
   // Creates the range, in quarantine, if the node holds nothing of it.
   std::optional<Descriptor> found;
-  // The caller knows that acknowledged writes are missing here. Unless the replica is a voter or
-  // empty, it becomes forgetful.
-  bool lost_writes = false;
-  WEIR_FIELDS(range, epoch, holder, take_over, found, lost_writes)
+  // The caller knows that the replica deserves no better standing than this.
+  Standing standing_max = Standing::kVoter;
+  WEIR_FIELDS(range, epoch, holder, take_over, found, standing_max)
 };
 
 // A replica that holds the owner's log, with the owner's ticket for it.

@@ -7,6 +7,7 @@ from recorded.faults import Fault
 from recorded.history import Words
 
 COLD_KEYS = [b"c{cold%03d}x" % number for number in range(900)]
+DECLINED = "weir_replica_declined_lookups_total"
 
 
 class Backups(Crashes):
@@ -16,8 +17,7 @@ class Backups(Crashes):
     FLAGS = Crashes.FLAGS | {"tls": True}
     OUTCOMES = {"OK"}
     # Whether a queue builds up depends on the machine and its file system.
-    COUNTERS = Crashes.COUNTERS | (
-        {"weir_replica_declined_lookups_total"} if Crashes.THOROUGH else set())
+    COUNTERS = Crashes.COUNTERS | ({DECLINED} if Crashes.THOROUGH else set())
     DUMPS = True
 
     def prepare(self) -> None:
@@ -33,8 +33,15 @@ class Backups(Crashes):
     def decline_lookups(self) -> None:
         """With all caches empty, more lookups arrive at once than the first replica's disk takes.
 
-        They meet all replicas, then a frozen one, and then one that has just missed writes.
+        That does not always build a queue, so it is repeated until a replica has declined some.
         """
+        for burst in range(5):
+            self._read_cold_keys(b"new%d" % burst)
+            if any(self._cluster.metrics(name)[DECLINED] for name in self._names("memory")):
+                break
+
+    def _read_cold_keys(self, age: bytes) -> None:
+        """They meet all replicas, then a frozen one, and then one that has just missed writes."""
         self.down_and_up()
         self._cluster.wait_healthy()
         laggard = self._any("memory")
@@ -42,7 +49,7 @@ class Backups(Crashes):
             for turn in range(3):
                 with self._frozen(laggard) if turn == 1 else contextlib.nullcontext():
                     client.call((b"GET", key) for key in COLD_KEYS[turn::3])
-                    client.call(self._put(key, b"new") for key in COLD_KEYS[turn + 1::15])
+                    client.call(self._put(key, age) for key in COLD_KEYS[turn + 1::15])
 
     def _put(self, key: bytes, age: bytes) -> Words:
         """Each value takes a block of its own."""

@@ -2,7 +2,8 @@
 
 The order must give every reply, respect real time, and keep a connection's calls on one key as they
 were sent. A refused call is not in it. A write in doubt is in it once or not at all, and never
-after a later write to one of its keys from its connection.
+after a later write to one of its keys from its connection. A write whose node was
+fenced comes before every write that was sent after the fence.
 """
 
 import math
@@ -31,7 +32,7 @@ def check_groups(calls: list[Call]) -> None:
     """Each RANGE, KEYS and EXISTS must lie within one group."""
     groups = defaultdict(list)
     for call in calls:
-        if call.outcome == "OK" or call.in_doubt:
+        if call.outcome == "OK" or (call.in_doubt and not call.sent_behind_fence):
             for group, part in _parts(call):
                 groups[group].append(part)
     for parts in groups.values():
@@ -56,9 +57,13 @@ def _steps(calls: list[Call]) -> list[Step]:
     known = {key for call in calls if call.words[0] not in SCANS for key in named_keys(call.words)}
     doubtful = sum(1 << index for index, call in enumerate(calls) if call.in_doubt)
     earlier: dict[tuple[int, bytes], int] = defaultdict(int)
+    fenced = [(call.fenced, 1 << index) for index, call in enumerate(calls)
+              if call.fenced < math.inf]
     steps = []
     for index, call in enumerate(calls):
         words, before = call.words, 0
+        if fenced and call.changes:
+            before = sum(bit for time, bit in fenced if time < call.sent and bit < 1 << index)
         scanned = (key for key in known if covers(words, key))
         for key in set(scanned if words[0] in SCANS else named_keys(words)):
             before |= earlier[call.connection, key]

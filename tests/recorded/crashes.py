@@ -13,7 +13,7 @@ from recorded.workloads import Chain, Groups
 from waiting import wait_until
 
 
-def _remove(folder: str) -> None:
+def remove(folder: str) -> None:
     """shutil would wait for the clients' threads at every file."""
     subprocess.run(["rm", "-r", folder], check=True)
 
@@ -139,7 +139,7 @@ class Crashes(Faults):
     def empty_disk(self) -> None:
         name = self._any("memory")
         with self._dead(*self._perhaps_an_owner(), name):
-            _remove(self._cluster.node(name)["data_dir"])
+            remove(self._cluster.node(name)["data_dir"])
 
     def old_disk(self) -> None:
         """After SIGTERM, the old disk even bears the mark of a clean stop."""
@@ -151,7 +151,7 @@ class Crashes(Faults):
         self._cluster.wait_healthy()
         self._traffic.wait_for_service()
         with self._dead(*self._perhaps_an_owner(), name):
-            _remove(disk)
+            remove(disk)
             copy.rename(disk)
 
     @single_node
@@ -199,7 +199,7 @@ class Crashes(Faults):
 
     def lose_disk_while_down(self) -> None:
         self._cluster.down()
-        _remove(self._cluster.node(self._any("memory"))["data_dir"])
+        remove(self._cluster.node(self._any("memory"))["data_dir"])
         self._cluster.up()
 
     def kill_everything(self) -> None:

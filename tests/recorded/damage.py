@@ -15,9 +15,9 @@ Harm = Callable[[Path, float], None]
 def flip(path: Path, share: float) -> None:
     with open(path, "r+b") as file:
         file.seek(int(path.stat().st_size * share))
-        byte = file.read(1)[0]
-        file.seek(-1, os.SEEK_CUR)
-        file.write(bytes([byte ^ 0x10]))
+        if byte := file.read(1):  # The node may just have shortened the file.
+            file.seek(-1, os.SEEK_CUR)
+            file.write(bytes([byte[0] ^ 0x10]))
 
 
 def cut(path: Path, share: float) -> None:

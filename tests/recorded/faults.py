@@ -10,8 +10,10 @@ import ssl
 import time
 from pathlib import Path
 from random import Random
+from threading import Event
 from typing import Any, Callable, Iterator, TypeVar
 
+from background import in_background
 from cluster import Cluster
 from recorded.recorder import Server
 from recorded.traffic import Shape, Traffic
@@ -73,7 +75,9 @@ class Faults:
         """Waits until the load has split one of the ranges that there were, flushed and merged."""
         wait_until(lambda: len(self._cluster.status()["ranges"]) > range_count)
         for metric in ("weir_store_flushes_total", "weir_store_merges_total"):
-            wait_until(lambda: self._cluster.metrics("memory-0")[metric] > 0)
+            # Not of one given node, which may hold no copy.
+            wait_until(lambda: any(self._cluster.metrics(name)[metric] > 0
+                                   for name in self._names("memory")))
 
     def schedule(self, ack: str) -> list[Fault]:
         """Every fault, in the seed's order."""
@@ -135,8 +139,10 @@ class Faults:
     @contextlib.contextmanager
     def _dead(self, *names: str) -> Iterator[None]:
         self._kill_at_once(*names)
+        began = time.monotonic()
         yield
         for name in names:
+            self._traffic.note_absence(name, began)
             self._cluster.start(name)
 
     @contextlib.contextmanager
@@ -145,4 +151,23 @@ class Faults:
             for name in names:
                 self._cluster.kill(name, signal.SIGSTOP)
                 thaw.callback(self._cluster.kill, name, signal.SIGCONT)
+            thaw.enter_context(self._noting_stops(set(names) & set(self._names("compute"))))
             yield
+
+    @contextlib.contextmanager
+    def _noting_stops(self, names: set[str]) -> Iterator[None]:
+        """A signal takes a while to stop every thread. The block does not wait for that."""
+        over = Event()
+        stopped: dict[str, float] = {}
+
+        def watch() -> None:
+            while (running := names - stopped.keys()) and not over.wait(0.005):
+                for name in running:
+                    with contextlib.suppress(OSError):  # The block may kill it.
+                        if self._has_stopped(name):
+                            stopped[name] = time.monotonic()
+
+        with in_background([watch], over):
+            yield
+        for name, began in stopped.items():
+            self._traffic.note_absence(name, began)

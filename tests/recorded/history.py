@@ -7,6 +7,8 @@ from typing import Iterable
 
 Words = tuple[bytes, ...]
 
+_WRITES = (b"SET", b"MSET", b"DEL", b"UNLINK")
+
 
 @dataclass(frozen=True)
 class Error:
@@ -17,6 +19,9 @@ Reply = None | int | bytes | Error | tuple["Reply", ...]
 
 # Stands for the reply of a call whose connection closed first.
 LOST = Error("LOST")
+
+# A compute node that is frozen, dead or cut off from the memory nodes is fenced within this time.
+FENCE_S = 0.1
 
 
 class Violation(AssertionError):
@@ -36,6 +41,8 @@ class Call:
     sent: float
     received: float = math.inf
     reply: Reply = LOST
+    address: str = ""  # Of the node that it was sent to.
+    fenced: float = math.inf  # No write that is sent after this takes effect before this one.
 
     @property
     def outcome(self) -> str:
@@ -44,11 +51,22 @@ class Call:
 
     @property
     def writes(self) -> bool:
-        return self.words[0] in (b"SET", b"MSET", b"DEL", b"UNLINK", b"MULTI")
+        return self.words[0] in (*_WRITES, b"MULTI")
+
+    @property
+    def changes(self) -> bool:
+        """Unlike a transaction that only reads."""
+        commands = queued(self.words) if self.words[0] == b"MULTI" else [self.words]
+        return any(words[0] in _WRITES for words in commands)
 
     @property
     def in_doubt(self) -> bool:
         return self.writes and self.outcome in ("UNKNOWN", "LOST")
+
+    @property
+    def sent_behind_fence(self) -> bool:
+        """A write that was sent to a node that had been fenced, and so cannot take effect."""
+        return self.fenced <= self.sent
 
     @property
     def deadline(self) -> float:
@@ -56,7 +74,8 @@ class Call:
         return math.inf if self.in_doubt else self.received
 
     def __str__(self) -> str:
-        return (f"{self.sent:.6f}..{self.received:.6f} connection {self.connection}: "
+        fence = f", fenced at {self.fenced:.6f}" if self.fenced < math.inf else ""
+        return (f"{self.sent:.6f}..{self.received:.6f} connection {self.connection}{fence}: "
                 f"{abridged(self.words)} -> {abridged(self.reply)}")
 
 
@@ -78,8 +97,19 @@ def abridged(reply: Reply) -> str:
     return reply.rstrip(b".").decode(errors="replace") if isinstance(reply, bytes) else str(reply)
 
 
+def fence(calls: list[Call], address: str, began: float, ended: float) -> None:
+    """Marks the writes that were open at a node which had no lease between those times."""
+    fenced = began + FENCE_S
+    for call in calls if fenced < ended else ():
+        was_open = call.sent < ended and call.deadline > fenced
+        if call.address == address and was_open and call.changes:
+            call.fenced = min(call.fenced, fenced)
+
+
 def check_outcomes(calls: list[Call]) -> None:
     """A valid command gets its result, BUSY, or if it writes UNKNOWN."""
     for call in calls:
         if call.outcome not in ("OK", "BUSY", "LOST") and not call.in_doubt:
             raise Violation(f"an error that no fault excuses: {call}")
+        if call.outcome == "OK" and call.sent_behind_fence:
+            raise Violation(f"a node began a write that was sent while it was fenced: {call}")

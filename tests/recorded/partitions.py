@@ -140,9 +140,14 @@ class Partitions(Faults):
     def _cut(self, side: list[str], rest: list[str], one_way: bool = False) -> Iterator[None]:
         """Ends every partition afterwards."""
         dropped = self._network.dropped()
-        (self._network.drop if one_way else self._network.cut)(self._nodes(side), self._nodes(rest))
+        begin = self._network.drop if one_way else self._network.cut
+        began = begin(self._nodes(side), self._nodes(rest))
         try:
             wait_until(lambda: self._network.dropped() > dropped)
             yield
+            for one, other in [(side, rest), (rest, side)]:
+                # A lease needs two memory nodes.
+                for name in one if len(set(self._names("memory")) - set(other)) < 2 else ():
+                    self._traffic.note_absence(name, began)
         finally:
             self._network.heal()

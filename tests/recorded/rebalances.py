@@ -2,12 +2,16 @@
 
 import contextlib
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Iterator
 
 from recorded.faults import Fault, Faults, single_node
+from recorded.history import LOST, Error
 from recorded.workloads import Chain
 from waiting import wait_until
+
+NOT_BEGUN = Error("BUSY no reply in a planned stop")
 
 
 class Rebalances(Faults):
@@ -17,7 +21,8 @@ class Rebalances(Faults):
 
     def _faults(self, ack: str) -> list[Fault]:
         return [self.add_nodes, self.drain_compute, self.kill_planner_amid_drain,
-                self.kill_memory_amid_drain, self.restart_every_node, self.lose_and_return]
+                self.kill_memory_amid_drain, self.restart_every_node, self.stop_compute,
+                self.lose_and_return]
 
     @single_node
     def add_nodes(self) -> None:
@@ -44,9 +49,13 @@ class Rebalances(Faults):
     @single_node
     def restart_every_node(self) -> None:
         for name in self._names("memory") + self._names("compute"):
-            self._cluster.kill(name, signal.SIGTERM)
-            self._cluster.start(name)
-            self._cluster.wait_healthy()
+            self._restart(name)
+
+    @single_node
+    def stop_compute(self) -> None:
+        for _ in range(2):
+            self._restart(self._owner())
+            self._traffic.wait_for_service()
 
     @single_node
     def lose_and_return(self) -> None:
@@ -56,6 +65,20 @@ class Rebalances(Faults):
             self._cluster.run("node", "lost", name)
         wait_until(lambda: any(name in entry["caught_up"]
                                for entry in self._cluster.status()["ranges"]))
+
+    def _restart(self, name: str) -> None:
+        """What a compute node leaves unanswered is then checked like a refusal."""
+        since = time.monotonic()
+        self._traffic.wait_for_answers()  # So that no earlier fault can be to blame.
+        self._cluster.kill(name, signal.SIGTERM)
+        ended = time.monotonic()
+        self._cluster.start(name)
+        self._cluster.wait_healthy()
+        if address := self._cluster.node(name).get("resp"):
+            self._traffic.wait_for_answers()
+            for call in self._traffic.calls():
+                if call.address == address and since < call.sent < ended and call.reply == LOST:
+                    call.reply = NOT_BEGUN
 
     def _status_of(self, name: str) -> Any:
         return next(node for node in self._cluster.status()["nodes"] if node["name"] == name)

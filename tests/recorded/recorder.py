@@ -32,6 +32,7 @@ class Connection:
     def __init__(self, server: Server, history: list[Call]) -> None:
         host, port = server.address.rsplit(":", 1)
         self.id = next(self._ids)
+        self._address = server.address
         self._history = history
         self._waiting: list[Call] = []
         self._socket = socket.create_connection((host.strip("[]"), int(port)), server.patience_s)
@@ -59,7 +60,8 @@ class Connection:
 
     def send(self, commands: Iterable[Words]) -> None:
         """Pipelines the commands."""
-        calls = [Call(self.id, words, time.monotonic()) for words in commands]
+        calls = [Call(self.id, words, time.monotonic(), address=self._address)
+                 for words in commands]
         self._history.extend(calls)
         self._waiting.extend(calls)
         self._socket.sendall(b"".join(encode(w) for call in calls for w in _commands(call.words)))
@@ -71,6 +73,14 @@ class Connection:
             call.reply = [self._read_reply() for _ in _commands(call.words)][-1]
             call.received = time.monotonic()
         return calls
+
+    def flood(self, requests: bytes, reply_count: int) -> None:
+        """Records and parses nothing, so as to cost little. Each reply must be a single line."""
+        self._socket.sendall(requests)
+        while reply_count > 0:
+            if not (data := self._input.read1()):
+                raise ConnectionError("closed")
+            reply_count -= data.count(b"\n")
 
     def _read_reply(self) -> Reply:
         line = self._input.readline()

@@ -3,20 +3,25 @@
 import contextlib
 import itertools
 import time
+from threading import Event
 from typing import Iterator
 
 from admin import starts
+from background import in_background
 from cluster import Cluster
 from network import Network
 from recorded.faults import Fault, server_of, single_node
 from recorded.rebalances import Rebalances
-from recorded.recorder import Connection
+from recorded.recorder import Connection, encode
 from recorded.traffic import Shape, Traffic
 from recorded.workloads import Chain, Groups
 from waiting import wait_until
 
 # A surge reads absent keys just above these, so that ranges are split there again and again.
 CUTS = [cut.encode() for cut in (*"defg", *Chain.LINKS[3:])]
+
+# Reads a second, at most. A range is split for load from 2,000 on.
+SURGE_RATE = 25_000
 
 # An operator's split, which lasts until the keys above it are erased. The range below is idle.
 RESERVED = b"5"
@@ -151,18 +156,25 @@ class Tides(Rebalances):
     def _surge(self) -> None:
         """Lasts until both the groups and the chain have been cut."""
         server = server_of(self._cluster, self._any("compute"))
-        deadline = time.monotonic() + SLOW_S
+        deadline, over = time.monotonic() + SLOW_S, Event()
+        reads = [encode((b"GET", b"%b!%d" % (cut, number)))
+                 for number in range(100) for cut in CUTS] * 4
+
+        def read() -> None:
+            """It goes on while the status is fetched, which is slow on a busy machine."""
+            with contextlib.closing(Connection(server, [])) as connection:
+                due = time.monotonic()
+                while not over.wait(due - time.monotonic()):
+                    due = time.monotonic() + len(reads) / SURGE_RATE
+                    connection.flood(b"".join(reads), len(reads))
 
         def was_cut() -> bool:
-            with contextlib.closing(Connection(server, [])) as connection:
-                for _ in range(4):
-                    connection.call((b"GET", b"%b!%d" % (cut, number))
-                                    for number in range(100) for cut in CUTS)
             cuts = self._cuts()
             return ((len(cuts & set(CUTS[:4])) >= 2 and not cuts.isdisjoint(CUTS[4:]))
                     or (time.monotonic() > deadline and not self.THOROUGH))
 
-        wait_until(was_cut, 120)
+        with in_background([read], over):
+            wait_until(was_cut, 120)
 
     def _cuts(self) -> set[bytes]:
         return {start.partition(b"!")[0] for start in starts(self._cluster.status())}

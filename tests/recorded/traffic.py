@@ -14,7 +14,7 @@ from background import in_background
 from recorded.check_groups import check_groups
 from recorded.check_lasting import fold_dumps, fold_lasting
 from recorded.check_snapshots import check_snapshots
-from recorded.history import Call, Words, check_outcomes
+from recorded.history import Call, Words, check_outcomes, fence
 from recorded.pagers import Interval, Pagers, next_page, opening, page
 from recorded.recorder import CLOSED, PATIENCE_S, Connection, Server
 from recorded.reference import named_keys, written_keys
@@ -61,6 +61,7 @@ class Traffic:
         self._stop = Event()
         self._clients: list[Future[None]] = []
         self._last_sent: dict[int, float] = {}  # By thread.
+        self._absences: list[tuple[str, float, float]] = []
 
     def calls(self) -> list[Call]:
         return self._group_calls + self._chain_calls + self._lasting_calls
@@ -68,6 +69,8 @@ class Traffic:
     def check(self, dumps: Iterable[Call] = ()) -> None:
         """Raises Violation unless the promises allow all that the clients saw and dumps hold."""
         calls = self._group_calls + self._chain_calls
+        for absence in self._absences:
+            fence(calls, *absence)
         check_outcomes(calls)
         keys = written_keys(calls)
         lasting = fold_lasting(self._lasting_calls, keys)
@@ -75,6 +78,11 @@ class Traffic:
         of_chain = [read for read in lasting if read.words[1].startswith(self._chain.scan[1])]
         check_snapshots(self._chain_calls + of_chain)
         check_groups(self._group_calls + [read for read in lasting if read not in of_chain])
+
+    def note_absence(self, name: str, began: float) -> None:
+        """From then until now, the node has surely been unable to renew a lease, if it has one."""
+        if name in self._servers:
+            self._absences.append((self._servers[name].address, began, time.monotonic()))
 
     def save(self, path: Path) -> None:
         with open(path, "w") as file:
@@ -176,6 +184,19 @@ class Traffic:
                     if any(c.outcome == "BUSY" for c in connection.call(reads[start:start + 64])):
                         return False
         return True
+
+    def read_keys(self, wanted: Callable[[bytes], bool]) -> bool:
+        """Reads each written key that is wanted by itself. Returns false if one was refused."""
+        with contextlib.ExitStack() as stack:
+            readers = []
+            for history in (self._group_calls, self._chain_calls):
+                reads = [(b"GET", key) for key in written_keys(history) if wanted(key)]
+                for start in range(0, len(reads), 64):  # Refusals are slow, so all wait at once.
+                    reader = Connection(self._chance.choice(list(self._servers.values())), history)
+                    readers.append(stack.enter_context(contextlib.closing(reader)))
+                    reader.send(reads[start:start + 64])
+            calls = [call for reader in readers for call in reader.receive()]
+        return all(call.outcome == "OK" for call in calls)
 
     def _interval(self, bounds: tuple[str, str]) -> Interval:
         return self._prefix + bounds[0].encode(), self._prefix + bounds[1].encode()

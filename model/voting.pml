@@ -1,0 +1,164 @@
+/*
+ * The voting rule, which range.pml and regroup.pml share: what a node knows of itself, how its
+ * reply is judged against a log, and which replies are a basis for a take-over.
+ *
+ * Incarnations are counted here, not drawn. The founders name incarnation 0 and the first life of
+ * each node: a restart that the parent's log had recorded before the split leaves no trace.
+ */
+
+#define BIT(r) (1 << (r))
+#define HAS(set, r) (((set) & BIT(r)) != 0)
+#define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3))
+#define MAJORITY(part, set) (2 * SIZE((part) & (set)) > SIZE(set))
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+
+/* Standings. LOST is a forgetful copy, or no copy and a tombstone or a mark of loss. */
+#define VOTER 0
+#define RESTARTED 1
+#define LOST 2
+#define EMPTY 3
+
+/* How a node came to start again. It cannot tell CRASHED from ROLLED_BACK. */
+#define UNHARMED 0
+#define CRASHED 1
+#define FORGOT 2
+#define ROLLED_BACK 3
+
+#define CLOSED 0
+#define MAJORITY_OF_VOTERS 1
+#define ALL_MEMBERS 2
+
+typedef Facts {
+  byte standing;
+  byte incarnation;
+  byte resumed_from;    /* it has run without a break since this incarnation */
+  bool new_life         /* its life is not the one that the founders name */
+}
+
+inline copy_facts(target, source) {
+  target.standing = source.standing;
+  target.incarnation = source.incarnation;
+  target.resumed_from = source.resumed_from;
+  target.new_life = source.new_life
+}
+
+inline clear_facts(node) {
+  node.standing = 0; node.incarnation = 0; node.resumed_from = 0; node.new_life = false
+}
+
+#if defined(NO_RESUME)
+#define RESUMES(how) false
+#elif defined(NO_ONE_USE_TOKEN)
+#define RESUMES(how) (how == UNHARMED || how == ROLLED_BACK)
+#else
+#define RESUMES(how) (how == UNHARMED)
+#endif
+
+inline start_node(node, how, holds_nothing) {
+  node.incarnation++;
+  if
+  :: RESUMES(how) ->
+#ifdef NO_EARLIER_INCARNATIONS
+     node.resumed_from = node.incarnation;
+#endif
+     skip
+  :: else ->
+     node.resumed_from = node.incarnation;
+     node.standing = (node.standing == VOTER -> RESTARTED : node.standing)
+  fi;
+  if
+  :: how == FORGOT ->
+#ifndef NO_NEW_LIFE
+     node.new_life = FOUNDERS;
+#endif
+#ifdef NO_MARK_OF_LOSS
+     node.standing = (holds_nothing -> EMPTY : RESTARTED)
+#else
+     node.standing = (holds_nothing -> EMPTY : LOST)
+#endif
+  :: how == ROLLED_BACK ->
+     node.new_life = false;
+     node.standing = (holds_nothing -> EMPTY : (RESUMES(how) -> VOTER : RESTARTED))
+  :: else
+  fi; skip
+}
+
+#define CONTINUES(facts, named) (facts.resumed_from <= (named) && (named) <= facts.incarnation)
+
+#ifdef NO_VOID_REPLIES
+#define OF_VOTER(facts, named) VOTER
+#else
+#define OF_VOTER(facts, named) (CONTINUES(facts, named) -> VOTER : RESTARTED)
+#endif
+
+#if defined(NO_EMPTY_VOTER)
+#define OF_NEVER_HAD(facts) RESTARTED
+#elif defined(NO_FOUNDING_INCARNATION)
+#define OF_NEVER_HAD(facts) VOTER
+#else
+#define OF_NEVER_HAD(facts) (CONTINUES(facts, 0) -> VOTER : RESTARTED)
+#endif
+
+#ifdef NO_NEVER_HAD
+#define OF_ABSENCE(facts, founded) (founded && CONTINUES(facts, 0) -> VOTER : LOST)
+#else
+#define OF_ABSENCE(facts, founded) (founded && !facts.new_life -> OF_NEVER_HAD(facts) : LOST)
+#endif
+
+#if defined(ONE_ROUND_TRIP) && !defined(NO_VOID_EMPTY_REPLIES)
+#define OF_EMPTY(facts, named, founded) MAX(OF_ABSENCE(facts, founded), OF_VOTER(facts, named))
+#else
+#define OF_EMPTY(facts, named, founded) OF_ABSENCE(facts, founded)
+#endif
+
+/* The log names incarnation `named` for this node, and has founders if `founded`. */
+#define JUDGE(facts, named, founded) \
+  (facts.standing == VOTER -> OF_VOTER(facts, named) : \
+   (facts.standing == EMPTY -> OF_EMPTY(facts, named, founded) : facts.standing))
+
+/* A copy is made, by a split or an import, from a state that has founders if `founded`. */
+inline come_into_being(node, founded) {
+#if defined(NO_STANDING_OF_ABSENCE)
+  node.standing = (node.resumed_from == 0 -> VOTER : RESTARTED)
+#elif defined(NO_VOTE_AFTER_IMPORT)
+  node.standing = LOST
+#else
+  node.standing = (node.standing == EMPTY -> OF_ABSENCE(node, founded) : node.standing)
+#endif
+}
+
+#ifdef NO_LOSS_LIMIT
+#define LOST_MAX 2
+#else
+#define LOST_MAX 1
+#endif
+
+#ifdef NO_DECLARED_LOST
+#define ACCOUNTED_FOR(heard, set) (((heard) & (set)) == (set))
+#else
+#define ACCOUNTED_FOR(heard, set) true
+#endif
+
+/* `lost` counts the members that were judged so, and the silent ones, as if declared lost. */
+#define DECIDE(voters, lost, heard, set) \
+  (MAJORITY(voters, set) -> MAJORITY_OF_VOTERS : \
+   (ACCOUNTED_FOR(heard, set) && lost <= LOST_MAX -> ALL_MEMBERS : CLOSED))
+
+/*
+ * Weir checks that all tickets of a basis still work. ONE_ROUND_TRIP is a variant that spares a
+ * majority of voters that: a reply is void once the log names a later incarnation. So that the
+ * other replies show this, the voters among all members must hold the start of that epoch.
+ */
+#if defined(NO_RECHECK)
+#define RECHECKS(basis) false
+#elif defined(ONE_ROUND_TRIP)
+#define RECHECKS(basis) (basis == ALL_MEMBERS)
+#else
+#define RECHECKS(basis) true
+#endif
+
+#if defined(ONE_ROUND_TRIP) && !defined(NO_WITNESSES)
+#define WITNESSES(basis, voters) (basis == ALL_MEMBERS -> voters : 0)
+#else
+#define WITNESSES(basis, voters) 0
+#endif

@@ -1,0 +1,68 @@
+#include "control/closure.h"
+
+#include "quorum/verdict.h"
+
+namespace weir::control {
+namespace {
+
+// A copy shows only what it has applied, so the chart knows the replica set better.
+quorum::Evidence Gather(const RangeView& view, const ClusterState& state, const Survey& survey) {
+  quorum::Evidence evidence{.replicas = view.route.range.replicas};
+  for (const std::string& node : evidence.replicas) {
+    if (state.IsLost(node)) evidence.declared_lost.insert(node);
+    const wire::Inventory::Reply* inventory = survey.FindInventory(node);
+    if (inventory == nullptr) continue;
+    const auto held = view.replicas.find(node);
+    if (held == view.replicas.end()) {
+      evidence.copies[node] = {.forgotten = Has(inventory->forgotten, view.id()),
+                               .continuity = inventory->continuity};
+    } else if (const wire::ReplicaSummary& copy = *held->second; copy.failure.empty()) {
+      evidence.copies[node] = {.standing = copy.standing,
+                               .continuity = inventory->continuity,
+                               .rank = {copy.applied_epoch, copy.applied},
+                               .replicas = evidence.replicas,
+                               .identities = copy.identities};
+    }
+  }
+  return evidence;
+}
+
+}  // namespace
+
+std::optional<Closure> WhyClosed(const RangeView& view, const ClusterState& state,
+                                 const Survey& survey) {
+  if (view.HasQuorum() || view.tentative || view.awaits_lower) return std::nullopt;
+  quorum::Evidence evidence = Gather(view, state, survey);
+  const quorum::Verdict verdict = quorum::Decide(evidence);
+  if (verdict.adoptable()) return std::nullopt;
+  Closure closure{.absent = verdict.silent, .restarted = verdict.restarted};
+  for (const std::string& node : verdict.lost) {
+    (evidence.copies.contains(node) ? closure.forgetful : closure.absent).push_back(node);
+  }
+  if (verdict.silent.size() == 1 && !survey.Answers(verdict.silent.front())) {
+    evidence.declared_lost.insert(verdict.silent.front());
+    closure.awaits_one_node = quorum::Decide(evidence).adoptable();
+  }
+  return closure;
+}
+
+std::vector<std::string> SearchAwaits(const RangeView& view, const ClusterState& state,
+                                      const Survey& survey) {
+  const quorum::Verdict verdict = quorum::Decide(Gather(view, state, survey));
+  if (view.HasQuorum() || verdict.kind != quorum::Verdict::Kind::kAllButLost) return {};
+  std::vector<std::string> silent = SilentMemoryNodes(state, survey);
+  if (quorum::HeardEnough(silent.size())) silent.clear();
+  return silent;
+}
+
+std::vector<std::string> SilentMemoryNodes(const ClusterState& state, const Survey& survey) {
+  std::vector<std::string> silent;
+  for (const auto& [name, member] : state.members) {
+    if (member.role == Role::kMemory && !member.lost && survey.FindInventory(name) == nullptr) {
+      silent.push_back(name);
+    }
+  }
+  return silent;
+}
+
+}  // namespace weir::control

@@ -1,0 +1,29 @@
+#pragma once
+
+// Why a range cannot be taken over, by the rule that owners follow: see quorum/verdict.h.
+
+#include "control/chart.h"
+
+namespace weir::control {
+
+// Why no owner can prove that it has every acknowledged write of a range. All are members.
+struct Closure {
+  std::vector<std::string> absent;     // They do not answer, or have failed.
+  std::vector<std::string> forgetful;  // Known to have lost writes, or the whole range.
+  std::vector<std::string> restarted;  // They cannot vote until the absent ones are heard.
+  // One node is absent, and declaring it lost would reopen the range.
+  bool awaits_one_node = false;
+};
+
+// Nothing if the range is served, or only needs an owner or some time.
+std::optional<Closure> WhyClosed(const RangeView& view, const ClusterState& state,
+                                 const Survey& survey);
+
+// The silent memory nodes, if an owner::Search needs more of them before the range can be taken.
+std::vector<std::string> SearchAwaits(const RangeView& view, const ClusterState& state,
+                                      const Survey& survey);
+
+// Those that do not answer, and are not declared lost.
+std::vector<std::string> SilentMemoryNodes(const ClusterState& state, const Survey& survey);
+
+}  // namespace weir::control

@@ -1,0 +1,48 @@
+#pragma once
+
+// What `weir recover --accept-loss` is to do, worked out from one look at the cluster.
+
+#include <absl/status/statusor.h>
+
+#include "control/chart.h"
+
+namespace weir::control {
+
+struct Reopening {
+  Bounds bounds;
+  // The nodes whose writes are given up. None if no node knows of a range with these keys.
+  std::vector<std::string> given_up;
+  absl::StatusOr<wire::Take> take;  // Or why it cannot be reopened yet.
+};
+
+// For the closed ranges, in key order. Carry them out in that order, and skip one whose keys the
+// range below has taken back. One just above a gap waits until that is filled. `local_dir` is for
+// the commands that errors name.
+std::vector<Reopening> PlanReopenings(const ClusterState& state, const Survey& survey,
+                                      const Chart& chart, const std::string& local_dir);
+
+// How far a reopening has come.
+struct ReopeningStage {
+  // Also if the range below has taken the keys back, or is about to by a join, or if the range has
+  // been buried.
+  bool done = false;
+  const Route* served = nullptr;     // If it is done, and the range has a quorum.
+  const LaneAnswer* lane = nullptr;  // Otherwise the lane to ask; null if none answers.
+  bool filling = false;              // That lane has won the range, and fills a new copy.
+};
+
+// `asked` is the lane that was last given the take, if any.
+ReopeningStage StageOf(const wire::Take& take, std::optional<Seat> asked, const Survey& survey,
+                       const Chart& chart);
+
+// The keys of which no copy can turn up any more: all memory nodes have answered, the range below
+// is served, and a voter has applied its last split. Other copies show in the inventories a moment
+// later, so look twice before acting on it. A range that only takers speak of is a gap too.
+std::vector<Bounds> AbandonedGaps(const ClusterState& state, const Survey& survey,
+                                  const Chart& chart);
+
+// Starts an empty range in an abandoned gap.
+Reopening PlanRefounding(const Bounds& gap, const ClusterState& state, const Survey& survey,
+                         const Chart& chart, const std::string& local_dir);
+
+}  // namespace weir::control

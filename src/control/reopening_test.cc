@@ -1,0 +1,98 @@
+#include "control/reopening.h"
+
+#include <gtest/gtest.h>
+
+namespace weir::control {
+namespace {
+
+// The map has one range, and its three nodes answer but hold nothing.
+struct ReopeningTest : testing::Test {
+  ReopeningTest() {
+    state.routes[1] = {{1, {}, {"m0", "m1", "m2"}}, 5};
+    for (const char* node : {"m0", "m1", "m2"}) survey.inventories[node].reply.emplace();
+  }
+  wire::Take FirstTake() const {
+    return PlanReopenings(state, survey, Chart::Draw(state, survey), "").at(0).take.value();
+  }
+  RangeId ReopenedId() const { return FirstTake().range.id; }
+  bool IsDone(const wire::Take& take) const {
+    return StageOf(take, std::nullopt, survey, Chart::Draw(state, survey)).done;
+  }
+
+  ClusterState state;
+  Survey survey;
+};
+
+TEST_F(ReopeningTest, ARangeKeepsItsIdOnlyIfSomeCopyIsLeft) {
+  EXPECT_NE(ReopenedId(), 1);
+  survey.inventories["m0"].reply->replicas.push_back({state.routes[1], wire::Standing::kRestarted});
+  EXPECT_EQ(ReopenedId(), 1);
+}
+
+TEST_F(ReopeningTest, ASealedRangeIsReopenedOnceItsStartRecordHasCommitted) {
+  const wire::Take take{state.routes[1].range, /*epoch=*/100};
+  survey.inventories["m0"].reply->replicas.push_back({state.routes[1], wire::Standing::kRestarted});
+  LaneAnswer& lane = survey.lanes.emplace_back();
+  lane.reply = {{{.route = {take.range, 101}, .caught_up = {"m0"}, .starting = true}}};
+  EXPECT_FALSE(StageOf(take, lane.seat, survey, Chart::Draw(state, survey)).done);
+  lane.reply->ranges[0].starting = false;
+  EXPECT_TRUE(StageOf(take, lane.seat, survey, Chart::Draw(state, survey)).done);
+}
+
+TEST_F(ReopeningTest, ARangeWaitsForAClosedOneBelowThatMayHaveJoinedIt) {
+  state.routes[1].range.bounds.start = "m";
+  state.routes[2] = {{2, {"", "m"}, {"m3", "m4", "m5"}}, 5};
+  const auto upper = [&] {
+    return PlanReopenings(state, survey, Chart::Draw(state, survey), "").at(1);
+  };
+  EXPECT_FALSE(upper().take.ok());
+  state.routes[2].range.replicas = state.routes[1].range.replicas;
+  EXPECT_TRUE(upper().take.ok());
+}
+
+TEST_F(ReopeningTest, RangesWaitForAGapBelowWhoseRangeMayHaveJoinedThem) {
+  state.routes[1].range.bounds = {"m", "t"};
+  state.routes[2] = {{2, {"t", ""}, state.routes[1].range.replicas}, 5};
+  const auto planned_count = [&] {
+    return std::ranges::count_if(PlanReopenings(state, survey, Chart::Draw(state, survey), ""),
+                                 [](const Reopening& reopening) { return reopening.take.ok(); });
+  };
+  EXPECT_EQ(planned_count(), 0);
+  state.routes[1].range.bounds.start = "";
+  EXPECT_EQ(planned_count(), 2);
+}
+
+TEST_F(ReopeningTest, ARangeThatIsBuriedMeanwhileIsNotAwaited) {
+  std::vector<wire::ReplicaSummary>& copies = survey.inventories["m0"].reply->replicas;
+  copies.push_back({.route = state.routes[1], .standing = wire::Standing::kRestarted});
+  const wire::Take take = FirstTake();
+  EXPECT_FALSE(IsDone(take));
+  copies.clear();
+  EXPECT_TRUE(IsDone(take));
+  EXPECT_FALSE(IsDone(FirstTake()));
+  survey.inventories["m0"].reply.reset();
+  EXPECT_FALSE(IsDone(take));
+}
+
+// The lower copy is from before the split. Once reopened, it loses its owner or is split again.
+TEST_F(ReopeningTest, KeysThatTheRangeBelowHasLoggedAsItsOwnAreNotFoundedAnew) {
+  wire::ReplicaSummary& copy = survey.inventories["m0"].reply->replicas.emplace_back(
+      wire::ReplicaSummary{state.routes[1], wire::Standing::kForgetful});
+  state.routes[1].range.bounds.end = "m";
+  state.routes[2] = {{2, {"m", ""}, {"m0", "m1", "m2"}}, 6};
+  const std::vector<Reopening> plan = PlanReopenings(state, survey, Chart::Draw(state, survey), "");
+  ASSERT_EQ(plan.size(), 2);
+  EXPECT_FALSE(IsDone(*plan[1].take));
+  copy.pending = plan[0].take->range;
+  const Epoch epoch = copy.logged_epoch = copy.pending->joined = plan[0].take->epoch + 1;
+  EXPECT_TRUE(IsDone(*plan[1].take));
+
+  copy.pending->bounds.end = "m";
+  const Route lower{*copy.pending, epoch, {"c0"}};
+  const Route upper{{.id = 3, .bounds = {"m", ""}, .joined = epoch}, epoch, {"c0"}};
+  survey.lanes.emplace_back().reply = {{{lower, /*serving=*/true}, {upper}}};
+  EXPECT_TRUE(IsDone(*plan[1].take));
+}
+
+}  // namespace
+}  // namespace weir::control

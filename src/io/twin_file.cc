@@ -1,0 +1,34 @@
+#include "io/twin_file.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+
+namespace weir::io {
+
+absl::Status SaveTwinFile(Disk& disk, const TwinNames& names, std::string_view contents) {
+  for (const std::string& name : names) WEIR_TRY(SaveSmallFile(disk, name, contents));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<TwinFile> LoadTwinFile(Disk& disk, const TwinNames& names) {
+  std::vector<std::string> copies;
+  std::vector<absl::Status> faults;
+  for (const std::string& name : names) {
+    absl::StatusOr<std::string> copy = LoadSmallFile(disk, name);
+    if (absl::IsDataLoss(copy.status()) || absl::IsNotFound(copy.status())) {
+      faults.push_back(copy.status());
+      continue;
+    }
+    WEIR_TRY(copy.status());
+    copies.push_back(*std::move(copy));
+  }
+  if (copies.empty() && std::ranges::all_of(faults, absl::IsNotFound)) {
+    return absl::NotFoundError("Both of its copies are missing");
+  }
+  for (const absl::Status& fault : faults) spdlog::warn("{}", std::string(fault.message()));
+  if (copies.empty()) return absl::DataLossError("Both of its copies are damaged");
+  return TwinFile{copies.front(), copies.size() == 1, copies.front() != copies.back()};
+}
+
+}  // namespace weir::io

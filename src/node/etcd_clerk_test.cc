@@ -1,0 +1,136 @@
+#include "node/etcd_clerk.h"
+
+#include <gtest/gtest.h>
+#include <httplib.h>
+
+#include <mutex>
+
+#include "control/test_etcd.h"
+
+namespace weir::node {
+namespace {
+
+constexpr char kWritePath[] = "/v3/kv/txn";
+
+// Stands before etcd, and can make writes fail in the two ways that leave their outcome open.
+class Proxy {
+ public:
+  enum class Writes : uint8_t { kPass, kAreHeld, kLoseOneAnswer };
+
+  explicit Proxy(std::string etcd_url) : etcd_url_(std::move(etcd_url)) {
+    server_.Post(".*", [this](const httplib::Request& request, httplib::Response& response) {
+      const std::lock_guard lock(mutex_);
+      const Writes fate = request.path == kWritePath ? writes_ : Writes::kPass;
+      response.status = 503;
+      if (fate == Writes::kAreHeld) return held_.push_back(request.body);
+      const std::string answer = Forward(request.path, request.body);
+      if (fate == Writes::kLoseOneAnswer) {
+        writes_ = Writes::kPass;
+        return;
+      }
+      response.status = 200;
+      response.set_content(answer, "application/json");
+    });
+    port_ = server_.bind_to_any_port("127.0.0.1");
+    thread_ = std::thread([this] { server_.listen_after_bind(); });
+    WEIR_CHECK(control::Eventually([this] { return server_.is_running(); }));
+  }
+  ~Proxy() {
+    server_.stop();
+    thread_.join();
+  }
+
+  control::EtcdEndpoints endpoints() const { return {{fmt::format("http://127.0.0.1:{}", port_)}}; }
+  void Set(Writes writes) {
+    const std::lock_guard lock(mutex_);
+    writes_ = writes;
+  }
+  // Returns how many there were.
+  size_t DeliverHeld() {
+    const std::lock_guard lock(mutex_);
+    for (const std::string& body : held_) Forward(kWritePath, body);
+    return held_.size();
+  }
+
+ private:
+  std::string Forward(const std::string& path, const std::string& body) const {
+    const httplib::Result result = httplib::Client(etcd_url_).Post(path, body, "application/json");
+    WEIR_CHECK(result);
+    EXPECT_EQ(result->status, 200);
+    return result->body;
+  }
+
+  const std::string etcd_url_;
+  httplib::Server server_;
+  int port_ = 0;
+  std::thread thread_;
+  std::mutex mutex_;
+  Writes writes_ = Writes::kPass;
+  std::vector<std::string> held_;
+};
+
+class EtcdClerkTest : public testing::Test {
+ protected:
+  // Starts a node, and returns the token that it takes.
+  uint64_t Start(const std::string& cluster_id = "cluster") {
+    clerk_.emplace(proxy_.endpoints(), cluster_id, "memory-0");
+    EXPECT_EQ(clerk_->ReadMark().status(), absl::OkStatus());
+    return clerk_->TakeToken().value();
+  }
+  // Its journal has not grown, so only the token changes the mark.
+  void Stop(uint64_t token) {
+    clerk_->Start([] { return 0; });
+    clerk_->Stop(token);
+  }
+
+  control::TestEtcd etcd_;
+  Proxy proxy_{etcd_.url()};
+  std::optional<EtcdClerk> clerk_;
+};
+
+TEST_F(EtcdClerkTest, ATokenIsTakenOnceAndOnlyInItsCluster) {
+  EXPECT_EQ(Start(), 0);
+  Stop(UINT64_MAX);
+  EXPECT_EQ(Start(), UINT64_MAX);
+  EXPECT_EQ(Start(), 0);
+  Stop(7);
+  EXPECT_EQ(Start("another"), 0);
+}
+
+TEST_F(EtcdClerkTest, AStopsWriteDoesNotLandAfterTheNextStart) {
+  Start();
+  proxy_.Set(Proxy::Writes::kAreHeld);
+  Stop(7);
+  proxy_.Set(Proxy::Writes::kPass);
+  EXPECT_EQ(Start(), 0);
+  ASSERT_GT(proxy_.DeliverHeld(), 0);
+  EXPECT_EQ(Start(), 0);
+}
+
+TEST_F(EtcdClerkTest, AStopsWriteThatLandsDuringTheNextStartIsRemoved) {
+  Start();
+  proxy_.Set(Proxy::Writes::kAreHeld);
+  Stop(7);
+  proxy_.Set(Proxy::Writes::kPass);
+  clerk_.emplace(proxy_.endpoints(), "cluster", "memory-0");
+  ASSERT_TRUE(clerk_->ReadMark().ok());
+  ASSERT_GT(proxy_.DeliverHeld(), 0);
+  EXPECT_EQ(clerk_->TakeToken().value(), 0);
+  EXPECT_EQ(Start(), 0);
+}
+
+TEST_F(EtcdClerkTest, ATokenThatAnotherMayHaveTakenIsNotUsed) {
+  Start();
+  Stop(7);
+  proxy_.Set(Proxy::Writes::kLoseOneAnswer);
+  EXPECT_EQ(Start(), 0);
+  EXPECT_EQ(Start(), 0);
+}
+
+TEST_F(EtcdClerkTest, AnEtcdThatDoesNotAnswerIsNotTakenForAMissingMark) {
+  etcd_.Kill();
+  EXPECT_FALSE(EtcdClerk(etcd_.endpoints(), "cluster", "memory-0").ReadMark().ok());
+}
+
+}  // namespace
+}  // namespace weir::node

@@ -1,0 +1,33 @@
+#pragma once
+
+// A range never gives up its first key. So it is over once another range, its heir, has that key by
+// a later join or recovery.
+
+#include "log/range_state.h"
+#include "topology/directory.h"
+
+namespace weir::owner {
+
+inline bool IsHeir(const Descriptor& other, const log::RangeState& log) {
+  if (other.id == log.range.id || !other.bounds.Contains(log.range.bounds.start)) return false;
+  // A sealed range may have been taken again, in epochs beyond that of its join.
+  if (log.sealed != 0) return other.joined > log.sealed;
+  return other.joined > std::max(log.range.joined, log.history.epoch());
+}
+
+inline std::optional<Route> HintedHeir(const Directory& directory, const log::RangeState& log) {
+  std::optional<Route> route = directory.Find(log.range.bounds.start);
+  return route && IsHeir(route->range, log) ? std::move(route) : std::nullopt;
+}
+
+// Whether to go on with this log could give its keys two owners. A sealed log serves nothing, and
+// can be joined again only if the range below ends where it starts. Even then it may go on after a
+// recovery that is later than the heir: that found no trace of the heir, and gave up its writes.
+inline bool IsBarredByHeir(const Directory& directory, const log::RangeState& log) {
+  const std::optional<Route> heir = HintedHeir(directory, log);
+  if (!heir || log.sealed == 0) return heir.has_value();
+  return heir->range.bounds.start == log.range.bounds.start &&
+         !RecoveredBetween(heir->range.joined, log.history.epoch());
+}
+
+}  // namespace weir::owner

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "io/disk.h"
+#include "journal/journal.h"
+#include "wire/continuity.h"
+
+namespace weir::replica {
+
+// What a node leaves on its data disk once its journal holds all that it ever took in. The next
+// start removes it. All calls block.
+struct CleanStop {
+  static constexpr uint8_t kVersion = 1;
+
+  uint8_t version = kVersion;
+  // The first incarnation is also the token, of which etcd gets a copy. Only the start that takes
+  // the copy from there may resume, so a disk that was copied at this stop resumes once at most.
+  wire::Continuity continuity;
+  std::vector<Fixed64> voters;  // Ranges.
+  journal::Offset journal_end = 0;
+  WEIR_FIELDS(version, continuity, voters, journal_end)
+
+  // 0 if there is none.
+  uint64_t token() const {
+    return continuity.incarnations.empty() ? 0 : continuity.incarnations.front().value;
+  }
+};
+
+absl::Status SaveCleanStop(io::Disk& disk, const CleanStop& stop);
+// Nothing if the file is missing. One that is empty or damaged still says that the stop was clean.
+absl::StatusOr<std::optional<CleanStop>> LoadCleanStop(io::Disk& disk);
+absl::Status RemoveCleanStop(io::Disk& disk);
+
+}  // namespace weir::replica

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include "sim/history.h"
+
+namespace weir::sim {
+
+// What an operator has given up.
+struct Loss {
+  std::vector<bool> keys;  // By id. Whole groups.
+  // All ranges were open again by this tick. Neither it nor the next one belongs to a call, and the
+  // calls that follow begin by reading every key.
+  Tick until = kNever;
+};
+
+// The history as it must still hold after that loss. Each lost key starts anew from the first value
+// that is then read, which must be nil or one that some write sent for that key. If that read
+// failed, the key is left out. All else is kept. Fails if a value is neither.
+absl::StatusOr<History> Forgive(const History& history, const Loss& loss);
+
+}  // namespace weir::sim

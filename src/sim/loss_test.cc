@@ -1,0 +1,56 @@
+#include "sim/loss.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/checker.h"
+
+namespace weir::sim {
+namespace {
+
+enum : KeyId { kLost, kKept };
+
+Step Put(KeyId key, ValueId value) {
+  return {.kind = Operation::Kind::kPut, .key = key, .value = value, .applied = true};
+}
+
+// Each key was written twice, and a third write to the lost one was refused. Then come the reads.
+bool Allows(const std::vector<Step>& reads) {
+  History history = {.keys = {"a", "b"}};
+  Tick tick = 0;
+  const auto add = [&](const Step& step) {
+    history.calls.push_back(
+        {.began = tick + 1, .ended = tick + 2, .end = Call::End::kDone, .steps = {step}});
+    tick += 2;
+  };
+  for (const Step& put : {Put(kLost, 1), Put(kLost, 2), Put(kKept, 3), Put(kKept, 4)}) add(put);
+  history.calls.push_back({.began = ++tick,
+                           .end = Call::End::kRefused,
+                           .steps = {{.kind = Operation::Kind::kPut, .key = kLost, .value = 5}}});
+  const Loss loss = {.keys = {true, false}, .until = tick + 1};
+  tick += 2;
+  for (const Step& read : reads) add(read);
+  const absl::StatusOr<History> left = Forgive(history, loss);
+  return left.ok() && Check(*left).ok();
+}
+
+TEST(Loss, ALostKeyMayHaveAnyValueThatWasSentForIt) {
+  for (const ValueId value : {kNoValue, 1U, 2U, 5U})
+    EXPECT_TRUE(Allows({Step::Read(kLost, value)}));
+  EXPECT_FALSE(Allows({Step::Read(kLost, 3)}));
+  EXPECT_FALSE(Allows({Step::Read(kLost, 6)}));
+}
+
+TEST(Loss, ItKeepsThatValue) {
+  EXPECT_TRUE(Allows({Step::Read(kLost, 1), Step::Read(kLost, 1)}));
+  EXPECT_FALSE(Allows({Step::Read(kLost, 1), Step::Read(kLost, 2)}));
+  EXPECT_FALSE(Allows({Step::Read(kLost, kNoValue), Step::Read(kLost, 2)}));
+}
+
+TEST(Loss, OtherKeysLoseNothing) {
+  EXPECT_TRUE(Allows({Step::Read(kKept, 4)}));
+  EXPECT_FALSE(Allows({Step::Read(kKept, 3)}));
+  EXPECT_FALSE(Allows({Step::Read(kKept, kNoValue)}));
+}
+
+}  // namespace
+}  // namespace weir::sim

@@ -1,0 +1,91 @@
+// What nodes do when a share of their memory is used up.
+
+#include "sim/test_scene.h"
+
+namespace weir::sim {
+namespace {
+
+using enum Status::Code;
+using Kind = Operation::Kind;
+
+const std::string kLarge(50 * kKiB, 'v');
+
+Operation Put(std::string_view key, std::string_view value) {
+  return {.kind = Kind::kPut, .key = key, .value = value};
+}
+
+Operation Swap(std::string_view key) {
+  return {.kind = Kind::kPut, .key = key, .value = kLarge, .report = Operation::Report::kValue};
+}
+
+Settings OneRange(const owner::Shares& shares, size_t index_memory_size = SIZE_MAX) {
+  return {.compute_count = 1,
+          .compute_lanes = 1,
+          .memory_count = 3,
+          .memory_lanes = 1,
+          .lease_timeout = 20ms,
+          .owner = {.shares = shares},
+          .replica = {.memtable_size = 64 * kKiB,
+                      .journal_size = 4 * kMiB,
+                      .index_memory_size = index_memory_size},
+          .arena = {.budget = 8 * kMiB, .log_budget = 4 * kMiB}};
+}
+
+using Memory = Scenario;
+
+TEST_F(Memory, ResultsThatFillTheirShareStopOnlyWritesThatReturnValuesAndAreThenForgotten) {
+  Scene range(OneRange({.results = 4 * kLarge.size()}));
+  range.Pass(1s);
+  ASSERT_EQ(range.Write({Put("k", kLarge)}), kOk);
+  ASSERT_EQ(range.Write({Swap("k")}), kOk);
+  ASSERT_EQ(range.Write({Swap("k")}), kOk);
+  EXPECT_EQ(range.Write({Swap("k")}), kBusy);
+  EXPECT_EQ(range.Write({Put("other", kLarge)}), kOk);
+  range.Pass(51s);
+  EXPECT_EQ(range.Write({Swap("k")}), kOk);
+}
+
+TEST_F(Memory, ValuesThatDoNotFitRefuseTheirWriteAndAreGivenBack) {
+  Scene range(OneRange({.reads = 3 * kLarge.size()}));
+  range.Pass(1s);
+  for (const char* key : {"{g}a", "{g}b", "{g}c"}) ASSERT_EQ(range.Write({Put(key, kLarge)}), kOk);
+  EXPECT_EQ(range.Write({Swap("{g}a"), Swap("{g}b"), Swap("{g}c")}), kBusy);
+  EXPECT_EQ(range.Write({Swap("{g}a"), Swap("{g}b")}), kOk);
+}
+
+TEST_F(Memory, IndexesThatOutgrowTheirShareStopPutsButNotDeletes) {
+  Scene range(OneRange({}, /*index_memory_size=*/8 * kKiB));
+  range.Pass(1s);
+  std::vector<std::string> keys;
+  while (keys.size() < 100 &&
+         range.Write({Put(keys.emplace_back(std::to_string(keys.size())), kLarge)}) == kOk) {
+    range.Pass(10ms);
+  }
+  EXPECT_LT(keys.size(), 100);
+  for (const std::string& key : keys) {
+    EXPECT_EQ(range.Write({{.kind = Kind::kErase, .key = key}}), kOk);
+  }
+  range.Pass(30s);
+  EXPECT_EQ(range.Write({Put("again", kLarge)}), kOk);
+}
+
+// The writes during each copy of the files are more than the source's pool can keep.
+TEST_F(Memory, ACopyCatchesUpUnderLoadThoughItsSourceCannotKeepTheLog) {
+  Settings settings = OneRange({});
+  settings.replica.copy_bytes_per_second = 256 * kKiB;
+  settings.arena = {.budget = 2 * kMiB, .log_budget = kMiB};
+  Scene range(settings);
+  size_t count = 0;
+  const auto write = [&] {
+    range.Write({Put(std::to_string(count++ % 200), kLarge.substr(0, 4 * kKiB))});
+    range.Pass(2ms);
+  };
+  range.memory(2).Kill();
+  while (count < 400) write();
+  range.memory(2).Start();
+  for (const Duration end = range.now() + 30s; !range.Votes(2, 1) && range.now() < end;) write();
+  EXPECT_TRUE(range.Votes(2, 1));
+}
+
+}  // namespace
+}  // namespace weir::sim

@@ -1,0 +1,125 @@
+#include "sim/operator.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+#include "control/closure.h"
+#include "control/reopening.h"
+
+namespace weir::sim {
+namespace {
+
+constexpr Duration kReopenPatience = 20s;
+constexpr Duration kGapPatience = 2s;
+
+}  // namespace
+
+Operator::Operator(Network& network, const Settings& settings, Planner& planner)
+    : Node(network, settings, "operator"),
+      planner_(planner),
+      loop_(process_.emplace(network, host_).AddLoop()),
+      fleet_(loop_) {}
+
+void Operator::Await(const bool& done) {
+  while (!done && !world().failed()) world().RunUntil(world().now() + 1ms);
+}
+
+void Operator::Look() {
+  state_ = planner_.State();
+  bool done = false;
+  loop_.Post([&] {
+    fleet_.TakeSurvey(state_, /*with_inventories=*/true, [&](control::Survey survey) {
+      survey_ = std::move(survey);
+      done = true;
+    });
+  });
+  Await(done);
+  // These pools are far smaller than any that a node accepts.
+  for (auto& [node, inventory] : survey_.inventories) {
+    if (inventory.reply) inventory.reply->pool_bytes_max = kGiB;
+  }
+  chart_ = control::Chart::Draw(state_, survey_);
+  if (settings_.beyond_promises) planner_.Believe(chart_);
+}
+
+std::string Operator::FindClosed() const {
+  for (const control::RangeView& view : chart_.ranges) {
+    const std::optional<control::Closure> closure = control::WhyClosed(view, state_, survey_);
+    if (!closure) continue;
+    return fmt::format("{} on {}; absent: {}; forgetful: {}", control::Describe(view.bounds()),
+                       fmt::join(view.route.range.replicas, " "), fmt::join(closure->absent, " "),
+                       fmt::join(closure->forgetful, " "));
+  }
+  return {};
+}
+
+bool Operator::FindsDamageForGood() const {
+  const auto for_good = [this](const wire::ReplicaSummary& copy) {
+    if (copy.damage.starts_with("no peer") || copy.damage.starts_with("every copy")) return true;
+    // A damaged copy fills no other until it is repaired, and a repair ends only under an owner.
+    const auto view =
+        std::ranges::find(chart_.ranges, copy.route.range.id, &control::RangeView::id);
+    return !copy.damage.empty() && view != chart_.ranges.end() && !view->HasQuorum();
+  };
+  return std::ranges::any_of(survey_.inventories, [&](const auto& node) {
+    return node.second.reply && std::ranges::any_of(node.second.reply->replicas, for_good);
+  });
+}
+
+absl::Status Operator::AcceptLoss(OnLoss on_loss) {
+  Look();
+  const std::vector<control::Reopening> reopenings =
+      control::PlanReopenings(state_, survey_, chart_, /*local_dir=*/"");
+  const auto report = [&](const wire::Take& take) {
+    world().Note("accepts the loss in range {:016x} {}", take.range.id,
+                 control::Describe(take.range.bounds));
+    on_loss(take.range, take.epoch);
+  };
+  absl::Status refusal;
+  for (const control::Reopening& reopening : reopenings) {
+    reopening.take.ok() ? report(*reopening.take) : refusal.Update(reopening.take.status());
+  }
+  for (const control::Reopening& reopening : reopenings) {
+    if (reopening.take.ok()) WEIR_TRY(Reopen(*reopening.take));
+  }
+
+  Look();
+  const auto find_gaps = [this] { return control::AbandonedGaps(state_, survey_, chart_); };
+  const std::vector<Bounds> gaps = find_gaps();
+  if (!gaps.empty()) world().RunUntil(world().now() + kGapPatience);
+  for (const Bounds& gap : gaps) {
+    Look();
+    if (!Has(find_gaps(), gap)) continue;
+    const auto take = control::PlanRefounding(gap, state_, survey_, chart_, /*local_dir=*/"").take;
+    WEIR_TRY(take.status());
+    report(*take);
+    WEIR_TRY(Reopen(*take));
+  }
+  return refusal;
+}
+
+absl::Status Operator::Reopen(const wire::Take& take) {
+  std::optional<Seat> seat;
+  absl::Status outcome;
+  for (const Duration end = world().now() + kReopenPatience;
+       world().now() < end && !world().failed(); world().RunUntil(world().now() + 20ms)) {
+    Look();
+    const control::ReopeningStage stage = control::StageOf(take, seat, survey_, chart_);
+    if (stage.done) return absl::OkStatus();
+    if (stage.lane == nullptr) return absl::UnavailableError("no compute node answers");
+    seat = stage.lane->seat;
+    bool done = false;
+    loop_.Post([&] {
+      fleet_.Call(control::Fleet::EndpointOf(*seat), take, [&](const rpc::Result<Route>& result) {
+        outcome =
+            result.ok() ? absl::OkStatus() : absl::UnavailableError(std::string(result.detail));
+        done = true;
+      });
+    });
+    Await(done);
+    if (outcome.ok()) break;
+  }
+  return outcome;
+}
+
+}  // namespace weir::sim

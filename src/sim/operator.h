@@ -1,0 +1,41 @@
+#pragma once
+
+#include "control/chart.h"
+#include "control/fleet.h"
+#include "sim/planner.h"
+
+namespace weir::sim {
+
+// Someone at a terminal, with the real code of `weir status` and `weir recover --accept-loss`. Its
+// methods run the world until the command has ended.
+class Operator final : public Node {
+ public:
+  // Hears of each range before it is reopened, in that epoch or a later one.
+  using OnLoss = absl::FunctionRef<void(const Descriptor& range, Epoch epoch)>;
+
+  Operator(Network& network, const Settings& settings, Planner& planner);
+  ~Operator() { process_->Stop(); }
+
+  // Asks all nodes, for what follows.
+  void Look();
+  // Describes a range that the status calls closed; empty if there is none.
+  std::string FindClosed() const;
+  // Whether the status shows damage that no good copy is left to mend.
+  bool FindsDamageForGood() const;
+
+  // Fails as the command does.
+  absl::Status AcceptLoss(OnLoss on_loss);
+
+ private:
+  absl::Status Reopen(const wire::Take& take);
+  void Await(const bool& done);
+
+  Planner& planner_;
+  Loop& loop_;
+  control::Fleet fleet_;
+  control::ClusterState state_;
+  control::Survey survey_;
+  control::Chart chart_;
+};
+
+}  // namespace weir::sim

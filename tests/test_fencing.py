@@ -1,0 +1,198 @@
+"""A compute node that has lost its lease lets no older write land. Clients may have given up."""
+
+import contextlib
+import signal
+import socket
+import struct
+import time
+from pathlib import Path
+
+import pytest
+
+from conftest import managed_cluster
+from network import CLIENTS, Network
+from recorded.history import FENCE_S
+from recorded.recorder import encode
+from test_promises import in_own_process
+from waiting import wait_until
+
+KEY_COUNT = 5
+
+
+def connect(cluster, name="compute-0"):
+    host, port = cluster.node(name)["resp"].split(":")
+    return socket.create_connection((host, int(port)), timeout=60)
+
+
+def reply_to(client):
+    with client.makefile("rb", buffering=0) as replies:
+        return replies.readline().strip().decode()
+
+
+def ask(client, *words):
+    client.sendall(encode(words))
+    return reply_to(client)
+
+
+def write(client, key, value):
+    wait_until(lambda: ask(client, b"SET", key, value) == "+OK")
+
+
+def reset(client):
+    client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    client.close()
+
+
+@contextlib.contextmanager
+def frozen(cluster, name="compute-0"):
+    threads = Path(f"/proc/{cluster.node(name)['pid']}/task")
+    cluster.kill(name, signal.SIGSTOP)
+    try:
+        wait_until(lambda: all("T (stopped)" in status.read_text()
+                               for status in threads.glob("*/status")), pause=0.001)
+        yield
+    finally:
+        cluster.kill(name, signal.SIGCONT)
+
+
+def open_connections(cluster):
+    return cluster.metrics("compute-0")["weir_resp_open_connections"]
+
+
+class Riders:
+    """Clients of compute-0 that start a trip. Others then complete it through compute-1."""
+
+    ENDINGS = {"closes": socket.socket.close, "resets": reset, "waits": lambda client: None}
+
+    def __init__(self, cluster, owner):
+        self._cluster, self._clients = cluster, {}
+        cluster.run("move", "trip", owner)
+        self.join("early")
+        for key, client in self._clients.items():
+            write(client, key, b"requested")
+        self.ports = [client.getsockname()[1] for client in self._clients.values()]
+
+    def join(self, group):
+        for ending in self.ENDINGS:
+            for number in range(KEY_COUNT):
+                self._clients[f"trip/{group}/{number}/{ending}".encode()] = connect(self._cluster)
+
+    def start_and_give_up(self):
+        for key, client in self._clients.items():
+            client.sendall(encode((b"SET", key, b"started")))
+        time.sleep(FENCE_S)
+        for key, client in self._clients.items():
+            self.ENDINGS[key.decode().rpartition("/")[2]](client)
+        other = self._cluster.patient(1)
+        for key in self._clients:
+            other.set(key, "completed")
+            assert other.get(key) == b"completed"
+
+    def check(self, unheard_of=0):
+        """Those who wait are refused, and keep their connections."""
+        waiting = {key: client for key, client in self._clients.items() if key.endswith(b"waits")}
+        replies = [reply_to(client).split()[0] for client in waiting.values()]
+        for key, client in waiting.items():
+            write(client, key + b"/next", b"requested")
+            client.close()
+        wait_until(lambda: open_connections(self._cluster) == unheard_of)
+        values = self._cluster.patient(1).mget(list(self._clients))
+        assert dict(zip(self._clients, values)) == dict.fromkeys(self._clients, b"completed")
+        assert set(replies) == {"-BUSY"}
+
+
+@pytest.mark.parametrize("owner, idle_s, frozen_s", [
+    ("compute-0", 0, 0),
+    ("compute-1", 1.5, 0),  # It owns nothing, and beats rarely.
+    ("compute-0", 0, 8),  # Its peers have dropped their connections.
+])
+def test_writes_sent_to_a_frozen_node_never_land(cluster, owner, idle_s, frozen_s):
+    riders = Riders(cluster, owner)
+    time.sleep(idle_s)
+    with frozen(cluster):
+        riders.join("late")
+        riders.start_and_give_up()
+        time.sleep(frozen_s)
+    riders.check()
+
+
+def partition(folder):
+    network = Network()
+    with managed_cluster(folder / "cluster") as cluster:
+        cluster.up()
+        node, others = cluster.node("compute-0"), [*cluster.nodes(), CLIENTS]
+        riders = Riders(cluster, "compute-0")
+        network.cut([node], others)
+        time.sleep(FENCE_S)
+        riders.start_and_give_up()
+        # The riders' bytes come only when the node has long been writing again.
+        network.hold_only(riders.ports)
+        with connect(cluster) as client:
+            write(client, b"trip/healed", b"requested")
+        network.heal()
+        riders.check(unheard_of=KEY_COUNT)  # A reset is not sent again.
+
+
+def test_writes_that_tcp_resends_after_a_partition_never_land(tmp_path):
+    in_own_process(partition, tmp_path)
+
+
+def forward_into_partition(folder):
+    network = Network()
+    with managed_cluster(folder / "cluster") as cluster, contextlib.ExitStack() as stack:
+        cluster.up()
+        cluster.run("move", "trip", "compute-1")
+        client = stack.enter_context(connect(cluster))
+        write(client, b"trip", b"requested")
+        dropped = network.dropped()
+        network.drop([cluster.node("compute-0")], [cluster.node("compute-1")])
+        client.sendall(encode((b"SET", b"trip", b"started")))
+        wait_until(lambda: network.dropped() > dropped)
+        with frozen(cluster):
+            time.sleep(FENCE_S)
+            other = cluster.patient(1)
+            other.set("trip", "completed")
+            network.heal()
+            # The frozen node's kernel delivers the write, so only the owner can stop it.
+            wait_until(lambda: other.get("trip") != b"completed" or cluster.metrics(
+                "compute-1").get("weir_owner_writes_past_deadline_total"))
+        assert reply_to(client).startswith("-BUSY")
+        assert other.get("trip") == b"completed"
+
+
+def test_the_owner_refuses_what_a_node_had_forwarded_before_it_froze(tmp_path):
+    in_own_process(forward_into_partition, tmp_path)
+
+
+def test_a_pause_shorter_than_the_lease_refuses_nothing(new_cluster):
+    new_cluster.up(compute_args="--lease-timeout=60s")
+    with connect(new_cluster) as old:
+        write(old, b"old", b"requested")
+        with frozen(new_cluster):
+            new = connect(new_cluster)
+            for client in (old, new):
+                client.sendall(encode((b"SET", b"trip", b"started")))
+            new.shutdown(socket.SHUT_WR)
+            time.sleep(2 * FENCE_S)
+        with new:
+            assert [reply_to(old), reply_to(new)] == ["+OK", "+OK"]
+
+
+def test_false_alarms_cause_no_unknown_and_cost_no_connection(cluster):
+    cluster.run("move", "trip", "compute-0")
+    with connect(cluster) as client, client.makefile("rb") as replies:
+        last = None
+        for turn, pause_s in enumerate([0.02, 0.04, 0.06, 0.08, 0.1, 0.15] * 2):
+            values = [b"%d/%d" % (turn, number) for number in range(200)]
+            commands = [encode((b"SET", b"trip", value)) for value in values]
+            client.sendall(b"".join(commands[:100]))
+            with frozen(cluster):
+                client.sendall(b"".join(commands[100:]))
+                time.sleep(pause_s)
+            for value in values:
+                reply = replies.readline().split()[0]
+                assert reply in (b"+OK", b"-BUSY")
+                last = value if reply == b"+OK" else last
+            assert cluster.patient(1).get("trip") == last
+            cluster.run("move", "trip", "compute-0")
+            write(client, b"trip", last := b"moved")

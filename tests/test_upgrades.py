@@ -1,0 +1,78 @@
+"""What an operator sees while restarting nodes, or with a program of another version."""
+
+import contextlib
+import signal
+import socketserver
+import struct
+from threading import Thread
+
+from cluster import weir
+from waiting import wait_until
+
+OTHER_VERSION = 1
+
+
+class OtherVersion(socketserver.BaseRequestHandler):
+    def handle(self):
+        with contextlib.suppress(ConnectionError):
+            self.request.sendall(struct.pack("<4sHH", b"WEIR", OTHER_VERSION, 0))
+            while self.request.recv(100):
+                pass
+
+
+class Node(socketserver.ThreadingTCPServer):
+    allow_reuse_address = daemon_threads = True
+    request_queue_size = 100
+
+
+@contextlib.contextmanager
+def of_another_version(cluster, *names):
+    """Kills the nodes, and greets callers in their place."""
+    with contextlib.ExitStack() as stack:
+        for name in names:
+            cluster.kill(name)
+            host, port = cluster.node(name)["address"].split(":")
+            node = stack.enter_context(Node((host, int(port)), OtherVersion))
+            Thread(target=node.serve_forever, args=[0.01]).start()
+            stack.callback(node.shutdown)
+        yield
+
+
+def check_mismatch(cluster):
+    def named():
+        text = " ".join(cluster.run("status", "--all").stdout.split())
+        return text if text.startswith("VERSION MISMATCH") and "DOWN" not in text else None
+
+    text = wait_until(named)
+    assert f"speaks version {OTHER_VERSION} of" in text
+    assert "accept-loss" not in text and "node lost" not in text
+    assert "another version" in cluster.status()["problems"][0]["cause"]
+    refusal = cluster.run("recover", "--accept-loss", check=False)
+    assert refusal.returncode == 1 and "another version" in refusal.stderr
+
+
+def test_nodes_of_another_version_do_not_pass_for_dead(cluster):
+    with of_another_version(cluster, "memory-0", "memory-1"):
+        check_mismatch(cluster)
+        with of_another_version(cluster, "memory-2", "compute-0", "compute-1"):
+            check_mismatch(cluster)
+            assert "another version" in cluster.run("node", "lost", "memory-0", check=False).stderr
+
+
+def test_the_status_shows_each_nodes_version(cluster):
+    release = weir("--version").stdout.split()[1]
+    nodes, text = cluster.status()["nodes"], cluster.run("status").stdout
+    assert {node["release"] for node in nodes} == {release}
+    assert text.count(f"{release}/{nodes[0]['wire_version']}") == len(nodes)
+
+
+def test_a_restart_in_turn_halts_at_a_node_that_does_not_come_back(cluster):
+    assert cluster.status()["complete"]
+    cluster.kill("compute-0", signal.SIGTERM)
+    cluster.wait_healthy()
+    assert not cluster.status()["complete"]
+    assert "healthy" not in cluster.run("status").stdout.lower().replace("not healthy", "")
+    waited = cluster.run("status", "--wait=200ms", check=False)
+    assert waited.returncode == 1 and "compute-0 does not answer" in waited.stdout
+    cluster.start("compute-0")
+    assert cluster.run("status", "--wait").stdout.startswith("Healthy")

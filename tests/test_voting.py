@@ -1,0 +1,179 @@
+"""Which faults leave a range open, and which close it, with real processes."""
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+import redis
+
+from admin import call_etcd, everything, fill_four_ranges, starts, write
+from patience import pipelined
+from waiting import wait_until
+
+MEMORY = ["memory-0", "memory-1", "memory-2"]
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    new_cluster.up(compute_args="--fixed-replicas")
+    return new_cluster
+
+
+def kill_all(cluster):
+    for node in cluster.nodes():
+        if node["role"] != "etcd" and cluster.running(node["name"]):
+            cluster.kill(node["name"])
+
+
+def remedies(cluster):
+    return " ".join(problem["remedy"] for problem in cluster.status()["problems"])
+
+
+def served(cluster):
+    return [entry["owner"] is not None for entry in cluster.status()["ranges"]]
+
+
+def sleep_through_a_split(cluster, size):
+    """Leaves memory-1 frozen. Returns the rows, of which `size` bytes came before the split."""
+    rows = {b"a": b"old", b"z": b"old"}
+    write(cluster.redis(), rows)
+    cluster.wait_healthy()
+    cluster.kill("memory-1", signal.SIGSTOP)
+    for _ in range(size // 2**20):
+        rows |= {b"b%d" % number: os.urandom(2**16) for number in range(16)}
+        write(cluster.redis(), rows)
+    cluster.run("split", "m")
+    return rows
+
+
+def test_a_split_off_range_closes_when_the_two_disks_with_its_writes_are_wiped(cluster):
+    rows = sleep_through_a_split(cluster, 0)
+    cluster.kill("memory-2")
+    cluster.kill("memory-1", signal.SIGCONT)
+    write(cluster.redis(), {b"a": b"new", b"z": b"new"})
+    kill_all(cluster)
+    for name in MEMORY[:2]:
+        shutil.rmtree(cluster.node(name)["data_dir"])
+    cluster.up(check=False, timeout="3s")
+
+    wait_until(lambda: any(problem["cause"].startswith("2 ranges")
+                           and "memory-0 and memory-1 may have lost" in problem["cause"]
+                           for problem in cluster.status()["problems"]))
+    with pytest.raises(redis.ResponseError, match="BUSY"):
+        cluster.redis().get("z")
+    assert cluster.run("recover", "--accept-loss").stdout.count("Reopened") == 2
+    cluster.wait_healthy()
+    assert everything(cluster.redis()) == rows
+
+
+@pytest.mark.parametrize("owners_die", [False, True])
+def test_a_replica_that_slept_through_a_split_stands_in_for_a_dead_one(cluster, owners_die):
+    """It misses more than the pools hold, so no peer can keep the log for it."""
+    rows = sleep_through_a_split(cluster, 70 * 2**20)
+    rows[b"z"] = b"new"
+    write(cluster.redis(), rows)
+    cluster.kill("memory-2")
+    if owners_die:
+        for name in ("compute-0", "compute-1"):
+            cluster.kill(name)
+            cluster.start(name)
+    cluster.kill("memory-1", signal.SIGCONT)
+
+    wait_until(lambda: all(served(cluster)))
+    rows[b"y"] = b"later"
+    write(cluster.redis(), {b"y": b"later"})
+    assert everything(cluster.redis()) == rows
+
+
+@pytest.mark.parametrize("fate", ["power cut", "dead", "frozen"])
+def test_declaring_the_missing_node_lost_reopens_ranges_whose_other_copies_crashed(cluster, fate):
+    rows = fill_four_ranges(cluster)
+    cluster.wait_healthy()
+    if fate == "power cut":
+        kill_all(cluster)
+        for name in ("memory-1", "memory-2", "compute-0", "compute-1"):
+            cluster.start(name)
+    else:
+        cluster.kill("memory-0", signal.SIGKILL if fate == "dead" else signal.SIGSTOP)
+        cluster.kill("memory-1")
+        cluster.start("memory-1")
+    wait_until(lambda: "node lost memory-0" in remedies(cluster) and not any(served(cluster)))
+    assert "accept-loss" not in remedies(cluster)
+
+    assert "accept-loss" not in cluster.run("node", "lost", "memory-0").stdout
+    wait_until(lambda: all(served(cluster)))
+    rows[b"a0"] = b"new"
+    write(cluster.redis(), {b"a0": b"new"})
+    assert everything(cluster.redis()) == rows
+
+    if fate == "frozen":
+        cluster.kill("memory-0")
+    cluster.start("memory-0")
+    cluster.wait_healthy()
+    assert everything(cluster.redis(1)) == rows
+
+
+@pytest.mark.parametrize("marks", ["kept", "deleted"])
+def test_a_route_from_after_a_join_erases_no_restored_copy(cluster, tmp_path, marks):
+    rows = fill_four_ranges(cluster)
+    cluster.wait_healthy()
+    cluster.down()
+    for name in MEMORY:
+        shutil.copytree(cluster.node(name)["data_dir"], tmp_path / name)
+    cluster.up()
+    pipelined(cluster.patient(), [("DEL", key) for key in rows if key.startswith(b"b")])
+    wait_until(lambda: starts(cluster.status()) == [b"", b"c", b"d"], timeout=120)
+    wait_until(lambda: len(call_etcd(cluster, "range", "ranges")["kvs"]) == 3)
+
+    kill_all(cluster)
+    if marks == "deleted":
+        call_etcd(cluster, "deleterange", "journals")
+    for name in MEMORY:
+        shutil.rmtree(cluster.node(name)["data_dir"])
+        shutil.move(tmp_path / name, cluster.node(name)["data_dir"])
+    cluster.up(check=False, timeout="5s")
+
+    wait_until(lambda: cluster.status()["healthy"] or "accept-loss" in remedies(cluster))
+    cluster.run("recover", "--accept-loss")
+    cluster.wait_healthy()
+    assert everything(cluster.redis()) == rows
+
+
+def lose_routes_and_copies(cluster, holders):
+    """Of four ranges, each of the given ones loses its copies on the given nodes."""
+    rows = fill_four_ranges(cluster)
+    cluster.wait_healthy()
+    ranges = cluster.status()["ranges"]
+    for _ in range(20):  # So that no journal has the splits any more.
+        rows[b"a0"] = rows[b"c0"] = os.urandom(2**18)
+        # Writes to the last range could make the planner split it.
+        write(cluster.redis(), {key: rows[key] for key in (b"a0", b"c0")})
+    for name in ("compute-0", "compute-1", *MEMORY):
+        cluster.kill(name, signal.SIGTERM)
+    call_etcd(cluster, "deleterange", "ranges")
+    for index, names in holders.items():
+        for name in names:
+            folder = Path(cluster.node(name)["data_dir"])
+            for checkpoint in folder.glob(f"files/range-*{ranges[index]['id']}"):
+                checkpoint.unlink()
+    cluster.up(check=False, timeout="3s")
+    return rows
+
+
+def test_one_recovery_fills_a_gap_and_then_reopens_the_range_above(cluster):
+    rows = lose_routes_and_copies(cluster, {1: MEMORY, 2: MEMORY[:2]})
+    wait_until(lambda: "accept-loss" in remedies(cluster) and served(cluster)[0])
+    gap, above = cluster.run("recover", "--accept-loss").stdout.splitlines()
+    assert "so it is empty" in gap and "may have lost writes" in above
+    cluster.wait_healthy()
+    assert everything(cluster.redis()) == {key: rows[key] for key in rows if key[:1] != b"b"}
+
+
+def test_keys_of_which_no_copy_and_no_route_is_left_are_reported_and_start_empty(cluster):
+    rows = lose_routes_and_copies(cluster, {-1: MEMORY})
+    wait_until(lambda: "accept-loss" in remedies(cluster) and all(served(cluster)[:3]))
+    assert cluster.run("recover", "--accept-loss").stdout.count("so it is empty") == 1
+    cluster.wait_healthy()
+    assert everything(cluster.redis()) == {key: rows[key] for key in rows if key < b"d"}
