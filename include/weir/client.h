@@ -19,6 +19,9 @@ struct ClientOptions {
   // The client's own certificate and its key, for nodes that demand one.
   std::string tls_cert_file;
   std::string tls_key_file;
+  // The `cluster_id` that `weir status --json` shows. Nodes of any other cluster count as
+  // unreachable. If it is empty, the client keeps for life to the cluster that it finds at first.
+  std::string cluster_id;
 };
 
 // An asynchronous client that sends each request straight to the key's owner. Requests leave, and

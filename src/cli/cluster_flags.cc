@@ -11,6 +11,7 @@
 #include "io/file_error.h"
 #include "local/cluster_file.h"
 #include "local/credentials.h"
+#include "local/launch.h"
 
 namespace weir::cli {
 namespace {
@@ -123,6 +124,10 @@ absl::StatusOr<control::Access> ClusterFlags::Resolve() const {
   if (listing->tls) FillIn(files, local::AccessFilesIn(dir_));
   auto access = files.Read(listing->etcd_urls);
   WEIR_TRY(access.status());
+  std::error_code ignored;
+  const auto layout = local::LoadLayout(std::filesystem::canonical(dir_, ignored));
+  WEIR_TRY(layout.status());
+  WEIR_TRY(local::Confine(*access, *layout));
   access->local_dir = dir_;
   access->listed_members = std::move(listing->members);
   return access;

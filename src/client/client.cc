@@ -65,6 +65,7 @@ std::unique_ptr<Client> client::CreateClient(const std::vector<std::string>& add
 
 std::unique_ptr<Client> Client::Create(ClientOptions options) {
   io::Credentials credentials{.password = std::move(options.password)};
+  credentials.cluster->Adopt(options.cluster_id);
   io::TlsContext::Files files{options.tls_ca_file, options.tls_cert_file, options.tls_key_file,
                               "tls_{}_file"};
   if (files.any()) credentials.tls = std::make_shared<io::TlsContext>(std::move(files));

@@ -16,7 +16,9 @@ namespace {
 class ClientTest : public testing::Test {
  protected:
   ClientTest() {
-    listener_ = *io::Listener::Open(*loop_, "127.0.0.1:0", {.password = "right"}, [this](auto&) {
+    const io::Credentials credentials{.password = "right"};
+    credentials.cluster->Adopt("red");
+    listener_ = *io::Listener::Open(*loop_, "127.0.0.1:0", credentials, [this](auto&) {
       return io::Listener::Destination{loop_.get(),
                                        [this](auto stream) { server_.Accept(std::move(stream)); }};
     });
@@ -48,6 +50,19 @@ TEST_F(ClientTest, DrainRunsEveryCallback) {
   }
   client->Drain();
   EXPECT_EQ(count, 1000);
+}
+
+TEST_F(ClientTest, ItKeepsToTheClusterThatItIsTold) {
+  const auto get = [&](const std::string& cluster) {
+    const auto client =
+        Client::Create({.addresses = {address_}, .password = "right", .cluster_id = cluster});
+    std::string outcome;
+    client->Get("k", [&](Status status, Value value) { outcome = value.value_or(status.message); });
+    client->Drain();
+    return outcome;
+  };
+  EXPECT_EQ(get("red"), "k");
+  EXPECT_THAT(get("blue"), testing::HasSubstr("another cluster"));
 }
 
 TEST_F(ClientTest, AWrongPasswordIsNamed) {

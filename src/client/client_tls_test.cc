@@ -10,6 +10,7 @@ using testing::HasSubstr;
 // "admitted" once the node has the client's first call, or else why that failed.
 std::string Approach(const io::Credentials& node, ClientOptions options) {
   io::TestNetwork network;
+  node.cluster->Adopt("red");
   network.Listen(node);
   options.addresses = {network.address()};
   options.password = node.password;

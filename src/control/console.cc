@@ -18,7 +18,7 @@ absl::Status Console::Refresh() {
 }
 
 absl::Status Console::Look() {
-  auto state = ReadState(etcd_);
+  auto state = ReadStateOf(*cluster_, etcd_);
   WEIR_TRY(state.status());
   if (!state->record) return absl::NotFoundError("no Weir node has joined this etcd");
   Look(*std::move(state));

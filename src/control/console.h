@@ -12,9 +12,11 @@ namespace weir::control {
 class Console {
  public:
   explicit Console(const Access& access)
-      : etcd_(access.etcd_endpoints), loop_(io::EventLoop::Create(access.credentials)) {}
+      : cluster_(access.credentials.cluster),
+        etcd_(access.etcd_endpoints),
+        loop_(io::EventLoop::Create(access.credentials)) {}
 
-  // Reads etcd and asks every node. Fails if etcd does, or holds no cluster.
+  // Reads etcd and asks every node. Fails if etcd does, or holds no cluster or another.
   absl::Status Look();
   // Asks the nodes of a state that came from elsewhere.
   void Look(ClusterState state);
@@ -51,6 +53,7 @@ class Console {
  private:
   static absl::Status Failure(const Seat& seat, rpc::Code code, std::string_view detail);
 
+  const std::shared_ptr<io::ClusterId> cluster_;
   Etcd etcd_;
   std::unique_ptr<io::EventLoop> loop_;
   Fleet fleet_{*loop_};

@@ -43,6 +43,7 @@ Controller::Controller(std::string node_name, const Access& access, Planner::Opt
       options_(options),
       membership_(membership),
       directory_(directory),
+      cluster_(access.credentials.cluster),
       set_draining_(std::move(set_draining)),
       thread_("planner", access.credentials),
       etcd_(access.etcd_endpoints),
@@ -55,6 +56,8 @@ Controller::~Controller() { thread_.Stop(); }
 
 // On the mirror's thread.
 void Controller::Learn(const ClusterState& news) {
+  // The node may have joined before the cluster had an id.
+  if (news.record) cluster_->Adopt(news.record->id);
   for (const auto& [name, member] : news.members) {
     directory_.SetAddress(name, member.lost ? "" : member.address);
     directory_.SetLost(name, member.lost);

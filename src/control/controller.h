@@ -41,6 +41,7 @@ class Controller {
   Planner::Options options_;
   const Membership& membership_;
   Directory& directory_;
+  const std::shared_ptr<io::ClusterId> cluster_;
   const std::function<void(bool)> set_draining_;
   bool draining_ = false;  // On the mirror's thread.
 

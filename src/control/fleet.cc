@@ -15,7 +15,9 @@ struct Fleet::Round {
 };
 
 Fleet::Peer& Fleet::PeerAt(const io::Endpoint& endpoint) {
-  return peers_.try_emplace({endpoint.address, endpoint.service, endpoint.lane}, loop_, endpoint)
+  return peers_
+      .try_emplace({endpoint.address, endpoint.service, endpoint.lane, endpoint.node}, loop_,
+                   endpoint)
       .first->second;
 }
 

@@ -16,10 +16,10 @@ class Fleet {
   explicit Fleet(io::Loop& loop) : loop_(loop) {}
 
   static io::Endpoint EndpointOf(const Seat& seat) {
-    return {seat.address, io::Service::kOwner, seat.lane};
+    return {seat.address, io::Service::kOwner, seat.lane, seat.node};
   }
   static io::Endpoint EndpointOf(const Member& memory_node) {
-    return {memory_node.address, io::Service::kReplica, 0};
+    return {memory_node.address, io::Service::kReplica, 0, memory_node.name};
   }
 
   // Why a call failed, for people.
@@ -59,7 +59,7 @@ class Fleet {
            Answer<typename Request::Reply>& answer);
 
   io::Loop& loop_;
-  std::map<std::tuple<std::string, io::Service, uint32_t>, Peer> peers_;
+  std::map<std::tuple<std::string, io::Service, uint32_t, std::string>, Peer> peers_;
   Lifetime lifetime_;
 };
 

@@ -20,16 +20,21 @@ TEST(Fleet, ASilentNodeDelaysOneSurveyOnly) {
   memory.Handle<wire::Inventory>([&](rpc::ReplyTo to, auto) {
     frozen ? unanswered.push_back(to) : memory.Reply(to, wire::Inventory::Reply{});
   });
-  const auto listener = *io::Listener::Open(*loop, "127.0.0.1:0", {}, [&](const auto& guest) {
+  const auto choose = [&](const auto& guest) {
     rpc::Server& chosen = guest.service == io::Service::kOwner ? server : memory;
     return io::Listener::Destination{loop.get(),
                                      [&chosen](auto stream) { chosen.Accept(std::move(stream)); }};
-  });
-  const std::string address = fmt::format("127.0.0.1:{}", listener->port());
+  };
+  std::vector<std::unique_ptr<io::Listener>> listeners;
+  const auto listen = [&](const std::string& name) {
+    listeners.push_back(*io::Listener::Open(*loop, "127.0.0.1:0", {.node = name}, choose));
+    return fmt::format("127.0.0.1:{}", listeners.back()->port());
+  };
   ClusterState state;
-  state.members["alive"] = {"alive", Role::kCompute, address};
+  state.members["alive"] = {"alive", Role::kCompute, listen("alive")};
   state.members["dead"] = {"dead", Role::kCompute, UnusedUrl().substr(sizeof "http://" - 1)};
-  state.members["frozen"] = {"frozen", Role::kMemory, address};
+  state.members["frozen"] = {"frozen", Role::kMemory, listen("frozen")};
+  state.members["former"] = {"former", Role::kCompute, state.members["alive"].address};
 
   Fleet fleet(*loop);
   const auto take_survey = [&] {
@@ -41,6 +46,7 @@ TEST(Fleet, ASilentNodeDelaysOneSurveyOnly) {
   const Survey first = take_survey();
   EXPECT_TRUE(first.FindLane({"alive"})->reply);
   EXPECT_TRUE(first.FindLane({"dead"})->refused);
+  EXPECT_TRUE(first.FindLane({"former"})->refused);
   EXPECT_FALSE(first.FindInventory("frozen") || first.inventories.at("frozen").refused);
 
   // Had each of these waited for its question to time out, each would have asked one.

@@ -22,10 +22,19 @@ absl::StatusOr<ClusterState> ReadState(Etcd& etcd, const std::string& prefix) {
   return state;
 }
 
+absl::StatusOr<ClusterState> ReadStateOf(io::ClusterId& cluster, Etcd& etcd) {
+  auto state = ReadState(etcd);
+  if (!state.ok() || !state->record || cluster.Adopt(state->record->id)) return state;
+  if (state->record->id.empty()) return absl::NotFoundError("no memory node has joined this etcd");
+  return absl::AlreadyExistsError(fmt::format(
+      "cluster {} is not running at {}: the etcd there holds another cluster, {}",
+      Printable(cluster.get()), etcd.endpoints().front(), Printable(state->record->id)));
+}
+
 absl::StatusOr<std::vector<Member>> ReadMembers(const Access& access) {
   Etcd etcd(access.etcd_endpoints);
-  const auto state = ReadState(etcd);
-  if (!state.ok() && !access.listed_members.empty()) {
+  const auto state = ReadStateOf(*access.credentials.cluster, etcd);
+  if (!state.ok() && !absl::IsAlreadyExists(state.status()) && !access.listed_members.empty()) {
     spdlog::warn("{}; trying the nodes that cluster.json lists",
                  std::string(state.status().message()));
     return access.listed_members;

@@ -4,6 +4,7 @@
 
 #include "control/etcd.h"
 #include "control/records.h"
+#include "io/cluster_id.h"
 
 namespace weir::control {
 
@@ -12,6 +13,10 @@ void ApplyAll(const std::vector<Etcd::Entry>& entries, ClusterState& state);
 
 // Of the keys that start with `prefix`.
 absl::StatusOr<ClusterState> ReadState(Etcd& etcd, const std::string& prefix = kKeyPrefix);
+
+// For commands. Fails with AlreadyExists if etcd holds another cluster than this one, which it
+// sets if it is unknown.
+absl::StatusOr<ClusterState> ReadStateOf(io::ClusterId& cluster, Etcd& etcd);
 
 // Lets `change` edit the cluster's record, which is empty if there is none, and stores the result
 // atomically. It runs again if someone else wrote meanwhile. Returns the record as stored.

@@ -40,7 +40,7 @@ absl::StatusOr<ClusterStatus> StatusReader::Read() {
     if (etcd.ok()) {
       known_ = console_.state();
       known_.planner.clear();
-    } else if (known_.members.empty()) {
+    } else if (known_.members.empty() || absl::IsAlreadyExists(etcd)) {
       return etcd;
     } else {
       console_.Look(known_);

@@ -64,7 +64,7 @@ uint64_t EpollLoop::WallTime() const {
 std::unique_ptr<Stream> EpollLoop::Dial(const Endpoint& endpoint) {
   if (auto stream = shortcut_ ? shortcut_(endpoint) : nullptr) return stream;
   return std::make_unique<SocketStream>(*this, endpoint.address,
-                                        Purpose{endpoint.service, endpoint.lane});
+                                        Purpose{endpoint.service, endpoint.lane, endpoint.node});
 }
 
 std::unique_ptr<Stream> EpollLoop::DialPlain(const std::string& address) {

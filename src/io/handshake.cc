@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/keys.h"
 #include "io/tls_context.h"
 
 namespace weir::io {
@@ -19,12 +20,32 @@ struct Preamble {
   uint16_t transport = 0;
 };
 
+// Padded with zeros.
+using Name = std::array<char, 64>;
+
+Name ToName(std::string_view text) {
+  Name name{};
+  text.copy(name.data(), name.size());
+  return name;
+}
+
+std::string TextOf(const Name& name) { return {name.begin(), std::ranges::find(name, '\0')}; }
+
+// The caller says whom it wants, and the node who it is.
 struct Greeting {
   std::array<char, 32> nonce{};
   uint16_t service = 0;
   uint16_t is_client = 0;
   uint32_t lane = 0;
+  Name cluster{};
+  Name node{};
 };
+
+absl::Status OtherCluster(const Greeting& node, const std::string& wanted) {
+  return absl::UnavailableError(fmt::format(
+      "the node there is {} of another cluster, {}, and not of {}", Printable(TextOf(node.node)),
+      Printable(TextOf(node.cluster)), wanted.empty() ? "this new one" : Printable(wanted)));
+}
 
 template <class T>
 T Front(std::string_view bytes) {
@@ -94,13 +115,15 @@ absl::Status Handshake::Explain(Outcome outcome) {
 }
 
 Handshake::Handshake(Side side, Credentials credentials, Purpose purpose)
-    : side_(side), credentials_(std::move(credentials)), purpose_(purpose) {
+    : side_(side), credentials_(std::move(credentials)), purpose_(std::move(purpose)) {
   Greeting greeting;
   WEIR_CHECK(getentropy(greeting.nonce.data(), greeting.nonce.size()) == 0);
+  greeting.cluster = ToName(credentials_.cluster->get());
+  greeting.node = ToName(side == Side::kCaller ? purpose_.node : credentials_.node);
   if (side == Side::kCaller) {
-    greeting.service = static_cast<uint16_t>(purpose.service);
+    greeting.service = static_cast<uint16_t>(purpose_.service);
     greeting.is_client = credentials_.is_client ? 1 : 0;
-    greeting.lane = purpose.lane;
+    greeting.lane = purpose_.lane;
   }
   own_greeting_ = BytesOf(greeting);
 }
@@ -136,6 +159,7 @@ absl::StatusOr<std::string> Handshake::Next(std::string_view bytes) {
     step_ = Step::kDone;
   } else {
     WEIR_TRY(CheckVerdict(bytes));
+    WEIR_TRY(AdoptCluster());
     step_ = Step::kDone;
   }
   return "";
@@ -147,9 +171,11 @@ std::string Handshake::Proof(Side side, const std::string& credential) const {
   return Sign(credential, label + both_greetings_ + binding_);
 }
 
-std::string Handshake::OnGreeting(std::string_view greeting) {
+absl::StatusOr<std::string> Handshake::OnGreeting(std::string_view greeting) {
   if (side_ == Side::kCaller) {
     both_greetings_ = own_greeting_ + std::string(greeting);
+    // Before the proofs, so that a stranger's other credentials do not pass for a denial.
+    WEIR_TRY(CheckIdentity());
     return Proof(side_, credentials_.secret) + Proof(side_, credentials_.password);
   }
   both_greetings_ = std::string(greeting) + own_greeting_;
@@ -159,9 +185,33 @@ std::string Handshake::OnGreeting(std::string_view greeting) {
   return "";
 }
 
+absl::Status Handshake::CheckIdentity() const {
+  const auto caller = Front<Greeting>(both_greetings_);
+  const auto node = Front<Greeting>(std::string_view(both_greetings_).substr(sizeof(Greeting)));
+  const bool any_cluster = caller.is_client != 0 && caller.cluster == Name{};
+  if (node.cluster == Name{} && (any_cluster || caller.cluster != Name{})) {
+    return absl::UnavailableError("the node there has yet to hear of its cluster's memory nodes");
+  }
+  if (!any_cluster && caller.cluster != node.cluster) {
+    return OtherCluster(node, TextOf(caller.cluster));
+  }
+  if (caller.node == Name{} || caller.node == node.node) return absl::OkStatus();
+  return absl::UnavailableError(fmt::format("the node there is {}, and not {}",
+                                            Printable(TextOf(node.node)),
+                                            Printable(TextOf(caller.node))));
+}
+
+// Another connection may have settled it since this one began.
+absl::Status Handshake::AdoptCluster() const {
+  const auto node = Front<Greeting>(std::string_view(both_greetings_).substr(sizeof(Greeting)));
+  if (credentials_.cluster->Adopt(TextOf(node.cluster))) return absl::OkStatus();
+  return OtherCluster(node, credentials_.cluster->get());
+}
+
 Handshake::Outcome Handshake::Judge(std::string_view secret_proof,
                                     std::string_view password_proof) {
-  if (purpose_.service < Service::kOwner || purpose_.service > Service::kLease) {
+  if (purpose_.service < Service::kOwner || purpose_.service > Service::kLease ||
+      !CheckIdentity().ok()) {
     return Outcome::kNotOffered;
   }
   const std::string& secret = credentials_.secret;

@@ -20,6 +20,7 @@ bool IsVersionMismatch(const absl::Status& reason);
 struct Purpose {
   Service service = Service::kOwner;
   uint32_t lane = 0;
+  std::string node;  // As in Endpoint.
 };
 
 // One side's part, without I/O: send opening(), then pass Next() exactly wanted() bytes and send
@@ -54,7 +55,9 @@ class Handshake {
   static absl::Status Explain(Outcome outcome);
 
   std::string Proof(Side side, const std::string& credential) const;
-  std::string OnGreeting(std::string_view greeting);
+  absl::StatusOr<std::string> OnGreeting(std::string_view greeting);
+  absl::Status CheckIdentity() const;
+  absl::Status AdoptCluster() const;
   Outcome Judge(std::string_view secret_proof, std::string_view password_proof);
   absl::Status CheckVerdict(std::string_view verdict) const;
 

@@ -36,6 +36,50 @@ TEST(Handshake, TheNodeMustProveItselfToo) {
   EXPECT_THAT(Meet({"s", "p"}, {.password = "p"}, Service::kOwner), Refused("did not prove"));
 }
 
+Credentials In(const std::string& cluster, Credentials credentials = {}) {
+  credentials.cluster->Adopt(cluster);
+  return credentials;
+}
+
+auto Unreachable(const std::string& cause) {
+  return testing::AllOf(testing::StartsWith("UNAVAILABLE"), HasSubstr(cause));
+}
+
+TEST(Handshake, ANodeOfAnotherClusterIsUnreachable) {
+  EXPECT_EQ(Meet(In("red"), In("red"), Service::kVerbs), "trusted");
+  EXPECT_THAT(Meet(In("red"), In("blue"), Service::kVerbs), Unreachable("another cluster"));
+  EXPECT_THAT(Meet(In("red", {"s"}), In("blue", {"t"}), Service::kVerbs),
+              Unreachable("another cluster"));
+  EXPECT_THAT(Meet({}, In("blue"), Service::kVerbs), Unreachable("another cluster"));
+  EXPECT_THAT(Meet(In("red"), {}, Service::kOwner), Unreachable("has yet to hear"));
+}
+
+TEST(Handshake, AClientKeepsToTheFirstClusterThatProvesItself) {
+  const Credentials client{.password = "p", .is_client = true};
+  EXPECT_THAT(Meet(client, {.password = "p"}, Service::kOwner), Unreachable("has yet to hear"));
+  EXPECT_THAT(Meet(client, In("green"), Service::kOwner), Refused("did not prove"));
+  Handshake slow(Handshake::Side::kCaller, client);
+  EXPECT_EQ(Meet(client, In("red", {"s", "p"}), Service::kOwner), "untrusted");
+  EXPECT_THAT(Meet(client, In("blue", {"s", "p"}), Service::kOwner),
+              Unreachable("another cluster"));
+
+  Handshake blue(Handshake::Side::kNode, In("blue", {"s", "p"}));
+  ASSERT_TRUE(Feed(blue, slow.opening() + *Feed(slow, blue.opening())).ok());
+  EXPECT_THAT(Feed(slow, blue.Verdict(true)).status().ToString(), Unreachable("another cluster"));
+}
+
+TEST(Handshake, ANodeOfAnotherNameIsUnreachable) {
+  const auto greet = [](const std::string& wanted, const std::string& own) {
+    Handshake caller(Handshake::Side::kCaller, {}, {.node = wanted});
+    return Feed(caller, Handshake(Handshake::Side::kNode, {.node = own}).opening()).status();
+  };
+  const std::string longest(64, 'm');
+  EXPECT_TRUE(greet(longest, longest).ok());
+  EXPECT_TRUE(greet("", "m1").ok());
+  EXPECT_THAT(greet("m1", "m10").ToString(), Unreachable("m10"));
+  EXPECT_FALSE(greet(longest, longest.substr(1) + "x").ok());
+}
+
 TEST(Handshake, AProofHoldsNoSecretAndWorksOnce) {
   const Credentials credentials{"the secret", "the password"};
   Handshake caller(Handshake::Side::kCaller, credentials);

@@ -128,10 +128,10 @@ class Acceptor final : Watcher {
       return absl::OkStatus();
     }
     const Handshake& handshake = opener.handshake();
-    const auto [service, lane] = handshake.purpose();
+    const Service service = handshake.purpose().service;
     Destination destination;
     if (handshake.admission().ok())
-      destination = port_.choose({service, lane, handshake.trusted()});
+      destination = port_.choose({service, handshake.purpose().lane, handshake.trusted()});
     if (destination.loop != nullptr && handshake.from_client()) {
       if (!HasQuota(CallerKind::kClient)) return OutOfQuota();
       Charge(connection.socket, CallerKind::kClient);

@@ -24,6 +24,8 @@ struct Endpoint {
   std::string address;  // host:port
   Service service = Service::kOwner;
   uint32_t lane = 0;
+  // Any other node at the address counts as unreachable. Empty if any node of the cluster will do.
+  std::string node;
 };
 
 // An ordered, reliable byte stream that belongs to one loop. Destroying it closes it without

@@ -219,8 +219,9 @@ wire::Beat Tenant::NextBeat(const Link& link) const {
 
 void Tenant::Dial(Link& link) {
   if (left_ || !Due(link.next_dial, loop_.now(), kDialSpacing)) return;
-  link.channel.emplace(loop_.Dial({directory_.AddressOf(link.node), io::Service::kLease}),
-                       rpc::Channel::Role::kAsks, link);
+  link.channel.emplace(
+      loop_.Dial({directory_.AddressOf(link.node), io::Service::kLease, 0, link.node}),
+      rpc::Channel::Role::kAsks, link);
   link.echoes_owed = 0;
   link.Send(wire::Hello{node_, static_cast<uint32_t>(timeout_ / 1us)});
   for (const auto& [place, claim] : claims_.all()) link.Send(claim);

@@ -43,20 +43,35 @@ absl::StatusOr<LockedCluster> OpenCluster(const Path& dir) {
   return LockedCluster{*std::move(lock), *std::move(layout)};
 }
 
-absl::StatusOr<control::ClusterStatus> StatusOf(const Layout& layout) {
-  const auto access = AccessTo(layout);
+// The folder's own etcd is believed, as the cluster may have been made anew in this folder.
+absl::StatusOr<control::Access> OwnAccessTo(const Layout& layout) {
+  auto access = AccessTo(layout);
+  if (access.ok() && !OwnEtcdRuns(layout)) WEIR_TRY(Confine(*access, layout));
+  return access;
+}
+
+// Saves the cluster's id if that is news.
+absl::StatusOr<control::ClusterStatus> StatusOf(Layout& layout) {
+  const auto access = OwnAccessTo(layout);
   WEIR_TRY(access.status());
-  return control::ReadStatus(*access);
+  auto status = control::ReadStatus(*access);
+  if (status.ok() && !status->record.id.empty() && status->record.id != layout.cluster_id) {
+    layout.cluster_id = status->record.id;
+    WEIR_TRY(SaveLayout(layout));
+  }
+  return status;
+}
+
+absl::Status CheckEtcd(const Layout& layout) {
+  const auto access = OwnAccessTo(layout);
+  return access.ok() ? control::ReadMembers(*access).status() : access.status();
 }
 
 std::string Text(const absl::Status& status) { return std::string(status.message()); }
 
 // The obstacles for Launch::Await().
 
-std::string EtcdObstacle(const Layout& layout) {
-  const auto access = AccessTo(layout);
-  return Text(access.ok() ? control::ReadMembers(*access).status() : access.status());
-}
+std::string EtcdObstacle(const Layout& layout) { return Text(CheckEtcd(layout)); }
 
 std::string NodeObstacle(const control::ClusterStatus& status, const Node& node) {
   const bool up = std::ranges::any_of(status.nodes, [&](const control::NodeStatus& known) {
@@ -67,7 +82,7 @@ std::string NodeObstacle(const control::ClusterStatus& status, const Node& node)
          (status.other_version ? "; some nodes run another version of Weir" : "");
 }
 
-std::string OneNodeObstacle(const Layout& layout, const Node& node) {
+std::string OneNodeObstacle(Layout& layout, const Node& node) {
   if (node.role == Role::kEtcd) {
     // A member may be up while its cluster still lacks a quorum.
     if (layout.Count(Role::kEtcd) == 1) return EtcdObstacle(layout);
@@ -77,7 +92,7 @@ std::string OneNodeObstacle(const Layout& layout, const Node& node) {
   return status.ok() ? NodeObstacle(*status, node) : Text(status.status());
 }
 
-std::string StoreObstacle(const Layout& layout) {
+std::string StoreObstacle(Layout& layout) {
   const auto status = StatusOf(layout);
   if (!status.ok()) return Text(status.status());
   for (const Node& node : layout.nodes) {
@@ -147,6 +162,11 @@ absl::Status BringUpNew(Layout& layout, Duration timeout) {
 
 absl::StatusOr<std::string> StartOne(Layout& layout, Node& node, Duration timeout) {
   WEIR_TRY(CheckPorts(layout, node));
+  // It would join whichever cluster has the etcd ports.
+  if (node.role != Role::kEtcd && !OwnEtcdRuns(layout)) {
+    absl::Status etcd = CheckEtcd(layout);
+    if (absl::IsAlreadyExists(etcd) || layout.cluster_id.empty()) return etcd;
+  }
   Launch launch(layout, timeout);
   absl::Status outcome = launch.Start(node);
   if (outcome.ok()) outcome = launch.Await([&] { return OneNodeObstacle(layout, node); });

@@ -30,6 +30,7 @@ Json ToJson(const Layout& layout, const Node& node) {
 absl::StatusOr<Layout> FromJson(const Path& dir, const Json& file) {
   WEIR_TRY(CheckVersion("it", file.at("version"), kClusterFileVersion));
   Layout layout{dir, file.at("settings").get<Settings>(), file.at("etcd_token")};
+  layout.cluster_id = file.value("cluster_id", "");
   WEIR_TRY(CheckSettings(layout.settings));
   for (const Json& entry : file.at("nodes")) {
     const auto* role = std::ranges::find(kRoles, entry.at("role").get<std::string>(), NameOf);
@@ -70,7 +71,8 @@ absl::StatusOr<Layout> LoadLayout(const Path& dir) {
 absl::Status SaveLayout(const Layout& layout) {
   Json file = {{"version", kClusterFileVersion},
                {"settings", layout.settings},
-               {"etcd_token", layout.etcd_token}};
+               {"etcd_token", layout.etcd_token},
+               {"cluster_id", layout.cluster_id}};
   for (const Node& node : layout.nodes) file["nodes"].push_back(ToJson(layout, node));
   try {
     return ReplaceText(ClusterFile(layout.dir), file.dump(2) + "\n");

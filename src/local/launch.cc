@@ -37,6 +37,19 @@ std::optional<Process> FindProcess(const Layout& layout, const Node& node) {
   return Process::Find(node.pid, node.argv, layout.dir);
 }
 
+bool OwnEtcdRuns(const Layout& layout) {
+  return std::ranges::any_of(layout.nodes, [&](const Node& node) {
+    return node.role == Role::kEtcd && FindProcess(layout, node);
+  });
+}
+
+absl::Status Confine(const control::Access& access, const Layout& layout) {
+  access.credentials.cluster->Adopt(layout.cluster_id);
+  if (!layout.cluster_id.empty() || OwnEtcdRuns(layout)) return absl::OkStatus();
+  return absl::UnavailableError(fmt::format("the cluster is not running; start it with `{}`",
+                                            control::Command("local up", layout.dir)));
+}
+
 absl::Status CheckPorts(const Layout& layout, const Node& node) {
   for (const std::string& address : layout.ListenAddresses(node)) {
     const auto resolved = io::ResolveNumeric(address);

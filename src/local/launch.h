@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "control/cluster.h"
 #include "local/layout.h"
 #include "local/process.h"
 
@@ -16,6 +17,11 @@ struct RunningNode {
 };
 
 std::optional<Process> FindProcess(const Layout& layout, const Node& node);
+
+// Whether what answers at the layout's etcd ports is its own, and no other folder's.
+bool OwnEtcdRuns(const Layout& layout);
+// Makes the access good for the layout's cluster alone.
+absl::Status Confine(const control::Access& access, const Layout& layout);
 
 // Fails, naming the node and the port, if one of its ports is taken.
 absl::Status CheckPorts(const Layout& layout, const Node& node);

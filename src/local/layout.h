@@ -37,6 +37,7 @@ struct Layout {
   Settings settings;
   std::string etcd_token;
   std::vector<Node> nodes;
+  std::string cluster_id;  // As its own etcd last said. Empty until then.
 
   // With the nodes that the settings ask for.
   static Layout Create(Path dir, Settings settings);

@@ -58,6 +58,7 @@ class ComputeNode final : public Node {
     auto membership = control::Membership::Join(application);
     WEIR_TRY(membership.status());
     membership_ = *std::move(membership);
+    node.access.credentials.cluster->Adopt(membership_->cluster_id());
     controller_.emplace(self.name, node.access,
                         control::Planner::Options{
                             .range_size = options_.range_size,
@@ -104,7 +105,9 @@ class ComputeNode final : public Node {
 
   absl::Status OpenPorts() {
     const NodeOptions& node = options_.node;
-    auto listener = io::Listener::Open(door_, node.listen, node.access.credentials,
+    io::Credentials credentials = node.access.credentials;
+    credentials.node = node.name;
+    auto listener = io::Listener::Open(door_, node.listen, credentials,
                                        [this](const auto& guest) { return Direct(guest); });
     WEIR_TRY(Blame("--listen", listener.status()));
     listener_ = *std::move(listener);
@@ -160,10 +163,11 @@ class ComputeNode final : public Node {
     Lane& lane = lanes_.emplace_back();
     lane.loop = &loops_.Add(fmt::format("lane-{}", seat.lane));
     lane.loop->set_turn_spacing(options_.turn_spacing);
-    lane.loop->set_shortcut(
-        [this, &loop = *lane.loop, own = seat.address](const io::Endpoint& endpoint) {
-          return endpoint.address == own ? DialWithin(loop, endpoint) : nullptr;
-        });
+    lane.loop->set_shortcut([this, &loop = *lane.loop, seat](const io::Endpoint& endpoint) {
+      const bool own =
+          endpoint.address == seat.address && (endpoint.node.empty() || endpoint.node == seat.node);
+      return own ? DialWithin(loop, endpoint) : nullptr;
+    });
     lane.owner =
         owner::Service::Create(*lane.loop, directory_, *tenant_,
                                {.seat = seat, .ack_disk = node.ack_disk, .shares = budgets_.owner});

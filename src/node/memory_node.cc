@@ -47,6 +47,7 @@ class MemoryNode final : public Node {
     const absl::Status recovered = Recover();
     for (size_t i = 0; i < folder_count; ++i) KeepReserve(*disks_[i]);
     WEIR_TRY(WithRemedy(recovered));
+    options_.node.access.credentials.cluster->Adopt(membership_->cluster_id());
     loops_.Start();
     const control::Member& self = application.member;
     spdlog::info(
@@ -80,6 +81,7 @@ class MemoryNode final : public Node {
     const NodeOptions& node = options_.node;
     io::Credentials credentials = node.access.credentials;
     credentials.password.clear();
+    credentials.node = node.name;
     auto listener = io::Listener::Open(door_, node.listen, credentials,
                                        [this](const auto& guest) { return Direct(guest); });
     WEIR_TRY(Blame("--listen", listener.status()));

@@ -172,7 +172,7 @@ void Follower::Sync() {
       source = log_.SourceFor(*this, sync.target);
     }
     if (source == nullptr) return;
-    sync.source = {source->peer().address(), source->ticket()};
+    sync.source = {source->peer().address(), source->ticket(), source->peer().name()};
   }
   link_.phase = Phase::kSyncing;
   link_.paced = sync.paced = log_.CanSpare(*this);

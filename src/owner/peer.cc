@@ -13,7 +13,7 @@ Peer::Peer(io::Loop& loop, lease::Tenant& tenant, std::string name, uint32_t lan
     : loop_(loop),
       tenant_(tenant),
       name_(std::move(name)),
-      calls_(loop, {.service = io::Service::kReplica, .lane = lane}) {}
+      calls_(loop, {.service = io::Service::kReplica, .lane = lane, .node = name_}) {}
 
 void Peer::SetAddress(const std::string& address) {
   calls_.set_address(address);
@@ -47,7 +47,7 @@ pool::QueuePair& Peer::verbs() {
   if (verbs_ == nullptr) {
     verbs_address_ = address();
     verbs_ = pool::ConnectQueuePair(
-        loop_, {verbs_address_, io::Service::kVerbs, calls_.endpoint().lane}, *this);
+        loop_, {verbs_address_, io::Service::kVerbs, calls_.endpoint().lane, name_}, *this);
   }
   return *verbs_;
 }

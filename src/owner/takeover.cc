@@ -212,7 +212,8 @@ void Takeover::BuryIfConfirmed(const Route& heir, const log::RangeState& log) {
   const Seat& owner = heir.owner;
   if (heir_owner_ && heir_owner_->waiting() > 0 && heir_owner_->endpoint().address == owner.address)
     return;
-  heir_owner_.emplace(lane_.loop, io::Endpoint{owner.address, io::Service::kOwner, owner.lane});
+  heir_owner_.emplace(lane_.loop,
+                      io::Endpoint{owner.address, io::Service::kOwner, owner.lane, owner.node});
   heir_owner_->Call(wire::Confirm{log.range.bounds.start},
                     [this, log, tombstone](const rpc::Result<Route>& result) {
                       if (result.ok() && IsHeir(result.reply.range, log)) Bury(tombstone);

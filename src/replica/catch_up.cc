@@ -35,7 +35,7 @@ auto CatchUp::Resume(Step step) {
 template <class Request, class Step>
 void CatchUp::Ask(const Request& request, Step step) {
   if (!sync_.source) return Finish(Code::kRetry, "the replica needs a source");
-  context_.sources.Call(sync_.source->address, request,
+  context_.sources.Call(sync_.source->node, sync_.source->address, request,
                         Resume([this, step = std::move(step)](const auto& result) mutable {
                           if (result.code == Code::kExpired && !importing_) return OnLogExpired();
                           result.ok() ? step(result.reply) : Finish(Code::kRetry, result.detail);

@@ -82,18 +82,20 @@ void Repair::AskPeer(size_t index) {
   }
   const std::string address = environment.address_of(peers[index]);
   if (address.empty()) return AskPeer(index + 1);
-  context_.sources.Call(
-      address, wire::FetchRows{replica_.id(), state.history, rebuilding_.position, rest},
-      Resume([this, index](const rpc::Result<wire::FetchRows::Reply>& result) {
-        if (result.code == rpc::Code::kDamaged) ++damaged_peer_count_;
-        if (!result.ok()) return AskPeer(index + 1);
-        const wire::FetchRows::Reply& reply = result.reply;
-        fetched.Add(reply.rows.size());
-        Feed([salvage = store::Salvage{std::string(reply.rows), reply.next},
-              position = reply.position](
-                 store::Rebuild& rebuild) { return rebuild.Add(salvage, position); },
-             [this, index] { AskPeer(index + 1); });
-      }));
+  context_.sources.Call(peers[index], address,
+                        wire::FetchRows{replica_.id(), state.history, rebuilding_.position, rest},
+                        Resume([this, index](const rpc::Result<wire::FetchRows::Reply>& result) {
+                          if (result.code == rpc::Code::kDamaged) ++damaged_peer_count_;
+                          if (!result.ok()) return AskPeer(index + 1);
+                          const wire::FetchRows::Reply& reply = result.reply;
+                          fetched.Add(reply.rows.size());
+                          Feed(
+                              [salvage = store::Salvage{std::string(reply.rows), reply.next},
+                               position = reply.position](store::Rebuild& rebuild) {
+                                return rebuild.Add(salvage, position);
+                              },
+                              [this, index] { AskPeer(index + 1); });
+                        }));
 }
 
 void Repair::Wait(std::string obstacle) {

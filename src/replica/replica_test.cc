@@ -431,7 +431,7 @@ TEST(Sources, ASilentSourceLosesItsConnection) {
   network.Listen();
   Sources sources(*network.loop);
   std::optional<rpc::Code> code;
-  sources.Call(network.address(), wire::FetchLog{},
+  sources.Call("", network.address(), wire::FetchLog{},
                [&](const auto& result) { code = result.code; });
   ASSERT_TRUE(network.TurnUntil([&] { return code && network.accepted.at(0).closed; }));
   EXPECT_EQ(code, rpc::Code::kLost);

@@ -9,8 +9,8 @@ Counter timeouts("weir_replica_source_timeouts_total", "Connections closed on a 
 
 }  // namespace
 
-Sources::Source::Source(io::Loop& loop, const std::string& address)
-    : caller(loop, {address, io::Service::kReplica, static_cast<uint16_t>(loop.Random())}),
+Sources::Source::Source(io::Loop& loop, const std::string& node, const std::string& address)
+    : caller(loop, {address, io::Service::kReplica, static_cast<uint16_t>(loop.Random()), node}),
       watchdog(loop, [this, &loop] { Watch(loop.now()); }) {}
 
 void Sources::Source::Watch(Instant now) {

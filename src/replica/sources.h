@@ -14,8 +14,9 @@ class Sources {
 
   // Like rpc::Caller::Call().
   template <class Request, class Callback>
-  void Call(const std::string& address, const Request& request, Callback done) {
-    Source& source = sources_.try_emplace(address, loop_, address).first->second;
+  void Call(const std::string& node, const std::string& address, const Request& request,
+            Callback done) {
+    Source& source = sources_.try_emplace({node, address}, loop_, node, address).first->second;
     if (source.caller.waiting() == 0) source.watchdog.After(kPatience);
     source.caller.Call(request, std::move(done));
   }
@@ -24,7 +25,7 @@ class Sources {
   static constexpr Duration kPatience = 2s;
 
   struct Source {
-    Source(io::Loop& loop, const std::string& address);
+    Source(io::Loop& loop, const std::string& node, const std::string& address);
     void Watch(Instant now);
 
     rpc::Caller caller;
@@ -32,7 +33,7 @@ class Sources {
   };
 
   io::Loop& loop_;
-  std::map<std::string, Source> sources_;
+  std::map<std::pair<std::string, std::string>, Source> sources_;
 };
 
 }  // namespace weir::replica

@@ -93,7 +93,8 @@ struct Fence {
 struct Source {
   std::string address;
   Ticket ticket;
-  WEIR_FIELDS(address, ticket)
+  std::string node;
+  WEIR_FIELDS(address, ticket, node)
 };
 
 // Cuts the log at `keep`, then fills it from the source up to `target` at least. A replica that is

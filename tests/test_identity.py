@@ -1,0 +1,80 @@
+"""No cluster or node is taken for another that had its address."""
+
+import contextlib
+import json
+import subprocess
+
+import pytest
+
+from cluster import WEIR, wait_until
+from conftest import managed_cluster
+
+
+@pytest.fixture
+def other(tmp_path):
+    with managed_cluster(tmp_path / "other") as cluster:
+        yield cluster
+
+
+@contextlib.contextmanager
+def memory_node(cluster, name, listen, *flags):
+    with subprocess.Popen([WEIR, "memory", "--name", name, "--listen", listen, *flags,
+                           "--etcd-endpoints", cluster.node("etcd-0")["address"],
+                           "--metrics", "127.0.0.1:0", "--pool-size", "64MiB", "--lanes", "1",
+                           "--data-dir", cluster.dir / name]) as process:
+        try:
+            wait_until(lambda: process.poll() is not None or name in up_nodes(cluster))
+            assert process.poll() is None
+            yield
+        finally:
+            process.kill()
+
+
+def up_nodes(cluster):
+    return {node["name"] for node in cluster.status()["nodes"] if node["up"]}
+
+
+def says(cluster, words):
+    return words in json.dumps(cluster.status()["problems"])
+
+
+def test_a_node_of_another_cluster_is_not_the_dead_one_at_its_address(cluster, other):
+    other.up(compute=1)
+    cluster.kill("memory-2")
+    with memory_node(other, "memory-3", cluster.node("memory-2")["address"]):
+        assert "memory-2" not in up_nodes(cluster)
+        wait_until(lambda: says(cluster, "of another cluster"))
+
+
+def test_one_process_is_not_two_copies(cluster):
+    assert cluster.patient().set("key", "1")
+    cluster.kill("memory-2")
+    address = cluster.node("memory-2")["address"]
+    with memory_node(cluster, "memory-3", address,
+                     "--advertise", address.replace("127.0.0.1", "localhost")):
+        assert "memory-2" not in up_nodes(cluster)
+        wait_until(lambda: says(cluster, "the node there is"))
+
+
+@pytest.mark.parametrize("released", [False, True], ids=["with-id", "as-0.1.0-wrote-it"])
+def test_a_folder_does_not_stand_for_another_cluster_on_its_ports(cluster, other, released):
+    assert cluster.patient().set("key", "mine")
+    cluster.down()
+    path = cluster.dir / "cluster.json"
+    if released:
+        layout = json.loads(path.read_text())
+        layout.pop("cluster_id", None)
+        path.write_text(json.dumps(layout))
+    other.up(base_port=cluster.base_port, compute=1)
+    dump = cluster.dir / "backup"
+    for words in (["status"], ["dump", dump], ["split", "m"], ["node", "drain", "compute-0"],
+                  ["local", "add", "memory"], ["local", "start", "compute-1"]):
+        done = cluster.run(*words, check=False)
+        assert done.returncode != 0 and "is not running" in done.stdout + done.stderr, words
+    assert not dump.exists()
+    assert len(other.status()["nodes"]) == 4
+
+    other.down()
+    cluster.up()
+    assert cluster.patient().get("key") == b"mine"
+    assert json.loads(path.read_text())["cluster_id"] == cluster.status()["cluster_id"]
