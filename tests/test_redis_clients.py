@@ -6,6 +6,7 @@ import pty
 import random
 import re
 import select
+import signal
 import socket
 import ssl
 import subprocess
@@ -37,34 +38,39 @@ def cluster(shared_cluster):
 
 
 class Guarded:
-    """A cluster's only compute node, run by hand so that it has a password."""
+    """A cluster with one compute node, run by hand so that it has a password and no TLS."""
 
     def __init__(self, cluster):
         cluster.up(compute=1)
-        cluster.kill("compute-0")
-        (path := cluster.dir / "password").touch(0o600)
-        path.write_text(PASSWORD)
-        self.node, self._file = cluster.node, path
+        self._names = ["compute-0", *(node["name"] for node in cluster.nodes("memory"))]
+        for name in self._names:
+            cluster.kill(name, signal.SIGTERM)
+        for name, text in ("password", PASSWORD), ("secret", "the-secret"):
+            (path := cluster.dir / name).touch(0o600)
+            path.write_text(text)
+        self.node, self._dir = cluster.node, cluster.dir
         self.url = f"redis://:{PASSWORD}@{self.node('compute-0')['resp']}"
-        self._start()
+        self._processes = {name: self._start(name) for name in self._names}
 
-    def _start(self):
-        node = self.node("compute-0")
+    def _start(self, name):
+        node = self.node(name)
         with open(node["log"], "ab") as log:
-            self._process = subprocess.Popen([*node["argv"], f"--password-file={self._file}"],
-                                             stdout=log, stderr=log, cwd=self._file.parent)
+            return subprocess.Popen(
+                [*node["argv"], "--password-file=password", "--secret-file=secret"],
+                stdout=log, stderr=log, cwd=self._dir)
 
     def wait(self):
         wait_until(lambda: subprocess.run(words_of(self, "redis-cli", "-a", PASSWORD, "-e", "GET",
                                                    "k"), capture_output=True).returncode == 0)
 
-    def stop(self):
-        self._process.kill()
-        self._process.wait()
+    def stop(self, names=None):
+        for name in names or self._names:
+            self._processes[name].kill()
+            self._processes[name].wait()
 
     def restart(self):
-        self.stop()
-        self._start()
+        self.stop(["compute-0"])
+        self._processes["compute-0"] = self._start("compute-0")
         self.wait()
 
 

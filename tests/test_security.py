@@ -238,6 +238,7 @@ def test_the_documented_certificates_and_mistakes_with_them(tmp_path, wrong_file
     def refusal(cert="node.crt", key="node.key", secret=f"--secret-file={wrong_file}"):
         done = weir("compute", "--name=c", "--etcd-endpoints", nowhere, "--etcd-timeout=0", secret,
                     *(f"--{port}=127.0.0.1:0" for port in ("listen", "resp", "metrics")),
+                    f"--password-file={wrong_file}",
                     "--tls-ca-file=weir-ca.crt", f"--tls-cert-file={cert}", f"--tls-key-file={key}",
                     check=False, cwd=tmp_path)
         assert done.returncode == 1

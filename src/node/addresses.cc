@@ -46,6 +46,19 @@ absl::Status CheckTls(const NodeOptions& options) {
       "a node with TLS needs --secret-file too, or any client could act as a node");
 }
 
+absl::Status CheckCredentials(const io::Credentials& credentials, bool is_compute) {
+  if (credentials.secret.empty() && !credentials.password.empty()) {
+    return absl::FailedPreconditionError(
+        "a node with a password needs --secret-file too, or anyone could act as a node");
+  }
+  if (is_compute && !credentials.secret.empty() && credentials.password.empty()) {
+    return absl::FailedPreconditionError(
+        "a compute node with a secret needs --password-file too, or any Redis client could read "
+        "and write");
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<HostAndPort> ParseAddress(const std::string& address) {
@@ -89,7 +102,8 @@ absl::Status CheckExposure(const NodeOptions& options, const std::string& resp) 
         "other nodes cannot connect to {}: give their way to this node with --advertise HOST:PORT",
         Advertised(options)));
   }
-  return CheckTls(options);
+  WEIR_TRY(CheckTls(options));
+  return CheckCredentials(credentials, is_compute);
 }
 
 absl::Status Blame(std::string_view flag, const absl::Status& status) {

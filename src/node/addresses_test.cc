@@ -25,6 +25,16 @@ TEST(Exposure, EveryPortBeyondLoopbackNeedsCredentials) {
   }
 }
 
+TEST(Exposure, HalfOfTheCredentialsIsRefusedOnLoopbackToo) {
+  NodeOptions options = Loopback();
+  options.access.credentials = {.password = "p"};
+  EXPECT_THAT(CheckExposure(options, "").ToString(), HasSubstr("--secret-file"));
+  EXPECT_THAT(CheckExposure(options, "127.0.0.1:3").ToString(), HasSubstr("--secret-file"));
+  options.access.credentials = {.secret = "s"};
+  EXPECT_TRUE(CheckExposure(options, "").ok());
+  EXPECT_THAT(CheckExposure(options, "127.0.0.1:3").ToString(), HasSubstr("--password-file"));
+}
+
 TEST(Exposure, RefusesMalformedNamesAndAddresses) {
   for (const char* name : {"", "a/b", "a b", "a\n"}) {
     NodeOptions options = Loopback();
