@@ -24,7 +24,8 @@ the same in every range, so a write needs nothing beforehand, and a split just c
 Clocks decide only whether a write is refused, never whether it is applied twice. A client whose
 clock is a day behind gets `kStaleNumber` with the floor, adds an offset and takes new numbers: in
 the test, three pipelined writes took six attempts, and the next write one. The price is that a
-client whose clock is far ahead stays in a range's table until the horizon gets there.
+client whose clock is far ahead stays in a range's table until the horizon gets there. That price was too
+high: see [what it led to](bug-a-wrong-clock-keeps-the-retry-table-full.md).
 
 ## Order without waiting
 

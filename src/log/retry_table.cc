@@ -5,16 +5,18 @@
 namespace weir::log {
 namespace {
 
+constexpr size_t kClientOverhead = 20;
 constexpr size_t kEntryOverhead = 12;
 
 }  // namespace
 
 RetryTable::RetryTable(const Image& image) : horizon_(image.horizon) {
   for (const Image::Client& stored : image.clients) {
-    Client& client = clients_[stored.id];
+    Client& client = FindOrAdd(stored.id);
     client.floor = stored.floor;
     for (const Entry& entry : stored.entries) Insert(client, entry.number, entry.outcomes);
   }
+  LimitClients();
 }
 
 RetryTable::Image RetryTable::ToImage() const {
@@ -49,9 +51,27 @@ uint64_t RetryTable::FloorOf(uint64_t client) const {
 }
 
 void RetryTable::Add(const Write& write) {
-  Client& client = clients_[write.client];
+  Client& client = FindOrAdd(write.client);
   RaiseFloor(client, write.number - write.floor_distance);
   Insert(client, write.number, write.outcomes);
+  LimitClients();
+}
+
+void RetryTable::LimitClients() {
+  if (clients_.size() <= kClientCountMax) return;
+  std::vector<uint64_t> newest;
+  newest.reserve(clients_.size());
+  for (const auto& [id, client] : clients_) newest.push_back(client.newest());
+  const auto first_forgotten = newest.begin() + kClientCountMax / 2;
+  std::ranges::nth_element(newest, first_forgotten, std::greater());
+  Forget(*first_forgotten + 1);
+  clients_.rehash(0);
+}
+
+RetryTable::Client& RetryTable::FindOrAdd(uint64_t id) {
+  const auto [known, is_new] = clients_.try_emplace(id);
+  if (is_new) bytes_ += kClientOverhead;
+  return known->second;
 }
 
 void RetryTable::Insert(Client& client, uint64_t number, std::string_view outcomes) {
@@ -69,13 +89,15 @@ void RetryTable::Insert(Client& client, uint64_t number, std::string_view outcom
 
 void RetryTable::Merge(const Image& other) {
   for (const Image::Client& client : other.clients) {
-    RaiseFloor(clients_[client.id], client.floor);
+    Client& known = FindOrAdd(client.id);
+    RaiseFloor(known, client.floor);
     for (const Entry& entry : client.entries) {
       if (entry.number < FloorOf(client.id) || Find(client.id, entry.number)) continue;
-      Insert(clients_[client.id], entry.number, entry.outcomes);
+      Insert(known, entry.number, entry.outcomes);
     }
   }
   Forget(other.horizon);
+  LimitClients();
 }
 
 void RetryTable::Forget(uint64_t horizon) {
@@ -83,8 +105,18 @@ void RetryTable::Forget(uint64_t horizon) {
   for (auto next = clients_.begin(); next != clients_.end();) {
     const auto known = next++;
     RaiseFloor(known->second, horizon_);
-    if (known->second.numbers.empty() && known->second.floor == horizon_) clients_.erase(known);
+    if (!known->second.numbers.empty() || known->second.floor != horizon_) continue;
+    clients_.erase(known);
+    bytes_ -= kClientOverhead;
   }
+}
+
+uint64_t RetryTable::HighestUpTo(uint64_t limit) const {
+  uint64_t highest = 0;
+  for (const auto& [id, client] : clients_) {
+    if (client.newest() <= limit) highest = std::max(highest, client.newest());
+  }
+  return highest;
 }
 
 size_t RetryTable::Client::BytesBefore(size_t index) const {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,9 @@ namespace weir::log {
 // all clients. Invariant: a write that was ever added is either found here or below its floor.
 class RetryTable {
  public:
+  // Every take-over copies the table. Past this many clients it forgets all but the newest half.
+  static constexpr size_t kClientCountMax = 65536;
+
   struct Entry {
     Fixed64 number;
     std::string outcomes;
@@ -52,7 +56,10 @@ class RetryTable {
   void Forget(uint64_t horizon);
 
   uint64_t horizon() const { return horizon_; }
-  // About the size of the stored form: as it is, and if this client's floor were raised.
+  // Of all clients whose numbers are not above `limit`; 0 if there is none.
+  uint64_t HighestUpTo(uint64_t limit) const;
+  // About the size of the stored form, and no less: as it is, and if this client's floor were
+  // raised.
   size_t bytes() const { return bytes_; }
   size_t BytesWithFloor(uint64_t client, uint64_t floor) const;
 
@@ -65,6 +72,7 @@ class RetryTable {
     absl::InlinedVector<uint64_t, 4> numbers;
     std::vector<std::string> outcomes;  // One for each number, or none if all are empty.
 
+    uint64_t newest() const { return std::max(highest, floor); }
     size_t LowerBound(uint64_t number) const;
     std::string_view OutcomesAt(size_t index) const {
       return outcomes.empty() ? std::string_view() : outcomes[index];
@@ -72,8 +80,10 @@ class RetryTable {
     size_t BytesBefore(size_t index) const;
   };
 
+  Client& FindOrAdd(uint64_t id);
   void Insert(Client& client, uint64_t number, std::string_view outcomes);
   void RaiseFloor(Client& client, uint64_t floor);
+  void LimitClients();
 
   absl::flat_hash_map<uint64_t, Client> clients_;
   uint64_t horizon_ = 0;

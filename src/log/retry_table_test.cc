@@ -36,6 +36,36 @@ TEST(RetryTable, AForgottenClientIsRefusedBelowTheHorizon) {
   EXPECT_EQ(table.ToImage().clients.size(), 1);
 }
 
+TEST(RetryTable, ManyClientsWithOneWriteEachCountForNoLessThanTheyTake) {
+  RetryTable table;
+  for (uint64_t client = 1; client <= 1000; ++client) table.Add({.client = client, .number = 100});
+  const RetryTable::Image image = table.ToImage();
+  EXPECT_GE(table.bytes(), Encoded(image).size());
+  EXPECT_EQ(RetryTable(image).bytes(), table.bytes());
+  RetryTable merged;
+  merged.Merge(image);
+  EXPECT_EQ(merged.bytes(), table.bytes());
+}
+
+TEST(RetryTable, OfTooManyClientsTheOldestAreForgottenAndRefused) {
+  constexpr uint64_t kCount = 3 * RetryTable::kClientCountMax;
+  RetryTable written;
+  RetryTable::Image stored;
+  for (uint64_t client = 1; client <= kCount; ++client) {
+    written.Add({.client = client, .number = client});
+    stored.clients.push_back({client, client, {{client, ""}}});
+  }
+  RetryTable merged;
+  merged.Merge(stored);
+  for (const RetryTable& table : {written, RetryTable(stored), merged}) {
+    EXPECT_LE(table.ToImage().clients.size(), RetryTable::kClientCountMax);
+    EXPECT_LE(table.horizon(), kCount + 1 - RetryTable::kClientCountMax / 2);
+    for (uint64_t client = 1; client <= kCount; ++client) {
+      ASSERT_NE(table.Find(client, client).has_value(), client < table.FloorOf(client));
+    }
+  }
+}
+
 TEST(RetryTable, NoWriteCanEverBeAppliedTwice) {
   std::mt19937_64 random(1);
   RetryTable table;

@@ -19,7 +19,6 @@ constexpr size_t kRetryBytesMax = 24 * kMiB;
 constexpr size_t kRetryBytesMaxForValues = 12 * kMiB;
 // A result that is no larger holds no values to speak of, and needs no room of its own.
 constexpr size_t kPlainResultSize = 64;
-constexpr Duration kHorizonPeriod = 10s;
 
 Counter logged("weir_owner_writes_total", "Writes appended to a log");
 Counter repeated("weir_owner_write_retries_matched_total", "Attempts found in the log already");
@@ -64,12 +63,7 @@ Writes::Writes(Lane& lane, Replicator& log, Reads<wire::Lookup>& lookups)
       uncommitted_(
           lane.loop, Replicator::kPatience,
           [this](Acknowledgment& write) { lane_.server.Fail(write.to, Code::kUncertain); }),
-      horizon_raised_(lane.loop.now()),
-      horizon_timer_(lane.loop, [this] {
-        if (log_.serving() && log_.quorum_keeps_up() && log_.state().sealed == 0)
-          RaiseHorizonIfDue();
-        CountResults();
-      }) {
+      horizon_(lane.loop, log) {
   CountResults();
 }
 
@@ -118,7 +112,7 @@ void Writes::OnProgress() {
 
 void Writes::Abort() {
   lifetime_.Renew();
-  horizon_timer_.Cancel();
+  horizon_.Stop();
   uncommitted_.GiveUpAll();
   admission_.Abort();
   new_groups_.clear();
@@ -228,7 +222,7 @@ void Writes::Log(Asker to, const wire::Write& request, std::span<const log::Muta
   logged.Add();
   admission_.OnLogged(PartyOf(request), Replicator::SizeOf(mutations, outcomes));
   Acknowledge(to, outcomes);
-  RaiseHorizonIfDue();
+  horizon_.RaiseIfDue();
 }
 
 void Writes::Acknowledge(Asker to, std::string_view outcomes) {
@@ -250,22 +244,9 @@ void Writes::Refuse(Asker to, Refusal why) {
   lane_.server.Fail(to, Code::kBusy, WordsOf(why));
 }
 
-// The horizon keeps moving even if a wrong clock once put it far ahead of this node's.
-void Writes::RaiseHorizonIfDue() {
-  const Duration elapsed = lane_.loop.now() - horizon_raised_;
-  if (elapsed < kHorizonPeriod) return;
-  horizon_raised_ = lane_.loop.now();
-  const uint64_t wall = lane_.loop.WallTime();
-  const uint64_t by_clock = wall - std::min<uint64_t>(wall, wire::Write::kHorizonLag.count());
-  const uint64_t previous = log_.retries().horizon();
-  log_.Append(log::Kind::kHorizon,
-              log::Horizon{by_clock > previous ? by_clock : previous + elapsed.count()});
-}
-
 void Writes::CountResults() {
-  const size_t bytes = log_.retries().bytes();
-  results_memory_ = {lane_.results_memory, bytes};
-  if (bytes > Quota::kSmallSize && !horizon_timer_.armed()) horizon_timer_.After(kHorizonPeriod);
+  results_memory_ = {lane_.results_memory, log_.retries().bytes()};
+  horizon_.Watch();
 }
 
 // The results that the write lets the range forget make room for its own.

@@ -4,6 +4,7 @@
 
 #include "base/fifo.h"
 #include "owner/admission.h"
+#include "owner/horizon.h"
 #include "owner/reads.h"
 #include "owner/recent_keys.h"
 #include "owner/refusals.h"
@@ -81,7 +82,6 @@ class Writes {
   void Acknowledge(Asker to, std::string_view outcomes);
   void Answer(Asker to, std::string_view outcomes);
   void Refuse(Asker to, Refusal why);
-  void RaiseHorizonIfDue();
   void CountResults();
   bool HasRoomForResult(const wire::Write& request, size_t size) const;
   bool HasRoomToWait(Asker to, const wire::Write& request);
@@ -107,9 +107,8 @@ class Writes {
   std::vector<Groups::iterator> new_groups_;  // Of this turn of the loop.
   size_t waiting_bytes_ = 0;                  // In `admission_` and `groups_`.
   std::vector<log::Mutation> mutations_;
-  Instant horizon_raised_;
   Quota::Charge results_memory_;
-  io::Timer horizon_timer_;  // For large results that no later write makes the range forget.
+  Horizon horizon_;
   Lifetime lifetime_;
 };
 

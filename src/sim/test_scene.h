@@ -107,6 +107,32 @@ class Scene {
     });
   }
 
+  // Does not wait. `code` must outlive the answer.
+  template <class Request>
+  void BeginCall(const Request& request, std::optional<rpc::Code>& code) {
+    loop_.Post([this, request, &code] {
+      lane_.Call(request, [&code](const auto& result) { code = result.code; });
+    });
+  }
+
+  std::string OpenSnapshot() {
+    return *Await<std::string>([&](auto& answer, bool& answered) {
+      store_->OpenSnapshot({}, [&](const Status& /*status*/, std::string_view id) {
+        answer = id;
+        answered = true;
+      });
+    });
+  }
+
+  Status::Code CloseSnapshot(std::string_view id) {
+    return *Await<Status::Code>([&](auto& answer, bool& answered) {
+      store_->CloseSnapshot(id, [&](const Status& status) {
+        answer = status.code;
+        answered = true;
+      });
+    });
+  }
+
   rpc::Code AskMemory(size_t index, const wire::ReadRows& request) {
     rpc::Caller caller(loop_, {memory(index).name(), io::Service::kReplica});
     return *Await<rpc::Code>([&](auto& answer, bool& answered) {
