@@ -104,8 +104,14 @@ class Reads {
         return dispatcher.Retry(*this, result.code, result.detail);
       }
       dispatcher.Finish(*this);
+      if constexpr (std::is_same_v<Request, wire::Unpin>) {
+        // The attempt in doubt may be what removed the pin.
+        if (result.ok() && uncertain_) return End({.reply = {result.reply.bounds, true}}, &link);
+      }
       End(result, &link);
     }
+
+    void OnUncertain() override { uncertain_ = true; }
 
     bool LostPosition(rpc::Code code) const {
       if (code != rpc::Code::kExpired) return false;
@@ -128,6 +134,7 @@ class Reads {
     Reads& reads_;
     Callback done_;
     Request request_;
+    bool uncertain_ = false;  // An attempt may have taken effect unanswered.
     KeptBytes<64> key_bytes_;
   };
 

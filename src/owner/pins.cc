@@ -18,6 +18,11 @@ Pins::Pins(io::Loop& loop, Replicator& log)
   for (const log::Pin& pin : log.state().pins) Watch(pin);
 }
 
+bool Pins::IsBacklogged() {
+  while (!uncommitted_.empty() && uncommitted_.front() <= log_.commit()) uncommitted_.pop_front();
+  return uncommitted_.size() >= kPinCountMax;
+}
+
 bool Pins::Add(const wire::Pin& request) {
   if (log_.state().pins.size() >= kPinCountMax) return false;
   added.Add();
@@ -47,6 +52,7 @@ void Pins::Log(log::Pin pin) {
   pin.deadline = loop_.WallTime() + Duration(pin.ttl_ms * 1ms).count();
   log_.Append(log::Kind::kPin, pin);
   log_.MarkUrgent();
+  uncommitted_.push_back(log_.appended());
   Watch(pin);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "owner/replicator.h"
@@ -11,6 +12,8 @@ class Pins {
  public:
   Pins(io::Loop& loop, Replicator& log);
 
+  // Whether so many records have yet to commit that no more may be added or renewed.
+  bool IsBacklogged();
   // False if the range has too many. The position must still be readable.
   [[nodiscard]] bool Add(const wire::Pin& request);
   // These two say whether there was one.
@@ -25,6 +28,7 @@ class Pins {
   io::Loop& loop_;
   Replicator& log_;
   std::map<uint64_t, Instant> ends_;  // By snapshot.
+  std::deque<Position> uncommitted_;  // The ends of pin records.
   io::Timer timer_;
 };
 

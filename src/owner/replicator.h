@@ -63,6 +63,7 @@ class Replicator {
     Encode(record, body);
     WEIR_CHECK(state_.Apply(CloseRecord(record, kind)));
     window_.Append(std::move(record));
+    if (kind == log::Kind::kPin) pinned_at_ = window_.end();
   }
 
   // All that was appended so far has committed once the commit point reaches this.
@@ -128,10 +129,11 @@ class Replicator {
   Position first_commit() const { return first_commit_; }
   Position urgent() const { return urgent_; }
   uint64_t round() const { return round_; }
-  // The floor waits for any pin to commit, so that each replica applies the pin first. Without pins
-  // it rises even before the start record commits, as that may need a repair that waits for it.
+  // The floor waits for any pin to commit, so that each replica applies the pin first; also for one
+  // that a split has passed on. Without pins it rises even before the start record commits, as that
+  // may need a repair that waits for it.
   log::Progress progress() {
-    const bool may_rise = settled() || state_.pins.empty();
+    const bool may_rise = settled() || (state_.pins.empty() && commit_ >= pinned_at_);
     return {commit_, may_rise ? floor_.At(commit_, lane_.loop.now()) : 0};
   }
   // Has the log name the node's present identity. Returns a position by which it does.
@@ -183,6 +185,7 @@ class Replicator {
   Position first_commit_ = 0;  // The end of the start record.
   Position enrolled_at_ = 0;   // The end of the last identity record, or of the start record.
   Position urgent_ = 0;        // See MarkUrgent().
+  Position pinned_at_ = 0;     // The end of the last pin record.
   bool frozen_ = false;
   Instant appended_at_;
   Instant uncommitted_since_;  // Since the last progress, or since there has been any to make.

@@ -126,10 +126,11 @@ void Tenure::ReplyOnceConfirmed(rpc::ReplyTo to, Message reply) {
 }
 
 template <class Message>
-void Tenure::ReplyOnceCommitted(rpc::ReplyTo to, Message reply) {
-  log_.AfterCommit([&server = lane_.server, to, reply = std::move(reply)](bool committed) {
-    committed ? server.Reply(to, reply) : server.Fail(to, Code::kRetry, "the range has no quorum");
-  });
+void Tenure::ReplyOnceCommitted(rpc::ReplyTo to, Message reply, Code otherwise) {
+  log_.AfterCommit(
+      [&server = lane_.server, to, reply = std::move(reply), otherwise](bool committed) {
+        committed ? server.Reply(to, reply) : server.Fail(to, otherwise, "the range has no quorum");
+      });
 }
 
 // A later owner may have the pin.
@@ -168,7 +169,7 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Pin& request) {
     if (!log_.quorum_keeps_up()) {
       return lane_.server.Fail(to, Code::kBusy, "the range's replicas are full");
     }
-    if (!pins_.Add(request)) {
+    if (pins_.IsBacklogged() || !pins_.Add(request)) {
       return lane_.server.Fail(to, Code::kBusy, "a range has too many open snapshots");
     }
   }
@@ -177,13 +178,17 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Pin& request) {
 
 void Tenure::Serve(rpc::ReplyTo to, const wire::Unpin& request) {
   wire::Unpin::Reply reply{log_.range().bounds, pins_.Remove(request.snapshot)};
-  log_.appended() > log_.commit() ? ReplyOnceCommitted(to, std::move(reply))
+  const Code otherwise = reply.found ? Code::kUncertain : Code::kRetry;
+  log_.appended() > log_.commit() ? ReplyOnceCommitted(to, std::move(reply), otherwise)
                                   : ReplyOnceConfirmed(to, std::move(reply));
 }
 
 void Tenure::Serve(rpc::ReplyTo to, const wire::Renew& request) {
   if (!log_.quorum_keeps_up()) {
     return lane_.server.Fail(to, Code::kBusy, "the range's replicas are full or away");
+  }
+  if (pins_.IsBacklogged()) {
+    return lane_.server.Fail(to, Code::kBusy, "too many renewals have yet to commit");
   }
   const wire::Renew::Reply reply{log_.range().bounds};
   pins_.Renew(request.snapshot) ? ReplyOnceCommitted(to, reply) : ReplyOnceConfirmed(to, reply);

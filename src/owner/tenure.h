@@ -49,7 +49,7 @@ class Tenure {
   template <class Message>
   void ReplyOnceConfirmed(rpc::ReplyTo to, Message reply);
   template <class Message>
-  void ReplyOnceCommitted(rpc::ReplyTo to, Message reply);
+  void ReplyOnceCommitted(rpc::ReplyTo to, Message reply, rpc::Code otherwise = rpc::Code::kRetry);
   void ExpireOnceConfirmed(rpc::ReplyTo to);
 
   Lane& lane_;

@@ -1,0 +1,74 @@
+// A snapshot lasts until it is closed, whatever happens to its ranges.
+
+#include "sim/test_scene.h"
+
+namespace weir::sim {
+namespace {
+
+using rpc::Code;
+
+constexpr uint64_t kSnapshot = 7;
+constexpr uint64_t kHourMs = 1h / 1ms;
+
+TEST_F(Scenario, APinThatASplitMovesBeforeItCommitsCanBeRead) {
+  size_t pinned_count = 0;
+  for (Duration delay = 3s; delay < 4500ms; delay += 100ms) {
+    Scene scene(3);
+    scene.Put("x", "old");
+    scene.Pass(delay);
+    const wire::Stamp at = scene.Call(wire::Hold{"x"}).value().at;
+    scene.Put("x", "new");
+    for (const size_t index : {1, 2}) scene.Freeze(index, 0s, 1900ms);
+    std::optional<Code> pinned;
+    std::optional<Code> split;
+    scene.BeginCall(wire::Pin{{"x", "y"}, at, kSnapshot, kHourMs}, pinned);
+    scene.BeginCall(wire::Split{"m"}, split);
+    scene.Pass(5s);
+    if (pinned != Code::kOk) continue;
+    ++pinned_count;
+    const auto page =
+        scene.Call(wire::Scan{.interval = {"x", "y"}, .limit = 1, .snapshot = kSnapshot});
+    EXPECT_TRUE(page.has_value()) << delay / 1ms << " ms";
+  }
+  EXPECT_GT(pinned_count, 0);
+}
+
+TEST_F(Scenario, TheFirstCloseOfASnapshotSucceedsThoughItsAnswerIsLost) {
+  for (const bool crash : {false, true}) {
+    for (Duration delay = 0us; delay < 3ms; delay += 100us) {
+      Scene scene(3);
+      scene.Put("x", "");
+      const std::string id = scene.OpenSnapshot();
+      std::optional<Code> taken;
+      scene.After(delay, [&] {
+        if (crash) {
+          scene.compute().Kill();
+          scene.StartCompute();
+        }
+        scene.BeginCall(wire::Take{scene.first.range, scene.first.epoch + 1}, taken);
+      });
+      EXPECT_EQ(scene.CloseSnapshot(id), Status::Code::kOk)
+          << crash << ", " << delay / 1us << " us";
+      scene.Pass(5s);
+      if (!crash) {
+        EXPECT_EQ(scene.CloseSnapshot(id), Status::Code::kExpired);
+      }
+    }
+  }
+}
+
+TEST_F(Scenario, RenewalsAreRefusedWhileManyHaveYetToCommit) {
+  Scene scene(3);
+  scene.Put("x", "");
+  ASSERT_TRUE(scene.Call(wire::Pin{{}, scene.Call(wire::Hold{}).value().at, kSnapshot, kHourMs}));
+  for (const size_t index : {1, 2}) scene.Freeze(index, 0s, 10ms);
+  std::vector<std::optional<Code>> codes(400);
+  for (auto& code : codes) scene.BeginCall(wire::Renew{"", kSnapshot}, code);
+  scene.Pass(5s);
+  EXPECT_EQ(codes.front(), Code::kOk);
+  EXPECT_EQ(codes.back(), Code::kBusy);
+  EXPECT_TRUE(scene.Call(wire::Renew{"", kSnapshot}));
+}
+
+}  // namespace
+}  // namespace weir::sim
