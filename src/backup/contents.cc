@@ -63,7 +63,7 @@ std::string Contents::Describe() const {
 }
 
 Summary Verify(const std::string& path, Crew& crew) {
-  const absl::StatusOr<InputFile> file = InputFile::Open(path);
+  const absl::StatusOr<InputFile> file = InputFile::Open(path, crew);
   WEIR_TRY(file.status());
   const absl::StatusOr<Contents> contents = Contents::Check(*file, crew);
   WEIR_TRY(contents.status());

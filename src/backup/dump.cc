@@ -160,7 +160,7 @@ class Dumper {
 
 Summary Dump(const control::Access& access, const Options& options, Crew& crew) {
   const Instant began = Now();
-  const auto output = OutputFile::Create(options.path);
+  const auto output = OutputFile::Create(options.path, crew);
   WEIR_TRY(output.status());
   const absl::StatusOr<Target> target = Target::Find(access, options.patience);
   WEIR_TRY(target.status());

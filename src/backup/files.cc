@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <poll.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
+
+#include <climits>
 
 #include "base/check.h"
 #include "io/file_error.h"
@@ -14,32 +17,61 @@ namespace {
 
 constexpr uint64_t kWriteBackSize = 2 * kMiB;
 
+bool IsOnDisk(mode_t mode) { return S_ISREG(mode) || S_ISBLK(mode); }
+bool IsPipe(mode_t mode) { return S_ISFIFO(mode) || S_ISSOCK(mode); }
+
+bool AreOneFile(const struct stat& one, const struct stat& other) {
+  return one.st_dev == other.st_dev && one.st_ino == other.st_ino;
+}
+
+// The other end may stall for ever, and the crew's threads must still stop.
+absl::Status AwaitPipe(pollfd wanted, Crew& crew) {
+  while (poll(&wanted, 1, kTickPeriod / 1ms) <= 0) WEIR_TRY(crew.status());
+  return absl::OkStatus();
+}
+
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<OutputFile>> OutputFile::Create(const std::string& path) {
-  std::unique_ptr<OutputFile> output(new OutputFile(path == "-" ? "standard output" : path));
+absl::StatusOr<std::unique_ptr<OutputFile>> OutputFile::Create(const std::string& path,
+                                                               Crew& crew) {
+  std::unique_ptr<OutputFile> output(new OutputFile(path == "-" ? "standard output" : path, crew));
   struct stat facts = {};
   if (path == "-") {
     WEIR_TRY(output->OpenStream(dup(STDOUT_FILENO)));
-  } else if (stat(path.c_str(), &facts) == 0 && !S_ISREG(facts.st_mode)) {
-    WEIR_TRY(output->OpenStream(open(path.c_str(), O_WRONLY | O_CLOEXEC)));
-  } else {
+  } else if (stat(path.c_str(), &facts) != 0 || S_ISREG(facts.st_mode)) {
     WEIR_TRY(output->OpenDraft(path));
+  } else if (S_ISFIFO(facts.st_mode)) {
+    WEIR_TRY(output->OpenPipe(path));
+  } else {
+    WEIR_TRY(output->OpenStream(open(path.c_str(), O_WRONLY | O_CLOEXEC)));
   }
   return output;
 }
 
 OutputFile::~OutputFile() {
-  if (!draft_.empty()) unlink(draft_.c_str());
+  if (IsNamed(draft_)) unlink(draft_.c_str());
 }
 
 absl::Status OutputFile::OpenStream(int descriptor) {
   file_ = io::FileDescriptor(descriptor);
   struct stat facts = {};
   if (!file_ || fstat(descriptor, &facts) != 0) return Failure(errno);
-  is_regular_ = S_ISREG(facts.st_mode);
+  mode_ = facts.st_mode;
+  struct stat errors = {};
+  if (!S_ISCHR(mode_) && fstat(STDERR_FILENO, &errors) == 0 && AreOneFile(facts, errors)) {
+    return absl::InvalidArgumentError(
+        name_ + " also gets standard error, whose messages would spoil the dump");
+  }
   if (isatty(descriptor) == 0) return absl::OkStatus();
   return absl::InvalidArgumentError(name_ + " is a terminal; send the dump to a file or a pipe");
+}
+
+absl::Status OutputFile::OpenPipe(const std::string& path) {
+  while (true) {
+    const int descriptor = open(path.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC);
+    if (descriptor >= 0 || errno != ENXIO) return OpenStream(descriptor);
+    WEIR_TRY(crew_.Sleep(kTickPeriod));  // It has no reader yet.
+  }
 }
 
 // The draft's name is fixed, so that what killed dumps leave does not pile up.
@@ -47,7 +79,14 @@ absl::Status OutputFile::OpenDraft(const std::string& path) {
   std::error_code error;
   target_ = std::filesystem::absolute(path, error);
   if (!error) target_ = std::filesystem::weakly_canonical(target_, error);
+  // A link that is left leads to a file that does not exist yet.
+  for (std::error_code absent; !error && std::filesystem::is_symlink(target_, absent);) {
+    const std::filesystem::path next = std::filesystem::read_symlink(target_, error);
+    if (!error) target_ = std::filesystem::weakly_canonical(target_.parent_path() / next, error);
+  }
   if (error) return Failure(error.value());
+  folder_ = io::FileDescriptor(open(target_.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  if (!folder_) return Failure(errno);
   // Renaming would not heed that the old file is read-only.
   if (access(target_.c_str(), W_OK) != 0 && errno != ENOENT) return Failure(errno);
 
@@ -58,7 +97,7 @@ absl::Status OutputFile::OpenDraft(const std::string& path) {
   }
   WEIR_TRY(OpenLocked(draft, O_CREAT | O_EXCL));
   draft_ = draft;
-  is_regular_ = true;
+  mode_ = S_IFREG;
   return absl::OkStatus();
 }
 
@@ -68,23 +107,29 @@ absl::Status OutputFile::OpenLocked(const std::string& draft, int flags) {
   if (!file_) return Failure(errno);
   const bool locked = flock(file_.get(), LOCK_EX | LOCK_NB) == 0;
   if (!locked && errno != EWOULDBLOCK) return Failure(errno);
+  if (locked && IsNamed(draft)) return absl::OkStatus();
+  return absl::FailedPreconditionError("another dump is writing " + name_);
+}
+
+bool OutputFile::IsNamed(const std::filesystem::path& path) const {
   struct stat opened = {};
   struct stat named = {};
-  if (locked && fstat(file_.get(), &opened) == 0 && stat(draft.c_str(), &named) == 0 &&
-      opened.st_ino == named.st_ino) {
-    return absl::OkStatus();
-  }
-  return absl::FailedPreconditionError("another dump is writing " + name_);
+  return fstat(file_.get(), &opened) == 0 && stat(path.c_str(), &named) == 0 &&
+         AreOneFile(opened, named);
 }
 
 absl::Status OutputFile::Write(std::string_view bytes) {
   while (!bytes.empty()) {
-    const ssize_t count = TEMP_FAILURE_RETRY(write(file_.get(), bytes.data(), bytes.size()));
+    // A pipe that is ready takes PIPE_BUF bytes without blocking.
+    if (IsPipe(mode_)) WEIR_TRY(AwaitPipe({file_.get(), POLLOUT}, crew_));
+    const std::string_view part = IsPipe(mode_) ? bytes.substr(0, PIPE_BUF) : bytes;
+    const ssize_t count = TEMP_FAILURE_RETRY(write(file_.get(), part.data(), part.size()));
     if (count < 0) return Failure(errno);
     bytes.remove_prefix(count);
     size_ += count;
   }
-  return is_regular_ && size_ >= writing_back_ + kWriteBackSize ? WriteBack() : absl::OkStatus();
+  return IsOnDisk(mode_) && size_ >= writing_back_ + kWriteBackSize ? WriteBack()
+                                                                    : absl::OkStatus();
 }
 
 // Left alone, the kernel would gather gigabytes and write them at once, ahead of any journal on the
@@ -102,12 +147,17 @@ absl::Status OutputFile::WriteBack() {
 }
 
 absl::Status OutputFile::Commit() {
-  if (is_regular_ && fsync(file_.get()) != 0) return Failure(errno);
+  if (IsOnDisk(mode_) && fsync(file_.get()) != 0) return Failure(errno);
   if (draft_.empty()) return absl::OkStatus();
+  if (!IsNamed(draft_)) {
+    return absl::AbortedError(fmt::format(
+        "{} was removed while it was written, so {} was left as it was", draft_.string(), name_));
+  }
   if (rename(draft_.c_str(), target_.c_str()) != 0) return Failure(errno);
   draft_.clear();
-  const io::FileDescriptor folder(open(target_.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  return folder && fsync(folder.get()) == 0 ? absl::OkStatus() : Failure(errno);
+  if (fsync(folder_.get()) == 0) return absl::OkStatus();
+  const int error_number = errno;
+  return io::FileError(error_number, name_ + " is whole, but its new name could not be synced");
 }
 
 uint64_t OutputFile::OlderSize() const {
@@ -119,11 +169,15 @@ absl::Status OutputFile::Failure(int error_number) const {
   return io::FileError(error_number, "cannot write " + name_);
 }
 
-absl::StatusOr<InputFile> InputFile::Open(const std::string& path) {
+absl::StatusOr<InputFile> InputFile::Open(const std::string& path, Crew& crew) {
   InputFile input;
+  input.crew_ = &crew;
   input.name_ = path == "-" ? "standard input" : path;
-  input.file_ = io::FileDescriptor(path == "-" ? dup(STDIN_FILENO)
-                                               : open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  // Opening a pipe would wait for its writer.
+  std::error_code absent;
+  const int flags =
+      O_RDONLY | O_CLOEXEC | (std::filesystem::is_fifo(path, absent) ? O_NONBLOCK : 0);
+  input.file_ = io::FileDescriptor(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), flags));
   struct stat facts = {};
   const bool opened = input.file_ && fstat(input.file_.get(), &facts) == 0;
   if (!opened || S_ISDIR(facts.st_mode)) {
@@ -133,19 +187,22 @@ absl::StatusOr<InputFile> InputFile::Open(const std::string& path) {
   if (isatty(input.file_.get()) == 1) {
     return absl::InvalidArgumentError(input.name_ + " is a terminal, not a dump");
   }
-  input.is_regular_ = S_ISREG(facts.st_mode);
-  input.size_ = input.is_regular_ ? facts.st_size : 0;
+  input.mode_ = facts.st_mode;
+  input.size_ = S_ISREG(facts.st_mode) ? facts.st_size : 0;
   return input;
 }
+
+bool InputFile::is_on_disk() const { return IsOnDisk(mode_); }
 
 DumpReader InputFile::ReaderAt(Mark mark) const {
   auto fill = [this, offset = mark.offset](std::span<char> into) mutable -> absl::StatusOr<size_t> {
     size_t size = 0;
     while (size < into.size()) {
       const std::span<char> rest = into.subspan(size);
+      if (IsPipe(mode_)) WEIR_TRY(AwaitPipe({file_.get(), POLLIN}, *crew_));
       const ssize_t count =
-          TEMP_FAILURE_RETRY(is_regular_ ? pread(file_.get(), rest.data(), rest.size(), offset)
-                                         : read(file_.get(), rest.data(), rest.size()));
+          TEMP_FAILURE_RETRY(is_on_disk() ? pread(file_.get(), rest.data(), rest.size(), offset)
+                                          : read(file_.get(), rest.data(), rest.size()));
       if (count < 0) return io::ReadError(errno, "cannot read it");
       if (count == 0) break;
       size += count;
@@ -153,7 +210,7 @@ DumpReader InputFile::ReaderAt(Mark mark) const {
     }
     return size;
   };
-  return DumpReader(fill, mark);
+  return DumpReader(fill, mark, /*padded=*/S_ISBLK(mode_));
 }
 
 absl::Status InputFile::Blame(const absl::Status& status) const {

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "backup/crew.h"
 #include "backup/format.h"
 #include "io/socket.h"
 
@@ -12,7 +13,7 @@ namespace weir::backup {
 // "-" is standard output. That, a pipe or a device is written directly.
 class OutputFile {
  public:
-  static absl::StatusOr<std::unique_ptr<OutputFile>> Create(const std::string& path);
+  static absl::StatusOr<std::unique_ptr<OutputFile>> Create(const std::string& path, Crew& crew);
   // Removes a file that was not committed.
   ~OutputFile();
 
@@ -24,17 +25,21 @@ class OutputFile {
   uint64_t OlderSize() const;
 
  private:
-  explicit OutputFile(std::string name) : name_(std::move(name)) {}
+  OutputFile(std::string name, Crew& crew) : name_(std::move(name)), crew_(crew) {}
 
   absl::Status OpenStream(int descriptor);
+  absl::Status OpenPipe(const std::string& path);
   absl::Status OpenDraft(const std::string& path);
   absl::Status OpenLocked(const std::string& draft, int flags);
+  bool IsNamed(const std::filesystem::path& path) const;
   absl::Status WriteBack();
   absl::Status Failure(int error_number) const;
 
   const std::string name_;
+  Crew& crew_;
   io::FileDescriptor file_;
-  bool is_regular_ = false;
+  io::FileDescriptor folder_;  // The draft's.
+  mode_t mode_ = 0;
   std::filesystem::path target_;
   std::filesystem::path draft_;  // Empty unless there is one to rename or remove.
   uint64_t size_ = 0;
@@ -46,21 +51,22 @@ class OutputFile {
 // A dump to read. "-" is standard input.
 class InputFile {
  public:
-  static absl::StatusOr<InputFile> Open(const std::string& path);
+  static absl::StatusOr<InputFile> Open(const std::string& path, Crew& crew);
 
-  // Readers of a regular file are independent. Anything else can be read only once.
+  // Readers of a file or a block device are independent. Anything else can be read only once.
   DumpReader ReaderAt(Mark mark) const;
   // Puts the file's name in front of a reader's complaint.
   absl::Status Blame(const absl::Status& status) const;
 
   const std::string& name() const { return name_; }
-  bool is_regular() const { return is_regular_; }
-  uint64_t size() const { return size_; }  // 0 unless it is regular.
+  bool is_on_disk() const;
+  uint64_t size() const { return size_; }  // 0 unless it is a regular file.
 
  private:
   std::string name_;
+  Crew* crew_ = nullptr;
   io::FileDescriptor file_;
-  bool is_regular_ = false;
+  mode_t mode_ = 0;
   uint64_t size_ = 0;
 };
 

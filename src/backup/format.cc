@@ -108,6 +108,7 @@ absl::StatusOr<bool> DumpReader::Next(Block& block) {
   WEIR_TRY(Fill({reinterpret_cast<char*>(&frame), sizeof frame}));
   if (frame == kEnd) {
     WEIR_TRY(ReadChecksum(BytesOf(frame), ""));
+    if (padded_) return false;
     char extra = 0;
     const absl::StatusOr<size_t> size = input_({&extra, 1});
     WEIR_TRY(size.status());

@@ -64,7 +64,9 @@ class DumpReader {
   using Input = absl::AnyInvocable<absl::StatusOr<size_t>(std::span<char>)>;
 
   // With a mark, the input must begin there, and Start() is left out.
-  explicit DumpReader(Input input, Mark mark = {}) : input_(std::move(input)), mark_(mark) {}
+  // Anything may follow the dump's end in an input that is `padded`, as a device is.
+  explicit DumpReader(Input input, Mark mark = {}, bool padded = false)
+      : input_(std::move(input)), mark_(mark), padded_(padded) {}
 
   // Returns when the dump was taken.
   absl::StatusOr<uint64_t> Start();
@@ -78,6 +80,7 @@ class DumpReader {
 
   Input input_;
   Mark mark_;
+  bool padded_;
 };
 
 // Reads from memory, which must outlive the result.

@@ -162,9 +162,9 @@ class Restorer {
 
 Summary Restore(const control::Access& access, const Options& options, Crew& crew) {
   const Instant began = Now();
-  const absl::StatusOr<InputFile> file = InputFile::Open(options.path);
+  const absl::StatusOr<InputFile> file = InputFile::Open(options.path, crew);
   WEIR_TRY(file.status());
-  if (!file->is_regular()) {
+  if (!file->is_on_disk()) {
     return file->Blame(absl::InvalidArgumentError(
         "a dump is checked to its end before any of it is loaded, so save it to a file first"));
   }

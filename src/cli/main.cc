@@ -7,12 +7,24 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <system_error>
 
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "io/file_error.h"
 
 namespace {
+
+// Otherwise a file would get one of these descriptors, and with it what is printed. Reading a
+// closed input and writing to a closed output still fail.
+void FillClosedStandardStreams() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) >= 0) continue;
+    if (open("/dev/null", descriptor == STDOUT_FILENO ? O_RDONLY : O_WRONLY) < 0) {
+      throw std::system_error(errno, std::generic_category(), "cannot open /dev/null");
+    }
+  }
+}
 
 void MakeRoomForDescriptors() {
   rlimit limit{};
@@ -27,6 +39,7 @@ void MakeRoomForDescriptors() {
 }
 
 void PrepareProcess() {
+  FillClosedStandardStreams();
   std::signal(SIGPIPE, SIG_IGN);
   MakeRoomForDescriptors();
 

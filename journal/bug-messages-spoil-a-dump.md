@@ -1,0 +1,14 @@
+# Progress messages spoilt a dump, which exited with 0
+
+**Found by** an independent tester (a model), on backups.
+
+**How it showed.** `weir dump FILE 2>&-` replaced a good dump with one that began "Dumping: 0%", and exited with 0.
+
+**Cause.** The dump's file got the free descriptor 2.
+
+**Fix.** The program first opens `/dev/null` on each standard descriptor that is closed. Looking for the same mistake, we found that
+`weir dump - 2>&1` mixed the two as well. An output that is also standard error is now refused.
+
+**Cost.** None.
+
+**Tests.** `tests/test_dump_files.py`. Its tests of closed and shared streams fail without the fix.
