@@ -186,6 +186,26 @@ TEST_F(Leases, OneReplicaCannotDeposeAnOwner) {
   EXPECT_THAT(owner().regained, testing::ElementsAre("m1"));
 }
 
+TEST_F(Leases, AnOwnerThatReachesOneReplicaGivesWayThoughAnotherIsDead) {
+  for (const Compute& compute : computes_) Stall(compute, {"m2"});
+  loop_.RunFor(5s);
+  Stall(owner(), {"m1"});
+  loop_.RunFor(5s);
+  for (const auto& [id, route] : fenced_) EXPECT_NE(route.owner.node, owner().name);
+}
+
+TEST_F(Leases, AnOwnerKeepsItsRangesWhileNobodyReachesMostReplicas) {
+  for (const Compute& compute : computes_) Stall(compute, {"m1", "m2"});
+  loop_.RunFor(1s);
+  for (const std::string& memory : kMemories) loop_.stalled.erase(owner().name + memory);
+  loop_.RunFor(1s);
+  loop_.stalled.clear();
+  loop_.RunFor(5s);
+  Stall(owner(), {"m1"});
+  loop_.RunFor(5s);
+  EXPECT_EQ(TakenCount(), 0);
+}
+
 TEST_F(Leases, ARangeThatOneReplicaHoldsIsSecondedByTheOthers) {
   lacking_ = {"m0", "m1"};
   owner().tenant.reset();

@@ -74,6 +74,7 @@ void Tenant::Claim(const wire::Claim& claim) {
 void Tenant::Announce(const Route& route) {
   loop_.Post([this, route] {
     Broadcast({route.range.id, route.owner.lane, route.epoch});
+    replicas_[route.range.id] = route.range.replicas;
     // Its replicas pass it on again, in case the herald has just failed.
     Link* herald = Herald();
     if (herald != nullptr) herald->Send(wire::Served{route});
@@ -156,6 +157,7 @@ void Tenant::DoChores() {
     if (link.answered && link.echoes_owed > 1) SetAnswered(link, false);
     if (link.echoes_owed >= kEchoesOwedMax) link.channel.reset();
   }
+  WithholdStrandedClaims();
   ChooseWatchers();
   for (auto& [node, link] : links_) {
     const wire::Beat next = NextBeat(link);
@@ -168,6 +170,25 @@ void Tenant::DoChores() {
       Beat(link, /*wants_echo=*/true);
     } else if (next.pace != link.last_beat.pace || next.watch != link.last_beat.watch) {
       Beat(link);
+    }
+  }
+}
+
+// An owner that has lost most of a range's replicas must not keep the rest from offering it to a
+// node that reaches more. One that comes back gets the claim as ever, since this node may be the
+// only one to know how far the log had committed.
+void Tenant::WithholdStrandedClaims() {
+  std::erase_if(replicas_, [&](const auto& range) { return claims_.Find(range.first) == nullptr; });
+  for (const auto& [range, nodes] : replicas_) {
+    const wire::Claim& claim = *claims_.Find(range);
+    const bool stranded = !MostAreIn(nodes, in_touch_);
+    for (const std::string& node : nodes) {
+      Link& link = LinkTo(node);
+      if (!stranded) {
+        if (link.withheld.erase(range) > 0) link.Send(claim);
+      } else if (link.answered && link.withheld.insert(range).second) {
+        link.Send(wire::Claim{range, claim.lane, 0});
+      }
     }
   }
 }
@@ -223,6 +244,7 @@ void Tenant::Dial(Link& link) {
       loop_.Dial({directory_.AddressOf(link.node), io::Service::kLease, 0, link.node}),
       rpc::Channel::Role::kAsks, link);
   link.echoes_owed = 0;
+  link.withheld.clear();
   link.Send(wire::Hello{node_, static_cast<uint32_t>(timeout_ / 1us)});
   for (const auto& [place, claim] : claims_.all()) link.Send(claim);
   Beat(link, /*wants_echo=*/true);
@@ -250,7 +272,10 @@ bool Tenant::Record(const wire::Claim& claim) {
 void Tenant::Broadcast(const wire::Claim& claim) {
   if (!Record(claim)) return;
   SendPostponedClaims();
-  for (auto& [node, link] : links_) link.Send(claim);
+  for (auto& [node, link] : links_) {
+    link.withheld.erase(claim.range);
+    link.Send(claim);
+  }
 }
 
 void Tenant::SendPostponed() {

@@ -80,6 +80,7 @@ class Tenant {
     bool stands_by = false;  // As a witness, for when the watchers are late.
     wire::Beat last_beat;
     std::vector<wire::Served> postponed;
+    std::set<RangeId> withheld;  // Claims that were taken back on this connection only.
     std::map<std::string, Instant> next_doubts;  // By compute node.
   };
 
@@ -106,6 +107,7 @@ class Tenant {
   void SetAnswered(Link& link, bool answered);
   void DoChores();
   void ChooseWatchers();
+  void WithholdStrandedClaims();
   // The memory node that passes new routes on: the first that was heard from just now.
   Link* Herald();
   void BeatBriskly();
@@ -130,6 +132,7 @@ class Tenant {
   std::vector<Seated> lanes_;
   std::map<std::string, Link> links_;
   Claims claims_;
+  std::map<RangeId, std::vector<std::string>> replicas_;    // Of the ranges that were announced.
   std::map<RangeId, std::map<std::string, Offer>> offers_;  // By range and memory node.
   std::vector<wire::Claim> postponed_claims_;               // Only their replicas have heard.
   std::map<std::string, Instant> next_alarms_;              // By compute node.
@@ -141,7 +144,7 @@ class Tenant {
   io::Timer postponed_timer_;
   Terms terms_;
 
-  std::mutex mutex_;  // Guards the rest.
+  std::mutex mutex_;  // Guards the rest, which only the loop changes.
   std::set<std::string> in_touch_;
 };
 
