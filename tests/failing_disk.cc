@@ -2,7 +2,8 @@
 //
 // A sector that begins with "BAD SECTOR " and a number fails every read with that errno, until it
 // is written again. While the cluster's folder holds a file `fail-opens` with an errno and a text,
-// so does opening any file that has the text in its path.
+// so does opening any file that has the text in its path. While it holds a file `hang-syncs` with a
+// text, syncs of such files do not return.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -12,10 +13,12 @@
 #include <cerrno>
 #include <cstdarg>
 #include <cstdlib>
+#include <filesystem>
 #include <fstream>
 #include <map>
 #include <string>
 #include <string_view>
+#include <thread>
 
 namespace {
 
@@ -43,6 +46,17 @@ extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset
   if (error == 0) return count;
   errno = error;
   return -1;
+}
+
+extern "C" int fdatasync(int descriptor) {
+  static const auto next = reinterpret_cast<decltype(&fdatasync)>(dlsym(RTLD_NEXT, "fdatasync"));
+  const std::string link = "/proc/self/fd/" + std::to_string(descriptor);
+  for (std::string text;
+       std::ifstream("hang-syncs") >> text &&
+       std::filesystem::read_symlink(link).native().find(text) != std::string::npos;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+  return next(descriptor);
 }
 
 extern "C" int io_submit(io_context_t context, long count, iocb** blocks) {

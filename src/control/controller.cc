@@ -37,7 +37,7 @@ absl::Status Write(Etcd& etcd, const Plan& plan) {
 }  // namespace
 
 Controller::Controller(std::string node_name, const Access& access, Planner::Options options,
-                       const Membership& membership, Directory& directory,
+                       Membership& membership, Directory& directory,
                        std::function<void(bool)> set_draining)
     : node_name_(std::move(node_name)),
       options_(options),
@@ -105,6 +105,7 @@ void Controller::Look() {
     spdlog::info("elected as the planner");
     options_.seed = thread_.loop().Random();
     planner_.emplace(options_);
+    reach_ = Reach(options_.replace_after);
   }
   const bool with_inventories =
       woken || unsettled_ || watchful_ || now >= took_inventories_at_ + kIdleInventoryPause;
@@ -118,6 +119,11 @@ void Controller::Decide(const Survey& survey) {
   look_count.Add();
   // Read after the survey, so that a range that an operator has just moved is seen to be pinned.
   const auto state = mirror_.state();
+  if (const auto missed = reach_.Judge(thread_.loop().now(), *state, survey)) {
+    spdlog::warn("resigning as the planner: {} runs, but does not answer this node", *missed);
+    membership_.Resign();
+    reach_ = Reach(options_.replace_after);
+  }
   Plan plan = planner_->Decide(thread_.loop().now(), *state, survey);
   for (const Plan::Take& take : plan.takes) Take(take);
   for (const Plan::Split& split : plan.splits) Split(*state, split);

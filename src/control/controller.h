@@ -5,6 +5,7 @@
 #include "control/membership.h"
 #include "control/mirror.h"
 #include "control/planner.h"
+#include "control/reach.h"
 #include "io/loop_thread.h"
 #include "io/thread_pool.h"
 #include "topology/directory.h"
@@ -19,8 +20,7 @@ class Controller {
   // The membership and the directory must outlive it. It picks the planner's seed itself. It tells
   // `set_draining`, on any thread, whether this node is draining.
   Controller(std::string node_name, const Access& access, Planner::Options options,
-             const Membership& membership, Directory& directory,
-             std::function<void(bool)> set_draining);
+             Membership& membership, Directory& directory, std::function<void(bool)> set_draining);
   ~Controller();
 
  private:
@@ -39,7 +39,7 @@ class Controller {
 
   const std::string node_name_;
   Planner::Options options_;
-  const Membership& membership_;
+  Membership& membership_;
   Directory& directory_;
   const std::shared_ptr<io::ClusterId> cluster_;
   const std::function<void(bool)> set_draining_;
@@ -52,6 +52,7 @@ class Controller {
   io::Timer check_timer_{thread_.loop(), [this] { CheckEtcd(); }};
   int64_t revision_at_last_check_ = 0;
   std::optional<Planner> planner_;  // While in office.
+  Reach reach_{options_.replace_after};
   bool surveying_ = false;
   bool woken_ = false;
   bool unsettled_ = true;

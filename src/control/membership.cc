@@ -19,6 +19,8 @@ namespace {
 // hangs on a memory node's, and there are more of those, so they trouble etcd less often.
 std::chrono::seconds LeaseTime(Role role) { return role == Role::kCompute ? 3s : 12s; }
 constexpr int kRenewalsPerLease = 3;
+// Longer than a planner that reaches nobody stays, so that two such do not take turns.
+constexpr Duration kAbstentionTime = 30s;
 // While a lease lasts, its renewal gives each of several members this long, and is tried again
 // soon. So there is time to pass over a frozen member, and to find the leader that replaces it.
 constexpr Duration kHurriedTimeout = 400ms;
@@ -192,7 +194,16 @@ absl::Status Membership::ClaimName() {
   return absl::OkStatus();
 }
 
+absl::Status Membership::Vacate() {
+  abstains_until_ = Now() + kAbstentionTime;
+  const auto office = etcd_.Get(kPlannerKey);
+  if (!office.ok() || office->lease != lease_) return office.status();
+  const Etcd::Entry vacancy{kPlannerKey};
+  return etcd_.Commit({&*office, 1}, {&vacancy, 1}).status();
+}
+
 absl::Status Membership::Campaign() {
+  if (Now() < abstains_until_) return absl::OkStatus();
   const auto office = etcd_.Get(kPlannerKey);
   if (!office.ok() || office->value) return office.status();
   const Etcd::Entry claim{kPlannerKey, NodeValue(options_.member.name), lease_};
@@ -209,7 +220,9 @@ absl::Status Membership::Renew(Duration timeout) {
     // A leader of etcd before 3.4.31 that wakes from a freeze revokes the leases that ran out by
     // its own count, although its successor has renewed them. It does not know of a new one.
     WEIR_TRY(ClaimName());
-  } else if (options_.member.role == Role::kCompute &&
+  } else if (resigning_.exchange(false)) {
+    WEIR_TRY(Vacate());
+  } else if (options_.member.role == Role::kCompute && Now() >= abstains_until_ &&
              renewal->revision != campaigned_at_revision_) {
     if (options_.cluster_id.empty()) WEIR_TRY(Enrol());  // It joined before any memory node.
     WEIR_TRY(Campaign());

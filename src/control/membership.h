@@ -36,6 +36,8 @@ class Membership {
   const std::string& cluster_id() const { return joined_id_; }
   // etcd's revision at the last renewal; 0 if that failed. Thread-safe.
   int64_t revision() const { return revision_; }
+  // Soon gives up the planner's office, and leaves it to others for a while. Thread-safe.
+  void Resign() { resigning_ = true; }
 
  private:
   explicit Membership(Options options);
@@ -46,6 +48,7 @@ class Membership {
   absl::Status CheckAddress();
   absl::Status ClaimName();
   absl::Status Campaign();
+  absl::Status Vacate();
   absl::Status Renew(Duration timeout);
   absl::Status Leave();
   void Run();
@@ -57,6 +60,8 @@ class Membership {
   int64_t lease_ = 0;
   int64_t lease_term_ = 0;  // etcd's, when it granted the lease.
   int64_t campaigned_at_revision_ = 0;
+  Instant abstains_until_;
+  std::atomic<bool> resigning_ = false;
   std::atomic<int64_t> revision_ = 1;
   Latch stop_;
   std::thread thread_;

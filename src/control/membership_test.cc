@@ -37,6 +37,14 @@ TEST_F(MembershipTest, TheRecordOutlastsTheNodeAndTheOfficePassesOn) {
   EXPECT_TRUE(Eventually([&] { return State().planner == "c1"; }));
 }
 
+TEST_F(MembershipTest, APlannerThatResignsLeavesTheOfficeToAnother) {
+  const auto first = *Membership::Join(Node("c0"));
+  const auto second = *Membership::Join(Node("c1"));
+  first->Resign();
+  EXPECT_TRUE(Eventually([&] { return State().planner == "c1"; }));
+  EXPECT_TRUE(State().leases.contains("c0"));
+}
+
 TEST_F(MembershipTest, RefusalsNameTheirCause) {
   const auto running = *Membership::Join(Node("m0"));
   auto options = Node("m1");

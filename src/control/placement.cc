@@ -19,7 +19,7 @@ double Placement::Node::Fill(uint64_t more_bytes, size_t more_count) const {
 Placement::Placement(const ClusterState& state, const Survey& survey) : state_(state) {
   for (const auto& [name, member] : state.members) {
     const wire::Inventory::Reply* inventory = survey.FindInventory(name);
-    if (inventory == nullptr) continue;
+    if (inventory == nullptr || !inventory->disk_trouble.empty()) continue;
     const auto failed = [](const wire::ReplicaSummary& copy) { return !copy.failure.empty(); };
     indexes_[name] = nodes_.size();
     nodes_.push_back({.number = nodes_.size(),
@@ -73,7 +73,8 @@ void Placement::Count(const RangeView& view, std::string_view name, int sign) {
   }
 }
 
-std::string Placement::Choose(const RangeView& view, const std::vector<std::string>& company) {
+std::string Placement::Choose(const RangeView& view, const std::vector<std::string>& company,
+                              const std::vector<std::string>& stalled) {
   std::multiset<std::string_view> zones;
   for (const std::string& node : company) {
     if (state_.members.contains(node)) zones.insert(state_.members.at(node).zone);
@@ -81,7 +82,8 @@ std::string Placement::Choose(const RangeView& view, const std::vector<std::stri
   const Burden burden = BurdenOf(view);
   const Links& links = LinksOf(view);
   const uint64_t bytes = view.bytes();
-  std::optional<std::tuple<bool, size_t, bool, bool, bool, double, double, std::string>> best;
+  std::optional<std::tuple<ptrdiff_t, bool, size_t, bool, bool, bool, double, double, std::string>>
+      best;
   for (const Node& node : nodes_) {
     const std::string name(node.name);
     if (node.draining || view.HasMember(name) || Has(company, name)) continue;
@@ -91,7 +93,9 @@ std::string Placement::Choose(const RangeView& view, const std::vector<std::stri
     if (lacks ? fill > 1 : !copy->second->failure.empty()) continue;
     const double weight = burden.Rate(node.burden) -
                           (burden.bytes > 0 && links.To(node.number) > 0 ? kLinkAllowance : 0);
-    const std::tuple rank(view.served == nullptr || view.served->learner != name,
+    const auto place = std::ranges::find(stalled, name);
+    const std::tuple rank(place == stalled.end() ? -1 : place - stalled.begin(),
+                          view.served == nullptr || view.served->learner != name,
                           zones.count(node.zone), node.ailing, lacks, fill > kRoomyFillMax, weight,
                           fill, name);
     if (!best || rank < *best) best = rank;

@@ -21,9 +21,9 @@ struct Burden {
   }
 };
 
-// The memory nodes that answer, with what they bear and the room that they have, as it will be once
-// the copies that were chosen for them have arrived. The state, the survey, which must have
-// inventories, and the views outlive it.
+// The memory nodes that answer and have a working disk, with what they bear and the room that they
+// have, as it will be once the copies that were chosen for them have arrived. The state, the
+// survey, which must have inventories, and the views outlive it.
 class Placement {
  public:
   struct Node {
@@ -45,7 +45,7 @@ class Placement {
   Placement(const ClusterState& state, const Survey& survey);
 
   const std::vector<Node>& nodes() const { return nodes_; }
-  // Null unless it answers.
+  // Null unless it is among them.
   const Node* Find(std::string_view name) const;
 
   // Counts a range on its members. Without this, choices go by room alone.
@@ -62,7 +62,9 @@ class Placement {
   // It prefers, in this order: the range's learner, another zone than the company's, a node
   // without failed copies, one that holds some of the range already, one that is not nearly full,
   // and the lightest, with a small allowance for those that the range's owner uses anyway.
-  std::string Choose(const RangeView& view, const std::vector<std::string>& company);
+  // Those that have `stalled` on this range come after all others, in that order.
+  std::string Choose(const RangeView& view, const std::vector<std::string>& company,
+                     const std::vector<std::string>& stalled = {});
 
   // Beyond this, a node takes copies only from fuller ones, or for want of another.
   static constexpr double kRoomyFillMax = 0.75;

@@ -7,6 +7,7 @@ namespace {
 
 // A copy that says it has failed is not about to come back, as a silent node may be.
 constexpr Duration kFailurePatience = 5s;
+constexpr Duration kLearnerPatienceMin = 10s;
 constexpr Duration kEvictionPause = 2s;
 constexpr size_t kEvictionsPerLookMax = 32;
 
@@ -18,6 +19,14 @@ bool NoneNeeds(const Chart& chart, const RangeView& view, const wire::ReplicaSum
     if (part->bounds().end.empty() || !bounds.Contains(part->bounds().end)) return true;
   }
   return false;
+}
+
+// A copy that does not answer the planner counts if both its owner and etcd hear from it.
+bool CanCommit(const ClusterState& state, const RangeView& view) {
+  const size_t unseen_count = std::ranges::count_if(view.served->caught_up, [&](const auto& node) {
+    return !view.replicas.contains(node) && state.leases.contains(node) && !state.IsLost(node);
+  });
+  return view.CaughtUp().size() + unseen_count > view.route.range.replicas.size() / 2;
 }
 
 template <class Key>
@@ -33,6 +42,7 @@ Repairs::Steps Repairs::Decide(Instant now, const ClusterState& state, const Sur
   Steps steps;
   if (!survey.inventories.empty()) {
     NoteTroubles(now, survey, chart);
+    NoteFillings(now, survey, chart);
     PlanRegroups(now, state, chart, placement, is_moving, steps);
     PlanEvictions(now, chart, steps);
   }
@@ -46,12 +56,35 @@ void Repairs::NoteTroubles(Instant now, const Survey& survey, const Chart& chart
   auto had_failed = std::exchange(failed_since_, {});
   for (const RangeView& view : chart.ranges) {
     for (const std::string& node : view.route.range.replicas) {
-      if (survey.FindInventory(node) == nullptr) {
+      const wire::Inventory::Reply* inventory = survey.FindInventory(node);
+      if (inventory == nullptr || !inventory->disk_trouble.empty()) {
         away_since_[node] = was_away.try_emplace(node, now).first->second;
-      } else if (view.replicas.contains(node) && !view.replicas.at(node)->failure.empty()) {
+      }
+      if (view.replicas.contains(node) && !view.replicas.at(node)->failure.empty()) {
         const Copy copy{view.id(), node};
         failed_since_[copy] = had_failed.try_emplace(copy, now).first->second;
       }
+    }
+  }
+}
+
+void Repairs::NoteFillings(Instant now, const Survey& survey, const Chart& chart) {
+  auto earlier = std::exchange(fillings_, {});
+  for (const RangeView& view : chart.ranges) {
+    if (view.IsWhole()) continue;
+    Filling& filling = fillings_[view.id()] = std::move(earlier[view.id()]);
+    const std::string learner = view.served != nullptr ? view.served->learner : "";
+    const wire::Inventory::Reply* inventory = survey.FindInventory(learner);
+    const auto copy = view.replicas.find(learner);
+    const uint64_t progress = (inventory != nullptr ? inventory->fetched_bytes : 0) +
+                              (copy != view.replicas.end() ? copy->second->applied : 0);
+    // It gets its full time again.
+    if (learner != filling.learner) std::erase(filling.stalled, learner);
+    if (learner != filling.learner || progress != filling.progress || learner.empty()) {
+      filling = {learner, progress, now, std::move(filling.stalled)};
+    } else if (now - filling.progressed_at >= std::max(replace_after_, kLearnerPatienceMin)) {
+      std::erase(filling.stalled, learner);
+      filling.stalled.push_back(learner);
     }
   }
 }
@@ -99,8 +132,11 @@ void Repairs::PlanRegroups(Instant now, const ClusterState& state, const Chart& 
       wanted.erase(draining);
     }
     std::string newcomer;
-    if (wanted.size() < kReplicaCount && view.HasQuorum())
-      newcomer = placement.Choose(view, wanted);
+    if (wanted.size() < kReplicaCount && CanCommit(state, view)) {
+      const auto filling = fillings_.find(view.id());
+      newcomer = placement.Choose(
+          view, wanted, filling != fillings_.end() ? filling->second.stalled : Filling().stalled);
+    }
     if (!newcomer.empty()) {
       if (newcomer != learner && learner_counts[newcomer]++ >= kLearnersPerNodeMax) continue;
       wanted.push_back(newcomer);

@@ -6,9 +6,9 @@
 
 namespace weir::control {
 
-// The planner's part that replaces the copies on nodes that are lost, stay away or are draining,
-// and those that have failed, and has left-over copies freed. It remembers only how long each
-// trouble has lasted.
+// The planner's part that replaces the copies on nodes that are lost, stay away, hang or are
+// draining, and those that have failed, and has left-over copies freed. It remembers only how long
+// each trouble has lasted.
 class Repairs {
  public:
   struct Regroup {
@@ -41,9 +41,18 @@ class Repairs {
  private:
   using Copy = std::pair<RangeId, std::string>;
 
+  // The filling of a range's learners.
+  struct Filling {
+    std::string learner;
+    uint64_t progress = 0;
+    Instant progressed_at;
+    std::vector<std::string> stalled;  // Those that made no progress, the latest last.
+  };
+
   std::vector<std::string> Keepers(Instant now, const ClusterState& state,
                                    const RangeView& view) const;
   void NoteTroubles(Instant now, const Survey& survey, const Chart& chart);
+  void NoteFillings(Instant now, const Survey& survey, const Chart& chart);
   void PlanRegroups(Instant now, const ClusterState& state, const Chart& chart,
                     Placement& placement, IsMoving is_moving, Steps& steps) const;
   void PlanEvictions(Instant now, const Chart& chart, Steps& steps);
@@ -51,6 +60,7 @@ class Repairs {
   Duration replace_after_;
   std::map<std::string, Instant> away_since_;
   std::map<Copy, Instant> failed_since_;
+  std::map<RangeId, Filling> fillings_;
   std::map<Copy, Instant> next_evictions_;
 };
 

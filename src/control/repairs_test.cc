@@ -90,6 +90,42 @@ TEST_F(RepairsTest, ALearnerIsKeptUntilItIsNoLongerNeeded) {
   EXPECT_THAT(Wanted(Look(1s, learn)), ElementsAre("m0", "m2", "m4"));
 }
 
+TEST_F(RepairsTest, ANodeWhoseDiskHangsIsReplacedLikeOneThatIsAwayAndIsNoSpare) {
+  const auto hang = [](Survey& survey) {
+    for (const char* node : {"m0", "m3"}) survey.inventories[node].reply->disk_trouble = "hangs";
+  };
+  EXPECT_THAT(Wanted(Look(1s, hang)), IsEmpty());
+  EXPECT_THAT(Wanted(Look(60s, hang)), ElementsAre("m1", "m2", "m4"));
+}
+
+TEST_F(RepairsTest, LearnersThatMakeNoProgressTakeTurns) {
+  std::string learner = "m3";
+  uint64_t fetched_bytes = 0;
+  const auto learn = [&](Survey& survey) {
+    survey.lanes[0].reply->ranges[0].learner = learner;
+    survey.inventories[learner].reply->fetched_bytes = fetched_bytes;
+  };
+  Lose("m1");
+  Look(1s, learn);
+  ++fetched_bytes;
+  EXPECT_EQ(Wanted(Look(1h, learn)).back(), "m3");
+  EXPECT_EQ(Wanted(Look(59s, learn)).back(), "m3");
+  EXPECT_EQ(Wanted(Look(1s, learn)).back(), "m4");
+  learner = "m4";
+  EXPECT_EQ(Wanted(Look(1s, learn)).back(), "m4");
+  EXPECT_EQ(Wanted(Look(60s, learn)).back(), "m3");
+  learner = "m3";
+  EXPECT_EQ(Wanted(Look(1s, learn)).back(), "m3");
+}
+
+TEST_F(RepairsTest, ACopyThatOnlyThePlannerCannotReachCountsForAQuorum) {
+  Lose("m1");
+  silent.insert("m2");
+  EXPECT_THAT(Wanted(Look(1s)), ElementsAre("m0", "m2", "m3"));
+  state.leases.erase("m2");
+  EXPECT_THAT(Wanted(Look(1s)), IsEmpty());
+}
+
 TEST_F(RepairsTest, ANewPlannerFinishesAHalfDoneChange) {
   At("").route.range.replicas.emplace_back("m4");
   silent = {"m1"};

@@ -98,6 +98,11 @@ class Doctor {
       node.disk_bytes_used = inventory->disk_bytes_used;
       node.disk_bytes_usable = inventory->disk_bytes_usable;
       node.disk_bytes_for_puts = inventory->disk_bytes_for_puts;
+      if (!inventory->disk_trouble.empty()) {
+        status_.problems.push_back(
+            {fmt::format("the disk of {} {}", member.name, inventory->disk_trouble),
+             DiskRepair(member.name)});
+      }
       if (node.disk_bytes_for_puts == 0) {
         node.full = true;
         status_.problems.push_back({"the disk of " + member.name + " is full", DiskRemedy()});
@@ -128,7 +133,11 @@ class Doctor {
     }
     if (view.bytes() > 0) range.bytes = view.bytes();
     for (const std::string& node : view.route.range.replicas) {
-      if (!Has(range.caught_up, node)) ExplainReplica(view, node);
+      if (!Has(range.caught_up, node)) {
+        ExplainReplica(view, node);
+      } else if (!survey_.FindInventory(node)->disk_trouble.empty()) {
+        Note(view, fmt::format("the copy on {} cannot store writes", node), DiskRepair(node));
+      }
     }
     if (view.route.range.replicas.size() > kReplicaCount) {
       Note(view, "a copy is being replaced", "wait");
@@ -171,7 +180,7 @@ class Doctor {
       Note(view, fmt::format("the copy on {} is out of reach", node), StartCommand(node));
     } else if (replica != view.replicas.end() && !replica->second->failure.empty()) {
       Note(view, fmt::format("the copy on {} has failed: {}", node, replica->second->failure),
-           fmt::format("mend the disk and stop {}, then: {}", node, StartCommand(node)));
+           DiskRepair(node));
     } else if (view.HasQuorum()) {
       Note(view, fmt::format("the copy on {} is catching up", node), "wait");
     }
@@ -295,6 +304,10 @@ class Doctor {
   std::string DiskRemedy() const {
     return "delete keys, free disk space or raise --disk-limit; or: " +
            AddMemoryCommand(local_dir_);
+  }
+
+  std::string DiskRepair(const std::string& node) const {
+    return fmt::format("mend the disk and stop {}, then: {}", node, StartCommand(node));
   }
 
   std::string StartCommand(const std::string& node) const {

@@ -66,6 +66,8 @@ class Disk {
   virtual void SliceWrites() {}
   // What the device has left, which others may take too.
   virtual absl::StatusOr<uint64_t> FreeBytes() = 0;
+  // The age of the oldest creation, write or sync that is under way. It does not block.
+  virtual Duration LongestWait() { return {}; }
 };
 
 // Small files of any length, checksummed and replaced atomically. Saving ends with Disk::Sync().

@@ -16,6 +16,7 @@
 #include "base/clock.h"
 #include "base/counter.h"
 #include "io/file_error.h"
+#include "io/waits.h"
 #include "io/write_slicer.h"
 
 namespace weir::io {
@@ -39,16 +40,23 @@ absl::Status ReadFailure(std::string_view action, const fs::path& path, int erro
 class PosixFile final : public File {
  public:
   static absl::StatusOr<std::unique_ptr<PosixFile>> Open(
-      const fs::path& path, int flags, std::shared_ptr<WriteSlicer> slicer = nullptr) {
+      const fs::path& path, int flags, std::shared_ptr<Waits> waits = std::make_shared<Waits>(),
+      std::shared_ptr<WriteSlicer> slicer = nullptr) {
     const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0600);
-    if (descriptor >= 0) return std::make_unique<PosixFile>(descriptor, path, std::move(slicer));
+    if (descriptor >= 0) {
+      return std::make_unique<PosixFile>(descriptor, path, std::move(waits), std::move(slicer));
+    }
     if (errno == EINVAL) return Failure("use direct I/O on", path);
     return (flags & (O_CREAT | O_DIRECTORY)) != 0 ? Failure("open", path)
                                                   : ReadFailure("open", path);
   }
 
-  PosixFile(int descriptor, fs::path path, std::shared_ptr<WriteSlicer> slicer)
-      : descriptor_(descriptor), path_(std::move(path)), slicer_(std::move(slicer)) {}
+  PosixFile(int descriptor, fs::path path, std::shared_ptr<Waits> waits,
+            std::shared_ptr<WriteSlicer> slicer)
+      : descriptor_(descriptor),
+        path_(std::move(path)),
+        waits_(std::move(waits)),
+        slicer_(std::move(slicer)) {}
   PosixFile(const PosixFile&) = delete;
   PosixFile& operator=(const PosixFile&) = delete;
   ~PosixFile() override { close(descriptor_); }
@@ -74,6 +82,7 @@ class PosixFile final : public File {
       // A short rest is not worth a request of its own.
       const size_t slice = slicer_ ? slicer_->size() : bytes.size();
       const size_t size = bytes.size() > slice + slice / 2 ? slice : bytes.size();
+      const Waits::Wait wait(*waits_);
       const Instant began = Now();
       const ssize_t count = pwrite(descriptor_, bytes.data(), size, offset);
       if (count < 0 && errno == EINTR) continue;
@@ -88,6 +97,7 @@ class PosixFile final : public File {
 
   absl::Status Allocate(uint64_t size) override {
     if (size == 0) return absl::OkStatus();
+    const Waits::Wait wait(*waits_);
     return Check(TEMP_FAILURE_RETRY(fallocate(descriptor_, 0, 0, size)), "reserve space for");
   }
 
@@ -100,6 +110,8 @@ class PosixFile final : public File {
   }
 
   int descriptor() const override { return descriptor_; }
+
+  const std::shared_ptr<Waits>& waits() const { return waits_; }
 
   absl::Status SyncFolder() { return SyncWith(fsync); }
 
@@ -146,6 +158,7 @@ class PosixFile final : public File {
 
   // The kernel reports a lost write once, and the next sync would succeed without it.
   absl::Status SyncWith(int (*sync)(int)) {
+    const Waits::Wait wait(*waits_);
     if (sync(descriptor_) != 0) sync_error_ = errno;
     if (sync_error_ == 0) return absl::OkStatus();
     return absl::InternalError(Failure("sync", path_, sync_error_).message());
@@ -153,6 +166,7 @@ class PosixFile final : public File {
 
   const int descriptor_;
   const fs::path path_;
+  const std::shared_ptr<Waits> waits_;         // The folder's.
   const std::shared_ptr<WriteSlicer> slicer_;  // May be null.
   std::atomic<int> sync_error_ = 0;
 };
@@ -163,15 +177,17 @@ class PosixDisk final : public Disk {
       : path_(std::move(path)), folder_(std::move(folder)) {}
 
   absl::StatusOr<std::unique_ptr<File>> Create(const std::string& name) override {
+    const Waits::Wait wait(*folder_->waits());
     // Not O_TRUNC, which would empty the old file under its readers.
     if (absl::Status removal = Remove(name); !removal.ok() && !absl::IsNotFound(removal)) {
       return removal;
     }
-    return PosixFile::Open(path_ / name, O_RDWR | O_DIRECT | O_CREAT | O_EXCL, slicer_);
+    return PosixFile::Open(path_ / name, O_RDWR | O_DIRECT | O_CREAT | O_EXCL, folder_->waits(),
+                           slicer_);
   }
 
   absl::StatusOr<std::unique_ptr<File>> Open(const std::string& name) override {
-    return PosixFile::Open(path_ / name, O_RDWR | O_DIRECT, slicer_);
+    return PosixFile::Open(path_ / name, O_RDWR | O_DIRECT, folder_->waits(), slicer_);
   }
 
   absl::Status Rename(const std::string& from, const std::string& to) override {
@@ -211,6 +227,7 @@ class PosixDisk final : public Disk {
   absl::Status Sync() override { return folder_->SyncFolder(); }
   void SliceWrites() override { slicer_ = std::make_shared<WriteSlicer>(); }
   absl::StatusOr<uint64_t> FreeBytes() override { return folder_->FreeBytes(); }
+  Duration LongestWait() override { return folder_->waits()->Longest(); }
 
  private:
   const fs::path path_;

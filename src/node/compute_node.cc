@@ -10,6 +10,7 @@
 #include "node/budgets.h"
 #include "node/countdown.h"
 #include "node/descriptors.h"
+#include "node/hang_watch.h"
 #include "node/loops.h"
 #include "node/memory_watch.h"
 #include "node/metrics.h"
@@ -68,6 +69,9 @@ class ComputeNode final : public Node {
                         *membership_, directory_,
                         [this](bool draining) { tenant_->SetReluctant(draining); });
     loops_.Start();
+    std::vector<io::Loop*> lane_loops(lanes_.size());
+    std::ranges::transform(lanes_, lane_loops.begin(), &Lane::loop);
+    hang_watch_.emplace(std::move(lane_loops));
     serving_ = true;
     spdlog::info(
         "compute node {} serves at {}, RESP at {}, metrics at {}; {} lanes, memory budget {}",
@@ -82,6 +86,7 @@ class ComputeNode final : public Node {
       StopOwners();
     }
     controller_.reset();
+    hang_watch_.reset();
     loops_.Stop();
     // Peers hear of the stop before etcd, which may be slow to answer.
     listener_.reset();
@@ -223,6 +228,7 @@ class ComputeNode final : public Node {
   MetricsServer metrics_{door_, control::Role::kCompute, options_.node.access.credentials};
   std::unique_ptr<control::Membership> membership_;
   std::optional<control::Controller> controller_;
+  std::optional<HangWatch> hang_watch_;
 };
 
 }  // namespace

@@ -21,6 +21,11 @@ constexpr std::string_view kMalformedCheckpoint = "the source's checkpoint is ma
 Counter imports("weir_replica_imports_total", "Checkpoints copied from a peer");
 Counter fetched("weir_replica_fetched_bytes_total", "Bytes of log and files copied from peers");
 
+void CountFetched(Node& node, size_t size) {
+  fetched.Add(size);
+  node.fetched_bytes += size;
+}
+
 }  // namespace
 
 template <class Step>
@@ -77,7 +82,7 @@ void CatchUp::FetchLog() {
   if (sync_.paced && context_.node.disk_room < 0) return FetchCheckpoint();
   Ask(wire::FetchLog{sync_.source.value_or(wire::Source{}).ticket, end, sync_.target, chasing_},
       [this](const wire::FetchLog::Reply& reply) {
-        fetched.Add(reply.records.size());
+        CountFetched(context_.node, reply.records.size());
         const absl::Status added =
             reply.records.empty() ? absl::OkStatus() : replica_.AddFetched(reply.records);
         if (absl::IsResourceExhausted(added)) return FetchLogAfter(10 * kRetryPeriod);
@@ -147,7 +152,7 @@ void CatchUp::FetchPiece() {
   if (!piece) return FinishImport();
   Ask(wire::FetchFile{sync_.source->ticket, piece->file, piece->offset, piece->size},
       [this](const wire::FetchFile::Reply& reply) {
-        fetched.Add(reply.bytes.size());
+        CountFetched(context_.node, reply.bytes.size());
         Offload([import = import_, bytes = std::string(reply.bytes)] { return import->Add(bytes); },
                 [this, size = reply.bytes.size()](const absl::Status& added) {
                   if (!added.ok()) return FailImport(added);

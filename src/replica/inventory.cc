@@ -1,5 +1,7 @@
 #include "replica/inventory.h"
 
+#include <fmt/core.h>
+
 #include "replica/replica.h"
 
 namespace weir::replica {
@@ -8,6 +10,8 @@ namespace {
 using Use = pool::Arena::Use;
 
 constexpr Duration kUpdatePeriod = 1s;
+// Far beyond what a busy disk takes for one call.
+constexpr Duration kHungAfter = 10s;
 
 Gauge pool_used("weir_pool_used_bytes", "Pool memory in use, by logs or by cached files", "use");
 Gauge pool_limit("weir_pool_limit_bytes", "The pool's budget for logs, and for cached files",
@@ -26,6 +30,15 @@ const char* StateOf(const wire::ReplicaSummary& replica) {
   return replica.damage.empty() ? "sound" : "damaged";
 }
 
+std::string DiskTrouble(const Node& node) {
+  if (const absl::Status failure = node.journal->failure(); !failure.ok()) {
+    return "has failed: " + std::string(failure.message());
+  }
+  const Duration wait =
+      std::max(node.environment.files.LongestWait(), node.environment.journal.LongestWait());
+  return wait < kHungAfter ? "" : fmt::format("hangs: a write has waited for {} s", wait / 1s);
+}
+
 uint64_t WholeBytes(double bytes) { return static_cast<uint64_t>(std::clamp(bytes, 0.0, 0x1p53)); }
 
 }  // namespace
@@ -41,7 +54,9 @@ wire::Inventory::Reply TakeInventory(Node& node) {
       .log_bytes_max = arena.budget(Use::kLog),
       .disk_bytes_usable = WholeBytes(node.disk_usable),
       .disk_bytes_for_puts = node.disk_refuses_puts() ? 0 : WholeBytes(node.disk_for_puts),
-      .continuity = node.continuity};
+      .continuity = node.continuity,
+      .disk_trouble = DiskTrouble(node),
+      .fetched_bytes = node.fetched_bytes};
   for (Replica* replica : node.All()) {
     const std::lock_guard lock(*replica);
     if (replica->contents() != nullptr) reply.replicas.push_back(replica->Summary());

@@ -73,6 +73,7 @@ class Node {
   std::atomic<double> disk_for_puts = std::numeric_limits<double>::infinity();
   // From 0 to 1: how far flushes and merges are behind. 0 under any load that the node sustains.
   std::atomic<double> backlog = 0;
+  std::atomic<uint64_t> fetched_bytes = 0;  // Of log and files, from peers.
 
  private:
   std::mutex mutex_;  // Never held while taking another lock.

@@ -80,9 +80,11 @@ struct Inventory {
     uint64_t disk_bytes_for_puts = UINT64_MAX;  // What is left for them. At 0 they are refused.
     Continuity continuity;
     std::vector<RangeId> forgotten;  // It holds nothing of these, and knows that it once may have.
+    std::string disk_trouble;    // How its disk hangs, or its journal has failed; empty if neither.
+    uint64_t fetched_bytes = 0;  // Copied from peers since it started.
     WEIR_FIELDS(replicas, pool_bytes_used, pool_bytes_max, disk_bytes_used, disk_bytes_max,
                 log_bytes_used, log_bytes_max, disk_bytes_usable, disk_bytes_for_puts, continuity,
-                forgotten)
+                forgotten, disk_trouble, fetched_bytes)
   };
 
   WEIR_FIELDS()

@@ -1,0 +1,53 @@
+"""A node that answers, but of which a part hangs."""
+
+import ctypes
+import os
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from admin import everything, owner_of, write, writer
+from patience import patiently
+from preload import preload
+from waiting import wait_until
+
+PTRACE_SEIZE, PTRACE_INTERRUPT, WALL = 0x4206, 0x4207, 0x40000000
+
+
+def test_a_hung_disk_is_named_and_its_copies_are_replaced(new_cluster, tmp_path):
+    cluster = new_cluster
+    with mock.patch.dict(os.environ):
+        preload("failing_disk", tmp_path)
+        cluster.up(memory=4, compute_args="--replace-after=1s --fixed-replicas")
+
+    def members():
+        return {node for entry in cluster.status()["ranges"] for node in entry["replicas"]}
+
+    victim = min(members())
+    switch = cluster.dir / "hang-syncs"
+    switch.write_text(f"/{victim}/")
+    try:
+        with writer(cluster.redis()) as acknowledged:
+            wait_until(lambda: f"the disk of {victim} hangs" in str(cluster.status()["problems"]))
+            wait_until(lambda: victim not in members())
+    finally:
+        switch.unlink()
+    wait_until(lambda: not cluster.status()["problems"])
+    assert everything(cluster.redis()) == acknowledged
+
+
+def test_a_node_with_a_hung_lane_ends(cluster):
+    write(cluster.redis(), {b"trip": b"requested"})
+    owner = owner_of(cluster.status(), b"trip")
+    threads = Path(f"/proc/{cluster.node(owner)['pid']}/task").iterdir()
+    lane = next(int(path.name) for path in threads if (path / "comm").read_text() == "lane-0\n")
+    ptrace = ctypes.CDLL(None).ptrace
+    if ptrace(PTRACE_SEIZE, lane, None, None) != 0:
+        pytest.skip("threads cannot be traced here")
+    assert ptrace(PTRACE_INTERRUPT, lane, None, None) == 0
+    assert os.WIFSTOPPED(os.waitpid(lane, WALL)[1])
+    wait_until(lambda: os.waitpid(lane, WALL | os.WNOHANG)[0], timeout=120)
+    assert "lane 0 has hung" in (cluster.dir / cluster.node(owner)["log"]).read_text()
+    other = cluster.redis(int(owner == "compute-0"))
+    assert patiently(lambda: other.get("trip")) == b"requested"
