@@ -7,8 +7,8 @@ namespace weir {
 // The operations of a Weir cluster. Each copies its arguments, returns at once, and later runs its
 // callback exactly once, on the same thread and never from inside the call itself.
 //
-// Writes to one key take effect in the order in which they were issued, without waiting for one
-// another. A read sees every write, by any client, that was acknowledged before it was issued.
+// Writes to one key group take effect in the order in which they were issued, without waiting for
+// one another. A read sees every write, by any client, that was acknowledged before it was issued.
 class Store {
  public:
   virtual ~Store() = default;
@@ -27,7 +27,7 @@ class Store {
                             MultiGetCallback done) {
     MultiGet(keys, std::move(done));
   }
-  // Like MultiGet(), but only says which keys are present: their values may be left empty.
+  // Like MultiGet(), but only says which keys are present: a Client leaves their values empty.
   virtual void Exists(std::span<const std::string_view> keys, MultiGetCallback done) {
     MultiGet(keys, std::move(done));
   }
@@ -37,7 +37,7 @@ class Store {
   // Keeps the interval readable as it was at one instant during the call, until the snapshot is
   // closed or its time is up. The id is printable text, and any client may use it.
   virtual void OpenSnapshot(const SnapshotQuery& query, OpenCallback done) = 0;
-  // kExpired if it was gone already.
+  // kExpired if it was gone already. Amid a change of owner, that too may succeed.
   virtual void CloseSnapshot(std::string_view id, CloseCallback done) = 0;
 
   // For a program that serves many users: the operations issued from now on are for this one. Under

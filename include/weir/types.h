@@ -23,7 +23,7 @@ struct Status {
   enum class Code : uint8_t {
     kOk,
     kBusy,        // Refused under overload or partition. A write did not happen and never will.
-    kUnknown,     // The write may take effect: at most once, and before later writes to its key.
+    kUnknown,     // The write may land: at most once, before this client's later ones to its key.
     kExpired,     // The snapshot is gone.
     kCrossGroup,  // A transaction's keys are not all in one group.
     kInvalid,     // A bad request, or one past a limit. Nothing changed.
