@@ -40,6 +40,7 @@ def test_sorted_files_stay_when_both_files_of_their_checkpoint_are_missing(clust
     for path in files(cluster, "memory-1", "range-*"):
         path.unlink()
     shutil.rmtree(cluster.dir / "memory-1/journal")  # Or it would make the ranges anew.
+    (cluster.dir / "memory-1/disk-replaced").touch()
     cluster.start("memory-1")
     assert sorted_files and files(cluster, "memory-1", "sorted-*") == sorted_files
 

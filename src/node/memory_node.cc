@@ -5,14 +5,13 @@
 #include "base/check.h"
 #include "base/units.h"
 #include "io/listener.h"
-#include "io/posix_disk.h"
 #include "journal/paced_executor.h"
 #include "lease/registrar.h"
 #include "node/addresses.h"
 #include "node/budgets.h"
 #include "node/descriptors.h"
 #include "node/etcd_clerk.h"
-#include "node/identity.h"
+#include "node/folders.h"
 #include "node/loops.h"
 #include "node/memory_watch.h"
 #include "node/metrics.h"
@@ -42,10 +41,9 @@ class MemoryNode final : public Node {
     WEIR_TRY(OpenPorts());
     auto application = Application(options_.node, listener_->port(), metrics_.port());
     WEIR_TRY(WithRemedy(Join(application)));
-    for (const auto& disk : disks_) ReleaseReserve(*disk);
-    const size_t folder_count = disks_.size();
+    folders_.ReleaseReserves();
     const absl::Status recovered = Recover();
-    for (size_t i = 0; i < folder_count; ++i) KeepReserve(*disks_[i]);
+    folders_.KeepReserves();
     WEIR_TRY(WithRemedy(recovered));
     options_.node.access.credentials.cluster->Adopt(membership_->cluster_id());
     loops_.Start();
@@ -91,38 +89,18 @@ class MemoryNode final : public Node {
 
   // Touches no data until the folders are known to be this node's, in this cluster.
   absl::Status Join(control::Membership::Options& application) {
-    const std::string& name = options_.node.name;
-    std::vector<std::string> folders = {options_.data_dir};
-    if (!options_.journal_dir.empty()) folders.push_back(options_.journal_dir);
-    std::vector<io::Disk*> unmarked;
-    for (const std::string& folder : folders) {
-      const auto disk = OpenDisk(folder);
-      WEIR_TRY(disk.status());
-      const auto cluster_id = ReadIdentity(**disk, folder, name);
-      WEIR_TRY(cluster_id.status());
-      if (cluster_id->empty()) {
-        WEIR_TRY(ProveUsable(**disk, folder));
-        unmarked.push_back(*disk);
-      } else if (application.cluster_id.empty()) {
-        application.cluster_id = *cluster_id;
-      } else if (application.cluster_id != *cluster_id) {
-        return absl::FailedPreconditionError(
-            fmt::format("{} belongs to another cluster than {}", folder, folders.front()));
-      }
-    }
+    auto folders = Folders::Open(options_.data_dir, options_.journal_dir, options_.node.name);
+    WEIR_TRY(folders.status());
+    folders_ = *std::move(folders);
+    application.cluster_id = folders_.cluster_id();
     auto membership = control::Membership::Join(application);
     WEIR_TRY(membership.status());
     membership_ = *std::move(membership);
-    for (io::Disk* disk : unmarked) WEIR_TRY(WriteIdentity(*disk, membership_->cluster_id(), name));
     return absl::OkStatus();
   }
 
   absl::Status Recover() {
-    const auto files = OpenDisk(options_.data_dir + "/files");
-    WEIR_TRY(files.status());
-    const auto journal = OpenDisk(
-        (options_.journal_dir.empty() ? options_.data_dir : options_.journal_dir) + "/journal");
-    WEIR_TRY(journal.status());
+    WEIR_TRY(folders_.Adopt(membership_->cluster_id()));
     for (uint32_t lane = 0; lane < options_.node.lanes; ++lane) {
       verb_loops_.push_back(&loops_.Add(fmt::format("verbs-{}", lane)));
       call_loops_.push_back(&loops_.Add(fmt::format("calls-{}", lane)));
@@ -132,8 +110,8 @@ class MemoryNode final : public Node {
     const absl::StatusOr<uint64_t> marked_end = clerk_->ReadMark();
     WEIR_TRY(marked_end.status());
     environment_.emplace(replica::Environment{
-        .files = **files,
-        .journal = **journal,
+        .files = folders_.files(),
+        .journal = folders_.journal(),
         .arena = *arena_,
         .verb_loops = {verb_loops_.begin(), verb_loops_.end()},
         .call_loops = {call_loops_.begin(), call_loops_.end()},
@@ -152,12 +130,6 @@ class MemoryNode final : public Node {
     registrar_.emplace(lease_loop_,
                        [this](auto only, auto visit) { service_->VisitReplicas(only, visit); });
     return absl::OkStatus();
-  }
-
-  absl::StatusOr<io::Disk*> OpenDisk(const std::string& folder) {
-    auto disk = io::OpenPosixDisk(folder);
-    WEIR_TRY(disk.status());
-    return disks_.emplace_back(*std::move(disk)).get();
   }
 
   io::Listener::Destination Direct(const io::Listener::Guest& guest) {
@@ -179,7 +151,7 @@ class MemoryNode final : public Node {
   const MemoryOptions options_;
   const Budgets budgets_;
   // Tasks left on a stopped loop may hold blocks and files, so these outlive the loops.
-  std::vector<std::unique_ptr<io::Disk>> disks_;
+  Folders folders_;
   std::unique_ptr<pool::Arena> arena_;
   io::ThreadPool journal_writer_{"journal", 1};
   journal::PacedExecutor paced_journal_writer_{journal_writer_,

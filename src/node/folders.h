@@ -1,0 +1,59 @@
+#pragma once
+
+#include "io/disk.h"
+
+namespace weir::node {
+
+// A memory node's folders. Its sorted files and its journal may be on two disks, and a start with
+// only one of them would trim or skip writes that the other holds. So each of the two has the id of
+// their pair, and a node starts with both or with neither. See docs/formats/node.md.
+class Folders {
+ public:
+  // Locks the folders, and fails unless they are this node's and belong together. It changes no
+  // file. `journal_dir` may be empty.
+  static absl::StatusOr<Folders> Open(const std::string& data_dir, const std::string& journal_dir,
+                                      const std::string& node_name);
+
+  // Empty if the folders are new.
+  const std::string& cluster_id() const { return cluster_id_; }
+
+  // Marks the folders as a pair, and as this node's in that cluster. The rest comes after it.
+  absl::Status Adopt(const std::string& cluster_id);
+  io::Disk& files() const { return *files_.disk; }
+  io::Disk& journal() const { return *journal_.disk; }
+
+  // See reserve.h.
+  void ReleaseReserves() const;
+  void KeepReserves() const;
+
+ private:
+  // A folder that a flag names.
+  struct Root {
+    std::string path;
+    std::unique_ptr<io::Disk> disk;
+    bool has_identity = false;
+    bool declared_new = false;  // By the operator, after a disk was replaced.
+  };
+
+  // `files/` or `journal/`.
+  struct Half {
+    std::string path;
+    std::unique_ptr<io::Disk> disk;  // Null while the folder does not exist.
+    uint64_t pair_id = 0;            // 0 if it is missing, damaged or not drawn yet.
+    bool has_pair_file = false;
+    bool used = false;  // It holds more than the id.
+  };
+
+  absl::Status AddRoot(const std::string& path);
+  static absl::StatusOr<Half> Inspect(const std::string& path);
+  absl::Status CheckPair() const;
+  absl::Status SavePair();
+
+  std::string node_name_;
+  std::string cluster_id_;
+  std::vector<Root> roots_;  // The first holds `files/`, and the last `journal/`.
+  Half files_;
+  Half journal_;
+};
+
+}  // namespace weir::node

@@ -1,0 +1,127 @@
+#include "node/folders.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <map>
+
+#include "io/temporary_folder.h"
+
+namespace weir::node {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class FoldersTest : public testing::Test {
+ protected:
+  std::string Path(const std::string& name) const { return root_.path() + "/" + name; }
+  void Touch(const std::string& name) const { std::ofstream(Path(name)) << "contents"; }
+
+  absl::StatusOr<Folders> Open(const std::string& data, const std::string& journal) const {
+    return Folders::Open(Path(data), journal.empty() ? "" : Path(journal), "memory-0");
+  }
+
+  // As far as a start gets before it recovers.
+  void Adopt(const std::string& data, const std::string& journal) const {
+    auto folders = Open(data, journal);
+    ASSERT_TRUE(folders.ok()) << folders.status();
+    ASSERT_TRUE(folders->Adopt("cluster").ok());
+  }
+
+  void Use(const std::string& data, const std::string& journal) const {
+    Adopt(data, journal);
+    Touch(data + "/files/node-life");
+    Touch((journal.empty() ? data : journal) + "/journal/extent");
+  }
+
+  std::map<fs::path, fs::file_time_type> Files() const {
+    std::map<fs::path, fs::file_time_type> files;
+    for (const auto& entry : fs::recursive_directory_iterator(root_.path())) {
+      if (entry.is_regular_file()) files[entry] = entry.last_write_time();
+    }
+    return files;
+  }
+
+  std::string Refusal(const std::string& data, const std::string& journal) const {
+    const auto before = Files();
+    const absl::Status status = Open(data, journal).status();
+    EXPECT_EQ(Files(), before);
+    return std::string(status.message());
+  }
+
+  io::TemporaryFolder root_;
+};
+
+TEST_F(FoldersTest, RefusesOneHalfWithoutTheOther) {
+  Use("data", "fast");
+  EXPECT_THAT(Refusal("data", "unmounted"), HasSubstr(Path("unmounted/disk-replaced")));
+  EXPECT_THAT(Refusal("unmounted", "fast"), HasSubstr(Path("unmounted/disk-replaced")));
+  EXPECT_THAT(Refusal("data", ""), HasSubstr(Path("data/journal is empty")));
+  Adopt("data", "fast");
+}
+
+TEST_F(FoldersTest, AJournalFolderCanBeAddedOnlyWithTheJournal) {
+  Use("data", "");
+  EXPECT_THAT(Refusal("data", "fast"), HasSubstr(Path("fast/journal is empty")));
+  fs::rename(Path("data/journal"), Path("fast/journal"));
+  Adopt("data", "fast");
+}
+
+TEST_F(FoldersTest, RefusesHalvesOfTwoPairs) {
+  Use("data", "fast");
+  Use("data-mount-point", "fast-mount-point");
+  EXPECT_THAT(Refusal("data", "fast-mount-point"), HasSubstr("not written together"));
+  EXPECT_THAT(Refusal("data-mount-point", "fast"), HasSubstr("not written together"));
+}
+
+TEST_F(FoldersTest, TakesAReplacedDiskOnceAndThenRefusesTheFormer) {
+  Use("data", "fast");
+  Touch("data/disk-replaced");
+  EXPECT_THAT(Refusal("data", "new"), HasSubstr("is empty"));
+  Touch("new/disk-replaced");
+  Use("data", "new");
+  EXPECT_THAT(Refusal("data", "fast"), HasSubstr("not written together"));
+  fs::remove_all(Path("new/journal"));
+  EXPECT_THAT(Refusal("data", "new"), HasSubstr("is empty"));
+}
+
+TEST_F(FoldersTest, GoesOnAfterACrashAmidTheFirstStart) {
+  Adopt("data", "fast");
+  fs::remove_all(Path("fast/journal"));
+  Adopt("data", "fast");
+  Touch("fast/journal/extent");
+  Adopt("data", "fast");
+}
+
+TEST_F(FoldersTest, WritesADamagedIdAnew) {
+  Use("data", "fast");
+  Use("other", "");
+  Touch("data/files/node-pair");
+  Adopt("data", "fast");
+  Touch("fast/journal/node-pair");
+  Adopt("data", "fast");
+  EXPECT_THAT(Refusal("other", "fast"), HasSubstr("not written together"));
+  EXPECT_THAT(Refusal("data", "other"), HasSubstr("not written together"));
+}
+
+TEST_F(FoldersTest, RefusesAHalfFromBeforeThePairWasMade) {
+  Use("data", "fast");
+  fs::create_directory(Path("data/journal"));
+  Touch("data/journal/extent");
+  EXPECT_THAT(Refusal("data", ""), HasSubstr("not written together"));
+}
+
+TEST_F(FoldersTest, ChecksFoldersThatHaveNoIdsYet) {
+  Use("data", "fast");
+  fs::remove(Path("data/files/node-pair"));
+  fs::remove(Path("fast/journal/node-pair"));
+  EXPECT_THAT(Refusal("data", "unmounted"), HasSubstr("is empty"));
+  EXPECT_THAT(Refusal("unmounted", "fast"), HasSubstr("is empty"));
+  fs::remove(Path("data/files/node-life"));  // As on a node that has held no range.
+  Adopt("data", "fast");
+}
+
+}  // namespace
+}  // namespace weir::node
