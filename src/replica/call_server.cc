@@ -365,9 +365,11 @@ void CallServer::Handle(ReplyTo to, const wire::ReadRows& request, Replica& repl
   const auto reply = [](const store::Page& page) {
     return wire::ReadRows::Reply{page.rows.view(), page.rest};
   };
+  // Joins, dumps and restores ask for every row, and data is lost if they miss one.
+  const bool may_leap = request.limit != UINT64_MAX;
   std::unique_ptr<store::PageReader> reader =
       contents.tree().Scan({request.interval, request.reverse, *at, request.limit,
-                            request.continued ? kPageSize : kQuickPageSize});
+                            request.continued ? kPageSize : kQuickPageSize, may_leap});
   node_.wake_upkeep();
   const std::optional<store::Page> page =
       request.continued ? std::nullopt : reader->ReadIfResident();

@@ -58,11 +58,14 @@ void DeadSpans::Add(DeadSpan span, const Memtables& memtables, Position flushed)
 }
 
 // Unites the oldest neighbours that touch, so that a slightly older read can still use most spans.
+// Writes may have left them out of order.
 void DeadSpans::DropOne() {
   auto best = spans_.end();
   Position best_since = kNewest;
   for (auto low = spans_.begin(), high = low + 1; high != spans_.end(); ++low, ++high) {
-    const bool touch = low->keys.Contains(high->keys.start) || low->keys.end == high->keys.start;
+    // An empty end is no key, though an empty start is the least one.
+    const bool touch = low->keys.start <= high->keys.start &&
+                       (low->keys.end.empty() || high->keys.start <= low->keys.end);
     const Position since = std::max(low->since, high->since);
     if (touch && since < best_since) std::tie(best, best_since) = std::pair(low, since);
   }

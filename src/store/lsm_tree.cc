@@ -98,7 +98,7 @@ class LsmTree final : public Tree {
     PageQuery fixed{query.interval.Intersect(files_->bounds), query.reverse,
                     std::min(query.at, last_version_), query.row_count_max, query.bytes_max};
     TakeReports();
-    std::optional<Bounds> rest = dead_spans_.Skip(fixed);
+    std::optional<Bounds> rest = query.may_leap ? dead_spans_.Skip(fixed) : fixed.interval;
     if (!rest)
       return NewPageReader({.files = std::make_shared<FileSet>(), .reports = reports_}, fixed);
     ScanInputs inputs{.files = files_, .reports = reports_, .leapt = *rest != fixed.interval};

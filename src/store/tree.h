@@ -59,6 +59,8 @@ struct PageQuery {
   uint64_t row_count_max = 0;  // At least 1.
   // The page ends once its rows, with the dead entries that it passed over, come to this much.
   size_t bytes_max = 0;
+  // Whether it may leave out stretches in which earlier scans found no value.
+  bool may_leap = true;
 };
 
 struct Page {
