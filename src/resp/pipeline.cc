@@ -117,14 +117,11 @@ void Pipeline::Advance() {
 void Pipeline::Review(Ticket& ticket) {
   auto& predecessors = ticket.predecessors;
   if (ticket.state == State::kRiding && ticket.leader->state == State::kDone) FinishRide(ticket);
-  if (ticket.tentative) NoteCoverage(ticket);
   predecessors.erase(
       std::ranges::remove_if(predecessors,
                              [this](Ticket::Number other) { return window_.IsSettled(other); })
           .begin(),
       predecessors.end());
-  if (ticket.tentative && ticket.state == State::kDone && predecessors.empty())
-    ConfirmOrUndo(ticket);
   if (ticket.state != State::kWaiting) return;
 
   if (refusing_) {
@@ -137,8 +134,6 @@ void Pipeline::Review(Ticket& ticket) {
   } else if ((ticket.kind == Kind::kGet || (ticket.kind == Kind::kExists && ticket.simple)) &&
              predecessors.size() == 1) {
     TryToRide(ticket);
-  } else if (ticket.kind == Kind::kScan) {
-    TryTentatively(ticket);
   } else if (ticket.is_write() && std::ranges::all_of(predecessors, [this](Ticket::Number other) {
                return LetsWritesPass(other);
              })) {
@@ -151,7 +146,8 @@ void Pipeline::Review(Ticket& ticket) {
 
 bool Pipeline::LetsWritesPass(Ticket::Number number) {
   const Ticket& ticket = window_.at(number);
-  if (ticket.state == State::kRiding) return ticket.leader->is_write();
+  // Once the leader has failed, the riders ahead of this one may be reading the store.
+  if (ticket.state == State::kRiding) return ticket.leader->is_write() && !ticket.leader->failed;
   return ticket.is_write() && ticket.state != State::kWaiting;
 }
 
@@ -188,40 +184,6 @@ void Pipeline::FinishRide(Ticket& rider) {
     return;
   }
   Finish(rider, rider.reply.size());
-}
-
-void Pipeline::TryTentatively(Ticket& scan) {
-  const auto is_scan = [this](Ticket::Number other) {
-    return window_.at(other).kind == Kind::kScan;
-  };
-  if (scan.request->plan.scan->limit == UINT64_MAX || scan.request->plan.scan->pattern) return;
-  scan.tentative = std::ranges::all_of(scan.predecessors, is_scan);
-  if (scan.tentative) Send(scan);
-}
-
-// One span is enough, because the scan covers its bounds from one end without a gap.
-void Pipeline::NoteCoverage(Ticket& scan) {
-  for (const Ticket::Number number : scan.predecessors) {
-    const Ticket& earlier = window_.at(number);
-    if (!earlier.settled()) continue;
-    Bounds shared = earlier.request->covered.Intersect(scan.request->plan.scan->bounds);
-    if (shared.empty()) continue;
-    if (const auto& before = scan.request->contested) {
-      shared.start = std::min(shared.start, before->start);
-      if (!shared.end.empty() && (before->end.empty() || before->end > shared.end))
-        shared.end = before->end;
-    }
-    scan.request->contested = std::move(shared);
-  }
-}
-
-void Pipeline::ConfirmOrUndo(Ticket& scan) {
-  scan.tentative = false;
-  const std::optional<Bounds> contested = std::exchange(scan.request->contested, std::nullopt);
-  if (!contested || contested->Intersect(scan.request->covered).empty()) return;
-  answered_size_ -= scan.reply.size();
-  scan.reply.Clear();
-  scan.state = State::kWaiting;
 }
 
 // The reply to an EXISTS does not show what it cost, so a long row of them counts as large.
@@ -289,7 +251,6 @@ void Pipeline::SendMultiGet(Ticket& ticket) {
 void Pipeline::SendScan(Ticket& ticket) {
   const ScanPlan& asked = *ticket.request->plan.scan;
   const auto& [start, end] = asked.bounds;
-  if (asked.action != ScanPlan::Action::kRead) ticket.request->covered = asked.bounds;
   if (asked.action == ScanPlan::Action::kListKeys) return ListKeys(ticket);
   if (asked.action == ScanPlan::Action::kOpen) {
     return store_.OpenSnapshot({start, end, asked.ttl},
@@ -312,7 +273,6 @@ void Pipeline::SendScan(Ticket& ticket) {
       return SendScan(ticket);
     }
     LongReply early = std::exchange(ticket.request->early, LongReply());
-    ticket.request->covered = scan.CoveredBy(status.ok() ? early.count() : 0, rows);
     if (early.count() > 0) {
       return OnAnswer(ticket, status,
                       [&](Writer) { ticket.reply = std::move(early).Finish(rows); });

@@ -19,9 +19,8 @@ namespace weir::resp {
 //  2. But a write need not wait for a write that has been sent, because the store orders those.
 //  3. And a GET may ride on the plain SET or the GET just ahead of it, if it had arrived before
 //     that was sent: it takes effect at the same instant, which then lies between the GET's own
-//     arrival and its reply. A write need not wait for the riders of a SET either.
-//  4. And a RANGE with a limit, which seldom reaches the end of its bounds, is sent tentatively if
-//     it follows only scans. It is sent again, in order, if it turns out to share keys with one.
+//     arrival and its reply. A write need not wait for the riders of a SET either, unless
+//     that has failed.
 //
 // It must outlive the store's callbacks: destroy it only when it is empty.
 class Pipeline {
@@ -89,9 +88,6 @@ class Pipeline {
   bool LetsWritesPass(Ticket::Number number);
   void TryToRide(Ticket& read);
   void FinishRide(Ticket& rider);
-  void TryTentatively(Ticket& scan);
-  void NoteCoverage(Ticket& scan);
-  void ConfirmOrUndo(Ticket& scan);
 
   Store& StoreFor(const Ticket& ticket) const;
   void Send(Ticket& ticket);
@@ -119,7 +115,7 @@ class Pipeline {
   const uint64_t party_ = loop_.Random();
   Window window_;
   // The tickets that follow others, in order. Nothing is retired before they have been
-  // reviewed, so a rider's leader and a tentative scan's predecessors are always there.
+  // reviewed, so a rider's leader is always there.
   std::vector<Ticket*> followers_;
   std::vector<Ticket*> fresh_puts_;  // Sent in this visit, and still holding their values.
   bool advance_due_ = false;

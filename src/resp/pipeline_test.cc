@@ -62,6 +62,23 @@ TEST(Pipeline, ReadsTheStoreBehindAFailedSetUnlessALaterOneHasGone) {
             "-BUSY full\r\n-BUSY the write ahead of this read failed\r\n+OK\r\n" + Bulk("2"));
 }
 
+// Copying the large values takes several turns, and the DEL arrives between two of them.
+TEST(Pipeline, AWriteWaitsForTheGetsBehindASetThatHasFailed) {
+  Rig rig;
+  rig.store.data = {{"k", "old"}, {"large", std::string(kValueSizeMax, 'x')}};
+  rig.Run("GET k");  // So that small values are expected, and all the commands are begun at once.
+  std::string commands = "SET k new\nGET k\n";
+  for (int i = 0; i < 10; ++i) commands += "GET large\n";
+  rig.Send(commands + "GET k\n");
+  rig.store.Step(0, kBusy);
+  rig.store.AnswerAll();
+  rig.Send("DEL k\n");
+  rig.store.Step(rig.store.pending_count() - 1);
+  const std::string replies = rig.Ask("");
+  EXPECT_EQ(replies.substr(0, 21), "-BUSY full\r\n" + Bulk("old"));
+  EXPECT_EQ(replies.substr(replies.size() - 13), Bulk("old") + ":1\r\n");
+}
+
 TEST(Pipeline, AScanHoldsUpOnlyItsOwnKeys) {
   Rig rig;
   rig.Send("SET b 1\nRANGE a c\nSET a 2\nSET c 3\nGET d\nRANGE e f\n");
@@ -69,17 +86,13 @@ TEST(Pipeline, AScanHoldsUpOnlyItsOwnKeys) {
   EXPECT_THAT(rig.Ask(""), HasSubstr(Encoding({"b", "1"})));
 }
 
-TEST(Pipeline, LimitedScansGoTogetherUnlessTheyReachTheSameKeys) {
+TEST(Pipeline, ScansOfOneIntervalKeepTheirOrderWhateverTheirLimit) {
   Rig rig;
-  rig.store.data = {{"a", "1"}, {"b", "2"}, {"c", "3"}};
-  rig.Send("RANGE b '' LIMIT 1\nRANGE a '' LIMIT 1\nRANGE '' '' LIMIT 1 REV\n");
-  EXPECT_EQ(rig.Settle(), 1);
-  EXPECT_EQ(rig.Ask(""), Encoding({"b", "2"}) + Encoding({"a", "1"}) + Encoding({"c", "3"}));
-
-  rig.Send("RANGE b '' LIMIT 1\nRANGE a '' LIMIT 2\n");
-  rig.store.Step(1);
-  rig.store.data["b"] = "new";
-  EXPECT_EQ(rig.Ask(""), Encoding({"b", "new"}) + Encoding({"a", "1", "b", "new"}));
+  rig.store.data = {{"a", "1"}, {"z", "1"}};
+  rig.Send("RANGE a '' LIMIT 1\nRANGE a '' LIMIT 1 REV\n");
+  rig.store.Step(rig.store.pending_count() - 1);
+  rig.store.data = {{"a", "2"}, {"z", "2"}};
+  EXPECT_EQ(rig.Ask(""), Encoding({"a", "1"}) + Encoding({"z", "2"}));
 }
 
 // Random commands, with the replies that running them one at a time would give.

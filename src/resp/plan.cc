@@ -61,12 +61,6 @@ void WritePage(Writer& reply, const ScanPlan& scan, std::span<const Row> rows, u
 
 }  // namespace
 
-Bounds ScanPlan::CoveredBy(size_t earlier_count, std::span<const Row> rows) const {
-  if (earlier_count + rows.size() < limit) return bounds;
-  const std::string last(rows.back().key);
-  return reverse ? Bounds{last, bounds.end} : Bounds{bounds.start, last + '\0'};
-}
-
 std::string PrefixEnd(std::string prefix) {
   while (prefix.ends_with('\xff')) prefix.pop_back();
   if (!prefix.empty()) ++prefix.back();

@@ -41,10 +41,6 @@ struct ScanPlan {
   std::optional<std::string> pattern;
   std::optional<std::string> snapshot;  // The id to read at, or to close.
   std::chrono::milliseconds ttl = SnapshotQuery().ttl;
-
-  // The part of the bounds that these rows, after so many others, tell of: all, unless they reached
-  // the limit.
-  Bounds CoveredBy(size_t earlier_count, std::span<const Row> rows) const;
 };
 
 // What a command asks of the store, which is some steps or a scan, and how it is then answered.

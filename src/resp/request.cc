@@ -63,7 +63,7 @@ bool Request::Recycle() {
   bytes.Clear();
   key_hashes.clear();
   value_count = 0;
-  return covered.start.capacity() + covered.end.capacity() + bytes.capacity() + reply.capacity() +
+  return bytes.capacity() + reply.capacity() +
              plan.literals.capacity() + plan.steps.capacity() * sizeof(Operation) +
              plan.parts.capacity() * sizeof(Part) <=
          kSpareSizeMax;

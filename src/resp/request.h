@@ -41,9 +41,6 @@ struct Request {
 
   // Kept by the pipeline.
   LongReply early;  // What a RANGE or an MGET has been given so far.
-  Bounds covered;   // By an answered scan.
-  // Spans what a tentative scan's predecessors have covered of it.
-  std::optional<Bounds> contested;
 };
 
 }  // namespace weir::resp

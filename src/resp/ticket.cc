@@ -6,7 +6,7 @@ void Ticket::Fill(Request& from) {
   const Plan& plan = from.plan;
   planned = !plan.empty();
   simple = plan.steps.size() == 1 && !plan.is_exec;
-  ridden = overtaken = false;
+  failed = ridden = overtaken = false;
   if (plan.empty()) {
     std::swap(reply, from.reply);
     kind = Request::Kind::kGet;

@@ -31,7 +31,7 @@ struct alignas(64) Ticket {
   bool is_write() const { return kind >= Request::Kind::kPut; }
   bool is_scan() const { return kind == Request::Kind::kScan; }
   // Whether its fate still depends on earlier tickets.
-  bool follows() const { return !predecessors.empty() || tentative; }
+  bool follows() const { return !predecessors.empty(); }
   bool settled() const { return state == State::kDone && !follows(); }
   // Not for a scan.
   std::string_view least_key() const { return simple ? only_key() : request->least_key; }
@@ -59,7 +59,6 @@ struct alignas(64) Ticket {
   bool failed : 1 = false;
   bool ridden : 1 = false;
   bool overtaken : 1 = false;  // A later write was sent past this one's riders.
-  bool tentative : 1 = false;  // A scan that was sent ahead of the scans that it follows.
 
   absl::InlinedVector<char, 56> key;  // If it is simple.
 };
