@@ -27,8 +27,12 @@ struct ClientOptions {
 // An asynchronous client that sends each request straight to the key's owner. Requests leave, and
 // callbacks run, only inside Poll(). Use one for each thread.
 // Destroying it drops the callbacks that have not run.
+//
+// It belongs to the process that created it. In the child of a fork() its calls fail with kInvalid,
+// and the callbacks of earlier calls run only in the parent.
 class Client : public Store {
  public:
+  // Never null. If the process is out of descriptors, the client's calls fail with kInvalid.
   static std::unique_ptr<Client> Create(ClientOptions options);
 
   // Sends what was issued, waits at most `timeout` for something to happen, and runs callbacks.

@@ -1,5 +1,13 @@
 #include "weir/client.h"
 
+#include <pthread.h>
+
+#include <algorithm>
+#include <optional>
+#include <thread>
+
+#include "base/check.h"
+#include "client/failing_store.h"
 #include "client/polled_client.h"
 #include "client/router.h"
 #include "io/event_loop.h"
@@ -8,51 +16,92 @@
 namespace weir {
 namespace {
 
+constexpr Duration kPollLength = 10ms;
+
+// Changes in the child of each fork(). Unlike the process's id, it costs no system call.
+uint64_t ForkCount() {
+  static uint64_t count = 0;
+  static const int error = pthread_atfork(nullptr, nullptr, [] { ++count; });
+  WEIR_CHECK(error == 0);
+  return count;
+}
+
 class PolledClient final : public Client {
  public:
-  PolledClient(const std::vector<std::string>& addresses, io::Credentials credentials)
-      : loop_(io::EventLoop::Create(std::move(credentials))),
-        router_(client::MakeRouter(*loop_, addresses)) {}
+  PolledClient(const std::vector<std::string>& addresses, io::Credentials credentials) {
+    auto loop = io::EventLoop::Open(std::move(credentials));
+    if (!loop.ok()) {
+      failing_.emplace(std::string(loop.status().message()));
+      return;
+    }
+    loop_ = *std::move(loop);
+    router_ = client::MakeRouter(*loop_, addresses);
+  }
+
+  // In a child, taking these apart would unwatch the parent's sockets, and wait for its threads.
+  ~PolledClient() override {
+    if (!is_inherited()) return;
+    std::ignore = router_.release();
+    std::ignore = loop_.release();
+  }
 
   void Put(std::string_view key, std::string_view value, WriteCallback done) override {
-    router_->Put(key, value, std::move(done));
+    store().Put(key, value, std::move(done));
   }
   void Erase(std::string_view key, WriteCallback done) override {
-    router_->Erase(key, std::move(done));
+    store().Erase(key, std::move(done));
   }
   void Transact(std::span<const Operation> operations, TransactionCallback done) override {
-    router_->Transact(operations, std::move(done));
+    store().Transact(operations, std::move(done));
   }
-  void Get(std::string_view key, GetCallback done) override { router_->Get(key, std::move(done)); }
+  void Get(std::string_view key, GetCallback done) override { store().Get(key, std::move(done)); }
   void MultiGet(std::span<const std::string_view> keys, MultiGetCallback done) override {
-    router_->MultiGet(keys, std::move(done));
+    store().MultiGet(keys, std::move(done));
   }
   void MultiGetInto(std::span<const std::string_view> keys, ValueSink* sink,
                     MultiGetCallback done) override {
-    router_->MultiGetInto(keys, sink, std::move(done));
+    store().MultiGetInto(keys, sink, std::move(done));
   }
   void Exists(std::span<const std::string_view> keys, MultiGetCallback done) override {
-    router_->Exists(keys, std::move(done));
+    store().Exists(keys, std::move(done));
   }
   void Scan(const ScanQuery& query, ScanCallback done) override {
-    router_->Scan(query, std::move(done));
+    store().Scan(query, std::move(done));
   }
   void OpenSnapshot(const SnapshotQuery& query, OpenCallback done) override {
-    router_->OpenSnapshot(query, std::move(done));
+    store().OpenSnapshot(query, std::move(done));
   }
   void CloseSnapshot(std::string_view id, CloseCallback done) override {
-    router_->CloseSnapshot(id, std::move(done));
+    store().CloseSnapshot(id, std::move(done));
   }
-  void ActFor(uint64_t party) override { router_->ActFor(party); }
+  void ActFor(uint64_t party) override { store().ActFor(party); }
 
-  void Poll(std::chrono::nanoseconds timeout) override { loop_->Turn(timeout); }
+  void Poll(std::chrono::nanoseconds timeout) override {
+    if (IsUsable()) return loop_->Turn(timeout);
+    if (failing_->idle()) std::this_thread::sleep_for(std::min(timeout, kPollLength));
+    failing_->RunCallbacks();
+  }
   void Drain() override {
-    while (!router_->idle()) loop_->Turn(10ms);
+    while (!(IsUsable() ? router_->idle() : failing_->idle())) Poll(kPollLength);
   }
 
  private:
-  const std::unique_ptr<io::EventLoop> loop_;
-  const std::unique_ptr<client::Router> router_;
+  bool is_inherited() const { return fork_count_ != ForkCount(); }
+
+  // A child shares its parent's connections, so each would take the other's answers.
+  bool IsUsable() {
+    if (!failing_ && is_inherited()) {
+      failing_.emplace("this client was created before a fork: create another in this process");
+    }
+    return !failing_;
+  }
+
+  Store& store() { return IsUsable() ? static_cast<Store&>(*router_) : *failing_; }
+
+  const uint64_t fork_count_ = ForkCount();
+  std::unique_ptr<io::EventLoop> loop_;
+  std::unique_ptr<client::Router> router_;
+  std::optional<client::FailingStore> failing_;
 };
 
 }  // namespace

@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -64,6 +67,45 @@ TEST_F(ClientTest, ItKeepsToTheClusterThatItIsTold) {
   EXPECT_EQ(get("red"), "k");
   EXPECT_THAT(get("blue"), testing::HasSubstr("another cluster"));
 }
+
+std::string ValueOrError(Client& client, std::string_view key) {
+  std::string outcome;
+  client.Get(key, [&](Status status, Value value) { outcome = value.value_or(status.message); });
+  EXPECT_EQ(outcome, "");
+  client.Drain();
+  return outcome;
+}
+
+TEST_F(ClientTest, AForkedChildIsRefusedAndLeavesTheParentsConnectionsAlone) {
+  auto client = Client::Create({{address_}, "right"});
+  ASSERT_EQ(ValueOrError(*client, "before"), "before");
+  std::string in_flight;
+  client->Get("during", [&](Status /*status*/, Value value) { in_flight = value.value_or("?"); });
+  const pid_t child = fork();
+  if (child == 0) {
+    const bool refused = ValueOrError(*client, "child").find("fork") != std::string::npos;
+    client.reset();
+    _exit(refused && in_flight.empty() ? 0 : 1);
+  }
+  int status = -1;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
+  EXPECT_EQ(ValueOrError(*client, "after"), "after");
+  EXPECT_EQ(in_flight, "during");
+}
+
+// UBSan needs descriptors of its own to check virtual calls.
+#ifndef __SANITIZE_ADDRESS__
+TEST(Client, WithoutDescriptorsItsCallsFailWithTheCause) {
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const rlimit none{0, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &none), 0);
+  const auto client = Client::Create({{"127.0.0.1:1"}});
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &usual), 0);
+  EXPECT_THAT(ValueOrError(*client, "k"), testing::HasSubstr("Too many open files"));
+}
+#endif
 
 TEST_F(ClientTest, AWrongPasswordIsNamed) {
   const auto client = Client::Create({{address_}, "wrong"});

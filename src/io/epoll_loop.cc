@@ -39,8 +39,17 @@ uint64_t RandomSeed() {
 
 }  // namespace
 
+absl::StatusOr<std::unique_ptr<EventLoop>> EventLoop::Open(Credentials credentials) {
+  auto loop = std::make_unique<EpollLoop>(std::move(credentials));
+  if (absl::Status status = loop->Start(); !status.ok()) return status;
+  return loop;
+}
+
 std::unique_ptr<EventLoop> EventLoop::Create(Credentials credentials) {
-  return std::make_unique<EpollLoop>(std::move(credentials));
+  auto loop = Open(std::move(credentials));
+  if (!loop.ok()) fmt::print(stderr, "{}\n", std::string(loop.status().message()));
+  WEIR_CHECK(loop.ok());
+  return *std::move(loop);
 }
 
 EpollLoop::EpollLoop(Credentials credentials)
@@ -48,13 +57,19 @@ EpollLoop::EpollLoop(Credentials credentials)
       credentials_(std::move(credentials)),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       crowd_epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      read_buffer_(std::make_unique_for_overwrite<char[]>(kReadBufferSize)) {
-  Require(epoll_ && crowd_epoll_ && inbox_.doorbell(), "cannot create an event loop");
+      read_buffer_(std::make_unique_for_overwrite<char[]>(kReadBufferSize)) {}
+
+absl::Status EpollLoop::Start() {
   epoll_event ring{.events = EPOLLIN | EPOLLET, .data = {.u64 = 0}};
-  Require(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, inbox_.doorbell().get(), &ring) == 0, "epoll_ctl");
   epoll_event crowd{.events = EPOLLIN, .data = {.u64 = kCrowdId}};
-  Require(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, crowd_epoll_.get(), &crowd) == 0, "epoll_ctl");
+  if (!epoll_ || !crowd_epoll_ || !inbox_.doorbell() ||
+      epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, inbox_.doorbell().get(), &ring) != 0 ||
+      epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, crowd_epoll_.get(), &crowd) != 0) {
+    const absl::Status cause = SocketError(errno);
+    return absl::UnavailableError("cannot create an event loop: " + std::string(cause.message()));
+  }
   RefreshClock();
+  return absl::OkStatus();
 }
 
 uint64_t EpollLoop::WallTime() const {

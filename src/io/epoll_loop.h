@@ -24,6 +24,8 @@ class Watcher;
 class EpollLoop final : public EventLoop {
  public:
   explicit EpollLoop(Credentials credentials);
+  // Must succeed before any other use.
+  absl::Status Start();
 
   static EpollLoop& Of(EventLoop& loop) { return static_cast<EpollLoop&>(loop); }
 

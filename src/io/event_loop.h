@@ -17,6 +17,8 @@ namespace weir::io {
 class EventLoop : public Loop {
  public:
   // Dial() proves the credentials.
+  static absl::StatusOr<std::unique_ptr<EventLoop>> Open(Credentials credentials);
+  // The same, but a failure ends the process.
   static std::unique_ptr<EventLoop> Create(Credentials credentials = {});
 
   // Finishes what was started outside a turn and sends its output, waits at most `timeout` for
