@@ -84,6 +84,7 @@ class LoopRouter final : public Router {
     if (status.ok() && query.snapshot) status = id.Covers(interval);
     status = Admit(status, SizeOf(interval));
     if (!status.ok() || interval.empty() || query.limit == 0) {
+      if (status.ok() && query.snapshot) return CheckOpen(id, std::move(done));
       return AnswerEmpty(std::move(done), status);
     }
     Allowance::Share share(*allowance_, SizeOf(interval));
@@ -111,6 +112,16 @@ class LoopRouter final : public Router {
   bool idle() const override { return allowance_->unused() && answers_.empty(); }
 
  private:
+  // For a scan that wants no row, but must still tell whether its snapshot is gone.
+  void CheckOpen(const SnapshotId& id, ScanCallback done) {
+    const Bounds& all = id.interval;
+    reads_
+        .Add<client::Scan>(
+            all, ScanQuery{.limit = 1}, id.number, Allowance::Share(*allowance_, SizeOf(all)),
+            [done = std::move(done)](Status status, auto /*rows*/) { done(status, {}); })
+        .Start();
+  }
+
   void Read(std::string_view key, bool presence_only, GetCallback done) {
     const Status status = AdmitCall(ValidateKey(key), key.size(), key);
     if (!status.ok()) return AnswerEmpty(std::move(done), status);

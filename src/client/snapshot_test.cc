@@ -304,7 +304,10 @@ TEST_F(SnapshotTest, ALastingSnapshotIsReadAndClosedByAnyClientAfterSplitsAndMov
 
   const Answer& all = Scan({.start = "05", .end = "95", .snapshot = opened.id});
   const Answer& last = Scan({"10", "42", 12, true, opened.id});
+  const Answer& none = Scan({"10", "42", 0, false, opened.id});
   Drain();
+  EXPECT_EQ(Await(none), kOk);
+  EXPECT_EQ(none.rows, Rows());
   EXPECT_EQ(all.rows, before);
   EXPECT_EQ(last.rows, Rows(before.rend() - 37, before.rend() - 25));
   EXPECT_EQ(freeze_count, 0);
@@ -313,6 +316,8 @@ TEST_F(SnapshotTest, ALastingSnapshotIsReadAndClosedByAnyClientAfterSplitsAndMov
   EXPECT_EQ(Await(Close(opened.id)), kOk);
   EXPECT_EQ(PinCount(), 0);
   EXPECT_EQ(Await(Scan({.start = "40", .end = "41", .snapshot = opened.id})), kExpired);
+  EXPECT_EQ(Await(Scan({.start = "40", .end = "41", .limit = 0, .snapshot = opened.id})), kExpired);
+  EXPECT_EQ(Await(Scan({.start = "40", .end = "40", .snapshot = opened.id})), kExpired);
   EXPECT_EQ(Await(Close(opened.id)), kExpired);
 }
 

@@ -45,6 +45,7 @@ Values::Entry* Values::Find(std::string_view key) {
 
 std::optional<Effect> Evaluate(std::span<const Operation> operations, const Values& values) {
   Effect effect;
+  size_t reported_size = 0;
   std::map<std::string_view, Value> written;
   const auto value_of = [&](std::string_view key) -> Value {
     if (const auto own = written.find(key); own != written.end()) return own->second;
@@ -58,8 +59,9 @@ std::optional<Effect> Evaluate(std::span<const Operation> operations, const Valu
                         step.kind != Operation::Kind::kRead && MeetsCondition(step, current)};
     if (step.report != Operation::Report::kNothing) outcome.was_present = current.has_value();
     if (step.report == Operation::Report::kValue) outcome.old_value = current.value_or("");
+    reported_size += outcome.old_value.size();
+    if (reported_size > kTransactionSizeMax) return std::nullopt;
     wire::EncodeOutcome(effect.outcomes, outcome);
-    if (effect.outcomes.size() > kTransactionSizeMax) return std::nullopt;
     if (!outcome.applied) continue;
     effect.mutations.push_back(MutationOf(step));
     if (&step != &operations.back()) written[step.key] = effect.mutations.back().value;

@@ -61,7 +61,7 @@ TEST(Transaction, AKeyIsReadOnceAndWholeIfAnyStepNeedsThat) {
 
 TEST(Transaction, AnAnswerPastTheLimitHasNoEffect) {
   const Values values = {{"k", std::string(kValueSizeMax, 'v')}};
-  std::vector<Operation> steps(7, {.kind = Kind::kRead, .key = "k", .report = Report::kValue});
+  std::vector<Operation> steps(8, {.kind = Kind::kRead, .key = "k", .report = Report::kValue});
   EXPECT_TRUE(Evaluate(steps, values));
   steps.resize(9, steps.front());
   EXPECT_FALSE(Evaluate(steps, values));

@@ -1,3 +1,4 @@
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
@@ -64,6 +65,7 @@ TEST_F(Commands, SetsOnConditions) {
   EXPECT_EQ(Run("SET k 2 IFEQ get"), kNull);
   EXPECT_EQ(Run("SET k 2 IFEQ 1"), kOk);
   EXPECT_EQ(Run("SET k 3 GET XX"), "$1\r\n2\r\n");
+  EXPECT_EQ(Run("SET k 4 NX NX"), kNull);
   EXPECT_EQ(Run("SET new 4 GET"), kNull);
   EXPECT_EQ(Run("MGET k none new"), "*3\r\n$1\r\n3\r\n$-1\r\n$1\r\n4\r\n");
 }
@@ -73,6 +75,7 @@ TEST_F(Commands, RefusesBadRequestsAndChangesNothing) {
                            "SET k v KEEPTTL",
                            "SET k v NX XX",
                            "SET k v IFEQ",
+                           "SET k v IFEQ a IFEQ b",
                            "SET k",
                            "GET",
                            "GET a b",
@@ -161,8 +164,11 @@ TEST_F(Commands, ReadsAtASnapshotInTheOrderOfThePipeline) {
   }
   EXPECT_EQ(Run("RANGE d d AT " + id), "*0\r\n");
   const std::string read = "RANGE b d at " + id + " LIMIT 5\n";
+  EXPECT_EQ(Run("RANGE b d LIMIT 0 AT " + id), "*0\r\n");
   EXPECT_THAT(Run(read + "snapshot close " + id + "\n" + read),
               StartsWith(Encoding({"b", "1"}) + kOk + "-EXPIRED "));
+  EXPECT_THAT(Run("RANGE b d LIMIT 0 AT " + id), StartsWith("-EXPIRED "));
+  EXPECT_THAT(Run("RANGE d d AT " + id), StartsWith("-EXPIRED "));
   EXPECT_THAT(Run("SNAPSHOT CLOSE " + id), StartsWith("-EXPIRED "));
 
   Run("SNAPSHOT OPEN '' '' ttl 86400");
@@ -177,6 +183,7 @@ TEST_F(Commands, RunsATransactionAtExec) {
       Run("EXEC"),
       "*8\r\n+OK\r\n+PONG\r\n$1\r\n1\r\n$-1\r\n+OK\r\n$2\r\nhi\r\n*2\r\n$1\r\n2\r\n$-1\r\n:1\r\n");
   EXPECT_EQ(Run("MULTI\nEXEC"), "+OK\r\n*0\r\n");
+  EXPECT_THAT(Run("MULTI\nMULTI\nPING\nEXEC"), EndsWith("nested\r\n+QUEUED\r\n*1\r\n+PONG\r\n"));
   EXPECT_EQ(Run("MULTI\nGET {g}a\nEXEC"), "+OK\r\n+QUEUED\r\n*1\r\n$1\r\n1\r\n");
 }
 
@@ -199,6 +206,19 @@ TEST_F(Commands, ReadsARange) {
   EXPECT_EQ(Run("RANGE b ''"), Encoding({"b", "2", "c", "3"}));
   EXPECT_EQ(Run("RANGE '' '' rev LIMIT 2"), Encoding({"c", "3", "b", "2"}));
   EXPECT_EQ(Run("RANGE c a\nRANGE a c LIMIT 0"), "*0\r\n*0\r\n");
+}
+
+TEST_F(Commands, PagesInReverseDownToTheEmptyKey) {
+  store.data = {{"", "v"}, {"a", "v"}, {"b", "v"}, {"c", "v"}, {"z", "v"}};
+  const std::string start;
+  std::vector<std::string> keys;
+  for (std::string end = "m"; keys.size() < 10; end = keys.back()) {
+    const std::vector<std::string> lines =
+        absl::StrSplit(Ask(Encoding({"RANGE", start, end, "LIMIT", "2", "REV"})), "\r\n");
+    for (size_t i = 2; i < lines.size(); i += 4) keys.push_back(lines[i]);
+    if (lines[0] != "*4" || keys.back() == start) break;
+  }
+  EXPECT_THAT(keys, ElementsAre("c", "b", "a", ""));
 }
 
 TEST_F(Commands, ScansEachKeyOnceAcrossConnections) {
@@ -288,8 +308,14 @@ TEST_F(Commands, AnswersHandshakes) {
   EXPECT_THAT(Run("INFO"), AllOf(HasSubstr("\r\nloading:0\r\n"), HasSubstr(":compute-7\r\n")));
   EXPECT_THAT(Run("INFO server"), Not(HasSubstr("loading")));
   EXPECT_EQ(Run("CONFIG GET append*"), Encoding({"appendonly", "yes"}));
-  EXPECT_EQ(Run("COMMAND INFO mset nope"),
-            "*2\r\n*7\r\n$4\r\nmset\r\n:-3\r\n*1\r\n+write\r\n:1\r\n:-1\r\n:2\r\n*0\r\n$-1\r\n");
+  EXPECT_THAT(Run("CONFIG GET * " + std::string(kKeySizeMax, '*')), StartsWith("-ERR "));
+  EXPECT_EQ(
+      Run("COMMAND INFO ping nope"),
+      "*2\r\n*10\r\n$4\r\nping\r\n:-1\r\n*0\r\n:0\r\n:0\r\n:0\r\n*0\r\n*0\r\n*0\r\n*0\r\n$-1\r\n");
+  EXPECT_THAT(
+      Run("COMMAND INFO mset"),
+      AllOf(StartsWith("*1\r\n*10\r\n$4\r\nmset\r\n:-3\r\n*1\r\n+write\r\n:1\r\n:-1\r\n:2\r\n"),
+            EndsWith("lastkey\r\n:-1\r\n$7\r\nkeystep\r\n:2\r\n$5\r\nlimit\r\n:0\r\n*0\r\n")));
 }
 
 TEST(Password, GuardsEveryCommandUntilGiven) {
@@ -310,7 +336,12 @@ TEST(Password, GuardsEveryCommandUntilGiven) {
 
 TEST(Glob, MatchesAsRedisDoes) {
   for (const auto& [pattern, text] : {std::pair{"", ""},
-                                      {"**", ""},
+                                      {"*", ""},
+                                      {"[a-]", "_"},
+                                      {"[a-]x]", "x"},
+                                      {"[\\a-c]", "-"},
+                                      {"[A-\\]", "\\"},
+                                      {"[\x80-\xff]", "\x90"},
                                       {"h?llo", "hello"},
                                       {"*ab*c", "aabxabc"},
                                       {"[a-c]x", "bx"},
@@ -319,12 +350,16 @@ TEST(Glob, MatchesAsRedisDoes) {
                                       {"a\\*", "a*"},
                                       {"[\\]]", "]"},
                                       {"a\\", "a\\"},
-                                      {"[a-\xff]", "\x90"}}) {
+                                      {"[a-\xff]", "0"}}) {
     EXPECT_TRUE(GlobMatches(pattern, text)) << pattern;
     EXPECT_THAT(text, StartsWith(GlobPrefix(pattern)));
   }
   for (const auto& [pattern, text] : {std::pair{"", "a"},
                                       {"?", ""},
+                                      {"**", ""},
+                                      {"[a-]", "-"},
+                                      {"[\\a-c]", "b"},
+                                      {"[a-\xff]", "\x90"},
                                       {"*ab", "aba"},
                                       {"[^e]", "e"},
                                       {"a\\*", "ab"},

@@ -13,7 +13,9 @@ bool TakeIf(std::string_view& pattern, char expected) {
   return true;
 }
 
-uint8_t TakeLiteral(std::string_view& pattern) {
+int8_t Signed(char byte) { return static_cast<int8_t>(byte); }
+
+char TakeLiteral(std::string_view& pattern) {
   if (pattern.size() > 1) TakeIf(pattern, '\\');
   const char literal = pattern.front();
   pattern.remove_prefix(1);
@@ -21,16 +23,20 @@ uint8_t TakeLiteral(std::string_view& pattern) {
 }
 
 // Takes one element other than '*', and tells whether it matches the byte.
-bool TakeElement(std::string_view& pattern, uint8_t byte) {
+bool TakeElement(std::string_view& pattern, char byte) {
   if (TakeIf(pattern, '?')) return true;
   if (!TakeIf(pattern, '[')) return TakeLiteral(pattern) == byte;
   const bool negated = TakeIf(pattern, '^');
   bool listed = false;
   while (!pattern.empty() && !TakeIf(pattern, ']')) {
-    const uint8_t from = TakeLiteral(pattern);
-    const bool is_span = pattern.size() > 1 && pattern[1] != ']' && TakeIf(pattern, '-');
-    const uint8_t to = is_span ? TakeLiteral(pattern) : from;
-    listed |= byte >= std::min(from, to) && byte <= std::max(from, to);
+    // As in Redis on x86-64: a span's ends are signed and never escaped, and its last may be ']'.
+    if (pattern.size() > 2 && pattern[0] != '\\' && pattern[1] == '-') {
+      const auto [from, to] = std::minmax({Signed(pattern[0]), Signed(pattern[2])});
+      listed |= Signed(byte) >= from && Signed(byte) <= to;
+      pattern.remove_prefix(3);
+    } else {
+      listed |= TakeLiteral(pattern) == byte;
+    }
   }
   return listed != negated;
 }
@@ -43,6 +49,7 @@ bool GlobMatches(std::string_view pattern, std::string_view text) {
 }
 
 bool GlobMatches(std::string_view pattern, std::string_view text, size_t& steps) {
+  if (text.empty()) return pattern.empty() || pattern == "*";
   // Only the latest star ever needs to take more: it can stand in for any earlier one.
   std::optional<std::string_view> after_star;
   std::string_view text_at_star;
@@ -76,7 +83,7 @@ bool GlobMatches(std::string_view pattern, std::string_view text, size_t& steps)
 std::string GlobPrefix(std::string_view pattern) {
   std::string prefix;
   while (!pattern.empty() && pattern[0] != '*' && pattern[0] != '?' && pattern[0] != '[') {
-    prefix += static_cast<char>(TakeLiteral(pattern));
+    prefix += TakeLiteral(pattern);
   }
   return prefix;
 }

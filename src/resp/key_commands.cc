@@ -53,7 +53,8 @@ void Set(const Call& call) {
       continue;
     }
     const Condition condition = ConditionNamed(words[i]);
-    if (condition == Condition::kAlways || step.condition != Condition::kAlways ||
+    const bool is_repeat = condition == step.condition && condition != Condition::kEquals;
+    if (condition == Condition::kAlways || (step.condition != Condition::kAlways && !is_repeat) ||
         (condition == Condition::kEquals && i + 1 == words.size())) {
       return FailOption(call, words[i]);
     }
@@ -73,7 +74,8 @@ void Mset(const Call& call) {
 }
 
 void Multi(const Call& call) {
-  if (call.session.transaction) return call.Fail("ERR MULTI calls can not be nested");
+  // As in Redis, this error leaves the open transaction as it is.
+  if (call.session.transaction) return call.reply().Error("ERR MULTI calls can not be nested");
   call.session.transaction = std::make_unique<Transaction>();
   call.reply().Ok();
 }

@@ -98,9 +98,15 @@ Parser::Verdict Parser::ReadLine(std::string_view& input, const Limits& limits) 
 
 Parser::Verdict Parser::ReadArray(std::string_view& input, const Limits& limits) {
   if (read_size_ == 0) {
-    if (auto verdict = ReadHeader(input, '*', limits.announced_count, read_size_, words_left_)) {
+    // An array of a negative length is empty.
+    const bool is_negative = input.starts_with("*-");
+    size_t offset = is_negative ? 1 : 0;
+    size_t count = 0;
+    if (auto verdict = ReadHeader(input, input[offset], limits.announced_count, offset, count)) {
       return *verdict;
     }
+    read_size_ = offset;
+    words_left_ = is_negative ? 0 : count;
     if (words_left_ > limits.word_count) return Refuse(input, "too many arguments");
   }
   for (; words_left_ > 0; --words_left_) {

@@ -50,7 +50,7 @@ void Expect(const std::string& bytes, const Events& events) {
 }
 
 TEST(Parser, ReadsArraysAndLinesHoweverTheyAreDivided) {
-  Expect(Encoding({"SET", "a\r\nb", ""}) + "\r\n*0\r\n  GET \t a\r\nPING\n*1\r\n$1\r\n",
+  Expect(Encoding({"SET", "a\r\nb", ""}) + "\r\n*0\r\n*-1\r\n  GET \t a\r\nPING\n*1\r\n$1\r\n",
          {{"SET", "a\r\nb", ""}, {"GET", "a"}, {"PING"}});
 }
 
@@ -74,7 +74,7 @@ TEST(Parser, SkipsAnOversizedCommand) {
 
 TEST(Parser, RejectsGarbage) {
   for (const char* bytes :
-       {"*x", "*\r\n", "*-1\r\n", "*100", "*1\n", "*1\rx", "*1\r\n:1\r\n", "*1\r\n$-1\r\n",
+       {"*x", "*\r\n", "*-\r\n", "*100", "*1\n", "*1\rx", "*1\r\n:1\r\n", "*1\r\n$-1\r\n",
         "*1\r\n$1000", "*1\r\n$1\r\nab\r\n", "\"a\n", "'a'b\n", "*0000000000000000000000"}) {
     Expect(std::string("PING\n") + bytes, {{"PING"}, {"malformed"}});
   }

@@ -63,9 +63,8 @@ bool Request::Recycle() {
   bytes.Clear();
   key_hashes.clear();
   value_count = 0;
-  return bytes.capacity() + reply.capacity() +
-             plan.literals.capacity() + plan.steps.capacity() * sizeof(Operation) +
-             plan.parts.capacity() * sizeof(Part) <=
+  return bytes.capacity() + reply.capacity() + plan.literals.capacity() +
+             plan.steps.capacity() * sizeof(Operation) + plan.parts.capacity() * sizeof(Part) <=
          kSpareSizeMax;
 }
 

@@ -81,12 +81,12 @@ void CloseSnapshot(const Call& call) {
 void Range(const Call& call) {
   const Words words = call.words;
   ScanPlan scan;
+  client::SnapshotId id;
   if (!ParseBounds(call, 1, scan.bounds)) return;
   for (size_t i = 3; i < words.size(); ++i) {
     if (Is(words[i], "rev")) {
       scan.reverse = true;
     } else if (Is(words[i], "at") && i + 1 < words.size() && !scan.snapshot) {
-      client::SnapshotId id;
       if (!Check(call, id.Parse(words[++i])) || !Check(call, id.Covers(scan.bounds))) return;
       scan.snapshot = words[i];
     } else if (!Is(words[i], "limit") || i + 1 == words.size()) {
@@ -95,7 +95,13 @@ void Range(const Call& call) {
       return call.Fail("ERR LIMIT must be an integer, 0 or more");
     }
   }
-  PlanScan(call, std::move(scan));
+  if (!scan.snapshot) return PlanScan(call, std::move(scan));
+  // Even with no row to read, it tells whether the snapshot is gone, and so must follow a CLOSE.
+  if (scan.bounds.empty()) {
+    scan.bounds = std::move(id.interval);
+    scan.limit = 0;
+  }
+  call.request.plan.scan = std::move(scan);
 }
 
 void Snapshot(const Call& call) {

@@ -34,9 +34,35 @@ void WritePairs(Writer reply, const std::vector<Pair>& pairs) {
   }
 }
 
+void WriteKeySearch(Writer reply, std::string_view stage, std::string_view type,
+                    std::initializer_list<std::pair<std::string_view, int>> numbers) {
+  reply.Bulk(stage);
+  reply.Map(2);
+  WritePairs(reply, {{"type", type}});
+  reply.Bulk("spec");
+  reply.Map(numbers.size());
+  for (const auto& [name, number] : numbers) {
+    reply.Bulk(name);
+    reply.Integer(number);
+  }
+}
+
+void WriteKeySpecifications(Writer reply, const Command& command) {
+  const auto [first, last, step] = command.keys;
+  if (first == 0) return reply.Set(0);
+  reply.Set(1);
+  reply.Map(3);
+  reply.Bulk("flags");
+  reply.Set(1);
+  reply.Simple(command.flags & Command::kWrite ? "RW" : "RO");
+  WriteKeySearch(reply, "begin_search", "index", {{"index", first}});
+  WriteKeySearch(reply, "find_keys", "range",
+                 {{"lastkey", last < 0 ? last : last - first}, {"keystep", step}, {"limit", 0}});
+}
+
 void WriteCommandInfo(Writer reply, const Command* command) {
   if (command == nullptr) return reply.Null();
-  reply.Array(7);
+  reply.Array(10);
   reply.Bulk(command->name);
   reply.Integer(command->arity);
   const auto has = [&](const auto& flag) { return (command->flags & flag.first) != 0; };
@@ -48,6 +74,9 @@ void WriteCommandInfo(Writer reply, const Command* command) {
   reply.Integer(command->keys.last);
   reply.Integer(command->keys.step);
   reply.Set(0);  // Access control categories.
+  reply.Set(0);  // Tips.
+  WriteKeySpecifications(reply, *command);
+  reply.Set(0);  // Subcommands.
 }
 
 // redis-cli shows these in its help, and as hints while a command is typed.
@@ -124,6 +153,9 @@ void Info(const Call& call) {
 
 void Config(const Call& call) {
   if (!Is(call.words[1], "get") || call.words.size() < 3) return FailSubcommand(call);
+  size_t size = 0;
+  for (const std::string_view pattern : call.words.subspan(2)) size += pattern.size();
+  if (size > kKeySizeMax) return call.Fail("ERR the patterns are limited to 4 KiB together");
   std::vector<Pair> found;
   for (const Pair& setting : kSettings) {
     const auto selects = [&](std::string_view pattern) {
