@@ -349,8 +349,9 @@ def test_resp3(cluster):
     assert replies.endswith(b"_\r\n+OK\r\n*2\r\n$1\r\nv\r\n_\r\n+OK\r\n")
 
 
-@pytest.mark.parametrize("garbage", [b"*1\r\n$9999999999\r\n", b"*99999999999\r\n", b"*1\r\n$-5\r\n",
-                                     b"*1\r\n$1\r\nabc\r\n", b'GET "open\r\n', b"\xff" * 65536],
+@pytest.mark.parametrize("garbage", [b"*1\r\n$9999999999\r\n", b"*99999999999\r\n",
+                                     b"*1\r\n$-5\r\n", b"*1\r\n$1\r\nabc\r\n", b'GET "open\r\n',
+                                     b"\xff" * 65536],
                          ids=range(6))
 def test_malformed_input_closes_only_its_own_connection(cluster, garbage):
     bystander = cluster.patient()
