@@ -5,8 +5,6 @@
 
 #include <csignal>
 
-#include <random>
-
 #include "base/check.h"
 #include "base/clock.h"
 #include "base/units.h"
@@ -26,9 +24,14 @@ constexpr Duration kAbstentionTime = 30s;
 constexpr Duration kHurriedTimeout = 400ms;
 constexpr Duration kHurriedPause = 100ms;
 
-std::string NewClusterId() {
-  std::random_device random;
-  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+constexpr const char* kFoundedByMistake =
+    ", which is not formed yet. If new nodes founded that after etcd lost its data, stop them, "
+    "empty "
+    "their folders and etcd, and start the old nodes first";
+
+// Above the last, and by the clock if that is higher, so that the order outlasts a wiped etcd.
+uint64_t NextStart(uint64_t last) {
+  return std::max<uint64_t>(last + 1, std::chrono::system_clock::now().time_since_epoch() / 1ms);
 }
 
 // A starting node holds its stop signals back, but has nothing to save before it has joined.
@@ -97,7 +100,10 @@ absl::Status Membership::Leave() {
 
 absl::Status Membership::Register() {
   WEIR_TRY(Enrol());
-  if (options_.member.role == Role::kMemory) WEIR_TRY(CheckAddress());
+  if (options_.member.role == Role::kMemory) {
+    if (options_.cluster_id.empty()) WEIR_TRY(FoundUnlessAnotherDoes());
+    WEIR_TRY(CheckAddress());
+  }
   WEIR_TRY(ClaimName());
   return options_.member.role == Role::kCompute ? Campaign() : absl::OkStatus();
 }
@@ -106,6 +112,20 @@ absl::Status Membership::Enrol() {
   const auto record = ChangeRecord(etcd_, [this](auto& stored) { return Admit(stored); });
   if (record.ok()) options_.cluster_id = record->id;
   return record.status();
+}
+
+absl::Status Membership::FoundUnlessAnotherDoes() {
+  spdlog::info("etcd holds no cluster; founding one in {} unless a node of an earlier one calls",
+               FormatDuration(options_.founding_pause));
+  for (const Instant end = Now() + options_.founding_pause; options_.cluster_id.empty();) {
+    if (Now() < end) {
+      SleepOpenToSignals();
+    } else {
+      WEIR_TRY(FoundCluster(etcd_, options_.ack_disk));
+    }
+    WEIR_TRY(Enrol());
+  }
+  return absl::OkStatus();
 }
 
 absl::Status Membership::Admit(std::optional<ClusterRecord>& record) const {
@@ -120,13 +140,11 @@ absl::Status Membership::Admit(std::optional<ClusterRecord>& record) const {
     // etcd has lost a cluster that may hold data, which must not be founded a second time.
     record->id = own_id;
     record->formed = true;
-  } else if (record->id.empty() && options_.member.role == Role::kMemory) {
-    record->id = NewClusterId();
   } else if (!own_id.empty() && record->id != own_id) {
-    return absl::FailedPreconditionError(
-        fmt::format("the folder that --data-dir names belongs to another cluster: it is of cluster "
-                    "{}, but etcd holds {}",
-                    Printable(own_id), Printable(record->id)));
+    return absl::FailedPreconditionError(fmt::format(
+        "the folder that --data-dir names belongs to another cluster: it is of cluster "
+        "{}, but etcd holds {}{}",
+        Printable(own_id), Printable(record->id), record->formed ? "" : kFoundedByMistake));
   }
   return absl::OkStatus();
 }
@@ -147,7 +165,7 @@ absl::Status Membership::CheckAddress() {
 }
 
 absl::Status Membership::ClaimName() {
-  const Member& self = options_.member;
+  Member& self = options_.member;
   ClusterState state;
   std::vector<Etcd::Entry> seen;
   for (const std::string& key : {MemberKey(self.name), LiveKey(self.name)}) {
@@ -157,8 +175,16 @@ absl::Status Membership::ClaimName() {
   }
   ApplyAll(seen, state);
   const int64_t old_lease = seen.back().lease;
-  if (const auto it = state.members.find(self.name); it != state.members.end()) {
+  const auto it = state.members.find(self.name);
+  if (lease_ == 0) self.start = NextStart(it == state.members.end() ? 0 : it->second.start);
+  if (it != state.members.end()) {
     const Member& earlier = it->second;
+    if (earlier.start > self.start) {
+      replaced_ = true;
+      return absl::AlreadyExistsError(
+          fmt::format("a process that started later, at {}, has taken this node's place as {}",
+                      Printable(earlier.address), self.name));
+    }
     if (earlier.role != self.role) {
       return absl::AlreadyExistsError(
           fmt::format("the name {} belongs to a {} node", self.name, NameOf(earlier.role)));
@@ -244,6 +270,11 @@ void Membership::Run() {
                         : hurried() ? kHurriedPause
                                     : 1s)) {
     const absl::Status status = Renew(hurried() ? kHurriedTimeout : Etcd::kAnswerTimeout);
+    if (replaced_) {
+      spdlog::error("{}", std::string(status.message()));
+      revision_ = 0;
+      return options_.on_replaced();
+    }
     if (status.ok()) {
       renewed_at = Now();
     } else {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <thread>
 
 #include "base/latch.h"
@@ -12,6 +13,8 @@ namespace weir::control {
 
 // A node's presence in etcd. A thread renews its lease, registers it again if etcd has forgotten
 // it, and puts a compute node up for planner whenever there is none. Nothing waits for that thread.
+//
+// A node that finds a later process under its name gives the name up for good.
 //
 // A compute node's drain ends when it leaves or joins, and so never with a lease that is lost.
 class Membership {
@@ -25,6 +28,11 @@ class Membership {
     std::string cluster_id;
     // How long to keep trying while etcd is out of reach, or full and getting no emptier.
     Duration patience = 10s;
+    // How long etcd must hold no cluster before a memory node founds one. It may have lost a
+    // cluster whose nodes still run, and they call within this time.
+    Duration founding_pause = 6s;
+    // Must make the process stop. It runs on the membership's thread.
+    std::function<void()> on_replaced = [] {};
   };
 
   // Blocks. The first node to join creates the cluster's record.
@@ -34,6 +42,8 @@ class Membership {
 
   // As of joining. Never empty for a memory node.
   const std::string& cluster_id() const { return joined_id_; }
+  // See Member::start.
+  uint64_t start() const { return options_.member.start; }
   // etcd's revision at the last renewal; 0 if that failed. Thread-safe.
   int64_t revision() const { return revision_; }
   // Soon gives up the planner's office, and leaves it to others for a while. Thread-safe.
@@ -44,6 +54,7 @@ class Membership {
 
   absl::Status Register();
   absl::Status Enrol();
+  absl::Status FoundUnlessAnotherDoes();
   absl::Status Admit(std::optional<ClusterRecord>& record) const;
   absl::Status CheckAddress();
   absl::Status ClaimName();
@@ -57,6 +68,7 @@ class Membership {
   std::string joined_id_;
   Etcd etcd_;
   std::optional<EtcdMaintenance> maintenance_;
+  bool replaced_ = false;
   int64_t lease_ = 0;
   int64_t lease_term_ = 0;  // etcd's, when it granted the lease.
   int64_t campaigned_at_revision_ = 0;

@@ -16,7 +16,9 @@ using testing::HasSubstr;
 struct MembershipTest : testing::Test {
   Membership::Options Node(const std::string& name) const {
     const Role role = name.starts_with('c') ? Role::kCompute : Role::kMemory;
-    return {server.endpoints(), {name, role, name + ":1", "", name + ":2", 4, "zone"}};
+    return {.etcd_endpoints = server.endpoints(),
+            .member = {name, role, name + ":1", "", name + ":2", 4, "zone"},
+            .founding_pause = 0s};
   }
   static std::string Refusal(const Membership::Options& options) {
     return Membership::Join(options).status().ToString();
@@ -31,8 +33,10 @@ TEST_F(MembershipTest, TheRecordOutlastsTheNodeAndTheOfficePassesOn) {
   auto first = *Membership::Join(Node("c0"));
   const auto second = *Membership::Join(Node("c1"));
   EXPECT_EQ(State().planner, "c0");
+  Member member = Node("c0").member;
+  member.start = first->start();
   first.reset();
-  EXPECT_EQ(State().members.at("c0"), Node("c0").member);
+  EXPECT_EQ(State().members.at("c0"), member);
   EXPECT_FALSE(State().leases.contains("c0"));
   EXPECT_TRUE(Eventually([&] { return State().planner == "c1"; }));
 }
@@ -96,6 +100,35 @@ TEST_F(MembershipTest, NodesRestoreAWipedEtcdWithoutFoundingAgain) {
   ASSERT_TRUE(Eventually([&] { return State().leases.size() == 2 && State().planner == "c0"; }));
   EXPECT_EQ(State().record->id, memory->cluster_id());
   EXPECT_TRUE(State().record->formed);
+}
+
+TEST_F(MembershipTest, ANewNodeLeavesAWipedEtcdToTheRunningOnes) {
+  const auto running = *Membership::Join(Node("m0"));
+  server.RestartEmpty();
+  auto options = Node("m1");
+  options.founding_pause = 1min;
+  EXPECT_EQ(Membership::Join(options).value()->cluster_id(), running->cluster_id());
+}
+
+TEST_F(MembershipTest, AReplacedNodeDoesNotTakeItsNameBack) {
+  std::atomic<bool> stopped = false;
+  auto options = Node("c0");
+  options.on_replaced = [&] { stopped = true; };
+  const auto replaced = *Membership::Join(options);
+  const uint64_t later_start = Membership::Join(Node("c0")).value()->start();
+  ASSERT_TRUE(Eventually([&] { return stopped.load(); }));
+  EXPECT_EQ(State().members.at("c0").start, later_start);
+  EXPECT_FALSE(State().leases.contains("c0"));
+}
+
+TEST_F(MembershipTest, ARestoredRecordOfAnEarlierProcessStopsNobody) {
+  Member earlier = Node("c0").member;
+  earlier.start = Membership::Join(Node("c0")).value()->start();
+  const auto running = *Membership::Join(Node("c0"));
+  const Etcd::Entry restored{MemberKey("c0"), ToValue(earlier)};
+  ASSERT_TRUE(*etcd.Commit({}, {&restored, 1}));
+  ASSERT_TRUE(etcd.RevokeLease(State().leases.at("c0")).ok());
+  EXPECT_TRUE(Eventually([&] { return State().members.at("c0").start == running->start(); }));
 }
 
 TEST_F(MembershipTest, TheRosterHasEachRunOfAComputeNode) {

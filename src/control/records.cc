@@ -79,7 +79,8 @@ Member ParseMember(const json& value) {
                 .lost = value.value("lost", false),
                 // Only the first release left these out.
                 .release = value.value("release", "0.1.0"),
-                .wire_version = value.value("wire_version", 6U)};
+                .wire_version = value.value("wire_version", 6U),
+                .start = value.value("start", uint64_t{0})};
   if (member.lanes == 0 || member.lanes > kLaneCountMax) throw std::out_of_range("bad lane count");
   return member;
 }
@@ -165,7 +166,12 @@ json ToJson(const Route& route) {
   return value;
 }
 
-std::string ToValue(const Member& member) { return Versioned(ToJson(member)); }
+std::string ToValue(const Member& member) {
+  json value = ToJson(member);
+  value["start"] = member.start;
+  return Versioned(value);
+}
+
 std::string ToValue(const Route& route) { return Versioned(ToJson(route)); }
 std::string NodeValue(const std::string& name) { return Versioned({{"node", name}}); }
 

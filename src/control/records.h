@@ -35,6 +35,8 @@ struct Member {
   // Of the program that it last started with. Empty and 0 if they are not known.
   std::string release;
   uint32_t wire_version = 0;
+  // Orders the processes that have had this name. 0 if it is not known.
+  uint64_t start = 0;
 
   bool operator==(const Member&) const = default;
 };

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <random>
+
 #include "base/check.h"
 #include "control/cluster.h"
 
@@ -62,6 +64,17 @@ absl::StatusOr<ClusterRecord> ChangeRecord(
     WEIR_TRY(stored.status());
     if (*stored) return *state.record;
   }
+}
+
+absl::Status FoundCluster(Etcd& etcd, bool ack_disk) {
+  std::random_device random;
+  const auto id = fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+  const auto found = [&](std::optional<ClusterRecord>& record) {
+    if (!record) record = ClusterRecord{.ack_disk = ack_disk};
+    if (record->id.empty()) record->id = id;
+    return absl::OkStatus();
+  };
+  return ChangeRecord(etcd, found).status();
 }
 
 absl::Status WriteRoutes(Etcd& etcd, std::span<const Route> routes,

@@ -23,6 +23,9 @@ absl::StatusOr<ClusterState> ReadStateOf(io::ClusterId& cluster, Etcd& etcd);
 absl::StatusOr<ClusterRecord> ChangeRecord(
     Etcd& etcd, absl::FunctionRef<absl::Status(std::optional<ClusterRecord>&)> change);
 
+// Gives etcd's cluster a new id, unless it has one.
+absl::Status FoundCluster(Etcd& etcd, bool ack_disk);
+
 absl::Status WriteRoutes(Etcd& etcd, std::span<const Route> routes,
                          std::span<const RangeId> obsolete = {});
 

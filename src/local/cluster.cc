@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "base/clock.h"
 #include "base/keys.h"
+#include "control/registry.h"
 #include "control/status.h"
 #include "local/cluster_file.h"
 #include "local/credentials.h"
@@ -121,6 +122,20 @@ bool RunsOn(const Layout& layout, const Node& node, Duration timeout) {
   return true;
 }
 
+// Its memory nodes would otherwise wait for the nodes of an earlier cluster, and there are none.
+absl::Status FoundIfBlank(const Layout& layout) {
+  const bool used = std::ranges::any_of(layout.nodes, [&](const Node& node) {
+    std::error_code error;
+    return node.role != Role::kEtcd &&
+           (FindProcess(layout, node) || fs::exists(layout.DataDir(node), error) || error);
+  });
+  if (used) return absl::OkStatus();
+  const auto access = OwnAccessTo(layout);
+  WEIR_TRY(access.status());
+  control::Etcd etcd(access->etcd_endpoints);
+  return control::FoundCluster(etcd, layout.settings.at("ack") == control::AckName(true));
+}
+
 absl::Status StartStopped(Layout& layout, Launch& launch, Duration timeout) {
   std::vector<Node*> stopped;
   for (Node& node : layout.nodes) {
@@ -132,7 +147,9 @@ absl::Status StartStopped(Layout& layout, Launch& launch, Duration timeout) {
     for (Node* node : stopped) {
       if (node->role == role) WEIR_TRY(launch.Start(*node));
     }
-    if (role == Role::kEtcd) WEIR_TRY(launch.Await([&] { return EtcdObstacle(layout); }));
+    if (role != Role::kEtcd) continue;
+    WEIR_TRY(launch.Await([&] { return EtcdObstacle(layout); }));
+    WEIR_TRY(launch.Await([&] { return Text(FoundIfBlank(layout)); }));
   }
   return launch.Await([&] { return StoreObstacle(layout); });
 }

@@ -1,5 +1,9 @@
 #include "node/addresses.h"
 
+#include <unistd.h>
+
+#include <csignal>
+
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
@@ -130,7 +134,9 @@ control::Membership::Options Application(const NodeOptions& options, uint16_t po
                      .release = WEIR_VERSION,
                      .wire_version = io::kWireVersion},
           .ack_disk = options.ack_disk,
-          .patience = options.etcd_timeout};
+          .patience = options.etcd_timeout,
+          // An ordinary stop, so that no supervisor starts it again to compete for the name.
+          .on_replaced = [] { kill(getpid(), SIGTERM); }};
 }
 
 }  // namespace weir::node

@@ -27,10 +27,11 @@ auto Patiently(const auto& call) {
 }  // namespace
 
 EtcdClerk::EtcdClerk(const control::EtcdEndpoints& etcd_endpoints, std::string cluster_id,
-                     const std::string& node_name)
+                     const std::string& node_name, uint64_t start)
     : etcd_(etcd_endpoints),
       cluster_id_(std::move(cluster_id)),
-      key_(control::kKeyPrefix + "journals/" + node_name) {}
+      key_(control::kKeyPrefix + "journals/" + node_name),
+      start_(start) {}
 
 absl::StatusOr<uint64_t> EtcdClerk::ReadMark() {
   absl::StatusOr<control::Etcd::Entry> entry = Patiently([&] { return etcd_.Get(key_); });
@@ -45,7 +46,7 @@ absl::StatusOr<uint64_t> EtcdClerk::ReadMark() {
 
 // A swap fails if the last stop's write landed late, or if this one was sent twice.
 absl::StatusOr<uint64_t> EtcdClerk::TakeToken() {
-  const JournalMark cleared{cluster_id_, found_mark_.durable_end};
+  const JournalMark cleared{cluster_id_, found_mark_.durable_end, /*token=*/0, start_};
   for (int attempt = 0; attempt < kTakeAttemptsMax; ++attempt) {
     const absl::StatusOr<control::Etcd::Entry> entry =
         attempt == 0 ? found_ : Patiently([&] { return etcd_.Get(key_); });
@@ -86,9 +87,13 @@ void EtcdClerk::Run() {
 
 // It reads first, as etcd may have been wiped or restored since the last write.
 absl::Status EtcdClerk::LeaveMark(uint64_t token) {
-  const JournalMark mark{cluster_id_, journal_durable_end_(), token};
+  const JournalMark mark{cluster_id_, journal_durable_end_(), token, start_};
   const absl::StatusOr<control::Etcd::Entry> entry = etcd_.Get(key_);
   WEIR_TRY(entry.status());
+  const absl::StatusOr<JournalMark> stored = JournalMark::Parse(key_, entry->value.value_or(""));
+  if (stored.ok() && stored->cluster_id == cluster_id_ && stored->start > start_) {
+    return absl::AlreadyExistsError("a later process has this node's name");
+  }
   return entry->value == mark.ToJson() ? absl::OkStatus() : Replace(*entry, mark).status();
 }
 

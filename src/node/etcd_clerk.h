@@ -19,11 +19,11 @@ namespace weir::node {
 // token. The clerk also looks up the addresses that repairs ask for.
 //
 // Every write of the mark is a compare-and-swap, and every start makes one. So a write that timed
-// out cannot land after the next start.
+// out cannot land after the next start. Nor does a process overwrite the mark of a later one.
 class EtcdClerk {
  public:
   EtcdClerk(const control::EtcdEndpoints& etcd_endpoints, std::string cluster_id,
-            const std::string& node_name);
+            const std::string& node_name, uint64_t start);
   ~EtcdClerk() { Stop(/*token=*/0); }
 
   // These two block, and come before Start(), in this order.
@@ -48,6 +48,7 @@ class EtcdClerk {
   control::Etcd etcd_;
   const std::string cluster_id_;
   const std::string key_;
+  const uint64_t start_;
   std::function<uint64_t()> journal_durable_end_;
   control::Etcd::Entry found_;  // By ReadMark().
   JournalMark found_mark_;

@@ -73,7 +73,7 @@ class EtcdClerkTest : public testing::Test {
  protected:
   // Starts a node, and returns the token that it takes.
   uint64_t Start(const std::string& cluster_id = "cluster") {
-    clerk_.emplace(proxy_.endpoints(), cluster_id, "memory-0");
+    clerk_.emplace(proxy_.endpoints(), cluster_id, "memory-0", ++start_);
     EXPECT_EQ(clerk_->ReadMark().status(), absl::OkStatus());
     return clerk_->TakeToken().value();
   }
@@ -86,6 +86,7 @@ class EtcdClerkTest : public testing::Test {
   control::TestEtcd etcd_;
   Proxy proxy_{etcd_.url()};
   std::optional<EtcdClerk> clerk_;
+  uint64_t start_ = 0;
 };
 
 TEST_F(EtcdClerkTest, ATokenIsTakenOnceAndOnlyInItsCluster) {
@@ -112,7 +113,7 @@ TEST_F(EtcdClerkTest, AStopsWriteThatLandsDuringTheNextStartIsRemoved) {
   proxy_.Set(Proxy::Writes::kAreHeld);
   Stop(7);
   proxy_.Set(Proxy::Writes::kPass);
-  clerk_.emplace(proxy_.endpoints(), "cluster", "memory-0");
+  clerk_.emplace(proxy_.endpoints(), "cluster", "memory-0", ++start_);
   ASSERT_TRUE(clerk_->ReadMark().ok());
   ASSERT_GT(proxy_.DeliverHeld(), 0);
   EXPECT_EQ(clerk_->TakeToken().value(), 0);
@@ -127,9 +128,18 @@ TEST_F(EtcdClerkTest, ATokenThatAnotherMayHaveTakenIsNotUsed) {
   EXPECT_EQ(Start(), 0);
 }
 
+TEST_F(EtcdClerkTest, AReplacedProcessLeavesTheMarkAlone) {
+  EtcdClerk replaced(etcd_.endpoints(), "cluster", "memory-0", ++start_);
+  Start();
+  Stop(7);
+  replaced.Start([] { return 1000; });
+  replaced.Stop(8);
+  EXPECT_EQ(Start(), 7);
+}
+
 TEST_F(EtcdClerkTest, AnEtcdThatDoesNotAnswerIsNotTakenForAMissingMark) {
   etcd_.Kill();
-  EXPECT_FALSE(EtcdClerk(etcd_.endpoints(), "cluster", "memory-0").ReadMark().ok());
+  EXPECT_FALSE(EtcdClerk(etcd_.endpoints(), "cluster", "memory-0", 1).ReadMark().ok());
 }
 
 }  // namespace

@@ -106,7 +106,7 @@ class MemoryNode final : public Node {
       call_loops_.push_back(&loops_.Add(fmt::format("calls-{}", lane)));
     }
     clerk_.emplace(options_.node.access.etcd_endpoints, membership_->cluster_id(),
-                   options_.node.name);
+                   options_.node.name, membership_->start());
     const absl::StatusOr<uint64_t> marked_end = clerk_->ReadMark();
     WEIR_TRY(marked_end.status());
     environment_.emplace(replica::Environment{
