@@ -110,5 +110,5 @@ groups:
         expr: (weir_tls_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The TLS certificate of {{ $labels.instance }} has under 14 days left."
+          summary: "The certificate in {{ $labels.flag }} of {{ $labels.instance }} has under 14 days left."
           action: Renew it, as docs/security.md describes.

@@ -5,6 +5,8 @@ import hmac
 import json
 import os
 import re
+import shutil
+import signal
 import socket
 import ssl
 import struct
@@ -20,6 +22,7 @@ from waiting import wait_until
 
 OWNER, VERBS, REPLICA, LEASE = 1, 2, 3, 4
 SERVICES = {"compute": [OWNER], "memory": [VERBS, REPLICA, LEASE]}
+REFUSALS_OF_CREDENTIALS = range(2, 7)
 PAGE = b"process_cpu_seconds_total"
 
 
@@ -130,13 +133,14 @@ def test_the_node_ports_take_no_proof_from_outside_the_session(cluster):
             for proves in (True, False):
                 with connect(cluster, node["address"], cert="node") as peer:
                     replies = peer.makefile("rb")
-                    opening = replies.read(48)
-                    greeting = os.urandom(32) + struct.pack("<II", service, 0)
+                    opening = replies.read(176)
+                    cluster_and_node = opening[48:]
+                    greeting = os.urandom(32) + struct.pack("<II", service, 0) + cluster_and_node
                     proof = hmac.digest(secret, b"weir caller" + greeting + opening[8:], "sha256")
                     proofs = (proof if proves else b"").ljust(64, b"\0")
                     peer.sendall(opening[:8] + greeting + proofs)
                     verdict = replies.read()
-                assert verdict[0] != 1 and verdict[1:] == bytes(32)
+                assert verdict[0] in REFUSALS_OF_CREDENTIALS and verdict[1:] == bytes(32)
         hello = b"WEIR" + bytes(200)
         assert ask(cluster, node["address"], hello, ca=None) == opening[:8]
         assert ask(cluster, node["address"], hello, cert="etcd-client") == b""
@@ -225,6 +229,46 @@ def test_etcd_is_shown_a_renewed_certificate_of_another_kind(tmp_path):
             wait_until(lambda: shown() == "new")
         finally:
             watcher.kill()
+
+
+def test_the_expiry_of_every_file_is_a_metric(cluster):
+    levels = cluster.metrics("compute-0")
+    for flag, name in {"tls-ca": "ca", "tls-cert": "node", "etcd-ca": "etcd-ca",
+                       "etcd-cert": "etcd-client"}.items():
+        end = subprocess.check_output(["openssl", "x509", "-noout", "-enddate", "-in",
+                                       cluster.tls / f"{name}.crt"], text=True)
+        series = f'weir_tls_certificate_expiry_timestamp_seconds{{flag="--{flag}-file"}}'
+        assert levels[series] == ssl.cert_time_to_seconds(end.strip().removeprefix("notAfter="))
+
+
+def test_a_node_whose_certificate_etcd_rejects_is_named(new_cluster):
+    cluster = new_cluster
+    cluster.up(tls=True)
+    cluster.kill("compute-1", signal.SIGTERM)
+    log = cluster.dir / "own.log"
+
+    def give(name):
+        for kind in ("crt", "key"):
+            shutil.copy(cluster.tls / f"{name}.{kind}", cluster.tls / f"own.{kind}")
+
+    def named():
+        return [problem["cause"].split(": ")[-1] for problem in cluster.status()["problems"]
+                if problem["cause"].startswith("not in touch with etcd")]
+
+    give("etcd-client")
+    words = [word.replace("/etcd-client.", "/own.") for word in cluster.node("compute-1")["argv"]]
+    with log.open("w") as output, subprocess.Popen(words, cwd=cluster.dir, stderr=output) as node:
+        try:
+            wait_until(lambda: all(one["up"] for one in cluster.status()["nodes"]))
+            give("node")
+            wait_until(lambda: "read the renewed TLS files" in log.read_text())
+            cluster.kill("etcd-0")
+            cluster.start("etcd-0")
+            wait_until(lambda: named() == ["compute-1"])
+            give("etcd-client")
+            wait_until(lambda: not cluster.status()["problems"])
+        finally:
+            node.kill()
 
 
 def test_the_documented_certificates_and_mistakes_with_them(tmp_path, wrong_file):

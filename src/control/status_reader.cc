@@ -1,6 +1,9 @@
 #include "control/status_reader.h"
 
+#include <fmt/format.h>
+
 #include "control/etcd_maintenance.h"
+#include "control/registry.h"
 
 namespace weir::control {
 namespace {
@@ -47,12 +50,33 @@ absl::StatusOr<ClusterStatus> StatusReader::Read() {
     }
     ClusterStatus status = Diagnose(console_.state(), console_.survey(), local_dir_);
     if (status.healthy || status.locked_out || !status.record.formed || count == kSurveyCountMax) {
+      if (etcd.ok()) AddNodesWithoutEtcd(status);
       AddEtcdProblem(std::move(etcd), status);
       AddRates(status);
       return status;
     }
     Pause(kSurveyPause);
   }
+}
+
+void StatusReader::AddNodesWithoutEtcd(ClusterStatus& status) {
+  const auto running_without_lease = [&](const ClusterState& state) {
+    std::vector<std::string> names;
+    for (const NodeStatus& node : status.nodes) {
+      if (node.up && !state.leases.contains(node.member.name)) names.push_back(node.member.name);
+    }
+    return names;
+  };
+  if (running_without_lease(console_.state()).empty()) return;
+  // A node may have started since etcd was read.
+  const auto state = ReadState(console_.etcd());
+  if (!state.ok()) return;
+  const std::vector<std::string> names = running_without_lease(*state);
+  if (names.empty()) return;
+  status.problems.push_back(
+      {fmt::format("not in touch with etcd, and so unable to plan or to restart: {}",
+                   fmt::join(names, ", ")),
+       "if this lasts, their logs say why; check their --etcd-cert-file and the network"});
 }
 
 void StatusReader::AddEtcdProblem(absl::Status etcd, ClusterStatus& status) {

@@ -17,6 +17,7 @@ class StatusReader {
 
  private:
   // `etcd` is how the last read of it went.
+  void AddNodesWithoutEtcd(ClusterStatus& status);
   void AddEtcdProblem(absl::Status etcd, ClusterStatus& status);
   void AddRates(ClusterStatus& status);
 

@@ -29,7 +29,7 @@ constexpr const char* kSuites13 =
 constexpr const char* kSuites12 = "ECDHE+AES128+AESGCM:ECDHE+AESGCM:ECDHE+CHACHA20";
 
 Gauge expiry("weir_tls_certificate_expiry_timestamp_seconds",
-             "When the node's certificate expires, since 1970. 0 without TLS.");
+             "When the certificates in a file stop working, since 1970. 0 without TLS.", "flag");
 
 using Chain = Owned<STACK_OF(X509)>;
 
@@ -212,6 +212,23 @@ absl::StatusOr<Owned<SSL_CTX>> Build(const TlsContext::Files& files, const std::
   return context;
 }
 
+// A chain ends with its first certificate to expire, and trust with the last authority.
+Gauge::Levels Expiries(SSL_CTX* context, const TlsContext::Files& files) {
+  Gauge::Levels ends;
+  int64_t& trust_end = ends[PemFile(files, "ca", files.ca).flag()];
+  const Chain authorities(X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(context)));
+  for (int i = 0; i < sk_X509_num(authorities.get()); ++i) {
+    trust_end = std::max(trust_end, ExpiryOf(sk_X509_value(authorities.get(), i)));
+  }
+  const X509* own = SSL_CTX_get0_certificate(context);
+  if (own == nullptr) return ends;
+  int64_t& chain_end = ends[PemFile(files, "cert", files.cert).flag()] = ExpiryOf(own);
+  for (int i = 0; i < sk_X509_num(Intermediates(context)); ++i) {
+    chain_end = std::min(chain_end, ExpiryOf(sk_X509_value(Intermediates(context), i)));
+  }
+  return ends;
+}
+
 std::vector<int64_t> Stamp(const TlsContext::Files& files) {
   std::vector<int64_t> stamp;
   for (const std::string& path : {files.ca, files.cert, files.key}) {
@@ -228,7 +245,11 @@ std::vector<int64_t> Stamp(const TlsContext::Files& files) {
 TlsContext::TlsContext(Files files) : files_(std::move(files)), expiry_(expiry) {}
 
 absl::StatusOr<std::shared_ptr<TlsContext>> TlsContext::Load(Files files) {
-  if (!files.any()) return nullptr;
+  if (!files.any()) {
+    // A label stays listed, at 0.
+    Gauge::Part(expiry).SetAll({{PemFile(files, "cert", files.cert).flag(), 0}});
+    return nullptr;
+  }
   auto context = std::make_shared<TlsContext>(std::move(files));
   context->logs_ = true;
   WEIR_TRY(context->Current().status());
@@ -266,7 +287,7 @@ absl::Status TlsContext::Reload() {
   trouble_ = built.status();
   WEIR_TRY(trouble_);
   current_ = *std::move(built);
-  if (!node_host_.empty()) expiry_.Set(ExpiryOf(SSL_CTX_get0_certificate(current_.get())));
+  expiry_.SetAll(Expiries(current_.get(), files_));
   return absl::OkStatus();
 }
 
