@@ -11,6 +11,8 @@ using rpc::Code;
 // A range may use half of its lane's share. Once that is all in use, it gets only this.
 constexpr size_t kWaitingBytesMin = 64 * kKiB;
 constexpr size_t kBatchKeyCountWanted = 64;
+// Of one batch at a time, so that a long transaction fits the lane's memory for reads.
+constexpr size_t kPendingReadCountMax = 1024;
 // Only a transaction that has a batch to itself can read more.
 constexpr size_t kBatchValueBytesMax = 2 * kBatchKeyCountWanted * kValueSizeMax;
 // A fence's reply carries the retry table, and must fit one frame even with one more transaction.
@@ -293,9 +295,19 @@ void Writes::ReadValues(Groups::iterator group) {
     ++batch.batch_size;
   }
   batch.values.Sort();
-  // The extra one keeps the batch open until all reads have been started.
-  batch.reads_pending = batch.values.entries().size() + 1;
-  for (auto& [key, value, whole] : batch.values.entries()) {
+  batch.reads_started = 0;
+  StartReads(group);
+}
+
+void Writes::StartReads(Groups::iterator group) {
+  Group& batch = group->second;
+  const std::span<Values::Entry> entries = batch.values.entries();
+  // The extra one keeps the batch open, should a read fail at once.
+  ++batch.reads_pending;
+  while (batch.failure == Code::kOk && batch.reads_started < entries.size() &&
+         batch.reads_pending <= kPendingReadCountMax) {
+    auto& [key, value, whole] = entries[batch.reads_started++];
+    ++batch.reads_pending;
     const auto on_read = [this, group, &value = value](const auto& result) {
       OnRead(group, value, result);
     };
@@ -321,7 +333,8 @@ void Writes::OnRead(Groups::iterator group, std::optional<std::string>& value,
     value = result.reply.value;
     batch.value_memory = {lane_.reads_memory, batch.value_memory.size() + size};
   }
-  if (--batch.reads_pending == 0) FinishBatch(group);
+  --batch.reads_pending;
+  StartReads(group);
 }
 
 void Writes::FinishBatch(Groups::iterator group) {

@@ -60,6 +60,7 @@ class Writes {
     size_t decided_count = 0;
     Values values;  // Empty where only presence matters.
     Quota::Charge value_memory;
+    size_t reads_started = 0;
     size_t reads_pending = 0;
     rpc::Code failure = rpc::Code::kOk;
     Refusal why = Refusal::kUnread;
@@ -91,6 +92,7 @@ class Writes {
   void BeginFirstBatches();
   void BeginBatch(Groups::iterator group);
   void ReadValues(Groups::iterator group);
+  void StartReads(Groups::iterator group);
   void OnRead(Groups::iterator group, std::optional<std::string>& value,
               const Reads<wire::Lookup>::Result& result);
   void FinishBatch(Groups::iterator group);

@@ -53,6 +53,18 @@ TEST_F(Memory, ValuesThatDoNotFitRefuseTheirWriteAndAreGivenBack) {
   EXPECT_EQ(range.Write({Swap("{g}a"), Swap("{g}b")}), kOk);
 }
 
+TEST_F(Memory, ATransactionMayLookAtMoreKeysThanTheLaneCanReadAtOnce) {
+  Scene range(OneRange({.reads = kMiB}));
+  range.Pass(1s);
+  std::vector<std::string> keys(3000);
+  std::vector<Operation> steps;
+  for (std::string& key : keys) {
+    key = "{g}" + std::to_string(steps.size());
+    steps.push_back({.kind = Kind::kErase, .key = key, .report = Operation::Report::kPresence});
+  }
+  EXPECT_EQ(range.Write(steps), kOk);
+}
+
 TEST_F(Memory, IndexesThatOutgrowTheirShareStopPutsButNotDeletes) {
   Scene range(OneRange({}, /*index_memory_size=*/8 * kKiB));
   range.Pass(1s);
