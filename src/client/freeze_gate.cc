@@ -6,6 +6,8 @@ namespace weir::client {
 namespace {
 
 constexpr Duration kPatience = 3s;
+// Batches are closer together than this, so a longer gap was the program's own pause.
+constexpr Duration kGapMax = 100ms;
 // A longer batch was this thread's own stall, and owners have long thawed.
 constexpr Duration kLengthMax = 16ms;
 // In lengths of a batch.
@@ -17,7 +19,8 @@ constexpr size_t kFurtherRangeCountMax = 512;
 }  // namespace
 
 void FreezeGate::Enter(size_t range_count, Admit admit) {
-  waiters_.push_back({range_count, loop_.now() + kPatience, std::move(admit)});
+  AdvanceClock();
+  waiters_.push_back({range_count, clock_ + kPatience, std::move(admit)});
   if (inside_count_ == 0 && !timer_.armed()) Schedule();
 }
 
@@ -29,6 +32,10 @@ void FreezeGate::Leave() {
   if (!waiters_.empty()) Schedule();
 }
 
+void FreezeGate::AdvanceClock() {
+  clock_ += std::min(loop_.now() - std::exchange(clock_advanced_, loop_.now()), kGapMax);
+}
+
 void FreezeGate::Schedule() {
   if (loop_.now() >= ended_ + kCalm * usual_length_) return timer_.After(0ns);
   // Powers of two, so that clients with different periods still meet.
@@ -38,8 +45,9 @@ void FreezeGate::Schedule() {
 }
 
 void FreezeGate::Open() {
+  AdvanceClock();
   std::list<Waiter> refused;
-  while (!waiters_.empty() && waiters_.front().deadline <= loop_.now()) {
+  while (!waiters_.empty() && waiters_.front().deadline <= clock_) {
     refused.splice(refused.end(), waiters_, waiters_.begin());
   }
   std::list<Waiter> batch;

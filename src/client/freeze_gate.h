@@ -26,16 +26,19 @@ class FreezeGate {
  private:
   struct Waiter {
     size_t range_count;
-    Instant deadline;
+    Duration deadline;  // By `clock_`.
     Admit admit;
   };
 
+  void AdvanceClock();
   void Schedule();
   void Open();
 
   io::Loop& loop_;
   std::list<Waiter> waiters_;
   size_t inside_count_ = 0;
+  Duration clock_{};  // It skips long gaps between polls.
+  Instant clock_advanced_;
   // Of the last batch.
   Instant began_;
   Instant ended_;

@@ -47,6 +47,9 @@ class TestLoop final : public io::Loop {
     });
   }
 
+  // Time passes without a turn, as for a program that does not poll.
+  void Skip(Duration length) { skipped_ += length; }
+
   // False if that did not come about in time.
   [[nodiscard]] bool RunUntil(const std::function<bool()>& done, Duration limit = 30s) {
     const Instant end = now() + limit;
@@ -60,6 +63,8 @@ class TestLoop final : public io::Loop {
   std::map<std::string, Accept> listeners;
   // Nothing moves to or from these addresses, and nothing is lost.
   std::set<std::string> stalled;
+  // Connections to these addresses fail as their handshakes would, for that reason.
+  std::map<std::string, absl::Status> refusals;
   std::map<std::string, int> dial_counts;
   Duration clock_error{};
 
@@ -80,6 +85,7 @@ class TestLoop final : public io::Loop {
     End ends[2];  // The dialler's first.
     bool connected = false;
     bool broken = false;
+    absl::Status reason = absl::UnavailableError("connection refused or broken");
   };
 
   struct Handle final : io::Stream {
@@ -99,6 +105,7 @@ class TestLoop final : public io::Loop {
   };
 
   void Turn(Instant limit) {
+    if (skipped_ > 0ns) BeginTurn(now() + std::exchange(skipped_, 0ns));
     bool busy = !posted_.empty();
     for (Connection& connection : connections_) busy |= Carry(connection);
     BeginTurn(std::max(now(), std::min({limit, next_deadline(), busy ? now() + 50us : limit})));
@@ -118,7 +125,9 @@ class TestLoop final : public io::Loop {
     if (!connection.broken && stalled.contains(connection.address)) return false;
     if (!connection.connected && !connection.broken) {
       const auto listener = listeners.find(connection.address);
-      connection.connected = listener != listeners.end();
+      const auto refusal = refusals.find(connection.address);
+      if (refusal != refusals.end()) connection.reason = refusal->second;
+      connection.connected = listener != listeners.end() && refusal == refusals.end();
       connection.broken = !connection.connected;
       if (connection.connected) {
         listener->second(std::make_unique<Handle>(connection, connection.ends[1]));
@@ -140,8 +149,7 @@ class TestLoop final : public io::Loop {
 
   static void Deliver(Connection& connection, End& end) {
     if (end.receiver != nullptr && connection.broken) {
-      std::exchange(end.receiver, nullptr)
-          ->OnClose(absl::UnavailableError("connection refused or broken"));
+      std::exchange(end.receiver, nullptr)->OnClose(connection.reason);
     }
     if (end.receiver != nullptr && std::exchange(end.drained, false)) end.receiver->OnDrained();
     if (end.receiver != nullptr && !end.paused && std::exchange(end.has_news, false)) {
@@ -151,6 +159,7 @@ class TestLoop final : public io::Loop {
 
   std::list<Connection> connections_;
   std::vector<Task> posted_;
+  Duration skipped_{};
 };
 
 }  // namespace weir::rpc
