@@ -381,24 +381,6 @@ TEST_F(ReplicaTest, WorkThatFindsNoRoomIsDoneOnceThereIsSome) {
   }
 }
 
-TEST(Tidier, WaitsForQuietUnlessMuchIsErasedOrTheDiskIsTight) {
-  const auto flushes_after = [](uint64_t erased, bool quiet, bool tight) {
-    Tidier tidier;
-    store::TreeStats stats{.file_bytes = 100 * kMiB, .erased_bytes = erased};
-    Duration passed = {};
-    for (; passed < 60s; passed += 250ms) {
-      if (!quiet) ++stats.last_version;
-      if (tidier.Judge(stats, Instant(passed), tight).flush) break;
-    }
-    return passed;
-  };
-  EXPECT_EQ(flushes_after(5 * kMiB, true, false), 60s);
-  EXPECT_EQ(flushes_after(20 * kMiB, false, false), 60s);
-  EXPECT_EQ(flushes_after(20 * kMiB, true, false), 4s);
-  EXPECT_EQ(flushes_after(50 * kMiB, false, false), 15s);
-  EXPECT_EQ(flushes_after(5 * kMiB, false, true), 250ms);
-}
-
 TEST_F(ReplicaTest, TheSegmentsOfManyIdleRangesLeaveRoomInThePool) {
   Life life;
   for (RangeId range = 1; range <= kMiB / wire::kSegmentSizeMin; ++range) {

@@ -57,7 +57,9 @@ void FileSet::Add(uint64_t rank, std::vector<FilePtr> files, Cut cut) {
 
 double ShareInside(const SortedFile& file, const Bounds& bounds) {
   const auto [first, end] = file.BlocksIn(bounds);
-  return static_cast<double>(end - first) / static_cast<double>(file.block_count());
+  if (end - first == file.block_count()) return 1;
+  return static_cast<double>(file.OffsetOf(end) - file.OffsetOf(first)) /
+         static_cast<double>(file.ref().data_size);
 }
 
 RunSearch::RunSearch(const FileSet& files, std::string_view key, uint64_t hash) : hash_(hash) {

@@ -13,6 +13,7 @@
 #include "store/middle_key.h"
 #include "store/page_reader.h"
 #include "store/rebuild.h"
+#include "store/samples.h"
 
 namespace weir::store {
 namespace {
@@ -222,6 +223,23 @@ class LsmTree final : public Tree {
             .damaged = DamagedRank() > 0,
             .rebuilding = rebuilt_rank_ > 0 && !rebuilt_,
             .rebuilt_at = rebuilt_ ? std::optional(rebuilt_->retention.floor) : std::nullopt};
+  }
+
+  HiddenBytes SampleHidden() override {
+    HiddenBytes hidden;
+    for (const RunPtr& run : files_->runs) {
+      const Bounds bounds = files_->BoundsOf(*run);
+      for (const FilePtr& file : run->files()) {
+        Reader reader(file->stats().samples);
+        for (Sample sample; reader(sample);) {
+          if (!bounds.Contains(sample.key)) continue;
+          const Entry* entry = memtables_.Find(sample.key, Hash(sample.key), kNewest);
+          if (entry == nullptr || entry->version <= sample.version) continue;
+          (entry->value() ? hidden.by_values : hidden.by_tombstones) += sample.bytes;
+        }
+      }
+    }
+    return hidden;
   }
 
   std::string MiddleKey() override { return FindMiddleKey(*files_, memtables_); }

@@ -10,22 +10,23 @@ struct Sample {
   uint64_t bytes;
 };
 
+// Blocks differ in size by a factor of hundreds, so the stride is in bytes.
 void SampleFiles(const FileSet& files, std::vector<Sample>& samples) {
-  size_t block_count = 0;
+  uint64_t bytes = 0;
   for (const RunPtr& run : files.runs) {
-    for (const FilePtr& file : run->files()) {
-      const auto [first, end] = file->BlocksIn(files.BoundsOf(*run));
-      block_count += end - first;
-    }
+    for (const FilePtr& file : run->files()) bytes += BytesInside(*file, files.BoundsOf(*run));
   }
-  const size_t stride = block_count / kFileSampleCount + 1;
+  const uint64_t stride = bytes / kFileSampleCount;
   for (const RunPtr& run : files.runs) {
     for (const FilePtr& file : run->files()) {
       const auto [first, end] = file->BlocksIn(files.BoundsOf(*run));
-      const uint64_t block_size = file->stats().record_bytes / file->block_count();
-      for (size_t block = first; block < end; block += stride) {
-        const size_t covered = std::min(stride, end - block);
-        samples.push_back({file->StartOf(block + covered / 2), covered * block_size});
+      for (size_t block = first; block < end;) {
+        const uint64_t offset = file->OffsetOf(block);
+        const size_t next = PartitionPoint(block + 1, end, [&](size_t later) {
+          return file->OffsetOf(later + 1) <= offset + stride;
+        });
+        samples.push_back({file->StartOf((block + next) / 2), file->OffsetOf(next) - offset});
+        block = next;
       }
       if (run->cut().Spares(file->last_key())) samples.push_back({file->last_key(), 0});
     }

@@ -61,6 +61,8 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
 
   Chunk& ChunkOf(size_t block) const { return chunks_[places_[block].chunk]; }
   Extent ExtentOf(size_t block) const;
+  // In the file. The block after the last is the metadata.
+  uint64_t OffsetOf(size_t block) const;
   // For bytes that came from the disk.
   absl::Status Verify(size_t block, std::string_view bytes) const;
   // Blocks. Reads from the disk, and verifies all that the bytes are a part of.
@@ -95,8 +97,6 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
   };
 
   bool IndexBlocks(std::string_view encoded);
-  // In the file. The block after the last is the metadata.
-  uint64_t OffsetOf(size_t block) const;
   absl::Status Load(const Chunk& chunk, char* into) const;
 
   Filter filter_;

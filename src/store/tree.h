@@ -143,6 +143,12 @@ struct MergeEstimate {
   double merit = 0;  // The bytes freed for the work.
 };
 
+// Of the files' records, by newer ones in the memtables.
+struct HiddenBytes {
+  uint64_t by_tombstones = 0;
+  uint64_t by_values = 0;
+};
+
 struct TreeStats {
   uint64_t active_bytes = 0;  // Keys and values in the memtable that takes inserts.
   uint64_t sealed_bytes = 0;
@@ -235,6 +241,8 @@ class Tree {
 
   virtual std::shared_ptr<const FileSet> Files() const = 0;
   virtual TreeStats Stats() const = 0;
+  // From the files' samples, so it takes microseconds for each file.
+  virtual HiddenBytes SampleHidden() = 0;
   // A key above the start, and not inside a group, that divides the bytes about evenly; empty if
   // there is none.
   virtual std::string MiddleKey() = 0;

@@ -404,6 +404,42 @@ TEST_F(TreeTest, WhatNoTreeUsesOfASharedFileIsGarbage) {
   EXPECT_EQ(ScanAll(*tree_)->size(), 8000);
 }
 
+// Small rows under low keys, and 20 times their bytes in a few large values.
+class MixedTreeTest : public TreeTest {
+ protected:
+  static constexpr uint64_t kRowCount = 2000;
+  static constexpr uint64_t kLargeCount = 24;
+  static constexpr double kLargeBytes = kLargeCount * 500'000;
+
+  MixedTreeTest() {
+    Fill(0, kRowCount, std::string(300, 'r'));
+    Fill(kRowCount, kRowCount + kLargeCount, std::string(500'000, 'l'));
+    ReleaseHistory();
+    Flush(*tree_);
+  }
+};
+
+TEST_F(MixedTreeTest, ASharedFileIsDividedByItsBytes) {
+  const auto upper = tree_->Split(NumberedKey(kRowCount));
+  EXPECT_NEAR(upper->Stats().file_bytes, kLargeBytes, 0.05 * kLargeBytes);
+  EXPECT_LT(tree_->Stats().file_bytes, 0.1 * kLargeBytes);
+}
+
+TEST_F(MixedTreeTest, TheMiddleKeyDividesTheBytes) {
+  EXPECT_GT(tree_->MiddleKey(), NumberedKey(kRowCount + kLargeCount / 3));
+  EXPECT_LT(tree_->MiddleKey(), NumberedKey(kRowCount + 2 * kLargeCount / 3));
+}
+
+TEST_F(MixedTreeTest, SamplesShowWhatMemtablesHide) {
+  EXPECT_EQ(tree_->SampleHidden().by_values, 0);
+  Fill(kRowCount, kRowCount + kLargeCount, "short");
+  EXPECT_NEAR(tree_->SampleHidden().by_values, kLargeBytes, 0.5 * kLargeBytes);
+  EXPECT_EQ(tree_->SampleHidden().by_tombstones, 0);
+  for (uint64_t i = 0; i < kLargeCount; ++i) Erase(NumberedKey(kRowCount + i));
+  EXPECT_NEAR(tree_->SampleHidden().by_tombstones, kLargeBytes, 0.5 * kLargeBytes);
+  EXPECT_EQ(tree_->SampleHidden().by_values, 0);
+}
+
 TEST_F(TreeTest, TheIndexesOfMemtablesAreCountedUntilTheyAreFlushed) {
   Fill(0, 10000, "");
   EXPECT_GE(rig_.engine->memtable_heap_bytes(), 10000 * 50);

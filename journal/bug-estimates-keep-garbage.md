@@ -1,0 +1,24 @@
+# Estimates kept space from returning
+
+**Found by** an independent tester (a model), on the tree, and by CI.
+
+**How it showed.** A full disk stayed full, and puts stayed refused, after 98% of the data was deleted. An idle range kept 96 MiB for 3 kB of live
+data. A range with a third of its data deleted was not swept while it took one write a second. The first test of `tests/test_space.py` failed
+once in CI. That run's output was not at hand; the tester made the test's steps fail at their wait for a flush.
+
+**Cause.** Every flush for the sake of space rested on one estimate: a tombstone hides a value of the mean size. With mixed sizes that was
+200 times too low, and overwrites did not count at all. The last few tombstones of a range were never flushed. And no rule swept a busy range
+for the quarter of garbage that the documents named.
+
+**Fix.** An estimate may hasten a flush, but not prevent it. On a tight disk any tombstone is flushed after 250 ms, and an idle range is flushed once
+its oldest unflushed write is 30 s old. To be as quick as promised, the rules for idle and busy ranges also look the files' samples up in the memtables;
+samples are drawn by size, so they find large values. A range is swept once a quarter of it has been garbage for 15 s. The test of space is unchanged.
+
+A first attempt had only the 250 ms and the 30 s. It would have kept the idle range's space for 30 s where 4 s are promised.
+
+**Result.** In the tester's steps puts return at once, the idle range is empty after 5 s, and the busy one shrinks after 29 s. Before, none did in 60 s.
+
+**Cost,** not measured. Up to one more flush in 30 s for a range that is written now and then, and up to four a second for each range that takes deletes on a tight disk.
+A busy range is swept at a quarter of garbage even if the node as a whole has less.
+
+**Tests.** `src/replica/tidier_test.cc`, and `MixedTreeTest.SamplesShowWhatMemtablesHide` in `src/store/tree_test.cc`.
