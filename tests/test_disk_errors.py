@@ -68,11 +68,16 @@ def test_a_read_finds_bad_sectors(cluster, read):
     paths = {name: damage(cluster, name, 300 + 1200 * index, bad_sector(errno.ENODATA))[0]
              for index, name in enumerate(NODES)}
     cluster.up()
-    if read == "lookup":
-        assert cluster.patient().mget(list(model)) == list(model.values())
-    else:
-        assert everything(cluster.redis()) == model
-    name = wait_until(lambda: [name for name in NODES if cluster.metrics(name)[DAMAGED]])[0]
+
+    # A replica that is late or still rejoining passes reads on, so one round may miss all three.
+    def read_all():
+        if read == "lookup":
+            assert cluster.patient().mget(list(model)) == list(model.values())
+        else:
+            assert everything(cluster.redis()) == model
+        return [name for name in NODES if cluster.metrics(name)[DAMAGED]]
+
+    name = wait_until(read_all)[0]
     expect_repair(cluster, name, paths[name], errno.ENODATA)
 
 
