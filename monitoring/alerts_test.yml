@@ -48,7 +48,7 @@ tests:
   - name: WeirComputeNodeFlooded
     interval: 15s
     input_series:
-      - series: weir_resp_refused_total{instance="bad", reason="flood"}
+      - series: weir_resp_refused_total{instance="bad", reason="memory"}
         values: 0+9x40
       - series: weir_resp_refused_total{instance="ok", reason="store"}
         values: 0+9x40
@@ -56,7 +56,7 @@ tests:
       - expr: sum without (alertname, alertstate, severity) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples:
-          - {labels: '{instance="bad", reason="flood"}', value: 1}
+          - {labels: '{instance="bad", reason="memory"}', value: 1}
 
   - name: WeirWritesLate
     interval: 15s

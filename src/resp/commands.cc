@@ -89,9 +89,7 @@ void Enqueue(const Command& command, const Call& call) {
     return call.Fail("ERR a transaction is limited to 8 MiB");
   }
   Plan& plan = transaction.plan;
-  std::vector<std::string_view> kept;
-  for (const std::string_view word : call.words)
-    kept.push_back(plan.kept_words.emplace_front(word));
+  const std::vector<std::string_view> kept = plan.Keep(call.words);
   Request& request = call.request;
   command.run({call.session, kept, request});
   if (request.reply.view().starts_with('-')) return;

@@ -239,9 +239,18 @@ TEST_F(Commands, ScanReadsOnlyThePrefixAndShortensAnOversizedPage) {
   EXPECT_EQ(ScanAll({"COUNT", "500"}).size(), 1000);
 }
 
+TEST_F(Commands, ScanKeepsWhatItHasRead) {
+  for (int i = 0; i < 1000; ++i) store.data[fmt::format("{:0300}", i)] = "v";
+  EXPECT_EQ(ScanAll({"MATCH", std::string(290, '0') + "*", "COUNT", "500"}).size(), 1000);
+  EXPECT_EQ(std::exchange(store.rows_scanned, 0), 1000);
+  store.row_count_max = 400;
+  EXPECT_EQ(ScanAll({"COUNT", "500"}).size(), 1000);
+  EXPECT_LT(store.rows_scanned, 1010);
+}
+
 TEST_F(Commands, ScanEndsAPageEarlyOnACostlyPattern) {
-  for (char c = 'a'; c < 'k'; ++c) store.data[std::string(2000, c)] = "v";
-  const std::vector<std::string> options = {"MATCH", "*" + std::string(1000, '?'), "COUNT", "100"};
+  for (char c = 'a'; c < 'k'; ++c) store.data[std::string(kKeySizeMax, c)] = "v";
+  const std::vector<std::string> options = {"MATCH", "*" + std::string(2000, '?'), "COUNT", "100"};
   std::string cursor = "0";
   EXPECT_EQ(Page(cursor, options).size(), 1);
   EXPECT_EQ(ScanAll(options).size(), 10);

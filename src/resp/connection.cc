@@ -36,11 +36,7 @@ constexpr Duration kWatchPeriod = 250ms;
 constexpr Duration kStopPatience = 1s;
 
 constexpr std::string_view kNoMemory = "BUSY too many large commands are waiting on this node";
-constexpr std::string_view kFlooded = "BUSY commands arrive faster than they are served";
 constexpr std::string_view kFenced = "BUSY the node lost its lease, perhaps after this was sent";
-// In one turn, and waiting to be read.
-constexpr size_t kRefusalCountMax = 4096;
-constexpr size_t kFloodRepliesMax = 2 * kMiB;
 
 Counter commands_total("weir_resp_commands_total", "Commands received over RESP.");
 Counter malformed_total("weir_resp_malformed_total",
@@ -75,6 +71,11 @@ Connection::Connection(Shared& shared, int64_t id, std::unique_ptr<io::Stream> s
 }
 
 void Connection::Dismiss(std::string_view error) {
+  dismissed_ = true;
+  QuitWith(error);
+}
+
+void Connection::QuitWith(std::string_view error) {
   SubmitError(error);
   session_.quitting = true;
   ReviewSoon();
@@ -87,33 +88,27 @@ void Connection::Stop() {
 
 size_t Connection::OnData(std::string_view bytes) {
   // Input is still read, and dropped, so that a client that is sending gets to see its replies.
-  if (session_.quitting) return bytes.size();
+  if (session_.quitting) {
+    if (session_.authenticated) last_progress_ = shared_.loop.now();
+    return bytes.size();
+  }
   fence_.OnReceived(bytes.size());
   pipeline_.BeginBatch();
   std::string_view input = bytes;
   if (wait_ == Wait::kInput && input_.empty()) {
     Rota::Visit visit(shared_.rota, *this);
     wait_ = RunCommands(input, visit);
-    AddInput(input);
+    input_.Back().Append(input);
     AfterCommands();
   } else {
-    AddInput(input);
-    const bool is_due =
-        wait_ == Wait::kInput || flood_.StaleSize(shared_.loop.now(), input_.size()) > 0;
-    is_due ? OnCalled() : AfterCommands();
+    input_.Back().Append(input);
+    wait_ == Wait::kInput ? OnCalled() : AfterCommands();
   }
   return bytes.size();
 }
 
-void Connection::AddInput(std::string_view input) {
-  input_.Back().Append(input);
-  flood_.OnBacklog(shared_.loop.now(), input.size(), input_.size(), pipeline_.load());
-}
-
 void Connection::OnCalled() {
   if (session_.quitting) return;
-  if (pipeline_.answered_size() + unsent() > kFloodRepliesMax) flood_.MarkBulk();
-  if (wait_ != Wait::kInput) stale_size_ = flood_.StaleSize(shared_.loop.now(), input_.size());
   Rota::Visit visit(shared_.rota, *this);
   for (bool more = true; more;) {
     std::string_view input = input_.front();
@@ -122,13 +117,10 @@ void Connection::OnCalled() {
     more = wait_ == Wait::kInput && !session_.quitting &&
            (input.empty() ? !input_.empty() : input_.ExtendFront());
   }
-  stale_size_ = 0;
   AfterCommands();
 }
 
 Connection::Wait Connection::RunCommands(std::string_view& input, Rota::Visit& visit) {
-  if (stale_size_ > 0) RefuseStale(input);
-  if (stale_size_ > 0) return Wait::kInput;
   while (!session_.quitting && (next_ || !input.empty())) {
     if (!HasRoom()) return Wait::kRoom;
     if (!visit.HasTime()) return Wait::kTurn;
@@ -167,7 +159,7 @@ bool Connection::Parse(std::string_view& input) {
   if (verdict == kCommand) {
     next_ = shared_.pools.requests.Take();
     Execute(session_, parser_.words(), *next_);
-    if (!next_->plan.empty() && stale_size_ == 0) next_->Prepare();
+    if (!next_->plan.empty()) next_->Prepare();
   } else if (verdict == kTooLarge) {
     SubmitError(fmt::format("ERR {}", parser_.problem()));
   } else {
@@ -176,7 +168,7 @@ bool Connection::Parse(std::string_view& input) {
       shared_.next_warning = shared_.loop.now() + 10s;
       spdlog::warn("a Redis client tried TLS, but this node has no --tls-cert-file");
     }
-    Dismiss(fmt::format("ERR Protocol error: {}", parser_.problem()));
+    QuitWith(fmt::format("ERR Protocol error: {}", parser_.problem()));
   }
   return true;
 }
@@ -188,36 +180,7 @@ void Connection::RefuseNext(std::string_view error) {
   pipeline_.Submit(std::move(next_));
 }
 
-// Commands that need no store are carried out as ever.
-void Connection::RefuseStale(std::string_view& input) {
-  for (size_t count = 0; stale_size_ > 0 && !session_.quitting; ++count) {
-    if (count == kRefusalCountMax) {
-      stale_size_ = 0;
-      shared_.rota.Call(*this);
-      break;
-    }
-    const size_t size_before = input.size();
-    if (!next_ && (input.empty() || !Parse(input))) break;
-    stale_size_ -= std::min(stale_size_, size_before - input.size());
-    if (!next_) continue;
-    if (!refusals_) refusals_ = shared_.pools.requests.Take();
-    if (next_->plan.empty()) {
-      refusals_->reply.Append(next_->reply.view());
-    } else {
-      refusals_->writer().Error(kFlooded);
-      refused_for_flood.Add();
-    }
-    shared_.pools.requests.Return(std::move(next_));
-  }
-  SubmitRefusals();
-}
-
-void Connection::SubmitRefusals() {
-  if (refusals_) pipeline_.Submit(std::move(refusals_));
-}
-
 void Connection::SubmitError(std::string_view error) {
-  SubmitRefusals();
   std::unique_ptr<Request> request = shared_.pools.requests.Take();
   Refuse(session_, error, *request);
   pipeline_.Submit(std::move(request));
@@ -227,11 +190,6 @@ void Connection::AfterCommands() {
   pipeline_.EndVisit();
   if (input_ended_ && wait_ == Wait::kInput) session_.quitting = true;
   if (session_.quitting || input_.empty()) input_ = ByteQueue();
-  if (wait_ == Wait::kInput) {
-    flood_.OnDrained();
-  } else if (AwaitsReader() || !session_.authenticated || shared_.holdings.half_used()) {
-    flood_.MarkBulk();
-  }
   parser_.Trim();
   stream_->Pause(!ShouldRead());
   Declare(held_size());
@@ -268,19 +226,18 @@ void Connection::OnProgress() {
 }
 
 size_t Connection::held_size() const {
-  const size_t queued_size =
-      session_.transaction ? std::min(session_.transaction->size, kTransactionSizeMax) : 0;
-  return input_.size() + (next_ ? next_->bytes.size() : 0) + queued_size +
-         pipeline_.answered_size() + unsent();
+  return input_.size() + parser_.held_size() + (next_ ? next_->held_size() : 0) +
+         session_.held_size() + pipeline_.answered_size() + unsent();
 }
 
 // A large command that has not begun can be refused. Replies can only be dropped with the client.
 void Connection::Shed() {
   const size_t half = held_size() / 2;
-  if (next_ && next_->bytes.size() >= half) {
+  if (next_ && next_->held_size() >= half) {
     RefuseNext(kNoMemory);
-  } else if (std::string_view input = input_.front();
-             wait_ == Wait::kInput && input.size() >= half && parser_.SkipUnfinished(input)) {
+  } else if (std::string_view input = input_.front(); wait_ == Wait::kInput &&
+                                                      input.size() + parser_.held_size() >= half &&
+                                                      parser_.SkipUnfinished(input)) {
     parsed_size_ += input_.front().size() - input.size();
     input_.Consume(input_.front().size() - input.size());
     SubmitError(kNoMemory);
@@ -304,7 +261,6 @@ bool Connection::AwaitsReader() const { return wait_ == Wait::kRoom && pipeline_
 // While the store is what holds a client back, it is enough not to read.
 bool Connection::ShouldRead() const {
   if (wait_ == Wait::kInput || session_.quitting || input_.size() < kReadAheadSize) return true;
-  if (!flood_.is_bulk()) return input_.size() < Flood::kBulkSize;
   return AwaitsReader() && !HasRoom() && HasBacklogRoom();
 }
 
@@ -315,15 +271,7 @@ bool Connection::HasBacklogRoom() const {
 void Connection::Review() {
   if (stream_) Declare(held_size());
   if (stop_began_) ReviewStop();
-  if (session_.quitting) {
-    if (!pipeline_.empty()) return;
-    if (!stream_) {
-      Task on_finished = std::move(on_finished_);
-      return on_finished();
-    }
-    if (stop_began_) return stream_->Finish();
-    return stream_->unsent() == 0 ? Close() : WatchReader();
-  }
+  if (session_.quitting) return ReviewEnd();
   if (wait_ == Wait::kInput || wait_ == Wait::kTurn) return;
   if (HasRoom()) {
     watched_unsent_size_ = 0;
@@ -332,6 +280,21 @@ void Connection::Review() {
   wait_ = Wait::kRoom;
   stream_->Pause(!ShouldRead());
   if (AwaitsReader()) WatchReader();
+}
+
+void Connection::ReviewEnd() {
+  if (!pipeline_.empty()) return;
+  if (!stream_) {
+    Task on_finished = std::move(on_finished_);
+    return on_finished();
+  }
+  if (stop_began_) return stream_->Finish();
+  if (stream_->unsent() == 0 && (input_ended_ || dismissed_)) return Close();
+  if (!std::exchange(output_ended_, true)) {
+    last_progress_ = shared_.loop.now();
+    stream_->Finish();
+  }
+  WatchReader();
 }
 
 void Connection::ReviewStop() {

@@ -4,7 +4,6 @@
 
 #include "base/byte_queue.h"
 #include "io/holdings.h"
-#include "resp/flood.h"
 #include "resp/input_fence.h"
 #include "resp/parser.h"
 #include "resp/pipeline.h"
@@ -31,7 +30,7 @@ class Connection final : io::Stream::Receiver, Pipeline::Sink, Rota::Member, io:
   // `on_finished` runs once the stream is closed and no command is left, and destroys this.
   Connection(Shared& shared, int64_t id, std::unique_ptr<io::Stream> stream, Task on_finished);
 
-  // Sends the error, and closes.
+  // Sends the error, and closes as soon as it has left, because descriptors are short.
   void Dismiss(std::string_view error);
 
   // Serves on until all that has arrived is answered and no MULTI is open, because some clients
@@ -69,10 +68,8 @@ class Connection final : io::Stream::Receiver, Pipeline::Sink, Rota::Member, io:
   // Sets next_ if a command is complete. False if more input is needed.
   bool Parse(std::string_view& input);
   void RefuseNext(std::string_view error);
-  void AddInput(std::string_view input);
-  void RefuseStale(std::string_view& input);
-  void SubmitRefusals();
   void SubmitError(std::string_view error);
+  void QuitWith(std::string_view error);
   void AfterCommands();
 
   bool HasRoom() const;
@@ -82,6 +79,7 @@ class Connection final : io::Stream::Receiver, Pipeline::Sink, Rota::Member, io:
 
   void ReviewSoon() { review_timer_.Within(0ns); }
   void Review();
+  void ReviewEnd();
   void ReviewStop();
   void WatchReader();
   void Close();
@@ -101,11 +99,10 @@ class Connection final : io::Stream::Receiver, Pipeline::Sink, Rota::Member, io:
   uint64_t next_start_ = 0;
   uint64_t next_end_ = 0;
   InputFence fence_;
-  Flood flood_;
-  size_t stale_size_ = 0;              // Of the input, while it is being refused.
-  std::unique_ptr<Request> refusals_;  // Holds all their replies, which is cheapest.
   Wait wait_ = Wait::kInput;
   bool input_ended_ = false;
+  bool dismissed_ = false;
+  bool output_ended_ = false;
   size_t watched_unsent_size_ = 0;
   Instant last_progress_;
   std::optional<Instant> stop_began_;

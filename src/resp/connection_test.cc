@@ -1,8 +1,6 @@
-#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "resp/flood.h"
 #include "resp/test_rig.h"
 
 namespace weir::resp {
@@ -26,9 +24,24 @@ TEST(Connection, SendsEarlierRepliesBeforeClosing) {
     const std::string replies = rig.Ask("SET c 3\n");
     EXPECT_THAT(replies, StartsWith("+OK\r\n$1\r\n1\r\n"));
     EXPECT_EQ(std::ranges::count(replies, '\n'), 4) << replies;
-    EXPECT_TRUE(rig.peer.closed());
+    EXPECT_TRUE(rig.peer.finished);
     EXPECT_EQ(rig.store.data.size(), 1);
   }
+}
+
+// Closing would answer its next bytes with a reset, which destroys the replies in the kernel.
+TEST(Connection, StaysOpenAfterAProtocolErrorWhileTheClientSends) {
+  Rig rig;
+  rig.Ask("SET a 1\n*x");
+  for (int i = 0; i < 30; ++i) {
+    rig.peer.unsent.Append("SET b 2\n");
+    rig.Turn(1s);
+  }
+  EXPECT_TRUE(rig.peer.finished);
+  EXPECT_FALSE(rig.peer.closed());
+  for (int i = 0; i < 12; ++i) rig.Turn(1s);
+  EXPECT_TRUE(rig.peer.closed());
+  EXPECT_EQ(rig.store.data.size(), 1);
 }
 
 TEST(Connection, FinishesCommandsInFlightAfterTheClientHasGone) {
@@ -45,33 +58,21 @@ TEST(Connection, StopsReadingWhileTheStoreIsSlow) {
   SendMany(rig.peer, command, 100'000);
   for (int i = 0; i < 100; ++i) rig.Turn(1s);
   EXPECT_EQ(rig.store.pending_count(), 4096);
-  EXPECT_GE(rig.peer.unsent.size(),
-            (100'000 - 4096) * command.size() - Flood::kBulkSize - rig.peer.packet_size);
+  EXPECT_GE(rig.peer.unsent.size(), (100'000 - 4096) * command.size() - 2 * rig.peer.packet_size);
   EXPECT_EQ(rig.Ask("").size(), 100'000 * strlen("+OK\r\n"));
 }
 
-TEST(Connection, RefusesStaleInputOfAClientThatKeepsSendingTooFast) {
+TEST(Connection, HoldsBackALoadThatComesSteadilyAndTooFast) {
   Rig rig;
-  // The store does 4,096 commands in 10 ms, and the client sends twice as many.
-  int sent = 0;
-  for (int turn = 0; turn < 1200; ++turn) {
-    for (int i = 0; i < 100; ++i, ++sent) {
-      rig.peer.unsent.Append(fmt::format("SET {0} v\nECHO {0}\n", 100'000 + sent));
-    }
-    rig.Turn(250us);
-    if (turn % 40 == 0) rig.store.AnswerAll();
+  // The store does 4,096 commands in 100 ms, and the client sends twice as many.
+  size_t sent = 0;
+  for (int ms = 0; ms < 600; ++ms) {
+    for (int i = 0; i < 80; ++i) rig.peer.unsent.Append(fmt::format("SET {} v\n", sent++));
+    rig.Turn(1ms);
+    if (ms % 100 == 99) rig.store.AnswerAll();
   }
-  const auto answered = std::ranges::count(rig.peer.received, '$');
-  EXPECT_GT(answered, sent - 30 * 400);
-  EXPECT_GT(rig.store.data.size(), sent * 0.4);
-  EXPECT_LT(rig.store.data.size(), sent * 0.8);
-
-  const std::vector<std::string> lines = absl::StrSplit(rig.Ask(""), "\r\n");
-  ASSERT_EQ(lines.size(), 3 * sent + 1);
-  for (size_t i = 0; i + 1 < lines.size(); i += 3) {
-    ASSERT_EQ(lines[i + 2], std::to_string(100'000 + i / 3));
-    ASSERT_THAT(lines[i], StartsWith(rig.store.data.contains(lines[i + 2]) ? "+OK" : "-BUSY"));
-  }
+  EXPECT_EQ(rig.Ask("").size(), sent * strlen("+OK\r\n"));
+  EXPECT_EQ(rig.store.data.size(), sent);
 }
 
 TEST(Connection, NeverRefusesAClientThatSendsOnlyAsItIsAnswered) {
@@ -149,6 +150,11 @@ TEST(Connection, AllowsAStrangerLittle) {
        {std::string("*11\r\n"), std::string("*1\r\n$5000\r\n"), std::string(5000, 'a')}) {
     Rig rig("secret");
     EXPECT_THAT(rig.Ask(bytes), HasSubstr("-ERR Protocol error"));
+    EXPECT_TRUE(rig.peer.finished);
+    for (int i = 0; i < 12; ++i) {
+      rig.peer.unsent.Append("PING\n");
+      rig.Turn(1s);
+    }
     EXPECT_TRUE(rig.peer.closed());
   }
   Rig rig("secret");

@@ -1,8 +1,12 @@
 #include "resp/keys_reply.h"
 
+#include <fmt/format.h>
+
 #include <vector>
 
+#include "resp/cursor_table.h"
 #include "resp/glob.h"
+#include "resp/plan.h"
 
 namespace weir::resp {
 namespace {
@@ -16,18 +20,23 @@ constexpr Status kTooLarge{
 constexpr Status kTooCostly{Status::Code::kInvalid,
                             "the pattern takes too long for KEYS: use SCAN"};
 
+// The least possible key above this one; empty if there is none.
+std::string NextKey(std::string key) {
+  return key.size() < kKeySizeMax ? std::move(key) + '\0' : PrefixEnd(std::move(key));
+}
+
 }  // namespace
 
 void KeysReply::Add(std::span<const Row> rows) {
-  row_count_ += std::ssize(rows);
-  if (!pattern_ || too_costly_) return;
+  row_count_ += rows.size();
+  if (!pattern_ || too_costly_ || rows.empty()) return;
   std::vector<Value> found;
-  size_t steps = 0;
-  for (const Row& row : rows) {
-    if (GlobMatches(*pattern_, row.key, steps)) found.emplace_back(row.key);
+  size_t seen = 0;
+  for (size_t steps = 0; seen < rows.size() && !too_costly_; ++seen) {
+    if (GlobMatches(*pattern_, rows[seen].key, steps)) found.emplace_back(rows[seen].key);
     too_costly_ = steps > kMatchStepsMax;
-    if (too_costly_) return;
   }
+  last_key_ = rows[seen - 1].key;
   keys_.Add(found);
 }
 
@@ -40,8 +49,27 @@ Status KeysReply::End(Status status, std::span<const Row> rows) {
 Buffer KeysReply::Reply() && {
   if (pattern_) return std::move(keys_).Finish<Value>({});
   Buffer reply;
-  Writer(reply).Integer(row_count_);
+  Writer(reply).Integer(static_cast<int64_t>(row_count_));
   return reply;
+}
+
+// A page is no snapshot, so it may end with the rows that came before the answer grew too large.
+Status KeysReply::EndPage(Status status, std::span<const Row> rows, uint64_t limit) {
+  const bool too_large = status.code == Status::Code::kInvalid && row_count_ > 0;
+  if (status.ok()) Add(rows);
+  has_more_ = too_large || too_costly_ || row_count_ == limit;
+  return too_large ? Status{} : status;
+}
+
+Buffer KeysReply::Page(uint64_t random) && {
+  std::string next = has_more_ ? NextKey(std::move(last_key_)) : "";
+  Buffer page;
+  Writer writer(page);
+  writer.Array(2);
+  writer.Bulk(
+      fmt::to_string(next.empty() ? 0 : CursorTable::Shared().Add(std::move(next), random)));
+  writer.Raw(std::move(*this).Reply().view());
+  return page;
 }
 
 }  // namespace weir::resp

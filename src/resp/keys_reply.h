@@ -7,7 +7,7 @@
 
 namespace weir::resp {
 
-// Makes the reply to KEYS, or without a pattern to DBSIZE, as the pages of a scan arrive.
+// Makes the reply to KEYS or SCAN, or without a pattern to DBSIZE, as the pages of a scan arrive.
 class KeysReply final : public RowSink {
  public:
   explicit KeysReply(std::optional<std::string> pattern) : pattern_(std::move(pattern)) {}
@@ -19,11 +19,17 @@ class KeysReply final : public RowSink {
   Status End(Status status, std::span<const Row> rows);
   Buffer Reply() &&;
 
+  // The same for SCAN, which asked for `limit` rows. `random` goes into a new cursor.
+  Status EndPage(Status status, std::span<const Row> rows, uint64_t limit);
+  Buffer Page(uint64_t random) &&;
+
  private:
   std::optional<std::string> pattern_;
   LongReply keys_;
-  int64_t row_count_ = 0;
+  uint64_t row_count_ = 0;
+  std::string last_key_;  // That was examined.
   bool too_costly_ = false;
+  bool has_more_ = false;
 };
 
 }  // namespace weir::resp

@@ -11,7 +11,6 @@ struct RefusalCounter : Counter {
       : Counter("weir_resp_refused_total", "Commands answered with BUSY.", {"reason", reason}) {}
 };
 
-inline RefusalCounter refused_for_flood("flood");
 inline RefusalCounter refused_for_memory("memory");
 inline RefusalCounter refused_for_lease("lease");
 inline RefusalCounter refused_by_store("store");

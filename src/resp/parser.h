@@ -53,6 +53,8 @@ class Parser {
   bool SkipUnfinished(std::string_view& input);
   // Frees what a long command needed, and so ends the life of words().
   void Trim();
+  // What it keeps about an unfinished command, beside the input.
+  size_t held_size() const { return extents_.capacity() * sizeof(Extent); }
 
  private:
   struct Extent {

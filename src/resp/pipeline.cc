@@ -23,8 +23,6 @@ constexpr size_t kRequestLoad = 256;
 // Riders copy their leader's value.
 constexpr size_t kTurnCopySizeMax = 2 * kMiB;
 constexpr size_t kPrefetchSizeMax = 512;
-// So many rows fit in an answer whatever their size.
-constexpr uint64_t kSafeRowCount = kAnswerSizeMax / (kKeySizeMax + kValueSizeMax) - 1;
 
 struct CommandWaits : Histogram {
   explicit CommandWaits(std::string_view operation) noexcept
@@ -96,7 +94,11 @@ size_t Pipeline::LoadOf(const Request& request) const {
   const size_t value_size =
       std::min(likely_value_size_.value_or(rota_.first_value_size()), kValueSizeMax);
   const size_t lookup_count = request.kind == Kind::kExists ? request.plan.steps.size() : 1;
-  return lookup_count * kRequestLoad + request.bytes.size() + request.value_count * value_size;
+  // Very many short keys take far more memory than their bytes.
+  const size_t overhead =
+      std::max(lookup_count * kRequestLoad, request.plan.steps.size() * sizeof(Operation));
+  return overhead + request.bytes.size() + request.plan.literals.size() +
+         request.value_count * value_size;
 }
 
 void Pipeline::Advance() {
@@ -252,6 +254,7 @@ void Pipeline::SendScan(Ticket& ticket) {
   const ScanPlan& asked = *ticket.request->plan.scan;
   const auto& [start, end] = asked.bounds;
   if (asked.action == ScanPlan::Action::kListKeys) return ListKeys(ticket);
+  if (asked.action == ScanPlan::Action::kListPage) return ListPage(ticket);
   if (asked.action == ScanPlan::Action::kOpen) {
     return store_.OpenSnapshot({start, end, asked.ttl},
                                [this, &ticket](Status status, std::string_view id) {
@@ -263,21 +266,15 @@ void Pipeline::SendScan(Ticket& ticket) {
       OnAnswer(ticket, status, [](Writer reply) { reply.Ok(); });
     });
   }
-  RowSink* const sink = asked.pattern ? nullptr : &ticket.request->early;
-  const ScanQuery query = {start, end, asked.limit, asked.reverse, asked.snapshot, sink};
+  const ScanQuery query = {
+      start, end, asked.limit, asked.reverse, asked.snapshot, &ticket.request->early};
   StoreFor(ticket).Scan(query, [this, &ticket](Status status, std::span<const Row> rows) {
-    ScanPlan& scan = *ticket.request->plan.scan;
-    // SCAN's COUNT is only a hint, so large values make a shorter page rather than an error.
-    if (status.code == Status::Code::kInvalid && scan.pattern && scan.limit > kSafeRowCount) {
-      scan.limit = kSafeRowCount;
-      return SendScan(ticket);
-    }
     LongReply early = std::exchange(ticket.request->early, LongReply());
     if (early.count() > 0) {
       return OnAnswer(ticket, status,
                       [&](Writer) { ticket.reply = std::move(early).Finish(rows); });
     }
-    OnAnswer(ticket, status, [&](Writer reply) { WriteRows(reply, scan, rows, loop_.Random()); });
+    OnAnswer(ticket, status, [&](Writer reply) { WriteRows(reply, rows); });
   });
 }
 
@@ -289,6 +286,19 @@ void Pipeline::ListKeys(Ticket& ticket) {
                           OnAnswer(ticket, keys->End(status, rows),
                                    [&](Writer) { ticket.reply = std::move(*keys).Reply(); });
                         });
+}
+
+void Pipeline::ListPage(Ticket& ticket) {
+  const ScanPlan& asked = *ticket.request->plan.scan;
+  const auto keys = std::make_shared<KeysReply>(asked.pattern);
+  const ScanQuery query = {.start = asked.bounds.start,
+                           .end = asked.bounds.end,
+                           .limit = asked.limit,
+                           .sink = keys.get()};
+  StoreFor(ticket).Scan(query, [this, &ticket, keys](Status status, std::span<const Row> rows) {
+    OnAnswer(ticket, keys->EndPage(status, rows, ticket.request->plan.scan->limit),
+             [&](Writer) { ticket.reply = std::move(*keys).Page(loop_.Random()); });
+  });
 }
 
 void Pipeline::OnOutcomes(Ticket& ticket, Status status, std::span<const Outcome> outcomes) {

@@ -94,6 +94,7 @@ class Pipeline {
   void SendMultiGet(Ticket& ticket);
   void SendScan(Ticket& ticket);
   void ListKeys(Ticket& ticket);
+  void ListPage(Ticket& ticket);
   void OnOutcomes(Ticket& ticket, Status status, std::span<const Outcome> outcomes);
   template <class WriteReply>
   void OnAnswer(Ticket& ticket, Status status, WriteReply write_reply);

@@ -184,7 +184,7 @@ TEST(Pipeline, RandomPipelinesAnswerAsIfRunOneAtATime) {
       if (entry.size() > 1) rig.peer.unsent.Append("EXEC\n");
     }
     rig.peer.unsent.Append("QUIT\n");
-    for (int turns = 0; !rig.peer.closed(); ++turns) {
+    for (int turns = 0; !rig.peer.finished; ++turns) {
       ASSERT_LT(turns, 100'000);
       Churn(rig, random, refusals);
     }

@@ -4,15 +4,10 @@
 
 #include <algorithm>
 
-#include "resp/cursor_table.h"
-#include "resp/glob.h"
 #include "resp/long_reply.h"
 
 namespace weir::resp {
 namespace {
-
-// A page of SCAN ends early rather than hold the loop for more steps of matching than this.
-constexpr size_t kMatchStepsMax = 1'000'000;
 
 std::string_view ErrorPrefix(Status::Code code) {
   switch (code) {
@@ -39,27 +34,20 @@ size_t SizeOfValues(std::span<const Outcome> outcomes) {
   return size;
 }
 
-// The least possible key above this one; empty if there is none.
-std::string NextKey(std::string_view key) {
-  return key.size() < kKeySizeMax ? std::string(key) + '\0' : PrefixEnd(std::string(key));
-}
-
-void WritePage(Writer& reply, const ScanPlan& scan, std::span<const Row> rows, uint64_t random) {
-  std::vector<std::string_view> keys;
-  size_t seen = 0;
-  for (size_t steps = 0; seen < rows.size() && steps < kMatchStepsMax; ++seen) {
-    if (GlobMatches(*scan.pattern, rows[seen].key)) keys.push_back(rows[seen].key);
-    steps += scan.pattern->size() * rows[seen].key.size();
-  }
-  const bool is_last = seen == rows.size() && rows.size() < scan.limit;
-  std::string next = is_last ? "" : NextKey(rows[seen - 1].key);
-  reply.Array(2);
-  reply.Bulk(fmt::to_string(next.empty() ? 0 : CursorTable::Shared().Add(std::move(next), random)));
-  reply.Array(keys.size());
-  for (const std::string_view key : keys) reply.Bulk(key);
-}
-
 }  // namespace
+
+std::vector<std::string_view> Plan::Keep(std::span<const std::string_view> words) {
+  // A list's node, and what the allocator rounds up.
+  constexpr size_t kOverhead = 64;
+  std::string_view rest = kept_words.emplace_front(fmt::to_string(fmt::join(words, "")));
+  kept_size += kOverhead + rest.size();
+  std::vector<std::string_view> copies;
+  for (const std::string_view word : words) {
+    copies.push_back(rest.substr(0, word.size()));
+    rest.remove_prefix(word.size());
+  }
+  return copies;
+}
 
 std::string PrefixEnd(std::string prefix) {
   while (prefix.ends_with('\xff')) prefix.pop_back();
@@ -107,8 +95,7 @@ void WriteOutcomes(Writer reply, const Plan& plan, std::span<const Outcome> outc
   }
 }
 
-void WriteRows(Writer reply, const ScanPlan& scan, std::span<const Row> rows, uint64_t random) {
-  if (scan.pattern) return WritePage(reply, scan, rows, random);
+void WriteRows(Writer reply, std::span<const Row> rows) {
   reply.Array(2 * rows.size());
   WriteElements(reply, rows);
 }

@@ -31,7 +31,7 @@ struct Part {
 
 // A command on an interval of keys, which is ordered as if it named them all.
 struct ScanPlan {
-  enum class Action : uint8_t { kRead, kListKeys, kOpen, kClose };
+  enum class Action : uint8_t { kRead, kListKeys, kListPage, kOpen, kClose };
 
   Action action = Action::kRead;
   Bounds bounds;
@@ -49,8 +49,17 @@ struct Plan {
   std::vector<Part> parts;
   bool is_exec = false;  // The parts are the elements of an array.
   std::string literals;
-  std::forward_list<std::string> kept_words;  // What a transaction's steps point into.
   std::optional<ScanPlan> scan;
+  // What a transaction's steps point into: the words of each command, and the memory of them all.
+  std::forward_list<std::string> kept_words;
+  size_t kept_size = 0;
+
+  // Returns copies of the words, which last until Clear().
+  std::vector<std::string_view> Keep(std::span<const std::string_view> words);
+  size_t held_size() const {
+    return steps.capacity() * sizeof(Operation) + parts.capacity() * sizeof(Part) +
+           literals.capacity() + kept_size;
+  }
 
   bool empty() const { return steps.empty() && !scan; }
   // Keeps the capacity.
@@ -60,6 +69,7 @@ struct Plan {
     is_exec = false;
     literals.clear();
     kept_words.clear();
+    kept_size = 0;
     scan.reset();
   }
 };
@@ -70,7 +80,6 @@ std::string PrefixEnd(std::string prefix);
 void WriteFailure(Writer reply, Status status);
 void WritePart(Writer reply, Part::Shape shape, std::span<const Outcome> outcomes);
 void WriteOutcomes(Writer reply, const Plan& plan, std::span<const Outcome> outcomes);
-// `random` goes into a new cursor.
-void WriteRows(Writer reply, const ScanPlan& scan, std::span<const Row> rows, uint64_t random);
+void WriteRows(Writer reply, std::span<const Row> rows);
 
 }  // namespace weir::resp

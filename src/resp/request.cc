@@ -38,6 +38,7 @@ void Request::Prepare() {
     MoveTo(room, step.expected);
   }
   plan.kept_words.clear();
+  plan.kept_size = 0;
   const Operation& first = plan.steps.front();
   least_key = greatest_key = first.key;
   for (const Operation& step : std::span(plan.steps).subspan(1)) {
@@ -63,9 +64,7 @@ bool Request::Recycle() {
   bytes.Clear();
   key_hashes.clear();
   value_count = 0;
-  return bytes.capacity() + reply.capacity() + plan.literals.capacity() +
-             plan.steps.capacity() * sizeof(Operation) + plan.parts.capacity() * sizeof(Part) <=
-         kSpareSizeMax;
+  return held_size() <= kSpareSizeMax;
 }
 
 }  // namespace weir::resp

@@ -22,6 +22,10 @@ struct Request {
   bool Recycle();
 
   bool is_write() const { return !plan.empty() && kind >= Kind::kPut; }
+  size_t held_size() const {
+    return plan.held_size() + reply.capacity() + bytes.capacity() +
+           key_hashes.size() * sizeof(uint64_t);
+  }
   Writer writer() { return Writer(reply, protocol); }
 
   // The command fills in the plan, or else the reply.

@@ -47,9 +47,10 @@ bool Check(const Call& call, Status status) {
   return status.ok();
 }
 
-void PlanScan(const Call& call, ScanPlan scan) {
-  if (scan.limit == 0 || scan.bounds.empty()) return WriteRows(call.reply(), scan, {}, 0);
-  call.request.plan.scan = std::move(scan);
+void WriteEmptyPage(const Call& call) {
+  call.reply().Array(2);
+  call.reply().Bulk("0");
+  call.reply().Array(0);
 }
 
 void OpenSnapshot(const Call& call) {
@@ -95,8 +96,8 @@ void Range(const Call& call) {
       return call.Fail("ERR LIMIT must be an integer, 0 or more");
     }
   }
-  if (!scan.snapshot) return PlanScan(call, std::move(scan));
-  // Even with no row to read, it tells whether the snapshot is gone, and so must follow a CLOSE.
+  if (!scan.snapshot && (scan.limit == 0 || scan.bounds.empty())) return call.reply().Array(0);
+  // Even with no row to read, it tells whether its snapshot is gone, and so must follow a CLOSE.
   if (scan.bounds.empty()) {
     scan.bounds = std::move(id.interval);
     scan.limit = 0;
@@ -131,15 +132,17 @@ void Scan(const Call& call) {
   }
   Bounds bounds;
   if (!ParsePattern(call, pattern, bounds)) return;
-  if (!wants_strings) return WriteRows(call.reply(), {.pattern = ""}, {}, 0);
+  if (!wants_strings) return WriteEmptyPage(call);
   if (cursor != 0) {
     const std::optional<std::string> next = CursorTable::Shared().Use(cursor);
     if (!next) return call.Fail("ERR invalid cursor: it has expired, or is another node's");
     bounds.start = std::max(bounds.start, *next);
   }
-  PlanScan(call, {.bounds = std::move(bounds),
-                  .limit = std::min(count, kPageRowCountMax),
-                  .pattern = std::string(pattern)});
+  if (bounds.empty()) return WriteEmptyPage(call);
+  call.request.plan.scan = {.action = ScanPlan::Action::kListPage,
+                            .bounds = std::move(bounds),
+                            .limit = std::min(count, kPageRowCountMax),
+                            .pattern = std::string(pattern)};
 }
 
 void Keys(const Call& call) {

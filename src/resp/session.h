@@ -12,7 +12,7 @@ namespace weir::resp {
 // The commands queued since MULTI.
 struct Transaction {
   Plan plan;
-  size_t size = 0;
+  size_t size = 0;      // As its limit counts it.
   bool doomed = false;  // A command was refused, so EXEC will be.
 };
 
@@ -28,6 +28,10 @@ struct Session {
     authenticated = options.password.empty();
     name.clear();
     transaction.reset();
+  }
+
+  size_t held_size() const {
+    return name.size() + (transaction ? transaction->plan.held_size() : 0);
   }
 
   const Options& options;

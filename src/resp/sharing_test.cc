@@ -176,6 +176,39 @@ TEST_F(SharingTest, OpenTransactionsCount) {
   EXPECT_LE(applied_count, 8);
 }
 
+std::string DelOfEmptyKeys(size_t count) {
+  std::vector<std::string> words(count + 1);
+  words[0] = "DEL";
+  return Encoding(words);
+}
+
+TEST_F(SharingTest, ATransactionCountsWithItsSteps) {
+  Configure({.held_size_max = 8 * kMiB});
+  const std::vector<Peer*> peers = Connect(12, "");
+  for (Peer* peer : peers) rig.Ask(*peer, "MULTI\n" + DelOfEmptyKeys(kMiB / sizeof(Operation)));
+  EXPECT_GE(CountClosed(peers), 4);
+  EXPECT_LE(CountClosed(peers), 6);
+}
+
+TEST_F(SharingTest, AnUnfinishedCommandCountsWithItsListOfWords) {
+  Configure({.held_size_max = 8 * kMiB});
+  const std::string del = DelOfEmptyKeys(65'000);  // 0.4 MiB, and 1 MiB for the list.
+  const std::vector<Peer*> peers = Connect(12, "");
+  size_t kept_count = 0;
+  for (Peer* peer : peers) rig.Ask(*peer, std::string_view(del).substr(0, del.size() - 2));
+  for (Peer* peer : peers) kept_count += rig.Ask(*peer, "\r\n") == ":0\r\n";
+  EXPECT_EQ(CountClosed(peers), 0);
+  EXPECT_GE(kept_count, 4);
+  EXPECT_LE(kept_count, 6);
+}
+
+TEST_F(SharingTest, CommandsOfVeryManyEmptyKeysAreALargeLoad) {
+  Connect(12, DelOfEmptyKeys(kMiB / sizeof(Operation)));
+  Turns(50);
+  EXPECT_LE(rig.store.pending_count(), 5);
+  rig.Settle();
+}
+
 TEST_F(SharingTest, AConnectionPastTheMaximumIsToldSo) {
   Configure({.connection_count_max = 2});
   const std::vector<Peer*> peers = Connect(3, "SET k 1\n");
@@ -185,6 +218,7 @@ TEST_F(SharingTest, AConnectionPastTheMaximumIsToldSo) {
   EXPECT_EQ(peers[2]->received, "-ERR max number of clients reached\r\n");
   EXPECT_EQ(CountClosed(peers), 1);
   rig.Ask(*peers[0], "QUIT\n");
+  peers[0]->receiver->OnEndOfInput();
   Turns(2, 1ms);
   EXPECT_EQ(rig.Ask(rig.Connect(), "PING\n"), "+PONG\r\n");
 }

@@ -3,6 +3,12 @@
 #include "base/keys.h"
 
 namespace weir::wire {
+namespace {
+
+// Charged for each step, so that very many tiny ones also reach a transaction's limit.
+constexpr size_t kStepOverhead = 16;
+
+}  // namespace
 
 void EncodeOperation(Buffer& out, const Operation& operation) {
   Encode(out, operation.kind, operation.condition, operation.report, operation.key, operation.value,
@@ -12,6 +18,7 @@ void EncodeOperation(Buffer& out, const Operation& operation) {
 bool DecodeOperations(std::string_view bytes, std::vector<Operation>& operations) {
   operations.clear();
   for (Reader reader(bytes); !reader.done();) {
+    if (operations.size() == kTransactionSizeMax / kStepOverhead) return false;
     Operation& step = operations.emplace_back();
     if (!reader(step.kind, step.condition, step.report, step.key, step.value, step.expected) ||
         step.kind > Operation::Kind::kRead || step.condition > Operation::Condition::kEquals ||
@@ -23,8 +30,6 @@ bool DecodeOperations(std::string_view bytes, std::vector<Operation>& operations
 }
 
 Status Validate(std::span<const Operation> operations) {
-  // Charged for each step, so that very many tiny ones also reach the limit.
-  constexpr size_t kStepOverhead = 16;
   if (operations.empty()) return {Status::Code::kInvalid, "a transaction needs at least one step"};
   size_t total = 0;
   for (const Operation& step : operations) {

@@ -39,6 +39,15 @@ TEST(Operations, UnnamedKindsConditionsAndReportsAreMalformed) {
   }
 }
 
+TEST(Operations, DecodingStopsAtTheMostStepsThatATransactionCanHave) {
+  std::string bytes = EncodeAll(std::vector<Operation>(kTransactionSizeMax / 16));
+  std::vector<Operation> steps;
+  ASSERT_TRUE(DecodeOperations(bytes, steps));
+  EXPECT_EQ(Verdict(steps), kOk);
+  EXPECT_FALSE(DecodeOperations(bytes + bytes, steps));
+  EXPECT_EQ(steps.size(), kTransactionSizeMax / 16);
+}
+
 TEST(Operations, LimitsAreInclusive) {
   const std::string bytes(kValueSizeMax + 1, 'x');
   const auto first = [&](size_t size) { return std::string_view(bytes).substr(0, size); };
