@@ -8,7 +8,7 @@
 **Cause.** The handshake named no cluster, so whoever listened at an address was believed.
 
 **Fix.** Both greetings carry the cluster's id, under the proofs. A mismatch counts as unreachable, and the status names it. Nodes know the
-id from joining, commands from etcd or `cluster.json`, and a client from `cluster_id` or from the nodes that it meets first.
+id from joining, commands from etcd or `cluster.json`, and a client from its program or from the nodes that it is given.
 
 **Cost.** 128 more bytes each way in a handshake. A client must be made anew to use a new cluster at the old addresses.
 

@@ -176,6 +176,29 @@ def test_a_restore_outlasts_a_crash_and_replaces_no_value(dump, rows, empty):
     assert everything(client) == rows
 
 
+def test_a_restore_and_a_dump_outlast_every_compute_node(new_cluster, dump, rows):
+    cluster = new_cluster
+    cluster.up(compute=1)
+    client = cluster.patient()
+
+    def replace(name):
+        cluster.run("local", "add", "compute")
+        cluster.kill(name, signal.SIGTERM)
+
+    with running(cluster, "restore", dump, "--rate=5MB", "--jobs=1") as restore:
+        wait_until(lambda: client.execute_command("RANGE", "", "", "LIMIT", 1))
+        restore.send_signal(signal.SIGSTOP)
+        replace("compute-0")
+        restore.send_signal(signal.SIGCONT)
+        code, errors = outcome(restore)
+    assert code == 0, errors
+    with running(cluster, "dump", "-", "--jobs=1") as dumping:
+        assert dumping.stdout.read(1)
+        replace("compute-1")
+        code, errors = outcome(dumping)
+    assert code == 0 and f"Dumped {len(rows):,} keys" in errors, errors
+
+
 def test_a_failed_dump_keeps_the_older_one(source, tmp_path):
     path, draft = tmp_path / "dump", tmp_path / "dump.weir-partial"
     path.write_bytes(b"older")

@@ -19,9 +19,6 @@ struct ClientOptions {
   // The client's own certificate and its key, for nodes that demand one.
   std::string tls_cert_file;
   std::string tls_key_file;
-  // The `cluster_id` that `weir status --json` shows. Nodes of any other cluster count as
-  // unreachable. If it is empty, the client keeps for life to the cluster that it finds at first.
-  std::string cluster_id;
 };
 
 // An asynchronous client that sends each request straight to the key's owner. Requests leave, and
@@ -34,6 +31,10 @@ class Client : public Store {
  public:
   // Never null. If the process is out of descriptors, the client's calls fail with kInvalid.
   static std::unique_ptr<Client> Create(ClientOptions options);
+  // The same, for the cluster whose `cluster_id` in `weir status --json` is this one. Nodes of any
+  // other count as unreachable. Without an id, a client keeps for life to the cluster that its
+  // addresses lead to at first. If they lead to two, its calls fail with kInvalid.
+  static std::unique_ptr<Client> Create(ClientOptions options, const std::string& cluster_id);
 
   // Sends what was issued, waits at most `timeout` for something to happen, and runs callbacks.
   virtual void Poll(std::chrono::nanoseconds timeout) = 0;

@@ -48,6 +48,7 @@ absl::Status Loader::Load(std::span<const Row> rows) {
     if (code_ != Code::kOk && in_flight_ == 0) {
       WEIR_TRY(retries.OnFailure("write", std::exchange(code_, Code::kOk), message_));
       window_ = window_ / 2 + 1;
+      router_->locator().AddNodes(target_.mirror->Roster());
     }
   }
   return crew_.status();

@@ -36,6 +36,8 @@ absl::StatusOr<Target> Target::Find(const control::Access& access, Duration pati
     spdlog::warn("no node answers; trying for {}; see `{}`", FormatDuration(patience),
                  control::Command("status", access.local_dir));
   }
+  target.mirror = std::make_unique<control::Mirror>(access.etcd_endpoints, [](const auto&) {});
+  target.mirror->Start();
   return target;
 }
 
@@ -127,6 +129,7 @@ void Session::Await(absl::FunctionRef<void()> start) {
   code_.reset();
   // A turn notices the connections that have closed since the last call.
   loop_->Turn(0ns);
+  dispatcher_.locator().AddNodes(target_.mirror->Roster());
   start();
   while (!code_) loop_->Turn(10ms);
 }

@@ -4,6 +4,7 @@
 #include "client/allowance.h"
 #include "client/reads.h"
 #include "client/snapshot_id.h"
+#include "control/mirror.h"
 #include "control/status.h"
 
 namespace weir::backup {
@@ -15,6 +16,8 @@ struct Target {
   control::Access access;
   Duration patience{};  // With a cluster that refuses, or does not answer.
   std::vector<std::string> addresses;
+  // Knows the compute nodes of the moment, of which an idle thread would not hear otherwise.
+  std::unique_ptr<control::Mirror> mirror;
   size_t lane_count = 0;  // Of all compute nodes.
   size_t memory_node_count = 0;
   std::vector<control::RangeStatus> ranges;

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "client/failing_store.h"
+#include "client/locator.h"
 #include "client/polled_client.h"
 #include "client/router.h"
 #include "io/event_loop.h"
@@ -29,6 +30,7 @@ uint64_t ForkCount() {
 class PolledClient final : public Client {
  public:
   PolledClient(const std::vector<std::string>& addresses, io::Credentials credentials) {
+    const bool knows_cluster = !credentials.cluster->get().empty();
     auto loop = io::EventLoop::Open(std::move(credentials));
     if (!loop.ok()) {
       failing_.emplace(std::string(loop.status().message()));
@@ -36,6 +38,7 @@ class PolledClient final : public Client {
     }
     loop_ = *std::move(loop);
     router_ = client::MakeRouter(*loop_, addresses);
+    if (!knows_cluster && addresses.size() > 1) router_->locator().CheckSeeds();
   }
 
   // In a child, taking these apart would unwatch the parent's sockets, and wait for its threads.
@@ -113,8 +116,12 @@ std::unique_ptr<Client> client::CreateClient(const std::vector<std::string>& add
 }
 
 std::unique_ptr<Client> Client::Create(ClientOptions options) {
+  return Create(std::move(options), "");
+}
+
+std::unique_ptr<Client> Client::Create(ClientOptions options, const std::string& cluster_id) {
   io::Credentials credentials{.password = std::move(options.password)};
-  credentials.cluster->Adopt(options.cluster_id);
+  credentials.cluster->Adopt(cluster_id);
   io::TlsContext::Files files{options.tls_ca_file, options.tls_cert_file, options.tls_key_file,
                               "tls_{}_file"};
   if (files.any()) credentials.tls = std::make_shared<io::TlsContext>(std::move(files));

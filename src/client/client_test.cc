@@ -57,8 +57,7 @@ TEST_F(ClientTest, DrainRunsEveryCallback) {
 
 TEST_F(ClientTest, ItKeepsToTheClusterThatItIsTold) {
   const auto get = [&](const std::string& cluster) {
-    const auto client =
-        Client::Create({.addresses = {address_}, .password = "right", .cluster_id = cluster});
+    const auto client = Client::Create({.addresses = {address_}, .password = "right"}, cluster);
     std::string outcome;
     client->Get("k", [&](Status status, Value value) { outcome = value.value_or(status.message); });
     client->Drain();

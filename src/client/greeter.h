@@ -7,16 +7,18 @@
 
 namespace weir::client {
 
-// Connects to a compute node that has started or come back, before the planner gives it ranges.
+// Learns of all compute nodes, so that searches can ask them.
+//
+// It connects to one that has started or come back, before the planner gives it ranges.
 // Otherwise all clients would connect at once, while their writes wait for the handshakes.
 //
 // The nodes that were running when the client first asked are connected to only when needed.
 class Greeter {
  public:
-  Greeter(io::Loop& loop, Links& links)
-      : loop_(loop), links_(links), next_question_(loop.now() + wire::Roster::kPeriod) {}
+  Greeter(io::Loop& loop, Links& links) : loop_(loop), links_(links) {}
 
-  // Called every few milliseconds while anything is in flight.
+  // Called every few milliseconds while anything is in flight, and when a node has answered a
+  // probe.
   void Watch();
 
  private:

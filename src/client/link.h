@@ -31,7 +31,7 @@ class Link {
   // Connects ahead of need, unless there is a connection.
   void Connect();
   // Its connection has ended, and none has been asked for since.
-  bool lapsed() const { return !line_.caller().open() && !line_.caller().close_reason().ok(); }
+  bool lapsed() const { return !line_.caller().open() && !close_reason().ok(); }
 
   // Others have heard from the lane. If this connection has long been silent, it may be stuck in
   // TCP's back-off, and the next Watch() resets it.
@@ -48,8 +48,9 @@ class Link {
     return (silence_ >= kSilenceSuspect && line_.answer_count() == answer_count_) ||
            loop_.now() < distrusted_until_;
   }
+  const absl::Status& close_reason() const { return line_.caller().close_reason(); }
   // The node turned this client's credentials down.
-  bool denied() const { return down_ && absl::IsUnauthenticated(line_.caller().close_reason()); }
+  bool denied() const { return down_ && absl::IsUnauthenticated(close_reason()); }
 
   // A lane that is down or suspect gets one probe at a time, however many searches want it.
   bool MayProbe() const {

@@ -24,6 +24,10 @@ Locator::Locator(io::Loop& loop, const std::vector<std::string>& seeds,
   for (const std::string& address : seeds) links_.To(address, 0);
 }
 
+void Locator::AddNodes(const std::vector<RunningNode>& nodes) {
+  for (const RunningNode& node : nodes) links_.To(node.address, 0);
+}
+
 Path& Locator::PathOf(std::string_view key) {
   if (!edges_) {
     if (++uses_without_edges_ <= routes_.edge_count()) return FindPath(key);
@@ -96,6 +100,7 @@ void Locator::Confirm(std::string_view key, Route route) {
 }
 
 void Locator::Want(Path& path, std::string_view key) {
+  if (seeds_mixed_) return wake_(loop_.now());
   if (loop_.now() < path.next_round_) return wake_(path.next_round_);
   if (path.wanted_count_++ == 0) {
     due_.push_back(path.shared_from_this());
@@ -119,7 +124,8 @@ void Locator::StartRound(Path& path) {
   Link* const hinted = std::exchange(path.hinted_, nullptr);
   Link* const other = NextToAsk(path);
   Duration wait = Backoff(now - path.search_began_);
-  for (Link* link : {path.link_, hinted, other == hinted ? nullptr : other}) {
+  const std::array<Link*, 3> likely = {path.link_, hinted, other == hinted ? nullptr : other};
+  for (Link* link : seed_check_ ? std::span(links_.nodes()) : likely) {
     for (const std::string& key : path.sample_) {
       if (link == nullptr || !link->MayProbe()) break;
       Probe(path, *link, key);
@@ -160,12 +166,19 @@ void Locator::OnProbed(Path& path, Link& link, std::string_view key,
   link.Note(result.code);
   if (was_down && !link.down()) wake_(now);
 
-  if (result.ok()) {
+  if (seed_check_) NoteSeed(link, result.code);
+  if (seeds_mixed_) return wake_(now);
+  if (!seed_check_) greeter_.Watch();
+
+  if (seed_check_ && rpc::IsReply(result.code)) {
+    obstacle_ = "some of the given addresses have yet to answer";
+  } else if (result.ok()) {
     Confirm(key, result.reply.route);
   } else if (result.code == rpc::Code::kElsewhere) {
     obstacle_ = fmt::format("{} does not own it", link.address());
     Refused(key, link, result.detail);
-  } else if (link.denied() && (path.link_ == nullptr || path.link_ == &link)) {
+  } else if (link.denied() && (path.link_ == nullptr || path.link_ == &link) &&
+             OthersAreDown(link)) {
     denial_ = result.detail;
     path.denied_until_ = now + kSearchOver;
     wake_(now);
@@ -182,6 +195,23 @@ void Locator::OnProbed(Path& path, Link& link, std::string_view key,
   wake_(path.next_round_);
 }
 
+void Locator::NoteSeed(const Link& seed, rpc::Code code) {
+  if (seeds_mixed_) return;
+  const SeedCheck::Verdict verdict = seed_check_->Note(seed, code);
+  if (verdict == SeedCheck::Verdict::kPassed) seed_check_.reset();
+  if (verdict != SeedCheck::Verdict::kMixed) return;
+  seeds_mixed_ = true;
+  denial_ = fmt::format("the addresses lead to two clusters, so give Create() a cluster's id: {}",
+                        std::string(seed.close_reason().message()));
+}
+
+// While another node may admit the client, the fault may be this node's, and not the caller's.
+bool Locator::OthersAreDown(const Link& link) const {
+  return std::ranges::all_of(links_.nodes(), [&](const Link* node) {
+    return node->down() || node->address() == link.address();
+  });
+}
+
 void Locator::Distrust(const std::string& address) {
   for (auto& [seat, link] : links_.all()) {
     if (link.address() == address) link.Distrust();
@@ -194,7 +224,7 @@ bool Locator::Watch(Duration elapsed) {
     link.Watch(elapsed);
     any_suspect |= link.suspect();
   }
-  greeter_.Watch();
+  if (!seed_check_) greeter_.Watch();
   return any_suspect;
 }
 

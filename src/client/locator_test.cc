@@ -140,6 +140,31 @@ TEST_F(LocatorTest, AConnectionThatStaysSilentIsReset) {
   EXPECT_EQ(loop.dial_counts["a"], 3) << "the first, a spare, and one after the reset";
 }
 
+TEST(Locator, OneSeedAndOneWriteAreEnoughToFailOver) {
+  TestCluster cluster(1, {"a"});
+  cluster.roster = {{"a", 1, 1}, {"b", 1, 1}};
+  ASSERT_EQ(cluster.Await(cluster.Put("k", "1")), kOk);
+  cluster.Kill("a");
+  cluster.Move("k", "b");
+  EXPECT_EQ(cluster.Await(cluster.Put("k", "2")), kOk);
+}
+
+TEST(Locator, ADenialIsFinalOnlyIfNoNodeAdmitsTheClient) {
+  const absl::Status denial = absl::UnauthenticatedError("certificate has expired");
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    TestCluster cluster(seed);
+    cluster.loop.refusals = {{"b", denial}, {"c", denial}};
+    EXPECT_EQ(cluster.Await(cluster.Put("k", "1")), kOk);
+
+    TestCluster closed(seed);
+    closed.loop.refusals = cluster.loop.refusals;
+    closed.Kill("a");
+    const auto& answer = closed.Put("k", "1");
+    EXPECT_EQ(closed.Await(answer), kInvalid);
+    EXPECT_THAT(answer.message, testing::HasSubstr("expired"));
+  }
+}
+
 TEST(Locator, TheCauseOfFailureIsNamed) {
   TestCluster cluster(1, {"nowhere"});
   const auto& answer = cluster.Put("k", "1");

@@ -110,6 +110,7 @@ class LoopRouter final : public Router {
   void ActFor(uint64_t party) override { dispatcher_.ActFor(party); }
 
   bool idle() const override { return allowance_->unused() && answers_.empty(); }
+  Locator& locator() override { return dispatcher_.locator(); }
 
  private:
   // For a scan that wants no row, but must still tell whether its snapshot is gone.

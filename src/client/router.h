@@ -11,6 +11,8 @@
 
 namespace weir::client {
 
+class Locator;
+
 // A Store on a loop: what weir::Client, the Redis front end and the simulator all use. Destroying
 // it drops the callbacks that have not run, and must not be done from one of them.
 //
@@ -21,6 +23,7 @@ class Router : public Store {
  public:
   // Whether every callback has run.
   virtual bool idle() const = 0;
+  virtual Locator& locator() = 0;
 };
 
 // Whether a router refuses calls to a lane that is late. Its caller may limit them by itself.

@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kProofSize = 32;
 constexpr const char* kVersionMismatch = "weir/version-mismatch";
+constexpr const char* kOtherCluster = "weir/other-cluster";
 
 struct Preamble {
   std::array<char, 4> magic = {'W', 'E', 'I', 'R'};
@@ -42,9 +43,11 @@ struct Greeting {
 };
 
 absl::Status OtherCluster(const Greeting& node, const std::string& wanted) {
-  return absl::UnavailableError(fmt::format(
+  absl::Status other = absl::UnavailableError(fmt::format(
       "the node there is {} of another cluster, {}, and not of {}", Printable(TextOf(node.node)),
       Printable(TextOf(node.cluster)), wanted.empty() ? "this new one" : Printable(wanted)));
+  other.SetPayload(kOtherCluster, {});
+  return other;
 }
 
 template <class T>
@@ -81,6 +84,10 @@ absl::Status CheckPreamble(const Preamble& peer, const Preamble& own) {
 
 bool IsVersionMismatch(const absl::Status& reason) {
   return reason.GetPayload(kVersionMismatch).has_value();
+}
+
+bool IsOtherCluster(const absl::Status& reason) {
+  return reason.GetPayload(kOtherCluster).has_value();
 }
 
 enum class Handshake::Outcome : uint8_t {

@@ -16,6 +16,8 @@ inline constexpr uint16_t kWireVersion = 7;
 
 // Whether a connection ended because its two sides have different wire versions.
 bool IsVersionMismatch(const absl::Status& reason);
+// Or because the node belongs to another cluster.
+bool IsOtherCluster(const absl::Status& reason);
 
 struct Purpose {
   Service service = Service::kOwner;

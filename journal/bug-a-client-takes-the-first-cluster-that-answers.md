@@ -1,0 +1,16 @@
+# A client took the first cluster that answered
+
+**Found by** a developer (a model), who ran a tester's case on deployment again after [clusters had been named in the handshake](bug-a-reused-address-joins-two-clusters.md).
+
+**How it showed.** One of a client's three addresses had passed to a node of another cluster, with the same password. Of 12 new clients, 3 had their write acknowledged by that cluster.
+
+**Cause.** A client without a cluster's id kept the id of the first node that it met, and chose that node at random.
+
+**Fix.** It learns no route until all its addresses have answered, refused it, or been silent for 250 ms. If two clusters answer, its calls fail with `kInvalid`.
+A majority does not decide, as two addresses of three can be reused as well as one.
+
+**What stays.** If only the other cluster answers, nothing tells the client so. That takes the id, which `Client::Create` accepts.
+
+**Cost.** Such a client connects to each of its addresses, and its first call waits 250 ms if one is silent.
+
+**Test.** `src/client/seed_check_test.cc`, which fails without the fix.
