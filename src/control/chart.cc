@@ -33,18 +33,10 @@ void ForEachOwned(const Survey& survey, Visit visit) {
   }
 }
 
-// The one whose log a take-over would prefer; null if none answers.
-const wire::ReplicaSummary* BestCopy(const RangeView& view) {
-  const auto best = std::ranges::max_element(view.replicas, {}, [](const Copy& copy) {
-    return std::pair(copy.second->logged_epoch, copy.second->logged_end);
-  });
-  return best == view.replicas.end() ? nullptr : best->second;
-}
-
 // A copy that was taken out of the set may have promised the newest epoch, and have an old set. So
 // the best log decides, unless even that one is older than the map.
 void SettleReplicaSet(const ClusterState& state, RangeView& view) {
-  const wire::ReplicaSummary* best = BestCopy(view);
+  const wire::ReplicaSummary* best = view.BestCopy();
   if (best == nullptr) return;
   const auto mapped = state.routes.find(view.id());
   const bool outdated = mapped != state.routes.end() && mapped->second.epoch > best->logged_epoch;
@@ -108,7 +100,7 @@ bool HasJoined(const RangeView& lower, const RangeView& upper) {
 }
 
 bool HasLoggedJoin(const RangeView& lower, const RangeView& upper) {
-  const wire::ReplicaSummary* best = BestCopy(lower);
+  const wire::ReplicaSummary* best = lower.BestCopy();
   return best != nullptr && best->logged().joined > upper.route.range.joined &&
          best->logged().bounds.Contains(upper.bounds().start);
 }
@@ -138,6 +130,13 @@ bool RangeView::HasCopy() const {
   return std::ranges::any_of(replicas, [&](const Copy& copy) {
     return HasMember(copy.first) && copy.second->failure.empty();
   });
+}
+
+const wire::ReplicaSummary* RangeView::BestCopy() const {
+  const auto best = std::ranges::max_element(replicas, {}, [](const Copy& copy) {
+    return std::pair(copy.second->logged_epoch, copy.second->logged_end);
+  });
+  return best == replicas.end() ? nullptr : best->second;
 }
 
 std::vector<std::string> RangeView::CaughtUp() const {

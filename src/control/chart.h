@@ -29,6 +29,8 @@ struct RangeView {
   bool HasMember(const std::string& node) const { return Has(route.range.replicas, node); }
   // Whether a member answers with a copy that has not failed.
   bool HasCopy() const;
+  // The one whose log a take-over would prefer; null if none answers.
+  const wire::ReplicaSummary* BestCopy() const;
   // The members that vote, by their own word and their owner's. Needs inventories.
   std::vector<std::string> CaughtUp() const;
   // Whether by its owner's word it has just the usual number of replicas, all caught up.

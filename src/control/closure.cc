@@ -27,6 +27,23 @@ quorum::Evidence Gather(const RangeView& view, const ClusterState& state, const 
   return evidence;
 }
 
+std::vector<std::string> NamedElsewhere(const RangeView& view, const ClusterState& state,
+                                        const Survey& survey) {
+  std::set<std::string> named;
+  const auto add = [&](const Descriptor& range) {
+    named.insert(range.replicas.begin(), range.replicas.end());
+  };
+  for (const auto& [node, copy] : view.replicas) {
+    add(copy->route.range);
+    add(copy->logged());
+  }
+  if (state.routes.contains(view.id())) add(state.routes.at(view.id()).range);
+  std::erase_if(named, [&](const std::string& node) {
+    return view.HasMember(node) || survey.FindInventory(node) != nullptr;
+  });
+  return {named.begin(), named.end()};
+}
+
 }  // namespace
 
 std::optional<Closure> WhyClosed(const RangeView& view, const ClusterState& state,
@@ -35,7 +52,9 @@ std::optional<Closure> WhyClosed(const RangeView& view, const ClusterState& stat
   quorum::Evidence evidence = Gather(view, state, survey);
   const quorum::Verdict verdict = quorum::Decide(evidence);
   if (verdict.adoptable()) return std::nullopt;
-  Closure closure{.absent = verdict.silent, .restarted = verdict.restarted};
+  Closure closure{.absent = verdict.silent,
+                  .restarted = verdict.restarted,
+                  .elsewhere = NamedElsewhere(view, state, survey)};
   for (const std::string& node : verdict.lost) {
     (evidence.copies.contains(node) ? closure.forgetful : closure.absent).push_back(node);
   }

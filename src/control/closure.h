@@ -6,11 +6,14 @@
 
 namespace weir::control {
 
-// Why no owner can prove that it has every acknowledged write of a range. All are members.
+// Why no owner can prove that it has every acknowledged write of a range.
 struct Closure {
-  std::vector<std::string> absent;     // They do not answer, or have failed.
+  std::vector<std::string> absent;     // Members that do not answer, or have failed.
   std::vector<std::string> forgetful;  // Known to have lost writes, or the whole range.
   std::vector<std::string> restarted;  // They cannot vote until the absent ones are heard.
+  // Silent nodes that the map or a copy names, and the best answering copy does not. That copy may
+  // be left over, and these may have all that came later.
+  std::vector<std::string> elsewhere;
   // One node is absent, and declaring it lost would reopen the range.
   bool awaits_one_node = false;
 };

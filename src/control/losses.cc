@@ -16,6 +16,10 @@ namespace {
 
 constexpr Duration kGapPatience = 2s;
 
+absl::Status RegisteredAgain(const std::string& node) {
+  return absl::FailedPreconditionError(node + " has registered again, so it is not lost");
+}
+
 absl::StatusOr<Member> FindSilentMember(const Console& console, const std::string& node) {
   if (console.survey().Answers(node)) {
     return absl::FailedPreconditionError(node + " answers; stop it before declaring it lost");
@@ -30,18 +34,27 @@ absl::StatusOr<Member> FindSilentMember(const Console& console, const std::strin
   if (members.contains(node)) return members.at(node);
   // etcd may have been wiped since the node last ran.
   for (const RangeView& view : console.chart().ranges) {
-    if (view.HasMember(node)) return Member{.name = node, .role = Role::kMemory};
+    const std::optional<Closure> closure = WhyClosed(view, console.state(), console.survey());
+    if (view.HasMember(node) || (closure && Has(closure->elsewhere, node)))
+      return Member{.name = node, .role = Role::kMemory};
   }
   return absl::NotFoundError("the cluster has no node named " + Printable(node));
 }
 
-// Without its lease, a node that is alive after all registers again, which undoes this.
-absl::Status MarkLost(Console& console, Member member) {
-  member.lost = true;
-  const Etcd::Entry changes[] = {{MemberKey(member.name), ToValue(member)},
-                                 {DrainKey(member.name)}};
-  WEIR_TRY(console.etcd().Commit({}, changes).status());
-  const auto lease = console.state().leases.find(member.name);
+// Without its lease, a node that is alive after all registers again, which undoes this. So the mark
+// is made only if the node has not registered since before it was found silent.
+absl::Status MarkLost(Console& console, const std::string& node) {
+  const absl::StatusOr<Etcd::Entry> before = console.etcd().Get(MemberKey(node));
+  WEIR_TRY(before.status());
+  WEIR_TRY(console.Refresh());
+  absl::StatusOr<Member> member = FindSilentMember(console, node);
+  WEIR_TRY(member.status());
+  member->lost = true;
+  const Etcd::Entry changes[] = {{MemberKey(node), ToValue(*member)}, {DrainKey(node)}};
+  const absl::StatusOr<bool> marked = console.etcd().Commit({&*before, 1}, changes);
+  WEIR_TRY(marked.status());
+  if (!*marked) return RegisteredAgain(node);
+  const auto lease = console.state().leases.find(node);
   // It may just have run out.
   if (lease != console.state().leases.end())
     console.etcd().RevokeLease(lease->second).IgnoreError();
@@ -117,16 +130,26 @@ absl::StatusOr<Route> Reopen(Console& console, const wire::Take& take) {
 }
 
 absl::Status CarryOut(Console& console, const Reopening& reopening, Tell tell) {
-  const auto& [bounds, given_up, take] = reopening;
+  const auto& [bounds, given_up, take, reclaimed] = reopening;
   const absl::Status outcome = take.ok() ? Reopen(console, *take).status() : take.status();
   if (!outcome.ok()) {
     return absl::UnavailableError(fmt::format("could not reopen the range {}: {}", Describe(bounds),
                                               std::string(outcome.message())));
   }
-  tell(fmt::format("Reopened the range {}. {}", Describe(bounds),
-                   given_up.empty() ? "No copy of it was left, so it is empty."
-                                    : fmt::format("It may have lost writes that only {} held.",
-                                                  fmt::join(given_up, " and "))));
+  std::string report = fmt::format("Reopened the range {}.", Describe(bounds));
+  if (reclaimed) {
+    report += " Its keys go back to a copy from before it was split off.";
+  } else if (take->found) {
+    report += " No copy of it was left, so it is empty.";
+  } else if (take->range.bounds != bounds) {
+    report += fmt::format(" It takes back the keys {}, as far as its copy has them.",
+                          Describe({bounds.end, take->range.bounds.end}));
+  }
+  if (!given_up.empty()) {
+    report +=
+        fmt::format(" It may have lost writes that only {} held.", fmt::join(given_up, " and "));
+  }
+  tell(report);
   return absl::OkStatus();
 }
 
@@ -154,15 +177,10 @@ absl::StatusOr<size_t> RefoundGaps(const Access& access, Console& console, Tell 
 
 absl::Status DeclareLost(const Access& access, const std::string& node, Tell tell) {
   Console console(access);
-  WEIR_TRY(console.Refresh());
-  const absl::StatusOr<Member> member = FindSilentMember(console, node);
-  WEIR_TRY(member.status());
-  WEIR_TRY(MarkLost(console, *member));
+  WEIR_TRY(MarkLost(console, node));
   tell(node + " is declared lost.");
   return Follow(access, console, "Replacing it", tell, [&]() -> absl::StatusOr<Progress> {
-    if (!console.state().IsLost(node)) {
-      return absl::FailedPreconditionError(node + " has registered again, so it is not lost");
-    }
+    if (!console.state().IsLost(node)) return RegisteredAgain(node);
     const Dependents left(console, node);
     if (left.moving == 0) TellWhatIsLeft(access, node, left, tell);
     return Progress{left.moving, left.copying};

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
 #include "base/hash.h"
 #include "control/closure.h"
 #include "control/cluster.h"
@@ -17,27 +18,68 @@ struct Look {
   const std::string& local_dir;
 };
 
-bool AreLost(const Look& look, const std::vector<std::string>& nodes) {
-  return std::ranges::all_of(nodes, [&](const auto& node) { return look.state.IsLost(node); });
+using Names = std::vector<std::string>;
+
+// Fails unless all of `nodes` are declared lost.
+absl::Status CheckLost(const Look& look, Names nodes, std::string_view trouble,
+                       std::string_view aim) {
+  std::erase_if(nodes, [&](const auto& node) { return look.state.IsLost(node); });
+  if (nodes.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("{}; bring back {}, or to {}, first run `{}` for each", trouble,
+                  fmt::join(nodes, " or "), aim, Command("node lost NAME", look.local_dir)));
 }
 
-// Whether nothing is left of the range, and nothing may come back.
-bool IsGone(const Look& look, const RangeView& view) {
-  const std::optional<Closure> closure = WhyClosed(view, look.state, look.survey);
-  return closure && !view.HasCopy() && AreLost(look, closure->absent);
+// Those that may hold writes which no answering copy has.
+Names Unheard(const Closure& closure) {
+  Names nodes = closure.absent;
+  nodes.insert(nodes.end(), closure.elsewhere.begin(), closure.elsewhere.end());
+  return nodes;
 }
 
-// A copy from before a split has the upper keys too. It keeps them if their own range is gone.
+// A range that only takers speak of is a gap too.
+std::vector<Bounds> Gaps(const Chart& chart) {
+  std::vector<Bounds> gaps = chart.gaps;
+  for (const RangeView& view : chart.ranges) {
+    if (view.tentative) gaps.push_back(view.bounds());
+  }
+  return gaps;
+}
+
+bool HoldsKey(const RangeView& view, std::string_view key) {
+  return view.HasCopy() && view.BestCopy()->logged().bounds.Contains(key);
+}
+
+// A copy from before a split has the upper keys too, and drops those beyond the end that it is
+// reopened with. So it keeps them if their own range is gone, and waits if that may yet turn out.
 // Not if it is sealed: until its join nothing would show that it has them, and they would be
 // founded anew as well.
-std::string LastKeyToReclaim(const Look& look, const RangeView& view) {
+absl::StatusOr<std::string> LastKeyToReclaim(const Look& look, const RangeView& view) {
   const bool sealed =
       std::ranges::any_of(view.replicas, [](const auto& copy) { return copy.second->sealed; });
+  const std::vector<Bounds> gaps = Gaps(look.chart);
   std::string end = view.bounds().end;
   while (view.HasCopy() && !sealed && !end.empty()) {
-    const RangeView* above = look.chart.Find(end);
-    if (above == nullptr || !IsGone(look, *above)) break;
-    end = above->bounds().end;
+    Bounds next;
+    Names unheard;
+    if (const auto gap = std::ranges::find(gaps, end, &Bounds::start); gap != gaps.end()) {
+      if (!HoldsKey(view, end)) break;
+      next = *gap;
+      unheard = SilentMemoryNodes(look.state, look.survey);
+    } else {
+      const RangeView& above = *look.chart.Find(end);
+      const std::optional<Closure> closure = WhyClosed(above, look.state, look.survey);
+      if (!closure || above.HasCopy()) break;
+      next = above.bounds();
+      unheard = Unheard(*closure);
+    }
+    const absl::Status gone = CheckLost(
+        look, unheard,
+        fmt::format("its copy is the only one that answers with the keys {}", Describe(next)),
+        "go back to that copy");
+    if (!gone.ok() && !HoldsKey(view, end)) break;
+    WEIR_TRY(gone);
+    end = next.end;
   }
   return end;
 }
@@ -53,16 +95,17 @@ Epoch LeapingEpoch(const Look& look) {
 absl::StatusOr<wire::Take> PlanTake(const Look& look, const RangeView& view,
                                     const Closure& closure) {
   const std::vector<std::string>& absent = closure.absent;
-  if (!view.HasCopy() && !AreLost(look, absent)) {
-    return absl::FailedPreconditionError(fmt::format(
-        "no copy of it answers; bring back {}, or to start it empty, first run `{}` for each",
-        fmt::join(absent, " or "), Command("node lost NAME", look.local_dir)));
-  }
+  WEIR_TRY(view.HasCopy()
+               ? CheckLost(look, closure.elsewhere,
+                           "it may have moved on from the copies that answer", "go back to those")
+               : CheckLost(look, Unheard(closure), "no copy of it answers", "start it empty"));
+  const absl::StatusOr<std::string> end = LastKeyToReclaim(look, view);
+  WEIR_TRY(end.status());
   wire::Take take{view.route.range, LeapingEpoch(look), /*found=*/!view.HasCopy(),
                   /*accept_loss=*/true};
   // Under its old id, a copy that comes back could take the new log for a sequel to its own.
   if (take.found) take.range.id = Hash(view.bounds().start, take.epoch) | 1;
-  take.range.bounds.end = LastKeyToReclaim(look, view);
+  take.range.bounds.end = *end;
   std::vector<std::string>& replicas = take.range.replicas;
   std::erase_if(replicas, [&](const auto& node) { return Has(absent, node); });
   Placement placement(look.state, look.survey);
@@ -91,24 +134,27 @@ bool IsBuried(const wire::Take& take, const Survey& survey) {
   });
 }
 
-// A range that only takers speak of is a gap too.
-std::vector<Bounds> Gaps(const Chart& chart) {
-  std::vector<Bounds> gaps = chart.gaps;
-  for (const RangeView& view : chart.ranges) {
-    if (view.tentative) gaps.push_back(view.bounds());
-  }
-  return gaps;
-}
-
-// The range that had the keys just below may have joined these, and could come back and serve them
-// too. So those keys are reopened first, which ends it.
-absl::Status CheckKeysBelow(const Look& look, const std::string& start,
+// The range that had the keys below may have joined these, and could come back and serve them too.
+// So those keys are reopened first, which ends it. Only a served range in between rules that out.
+absl::Status CheckKeysBelow(const Look& look, std::string start,
                             const std::vector<Reopening>& earlier) {
-  if (!earlier.empty() && earlier.back().bounds.end == start) return earlier.back().take.status();
-  if (start.empty() || std::ranges::count(Gaps(look.chart), start, &Bounds::end) == 0) return {};
+  const std::vector<Bounds> gaps = Gaps(look.chart);
+  const auto takes_keys_below = [&](const Reopening& lower) {
+    return lower.take.ok() &&
+           (lower.take->range.bounds.end == start || lower.take->range.bounds.Contains(start));
+  };
+  if (std::ranges::any_of(earlier, takes_keys_below)) return {};
+  while (!start.empty() && std::ranges::count(gaps, start, &Bounds::end) == 0) {
+    if (!earlier.empty() && earlier.back().bounds.end == start) return earlier.back().take.status();
+    const auto below = std::ranges::find(look.chart.ranges, start,
+                                         [](const RangeView& view) { return view.bounds().end; });
+    if (below == look.chart.ranges.end() || below->HasQuorum()) return {};
+    start = below->bounds().start;
+  }
+  if (start.empty()) return {};
   const std::vector<std::string> silent = SilentMemoryNodes(look.state, look.survey);
   return absl::FailedPreconditionError(fmt::format(
-      "no node that answers knows of the keys just below it; {}",
+      "no node that answers knows of the keys below it; {}",
       silent.empty()
           ? "run this again once those are served"
           : fmt::format("bring back {}, or first run `{}` for each", fmt::join(silent, " and "),
@@ -124,12 +170,17 @@ std::vector<Reopening> PlanReopenings(const ClusterState& state, const Survey& s
   for (const RangeView& view : chart.ranges) {
     const std::optional<Closure> closure = WhyClosed(view, state, survey);
     if (!closure) continue;
-    std::vector<std::string> given_up = closure->forgetful;
-    given_up.insert(given_up.end(), closure->absent.begin(), closure->absent.end());
+    Names given_up = closure->forgetful;
+    std::ranges::copy(Unheard(*closure), std::back_inserter(given_up));
     absl::StatusOr<wire::Take> take = PlanTake(look, view, *closure);
     const absl::Status below = CheckKeysBelow(look, view.bounds().start, reopenings);
     if (take.ok() && !below.ok()) take = below;
-    reopenings.push_back({view.bounds(), std::move(given_up), std::move(take)});
+    const std::string& start = view.bounds().start;
+    const bool reclaimed = std::ranges::any_of(reopenings, [&](const Reopening& lower) {
+      return lower.take.ok() && lower.take->range.bounds.Contains(start) &&
+             HoldsKey(*chart.Find(lower.bounds.start), start);
+    });
+    reopenings.push_back({view.bounds(), std::move(given_up), std::move(take), reclaimed});
   }
   return reopenings;
 }

@@ -13,10 +13,12 @@ struct Reopening {
   // The nodes whose writes are given up. None if no node knows of a range with these keys.
   std::vector<std::string> given_up;
   absl::StatusOr<wire::Take> take;  // Or why it cannot be reopened yet.
+  // It has no copy, but the range below has one from before their split, and takes the keys back.
+  bool reclaimed = false;
 };
 
 // For the closed ranges, in key order. Carry them out in that order, and skip one whose keys the
-// range below has taken back. One just above a gap waits until that is filled. `local_dir` is for
+// range below has taken back. One above a gap waits until that is filled. `local_dir` is for
 // the commands that errors name.
 std::vector<Reopening> PlanReopenings(const ClusterState& state, const Survey& survey,
                                       const Chart& chart, const std::string& local_dir);

@@ -1,6 +1,6 @@
 #include "control/reopening.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace weir::control {
 namespace {
@@ -92,6 +92,62 @@ TEST_F(ReopeningTest, KeysThatTheRangeBelowHasLoggedAsItsOwnAreNotFoundedAnew) {
   const Route upper{{.id = 3, .bounds = {"m", ""}, .joined = epoch}, epoch, {"c0"}};
   survey.lanes.emplace_back().reply = {{{lower, /*serving=*/true}, {upper}}};
   EXPECT_TRUE(IsDone(*plan[1].take));
+}
+
+// Only m0 answers with a copy, and m3 and m4 are empty spares.
+struct LoneCopyTest : ReopeningTest {
+  LoneCopyTest() {
+    for (const char* node : {"m0", "m1", "m2", "m3", "m4"}) {
+      state.members[node] = {.name = node, .role = Role::kMemory};
+      survey.inventories[node].reply = {.pool_bytes_max = kGiB};
+    }
+    for (const char* node : {"m1", "m2"}) survey.inventories[node].reply.reset();
+    copies().push_back({state.routes[1], wire::Standing::kRestarted});
+    copies()[0].logged_epoch = 5;
+  }
+  std::vector<wire::ReplicaSummary>& copies() { return survey.inventories["m0"].reply->replicas; }
+  std::vector<Reopening> Plan() const {
+    return PlanReopenings(state, survey, Chart::Draw(state, survey), "");
+  }
+  void DeclareLost(std::initializer_list<const char*> nodes) {
+    for (const char* node : nodes) state.members[node].lost = true;
+  }
+};
+
+TEST_F(LoneCopyTest, KeepsTheKeysOfASplitThatItMissed) {
+  state.routes[1].range.bounds.end = "m";
+  state.routes[2] = {{2, {"m", ""}, {"m0", "m1", "m2"}}, 6};
+  EXPECT_FALSE(Plan().at(0).take.ok());
+  DeclareLost({"m1", "m2"});
+  EXPECT_EQ(Plan().at(0).take.value().range.bounds, Bounds{});
+  EXPECT_TRUE(Plan().at(1).reclaimed);
+}
+
+TEST_F(LoneCopyTest, KeepsTheKeysOfASplitWhoseUpperPartHasNoRoute) {
+  state.routes[1].range.bounds.end = "m";
+  EXPECT_FALSE(Plan().at(0).take.ok());
+  DeclareLost({"m1", "m2"});
+  EXPECT_EQ(Plan().at(0).take.value().range.bounds, Bounds{});
+}
+
+TEST_F(LoneCopyTest, WaitsForTheNodeThatReplacedItAndNamesIt) {
+  state.routes[1].range.replicas = {"m1", "m2", "m5"};
+  DeclareLost({"m1", "m2"});
+  EXPECT_THAT(Plan().at(0).take.status().message(), testing::HasSubstr("bring back m5"));
+  DeclareLost({"m5"});
+  EXPECT_TRUE(Plan().at(0).take.ok());
+  EXPECT_THAT(Plan().at(0).given_up, testing::Contains("m5"));
+}
+
+TEST_F(ReopeningTest, ARangeWaitsForAGapBeyondAnUnservedNeighbour) {
+  state.routes[1].range.bounds.start = "t";
+  const Route between = state.routes[2] = {{2, {"m", "t"}, {"m0", "m1", "m2"}}, 5};
+  for (auto& [node, inventory] : survey.inventories) {
+    inventory.reply->replicas.push_back({between, wire::Standing::kVoter});
+  }
+  const std::vector<Reopening> plan = PlanReopenings(state, survey, Chart::Draw(state, survey), "");
+  ASSERT_EQ(plan.size(), 1);
+  EXPECT_FALSE(plan[0].take.ok());
 }
 
 }  // namespace

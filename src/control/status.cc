@@ -240,6 +240,11 @@ class Doctor {
       causes.push_back(node + (state_.IsLost(node) ? " is lost" : " is out of service"));
       if (!state_.IsLost(node)) awaited.push_back(node);
     }
+    for (const std::string& node : closure.elsewhere) {
+      if (state_.IsLost(node)) continue;
+      causes.push_back(node + " is out of service and may hold a newer copy");
+      awaited.push_back(node);
+    }
     std::string safe_way;
     if (!awaited.empty()) safe_way = fmt::format("bring back {}, or ", fmt::join(awaited, " and "));
     // A node that has run on another disk takes its true one for an old one.
