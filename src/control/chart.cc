@@ -67,6 +67,7 @@ Views Gather(const ClusterState& state, const Survey& survey) {
     // An owner may be fenced, and not yet aware of it.
     if (!owned.serving || owned.route.epoch < view.route.epoch) return;
     view.served = &owned;
+    view.confirmed = survey.confirmed.contains({view.id(), owned.route.epoch});
     view.route = {owned.route.range, owned.route.epoch, seat};
   });
   return views;

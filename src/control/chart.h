@@ -14,6 +14,8 @@ struct RangeView {
   Route route;
   // Set if a lane serves it and nobody has heard of a later owner.
   const wire::OwnedRange* served = nullptr;
+  // That lane has just heard from a quorum, some of which did not answer the survey.
+  bool confirmed = false;
   std::vector<Seat> takers;
   // Only takers speak of it. The split that would make it may never commit.
   bool tentative = false;
@@ -40,7 +42,9 @@ struct RangeView {
            served->caught_up.size() == kReplicaCount;
   }
   // Whether it is served, and can commit.
-  bool HasQuorum() const { return CaughtUp().size() > route.range.replicas.size() / 2; }
+  bool HasQuorum() const {
+    return confirmed || CaughtUp().size() > route.range.replicas.size() / 2;
+  }
   // The memory node with the largest copy among the voters that have these very bounds; or empty.
   std::string LargestReplica() const;
   uint64_t bytes() const;

@@ -31,8 +31,10 @@ void Console::Look(ClusterState state) {
   loop_->RefreshClock();
   surveyed_at_ = loop_->now();
   fleet_.TakeSurvey(state_, /*with_inventories=*/true, [&](Survey survey) {
-    survey_ = std::move(survey);
-    done = true;
+    fleet_.ConfirmOwners(std::move(survey), [&](Survey confirmed) {
+      survey_ = std::move(confirmed);
+      done = true;
+    });
   });
   while (!done) loop_->Turn(1s);
   chart_ = Chart::Draw(state_, survey_);

@@ -67,4 +67,25 @@ void Fleet::TakeSurvey(const ClusterState& state, bool with_inventories,
   loop_.Defer(lifetime_.Guard([round] { round->CountDown(); }));
 }
 
+void Fleet::ConfirmOwners(Survey survey, absl::AnyInvocable<void(Survey)> done) {
+  const auto round = std::make_shared<Round>(Round{std::move(survey), 1, std::move(done)});
+  const auto answered = [&](const auto& node) { return round->survey.FindInventory(node); };
+  for (const LaneAnswer& lane : round->survey.lanes) {
+    if (!lane.reply) continue;
+    for (const wire::OwnedRange& owned : lane.reply->ranges) {
+      const size_t half = owned.route.range.replicas.size() / 2;
+      const size_t answered_count = std::ranges::count_if(owned.caught_up, answered);
+      if (!owned.serving || owned.caught_up.size() <= half || answered_count > half) continue;
+      ++round->awaited;
+      const auto on_result = [round](const rpc::Result<Route>& result) {
+        if (result.ok()) round->survey.confirmed.emplace(result.reply.range.id, result.reply.epoch);
+        round->CountDown();
+      };
+      Call(EndpointOf(lane.seat), wire::Confirm{owned.route.range.bounds.start}, on_result,
+           kSurveyTimeout);
+    }
+  }
+  loop_.Defer(lifetime_.Guard([round] { round->CountDown(); }));
+}
+
 }  // namespace weir::control

@@ -43,6 +43,9 @@ class Fleet {
   // node is not asked, as another may have its address.
   void TakeSurvey(const ClusterState& state, bool with_inventories,
                   absl::AnyInvocable<void(Survey)> done);
+  // Adds to a survey with inventories. Each owner whose quorum rests on nodes that did not answer
+  // is asked to prove it, since those may be out of this fleet's reach alone.
+  void ConfirmOwners(Survey survey, absl::AnyInvocable<void(Survey)> done);
 
  private:
   struct Peer {

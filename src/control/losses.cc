@@ -15,6 +15,10 @@ namespace weir::control {
 namespace {
 
 constexpr Duration kGapPatience = 2s;
+// Within these, a memory node that runs has replaced a revoked lease, and a dead one's has run out.
+constexpr Duration kRegisteringTime = 5s;
+constexpr Duration kExpiryTime = 15s;
+constexpr Duration kLeaseLookPause = 250ms;
 
 absl::Status RegisteredAgain(const std::string& node) {
   return absl::FailedPreconditionError(node + " has registered again, so it is not lost");
@@ -153,6 +157,44 @@ absl::Status CarryOut(Console& console, const Reopening& reopening, Tell tell) {
   return absl::OkStatus();
 }
 
+// A node that is only cut off from this command may be part of a quorum that goes on serving.
+absl::Status AwaitEndOfLeases(Console& console, Tell tell) {
+  const Instant began = Now();
+  for (bool told = false;; told = true) {
+    std::vector<std::string> leased;
+    bool may_register = false;
+    for (const auto& node :
+         SilentNodesToGiveUp(console.state(), console.survey(), console.chart())) {
+      if (console.state().leases.contains(node)) leased.push_back(node);
+      may_register |= console.state().IsLost(node);
+    }
+    const Duration waited = console.surveyed_at() - began;
+    if (leased.empty() && (!may_register || waited > kRegisteringTime)) return absl::OkStatus();
+    if (waited > kExpiryTime) {
+      return absl::FailedPreconditionError(
+          fmt::format("etcd still hears from {}, which this command cannot reach; mend the "
+                      "network, or stop each node that is to be given up",
+                      fmt::join(leased, " and ")));
+    }
+    if (!told) tell("Checking that the silent nodes no longer run. This takes up to 15 s.");
+    console.Pause(kLeaseLookPause);
+    WEIR_TRY(console.Refresh());
+  }
+}
+
+// A gap also shows for a moment while a range splits.
+absl::Status CheckNoGapLasts(const Access& access, Console& console) {
+  const std::vector<Bounds> gaps = Gaps(console.chart());
+  if (gaps.empty() || !console.state().record->formed) return absl::OkStatus();
+  console.Pause(kGapPatience);
+  WEIR_TRY(console.Refresh());
+  for (const Bounds& gap : Gaps(console.chart())) {
+    if (Has(gaps, gap))
+      return UnknownKeys(Describe(gap), console.state(), console.survey(), access.local_dir);
+  }
+  return absl::OkStatus();
+}
+
 // Returns how many there were.
 absl::StatusOr<size_t> RefoundGaps(const Access& access, Console& console, Tell tell) {
   WEIR_TRY(console.Refresh());
@@ -190,9 +232,12 @@ absl::Status DeclareLost(const Access& access, const std::string& node, Tell tel
 absl::Status AcceptLoss(const Access& access, Tell tell) {
   Console console(access);
   WEIR_TRY(console.Refresh());
-  if (const auto lockout = FindLockout(console.state(), console.survey())) return lockout->error();
+  const auto lockout = FindLockout(console.state(), console.survey());
+  if (lockout && !lockout->refusing.empty()) return lockout->error();
   // Filling a gap lets the ranges above it be reopened, in another round.
   for (size_t waiting_before = SIZE_MAX;;) {
+    WEIR_TRY(AwaitEndOfLeases(console, tell));
+    if (const auto left = FindLockout(console.state(), console.survey())) return left->error();
     const std::vector<Reopening> reopenings =
         PlanReopenings(console.state(), console.survey(), console.chart(), access.local_dir);
     absl::Status refusal;
@@ -205,11 +250,14 @@ absl::Status AcceptLoss(const Access& access, Tell tell) {
     }
     const absl::StatusOr<size_t> gap_count = RefoundGaps(access, console, tell);
     WEIR_TRY(gap_count.status());
-    if (waiting_before == SIZE_MAX && reopenings.empty() && *gap_count == 0)
-      tell("No range is closed for fear of lost writes.");
+    WEIR_TRY(console.Refresh());
+    if (waiting == 0) {
+      WEIR_TRY(CheckNoGapLasts(access, console));
+      if (reopenings.empty() && *gap_count == 0 && waiting_before == SIZE_MAX)
+        tell("No range is closed for fear of lost writes.");
+    }
     if (waiting == 0 || *gap_count == 0 || waiting >= waiting_before) return refusal;
     waiting_before = waiting;
-    WEIR_TRY(console.Refresh());
   }
 }
 

@@ -37,15 +37,6 @@ Names Unheard(const Closure& closure) {
   return nodes;
 }
 
-// A range that only takers speak of is a gap too.
-std::vector<Bounds> Gaps(const Chart& chart) {
-  std::vector<Bounds> gaps = chart.gaps;
-  for (const RangeView& view : chart.ranges) {
-    if (view.tentative) gaps.push_back(view.bounds());
-  }
-  return gaps;
-}
-
 bool HoldsKey(const RangeView& view, std::string_view key) {
   return view.HasCopy() && view.BestCopy()->logged().bounds.Contains(key);
 }
@@ -152,16 +143,42 @@ absl::Status CheckKeysBelow(const Look& look, std::string start,
     start = below->bounds().start;
   }
   if (start.empty()) return {};
-  const std::vector<std::string> silent = SilentMemoryNodes(look.state, look.survey);
-  return absl::FailedPreconditionError(fmt::format(
-      "no node that answers knows of the keys below it; {}",
-      silent.empty()
-          ? "run this again once those are served"
-          : fmt::format("bring back {}, or first run `{}` for each", fmt::join(silent, " and "),
-                        Command("node lost NAME", look.local_dir))));
+  return UnknownKeys("below it", look.state, look.survey, look.local_dir);
 }
 
 }  // namespace
+
+std::vector<Bounds> Gaps(const Chart& chart) {
+  std::vector<Bounds> gaps = chart.gaps;
+  for (const RangeView& view : chart.ranges) {
+    if (view.tentative) gaps.push_back(view.bounds());
+  }
+  return gaps;
+}
+
+absl::Status UnknownKeys(std::string_view keys, const ClusterState& state, const Survey& survey,
+                         const std::string& local_dir) {
+  const Names silent = SilentMemoryNodes(state, survey);
+  return absl::FailedPreconditionError(fmt::format(
+      "no node that answers knows of the keys {}; {}", keys,
+      silent.empty()
+          ? "run this again once the keys below those are served"
+          : fmt::format("bring back {}, or first run `{}` for each", fmt::join(silent, " and "),
+                        Command("node lost NAME", local_dir))));
+}
+
+std::set<std::string> SilentNodesToGiveUp(const ClusterState& state, const Survey& survey,
+                                          const Chart& chart) {
+  std::set<std::string> nodes;
+  for (const Reopening& reopening : PlanReopenings(state, survey, chart, /*local_dir=*/"")) {
+    if (reopening.take.ok()) nodes.insert(reopening.given_up.begin(), reopening.given_up.end());
+  }
+  if (!Gaps(chart).empty() && SilentMemoryNodes(state, survey).empty()) {
+    for (const auto& [node, answer] : survey.inventories) nodes.insert(node);
+  }
+  std::erase_if(nodes, [&](const std::string& node) { return survey.Answers(node); });
+  return nodes;
+}
 
 std::vector<Reopening> PlanReopenings(const ClusterState& state, const Survey& survey,
                                       const Chart& chart, const std::string& local_dir) {

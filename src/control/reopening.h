@@ -23,6 +23,10 @@ struct Reopening {
 std::vector<Reopening> PlanReopenings(const ClusterState& state, const Survey& survey,
                                       const Chart& chart, const std::string& local_dir);
 
+// The silent nodes whose writes a recovery would give up now, in closed ranges or in gaps.
+std::set<std::string> SilentNodesToGiveUp(const ClusterState& state, const Survey& survey,
+                                          const Chart& chart);
+
 // How far a reopening has come.
 struct ReopeningStage {
   // Also if the range below has taken the keys back, or is about to by a join, or if the range has
@@ -37,9 +41,16 @@ struct ReopeningStage {
 ReopeningStage StageOf(const wire::Take& take, std::optional<Seat> asked, const Survey& survey,
                        const Chart& chart);
 
+// The chart's, and the ranges that only takers speak of.
+std::vector<Bounds> Gaps(const Chart& chart);
+
+// The refusal for a gap that is not abandoned. `keys` says where it is.
+absl::Status UnknownKeys(std::string_view keys, const ClusterState& state, const Survey& survey,
+                         const std::string& local_dir);
+
 // The keys of which no copy can turn up any more: all memory nodes have answered, the range below
 // is served, and a voter has applied its last split. Other copies show in the inventories a moment
-// later, so look twice before acting on it. A range that only takers speak of is a gap too.
+// later, so look twice before acting on it.
 std::vector<Bounds> AbandonedGaps(const ClusterState& state, const Survey& survey,
                                   const Chart& chart);
 

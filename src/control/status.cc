@@ -144,7 +144,7 @@ class Doctor {
     }
     if (range.serving) {
       ++range_counts_[view.route.owner.node];
-      range.full = ExplainIfFull(view, range.caught_up);
+      range.full = !view.confirmed && ExplainIfFull(view, range.caught_up);
     } else if (status_.record.formed) {
       ExplainUnserved(view);
     }
@@ -176,6 +176,10 @@ class Doctor {
            has_spare ? "wait" : AddMemoryCommand(local_dir_));
     } else if (lockout_ && lockout_->refusing.contains(node)) {
       Note(view, fmt::format("the copy on {} cannot be asked", node), "see above");
+    } else if (survey_.FindInventory(node) == nullptr && view.confirmed &&
+               Has(view.served->caught_up, node)) {
+      Note(view, fmt::format("the copy on {} cannot be asked, but follows its owner", node),
+           "check the way from this machine to " + node);
     } else if (survey_.FindInventory(node) == nullptr) {
       Note(view, fmt::format("the copy on {} is out of reach", node), StartCommand(node));
     } else if (replica != view.replicas.end() && !replica->second->failure.empty()) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "wire/inventory_calls.h"
 #include "wire/owner_calls.h"
@@ -29,6 +30,9 @@ struct Survey {
   std::vector<LaneAnswer> lanes;  // Of every compute node, by name and lane.
   // Of every memory node, or empty if they were not asked.
   std::map<std::string, Answer<wire::Inventory::Reply>> inventories;
+  // Ranges, with their epochs, whose owners have just heard from a quorum. See
+  // Fleet::ConfirmOwners.
+  std::set<std::pair<RangeId, Epoch>> confirmed;
 
   // Null if the cluster has no such lane.
   const LaneAnswer* FindLane(const Seat& seat) const {

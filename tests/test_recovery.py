@@ -1,0 +1,59 @@
+"""What `weir recover --accept-loss` refuses, and what `weir status` says of nodes out of reach."""
+
+
+from admin import write
+from conftest import managed_cluster
+from network import CLIENTS, Network
+from test_promises import in_own_process
+from waiting import wait_until
+
+FIXED = "--fixed-replicas"
+ROWS = {b"a": b"old", b"z": b"old"}
+
+
+def start_with_a_spare(cluster):
+    """compute-0 serves one range on the first three memory nodes."""
+    cluster.up(compute_args=FIXED)
+    write(cluster.redis(), ROWS)
+    cluster.run("local", "add", "memory")
+    cluster.run("move", "a", "compute-0")
+    cluster.wait_healthy()
+
+
+def nodes(cluster, *names):
+    return [cluster.node(name) for name in names]
+
+
+def behind_a_firewall(folder):
+    network = Network()
+    with managed_cluster(folder / "cluster") as cluster:
+        start_with_a_spare(cluster)
+        network.cut([CLIENTS], nodes(cluster, "memory-0", "memory-1"))
+        wait_until(lambda: cluster.status()["ranges"][0]["owner"])
+        # Even the operator's word that they are gone does not outweigh the owner's quorum.
+        network.cut(cluster.nodes("etcd"), nodes(cluster, "memory-0", "memory-1"))
+        for name in ("memory-0", "memory-1"):
+            cluster.run("node", "lost", name, check=False)
+        assert "Reopened" not in cluster.run("recover", "--accept-loss", check=False).stdout
+        assert cluster.patient().get("z") == b"old"
+
+
+def test_a_range_that_its_owner_serves_is_neither_shown_closed_nor_recovered(tmp_path):
+    in_own_process(behind_a_firewall, tmp_path)
+
+
+def cut_off_with_their_owner(folder):
+    network = Network()
+    with managed_cluster(folder / "cluster") as cluster:
+        start_with_a_spare(cluster)
+        network.cut(nodes(cluster, "compute-0", "memory-0", "memory-1"),
+                    [CLIENTS, *nodes(cluster, "compute-1", "memory-2", "memory-3")])
+        for name in ("memory-0", "memory-1"):
+            cluster.run("node", "lost", name, check=False)
+        refusal = cluster.run("recover", "--accept-loss", check=False)
+        assert refusal.returncode == 1 and "Reopened" not in refusal.stdout
+        assert "etcd still hears from memory-0 and memory-1" in refusal.stderr
+
+
+def test_nodes_that_etcd_still_hears_from_are_not_given_up(tmp_path):
+    in_own_process(cut_off_with_their_owner, tmp_path)
