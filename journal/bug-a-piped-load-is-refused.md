@@ -20,4 +20,4 @@ a lane. Refusing loses a load that stock tools do not resend; holding back loses
 Before, that depended on the guess. `weir_resp_refused_total{reason="flood"}` is gone.
 
 **Tests.** `Connection.HoldsBackALoadThatComesSteadilyAndTooFast` replaces the test that demanded refusals of the same sender. The tester's script
-then had 0 of 1,000,000 commands refused.
+then had 0 of 1,000,000 commands refused. `tests/test_open_clients.py` shows the paced client, and is expected to fail.
