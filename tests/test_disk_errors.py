@@ -169,6 +169,25 @@ def test_a_shortage_is_neither_damage_nor_a_full_disk(cluster, error):
     assert os.strerror(error) in told and "Free a few" not in told
 
 
+def test_a_stop_under_ack_memory_waits_until_the_journal_has_room(cluster):
+    def stalled():
+        cluster.patient().set("key", bytes(100_000))
+        return cluster.metrics("memory-0")["weir_journal_stalls_total"] > 0
+
+    cluster.up(compute=1, ack="memory")
+    failing = fail_opens(cluster, errno.ENOSPC, "memory-0/journal/")
+    try:
+        wait_until(stalled, pause=0)
+        os.kill(cluster.node("memory-0")["pid"], signal.SIGTERM)
+        wait_until(lambda: "waits for room" in log(cluster, "memory-0")
+                   or not cluster.running("memory-0"))
+    finally:
+        failing.unlink()
+    wait_until(lambda: not cluster.running("memory-0"))
+    cluster.start("memory-0")
+    assert cluster.metrics("memory-0")["weir_replica_losses_noticed_total"] == 0
+
+
 def test_a_read_that_every_node_lacks_the_memory_for_is_refused_as_busy(cluster):
     load(cluster)
     cluster.down()

@@ -4,7 +4,9 @@
 
 #include <bit>
 
+#include "base/check.h"
 #include "base/hash.h"
+#include "io/file_error.h"
 
 namespace weir::journal {
 namespace {
@@ -19,6 +21,17 @@ struct StoredEntry {
 };
 
 }  // namespace
+
+absl::Status SaveExtentFiles(io::Disk& disk, const Extent& extent) {
+  const std::string contents = Encoded(extent);
+  WEIR_TRY(io::SaveSmallFile(disk, kExtentFile, contents));
+  absl::Status copied = io::SaveSmallFile(disk, kExtentCopyFile, contents);
+  if (!io::IsShortage(copied)) return copied;
+  // The first is in force, and an outdated copy would be worse than none.
+  absl::Status removed = disk.Remove(kExtentCopyFile);
+  if (!removed.ok() && !absl::IsNotFound(removed)) return removed;
+  return disk.Sync();
+}
 
 uint64_t FrameStamp(uint64_t file_number, uint64_t position) {
   return Hash(BytesOf(position), file_number);

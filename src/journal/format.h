@@ -40,6 +40,10 @@ struct Extent {
 };
 
 inline const std::string kExtentFile = "extent";
+inline const std::string kExtentCopyFile = "extent-copy";
+
+// Saves both copies. After a shortage, the extent is the earlier one.
+absl::Status SaveExtentFiles(io::Disk& disk, const Extent& extent);
 
 // How far an entry moves the offset. It is never less than the entry takes in a frame.
 inline size_t SpanOf(const Entry& entry) { return entry.bytes.size() + 16; }

@@ -63,6 +63,8 @@ class GroupJournal final : public Journal {
 
   bool wants_room() const override { return stalled_ || files_.starved(); }
 
+  void LookForRoom() override { Resume(Lock(mutex_)); }
+
   void StopWaitingForRoom() override {
     Lock lock(mutex_);
     patient_ = false;

@@ -79,6 +79,8 @@ class Journal {
   virtual void Fit(uint64_t bytes, uint64_t busy_bytes) = 0;
   // Whether something waits for the next Fit().
   virtual bool wants_room() const = 0;
+  // Has a commit that waits for room try again, as Fit() does.
+  virtual void LookForRoom() = 0;
   // From now on a lack of room is a failure.
   virtual void StopWaitingForRoom() = 0;
   // The disk that a step of one in the offsets has lately taken, as each commit fills up a sector.

@@ -23,7 +23,7 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr size_t kExtentSize = io::kSectorSize;
+constexpr size_t kExtentSize = 2 * io::kSectorSize;
 
 struct ManualExecutor final : io::Executor {
   void Submit(Task task) override { tasks.push_back(std::move(task)); }
@@ -272,7 +272,8 @@ TEST(Journal, RefusesANewerFormatAndLeavesOtherFilesAlone) {
   Save(frame.data(), FrameChecksum(frame.view().substr(0, sizeof(FrameHeader))));
   ASSERT_TRUE((*disk.Open(FileName(1)))->Write(0, frame.view()).ok());
   EXPECT_THAT(Life(disk).status.ToString(), testing::HasSubstr("format version 3"));
-  EXPECT_THAT(*disk.List(), ElementsAre(kExtentFile, FileName(1), FileName(2), "journal-notes"));
+  EXPECT_THAT(*disk.List(),
+              ElementsAre(kExtentFile, kExtentCopyFile, FileName(1), FileName(2), "journal-notes"));
 }
 
 // Damage and crashes are meant here, and would fill the test's output.
@@ -353,6 +354,18 @@ TEST_F(JournalDamage, TheExtentAloneIsNoLossButTheWholeJournalIs) {
   EXPECT_THAT(Life(empty, {.offset_min = 1}).gap_ends, ElementsAre(UINT64_MAX));
 }
 
+TEST_F(JournalDamage, FilesThatAreLostWithTheExtentAreMissed) {
+  for (const bool both_copies : {false, true}) {
+    for (const size_t victim : {0, 39}) {
+      disk_ = intact_.Clone();
+      ASSERT_TRUE(disk_->Remove(kExtentFile).ok() && disk_->Remove(FileOf(victim)).ok());
+      if (victim == 39) disk_->Remove(FileName(4)).IgnoreError();  // The spare would tell.
+      if (both_copies) disk_->Remove(kExtentCopyFile).IgnoreError();
+      EXPECT_FALSE(Life(*disk_).gap_ends.empty()) << both_copies << " " << victim;
+    }
+  }
+}
+
 TEST_F(JournalDamage, AnOldDiskFallsShortOfADurableEndKeptElsewhere) {
   Life later(intact_);
   const Offset reached = later.journal->durable_end();
@@ -416,6 +429,34 @@ TEST(Journal, WaitsForRoomAndLosesNothing) {
     EXPECT_FALSE(life.journal->wants_room());
     EXPECT_TRUE(Survivors(disk) == logged);
     EXPECT_EQ(life.journal->disk_bytes() + kExtentSize, disk.used_bytes());
+  }
+}
+
+TEST_F(JournalFaults, WaitsForRoomInAFileThatWasCutShort) {
+  io::MemoryDisk disk;
+  Life life(disk);
+  std::vector<Logged> logged = life.Commit(1, 100);
+  disk.Truncate(FileName(1), io::kSectorSize);
+  disk.SetCapacity(0);
+  std::ranges::copy(life.Commit(3, 100), std::back_inserter(logged));
+  EXPECT_TRUE(life.journal->wants_room());
+
+  disk.SetCapacity(kGiB);
+  life.journal->LookForRoom();
+  life.Settle();
+  EXPECT_EQ(life.journal->failure(), absl::OkStatus());
+  EXPECT_TRUE(Survivors(disk) == logged);
+}
+
+TEST(Journal, OpensOnAFullDiskAgainAndAgain) {
+  io::MemoryDisk disk;
+  const std::vector<Logged> logged = Life(disk).Commit(3, 100);
+  disk.SetCapacity(0);
+  for (int start = 0; start < 3; ++start) {
+    Life life(disk);
+    ASSERT_EQ(life.status, absl::OkStatus());
+    life.Settle();
+    EXPECT_TRUE(life.replayed == logged && life.gap_ends.empty());
   }
 }
 

@@ -8,6 +8,8 @@
 #include "base/check.h"
 #include "base/counter.h"
 #include "base/format_version.h"
+#include "io/file_error.h"
+#include "io/twin_file.h"
 #include "journal/frame_reader.h"
 
 namespace weir::journal {
@@ -44,8 +46,11 @@ class Recovery {
     // Raised, so that the loss still shows when the files that showed it are gone.
     extent_.durable_end = std::max(extent_.durable_end, end_ + (lost_end ? 1 : 0));
     extent_.last_file = files_.empty() ? 0 : files_.back().number;
-    if (!lost_end && files_.size() == used_.size()) WEIR_TRY(KeepSpares(options));
-    WEIR_TRY(io::SaveSmallFile(disk_, kExtentFile, Encoded(extent_)));
+    const bool whole = !lost_end && files_.size() == used_.size();
+    if (whole) WEIR_TRY(KeepSpares(options));
+    // A start on a full device can do without a save that only raises the durable end.
+    absl::Status saved = SaveExtentFiles(disk_, extent_);
+    if (!io::IsShortage(saved) || !whole || saved_last_file_ != extent_.last_file) WEIR_TRY(saved);
     WEIR_TRY(RemoveUnused());
     return Recovered{std::move(files_), std::move(spares_), extent_};
   }
@@ -71,11 +76,6 @@ class Recovery {
     return absl::OkStatus();
   }
 
-  // Whether the oldest file has its first frame.
-  bool BeginsWhole() const {
-    return !used_.empty() && used_.front().first.stamp == FrameStamp(numbers_.front(), 0);
-  }
-
   absl::Status DecodeExtent(std::string_view saved) {
     uint32_t version = 0;
     if (Decode(saved, version, extent_.start, extent_.durable_end, extent_.last_file) &&
@@ -88,14 +88,14 @@ class Recovery {
   }
 
   absl::Status LoadExtent(const Journal::Options& options) {
-    const auto saved = io::LoadSmallFile(disk_, kExtentFile);
+    const auto saved = io::LoadTwinFile(disk_, {kExtentFile, kExtentCopyFile});
     if (absl::IsNotFound(saved.status()) || absl::IsDataLoss(saved.status())) {
-      // It only tells of damage to other files, so nothing is lost unless they are damaged too.
-      if (BeginsWhole()) extent_.start = used_.front().first.durable_end;
-      end_cut_ = used_.empty() && options.offset_min > 0;
+      // Nothing else would tell of whole files that are gone.
+      end_cut_ = !used_.empty() || options.offset_min > 0;
     } else {
       WEIR_TRY(saved.status());
-      WEIR_TRY(DecodeExtent(*saved));
+      WEIR_TRY(DecodeExtent(saved->contents));
+      saved_last_file_ = extent_.last_file;
     }
     extent_.durable_end = std::max(extent_.durable_end, options.durable_end_min);
     // A crash may have kept files that were being removed.
@@ -188,6 +188,7 @@ class Recovery {
   std::vector<uint64_t> blank_;  // Whole, and without frames.
   std::vector<UsedFile> used_;
   Extent extent_;
+  std::optional<uint64_t> saved_last_file_;
   std::deque<ClosedFile> files_;
   std::deque<SpareFile> spares_;
   Offset end_ = 0;        // Of what has been replayed.

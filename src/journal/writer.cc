@@ -28,21 +28,25 @@ Counter written_bytes("weir_journal_written_bytes_total",
 }  // namespace
 
 absl::Status FrameWriter::Commit(std::span<QueuedEntry>& entries) {
+  absl::Status status = Write(entries);
   wants_room_ = false;
+  if (!status.ok() && !io::IsShortage(status)) return status;
+  // Also after a shortage, as what is durable can then be trimmed.
+  WEIR_TRY(files_.Committed(durable_end_));
+  wants_room_ = !status.ok();
+  if (status.ok()) commits.Add();
+  return status;
+}
+
+absl::Status FrameWriter::Write(std::span<QueuedEntry>& entries) {
   for (SkipTrimmed(entries); !entries.empty(); SkipTrimmed(entries)) {
     const size_t size = FrameSize(SpanOf(entries.front().entry));
     // Or a power cut could leave a gap, which recovery would take for damage.
     if (position_ + size > current_.size) WEIR_TRY(Sync());
-    const absl::Status status = MakeRoom(size);
-    wants_room_ = io::IsShortage(status);
-    // What is durable can then be trimmed.
-    if (wants_room_) WEIR_TRY(files_.Committed(durable_end_));
-    WEIR_TRY(status);
+    WEIR_TRY(MakeRoom(size));
     WEIR_TRY(AddFrame(entries));
   }
-  WEIR_TRY(Sync());
-  commits.Add();
-  return files_.Committed(stored_end_);
+  return Sync();
 }
 
 void FrameWriter::SkipTrimmed(std::span<QueuedEntry>& entries) {
@@ -94,11 +98,12 @@ absl::Status FrameWriter::AddFrame(std::span<QueuedEntry>& entries) {
   return absl::OkStatus();
 }
 
+// Even reserved space may be lacking: in a file that was cut short, or under copy-on-write.
 absl::Status FrameWriter::WriteOut() {
-  const size_t size = std::exchange(buffered_size_, 0);
-  if (size == 0) return absl::OkStatus();
-  written_bytes.Add(size);
-  return current_.file->Write(position_ - size, {buffer_.data(), size});
+  if (buffered_size_ == 0) return absl::OkStatus();
+  WEIR_TRY(current_.file->Write(position_ - buffered_size_, {buffer_.data(), buffered_size_}));
+  written_bytes.Add(std::exchange(buffered_size_, 0));
+  return absl::OkStatus();
 }
 
 absl::Status FrameWriter::MakeRoom(size_t frame_size) {

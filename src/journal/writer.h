@@ -29,10 +29,11 @@ class FrameWriter {
   // Makes the entries durable, and lets go of each one's memory as it passes. Those that
   // are written are dropped from `entries`.
   absl::Status Commit(std::span<QueuedEntry>& entries);
-  // Whether the last commit failed for lack of space, before it touched the remaining entries.
+  // Whether the last commit failed for lack of space. The next one then goes on where it stopped.
   bool wants_room() const { return wants_room_; }
 
  private:
+  absl::Status Write(std::span<QueuedEntry>& entries);
   // Buffers as many as suit one frame in this file, and drops them from `entries`.
   absl::Status AddFrame(std::span<QueuedEntry>& entries);
   absl::Status WriteOut();

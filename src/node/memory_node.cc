@@ -23,6 +23,7 @@ namespace {
 
 // A cold read holds a thread for as long as the disk takes, so these set the disk's queue depth.
 constexpr size_t kReadersPerLane = 8;
+constexpr Duration kRoomPause = 100ms;
 
 class MemoryNode final : public Node {
  public:
@@ -37,11 +38,11 @@ class MemoryNode final : public Node {
         loops_(options.node.access.credentials) {}
   ~MemoryNode() override { Stop().IgnoreError(); }
 
-  absl::Status Start() {
+  absl::Status Start(bool use_reserves) {
     WEIR_TRY(OpenPorts());
     auto application = Application(options_.node, listener_->port(), metrics_.port());
     WEIR_TRY(WithRemedy(Join(application)));
-    folders_.ReleaseReserves();
+    if (use_reserves) folders_.ReleaseReserves();
     const absl::Status recovered = Recover();
     folders_.KeepReserves();
     WEIR_TRY(WithRemedy(recovered));
@@ -61,9 +62,7 @@ class MemoryNode final : public Node {
     loops_.Stop();
     listener_.reset();
     registrar_.reset();
-    std::promise<absl::StatusOr<uint64_t>> closed;
-    if (service_) service_->Close([&closed](auto token) { closed.set_value(std::move(token)); });
-    const absl::StatusOr<uint64_t> token = service_ ? closed.get_future().get() : 0;
+    const absl::StatusOr<uint64_t> token = service_ ? CloseService() : 0;
     for (io::ThreadPool* executor : {&mergers_, &readers_, &flushers_, &journal_writer_}) {
       executor->Stop();
     }
@@ -75,6 +74,22 @@ class MemoryNode final : public Node {
   }
 
  private:
+  absl::StatusOr<uint64_t> CloseService() {
+    std::promise<absl::StatusOr<uint64_t>> promise;
+    auto closed = promise.get_future();
+    service_->Close([promise = std::move(promise)](auto token) mutable {
+      promise.set_value(std::move(token));
+    });
+    for (bool told = false; closed.wait_for(kRoomPause) != std::future_status::ready;) {
+      if (service_->LookForRoom() && !std::exchange(told, true)) {
+        spdlog::warn(
+            "the stop waits for room on the journal's device. Free a few MiB there: a kill would "
+            "lose the writes that are only in memory");
+      }
+    }
+    return closed.get();
+  }
+
   absl::Status OpenPorts() {
     const NodeOptions& node = options_.node;
     io::Credentials credentials = node.access.credentials;
@@ -185,7 +200,14 @@ absl::StatusOr<std::unique_ptr<Node>> StartMemoryNode(const MemoryOptions& optio
   WEIR_TRY(descriptors.shortage);
   io::SetQuotas(descriptors.quotas);
   auto node = std::make_unique<MemoryNode>(options, *budgets);
-  WEIR_TRY(node->Start());
+  absl::Status started = node->Start(/*use_reserves=*/false);
+  if (absl::IsResourceExhausted(started)) {
+    // Not sooner: most starts need no room, and whatever fills the device would take it for good.
+    node.reset();
+    node = std::make_unique<MemoryNode>(options, *budgets);
+    started = node->Start(/*use_reserves=*/true);
+  }
+  WEIR_TRY(started);
   return node;
 }
 

@@ -11,7 +11,9 @@ constexpr const char* kFileName = "node-reserve";
 constexpr uint64_t kSize = 256 * kKiB;
 
 absl::Status MakeReserve(io::Disk& disk) {
-  const auto file = disk.Create(kFileName);
+  // Room that is given up even for a moment may be taken.
+  auto file = disk.Open(kFileName);
+  if (!file.ok()) file = disk.Create(kFileName);
   return file.ok() ? (*file)->Allocate(kSize) : file.status();
 }
 

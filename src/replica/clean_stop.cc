@@ -11,7 +11,11 @@ const std::string kFileName = "node-stopped-cleanly";
 }  // namespace
 
 absl::Status SaveCleanStop(io::Disk& disk, const CleanStop& stop) {
-  return io::SaveSmallFile(disk, kFileName, Encoded(stop));
+  absl::Status saved = io::SaveSmallFile(disk, kFileName, Encoded(stop));
+  if (!absl::IsResourceExhausted(saved)) return saved;
+  // An empty file takes no room, and still tells the stop from a crash.
+  WEIR_TRY(disk.Create(kFileName).status());
+  return disk.Sync();
 }
 
 absl::StatusOr<std::optional<CleanStop>> LoadCleanStop(io::Disk& disk) {

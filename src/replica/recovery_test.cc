@@ -89,7 +89,7 @@ class Incarnation {
   }
   // Trims all that is in the journal now, with no checkpoint saved meanwhile.
   void RollJournal() {
-    const std::string oldest = machine.journal->List().value().at(1);
+    const std::string oldest = machine.journal->List().value().at(2);
     for (Epoch epoch = 1; epoch < 100; ++epoch) {
       node.Obtain(100).Fence({.range = 100, .epoch = epoch});
       node.journal->Trim(node.journal->end());
@@ -173,6 +173,15 @@ class RecoveryTest : public testing::Test {
     }
   }
 };
+
+TEST_F(RecoveryTest, AStopOnAFullDiskLosesNothingUnderAckMemory) {
+  Incarnation first({.ack_disk = false});
+  first.Populate();
+  first.machine.data->SetCapacity(0);
+  Incarnation second(first.StopCleanly());
+  EXPECT_EQ(second.life(), first.life());
+  EXPECT_EQ(second.standing(kBusy), Standing::kRestarted);
+}
 
 TEST_F(RecoveryTest, NoPowerCutRaisesAnAlarm) {
   for (const auto disk : {&Machine::data, &Machine::journal}) {

@@ -63,7 +63,7 @@ class MemoryService final : public Service {
 
   void Close(absl::AnyInvocable<void(absl::StatusOr<uint64_t>)> done) override {
     CleanStop stop = PrepareToStop(node_);
-    node_.journal->StopWaitingForRoom();
+    if (node_.options.ack_disk) node_.journal->StopWaitingForRoom();
     node_.journal->WhenDurable(
         [this, stop = std::move(stop), done = std::move(done)](bool durable) mutable {
           if (!durable) return done(node_.journal->failure());
@@ -71,6 +71,12 @@ class MemoryService final : public Service {
           const absl::Status saved = SaveCleanStop(node_.environment.files, stop);
           saved.ok() ? done(stop.token()) : done(saved);
         });
+  }
+
+  bool LookForRoom() override {
+    const bool waiting = node_.journal->wants_room();
+    node_.journal->LookForRoom();
+    return waiting;
   }
 
  private:

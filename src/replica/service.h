@@ -97,6 +97,10 @@ class Service {
   // Makes all that arrived durable and marks the stop as clean. `done` runs on an executor,
   // with a token. If the next start's take_token() returns that, the replicas keep their votes.
   virtual void Close(absl::AnyInvocable<void(absl::StatusOr<uint64_t>)> done) = 0;
+  // Under --ack memory, Close() waits for room on a full device, as the journal may lack writes
+  // that were acknowledged. So call this now and then until it ends. Returns whether it was
+  // waiting.
+  virtual bool LookForRoom() = 0;
 };
 
 }  // namespace weir::replica

@@ -18,6 +18,7 @@ class HeldJournal final : public journal::Journal {
   std::string note() override { return note_; }
   void Fit(uint64_t /*bytes*/, uint64_t /*busy_bytes*/) override {}
   bool wants_room() const override { return false; }
+  void LookForRoom() override {}
   void StopWaitingForRoom() override {}
   double expansion() const override { return 1; }
   uint64_t disk_bytes() const override { return 0; }

@@ -268,11 +268,8 @@ void Nemesis::FillDisks(size_t memory) {
   const Duration end = FaultEnd();
   // The nodes look for room again only after a pause, perhaps by a slow clock.
   world_.Disturb(end - world_.now() + 1500ms);
-  // A journal that was cut short and cannot grow again fails until the next start.
-  const size_t first = settings_.actions[static_cast<size_t>(Action::kDamageFile)] > 0 ? 1 : 0;
-  for (size_t index = first; index < victims_.size(); ++index) {
-    const bool may_be_stopping = victims_[index].busy && !settings_.replica.ack_disk;
-    if ((index != memory && !all) || may_be_stopping) continue;
+  for (size_t index = 0; index < victims_.size(); ++index) {
+    if (index != memory && !all) continue;
     MemoryNode& node = *victims_[index].node;
     const uint64_t room = chance_.Spread(1, 4 * kMiB);
     full_disks.Add();

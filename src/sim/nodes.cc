@@ -111,8 +111,6 @@ void MemoryNode::Start() {
 
 void MemoryNode::StopCleanly(Task stopped) {
   network_.Listen(host_, nullptr);
-  // A stop that fails is a crash, which would then lose data.
-  if (!settings_.replica.ack_disk) LimitDisks(std::nullopt);
   process_->StopLoops();
   service_->Close([this, stopped = std::move(stopped)](absl::StatusOr<uint64_t> token) mutable {
     const absl::Status& status = token.status();
@@ -126,6 +124,12 @@ void MemoryNode::StopCleanly(Task stopped) {
       stopped();
     });
   });
+  LookForRoom();
+}
+
+void MemoryNode::LookForRoom() {
+  service_->LookForRoom();
+  world().After(100ms, stopping_.Guard([this] { LookForRoom(); }));
 }
 
 void MemoryNode::Kill() {
@@ -210,6 +214,7 @@ absl::StatusOr<uint64_t> MemoryNode::TakeToken() {
 }
 
 void MemoryNode::End() {
+  stopping_.Renew();
   ++incarnation_;
   if (service_ && service_->journal_durable_end() > at_start_.journal_durable_end) {
     recorded_loss_count_ = at_start_.loss_count;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/lifetime.h"
 #include "io/memory_disk.h"
 #include "lease/registrar.h"
 #include "owner/service.h"
@@ -123,11 +124,13 @@ class MemoryNode final : public Node {
 
  private:
   void End();
+  void LookForRoom();
   void CheckLife();
   bool EtcdFails(uint64_t one_in);
   absl::StatusOr<uint64_t> TakeToken();
 
   std::function<void()> watch_;
+  Lifetime stopping_;
   Disks disks_;
   bool disks_limited_ = false;
   uint64_t loss_count_ = 0;

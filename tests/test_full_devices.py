@@ -1,0 +1,43 @@
+"""Stopping and starting a memory node whose device another program has filled."""
+
+import shutil
+import signal
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+import test_space
+from admin import everything, write
+
+small_device = test_space.small_device
+
+
+def fill(device):
+    with (device / "filler").open("ab", buffering=0) as file:
+        for size in (1 << 20, 4096):
+            with suppress(OSError):
+                while file.write(bytes(size)):
+                    pass
+
+
+@pytest.mark.parametrize("ack", ["disk", "memory"])
+def test_a_node_restarts_on_a_full_device_without_its_reserve(small_device, new_cluster, ack):
+    cluster = new_cluster
+    cluster.up(ack=ack)
+    rows = {b"key": b"value"}
+    write(cluster.redis(), rows)
+    cluster.down()
+    folder = Path(cluster.node("memory-0")["data_dir"])
+    folder.symlink_to(shutil.move(folder, small_device))
+    cluster.start("etcd-0")
+    cluster.start("memory-0")
+    (folder / "node-reserve").unlink()
+    fill(small_device)
+    cluster.kill("memory-0", signal.SIGTERM)
+    fill(small_device)
+    cluster.start("memory-0")
+    assert cluster.metrics("memory-0")["weir_replica_losses_noticed_total"] == 0
+    (small_device / "filler").unlink()
+    cluster.up()
+    assert everything(cluster.patient()) == rows
