@@ -18,7 +18,7 @@ constexpr Duration kGapPatience = 2s;
 // Within these, a memory node that runs has replaced a revoked lease, and a dead one's has run out.
 constexpr Duration kRegisteringTime = 5s;
 constexpr Duration kExpiryTime = 15s;
-constexpr Duration kLeaseLookPause = 250ms;
+constexpr Duration kLookPause = 250ms;
 
 absl::Status RegisteredAgain(const std::string& node) {
   return absl::FailedPreconditionError(node + " has registered again, so it is not lost");
@@ -177,7 +177,7 @@ absl::Status AwaitEndOfLeases(Console& console, Tell tell) {
                       fmt::join(leased, " and ")));
     }
     if (!told) tell("Checking that the silent nodes no longer run. This takes up to 15 s.");
-    console.Pause(kLeaseLookPause);
+    console.Pause(kLookPause);
     WEIR_TRY(console.Refresh());
   }
 }
@@ -195,18 +195,33 @@ absl::Status CheckNoGapLasts(const Access& access, Console& console) {
   return absl::OkStatus();
 }
 
+// It waits a little, as the range below may just be changing hands.
+absl::StatusOr<bool> IsAbandoned(Console& console, const Bounds& gap) {
+  for (const Instant end = Now() + kGapPatience;; console.Pause(kLookPause)) {
+    WEIR_TRY(console.Refresh());
+    if (Has(AbandonedGaps(console.state(), console.survey(), console.chart()), gap)) return true;
+    if (Now() > end || !Has(Gaps(console.chart()), gap) ||
+        !SilentMemoryNodes(console.state(), console.survey()).empty()) {
+      return false;
+    }
+  }
+}
+
 // Returns how many there were.
 absl::StatusOr<size_t> RefoundGaps(const Access& access, Console& console, Tell tell) {
   WEIR_TRY(console.Refresh());
-  const auto find_gaps = [&] {
-    return AbandonedGaps(console.state(), console.survey(), console.chart());
-  };
-  const std::vector<Bounds> gaps = find_gaps();
+  std::vector<Bounds> gaps;
+  for (const Bounds& gap : Gaps(console.chart())) {
+    const absl::StatusOr<bool> abandoned = IsAbandoned(console, gap);
+    WEIR_TRY(abandoned.status());
+    if (*abandoned) gaps.push_back(gap);
+  }
   size_t count = 0;
   if (!gaps.empty()) console.Pause(kGapPatience);
   for (const Bounds& gap : gaps) {
-    WEIR_TRY(console.Refresh());
-    if (!Has(find_gaps(), gap)) continue;
+    const absl::StatusOr<bool> abandoned = IsAbandoned(console, gap);
+    WEIR_TRY(abandoned.status());
+    if (!*abandoned) continue;
     const Reopening reopening =
         PlanRefounding(gap, console.state(), console.survey(), console.chart(), access.local_dir);
     WEIR_TRY(CarryOut(console, reopening, tell));
