@@ -4,6 +4,7 @@
 
 #include "base/counter.h"
 #include "base/histogram.h"
+#include "owner/heir.h"
 
 namespace weir::owner {
 namespace {
@@ -82,6 +83,13 @@ void Claim::HearOfRival(Epoch epoch) {
   if (takeover_ && takeover_->epoch() <= epoch) return End();
   // After a recovery, the replicas that could tell this lane so may be gone.
   if (tenure_ && epoch > tenure_->log().epoch()) OnDeposed({});
+}
+
+// The take-over is barred too, and leaves a mark on the copies that outlasts this node.
+void Claim::HeedRecovery() {
+  if (!serving_) return;
+  const Replicator& log = tenure_->log();
+  if (IsBarredByHeir(lane_.directory, log.state())) OnStuck(log.epoch());
 }
 
 void Claim::HearOfEpoch(Epoch epoch) {

@@ -38,6 +38,8 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   void TakeVacant(const wire::Take& take);
   // Another lane has just announced that it serves the range. May destroy the claim.
   void HearOfRival(Epoch epoch);
+  // Stops serving if a recovery has given these keys to other replicas. Its own may never say so.
+  void HeedRecovery();
   // For a split's upper part: answers `to` like Take(), and waits for Proceed().
   void AwaitSplit(rpc::ReplyTo to, const Floor& parents_floor);
   void Proceed(bool split_committed);

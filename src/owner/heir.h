@@ -1,7 +1,7 @@
 #pragma once
 
 // A range never gives up its first key. So it is over once another range, its heir, has that key by
-// a later join or recovery.
+// a later join or recovery. A recovery that keeps the range's id ends the logs that it gave up.
 
 #include "log/range_state.h"
 #include "topology/directory.h"
@@ -20,12 +20,19 @@ inline std::optional<Route> HintedHeir(const Directory& directory, const log::Ra
   return route && IsHeir(route->range, log) ? std::move(route) : std::nullopt;
 }
 
+// A served range has committed its last join or reopening, so only a log that was given up lacks
+// it.
+inline bool IsGivenUp(const Descriptor& served, const log::RangeState& log) {
+  return served.id == log.range.id && served.joined > log.range.joined;
+}
+
 // Whether to go on with this log could give its keys two owners. A sealed log serves nothing, and
 // can be joined again only if the range below ends where it starts. Even then it may go on after a
 // recovery that is later than the heir: that found no trace of the heir, and gave up its writes.
 inline bool IsBarredByHeir(const Directory& directory, const log::RangeState& log) {
-  const std::optional<Route> heir = HintedHeir(directory, log);
-  if (!heir || log.sealed == 0) return heir.has_value();
+  const std::optional<Route> heir = directory.Find(log.range.bounds.start);
+  if (!heir || !(IsHeir(heir->range, log) || IsGivenUp(heir->range, log))) return false;
+  if (log.sealed == 0) return true;
   return heir->range.bounds.start == log.range.bounds.start &&
          !RecoveredBetween(heir->range.joined, log.history.epoch());
 }

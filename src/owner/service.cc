@@ -260,13 +260,14 @@ class LaneService final : public Service, Claim::Host, lease::Tenant::Lane {
     Claim::Host& host = *this;
     const auto [claim, is_new] = claims_.try_emplace(take.range.id, lane_, reads_, host, take);
     if (is_new) unsettled_.insert(take.range.id);
-    gauge_timer_.Within(kGaugePeriod);
+    review_timer_.Within(kReviewPeriod);
     return claim->second;
   }
 
-  void UpdateGauges() {
+  void ReviewClaims() {
+    for (auto& [id, claim] : claims_) claim.HeedRecovery();
     gauges_.Update(claims_);
-    if (!claims_.empty()) gauge_timer_.After(kGaugePeriod);
+    if (!claims_.empty()) review_timer_.After(kReviewPeriod);
   }
 
   void OnVacancy(const Descriptor& range, Epoch promised) override {
@@ -336,7 +337,7 @@ class LaneService final : public Service, Claim::Host, lease::Tenant::Lane {
   static constexpr Duration kDoubtPeriod = 10ms;
   // Nobody serves the lane's ranges until its last writes have committed.
   static constexpr Duration kStopHurryLength = 20ms;
-  static constexpr Duration kGaugePeriod = 1s;
+  static constexpr Duration kReviewPeriod = 1s;
 
   owner::Lane lane_;
   LaneReads reads_;
@@ -350,7 +351,7 @@ class LaneService final : public Service, Claim::Host, lease::Tenant::Lane {
   absl::flat_hash_map<RangeId, Instant> next_doubts_;
   std::vector<Operation> operations_;
   Gauges gauges_;
-  io::Timer gauge_timer_{lane_.loop, [this] { UpdateGauges(); }};
+  io::Timer review_timer_{lane_.loop, [this] { ReviewClaims(); }};
 };
 
 }  // namespace

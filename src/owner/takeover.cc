@@ -133,7 +133,10 @@ void Takeover::Decide() {
   } else if (verdict.adoptable()) {
     const log::RangeState& log = logs_.at(verdict.best);
     const bool most_hold = HoldersAmong(verdict.basis).size() > log.range.replicas.size() / 2;
-    if (most_hold || backoff_ >= kSplitBackoff) {
+    // A recovery may have given up those that have answered, for a member that has yet to.
+    const bool awaits_rest = unanswered_ > 0 && RecoveredBetween(log.history.epoch(), epoch_);
+    if (awaits_rest) retry_.Within(kStragglerPatience * backoff_);
+    if ((most_hold && !awaits_rest) || backoff_ >= kSplitBackoff) {
       if (IsBarredByHeir(lane_.directory, log)) return GiveUpAttempt(verdict);
       return verdict.kind == Kind::kAllButLost ? SearchAllNodes(verdict) : Recheck(verdict);
     }
