@@ -11,6 +11,8 @@ namespace {
 using Views = std::map<RangeId, RangeView>;
 using Copy = decltype(RangeView::replicas)::value_type;
 
+const Bounds kNoKeys{"-", "-"};
+
 // A replica may know the newest epoch and still lag in its bounds, so the two are merged apart.
 RangeView& Hear(Views& views, const Route& route) {
   const auto [it, is_new] = views.try_emplace(route.range.id);
@@ -106,6 +108,40 @@ bool HasLoggedJoin(const RangeView& lower, const RangeView& upper) {
          best->logged().bounds.Contains(upper.bounds().start);
 }
 
+// An owner that has lost its quorum is no better than a route.
+bool OnlyOwnerKnowsOfJoin(const RangeView& lower, const RangeView& upper) {
+  return lower.route.range.joined > upper.route.range.joined && !lower.HasQuorum() &&
+         lower.HasCopy() && !upper.replicas.empty() && !HasAppliedJoin(lower, upper) &&
+         lower.bounds().Contains(upper.bounds().start);
+}
+
+// No copy of it is left, and none can turn up.
+bool IsHollow(const RangeView& view, const ClusterState& state, const Survey& survey) {
+  return !view.tentative && !view.confirmed &&
+         std::ranges::all_of(view.route.range.replicas, [&](const std::string& node) {
+           return survey.FindInventory(node) ? !view.replicas.contains(node) : state.IsLost(node);
+         });
+}
+
+// A hollow range would be started empty, so it yields the keys that another has copies of. Its
+// route stays in the map until those are served, as it may be all that says that they are old.
+void YieldToCopies(RangeView& hollow, const Views& views, std::vector<RangeId>& obsolete) {
+  const auto sealed = [](const Copy& copy) { return copy.second->sealed; };
+  Bounds& bounds = hollow.route.range.bounds;
+  for (const auto& [id, other] : views) {
+    if (!other.HasCopy() || std::ranges::any_of(other.replicas, sealed)) continue;
+    const std::string& start = other.bounds().start;
+    if (other.HasQuorum() && hollow.served == nullptr && other.bounds().Contains(bounds.start)) {
+      obsolete.push_back(hollow.id());
+      bounds = kNoKeys;
+      return;
+    }
+    if (!bounds.Contains(start)) continue;
+    hollow.served = nullptr;
+    bounds = start == bounds.start ? kNoKeys : Bounds{bounds.start, start};
+  }
+}
+
 // The logs of the unserved ranges just below may hold a split or a join that is not applied.
 void LookBelow(RangeView& view, const std::vector<RangeView>& below, const ClusterState& state,
                const Survey& survey) {
@@ -162,12 +198,17 @@ uint64_t RangeView::bytes() const {
 }
 
 Chart Chart::Draw(const ClusterState& state, const Survey& survey) {
-  std::vector<RangeView> sorted;
-  for (auto& [id, view] : Gather(state, survey)) {
+  Chart chart;
+  Views views = Gather(state, survey);
+  for (auto& [id, view] : views) {
     const bool first =
         state.record && state.record->first_range && state.record->first_range->id == id;
     view.tentative =
         view.replicas.empty() && view.served == nullptr && !first && !state.routes.contains(id);
+    if (IsHollow(view, state, survey)) YieldToCopies(view, views, chart.obsolete);
+  }
+  std::vector<RangeView> sorted;
+  for (auto& [id, view] : views) {
     if (!view.bounds().empty()) sorted.push_back(std::move(view));
   }
   std::ranges::sort(sorted, [](const RangeView& a, const RangeView& b) {
@@ -176,9 +217,11 @@ Chart Chart::Draw(const ClusterState& state, const Survey& survey) {
                                                  b.tentative, a.route.epoch, b.route.range.id);
   });
 
-  Chart chart;
   for (RangeView& view : sorted) {
     const std::string& start = view.bounds().start;
+    if (!chart.ranges.empty() && OnlyOwnerKnowsOfJoin(chart.ranges.back(), view)) {
+      chart.ranges.back().served = nullptr;
+    }
     if (chart.ranges.empty()) {
       if (!start.empty()) chart.gaps.push_back({"", start});
     } else if (RangeView& lower = chart.ranges.back();

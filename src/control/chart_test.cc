@@ -209,5 +209,45 @@ TEST(Supersedes, ByEpochAndThenByShrinking) {
   EXPECT_TRUE(Supersedes(MakeRoute(1, {}, 4, "c1"), lower));
 }
 
+TEST_F(ChartTest, ARouteWithoutCopiesDoesNotOutweighAServedRange) {
+  const Route served = MakeRoute(1, {}, 5, "c0");
+  Report(served);
+  for (const char* node : {"m0", "m1", "m2"}) Hold(node, served);
+  survey.lanes[0].reply->ranges[0].caught_up = served.range.replicas;
+  for (const char* start : {"", "m"}) {
+    state.routes[2] = MakeRoute(2, {start, ""}, 9, "c1");
+    const Chart chart = Draw();
+    ASSERT_EQ(chart.ranges.size(), 1);
+    EXPECT_EQ(chart.ranges[0].route, served);
+    EXPECT_THAT(chart.obsolete, ElementsAre(2));
+  }
+}
+
+// The disks were put back to before a join and the split that followed it.
+TEST_F(ChartTest, ARouteWithoutCopiesHidesNoRestoredOnesUnlessItsOwnMayReturn) {
+  for (const char* node : {"m0", "m1", "m2"}) {
+    Hold(node, MakeRoute(1, {"", "m"}, 5, "c0"));
+    Hold(node, MakeRoute(2, {"m", ""}, 6, "c0"));
+  }
+  for (const char* split : {"g", "m", "t"}) {
+    state.routes = {{1, MakeRoute(1, {"", split}, 7, "c0")},
+                    {3, MakeRoute(3, {split, ""}, 8, "c0")}};
+    for (auto& [id, route] : state.routes) route.range.joined = 7;
+    EXPECT_EQ(Draw().Find("p")->id(), 2);
+    EXPECT_THAT(Draw().obsolete, testing::IsEmpty());
+    state.routes[3].range.replicas[0] = "silent";
+    EXPECT_EQ(Draw().Find("x")->id(), 3);
+  }
+}
+
+TEST_F(ChartTest, AnOwnerWithoutAQuorumDoesNotHideACopyThatMissedItsJoin) {
+  Route joined = MakeRoute(1, {}, 7, "c0");
+  joined.range.joined = 7;
+  Report(joined);
+  Hold("m0", MakeRoute(1, {"", "m"}, 5, "c0"));
+  Hold("m0", MakeRoute(2, {"m", ""}, 6, "c0"));
+  EXPECT_EQ(Draw().Find("x")->id(), 2);
+}
+
 }  // namespace
 }  // namespace weir::control
