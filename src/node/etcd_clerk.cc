@@ -29,36 +29,41 @@ auto Patiently(const auto& call) {
 EtcdClerk::EtcdClerk(const control::EtcdEndpoints& etcd_endpoints, std::string cluster_id,
                      const std::string& node_name, uint64_t start)
     : etcd_(etcd_endpoints),
-      cluster_id_(std::move(cluster_id)),
       key_(control::kKeyPrefix + "journals/" + node_name),
-      start_(start) {}
+      mark_{.cluster_id = std::move(cluster_id), .start = start} {}
 
-absl::StatusOr<uint64_t> EtcdClerk::ReadMark() {
+absl::StatusOr<EtcdClerk::Past> EtcdClerk::ReadMark(uint64_t pair_id) {
   absl::StatusOr<control::Etcd::Entry> entry = Patiently([&] { return etcd_.Get(key_); });
   WEIR_TRY(entry.status());
   found_ = *std::move(entry);
-  if (!found_.value) return 0;
-  const absl::StatusOr<JournalMark> mark = JournalMark::Parse(key_, *found_.value);
-  WEIR_TRY(mark.status());
-  if (mark->cluster_id == cluster_id_) found_mark_ = *mark;
-  return found_mark_.durable_end;
+  if (found_.value) {
+    absl::StatusOr<JournalMark> found = JournalMark::Parse(key_, *found_.value);
+    WEIR_TRY(found.status());
+    found->start = mark_.start;
+    if (found->cluster_id == mark_.cluster_id) mark_ = *std::move(found);
+  }
+  found_token_ = std::exchange(mark_.token, 0);
+  const uint64_t latest_end = mark_.durable_end;
+  std::set<RangeId> outdated = mark_.MoveTo(pair_id);
+  return Past{mark_.durable_end, latest_end, std::move(outdated)};
 }
 
 // A swap fails if the last stop's write landed late, or if this one was sent twice.
 absl::StatusOr<uint64_t> EtcdClerk::TakeToken() {
-  const JournalMark cleared{cluster_id_, found_mark_.durable_end, /*token=*/0, start_};
   for (int attempt = 0; attempt < kTakeAttemptsMax; ++attempt) {
     const absl::StatusOr<control::Etcd::Entry> entry =
         attempt == 0 ? found_ : Patiently([&] { return etcd_.Get(key_); });
     WEIR_TRY(entry.status());
-    const absl::StatusOr<bool> swapped = Patiently([&] { return Replace(*entry, cleared); });
+    const absl::StatusOr<bool> swapped = Patiently([&] { return Replace(*entry, mark_); });
     WEIR_TRY(swapped.status());
-    if (*swapped) return attempt == 0 ? found_mark_.token : 0;
+    if (*swapped) return attempt == 0 ? found_token_ : 0;
   }
   return absl::UnavailableError(key_ + " in etcd keeps changing: another node has this name");
 }
 
-void EtcdClerk::Start(std::function<uint64_t()> journal_durable_end) {
+void EtcdClerk::Start(std::function<uint64_t()> journal_durable_end,
+                      std::function<std::vector<RangeId>()> held_ranges) {
+  held_ranges_ = std::move(held_ranges);
   journal_durable_end_ = std::move(journal_durable_end);
   thread_ = std::thread(&EtcdClerk::Run, this);
 }
@@ -87,14 +92,18 @@ void EtcdClerk::Run() {
 
 // It reads first, as etcd may have been wiped or restored since the last write.
 absl::Status EtcdClerk::LeaveMark(uint64_t token) {
-  const JournalMark mark{cluster_id_, journal_durable_end_(), token, start_};
+  mark_.durable_end = journal_durable_end_();
+  mark_.token = token;
+  if (!mark_.formers.empty()) {
+    for (const RangeId range : held_ranges_()) mark_.Outdate(range);
+  }
   const absl::StatusOr<control::Etcd::Entry> entry = etcd_.Get(key_);
   WEIR_TRY(entry.status());
   const absl::StatusOr<JournalMark> stored = JournalMark::Parse(key_, entry->value.value_or(""));
-  if (stored.ok() && stored->cluster_id == cluster_id_ && stored->start > start_) {
+  if (stored.ok() && stored->cluster_id == mark_.cluster_id && stored->start > mark_.start) {
     return absl::AlreadyExistsError("a later process has this node's name");
   }
-  return entry->value == mark.ToJson() ? absl::OkStatus() : Replace(*entry, mark).status();
+  return entry->value == mark_.ToJson() ? absl::OkStatus() : Replace(*entry, mark_).status();
 }
 
 absl::StatusOr<bool> EtcdClerk::Replace(const control::Etcd::Entry& entry,

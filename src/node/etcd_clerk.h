@@ -27,12 +27,17 @@ class EtcdClerk {
   ~EtcdClerk() { Stop(/*token=*/0); }
 
   // These two block, and come before Start(), in this order.
-  // How far the journal was durable; 0 if there is no mark.
-  absl::StatusOr<uint64_t> ReadMark();
+  struct Past {
+    uint64_t durable_end = 0;    // These folders' journal had at least this much.
+    uint64_t latest_end = 0;     // That of the folders that the node last ran on.
+    std::set<RangeId> outdated;  // The ranges that it has held on other folders since these.
+  };
+  absl::StatusOr<Past> ReadMark(uint64_t pair_id);
   // Leaves the mark without a token. Returns the one that this call surely removed, or 0.
   absl::StatusOr<uint64_t> TakeToken();
 
-  void Start(std::function<uint64_t()> journal_durable_end);
+  void Start(std::function<uint64_t()> journal_durable_end,
+             std::function<std::vector<RangeId>()> held_ranges);
   // Leaves a last mark, with the token unless that is 0.
   void Stop(uint64_t token);
 
@@ -46,12 +51,12 @@ class EtcdClerk {
   void ReadAddresses();
 
   control::Etcd etcd_;
-  const std::string cluster_id_;
   const std::string key_;
-  const uint64_t start_;
   std::function<uint64_t()> journal_durable_end_;
+  std::function<std::vector<RangeId>()> held_ranges_;
   control::Etcd::Entry found_;  // By ReadMark().
-  JournalMark found_mark_;
+  uint64_t found_token_ = 0;
+  JournalMark mark_;
   Directory directory_;
   std::atomic<bool> addresses_wanted_ = false;
   Latch stop_;

@@ -4,6 +4,7 @@
 #include <httplib.h>
 
 #include <mutex>
+#include <numeric>
 
 #include "control/test_etcd.h"
 
@@ -69,17 +70,19 @@ class Proxy {
   std::vector<std::string> held_;
 };
 
+std::vector<RangeId> NoRanges() { return {}; }
+
 class EtcdClerkTest : public testing::Test {
  protected:
   // Starts a node, and returns the token that it takes.
   uint64_t Start(const std::string& cluster_id = "cluster") {
     clerk_.emplace(proxy_.endpoints(), cluster_id, "memory-0", ++start_);
-    EXPECT_EQ(clerk_->ReadMark().status(), absl::OkStatus());
+    EXPECT_EQ(clerk_->ReadMark(/*pair_id=*/1).status(), absl::OkStatus());
     return clerk_->TakeToken().value();
   }
   // Its journal has not grown, so only the token changes the mark.
   void Stop(uint64_t token) {
-    clerk_->Start([] { return 0; });
+    clerk_->Start([] { return 0; }, NoRanges);
     clerk_->Stop(token);
   }
 
@@ -114,7 +117,7 @@ TEST_F(EtcdClerkTest, AStopsWriteThatLandsDuringTheNextStartIsRemoved) {
   Stop(7);
   proxy_.Set(Proxy::Writes::kPass);
   clerk_.emplace(proxy_.endpoints(), "cluster", "memory-0", ++start_);
-  ASSERT_TRUE(clerk_->ReadMark().ok());
+  ASSERT_TRUE(clerk_->ReadMark(/*pair_id=*/1).ok());
   ASSERT_GT(proxy_.DeliverHeld(), 0);
   EXPECT_EQ(clerk_->TakeToken().value(), 0);
   EXPECT_EQ(Start(), 0);
@@ -132,14 +135,35 @@ TEST_F(EtcdClerkTest, AReplacedProcessLeavesTheMarkAlone) {
   EtcdClerk replaced(etcd_.endpoints(), "cluster", "memory-0", ++start_);
   Start();
   Stop(7);
-  replaced.Start([] { return 1000; });
+  replaced.Start([] { return 1000; }, NoRanges);
   replaced.Stop(8);
   EXPECT_EQ(Start(), 7);
 }
 
+TEST_F(EtcdClerkTest, OtherFoldersOutdateOnlyTheRangesThatTheyHeld) {
+  const auto run = [&](uint64_t pair_id, uint64_t end, const std::vector<RangeId>& held) {
+    EtcdClerk clerk(etcd_.endpoints(), "cluster", "memory-0", ++start_);
+    EtcdClerk::Past past = clerk.ReadMark(pair_id).value();
+    EXPECT_TRUE(clerk.TakeToken().ok());
+    clerk.Start([end] { return end; }, [held] { return held; });
+    return std::tuple(past.durable_end, past.latest_end, past.outdated);
+  };
+  using Ranges = std::set<RangeId>;
+  run(1, 100, {7, 8, 9});
+  EXPECT_EQ(run(2, 200, {7}), std::tuple(100, 100, Ranges{}));
+  EXPECT_EQ(run(3, 300, {8}), std::tuple(200, 200, Ranges{}));
+  EXPECT_EQ(run(1, 400, {9}), std::tuple(100, 300, Ranges{7, 8}));
+  EXPECT_EQ(run(1, 500, {}), std::tuple(400, 400, Ranges{}));
+
+  std::vector<RangeId> many(1000);
+  std::iota(many.begin(), many.end(), 1);
+  EXPECT_EQ(run(2, 600, many), std::tuple(200, 500, Ranges{8, 9}));
+  EXPECT_EQ(run(1, 700, {}), std::tuple(600, 600, Ranges{}));
+}
+
 TEST_F(EtcdClerkTest, AnEtcdThatDoesNotAnswerIsNotTakenForAMissingMark) {
   etcd_.Kill();
-  EXPECT_FALSE(EtcdClerk(etcd_.endpoints(), "cluster", "memory-0", 1).ReadMark().ok());
+  EXPECT_FALSE(EtcdClerk(etcd_.endpoints(), "cluster", "memory-0", 1).ReadMark(/*pair_id=*/1).ok());
 }
 
 }  // namespace

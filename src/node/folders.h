@@ -19,6 +19,7 @@ class Folders {
 
   // Marks the folders as a pair, and as this node's in that cluster. The rest comes after it.
   absl::Status Adopt(const std::string& cluster_id);
+  uint64_t pair_id() const { return files_.pair_id; }
   io::Disk& files() const { return *files_.disk; }
   io::Disk& journal() const { return *journal_.disk; }
 

@@ -2,16 +2,34 @@
 
 #include <absl/status/statusor.h>
 
+#include <set>
 #include <string>
+#include <vector>
+
+#include "base/types.h"
 
 namespace weir::node {
 
 // What etcd holds of a memory node's disk. See docs/formats/etcd.md.
 struct JournalMark {
+  // Folders that the node ran on earlier. They may only have been unmounted.
+  struct Former {
+    uint64_t pair_id = 0;
+    uint64_t durable_end = 0;
+    std::set<RangeId> outdated;  // The ranges that the node has held on other folders since.
+  };
+
   std::string cluster_id;
   uint64_t durable_end = 0;
-  uint64_t token = 0;  // Of a clean stop; 0 if there is none.
-  uint64_t start = 0;  // Of the process that wrote it: see control::Member.
+  uint64_t token = 0;           // Of a clean stop; 0 if there is none.
+  uint64_t start = 0;           // Of the process that wrote it: see control::Member.
+  uint64_t pair_id = 0;         // See Folders. 0 if it is not known.
+  std::vector<Former> formers;  // The latest first.
+
+  // Makes it the mark of these folders. If they are former ones, it returns what has outdated them.
+  // Any others answer for the journal of the last.
+  std::set<RangeId> MoveTo(uint64_t new_pair_id);
+  void Outdate(RangeId range);
 
   std::string ToJson() const;
   // `key` is for the error's message.

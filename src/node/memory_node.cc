@@ -122,8 +122,8 @@ class MemoryNode final : public Node {
     }
     clerk_.emplace(options_.node.access.etcd_endpoints, membership_->cluster_id(),
                    options_.node.name, membership_->start());
-    const absl::StatusOr<uint64_t> marked_end = clerk_->ReadMark();
-    WEIR_TRY(marked_end.status());
+    const absl::StatusOr<EtcdClerk::Past> past = clerk_->ReadMark(folders_.pair_id());
+    WEIR_TRY(past.status());
     environment_.emplace(replica::Environment{
         .files = folders_.files(),
         .journal = folders_.journal(),
@@ -134,17 +134,28 @@ class MemoryNode final : public Node {
         .readers = readers_,
         .flushers = flushers_,
         .mergers = mergers_,
-        .journal_durable_end = *marked_end,
+        .journal_durable_end = past->durable_end,
+        .journal_offset_min = past->latest_end,
+        .outdated_ranges = {past->outdated.begin(), past->outdated.end()},
         .take_token = [this] { return clerk_->TakeToken(); },
         .name = options_.node.name,
         .address_of = [this](const std::string& name) { return clerk_->AddressOf(name); }});
     auto service = replica::Service::Open(*environment_, budgets_.replica);
     WEIR_TRY(service.status());
     service_ = *std::move(service);
-    clerk_->Start([this] { return service_->journal_durable_end(); });
+    clerk_->Start([this] { return service_->journal_durable_end(); },
+                  [this] { return HeldRanges(); });
     registrar_.emplace(lease_loop_,
                        [this](auto only, auto visit) { service_->VisitReplicas(only, visit); });
     return absl::OkStatus();
+  }
+
+  std::vector<RangeId> HeldRanges() {
+    std::vector<RangeId> ranges;
+    service_->VisitReplicas(std::nullopt, [&](const Descriptor& range, Epoch, const Seat&) {
+      ranges.push_back(range.id);
+    });
+    return ranges;
   }
 
   io::Listener::Destination Direct(const io::Listener::Guest& guest) {

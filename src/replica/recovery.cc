@@ -100,8 +100,9 @@ struct Losses {
   bool old_data = false;    // The data disk is older than the journal.
   bool memory = false;      // A crash under --ack memory.
   bool checkpoint = false;  // One that this life does not know to be lost.
+  bool outdated = false;    // Other disks have stood in for some ranges.
 
-  bool any() const { return gap_end != 0 || old_data || memory || checkpoint; }
+  bool any() const { return gap_end != 0 || old_data || memory || checkpoint || outdated; }
 };
 
 Losses FindLosses(Node& node, const LifeFile::Record& stored, const std::optional<CleanStop>& stop,
@@ -117,13 +118,16 @@ Losses FindLosses(Node& node, const LifeFile::Record& stored, const std::optiona
           .old_data = other_life || node.receipts.MissesCheckpoint(),
           .memory = !node.options.ack_disk && has_run && !stopped_cleanly,
           .checkpoint = !std::ranges::includes(stored.lost_ranges, node.engine->LostRanges(), {},
-                                               &Fixed64::value)};
+                                               &Fixed64::value),
+          .outdated = !node.environment.outdated_ranges.empty()};
 }
 
 absl::Status SaveLife(Node& node, const LifeFile::Record& stored, const Losses& found) {
   LifeFile::Record record{.life = node.continuity.life, .previous_life = stored.previous_life};
   // An old disk must still show as one if this start gets no further.
-  if (record.life != stored.life) record.previous_life = found.old_data ? 0 : node.receipts.life();
+  if (record.life != stored.life) {
+    record.previous_life = found.old_data || found.outdated ? 0 : node.receipts.life();
+  }
   std::ranges::copy(node.receipts.saved_ranges(), std::back_inserter(record.ranges));
   std::ranges::copy(node.engine->LostRanges(), std::back_inserter(record.lost_ranges));
   return node.life_file.Save(std::move(record));
@@ -143,6 +147,13 @@ void OwnUp(Node& node, const Losses& found) {
   }
   // The journal may have made it anew, without what was copied from a peer since.
   for (const RangeId range : node.engine->LostRanges()) node.Obtain(range).MarkForgetful();
+  for (const RangeId range : node.environment.outdated_ranges) {
+    Replica* replica = node.Find(range);
+    if (replica == nullptr || replica->contents() == nullptr) continue;
+    const journal::Entry forget{range, static_cast<uint8_t>(EntryKind::kForget)};
+    replica->Replay(node.journal->end(), forget);
+    node.journal->Append(forget, nullptr);
+  }
   if (found.memory) {
     for (Replica* replica : node.All()) replica->MarkForgetful();
   }
@@ -178,9 +189,10 @@ absl::Status Recover(Node& node) {
   const absl::StatusOr<journal::Offset> offset_min = RestoreCheckpoints(node, *stored);
   WEIR_TRY(offset_min.status());
   // A life is stored only once there is a journal, and an offset above 0 says that there was one.
-  const absl::StatusOr<journal::Offset> gap_end =
-      ReplayJournal(node, std::max<journal::Offset>(*offset_min, has_life ? 1 : 0),
-                    std::max(environment.journal_durable_end, *stop ? (*stop)->journal_end : 0));
+  const absl::StatusOr<journal::Offset> gap_end = ReplayJournal(
+      node,
+      std::max<journal::Offset>({*offset_min, environment.journal_offset_min, has_life ? 1U : 0U}),
+      std::max(environment.journal_durable_end, *stop ? (*stop)->journal_end : 0));
   WEIR_TRY(gap_end.status());
 
   const Losses found = FindLosses(node, *stored, *stop, *gap_end);

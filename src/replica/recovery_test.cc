@@ -24,6 +24,7 @@ struct Machine {
   DiskPtr journal = std::make_unique<io::MemoryDisk>();
   bool ack_disk = true;
   absl::StatusOr<uint64_t> token = 0;
+  std::vector<RangeId> outdated;  // Only the next start is told.
 
   Machine Copy() const { return {data->Clone(), journal->Clone(), ack_disk, token}; }
   Machine AfterPowerCut(uint64_t seed) const {
@@ -135,6 +136,7 @@ class Incarnation {
              .readers = executor_,
              .flushers = executor_,
              .mergers = executor_,
+             .outdated_ranges = machine.outdated,
              .take_token = [this] { return std::exchange(machine.token, 0); }},
             {.ack_disk = machine.ack_disk, .journal_size = kMiB}};
   const absl::Status started;
@@ -173,6 +175,22 @@ class RecoveryTest : public testing::Test {
     }
   }
 };
+
+TEST_F(RecoveryTest, OnlyTheRangesThatOtherDisksHeldAreLost) {
+  Incarnation first;
+  first.Populate();
+  Machine returned = first.StopCleanly();
+  returned.outdated = {kBusy};
+  Incarnation second(std::move(returned));
+  EXPECT_NE(second.life(), first.life());
+  // Also if the power fails before the journal has heard of it.
+  EXPECT_EQ(Incarnation(second.machine.AfterPowerCut(1)).standing(kBusy), Standing::kForgetful);
+  Incarnation third(second.Crash());
+  for (Incarnation* run : {&second, &third}) {
+    EXPECT_EQ(run->standing(kBusy), Standing::kForgetful);
+    EXPECT_EQ(run->standing(kQuiet), Standing::kRestarted);
+  }
+}
 
 TEST_F(RecoveryTest, AStopOnAFullDiskLosesNothingUnderAckMemory) {
   Incarnation first({.ack_disk = false});

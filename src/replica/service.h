@@ -53,6 +53,9 @@ struct Environment {
   io::Executor& mergers;         // Merges, paced copies, repairs and the scrub, at low priority.
   // A journal_durable_end() of this node's past, kept elsewhere. It unmasks an old disk.
   uint64_t journal_durable_end = 0;
+  // If the node has run on other disks since these: where their journal ended, and what they held.
+  uint64_t journal_offset_min = 0;
+  std::vector<RangeId> outdated_ranges;
   // Durably removes the token that Close() gave from where it was left, and returns it; 0 if there
   // is none. Open() calls it once, and fails if it does.
   std::function<absl::StatusOr<uint64_t>()> take_token = [] { return 0; };
