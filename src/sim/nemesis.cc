@@ -234,6 +234,15 @@ void Nemesis::RecallExile() {
   Restart(*std::exchange(exile_, std::nullopt));
 }
 
+void Nemesis::TakeDown(size_t memory, bool cleanly, bool declare_lost) {
+  Victim& victim = victims_[memory];
+  world_.Note("{} is taken down", victim.node->name());
+  victim.busy = true;
+  victim.losing = declare_lost || (!cleanly && !settings_.replica.ack_disk);
+  cleanly ? victim.node->StopCleanly([] {}) : victim.node->Kill();
+  planner_.SetLost(victim.node->name(), declare_lost);
+}
+
 void Nemesis::CrashMemory(size_t memory, bool cut_power) {
   if (!Claim(memory, /*loses_data=*/!settings_.replica.ack_disk)) return;
   MemoryNode& node = *victims_[memory].node;

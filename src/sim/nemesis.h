@@ -30,6 +30,10 @@ class Nemesis {
   // False, with no effect, if that would be a second loss within the promises.
   bool DeclareExileLost();
 
+  // For a calm world. The node stays down until it is restarted.
+  void TakeDown(size_t memory, bool cleanly, bool declare_lost);
+  void Restart(size_t memory);
+
  private:
   struct Victim {
     MemoryNode* node = nullptr;
@@ -54,7 +58,6 @@ class Nemesis {
   void DamageFile(size_t memory);
   void StopMemory(size_t memory);
   void Exile(size_t memory);
-  void Restart(size_t memory);
   void StartLater(size_t memory);
   void Stall(bool whole_process);
   void Partition();

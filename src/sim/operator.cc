@@ -53,6 +53,10 @@ std::string Operator::FindClosed() const {
   return {};
 }
 
+bool Operator::FindsAllServed() const {
+  return chart_.gaps.empty() && std::ranges::all_of(chart_.ranges, &control::RangeView::HasQuorum);
+}
+
 bool Operator::FindsDamageForGood() const {
   const auto for_good = [this](const wire::ReplicaSummary& copy) {
     if (copy.damage.starts_with("no peer") || copy.damage.starts_with("every copy")) return true;

@@ -20,6 +20,7 @@ class Operator final : public Node {
   void Look();
   // Describes a range that the status calls closed; empty if there is none.
   std::string FindClosed() const;
+  bool FindsAllServed() const;
   // Whether the status shows damage that no good copy is left to mend.
   bool FindsDamageForGood() const;
 

@@ -64,6 +64,7 @@ class Recorder {
     must_succeed_from_ = tick_ + 1;
     overloaded_ = std::move(overloaded);
   }
+  void AllowFailures() { must_succeed_from_ = kNever; }
 
   // From now on a call may fail because a file that it needs is damaged.
   void AllowDamage() { allows_damage_ = true; }
@@ -71,6 +72,7 @@ class Recorder {
   void AcceptLoss(const Bounds& keys);
   // They are open again. The next calls must read every key.
   void EndLoss();
+  bool has_loss() const { return !loss_.keys.empty(); }
 
   const History& history() const { return history_; }
   // Judges all calls up to a loss as they were then, and afterwards all but what was given up.

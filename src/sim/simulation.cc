@@ -25,6 +25,8 @@ Counter healings_without_exile("weir_sim_healings_without_exile_total",
                                "Runs that healed while a memory node stayed away.");
 
 Counter accepted_losses("weir_sim_accepted_losses_total", "Simulated ranges that were reopened.");
+Counter returns_of_given_up("weir_sim_returns_of_given_up_total",
+"Runs in which several nodes were given up, and returned.");
 Counter damaged_for_good("weir_sim_damaged_for_good_total",
                          "Runs that ended early, with keys damaged on every copy.");
 
@@ -77,11 +79,19 @@ class Simulation {
     Storm();
     Heal();
     if (!over()) Serve();
-    if (over() || !nemesis_.has_exile()) return;
-    healings_without_exile.Add();
-    nemesis_.RecallExile();
-    AwaitHealth();
-    if (!over()) Serve();
+    if (!over() && nemesis_.has_exile()) {
+      healings_without_exile.Add();
+      nemesis_.RecallExile();
+      AwaitHealth();
+      if (!over()) Serve();
+    }
+    // The history is judged across one loss only.
+    if (over() || !settings_.beyond_promises || recorder_.has_loss() || MayDamageEveryCopy() ||
+        cluster_.memories.size() == wire::kReplicaCount) {
+      return;
+    }
+    const std::vector<size_t> given_up = GiveUpSeveralNodes();
+    if (!over()) BringBack(given_up);
   }
 
   absl::Status Judge() const { return recorder_.Judge(); }
@@ -158,7 +168,12 @@ class Simulation {
     settings_.beyond_promises ? Recover() : SeeToExile();
     AwaitHealth();
     AwaitAnswers();
-    // Until flushes have caught up with the storm's writes, a refusal is the right answer.
+    AwaitRoom();
+    recorder_.EndLoss();
+  }
+
+  // Until flushes have caught up with the storm's writes, a refusal is the right answer.
+  void AwaitRoom() {
     Await([this, since = world_.now()] {
       const auto full = std::ranges::find_if(cluster_.memories, &MemoryNode::IsFull);
       // Log is kept for an exile that cannot be replaced, and may by itself fill these tiny pools.
@@ -169,7 +184,6 @@ class Simulation {
       return full == cluster_.memories.end() ? "" : (*full)->name() + " stays full";
     });
     AwaitHealth();
-    recorder_.EndLoss();
   }
 
   bool HealsWithin(Duration time) {
@@ -219,12 +233,77 @@ class Simulation {
       if (nemesis_.has_exile() && (!outcome.ok() || late || world_.chance().OneIn(2))) {
         nemesis_.DeclareExileLost();
       }
-      outcome = operator_.AcceptLoss([this](const Descriptor& range, Epoch epoch) {
-        accepted_losses.Add();
-        auditor_.AcceptLoss(range, epoch);
-        recorder_.AcceptLoss(range.bounds);
-      });
+      outcome = AcceptLoss();
     }
+  }
+
+  absl::Status AcceptLoss() {
+    return operator_.AcceptLoss([this](const Descriptor& range, Epoch epoch) {
+      accepted_losses.Add();
+      auditor_.AcceptLoss(range, epoch);
+      recorder_.AcceptLoss(range.bounds);
+    });
+  }
+
+  void AwaitStop(size_t memory) {
+    Await([&] { return cluster_.memories[memory]->process() ? "a node did not stop" : ""; });
+  }
+
+  void MakeCalls() {
+    for (const auto& client : clients_) client->Allow(kHealedCallCount, 1ms);
+  }
+
+  // Enough to be a quorum when they return. The others are then written to.
+  std::vector<size_t> GiveUpSeveralNodes() {
+    Chance& chance = world_.chance();
+    recorder_.AllowFailures();
+    const size_t count = chance.Between(2, std::min<size_t>(3, cluster_.memories.size() - 2));
+    std::vector<size_t> nodes;
+    while (nodes.size() < count) {
+      const size_t memory = chance.Below(cluster_.memories.size());
+      if (Has(nodes, memory)) continue;
+      nodes.push_back(memory);
+      nemesis_.TakeDown(memory, /*cleanly=*/!chance.OneIn(3), /*declare_lost=*/true);
+      AwaitStop(memory);
+    }
+    Await([this]() -> std::string {
+      const absl::Status outcome = AcceptLoss();
+      operator_.Look();
+      return operator_.FindsAllServed() ? "" : "the recovery opens too little: " + outcome.ToString();
+    });
+    if (over()) return {};
+    recorder_.EndLoss();
+    clients_.front()->ReadBack();
+    AwaitAnswers();
+    MakeCalls();
+    AwaitAnswers();
+    return nodes;
+  }
+
+  // As at a restart of everything, in which any of the other nodes may be late.
+  void BringBack(const std::vector<size_t>& given_up) {
+    Chance& chance = world_.chance();
+    returns_of_given_up.Add();
+    std::vector<size_t> late;
+    for (size_t memory = 0; memory < cluster_.memories.size(); ++memory) {
+      if (Has(given_up, memory) || chance.OneIn(3)) continue;
+      late.push_back(memory);
+      nemesis_.TakeDown(memory, /*cleanly=*/true, /*declare_lost=*/false);
+      AwaitStop(memory);
+    }
+    for (const auto& node : cluster_.computes) {
+      if (chance.OneIn(3)) continue;
+      node->Kill();
+      planner_.StartCompute(*node);
+    }
+    for (const size_t memory : given_up) nemesis_.Restart(memory);
+    MakeCalls();
+    world_.RunUntil(world_.now() + chance.Spread(1ms, 2s));
+    for (const size_t memory : late) nemesis_.Restart(memory);
+    AwaitHealth();
+    AwaitAnswers();
+    AwaitRoom();
+    if (!over()) Serve();
   }
 
   void Serve() {
