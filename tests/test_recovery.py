@@ -1,7 +1,12 @@
 """What `weir recover --accept-loss` refuses, and what `weir status` says of nodes out of reach."""
 
 
+import socket
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
 from admin import write
+from cluster import WEIR
 from conftest import managed_cluster
 from network import CLIENTS, Network
 from test_promises import in_own_process
@@ -57,3 +62,33 @@ def cut_off_with_their_owner(folder):
 
 def test_nodes_that_etcd_still_hears_from_are_not_given_up(tmp_path):
     in_own_process(cut_off_with_their_owner, tmp_path)
+
+
+def test_of_two_recoveries_at_once_only_one_acts(new_cluster):
+    cluster = new_cluster
+    start_with_a_spare(cluster)
+    for name in ("memory-0", "memory-1"):
+        cluster.kill(name)
+    for name in ("memory-0", "memory-1"):
+        cluster.run("node", "lost", name)
+    cluster.run("local", "add", "memory")
+    with ThreadPoolExecutor() as pool:
+        reports = pool.map(lambda _: cluster.run("recover", "--accept-loss").stdout, range(2))
+    assert "".join(reports).count("Reopened") == 1
+
+
+def test_a_node_that_restarts_while_it_is_being_declared_lost_does_not_stay_lost(cluster):
+    for name in ("compute-0", "compute-1", "memory-0", "memory-1"):
+        cluster.kill(name)
+    host, port = cluster.node("memory-1")["address"].split(":")
+    # The command waits a second for this one to answer, and has read etcd by then.
+    with socket.create_server((host, int(port))) as silent, subprocess.Popen(
+            [WEIR, "node", "lost", "memory-0", "--dir", cluster.dir],
+            stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as command:
+        silent.settimeout(60)
+        with silent.accept()[0]:
+            cluster.start("memory-0")
+            verdict = command.stdout.readline()
+        command.kill()
+    assert b"declared lost" in verdict or b"registered again" in verdict
+    wait_until(lambda: not any(node["lost"] for node in cluster.status()["nodes"]))

@@ -171,6 +171,15 @@ def test_one_recovery_fills_a_gap_and_then_reopens_the_range_above(cluster):
     assert everything(cluster.redis()) == {key: rows[key] for key in rows if key[:1] != b"b"}
 
 
+def test_a_recovery_fails_while_a_silent_node_may_hold_keys_that_have_no_range(cluster):
+    lose_routes_and_copies(cluster, {-1: MEMORY})
+    wait_until(lambda: "accept-loss" in remedies(cluster) and all(served(cluster)[:3]))
+    cluster.kill("memory-2", signal.SIGTERM)
+    refusal = cluster.run("recover", "--accept-loss", check=False)
+    assert refusal.returncode == 1 and "No range is closed" not in refusal.stdout
+    assert 'the keys from "d" to the end; bring back memory-2' in refusal.stderr
+
+
 def test_keys_of_which_no_copy_and_no_route_is_left_are_reported_and_start_empty(cluster):
     rows = lose_routes_and_copies(cluster, {-1: MEMORY})
     wait_until(lambda: "accept-loss" in remedies(cluster) and all(served(cluster)[:3]))

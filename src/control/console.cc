@@ -11,8 +11,35 @@
 
 namespace weir::control {
 
+Console::~Console() {
+  if (lease_) etcd_.RevokeLease(*lease_).IgnoreError();
+}
+
+absl::Status Console::Lock(const std::string& key, absl::FunctionRef<void()> on_first_wait) {
+  // Longer than any step between two refreshes.
+  const absl::StatusOr<int64_t> lease = etcd_.GrantLease(20s);
+  WEIR_TRY(lease.status());
+  lease_ = *lease;
+  const Etcd::Entry vacant{key};
+  const Etcd::Entry ours{key, NodeValue(""), *lease};
+  for (bool first = true;; first = false) {
+    WEIR_TRY(etcd_.Commit({&vacant, 1}, {&ours, 1}).status());
+    const absl::StatusOr<Etcd::Entry> held = etcd_.Get(key);
+    WEIR_TRY(held.status());
+    WEIR_TRY(Refresh());
+    if (held->lease == *lease) return absl::OkStatus();
+    if (first) on_first_wait();
+    Pause(250ms);
+  }
+}
+
 absl::Status Console::Refresh() {
   WEIR_TRY(Look());
+  if (lease_) {
+    const auto renewal = etcd_.RenewLease(*lease_);
+    WEIR_TRY(renewal.status());
+    if (!renewal->alive) return absl::UnavailableError("etcd has dropped this command's lock; run it again");
+  }
   const std::optional<Lockout> lockout = FindLockout(state_, survey_);
   return lockout && lockout->total ? lockout->error() : absl::OkStatus();
 }

@@ -15,6 +15,7 @@ class Console {
       : cluster_(access.credentials.cluster),
         etcd_(access.etcd_endpoints),
         loop_(io::EventLoop::Create(access.credentials)) {}
+  ~Console();
 
   // Reads etcd and asks every node. Fails if etcd does, or holds no cluster or another.
   absl::Status Look();
@@ -22,6 +23,9 @@ class Console {
   void Look(ClusterState state);
   // A look to act on. It also fails if the nodes deny access, as they would pass for dead.
   absl::Status Refresh();
+  // Waits until no other console holds the key in etcd, takes it, and refreshes. From then on each
+  // refresh renews the hold, or fails if that has run out.
+  absl::Status Lock(const std::string& key, absl::FunctionRef<void()> on_first_wait);
   // Waits, while late answers and closed connections are still noticed.
   void Pause(Duration length);
   Instant surveyed_at() const { return surveyed_at_; }
@@ -62,6 +66,7 @@ class Console {
   Instant surveyed_at_;
   Chart chart_;
   Instant deadline_;
+  std::optional<int64_t> lease_;
 };
 
 }  // namespace weir::control

@@ -58,12 +58,13 @@ Controller::~Controller() { thread_.Stop(); }
 void Controller::Learn(const ClusterState& news) {
   // The node may have joined before the cluster had an id.
   if (news.record) cluster_->Adopt(news.record->id);
+  // First, as they bar the copies that a recovery gave up, which the addresses lead to.
+  for (const auto& [id, route] : news.routes) directory_.Learn(route);
   for (const auto& [name, member] : news.members) {
     directory_.SetAddress(name, member.lost ? "" : member.address);
     directory_.SetLost(name, member.lost);
     if (member.role == Role::kMemory) directory_.AddMemoryNode(name);
   }
-  for (const auto& [id, route] : news.routes) directory_.Learn(route);
   directory_.SetRoster(mirror_.Roster());
   // The news leave out deletions, and the whole state is dear to copy.
   if (draining_ || news.IsDraining(node_name_)) {

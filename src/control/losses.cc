@@ -7,6 +7,7 @@
 #include "control/closure.h"
 #include "control/console.h"
 #include "control/lockout.h"
+#include "control/membership.h"
 #include "control/placement.h"
 #include "control/registry.h"
 #include "control/reopening.h"
@@ -14,10 +15,11 @@
 namespace weir::control {
 namespace {
 
+const std::string kRecoveryKey = kKeyPrefix + "recovery";
 constexpr Duration kGapPatience = 2s;
 // Within these, a memory node that runs has replaced a revoked lease, and a dead one's has run out.
-constexpr Duration kRegisteringTime = 5s;
-constexpr Duration kExpiryTime = 15s;
+constexpr Duration kRegisteringTime = LeaseTime(Role::kMemory) / kRenewalsPerLease + 1s;
+constexpr Duration kExpiryTime = LeaseTime(Role::kMemory) + 3s;
 constexpr Duration kLookPause = 250ms;
 
 absl::Status RegisteredAgain(const std::string& node) {
@@ -176,7 +178,7 @@ absl::Status AwaitEndOfLeases(Console& console, Tell tell) {
                       "network, or stop each node that is to be given up",
                       fmt::join(leased, " and ")));
     }
-    if (!told) tell("Checking that the silent nodes no longer run. This takes up to 15 s.");
+    if (!told) tell("Checking that the silent nodes no longer run, which takes some seconds.");
     console.Pause(kLookPause);
     WEIR_TRY(console.Refresh());
   }
@@ -249,6 +251,8 @@ absl::Status AcceptLoss(const Access& access, Tell tell) {
   WEIR_TRY(console.Refresh());
   const auto lockout = FindLockout(console.state(), console.survey());
   if (lockout && !lockout->refusing.empty()) return lockout->error();
+  // Two at once could each give the same keys to other nodes.
+  WEIR_TRY(console.Lock(kRecoveryKey, [&] { tell("Waiting for another recovery to end."); }));
   // Filling a gap lets the ranges above it be reopened, in another round.
   for (size_t waiting_before = SIZE_MAX;;) {
     WEIR_TRY(AwaitEndOfLeases(console, tell));

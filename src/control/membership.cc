@@ -15,8 +15,6 @@ namespace {
 
 // A compute node's lease decides when a frozen owner or a dead planner is replaced. Nothing urgent
 // hangs on a memory node's, and there are more of those, so they trouble etcd less often.
-std::chrono::seconds LeaseTime(Role role) { return role == Role::kCompute ? 3s : 12s; }
-constexpr int kRenewalsPerLease = 3;
 // Longer than a planner that reaches nobody stays, so that two such do not take turns.
 constexpr Duration kAbstentionTime = 30s;
 // While a lease lasts, its renewal gives each of several members this long, and is tried again

@@ -11,6 +11,9 @@
 
 namespace weir::control {
 
+constexpr std::chrono::seconds LeaseTime(Role role) { return role == Role::kCompute ? 3s : 12s; }
+inline constexpr int kRenewalsPerLease = 3;
+
 // A node's presence in etcd. A thread renews its lease, registers it again if etcd has forgotten
 // it, and puts a compute node up for planner whenever there is none. Nothing waits for that thread.
 //
