@@ -38,7 +38,8 @@ absl::Status Console::Refresh() {
   if (lease_) {
     const auto renewal = etcd_.RenewLease(*lease_);
     WEIR_TRY(renewal.status());
-    if (!renewal->alive) return absl::UnavailableError("etcd has dropped this command's lock; run it again");
+    if (!renewal->alive)
+      return absl::UnavailableError("etcd has dropped this command's lock; run it again");
   }
   const std::optional<Lockout> lockout = FindLockout(state_, survey_);
   return lockout && lockout->total ? lockout->error() : absl::OkStatus();

@@ -26,7 +26,7 @@ Counter healings_without_exile("weir_sim_healings_without_exile_total",
 
 Counter accepted_losses("weir_sim_accepted_losses_total", "Simulated ranges that were reopened.");
 Counter returns_of_given_up("weir_sim_returns_of_given_up_total",
-"Runs in which several nodes were given up, and returned.");
+                            "Runs in which several nodes were given up, and returned.");
 Counter damaged_for_good("weir_sim_damaged_for_good_total",
                          "Runs that ended early, with keys damaged on every copy.");
 
@@ -269,7 +269,8 @@ class Simulation {
     Await([this]() -> std::string {
       const absl::Status outcome = AcceptLoss();
       operator_.Look();
-      return operator_.FindsAllServed() ? "" : "the recovery opens too little: " + outcome.ToString();
+      return operator_.FindsAllServed() ? ""
+                                        : "the recovery opens too little: " + outcome.ToString();
     });
     if (over()) return {};
     recorder_.EndLoss();
