@@ -10,12 +10,14 @@ const std::string kFileName = "node-stopped-cleanly";
 
 }  // namespace
 
-absl::Status SaveCleanStop(io::Disk& disk, const CleanStop& stop) {
+absl::StatusOr<uint64_t> SaveCleanStop(io::Disk& disk, const CleanStop& stop) {
   absl::Status saved = io::SaveSmallFile(disk, kFileName, Encoded(stop));
+  if (saved.ok()) return stop.token();
   if (!absl::IsResourceExhausted(saved)) return saved;
   // An empty file takes no room, and still tells the stop from a crash.
   WEIR_TRY(disk.Create(kFileName).status());
-  return disk.Sync();
+  WEIR_TRY(disk.Sync());
+  return 0;
 }
 
 absl::StatusOr<std::optional<CleanStop>> LoadCleanStop(io::Disk& disk) {

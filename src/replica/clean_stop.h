@@ -27,7 +27,8 @@ struct CleanStop {
   }
 };
 
-absl::Status SaveCleanStop(io::Disk& disk, const CleanStop& stop);
+// Returns the token, or 0 if the disk had no room for it.
+absl::StatusOr<uint64_t> SaveCleanStop(io::Disk& disk, const CleanStop& stop);
 // Nothing if the file is missing. One that is empty or damaged still says that the stop was clean.
 absl::StatusOr<std::optional<CleanStop>> LoadCleanStop(io::Disk& disk);
 absl::Status RemoveCleanStop(io::Disk& disk);

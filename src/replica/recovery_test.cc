@@ -113,8 +113,7 @@ class Incarnation {
     CleanStop stop = PrepareToStop(node);
     executor_.RunAll();
     stop.journal_end = node.journal->durable_end();
-    WEIR_CHECK(SaveCleanStop(*machine.data, stop).ok());
-    machine.token = stop.token();
+    machine.token = SaveCleanStop(*machine.data, stop).value();
     return Crash();
   }
 
@@ -196,7 +195,9 @@ TEST_F(RecoveryTest, AStopOnAFullDiskLosesNothingUnderAckMemory) {
   Incarnation first({.ack_disk = false});
   first.Populate();
   first.machine.data->SetCapacity(0);
-  Incarnation second(first.StopCleanly());
+  Machine stopped = first.StopCleanly();
+  EXPECT_EQ(stopped.token.value(), 0);
+  Incarnation second(std::move(stopped));
   EXPECT_EQ(second.life(), first.life());
   EXPECT_EQ(second.standing(kBusy), Standing::kRestarted);
 }

@@ -68,8 +68,7 @@ class MemoryService final : public Service {
         [this, stop = std::move(stop), done = std::move(done)](bool durable) mutable {
           if (!durable) return done(node_.journal->failure());
           stop.journal_end = node_.journal->durable_end();
-          const absl::Status saved = SaveCleanStop(node_.environment.files, stop);
-          saved.ok() ? done(stop.token()) : done(saved);
+          done(SaveCleanStop(node_.environment.files, stop));
         });
   }
 
