@@ -198,3 +198,9 @@ The 200,000 seeds from 12000001 then passed. So had those from 10200001 before t
 
 A gap is left in the receipts. If the checkpoint whose receipt was lost was begun before the latest receipt, a start cannot tell which of the two was saved
 first, and issues none. A data disk from just between those two saves then goes unnoticed until the next checkpoint.
+
+## A write without an answer that landed after a recovery
+
+Seed 20016289 at 5f20a58 was reported as a wrong answer. A client had sent a write and died before any answer. The write landed on a compute node's next
+take-over, just after the recovery and the first read of that key. That is allowed, but the check had dropped all earlier writes of a reported key. It now keeps those that had no answer.
+They still may not follow a later write of their own client, and the value that a recovery leaves counts as one. So a false alarm remains possible there.

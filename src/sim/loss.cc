@@ -36,6 +36,7 @@ absl::StatusOr<History> Forgive(const History& history, const Loss& loss) {
   const Calls after(border, history.calls.end());
   History left = {history.keys, {before.begin(), before.end()}};
   for (Call& call : left.calls) {
+    if (call.end == Call::End::kUnknown) continue;
     std::erase_if(call.steps, [&](const Step& step) { return loss.keys[step.key]; });
   }
   std::vector<bool> unread(loss.keys.size());

@@ -13,8 +13,9 @@ Step Put(KeyId key, ValueId value) {
   return {.kind = Operation::Kind::kPut, .key = key, .value = value, .applied = true};
 }
 
-// Each key was written twice, and a third write to the lost one was refused. Then come the reads.
-bool Allows(const std::vector<Step>& reads) {
+// Each key was written twice, and a third write to the lost one was refused, or ended so. Then come
+// the reads.
+bool Allows(const std::vector<Step>& reads, Call::End third = Call::End::kRefused) {
   History history = {.keys = {"a", "b"}};
   Tick tick = 0;
   const auto add = [&](const Step& step) {
@@ -23,8 +24,9 @@ bool Allows(const std::vector<Step>& reads) {
     tick += 2;
   };
   for (const Step& put : {Put(kLost, 1), Put(kLost, 2), Put(kKept, 3), Put(kKept, 4)}) add(put);
-  history.calls.push_back({.began = ++tick,
-                           .end = Call::End::kRefused,
+  history.calls.push_back({.client = 1,
+                           .began = ++tick,
+                           .end = third,
                            .steps = {{.kind = Operation::Kind::kPut, .key = kLost, .value = 5}}});
   const Loss loss = {.keys = {true, false}, .until = tick + 1};
   tick += 2;
@@ -44,6 +46,15 @@ TEST(Loss, ItKeepsThatValue) {
   EXPECT_TRUE(Allows({Step::Read(kLost, 1), Step::Read(kLost, 1)}));
   EXPECT_FALSE(Allows({Step::Read(kLost, 1), Step::Read(kLost, 2)}));
   EXPECT_FALSE(Allows({Step::Read(kLost, kNoValue), Step::Read(kLost, 2)}));
+}
+
+TEST(Loss, OnlyAWriteWithoutAnAnswerMayLandAfterwardsAndOnlyOnce) {
+  const Step old = Step::Read(kLost, 1);
+  const Step late = Step::Read(kLost, 5);
+  EXPECT_TRUE(Allows({old, late}, Call::End::kUnknown));
+  EXPECT_TRUE(Allows({late, late}, Call::End::kUnknown));
+  EXPECT_FALSE(Allows({old, late, old}, Call::End::kUnknown));
+  EXPECT_FALSE(Allows({old, late}, Call::End::kRefused));
 }
 
 TEST(Loss, OtherKeysLoseNothing) {
