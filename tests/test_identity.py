@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import subprocess
 
 import pytest
@@ -78,3 +79,26 @@ def test_a_folder_does_not_stand_for_another_cluster_on_its_ports(cluster, other
     cluster.up()
     assert cluster.patient().get("key") == b"mine"
     assert json.loads(path.read_text())["cluster_id"] == cluster.status()["cluster_id"]
+
+
+def test_a_folder_does_not_stand_for_its_running_copy(cluster, other):
+    cluster.down()
+    shutil.copytree(cluster.dir, other.dir, dirs_exist_ok=True)
+    other.up()
+    other.kill("compute-1")
+    for words in (["status"], ["dump", cluster.dir / "backup"], ["local", "add", "memory"],
+                  ["local", "start", "compute-1"]):
+        done = cluster.run(*words, check=False)
+        assert done.returncode != 0 and "is not running" in done.stdout + done.stderr, words
+
+
+def test_a_folder_keeps_its_ports(cluster, other):
+    cluster.down()
+    path = cluster.dir / "cluster.json"
+    text = path.read_text()
+    layout = json.loads(text)
+    layout["settings"]["base-port"] = str(other.base_port)
+    path.write_text(json.dumps(layout))
+    done = cluster.run("local", "start", "etcd-0", check=False)
+    assert done.returncode == 1 and "`base-port` cannot change" in done.stderr
+    path.write_text(text)

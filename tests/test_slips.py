@@ -1,6 +1,7 @@
 """An operator's slips do no harm, and what a message suggests can be pasted into a shell."""
 
 import shlex
+import signal
 import subprocess
 
 import pytest
@@ -48,6 +49,9 @@ def test_a_remedy_runs_as_printed(cluster):
 
 def test_commands_that_wait_for_a_stopped_cluster_say_why(cluster, tmp_path):
     cluster.down()
+    assert "is not running" in cluster.run("dump", tmp_path / "dump", check=False).stderr
+    cluster.start("etcd-0")
+    cluster.kill("etcd-0", signal.SIGSTOP)
     for words, cause in [(["dump", tmp_path / "dump"], "no node answers"),
                          (["bench"], "cannot reach etcd")]:
         done = cluster.run(*words, "--patience=1s", check=False)

@@ -181,8 +181,8 @@ absl::StatusOr<std::string> StartOne(Layout& layout, Node& node, Duration timeou
   WEIR_TRY(CheckPorts(layout, node));
   // It would join whichever cluster has the etcd ports.
   if (node.role != Role::kEtcd && !OwnEtcdRuns(layout)) {
-    absl::Status etcd = CheckEtcd(layout);
-    if (absl::IsAlreadyExists(etcd) || layout.cluster_id.empty()) return etcd;
+    WEIR_TRY(CheckRunning(layout));
+    if (absl::Status etcd = CheckEtcd(layout); absl::IsAlreadyExists(etcd)) return etcd;
   }
   Launch launch(layout, timeout);
   absl::Status outcome = launch.Start(node);

@@ -37,6 +37,14 @@ absl::StatusOr<Layout> FromJson(const Path& dir, const Json& file) {
     if (role == std::end(kRoles) || layout.Add(*role).name() != entry.value("name", "")) {
       return absl::DataLossError("each role's nodes must be numbered from 0, in order");
     }
+    // etcd holds the old addresses, where a copy would find its original and take it for itself.
+    const std::string planned = layout.Address(layout.nodes.back());
+    if (const std::string address = entry.value("address", planned); address != planned) {
+      return absl::FailedPreconditionError(fmt::format(
+          "`base-port` cannot change, and {} was made for {}; to move the data to other "
+          "ports, dump it and restore it into a new cluster",
+          layout.nodes.back().name(), Printable(address)));
+    }
     layout.nodes.back().pid = entry.value("pid", 0);
     entry.at("argv").get_to(layout.nodes.back().argv);
   }

@@ -43,11 +43,19 @@ bool OwnEtcdRuns(const Layout& layout) {
   });
 }
 
-absl::Status Confine(const control::Access& access, const Layout& layout) {
-  access.credentials.cluster->Adopt(layout.cluster_id);
-  if (!layout.cluster_id.empty() || OwnEtcdRuns(layout)) return absl::OkStatus();
+absl::Status CheckRunning(const Layout& layout) {
+  const auto runs = [&](const Node& node) { return FindProcess(layout, node).has_value(); };
+  // Without an id, only its own etcd tells a cluster from a stranger.
+  if (layout.cluster_id.empty() ? OwnEtcdRuns(layout) : std::ranges::any_of(layout.nodes, runs)) {
+    return absl::OkStatus();
+  }
   return absl::UnavailableError(fmt::format("the cluster is not running; start it with `{}`",
                                             control::Command("local up", layout.dir)));
+}
+
+absl::Status Confine(const control::Access& access, const Layout& layout) {
+  access.credentials.cluster->Adopt(layout.cluster_id);
+  return CheckRunning(layout);
 }
 
 absl::Status CheckPorts(const Layout& layout, const Node& node) {

@@ -20,6 +20,9 @@ std::optional<Process> FindProcess(const Layout& layout, const Node& node);
 
 // Whether what answers at the layout's etcd ports is its own, and no other folder's.
 bool OwnEtcdRuns(const Layout& layout);
+// Fails unless one of the layout's processes runs. A copy of the folder has the same cluster id,
+// so that does not tell whose the ports are.
+absl::Status CheckRunning(const Layout& layout);
 // Makes the access good for the layout's cluster alone.
 absl::Status Confine(const control::Access& access, const Layout& layout);
 
