@@ -10,9 +10,11 @@ namespace {
 using rpc::Code;
 
 constexpr Duration kRetryPeriod = 2ms;
-// Each copy has one piece in flight. Paced ones leave room for those that a quorum waits for.
+// Paced copies leave room for those that a quorum waits for.
 constexpr size_t kImportCountMax = 4;
 constexpr size_t kPacedImportCountMax = 2;
+// A copy has one piece in flight, or this many once the writes have outrun it.
+constexpr size_t kOutrunPieceCount = 4;
 constexpr size_t kUngatedBytesMax = 2 * kMiB;
 // A byte of log is written to the journal, and again by a flush.
 constexpr size_t kLogCost = 2;
@@ -50,7 +52,7 @@ void CatchUp::Ask(const Request& request, Step step) {
 template <class Work, class Step>
 void CatchUp::Offload(Work work, Step step) {
   const Environment& environment = context_.node.environment;
-  context_.offloader.Run(sync_.paced ? environment.mergers : environment.flushers, std::move(work),
+  context_.offloader.Run(slow() ? environment.mergers : environment.flushers, std::move(work),
                          Resume(std::move(step)));
 }
 
@@ -98,7 +100,7 @@ void CatchUp::FetchLog() {
 // like the files. Only the journal holds any other back, as it must gain on the owner's writes.
 void CatchUp::FetchLogAfterPaying(size_t bytes) {
   Task step = Resume([this] { FetchLog(); });
-  if (chasing_ && replica_.contents()->end() < sync_.target) {
+  if (slow() && chasing_ && replica_.contents()->end() < sync_.target) {
     next_step_.AfterBytes(kLogCost * bytes, std::move(step));
   } else {
     next_step_.AfterJournal(std::move(step));
@@ -121,6 +123,7 @@ void CatchUp::FetchCheckpoint() {
   }
   ++import_count_;
   importing_ = true;
+  outrun_ = replica_.freshly_replaced();
   Ask(wire::FetchCheckpoint{sync_.source.value_or(wire::Source{}).ticket},
       [this](const wire::FetchCheckpoint::Reply& reply) {
         std::optional<log::RangeState> state = log::RangeState::Parse(reply.state);
@@ -136,7 +139,7 @@ void CatchUp::FetchCheckpoint() {
         }
         imported_state_ = std::move(*state);
         import_ = std::move(*import);
-        FetchPiece();
+        FetchPieces();
       });
 }
 
@@ -147,19 +150,34 @@ bool CatchUp::Fits(const log::RangeState& state, uint64_t bytes) {
          bytes < old->tree().Stats().file_bytes;
 }
 
-void CatchUp::FetchPiece() {
-  const std::optional<store::Import::Piece> piece = import_->Next();
-  if (!piece) return FinishImport();
-  Ask(wire::FetchFile{sync_.source->ticket, piece->file, piece->offset, piece->size},
-      [this](const wire::FetchFile::Reply& reply) {
-        CountFetched(context_.node, reply.bytes.size());
-        Offload([import = import_, bytes = std::string(reply.bytes)] { return import->Add(bytes); },
-                [this, size = reply.bytes.size()](const absl::Status& added) {
-                  if (!added.ok()) return FailImport(added);
-                  sync_.paced ? next_step_.AfterBytes(size, Resume([this] { FetchPiece(); }))
-                              : FetchPiece();
-                });
-      });
+void CatchUp::FetchPieces() {
+  while (pieces_.size() < (outrun_ ? kOutrunPieceCount : 1)) {
+    const std::optional<store::Import::Piece> piece = import_->Ahead(pieces_.size());
+    if (!piece) break;
+    Ask(wire::FetchFile{sync_.source->ticket, piece->file, piece->offset, piece->size},
+        [this, &bytes = pieces_.emplace_back()](const wire::FetchFile::Reply& reply) {
+          CountFetched(context_.node, reply.bytes.size());
+          bytes = reply.bytes;
+          if (awaits_piece_) AddPiece();
+        });
+  }
+  pieces_.empty() ? FinishImport() : AddPiece();
+}
+
+void CatchUp::AddPiece() {
+  awaits_piece_ = !pieces_.front();
+  if (awaits_piece_) return;
+  std::string bytes = *std::move(pieces_.front());
+  pieces_.pop_front();
+  const size_t size = bytes.size();
+  Offload([import = import_, bytes = std::move(bytes)] { return import->Add(bytes); },
+          [this, size](const absl::Status& added) {
+            if (!added.ok()) return FailImport(added);
+            if (!sync_.paced) return FetchPieces();
+            Task step = Resume([this] { FetchPieces(); });
+            slow() ? next_step_.AfterBytes(size, std::move(step))
+                   : next_step_.AfterJournal(std::move(step));
+          });
 }
 
 void CatchUp::FinishImport() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "replica/job_context.h"
 #include "replica/replica.h"
 
@@ -31,13 +33,15 @@ class CatchUp {
   template <class Work, class Step>
   void Offload(Work work, Step step);
 
+  bool slow() const { return sync_.paced && !outrun_; }
   void FetchLog();
   void FetchLogAfter(Duration delay);
   void FetchLogAfterPaying(size_t bytes);
   void OnLogExpired();
   void FetchCheckpoint();
   bool Fits(const log::RangeState& state, uint64_t bytes);
-  void FetchPiece();
+  void FetchPieces();
+  void AddPiece();
   void FinishImport();
   void FailImport(const absl::Status& status);
   void EndImport();
@@ -49,12 +53,16 @@ class CatchUp {
   wire::Sync sync_;
   Done done_;
   bool importing_ = false;
+  // The last checkpoint was too old by the time that it had been copied. At that pace all would be.
+  bool outrun_ = false;
   // The owner keeps less log than the source can, so an import is followed past the target, until
   // little is left.
   bool chasing_ = false;
   size_t ungated_bytes_ = 0;  // Of log, since it last waited for the journal.
   log::RangeState imported_state_;
   std::shared_ptr<store::Import> import_;
+  std::deque<std::optional<std::string>> pieces_;  // Asked for and not yet added, in order.
+  bool awaits_piece_ = false;
   StepTimer next_step_;
   Lifetime lifetime_;
 };

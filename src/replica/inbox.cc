@@ -32,7 +32,7 @@ GrantPacer::Strain Inbox::Strain(uint64_t unflushed_bytes) const {
   constexpr double kPacedShare = kFullPressure - kPacedPressure;
   const auto budget = static_cast<double>(node_.environment.arena.budget(kLog));
   const double pressure =
-      node_.log_pressure() + kOwnWeight * static_cast<double>(unflushed_bytes) / budget;
+      node_.unsaved_log_pressure() + kOwnWeight * static_cast<double>(unflushed_bytes) / budget;
   return {.pool = (pressure - kPacedPressure) / kPacedShare,
           .pool_bytes = kPacedShare * budget / static_cast<double>(node_.replica_count()),
           .backlog = node_.backlog};

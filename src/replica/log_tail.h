@@ -22,6 +22,9 @@ class LogTail {
   // Drops some of the records that end by that position.
   void DropBelow(Position position);
 
+  // The memory that the records below that position take, with the unused rest of their blocks.
+  uint64_t MemoryBelow(Position position) const;
+
   struct Run {
     std::string_view records;
     const pool::Block& block;
@@ -35,7 +38,10 @@ class LogTail {
     Position start;
     std::string_view bytes;
     pool::Block block;
+    uint64_t memory_before;  // Of the blocks of all earlier spans, dropped or not.
   };
+
+  const Span& SpanAt(Position position) const;
 
   std::deque<Span> spans_;
   Position start_;

@@ -74,4 +74,9 @@ double Node::log_pressure() const {
          static_cast<double>(environment.arena.budget(pool::Arena::Use::kLog));
 }
 
+double Node::unsaved_log_pressure() const {
+  const auto budget = static_cast<double>(environment.arena.budget(pool::Arena::Use::kLog));
+  return std::max(log_pressure() - static_cast<double>(saved_log_bytes) / budget, 0.0);
+}
+
 }  // namespace weir::replica

@@ -48,6 +48,8 @@ class Node {
   // What logs and their indexes use, and its share of the pool's budget for logs.
   uint64_t log_bytes() const;
   double log_pressure() const;
+  // Without what is kept for peers alone. No flush frees that, and it goes when room is needed.
+  double unsaved_log_pressure() const;
 
   // Books that much of the rate for paced copies, and says when it may be used.
   Instant BookCopy(Instant now, uint64_t bytes);
@@ -73,7 +75,8 @@ class Node {
   std::atomic<double> disk_for_puts = std::numeric_limits<double>::infinity();
   // From 0 to 1: how far flushes and merges are behind. 0 under any load that the node sustains.
   std::atomic<double> backlog = 0;
-  std::atomic<uint64_t> fetched_bytes = 0;  // Of log and files, from peers.
+  std::atomic<uint64_t> saved_log_bytes = 0;  // At the last survey.
+  std::atomic<uint64_t> fetched_bytes = 0;    // Of log and files, from peers.
 
  private:
   std::mutex mutex_;  // Never held while taking another lock.

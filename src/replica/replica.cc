@@ -154,6 +154,7 @@ void Replica::DrainInbox() {
   bool chained = true;
   inbox_.Drain([&](std::string_view records, const pool::Block& block) {
     checkpoints_.CountChange();
+    freshly_replaced_ = false;
     chained = chained && contents_->Add(records, block);
   });
   if (chained) return;
@@ -253,7 +254,7 @@ absl::Status Replica::AddCopy(std::string_view records) {
 void Replica::Replace(log::RangeState state, std::shared_ptr<const store::FileSet> files) {
   const Standing standing = contents_ ? standing_ : JudgeAbsence(state);
   Become(Open(std::move(state), std::move(files)), standing);
-  replaced_ = true;
+  replaced_ = freshly_replaced_ = true;
 }
 
 bool Replica::Discard(std::string tombstone, absl::AnyInvocable<void(bool)> done) {
@@ -266,6 +267,7 @@ bool Replica::Discard(std::string tombstone, absl::AnyInvocable<void(bool)> done
   ++generation_;
   copies_.reset();
   held_by_all_ = 0;
+  freshly_replaced_ = false;
   exported_.reset();
   tombstone_ = std::move(tombstone);
   discards_.push_back(std::move(done));

@@ -71,6 +71,8 @@ class Replica {
   // Replaces all it holds. It must take no records until that is durable().
   void Replace(log::RangeState state, std::shared_ptr<const store::FileSet> files);
   bool durable() const { return !replaced_ || checkpoints_.saved(); }
+  // Whether it has been replaced, and has taken no record from an owner since.
+  bool freshly_replaced() const { return freshly_replaced_; }
   // Becomes empty. `done` runs under the lock once that is durable, or with false if the replica
   // fails. Returns false, with no effect, while a range that was split off depends on this one.
   [[nodiscard]] bool Discard(std::string tombstone, absl::AnyInvocable<void(bool)> done);
@@ -214,6 +216,7 @@ class Replica {
   std::optional<Contents> contents_;
   uint64_t generation_ = 0;  // Counts replacements of the contents.
   bool replaced_ = false;
+  bool freshly_replaced_ = false;
   pool::Block copies_;  // Where fetched and replayed records go.
   size_t copies_used_ = 0;
   Position held_by_all_ = 0;

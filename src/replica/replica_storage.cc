@@ -10,6 +10,8 @@ using wire::Standing;
 
 // Above this share of the pool, no log is kept for the sake of peers.
 constexpr double kPeerLogPressureMax = 0.7;
+// But a peer that is copying a checkpoint would have to start again, so its log goes last.
+constexpr double kExportedLogPressureMax = 0.8;
 
 Counter repairs("weir_replica_repairs_total", "Replicas whose damaged files were rebuilt");
 
@@ -106,11 +108,10 @@ Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end, uint6
     InstallRebuilt(*stats.rebuilt_at);
     stats = contents_->tree().Stats();
   }
-  const Position kept_from = contents_->tail().start();
   const Position saved = checkpoints_.saved() ? checkpoints_.saved()->mark.position : 0;
   Survey survey{.journal_needed_from = checkpoints_.NeedsFrom(journal_end, !inbox_.has_news()),
                 .unflushed_bytes = contents_->applied() - flushed_at_,
-                .saved_log_bytes = saved - std::min(saved, kept_from),
+                .saved_log_bytes = contents_->tail().MemoryBelow(saved),
                 .tree = stats,
                 .tidying = tidier_.Judge(stats, now, disk_tight,
                                          [&] { return contents_->tree().SampleHidden(); }),
@@ -149,8 +150,12 @@ void Replica::TrimLog() {
   const Position saved = checkpoints_.saved()->mark.position;
   const uint64_t kept_max = 2 * node_.options.memtable_size;
   Position keep_from = std::max(held_by_all_, saved - std::min(saved, kept_max));
-  if (exported_) keep_from = std::min(keep_from, exported_log_from_);
-  if (node_.log_pressure() > kPeerLogPressureMax) keep_from = saved;
+  const double pressure = node_.log_pressure();
+  if (pressure > kPeerLogPressureMax) keep_from = saved;
+  if (exported_ && exported_log_from_ >= contents_->tail().start() &&
+      pressure <= kExportedLogPressureMax) {
+    keep_from = std::min(keep_from, exported_log_from_);
+  }
   contents_->tail().DropBelow(std::min(keep_from, saved));
 }
 

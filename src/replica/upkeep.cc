@@ -109,6 +109,7 @@ journal::Offset Upkeep::SurveyReplicas(journal::Offset journal_end) {
   const absl::Status journal_failure = node_.journal->failure();
   candidates_.clear();
   uint64_t retry_bytes = 0;
+  uint64_t saved_log_bytes = 0;
   for (Replica* replica : node_.All()) {
     const std::lock_guard lock(*replica);
     if (replica->contents() != nullptr) retry_bytes += replica->contents()->state().retries.bytes();
@@ -118,6 +119,7 @@ journal::Offset Upkeep::SurveyReplicas(journal::Offset journal_end) {
     }
     const Replica::Survey survey =
         replica->Inspect(loop_.now(), journal_end, verdict.journal_lag_max, verdict.tight);
+    saved_log_bytes += survey.saved_log_bytes;
     const std::optional<journal::Offset> promise = replica->CarryPromise(promise_lag_max);
     needed_from = std::min({needed_from, survey.journal_needed_from.value_or(journal_end),
                             promise.value_or(journal_end)});
@@ -127,6 +129,7 @@ journal::Offset Upkeep::SurveyReplicas(journal::Offset journal_end) {
       resting_promises_.emplace(std::min(*promise, journal_end), replica->id());
     }
   }
+  node_.saved_log_bytes = saved_log_bytes;
   CountHeap(pool::Arena::Use::kLog, node_.engine->memtable_heap_bytes());
   // A retry table is kept as it is, and in the note of the last checkpoint.
   CountHeap(pool::Arena::Use::kFiles, 2 * retry_bytes);
@@ -143,6 +146,7 @@ void Upkeep::AssessDisk(journal::Offset journal_end) {
   uint64_t garbage = 0;
   uint64_t largest = 0;
   uint64_t unsaved = node_.environment.arena.used(pool::Arena::Use::kLog);
+  unsaved -= std::min<uint64_t>(unsaved, node_.saved_log_bytes);
   for (const auto& [replica, survey] : candidates_) {
     const store::TreeStats& tree = survey.tree;
     stored += tree.stored_bytes;
@@ -150,7 +154,6 @@ void Upkeep::AssessDisk(journal::Offset journal_end) {
     largest = std::max(largest, tree.whole_file_bytes -
                                     std::min(tree.whole_file_bytes, tree.garbage_bytes) +
                                     tree.active_bytes + tree.sealed_bytes);
-    unsaved -= std::min(unsaved, survey.saved_log_bytes);
   }
   const bool was_full = budget_.verdict().full;
   const DiskBudget::Verdict& verdict =
@@ -186,8 +189,8 @@ void Upkeep::AssessDisk(journal::Offset journal_end) {
 DiskGate::Mode Upkeep::GateMode() const {
   // A journal without room waits for flushes, so they must not wait for it.
   if (!node_.options.ack_disk || node_.journal->wants_room()) return DiskGate::Mode::kOpen;
-  const bool pressed =
-      node_.log_pressure() > kUrgentPressure || node_.backlog > 0 || budget_.verdict().tight;
+  const bool pressed = node_.unsaved_log_pressure() > kUrgentPressure || node_.backlog > 0 ||
+                       budget_.verdict().tight;
   return pressed ? DiskGate::Mode::kPressed : DiskGate::Mode::kPatient;
 }
 
@@ -241,7 +244,7 @@ void Upkeep::StartFlushes() {
     sum += survey.unflushed_bytes;
   }
   // Log counts in full against the disk, though a flush may find it mostly overwritten.
-  const bool pressed = node_.log_pressure() > kFlushPressure ||
+  const bool pressed = node_.unsaved_log_pressure() > kFlushPressure ||
                        (budget_.verdict().tight && sum > node_.disk_bytes() / kTightLogShare);
   std::vector<const Candidate*> wanted;
   for (const Candidate& candidate : candidates_) {

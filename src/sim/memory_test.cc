@@ -1,5 +1,6 @@
 // What nodes do when a share of their memory is used up.
 
+#include "io/test_peer.h"
 #include "sim/test_scene.h"
 
 namespace weir::sim {
@@ -97,6 +98,48 @@ TEST_F(Memory, ACopyCatchesUpUnderLoadThoughItsSourceCannotKeepTheLog) {
   range.memory(2).Start();
   for (const Duration end = range.now() + 30s; !range.Votes(2, 1) && range.now() < end;) write();
   EXPECT_TRUE(range.Votes(2, 1));
+}
+
+// Nor can the owner, so every round that is paced would end too late.
+TEST_F(Memory, ACopyThatTheWritesOutranIsNoLongerPaced) {
+  Settings settings = OneRange({});
+  settings.owner.window_bytes_max = 128 * kKiB;
+  settings.replica.copy_bytes_per_second = 256 * kKiB;
+  settings.arena = {.budget = 2 * kMiB, .log_budget = kMiB};
+  Scene range(settings);
+  size_t count = 0;
+  const auto write = [&] {
+    range.Write({Put(std::to_string(count++ % 200), kLarge.substr(0, 4 * kKiB))});
+    range.Pass(2ms);
+  };
+  range.memory(2).Kill();
+  while (count < 400) write();
+  range.memory(2).Start();
+  for (const Duration end = range.now() + 20s; !range.Votes(2, 1) && range.now() < end;) write();
+  EXPECT_TRUE(range.Votes(2, 1));
+}
+
+TEST_F(Memory, LogThatIsKeptForAnAbsentNodeNeitherPacesWritesNorForcesFlushes) {
+  const auto flushes = [] { return io::CounterValue("weir_store_flushes_total"); };
+  const auto paced = [] { return io::CounterValue("weir_replica_grants_paced_total"); };
+  const auto count_both = [&](bool absent) {
+    Settings settings = OneRange({});
+    settings.replica.memtable_size = 512 * kKiB;
+    settings.arena = {.budget = 2 * kMiB, .log_budget = kMiB};
+    Scene range(settings);
+    range.Pass(1s);
+    if (absent) range.memory(2).Kill();
+    const uint64_t flushes_before = flushes();
+    const uint64_t paced_before = paced();
+    for (size_t count = 0; count < 500; ++count) {
+      EXPECT_EQ(range.Write({Put(std::to_string(count), kLarge.substr(0, 8 * kKiB))}), kOk);
+    }
+    return std::pair(flushes() - flushes_before, paced() - paced_before);
+  };
+  const auto [usual_flush_count, usual_paced_count] = count_both(/*absent=*/false);
+  const auto [flush_count, paced_count] = count_both(/*absent=*/true);
+  EXPECT_LE(flush_count, usual_flush_count);
+  EXPECT_LE(paced_count, usual_paced_count);
 }
 
 }  // namespace

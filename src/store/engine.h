@@ -25,7 +25,9 @@ class Import {
 
   virtual ~Import() = default;
   // The piece to get from the source's ReadPiece() next; nothing once all have been added.
-  virtual std::optional<Piece> Next() const = 0;
+  std::optional<Piece> Next() const { return Ahead(0); }
+  // The one that comes so many after it.
+  virtual std::optional<Piece> Ahead(size_t count) const = 0;
   // Of the files that it has yet to copy in full.
   virtual uint64_t missing_bytes() const = 0;
   virtual absl::Status Add(std::string_view bytes) = 0;

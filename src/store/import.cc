@@ -30,11 +30,17 @@ class FileImport final : public Import {
     if (partial_) folder_.chores.Dispose(std::move(partial_));
   }
 
-  std::optional<Piece> Next() const override {
-    if (files_.size() == refs_.size()) return std::nullopt;
-    const FileRef& ref = refs_[files_.size()];
-    const uint64_t offset = partial_ ? partial_->size() : 0;
-    return Piece{ref.id, offset, std::min(kPieceSizeMax, ref.size() - offset)};
+  std::optional<Piece> Ahead(size_t count) const override {
+    uint64_t offset = partial_ ? partial_->size() : 0;
+    for (const FileRef& ref : std::span(refs_).subspan(files_.size())) {
+      if (held_.contains(ref.meta_checksum)) continue;
+      for (; offset < ref.size(); offset += kPieceSizeMax) {
+        if (count-- == 0)
+          return Piece{ref.id, offset, std::min(kPieceSizeMax, ref.size() - offset)};
+      }
+      offset = 0;
+    }
+    return std::nullopt;
   }
 
   uint64_t missing_bytes() const override {
@@ -58,7 +64,8 @@ class FileImport final : public Import {
   }
 
   absl::StatusOr<std::shared_ptr<const FileSet>> Finish() override {
-    if (Next()) return absl::FailedPreconditionError("An import lacks pieces");
+    if (files_.size() < refs_.size())
+      return absl::FailedPreconditionError("An import lacks pieces");
     while (!unverified_.empty()) WEIR_TRY(VerifyPiece());
     size_t next = 0;
     return Assemble(listing_, [&](const FileRef&) { return files_[next++]; });

@@ -164,8 +164,12 @@ inline absl::StatusOr<std::shared_ptr<const FileSet>> Copy(Engine& from, const F
                                                            const FileSet* held = nullptr) {
   auto import = to.BeginImport(from.Describe(files), held);
   WEIR_TRY(import.status());
-  while (const std::optional<Import::Piece> piece = (*import)->Next()) {
-    const absl::StatusOr<std::string> bytes = from.ReadPiece(files, *piece);
+  // Each is chosen two steps before it is added.
+  for (std::deque<Import::Piece> pieces; (*import)->Next(); pieces.pop_front()) {
+    while (pieces.size() < 3 && (*import)->Ahead(pieces.size())) {
+      pieces.push_back(*(*import)->Ahead(pieces.size()));
+    }
+    const absl::StatusOr<std::string> bytes = from.ReadPiece(files, pieces.front());
     WEIR_TRY(bytes.status());
     WEIR_TRY((*import)->Add(*bytes));
   }
