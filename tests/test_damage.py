@@ -229,6 +229,12 @@ def test_a_node_that_lost_both_copies_of_a_checkpoint_is_filled_again(new_cluste
     check_alone(new_cluster, model, ["memory-0"])
 
 
+def without_tails(path):
+    """A journal file's bytes, of which the last 8 in every 512 interrupt the entries."""
+    data = path.read_bytes()
+    return b"".join(data[at:at + 504] for at in range(0, len(data), 512))
+
+
 def crash_with_unflushed_writes(cluster):
     """Returns the data, and the place in each journal of a write that no sorted file holds."""
     with mock.patch.dict(os.environ):
@@ -243,7 +249,7 @@ def crash_with_unflushed_writes(cluster):
     def journalled():
         for name in NODES:
             for path in files(cluster, name, "journal/journal-*"):
-                if middle in (data := path.read_bytes()):
+                if middle in (data := without_tails(path)):
                     places[name] = path, (data.index(middle) + 0.5) / len(data)
         return len(places) == len(NODES)
 

@@ -14,6 +14,7 @@ from closures import wait_until_closed
 from journal_folders import journal_folder, start_with_journal_folder
 from released_folders import post
 from test_clean_stops import NAMES, marks
+from test_damage import without_tails
 from waiting import wait_until
 
 NOTICED = "weir_replica_losses_noticed_total"
@@ -60,7 +61,7 @@ def test_old_data_folders_beside_current_journals_close_their_ranges(new_cluster
     def pushed_out_of_the_journals():
         write(cluster.redis(), {b"d/%d" % number: bytes(100_000) for number in range(5)})
         with contextlib.suppress(FileNotFoundError):
-            return not any(b"a later value" in path.read_bytes() for name in NAMES
+            return not any(b"a later value" in without_tails(path) for name in NAMES
                            for path in journal_folder(cluster, name).glob("journal/journal-*"))
 
     cluster = new_cluster

@@ -19,7 +19,13 @@ void MendJournal(std::string& file, uint64_t number) {
   for (size_t at = 0; at + kSectorSize <= file.size(); at += kSectorSize) {
     const auto header = Load<journal::FrameHeader>(&file[at]);
     if (header.stamp != journal::FrameStamp(number, at)) continue;
-    Save(&file[at], journal::FrameChecksum(file.substr(at, sizeof header + header.entries_size)));
+    const size_t size = journal::FrameSize(header.entries_size);
+    if (size > file.size() - at) continue;
+    std::string frame =
+        journal::GatherFrame(std::string_view(file).substr(at), header.entries_size);
+    frame.resize(size);
+    journal::SealFrame(frame.data());
+    file.replace(at, size, frame);
   }
 }
 

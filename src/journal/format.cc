@@ -3,6 +3,7 @@
 #include <isa-l/crc64.h>
 
 #include <bit>
+#include <cstring>
 
 #include "base/check.h"
 #include "base/hash.h"
@@ -40,6 +41,38 @@ uint64_t FrameStamp(uint64_t file_number, uint64_t position) {
 uint64_t FrameChecksum(std::string_view frame) {
   frame.remove_prefix(sizeof FrameHeader::checksum);
   return crc64_ecma_refl(0, reinterpret_cast<const unsigned char*>(frame.data()), frame.size());
+}
+
+void SealFrame(char* frame) {
+  const auto header = Load<FrameHeader>(frame);
+  const uint64_t checksum = FrameChecksum({frame, sizeof header + header.entries_size});
+  Save(frame, checksum);
+  const uint64_t tail = checksum ^ header.stamp;
+  const size_t count = PieceCount(header.entries_size);
+  for (size_t i = count; i-- > 0;) {
+    char* const piece = frame + i * kPieceSize;
+    std::memmove(piece, frame + i * kPieceContentsSize, kPieceContentsSize);
+    Save(piece + kPieceContentsSize, i + 1 == count ? ~tail : tail);
+  }
+}
+
+std::string GatherFrame(std::string_view stored, size_t entries_size, bool tails) {
+  const size_t size = sizeof(FrameHeader) + entries_size;
+  std::string frame;
+  frame.reserve(size);
+  for (size_t at = 0; frame.size() < size; at += kPieceSize) {
+    frame += stored.substr(at, std::min(tails ? kPieceContentsSize : size, size - frame.size()));
+  }
+  return frame;
+}
+
+// Other bytes come this close about once in 10^10 pieces.
+Piece JudgePiece(const char* piece, uint64_t frame_checksum, uint64_t frame_stamp) {
+  constexpr int kWrongBitsMax = 7;
+  const uint64_t difference =
+      Load<uint64_t>(piece + kPieceContentsSize) ^ frame_checksum ^ frame_stamp;
+  if (std::popcount(difference) <= kWrongBitsMax) return Piece::kInner;
+  return std::popcount(~difference) <= kWrongBitsMax ? Piece::kLast : Piece::kForeign;
 }
 
 // A CRC is linear: what a flip does to it depends only on how many bits follow. Other damage looks

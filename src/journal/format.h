@@ -11,7 +11,8 @@
 
 namespace weir::journal {
 
-inline constexpr uint32_t kFormatVersion = 2;
+inline constexpr uint32_t kFormatVersion = 3;
+inline constexpr uint32_t kVersionWithoutTails = 2;
 inline constexpr size_t kEntrySizeMax = 32 * kMiB;
 
 struct FrameHeader {
@@ -48,9 +49,28 @@ absl::Status SaveExtentFiles(io::Disk& disk, const Extent& extent);
 // How far an entry moves the offset. It is never less than the entry takes in a frame.
 inline size_t SpanOf(const Entry& entry) { return entry.bytes.size() + 16; }
 
-inline size_t FrameSize(size_t entries_size) {
-  return io::RoundUpToSector(sizeof(FrameHeader) + entries_size);
+// A device writes this much whole or not at all. Each piece of a frame ends in a tail that ties it
+// to the frame, so a frame that has all its tails was not torn, whatever its checksum says.
+inline constexpr size_t kPieceSize = 512;
+inline constexpr size_t kPieceContentsSize = kPieceSize - sizeof(uint64_t);
+
+inline size_t PieceCount(size_t entries_size) {
+  return (sizeof(FrameHeader) + entries_size + kPieceContentsSize - 1) / kPieceContentsSize;
 }
+
+inline size_t FrameSize(size_t entries_size, bool tails = true) {
+  return io::RoundUpToSector(tails ? PieceCount(entries_size) * kPieceSize
+                                   : sizeof(FrameHeader) + entries_size);
+}
+
+// Turns a header and its entries, padded with zeros to their FrameSize(), into the stored form.
+void SealFrame(char* frame);
+// The header and the entries of a stored frame.
+std::string GatherFrame(std::string_view stored, size_t entries_size, bool tails = true);
+
+enum class Piece : uint8_t { kForeign, kInner, kLast };
+// Tolerates a few wrong bits.
+Piece JudgePiece(const char* piece, uint64_t frame_checksum, uint64_t frame_stamp);
 
 uint64_t FrameStamp(uint64_t file_number, uint64_t position);
 // `frame` is the header and the entries, without padding.

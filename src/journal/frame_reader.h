@@ -22,6 +22,8 @@ class FrameReader {
 
   // Whether it has needed a part of the file that is gone or unreadable.
   bool cut() const { return cut_; }
+  // Whether the frames so far are followed by one that was written whole, and is beyond mending.
+  bool ends_damaged() const { return ends_damaged_; }
   absl::Status Sync() { return file_ ? file_->Sync() : absl::OkStatus(); }
   uint64_t size() const { return size_; }
 
@@ -30,8 +32,11 @@ class FrameReader {
       : file_(std::move(file)), number_(number), size_(size) {}
 
   absl::StatusOr<std::optional<Frame>> ReadHere();
-  // The frame here, if it has entries of that size. Empty if the file does not hold it.
-  absl::StatusOr<std::span<char>> Fetch(size_t entries_size);
+  // Reads the frame here into `frame_`, supposing that it has this form.
+  absl::StatusOr<bool> Gather(uint32_t entries_size, bool tails);
+  absl::StatusOr<bool> HasAllTails(uint64_t checksum, uint64_t stamp);
+  // That many bytes from here on. Empty if the file does not hold them.
+  absl::StatusOr<std::string_view> Fetch(size_t size);
 
   std::unique_ptr<io::File> file_;
   uint64_t number_;
@@ -39,6 +44,8 @@ class FrameReader {
   uint64_t size_claimed_ = io::kSectorSize;  // By the frames so far.
   uint64_t position_ = 0;
   bool cut_ = false;
+  bool ends_damaged_ = false;
+  std::string frame_;
   io::SectorBuffer buffer_;
   uint64_t buffer_start_ = 0;
   uint64_t buffer_end_ = 0;

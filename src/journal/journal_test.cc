@@ -93,7 +93,7 @@ TEST(Journal, EntriesOfAnySizeSurviveThoughNobodyWaited) {
   io::MemoryDisk disk;
   Life life(disk);
   std::vector<Logged> logged;
-  for (const size_t size : {0, 1, 4024, 4028, 4029, 65000, 16 << 20, 400}) {
+  for (const size_t size : {0, 1, 3960, 3964, 3965, 65000, 16 << 20, 400}) {
     logged.push_back(life.Append(size));
   }
   life.Settle();
@@ -271,7 +271,7 @@ TEST(Journal, RefusesANewerFormatAndLeavesOtherFilesAlone) {
   Save(frame.data(), FrameHeader{.stamp = FrameStamp(1, 0), .version = kFormatVersion + 1});
   Save(frame.data(), FrameChecksum(frame.view().substr(0, sizeof(FrameHeader))));
   ASSERT_TRUE((*disk.Open(FileName(1)))->Write(0, frame.view()).ok());
-  EXPECT_THAT(Life(disk).status.ToString(), testing::HasSubstr("format version 3"));
+  EXPECT_THAT(Life(disk).status.ToString(), testing::HasSubstr("format version 4"));
   EXPECT_THAT(*disk.List(),
               ElementsAre(kExtentFile, kExtentCopyFile, FileName(1), FileName(2), "journal-notes"));
 }
@@ -286,7 +286,7 @@ class JournalFaults : public testing::Test {
 // 40 commits, 15 to a file. Each fills a sector to the last byte, so that every bit counts.
 class JournalDamage : public JournalFaults {
  protected:
-  static constexpr size_t kFullSize = 4028;
+  static constexpr size_t kFullSize = 3964;
 
   static std::string FileOf(size_t entry) { return FileName(1 + entry / 15); }
   static uint64_t PlaceOf(size_t entry) { return entry % 15 * io::kSectorSize; }
@@ -325,11 +325,45 @@ TEST_F(JournalDamage, AnyOneFlippedBitIsPutRight) {
 }
 
 TEST_F(JournalDamage, ReplayGoesOnPastWorseDamage) {
-  for (size_t victim = 0; victim < 39; ++victim) {
+  for (size_t victim = 0; victim < 40; ++victim) {
     const uint64_t bit = 8 * (PlaceOf(victim) + victim * victim);
     disk_->FlipBit(FileOf(victim), bit);
     disk_->FlipBit(FileOf(victim), bit + 1);
     ASSERT_NO_FATAL_FAILURE(ExpectGap(victim, victim + 1));
+  }
+}
+
+TEST_F(JournalDamage, WrongBitsInTheLastCommitAreNoTear) {
+  std::mt19937_64 random(1);
+  for (size_t round = 0; round < 200; ++round) {
+    const uint64_t bit = 8 * (PlaceOf(39) + round % sizeof(FrameHeader));
+    disk_->FlipBit(FileOf(39), bit);
+    disk_->FlipBit(FileOf(39), bit + 1);
+    for (size_t more = 0; more < round; ++more) {
+      disk_->FlipBit(FileOf(39), 8 * PlaceOf(39) + random() % (8 * io::kSectorSize));
+    }
+    ASSERT_NO_FATAL_FAILURE(ExpectGap(39, 40)) << round;
+  }
+}
+
+TEST_F(JournalFaults, AFrameIsTornOnlyIfItLacksAPiece) {
+  io::MemoryDisk intact;
+  Life first(intact);
+  const std::vector<Logged> before = first.Commit(1, 1);  // The extent is saved after this one.
+  first.Commit(1, 3 * io::kSectorSize + 1);
+  for (size_t at = io::kSectorSize; at < 4 * io::kSectorSize; at += kPieceSize) {
+    const auto damaged = intact.Clone();
+    for (const size_t bit : {800, 900}) damaged->FlipBit(FileName(1), 8 * at + bit);
+    EXPECT_THAT(Life(*damaged).gap_ends, ElementsAre(UINT64_MAX)) << at;
+
+    const auto torn = intact.Clone();
+    const auto file = torn->Open(FileName(1)).value();
+    io::SectorBuffer bytes(4 * io::kSectorSize);
+    ASSERT_TRUE(file->Read(0, bytes.span()).ok());
+    std::fill_n(bytes.data() + at, kPieceSize, 0);
+    ASSERT_TRUE(file->Write(0, bytes.view()).ok());
+    const Life life(*torn);
+    EXPECT_TRUE(life.replayed == before && life.gap_ends.empty()) << at;
   }
 }
 

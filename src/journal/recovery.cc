@@ -25,7 +25,8 @@ struct UsedFile {
 };
 
 // A missing frame is a torn commit, and harmless, only if nothing says that it had been durable.
-// Later frames, the extent and the caller may each say so.
+// Later frames, the extent and the caller may each say so. A frame that has all its tails was not
+// torn.
 class Recovery {
  public:
   Recovery(io::Disk& disk, Journal::Replay replay, Journal::OnGap on_gap)
@@ -71,7 +72,7 @@ class Recovery {
       WEIR_TRY(frame.status());
       search = frame->has_value();
       if (search) used_.push_back({*number, (*frame)->header});
-      if (!search && !reader->cut()) blank_.push_back(*number);
+      if (!search && !reader->cut() && !reader->ends_damaged()) blank_.push_back(*number);
     }
     return absl::OkStatus();
   }
@@ -138,7 +139,7 @@ class Recovery {
       WEIR_TRY(Replay(number, frame));
       files_.back().end = end_;
     }
-    end_cut_ = end_cut_ || (last && reader->cut());
+    end_cut_ = end_cut_ || (last && (reader->cut() || reader->ends_damaged()));
     return absl::OkStatus();
   }
 
