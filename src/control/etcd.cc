@@ -10,6 +10,7 @@
 #include "base/keys.h"
 #include "control/etcd_trouble.h"
 #include "control/http_client.h"
+#include "control/records.h"
 
 // The gateway sends 64-bit numbers as strings and leaves out every field that is false, zero or
 // empty. It ignores fields that it does not know, so etcd_test.cc checks each against a real etcd.
@@ -22,6 +23,8 @@ constexpr int64_t kDefaultQuota = 2 * kGiB;
 constexpr size_t kWatchLineSizeMax = 64 * kMiB;
 // Makes a member without a leader fail at once, where it would otherwise block for seconds.
 constexpr const char* kLeaderHeader = "Grpc-Metadata-hasleader";
+constexpr const char* kRangePath = "/v3/kv/range";
+constexpr const char* kRenewalPath = "/v3/lease/keepalive";
 
 std::string ToBase64(const std::string& bytes) { return absl::Base64Escape(bytes); }
 
@@ -111,6 +114,20 @@ std::optional<Failure> Exchange(HttpClient& client, httplib::Request request, Du
   }
 }
 
+// Leaves `id` empty if the member holds none, or will not say. Fails only if it does not answer.
+std::optional<Failure> ReadClusterId(HttpClient& client, Duration timeout, std::string& id) {
+  const auto read = [&](const json& reply) {
+    ClusterState state;
+    for (const json& pair : reply.value("kvs", json::array())) {
+      state.Apply(kClusterKey, Bytes(pair, "value"), 0).IgnoreError();
+    }
+    if (state.record) id = state.record->id;
+  };
+  const auto failure =
+      Exchange(client, PostRequest(kRangePath, {{"key", ToBase64(kClusterKey)}}), timeout, read);
+  return failure && failure->trouble == EtcdTrouble::kUnreachable ? failure : std::nullopt;
+}
+
 // Before 3.6, only the metrics tell. 0 if the member does not answer.
 int64_t FetchQuota(HttpClient& client) {
   constexpr std::string_view kName = "\netcd_server_quota_backend_bytes ";
@@ -128,7 +145,8 @@ int64_t FetchQuota(HttpClient& client) {
 
 }  // namespace
 
-Etcd::Etcd(const EtcdEndpoints& endpoints) : endpoints_(endpoints.urls) {
+Etcd::Etcd(const EtcdEndpoints& endpoints)
+    : endpoints_(endpoints.urls), cluster_(endpoints.cluster) {
   std::signal(SIGPIPE, SIG_IGN);  // httplib does not send with MSG_NOSIGNAL.
   for (const std::string& endpoint : endpoints_) {
     auto& client = **clients_.emplace_back(std::make_unique<HttpClient>(endpoint, endpoints.tls));
@@ -141,6 +159,20 @@ Etcd::Etcd(const EtcdEndpoints& endpoints) : endpoints_(endpoints.urls) {
 
 Etcd::~Etcd() = default;
 
+absl::Status Etcd::Adopt(const std::string& id) {
+  for (size_t index = 0; index < clients_.size(); ++index) {
+    std::string other;
+    if (index == current_ || ReadClusterId(*clients_[index], kAnswerTimeout, other)) continue;
+    if (other.empty() || other == id) continue;
+    return absl::FailedPreconditionError(
+        fmt::format("etcd at {} holds cluster {}, but etcd at {} holds another cluster, {}; give "
+                    "--etcd-endpoints only the members of one",
+                    endpoints_[current_], Printable(id), endpoints_[index], Printable(other)));
+  }
+  cluster_->Adopt(id);
+  return absl::OkStatus();
+}
+
 absl::Status Etcd::Post(const char* path, const json& request,
                         absl::FunctionRef<void(const json&)> read, Duration timeout) {
   const auto take = [&](const json& reply) {
@@ -151,7 +183,16 @@ absl::Status Etcd::Post(const char* path, const json& request,
   std::vector<std::string> failures;
   EtcdTrouble trouble = EtcdTrouble::kUnreachable;
   for (; failures.size() < clients_.size(); current_ = (current_ + 1) % clients_.size()) {
-    const auto failure = Exchange(*clients_[current_], PostRequest(path, request), timeout, take);
+    HttpClient& client = *clients_[current_];
+    std::string id;
+    std::optional<Failure> failure;
+    // A renewal is in a hurry, and another etcd merely does not know the lease.
+    if (path != std::string_view(kRenewalPath)) failure = ReadClusterId(client, timeout, id);
+    if (!id.empty() && cluster_->get().empty()) WEIR_TRY(Adopt(id));
+    if (!id.empty() && id != cluster_->get()) {
+      failure = {EtcdTrouble::kOther, "it holds another cluster, " + Printable(id)};
+    }
+    if (!failure) failure = Exchange(client, PostRequest(path, request), timeout, take);
     if (!failure) return absl::OkStatus();
     if (failure->verdict != absl::StatusCode::kOk) return {failure->verdict, failure->why};
     trouble = std::max(trouble, failure->trouble);
@@ -166,7 +207,7 @@ absl::Status Etcd::Post(const char* path, const json& request,
 
 absl::StatusOr<Etcd::Listing> Etcd::Range(const json& request) {
   Listing listing;
-  WEIR_TRY(Post("/v3/kv/range", request, [&](const json& reply) {
+  WEIR_TRY(Post(kRangePath, request, [&](const json& reply) {
     listing = {.revision = RevisionOf(reply)};
     if (!reply.contains("kvs")) return;
     for (const json& pair : reply["kvs"]) listing.entries.push_back(ToEntry(pair));
@@ -188,8 +229,7 @@ absl::StatusOr<int64_t> Etcd::Count(const std::string& prefix) {
   json request = KeysUnder(prefix);
   request["count_only"] = true;
   int64_t count = 0;
-  WEIR_TRY(
-      Post("/v3/kv/range", request, [&](const json& reply) { count = Number(reply, "count"); }));
+  WEIR_TRY(Post(kRangePath, request, [&](const json& reply) { count = Number(reply, "count"); }));
   return count;
 }
 
@@ -231,7 +271,7 @@ absl::StatusOr<Etcd::Renewal> Etcd::RenewLease(int64_t lease, Duration timeout) 
     // A dead lease is a success without a TTL.
     renewal = {Number(result, "TTL") > 0, RevisionOf(result)};
   };
-  WEIR_TRY(Post("/v3/lease/keepalive", {{"ID", std::to_string(lease)}}, read, timeout));
+  WEIR_TRY(Post(kRenewalPath, {{"ID", std::to_string(lease)}}, read, timeout));
   return renewal;
 }
 

@@ -22,6 +22,9 @@ class HttpClient;
 // A call tries each endpoint once, starting with the last that worked, and fails as EtcdError()
 // describes if none serves it. A write may have happened although it failed, or happen twice: make
 // it safe to repeat.
+//
+// An address may have passed to another etcd. So a member that holds another Weir cluster than was
+// first found counts as failed, and if members differ at first, all calls fail.
 class Etcd {
  public:
   struct Entry {
@@ -94,10 +97,13 @@ class Etcd {
   absl::Status Post(const char* path, const nlohmann::json& request,
                     absl::FunctionRef<void(const nlohmann::json&)> read,
                     Duration timeout = kAnswerTimeout);
+  // Takes the id that the current member holds for the one to keep to, unless another differs.
+  absl::Status Adopt(const std::string& id);
   absl::StatusOr<Listing> Range(const nlohmann::json& request);
 
   std::vector<std::string> endpoints_;
   std::vector<std::unique_ptr<HttpClient>> clients_;
+  std::shared_ptr<io::ClusterId> cluster_;
   size_t current_ = 0;
   int64_t term_ = 0;
   // The quota is dear to ask for, and changes only when members restart.

@@ -33,6 +33,25 @@ TEST_F(EtcdTest, KeepsAnyBytesAndTellsEmptyFromAbsent) {
   EXPECT_EQ(etcd.List("a/")->entries.size(), 1);
 }
 
+TEST_F(EtcdTest, AMemberThatHoldsAnotherClusterIsNeverUsed) {
+  Put({kClusterKey, ToValue(ClusterRecord{.id = "ours"})});
+  TestEtcd stranger;
+  const EtcdEndpoints both{{stranger.url(), server.url()}};
+  stranger.Kill();
+  ASSERT_TRUE(Etcd(both).Get("key").ok());
+
+  stranger.Start();
+  Etcd theirs(stranger.endpoints());
+  const Etcd::Entry record{kClusterKey, ToValue(ClusterRecord{.id = "theirs"})};
+  ASSERT_TRUE(*theirs.Commit({}, {&record, 1}));
+  const Etcd::Entry change{"key", "mine"};
+  EXPECT_TRUE(*Etcd(both).Commit({}, {&change, 1}));
+  EXPECT_EQ(etcd.Get("key")->value, "mine");
+  EXPECT_EQ(theirs.Get("key")->value, std::nullopt);
+  // A new process cannot tell which is its own.
+  EXPECT_THAT(Etcd({both.urls}).Get("key").status().ToString(), HasSubstr("another cluster"));
+}
+
 TEST_F(EtcdTest, CommitsOnlyIfNothingChanged) {
   const Etcd::Entry change{"key", "mine"};
   for (int i = 0; i < 2; ++i) {  // Absent the first time.
