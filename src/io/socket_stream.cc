@@ -1,7 +1,7 @@
 #include "io/socket_stream.h"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
 #include "base/check.h"
@@ -159,7 +159,14 @@ Stream::Inflow SocketStream::Acknowledge() {
   setsockopt(socket().get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
   int unread = 0;
   ioctl(socket().get(), FIONREAD, &unread);
-  return {static_cast<size_t>(unread), InfoOf(socket()).value_or(tcp_info{}).tcpi_rtt * 1us};
+  const Instant now = Now();
+  const tcp_info info = InfoOf(socket()).value_or(tcp_info{});
+  return {.unread = static_cast<size_t>(unread),
+          .round_trip = info.tcpi_rtt * 1us,
+          .last_arrival = now - info.tcpi_last_data_recv * 1ms - kJiffy,
+          .packet_count = info.tcpi_data_segs_in,
+          .packet_bytes = info.tcpi_bytes_received,
+          .packet_size_max = info.tcpi_snd_mss};
 }
 
 void SocketStream::OnEvents(uint32_t events) {

@@ -84,6 +84,11 @@ class Stream {
   struct Inflow {
     size_t unread = 0;  // Input that has arrived, and has yet to be offered.
     Duration round_trip{};
+    Instant last_arrival = Instant::max();  // No later than it truly was.
+    // Packets so far, their bytes, and what a full one holds.
+    uint32_t packet_count = 0;
+    uint64_t packet_bytes = 0;
+    uint64_t packet_size_max = 64 * kKiB;
   };
   // Tells the peer at once what has arrived, so that it sends what it has queued behind that.
   virtual Inflow Acknowledge() { return {}; }

@@ -8,7 +8,6 @@ namespace weir::lease {
 namespace {
 
 constexpr Duration kPeriodMax = 250ms;
-constexpr Duration kUnwitnessedMax = 2s;
 // A clock that is further ahead is another clock: the witness has restarted.
 constexpr Duration kPauseMax = 30 * 24h;
 
@@ -39,20 +38,14 @@ void Terms::Hasten() {
   if (hastened_.exchange(true)) return;
   loop_.Post([this] {
     hastened_ = false;
-    AskNow(/*overdue=*/false);
+    ask_(loop_.now(), /*overdue=*/false);
   });
 }
 
 void Terms::Tick() {
   timer_.After(std::min(length_ / 4, kPeriodMax));
-  if (!unwitnessed_until_) unwitnessed_until_ = loop_.now() + kUnwitnessedMax;
   EndIfExpired();
-  AskNow(/*overdue=*/confirmed_.load() < std::exchange(ticked_, loop_.now()));
-}
-
-void Terms::AskNow(bool overdue) {
-  if (unwitnessed_until_ && loop_.now() < *unwitnessed_until_) Confirm(loop_.now());
-  ask_(loop_.now(), overdue);
+  ask_(loop_.now(), /*overdue=*/confirmed_.load() < std::exchange(ticked_, loop_.now()));
 }
 
 void Terms::OnAnswer(const std::string& witness, Instant asked, uint64_t clock) {
@@ -66,9 +59,7 @@ void Terms::OnAnswer(const std::string& witness, Instant asked, uint64_t clock) 
   answers_[witness] = reading;
   const size_t count = std::ranges::count_if(
       answers_, [&](const auto& answer) { return answer.second.asked >= asked; });
-  if (count < quorum_) return;
-  unwitnessed_until_ = Instant::min();
-  Confirm(asked);
+  if (count >= quorum_) Confirm(asked);
 }
 
 // A virtual machine's clock may stand still while it is paused.

@@ -49,7 +49,6 @@ class Terms {
 
  private:
   void Tick();
-  void AskNow(bool overdue);
   bool ShowsPause(const Reading& before, const Reading& after) const;
   void Confirm(Instant asked);
   void EndIfExpired();
@@ -62,8 +61,6 @@ class Terms {
   std::map<std::string, Reading> answers_;  // The last of each witness.
   Term last_term_ = kNoTerm;
   Instant ticked_;
-  // A new process has yet to find its witnesses. Until then, it is its own.
-  std::optional<Instant> unwitnessed_until_;
   io::Timer timer_;
 
   // A term is published after its start and its first confirmation, and withdrawn before the

@@ -89,6 +89,12 @@ TEST_F(TermsTest, WitnessesRevealAPauseThatStoppedThisClock) {
   EXPECT_EQ(terms_.current(), 2);
 }
 
+TEST_F(TermsTest, ANewProcessHasNoTermUntilItsWitnessesAnswer) {
+  Terms alone(*this, kLength, /*quorum=*/2, [](Instant /*asked*/, bool /*overdue*/) {});
+  Run(kLength);
+  EXPECT_EQ(alone.current(), kNoTerm);
+}
+
 TEST_F(TermsTest, AWitnessMayRestartWithAnotherClock) {
   their_lead_ += 100'000h;
   Run(kLength);

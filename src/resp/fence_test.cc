@@ -80,6 +80,42 @@ TEST_F(Fence, AClientThatNeverPausesIsServedAgain) {
   EXPECT_EQ(rig_.store.data["k"], "199");
 }
 
+TEST_F(Fence, ASlowLinkThatIsFullHasNotCaughtUp) {
+  Partition();
+  const std::string_view packet = "SET k old\r\n";
+  peer_->inflow.packet_size_max = packet.size();
+  for (int count = 0; count < 500; ++count) {
+    peer_->unsent.Append(packet);
+    ++peer_->inflow.packet_count;
+    peer_->inflow.packet_bytes += packet.size();
+    Run(count % 100 == 0 ? 200ms : 1ms);
+  }
+  EXPECT_TRUE(peer_->received.starts_with(kRefusal));
+  Run(1s);
+  EXPECT_EQ(rig_.store.data["k"], "first");
+  EXPECT_THAT(Ask("SET k new\r\n"), testing::EndsWith("+OK\r\n"));
+}
+
+TEST_F(Fence, AClientThatTheWindowHoldsBackHasNotPaused) {
+  Partition();
+  peer_->inflow.unread = 1;
+  Ask("SET k old\r\n");
+  Run(1s);
+  peer_->inflow.unread = 0;
+  Ask("SET k queued\r\nSET k behind\r\n");
+  EXPECT_EQ(rig_.store.data["k"], "first");
+}
+
+TEST_F(Fence, InputThatArrivedBeforeTheBreakIsNotTheFirstAfterIt) {
+  peer_->inflow.last_arrival = rig_.loop.now();
+  Partition();
+  EXPECT_EQ(Ask("SET k buffered\r\n"), kRefusal);
+  Run(1s);
+  peer_->inflow.last_arrival = rig_.loop.now();
+  EXPECT_EQ(Ask("SET k resent\r\n"), kRefusal);
+  EXPECT_EQ(Ask("SET k new\r\n"), "+OK\r\n");
+}
+
 TEST_F(Fence, WithoutALeaseOnlyReadsAreServed) {
   in_reach_ = false;
   Run(1s);

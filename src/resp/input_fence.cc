@@ -5,17 +5,24 @@ namespace {
 
 // A round lasts two round trips more.
 constexpr Duration kPause = 10ms;
-// By then TCP has left its slow start, and sends what it has queued faster than this.
+// After full packets the client may have more: TCP sends in bursts, and resends after 200 ms.
+constexpr Duration kLongPause = 250ms;
+// By then TCP has resent all that was in flight, and sends what it has queued in full packets.
 constexpr int kRoundCountMax = 8;
 constexpr size_t kBulkRoundSize = 64 * kKiB;
-constexpr size_t kFullSizeMin = 16 * kKiB;
 // Four times what Linux lets a client queue by default.
 constexpr size_t kQueuedSizeMax = 16 * kMiB;
+
+bool WereFull(const io::Stream::Inflow& before, const io::Stream::Inflow& after) {
+  const uint64_t room = (after.packet_count - before.packet_count) * after.packet_size_max;
+  return after.packet_bytes - before.packet_bytes > room / 8 * 7;
+}
 
 }  // namespace
 
 InputFence::InputFence(io::Loop& loop, const lease::Terms* terms, io::Stream& stream, Task on_moved)
-    : terms_(terms),
+    : loop_(loop),
+      terms_(terms),
       stream_(stream),
       on_moved_(std::move(on_moved)),
       term_(terms != nullptr ? terms->UnbrokenSince(stream.opened_after()) : lease::kNoTerm),
@@ -23,41 +30,56 @@ InputFence::InputFence(io::Loop& loop, const lease::Terms* terms, io::Stream& st
 
 void InputFence::OnReceived(size_t size) {
   received_ += size;
-  if (!IsCurrent()) BeginSearch();
+  if (!IsCurrent()) BeginSearch(size);
 }
 
 InputFence::Verdict InputFence::Judge(uint64_t offset) {
   if (offset < old_end_) return Verdict::kRefuse;
   if (IsCurrent()) return Verdict::kBegin;
-  BeginSearch();
+  BeginSearch(received_ - offset);
   return Verdict::kWait;
 }
 
-void InputFence::BeginSearch() {
+void InputFence::BeginSearch(uint64_t size) {
   if (timer_.armed()) return;
   sought_ = terms_->current();
-  const io::Stream::Inflow inflow = stream_.Acknowledge();
-  search_start_ = round_start_ = received_ + inflow.unread;
+  inflow_ = stream_.Acknowledge();
+  search_start_ = round_start_ = received_ + inflow_.unread;
   round_count_ = 0;
-  timer_.After(kPause + 2 * inflow.round_trip);
+  flowed_at_ = loop_.ExactNow();
+  packets_full_ = size + inflow_.unread > inflow_.packet_size_max / 8 * 7;
+  BeginRound();
 }
 
+// This turn may have begun long ago.
+void InputFence::BeginRound() { timer_.At(loop_.ExactNow() + kPause + 2 * inflow_.round_trip); }
+
 void InputFence::EndRound() {
-  const io::Stream::Inflow inflow = stream_.Acknowledge();
-  const uint64_t arrived = std::max(round_start_, received_ + inflow.unread);
-  const uint64_t round_size = arrived - std::exchange(round_start_, arrived);
-  // The client may then be silent only because the socket is full.
-  const bool backed_up = inflow.unread >= kFullSizeMin;
+  const Instant now = loop_.ExactNow();
+  const io::Stream::Inflow before = std::exchange(inflow_, stream_.Acknowledge());
+  const uint64_t arrived = std::max(round_start_, received_ + inflow_.unread);
+  const uint64_t start = std::exchange(round_start_, arrived);
+  // Any unread byte may have kept the window shut, and so the client silent.
+  const bool backed_up = before.unread > 0 || inflow_.unread > 0;
+  if (arrived > start || backed_up) flowed_at_ = now;
+  if (arrived > start) {
+    packets_full_ = WereFull(before, inflow_);
+    ++round_count_;
+  }
+  const bool overdue = arrived > start && round_count_ >= kRoundCountMax;
   const bool caught_up =
       !backed_up &&
-      (round_size == 0 || (++round_count_ >= kRoundCountMax && round_size < kBulkRoundSize));
+      (packets_full_ ? now - flowed_at_ >= kLongPause
+                     : arrived == start || (overdue && arrived - start < kBulkRoundSize));
   if (sought_ == lease::kNoTerm || caught_up || arrived - search_start_ >= kQueuedSizeMax) {
-    term_ = sought_;
+    term_ = terms_->UnbrokenSince(inflow_.last_arrival) == sought_ ? sought_ : lease::kNoTerm;
+    old_end_ = arrived;
   } else {
-    timer_.After(kPause + 2 * inflow.round_trip);
-    if (!backed_up) return;
+    BeginRound();
+    if (inflow_.unread == 0 && !overdue) return;
+    // The latest input gets no reply yet, so that a client that waits for it pauses.
+    old_end_ = std::max(old_end_, inflow_.unread > 0 ? received_ : start);
   }
-  old_end_ = arrived;
   on_moved_();
 }
 

@@ -11,7 +11,9 @@ namespace weir::resp {
 // may resend them at any later time, and what it has queued behind them follows within a round
 // trip. So the first input after a break counts as old, whenever it comes, and so does all that
 // follows it without a pause. Replies are held back meanwhile, which makes a client that waits for
-// them pause. One that never does is taken to have caught up once it has been read for a while.
+// them pause. One that never does has caught up once it has been read for a while, and its packets
+// are no longer full. What had arrived before the term began is old too, but shows nothing about
+// the rest.
 class InputFence {
  public:
   enum class Verdict : uint8_t { kBegin, kRefuse, kWait };
@@ -31,9 +33,12 @@ class InputFence {
   bool IsCurrent() const {
     return terms_ == nullptr || (term_ != lease::kNoTerm && term_ == terms_->current());
   }
-  void BeginSearch();
+  // `size` is that of the latest input.
+  void BeginSearch(uint64_t size);
+  void BeginRound();
   void EndRound();
 
+  io::Loop& loop_;
   const lease::Terms* const terms_;
   io::Stream& stream_;
   Task on_moved_;
@@ -46,7 +51,10 @@ class InputFence {
   lease::Term sought_ = lease::kNoTerm;
   uint64_t search_start_ = 0;
   uint64_t round_start_ = 0;
-  int round_count_ = 0;
+  io::Stream::Inflow inflow_;  // At the round's start.
+  int round_count_ = 0;        // Of those with input.
+  Instant flowed_at_;
+  bool packets_full_ = false;  // The latest.
   io::Timer timer_;
 };
 

@@ -73,6 +73,7 @@ struct Peer {
   bool resumed = false;
   bool backed_up = false;
   bool finished = false;
+  io::Stream::Inflow inflow;
 };
 
 class FakeStream : public io::Stream {
@@ -86,6 +87,7 @@ class FakeStream : public io::Stream {
   void Pause(bool paused) override { peer_.resumed |= std::exchange(peer_.paused, paused); }
   void Finish() override { peer_.finished = true; }
   bool ever_connected() const override { return true; }
+  Inflow Acknowledge() override { return peer_.inflow; }
 
  private:
   Peer& peer_;
