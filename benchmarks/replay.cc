@@ -203,8 +203,7 @@ class ClientPlayer final : public Player {
       case resp::ScanPlan::Action::kRead:
         return client_->Scan({start, end, scan.limit, scan.reverse, scan.snapshot},
                              [check, &scan](Status status, std::span<const Row> rows) {
-                               check(status,
-                                     [&](resp::Writer to) { WriteRows(to, scan, rows, 0); });
+                               check(status, [&](resp::Writer to) { WriteRows(to, rows); });
                              });
     }
   }
