@@ -6,7 +6,7 @@
 then served them, with a healthy status. In the second, the range had been started empty, and at the next restart the old copies were served, and sometimes won for good.
 
 In the third, the range had been reopened from one copy, and the two others had been stopped cleanly. If they answered a take-over first, their log was adopted in
-an epoch above the recovery's. It then replaced all that had been written since. This one was seen in the simulator only.
+an epoch above the recovery's. It then replaced all that had been written since. That was seen in the simulator. On real processes, with the new nodes 15 s late, old values were read and the writes of that time were dropped, in 2 of 2 runs.
 
 **Cause.** A recovery left nothing that ended what it replaced. Two voters are a quorum by their own log, and a take-over asked no more.
 
