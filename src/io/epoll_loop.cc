@@ -86,11 +86,6 @@ std::unique_ptr<Stream> EpollLoop::DialPlain(const std::string& address) {
   return std::make_unique<SocketStream>(*this, address, std::nullopt);
 }
 
-Executor& EpollLoop::resolver() {
-  if (!resolver_) resolver_.emplace("resolver", 2, ThreadPool::Priority::kNormal);
-  return *resolver_;
-}
-
 Executor& EpollLoop::securer(bool for_crowd, bool for_newcomer) {
   std::optional<ThreadPool>& pool = securers_[(for_crowd ? 2 : 0) + (for_newcomer ? 1 : 0)];
   if (!pool) {

@@ -9,6 +9,7 @@
 #include "base/slot_table.h"
 #include "io/event_loop.h"
 #include "io/inbox.h"
+#include "io/resolver.h"
 #include "io/stall_watch.h"
 #include "io/thread_pool.h"
 
@@ -53,8 +54,7 @@ class EpollLoop final : public EventLoop {
     ++socket_call_count_;
     if (fell_short) Hurry();
   }
-  // Where names are looked up.
-  Executor& resolver();
+  Resolver& resolver() { return resolver_; }
   // Where TLS handshakes are computed. The crowd's give way to all else. Newcomers queue apart, or
   // in a storm those that have begun would all time out behind them.
   Executor& securer(bool for_crowd, bool for_newcomer);
@@ -94,7 +94,7 @@ class EpollLoop final : public EventLoop {
   bool stopping_ = false;
   std::optional<StallWatch> stall_watch_;  // During Run(): a caller of Turn() keeps its own time.
   Inbox inbox_;                            // Its tasks may own watchers.
-  std::optional<ThreadPool> resolver_;     // Its tasks post to the inbox.
+  Resolver resolver_{*this};               // Its threads post to the inbox.
   std::array<std::optional<ThreadPool>, 4> securers_;  // So do theirs.
 };
 

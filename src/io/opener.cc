@@ -36,16 +36,12 @@ Opener::Opener(EpollLoop& loop, const Credentials& credentials, std::optional<Ha
   timer_.At(Now() + (tls_context_ && !handshake_ ? kCrowdOpeningTimeMax : kOpeningTimeMax));
 }
 
-void Opener::Dial(const std::string& address) {
-  terms_.host = HostOf(address);
-  auto addresses = ResolveNumeric(address);
-  if (!absl::IsUnavailable(addresses.status())) return OnResolved(std::move(addresses));
-  loop().resolver().Submit([this, &loop = loop(), address, alive = lifetime_.watch()] {
-    if (alive.expired()) return;
-    loop.Post([this, alive, found = Resolve(address)]() mutable {
-      if (!alive.expired()) OnResolved(std::move(found));
-    });
-  });
+void Opener::Dial(const std::string& host, const SocketAddress& address) {
+  terms_.host = host;
+  auto socket = StartConnecting(address);
+  if (!socket.ok()) return FailSoon(socket.status());
+  Exchange(*std::move(socket));
+  if (absl::Status status = Watch(EPOLLOUT); !status.ok()) FailSoon(std::move(status));
 }
 
 void Opener::Accept(FileDescriptor socket, std::string_view tls_demand) {
@@ -54,28 +50,10 @@ void Opener::Accept(FileDescriptor socket, std::string_view tls_demand) {
   if (absl::Status status = OnConnected(); !status.ok()) FailSoon(std::move(status));
 }
 
-void Opener::OnResolved(absl::StatusOr<std::vector<SocketAddress>> addresses) {
-  if (addresses.ok()) untried_.assign(addresses->rbegin(), addresses->rend());
-  ConnectToNext(addresses.status());
-}
-
-void Opener::ConnectToNext(absl::Status last_failure) {
-  while (!untried_.empty()) {
-    auto socket = StartConnecting(untried_.back());
-    untried_.pop_back();
-    last_failure = socket.status();
-    if (!socket.ok()) continue;
-    Exchange(*std::move(socket));
-    last_failure = Watch(EPOLLOUT);
-    if (last_failure.ok()) return;
-  }
-  FailSoon(std::move(last_failure));
-}
-
 void Opener::OnEvents(uint32_t /*events*/) {
   if (stage_ == Stage::kSecuring) return Secure();
   if (stage_ == Stage::kGreeting) return FinishIfOver(Receive());
-  if (const int error = PendingError(socket())) return ConnectToNext(SocketError(error));
+  if (const int error = PendingError(socket())) return Finish(SocketError(error));
   FinishIfOver(OnConnected());
 }
 

@@ -13,9 +13,9 @@ struct Connection {
   std::unique_ptr<TlsSession> tls;  // Null for plain TCP.
 };
 
-// Takes a connection through what comes before its first byte of payload: looking up the name,
-// connecting, TLS's handshake and Weir's. It reads nothing beyond those, and gives up after a few
-// seconds. TLS's handshake runs on other threads, so the loop never waits for its arithmetic.
+// Takes a connection through what comes before its first byte of payload: connecting, TLS's
+// handshake and Weir's. It reads nothing beyond those, and gives up after a few seconds. TLS's
+// handshake runs on other threads, so the loop never waits for its arithmetic.
 class Opener final : Watcher {
  public:
   // Called once, in a later turn. It must destroy the opener.
@@ -25,13 +25,14 @@ class Opener final : Watcher {
   Opener(EpollLoop& loop, const Credentials& credentials, std::optional<Handshake> handshake,
          Done done);
 
-  // Call one of these, once.
-  void Dial(const std::string& address);
+  // Call one of these, once. Under TLS, the peer's certificate must name the host.
+  void Dial(const std::string& host, const SocketAddress& address);
   // Requires TLS or a handshake. The text, which must outlive the opener, is sent to a caller that
   // should speak TLS and does not.
   void Accept(FileDescriptor socket, std::string_view tls_demand);
 
   const Handshake& handshake() const { return *handshake_; }
+  bool connected() const { return stage_ != Stage::kConnecting; }
 
   // For the few bytes of a handshake, which a new socket's buffer has room for.
   static absl::Status Send(const FileDescriptor& socket, TlsSession* tls, std::string_view bytes);
@@ -43,8 +44,6 @@ class Opener final : Watcher {
 
   void OnEvents(uint32_t events) override;
 
-  void OnResolved(absl::StatusOr<std::vector<SocketAddress>> addresses);
-  void ConnectToNext(absl::Status last_failure);
   absl::Status OnConnected();
   void Secure();
   absl::Status OnSecuring(const absl::StatusOr<uint32_t>& awaited);
@@ -61,7 +60,6 @@ class Opener final : Watcher {
   std::unique_ptr<TlsSession> tls_;
   std::optional<Handshake> handshake_;
   Done done_;
-  std::vector<SocketAddress> untried_;
   Stage stage_ = Stage::kConnecting;
   std::string received_;
   absl::Status failure_;  // What the timer will report.

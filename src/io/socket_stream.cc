@@ -74,11 +74,8 @@ SocketStream::SocketStream(EpollLoop& loop, const std::string& address,
     : Watcher(loop, /*in_crowd=*/false,
               purpose && purpose->service == Service::kVerbs ? Rank::kCompletions : Rank::kAnswers),
       traffic_(TrafficOf(purpose ? std::optional(purpose->service) : std::nullopt)) {
-  std::optional<Handshake> handshake;
-  if (purpose) handshake.emplace(Handshake::Side::kCaller, loop.credentials(), *purpose);
-  opener_ = std::make_unique<Opener>(loop, loop.credentials(), std::move(handshake),
+  dialer_ = std::make_unique<Dialer>(loop, address, std::move(purpose),
                                      [this](auto opened) { OnOpened(std::move(opened)); });
-  opener_->Dial(address);
 }
 
 SocketStream::SocketStream(EpollLoop& loop, Connection connection, std::optional<Service> service)
@@ -108,7 +105,7 @@ void SocketStream::Start(Receiver& receiver) {
 }
 
 void SocketStream::OnOpened(absl::StatusOr<Connection> connection) {
-  opener_.reset();
+  dialer_.reset();
   if (!connection.ok()) return Close(connection.status());
   Exchange(std::move(connection->socket));
   tls_ = std::move(connection->tls);
