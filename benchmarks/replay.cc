@@ -199,7 +199,8 @@ class ClientPlayer final : public Player {
           check(status, [](resp::Writer reply) { reply.Ok(); });
         });
       case resp::ScanPlan::Action::kListKeys:
-        CheckFailed("the library has no KEYS or DBSIZE", __FILE__, __LINE__);
+      case resp::ScanPlan::Action::kListPage:
+        CheckFailed("the library has no KEYS, SCAN or DBSIZE", __FILE__, __LINE__);
       case resp::ScanPlan::Action::kRead:
         return client_->Scan({start, end, scan.limit, scan.reverse, scan.snapshot},
                              [check, &scan](Status status, std::span<const Row> rows) {
