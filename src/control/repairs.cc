@@ -158,7 +158,7 @@ void Repairs::PlanEvictions(Instant now, const Chart& chart, Steps& steps) {
   auto earlier = std::exchange(next_evictions_, {});
   for (const RangeView& view : chart.ranges) {
     for (const auto& [node, copy] : view.replicas) {
-      if (view.HasMember(node) || !copy->failure.empty()) continue;
+      if (view.HasMember(node)) continue;
       Instant& next = next_evictions_[{view.id(), node}] = earlier[{view.id(), node}];
       if (now < next || steps.evictions.size() == kEvictionsPerLookMax) continue;
       if (!NoneNeeds(chart, view, *copy)) continue;

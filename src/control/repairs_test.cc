@@ -132,6 +132,13 @@ TEST_F(RepairsTest, ANewPlannerFinishesAHalfDoneChange) {
   EXPECT_THAT(Wanted(Look(1s)), ElementsAre("m0", "m2", "m4"));
 }
 
+TEST_F(RepairsTest, AFailedCopyIsEvictedOnceItIsNoMember) {
+  const auto stray = [stale = At("").route](Survey& survey) {
+    survey.inventories["m4"].reply->replicas.push_back({.route = stale, .failure = "x"});
+  };
+  EXPECT_THAT(Look(1s, stray).evictions, SizeIs(1));
+}
+
 TEST_F(RepairsTest, AStaleCopyIsFreedOnlyWhileAllRangesOfItsKeysAreWhole) {
   const auto stray = [stale = At("").route](Survey& survey) {
     survey.inventories["m4"].reply->replicas.push_back({stale, wire::Standing::kRestarted});

@@ -130,6 +130,7 @@ class Doctor {
     for (const auto& [node, replica] : view.replicas) {
       range.bytes = std::max(range.bytes, replica->bytes);
       range.debt_bytes = std::max(range.debt_bytes, replica->debt_bytes);
+      if (!view.HasMember(node)) ExplainIfFailed(node, *replica);
     }
     if (view.bytes() > 0) range.bytes = view.bytes();
     for (const std::string& node : view.route.range.replicas) {
@@ -263,6 +264,18 @@ class Doctor {
         safe_way + last_resort);
   }
 
+  // No range needs the copy, so the cluster may be healthy. One line for each node is enough.
+  void ExplainIfFailed(const std::string& node, const wire::ReplicaSummary& replica) {
+    if (replica.failure.empty() || !survey_.FindInventory(node)->disk_trouble.empty() ||
+        !with_failed_spares_.insert(node).second) {
+      return;
+    }
+    status_.problems.push_back(
+        {fmt::format("a copy on {} has failed, and keeps its space until a restart: {}", node,
+                     replica.failure),
+         DiskRepair(node)});
+  }
+
   // The copy still votes, so the cluster may be healthy.
   void ExplainDamage(const std::string& node, const wire::ReplicaSummary& replica) {
     status_.problems.push_back(
@@ -334,6 +347,7 @@ class Doctor {
   ClusterStatus status_;
   std::vector<Bounds> abandoned_;
   std::map<std::string, size_t> range_counts_;
+  std::set<std::string> with_failed_spares_;
   Findings outages_;
   Findings shortages_;
   Findings weaknesses_;

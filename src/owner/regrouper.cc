@@ -78,7 +78,10 @@ bool Regrouper::Evict(const std::string& node) {
   Lifetime& attempt = evictions_[node];
   attempt.Renew();
   lane_.PeerNamed(node).calls().Call(
-      wire::Fence{log_.range().id, log_.epoch(), lane_.options.seat},
+      wire::Fence{.range = log_.range().id,
+                  .epoch = log_.epoch(),
+                  .holder = lane_.options.seat,
+                  .evicts = true},
       attempt.Guard([this, node](const rpc::Result<wire::Fence::Reply>& result) {
         if (!result.ok() || !log_.settled()) return;
         if (result.reply.granted) return Discard(node, result.reply);

@@ -105,7 +105,10 @@ void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
   const std::lock_guard lock(replica);
   wire::Fence::Reply reply;
   if (replica.failure().empty()) reply = replica.Fence(request);
-  if (!replica.failure().empty()) return server_.Fail(to, Code::kDamaged, replica.failure());
+  if (!replica.failure().empty()) {
+    if (request.evicts) replica.GiveUp(request.epoch);
+    return server_.Fail(to, Code::kDamaged, replica.failure());
+  }
   if (!reply.granted || !node_.options.ack_disk) return server_.Reply(to, reply);
   node_.journal->WhenDurable([this, to, reply = std::move(reply)](bool durable) mutable {
     loop_.Post([this, to, durable, reply = std::move(reply)] {

@@ -54,6 +54,14 @@ wire::Fence::Reply Replica::Fence(const wire::Fence& fence) {
   return reply;
 }
 
+void Replica::GiveUp(Epoch epoch) {
+  if (given_up_at_ || !contents_ || epoch < promised_ || checkpoints_.has_dependants()) return;
+  given_up_at_ = UINT64_MAX;
+  MarkForgetful();
+  JournalPromise();
+  given_up_at_ = journal_end();
+}
+
 void Replica::Demote(Standing standing_max) {
   if (standing_max == Standing::kRestarted && standing_ == Standing::kVoter) {
     standing_ = Standing::kRestarted;
@@ -84,8 +92,8 @@ void Replica::Promise(Epoch epoch) {
 void Replica::JournalPromise() {
   const journal::Offset from = journal_end();
   Journal(EntryKind::kPromise, Encoded(promised_));
-  if (forgotten_) Journal(EntryKind::kForget, "");
-  if (node_.journal == nullptr || (contents_ && !carried_)) return;
+  if (forgotten_ || given_up_at_) Journal(EntryKind::kForget, "");
+  if (node_.journal == nullptr || (contents_ && !carried_ && !given_up_at_)) return;
   carried_ = {carried_ ? carried_->needed_from : from, from, journal_end()};
 }
 
@@ -94,7 +102,7 @@ std::optional<journal::Offset> Replica::CarryPromise(uint64_t journal_lag_max) {
   if (!carried_) return std::nullopt;
   if (node_.journal->durable_end() >= carried_->to) {
     carried_->needed_from = carried_->from;
-    if (contents_ && checkpoints_.saved()) {
+    if (contents_ && checkpoints_.saved() && !given_up_at_) {
       carried_.reset();
       return std::nullopt;
     }

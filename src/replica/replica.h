@@ -56,6 +56,9 @@ class Replica {
   }
 
   wire::Fence::Reply Fence(const wire::Fence& fence);
+  // For a failed replica that the owner of this epoch has replaced. It gives up what only the
+  // journal holds, and so counts as having lost writes from the next start on.
+  void GiveUp(Epoch epoch);
   // Takes in what the owner has written, and applies what is committed.
   void Absorb(log::Progress progress = {});
   // The rest of this group requires contents.
@@ -204,6 +207,7 @@ class Replica {
   bool forgotten_ = false;  // It is empty, and a fence or the journal has said so.
   Epoch promised_ = 0;
   std::optional<CarriedPromise> carried_;
+  std::optional<journal::Offset> given_up_at_;  // The end of the entry that says so.
   Seat holder_;
   pool::Handle ticket_ = 0;
   bool in_take_over_ = false;  // The ticket is a take-over's, and has got no segment yet.

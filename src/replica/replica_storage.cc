@@ -92,7 +92,10 @@ void Replica::PrepareToStop() {
 Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end, uint64_t journal_lag_max,
                                  bool disk_tight) {
   if (!contents_ && checkpoints_.saved()) return {};
-  // A failed replica is restored from the journal at the next start, like any other.
+  if (given_up_at_ && node_.journal->durable_end() >= *given_up_at_) {
+    return {.journal_needed_from = journal_end};
+  }
+  // Until then a failed replica is restored from the journal at the next start, like any other.
   if (!contents_ || !failure_.empty()) {
     return {.journal_needed_from = checkpoints_.NeedsFrom(journal_end, /*quiet=*/false)};
   }

@@ -391,6 +391,32 @@ TEST_F(ReplicaTest, TheSegmentsOfManyIdleRangesLeaveRoomInThePool) {
   EXPECT_LE(life.node.log_pressure(), 0.5);
 }
 
+TEST_F(ReplicaTest, AFailedReplicaLetsGoOfTheJournalOnlyOnceItIsGivenUp) {
+  constexpr RangeId kFailed = kRange + 1;
+  for (const Epoch evictor : {1, 2}) {
+    Life life;
+    life.Found();
+    life.Found(kFailed);
+    life.Fence(2, kFailed);
+    life.RunUntil([&] { return life.replica(kFailed).FlushTo(0); });
+    life.Flush();
+    ASSERT_TRUE(life.AppendTo(kFailed, log::Kind::kWrites, log::Write{1, 1, 0, "", 1},
+                              log::Mutation{"key", "value"})
+                    .ok());
+    life.replica(kFailed).Fail(absl::InternalError("for the test"));
+    life.replica(kFailed).GiveUp(evictor);
+    for (int count = 0; count < 40; ++count) {
+      life.Write("key", std::string(100 * kKiB, 'v'));
+      life.Flush();
+    }
+    const bool given_up = evictor == 2;
+    life.RunUntil([&] { return given_up == (life.node.journal->disk_bytes() < 2 * kMiB); });
+    Life next(life.disk->AfterPowerCut(0));
+    EXPECT_EQ(next.replica(kFailed).standing(),
+              given_up ? wire::Standing::kForgetful : wire::Standing::kRestarted);
+  }
+}
+
 TEST_F(ReplicaTest, AFailedWriteOrSyncTakesItOutOfServiceForGood) {
   for (const auto fail : {&io::MemoryDisk::FailWrites, &io::MemoryDisk::FailSyncs}) {
     Life life;

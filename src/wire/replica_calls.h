@@ -86,7 +86,10 @@ struct Fence {
   std::optional<Descriptor> found;
   // The caller knows that the replica deserves no better standing than this.
   Standing standing_max = Standing::kVoter;
-  WEIR_FIELDS(range, epoch, holder, take_over, found, standing_max)
+  // A committed record has taken the replica out of the set. A failed one, which refuses the fence
+  // and so cannot be discarded, then lets go of the journal.
+  bool evicts = false;
+  WEIR_FIELDS(range, epoch, holder, take_over, found, standing_max, evicts)
 };
 
 // A replica that holds the owner's log, with the owner's ticket for it.
