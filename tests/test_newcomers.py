@@ -1,4 +1,4 @@
-"""A memory node on an empty folder takes a name, or meets an etcd that has lost its data."""
+"""A new node takes a name or an address, or meets an etcd that has lost its data."""
 
 import contextlib
 import shutil
@@ -61,3 +61,20 @@ def test_a_new_node_that_is_first_at_a_wiped_etcd_joins_the_running_cluster(clus
                 cluster.kill(name, signal.SIGCONT)
         wait_for_log(cluster, "newcomer", "serves at")
         assert before.encode() in (cluster.dir / "newcomer/node-identity").read_bytes()
+
+
+def test_a_compute_node_under_a_new_name_leaves_no_ghost_at_its_address(cluster):
+    def up_nodes():
+        return {node["name"] for node in cluster.status()["nodes"] if node["up"]}
+
+    cluster.kill("compute-1", signal.SIGTERM)
+    with subprocess.Popen([WEIR, "compute", "--name", "renamed", "--lanes", "2",
+                           "--listen", cluster.node("compute-1")["address"],
+                           "--etcd-endpoints", cluster.node("etcd-0")["address"],
+                           "--resp", "127.0.0.1:0", "--metrics", "127.0.0.1:0"]) as process:
+        try:
+            wait_until(lambda: "renamed" in up_nodes())
+            assert "compute-1" not in up_nodes()
+            cluster.run("node", "lost", "compute-1")
+        finally:
+            process.kill()
