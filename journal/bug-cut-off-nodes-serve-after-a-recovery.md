@@ -15,7 +15,7 @@ again, and otherwise refuses. Each lane compares its ranges with the routes once
 **What stays open, and why.** Let the owner and two replicas be cut off from everything else, etcd included. They see exactly what they would see if etcd and the other nodes had died. In that case they
 must go on serving, as Weir promises service without etcd and without one copy. The operator sees exactly what they would if those three had died, and must then be able to recover.
 No message crosses the cut, so neither side can act differently in the two cases, and both serve. Only a permission from outside that expires could stop the old side, and that would end
-service whenever etcd is down. The same holds for given-up nodes that first return while etcd is empty and the range's new nodes are all away: nothing that they can reach knows of the recovery.
+service whenever etcd is down. The same holds for given-up nodes that first return while etcd has lost the route and the range's new nodes are all away: nothing that they can reach knows of the recovery. If some new nodes are up but have no owner yet, the old copies can also be served, until that range is. Asking all nodes at every take-over would close that, and was not tried, as it would slow every fail-over.
 
 **Tests.** `test_nodes_that_etcd_still_hears_from_are_not_given_up` in `tests/test_recovery.py`, and `AnOwnerWithAQuorumStopsOnceItHearsOfARecovery`. `tests/test_open_recover.py` shows the open part and is
 expected to fail. It also requires the old side to stop once the cut has healed.

@@ -14,8 +14,12 @@ an epoch above the recovery's. It then replaced all that had been written since.
 first two forms. But only a route with another id barred a log. Now one with the same id does too, and the barred copies are marked as having lost writes, which
 outlasts the route. A compute node learns the routes before the memory nodes' addresses. Without a route, a take-over whose epoch is beyond a leap that its log lacks waits for the other members.
 
+That was not enough, as seed 21013562 showed. No route was known, the one old member with the new log was down, and its new peer was never asked. Such a take-over now asks all memory nodes.
+It goes on without those that stay silent, since a join with a reopened neighbour leaps too. In that seed the old copies had also been served at their old epoch. That is the open limit for a cluster
+without the route. The real command writes the route before it ends, so the simulator now lets its planner learn it first.
+
 **Why no seed had found it.** The simulator kept one node away at most, and one is never a quorum. It now gives up two or three and brings them back. Without the fix, 2 of 1,500 seeds fail.
 
-**Cost.** The first take-over of a range beyond a leap can take about 2.5 s longer if a member is frozen.
+**Cost.** The first take-over of a range beyond a leap can take about 3 s longer if a member is frozen, and 0.5 s if another memory node is.
 
 **Tests.** `src/sim/given_up_test.cc`, and `ARangeWhoseKeysARecoveryGaveToAnotherDoesNotReturn`. [What stays open](bug-cut-off-nodes-serve-after-a-recovery.md) is told separately.

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kPatience = 500ms;
 
 Counter searches("weir_owner_searches_total",
-                 "Take-overs that asked all memory nodes, as a replica had lost data");
+                 "Take-overs that asked all memory nodes, after a loss or a recovery");
 
 }  // namespace
 

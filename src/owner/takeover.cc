@@ -133,12 +133,15 @@ void Takeover::Decide() {
   } else if (verdict.adoptable()) {
     const log::RangeState& log = logs_.at(verdict.best);
     const bool most_hold = HoldersAmong(verdict.basis).size() > log.range.replicas.size() / 2;
-    // A recovery may have given up those that have answered, for a member that has yet to.
-    const bool awaits_rest = unanswered_ > 0 && RecoveredBetween(log.history.epoch(), epoch_);
+    // A recovery may have given up those that have answered, for a member that has yet to, or for
+    // nodes that their logs do not name.
+    const bool leaps = RecoveredBetween(log.history.epoch(), epoch_);
+    const bool awaits_rest = leaps && unanswered_ > 0;
     if (awaits_rest) retry_.Within(kStragglerPatience * backoff_);
     if ((most_hold && !awaits_rest) || backoff_ >= kSplitBackoff) {
       if (IsBarredByHeir(lane_.directory, log)) return GiveUpAttempt(verdict);
-      return verdict.kind == Kind::kAllButLost ? SearchAllNodes(verdict) : Recheck(verdict);
+      return verdict.kind == Kind::kAllButLost || leaps ? SearchAllNodes(verdict)
+                                                        : Recheck(verdict);
     }
   } else if (std::ranges::any_of(verdict.restarted, says_it_votes)) {
     // It has restarted and rejoined since it answered.
@@ -247,7 +250,8 @@ void Takeover::SearchAllNodes(const quorum::Verdict& verdict) {
     if (!Has(nodes_, node)) nodes_.push_back(node);
   };
   const auto done = [this, verdict, &log](const std::set<std::string>& missing) {
-    if (!missing.empty()) {
+    // A leap alone must not close the range: a join with a reopened neighbour makes one too.
+    if (!missing.empty() && verdict.kind == Kind::kAllButLost) {
       return RetrySoon(fmt::format("a replica has lost data, and no answer comes from {}",
                                    fmt::join(missing, ", ")));
     }

@@ -33,8 +33,9 @@ struct Adoption {
 // to a rival.
 //
 // A second round trip then shows that no member of the basis has restarted, and so perhaps
-// forgotten its fence, before the last one had answered. If one member is lost, all memory nodes
-// are first searched for a later home of the keys.
+// forgotten its fence, before the last one had answered. If one member is lost, or the epoch
+// tells of a recovery that the log lacks, all memory nodes are first searched for a later home of
+// the keys.
 class Takeover {
  public:
   // Gets nothing if the take-over yielded, or the range is no more. It may destroy this object.

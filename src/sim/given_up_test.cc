@@ -45,6 +45,18 @@ TEST_F(Scenario, GivenUpVotersDoNotOutrunTheCopyThatWasReopened) {
   EXPECT_EQ(scene.Get("x"), "new");
 }
 
+// The same, but the one member that knows better is down, and only its new peers are left.
+TEST_F(Scenario, GivenUpVotersDoNotOverruleTheNodesThatReplacedThem) {
+  Scene scene(5);
+  const Route reopened = GiveUpTwoVoters(scene);
+  scene.compute().Kill();
+  for (const size_t index : {0, 1, 3, 4}) scene.memory(index).Start();
+  scene.Pass(1s);
+  scene.StartCompute();
+  EXPECT_TRUE(scene.Take({scene.first.range, reopened.epoch}));
+  EXPECT_EQ(scene.Get("x"), "new");
+}
+
 TEST_F(Scenario, AnOwnerWithAQuorumStopsOnceItHearsOfARecovery) {
   for (const RangeId reopened_id : {1, 9}) {
     Scene scene(3);

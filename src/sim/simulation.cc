@@ -278,6 +278,8 @@ class Simulation {
     AwaitAnswers();
     MakeCalls();
     AwaitAnswers();
+    // The real command writes the routes to etcd. Here the planner has to come across them.
+    world_.RunUntil(world_.now() + 100ms);
     return nodes;
   }
 
