@@ -10,6 +10,7 @@
 
 **What is left.** A stop that is killed while it waits is a crash. A start that must save something, as after a crash under
 `--ack memory`, can still lose the freed reserve to a program that goes on filling the device; it then starts once there is room.
+`tests/test_open_folders.py` shows that.
 
 **Cost.** A stop under `--ack memory` can last until someone frees space.
 

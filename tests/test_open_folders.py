@@ -3,11 +3,16 @@
 import shutil
 import signal
 from pathlib import Path
+from threading import Event, Thread
 
+import test_space
 from open_bugs import open_bug, promise
 from test_clean_stops import NAMES
+from test_full_devices import fill
 from test_newcomers import newcomer, wait_for_log
 from waiting import wait_until
+
+small_device = test_space.small_device
 
 
 def freeze(cluster, name):
@@ -51,3 +56,27 @@ def test_two_disks_that_go_back_while_the_third_copy_is_away_are_noticed(cluster
     for name in ("etcd-0", *NAMES, "compute-0", "compute-1"):
         cluster.start(name)
     promise(wait_until(outcome) != "old", "the range opened without an acknowledged write")
+
+
+@open_bug("a start that must save something can lose its reserve to what fills the device",
+          race=True)
+def test_a_crashed_node_starts_on_a_device_that_is_still_being_filled(small_device, new_cluster):
+    def keep_filling():
+        while not done.is_set():
+            fill(small_device)
+
+    cluster, done = new_cluster, Event()
+    cluster.up(ack="memory")
+    cluster.kill("memory-0")
+    folder = cluster.dir / "memory-0"
+    folder.symlink_to(shutil.move(folder, small_device))
+    fill(small_device)
+    filler = Thread(target=keep_filling)
+    filler.start()
+    try:
+        started = cluster.run("local", "start", "memory-0", check=False)
+    finally:
+        done.set()
+        filler.join()
+        (small_device / "filler").unlink()
+    promise(started.returncode == 0, started.stderr)

@@ -155,6 +155,18 @@ TEST_F(StatusTest, ALostNodeIsAProblemOnlyWhileRangesCountOnIt) {
   EXPECT_THAT(Text(), HasSubstr("weir local add memory --dir /d"));
 }
 
+TEST_F(StatusTest, AFailedCopyThatWasReplacedIsAProblemButHealthy) {
+  Survey survey = TakeSurvey();
+  for (wire::ReplicaSummary copy : survey.inventories["m0"].reply->replicas) {
+    copy.failure = "cannot sync";
+    survey.inventories["m3"].reply->replicas.push_back(copy);
+  }
+  const ClusterStatus status = Diagnose(state, survey, "/d");
+  EXPECT_TRUE(status.healthy);
+  ASSERT_EQ(status.problems.size(), 1);
+  EXPECT_THAT(status.problems[0].cause, HasSubstr("a copy on m3 has failed"));
+}
+
 TEST_F(StatusTest, ADamagedFileIsAProblemButHealthy) {
   Survey survey = TakeSurvey();
   survey.inventories["m1"].reply->replicas[0].damage = "it is being repaired";
