@@ -12,4 +12,5 @@
 
 **Cost.** Memtables no longer make way for kept log, so a node that returns to a busy cluster may need a checkpoint where the log would have done. Not measured.
 
-**Test.** `Memory.LogThatIsKeptForAnAbsentNodeNeitherPacesWritesNorForcesFlushes` in `src/sim/memory_test.cc`.
+**Tests.** `Memory.LogThatIsKeptForAnAbsentNodeForcesNoFlushes` in `src/sim/memory_test.cc`, and `ReplicaTest.LogThatIsKeptForAPeerPacesNoPuts`.
+The former once also compared paced grants with and without the absence, under writes so fast that a few are paced either way. Those counts are chance, and an unrelated change of timing failed it.

@@ -303,6 +303,23 @@ TEST_F(ReplicaTest, AnImportedCopyIsFlushedBeforeFullMemtables) {
   EXPECT_FALSE(is_waiting(kRange));
 }
 
+TEST_F(ReplicaTest, LogThatIsKeptForAPeerPacesNoPuts) {
+  Life life;
+  life.Found();
+  while (life.node.log_pressure() < 0.67) {
+    life.Write("key", std::string(7 * kKiB, 'v'));
+    life.Flush();
+  }
+  life.RunUntil([&] { return life.node.saved_log_bytes > 600 * kKiB; });
+  ASSERT_GT(life.node.log_pressure(), 0.66);
+  for (int i = 0; i < 2; ++i) {
+    const wire::Room room = life.replica().Grant(
+        {.size_needed = 80 * kKiB, .priority = wire::Priority::kPut}, life.loop->now(), [] {});
+    EXPECT_TRUE(room.segment);
+    EXPECT_EQ(room.pause_us, 0);
+  }
+}
+
 TEST_F(ReplicaTest, AnEmptyReplicaKeepsItsPromiseWithoutHoldingTheJournalBack) {
   constexpr RangeId kEmpty = kRange + 1;
   auto disk = std::make_unique<io::MemoryDisk>();
