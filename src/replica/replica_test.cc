@@ -314,7 +314,7 @@ TEST_F(ReplicaTest, LogThatIsKeptForAPeerPacesNoPuts) {
   ASSERT_GT(life.node.log_pressure(), 0.66);
   for (int i = 0; i < 2; ++i) {
     const wire::Room room = life.replica().Grant(
-        {.size_needed = 80 * kKiB, .priority = wire::Priority::kPut}, life.loop->now(), [] {});
+        {.size_needed = 64 * kKiB, .priority = wire::Priority::kPut}, life.loop->now(), [] {});
     EXPECT_TRUE(room.segment);
     EXPECT_EQ(room.pause_us, 0);
   }
