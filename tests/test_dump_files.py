@@ -55,7 +55,8 @@ def test_closed_streams_do_not_spoil_it(source, tmp_path, words):
 
 
 def test_an_output_that_is_closed_or_gets_the_messages_is_refused(source):
-    assert shell(source, "- >&-").returncode == 1
+    for name in "-", "/dev/stdout":
+        assert shell(source, f"{name} >&-").returncode == 1
     done = shell(source, "- 2>&1")
     assert done.returncode == 1 and b"also gets standard error" in done.stdout
     assert shell(source, "- >/dev/null 2>&1").returncode == 0
@@ -84,9 +85,11 @@ def test_a_link_to_a_new_file_is_followed(source, tmp_path):
     source.run("dump", tmp_path / "link")
     assert (tmp_path / "link").is_symlink()
     weir("restore", "--verify", tmp_path / "dump")
+    (tmp_path / "loop").symlink_to("none/../loop")
+    assert "symbolic links" in source.run("dump", tmp_path / "loop", check=False).stderr
 
 
-def test_a_block_device_is_synced_and_can_be_read_back(source, tmp_path):
+def test_a_block_device_is_synced_and_can_be_read_back(source, cluster, tmp_path):
     backing = tmp_path / "backing"
     backing.write_bytes(bytes(4 << 20))
     made = shutil.which("losetup") and subprocess.run(
@@ -99,6 +102,7 @@ def test_a_block_device_is_synced_and_can_be_read_back(source, tmp_path):
         subprocess.run(["losetup", "--detach", device], check=True)
         source.run("dump", device)
         assert backing.read_bytes().startswith(b"WEIRDUMP")
+        assert "the cluster is empty" in cluster.run("dump", device, check=False).stderr
         assert "50 keys" in weir("restore", "--verify", device).stderr
 
 

@@ -92,6 +92,7 @@ class Dumper {
                        : std::clamp(target.memory_node_count, kJobCountMin, kJobCountMax)),
         limit_(options.rate.value_or(kDumpRatePerMemoryNode * target.memory_node_count)),
         progress_("Dumping", TotalSize()),
+        output_(output),
         writer_([&output](std::string_view bytes) { return output.Write(bytes); }) {}
 
   Summary Run() {
@@ -99,20 +100,28 @@ class Dumper {
     const absl::StatusOr<client::SnapshotId> id = session.Open(target_.patience);
     WEIR_TRY(id.status());
     const Lease lease(session, *id, target_.patience, agenda_, crew_);
-    const uint64_t taken_at = std::chrono::system_clock::now().time_since_epoch() / 1ns;
-    WEIR_TRY(writer_.Start(taken_at));
+    taken_at_ = std::chrono::system_clock::now().time_since_epoch() / 1ns;
     WEIR_TRY(crew_.Run(
         std::min(job_count_, agenda_.sections().size()),
         [&](size_t /*job*/) { return Work(id->number); }, [&] { progress_.Show(); }));
+    if (writer_.size() == 0) WEIR_TRY(StartEmpty());
     WEIR_TRY(writer_.End());
     return fmt::format("{}, as of {}", DescribeRows(progress_.keys(), progress_.bytes()),
-                       DescribeTime(taken_at));
+                       DescribeTime(taken_at_));
   }
 
-  bool empty() const { return progress_.keys() == 0; }
   uint64_t size() const { return writer_.size(); }
 
  private:
+  // In a recovery, one wrong word would otherwise destroy the only backup.
+  absl::Status StartEmpty() {
+    if (!output_.HoldsMoreThanAnEmptyDump()) return writer_.Start(taken_at_);
+    return absl::FailedPreconditionError(
+        fmt::format("the cluster is empty, so {} was kept; did you mean `weir restore`? If not, "
+                    "remove it first",
+                    output_.name()));
+  }
+
   uint64_t TotalSize() const {
     uint64_t size = 0;
     for (const Section& section : agenda_.sections()) size += section.size;
@@ -140,6 +149,7 @@ class Dumper {
     const Block block = Pack(section, page);
     {
       const std::lock_guard lock(writer_mutex_);
+      if (writer_.size() == 0) WEIR_TRY(writer_.Start(taken_at_));
       WEIR_TRY(writer_.Add(block));
     }
     progress_.Count(row_count, page.size());
@@ -152,6 +162,8 @@ class Dumper {
   const size_t job_count_;
   RateLimit limit_;
   Progress progress_;
+  OutputFile& output_;
+  uint64_t taken_at_ = 0;
   std::mutex writer_mutex_;
   DumpWriter writer_;
 };
@@ -167,13 +179,6 @@ Summary Dump(const control::Access& access, const Options& options, Crew& crew) 
   Dumper dumper(*target, options, crew, **output);
   const Summary contents = dumper.Run();
   WEIR_TRY(contents.status());
-  // In a recovery, one wrong word would otherwise destroy the only backup.
-  if (dumper.empty() && (*output)->OlderSize() > dumper.size()) {
-    return absl::FailedPreconditionError(
-        fmt::format("the cluster is empty, so {} was kept; did you mean `weir restore`? If not, "
-                    "remove it first",
-                    (*output)->name()));
-  }
   WEIR_TRY((*output)->Commit());
   return fmt::format("Dumped {}, to {} ({}) in {}.", *contents, (*output)->name(),
                      FormatSize(dumper.size()), FormatDuration(Now() - began));

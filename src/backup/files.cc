@@ -16,6 +16,7 @@ namespace weir::backup {
 namespace {
 
 constexpr uint64_t kWriteBackSize = 2 * kMiB;
+constexpr int kLinkCountMax = 40;
 
 bool IsOnDisk(mode_t mode) { return S_ISREG(mode) || S_ISBLK(mode); }
 bool IsPipe(mode_t mode) { return S_ISFIFO(mode) || S_ISSOCK(mode); }
@@ -80,7 +81,9 @@ absl::Status OutputFile::OpenDraft(const std::string& path) {
   target_ = std::filesystem::absolute(path, error);
   if (!error) target_ = std::filesystem::weakly_canonical(target_, error);
   // A link that is left leads to a file that does not exist yet.
-  for (std::error_code absent; !error && std::filesystem::is_symlink(target_, absent);) {
+  std::error_code absent;
+  for (int count = 0; !error && std::filesystem::is_symlink(target_, absent); ++count) {
+    if (count == kLinkCountMax) return Failure(ELOOP);
     const std::filesystem::path next = std::filesystem::read_symlink(target_, error);
     if (!error) target_ = std::filesystem::weakly_canonical(target_.parent_path() / next, error);
   }
@@ -160,9 +163,19 @@ absl::Status OutputFile::Commit() {
   return io::FileError(error_number, name_ + " is whole, but its new name could not be synced");
 }
 
-uint64_t OutputFile::OlderSize() const {
+bool OutputFile::HoldsMoreThanAnEmptyDump() const {
+  if (S_ISBLK(mode_)) {
+    const absl::StatusOr<InputFile> device = InputFile::Open(name_, crew_);
+    if (!device.ok()) return false;
+    DumpReader reader = device->ReaderAt({});
+    Block block;
+    return reader.Start().ok() && reader.Next(block).value_or(true);
+  }
+  DumpWriter empty([](std::string_view /*bytes*/) { return absl::OkStatus(); });
+  empty.Start(0).IgnoreError();
+  empty.End().IgnoreError();
   struct stat facts = {};
-  return stat(target_.c_str(), &facts) == 0 ? facts.st_size : 0;
+  return stat(target_.c_str(), &facts) == 0 && std::cmp_greater(facts.st_size, empty.size());
 }
 
 absl::Status OutputFile::Failure(int error_number) const {

@@ -21,8 +21,8 @@ class OutputFile {
   absl::Status Commit();
 
   const std::string& name() const { return name_; }
-  // Of the file that Commit() would replace; 0 if there is none.
-  uint64_t OlderSize() const;
+  // Of the file that Commit() would replace, or the block device. Only before any Write().
+  bool HoldsMoreThanAnEmptyDump() const;
 
  private:
   OutputFile(std::string name, Crew& crew) : name_(std::move(name)), crew_(crew) {}

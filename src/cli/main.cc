@@ -15,13 +15,14 @@
 
 namespace {
 
-// Otherwise a file would get one of these descriptors, and with it what is printed. Reading a
-// closed input and writing to a closed output still fail.
+// Otherwise a file would get one of these descriptors, and with it what is printed. Using a closed
+// input or output still fails, also by a name such as /dev/stdout, as it is now a folder.
 void FillClosedStandardStreams() {
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
     if (fcntl(descriptor, F_GETFD) >= 0) continue;
-    if (open("/dev/null", descriptor == STDOUT_FILENO ? O_RDONLY : O_WRONLY) < 0) {
-      throw std::system_error(errno, std::generic_category(), "cannot open /dev/null");
+    if ((descriptor == STDERR_FILENO ? open("/dev/null", O_WRONLY) : open("/", O_RDONLY)) < 0) {
+      throw std::system_error(errno, std::generic_category(),
+                              "cannot fill a closed standard stream");
     }
   }
 }
