@@ -11,6 +11,9 @@ and every other range then had to keep their results for a day.
 forgets whatever it held 30 s earlier, whatever the numbers. Numbers over a hundred years ahead are left out of that, since a horizon near the
 largest number would end all writes.
 
+**What the first fix missed.** A second tester (a model) moved the range every 20 s. Each owner began the 30 s anew, and the table stayed full. A new owner of a large table now
+counts numbers that are far ahead of its clock as old.
+
 **Cost.** Where such a jump passes the numbers of clients with right clocks, a write of theirs that is in doubt just then ends as `UNKNOWN`.
 
-**Tests.** `ClientsWhoseClocksAreAheadAreForgottenToo` and `AHorizonThatIsAheadWaitsForTheClock` in `src/sim/retries_test.cc` fail without the fix.
+**Tests.** `ClientsWhoseClocksAreAheadAreForgottenToo`, `SoDoesOneWhoseClientsClocksAreAhead` and `AHorizonThatIsAheadWaitsForTheClock` in `src/sim/retries_test.cc` fail without the fix.

@@ -20,7 +20,17 @@ Horizon::Horizon(io::Loop& loop, Replicator& log)
       timer_(loop, [this] {
         if (log_.serving() && log_.quorum_keeps_up() && log_.state().sealed == 0) RaiseIfDue();
         Watch();
-      }) {}
+      }) {
+  // Nor will the clock forget numbers that are far ahead, so those count as old already.
+  const uint64_t highest = table_is_large() ? Highest() : 0;
+  if (highest > loop.WallTime() + wire::Write::kHorizonLag.count()) {
+    marks_.push_back({loop.now() - wire::Write::kHorizonLag, highest});
+  }
+}
+
+uint64_t Horizon::Highest() const {
+  return log_.retries().HighestUpTo(loop_.WallTime() + kLeadMax.count());
+}
 
 bool Horizon::table_is_large() const { return log_.retries().bytes() > kLargeSize; }
 
@@ -44,7 +54,7 @@ uint64_t Horizon::ByAge() {
     marks_.clear();
     return 0;
   }
-  marks_.push_back({loop_.now(), log_.retries().HighestUpTo(loop_.WallTime() + kLeadMax.count())});
+  marks_.push_back({loop_.now(), Highest()});
   uint64_t horizon = 0;
   for (; loop_.now() - marks_.front().time >= wire::Write::kHorizonLag; marks_.pop_front()) {
     horizon = marks_.front().number + 1;

@@ -27,6 +27,7 @@ class Horizon {
   };
 
   bool table_is_large() const;
+  uint64_t Highest() const;
   uint64_t ByAge();
 
   io::Loop& loop_;

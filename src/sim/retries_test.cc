@@ -71,6 +71,16 @@ TEST_F(Retries, AFullTableAgesThoughNoOwnerStaysForLong) {
   EXPECT_EQ(WriteAndRead(0s), Code::kOk);
 }
 
+TEST_F(Retries, SoDoesOneWhoseClientsClocksAreAhead) {
+  FillTable(24h);
+  Route route = scene.first;
+  for (int count = 0; count < 12; ++count) {
+    route = scene.Call(wire::Take{route.range, route.epoch + 1}).value();
+    scene.Pass(4s);
+  }
+  EXPECT_EQ(WriteAndRead(24h), Code::kOk);
+}
+
 TEST_F(Retries, ClientsWhoseClocksAreAheadAreForgottenToo) {
   FillTable(24h);
   scene.Pass(51s);
