@@ -11,6 +11,8 @@ new cluster from opening.
 out for 30 s, when nodes with a lease in etcd do not answer it. If they are few it first waits for twice `--replace-after`: each new planner starts that wait
 anew, so quick resignations over a node that nobody reaches would keep it from ever being replaced.
 
+**Wrong guess.** It first waited 10 s. A second tester (a model) saw that a crashed node's lease lasts 12, so it is now 15.
+
 **Cost.** While a running node answers nobody, the office changes hands about every two minutes.
 
 **Tests.** `ACopyThatOnlyThePlannerCannotReachCountsForAQuorum` in `src/control/repairs_test.cc`, `src/control/reach_test.cc` and `src/control/membership_test.cc`.

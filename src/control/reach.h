@@ -9,7 +9,8 @@ namespace weir::control {
 // compute node might do better.
 class Reach {
  public:
-  static constexpr Duration kPatience = 10s;
+  // Longer than a dead node's lease lasts.
+  static constexpr Duration kPatience = 15s;
 
   explicit Reach(Duration replace_after) : replace_after_(replace_after) {}
 

@@ -21,7 +21,7 @@ struct ReachTest : testing::Test, TestCluster {
 TEST_F(ReachTest, APlannerThatMissesMostMemoryNodesResignsSoon) {
   silent = {"m0", "m1"};
   EXPECT_FALSE(Resigns(1s));
-  EXPECT_FALSE(Resigns(9s));
+  EXPECT_FALSE(Resigns(14s));
   EXPECT_TRUE(Resigns(1s));
 }
 
@@ -29,7 +29,7 @@ TEST_F(ReachTest, OneThatMissesAFewNodesFirstHasTimeToReplaceThem) {
   silent = {"m0", "c1"};
   EXPECT_FALSE(Resigns(1s));
   EXPECT_FALSE(Resigns(120s));
-  EXPECT_TRUE(Resigns(10s));
+  EXPECT_TRUE(Resigns(15s));
 }
 
 TEST_F(ReachTest, DeadNodesDoNotCountAndALonePlannerStays) {
