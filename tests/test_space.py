@@ -1,6 +1,7 @@
 """Space returns after deletes, and a disk that fills up does no lasting harm."""
 
 import random
+import re
 import shutil
 import subprocess
 import threading
@@ -110,6 +111,20 @@ def test_use_stays_within_the_limit_and_some_deletes_bring_writes_back(new_clust
             model |= fill(new_cluster, chance)
     assert limit / 3 < max(samples) <= limit
     assert contents(client) == model
+
+
+def test_the_status_tells_how_to_close_a_snapshot_that_keeps_the_disks_full(new_cluster):
+    new_cluster.up(disk_limit=24 * MIB, range_size="4MiB")
+    client, chance = new_cluster.redis(), random.Random(4)
+    snapshot = insist(client, "SNAPSHOT", "OPEN", "0", "g", "TTL", 3600)
+
+    def advice():
+        fill(new_cluster, chance)
+        return re.search(r"SNAPSHOT\s+CLOSE\s+(\S+)", new_cluster.run("status", check=False).stdout)
+
+    insist(client, "SNAPSHOT", "CLOSE", wait_until(advice)[1])
+    with pytest.raises(redis.ResponseError, match="EXPIRED"):
+        insist(client, "RANGE", "0", "g", "AT", snapshot)
 
 
 def test_a_disk_limit_of_zero_is_refused(new_cluster):

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/lists.h"
+#include "client/snapshot_id.h"
 #include "control/closure.h"
 #include "control/lockout.h"
 #include "control/placement.h"
@@ -106,6 +107,7 @@ class Doctor {
       if (node.disk_bytes_for_puts == 0) {
         node.full = true;
         status_.problems.push_back({"the disk of " + member.name + " is full", DiskRemedy()});
+        ExplainSnapshots(inventory->replicas);
       } else if (std::ranges::any_of(inventory->replicas, &wire::ReplicaSummary::pool_full)) {
         node.full = true;
         status_.problems.push_back({"the pool of " + member.name + " is full", kPoolRemedy});
@@ -274,6 +276,20 @@ class Doctor {
         {fmt::format("a copy on {} has failed, and keeps its space until a restart: {}", node,
                      replica.failure),
          DiskRepair(node)});
+  }
+
+  // Whoever opened one may have lost its id. One for all keys closes it just as well.
+  void ExplainSnapshots(const std::vector<wire::ReplicaSummary>& replicas) {
+    for (const wire::ReplicaSummary& replica : replicas) {
+      if (replica.oldest_snapshot == 0) continue;
+      const std::string id = client::SnapshotId{replica.oldest_snapshot}.Text();
+      std::vector<Bounds>& ranges =
+          shortages_[{"an open snapshot keeps deleted and overwritten keys on a full disk",
+                      "wait for it to end; or, unless a dump or a reader needs it, send: "
+                      "SNAPSHOT CLOSE " +
+                          id}];
+      if (!Has(ranges, replica.route.range.bounds)) ranges.push_back(replica.route.range.bounds);
+    }
   }
 
   // The copy still votes, so the cluster may be healthy.

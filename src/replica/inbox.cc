@@ -28,6 +28,11 @@ Counter delays("weir_replica_grants_paced_total", "Requests for a segment that w
 
 }  // namespace
 
+bool Inbox::IndexesOverflow() const {
+  return node_.environment.arena.heap_bytes(pool::Arena::Use::kFiles) >
+         node_.options.index_memory_size;
+}
+
 GrantPacer::Strain Inbox::Strain(uint64_t unflushed_bytes) const {
   constexpr double kPacedShare = kFullPressure - kPacedPressure;
   const auto budget = static_cast<double>(node_.environment.arena.budget(kLog));
@@ -75,8 +80,7 @@ wire::Room Inbox::Grant(const wire::Grant& request, Instant now, uint64_t unflus
   auto region = std::make_shared<pool::Region>();
   if (node_.disk_refuses_puts()) {
     room.shortage = Shortage::kDisk;
-  } else if (node_.environment.arena.heap_bytes(pool::Arena::Use::kFiles) >
-             node_.options.index_memory_size) {
+  } else if (IndexesOverflow()) {
     room.shortage = Shortage::kPool;
   } else {
     const bool paced = strain.pool < 1 && (strain.backlog >= 1 || pacer_.pause() > 0us);

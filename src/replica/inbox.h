@@ -20,7 +20,9 @@ class Inbox {
   // gets room for a start record.
   wire::Room Grant(const wire::Grant& request, Instant now, uint64_t unflushed_bytes, Task on_news);
 
-  bool PoolIsFull(uint64_t unflushed_bytes) const { return Strain(unflushed_bytes).pool >= 1; }
+  bool PoolIsFull(uint64_t unflushed_bytes) const {
+    return IndexesOverflow() || Strain(unflushed_bytes).pool >= 1;
+  }
 
   // Set before a WRITE reaches the journal, and cleared only by Drain().
   bool has_news() const { return has_news_; }
@@ -40,6 +42,7 @@ class Inbox {
     std::shared_ptr<pool::Region> region;
   };
 
+  bool IndexesOverflow() const;
   GrantPacer::Strain Strain(uint64_t unflushed_bytes) const;
   size_t OrdinarySize(size_t size_wanted) const;
   pool::Block Allocate(size_t size, wire::Priority priority) const;

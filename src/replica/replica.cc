@@ -335,6 +335,8 @@ wire::ReplicaSummary Replica::Summary() {
   std::string damage;
   if (stats.damaged) damage = repair_obstacle_.empty() ? "it is being repaired" : repair_obstacle_;
   const log::RangeState logged = contents_->OutlineAtEnd();
+  const auto& pins = contents_->state().pins;
+  const auto oldest = std::ranges::min_element(pins, {}, &log::Pin::position);
   const bool changes = logged.range != contents_->state().range;
   return {.route = {contents_->state().range, promised_, holder_},
           .standing = standing_,
@@ -352,7 +354,8 @@ wire::ReplicaSummary Replica::Summary() {
           .logged_epoch = logged.history.epoch(),
           .logged_end = logged.position(),
           .pending = changes ? std::optional(logged.range) : std::nullopt,
-          .sealed = logged.sealed != 0};
+          .sealed = logged.sealed != 0,
+          .oldest_snapshot = oldest == pins.end() ? Fixed64{} : oldest->snapshot};
 }
 
 }  // namespace weir::replica

@@ -75,6 +75,8 @@ TEST_F(Memory, IndexesThatOutgrowTheirShareStopPutsButNotDeletes) {
     range.Pass(10ms);
   }
   EXPECT_LT(keys.size(), 100);
+  EXPECT_TRUE(range.memory(0).service()->Find(1)->Summary().pool_full ||
+              range.memory(1).service()->Find(1)->Summary().pool_full);
   for (const std::string& key : keys) {
     EXPECT_EQ(range.Write({{.kind = Kind::kErase, .key = key}}), kOk);
   }

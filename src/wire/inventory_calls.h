@@ -57,9 +57,10 @@ struct ReplicaSummary {
   Position logged_end = 0;
   std::optional<Descriptor> pending;  // Only if the range is not as applied.
   bool sealed = false;
+  Fixed64 oldest_snapshot;  // Of those that are open; 0 if none is.
   WEIR_FIELDS(route, standing, applied, bytes, debt_bytes, memtables, runs, failure, damage,
               sealed_memtables, pool_full, applied_epoch, identities, logged_epoch, logged_end,
-              pending, sealed)
+              pending, sealed, oldest_snapshot)
 
   const Descriptor& logged() const { return pending ? *pending : route.range; }
 };
