@@ -43,6 +43,14 @@ class Retries : public Scenario {
     ASSERT_EQ(WriteAndRead(ahead), Code::kBusy);
   }
 
+  void KeepChangingOwner() {
+    Route route = scene.first;
+    for (int count = 0; count < 12; ++count) {
+      route = scene.Call(wire::Take{route.range, route.epoch + 1}).value();
+      scene.Pass(4s);
+    }
+  }
+
   uint64_t horizon = 0;
   uint64_t began = 0;  // By the wall clock, about.
   uint64_t client_count = 0;
@@ -63,21 +71,13 @@ TEST_F(Retries, AFullTableAgesWithoutWrites) {
 
 TEST_F(Retries, AFullTableAgesThoughNoOwnerStaysForLong) {
   FillTable(0s);
-  Route route = scene.first;
-  for (int count = 0; count < 12; ++count) {
-    route = scene.Call(wire::Take{route.range, route.epoch + 1}).value();
-    scene.Pass(4s);
-  }
+  KeepChangingOwner();
   EXPECT_EQ(WriteAndRead(0s), Code::kOk);
 }
 
 TEST_F(Retries, SoDoesOneWhoseClientsClocksAreAhead) {
   FillTable(24h);
-  Route route = scene.first;
-  for (int count = 0; count < 12; ++count) {
-    route = scene.Call(wire::Take{route.range, route.epoch + 1}).value();
-    scene.Pass(4s);
-  }
+  KeepChangingOwner();
   EXPECT_EQ(WriteAndRead(24h), Code::kOk);
 }
 
