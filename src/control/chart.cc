@@ -36,12 +36,18 @@ void ForEachOwned(const Survey& survey, Visit visit) {
 }
 
 // A copy that was taken out of the set may have promised the newest epoch, and have an old set. So
-// the best log decides, unless even that one is older than the map.
-void SettleReplicaSet(const ClusterState& state, RangeView& view) {
+// the best log decides, unless even that one is older than the map, whose set may still have a
+// copy.
+void SettleReplicaSet(const ClusterState& state, const Survey& survey, RangeView& view) {
   const wire::ReplicaSummary* best = view.BestCopy();
   if (best == nullptr) return;
   const auto mapped = state.routes.find(view.id());
-  const bool outdated = mapped != state.routes.end() && mapped->second.epoch > best->logged_epoch;
+  const auto may_have_copy = [&](const std::string& node) {
+    return view.replicas.contains(node) ||
+           (survey.FindInventory(node) == nullptr && !state.IsLost(node));
+  };
+  const bool outdated = mapped != state.routes.end() && mapped->second.epoch > best->logged_epoch &&
+                        std::ranges::any_of(mapped->second.range.replicas, may_have_copy);
   view.route.range.replicas = outdated ? mapped->second.range.replicas : best->logged().replicas;
 }
 
@@ -63,7 +69,7 @@ Views Gather(const ClusterState& state, const Survey& survey) {
       Hear(views, {owned.route.range}).takers.push_back(seat);
     }
   });
-  for (auto& [id, view] : views) SettleReplicaSet(state, view);
+  for (auto& [id, view] : views) SettleReplicaSet(state, survey, view);
   ForEachOwned(survey, [&](const Seat& seat, const wire::OwnedRange& owned) {
     RangeView& view = views.at(owned.route.range.id);
     // An owner may be fenced, and not yet aware of it.

@@ -29,6 +29,16 @@ TEST_F(ReopeningTest, ARangeKeepsItsIdOnlyIfSomeCopyIsLeft) {
   EXPECT_EQ(ReopenedId(), 1);
 }
 
+TEST_F(ReopeningTest, CopiesAreKeptThatOnlyALaterRouteLeavesOut) {
+  const Route restored{{1, {}, {"m3", "m4", "m5"}}, 2};
+  for (const std::string& node : restored.range.replicas) {
+    survey.inventories[node].reply.emplace().replicas.push_back(
+        {restored, wire::Standing::kForgetful});
+  }
+  EXPECT_FALSE(FirstTake().found);
+  EXPECT_EQ(FirstTake().range, restored.range);
+}
+
 TEST_F(ReopeningTest, ASealedRangeIsReopenedOnceItsStartRecordHasCommitted) {
   const wire::Take take{state.routes[1].range, /*epoch=*/100};
   survey.inventories["m0"].reply->replicas.push_back({state.routes[1], wire::Standing::kRestarted});
