@@ -187,7 +187,9 @@ absl::Status Membership::ClaimName() {
       return absl::AlreadyExistsError(
           fmt::format("the name {} belongs to a {} node", self.name, NameOf(earlier.role)));
     }
-    if (old_lease != 0 && earlier.address != self.address) {
+    // A process that this one has replaced may have reached a wiped etcd first.
+    const bool succeeds = lease_ != 0 && earlier.start < self.start;
+    if (old_lease != 0 && earlier.address != self.address && !succeeds) {
       return absl::AlreadyExistsError(fmt::format(
           "the name {} is in use by the node at {}; if that node has died, the name is free "
           "again within {} s",

@@ -121,6 +121,19 @@ TEST_F(MembershipTest, AReplacedNodeDoesNotTakeItsNameBack) {
   EXPECT_FALSE(State().leases.contains("c0"));
 }
 
+TEST_F(MembershipTest, AReplacedNodeThatReachesAWipedEtcdFirstLosesTheNameAgain) {
+  const auto running = *Membership::Join(Node("c0"));
+  const int64_t own_lease = State().leases.at("c0");
+  Member earlier = Node("c0").member;
+  earlier.address = "elsewhere:1";
+  earlier.start = running->start() - 1;
+  const Etcd::Entry taken[] = {{MemberKey("c0"), ToValue(earlier)},
+                               {LiveKey("c0"), NodeValue("c0"), *etcd.GrantLease(1h)}};
+  ASSERT_TRUE(*etcd.Commit({}, taken));
+  ASSERT_TRUE(etcd.RevokeLease(own_lease).ok());
+  EXPECT_TRUE(Eventually([&] { return State().members.at("c0").start == running->start(); }));
+}
+
 TEST_F(MembershipTest, ARestoredRecordOfAnEarlierProcessStopsNobody) {
   Member earlier = Node("c0").member;
   earlier.start = Membership::Join(Node("c0")).value()->start();
