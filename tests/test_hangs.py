@@ -37,6 +37,28 @@ def test_a_hung_disk_is_named_and_its_copies_are_replaced(new_cluster, tmp_path)
     assert everything(cluster.redis()) == acknowledged
 
 
+def test_down_kills_no_memory_node_that_is_still_saving(new_cluster, tmp_path):
+    cluster, rows = new_cluster, {b"trip": b"completed"}
+    with mock.patch.dict(os.environ):
+        preload("failing_disk", tmp_path)
+        cluster.up(ack="memory")
+    write(cluster.redis(), rows)
+    for node in cluster.nodes("compute"):
+        cluster.kill(node["name"])
+    switch = cluster.dir / "hang-syncs"
+    switch.write_text("/memory-")
+    try:
+        done = cluster.run("local", "down", "--timeout=1s", check=False)
+        assert done.returncode == 1 and "still run" in done.stderr
+        assert all(cluster.running(node["name"]) for node in cluster.nodes("memory"))
+    finally:
+        switch.unlink()
+    wait_until(lambda: not any(cluster.running(node["name"]) for node in cluster.nodes("memory")))
+    cluster.down()
+    cluster.up()
+    assert everything(cluster.redis()) == rows
+
+
 def test_a_node_with_a_hung_lane_ends(cluster):
     write(cluster.redis(), {b"trip": b"requested"})
     owner = owner_of(cluster.status(), b"trip")

@@ -92,12 +92,22 @@ absl::Status StopInOrder(const std::vector<RunningNode>& nodes, Duration patienc
       if (role == Role::kEtcd) one.process.AwaitExit(patience);
     }
     const Instant deadline = Now() + (role == Role::kEtcd ? 0s : patience);
+    std::vector<std::string> saving;
     for (const RunningNode& one : group) {
       if (one.process.AwaitExit(deadline - Now())) continue;
+      if (role == Role::kMemory) {
+        saving.push_back(one.node.name());
+        continue;
+      }
       one.process.Signal(SIGKILL);
       one.process.AwaitExit(kUndoPatience);
       killed.push_back(one.node.name());
     }
+    if (saving.empty()) continue;
+    return absl::DeadlineExceededError(
+        fmt::format("{} did not stop within {}, and still run, as a kill could lose writes. Their "
+                    "disk may be full or hung; see their logs, and then run this again",
+                    fmt::join(saving, ", "), FormatDuration(patience)));
   }
   if (killed.empty()) return absl::OkStatus();
   return absl::DeadlineExceededError(fmt::format("killed {}, which did not stop within {}",
