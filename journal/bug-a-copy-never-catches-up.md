@@ -18,5 +18,6 @@ copy was not tried, since one slow disk would then hold up a range that has a qu
 **Cost.** Such a copy competes with flushes for the disk, and takes 4 MiB of memory.
 
 **What remains.** If even a copy at full speed takes longer than the log lasts, round after round, it ends only once the writes ease. Fetching the log beside the files might mend that.
+That is an open bug. On a machine with a load average near 100, the tester's steps still made 11 checkpoints in 90 s without catching up.
 
-**Test.** `Memory.ACopyThatTheWritesOutranIsNoLongerPaced` in `src/sim/memory_test.cc`.
+**Test.** `Memory.ACopyThatTheWritesOutranIsNoLongerPaced` in `src/sim/memory_test.cc`. What remains has a test in `tests/test_open_store.py`, expected to fail; it showed the bug in 2 runs of 3.

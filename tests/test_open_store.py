@@ -2,12 +2,18 @@
 
 import contextlib
 import itertools
+import os
+import shutil
 import subprocess
 import time
+from threading import Event
+from unittest import mock
 
+from background import in_background
 from cluster import WEIR
 from open_bugs import open_bug, promise
 from patience import pipelined
+from preload import preload
 from recorded.damage import flip
 from test_damage import DAMAGED, NODES, REPAIRS, damage, holding, load, value_of
 from waiting import wait_until
@@ -114,3 +120,28 @@ def test_a_short_scan_at_an_old_snapshot_is_quick(new_cluster):
 
     least = min(seconds() for _ in range(3))
     promise(least < 0.02, f"one row took {least:.3f} s")
+
+
+@open_bug("a copy that takes longer than its source keeps the log never catches up", race=True)
+def test_a_copy_catches_up_on_a_disk_five_times_as_fast_as_the_writes(new_cluster, tmp_path):
+    cluster, stop, value = new_cluster, Event(), os.urandom(256 << 10)
+    cluster.up(compute=1, compute_lanes=1, pool_size="32MiB", memtable_size="4MiB", memory_args="")
+    client = cluster.patient()
+    for number in range(400):
+        client.set(f"{{doc}}{number}", value)
+
+    def overwrite():
+        began = time.monotonic()
+        for count in itertools.count():
+            if stop.wait(began + count / 40 - time.monotonic()):  # 10 MiB/s
+                return
+            client.set(f"{{doc}}{count * 151 % 400}", value)
+
+    cluster.kill("memory-1")
+    shutil.rmtree(cluster.node("memory-1")["data_dir"])
+    with in_background([overwrite], stop):
+        with mock.patch.dict(os.environ, WEIR_TEST_DISK_RATE=str(50 << 20)):
+            preload("slow_disk", tmp_path)
+            cluster.start("memory-1")
+        caught_up = cluster.run("status", "--wait", "20s", check=False).returncode == 0
+    promise(caught_up, "it was still copying after ten times what one copy takes")
