@@ -40,7 +40,6 @@ FileSet::FileSet(io::Disk& disk, io::Executor& background, const Journal::Option
   spares_ = std::move(recovered.spares);
   for (const SpareFile& file : spares_) bytes_ += file.size;
   if (!spares_.empty()) next_size_ = spares_.back().size;
-  TendSoon(Lock(mutex_));
 }
 
 absl::StatusOr<SpareFile> FileSet::Take() {

@@ -47,7 +47,8 @@ class Journal {
   // Replays what survived, oldest first. Entries that were durable survive unless the disk damaged
   // them; the gap is then reported in its place, at this start and at each later one until it is
   // trimmed. All that is replayed is durable once this returns.
-  // `writer` does the group commits; `background` prepares and removes files.
+  // `writer` does the group commits; `background` prepares and removes files. Neither is given work
+  // before the journal is used, so a start that fails can simply drop it.
   static absl::StatusOr<std::unique_ptr<Journal>> Open(
       io::Disk& disk, io::Executor& writer, io::Executor& background, const Options& options,
       Replay replay, OnGap on_gap = [](Offset) {});

@@ -368,6 +368,15 @@ TEST_F(RecoveryTest, AStartThatEtcdRefusesLeavesTheStopClean) {
   EXPECT_EQ(Incarnation(std::move(machine)).standing(kQuiet), Standing::kVoter);
 }
 
+// The node is destroyed at once, while its executors still run.
+TEST_F(RecoveryTest, AStartThatFailsLeavesNoWorkOnItsJournal) {
+  Incarnation refused({.token = absl::UnavailableError("no answer")});
+  ASSERT_TRUE(absl::IsUnavailable(refused.started));
+  const auto names = refused.machine.journal->List().value();
+  refused.Run(1ms);
+  EXPECT_EQ(refused.machine.journal->List().value(), names);
+}
+
 TEST_F(RecoveryTest, TheOldestIncarnationsAreDropped) {
   Machine machine;
   std::vector<Fixed64> expected;
