@@ -52,16 +52,6 @@ struct Part {
 
   bool done() const { return call->end == Call::End::kDone; }
   bool writes() const { return std::ranges::any_of(steps, &Step::writes); }
-  bool Writes(KeyId key) const {
-    return std::ranges::any_of(steps, [&](const Step& s) { return s.writes() && s.key == key; });
-  }
-  // For parts of which this one began first.
-  bool MustPrecede(const Part& later) const {
-    if (call->fenced < later.call->began && writes() && later.writes()) return true;
-    return call->client == later.call->client && std::ranges::any_of(steps, [&](const Step& s) {
-             return s.writes() && later.Writes(s.key);
-           });
-  }
 };
 
 class Search {
@@ -197,7 +187,7 @@ class Search {
     const Part& part = parts_[index];
     Indexes removed;
     for (size_t i = parts_[kHead].next; i != index; i = parts_[i].next) {
-      if (!parts_[i].MustPrecede(part)) continue;
+      if (!parts_[i].call->MustPrecede(*part.call)) continue;
       if (parts_[i].done()) return false;
       removed.push_back(i);
     }

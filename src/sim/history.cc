@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 namespace weir::sim {
 namespace {
 
@@ -33,6 +35,16 @@ std::string DescribeOutcome(const Step& step) {
 }
 
 }  // namespace
+
+bool Call::MustPrecede(const Call& later) const {
+  const bool is_fenced = fenced < later.began;
+  if (!is_fenced && client != later.client) return false;
+  return std::ranges::any_of(steps, [&](const Step& own) {
+    return own.writes() && std::ranges::any_of(later.steps, [&](const Step& other) {
+             return other.writes() && (is_fenced || other.key == own.key);
+           });
+  });
+}
 
 std::string History::Describe(const Call& call) const {
   std::string text = fmt::format("call {} of client {}, ", call.began, call.client);

@@ -54,6 +54,9 @@ struct Call {
   std::vector<Step> steps;  // Their outcomes count only for kDone.
   // By then its client had lost its lease. If it writes, no write that began later precedes it.
   Tick fenced = kNever;
+
+  // Whether its writes can no longer land once those of a call that began later have.
+  bool MustPrecede(const Call& later) const;
 };
 
 struct History {

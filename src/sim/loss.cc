@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 
 namespace weir::sim {
 namespace {
@@ -28,6 +29,29 @@ const Call* FindWrite(Calls calls, KeyId key, ValueId value) {
   return found == calls.end() ? nullptr : &*found;
 }
 
+std::set<ValueId> ValuesSeen(Calls calls) {
+  std::set<ValueId> seen;
+  for (const Call& call : calls) {
+    for (const Step& step : call.steps) seen.insert(step.old_value);
+  }
+  seen.erase(kNoValue);
+  return seen;
+}
+
+// Of the first of these calls.
+bool MayYetLand(Calls calls, const std::set<ValueId>& seen) {
+  const auto has_landed = [&](const Call& call) {
+    return call.end == Call::End::kDone ||
+           std::ranges::any_of(call.steps, [&](const Step& s) { return seen.contains(s.value); });
+  };
+  const Call& write = calls.front();
+  const auto supersedes = [&](const Call& later) {
+    return write.MustPrecede(later) && has_landed(later);
+  };
+  return write.end == Call::End::kUnknown && !has_landed(write) &&
+         std::ranges::none_of(calls.subspan(1), supersedes);
+}
+
 }  // namespace
 
 absl::StatusOr<History> Forgive(const History& history, const Loss& loss) {
@@ -35,9 +59,13 @@ absl::StatusOr<History> Forgive(const History& history, const Loss& loss) {
   const Calls before(history.calls.begin(), border);
   const Calls after(border, history.calls.end());
   History left = {history.keys, {before.begin(), before.end()}};
-  for (Call& call : left.calls) {
-    if (call.end == Call::End::kUnknown) continue;
-    std::erase_if(call.steps, [&](const Step& step) { return loss.keys[step.key]; });
+  const std::set<ValueId> seen = ValuesSeen(before);
+  for (size_t index = 0; index < before.size(); ++index) {
+    const bool may_land = MayYetLand(before.subspan(index), seen);
+    std::erase_if(left.calls[index].steps, [&](const Step& step) {
+      if (!loss.keys[step.key]) return false;
+      return !may_land || (step.value != kNoValue && FirstRead(after, step.key) == step.value);
+    });
   }
   std::vector<bool> unread(loss.keys.size());
   for (KeyId key = 0; key < loss.keys.size(); ++key) {

@@ -16,8 +16,8 @@ struct Loss {
 
 // The history as it must still hold after that loss. Each lost key starts anew from the first value
 // that is then read, which must be nil or one that some write sent for that key. If that read
-// failed, the key is left out. All else is kept, and so is a write that had no answer, which may
-// yet land. Fails if a value is neither.
+// failed, the key is left out. All else is kept, and so is a write that may yet land: one that had
+// no answer, and was neither seen nor superseded. Fails if a value is neither.
 absl::StatusOr<History> Forgive(const History& history, const Loss& loss);
 
 }  // namespace weir::sim

@@ -57,6 +57,39 @@ TEST(Loss, OnlyAWriteWithoutAnAnswerMayLandAfterwardsAndOnlyOnce) {
   EXPECT_FALSE(Allows({old, late}, Call::End::kRefused));
 }
 
+// Client 1 sends 5 to the lost key and has no answer. After the loss it is read as 1, and then
+// as 5.
+bool AllowsLateLandingAfter(Call next, Tick fenced = kNever) {
+  const auto done = [](Tick began, const Step& step) {
+    return Call{.began = began, .ended = began + 1, .end = Call::End::kDone, .steps = {step}};
+  };
+  next.began = 5;
+  next.ended = 6;
+  next.end = Call::End::kDone;
+  const History history = {.keys = {"a", "b"},
+                           .calls = {done(1, Put(kLost, 1)),
+                                     {.client = 1,
+                                      .began = 3,
+                                      .steps = {{.kind = Operation::Kind::kPut, .value = 5}},
+                                      .fenced = fenced},
+                                     next,
+                                     done(9, Step::Read(kLost, 1)),
+                                     done(11, Step::Read(kLost, 5))}};
+  const absl::StatusOr<History> left = Forgive(history, {.keys = {true, false}, .until = 7});
+  return left.ok() && Check(*left).ok();
+}
+
+TEST(Loss, AWriteThatWasSeenDoesNotLandAgain) {
+  EXPECT_TRUE(AllowsLateLandingAfter({.steps = {Step::Read(kLost, 1)}}));
+  EXPECT_FALSE(AllowsLateLandingAfter({.steps = {Step::Read(kLost, 5)}}));
+}
+
+TEST(Loss, AWriteThatWasSupersededDoesNotLand) {
+  EXPECT_TRUE(AllowsLateLandingAfter({.client = 2, .steps = {Put(kLost, 2)}}));
+  EXPECT_FALSE(AllowsLateLandingAfter({.client = 1, .steps = {Put(kLost, 2)}}));
+  EXPECT_FALSE(AllowsLateLandingAfter({.client = 2, .steps = {Put(kLost, 2)}}, /*fenced=*/4));
+}
+
 TEST(Loss, OtherKeysLoseNothing) {
   EXPECT_TRUE(Allows({Step::Read(kKept, 4)}));
   EXPECT_FALSE(Allows({Step::Read(kKept, 3)}));
