@@ -2,23 +2,14 @@
 
 import signal
 
-import redis
-
 from conftest import managed_cluster
 from network import Network
 from open_bugs import open_bug, promise
 from test_promises import in_own_process
-from test_recovery import nodes, start_with_a_spare
+from test_recovery import nodes, read, start_with_a_spare
 from waiting import wait_until
 
 OLD_SIDE = ("compute-0", "memory-0", "memory-1")
-
-
-def read(client):
-    try:
-        return client.get("z")
-    except redis.ResponseError:
-        return None
 
 
 def recover_during_a_partition(folder):

@@ -1,9 +1,12 @@
 """What `weir recover --accept-loss` refuses, and what `weir status` says of nodes out of reach."""
 
 
+import signal
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+
+import redis
 
 from admin import write
 from cluster import WEIR
@@ -27,6 +30,13 @@ def start_with_a_spare(cluster):
 
 def nodes(cluster, *names):
     return [cluster.node(name) for name in names]
+
+
+def read(client):
+    try:
+        return client.get("z")
+    except redis.ResponseError:
+        return None
 
 
 def behind_a_firewall(folder):
@@ -62,6 +72,32 @@ def cut_off_with_their_owner(folder):
 
 def test_nodes_that_etcd_still_hears_from_are_not_given_up(tmp_path):
     in_own_process(cut_off_with_their_owner, tmp_path)
+
+
+def return_to_an_owner_that_has_not_heard(folder):
+    network = Network()
+    with managed_cluster(folder / "cluster") as cluster:
+        start_with_a_spare(cluster)
+        cluster.kill("compute-0", signal.SIGSTOP)
+        given_up = ("memory-0", "memory-1")
+        for name in given_up:
+            cluster.kill(name, signal.SIGTERM)
+        network.cut(nodes(cluster, "compute-0", *given_up),
+                    nodes(cluster, "compute-1", "memory-2", "memory-3"))
+        network.cut(nodes(cluster, "compute-0"), cluster.nodes("etcd"))
+        wait_until(lambda: "Reopened" in cluster.run("recover", "--accept-loss",
+                                                     check=False).stdout)
+        cluster.patient(1).set("z", "new")
+        for name in given_up:
+            cluster.start(name)
+        cluster.kill("compute-0", signal.SIGCONT)
+        assert b"old" not in [read(cluster.redis(0)) for _ in range(5)]
+        network.heal()
+        wait_until(lambda: read(cluster.redis(0)) == b"new")
+
+
+def test_nodes_that_stopped_cleanly_and_were_given_up_do_not_vote_when_they_return(tmp_path):
+    in_own_process(return_to_an_owner_that_has_not_heard, tmp_path)
 
 
 def test_of_two_recoveries_at_once_only_one_acts(new_cluster):

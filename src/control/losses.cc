@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
 #include "base/check.h"
 #include "base/lists.h"
 #include "control/closure.h"
@@ -160,8 +162,7 @@ absl::Status CarryOut(Console& console, const Reopening& reopening, Tell tell) {
 }
 
 // A node that is only cut off from this command may be part of a quorum that goes on serving.
-absl::Status AwaitEndOfLeases(Console& console, Tell tell) {
-  const Instant began = Now();
+absl::Status AwaitEndOfLeases(Console& console, Instant began, Tell tell) {
   for (bool told = false;; told = true) {
     std::vector<std::string> leased;
     bool may_register = false;
@@ -181,6 +182,36 @@ absl::Status AwaitEndOfLeases(Console& console, Tell tell) {
     if (!told) tell("Checking that the silent nodes no longer run, which takes some seconds.");
     console.Pause(kLookPause);
     WEIR_TRY(console.Refresh());
+  }
+}
+
+// Without the token of its clean stop, the node's copies do not vote when it returns. So no owner
+// that has missed the recovery finds a quorum in them.
+absl::Status VoidToken(Etcd& etcd, const std::string& node) {
+  const absl::StatusOr<Etcd::Entry> entry = etcd.Get(JournalKey(node));
+  WEIR_TRY(entry.status());
+  auto mark = nlohmann::json::parse(entry->value.value_or(""), nullptr, /*allow_exceptions=*/false);
+  if (!mark.is_object() || mark.erase("token") == 0) return absl::OkStatus();
+  const Etcd::Entry change{entry->key, mark.dump()};
+  const absl::StatusOr<bool> voided = etcd.Commit({&*entry, 1}, {&change, 1});
+  WEIR_TRY(voided.status());
+  if (*voided) return absl::OkStatus();
+  return absl::FailedPreconditionError(node + " has just started; run this again");
+}
+
+// Leaves the console with a look in which each node to be given up has neither a lease nor a token.
+absl::Status ShutOutSilentNodes(Console& console, Tell tell) {
+  const Instant began = Now();
+  for (std::set<std::string> voided;;) {
+    WEIR_TRY(AwaitEndOfLeases(console, began, tell));
+    if (const auto left = FindLockout(console.state(), console.survey())) return left->error();
+    const size_t count_before = voided.size();
+    for (const auto& node :
+         SilentNodesToGiveUp(console.state(), console.survey(), console.chart())) {
+      if (voided.insert(node).second) WEIR_TRY(VoidToken(console.etcd(), node));
+    }
+    if (voided.size() == count_before) return absl::OkStatus();
+    WEIR_TRY(console.Refresh());  // One may have started just before.
   }
 }
 
@@ -255,8 +286,7 @@ absl::Status AcceptLoss(const Access& access, Tell tell) {
   WEIR_TRY(console.Lock(kRecoveryKey, [&] { tell("Waiting for another recovery to end."); }));
   // Filling a gap lets the ranges above it be reopened, in another round.
   for (size_t waiting_before = SIZE_MAX;;) {
-    WEIR_TRY(AwaitEndOfLeases(console, tell));
-    if (const auto left = FindLockout(console.state(), console.survey())) return left->error();
+    WEIR_TRY(ShutOutSilentNodes(console, tell));
     const std::vector<Reopening> reopenings =
         PlanReopenings(console.state(), console.survey(), console.chart(), access.local_dir);
     absl::Status refusal;

@@ -137,6 +137,7 @@ std::string_view AckName(bool ack_disk) { return ack_disk ? "disk" : "memory"; }
 std::string MemberKey(const std::string& name) { return kMemberPrefix + name; }
 std::string LiveKey(const std::string& name) { return kLivePrefix + name; }
 std::string DrainKey(const std::string& name) { return kDrainPrefix + name; }
+std::string JournalKey(const std::string& name) { return kKeyPrefix + "journals/" + name; }
 std::string RouteKey(RangeId range) { return kRoutePrefix + RangeName(range); }
 std::string PinKey(std::string_view key) { return kPinPrefix + Hex(key); }
 

@@ -85,6 +85,7 @@ inline const std::string kPlannerKey = kKeyPrefix + "planner";
 std::string MemberKey(const std::string& name);
 std::string LiveKey(const std::string& name);
 std::string DrainKey(const std::string& name);
+std::string JournalKey(const std::string& name);
 std::string RouteKey(RangeId range);
 std::string PinKey(std::string_view key);
 

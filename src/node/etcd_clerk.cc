@@ -29,7 +29,7 @@ auto Patiently(const auto& call) {
 EtcdClerk::EtcdClerk(const control::EtcdEndpoints& etcd_endpoints, std::string cluster_id,
                      const std::string& node_name, uint64_t start)
     : etcd_(etcd_endpoints),
-      key_(control::kKeyPrefix + "journals/" + node_name),
+      key_(control::JournalKey(node_name)),
       mark_{.cluster_id = std::move(cluster_id), .start = start} {}
 
 absl::StatusOr<EtcdClerk::Past> EtcdClerk::ReadMark(uint64_t pair_id) {

@@ -87,10 +87,10 @@ void Claim::HearOfRival(Epoch epoch) {
 
 // The take-over is barred too, and leaves a mark on the copies that outlasts this node.
 void Claim::HeedRecovery() {
-  if (!serving_) return;
-  const Replicator& log = tenure_->log();
-  if (IsBarredByHeir(lane_.directory, log.state())) OnStuck(log.epoch());
+  if (serving_ && IsBarred()) OnStuck(tenure_->log().epoch());
 }
+
+bool Claim::IsBarred() { return IsBarredByHeir(lane_.directory, tenure_->log().state()); }
 
 void Claim::HearOfEpoch(Epoch epoch) {
   if (tenure_ && epoch > tenure_->log().epoch()) tenure_->log().NextRound();
@@ -180,6 +180,7 @@ void Claim::OnProgress() {
   if (joiner_->sealed()) return joiner_->OnProgress();
   if (serving_ && tenure_->log().range() != announced_) Announce();
   if (serving_ || !tenure_->log().serving()) return;
+  if (IsBarred()) return OnStuck(tenure_->log().epoch());
   serving_ = true;
   takeovers.Add();
   takeover_lengths.Observe(lane_.loop.now() - *std::exchange(takeover_began_, std::nullopt));

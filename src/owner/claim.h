@@ -79,6 +79,7 @@ class Claim final : Replicator::Listener, Joiner::Listener {
 
   // Finds out whether the range is lost, if someone is said to serve it in a later epoch.
   void HearOfEpoch(Epoch epoch);
+  bool IsBarred();
   void TakeOver();
   // Has the node's lease cover the range, or with epoch 0, no longer.
   void Register(Epoch epoch);

@@ -29,12 +29,15 @@ inline bool IsGivenUp(const Descriptor& served, const log::RangeState& log) {
 // Whether to go on with this log could give its keys two owners. A sealed log serves nothing, and
 // can be joined again only if the range below ends where it starts. Even then it may go on after a
 // recovery that is later than the heir: that found no trace of the heir, and gave up its writes.
-inline bool IsBarredByHeir(const Directory& directory, const log::RangeState& log) {
-  const std::optional<Route> heir = directory.Find(log.range.bounds.start);
+inline bool IsBarredByHeir(const std::optional<Route>& heir, const log::RangeState& log) {
   if (!heir || !(IsHeir(heir->range, log) || IsGivenUp(heir->range, log))) return false;
   if (log.sealed == 0) return true;
   return heir->range.bounds.start == log.range.bounds.start &&
          !RecoveredBetween(heir->range.joined, log.history.epoch());
+}
+
+inline bool IsBarredByHeir(const Directory& directory, const log::RangeState& log) {
+  return IsBarredByHeir(directory.Find(log.range.bounds.start), log);
 }
 
 }  // namespace weir::owner

@@ -39,7 +39,11 @@ class LaneService final : public Service, Claim::Host, lease::Tenant::Lane {
     Offer<wire::Take, wire::Split, wire::Report, wire::Regroup, wire::Evict, wire::Join,
           wire::Confirm>(rpc::Audience::kTrusted);
     lane_.server.Bound<wire::Get, wire::Scan>(loop, lane_.options.shares.connections);
+    // Many routes may come at once, and one review does for all.
+    const auto review = lifetime_.Guard([this] { review_timer_.Within(0s); });
+    directory.Listen(this, [&loop, review] { loop.Post(review); });
   }
+  ~LaneService() override { lane_.directory.StopListening(this); }
 
   void Accept(std::unique_ptr<io::Stream> stream, bool trusted) override {
     lane_.server.Accept(std::move(stream), trusted);
@@ -352,6 +356,7 @@ class LaneService final : public Service, Claim::Host, lease::Tenant::Lane {
   std::vector<Operation> operations_;
   Gauges gauges_;
   io::Timer review_timer_{lane_.loop, [this] { ReviewClaims(); }};
+  Lifetime lifetime_;
 };
 
 }  // namespace

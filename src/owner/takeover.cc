@@ -48,6 +48,7 @@ void Takeover::Attempt() {
   retry_.Cancel();
   epoch_ = ++take_.epoch;
   began_ = lane_.loop.now();
+  prior_route_ = lane_.directory.Find(take_.range.bounds.start);
   evidence_.copies.clear();
   fenced_.clear();
   logs_.clear();
@@ -140,8 +141,10 @@ void Takeover::Decide() {
     if (awaits_rest) retry_.Within(kStragglerPatience * backoff_);
     if ((most_hold && !awaits_rest) || backoff_ >= kSplitBackoff) {
       if (IsBarredByHeir(lane_.directory, log)) return GiveUpAttempt(verdict);
-      return verdict.kind == Kind::kAllButLost || leaps ? SearchAllNodes(verdict)
-                                                        : Recheck(verdict);
+      // Those that a recovery gave up lose their votes at a restart, and else the route bars them.
+      const bool unvouched = !take_.found && (verdict.kind == Kind::kAll || !prior_route_);
+      return verdict.kind == Kind::kAllButLost || leaps || unvouched ? SearchAllNodes(verdict)
+                                                                     : Recheck(verdict);
     }
   } else if (std::ranges::any_of(verdict.restarted, says_it_votes)) {
     // It has restarted and rejoined since it answered.
@@ -189,8 +192,10 @@ void Takeover::GiveUpAttempt(const quorum::Verdict& verdict) {
   sole_witness_ = of_own_commit && verdict.lost.size() < 2 &&
                   verdict.silent.size() <= (best->range.replicas.size() - 1) / 2;
   if ((falls_short && AllAccountedFor(of_own_commit ? take_.range.replicas : nodes_)) ||
-      (verdict.adoptable() && IsBarredByHeir(lane_.directory, log))) {
+      (verdict.adoptable() && IsBarredByHeir(prior_route_, log))) {
     MarkStale(verdict);
+  } else if (verdict.adoptable() && IsBarredByHeir(lane_.directory, log)) {
+    return RetrySoon("a join or a recovery has come between");
   } else if (verdict.adoptable()) {
     return RetrySoon("most of its replicas have yet to apply the split that makes it");
   } else if (!all_heard) {
@@ -250,13 +255,13 @@ void Takeover::SearchAllNodes(const quorum::Verdict& verdict) {
     if (!Has(nodes_, node)) nodes_.push_back(node);
   };
   const auto done = [this, verdict, &log](const std::set<std::string>& missing) {
-    // A leap alone must not close the range: a join with a reopened neighbour makes one too.
+    // The mere chance of a recovery must not close a range whose members have lost nothing.
     if (!missing.empty() && verdict.kind == Kind::kAllButLost) {
       return RetrySoon(fmt::format("a replica has lost data, and no answer comes from {}",
                                    fmt::join(missing, ", ")));
     }
     if (!heir_on_.empty() && log.sealed == 0) {
-      return RetrySoon(heir_on_ + " holds the range that it was joined to");
+      return RetrySoon(heir_on_ + " holds a later range with its keys");
     }
     if (log.history.rank() < evidence_.committed) return RetrySoon("another node has a later log");
     Recheck(verdict);

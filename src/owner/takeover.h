@@ -33,9 +33,9 @@ struct Adoption {
 // to a rival.
 //
 // A second round trip then shows that no member of the basis has restarted, and so perhaps
-// forgotten its fence, before the last one had answered. If one member is lost, or the epoch
-// tells of a recovery that the log lacks, all memory nodes are first searched for a later home of
-// the keys.
+// forgotten its fence, before the last one had answered. All memory nodes are first searched for a
+// later home of the keys, unless most members vote, the lane has a route for the keys, and the
+// epoch tells of no recovery that the log lacks.
 class Takeover {
  public:
   // Gets nothing if the take-over yielded, or the range is no more. It may destroy this object.
@@ -89,6 +89,8 @@ class Takeover {
   std::map<std::string, log::RangeState> logs_;
   std::optional<log::Tombstone> joined_;  // The latest final one.
   Instant began_;
+  // From before the fences. A later one may tell of a join that the replies merely preceded.
+  std::optional<Route> prior_route_;
   size_t unanswered_ = 0;
   bool met_rival_ = false;
   std::optional<Search> search_;

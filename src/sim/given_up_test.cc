@@ -21,6 +21,20 @@ Route GiveUpTwoVoters(Scene& scene) {
   return reopened;
 }
 
+// The same for all three nodes. The keys start empty on the second set.
+Route GiveUpAllVoters(Scene& scene) {
+  scene.Put("x", "old");
+  for (const size_t index : {0, 1, 2}) scene.StopCleanly(index);
+  const Route reopened = scene
+                             .Call(wire::Take{.range = {.id = 9, .replicas = kSecondSet},
+                                              .epoch = kEpochLeap,
+                                              .found = true,
+                                              .accept_loss = true})
+                             .value();
+  scene.Put("x", "new");
+  return reopened;
+}
+
 TEST_F(Scenario, GivenUpVotersAreNotServedWhileTheReopenedRangeIsAway) {
   Scene scene(5);
   const Route reopened = GiveUpTwoVoters(scene);
@@ -63,12 +77,89 @@ TEST_F(Scenario, AnOwnerWithAQuorumStopsOnceItHearsOfARecovery) {
     scene.Put("x", "old");
     scene.compute().directory()->Learn(
         {{reopened_id, {}, kSecondSet, /*joined=*/kEpochLeap}, kEpochLeap});
-    scene.Pass(2s);
     EXPECT_NE(scene.Get("x"), "old");
     // The copies remember it.
     scene.RestartComputeAndClient();
     EXPECT_FALSE(scene.Take(scene.first));
   }
+}
+
+TEST_F(Scenario, ALaneDoesNotFallBackOnTheRangeThatItsRecoveryReplaced) {
+  Scene scene(6);
+  const Route reopened = GiveUpAllVoters(scene);
+  for (const size_t index : {0, 1, 2}) scene.memory(index).Start();
+  scene.Pass(300ms);
+  for (const size_t index : {3, 4, 5}) scene.Freeze(index, 0s, 50ms);
+  std::optional<rpc::Code> taken;
+  scene.BeginCall(wire::Take{reopened.range, reopened.epoch + 1}, taken);
+  scene.Pass(5ms);
+  EXPECT_EQ(scene.Get("x"), "new");
+}
+
+TEST_F(Scenario, ALaneThatHearsOfARecoveryWhileItTakesOverDoesNotServe) {
+  for (Duration delay = 0s; delay < 2ms; delay += 50us) {
+    Scene scene(3);
+    scene.Put("x", "old");
+    std::optional<rpc::Code> taken;
+    scene.BeginCall(wire::Take{scene.first.range, scene.first.epoch + 1}, taken);
+    scene.Pass(delay);
+    scene.compute().directory()->Learn({{9, {}, kSecondSet, /*joined=*/kEpochLeap}, kEpochLeap});
+    scene.Pass(10ms);
+    EXPECT_NE(scene.Get("x"), "old") << delay.count();
+  }
+}
+
+// One copy is too few for the reopened range to get an owner, which would tell the lane.
+void ExpectOneReopenedCopyToBarTheOld(Scene& scene, const Route& reopened) {
+  for (const size_t index : {0, 1, 2, 3}) scene.memory(index).Start();
+  EXPECT_FALSE(scene.Take(scene.first));
+  for (const size_t index : {4, 5}) scene.memory(index).Start();
+  EXPECT_TRUE(scene.Take(reopened));
+  EXPECT_EQ(scene.Get("x"), "new");
+}
+
+TEST_F(Scenario, GivenUpVotersAreNotServedWhenEtcdHasLostTheRoutes) {
+  Scene scene(6);
+  const Route reopened = GiveUpAllVoters(scene);
+  for (const size_t index : {3, 4, 5}) scene.StopCleanly(index);
+  scene.RestartComputeAndClient();
+  ExpectOneReopenedCopyToBarTheOld(scene, reopened);
+}
+
+// A recovery takes the tokens of the nodes that it gives up.
+TEST_F(Scenario, GivenUpCopiesAreNotServedWhenEtcdStillHasTheirRoute) {
+  Scene scene(6);
+  const Route reopened = GiveUpAllVoters(scene);
+  for (const size_t index : {0, 1, 2}) scene.memory(index).ForgetJournalMark();
+  for (const size_t index : {3, 4, 5}) scene.StopCleanly(index);
+  scene.RestartComputeAndClient();
+  scene.compute().directory()->Learn(scene.first);
+  ExpectOneReopenedCopyToBarTheOld(scene, reopened);
+}
+
+// Two nodes grant a lane's fence before a join, and the third refuses it afterwards. The lane hears
+// of the join, then that refusal, and only then the second grant.
+TEST_F(Scenario, AnswersFromBeforeAJoinDoNotPassForCopiesThatWereGivenUp) {
+  Scene scene(3, /*ack_disk=*/true, /*compute_count=*/2);
+  const Route upper = scene.Call(wire::Split{"m"}).value();
+  scene.StartCompute(1);
+  scene.TellSecondCompute({scene.first.range, 10});
+  scene.Pass(100ms);
+  // Its lease thread, which would tell the lane of its rival.
+  scene.compute(1).process()->threads().front()->StallUntil(scene.now() + 1s);
+
+  scene.CutOffSecondCompute(0, 100ms);
+  scene.HoldAnswersToSecondCompute(1, 103ms);
+  scene.TellSecondCompute({scene.first.range, 20});
+  scene.Pass(1ms);
+  ASSERT_TRUE(scene.Take({scene.first.range, 30}));
+  ASSERT_TRUE(scene.Call(wire::Join{upper.range.id}));
+  scene.Pass(50ms);
+  const Route joined = scene.compute().directory()->Find("").value();
+  ASSERT_GT(joined.range.joined, 30);
+  scene.compute(1).directory()->Learn(joined);
+  scene.Pass(3s);
+  for (const size_t index : {0, 1, 2}) EXPECT_TRUE(scene.Votes(index, 1));
 }
 
 }  // namespace

@@ -14,8 +14,9 @@ constexpr Duration kGapPatience = 2s;
 
 }  // namespace
 
-Operator::Operator(Network& network, const Settings& settings, Planner& planner)
+Operator::Operator(Network& network, const Settings& settings, Cluster& cluster, Planner& planner)
     : Node(network, settings, "operator"),
+      cluster_(cluster),
       planner_(planner),
       loop_(process_.emplace(network, host_).AddLoop()),
       fleet_(loop_) {}
@@ -57,6 +58,12 @@ bool Operator::FindsAllServed() const {
   return chart_.gaps.empty() && std::ranges::all_of(chart_.ranges, &control::RangeView::HasQuorum);
 }
 
+bool Operator::FindsEachRangeOutside(const std::vector<std::string>& nodes) const {
+  return std::ranges::all_of(chart_.ranges, [&](const control::RangeView& view) {
+    return std::ranges::any_of(view.CaughtUp(), [&](const auto& one) { return !Has(nodes, one); });
+  });
+}
+
 bool Operator::FindsDamageForGood() const {
   const auto for_good = [this](const wire::ReplicaSummary& copy) {
     if (copy.damage.starts_with("no peer") || copy.damage.starts_with("every copy")) return true;
@@ -70,8 +77,16 @@ bool Operator::FindsDamageForGood() const {
   });
 }
 
+void Operator::VoidTokens() {
+  const std::set<std::string> nodes = control::SilentNodesToGiveUp(state_, survey_, chart_);
+  for (const auto& node : cluster_.memories) {
+    if (nodes.contains(node->name())) node->set_mark({node->mark().journal_durable_end});
+  }
+}
+
 absl::Status Operator::AcceptLoss(OnLoss on_loss) {
   Look();
+  VoidTokens();
   const std::vector<control::Reopening> reopenings =
       control::PlanReopenings(state_, survey_, chart_, /*local_dir=*/"");
   const auto report = [&](const wire::Take& take) {
@@ -109,6 +124,7 @@ absl::Status Operator::Reopen(const wire::Take& take) {
        world().now() < end && !world().failed(); world().RunUntil(world().now() + 20ms)) {
     Look();
     const control::ReopeningStage stage = control::StageOf(take, seat, survey_, chart_);
+    if (stage.served != nullptr) planner_.Learn(*stage.served);
     if (stage.done) return absl::OkStatus();
     if (stage.lane == nullptr) return absl::UnavailableError("no compute node answers");
     seat = stage.lane->seat;
@@ -117,6 +133,7 @@ absl::Status Operator::Reopen(const wire::Take& take) {
       fleet_.Call(control::Fleet::EndpointOf(*seat), take, [&](const rpc::Result<Route>& result) {
         outcome =
             result.ok() ? absl::OkStatus() : absl::UnavailableError(std::string(result.detail));
+        if (result.ok()) planner_.Learn(result.reply);
         done = true;
       });
     });

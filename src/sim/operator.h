@@ -13,7 +13,7 @@ class Operator final : public Node {
   // Hears of each range before it is reopened, in that epoch or a later one.
   using OnLoss = absl::FunctionRef<void(const Descriptor& range, Epoch epoch)>;
 
-  Operator(Network& network, const Settings& settings, Planner& planner);
+  Operator(Network& network, const Settings& settings, Cluster& cluster, Planner& planner);
   ~Operator() { process_->Stop(); }
 
   // Asks all nodes, for what follows.
@@ -21,6 +21,7 @@ class Operator final : public Node {
   // Describes a range that the status calls closed; empty if there is none.
   std::string FindClosed() const;
   bool FindsAllServed() const;
+  bool FindsEachRangeOutside(const std::vector<std::string>& nodes) const;
   // Whether the status shows damage that no good copy is left to mend.
   bool FindsDamageForGood() const;
 
@@ -28,9 +29,11 @@ class Operator final : public Node {
   absl::Status AcceptLoss(OnLoss on_loss);
 
  private:
+  void VoidTokens();
   absl::Status Reopen(const wire::Take& take);
   void Await(const bool& done);
 
+  Cluster& cluster_;
   Planner& planner_;
   Loop& loop_;
   control::Fleet fleet_;

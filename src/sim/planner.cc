@@ -108,7 +108,7 @@ Planner::Planner(Network& network, const Settings& settings, Cluster& cluster)
   timer_.After(1us);
 }
 
-void Planner::StartCompute(ComputeNode& node) {
+void Planner::StartCompute(ComputeNode& node, bool with_routes) {
   node.Start();
   world().After(world().chance().Spread(1us, period()), [this, &node] {
     if (node.directory() == nullptr) return;
@@ -121,6 +121,10 @@ void Planner::StartCompute(ComputeNode& node) {
       node.directory()->SetAddress(peer->name(), peer->name());
     }
   });
+  if (with_routes) TellRoutes(node);
+}
+
+void Planner::TellRoutes(ComputeNode& node) {
   for (const auto& [id, range] : ranges_) {
     if (range.served) Tell(node, range.route);
   }

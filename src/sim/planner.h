@@ -19,7 +19,10 @@ class Planner final : public Node {
   Planner(Network& network, const Settings& settings, Cluster& cluster);
 
   // Starts a compute node, whose directory then learns what etcd would hold.
-  void StartCompute(ComputeNode& node);
+  void StartCompute(ComputeNode& node, bool with_routes = true);
+  void TellRoutes(ComputeNode& node);
+  // As when a route is written to etcd.
+  void Learn(const Route& route);
 
   // Has `count` random lanes take one random range.
   void TakeAny(size_t count);
@@ -107,7 +110,6 @@ class Planner final : public Node {
   template <class Request>
   void AskClaimants(const Request& request);
   std::string DiagnoseCopies(const Memory& memory, Duration since) const;
-  void Learn(const Route& route);
   void Tell(ComputeNode& node, const Route& route);
   Duration NewsTime();
   const wire::OwnedRange* FindOwner(const Range& range, Duration since) const;

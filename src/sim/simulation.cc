@@ -62,7 +62,7 @@ class Simulation {
         network_(world, settings_.physics),
         cluster_(network_, settings_),
         planner_(network_, settings_, cluster_),
-        operator_(network_, settings_, planner_),
+        operator_(network_, settings_, cluster_, planner_),
         space_(settings_, world.chance()),
         recorder_(world, space_.keys),
         clients_(MakeClients()),
@@ -278,18 +278,21 @@ class Simulation {
     AwaitAnswers();
     MakeCalls();
     AwaitAnswers();
-    // The real command writes the routes to etcd. Here the planner has to come across them.
-    world_.RunUntil(world_.now() + 100ms);
     return nodes;
   }
 
-  // As at a restart of everything, in which any of the other nodes may be late.
+  // As at a restart of everything, in which any of the other nodes may be late. If etcd has lost
+  // the routes too, some copy of each range must be there, or nothing would tell of the recovery.
   void BringBack(const std::vector<size_t>& given_up) {
     Chance& chance = world_.chance();
     returns_of_given_up.Add();
+    const bool with_routes = chance.OneIn(2);
     std::vector<size_t> late;
+    std::vector<std::string> away;
     for (size_t memory = 0; memory < cluster_.memories.size(); ++memory) {
       if (Has(given_up, memory) || chance.OneIn(3)) continue;
+      away.push_back(cluster_.memories[memory]->name());
+      if (!with_routes && !operator_.FindsEachRangeOutside(away)) break;
       late.push_back(memory);
       nemesis_.TakeDown(memory, /*cleanly=*/true, /*declare_lost=*/false);
       AwaitStop(memory);
@@ -297,12 +300,13 @@ class Simulation {
     for (const auto& node : cluster_.computes) {
       if (chance.OneIn(3)) continue;
       node->Kill();
-      planner_.StartCompute(*node);
+      planner_.StartCompute(*node, with_routes);
     }
     for (const size_t memory : given_up) nemesis_.Restart(memory);
     MakeCalls();
     world_.RunUntil(world_.now() + chance.Spread(1ms, 2s));
     for (const size_t memory : late) nemesis_.Restart(memory);
+    for (const auto& node : cluster_.computes) planner_.TellRoutes(*node);
     AwaitHealth();
     AwaitAnswers();
     AwaitRoom();

@@ -20,12 +20,13 @@ using Names = std::vector<std::string>;
 inline const Names kFirstSet = {"memory-0", "memory-1", "memory-2"};
 inline const Names kSecondSet = {"memory-3", "memory-4", "memory-5"};
 
-// One compute node of one lane, which serves one range on the first three memory nodes.
+// One compute node of one lane, which serves one range on the first three memory nodes. Any other
+// compute node is down at first.
 class Scene {
  public:
-  explicit Scene(size_t memory_count, bool ack_disk = true)
+  explicit Scene(size_t memory_count, bool ack_disk = true, size_t compute_count = 1)
       : Scene(Settings{
-            .compute_count = 1,
+            .compute_count = compute_count,
             .compute_lanes = 1,
             .memory_count = memory_count,
             .memory_lanes = 1,
@@ -39,20 +40,22 @@ class Scene {
       node->MakeEtcdReliable();
       node->Start();
     }
-    compute().set_watch([](uint32_t /*lane*/, const owner::Replicator& /*log*/) {});
+    for (const auto& node : cluster_.computes) {
+      node->set_watch([](uint32_t /*lane*/, const owner::Replicator& /*log*/) {});
+    }
     StartCompute();
     first = Call(wire::Take{.range = {.id = 1, .replicas = kFirstSet}, .found = true}).value();
   }
   ~Scene() { process_.Stop(); }
 
-  ComputeNode& compute() { return *cluster_.computes.front(); }
+  ComputeNode& compute(size_t index = 0) { return *cluster_.computes[index]; }
   MemoryNode& memory(size_t index) { return *cluster_.memories[index]; }
 
-  void StartCompute() {
-    compute().Start();
+  void StartCompute(size_t index = 0) {
+    compute(index).Start();
     for (const auto& node : cluster_.memories) {
-      compute().directory()->SetAddress(node->name(), node->name());
-      compute().directory()->AddMemoryNode(node->name());
+      compute(index).directory()->SetAddress(node->name(), node->name());
+      compute(index).directory()->AddMemoryNode(node->name());
     }
   }
 
@@ -92,6 +95,14 @@ class Scene {
     network_.Cut(compute().host(), memory(index).host(), now() + length);
   }
 
+  void CutOffSecondCompute(size_t index, Duration length) {
+    network_.Cut(compute(1).host(), memory(index).host(), now() + length);
+  }
+
+  void HoldAnswersToSecondCompute(size_t index, Duration length) {
+    network_.Cut(memory(index).host(), compute(1).host(), now() + length);
+  }
+
   void ResetConnections(size_t index) { network_.Reset(memory(index).host(), /*odds=*/1); }
 
   void Pass(Duration time) { world_.RunUntil(world_.now() + time); }
@@ -113,6 +124,11 @@ class Scene {
     loop_.Post([this, request, &code] {
       lane_.Call(request, [&code](const auto& result) { code = result.code; });
     });
+  }
+
+  // Does not wait.
+  void TellSecondCompute(const wire::Take& take) {
+    loop_.Post([this, take] { second_lane_.Call(take, [](const auto& /*result*/) {}); });
   }
 
   std::string OpenSnapshot() {
@@ -243,6 +259,7 @@ class Scene {
   Process process_{network_, host_};
   Loop& loop_ = process_.AddLoop();
   rpc::Caller lane_{loop_, {"compute-0", io::Service::kOwner}};
+  rpc::Caller second_lane_{loop_, {"compute-1", io::Service::kOwner}};
   std::unique_ptr<Store> store_ = NewClient();
   std::vector<std::unique_ptr<Store>> one_off_clients_;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -37,8 +38,23 @@ class Directory {
 
   void Learn(const Route& route) {
     const std::lock_guard lock(mutex_);
+    const RouteMap::Entry known = routes_.Find(route.range.bounds.start);
     routes_.Learn(route);
     memory_nodes_.insert(route.range.replicas.begin(), route.range.replicas.end());
+    if (!RecoveredBetween(0, route.range.joined) || (known && known->range == route.range)) return;
+    for (const auto& [listener, on_recovery] : listeners_) on_recovery();
+  }
+
+  // `on_recovery` runs whenever a route may be news of one. It runs on any thread, and must not use
+  // the directory.
+  void Listen(const void* listener, std::function<void()> on_recovery) {
+    const std::lock_guard lock(mutex_);
+    listeners_[listener] = std::move(on_recovery);
+  }
+
+  void StopListening(const void* listener) {
+    const std::lock_guard lock(mutex_);
+    listeners_.erase(listener);
   }
 
   // No route may name it, and yet it may hold the only copy of a range that was never served.
@@ -86,6 +102,7 @@ class Directory {
   RouteMap routes_;
   std::set<std::string> memory_nodes_;
   std::set<std::string> lost_;
+  std::map<const void*, std::function<void()>> listeners_;
 };
 
 }  // namespace weir
