@@ -44,9 +44,13 @@ class Tidier {
         (disk_tight && from(erased_at_, kTightDelay)) || (overdue && erased > Much(bytes)) ||
         (idle &&
          (erased + hidden_.by_values > bytes / kIdleShare || from(filled_at_, kUnflushedMax)));
-    wishes.sweep =
-        from(littered_at_, kBusyDelay) ||
-        (stats.garbage_bytes > stats.stored_bytes / kIdleShare && from(written_at_, kIdleDelay));
+    // One sweep may free only a part of what was erased, and the samples may miss some of it.
+    const bool worthwhile = stats.garbage_bytes > stats.stored_bytes / kIdleShare;
+    if (erased > Much(bytes)) emptied_at_ = now;
+    if (!worthwhile && emptied_at_ && now >= *emptied_at_ + kSettlingDelay) emptied_at_.reset();
+    const bool emptied = emptied_at_ && erased <= Much(bytes);
+    wishes.sweep = from(littered_at_, kBusyDelay) ||
+                   (worthwhile && (emptied || from(written_at_, kIdleDelay)));
     return wishes;
   }
 
@@ -64,6 +68,8 @@ class Tidier {
   static constexpr Duration kIdleDelay = 4s;
   // A range with a write now and then must not make a file for each.
   static constexpr Duration kUnflushedMax = 30s;
+  // By then flushed tombstones have made garbage, if no snapshot keeps them from it.
+  static constexpr Duration kSettlingDelay = 15s;
   static constexpr Duration kSamplePeriod = 1s;
   static constexpr uint64_t kIdleShare = 10;
 
@@ -75,6 +81,7 @@ class Tidier {
   std::optional<Instant> filled_at_;    // Since when the active memtable has entries.
   std::optional<Instant> erased_at_;    // Since when it has tombstones.
   std::optional<Instant> littered_at_;  // Since when much of the files is garbage.
+  std::optional<Instant> emptied_at_;   // When tombstones last hid much, until that is swept.
   store::HiddenBytes hidden_;
   Instant sampled_at_;
 };

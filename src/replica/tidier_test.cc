@@ -67,5 +67,27 @@ TEST(Tidier, ABusyRangeIsSweptOnceAQuarterOfItIsGarbage) {
   EXPECT_EQ(SweepsAfter({.garbage = 30 * kMiB, .busy = true}), 15s);
 }
 
+TEST(Tidier, ABusyRangeIsSweptUntilLittleIsLeftOfAnErasedQuarter) {
+  Tidier tidier;
+  Instant now;
+  Position version = 0;
+  const auto sweeps = [&](Duration later, uint64_t erased, uint64_t garbage) {
+    const store::TreeStats stats{.active_bytes = 9,
+                                 .file_bytes = 100 * kMiB,
+                                 .stored_bytes = 100 * kMiB,
+                                 .garbage_bytes = garbage * kMiB,
+                                 .erased_bytes = erased * kMiB,
+                                 .last_version = ++version};
+    return tidier.Judge(stats, now += later, false, [] { return store::HiddenBytes{}; }).sweep;
+  };
+  EXPECT_FALSE(sweeps(1s, 33, 12));
+  tidier.OnFlush();
+  EXPECT_FALSE(sweeps(1s, 0, 0));
+  EXPECT_TRUE(sweeps(3s, 0, 22));
+  EXPECT_TRUE(sweeps(60s, 0, 12));
+  EXPECT_FALSE(sweeps(1s, 0, 5));
+  EXPECT_FALSE(sweeps(1s, 0, 22));
+}
+
 }  // namespace
 }  // namespace weir::replica

@@ -5,12 +5,15 @@ namespace {
 
 // Samples stay in memory, so a small file gets fewer.
 constexpr size_t kKeysPerSample = 128;
+constexpr size_t kBytesPerSample = 128 * kKiB;
 constexpr size_t kSampleCountMin = 16;
 
 }  // namespace
 
 std::string Sampler::Take() {
-  while (heap_.size() > std::max(offered_count_ / kKeysPerSample, kSampleCountMin)) DropLeast();
+  const size_t count = std::max(
+      {offered_count_ / kKeysPerSample, offered_bytes_ / kBytesPerSample, kSampleCountMin});
+  while (heap_.size() > count) DropLeast();
   Buffer encoded;
   for (auto& [priority, key, sample] : heap_) {
     sample.key = key;

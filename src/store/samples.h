@@ -22,6 +22,7 @@ class Sampler {
  public:
   void Offer(const Sample& record, uint64_t hash) {
     ++offered_count_;
+    offered_bytes_ += record.bytes;
     const double priority = Weight(record) / (static_cast<double>(hash & UINT32_MAX) + 1) * 0x1p32;
     if (priority > threshold_) Keep(record, priority);
   }
@@ -46,6 +47,7 @@ class Sampler {
   std::vector<Drawn> heap_;  // Least first.
   double threshold_ = 0;     // The highest priority that was not kept.
   size_t offered_count_ = 0;
+  size_t offered_bytes_ = 0;
 };
 
 }  // namespace weir::store
