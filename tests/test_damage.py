@@ -1,6 +1,7 @@
 """Damage to the files of real memory nodes, and its repair."""
 
 import contextlib
+import itertools
 import os
 import random
 import shutil
@@ -132,6 +133,60 @@ def test_every_copy_is_repaired_if_they_are_damaged_in_different_places(new_clus
     check_alone(cluster, model, NODES)
 
 
+def test_copies_are_repaired_though_their_damaged_blocks_span_the_same_keys(new_cluster):
+    cluster, model = new_cluster, {}
+    cluster.up(compute=1, compute_lanes=1, memory_args="--poison --scrub-period=1s")
+    for first in range(3):
+        rows = {b"{k}%02d" % number: value_of(number) for number in range(first, 60, 3)}
+        cluster.patient().mset(rows)
+        model |= rows
+        wait_until(lambda: all(holding(cluster, name, value_of(first)) for name in NODES))
+    cluster.down()
+    for index, name in enumerate(NODES):
+        damage(cluster, name, 30 + index, flip)
+    cluster.up()
+    wait_until(lambda: all(cluster.metrics(name)[REPAIRS] for name in NODES))
+    check_alone(cluster, model, NODES)
+
+
+def test_a_copy_is_repaired_under_an_open_snapshot_and_then_serves_it(new_cluster):
+    cluster = new_cluster
+    model = load(cluster, memory_args="--poison --scrub-period=1s")
+    client = cluster.patient()
+    snapshot = client.execute_command("SNAPSHOT", "OPEN", "", "", "TTL", 3600)
+    client.delete("row/01499")
+    client.set("row/01500", value_of(5000))
+    wait_until(lambda: all(holding(cluster, name, value_of(5000)) for name in NODES))
+    settle(cluster)
+    path, _ = damage(cluster, "memory-1", 1500, flip)
+    wait_until(lambda: cluster.metrics("memory-1")[REPAIRS] and not path.exists())
+    cluster.down()
+    for name in ("memory-0", "memory-2"):
+        for path in files(cluster, name, "files/sorted-*"):
+            path.unlink()
+    cluster.up()
+    read = ("RANGE", "row/01499", "row/01501")
+    assert cluster.patient().execute_command(*read, "AT", snapshot) == [
+        word for key in (b"row/01499", b"row/01500") for word in (key, model[key])]
+    assert cluster.patient().execute_command(*read) == [b"row/01500", value_of(5000)]
+
+
+def test_a_copy_is_repaired_while_its_range_keeps_moving(new_cluster):
+    cluster = new_cluster
+    load(cluster, memory_args="--scrub-period=1s")
+    cluster.run("local", "add", "compute")
+    owners = itertools.cycle(["compute-1", "compute-0"])
+
+    def move_until(condition):
+        wait_until(lambda: cluster.run("move", "row", next(owners)) and condition(), pause=0.2)
+
+    move_until(lambda: cluster.patient().set("later", value_of(5000)))
+    move_until(lambda: holding(cluster, "memory-1", value_of(5000)))
+    settle(cluster)
+    damage(cluster, "memory-1", 1500, flip)
+    move_until(lambda: cluster.metrics("memory-1")[REPAIRS])
+
+
 def test_a_read_finds_damage_and_another_replica_answers(new_cluster):
     cluster = new_cluster
     model = load(cluster)
@@ -139,15 +194,10 @@ def test_a_read_finds_damage_and_another_replica_answers(new_cluster):
     for _ in range(100):
         cluster.patient().get("row/01500")
     reader = max(NODES, key=lambda name: cluster.metrics(name)["weir_replica_lookups_total"])
-    # Being older than some files, it holds up the repair. A refused read cannot wait that out.
-    snapshot = cluster.patient().execute_command("SNAPSHOT", "OPEN", "", "", "TTL", 3600)
-    later = {b"row/%05d" % number: value_of(number) for number in range(4000, 5000)}
-    pipelined(cluster.redis(), [("SET", *row) for row in later.items()])
-    model |= later
-    wait_until(lambda: holding(cluster, reader, value_of(4200)))
-    settle(cluster)
     cluster.down()
     damage(cluster, reader, 1500, flip)
+    # This holds up the repair. A refused read cannot wait that out.
+    obstacles = {name: damage(cluster, name, 100, flip) for name in NODES}
     cluster.up()
     cluster.wait_healthy()
 
@@ -157,7 +207,7 @@ def test_a_read_finds_damage_and_another_replica_answers(new_cluster):
 
     wait_until(lambda: read_until(DAMAGED))
     assert not read_until(REPAIRS)
-    cluster.patient().execute_command("SNAPSHOT", "CLOSE", snapshot)
+    flip(*obstacles[min(set(NODES) - {reader})])
     wait_until(lambda: read_until(REPAIRS))
     assert cluster.metrics(reader)["weir_replica_repair_fetched_bytes_total"] > 0
     check_alone(cluster, model, [reader])

@@ -15,35 +15,10 @@ from open_bugs import open_bug, promise
 from patience import pipelined
 from preload import preload
 from recorded.damage import flip
-from test_damage import DAMAGED, NODES, REPAIRS, damage, holding, load, value_of
+from test_damage import DAMAGED, NODES, damage, load
 from waiting import wait_until
 
 SCRUB = {"memory_args": "--scrub-period=1s"}
-
-
-def count_problems(cluster, words):
-    return sum(words in problem["cause"] for problem in cluster.status()["problems"])
-
-
-def repaired(cluster, names):
-    return all(cluster.metrics(name)[REPAIRS] for name in names)
-
-
-@open_bug("three copies are not repaired if their damaged blocks span the same keys")
-def test_copies_are_repaired_if_each_key_is_intact_on_two(new_cluster):
-    cluster = new_cluster
-    cluster.up(compute=1, compute_lanes=1, **SCRUB)
-    for first in range(3):
-        rows = {b"{k}%02d" % number: value_of(number) for number in range(first, 60, 3)}
-        cluster.patient().mset(rows)
-        wait_until(lambda: all(holding(cluster, name, value_of(first)) for name in NODES))
-    cluster.down()
-    for index, name in enumerate(NODES):
-        damage(cluster, name, 30 + index, flip)
-    cluster.up()
-    wait_until(lambda: repaired(cluster, NODES)
-               or count_problems(cluster, "every copy is damaged") == len(NODES))
-    promise(repaired(cluster, NODES), "each repair waits for a copy that can read all its files")
 
 
 @open_bug("a range with a key that is damaged in every copy can get no new copy")
@@ -67,39 +42,6 @@ def test_a_copy_is_replaced_though_one_key_is_damaged_in_all(new_cluster):
                        check=True)
     assert any(node["lost"] for node in cluster.status()["nodes"]) or copied()
     promise(copied(), "the range's sound keys stay at two copies")
-
-
-@open_bug("a repair waits for an older snapshot")
-def test_a_copy_is_repaired_while_a_snapshot_is_open(new_cluster):
-    cluster = new_cluster
-    load(cluster, **SCRUB)
-    cluster.patient().execute_command("SNAPSHOT", "OPEN", "", "", "TTL", 3600)
-    cluster.patient().set("later", value_of(5000))
-    wait_until(lambda: holding(cluster, "memory-1", value_of(5000)))
-    cluster.down()
-    damage(cluster, "memory-1", 1500, flip)
-    cluster.up()
-    wait_until(lambda: repaired(cluster, ["memory-1"]) or count_problems(cluster, "open snapshot"))
-    promise(repaired(cluster, ["memory-1"]), "the copy stays damaged, and can fill no peer")
-
-
-@open_bug("a range that changes owner every second never raises its floor", race=True)
-def test_a_copy_is_repaired_while_its_range_keeps_moving(new_cluster):
-    cluster = new_cluster
-    load(cluster, **SCRUB)
-    cluster.run("local", "add", "compute")
-    owners = itertools.cycle(["compute-1", "compute-0"])
-
-    def move_until(condition):
-        wait_until(lambda: cluster.run("move", "row", next(owners)) and condition(), pause=0.2)
-
-    move_until(lambda: cluster.patient().set("later", value_of(5000)))
-    move_until(lambda: holding(cluster, "memory-1", value_of(5000)))
-    damage(cluster, "memory-1", 1500, flip)
-    move_until(lambda: cluster.metrics("memory-1")[DAMAGED])
-    deadline = time.monotonic() + 8
-    move_until(lambda: repaired(cluster, ["memory-1"]) or time.monotonic() > deadline)
-    promise(repaired(cluster, ["memory-1"]), "the repair waits for the floor")
 
 
 @open_bug("a scan at a snapshot passes every key that was written since", race=True)

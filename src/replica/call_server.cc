@@ -140,7 +140,9 @@ void CallServer::Handle(ReplyTo to, const wire::Bury& request) {
 }
 
 void CallServer::Handle(ReplyTo to, const wire::FetchRows& request) {
-  if (request.interval.empty()) return server_.Fail(to, Code::kInvalid);
+  if (request.interval.empty() || !std::ranges::is_sorted(request.pins)) {
+    return server_.Fail(to, Code::kInvalid);
+  }
   Replica* replica = Find(request.range);
   if (replica == nullptr) return server_.Fail(to, Code::kRetry, "the range is unknown");
   const std::lock_guard lock(*replica);
@@ -152,10 +154,11 @@ void CallServer::Handle(ReplyTo to, const wire::FetchRows& request) {
   ReadFromDisk(
       {to, kSalvageCost},
       [files = replica->contents()->tree().Files(), request] {
-        return store::ReadSalvage(*files, request.interval, request.position);
+        return store::ReadSalvage(
+            *files, {request.interval, request.position, {request.floor, request.pins}});
       },
-      [position](const store::Salvage& salvage) {
-        return wire::FetchRows::Reply{salvage.rows, salvage.next, *position};
+      [position](const std::string& salvage) {
+        return wire::FetchRows::Reply{salvage, *position};
       });
 }
 

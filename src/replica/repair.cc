@@ -71,31 +71,33 @@ void Repair::Next() {
 void Repair::AskPeer(size_t index) {
   const Environment& environment = context_.node.environment;
   const log::RangeState& state = replica_.contents()->state();
-  const Bounds& rest = *rebuilding_.rebuild->rest();
+  const store::SalvageQuery& rest = *rebuilding_.rebuild->rest();
   std::vector<std::string> peers = state.range.replicas;
   std::erase(peers, environment.name);
   if (index >= peers.size()) {
     return Wait(fmt::format(damaged_peer_count_ >= peers.size()
                                 ? fmt::runtime("every copy is damaged at the key {}")
                                 : fmt::runtime("no peer can supply the keys from {} yet"),
-                            Printable(rest.start)));
+                            Printable(rest.interval.start)));
   }
   const std::string address = environment.address_of(peers[index]);
   if (address.empty()) return AskPeer(index + 1);
-  context_.sources.Call(peers[index], address,
-                        wire::FetchRows{replica_.id(), state.history, rebuilding_.position, rest},
-                        Resume([this, index](const rpc::Result<wire::FetchRows::Reply>& result) {
-                          if (result.code == rpc::Code::kDamaged) ++damaged_peer_count_;
-                          if (!result.ok()) return AskPeer(index + 1);
-                          const wire::FetchRows::Reply& reply = result.reply;
-                          fetched.Add(reply.rows.size());
-                          Feed(
-                              [salvage = store::Salvage{std::string(reply.rows), reply.next},
-                               position = reply.position](store::Rebuild& rebuild) {
-                                return rebuild.Add(salvage, position);
-                              },
-                              [this, index] { AskPeer(index + 1); });
-                        }));
+  const wire::FetchRows request{replica_.id(), state.history,        rest.version_max,
+                                rest.interval, rest.retention.floor, rest.retention.pins};
+  const auto pass_over = [this, index] {
+    ++damaged_peer_count_;
+    AskPeer(index + 1);
+  };
+  context_.sources.Call(
+      peers[index], address, request,
+      Resume([this, index, pass_over](const rpc::Result<wire::FetchRows::Reply>& result) {
+        if (result.code == rpc::Code::kDamaged) return pass_over();
+        if (!result.ok()) return AskPeer(index + 1);
+        fetched.Add(result.reply.salvage.size());
+        Feed([salvage = std::string(result.reply.salvage), position = result.reply.position](
+                 store::Rebuild& rebuild) { return rebuild.Add(salvage, position); },
+             pass_over);
+      }));
 }
 
 void Repair::Wait(std::string obstacle) {

@@ -257,7 +257,7 @@ void Replica::EndRebuild(const Rebuilding& rebuilding) {
 }
 
 // The new files lack the keys that were overwritten by the time that a source read them. So the
-// newer runs must hold those writes first, and nobody may read below them any more.
+// newer runs must hold those writes first.
 void Replica::InstallRebuilt(Position position) {
   contents_->DropEndedPins();  // Their end may be unable to commit without this repair.
   if (!FlushTo(position)) return;

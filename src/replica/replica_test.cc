@@ -7,6 +7,7 @@
 #include "replica/recovery.h"
 #include "replica/upkeep.h"
 #include "store/file_set.h"
+#include "store/salvage.h"
 #include "store/test_rig.h"
 
 namespace weir::replica {
@@ -248,7 +249,9 @@ TEST_F(ReplicaTest, ARebuildIsInstalledOnlyOnceFlushesReachItsSource) {
   while (life.replica().Summary().damage.empty()) life.node.engine->ScrubNext(false);
   const Replica::Rebuilding rebuilding = life.replica().BeginRebuild().value();
   life.Write("key", "new");
-  ASSERT_TRUE(rebuilding.rebuild->Add({}, life.replica().contents()->applied()).ok());
+  ASSERT_TRUE(
+      rebuilding.rebuild->Add(Encoded(store::Salvage{}), life.replica().contents()->applied())
+          .ok());
   life.replica().EndRebuild(rebuilding);
   life.replica().Inspect({}, 0);
   EXPECT_NE(life.replica().Summary().damage, "");

@@ -83,8 +83,6 @@ void DrawFaults(Chance& chance, Settings& settings) {
   uint64_t& damage = settings.actions[static_cast<size_t>(Action::kDamageFile)];
   if (!settings.replica.ack_disk) damage = 0;
   if (damage > 0) settings.actions[static_cast<size_t>(Action::kLoseDisk)] = 0;
-  // A repair takes effect only once the snapshots from before it have ended.
-  if (damage > 0) settings.ttl_max = 4s;
   settings.replica.scrub_period = chance.Spread(settings.storm_length / 4, 100s);
   if (chance.OneIn(4)) {  // Little else, and without a break.
     settings.actions[static_cast<size_t>(Action::kScramble)] = 100;
@@ -136,10 +134,7 @@ void GoBeyond(Chance& chance, Settings& settings) {
   weight(Action::kLoseDisks) += OddsOrNever(chance, 1, 4);
   weight(Action::kExile) += OddsOrNever(chance, 1, 4);
   weight(Action::kDamageFile) = chance.OneIn(4) ? chance.Spread(1, 8) : 0;
-  if (weight(Action::kDamageFile) > 0) {
-    settings.ttl_max = 4s;
-    weight(Action::kFillDisk) = 0;
-  }
+  if (weight(Action::kDamageFile) > 0) weight(Action::kFillDisk) = 0;
   settings.blows[static_cast<size_t>(Blow::kWipeReplica)] += OddsOrNever(chance, 1, 8);
 }
 

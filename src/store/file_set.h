@@ -12,6 +12,11 @@ bool Allows(const Retention& retention, Position at);
 // The positions that both allow.
 Retention Intersect(const Retention& a, const Retention& b);
 size_t CountPinsBelow(const Retention& retention, Position position);
+// Whether an allowed position lies from this version up to the newer one.
+inline bool Sees(const Retention& retention, Position version, Position newer) {
+  return version < newer && (newer > retention.floor || CountPinsBelow(retention, version) !=
+                                                            CountPinsBelow(retention, newer));
+}
 
 // One or more files in key order, no two of which hold the same key.
 class Run {

@@ -150,14 +150,16 @@ class LsmTree final : public Tree {
 
   void Keep(Rebuild& rebuild) override {
     WEIR_CHECK(rebuilt_rank_ > 0);
-    rebuilt_ = static_cast<RunRebuild&>(rebuild).TakeChange();
+    rebuilt_ = static_cast<RunRebuild&>(rebuild).Take();
+    Retain(rebuilt_->allowed);
   }
 
   bool InstallRebuilt() override {
-    const Position position = rebuilt_->retention.floor;
-    if (retention_.floor < position || CountPinsBelow(retention_, position) > 0) return false;
+    if (Intersect(retention_, rebuilt_->change.retention).Fields() != retention_.Fields()) {
+      return false;
+    }
     rebuilt_rank_ = 0;
-    Apply(*std::exchange(rebuilt_, std::nullopt));
+    Apply(std::exchange(rebuilt_, std::nullopt)->change);
     return true;
   }
 
@@ -184,7 +186,7 @@ class LsmTree final : public Tree {
     memtables_.Split(key, upper->memtables_, inside > 0 ? above / inside : 0.5);
     flush_cut_.Lower(key);
     merge_cut_.Lower(key);
-    if (rebuilt_) rebuilt_->cut.Lower(key);
+    if (rebuilt_) rebuilt_->change.cut.Lower(key);
     SetFiles(Within({bounds.start, std::string(key)}));
     return upper;
   }
@@ -222,7 +224,7 @@ class LsmTree final : public Tree {
             .runs_full = mergeable_count >= folder_.options.run_count_max,
             .damaged = DamagedRank() > 0,
             .rebuilding = rebuilt_rank_ > 0 && !rebuilt_,
-            .rebuilt_at = rebuilt_ ? std::optional(rebuilt_->retention.floor) : std::nullopt};
+            .rebuilt_at = rebuilt_ ? std::optional(rebuilt_->position) : std::nullopt};
   }
 
   HiddenBytes SampleHidden() override {
@@ -362,7 +364,7 @@ class LsmTree final : public Tree {
   mutable std::optional<uint64_t> seen_damaged_count_;
   mutable uint64_t damaged_rank_ = 0;
   uint64_t rebuilt_rank_ = 0;  // Of the newest run that a rebuild is replacing.
-  std::optional<Change> rebuilt_;
+  std::optional<Rebuilt> rebuilt_;
   // For the outputs of the jobs under way.
   Cut flush_cut_;
   Cut merge_cut_;

@@ -75,7 +75,7 @@ class Driver {
     if (draw < 972) return RunHeldReader();
     if (draw < 975) return EraseStretch(range);
     if (draw < 980) return SplitAndJoin(range);
-    if (draw < 982) return Salvage(range);
+    if (draw < 982) return RebuildFiles(range);
     if (draw < 984) return Join(range);
     if (draw < 993) return Split(range, kRangeCountMax - 1);
     if (draw < 995) return (Below(2) == 0 ? range.flush : range.merge).reset();
@@ -304,19 +304,15 @@ class Driver {
     }
   }
 
-  void Salvage(Range& range) {
-    const std::shared_ptr<const FileSet> files = FlushAll(range);
-    Rows rows;
-    for (std::optional<std::string> next = range.bounds.start; next;) {
-      const auto salvage = ReadSalvage(*files, {*next, range.bounds.end}, kNewest).value();
-      for (Reader reader(salvage.rows); !reader.done();) {
-        auto& [key, value] = rows.emplace_back();
-        Position version = 0;
-        ASSERT_TRUE(reader(key, value, version));
-      }
-      next = salvage.next;
-    }
-    ASSERT_EQ(rows, model_.Scan(range.bounds, kNewest, false));
+  void RebuildFiles(Range& range) {
+    FlushAll(range);
+    if (range.tree->Stats().run_count == 0) return;
+    const std::unique_ptr<Rebuild> rebuild = range.tree->PlanRebuild(rig_.log.position);
+    while (rebuild->rest()) ASSERT_TRUE(rebuild->AddOwn().ok());
+    range.tree->Keep(*rebuild);
+    while (!range.tree->InstallRebuilt()) Retain();
+    ASSERT_EQ(ScanAll(*range.tree, range.bounds).value(),
+              model_.Scan(range.bounds, kNewest, false));
   }
 
   std::shared_ptr<const FileSet> FlushAll(Range& range) {

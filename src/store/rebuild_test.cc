@@ -5,6 +5,7 @@
 #include <random>
 
 #include "store/listing.h"
+#include "store/salvage.h"
 #include "store/test_rig.h"
 
 namespace weir::store {
@@ -14,7 +15,8 @@ constexpr uint64_t kKeyCount = 400;
 
 // Nothing stays in memory, so every read meets the disk.
 struct Replica {
-  Rig rig{{.file_size = 32 * kKiB, .run_count_max = 4}, 0};
+  size_t run_count_max = 4;
+  Rig rig{{.file_size = 32 * kKiB, .run_count_max = run_count_max}, 0};
   std::unique_ptr<Tree> tree = rig.engine->NewTree({}, 1);
   Position flushed = 0;
 
@@ -111,31 +113,161 @@ TEST_P(RebuildTest, AgreesWithAMapThoughWritesGoOn) {
   while (rebuild->rest()) {
     if (!rebuild->AddOwn().ok()) {
       // A few keys at a time, so that the pages come from many positions.
-      Bounds part = *rebuild->rest();
-      part.end = NumberedKey(random_() % kKeyCount);
-      if (part.empty()) part.end = "";
-      Salvage salvage = ReadSalvage(*peer_.tree->Files(), part, position).value();
-      if (!salvage.next && !part.end.empty()) salvage.next = part.end;
-      ASSERT_TRUE(rebuild->Add(salvage, peer_.flushed).ok());
+      SalvageQuery part = *rebuild->rest();
+      part.interval.end = NumberedKey(random_() % kKeyCount);
+      if (part.interval.empty()) part.interval.end = "";
+      Salvage salvage;
+      ASSERT_TRUE(Decode(ReadSalvage(*peer_.tree->Files(), part).value(), salvage));
+      if (!salvage.next && !part.interval.end.empty()) salvage.next = part.interval.end;
+      ASSERT_TRUE(rebuild->Add(Encoded(salvage), peer_.flushed).ok());
     }
     Write(100);
   }
   own_.Flush();
   own_.tree->Keep(*rebuild);
-  const Position floor = std::exchange(rebuild, nullptr)->position();
-  if (floor > position) {
-    EXPECT_FALSE(own_.tree->InstallRebuilt()) << "older reads are still allowed";
-  }
-  own_.tree->Retain({own_.flushed});
+  rebuild = nullptr;
   ASSERT_TRUE(own_.tree->InstallRebuilt());
   own_.Restart();
   EXPECT_FALSE(own_.tree->Stats().damaged);
-  EXPECT_FALSE(own_.tree->Readable(floor - 1));
+  EXPECT_FALSE(own_.tree->Readable(position - 1));
   EXPECT_EQ(CountUnreadable(own_), 0);
   EXPECT_EQ(ScanAll(*own_.tree).value(), Rows(model_.begin(), model_.end()));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RebuildTest, testing::Range<uint64_t>(0, 40));
+
+// Three replicas that flush, merge and hear of the floor at different times, and are all damaged.
+struct Trio {
+  static constexpr uint64_t kKeys = 400;
+
+  explicit Trio(uint64_t seed) : random(seed) {}
+
+  void Write(size_t count) {
+    for (; count > 0; --count) {
+      const std::string key = NumberedKey(random() % kKeys);
+      std::optional<std::string> value;
+      if (random() % 5 < 3) value = std::string(random() % 900, 'v') + std::to_string(random());
+      for (Replica& copy : copies) copy.rig.log.Write(*copy.tree, key, value);
+      const Position now = copies[0].rig.log.position;
+      versions[key][now] = value;
+      if (random() % 40 == 0) {
+        const Position floor = now - random() % std::min<Position>(now - retention.floor, 50);
+        if (random() % 4 == 0) retention.pins.push_back(retention.floor);
+        retention.floor = floor;
+      }
+      if (!retention.pins.empty() && random() % 200 == 0) {
+        retention.pins.erase(retention.pins.begin() + random() % retention.pins.size());
+      }
+      for (Replica& copy : copies) {
+        if (random() % 60 == 0) copy.tree->Retain(retention);
+        if (random() % 90 == 0) copy.Flush();
+        if (random() % 150 == 0) Complete(*copy.tree, copy.tree->PlanSweep()).IgnoreError();
+      }
+    }
+  }
+
+  // In one of the runs, where the key would be.
+  void Damage(Replica& copy, const std::string& key) {
+    copy.Flush();
+    copy.Restart();
+    {
+      const std::shared_ptr<const FileSet> files = copy.tree->Files();
+      const SortedFile& file = files->runs[random() % files->runs.size()]->FileFor(key);
+      const std::string name = file.stored().name();
+      random() % 8 == 0
+          ? copy.rig.disk->Truncate(name, 1)
+          : copy.rig.disk->FlipBit(name, 8 * file.OffsetOf(file.BlockFor(key, kNewest)));
+    }
+    copy.Restart();
+  }
+
+  // False if some key is in doubt on all.
+  bool Repair(Replica& own) {
+    const std::unique_ptr<Rebuild> rebuild = own.tree->PlanRebuild(own.flushed);
+    Write(1);
+    for (Replica& copy : copies) copy.Flush();
+    while (rebuild->rest()) {
+      bool added = rebuild->AddOwn().ok();
+      for (Replica& peer : copies) {
+        if (added || &peer == &own) continue;
+        const std::string bytes = ReadSalvage(*peer.tree->Files(), *rebuild->rest()).value();
+        added = rebuild->Add(bytes, peer.flushed).ok();
+        Salvage salvage;
+        EXPECT_TRUE(Decode(bytes, salvage));
+        combined_count += added && !salvage.doubts.empty() ? 1 : 0;
+      }
+      if (!added) return false;
+      Write(random() % 30);
+    }
+    own.Flush();
+    own.tree->Keep(*rebuild);
+    EXPECT_TRUE(own.tree->InstallRebuilt());
+    return true;
+  }
+
+  // At every position that the copy allows, which must include all that are still in use.
+  void Check(Replica& copy) {
+    for (const Position pin : retention.pins) ASSERT_TRUE(copy.tree->Readable(pin));
+    ASSERT_TRUE(copy.tree->Readable(retention.floor));
+    for (Position at = 1; at <= copy.rig.log.position; ++at) {
+      if (!copy.tree->Readable(at)) continue;
+      Rows rows;
+      for (const auto& [key, all] : versions) {
+        const auto above = all.upper_bound(at);
+        if (above == all.begin() || !std::prev(above)->second) continue;
+        rows.emplace_back(key, *std::prev(above)->second);
+      }
+      ASSERT_EQ(ScanAll(*copy.tree, {}, at).value(), rows) << "at " << at;
+    }
+  }
+
+  std::mt19937_64 random;
+  std::array<Replica, 3> copies{{{12}, {12}, {12}}};
+  std::map<std::string, std::map<Position, std::optional<std::string>>> versions;
+  Retention retention;
+  size_t combined_count = 0;
+};
+
+TEST(Rebuild, AgreesWithAMapAtEveryPinThoughAllCopiesAreDamaged) {
+  spdlog::set_level(spdlog::level::err);
+  // --gtest_shuffle --gtest_repeat=N tries other seeds.
+  const uint64_t first =
+      GTEST_FLAG_GET(shuffle) ? 200 * testing::UnitTest::GetInstance()->random_seed() : 0;
+  size_t combined_count = 0;
+  for (uint64_t seed = first; seed < first + 200; ++seed) {
+    Trio run(seed);
+    run.Write(600);
+    const std::string key = NumberedKey(run.random() % Trio::kKeys);
+    for (Replica& copy : run.copies) {
+      run.Write(run.random() % 20);
+      run.Damage(copy, key);
+    }
+    Replica& own = run.copies[0];
+    if (!run.Repair(own)) continue;
+    ASSERT_NO_FATAL_FAILURE(run.Check(own)) << "seed " << seed;
+    combined_count += run.combined_count;
+  }
+  EXPECT_GT(combined_count, 0);
+}
+
+TEST(Rebuild, WaitsForAPinOnlyIfOneKeyHasTooManyVersionsToSend) {
+  Replica copy;
+  Retention retention{.floor = 12};
+  for (char letter = 'a'; letter < 'm'; ++letter) {
+    copy.rig.log.Write(*copy.tree, "hot", std::string(kMiB, letter));
+    if (copy.rig.log.position < 12) retention.pins.push_back(copy.rig.log.position);
+  }
+  copy.tree->Retain(retention);
+  copy.Flush();
+  const std::unique_ptr<Rebuild> rebuild = copy.tree->PlanRebuild(12);
+  EXPECT_LT(rebuild->AddOwn().value(), 9 * kMiB);
+  copy.tree->Keep(*rebuild);
+  EXPECT_FALSE(copy.tree->InstallRebuilt());
+  EXPECT_EQ(Answer(copy.tree->Get("hot", 1)).value(), std::string(kMiB, 'a'));
+  copy.tree->Retain({12, {5}});
+  ASSERT_TRUE(copy.tree->InstallRebuilt());
+  EXPECT_EQ(Answer(copy.tree->Get("hot", 5)).value(), std::string(kMiB, 'e'));
+}
 
 // The flush drops the tombstone, as no older run here holds the key.
 TEST(Rebuild, AKeyThatOnlyTheSourceHadFlushedStaysErased) {
@@ -152,7 +284,7 @@ TEST(Rebuild, AKeyThatOnlyTheSourceHadFlushedStaysErased) {
   const std::unique_ptr<Rebuild> rebuild = own.tree->PlanRebuild(1);
   write("b", "2");
   peer.Flush();
-  ASSERT_TRUE(rebuild->Add(ReadSalvage(*peer.tree->Files(), {}, 1).value(), 2).ok());
+  ASSERT_TRUE(rebuild->Add(ReadSalvage(*peer.tree->Files(), *rebuild->rest()).value(), 2).ok());
   write("b", std::nullopt);
   own.Flush();
   own.tree->Keep(*rebuild);
@@ -198,13 +330,17 @@ TEST(Rebuild, RefusesMalformedRowsAndGoesOn) {
   copy.rig.log.Write(*copy.tree, "a", "1");
   copy.Flush();
   const std::unique_ptr<Rebuild> rebuild = copy.tree->PlanRebuild(1);
-  const auto row = [](std::string_view key, Position version) {
-    return Encoded(key, std::string_view("x"), version);
+  const auto row = [](std::string_view key, const std::vector<Position>& versions) {
+    std::string encoded;
+    for (const Position version : versions) encoded += Encoded(SalvagedVersion{version, "x"});
+    return Encoded(SalvagedKey{key, true, encoded});
   };
+  EXPECT_TRUE(absl::IsDataLoss(rebuild->Add("\xff", 5).status()));
   for (const Salvage& salvage :
-       {Salvage{"\xff"}, Salvage{row("b", 1) + row("a", 1)}, Salvage{row("a", 2)},
-        Salvage{row("b", 1), "b"}, Salvage{"", ""}}) {
-    EXPECT_TRUE(absl::IsDataLoss(rebuild->Add(salvage, 5).status()));
+       {Salvage{"\xff"}, Salvage{row("b", {1}) + row("a", {1})}, Salvage{row("a", {2})},
+        Salvage{row("a", {0, 1})}, Salvage{row("b", {1}), "b"}, Salvage{"", ""},
+        Salvage{.served = {5, {2, 1}}}}) {
+    EXPECT_TRUE(absl::IsDataLoss(rebuild->Add(Encoded(salvage), 5).status()));
   }
   ASSERT_TRUE(rebuild->AddOwn().ok());
   copy.tree->Retain({1});

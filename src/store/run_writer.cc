@@ -45,14 +45,6 @@ absl::Status RunWriter::FinishFile() {
   return file_ ? EndFile() : absl::OkStatus();
 }
 
-// Whether an allowed position lies from this version up to the newer one.
-bool RunWriter::Visible(Position version) const {
-  const Retention& retention = setting_.retention;
-  if (version >= newer_) return false;
-  return newer_ > retention.floor ||
-         CountPinsBelow(retention, version) != CountPinsBelow(retention, newer_);
-}
-
 absl::Status RunWriter::EndKey() {
   in_key_ = false;
   if (!tombstone_) return absl::OkStatus();

@@ -43,7 +43,7 @@ class RunWriter {
   uint64_t disk_bytes() const { return finished_bytes_ + (file_ ? file_->disk_bytes() : 0); }
 
  private:
-  bool Visible(Position version) const;
+  bool Visible(Position version) const { return Sees(setting_.retention, version, newer_); }
   absl::Status EndKey();
   absl::Status Write(const Record& record, bool bare_tombstone = false);
   absl::Status EndFile();

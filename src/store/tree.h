@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/keys.h"
 #include "io/read_queue.h"
 #include "pool/arena.h"
@@ -19,6 +20,7 @@ inline constexpr Position kNewest = UINT64_MAX;
 struct Retention {
   Position floor = 0;
   std::vector<Position> pins;  // Ascending, and below the floor.
+  WEIR_FIELDS(floor, pins)
 };
 
 // What a read may take, as far as that is known beforehand.
@@ -103,37 +105,32 @@ class Job {
 class FileSet;
 class LookupPrefetch;
 
-// The live keys in a part of a set of files, each with its newest value.
-struct Salvage {
-  std::string rows;  // Key, value and version, one after another.
-  // Where the rest of the interval starts, above its start; nothing if the end was reached.
-  std::optional<std::string> next;
+// What a rebuild asks of each set of files.
+struct SalvageQuery {
+  Bounds interval;           // Inside the set's bounds.
+  Position version_max = 0;  // Later versions are left out: the asker's newer runs have them.
+  Retention retention;       // The reads that the asker must answer.
 };
 
-// Blocks. Reads about 1 MiB from the start of the interval, which is inside the set's bounds, and
-// stops short of damage. A key whose newest version is above `version_max` is left out. DataLoss
-// if the damage is at the very start.
-absl::StatusOr<Salvage> ReadSalvage(const FileSet& files, const Bounds& interval,
-                                    Position version_max);
+// Blocks. Reads about 1 MiB from the start of the interval, for Rebuild::Add(). It stops short of
+// damage. If that is at the very start, it reads what it can of the keys that the damage spans.
+absl::StatusOr<std::string> ReadSalvage(const FileSet& files, const SalvageQuery& query);
 
-// Writes a tree's files anew as one run, taking each part from whichever replica can read it. It
-// keeps only the newest versions. Like a Job it runs on any thread, and dropping it discards its
-// output.
+// Writes a tree's files anew as one run, taking each key from whichever replica can read it. Like a
+// Job it runs on any thread, and dropping it discards its output.
 class Rebuild {
  public:
   virtual ~Rebuild() = default;
 
-  // The keys that it has yet to get; nothing once the output's contents are durable.
-  virtual const std::optional<Bounds>& rest() const = 0;
-  // The highest position at which any of its sources' files stood.
-  virtual Position position() const = 0;
+  // For the keys that it has yet to get; nothing once the output's contents are durable.
+  virtual const std::optional<SalvageQuery>& rest() const = 0;
 
-  // Both block, and return the bytes taken in. After DataLoss, for damaged files or malformed
-  // rows, it may go on with another source; after any other error it can only be dropped.
+  // Both block, and return the bytes taken in. DataLoss if the salvage is malformed, or if it and
+  // the others since the last AddOwn() leave the next key in doubt. It may then go on with another
+  // source; after any other error it can only be dropped.
   virtual absl::StatusOr<uint64_t> AddOwn() = 0;
-  // From the start of rest(), out of files that stand at `position`. That position, and the
-  // `version_max` that the rows were read with, are as PlanRebuild() says.
-  virtual absl::StatusOr<uint64_t> Add(const Salvage& salvage, Position position) = 0;
+  // What ReadSalvage() gave for rest(), out of files that stand at `position`.
+  virtual absl::StatusOr<uint64_t> Add(std::string_view salvage, Position position) = 0;
 };
 
 struct MergeEstimate {
@@ -173,8 +170,9 @@ struct TreeStats {
   bool runs_full = false;
   // A file has been found damaged. Until a rebuild, merges leave its run and all older ones alone.
   bool damaged = false;
-  bool rebuilding = false;             // The last rebuild that was planned may still be kept.
-  std::optional<Position> rebuilt_at;  // Of the rebuild that waits to be installed.
+  bool rebuilding = false;  // The last rebuild that was planned may still be kept.
+  // For a rebuild that waits to be installed: the highest position at which a source's files stood.
+  std::optional<Position> rebuilt_at;
 };
 
 // One replica's LSM tree: memtables that index the log where it lies, and runs of sorted files.
@@ -222,13 +220,14 @@ class Tree {
   virtual void Install(std::unique_ptr<Job> job) = 0;
 
   // The files must hold the log up to `position` exactly, and no merge or rebuild may be under way.
-  // Sources must stand there or later, and leave out versions above it: the newer runs have those.
+  // Sources must stand there or later, but not beyond what this tree has been given.
   // Flushes and merges go on meanwhile. Once the bounds change, the rebuild can only be dropped.
   virtual std::unique_ptr<Rebuild> PlanRebuild(Position position) = 0;
   // Takes a finished rebuild's output, to be installed later. A split gives it to both trees.
+  // Reads that a source's files no longer allowed end here too.
   virtual void Keep(Rebuild& rebuild) = 0;
-  // Requires flushes up to TreeStats::rebuilt_at. False, with no effect, while reads below that
-  // position must stay possible.
+  // Requires flushes up to TreeStats::rebuilt_at. False, with no effect, while it allows reads that
+  // need more versions of one key than a salvage holds.
   [[nodiscard]] virtual bool InstallRebuilt() = 0;
 
   // Requires a key inside the bounds and above their start.

@@ -260,21 +260,23 @@ struct FetchFile {
 
 // For a peer that rebuilds its damaged files: a store::Salvage from the start of the interval. It
 // needs no ticket, as files hold only what is committed. kRetry until this replica's files stand
-// between `position` and the end of `history`; kDamaged if it cannot read those keys either.
+// between `position` and the end of `history`.
 struct FetchRows {
   static constexpr ReplicaCall kType = ReplicaCall::kFetchRows;
   struct Reply {
-    std::string_view rows;
-    std::optional<std::string> next;
+    std::string_view salvage;
     Position position = 0;  // Where the files stand.
-    WEIR_FIELDS(rows, next, position)
+    WEIR_FIELDS(salvage, position)
   };
 
   Fixed64 range;
   log::History history;   // What the caller has applied.
   Position position = 0;  // Where the caller's files stand. Later versions are left out.
   Bounds interval;
-  WEIR_FIELDS(range, history, position, interval)
+  // The caller must answer reads from the floor on, and at each pin.
+  Position floor = 0;
+  std::vector<Position> pins;  // Ascending.
+  WEIR_FIELDS(range, history, position, interval, floor, pins)
 };
 
 }  // namespace weir::wire
