@@ -22,6 +22,11 @@ constexpr char kDroppedFile[] = ".journal-dropped.tmp";
 Counter created_files("weir_journal_created_files_total", "Journal files made from new space.");
 Counter recycled_files("weir_journal_recycled_files_total", "Journal files used again.");
 
+// A file that is no longer needed may have been lost.
+absl::Status UnlessMissing(const absl::Status& status) {
+  return absl::IsNotFound(status) ? absl::OkStatus() : status;
+}
+
 }  // namespace
 
 FileSet::FileSet(io::Disk& disk, io::Executor& background, const Journal::Options& options,
@@ -165,9 +170,13 @@ absl::Status FileSet::Retire(const ClosedFile& oldest) {
   if (size.value_or(0) != oldest.size || !Suits(oldest.size) || SpareCount() >= wanted) {
     numbering.unlock();
     bytes_ -= oldest.size;
-    return absl::IsNotFound(size.status()) ? absl::OkStatus() : disk_.RemoveLarge(name);
+    return UnlessMissing(disk_.RemoveLarge(name));
   }
-  WEIR_TRY(disk_.Rename(name, FileName(extent_.last_file + 1)));
+  const absl::Status renamed = disk_.Rename(name, FileName(extent_.last_file + 1));
+  if (!renamed.ok()) {
+    bytes_ -= oldest.size;
+    return UnlessMissing(renamed);
+  }
   recycled_files.Add();
   const absl::Status status = AddSpare({extent_.last_file + 1, oldest.size, *std::move(file)});
   if (!status.ok()) bytes_ -= oldest.size;
@@ -191,9 +200,9 @@ absl::Status FileSet::DropSpare() {
   wants_spare_ = spares_.empty();
   lock.unlock();
   bytes_ -= spare.size;
-  WEIR_TRY(disk_.Rename(FileName(spare.number), kDroppedFile));
+  WEIR_TRY(UnlessMissing(disk_.Rename(FileName(spare.number), kDroppedFile)));
   numbering.unlock();
-  return disk_.RemoveLarge(kDroppedFile);
+  return UnlessMissing(disk_.RemoveLarge(kDroppedFile));
 }
 
 // A failure leaves the number unused, so the next attempt replaces whatever this one left.

@@ -420,6 +420,22 @@ TEST_F(JournalDamage, FilesLostWhileItRunsDoNotStopIt) {
   EXPECT_TRUE(next.replayed == logged && next.gap_ends.empty());
 }
 
+TEST_F(JournalFaults, SparesThatAreLostBeforeTheyAreDroppedDoNotStopIt) {
+  io::MemoryDisk disk;
+  Life life(disk, {.file_size = 64 * kKiB, .spare_count_max = 8});
+  life.Commit(8, 60000);
+  life.journal->Trim(life.journal->end());
+  life.Settle();
+  ASSERT_TRUE(disk.Remove(disk.List()->back()).ok());
+  life.journal->Fit(128 * kKiB, 0);
+  life.Settle();
+  const Logged last = life.Commit(2, 60000).back();
+  ASSERT_EQ(life.journal->failure(), absl::OkStatus());
+  EXPECT_EQ(life.journal->disk_bytes() + kExtentSize, disk.used_bytes());
+  const Life next(disk);
+  EXPECT_TRUE(next.replayed.back() == last && next.gap_ends.empty());
+}
+
 TEST_F(JournalFaults, FramesAreValidOnlyUnderTheirOwnFileNumber) {
   io::MemoryDisk disk;
   Life(disk).Commit(3, 100);
