@@ -55,6 +55,7 @@ void Takeover::Attempt() {
   joined_.reset();
   unanswered_ = 0;
   Ask(std::exchange(nodes_, {}));
+  Ask(later_logs_on_);
   stale_.clear();
 }
 
@@ -186,6 +187,11 @@ void Takeover::GiveUpAttempt(const quorum::Verdict& verdict) {
   // An unsealed log may not know that its last split committed, and a node that is away may.
   if (heir && (all_heard || log.sealed != 0)) BuryIfConfirmed(*heir, log);
 
+  if (best != nullptr && !verdict.adoptable() && backoff_ >= kSplitBackoff &&
+      !std::exchange(looked_for_later_log_, true)) {
+    LookForLaterLog(best->history.rank());
+  }
+
   const bool falls_short = best != nullptr && best->history.rank() < evidence_.committed;
   const bool of_own_commit = falls_short && evidence_.committed == own_commit_;
   // One replica may merely have lagged, so it is not marked until the rest have been heard.
@@ -202,6 +208,16 @@ void Takeover::GiveUpAttempt(const quorum::Verdict& verdict) {
     return RetrySoon(obstacle_);
   }
   RetrySoon("most of its replicas may have lost writes; `weir recover --accept-loss` reopens it");
+}
+
+// Every replica that knew of a later set may be away or have forgotten it. The status, which asks
+// all nodes, would then judge the range by a set that is never fenced.
+void Takeover::LookForLaterLog(log::Rank rank) {
+  const auto visit = [this, rank](const std::string& node, const wire::ReplicaSummary& copy) {
+    const bool later = log::Rank{copy.logged_epoch, copy.logged_end} > rank;
+    if (copy.route.range.id == take_.range.id && later) later_logs_on_.push_back(node);
+  };
+  search_.emplace(lane_, Names(), visit, [](const std::set<std::string>& /*missing*/) {});
 }
 
 // They must remember it, or the next lane would serve what is left, and the status could not say

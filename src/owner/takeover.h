@@ -36,6 +36,7 @@ struct Adoption {
 // forgotten its fence, before the last one had answered. All memory nodes are first searched for a
 // later home of the keys, unless most members vote, the lane has a route for the keys, and the
 // epoch tells of no recovery that the log lacks.
+// They are also searched once for a later log, if it has long found none to adopt.
 class Takeover {
  public:
   // Gets nothing if the take-over yielded, or the range is no more. It may destroy this object.
@@ -65,6 +66,7 @@ class Takeover {
   // The end of the best log among all replies; null if none has a log.
   const log::RangeState* BestLog() const;
   void GiveUpAttempt(const quorum::Verdict& verdict);
+  void LookForLaterLog(log::Rank rank);
   void MarkStale(const quorum::Verdict& verdict);
   void BuryIfConfirmed(const Route& heir, const log::RangeState& log);
   void Bury(const log::Tombstone& tombstone);
@@ -93,6 +95,8 @@ class Takeover {
   std::optional<Route> prior_route_;
   size_t unanswered_ = 0;
   bool met_rival_ = false;
+  bool looked_for_later_log_ = false;
+  Names later_logs_on_;
   std::optional<Search> search_;
   std::string heir_on_;  // A node where it has found the range's first key joined to another.
   Lifetime phase_;

@@ -22,6 +22,25 @@ TEST_F(Scenario, OneLostDiskInAPowerCutClosesNothingOnceAllNodesButOneAreBackOrL
   EXPECT_EQ(scene.Get("x"), "kept");
 }
 
+// The status sees the later set, by which nothing is lost, and so advises no recovery.
+TEST_F(Scenario, ATakeOverFindsALaterReplicaSetThatNoneOfItsReplicasNames) {
+  Scene scene(4);
+  scene.Put("x", "old");
+  scene.Pass(1s);
+  MemoryNode::Disks before_the_move = scene.memory(0).CopyDisks();
+  ASSERT_TRUE(scene.Call(
+      wire::Regroup{scene.first.range.id, kFirstSet, {"memory-0", "memory-2", "memory-3"}}));
+  scene.Pass(3s);
+  scene.Put("x", "kept");
+  scene.Pass(1s);
+  scene.compute().Kill();
+  scene.RestartOn(0, std::move(before_the_move));
+  for (const size_t index : {1, 2}) scene.RestartOn(index, scene.memory(index).EmptyDisks());
+  scene.RestartComputeAndClient();
+  ASSERT_TRUE(scene.Take(scene.first));
+  EXPECT_EQ(scene.Get("x"), "kept");
+}
+
 struct Sleep {
   int split_count = 0;
   Duration crash_after{};  // The waking.
