@@ -7,8 +7,12 @@ namespace {
 
 Counter cuts("weir_replica_log_cuts_total", "Uncommitted tails cut off for a later owner");
 
-store::Retention RetentionOf(const log::RangeState& state, Position floor) {
+store::Retention RetentionOf(const log::RangeState& state, Position floor,
+                             const std::map<Position, Position>& unapplied_pins = {}) {
   store::Retention retention{.floor = floor};
+  for (const auto& [start, pinned] : unapplied_pins) {
+    if (pinned < floor) retention.pins.push_back(pinned);
+  }
   for (const log::Pin& pin : state.pins) {
     if (pin.position < floor) retention.pins.push_back(pin.position);
   }
@@ -54,6 +58,9 @@ bool Contents::Add(std::string_view records, const pool::Block& block) {
       if (!CutAt(record->start())) return false;
     }
     tail_.Append(*record, block);
+    if (log::Pin pin; record->kind() == log::Kind::kPin && Decode(record->body(), pin)) {
+      unapplied_pins_[record->start()] = pin.position;
+    }
     Learn(record->progress());
   }
   return true;
@@ -65,6 +72,7 @@ bool Contents::CutAt(Position position) {
   if (!point || position < progress_.commit) return false;
   cuts.Add();
   tail_.CutAt(*point);
+  unapplied_pins_.erase(unapplied_pins_.lower_bound(position), unapplied_pins_.end());
   return true;
 }
 
@@ -100,7 +108,8 @@ bool Contents::Apply(OnSplit on_split, log::RangeState::OnJoin on_join) {
         });
     return understood;
   });
-  tree_->Retain(RetentionOf(state_, progress_.floor));
+  unapplied_pins_.erase(unapplied_pins_.begin(), unapplied_pins_.lower_bound(applied()));
+  tree_->Retain(RetentionOf(state_, progress_.floor, unapplied_pins_));
   return understood;
 }
 

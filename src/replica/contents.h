@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "log/range_state.h"
 #include "replica/log_tail.h"
 #include "store/tree.h"
@@ -57,6 +59,9 @@ class Contents {
   LogTail tail_;
   std::unique_ptr<store::Tree> tree_;
   log::Progress progress_;
+  // What they pin, by the start of their records. A new owner's floor may pass a pin that has
+  // committed, if a split has since taken it out of the range.
+  std::map<Position, Position> unapplied_pins_;
 };
 
 }  // namespace weir::replica

@@ -33,6 +33,49 @@ TEST_F(Scenario, APinThatASplitMovesBeforeItCommitsCanBeRead) {
   EXPECT_GT(pinned_count, 0);
 }
 
+// The replicas have yet to apply either, and the state at the end of the log shows no pin.
+TEST_F(Scenario, APinThatASplitMovedOutlastsANewOwnerThatIsSlowToCommit) {
+  Scene scene(3);
+  scene.Put("x", "old");
+  const wire::Stamp at = scene.Call(wire::Hold{"x"}).value().at;
+  scene.Put("x", "new");
+  scene.Pass(100ms);
+  bool ended = false;
+  std::optional<Code> pinned;
+  std::optional<Code> split;
+  // Both commit, and the owner's word of that never arrives.
+  scene.compute().set_watch([&](uint32_t /*lane*/, const owner::Replicator& log) {
+    if (log.range().bounds.end.empty() || std::exchange(ended, true)) return;
+    scene.After(200us, [&] {
+      for (const size_t index : {0, 1, 2}) scene.CutOffFromCompute(index, 20ms);
+    });
+    scene.After(10ms, [&] {
+      for (const size_t index : {0, 1, 2}) scene.ResetConnections(index);
+      scene.compute().Kill();
+    });
+  });
+  scene.BeginCall(wire::Pin{{"x", "y"}, at, kSnapshot, kHourMs}, pinned);
+  scene.BeginCall(wire::Split{"m"}, split);
+  scene.Pass(1s);
+  ASSERT_EQ(pinned, Code::kOk);
+  ASSERT_TRUE(scene.memory(0).service()->Find(1)->contents()->state().range.bounds.end.empty());
+
+  bool stalled = false;
+  scene.compute().set_watch([&](uint32_t /*lane*/, const owner::Replicator& /*log*/) {
+    if (std::exchange(stalled, true)) return;
+    for (const size_t index : {1, 2}) scene.CutOffFromCompute(index, 5s);
+  });
+  scene.StartCompute();
+  scene.Take(scene.first);
+  scene.Pass(10s);
+  ASSERT_EQ(scene.Get("x"), "new");
+  const RangeId upper = scene.Call(wire::Confirm{"x"}).value().range.id;
+  for (const size_t index : {0, 1, 2}) {
+    replica::Contents& contents = *scene.memory(index).service()->Find(upper)->contents();
+    EXPECT_TRUE(contents.tree().Readable(at.position)) << index;
+  }
+}
+
 TEST_F(Scenario, TheFirstCloseOfASnapshotSucceedsThoughItsAnswerIsLost) {
   for (const bool crash : {false, true}) {
     for (Duration delay = 0us; delay < 3ms; delay += 100us) {
