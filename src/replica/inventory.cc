@@ -60,6 +60,11 @@ wire::Inventory::Reply TakeInventory(Node& node) {
   for (Replica* replica : node.All()) {
     const std::lock_guard lock(*replica);
     if (replica->contents() != nullptr) reply.replicas.push_back(replica->Summary());
+    // It has no summary to say so, and may keep the journal from shrinking.
+    if (replica->contents() == nullptr && !replica->failure().empty() &&
+        reply.disk_trouble.empty()) {
+      reply.disk_trouble = "has failed: " + replica->failure();
+    }
     if (replica->forgotten()) reply.forgotten.push_back(replica->id());
   }
   return reply;
