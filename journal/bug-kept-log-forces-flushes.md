@@ -12,5 +12,9 @@
 
 **Cost.** Memtables no longer make way for kept log, so a node that returns to a busy cluster may need a checkpoint where the log would have done. Not measured.
 
-**Tests.** `Memory.LogThatIsKeptForAnAbsentNodeForcesNoFlushes` in `src/sim/memory_test.cc`, and `ReplicaTest.LogThatIsKeptForAPeerPacesNoPuts`.
-The former once also compared paced grants with and without the absence, under writes so fast that a few are paced either way. Those counts are chance, and an unrelated change of timing failed it.
+**Tests.** `Memory.LogThatIsKeptForAnAbsentNodeNeitherPacesWritesNorForcesFlushes` in `src/sim/memory_test.cc`, and `ReplicaTest.LogThatIsKeptForAPeerPacesNoPuts`.
+
+The former first compared paced grants with and without the absence. When it failed, its values were halved, its writes slowed and that check dropped, which was against the rule on fault tests.
+Its workload is restored. The comparison itself was wrong. Over 40 starts, the counts ranged from 0 to 13 on three nodes and from 1 to 11 on two, and summed to 184 and 230. With the keeping of log
+switched off they summed to 184 and 227, so kept log had no part in the difference. The test now judges each paced grant, and allows none unless that node's own memtables had just filled half its pool.
+With the fix taken out it counts 13 such grants and 83 flushes against 39; with only the pacing's part taken out, 36 grants.

@@ -121,19 +121,35 @@ TEST_F(Memory, ACopyThatTheWritesOutranIsNoLongerPaced) {
   EXPECT_TRUE(range.Votes(2, 1));
 }
 
-TEST_F(Memory, LogThatIsKeptForAnAbsentNodeForcesNoFlushes) {
+// These writes are so fast that a few grants are paced while a flush is late, with or without an
+// absence. That takes half the pool in memtables, where each value takes twice its size.
+TEST_F(Memory, LogThatIsKeptForAnAbsentNodeNeitherPacesWritesNorForcesFlushes) {
   const auto flushes = [] { return io::CounterValue("weir_store_flushes_total"); };
+  const auto paced = [] { return io::CounterValue("weir_replica_grants_paced_total"); };
   const auto flush_count = [&](bool absent) {
     Settings settings = OneRange({});
     settings.replica.memtable_size = 512 * kKiB;
     settings.arena = {.budget = 2 * kMiB, .log_budget = kMiB};
+    uint64_t paced_so_far = paced();
+    uint64_t paced_without_cause = 0;
     Scene range(settings);
     range.Pass(1s);
     if (absent) range.memory(2).Kill();
-    const uint64_t flushes_before = flushes();
-    for (size_t count = 0; count < 500; ++count, range.Pass(20ms)) {
-      EXPECT_EQ(range.Write({Put(std::to_string(count), kLarge.substr(0, 4 * kKiB))}), kOk);
+    for (size_t index = 0; index < (absent ? 2 : 3); ++index) {
+      // After each turn of the node's loop. A flush frees its memtables a few turns before its log.
+      range.memory(index).set_watch([&, index, full_at = Duration()]() mutable {
+        const store::TreeStats tree =
+            range.memory(index).service()->Find(1)->contents()->tree().Stats();
+        if (tree.active_bytes + tree.sealed_bytes >= 256 * kKiB) full_at = range.now();
+        const uint64_t count = paced() - std::exchange(paced_so_far, paced());
+        if (range.now() > full_at + 10ms) paced_without_cause += count;
+      });
     }
+    const uint64_t flushes_before = flushes();
+    for (size_t count = 0; count < 500; ++count) {
+      EXPECT_EQ(range.Write({Put(std::to_string(count), kLarge.substr(0, 8 * kKiB))}), kOk);
+    }
+    EXPECT_EQ(paced_without_cause, 0) << absent;
     return flushes() - flushes_before;
   };
   EXPECT_LE(flush_count(/*absent=*/true), flush_count(/*absent=*/false));

@@ -59,7 +59,7 @@ void MemoryNode::Start() {
   for (size_t lane = 0; lane < settings_.memory_lanes; ++lane) {
     verb_loops.push_back(&process.AddLoop());
     call_loops.push_back(&process.AddLoop());
-    call_loops.back()->AfterEachTurn(watch_);
+    call_loops.back()->AfterEachTurn([this] { watch_(); });
   }
   const replica::Environment environment = {
       .files = *disks_.front(),
