@@ -78,6 +78,8 @@ void CatchUp::Start() {
 
 void CatchUp::FetchLog() {
   if (!replica_.durable()) return FetchLogAfter(kRetryPeriod);
+  if (spool_ && !spool_->ended()) return TakeSpooledLog();
+  EndImport();
   const Position end = replica_.contents()->end();
   if (end >= sync_.target && !chasing_) return Finish(Code::kOk);
   // Beyond its limit the node takes only a checkpoint, and only if that leaves it with less.
@@ -85,15 +87,39 @@ void CatchUp::FetchLog() {
   Ask(wire::FetchLog{sync_.source.value_or(wire::Source{}).ticket, end, sync_.target, chasing_},
       [this](const wire::FetchLog::Reply& reply) {
         CountFetched(context_.node, reply.records.size());
-        const absl::Status added =
-            reply.records.empty() ? absl::OkStatus() : replica_.AddFetched(reply.records);
-        if (absl::IsResourceExhausted(added)) return FetchLogAfter(10 * kRetryPeriod);
-        if (!added.ok()) return Finish(Code::kDamaged, std::string(added.message()));
+        if (!AddLog(reply.records)) return;
         chasing_ = chasing_ && reply.more;
-        ungated_bytes_ += reply.records.size();
-        if (!sync_.paced || ungated_bytes_ < kUngatedBytesMax) return FetchLog();
-        FetchLogAfterPaying(std::exchange(ungated_bytes_, 0));
+        FetchNextLog();
       });
+}
+
+void CatchUp::TakeSpooledLog() {
+  const std::string* records = spool_->Front();
+  if (records == nullptr) return FetchLogAfter(kRetryPeriod);
+  if (!AddLog(*records)) return;
+  spool_->Pop();
+  FetchNextLog();
+}
+
+// If it fails, it has seen to what comes next, which may have destroyed this object.
+bool CatchUp::AddLog(std::string_view records) {
+  const absl::Status added = records.empty() ? absl::OkStatus() : replica_.AddFetched(records);
+  if (added.ok()) {
+    ungated_bytes_ += records.size();
+  } else if (absl::IsResourceExhausted(added)) {
+    FetchLogAfter(10 * kRetryPeriod);
+  } else {
+    Finish(Code::kDamaged, std::string(added.message()));
+  }
+  return added.ok();
+}
+
+void CatchUp::FetchNextLog() {
+  if (sync_.paced && ungated_bytes_ >= kUngatedBytesMax) {
+    return FetchLogAfterPaying(std::exchange(ungated_bytes_, 0));
+  }
+  // The spool answers at once, and the loop has other work.
+  spool_ ? FetchLogAfter({}) : FetchLog();
 }
 
 // The log from a checkpoint to the target is a fixed amount that the source keeps, so it is paced
@@ -139,8 +165,21 @@ void CatchUp::FetchCheckpoint() {
         }
         imported_state_ = std::move(*state);
         import_ = std::move(*import);
+        if (outrun_) BeginSpool();
         FetchPieces();
       });
+}
+
+// The source lets go of what a spool takes. So one that could hold less than a pool would do harm.
+void CatchUp::BeginSpool() {
+  const Node& node = context_.node;
+  const uint64_t pool_bytes = node.environment.arena.budget(pool::Arena::Use::kLog);
+  const uint64_t file_bytes = import_->missing_bytes();
+  const auto room_needed = static_cast<double>(file_bytes + 2 * pool_bytes);
+  if (node.disk_refuses_puts() || node.disk_for_puts < room_needed) return;
+  // A copy that is faster than the writes has less log than files to fetch.
+  spool_.emplace(context_, *sync_.source, imported_state_.position(), sync_.target,
+                 2 * (file_bytes + pool_bytes));
 }
 
 bool CatchUp::Fits(const log::RangeState& state, uint64_t bytes) {
@@ -207,7 +246,9 @@ void CatchUp::FinishImport() {
             sync_.keep = replica_.contents()->applied();
             sync_.start_over = false;
             chasing_ = true;
-            EndImport();
+            replica_.PutOffMerges(lifetime_.watch());
+            import_.reset();
+            if (!spool_) EndImport();
             FetchLog();
           });
 }
@@ -223,9 +264,11 @@ void CatchUp::FailImport(const absl::Status& status) {
 void CatchUp::EndImport() {
   if (std::exchange(importing_, false)) --import_count_;
   import_.reset();
+  spool_.reset();
 }
 
 void CatchUp::Finish(Code code, std::string_view detail) {
+  if (spool_) spool_->End();
   std::exchange(done_, nullptr)(code, detail);
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "replica/job_context.h"
+#include "replica/log_spool.h"
 #include "replica/replica.h"
 
 namespace weir::replica {
@@ -35,10 +36,14 @@ class CatchUp {
 
   bool slow() const { return sync_.paced && !outrun_; }
   void FetchLog();
+  void TakeSpooledLog();
+  bool AddLog(std::string_view records);
+  void FetchNextLog();
   void FetchLogAfter(Duration delay);
   void FetchLogAfterPaying(size_t bytes);
   void OnLogExpired();
   void FetchCheckpoint();
+  void BeginSpool();
   bool Fits(const log::RangeState& state, uint64_t bytes);
   void FetchPieces();
   void AddPiece();
@@ -52,7 +57,7 @@ class CatchUp {
   Replica& replica_;
   wire::Sync sync_;
   Done done_;
-  bool importing_ = false;
+  bool importing_ = false;  // Until the spool has been emptied too.
   // The last checkpoint was too old by the time that it had been copied. At that pace all would be.
   bool outrun_ = false;
   // The owner keeps less log than the source can, so an import is followed past the target, until
@@ -63,6 +68,7 @@ class CatchUp {
   std::shared_ptr<store::Import> import_;
   std::deque<std::optional<std::string>> pieces_;  // Asked for and not yet added, in order.
   bool awaits_piece_ = false;
+  std::optional<LogSpool> spool_;  // The log behind a checkpoint, once the writes have outrun one.
   StepTimer next_step_;
   Lifetime lifetime_;
 };

@@ -40,9 +40,9 @@ class Node {
   // With the replica's lock held.
   void SetResting(Replica& replica, bool resting);
 
-  // With the spare files.
+  // With the spare files and the spools.
   uint64_t disk_bytes() const {
-    return engine->disk_bytes() + files_disk.spare_bytes() + journal->disk_bytes();
+    return engine->disk_bytes() + files_disk.spare_bytes() + spool_bytes + journal->disk_bytes();
   }
   bool disk_refuses_puts() const { return disk_full || disk_exhausted; }
   // What logs and their indexes use, and its share of the pool's budget for logs.
@@ -77,6 +77,7 @@ class Node {
   std::atomic<double> backlog = 0;
   std::atomic<uint64_t> saved_log_bytes = 0;  // At the last survey.
   std::atomic<uint64_t> fetched_bytes = 0;    // Of log and files, from peers.
+  std::atomic<uint64_t> spool_bytes = 0;      // On disk. See LogSpool.
 
  private:
   std::mutex mutex_;  // Never held while taking another lock.

@@ -76,6 +76,10 @@ class Replica {
   bool durable() const { return !replaced_ || checkpoints_.saved(); }
   // Whether it has been replaced, and has taken no record from an owner since.
   bool freshly_replaced() const { return freshly_replaced_; }
+  // For as long as that lasts. They would take the disk from it, and replace files that a later
+  // checkpoint of its source may share.
+  void PutOffMerges(std::weak_ptr<const void> catch_up) { catch_up_ = std::move(catch_up); }
+  bool puts_off_merges() const { return !catch_up_.expired(); }
   // Becomes empty. `done` runs under the lock once that is durable, or with false if the replica
   // fails. Returns false, with no effect, while a range that was split off depends on this one.
   [[nodiscard]] bool Discard(std::string tombstone, absl::AnyInvocable<void(bool)> done);
@@ -221,6 +225,7 @@ class Replica {
   uint64_t generation_ = 0;  // Counts replacements of the contents.
   bool replaced_ = false;
   bool freshly_replaced_ = false;
+  std::weak_ptr<const void> catch_up_;
   pool::Block copies_;  // Where fetched and replayed records go.
   size_t copies_used_ = 0;
   Position held_by_all_ = 0;

@@ -117,8 +117,14 @@ journal::Offset Upkeep::SurveyReplicas(journal::Offset journal_end) {
     if (std::optional<Replica::Saving> saving = replica->BeginSave()) {
       jobs_.Save(*replica, std::move(*saving));
     }
-    const Replica::Survey survey =
+    Replica::Survey survey =
         replica->Inspect(loop_.now(), journal_end, verdict.journal_lag_max, verdict.tight);
+    // Only while that slows no other range.
+    if (replica->puts_off_merges() && survey.tree.run_pressure == 0 && !survey.tree.runs_full &&
+        !verdict.tight) {
+      survey.can_merge = false;
+      survey.wants_another_look = true;
+    }
     saved_log_bytes += survey.saved_log_bytes;
     const std::optional<journal::Offset> promise = replica->CarryPromise(promise_lag_max);
     needed_from = std::min({needed_from, survey.journal_needed_from.value_or(journal_end),

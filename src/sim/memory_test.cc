@@ -121,6 +121,40 @@ TEST_F(Memory, ACopyThatTheWritesOutranIsNoLongerPaced) {
   EXPECT_TRUE(range.Votes(2, 1));
 }
 
+// Even at full speed the files take some seconds, and the source keeps the log for part of one.
+TEST_F(Memory, ACopyThatTheWritesOutranNeedsOnlyOneMoreCheckpoint) {
+  const auto imports = [] { return io::CounterValue("weir_replica_imports_total"); };
+  Settings settings = OneRange({});
+  settings.physics.byte_time_ns = 300;
+  settings.owner.window_bytes_max = 128 * kKiB;
+  settings.arena = {.budget = 2 * kMiB, .log_budget = 512 * kKiB};
+  Scene range(settings);
+  constexpr size_t kKeyCount = 1000;
+  size_t count = 0;
+  const auto key = [](size_t number) { return std::to_string(number * 151 % kKeyCount); };
+  const auto value = [](size_t number) { return fmt::format("{:8192}", number); };
+  const auto write = [&] {
+    range.Put(key(count), value(count));
+    ++count;
+    range.Pass(4ms);
+  };
+  range.memory(2).Kill();
+  while (count < kKeyCount) write();
+  const uint64_t imports_before = imports();
+  range.memory(2).Start();
+  for (const Duration end = range.now() + 60s; !range.Votes(2, 1) && range.now() < end;) write();
+  ASSERT_TRUE(range.Votes(2, 1));
+  EXPECT_EQ(imports() - imports_before, 2);
+
+  range.Pass(1s);
+  store::Tree& tree = range.memory(2).service()->Find(1)->contents()->tree();
+  for (size_t number = count - kKeyCount; number < count; ++number) {
+    const std::string name = key(number);
+    const store::Lookup found = tree.Get(name, store::kNewest);
+    ASSERT_TRUE((found.cold ? found.cold->Run().value() : found.value) == value(number)) << number;
+  }
+}
+
 // These writes are so fast that a few grants are paced while a flush is late, with or without an
 // absence. That takes half the pool in memtables, where each value takes twice its size.
 TEST_F(Memory, LogThatIsKeptForAnAbsentNodeNeitherPacesWritesNorForcesFlushes) {
