@@ -136,6 +136,7 @@ void Claim::Adopt(Adoption adoption) {
   // Reads from before a recovery are given up. If the last copy is damaged, its repair waits for
   // the floor, and the range for that repair.
   if (adoption.decree) adoption.floor = Floor::WithoutReaders(lane_.loop.now());
+  if (!adoption.floor) adoption.floor = Floor::After(adoption.state.history, lane_.loop.now());
   const Bequest* bequest = host_.BequestFor(adoption.state);
   if (bequest != nullptr && adoption.epoch > bequest->sealed && !adoption.decree &&
       adoption.state.sealed == 0) {

@@ -4,7 +4,7 @@
 #include <array>
 #include <deque>
 
-#include "base/types.h"
+#include "log/history.h"
 
 namespace weir::owner {
 
@@ -12,8 +12,22 @@ namespace weir::owner {
 // Replicas may drop any version that was overwritten at or below it.
 class Floor {
  public:
-  // A new owner does not know what the old one's readers use, so it starts at 0.
+  // A reader without a pin outlasts this many owners at least.
+  static constexpr size_t kOwnerCount = log::History::kTermCountKept;
+
   explicit Floor(Instant now) : period_end_(now + kPeriod) {}
+  // A new owner does not know what the old ones' readers use, so at first it keeps all that the
+  // last few could have named. Were it to keep everything, a range that moves often would drop
+  // nothing.
+  static Floor After(const log::History& history, Instant now) {
+    Floor floor(now);
+    const auto& terms = history.terms;
+    if (terms.size() >= kOwnerCount) floor.lowest_.fill(terms[terms.size() - kOwnerCount].start);
+    return floor;
+  }
+  // Whether an owner up to that epoch may have begun with a floor above a position named in this
+  // one.
+  static bool MayHavePassed(Epoch named_in, Epoch epoch) { return epoch >= named_in + kOwnerCount; }
   // Keeps nothing for earlier owners' readers.
   static Floor WithoutReaders(Instant now) {
     Floor floor(now);

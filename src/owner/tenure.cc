@@ -161,7 +161,8 @@ void Tenure::Serve(rpc::ReplyTo to, const wire::Pin& request) {
   if (!Covers(pin, request.interval.Intersect(log_.range().bounds))) {
     if (RefuseIfForeign(to, request.at)) return;
     if (pin != nullptr || request.at == wire::kLatest ||
-        request.at.position < log_.floor().highest()) {
+        request.at.position < log_.floor().highest() ||
+        Floor::MayHavePassed(request.at.epoch, log_.epoch())) {
       return lane_.server.Fail(to, Code::kExpired, "that position can no longer be pinned");
     }
     // This lane may just have been deposed.
