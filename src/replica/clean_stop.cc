@@ -7,6 +7,7 @@ namespace weir::replica {
 namespace {
 
 const std::string kFileName = "node-stopped-cleanly";
+const std::string kAckMemoryFileName = "node-acks-from-memory";
 
 }  // namespace
 
@@ -32,6 +33,18 @@ absl::StatusOr<std::optional<CleanStop>> LoadCleanStop(io::Disk& disk) {
 
 absl::Status RemoveCleanStop(io::Disk& disk) {
   WEIR_TRY(disk.Remove(kFileName));
+  return disk.Sync();
+}
+
+absl::StatusOr<bool> LoadAckMemory(io::Disk& disk) {
+  const absl::Status opened = disk.Open(kAckMemoryFileName).status();
+  if (absl::IsNotFound(opened)) return false;
+  WEIR_TRY(opened);
+  return true;
+}
+
+absl::Status SaveAckMemory(io::Disk& disk, bool ack_memory) {
+  WEIR_TRY(ack_memory ? disk.Create(kAckMemoryFileName).status() : disk.Remove(kAckMemoryFileName));
   return disk.Sync();
 }
 

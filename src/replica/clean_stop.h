@@ -33,4 +33,9 @@ absl::StatusOr<uint64_t> SaveCleanStop(io::Disk& disk, const CleanStop& stop);
 absl::StatusOr<std::optional<CleanStop>> LoadCleanStop(io::Disk& disk);
 absl::Status RemoveCleanStop(io::Disk& disk);
 
+// Whether the latest run was under --ack memory. What a crash has lost depends on that, and not on
+// the flags of the next start.
+absl::StatusOr<bool> LoadAckMemory(io::Disk& disk);
+absl::Status SaveAckMemory(io::Disk& disk, bool ack_memory);
+
 }  // namespace weir::replica

@@ -106,7 +106,7 @@ struct Losses {
 };
 
 Losses FindLosses(Node& node, const LifeFile::Record& stored, const std::optional<CleanStop>& stop,
-                  journal::Offset gap_end) {
+                  journal::Offset gap_end, bool ran_under_ack_memory) {
   const uint64_t journal_life = node.receipts.life();
   const bool other_life = stored.life != 0 && journal_life != 0 && journal_life != stored.life &&
                           journal_life != stored.previous_life;
@@ -114,8 +114,10 @@ Losses FindLosses(Node& node, const LifeFile::Record& stored, const std::optiona
   const bool stopped_cleanly =
       stop && (stop->token() == 0 || node.journal->durable_end() <= stop->journal_end);
   const bool has_run = stored.life != 0 || !node.All().empty();
+  // Later crashes will not count as losses, so this one must be recorded as an old disk is.
+  const bool last_memory_crash = ran_under_ack_memory && node.options.ack_disk && !stopped_cleanly;
   return {.gap_end = gap_end,
-          .old_data = other_life || node.receipts.MissesCheckpoint(),
+          .old_data = other_life || node.receipts.MissesCheckpoint() || last_memory_crash,
           .memory = !node.options.ack_disk && has_run && !stopped_cleanly,
           .checkpoint = !std::ranges::includes(stored.lost_ranges, node.engine->LostRanges(), {},
                                                &Fixed64::value),
@@ -140,7 +142,9 @@ void OwnUp(Node& node, const Losses& found) {
     spdlog::warn("the journal is damaged, old or gone: its replicas may have lost writes");
   }
   if (found.old_data) {
-    spdlog::warn("the data folder does not match the journal: its replicas may have lost writes");
+    spdlog::warn(
+        "the data folder does not match the journal, or a run under --ack memory has crashed: its "
+        "replicas may have lost writes");
   }
   if (found.gap_end != 0 || found.old_data) {
     AccountForGap(node, found.old_data ? UINT64_MAX : found.gap_end);
@@ -195,10 +199,13 @@ absl::Status Recover(Node& node) {
       std::max(environment.journal_durable_end, *stop ? (*stop)->journal_end : 0));
   WEIR_TRY(gap_end.status());
 
-  const Losses found = FindLosses(node, *stored, *stop, *gap_end);
+  const absl::StatusOr<bool> ack_memory = LoadAckMemory(environment.files);
+  WEIR_TRY(ack_memory.status());
+  const Losses found = FindLosses(node, *stored, *stop, *gap_end, *ack_memory);
   if (found.any()) node.continuity.life = DrawNonZero(node);
   // Before the evidence of a loss goes away.
   WEIR_TRY(SaveLife(node, *stored, found));
+  if (*ack_memory == node.options.ack_disk) WEIR_TRY(SaveAckMemory(environment.files, !*ack_memory));
   // Last, so that a start that is refused neither spends the token nor looks like a crash.
   const absl::StatusOr<uint64_t> token = environment.take_token();
   WEIR_TRY(token.status());

@@ -323,6 +323,19 @@ TEST_F(RecoveryTest, ADataDiskFromAnEarlierCleanStopDoesNotHideACrashUnderAckMem
   ExpectAllForgetful({std::move(old), second.Crash().journal, /*ack_disk=*/false}, first.life());
 }
 
+TEST_F(RecoveryTest, ACrashUnderAckMemoryIsNoticedByAStartUnderAckDisk) {
+  Incarnation first({.ack_disk = false});
+  first.Populate();
+  Machine crashed = first.Crash();
+  crashed.ack_disk = true;
+  ExpectAllForgetful(crashed, first.life());
+
+  Machine stopped = first.StopCleanly();
+  stopped.ack_disk = true;
+  Incarnation changed(std::move(stopped));
+  EXPECT_EQ(Incarnation(changed.Crash()).life(), first.life());
+}
+
 TEST_F(RecoveryTest, OnlyVotersResumeAndOnlyWithTheTokenOfTheLastStop) {
   Incarnation first;
   first.Populate();
