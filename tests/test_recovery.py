@@ -1,14 +1,17 @@
 """What `weir recover --accept-loss` refuses, and what `weir status` says of nodes out of reach."""
 
-
+import fcntl
+import os
+import shutil
 import signal
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 import redis
 
-from admin import write
+from admin import everything, fill_four_ranges, write
 from cluster import WEIR
 from conftest import managed_cluster
 from network import CLIENTS, Network
@@ -55,6 +58,21 @@ def behind_a_firewall(folder):
 
 def test_a_range_that_its_owner_serves_is_neither_shown_closed_nor_recovered(tmp_path):
     in_own_process(behind_a_firewall, tmp_path)
+
+
+def with_a_compute_node_cut_off(folder):
+    network = Network()
+    with managed_cluster(folder / "cluster") as cluster:
+        cluster.up()
+        network.cut(nodes(cluster, "compute-1"), cluster.nodes("memory"))
+        wait_until(lambda: "compute-1 reaches too few" in str(cluster.status()["problems"]))
+        assert cluster.run("status", "--wait=200ms", check=False).returncode == 1
+        network.heal()
+        wait_until(lambda: cluster.status()["complete"])
+
+
+def test_the_status_names_a_compute_node_that_reaches_no_memory_node(tmp_path):
+    in_own_process(with_a_compute_node_cut_off, tmp_path)
 
 
 def cut_off_with_their_owner(folder):
@@ -111,6 +129,51 @@ def test_of_two_recoveries_at_once_only_one_acts(new_cluster):
     with ThreadPoolExecutor() as pool:
         reports = pool.map(lambda _: cluster.run("recover", "--accept-loss").stdout, range(2))
     assert "".join(reports).count("Reopened") == 1
+
+
+@pytest.mark.parametrize("gone", [False, True], ids=["stopped", "gone-for-good"])
+def test_nodes_that_a_wiped_etcd_does_not_list_are_given_up_only_on_request(new_cluster, gone):
+    cluster = new_cluster
+    start_with_a_spare(cluster)
+    for _ in range(2):
+        cluster.run("local", "add", "memory")
+    cluster.down()
+    shutil.rmtree(cluster.node("etcd-0")["data_dir"])
+    for name in ("etcd-0", "memory-3", "memory-4", "memory-5", "compute-0"):
+        cluster.start(name)
+    refusal = cluster.run("recover", "--accept-loss", check=False)
+    assert refusal.returncode == 1 and "start every memory node" in refusal.stderr
+    assert "start every memory node" in str(cluster.status()["problems"])
+    if gone:
+        assert "is empty" in cluster.run("recover", "--accept-loss", "--no-unlisted-nodes").stdout
+    cluster.up()
+    assert everything(cluster.patient()) == ({} if gone else ROWS)
+
+
+def test_a_recovery_names_each_range_first_and_spares_a_node_that_comes_back(new_cluster):
+    cluster = new_cluster
+    start_with_a_spare(cluster)
+    fill_four_ranges(cluster)
+    cluster.run("local", "add", "memory")
+    cluster.kill("memory-2", signal.SIGTERM)
+    cluster.patient().set("z", "new")
+    for name in ("compute-0", "compute-1", "memory-0", "memory-1"):
+        cluster.kill(name)
+    for name in ("memory-2", "compute-0"):
+        cluster.start(name)
+    # Standard error has room for one line, so the command waits before the second range.
+    reader, writer = os.pipe()
+    os.write(writer, b"." * (fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 1) - 150))
+    with subprocess.Popen([WEIR, "recover", "--accept-loss", "--dir", cluster.dir], text=True,
+                          stdout=subprocess.PIPE, stderr=writer) as command, open(reader) as errors:
+        os.close(writer)
+        assert any("Reopened" in line for line in command.stdout)
+        for name in ("memory-0", "memory-1"):
+            cluster.start(name)
+        announced = errors.read()
+        assert "planned anew" in command.stdout.read()
+    assert 'Reopening the range from the start to "b". It may have lost writes' in announced
+    assert cluster.patient().get("z") == b"new"
 
 
 def test_a_node_that_restarts_while_it_is_being_declared_lost_does_not_stay_lost(cluster):

@@ -16,6 +16,7 @@ struct AdminFlags {
   ClusterFlags cluster;
   StatusFlags status;
   bool accept_loss = false;
+  bool no_unlisted_nodes = false;
   std::string key;
   std::vector<std::string> more_keys;
   std::string node;
@@ -54,7 +55,8 @@ absl::Status Recover(const control::Access& access, const AdminFlags& flags) {
     return absl::InvalidArgumentError(
         "recovering may give up acknowledged writes; agree to that with --accept-loss");
   }
-  return control::AcceptLoss(access, Tell);
+  const auto announce = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
+  return control::AcceptLoss({access, flags.no_unlisted_nodes, announce, Tell});
 }
 
 absl::Status DeclareLost(const control::Access& access, const AdminFlags& flags) {
@@ -106,8 +108,13 @@ void AddAdminCommands(CLI::App& app) {
     command->add_option("NAME", flags->node, "The node's name")->required();
   }
 
-  add(app, "recover", "Reopen ranges that cannot prove that they lost nothing", Recover)
-      .add_flag("--accept-loss", flags->accept_loss, "Agree that acknowledged writes may be gone");
+  auto& recover =
+      add(app, "recover", "Reopen ranges that cannot prove that they lost nothing", Recover);
+  recover.add_flag("--accept-loss", flags->accept_loss,
+                   "Agree that acknowledged writes may be gone");
+  recover.add_flag(
+      "--no-unlisted-nodes", flags->no_unlisted_nodes,
+      "After etcd lost its data: no memory node that the status does not list will come back");
 }
 
 }  // namespace weir::cli

@@ -120,10 +120,35 @@ void TellWhatIsLeft(const Access& access, const std::string& node, const Depende
     tell(fmt::format("No range needs {} any more.", node));
 }
 
-// Returns no route if the range below has taken the keys back.
-absl::StatusOr<Route> Reopen(Console& console, const wire::Take& take) {
+// The silent nodes that a plan was made without.
+class Premise {
+ public:
+  explicit Premise(const Console& console)
+      : given_up_(SilentNodesToGiveUp(console.state(), console.survey(), console.chart())) {
+    for (const auto& [node, answer] : console.survey().inventories) {
+      if (answer.reply) answering_.insert(node);
+    }
+  }
+
+  bool Holds(const Console& console) const {
+    return std::ranges::none_of(console.survey().inventories, [&](const auto& entry) {
+      const auto& [node, answer] = entry;
+      return (answer.reply && !answering_.contains(node)) ||
+             (given_up_.contains(node) && console.state().leases.contains(node));
+    });
+  }
+
+ private:
+  std::set<std::string> given_up_;
+  std::set<std::string> answering_;
+};
+
+// Returns no route if the range below has taken the keys back. `begin` may still call it off.
+absl::StatusOr<Route> Reopen(Console& console, const wire::Take& take,
+                             absl::FunctionRef<absl::Status()> begin) {
   std::optional<Seat> seat;
   return console.Persist([&]() -> absl::StatusOr<Route> {
+    if (!seat) WEIR_TRY(begin());
     const ReopeningStage stage = StageOf(take, seat, console.survey(), console.chart());
     if (stage.served != nullptr) {
       WEIR_TRY(WriteRoutes(console.etcd(), {stage.served, 1}));
@@ -137,14 +162,9 @@ absl::StatusOr<Route> Reopen(Console& console, const wire::Take& take) {
   });
 }
 
-absl::Status CarryOut(Console& console, const Reopening& reopening, Tell tell) {
+std::string Consequences(const Reopening& reopening) {
   const auto& [bounds, given_up, take, reclaimed] = reopening;
-  const absl::Status outcome = take.ok() ? Reopen(console, *take).status() : take.status();
-  if (!outcome.ok()) {
-    return absl::UnavailableError(fmt::format("could not reopen the range {}: {}", Describe(bounds),
-                                              std::string(outcome.message())));
-  }
-  std::string report = fmt::format("Reopened the range {}.", Describe(bounds));
+  std::string report;
   if (reclaimed) {
     report += " Its keys go back to a copy from before it was split off.";
   } else if (take->found) {
@@ -157,7 +177,28 @@ absl::Status CarryOut(Console& console, const Reopening& reopening, Tell tell) {
     report +=
         fmt::format(" It may have lost writes that only {} held.", fmt::join(given_up, " and "));
   }
-  tell(report);
+  return report;
+}
+
+// Cancelled, with the range untouched, if a node has come back since the plan was made.
+absl::Status CarryOut(const Recovery& recovery, Console& console, const Premise& premise,
+                      const Reopening& reopening) {
+  const std::string range = Describe(reopening.bounds);
+  absl::Status outcome = reopening.take.status();
+  if (outcome.ok()) {
+    outcome = Reopen(console, *reopening.take, [&] {
+                if (!premise.Holds(console)) return absl::CancelledError();
+                recovery.announce(
+                    fmt::format("Reopening the range {}.{}", range, Consequences(reopening)));
+                return absl::OkStatus();
+              }).status();
+  }
+  if (absl::IsCancelled(outcome)) return outcome;
+  if (!outcome.ok()) {
+    return absl::UnavailableError(
+        fmt::format("could not reopen the range {}: {}", range, std::string(outcome.message())));
+  }
+  recovery.tell(fmt::format("Reopened the range {}.{}", range, Consequences(reopening)));
   return absl::OkStatus();
 }
 
@@ -241,7 +282,7 @@ absl::StatusOr<bool> IsAbandoned(Console& console, const Bounds& gap) {
 }
 
 // Returns how many there were.
-absl::StatusOr<size_t> RefoundGaps(const Access& access, Console& console, Tell tell) {
+absl::StatusOr<size_t> RefoundGaps(const Recovery& recovery, Console& console) {
   WEIR_TRY(console.Refresh());
   std::vector<Bounds> gaps;
   for (const Bounds& gap : Gaps(console.chart())) {
@@ -255,12 +296,46 @@ absl::StatusOr<size_t> RefoundGaps(const Access& access, Console& console, Tell 
     const absl::StatusOr<bool> abandoned = IsAbandoned(console, gap);
     WEIR_TRY(abandoned.status());
     if (!*abandoned) continue;
+    const std::string& local_dir = recovery.access.local_dir;
+    if (console.state().record->rewritten && !recovery.no_unlisted_nodes) {
+      return absl::FailedPreconditionError(
+          fmt::format("no node that answers knows of the keys {}; {}", Describe(gap),
+                      UnlistedNodesRemedy(local_dir)));
+    }
     const Reopening reopening =
-        PlanRefounding(gap, console.state(), console.survey(), console.chart(), access.local_dir);
-    WEIR_TRY(CarryOut(console, reopening, tell));
+        PlanRefounding(gap, console.state(), console.survey(), console.chart(), local_dir);
+    WEIR_TRY(CarryOut(recovery, console, Premise(console), reopening));
     ++count;
   }
   return count;
+}
+
+absl::Status ReopenAll(const Recovery& recovery, Console& console) {
+  // Filling a gap lets the ranges above it be reopened, in another round.
+  for (size_t waiting_before = SIZE_MAX;;) {
+    WEIR_TRY(ShutOutSilentNodes(console, recovery.tell));
+    const Premise premise(console);
+    const std::vector<Reopening> reopenings = PlanReopenings(
+        console.state(), console.survey(), console.chart(), recovery.access.local_dir);
+    absl::Status refusal;
+    size_t waiting = 0;
+    for (const Reopening& reopening : reopenings) {
+      absl::Status outcome = CarryOut(recovery, console, premise, reopening);
+      if (outcome.ok()) continue;
+      if (reopening.take.ok()) return outcome;
+      if (waiting++ == 0) refusal = std::move(outcome);
+    }
+    const absl::StatusOr<size_t> gap_count = RefoundGaps(recovery, console);
+    WEIR_TRY(gap_count.status());
+    WEIR_TRY(console.Refresh());
+    if (waiting == 0) {
+      WEIR_TRY(CheckNoGapLasts(recovery.access, console));
+      if (reopenings.empty() && *gap_count == 0 && waiting_before == SIZE_MAX)
+        recovery.tell("No range is closed for fear of lost writes.");
+    }
+    if (waiting == 0 || *gap_count == 0 || waiting >= waiting_before) return refusal;
+    waiting_before = waiting;
+  }
 }
 
 }  // namespace
@@ -277,37 +352,20 @@ absl::Status DeclareLost(const Access& access, const std::string& node, Tell tel
   });
 }
 
-absl::Status AcceptLoss(const Access& access, Tell tell) {
-  Console console(access);
+absl::Status AcceptLoss(const Recovery& recovery) {
+  Console console(recovery.access);
   WEIR_TRY(console.Refresh());
   const auto lockout = FindLockout(console.state(), console.survey());
   if (lockout && !lockout->refusing.empty()) return lockout->error();
   // Two at once could each give the same keys to other nodes.
-  WEIR_TRY(console.Lock(kRecoveryKey, [&] { tell("Waiting for another recovery to end."); }));
-  // Filling a gap lets the ranges above it be reopened, in another round.
-  for (size_t waiting_before = SIZE_MAX;;) {
-    WEIR_TRY(ShutOutSilentNodes(console, tell));
-    const std::vector<Reopening> reopenings =
-        PlanReopenings(console.state(), console.survey(), console.chart(), access.local_dir);
-    absl::Status refusal;
-    size_t waiting = 0;
-    for (const Reopening& reopening : reopenings) {
-      absl::Status outcome = CarryOut(console, reopening, tell);
-      if (outcome.ok()) continue;
-      if (reopening.take.ok()) return outcome;
-      if (waiting++ == 0) refusal = std::move(outcome);
-    }
-    const absl::StatusOr<size_t> gap_count = RefoundGaps(access, console, tell);
-    WEIR_TRY(gap_count.status());
-    WEIR_TRY(console.Refresh());
-    if (waiting == 0) {
-      WEIR_TRY(CheckNoGapLasts(access, console));
-      if (reopenings.empty() && *gap_count == 0 && waiting_before == SIZE_MAX)
-        tell("No range is closed for fear of lost writes.");
-    }
-    if (waiting == 0 || *gap_count == 0 || waiting >= waiting_before) return refusal;
-    waiting_before = waiting;
+  WEIR_TRY(
+      console.Lock(kRecoveryKey, [&] { recovery.tell("Waiting for another recovery to end."); }));
+  absl::Status outcome = ReopenAll(recovery, console);
+  while (absl::IsCancelled(outcome)) {
+    recovery.tell("A memory node has come back, so the rest is planned anew.");
+    outcome = ReopenAll(recovery, console);
   }
+  return outcome;
 }
 
 }  // namespace weir::control

@@ -167,6 +167,12 @@ absl::Status UnknownKeys(std::string_view keys, const ClusterState& state, const
                         Command("node lost NAME", local_dir))));
 }
 
+std::string UnlistedNodesRemedy(const std::string& local_dir) {
+  return "start every memory node: etcd once lost its data, and does not list those that have not "
+         "run since. Only if they are gone for good, start the keys empty: " +
+         Command("recover --accept-loss --no-unlisted-nodes", local_dir);
+}
+
 std::set<std::string> SilentNodesToGiveUp(const ClusterState& state, const Survey& survey,
                                           const Chart& chart) {
   std::set<std::string> nodes;

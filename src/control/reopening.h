@@ -48,6 +48,9 @@ std::vector<Bounds> Gaps(const Chart& chart);
 absl::Status UnknownKeys(std::string_view keys, const ClusterState& state, const Survey& survey,
                          const std::string& local_dir);
 
+// For an abandoned gap, if etcd may lack some nodes.
+std::string UnlistedNodesRemedy(const std::string& local_dir);
+
 // The keys of which no copy can turn up any more: all memory nodes have answered, the range below
 // is served, and a voter has applied its last split. Other copies show in the inventories a moment
 // later, so look twice before acting on it.

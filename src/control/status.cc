@@ -32,6 +32,7 @@ class Doctor {
     status_.record = state_.record.value_or(ClusterRecord{});
     status_.planner = state_.planner;
     for (const auto& [name, member] : state_.members) ExamineNode(member);
+    ExplainCutOffNodes();
     const Chart chart = Chart::Draw(state_, survey_);
     if (!lockout_) abandoned_ = AbandonedGaps(state_, survey_, chart);
     for (const RangeView& view : chart.ranges) ExamineRange(view);
@@ -88,7 +89,9 @@ class Doctor {
                        StartCommand(member.name), Command("node lost " + member.name))});
     };
     for (const LaneAnswer& lane : survey_.lanes) {
-      if (lane.seat.node == member.name) hear(lane);
+      if (lane.seat.node != member.name) continue;
+      hear(lane);
+      node.cut_off = node.cut_off || (lane.reply && lane.reply->cut_off);
     }
     if (member.role == Role::kMemory) hear(survey_.inventories.at(member.name));
     if (const auto* inventory = survey_.FindInventory(member.name)) {
@@ -124,6 +127,18 @@ class Doctor {
       }
     }
     status_.nodes.push_back(std::move(node));
+  }
+
+  // With fewer memory nodes, those are the cause.
+  void ExplainCutOffNodes() {
+    if (CountUp(Role::kMemory) < kReplicaCount) return;
+    for (const NodeStatus& node : status_.nodes) {
+      if (!node.cut_off) continue;
+      status_.problems.push_back(
+          {node.member.name +
+               " reaches too few memory nodes, so its Redis clients' writes get BUSY",
+           "check the way from its machine to theirs, and its credentials"});
+    }
   }
 
   void ExamineRange(const RangeView& view) {
@@ -318,6 +333,7 @@ class Doctor {
   }
 
   std::string AbandonedRemedy() const {
+    if (status_.record.rewritten) return UnlistedNodesRemedy(local_dir_);
     return "if this lasts, all its copies are gone; bring back their disks, or start it empty: " +
            Command("recover --accept-loss");
   }

@@ -25,6 +25,7 @@ struct NodeStatus {
   Member member;
   bool up = false;       // It answered, on every lane.
   bool refuses = false;  // It runs, but with another version or other credentials.
+  bool cut_off = false;  // See wire::Report.
   bool draining = false;
   size_t ranges = 0;           // That it serves, or holds a replica of.
   size_t links = 0;            // The most memory nodes that one of its lanes writes to.
@@ -71,10 +72,10 @@ struct ClusterStatus {
   std::vector<RangeStatus> ranges;  // In key order.
   std::vector<Problem> problems;    // Those that stop requests come first.
 
-  // Whether a node may be stopped: it is healthy, and every node that is not lost is up.
+  // Whether a node may be stopped: it is healthy, and every node that is not lost is at work.
   bool complete() const {
     return healthy && std::ranges::all_of(nodes, [](const NodeStatus& node) {
-             return node.up || node.member.lost;
+             return (node.up && !node.cut_off) || node.member.lost;
            });
   }
 };

@@ -65,6 +65,14 @@ TEST_F(StatusTest, ANodeThatHoldsNothingMayBeDown) {
   EXPECT_TRUE(Status().complete());
 }
 
+TEST_F(StatusTest, NamesAComputeNodeThatReachesNoMemoryNode) {
+  Survey survey = TakeSurvey();
+  survey.lanes.back().reply->cut_off = true;
+  const ClusterStatus status = Diagnose(state, survey, "/d");
+  EXPECT_FALSE(status.complete());
+  EXPECT_THAT(FormatText(status), HasSubstr("c1 reaches too few memory nodes"));
+}
+
 TEST_F(StatusTest, GivesUpNothingForNodesThatOnlyTheAskerCannotTalkTo) {
   const auto text_without = [&](const std::vector<std::string>& nodes, auto spoil) {
     Survey survey = TakeSurvey();

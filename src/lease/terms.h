@@ -44,6 +44,8 @@ class Terms {
   // The current term if it had begun by then, and otherwise kNoTerm.
   Term UnbrokenSince(Instant time) const;
   Standing standing() const;
+  // For longer than a stall of the machine explains.
+  bool HasLongLapsed(Instant now) const { return confirmed_.load() + length_ + 1s < now; }
   // Asks at once.
   void Hasten();
 

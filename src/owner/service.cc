@@ -255,7 +255,8 @@ class LaneService final : public Service, Claim::Host, lease::Tenant::Lane {
   }
 
   void Handle(Asker to, const wire::Report& /*request*/) {
-    wire::Report::Reply reply{.totals = lane_.totals};
+    wire::Report::Reply reply{.totals = lane_.totals,
+                              .cut_off = lane_.tenant.terms().HasLongLapsed(lane_.loop.now())};
     for (auto& [id, claim] : claims_) reply.ranges.push_back(claim.Report());
     lane_.server.Reply(to, reply);
   }

@@ -205,7 +205,8 @@ absl::Status Recover(Node& node) {
   if (found.any()) node.continuity.life = DrawNonZero(node);
   // Before the evidence of a loss goes away.
   WEIR_TRY(SaveLife(node, *stored, found));
-  if (*ack_memory == node.options.ack_disk) WEIR_TRY(SaveAckMemory(environment.files, !*ack_memory));
+  if (*ack_memory == node.options.ack_disk)
+    WEIR_TRY(SaveAckMemory(environment.files, !*ack_memory));
   // Last, so that a start that is refused neither spends the token nor looks like a crash.
   const absl::StatusOr<uint64_t> token = environment.take_token();
   WEIR_TRY(token.status());

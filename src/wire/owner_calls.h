@@ -371,7 +371,9 @@ struct Report {
   struct Reply {
     std::vector<OwnedRange> ranges;
     LaneTotals totals;
-    WEIR_FIELDS(ranges, totals)
+    // The node's lease has not been confirmed for a second, or ever.
+    bool cut_off = false;
+    WEIR_FIELDS(ranges, totals, cut_off)
   };
 
   WEIR_FIELDS()
