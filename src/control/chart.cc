@@ -48,7 +48,11 @@ void SettleReplicaSet(const ClusterState& state, const Survey& survey, RangeView
   };
   const bool outdated = mapped != state.routes.end() && mapped->second.epoch > best->logged_epoch &&
                         std::ranges::any_of(mapped->second.range.replicas, may_have_copy);
-  view.route.range.replicas = outdated ? mapped->second.range.replicas : best->logged().replicas;
+  std::vector<std::string>& members = view.route.range.replicas;
+  members = outdated ? mapped->second.range.replicas : best->logged().replicas;
+  if (std::ranges::any_of(members, may_have_copy)) return;
+  // Only a learner, or a copy that has logged its own removal, is left for a recovery.
+  members.push_back(std::ranges::find(view.replicas, best, &Copy::second)->first);
 }
 
 Views Gather(const ClusterState& state, const Survey& survey) {

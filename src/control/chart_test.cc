@@ -51,6 +51,18 @@ TEST_F(ChartTest, ARangeWithoutAnOwnerHasTheSetAtTheEndOfItsLog) {
   EXPECT_THAT(Draw().ranges[0].route.range.replicas, ElementsAre("m1", "m2", "m3"));
 }
 
+TEST_F(ChartTest, ACopyThatItsLogDoesNotNameCountsOnceNoMemberCanHaveOne) {
+  const Route route = state.routes[1] = MakeRoute(1, {}, 5, "dead");
+  Hold("m3", route);
+  for (const char* node : {"m0", "m1"}) state.members[node].lost = true;
+  EXPECT_FALSE(Draw().ranges[0].HasCopy());
+  state.members["m2"].lost = true;
+  const Chart chart = Draw();
+  EXPECT_TRUE(chart.ranges[0].HasCopy());
+  EXPECT_THAT(WhyClosed(chart.ranges[0], state, survey).value().absent,
+              ElementsAre("m0", "m1", "m2"));
+}
+
 // A deposed owner has logged two splits, and waits for them to commit.
 TEST_F(ChartTest, ARangeThatOnlyATakerKnowsHidesNoOther) {
   Hold("m0", MakeRoute(1, {"", "m"}, 5, "new"));
