@@ -18,4 +18,4 @@ No message crosses the cut, so neither side can act differently in the two cases
 service whenever etcd is down. The same holds for given-up nodes that first return while etcd has lost the route and the range's new nodes are all away: nothing that they can reach knows of the recovery. They see just what a cluster of their own would after a power cut that wiped etcd, and that must reopen. The case in which some new node is up [is fixed](bug-given-up-nodes-return-before-the-route.md).
 
 **Tests.** `test_nodes_that_etcd_still_hears_from_are_not_given_up` in `tests/test_recovery.py`, and `AnOwnerWithAQuorumStopsOnceItHearsOfARecovery`. `tests/test_open_recover.py` shows the open part and is
-expected to fail. It also requires the old side to stop once the cut has healed.
+expected to fail. It also requires the old side to stop once the cut has healed. A second test there shows the return to an empty etcd.

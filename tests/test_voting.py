@@ -141,15 +141,55 @@ def test_a_route_from_after_a_join_erases_no_restored_copy(cluster, tmp_path, ma
     assert everything(cluster.redis()) == rows
 
 
+@pytest.mark.parametrize("routes", ["kept", "deleted"])
+@pytest.mark.parametrize("upper_copy", ["kept", "deleted"])
+def test_a_recovery_from_before_a_join_gives_every_key_a_range(cluster, tmp_path, upper_copy,
+                                                               routes):
+    rows = fill_four_ranges(cluster)
+    cluster.wait_healthy()
+    upper = cluster.status()["ranges"][1]["id"]
+    empty_journals(cluster, rows)
+    folders = [Path(cluster.node(name)["data_dir"]) for name in MEMORY]
+    cluster.kill("memory-0", signal.SIGTERM)
+    shutil.copytree(folders[0], tmp_path / "before")
+    cluster.start("memory-0")
+    pipelined(cluster.patient(), [("DEL", key) for key in rows if key.startswith(b"b")])
+    wait_until(lambda: starts(cluster.status()) == [b"", b"c", b"d"], timeout=120)
+    wait_until(lambda: len(call_etcd(cluster, "range", "ranges")["kvs"]) == 3)
+
+    kill_all(cluster)
+    for folder in folders:
+        shutil.rmtree(folder)
+    shutil.move(tmp_path / "before", folders[0])
+    if routes == "deleted":
+        call_etcd(cluster, "deleterange", "ranges")
+    if upper_copy == "deleted":
+        for checkpoint in folders[0].glob(f"files/range-*{upper}"):
+            checkpoint.unlink()
+        rows = {key: rows[key] for key in rows if key[:1] != b"b"}
+    cluster.up(check=False, timeout="3s")
+
+    wait_until(lambda: "accept-loss" in remedies(cluster))
+    cluster.run("recover", "--accept-loss")
+    cluster.wait_healthy()
+    assert everything(cluster.redis()) == rows
+    write(cluster.redis(), {b"b0": b"new"})
+
+
+def empty_journals(cluster, rows):
+    """Until no journal has the splits of fill_four_ranges() any more."""
+    for _ in range(20):
+        rows[b"a0"] = rows[b"c0"] = os.urandom(2**18)
+        # Writes to the last range could make the planner split it.
+        write(cluster.redis(), {key: rows[key] for key in (b"a0", b"c0")})
+
+
 def lose_routes_and_copies(cluster, holders):
     """Of four ranges, each of the given ones loses its copies on the given nodes."""
     rows = fill_four_ranges(cluster)
     cluster.wait_healthy()
     ranges = cluster.status()["ranges"]
-    for _ in range(20):  # So that no journal has the splits any more.
-        rows[b"a0"] = rows[b"c0"] = os.urandom(2**18)
-        # Writes to the last range could make the planner split it.
-        write(cluster.redis(), {key: rows[key] for key in (b"a0", b"c0")})
+    empty_journals(cluster, rows)
     for name in ("compute-0", "compute-1", *MEMORY):
         cluster.kill(name, signal.SIGTERM)
     call_etcd(cluster, "deleterange", "ranges")
