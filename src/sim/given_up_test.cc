@@ -137,6 +137,51 @@ TEST_F(Scenario, GivenUpCopiesAreNotServedWhenEtcdStillHasTheirRoute) {
   ExpectOneReopenedCopyToBarTheOld(scene, reopened);
 }
 
+// Release 0.1.0 reopened a copy from before a split with a leap, but logged no end to the upper
+// part.
+TEST_F(Scenario, ARangeThatAnOldRecoveryLeftBehindIsEnded) {
+  Scene scene(6);
+  scene.Put("x", "old");
+  std::vector<MemoryNode::Disks> unsplit;
+  for (const size_t index : {0, 1, 2}) unsplit.push_back(scene.memory(index).CopyDisks());
+  Route upper = scene.Call(wire::Split{"m"}).value();
+  scene.MoveToSecondSet(upper.range.id);
+  upper.range.replicas = kSecondSet;
+  for (const size_t index : {3, 4, 5}) scene.StopCleanly(index);
+  scene.compute().Kill();
+  for (const size_t index : {0, 1, 2}) scene.RestartOn(index, std::move(unsplit[index]));
+  scene.RestartComputeAndClient();
+  const Route whole = scene.Call(wire::Take{scene.first.range, kEpochLeap}).value();
+  ASSERT_EQ(whole.range.joined, 0);
+  scene.Put("x", "new");
+
+  scene.RestartComputeAndClient();
+  ASSERT_TRUE(scene.Take(whole));
+  for (const size_t index : {3, 4, 5}) scene.memory(index).Start();
+  EXPECT_FALSE(scene.Take(upper));
+  EXPECT_EQ(scene.Get("x"), "new");
+  for (const size_t index : {3, 4, 5}) EXPECT_FALSE(scene.Holds(index, upper.range.id));
+}
+
+TEST_F(Scenario, ACopyThatItsOwnLogDoesNotNameCanBeReopened) {
+  Scene scene(6);
+  scene.Put("x", "kept");
+  std::optional<rpc::Code> regrouped;
+  scene.BeginCall(wire::Regroup{1, kFirstSet, {"memory-1", "memory-2", "memory-3"}}, regrouped);
+  const auto learner = [&] { return scene.memory(3).service()->Find(1)->Summary(); };
+  const Position written = scene.memory(0).service()->Find(1)->Summary().logged_end;
+  while (!scene.Holds(3, 1) || learner().logged_end < written) {
+    ASSERT_LT(scene.now(), 10s);
+    scene.Pass(10us);
+  }
+  for (const size_t index : {0, 1, 2}) scene.memory(index).Kill();
+  scene.RestartComputeAndClient();
+  ASSERT_EQ(learner().logged().replicas, kFirstSet);
+  const Descriptor range{.id = 1, .replicas = kSecondSet};
+  ASSERT_TRUE(scene.Call(wire::Take{.range = range, .epoch = kEpochLeap, .accept_loss = true}));
+  EXPECT_EQ(scene.Get("x"), "kept");
+}
+
 // Two nodes grant a lane's fence before a join, and the third refuses it afterwards. The lane hears
 // of the join, then that refusal, and only then the second grant.
 TEST_F(Scenario, AnswersFromBeforeAJoinDoNotPassForCopiesThatWereGivenUp) {
