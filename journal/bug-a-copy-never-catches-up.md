@@ -17,7 +17,19 @@ copy was not tried, since one slow disk would then hold up a range that has a qu
 
 **Cost.** Such a copy competes with flushes for the disk, and takes 4 MiB of memory.
 
-**What remains.** If even a copy at full speed takes longer than the log lasts, round after round, it ends only once the writes ease. Fetching the log beside the files might mend that.
-That is an open bug. On a machine with a load average near 100, the tester's steps still made 11 checkpoints in 90 s without catching up.
+**Second fix.** A copy at full speed could still take longer than the log lasts, round after round. The second round now spools the log: it fetches it on a connection of its own as it is written, and keeps it
+in nameless files until the checkpoint is in. So the source need keep none. While it works through the log, the replica puts off its merges until its runs would slow other ranges.
+With 1,000 MiB at 100 MiB/s, it caught up after 22 s and 2 checkpoints; 76fbfdb had not after 60 s and 8. With the tester's 300 MiB it took 8 s. Each is one run, at a load average over 100.
 
-**Test.** `Memory.ACopyThatTheWritesOutranIsNoLongerPaced` in `src/sim/memory_test.cc`. What remains has a test in `tests/test_open_store.py`, expected to fail; it showed the bug in 2 runs of 3.
+**Failed attempts at that.** On the connection of the files, the log waited behind them until the source had dropped it. Up to four more rounds of files, while the spool held more than a pool,
+took 13 to 22 s where taking the spool at once took 8 to 12 s. Leaving the spooled log out of the journal would save a quarter of the disk's work. It was not tried, as a split in that log would make a range
+from records that no crash could restore.
+
+**Its cost.** The log of that round is written once more. A spool takes up to 16 MiB of memory, more with large records, and on disk up to twice the files to copy and the pool's share for logs, within half the room for puts.
+A slow disk may take longer than it did with luck: on one five times as fast as the writes, four runs took 10, 11, 24 and 28 s, against 8, 16, 16 and 17 s before.
+
+**What remains.** Each byte is spooled, journalled, flushed and merged, about 4.2 writes in all. On a disk that takes little more than that, the copy gains slowly, and below it not at all. A node without room for a spool does without.
+That is an open bug.
+
+**Tests.** `Memory.ACopyThatTheWritesOutranIsNoLongerPaced` and `Memory.ACopyThatTheWritesOutranNeedsOnlyOneMoreCheckpoint` in `src/sim/memory_test.cc`; without the spool, the second needs 10 checkpoints.
+What remains has a test in `tests/test_open_store.py`, expected to fail. On a busy machine it showed the bug in 8 runs of 10.
