@@ -49,7 +49,9 @@ def test_a_remedy_runs_as_printed(cluster):
 
 def test_commands_that_wait_for_a_stopped_cluster_say_why(cluster, tmp_path):
     cluster.down()
-    assert "is not running" in cluster.run("dump", tmp_path / "dump", check=False).stderr
+    for words in ["dump", tmp_path / "dump"], ["bench"]:
+        done = cluster.run(*words, "--patience=1s", check=False)
+        assert done.returncode == 1 and "is not running" in done.stderr
     cluster.start("etcd-0")
     cluster.kill("etcd-0", signal.SIGSTOP)
     for words, cause in [(["dump", tmp_path / "dump"], "no node answers"),

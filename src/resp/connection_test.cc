@@ -1,3 +1,4 @@
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
@@ -64,14 +65,24 @@ TEST(Connection, StopsReadingWhileTheStoreIsSlow) {
 
 TEST(Connection, HoldsBackALoadThatComesSteadilyAndTooFast) {
   Rig rig;
-  // The store does 4,096 commands in 100 ms, and the client sends twice as many.
-  size_t sent = 0;
+  // The store does 4,096 commands in 100 ms, and the client sends four times as many.
+  int sent = 0;
   for (int ms = 0; ms < 600; ++ms) {
-    for (int i = 0; i < 80; ++i) rig.peer.unsent.Append(fmt::format("SET {} v\n", sent++));
+    for (int i = 0; i < 80; ++i, ++sent) {
+      rig.peer.unsent.Append(fmt::format("SET {0} v\nECHO {0}\n", 100'000 + sent));
+    }
     rig.Turn(1ms);
     if (ms % 100 == 99) rig.store.AnswerAll();
   }
-  EXPECT_EQ(rig.Ask("").size(), sent * strlen("+OK\r\n"));
+  EXPECT_FALSE(rig.peer.unsent.empty());
+
+  const std::vector<std::string> lines = absl::StrSplit(rig.Ask(""), "\r\n");
+  ASSERT_EQ(lines.size(), 3 * sent + 1);
+  for (size_t i = 0; i + 1 < lines.size(); i += 3) {
+    ASSERT_EQ(lines[i], "+OK");
+    ASSERT_EQ(lines[i + 2], std::to_string(100'000 + i / 3));
+    ASSERT_TRUE(rig.store.data.contains(lines[i + 2]));
+  }
   EXPECT_EQ(rig.store.data.size(), sent);
 }
 
