@@ -1,14 +1,19 @@
-# A client that is polled seldom never connects
+# A client that was polled seldom never connected
 
-**Found by** an independent tester (a model), on the C++ client. **It is still open.**
+**Found by** an independent tester (a model), on the C++ client.
 
-**How it shows.** A program that calls `Poll(0)` every 2.1 s gets `kBusy` for every call, from an idle cluster. Nothing is lost.
+**How it showed.** A program that called `Poll(0)` every 2.1 s got `kBusy` for every call, from an idle cluster. Nothing was lost.
 
-**Cause.** The handshake advances one step in each poll, and the node gives it 2 s.
+**Cause.** The handshake advanced one step in each poll, and both sides give it 2 s.
 
-**Why it is not fixed.** No fix was tried. A longer limit only moves the threshold, and lets silent callers hold a node's descriptors longer. A real fix
-finishes handshakes on a thread. That would give a thread to every program that uses a plain client, which matters to those that fork or wait for signals.
+**Fix.** A polled client notices when a gap of over 75 ms has held up a dial. It starts that dial again on a thread, and makes its later ones so too. Each thread ends with its handshake. A program that
+polls promptly while it connects gets none, and one that cannot have a thread dials as before.
 
-**Meanwhile.** Call `Drain()`, or poll more often, while calls are under way.
+**Not chosen.** A longer limit only moves the threshold, and lets silent callers hold a node's descriptors longer. Waiting inside `Poll(0)` breaks its contract. A thread for all dials would
+reach every program that uses a plain client, which matters to those that fork or wait for signals.
 
-**Test.** `tests/test_open_slow_polls.py`, which is expected to fail. With a poll every 0.3 s, its write is acknowledged.
+**A first threshold was too high.** At 125 ms, a program that polled every 120 ms needed 11 polls for its first write by a host's name, which is at the edge of that write's patience.
+
+**Cost.** A thread and three descriptors for each dial of such a program, while it lasts.
+
+**Tests.** `tests/test_slow_polls.py`, which failed without the fix with and without TLS, and `src/io/connector_test.cc`. With three compute nodes and gaps of 150 ms to 2.1 s, a first write took 5 to 7 polls.

@@ -37,6 +37,7 @@ class PolledClient final : public Client {
       return;
     }
     loop_ = *std::move(loop);
+    loop_->set_turning(io::EventLoop::Turning::kByProgram);
     router_ = client::MakeRouter(*loop_, addresses);
     if (!knows_cluster && addresses.size() > 1) router_->locator().CheckSeeds();
   }

@@ -31,6 +31,10 @@ class EventLoop : public Loop {
   virtual void Stop() = 0;
   // How far apart Run() may space its turns when it is busy. Only before that.
   void set_turn_spacing(Duration spacing_max) { pacer_ = Pacer(spacing_max); }
+  // Whether a dial can count on the next turn. See Connector.
+  enum class Turning : uint8_t { kSteadily, kByProgram, kSeldom };
+  Turning turning() const { return turning_; }
+  void set_turning(Turning turning) { turning_ = turning; }
   // Dial() asks this first, and uses TCP if it returns null.
   using Shortcut = std::function<std::unique_ptr<Stream>(const Endpoint&)>;
   void set_shortcut(Shortcut shortcut) { shortcut_ = std::move(shortcut); }
@@ -44,6 +48,7 @@ class EventLoop : public Loop {
   // Short enough for a memory node's answers to reach a paced lane by its next turn.
   Pacer pacer_{500us};
   Shortcut shortcut_;
+  Turning turning_ = Turning::kSteadily;
 };
 
 }  // namespace weir::io

@@ -74,8 +74,8 @@ SocketStream::SocketStream(EpollLoop& loop, const std::string& address,
     : Watcher(loop, /*in_crowd=*/false,
               purpose && purpose->service == Service::kVerbs ? Rank::kCompletions : Rank::kAnswers),
       traffic_(TrafficOf(purpose ? std::optional(purpose->service) : std::nullopt)) {
-  dialer_ = std::make_unique<Dialer>(loop, address, std::move(purpose),
-                                     [this](auto opened) { OnOpened(std::move(opened)); });
+  connector_ = std::make_unique<Connector>(loop, address, std::move(purpose),
+                                           [this](auto opened) { OnOpened(std::move(opened)); });
 }
 
 SocketStream::SocketStream(EpollLoop& loop, Connection connection, std::optional<Service> service)
@@ -105,7 +105,7 @@ void SocketStream::Start(Receiver& receiver) {
 }
 
 void SocketStream::OnOpened(absl::StatusOr<Connection> connection) {
-  dialer_.reset();
+  connector_.reset();
   if (!connection.ok()) return Close(connection.status());
   Exchange(std::move(connection->socket));
   tls_ = std::move(connection->tls);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/byte_queue.h"
-#include "io/dialer.h"
+#include "io/connector.h"
 
 namespace weir::io {
 
@@ -63,7 +63,7 @@ class SocketStream final : public Stream, Watcher {
 
   Traffic& traffic_;
   Receiver* receiver_ = nullptr;
-  std::unique_ptr<Dialer> dialer_;
+  std::unique_ptr<Connector> connector_;
   std::unique_ptr<TlsSession> tls_;
   ByteQueue output_;
   // Under TLS, the first `sealed_size_` bytes of the output stay there until the socket has taken
