@@ -9,7 +9,7 @@
 **Fix.** It learns no route until all its addresses have answered, refused it, or been silent for 250 ms. If two clusters answer, its calls fail with `kInvalid`.
 A majority does not decide, as two addresses of three can be reused as well as one.
 
-**What stays.** If only the other cluster answers, nothing tells the client so. That takes the id, which `Client::Create` accepts.
+**What stays.** [If only the other cluster answers](bug-a-client-takes-a-stranger-for-its-silent-cluster.md), nothing tells the client so.
 
 **Cost.** Such a client connects to each of its addresses, and its first call waits 250 ms if one is silent.
 

@@ -1,9 +1,14 @@
-"""Open bugs that Redis clients meet."""
+"""Open bugs that clients meet."""
 
+import signal
 import socket
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+from conftest import managed_cluster
+from cpp_program import put
 from greedy import ask, command, connections
 from open_bugs import open_bug, promise
 from waiting import wait_until
@@ -25,6 +30,29 @@ def test_a_write_on_a_closed_connection_never_lands_after_a_later_one(shared_clu
 
     wait_until(deliver)
     promise(client.get("state") == b"paid", "the abandoned write landed last")
+
+
+@open_bug("a client that stands still through a planned stop drops a reply, and resends", race=True)
+def test_a_client_that_pauses_through_a_stop_learns_that_its_write_won(cluster):
+    words = ["node", Path(__file__).parent / "node/paused.js", cluster.node("compute-0")["resp"]]
+    with subprocess.Popen(words, text=True, stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as client:
+        assert client.stdout.readline() == "sent\n"
+        cluster.kill("compute-0", signal.SIGTERM)
+        cluster.start("compute-0")
+        assert cluster.patient().set("other", "v")
+        result = client.communicate(timeout=60)[0]
+    promise(result != "null\n", "the only SET NX of its key was told that it lost")
+
+
+@open_bug("a client without a cluster's id takes another cluster while its own is silent")
+def test_a_new_client_never_writes_to_a_stranger_among_its_addresses(cluster, tmp_path):
+    with managed_cluster(tmp_path / "other") as other:
+        other.up(compute=1)
+        cluster.kill("compute-0", signal.SIGSTOP)
+        put(tmp_path, [each.node("compute-0")["address"] for each in (cluster, other)])
+        cluster.kill("compute-0")
+        promise(other.patient().get("key") is None, "the write is in the other cluster")
 
 
 @open_bug("a Redis client that sends too fast falls behind, and gets no BUSY", race=True)

@@ -108,6 +108,19 @@ def test_a_client_that_goes_on_sending_gets_a_reply_to_each_write_that_landed(cl
     assert set(everything(cluster.patient(1))) == landed
 
 
+def test_a_reply_that_is_read_only_after_the_stop_is_still_there(cluster):
+    """Also once the client's next command has been answered with a reset."""
+    with connect(cluster) as client:
+        client.sendall(command("SET", "first", "v"))
+        client.recv(1, socket.MSG_PEEK)
+        cluster.kill("compute-0", signal.SIGTERM)
+        with pytest.raises(ConnectionError):
+            wait_until(lambda: client.sendall(command("SET", "second", "v")))
+        with client.makefile("rb") as stream:
+            [reply] = stream.readlines()
+    assert list(everything(cluster.patient(1))) == ([b"first"] if reply == b"+OK\r\n" else [])
+
+
 def test_cpp_clients_are_left_in_doubt_about_no_write(new_cluster):
     """Not even when no node is left that could tell them.
 

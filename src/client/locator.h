@@ -65,6 +65,7 @@ class Locator {
 
   // No route is learnt until the seeds have shown that they are of one cluster. Must come first.
   void CheckSeeds() { seed_check_.emplace(loop_, links_.nodes()); }
+  bool awaits_seeds() const { return seed_check_ && seed_check_->waiting() && !seeds_mixed_; }
   // Searches ask these too from now on.
   void AddNodes(const std::vector<RunningNode>& nodes);
 

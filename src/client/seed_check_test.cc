@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "base/clock.h"
 #include "io/listener.h"
 #include "io/loop_thread.h"
 #include "rpc/server.h"
@@ -12,7 +13,8 @@
 namespace weir::client {
 namespace {
 
-// A node on a real port, whose every key has its cluster's id as the value.
+// A node on a real port, whose every key has its cluster's id as the value. It refuses writes with
+// that id too.
 class Seed {
  public:
   Seed(io::EventLoop& loop, const std::string& cluster, const std::string& password) {
@@ -27,6 +29,9 @@ class Seed {
     });
     server_.Handle<wire::Get>([this, cluster](rpc::ReplyTo to, const auto& /*get*/) {
       server_.Reply(to, wire::Get::Reply{cluster});
+    });
+    server_.Handle<wire::Write>([this, cluster](rpc::ReplyTo to, const auto& /*write*/) {
+      server_.Fail(to, rpc::Code::kInvalid, cluster);
     });
   }
 
@@ -45,6 +50,12 @@ class SeedCheckTest : public testing::Test {
     thread_.Call([&] {
       addresses_.push_back(seeds_.emplace_back(thread_.loop(), cluster, password).address());
     });
+  }
+
+  io::FileDescriptor AddSilent() {
+    io::FileDescriptor silent = *io::Listen(io::ResolveNumeric("127.0.0.1:0")->front());
+    addresses_.push_back(io::LocalAddress(silent).ToString());
+    return silent;
   }
 
   // What each of some new clients reads, or why it cannot.
@@ -78,10 +89,36 @@ TEST_F(SeedCheckTest, SeedsOfTwoClustersAreRefusedUnlessOneIsNamed) {
 
 TEST_F(SeedCheckTest, SeedsThatRefuseTheClientOrAreSilentHaveNoSay) {
   Add("red");
+  Add("red");
   Add("blue", "another");
-  const io::FileDescriptor silent = *io::Listen(io::ResolveNumeric("127.0.0.1:0")->front());
-  addresses_.push_back(io::LocalAddress(silent).ToString());
+  const io::FileDescriptor silent = AddSilent();
   EXPECT_THAT(Outcomes(), testing::Each(testing::Eq("red")));
+}
+
+TEST_F(SeedCheckTest, ALoneAnswerDoesNotSpeakForASeedThatIsLate) {
+  Add("blue");
+  io::LoopThread late("late", {}, io::LoopThread::Begin::kOnStart);
+  const Seed own(late.loop(), "red", "right");
+  addresses_.push_back(own.address());
+  const auto client = Client::Create({.addresses = addresses_, .password = "right"});
+  std::string outcome;
+  client->Get("k", [&](Status status, Value value) { outcome = value.value_or(status.message); });
+  // As long as a lost first packet takes to be sent again.
+  for (const Instant end = Now() + 1s; Now() < end;) client->Poll(10ms);
+  late.Start();
+  client->Drain();
+  late.Stop();
+  EXPECT_THAT(outcome, testing::HasSubstr("lead to two clusters"));
+}
+
+TEST_F(SeedCheckTest, AWriteOutlastsTheWaitForASeedThatStaysSilent) {
+  Add("red");
+  const io::FileDescriptor silent = AddSilent();
+  const auto client = Client::Create({.addresses = addresses_, .password = "right"});
+  std::string outcome;
+  client->Put("k", "v", [&](Status status) { outcome = status.message; });
+  client->Drain();
+  EXPECT_EQ(outcome, "red");
 }
 
 }  // namespace
