@@ -3,6 +3,7 @@
 import contextlib
 import signal
 import socket
+import ssl
 import struct
 import time
 from pathlib import Path
@@ -162,6 +163,61 @@ def forward_into_partition(folder):
 
 def test_the_owner_refuses_what_a_node_had_forwarded_before_it_froze(tmp_path):
     in_own_process(forward_into_partition, tmp_path)
+
+
+class SlowTls:
+    """A TLS client that chooses when its records' bytes leave."""
+
+    def __init__(self, cluster, client):
+        self._client, self._in, self._out = client, ssl.MemoryBIO(), ssl.MemoryBIO()
+        context = ssl.create_default_context(cafile=cluster.tls / "ca.crt")
+        self._tls = context.wrap_bio(self._in, self._out, server_hostname="127.0.0.1")
+        self._complete(self._tls.do_handshake)
+
+    def _complete(self, step):
+        while True:
+            try:
+                return step()
+            except ssl.SSLWantReadError:
+                self._client.sendall(self._out.read())
+                data = self._client.recv(1 << 16)
+                assert data
+                self._in.write(data)
+
+    def seal(self, *words):
+        self._tls.write(encode(words))
+        return self._out.read()
+
+    def reply(self):
+        line = b""
+        while not line.endswith(b"\n"):
+            line += self._complete(lambda: self._tls.read(1))
+        return line.split()[0].decode()
+
+    def ask(self, *words):
+        self._client.sendall(self.seal(*words))
+        return self.reply()
+
+
+def test_a_tls_record_that_is_still_arriving_is_no_pause(new_cluster):
+    cluster = new_cluster
+    cluster.up(tls=True)
+    with connect(cluster) as client:
+        tls = SlowTls(cluster, client)
+        assert tls.ask(b"AUTH", cluster.credential("password").encode()) == "+OK"
+        for arrived in 2, 5, 20:  # A part of the record's header, all of it, and more.
+            wait_until(lambda: tls.ask(b"SET", b"trip", b"requested") == "+OK")
+            with frozen(cluster):
+                ping, record = tls.seal(b"PING"), tls.seal(b"SET", b"trip", b"started")
+                time.sleep(FENCE_S)
+                assert cluster.patient(1).set("trip", "completed")
+            assert cluster.patient().set("other", "v")
+            client.sendall(ping + record[:arrived])
+            assert tls.reply() == "+PONG"
+            time.sleep(0.3)  # Longer than any pause that ends old input.
+            client.sendall(record[arrived:])
+            assert tls.reply() == "-BUSY"
+            assert cluster.patient(1).get("trip") == b"completed"
 
 
 def test_a_pause_shorter_than_the_lease_refuses_nothing(new_cluster):

@@ -158,7 +158,7 @@ Stream::Inflow SocketStream::Acknowledge() {
   ioctl(socket().get(), FIONREAD, &unread);
   const Instant now = Now();
   const tcp_info info = InfoOf(socket()).value_or(tcp_info{});
-  return {.unread = static_cast<size_t>(unread),
+  return {.unread = static_cast<size_t>(unread) + (tls_ ? tls_->unfinished_size() : 0),
           .round_trip = info.tcpi_rtt * 1us,
           .last_arrival = now - info.tcpi_last_data_recv * 1ms - kJiffy,
           .packet_count = info.tcpi_data_segs_in,

@@ -82,7 +82,8 @@ class Stream {
   virtual Instant opened_after() const { return Instant::max(); }
 
   struct Inflow {
-    size_t unread = 0;  // Input that has arrived, and has yet to be offered.
+    // Input that has arrived, and has yet to be offered. Under TLS it shrinks on the way.
+    size_t unread = 0;
     Duration round_trip{};
     Instant last_arrival = Instant::max();  // No later than it truly was.
     // Packets so far, their bytes, and what a full one holds.

@@ -17,6 +17,11 @@ constexpr size_t kIdleRecordCountMax = 32;
 
 Counter handshake_count("weir_tls_handshakes_total", "TLS handshakes that were completed.");
 
+// A header that has been read whole no longer counts as pending. "RB" is "reading the body".
+bool IsInRecord(const SSL* ssl) {
+  return SSL_has_pending(ssl) == 1 || std::string_view(SSL_rstate_string(ssl)) == "RB";
+}
+
 }  // namespace
 
 // OpenSSL's way to the socket, or to the stream's buffers.
@@ -195,6 +200,7 @@ absl::StatusOr<size_t> TlsSession::Open(std::string_view records, std::span<char
   WEIR_CHECK(room.size() >= records.size() + kRecordSize);
   socket_ = -1;
   input_ = records;
+  unfinished_size_ += records.size();
   size_t size = 0;
   // The thread may be an application's, which leaves errors of its own behind.
   if (ERR_peek_error() != 0) ERR_clear_error();
@@ -202,12 +208,14 @@ absl::StatusOr<size_t> TlsSession::Open(std::string_view records, std::span<char
     size_t count = 0;
     if (SSL_read_ex(ssl_, room.data() + size, room.size() - size, &count) == 1) {
       size += count;
+      unfinished_size_ = input_.size();
     } else if (!peer_ended()) {
       WEIR_TRY(Failure());
       if (++idle_count > kIdleRecordCountMax) return absl::DataLossError("too many TLS messages");
     }
   }
   input_ = {};
+  if (unfinished_size_ > 0 && !IsInRecord(ssl_)) unfinished_size_ = 0;
   WEIR_TRY(wire_trouble_);
   return size;
 }

@@ -51,6 +51,8 @@ class TlsSession {
   // Takes all the bytes, and returns how much plain text their finished records held. An earlier
   // call may have left one unfinished, so `room` must be larger than them by kRecordSize.
   absl::StatusOr<size_t> Open(std::string_view records, std::span<char> room);
+  // No less than Open() has taken of that unfinished record, and 0 if there is none.
+  size_t unfinished_size() const { return unfinished_size_; }
   bool peer_ended() const;
 
  private:
@@ -62,6 +64,7 @@ class TlsSession {
   SSL* const ssl_;
   int socket_;  // Negative once the stream has taken over.
   std::string_view input_;
+  size_t unfinished_size_ = 0;
   Buffer* output_ = nullptr;
   bool heard_ = false;
   absl::Status wire_trouble_;

@@ -106,6 +106,33 @@ TEST_F(Fence, AClientThatTheWindowHoldsBackHasNotPaused) {
   EXPECT_EQ(rig_.store.data["k"], "first");
 }
 
+TEST_F(Fence, InputThatIsShorterOnceDecryptedIsNoPause) {
+  Partition();
+  const std::string_view packet = "SET k old\r\n";
+  peer_->inflow.unread = 5 * packet.size();
+  Ask("PING\r\n");
+  peer_->inflow.unread = 0;
+  for (int count = 0; count < 7; ++count) {
+    peer_->unsent.Append(packet);
+    ++peer_->inflow.packet_count;
+    peer_->inflow.packet_bytes += 3 * packet.size();
+    Run(8ms);
+  }
+  Run(1s);
+  EXPECT_EQ(rig_.store.data["k"], "first");
+  EXPECT_THAT(Ask("SET k new\r\n"), testing::EndsWith("+OK\r\n"));
+}
+
+TEST_F(Fence, NorDoesItsEndLieBeyondWhatWasSent) {
+  Partition();
+  peer_->inflow.unread = 1000;
+  Ask("PING\r\n");
+  peer_->inflow.unread = 0;
+  Ask("SET k old\r\n");
+  Run(1s);
+  EXPECT_THAT(Ask("SET k new\r\n"), testing::EndsWith("+OK\r\n"));
+}
+
 TEST_F(Fence, InputThatArrivedBeforeTheBreakIsNotTheFirstAfterIt) {
   peer_->inflow.last_arrival = rig_.loop.now();
   Partition();

@@ -57,21 +57,23 @@ void InputFence::BeginRound() { timer_.At(loop_.ExactNow() + kPause + 2 * inflow
 void InputFence::EndRound() {
   const Instant now = loop_.ExactNow();
   const io::Stream::Inflow before = std::exchange(inflow_, stream_.Acknowledge());
-  const uint64_t arrived = std::max(round_start_, received_ + inflow_.unread);
+  const uint64_t arrived = received_ + inflow_.unread;
   const uint64_t start = std::exchange(round_start_, arrived);
+  // Under TLS the offsets alone may stand still, or go back, while packets come.
+  const uint64_t size =
+      std::max(std::max(arrived, start) - start, inflow_.packet_bytes - before.packet_bytes);
   // Any unread byte may have kept the window shut, and so the client silent.
   const bool backed_up = before.unread > 0 || inflow_.unread > 0;
-  if (arrived > start || backed_up) flowed_at_ = now;
-  if (arrived > start) {
+  if (size > 0 || backed_up) flowed_at_ = now;
+  if (size > 0) {
     packets_full_ = WereFull(before, inflow_);
     ++round_count_;
   }
-  const bool overdue = arrived > start && round_count_ >= kRoundCountMax;
+  const bool overdue = size > 0 && round_count_ >= kRoundCountMax;
   const bool caught_up =
-      !backed_up &&
-      (packets_full_ ? now - flowed_at_ >= kLongPause
-                     : arrived == start || (overdue && arrived - start < kBulkRoundSize));
-  if (sought_ == lease::kNoTerm || caught_up || arrived - search_start_ >= kQueuedSizeMax) {
+      !backed_up && (packets_full_ ? now - flowed_at_ >= kLongPause
+                                   : size == 0 || (overdue && size < kBulkRoundSize));
+  if (sought_ == lease::kNoTerm || caught_up || arrived >= search_start_ + kQueuedSizeMax) {
     term_ = terms_->UnbrokenSince(inflow_.last_arrival) == sought_ ? sought_ : lease::kNoTerm;
     old_end_ = arrived;
   } else {
