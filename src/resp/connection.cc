@@ -34,6 +34,8 @@ constexpr Duration kWatchPeriod = 250ms;
 
 // How long a stop waits for a gap in a client's commands, and then again for its EXEC.
 constexpr Duration kStopPatience = 1s;
+// And for reads, behind which the replies to writes may wait.
+constexpr Duration kStopReadPatience = 5s;
 
 constexpr std::string_view kNoMemory = "BUSY too many large commands are waiting on this node";
 constexpr std::string_view kFenced = "BUSY the node lost its lease, perhaps after this was sent";
@@ -285,6 +287,7 @@ void Connection::Review() {
 void Connection::ReviewEnd() {
   if (!pipeline_.empty()) return;
   if (!stream_) {
+    if (!pipeline_.idle()) return;
     Task on_finished = std::move(on_finished_);
     return on_finished();
   }
@@ -301,8 +304,9 @@ void Connection::ReviewStop() {
   const Duration waited = shared_.loop.now() - *stop_began_;
   const bool in_gap = wait_ == Wait::kInput && input_.empty() && pipeline_.empty();
   const bool is_last_call = waited >= 2 * kStopPatience;
-  if (is_last_call) {
-    pipeline_.RefuseUnsent();
+  if (is_last_call) pipeline_.RefuseUnsent();
+  if (waited >= kStopReadPatience) {
+    pipeline_.GiveUpReads();
   } else {
     review_timer_.Within(kStopPatience - waited % kStopPatience);
   }

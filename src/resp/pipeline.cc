@@ -127,10 +127,7 @@ void Pipeline::Review(Ticket& ticket) {
   if (ticket.state != State::kWaiting) return;
 
   if (refusing_) {
-    if (!predecessors.empty()) return;
-    ticket.failed = true;
-    WriteFailure(ticket.writer(), {Status::Code::kBusy, "the node is stopping"});
-    Finish(ticket, ticket.reply.size());
+    if (predecessors.empty()) RefuseForStop(ticket);
   } else if (predecessors.empty()) {
     Send(ticket);
   } else if ((ticket.kind == Kind::kGet || (ticket.kind == Kind::kExists && ticket.simple)) &&
@@ -144,6 +141,23 @@ void Pipeline::Review(Ticket& ticket) {
     }
     Send(ticket);
   }
+}
+
+void Pipeline::RefuseForStop(Ticket& ticket) {
+  ticket.failed = true;
+  WriteFailure(ticket.writer(), {Status::Code::kBusy, "the node is stopping"});
+  Finish(ticket, ticket.reply.size());
+}
+
+void Pipeline::GiveUpReads() {
+  const size_t count_before = given_up_count_;
+  window_.ForEach([this](Ticket& ticket) {
+    if (ticket.state != State::kSent || ticket.is_write()) return;
+    ticket.given_up = true;
+    ++given_up_count_;
+    RefuseForStop(ticket);
+  });
+  if (given_up_count_ > count_before) Advance();
 }
 
 bool Pipeline::LetsWritesPass(Ticket::Number number) {
@@ -318,6 +332,10 @@ void Pipeline::OnOutcomes(Ticket& ticket, Status status, std::span<const Outcome
 
 template <class WriteReply>
 void Pipeline::OnAnswer(Ticket& ticket, Status status, WriteReply write_reply) {
+  if (ticket.given_up) {
+    --given_up_count_;
+    return sink_.OnProgress();
+  }
   const bool may_retire = followers_.empty() && &ticket == &window_.front();
   if (!ticket.is_write() && (dropping_ || answered_size_ + sink_.unsent() > kWaitingSizeMax)) {
     status = {Status::Code::kBusy, "too many replies are waiting to be read"};
@@ -375,6 +393,10 @@ void Pipeline::Retire() {
     answered_size_ -= ticket->reply.size();
     if (!ticket->reply.empty()) sink_.Splice(ticket->reply);
     held_size_ -= std::exchange(ticket->charged_size, 0);
+    if (ticket->given_up) {
+      given_up_.push_back(std::move(ticket));
+      continue;
+    }
     if (ticket->request) Release(*ticket);
     pools_.tickets.Return(std::move(ticket));
   }

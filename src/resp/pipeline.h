@@ -22,7 +22,7 @@ namespace weir::resp {
 //     arrival and its reply. A write need not wait for the riders of a SET either, unless
 //     that has failed.
 //
-// It must outlive the store's callbacks: destroy it only when it is empty.
+// It must outlive the store's callbacks: destroy it only when it is idle.
 class Pipeline {
  public:
   class Sink {
@@ -63,6 +63,8 @@ class Pipeline {
   void DropReplies();
   // From now on a request that has waited for others gets BUSY when its turn comes.
   void RefuseUnsent() { refusing_ = true; }
+  // So do the reads that the store has now, which may take longer than any write.
+  void GiveUpReads();
 
   // What a request would add to the load: see Rota.
   size_t LoadOf(const Request& request) const;
@@ -71,6 +73,7 @@ class Pipeline {
   size_t answered_size() const { return answered_size_; }
 
   bool empty() const { return window_.empty(); }
+  bool idle() const { return empty() && given_up_count_ == 0; }
   // Whether another request may be submitted. Requests and replies, those still to come counted
   // at an estimate, should stay within `size_max`.
   bool HasRoom(size_t size_max) const {
@@ -85,6 +88,7 @@ class Pipeline {
 
   void Advance();
   void Review(Ticket& ticket);
+  void RefuseForStop(Ticket& ticket);
   bool LetsWritesPass(Ticket::Number number);
   void TryToRide(Ticket& read);
   void FinishRide(Ticket& rider);
@@ -119,6 +123,8 @@ class Pipeline {
   // reviewed, so a rider's leader is always there.
   std::vector<Ticket*> followers_;
   std::vector<Ticket*> fresh_puts_;  // Sent in this visit, and still holding their values.
+  std::vector<std::unique_ptr<Ticket>> given_up_;  // Retired, but known to the store.
+  size_t given_up_count_ = 0;                      // Of those that it has yet to answer.
   bool advance_due_ = false;
   uint64_t batch_ = 0;
   Instant warmed_at_;

@@ -80,5 +80,24 @@ TEST_F(StopTest, RefusesCommandsThatStillWaitForEarlierOnes) {
   EXPECT_TRUE(store.data.empty());
 }
 
+TEST_F(StopTest, ASlowReadDoesNotKeepBackTheReplyToALaterWrite) {
+  Send("RANGE a b\nGET c\nGET c\nSET k 1\n");
+  Stop();
+  ASSERT_EQ(store.pending_count(), 3);
+  while (store.pending_count() == 3) store.Step(2);
+  for (int i = 0; i < 6; ++i) Turn(1s);
+  const std::string refusal = "-BUSY the node is stopping\r\n";
+  EXPECT_EQ(peer.received, refusal + refusal + refusal + "+OK\r\n");
+  EXPECT_TRUE(peer.finished);
+
+  // The store still has the reads, which point into the connection.
+  peer.receiver->OnClose(absl::UnavailableError("closed"));
+  Turn();
+  EXPECT_FALSE(stopped);
+  store.AnswerAll();
+  Turn();
+  EXPECT_TRUE(stopped);
+}
+
 }  // namespace
 }  // namespace weir::resp

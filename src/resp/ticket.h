@@ -59,6 +59,7 @@ struct alignas(64) Ticket {
   bool failed : 1 = false;
   bool ridden : 1 = false;
   bool overtaken : 1 = false;  // A later write was sent past this one's riders.
+  bool given_up : 1 = false;   // A read that has had BUSY, although the store still has it.
 
   absl::InlinedVector<char, 56> key;  // If it is simple.
 };
