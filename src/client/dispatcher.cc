@@ -186,11 +186,6 @@ void Dispatcher::GiveUp(Errand& errand, Code code, std::string_view why) {
   errand.OnGivenUp(code, why);
 }
 
-bool IsFinal(Code code) {
-  return code == Code::kBusy || code == Code::kInvalid || code == Code::kTooLarge ||
-         code == Code::kDamaged;
-}
-
 Status ToStatus(Code code, std::string_view detail) {
   switch (code) {
     case Code::kOk:

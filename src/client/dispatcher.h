@@ -101,8 +101,6 @@ class Dispatcher {
   io::Timer review_timer_;
 };
 
-// Whether another attempt would end in the same way, or is unwelcome.
-bool IsFinal(rpc::Code code);
 // What a caller is told about a call that had no effect.
 Status ToStatus(rpc::Code code, std::string_view detail);
 

@@ -31,6 +31,16 @@ bool Sessions::IsLiveAt(const wire::Write& write, Instant now) const {
   return session != sessions_.end() && IsAhead(session->second.deadline, now);
 }
 
+Instant Sessions::LiveUntil(Key key, uint64_t deadline) const {
+  const Instant now = loop_.now();
+  const auto end_of = [&](uint64_t named) {
+    return IsAhead(named, now) ? now + lease::Distance(clock_.At(now), named) : now;
+  };
+  const auto session = sessions_.find(key);
+  return std::max(end_of(deadline),
+                  session != sessions_.end() ? end_of(session->second.deadline) : now);
+}
+
 bool Sessions::HasParked(const wire::Write& write) const {
   if (parked_bytes_ == 0) return false;
   const auto session = sessions_.find(Key(write.client, write.term));

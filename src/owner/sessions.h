@@ -16,6 +16,8 @@ namespace weir::owner {
 // nothing. Only sessions with slow or late writes are remembered at all.
 class Sessions {
  public:
+  using Key = std::pair<uint64_t, lease::Term>;
+
   Sessions(io::Loop& loop, rpc::Server& server);
 
   // Whether the write may be logged now. The turn's own time will not do for that: this very
@@ -23,6 +25,8 @@ class Sessions {
   bool IsLive(const wire::Write& write) const {
     return write.term == lease::kNoTerm || IsLiveAt(write, loop_.ExactNow());
   }
+  // Until when a session is known to be live, given a deadline that it has named.
+  Instant LiveUntil(Key key, uint64_t deadline) const;
 
   // Whether a write that has just arrived may go on.
   bool Admits(const wire::Write& write) const {
@@ -36,8 +40,6 @@ class Sessions {
   void Serve(rpc::ReplyTo to, const wire::Extend& request);
 
  private:
-  using Key = std::pair<uint64_t, lease::Term>;
-
   struct Parked {
     rpc::ReplyTo to;
     size_t size = 0;

@@ -59,12 +59,21 @@ bool Tenure::RefuseIfForeign(rpc::ReplyTo to, wire::Stamp at) {
   return true;
 }
 
+// A read at the commit point would miss that write, whose sender's users think it settled.
+void Tenure::PutOffForFencedWrite(rpc::ReplyTo to) {
+  lane_.server.Fail(to, Code::kRetry, "a fenced node's write has yet to commit");
+}
+
 void Tenure::Serve(Asker to, const wire::Get& request) {
   using Confirm = Reads<wire::Lookup>::Confirm;
   lookups.Add();
   ++lane_.totals.reads;
   load_.CountRead(request.key);
   if (RefuseIfForeign(to, request.at)) return;
+  if (request.at == wire::kLatest && writes_.senders().AnyFenced() &&
+      writes_.recent_keys().MayContain(request.key)) {
+    return PutOffForFencedWrite(to);
+  }
   if (request.unchanged &&
       (request.at.epoch != log_.epoch() ||
        writes_.recent_keys().MayHaveChanged(request.key, request.at.position))) {
@@ -87,6 +96,7 @@ void Tenure::Serve(Asker to, const wire::Scan& request) {
   ++lane_.totals.reads;
   if (RefuseIfForeign(to, request.at)) return;
   const bool latest = request.at == wire::kLatest && request.snapshot == 0;
+  if (latest && writes_.senders().AnyFenced()) return PutOffForFencedWrite(to);
   const Bounds& bounds = log_.range().bounds;
   const Bounds part = request.interval.Intersect(bounds);
   wire::Scan::Reply reply{.at = latest ? stamp() : request.at, .bounds = bounds};
@@ -142,6 +152,7 @@ void Tenure::ExpireOnceConfirmed(rpc::ReplyTo to) {
 }
 
 void Tenure::Serve(rpc::ReplyTo to, const wire::Hold& request) {
+  if (!request.route_only && writes_.senders().AnyFenced()) return PutOffForFencedWrite(to);
   wire::Hold::Reply reply{stamp(), route()};
   if (!request.route_only) log_.KeepReadable(reply.at.position);
   if (!request.freeze && !request.watch) return ReplyOnceConfirmed(to, std::move(reply));

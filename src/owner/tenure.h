@@ -46,6 +46,7 @@ class Tenure {
  private:
   wire::Stamp stamp() const { return {log_.epoch(), log_.commit()}; }
   bool RefuseIfForeign(rpc::ReplyTo to, wire::Stamp at);
+  void PutOffForFencedWrite(rpc::ReplyTo to);
   template <class Message>
   void ReplyOnceConfirmed(rpc::ReplyTo to, Message reply);
   template <class Message>

@@ -102,6 +102,7 @@ std::span<const log::Mutation> Writes::MutationsOf(std::span<const Operation> op
 
 void Writes::OnProgress() {
   recent_keys_.OnCommit(log_.commit());
+  senders_.OnCommit(log_.commit());
   std::optional<Instant> newest;
   uncommitted_.Release(log_.commit(), [&](const Acknowledgment& write) {
     Answer(write.to, write.outcomes);
@@ -161,7 +162,9 @@ bool Writes::RefuseIfOutOfPlace(Asker to, const wire::Write& request,
              !retries.Find(request.client, request.number - request.after_distance)) {
     lane_.server.Fail(to, Code::kOutOfOrder);
   } else if (!HasRoomToRemember(retries, request, operations)) {
-    Refuse(to, Refusal::kRetries);
+    // A refusal returns no values, and so may still fit.
+    const bool settles = request.in_doubt && HasRoomToRemember(retries, request, {});
+    settles ? LogRefusal(Waiting(to, request, operations)) : Refuse(to, Refusal::kRetries);
   } else {
     return false;
   }
@@ -193,8 +196,13 @@ void Writes::Admit(Asker to, const wire::Write& request, std::span<const Operati
 }
 
 void Writes::TurnAway(const Waiting& write, Code code, Refusal why) {
-  if (code != Code::kBusy) return lane_.server.Fail(write.to, code, WordsOf(why));
-  write.request.in_doubt ? LogRefusal(write) : Refuse(write.to, why);
+  if (code == Code::kBusy && !write.request.in_doubt) return Refuse(write.to, why);
+  Fail(write, code, WordsOf(why));
+}
+
+void Writes::Fail(const Waiting& write, Code code, std::string_view detail) {
+  const bool settles = write.request.in_doubt && rpc::IsFinal(code);
+  settles ? LogRefusal(write) : lane_.server.Fail(write.to, code, detail);
 }
 
 // A write in doubt would be retried until it ended as unknown. Its refusal is as small as an
@@ -207,8 +215,9 @@ void Writes::LogRefusal(const Waiting& write) {
       [this, write = Waiting(write.to, write.request, write.operations)](Code code, Refusal why) {
         EndWait(write.request);
         if (code != Code::kOk) return lane_.server.Fail(write.to, code, WordsOf(why));
+        const Operation place{.key = write.operations.front().key};
         if (AnswerIfLogged(write.to, write.request) ||
-            RefuseIfOutOfPlace(write.to, write.request, write.operations))
+            RefuseIfOutOfPlace(write.to, write.request, {&place, 1}))
           return;
         refusals_logged.Add();
         Log(write.to, write.request, {}, wire::kRefusedOutcomes);
@@ -221,6 +230,7 @@ void Writes::Log(Asker to, const wire::Write& request, std::span<const log::Muta
                     static_cast<uint32_t>(mutations.size())},
                    mutations);
   for (const log::Mutation& mutation : mutations) recent_keys_.Add(mutation.key, log_.appended());
+  if (!mutations.empty()) senders_.Add(request, log_.appended());
   logged.Add();
   admission_.OnLogged(PartyOf(request), Replicator::SizeOf(mutations, outcomes));
   Acknowledge(to, outcomes);
@@ -343,8 +353,7 @@ void Writes::FinishBatch(Groups::iterator group) {
     const Waiting& write = batch.queue.items()[batch.decided_count];
     if (!AnswerIfLogged(write.to, write.request)) {
       if (batch.failure == Code::kTooLarge) {
-        lane_.server.Fail(write.to, Code::kTooLarge,
-                          "a transaction may read 128 MiB of values at most");
+        Fail(write, Code::kTooLarge, "a transaction may read 128 MiB of values at most");
       } else if (batch.failure != Code::kOk) {
         TurnAway(write, batch.failure, batch.why);
       } else if (!RefuseIfOutOfPlace(write.to, write.request, write.operations) &&
@@ -369,7 +378,7 @@ bool Writes::Decide(Groups::iterator group) {
   Values& values = group->second.values;
   const std::optional<Effect> effect = Evaluate(write.operations, values);
   if (!effect) {
-    lane_.server.Fail(write.to, Code::kTooLarge, "a transaction's answer is limited to 8 MiB");
+    Fail(write, Code::kTooLarge, "a transaction's answer is limited to 8 MiB");
     return true;
   }
   if (!HasRoomForResult(write.request, effect->outcomes.size())) {

@@ -8,6 +8,7 @@
 #include "owner/reads.h"
 #include "owner/recent_keys.h"
 #include "owner/refusals.h"
+#include "owner/senders.h"
 #include "owner/transaction.h"
 
 namespace weir::owner {
@@ -31,6 +32,7 @@ class Writes {
   void Abort();
 
   RecentKeys& recent_keys() { return recent_keys_; }
+  Senders& senders() { return senders_; }
 
  private:
   // An attempt that outlives the frame it came in.
@@ -77,6 +79,7 @@ class Writes {
   std::span<const log::Mutation> MutationsOf(std::span<const Operation> operations);
   void Admit(Asker to, const wire::Write& request, std::span<const Operation> operations);
   void TurnAway(const Waiting& write, rpc::Code code, Refusal why);
+  void Fail(const Waiting& write, rpc::Code code, std::string_view detail);
   void LogRefusal(const Waiting& write);
   void Log(Asker to, const wire::Write& request, std::span<const log::Mutation> mutations,
            std::string_view outcomes);
@@ -105,6 +108,7 @@ class Writes {
   Admission admission_;
   WaitQueue<Acknowledgment> uncommitted_;
   RecentKeys recent_keys_;
+  Senders senders_{lane_.loop, lane_.sessions};
   Groups groups_;
   std::vector<Groups::iterator> new_groups_;  // Of this turn of the loop.
   size_t waiting_bytes_ = 0;                  // In `admission_` and `groups_`.

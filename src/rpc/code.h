@@ -30,6 +30,12 @@ enum class Code : uint8_t {
 // Whether the peer sent it.
 inline bool IsReply(Code code) { return code != Code::kUnreachable && code != Code::kLost; }
 
+// Whether another attempt would end in the same way, or is unwelcome.
+inline bool IsFinal(Code code) {
+  return code == Code::kBusy || code == Code::kInvalid || code == Code::kTooLarge ||
+         code == Code::kDamaged;
+}
+
 // The end of a call. The views in it last until the callback returns.
 template <class Reply>
 struct Result {

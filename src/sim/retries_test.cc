@@ -38,6 +38,22 @@ class Retries : public Scenario {
     return *code;
   }
 
+  // For a write in doubt that first reads "k" so many times. Only a logged refusal settles one.
+  bool IsRefusedForGood(int read_count) {
+    Buffer steps;
+    for (int count = 0; count < read_count; ++count) {
+      wire::EncodeOperation(steps, {.key = "k", .report = Operation::Report::kValue});
+    }
+    wire::EncodeOperation(steps, {.kind = Operation::Kind::kPut, .key = "k", .value = "written"});
+    const bool answered = scene
+                              .Call(wire::Write{.client = ++client_count,
+                                                .number = began + (scene.now() - 12s).count(),
+                                                .operations = steps.view(),
+                                                .in_doubt = true})
+                              .has_value();
+    return answered && scene.Get("k").size() == kValueSizeMax;
+  }
+
   void FillTable(Duration ahead) {
     for (int count = 0; count < 12; ++count) ASSERT_EQ(WriteAndRead(ahead), Code::kOk);
     ASSERT_EQ(WriteAndRead(ahead), Code::kBusy);
@@ -62,6 +78,13 @@ class Retries : public Scenario {
                        .replica = {.memtable_size = 8 * kMiB, .journal_size = 64 * kMiB},
                        .arena = {.budget = 128 * kMiB, .log_budget = 96 * kMiB}}};
 };
+
+TEST_F(Retries, AWriteInDoubtThatIsTooLargeIsRefusedForGood) { EXPECT_TRUE(IsRefusedForGood(9)); }
+
+TEST_F(Retries, SoIsOneForWhoseValuesTheTableHasNoRoom) {
+  FillTable(0s);
+  EXPECT_TRUE(IsRefusedForGood(1));
+}
 
 TEST_F(Retries, AFullTableAgesWithoutWrites) {
   FillTable(0s);
