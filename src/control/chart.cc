@@ -35,6 +35,13 @@ void ForEachOwned(const Survey& survey, Visit visit) {
   }
 }
 
+bool MayHaveCopy(const std::vector<std::string>& nodes, const RangeView& view,
+                 const ClusterState& state, const Survey& survey) {
+  return std::ranges::any_of(nodes, [&](const std::string& node) {
+    return survey.FindInventory(node) ? view.replicas.contains(node) : !state.IsLost(node);
+  });
+}
+
 // A copy that was taken out of the set may have promised the newest epoch, and have an old set. So
 // the best log decides, unless even that one is older than the map, whose set may still have a
 // copy.
@@ -42,17 +49,16 @@ void SettleReplicaSet(const ClusterState& state, const Survey& survey, RangeView
   const wire::ReplicaSummary* best = view.BestCopy();
   if (best == nullptr) return;
   const auto mapped = state.routes.find(view.id());
-  const auto may_have_copy = [&](const std::string& node) {
-    return view.replicas.contains(node) ||
-           (survey.FindInventory(node) == nullptr && !state.IsLost(node));
-  };
   const bool outdated = mapped != state.routes.end() && mapped->second.epoch > best->logged_epoch &&
-                        std::ranges::any_of(mapped->second.range.replicas, may_have_copy);
+                        MayHaveCopy(mapped->second.range.replicas, view, state, survey);
+  view.route.range.replicas = outdated ? mapped->second.range.replicas : best->logged().replicas;
+}
+
+// If no member can have a copy, a recovery must still find that of a learner or a former member.
+void AddLastCopy(const ClusterState& state, const Survey& survey, RangeView& view) {
   std::vector<std::string>& members = view.route.range.replicas;
-  members = outdated ? mapped->second.range.replicas : best->logged().replicas;
-  if (std::ranges::any_of(members, may_have_copy)) return;
-  // Only a learner, or a copy that has logged its own removal, is left for a recovery.
-  members.push_back(std::ranges::find(view.replicas, best, &Copy::second)->first);
+  if (view.confirmed || view.replicas.empty() || MayHaveCopy(members, view, state, survey)) return;
+  members.push_back(std::ranges::find(view.replicas, view.BestCopy(), &Copy::second)->first);
 }
 
 Views Gather(const ClusterState& state, const Survey& survey) {
@@ -82,6 +88,7 @@ Views Gather(const ClusterState& state, const Survey& survey) {
     view.confirmed = survey.confirmed.contains({view.id(), owned.route.epoch});
     view.route = {owned.route.range, owned.route.epoch, seat};
   });
+  for (auto& [id, view] : views) AddLastCopy(state, survey, view);
   return views;
 }
 
@@ -128,9 +135,7 @@ bool OnlyOwnerKnowsOfJoin(const RangeView& lower, const RangeView& upper) {
 // No copy of it is left, and none can turn up.
 bool IsHollow(const RangeView& view, const ClusterState& state, const Survey& survey) {
   return !view.tentative && !view.confirmed &&
-         std::ranges::all_of(view.route.range.replicas, [&](const std::string& node) {
-           return survey.FindInventory(node) ? !view.replicas.contains(node) : state.IsLost(node);
-         });
+         !MayHaveCopy(view.route.range.replicas, view, state, survey);
 }
 
 // A hollow range would be started empty, so it yields the keys that another has copies of. Its

@@ -63,6 +63,18 @@ TEST_F(ChartTest, ACopyThatItsLogDoesNotNameCountsOnceNoMemberCanHaveOne) {
               ElementsAre("m0", "m1", "m2"));
 }
 
+TEST_F(ChartTest, AnOwnerThatHasLostAllItsCopiesDoesNotHideAnOlderOne) {
+  Report(state.routes[1] = MakeRoute(1, {}, 5, "stranded"));
+  Hold("m3", {{1, {}, {"m3", "m1", "m2"}}, 4});
+  for (const char* node : {"m1", "m2"}) state.members[node].lost = true;
+  EXPECT_FALSE(Draw().ranges[0].HasCopy());
+  state.members["m0"].lost = true;
+  const Chart chart = Draw();
+  EXPECT_TRUE(chart.ranges[0].HasCopy());
+  EXPECT_THAT(WhyClosed(chart.ranges[0], state, survey).value().absent,
+              ElementsAre("m0", "m1", "m2"));
+}
+
 // A deposed owner has logged two splits, and waits for them to commit.
 TEST_F(ChartTest, ARangeThatOnlyATakerKnowsHidesNoOther) {
   Hold("m0", MakeRoute(1, {"", "m"}, 5, "new"));
