@@ -28,6 +28,11 @@ absl::Status RegisteredAgain(const std::string& node) {
   return absl::FailedPreconditionError(node + " has registered again, so it is not lost");
 }
 
+bool MayHold(const std::string& node, const RangeView& view,
+             const std::optional<Closure>& closure) {
+  return view.HasMember(node) || (closure && Has(closure->elsewhere, node));
+}
+
 absl::StatusOr<Member> FindSilentMember(const Console& console, const std::string& node) {
   if (console.survey().Answers(node)) {
     return absl::FailedPreconditionError(node + " answers; stop it before declaring it lost");
@@ -42,8 +47,7 @@ absl::StatusOr<Member> FindSilentMember(const Console& console, const std::strin
   if (members.contains(node)) return members.at(node);
   // etcd may have been wiped since the node last ran.
   for (const RangeView& view : console.chart().ranges) {
-    const std::optional<Closure> closure = WhyClosed(view, console.state(), console.survey());
-    if (view.HasMember(node) || (closure && Has(closure->elsewhere, node)))
+    if (MayHold(node, view, WhyClosed(view, console.state(), console.survey())))
       return Member{.name = node, .role = Role::kMemory};
   }
   return absl::NotFoundError("the cluster has no node named " + Printable(node));
@@ -74,9 +78,10 @@ struct Dependents {
   Dependents(const Console& console, const std::string& node) {
     Placement placement(console.state(), console.survey());
     for (const RangeView& view : console.chart().ranges) {
-      if (!view.HasMember(node) && (view.served != nullptr || view.route.owner.node != node))
-        continue;
-      if (WhyClosed(view, console.state(), console.survey())) {
+      const std::optional<Closure> closure = WhyClosed(view, console.state(), console.survey());
+      const bool last_owner = view.served == nullptr && view.route.owner.node == node;
+      if (!MayHold(node, view, closure) && !last_owner) continue;
+      if (closure) {
         ++closed;
       } else if (const auto silent = SearchAwaits(view, console.state(), console.survey());
                  !silent.empty()) {

@@ -67,6 +67,8 @@ wire::Inventory::Reply TakeInventory(Node& node) {
     }
     if (replica->forgotten()) reply.forgotten.push_back(replica->id());
   }
+  // After the others, as one may come to rest meanwhile.
+  std::ranges::copy(node.RecentTombstones(), std::back_inserter(reply.forgotten));
   return reply;
 }
 

@@ -1,5 +1,7 @@
 #include "replica/node.h"
 
+#include <set>
+
 #include "replica/replica.h"
 
 namespace weir::replica {
@@ -48,10 +50,18 @@ std::vector<Replica*> Node::All() {
   return all;
 }
 
+std::vector<RangeId> Node::RecentTombstones() {
+  const std::lock_guard lock(mutex_);
+  const std::set<RangeId> distinct(recent_tombstones_.begin(), recent_tombstones_.end());
+  return {distinct.begin(), distinct.end()};
+}
+
 void Node::SetResting(Replica& replica, bool resting) {
   const std::lock_guard lock(mutex_);
   if (resting) {
     awake_.erase(replica.id());
+    if (replica.forgotten()) recent_tombstones_.push_back(replica.id());
+    if (recent_tombstones_.size() > kRecentTombstoneCountMax) recent_tombstones_.pop_front();
   } else {
     awake_[replica.id()] = &replica;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <limits>
 #include <map>
@@ -35,6 +36,8 @@ class Node {
   Replica* Find(RangeId range);
   // In the order of their ids, and without the empty ones that are at rest.
   std::vector<Replica*> All();
+  // Those that came to rest last. A fence wakes one, so any that bars a take-over is among them.
+  std::vector<RangeId> RecentTombstones();
   // Of those, and at least 1.
   size_t replica_count() const { return std::max<size_t>(awake_count_, 1); }
   // With the replica's lock held.
@@ -83,6 +86,8 @@ class Node {
   std::mutex mutex_;  // Never held while taking another lock.
   std::map<RangeId, std::unique_ptr<Replica>> replicas_;
   std::map<RangeId, Replica*> awake_;
+  static constexpr size_t kRecentTombstoneCountMax = 1024;
+  std::deque<RangeId> recent_tombstones_;
   std::atomic<size_t> awake_count_ = 0;
   Instant copies_booked_until_;
 };
