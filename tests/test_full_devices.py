@@ -9,6 +9,8 @@ import pytest
 
 import test_space
 from admin import everything, write
+from patience import patiently
+from test_clean_stops import NAMES
 
 small_device = test_space.small_device
 
@@ -41,3 +43,22 @@ def test_a_node_restarts_on_a_full_device_without_its_reserve(small_device, new_
     (small_device / "filler").unlink()
     cluster.up()
     assert everything(cluster.patient()) == rows
+
+
+def move_to(device, cluster, names):
+    for name in names:
+        (cluster.dir / name).symlink_to(shutil.move(cluster.dir / name, device))
+
+
+def test_reads_go_on_after_restarts_on_full_devices(small_device, new_cluster):
+    cluster = new_cluster
+    cluster.up()
+    write(cluster.redis(), {b"key": b"value"})
+    cluster.down()
+    move_to(small_device, cluster, NAMES)
+    for _ in range(4):
+        fill(small_device)
+        for name in ("etcd-0", *NAMES, "compute-0"):
+            cluster.start(name)
+        assert patiently(lambda: cluster.redis().get("key")) == b"value"
+        cluster.down()

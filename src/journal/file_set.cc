@@ -35,6 +35,7 @@ FileSet::FileSet(io::Disk& disk, io::Executor& background, const Journal::Option
       background_(background),
       file_size_max_(io::RoundUpToSector(options.file_size)),
       spare_count_max_(options.spare_count_max),
+      last_position_(recovered.last_position),
       extent_(recovered.extent),
       next_size_(kFirstFileSize),
       durable_end_(recovered.extent.durable_end),
@@ -51,14 +52,34 @@ absl::StatusOr<SpareFile> FileSet::Take() {
   Lock lock(mutex_);
   while (spares_.empty()) {
     lock.unlock();
-    WEIR_TRY(EnsureSpares(1));
+    const absl::Status made = EnsureSpares(1);
+    if (absl::IsResourceExhausted(made) && last_position_) return ReopenLast();
+    WEIR_TRY(made);
     lock.lock();
   }
+  last_position_.reset();
   SpareFile spare = std::move(spares_.front());
   spares_.pop_front();
   wants_spare_ = spares_.size() < SpareCountMin();
   TendSoon(std::move(lock));
   return spare;
+}
+
+// It cannot be retired meanwhile, as it has the last durable entry.
+absl::StatusOr<SpareFile> FileSet::ReopenLast() {
+  Lock lock(mutex_);
+  const ClosedFile last = closed_.back();
+  lock.unlock();
+  auto file = disk_.Open(FileName(last.number));
+  WEIR_TRY(file.status());
+  const io::SectorBuffer zeros(kFirstFileSize);
+  for (uint64_t at = *last_position_; at < last.size; at += zeros.size()) {
+    WEIR_TRY((*file)->Write(at, zeros.view().substr(0, last.size - at)));
+  }
+  WEIR_TRY((*file)->Sync());
+  lock.lock();
+  closed_.pop_back();
+  return SpareFile{last.number, last.size, *std::move(file), *std::exchange(last_position_, {})};
 }
 
 void FileSet::Close(const ClosedFile& file) {

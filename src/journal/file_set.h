@@ -20,6 +20,7 @@ class FileSet {
           Recovered recovered);
 
   // For the writer. If no file is ready, it makes one rather than wait for the background.
+  // If there is no room for its first file, it gets the rest of the last run's.
   absl::StatusOr<SpareFile> Take();
   void CountGrowth(uint64_t bytes) { bytes_ += bytes; }
   void Close(const ClosedFile& file);
@@ -40,6 +41,7 @@ class FileSet {
  private:
   using Lock = std::unique_lock<std::mutex>;
 
+  absl::StatusOr<SpareFile> ReopenLast();
   // The background's work, as one task at a time: it retires trimmed files, and makes or drops
   // spares.
   void TendSoon(Lock lock);
@@ -67,6 +69,7 @@ class FileSet {
   std::atomic<uint64_t> busy_bytes_ = 0;
   std::atomic<double> expansion_ = 1;
   std::atomic<bool> starved_ = false;
+  std::optional<uint64_t> last_position_;  // The writer's, until it has taken a file.
 
   // Held, across disk calls, from choosing a number until the file is a spare. Before mutex_.
   std::mutex numbering_mutex_;

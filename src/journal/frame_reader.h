@@ -26,6 +26,8 @@ class FrameReader {
   bool ends_damaged() const { return ends_damaged_; }
   absl::Status Sync() { return file_ ? file_->Sync() : absl::OkStatus(); }
   uint64_t size() const { return size_; }
+  // The end of the frame that Next() has just given.
+  uint64_t position() const { return position_; }
 
  private:
   FrameReader(std::unique_ptr<io::File> file, uint64_t number, uint64_t size)

@@ -510,6 +510,45 @@ TEST(Journal, OpensOnAFullDiskAgainAndAgain) {
   }
 }
 
+TEST(Journal, CommitsAfterEachStartOnAFullDisk) {
+  auto disk = std::make_unique<io::MemoryDisk>();
+  std::vector<Logged> logged = Life(*disk).Commit(3, 100);
+  for (int start = 0; start < 8; ++start) {
+    disk = disk->AfterPowerCut(start);
+    disk->SetCapacity(0);
+    Life life(*disk);
+    ASSERT_TRUE(life.status.ok() && life.replayed == logged && life.gap_ends.empty()) << start;
+    logged.push_back(life.Commit(1, 100).front());
+    EXPECT_EQ(life.journal->durable_end(), life.journal->end()) << start;
+  }
+}
+
+TEST(Journal, ATornCommitStaysGoneWhenItsFileIsWrittenAgain) {
+  const Journal::Options options{.file_size = 4 * kMiB, .spare_count_max = 0};
+  io::MemoryDisk disk;
+  std::vector<Logged> logged = Life(disk, options).Commit(1, 100);
+  // Two frames of one commit, of which only the second reaches the disk.
+  const auto file = disk.Open(FileName(1)).value();
+  io::SectorBuffer frame(io::kSectorSize);
+  const Offset end = logged.back().offset + SpanOf({.bytes = logged.back().bytes});
+  const Offset second = end + SpanOf({.bytes = logged.back().bytes});
+  char* const entries = frame.data() + sizeof(FrameHeader);
+  const auto size = static_cast<uint32_t>(PutEntry(entries, {1, 1, "torn"}) - entries);
+  Save(frame.data(), FrameHeader{.stamp = FrameStamp(1, 2 * io::kSectorSize),
+                                 .entries_size = size,
+                                 .previous_end = second,
+                                 .start = second,
+                                 .durable_end = end,
+                                 .file_size = kMiB});
+  SealFrame(frame.data());
+  ASSERT_EQ(file->Write(2 * io::kSectorSize, frame.view()), absl::OkStatus());
+  ASSERT_EQ(Life(disk, options).status, absl::OkStatus());  // It drops the spare.
+
+  disk.SetCapacity(0);
+  logged.push_back(Life(disk, options).Commit(1, 100).front());
+  EXPECT_TRUE(Survivors(disk) == logged);
+}
+
 TEST_F(JournalFaults, AStopEndsTheWaitForRoom) {
   io::MemoryDisk disk;
   Life life(disk);

@@ -53,7 +53,8 @@ class Recovery {
     absl::Status saved = SaveExtentFiles(disk_, extent_);
     if (!io::IsShortage(saved) || !whole || saved_last_file_ != extent_.last_file) WEIR_TRY(saved);
     WEIR_TRY(RemoveUnused());
-    return Recovered{std::move(files_), std::move(spares_), extent_};
+    return Recovered{std::move(files_), std::move(spares_), extent_,
+                     whole ? last_position_ : std::nullopt};
   }
 
  private:
@@ -138,6 +139,7 @@ class Recovery {
       }
       WEIR_TRY(Replay(number, frame));
       files_.back().end = end_;
+      last_position_ = reader->position();
     }
     end_cut_ = end_cut_ || (last && (reader->cut() || reader->ends_damaged()));
     return absl::OkStatus();
@@ -190,6 +192,7 @@ class Recovery {
   std::vector<UsedFile> used_;
   Extent extent_;
   std::optional<uint64_t> saved_last_file_;
+  std::optional<uint64_t> last_position_;
   std::deque<ClosedFile> files_;
   std::deque<SpareFile> spares_;
   Offset end_ = 0;        // Of what has been replayed.

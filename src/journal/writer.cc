@@ -109,8 +109,10 @@ absl::Status FrameWriter::WriteOut() {
 absl::Status FrameWriter::MakeRoom(size_t frame_size) {
   if (position_ + frame_size <= current_.size) return absl::OkStatus();
   // No file may be left without a frame.
-  if (position_ > 0 || !current_.file) WEIR_TRY(NextFile());
-  if (frame_size <= current_.size) return absl::OkStatus();
+  while (position_ > 0 || !current_.file) {
+    WEIR_TRY(NextFile());
+    if (position_ + frame_size <= current_.size) return absl::OkStatus();
+  }
   // Durably first, so that a file is short of a frame only if it is damaged.
   WEIR_TRY(current_.file->Allocate(frame_size));
   WEIR_TRY(current_.file->Sync());
@@ -125,6 +127,7 @@ absl::Status FrameWriter::NextFile() {
   auto next = files_.Take();
   WEIR_TRY(next.status());
   current_ = *std::move(next);
+  position_ = synced_position_ = current_.position;
   return absl::OkStatus();
 }
 
