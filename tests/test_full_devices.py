@@ -3,6 +3,7 @@
 import shutil
 import signal
 from contextlib import suppress
+from itertools import count
 from pathlib import Path
 
 import pytest
@@ -45,9 +46,47 @@ def test_a_node_restarts_on_a_full_device_without_its_reserve(small_device, new_
     assert everything(cluster.patient()) == rows
 
 
+@pytest.fixture
+def device_with_few_inodes(tmp_path):
+    with test_space.mounted(tmp_path, "-N128") as folder:
+        yield folder
+
+
+def use_up_inodes(device):
+    (device / "others").mkdir(exist_ok=True)
+    with suppress(OSError):
+        for number in count():
+            (device / "others" / str(number)).touch()
+
+
 def move_to(device, cluster, names):
     for name in names:
         (cluster.dir / name).symlink_to(shutil.move(cluster.dir / name, device))
+
+
+@pytest.mark.parametrize("ack", ["disk", "memory"])
+def test_a_node_restarts_where_no_file_can_be_made(device_with_few_inodes, new_cluster, ack):
+    cluster, device = new_cluster, device_with_few_inodes
+    cluster.up(ack=ack)
+    rows = {b"key": b"value"}
+    write(cluster.redis(), rows)
+    cluster.down()
+    move_to(device, cluster, ["memory-0"])
+    folder = cluster.dir / "memory-0"
+    (folder / "node-reserve").unlink()
+    (folder / "files/node-acks-from-memory").unlink(missing_ok=True)  # As before an upgrade.
+    cluster.start("etcd-0")
+    for _ in range(3):
+        use_up_inodes(device)
+        cluster.start("memory-0")
+        assert cluster.metrics("memory-0")["weir_replica_losses_noticed_total"] == 0
+        assert (folder / "files/node-acks-from-memory").exists() == (ack == "memory")
+        use_up_inodes(device)
+        cluster.kill("memory-0", signal.SIGTERM)
+        assert "No space left" not in (cluster.dir / cluster.node("memory-0")["log"]).read_text()
+    shutil.rmtree(device / "others")
+    cluster.up()
+    assert everything(cluster.patient()) == rows
 
 
 def test_reads_go_on_after_restarts_on_full_devices(small_device, new_cluster):

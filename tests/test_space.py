@@ -131,13 +131,13 @@ def test_a_disk_limit_of_zero_is_refused(new_cluster):
     assert "--disk-limit" in new_cluster.up(disk_limit=0, check=False).stderr
 
 
-@pytest.fixture
-def small_device(tmp_path):
+@contextmanager
+def mounted(tmp_path, *options):
     image, folder = tmp_path / "image", tmp_path / "device"
     folder.mkdir()
     with image.open("wb") as file:
         file.truncate(112 * MIB)
-    for command in (["mkfs.ext4", "-q", "-m0", "-b4096", image],
+    for command in (["mkfs.ext4", "-q", "-m0", "-b4096", *options, image],
                     ["mount", "-o", "loop", image, folder]):
         try:
             subprocess.run(command, check=True, capture_output=True)
@@ -145,6 +145,12 @@ def small_device(tmp_path):
             pytest.skip("this machine does not allow mounting a file system")
     yield folder
     subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+@pytest.fixture
+def small_device(tmp_path):
+    with mounted(tmp_path) as folder:
+        yield folder
 
 
 def test_a_device_that_fills_up_needs_no_restart(small_device, new_cluster):

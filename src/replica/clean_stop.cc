@@ -9,14 +9,24 @@ namespace {
 const std::string kFileName = "node-stopped-cleanly";
 const std::string kAckMemoryFileName = "node-acks-from-memory";
 
+// Even an empty file takes an inode, which a full XFS does not give.
+absl::Status RenameEmptied(io::Disk& disk, const std::string& from, const std::string& to) {
+  const auto file = disk.Open(from);
+  WEIR_TRY(file.status());
+  WEIR_TRY((*file)->Shorten(0));
+  WEIR_TRY((*file)->Sync());
+  return disk.Rename(from, to);
+}
+
 }  // namespace
 
 absl::StatusOr<uint64_t> SaveCleanStop(io::Disk& disk, const CleanStop& stop) {
   absl::Status saved = io::SaveSmallFile(disk, kFileName, Encoded(stop));
   if (saved.ok()) return stop.token();
   if (!absl::IsResourceExhausted(saved)) return saved;
-  // An empty file takes no room, and still tells the stop from a crash.
-  WEIR_TRY(disk.Create(kFileName).status());
+  // An empty file still tells the stop from a crash. How the run acknowledged then does not matter.
+  saved = RenameEmptied(disk, kAckMemoryFileName, kFileName);
+  WEIR_TRY(absl::IsNotFound(saved) ? disk.Create(kFileName).status() : saved);
   WEIR_TRY(disk.Sync());
   return 0;
 }
@@ -31,8 +41,8 @@ absl::StatusOr<std::optional<CleanStop>> LoadCleanStop(io::Disk& disk) {
   return Decode(*contents, stop) ? stop : CleanStop();
 }
 
-absl::Status RemoveCleanStop(io::Disk& disk) {
-  WEIR_TRY(disk.Remove(kFileName));
+absl::Status RemoveCleanStop(io::Disk& disk, bool ack_memory) {
+  WEIR_TRY(ack_memory ? disk.Rename(kFileName, kAckMemoryFileName) : disk.Remove(kFileName));
   return disk.Sync();
 }
 

@@ -27,11 +27,13 @@ struct CleanStop {
   }
 };
 
-// Returns the token, or 0 if the disk had no room for it.
+// Returns the token, or 0 if the disk had no room for it. ResourceExhausted if it had none even
+// for a name, and the call may then be repeated.
 absl::StatusOr<uint64_t> SaveCleanStop(io::Disk& disk, const CleanStop& stop);
 // Nothing if the file is missing. One that is empty or damaged still says that the stop was clean.
 absl::StatusOr<std::optional<CleanStop>> LoadCleanStop(io::Disk& disk);
-absl::Status RemoveCleanStop(io::Disk& disk);
+// With `ack_memory` it also does what SaveAckMemory() does, and needs no new file for that.
+absl::Status RemoveCleanStop(io::Disk& disk, bool ack_memory);
 
 // Whether the latest run was under --ack memory. What a crash has lost depends on that, and not on
 // the flags of the next start.

@@ -205,12 +205,13 @@ absl::Status Recover(Node& node) {
   if (found.any()) node.continuity.life = DrawNonZero(node);
   // Before the evidence of a loss goes away.
   WEIR_TRY(SaveLife(node, *stored, found));
-  if (*ack_memory == node.options.ack_disk)
+  // The record of a stop becomes that file below, as a full device may give no new one.
+  if (*ack_memory == node.options.ack_disk && (*ack_memory || !*stop))
     WEIR_TRY(SaveAckMemory(environment.files, !*ack_memory));
   // Last, so that a start that is refused neither spends the token nor looks like a crash.
   const absl::StatusOr<uint64_t> token = environment.take_token();
   WEIR_TRY(token.status());
-  if (*stop) WEIR_TRY(RemoveCleanStop(environment.files));
+  if (*stop) WEIR_TRY(RemoveCleanStop(environment.files, !node.options.ack_disk));
 
   OwnUp(node, found);
   if (*stop && *token != 0 && *token == (*stop)->token() &&

@@ -1,5 +1,6 @@
 #include "replica/service.h"
 
+#include <atomic>
 #include <deque>
 
 #include "base/check.h"
@@ -62,24 +63,41 @@ class MemoryService final : public Service {
   uint64_t journal_durable_end() override { return node_.journal->durable_end(); }
 
   void Close(absl::AnyInvocable<void(absl::StatusOr<uint64_t>)> done) override {
-    CleanStop stop = PrepareToStop(node_);
+    stop_ = PrepareToStop(node_);
+    on_closed_ = std::move(done);
     if (node_.options.ack_disk) node_.journal->StopWaitingForRoom();
-    node_.journal->WhenDurable(
-        [this, stop = std::move(stop), done = std::move(done)](bool durable) mutable {
-          if (!durable) return done(node_.journal->failure());
-          stop.journal_end = node_.journal->durable_end();
-          done(SaveCleanStop(node_.environment.files, stop));
-        });
+    RecordStop();
   }
 
   bool LookForRoom() override {
+    if (stop_wants_room_.exchange(false)) {
+      RecordStop();
+      return true;
+    }
     const bool waiting = node_.journal->wants_room();
     node_.journal->LookForRoom();
     return waiting;
   }
 
  private:
+  void RecordStop() {
+    node_.journal->WhenDurable([this](bool durable) {
+      if (!durable) return std::exchange(on_closed_, nullptr)(node_.journal->failure());
+      stop_.journal_end = node_.journal->durable_end();
+      absl::StatusOr<uint64_t> token = SaveCleanStop(node_.environment.files, stop_);
+      if (absl::IsResourceExhausted(token.status())) {
+        // Under --ack disk a stop without a record loses nothing.
+        if (!node_.options.ack_disk) return stop_wants_room_.store(true);
+        token = 0;
+      }
+      std::exchange(on_closed_, nullptr)(std::move(token));
+    });
+  }
+
   Node node_;
+  CleanStop stop_;
+  absl::AnyInvocable<void(absl::StatusOr<uint64_t>)> on_closed_;
+  std::atomic<bool> stop_wants_room_ = false;
   std::optional<Upkeep> upkeep_;
   std::optional<Gauges> gauges_;
   std::deque<CallServer> call_servers_;
