@@ -133,14 +133,21 @@ def test_every_copy_is_repaired_if_they_are_damaged_in_different_places(new_clus
     check_alone(cluster, model, NODES)
 
 
-def test_copies_are_repaired_though_their_damaged_blocks_span_the_same_keys(new_cluster):
-    cluster, model = new_cluster, {}
+def write_interleaved_files(cluster):
+    """Starts a cluster, and gives each node three files whose keys alternate."""
+    model = {}
     cluster.up(compute=1, compute_lanes=1, memory_args="--poison --scrub-period=1s")
     for first in range(3):
         rows = {b"{k}%02d" % number: value_of(number) for number in range(first, 60, 3)}
         cluster.patient().mset(rows)
         model |= rows
         wait_until(lambda: all(holding(cluster, name, value_of(first)) for name in NODES))
+    return model
+
+
+def test_copies_are_repaired_though_their_damaged_blocks_span_the_same_keys(new_cluster):
+    cluster = new_cluster
+    model = write_interleaved_files(cluster)
     cluster.down()
     for index, name in enumerate(NODES):
         damage(cluster, name, 30 + index, flip)
@@ -244,6 +251,26 @@ def test_with_every_copy_damaged_the_answer_is_an_error_and_the_rest_goes_on(new
     cluster.start("memory-2")
     wait_until(lambda: all(cluster.metrics(name)[REPAIRS] for name in NODES[:2]))
     assert everything(client) == model | {b"row/01500": b"anew"}
+
+
+def test_a_lost_copy_is_replaced_though_one_key_is_damaged_in_all(new_cluster):
+    cluster = new_cluster
+    model = load(cluster, memory_args="--poison --scrub-period=1s")
+    cluster.down()
+    for name in NODES:
+        damage(cluster, name, 1500, flip)
+    cluster.up()
+    cluster.run("local", "add", "memory")
+    cluster.kill("memory-2")
+    cluster.run("node", "lost", "memory-2")
+    cluster.kill("memory-0")
+
+    client = cluster.patient()
+    with pytest.raises(redis.ResponseError, match="damaged"):
+        client.get("row/01500")
+    others = [key for key in model if not b"row/01490" < key < b"row/01510"]
+    assert client.mget(others) == [model[key] for key in others]
+    assert client.set("row/01500", "anew") and client.get("row/01500") == b"anew"
 
 
 @pytest.mark.parametrize("harm", [flip, cut, remove])

@@ -15,33 +15,46 @@ from open_bugs import open_bug, promise
 from patience import pipelined
 from preload import preload
 from recorded.damage import flip
-from test_damage import DAMAGED, NODES, damage, load
+from test_damage import NODES, REPAIRS, damage, load, remove, write_interleaved_files
 from waiting import wait_until
 
-SCRUB = {"memory_args": "--scrub-period=1s"}
+
+def count_problems(cluster, words):
+    return sum(words in problem["cause"] for problem in cluster.status()["problems"])
 
 
-@open_bug("a range with a key that is damaged in every copy can get no new copy")
-def test_a_copy_is_replaced_though_one_key_is_damaged_in_all(new_cluster):
+@open_bug("three copies are not repaired if each has lost another file over the same keys")
+def test_copies_are_repaired_if_each_has_lost_another_file(new_cluster):
     cluster = new_cluster
-    load(cluster, **SCRUB)
+    write_interleaved_files(cluster)
+    cluster.down()
+    for index, name in enumerate(NODES):
+        damage(cluster, name, 30 + index, remove)
+    cluster.up()
+
+    def repaired():
+        return all(cluster.metrics(name)[REPAIRS] for name in NODES)
+
+    wait_until(lambda: repaired() or count_problems(cluster, "every copy is damaged") == len(NODES))
+    promise(repaired(), "no copy can tell that its lost file lacked the oldest keys")
+
+
+@open_bug("a range with a key that is damaged in every copy cannot leave a live node")
+def test_a_node_is_drained_though_one_key_is_damaged_in_all(new_cluster):
+    cluster = new_cluster
+    load(cluster, memory_args="--scrub-period=1s")
     cluster.down()
     for name in NODES:
         damage(cluster, name, 1500, flip)
     cluster.up()
-    wait_until(lambda: all(cluster.metrics(name)[DAMAGED] for name in NODES))
+    wait_until(lambda: count_problems(cluster, "every copy is damaged") == len(NODES))
     cluster.run("local", "add", "memory")
-    cluster.kill("memory-2")
-
-    def copied():
-        return cluster.metrics("memory-3")["weir_replica_imports_total"]
 
     # The command waits until the copies are replaced.
     with contextlib.suppress(subprocess.TimeoutExpired):
-        subprocess.run([WEIR, "node", "lost", "memory-2", "--dir", cluster.dir], timeout=10,
+        subprocess.run([WEIR, "node", "drain", "memory-2", "--dir", cluster.dir], timeout=10,
                        check=True)
-    assert any(node["lost"] for node in cluster.status()["nodes"]) or copied()
-    promise(copied(), "the range's sound keys stay at two copies")
+    promise(cluster.metrics("memory-3")["weir_replica_imports_total"], "the drain does not end")
 
 
 @open_bug("a scan at a snapshot passes every key that was written since", race=True)

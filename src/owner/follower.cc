@@ -173,6 +173,9 @@ void Follower::Sync() {
     }
     if (source == nullptr) return;
     sync.source = {source->peer().address(), source->ticket(), source->peer().name()};
+    for (const std::string& node : log_.range().replicas) {
+      if (lane_.directory.IsLost(node)) sync.lost.push_back(node);
+    }
   }
   link_.phase = Phase::kSyncing;
   link_.paced = sync.paced = log_.CanSpare(*this);

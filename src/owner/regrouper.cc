@@ -34,8 +34,12 @@ void Regrouper::Step() {
   wanted_.clear();
 }
 
+// A lost member goes first. Its successor may be a damaged copy, which can replace no other.
 void Regrouper::Shrink() {
-  for (const std::string& node : log_.range().replicas) {
+  std::vector<std::string> members = log_.range().replicas;
+  std::ranges::stable_partition(
+      members, [&](const std::string& node) { return lane_.directory.IsLost(node); });
+  for (const std::string& node : members) {
     std::vector<std::string> rest = log_.range().replicas;
     std::erase(rest, node);
     if (!Has(wanted_, node) && ChangeIfQuorate(std::move(rest))) return;

@@ -407,17 +407,18 @@ void CallServer::Handle(ReplyTo to, const wire::FetchLog& request, Replica& repl
   server_.Reply(to, wire::FetchLog::Reply{records, records.size() >= size});
 }
 
-void CallServer::Handle(ReplyTo to, const wire::FetchCheckpoint& /*request*/, Replica& replica) {
+void CallServer::Handle(ReplyTo to, const wire::FetchCheckpoint& request, Replica& replica) {
   const Checkpoints::Saved* saved = replica.Export(loop_.now(), /*may_begin=*/true);
   CheckpointNote note;
   if (saved == nullptr || !Decode(*saved->mark.note, note)) {
     return server_.Fail(to, Code::kRetry, "the source has no checkpoint yet");
   }
-  if (node_.engine->Damaged(*saved->files)) {
+  std::vector<uint64_t> damaged = node_.engine->DamagedFiles(*saved->files);
+  if (!damaged.empty() && !replica.IsBestLeft(request.gone)) {
     return server_.Fail(to, Code::kDamaged, "the source is waiting for its own repair");
   }
-  server_.Reply(to,
-                wire::FetchCheckpoint::Reply{node_.engine->Describe(*saved->files), note.state});
+  server_.Reply(to, wire::FetchCheckpoint::Reply{node_.engine->Describe(*saved->files), note.state,
+                                                 std::move(damaged)});
 }
 
 void CallServer::Handle(ReplyTo to, const wire::FetchFile& request, Replica& replica) {
@@ -426,7 +427,8 @@ void CallServer::Handle(ReplyTo to, const wire::FetchFile& request, Replica& rep
   ReadFromDisk(
       {to, kPieceCost},
       [this, files = saved->files, request] {
-        return node_.engine->ReadPiece(*files, {request.file, request.offset, request.size});
+        return node_.engine->ReadPiece(*files,
+                                       {request.file, request.offset, request.size, request.as_is});
       },
       [](const std::string& bytes) { return wire::FetchFile::Reply{bytes}; });
 }

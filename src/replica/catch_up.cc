@@ -150,12 +150,13 @@ void CatchUp::FetchCheckpoint() {
   ++import_count_;
   importing_ = true;
   outrun_ = replica_.freshly_replaced();
-  Ask(wire::FetchCheckpoint{sync_.source.value_or(wire::Source{}).ticket},
+  Ask(wire::FetchCheckpoint{sync_.source.value_or(wire::Source{}).ticket, Gone()},
       [this](const wire::FetchCheckpoint::Reply& reply) {
         std::optional<log::RangeState> state = log::RangeState::Parse(reply.state);
         Contents* old = replica_.contents();
         auto import = context_.node.engine->BeginImport(
-            reply.listing, old != nullptr ? old->tree().Files().get() : nullptr);
+            reply.listing, old != nullptr ? old->tree().Files().get() : nullptr,
+            reply.damaged_files);
         if (!state || state->range.id != replica_.id() || !import.ok()) {
           return Finish(Code::kDamaged, kMalformedCheckpoint);
         }
@@ -182,6 +183,16 @@ void CatchUp::BeginSpool() {
                  2 * (file_bytes + pool_bytes));
 }
 
+// Whatever this replica holds may have the keys that a damaged checkpoint lacks, unless it is only
+// an earlier such checkpoint.
+std::vector<std::string> CatchUp::Gone() {
+  Contents* own = replica_.contents();
+  if (own != nullptr && !replica_.freshly_copied_damage()) return {};
+  std::vector<std::string> gone = sync_.lost;
+  gone.push_back(context_.node.environment.name);
+  return gone;
+}
+
 bool CatchUp::Fits(const log::RangeState& state, uint64_t bytes) {
   if (static_cast<double>(bytes) <= context_.node.disk_room) return true;
   Contents* old = replica_.contents();
@@ -193,7 +204,8 @@ void CatchUp::FetchPieces() {
   while (pieces_.size() < (outrun_ ? kOutrunPieceCount : 1)) {
     const std::optional<store::Import::Piece> piece = import_->Ahead(pieces_.size());
     if (!piece) break;
-    Ask(wire::FetchFile{sync_.source->ticket, piece->file, piece->offset, piece->size},
+    Ask(wire::FetchFile{sync_.source->ticket, piece->file, piece->offset, piece->size,
+                        piece->as_is},
         [this, &bytes = pieces_.emplace_back()](const wire::FetchFile::Reply& reply) {
           CountFetched(context_.node, reply.bytes.size());
           bytes = reply.bytes;

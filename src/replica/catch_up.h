@@ -43,6 +43,8 @@ class CatchUp {
   void FetchLogAfterPaying(size_t bytes);
   void OnLogExpired();
   void FetchCheckpoint();
+  // For wire::FetchCheckpoint.
+  std::vector<std::string> Gone();
   void BeginSpool();
   bool Fits(const log::RangeState& state, uint64_t bytes);
   void FetchPieces();

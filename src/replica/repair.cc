@@ -31,7 +31,7 @@ void Repair::Feed(Add add, Step otherwise) {
   context_.offloader.Run(
       context_.node.environment.mergers,
       [rebuild = rebuilding_.rebuild, add = std::move(add)] { return add(*rebuild); },
-      Resume([this, otherwise](const absl::StatusOr<uint64_t>& bytes) {
+      Resume([this, otherwise = std::move(otherwise)](const absl::StatusOr<uint64_t>& bytes) {
         if (absl::IsDataLoss(bytes.status())) return otherwise();
         if (io::IsShortage(bytes.status())) {
           replica_.SetRepairObstacle(absl::IsResourceExhausted(bytes.status())
@@ -61,7 +61,7 @@ Repair::Repair(JobContext& context, Replica& replica, Replica::Rebuilding rebuil
 
 void Repair::Next() {
   if (rebuilding_.rebuild->rest()) {
-    damaged_peer_count_ = 0;
+    damaged_peers_.clear();
     return Feed([](store::Rebuild& rebuild) { return rebuild.AddOwn(); }, [this] { AskPeer(0); });
   }
   replica_.EndRebuild(rebuilding_);
@@ -75,7 +75,7 @@ void Repair::AskPeer(size_t index) {
   std::vector<std::string> peers = state.range.replicas;
   std::erase(peers, environment.name);
   if (index >= peers.size()) {
-    return Wait(fmt::format(damaged_peer_count_ >= peers.size()
+    return Wait(fmt::format(damaged_peers_.size() >= peers.size()
                                 ? fmt::runtime("every copy is damaged at the key {}")
                                 : fmt::runtime("no peer can supply the keys from {} yet"),
                             Printable(rest.interval.start)));
@@ -84,8 +84,8 @@ void Repair::AskPeer(size_t index) {
   if (address.empty()) return AskPeer(index + 1);
   const wire::FetchRows request{replica_.id(), state.history,        rest.version_max,
                                 rest.interval, rest.retention.floor, rest.retention.pins};
-  const auto pass_over = [this, index] {
-    ++damaged_peer_count_;
+  const auto pass_over = [this, index, peer = peers[index]] {
+    damaged_peers_.push_back(peer);
     AskPeer(index + 1);
   };
   context_.sources.Call(
@@ -102,7 +102,7 @@ void Repair::AskPeer(size_t index) {
 
 void Repair::Wait(std::string obstacle) {
   if (!std::exchange(idle_, true)) context_.node.wake_upkeep();
-  replica_.SetRepairObstacle(std::move(obstacle));
+  replica_.SetRepairObstacle(std::move(obstacle), damaged_peers_);
   backoff_ = std::clamp(2 * backoff_, kBackoffMin, kBackoffMax);
   next_step_.After(backoff_, Resume([this] { Next(); }));
 }

@@ -34,7 +34,7 @@ class Repair {
   const Replica::Rebuilding rebuilding_;
   Task done_;
   bool idle_ = false;
-  size_t damaged_peer_count_ = 0;  // In this round.
+  std::vector<std::string> damaged_peers_;  // In this round.
   Duration backoff_{};
   StepTimer next_step_;
   Lifetime lifetime_;

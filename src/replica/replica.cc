@@ -18,6 +18,8 @@ constexpr double kRoomyPressure = 0.75;
 constexpr char kUnknownRecord[] =
     "its log holds a record that this Weir cannot read: use a newer release";
 
+Counter damaged_imports("weir_replica_damaged_imports_total",
+                        "Checkpoints copied with their damage, as no copy was whole");
 Counter splits("weir_replica_splits_total", "Ranges made by applying a split record");
 Counter discards("weir_replica_discards_total", "Replicas that gave up all they held");
 
@@ -260,6 +262,8 @@ absl::Status Replica::AddCopy(std::string_view records) {
 }
 
 void Replica::Replace(log::RangeState state, std::shared_ptr<const store::FileSet> files) {
+  copied_damage_ = !node_.engine->DamagedFiles(*files).empty();
+  damaged_imports.Add(copied_damage_ ? 1 : 0);
   const Standing standing = contents_ ? standing_ : JudgeAbsence(state);
   Become(Open(std::move(state), std::move(files)), standing);
   replaced_ = freshly_replaced_ = true;
@@ -304,7 +308,7 @@ void Replica::EndDiscards(bool durable) {
 
 const Checkpoints::Saved* Replica::Export(Instant now, bool may_begin) {
   if (may_begin && (!exported_ || exported_->mark.position < contents_->tail().start() ||
-                    node_.engine->Damaged(*exported_->files))) {
+                    !node_.engine->DamagedFiles(*exported_->files).empty())) {
     exported_ = checkpoints_.saved();
   }
   if (!exported_) return nullptr;

@@ -76,6 +76,10 @@ class Replica {
   bool durable() const { return !replaced_ || checkpoints_.saved(); }
   // Whether it has been replaced, and has taken no record from an owner since.
   bool freshly_replaced() const { return freshly_replaced_; }
+  // By a checkpoint that came with damage, which it still has.
+  bool freshly_copied_damage() {
+    return freshly_replaced_ && copied_damage_ && contents_->tree().Stats().damaged;
+  }
   // For as long as that lasts. They would take the disk from it, and replace files that a later
   // checkpoint of its source may share.
   void PutOffMerges(std::weak_ptr<const void> catch_up) { catch_up_ = std::move(catch_up); }
@@ -163,7 +167,13 @@ class Replica {
   // Its output takes effect after a flush, once the reads below its position have ended.
   void EndRebuild(const Rebuilding& rebuilding);
   // Why the rebuild makes no progress; empty if it does.
-  void SetRepairObstacle(std::string obstacle) { repair_obstacle_ = std::move(obstacle); }
+  // The peers are those that cannot read the keys at which it waits either.
+  void SetRepairObstacle(std::string obstacle, std::vector<std::string> damaged_peers = {}) {
+    repair_obstacle_ = std::move(obstacle);
+    damaged_peers_ = std::move(damaged_peers);
+  }
+  // Whether some members are gone, and all others are damaged where its repair waits.
+  bool IsBestLeft(const std::vector<std::string>& gone) const;
   // Whether the job's result would be of no use any more.
   bool Outdated(const Work& work) const { return work.generation != generation_; }
   bool Outdated(const Rebuilding& rebuilding);
@@ -225,6 +235,7 @@ class Replica {
   uint64_t generation_ = 0;  // Counts replacements of the contents.
   bool replaced_ = false;
   bool freshly_replaced_ = false;
+  bool copied_damage_ = false;
   std::weak_ptr<const void> catch_up_;
   pool::Block copies_;  // Where fetched and replayed records go.
   size_t copies_used_ = 0;
@@ -244,6 +255,7 @@ class Replica {
   Position exported_log_from_ = 0;
   Instant export_ends_;
   std::string repair_obstacle_;
+  std::vector<std::string> damaged_peers_;
 };
 
 }  // namespace weir::replica

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "base/lists.h"
 #include "replica/replica.h"
 
 namespace weir::replica {
@@ -269,6 +270,15 @@ void Replica::InstallRebuilt(Position position) {
   repairs.Add();
   spdlog::info("range {:016x} is repaired", id_);
   SaveAgain();
+}
+
+bool Replica::IsBestLeft(const std::vector<std::string>& gone) const {
+  const std::vector<std::string>& members = contents_->state().range.replicas;
+  const auto is_gone = [&](const std::string& node) { return Has(gone, node); };
+  return !damaged_peers_.empty() && std::ranges::any_of(members, is_gone) &&
+         std::ranges::all_of(members, [&](const std::string& node) {
+           return node == node_.environment.name || is_gone(node) || Has(damaged_peers_, node);
+         });
 }
 
 bool Replica::Outdated(const Rebuilding& rebuilding) {

@@ -81,17 +81,23 @@ class DiskEngine final : public Engine {
 
   std::string Describe(const FileSet& files) const override { return Encoded(ListingOf(files)); }
 
-  bool Damaged(const FileSet& files) const override {
-    return std::ranges::any_of(files.runs, &Run::damaged);
+  std::vector<uint64_t> DamagedFiles(const FileSet& files) const override {
+    std::vector<uint64_t> ids;
+    for (const RunPtr& run : files.runs) {
+      for (const FilePtr& file : run->files()) {
+        if (file->stored().damaged()) ids.push_back(file->ref().id);
+      }
+    }
+    return ids;
   }
 
   absl::StatusOr<std::string> ReadPiece(const FileSet& files, const Import::Piece& piece) override {
     return store::ReadPiece(files, piece);
   }
 
-  absl::StatusOr<std::unique_ptr<Import>> BeginImport(std::string_view listing,
-                                                      const FileSet* held) override {
-    return store::BeginImport(folder_, listing, held);
+  absl::StatusOr<std::unique_ptr<Import>> BeginImport(std::string_view listing, const FileSet* held,
+                                                      std::span<const uint64_t> as_is) override {
+    return store::BeginImport(folder_, listing, held, as_is);
   }
 
   Scrubbed ScrubNext(bool save_place) override {

@@ -20,7 +20,8 @@ class Import {
   struct Piece {
     uint64_t file = 0;
     uint64_t offset = 0;
-    uint64_t size = 0;  // At most 1 MiB.
+    uint64_t size = 0;   // At most 1 MiB.
+    bool as_is = false;  // Not verified, and with zeros for what cannot be read.
   };
 
   virtual ~Import() = default;
@@ -31,7 +32,8 @@ class Import {
   // Of the files that it has yet to copy in full.
   virtual uint64_t missing_bytes() const = 0;
   virtual absl::Status Add(std::string_view bytes) = 0;
-  // Every checksum has been verified when this succeeds.
+  // Every checksum has been verified when this succeeds, and only files taken as is may have
+  // failed.
   virtual absl::StatusOr<std::shared_ptr<const FileSet>> Finish() = 0;
 };
 
@@ -82,14 +84,16 @@ class Engine {
 
   // The listing from which another node can import the set.
   virtual std::string Describe(const FileSet& files) const = 0;
-  // Whether a file of the set has been found damaged.
-  virtual bool Damaged(const FileSet& files) const = 0;
-  // Blocks. The bytes are verified.
+  // The ids of the set's files that have been found damaged.
+  virtual std::vector<uint64_t> DamagedFiles(const FileSet& files) const = 0;
+  // Blocks. The bytes are verified, unless they are wanted as is.
   virtual absl::StatusOr<std::string> ReadPiece(const FileSet& files,
                                                 const Import::Piece& piece) = 0;
-  // Files that an earlier import has put in `held` are not copied again.
-  virtual absl::StatusOr<std::unique_ptr<Import>> BeginImport(std::string_view listing,
-                                                              const FileSet* held = nullptr) = 0;
+  // Files that an earlier import has put in `held` are not copied again. Those whose ids are in
+  // `as_is` come with their damage, so that the same reads fail here as at the source.
+  virtual absl::StatusOr<std::unique_ptr<Import>> BeginImport(
+      std::string_view listing, const FileSet* held = nullptr,
+      std::span<const uint64_t> as_is = {}) = 0;
 
   // Blocks; one call at a time. Verifies, on the disk, the next checkpoint or the next MiB of the
   // files that they name, round and round. After a restart it goes on from the last saved place.

@@ -215,6 +215,42 @@ TEST_F(EngineTest, DamageFailsReadsMergesAndImports) {
   EXPECT_EQ(rig_.CountSortedFiles(), 0);
 }
 
+TEST_F(EngineTest, FilesTakenAsIsGiveTheSameAnswersAndTheSameErrors) {
+  const auto answers = [](Tree& tree) {
+    std::vector<std::string> all;
+    for (uint64_t number = 0; number <= kKeyCount; ++number) {
+      const auto answer = Answer(tree.Get(NumberedKey(number), kNewest));
+      all.push_back(absl::IsDataLoss(answer.status()) ? "damaged" : answer->value_or("absent"));
+    }
+    return all;
+  };
+  for (const int harm : {0, 1, 2}) {
+    Rig source(kSmall, 0);
+    const std::string name =
+        io::NumberedName(kSortedPrefix, ListingOf(*SaveOne(source)->Files()).runs[0][0].id);
+    if (harm == 0) source.disk->FlipBit(name, 50000);
+    if (harm == 1) source.disk->Truncate(name, io::kSectorSize);
+    if (harm == 2) source.disk->Remove(name).IgnoreError();
+    source.Reopen();
+    const auto tree = source.engine->OpenTree(source.recovered.at(0).checkpoint.files, 1);
+    const std::vector<std::string> expected = answers(*tree);
+    ASSERT_GT(std::ranges::count(expected, "damaged"), 0);
+
+    Rig target(kSmall, 0);
+    {
+      const auto files = Copy(*source.engine, *tree->Files(), *target.engine, nullptr,
+                              source.engine->DamagedFiles(*tree->Files()))
+                             .value();
+      EXPECT_EQ(target.engine->DamagedFiles(*files).size(), 1);
+      EXPECT_EQ(answers(*target.engine->OpenTree(files, 1)), expected);
+      ASSERT_TRUE(target.engine->Save(1, {files}).ok());
+    }
+    target.Reopen();
+    EXPECT_EQ(answers(*target.engine->OpenTree(target.recovered.at(0).checkpoint.files, 1)),
+              expected);
+  }
+}
+
 TEST_F(EngineTest, ALostCopyOfACheckpointIsWrittenAgain) {
   SaveOne(rig_);
   for (const std::string_view prefix :

@@ -1,6 +1,7 @@
 #include "store/import.h"
 
 #include <map>
+#include <set>
 
 #include "base/check.h"
 #include "base/counter.h"
@@ -14,8 +15,8 @@ constexpr uint64_t kPieceSizeMax = kMiB;
 
 class FileImport final : public Import {
  public:
-  FileImport(Folder& folder, Listing listing, const FileSet* held)
-      : folder_(folder), listing_(std::move(listing)) {
+  FileImport(Folder& folder, Listing listing, const FileSet* held, std::span<const uint64_t> as_is)
+      : folder_(folder), listing_(std::move(listing)), as_is_(as_is.begin(), as_is.end()) {
     for (const std::vector<FileRef>& run : listing_.runs) {
       refs_.insert(refs_.end(), run.begin(), run.end());
     }
@@ -35,8 +36,9 @@ class FileImport final : public Import {
     for (const FileRef& ref : std::span(refs_).subspan(files_.size())) {
       if (held_.contains(ref.meta_checksum)) continue;
       for (; offset < ref.size(); offset += kPieceSizeMax) {
-        if (count-- == 0)
-          return Piece{ref.id, offset, std::min(kPieceSizeMax, ref.size() - offset)};
+        if (count-- > 0) continue;
+        return Piece{ref.id, offset, std::min(kPieceSizeMax, ref.size() - offset),
+                     as_is_.contains(ref.id)};
       }
       offset = 0;
     }
@@ -72,6 +74,11 @@ class FileImport final : public Import {
   }
 
  private:
+  struct Unverified {
+    FilePtr file;
+    bool as_is;
+  };
+
   absl::Status Store(std::string_view bytes) {
     const FileRef& ref = refs_[files_.size()];
     if (!partial_) {
@@ -86,8 +93,11 @@ class FileImport final : public Import {
     if (partial_->size() < ref.size()) return absl::OkStatus();
     WEIR_TRY(partial_->Finish());
     absl::StatusOr<FilePtr> file = SortedFile::Open(partial_, ref);
+    const bool as_is = as_is_.contains(ref.id);
+    if (as_is && absl::IsDataLoss(file.status()))
+      file = SortedFile::StandIn(std::move(partial_), ref);
     WEIR_TRY(file.status());
-    unverified_.push_back(*file);
+    unverified_.push_back({*file, as_is});
     files_.push_back(*std::move(file));
     TakeHeld();
     return absl::OkStatus();
@@ -96,9 +106,10 @@ class FileImport final : public Import {
   // Reads back as much as a piece, so that the work is spread over the copy of the next file.
   absl::Status VerifyPiece() {
     if (unverified_.empty()) return absl::OkStatus();
-    const SortedFile& file = *unverified_.front();
+    const SortedFile& file = *unverified_.front().file;
     const uint64_t size = std::min(kPieceSizeMax, file.ref().data_size - verified_size_);
-    WEIR_TRY(file.ReadVerified(verified_size_, size).status());
+    const absl::Status read = file.ReadVerified(verified_size_, size).status();
+    if (!unverified_.front().as_is || !absl::IsDataLoss(read)) WEIR_TRY(read);
     verified_size_ += size;
     if (verified_size_ < file.ref().data_size) return absl::OkStatus();
     unverified_.pop_front();
@@ -117,13 +128,29 @@ class FileImport final : public Import {
 
   Folder& folder_;
   const Listing listing_;
+  const std::set<uint64_t> as_is_;
   std::vector<FileRef> refs_;
   std::vector<FilePtr> files_;
   std::unique_ptr<StoredFile> partial_;
   std::map<uint64_t, FilePtr> held_;  // Ordered, so that a simulated run frees them repeatably.
-  std::deque<FilePtr> unverified_;
+  std::deque<Unverified> unverified_;
   uint64_t verified_size_ = 0;  // Of the first of those.
 };
+
+// Zeros fail the checksum of whatever they are a part of.
+absl::StatusOr<std::string> ReadAsIs(const StoredFile& file, uint64_t offset, uint64_t size) {
+  io::SectorBuffer buffer(size);
+  absl::Status read = file.Read(offset, buffer.span());
+  if (read.ok()) return std::string(buffer.view());
+  if (!absl::IsDataLoss(read)) return read;
+  std::string bytes;
+  for (io::SectorBuffer sector(io::kSectorSize); bytes.size() < size;) {
+    const absl::Status one = file.Read(offset + bytes.size(), sector.span());
+    if (!absl::IsDataLoss(one)) WEIR_TRY(one);
+    one.ok() ? bytes.append(sector.view()) : bytes.append(io::kSectorSize, '\0');
+  }
+  return bytes;
+}
 
 }  // namespace
 
@@ -137,19 +164,21 @@ absl::StatusOr<std::string> ReadPiece(const FileSet& files, const Import::Piece&
           (piece.offset | piece.size) % io::kSectorSize != 0) {
         return absl::InvalidArgumentError("The piece is not whole sectors of the file");
       }
-      return file->ReadVerified(piece.offset, piece.size);
+      return piece.as_is ? ReadAsIs(file->stored(), piece.offset, piece.size)
+                         : file->ReadVerified(piece.offset, piece.size);
     }
   }
   return absl::NotFoundError("The file is not in the set");
 }
 
 absl::StatusOr<std::unique_ptr<Import>> BeginImport(Folder& folder, std::string_view listing,
-                                                    const FileSet* held) {
+                                                    const FileSet* held,
+                                                    std::span<const uint64_t> as_is) {
   Reader reader(listing);
   absl::StatusOr<Listing> read = ReadListing(reader);
   WEIR_TRY(read.status());
   if (!reader.done()) return absl::DataLossError("A list of files is followed by other bytes");
-  return std::make_unique<FileImport>(folder, *std::move(read), held);
+  return std::make_unique<FileImport>(folder, *std::move(read), held, as_is);
 }
 
 }  // namespace weir::store

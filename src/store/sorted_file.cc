@@ -57,6 +57,7 @@ FilePtr SortedFile::StandIn(std::unique_ptr<StoredFile> stored, const FileRef& r
                                                          .stats = {.record_bytes = ref.data_size},
                                                          .filter = passes_all});
   file->stands_in_ = true;
+  file->ref_.id = stored->id();
   file->separators_ = KeyIndex(std::vector<std::string_view>());
   file->places_.push_back({});
   file->chunks_ = std::vector<Chunk>(1);

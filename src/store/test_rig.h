@@ -161,8 +161,9 @@ inline absl::StatusOr<Rows> ScanAll(Tree& tree, const Bounds& interval = {}, Pos
 
 inline absl::StatusOr<std::shared_ptr<const FileSet>> Copy(Engine& from, const FileSet& files,
                                                            Engine& to,
-                                                           const FileSet* held = nullptr) {
-  auto import = to.BeginImport(from.Describe(files), held);
+                                                           const FileSet* held = nullptr,
+                                                           std::span<const uint64_t> as_is = {}) {
+  auto import = to.BeginImport(from.Describe(files), held, as_is);
   WEIR_TRY(import.status());
   // Each is chosen two steps before it is added.
   for (std::deque<Import::Piece> pieces; (*import)->Next(); pieces.pop_front()) {

@@ -119,7 +119,8 @@ struct Sync {
   bool paced = false;
   // It takes the checkpoint in any case, and is not cut before.
   bool start_over = false;
-  WEIR_FIELDS(ticket, keep, target, source, paced, start_over)
+  std::vector<std::string> lost;  // The members that are declared lost.
+  WEIR_FIELDS(ticket, keep, target, source, paced, start_over, lost)
 };
 
 // Durably frees all that the replica holds, and revokes the ticket. Only for a replica that a
@@ -232,16 +233,21 @@ struct FetchLog {
 };
 
 // The replica keeps these files, and the log after them, for as long as they are being fetched.
+// It gives damaged files only in place of a copy that is gone, and only if its repair has found all
+// other copies damaged in the same place.
 struct FetchCheckpoint {
   static constexpr ReplicaCall kType = ReplicaCall::kFetchCheckpoint;
   struct Reply {
     std::string listing;
     std::string state;  // The log::RangeState that goes with the files.
-    WEIR_FIELDS(listing, state)
+    std::vector<uint64_t> damaged_files;
+    WEIR_FIELDS(listing, state, damaged_files)
   };
 
   Ticket ticket;
-  WEIR_FIELDS(ticket)
+  // Nodes with nothing to give: the caller and the lost members. None if the caller has a copy.
+  std::vector<std::string> gone;
+  WEIR_FIELDS(ticket, gone)
 };
 
 struct FetchFile {
@@ -255,7 +261,8 @@ struct FetchFile {
   uint64_t file = 0;
   uint64_t offset = 0;
   uint64_t size = 0;
-  WEIR_FIELDS(ticket, file, offset, size)
+  bool as_is = false;  // As in store::Import::Piece.
+  WEIR_FIELDS(ticket, file, offset, size, as_is)
 };
 
 // For a peer that rebuilds its damaged files: a store::Salvage from the start of the interval. It
