@@ -54,7 +54,9 @@ void Claim::Take(rpc::ReplyTo to, const wire::Take& take) {
   const bool new_decree = take.accept_loss && (!take_.accept_loss || take.epoch > take_.epoch);
   const bool outdated = tenure_ ? take.epoch > tenure_->log().epoch()
                                 : !takeover_ || new_decree || take.found > take_.found;
-  if (outdated) {
+  // Only a recovery's own fence makes a new copy count, so one that was interrupted needs another.
+  const bool stalled = take.accept_loss && tenure_ && decreed_ && tenure_->log().CannotStart();
+  if (outdated || stalled) {
     DropTenure();
     take_ = take;
     TakeOver();
@@ -142,6 +144,7 @@ void Claim::Adopt(Adoption adoption) {
       adoption.state.sealed == 0) {
     adoption.join = bequest->record();
   }
+  decreed_ = adoption.decree.has_value();
   take_ = {adoption.state.range, adoption.epoch};
   tenure_.emplace(lane_, reads_, static_cast<Replicator::Listener&>(*this), std::move(adoption));
   joiner_.emplace(lane_, reads_.scans, tenure_->log(), host_,

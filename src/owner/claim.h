@@ -103,6 +103,7 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   std::optional<Instant> takeover_began_;  // The first, since the claim last served.
   std::optional<Tenure> tenure_;
   std::optional<Joiner> joiner_;  // Lasts as long as the tenure.
+  bool decreed_ = false;          // The tenure is a recovery's.
   bool serving_ = false;
   Descriptor announced_;
   WaitQueue<rpc::ReplyTo> takers_;

@@ -361,6 +361,10 @@ size_t Replicator::CountQuarantined() const {
   });
 }
 
+bool Replicator::CannotStart() const {
+  return !serving() && CountQuarantined() > 0 && !OfMajority(&Follower::counts);
+}
+
 // A replica in quarantine would wait for ever for the word of a node that is declared lost.
 void Replicator::LookForLostNode() {
   if (CountQuarantined() == 0 || commit_ >= enrolled_at_) return;

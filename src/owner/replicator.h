@@ -110,6 +110,8 @@ class Replicator {
   bool quorum_keeps_up() const;
   // The start record has committed.
   bool serving() const { return commit_ >= first_commit_; }
+  // It has not, and a member in quarantine leaves too few that count.
+  bool CannotStart() const;
   Epoch epoch() const { return state_.history.epoch(); }
   Position commit() const { return commit_; }
   // At the end of the log.

@@ -41,6 +41,29 @@ TEST_F(Scenario, ATakeOverFindsALaterReplicaSetThatNoneOfItsReplicasNames) {
   EXPECT_EQ(scene.Get("x"), "kept");
 }
 
+// The new copy counts only under the recovery's own fence, and the third node is not declared lost.
+TEST_F(Scenario, ARecoveryWithoutOneNodeEndsThoughItsNewCopyIsInterrupted) {
+  Scene scene(3);
+  scene.Put("x", "kept");
+  scene.Pass(1s);
+  scene.compute().Kill();
+  scene.memory(0).Kill();
+  scene.RestartOn(1, scene.memory(1).EmptyDisks());
+  scene.RestartComputeAndClient();
+  bool interrupted = false;
+  scene.compute().set_watch([&](uint32_t /*lane*/, const owner::Replicator& /*log*/) {
+    if (!std::exchange(interrupted, true)) scene.ResetConnections(1);
+  });
+  const wire::Take decree{.range = scene.first.range,
+                          .epoch = scene.first.epoch + kEpochLeap,
+                          .accept_loss = true,
+                          .absent = {"memory-0"}};
+  ASSERT_FALSE(scene.Call(decree));
+  ASSERT_TRUE(interrupted);
+  ASSERT_TRUE(scene.Call(decree));
+  EXPECT_EQ(scene.Get("x"), "kept");
+}
+
 struct Sleep {
   int split_count = 0;
   Duration crash_after{};  // The waking.
