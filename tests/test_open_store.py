@@ -77,7 +77,7 @@ def test_a_short_scan_at_an_old_snapshot_is_quick(new_cluster):
     promise(least < 0.02, f"one row took {least:.3f} s")
 
 
-@open_bug("a copy that takes longer than its source keeps the log never catches up", race=True)
+@open_bug("a copy on a disk that is barely fast enough gains on the writes too slowly", race=True)
 def test_a_copy_catches_up_on_a_disk_five_times_as_fast_as_the_writes(new_cluster, tmp_path):
     cluster, stop, value = new_cluster, Event(), os.urandom(256 << 10)
     cluster.up(compute=1, compute_lanes=1, pool_size="32MiB", memtable_size="4MiB", memory_args="")
