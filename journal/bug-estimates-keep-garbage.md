@@ -21,9 +21,10 @@ A first attempt had only the 250 ms and the 30 s. It would have kept the idle ra
 **Cost,** not measured. Up to one more flush in 30 s for a range that is written now and then, and up to four a second for each range that takes deletes on a tight disk.
 A busy range is swept at a quarter of garbage even if the node as a whole has less.
 
-**The busy range came back.** On a busy machine the tester's script later freed 5 to 8 of its 19 MiB in three runs of three, and nothing in 85 s in a fourth.
-The script was right. In that fourth run the tombstones were flushed, but the range was one file of 600 large values, which got 16 samples: a third of
-garbage then reads as under a quarter about one time in six. With several files, one sweep took the estimate below a quarter, and the rest stayed; that part is
-read from the code, not traced. A file now gets a sample for each 128 KiB too, still at most 64. And once deletes have hidden a quarter of a range, it is swept down to a tenth.
+**The busy range came back.** The tester's script later saw 5 to 8 of its 19 MiB return in three runs of three, and nothing in 85 s in a fourth. Both it and the store were at fault.
+It takes its first measure 25 s after the load, when up to 8 MiB may still be unflushed, so those three runs had freed about 11 MiB. The rest stayed, presumably because one sweep took the
+estimate below a quarter. In the fourth the tombstones were flushed, but the range was one file of 600 large values, which got 16 samples: a third of
+garbage then reads as under a quarter about one time in six. A file now gets a sample for each 128 KiB too, still at most 64. And once deletes have hidden a quarter of a range, it is swept down to a tenth.
+Four runs then left 1 to 3 MiB of the 19. The script still failed one of them, whose first measure was 8 MiB short.
 
 **Tests.** `src/replica/tidier_test.cc`, and `MixedTreeTest.SamplesShowWhatMemtablesHide` in `src/store/tree_test.cc`.

@@ -62,6 +62,7 @@ Repair::Repair(JobContext& context, Replica& replica, Replica::Rebuilding rebuil
 void Repair::Next() {
   if (rebuilding_.rebuild->rest()) {
     damaged_peers_.clear();
+    replica_.contents()->tree().Refresh(*rebuilding_.rebuild);
     return Feed([](store::Rebuild& rebuild) { return rebuild.AddOwn(); }, [this] { AskPeer(0); });
   }
   replica_.EndRebuild(rebuilding_);

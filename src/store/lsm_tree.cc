@@ -148,6 +148,10 @@ class LsmTree final : public Tree {
                                         RunWriter::Setting{retention_, {}, seed_, View().demand});
   }
 
+  void Refresh(Rebuild& rebuild) const override {
+    static_cast<RunRebuild&>(rebuild).Retain(retention_);
+  }
+
   void Keep(Rebuild& rebuild) override {
     WEIR_CHECK(rebuilt_rank_ > 0);
     rebuilt_ = static_cast<RunRebuild&>(rebuild).Take();

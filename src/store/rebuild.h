@@ -31,6 +31,10 @@ class RunRebuild final : public Rebuild {
   absl::StatusOr<uint64_t> AddOwn() override;
   absl::StatusOr<uint64_t> Add(std::string_view salvage, Position position) override;
 
+  // Requires that it is not finished.
+  void Retain(const Retention& retention) {
+    rest_->retention = Intersect(rest_->retention, retention);
+  }
   // Requires that it is finished.
   Rebuilt Take();
 

@@ -187,6 +187,7 @@ struct Trio {
     Write(1);
     for (Replica& copy : copies) copy.Flush();
     while (rebuild->rest()) {
+      if (random() % 2 == 0) own.tree->Refresh(*rebuild);
       bool added = rebuild->AddOwn().ok();
       for (Replica& peer : copies) {
         if (added || &peer == &own) continue;
@@ -248,6 +249,59 @@ TEST(Rebuild, AgreesWithAMapAtEveryPinThoughAllCopiesAreDamaged) {
     combined_count += run.combined_count;
   }
   EXPECT_GT(combined_count, 0);
+}
+
+// Three copies with the same three versions of a key, at 10, 20 and 30, each in a file of its own.
+// Another of them is damaged on each copy.
+struct StaggeredTrio {
+  explicit StaggeredTrio(const Retention& retention) {
+    spdlog::set_level(spdlog::level::err);
+    for (size_t index = 0; index < copies.size(); ++index) {
+      Replica& copy = copies[index];
+      for (const char* value : {"first", "second", "third"}) {
+        copy.rig.log.Write(*copy.tree, "key", value, 10);
+        copy.Flush();
+      }
+      copy.rig.disk->FlipBit(io::NumberedName(kSortedPrefix, copy.files().at(index).id), 0);
+    }
+    own().Retain(retention);
+    rebuild = own().PlanRebuild(30);
+    EXPECT_TRUE(rebuild->AddOwn().ok());  // Up to the key.
+  }
+
+  Tree& own() { return *copies[0].tree; }
+
+  bool TryToRepair() {
+    own().Refresh(*rebuild);
+    EXPECT_FALSE(rebuild->AddOwn().ok());
+    for (const size_t index : {1, 2}) {
+      const std::string salvage =
+          ReadSalvage(*copies[index].tree->Files(), *rebuild->rest()).value();
+      if (!rebuild->Add(salvage, 30).ok()) continue;
+      EXPECT_TRUE(rebuild->AddOwn().ok());  // Beyond the key.
+      own().Keep(*rebuild);
+      return own().InstallRebuilt();
+    }
+    return false;
+  }
+
+  std::array<Replica, 3> copies{{{12}, {12}, {12}}};
+  std::unique_ptr<Rebuild> rebuild;
+};
+
+TEST(Rebuild, GoesOnOnceTheReadsThatNoCopyCanServeHaveEnded) {
+  StaggeredTrio trio({.floor = 0});
+  EXPECT_FALSE(trio.TryToRepair());
+  trio.own().Retain({.floor = 30});
+  ASSERT_TRUE(trio.TryToRepair());
+  EXPECT_EQ(Answer(trio.own().Get("key", 30)).value(), "third");
+}
+
+TEST(Rebuild, DamageToLaterVersionsHidesNothingFromAPin) {
+  StaggeredTrio trio({.floor = 30, .pins = {10}});
+  ASSERT_TRUE(trio.TryToRepair());
+  EXPECT_EQ(Answer(trio.own().Get("key", 10)).value(), "first");
+  EXPECT_EQ(Answer(trio.own().Get("key", 30)).value(), "third");
 }
 
 TEST(Rebuild, WaitsForAPinOnlyIfOneKeyHasTooManyVersionsToSend) {

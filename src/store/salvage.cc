@@ -77,7 +77,7 @@ class Salvager {
         newer = record->version;
         WEIR_TRY(Moved(run, run.cursor.Next(), key));
       }
-      sure = sure && !(run.MayHide(key) && Sees(salvage_.served, 0, newer));
+      sure = sure && !(run.MayHide(key) && Sees(salvage_.served, run.older_max + 1, newer));
     }
     // Beside damage, it is news that a key is surely absent.
     if (Reaches(key) && (!versions.empty() || !salvage_.doubts.empty())) {

@@ -223,6 +223,8 @@ class Tree {
   // Sources must stand there or later, but not beyond what this tree has been given.
   // Flushes and merges go on meanwhile. Once the bounds change, the rebuild can only be dropped.
   virtual std::unique_ptr<Rebuild> PlanRebuild(Position position) = 0;
+  // Before AddOwn(): frees the rebuild from reads that have ended since it was planned.
+  virtual void Refresh(Rebuild& rebuild) const = 0;
   // Takes a finished rebuild's output, to be installed later. A split gives it to both trees.
   // Reads that a source's files no longer allowed end here too.
   virtual void Keep(Rebuild& rebuild) = 0;
