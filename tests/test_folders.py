@@ -9,7 +9,11 @@ from admin import everything, fill_four_ranges, write
 from closures import wait_until_closed
 from cluster import weir
 from journal_folders import journal_folder, start_with_journal_folder
-from test_clean_stops import NAMES
+from released_folders import MEMORY_NODES, as_rows, unpack
+from test_clean_stops import NAMES, marks
+from test_noticed_losses import NOTICED
+from test_upgrade import RELEASED, start
+from waiting import wait_until
 
 
 def contents(*folders):
@@ -82,6 +86,50 @@ def test_disks_that_are_mounted_late_reopen_their_ranges(cluster, tmp_path):
     bring_back(cluster, NAMES[:2], tmp_path)
     cluster.up()
     assert everything(cluster.patient()) == rows
+
+
+@pytest.mark.parametrize("release", ["0.1.0", "0.1.1"])
+def test_disks_may_be_mounted_late_at_an_upgrade(new_cluster, tmp_path, release):
+    cluster, late = new_cluster, MEMORY_NODES[:2]
+    facts = unpack(RELEASED / release / "disk-stopped.tar.xz", cluster)
+    start_on_empty_folders(cluster, late, tmp_path)
+    bring_back(cluster, late, tmp_path)
+    start(cluster)
+    assert everything(cluster.patient()) == as_rows(facts["rows"])
+    assert [cluster.metrics(name)[NOTICED] for name in late] == [0, 0]
+
+
+@pytest.mark.parametrize("part", ["memory-0", "memory-0/journal"])
+def test_a_disk_that_its_snapshot_stood_in_for_is_old_though_its_journal_is_longer(
+        cluster, tmp_path, part):
+    fill_four_ranges(cluster)
+    cluster.kill("memory-0", signal.SIGTERM)
+    shutil.copytree(cluster.dir / part, tmp_path / "snapshot")
+    snapshot_end = marks(cluster)["memory-0"]["durable_end"]
+    cluster.start("memory-0")
+    cluster.wait_healthy()
+    write(cluster.patient(), {b"key": b"small"})
+    wait_until(lambda: marks(cluster)["memory-0"]["durable_end"] > snapshot_end)
+    cluster.kill("etcd-0")  # So the journal gets ahead of its mark.
+    cluster.kill("memory-2")
+    write(cluster.patient(), {b"key": bytes(50_000)})
+    for name in ("compute-0", "compute-1", *NAMES[:2]):
+        cluster.kill(name)
+
+    shutil.move(cluster.dir / part, tmp_path / "crashed")
+    shutil.move(tmp_path / "snapshot", cluster.dir / part)
+    cluster.start("etcd-0")
+    cluster.start("memory-0")
+    cluster.kill("memory-0", signal.SIGTERM)
+    shutil.rmtree(cluster.dir / part)
+    shutil.move(tmp_path / "crashed", cluster.dir / part)
+    cluster.start("memory-0")
+    assert cluster.metrics("memory-0")[NOTICED] == 1
+
+    shutil.rmtree(cluster.dir / "memory-1")
+    for name in (*NAMES[1:], "compute-0", "compute-1"):
+        cluster.start(name)
+    wait_until_closed(cluster, "may have lost acknowledged writes")
 
 
 def test_disks_that_others_stood_in_for_count_as_lost(cluster, tmp_path):

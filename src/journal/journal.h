@@ -38,6 +38,8 @@ class Journal {
     Offset durable_end_min = 0;
     // Runs, on the writer, when a commit has found no room and waits for Fit().
     std::function<void()> on_stall = [] {};
+    // The journal is known to lack its last entries, whatever their offsets were. That is a gap.
+    bool end_lost = false;
   };
 
   using Replay = absl::FunctionRef<void(Offset, const Entry&)>;

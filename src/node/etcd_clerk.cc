@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/clock.h"
 #include "control/registry.h"
+#include "io/file_error.h"
 
 namespace weir::node {
 namespace {
@@ -32,7 +33,7 @@ EtcdClerk::EtcdClerk(const control::EtcdEndpoints& etcd_endpoints, std::string c
       key_(control::JournalKey(node_name)),
       mark_{.cluster_id = std::move(cluster_id), .start = start} {}
 
-absl::StatusOr<EtcdClerk::Past> EtcdClerk::ReadMark(uint64_t pair_id) {
+absl::StatusOr<EtcdClerk::Past> EtcdClerk::ReadMark(uint64_t pair_id, uint64_t last_run) {
   absl::StatusOr<control::Etcd::Entry> entry = Patiently([&] { return etcd_.Get(key_); });
   WEIR_TRY(entry.status());
   found_ = *std::move(entry);
@@ -44,12 +45,18 @@ absl::StatusOr<EtcdClerk::Past> EtcdClerk::ReadMark(uint64_t pair_id) {
   }
   found_token_ = std::exchange(mark_.token, 0);
   const uint64_t latest_end = mark_.durable_end;
+  // By the start, it is also above the numbers that interrupted starts left only in other folders.
+  run_ = std::max({mark_.start, mark_.run + 1, last_run + 1});
   std::set<RangeId> outdated = mark_.MoveTo(pair_id);
-  return Past{mark_.durable_end, latest_end, std::move(outdated)};
+  missed_run_ = last_run < mark_.run;
+  return Past{mark_.durable_end, latest_end, std::move(outdated), missed_run_};
 }
 
 // A swap fails if the last stop's write landed late, or if this one was sent twice.
-absl::StatusOr<uint64_t> EtcdClerk::TakeToken() {
+absl::StatusOr<uint64_t> EtcdClerk::TakeToken(std::function<absl::Status(uint64_t)> save_run) {
+  save_run_ = std::move(save_run);
+  // Folders that have missed a run would seem to have done so at each later start.
+  if (absl::Status saved = SaveRun(); missed_run_ || !io::IsShortage(saved)) WEIR_TRY(saved);
   for (int attempt = 0; attempt < kTakeAttemptsMax; ++attempt) {
     const absl::StatusOr<control::Etcd::Entry> entry =
         attempt == 0 ? found_ : Patiently([&] { return etcd_.Get(key_); });
@@ -90,9 +97,18 @@ void EtcdClerk::Run() {
   }
 }
 
+absl::Status EtcdClerk::SaveRun() {
+  if (!run_saved_) WEIR_TRY(save_run_(run_));
+  run_saved_ = true;
+  return absl::OkStatus();
+}
+
 // It reads first, as etcd may have been wiped or restored since the last write.
 absl::Status EtcdClerk::LeaveMark(uint64_t token) {
-  mark_.durable_end = journal_durable_end_();
+  const uint64_t durable_end = journal_durable_end_();
+  // A run that journals nothing leaves a copy of the folders as good as they are.
+  if (std::exchange(mark_.durable_end, durable_end) != durable_end) end_moved_ = true;
+  if (end_moved_ && SaveRun().ok()) mark_.run = run_;
   mark_.token = token;
   if (!mark_.formers.empty()) {
     for (const RangeId range : held_ranges_()) mark_.Outdate(range);

@@ -18,6 +18,10 @@ namespace weir::node {
 // never accuses a disk wrongly. From a clean stop to the next start, the mark also holds the stop's
 // token. The clerk also looks up the addresses that repairs ask for.
 //
+// Offsets do not compare between two copies of a disk that have both been run on. So each run has
+// a higher number than the last, and saves it in its folders. The mark names the run that gave it
+// its offset. Folders with a lower number have missed that run, however long their journal is.
+//
 // Every write of the mark is a compare-and-swap, and every start makes one. So a write that timed
 // out cannot land after the next start. Nor does a process overwrite the mark of a later one.
 class EtcdClerk {
@@ -31,10 +35,13 @@ class EtcdClerk {
     uint64_t durable_end = 0;    // These folders' journal had at least this much.
     uint64_t latest_end = 0;     // That of the folders that the node last ran on.
     std::set<RangeId> outdated;  // The ranges that it has held on other folders since these.
+    bool missed_run = false;
   };
-  absl::StatusOr<Past> ReadMark(uint64_t pair_id);
-  // Leaves the mark without a token. Returns the one that this call surely removed, or 0.
-  absl::StatusOr<uint64_t> TakeToken();
+  absl::StatusOr<Past> ReadMark(uint64_t pair_id, uint64_t last_run);
+  // Leaves the mark without a token. Returns the one that this call surely removed, or 0. It first
+  // saves the run's number, so by now the folders must have a record of a missed run. If there is
+  // no room for the number, the clerk tries again with each mark.
+  absl::StatusOr<uint64_t> TakeToken(std::function<absl::Status(uint64_t run)> save_run);
 
   void Start(std::function<uint64_t()> journal_durable_end,
              std::function<std::vector<RangeId>()> held_ranges);
@@ -46,6 +53,7 @@ class EtcdClerk {
 
  private:
   void Run();
+  absl::Status SaveRun();
   absl::Status LeaveMark(uint64_t token);
   absl::StatusOr<bool> Replace(const control::Etcd::Entry& entry, const JournalMark& mark);
   void ReadAddresses();
@@ -54,8 +62,13 @@ class EtcdClerk {
   const std::string key_;
   std::function<uint64_t()> journal_durable_end_;
   std::function<std::vector<RangeId>()> held_ranges_;
+  std::function<absl::Status(uint64_t)> save_run_;
   control::Etcd::Entry found_;  // By ReadMark().
   uint64_t found_token_ = 0;
+  bool missed_run_ = false;
+  uint64_t run_ = 0;
+  bool run_saved_ = false;
+  bool end_moved_ = false;
   JournalMark mark_;
   Directory directory_;
   std::atomic<bool> addresses_wanted_ = false;

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <numeric>
 
+#include "base/check.h"
 #include "control/test_etcd.h"
 
 namespace weir::node {
@@ -71,19 +72,49 @@ class Proxy {
 };
 
 std::vector<RangeId> NoRanges() { return {}; }
+absl::Status SaveNowhere(uint64_t /*run*/) { return absl::OkStatus(); }
+
+// Stands for a node's folders.
+struct Disk {
+  uint64_t pair_id = UINT64_MAX;
+  uint64_t run = 0;
+  bool full = false;
+};
 
 class EtcdClerkTest : public testing::Test {
  protected:
   // Starts a node, and returns the token that it takes.
   uint64_t Start(const std::string& cluster_id = "cluster") {
     clerk_.emplace(proxy_.endpoints(), cluster_id, "memory-0", ++start_);
-    EXPECT_EQ(clerk_->ReadMark(/*pair_id=*/1).status(), absl::OkStatus());
-    return clerk_->TakeToken().value();
+    EXPECT_EQ(clerk_->ReadMark(/*pair_id=*/1, /*last_run=*/0).status(), absl::OkStatus());
+    return clerk_->TakeToken(SaveNowhere).value();
   }
   // Its journal has not grown, so only the token changes the mark.
   void Stop(uint64_t token) {
     clerk_->Start([] { return 0; }, NoRanges);
     clerk_->Stop(token);
+  }
+
+  // Starts a node on it. Returns whether it has missed a run, or why it does not start.
+  absl::StatusOr<bool> StartOn(Disk& disk) {
+    clerk_.emplace(proxy_.endpoints(), "cluster", "memory-0", ++start_);
+    const bool missed = clerk_->ReadMark(disk.pair_id, disk.run).value().missed_run;
+    const auto save = [&disk](uint64_t run) {
+      if (disk.full) return absl::ResourceExhaustedError("full");
+      disk.run = run;
+      return absl::OkStatus();
+    };
+    WEIR_TRY(clerk_->TakeToken(save).status());
+    return missed;
+  }
+  void JournalAndStop() {
+    clerk_->Start([end = start_] { return end; }, NoRanges);
+    clerk_->Stop(/*token=*/0);
+  }
+  bool MissedRun(Disk& disk) {
+    const bool missed = StartOn(disk).value();
+    JournalAndStop();
+    return missed;
   }
 
   control::TestEtcd etcd_;
@@ -117,9 +148,9 @@ TEST_F(EtcdClerkTest, AStopsWriteThatLandsDuringTheNextStartIsRemoved) {
   Stop(7);
   proxy_.Set(Proxy::Writes::kPass);
   clerk_.emplace(proxy_.endpoints(), "cluster", "memory-0", ++start_);
-  ASSERT_TRUE(clerk_->ReadMark(/*pair_id=*/1).ok());
+  ASSERT_TRUE(clerk_->ReadMark(/*pair_id=*/1, /*last_run=*/0).ok());
   ASSERT_GT(proxy_.DeliverHeld(), 0);
-  EXPECT_EQ(clerk_->TakeToken().value(), 0);
+  EXPECT_EQ(clerk_->TakeToken(SaveNowhere).value(), 0);
   EXPECT_EQ(Start(), 0);
 }
 
@@ -133,6 +164,8 @@ TEST_F(EtcdClerkTest, ATokenThatAnotherMayHaveTakenIsNotUsed) {
 
 TEST_F(EtcdClerkTest, AReplacedProcessLeavesTheMarkAlone) {
   EtcdClerk replaced(etcd_.endpoints(), "cluster", "memory-0", ++start_);
+  ASSERT_TRUE(replaced.ReadMark(/*pair_id=*/1, /*last_run=*/0).ok());
+  ASSERT_TRUE(replaced.TakeToken(SaveNowhere).ok());
   Start();
   Stop(7);
   replaced.Start([] { return 1000; }, NoRanges);
@@ -143,8 +176,8 @@ TEST_F(EtcdClerkTest, AReplacedProcessLeavesTheMarkAlone) {
 TEST_F(EtcdClerkTest, OtherFoldersOutdateOnlyTheRangesThatTheyHeld) {
   const auto run = [&](uint64_t pair_id, uint64_t end, const std::vector<RangeId>& held) {
     EtcdClerk clerk(etcd_.endpoints(), "cluster", "memory-0", ++start_);
-    EtcdClerk::Past past = clerk.ReadMark(pair_id).value();
-    EXPECT_TRUE(clerk.TakeToken().ok());
+    EtcdClerk::Past past = clerk.ReadMark(pair_id, /*last_run=*/0).value();
+    EXPECT_TRUE(clerk.TakeToken(SaveNowhere).ok());
     clerk.Start([end] { return end; }, [held] { return held; });
     return std::tuple(past.durable_end, past.latest_end, past.outdated);
   };
@@ -161,9 +194,57 @@ TEST_F(EtcdClerkTest, OtherFoldersOutdateOnlyTheRangesThatTheyHeld) {
   EXPECT_EQ(run(1, 700, {}), std::tuple(600, 600, Ranges{}));
 }
 
+TEST_F(EtcdClerkTest, OnlyACopyOfTheSameFoldersMakesThemMissARun) {
+  Disk disk;
+  EXPECT_FALSE(MissedRun(disk));
+  Disk copy = disk;
+  Disk other{.pair_id = disk.pair_id - 1};
+  EXPECT_TRUE(MissedRun(other));
+  EXPECT_FALSE(MissedRun(copy));
+  EXPECT_FALSE(MissedRun(other));
+  EXPECT_TRUE(MissedRun(disk));
+  EXPECT_FALSE(MissedRun(disk));
+  EXPECT_TRUE(MissedRun(copy));
+}
+
+TEST_F(EtcdClerkTest, AnInterruptedStartRaisesNoAlarmAndHidesNone) {
+  const auto interrupt = [this](Disk& disk) {
+    EtcdClerk clerk(etcd_.endpoints(), "cluster", "memory-0", ++start_);
+    ASSERT_TRUE(clerk.ReadMark(disk.pair_id, disk.run).ok());
+    const auto save_and_fail = [&disk](uint64_t run) {
+      disk.run = run;
+      return absl::InternalError("the power fails");
+    };
+    EXPECT_FALSE(clerk.TakeToken(save_and_fail).ok());
+  };
+  Disk disk;
+  EXPECT_FALSE(MissedRun(disk));
+  interrupt(disk);
+  EXPECT_FALSE(MissedRun(disk));
+  Disk copy = disk;
+  interrupt(disk);
+  EXPECT_FALSE(MissedRun(copy));
+  EXPECT_TRUE(MissedRun(disk));
+}
+
+TEST_F(EtcdClerkTest, ARunIsNumberedOnceThereIsRoom) {
+  Disk disk;
+  EXPECT_FALSE(MissedRun(disk));
+  disk.full = true;
+  Disk copy = disk;
+  EXPECT_FALSE(MissedRun(disk));
+  EXPECT_FALSE(StartOn(disk).value());
+  disk.full = false;
+  JournalAndStop();
+  EXPECT_TRUE(absl::IsResourceExhausted(StartOn(copy).status()));
+  EXPECT_FALSE(MissedRun(disk));
+}
+
 TEST_F(EtcdClerkTest, AnEtcdThatDoesNotAnswerIsNotTakenForAMissingMark) {
   etcd_.Kill();
-  EXPECT_FALSE(EtcdClerk(etcd_.endpoints(), "cluster", "memory-0", 1).ReadMark(/*pair_id=*/1).ok());
+  EXPECT_FALSE(EtcdClerk(etcd_.endpoints(), "cluster", "memory-0", 1)
+                   .ReadMark(/*pair_id=*/1, /*last_run=*/0)
+                   .ok());
 }
 
 }  // namespace

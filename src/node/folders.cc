@@ -10,34 +10,41 @@
 #include "base/format_version.h"
 #include "io/posix_disk.h"
 #include "node/identity.h"
+#include "node/journal_mark.h"
 #include "node/reserve.h"
 
 namespace weir::node {
 namespace {
 
 constexpr const char* kPairFile = "node-pair";
-constexpr uint8_t kPairVersion = 1;
+constexpr const char* kRunFile = "node-run";
+constexpr uint8_t kVersion = 1;  // Of both.
 constexpr const char* kReplacedFile = "disk-replaced";
 
-absl::StatusOr<uint64_t> ReadPairId(io::Disk& disk, const std::string& folder) {
-  const auto contents = io::LoadSmallFile(disk, kPairFile);
-  if (absl::IsNotFound(contents.status()) || absl::IsDataLoss(contents.status())) return 0;
+// Returns 0 if the file is missing, and nothing if it is damaged.
+absl::StatusOr<std::optional<uint64_t>> ReadNumber(io::Disk& disk, const std::string& folder,
+                                                   const std::string& name) {
+  const auto contents = io::LoadSmallFile(disk, name);
+  if (absl::IsNotFound(contents.status())) return 0;
+  if (absl::IsDataLoss(contents.status())) return std::nullopt;
   WEIR_TRY(contents.status());
-  const std::string path = folder + "/" + kPairFile;
-  WEIR_TRY(CheckLeadingVersion(path, *contents, kPairVersion));
+  const std::string path = folder + "/" + name;
+  WEIR_TRY(CheckLeadingVersion(path, *contents, kVersion));
   uint8_t version = 0;
-  Fixed64 id;
-  if (!Decode(*contents, version, id)) return absl::DataLossError(path + " is malformed");
-  return id.value;
+  Fixed64 number;
+  if (!Decode(*contents, version, number)) return absl::DataLossError(path + " is malformed");
+  return number.value;
 }
 
-absl::Status WritePairId(io::Disk& disk, uint64_t id) {
-  return io::SaveSmallFile(disk, kPairFile, Encoded(kPairVersion, Fixed64(id)));
+absl::Status WriteNumber(io::Disk& disk, const std::string& name, uint64_t number) {
+  return io::SaveSmallFile(disk, name, Encoded(kVersion, Fixed64(number)));
 }
 
-uint64_t NewPairId() {
+uint64_t NewPairId(bool inherited) {
+  constexpr uint64_t kLine = JournalMark::kInheritedPairIdMax;
   std::random_device random;
-  return std::uniform_int_distribution<uint64_t>(1)(random);
+  return std::uniform_int_distribution<uint64_t>(inherited ? 1 : kLine + 1,
+                                                 inherited ? kLine : UINT64_MAX)(random);
 }
 
 }  // namespace
@@ -85,12 +92,15 @@ absl::StatusOr<Folders::Half> Folders::Inspect(const std::string& path) {
   if (!std::filesystem::exists(path, error) && !error) return Half{.path = path};
   auto disk = io::OpenPosixDisk(path);
   WEIR_TRY(disk.status());
-  const auto pair_id = ReadPairId(**disk, path);
+  const auto pair_id = ReadNumber(**disk, path, kPairFile);
   WEIR_TRY(pair_id.status());
+  const auto run = ReadNumber(**disk, path, kRunFile);
+  WEIR_TRY(run.status());
   const auto names = (*disk)->List();
   WEIR_TRY(names.status());
   const bool used = std::ranges::any_of(*names, [](const auto& name) { return name != kPairFile; });
-  return Half{path, *std::move(disk), *pair_id, std::ranges::count(*names, kPairFile) > 0, used};
+  const bool has_pair_file = std::ranges::count(*names, kPairFile) > 0;
+  return Half{path, *std::move(disk), pair_id->value_or(0), has_pair_file, used, *run};
 }
 
 absl::Status Folders::CheckPair() const {
@@ -140,7 +150,9 @@ absl::Status Folders::SavePair() {
   uint64_t id = std::max(files_.pair_id, journal_.pair_id);
   // A half that was given up must not pass for the partner again.
   const bool same_pair = files_.pair_id == journal_.pair_id || (files_.used && journal_.used);
-  if (id == 0 || !same_pair) id = NewPairId();
+  if (id == 0 || !same_pair) {
+    id = NewPairId(/*inherited=*/files_.used && journal_.used && !files_.has_pair_file);
+  }
   for (Half* half : {&files_, &journal_}) {
     if (!half->disk) {
       auto disk = io::OpenPosixDisk(half->path);
@@ -148,10 +160,21 @@ absl::Status Folders::SavePair() {
       half->disk = *std::move(disk);
     }
   }
-  if (journal_.used && !journal_.has_pair_file) WEIR_TRY(WritePairId(*journal_.disk, 0));
+  if (journal_.used && !journal_.has_pair_file) WEIR_TRY(WriteNumber(*journal_.disk, kPairFile, 0));
   for (Half* half : {&files_, &journal_}) {
-    if (std::exchange(half->pair_id, id) != id) WEIR_TRY(WritePairId(*half->disk, id));
+    if (std::exchange(half->pair_id, id) != id) WEIR_TRY(WriteNumber(*half->disk, kPairFile, id));
   }
+  return absl::OkStatus();
+}
+
+// Either half may have gone back alone. Only one whose number is damaged goes by the other's.
+uint64_t Folders::run() const {
+  if (files_.run && journal_.run) return std::min(*files_.run, *journal_.run);
+  return files_.run.value_or(journal_.run.value_or(0));
+}
+
+absl::Status Folders::SaveRun(uint64_t run) const {
+  for (const Half* half : {&files_, &journal_}) WEIR_TRY(WriteNumber(*half->disk, kRunFile, run));
   return absl::OkStatus();
 }
 

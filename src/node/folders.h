@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "io/disk.h"
 
 namespace weir::node {
@@ -20,6 +22,9 @@ class Folders {
   // Marks the folders as a pair, and as this node's in that cluster. The rest comes after it.
   absl::Status Adopt(const std::string& cluster_id);
   uint64_t pair_id() const { return files_.pair_id; }
+  // The number of the last run that Open() found on both; 0 if there was none. See EtcdClerk.
+  uint64_t run() const;
+  absl::Status SaveRun(uint64_t run) const;
   io::Disk& files() const { return *files_.disk; }
   io::Disk& journal() const { return *journal_.disk; }
 
@@ -42,7 +47,8 @@ class Folders {
     std::unique_ptr<io::Disk> disk;  // Null while the folder does not exist.
     uint64_t pair_id = 0;            // 0 if it is missing, damaged or not drawn yet.
     bool has_pair_file = false;
-    bool used = false;  // It holds more than the id.
+    bool used = false;                // It holds more than the id.
+    std::optional<uint64_t> run = 0;  // 0 if it is missing, and nothing if it is damaged.
   };
 
   absl::Status AddRoot(const std::string& path);

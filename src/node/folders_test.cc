@@ -7,6 +7,7 @@
 #include <map>
 
 #include "io/temporary_folder.h"
+#include "node/journal_mark.h"
 
 namespace weir::node {
 namespace {
@@ -111,6 +112,38 @@ TEST_F(FoldersTest, RefusesAHalfFromBeforeThePairWasMade) {
   fs::create_directory(Path("data/journal"));
   Touch("data/journal/extent");
   EXPECT_THAT(Refusal("data", ""), HasSubstr("not written together"));
+}
+
+TEST_F(FoldersTest, TheRunIsThatOfTheOlderHalfUnlessItIsDamaged) {
+  Use("data", "fast");
+  ASSERT_TRUE(Open("data", "fast")->SaveRun(5).ok());
+  fs::copy(Path("data"), Path("old-data"), fs::copy_options::recursive);
+  fs::copy(Path("fast"), Path("old-fast"), fs::copy_options::recursive);
+  ASSERT_TRUE(Open("data", "fast")->SaveRun(6).ok());
+  EXPECT_EQ(Open("data", "fast")->run(), 6);
+  EXPECT_EQ(Open("old-data", "fast")->run(), 5);
+  EXPECT_EQ(Open("data", "old-fast")->run(), 5);
+  fs::remove(Path("old-fast/journal/node-run"));
+  EXPECT_EQ(Open("data", "old-fast")->run(), 0);
+  Touch("data/files/node-run");
+  EXPECT_EQ(Open("data", "fast")->run(), 6);
+  Touch("fast/journal/node-run");
+  EXPECT_EQ(Open("data", "fast")->run(), 0);
+}
+
+TEST_F(FoldersTest, OnlyFoldersThatWereUsedWithoutIdsInheritAMarkWithoutOne) {
+  const auto inherits = [&] {
+    Use("data", "fast");
+    return Open("data", "fast")->pair_id() <= JournalMark::kInheritedPairIdMax;
+  };
+  EXPECT_FALSE(inherits());
+  Touch("data/files/node-pair");
+  Touch("fast/journal/node-pair");
+  EXPECT_FALSE(inherits());
+  fs::remove(Path("data/files/node-pair"));
+  fs::remove(Path("fast/journal/node-pair"));
+  EXPECT_TRUE(inherits());
+  EXPECT_TRUE(inherits());
 }
 
 TEST_F(FoldersTest, ChecksFoldersThatHaveNoIdsYet) {

@@ -24,11 +24,16 @@ uint64_t ParseId(const std::string& text) { return io::NumberInName("", text).va
 
 std::set<RangeId> JournalMark::MoveTo(uint64_t new_pair_id) {
   if (new_pair_id == pair_id) return {};
-  if (pair_id != 0) formers.insert(formers.begin(), {pair_id, durable_end});
+  if (pair_id != 0 || durable_end != 0)
+    formers.insert(formers.begin(), {pair_id, durable_end, run});
   pair_id = new_pair_id;
   std::set<RangeId> outdated;
-  if (const auto own = std::ranges::find(formers, pair_id, &Former::pair_id);
-      own != formers.end()) {
+  auto own = std::ranges::find(formers, pair_id, &Former::pair_id);
+  if (own == formers.end() && pair_id <= kInheritedPairIdMax) {
+    own = std::ranges::find(formers, uint64_t{0}, &Former::pair_id);
+  }
+  if (own != formers.end()) {
+    run = own->run;
     durable_end = own->durable_end;
     outdated = std::move(own->outdated);
     formers.erase(own);
@@ -46,7 +51,8 @@ std::string JournalMark::ToJson() const {
   nlohmann::json mark = {{"version", kVersion},
                          {"cluster", cluster_id},
                          {"durable_end", durable_end},
-                         {"start", start}};
+                         {"start", start},
+                         {"run", run}};
   if (token != 0) mark["token"] = IdText(token);
   if (pair_id != 0) mark["pair"] = IdText(pair_id);
   for (const Former& former : formers) {
@@ -54,6 +60,7 @@ std::string JournalMark::ToJson() const {
     std::ranges::transform(former.outdated, std::back_inserter(outdated), IdText);
     mark["formers"].push_back({{"pair", IdText(former.pair_id)},
                                {"durable_end", former.durable_end},
+                               {"run", former.run},
                                {"outdated", outdated}});
   }
   return mark.dump();
@@ -64,12 +71,16 @@ absl::StatusOr<JournalMark> JournalMark::Parse(const std::string& key,
   const nlohmann::json mark = nlohmann::json::parse(json);
   const uint64_t version = mark.at("version");
   if (version != 1) WEIR_TRY(CheckVersion(key + " in etcd", version, kVersion));
-  JournalMark parsed{mark.at("cluster"), mark.at("durable_end").get_ref<const uint64_t&>(),
-                     ParseId(mark.value("token", "")), mark.value("start", uint64_t{0}),
-                     ParseId(mark.value("pair", ""))};
+  JournalMark parsed{mark.at("cluster"),
+                     mark.at("durable_end").get_ref<const uint64_t&>(),
+                     ParseId(mark.value("token", "")),
+                     mark.value("start", uint64_t{0}),
+                     ParseId(mark.value("pair", "")),
+                     mark.value("run", uint64_t{0})};
   for (const nlohmann::json& entry : mark.value("formers", nlohmann::json::array())) {
     Former& former = parsed.formers.emplace_back(
-        Former{ParseId(entry.at("pair")), entry.at("durable_end").get_ref<const uint64_t&>()});
+        Former{ParseId(entry.at("pair")), entry.at("durable_end").get_ref<const uint64_t&>(),
+               entry.value("run", uint64_t{0})});
     for (const nlohmann::json& range : entry.at("outdated")) former.outdated.insert(ParseId(range));
   }
   return parsed;

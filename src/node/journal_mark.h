@@ -12,10 +12,14 @@ namespace weir::node {
 
 // What etcd holds of a memory node's disk. See docs/formats/etcd.md.
 struct JournalMark {
+  // Folders that release 0.1.0 used get an id up to this. Its marks name no pair, and are theirs.
+  static constexpr uint64_t kInheritedPairIdMax = UINT32_MAX;
+
   // Folders that the node ran on earlier. They may only have been unmounted.
   struct Former {
     uint64_t pair_id = 0;
     uint64_t durable_end = 0;
+    uint64_t run = 0;
     std::set<RangeId> outdated;  // The ranges that the node has held on other folders since.
   };
 
@@ -24,6 +28,7 @@ struct JournalMark {
   uint64_t token = 0;           // Of a clean stop; 0 if there is none.
   uint64_t start = 0;           // Of the process that wrote it: see control::Member.
   uint64_t pair_id = 0;         // See Folders. 0 if it is not known.
+  uint64_t run = 0;             // The folders hold this number, or a higher one.
   std::vector<Former> formers;  // The latest first.
 
   // Makes it the mark of these folders. If they are former ones, it returns what has outdated them.

@@ -122,7 +122,8 @@ class MemoryNode final : public Node {
     }
     clerk_.emplace(options_.node.access.etcd_endpoints, membership_->cluster_id(),
                    options_.node.name, membership_->start());
-    const absl::StatusOr<EtcdClerk::Past> past = clerk_->ReadMark(folders_.pair_id());
+    const absl::StatusOr<EtcdClerk::Past> past =
+        clerk_->ReadMark(folders_.pair_id(), folders_.run());
     WEIR_TRY(past.status());
     environment_.emplace(replica::Environment{
         .files = folders_.files(),
@@ -137,7 +138,11 @@ class MemoryNode final : public Node {
         .journal_durable_end = past->durable_end,
         .journal_offset_min = past->latest_end,
         .outdated_ranges = {past->outdated.begin(), past->outdated.end()},
-        .take_token = [this] { return clerk_->TakeToken(); },
+        .missed_run = past->missed_run,
+        .take_token =
+            [this] {
+              return clerk_->TakeToken([this](uint64_t run) { return folders_.SaveRun(run); });
+            },
         .name = options_.node.name,
         .address_of = [this](const std::string& name) { return clerk_->AddressOf(name); }});
     auto service = replica::Service::Open(*environment_, budgets_.replica);

@@ -70,7 +70,7 @@ absl::StatusOr<journal::Offset> ReplayJournal(Node& node, journal::Offset offset
   auto journal = journal::Journal::Open(
       environment.journal, environment.journal_writer, environment.flushers,
       {file_size, offset_min, spare_count_max, /*skip_trimmed=*/!options.ack_disk, durable_end_min,
-       [&node] { node.wake_upkeep(); }},
+       [&node] { node.wake_upkeep(); }, /*end_lost=*/environment.missed_run},
       [&](journal::Offset offset, const journal::Entry& entry) {
         if (entry.kind == static_cast<uint8_t>(EntryKind::kReceipt)) {
           return node.receipts.Replay(entry.bytes);

@@ -25,6 +25,7 @@ struct Machine {
   bool ack_disk = true;
   absl::StatusOr<uint64_t> token = 0;
   std::vector<RangeId> outdated;  // Only the next start is told.
+  bool missed_run = false;        // Likewise.
 
   Machine Copy() const { return {data->Clone(), journal->Clone(), ack_disk, token}; }
   Machine AfterPowerCut(uint64_t seed) const {
@@ -136,6 +137,7 @@ class Incarnation {
              .flushers = executor_,
              .mergers = executor_,
              .outdated_ranges = machine.outdated,
+             .missed_run = machine.missed_run,
              .take_token = [this] { return std::exchange(machine.token, 0); }},
             {.ack_disk = machine.ack_disk, .journal_size = kMiB}};
   const absl::Status started;
@@ -189,6 +191,17 @@ TEST_F(RecoveryTest, OnlyTheRangesThatOtherDisksHeldAreLost) {
     EXPECT_EQ(run->standing(kBusy), Standing::kForgetful);
     EXPECT_EQ(run->standing(kQuiet), Standing::kRestarted);
   }
+}
+
+TEST_F(RecoveryTest, AMissedRunIsOnRecordBeforeTheTokenIsTaken) {
+  Incarnation first;
+  first.Populate();
+  Machine returned = first.StopCleanly();
+  returned.missed_run = true;
+  returned.token = absl::UnavailableError("etcd does not answer");
+  const Incarnation refused(std::move(returned));
+  ASSERT_FALSE(refused.started.ok());
+  ExpectAllForgetful(refused.machine.AfterPowerCut(1), first.life());
 }
 
 TEST_F(RecoveryTest, AStopOnAFullDiskLosesNothingUnderAckMemory) {

@@ -56,6 +56,9 @@ struct Environment {
   // If the node has run on other disks since these: where their journal ended, and what they held.
   uint64_t journal_offset_min = 0;
   std::vector<RangeId> outdated_ranges;
+  // It has run on another copy of these disks since. They record that before take_token() is
+  // called.
+  bool missed_run = false;
   // Durably removes the token that Close() gave from where it was left, and returns it; 0 if there
   // is none. Open() calls it once, and fails if it does.
   std::function<absl::StatusOr<uint64_t>()> take_token = [] { return 0; };
