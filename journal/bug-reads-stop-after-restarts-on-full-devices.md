@@ -13,6 +13,7 @@ frame of a torn commit could otherwise come to follow the new ones. Earlier rele
 **Not tried.** Using `node-reserve` for a small file: it would do for a few restarts only, and the other program may take the room. Answering a fence before it is durable would risk data.
 
 **What is left.** A journal whose files are all written to their ends, on a device that another program has filled, still takes no fence, so a range with two such copies gets no new owner until there is room.
+`tests/test_open_folders.py` shows that.
 
 **Cost.** Such a start writes up to one journal file of zeros.
 

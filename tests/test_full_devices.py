@@ -5,6 +5,7 @@ import signal
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
+from threading import Event, Thread
 
 import pytest
 
@@ -101,3 +102,25 @@ def test_reads_go_on_after_restarts_on_full_devices(small_device, new_cluster):
             cluster.start(name)
         assert patiently(lambda: cluster.redis().get("key")) == b"value"
         cluster.down()
+
+
+def test_a_crashed_node_starts_on_a_device_that_is_still_being_filled(small_device, new_cluster):
+    def keep_filling():
+        while not done.is_set():
+            fill(small_device)
+
+    cluster, done = new_cluster, Event()
+    cluster.up(ack="memory")
+    cluster.kill("memory-0")
+    move_to(small_device, cluster, ["memory-0"])
+    (cluster.dir / "memory-0/node-reserve").unlink()  # As if the race for it were lost.
+    fill(small_device)
+    filler = Thread(target=keep_filling)
+    filler.start()
+    try:
+        cluster.start("memory-0")
+    finally:
+        done.set()
+        filler.join()
+        (small_device / "filler").unlink()
+    assert cluster.metrics("memory-0")["weir_replica_losses_noticed_total"] == 1

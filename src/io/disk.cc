@@ -33,6 +33,14 @@ absl::Status Damaged(const std::string& name, std::string_view how) {
   return absl::DataLossError(fmt::format("{} is damaged: {}", name, how));
 }
 
+SectorBuffer ImageOf(std::string_view contents) {
+  SectorBuffer image(sizeof(SmallFileHeader) + contents.size());
+  Save(image.data(), SmallFileHeader{0, kMagic, kVersion, contents.size()});
+  contents.copy(image.data() + sizeof(SmallFileHeader), contents.size());
+  Save(image.data(), Checksum(image, contents.size()));
+  return image;
+}
+
 }  // namespace
 
 absl::Status Disk::RemoveLarge(const std::string& name) {
@@ -45,18 +53,20 @@ std::string TemporaryName(std::string_view name) {
 }
 
 absl::Status SaveSmallFile(Disk& disk, const std::string& name, std::string_view contents) {
-  SectorBuffer image(sizeof(SmallFileHeader) + contents.size());
-  Save(image.data(), SmallFileHeader{0, kMagic, kVersion, contents.size()});
-  contents.copy(image.data() + sizeof(SmallFileHeader), contents.size());
-  Save(image.data(), Checksum(image, contents.size()));
-
   const std::string temporary = TemporaryName(name);
   const auto file = disk.Create(temporary);
   WEIR_TRY(file.status());
-  WEIR_TRY((*file)->Write(0, image.view()));
+  WEIR_TRY((*file)->Write(0, ImageOf(contents).view()));
   WEIR_TRY((*file)->Sync());
   WEIR_TRY(disk.Rename(temporary, name));
   return disk.Sync();
+}
+
+absl::Status OverwriteSmallFile(Disk& disk, const std::string& name, std::string_view contents) {
+  const auto file = disk.Open(name);
+  WEIR_TRY(file.status());
+  WEIR_TRY((*file)->Write(0, ImageOf(contents).view()));
+  return (*file)->Sync();
 }
 
 absl::StatusOr<std::string> LoadSmallFile(Disk& disk, const std::string& name) {

@@ -74,6 +74,8 @@ class Disk {
 // Loading a damaged one is a DataLoss error. Saves of one name must not overlap.
 absl::Status SaveSmallFile(Disk& disk, const std::string& name, std::string_view contents);
 absl::StatusOr<std::string> LoadSmallFile(Disk& disk, const std::string& name);
+// It needs no room unless the file grows, but a crash or a failure may leave the file damaged.
+absl::Status OverwriteSmallFile(Disk& disk, const std::string& name, std::string_view contents);
 std::string TemporaryName(std::string_view name);
 // Removes the files with such names, as of saves that a crash cut short. For start-up only.
 absl::Status RemoveUnfinishedSmallFiles(Disk& disk);

@@ -9,6 +9,7 @@
 #include "io/posix_disk.h"
 #include "io/temporary_folder.h"
 #include "io/test_peer.h"
+#include "io/twin_file.h"
 
 namespace weir::io {
 namespace {
@@ -166,6 +167,34 @@ TEST(SmallFile, APowerCutAtAnyStepLeavesTheOldOrTheNew) {
     const std::string found = *LoadSmallFile(*after, "small");
     EXPECT_TRUE(found == newer || (found == older && !saved)) << seed;
   }
+}
+
+TEST(TwinFile, APowerCutWhileItIsOverwrittenLeavesTheOldOrTheNew) {
+  const TwinNames names = {"first", "second"};
+  const absl::Status full = absl::ResourceExhaustedError("full");
+  const std::string older(9000, 'o');
+  const std::string newer(9100, 'n');
+  for (uint64_t seed = 0; seed < 600; ++seed) {
+    MemoryDisk disk;
+    ASSERT_TRUE(SaveTwinFile(disk, names, std::string(9000, 'x')).ok());
+    ASSERT_TRUE(SaveSmallFile(disk, names[0], older).ok());
+    disk.SetCapacity(0);
+    disk.FailAfter(seed % 6);
+    const bool saved = OverwriteTwinFile(disk, names, newer, full).ok();
+    EXPECT_EQ(saved, seed % 6 == 5);
+    const std::string found = LoadTwinFile(*disk.AfterPowerCut(seed), names).value().contents;
+    EXPECT_TRUE(found == newer || (found == older && !saved)) << seed;
+  }
+}
+
+TEST(TwinFile, ItsOnlyIntactCopyIsNotOverwritten) {
+  const TwinNames names = {"first", "second"};
+  const absl::Status full = absl::ResourceExhaustedError("full");
+  MemoryDisk disk;
+  ASSERT_TRUE(SaveTwinFile(disk, names, "old").ok());
+  disk.FlipBit(names[0], 0);
+  EXPECT_EQ(OverwriteTwinFile(disk, names, "new", full), full);
+  EXPECT_EQ(LoadTwinFile(disk, names).value().contents, "old");
 }
 
 TEST(SmallFile, DamageIsReported) {

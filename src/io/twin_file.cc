@@ -11,6 +11,15 @@ absl::Status SaveTwinFile(Disk& disk, const TwinNames& names, std::string_view c
   return absl::OkStatus();
 }
 
+absl::Status OverwriteTwinFile(Disk& disk, const TwinNames& names, std::string_view contents,
+                               const absl::Status& shortage) {
+  if (!LoadSmallFile(disk, names[0]).ok() || !disk.Open(names[1]).ok()) return shortage;
+  WEIR_TRY(disk.Sync());  // These must be the files that the names have after a power cut.
+  // The second may be out of date, so the first stays in force until it is not.
+  WEIR_TRY(OverwriteSmallFile(disk, names[1], contents));
+  return OverwriteSmallFile(disk, names[0], contents);
+}
+
 absl::StatusOr<TwinFile> LoadTwinFile(Disk& disk, const TwinNames& names) {
   std::vector<std::string> copies;
   std::vector<absl::Status> faults;

@@ -11,6 +11,10 @@ using TwinNames = std::array<std::string, 2>;
 
 // After a crash meanwhile, each copy has the old contents or the new.
 absl::Status SaveTwinFile(Disk& disk, const TwinNames& names, std::string_view contents);
+// For when that has failed with `shortage`. It overwrites one copy at a time, so a crash may leave
+// one damaged. Returns the shortage if the first is damaged already, or either is missing.
+absl::Status OverwriteTwinFile(Disk& disk, const TwinNames& names, std::string_view contents,
+                               const absl::Status& shortage);
 
 struct TwinFile {
   std::string contents;

@@ -51,7 +51,13 @@ class Recovery {
     if (whole) WEIR_TRY(KeepSpares(options));
     // A start on a full device can do without a save that only raises the durable end.
     absl::Status saved = SaveExtentFiles(disk_, extent_);
-    if (!io::IsShortage(saved) || !whole || saved_last_file_ != extent_.last_file) WEIR_TRY(saved);
+    if (!io::IsShortage(saved) || !whole || saved_last_file_ != extent_.last_file) {
+      if (absl::IsResourceExhausted(saved)) {
+        saved =
+            io::OverwriteTwinFile(disk_, {kExtentFile, kExtentCopyFile}, Encoded(extent_), saved);
+      }
+      WEIR_TRY(saved);
+    }
     WEIR_TRY(RemoveUnused());
     return Recovered{std::move(files_), std::move(spares_), extent_,
                      whole ? last_position_ : std::nullopt};

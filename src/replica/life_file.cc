@@ -41,7 +41,11 @@ absl::Status LifeFile::AddRange(RangeId range) {
 }
 
 absl::Status LifeFile::SaveLocked(Record record) {
-  WEIR_TRY(io::SaveTwinFile(disk_, kNames, Encoded(record)));
+  const std::string contents = Encoded(record);
+  absl::Status saved = io::SaveTwinFile(disk_, kNames, contents);
+  if (absl::IsResourceExhausted(saved))
+    saved = io::OverwriteTwinFile(disk_, kNames, contents, saved);
+  WEIR_TRY(saved);
   record_ = std::move(record);
   whole_ = true;
   return absl::OkStatus();
