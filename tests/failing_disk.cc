@@ -3,7 +3,7 @@
 // A sector that begins with "BAD SECTOR " and a number fails every read with that errno, until it
 // is written again. While the cluster's folder holds a file `fail-opens` with an errno and a text,
 // so does opening any file that has the text in its path. While it holds a file `hang-syncs` with a
-// text, syncs of such files do not return.
+// text, syncs of such files do not return, and with `hang-reads` their reads.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -37,10 +37,22 @@ int ErrorIn(const void* buffer, long size) {
   return 0;
 }
 
+bool Hangs(const char* flag, int descriptor) {
+  std::string text;
+  const std::string link = "/proc/self/fd/" + std::to_string(descriptor);
+  return std::ifstream(flag) >> text &&
+         std::filesystem::read_symlink(link).native().find(text) != std::string::npos;
+}
+
+void Hang(const char* flag, int descriptor) {
+  while (Hangs(flag, descriptor)) std::this_thread::sleep_for(std::chrono::milliseconds(50));
+}
+
 }  // namespace
 
 extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   static const auto next = reinterpret_cast<decltype(&pread)>(dlsym(RTLD_NEXT, "pread"));
+  Hang("hang-reads", descriptor);
   const ssize_t count = next(descriptor, buffer, size, offset);
   const int error = ErrorIn(buffer, count);
   if (error == 0) return count;
@@ -50,17 +62,13 @@ extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset
 
 extern "C" int fdatasync(int descriptor) {
   static const auto next = reinterpret_cast<decltype(&fdatasync)>(dlsym(RTLD_NEXT, "fdatasync"));
-  const std::string link = "/proc/self/fd/" + std::to_string(descriptor);
-  for (std::string text;
-       std::ifstream("hang-syncs") >> text &&
-       std::filesystem::read_symlink(link).native().find(text) != std::string::npos;) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(50));
-  }
+  Hang("hang-syncs", descriptor);
   return next(descriptor);
 }
 
 extern "C" int io_submit(io_context_t context, long count, iocb** blocks) {
   static const auto next = reinterpret_cast<decltype(&io_submit)>(dlsym(RTLD_NEXT, "io_submit"));
+  if (Hangs("hang-reads", blocks[0]->aio_fildes)) return count;  // They never end.
   for (long i = 0; i < count; ++i) buffers[blocks[i]->data] = blocks[i]->u.c.buf;
   return next(context, count, blocks);
 }

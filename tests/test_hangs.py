@@ -10,6 +10,7 @@ import pytest
 from admin import everything, owner_of, write, writer
 from patience import patiently
 from preload import preload
+from test_damage import NODES, load
 from waiting import wait_until
 
 PTRACE_SEIZE, PTRACE_INTERRUPT, WALL = 0x4206, 0x4207, 0x40000000
@@ -35,6 +36,37 @@ def test_a_hung_disk_is_named_and_its_copies_are_replaced(new_cluster, tmp_path)
         switch.unlink()
     wait_until(lambda: not cluster.status()["problems"])
     assert everything(cluster.redis()) == acknowledged
+
+
+@pytest.mark.parametrize("read", ["lookup", "scan"])
+def test_reads_avoid_a_disk_on_which_only_reads_hang(new_cluster, tmp_path, read):
+    def read_and_count():
+        """How many reads the victim has declined."""
+        key = keys.pop(0)
+        keys.append(key)
+        command = ("GET", key) if read == "lookup" else ("RANGE", key, key + b"\0")
+        found = patiently(lambda: cluster.redis().execute_command(*command))
+        assert found == (model[key] if read == "lookup" else [key, model[key]])
+        return cluster.metrics(victim)["weir_replica_declined_lookups_total"]
+
+    cluster = new_cluster
+    with mock.patch.dict(os.environ):
+        preload("failing_disk", tmp_path)
+        model = load(cluster)
+        cluster.down()
+        cluster.up()
+    cluster.wait_healthy()
+    keys = list(model)[:3000]
+    for _ in range(100):
+        patiently(lambda: cluster.redis().get("absent"))
+    victim = max(NODES, key=lambda name: cluster.metrics(name)["weir_replica_lookups_total"])
+    switch = cluster.dir / "hang-reads"
+    switch.write_text(f"/{victim}/")
+    try:
+        wait_until(read_and_count)
+        wait_until(lambda: f"the disk of {victim} hangs" in str(cluster.status()["problems"]))
+    finally:
+        switch.unlink()
 
 
 def test_down_kills_no_memory_node_that_is_still_saving(new_cluster, tmp_path):

@@ -14,6 +14,8 @@
 
 namespace weir::io {
 
+class Waits;
+
 // Reads and writes bypass the page cache, so offsets, sizes and addresses are multiples of this.
 inline constexpr size_t kSectorSize = 4096;
 
@@ -35,6 +37,8 @@ class File {
   virtual absl::StatusOr<uint64_t> Size() const = 0;
   // For ReadQueue. Negative unless this is a file of the operating system.
   virtual int descriptor() const { return -1; }
+  // Where ReadQueue enters its reads. May be null.
+  virtual std::shared_ptr<Waits> waits() const { return nullptr; }
 };
 
 // One flat folder. All calls block and are thread-safe. Errors have the codes that file_error.h
@@ -66,7 +70,7 @@ class Disk {
   virtual void SliceWrites() {}
   // What the device has left, which others may take too.
   virtual absl::StatusOr<uint64_t> FreeBytes() = 0;
-  // The age of the oldest creation, write or sync that is under way. It does not block.
+  // The age of the oldest creation, read, write or sync that is under way. It does not block.
   virtual Duration LongestWait() { return {}; }
 };
 

@@ -62,6 +62,7 @@ class PosixFile final : public File {
   ~PosixFile() override { close(descriptor_); }
 
   absl::Status Read(uint64_t offset, std::span<char> into) const override {
+    const Waits::Wait wait(*waits_);
     while (!into.empty()) {
       const ssize_t count = pread(descriptor_, into.data(), into.size(), offset);
       if (count < 0 && errno == EINTR) continue;
@@ -111,7 +112,7 @@ class PosixFile final : public File {
 
   int descriptor() const override { return descriptor_; }
 
-  const std::shared_ptr<Waits>& waits() const { return waits_; }
+  std::shared_ptr<Waits> waits() const override { return waits_; }
 
   absl::Status SyncFolder() { return SyncWith(fsync); }
 

@@ -69,6 +69,7 @@ size_t ReadQueue::Gather() {
   const size_t count = std::max(io_getevents(context_, 0, kDepthMax, events.data(), &at_once), 0);
   for (const io_event& event : std::span(events).first(count)) {
     Read read = started_.Take(std::bit_cast<uint64_t>(event.data));
+    read.wait.reset();
     const bool quick = loop_.now() - read.since < kQuickRead;
     depth_ = std::clamp(quick ? depth_ + 1 : depth_ - 1, kDepthMin, kDepthMax);
     const bool filled = std::cmp_equal(event.res, read.request.size);
@@ -92,6 +93,7 @@ void ReadQueue::Start() {
         continue;
       }
       read.since = loop_.now();
+      if (auto waits = request.file->waits()) read.wait = std::make_unique<Waits::Wait>(*waits);
       iocb& block = blocks[count];
       io_prep_pread(&block, request.file->descriptor(), request.Allocate().data(), request.size,
                     static_cast<off_t>(request.offset));
@@ -102,7 +104,9 @@ void ReadQueue::Start() {
     if (count == 0) return;
     const int taken = io_submit(context_, static_cast<long>(count), list.data());
     for (size_t i = std::max(taken, 0); i < count; ++i) {
-      started_.Take(std::bit_cast<uint64_t>(blocks[i].data)).done(false);
+      Read read = started_.Take(std::bit_cast<uint64_t>(blocks[i].data));
+      read.wait.reset();
+      read.done(false);
     }
   }
 }

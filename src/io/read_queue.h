@@ -6,6 +6,7 @@
 #include "base/slot_table.h"
 #include "io/disk.h"
 #include "io/loop.h"
+#include "io/waits.h"
 
 struct io_context;  // From libaio.h.
 
@@ -51,7 +52,8 @@ class ReadQueue {
   struct Read {
     ReadRequest request;
     Done done;
-    Instant since;  // It was added, or started.
+    Instant since;                      // It was added, or started.
+    std::unique_ptr<Waits::Wait> wait;  // While the device has it.
   };
 
   bool any_waiting() const { return !lines_[0].empty() || !lines_[1].empty(); }

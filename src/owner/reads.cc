@@ -64,7 +64,7 @@ void Reads<Call>::Start(Replicator& log, Call call, Confirm confirm, Recipient r
 }
 
 // A range's reads favour one replica, so that only that one's memory need hold its hot data. A
-// lookup that it declines needs a disk wherever it goes.
+// read that it declines needs a disk wherever it goes.
 template <class Call>
 const Follower* Reads<Call>::Choose(const Read& read) const {
   const std::deque<Follower>& followers = read.log->followers();
@@ -86,7 +86,7 @@ bool Reads<Call>::Send(uint64_t id, Read& read, bool first) {
   const Follower* follower = Choose(read);
   if (follower == nullptr) return false;
   read.call.point.ticket = follower->ticket();
-  if constexpr (std::is_same_v<Call, wire::Lookup>) read.call.declinable = first;
+  read.call.declinable = first;
   follower->peer().ExpectAnswer();
   const auto call = follower->peer().calls().Call(
       read.call, [this, id](const Result& result) { OnAnswer(id, result); }, &read);

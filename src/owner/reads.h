@@ -54,7 +54,7 @@ class Reads {
 
   void Deliver(Recipient& recipient, const Result& result);
   const Follower* Choose(const Read& read) const;
-  // Only the first replica that is asked may decline a lookup.
+  // Only the first replica that is asked may decline the read.
   bool Send(uint64_t id, Read& read, bool first = false);
   void OnAnswer(uint64_t id, const Result& result);
   bool MayHedge(const Read& read) const;

@@ -20,15 +20,21 @@ constexpr store::ReadCost kPieceCost{kMiB, 4 * kMiB};
 constexpr store::ReadCost kSalvageCost{kMiB, 16 * kMiB};
 // Above the round trip that it takes to ask another replica.
 constexpr Duration kDiskDelayTolerated = 4ms;
+// A read that is given to such a disk may never end.
+constexpr Duration kDiskStuckAfter = 100ms;
 constexpr std::string_view kDiskIsBusy = "too many reads wait for the disk";
 
 Counter lookups("weir_replica_lookups_total", "Lookups answered by replicas");
 Counter declined_lookups("weir_replica_declined_lookups_total",
-                         "Cold lookups left to another replica, as this one's disk was behind");
+                         "Cold reads left to another replica, as this one's disk was behind");
 Counter threaded_lookups("weir_replica_threaded_lookups_total",
                          "Cold lookups that needed a thread");
 
 Line LineOf(bool for_write) { return for_write ? Line::kForWriters : Line::kForReaders; }
+
+bool DiskIsStuck(const Node& node) {
+  return node.environment.files.LongestWait() > kDiskStuckAfter;
+}
 
 wire::Lookup::Reply LookupReply(Value value, bool presence_only) {
   return {value && presence_only ? "" : value};
@@ -314,7 +320,8 @@ void CallServer::ReadBlock(ColdRead read, const std::optional<io::ReadRequest>& 
           return LookupReply(value, presence_only);
         });
   };
-  request ? reads_.Add(line, *request, std::move(next)) : next(false);
+  // Handing a read to a disk that is stuck can block the loop.
+  request && !DiskIsStuck(node_) ? reads_.Add(line, *request, std::move(next)) : next(false);
 }
 
 void CallServer::Decline(ReplyTo to) {
@@ -343,7 +350,8 @@ void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replic
   if (!pass) lookups.Add();
   store::Lookup found = contents.tree().Get(request.key, *at);
   if (found.cold != nullptr) {
-    if (request.declinable && reads_.delay(LineOf(request.for_write)) > kDiskDelayTolerated) {
+    if (request.declinable &&
+        (reads_.delay(LineOf(request.for_write)) > kDiskDelayTolerated || DiskIsStuck(node_))) {
       return Decline(to);
     }
     return Pursue({to, std::move(found.cold), static_cast<uint32_t>(request.key.size()),
@@ -385,6 +393,7 @@ void CallServer::Handle(ReplyTo to, const wire::ReadRows& request, Replica& repl
       return gate_.Reply(to, reply(*page));
     }
   }
+  if (request.declinable && DiskIsStuck(node_)) return Decline(to);
   const size_t request_size = request.interval.start.size() + request.interval.end.size();
   const ReadGate::Read at_gate{to, reader->Cost(), request_size};
   ReadFromDisk(at_gate, [reader = std::move(reader)] { return reader->Read(); }, reply);

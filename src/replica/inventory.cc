@@ -36,7 +36,8 @@ std::string DiskTrouble(const Node& node) {
   }
   const Duration wait =
       std::max(node.environment.files.LongestWait(), node.environment.journal.LongestWait());
-  return wait < kHungAfter ? "" : fmt::format("hangs: a write has waited for {} s", wait / 1s);
+  return wait < kHungAfter ? ""
+                           : fmt::format("hangs: a read or write has waited for {} s", wait / 1s);
 }
 
 uint64_t WholeBytes(double bytes) { return static_cast<uint64_t>(std::clamp(bytes, 0.0, 0x1p53)); }

@@ -210,8 +210,9 @@ struct ReadRows {
   Bounds interval;
   uint64_t limit = 0;
   bool reverse = false;
-  bool continued = false;  // Part of a long scan, for which a large page beats a quick one.
-  WEIR_FIELDS(point, interval, limit, reverse, continued)
+  bool continued = false;   // Part of a long scan, for which a large page beats a quick one.
+  bool declinable = false;  // As in Lookup.
+  WEIR_FIELDS(point, interval, limit, reverse, continued, declinable)
 };
 
 // Some whole records from `from` on, not past `to`. kExpired if they are no longer kept.
