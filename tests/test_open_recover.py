@@ -1,9 +1,8 @@
 """Open bugs of `weir recover --accept-loss`."""
 
-import os
 import signal
 
-from admin import call_etcd, write
+from admin import call_etcd
 from conftest import managed_cluster
 from network import Network
 from open_bugs import open_bug, promise
@@ -63,22 +62,3 @@ def test_given_up_nodes_are_not_served_although_etcd_and_their_successors_are_go
     wait_until(lambda: cluster.status()["healthy"] or
                "accept-loss" in cluster.run("status", check=False).stdout)
     promise(read(cluster.redis(0)) != b"old", "the old copies answered with an overwritten value")
-
-
-@open_bug("a recovery ignores a copy from before a split if the range below is served")
-def test_keys_go_back_to_a_copy_from_before_their_split(new_cluster):
-    cluster = new_cluster
-    start_with_a_spare(cluster)
-    cluster.kill("memory-0", signal.SIGTERM)
-    cluster.run("split", "m")
-    cluster.run("node", "lost", "memory-0")
-    cluster.wait_healthy()
-    upper = cluster.status()["ranges"][1]
-    for _ in range(40):  # So that no journal has the split any more.
-        write(cluster.redis(), {b"a": os.urandom(2**18)})
-    cluster.down()
-    for checkpoint in cluster.dir.glob(f"*/files/range-*{upper['id']}"):
-        checkpoint.unlink()
-    cluster.up(check=False, timeout="3s")
-    wait_until(lambda: "Reopened" in cluster.run("recover", "--accept-loss", check=False).stdout)
-    promise(cluster.patient().get("z") == b"old", "the keys start empty, though memory-0 had them")

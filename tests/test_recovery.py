@@ -191,3 +191,24 @@ def test_a_node_that_restarts_while_it_is_being_declared_lost_does_not_stay_lost
         command.kill()
     assert b"declared lost" in verdict or b"registered again" in verdict
     wait_until(lambda: not any(node["lost"] for node in cluster.status()["nodes"]))
+
+
+def test_keys_go_back_to_a_copy_from_before_their_split(new_cluster):
+    cluster = new_cluster
+    start_with_a_spare(cluster)
+    cluster.kill("memory-0", signal.SIGTERM)
+    cluster.run("split", "m")
+    cluster.run("node", "lost", "memory-0")
+    cluster.wait_healthy()
+    upper = cluster.status()["ranges"][1]
+    for _ in range(40):  # So that no journal has the split any more.
+        lower_value = os.urandom(2**18)
+        write(cluster.redis(), {b"a": lower_value})
+    cluster.down()
+    for checkpoint in cluster.dir.glob(f"*/files/range-*{upper['id']}"):
+        checkpoint.unlink()
+    cluster.up(check=False, timeout="3s")
+    wait_until(lambda: "Reopened" in cluster.run("recover", "--accept-loss", check=False).stdout)
+    assert cluster.patient().get("z") == b"old"
+    assert cluster.patient().get("a") == lower_value
+    cluster.wait_healthy()

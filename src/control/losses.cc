@@ -160,6 +160,7 @@ absl::StatusOr<Route> Reopen(Console& console, const wire::Take& take,
       return *stage.served;
     }
     if (stage.done) return Route{};
+    if (stage.outdated) return absl::CancelledError();
     if (stage.lane == nullptr) return absl::UnavailableError("no compute node answers");
     seat = stage.lane->seat;
     if (stage.filling) console.RenewPatience();
@@ -170,7 +171,7 @@ absl::StatusOr<Route> Reopen(Console& console, const wire::Take& take,
 std::string Consequences(const Reopening& reopening) {
   const auto& [bounds, given_up, take, reclaimed] = reopening;
   std::string report;
-  if (reclaimed) {
+  if (reclaimed || !take->donor.empty()) {
     report += " Its keys go back to a copy from before it was split off.";
   } else if (take->found) {
     report += " No copy of it was left, so it is empty.";
@@ -185,7 +186,8 @@ std::string Consequences(const Reopening& reopening) {
   return report;
 }
 
-// Cancelled, with the range untouched, if a node has come back since the plan was made.
+// Cancelled, with the range untouched, if a node has come back since the plan was made, or a donor
+// has caught up.
 absl::Status CarryOut(const Recovery& recovery, Console& console, const Premise& premise,
                       const Reopening& reopening) {
   const std::string range = Describe(reopening.bounds);
@@ -367,7 +369,7 @@ absl::Status AcceptLoss(const Recovery& recovery) {
       console.Lock(kRecoveryKey, [&] { recovery.tell("Waiting for another recovery to end."); }));
   absl::Status outcome = ReopenAll(recovery, console);
   while (absl::IsCancelled(outcome)) {
-    recovery.tell("A memory node has come back, so the rest is planned anew.");
+    recovery.tell("A memory node has come back or caught up, so the rest is planned anew.");
     outcome = ReopenAll(recovery, console);
   }
   return outcome;

@@ -82,7 +82,8 @@ std::string Placement::Choose(const RangeView& view, const std::vector<std::stri
   const Burden burden = BurdenOf(view);
   const Links& links = LinksOf(view);
   const uint64_t bytes = view.bytes();
-  std::optional<std::tuple<ptrdiff_t, bool, size_t, bool, bool, bool, double, double, std::string>>
+  std::optional<
+      std::tuple<ptrdiff_t, bool, size_t, bool, bool, bool, bool, double, double, std::string>>
       best;
   for (const Node& node : nodes_) {
     const std::string name(node.name);
@@ -93,11 +94,12 @@ std::string Placement::Choose(const RangeView& view, const std::vector<std::stri
     if (lacks ? fill > 1 : !copy->second->failure.empty()) continue;
     const double weight = burden.Rate(node.burden) -
                           (burden.bytes > 0 && links.To(node.number) > 0 ? kLinkAllowance : 0);
+    const bool wider = !lacks && view.bounds().EndsBefore(copy->second->route.range.bounds.end);
     const auto place = std::ranges::find(stalled, name);
     const std::tuple rank(place == stalled.end() ? -1 : place - stalled.begin(),
                           view.served == nullptr || view.served->learner != name,
-                          zones.count(node.zone), node.ailing, lacks, fill > kRoomyFillMax, weight,
-                          fill, name);
+                          zones.count(node.zone), node.ailing, wider, lacks, fill > kRoomyFillMax,
+                          weight, fill, name);
     if (!best || rank < *best) best = rank;
   }
   if (!best) return "";

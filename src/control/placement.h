@@ -60,9 +60,10 @@ class Placement {
   // nor among `company`, the nodes that will have its other copies. Empty if there is none.
   //
   // It prefers, in this order: the range's learner, another zone than the company's, a node
-  // without failed copies, one that holds some of the range already, one that is not nearly full,
-  // and the lightest, with a small allowance for those that the range's owner uses anyway.
-  // Those that have `stalled` on this range come after all others, in that order.
+  // without failed copies, one without a copy from before a split, which may be the last with the
+  // upper keys, one that holds some of the range already, one that is not nearly full, and the
+  // lightest, with a small allowance for those that the range's owner uses anyway. Those that have
+  // `stalled` on this range come after all others, in that order.
   std::string Choose(const RangeView& view, const std::vector<std::string>& company,
                      const std::vector<std::string>& stalled = {});
 

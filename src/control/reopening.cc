@@ -83,6 +83,38 @@ Epoch LeapingEpoch(const Look& look) {
   return highest + kEpochLeap;
 }
 
+bool IsFromBeforeSplit(const wire::ReplicaSummary& copy, const std::string& key) {
+  const Bounds& bounds = copy.route.range.bounds;
+  return bounds.start < key && bounds.Contains(key) && !copy.sealed && copy.failure.empty() &&
+         copy.damage.empty();
+}
+
+// The latest copy that has the take's first key. Whichever range has a key, its epochs only rise.
+void ChooseDonor(const Look& look, wire::Take& take) {
+  std::optional<std::pair<Epoch, Position>> best;
+  for (const auto& [node, inventory] : look.survey.inventories) {
+    if (!inventory.reply || !inventory.reply->disk_trouble.empty()) continue;
+    for (const wire::ReplicaSummary& copy : inventory.reply->replicas) {
+      const std::pair rank(copy.logged_epoch, copy.logged_end);
+      if (!IsFromBeforeSplit(copy, take.range.bounds.start) || rank <= best) continue;
+      best = rank;
+      take.donor = node;
+      take.ancestor = copy.route.range.id;
+    }
+  }
+}
+
+// Its copy may have caught up with the range below since the plan was made.
+bool HasLostDonor(const wire::Take& take, const Survey& survey) {
+  const wire::Inventory::Reply* inventory = survey.FindInventory(take.donor);
+  return inventory != nullptr &&
+         std::ranges::none_of(inventory->replicas, [&](const wire::ReplicaSummary& copy) {
+           const RangeId id = copy.route.range.id;
+           return id == take.range.id ||
+                  (id == take.ancestor && IsFromBeforeSplit(copy, take.range.bounds.start));
+         });
+}
+
 absl::StatusOr<wire::Take> PlanTake(const Look& look, const RangeView& view,
                                     const Closure& closure) {
   const std::vector<std::string>& absent = closure.absent;
@@ -99,6 +131,14 @@ absl::StatusOr<wire::Take> PlanTake(const Look& look, const RangeView& view,
   take.range.bounds.end = *end;
   std::vector<std::string>& replicas = take.range.replicas;
   std::erase_if(replicas, [&](const auto& node) { return Has(absent, node); });
+  if (take.found) ChooseDonor(look, take);
+  if (!take.donor.empty()) {
+    // Copies of one id must all have begun with the same keys.
+    take.range.id = Hash(take.donor, take.range.id ^ take.ancestor) | 1;
+    std::erase(replicas, take.donor);
+    replicas.insert(replicas.begin(), take.donor);
+    if (replicas.size() > kReplicaCount) replicas.resize(kReplicaCount);
+  }
   Placement placement(look.state, look.survey);
   while (replicas.size() < kReplicaCount) {
     std::string node = placement.Choose(view, replicas);
@@ -224,6 +264,7 @@ ReopeningStage StageOf(const wire::Take& take, std::optional<Seat> asked, const 
     // A take-over that is left running could outbid the decree, and close the range again.
     if (!asked && !view->takers.empty()) asked = view->takers.front();
   }
+  if (HasLostDonor(take, survey)) return {.outdated = true};
   ReopeningStage stage{.lane = asked ? survey.FindLane(*asked) : nullptr};
   if (stage.lane == nullptr || !stage.lane->reply) stage.lane = survey.EmptiestLane();
   if (stage.lane == nullptr) return stage;

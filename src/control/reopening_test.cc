@@ -29,6 +29,37 @@ TEST_F(ReopeningTest, ARangeKeepsItsIdOnlyIfSomeCopyIsLeft) {
   EXPECT_EQ(ReopenedId(), 1);
 }
 
+TEST_F(ReopeningTest, ARangeWithoutCopiesIsFoundedFromTheLatestFromBeforeItsSplit) {
+  state.routes[1].range.bounds.start = "m";
+  state.routes[2] = {{2, {"", "m"}, {"m0", "m1", "m2"}}, 5};
+  for (auto& [node, inventory] : survey.inventories) {
+    inventory.reply->replicas.push_back(
+        {.route = state.routes[2], .standing = wire::Standing::kVoter, .logged_epoch = 5});
+  }
+  LaneAnswer& lane = survey.lanes.emplace_back();
+  lane.reply = {{{.route = state.routes[2], .serving = true, .caught_up = {"m0", "m1", "m2"}}}};
+  const wire::Take empty = FirstTake();
+  EXPECT_EQ(empty.donor, "");
+
+  for (const auto& [node, epoch] : {std::pair{"m3", 1}, {"m4", 3}, {"m5", 2}}) {
+    survey.inventories[node].reply.emplace().replicas.push_back(
+        {.route = {{2, {}, {"m3", "m4", "m5"}}, 3}, .logged_epoch = static_cast<Epoch>(epoch)});
+  }
+  const wire::Take take = FirstTake();
+  EXPECT_EQ(take.donor, "m4");
+  EXPECT_EQ(take.ancestor, 2);
+  EXPECT_THAT(take.range.replicas, testing::ElementsAre("m4", "m0", "m1"));
+  EXPECT_NE(take.range.id, empty.range.id);
+
+  const auto outdated = [&] {
+    return StageOf(take, std::nullopt, survey, Chart::Draw(state, survey)).outdated;
+  };
+  EXPECT_FALSE(outdated());
+  survey.inventories["m4"].reply->replicas[0].route.range.bounds.end = "m";
+  EXPECT_TRUE(outdated());
+  EXPECT_EQ(FirstTake().donor, "m5");
+}
+
 TEST_F(ReopeningTest, CopiesAreKeptThatOnlyALaterRouteLeavesOut) {
   const Route restored{{1, {}, {"m3", "m4", "m5"}}, 2};
   for (const std::string& node : restored.range.replicas) {

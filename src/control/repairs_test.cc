@@ -38,6 +38,18 @@ struct RepairsTest : testing::Test, TestCluster {
   Instant now;
 };
 
+TEST_F(RepairsTest, ACopyFromBeforeASplitIsNotFilledIfAnotherNodeHasRoom) {
+  ranges[""].route.range.bounds.end = "m";
+  Lose("m1");
+  const auto with_copy_to = [](const std::string& end) {
+    return [end](Survey& survey) {
+      survey.inventories["m4"].reply->replicas.push_back({{{1, {"", end}, {"m0", "m1", "m4"}}}});
+    };
+  };
+  EXPECT_THAT(Wanted(Look(1s, with_copy_to("m"))), ElementsAre("m0", "m2", "m4"));
+  EXPECT_THAT(Wanted(Look(1s, with_copy_to(""))), ElementsAre("m0", "m2", "m3"));
+}
+
 TEST_F(RepairsTest, ANodeIsReplacedOnlyOnceItHasStayedAway) {
   EXPECT_FALSE(Look(1s).watchful);
   silent = {"m1"};

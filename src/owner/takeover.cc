@@ -65,7 +65,11 @@ void Takeover::Ask(const Names& nodes) {
     nodes_.push_back(node);
     ++unanswered_;
     wire::Fence fence{take_.range.id, epoch_, lane_.options.seat, /*take_over=*/true};
-    if (take_.found && Has(take_.range.replicas, node)) fence.found = take_.range;
+    if (take_.found &&
+        (take_.donor.empty() ? Has(take_.range.replicas, node) : node == take_.donor)) {
+      fence.found = take_.range;
+      fence.ancestor = take_.ancestor;
+    }
     if (Has(stale_, node)) fence.standing_max = Standing::kForgetful;
     lane_.PeerNamed(node).calls().Call(
         fence, phase_.Guard([this, node](const auto& result) { OnFenced(node, result); }));
@@ -77,7 +81,8 @@ void Takeover::OnFenced(const std::string& node, const rpc::Result<wire::Fence::
   if (!result.ok()) {
     obstacle_ = fmt::format("{} cannot be fenced: {}", node, result.detail);
   } else if (!result.reply.granted) {
-    obstacle_ = fmt::format("{} has promised a later epoch", node);
+    obstacle_ = node + (result.reply.promised < epoch_ ? " has yet to make it from an older copy"
+                                                       : " has promised a later epoch");
     take_.epoch = std::max(take_.epoch, result.reply.promised);
     const Seat& holder = result.reply.holder;
     met_rival_ = met_rival_ || (!holder.node.empty() && holder != lane_.options.seat);

@@ -151,4 +151,31 @@ std::string Contents::Copy(Position from, Position to, size_t size_wanted) const
   return records;
 }
 
+std::optional<Contents> Contents::Excerpt(Contents saved, const Descriptor& range) const {
+  const Bounds held = saved.state_.range.bounds;
+  const Bounds& wanted = range.bounds;
+  if (!held.Contains(wanted.start) || held.start == wanted.start ||
+      saved.applied() < tail_.start()) {
+    return std::nullopt;
+  }
+  log::RangeState& last = saved.state_;
+  // The tree keeps the keys that a split in the log takes away.
+  Walk(last.position(), [&](const log::Record& record, const pool::Block& block) {
+    return record.kind() != log::Kind::kJoin &&
+           last.Apply(record, [&](const log::Mutation& change) {
+             saved.tree_->Insert(change.key, change.value, record.end().position, block);
+           });
+  });
+  if (last.position() < applied()) return std::nullopt;
+
+  std::unique_ptr<store::Tree> tree = saved.tree_->Split(wanted.start);
+  if (wanted.EndsBefore(held.end)) tree->Split(wanted.end);
+  if (held.EndsBefore(wanted.end)) tree->Widen(wanted.end, last.position());
+  log::RangeState state = log::RangeState::Found(range);
+  // Its log begins above the versions in the tree.
+  state.history = {.terms = {{.start = last.position()}}, .end = last.history.end};
+  state.retries = std::move(last.retries);
+  return Contents(std::move(state), std::move(tree));
+}
+
 }  // namespace weir::replica

@@ -21,13 +21,19 @@ constexpr char kUnknownRecord[] =
 Counter damaged_imports("weir_replica_damaged_imports_total",
                         "Checkpoints copied with their damage, as no copy was whole");
 Counter splits("weir_replica_splits_total", "Ranges made by applying a split record");
+Counter excerpts("weir_replica_excerpts_total",
+                 "Ranges that a recovery made out of a copy from before their split");
 Counter discards("weir_replica_discards_total", "Replicas that gave up all they held");
 
 }  // namespace
 
 wire::Fence::Reply Replica::Fence(const wire::Fence& fence) {
-  if (!contents_ && fence.found) Found(*fence.found);
-  if (fence.take_over ? fence.epoch <= promised_ : fence.epoch < promised_) {
+  if (!contents_ && fence.found) {
+    fence.ancestor == 0 ? Found(*fence.found) : FoundFrom(fence.ancestor, *fence.found);
+  }
+  // The others can be filled only from a checkpoint.
+  const bool unready = fence.ancestor != 0 && (!contents_ || !durable());
+  if (unready || (fence.take_over ? fence.epoch <= promised_ : fence.epoch < promised_)) {
     return {.promised = promised_, .holder = holder_};
   }
   Revoke();
@@ -125,6 +131,27 @@ void Replica::Found(const Descriptor& range) {
   Become({log::RangeState::Found(range), node_.engine->NewTree(range.bounds, node_.seed ^ id_)},
          forgotten() ? Standing::kForgetful : Standing::kRestarted);
   Journal(EntryKind::kFound, Encoded(range));
+}
+
+// Like a copy from a peer, it is in no journal, and so takes no records until it has a checkpoint.
+void Replica::FoundFrom(RangeId ancestor, const Descriptor& range) {
+  Replica* old = ancestor == id_ ? nullptr : node_.Find(ancestor);
+  if (old == nullptr || !tombstone_.empty()) return;
+  std::optional<Contents> excerpt;
+  {
+    const std::lock_guard lock(*old);
+    const std::optional<Checkpoints::Saved>& saved = old->checkpoints_.saved();
+    CheckpointNote note;
+    if (!old->contents_ || !old->failure_.empty() || !saved || !Decode(*saved->mark.note, note)) {
+      return;
+    }
+    std::optional<log::RangeState> state = log::RangeState::Parse(note.state);
+    if (state) excerpt = old->contents_->Excerpt(Open(*std::move(state), saved->files), range);
+  }
+  if (!excerpt) return;
+  excerpts.Add();
+  Become(*std::move(excerpt), Standing::kForgetful);
+  replaced_ = true;
 }
 
 // A merge may have been told of a floor beyond the checkpoint, but had no later version to drop. If

@@ -12,7 +12,8 @@
 namespace weir::replica {
 
 // One memory node's copy of one range. Lock it around every call. Only event loops take the lock,
-// never a verb thread or a job, and a range's lock may be held while taking its child's.
+// never a verb thread or a job. A range's lock may be held while taking its child's, and an empty
+// one's while taking that of the range from which a recovery founds it.
 //
 //   WRITE -> Inbox -> the log's tail -> (committed) applied to the tree -> flushed -> checkpoint
 //
@@ -201,6 +202,8 @@ class Replica {
   void Become(Contents contents, wire::Standing standing);
   void EndDiscards(bool durable);
   void Found(const Descriptor& range);
+  // It stays empty if the ancestor's copy cannot give it the keys, or not yet.
+  void FoundFrom(RangeId ancestor, const Descriptor& range);
   void Promise(Epoch epoch);
   void JournalPromise();
   void Journal(EntryKind kind, std::string bytes);

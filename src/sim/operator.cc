@@ -77,6 +77,24 @@ bool Operator::FindsDamageForGood() const {
   });
 }
 
+std::vector<std::string> Operator::FindMembers(const std::string& key) const {
+  const control::RangeView* view = chart_.Find(key);
+  return view != nullptr ? view->route.range.replicas : std::vector<std::string>();
+}
+
+bool Operator::Split(const std::string& key) {
+  const control::RangeView* view = chart_.Find(key);
+  if (view == nullptr || view->served == nullptr) return false;
+  if (!control::CanSplitAt(view->bounds(), key)) return true;
+  bool done = false;
+  loop_.Post([&] {
+    fleet_.Call(control::Fleet::EndpointOf(view->route.owner), wire::Split{key},
+                [&](const rpc::Result<Route>& /*result*/) { done = true; });
+  });
+  Await(done);
+  return false;
+}
+
 void Operator::VoidTokens() {
   const std::set<std::string> nodes = control::SilentNodesToGiveUp(state_, survey_, chart_);
   for (const auto& node : cluster_.memories) {
@@ -126,6 +144,7 @@ absl::Status Operator::Reopen(const wire::Take& take) {
     const control::ReopeningStage stage = control::StageOf(take, seat, survey_, chart_);
     if (stage.served != nullptr) planner_.Learn(*stage.served);
     if (stage.done) return absl::OkStatus();
+    if (stage.outdated) return absl::CancelledError("the donor has caught up");
     if (stage.lane == nullptr) return absl::UnavailableError("no compute node answers");
     seat = stage.lane->seat;
     bool done = false;

@@ -24,6 +24,11 @@ class Operator final : public Node {
   bool FindsEachRangeOutside(const std::vector<std::string>& nodes) const;
   // Whether the status shows damage that no good copy is left to mend.
   bool FindsDamageForGood() const;
+  // Those of the range with that key; none in a gap.
+  std::vector<std::string> FindMembers(const std::string& key) const;
+
+  // Asks the key's owner, unless the last look shows it done. Returns whether it does.
+  bool Split(const std::string& key);
 
   // Fails as the command does.
   absl::Status AcceptLoss(OnLoss on_loss);

@@ -276,7 +276,8 @@ void Planner::Tidy(const Range& range) {
   const Descriptor& known = range.route.range;
   for (const Memory& memory :
        std::span(memories_).subspan(world().calm() ? 0 : settings_.untidy_count)) {
-    if (memory.CopyOf(known.id) != nullptr && !Has(known.replicas, memory.name())) {
+    if (memory.CopyOf(known.id) != nullptr && !Has(known.replicas, memory.name()) &&
+        memory.name() != spared_) {
       AskClaimants(wire::Evict{known.id, memory.name()});
     }
   }
@@ -287,6 +288,7 @@ void Planner::Tidy(const Range& range) {
   }
   std::erase(wanted, exile_);
   wanted.resize(wire::kReplicaCount);
+  if (!home_.empty() && known.bounds.Contains(home_key_)) wanted = home_;
   AskClaimants(wire::Regroup{known.id, known.replicas, wanted});
 }
 

@@ -40,6 +40,13 @@ class Planner final : public Node {
   void RegroupAgain();
   // Has the node's replicas replaced, and expects nothing of it. An empty name ends that.
   void set_exile(std::string node) { exile_ = std::move(node); }
+  // In a calm world, has the range with that key moved to those nodes. No nodes end that.
+  void SetHome(std::string key, std::vector<std::string> nodes) {
+    home_key_ = std::move(key);
+    home_ = std::move(nodes);
+  }
+  // Leaves the node its stale copies, as the real planner does while their keys are not all served.
+  void set_spared(std::string node) { spared_ = std::move(node); }
   // As `weir node lost` does, or as the node does when it registers again.
   void SetLost(const std::string& name, bool lost);
   // What etcd would hold.
@@ -126,6 +133,9 @@ class Planner final : public Node {
   Descriptor first_range_;
   RangeId last_chosen_ = 0;
   std::string exile_;
+  std::string spared_;
+  std::string home_key_;
+  std::vector<std::string> home_;
   bool adopts_;
   bool founding_ = false;
   bool founded_ = false;

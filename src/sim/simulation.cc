@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/check.h"
 #include "base/counter.h"
@@ -90,7 +91,8 @@ class Simulation {
         cluster_.memories.size() == wire::kReplicaCount) {
       return;
     }
-    const std::vector<size_t> given_up = GiveUpSeveralNodes();
+    const bool after_split = cluster_.memories.size() >= 5 && world_.chance().OneIn(2);
+    const std::vector<size_t> given_up = after_split ? GiveUpUpperPart() : GiveUpSeveralNodes();
     if (!over()) BringBack(given_up);
   }
 
@@ -266,19 +268,73 @@ class Simulation {
       nemesis_.TakeDown(memory, /*cleanly=*/!chance.OneIn(3), /*declare_lost=*/true);
       AwaitStop(memory);
     }
+    ReopenAndWrite();
+    return nodes;
+  }
+
+  // One node misses a split, and returns when all nodes of the upper part are gone.
+  std::vector<size_t> GiveUpUpperPart() {
+    Chance& chance = world_.chance();
+    recorder_.AllowFailures();
+    const std::string& key = space_.keys[chance.Below(space_.keys.size())];
+    operator_.Look();
+    const std::vector<std::string> members = operator_.FindMembers(key);
+    std::vector<size_t> nodes(cluster_.memories.size());
+    std::iota(nodes.begin(), nodes.end(), 0);
+    std::ranges::stable_partition(
+        nodes, [&](size_t memory) { return Has(members, cluster_.memories[memory]->name()); });
+    const size_t away = nodes[chance.Below(wire::kReplicaCount)];
+    std::erase(nodes, away);
+    nodes.erase(nodes.begin(), nodes.end() - wire::kReplicaCount);
+    std::vector<std::string> home;
+    home.reserve(nodes.size());
+    for (const size_t memory : nodes) home.push_back(cluster_.memories[memory]->name());
+
+    nemesis_.TakeDown(away, /*cleanly=*/chance.OneIn(2), /*declare_lost=*/true);
+    AwaitStop(away);
+    planner_.set_exile(cluster_.memories[away]->name());
+    AwaitHealth();
+    Await([&] {
+      operator_.Look();
+      return operator_.Split(key) ? "" : "the range is not split";
+    });
+    planner_.SetHome(key, home);
+    Await([&] {
+      operator_.Look();
+      return std::ranges::is_permutation(operator_.FindMembers(key), home) ? ""
+                                                                           : "the range stays put";
+    });
+    MakeCalls();
+    AwaitAnswers();
+    AwaitHealth();
+    planner_.SetHome("", {});
+    if (over()) return {};
+
+    for (const size_t memory : nodes) {
+      nemesis_.TakeDown(memory, /*cleanly=*/!chance.OneIn(3), /*declare_lost=*/true);
+      AwaitStop(memory);
+    }
+    planner_.set_exile("");
+    planner_.set_spared(cluster_.memories[away]->name());
+    nemesis_.Restart(away);
+    ReopenAndWrite();
+    planner_.set_spared("");
+    return nodes;
+  }
+
+  void ReopenAndWrite() {
     Await([this]() -> std::string {
       const absl::Status outcome = AcceptLoss();
       operator_.Look();
       return operator_.FindsAllServed() ? ""
                                         : "the recovery opens too little: " + outcome.ToString();
     });
-    if (over()) return {};
+    if (over()) return;
     recorder_.EndLoss();
     clients_.front()->ReadBack();
     AwaitAnswers();
     MakeCalls();
     AwaitAnswers();
-    return nodes;
   }
 
   // As at a restart of everything, in which any of the other nodes may be late. If etcd has lost

@@ -175,6 +175,65 @@ TEST_F(Scenario, ARangeWhoseKeysARecoveryGaveToAnotherDoesNotReturn) {
   EXPECT_FALSE(scene.Holds(2, upper.range.id));
 }
 
+// Node 0 has a copy from before the splits at "m" and "t", partly in files and partly in its log.
+// The range between them is then lost.
+TEST_F(Scenario, ARecoveryFoundsARangeFromACopyFromBeforeItsSplit) {
+  Scene scene(7);
+  for (const char* key : {"a", "n", "u"}) scene.Put(key, "old");
+  for (int count = 0; count < 100; ++count) scene.Put("o", std::string(2 * kKiB, 'o'));
+  scene.Pass(1s);
+  scene.Put("p", "last");
+  scene.StopCleanly(0);
+  const std::vector<std::string> later_set{"memory-1", "memory-2", "memory-6"};
+  ASSERT_TRUE(scene.Call(wire::Regroup{scene.first.range.id, kFirstSet, later_set}));
+  scene.Pass(3s);
+  const Route lost = scene.Call(wire::Split{"m"}).value();
+  ASSERT_TRUE(scene.Call(wire::Split{"t"}));
+  for (const char* key : {"a", "n", "u"}) scene.Put(key, "new");
+  ASSERT_TRUE(scene.Call(wire::Regroup{lost.range.id, later_set, kSecondSet}));
+  scene.Pass(3s);
+  for (const std::string& node : later_set)
+    ASSERT_TRUE(scene.Call(wire::Evict{lost.range.id, node}));
+  scene.Pass(1s);
+  const Route lower = scene.Call(wire::Confirm{"a"}).value();
+  const Route upper = scene.Call(wire::Confirm{"u"}).value();
+  scene.compute().Kill();
+  for (const size_t index : {3, 4, 5}) scene.RestartOn(index, scene.memory(index).EmptyDisks());
+  scene.memory(0).Start();
+  scene.RestartComputeAndClient();
+  ASSERT_TRUE(scene.Take(lower) && scene.Take(upper));
+
+  const Descriptor anew{9, {"m", "t"}, {"memory-0", "memory-3", "memory-4"}};
+  ASSERT_TRUE(scene.Call(wire::Take{.range = anew,
+                                    .epoch = kEpochLeap,
+                                    .found = true,
+                                    .accept_loss = true,
+                                    .donor = "memory-0",
+                                    .ancestor = scene.first.range.id}));
+  scene.Put("q", "later");
+  scene.Pass(1s);
+  ASSERT_TRUE(scene.Call(wire::Evict{scene.first.range.id, "memory-0"}));
+  scene.Pass(1s);
+  // Each copy in turn is the only one left, after a crash.
+  Epoch epoch = kEpochLeap;
+  for (const size_t kept : {0, 3, 4}) {
+    SCOPED_TRACE(kept);
+    for (const size_t index : {0, 3, 4}) {
+      MemoryNode& node = scene.memory(index);
+      node.Kill();
+      index == kept ? node.Start() : scene.RestartOn(index, node.EmptyDisks());
+    }
+    ASSERT_TRUE(
+        scene.Call(wire::Take{.range = anew, .epoch = epoch += kEpochLeap, .accept_loss = true}));
+    EXPECT_EQ(scene.Get("n"), "old");
+    EXPECT_EQ(scene.Get("o"), std::string(2 * kKiB, 'o'));
+    EXPECT_EQ(scene.Get("p"), "last");
+    EXPECT_EQ(scene.Get("q"), "later");
+    scene.Pass(1s);
+  }
+  for (const char* key : {"a", "u"}) EXPECT_EQ(scene.Get(key), "new");
+}
+
 TEST_F(Scenario, ASealedRangeThatReturnsAfterARecoveryIsNotJoined) {
   Scene scene(6);
   const Route upper = scene.SealAndStop("old");

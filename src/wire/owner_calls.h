@@ -274,7 +274,11 @@ struct Take {
   std::vector<std::string> absent;
   // The range is well served, so rather kRetry than a wait for connections to its replicas.
   bool optional = false;
-  WEIR_FIELDS(range, epoch, found, accept_loss, yields, absent, optional)
+  // With `found` and `accept_loss`: only this one of the replicas creates the range, out of its
+  // copy of `ancestor`, which is from before a split. The others are filled from it.
+  std::string donor;
+  Fixed64 ancestor;
+  WEIR_FIELDS(range, epoch, found, accept_loss, yields, absent, optional, donor, ancestor)
 };
 
 // Splits the range that holds the key, at the start of the key's group; a no-op if a range starts
