@@ -9,6 +9,6 @@ the other the old one. The status was healthy, and restarts changed nothing.
 
 **Fix.** A take-over adds that join to a log whose epoch is beyond a leap that its last join is not. The old range then stops and is freed like any that was given up, so the status has nothing to report.
 
-**Cost.** What the old range had acknowledged since that recovery is dropped. At the first start it may still be served until its owner hears of the other.
+**Cost.** What the old range had acknowledged since that recovery is dropped. This fix alone left it served until the reopened range had an owner: see [the sequel](bug-a-left-over-range-outlives-the-upgrade.md).
 
 **Test.** `ARangeThatAnOldRecoveryLeftBehindIsEnded` in `src/sim/given_up_test.cc`.

@@ -47,6 +47,12 @@ def post(cluster: Cluster, method: str, **fields: str) -> Any:
                                                   for name, text in fields.items()})
 
 
+def lasting_keys(cluster: Cluster) -> dict[str, str]:
+    pairs = post(cluster, "range", key="/weir/", range_end="/weir0")["kvs"]
+    return {base64.b64decode(pair["key"]).decode(): base64.b64decode(pair["value"]).decode()
+            for pair in pairs if "lease" not in pair}
+
+
 def unpack(archive: Path, cluster: Cluster) -> Any:
     """Starts only etcd, with the stored keys. Returns the archive's `facts.json`."""
     shutil.unpack_archive(archive, cluster.dir)
@@ -166,13 +172,10 @@ def run_case(cluster: Cluster, ack: str, killed: bool) -> dict[str, Any]:
         saved = any(cluster.dir.glob(f"*/files/range-{entry['id']}"))
         assert saved == (start not in (b"d100", b"d200")), start
 
-    pairs = post(cluster, "range", key="/weir/", range_end="/weir0")["kvs"]
     return {"time": int(time.time()), "rows": as_text(rows), "doubtful": as_text(doubtful),
             "dumped": as_text(dumped), "snapshot": snapshot.decode(),
             "starts": [start.decode() for start in starts(status)],
-            "etcd": {base64.b64decode(pair["key"]).decode():
-                     base64.b64decode(pair["value"]).decode()
-                     for pair in pairs if "lease" not in pair}}
+            "etcd": lasting_keys(cluster)}
 
 
 def pack(cluster: Cluster, facts: dict[str, Any], archive: Path) -> None:

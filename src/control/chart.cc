@@ -119,6 +119,16 @@ bool HasJoined(const RangeView& lower, const RangeView& upper) {
   return HasAppliedJoin(lower, upper);
 }
 
+// The map holds only routes that were served. As above, a copy must bear the route out.
+bool HasLeftBehind(const RangeView& lower, const RangeView& upper, const ClusterState& state) {
+  const auto mapped = state.routes.find(lower.id());
+  return mapped != state.routes.end() &&
+         HasLeaptOver(mapped->second, upper.route.range, upper.route.epoch) &&
+         std::ranges::any_of(lower.replicas, [&](const Copy& copy) {
+           return RecoveredBetween(upper.route.epoch, copy.second->applied_epoch);
+         });
+}
+
 bool HasLoggedJoin(const RangeView& lower, const RangeView& upper) {
   const wire::ReplicaSummary* best = lower.BestCopy();
   return best != nullptr && best->logged().joined > upper.route.range.joined &&
@@ -243,7 +253,7 @@ Chart Chart::Draw(const ClusterState& state, const Survey& survey) {
                !lower.bounds().Contains(start) && !HasAppliedJoin(lower, view)) {
       if (lower.bounds().end != start) chart.gaps.push_back({lower.bounds().end, start});
     } else if ((view.tentative && !lower.tentative) || lower.bounds().start == start ||
-               HasJoined(lower, view) ||
+               HasJoined(lower, view) || HasLeftBehind(lower, view, state) ||
                (lower.served != nullptr && lower.route.epoch > view.route.epoch)) {
       chart.obsolete.push_back(view.id());
       continue;

@@ -43,6 +43,23 @@ TEST_F(ChartTest, TheHigherEpochWins) {
   EXPECT_THAT(chart.ranges[0].takers, ElementsAre(Seat{"trying"}));
 }
 
+// Release 0.1.0 logged no join when it reopened a copy from before a split.
+TEST_F(ChartTest, ARangeIsObsoleteOnceAnotherWasServedWithItsKeysBeyondALeap) {
+  const Route reopened = MakeRoute(1, {}, kEpochLeap, "dead");
+  Hold("m0", reopened).applied_epoch = kEpochLeap;
+  wire::ReplicaSummary& upper = Hold("m1", MakeRoute(2, {"m", ""}, 5, "dead"));
+  // This recovery has yet to log the split that leaves the upper keys alone.
+  state.routes[1] = MakeRoute(1, {}, 4, "dead");
+  EXPECT_THAT(Draw().obsolete, ElementsAre());
+  state.routes[1] = reopened;
+  EXPECT_THAT(Draw().obsolete, ElementsAre(2));
+  // It was split off since, or its copy is too empty to tell.
+  for (const Epoch epoch : {kEpochLeap, Epoch{0}}) {
+    upper.route.epoch = upper.logged_epoch = epoch;
+    EXPECT_THAT(Draw().obsolete, ElementsAre());
+  }
+}
+
 // All restarted before they had heard that the change committed, and m0's copy was freed.
 TEST_F(ChartTest, ARangeWithoutAnOwnerHasTheSetAtTheEndOfItsLog) {
   Route route = MakeRoute(1, {}, 5, "dead");

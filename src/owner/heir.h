@@ -30,7 +30,9 @@ inline bool IsGivenUp(const Descriptor& served, const log::RangeState& log) {
 // can be joined again only if the range below ends where it starts. Even then it may go on after a
 // recovery that is later than the heir: that found no trace of the heir, and gave up its writes.
 inline bool IsBarredByHeir(const std::optional<Route>& heir, const log::RangeState& log) {
-  if (!heir || !(IsHeir(heir->range, log) || IsGivenUp(heir->range, log))) return false;
+  if (!heir) return false;
+  if (log.sealed == 0 && HasLeaptOver(*heir, log.range, log.history.epoch())) return true;
+  if (!IsHeir(heir->range, log) && !IsGivenUp(heir->range, log)) return false;
   if (log.sealed == 0) return true;
   return heir->range.bounds.start == log.range.bounds.start &&
          !RecoveredBetween(heir->range.joined, log.history.epoch());

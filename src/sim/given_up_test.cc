@@ -139,8 +139,7 @@ TEST_F(Scenario, GivenUpCopiesAreNotServedWhenEtcdStillHasTheirRoute) {
 
 // Release 0.1.0 reopened a copy from before a split with a leap, but logged no end to the upper
 // part.
-TEST_F(Scenario, ARangeThatAnOldRecoveryLeftBehindIsEnded) {
-  Scene scene(6);
+std::pair<Route, Route> LeaveUpperPartBehind(Scene& scene) {
   scene.Put("x", "old");
   std::vector<MemoryNode::Disks> unsplit;
   for (const size_t index : {0, 1, 2}) unsplit.push_back(scene.memory(index).CopyDisks());
@@ -152,10 +151,27 @@ TEST_F(Scenario, ARangeThatAnOldRecoveryLeftBehindIsEnded) {
   for (const size_t index : {0, 1, 2}) scene.RestartOn(index, std::move(unsplit[index]));
   scene.RestartComputeAndClient();
   const Route whole = scene.Call(wire::Take{scene.first.range, kEpochLeap}).value();
-  ASSERT_EQ(whole.range.joined, 0);
+  EXPECT_EQ(whole.range.joined, 0);
   scene.Put("x", "new");
-
   scene.RestartComputeAndClient();
+  return {whole, upper};
+}
+
+TEST_F(Scenario, ARangeThatAnOldRecoveryLeftBehindIsBarredByTheRouteAlone) {
+  Scene scene(6);
+  const auto [whole, upper] = LeaveUpperPartBehind(scene);
+  for (const size_t index : {0, 1, 2}) scene.StopCleanly(index);
+  scene.compute().directory()->Learn(whole);
+  for (const size_t index : {3, 4, 5}) scene.memory(index).Start();
+  EXPECT_FALSE(scene.Take(upper));
+  for (const size_t index : {0, 1, 2}) scene.memory(index).Start();
+  EXPECT_TRUE(scene.Take(whole));
+  EXPECT_EQ(scene.Get("x"), "new");
+}
+
+TEST_F(Scenario, ARangeThatAnOldRecoveryLeftBehindIsEnded) {
+  Scene scene(6);
+  const auto [whole, upper] = LeaveUpperPartBehind(scene);
   ASSERT_TRUE(scene.Take(whole));
   for (const size_t index : {3, 4, 5}) scene.memory(index).Start();
   EXPECT_FALSE(scene.Take(upper));

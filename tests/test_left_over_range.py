@@ -1,0 +1,31 @@
+"""A range that a recovery by release 0.1.0 left behind, while the reopened one has no owner."""
+
+from left_over_range import ADDED, ARCHIVE, COMPUTE_NODES, GIVEN_UP, KEPT
+from released_folders import unpack
+from test_recovery import read
+from waiting import wait_until
+
+
+def upgrade(cluster, memory_nodes):
+    unpack(ARCHIVE, cluster)
+    for name in [*memory_nodes, *COMPUTE_NODES]:
+        cluster.start(name)
+
+
+def test_a_left_over_range_is_not_served_although_a_node_is_late(new_cluster):
+    cluster = new_cluster
+    upgrade(cluster, [KEPT, *GIVEN_UP, ADDED[0]])
+    wait_until(lambda: all(upper["owner"] for upper in cluster.status()["ranges"][1:]))
+    early = [read(cluster.redis(index)) for index in (0, 1)]
+    cluster.start(ADDED[1])
+    wait_until(lambda: read(cluster.redis()) == b"new")
+    assert b"old" not in early
+
+
+def test_a_recovery_does_not_prefer_a_left_over_range(new_cluster):
+    cluster = new_cluster
+    upgrade(cluster, [KEPT, *GIVEN_UP])
+    for name in ADDED:
+        cluster.run("node", "lost", name)
+    wait_until(lambda: "Reopened" in cluster.run("recover", "--accept-loss", check=False).stdout)
+    assert cluster.patient().get("z") == b"new"
