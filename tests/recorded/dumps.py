@@ -110,7 +110,9 @@ class Dumps:
                 sample.offer(Dump(number, path, sent, received), contents)
             return True
         said = log.read_text()
-        excused = ("etcd" in said and not first) or (
+        # A dump cannot begin without etcd. If all the nodes are down as well, it says that.
+        without_etcd = "etcd" in said or "the cluster is not running" in said
+        excused = (without_etcd and not first) or (
             patience_s and ("ran out" in said or f"for {patience_s} s" in said))
         if process.returncode != 1 or CRASH.search(said) or not excused:
             raise Violation(f"a dump begun at {sent:.3f} exited with {process.returncode}: {said}")
