@@ -112,8 +112,10 @@ void Tenure::Serve(Asker to, const wire::Scan& request) {
   }
   const wire::ReadRows read{
       {.at = reply.at.position}, part, request.limit, request.reverse, !latest};
+  // A later owner may have closed the snapshot.
+  const Confirm confirm = latest || request.snapshot != 0 ? Confirm::kYes : Confirm::kNo;
   reads_.scans.Start(
-      log_, read, latest ? Confirm::kYes : Confirm::kNo,
+      log_, read, confirm,
       [this, &server = lane_.server, to, request, part, reply, latest](const auto& result) mutable {
         if (latest) log_.floor().EndRead(reply.at.position);
         if (!result.ok()) return server.Fail(to, result.code, result.detail);

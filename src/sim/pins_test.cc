@@ -100,6 +100,27 @@ TEST_F(Scenario, TheFirstCloseOfASnapshotSucceedsThoughItsAnswerIsLost) {
   }
 }
 
+TEST_F(Scenario, ADeposedOwnerDoesNotReadASnapshotThatItsSuccessorHasClosed) {
+  Scene scene(3, /*ack_disk=*/true, /*compute_count=*/2);
+  scene.Put("x", "old");
+  ASSERT_TRUE(scene.Call(wire::Pin{{}, scene.Call(wire::Hold{}).value().at, kSnapshot, kHourMs}));
+  const wire::Scan scan{.limit = 1, .snapshot = kSnapshot};
+  ASSERT_TRUE(scene.Call(scan));
+  scene.StartCompute(1);
+  scene.compute(1).directory()->Learn(scene.first);
+  scene.Pass(100ms);
+  // Its lease thread, which would tell the lane of its successor.
+  scene.compute().process()->threads().front()->StallUntil(scene.now() + 1s);
+  for (const size_t index : {0, 2}) scene.CutOffFromCompute(index, 10s);
+  scene.CutOffSecondCompute(1, 10s);
+  scene.TellSecondCompute({scene.first.range, 10});
+  scene.Pass(20ms);
+  scene.TellSecondCompute(wire::Unpin{.snapshot = kSnapshot});
+  scene.Pass(5ms);
+  ASSERT_TRUE(scene.memory(0).service()->Find(1)->contents()->StateAtEnd().value().pins.empty());
+  EXPECT_FALSE(scene.Call(scan));
+}
+
 TEST_F(Scenario, RenewalsAreRefusedWhileManyHaveYetToCommit) {
   Scene scene(3);
   scene.Put("x", "");

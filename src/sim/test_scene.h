@@ -127,8 +127,9 @@ class Scene {
   }
 
   // Does not wait.
-  void TellSecondCompute(const wire::Take& take) {
-    loop_.Post([this, take] { second_lane_.Call(take, [](const auto& /*result*/) {}); });
+  template <class Request = wire::Take>
+  void TellSecondCompute(const Request& request) {
+    loop_.Post([this, request] { second_lane_.Call(request, [](const auto& /*result*/) {}); });
   }
 
   std::string OpenSnapshot() {
