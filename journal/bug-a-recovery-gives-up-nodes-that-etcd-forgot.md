@@ -13,8 +13,8 @@ refuses to start unknown keys empty until the operator confirms, with `--no-unli
 **Failed attempts.** Asking for `weir node lost` on each missing node does not work: nobody can count them, and an unrelated lost node would satisfy the count.
 Asking for the flag at every gap needs no mark, but would break the documented steps where etcd's list is whole.
 
-**What is left.** An etcd that is restored from a backup older than some nodes also lacks them, and nothing marks that. It takes a range that has
-since moved wholly to those nodes, all of them stopped, and a recovery against the first step of its instructions.
+**What is left.** An etcd that is restored from a backup older than some nodes also lacks them, and nothing marks that. There the
+[tombstones of the former nodes](bug-a-recovery-overlooks-where-tombstones-point.md) name them.
 
 **Cost.** One more flag in that disaster, and one optional field in etcd.
 

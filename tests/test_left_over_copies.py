@@ -1,5 +1,6 @@
 """All of a range's nodes are lost, and a node returns that it had left behind."""
 
+import shutil
 import signal
 
 from admin import everything
@@ -48,3 +49,20 @@ def test_a_left_over_copy_of_a_new_range_is_shown_closed_and_is_recovered(new_cl
 
     wait_until(recovered)
     assert everything(cluster.patient()) == ROWS
+
+
+def test_nodes_that_only_tombstones_name_are_not_given_up_for_a_left_over_copy(new_cluster):
+    cluster = new_cluster
+    start_with_a_spare(cluster)
+    first = holders(cluster)
+    leave_a_copy_behind(cluster)
+    cluster.patient().set("z", "new")
+    cluster.down()
+    shutil.rmtree(cluster.node("etcd-0")["data_dir"])
+    for name in ("etcd-0", *first, *COMPUTE):
+        cluster.start(name)
+    wait_until(lambda: "may hold a newer copy" in str(cluster.status()["problems"]))
+    refusal = cluster.run("recover", "--accept-loss", check=False)
+    assert refusal.returncode == 1 and "it may have moved on" in refusal.stderr
+    cluster.up()
+    assert cluster.patient().get("z") == b"new"

@@ -38,6 +38,16 @@ std::vector<std::string> NamedElsewhere(const RangeView& view, const ClusterStat
     add(copy->logged());
   }
   if (state.routes.contains(view.id())) add(state.routes.at(view.id()).range);
+  const wire::ReplicaSummary* best = view.BestCopy();
+  const log::Rank reached = best ? log::Rank{best->logged_epoch, best->logged_end} : log::Rank{};
+  for (const auto& [node, inventory] : survey.inventories) {
+    if (!inventory.reply) continue;
+    for (const wire::Departure& departure : inventory.reply->departures) {
+      if (departure.range == view.id() && log::Rank{departure.epoch, departure.commit} > reached) {
+        named.insert(departure.replicas.begin(), departure.replicas.end());
+      }
+    }
+  }
   std::erase_if(named, [&](const std::string& node) {
     return view.HasMember(node) || survey.FindInventory(node) != nullptr;
   });

@@ -11,8 +11,8 @@ struct Closure {
   std::vector<std::string> absent;     // Members that do not answer, or have failed.
   std::vector<std::string> forgetful;  // Known to have lost writes, or the whole range.
   std::vector<std::string> restarted;  // They cannot vote until the absent ones are heard.
-  // Silent nodes that the map or a copy names, and the best answering copy does not. That copy may
-  // be left over, and these may have all that came later.
+  // Silent nodes that the map, a copy or a tombstone names, and the best answering copy does not.
+  // That copy may be left over, and these may have all that came later.
   std::vector<std::string> elsewhere;
   // One node is absent, and declaring it lost would reopen the range.
   bool awaits_one_node = false;

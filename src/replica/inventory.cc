@@ -58,6 +58,12 @@ wire::Inventory::Reply TakeInventory(Node& node) {
       .continuity = node.continuity,
       .disk_trouble = DiskTrouble(node),
       .fetched_bytes = node.fetched_bytes};
+  const auto add_forgotten = [&reply](RangeId range, std::string_view bytes) {
+    reply.forgotten.push_back(range);
+    const std::optional<log::Tombstone> tombstone = log::Tombstone::Parse(bytes);
+    if (!tombstone || tombstone->final()) return;
+    reply.departures.push_back({range, tombstone->epoch, tombstone->commit, tombstone->replicas});
+  };
   for (Replica* replica : node.All()) {
     const std::lock_guard lock(*replica);
     if (replica->contents() != nullptr) reply.replicas.push_back(replica->Summary());
@@ -66,10 +72,10 @@ wire::Inventory::Reply TakeInventory(Node& node) {
         reply.disk_trouble.empty()) {
       reply.disk_trouble = "has failed: " + replica->failure();
     }
-    if (replica->forgotten()) reply.forgotten.push_back(replica->id());
+    if (replica->forgotten()) add_forgotten(replica->id(), replica->tombstone());
   }
   // After the others, as one may come to rest meanwhile.
-  std::ranges::copy(node.RecentTombstones(), std::back_inserter(reply.forgotten));
+  for (const auto& [range, tombstone] : node.RecentTombstones()) add_forgotten(range, tombstone);
   return reply;
 }
 

@@ -1,7 +1,5 @@
 #include "replica/node.h"
 
-#include <set>
-
 #include "replica/replica.h"
 
 namespace weir::replica {
@@ -50,17 +48,16 @@ std::vector<Replica*> Node::All() {
   return all;
 }
 
-std::vector<RangeId> Node::RecentTombstones() {
+std::map<RangeId, std::string> Node::RecentTombstones() {
   const std::lock_guard lock(mutex_);
-  const std::set<RangeId> distinct(recent_tombstones_.begin(), recent_tombstones_.end());
-  return {distinct.begin(), distinct.end()};
+  return {recent_tombstones_.rbegin(), recent_tombstones_.rend()};
 }
 
 void Node::SetResting(Replica& replica, bool resting) {
   const std::lock_guard lock(mutex_);
   if (resting) {
     awake_.erase(replica.id());
-    if (replica.forgotten()) recent_tombstones_.push_back(replica.id());
+    if (replica.forgotten()) recent_tombstones_.emplace_back(replica.id(), replica.tombstone());
     if (recent_tombstones_.size() > kRecentTombstoneCountMax) recent_tombstones_.pop_front();
   } else {
     awake_[replica.id()] = &replica;

@@ -37,7 +37,7 @@ class Node {
   // In the order of their ids, and without the empty ones that are at rest.
   std::vector<Replica*> All();
   // Those that came to rest last. A fence wakes one, so any that bars a take-over is among them.
-  std::vector<RangeId> RecentTombstones();
+  std::map<RangeId, std::string> RecentTombstones();
   // Of those, and at least 1.
   size_t replica_count() const { return std::max<size_t>(awake_count_, 1); }
   // With the replica's lock held.
@@ -87,7 +87,7 @@ class Node {
   std::map<RangeId, std::unique_ptr<Replica>> replicas_;
   std::map<RangeId, Replica*> awake_;
   static constexpr size_t kRecentTombstoneCountMax = 1024;
-  std::deque<RangeId> recent_tombstones_;
+  std::deque<std::pair<RangeId, std::string>> recent_tombstones_;
   std::atomic<size_t> awake_count_ = 0;
   Instant copies_booked_until_;
 };

@@ -65,6 +65,15 @@ struct ReplicaSummary {
   const Descriptor& logged() const { return pending ? *pending : route.range; }
 };
 
+// A tombstone's word on where its range went on without that copy.
+struct Departure {
+  RangeId range = 0;
+  Epoch epoch = 0;
+  Position commit = 0;
+  std::vector<std::string> replicas;
+  WEIR_FIELDS(range, epoch, commit, replicas)
+};
+
 // Every replica that holds something. The range map can be rebuilt from these.
 struct Inventory {
   static constexpr ReplicaCall kType = ReplicaCall::kInventory;
@@ -83,9 +92,10 @@ struct Inventory {
     std::vector<RangeId> forgotten;  // It holds nothing of these, and knows that it once may have.
     std::string disk_trouble;    // How its disk hangs, or its journal has failed; empty if neither.
     uint64_t fetched_bytes = 0;  // Copied from peers since it started.
+    std::vector<Departure> departures;  // Of those that are forgotten.
     WEIR_FIELDS(replicas, pool_bytes_used, pool_bytes_max, disk_bytes_used, disk_bytes_max,
                 log_bytes_used, log_bytes_max, disk_bytes_usable, disk_bytes_for_puts, continuity,
-                forgotten, disk_trouble, fetched_bytes)
+                forgotten, disk_trouble, fetched_bytes, departures)
   };
 
   WEIR_FIELDS()
