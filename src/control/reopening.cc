@@ -127,7 +127,10 @@ absl::StatusOr<wire::Take> PlanTake(const Look& look, const RangeView& view,
   wire::Take take{view.route.range, LeapingEpoch(look), /*found=*/!view.HasCopy(),
                   /*accept_loss=*/true};
   // Under its old id, a copy that comes back could take the new log for a sequel to its own.
-  if (take.found) take.range.id = Hash(view.bounds().start, take.epoch) | 1;
+  if (take.found) {
+    take.range.id = Hash(view.bounds().start, take.epoch) | 1;
+    take.range.joined = take.epoch;  // It ends the old range even if this take logs nothing.
+  }
   take.range.bounds.end = *end;
   std::vector<std::string>& replicas = take.range.replicas;
   std::erase_if(replicas, [&](const auto& node) { return Has(absent, node); });

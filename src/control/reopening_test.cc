@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "owner/heir.h"
+
 namespace weir::control {
 namespace {
 
@@ -58,6 +60,12 @@ TEST_F(ReopeningTest, ARangeWithoutCopiesIsFoundedFromTheLatestFromBeforeItsSpli
   survey.inventories["m4"].reply->replicas[0].route.range.bounds.end = "m";
   EXPECT_TRUE(outdated());
   EXPECT_EQ(FirstTake().donor, "m5");
+}
+
+// Its first owner may die before it logs anything, and any other can then open it.
+TEST_F(ReopeningTest, ARangeThatIsFoundedAnewEndsTheOldOneFromTheStart) {
+  const log::RangeState old = log::RangeState::Found(state.routes[1].range);
+  EXPECT_TRUE(owner::IsHeir(log::RangeState::Found(FirstTake().range).range, old));
 }
 
 TEST_F(ReopeningTest, CopiesAreKeptThatOnlyALaterRouteLeavesOut) {
