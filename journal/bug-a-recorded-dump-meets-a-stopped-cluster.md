@@ -6,4 +6,5 @@
 
 **Cause.** The test has always excused a dump that cannot begin because etcd is down, and knew that case by the word "etcd". Since 0.1.1 a command with `--dir` has another message for the moment in which no process at all runs.
 
-**Fix.** That message is excused too, and likewise only for a dump that has written nothing.
+**Fix.** That message is excused too, and likewise only for a dump that has written nothing. A reviewer (a model) pointed out that a false claim would then pass,
+so the test also checks that etcd's process was down or was replaced meanwhile.

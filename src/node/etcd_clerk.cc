@@ -106,13 +106,12 @@ absl::Status EtcdClerk::SaveRun() {
 // It reads first, as etcd may have been wiped or restored since the last write.
 absl::Status EtcdClerk::LeaveMark(uint64_t token) {
   const uint64_t durable_end = journal_durable_end_();
-  // A run that journals nothing leaves a copy of the folders as good as they are.
+  // A run that journals nothing, or holds no range, leaves other folders as good as they were.
+  const std::vector<RangeId> held = held_ranges_();
   if (std::exchange(mark_.durable_end, durable_end) != durable_end) end_moved_ = true;
-  if (end_moved_ && SaveRun().ok()) mark_.run = run_;
+  if (end_moved_ && !held.empty() && SaveRun().ok()) mark_.run = run_;
   mark_.token = token;
-  if (!mark_.formers.empty()) {
-    for (const RangeId range : held_ranges_()) mark_.Outdate(range);
-  }
+  for (const RangeId range : held) mark_.Outdate(range);
   const absl::StatusOr<control::Etcd::Entry> entry = etcd_.Get(key_);
   WEIR_TRY(entry.status());
   const absl::StatusOr<JournalMark> stored = JournalMark::Parse(key_, entry->value.value_or(""));

@@ -107,8 +107,8 @@ class EtcdClerkTest : public testing::Test {
     WEIR_TRY(clerk_->TakeToken(save).status());
     return missed;
   }
-  void JournalAndStop() {
-    clerk_->Start([end = start_] { return end; }, NoRanges);
+  void JournalAndStop(const std::vector<RangeId>& held = {7}) {
+    clerk_->Start([end = start_] { return end; }, [held] { return held; });
     clerk_->Stop(/*token=*/0);
   }
   bool MissedRun(Disk& disk) {
@@ -205,6 +205,15 @@ TEST_F(EtcdClerkTest, OnlyACopyOfTheSameFoldersMakesThemMissARun) {
   EXPECT_TRUE(MissedRun(disk));
   EXPECT_FALSE(MissedRun(disk));
   EXPECT_TRUE(MissedRun(copy));
+}
+
+// etcd has no mark of the real folders, so they answer for the stand-in's.
+TEST_F(EtcdClerkTest, AStandInThatHeldNoRangeAgesNoFolders) {
+  Disk stand_in{.pair_id = UINT64_MAX - 1};
+  ASSERT_FALSE(StartOn(stand_in).value());
+  JournalAndStop(/*held=*/{});
+  Disk real;
+  EXPECT_FALSE(MissedRun(real));
 }
 
 TEST_F(EtcdClerkTest, AnInterruptedStartRaisesNoAlarmAndHidesNone) {

@@ -92,10 +92,14 @@ class Dumps:
             whole = self._dump(patience_s * self._chance.uniform(1.5, 3), patience_s)
             patience_s = 1 if whole else min(2 * patience_s, 16)
 
+    def _etcd_process(self) -> object:
+        return self._cluster.running("etcd-0") and self._cluster.node("etcd-0")["pid"]
+
     def _dump(self, hold_s: float, patience_s: int | None) -> bool:
         number = next(self._serials)
         path = self._cluster.dir / f"dump-{number}"
         flags = ["--jobs=1", f"--patience={patience_s}s"] if patience_s else []
+        etcd_before = self._etcd_process()
         log, sent = self._cluster.dir / f"logs/{path.name}.log", time.monotonic()
         with open(log, "w") as errors, subprocess.Popen(
                 [str(WEIR), "dump", "-", f"--dir={self._cluster.dir}", *flags],
@@ -111,7 +115,8 @@ class Dumps:
             return True
         said = log.read_text()
         # A dump cannot begin without etcd. If all the nodes are down as well, it says that.
-        without_etcd = "etcd" in said or "the cluster is not running" in said
+        was_down = not etcd_before or etcd_before != self._etcd_process()
+        without_etcd = "etcd" in said or (was_down and "the cluster is not running" in said)
         excused = (without_etcd and not first) or (
             patience_s and ("ran out" in said or f"for {patience_s} s" in said))
         if process.returncode != 1 or CRASH.search(said) or not excused:
