@@ -49,12 +49,12 @@ class Directory {
   // the directory.
   void Listen(const void* listener, std::function<void()> on_recovery) {
     const std::lock_guard lock(mutex_);
-    listeners_[listener] = std::move(on_recovery);
+    listeners_.emplace_back(listener, std::move(on_recovery));
   }
 
   void StopListening(const void* listener) {
     const std::lock_guard lock(mutex_);
-    listeners_.erase(listener);
+    std::erase_if(listeners_, [listener](const auto& entry) { return entry.first == listener; });
   }
 
   // No route may name it, and yet it may hold the only copy of a range that was never served.
@@ -102,7 +102,8 @@ class Directory {
   RouteMap routes_;
   std::set<std::string> memory_nodes_;
   std::set<std::string> lost_;
-  std::map<const void*, std::function<void()>> listeners_;
+  // Not ordered by address, or the simulator could not replay a seed.
+  std::vector<std::pair<const void*, std::function<void()>>> listeners_;
 };
 
 }  // namespace weir
