@@ -175,7 +175,8 @@ def test_a_stop_under_ack_memory_waits_until_the_journal_has_room(cluster):
         return cluster.metrics("memory-0")["weir_journal_stalls_total"] > 0
 
     cluster.up(compute=1, ack="memory")
-    failing = fail_opens(cluster, errno.ENOSPC, "memory-0/journal/")
+    # If its extent could not be saved either, the node would refuse the writes that fill its files.
+    failing = fail_opens(cluster, errno.ENOSPC, "memory-0/journal/journal-")
     try:
         wait_until(stalled, pause=0)
         os.kill(cluster.node("memory-0")["pid"], signal.SIGTERM)
