@@ -74,7 +74,7 @@ class Node {
   // What is left under the limit once all log is flushed; negative beyond it.
   std::atomic<double> disk_room = std::numeric_limits<double>::infinity();
   // For operators: what files and journal may take, and what is left for puts.
-  std::atomic<double> disk_usable = std::numeric_limits<double>::infinity();
+  std::atomic<double> disk_usable = static_cast<double>(options.disk_limit);
   std::atomic<double> disk_for_puts = std::numeric_limits<double>::infinity();
   // From 0 to 1: how far flushes and merges are behind. 0 under any load that the node sustains.
   std::atomic<double> backlog = 0;
