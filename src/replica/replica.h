@@ -121,7 +121,8 @@ class Replica {
     Tidier::Wishes tidying;
     bool can_flush = false;
     bool flush_due = false;
-    bool flush_awaited = false;  // By a checkpoint or a repair, however little there is to flush.
+    bool flush_awaited = false;    // By a checkpoint or a repair, however little there is to flush.
+    uint64_t journal_overdue = 0;  // How far beyond its limit it keeps journal that a flush frees.
     bool flushing = false;
     bool can_merge = false;
     bool can_rebuild = false;  // Its files are damaged, and nothing is in the way.

@@ -127,9 +127,10 @@ Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end, uint6
   const uint64_t lag_max = journal_lag_max / 64 * (40 + (node_.seed ^ id_) % 16);
   const journal::Offset old = journal_end - std::min(journal_end, lag_max);
   survey.flush_awaited = checkpoints_.needs_flush() || flush_wanted_ > flushed_at_;
-  survey.flush_due =
-      survey.flush_awaited || survey.tidying.flush || memtable_sealed_at_ > flushed_at_ ||
-      (*survey.journal_needed_from < old && checkpoints_.flush_would_free_journal(old));
+  if (*survey.journal_needed_from < old && checkpoints_.flush_would_free_journal(old))
+    survey.journal_overdue = old - *survey.journal_needed_from;
+  survey.flush_due = survey.flush_awaited || survey.tidying.flush ||
+                     memtable_sealed_at_ > flushed_at_ || survey.journal_overdue > 0;
   survey.wants_another_look = survey.flush_due || survey.flushing || exported_.has_value();
   return survey;
 }

@@ -306,6 +306,34 @@ TEST_F(ReplicaTest, AnImportedCopyIsFlushedBeforeFullMemtables) {
   EXPECT_FALSE(is_waiting(kRange));
 }
 
+TEST_F(ReplicaTest, AQuietRangeLetsTheJournalGoWhileOthersAlwaysHaveFullMemtables) {
+  Life life(std::make_unique<io::MemoryDisk>(), /*memtable=*/kKiB);
+  const auto busy = std::views::iota(kRange + 1, kRange + 1 + 4 * life.node.options.job_count_max);
+  const auto survey = [&](RangeId range) {
+    return life.replica(range).Inspect(life.loop->now(), life.node.journal->end());
+  };
+  life.Found();
+  for (const RangeId range : busy) life.Found(range);
+  life.Flush();
+  life.Write("quiet", "1");
+  const journal::Offset written_at = life.node.journal->end();
+
+  uint64_t number = 0;
+  life.RunUntil([&] {
+    for (const RangeId range : busy) {
+      if (survey(range).unflushed_bytes > 0) continue;
+      const absl::Status appended =
+          life.AppendTo(range, log::Kind::kWrites, log::Write{1, ++number, 0, "", 1},
+                        log::Mutation{"key", std::string(16 * kKiB, 'v')});
+      EXPECT_TRUE(appended.ok()) << appended;
+      const Position end = life.replica(range).contents()->end();
+      life.replica(range).Absorb({end, end});
+    }
+    return HasFailure() || life.node.journal->end() > 4 * life.node.options.journal_size;
+  });
+  EXPECT_GE(survey(kRange).journal_needed_from, written_at);
+}
+
 TEST_F(ReplicaTest, LogThatIsKeptForAPeerPacesNoPuts) {
   Life life;
   life.Found();

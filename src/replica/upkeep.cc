@@ -259,10 +259,12 @@ void Upkeep::StartFlushes() {
     const bool relieves = pressed && !survey.flushing && survey.unflushed_bytes > largest / 2;
     if (survey.can_flush && (survey.flush_due || relieves)) wanted.push_back(&candidate);
   }
-  // By size alone, a steady load would keep a copy that was just imported waiting for ever.
+  // By size alone, a steady load would keep a copy that was just imported waiting for ever, and
+  // also a quiet range that holds the journal back.
   std::ranges::stable_sort(wanted, std::greater(), [](const Candidate* candidate) {
     const Replica::Survey& survey = candidate->survey;
-    return std::tuple(survey.flush_awaited, survey.flush_due, survey.unflushed_bytes);
+    return std::tuple(survey.flush_awaited, survey.journal_overdue, survey.flush_due,
+                      survey.unflushed_bytes);
   });
   for (const Candidate* candidate : wanted) {
     if (jobs_.flush_count() >= node_.options.job_count_max) return;
