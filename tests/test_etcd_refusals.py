@@ -114,7 +114,8 @@ def test_a_node_starts_on_an_etcd_that_history_has_filled(new_cluster):
 def test_an_etcd_that_other_keys_have_filled_is_reported(cluster):
     fill(cluster, lambda number: f"/another-program/{number}")
     expect_report(cluster, "full", "etcd is full", "alarm disarm")
-    assert "Healthy, but see below" in cluster.run("status").stdout
+    meanwhile = cluster.status()
+    assert meanwhile["healthy"] and not meanwhile["complete"]
     keys = {"key": encode("/another-program/"), "range_end": encode("/another-program0")}
     assert int(post_to_etcd(cluster, "kv/deleterange", keys)["deleted"]) > QUOTA / 100_000 / 2
     expect_no_report(cluster)

@@ -67,7 +67,7 @@ def test_the_status_shows_each_nodes_version(cluster):
 
 
 def test_a_restart_in_turn_halts_at_a_node_that_does_not_come_back(cluster):
-    assert cluster.status()["complete"]
+    wait_until(lambda: cluster.status()["complete"])
     cluster.kill("compute-0", signal.SIGTERM)
     cluster.wait_healthy()
     assert not cluster.status()["complete"]
@@ -75,4 +75,12 @@ def test_a_restart_in_turn_halts_at_a_node_that_does_not_come_back(cluster):
     waited = cluster.run("status", "--wait=200ms", check=False)
     assert waited.returncode == 1 and "compute-0 does not answer" in waited.stdout
     cluster.start("compute-0")
+    assert cluster.run("status", "--wait").stdout.startswith("Healthy")
+
+
+def test_a_restart_in_turn_halts_while_etcd_is_down(cluster):
+    cluster.kill("etcd-0")
+    waited = cluster.run("status", "--wait=200ms", check=False)
+    assert waited.returncode == 1 and "cannot reach etcd" in waited.stdout
+    cluster.start("etcd-0")
     assert cluster.run("status", "--wait").stdout.startswith("Healthy")

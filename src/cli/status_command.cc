@@ -114,7 +114,7 @@ void StatusFlags::AddTo(CLI::App& command) {
       .add_option_function<std::string>(
           "--wait",
           [this](const std::string& text) { wait = FlagValue("--wait", ParseDuration(text)); },
-          "Wait until the cluster is healthy and every node is up, and fail after this long")
+          "Wait until the cluster is healthy with etcd and all nodes up, and fail after this long")
       ->type_name("[TIME]")
       ->expected(0, 1)
       ->default_str("10min")
@@ -139,8 +139,9 @@ absl::Status ShowStatus(const control::Access& access, const StatusFlags& flags)
   WEIR_TRY(status.status());
   fmt::print("{}", Format(*status, flags));
   if (!flags.wait || status->complete()) return absl::OkStatus();
-  return absl::DeadlineExceededError(fmt::format(
-      "after {}, the cluster is not healthy with every node up", FormatDuration(*flags.wait)));
+  return absl::DeadlineExceededError(
+      fmt::format("after {}, the cluster is not healthy with etcd and all nodes up",
+                  FormatDuration(*flags.wait)));
 }
 
 }  // namespace weir::cli

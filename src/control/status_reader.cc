@@ -73,6 +73,7 @@ void StatusReader::AddNodesWithoutEtcd(ClusterStatus& status) {
   if (!state.ok()) return;
   const std::vector<std::string> names = running_without_lease(*state);
   if (names.empty()) return;
+  status.restartable = false;
   status.problems.push_back(
       {fmt::format("not in touch with etcd, and so unable to plan or to restart: {}",
                    fmt::join(names, ", ")),
@@ -87,6 +88,7 @@ void StatusReader::AddEtcdProblem(absl::Status etcd, ClusterStatus& status) {
     etcd = usage.ok() ? CheckUsage(*usage, console_.etcd().endpoints()) : usage.status();
     if (etcd.ok()) return;
   }
+  if (TroubleOf(etcd) != EtcdTrouble::kNearlyFull) status.restartable = false;
   std::string remedy = RemedyOf(etcd);
   if (!local_dir_.empty() && (remedy.empty() || TroubleOf(etcd) == EtcdTrouble::kNoLeader)) {
     remedy = Command("local up", local_dir_);
