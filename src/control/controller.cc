@@ -129,7 +129,7 @@ void Controller::Decide(const Survey& survey) {
   for (const Plan::Take& take : plan.takes) Take(take);
   for (const Plan::Split& split : plan.splits) Split(*state, split);
   for (const Joins::Join& join : plan.joins.joins) Join(join);
-  Repair(plan.repairs);
+  Repair(*state, plan.repairs);
   for (const Route& route : plan.routes_to_write) Publish(route);
   watchful_ = plan.repairs.watchful || plan.joins.watchful;
   unsettled_ = plan.unsettled;
@@ -201,7 +201,7 @@ void Controller::Join(const Joins::Join& join) {
 }
 
 // Owners answer before they act, so only the next survey shows what came of these.
-void Controller::Repair(const Repairs::Steps& steps) {
+void Controller::Repair(const ClusterState& state, const Repairs::Steps& steps) {
   const auto ignore = [](const auto& /*result*/) {};
   for (const auto& [owner, call, is_news] : steps.regroups) {
     if (is_news) {
@@ -213,6 +213,11 @@ void Controller::Repair(const Repairs::Steps& steps) {
   for (const auto& [owner, call] : steps.evictions) {
     spdlog::info("the copy of range {} on {} is left over", RangeName(call.range), call.node);
     fleet_.Call(Fleet::EndpointOf(owner), call, ignore);
+  }
+  for (const auto& [node, call] : steps.write_offs) {
+    if (!state.members.contains(node)) continue;
+    spdlog::info("no range needs the checkpoints that {} has lost", node);
+    fleet_.Call(Fleet::EndpointOf(state.members.at(node)), call, ignore);
   }
 }
 

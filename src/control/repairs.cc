@@ -21,6 +21,20 @@ bool NoneNeeds(const Chart& chart, const RangeView& view, const wire::ReplicaSum
   return false;
 }
 
+// Nothing tells which keys a lost checkpoint had, so its files stay while any key may need them.
+void PlanWriteOffs(const Survey& survey, const Chart& chart, Repairs::Steps& steps) {
+  const auto is_sound = [](const RangeView& view) {
+    return view.IsWhole() && view.CaughtUp().size() == kReplicaCount &&
+           std::ranges::all_of(view.replicas,
+                               [](const auto& copy) { return copy.second->damage.empty(); });
+  };
+  for (const auto& [node, inventory] : survey.inventories) {
+    if (!inventory.reply || !inventory.reply->lost_checkpoints) continue;
+    if (!chart.gaps.empty() || !std::ranges::all_of(chart.ranges, is_sound)) return;
+    steps.write_offs[node] = {inventory.reply->continuity.incarnation()};
+  }
+}
+
 // A copy that does not answer the planner counts if both its owner and etcd hear from it.
 bool CanCommit(const ClusterState& state, const RangeView& view) {
   const size_t unseen_count = std::ranges::count_if(view.served->caught_up, [&](const auto& node) {
@@ -45,6 +59,7 @@ Repairs::Steps Repairs::Decide(Instant now, const ClusterState& state, const Sur
     NoteFillings(now, survey, chart);
     PlanRegroups(now, state, chart, placement, is_moving, steps);
     PlanEvictions(now, chart, steps);
+    PlanWriteOffs(survey, chart, steps);
   }
   steps.watchful = !away_since_.empty() || !failed_since_.empty() || !next_evictions_.empty() ||
                    !std::ranges::all_of(chart.ranges, &RangeView::IsWhole);

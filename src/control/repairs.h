@@ -7,8 +7,8 @@
 namespace weir::control {
 
 // The planner's part that replaces the copies on nodes that are lost, stay away, hang or are
-// draining, and those that have failed, and has left-over copies freed. It remembers only how long
-// each trouble has lasted.
+// draining, and those that have failed, and has left-over copies and files freed. It remembers only
+// how long each trouble has lasted.
 class Repairs {
  public:
   struct Regroup {
@@ -23,6 +23,7 @@ class Repairs {
   struct Steps {
     std::vector<Regroup> regroups;
     std::vector<Eviction> evictions;
+    std::map<std::string, wire::WriteOff> write_offs;  // By memory node.
     // Something may need repair, so the next look should have inventories too.
     bool watchful = false;
   };

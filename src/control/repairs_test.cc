@@ -164,5 +164,28 @@ TEST_F(RepairsTest, AStaleCopyIsFreedOnlyWhileAllRangesOfItsKeysAreWhole) {
   EXPECT_THAT(Look(100ms, stray).evictions, IsEmpty());
 }
 
+TEST_F(RepairsTest, LostCheckpointsAreWrittenOffOnlyWhileEveryKeyHasThreeSoundCopies) {
+  const auto write_offs = [&](const std::function<void(Survey&)>& amend = [](Survey&) {}) {
+    const auto lose = [&](Survey& survey) {
+      survey.inventories["m4"].reply->lost_checkpoints = true;
+      amend(survey);
+    };
+    return Look(1s, lose).write_offs;
+  };
+  const auto copy = [](Survey& survey) { return &survey.inventories["m0"].reply->replicas[1]; };
+  Split("k");
+  EXPECT_THAT(Look(1s).write_offs, IsEmpty());
+  EXPECT_THAT(write_offs(), ElementsAre(testing::Key("m4")));
+  EXPECT_THAT(write_offs([&](Survey& survey) { copy(survey)->damage = "x"; }), IsEmpty());
+  EXPECT_THAT(write_offs([&](Survey& survey) { copy(survey)->failure = "x"; }), IsEmpty());
+  silent = {"m1"};
+  EXPECT_THAT(write_offs(), IsEmpty());
+  silent = {};
+  At("k").served = false;
+  EXPECT_THAT(write_offs(), IsEmpty());
+  ranges.erase("k");
+  EXPECT_THAT(write_offs(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace weir::control

@@ -91,7 +91,8 @@ CallServer::CallServer(Node& node, io::Loop& loop)
       lookups_(loop, [this](ReplyTo to, const wire::Lookup& request, Replica* replica) {
         CheckTicket(to, request, replica);
       }) {
-  Offer<wire::Fence, wire::Inventory, wire::MiddleKey, wire::FetchRows, wire::Bury, wire::Lookup>();
+  Offer<wire::Fence, wire::Inventory, wire::MiddleKey, wire::FetchRows, wire::Bury, wire::WriteOff,
+        wire::Lookup>();
   OfferWithTicket<wire::Sync, wire::Advance, wire::Discard, wire::Grant, wire::ReadRows,
                   wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile>();
 }
@@ -141,6 +142,21 @@ void CallServer::Handle(ReplyTo to, const wire::Bury& request) {
   if (Replica* replica = Find(request.range)) {
     const std::lock_guard lock(*replica);
     replica->Bury(request.tombstone);
+  }
+  server_.Reply(to, rpc::Done{});
+}
+
+void CallServer::Handle(ReplyTo to, const wire::WriteOff& request) {
+  if (request.incarnation != node_.continuity.incarnation()) {
+    return server_.Fail(to, Code::kRevoked, "the node has restarted");
+  }
+  // The range may live on elsewhere, so the tombstone is not final, and it vouches for no commit.
+  const std::string tombstone = Encoded(log::Tombstone{.replicas = {node_.environment.name}});
+  for (const RangeId range : node_.engine->LostRanges()) {
+    Replica& replica = node_.Obtain(range);
+    const std::lock_guard lock(replica);
+    if (replica.contents() != nullptr || !replica.tombstone().empty()) continue;
+    std::ignore = replica.Discard(tombstone, [](bool /*durable*/) {});
   }
   server_.Reply(to, rpc::Done{});
 }

@@ -41,6 +41,7 @@ class CallServer {
   void Handle(rpc::ReplyTo to, const wire::Inventory& request);
   void Handle(rpc::ReplyTo to, const wire::MiddleKey& request);
   void Handle(rpc::ReplyTo to, const wire::Bury& request);
+  void Handle(rpc::ReplyTo to, const wire::WriteOff& request);
   void Handle(rpc::ReplyTo to, const wire::FetchRows& request);
   void Handle(rpc::ReplyTo to, const wire::Lookup& request);
 

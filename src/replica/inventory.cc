@@ -57,7 +57,8 @@ wire::Inventory::Reply TakeInventory(Node& node) {
       .disk_bytes_for_puts = node.disk_refuses_puts() ? 0 : WholeBytes(node.disk_for_puts),
       .continuity = node.continuity,
       .disk_trouble = DiskTrouble(node),
-      .fetched_bytes = node.fetched_bytes};
+      .fetched_bytes = node.fetched_bytes,
+      .lost_checkpoints = !node.engine->LostRanges().empty()};
   const auto add_forgotten = [&reply](RangeId range, std::string_view bytes) {
     reply.forgotten.push_back(range);
     const std::optional<log::Tombstone> tombstone = log::Tombstone::Parse(bytes);

@@ -24,6 +24,7 @@ enum class ReplicaCall : uint8_t {
   kBury = 12,
   kInventory = 16,
   kMiddleKey = 17,
+  kWriteOff = 18,
 };
 
 // How far a replica trusts itself. Only a voter answers reads, and others trust it no further than
@@ -93,9 +94,10 @@ struct Inventory {
     std::string disk_trouble;    // How its disk hangs, or its journal has failed; empty if neither.
     uint64_t fetched_bytes = 0;  // Copied from peers since it started.
     std::vector<Departure> departures;  // Of those that are forgotten.
+    bool lost_checkpoints = false;      // It keeps unlisted files, as those may have named them.
     WEIR_FIELDS(replicas, pool_bytes_used, pool_bytes_max, disk_bytes_used, disk_bytes_max,
                 log_bytes_used, log_bytes_max, disk_bytes_usable, disk_bytes_for_puts, continuity,
-                forgotten, disk_trouble, fetched_bytes, departures)
+                forgotten, disk_trouble, fetched_bytes, departures, lost_checkpoints)
   };
 
   WEIR_FIELDS()
@@ -111,6 +113,16 @@ struct MiddleKey {
 
   RangeId range = 0;
   WEIR_FIELDS(range)
+};
+
+// Puts a tombstone in place of each lost checkpoint whose replica is still empty, which frees the
+// files that were kept for it. Only once every key has all its copies. It answers at once.
+struct WriteOff {
+  static constexpr ReplicaCall kType = ReplicaCall::kWriteOff;
+  using Reply = rpc::Done;
+
+  Fixed64 incarnation;  // A later one may have lost more, and ignores the call.
+  WEIR_FIELDS(incarnation)
 };
 
 }  // namespace weir::wire
