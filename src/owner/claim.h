@@ -47,7 +47,9 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   void Join(rpc::ReplyTo to) { joiner_->Try(to); }
   // Takes the range anew, in order to add the keys of the sealed one above, if they fit.
   void Inherit(const wire::Take& take);
-  const Bequest* bequest() const { return joiner_ ? joiner_->bequest() : nullptr; }
+  const Bequest* BequestFor(const log::RangeState& lower) const {
+    return joiner_ ? joiner_->BequestFor(lower) : nullptr;
+  }
   void OnOtherServing() {
     if (joiner_) joiner_->Hurry();
   }

@@ -38,6 +38,11 @@ inline bool IsBarredByHeir(const std::optional<Route>& heir, const log::RangeSta
          !RecoveredBetween(heir->range.joined, log.history.epoch());
 }
 
+// The same, by the range of a copy that a search has found.
+inline bool IsBarredByCopy(const Route& copy, const log::RangeState& log) {
+  return log.sealed == 0 ? IsHeir(copy.range, log) : IsBarredByHeir(copy, log);
+}
+
 inline bool IsBarredByHeir(const Directory& directory, const log::RangeState& log) {
   return IsBarredByHeir(directory.Find(log.range.bounds.start), log);
 }

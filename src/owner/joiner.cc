@@ -78,14 +78,16 @@ void Joiner::Seal(rpc::ReplyTo to) {
     return lane_.server.Fail(to, Code::kRetry, "the replicas below are full or away");
   }
   seals.Add();
+  cleared_in_ = lower->epoch();
   log_.Append(log::Kind::kSeal, log::Seal{});
   log_.MarkUrgent();
   listener_.OnSealed();
   lane_.server.Reply(to, rpc::Done{});
 }
 
-const Bequest* Joiner::bequest() const {
-  return bequest_ && !IsBarredByHeir(lane_.directory, log_.state()) ? &*bequest_ : nullptr;
+const Bequest* Joiner::BequestFor(const log::RangeState& lower) const {
+  if (!bequest_ || !bequest_->Fits(lower) || lower.history.epoch() != cleared_in_) return nullptr;
+  return IsBarredByHeir(lane_.directory, log_.state()) ? nullptr : &*bequest_;
 }
 
 void Joiner::OnProgress() {
@@ -118,8 +120,12 @@ void Joiner::Step() {
     return Finish();
   }
   // The next take-over asks the heir's owner, and buries the copies.
-  if (IsBarredByHeir(lane_.directory, state)) return listener_.OnJoined();
-  neighbours_.TakeBelow(*bequest_);
+  if (replaced_ || IsBarredByHeir(lane_.directory, state)) return listener_.OnJoined();
+  if (lower != nullptr && lower->epoch() != cleared_in_) {
+    Clear(lower->epoch());
+  } else {
+    neighbours_.TakeBelow(*bequest_);
+  }
   log_.NextRound();  // Or it would not notice that another lane has taken over from it.
   StepLater();
 }
@@ -127,6 +133,22 @@ void Joiner::Step() {
 void Joiner::StepLater() {
   timer_.After(backoff_);
   backoff_ = std::min(2 * backoff_, kBackoffMax);
+}
+
+void Joiner::Clear(Epoch lower_epoch) {
+  if (std::exchange(clearing_, true)) return;
+  const auto visit = [this](const std::string& /*node*/, const wire::ReplicaSummary& copy) {
+    replaced_ = replaced_ || IsBarredByCopy(copy.route, log_.state());
+  };
+  const auto done = [this, lower_epoch](const std::set<std::string>& /*missing*/) {
+    clearing_ = false;
+    cleared_in_ = replaced_ ? 0 : lower_epoch;
+    Hurry();
+  };
+  log_.AfterRound(log_.NextRound(), lifetime_.Guard([this, visit, done](bool ours) {
+    clearing_ = ours;
+    if (ours) search_.emplace(lane_, std::vector<std::string>(), visit, done);
+  }));
 }
 
 // Another lane may have done the join, and left this one too few copies for a quorum. While this

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "owner/reads.h"
+#include "owner/search.h"
 
 namespace weir::owner {
 
@@ -32,6 +33,11 @@ inline bool MayBeSealed(const log::RangeState& state) {
 //   range below, with a join record -> that commits -> the replicas are buried
 //
 // A seal is never undone. Any owner that adopts one does the rest.
+//
+// But a recovery may give the sealed range up, and this lane need not hear of one while it does not
+// serve the range below. So if that has had another owner, the lane first takes it without a join.
+// It then confirms that it still holds the sealed range, and searches for a later one with its
+// keys.
 class Joiner {
  public:
   // The lane's other ranges.
@@ -64,8 +70,8 @@ class Joiner {
   // Answers a wire::Join. Requires that the range is served.
   void Try(rpc::ReplyTo to);
   bool sealed() const { return log_.state().sealed != 0; }
-  // Null until the seal has committed and the rows have been read, and once another has the keys.
-  const Bequest* bequest() const;
+  // Null unless it may be joined to that log now.
+  const Bequest* BequestFor(const log::RangeState& lower) const;
   // To be called whenever the sealed log makes progress.
   void OnProgress();
   // The range below may have changed.
@@ -80,6 +86,7 @@ class Joiner {
   void Seal(rpc::ReplyTo to);
   void Step();
   void StepLater();
+  void Clear(Epoch lower_epoch);
   void Finish();
   void LookForHeir();
 
@@ -90,6 +97,11 @@ class Joiner {
   Listener& listener_;
   bool stepping_ = false;
   std::optional<Bequest> bequest_;
+  // The epoch of the range below in which no recovery was found to have replaced this one.
+  Epoch cleared_in_ = 0;
+  bool clearing_ = false;
+  bool replaced_ = false;
+  std::optional<Search> search_;
   Duration backoff_ = 2ms;
   io::Timer timer_;
   io::Timer heir_timer_;

@@ -322,8 +322,7 @@ class LaneService final : public Service, Claim::Host, lease::Tenant::Lane {
 
   const Bequest* BequestFor(const log::RangeState& lower) override {
     for (const RangeId id : unsettled_) {
-      const Bequest* bequest = claims_.at(id).bequest();
-      if (bequest != nullptr && bequest->Fits(lower)) return bequest;
+      if (const Bequest* bequest = claims_.at(id).BequestFor(lower)) return bequest;
     }
     return nullptr;
   }

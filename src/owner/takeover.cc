@@ -269,7 +269,7 @@ void Takeover::SearchAllNodes(const quorum::Verdict& verdict) {
   heir_on_.clear();
   const log::RangeState& log = logs_.at(verdict.best);
   const auto visit = [this, &log](const std::string& node, const wire::ReplicaSummary& copy) {
-    if (IsHeir(copy.route.range, log)) heir_on_ = node;
+    if (IsBarredByCopy(copy.route, log)) heir_on_ = node;
     const log::Rank applied{copy.applied_epoch, copy.applied};
     if (copy.route.range.id != take_.range.id || applied <= log.history.rank()) return;
     evidence_.committed = std::max(evidence_.committed, applied);
@@ -281,9 +281,7 @@ void Takeover::SearchAllNodes(const quorum::Verdict& verdict) {
       return RetrySoon(fmt::format("a replica has lost data, and no answer comes from {}",
                                    fmt::join(missing, ", ")));
     }
-    if (!heir_on_.empty() && log.sealed == 0) {
-      return RetrySoon(heir_on_ + " holds a later range with its keys");
-    }
+    if (!heir_on_.empty()) return RetrySoon(heir_on_ + " holds a later range with its keys");
     if (log.history.rank() < evidence_.committed) return RetrySoon("another node has a later log");
     Recheck(verdict);
   };
