@@ -11,6 +11,6 @@ By the code, the same held for one that met damage, or whose values had no room 
 
 **Cost.** That attempt gets `BUSY`, as the log keeps no reason. Sent again, it gets its own error.
 
-**What stays.** A retry table that is full to its 24 MiB cannot take a refusal either.
+**What stayed.** A retry table that was full to its 24 MiB [could not take a refusal either](bug-a-full-retry-table-takes-no-refusal.md).
 
 **Tests.** `Retries.AWriteInDoubtThatIsTooLargeIsRefusedForGood` and `SoIsOneForWhoseValuesTheTableHasNoRoom`. Both failed without the fix.

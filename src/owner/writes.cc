@@ -19,6 +19,8 @@ constexpr size_t kBatchValueBytesMax = 2 * kBatchKeyCountWanted * kValueSizeMax;
 // Writes that return values stop sooner, so that their answers cannot shut the others out.
 constexpr size_t kRetryBytesMax = 24 * kMiB;
 constexpr size_t kRetryBytesMaxForValues = 12 * kMiB;
+// Refusals of writes in doubt go on for longer, as nothing else settles those.
+constexpr size_t kRetryBytesMaxForRefusals = 28 * kMiB;
 // A result that is no larger holds no values to speak of, and needs no room of its own.
 constexpr size_t kPlainResultSize = 64;
 
@@ -31,12 +33,14 @@ size_t CostOf(const wire::Write& request) { return 256 + request.operations.size
 
 uint64_t PartyOf(const wire::Write& request) { return request.client + request.party; }
 
+// No operations stand for a refusal.
 bool HasRoomToRemember(const log::RetryTable& retries, const wire::Write& request,
                        std::span<const Operation> operations) {
   if (retries.bytes() <= kRetryBytesMaxForValues) return true;
   const bool returns_values =
       std::ranges::count(operations, Operation::Report::kValue, &Operation::report) > 0;
-  const size_t bytes_max = returns_values ? kRetryBytesMaxForValues : kRetryBytesMax;
+  const size_t write_bytes_max = returns_values ? kRetryBytesMaxForValues : kRetryBytesMax;
+  const size_t bytes_max = operations.empty() ? kRetryBytesMaxForRefusals : write_bytes_max;
   return retries.bytes() <= bytes_max ||
          retries.BytesWithFloor(request.client, request.number - request.floor_distance) <=
              bytes_max;
@@ -150,7 +154,7 @@ bool Writes::AnswerIfLogged(Asker to, const wire::Write& request) {
 }
 
 bool Writes::RefuseIfOutOfPlace(Asker to, const wire::Write& request,
-                                std::span<const Operation> operations) {
+                                std::span<const Operation> operations, bool as_refusal) {
   const log::RetryTable& retries = log_.retries();
   const bool follows_awaited =
       request.after_distance != 0 && request.after_distance <= request.floor_distance;
@@ -161,8 +165,7 @@ bool Writes::RefuseIfOutOfPlace(Asker to, const wire::Write& request,
   } else if (follows_awaited &&
              !retries.Find(request.client, request.number - request.after_distance)) {
     lane_.server.Fail(to, Code::kOutOfOrder);
-  } else if (!HasRoomToRemember(retries, request, operations)) {
-    // A refusal returns no values, and so may still fit.
+  } else if (!HasRoomToRemember(retries, request, as_refusal ? operations.first(0) : operations)) {
     const bool settles = request.in_doubt && HasRoomToRemember(retries, request, {});
     settles ? LogRefusal(Waiting(to, request, operations)) : Refuse(to, Refusal::kRetries);
   } else {
@@ -215,9 +218,8 @@ void Writes::LogRefusal(const Waiting& write) {
       [this, write = Waiting(write.to, write.request, write.operations)](Code code, Refusal why) {
         EndWait(write.request);
         if (code != Code::kOk) return lane_.server.Fail(write.to, code, WordsOf(why));
-        const Operation place{.key = write.operations.front().key};
         if (AnswerIfLogged(write.to, write.request) ||
-            RefuseIfOutOfPlace(write.to, write.request, {&place, 1}))
+            RefuseIfOutOfPlace(write.to, write.request, write.operations, /*as_refusal=*/true))
           return;
         refusals_logged.Add();
         Log(write.to, write.request, {}, wire::kRefusedOutcomes);

@@ -72,7 +72,7 @@ class Writes {
 
   bool AnswerIfLogged(Asker to, const wire::Write& request);
   bool RefuseIfOutOfPlace(Asker to, const wire::Write& request,
-                          std::span<const Operation> operations);
+                          std::span<const Operation> operations, bool as_refusal = false);
   bool RefuseIfFenced(Asker to, const wire::Write& request);
   Admission::Applicant ApplicantFor(const wire::Write& request,
                                     std::span<const Operation> operations);

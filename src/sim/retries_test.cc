@@ -59,6 +59,21 @@ class Retries : public Scenario {
     ASSERT_EQ(WriteAndRead(ahead), Code::kBusy);
   }
 
+  // By a new client that reads "k" so many times.
+  Code Read(Operation::Report report, int count) {
+    Buffer steps;
+    for (; count > 0; --count) {
+      wire::EncodeOperation(steps, {.kind = Operation::Kind::kRead, .key = "k", .report = report});
+    }
+    std::optional<Code> code;
+    scene.BeginCall(wire::Write{.client = ++client_count,
+                                .number = began + (scene.now() - 12s).count(),
+                                .operations = steps.view()},
+                    code);
+    while (!code) scene.Pass(10ms);
+    return *code;
+  }
+
   void KeepChangingOwner() {
     Route route = scene.first;
     for (int count = 0; count < 12; ++count) {
@@ -84,6 +99,16 @@ TEST_F(Retries, AWriteInDoubtThatIsTooLargeIsRefusedForGood) { EXPECT_TRUE(IsRef
 TEST_F(Retries, SoIsOneForWhoseValuesTheTableHasNoRoom) {
   FillTable(0s);
   EXPECT_TRUE(IsRefusedForGood(1));
+}
+
+TEST_F(Retries, SoIsOneThatMeetsATableWithNoRoomForAnyWrite) {
+  for (const int count : {8, 3, 8}) ASSERT_EQ(Read(Operation::Report::kValue, count), Code::kOk);
+  for (int count = 0; count < 4; ++count) {
+    ASSERT_EQ(Read(Operation::Report::kPresence, 480'000), Code::kOk);
+  }
+  ASSERT_EQ(Read(Operation::Report::kPresence, 1), Code::kBusy);
+  EXPECT_TRUE(IsRefusedForGood(0));
+  EXPECT_TRUE(scene.Take({scene.first.range, scene.first.epoch + 1}));
 }
 
 TEST_F(Retries, AFullTableAgesWithoutWrites) {
