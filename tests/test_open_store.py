@@ -15,7 +15,8 @@ from open_bugs import open_bug, promise
 from patience import pipelined
 from preload import preload
 from recorded.damage import flip
-from test_damage import NODES, REPAIRS, damage, load, remove, write_interleaved_files
+from test_damage import (NODES, REPAIRS, damage, holding, load, remove, settle, value_of,
+                         write_interleaved_files)
 from waiting import wait_until
 
 
@@ -55,6 +56,43 @@ def test_a_node_is_drained_though_one_key_is_damaged_in_all(new_cluster):
         subprocess.run([WEIR, "node", "drain", "memory-2", "--dir", cluster.dir], timeout=10,
                        check=True)
     promise(cluster.metrics("memory-3")["weir_replica_imports_total"], "the drain does not end")
+
+
+def overwrite_under_snapshots(cluster, writes):
+    """Gives each write a file on every node, and a snapshot. Its first value must be new."""
+    cluster.up(compute=1, compute_lanes=1, memory_args="--scrub-period=1s")
+    for rows in writes:
+        cluster.patient().mset(rows)
+        cluster.patient().execute_command("SNAPSHOT", "OPEN", "", "", "TTL", 3600)
+        first = next(iter(rows.values()))
+        wait_until(lambda: all(holding(cluster, name, first) for name in NODES))
+    settle(cluster)
+
+
+@open_bug("a repair waits for snapshots that keep over 8 MiB of one key's versions")
+def test_a_copy_is_repaired_though_snapshots_keep_many_large_versions(new_cluster):
+    cluster = new_cluster
+    overwrite_under_snapshots(
+        cluster, [{"k": value_of(number) + bytes(1_000_000)} for number in range(10)])
+    damage(cluster, NODES[0], 5, flip)
+    wait_until(lambda: cluster.metrics(NODES[0])[REPAIRS] or count_problems(cluster, "snapshot"))
+    promise(cluster.metrics(NODES[0])[REPAIRS], "it waits until the snapshots are closed")
+
+
+@open_bug("a repair waits for snapshots if no one copy can read all that they keep of a key")
+def test_copies_are_repaired_if_each_has_lost_another_version_of_a_key(new_cluster):
+    cluster = new_cluster
+    overwrite_under_snapshots(cluster, [{"k": value_of(number) * 300} for number in range(3)])
+    cluster.down()
+    for number, name in enumerate(NODES):
+        damage(cluster, name, number, flip)
+    cluster.up()
+
+    def repaired():
+        return all(cluster.metrics(name)[REPAIRS] for name in NODES)
+
+    wait_until(lambda: repaired() or count_problems(cluster, "every copy is damaged") == len(NODES))
+    promise(repaired(), "each version is intact on two copies, but they are not combined")
 
 
 @open_bug("a recovery neither reopens a range whose only copy is damaged, nor says why")
