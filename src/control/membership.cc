@@ -108,8 +108,14 @@ absl::Status Membership::Register() {
 
 absl::Status Membership::Enrol() {
   const auto record = ChangeRecord(etcd_, [this](auto& stored) { return Admit(stored); });
-  if (record.ok()) options_.cluster_id = record->id;
-  return record.status();
+  WEIR_TRY(record.status());
+  options_.cluster_id = record->id;
+  const bool differs = record->ack_disk != options_.ack_disk;
+  if (!std::exchange(ack_differs_, differs) && differs) {
+    spdlog::warn("the cluster now runs with --ack {}; give this node that before it starts again",
+                 AckName(record->ack_disk));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status Membership::FoundUnlessAnotherDoes() {
@@ -128,8 +134,13 @@ absl::Status Membership::FoundUnlessAnotherDoes() {
 
 absl::Status Membership::Admit(std::optional<ClusterRecord>& record) const {
   const std::string& own_id = options_.cluster_id;
+  if (!record && ack_differs_) {
+    return absl::UnavailableError("etcd is empty, and this node's --ack is not the cluster's");
+  }
   if (!record) record = ClusterRecord{.ack_disk = options_.ack_disk};
-  if (record->ack_disk != options_.ack_disk) {
+  // Owners heed the memory nodes' --ack. One that is kept out would serve on, but unseen.
+  const bool left_running = options_.member.role == Role::kCompute && lease_ != 0;
+  if (record->ack_disk != options_.ack_disk && !left_running) {
     return absl::FailedPreconditionError(
         fmt::format("the cluster runs with --ack {}, but this node was given --ack {}",
                     AckName(record->ack_disk), AckName(options_.ack_disk)));
@@ -251,7 +262,10 @@ absl::Status Membership::Renew(Duration timeout) {
   } else if (options_.member.role == Role::kCompute && Now() >= abstains_until_ &&
              renewal->revision != campaigned_at_revision_) {
     if (options_.cluster_id.empty()) WEIR_TRY(Enrol());  // It joined before any memory node.
-    WEIR_TRY(Campaign());
+    // The lease outlasts the keys if etcd was emptied by deleting them.
+    const auto live = etcd_.Get(LiveKey(options_.member.name));
+    WEIR_TRY(live.status());
+    WEIR_TRY(live->value ? Campaign() : Register());
     campaigned_at_revision_ = renewal->revision;
   }
   revision_ = renewal->revision;

@@ -72,6 +72,7 @@ class Membership {
   Etcd etcd_;
   std::optional<EtcdMaintenance> maintenance_;
   bool replaced_ = false;
+  bool ack_differs_ = false;  // From the cluster's, which has changed while this node ran.
   int64_t lease_ = 0;
   int64_t lease_term_ = 0;  // etcd's, when it granted the lease.
   int64_t campaigned_at_revision_ = 0;

@@ -102,6 +102,23 @@ TEST_F(MembershipTest, NodesRestoreAWipedEtcdWithoutFoundingAgain) {
   EXPECT_TRUE(State().record->formed);
 }
 
+TEST_F(MembershipTest, AComputeNodeThatRunsThroughAChangeOfAckIsListedAndDoesNotUndoIt) {
+  const auto compute = *Membership::Join(Node("c0"));
+  const ClusterRecord changed{.id = "ours", .ack_disk = false, .formed = true};
+  const Etcd::Entry emptied[] = {
+      {kClusterKey, ToValue(changed)}, {MemberKey("c0")}, {LiveKey("c0")}, {kPlannerKey}};
+  ASSERT_TRUE(*etcd.Commit({}, emptied));
+  ASSERT_TRUE(Eventually([&] { return State().members.contains("c0"); }));
+
+  server.RestartEmpty();
+  std::this_thread::sleep_for(2 * LeaseTime(Role::kCompute) / kRenewalsPerLease);
+  auto options = Node("m0");
+  options.ack_disk = false;
+  options.cluster_id = changed.id;
+  ASSERT_TRUE(Membership::Join(options).ok());
+  EXPECT_TRUE(Eventually([&] { return State().members.contains("c0"); }));
+}
+
 TEST_F(MembershipTest, ANewNodeLeavesAWipedEtcdToTheRunningOnes) {
   const auto running = *Membership::Join(Node("m0"));
   server.RestartEmpty();

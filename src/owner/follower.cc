@@ -96,6 +96,7 @@ void Follower::Begin(const wire::Fence::Reply& fenced, bool votes) {
   link_.phase = Phase::kFenced;
   link_.ticket = fenced.ticket;
   link_.subscription = peer_.Subscribe(*this);
+  link_.ack_disk = lane_.options.ack_disk || fenced.ack_disk;
   link_.counts = votes;
   // The checkpoint that an empty one copies may no longer name it as a founder.
   link_.votes = votes && fenced.standing != Standing::kEmpty;
@@ -224,7 +225,7 @@ void Follower::PostVerbs() {
   const LogWindow& window = log_.window();
   const uint64_t round = log_.round();
   const auto must_flush = [&] {
-    return streaming() && lane_.options.ack_disk && link_.flushed < link_.sent;
+    return streaming() && link_.ack_disk && link_.flushed < link_.sent;
   };
   const bool must_write = !link_.places.empty();
   if (!must_write && link_.probed_round == round && !must_flush()) return;

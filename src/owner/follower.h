@@ -68,7 +68,7 @@ class Follower final : Peer::Subscriber {
   Position booked() const { return link_.booked; }
   // How much of the owner's log it has in memory, and how much of that counts as held.
   Position written() const { return link_.written; }
-  Position held() const { return lane_.options.ack_disk ? link_.durable : link_.written; }
+  Position held() const { return link_.ack_disk ? link_.durable : link_.written; }
   // Whether a peer can fetch the log up to there from it.
   bool CanSupply(Position target) const { return attached() && written() >= target; }
   // What has committed under this owner, and is not known to have been held by it.
@@ -86,6 +86,7 @@ class Follower final : Peer::Subscriber {
     Phase phase = Phase::kDetached;
     wire::Ticket ticket;
     uint64_t subscription = 0;
+    bool ack_disk = true;
     bool counts = false;
     bool votes = false;
     bool needs_checkpoint = false;

@@ -15,6 +15,7 @@ class Replicator;
 struct Options {
   Seat seat;
   // A write commits when two replicas have it on disk; otherwise when two have it in memory.
+  // A replica under --ack disk counts by its disk in either case.
   bool ack_disk = true;
   // Bounds on the log that the lane keeps for each range: what is not yet committed, and all that
   // it keeps for a slow replica.

@@ -48,7 +48,8 @@ wire::Fence::Reply Replica::Fence(const wire::Fence& fence) {
                            .standing = standing_,
                            .forgotten = forgotten(),
                            .continuity = node_.continuity,
-                           .tombstone = tombstone_};
+                           .tombstone = tombstone_,
+                           .ack_disk = node_.options.ack_disk};
   if (contents_) {
     const std::optional<log::RangeState> state = contents_->StateAtEnd();
     if (!state) Fail(absl::DataLossError(kUnknownRecord));

@@ -72,8 +72,10 @@ struct Fence {
     Continuity continuity;
     std::string state;      // For a take-over: the log::RangeState at the end of the log.
     std::string tombstone;  // Of the replica's last Discard, even if it has been filled since.
+    // It will not count a crash as a loss, so it holds only what a FLUSH has covered.
+    bool ack_disk = true;
     WEIR_FIELDS(granted, promised, holder, ticket, standing, applied, history, forgotten,
-                continuity, state, tombstone)
+                continuity, state, tombstone, ack_disk)
   };
 
   Fixed64 range;
