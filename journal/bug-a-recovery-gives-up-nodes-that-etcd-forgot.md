@@ -15,6 +15,7 @@ Asking for the flag at every gap needs no mark, but would break the documented s
 
 **What is left.** An etcd that is restored from a backup older than some nodes also lacks them, and nothing marks that. There the
 [tombstones of the former nodes](bug-a-recovery-overlooks-where-tombstones-point.md) name them.
+That was [not enough](bug-a-recovery-gives-up-nodes-that-a-backup-of-etcd-lacks.md), and the mark is gone.
 
 **Cost.** One more flag in that disaster, and one optional field in etcd.
 

@@ -205,7 +205,7 @@ def lose_routes_and_copies(cluster, holders):
 def test_one_recovery_fills_a_gap_and_then_reopens_the_range_above(cluster):
     rows = lose_routes_and_copies(cluster, {1: MEMORY, 2: MEMORY[:2]})
     wait_until(lambda: "accept-loss" in remedies(cluster) and served(cluster)[0])
-    gap, above = cluster.run("recover", "--accept-loss").stdout.splitlines()
+    gap, above = cluster.run("recover", "--accept-loss", "--no-unlisted-nodes").stdout.splitlines()
     assert "so it is empty" in gap and "may have lost writes" in above
     cluster.wait_healthy()
     assert everything(cluster.redis()) == {key: rows[key] for key in rows if key[:1] != b"b"}
@@ -223,6 +223,7 @@ def test_a_recovery_fails_while_a_silent_node_may_hold_keys_that_have_no_range(c
 def test_keys_of_which_no_copy_and_no_route_is_left_are_reported_and_start_empty(cluster):
     rows = lose_routes_and_copies(cluster, {-1: MEMORY})
     wait_until(lambda: "accept-loss" in remedies(cluster) and all(served(cluster)[:3]))
-    assert cluster.run("recover", "--accept-loss").stdout.count("so it is empty") == 1
+    report = cluster.run("recover", "--accept-loss", "--no-unlisted-nodes").stdout
+    assert report.count("so it is empty") == 1
     cluster.wait_healthy()
     assert everything(cluster.redis()) == {key: rows[key] for key in rows if key < b"d"}

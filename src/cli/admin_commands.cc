@@ -114,7 +114,7 @@ void AddAdminCommands(CLI::App& app) {
                    "Agree that acknowledged writes may be gone");
   recover.add_flag(
       "--no-unlisted-nodes", flags->no_unlisted_nodes,
-      "After etcd lost its data: no memory node that the status does not list will come back");
+      "Start unknown keys empty: no memory node that the status does not list will come back");
 }
 
 }  // namespace weir::cli

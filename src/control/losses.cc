@@ -304,7 +304,7 @@ absl::StatusOr<size_t> RefoundGaps(const Recovery& recovery, Console& console) {
     WEIR_TRY(abandoned.status());
     if (!*abandoned) continue;
     const std::string& local_dir = recovery.access.local_dir;
-    if (console.state().record->rewritten && !recovery.no_unlisted_nodes) {
+    if (!recovery.no_unlisted_nodes) {
       return absl::FailedPreconditionError(
           fmt::format("no node that answers knows of the keys {}; {}", Describe(gap),
                       UnlistedNodesRemedy(local_dir)));

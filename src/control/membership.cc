@@ -148,7 +148,7 @@ absl::Status Membership::Admit(std::optional<ClusterRecord>& record) const {
   if (record->id.empty() && !own_id.empty()) {
     // etcd has lost a cluster that may hold data, which must not be founded a second time.
     record->id = own_id;
-    record->formed = record->rewritten = true;
+    record->formed = true;
   } else if (!own_id.empty() && record->id != own_id) {
     return absl::FailedPreconditionError(fmt::format(
         "the folder that --data-dir names belongs to another cluster: it is of cluster "

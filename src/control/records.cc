@@ -63,8 +63,7 @@ Descriptor ParseDescriptor(const json& value) {
 ClusterRecord ParseRecord(const json& value) {
   ClusterRecord record{.id = value.at("id"),
                        .ack_disk = value.at("ack") == AckName(true),
-                       .formed = value.at("state") != "forming",
-                       .rewritten = value.value("rewritten", false)};
+                       .formed = value.at("state") != "forming"};
   if (value.contains("first_range")) record.first_range = ParseDescriptor(value["first_range"]);
   return record;
 }
@@ -146,7 +145,6 @@ std::string ToValue(const ClusterRecord& record) {
   json value = {{"id", record.id},
                 {"ack", AckName(record.ack_disk)},
                 {"state", record.formed ? "formed" : "forming"}};
-  if (record.rewritten) value["rewritten"] = true;
   if (record.first_range) value["first_range"] = ToJson(*record.first_range);
   return Versioned(value);
 }

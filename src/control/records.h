@@ -48,8 +48,6 @@ struct ClusterRecord {
   std::optional<Descriptor> first_range;
   // From now on the key space has a history, and no range is ever created from nothing.
   bool formed = false;
-  // etcd once lost all its data, so it lacks the nodes that have not run since.
-  bool rewritten = false;
 };
 
 // All of Weir's keys in etcd at one revision.

@@ -211,8 +211,8 @@ absl::Status UnknownKeys(std::string_view keys, const ClusterState& state, const
 }
 
 std::string UnlistedNodesRemedy(const std::string& local_dir) {
-  return "start every memory node: etcd once lost its data, and does not list those that have not "
-         "run since. Only if they are gone for good, start the keys empty: " +
+  return "start every memory node, on its own disks: an etcd that was wiped or restored does not "
+         "list them all. Only if the copies are gone for good, start the keys empty: " +
          Command("recover --accept-loss --no-unlisted-nodes", local_dir);
 }
 

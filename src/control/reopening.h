@@ -49,7 +49,7 @@ std::vector<Bounds> Gaps(const Chart& chart);
 absl::Status UnknownKeys(std::string_view keys, const ClusterState& state, const Survey& survey,
                          const std::string& local_dir);
 
-// For an abandoned gap, if etcd may lack some nodes.
+// For an abandoned gap. Nothing shows whether etcd was restored from before some nodes joined.
 std::string UnlistedNodesRemedy(const std::string& local_dir);
 
 // The keys of which no copy can turn up any more: all memory nodes have answered, the range below

@@ -333,9 +333,7 @@ class Doctor {
   }
 
   std::string AbandonedRemedy() const {
-    if (status_.record.rewritten) return UnlistedNodesRemedy(local_dir_);
-    return "if this lasts, all its copies are gone; bring back their disks, or start it empty: " +
-           Command("recover --accept-loss");
+    return "if this lasts, " + UnlistedNodesRemedy(local_dir_);
   }
 
   void Note(const RangeView& view, const std::string& cause, const std::string& remedy) {
