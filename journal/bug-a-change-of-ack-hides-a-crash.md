@@ -8,7 +8,7 @@
 **Cause.** A start judged the last run by its own `--ack`. Under `disk` a crash loses nothing, so none was noticed.
 
 **Fix.** A run under `--ack memory` leaves the empty file `node-acks-from-memory`. A start under `disk` that finds it after a crash records the loss as it
-does for an old disk. Folders that last ran under an earlier release lack the file.
+does for an old disk. Folders that last ran under an earlier release lack the file: see [the sequel](bug-an-upgrade-and-a-change-of-ack-hide-a-crash.md).
 
 **Failed attempts.** First the start only marked its copies as forgetful, as one under `--ack memory` does. That mark is not stored, since there every crash
 renews it. The test cuts the power at each step of the start, and found the loss forgotten after the thirteenth.

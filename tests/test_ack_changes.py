@@ -6,8 +6,13 @@ import shutil
 import signal
 from unittest import mock
 
-from admin import everything
+import pytest
+
+from admin import call_etcd, everything
+from journal_folders import start_with_journal_folder
 from preload import preload
+from released_folders import HAS_JOURNAL_FOLDER, MEMORY_NODES, as_rows, unpack
+from test_upgrade import RELEASED, start
 from waiting import wait_until
 
 MEMORY = ["memory-0", "memory-1", "memory-2"]
@@ -61,3 +66,32 @@ def test_the_status_lists_a_compute_node_that_was_left_running(new_cluster):
     wait_until(lambda: "compute-0" in [node["name"] for node in cluster.status()["nodes"]])
     cluster.wait_healthy()
     assert cluster.status()["ack"] == "disk"
+
+
+@pytest.mark.parametrize("release", ["0.1.0", "0.1.1"])
+def test_the_crash_of_a_release_that_left_no_record_of_its_ack_is_a_loss(new_cluster, release):
+    cluster = new_cluster
+    unpack(RELEASED / release / "memory-stopped.tar.xz", cluster)
+    for name in MEMORY_NODES:
+        (cluster.dir / name / "files/node-stopped-cleanly").unlink()
+    change_to_ack_disk(cluster)
+    start_with_journal_folder(cluster, HAS_JOURNAL_FOLDER)
+    for name in {*MEMORY_NODES, "compute-0"} - {HAS_JOURNAL_FOLDER}:
+        cluster.start(name)
+    for name in MEMORY_NODES:
+        assert cluster.metrics(name)["weir_replica_losses_noticed_total"] == 1
+    wait_until(lambda: "may have lost acknowledged writes" in str(cluster.status()["problems"]))
+
+
+def lose_marks(cluster):
+    call_etcd(cluster, "deleterange", "journals")
+
+
+@pytest.mark.parametrize("archive, mishap", [("0.1.0/disk-killed", lose_marks),
+                                             ("0.1.0/memory-stopped", change_to_ack_disk),
+                                             ("0.1.2/disk-killed", change_to_ack_disk)])
+def test_no_loss_is_assumed_where_anything_rules_it_out(new_cluster, archive, mishap):
+    facts = unpack(RELEASED / f"{archive}.tar.xz", new_cluster)
+    mishap(new_cluster)
+    start(new_cluster)
+    assert everything(new_cluster.redis()).items() >= as_rows(facts["rows"]).items()

@@ -110,6 +110,7 @@ absl::Status Membership::Enrol() {
   const auto record = ChangeRecord(etcd_, [this](auto& stored) { return Admit(stored); });
   WEIR_TRY(record.status());
   options_.cluster_id = record->id;
+  if (lease_ == 0) record_was_lost_ = record->formed && !record->first_range;
   const bool differs = record->ack_disk != options_.ack_disk;
   if (!std::exchange(ack_differs_, differs) && differs) {
     spdlog::warn("the cluster now runs with --ack {}; give this node that before it starts again",

@@ -45,6 +45,8 @@ class Membership {
 
   // As of joining. Never empty for a memory node.
   const std::string& cluster_id() const { return joined_id_; }
+  // As of joining: whether etcd has ever lost the cluster's record, and with it the --ack.
+  bool record_was_lost() const { return record_was_lost_; }
   // See Member::start.
   uint64_t start() const { return options_.member.start; }
   // etcd's revision at the last renewal; 0 if that failed. Thread-safe.
@@ -71,6 +73,7 @@ class Membership {
   std::string joined_id_;
   Etcd etcd_;
   std::optional<EtcdMaintenance> maintenance_;
+  bool record_was_lost_ = false;
   bool replaced_ = false;
   bool ack_differs_ = false;  // From the cluster's, which has changed while this node ran.
   int64_t lease_ = 0;

@@ -139,6 +139,9 @@ class MemoryNode final : public Node {
         .journal_offset_min = past->latest_end,
         .outdated_ranges = {past->outdated.begin(), past->outdated.end()},
         .missed_run = past->missed_run,
+        // A mark was left under the record that etcd has now.
+        .ack_may_have_changed = membership_->record_was_lost() && past->durable_end == 0,
+        .has_run_number = folders_.run() != 0,
         .take_token =
             [this] {
               return clerk_->TakeToken([this](uint64_t run) { return folders_.SaveRun(run); });

@@ -114,8 +114,13 @@ Losses FindLosses(Node& node, const LifeFile::Record& stored, const std::optiona
   const bool stopped_cleanly =
       stop && (stop->token() == 0 || node.journal->durable_end() <= stop->journal_end);
   const bool has_run = stored.life != 0 || !node.All().empty();
+  // Releases before 0.1.2 left no record of their --ack. Until its first receipt, the journal of
+  // 0.1.0 is all that shows this to the start after an interrupted one.
+  const bool ack_unknown = has_run && node.environment.ack_may_have_changed &&
+                           (!node.environment.has_run_number || journal_life == 0);
   // Later crashes will not count as losses, so this one must be recorded as an old disk is.
-  const bool last_memory_crash = ran_under_ack_memory && node.options.ack_disk && !stopped_cleanly;
+  const bool last_memory_crash =
+      (ran_under_ack_memory || ack_unknown) && node.options.ack_disk && !stopped_cleanly;
   return {.gap_end = gap_end,
           .old_data = other_life || node.receipts.MissesCheckpoint() || last_memory_crash,
           .memory = !node.options.ack_disk && has_run && !stopped_cleanly,
@@ -143,8 +148,8 @@ void OwnUp(Node& node, const Losses& found) {
   }
   if (found.old_data) {
     spdlog::warn(
-        "the data folder does not match the journal, or a run under --ack memory has crashed: its "
-        "replicas may have lost writes");
+        "the data folder does not match the journal, or a run that may have been under --ack "
+        "memory has crashed: its replicas may have lost writes");
   }
   if (found.gap_end != 0 || found.old_data) {
     AccountForGap(node, found.old_data ? UINT64_MAX : found.gap_end);

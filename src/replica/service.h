@@ -59,6 +59,10 @@ struct Environment {
   // It has run on another copy of these disks since. They record that before take_token() is
   // called.
   bool missed_run = false;
+  // Nothing outside these disks shows that their last run had today's --ack.
+  bool ack_may_have_changed = false;
+  // They have the number of a run, and so would have a record of one under --ack memory.
+  bool has_run_number = true;
   // Durably removes the token that Close() gave from where it was left, and returns it; 0 if there
   // is none. Open() calls it once, and fails if it does.
   std::function<absl::StatusOr<uint64_t>()> take_token = [] { return 0; };
