@@ -51,6 +51,31 @@ def test_one_disk_without_the_other_is_refused_until_it_is_declared_replaced(clu
     assert everything(cluster.patient()) == rows
 
 
+@pytest.mark.parametrize("half", ["files", "journal"])
+def test_a_left_over_copy_of_one_half_is_refused_and_costs_no_write(cluster, tmp_path, half):
+    rows = fill_four_ranges(cluster)
+    cluster.kill("memory-1", signal.SIGTERM)
+    data = cluster.dir / "memory-1"
+    shutil.copytree(data / half, tmp_path / "left-over")
+    cluster.start("memory-1")
+    cluster.wait_healthy()
+    rows = dict.fromkeys(rows, b"new")
+    write(cluster.patient(), rows)
+    cluster.kill("memory-1", signal.SIGTERM)
+
+    shutil.move(data / half, tmp_path / "current")
+    shutil.move(tmp_path / "left-over", data / half)
+    before = contents(data)
+    started = cluster.run("local", "start", "memory-1", check=False)
+    assert f"memory-1/{half} is older than" in started.stderr and contents(data) == before
+
+    shutil.rmtree(data / half)
+    shutil.move(tmp_path / "current", data / half)
+    cluster.start("memory-1")
+    assert cluster.metrics("memory-1")[NOTICED] == 0
+    assert everything(cluster.patient()) == rows
+
+
 def test_a_quiet_range_does_not_open_empty_when_every_journal_is_replaced(cluster):
     fill_four_ranges(cluster)
     cluster.down()
@@ -116,13 +141,18 @@ def test_a_disk_that_its_snapshot_stood_in_for_is_old_though_its_journal_is_long
     for name in ("compute-0", "compute-1", *NAMES[:2]):
         cluster.kill(name)
 
+    def put_back(copy):
+        shutil.move(tmp_path / copy, cluster.dir / part)
+        if part != "memory-0":  # An older half alone is refused.
+            (cluster.dir / "memory-0/disk-replaced").touch()
+
     shutil.move(cluster.dir / part, tmp_path / "crashed")
-    shutil.move(tmp_path / "snapshot", cluster.dir / part)
+    put_back("snapshot")
     cluster.start("etcd-0")
     cluster.start("memory-0")
     cluster.kill("memory-0", signal.SIGTERM)
     shutil.rmtree(cluster.dir / part)
-    shutil.move(tmp_path / "crashed", cluster.dir / part)
+    put_back("crashed")
     cluster.start("memory-0")
     assert cluster.metrics("memory-0")[NOTICED] == 1
 

@@ -80,6 +80,7 @@ def test_old_data_folders_beside_current_journals_close_their_ranges(new_cluster
     for name in NAMES:
         shutil.rmtree(cluster.dir / name)
         shutil.move(tmp_path / name, cluster.dir / name)
+        (cluster.dir / name / "disk-replaced").touch()  # Or the node refuses to start.
     start_all()
 
     wait_until_closed(cluster, "may have lost acknowledged writes")

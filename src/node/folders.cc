@@ -18,7 +18,8 @@ namespace {
 
 constexpr const char* kPairFile = "node-pair";
 constexpr const char* kRunFile = "node-run";
-constexpr uint8_t kVersion = 1;  // Of both.
+constexpr const char* kSharedRunFile = "node-shared-run";
+constexpr uint8_t kVersion = 1;  // Of all three.
 constexpr const char* kReplacedFile = "disk-replaced";
 
 // Returns 0 if the file is missing, and nothing if it is damaged.
@@ -62,6 +63,7 @@ absl::StatusOr<Folders> Folders::Open(const std::string& data_dir, const std::st
   WEIR_TRY(journal.status());
   folders.journal_ = *std::move(journal);
   WEIR_TRY(folders.CheckPair());
+  WEIR_TRY(folders.CheckAges());
   for (const Root& root : folders.roots_) {
     if (!root.has_identity) WEIR_TRY(ProveUsable(*root.disk, root.path));
   }
@@ -96,11 +98,14 @@ absl::StatusOr<Folders::Half> Folders::Inspect(const std::string& path) {
   WEIR_TRY(pair_id.status());
   const auto run = ReadNumber(**disk, path, kRunFile);
   WEIR_TRY(run.status());
+  const auto shared_run = ReadNumber(**disk, path, kSharedRunFile);
+  WEIR_TRY(shared_run.status());
   const auto names = (*disk)->List();
   WEIR_TRY(names.status());
   const bool used = std::ranges::any_of(*names, [](const auto& name) { return name != kPairFile; });
   const bool has_pair_file = std::ranges::count(*names, kPairFile) > 0;
-  return Half{path, *std::move(disk), pair_id->value_or(0), has_pair_file, used, *run};
+  return Half{path, *std::move(disk),       pair_id->value_or(0), has_pair_file, used,
+              *run, shared_run->value_or(0)};
 }
 
 absl::Status Folders::CheckPair() const {
@@ -130,6 +135,24 @@ absl::Status Folders::CheckPair() const {
       "create the empty file {}/{}, and the node will refill itself from its peers",
       (files_.used ? files_ : journal_).path, (files_.used ? journal_ : files_).path, lacking.path,
       kReplacedFile));
+}
+
+// A half that was copied to a new disk and left behind has the right id.
+absl::Status Folders::CheckAges() const {
+  const auto check = [](const Half& half, const Root& root, const Half& other) {
+    if (!half.used || root.declared_new || !half.run ||
+        std::max(*half.run, half.shared_run) >= other.shared_run) {
+      return absl::OkStatus();
+    }
+    return absl::FailedPreconditionError(fmt::format(
+        "{} is older than {}, which has since run with another copy of it. So the node does not "
+        "start, and has changed nothing. Mount the right disk, or check --data-dir and "
+        "--journal-dir. If the newer copy is gone for good, create the empty file {}/{}, and the "
+        "node will refill itself from its peers",
+        half.path, other.path, root.path, kReplacedFile));
+  };
+  WEIR_TRY(check(files_, roots_.front(), journal_));
+  return check(journal_, roots_.back(), files_);
 }
 
 absl::Status Folders::Adopt(const std::string& cluster_id) {
@@ -174,7 +197,9 @@ uint64_t Folders::run() const {
 }
 
 absl::Status Folders::SaveRun(uint64_t run) const {
-  for (const Half* half : {&files_, &journal_}) WEIR_TRY(WriteNumber(*half->disk, kRunFile, run));
+  for (const char* name : {kRunFile, kSharedRunFile}) {
+    for (const Half* half : {&files_, &journal_}) WEIR_TRY(WriteNumber(*half->disk, name, run));
+  }
   return absl::OkStatus();
 }
 

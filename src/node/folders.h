@@ -49,11 +49,13 @@ class Folders {
     bool has_pair_file = false;
     bool used = false;                // It holds more than the id.
     std::optional<uint64_t> run = 0;  // 0 if it is missing, and nothing if it is damaged.
+    uint64_t shared_run = 0;          // A number that both halves were known to have saved.
   };
 
   absl::Status AddRoot(const std::string& path);
   static absl::StatusOr<Half> Inspect(const std::string& path);
   absl::Status CheckPair() const;
+  absl::Status CheckAges() const;
   absl::Status SavePair();
 
   std::string node_name_;

@@ -114,6 +114,36 @@ TEST_F(FoldersTest, RefusesAHalfFromBeforeThePairWasMade) {
   EXPECT_THAT(Refusal("data", ""), HasSubstr("not written together"));
 }
 
+TEST_F(FoldersTest, RefusesAHalfThatHasMissedARunOfTheOther) {
+  Use("data", "fast");
+  for (const uint64_t run : {5, 6}) {  // The first copies have no number.
+    fs::copy(Path("data"), Path("old-data"), fs::copy_options::recursive);
+    fs::copy(Path("fast"), Path("old-fast"), fs::copy_options::recursive);
+    ASSERT_TRUE(Open("data", "fast")->SaveRun(run).ok());
+    EXPECT_THAT(Refusal("old-data", "fast"), HasSubstr(Path("old-data/disk-replaced")));
+    EXPECT_THAT(Refusal("data", "old-fast"), HasSubstr(Path("old-fast/disk-replaced")));
+    Adopt("old-data", "old-fast");
+    fs::remove_all(Path("old-data"));
+    fs::remove_all(Path("old-fast"));
+  }
+  fs::remove(Path("fast/journal/node-run"));
+  Adopt("data", "fast");
+}
+
+TEST_F(FoldersTest, GoesOnAfterACrashAmidTheSavingOfARun) {
+  Use("data", "fast");
+  ASSERT_TRUE(Open("data", "fast")->SaveRun(5).ok());
+  fs::create_directory(Path("next"));
+  for (const char* root : {"data", "fast"})
+    fs::copy(Path(root), Path("next/") + root, fs::copy_options::recursive);
+  ASSERT_TRUE(Open("next/data", "next/fast")->SaveRun(6).ok());
+  for (const char* file : {"data/files/node-run", "fast/journal/node-run",
+                           "data/files/node-shared-run", "fast/journal/node-shared-run"}) {
+    fs::rename(Path("next/") + file, Path(file));
+    Adopt("data", "fast");
+  }
+}
+
 TEST_F(FoldersTest, TheRunIsThatOfTheOlderHalfUnlessItIsDamaged) {
   Use("data", "fast");
   ASSERT_TRUE(Open("data", "fast")->SaveRun(5).ok());
@@ -121,6 +151,8 @@ TEST_F(FoldersTest, TheRunIsThatOfTheOlderHalfUnlessItIsDamaged) {
   fs::copy(Path("fast"), Path("old-fast"), fs::copy_options::recursive);
   ASSERT_TRUE(Open("data", "fast")->SaveRun(6).ok());
   EXPECT_EQ(Open("data", "fast")->run(), 6);
+  Touch("old-data/disk-replaced");
+  Touch("old-fast/disk-replaced");
   EXPECT_EQ(Open("old-data", "fast")->run(), 5);
   EXPECT_EQ(Open("data", "old-fast")->run(), 5);
   fs::remove(Path("old-fast/journal/node-run"));

@@ -1,0 +1,22 @@
+# A start on a left-over copy of one folder destroyed writes
+
+**Found by** an independent tester (a model), on the operator's tools.
+
+**How it showed.** An operator copied each node's `journal/` or data folder to a new disk, and left the old copy. Later the nodes started once with the former
+setting. The ranges closed, and the operator put the settings right. Every disk was back, but 2,000 of 2,000 acknowledged writes were gone with old journals, and
+1,200 and 4,800 of 101,000 with old data folders.
+
+**Cause.** The copy has the pair's id, so it passed [that check](bug-a-start-without-one-disk-destroys-writes.md). The node noticed an old disk, but ran on. Beside an old
+journal it saved checkpoints that pointed past the real one. Beside old files it trimmed the real journal.
+
+**Fix.** Once both halves have saved a run's number, each notes that in `node-shared-run`. A half that has less than the other's note is an older copy, and the node
+refuses to start and changes nothing. `disk-replaced` says that the newer copy is gone.
+
+**Rejected.** Comparing the two `node-run` files alone cannot tell an old journal from a crash between their two writes.
+
+**Limit.** A copy that was taken during the node's latest run has that run's number. It counts as an old disk, as before.
+
+**Cost.** Two more small files are written at each start. One of a node's two disks that is put back to a snapshot needs `disk-replaced`, where the node used to start by itself.
+Two tests that put back one half now make that file, and demand the same as before.
+
+**Tests.** `test_a_left_over_copy_of_one_half_is_refused_and_costs_no_write` fails without the fix. `src/node/folders_test.cc` has the rule, and a crash at each step.
