@@ -37,11 +37,13 @@ int ErrorIn(const void* buffer, long size) {
   return 0;
 }
 
+std::filesystem::path PathOf(int descriptor) {
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor));
+}
+
 bool Hangs(const char* flag, int descriptor) {
   std::string text;
-  const std::string link = "/proc/self/fd/" + std::to_string(descriptor);
-  return std::ifstream(flag) >> text &&
-         std::filesystem::read_symlink(link).native().find(text) != std::string::npos;
+  return std::ifstream(flag) >> text && PathOf(descriptor).native().find(text) != std::string::npos;
 }
 
 void Hang(const char* flag, int descriptor) {
@@ -85,8 +87,8 @@ extern "C" int io_getevents(io_context_t context, long least, long most, io_even
   return count;
 }
 
-extern "C" int open(const char* path, int flags, ...) {
-  static const auto next = reinterpret_cast<decltype(&open)>(dlsym(RTLD_NEXT, "open"));
+extern "C" int openat(int folder, const char* name, int flags, ...) {
+  static const auto next = reinterpret_cast<decltype(&openat)>(dlsym(RTLD_NEXT, "openat"));
   va_list arguments;
   va_start(arguments, flags);
   const mode_t mode = (flags & O_CREAT) != 0 ? va_arg(arguments, mode_t) : 0;
@@ -95,9 +97,9 @@ extern "C" int open(const char* path, int flags, ...) {
   std::string text;
   // Only a node's own files are opened for writing too.
   if ((flags & O_ACCMODE) == O_RDWR && std::ifstream("fail-opens") >> error >> text &&
-      std::string_view(path).find(text) != std::string_view::npos) {
+      (PathOf(folder) / name).native().find(text) != std::string::npos) {
     errno = error;
     return -1;
   }
-  return next(path, flags, mode);
+  return next(folder, name, flags, mode);
 }

@@ -113,6 +113,24 @@ def test_disks_that_are_mounted_late_reopen_their_ranges(cluster, tmp_path):
     assert everything(cluster.patient()) == rows
 
 
+def test_disks_that_are_mounted_over_running_nodes_reopen_their_ranges(cluster, tmp_path):
+    rows = fill_four_ranges(cluster)
+    cluster.down()
+    for name in ("etcd-0", "compute-0", "compute-1", "memory-2"):
+        cluster.start(name)
+    start_on_empty_folders(cluster, NAMES[:2], tmp_path)
+    wait_until_closed(cluster, "may have lost acknowledged writes")
+    before = contents(*(tmp_path / name for name in NAMES[:2]))
+    for name in NAMES[:2]:
+        (cluster.dir / name).rename(tmp_path / f"under-{name}")
+        (tmp_path / name).rename(cluster.dir / name)
+    cluster.down()
+    after = contents(*(cluster.dir / name for name in NAMES[:2]))
+    assert sorted(after.values()) == sorted(before.values())
+    cluster.up()
+    assert everything(cluster.patient()) == rows
+
+
 @pytest.mark.parametrize("release", ["0.1.0", "0.1.1"])
 def test_disks_may_be_mounted_late_at_an_upgrade(new_cluster, tmp_path, release):
     cluster, late = new_cluster, MEMORY_NODES[:2]

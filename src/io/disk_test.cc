@@ -100,6 +100,24 @@ TEST(PosixDisk, IsPrivateAndLocked) {
   EXPECT_THAT(*(*OpenPosixDisk(path))->List(), ElementsAre("f"));
 }
 
+TEST(PosixDisk, KeepsToItsFolderWhenAnotherTakesThePath) {
+  const TemporaryFolder folder;
+  const std::string path = folder.path() + "/data";
+  const auto first = *OpenPosixDisk(path);
+  std::filesystem::rename(path, folder.path() + "/moved");
+  const auto second = *OpenPosixDisk(path);
+  for (const char* name : {"a", "b", "c"})
+    ASSERT_TRUE(WriteSectors(**second->Create(name), 0, "s").ok());
+
+  EXPECT_TRUE(absl::IsNotFound(first->Open("a").status()));
+  for (const char* name : {"a", "b", "c", "d"}) ASSERT_TRUE(first->Create(name).ok());
+  ASSERT_TRUE(first->Remove("a").ok() && first->RemoveLarge("b").ok());
+  ASSERT_TRUE(first->Rename("c", "e").ok());
+  EXPECT_THAT(*first->List(), ElementsAre("d", "e"));
+  ASSERT_THAT(*second->List(), ElementsAre("a", "b", "c"));
+  for (const char* name : {"a", "b", "c"}) EXPECT_EQ(Letters(**second->Open(name)), "s");
+}
+
 TEST(PosixDisk, CountsAndReportsACutFile) {
   const TemporaryFolder folder;
   const auto file = *(*OpenPosixDisk(folder.path()))->Create("f");

@@ -1,5 +1,6 @@
 #include "io/posix_disk.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
@@ -39,16 +40,22 @@ absl::Status ReadFailure(std::string_view action, const fs::path& path, int erro
 // A file or a folder.
 class PosixFile final : public File {
  public:
-  static absl::StatusOr<std::unique_ptr<PosixFile>> Open(
-      const fs::path& path, int flags, std::shared_ptr<Waits> waits = std::make_shared<Waits>(),
-      std::shared_ptr<WriteSlicer> slicer = nullptr) {
-    const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0600);
+  static absl::StatusOr<std::unique_ptr<PosixFile>> OpenFolder(const fs::path& path) {
+    const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    if (descriptor < 0) return Failure("open", path);
+    return std::make_unique<PosixFile>(descriptor, path, std::make_shared<Waits>(), nullptr);
+  }
+
+  // A file in this folder.
+  absl::StatusOr<std::unique_ptr<PosixFile>> Open(const std::string& name, int flags,
+                                                  std::shared_ptr<WriteSlicer> slicer) const {
+    const fs::path path = path_ / name;
+    const int descriptor = openat(descriptor_, name.c_str(), flags | O_CLOEXEC, 0600);
     if (descriptor >= 0) {
-      return std::make_unique<PosixFile>(descriptor, path, std::move(waits), std::move(slicer));
+      return std::make_unique<PosixFile>(descriptor, path, waits_, std::move(slicer));
     }
     if (errno == EINVAL) return Failure("use direct I/O on", path);
-    return (flags & (O_CREAT | O_DIRECTORY)) != 0 ? Failure("open", path)
-                                                  : ReadFailure("open", path);
+    return (flags & O_CREAT) != 0 ? Failure("open", path) : ReadFailure("open", path);
   }
 
   PosixFile(int descriptor, fs::path path, std::shared_ptr<Waits> waits,
@@ -172,6 +179,7 @@ class PosixFile final : public File {
   std::atomic<int> sync_error_ = 0;
 };
 
+// It goes by the open folder. The path is for messages alone, as it may come to lead elsewhere.
 class PosixDisk final : public Disk {
  public:
   PosixDisk(fs::path path, std::unique_ptr<PosixFile> folder)
@@ -183,44 +191,47 @@ class PosixDisk final : public Disk {
     if (absl::Status removal = Remove(name); !removal.ok() && !absl::IsNotFound(removal)) {
       return removal;
     }
-    return PosixFile::Open(path_ / name, O_RDWR | O_DIRECT | O_CREAT | O_EXCL, folder_->waits(),
-                           slicer_);
+    return folder_->Open(name, O_RDWR | O_DIRECT | O_CREAT | O_EXCL, slicer_);
   }
 
   absl::StatusOr<std::unique_ptr<File>> Open(const std::string& name) override {
-    return PosixFile::Open(path_ / name, O_RDWR | O_DIRECT, folder_->waits(), slicer_);
+    return folder_->Open(name, O_RDWR | O_DIRECT, slicer_);
   }
 
   absl::Status Rename(const std::string& from, const std::string& to) override {
-    std::error_code error;
-    fs::rename(path_ / from, path_ / to, error);
-    return error ? Failure("rename", path_ / from, error.value()) : absl::OkStatus();
+    const fs::path path = path_ / from;
+    const int folder = folder_->descriptor();
+    return renameat(folder, from.c_str(), folder, to.c_str()) == 0 ? absl::OkStatus()
+                                                                   : Failure("rename", path);
   }
 
   absl::Status Remove(const std::string& name) override {
     const fs::path path = path_ / name;
-    return unlink(path.c_str()) == 0 ? absl::OkStatus() : Failure("remove", path);
+    return unlinkat(folder_->descriptor(), name.c_str(), 0) == 0 ? absl::OkStatus()
+                                                                 : Failure("remove", path);
   }
 
   // The name goes first, so no crash leaves a cut file.
   absl::Status RemoveLarge(const std::string& name) override {
-    const auto file = PosixFile::Open(path_ / name, O_RDWR);
+    const auto file = folder_->Open(name, O_RDWR, nullptr);
     WEIR_TRY(Disk::RemoveLarge(name));
     // One that could not be opened has gone all at once.
     return file.ok() ? (*file)->ShortenInSteps(0, /*resting=*/true) : absl::OkStatus();
   }
 
   absl::StatusOr<std::vector<std::string>> List() override {
+    dirent** entries = nullptr;
+    const int count = scandirat(folder_->descriptor(), ".", &entries, nullptr, nullptr);
+    if (count < 0) return Failure("list", path_);
     std::vector<std::string> names;
-    std::error_code error;
-    for (fs::directory_iterator entry(path_, error), end; entry != end; entry.increment(error)) {
+    for (dirent* entry : std::span(entries, count)) {
       // A file that cannot be examined must not pass for missing, unless it has just been removed.
-      std::error_code unknown;
-      if (entry->is_regular_file(unknown) || (unknown && unknown.value() != ENOENT)) {
-        names.push_back(entry->path().filename());
-      }
+      struct stat facts = {};
+      const bool examined = fstatat(folder_->descriptor(), entry->d_name, &facts, 0) == 0;
+      if (examined ? S_ISREG(facts.st_mode) : errno != ENOENT) names.emplace_back(entry->d_name);
+      std::free(entry);
     }
-    if (error) return Failure("list", path_, error.value());
+    std::free(static_cast<void*>(entries));
     std::ranges::sort(names);
     return names;
   }
@@ -241,7 +252,7 @@ absl::Status MakeFolder(const fs::path& path) {
   if (access(path.c_str(), F_OK) == 0) return absl::OkStatus();
   WEIR_TRY(MakeFolder(path.parent_path()));
   if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return Failure("create the folder", path);
-  const auto parent = PosixFile::Open(path.parent_path(), O_RDONLY | O_DIRECTORY);
+  const auto parent = PosixFile::OpenFolder(path.parent_path());
   WEIR_TRY(parent.status());
   return (*parent)->SyncFolder();
 }
@@ -258,7 +269,7 @@ absl::StatusOr<std::unique_ptr<Disk>> OpenPosixDisk(const std::string& folder) {
   const fs::path path = fs::absolute(folder, error);
   if (error) return Failure("use the folder", fmt::format("\"{}\"", folder), error.value());
   WEIR_TRY(MakeFolder(path));
-  auto opened = PosixFile::Open(path, O_RDONLY | O_DIRECTORY);
+  auto opened = PosixFile::OpenFolder(path);
   WEIR_TRY(opened.status());
   WEIR_TRY((*opened)->Lock());
   auto disk = std::make_unique<PosixDisk>(path, *std::move(opened));

@@ -177,11 +177,18 @@ absl::Status Folders::SavePair() {
     id = NewPairId(/*inherited=*/files_.used && journal_.used && !files_.has_pair_file);
   }
   for (Half* half : {&files_, &journal_}) {
-    if (!half->disk) {
-      auto disk = io::OpenPosixDisk(half->path);
-      WEIR_TRY(disk.status());
-      half->disk = *std::move(disk);
+    if (half->disk) continue;
+    auto disk = io::OpenPosixDisk(half->path);
+    WEIR_TRY(disk.status());
+    const auto names = (*disk)->List();
+    WEIR_TRY(names.status());
+    if (!names->empty()) {
+      return absl::FailedPreconditionError(fmt::format(
+          "{} has appeared since the node began to start, as when a disk is mounted late. The "
+          "node has changed nothing there; start it again",
+          half->path));
     }
+    half->disk = *std::move(disk);
   }
   if (journal_.used && !journal_.has_pair_file) WEIR_TRY(WriteNumber(*journal_.disk, kPairFile, 0));
   for (Half* half : {&files_, &journal_}) {

@@ -96,6 +96,17 @@ TEST_F(FoldersTest, GoesOnAfterACrashAmidTheFirstStart) {
   Adopt("data", "fast");
 }
 
+TEST_F(FoldersTest, LeavesADiskAloneThatIsMountedWhileTheStartWaits) {
+  Use("real", "");
+  const uint64_t pair_id = Open("real", "")->pair_id();
+  auto waiting = Open("data", "");
+  fs::rename(Path("data"), Path("mount-point"));
+  fs::rename(Path("real"), Path("data"));
+  EXPECT_THAT(waiting->Adopt("cluster").ToString(), HasSubstr("mounted late"));
+  waiting = absl::CancelledError();
+  EXPECT_EQ(Open("data", "")->pair_id(), pair_id);
+}
+
 TEST_F(FoldersTest, WritesADamagedIdAnew) {
   Use("data", "fast");
   Use("other", "");
