@@ -7,10 +7,13 @@ import signal
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 
 from cluster import PORT_COUNT, Cluster, weir
+from preload import preload
+from waiting import wait_until
 
 
 def pids(cluster):
@@ -52,6 +55,30 @@ def test_up_and_start_leave_running_nodes_alone(shared_cluster):
     shared_cluster.up(pool_size="65536 kib", memory=3)
     assert "already running" in shared_cluster.run("local", "start", "memory-1").stdout
     assert pids(shared_cluster) == before
+
+
+def test_start_does_not_take_a_stopping_memory_node_for_running(new_cluster, tmp_path):
+    cluster = new_cluster
+    with mock.patch.dict(os.environ):
+        preload("failing_disk", tmp_path)
+        cluster.up()
+    node = cluster.node("memory-1")
+    host, port = node["address"].split(":")
+
+    def refuses():
+        with socket.socket() as probe:
+            return probe.connect_ex((host, int(port))) != 0
+
+    (cluster.dir / "hang-syncs").write_text("memory-1/")
+    try:
+        os.kill(node["pid"], signal.SIGTERM)
+        wait_until(refuses)
+        early = cluster.run("local", "start", "memory-1", "--timeout=1s", check=False)
+    finally:
+        (cluster.dir / "hang-syncs").unlink()
+    assert "memory-1 is still starting or stopping" in refusal(early)
+    cluster.start("memory-1")
+    assert cluster.node("memory-1")["pid"] != node["pid"] and cluster.running("memory-1")
 
 
 def test_contradictions_and_unknown_nodes_are_named(shared_cluster):

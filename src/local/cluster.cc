@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "base/clock.h"
 #include "base/keys.h"
+#include "base/units.h"
 #include "control/registry.h"
 #include "control/status.h"
 #include "local/cluster_file.h"
@@ -111,13 +112,17 @@ bool NeedsUndo(const absl::Status& outcome) {
   return !outcome.ok() && !absl::IsDeadlineExceeded(outcome);
 }
 
-// Waits for a compute node that is stopping, which it begins by closing its RESP port.
-bool RunsOn(const Layout& layout, const Node& node, Duration timeout) {
+// Waits for a node that is stopping, which it begins by closing its first port.
+absl::StatusOr<bool> RunsOn(const Layout& layout, const Node& node, Duration timeout) {
   const std::optional<Process> process = FindProcess(layout, node);
-  if (!process || node.role != Role::kCompute) return process.has_value();
+  if (!process || node.role == Role::kEtcd) return process.has_value();
   for (const Instant deadline = Now() + timeout;
-       Now() < deadline && !Listening(layout.RespAddress(node));) {
+       !Listening(layout.ListenAddresses(node).front());) {
     if (process->AwaitExit(25ms)) return false;
+    if (Now() < deadline) continue;
+    return absl::DeadlineExceededError(
+        fmt::format("after {}, {} is still starting or stopping; see {}", FormatDuration(timeout),
+                    node.name(), layout.Log(node).string()));
   }
   return true;
 }
@@ -139,7 +144,8 @@ absl::Status FoundIfBlank(const Layout& layout) {
 absl::Status StartStopped(Layout& layout, Launch& launch, Duration timeout) {
   std::vector<Node*> stopped;
   for (Node& node : layout.nodes) {
-    if (RunsOn(layout, node, timeout)) continue;
+    // One that is starting may be waiting for the others.
+    if (RunsOn(layout, node, timeout).value_or(true)) continue;
     WEIR_TRY(CheckPorts(layout, node));
     stopped.push_back(&node);
   }
@@ -252,7 +258,9 @@ absl::StatusOr<std::string> Start(const Request& request, const std::string& nam
   for (Node& node : layout.nodes) {
     names.push_back(node.name());
     if (node.name() != name) continue;
-    if (RunsOn(layout, node, request.timeout)) return name + " is already running.";
+    const absl::StatusOr<bool> runs = RunsOn(layout, node, request.timeout);
+    WEIR_TRY(runs.status());
+    if (*runs) return name + " is already running.";
     return StartOne(layout, node, request.timeout);
   }
   return absl::NotFoundError(fmt::format("there is no node {}; the nodes are {}", Printable(name),
