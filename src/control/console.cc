@@ -65,6 +65,7 @@ void Console::Look(ClusterState state) {
     });
   });
   while (!done) loop_->Turn(1s);
+  survey_.wall_time = Duration(loop_->WallTime());
   chart_ = Chart::Draw(state_, survey_);
 }
 

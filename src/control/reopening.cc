@@ -75,9 +75,12 @@ absl::StatusOr<std::string> LastKeyToReclaim(const Look& look, const RangeView& 
   return end;
 }
 
-// Above that of any range that may have had the same keys.
+// Above that of any range that may have had the same keys. Nothing but the clock tells of a
+// recovery that etcd has forgotten and whose nodes are away, so each second counts as one leap.
 Epoch LeapingEpoch(const Look& look) {
-  Epoch highest = 0;
+  // 2025, which keeps epochs exact in JSON readers that use doubles.
+  constexpr Duration kOrigin = 1'735'689'600s;
+  Epoch highest = kEpochLeap * (std::max(look.survey.wall_time - kOrigin, Duration{}) / 1s);
   for (const auto& [id, route] : look.state.routes) highest = std::max(highest, route.epoch);
   for (const RangeView& view : look.chart.ranges) highest = std::max(highest, view.route.epoch);
   return highest + kEpochLeap;
