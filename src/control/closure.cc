@@ -61,14 +61,17 @@ std::optional<Closure> WhyClosed(const RangeView& view, const ClusterState& stat
   if (view.HasQuorum() || view.tentative || view.awaits_lower) return std::nullopt;
   quorum::Evidence evidence = Gather(view, state, survey);
   const quorum::Verdict verdict = quorum::Decide(evidence);
-  if (verdict.adoptable()) return std::nullopt;
+  const wire::ReplicaSummary* best = view.BestCopy();
+  const bool decreed = best != nullptr && state.decrees.GiveUp(best->logged(), best->logged_epoch);
+  if (verdict.adoptable() && !decreed) return std::nullopt;
   Closure closure{.absent = verdict.silent,
                   .restarted = verdict.restarted,
-                  .elsewhere = NamedElsewhere(view, state, survey)};
+                  .elsewhere = NamedElsewhere(view, state, survey),
+                  .decreed = decreed};
   for (const std::string& node : verdict.lost) {
     (evidence.copies.contains(node) ? closure.forgetful : closure.absent).push_back(node);
   }
-  if (verdict.silent.size() == 1 && !survey.Answers(verdict.silent.front())) {
+  if (!decreed && verdict.silent.size() == 1 && !survey.Answers(verdict.silent.front())) {
     evidence.declared_lost.insert(verdict.silent.front());
     closure.awaits_one_node = quorum::Decide(evidence).adoptable();
   }

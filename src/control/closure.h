@@ -16,6 +16,8 @@ struct Closure {
   std::vector<std::string> elsewhere;
   // One node is absent, and declaring it lost would reopen the range.
   bool awaits_one_node = false;
+  // A recovery has begun to give up its copies, so only a recovery can reopen it.
+  bool decreed = false;
 };
 
 // Nothing if the range is served, or only needs an owner or some time.

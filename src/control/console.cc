@@ -10,6 +10,13 @@
 #include "control/registry.h"
 
 namespace weir::control {
+namespace {
+
+absl::Status LockDropped() {
+  return absl::UnavailableError("etcd has dropped this command's lock; run it again");
+}
+
+}  // namespace
 
 Console::~Console() {
   if (lease_) etcd_.RevokeLease(*lease_).IgnoreError();
@@ -27,10 +34,17 @@ absl::Status Console::Lock(const std::string& key, absl::FunctionRef<void()> on_
     const absl::StatusOr<Etcd::Entry> held = etcd_.Get(key);
     WEIR_TRY(held.status());
     WEIR_TRY(Refresh());
+    lock_ = *held;
     if (held->lease == *lease) return absl::OkStatus();
     if (first) on_first_wait();
     Pause(250ms);
   }
+}
+
+absl::Status Console::CommitUnderLock(const Etcd::Entry& change) {
+  const absl::StatusOr<bool> held = etcd_.Commit({&lock_, 1}, {&change, 1});
+  WEIR_TRY(held.status());
+  return *held ? absl::OkStatus() : LockDropped();
 }
 
 absl::Status Console::Refresh() {
@@ -38,8 +52,7 @@ absl::Status Console::Refresh() {
   if (lease_) {
     const auto renewal = etcd_.RenewLease(*lease_);
     WEIR_TRY(renewal.status());
-    if (!renewal->alive)
-      return absl::UnavailableError("etcd has dropped this command's lock; run it again");
+    if (!renewal->alive) return LockDropped();
   }
   const std::optional<Lockout> lockout = FindLockout(state_, survey_);
   return lockout && lockout->total ? lockout->error() : absl::OkStatus();
@@ -91,6 +104,7 @@ absl::StatusOr<Route> Console::Persist(absl::FunctionRef<absl::StatusOr<Route>()
 
 absl::Status Console::Failure(const Seat& seat, rpc::Code code, std::string_view detail) {
   const std::string message = fmt::format("{}: {}", seat.node, Fleet::Explain(code, detail));
+  if (code == rpc::Code::kExpired) return absl::OutOfRangeError(message);
   return code == rpc::Code::kInvalid ? absl::InvalidArgumentError(message)
                                      : absl::AbortedError(message);
 }

@@ -26,6 +26,8 @@ class Console {
   // Waits until no other console holds the key in etcd, takes it, and refreshes. From then on each
   // refresh renews the hold, or fails if that has run out.
   absl::Status Lock(const std::string& key, absl::FunctionRef<void()> on_first_wait);
+  // Fails if the hold has run out, even since the last refresh.
+  absl::Status CommitUnderLock(const Etcd::Entry& change);
   // Waits, while late answers and closed connections are still noticed.
   void Pause(Duration length);
   Instant surveyed_at() const { return surveyed_at_; }
@@ -39,7 +41,7 @@ class Console {
   void RenewPatience() { deadline_ = Now() + 20s; }
 
   // Ends an attempt with a Take or a Split. Even after that has succeeded, only the next survey
-  // decides, so the result is Aborted unless the request is invalid.
+  // decides, so the result is Aborted unless the request is invalid, or OutOfRange if it expired.
   template <class Request>
   absl::Status Step(const Seat& seat, const Request& request) {
     std::optional<absl::Status> outcome;
@@ -67,6 +69,7 @@ class Console {
   Chart chart_;
   Instant deadline_;
   std::optional<int64_t> lease_;
+  Etcd::Entry lock_;
 };
 
 }  // namespace weir::control

@@ -60,6 +60,7 @@ void Controller::Learn(const ClusterState& news) {
   if (news.record) cluster_->Adopt(news.record->id);
   // First, as they bar the copies that a recovery gave up, which the addresses lead to.
   for (const auto& [id, route] : news.routes) directory_.Learn(route);
+  directory_.Learn(news.decrees);
   for (const auto& [name, member] : news.members) {
     directory_.SetAddress(name, member.lost ? "" : member.address);
     directory_.SetLost(name, member.lost);

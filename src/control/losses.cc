@@ -148,23 +148,38 @@ class Premise {
   std::set<std::string> answering_;
 };
 
+// A sealed range is never served, so it is not waited for.
+bool NeedsOnlyAnOwner(const Console& console, const std::string& key) {
+  const RangeView* view = console.chart().Find(key);
+  return view != nullptr && view->HasCopy() && !view->BestCopy()->sealed &&
+         !WhyClosed(*view, console.state(), console.survey());
+}
+
 // Returns no route if the range below has taken the keys back. `begin` may still call it off.
 absl::StatusOr<Route> Reopen(Console& console, const wire::Take& take,
                              absl::FunctionRef<absl::Status()> begin) {
+  const std::string decree_key = DecreeKey(take.range.bounds);
   std::optional<Seat> seat;
+  bool expired = false;
   return console.Persist([&]() -> absl::StatusOr<Route> {
     if (!seat) WEIR_TRY(begin());
     const ReopeningStage stage = StageOf(take, seat, console.survey(), console.chart());
-    if (stage.served != nullptr) {
-      WEIR_TRY(WriteRoutes(console.etcd(), {stage.served, 1}));
-      return *stage.served;
+    if (stage.served != nullptr) WEIR_TRY(WriteRoutes(console.etcd(), {stage.served, 1}));
+    if (stage.done) {
+      if (seat) WEIR_TRY(console.CommitUnderLock({decree_key}));
+      return stage.served != nullptr ? *stage.served : Route{};
     }
-    if (stage.done) return Route{};
     if (stage.outdated) return absl::CancelledError();
+    // An order also expires by having been carried out, and the range may just be changing hands.
+    if (expired && !NeedsOnlyAnOwner(console, take.range.bounds.start))
+      return absl::CancelledError();
     if (stage.lane == nullptr) return absl::UnavailableError("no compute node answers");
+    if (!seat) WEIR_TRY(console.CommitUnderLock({decree_key, DecreeValue(take.epoch)}));
     seat = stage.lane->seat;
     if (stage.filling) console.RenewPatience();
-    return console.Step(*seat, take);
+    const absl::Status outcome = console.Step(*seat, take);
+    expired = absl::IsOutOfRange(outcome);
+    return expired ? absl::AbortedError(outcome.message()) : outcome;
   });
 }
 
@@ -186,8 +201,7 @@ std::string Consequences(const Reopening& reopening) {
   return report;
 }
 
-// Cancelled, with the range untouched, if a node has come back since the plan was made, or a donor
-// has caught up.
+// Cancelled if a node has come back since the plan was made, or a copy has changed.
 absl::Status CarryOut(const Recovery& recovery, Console& console, const Premise& premise,
                       const Reopening& reopening) {
   const std::string range = Describe(reopening.bounds);
@@ -317,6 +331,21 @@ absl::StatusOr<size_t> RefoundGaps(const Recovery& recovery, Console& console) {
   return count;
 }
 
+// A range that an interrupted run had begun may have been reopened even so.
+absl::Status EndSettledDecrees(Console& console) {
+  const Decrees& decrees = console.state().decrees;
+  for (const auto& [keys, epoch] : decrees.epochs()) {
+    const Bounds bounds{keys.first, keys.second};
+    const auto is_settled = [&](const RangeView& view) {
+      return view.bounds().Intersect(bounds).empty() ||
+             (view.HasQuorum() && !decrees.GiveUp(view.route.range, view.route.epoch));
+    };
+    if (console.chart().gaps.empty() && std::ranges::all_of(console.chart().ranges, is_settled))
+      WEIR_TRY(console.CommitUnderLock({DecreeKey(bounds)}));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status ReopenAll(const Recovery& recovery, Console& console) {
   // Filling a gap lets the ranges above it be reopened, in another round.
   for (size_t waiting_before = SIZE_MAX;;) {
@@ -369,10 +398,11 @@ absl::Status AcceptLoss(const Recovery& recovery) {
       console.Lock(kRecoveryKey, [&] { recovery.tell("Waiting for another recovery to end."); }));
   absl::Status outcome = ReopenAll(recovery, console);
   while (absl::IsCancelled(outcome)) {
-    recovery.tell("A memory node has come back or caught up, so the rest is planned anew.");
+    recovery.tell(
+        "A memory node has come back or a copy has changed, so the rest is planned anew.");
     outcome = ReopenAll(recovery, console);
   }
-  return outcome;
+  return outcome.ok() ? EndSettledDecrees(console) : outcome;
 }
 
 }  // namespace weir::control

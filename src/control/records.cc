@@ -16,6 +16,7 @@ constexpr int kVersion = 1;
 const std::string kMemberPrefix = kKeyPrefix + "members/";
 const std::string kLivePrefix = kKeyPrefix + "live/";
 const std::string kRoutePrefix = kKeyPrefix + "ranges/";
+const std::string kDecreePrefix = kKeyPrefix + "decrees/";
 const std::string kPinPrefix = kKeyPrefix + "pins/";
 const std::string kDrainPrefix = kKeyPrefix + "drains/";
 
@@ -41,6 +42,12 @@ std::string Unhex(const std::string& hex) {
     throw std::invalid_argument("not hexadecimal");
   }
   return absl::HexStringToBytes(hex);
+}
+
+Bounds ParseBounds(const std::string& name) {
+  const size_t dash = name.find('-');
+  if (dash == std::string::npos) throw std::invalid_argument("no end key");
+  return {Unhex(name.substr(0, dash)), Unhex(name.substr(dash + 1))};
 }
 
 RangeId ParseRangeName(const std::string& name) { return std::stoull(name, nullptr, 16); }
@@ -118,6 +125,9 @@ absl::Status ClusterState::Apply(const std::string& key, const std::optional<std
     Update(leases, key.substr(kLivePrefix.size()), value, [&](const json&) { return lease; });
   } else if (key.starts_with(kRoutePrefix)) {
     Update(routes, ParseRangeName(key.substr(kRoutePrefix.size())), value, ParseRoute);
+  } else if (key.starts_with(kDecreePrefix)) {
+    decrees.Set(ParseBounds(key.substr(kDecreePrefix.size())),
+                value ? Parse(*value).at("epoch").get<Epoch>() : 0);
   } else if (key.starts_with(kPinPrefix)) {
     Update(pins, Unhex(key.substr(kPinPrefix.size())), value, ParseNode);
   } else if (key.starts_with(kDrainPrefix)) {
@@ -139,6 +149,9 @@ std::string LiveKey(const std::string& name) { return kLivePrefix + name; }
 std::string DrainKey(const std::string& name) { return kDrainPrefix + name; }
 std::string JournalKey(const std::string& name) { return kKeyPrefix + "journals/" + name; }
 std::string RouteKey(RangeId range) { return kRoutePrefix + RangeName(range); }
+std::string DecreeKey(const Bounds& bounds) {
+  return kDecreePrefix + Hex(bounds.start) + "-" + Hex(bounds.end);
+}
 std::string PinKey(std::string_view key) { return kPinPrefix + Hex(key); }
 
 std::string ToValue(const ClusterRecord& record) {
@@ -174,6 +187,7 @@ std::string ToValue(const Member& member) {
 }
 
 std::string ToValue(const Route& route) { return Versioned(ToJson(route)); }
+std::string DecreeValue(Epoch epoch) { return Versioned({{"epoch", epoch}}); }
 std::string NodeValue(const std::string& name) { return Versioned({{"node", name}}); }
 
 std::string Hex(std::string_view bytes) {

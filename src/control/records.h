@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "topology/decrees.h"
 #include "topology/route.h"
 
 namespace weir::control {
@@ -59,6 +60,7 @@ struct ClusterState {
   std::string planner;  // Empty if none is elected.
   // The range map: a hint.
   std::map<RangeId, Route> routes;
+  Decrees decrees;
   // The keys that operators named lately in `weir move`, and to which node.
   std::map<std::string, std::string> pins;
   // The nodes that are to be emptied, and to get nothing new.
@@ -87,6 +89,7 @@ std::string LiveKey(const std::string& name);
 std::string DrainKey(const std::string& name);
 std::string JournalKey(const std::string& name);
 std::string RouteKey(RangeId range);
+std::string DecreeKey(const Bounds& bounds);
 std::string PinKey(std::string_view key);
 
 nlohmann::json ToJson(const Member& member);
@@ -95,6 +98,7 @@ nlohmann::json ToJson(const Route& route);
 std::string ToValue(const ClusterRecord& record);
 std::string ToValue(const Member& member);
 std::string ToValue(const Route& route);
+std::string DecreeValue(Epoch epoch);
 // The value of the keys that only name a node: liveness, the planner, pins and drains.
 std::string NodeValue(const std::string& name);
 

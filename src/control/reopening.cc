@@ -83,6 +83,15 @@ Epoch LeapingEpoch(const Look& look) {
   Epoch highest = kEpochLeap * (std::max(look.survey.wall_time - kOrigin, Duration{}) / 1s);
   for (const auto& [id, route] : look.state.routes) highest = std::max(highest, route.epoch);
   for (const RangeView& view : look.chart.ranges) highest = std::max(highest, view.route.epoch);
+  for (const auto& [bounds, epoch] : look.state.decrees.epochs())
+    highest = std::max(highest, epoch);
+  // The chart leaves out obsolete ranges, whose copies would make the decree expire.
+  for (const auto& [node, inventory] : look.survey.inventories) {
+    if (!inventory.reply) continue;
+    for (const wire::ReplicaSummary& copy : inventory.reply->replicas) {
+      highest = std::max(highest, copy.logged_epoch);
+    }
+  }
   return highest + kEpochLeap;
 }
 
@@ -259,6 +268,11 @@ ReopeningStage StageOf(const wire::Take& take, std::optional<Seat> asked, const 
   if (!take.found && IsBuried(take, survey)) return {.done = true};
   if (const RangeView* view = chart.Find(take.range.bounds.start)) {
     if (view->bounds().start != take.range.bounds.start) return {.done = true};
+    // Nodes that were given up have come back, and the decree closes their range.
+    if (asked && view->route.epoch < take.epoch &&
+        (view->HasQuorum() || (take.found && view->HasCopy()))) {
+      return {.outdated = true};
+    }
     if (view->HasQuorum()) return {.done = true, .served = &view->route};
     // The range below may have been reopened with these keys, and since have been split or deposed.
     if (take.found && view->id() != take.range.id &&

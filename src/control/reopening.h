@@ -34,7 +34,7 @@ struct ReopeningStage {
   bool done = false;
   const Route* served = nullptr;     // If it is done, and the range has a quorum.
   const LaneAnswer* lane = nullptr;  // Otherwise the lane to ask; null if none answers.
-  bool outdated = false;             // The donor no longer has the keys, so it needs a new plan.
+  bool outdated = false;             // The donor lacks the keys, or given-up copies are back.
   bool filling = false;              // That lane has won the range, and fills a new copy.
 };
 

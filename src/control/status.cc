@@ -229,6 +229,10 @@ class Doctor {
     const std::vector<std::string> silent = SearchAwaits(view, state_, survey_);
     if (lockout_ && (closure || !silent.empty())) {
       NoteOutage(view, "not known to be served, because " + lockout_->cause, lockout_->remedy);
+    } else if (closure && closure->decreed) {
+      NoteOutage(view, "not served, because a recovery has begun and has not ended",
+                 "start every memory node that can be started, and then: " +
+                     Command("recover --accept-loss"));
     } else if (closure) {
       ExplainClosed(view, *closure);
     } else if (!silent.empty()) {

@@ -32,7 +32,10 @@ Claim::Claim(Lane& lane, LaneReads& reads, Host& host, wire::Take take)
       host_(host),
       take_(std::move(take)),
       takers_(lane.loop, kTakerPatience,
-              [this](rpc::ReplyTo to) { lane_.server.Fail(to, Code::kBusy, Obstacle()); }),
+              [this](rpc::ReplyTo to) {
+                const bool expired = takeover_ && takeover_->expired();
+                lane_.server.Fail(to, expired ? Code::kExpired : Code::kBusy, Obstacle());
+              }),
       parked_(lane.loop, kParkingPatience,
               [this](Parked& request) {
                 lane_.parked_bytes -= request.size;
@@ -57,8 +60,12 @@ void Claim::Take(rpc::ReplyTo to, const wire::Take& take) {
   // Only a recovery's own fence makes a new copy count, so one that was interrupted needs another.
   const bool stalled = take.accept_loss && tenure_ && decreed_ && tenure_->log().CannotStart();
   if (outdated || stalled) {
+    // The start record of its own first attempt must not make the decree expire.
+    const bool repeats = !outdated && !RecoveredBetween(take.epoch, tenure_->log().epoch());
+    const Epoch epoch = repeats ? tenure_->log().epoch() : take.epoch;
     DropTenure();
     take_ = take;
+    take_.epoch = epoch;
     TakeOver();
   } else if (serving_) {
     // An idle lane does not know that it was deposed. If so, OnDeposed() sees the taker.

@@ -43,8 +43,15 @@ inline bool IsBarredByCopy(const Route& copy, const log::RangeState& log) {
   return log.sealed == 0 ? IsHeir(copy.range, log) : IsBarredByHeir(copy, log);
 }
 
+// The heir may have yet to be made, by a recovery that was interrupted.
+inline bool IsBarredByDecree(const Directory& directory, const log::RangeState& log) {
+  return directory.DecreeGivesUp(log.range, log.history.epoch());
+}
+
 inline bool IsBarredByHeir(const Directory& directory, const log::RangeState& log) {
-  return IsBarredByHeir(directory.Find(log.range.bounds.start), log);
+  // In this order, since a decree ends after its route is known.
+  return IsBarredByDecree(directory, log) ||
+         IsBarredByHeir(directory.Find(log.range.bounds.start), log);
 }
 
 }  // namespace weir::owner

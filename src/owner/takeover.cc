@@ -25,11 +25,20 @@ constexpr int kRecheckPatience = 4;
 // split, which is far quicker than a copy.
 constexpr Duration kSplitBackoff = 256ms;
 
+// Whether the replica knows of an owner or a recovery that a plan with that epoch did not. A mere
+// promise within the same leap may be from an earlier attempt, or from a take-over that failed.
+bool IsLaterThan(Epoch planned, const wire::Fence::Reply& reply) {
+  if (!reply.granted) return RecoveredBetween(planned, reply.promised);
+  const Tombstone tombstone = Tombstone::Parse(reply.tombstone).value_or(Tombstone{});
+  return std::max(reply.history.epoch(), tombstone.epoch) > planned;
+}
+
 }  // namespace
 
 Takeover::Takeover(Lane& lane, wire::Take take, log::Rank own_commit, Done done)
     : lane_(lane),
       take_(std::move(take)),
+      planned_epoch_(take_.epoch),
       own_commit_(own_commit),
       done_(std::move(done)),
       nodes_(take_.range.replicas),
@@ -40,7 +49,25 @@ Takeover::Takeover(Lane& lane, wire::Take take, log::Rank own_commit, Done done)
         Attempt();
       }) {
   std::erase_if(nodes_, [&](const auto& node) { return Has(take_.absent, node); });
-  Attempt();
+  take_.accept_loss ? CheckDecree() : Attempt();
+}
+
+// Another recovery may have given the keys to other replicas, of which a fence would show nothing.
+void Takeover::CheckDecree() {
+  epoch_ = take_.epoch + 1;
+  const auto visit = [this](const std::string& /*node*/, const wire::ReplicaSummary& copy) {
+    expired_ = expired_ || (copy.logged_epoch > planned_epoch_ &&
+                            !copy.logged().bounds.Intersect(take_.range.bounds).empty());
+  };
+  search_.emplace(lane_, Names(), visit, [this](const std::set<std::string>& /*missing*/) {
+    expired_ ? Expire() : Attempt();
+  });
+}
+
+void Takeover::Expire() {
+  expired_ = true;
+  obstacle_ = "it has changed since the recovery was planned";
+  std::exchange(done_, nullptr)(std::nullopt);
 }
 
 void Takeover::Attempt() {
@@ -80,6 +107,8 @@ void Takeover::OnFenced(const std::string& node, const rpc::Result<wire::Fence::
   --unanswered_;
   if (!result.ok()) {
     obstacle_ = fmt::format("{} cannot be fenced: {}", node, result.detail);
+  } else if (take_.accept_loss && IsLaterThan(planned_epoch_, result.reply)) {
+    return Expire();
   } else if (!result.reply.granted) {
     obstacle_ = node + (result.reply.promised < epoch_ ? " has yet to make it from an older copy"
                                                        : " has promised a later epoch");
@@ -92,7 +121,9 @@ void Takeover::OnFenced(const std::string& node, const rpc::Result<wire::Fence::
     Hear(node, result.reply);
   }
   // A new attempt may do better: an empty replica, say, may just not have applied a split yet.
-  if (!logs_.contains(node)) retry_.Within(kStragglerPatience * backoff_);
+  // But a decree expects empty ones, and needs every answer however slow.
+  if (take_.accept_loss ? !fenced_.contains(node) : !logs_.contains(node))
+    retry_.Within(kStragglerPatience * backoff_);
   Decide();
 }
 
@@ -203,7 +234,8 @@ void Takeover::GiveUpAttempt(const quorum::Verdict& verdict) {
   sole_witness_ = of_own_commit && verdict.lost.size() < 2 &&
                   verdict.silent.size() <= (best->range.replicas.size() - 1) / 2;
   if ((falls_short && AllAccountedFor(of_own_commit ? take_.range.replicas : nodes_)) ||
-      (verdict.adoptable() && IsBarredByHeir(prior_route_, log))) {
+      (verdict.adoptable() &&
+       (IsBarredByHeir(prior_route_, log) || IsBarredByDecree(lane_.directory, log)))) {
     MarkStale(verdict);
   } else if (verdict.adoptable() && IsBarredByHeir(lane_.directory, log)) {
     return RetrySoon("a join or a recovery has come between");

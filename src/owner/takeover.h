@@ -37,9 +37,13 @@ struct Adoption {
 // later home of the keys, unless most members vote, the lane has a route for the keys, and the
 // epoch tells of no recovery that the log lacks.
 // They are also searched once for a later log, if it has long found none to adopt.
+//
+// A recovery's decree may have waited for any time. It expires if a copy of its keys has logged an
+// epoch above the decree's, and it never outbids a later recovery.
 class Takeover {
  public:
-  // Gets nothing if the take-over yielded, or the range is no more. It may destroy this object.
+  // Gets nothing if the take-over yielded or expired, or the range is no more. It may destroy
+  // this object.
   using Done = absl::AnyInvocable<void(std::optional<Adoption>)>;
 
   // `own_commit` is how far this lane has itself seen the range's log commit.
@@ -51,10 +55,13 @@ class Takeover {
   Epoch epoch() const { return epoch_; }
   // Whether most replicas lack what this lane saw commit, and another lane could not tell.
   bool sole_witness() const { return sole_witness_; }
+  bool expired() const { return expired_; }
 
  private:
   using Names = quorum::Names;
 
+  void CheckDecree();
+  void Expire();
   void Attempt();
   void Ask(const Names& nodes);
   void OnFenced(const std::string& node, const rpc::Result<wire::Fence::Reply>& result);
@@ -77,12 +84,14 @@ class Takeover {
 
   Lane& lane_;
   wire::Take take_;
+  const Epoch planned_epoch_;
   const log::Rank own_commit_;
   Done done_;
 
   Names nodes_;  // All that were ever named.
   Names stale_;  // The next attempt tells these that they have lost writes.
   bool sole_witness_ = false;
+  bool expired_ = false;
   std::optional<rpc::Caller> heir_owner_;
 
   Epoch epoch_ = 0;

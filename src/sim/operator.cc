@@ -138,14 +138,19 @@ absl::Status Operator::AcceptLoss(OnLoss on_loss) {
 absl::Status Operator::Reopen(const wire::Take& take) {
   std::optional<Seat> seat;
   absl::Status outcome;
+  bool expired = false;
   for (const Duration end = world().now() + kReopenPatience;
        world().now() < end && !world().failed(); world().RunUntil(world().now() + 20ms)) {
     Look();
     const control::ReopeningStage stage = control::StageOf(take, seat, survey_, chart_);
     if (stage.served != nullptr) planner_.Learn(*stage.served);
-    if (stage.done) return absl::OkStatus();
-    if (stage.outdated) return absl::CancelledError("the donor has caught up");
+    if (stage.done) {
+      if (seat) planner_.SetDecree(take.range.bounds, 0);
+      return absl::OkStatus();
+    }
+    if (stage.outdated || expired) return absl::CancelledError("a copy has changed");
     if (stage.lane == nullptr) return absl::UnavailableError("no compute node answers");
+    if (!seat) planner_.SetDecree(take.range.bounds, take.epoch);
     seat = stage.lane->seat;
     bool done = false;
     loop_.Post([&] {
@@ -153,11 +158,15 @@ absl::Status Operator::Reopen(const wire::Take& take) {
         outcome =
             result.ok() ? absl::OkStatus() : absl::UnavailableError(std::string(result.detail));
         if (result.ok()) planner_.Learn(result.reply);
+        expired = result.code == rpc::Code::kExpired;
         done = true;
       });
     });
     Await(done);
-    if (outcome.ok()) break;
+    if (outcome.ok()) {
+      planner_.SetDecree(take.range.bounds, 0);
+      break;
+    }
   }
   return outcome;
 }

@@ -128,6 +128,18 @@ void Planner::TellRoutes(ComputeNode& node) {
   for (const auto& [id, range] : ranges_) {
     if (range.served) Tell(node, range.route);
   }
+  if (!decrees_.epochs().empty()) TellDecrees(node);
+}
+
+void Planner::SetDecree(const Bounds& bounds, Epoch epoch) {
+  decrees_.Set(bounds, epoch);
+  for (const auto& node : cluster_.computes) TellDecrees(*node);
+}
+
+void Planner::TellDecrees(ComputeNode& node) {
+  world().At(NewsTime(), [this, &node] {
+    if (node.directory() != nullptr) node.directory()->Learn(decrees_);
+  });
 }
 
 void Planner::TakeAny(size_t count) {
@@ -320,6 +332,7 @@ control::ClusterState Planner::State() const {
   for (const auto& [id, range] : ranges_) {
     if (range.served) state.routes[id] = range.route;
   }
+  state.decrees = decrees_;
   return state;
 }
 

@@ -23,6 +23,8 @@ class Planner final : public Node {
   void TellRoutes(ComputeNode& node);
   // As when a route is written to etcd.
   void Learn(const Route& route);
+  // As when a decree is written to etcd, or with epoch 0, deleted.
+  void SetDecree(const Bounds& bounds, Epoch epoch);
 
   // Has `count` random lanes take one random range.
   void TakeAny(size_t count);
@@ -118,6 +120,7 @@ class Planner final : public Node {
   void AskClaimants(const Request& request);
   std::string DiagnoseCopies(const Memory& memory, Duration since) const;
   void Tell(ComputeNode& node, const Route& route);
+  void TellDecrees(ComputeNode& node);
   Duration NewsTime();
   const wire::OwnedRange* FindOwner(const Range& range, Duration since) const;
   Duration period() const;
@@ -130,6 +133,7 @@ class Planner final : public Node {
   std::map<RangeId, Range> ranges_;
   std::map<RangeId, Range> joined_;  // Into the ranges below.
   std::set<std::string> lost_;
+  Decrees decrees_;
   Descriptor first_range_;
   RangeId last_chosen_ = 0;
   std::string exile_;

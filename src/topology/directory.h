@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "topology/decrees.h"
 #include "topology/route_map.h"
 
 namespace weir {
@@ -45,7 +46,19 @@ class Directory {
     for (const auto& [listener, on_recovery] : listeners_) on_recovery();
   }
 
-  // `on_recovery` runs whenever a route may be news of one. It runs on any thread, and must not use
+  void Learn(const Decrees& news) {
+    if (news.epochs().empty()) return;
+    const std::lock_guard lock(mutex_);
+    decrees_.Learn(news);
+    for (const auto& [listener, on_recovery] : listeners_) on_recovery();
+  }
+
+  bool DecreeGivesUp(const Descriptor& range, Epoch epoch) const {
+    const std::lock_guard lock(mutex_);
+    return decrees_.GiveUp(range, epoch);
+  }
+
+  // `on_recovery` runs whenever there may be news of one. It runs on any thread, and must not use
   // the directory.
   void Listen(const void* listener, std::function<void()> on_recovery) {
     const std::lock_guard lock(mutex_);
@@ -100,6 +113,7 @@ class Directory {
   std::map<std::string, std::string> addresses_;
   std::vector<RunningNode> roster_;
   RouteMap routes_;
+  Decrees decrees_;
   std::set<std::string> memory_nodes_;
   std::set<std::string> lost_;
   // Not ordered by address, or the simulator could not replay a seed.

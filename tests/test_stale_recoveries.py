@@ -1,0 +1,92 @@
+"""A recovery that was interrupted or forgotten must not undo what came after it."""
+
+import shutil
+import signal
+
+from admin import call_etcd
+from interrupted_recovery import FIRST_SET, SECOND_SET, finish, lose_the_first_set, planned_recovery
+from waiting import wait_until
+
+
+def reopen_as_the_status_advises(cluster):
+    def served():
+        status = cluster.status()
+        if "recover --accept-loss" in str(status["problems"]):
+            cluster.run("recover", "--accept-loss", check=False)
+        return status["ranges"] and all(entry["owner"] for entry in status["ranges"])
+    wait_until(served, timeout=120)
+
+
+def write_on_the_first_set(cluster):
+    for name in (*FIRST_SET, "compute-1"):
+        cluster.start(name)
+    reopen_as_the_status_advises(cluster)
+    assert cluster.patient(1).get("z") == b"old"
+    cluster.patient(1).set("z", "new")
+
+
+def expect_the_write_everywhere(cluster):
+    cluster.wait_healthy()
+    cluster.run("move", "z", "compute-0")
+    assert [cluster.patient(index).get("z") for index in (0, 1)] == [b"new", b"new"]
+    assert "kvs" not in call_etcd(cluster, "range", "decrees")
+
+
+def test_a_compute_node_that_wakes_with_an_old_order_drops_no_later_write(new_cluster):
+    cluster = new_cluster
+    lose_the_first_set(cluster)
+    with planned_recovery(cluster) as command:
+        cluster.kill("compute-0", signal.SIGSTOP)
+    finish(command)
+    write_on_the_first_set(cluster)
+    cluster.kill("compute-0", signal.SIGCONT)
+    expect_the_write_everywhere(cluster)
+
+
+def test_spares_that_wake_with_a_half_founded_range_replace_no_later_write(new_cluster):
+    cluster = new_cluster
+    lose_the_first_set(cluster)
+    with planned_recovery(cluster) as command:
+        cluster.kill("memory-5", signal.SIGSTOP)
+    wait_until(lambda: all(cluster.metrics(name)["weir_replica_copies"] for name in SECOND_SET[:2]))
+    cluster.kill("compute-0")
+    finish(command)
+    for name in SECOND_SET[:2]:
+        cluster.kill(name, signal.SIGSTOP)
+    write_on_the_first_set(cluster)
+    for name in SECOND_SET:
+        cluster.kill(name, signal.SIGCONT)
+    cluster.start("compute-0")
+    expect_the_write_everywhere(cluster)
+
+
+def recover_around_a_wiped_etcd(cluster, before_the_last=lambda: None):
+    """Returns what is read once the nodes of the earlier recoveries are back."""
+    lose_the_first_set(cluster)
+    cluster.run("recover", "--accept-loss")
+    cluster.down()
+    # Another loss, so that one leap from the old copies falls short for sure.
+    for name in SECOND_SET[1:]:
+        shutil.rmtree(cluster.node(name)["data_dir"])
+    for name in ("etcd-0", *SECOND_SET, "compute-0"):
+        cluster.start(name)
+    wait_until(lambda: "Reopened" in cluster.run("recover", "--accept-loss", check=False).stdout)
+    cluster.patient().set("z", "given up")
+    cluster.down()
+    shutil.rmtree(cluster.node("etcd-0")["data_dir"])
+    for name in ("etcd-0", *FIRST_SET, "compute-0", "compute-1"):
+        if name in FIRST_SET[1:]:
+            shutil.rmtree(cluster.node(name)["data_dir"])
+        cluster.start(name)
+    before_the_last()
+    wait_until(lambda: "Reopened" in cluster.run("recover", "--accept-loss", "--no-unlisted-nodes",
+                                                 check=False).stdout)
+    cluster.patient().set("z", "new")
+    for name in SECOND_SET:
+        cluster.start(name)
+    cluster.wait_healthy()
+    return cluster.patient().get("z")
+
+
+def test_the_nodes_of_a_recovery_that_etcd_forgot_do_not_undo_the_next(new_cluster):
+    assert recover_around_a_wiped_etcd(new_cluster) == b"new"
