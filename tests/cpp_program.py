@@ -9,12 +9,18 @@ from cluster import WEIR
 TESTS = Path(__file__).parent
 
 
+def build(name: str, folder: Path) -> Path:
+    """Builds NAME.cc in the folder."""
+    program = folder / name
+    subprocess.run(["g++", "-std=c++20", TESTS / f"{name}.cc", "-I", TESTS.parent / "include",
+                    "-L", WEIR.parent, f"-Wl,-rpath,{WEIR.parent}", "-lweir", "-o", program],
+                   check=True)
+    return program
+
+
 def put(folder: Path, addresses: Sequence[str], gap_ms: int = 1, password: str = "",
         ca_file: Path | str = "") -> str:
     """Writes "key", and returns "acknowledged" or the reason why not."""
-    program = folder / "put"
-    subprocess.run(["g++", "-std=c++20", TESTS / "put.cc", "-I", TESTS.parent / "include",
-                    "-L", WEIR.parent, f"-Wl,-rpath,{WEIR.parent}", "-lweir", "-o", program],
-                   check=True)
+    program = build("put", folder)
     return subprocess.check_output([program, str(gap_ms), password, ca_file, *addresses],
                                    text=True, timeout=60)

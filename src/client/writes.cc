@@ -243,8 +243,7 @@ void Writes::Run(Callback& done, Status status, std::span<const Outcome> outcome
 }
 
 void Writes::Number(Write& write) {
-  if (std::exchange(wall_time_read_, loop_.now()) != loop_.now()) wall_time_ = loop_.WallTime();
-  write.number_ = last_number_ = std::max(last_number_ + 1, wall_time_ + clock_offset_);
+  write.number_ = last_number_ = std::max(last_number_ + 1, loop_.WallTime() + clock_offset_);
   write.higher_ = nullptr;
   write.lower_ = std::exchange(highest_, &write);
   (write.lower_ ? write.lower_->higher_ : lowest_) = &write;

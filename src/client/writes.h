@@ -57,8 +57,6 @@ class Writes {
   uint64_t last_number_ = 0;
   uint64_t clock_offset_ = 0;
   uint64_t attempt_count_ = 0;
-  uint64_t wall_time_ = 0;
-  Instant wall_time_read_ = Instant::min();
   Slab<Write> unresolved_;
   // The ends of a list of them by number. The lowest is still awaited, and its number is the floor.
   Write* lowest_ = nullptr;

@@ -147,6 +147,16 @@ TEST_F(WritesTest, AnUnknownWriteBlocksItsKeyUntilTheFloorHasPassedIt) {
   EXPECT_EQ(applied, (Rows{{"k", "new"}}));
 }
 
+// The loop's time stands still between two polls, however far apart they are.
+TEST_F(WritesTest, AWriteThatIsIssuedAfterAPauseSurvivesALostConnection) {
+  ASSERT_EQ(Await(Put("k", "warm")), kOk);
+  Put("other", "before the pause");
+  loop.clock_error += 45s;
+  horizon = loop.WallTime() - wire::Write::kHorizonLag.count();
+  Next(kWrite, 1, [&](const Call& /*call*/) { loop.Break("a"); });
+  EXPECT_EQ(Await(Put("k", "after the pause")), kOk);
+}
+
 TEST_F(WritesTest, ASlowClockCostsOneRoundOfNewNumbers) {
   horizon = loop.WallTime() + Duration(24h).count();
   for (const char* value : {"1", "2", "3"}) Put("k", value);
