@@ -13,7 +13,7 @@ reopened one has applied that leap too. Nothing is freed on this evidence. That 
 **Failed attempts.** The first version let the chart go by a copy's log alone. It passed the process tests and 10,000 seeds, and was dropped on reading: a recovery that is half done has leapt too, and its copy from before
 a split may not have logged the split that leaves the live upper range alone.
 
-**Cost.** The keys are closed until the reopened range has an owner. The rule needs that range's route: if etcd has lost its data as well before the first take-over, the left-over range may still be served or kept. That was not tried.
+**Cost.** The keys are closed until the reopened range has an owner. The rule needs that range's route: if etcd has lost its data as well before the first take-over, the left-over range may still be served or kept. See [the sequel](bug-a-left-over-range-outlives-a-wiped-etcd.md).
 
 **Test.** `tests/test_left_over_range.py`, on folders that 0.1.0 wrote; `ARangeThatAnOldRecoveryLeftBehindIsBarredByTheRouteAlone` in `src/sim/given_up_test.cc`; and
 `ARangeIsObsoleteOnceAnotherWasServedWithItsKeysBeyondALeap` in `src/control/chart_test.cc`.

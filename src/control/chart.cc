@@ -119,14 +119,20 @@ bool HasJoined(const RangeView& lower, const RangeView& upper) {
   return HasAppliedJoin(lower, upper);
 }
 
-// The map holds only routes that were served. As above, a copy must bear the route out.
+// The map holds only routes that were served. As above, a copy must bear the route out. etcd may
+// have lost the route, so it is enough that a copy holds all of a recovery that has committed.
 bool HasLeftBehind(const RangeView& lower, const RangeView& upper, const ClusterState& state) {
+  const auto has_leapt = [&](const Route& served) {
+    return HasLeaptOver(served, upper.route.range, upper.route.epoch);
+  };
   const auto mapped = state.routes.find(lower.id());
-  return mapped != state.routes.end() &&
-         HasLeaptOver(mapped->second, upper.route.range, upper.route.epoch) &&
-         std::ranges::any_of(lower.replicas, [&](const Copy& copy) {
-           return RecoveredBetween(upper.route.epoch, copy.second->applied_epoch);
-         });
+  const bool by_map = mapped != state.routes.end() && has_leapt(mapped->second);
+  return std::ranges::any_of(lower.replicas, [&](const Copy& copy) {
+    const wire::ReplicaSummary& held = *copy.second;
+    return (by_map && RecoveredBetween(upper.route.epoch, held.applied_epoch)) ||
+           (has_leapt({held.route.range, std::min(held.applied_epoch, held.settled_epoch)}) &&
+            held.logged().bounds.Contains(upper.bounds().start));
+  });
 }
 
 bool HasLoggedJoin(const RangeView& lower, const RangeView& upper) {

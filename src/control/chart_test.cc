@@ -60,6 +60,20 @@ TEST_F(ChartTest, ARangeIsObsoleteOnceAnotherWasServedWithItsKeysBeyondALeap) {
   }
 }
 
+TEST_F(ChartTest, ACopyWithAllOfACommittedRecoveryNeedsNoRoute) {
+  wire::ReplicaSummary& lower = Hold("m0", MakeRoute(1, {}, kEpochLeap, "dead"));
+  Hold("m1", MakeRoute(2, {"m", ""}, 5, "dead"));
+  lower.applied_epoch = kEpochLeap;
+  EXPECT_THAT(Draw().obsolete, ElementsAre());
+  lower.settled_epoch = kEpochLeap;
+  EXPECT_THAT(Draw().obsolete, ElementsAre(2));
+  lower.pending = {1, {"", "m"}, lower.route.range.replicas};
+  EXPECT_THAT(Draw().obsolete, ElementsAre());
+  lower.pending.reset();
+  lower.applied_epoch = 4;
+  EXPECT_THAT(Draw().obsolete, ElementsAre());
+}
+
 // All restarted before they had heard that the change committed, and m0's copy was freed.
 TEST_F(ChartTest, ARangeWithoutAnOwnerHasTheSetAtTheEndOfItsLog) {
   Route route = MakeRoute(1, {}, 5, "dead");

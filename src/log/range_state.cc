@@ -112,6 +112,15 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
   return state;
 }
 
+Epoch RangeState::SettledEpoch() const {
+  const std::vector<History::Term>& terms = history.terms;
+  if (terms.empty()) return 0;
+  const size_t opening_size =
+      2 * Record::kHeaderSize + Encoded(Start{history.epoch()}, Replicas{range.replicas}).size();
+  if (position() > terms.back().start + opening_size) return history.epoch();
+  return terms.size() > 1 ? terms[terms.size() - 2].epoch : 0;
+}
+
 std::string RangeState::Serialize() const {
   return Encoded(kVersion, range, history, retries.ToImage(), identities, pins, end_epoch, sealed,
                  reserved, erased);

@@ -48,6 +48,9 @@ struct RangeState {
       OnSplit on_split = [](const RangeState&) {}, OnJoin on_join = [] {});
 
   Position position() const { return history.end.position; }
+  // The last epoch whose bounds are final in this log. A recovery begins with its start and its
+  // replicas, and only its third record splits off the keys that it leaves alone.
+  Epoch SettledEpoch() const;
   // Null if the snapshot has none here.
   const Pin* FindPin(uint64_t snapshot) const;
 };

@@ -26,6 +26,16 @@ class RangeStateTest : public testing::Test {
   std::optional<RangeState> child_;
 };
 
+TEST_F(RangeStateTest, ARecoveryIsSettledOnlyByItsThirdRecord) {
+  ASSERT_TRUE(Append(Kind::kStart, Start{3}));
+  ASSERT_TRUE(Append(Kind::kStart, Start{kEpochLeap}));
+  EXPECT_EQ(state_.SettledEpoch(), 3);
+  ASSERT_TRUE(Append(Kind::kReplicas, Replicas{{"m0", "memory-3", "memory-4"}}));
+  EXPECT_EQ(state_.SettledEpoch(), 3);
+  ASSERT_TRUE(Append(Kind::kComplete, Complete{}));
+  EXPECT_EQ(state_.SettledEpoch(), kEpochLeap);
+}
+
 TEST_F(RangeStateTest, AChildInheritsRetriesAndContinuesThePositions) {
   ASSERT_TRUE(Append(Kind::kStart, Start{3}));
   ASSERT_TRUE(Append(Kind::kWrites, Write{5, 100, 0, "done", 2}, Mutation{"p", "v"},

@@ -302,6 +302,10 @@ void Takeover::SearchAllNodes(const quorum::Verdict& verdict) {
   const log::RangeState& log = logs_.at(verdict.best);
   const auto visit = [this, &log](const std::string& node, const wire::ReplicaSummary& copy) {
     if (IsBarredByCopy(copy.route, log)) heir_on_ = node;
+    if (log.sealed == 0 && copy.logged().bounds.Contains(log.range.bounds.start) &&
+        HasLeaptOver({copy.route.range, copy.applied_epoch}, log.range, log.history.epoch())) {
+      heir_on_ = node;
+    }
     const log::Rank applied{copy.applied_epoch, copy.applied};
     if (copy.route.range.id != take_.range.id || applied <= log.history.rank()) return;
     evidence_.committed = std::max(evidence_.committed, applied);

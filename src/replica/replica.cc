@@ -387,7 +387,8 @@ wire::ReplicaSummary Replica::Summary() {
           .logged_end = logged.position(),
           .pending = changes ? std::optional(logged.range) : std::nullopt,
           .sealed = logged.sealed != 0,
-          .oldest_snapshot = oldest == pins.end() ? Fixed64{} : oldest->snapshot};
+          .oldest_snapshot = oldest == pins.end() ? Fixed64{} : oldest->snapshot,
+          .settled_epoch = logged.SettledEpoch()};
 }
 
 }  // namespace weir::replica

@@ -169,6 +169,17 @@ TEST_F(Scenario, ARangeThatAnOldRecoveryLeftBehindIsBarredByTheRouteAlone) {
   EXPECT_EQ(scene.Get("x"), "new");
 }
 
+TEST_F(Scenario, ARangeThatAnOldRecoveryLeftBehindIsBarredByOneCopyAlone) {
+  Scene scene(6);
+  const auto [whole, upper] = LeaveUpperPartBehind(scene);
+  for (const size_t index : {0, 1}) scene.StopCleanly(index);
+  for (const size_t index : {3, 4, 5}) scene.memory(index).Start();
+  EXPECT_FALSE(scene.Take(upper));
+  for (const size_t index : {0, 1}) scene.memory(index).Start();
+  EXPECT_TRUE(scene.Take(whole));
+  EXPECT_EQ(scene.Get("x"), "new");
+}
+
 TEST_F(Scenario, ARangeThatAnOldRecoveryLeftBehindIsEnded) {
   Scene scene(6);
   const auto [whole, upper] = LeaveUpperPartBehind(scene);

@@ -56,7 +56,7 @@ struct Route {
 };
 
 // Whether a recovery that logged no join, as most by release 0.1.0, gave `served` the first key of
-// `other`, which has reached `epoch`. Only a route that was served will do: a recovery that is half
+// `other`, which has reached `epoch`. A log alone will not do: a recovery that is half
 // done has leapt too, and may have yet to split off the keys of a live range.
 inline bool HasLeaptOver(const Route& served, const Descriptor& other, Epoch epoch) {
   return served.range.id != other.id && served.range.bounds.Contains(other.bounds.start) &&

@@ -59,9 +59,10 @@ struct ReplicaSummary {
   std::optional<Descriptor> pending;  // Only if the range is not as applied.
   bool sealed = false;
   Fixed64 oldest_snapshot;  // Of those that are open; 0 if none is.
+  Epoch settled_epoch = 0;  // Of its whole log. See log::RangeState.
   WEIR_FIELDS(route, standing, applied, bytes, debt_bytes, memtables, runs, failure, damage,
               sealed_memtables, pool_full, applied_epoch, identities, logged_epoch, logged_end,
-              pending, sealed, oldest_snapshot)
+              pending, sealed, oldest_snapshot, settled_epoch)
 
   const Descriptor& logged() const { return pending ? *pending : route.range; }
 };
