@@ -12,6 +12,9 @@ needed nothing more of the sealed range, however long ago that was.
 **Fix.** The search bars a sealed log by the same rule as a route does. A join goes only behind a log of the range below that this lane has served itself, at the seal or during a check.
 The check is a round on the sealed range's replicas, and then a search. A lane that serves the range below is in touch with memory nodes, which pass on the route of any later recovery.
 
+Reading found a fourth way, with a range that had been joined, and whose sealed copies were left over. The range below had since split off some of those keys, and was then recovered. The second join took those keys
+from the living range. A join now ends where the check finds a later range to start.
+
 **Not chosen.** A search inside the take-over of the range below would pause that range for 0.5 s whenever a memory node is silent. A record in the log below that forbids the join would need no
 search. But an interrupted recovery, or a route that has outlived restored disks, would then have the only copies of the sealed range freed.
 
@@ -20,4 +23,4 @@ search. But an interrupted recovery, or a route that has outlived restored disks
 **Limits.** They are those of [any range that was given up](bug-cut-off-nodes-serve-after-a-recovery.md): two sealed copies run, the lane has not heard of the recovery, and no node that it knows answers with a copy of the new range.
 A join that is made then is not undone.
 
-**Tests.** The first three in `src/sim/missed_joins_test.cc`. The fix was not tried on real processes, where a join follows its seal within milliseconds.
+**Tests.** The first four in `src/sim/missed_joins_test.cc`. The fix was not tried on real processes, where a join follows its seal within milliseconds.

@@ -154,14 +154,43 @@ bool IsHollow(const RangeView& view, const ClusterState& state, const Survey& su
          !MayHaveCopy(view.route.range.replicas, view, state, survey);
 }
 
+// The join of a closed range may show only in a copy from before a later split. A recovery then
+// takes the keys from that.
+void DropJoinedAway(Views& views, const ClusterState& state, const Survey& survey,
+                    std::vector<RangeId>& obsolete) {
+  std::vector<const Descriptor*> unsplit;
+  for (const auto& [id, view] : views) {
+    for (const auto& [node, copy] : view.replicas) {
+      if (view.bounds().EndsBefore(copy->route.range.bounds.end) && !copy->sealed &&
+          copy->failure.empty() && copy->damage.empty()) {
+        unsplit.push_back(&copy->route.range);
+      }
+    }
+  }
+  for (auto& [id, view] : views) {
+    Descriptor& range = view.route.range;
+    const auto has_joined_it = [&range](const Descriptor* other) {
+      return other->joined > range.joined && other->bounds.start < range.bounds.start &&
+             other->bounds.Contains(range.bounds.start);
+    };
+    if (view.HasCopy() && std::ranges::any_of(unsplit, has_joined_it) &&
+        WhyClosed(view, state, survey)) {
+      obsolete.push_back(id);
+      range.bounds = kNoKeys;
+    }
+  }
+}
+
 // A hollow range would be started empty, so it yields the keys that another has copies of. Its
 // route stays in the map until those are served, as it may be all that says that they are old.
 void YieldToCopies(RangeView& hollow, const Views& views, std::vector<RangeId>& obsolete) {
   const auto sealed = [](const Copy& copy) { return copy.second->sealed; };
   Bounds& bounds = hollow.route.range.bounds;
   for (const auto& [id, other] : views) {
-    if (!other.HasCopy() || std::ranges::any_of(other.replicas, sealed)) continue;
     const std::string& start = other.bounds().start;
+    if (!other.HasCopy() || other.bounds().empty()) continue;
+    // A sealed range needs keys below it to be joined to.
+    if (start <= bounds.start && std::ranges::any_of(other.replicas, sealed)) continue;
     if (other.HasQuorum() && hollow.served == nullptr && other.bounds().Contains(bounds.start)) {
       obsolete.push_back(hollow.id());
       bounds = kNoKeys;
@@ -231,6 +260,7 @@ uint64_t RangeView::bytes() const {
 Chart Chart::Draw(const ClusterState& state, const Survey& survey) {
   Chart chart;
   Views views = Gather(state, survey);
+  DropJoinedAway(views, state, survey, chart.obsolete);
   for (auto& [id, view] : views) {
     const bool first =
         state.record && state.record->first_range && state.record->first_range->id == id;

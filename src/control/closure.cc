@@ -43,8 +43,13 @@ std::vector<std::string> NamedElsewhere(const RangeView& view, const ClusterStat
   for (const auto& [node, inventory] : survey.inventories) {
     if (!inventory.reply) continue;
     for (const wire::Departure& departure : inventory.reply->departures) {
-      if (departure.range == view.id() && log::Rank{departure.epoch, departure.commit} > reached) {
+      if (departure.range != view.id()) continue;
+      if (log::Rank{departure.epoch, departure.commit} > reached) {
         named.insert(departure.replicas.begin(), departure.replicas.end());
+      }
+      // It was joined, and its keys may since have gone to any node.
+      if (departure.replicas.empty() && best && !RecoveredBetween(departure.epoch, reached.first)) {
+        std::ranges::copy(SilentMemoryNodes(state, survey), std::inserter(named, named.end()));
       }
     }
   }

@@ -184,7 +184,7 @@ absl::StatusOr<Route> Reopen(Console& console, const wire::Take& take,
 }
 
 std::string Consequences(const Reopening& reopening) {
-  const auto& [bounds, given_up, take, reclaimed] = reopening;
+  const auto& [bounds, given_up, take, reclaimed, empty, sealed_above] = reopening;
   std::string report;
   if (reclaimed || !take->donor.empty()) {
     report += " Its keys go back to a copy from before it was split off.";
@@ -197,6 +197,15 @@ std::string Consequences(const Reopening& reopening) {
   if (!given_up.empty()) {
     report +=
         fmt::format(" It may have lost writes that only {} held.", fmt::join(given_up, " and "));
+  }
+  if (empty) {
+    report += fmt::format(" The keys {} start empty, as the copy is from before they were joined.",
+                          Describe(*empty));
+  }
+  if (sealed_above) {
+    report +=
+        fmt::format(" The keys {} were being joined to it, and may have lost all writes since.",
+                    Describe(*sealed_above));
   }
   return report;
 }

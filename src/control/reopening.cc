@@ -41,6 +41,12 @@ bool HoldsKey(const RangeView& view, std::string_view key) {
   return view.HasCopy() && view.BestCopy()->logged().bounds.Contains(key);
 }
 
+// A join record has all the rows of the range above, so no copy of that is later.
+bool HasLoggedJoinOf(const RangeView& view, const RangeView& above) {
+  return above.may_be_joined && HoldsKey(view, above.bounds().start) &&
+         !view.BestCopy()->route.range.bounds.Contains(above.bounds().start);
+}
+
 // A copy from before a split has the upper keys too, and drops those beyond the end that it is
 // reopened with. So it keeps them if their own range is gone, and waits if that may yet turn out.
 // Not if it is sealed: until its join nothing would show that it has them, and they would be
@@ -50,26 +56,25 @@ absl::StatusOr<std::string> LastKeyToReclaim(const Look& look, const RangeView& 
       std::ranges::any_of(view.replicas, [](const auto& copy) { return copy.second->sealed; });
   const std::vector<Bounds> gaps = Gaps(look.chart);
   std::string end = view.bounds().end;
-  while (view.HasCopy() && !sealed && !end.empty()) {
+  while (!sealed && !end.empty() && HoldsKey(view, end)) {
     Bounds next;
     Names unheard;
     if (const auto gap = std::ranges::find(gaps, end, &Bounds::start); gap != gaps.end()) {
-      if (!HoldsKey(view, end)) break;
       next = *gap;
       unheard = SilentMemoryNodes(look.state, look.survey);
     } else {
       const RangeView& above = *look.chart.Find(end);
-      const std::optional<Closure> closure = WhyClosed(above, look.state, look.survey);
-      if (!closure || above.HasCopy()) break;
       next = above.bounds();
-      unheard = Unheard(*closure);
+      if (!HasLoggedJoinOf(view, above)) {
+        const std::optional<Closure> closure = WhyClosed(above, look.state, look.survey);
+        if (!closure || above.HasCopy()) break;
+        unheard = Unheard(*closure);
+      }
     }
-    const absl::Status gone = CheckLost(
+    WEIR_TRY(CheckLost(
         look, unheard,
         fmt::format("its copy is the only one that answers with the keys {}", Describe(next)),
-        "go back to that copy");
-    if (!gone.ok() && !HoldsKey(view, end)) break;
-    WEIR_TRY(gone);
+        "go back to that copy"));
     end = next.end;
   }
   return end;
@@ -127,6 +132,23 @@ bool HasLostDonor(const wire::Take& take, const Survey& survey) {
          });
 }
 
+// A former member may have a later copy than any member that is left.
+void IncludeBestCopy(const Look& look, const RangeView& view, Names& replicas) {
+  std::optional<std::tuple<Epoch, Position, bool>> best;
+  std::string holder;
+  for (const auto& [node, copy] : view.replicas) {
+    const bool sound = copy->failure.empty() && copy->damage.empty() &&
+                       look.survey.FindInventory(node)->disk_trouble.empty();
+    const std::tuple rank(copy->logged_epoch, copy->logged_end, Has(replicas, node));
+    if ((!sound && !Has(replicas, node)) || rank <= best) continue;
+    best = rank;
+    holder = node;
+  }
+  if (holder.empty() || Has(replicas, holder)) return;
+  replicas.insert(replicas.begin(), holder);
+  if (replicas.size() > kReplicaCount) replicas.resize(kReplicaCount);
+}
+
 absl::StatusOr<wire::Take> PlanTake(const Look& look, const RangeView& view,
                                     const Closure& closure) {
   const std::vector<std::string>& absent = closure.absent;
@@ -154,6 +176,7 @@ absl::StatusOr<wire::Take> PlanTake(const Look& look, const RangeView& view,
     replicas.insert(replicas.begin(), take.donor);
     if (replicas.size() > kReplicaCount) replicas.resize(kReplicaCount);
   }
+  if (!take.found) IncludeBestCopy(look, view, replicas);
   Placement placement(look.state, look.survey);
   while (replicas.size() < kReplicaCount) {
     std::string node = placement.Choose(view, replicas);
@@ -168,6 +191,41 @@ absl::StatusOr<wire::Take> PlanTake(const Look& look, const RangeView& view,
     replicas.push_back(std::move(node));
   }
   return take;
+}
+
+// The copy that a take goes on from; null if it starts empty.
+const wire::ReplicaSummary* SourceOf(const wire::Take& take, const Survey& survey) {
+  const auto rank = [](const auto& copy) { return std::pair(copy.logged_epoch, copy.logged_end); };
+  const wire::ReplicaSummary* best = nullptr;
+  for (const std::string& node : take.found ? Names{take.donor} : take.range.replicas) {
+    const wire::Inventory::Reply* inventory = survey.FindInventory(node);
+    if (inventory == nullptr) continue;
+    for (const wire::ReplicaSummary& copy : inventory->replicas) {
+      if (copy.route.range.id != (take.found ? RangeId{take.ancestor} : take.range.id)) continue;
+      if (best == nullptr || rank(copy) > rank(*best)) best = &copy;
+    }
+  }
+  return best;
+}
+
+Reopening WithMissedJoins(const Look& look, Reopening reopening) {
+  if (!reopening.take.ok()) return reopening;
+  const Descriptor& range = reopening.take->range;
+  const wire::ReplicaSummary* source = SourceOf(*reopening.take, look.survey);
+  if (source != nullptr && !reopening.reclaimed && source->logged().joined < range.joined &&
+      source->logged().bounds.EndsBefore(range.bounds.end)) {
+    reopening.empty = {source->logged().bounds.end, range.bounds.end};
+  }
+  for (std::string end = range.bounds.end; !end.empty();) {
+    const RangeView* above = look.chart.Find(end);
+    if (above == nullptr || above->replicas.empty() || !above->BestCopy()->sealed ||
+        WhyClosed(*above, look.state, look.survey)) {
+      break;
+    }
+    end = above->bounds().end;
+    reopening.sealed_above = {range.bounds.end, end};
+  }
+  return reopening;
 }
 
 // A sealed range may turn out to have been joined long ago.
@@ -248,6 +306,12 @@ std::vector<Reopening> PlanReopenings(const ClusterState& state, const Survey& s
   for (const RangeView& view : chart.ranges) {
     const std::optional<Closure> closure = WhyClosed(view, state, survey);
     if (!closure) continue;
+    if (const Reopening* lower = reopenings.empty() ? nullptr : &reopenings.back();
+        lower != nullptr && lower->take.ok() &&
+        lower->take->range.bounds.Contains(view.bounds().start) &&
+        HasLoggedJoinOf(*chart.Find(lower->bounds.start), view)) {
+      continue;
+    }
     Names given_up = closure->forgetful;
     std::ranges::copy(Unheard(*closure), std::back_inserter(given_up));
     absl::StatusOr<wire::Take> take = PlanTake(look, view, *closure);
@@ -259,6 +323,7 @@ std::vector<Reopening> PlanReopenings(const ClusterState& state, const Survey& s
              HoldsKey(*chart.Find(lower.bounds.start), start);
     });
     reopenings.push_back({view.bounds(), std::move(given_up), std::move(take), reclaimed});
+    reopenings.back() = WithMissedJoins(look, std::move(reopenings.back()));
   }
   return reopenings;
 }
@@ -321,7 +386,7 @@ Reopening PlanRefounding(const Bounds& gap, const ClusterState& state, const Sur
   for (const auto& [name, member] : state.members) {
     if (member.role == Role::kMemory && member.lost) closure.absent.push_back(name);
   }
-  return {.bounds = gap, .take = PlanTake(look, view, closure)};
+  return WithMissedJoins(look, {.bounds = gap, .take = PlanTake(look, view, closure)});
 }
 
 }  // namespace weir::control

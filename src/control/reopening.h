@@ -15,6 +15,11 @@ struct Reopening {
   absl::StatusOr<wire::Take> take;  // Or why it cannot be reopened yet.
   // It has no copy, but the range below has one from before their split, and takes the keys back.
   bool reclaimed = false;
+  // The take's keys that its copy lacks, as it is from before they were joined.
+  std::optional<Bounds> empty;
+  // Of the sealed ranges just above that are not closed. It may have joined them, and taken writes
+  // for their keys. It then joins them again, as they were before.
+  std::optional<Bounds> sealed_above;
 };
 
 // For the closed ranges, in key order. Carry them out in that order, and skip one whose keys the

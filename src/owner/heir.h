@@ -48,6 +48,13 @@ inline bool IsBarredByDecree(const Directory& directory, const log::RangeState& 
   return directory.DecreeGivesUp(log.range, log.history.epoch());
 }
 
+// Whether `other` was split off after an earlier join of the sealed log, and has some of its keys.
+inline bool HasLaterPart(const Descriptor& other, const log::RangeState& log) {
+  return other.bounds.start > log.range.bounds.start &&
+         log.range.bounds.Contains(other.bounds.start) && other.joined > log.sealed &&
+         !RecoveredBetween(other.joined, log.history.epoch());
+}
+
 inline bool IsBarredByHeir(const Directory& directory, const log::RangeState& log) {
   // In this order, since a decree ends after its route is known.
   return IsBarredByDecree(directory, log) ||

@@ -87,6 +87,7 @@ void Joiner::Seal(rpc::ReplyTo to) {
 
 const Bequest* Joiner::BequestFor(const log::RangeState& lower) const {
   if (!bequest_ || !bequest_->Fits(lower) || lower.history.epoch() != cleared_in_) return nullptr;
+  if (unclaimed_.EndsBefore(bequest_->end)) return nullptr;
   return IsBarredByHeir(lane_.directory, log_.state()) ? nullptr : &*bequest_;
 }
 
@@ -101,18 +102,20 @@ void Joiner::Hurry() {
 
 void Joiner::Step() {
   const log::RangeState& state = log_.state();
-  const Bounds& bounds = state.range.bounds;
+  const Bounds bounds = state.range.bounds.Intersect(unclaimed_);
+  if (bequest_ && bequest_->end != bounds.end) bequest_.reset();
   if (!bequest_) {
-    return ReadRows(bounds, SIZE_MAX, "", lifetime_.Guard([&](std::optional<std::string> rows) {
+    const auto on_rows = [this, &state, bounds](std::optional<std::string> rows) {
       if (!rows) return StepLater();
       bequest_ = {bounds.start,
                   state.sealed,
                   bounds.end,
-                  state.end_epoch,
+                  bounds == state.range.bounds ? state.end_epoch : 0,
                   Encoded(state.retries.ToImage()),
                   *std::move(rows)};
       timer_.After(0s);
-    }));
+    };
+    return ReadRows(bounds, SIZE_MAX, "", lifetime_.Guard(on_rows));
   }
   // A range that is served has committed any join in its log.
   const Replicator* lower = neighbours_.ServedBelow(bounds.start);
@@ -139,8 +142,15 @@ void Joiner::Clear(Epoch lower_epoch) {
   if (std::exchange(clearing_, true)) return;
   const auto visit = [this](const std::string& /*node*/, const wire::ReplicaSummary& copy) {
     replaced_ = replaced_ || IsBarredByCopy(copy.route, log_.state());
+    YieldTo(copy.route.range);
   };
   const auto done = [this, lower_epoch](const std::set<std::string>& /*missing*/) {
+    const Bounds& bounds = log_.range().bounds;
+    for (std::optional<Route> route = lane_.directory.FindBelow(bounds.end);
+         route && route->range.bounds.start > bounds.start;
+         route = lane_.directory.FindBelow(route->range.bounds.start)) {
+      YieldTo(route->range);
+    }
     clearing_ = false;
     cleared_in_ = replaced_ ? 0 : lower_epoch;
     Hurry();
@@ -149,6 +159,11 @@ void Joiner::Clear(Epoch lower_epoch) {
     clearing_ = ours;
     if (ours) search_.emplace(lane_, std::vector<std::string>(), visit, done);
   }));
+}
+
+void Joiner::YieldTo(const Descriptor& other) {
+  if (HasLaterPart(other, log_.state()))
+    unclaimed_ = unclaimed_.Intersect({"", other.bounds.start});
 }
 
 // Another lane may have done the join, and left this one too few copies for a quorum. While this
@@ -164,6 +179,8 @@ void Joiner::Finish() {
   const wire::Bury bury{
       log_.range().id, {.epoch = log_.epoch(), .commit = log_.commit(), .history = log_.history()}};
   for (const Follower& follower : log_.followers()) {
+    // One that has missed the seal may be frozen, and the last copy by the time that it wakes.
+    if (follower.written() < log_.commit()) continue;
     follower.peer().calls().Call(bury, [](const auto& /*result*/) {});
   }
   listener_.OnJoined();

@@ -87,6 +87,7 @@ class Joiner {
   void Step();
   void StepLater();
   void Clear(Epoch lower_epoch);
+  void YieldTo(const Descriptor& other);
   void Finish();
   void LookForHeir();
 
@@ -101,6 +102,7 @@ class Joiner {
   Epoch cleared_in_ = 0;
   bool clearing_ = false;
   bool replaced_ = false;
+  Bounds unclaimed_;  // All keys below the first later range that starts within this one.
   std::optional<Search> search_;
   Duration backoff_ = 2ms;
   io::Timer timer_;

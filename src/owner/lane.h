@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 
 #include "base/hash.h"
 #include "base/quota.h"
@@ -11,6 +12,8 @@
 #include "wire/owner_calls.h"
 
 namespace weir::owner {
+
+class Burial;
 
 // What all the ranges of one lane share.
 struct Lane {
@@ -30,6 +33,7 @@ struct Lane {
   Quota reads_memory{options.shares.reads};
   Quota results_memory{options.shares.results};
   wire::LaneTotals totals;
+  std::map<RangeId, std::shared_ptr<Burial>> burials;
 
   // Also looks the node's address up again.
   Peer& PeerNamed(const std::string& name) {

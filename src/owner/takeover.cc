@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/lists.h"
+#include "owner/burial.h"
 #include "owner/heir.h"
 
 namespace weir::owner {
@@ -151,10 +152,12 @@ void Takeover::Hear(const std::string& node, const wire::Fence::Reply& reply) {
 
 void Takeover::Decide() {
   const log::RangeState* best = BestLog();
-  if (joined_ && joined_->Ends(best != nullptr ? best->history.epoch() : 0)) {
+  // A recovery reopens what missed the join, as the range that has the keys may be lost.
+  if (!take_.accept_loss && joined_ && joined_->Ends(best != nullptr ? best->history.epoch() : 0)) {
     // After a recovery, a node that has yet to answer may hold the reopened range.
-    if (unanswered_ == 0 || joined_->Ends(epoch_)) Bury(*joined_);
-    return;
+    if (unanswered_ > 0 && !joined_->Ends(epoch_)) return;
+    Bury(best != nullptr ? *best : log::RangeState{.range = take_.range}, joined_);
+    return std::exchange(done_, nullptr)(std::nullopt);
   }
   evidence_.declared_lost.clear();
   for (const std::string& node : nodes_) {
@@ -219,9 +222,8 @@ void Takeover::GiveUpAttempt(const quorum::Verdict& verdict) {
   // If no member has a log, a copy on some other node may be what keeps the range on offer.
   const log::RangeState unseen{.range = take_.range};
   const log::RangeState& log = best != nullptr ? *best : unseen;
-  const std::optional<Route> heir = HintedHeir(lane_.directory, log);
   // An unsealed log may not know that its last split committed, and a node that is away may.
-  if (heir && (all_heard || log.sealed != 0)) BuryIfConfirmed(*heir, log);
+  if (HintedHeir(lane_.directory, log) && (all_heard || log.sealed != 0)) Bury(log, std::nullopt);
 
   if (best != nullptr && !verdict.adoptable() && backoff_ >= kSplitBackoff &&
       !std::exchange(looked_for_later_log_, true)) {
@@ -266,32 +268,16 @@ void Takeover::MarkStale(const quorum::Verdict& verdict) {
   stale_.insert(stale_.end(), verdict.voters.begin(), verdict.voters.end());
 }
 
-// Every final tombstone may have gone with its disk. But the route may have outlived the join, if
-// all disks were restored, so only the heir's owner can say that these copies are not needed.
-void Takeover::BuryIfConfirmed(const Route& heir, const log::RangeState& log) {
+// Every final tombstone may have gone with its disk, and the best log then stands in for one.
+void Takeover::Bury(const log::RangeState& log, const std::optional<Tombstone>& found) {
   const std::string best = quorum::BestOf(evidence_, nodes_);
-  const Tombstone tombstone{.epoch = log.history.epoch(),
-                            .commit = best.empty() ? 0 : fenced_.at(best).applied,
-                            .history = log.history};
-  const Seat& owner = heir.owner;
-  if (heir_owner_ && heir_owner_->waiting() > 0 && heir_owner_->endpoint().address == owner.address)
-    return;
-  heir_owner_.emplace(lane_.loop,
-                      io::Endpoint{owner.address, io::Service::kOwner, owner.lane, owner.node});
-  heir_owner_->Call(wire::Confirm{log.range.bounds.start},
-                    [this, log, tombstone](const rpc::Result<Route>& result) {
-                      if (result.ok() && IsHeir(result.reply.range, log)) Bury(tombstone);
-                    });
-}
-
-// The copy that led here may be left over on a node that no log names.
-void Takeover::Bury(const Tombstone& tombstone) {
-  std::set<std::string> nodes = lane_.directory.MemoryNodes();
-  nodes.insert(nodes_.begin(), nodes_.end());
-  for (const std::string& node : nodes) {
-    lane_.PeerNamed(node).calls().Call(wire::Bury{take_.range.id, tombstone}, [](const auto&) {});
-  }
-  std::exchange(done_, nullptr)(std::nullopt);
+  const Tombstone own{.epoch = log.history.epoch(),
+                      .commit = best.empty() ? 0 : fenced_.at(best).applied,
+                      .history = log.history};
+  const Bounds& offered = take_.range.bounds;
+  const Bounds& keys = log.range.bounds.EndsBefore(offered.end) ? offered : log.range.bounds;
+  Burial::Begin(lane_, {log, keys, found.value_or(own), /*proven=*/found.has_value()},
+                lifetime_.Guard([this] { std::exchange(done_, nullptr)(std::nullopt); }));
 }
 
 // What it finds only bars the log: a copy on a node that was given up must not bury a live range.

@@ -75,8 +75,7 @@ class Takeover {
   void GiveUpAttempt(const quorum::Verdict& verdict);
   void LookForLaterLog(log::Rank rank);
   void MarkStale(const quorum::Verdict& verdict);
-  void BuryIfConfirmed(const Route& heir, const log::RangeState& log);
-  void Bury(const log::Tombstone& tombstone);
+  void Bury(const log::RangeState& log, const std::optional<log::Tombstone>& found);
   void SearchAllNodes(const quorum::Verdict& verdict);
   void Recheck(const quorum::Verdict& verdict);
   void Adopt(const quorum::Verdict& verdict);
@@ -92,7 +91,6 @@ class Takeover {
   Names stale_;  // The next attempt tells these that they have lost writes.
   bool sole_witness_ = false;
   bool expired_ = false;
-  std::optional<rpc::Caller> heir_owner_;
 
   Epoch epoch_ = 0;
   quorum::Evidence evidence_;
@@ -113,6 +111,7 @@ class Takeover {
   std::string obstacle_ = "its replicas do not answer";
   Duration backoff_ = 1ms;
   io::Timer retry_;
+  Lifetime lifetime_;
 };
 
 }  // namespace weir::owner

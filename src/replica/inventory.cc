@@ -62,7 +62,7 @@ wire::Inventory::Reply TakeInventory(Node& node) {
   const auto add_forgotten = [&reply](RangeId range, std::string_view bytes) {
     reply.forgotten.push_back(range);
     const std::optional<log::Tombstone> tombstone = log::Tombstone::Parse(bytes);
-    if (!tombstone || tombstone->final()) return;
+    if (!tombstone) return;
     reply.departures.push_back({range, tombstone->epoch, tombstone->commit, tombstone->replicas});
   };
   for (Replica* replica : node.All()) {

@@ -67,7 +67,7 @@ struct ReplicaSummary {
   const Descriptor& logged() const { return pending ? *pending : route.range; }
 };
 
-// A tombstone's word on where its range went on without that copy.
+// A tombstone's word on where its range went on without that copy. Nowhere, if it was joined.
 struct Departure {
   RangeId range = 0;
   Epoch epoch = 0;

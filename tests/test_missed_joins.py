@@ -1,0 +1,75 @@
+"""A recovery from a node that has missed a join."""
+
+import os
+import signal
+from pathlib import Path
+
+from admin import everything, starts, write
+from waiting import wait_until
+
+ROWS = {b"a": b"old", b"z": b"old"}
+
+
+def split_in_two(cluster):
+    cluster.up(compute_args="--fixed-replicas")
+    cluster.run("split", "m")
+    write(cluster.patient(), ROWS)
+    cluster.run("local", "add", "memory")
+    cluster.wait_healthy()
+
+
+def join_without_the_first_node(cluster):
+    cluster.kill("memory-0", signal.SIGTERM)
+    cluster.run("node", "lost", "memory-0")
+    cluster.patient().delete("z")
+    wait_until(lambda: starts(cluster.status()) == [b""], timeout=120)
+    wait_until(lambda: cluster.status()["complete"])
+
+
+def lose(cluster, *names):
+    for name in names:
+        cluster.kill(name)
+    for name in names:
+        cluster.run("node", "lost", name)
+    cluster.run("local", "add", "memory")
+
+
+def recover(cluster):
+    report = ""
+
+    def served():
+        nonlocal report
+        report += cluster.run("recover", "--accept-loss", check=False).stdout
+        return all(entry["owner"] for entry in cluster.status()["ranges"])
+
+    wait_until(served, timeout=120)
+    return report
+
+
+def test_the_last_copy_of_a_joined_range_is_kept_for_the_recovery(new_cluster):
+    cluster = new_cluster
+    split_in_two(cluster)
+    join_without_the_first_node(cluster)
+    cluster.run("local", "add", "memory")
+    cluster.run("node", "drain", "memory-1")  # It keeps the tombstone.
+    lose(cluster, "memory-2", "memory-3", "memory-4")
+    cluster.run("local", "add", "memory")
+    cluster.start("memory-0")
+    assert "empty" not in recover(cluster)
+    assert everything(cluster.patient()) == ROWS
+
+
+def test_a_recovery_says_that_the_joined_keys_start_empty(new_cluster):
+    cluster = new_cluster
+    split_in_two(cluster)
+    upper = cluster.status()["ranges"][1]
+    for _ in range(40):  # So that no journal has the split any more.
+        write(cluster.patient(), {b"a": os.urandom(2**18)})
+    write(cluster.patient(), {b"a": b"old"})
+    join_without_the_first_node(cluster)
+    lose(cluster, "memory-1", "memory-2", "memory-3")
+    for checkpoint in Path(cluster.node("memory-0")["data_dir"]).glob(f"*/range-*{upper['id']}"):
+        checkpoint.unlink()
+    cluster.start("memory-0")
+    assert 'The keys from "m" to the end start empty' in recover(cluster)
+    assert list(everything(cluster.patient())) == [b"a"]
