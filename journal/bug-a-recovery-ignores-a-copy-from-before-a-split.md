@@ -19,8 +19,8 @@ path in 1,500 seeds, so some of them now end with this fault.
 
 **Cost.** New fields in the `Take` and `Fence` calls; no stored format changed. A node with a copy from before a split is no longer preferred as a new member, so a few more files may be copied.
 
-**Limits.** One copy is used for a range. Keys beyond its end, which a later join brought, start empty. The old copy still loses the upper keys if the lower range fills it first,
-because the node is still a member there, or is the only one to be had.
+**Limits.** One copy is used for a range. Keys beyond its end, which a later join brought, start empty. The old copy still lost the upper keys if the lower range filled it first,
+which is [a bug of its own](bug-a-refill-drops-the-last-copy-of-the-upper-keys.md).
 
 **Test.** `test_keys_go_back_to_a_copy_from_before_their_split` in `tests/test_recovery.py`, `ARecoveryFoundsARangeFromACopyFromBeforeItsSplit` in `src/sim/stays_closed_test.cc`,
 and `ARangeWithoutCopiesIsFoundedFromTheLatestFromBeforeItsSplit` in `src/control/reopening_test.cc`.

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "control/closure.h"
+#include "quorum/last_keys.h"
 
 namespace weir::control {
 namespace {
@@ -61,6 +62,13 @@ void AddLastCopy(const ClusterState& state, const Survey& survey, RangeView& vie
   members.push_back(std::ranges::find(view.replicas, view.BestCopy(), &Copy::second)->first);
 }
 
+void FindKeptCopies(const Survey& survey, RangeView& view) {
+  for (const auto& [node, copy] : view.replicas) {
+    const std::string& end = view.BestCopy()->route.range.bounds.end;
+    if (const auto keys = FindLastKeys(*copy, end, survey)) view.kept[node] = *keys;
+  }
+}
+
 Views Gather(const ClusterState& state, const Survey& survey) {
   Views views;
   if (state.record && state.record->first_range) Hear(views, {*state.record->first_range});
@@ -89,6 +97,7 @@ Views Gather(const ClusterState& state, const Survey& survey) {
     view.route = {owned.route.range, owned.route.epoch, seat};
   });
   for (auto& [id, view] : views) AddLastCopy(state, survey, view);
+  for (auto& [id, view] : views) FindKeptCopies(survey, view);
   return views;
 }
 
@@ -205,13 +214,15 @@ void YieldToCopies(RangeView& hollow, const Views& views, std::vector<RangeId>& 
 // The logs of the unserved ranges just below may hold a split or a join that is not applied.
 void LookBelow(RangeView& view, const std::vector<RangeView>& below, const ClusterState& state,
                const Survey& survey) {
-  const auto may_make_it = [&](const Copy& copy) {
-    return view.HasMember(copy.first) && !view.replicas.contains(copy.first) &&
-           copy.second->route.range.bounds.Contains(view.bounds().start);
-  };
   if (view.served != nullptr) return;
   for (const RangeView& lower : below | std::views::reverse) {
     if (lower.served != nullptr) return;
+    // A copy that is kept waits for this range in turn.
+    const auto may_make_it = [&](const Copy& copy) {
+      return view.HasMember(copy.first) && !view.replicas.contains(copy.first) &&
+             copy.second->route.range.bounds.Contains(view.bounds().start) &&
+             (view.HasCopy() || !lower.kept.contains(copy.first));
+    };
     view.may_be_joined = HasLoggedJoin(lower, view);
     if (view.may_be_joined || std::ranges::any_of(lower.replicas, may_make_it)) {
       view.awaits_lower = !WhyClosed(lower, state, survey);
@@ -245,6 +256,11 @@ std::vector<std::string> RangeView::CaughtUp() const {
            !copy->second->failure.empty();
   });
   return nodes;
+}
+
+bool RangeView::IsHeldUp() const {
+  return !HasQuorum() &&
+         std::ranges::any_of(kept, [&](const auto& copy) { return HasMember(copy.first); });
 }
 
 std::string RangeView::LargestReplica() const {
@@ -313,6 +329,17 @@ const RangeView* Chart::Find(std::string_view key) const {
   });
   if (above == ranges.begin() || !std::prev(above)->bounds().Contains(key)) return nullptr;
   return &*std::prev(above);
+}
+
+std::optional<Bounds> FindLastKeys(const wire::ReplicaSummary& copy, const std::string& end,
+                                   const Survey& survey) {
+  if (end.empty() || !copy.route.range.bounds.Contains(end) || !copy.failure.empty()) return {};
+  quorum::LastKeys keys(copy, end);
+  for (const auto& [node, inventory] : survey.inventories) {
+    if (!inventory.reply) continue;
+    for (const wire::ReplicaSummary& other : inventory.reply->replicas) keys.Hear(other);
+  }
+  return keys.first();
 }
 
 std::string FullNode(const RangeView& view, const Survey& survey, size_t more_count) {

@@ -25,6 +25,8 @@ struct RangeView {
   bool awaits_lower = false;
   // By memory node, whether that is a member or not.
   std::map<std::string, const wire::ReplicaSummary*> replicas;
+  // Those of them that are neither filled nor freed for now, with their first quorum::LastKeys.
+  std::map<std::string, Bounds> kept;
 
   RangeId id() const { return route.range.id; }
   const Bounds& bounds() const { return route.range.bounds; }
@@ -45,6 +47,8 @@ struct RangeView {
   bool HasQuorum() const {
     return confirmed || CaughtUp().size() > route.range.replicas.size() / 2;
   }
+  // Whether it cannot, and may be waiting for a member whose copy is kept.
+  bool IsHeldUp() const;
   // The memory node with the largest copy among the voters that have these very bounds; or empty.
   std::string LargestReplica() const;
   uint64_t bytes() const;
@@ -64,6 +68,10 @@ struct Chart {
   // Null in a gap.
   const RangeView* Find(std::string_view key) const;
 };
+
+// Of a copy that is to drop the keys from `end` on. See quorum::LastKeys.
+std::optional<Bounds> FindLastKeys(const wire::ReplicaSummary& copy, const std::string& end,
+                                   const Survey& survey);
 
 // Even an idle range holds some of its replicas' log memory, and cannot be served without. So a
 // node takes one replica for each of these in its pool.

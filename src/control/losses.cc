@@ -86,6 +86,8 @@ struct Dependents {
       } else if (const auto silent = SearchAwaits(view, console.state(), console.survey());
                  !silent.empty()) {
         awaited = silent;
+      } else if (view.IsHeldUp()) {
+        ++held_up;
       } else if (!view.HasQuorum()) {
         ++moving;
       } else if (view.HasMember(node) && view.route.range.replicas.size() == kReplicaCount &&
@@ -99,6 +101,7 @@ struct Dependents {
   }
 
   size_t closed = 0;
+  size_t held_up = 0;
   size_t homeless = 0;
   size_t moving = 0;
   bool copying = false;
@@ -117,11 +120,16 @@ void TellWhatIsLeft(const Access& access, const std::string& node, const Depende
     tell(fmt::format("Too few copies can vote in {}. Bring back the others, or run: {}",
                      CountRanges(left.closed), Command("recover --accept-loss", access.local_dir)));
   }
+  if (left.held_up > 0) {
+    tell(fmt::format(
+        "A copy from before a split is kept for its upper keys, and holds up {}. See: {}",
+        CountRanges(left.held_up), Command("status", access.local_dir)));
+  }
   if (!left.awaited.empty()) {
     tell(fmt::format("Its ranges reopen once all but one of {} are back or declared lost.",
                      fmt::join(left.awaited, ", ")));
   }
-  if (left.homeless + left.closed == 0 && left.awaited.empty())
+  if (left.homeless + left.closed + left.held_up == 0 && left.awaited.empty())
     tell(fmt::format("No range needs {} any more.", node));
 }
 
@@ -184,11 +192,11 @@ absl::StatusOr<Route> Reopen(Console& console, const wire::Take& take,
 }
 
 std::string Consequences(const Reopening& reopening) {
-  const auto& [bounds, given_up, take, reclaimed, empty, sealed_above] = reopening;
+  const auto& [bounds, given_up, take, reclaimed, has_copy, empty, sealed_above] = reopening;
   std::string report;
-  if (reclaimed || !take->donor.empty()) {
+  if (reclaimed || (!has_copy && !take->donor.empty())) {
     report += " Its keys go back to a copy from before it was split off.";
-  } else if (take->found) {
+  } else if (!has_copy) {
     report += " No copy of it was left, so it is empty.";
   } else if (take->range.bounds != bounds) {
     report += fmt::format(" It takes back the keys {}, as far as its copy has them.",

@@ -87,7 +87,8 @@ std::string Placement::Choose(const RangeView& view, const std::vector<std::stri
       best;
   for (const Node& node : nodes_) {
     const std::string name(node.name);
-    if (node.draining || view.HasMember(name) || Has(company, name)) continue;
+    if (node.draining || view.HasMember(name) || Has(company, name) || view.kept.contains(name))
+      continue;
     const auto copy = view.replicas.find(name);
     const bool lacks = copy == view.replicas.end();
     const double fill = node.Fill(bytes, 1);

@@ -100,10 +100,36 @@ Epoch LeapingEpoch(const Look& look) {
   return highest + kEpochLeap;
 }
 
-bool IsFromBeforeSplit(const wire::ReplicaSummary& copy, const std::string& key) {
-  const Bounds& bounds = copy.route.range.bounds;
-  return bounds.start < key && bounds.Contains(key) && !copy.sealed && copy.failure.empty() &&
+bool CanDonate(const wire::ReplicaSummary& copy, const std::string& key) {
+  return copy.route.range.bounds.Contains(key) && !copy.sealed && copy.failure.empty() &&
          copy.damage.empty();
+}
+
+bool IsFromBeforeSplit(const wire::ReplicaSummary& copy, const std::string& key) {
+  return copy.route.range.bounds.start < key && CanDonate(copy, key);
+}
+
+// The ranges above are reopened later, and may need this one's copies from before a split. In
+// place, it would cut its best copy short, or wait for one that is kept. So it is founded out of
+// its best copy instead, which leaves them all as they are.
+void SpareOldCopies(const Look& look, const RangeView& view, wire::Take& take) {
+  const wire::ReplicaSummary* best = view.BestCopy();
+  wire::ReplicaSummary logged = *best;
+  logged.route.range = best->logged();
+  Bounds& bounds = take.range.bounds;
+  if (view.kept.empty() && !FindLastKeys(logged, bounds.end, look.survey)) return;
+  const bool awaits_join = best->logged().joined != best->route.range.joined;
+  if (awaits_join || !CanDonate(*best, bounds.start)) {
+    std::erase_if(take.range.replicas, [&](const auto& node) { return view.kept.contains(node); });
+    return;
+  }
+  take.found = true;
+  take.ancestor = view.id();
+  for (const auto& [node, copy] : view.replicas) {
+    if (copy == best) take.donor = node;
+  }
+  const Bounds held = bounds.Intersect(best->logged().bounds);
+  bounds.end = held.EndsBefore(view.bounds().end) ? view.bounds().end : held.end;
 }
 
 // The latest copy that has the take's first key. Whichever range has a key, its epochs only rise.
@@ -128,7 +154,7 @@ bool HasLostDonor(const wire::Take& take, const Survey& survey) {
          std::ranges::none_of(inventory->replicas, [&](const wire::ReplicaSummary& copy) {
            const RangeId id = copy.route.range.id;
            return id == take.range.id ||
-                  (id == take.ancestor && IsFromBeforeSplit(copy, take.range.bounds.start));
+                  (id == take.ancestor && CanDonate(copy, take.range.bounds.start));
          });
 }
 
@@ -160,15 +186,15 @@ absl::StatusOr<wire::Take> PlanTake(const Look& look, const RangeView& view,
   WEIR_TRY(end.status());
   wire::Take take{view.route.range, LeapingEpoch(look), /*found=*/!view.HasCopy(),
                   /*accept_loss=*/true};
+  take.range.bounds.end = *end;
+  take.found ? ChooseDonor(look, take) : SpareOldCopies(look, view, take);
   // Under its old id, a copy that comes back could take the new log for a sequel to its own.
   if (take.found) {
     take.range.id = Hash(view.bounds().start, take.epoch) | 1;
     take.range.joined = take.epoch;  // It ends the old range even if this take logs nothing.
   }
-  take.range.bounds.end = *end;
   std::vector<std::string>& replicas = take.range.replicas;
   std::erase_if(replicas, [&](const auto& node) { return Has(absent, node); });
-  if (take.found) ChooseDonor(look, take);
   if (!take.donor.empty()) {
     // Copies of one id must all have begun with the same keys.
     take.range.id = Hash(take.donor, take.range.id ^ take.ancestor) | 1;
@@ -178,8 +204,10 @@ absl::StatusOr<wire::Take> PlanTake(const Look& look, const RangeView& view,
   }
   if (!take.found) IncludeBestCopy(look, view, replicas);
   Placement placement(look.state, look.survey);
+  RangeView placed = view;
+  if (take.found) placed.kept.clear();  // Its copies are new ones.
   while (replicas.size() < kReplicaCount) {
-    std::string node = placement.Choose(view, replicas);
+    std::string node = placement.Choose(placed, replicas);
     if (node.empty()) {
       if (replicas.size() + 1 < kReplicaCount || absent.empty()) {
         return absl::ResourceExhaustedError(
@@ -259,6 +287,14 @@ absl::Status CheckKeysBelow(const Look& look, std::string start,
   return UnknownKeys("below it", look.state, look.survey, look.local_dir);
 }
 
+// One that is held up may be waiting for the keys above it, so its best log has to do.
+bool HasSettledEnd(const RangeView& view, const ClusterState& state, const Survey& survey) {
+  if (!view.IsHeldUp()) return view.HasQuorum() && !view.LargestReplica().empty();
+  const wire::ReplicaSummary& best = *view.BestCopy();
+  return !WhyClosed(view, state, survey) && !best.sealed &&
+         best.route.range.bounds == view.bounds() && best.logged().bounds == view.bounds();
+}
+
 }  // namespace
 
 std::vector<Bounds> Gaps(const Chart& chart) {
@@ -322,7 +358,8 @@ std::vector<Reopening> PlanReopenings(const ClusterState& state, const Survey& s
       return lower.take.ok() && lower.take->range.bounds.Contains(start) &&
              HoldsKey(*chart.Find(lower.bounds.start), start);
     });
-    reopenings.push_back({view.bounds(), std::move(given_up), std::move(take), reclaimed});
+    reopenings.push_back(
+        {view.bounds(), std::move(given_up), std::move(take), reclaimed, view.HasCopy()});
     reopenings.back() = WithMissedJoins(look, std::move(reopenings.back()));
   }
   return reopenings;
@@ -333,14 +370,15 @@ ReopeningStage StageOf(const wire::Take& take, std::optional<Seat> asked, const 
   if (!take.found && IsBuried(take, survey)) return {.done = true};
   if (const RangeView* view = chart.Find(take.range.bounds.start)) {
     if (view->bounds().start != take.range.bounds.start) return {.done = true};
+    const bool replaces = take.found && view->id() != take.ancestor;
     // Nodes that were given up have come back, and the decree closes their range.
     if (asked && view->route.epoch < take.epoch &&
-        (view->HasQuorum() || (take.found && view->HasCopy()))) {
+        (view->HasQuorum() || (replaces && view->HasCopy()))) {
       return {.outdated = true};
     }
     if (view->HasQuorum()) return {.done = true, .served = &view->route};
     // The range below may have been reopened with these keys, and since have been split or deposed.
-    if (take.found && view->id() != take.range.id &&
+    if (replaces && view->id() != take.range.id &&
         (view->HasCopy() || view->may_be_joined || view->route.range.joined > take.epoch)) {
       return {.done = true};
     }
@@ -372,7 +410,7 @@ std::vector<Bounds> AbandonedGaps(const ClusterState& state, const Survey& surve
     const auto ends_at_gap = [&](const RangeView& view) { return view.bounds().end == gap.start; };
     const auto below = std::ranges::find_if(chart.ranges, ends_at_gap);
     return !gap.start.empty() &&
-           (below == chart.ranges.end() || !below->HasQuorum() || below->LargestReplica().empty());
+           (below == chart.ranges.end() || !HasSettledEnd(*below, state, survey));
   });
   return gaps;
 }

@@ -15,6 +15,7 @@ struct Reopening {
   absl::StatusOr<wire::Take> take;  // Or why it cannot be reopened yet.
   // It has no copy, but the range below has one from before their split, and takes the keys back.
   bool reclaimed = false;
+  bool has_copy = false;  // Of its own, rather than from before it was split off.
   // The take's keys that its copy lacks, as it is from before they were joined.
   std::optional<Bounds> empty;
   // Of the sealed ranges just above that are not closed. It may have joined them, and taken writes

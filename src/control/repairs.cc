@@ -12,10 +12,13 @@ constexpr Duration kEvictionPause = 2s;
 constexpr size_t kEvictionsPerLookMax = 32;
 
 // A stale copy has the keys of ranges that were split off since, and may have yet to make those.
+// It may also have a key that is damaged in all later copies.
 bool NoneNeeds(const Chart& chart, const RangeView& view, const wire::ReplicaSummary& copy) {
   const Bounds& bounds = copy.route.range.bounds;
   for (const RangeView* part = &view; part != nullptr; part = chart.Find(part->bounds().end)) {
     if (!part->IsWhole() || part->CaughtUp().size() < kReplicaCount) return false;
+    const auto damaged = [&](const auto& node) { return !part->replicas.at(node)->damage.empty(); };
+    if (std::ranges::all_of(part->CaughtUp(), damaged)) return false;
     if (part->bounds().end.empty() || !bounds.Contains(part->bounds().end)) return true;
   }
   return false;

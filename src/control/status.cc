@@ -203,6 +203,12 @@ class Doctor {
     } else if (replica != view.replicas.end() && !replica->second->failure.empty()) {
       Note(view, fmt::format("the copy on {} has failed: {}", node, replica->second->failure),
            DiskRepair(node));
+    } else if (view.kept.contains(node)) {
+      Note(view,
+           fmt::format("the copy on {} is kept as it was before a split, as no later one that "
+                       "answers has the keys {} undamaged",
+                       node, Describe(view.kept.at(node))),
+           "bring back, repair or recover those keys first");
     } else if (view.HasQuorum()) {
       Note(view, fmt::format("the copy on {} is catching up", node), "wait");
     }
@@ -242,6 +248,9 @@ class Doctor {
                  "bring back all of those but one, or declare them lost");
     } else if (CountUp(Role::kCompute) == 0) {
       NoteOutage(view, "not served, because no compute node answers", "start a compute node");
+    } else if (view.IsHeldUp()) {
+      NoteOutage(view, "not served, because it needs a copy that is kept from before a split",
+                 "see below");
     } else {
       NoteOutage(view, view.served ? "waiting for a quorum" : "waiting for a new owner",
                  Has(abandoned_, view.bounds()) ? AbandonedRemedy() : "wait");

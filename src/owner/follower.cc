@@ -16,6 +16,7 @@ using wire::Standing;
 constexpr Duration kBackoffMin = 500us;
 constexpr Duration kBackoffMax = 200ms;
 constexpr Duration kPumpRetry = 2ms;
+constexpr Duration kSearchPause = 500ms;
 // A replica that lacks a range this new is probably about to apply the split, which beats a copy.
 constexpr Duration kSplitGrace = 500ms;
 
@@ -119,6 +120,7 @@ void Follower::Detach(std::string_view why) {
   // Before that, it may show an import that a restart would undo.
   if (streaming()) once_held_ = std::max(once_held_, held());
   link_ = {};
+  search_.reset();
   link_lifetime_.Renew();
   AttachLater();
   log_.OnFollowerChanged();
@@ -165,7 +167,9 @@ void Follower::Pump() {
 }
 
 void Follower::Sync() {
+  if (link_.upper_keys && link_.upper_keys->first()) return SearchForUpperKeys();
   wire::Sync sync{link_.ticket, link_.keep, log_.window().start()};
+  sync.may_drop_keys = link_.upper_keys.has_value();
   if (link_.needs_checkpoint || sync.keep < sync.target) {
     // It may hold most of its last source's files, and holds none of another's.
     const Follower*& source = link_.source;
@@ -185,9 +189,35 @@ void Follower::Sync() {
   peer_.calls().Call(sync, link_lifetime_.Guard([this](const auto& result) { OnSynced(result); }));
 }
 
+// Each search starts afresh, as a copy that an earlier one saw may be gone.
+void Follower::SearchForUpperKeys() {
+  if (search_) return;
+  if (lane_.loop.now() < link_.next_search) return pump_timer_.NoLaterThan(link_.next_search);
+  auto visit = [this, keys = *link_.upper_keys](const std::string& /*node*/,
+                                                const wire::ReplicaSummary& copy) mutable {
+    keys.Hear(copy);
+    if (keys.first()) return;
+    link_.upper_keys = keys;
+    log_.OnFollowerProgress();
+  };
+  const auto done = [this](const std::set<std::string>& /*missing*/) {
+    link_.next_search = lane_.loop.now() + kSearchPause;
+    pump_timer_.NoLaterThan(link_.next_search);
+    search_.reset();
+  };
+  search_.emplace(lane_, std::vector<std::string>(), std::move(visit), done);
+}
+
 void Follower::OnSynced(const rpc::Result<wire::Sync::Reply>& result) {
   if (!result.ok()) return Detach(result.detail);
   const Position end = result.reply.end;
+  // It keeps its ticket, without which a replica in quarantine would no longer count.
+  if (const std::optional<wire::ReplicaSummary>& kept = result.reply.kept) {
+    link_.phase = Phase::kFenced;
+    link_.upper_keys.emplace(*kept, log_.range().bounds.end);
+    if (!link_.needs_checkpoint) link_.keep = end;
+    return log_.OnFollowerProgress();
+  }
   const LogWindow& window = log_.window();
   if (end >= window.start() && end != window.end() && window.At(end).empty()) {
     return Detach("its log does not end at a record");

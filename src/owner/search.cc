@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kPatience = 500ms;
 
 Counter searches("weir_owner_searches_total",
-                 "Take-overs that asked all memory nodes, for a later home of the keys");
+                 "Times that all memory nodes were asked for a later home of some keys");
 
 }  // namespace
 

@@ -189,6 +189,9 @@ void CallServer::Handle(ReplyTo to, const wire::Sync& request, Replica& replica)
     if (code == Code::kOk) {
       server_.Reply(to, wire::Sync::Reply{replica.contents()->end(),
                                           Grant(replica, {.priority = wire::Priority::kErase})});
+    } else if (code == Code::kElsewhere) {
+      server_.Reply(to,
+                    wire::Sync::Reply{.end = replica.contents()->end(), .kept = replica.Summary()});
     } else {
       server_.Fail(to, code, detail);
     }

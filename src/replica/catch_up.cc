@@ -21,6 +21,8 @@ constexpr size_t kLogCost = 2;
 constexpr std::string_view kMalformedCheckpoint = "the source's checkpoint is malformed";
 
 Counter imports("weir_replica_imports_total", "Checkpoints copied from a peer");
+Counter kept("weir_replica_refused_imports_total",
+             "Checkpoints put off, as the copy had keys from before a split");
 Counter fetched("weir_replica_fetched_bytes_total", "Bytes of log and files copied from peers");
 
 void CountFetched(Node& node, size_t size) {
@@ -160,6 +162,10 @@ void CatchUp::FetchCheckpoint() {
         if (!state || state->range.id != replica_.id() || !import.ok()) {
           return Finish(Code::kDamaged, kMalformedCheckpoint);
         }
+        if (!sync_.may_drop_keys && WouldDropKeys(*state)) {
+          kept.Add();
+          return Finish(Code::kElsewhere);
+        }
         if (sync_.paced && !Fits(*state, (*import)->missing_bytes())) {
           context_.node.wake_upkeep();  // An idle node does not measure its room.
           return Finish(Code::kBusy, "the disk is full");
@@ -191,6 +197,16 @@ std::vector<std::string> CatchUp::Gone() {
   std::vector<std::string> gone = sync_.lost;
   gone.push_back(context_.node.environment.name);
   return gone;
+}
+
+// It first applies what has committed, as a split in there takes those keys to a child.
+bool CatchUp::WouldDropKeys(const log::RangeState& state) {
+  const Contents* old = replica_.contents();
+  const auto drops = [&] { return state.range.bounds.EndsBefore(old->state().range.bounds.end); };
+  if (old == nullptr || !drops()) return false;
+  const Position shared = sync_.start_over ? sync_.keep : old->end();
+  replica_.Absorb({.commit = std::min(shared, state.position())});
+  return drops();
 }
 
 bool CatchUp::Fits(const log::RangeState& state, uint64_t bytes) {

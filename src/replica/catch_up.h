@@ -12,7 +12,8 @@ namespace weir::replica {
 // checkpoint first if need be. It stops as soon as the owner's ticket is revoked.
 class CatchUp {
  public:
-  // With the replica's lock held. It may destroy this object.
+  // With the replica's lock held. It may destroy this object. kElsewhere is for a copy that is
+  // kept.
   using Done = absl::AnyInvocable<void(rpc::Code, std::string_view detail)>;
 
   // `import_count` is the loop's count of checkpoint copies under way.
@@ -46,6 +47,7 @@ class CatchUp {
   // For wire::FetchCheckpoint.
   std::vector<std::string> Gone();
   void BeginSpool();
+  bool WouldDropKeys(const log::RangeState& state);
   bool Fits(const log::RangeState& state, uint64_t bytes);
   void FetchPieces();
   void AddPiece();

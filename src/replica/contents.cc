@@ -154,10 +154,7 @@ std::string Contents::Copy(Position from, Position to, size_t size_wanted) const
 std::optional<Contents> Contents::Excerpt(Contents saved, const Descriptor& range) const {
   const Bounds held = saved.state_.range.bounds;
   const Bounds& wanted = range.bounds;
-  if (!held.Contains(wanted.start) || held.start == wanted.start ||
-      saved.applied() < tail_.start()) {
-    return std::nullopt;
-  }
+  if (!held.Contains(wanted.start) || saved.applied() < tail_.start()) return std::nullopt;
   log::RangeState& last = saved.state_;
   // The tree keeps the keys that a split in the log takes away.
   Walk(last.position(), [&](const log::Record& record, const pool::Block& block) {
@@ -168,7 +165,8 @@ std::optional<Contents> Contents::Excerpt(Contents saved, const Descriptor& rang
   });
   if (last.position() < applied()) return std::nullopt;
 
-  std::unique_ptr<store::Tree> tree = saved.tree_->Split(wanted.start);
+  std::unique_ptr<store::Tree> tree = std::move(saved.tree_);
+  if (held.start != wanted.start) tree = tree->Split(wanted.start);
   if (wanted.EndsBefore(held.end)) tree->Split(wanted.end);
   if (held.EndsBefore(wanted.end)) tree->Widen(wanted.end, last.position());
   log::RangeState state = log::RangeState::Found(range);

@@ -113,7 +113,9 @@ struct Sync {
   struct Reply {
     Position end = 0;
     Room room;
-    WEIR_FIELDS(end, room)
+    // Set if it has stopped short, as the checkpoint lacks keys that it has from before a split.
+    std::optional<ReplicaSummary> kept;
+    WEIR_FIELDS(end, room, kept)
   };
 
   Ticket ticket;
@@ -125,7 +127,8 @@ struct Sync {
   // It takes the checkpoint in any case, and is not cut before.
   bool start_over = false;
   std::vector<std::string> lost;  // The members that are declared lost.
-  WEIR_FIELDS(ticket, keep, target, source, paced, start_over, lost)
+  bool may_drop_keys = false;     // Other copies have those that the range no longer has.
+  WEIR_FIELDS(ticket, keep, target, source, paced, start_over, lost, may_drop_keys)
 };
 
 // Durably frees all that the replica holds, and revokes the ticket. Only for a replica that a
