@@ -86,6 +86,7 @@ wire::Room Inbox::Grant(const wire::Grant& request, Instant now, uint64_t unflus
     const bool paced = strain.pool < 1 && (strain.backlog >= 1 || pacer_.pause() > 0us);
     if (strain.pool < 1 && (!paced || request.priority == Priority::kModestPut)) {
       region->block = Allocate(size, Priority::kPut);
+      if (region->block == nullptr && node_.saved_log_bytes > 0) node_.hurry_upkeep();
     }
     if (paced || region->block == nullptr)
       room.shortage = paced ? Shortage::kPace : Shortage::kPool;

@@ -65,6 +65,17 @@ TEST_F(InboxTest, EachPriorityOutlastsTheOneBeforeInAFillingPool) {
   EXPECT_TRUE(Ask(kLogged, 3 * kMiB).segment);
 }
 
+TEST_F(InboxTest, APutThatLacksRoomForLogKeptForPeersHurriesTheUpkeep) {
+  int hurry_count = 0;
+  node_.hurry_upkeep = [&] { ++hurry_count; };
+  FillTo(0.9);
+  EXPECT_FALSE(Ask(kPut).segment);
+  EXPECT_EQ(hurry_count, 0);
+  node_.saved_log_bytes = kBudget / 2;
+  EXPECT_FALSE(Ask(kPut).segment);
+  EXPECT_EQ(hurry_count, 1);
+}
+
 TEST_F(InboxTest, EachPriorityOutlastsTheOneBeforeOnAFillingDisk) {
   node_.disk_full = true;
   EXPECT_EQ(Ask(kPut).shortage, Shortage::kDisk);

@@ -69,6 +69,8 @@ class Node {
   std::unique_ptr<journal::Journal> journal;  // Null while it is being replayed.
   // Says that there may be something to flush, merge or save.
   std::function<void()> wake_upkeep = [] {};
+  // Says that a put waits for the log that is kept for peers to be dropped.
+  std::function<void()> hurry_upkeep = [] {};
   std::atomic<bool> disk_full = false;       // Ordinary writes are refused.
   std::atomic<bool> disk_exhausted = false;  // Deletes are refused too.
   // What is left under the limit once all log is flushed; negative beyond it.

@@ -32,6 +32,7 @@ class MemoryService final : public Service {
     }
     upkeep_.emplace(node_, *node_.environment.call_loops.front());
     node_.wake_upkeep = [this] { upkeep_->Wake(); };
+    node_.hurry_upkeep = [this] { upkeep_->Hurry(); };
     upkeep_->Wake();
     gauges_.emplace(node_, *node_.environment.call_loops.back());
     return absl::OkStatus();

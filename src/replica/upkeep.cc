@@ -60,6 +60,10 @@ Upkeep::Upkeep(Node& node, io::Loop& loop)
 
 void Upkeep::Wake() {
   if (woken_ || woken_.exchange(true) || awake_.exchange(true)) return;
+  Hurry();
+}
+
+void Upkeep::Hurry() {
   loop_.Post([this] { LookSoon(); });
 }
 

@@ -24,6 +24,8 @@ class Upkeep {
 
   // Thread-safe, and nearly free while it is awake.
   void Wake();
+  // Thread-safe. The next look comes soon, even while it is awake.
+  void Hurry();
 
  private:
   struct Candidate {
