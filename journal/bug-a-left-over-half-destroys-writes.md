@@ -14,7 +14,10 @@ refuses to start and changes nothing. `disk-replaced` says that the newer copy i
 
 **Rejected.** Comparing the two `node-run` files alone cannot tell an old journal from a crash between their two writes.
 
-**Limit.** A copy that was taken during the node's latest run has that run's number. It counts as an old disk, as before.
+**Failed attempt.** Another tester (a model) broke the first form in two ways. It let the first start after an upgrade pass, as 0.1.2 wrote no notes, and 500 of 500 writes were lost. Now
+a missing note counts as the half's own number. And a crash early in the first start on a replaced disk left a node that refused to start. Now the notes are lowered before `disk-replaced` is removed.
+
+**Limit.** A copy that was taken during the node's latest run has that run's number, and counts as an old disk. Folders that last ran under 0.1.0 or 0.1.1 have no numbers to compare.
 
 **Cost.** Two more small files are written at each start. One of a node's two disks that is put back to a snapshot needs `disk-replaced`, where the node used to start by itself.
 Two tests that put back one half now make that file, and demand the same as before.

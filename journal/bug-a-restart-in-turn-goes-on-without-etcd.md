@@ -11,4 +11,4 @@
 **Cost.** `--wait` takes a few seconds longer after etcd has lost its leases.
 
 **Test.** `test_a_restart_in_turn_halts_while_etcd_is_down` fails without the fix. `test_an_etcd_that_other_keys_have_filled_is_reported` demanded the old verdict, and now
-demands a status that is healthy but not complete.
+demands `DEGRADED`. The test of a restart in turn now waits for its first `complete`, as a lease may lapse for a moment; a reviewer (a model) calls that slightly looser.

@@ -116,6 +116,7 @@ def test_an_etcd_that_other_keys_have_filled_is_reported(cluster):
     expect_report(cluster, "full", "etcd is full", "alarm disarm")
     meanwhile = cluster.status()
     assert meanwhile["healthy"] and not meanwhile["complete"]
+    assert cluster.run("status").stdout.startswith("DEGRADED")
     keys = {"key": encode("/another-program/"), "range_end": encode("/another-program0")}
     assert int(post_to_etcd(cluster, "kv/deleterange", keys)["deleted"]) > QUOTA / 100_000 / 2
     expect_no_report(cluster)

@@ -4,6 +4,7 @@ import errno
 import os
 import shutil
 import signal
+import time
 from contextlib import suppress
 from pathlib import Path
 from threading import Event, Thread
@@ -39,6 +40,19 @@ def test_a_stopped_cluster_returns_to_a_wiped_etcd_that_a_new_node_met_first(clu
         wait_for_log(cluster, "newcomer", "serves at")
         done = cluster.run("local", "start", "memory-0", check=False)
         promise(done.returncode == 0, done.stderr)
+
+
+@open_bug("a node notices that its journal was deleted only when it must make a file", race=True)
+def test_the_status_shows_a_node_whose_journal_was_deleted(cluster):
+    def noticed():
+        return client.set("key", "value") and cluster.status()["problems"]
+
+    client = cluster.patient()
+    client.set("key", "value")
+    shutil.rmtree(cluster.dir / "memory-0/journal", ignore_errors=True)
+    end = time.monotonic() + 10
+    wait_until(lambda: noticed() or time.monotonic() > end, pause=0.5)
+    promise(noticed(), "the status still counts that node's copies")
 
 
 @open_bug("two disks that go back to a time after their last marks in etcd pass for a power cut")

@@ -104,8 +104,15 @@ absl::StatusOr<Folders::Half> Folders::Inspect(const std::string& path) {
   WEIR_TRY(names.status());
   const bool used = std::ranges::any_of(*names, [](const auto& name) { return name != kPairFile; });
   const bool has_pair_file = std::ranges::count(*names, kPairFile) > 0;
-  return Half{path, *std::move(disk),       pair_id->value_or(0), has_pair_file, used,
-              *run, shared_run->value_or(0)};
+  const bool has_shared_run_file = std::ranges::count(*names, kSharedRunFile) > 0;
+  return Half{.path = path,
+              .disk = *std::move(disk),
+              .pair_id = pair_id->value_or(0),
+              .has_pair_file = has_pair_file,
+              .used = used,
+              .run = *run,
+              .has_shared_run_file = has_shared_run_file,
+              .shared_run = (has_shared_run_file ? *shared_run : *run).value_or(0)};
 }
 
 absl::Status Folders::CheckPair() const {
@@ -162,6 +169,7 @@ absl::Status Folders::Adopt(const std::string& cluster_id) {
   WEIR_TRY(SavePair());
   for (const Root& root : roots_) {
     if (!root.declared_new) continue;
+    WEIR_TRY(SaveInBoth(kSharedRunFile, run()));  // Or a crash would leave it refused again.
     WEIR_TRY(root.disk->Remove(kReplacedFile));
     WEIR_TRY(root.disk->Sync());
   }
@@ -204,9 +212,16 @@ uint64_t Folders::run() const {
 }
 
 absl::Status Folders::SaveRun(uint64_t run) const {
-  for (const char* name : {kRunFile, kSharedRunFile}) {
-    for (const Half* half : {&files_, &journal_}) WEIR_TRY(WriteNumber(*half->disk, name, run));
+  // Without these, a crash between the two numbers would make one half seem an older copy.
+  if (!files_.has_shared_run_file || !journal_.has_shared_run_file) {
+    WEIR_TRY(SaveInBoth(kSharedRunFile, this->run()));
   }
+  WEIR_TRY(SaveInBoth(kRunFile, run));
+  return SaveInBoth(kSharedRunFile, run);
+}
+
+absl::Status Folders::SaveInBoth(const char* name, uint64_t number) const {
+  for (const Half* half : {&files_, &journal_}) WEIR_TRY(WriteNumber(*half->disk, name, number));
   return absl::OkStatus();
 }
 

@@ -49,7 +49,8 @@ class Folders {
     bool has_pair_file = false;
     bool used = false;                // It holds more than the id.
     std::optional<uint64_t> run = 0;  // 0 if it is missing, and nothing if it is damaged.
-    uint64_t shared_run = 0;          // A number that both halves were known to have saved.
+    bool has_shared_run_file = false;
+    uint64_t shared_run = 0;  // A number that both halves have saved. Without its file, `run`.
   };
 
   absl::Status AddRoot(const std::string& path);
@@ -57,6 +58,7 @@ class Folders {
   absl::Status CheckPair() const;
   absl::Status CheckAges() const;
   absl::Status SavePair();
+  absl::Status SaveInBoth(const char* name, uint64_t number) const;
 
   std::string node_name_;
   std::string cluster_id_;

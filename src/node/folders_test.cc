@@ -141,6 +141,31 @@ TEST_F(FoldersTest, RefusesAHalfThatHasMissedARunOfTheOther) {
   Adopt("data", "fast");
 }
 
+TEST_F(FoldersTest, RefusesAHalfThatMissedARunOfAnEarlierRelease) {
+  Use("data", "fast");
+  for (const uint64_t run : {5, 6}) {
+    if (run == 6) fs::copy(Path("fast"), Path("old-fast"), fs::copy_options::recursive);
+    ASSERT_TRUE(Open("data", "fast")->SaveRun(run).ok());
+    fs::remove(Path("data/files/node-shared-run"));
+    fs::remove(Path("fast/journal/node-shared-run"));
+  }
+  EXPECT_THAT(Refusal("data", "old-fast"), HasSubstr("is older than"));
+
+  // This fails the saving between the two halves.
+  fs::create_directory(Path("fast/journal/.node-run.tmp"));
+  ASSERT_FALSE(Open("data", "fast")->SaveRun(7).ok());
+  Adopt("data", "fast");
+}
+
+TEST_F(FoldersTest, GoesOnAfterACrashAmidTheFirstStartOnAReplacedDisk) {
+  Use("data", "fast");
+  ASSERT_TRUE(Open("data", "fast")->SaveRun(5).ok());
+  fs::remove_all(Path("fast/journal"));
+  Touch("fast/disk-replaced");
+  Use("data", "fast");
+  Adopt("data", "fast");
+}
+
 TEST_F(FoldersTest, GoesOnAfterACrashAmidTheSavingOfARun) {
   Use("data", "fast");
   ASSERT_TRUE(Open("data", "fast")->SaveRun(5).ok());
