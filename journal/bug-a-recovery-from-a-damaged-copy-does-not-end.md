@@ -1,12 +1,20 @@
-# A recovery from a damaged copy does not end (open)
+# A recovery from a damaged copy did not end
 
 **Found by** an independent tester (a model), who tried to break the fixes to repairs.
 
-**How it shows.** Two copies are wiped, and the third has eight bad bytes in one sorted file. `weir recover --accept-loss` should exit with 1 and name the damage. In four runs it had not ended
-after 70 to 150 s, and in one it advised running itself. The status does name the damage. Putting the two disks back afterwards restored every key.
+**How it showed.** Two copies were wiped, and the third had eight bad bytes in one sorted file. In four runs `weir recover --accept-loss` had not ended
+after 70 to 150 s, and in one it advised running itself. The status did name the damage. Putting the two disks back afterwards restored every key.
 
-**Cause,** by reading. The empty copies refuse to be filled from damaged files unless those are the best that is left, and `Replica::IsBestLeft` does not take the two wiped members for gone. The command counts the filling as progress.
+**Cause.** A damaged copy gives its files away only if some other member is damaged at the same keys, and the rest are gone. Two empty members met neither condition.
+The command counted their attempts to fill as progress, so it never gave up.
 
-**Attempts.** None yet. Reopening with the damaged key still an error would be better than a refusal.
+**Fix.** If no other copy that answers has any of the range's keys, the recovery says so in its order, and the empty members take the files with their damage.
+The damaged keys stay errors, and a good file that is put back still mends all three copies.
 
-**Test.** `test_a_recovery_ends_though_the_only_copy_is_damaged` in `tests/test_open_store.py` is expected to fail.
+An older copy may have what the damaged one lacks, so it is never overwritten. If it is too far behind to catch up, the command stops within about 20 s, and names the damage and both ways out.
+
+**Rejected on paper.** Counting every empty member as gone. One that has yet to apply a split is empty too, and its copy of the range below may hold the key intact.
+
+**Cost.** Three calls change in wire version 9. A recovery whose best copy is damaged also stops if its other copies need over 20 s to catch up; it can be run again.
+
+**Tests.** `tests/test_damaged_recovery.py`, and `ADamagedCopyIsPassedOnOnlyIfNoOtherHasItsKeys` in `src/control/reopening_test.cc`.

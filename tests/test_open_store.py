@@ -95,24 +95,6 @@ def test_copies_are_repaired_if_each_has_lost_another_version_of_a_key(new_clust
     promise(repaired(), "each version is intact on two copies, but they are not combined")
 
 
-@open_bug("a recovery neither reopens a range whose only copy is damaged, nor says why")
-def test_a_recovery_ends_though_the_only_copy_is_damaged(new_cluster):
-    cluster = new_cluster
-    load(cluster, memory_args="--scrub-period=1s")
-    cluster.down()
-    damage(cluster, NODES[0], 1500, flip)
-    for name in NODES[1:]:
-        shutil.rmtree(cluster.node(name)["data_dir"])
-    cluster.up(check=False, timeout="3s")
-    wait_until(lambda: count_problems(cluster, "has a damaged file"))
-
-    done = None
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        done = subprocess.run([WEIR, "recover", "--accept-loss", "--dir", cluster.dir], timeout=10,
-                              capture_output=True, text=True)
-    promise(done and (done.returncode == 0 or "damaged" in done.stderr), "it does not end")
-
-
 @open_bug("a scan at a snapshot passes every key that was written since", race=True)
 def test_a_short_scan_at_an_old_snapshot_is_quick(new_cluster):
     new_cluster.up(compute=1, compute_lanes=1, pool_size="256MiB", memtable_size="16MiB")

@@ -231,6 +231,11 @@ absl::Status CarryOut(const Recovery& recovery, Console& console, const Premise&
                 return absl::OkStatus();
               }).status();
   }
+  // A new plan with the same nodes would meet the same damage.
+  if (absl::IsAborted(outcome) || (absl::IsCancelled(outcome) && premise.Holds(console))) {
+    const std::string damage = DamageInTheWay(*reopening.take, console.chart());
+    if (!damage.empty()) outcome = absl::FailedPreconditionError(damage);
+  }
   if (absl::IsCancelled(outcome)) return outcome;
   if (!outcome.ok()) {
     return absl::UnavailableError(

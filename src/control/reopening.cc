@@ -175,6 +175,19 @@ void IncludeBestCopy(const Look& look, const RangeView& view, Names& replicas) {
   if (replicas.size() > kReplicaCount) replicas.resize(kReplicaCount);
 }
 
+// Of any range, as one from before a split or a join has these keys too.
+size_t CountCopies(const Survey& survey, const Bounds& bounds) {
+  size_t count = 0;
+  for (const auto& [node, inventory] : survey.inventories) {
+    if (!inventory.reply) continue;
+    count += std::ranges::count_if(inventory.reply->replicas, [&](const auto& copy) {
+      return !copy.route.range.bounds.Intersect(bounds).empty() ||
+             !copy.logged().bounds.Intersect(bounds).empty();
+    });
+  }
+  return count;
+}
+
 absl::StatusOr<wire::Take> PlanTake(const Look& look, const RangeView& view,
                                     const Closure& closure) {
   const std::vector<std::string>& absent = closure.absent;
@@ -193,6 +206,7 @@ absl::StatusOr<wire::Take> PlanTake(const Look& look, const RangeView& view,
     take.range.id = Hash(view.bounds().start, take.epoch) | 1;
     take.range.joined = take.epoch;  // It ends the old range even if this take logs nothing.
   }
+  take.sole_copy = CountCopies(look.survey, take.range.bounds) == 1;
   std::vector<std::string>& replicas = take.range.replicas;
   std::erase_if(replicas, [&](const auto& node) { return Has(absent, node); });
   if (!take.donor.empty()) {
@@ -393,12 +407,25 @@ ReopeningStage StageOf(const wire::Take& take, std::optional<Seat> asked, const 
   if (stage.lane == nullptr) return stage;
   for (const wire::OwnedRange& owned : stage.lane->reply->ranges) {
     if (owned.route.range.id != take.range.id) continue;
-    stage.filling = owned.starting;
+    stage.filling = owned.starting && DamageInTheWay(take, chart).empty();
     // A sealed range is never served, and the keys below it may have yet to be reopened.
     stage.done = owned.route.epoch > take.epoch && !owned.serving && !owned.starting &&
                  !owned.caught_up.empty();
   }
   return stage;
+}
+
+std::string DamageInTheWay(const wire::Take& take, const Chart& chart) {
+  const RangeView* view = chart.Find(take.range.bounds.start);
+  if (view == nullptr || take.sole_copy) return "";
+  for (const auto& [node, copy] : view->replicas) {
+    if (copy != view->BestCopy() || copy->damage.empty()) continue;
+    return fmt::format(
+        "its best copy, on {}, has a damaged file: {}. Put a good file back. Or give up the other "
+        "copies of its keys: stop their nodes, and declare them lost",
+        node, copy->damage);
+  }
+  return "";
 }
 
 std::vector<Bounds> AbandonedGaps(const ClusterState& state, const Survey& survey,

@@ -48,6 +48,10 @@ struct ReopeningStage {
 ReopeningStage StageOf(const wire::Take& take, std::optional<Seat> asked, const Survey& survey,
                        const Chart& chart);
 
+// Damaged files do not replace an older copy, which may have what they lack. If that may be holding
+// the take up, this says so, with the remedy. Otherwise it is empty.
+std::string DamageInTheWay(const wire::Take& take, const Chart& chart);
+
 // The chart's, and the ranges that only takers speak of.
 std::vector<Bounds> Gaps(const Chart& chart);
 

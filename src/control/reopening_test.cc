@@ -31,6 +31,18 @@ TEST_F(ReopeningTest, ARangeKeepsItsIdOnlyIfSomeCopyIsLeft) {
   EXPECT_EQ(ReopenedId(), 1);
 }
 
+TEST_F(ReopeningTest, ADamagedCopyIsPassedOnOnlyIfNoOtherHasItsKeys) {
+  const auto damage = [&] { return DamageInTheWay(FirstTake(), Chart::Draw(state, survey)); };
+  survey.inventories["m0"].reply->replicas.push_back(
+      {.route = state.routes[1], .standing = wire::Standing::kRestarted, .damage = "it waits"});
+  EXPECT_TRUE(FirstTake().sole_copy);
+  EXPECT_EQ(damage(), "");
+  survey.inventories["m3"].reply.emplace().replicas.push_back({state.routes[1]});
+  survey.inventories["m0"].reply->replicas[0].logged_end = 1;
+  EXPECT_FALSE(FirstTake().sole_copy);
+  EXPECT_THAT(damage(), testing::HasSubstr("on m0, has a damaged file: it waits"));
+}
+
 TEST_F(ReopeningTest, ARangeWithoutCopiesIsFoundedFromTheLatestFromBeforeItsSplit) {
   state.routes[1].range.bounds.start = "m";
   state.routes[2] = {{2, {"", "m"}, {"m0", "m1", "m2"}}, 5};

@@ -152,6 +152,7 @@ void Claim::Adopt(Adoption adoption) {
     adoption.join = bequest->record();
   }
   decreed_ = adoption.decree.has_value();
+  adoption.sole_copy = decreed_ && take_.sole_copy;
   take_ = {adoption.state.range, adoption.epoch};
   tenure_.emplace(lane_, reads_, static_cast<Replicator::Listener&>(*this), std::move(adoption));
   joiner_.emplace(lane_, reads_.scans, tenure_->log(), host_,

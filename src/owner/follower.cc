@@ -178,6 +178,7 @@ void Follower::Sync() {
     }
     if (source == nullptr) return;
     sync.source = {source->peer().address(), source->ticket(), source->peer().name()};
+    sync.sole_copy = log_.starts_from_sole_copy();
     for (const std::string& node : log_.range().replicas) {
       if (lane_.directory.IsLost(node)) sync.lost.push_back(node);
     }

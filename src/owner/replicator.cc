@@ -35,6 +35,7 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
       state_(std::move(adoption.state)),
       window_(state_.position(), lane.window_bytes),
       began_(lane.loop.now()),
+      sole_copy_(adoption.sole_copy),
       commit_(adoption.commit),
       uncommitted_since_(began_),
       commit_waiters_(lane.loop, kPatience, GiveUp),

@@ -110,6 +110,7 @@ class Replicator {
   bool quorum_keeps_up() const;
   // The start record has committed.
   bool serving() const { return commit_ >= first_commit_; }
+  bool starts_from_sole_copy() const { return sole_copy_ && !serving(); }
   // It has not, and a member in quarantine leaves too few that count.
   bool CannotStart() const;
   Epoch epoch() const { return state_.history.epoch(); }
@@ -182,6 +183,7 @@ class Replicator {
   std::deque<Follower> followers_;
   Wants wants_;
   Instant began_;
+  const bool sole_copy_;
 
   Position commit_;
   Position first_commit_ = 0;  // The end of the start record.

@@ -26,6 +26,7 @@ struct Adoption {
   std::optional<Descriptor> decree;
   std::optional<log::Join> join;  // To follow the start record.
   std::optional<Floor> floor;     // The last owner's, if it is known.
+  bool sole_copy = false;         // As in wire::Take.
 };
 
 // Wins a range. It fences the replicas that it was told of, and any more that their logs name,

@@ -442,7 +442,8 @@ void CallServer::Handle(ReplyTo to, const wire::FetchCheckpoint& request, Replic
     return server_.Fail(to, Code::kRetry, "the source has no checkpoint yet");
   }
   std::vector<uint64_t> damaged = node_.engine->DamagedFiles(*saved->files);
-  if (!damaged.empty() && !replica.IsBestLeft(request.gone)) {
+  const bool is_last = request.sole_copy && !request.gone.empty();
+  if (!damaged.empty() && !is_last && !replica.IsBestLeft(request.gone)) {
     return server_.Fail(to, Code::kDamaged, "the source is waiting for its own repair");
   }
   server_.Reply(to, wire::FetchCheckpoint::Reply{node_.engine->Describe(*saved->files), note.state,

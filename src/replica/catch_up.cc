@@ -152,7 +152,7 @@ void CatchUp::FetchCheckpoint() {
   ++import_count_;
   importing_ = true;
   outrun_ = replica_.freshly_replaced();
-  Ask(wire::FetchCheckpoint{sync_.source.value_or(wire::Source{}).ticket, Gone()},
+  Ask(wire::FetchCheckpoint{sync_.source.value_or(wire::Source{}).ticket, Gone(), sync_.sole_copy},
       [this](const wire::FetchCheckpoint::Reply& reply) {
         std::optional<log::RangeState> state = log::RangeState::Parse(reply.state);
         Contents* old = replica_.contents();

@@ -278,7 +278,11 @@ struct Take {
   // copy of `ancestor`, which is from before a split. The others are filled from it.
   std::string donor;
   Fixed64 ancestor;
-  WEIR_FIELDS(range, epoch, found, accept_loss, yields, absent, optional, donor, ancestor)
+  // With `accept_loss`: no other copy that answers has any of these keys, so the empty replicas
+  // take this one even if it is damaged.
+  bool sole_copy = false;
+  WEIR_FIELDS(range, epoch, found, accept_loss, yields, absent, optional, donor, ancestor,
+              sole_copy)
 };
 
 // Splits the range that holds the key, at the start of the key's group; a no-op if a range starts

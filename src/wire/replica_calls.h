@@ -128,7 +128,8 @@ struct Sync {
   bool start_over = false;
   std::vector<std::string> lost;  // The members that are declared lost.
   bool may_drop_keys = false;     // Other copies have those that the range no longer has.
-  WEIR_FIELDS(ticket, keep, target, source, paced, start_over, lost, may_drop_keys)
+  bool sole_copy = false;         // As in Take.
+  WEIR_FIELDS(ticket, keep, target, source, paced, start_over, lost, may_drop_keys, sole_copy)
 };
 
 // Durably frees all that the replica holds, and revokes the ticket. Only for a replica that a
@@ -243,7 +244,7 @@ struct FetchLog {
 
 // The replica keeps these files, and the log after them, for as long as they are being fetched.
 // It gives damaged files only in place of a copy that is gone, and only if its repair has found all
-// other copies damaged in the same place.
+// other copies damaged in the same place, or a recovery has found no other.
 struct FetchCheckpoint {
   static constexpr ReplicaCall kType = ReplicaCall::kFetchCheckpoint;
   struct Reply {
@@ -256,7 +257,8 @@ struct FetchCheckpoint {
   Ticket ticket;
   // Nodes with nothing to give: the caller and the lost members. None if the caller has a copy.
   std::vector<std::string> gone;
-  WEIR_FIELDS(ticket, gone)
+  bool sole_copy = false;  // As in Take.
+  WEIR_FIELDS(ticket, gone, sole_copy)
 };
 
 struct FetchFile {
