@@ -26,6 +26,7 @@ A copy that missed a split waits for one round of inventories before its import.
 **Limits.** The search comes before the import, so upper copies that are lost during it are not noticed.
 From reading the code: a copy that catches up from the log still drops upper keys unasked, if a recovery gave them up or if the node has meanwhile been given a narrower copy of the upper part.
 If the best copy of a closed range is sealed, damaged or has yet to apply a join, the range is reopened in place. Kept copies are then left out, which may take another node, and the best copy itself is cut.
+The freeing of a copy that missed a join does not look at damage in the later copies.
 
 **Still open.** Damage counts only once its node has found it since its last start, so a key that is damaged unnoticed in all later copies is still dropped.
 A fix would have to read all files of some later copy before each such import. That was not tried. `tests/test_open_splits.py` shows it.

@@ -92,6 +92,15 @@ def test_a_folder_does_not_stand_for_its_running_copy(cluster, other):
         assert done.returncode != 0 and "is not running" in done.stdout + done.stderr, words
 
 
+def test_a_copy_without_its_cluster_file_is_no_new_cluster(cluster, other):
+    cluster.down()
+    shutil.copytree(cluster.dir, other.dir, dirs_exist_ok=True)
+    (other.dir / "cluster.json").unlink()
+    done = other.up(check=False)
+    assert done.returncode == 1 and "etcd-0 holds an earlier cluster" in done.stderr
+    assert not (other.dir / "cluster.json").exists()
+
+
 def test_a_folder_keeps_its_ports(cluster, other):
     cluster.down()
     path = cluster.dir / "cluster.json"

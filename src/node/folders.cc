@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/format_version.h"
+#include "io/file_error.h"
 #include "io/posix_disk.h"
 #include "node/identity.h"
 #include "node/journal_mark.h"
@@ -56,10 +57,10 @@ absl::StatusOr<Folders> Folders::Open(const std::string& data_dir, const std::st
   folders.node_name_ = node_name;
   WEIR_TRY(folders.AddRoot(data_dir));
   if (!journal_dir.empty()) WEIR_TRY(folders.AddRoot(journal_dir));
-  auto files = Inspect(data_dir + "/files");
+  auto files = folders.Inspect(data_dir + "/files");
   WEIR_TRY(files.status());
   folders.files_ = *std::move(files);
-  auto journal = Inspect(folders.roots_.back().path + "/journal");
+  auto journal = folders.Inspect(folders.roots_.back().path + "/journal");
   WEIR_TRY(journal.status());
   folders.journal_ = *std::move(journal);
   WEIR_TRY(folders.CheckPair());
@@ -70,21 +71,27 @@ absl::StatusOr<Folders> Folders::Open(const std::string& data_dir, const std::st
   return folders;
 }
 
-absl::Status Folders::AddRoot(const std::string& path) {
-  auto disk = io::OpenPosixDisk(path);
-  WEIR_TRY(disk.status());
-  const auto cluster_id = ReadIdentity(**disk, path, node_name_);
+absl::StatusOr<bool> Folders::CheckIdentity(io::Disk& disk, const std::string& path) {
+  const auto cluster_id = ReadIdentity(disk, path, node_name_);
   WEIR_TRY(cluster_id.status());
   if (cluster_id_.empty()) cluster_id_ = *cluster_id;
   if (!cluster_id->empty() && *cluster_id != cluster_id_) {
     return absl::FailedPreconditionError(
         fmt::format("{} belongs to another cluster than {}", path, roots_.front().path));
   }
+  return !cluster_id->empty();
+}
+
+absl::Status Folders::AddRoot(const std::string& path) {
+  auto disk = io::OpenPosixDisk(path);
+  WEIR_TRY(disk.status());
+  const absl::StatusOr<bool> has_identity = CheckIdentity(**disk, path);
+  WEIR_TRY(has_identity.status());
   const auto names = (*disk)->List();
   WEIR_TRY(names.status());
   roots_.push_back({.path = path,
                     .disk = *std::move(disk),
-                    .has_identity = !cluster_id->empty(),
+                    .has_identity = *has_identity,
                     .declared_new = std::ranges::count(*names, kReplacedFile) > 0});
   return absl::OkStatus();
 }
@@ -94,6 +101,8 @@ absl::StatusOr<Folders::Half> Folders::Inspect(const std::string& path) {
   if (!std::filesystem::exists(path, error) && !error) return Half{.path = path};
   auto disk = io::OpenPosixDisk(path);
   WEIR_TRY(disk.status());
+  const absl::StatusOr<bool> has_identity = CheckIdentity(**disk, path);
+  WEIR_TRY(has_identity.status());
   const auto pair_id = ReadNumber(**disk, path, kPairFile);
   WEIR_TRY(pair_id.status());
   const auto run = ReadNumber(**disk, path, kRunFile);
@@ -102,11 +111,13 @@ absl::StatusOr<Folders::Half> Folders::Inspect(const std::string& path) {
   WEIR_TRY(shared_run.status());
   const auto names = (*disk)->List();
   WEIR_TRY(names.status());
-  const bool used = std::ranges::any_of(*names, [](const auto& name) { return name != kPairFile; });
+  const bool used = std::ranges::any_of(
+      *names, [](const auto& name) { return name != kPairFile && name != kIdentityFile; });
   const bool has_pair_file = std::ranges::count(*names, kPairFile) > 0;
   const bool has_shared_run_file = std::ranges::count(*names, kSharedRunFile) > 0;
   return Half{.path = path,
               .disk = *std::move(disk),
+              .has_identity = *has_identity,
               .pair_id = pair_id->value_or(0),
               .has_pair_file = has_pair_file,
               .used = used,
@@ -167,6 +178,12 @@ absl::Status Folders::Adopt(const std::string& cluster_id) {
     if (!root.has_identity) WEIR_TRY(WriteIdentity(*root.disk, cluster_id, node_name_));
   }
   WEIR_TRY(SavePair());
+  // Each may be a link or a mount of its own. On a full device this waits for a later start.
+  for (const Half* half : {&files_, &journal_}) {
+    if (half->has_identity) continue;
+    const absl::Status written = WriteIdentity(*half->disk, cluster_id, node_name_);
+    if (!io::IsShortage(written)) WEIR_TRY(written);
+  }
   for (const Root& root : roots_) {
     if (!root.declared_new) continue;
     WEIR_TRY(SaveInBoth(kSharedRunFile, run()));  // Or a crash would leave it refused again.

@@ -45,16 +45,19 @@ class Folders {
   struct Half {
     std::string path;
     std::unique_ptr<io::Disk> disk;  // Null while the folder does not exist.
-    uint64_t pair_id = 0;            // 0 if it is missing, damaged or not drawn yet.
+    bool has_identity = false;
+    uint64_t pair_id = 0;  // 0 if it is missing, damaged or not drawn yet.
     bool has_pair_file = false;
-    bool used = false;                // It holds more than the id.
+    bool used = false;                // It holds more than the id and the identity.
     std::optional<uint64_t> run = 0;  // 0 if it is missing, and nothing if it is damaged.
     bool has_shared_run_file = false;
     uint64_t shared_run = 0;  // A number that both halves have saved. Without its file, `run`.
   };
 
+  // Returns whether the folder has one.
+  absl::StatusOr<bool> CheckIdentity(io::Disk& disk, const std::string& path);
   absl::Status AddRoot(const std::string& path);
-  static absl::StatusOr<Half> Inspect(const std::string& path);
+  absl::StatusOr<Half> Inspect(const std::string& path);
   absl::Status CheckPair() const;
   absl::Status CheckAges() const;
   absl::Status SavePair();

@@ -70,6 +70,22 @@ TEST_F(FoldersTest, AJournalFolderCanBeAddedOnlyWithTheJournal) {
   Adopt("data", "fast");
 }
 
+TEST_F(FoldersTest, RefusesBothHalvesOfAnotherNodeOrCluster) {
+  Use("data", "");
+  ASSERT_TRUE(Open("other-cluster", "")->Adopt("other").ok());
+  ASSERT_TRUE(Folders::Open(Path("other-node"), "", "memory-1")->Adopt("cluster").ok());
+  const auto mount = [&](const std::string& from) {
+    for (const std::string half : {"/files", "/journal"}) {
+      fs::remove_all(Path("data" + half));
+      fs::rename(Path(from + half), Path("data" + half));
+    }
+  };
+  mount("other-cluster");
+  EXPECT_THAT(Refusal("data", ""), HasSubstr("belongs to another cluster"));
+  mount("other-node");
+  EXPECT_THAT(Refusal("data", ""), HasSubstr("memory-1"));
+}
+
 TEST_F(FoldersTest, RefusesHalvesOfTwoPairs) {
   Use("data", "fast");
   Use("data-mount-point", "fast-mount-point");

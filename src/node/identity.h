@@ -5,6 +5,8 @@
 // The file "node-identity" says whose data a folder holds.
 namespace weir::node {
 
+constexpr const char* kIdentityFile = "node-identity";
+
 // The id of the folder's cluster, or empty if it is new. Fails if it is another node's.
 // `folder` is only for messages.
 absl::StatusOr<std::string> ReadIdentity(io::Disk& disk, const std::string& folder,
