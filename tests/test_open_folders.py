@@ -55,6 +55,21 @@ def test_the_status_shows_a_node_whose_journal_was_deleted(cluster):
     promise(noticed(), "the status still counts that node's copies")
 
 
+@open_bug("a copy of one folder from the node's latest run passes for the other's partner")
+def test_a_node_does_not_run_on_a_journal_that_was_copied_while_it_ran(cluster, tmp_path):
+    journal = cluster.dir / "memory-0/journal"
+    freeze(cluster, "memory-0")
+    shutil.copytree(journal, tmp_path / "copy")
+    cluster.kill("memory-0", signal.SIGCONT)
+    cluster.patient().set("key", "value")
+    cluster.wait_healthy()
+    cluster.kill("memory-0", signal.SIGTERM)
+    shutil.rmtree(journal)
+    shutil.move(tmp_path / "copy", journal)
+    done = cluster.run("local", "start", "memory-0", check=False)
+    promise(done.returncode == 1, "its checkpoints will make it skip the real journal")
+
+
 @open_bug("two disks that go back to a time after their last marks in etcd pass for a power cut")
 def test_two_disks_that_go_back_while_the_third_copy_is_away_are_noticed(cluster, tmp_path):
     def outcome():

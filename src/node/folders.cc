@@ -103,6 +103,13 @@ absl::StatusOr<Folders::Half> Folders::Inspect(const std::string& path) {
   WEIR_TRY(disk.status());
   const absl::StatusOr<bool> has_identity = CheckIdentity(**disk, path);
   WEIR_TRY(has_identity.status());
+  // This file is never replaced, so it stays linked for as long as any does.
+  if (std::filesystem::hard_link_count(path + "/" + kPairFile, error) > 1 && !error) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} shares its files with another folder by hard links, and running one would "
+                    "ruin the other. Delete the copy, or make a real one",
+                    path));
+  }
   const auto pair_id = ReadNumber(**disk, path, kPairFile);
   WEIR_TRY(pair_id.status());
   const auto run = ReadNumber(**disk, path, kRunFile);

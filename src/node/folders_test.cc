@@ -86,6 +86,16 @@ TEST_F(FoldersTest, RefusesBothHalvesOfAnotherNodeOrCluster) {
   EXPECT_THAT(Refusal("data", ""), HasSubstr("memory-1"));
 }
 
+TEST_F(FoldersTest, RefusesFoldersThatShareTheirFilesWithACopy) {
+  Use("data", "");
+  fs::copy(Path("data"), Path("copy"),
+           fs::copy_options::recursive | fs::copy_options::create_hard_links);
+  EXPECT_THAT(Refusal("copy", ""), HasSubstr("hard link"));
+  EXPECT_THAT(Refusal("data", ""), HasSubstr("hard link"));
+  fs::remove_all(Path("copy"));
+  Adopt("data", "");
+}
+
 TEST_F(FoldersTest, RefusesHalvesOfTwoPairs) {
   Use("data", "fast");
   Use("data-mount-point", "fast-mount-point");
