@@ -9,6 +9,7 @@ from waiting import wait_until
 
 REOPENED = re.compile(r'^Reopened the range from (?:the start|"(.*?)") to (?:the end|"(.*?)")\. ',
                       re.MULTILINE)
+DRAWS_PER_LAYOUT = 200
 
 
 class Losses(Faults):
@@ -51,6 +52,12 @@ class Losses(Faults):
         """A key and its copies' nodes, if another key has only one copy on those."""
         keys = [*(prefix + "{00001}" for prefix in Groups.PREFIXES),
                 *(link + "/1" for link in Chain.LINKS)]
-        key, spared = self._chance.sample(keys, 2)
-        victims = self._chance.sample(self._range(key)["replicas"], 3)
-        return [key, *victims] if len({*victims} & {*self._range(spared)["replicas"]}) == 1 else []
+        for _ in range(DRAWS_PER_LAYOUT):
+            key, spared = self._chance.sample(keys, 2)
+            victims = self._chance.sample(self._range(key)["replicas"], 3)
+            if len({*victims} & {*self._range(spared)["replicas"]}) == 1:
+                return [key, *victims]
+        # The planner may have settled on a layout that has no such keys.
+        for command in ("drain", "undrain"):
+            self._cluster.run("node", command, victims[0])
+        return []
