@@ -9,6 +9,8 @@
 
 **Fix.** `up` makes no new cluster on an etcd folder that has data. The memory nodes' folders alone tell of no addresses, so they still open after `cluster.json` is lost.
 
-**Cost.** After losing `cluster.json`, the etcd folders must be removed too.
+**Failed attempt.** The first form also refused the try after a failed first `up`, if etcd's folder had been made beforehand. Another tester (a model) found that. The undo now removes what etcd made there.
 
-**Test.** `test_a_copy_without_its_cluster_file_is_no_new_cluster` fails without the fix.
+**Cost.** After losing `cluster.json`, the etcd folders must be emptied too.
+
+**Tests.** `test_a_copy_without_its_cluster_file_is_no_new_cluster` fails without the fix, and `test_a_failed_first_up_does_not_pass_for_an_earlier_cluster` with its first form.

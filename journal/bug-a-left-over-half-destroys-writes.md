@@ -21,6 +21,7 @@ a missing note counts as the half's own number. And a crash early in the first s
 destroys writes as before: a third tester (a model) lost 1,000 of 1,000. Refusing every start that notices an old disk would end that, but such a node must also catch up by itself. `tests/test_open_folders.py` shows it.
 
 **Cost.** Two more small files are written at each start. One of a node's two disks that is put back to a snapshot needs `disk-replaced`, where the node used to start by itself.
+Folders whose last start under 0.1.2 was killed between its two `node-run` files are refused too; one start of that release mends them.
 Two tests that put back one half now make that file, and demand the same as before.
 
 **Tests.** `test_a_left_over_copy_of_one_half_is_refused_and_costs_no_write` fails without the fix. `src/node/folders_test.cc` has the rule, and a crash at each step.

@@ -101,6 +101,12 @@ def test_a_copy_without_its_cluster_file_is_no_new_cluster(cluster, other):
     assert not (other.dir / "cluster.json").exists()
 
 
+def test_a_failed_first_up_does_not_pass_for_an_earlier_cluster(other):
+    (other.dir / "etcd-0").mkdir(parents=True)
+    assert other.up(check=False, memory_args="--no-such-flag").returncode == 1
+    other.up()
+
+
 def test_a_folder_keeps_its_ports(cluster, other):
     cluster.down()
     path = cluster.dir / "cluster.json"

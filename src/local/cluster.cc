@@ -174,11 +174,12 @@ absl::Status BringUpNew(Layout& layout, Duration timeout) {
   for (const Node& node : layout.nodes) {
     if (!fs::exists(fs::symlink_status(layout.DataDir(node), ignored))) {
       made.push_back(layout.DataDir(node));
-    } else if (node.role == Role::kEtcd && fs::exists(layout.DataDir(node) / "member", ignored)) {
+    } else if (node.role == Role::kEtcd) {
+      if (!fs::exists(made.emplace_back(layout.DataDir(node) / "member"), ignored)) continue;
       // It has the addresses of nodes that may be running from another folder.
       return absl::FailedPreconditionError(
           fmt::format("{} holds an earlier cluster, but {} is missing. Put that file back, or "
-                      "remove the etcd folders. To have the same data twice, dump and restore it",
+                      "empty the etcd folders. To have the same data twice, dump and restore it",
                       layout.DataDir(node).string(), ClusterFile(layout.dir).string()));
     }
   }
