@@ -10,7 +10,7 @@
 
 **Rejected.** Sparing linked files at their removal would not do: the journal and recycled files are overwritten in place.
 
-**Limit.** A linked copy of a running node is still ruined by that node.
+**Limit.** A linked copy of a running node is still ruined by that node. Folders of 0.1.0 have no `node-pair`, so their first start passes, as another tester (a model) showed.
 
 **Cost.** The original does not start either until the copy is gone.
 
