@@ -18,14 +18,16 @@ constexpr Duration kInattentionMax = 2 * kTick;
 constexpr size_t kModestPendingCallCount = 512;
 // A lane's limit has lapsed this long after its last answer.
 constexpr Duration kLimitLifetime = 1s;
-// Reviews are this far apart for each pending call, which keeps them to a fraction of the thread's
-// time.
-constexpr Duration kReviewSpacing = 200ns;
+// The pause after a review, for each call that it looked at. A look is a cache miss or two, so this
+// keeps reviews to a fraction of the thread's time.
+constexpr Duration kReviewSpacing = 500ns;
 constexpr Duration kOverdue = 16ms;
 // So many times a pending call may follow a new route without pausing.
 constexpr uint32_t kPromptRetriesMax = 8;
 
 Counter retries("weir_client_retries_total", "Attempts that failed and were to be sent again.");
+Counter reviewed("weir_client_reviewed_calls_total",
+                 "Looks at calls that waited to be sent, or whose owner was silent.");
 Counter shed("weir_client_shed_total", "Calls refused unsent, because their owner was overloaded.");
 
 }  // namespace
@@ -50,8 +52,7 @@ bool Dispatcher::Sheds(std::string_view key) {
 void Dispatcher::Start(PendingCall& pending_call) {
   pending_call.party_ = party_;
   pending_call.started_ = clock_;
-  pending_call.older_ = std::exchange(newest_, &pending_call);
-  (pending_call.older_ ? pending_call.older_->newer_ : oldest_) = &pending_call;
+  pending_call.serial_ = ++last_serial_;
   ++pending_call_count_;
   if (!tick_timer_.armed()) {
     last_tick_ = loop_.now();
@@ -60,14 +61,19 @@ void Dispatcher::Start(PendingCall& pending_call) {
   const Target target = locator_.QuickTarget(pending_call.key_);
   target.link ? TrySend(pending_call, target)
               : TrySend(pending_call, locator_.PathOf(pending_call.key_));
-  if (!pending_call.in_flight_) locator_.Search();
+  if (pending_call.in_flight_ != nullptr) return;
+  Wait(pending_call);
+  locator_.Search();
+}
+
+void Dispatcher::Wait(PendingCall& pending_call) {
+  waiting_.emplace_back(pending_call.serial_, &pending_call);
 }
 
 Link& Dispatcher::Answered(PendingCall& pending_call, Code code) {
   Link& link = *pending_call.link_;
-  pending_call.in_flight_ = false;
+  EndAttempt(pending_call);
   link.Note(code);
-  link.flows().OnEnded(pending_call.flow_);
   if (!link.down()) {
     const Duration delay = AttentiveTime() - pending_call.sent_;
     link.flows().OnAnswered(loop_.now(), delay);
@@ -81,11 +87,7 @@ Duration Dispatcher::AttentiveTime() const {
   return attentive_clock_ + std::min(loop_.now() - last_tick_, kInattentionMax);
 }
 
-void Dispatcher::Finish(PendingCall& pending_call) {
-  (pending_call.older_ ? pending_call.older_->newer_ : oldest_) = pending_call.newer_;
-  (pending_call.newer_ ? pending_call.newer_->older_ : newest_) = pending_call.older_;
-  --pending_call_count_;
-}
+void Dispatcher::Finish(PendingCall& /*pending_call*/) { --pending_call_count_; }
 
 void Dispatcher::Retry(PendingCall& pending_call, Code code, std::string_view detail) {
   retries.Add();
@@ -95,12 +97,12 @@ void Dispatcher::Retry(PendingCall& pending_call, Code code, std::string_view de
       pending_call.failure_count_++ == 0 && code != Code::kRetry && code != Code::kBusy;
   pending_call.not_before_ =
       loop_.now() + (at_once ? 0ns : Backoff(clock_ - pending_call.started_));
+  Wait(pending_call);
   Wake();
 }
 
 void Dispatcher::ReviewBy(Instant deadline) {
-  const Instant earliest =
-      last_review_ + kReviewSpacing * static_cast<int64_t>(pending_call_count_);
+  const Instant earliest = last_review_ + kReviewSpacing * static_cast<int64_t>(reviewed_count_);
   review_timer_.NoLaterThan(std::max(deadline, earliest));
 }
 
@@ -109,18 +111,23 @@ void Dispatcher::Tick() {
   const Duration elapsed =
       std::min(loop_.now() - std::exchange(last_tick_, loop_.now()), kStallMax);
   clock_ += elapsed;
-  if (oldest_ != nullptr) tick_timer_.After(kTick);
-  if (oldest_ != nullptr && clock_ - oldest_->started_ >= kOverdue) Inquire(*oldest_);
-  if (locator_.Watch(elapsed)) Wake();
-  if (oldest_ != nullptr && clock_ - oldest_->started_ > kStallMax) {
-    ReviewBy(last_review_ + kBackoffMax);
+  if (pending_call_count_ > 0) tick_timer_.After(kTick);
+  PendingCall* oldest = nullptr;
+  bool may_expire = !waiting_.empty();
+  for (const InFlight& lane : lanes_) {
+    if (lane.oldest == nullptr) continue;
+    if (oldest == nullptr || lane.oldest->serial_ < oldest->serial_) oldest = lane.oldest;
+    may_expire |= clock_ >= lane.expiry;
   }
+  if (oldest != nullptr && clock_ - oldest->started_ >= kOverdue) Inquire(*oldest);
+  if (locator_.Watch(elapsed)) Wake();
+  if (may_expire) ReviewBy(last_review_ + kBackoffMax);
 }
 
 // An owner that is cut off from its replicas is not silent, but does not know that it was replaced.
 // Asking about one pending call is enough to find out, and adds nothing to an overload.
 void Dispatcher::Inquire(PendingCall& pending_call) {
-  if (!pending_call.in_flight_ || pending_call.link_->suspect()) return;
+  if (pending_call.link_->suspect()) return;
   Path& path = locator_.PathOf(pending_call.key_);
   if (path.open() && path.link()->address() != pending_call.link_->address()) {
     return locator_.Distrust(pending_call.link_->address());
@@ -131,29 +138,47 @@ void Dispatcher::Inquire(PendingCall& pending_call) {
 
 void Dispatcher::Review() {
   last_review_ = loop_.now();
+  reviewed_count_ = 0;
+  for (InFlight& lane : lanes_) Review(lane);
   // Callbacks add pending calls, which are left for the next review, but finish none except their
   // own.
-  PendingCall* next = oldest_;
-  for (size_t left = pending_call_count_; left > 0; --left)
-    Review(*std::exchange(next, next->newer_));
+  auto waiting = std::exchange(waiting_, {});
+  if (!std::ranges::is_sorted(waiting)) std::ranges::sort(waiting);
+  reviewed_count_ += waiting.size();
+  for (const auto& [serial, pending_call] : waiting) Review(*pending_call);
+  reviewed.Add(reviewed_count_);
   locator_.Search();
 }
 
+// Abandons the attempts that are out of patience, or that a suspect lane has lost to another.
+void Dispatcher::Review(InFlight& in_flight) {
+  const bool suspect = in_flight.count > 0 && in_flight.link.suspect();
+  if (!suspect && clock_ < in_flight.expiry) return;
+  reviewed_count_ += in_flight.count;
+  in_flight.expiry = Duration::max();
+  for (PendingCall* next = in_flight.oldest; next != nullptr;) {
+    PendingCall& pending_call = *std::exchange(next, next->newer_);
+    const Duration expiry = pending_call.started_ + pending_call.patience_.total;
+    if (clock_ >= expiry) {
+      pending_call.unanswered_ = true;
+      Abandon(pending_call);
+      continue;
+    }
+    in_flight.expiry = std::min(in_flight.expiry, expiry);
+    if (!suspect) continue;
+    Path& path = locator_.PathOf(pending_call.key_);
+    path.link() == &in_flight.link || !path.open() ? locator_.Want(path, pending_call.key_)
+                                                   : Abandon(pending_call);
+  }
+}
+
 void Dispatcher::Review(PendingCall& pending_call) {
-  const Duration age = clock_ - pending_call.started_;
-  if (pending_call.in_flight_ && age >= pending_call.patience_.total) {
-    Abandon(pending_call);
+  if (pending_call.unanswered_) {
     return GiveUp(pending_call, Code::kRetry,
                   fmt::format("{} did not answer", pending_call.link_->address()));
   }
-  if (pending_call.in_flight_ && !pending_call.link_->suspect()) return;
-
+  const Duration age = clock_ - pending_call.started_;
   Path& path = locator_.PathOf(pending_call.key_);
-  if (pending_call.in_flight_) {
-    if (path.link() == pending_call.link_ || !path.open())
-      return locator_.Want(path, pending_call.key_);
-    Abandon(pending_call);
-  }
   if (age >= pending_call.patience_.waiting) {
     if (path.open())
       return GiveUp(pending_call, Code::kRetry, "the key's owner kept putting it off");
@@ -164,6 +189,7 @@ void Dispatcher::Review(PendingCall& pending_call) {
     return GiveUp(pending_call, Code::kInvalid, locator_.denial());
   }
   TrySend(pending_call, path);
+  if (pending_call.in_flight_ == nullptr) Wait(pending_call);
 }
 
 void Dispatcher::TrySend(PendingCall& pending_call, Path& path) {
@@ -178,19 +204,38 @@ void Dispatcher::TrySend(PendingCall& pending_call, Target target) {
   if (!rerouted && loop_.now() < pending_call.not_before_)
     return ReviewBy(pending_call.not_before_);
   if (!pending_call.Prepare(link)) return;
-  pending_call.link_ = &link;
-  pending_call.in_flight_ = true;
+  BeginAttempt(pending_call, link);
   pending_call.sent_ = AttentiveTime();
   pending_call.flow_ = FlowLimiter::FlowOf(pending_call.party_, target.range);
   link.flows().OnSent(pending_call.flow_);
   pending_call.call_ = pending_call.Send(link.caller());
 }
 
+void Dispatcher::BeginAttempt(PendingCall& pending_call, Link& link) {
+  InFlight*& lane = lane_by_link_[&link];
+  if (lane == nullptr) lane = &lanes_.emplace_back(InFlight{link});
+  pending_call.link_ = &link;
+  pending_call.in_flight_ = lane;
+  pending_call.newer_ = nullptr;
+  pending_call.older_ = std::exchange(lane->newest, &pending_call);
+  (pending_call.older_ ? pending_call.older_->newer_ : lane->oldest) = &pending_call;
+  ++lane->count;
+  lane->expiry = std::min(lane->expiry, pending_call.started_ + pending_call.patience_.total);
+}
+
+void Dispatcher::EndAttempt(PendingCall& pending_call) {
+  InFlight& lane = *std::exchange(pending_call.in_flight_, nullptr);
+  (pending_call.older_ ? pending_call.older_->newer_ : lane.oldest) = pending_call.newer_;
+  (pending_call.newer_ ? pending_call.newer_->older_ : lane.newest) = pending_call.older_;
+  if (--lane.count == 0) lane.expiry = Duration::max();
+  lane.link.flows().OnEnded(pending_call.flow_);
+}
+
 void Dispatcher::Abandon(PendingCall& pending_call) {
   pending_call.link_->Abandon(pending_call.call_);
-  pending_call.link_->flows().OnEnded(pending_call.flow_);
-  pending_call.in_flight_ = false;
+  EndAttempt(pending_call);
   pending_call.OnUncertain();
+  Wait(pending_call);
 }
 
 void Dispatcher::GiveUp(PendingCall& pending_call, Code code, std::string_view why) {

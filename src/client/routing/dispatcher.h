@@ -1,15 +1,29 @@
 #pragma once
 
+#include <deque>
+
 #include "client/routing/locator.h"
 #include "weir/types.h"
 
 namespace weir::client {
 
+class PendingCall;
+
+// The pending calls that have an attempt in flight to one lane, in the order of sending.
+struct InFlight {
+  Link& link;
+  PendingCall* oldest = nullptr;
+  PendingCall* newest = nullptr;
+  size_t count = 0;
+  // No call's patience ends before this.
+  Duration expiry = Duration::max();
+};
+
 // A call that must reach the owner of a key. It has at most one attempt in flight.
 class PendingCall {
  public:
   // The lane that has the attempt in flight; null while the pending call waits.
-  Link* in_flight_to() const { return in_flight_ ? link_ : nullptr; }
+  Link* in_flight_to() const { return in_flight_ != nullptr ? link_ : nullptr; }
 
  protected:
   struct Patience {
@@ -36,23 +50,25 @@ class PendingCall {
  private:
   friend class Dispatcher;
 
+  InFlight* in_flight_ = nullptr;
   PendingCall* older_ = nullptr;
   PendingCall* newer_ = nullptr;
   Link* link_ = nullptr;  // Of the last attempt.
   rpc::Caller::CallId call_ = 0;
+  uint64_t serial_ = 0;  // Rises in the order of issue.
   Duration started_{};
   Duration sent_{};
   Instant not_before_;
   uint32_t failure_count_ = 0;
   FlowLimiter::Flow flow_ = 0;
-  bool in_flight_ = false;
+  bool unanswered_ = false;  // Its patience ended with an attempt in flight.
 };
 
 // Sends pending calls to their owners, again and again if need be, until their patience ends.
 //
 // A pending call that succeeds at once costs a route lookup and no timer. All trouble is handled by
-// one review that walks the pending calls from oldest to newest, so they are resent in the order of
-// issue.
+// one review, which walks the calls that wait, in the order of issue. Calls in flight are looked at
+// only if their lane is suspect or one may have run out of patience, so a backlog costs nothing.
 class Dispatcher {
  public:
   Dispatcher(io::Loop& loop, const std::vector<std::string>& seeds);
@@ -79,17 +95,25 @@ class Dispatcher {
   void Tick();
   void Inquire(PendingCall& pending_call);
   void Review();
+  void Review(InFlight& in_flight);
   void Review(PendingCall& pending_call);
+  void Wait(PendingCall& pending_call);
   void TrySend(PendingCall& pending_call, Path& path);
   void TrySend(PendingCall& pending_call, Target target);
+  void BeginAttempt(PendingCall& pending_call, Link& link);
+  static void EndAttempt(PendingCall& pending_call);
   void Abandon(PendingCall& pending_call);
   void GiveUp(PendingCall& pending_call, rpc::Code code, std::string_view why);
 
   io::Loop& loop_;
   Locator locator_;
-  PendingCall* oldest_ = nullptr;
-  PendingCall* newest_ = nullptr;
+  std::deque<InFlight> lanes_;
+  absl::flat_hash_map<const Link*, InFlight*> lane_by_link_;
+  // The calls with no attempt in flight, and their serials. They leave only in a review.
+  std::vector<std::pair<uint64_t, PendingCall*>> waiting_;
+  size_t reviewed_count_ = 0;  // By the last review.
   size_t pending_call_count_ = 0;
+  uint64_t last_serial_ = 0;
   // Measures patience. It skips this thread's own stalls, in which nothing could have been sent.
   Duration clock_{};
   // Measures owners' delays. It skips far more, as a program may be slow to poll for answers.
