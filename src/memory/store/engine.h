@@ -45,7 +45,8 @@ class Engine {
   struct Options {
     // Merges cut their output into files of about this size.
     size_t file_size = 64 * kMiB;
-    size_t run_count_max = 24;
+    // Flushes wait at this many. A tree whose reads pay much for each run keeps far fewer.
+    size_t run_count_max = 192;
     // Runs, on any thread, when a file is first found damaged.
     std::function<void()> on_damage = [] {};
     // These ranges have had checkpoints, so they are lost if they have none.

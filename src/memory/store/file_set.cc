@@ -92,6 +92,7 @@ absl::Status RunSearch::Find(std::string_view key, Position at, BlockReader& rea
       value = record->value;
       break;
     }
+    ++false_match_count_;
   }
   return absl::OkStatus();
 }

@@ -43,6 +43,7 @@ class Run {
   const Cut& cut() const { return cut_; }
   // Whether one of its files has been found damaged.
   bool damaged() const;
+  double false_match_rate() const { return false_match_rate_; }
 
  private:
   // Set if there is only one file, and no cut.
@@ -52,6 +53,7 @@ class Run {
   KeyIndex starts_;  // Of all files but the first.
   uint64_t rank_;
   Cut cut_;
+  double false_match_rate_ = files_.front()->filter().FalseMatchRate();
 };
 
 using RunPtr = std::shared_ptr<const Run>;
@@ -91,7 +93,12 @@ class RunSearch {
   absl::Status Find(std::string_view key, Position at, BlockReader& reader,
                     std::optional<std::string_view>& value);
 
+  size_t probed_count() const { return next_; }
+  // The blocks that it has read in vain.
+  size_t false_match_count() const { return false_match_count_; }
+
  private:
+  size_t false_match_count_ = 0;
   uint64_t hash_;
   absl::InlinedVector<Run::Probe, 24> probes_;
   size_t next_ = 0;

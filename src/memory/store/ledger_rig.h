@@ -31,6 +31,7 @@ enum class Shape : uint8_t {
   kUniform,      // Overwrites of any key.
   kSkewed,       // Nine overwrites in ten go to a tenth of the keys.
   kGrowing,      // New keys only.
+  kRandomLives,  // Each SET adds a key and deletes any other.
 };
 
 class LedgerKeys {
@@ -75,7 +76,11 @@ class LedgerLoad {
   template <class Write>
   void Set(Write write) {
     if (next_ < live_count_ || shape_ == Shape::kGrowing) {
+      if (shape_ == Shape::kRandomLives) living_.push_back(next_);
       write(keys_.Key(next_++), value_);
+    } else if (shape_ == Shape::kRandomLives) {
+      write(keys_.Key(next_), value_);
+      write(keys_.Key(std::exchange(living_[random_() % live_count_], next_++)), std::nullopt);
     } else if (shape_ == Shape::kUniform || shape_ == Shape::kSkewed) {
       const bool hot = shape_ == Shape::kSkewed && random_() % 10 != 0;
       write(keys_.Key(Uniform() / (hot ? 10 : 1)), value_);
@@ -92,14 +97,18 @@ class LedgerLoad {
   // Half are uniform over the live keys.
   std::string_view KeyToRead() { return keys_.Key(random_() % 2 == 0 ? Uniform() : Recent()); }
   std::string_view AnyKey() { return keys_.Key(Uniform()); }
+  std::string_view AbsentKey() { return keys_.Key(next_ + random_() % live_count_); }
   Bounds TripToScan() { return keys_.Trip(keys_.TripOf(Uniform())); }
 
   uint64_t live_count() const { return shape_ == Shape::kGrowing ? next_ : live_count_; }
   uint64_t record_size() { return keys_.Key(0).size() + value_.size(); }
 
  private:
-  uint64_t Uniform() { return next_ - 1 - random_() % live_count_; }
-  uint64_t Recent() { return next_ - 1 - random_() % (live_count_ / 100); }
+  uint64_t Uniform() {
+    if (!living_.empty()) return living_[random_() % living_.size()];
+    return next_ - 1 - random_() % std::min(next_, live_count());
+  }
+  uint64_t Recent() { return next_ - 1 - random_() % std::min(next_, live_count_ / 100); }
 
   const uint64_t live_count_;
   const Shape shape_;
@@ -108,6 +117,7 @@ class LedgerLoad {
   std::mt19937_64 random_;
   uint64_t next_ = 0;
   uint64_t count_ = 0;
+  std::vector<uint64_t> living_;  // Only with random lives.
 };
 
 }  // namespace weir::store

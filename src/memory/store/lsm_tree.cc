@@ -21,8 +21,17 @@ namespace {
 class RunsLookup final : public ColdLookup {
  public:
   RunsLookup(std::shared_ptr<const FileSet> files, RunSearch search, std::string_view key,
-             Position at)
-      : files_(std::move(files)), search_(std::move(search)), key_(key), at_(at) {}
+             Position at, std::shared_ptr<ScanReports> reports)
+      : files_(std::move(files)),
+        search_(std::move(search)),
+        key_(key),
+        at_(at),
+        reports_(std::move(reports)) {}
+  ~RunsLookup() override {
+    if (const size_t count = search_.false_match_count()) {
+      reports_->run_cost += count * RunCost::kDiskRead;
+    }
+  }
 
   Step Advance() override {
     Step step;
@@ -46,15 +55,17 @@ class RunsLookup final : public ColdLookup {
   RunSearch search_;
   const std::string key_;
   const Position at_;
+  const std::shared_ptr<ScanReports> reports_;
   BlockReader reader_{Access::kResident};
 };
 
 class LsmTree final : public Tree {
  public:
-  LsmTree(Folder& folder, std::shared_ptr<const FileSet> files, uint64_t seed)
+  LsmTree(Folder& folder, std::shared_ptr<const FileSet> files, uint64_t seed,
+          std::unique_ptr<Layout> layout)
       : folder_(folder),
         seed_(seed),
-        layout_(NewTieredLayout(folder, seed)),
+        layout_(std::move(layout)),
         memtables_(folder, seed),
         retention_(files->retention) {
     SetFiles(std::move(files));
@@ -86,8 +97,10 @@ class LsmTree final : public Tree {
     if (const Entry* entry = memtables_.Find(key, hash, at)) return {entry->value()};
     RunSearch search(*files_, key, hash);
     Lookup lookup;
-    if (!search.Find(key, at, reader_, lookup.value).ok()) {
-      lookup.cold = std::make_unique<RunsLookup>(files_, std::move(search), key, at);
+    const bool resident = search.Find(key, at, reader_, lookup.value).ok();
+    run_cost_.Add(search.probed_count() * RunCost::kFilterProbe);
+    if (!resident) {
+      lookup.cold = std::make_unique<RunsLookup>(files_, std::move(search), key, at, reports_);
     }
     return lookup;
   }
@@ -170,8 +183,9 @@ class LsmTree final : public Tree {
   std::unique_ptr<Tree> Split(std::string_view key) override {
     const Bounds& bounds = files_->bounds;
     WEIR_CHECK(key > bounds.start && bounds.Contains(key));
-    auto upper = std::make_unique<LsmTree>(folder_, Within({std::string(key), bounds.end}),
-                                           Hash(key, seed_));
+    const uint64_t seed = Hash(key, seed_);
+    auto upper = std::make_unique<LsmTree>(folder_, Within({std::string(key), bounds.end}), seed,
+                                           layout_->Fork(seed));
     if (!rebuilt_) rebuilt_rank_ = 0;
     upper->rebuilt_ = rebuilt_;
     upper->rebuilt_rank_ = rebuilt_rank_;
@@ -180,6 +194,8 @@ class LsmTree final : public Tree {
     upper->retention_ = retention_;
     upper->last_version_ = last_version_;
     upper->interest_ = interest_;
+    run_cost_.Halve();
+    upper->run_cost_ = run_cost_;
     double inside = 0;
     double above = 0;
     memtables_.Sample([&](const Entry& entry, size_t count) {
@@ -208,7 +224,6 @@ class LsmTree final : public Tree {
 
   TreeStats Stats() const override {
     const Layout::Due& due = Due();
-    const size_t mergeable_count = files_->runs.size() - BlockedRunCount();
     return {.active_bytes = memtables_.active() ? memtables_.active()->bytes() : 0,
             .immutable_bytes = memtables_.immutable_bytes(),
             .immutable_count = memtables_.immutable().size(),
@@ -224,8 +239,8 @@ class LsmTree final : public Tree {
             .merge_freed_bytes = due.merge.estimate.freed_bytes,
             .sweep = due.sweep.estimate,
             .merge_urgency = due.urgency,
-            .run_pressure = layout_->RunPressure(mergeable_count),
-            .runs_full = mergeable_count >= folder_.options.run_count_max,
+            .run_pressure = due.run_pressure,
+            .runs_full = due.runs_full,
             .damaged = DamagedRank() > 0,
             .rebuilding = rebuilt_rank_ > 0 && !rebuilt_,
             .rebuilt_at = rebuilt_ ? std::optional(rebuilt_->position) : std::nullopt};
@@ -263,6 +278,9 @@ class LsmTree final : public Tree {
     files->retention = Intersect(files->retention, change.retention);
     if (change.flushed_count > 0) {
       memtables_.Drop(change.flushed_count);
+      uint64_t bytes = 0;
+      for (const FilePtr& file : change.files) bytes += file->ref().size();
+      run_cost_.OnFlush(bytes, claims_->inside_bytes() + bytes);
       files->Add(++last_rank_, std::move(change.files), change.cut);
     } else {
       if (files->runs.empty() || files->runs.back()->rank() >= change.rank_min) {
@@ -296,8 +314,14 @@ class LsmTree final : public Tree {
   }
 
   Layout::View View() const {
-    return {*files_,          retention_, *claims_, reports_->dead_count, interest_.demand(),
-            BlockedRunCount()};
+    if (reports_->run_cost > 0) run_cost_.Add(reports_->run_cost.exchange(0));
+    return {*files_,
+            retention_,
+            *claims_,
+            reports_->dead_count,
+            interest_.demand(),
+            BlockedRunCount(),
+            run_cost_.Each(files_->runs.size())};
   }
 
   // Of the newest run with a damaged file; 0 if there is none.
@@ -322,7 +346,10 @@ class LsmTree final : public Tree {
     const Layout::View view = View();
     const std::array<uint64_t, 3> inputs = {view.scanned_dead_count, claims_->UnclaimedBytes(),
                                             view.blocked_run_count};
-    if (std::exchange(assessed_, inputs) != inputs || !due_) due_ = layout_->Assess(view);
+    if (std::exchange(assessed_, inputs) != inputs || !due_ ||
+        view.run_cost >= due_->run_cost_limit) {
+      due_ = layout_->Assess(view);
+    }
     return *due_;
   }
 
@@ -361,6 +388,7 @@ class LsmTree final : public Tree {
   std::unique_ptr<FileClaims> claims_;
   uint64_t file_value_count_ = 0;
   Interest interest_;
+  mutable RunCost run_cost_;
   const std::shared_ptr<ScanReports> reports_ = std::make_shared<ScanReports>();
   DeadSpans dead_spans_;
   mutable std::optional<Layout::Due> due_;
@@ -378,7 +406,11 @@ class LsmTree final : public Tree {
 
 std::unique_ptr<Tree> NewLsmTree(Folder& folder, std::shared_ptr<const FileSet> files,
                                  uint64_t seed) {
-  return std::make_unique<LsmTree>(folder, std::move(files), seed);
+  auto tree =
+      std::make_unique<LsmTree>(folder, std::move(files), seed, NewTieredLayout(folder, seed));
+  // The first assessment is the dearest. A node that starts must not leave them all to one turn.
+  tree->Stats();
+  return tree;
 }
 
 }  // namespace weir::store

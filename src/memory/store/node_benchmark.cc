@@ -9,21 +9,28 @@
 namespace weir::store {
 namespace {
 
-constexpr size_t kTreeCount = 8;
-// A twentieth of a usual range. Files and memtables shrink with it.
-constexpr uint64_t kLiveBytes = 32 * kMiB;
-constexpr size_t kFileSize = 4 * kMiB;
-constexpr size_t kReadCount = 50;
+constexpr size_t kTreeCount = 3;
+// A sixth of a usual range. Files and memtables shrink with it.
+constexpr uint64_t kLiveBytes = 96 * kMiB;
+constexpr size_t kFileSize = 12 * kMiB;
+constexpr double kGarbageShare = 0.25;
+
+// What comes with a hundred SETs.
+enum Reads : uint8_t {
+  kNone,          // As on two replicas of three.
+  kLedgerReads,   // Fifty lookups of any live key, and a scan of a trip.
+  kAbsentReads,   // A hundred lookups of keys that were never written.
+  kAcrossGroups,  // A scan of fifty rows from any key.
+};
 
 // Sums, by name.
 using Totals = std::map<std::string, double>;
 
 class Node {
  public:
-  Node(Shape shape, size_t memtable_size, double garbage_share, bool cached)
+  Node(Shape shape, size_t memtable_size, size_t run_count_max, bool cached)
       : memtable_size_(memtable_size),
-        garbage_share_(garbage_share),
-        rig_({.file_size = kFileSize}, cached ? kGiB : 0) {
+        rig_({.file_size = kFileSize, .run_count_max = run_count_max}, cached ? kGiB : 0) {
     for (size_t i = 0; i < kTreeCount; ++i) {
       replicas_.emplace_back(LedgerLoad(kLiveBytes / LedgerLoad(1).record_size(), shape, i),
                              rig_.engine->NewTree({}, i));
@@ -56,28 +63,34 @@ class Node {
     totals["runs"] += static_cast<double>(tree->Stats().run_count);
   }
 
-  // Counts the device's reads, and the time, for each kind of read.
-  void Read() {
-    LedgerLoad& load = replicas_[turn_ % kTreeCount].load;
-    Tree* tree = replicas_[turn_ % kTreeCount].tree.get();
-    const auto count = [&](const std::string& name, auto read) {
+  // Reads the last turn's tree. Counts the device's reads, and the time, for each kind of read.
+  void Read(Reads reads) {
+    LedgerLoad& load = replicas_[(turn_ - 1) % kTreeCount].load;
+    Tree* tree = replicas_[(turn_ - 1) % kTreeCount].tree.get();
+    const auto count = [&](const std::string& name, size_t percent, auto read) {
+      const size_t read_count = memtable_size_ / load.record_size() * percent / 100;
       const uint64_t before = rig_.disk->read_count();
       double ns = 0;
       AddCpuTime(ns, [&] {
-        for (size_t i = 0; i < kReadCount; ++i) read();
+        for (size_t i = 0; i < read_count; ++i) read();
       });
-      totals[name + "_reads"] += static_cast<double>(rig_.disk->read_count() - before) / kReadCount;
-      totals[name + "_us"] += ns / 1000 / kReadCount;
+      totals[name + "_reads"] +=
+          static_cast<double>(rig_.disk->read_count() - before) / static_cast<double>(read_count);
+      totals[name + "_us"] += ns / 1000 / static_cast<double>(read_count);
     };
     const auto scan = [&](Bounds interval, uint64_t row_count) {
       WEIR_CHECK(
           ReadPage(*tree->Scan({std::move(interval), false, kNewest, row_count, kMiB})).ok());
     };
-    count("get", [&] {
-      WEIR_CHECK(Answer(tree->Get(load.AnyKey(), kNewest)).value() == std::string(300, 'v'));
-    });
-    count("trip", [&] { scan(load.TripToScan(), 100); });
-    count("scan50", [&] { scan({std::string(load.AnyKey())}, 50); });
+    const auto get = [&](std::string_view key) { return Answer(tree->Get(key, kNewest)).value(); };
+    if (reads == kLedgerReads) {
+      count("get", 50, [&] { WEIR_CHECK(get(load.AnyKey()) == std::string(300, 'v')); });
+      count("scan", 1, [&] { scan(load.TripToScan(), 100); });
+    } else if (reads == kAbsentReads) {
+      count("get", 100, [&] { WEIR_CHECK(!get(load.AbsentKey())); });
+    } else if (reads == kAcrossGroups) {
+      count("scan", 1, [&] { scan({std::string(load.AnyKey())}, 50); });
+    }
   }
 
   Totals totals;
@@ -95,7 +108,7 @@ class Node {
     for (const Replica& replica : replicas_) {
       const TreeStats stats = replica.tree->Stats();
       const auto garbage = static_cast<double>(stats.garbage_bytes);
-      excess += garbage - garbage_share_ * (static_cast<double>(stats.stored_bytes) - garbage);
+      excess += garbage - kGarbageShare * (static_cast<double>(stats.stored_bytes) - garbage);
       const double merit = stats.sweep.merit;
       if (merit > best_merit) std::tie(best_merit, best) = std::pair(merit, replica.tree.get());
     }
@@ -103,21 +116,23 @@ class Node {
   }
 
   const size_t memtable_size_;
-  const double garbage_share_;
   Rig rig_;
   std::deque<Replica> replicas_;
   size_t turn_ = 0;
 };
 
-// Arguments: how many memtables make the live bytes, the garbage allowed in percent of those, and
-// whether all files are in memory or none. After the load it writes three times the live bytes, and
-// then measures over four times more.
+// Arguments: how many memtables make the live bytes, the bound on runs, whether all files are in
+// memory or none, and the Reads. After the load it writes three times the live bytes, and then
+// measures over four times more.
 void Space(benchmark::State& state, Shape shape) {
   const size_t lap = kTreeCount * state.range(0);
-  Node node(shape, kLiveBytes / state.range(0), static_cast<double>(state.range(1)) / 100,
-            state.range(2) != 0);
+  Node node(shape, kLiveBytes / state.range(0), state.range(1), state.range(2) != 0);
+  const auto turn = [&] {
+    node.Turn();
+    node.Read(static_cast<Reads>(state.range(3)));
+  };
   const bool growing = shape == Shape::kGrowing;
-  for (size_t turn = 0; turn < (growing ? 0 : 4 * lap); ++turn) node.Turn();
+  for (size_t i = 0; i < (growing ? 0 : 4 * lap); ++i) turn();
   node.totals.clear();
   const std::map<std::string, std::string> counters{{"flushed", "flush_written_bytes"},
                                                     {"merged", "merge_written_bytes"},
@@ -127,10 +142,7 @@ void Space(benchmark::State& state, Shape shape) {
     before[name] = static_cast<double>(CounterValue(counter));
   const size_t turn_count = (growing ? 1 : 4) * lap;
   for ([[maybe_unused]] auto iteration : state) {
-    for (size_t turn = 0; turn < turn_count; ++turn) {
-      node.Turn();
-      if (!growing) node.Read();
-    }
+    for (size_t i = 0; i < turn_count; ++i) turn();
   }
 
   const double user_bytes = node.totals.extract("user_bytes").mapped();
@@ -145,9 +157,10 @@ void Space(benchmark::State& state, Shape shape) {
 }
 
 void Sizes(benchmark::internal::Benchmark* benchmark) {
-  benchmark->ArgNames({"memtables", "garbage", "cached"})
-      ->ArgsProduct({{8, 12, 64, 256}, {25}, {0}})
-      ->Args({12, 25, 1});
+  benchmark->ArgNames({"memtables", "bound", "cached", "reads"})
+      ->ArgsProduct({{12, 64, 256}, {24, 192}, {0}, {kLedgerReads}})
+      ->ArgsProduct({{64}, {24, 192}, {0}, {kNone, kAbsentReads, kAcrossGroups}})
+      ->ArgsProduct({{12, 64}, {24, 192}, {1}, {kLedgerReads, kAcrossGroups}});
   benchmark->Iterations(1)->Unit(benchmark::kSecond);
 }
 
@@ -157,6 +170,7 @@ BENCHMARK_CAPTURE(Space, long_trips, Shape::kLongTrips)->Apply(Sizes);
 BENCHMARK_CAPTURE(Space, uniform, Shape::kUniform)->Apply(Sizes);
 BENCHMARK_CAPTURE(Space, skewed, Shape::kSkewed)->Apply(Sizes);
 BENCHMARK_CAPTURE(Space, growing, Shape::kGrowing)->Apply(Sizes);
+BENCHMARK_CAPTURE(Space, random_lives, Shape::kRandomLives)->Apply(Sizes);
 
 }  // namespace
 }  // namespace weir::store

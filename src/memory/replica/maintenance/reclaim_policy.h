@@ -34,7 +34,9 @@ class ReclaimPolicy {
     };
     const bool idle = filled_at_ && from(written_at_, kIdleDelay);
     const bool overdue = from(erased_at_, kBusyDelay);
-    if ((idle || overdue) && sampled_at_ <= written_at_ && from(sampled_at_, kSamplePeriod)) {
+    // Sampling takes longer with each run.
+    const Duration period = kSamplePeriod * (idle ? 1 : 1 + stats.run_count / kSampledRunCount);
+    if ((idle || overdue) && sampled_at_ <= written_at_ && from(sampled_at_, period)) {
       hidden_ = sample_hidden();
       sampled_at_ = now;
     }
@@ -71,6 +73,7 @@ class ReclaimPolicy {
   // By then flushed tombstones have made garbage, if no snapshot keeps them from it.
   static constexpr Duration kSettlingDelay = 15s;
   static constexpr Duration kSamplePeriod = 1s;
+  static constexpr uint64_t kSampledRunCount = 16;
   static constexpr uint64_t kIdleShare = 10;
 
   // The part of so many bytes that even a busy tree frees.

@@ -55,7 +55,7 @@ io::ReadRequest BlockReader::Prepare(const SortedFile& file, const SortedFile::E
   Chunk& chunk = extent.chunk;
   const bool onward = IsOnward(file);
   const bool backward = onward && chunk.offset + extent.offset < buffered_->offset + begin_;
-  const size_t extra = access_ == Access::kBulk ? chunk.size : onward ? 2 * (end_ - begin_) : 0;
+  const size_t extra = access_ == Access::kBulk ? bulk_size_ : onward ? 2 * (end_ - begin_) : 0;
   const size_t before = backward ? std::min(extra, extent.offset) : 0;
   const size_t after = backward ? 0 : extra;
 

@@ -9,7 +9,7 @@ namespace weir::store {
 enum class Access : uint8_t {
   kResident,  // For a user, without blocking.
   kBlocking,  // For a user.
-  kBulk,      // For a job: reads whole chunks, and leaves the cache as it is.
+  kBulk,      // For a job: reads far ahead, and leaves the cache as it is.
   kSalvage,   // Like kBulk, but reads as little as a user would.
 };
 
@@ -20,7 +20,9 @@ inline absl::Status WouldBlock() { return {absl::StatusCode::kUnavailable, ""}; 
 // on one file.
 class BlockReader {
  public:
-  explicit BlockReader(Access access) : access_(access) {}
+  // With Access::kBulk it reads `bulk_size` ahead, but not beyond a chunk.
+  explicit BlockReader(Access access, size_t bulk_size = kChunkSize)
+      : access_(access), bulk_size_(bulk_size) {}
 
   // The block lasts until the next call. The file must last until then too.
   absl::Status Read(const SortedFile& file, size_t block, BlockView& view);
@@ -45,6 +47,7 @@ class BlockReader {
   io::ReadRequest Prepare(const SortedFile& file, const SortedFile::Extent& extent);
 
   Access access_;
+  size_t bulk_size_;
   Chunk::Pin pin_;
   const SortedFile* missed_file_ = nullptr;
   size_t missed_block_ = 0;

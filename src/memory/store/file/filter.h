@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -48,6 +49,18 @@ class Filter {
   void Prefetch(uint64_t hash) const { PrefetchLine(&lines_[LineOf(hash)]); }
 
   bool MayContain(uint64_t hash) const { return lines_[LineOf(hash)].MayContain(hash); }
+
+  // The share of absent hashes that pass, judged by the first lines.
+  double FalseMatchRate() const {
+    const auto sample = lines().first(std::min<size_t>(lines_.size(), 32));
+    double sum = 0;
+    for (const Line& line : sample) {
+      double rate = 1;
+      for (const uint64_t word : line.words) rate *= std::popcount(word) / 64.0;
+      sum += rate;
+    }
+    return sum / static_cast<double>(sample.size());
+  }
 
   std::span<const Line> lines() const { return lines_; }
   std::string_view bytes() const {

@@ -21,6 +21,7 @@ void Folder::Close() {
 StoredFile::StoredFile(Folder& folder, uint64_t id, uint64_t size)
     : folder_(folder), id_(id), size_(size) {
   folder_.disk_bytes += size_;
+  ++folder_.file_count_;
 }
 
 StoredFile::~StoredFile() {
@@ -36,6 +37,7 @@ StoredFile::~StoredFile() {
   const absl::Status status =
       folder_.closed_ || !owned_ ? absl::OkStatus() : folder_.disk.RemoveLarge(name());
   folder_.disk_bytes -= size_;
+  --folder_.file_count_;
   if (!status.ok() && !absl::IsNotFound(status)) {
     spdlog::warn("Cannot remove {}, which stays until the next start: {}", name(),
                  status.ToString());

@@ -24,6 +24,8 @@ class Folder {
 
   // From now on no file is removed.
   void Close();
+  // Cold lookups would often have to open their file first.
+  bool short_of_descriptors() const { return file_count_ > slot_count_ / 2; }
 
   io::Disk& disk;
   const Engine::Options options;
@@ -47,7 +49,8 @@ class Folder {
     std::shared_ptr<io::File> file;
   };
 
-  const size_t slot_count_ = std::min<size_t>(io::FileQuota(), 8192);
+  const size_t slot_count_ = std::min<size_t>(io::FileQuota(), 1 << 17);
+  std::atomic<size_t> file_count_ = 0;
   std::atomic<bool> closed_ = false;
   std::mutex mutex_;
   absl::flat_hash_map<uint64_t, Descriptor> descriptors_;

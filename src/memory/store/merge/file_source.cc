@@ -7,11 +7,11 @@ namespace {
 
 class FileSource final : public Source {
  public:
-  FileSource(std::vector<FilePtr> files, Bounds bounds)
+  FileSource(std::vector<FilePtr> files, Bounds bounds, size_t read_size)
       : files_(std::move(files)),
         bounds_(std::move(bounds)),
         passes_end_(!bounds_.end.empty() && files_.back()->last_key() >= bounds_.end),
-        cursor_(files_, Access::kBulk) {}
+        cursor_(files_, Access::kBulk, read_size) {}
 
   absl::Status Advance() override {
     WEIR_TRY(record_ ? cursor_.Next() : cursor_.Seek(bounds_.start, kNewest));
@@ -40,8 +40,8 @@ class FileSource final : public Source {
 
 }  // namespace
 
-std::unique_ptr<Source> ReadFiles(std::vector<FilePtr> files, Bounds bounds) {
-  return std::make_unique<FileSource>(std::move(files), std::move(bounds));
+std::unique_ptr<Source> ReadFiles(std::vector<FilePtr> files, Bounds bounds, size_t read_size) {
+  return std::make_unique<FileSource>(std::move(files), std::move(bounds), read_size);
 }
 
 }  // namespace weir::store

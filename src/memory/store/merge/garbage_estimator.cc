@@ -22,15 +22,25 @@ class Samples {
     }
   }
 
-  uint64_t HeldBy(const Run& run, uint64_t among) {
+  // Those whose groups the run may hold, or that are in no group; and those whose keys pass too.
+  std::pair<uint64_t, uint64_t> Probe(const Run& run, uint64_t among) {
     std::array<const Filter*, kSampleCountMax> filters;
-    ForEach(among & ~hashed_, [&](size_t i) { hashes_[i] = Hash(samples_[i].key); });
+    ForEach(among & ~hashed_, [&](size_t i) {
+      const std::string_view group = GroupOf(samples_[i].key);
+      group_hashes_[i] = Hash(group);
+      ungrouped_ |= uint64_t{group.size() == samples_[i].key.size()} << i;
+    });
     hashed_ |= among;
     ForEach(among, [&](size_t i) {
       filters[i] = &run.FileFor(samples_[i].key).filter();
-      filters[i]->Prefetch(hashes_[i]);
+      filters[i]->Prefetch(group_hashes_[i]);
     });
-    return Those(among, [&](size_t i) { return filters[i]->MayContain(hashes_[i]); });
+    const uint64_t passed =
+        Those(among, [&](size_t i) { return filters[i]->MayContain(group_hashes_[i]); });
+    const uint64_t held = Those(passed & ~ungrouped_, [&](size_t i) {
+      return filters[i]->MayContain(Hash(samples_[i].key));
+    });
+    return {passed | (among & ungrouped_), held | (passed & ungrouped_)};
   }
 
   // Those that no pin separates from this later version.
@@ -60,23 +70,10 @@ class Samples {
   }
 
   std::array<Sample, kSampleCountMax> samples_;
-  std::array<uint64_t, kSampleCountMax> hashes_;
+  std::array<uint64_t, kSampleCountMax> group_hashes_;
   uint64_t hashed_ = 0;
+  uint64_t ungrouped_ = 0;
 };
-
-// The share of absent keys that pass, judged by the first lines.
-double FalseMatchRate(const Filter& filter) {
-  const std::string_view bytes = filter.bytes().substr(0, 32 * kCacheLineSize);
-  double sum = 0;
-  for (size_t line = 0; line < bytes.size(); line += kCacheLineSize) {
-    double rate = 1;
-    for (size_t word = line; word < line + kCacheLineSize; word += sizeof(uint64_t)) {
-      rate *= std::popcount(Load<uint64_t>(&bytes[word])) / 64.0;
-    }
-    sum += rate;
-  }
-  return std::min(sum * kCacheLineSize / static_cast<double>(bytes.size()), kFalseMatchRateMax);
-}
 
 // Whether a merge could drop the file's stale records, though the one that wrote it could not.
 bool StaleCanGo(const FileStats& stats, const Retention& retention) {
@@ -88,7 +85,7 @@ bool StaleCanGo(const FileStats& stats, const Retention& retention) {
 // What a garbage estimator needs to know of a run as a whole.
 struct RunSummary {
   explicit RunSummary(const Run& run)
-      : false_match_rate(FalseMatchRate(run.files().front()->filter())) {
+      : false_match_rate(std::min(run.false_match_rate(), kFalseMatchRateMax)) {
     for (const FilePtr& file : run.files()) {
       fingerprint = fingerprint * 0x9e3779b97f4a7c15 + file->ref().id;
       version_max = std::max(version_max, file->stats().version_max);
@@ -106,14 +103,19 @@ struct RunSummary {
 class GarbageEstimator::Count {
  public:
   Count(const FileSet& files, const Retention& retention, const FileClaims& claims,
-        Matches& matches)
+        GarbageEstimator& estimator)
       : files_(files),
         retention_(retention),
         claims_(claims),
-        known_(std::exchange(matches, {})),
-        matches_(matches) {
-    matches_.reserve(known_.size());
-    for (const RunPtr& run : files.runs) summaries_.emplace_back(*run);
+        last_(std::exchange(estimator, {})),
+        next_(estimator) {
+    next_.matches_.reserve(last_.matches_.size());
+    for (const RunPtr& run : files.runs) {
+      const uint64_t fingerprint = summaries_.emplace_back(*run).fingerprint;
+      next_.fingerprints_.push_back(fingerprint);
+      last_places_.push_back(std::ranges::find(last_.fingerprints_, fingerprint) -
+                             last_.fingerprints_.begin());
+    }
   }
 
   RunTally TallyOf(size_t run) {
@@ -141,21 +143,30 @@ class GarbageEstimator::Count {
     if (StaleCanGo(stats, retention_)) count(run, stale);
 
     Samples samples(file, bounds);
-    double scale = (inside - stale) / std::max(samples.Bytes(samples.inside), 1.0);
+    std::vector<Match>& matches = KnownMatches(file);
+    const auto match = [&](size_t other, uint64_t among) {
+      if (matches[other].false_rate < 0) matches[other] = Probe(other, samples, among);
+      return matches[other];
+    };
     uint64_t left = samples.inside;
+    double left_bytes = samples.Bytes(left);
+    double scale = (inside - stale) / std::max(left_bytes, 1.0);
     const auto take = [&](size_t by, uint64_t those) {
-      count(by, scale * samples.Bytes(those & left));
+      if ((those & left) == 0) return;
+      const double bytes = samples.Bytes(those & left);
+      count(by, scale * bytes);
+      left_bytes -= bytes;
       left &= ~those;
     };
     // Records that a newer run hides.
     for (size_t newer = 0; newer < run; ++newer) {
-      const RunSummary& summary = summaries_[newer];
-      if (summary.version_max > retention_.floor) continue;
-      const uint64_t held = HeldBy(newer, file, samples, samples.inside);
-      take(newer, samples.Unpinned(held & left, retention_, summary.version_max));
+      const Position version_max = summaries_[newer].version_max;
+      if (version_max > retention_.floor) continue;
+      const auto [held, false_rate] = match(newer, samples.inside);
+      if (held != 0) take(newer, samples.Unpinned(held & left, retention_, version_max));
       // Those that are left also stand for those that matched falsely.
-      const double lost = scale * summary.false_match_rate / (1 - summary.false_match_rate);
-      count(newer, -lost * samples.Bytes(left));
+      const double lost = scale * (false_rate / (1 - false_rate));
+      count(newer, -lost * left_bytes);
       scale += lost;
     }
     // Tombstones, which go with the oldest run that may have their keys, or else by themselves.
@@ -163,32 +174,44 @@ class GarbageEstimator::Count {
     const bool settled =
         stats.version_max <= retention_.floor && CountPinsBelow(retention_, stats.version_max) == 0;
     for (size_t older = summaries_.size() - 1; older > run && left != 0; --older) {
-      const uint64_t held = HeldBy(older, file, samples, samples.inside & samples.tombstones);
+      const uint64_t held = match(older, samples.inside & samples.tombstones).held;
       if (settled) take(older, held);
       left &= ~held;
     }
     take(run, left);
   }
 
-  uint64_t HeldBy(size_t run, const SortedFile& file, Samples& samples, uint64_t among) {
-    const std::pair key(file.ref().id, summaries_[run].fingerprint);
-    const auto found = known_.find(key);
-    return matches_[key] =
-               found != known_.end() ? found->second : samples.HeldBy(*files_.runs[run], among);
+  // One for each run.
+  std::vector<Match>& KnownMatches(const SortedFile& file) {
+    std::vector<Match>& matches = next_.matches_[file.ref().id];
+    matches.resize(summaries_.size());
+    const auto known = last_.matches_.find(file.ref().id);
+    if (known == last_.matches_.end()) return matches;
+    for (size_t run = 0; run < matches.size(); ++run) {
+      if (last_places_[run] < known->second.size()) matches[run] = known->second[last_places_[run]];
+    }
+    return matches;
+  }
+
+  Match Probe(size_t run, Samples& samples, uint64_t among) const {
+    const auto [exposed, held] = samples.Probe(*files_.runs[run], among);
+    const double share = std::popcount(exposed) / std::max<double>(std::popcount(among), 1);
+    return {held, static_cast<float>(share * summaries_[run].false_match_rate)};
   }
 
   const FileSet& files_;
   const Retention& retention_;
   const FileClaims& claims_;
-  const Matches known_;  // From the last garbage estimator.
-  Matches& matches_;
+  const GarbageEstimator last_;
+  GarbageEstimator& next_;
+  std::vector<size_t> last_places_;  // Of each run in `last_`; past the end if it is new.
   std::vector<RunSummary> summaries_;
 };
 
 std::vector<GarbageEstimator::RunTally> GarbageEstimator::Take(const FileSet& files,
                                                                const Retention& retention,
                                                                const FileClaims& claims) {
-  Count count(files, retention, claims, matches_);
+  Count count(files, retention, claims, *this);
   std::vector<RunTally> tallies;
   tallies.reserve(files.runs.size());
   for (size_t run = 0; run < files.runs.size(); ++run) tallies.push_back(count.TallyOf(run));

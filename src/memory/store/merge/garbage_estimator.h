@@ -39,10 +39,16 @@ class GarbageEstimator {
 
  private:
   class Count;
-  // For a file's id and another run's fingerprint, a bit for each sample that the run may hold.
-  using Matches = absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint64_t>;
+  // Of one file's samples with another run.
+  struct Match {
+    uint64_t held = 0;  // A bit for each sample that the run may hold.
+    float false_rate =
+        -1;  // The share of the others that pass even so. Negative until it is probed.
+  };
 
-  Matches matches_;
+  std::vector<uint64_t> fingerprints_;  // Of the runs at the last call.
+  // For a file's id, one for each of those runs.
+  absl::flat_hash_map<uint64_t, std::vector<Match>> matches_;
 };
 
 }  // namespace weir::store

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "memory/store/merge/garbage_estimator.h"
+#include "memory/store/merge/run_cost.h"
 #include "memory/store/merge/run_job.h"
 
 namespace weir::store {
@@ -18,6 +19,7 @@ class Layout {
     FileCache::Demand demand = FileCache::Demand::kSpare;
     // The oldest runs that no merge may touch, because of damage.
     size_t blocked_run_count = 0;
+    double run_cost = 0;  // RunCost::Each().
   };
 
   // A merge of adjacent runs.
@@ -35,15 +37,19 @@ class Layout {
     Merge merge;
     Merge sweep;
     uint64_t garbage_bytes = 0;  // What a merge of everything could drop, due or not.
-    // With the same files, claims and pins, the answer stands while the floor is below this.
+    double run_pressure = 0;     // This and the next are as in TreeStats.
+    bool runs_full = false;
+    // With the same files, claims and pins, the answer stands while the floor and the cost of a run
+    // are below these.
     Position floor_limit = kNewest;
+    double run_cost_limit = HUGE_VAL;
   };
 
   virtual ~Layout() = default;
 
   virtual Due Assess(const View& view) = 0;
-  // From 0 to 1, as flushes come near to waiting for a merge.
-  virtual double RunPressure(size_t run_count) const = 0;
+  // For the upper part of a split, which is spared learning about the files again.
+  virtual std::unique_ptr<Layout> Fork(uint64_t seed) const = 0;
   // For a merge of the last assessment, which still stands.
   virtual std::unique_ptr<RunJob> PlanMerge(const View& view, const Merge& merge) const = 0;
   // The memtables are oldest first.

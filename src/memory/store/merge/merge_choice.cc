@@ -19,68 +19,91 @@ constexpr double kWitnessYieldMin = 1.0 / 12;
 constexpr double kUnseenShare = 1.0 / 256;
 // Much data dies before a large merge has paid off, so a smaller one is favoured.
 constexpr double kSmallMergeBias = 0.2;
+// Among many runs, wide sweeps are priced only every few runs: from this product of the two counts.
+constexpr size_t kFineChoiceMax = 512;
 
 double Sum(std::span<const double> values) {
   return std::accumulate(values.begin(), values.end(), 0.0);
 }
 
-// Prices the merges that start at one run, from the shortest to the longest.
+// Prices merges of adjacent runs, each in time linear in the number of all runs.
 class Pricer {
  public:
-  Pricer(Tallies runs, size_t first) : runs_(runs), first_(first), garbage_(runs.size()) {
+  explicit Pricer(Tallies runs) : runs_(runs), sums_(1), garbage_((runs.size() + 1) * runs.size()) {
     for (const GarbageEstimator::RunTally& run : runs) total_ += run.inside;
-    while (recent_count_ < runs.size() && recent_ < kRecentShare * total_) {
-      recent_ += runs[recent_count_++].inside;
+    size_t recent_count = 0;
+    while (recent_count < runs.size() && recent_ < kRecentShare * total_) {
+      recent_ += runs[recent_count++].inside;
+    }
+    for (size_t i = 0; i < runs.size(); ++i) {
+      const GarbageEstimator::RunTally& run = runs[i];
+      sums_.push_back(
+          {sums_[i].inside + run.inside, sums_[i].unclaimed + run.unclaimed,
+           sums_[i].dying + Sum(std::span(run.garbage).first(std::min(recent_count, i)))});
+      std::ranges::transform(GarbageBefore(i), run.garbage, &garbage_[(i + 1) * runs.size()],
+                             std::plus());
     }
   }
 
-  Layout::Merge UpTo(size_t end) {
-    for (; end_ < end; ++end_) {
-      const GarbageEstimator::RunTally& run = runs_[end_];
-      inside_ += run.inside;
-      unclaimed_ += run.unclaimed;
-      dying_ += Sum(std::span(run.garbage).first(std::min(recent_count_, end_)));
-      for (size_t by = 0; by < garbage_.size(); ++by) garbage_[by] += run.garbage[by];
-    }
-    Layout::Merge merge{.first_run = first_, .end_run = end};
-    double dropped = Sum(std::span(garbage_).subspan(first_, end - first_));
-    double read = inside_;
-    const bool hidden = Sum(std::span(garbage_).first(first_)) > kWitnessYieldMin * inside_ / 2;
-    for (size_t newer = 0; hidden && newer < first_; ++newer) {
-      const double size = runs_[newer].inside;
-      if (garbage_[newer] + kUnseenShare * inside_ < kWitnessYieldMin * size) continue;
-      merge.witnesses.push_back(newer);
-      dropped += garbage_[newer];
-      read += size;
-    }
-    dropped = std::max(dropped, 0.0);
-    const double written = std::max(inside_ - dropped, 0.0);
-    const double freed = dropped + unclaimed_;
-    // Runs that are dying fast will soon be cheaper to sweep, or need it again.
-    const double regrowth = std::max(dying_, 0.0) / recent_ * total_ / (freed + 1);
-    const double cost = (written + kReadCost * read + kJobCost * total_) * std::sqrt(1 + regrowth);
-    merge.estimate = {static_cast<uint64_t>(read), static_cast<uint64_t>(written),
-                      static_cast<uint64_t>(freed), freed / cost};
-    merge.moved_garbage_max = std::min(kMovedGarbageMax, freed / (inside_ + 1) / 2);
+  Layout::Merge Merge(size_t first, size_t end) const {
+    Layout::Merge merge{.first_run = first, .end_run = end};
+    merge.estimate = Estimate(first, end, &merge.witnesses);
+    const double inside = sums_[end].inside - sums_[first].inside;
+    merge.moved_garbage_max = std::min(
+        kMovedGarbageMax, static_cast<double>(merge.estimate.freed_bytes) / (inside + 1) / 2);
     return merge;
   }
 
+  MergeEstimate Estimate(size_t first, size_t end, std::vector<size_t>* witnesses = nullptr) const {
+    const auto garbage = [low = GarbageBefore(first), high = GarbageBefore(end)](size_t by) {
+      return high[by] - low[by];
+    };
+    const double inside = sums_[end].inside - sums_[first].inside;
+    double hidden = 0;
+    double dropped = 0;
+    for (size_t by = 0; by < first; ++by) hidden += garbage(by);
+    for (size_t by = first; by < end; ++by) dropped += garbage(by);
+    double read = inside;
+    for (size_t newer = 0; hidden > kWitnessYieldMin * inside / 2 && newer < first; ++newer) {
+      const double size = runs_[newer].inside;
+      if (garbage(newer) + kUnseenShare * inside < kWitnessYieldMin * size) continue;
+      if (witnesses != nullptr) witnesses->push_back(newer);
+      dropped += garbage(newer);
+      read += size;
+    }
+    dropped = std::max(dropped, 0.0);
+    const double written = std::max(inside - dropped, 0.0);
+    const double freed = dropped + (sums_[end].unclaimed - sums_[first].unclaimed);
+    // Runs that are dying fast will soon be cheaper to sweep, or need it again.
+    const double dying = sums_[end].dying - sums_[first].dying;
+    const double regrowth = std::max(dying, 0.0) / recent_ * total_ / (freed + 1);
+    const double cost = (written + kReadCost * read + kJobCost * total_) * std::sqrt(1 + regrowth);
+    return {static_cast<uint64_t>(read), static_cast<uint64_t>(written),
+            static_cast<uint64_t>(freed), freed / cost};
+  }
+
  private:
+  struct Sums {
+    double inside = 0;
+    double unclaimed = 0;
+    double dying = 0;  // What the recent runs hide in them.
+  };
+
+  std::span<const double> GarbageBefore(size_t run) const {
+    return std::span(garbage_).subspan(run * runs_.size(), runs_.size());
+  }
+
   const Tallies runs_;
-  const size_t first_;
-  size_t end_ = first_;
   double total_ = 1;
-  size_t recent_count_ = 0;
   double recent_ = 1;
-  double dying_ = 0;  // What those recent runs hide in the merged ones.
-  double inside_ = 0;
-  double unclaimed_ = 0;
+  // Both are summed over the runs before each one.
+  std::vector<Sums> sums_;
   std::vector<double> garbage_;
 };
 
 }  // namespace
 
-Layout::Merge MergeOfAll(Tallies runs) { return Pricer(runs, 0).UpTo(runs.size()); }
+Layout::Merge MergeOfAll(Tallies runs) { return Pricer(runs).Merge(0, runs.size()); }
 
 // Filters give false matches, which no rewriting frees. A sweep of several runs leaves fewer, and a
 // run is swept alone only if it predates what may hide it, so sweeps always come to an end.
@@ -89,18 +112,22 @@ Layout::Merge BestSweep(const Layout::View& view, Tallies runs) {
   for (const FilePtr& file : view.files.runs.front()->files()) {
     settled = std::max(settled, std::min(file->stats().version_max, view.retention.floor));
   }
-  Layout::Merge best = MergeOfAll(runs);
-  for (size_t first = 0; first < runs.size(); ++first) {
-    const bool alone =
-        std::ranges::all_of(view.files.runs[first]->files(),
-                            [&](const FilePtr& file) { return file->stats().floor < settled; });
-    Pricer pricer(runs, first);
-    for (size_t end = first + (alone ? 1 : 2); end <= runs.size(); ++end) {
-      Layout::Merge merge = pricer.UpTo(end);
-      if (merge.estimate.merit > best.estimate.merit) best = std::move(merge);
-    }
+  const Pricer pricer(runs);
+  std::pair<size_t, size_t> best(0, runs.size());
+  double best_merit = pricer.Estimate(0, runs.size()).merit;
+  const auto consider = [&](size_t first, size_t end) {
+    const auto predates = [&](const FilePtr& file) { return file->stats().floor < settled; };
+    if (end == first + 1 && !std::ranges::all_of(view.files.runs[first]->files(), predates)) return;
+    const double merit = pricer.Estimate(first, end).merit;
+    if (merit > best_merit) std::tie(best, best_merit) = std::pair(std::pair(first, end), merit);
+  };
+  for (size_t width = 1, step = 1; width < runs.size(); width += step) {
+    step = 1 + width * runs.size() / kFineChoiceMax;
+    for (size_t first = 0; first + width < runs.size(); first += step)
+      consider(first, first + width);
+    consider(runs.size() - width, runs.size());
   }
-  return best;
+  return pricer.Merge(best.first, best.second);
 }
 
 Layout::Merge MostAlike(Tallies runs, size_t run_count, double size_max) {
@@ -121,7 +148,7 @@ Layout::Merge MostAlike(Tallies runs, size_t run_count, double size_max) {
       }
     }
   }
-  Layout::Merge merge = Pricer(runs, best.first).UpTo(best.second);
+  Layout::Merge merge = Pricer(runs).Merge(best.first, best.second);
   merge.moved_garbage_max = kMovedGarbageMax;
   return merge;
 }

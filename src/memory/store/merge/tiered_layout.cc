@@ -4,6 +4,9 @@
 // It merges as late as two bounds allow. With too many runs, it merges those that are most alike in
 // size. With too much garbage, it sweeps: it rewrites those that free the most for the work. A file
 // that overlaps no other input, and has little garbage, moves to the output without being read.
+//
+// How many runs are too many depends on what the tree's reads pay for each, and on whether its data
+// dies, in which case many runs go without ever being rewritten.
 
 #include <cmath>
 #include <ranges>
@@ -31,20 +34,41 @@ constexpr double kScannedDeadShare = 0.25;
 constexpr double kMortalGarbageShare = 1.0 / 32;
 constexpr double kMortalRunShare = 0.3;
 
+// A tree may keep as many runs as cost it, lately, what merging this share of its bytes would.
+// Where nothing dies, a merge goes on paying for longer.
+constexpr double kMortalBudgetShare = 1.0 / 2;
+constexpr double kLastingBudgetShare = 1.0 / 8;
+// However dear its runs are, a tree keeps as many as it would under this bound.
+constexpr size_t kTightRunCountMax = 24;
+// A scan or a merge holds a block of each run. So runs with large blocks count for more.
+constexpr double kBlockMemoryMax = kTightRunCountMax * kMiB;
+// What a merge's sources read ahead, together.
+constexpr size_t kMergeBufferSize = 16 * kMiB;
+
 // The run's files that overlap the bounds, as a source; null if there are none.
-std::unique_ptr<Source> ReadOverlap(std::vector<FilePtr> files, const Bounds& bounds) {
+std::unique_ptr<Source> ReadOverlap(std::vector<FilePtr> files, const Bounds& bounds,
+                                    size_t read_size) {
   std::erase_if(files, [&](const FilePtr& file) { return !file->Overlaps(bounds); });
-  return files.empty() || bounds.empty() ? nullptr : ReadFiles(std::move(files), bounds);
+  return files.empty() || bounds.empty() ? nullptr : ReadFiles(std::move(files), bounds, read_size);
 }
 
 class TieredLayout final : public Layout {
  public:
-  TieredLayout(Folder& folder, uint64_t seed) : folder_(folder), seed_(seed) {
+  TieredLayout(Folder& folder, uint64_t seed, GarbageEstimator garbage_estimator = {})
+      : folder_(folder), seed_(seed), garbage_estimator_(std::move(garbage_estimator)) {
     const uint64_t draw = Hash("layout", seed);
     garbage_ratio_ =
         std::lerp(kGarbageRatioMin, kGarbageRatioMax, static_cast<double>(draw % 1024) / 1024);
-    const size_t bound = folder.options.run_count_max;
-    run_count_due_ = std::max<size_t>(2, bound * 2 / 3 - (draw >> 32) % (bound / 8 + 1));
+    const auto due_under = [draw](size_t bound) {
+      return static_cast<double>(
+          std::max<size_t>(2, bound * 2 / 3 - (draw >> 32) % (bound / 8 + 1)));
+    };
+    run_count_due_ = due_under(folder.options.run_count_max);
+    dear_run_count_due_ = due_under(std::min(folder.options.run_count_max, kTightRunCountMax));
+  }
+
+  std::unique_ptr<Layout> Fork(uint64_t seed) const override {
+    return std::make_unique<TieredLayout>(folder_, seed, garbage_estimator_);
   }
 
   Due Assess(const View& view) override {
@@ -79,7 +103,9 @@ class TieredLayout final : public Layout {
 
     const double live = std::max(total - garbage, total / 4) + 1;
     const double by_garbage = (garbage + outside) / (live * garbage_ratio_);
-    const double by_runs = RunUrgency(runs.size() - view.blocked_run_count);
+    const bool mortal = garbage > kMortalGarbageShare * total;
+    const double by_runs =
+        AssessRuns(view, total * (mortal ? kMortalBudgetShare : kLastingBudgetShare), due);
     const bool scanned =
         garbage > 0 && static_cast<double>(view.scanned_dead_count) >= records * kScannedDeadShare;
     if (scanned || (by_garbage >= 1 && outside > garbage)) {
@@ -88,17 +114,13 @@ class TieredLayout final : public Layout {
     } else if (by_garbage >= std::max(by_runs, 1.0)) {
       due.merge = due.sweep;
     } else if (by_runs >= 1) {
-      const double share = garbage > kMortalGarbageShare * total ? kMortalRunShare : 1;
+      const double share = mortal ? kMortalRunShare : 1;
       due.merge = MostAlike(tallies_, runs.size() - view.blocked_run_count, share * total + 1);
     } else {
       return due;
     }
     due.urgency = std::max({1.0, by_garbage, by_runs});
     return due;
-  }
-
-  double RunPressure(size_t run_count) const override {
-    return std::clamp((RunUrgency(run_count) - 2) / 2, 0.0, 1.0);
   }
 
   std::unique_ptr<RunJob> PlanMerge(const View& view, const Merge& merge) const override {
@@ -171,8 +193,10 @@ class TieredLayout final : public Layout {
     }
     const Bounds span{low, std::string(high) + '\0'};
     Stretch stretch{.prefix_size = SharedPrefixSize(low, high)};
+    const size_t source_count = merge.witnesses.size() + merge.end_run - merge.first_run;
     const auto add = [&](size_t run, std::vector<FilePtr> of_run) {
-      auto source = ReadOverlap(std::move(of_run), view.files.BoundsOf(*runs[run]).Intersect(span));
+      auto source = ReadOverlap(std::move(of_run), view.files.BoundsOf(*runs[run]).Intersect(span),
+                                kMergeBufferSize / source_count);
       if (source) stretch.sources.push_back(std::move(source));
     };
     for (const size_t run : merge.witnesses) add(run, runs[run]->files());
@@ -181,11 +205,33 @@ class TieredLayout final : public Layout {
     return stretch;
   }
 
-  // From 1 when a merge is due to 4 at the bound.
-  double RunUrgency(size_t run_count) const {
-    if (run_count < run_count_due_) return 0;
-    const size_t slack = std::max<size_t>(folder_.options.run_count_max - run_count_due_, 1);
-    return 1 + 3 * static_cast<double>(run_count - run_count_due_) / static_cast<double>(slack);
+  // Fills in what `due` says of the number of runs. Returns 0 if that calls for no merge, and
+  // otherwise from 1 to 4 at the bound. The runs may cost what merging `budget_bytes` would.
+  double AssessRuns(const View& view, double budget_bytes, Due& due) const {
+    const auto runs =
+        std::span(view.files.runs).first(view.files.runs.size() - view.blocked_run_count);
+    const auto bound = static_cast<double>(folder_.options.run_count_max);
+    double weight = 0;
+    for (const RunPtr& run : runs) {
+      size_t block_size = 0;
+      for (const FilePtr& file : run->files()) {
+        block_size = std::max(block_size, std::min(file->BlockSizeMaxIn({}), kMiB));
+      }
+      weight += std::max(1.0, bound * static_cast<double>(block_size) / kBlockMemoryMax);
+    }
+    due.runs_full = weight >= bound;
+    if (weight >= run_count_due_) {
+      const double urgency =
+          1 + 3 * (weight - run_count_due_) / std::max(bound - run_count_due_, 1.0);
+      due.run_pressure = std::clamp((urgency - 2) / 2, 0.0, 1.0);
+      return urgency;
+    }
+    const auto count = static_cast<double>(runs.size());
+    if (count < dear_run_count_due_) return 0;
+    const double cost_limit = RunCost::kMergedByte * budget_bytes / count;
+    if (view.run_cost >= cost_limit || folder_.short_of_descriptors()) return 1;
+    due.run_cost_limit = cost_limit;
+    return 0;
   }
 
   bool WorthMoving(const GarbageEstimator::FileTally& file, const Merge& merge) const {
@@ -204,7 +250,8 @@ class TieredLayout final : public Layout {
   Folder& folder_;
   const uint64_t seed_;
   double garbage_ratio_;
-  size_t run_count_due_;
+  double run_count_due_;
+  double dear_run_count_due_;
   GarbageEstimator garbage_estimator_;
   std::vector<GarbageEstimator::RunTally> tallies_;  // At the last assessment.
 };

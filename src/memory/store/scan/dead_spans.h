@@ -25,6 +25,8 @@ class ScanReports {
 
   // Dead keys of files, in pages that were mostly those.
   std::atomic<uint64_t> dead_count = 0;
+  // For RunCost::Add(), from cold lookups too.
+  std::atomic<uint64_t> run_cost = 0;
 
  private:
   std::mutex mutex_;

@@ -64,6 +64,11 @@ class FileWalk final : public KeyWalk {
                                                     : Bounds{cursor_.BlockStart(), ""});
   }
 
+  uint64_t Cost() const override {
+    if (put_off_) return RunCost::kSeek / 4;
+    return cursor_.disk_bytes() > 0 ? RunCost::kDiskRead : RunCost::kSeek;
+  }
+
  private:
   static constexpr int kStepsBeforeSeek = 8;
 

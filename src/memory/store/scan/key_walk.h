@@ -1,6 +1,7 @@
 #pragma once
 
 #include "memory/store/file_set.h"
+#include "memory/store/merge/run_cost.h"
 
 namespace weir::store {
 
@@ -19,6 +20,8 @@ class KeyWalk {
   // After Advance() has met damage, which ends the walk: it has passed every key of its own that
   // comes before these. They may be empty. Nothing if even that is in doubt.
   virtual std::optional<Bounds> Unread() const { return std::nullopt; }
+  // Of reaching its first key, as RunCost prices it.
+  virtual uint64_t Cost() const { return 0; }
 
   // Nothing at the end. It lasts until the next call.
   const std::optional<std::string_view>& key() const { return key_; }

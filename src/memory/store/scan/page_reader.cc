@@ -118,7 +118,15 @@ class PageBuilder {
       }
     }
     std::ranges::sort(heap_, Order());
+    ReportRunCost();
     return absl::OkStatus();
+  }
+
+  // Even a single run would take one seek.
+  void ReportRunCost() const {
+    uint64_t cost = inputs_.files->runs.size() * RunCost::kFilterProbe;
+    for (size_t age = memtable_count_ + 1; age < walks_.size(); ++age) cost += walks_[age]->Cost();
+    inputs_.reports->run_cost += cost;
   }
 
   bool HasKey() const {

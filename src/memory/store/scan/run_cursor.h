@@ -9,7 +9,8 @@ namespace weir::store {
 // failure it cannot move.
 class RunCursor {
  public:
-  RunCursor(std::span<const FilePtr> files, Access access) : files_(files), reader_(access) {}
+  RunCursor(std::span<const FilePtr> files, Access access, size_t bulk_size = kChunkSize)
+      : files_(files), reader_(access, bulk_size) {}
 
   // To the first record that does not sort before the key's newest version up to `at`.
   absl::Status Seek(std::string_view key, Position at);
