@@ -5,6 +5,8 @@ namespace {
 
 constexpr size_t kUnsentRepliesMax = 16 * kMiB;
 constexpr size_t kForeseenCount = 8;
+// Between two looks at the clock.
+constexpr size_t kFrameCountMax = 8;
 
 }  // namespace
 
@@ -17,7 +19,8 @@ size_t Channel::OnData(std::string_view bytes) {
   const auto alive = lifetime_.watch();
   size_t used = 0;
   size_t foreseen = role_ == Role::kAsks ? Foresee(bytes, 0, kForeseenCount) : bytes.size();
-  while (bytes.size() - used >= sizeof(uint32_t)) {
+  for (size_t count = 0; bytes.size() - used >= sizeof(uint32_t); ++count) {
+    if (count > 0 && count % kFrameCountMax == 0 && stream_->ShouldYield()) break;
     foreseen = Foresee(bytes, foreseen, 1);
     if (role_ == Role::kServes && stream_->unsent() > kUnsentRepliesMax) {
       stream_->Pause(true);

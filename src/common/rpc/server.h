@@ -60,6 +60,11 @@ class Server {
   void Fail(ReplyTo to, Code code, std::string_view detail = {});
 
   bool IsOpen(ReplyTo to) { return FindOpen(to) != nullptr; }
+  // For a handler: at least how long its call waited on this machine before it was parsed.
+  Duration input_age(ReplyTo to) {
+    Session* session = sessions_.Find(to.session);
+    return session != nullptr ? session->channel->stream().input_age() : 0ns;
+  }
   // Of that call's connection, and of all.
   size_t unsent(ReplyTo to) {
     Session* session = sessions_.Find(to.session);

@@ -20,6 +20,9 @@ constexpr Duration kTimerSlack = 1us;
 constexpr Duration kPollLength = 15us;
 // Turns closer together than this are not worth a sleep.
 constexpr Duration kSpacingMin = 50us;
+// A turn's time for input. Answers finish work, so they may take most of it, but not all.
+constexpr Duration kInputTime = 800us;
+constexpr Duration kRequestTimeMin = 200us;
 
 // No watcher has so low an id.
 constexpr uint64_t kCrowdId = 1;
@@ -100,43 +103,69 @@ void EpollLoop::Turn(Duration timeout) {
   if (next_deadline() <= now()) timeout = 0ns;
   FinishTurn();
   FlushAll();
-  WaitAndTurn(now() + std::min(timeout, Instant::max() - now()));
+  WaitAndTurn(now() + std::min(timeout, Instant::max() - now()), /*begins_period=*/true);
 }
 
 void EpollLoop::Run() {
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
   stall_watch_.emplace(*this);
   Turn(0ns);
-  while (!stopping_) {
-    WaitAndTurn(Instant::max());
+  for (Duration busy_time{}; !stopping_;) {
+    WaitAndTurn(Instant::max(), AwaitPeriod());
+    busy_time += Now() - turn_start_;
     const Duration spacing =
-        pacer_.Spacing(now(), WallTime(), {request_count(), socket_call_count_}) /
-        (spacing_halved() ? 2 : 1);
-    set_spacing(spacing);
-    // Away from epoll, so that what arrives meanwhile costs its sender no wake-up.
-    if (spacing <= kSpacingMin || hurried()) continue;
-    std::this_thread::sleep_until(now() + spacing);
-    if (stall_watch_) stall_watch_->OnPaused(now() + spacing, Now());
+        pacer_.Spacing(now(), WallTime(), {request_count(), socket_call_count_, busy_time});
+    set_spacing(spacing / (spacing_halved() ? 2 : 1));
   }
+  period_length_ = 0ns;
+  BeginPeriod();
+  FlushAll();
   stall_watch_.reset();
   stopping_ = false;
+}
+
+bool EpollLoop::AwaitPeriod() {
+  // Short turns must not cost a loop that is behind more sends than long ones would.
+  period_length_ = has_backlog() ? std::max(spacing(), pacer_.spacing_max() / 2) : spacing();
+  if (period_length_ <= kSpacingMin || urgent()) period_length_ = 0ns;
+  const Instant end = period_start_ + period_length_;
+  if (Now() >= end) return true;
+  if (has_backlog() || hurried()) return false;
+  // Away from epoll, so that what arrives meanwhile costs its sender no wake-up.
+  std::this_thread::sleep_until(end);
+  if (stall_watch_) stall_watch_->OnPaused(end, Now());
+  return true;
+}
+
+void EpollLoop::BeginPeriod() {
+  ++period_;
+  period_start_ = now();
+  for (const uint64_t id : held_) {
+    if (Watcher** watcher = watchers_.Find(id)) {
+      (*watcher)->held_ = false;
+      (*watcher)->MarkDirty();
+    }
+  }
+  held_.clear();
 }
 
 void EpollLoop::Stop() {
   Post([this] { stopping_ = true; });
 }
 
-void EpollLoop::WaitAndTurn(Instant deadline) {
-  const Instant due = std::min(deadline, next_deadline());
-  const std::span<epoll_event> ready = Wait(due);
+void EpollLoop::WaitAndTurn(Instant deadline, bool begins_period) {
+  const Instant due = has_backlog() || !held_.empty() ? now() : std::min(deadline, next_deadline());
+  const auto ready = begins_period || has_backlog() ? Wait(due) : std::span<epoll_event>();
   RefreshClock();
+  turn_start_ = now();
+  if (begins_period) BeginPeriod();
   if (stall_watch_) stall_watch_->OnTurnBegun(due);
-  inbox_.Run();
-  if (ready.size() == kEventCountMax) Hurry();
-  SortByRank(ready);
-  Dispatch(ready);
+  fell_short_ = false;
+  if (ready.size() == kEventCountMax) NoteInputLeft();
+  HandleInput(ready);
   FinishTurn();
   FlushAll();
+  NoteBacklog(!revisits_.empty() || !crowd_ready_.empty());
   turn_count.Add();
   if (stall_watch_) stall_watch_->OnTurnEnded(Now());
 }
@@ -155,29 +184,99 @@ std::span<epoll_event> EpollLoop::Wait(Instant deadline) {
   return std::span(events_).first(std::max(count, 0));
 }
 
-void EpollLoop::SortByRank(std::span<epoll_event> ready) {
-  for (const Watcher::Rank rank : {Watcher::Rank::kCompletions, Watcher::Rank::kAnswers}) {
-    ready = std::ranges::partition(ready, [&](const epoll_event& event) {
-      Watcher** watcher = watchers_.Find(event.data.u64);
-      return watcher != nullptr && (*watcher)->rank_ == rank;
-    });
+bool EpollLoop::ListVisits(std::span<const epoll_event> ready) {
+  bool has_crowd = !crowd_ready_.empty();
+  for (const epoll_event& event : ready) {
+    has_crowd |= event.data.u64 == kCrowdId;
+    if (Watcher** watcher = watchers_.Find(event.data.u64)) {
+      (*watcher)->events_ = event.events;
+      (*watcher)->Revisit();
+    }
   }
+  size_t completion_count = 0;
+  for (const uint64_t id : revisits_) {
+    Watcher** watcher = watchers_.Find(id);
+    if (watcher == nullptr) continue;
+    const Watcher::Rank rank = (*watcher)->rank_;
+    (rank == Watcher::Rank::kOther ? other_visits_ : answer_visits_).push_back(id);
+    if (rank == Watcher::Rank::kCompletions) {
+      std::swap(answer_visits_[completion_count++], answer_visits_.back());
+    }
+  }
+  revisits_.clear();
+  return has_crowd;
 }
 
-void EpollLoop::Dispatch(std::span<const epoll_event> ready) {
-  for (const epoll_event& event : ready) {
-    if (event.data.u64 == kCrowdId) ServeCrowd();
-    if (Watcher** watcher = watchers_.Find(event.data.u64)) (*watcher)->OnEvents(event.events);
+void EpollLoop::HandleInput(std::span<const epoll_event> ready) {
+  const Instant answers_end = now() + kInputTime - kRequestTimeMin;
+  set_share_end(ShareOf(answers_end, 1));
+  inbox_.Run();
+  const bool has_crowd = ListVisits(ready);
+  const bool has_answers = !answer_visits_.empty();
+  Visit(answer_visits_, std::max(answers_end, Now() + kRequestTimeMin));
+  const Duration left = std::max(now() + kInputTime - Now(), kRequestTimeMin);
+  if (running() && has_answers && (has_crowd || !other_visits_.empty())) {
+    set_share_end(Now() + kInputTime / 2);
+    RunDeferred();
+    FlushReplies();
+    RefreshClock();
+  }
+  const Instant end = Now() + left;
+  Visit(other_visits_, has_crowd ? end - left / 2 : end);
+  if (has_crowd) ServeCrowd(std::max(end, Now() + left / 2));
+  // For what the loop sends to itself.
+  set_share_end(ShareOf(Now() + kInputTime / 2, 1));
+}
+
+Instant EpollLoop::ShareOf(Instant end, size_t count) const {
+  if (!running()) return Instant::max();
+  const Instant start = Now();
+  return start + (end - start) / static_cast<int64_t>(count);
+}
+
+void EpollLoop::Visit(std::vector<uint64_t>& ids, Instant end) {
+  const auto earlier_count = std::ssize(revisits_);
+  while (!ids.empty()) {
+    for (size_t i = 0; i < ids.size(); ++i) {
+      Watcher** watcher = watchers_.Find(ids[i]);
+      if (watcher == nullptr) continue;
+      set_share_end(ShareOf(end, ids.size() - i));
+      (*watcher)->listed_ = false;
+      (*watcher)->OnEvents(std::exchange((*watcher)->events_, 0));
+    }
+    ids.clear();
+    if (!running() || Now() >= end) return;
+    ids.assign(revisits_.begin() + earlier_count, revisits_.end());
+    revisits_.resize(earlier_count);
   }
 }
 
 // Epoll puts what it has reported behind what it has not, so all get their turn.
-void EpollLoop::ServeCrowd() {
-  std::array<epoll_event, kCrowdEventCountMax> events;
-  const int count = epoll_wait(crowd_epoll_.get(), events.data(), events.size(), 0);
+void EpollLoop::ServeCrowd(Instant end) {
+  if (crowd_ready_.empty()) {
+    const int count = epoll_wait(crowd_epoll_.get(), crowd_events_.data(), kCrowdEventCountMax, 0);
+    crowd_ready_ = std::span(crowd_events_).first(std::max(count, 0));
+  }
+  if (std::to_address(crowd_ready_.end()) == std::to_address(crowd_events_.end())) NoteInputLeft();
   crowd_size_ = 0;
-  if (count == kCrowdEventCountMax) Hurry();
-  Dispatch(std::span(events).first(std::max(count, 0)));
+  set_share_end(ShareOf(end, 1));
+  while (!crowd_ready_.empty()) {
+    const epoll_event event = crowd_ready_.front();
+    crowd_ready_ = crowd_ready_.subspan(1);
+    if (Watcher** watcher = watchers_.Find(event.data.u64)) (*watcher)->OnEvents(event.events);
+    if (ShareIsUsed()) return;
+  }
+}
+
+// Calls wait for the end of the turn, since its requests will add to them.
+void EpollLoop::FlushReplies() {
+  std::erase_if(dirty_, [this](uint64_t id) {
+    Watcher** watcher = watchers_.Find(id);
+    if (watcher == nullptr || (*watcher)->rank_ != Watcher::Rank::kOther) return false;
+    (*watcher)->dirty_ = false;
+    (*watcher)->Flush();
+    return true;
+  });
 }
 
 void EpollLoop::FlushAll() {

@@ -20,6 +20,12 @@ class Watcher;
 // The only EventLoop, as this folder's sockets see it. Descriptors are level-triggered, so one
 // read a turn is enough and what it leaves behind is reported again.
 //
+// Under Run(), a turn visits every ready socket, and shares its time among them. It takes answers
+// first, and sends the replies that they lead to before it reads requests.
+//
+// A busy loop keeps a cadence: it polls at the start of each period, and sends on a socket once in
+// it. Timers and left-over input add turns to a period, but no packets.
+//
 // The connections accepted on plain ports, the crowd, may be thousands. They have an epoll of their
 // own, of which a turn takes only some, so the cluster's own connections are served in every turn.
 class EpollLoop final : public EventLoop {
@@ -40,6 +46,8 @@ class EpollLoop final : public EventLoop {
   void Run() override;
   void Stop() override;
 
+  // Whether Run() is turning it.
+  bool running() const { return stall_watch_.has_value(); }
   const Credentials& credentials() const { return credentials_; }
   // Shared by all streams; its contents last for one OnEvents() call.
   std::span<char> read_buffer() { return {read_buffer_.get(), kReadBufferSize}; }
@@ -52,7 +60,7 @@ class EpollLoop final : public EventLoop {
   // not wait.
   void CountSocketCall(bool fell_short) {
     ++socket_call_count_;
-    if (fell_short) Hurry();
+    fell_short_ |= fell_short;
   }
   Resolver& resolver() { return resolver_; }
   // Where TLS handshakes are computed. The crowd's give way to all else. Newcomers queue apart, or
@@ -73,11 +81,22 @@ class EpollLoop final : public EventLoop {
   static constexpr size_t kCrowdSizeMax = 1 * kMiB;
   static constexpr size_t kLeanRation = 8 * kKiB;
 
-  void WaitAndTurn(Instant deadline);
+  // Sleeps through the rest of the period, unless there is work. Returns whether it is over.
+  bool AwaitPeriod();
+  void BeginPeriod();
+  bool urgent() const { return now() < hurried_until(); }
+  bool has_backlog() const { return (fell_short_ && running()) || !revisits_.empty() || behind(); }
+  void WaitAndTurn(Instant deadline, bool begins_period);
   std::span<epoll_event> Wait(Instant deadline);
-  void SortByRank(std::span<epoll_event> ready);
-  void Dispatch(std::span<const epoll_event> ready);
-  void ServeCrowd();
+  // Lists the watchers to visit, by rank. Returns whether the crowd is among them.
+  bool ListVisits(std::span<const epoll_event> ready);
+  void HandleInput(std::span<const epoll_event> ready);
+  // Visits each once, and those with input left again until `end`. Leaves the list empty.
+  void Visit(std::vector<uint64_t>& ids, Instant end);
+  void ServeCrowd(Instant end);
+  // The end of one of `count` equal shares of the time until `end`.
+  Instant ShareOf(Instant end, size_t count) const;
+  void FlushReplies();
   void FlushAll();
 
   const Credentials credentials_;
@@ -88,6 +107,17 @@ class EpollLoop final : public EventLoop {
   size_t kept_capacity_ = 0;
   SlotTable<Watcher*> watchers_;
   std::vector<uint64_t> dirty_;
+  std::vector<uint64_t> held_;      // Their output waits for the next period.
+  std::vector<uint64_t> revisits_;  // They have input left.
+  std::vector<uint64_t> answer_visits_;
+  std::vector<uint64_t> other_visits_;
+  std::array<epoll_event, kCrowdEventCountMax> crowd_events_{};
+  std::span<epoll_event> crowd_ready_;  // Those of them that have yet to be served.
+  bool fell_short_ = false;
+  uint64_t period_ = 1;
+  Instant turn_start_;
+  Instant period_start_;
+  Duration period_length_{};
   std::array<epoll_event, kEventCountMax> events_{};
   std::unique_ptr<char[]> read_buffer_;
   Buffer record_buffer_;
@@ -113,6 +143,7 @@ class Watcher {
       : loop_(loop), id_(loop.watchers_.Add(this)), in_crowd_(in_crowd), rank_(rank) {}
   ~Watcher();
 
+  // There may be no events, after Revisit().
   virtual void OnEvents(uint32_t events) = 0;
   // Runs last in a turn in which MarkDirty() was called. It must not call a receiver.
   virtual void Flush() {}
@@ -128,6 +159,19 @@ class Watcher {
 
   void MarkDirty() {
     if (!std::exchange(dirty_, true)) loop_.dirty_.push_back(id_);
+  }
+
+  // Has OnEvents() called again soon, whether or not the socket is ready.
+  void Revisit() {
+    if (!std::exchange(listed_, true)) loop_.revisits_.push_back(id_);
+  }
+
+  // Uses up this period's send. If that is gone, Flush() runs again in the next period.
+  bool TakeSend() {
+    const bool is_first = std::exchange(send_period_, loop_.period_) != loop_.period_;
+    if (is_first || loop_.period_length_ == 0ns || loop_.urgent()) return true;
+    if (!std::exchange(held_, true)) loop_.held_.push_back(id_);
+    return false;
   }
 
   // Returns a function that tells whether this watcher still exists.
@@ -146,7 +190,11 @@ class Watcher {
   const Rank rank_;
   FileDescriptor socket_;
   std::optional<uint32_t> watched_;
+  uint32_t events_ = 0;  // For its next visit.
+  uint64_t send_period_ = 0;
   bool dirty_ = false;
+  bool held_ = false;
+  bool listed_ = false;  // For a visit.
 };
 
 }  // namespace weir::io

@@ -22,11 +22,12 @@ class EventLoop : public Loop {
   static std::unique_ptr<EventLoop> Create(Credentials credentials = {});
 
   // Finishes what was started outside a turn and sends its output, waits at most `timeout` for
-  // something to do, and runs one turn.
+  // something to do, and runs one turn. That takes all the input that it reads, however long it
+  // lasts.
   virtual void Turn(Duration timeout) = 0;
   // Reads the clock, for work that is started outside a turn.
   virtual void RefreshClock() = 0;
-  // Turns until Stop(), which is thread-safe.
+  // Turns until Stop(), which is thread-safe. These turns last about a millisecond at most.
   virtual void Run() = 0;
   virtual void Stop() = 0;
   // How far apart Run() may space its turns when it is busy. Only before that.

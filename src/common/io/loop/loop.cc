@@ -10,6 +10,10 @@ void Loop::FinishTurn() {
     timer->Cancel();
     timer->task_();
   }
+  RunDeferred();
+}
+
+void Loop::RunDeferred() {
   // By index, because a task may defer more.
   for (size_t next = 0; next < deferred_.size();) {
     Task task = std::move(deferred_[next++]);

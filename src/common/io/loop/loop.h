@@ -40,8 +40,16 @@ class Loop {
 
   // A loop that counts many requests may space its turns out, to serve them in larger batches.
   void CountRequest(uint64_t count = 1) { request_count_ += count; }
-  // The next turn follows without a pause, and so does that of any turn within that time.
+  // The next turn follows without a pause. Within that time, if one is given, so does every turn,
+  // and sends keep to no cadence.
   void Hurry(Duration length = 0ns) { hurried_until_ = std::max(hurried_until_, now_ + length); }
+  Instant hurried_until() const { return hurried_until_; }
+  // Whether the input that is being handled has had its share of this turn.
+  bool ShareIsUsed() const { return share_end_ != Instant::max() && ExactNow() >= share_end_; }
+  // A stream has input that this turn leaves for the next.
+  void NoteInputLeft() { input_left_ = true; }
+  // For how long every turn has left input over.
+  Duration behind_for() const { return behind_since_ ? now_ - *behind_since_ : 0ns; }
   // For a while, paced turns are half as far apart. It is for requests that take many turns.
   void HalveSpacing() { halved_until_ = now_ + 100ms; }
   // How far apart the turns are being kept. Whoever turns the loop sets it.
@@ -55,6 +63,14 @@ class Loop {
   void BeginTurn(Instant now) { now_ = now; }
   // Runs due timers, then deferred tasks, those deferred meanwhile included.
   void FinishTurn();
+  void RunDeferred();
+  // After each turn.
+  void NoteBacklog(bool in_sockets) {
+    if (!std::exchange(input_left_, false) && !in_sockets) return behind_since_.reset();
+    if (!behind_since_) behind_since_ = now_;
+  }
+  bool behind() const { return behind_since_.has_value(); }
+  void set_share_end(Instant end) { share_end_ = end; }
   // When a turn is next needed even without input; Instant::max() if never.
   Instant next_deadline() const;
   uint64_t request_count() const { return request_count_; }
@@ -69,6 +85,9 @@ class Loop {
   uint64_t request_count_ = 0;
   Instant hurried_until_;
   Instant halved_until_;
+  Instant share_end_ = Instant::max();
+  bool input_left_ = false;
+  std::optional<Instant> behind_since_;
   Duration spacing_{};
   std::mt19937_64 random_;
   std::multimap<Instant, Timer*> timers_;

@@ -13,6 +13,11 @@ constexpr double kRequestRateMin = 5000;
 // Socket calls a second. The higher figure costs about a tenth of a core.
 constexpr double kCallRateLow = 4000;
 constexpr double kCallRateHigh = 10'000;
+// A loop with time to spare may make this many times more. The network's packets set the bound.
+constexpr double kSpareTimeFactor = 4;
+// Shares of its time that a loop spends in turns. Halving the spacing at most doubles the share.
+constexpr double kBusyShareLow = 0.2;
+constexpr double kBusyShareHigh = 0.4;
 // Smaller changes of the request rate are taken for chance.
 constexpr double kGainMin = 1.15;
 constexpr double kLossMax = 0.92;
@@ -24,7 +29,8 @@ Duration Pacer::Spacing(Instant now, uint64_t wall_time, Totals totals) {
   if (phase != phase_ && now > phase_start_) {
     const double seconds = std::chrono::duration<double>(now - phase_start_).count();
     Conclude(static_cast<double>(totals.requests - counted_.requests) / seconds,
-             static_cast<double>(totals.socket_calls - counted_.socket_calls) / seconds);
+             static_cast<double>(totals.socket_calls - counted_.socket_calls) / seconds,
+             (totals.busy_time - counted_.busy_time) / 1.0s / seconds);
     phase_ = phase;
     phase_start_ = now;
     counted_ = totals;
@@ -43,7 +49,7 @@ int Pacer::LevelTried() const {
   return phase_ == Phase::kLonger && wants_longer_ ? level_ + 1 : level_;
 }
 
-void Pacer::Conclude(double request_rate, double call_rate) {
+void Pacer::Conclude(double request_rate, double call_rate, double busy_share) {
   if (phase_ != Phase::kSteady) {
     const double needed = phase_ == Phase::kShorter ? kGainMin : kLossMax;
     if (request_rate >= needed * request_rate_) level_ = LevelTried();
@@ -52,8 +58,10 @@ void Pacer::Conclude(double request_rate, double call_rate) {
   }
   const bool busy = request_rate >= kRequestRateMin;
   if (!busy) level_ = 0;
-  if (call_rate < kCallRateLow) level_ = std::max(level_ - 1, 0);
-  wants_longer_ = busy && call_rate > kCallRateHigh && level_ < kLevelMax;
+  const double low = kCallRateLow * (busy_share < kBusyShareLow ? kSpareTimeFactor : 1);
+  const double high = kCallRateHigh * (busy_share < kBusyShareHigh ? kSpareTimeFactor : 1);
+  if (call_rate < low) level_ = std::max(level_ - 1, 0);
+  wants_longer_ = busy && call_rate > high && level_ < kLevelMax;
   request_rate_ = request_rate;
 }
 

@@ -26,11 +26,13 @@ class PacerTest : public testing::Test {
   Duration Run(const Clients& clients, uint64_t calls_per_turn) {
     std::map<Duration, Duration> spent;
     for (const Instant end = now_ + 2s; now_ < end;) {
-      const Duration spacing = pacer_.Spacing(now_, now_.time_since_epoch().count(),
-                                              {static_cast<uint64_t>(requests_), calls_});
+      const Duration spacing =
+          pacer_.Spacing(now_, now_.time_since_epoch().count(),
+                         {static_cast<uint64_t>(requests_), calls_, busy_time_});
       const Duration turn = std::max<Duration>(spacing, 50us);
       requests_ += clients(turn);
       calls_ += calls_per_turn;
+      busy_time_ += turn * busy_percent_ / 100;
       now_ += turn;
       spent[spacing] += turn;
     }
@@ -41,6 +43,8 @@ class PacerTest : public testing::Test {
   Instant now_{1s};
   double requests_ = 0;
   uint64_t calls_ = 0;
+  Duration busy_time_{};
+  int busy_percent_ = 60;
 };
 
 TEST_F(PacerTest, SpacesTurnsOnlyWhileTheLoopIsBusy) {
@@ -53,6 +57,14 @@ TEST_F(PacerTest, TheSpacingFollowsTheSocketsThatATurnTouches) {
   EXPECT_EQ(Run(Offering(100'000), 4), 500us);
   EXPECT_EQ(Run(Offering(100'000), 30), 2ms);
   EXPECT_EQ(Run(Offering(100'000), 3), 500us);
+}
+
+TEST_F(PacerTest, ALoopWithTimeToSpareWaitsOnlyToBoundItsPackets) {
+  ASSERT_EQ(Run(Offering(100'000), 16), 2ms);
+  busy_percent_ = 15;
+  EXPECT_EQ(Run(Offering(100'000), 1), 0us);
+  EXPECT_EQ(Run(Offering(100'000), 16), 500us);
+  EXPECT_EQ(Run(Offering(100'000), 100), 2ms);
 }
 
 TEST_F(PacerTest, ClientsThatWaitForTheirAnswersAreNotSlowed) {

@@ -61,13 +61,13 @@ void StallWatch::OnPaused(Instant due, Instant now) {
 }
 
 void StallWatch::OnTurnBegun(Instant due) {
-  const Instant now = loop_.now();
+  const Instant now = begun_ = loop_.now();
   const Instant wanted = std::min(due, now - Sample(now));
   lateness_ += now - std::max(wanted, free_since_);
 }
 
 void StallWatch::OnTurnEnded(Instant now) {
-  const Duration turn_length = now - loop_.now();
+  const Duration turn_length = now - begun_;
   if (lateness_ + turn_length > kStallLength) Report(turn_length);
   // Or what this turn waited for a CPU would be counted again for the next.
   if (turn_length > kSamplePeriod) Sample(now);
@@ -83,7 +83,7 @@ void StallWatch::Report(Duration turn_length) {
     unlogged_longest_ = std::max(unlogged_longest_, length);
     return;
   }
-  quiet_timer_.At(loop_.now() + turn_length + kQuietTime);
+  quiet_timer_.At(begun_ + turn_length + kQuietTime);
   const Duration running = std::min(ReadUsage().running - usage_.running, turn_length);
   spdlog::warn(
       "event loop {} stalled for {:.1f} ms: it woke {:.1f} ms late, ran for {:.1f} ms, and was off "

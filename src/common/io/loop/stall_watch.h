@@ -42,7 +42,8 @@ class StallWatch {
   const std::string name_;
   const FileDescriptor schedstat_;
   Instant free_since_ = Now();  // The end of the last turn or pause.
-  Duration lateness_{};         // Of this turn.
+  Instant begun_;
+  Duration lateness_{};  // Of this turn.
   Usage usage_ = ReadUsage();
   Instant sampled_at_;
   size_t unlogged_count_ = 0;

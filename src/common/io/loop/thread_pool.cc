@@ -34,6 +34,7 @@ void RaiseThisThread() {
 ThreadPool::ThreadPool(const std::string& name, size_t thread_count, Priority priority)
     : live_count_(thread_count) {
   WEIR_CHECK(thread_count > 0);
+  sem_init(&wake_, 0, 0);
   for (size_t i = 0; i < thread_count; ++i) {
     threads_.emplace_back([this, name, priority] {
       NameThisThread(name);
@@ -43,38 +44,39 @@ ThreadPool::ThreadPool(const std::string& name, size_t thread_count, Priority pr
   }
 }
 
+ThreadPool::~ThreadPool() {
+  Stop();
+  sem_destroy(&wake_);
+}
+
 void ThreadPool::Submit(Task task) {
   {
     const std::lock_guard lock(mutex_);
     if (live_count_ == 0) return;
     queue_.push_back(std::move(task));
   }
-  wake_.notify_one();
+  sem_post(&wake_);
 }
 
 void ThreadPool::Stop() {
-  {
-    const std::lock_guard lock(mutex_);
-    stopping_ = true;
-  }
-  wake_.notify_all();
+  for (size_t i = 0; i < threads_.size(); ++i) sem_post(&wake_);
   for (std::thread& thread : threads_) thread.join();
   threads_.clear();
 }
 
 void ThreadPool::Work() {
-  std::unique_lock lock(mutex_);
   while (true) {
-    wake_.wait(lock, [this] { return stopping_ || !queue_.empty(); });
-    if (queue_.empty()) break;
+    if (sem_wait(&wake_) != 0) continue;  // A signal came.
+    std::unique_lock lock(mutex_);
+    if (queue_.empty()) {
+      --live_count_;
+      return;
+    }
     Task task = std::move(queue_.front());
     queue_.pop_front();
     lock.unlock();
     task();
-    task = nullptr;  // What it captured may submit while being destroyed.
-    lock.lock();
   }
-  --live_count_;
 }
 
 }  // namespace weir::io

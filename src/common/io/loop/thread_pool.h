@@ -1,6 +1,7 @@
 #pragma once
 
-#include <condition_variable>
+#include <semaphore.h>
+
 #include <deque>
 #include <mutex>
 #include <string>
@@ -18,7 +19,7 @@ class ThreadPool final : public Executor {
   enum class Priority : uint8_t { kNormal, kLow };
 
   ThreadPool(const std::string& name, size_t thread_count, Priority priority = Priority::kNormal);
-  ~ThreadPool() override { Stop(); }
+  ~ThreadPool() override;
 
   void Submit(Task task) override;
 
@@ -29,10 +30,11 @@ class ThreadPool final : public Executor {
   void Work();
 
   std::mutex mutex_;
-  std::condition_variable wake_;
+  // Counts the tasks, and one for each thread at the stop. Signalling a condition variable can wait
+  // for a low-priority thread that was woken earlier and has yet to get a core.
+  sem_t wake_{};
   std::deque<Task> queue_;
   size_t live_count_;  // Threads that will look at the queue again.
-  bool stopping_ = false;
   std::vector<std::thread> threads_;
 };
 

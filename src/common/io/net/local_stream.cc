@@ -20,13 +20,18 @@ constexpr int kEchoCountMax = 4;
 
 class LocalStream;
 
+struct Parcel {
+  Buffer bytes;
+  Instant arrival;
+};
+
 struct End {
   Loop& loop;
   LocalStream* stream = nullptr;     // Once started. Only for the loop's thread.
   std::atomic<bool> called = false;  // A task to serve it has been posted.
 
   // The rest is written under the pair's mutex.
-  std::deque<Buffer> input;
+  std::deque<Parcel> input;
   std::atomic<size_t> input_size = 0;
   Buffer spare;            // An emptied parcel, on its way back to the writer.
   bool backed_up = false;  // It is to be told when its output has been read.
@@ -76,6 +81,18 @@ class LocalStream final : public Stream {
     Call(own_);
   }
 
+  bool ShouldYield() override {
+    if (closed_ || !own_.loop.ShareIsUsed()) return false;
+    yielded_ = offer_due_ = true;
+    own_.loop.NoteInputLeft();
+    Call(own_);
+    return true;
+  }
+
+  Duration input_age() const override {
+    return std::max<Duration>(own_.loop.now() - arrival_, 0ns);
+  }
+
   bool ever_connected() const override { return true; }
 
  private:
@@ -93,7 +110,7 @@ class LocalStream final : public Stream {
     if (peer_.gone) output_.Clear();
     if (output_.empty()) return;
     peer_.input_size += output_.size();
-    peer_.input.push_back(std::exchange(output_, std::move(peer_.spare)));
+    peer_.input.push_back({std::exchange(output_, std::move(peer_.spare)), own_.loop.now()});
     own_.backed_up |= paused_ || unsent() > 0;
   }
 
@@ -109,8 +126,10 @@ class LocalStream final : public Stream {
     if (closed_) return;
     absl::InlinedVector<Buffer, 4> parcels;
     std::unique_lock lock(pair_->mutex);
-    for (size_t size = 0; !paused_ && size < kParcelSize && !own_.input.empty();) {
-      size += parcels.emplace_back(std::move(own_.input.front())).size();
+    const bool takes_more = !std::exchange(yielded_, false) && !paused_;
+    for (size_t size = 0; takes_more && size < kParcelSize && !own_.input.empty();) {
+      size += parcels.emplace_back(std::move(own_.input.front().bytes)).size();
+      arrival_ = own_.input.front().arrival;
       own_.input.pop_front();
       own_.input_size -= parcels.back().size();
     }
@@ -120,7 +139,10 @@ class LocalStream final : public Stream {
     const bool drained = unsent() == 0 && std::exchange(own_.backed_up, false);
     closed_ = peer_.gone && !more;
     lock.unlock();
-    if (more) Call(own_);
+    if (more) {
+      own_.loop.NoteInputLeft();
+      Call(own_);
+    }
     if (peer_drained) Call(peer_);
 
     const auto alive = lifetime_.watch();
@@ -163,6 +185,8 @@ class LocalStream final : public Stream {
   Buffer emptied_;  // The next spare.
   bool flush_due_ = false;
   bool offer_due_ = false;
+  bool yielded_ = false;
+  Instant arrival_;  // Of the last parcel taken.
   bool paused_ = false;
   bool closed_ = false;
   Instant echoed_at_;

@@ -115,6 +115,8 @@ absl::StatusOr<FileDescriptor> Listen(const SocketAddress& address) {
       listen(socket.get(), kBacklog) != 0) {
     return SocketError(errno);
   }
+  // Accepted sockets inherit it.
+  SetOption(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   return socket;
 }
 

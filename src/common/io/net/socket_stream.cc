@@ -3,8 +3,11 @@
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/ioctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include "common/base/check.h"
+#include "common/base/codec.h"
 #include "common/base/counter.h"
 
 namespace weir::io {
@@ -18,6 +21,8 @@ namespace {
 
 // A larger remainder is extended where it lies, rather than copied to the loop's read buffer.
 constexpr size_t kSmallRemainderSize = 16 * kKiB;
+// A read tells when its last packet came, so a short one dates its bytes better.
+constexpr size_t kDatedReadSize = 64 * kKiB;
 // What an idle stream may keep in each direction.
 constexpr size_t kKeptCapacity = 2 * kKiB;
 // What all of a loop's streams may keep until they are trimmed.
@@ -26,6 +31,8 @@ constexpr Duration kTrimPeriod = 1s;
 // A peer that has all the output, and has sent nothing for so long, is taken to have read it.
 constexpr Duration kLingerTime = 1s;
 constexpr Duration kLingerPeriod = 10ms;
+// Holding this much back would save no packets.
+constexpr size_t kFullSendSize = 64 * kKiB;
 constexpr size_t kSentPieceCountMax = 16;
 // Plain text that is encrypted for one send, and for one turn.
 constexpr size_t kBatchSize = 128 * kKiB;
@@ -67,6 +74,14 @@ Duration QuietTime(const FileDescriptor& socket) {
   return std::min(info.tcpi_last_data_sent, info.tcpi_last_data_recv) * 1ms;
 }
 
+// The kernel stamps packets by its wall clock, which a preloaded library may show otherwise.
+Duration TimeSince(const timespec& stamp) {
+  timespec now{};
+  syscall(SYS_clock_gettime, CLOCK_REALTIME, &now);
+  return std::max<Duration>((now.tv_sec - stamp.tv_sec) * 1s + (now.tv_nsec - stamp.tv_nsec) * 1ns,
+                            0ns);
+}
+
 }  // namespace
 
 SocketStream::SocketStream(EpollLoop& loop, const std::string& address,
@@ -87,6 +102,7 @@ SocketStream::SocketStream(EpollLoop& loop, Connection connection, std::optional
 }
 
 SocketStream::~SocketStream() {
+  if (socket() && output_held_) Send(SIZE_MAX);
   loop().kept_capacity() -= kept_capacity_;
   if (socket() && output_.empty() && !output_ended_) SendEndNotice();
 }
@@ -142,6 +158,13 @@ void SocketStream::Pause(bool paused) {
   if (!paused) Later([this] { OfferRemainder(); });
 }
 
+bool SocketStream::ShouldYield() {
+  if (!loop().ShareIsUsed()) return false;
+  yielded_ = true;
+  Revisit();
+  return true;
+}
+
 // The peer had to wait for this side's last packet of TCP's handshake, or of TLS's. If that was
 // sent twice, there is no telling when the first one left.
 Instant SocketStream::opened_after() const {
@@ -167,14 +190,24 @@ Stream::Inflow SocketStream::Acknowledge() {
 }
 
 void SocketStream::OnEvents(uint32_t events) {
+  if (!socket()) return;
   const bool broken = (events & (EPOLLERR | EPOLLHUP)) != 0;
   if (broken && paused_) {
     const int error = PendingError(socket());
     return Close(SocketError(error != 0 ? error : ECONNRESET));
   }
   const auto alive = AliveCheck();
-  // What a peer sent before it broke the connection is read first.
-  if (broken || ((events & EPOLLIN) != 0 && !paused_)) Read();
+  if (std::exchange(yielded_, false)) {
+    OfferRemainder();
+    if (alive() && (unread_ || (events & EPOLLIN) != 0)) {
+      unread_ = true;
+      Revisit();
+    }
+  } else if (const bool readable = std::exchange(unread_, false) || (events & EPOLLIN) != 0;
+             broken || (readable && !paused_ && !input_ended_)) {
+    // What a peer sent before it broke the connection is read first.
+    Read();
+  }
   if (!broken && (events & EPOLLOUT) != 0 && alive() && socket()) OnWritable();
 }
 
@@ -184,16 +217,22 @@ void SocketStream::Read() {
   const bool in_place = held > kSmallRemainderSize;
   char* room = in_place ? remainder_.Reserve(shared.size()) : shared.data() + held;
   const size_t room_size = shared.size() - (in_place ? 0 : held);
-  const size_t size_max = std::min(room_size - (tls_ ? TlsSession::kRecordSize : 0), ration());
+  const bool in_parts = loop().running() && !in_crowd();
+  const size_t size_max = std::min(room_size - (tls_ ? TlsSession::kRecordSize : 0),
+                                   in_parts ? kDatedReadSize : ration());
   char* landing = tls_ ? loop().record_buffer().Reserve(size_max) : room;
-  ssize_t count = recv(socket().get(), landing, size_max, 0);
+  ssize_t count = Receive({landing, size_max});
   if (count == 0) return OnInputEnded();
   if (count < 0) {
     if (errno != EAGAIN) Close(SocketError(errno));
     return;
   }
   traffic_.received.Add(count);
-  loop().CountSocketCall(std::cmp_equal(count, size_max));
+  const bool filled = std::cmp_equal(count, size_max);
+  loop().CountSocketCall(false);
+  if (filled && !in_parts) loop().NoteInputLeft();
+  unread_ = filled && in_parts;
+  if (unread_) Revisit();
   if (in_crowd()) loop().CountCrowdBytes(count);
   if (tls_) {
     const auto opened = tls_->Open({landing, static_cast<size_t>(count)}, {room, room_size});
@@ -211,6 +250,21 @@ void SocketStream::Read() {
   std::copy_n(remainder_.data(), held, shared.data());
   remainder_.Clear();
   Offer({shared.data(), held + count});
+}
+
+ssize_t SocketStream::Receive(std::span<char> room) {
+  iovec piece{room.data(), room.size()};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(timespec))];
+  msghdr message{
+      .msg_iov = &piece, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+  const ssize_t count = recvmsg(socket().get(), &message, 0);
+  if (count <= 0) return count;
+  const cmsghdr* stamp = CMSG_FIRSTHDR(&message);
+  const Duration age =
+      stamp == nullptr ? 0ns
+                       : TimeSince(Load<timespec>(reinterpret_cast<const char*>(CMSG_DATA(stamp))));
+  arrival_ = Now() - age;
+  return count;
 }
 
 void SocketStream::OnInputEnded() {
@@ -242,12 +296,15 @@ void SocketStream::Flush() {
     backed_up_ = !output_.empty();
     return;
   }
-  if (!backed_up_ && !output_.empty()) {
+  const bool has_news = !backed_up_ && !output_.empty();
+  const bool was_held =
+      std::exchange(output_held_, has_news && !TakeSend() && output_.size() < kFullSendSize);
+  if (has_news && !output_held_) {
     // After an error the output stays, and the socket reports the error in the next turn.
     Send(SIZE_MAX);
     backed_up_ = !output_.empty();
     // The receiver may have paused because of output that then went all at once.
-    if (!backed_up_ && paused_) {
+    if (!backed_up_ && (paused_ || was_held)) {
       Later([this] {
         if (output_.empty()) receiver_->OnDrained();
       });

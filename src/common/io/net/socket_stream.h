@@ -5,8 +5,8 @@
 
 namespace weir::io {
 
-// A TCP connection on an EpollLoop. In a turn it reads at most once, and sends at most once, or
-// under TLS once for each batch of records.
+// A TCP connection on an EpollLoop. It sends once in a period of the loop, unless it has enough to
+// fill packets.
 class SocketStream final : public Stream, Watcher {
  public:
   // Dials. Without a purpose there is no handshake.
@@ -27,6 +27,8 @@ class SocketStream final : public Stream, Watcher {
   size_t unsent() const override { return output_.size(); }
   void Finish() override;
   void Pause(bool paused) override;
+  bool ShouldYield() override;
+  Duration input_age() const override { return std::max<Duration>(loop().now() - arrival_, 0ns); }
   bool ever_connected() const override { return ever_connected_; }
   Instant opened_after() const override;
   Inflow Acknowledge() override;
@@ -40,6 +42,8 @@ class SocketStream final : public Stream, Watcher {
   void OnOpened(absl::StatusOr<Connection> connection);
   size_t ration() const { return in_crowd() ? loop().crowd_ration() : SIZE_MAX; }
   void Read();
+  // Like recv(), and notes when the bytes arrived.
+  ssize_t Receive(std::span<char> room);
   void OnInputEnded();
   void Offer(std::string_view bytes);
   void OfferRemainder();
@@ -70,7 +74,11 @@ class SocketStream final : public Stream, Watcher {
   // taken all their records, of which these are the rest.
   Buffer unsent_records_;
   size_t encrypted_size_ = 0;
-  Buffer remainder_;  // Input that the receiver has not used.
+  Buffer remainder_;                // Input that the receiver has not used.
+  Instant arrival_ = loop().now();  // Of the last bytes read.
+  bool yielded_ = false;            // The remainder is offered again before more is read.
+  bool unread_ = false;             // The last read filled its room.
+  bool output_held_ = false;        // It waits for the next period.
   bool ever_connected_ = false;
   bool paused_ = false;
   bool input_ended_ = false;

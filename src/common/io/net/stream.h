@@ -75,6 +75,13 @@ class Stream {
   // While paused nothing is read. On resuming, unused input is offered again.
   virtual void Pause(bool paused) = 0;
 
+  // For OnData(), between messages; it reads the clock. True if this stream has had its share of
+  // the turn. The receiver must then return, and is soon offered the rest, even if no more arrives.
+  virtual bool ShouldYield() { return false; }
+  // For OnData(): how long the latest input had been on this machine when the turn began, the
+  // kernel's buffer included. Earlier bytes may be older. It makes no system call.
+  virtual Duration input_age() const { return 0ns; }
+
   // False while no output can have reached the peer.
   virtual bool ever_connected() const = 0;
 
