@@ -8,30 +8,38 @@ namespace weir::store {
 LookupPrefetch::LookupPrefetch(std::string_view key) : key_(key), hash_(Hash(key)) {}
 
 void LookupPrefetch::Step(Memtables& memtables, const std::shared_ptr<const FileSet>& files) {
+  const MemtableIndex* index = memtables.index();
   if (stage_ == Stage::kNothing) {
-    memtables.PrefetchIndex();
+    if (index != nullptr) PrefetchObject(*index);
     PrefetchLine(&files->runs);
     stage_ = Stage::kHeads;
     return;
   }
+  if (stage_ == Stage::kHeads) PrefetchObjects(std::span(files->runs));
+  stage_ = index == nullptr ? Stage::kFilters : Next(*index);
+  if (stage_ != Stage::kFilters) return;
+  files_ = files;
+  search_.emplace(*files_, key_, hash_);
+}
+
+LookupPrefetch::Stage LookupPrefetch::Next(const MemtableIndex& index) {
   if (stage_ == Stage::kHeads) {
-    memtables.Prefetch(hash_);
-    PrefetchObjects(std::span(files->runs));
-    stage_ = Stage::kSlot;
-    return;
+    index.PrefetchRoute(hash_);
+    return Stage::kRoute;
   }
-  const Entry* entry = memtables.Guess(hash_);
-  if (entry == nullptr) {
-    files_ = files;
-    search_.emplace(*files_, key_, hash_);
-    stage_ = Stage::kFilters;
-  } else if (stage_ == Stage::kSlot) {
-    PrefetchObject(*entry);
-    stage_ = Stage::kEntry;
-  } else {
-    entry->Prefetch();
-    stage_ = Stage::kDone;
+  if (stage_ == Stage::kRoute) {
+    index.PrefetchSlot(hash_);
+    return Stage::kSlot;
   }
+  if (stage_ == Stage::kSlot) {
+    const std::optional<uint32_t> number = index.Guess(hash_);
+    entry_number_ = number.value_or(0);
+    return number ? Stage::kSheet : Stage::kFilters;
+  }
+  const Entry* entry = index.EntryOf(entry_number_);
+  if (entry == nullptr) return Stage::kFilters;
+  stage_ == Stage::kSheet ? PrefetchObject(*entry) : entry->Prefetch();
+  return stage_ == Stage::kSheet ? Stage::kEntry : Stage::kDone;
 }
 
 void LookupPrefetch::Step() { stage_ = Next(); }

@@ -4,6 +4,7 @@
 
 namespace weir::store {
 
+class MemtableIndex;
 class Memtables;
 
 // Fetches into the processor's cache what a lookup will touch, one dependent miss in each step, so
@@ -25,7 +26,9 @@ class LookupPrefetch {
   enum class Stage : uint8_t {
     kNothing,
     kHeads,
+    kRoute,
     kSlot,
+    kSheet,
     kEntry,
     kFilters,
     kFile,
@@ -35,12 +38,14 @@ class LookupPrefetch {
     kDone
   };
 
+  Stage Next(const MemtableIndex& index);
   Stage Next();
 
   std::string_view key_;
   uint64_t hash_;
   Stage stage_ = Stage::kNothing;
   uint8_t index_depth_ = 0;
+  uint32_t entry_number_ = 0;
   std::shared_ptr<const FileSet> files_;
   std::optional<RunSearch> search_;
   const SortedFile* file_ = nullptr;

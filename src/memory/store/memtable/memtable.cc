@@ -15,7 +15,7 @@ Memtable::Memtable(std::atomic<uint64_t>& heap_bytes)
 
 Memtable::~Memtable() { heap_bytes_ -= count_ / kSheetSize * kSheetCost; }
 
-Entry& Memtable::Append(const Record& record, const pool::Block& block) {
+Entry& Memtable::Append(const Record& record, uint64_t hash, const pool::Block& block) {
   if (count_ % kSheetSize == 0) {
     auto sheet = std::make_unique_for_overwrite<Sheet>();
     if (count_ == 0) {
@@ -33,6 +33,9 @@ Entry& Memtable::Append(const Record& record, const pool::Block& block) {
   bytes_ += record.size();
   if (!record.value) ++tombstone_count_;
 
+  const std::string_view group = GroupOf(record.key);
+  sheets_.back()->group_tags[count_ % kSheetSize] =
+      GroupTag(group.size() < record.key.size() ? Hash(group) : hash);
   Entry& entry = sheets_.back()->entries[count_++ % kSheetSize];
   if (count_ % kSheetSize == 0) heap_bytes_ += kSheetCost;
   entry.key_data = record.key.data();

@@ -41,8 +41,11 @@ inline constexpr size_t kSheetSize = 128;
 // Entries are allocated a sheet at a time.
 struct Sheet {
   std::array<Entry, kSheetSize> entries;
+  std::array<uint32_t, kSheetSize> group_tags;
   Sheet* next;
 };
+
+inline uint32_t GroupTag(uint64_t group_hash) { return group_hash >> 32; }
 
 struct ScanIndexes;
 
@@ -54,7 +57,8 @@ class Memtable {
   explicit Memtable(std::atomic<uint64_t>& heap_bytes);
   ~Memtable();
 
-  Entry& Append(const Record& record, const pool::Block& block);
+  // `hash` is the key's.
+  Entry& Append(const Record& record, uint64_t hash, const pool::Block& block);
 
   size_t count() const { return count_; }
   size_t tombstone_count() const { return tombstone_count_; }

@@ -1,62 +1,76 @@
 #include "memory/store/memtable/memtable_groups.h"
 
+#include <numeric>
 #include <ranges>
 
-#include "common/base/hash.h"
-#include "common/base/keys.h"
+#include "memory/store/memtable/find_last.h"
 
 namespace weir::store {
 namespace {
 
-// Cache misses overlap within a batch.
-constexpr size_t kBatchSize = 32;
-
-uint32_t TagOf(uint64_t hash) { return std::max<uint32_t>(hash >> 32, 1); }
+// Eight stretches are dealt again as one, so that a search has few to look at.
+constexpr std::array<size_t, 3> kStretchSizes = {65536, 8192, 1024};
+constexpr size_t kBucketSize = 8;
 
 }  // namespace
 
 void MemtableGroups::Extend(size_t count) {
-  while (feed_.count() < count) {
-    const size_t first = feed_.count();
-    const size_t size = std::min(kBatchSize, count - first);
-    std::array<std::string_view, kBatchSize> keys;
-    std::array<uint32_t, kBatchSize> tags;
-    for (size_t i = 0; i < size; ++i) {
-      const Entry& entry = feed_.Take();
-      if ((first + i) % kSheetSize == 0) sheets_.push_back(&entry);
-      keys[i] = entry.key();
-      PrefetchHead(keys[i]);
+  if (count <= count_) return;
+  while (sheets_.size() * kSheetSize < count) {
+    sheets_.push_back(sheets_.empty() ? &memtable_.first_sheet() : sheets_.back()->next);
+  }
+  if (count / kStretchSizes.back() > count_ / kStretchSizes.back()) {
+    size_t place = 0;
+    count_ = 0;
+    for (const size_t size : kStretchSizes) {
+      for (; count_ + size <= count; count_ += size, ++place) {
+        if (place < stretches_.size() && stretches_[place].items.size() == size) continue;
+        stretches_.resize(place);
+        stretches_.push_back(Deal(count_, size));
+      }
     }
-    for (size_t i = 0; i < size; ++i) tags[i] = TagOf(Hash(GroupOf(keys[i])));
-    for (size_t i = 0; i < size; ++i) slots_.Prefetch(tags[i]);
-    for (size_t i = 0; i < size; ++i) {
-      if (const uint32_t* newest = slots_.Find(tags[i])) PrefetchLine(&nodes_[*newest]);
-    }
-    for (size_t i = 0; i < size; ++i) Add(tags[i], first + i);
+    rest_.clear();
+  }
+  for (; count_ < count; ++count_) {
+    rest_.push_back(sheets_[count_ / kSheetSize]->group_tags[count_ % kSheetSize]);
   }
 }
 
-void MemtableGroups::Add(uint32_t tag, uint32_t number) {
-  const uint32_t* newest = slots_.Find(tag);
-  if (newest != nullptr && nodes_[*newest].numbers.back() == kNone) {
-    *std::ranges::find(nodes_[*newest].numbers, kNone) = number;
-    return;
+MemtableGroups::Stretch MemtableGroups::Deal(size_t first, size_t size) const {
+  Stretch stretch{first, std::vector<uint32_t>(size / kBucketSize + 1), std::vector<Item>(size)};
+  const auto sheets = std::span(sheets_).subspan(first / kSheetSize, size / kSheetSize);
+  for (size_t i = 0; i < sheets.size(); ++i) {
+    if (i + 2 < sheets.size()) PrefetchObject(sheets[i + 2]->group_tags);
+    for (const uint32_t tag : sheets[i]->group_tags) ++stretch.starts[stretch.BucketOf(tag)];
   }
-  const auto fresh = static_cast<uint32_t>(nodes_.size());
-  nodes_.push_back({.previous = newest != nullptr ? *newest : kNone});
-  nodes_.back().numbers.front() = number;
-  slots_.Exchange(tag, fresh, {0, fresh});
+  std::inclusive_scan(stretch.starts.begin(), stretch.starts.end(), stretch.starts.begin());
+  uint16_t offset = 0;
+  for (const Sheet* sheet : sheets) {
+    for (const uint32_t tag : sheet->group_tags) {
+      stretch.items[--stretch.starts[stretch.BucketOf(tag)]] = {static_cast<uint16_t>(tag),
+                                                                offset++};
+    }
+  }
+  return stretch;
 }
 
-bool MemtableGroups::Collect(uint64_t group_hash, size_t count_max, Entries& entries) const {
-  const uint32_t* newest = slots_.Find(TagOf(group_hash));
-  if (newest == nullptr) return true;
-  for (uint32_t next = *newest; next != kNone; next = nodes_[next].previous) {
-    for (const uint32_t number : std::views::reverse(nodes_[next].numbers)) {
-      if (number == kNone) continue;
-      if (count_max-- == 0) return false;
-      entries.push_back(sheets_[number / kSheetSize] + number % kSheetSize);
-      PrefetchLine(entries.back());
+bool MemtableGroups::Collect(uint64_t group_hash, Entries& entries) const {
+  const uint32_t tag = GroupTag(group_hash);
+  const auto take = [&](size_t number) {
+    if (entries.size() == kCountMax) return false;
+    entries.push_back(&sheets_[number / kSheetSize]->entries[number % kSheetSize]);
+    PrefetchObject(*entries.back());
+    return true;
+  };
+  for (const Stretch& stretch : stretches_) PrefetchLine(&stretch.starts[stretch.BucketOf(tag)]);
+  for (std::optional<size_t> place = rest_.size(); (place = FindLast(rest_, *place, tag));) {
+    if (!take(count_ - rest_.size() + *place)) return false;
+  }
+  for (const Stretch& stretch : stretches_) PrefetchObjects(stretch.Bucket(tag));
+  for (const Stretch& stretch : std::views::reverse(stretches_)) {
+    for (const Item item : stretch.Bucket(tag)) {
+      if (item.tag == static_cast<uint16_t>(tag) && !take(stretch.first + item.offset))
+        return false;
     }
   }
   return true;

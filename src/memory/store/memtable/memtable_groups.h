@@ -2,44 +2,51 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <deque>
-
 #include "memory/store/memtable/memtable.h"
-#include "memory/store/memtable/slot_directory.h"
 
 namespace weir::store {
 
-// A memtable's entries by the hash of their key's group. It serves a scan inside one small group,
-// and costs far less to keep up than a full order.
+// Finds a memtable's entries by the tags of their groups, for a scan inside one small group. It
+// deals stretches of the sheets' tags into buckets, which touches neither entries nor keys, and
+// reads through the last few.
 class MemtableGroups {
  public:
-  using Entries = absl::InlinedVector<const Entry*, 64>;
+  static constexpr size_t kCountMax = 256;
+  using Entries = absl::InlinedVector<const Entry*, kCountMax>;
 
-  explicit MemtableGroups(const Memtable& memtable) : feed_(memtable) {}
+  explicit MemtableGroups(const Memtable& memtable) : memtable_(memtable) {}
 
-  size_t count() const { return feed_.count(); }
+  size_t count() const { return count_; }
   // Takes in the memtable's entries up to this count.
   void Extend(size_t count);
 
   // Appends the group's entries, newest first, and perhaps those of another with a similar hash.
-  // False if there are more than `count_max`.
-  bool Collect(uint64_t group_hash, size_t count_max, Entries& entries) const;
+  // False if there are more than kCountMax.
+  bool Collect(uint64_t group_hash, Entries& entries) const;
 
  private:
-  static constexpr uint32_t kNone = UINT32_MAX;
+  struct Item {
+    uint16_t tag;  // Its low bits. The high ones choose the bucket.
+    uint16_t offset;
+  };
+  struct Stretch {
+    size_t BucketOf(uint32_t tag) const { return uint64_t{tag} * (starts.size() - 1) >> 32; }
+    std::span<const Item> Bucket(uint32_t tag) const {
+      return {items.data() + starts[BucketOf(tag)], items.data() + starts[BucketOf(tag) + 1]};
+    }
 
-  // The numbers of some entries of one group, oldest first. Each node of a chain is a cache miss.
-  struct alignas(32) Node {
-    std::array<uint32_t, 7> numbers = {kNone, kNone, kNone, kNone, kNone, kNone, kNone};
-    uint32_t previous = kNone;
+    size_t first = 0;
+    std::vector<uint32_t> starts;  // Of each bucket, and the end of the last.
+    std::vector<Item> items;       // Newest first in each bucket.
   };
 
-  void Add(uint32_t tag, uint32_t number);
+  Stretch Deal(size_t first, size_t size) const;
 
-  EntryFeed feed_;
-  SlotDirectory slots_;
-  std::deque<Node> nodes_;
-  std::vector<const Entry*> sheets_;
+  const Memtable& memtable_;
+  size_t count_ = 0;
+  std::vector<const Sheet*> sheets_;
+  std::vector<Stretch> stretches_;  // Oldest and longest first.
+  std::vector<uint32_t> rest_;      // The tags after those.
 };
 
 }  // namespace weir::store

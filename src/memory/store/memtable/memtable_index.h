@@ -10,6 +10,10 @@ namespace weir::store {
 // One hash index over a series of memtables. It numbers their entries, maps a key's hash to the
 // newest, and chains each to the one before it with that hash. Dropping the oldest memtable only
 // moves the window of numbers that count.
+//
+// The newest entries are not linked into the table yet. A search reads through a list of their
+// tags, and they are linked, many at a time, only once searches have paid as much as that costs.
+// So a replica that serves few reads links few entries.
 class MemtableIndex {
  public:
   // The seed varies which keys share a slot.
@@ -17,15 +21,26 @@ class MemtableIndex {
 
   // For each entry, just after it was appended to the memtable, which is the newest.
   void Add(const std::shared_ptr<Memtable>& memtable, Entry& entry, uint64_t hash);
-  // Add() leaves up to a sheet of entries out of the table, so that their cache misses overlap.
-  // This puts them in, as Guess() and Find() require.
-  void Settle() {
-    if (!pending_.empty()) Link(std::exchange(pending_, {}), window_.end);
+  // Call it for each search.
+  void CountSearch() {
+    searched_count_ += unlinked_.size();
+    if (searched_count_ > kLinkCost * std::min(unlinked_.size(), kLinkedAtOnce)) LinkSome();
+  }
+  void LinkAll() {
+    while (!unlinked_.empty()) LinkSome();
   }
 
-  void Prefetch(uint64_t hash) const { slots_.Prefetch(TagOf(hash)); }
-  // The newest entry in the hash's slot, or null.
-  const Entry* Guess(uint64_t hash) const;
+  // Each of these three starts to fetch what the next needs.
+  void PrefetchRoute(uint64_t hash) const {
+    slots_.PrefetchRoute(TagOf(hash));
+    PrefetchObjects(std::span(unlinked_));
+  }
+  void PrefetchSlot(uint64_t hash) const { slots_.Prefetch(TagOf(hash)); }
+  // The number of the newest entry that may have the hash.
+  std::optional<uint32_t> Guess(uint64_t hash) const;
+  // Null unless there is such an entry, which this does not touch.
+  const Entry* EntryOf(uint32_t number) const { return Names(number) ? &At(number) : nullptr; }
+
   // The key's newest entry up to `at`, or null.
   const Entry* Find(std::string_view key, uint64_t hash, Position at) const;
 
@@ -53,14 +68,21 @@ class MemtableIndex {
   // An entry's skip leads to the newest entry of its chain in an earlier era, so a read at an old
   // position passes a hot key's versions an era at a time.
   static constexpr uint32_t kEraSize = 2048;
+  // Linking an entry costs about as much as passing this many tags.
+  static constexpr size_t kLinkCost = 128;
+  static constexpr size_t kLinkedAtOnce = 4096;
+  // Bounds a search, and LinkAll() to about a millisecond.
+  static constexpr size_t kUnlinkedMax = 32768;
 
   struct SheetRef {
     Entry* entries;
     size_t used;
   };
 
-  // Each entry's `previous` holds its tag until now. Their numbers come just before `end`.
-  void Link(std::span<Entry> entries, uint32_t end);
+  void LinkSome();
+  // The entries from that number on, whose `previous` holds their tag until now.
+  void Link(uint32_t first, uint32_t count);
+  uint32_t first_unlinked() const { return window_.end - unlinked_.size(); }
   uint32_t TagOf(uint64_t hash) const { return std::max<uint32_t>((hash * multiplier_) >> 32, 1); }
   const Entry& At(uint32_t number) const {
     return sheets_[(number - window_.first) / kSheetSize].entries[number % kSheetSize];
@@ -75,12 +97,13 @@ class MemtableIndex {
   }
 
   const uint64_t multiplier_;
-  std::deque<std::shared_ptr<Memtable>> memtables_;
-  std::deque<SheetRef> sheets_;
+  std::vector<SheetRef> sheets_;
   // It starts just short of wrapping around, so that wrapping is not a rare event.
   Window window_{0 - kEraSize, 0 - kEraSize};
   SlotDirectory slots_;
-  std::span<Entry> pending_;
+  std::vector<uint16_t> unlinked_;  // A short tag for each of the window's last numbers.
+  size_t searched_count_ = 0;       // Tags passed since entries were last linked.
+  std::deque<std::shared_ptr<Memtable>> memtables_;
 };
 
 }  // namespace weir::store

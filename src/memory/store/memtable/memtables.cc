@@ -19,18 +19,13 @@ void Memtables::Insert(const Record& record, const pool::Block& block) {
     active_ =
         folder_.background_tasks.Share(std::make_unique<Memtable>(folder_.memtable_heap_bytes));
   if (!index_) index_ = folder_.background_tasks.Share(std::make_unique<MemtableIndex>(seed_));
-  index_->Add(active_, active_->Append(record, block), Hash(record.key));
-}
-
-const Entry* Memtables::Guess(uint64_t hash) {
-  if (!index_) return nullptr;
-  index_->Settle();
-  return index_->Guess(hash);
+  const uint64_t hash = Hash(record.key);
+  index_->Add(active_, active_->Append(record, hash, block), hash);
 }
 
 const Entry* Memtables::Find(std::string_view key, uint64_t hash, Position at) {
   if (index_) {
-    index_->Settle();
+    index_->CountSearch();
     probes.Add();
     if (const Entry* entry = index_->Find(key, hash, at)) return entry;
   }
@@ -75,7 +70,7 @@ void Memtables::Drop(size_t count) {
 void Memtables::Split(std::string_view key, Memtables& other, double share) {
   Rotate();
   if (index_) {
-    index_->Settle();
+    index_->LinkAll();
     const size_t count = index_->memtables().size();
     frozen_.push_back({std::move(index_), count});
   }

@@ -14,14 +14,8 @@ class Memtables {
   Memtables(Folder& folder, uint64_t seed) : folder_(folder), seed_(seed) {}
 
   void Insert(const Record& record, const pool::Block& block);
-  void PrefetchIndex() const {
-    if (index_) PrefetchObject(*index_);
-  }
-  void Prefetch(uint64_t hash) const {
-    if (index_) index_->Prefetch(hash);
-  }
-  // The entry that Find() will probably look at first, which this does not touch.
-  const Entry* Guess(uint64_t hash);
+  // Of the entries since the last split; null if there are none.
+  const MemtableIndex* index() const { return index_.get(); }
   const Entry* Find(std::string_view key, uint64_t hash, Position at);
 
   void Rotate();

@@ -11,12 +11,9 @@ const uint32_t* SlotDirectory::Find(uint32_t tag) const {
 }
 
 uint32_t SlotDirectory::Exchange(uint32_t tag, uint32_t number, Window window) {
-  if (segments_.empty()) {
-    segments_.emplace_back();
-    routes_.push_back(0);
-  }
-  while (segments_[routes_[RouteOf(tag)]].used >= kSlotCount * 3 / 4) MakeRoom(tag, window);
-  Segment& segment = segments_[routes_[RouteOf(tag)]];
+  if (segments_.empty()) routes_.push_back({segments_.emplace_back().slots.get(), 0});
+  while (SegmentOf(tag).used >= kSlotCount * 3 / 4) MakeRoom(tag, window);
+  Segment& segment = SegmentOf(tag);
   Slot& slot = Probe(*segment.slots, tag);
   if (slot.tag == 0) {
     slot = {tag, number};
@@ -36,7 +33,7 @@ SlotDirectory::Slot& SlotDirectory::Probe(Slots& slots, uint32_t tag) {
 }
 
 void SlotDirectory::MakeRoom(uint32_t tag, Window window) {
-  Segment& full = segments_[routes_[RouteOf(tag)]];
+  Segment& full = SegmentOf(tag);
   Slots live;
   size_t live_count = 0;
   for (const Slot slot : *full.slots) {
@@ -47,7 +44,7 @@ void SlotDirectory::MakeRoom(uint32_t tag, Window window) {
   full.used = 0;
   if (live_count > kSlotCount * 3 / 8) Split(tag);
   for (size_t i = 0; i < live_count; ++i) {
-    Segment& segment = segments_[routes_[RouteOf(live[i].tag)]];
+    Segment& segment = SegmentOf(live[i].tag);
     Probe(*segment.slots, live[i].tag) = live[i];
     ++segment.used;
   }
@@ -55,16 +52,17 @@ void SlotDirectory::MakeRoom(uint32_t tag, Window window) {
 
 // Gives the upper half of the routes of the tag's segment to a new one.
 void SlotDirectory::Split(uint32_t tag) {
-  const uint32_t depth = ++segments_[routes_[RouteOf(tag)]].depth;
+  const uint32_t depth = ++SegmentOf(tag).depth;
   if (depth > depth_) {
-    std::vector<uint32_t> doubled(routes_.size() * 2);
+    std::vector<Route> doubled(routes_.size() * 2);
     for (size_t i = 0; i < doubled.size(); ++i) doubled[i] = routes_[i / 2];
     routes_ = std::move(doubled);
     ++depth_;
   }
   const size_t half = size_t{1} << (depth_ - depth);
-  std::fill_n(routes_.begin() + (RouteOf(tag) / (2 * half) * 2 + 1) * half, half, segments_.size());
   segments_.emplace_back().depth = depth;
+  std::fill_n(routes_.begin() + (RouteOf(tag) / (2 * half) * 2 + 1) * half, half,
+              Route{segments_.back().slots.get(), segments_.size() - 1});
 }
 
 }  // namespace weir::store

@@ -26,6 +26,7 @@ class SlotDirectory {
   // Returns the number that it replaced, or else `number` itself.
   uint32_t Exchange(uint32_t tag, uint32_t number, Window window);
 
+  void PrefetchRoute(uint32_t tag) const { PrefetchLine(routes_.data() + RouteOf(tag)); }
   void Prefetch(uint32_t tag) const {
     if (!segments_.empty()) PrefetchLine(&SlotsOf(tag)[tag % kSlotCount]);
   }
@@ -44,14 +45,19 @@ class SlotDirectory {
     uint32_t used = 0;
     uint32_t depth = 0;  // Its tags share this many leading bits.
   };
+  struct Route {
+    Slots* slots;
+    size_t segment;
+  };
 
   static Slot& Probe(Slots& slots, uint32_t tag);
   size_t RouteOf(uint32_t tag) const { return uint64_t{tag} >> (32 - depth_); }
-  Slots& SlotsOf(uint32_t tag) const { return *segments_[routes_[RouteOf(tag)]].slots; }
+  Slots& SlotsOf(uint32_t tag) const { return *routes_[RouteOf(tag)].slots; }
+  Segment& SegmentOf(uint32_t tag) { return segments_[routes_[RouteOf(tag)].segment]; }
   void MakeRoom(uint32_t tag, Window window);
   void Split(uint32_t tag);
 
-  std::vector<uint32_t> routes_;  // A segment for each value of a tag's `depth_` leading bits.
+  std::vector<Route> routes_;  // A segment for each value of a tag's `depth_` leading bits.
   std::vector<Segment> segments_;
   uint32_t depth_ = 0;
 };

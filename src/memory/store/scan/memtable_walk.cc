@@ -7,9 +7,8 @@ namespace {
 
 // For one entry, in the units of the indexing budget.
 constexpr size_t kGroupingCost = 1;
-constexpr size_t kOrderingCost = 5;
+constexpr size_t kOrderingCost = 100;
 
-constexpr size_t kGroupEntryCountMax = 256;
 constexpr size_t kBatchSizeMin = 8;
 constexpr size_t kBatchSizeMax = 256;
 constexpr size_t kLookAhead = 8;
@@ -49,7 +48,7 @@ class MemtableWalk final : public KeyWalk {
     if (scan_.group_hash && !key_) {
       WEIR_TRY(CatchUp(indexes_.groups, kGroupingCost));
       MemtableGroups::Entries entries;
-      if (indexes_.groups.Collect(*scan_.group_hash, kGroupEntryCountMax, entries)) {
+      if (indexes_.groups.Collect(*scan_.group_hash, entries)) {
         TakeGroup(entries);
         return absl::OkStatus();
       }
@@ -79,7 +78,7 @@ class MemtableWalk final : public KeyWalk {
     };
     for (const Entry* entry : entries) PrefetchHead(entry->key());
     const size_t depth = SharedPrefixSize(query_.interval.start, query_.interval.end);
-    absl::InlinedVector<Ref, 64> refs;
+    absl::InlinedVector<Ref, MemtableGroups::kCountMax> refs;
     for (size_t age = 0; age < entries.size(); ++age) {
       const std::string_view key = entries[age]->key();
       if (entries[age]->version > query_.at || !query_.interval.Contains(key)) continue;

@@ -22,8 +22,8 @@ struct ScanIndexes {
 struct MemtableScan {
   std::optional<uint64_t> group_hash;  // If the interval lies inside one group.
   Access access;
-  // Without blocking, indexing may take about this many tenths of a microsecond.
-  size_t indexing_budget = 6000;
+  // Without blocking, indexing may take this many times 5 ns.
+  size_t indexing_budget = 120'000;
 };
 
 // Covers at least the first `count` entries. The arguments must outlive the walk.
