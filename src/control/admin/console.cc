@@ -93,11 +93,11 @@ absl::StatusOr<Route> Console::Persist(absl::FunctionRef<absl::StatusOr<Route>()
   constexpr Duration kRetryPause = 20ms;
   RenewPatience();
   while (true) {
+    const Instant began = Now();
     WEIR_TRY(Refresh());
     auto outcome = attempt();
-    if (!absl::IsAborted(outcome.status()) || Now() > deadline_) {
-      return outcome;
-    }
+    // Only the next attempt sees what a long one has achieved.
+    if (!absl::IsAborted(outcome.status()) || began > deadline_) return outcome;
     std::this_thread::sleep_for(kRetryPause);
   }
 }

@@ -35,7 +35,7 @@ class Console {
   const Survey& survey() const { return survey_; }
   const ClusterView& cluster_view() const { return cluster_view_; }
 
-  // Refreshes before each attempt. One that returns Aborted is run again, for 20 s at most.
+  // Refreshes before each attempt. One that returns Aborted is run again, for about 20 s.
   absl::StatusOr<Route> Persist(absl::FunctionRef<absl::StatusOr<Route>()> attempt);
   // Has an attempt that sees progress start those 20 s anew.
   void RenewPatience() { deadline_ = Now() + 20s; }
