@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <future>
+#include <thread>
 
 #include "common/base/check.h"
 #include "common/base/units.h"
@@ -26,6 +27,11 @@ namespace {
 // A cold read holds a thread for as long as the disk takes, so these set the disk's queue depth.
 constexpr size_t kReadersPerLane = 8;
 constexpr Duration kRoomPause = 100ms;
+// A stop leaves this much journal, which a start replays in under a second.
+constexpr uint64_t kJournalSizeAtStop = 512 * kMiB;
+// It gives that up if the flushes free nothing for the first time, or last for the second.
+constexpr Duration kFlushPatience = 5s;
+constexpr Duration kFlushTimeMax = 60s;
 
 class MemoryNode final : public Node {
  public:
@@ -50,6 +56,7 @@ class MemoryNode final : public Node {
     WEIR_TRY(WithRemedy(recovered));
     options_.node.access.credentials.cluster->Adopt(membership_->cluster_id());
     loops_.Start();
+    serving_ = true;
     const control::Member& self = application.member;
     spdlog::info(
         "memory node {} serves at {}, metrics at {}; {} lanes, pool {} with {} for logs, "
@@ -61,6 +68,7 @@ class MemoryNode final : public Node {
   }
 
   absl::Status Stop() override {
+    if (std::exchange(serving_, false)) ShortenJournal();
     folder_watch_.reset();
     loops_.Stop();
     listener_.reset();
@@ -77,6 +85,18 @@ class MemoryNode final : public Node {
   }
 
  private:
+  // The node still serves, so this time is not spent with two copies, as a replay's would be.
+  void ShortenJournal() {
+    std::optional<uint64_t> start = service_->ShortenJournal(kJournalSizeAtStop);
+    if (start) spdlog::info("flushing first, so that the next start is quick");
+    for (Duration spent = {}, idle = {}; start && idle < kFlushPatience && spent < kFlushTimeMax;
+         spent += kRoomPause) {
+      std::this_thread::sleep_for(kRoomPause);
+      const auto before = std::exchange(start, service_->ShortenJournal(kJournalSizeAtStop));
+      idle = start == before ? idle + kRoomPause : Duration();
+    }
+  }
+
   absl::StatusOr<uint64_t> CloseService() {
     std::promise<absl::StatusOr<uint64_t>> promise;
     auto closed = promise.get_future();
@@ -212,6 +232,7 @@ class MemoryNode final : public Node {
   MemoryWatch memory_watch_{door_, options_.node, budgets_.memory, budgets_.usual_memory};
   MetricsServer metrics_{door_, control::Role::kMemory, options_.node.access.credentials};
   std::unique_ptr<control::Membership> membership_;
+  bool serving_ = false;
 };
 
 }  // namespace

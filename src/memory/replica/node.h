@@ -80,9 +80,11 @@ class Node {
   std::atomic<double> disk_for_puts = std::numeric_limits<double>::infinity();
   // From 0 to 1: how far flushes and merges are behind. 0 under any load that the node sustains.
   std::atomic<double> backlog = 0;
-  std::atomic<uint64_t> saved_log_bytes = 0;  // At the last survey.
-  std::atomic<uint64_t> fetched_bytes = 0;    // Of log and files, from peers.
-  std::atomic<uint64_t> spool_bytes = 0;      // On disk. See LogSpool.
+  std::atomic<uint64_t> saved_log_bytes = 0;             // At the last survey.
+  std::atomic<journal::Offset> journal_needed_from = 0;  // Likewise.
+  std::atomic<uint64_t> journal_lag_max = UINT64_MAX;    // Lowered for a stop.
+  std::atomic<uint64_t> fetched_bytes = 0;               // Of log and files, from peers.
+  std::atomic<uint64_t> spool_bytes = 0;                 // On disk. See LogSpool.
 
  private:
   std::mutex mutex_;  // Never held while taking another lock.

@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "common/io/loop/thread_pool.h"
 #include "common/io/net/test_peer.h"
 #include "memory/replica/maintenance/job_scheduler.h"
 #include "memory/replica/restart/recovery.h"
@@ -22,8 +23,8 @@ constexpr RangeId kChild = 8;
 class NodeRun {
  public:
   explicit NodeRun(std::unique_ptr<io::MemoryDisk> from = std::make_unique<io::MemoryDisk>(),
-                   size_t memtable = Options().memtable_size)
-      : memtable_size(memtable), disk(std::move(from)) {
+                   size_t memtable = Options().memtable_size, io::Executor* threads = nullptr)
+      : memtable_size(memtable), disk(std::move(from)), readers(threads ? *threads : executor) {
     WEIR_CHECK(Recover(node).ok());
     job_scheduler_.emplace(node, *loop);
     node.wake_job_scheduler = [this] { job_scheduler_->Wake(); };
@@ -81,10 +82,11 @@ class NodeRun {
   const size_t memtable_size;
   const std::unique_ptr<io::MemoryDisk> disk;
   store::HeldExecutor executor;
+  io::Executor& readers;
   const std::unique_ptr<pool::Arena> arena =
       pool::Arena::Create({.budget = 2 * kMiB, .log_budget = kMiB, .poison = true});
   const std::unique_ptr<io::EventLoop> loop = io::EventLoop::Create({});
-  Node node{{*disk, *disk, *arena, {}, {loop.get()}, executor, executor, executor, executor},
+  Node node{{*disk, *disk, *arena, {}, {loop.get()}, executor, readers, executor, executor},
             {.memtable_size = memtable_size, .journal_size = kMiB}};
 
  private:
@@ -128,6 +130,45 @@ TEST_F(ReplicaTest, APowerCutLeavesADiscardedReplicaWholeOrEmpty) {
       }
     }
   }
+}
+
+TEST_F(ReplicaTest, AReplayOnThreadsMakesEachChildBeforeItTakesItsRecords) {
+  constexpr RangeId kLast = kRange + 12;
+  NodeRun run;
+  run.Found();
+  const std::string value(200, 'v');
+  const auto key_of = [](RangeId range) { return std::string(1, static_cast<char>('a' + range)); };
+  uint64_t number = 0;
+  for (RangeId newest = kRange; newest < kLast; ++newest) {
+    for (RangeId i = 0; i < 100; ++i) {
+      const RangeId range = newest - i % (newest - kRange + 1);
+      const std::string key = key_of(range);
+      ASSERT_TRUE(run.AppendTo(range, log::Kind::kWrites, log::Write{1, ++number, 0, "", 1},
+                               log::Mutation{key, value})
+                      .ok());
+    }
+    ASSERT_TRUE(
+        run.AppendTo(newest, log::Kind::kSplit, log::Split{key_of(newest + 1), newest + 1}).ok());
+    run.replica(newest).Absorb({.commit = run.replica(newest).contents()->end()});
+  }
+  run.executor.RunAll();
+
+  io::ThreadPool threads("reader", 4);
+  NodeRun next(run.disk->AfterPowerCut(1), run.memtable_size, &threads);
+  for (RangeId range = kRange; range <= kLast; ++range) {
+    ASSERT_EQ(next.replica(range).standing(), Standing::kRestarted);
+    EXPECT_EQ(next.replica(range).contents()->end(), run.replica(range).contents()->end());
+  }
+}
+
+TEST_F(ReplicaTest, ALowerBoundOnTheJournalHasItFlushedBeforeAStop) {
+  NodeRun run;
+  run.Found();
+  run.RunUntil([&] { return run.node.receipts.saved_ranges().size() == 1; });
+  run.Write("key", std::string(20 * kKiB, 'v'));
+  run.node.journal_lag_max = 4 * kKiB;
+  run.RunUntil([&] { return run.node.journal->end() - run.node.journal_needed_from < 4 * kKiB; });
+  EXPECT_GT(run.node.engine->disk_bytes(), 20 * kKiB);
 }
 
 TEST_F(ReplicaTest, AParentWaitsForItsChildAndNeverMakesADiscardedOneAgain) {

@@ -70,6 +70,14 @@ class MemoryService final : public Service {
     node_.wake_job_scheduler();
   }
 
+  std::optional<uint64_t> ShortenJournal(uint64_t size) override {
+    const journal::Offset needed_from = node_.journal_needed_from;
+    if (node_.journal->end() - needed_from <= size) return std::nullopt;
+    node_.journal_lag_max = size;
+    node_.wake_job_scheduler();
+    return needed_from;
+  }
+
   void Close(absl::AnyInvocable<void(absl::StatusOr<uint64_t>)> done) override {
     stop_ = PrepareToStop(node_);
     on_closed_ = std::move(done);

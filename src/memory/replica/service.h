@@ -115,6 +115,11 @@ class Service {
   virtual absl::Status CheckJournalFile() = 0;
   virtual void Fail(const absl::Status& cause) = 0;
 
+  // Before a stop, while the loops run. From now on, flushes keep what a start would replay under
+  // that size. Returns the offset from which it would, or nothing once it is that little.
+  // Thread-safe.
+  virtual std::optional<uint64_t> ShortenJournal(uint64_t size) = 0;
+
   // Makes all that arrived durable and marks the stop as clean. `done` runs on an executor,
   // with a token. If the next start's take_token() returns that, the replicas keep their votes.
   virtual void Close(absl::AnyInvocable<void(absl::StatusOr<uint64_t>)> done) = 0;

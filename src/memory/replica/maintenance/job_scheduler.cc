@@ -75,6 +75,7 @@ void JobScheduler::Look() {
   const journal::Offset journal_end = journal.end();
   const journal::Offset needed_from = SurveyReplicas(journal_end);
   journal.Trim(needed_from);
+  node_.journal_needed_from = needed_from;
   AssessDisk(journal_end);
   AssessBacklog(journal_end);
   gate_.SetMode(GateMode());
@@ -101,7 +102,8 @@ void JobScheduler::Look() {
 
 journal::Offset JobScheduler::SurveyReplicas(journal::Offset journal_end) {
   const DiskBudget::Verdict& verdict = budget_.verdict();
-  const uint64_t promise_lag_max = verdict.journal_lag_max / 2;
+  const uint64_t lag_max = std::min<uint64_t>(verdict.journal_lag_max, node_.journal_lag_max);
+  const uint64_t promise_lag_max = lag_max / 2;
   while (!resting_promises_.empty() &&
          journal_end - resting_promises_.begin()->first > promise_lag_max) {
     // Taking its lock ends its rest.
@@ -122,8 +124,7 @@ journal::Offset JobScheduler::SurveyReplicas(journal::Offset journal_end) {
     if (std::optional<Replica::Saving> saving = replica->BeginSave()) {
       jobs_.Save(*replica, std::move(*saving));
     }
-    Replica::Survey survey =
-        replica->Inspect(loop_.now(), journal_end, verdict.journal_lag_max, verdict.tight);
+    Replica::Survey survey = replica->Inspect(loop_.now(), journal_end, lag_max, verdict.tight);
     // Only while that slows no other range.
     if (replica->puts_off_merges() && survey.tree.run_pressure == 0 && !survey.tree.runs_full &&
         !verdict.tight) {

@@ -8,6 +8,7 @@
 #include "common/base/counter.h"
 #include "common/base/format_version.h"
 #include "memory/replica/replica.h"
+#include "memory/replica/restart/parallel_replay.h"
 #include "memory/store/file_set.h"
 
 namespace weir::replica {
@@ -105,7 +106,9 @@ absl::StatusOr<journal::Offset> ReplayJournal(Node& node, const Stored& stored) 
   // The journal shrinks in bursts, as many replicas flush together, and then grows back.
   const size_t spare_count_max = options.journal_size / file_size / 2;
   journal::Offset gap_end = 0;
+  ParallelReplay replay(node);
   const auto account = [&](journal::Offset offset, journal::Offset end) {
+    replay.Finish();
     for (Replica* replica : node.All()) replica->ReplayGap(offset, end);
     gap_end = 0;
   };
@@ -114,7 +117,10 @@ absl::StatusOr<journal::Offset> ReplayJournal(Node& node, const Stored& stored) 
       {file_size, offset_min, spare_count_max, /*skip_trimmed=*/!options.ack_disk,
        DurableEndMin(node, stored), [&node] { node.wake_job_scheduler(); },
        /*end_lost=*/environment.missed_run,
-       [&](const auto& survey) { return SeekApproval(node, stored, survey); }},
+       [&](const auto& survey) {
+         replay.Finish();
+         return SeekApproval(node, stored, survey);
+       }},
       [&](journal::Offset offset, const journal::Entry& entry) {
         if (entry.kind == static_cast<uint8_t>(EntryKind::kReceipt)) {
           return node.receipts.Replay(entry.bytes);
@@ -123,7 +129,7 @@ absl::StatusOr<journal::Offset> ReplayJournal(Node& node, const Stored& stored) 
         if (entry.kind == static_cast<uint8_t>(EntryKind::kGap) && Decode(entry.bytes, end)) {
           return account(offset, std::max(end, gap_end));
         }
-        node.Obtain(entry.range).Replay(offset, entry);
+        replay.Add(offset, entry);
       },
       [&](journal::Offset end) { gap_end = end; });
   WEIR_TRY(journal.status());
