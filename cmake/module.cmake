@@ -18,7 +18,7 @@ endfunction()
 
 # The library weir_NAME from a folder of src/ and all below it. Its *_test.cc files become the
 # program NAME_test, and its *_benchmark.cc files the program NAME_benchmark. NAME is the folder's
-# own name, or for compute/node and memory/node both words.
+# own name, or for one like compute/node both words.
 function(weir_module folder)
   string(REGEX REPLACE "/node$" "_node" name ${folder})
   cmake_path(GET name FILENAME name)

@@ -37,26 +37,32 @@ install_build_packages() {
     libssl-dev libsystemd-dev libxxhash-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev "$@"
 }
 
-# Unpacks Debian's Prometheus, because installing it would start a server.
-provide_promtool() {
-  PATH+=:$PWD/build/prometheus/usr/bin
-  ! command -v promtool >/dev/null || return 0
-  step "Unpacking promtool"
-  mkdir -p build/prometheus/lists/partial
+# unpack_package PACKAGE PROGRAM: for a Debian package whose installation would start a server.
+unpack_package() {
+  PATH+=:$PWD/build/$1/usr/bin:$PWD/build/$1/usr/sbin
+  ! command -v "$2" >/dev/null || return 0
+  step "Unpacking $2"
+  mkdir -p "build/$1/lists/partial"
   (
-    cd build/prometheus
+    cd "build/$1"
     # With package lists of its own, apt needs no root.
     own=(-qq -o Dir::State::Lists="$PWD/lists" -o Dir::Cache="$PWD" -o APT::Sandbox::User="$(id -un)")
     apt-get "${own[@]}" update || true
-    apt-get "${own[@]}" download prometheus
-    dpkg-deb --extract prometheus_*.deb .
+    apt-get "${own[@]}" download "$1"
+    dpkg-deb --extract "$1"_*.deb .
     rm -r lists ./*.deb
   )
 }
 
+unpack_test_programs() {
+  unpack_package prometheus promtool
+  unpack_package haproxy haproxy
+}
+
 install_test_packages() {
   install_build_packages libgtest-dev libgmock-dev libbenchmark-dev python3-pytest python3-redis \
-    python3-pytest-xdist openssl redis-tools iproute2 libnftables1 dpkg-dev patchelf systemd
+    python3-pytest-xdist openssl redis-tools iproute2 libnftables1 dpkg-dev patchelf systemd \
+    liblua5.3-0 libopentracing-c-wrapper0  # These two are for HAProxy.
   # Debian's npm would replace a Node.js from elsewhere, which brings its own.
   command -v npm >/dev/null || install_packages npm
   npm ls --prefix tests/node >/dev/null 2>&1 || npm ci --prefix tests/node --no-audit --no-fund

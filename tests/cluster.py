@@ -164,7 +164,10 @@ class Cluster:
         url, headers, context = f"http://{self.node(name)['metrics']}/metrics", {}, None
         if self.tls.exists():
             url = url.replace("http", "https")
-            headers = {"Authorization": "Bearer " + self.credential("metrics-token")}
+            token = self.credential("metrics-token")
+            if self.node(name)["role"] == "proxy":
+                token = weir("metrics-token", "--password-file", self.tls / "password").stdout
+            headers = {"Authorization": "Bearer " + token.strip()}
             context = ssl.create_default_context(cafile=self.tls / "ca.crt")
             context.load_cert_chain(self.tls / "client.crt", self.tls / "client.key")
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}),

@@ -187,8 +187,12 @@ def test_the_units_join_a_cluster(home, served):
         nodes = [
             start_unit(home, "memory", stack, name="m", data_dir=home / "var/lib/weir/memory",
                        pool_size="64MiB", **common),
-            start_unit(home, "compute", stack, name="c", resp=f"127.0.0.1:{port}", **common)]
+            start_unit(home, "compute", stack, name="c", resp=f"127.0.0.1:{port}", **common),
+            start_unit(home, "proxy", stack, nodes=served.node("compute-0")["address"],
+                       cluster_id=served.status()["cluster_id"], resp=f"127.0.0.1:{port + 1}",
+                       metrics="127.0.0.1:0")]
         assert Patient("127.0.0.1", port).set("unit", "works")
         assert served.patient().get("unit") == b"works"
+        assert Patient("127.0.0.1", port + 1).get("unit") == b"works"
         wait_until(lambda: {"m", "c"} <= {n["name"] for n in served.status()["nodes"] if n["up"]})
-    assert [node.returncode for node in nodes] == [0, 0]
+    assert [node.returncode for node in nodes] == [0, 0, 0]

@@ -27,14 +27,10 @@ uint64_t ForkCount() {
   return count;
 }
 
-bool IsClusterId(std::string_view text) {
-  return text.size() == 32 && text.find_first_not_of("0123456789abcdef") == text.npos;
-}
-
 class PolledClient final : public Client {
  public:
   PolledClient(const std::vector<std::string>& addresses, io::Credentials credentials) {
-    if (const std::string id = credentials.cluster->get(); !IsClusterId(id)) {
+    if (const std::string id = credentials.cluster->get(); !client::IsClusterId(id)) {
       // The text is left out, as it may be a password in the wrong place.
       failing_.emplace(fmt::format(
           "ClientOptions::cluster_id is {}: give the 32 characters that `weir status --json` shows "

@@ -28,15 +28,6 @@ const std::string& Advertised(const NodeOptions& options) {
   return options.advertise.empty() ? options.listen : options.advertise;
 }
 
-absl::Status CheckName(const std::string& name) {
-  const bool plain = std::ranges::all_of(
-      name, [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.'; });
-  if (plain && !name.empty() && name.size() <= kNameSizeMax) return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      fmt::format("--name {} is not 1 to {} letters, digits, dots, dashes and underscores",
-                  Printable(name), kNameSizeMax));
-}
-
 absl::Status CheckTls(const NodeOptions& options) {
   const io::Credentials& credentials = options.access.credentials;
   if (!credentials.tls) {
@@ -81,6 +72,15 @@ absl::StatusOr<HostAndPort> ParseAddress(const std::string& address) {
                     only_port ? fmt::format("; did you mean 127.0.0.1:{}?", port) : ""));
   }
   return HostAndPort{address.substr(0, colon), static_cast<uint16_t>(port)};
+}
+
+absl::Status CheckName(const std::string& name) {
+  const bool plain = std::ranges::all_of(
+      name, [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.'; });
+  if (plain && !name.empty() && name.size() <= kNameSizeMax) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("--name {} is not 1 to {} letters, digits, dots, dashes and underscores",
+                  Printable(name), kNameSizeMax));
 }
 
 absl::Status CheckExposure(const NodeOptions& options, const std::string& resp) {

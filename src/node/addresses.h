@@ -11,6 +11,8 @@ struct HostAndPort {
 };
 absl::StatusOr<HostAndPort> ParseAddress(const std::string& address);
 
+absl::Status CheckName(const std::string& name);
+
 // Refuses a malformed name or address, and any address beyond loopback without the credentials
 // that guard it, and a certificate that peers would reject.
 // `resp` is empty for a memory node.

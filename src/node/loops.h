@@ -30,6 +30,17 @@ class Loops {
     for (io::LoopThread& thread : threads_) thread.Start();
   }
 
+  // The same, but `last` starts only once `meanwhile` has returned.
+  void Start(const io::EventLoop& last, Task meanwhile) {
+    for (io::LoopThread& thread : threads_) {
+      if (&thread.loop() != &last) thread.Start();
+    }
+    meanwhile();
+    for (io::LoopThread& thread : threads_) {
+      if (&thread.loop() == &last) thread.Start();
+    }
+  }
+
   void Stop() {
     // All are told before any is waited for.
     for (io::LoopThread& thread : threads_) thread.loop().Stop();

@@ -7,7 +7,6 @@
 #include "common/base/check.h"
 #include "common/base/types.h"
 #include "common/io/security/tls_context.h"
-#include "node/metrics_page.h"
 
 namespace weir::node {
 namespace {
@@ -21,6 +20,11 @@ std::string Reply(std::string_view status, std::string_view body, std::string_vi
       "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\n"
       "{}Connection: close\r\n\r\n{}",
       status, body.size(), header, body);
+}
+
+bool Gets(std::string_view request, std::string_view path) {
+  return request.starts_with(fmt::format("GET {} ", path)) ||
+         request.starts_with(fmt::format("GET {}?", path));
 }
 
 std::string BearerToken(std::string_view request) {
@@ -66,12 +70,18 @@ bool MetricsServer::Admits(std::string_view request) const {
 
 std::string MetricsServer::Answer(std::string_view request) const {
   if (io::BeginsTls(request)) return Reply("400 Bad Request", "This port has no TLS\n");
+  if (Gets(request, "/healthz")) return Reply("200 OK", "Alive\n");
+  if (Gets(request, "/readyz")) {
+    const std::string_view obstacle = obstacle_();
+    if (obstacle.empty()) return Reply("200 OK", "Ready\n");
+    return Reply("503 Service Unavailable", fmt::format("Not ready: {}\n", obstacle));
+  }
   if (!Admits(request)) {
     return Reply("401 Unauthorized", "Send the bearer token that `weir metrics-token` prints\n",
                  "WWW-Authenticate: Bearer\r\n");
   }
-  const bool found = request.starts_with("GET /metrics ") || request.starts_with("GET /metrics?");
-  return found ? Reply("200 OK", MetricsPage(role_)) : Reply("404 Not Found", "Try /metrics\n");
+  if (Gets(request, "/metrics")) return Reply("200 OK", MetricsPage(kind_));
+  return Reply("404 Not Found", "Try /metrics\n");
 }
 
 MetricsServer::Visit::Visit(MetricsServer& owner, std::unique_ptr<io::Stream> connection)

@@ -2,18 +2,25 @@
 
 #include "common/base/slot_table.h"
 #include "common/io/net/listener.h"
-#include "control/etcd/records.h"
+#include "node/metrics_page.h"
 
 namespace weir::node {
 
 // Serves the process's counters at /metrics, in Prometheus's text format. It speaks just enough
 // HTTP for that, because cpp-httplib's server buffers a request line of any length.
-// With a secret or a password, it demands the token of either.
+// With a secret or a password, it demands the token of either, except for /healthz and /readyz.
 // Destroy it as a listener: after its loop has stopped.
 class MetricsServer {
  public:
-  MetricsServer(io::EventLoop& loop, control::Role role, io::Credentials credentials)
-      : loop_(loop), role_(role), credentials_(std::move(credentials)) {}
+  // Why the process cannot serve; empty if it can. It is asked on `loop`, and anybody may read it.
+  using Obstacle = std::function<std::string_view()>;
+
+  MetricsServer(io::EventLoop& loop, ProcessKind kind, io::Credentials credentials,
+                Obstacle obstacle)
+      : loop_(loop),
+        kind_(kind),
+        credentials_(std::move(credentials)),
+        obstacle_(std::move(obstacle)) {}
 
   absl::Status Open(const std::string& address);
   uint16_t port() const { return listener_->port(); }
@@ -38,8 +45,9 @@ class MetricsServer {
   std::string Answer(std::string_view request) const;
 
   io::EventLoop& loop_;
-  const control::Role role_;
+  const ProcessKind kind_;
   const io::Credentials credentials_;
+  const Obstacle obstacle_;
   SlotTable<Visit> visits_;
   std::unique_ptr<io::Listener> listener_;
 };

@@ -15,24 +15,24 @@
 namespace weir::node {
 namespace {
 
-using control::Role;
+using enum ProcessKind;
 using prometheus::ClientMetric;
 using prometheus::MetricFamily;
 using prometheus::MetricType;
 
-// Both roles list what is not here.
+// All list what is not here, and a compute node lists what a proxy does.
 // The first prefix that fits counts.
-constexpr auto kRolesByPrefix = std::to_array<std::pair<std::string_view, Role>>({
-    {"weir_client_", Role::kCompute},
-    {"weir_lease_fences_", Role::kCompute},
-    {"weir_owner_", Role::kCompute},
-    {"weir_planner_", Role::kCompute},
-    {"weir_resp_", Role::kCompute},
-    {"weir_journal_", Role::kMemory},
-    {"weir_lease_", Role::kMemory},
-    {"weir_pool_", Role::kMemory},
-    {"weir_replica_", Role::kMemory},
-    {"weir_store_", Role::kMemory},
+constexpr auto kRolesByPrefix = std::to_array<std::pair<std::string_view, ProcessKind>>({
+    {"weir_client_", kProxy},
+    {"weir_lease_fences_", kProxy},
+    {"weir_owner_", kCompute},
+    {"weir_planner_", kCompute},
+    {"weir_resp_", kProxy},
+    {"weir_journal_", kMemory},
+    {"weir_lease_", kMemory},
+    {"weir_pool_", kMemory},
+    {"weir_replica_", kMemory},
+    {"weir_store_", kMemory},
 });
 
 const std::time_t start_time = std::time(nullptr);
@@ -49,13 +49,15 @@ class Page {
     return series;
   }
 
-  std::string Write(Role role) && {
+  std::string Write(ProcessKind kind) && {
     std::vector<MetricFamily> listed;
     for (auto& [name, family] : families_) {
       const auto* const entry = std::ranges::find_if(
           kRolesByPrefix, [name = name](const auto& one) { return name.starts_with(one.first); });
-      if (entry == kRolesByPrefix.end() || entry->second == role)
+      if (entry == kRolesByPrefix.end() || entry->second == kind ||
+          (entry->second == kProxy && kind == kCompute)) {
         listed.push_back(std::move(family));
+      }
     }
     return prometheus::TextSerializer().Serialize(listed);
   }
@@ -92,7 +94,7 @@ ClientMetric::Histogram Cumulative(const Histogram::Totals& totals) {
 
 }  // namespace
 
-std::string MetricsPage(Role role) {
+std::string MetricsPage(ProcessKind kind) {
   Page page;
   AddProcess(page);
   for (const Counter* counter : Counter::All()) {
@@ -109,7 +111,7 @@ std::string MetricsPage(Role role) {
     page.Add(histogram->name(), histogram->help(), MetricType::Histogram, histogram->label())
         .histogram = Cumulative(histogram->totals());
   }
-  return std::move(page).Write(role);
+  return std::move(page).Write(kind);
 }
 
 }  // namespace weir::node

@@ -1,12 +1,13 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
-
-#include "control/etcd/records.h"
 
 namespace weir::node {
 
-// The process's metrics that belong to the role, in Prometheus's text format.
-std::string MetricsPage(control::Role role);
+enum class ProcessKind : uint8_t { kCompute, kMemory, kProxy };
+
+// The metrics that belong to that kind of process, in Prometheus's text format.
+std::string MetricsPage(ProcessKind kind);
 
 }  // namespace weir::node

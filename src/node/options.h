@@ -1,6 +1,6 @@
 #pragma once
 
-// The settings of `weir compute` and `weir memory`. Each comment names its flag.
+// The settings of `weir compute`, `weir memory` and `weir proxy`. Each comment names its flag.
 
 #include <optional>
 
@@ -31,6 +31,18 @@ struct ComputeOptions {
   Duration replace_after = 60s;                    // --replace-after
   Duration turn_spacing = io::kSpacingMaxDefault;  // --turn-spacing
   bool fixed_replicas = false;                     // --fixed-replicas
+};
+
+// Of `node`, it has only the name, the credentials, the metrics, the memory and the lanes.
+struct ProxyOptions {
+  NodeOptions node{.name = "proxy", .metrics = "127.0.0.1:7601"};
+  std::string resp = "127.0.0.1:6379";             // --resp HOST:PORT
+  std::vector<std::string> nodes;                  // --nodes HOST:PORT,HOST:PORT
+  std::string cluster_id;                          // --cluster-id
+  bool has_certificate = false;                    // --tls-cert-file. Its own ports then use TLS.
+  Duration connect_timeout = 10s;                  // --connect-timeout
+  Duration lease_timeout = 15ms;                   // --lease-timeout
+  Duration turn_spacing = io::kSpacingMaxDefault;  // --turn-spacing
 };
 
 struct MemoryOptions {

@@ -64,7 +64,7 @@ Duration ChooseTick(const Settings& settings) {
 
 uint32_t ChooseThreads(const Settings& settings, double value_size, uint32_t cores) {
   const Shape& shape = settings.shape;
-  const double weight = std::max({settings.interface == "resp" ? kRespWeight : 1,
+  const double weight = std::max({settings.interface != "client" ? kRespWeight : 1,
                                   shape.pipeline > 0 ? kUnbatchedWeight / shape.pipeline : 1,
                                   value_size / kBytesPerOperation});
   const double wanted = settings.closed_loop

@@ -74,7 +74,7 @@ class BenchCommand {
     cluster_.AddTo(command);
     auto* choice =
         command.add_option("--interface", settings_.interface, "How to reach a Weir cluster")
-            ->check(CLI::IsMember({"client", "resp"}))
+            ->check(CLI::IsMember({"client", "resp", "proxy"}))
             ->default_val("client");
     auto* servers =
         command
@@ -180,7 +180,7 @@ class BenchCommand {
       return absl::InvalidArgumentError("--part must be I/N, such as 2/4");
     }
     if (!resp_addresses_.empty()) settings_.interface = "resp";
-    if (settings_.interface != "resp" &&
+    if (settings_.interface == "client" &&
         settings_.shape.connections + settings_.shape.pipeline > 0) {
       return absl::InvalidArgumentError(
           "connections and pipelines are a matter of RESP; add --interface resp");
@@ -193,6 +193,7 @@ class BenchCommand {
 
   absl::Status FindTarget(bench::Surroundings& surroundings) {
     std::vector<std::string> addresses = resp_addresses_;
+    const bool through_proxies = settings_.interface == "proxy";
     absl::StatusOr<io::Credentials> credentials;
     if (cluster_.given() || addresses.empty()) {
       const absl::StatusOr<control::Access> access = cluster_.Resolve();
@@ -204,19 +205,32 @@ class BenchCommand {
         surroundings.metrics.push_back(
             {member.name, std::string(NameOf(member.role)),
              std::bind_front(control::FetchMetrics, member.metrics, *credentials)});
-        if (member.role != control::Role::kCompute || !resp_addresses_.empty()) continue;
+        if (member.role != control::Role::kCompute || !resp_addresses_.empty() || through_proxies)
+          continue;
         addresses.push_back(settings_.interface == "resp" ? member.resp : member.address);
+      }
+      const auto proxies = cluster_.Proxies();
+      WEIR_TRY(proxies.status());
+      for (const ListedProxy& proxy : *proxies) {
+        surroundings.metrics.push_back(
+            {proxy.name, "proxy",
+             std::bind_front(control::FetchMetrics, proxy.metrics, AsClient(*credentials))});
+        if (through_proxies) addresses.push_back(proxy.resp);
       }
     } else {
       credentials = cluster_.ReadCredentials();
     }
     WEIR_TRY(credentials.status());
+    if (addresses.empty() && through_proxies) {
+      return absl::NotFoundError(
+          "--interface proxy needs a local cluster made with --proxies; name others with --resp");
+    }
     if (addresses.empty()) return absl::NotFoundError("the cluster has no compute node");
-    if (settings_.interface == "resp" && settings_.shape.connections == 0) {
+    if (settings_.interface != "client" && settings_.shape.connections == 0) {
       settings_.shape.connections = kConnectionsPerServer * addresses.size();
     }
     surroundings.connect = [this, addresses, as_client = AsClient(*credentials)](uint32_t thread) {
-      if (settings_.interface != "resp") return client::CreateClient(addresses, as_client);
+      if (settings_.interface == "client") return client::CreateClient(addresses, as_client);
       return bench::CreateRespClient({ConnectionsOf(thread, addresses), as_client,
                                       settings_.shape.pipeline, resp_.sharded,
                                       resp_.wait_replicas});

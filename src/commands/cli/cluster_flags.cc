@@ -20,12 +20,16 @@ namespace {
 struct Listing {
   std::vector<std::string> etcd_urls;
   std::vector<control::Member> members;
+  std::vector<ListedProxy> proxies;
   bool tls = false;
 };
 
 void AddListed(const nlohmann::json& node, const nlohmann::json& settings, Listing& listing) {
   const std::string role = node.at("role");
   if (role == "etcd") return listing.etcd_urls.push_back(node.at("address"));
+  if (role == "proxy") {
+    return listing.proxies.push_back({node.at("name"), node.at("resp"), node.at("metrics")});
+  }
   const uint32_t lanes = std::stoul(settings.value(role + "-lanes", "1"));
   listing.members.push_back(
       {.name = node.at("name"),
@@ -82,6 +86,10 @@ std::string NormalizeEndpoint(std::string& url) {
   return "";
 }
 
+void AddFileFlag(CLI::App& command, const char* name, std::string& path, const char* help) {
+  command.add_option(name, path, help)->type_name("FILE")->group("Security");
+}
+
 }  // namespace
 
 CLI::Option* AddEtcdEndpointsFlag(CLI::App& command, std::vector<std::string>& endpoints) {
@@ -92,19 +100,21 @@ CLI::Option* AddEtcdEndpointsFlag(CLI::App& command, std::vector<std::string>& e
       ->transform(CLI::Validator(NormalizeEndpoint, ""));
 }
 
+void AddClientCredentialFlags(CLI::App& command, control::AccessFiles& files) {
+  AddFileFlag(command, "--password-file", files.password, "The clients' password");
+  AddFileFlag(command, "--tls-ca-file", files.tls.ca,
+              "Use TLS, and trust the certificates that these authorities signed");
+  AddFileFlag(command, "--tls-cert-file", files.tls.cert, "The certificate to show");
+  AddFileFlag(command, "--tls-key-file", files.tls.key, "Its private key");
+}
+
 void AddCredentialFlags(CLI::App& command, control::AccessFiles& files) {
-  const auto add = [&](const char* name, std::string& path, const char* help) {
-    command.add_option(name, path, help)->type_name("FILE")->group("Security");
-  };
-  add("--secret-file", files.secret, "The cluster's secret");
-  add("--password-file", files.password, "The clients' password");
-  add("--tls-ca-file", files.tls.ca,
-      "Use TLS, and trust the certificates that these authorities signed");
-  add("--tls-cert-file", files.tls.cert, "The certificate to show");
-  add("--tls-key-file", files.tls.key, "Its private key");
-  add("--etcd-ca-file", files.etcd.ca, "The authorities of etcd's certificates, for https");
-  add("--etcd-cert-file", files.etcd.cert, "The certificate to show to etcd");
-  add("--etcd-key-file", files.etcd.key, "Its private key");
+  AddFileFlag(command, "--secret-file", files.secret, "The cluster's secret");
+  AddClientCredentialFlags(command, files);
+  AddFileFlag(command, "--etcd-ca-file", files.etcd.ca,
+              "The authorities of etcd's certificates, for https");
+  AddFileFlag(command, "--etcd-cert-file", files.etcd.cert, "The certificate to show to etcd");
+  AddFileFlag(command, "--etcd-key-file", files.etcd.key, "Its private key");
 }
 
 void ClusterFlags::AddTo(CLI::App& command) {
@@ -131,6 +141,13 @@ absl::StatusOr<control::Access> ClusterFlags::Resolve() const {
   access->local_dir = dir_;
   access->listed_members = std::move(listing->members);
   return access;
+}
+
+absl::StatusOr<std::vector<ListedProxy>> ClusterFlags::Proxies() const {
+  if (dir_.empty()) return std::vector<ListedProxy>();
+  auto listing = ReadClusterFile(dir_);
+  WEIR_TRY(listing.status());
+  return std::move(listing->proxies);
 }
 
 absl::StatusOr<io::Credentials> ClusterFlags::ReadCredentials() const {

@@ -8,8 +8,16 @@ namespace weir::cli {
 
 CLI::Option* AddEtcdEndpointsFlag(CLI::App& command, std::vector<std::string>& endpoints);
 
-// --secret-file, --password-file, and the files for TLS to the nodes and to etcd.
+// --password-file, and the files for TLS to the nodes.
+void AddClientCredentialFlags(CLI::App& command, control::AccessFiles& files);
+// Those, --secret-file, and the files for TLS to etcd.
 void AddCredentialFlags(CLI::App& command, control::AccessFiles& files);
+
+struct ListedProxy {
+  std::string name;
+  std::string resp;
+  std::string metrics;
+};
 
 // How a command names a cluster: --dir or --etcd-endpoints, and the credentials. It must stay where
 // it is until the command has run. control::ReadMembers() then gives the nodes and their addresses.
@@ -24,6 +32,8 @@ class ClusterFlags {
   absl::StatusOr<control::Access> Resolve() const;
   // The same, where no cluster need be named.
   absl::StatusOr<io::Credentials> ReadCredentials() const;
+  // Of a local cluster. etcd knows of none.
+  absl::StatusOr<std::vector<ListedProxy>> Proxies() const;
 
  private:
   std::string dir_;

@@ -79,6 +79,7 @@ void AddUp(CLI::App& parent) {
   flags.Number("compute", "Compute nodes (default: 3, or 2 on fewer than 8 cores)");
   flags.Number("memory", "Memory nodes (default: 3)");
   flags.Number("etcd", "etcd members (default: 1)");
+  flags.Number("proxies", "Proxies for Redis clients (default: 0)");
   flags.Number("base-port", "The first of 500 ports, and compute-0's RESP port (default: 7000)");
   flags.Text("ack", "Where two copies must be before a write is acknowledged (default: disk)")
       ->check(CLI::IsMember({"disk", "memory"}));
@@ -91,10 +92,10 @@ void AddUp(CLI::App& parent) {
   command.add_flag_callback(
       "--tls", [given] { (*given)["tls"] = "true"; },
       "Use TLS, a secret and a password, all made in the folder");
-  for (const std::string role : {"compute", "memory"}) {
+  for (const std::string role : {"compute", "memory", "proxy"}) {
     flags
         .Number(role + "-lanes",
-                "Event loops in each " + role + " node (default: half the cores, shared out)")
+                "Event loops in each " + role + " process (default: half the cores, shared out)")
         ->check(CLI::Range(1U, control::kLaneCountMax));
     flags.Text(role + "-args", "More flags for `weir " + role + "`, separated by spaces")
         ->type_name("FLAGS")

@@ -13,6 +13,7 @@
 #include "compute/node/compute_node.h"
 #include "memory/node/memory_node.h"
 #include "node/background_log.h"
+#include "proxy/node/proxy_node.h"
 
 namespace weir::cli {
 namespace {
@@ -28,19 +29,13 @@ void AddAddressFlag(CLI::App& command, const std::string& name, std::string& add
   command.add_option(name, address, help)->type_name("HOST:PORT")->capture_default_str();
 }
 
-void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_per_lane) {
+// Those that a proxy has too.
+void AddProcessFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_per_lane) {
   node.lanes = std::clamp<uint64_t>(local::ThisMachine().core_count / cores_per_lane, 1,
                                     control::kLaneCountMax);
   command.allow_config_extras(CLI::config_extras_mode::error);
-  command.add_option("--name", node.name, "The node's name, unique in the cluster")
-      ->type_name("NAME")
-      ->required();
-  AddEtcdEndpointsFlag(command, node.access.etcd_endpoints.urls)->required();
-  AddDurationFlag(command, "--etcd-timeout", node.etcd_timeout,
-                  "How long to wait for etcd when starting");
-  AddAddressFlag(command, "--listen", node.listen, "Where to serve other nodes and the C++ client");
-  AddAddressFlag(command, "--advertise", node.advertise, "Where others connect, if not --listen");
-  AddAddressFlag(command, "--metrics", node.metrics, "Where to serve /metrics");
+  AddAddressFlag(command, "--metrics", node.metrics,
+                 "Where to serve /metrics, /healthz and /readyz");
   command
       .add_option("--lanes", node.lanes,
                   fmt::format("Event loops that serve requests; unless given, one for {} CPUs",
@@ -50,6 +45,22 @@ void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_p
   node.machine_memory = local::ThisMachine().memory_size;
   AddSizeFlag(command, "--memory-budget", node.memory_budget,
               "Keep the whole process within this (default: to suit the lanes and any pool)");
+  command
+      .add_flag("--tls-require-client-cert", node.access.credentials.all_callers_certified,
+                "Clients and readers of the metrics must show a certificate too")
+      ->group("Security");
+}
+
+void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_per_lane) {
+  command.add_option("--name", node.name, "The node's name, unique in the cluster")
+      ->type_name("NAME")
+      ->required();
+  AddEtcdEndpointsFlag(command, node.access.etcd_endpoints.urls)->required();
+  AddDurationFlag(command, "--etcd-timeout", node.etcd_timeout,
+                  "How long to wait for etcd when starting");
+  AddAddressFlag(command, "--listen", node.listen, "Where to serve other nodes and the C++ client");
+  AddAddressFlag(command, "--advertise", node.advertise, "Where others connect, if not --listen");
+  AddProcessFlags(command, node, cores_per_lane);
   command.add_option("--zone", node.zone, "Such as the node's rack; copies go to different zones")
       ->type_name("NAME");
   command
@@ -58,10 +69,6 @@ void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_p
           "Where two replicas must hold a write before it is acknowledged")
       ->check(CLI::IsMember({"disk", "memory"}))
       ->default_str("disk");
-  command
-      .add_flag("--tls-require-client-cert", node.access.credentials.all_callers_certified,
-                "Clients and readers of the metrics must show a certificate too")
-      ->group("Security");
 }
 
 template <class Options>
@@ -115,6 +122,37 @@ void AddCompute(CLI::App& app) {
   OnRun(command, [flags] { return RunUntilSignal(*flags, node::StartComputeNode); });
 }
 
+void AddProxy(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("proxy", "Serve Redis clients on their own machine, in the foreground");
+  const auto flags = std::make_shared<NodeFlags<node::ProxyOptions>>();
+  node::ProxyOptions& options = flags->options;
+  command.add_option("--nodes", options.nodes, "The --listen addresses of a few compute nodes")
+      ->type_name("HOST:PORT,...")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->required();
+  command.add_option("--cluster-id", options.cluster_id, "As `weir status --json` shows it")
+      ->type_name("ID")
+      ->required();
+  AddDurationFlag(command, "--connect-timeout", options.connect_timeout,
+                  "How long to wait for the cluster when starting");
+  command.add_option("--name", options.node.name, "The proxy's name in INFO and in its log")
+      ->type_name("NAME")
+      ->capture_default_str();
+  AddAddressFlag(command, "--resp", options.resp, "Where to serve Redis clients");
+  AddProcessFlags(command, options.node, /*cores_per_lane=*/4);
+  AddClientCredentialFlags(command, flags->files);
+  AddDurationFlag(command, "--lease-timeout", options.lease_timeout,
+                  "The proxy is fenced when it has heard no node for 75ms more than this");
+  AddDurationFlag(command, "--turn-spacing", options.turn_spacing,
+                  "How long a busy lane lets requests gather, to save CPU");
+  OnRun(command, [flags] {
+    flags->options.has_certificate = !flags->files.tls.cert.empty();
+    return RunUntilSignal(*flags, node::StartProxy);
+  });
+}
+
 std::filesystem::path PlainFolder(const std::string& folder) {
   std::error_code ignored;
   return (std::filesystem::absolute(folder, ignored) / "").lexically_normal();
@@ -166,6 +204,7 @@ void AddMemory(CLI::App& app) {
 void AddNodeCommands(CLI::App& app) {
   AddCompute(app);
   AddMemory(app);
+  AddProxy(app);
 }
 
 }  // namespace weir::cli

@@ -79,12 +79,15 @@ std::string NodeObstacle(const control::ClusterStatus& status, const Node& node)
   const bool up = std::ranges::any_of(status.nodes, [&](const control::NodeStatus& known) {
     return known.up && known.member.name == node.name();
   });
-  if (up || node.role == Role::kEtcd) return "";
+  if (up || node.role == Role::kEtcd || node.role == Role::kProxy) return "";
   return node.name() + " does not answer" +
          (status.other_version ? "; some nodes run another version of Weir" : "");
 }
 
 std::string OneNodeObstacle(Layout& layout, const Node& node) {
+  if (node.role == Role::kProxy) {
+    return Listening(layout.RespAddress(node)) ? "" : node.name() + " does not listen";
+  }
   if (node.role == Role::kEtcd) {
     // A member may be up while its cluster still lacks a quorum.
     if (layout.Count(Role::kEtcd) == 1) return EtcdObstacle(layout);
@@ -150,6 +153,8 @@ absl::Status StartStopped(Layout& layout, Launch& launch, Duration timeout) {
     stopped.push_back(&node);
   }
   for (const Role role : kRoles) {
+    // Proxies need the cluster's id, which is known by then.
+    if (role == Role::kProxy) WEIR_TRY(launch.Await([&] { return StoreObstacle(layout); }));
     for (Node* node : stopped) {
       if (node->role == role) WEIR_TRY(launch.Start(*node));
     }
@@ -157,7 +162,11 @@ absl::Status StartStopped(Layout& layout, Launch& launch, Duration timeout) {
     WEIR_TRY(launch.Await([&] { return EtcdObstacle(layout); }));
     WEIR_TRY(launch.Await([&] { return Text(FoundIfBlank(layout)); }));
   }
-  return launch.Await([&] { return StoreObstacle(layout); });
+  for (const Node& node : layout.nodes) {
+    if (node.role != Role::kProxy) continue;
+    WEIR_TRY(launch.Await([&] { return OneNodeObstacle(layout, node); }));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status BringUp(Layout& layout, Duration timeout) {
@@ -202,15 +211,15 @@ absl::StatusOr<std::string> StartOne(Layout& layout, Node& node, Duration timeou
   if (outcome.ok()) outcome = launch.Await([&] { return OneNodeObstacle(layout, node); });
   if (NeedsUndo(outcome)) launch.Undo();
   WEIR_TRY(outcome);
-  return fmt::format(
-      "{} is up{}.", node.name(),
-      node.role == Role::kCompute ? ", with RESP on " + layout.RespAddress(node) : "");
+  return fmt::format("{} is up{}.", node.name(),
+                     node.serves_resp() ? ", with RESP on " + layout.RespAddress(node) : "");
 }
 
 // After `add`, the present number of nodes is as right as the first.
 absl::Status CheckAgainst(const Layout& layout, Settings given) {
   for (const Role role : kRoles) {
-    if (NumberIn(given, NameOf(role)) == layout.Count(role)) given.erase(NameOf(role));
+    const std::string setting = CountSettingOf(role);
+    if (NumberIn(given, setting) == layout.Count(role)) given.erase(setting);
   }
   return CheckAgreement(given, layout.settings);
 }
@@ -223,12 +232,16 @@ std::string RedisCli(const Layout& layout) {
 }
 
 std::string Welcome(const Layout& layout) {
+  std::string proxies;
+  for (const Node& node : layout.nodes) {
+    if (node.role == Role::kProxy) proxies += "  Proxy:    " + layout.RespAddress(node) + "\n";
+  }
   return fmt::format(
       "Weir is up: {} compute, {} memory and {} etcd nodes.\n"
-      "  Try it:   {} -p {}\n"
+      "  Try it:   {} -p {}\n{}"
       "  Stop it:  {} local down --dir {}",
       layout.Count(Role::kCompute), layout.Count(Role::kMemory), layout.Count(Role::kEtcd),
-      RedisCli(layout), NumberIn(layout.settings, "base-port"), ShellWord(OwnProgram()),
+      RedisCli(layout), NumberIn(layout.settings, "base-port"), proxies, ShellWord(OwnProgram()),
       ShellWord(layout.dir));
 }
 
@@ -278,9 +291,11 @@ absl::StatusOr<std::string> Add(const Request& request, Role role) {
   auto cluster = OpenCluster(request.dir);
   WEIR_TRY(cluster.status());
   Layout& layout = cluster->layout;
-  if (layout.Count(role) >= NodeCountMax(role)) {
+  const uint64_t count_max =
+      NodeCountMax(role) - (role == Role::kCompute ? layout.Count(Role::kProxy) : 0);
+  if (layout.Count(role) >= count_max) {
     return absl::ResourceExhaustedError(
-        fmt::format("a local cluster has ports for {} {} nodes", NodeCountMax(role), NameOf(role)));
+        fmt::format("a local cluster has ports for {} {} nodes", count_max, NameOf(role)));
   }
   if (const std::string obstacle = EtcdObstacle(layout); !obstacle.empty()) {
     return absl::UnavailableError(fmt::format("{}; start the cluster with `weir local up --dir {}`",

@@ -17,10 +17,10 @@ Json ToJson(const Layout& layout, const Node& node) {
   Json entry = {{"name", node.name()}, {"role", NameOf(node.role)}};
   // Never 0, which kill(1) would take for the caller's own process group.
   if (node.pid != 0) entry["pid"] = node.pid;
-  entry["address"] = layout.Address(node);
-  if (node.role == Role::kCompute) entry["resp"] = layout.RespAddress(node);
+  if (node.role != Role::kProxy) entry["address"] = layout.Address(node);
+  if (node.serves_resp()) entry["resp"] = layout.RespAddress(node);
   entry["metrics"] = layout.MetricsAddress(node);
-  if (node.role != Role::kCompute) entry["data_dir"] = layout.DataDir(node).string();
+  if (!node.serves_resp()) entry["data_dir"] = layout.DataDir(node).string();
   entry["log"] = layout.Log(node).string();
   entry["argv"] = node.argv;
   return entry;
@@ -49,7 +49,8 @@ absl::StatusOr<Layout> FromJson(const Path& dir, const Json& file) {
     entry.at("argv").get_to(layout.nodes.back().argv);
   }
   for (const Role role : kRoles) {
-    if (layout.Count(role) == 0) return absl::DataLossError("it has no " + NameOf(role) + " node");
+    if (role == Role::kProxy || layout.Count(role) > 0) continue;
+    return absl::DataLossError("it has no " + NameOf(role) + " node");
   }
   return layout;
 }

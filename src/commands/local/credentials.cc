@@ -87,6 +87,10 @@ std::vector<std::string> CredentialArguments(const Layout& layout, Role role) {
     }
     return arguments;
   }
+  if (role == Role::kProxy) {
+    return {"--password-file", files.password, "--tls-ca-file",  files.tls.ca,
+            "--tls-cert-file", files.tls.cert, "--tls-key-file", files.tls.key};
+  }
   return {"--secret-file",    files.secret,    "--password-file", files.password,
           "--tls-ca-file",    files.tls.ca,    "--tls-cert-file", files.tls.cert,
           "--tls-key-file",   files.tls.key,   "--etcd-ca-file",  files.etcd.ca,

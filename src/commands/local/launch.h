@@ -32,7 +32,7 @@ absl::Status CheckPorts(const Layout& layout, const Node& node);
 // Whether a connection to this numeric host:port succeeds.
 bool Listening(const std::string& address);
 
-// Stops compute nodes, then memory nodes, then etcd. One that takes longer than `patience` is
+// Stops proxies, compute nodes, memory nodes and etcd. One that takes longer than `patience` is
 // killed, and named in the error. But a memory node may be saving what only it has, so it is left
 // to finish, and etcd with it.
 absl::Status StopInOrder(const std::vector<RunningNode>& nodes, Duration patience);

@@ -26,6 +26,11 @@ std::string HostPort(const Layout& layout, PortBlock block, uint64_t index) {
   return fmt::format("127.0.0.1:{}", NumberIn(layout.settings, "base-port") + block + index);
 }
 
+// Proxies take the ports of compute nodes, from the last one down.
+uint64_t PortIndex(const Node& node) {
+  return node.role == Role::kProxy ? NodeCountMax(Role::kCompute) - 1 - node.index : node.index;
+}
+
 std::string Url(const Layout& layout, PortBlock block, uint64_t index) {
   return (layout.tls() ? "https://" : "http://") + HostPort(layout, block, index);
 }
@@ -67,16 +72,28 @@ std::vector<std::string> WeirArguments(const Layout& layout, const Node& node) {
     if (found != layout.settings.end()) pass(flag, found->second);
   };
   pass("name", node.name());
-  pass("etcd-endpoints", fmt::to_string(fmt::join(layout.EtcdEndpoints(), ",")));
-  pass("listen", layout.Address(node));
+  if (node.role != Role::kProxy) {
+    pass("etcd-endpoints", fmt::to_string(fmt::join(layout.EtcdEndpoints(), ",")));
+    pass("listen", layout.Address(node));
+  }
   pass("metrics", layout.MetricsAddress(node));
   pass_setting("lanes", role + "-");
-  pass_setting("ack");
-  if (node.role == Role::kCompute) {
+  if (node.role == Role::kProxy) {
+    std::vector<std::string> addresses;
+    for (const Node& other : layout.nodes) {
+      if (other.role == Role::kCompute) addresses.push_back(layout.Address(other));
+    }
+    pass("nodes", fmt::to_string(fmt::join(addresses, ",")));
+    pass("cluster-id", layout.cluster_id);
+    pass("resp", layout.RespAddress(node));
+    pass_setting("turn-spacing");
+  } else if (node.role == Role::kCompute) {
+    pass_setting("ack");
     pass("resp", layout.RespAddress(node));
     pass_setting("range-size");
     pass_setting("turn-spacing");
   } else {
+    pass_setting("ack");
     pass("data-dir", layout.DataDir(node));
     for (const char* flag : {"pool-size", "memtable-size", "disk-limit", "verb-latency"}) {
       pass_setting(flag);
@@ -93,12 +110,15 @@ std::vector<std::string> WeirArguments(const Layout& layout, const Node& node) {
 }  // namespace
 
 std::string NameOf(Role role) {
-  constexpr const char* kNames[] = {"etcd", "memory", "compute"};
+  constexpr const char* kNames[] = {"etcd", "memory", "compute", "proxy"};
   return kNames[static_cast<size_t>(role)];
 }
 
+std::string CountSettingOf(Role role) { return role == Role::kProxy ? "proxies" : NameOf(role); }
+
 uint64_t NodeCountMax(Role role) {
-  constexpr uint64_t kCounts[] = {9, kMemoryMetrics - kMemoryNative, kEtcdClient - kResp};
+  constexpr uint64_t kCounts[] = {9, kMemoryMetrics - kMemoryNative, kEtcdClient - kResp,
+                                  kEtcdClient - kResp};
   return kCounts[static_cast<size_t>(role)];
 }
 
@@ -109,7 +129,7 @@ Layout Layout::Create(Path dir, Settings settings) {
   Layout layout{std::move(dir), std::move(settings),
                 fmt::format("weir-{:08x}{:08x}", random(), random())};
   for (const Role role : kRoles) {
-    while (layout.Count(role) < NumberIn(layout.settings, NameOf(role))) layout.Add(role);
+    while (layout.Count(role) < NumberIn(layout.settings, CountSettingOf(role))) layout.Add(role);
   }
   return layout;
 }
@@ -124,12 +144,12 @@ std::string Layout::Address(const Node& node) const {
 }
 
 std::string Layout::RespAddress(const Node& node) const {
-  return HostPort(*this, kResp, node.index);
+  return HostPort(*this, kResp, PortIndex(node));
 }
 
 std::string Layout::MetricsAddress(const Node& node) const {
-  constexpr PortBlock kBlocks[] = {kEtcdClient, kMemoryMetrics, kComputeMetrics};
-  return HostPort(*this, kBlocks[static_cast<size_t>(node.role)], node.index);
+  constexpr PortBlock kBlocks[] = {kEtcdClient, kMemoryMetrics, kComputeMetrics, kComputeMetrics};
+  return HostPort(*this, kBlocks[static_cast<size_t>(node.role)], PortIndex(node));
 }
 
 std::vector<std::string> Layout::ListenAddresses(const Node& node) const {
@@ -137,6 +157,7 @@ std::vector<std::string> Layout::ListenAddresses(const Node& node) const {
     return {HostPort(*this, kEtcdClient, node.index), HostPort(*this, kEtcdPeer, node.index)};
   }
   if (node.role == Role::kMemory) return {Address(node), MetricsAddress(node)};
+  if (node.role == Role::kProxy) return {RespAddress(node), MetricsAddress(node)};
   return {RespAddress(node), Address(node), MetricsAddress(node)};
 }
 

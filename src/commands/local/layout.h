@@ -12,12 +12,15 @@
 namespace weir::local {
 
 // In starting order.
-enum class Role : uint8_t { kEtcd, kMemory, kCompute };
-inline constexpr Role kRoles[] = {Role::kEtcd, Role::kMemory, Role::kCompute};
+enum class Role : uint8_t { kEtcd, kMemory, kCompute, kProxy };
+inline constexpr Role kRoles[] = {Role::kEtcd, Role::kMemory, Role::kCompute, Role::kProxy};
 
 inline constexpr uint64_t kPortCount = 500;
 
 std::string NameOf(Role role);
+// The setting that says how many there are.
+std::string CountSettingOf(Role role);
+// Compute nodes and proxies share theirs, as they share their ports.
 uint64_t NodeCountMax(Role role);
 
 struct Node {
@@ -28,6 +31,7 @@ struct Node {
   std::vector<std::string> argv;
 
   std::string name() const;
+  bool serves_resp() const { return role == Role::kCompute || role == Role::kProxy; }
 };
 
 // Everything but the nodes' processes follows from the folder and the settings, so a stopped
@@ -45,7 +49,7 @@ struct Layout {
   uint64_t Count(Role role) const;
   bool tls() const { return settings.contains("tls"); }
 
-  // Where Weir's own protocols are served; for etcd, its client URL.
+  // Where Weir's own protocols are served; for etcd, its client URL. Not for a proxy.
   std::string Address(const Node& node) const;
   std::string RespAddress(const Node& node) const;
   std::string MetricsAddress(const Node& node) const;

@@ -37,6 +37,23 @@ TEST(Layout, TheLargestClusterHasDistinctPortsInItsBlock) {
   EXPECT_LE(*ports.rbegin(), 7499);
 }
 
+TEST(Layout, ProxiesTakeThePortsThatComputeNodesLeave) {
+  Settings settings = WithDefaults({{"compute", "80"}, {"proxies", "10"}}, kSmall);
+  ASSERT_TRUE(CheckSettings(settings).ok());
+  const Layout layout = Layout::Create("/cluster", settings);
+  EXPECT_EQ(layout.Count(Role::kProxy), 10);
+  std::set<std::string> addresses;
+  for (const Node& node : layout.nodes) {
+    for (const std::string& address : layout.ListenAddresses(node)) {
+      EXPECT_TRUE(addresses.insert(address).second) << address;
+    }
+  }
+  for (const char* count : {"11", "-1"}) {
+    settings["proxies"] = count;
+    EXPECT_FALSE(CheckSettings(settings).ok());
+  }
+}
+
 TEST(Layout, OutlastsSavingAndMoving) {
   const io::TemporaryFolder first;
   const io::TemporaryFolder second;

@@ -29,6 +29,7 @@ Settings WithDefaults(Settings settings, const Machine& machine) {
       std::clamp<uint64_t>((machine.core_count / node_count + 1) / 2, 1, control::kLaneCountMax);
   settings.emplace("compute-lanes", std::to_string(lane_count));
   settings.emplace("memory-lanes", std::to_string(lane_count));
+  if (settings.contains("proxies")) settings.emplace("proxy-lanes", std::to_string(lane_count));
 
   const uint64_t pool_size = machine.memory_size / 10 * 4 / memory_count / kMiB * kMiB;
   settings.emplace("pool-size", ExactSize(std::max(pool_size, 64 * kMiB)));
@@ -42,15 +43,19 @@ absl::Status CheckSettings(const Settings& settings) {
     uint64_t max;
     std::string_view reason;
   };
+  const uint64_t ports_left = NodeCountMax(Role::kProxy) -
+                              std::min(NodeCountMax(Role::kProxy), NumberIn(settings, "compute"));
   const Bound bounds[] = {
       {"compute", 1, NodeCountMax(Role::kCompute), ""},
       {"memory", 3, NodeCountMax(Role::kMemory), ": every range has three copies"},
       {"etcd", 1, NodeCountMax(Role::kEtcd), ""},
+      {"proxies", 0, ports_left, ": they take the ports that compute nodes leave"},
       {"base-port", 1, UINT16_MAX + 1 - kPortCount, ": a cluster takes 500 ports"},
   };
   for (const auto& [name, min, max, reason] : bounds) {
     const uint64_t number = NumberIn(settings, name);
-    if (number >= min && number <= max) continue;
+    const bool negative = settings.contains(name) && settings.at(name).starts_with('-');
+    if (!negative && number >= min && number <= max) continue;
     return absl::InvalidArgumentError(
         fmt::format("--{} must be from {} to {}{}", name, min, max, reason));
   }

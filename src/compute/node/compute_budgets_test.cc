@@ -16,8 +16,8 @@ TEST(ComputeBudgets, AComputeNodesBudgetFollowsItsLanesAndItsMachine) {
               HasSubstr("--memory-budget is 1 GiB, but must be at least 1536 MiB"));
   const ComputeBudgets least = *PlanComputeBudgets({.machine_memory = kMiB});
   EXPECT_EQ(least.memory, 512 * kMiB);
-  EXPECT_GT(least.resp_operations / 8 * 7, kAnswerSizeMax);
-  EXPECT_GT(least.resp_connections / 8 * 7, kAnswerSizeMax);
+  EXPECT_GT(least.resp.operations / 8 * 7, kAnswerSizeMax);
+  EXPECT_GT(least.resp.connections / 8 * 7, kAnswerSizeMax);
 }
 
 }  // namespace

@@ -2,22 +2,21 @@
 
 #include <spdlog/spdlog.h>
 
-#include "client/router.h"
 #include "common/base/check.h"
 #include "common/base/units.h"
 #include "common/io/net/listener.h"
 #include "common/io/net/local_stream.h"
 #include "compute/node/compute_budgets.h"
-#include "compute/node/countdown.h"
-#include "compute/node/hang_watch.h"
 #include "compute/owner/service.h"
 #include "compute/planner/controller.h"
 #include "node/addresses.h"
+#include "node/countdown.h"
 #include "node/descriptors.h"
+#include "node/hang_watch.h"
 #include "node/loops.h"
 #include "node/memory_watch.h"
 #include "node/metrics.h"
-#include "proxy/resp/server.h"
+#include "proxy/node/proxy_node.h"
 
 namespace weir::node {
 namespace {
@@ -25,21 +24,15 @@ namespace {
 using Destination = io::Listener::Destination;
 
 constexpr uint64_t kRangeSizeMin = 256 * kKiB;
-constexpr Duration kLeaseTimeoutMin = 2ms;
-constexpr Duration kLeaseTimeoutMax = 60s;
-constexpr Duration kTurnSpacingMax = 2ms;
 // Enough for clients to hear of a new node, and for some hundreds of handshakes.
 constexpr Duration kTlsGreetingTime = 8 * wire::Roster::kPeriod;
-// For each kind of client. Every write has its answer sooner, so only one that does not read, or
-// does not stop sending, takes so long.
-constexpr Duration kRespStopPatience = 8s;
+// The memory nodes may all be down, and the node must then still answer `weir status`.
+constexpr Duration kFirstLeasePatience = 1s;
+// Every write has its answer sooner, so only a client that does not read takes so long.
 constexpr Duration kOwnerStopPatience = 6s;
 // How long a range without a quorum may keep all the node's others from their successors. It is
 // less than clients wait for an owner, and more than a commit takes under overload.
 constexpr Duration kHandOverPatience = 500ms;
-constexpr const char* kTlsDemand =
-    "-ERR this port needs TLS, as with redis-cli --tls --cacert FILE\r\n";
-constexpr const char* kNoRoom = "-ERR max number of clients reached\r\n";
 
 class ComputeNode final : public Node {
  public:
@@ -53,7 +46,7 @@ class ComputeNode final : public Node {
     auto application = Application(node, listener_->port(), metrics_.port());
     control::Member& self = application.member;
     self.role = control::Role::kCompute;
-    self.resp = PublicAddress(node, options_.resp, resp_listener_->port());
+    self.resp = PublicAddress(node, options_.resp, redis_port_->port());
     lease_holder_.emplace(loops_.AddUrgent("lease"), directory_, self.name, options_.lease_timeout);
     for (uint32_t lane = 0; lane < node.lanes; ++lane) AddLane({self.name, lane, self.address});
 
@@ -69,7 +62,13 @@ class ComputeNode final : public Node {
                             .greeting_time = node.access.credentials.tls ? kTlsGreetingTime : 0ns},
                         *membership_, directory_,
                         [this](bool draining) { lease_holder_->SetReluctant(draining); });
-    loops_.Start();
+    // Nobody is answered until the node takes writes, so that none takes it for ready too soon.
+    absl::Status opened;
+    loops_.Start(/*last=*/door_, [&] {
+      AwaitLease(lease_holder_->lease_periods(), kFirstLeasePatience);
+      opened = redis_port_->Open();
+    });
+    WEIR_TRY(opened);
     std::vector<io::Loop*> lane_loops(lanes_.size());
     std::ranges::transform(lanes_, lane_loops.begin(), &Lane::loop);
     hang_watch_.emplace(std::move(lane_loops));
@@ -83,7 +82,7 @@ class ComputeNode final : public Node {
   absl::Status Stop() override {
     if (std::exchange(serving_, false)) {
       // In this order, because the Redis clients' commands may need this node's own ranges.
-      StopResp();
+      redis_port_->Stop();
       StopOwners();
     }
     controller_.reset();
@@ -91,7 +90,7 @@ class ComputeNode final : public Node {
     loops_.Stop();
     // Peers hear of the stop before etcd, which may be slow to answer.
     listener_.reset();
-    resp_listener_.reset();
+    redis_port_.reset();
     lanes_.clear();
     lease_holder_.reset();
     membership_.reset();
@@ -102,11 +101,6 @@ class ComputeNode final : public Node {
   struct Lane {
     io::EventLoop* loop = nullptr;
     std::unique_ptr<owner::Service> owner;
-    std::unique_ptr<lease::Origin> origin;
-    std::unique_ptr<resp::Server> resp;
-    // Last, so that they are destroyed before the server.
-    std::unique_ptr<Store> router;
-    std::unique_ptr<Store> large_reads_router;
   };
 
   absl::Status OpenPorts() {
@@ -117,37 +111,13 @@ class ComputeNode final : public Node {
                                        [this](const auto& guest) { return Direct(guest); });
     WEIR_TRY(Blame("--listen", listener.status()));
     listener_ = *std::move(listener);
-    listener = io::Listener::OpenPlain(
-        door_, options_.resp, [this] { return DirectResp(); },
-        {node.access.credentials, kTlsDemand, io::CallerKind::kClient, kNoRoom});
-    WEIR_TRY(Blame("--resp", listener.status()));
-    resp_listener_ = *std::move(listener);
-    return Blame("--metrics", metrics_.Open(node.metrics));
-  }
-
-  // When it returns, the lanes have been handed all that the port accepted.
-  void ClosePort(io::Listener& listener) {
-    Countdown closed;
-    door_.Post([&listener, done = closed.Add()]() mutable {
-      listener.Close();
-      done();
-    });
-    closed.Wait(kRespStopPatience);
-  }
-
-  void StopResp() {
-    ClosePort(*resp_listener_);
-    Countdown closed;
-    for (Lane& lane : lanes_) {
-      lane.loop->Post([&lane, done = closed.Add()]() mutable { lane.resp->Stop(std::move(done)); });
-    }
-    if (!closed.Wait(kRespStopPatience)) {
-      spdlog::warn("some Redis clients have not taken their last replies");
-    }
+    WEIR_TRY(Blame("--metrics", metrics_.Open(node.metrics)));
+    return redis_port_.emplace(door_, node.access.credentials, budgets_.resp)
+        .Reserve(options_.resp);
   }
 
   void StopOwners() {
-    ClosePort(*listener_);
+    ClosePort(door_, *listener_);
     Countdown answered;
     Countdown closed;
     for (Lane& lane : lanes_) {
@@ -177,23 +147,9 @@ class ComputeNode final : public Node {
     lane.owner = owner::Service::Create(
         *lane.loop, directory_, *lease_holder_,
         {.lane_id = lane_id, .ack_disk = node.ack_disk, .shares = budgets_.owner});
-    lane.origin = std::make_unique<lease::Origin>(lease::Origin{lease_holder_->lease_periods()});
     // The router learns of other nodes from this node's lanes, which answer from the directory.
-    const auto allowance = std::make_shared<client::Allowance>(budgets_.resp_operations);
-    lane.router = client::MakeRouter(*lane.loop, {lane_id.address}, client::Shedding::kOff,
-                                     lane.origin.get(), allowance);
-    lane.large_reads_router =
-        client::MakeRouter(*lane.loop, {lane_id.address}, client::Shedding::kOff,
-                           /*origin=*/nullptr, allowance);
-    lane.resp =
-        resp::Server::Create(*lane.loop, *lane.router,
-                             {.node_name = node.name,
-                              .password = node.access.credentials.password,
-                              .connection_count_max = std::min(resp::ConnectionCountMax(),
-                                                               budgets_.resp_connection_count),
-                              .held_size_max = budgets_.resp_connections,
-                              .origin = lane.origin.get(),
-                              .store_for_large_reads = lane.large_reads_router.get()});
+    redis_port_->AddLane(*lane.loop, {lane_id.address}, lease_holder_->lease_periods(),
+                         {.node_name = node.name});
   }
 
   Destination Direct(const io::Listener::Guest& guest) {
@@ -209,11 +165,6 @@ class ComputeNode final : public Node {
     return to.loop ? io::DialLocal(from, *to.loop, std::move(to.accept)) : nullptr;
   }
 
-  Destination DirectResp() {
-    Lane& lane = lanes_[resp_connection_count_++ % lanes_.size()];
-    return {lane.loop, [&lane](auto stream) { lane.resp->Accept(std::move(stream)); }};
-  }
-
   const ComputeOptions options_;
   const ComputeBudgets budgets_;
   Directory directory_;
@@ -223,11 +174,11 @@ class ComputeNode final : public Node {
   std::optional<lease::LeaseHolder> lease_holder_;
   std::vector<Lane> lanes_;
   bool serving_ = false;
-  size_t resp_connection_count_ = 0;
   std::unique_ptr<io::Listener> listener_;
-  std::unique_ptr<io::Listener> resp_listener_;
+  std::optional<RedisPort> redis_port_;
   MemoryWatch memory_watch_{door_, options_.node, budgets_.memory, budgets_.memory / 4};
-  MetricsServer metrics_{door_, control::Role::kCompute, options_.node.access.credentials};
+  MetricsServer metrics_{door_, ProcessKind::kCompute, options_.node.access.credentials,
+                         [this] { return redis_port_->Obstacle(); }};
   std::unique_ptr<control::Membership> membership_;
   std::optional<control::Controller> controller_;
   std::optional<HangWatch> hang_watch_;
@@ -241,15 +192,7 @@ absl::StatusOr<std::unique_ptr<Node>> StartComputeNode(const ComputeOptions& opt
   if (options.range_size < kRangeSizeMin) {
     return absl::InvalidArgumentError("--range-size must be at least " + FormatSize(kRangeSizeMin));
   }
-  if (options.lease_timeout < kLeaseTimeoutMin || options.lease_timeout > kLeaseTimeoutMax) {
-    return absl::InvalidArgumentError(fmt::format("--lease-timeout must be from {} to {}",
-                                                  ExactDuration(kLeaseTimeoutMin),
-                                                  ExactDuration(kLeaseTimeoutMax)));
-  }
-  if (options.turn_spacing > kTurnSpacingMax) {
-    return absl::InvalidArgumentError("--turn-spacing must be at most " +
-                                      ExactDuration(kTurnSpacingMax));
-  }
+  WEIR_TRY(CheckTimes(options.lease_timeout, options.turn_spacing));
   const auto budgets = PlanComputeBudgets(options.node);
   WEIR_TRY(budgets.status());
   WEIR_TRY(PlanComputeDescriptors(io::DescriptorCountMax(), options.node.lanes).shortage);

@@ -153,7 +153,10 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     lane_.sessions.Park(to, request, size, std::move(resume));
   }
 
-  void Handle(Requester to, const wire::Extend& request) { lane_.sessions.Serve(to, request); }
+  void Handle(Requester to, const wire::Extend& request) {
+    const Instant expiry = lane_.lease_holder.lease_periods().standing().expiry;
+    lane_.sessions.Serve(to, request, /*node_has_lease=*/expiry > lane_.loop.now());
+  }
 
   bool RefuseIfLong(Requester to, std::string_view key, size_t size_max = kKeySizeMax) {
     if (key.size() <= size_max) return false;

@@ -230,7 +230,9 @@ class MemoryNode final : public Node {
   std::optional<lease::LeaseMonitor> lease_monitor_;
   std::unique_ptr<io::Listener> listener_;
   MemoryWatch memory_watch_{door_, options_.node, budgets_.memory, budgets_.usual_memory};
-  MetricsServer metrics_{door_, control::Role::kMemory, options_.node.access.credentials};
+  MetricsServer metrics_{door_, ProcessKind::kMemory, options_.node.access.credentials, [this] {
+                           return service_->HasDiskTrouble() ? "its disk has failed, or hangs" : "";
+                         }};
   std::unique_ptr<control::Membership> membership_;
   bool serving_ = false;
 };

@@ -30,6 +30,10 @@ const char* StateOf(const wire::ReplicaSummary& replica) {
   return replica.damage.empty() ? "sound" : "damaged";
 }
 
+uint64_t WholeBytes(double bytes) { return static_cast<uint64_t>(std::clamp(bytes, 0.0, 0x1p53)); }
+
+}  // namespace
+
 std::string DiskTrouble(const Node& node) {
   if (const absl::Status failure = node.journal->failure(); !failure.ok()) {
     return "has failed: " + std::string(failure.message());
@@ -39,10 +43,6 @@ std::string DiskTrouble(const Node& node) {
   return wait < kHungAfter ? ""
                            : fmt::format("hangs: a read or write has waited for {} s", wait / 1s);
 }
-
-uint64_t WholeBytes(double bytes) { return static_cast<uint64_t>(std::clamp(bytes, 0.0, 0x1p53)); }
-
-}  // namespace
 
 wire::Inventory::Reply TakeInventory(Node& node) {
   const pool::Arena& arena = node.environment.arena;

@@ -8,6 +8,9 @@
 
 namespace weir::replica {
 
+// How the node's disk hangs, or its journal has failed; empty if neither.
+std::string DiskTrouble(const Node& node);
+
 // Takes each replica's lock in turn.
 wire::Inventory::Reply TakeInventory(Node& node);
 

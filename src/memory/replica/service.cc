@@ -63,6 +63,8 @@ class MemoryService final : public Service {
 
   uint64_t journal_durable_end() override { return node_.journal->durable_end(); }
 
+  bool HasDiskTrouble() override { return !DiskTrouble(node_).empty(); }
+
   absl::Status CheckJournalFile() override { return node_.journal->CheckFile(); }
 
   void Fail(const absl::Status& cause) override {

@@ -109,6 +109,7 @@ class Service {
 
   // Never falls, unless the journal's disk is damaged or swapped. Thread-safe.
   virtual uint64_t journal_durable_end() = 0;
+  virtual bool HasDiskTrouble() = 0;
 
   // Both are thread-safe. The first blocks, and fails if the journal's newest file was deleted. The
   // second takes all replicas out of service, as a failed disk does.

@@ -89,8 +89,9 @@ struct Write {
 struct Extend {
   static constexpr OwnerCall kType = OwnerCall::kExtend;
   struct Reply {
-    Fixed64 clock;  // In nanoseconds from a random start.
-    WEIR_FIELDS(clock)
+    Fixed64 clock;           // In nanoseconds from a random start.
+    bool has_lease = false;  // Only a node that has its own may renew a proxy's.
+    WEIR_FIELDS(clock, has_lease)
   };
 
   Fixed64 client;

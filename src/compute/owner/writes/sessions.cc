@@ -66,8 +66,8 @@ void Sessions::Refuse(rpc::ReplyTo to) {
   server_.Fail(to, rpc::Code::kRetry, "the write's deadline has passed");
 }
 
-void Sessions::Serve(rpc::ReplyTo to, const wire::Extend& request) {
-  server_.Reply(to, wire::Extend::Reply{clock_.Read()});
+void Sessions::Serve(rpc::ReplyTo to, const wire::Extend& request, bool node_has_lease) {
+  server_.Reply(to, wire::Extend::Reply{clock_.Read(), node_has_lease});
   const Key key(request.client, request.lease_period);
   if (sessions_.size() < kSessionCountMax || sessions_.contains(key)) Extend(key, request.deadline);
 }

@@ -37,7 +37,7 @@ class Sessions {
   // Its own deadline may be one, in which case it is resumed at once, behind those that waited.
   void Park(rpc::ReplyTo to, const wire::Write& write, size_t size, Task resume);
   void Refuse(rpc::ReplyTo to);
-  void Serve(rpc::ReplyTo to, const wire::Extend& request);
+  void Serve(rpc::ReplyTo to, const wire::Extend& request, bool node_has_lease);
 
  private:
   struct Parked {

@@ -1,15 +1,12 @@
 #pragma once
 
-#include <deque>
-
-#include "common/rpc/caller.h"
+#include "client/witnesses.h"
 #include "protocol/lease/lease_periods.h"
 #include "testing/sim/world/process.h"
 
 namespace weir::sim {
 
-// The lease of a client that writes for others, as a compute node's Redis port does. It has a loop
-// of its own, and any one compute node is witness enough.
+// The lease of a client that writes for others, as a proxy does. It has a loop of its own.
 class FrontEnd {
  public:
   // `on_silence` runs whenever no witness has been heard for a whole lease period, also if the
@@ -27,12 +24,12 @@ class FrontEnd {
   }
 
  private:
-  void Ask(Instant asked);
+  void Ask(Instant asked, bool overdue);
 
   World& world_;
   const Duration length_;
   std::function<void()> on_silence_;
-  std::deque<rpc::Caller> witnesses_;
+  client::Witnesses witnesses_;
   lease::LeasePeriods lease_periods_;
   lease::Origin origin_{lease_periods_};
   Duration answered_question_{};

@@ -1,0 +1,95 @@
+#include "client/witnesses.h"
+
+#include <ranges>
+
+#include "protocol/wire/owner_calls.h"
+
+namespace weir::client {
+namespace {
+
+constexpr size_t kUsualCount = 2;
+constexpr size_t kOverdueCount = 4;
+constexpr Duration kLateAfter = 40ms;
+// After a partition, TCP alone would take about as long again to resend.
+constexpr Duration kSilenceMax = 1s;
+constexpr Duration kRosterPeriod = 1s;
+
+Gauge known_nodes("weir_proxy_known_nodes", "Compute nodes that this proxy has heard of.");
+
+}  // namespace
+
+Witnesses::Witness::Witness(io::Loop& loop, const std::string& address)
+    : caller(loop, {.address = address, .lane = static_cast<uint8_t>(loop.Random())}) {}
+
+Witnesses::Witnesses(io::Loop& loop, const std::vector<std::string>& seeds, OnNodes on_new_nodes)
+    : loop_(loop), on_new_nodes_(std::move(on_new_nodes)), known_count_(known_nodes) {
+  for (const std::string& address : seeds) seeds_.emplace_back(loop, address);
+}
+
+void Witnesses::Ask(bool overdue, const OnAnswer& on_answer) {
+  const size_t count = overdue ? kOverdueCount : kUsualCount;
+  AskFirst(nodes_, count, on_answer);
+  AskFirst(seeds_, overdue || nodes_.size() < kUsualCount ? count : 0, on_answer);
+}
+
+void Witnesses::AskFirst(std::list<Witness>& witnesses, size_t count, const OnAnswer& on_answer) {
+  auto next = witnesses.begin();
+  for (size_t left = std::min(count, witnesses.size()); left > 0; --left) {
+    const auto witness = next++;
+    if (witness->failed || SilenceOf(*witness) >= kLateAfter) {
+      witnesses.splice(witnesses.end(), witnesses, witness);
+    }
+  }
+  for (Witness& witness : witnesses | std::views::take(count)) Ask(witness, on_answer);
+}
+
+void Witnesses::Ask(Witness& witness, const OnAnswer& on_answer) {
+  if (SilenceOf(witness) >= kSilenceMax) witness.caller.Reset();
+  if (witness.caller.waiting() == 0) witness.silent_since = loop_.now();
+  witness.caller.Call(wire::Extend{}, [this, &witness, on_answer](const auto& result) {
+    witness.silent_since = loop_.now();
+    witness.failed = !result.ok() || !result.reply.has_lease;
+    if (witness.failed) {
+      const std::string cause = result.ok()
+                                    ? witness.address() + " is out of touch with the memory nodes"
+                                    : std::string(result.detail);
+      obstacle_ = absl::IsUnauthenticated(witness.caller.close_reason())
+                      ? absl::UnauthenticatedError(cause)
+                      : absl::UnavailableError(cause);
+      return;
+    }
+    on_answer(witness.address(), result.reply.clock);
+    AskForRoster(witness);
+  });
+}
+
+Duration Witnesses::SilenceOf(const Witness& witness) const {
+  return witness.caller.waiting() > 0 ? loop_.now() - witness.silent_since : 0ns;
+}
+
+void Witnesses::AskForRoster(Witness& witness) {
+  if (loop_.now() < next_roster_) return;
+  next_roster_ = loop_.now() + kRosterPeriod;
+  witness.caller.Call(wire::Roster{}, [this](const auto& result) {
+    if (result.ok() && !result.reply.nodes.empty()) TakeRoster(result.reply.nodes);
+  });
+}
+
+void Witnesses::TakeRoster(const std::vector<RunningNode>& nodes) {
+  const size_t count_before = nodes_.size();
+  for (const RunningNode& node : nodes) {
+    if (std::ranges::count(nodes_, node.address, &Witness::address) > 0) continue;
+    // At a random place, so that many processes spread their questions over all nodes.
+    const auto place = static_cast<ptrdiff_t>(loop_.Random() % (nodes_.size() + 1));
+    nodes_.emplace(std::next(nodes_.begin(), place), loop_, node.address);
+  }
+  if (nodes_.size() > count_before) on_new_nodes_(nodes);
+  // One that still answers may only have lost etcd.
+  nodes_.remove_if([&](const Witness& witness) {
+    return witness.failed &&
+           std::ranges::count(nodes, witness.address(), &RunningNode::address) == 0;
+  });
+  known_count_.Set(std::ssize(nodes_));
+}
+
+}  // namespace weir::client

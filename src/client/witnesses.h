@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <list>
+
+#include "common/base/gauge.h"
+#include "common/rpc/caller.h"
+#include "protocol/topology/route.h"
+
+namespace weir::client {
+
+// The compute nodes that renew the lease of a process outside the cluster: see
+// lease::LeasePeriods. It needs only calls that the clients' password allows.
+//
+// One answer is enough, and each question goes to two nodes, so one that stalls delays nothing. A
+// node that is late gives its place to the next.
+class Witnesses {
+ public:
+  static constexpr size_t kQuorum = 1;
+
+  using OnAnswer = std::function<void(const std::string& witness, uint64_t clock)>;
+  using OnNodes = std::function<void(const std::vector<RunningNode>&)>;
+
+  // It learns of the other nodes from the `seeds`, and tells `on_new_nodes`.
+  Witnesses(io::Loop& loop, const std::vector<std::string>& seeds, OnNodes on_new_nodes);
+
+  // `on_answer` runs for each answer. More are asked if the last question is `overdue`.
+  void Ask(bool overdue, const OnAnswer& on_answer);
+
+  // Why the last question that failed did so, for people.
+  const absl::Status& obstacle() const { return obstacle_; }
+
+ private:
+  struct Witness {
+    Witness(io::Loop& loop, const std::string& address);
+    const std::string& address() const { return caller.endpoint().address; }
+
+    rpc::Caller caller;
+    Instant silent_since;  // If it owes an answer.
+    bool failed = false;
+  };
+
+  void AskFirst(std::list<Witness>& witnesses, size_t count, const OnAnswer& on_answer);
+  void Ask(Witness& witness, const OnAnswer& on_answer);
+  Duration SilenceOf(const Witness& witness) const;
+  void AskForRoster(Witness& witness);
+  void TakeRoster(const std::vector<RunningNode>& nodes);
+
+  io::Loop& loop_;
+  OnNodes on_new_nodes_;
+  std::list<Witness> nodes_;
+  // Kept apart, because a seed may be another name of one of those.
+  std::list<Witness> seeds_;
+  Instant next_roster_;
+  Gauge::Part known_count_;
+  absl::Status obstacle_ = absl::UnavailableError("no node answered");
+};
+
+}  // namespace weir::client

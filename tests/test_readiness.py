@@ -1,0 +1,94 @@
+"""/healthz and /readyz, and a load balancer that asks them."""
+
+import contextlib
+import http.client
+import os
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+from patience import Patient
+from test_fencing import ask, connect, frozen
+from waiting import wait_until
+
+EXAMPLE = Path(__file__).parents[1] / "examples/haproxy/haproxy.cfg"
+
+
+def status_of(cluster, name, path):
+    with contextlib.closing(http.client.HTTPConnection(cluster.node(name)["metrics"])) as page:
+        page.request("GET", path)
+        return page.getresponse().status
+
+
+def test_a_process_is_ready_only_while_it_can_serve(new_cluster):
+    cluster = new_cluster
+    cluster.up(proxies=1)
+
+    def await_status(names, status):
+        for name in names:
+            wait_until(lambda: status_of(cluster, name, "/readyz") == status)
+            assert status_of(cluster, name, "/healthz") == 200
+
+    await_status(["compute-0", "proxy-0", "memory-0"], 200)
+    with frozen(cluster, "memory-1"), frozen(cluster, "memory-2"):
+        await_status(["compute-0", "proxy-0"], 503)
+    await_status(["compute-0", "proxy-0"], 200)
+
+    for file in Path(cluster.node("memory-0")["data_dir"]).glob("journal/journal-*"):
+        file.unlink(missing_ok=True)
+    await_status(["memory-0"], 503)
+
+
+def test_a_node_takes_writes_from_its_first_connection(new_cluster):
+    """Its lease is so long that no stall of the machine ends it."""
+    cluster = new_cluster
+    cluster.up(compute_args="--lease-timeout=60s")
+    cluster.run("move", "trip", "compute-0")
+    cluster.kill("compute-1", signal.SIGTERM)
+    with contextlib.ExitStack() as stack:
+        notices = stack.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+        notices.bind("")
+        notices.settimeout(120)
+        env = {**os.environ, "NOTIFY_SOCKET": "@" + notices.getsockname()[1:].decode()}
+        node = stack.enter_context(subprocess.Popen(cluster.node("compute-1")["argv"], env=env))
+        stack.callback(node.terminate)
+        assert notices.recv(100) == b"READY=1"
+        with connect(cluster, "compute-1") as client:
+            assert ask(client, b"SET", b"trip", b"requested") == "+OK"
+
+
+def test_haproxy_leaves_out_a_node_that_cannot_serve(cluster, tmp_path):
+    port = cluster.base_port + 50
+    text = EXAMPLE.read_text().replace("127.0.0.1:6379", f"127.0.0.1:{port}")
+    for number, node in enumerate(cluster.nodes("compute"), 1):
+        text = text.replace(f"10.0.2.{number}:6379 port 7401",
+                            f"{node['resp']} port {node['metrics'].split(':')[1]}")
+    assert "10.0." not in text
+    (tmp_path / "haproxy.cfg").write_text("global\n    stats socket unix@stats\n" + text)
+
+    def states():
+        with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX) as stats:
+            stats.connect(f"/proc/{haproxy.pid}/cwd/stats")
+            stats.sendall(b"show stat\n")
+            rows = [line.split(",") for line in stats.makefile() if ",compute-" in line]
+            return [row[17] for row in rows]
+
+    def served_by():
+        with Patient("127.0.0.1", port, socket_timeout=60) as client:
+            assert client.set("trip", "requested")
+            return client.info("server")["node_name"]
+
+    with subprocess.Popen(["haproxy", "-db", "-n", "100", "-f", "haproxy.cfg"],
+                          cwd=tmp_path) as haproxy:
+        try:
+            wait_until(lambda: states() == ["UP", "UP"])
+            with frozen(cluster, "compute-0"):
+                wait_until(lambda: states() == ["DOWN", "UP"])
+                assert {served_by() for _ in range(4)} == {"compute-1"}
+            wait_until(lambda: states() == ["UP", "UP"] and served_by() == "compute-0")
+            with frozen(cluster, "memory-1"), frozen(cluster, "memory-2"):
+                wait_until(lambda: states() == ["DOWN", "DOWN"])
+                assert cluster.redis().ping()
+        finally:
+            haproxy.terminate()
