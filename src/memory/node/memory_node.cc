@@ -29,7 +29,7 @@ constexpr size_t kReadersPerLane = 8;
 constexpr Duration kRoomPause = 100ms;
 // A stop leaves this much journal, which a start replays in under a second.
 constexpr uint64_t kJournalSizeAtStop = 512 * kMiB;
-// It gives that up if the flushes free nothing for the first time, or last for the second.
+// It gives that up if no flush ends within the first time, and in any case after the second.
 constexpr Duration kFlushPatience = 5s;
 constexpr Duration kFlushTimeMax = 60s;
 
@@ -87,13 +87,13 @@ class MemoryNode final : public Node {
  private:
   // The node still serves, so this time is not spent with two copies, as a replay's would be.
   void ShortenJournal() {
-    std::optional<uint64_t> start = service_->ShortenJournal(kJournalSizeAtStop);
-    if (start) spdlog::info("flushing first, so that the next start is quick");
-    for (Duration spent = {}, idle = {}; start && idle < kFlushPatience && spent < kFlushTimeMax;
+    std::optional<uint64_t> flushes = service_->ShortenJournal(kJournalSizeAtStop);
+    if (flushes) spdlog::info("flushing first, so that the next start is quick");
+    for (Duration spent = {}, idle = {}; flushes && idle < kFlushPatience && spent < kFlushTimeMax;
          spent += kRoomPause) {
       std::this_thread::sleep_for(kRoomPause);
-      const auto before = std::exchange(start, service_->ShortenJournal(kJournalSizeAtStop));
-      idle = start == before ? idle + kRoomPause : Duration();
+      const auto before = std::exchange(flushes, service_->ShortenJournal(kJournalSizeAtStop));
+      idle = flushes == before ? idle + kRoomPause : Duration();
     }
   }
 

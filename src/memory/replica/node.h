@@ -83,6 +83,7 @@ class Node {
   std::atomic<uint64_t> saved_log_bytes = 0;             // At the last survey.
   std::atomic<journal::Offset> journal_needed_from = 0;  // Likewise.
   std::atomic<uint64_t> journal_lag_max = UINT64_MAX;    // Lowered for a stop.
+  std::atomic<uint64_t> flush_count = 0;                 // That have ended.
   std::atomic<uint64_t> fetched_bytes = 0;               // Of log and files, from peers.
   std::atomic<uint64_t> spool_bytes = 0;                 // On disk. See LogSpool.
 

@@ -188,6 +188,7 @@ void Replica::EndFlush(Work work) {
   if (Outdated(work)) return;
   if (work.job) contents_->tree().Install(std::move(work.job));
   checkpoints_.OnFlushed();
+  ++node_.flush_count;
 }
 
 void Replica::AbandonFlush() {

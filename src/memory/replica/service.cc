@@ -73,11 +73,10 @@ class MemoryService final : public Service {
   }
 
   std::optional<uint64_t> ShortenJournal(uint64_t size) override {
-    const journal::Offset needed_from = node_.journal_needed_from;
-    if (node_.journal->end() - needed_from <= size) return std::nullopt;
+    if (node_.journal->end() - node_.journal_needed_from <= size) return std::nullopt;
     node_.journal_lag_max = size;
     node_.wake_job_scheduler();
-    return needed_from;
+    return node_.flush_count.load();
   }
 
   void Close(absl::AnyInvocable<void(absl::StatusOr<uint64_t>)> done) override {

@@ -117,7 +117,7 @@ class Service {
   virtual void Fail(const absl::Status& cause) = 0;
 
   // Before a stop, while the loops run. From now on, flushes keep what a start would replay under
-  // that size. Returns the offset from which it would, or nothing once it is that little.
+  // that size. Returns how many flushes have ended, or nothing once it is that little.
   // Thread-safe.
   virtual std::optional<uint64_t> ShortenJournal(uint64_t size) = 0;
 
