@@ -37,9 +37,8 @@ class LoopRouter final : public Router {
   LoopRouter(io::Loop& loop, const std::vector<std::string>& addresses, Shedding shedding,
              const lease::Origin* origin, std::shared_ptr<Allowance> allowance)
       : has_addresses_(!addresses.empty()),
-        shedding_(shedding),
         allowance_(std::move(allowance)),
-        dispatcher_(loop, addresses),
+        dispatcher_(loop, addresses, shedding),
         writes_(loop, dispatcher_, origin),
         reads_(loop, dispatcher_),
         answer_timer_(loop, [this] {
@@ -175,9 +174,9 @@ class LoopRouter final : public Router {
   // For an operation that is one call to the key's owner.
   Status AdmitCall(Status validity, size_t size, std::string_view key) {
     const Status status = Admit(validity, size);
-    if (!status.ok() || shedding_ == Shedding::kOff || !dispatcher_.Sheds(key)) return status;
+    if (!status.ok() || !dispatcher_.Sheds(key)) return status;
     answer_delay_ = kSheddingDelay;
-    return {Status::Code::kBusy, "the key's owner is overloaded"};
+    return ToStatus(rpc::Code::kOverloaded, {});
   }
 
   template <class Callback>
@@ -192,7 +191,6 @@ class LoopRouter final : public Router {
   }
 
   const bool has_addresses_;
-  const Shedding shedding_;
   const std::shared_ptr<Allowance> allowance_;
   Dispatcher dispatcher_;
   Writes writes_;

@@ -26,7 +26,7 @@ class Router : public Store {
   virtual Locator& locator() = 0;
 };
 
-// Whether a router refuses calls to a lane that is late. Its caller may limit them by itself.
+// Whether a node that lacks CPU may refuse the router's calls. Its caller may limit them by itself.
 enum class Shedding : bool { kOff, kOn };
 
 // `addresses` are compute nodes to ask when no owner is known or the known one does not answer.

@@ -87,6 +87,9 @@ class Reads {
           request_(std::move(request)) {
       key_ = key_bytes_.Copy(key);
       if constexpr (requires { request_.key; }) request_.key = key_;
+      // A call at a position is one of many, which its refusal would waste.
+      if constexpr (requires { request_.at; }) may_shed_ = request_.at == wire::kLatest;
+      if constexpr (requires { request_.snapshot; }) may_shed_ &= request_.snapshot == 0;
       if constexpr (requires { request_.freeze; }) {
         // Other ranges' writes are being held meanwhile.
         if (request_.freeze) patience_ = {10ms, 500ms};
@@ -97,7 +100,8 @@ class Reads {
     using Result = rpc::Result<typename Request::Reply>;
 
     rpc::Caller::CallId Send(rpc::Caller& caller) override {
-      return caller.Call(request_, [this](const Result& result) { OnAnswer(result); }, this);
+      return caller.Call(
+          request_, [this](const Result& result) { OnAnswer(result); }, this, sheddable_);
     }
 
     void OnAnswer(const Result& result) {

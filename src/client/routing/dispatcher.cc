@@ -16,8 +16,8 @@ constexpr Duration kStallMax = 100ms;
 constexpr Duration kInattentionMax = 2 * kTick;
 // A client with so few pending calls overloads nobody, however slow their answers are.
 constexpr size_t kModestPendingCallCount = 512;
-// A lane's limit has lapsed this long after its last answer.
-constexpr Duration kLimitLifetime = 1s;
+// Nor does one that issues a batch, however large, and then waits for it.
+constexpr Duration kBacklogAge = 5ms;
 // The pause after a review, for each call that it looked at. A look is a cache miss or two, so this
 // keeps reviews to a fraction of the thread's time.
 constexpr Duration kReviewSpacing = 500ns;
@@ -26,23 +26,28 @@ constexpr Duration kOverdue = 16ms;
 constexpr uint32_t kPromptRetriesMax = 8;
 
 Counter retries("weir_client_retries_total", "Attempts that failed and were to be sent again.");
+Counter shed("weir_client_shed_total",
+             "Calls refused unsent, because earlier ones had long been waiting to leave.");
 Counter reviewed("weir_client_reviewed_calls_total",
                  "Looks at calls that waited to be sent, or whose owner was silent.");
-Counter shed("weir_client_shed_total", "Calls refused unsent, because their owner was overloaded.");
 
 }  // namespace
 
-Dispatcher::Dispatcher(io::Loop& loop, const std::vector<std::string>& seeds)
+Dispatcher::Dispatcher(io::Loop& loop, const std::vector<std::string>& seeds, Shedding shedding)
     : loop_(loop),
+      shedding_(shedding),
       locator_(loop, seeds, [this](Instant deadline) { ReviewBy(deadline); }),
       tick_timer_(loop, [this] { Tick(); }),
       review_timer_(loop, [this] { Review(); }) {}
 
 bool Dispatcher::Sheds(std::string_view key) {
-  if (pending_call_count_ < kModestPendingCallCount || loop_.now() > limited_until_) return false;
-  const Path& path = locator_.PathOf(key);
-  if (!path.open() ||
-      path.link()->flows().Allows(FlowLimiter::FlowOf(party_, path.range()), loop_.now())) {
+  if (!any_overloaded_) return false;
+  const Target target = locator_.QuickTarget(key);
+  const auto known = lane_by_link_.find(target.link);
+  if (known == lane_by_link_.end()) return false;
+  InFlight& lane = *known->second;
+  if (!AddsToBacklog(lane, Flows::FlowOf(party_, target.range)) ||
+      !lane.send_queue.Sheds(loop_.now())) {
     return false;
   }
   shed.Add();
@@ -74,12 +79,7 @@ Link& Dispatcher::Answered(PendingCall& pending_call, Code code) {
   Link& link = *pending_call.link_;
   EndAttempt(pending_call);
   link.Note(code);
-  if (!link.down()) {
-    const Duration delay = AttentiveTime() - pending_call.sent_;
-    link.flows().OnAnswered(loop_.now(), delay);
-    link.line().OnAnswered(delay);
-  }
-  if (link.flows().limited()) limited_until_ = loop_.now() + kLimitLifetime;
+  if (!link.down()) link.line().OnAnswered(AttentiveTime() - pending_call.sent_);
   return link;
 }
 
@@ -114,7 +114,10 @@ void Dispatcher::Tick() {
   if (pending_call_count_ > 0) tick_timer_.After(kTick);
   PendingCall* oldest = nullptr;
   bool may_expire = !waiting_.empty();
-  for (const InFlight& lane : lanes_) {
+  any_overloaded_ = false;
+  for (InFlight& lane : lanes_) {
+    lane.send_queue.Watch(loop_.now(), attentive_clock_, lane.link.caller());
+    any_overloaded_ |= lane.send_queue.overloaded(loop_.now());
     if (lane.oldest == nullptr) continue;
     if (oldest == nullptr || lane.oldest->serial_ < oldest->serial_) oldest = lane.oldest;
     may_expire |= clock_ >= lane.expiry;
@@ -204,18 +207,21 @@ void Dispatcher::TrySend(PendingCall& pending_call, Target target) {
   if (!rerouted && loop_.now() < pending_call.not_before_)
     return ReviewBy(pending_call.not_before_);
   if (!pending_call.Prepare(link)) return;
-  BeginAttempt(pending_call, link);
-  pending_call.sent_ = AttentiveTime();
-  pending_call.flow_ = FlowLimiter::FlowOf(pending_call.party_, target.range);
-  link.flows().OnSent(pending_call.flow_);
+  BeginAttempt(pending_call, target);
   pending_call.call_ = pending_call.Send(link.caller());
 }
 
-void Dispatcher::BeginAttempt(PendingCall& pending_call, Link& link) {
+void Dispatcher::BeginAttempt(PendingCall& pending_call, Target target) {
+  Link& link = *target.link;
   InFlight*& lane = lane_by_link_[&link];
   if (lane == nullptr) lane = &lanes_.emplace_back(InFlight{link});
   pending_call.link_ = &link;
   pending_call.in_flight_ = lane;
+  pending_call.sent_ = AttentiveTime();
+  pending_call.flow_ = Flows::FlowOf(pending_call.party_, target.range);
+  pending_call.sheddable_ =
+      rpc::Sheddable{pending_call.may_shed_ && AddsToBacklog(*lane, pending_call.flow_)};
+  lane->flows.OnSent(pending_call.flow_);
   pending_call.newer_ = nullptr;
   pending_call.older_ = std::exchange(lane->newest, &pending_call);
   (pending_call.older_ ? pending_call.older_->newer_ : lane->oldest) = &pending_call;
@@ -223,12 +229,18 @@ void Dispatcher::BeginAttempt(PendingCall& pending_call, Link& link) {
   lane->expiry = std::min(lane->expiry, pending_call.started_ + pending_call.patience_.total);
 }
 
+bool Dispatcher::AddsToBacklog(const InFlight& lane, Flows::Flow flow) const {
+  return shedding_ == Shedding::kOn && pending_call_count_ > kModestPendingCallCount &&
+         lane.oldest != nullptr && AttentiveTime() - lane.oldest->sent_ >= kBacklogAge &&
+         !lane.flows.IsModest(flow);
+}
+
 void Dispatcher::EndAttempt(PendingCall& pending_call) {
   InFlight& lane = *std::exchange(pending_call.in_flight_, nullptr);
   (pending_call.older_ ? pending_call.older_->newer_ : lane.oldest) = pending_call.newer_;
   (pending_call.newer_ ? pending_call.newer_->older_ : lane.newest) = pending_call.older_;
   if (--lane.count == 0) lane.expiry = Duration::max();
-  lane.link.flows().OnEnded(pending_call.flow_);
+  lane.flows.OnEnded(pending_call.flow_);
 }
 
 void Dispatcher::Abandon(PendingCall& pending_call) {
@@ -252,6 +264,8 @@ Status ToStatus(Code code, std::string_view detail) {
       return {Status::Code::kInvalid, detail};
     case Code::kDamaged:
       return {Status::Code::kDamaged, detail};
+    case Code::kOverloaded:
+      return {Status::Code::kBusy, "the key's owner is overloaded"};
     default:
       return {Status::Code::kBusy, detail.empty() ? "the key's owner is busy" : detail};
   }

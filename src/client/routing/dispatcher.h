@@ -2,7 +2,10 @@
 
 #include <deque>
 
+#include "client/router.h"
+#include "client/routing/flows.h"
 #include "client/routing/locator.h"
+#include "client/routing/send_queue.h"
 #include "weir/types.h"
 
 namespace weir::client {
@@ -17,6 +20,8 @@ struct InFlight {
   size_t count = 0;
   // No call's patience ends before this.
   Duration expiry = Duration::max();
+  Flows flows;
+  SendQueue send_queue;
 };
 
 // A call that must reach the owner of a key. It has at most one attempt in flight.
@@ -46,6 +51,9 @@ class PendingCall {
   std::string_view key_;
   Patience patience_;
   uint64_t party_ = 0;
+  // Whether the attempt is sheddable. A call for which that is unwelcome never sets `may_shed_`.
+  bool may_shed_ = false;
+  rpc::Sheddable sheddable_ = rpc::Sheddable::kNo;
 
  private:
   friend class Dispatcher;
@@ -60,7 +68,7 @@ class PendingCall {
   Duration sent_{};
   Instant not_before_;
   uint32_t failure_count_ = 0;
-  FlowLimiter::Flow flow_ = 0;
+  Flows::Flow flow_ = 0;
   bool unanswered_ = false;  // Its patience ended with an attempt in flight.
 };
 
@@ -71,11 +79,12 @@ class PendingCall {
 // only if their lane is suspect or one may have run out of patience, so a backlog costs nothing.
 class Dispatcher {
  public:
-  Dispatcher(io::Loop& loop, const std::vector<std::string>& seeds);
+  Dispatcher(io::Loop& loop, const std::vector<std::string>& seeds,
+             Shedding shedding = Shedding::kOff);
 
   // For the pending calls that are started from now on.
   void ActFor(uint64_t party) { party_ = party; }
-  // Whether a pending call for that key should be refused, because its owner is overloaded.
+  // Whether a call for that key is to be refused, because the way to its owner is overloaded.
   bool Sheds(std::string_view key);
   // Runs none of the pending call's callbacks but Prepare() and Send().
   void Start(PendingCall& pending_call);
@@ -100,12 +109,14 @@ class Dispatcher {
   void Wait(PendingCall& pending_call);
   void TrySend(PendingCall& pending_call, Path& path);
   void TrySend(PendingCall& pending_call, Target target);
-  void BeginAttempt(PendingCall& pending_call, Link& link);
+  void BeginAttempt(PendingCall& pending_call, Target target);
+  bool AddsToBacklog(const InFlight& lane, Flows::Flow flow) const;
   static void EndAttempt(PendingCall& pending_call);
   void Abandon(PendingCall& pending_call);
   void GiveUp(PendingCall& pending_call, rpc::Code code, std::string_view why);
 
   io::Loop& loop_;
+  const Shedding shedding_;
   Locator locator_;
   std::deque<InFlight> lanes_;
   absl::flat_hash_map<const Link*, InFlight*> lane_by_link_;
@@ -121,7 +132,7 @@ class Dispatcher {
   uint64_t party_ = 0;
   Instant last_tick_;
   Instant last_review_;
-  Instant limited_until_;  // After it, no link limits its calls.
+  bool any_overloaded_ = false;  // Of the send queues, at the last tick.
   io::Timer tick_timer_;
   io::Timer review_timer_;
 };

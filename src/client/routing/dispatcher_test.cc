@@ -40,5 +40,55 @@ TEST_F(DispatcherTest, OneUnansweredCallAmongManyEndsWithItsPatience) {
   EXPECT_GE(lost.wait, 2990ms);
 }
 
+// The owner answers 50 writes a millisecond. Once it is 20 ms behind, it refuses all that it may.
+struct SheddingTest : DispatcherTest {
+  SheddingTest() {
+    script = [this](const Call& call) {
+      if (free_at > loop.now() + 20ms && call.server->sheddable() == rpc::Sheddable::kYes) {
+        return call.Fail(Code::kOverloaded);
+      }
+      free_at = std::max(free_at, loop.now()) + 20us;
+      After(free_at - loop.now(), [call] { call.Serve(); });
+    };
+  }
+
+  void PutFor(uint64_t party, int count) {
+    router->ActFor(party);
+    for (; count > 0; --count) answers[party].push_back(&Put(std::to_string(++key), ""));
+  }
+
+  ptrdiff_t OkCount(uint64_t party) {
+    return std::ranges::count(answers[party], std::optional(kOk), &Answer::code);
+  }
+
+  Instant free_at = loop.now();
+  int key = 0;
+  std::map<uint64_t, std::vector<const Answer*>> answers;
+};
+
+TEST_F(SheddingTest, OnlyAGreedyPartyMayBeRefused) {
+  for (int ms = 0; ms < 600; ++ms, loop.RunFor(1ms)) {
+    PutFor(1, 100);
+    PutFor(2, 1);
+  }
+  Drain();
+  EXPECT_NEAR(OkCount(1), 30'000, 2000);
+  EXPECT_EQ(OkCount(2), 600);
+  EXPECT_LT(answers[2].back()->wait, 30ms);
+}
+
+TEST_F(SheddingTest, ABatchThatIsIssuedAtOnceMayNotBeRefused) {
+  PutFor(1, 40'000);
+  Drain();
+  EXPECT_EQ(OkCount(1), 40'000);
+}
+
+TEST_F(SheddingTest, NorMayTheCallsOfARouterWithoutShedding) {
+  router = MakeRouter(loop, {"a"}, Shedding::kOff);
+  for (int ms = 0; ms < 100; ++ms, loop.RunFor(1ms)) PutFor(1, 100);
+  Drain();
+  EXPECT_EQ(OkCount(1), 10'000);
+}
+
 }  // namespace
 }  // namespace weir::client::test

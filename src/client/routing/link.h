@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "client/routing/flow_limiter.h"
 #include "client/routing/line.h"
 
 namespace weir::client {
@@ -15,7 +14,6 @@ class Link {
 
   Line& line() { return line_; }
   rpc::Caller& caller() { return line_.caller(); }
-  FlowLimiter& flows() { return flows_; }
   const std::string& address() const { return line_.caller().endpoint().address; }
 
   // Must be told how each call ended.
@@ -79,7 +77,6 @@ class Link {
   Instant retry_at_;
   Instant distrusted_until_;
   size_t probe_count_ = 0;
-  FlowLimiter flows_;
 };
 
 // One for each lane ever heard of. None is removed, so pointers to them stay valid.

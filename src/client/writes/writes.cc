@@ -38,6 +38,7 @@ class Writes::Write final : public PendingCall {
                                                 : lease::kNoLeasePeriod),
         began_(writes.loop_.now()),
         puts_(wire::HasPut(steps)) {
+    may_shed_ = true;
     Buffer& scratch = writes.scratch_;
     scratch.Reserve(size);
     scratch.Append(steps.front().key);
@@ -102,7 +103,7 @@ class Writes::Write final : public PendingCall {
                     .lease_period = lease_period_,
                     .deadline = deadline,
                     .withdrawn = uncertain_ && fenced()},
-        [this](const auto& result) { OnAnswer(result); }, this);
+        [this](const auto& result) { OnAnswer(result); }, this, sheddable_);
   }
 
   void OnAnswer(const rpc::Result<wire::Write::Reply>& result) {
@@ -126,7 +127,8 @@ class Writes::Write final : public PendingCall {
                     : End(ToStatus(Code::kBusy, fenced() ? kFenced : ""));
     }
     if (!uncertain_ && (IsFinal(code) || (code == Code::kOutOfOrder && shed_))) {
-      if (code == Code::kBusy && was_out_of_order_) ShedRestOfChain();
+      if (code == Code::kOverloaded || (code == Code::kBusy && was_out_of_order_))
+        ShedRestOfChain();
       dispatcher.Finish(*this);
       return End(ToStatus(code, IsFinal(code) ? result.detail : ""));
     }
@@ -152,6 +154,7 @@ class Writes::Write final : public PendingCall {
 
   void OnUncertain() override {
     uncertain_ = true;
+    may_shed_ = false;  // That would settle nothing.
     patience_.waiting = patience_.total;
   }
 

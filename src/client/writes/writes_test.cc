@@ -17,35 +17,6 @@ TEST_F(WritesTest, WritesToOneKeyArePipelined) {
   EXPECT_EQ(data["k"], "last");
 }
 
-TEST_F(WritesTest, AGreedyPartyIsRefusedUnsentWhileTheOwnerIsLate) {
-  Instant free_at = loop.now();
-  script = [&](const Call& call) {
-    free_at = std::max(free_at, loop.now()) + 20us;
-    After(free_at - loop.now(), [call] { call.Serve(); });
-  };
-  std::vector<const Answer*> greedy;
-  std::vector<const Answer*> modest;
-  for (int ms = 0; ms < 600; ++ms) {
-    After(ms * 1ms, [&, ms] {
-      router->ActFor(1);
-      for (int i = 0; i < 100; ++i) greedy.push_back(&Put(std::to_string(100 * ms + i), ""));
-      router->ActFor(2);
-      modest.push_back(&Put("modest" + std::to_string(ms), ""));
-    });
-  }
-  bool ended = false;
-  After(600ms, [&] { ended = true; });
-  while (!ended) Await(Get("k"));
-  Drain();
-
-  const auto is_ok = [](const Answer* answer) { return answer->code == kOk; };
-  EXPECT_TRUE(std::ranges::all_of(modest, is_ok));
-  EXPECT_LT(modest.back()->wait, 30ms);
-  const auto ok_count = std::ranges::count_if(greedy, is_ok);
-  EXPECT_NEAR(ok_count, 30'000, 2000);
-  EXPECT_EQ(call_counts[kWrite], ok_count + modest.size());
-}
-
 TEST_F(WritesTest, ALostReplyIsNotAppliedTwice) {
   Next(kWrite, 1, [&](const Call& call) {
     call.ServeWithoutReply();

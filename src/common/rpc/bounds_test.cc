@@ -86,13 +86,13 @@ TEST_F(BoundsTest, StuckReadsHoldUpNoWriteAndLaterReadsOnlyBriefly) {
   Listen();
   Call<Read>(50, 1);
   Serve(10ms);
-  Call<Read>(1500, 1);
+  Call<Read>(6000, 1);
   Call<Write>(1, 0);
   loop.RunFor(1ms);
-  EXPECT_EQ(begun.size(), 1024);
+  EXPECT_EQ(begun.size(), 4096);
   EXPECT_EQ(counts[Code::kOk], 50 + 1);
   loop.RunFor(25ms);
-  EXPECT_EQ(begun.size(), 1500);
+  EXPECT_EQ(begun.size(), 6000);
 }
 
 TEST_F(BoundsTest, ANewConnectionWhoseReadsAreSlowGetsFewMore) {

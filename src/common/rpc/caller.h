@@ -6,6 +6,7 @@
 #include "common/io/loop/loop.h"
 #include "common/rpc/channel.h"
 #include "common/rpc/code.h"
+#include "common/rpc/overload.h"
 
 namespace weir::rpc {
 
@@ -28,7 +29,8 @@ class Caller final : Channel::Receiver {
   // `done` takes a const Result<Request::Reply>&. If it works on some object that will have left
   // the cache by then, `subject` names it, and its first few lines are fetched ahead.
   template <class Request, class Callback>
-  CallId Call(const Request& request, Callback done, const void* subject = nullptr) {
+  CallId Call(const Request& request, Callback done, const void* subject = nullptr,
+              Sheddable sheddable = Sheddable::kNo) {
     if (!channel_) channel_.emplace(loop_.Dial(endpoint_), Channel::Role::kAsks, AsReceiver());
     const CallId id =
         pending_.Add(subject, [done = std::move(done)](Code code, std::string_view body) mutable {
@@ -40,7 +42,13 @@ class Caller final : Channel::Receiver {
           }
           done(result);
         });
-    if (channel_->Send(Request::kType, id, request) > kBulkSize) last_bulk_sent_ = loop_.now();
+    const auto type = static_cast<uint32_t>(Request::kType);
+    const size_t size =
+        sheddable == Sheddable::kNo
+            ? channel_->Send(type, id, request)
+            : channel_->Send(type | kSheddableFlag, id, QueueClock::StampOf(loop_.now()), request);
+    calls_size_ += size;
+    if (size > kBulkSize) last_bulk_sent_ = loop_.now();
     return id;
   }
 
@@ -59,6 +67,7 @@ class Caller final : Channel::Receiver {
   bool connected() const { return channel_ && channel_->stream().ever_connected(); }
   // Over all connections. The size includes a reply that has partly arrived.
   uint64_t reply_count() const { return reply_count_; }
+  uint64_t calls_size() const { return calls_size_; }
   uint64_t received_size() const {
     return replies_size_ + (channel_ ? channel_->unused_size() : 0);
   }
@@ -92,6 +101,7 @@ class Caller final : Channel::Receiver {
   Instant last_heard_;
   Instant last_bulk_sent_ = Instant::min();
   uint64_t reply_count_ = 0;
+  uint64_t calls_size_ = 0;
   uint64_t replies_size_ = 0;
   absl::Status close_reason_;
   Lifetime lifetime_;

@@ -22,10 +22,17 @@ enum class Code : uint8_t {
   kDamaged = 9,       // A checksum or a disk failed.
   kTooLarge = 10,     // The request or its answer is past a limit.
   kUnreachable = 11,  // No connection came about, or the peer stopped before it began the call.
+  kOverloaded = 14,   // The call was sheddable, and had waited in an overloaded queue. No detail.
   // This attempt may take effect.
   kUncertain = 12,  // The owner logged the write but lost the range before it committed.
   kLost = 13,       // Made locally: the connection broke.
 };
+
+// Whether an overloaded server may refuse a call unread. It is so for a caller that goes on sending
+// however late the answers are.
+enum class Sheddable : bool { kNo, kYes };
+// Added to such a call's type. The time at which it was made follows its id.
+inline constexpr uint8_t kSheddableFlag = 64;
 
 // Whether the peer sent it.
 inline bool IsReply(Code code) { return code != Code::kUnreachable && code != Code::kLost; }
@@ -33,7 +40,7 @@ inline bool IsReply(Code code) { return code != Code::kUnreachable && code != Co
 // Whether another attempt would end in the same way, or is unwelcome.
 inline bool IsFinal(Code code) {
   return code == Code::kBusy || code == Code::kInvalid || code == Code::kTooLarge ||
-         code == Code::kDamaged;
+         code == Code::kDamaged || code == Code::kOverloaded;
 }
 
 // The end of a call. The views in it last until the callback returns.

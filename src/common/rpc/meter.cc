@@ -6,7 +6,7 @@ namespace weir::rpc {
 namespace {
 
 constexpr size_t kOwedSizeMax = 4 * kMiB;
-constexpr size_t kChargeMin = 4 * kKiB;
+constexpr size_t kChargeMin = 1 * kKiB;
 constexpr size_t kLargeReplySize = 1 * kMiB;
 constexpr size_t kWaitingSizeMax = 8 * kMiB;
 constexpr Duration kPatience = 1s;

@@ -10,6 +10,9 @@ Counter dropped_total("weir_rpc_dropped_replies_total",
 Counter evicted_total("weir_rpc_evicted_total",
                       "Clients' connections closed because they held the most of a full lane.");
 
+Counter shed_total("weir_rpc_shed_total",
+                   "Calls refused unread, because they had waited in an overloaded queue.");
+
 bool ReadHeader(Reader& frame, uint8_t& type, ReplyTo& to) { return frame(type, to.call); }
 
 }  // namespace
@@ -78,6 +81,10 @@ bool Server::Session::Serve(std::string_view frame, Meter::Charge charge) {
   uint8_t type = 0;
   ReplyTo to{.session = id, .charge = charge};
   if (!ReadHeader(reader, type, to)) return false;
+  const bool sheddable = (type & kSheddableFlag) != 0;
+  type &= ~kSheddableFlag;
+  QueueClock::Stamp made = 0;
+  if (sheddable && !reader(made)) return false;
   if (ended) return true;
   if (charge.size == 0) ++unanswered_count;  // With a charge, it has been here before.
   if (server.stopping_) {
@@ -93,12 +100,29 @@ bool Server::Session::Serve(std::string_view frame, Meter::Charge charge) {
     server.Fail(to, Code::kInvalid, "that call needs the cluster secret");
     return true;
   }
+  if (sheddable && server.sheds_ && charge.size == 0 &&
+      Sheds(made, handler.metered ? Overload::Kind::kRead : Overload::Kind::kWrite)) {
+    shed_total.Add();
+    if (server.on_shed_) server.on_shed_(type);
+    server.Fail(to, Code::kOverloaded);
+    return true;
+  }
   if (handler.metered && charge.size == 0) {
     const std::optional<Meter::Charge> admitted = account->meter.Admit(frame);
     if (!admitted) return true;
     to.charge = *admitted;
   }
-  return handler.run(to, reader.rest());
+  server.sheddable_ = Sheddable{sheddable};
+  const bool well_formed = handler.run(to, reader.rest());
+  server.sheddable_ = Sheddable::kNo;
+  return well_formed;
+}
+
+bool Server::Session::Sheds(QueueClock::Stamp made, Overload::Kind kind) {
+  const Instant now = server.loop_->now();
+  const Duration wait =
+      clock.WaitOf(now, made, channel->stream().input_age(), server.loop_->behind_for());
+  return overload.Refuses(now, wait, kind);
 }
 
 void Server::Session::OnBuffersChanged() {

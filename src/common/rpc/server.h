@@ -7,6 +7,7 @@
 #include "common/rpc/channel.h"
 #include "common/rpc/code.h"
 #include "common/rpc/meter.h"
+#include "common/rpc/overload.h"
 
 namespace weir::rpc {
 
@@ -47,6 +48,16 @@ class Server {
     holdings_.emplace(loop, held_size_max);
     ((handlers_.at(static_cast<size_t>(Requests::kType)).metered = true), ...);
   }
+
+  // Refuses sheddable calls by the rule of Overload, for each connection by itself, and tells
+  // `on_shed` their types.
+  void ShedUnderOverload(io::Loop& loop, absl::AnyInvocable<void(uint8_t)> on_shed = nullptr) {
+    loop_ = &loop;
+    sheds_ = true;
+    on_shed_ = std::move(on_shed);
+  }
+  // For a handler: whether its call is sheddable, and so are those that it makes for it.
+  Sheddable sheddable() const { return sheddable_; }
 
   void Accept(std::unique_ptr<io::Stream> stream, bool trusted = false);
 
@@ -106,6 +117,7 @@ class Server {
     explicit Session(Server& owner) : server(owner) {}
     bool OnFrame(std::string_view frame) override { return Serve(frame, {}); }
     bool Serve(std::string_view frame, Meter::Charge charge);
+    bool Sheds(QueueClock::Stamp made, Overload::Kind kind);
     void OnBuffersChanged() override;
     void OnClose(const absl::Status& reason) override;
 
@@ -116,6 +128,8 @@ class Server {
     int64_t unanswered_count = 0;
     std::optional<Channel> channel;
     std::optional<Account> account;
+    QueueClock clock;
+    Overload overload;
   };
 
   struct Entry {
@@ -144,6 +158,9 @@ class Server {
   std::optional<io::BufferBudget> holdings_;
   SlotTable<Session> sessions_;
   size_t ended_count_ = 0;  // Of the sessions.
+  bool sheds_ = false;
+  absl::AnyInvocable<void(uint8_t)> on_shed_;
+  Sheddable sheddable_ = Sheddable::kNo;
   bool stopping_ = false;
   Task on_answered_;
   Task on_closed_;

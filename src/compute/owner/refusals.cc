@@ -30,6 +30,7 @@ Reason reasons[] = {
     {Refusal::kQueue, "queue", "too many writes are waiting for the range"},
     {Refusal::kRetries, "retries", "the range remembers too many unacknowledged writes"},
     {Refusal::kUnread, "unread", "the keys could not be read"},
+    {Refusal::kLane, "lane", "the key's owner is overloaded"},
 };
 
 Reason& ReasonFor(Refusal why) {

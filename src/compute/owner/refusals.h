@@ -17,6 +17,7 @@ enum class Refusal : uint8_t {
   kQueue,
   kRetries,
   kUnread,
+  kLane,
 };
 
 // What the client is told. Empty for kNone.

@@ -89,7 +89,7 @@ void ServedRange::Serve(Requester to, const wire::Get& request) {
        .key = request.key,
        .presence_only = request.presence_only,
        .slack = slack},
-      request.at == wire::kLatest || request.unchanged ? Confirm::kYes : Confirm::kNo, to);
+      request.at == wire::kLatest || request.unchanged ? Confirm::kYes : Confirm::kNo, to, to);
 }
 
 void ServedRange::Serve(Requester to, const wire::Scan& request) {
@@ -128,7 +128,8 @@ void ServedRange::Serve(Requester to, const wire::Scan& request) {
         if (latest && reply.rest) log_.KeepReadable(reply.at.position);
         scan_waits.Observe(lane_.loop.now() - to.arrived);
         server.Reply(to, reply);
-      });
+      },
+      to);
 }
 
 template <class Message>

@@ -41,6 +41,11 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     Offer<wire::Take, wire::Split, wire::Report, wire::Reconfigure, wire::Evict, wire::Join,
           wire::Confirm>(rpc::Audience::kTrusted);
     lane_.server.Bound<wire::Get, wire::Scan>(loop, lane_.options.shares.connections);
+    lane_.server.ShedUnderOverload(loop, [this](uint8_t type) {
+      if (wire::OwnerCall{type} != wire::Write::kType) return;
+      CountRefusal(Refusal::kLane);
+      ++lane_.totals.refused_writes;
+    });
     // Many routes may come at once, and one review does for all.
     const auto review = lifetime_.Guard([this] { review_timer_.Within(0s); });
     directory.Listen(this, [&loop, review] { loop.Post(review); });
@@ -104,6 +109,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     std::string bytes = Encoded(request);
     const size_t size = bytes.size() + sizeof(Request);
     return {size, [this, to, bytes = std::move(bytes)] {
+              if (!lane_.server.IsOpen(to)) return;
               Request parked;
               WEIR_CHECK(Decode(bytes, parked));
               Handle(to, parked);

@@ -96,6 +96,7 @@ CallServer::CallServer(Node& node, io::Loop& loop)
         wire::Verify, wire::Lookup>();
   OfferWithTicket<wire::Sync, wire::Advance, wire::Discard, wire::Grant, wire::ReadRows,
                   wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile>();
+  server_.ShedUnderOverload(loop);
 }
 
 Replica* CallServer::Find(RangeId range) {

@@ -38,7 +38,8 @@ Reads<Call>::Reads(Lane& lane)
       overdue_(loop_, kOverduePeriod, [this](uint64_t id) { OnLate(id); }) {}
 
 template <class Call>
-void Reads<Call>::Start(Replicator& log, Call call, Confirm confirm, Recipient recipient) {
+void Reads<Call>::Start(Replicator& log, Call call, Confirm confirm, Recipient recipient,
+                        rpc::ReplyTo caller) {
   const size_t size = kReadSize + 3 * SizeOfKeys(call);
   if (!memory_.HasRoom(size)) {
     return Deliver(recipient, {.code = Code::kBusy, .detail = "too many reads are waiting"});
@@ -54,6 +55,8 @@ void Reads<Call>::Start(Replicator& log, Call call, Confirm confirm, Recipient r
     read.call.key = {read.key.data(), read.key.size()};
   }
   read.round = confirm == Confirm::kYes ? log.NextRound() : 0;
+  read.session = caller.session;
+  if (caller.session != 0) read.sheddable = server_.sheddable();
   read.recipient = std::move(recipient);
   read.deadline = loop_.now() + Replicator::kPatience;
   hedge_credit_ = std::min(hedge_credit_ + 1, kHedgeCreditMax);
@@ -89,7 +92,7 @@ bool Reads<Call>::Send(uint64_t id, Read& read, bool first) {
   read.call.declinable = first;
   follower->peer().ExpectAnswer();
   const auto call = follower->peer().calls().Call(
-      read.call, [this, id](const Result& result) { OnAnswer(id, result); }, &read);
+      read.call, [this, id](const Result& result) { OnAnswer(id, result); }, &read, read.sheddable);
   read.attempts.push_back({follower, call});
   return true;
 }
@@ -97,7 +100,8 @@ bool Reads<Call>::Send(uint64_t id, Read& read, bool first) {
 template <class Call>
 void Reads<Call>::OnAnswer(uint64_t id, const Result& result) {
   Read& read = *reads_.Find(id);
-  if (result.ok() || result.code == Code::kInvalid) return Finish(id, result);
+  if (result.ok() || result.code == Code::kInvalid || result.code == Code::kOverloaded)
+    return Finish(id, result);
   if (result.code == Code::kElsewhere) return Finish(id, {.code = Code::kRetry});
   ++read.failures;
   read.damaged += result.code == Code::kDamaged ? 1 : 0;
@@ -129,6 +133,9 @@ template <class Call>
 void Reads<Call>::OnLate(uint64_t id) {
   Read* read = reads_.Find(id);
   if (read == nullptr) return;
+  if (read->session != 0 && !server_.IsOpen({.session = read->session})) {
+    return Finish(id, {.code = Code::kRetry});
+  }
   if (loop_.now() >= read->deadline) {
     return Finish(id, {.code = Code::kBusy, .detail = "no replica of the range answers"});
   }
@@ -170,7 +177,7 @@ void Reads<Call>::Finish(uint64_t id, const Result& result) {
 
 template <class Call>
 void Reads<Call>::Deliver(Recipient& recipient, const Result& result) {
-  if (result.code == Code::kBusy) refused.Add();
+  if (result.code == Code::kBusy || result.code == Code::kOverloaded) refused.Add();
   if (Done* done = std::get_if<Done>(&recipient)) return (*done)(result);
   const Requester to = std::get<Requester>(recipient);
   if (result.ok()) lookup_waits.Observe(loop_.now() - to.arrived);

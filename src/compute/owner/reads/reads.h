@@ -27,7 +27,9 @@ class Reads {
 
   // With Confirm::kYes, an answer is held back until a round that began after this call has shown
   // that the lane is still the owner. Only `call.point.at` need be set in the point.
-  void Start(Replicator& log, Call call, Confirm confirm, Recipient recipient);
+  // A read for the call that is being handled names its `caller`, and ends if that one leaves.
+  void Start(Replicator& log, Call call, Confirm confirm, Recipient recipient,
+             rpc::ReplyTo caller = {});
   // Fails the reads of a range that is about to go.
   void Abort(const Replicator& log);
 
@@ -44,12 +46,14 @@ class Reads {
     Quota::Charge memory;
     uint64_t round = 0;
     Recipient recipient;
+    uint64_t session = 0;  // Of its caller, if it has one.
     Instant deadline;
     absl::InlinedVector<Attempt, 2> attempts;
     uint16_t failures = 0;
     uint16_t damaged = 0;
     uint16_t look_count = 0;
     bool found_busy = false;
+    rpc::Sheddable sheddable = rpc::Sheddable::kNo;
   };
 
   void Deliver(Recipient& recipient, const Result& result);

@@ -6,14 +6,14 @@ namespace {
 using rpc::Code;
 using wire::Shortage;
 
-constexpr Duration kPatience = 20ms;
-constexpr Duration kShortPatience = 5ms;
-// For a grant that is merely on its way, which by itself is no sign of overload.
-constexpr Duration kGrantPatience = 1s;
-constexpr Duration kOverloadMemory = 250ms;
+constexpr Duration kPatience = 1s;
+constexpr Duration kOverloadPatience = 20ms;
+constexpr Duration kGreedyPatience = 5ms;
+// For so long after its last admission, a queue that waits for a grant is short of grants. After
+// that its grant is merely late.
+constexpr Duration kGrantGapMax = 250ms;
 constexpr Duration kExpiryPeriod = 2ms;
 
-constexpr rpc::Throttle::Delays kCommitDelays{.tolerated = 35ms, .wanted = 15ms};
 // A range may always have this much uncommitted, however slow its commits, and so may a lane.
 constexpr size_t kRangeBacklogMin = 16 * kKiB;
 constexpr size_t kLaneBacklogMin = 256 * kKiB;
@@ -21,11 +21,7 @@ constexpr size_t kLaneBacklogMin = 256 * kKiB;
 }  // namespace
 
 Admission::Admission(Lane& lane, Replicator& log)
-    : lane_(lane),
-      log_(log),
-      throttle_(kCommitDelays),
-      counted_(log.appended()),
-      expiry_timer_(lane.loop, [this] { Expire(); }) {}
+    : lane_(lane), log_(log), expiry_timer_(lane.loop, [this] { Expire(); }) {}
 
 Admission::Applicant Admission::ApplicantOf(uint64_t party, size_t size, bool puts) const {
   using enum wire::Priority;
@@ -35,6 +31,11 @@ Admission::Applicant Admission::ApplicantOf(uint64_t party, size_t size, bool pu
                          : modest ? kModestPut
                                   : kPut},
           .modest = modest};
+}
+
+bool Admission::Sheds(const Applicant& applicant) {
+  return commits_.overloaded(lane_.loop.now()) &&
+         commits_.Sheds(lane_.loop, /*exempt=*/applicant.modest || !HasBacklog());
 }
 
 bool Admission::Passes(const Applicant& applicant) {
@@ -51,11 +52,6 @@ void Admission::Wait(const Applicant& applicant, Done done) {
   AskForRoom();
 }
 
-void Admission::OnCommit(Duration delay) {
-  const Position commit = log_.commit();
-  throttle_.OnAnswer(lane_.loop.now(), delay, commit - std::exchange(counted_, commit));
-}
-
 void Admission::OnProgress() {
   for (size_t stuck = 0; stuck < queues_.size(); next_queue_ = (next_queue_ + 1) % queues_.size()) {
     Queue& queue = queues_[next_queue_];
@@ -63,6 +59,7 @@ void Admission::OnProgress() {
       ++stuck;
     } else {
       stuck = 0;
+      admitted_at_ = lane_.loop.now();
       queue.Pop().done(Code::kOk, Refusal::kNone);
     }
   }
@@ -75,17 +72,18 @@ void Admission::Abort() {
   }
 }
 
-bool Admission::Backlogged(bool modest) {
-  const size_t backlog = log_.backlog();
-  if (backlog >= lane_.options.uncommitted_bytes_max) return true;
-  if (backlog < kRangeBacklogMin || lane_.window_bytes < kLaneBacklogMin) return false;
-  if (lane_.window_bytes > lane_.options.shares.log) return true;
-  return !modest && !throttle_.Allows(lane_.loop.now(), backlog);
+bool Admission::HasBacklog() const {
+  return lane_.window_bytes >= kLaneBacklogMin && log_.backlog() >= kRangeBacklogMin;
+}
+
+bool Admission::IsLogFull() const {
+  return log_.backlog() >= lane_.options.uncommitted_bytes_max ||
+         (lane_.window_bytes > lane_.options.shares.log && HasBacklog());
 }
 
 Refusal Admission::ObstacleTo(const Applicant& applicant) {
   if (!log_.responsive()) return Refusal::kQuorum;
-  if (!applicant.decided && Backlogged(applicant.modest)) return Refusal::kBacklog;
+  if (!applicant.decided && IsLogFull()) return Refusal::kBacklog;
   if (log_.FindRoom(applicant.need)) return Refusal::kNone;
   switch (log_.ShortageFor(applicant.need)) {
     case Shortage::kNone:
@@ -99,18 +97,31 @@ Refusal Admission::ObstacleTo(const Applicant& applicant) {
   }
 }
 
+bool Admission::IsOverloaded() {
+  const Instant now = lane_.loop.now();
+  Instant oldest = now;
+  for (Queue& queue : queues_) {
+    if (queue.empty()) continue;
+    if (now - admitted_at_ < kGrantGapMax || ObstacleTo(queue.front().applicant) != Refusal::kGrant)
+      oldest = std::min(oldest, queue.oldest());
+  }
+  overload_.Observe(now, now - oldest);
+  return overload_.active(now);
+}
+
 void Admission::Expire() {
   OnProgress();
+  const bool overloaded = IsOverloaded();
   for (Queue& queue : queues_) {
     if (queue.empty()) continue;
     const Refusal obstacle = ObstacleTo(queue.front().applicant);
     const Instant now = lane_.loop.now();
-    if (obstacle != Refusal::kNone && obstacle != Refusal::kGrant) {
-      overloaded_until_ = now + kOverloadMemory;
-    }
-    for (Waiter& waiter : now >= overloaded_until_
-                              ? queue.Expire(now, kGrantPatience, kGrantPatience)
-                              : queue.Expire(now, kPatience, kShortPatience)) {
+    if (overloaded && obstacle == Refusal::kBacklog) commits_.OnOverflow(now);
+    const bool is_full = obstacle == Refusal::kPool || obstacle == Refusal::kDisk;
+    for (Waiter& waiter : overloaded || is_full
+                              ? queue.Expire(now, kOverloadPatience, kGreedyPatience)
+                              : queue.Expire(now, kPatience, kPatience)) {
+      overload_.Count(now, /*refused=*/true);
       waiter.done(Code::kBusy, obstacle == Refusal::kNone ? Refusal::kBacklog : obstacle);
     }
     expiry_timer_.Within(kExpiryPeriod);

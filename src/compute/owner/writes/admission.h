@@ -1,16 +1,17 @@
 #pragma once
 
-#include "common/rpc/throttle.h"
+#include "common/rpc/overload.h"
 #include "compute/owner/refusals.h"
 #include "compute/owner/replication/replicator.h"
+#include "compute/owner/writes/commit_queue.h"
 #include "compute/owner/writes/fair_queue.h"
 #include "compute/owner/writes/usage.h"
 
 namespace weir::owner {
 
 // Decides when a range's writes may be logged. One may once a quorum has granted room for its very
-// bytes, so no full pool or disk can strand it, and only a short backlog is ahead of it. Until
-// then it waits for its party's turn, and soon it is refused.
+// bytes, so no full pool or disk can strand it, and the log is not overloaded. Until then it waits
+// for its party's turn. It is refused soon if that queue is overloaded, or the replicas are full.
 // Erasures wait apart from puts, and so do modest parties, whom neither backlog nor pace stops.
 class Admission {
  public:
@@ -27,15 +28,20 @@ class Admission {
   Admission(Lane& lane, Replicator& log);
 
   Applicant ApplicantOf(uint64_t party, size_t size, bool puts) const;
-  void OnLogged(uint64_t party, size_t size) { usage_.Add(party, size, lane_.loop.now()); }
+  void OnLogged(uint64_t party, size_t size) {
+    usage_.Add(party, size, lane_.loop.now());
+    overload_.Count(lane_.loop.now(), /*refused=*/false);
+  }
 
+  // Whether it must be refused at once.
+  bool Sheds(const Applicant& applicant);
   // Whether it may be logged at once.
   bool Passes(const Applicant& applicant);
   // Never runs `done` at once.
   void Wait(const Applicant& applicant, Done done);
 
   // A write that took this long has committed, and with it the log up to the commit point.
-  void OnCommit(Duration delay);
+  void OnCommit(Duration delay) { commits_.OnCommit(lane_.loop.now(), delay); }
   void OnProgress();
   // Fails all that wait with kRetry.
   void Abort();
@@ -51,7 +57,9 @@ class Admission {
     return queues_[static_cast<size_t>(applicant.need.priority)];
   }
   Refusal ObstacleTo(const Applicant& applicant);
-  bool Backlogged(bool modest);
+  bool HasBacklog() const;
+  bool IsLogFull() const;
+  bool IsOverloaded();
   void Expire();
   void AskForRoom();
 
@@ -60,9 +68,9 @@ class Admission {
   std::array<Queue, 3> queues_;  // By priority.
   size_t next_queue_ = 0;
   Usage usage_;
-  rpc::Throttle throttle_;
-  Position counted_;  // The commit point, as the throttle knows it.
-  Instant overloaded_until_;
+  CommitQueue commits_;
+  rpc::Overload overload_;  // Of the queues.
+  Instant admitted_at_;     // From them.
   io::Timer expiry_timer_;
 };
 

@@ -22,7 +22,12 @@ class FairQueue {
 
   bool empty() const { return turns_.empty(); }
 
-  // Both require that the queue is not empty.
+  // These require that the queue is not empty.
+  Instant oldest() const {
+    Instant oldest = Instant::max();
+    for (const Line& line : turns_) oldest = std::min(oldest, line.entries.front().since);
+    return oldest;
+  }
   T& front() {
     for (; turns_.front().credit <= 0; turns_.splice(turns_.end(), turns_, turns_.begin())) {
       turns_.front().credit += kTurnSize;

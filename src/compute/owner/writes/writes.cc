@@ -94,11 +94,13 @@ void Writes::Submit(Requester to, const wire::Write& request,
   if (AnswerIfLogged(to, request)) return;
   if (request.withdrawn) return LogRefusal(Waiting(to, request, operations));
   const Admission::Applicant applicant = ApplicantFor(request, operations);
+  if (!request.in_doubt && admission_.Sheds(applicant)) return Refuse(to, Refusal::kBacklog);
   if (admission_.Passes(applicant)) return Admit(to, request, operations);
   if (!HasRoomToWait(to, request)) return;
   admission_.Wait(applicant,
                   [this, write = Waiting(to, request, operations)](Code code, Refusal why) {
                     EndWait(write.request);
+                    if (!lane_.server.IsOpen(write.to)) return;
                     if (code == Code::kRetry) return lane_.server.Fail(write.to, code);
                     if (AnswerIfLogged(write.to, write.request)) return;
                     if (code == Code::kBusy) return TurnAway(write, code, why);

@@ -202,6 +202,11 @@ class Scene {
     loop_.Post([=, this] { store_->Put(key, value, [](const Status& /*result*/) {}); });
   }
 
+  void UseClient(size_t index, std::function<void(Store&)> use) {
+    while (one_off_clients_.size() <= index) one_off_clients_.push_back(NewClient());
+    loop_.Post([this, index, use = std::move(use)] { use(*one_off_clients_[index]); });
+  }
+
   // The value, or else what went wrong.
   std::string Get(std::string_view key) {
     return *Await<std::string>([&](auto& answer, bool& answered) {

@@ -1,14 +1,12 @@
 #pragma once
 
 #include <array>
-
-#include "common/rpc/throttle.h"
+#include <cstdint>
 
 namespace weir::client {
 
-// The calls in flight to one lane, by flow: one party's calls to one range. A lane that lacks the
-// CPU for its calls cannot afford to refuse them either, so once it is late they are refused here.
-class FlowLimiter {
+// The calls in flight to one lane, by flow: one party's calls to one range.
+class Flows {
  public:
   // Flows that collide are treated as one.
   using Flow = uint16_t;
@@ -24,20 +22,13 @@ class FlowLimiter {
     --total_;
     flow_count_ -= --counts_[flow] == 0;
   }
-  void OnAnswered(Instant now, Duration delay) { throttle_.OnAnswer(now, delay, 1); }
 
-  bool limited() const { return throttle_.engaged(); }
   // A flow with less than half of an equal share is not what overloads the lane.
-  bool Allows(Flow flow, Instant now) {
-    return throttle_.Allows(now, total_) ||
-           uint64_t{2} * counts_[flow] * flow_count_ <= throttle_.limit();
-  }
+  bool IsModest(Flow flow) const { return uint64_t{2} * counts_[flow] * flow_count_ < total_; }
 
  private:
   static constexpr int kFlowBits = 10;
 
-  // Above what an owner allows itself, so that a slow disk is dealt with there, range by range.
-  rpc::Throttle throttle_{{.tolerated = 45ms, .wanted = 22ms}};
   uint32_t flow_count_ = 0;
   uint32_t total_ = 0;
   std::array<uint32_t, 1 << kFlowBits> counts_{};

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "common/rpc/caller.h"
+#include "common/rpc/overload.h"
+
+namespace weir::client {
+
+// The calls that a connection has yet to send. Where the network is the limit, the queue is here
+// and the owner sees none. It is timed by following one byte at a time until that has left.
+class SendQueue {
+ public:
+  // Every few milliseconds. `clock` leaves out the time in which nothing could be sent.
+  void Watch(Instant now, Duration clock, const rpc::Caller& caller) {
+    const size_t unsent = caller.unsent();
+    wait_ = std::max(wait_, clock - marked_at_);
+    if (caller.calls_size() >= mark_ + unsent) {
+      wait_ = unsent == 0 ? 0ns : clock - marked_at_;
+      mark_ = caller.calls_size();
+      marked_at_ = clock;
+    }
+    overload_.Observe(now, wait_);
+  }
+
+  bool overloaded(Instant now) const { return overload_.active(now); }
+  // Reads do not go first here, as they are a small part of the bytes.
+  bool Sheds(Instant now) { return overload_.Sheds(now, wait_, rpc::Overload::Kind::kWrite); }
+
+ private:
+  rpc::Overload overload_;
+  Duration wait_{};
+  uint64_t mark_ = 0;
+  Duration marked_at_{};
+};
+
+}  // namespace weir::client

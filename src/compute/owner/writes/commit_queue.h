@@ -1,0 +1,48 @@
+#pragma once
+
+#include <utility>
+
+#include "common/io/loop/loop.h"
+#include "common/rpc/overload.h"
+
+namespace weir::owner {
+
+// The queue between a range's log and its replicas' disks. The owner sees only the whole time that
+// a commit takes, so it tolerates much of that. Once the queue is overloaded, the time in it is
+// taken to be what a commit needs beyond the quickest of the last seconds.
+//
+// So that those include a commit that met no queue, all overloaded ranges let their queues run
+// empty every few seconds, at the same times of the wall clock.
+class CommitQueue {
+ public:
+  void OnCommit(Instant now, Duration delay) {
+    if (now >= span_end_) {
+      quickest_before_ = std::exchange(quickest_, delay);
+      span_end_ = now + kSpan;
+    }
+    quickest_ = std::min(quickest_, delay);
+    wait_ = delay - std::min(quickest_, quickest_before_);
+    overload_.Observe(now, overloaded(now) ? wait_ : delay);
+  }
+
+  bool overloaded(Instant now) const { return overload_.active(now); }
+  // For each write that arrives while it is.
+  bool Sheds(const io::Loop& loop, bool exempt) {
+    if (!exempt && Duration(loop.WallTime()) % kSpan < kDrainTime) return true;
+    return overload_.Sheds(loop.now(), exempt ? 0ns : wait_, rpc::Overload::Kind::kWrite);
+  }
+  // It is full, and the writes that wait to enter it are overloaded.
+  void OnOverflow(Instant now) { overload_.Activate(now); }
+
+ private:
+  static constexpr Duration kSpan = 2s;
+  static constexpr Duration kDrainTime = 70ms;
+
+  rpc::Overload overload_{{.tolerated = 250ms, .target = 20ms}};
+  Duration wait_{};
+  Instant span_end_;
+  Duration quickest_ = Duration::max();
+  Duration quickest_before_ = Duration::max();
+};
+
+}  // namespace weir::owner
