@@ -25,7 +25,7 @@ word of the node itself. It was found by reading, and Spin confirms it with two 
 | One round trip, and Y's first commit must also be on each voter of its basis | Passes, 15.7 million states | One slow or full voter would hold up the start. |
 | The second round trip for every basis | Passes, 21.7 million states with clean stops too | Chosen. It is what Weir did before. |
 
-The second stays in the models as `ONE_ROUND_TRIP`, for whoever wants that round trip back. It needs four things, and Spin
+Release 0.2 got that round trip back by [a fourth option](short-take-over.md#the-recheck). Until then the second stayed in the models as `ONE_ROUND_TRIP`, last in 4430b2b. It needs four things, and Spin
 loses a committed record without each: the voters' hold on the start (`NO_WITNESSES`), void replies (`NO_VOID_REPLIES`), the second round trip
 when the basis is all members (`NO_RECHECK`), and the next rule.
 

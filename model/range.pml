@@ -16,6 +16,7 @@
  *
  * The script defines OWNERS, WRITES (per owner) and RESTARTS (in all, of any kind). CLEAN_STOPS and
  * ROLLBACKS allow those kinds, and MAY_CLOSE leaves out the check that a basis exists.
+ * WRITES_BEHIND_START lets an owner log writes before its start record commits, as Weir does.
  * The including file defines MAXLEN, EPOCH(o), FOUNDERS (whether the log begins with any), and
  * FIRST_EPOCH, whose start record is implied before position 0.
  */
@@ -43,7 +44,8 @@
 #define SERVING 3
 
 /* Without one of these rules an owner may log an outdated identity, which takes room. */
-#if defined(NO_RECHECK) || defined(NO_VOID_REPLIES) || defined(NO_VOID_EMPTY_REPLIES)
+#if defined(NO_RECHECK) || defined(NO_VOID_REPLIES) || defined(NO_PREVIOUS_PROMISE) || \
+    defined(NO_SAME_LAST_EPOCH)
 #define SPARE 4
 #else
 #define SPARE 0
@@ -78,7 +80,7 @@ typedef Owner {
   bool found;           /* one of them held a copy */
   byte shown[3];        /* their boot ids, until the log names them */
   byte unchecked;       /* still owe the second round trip */
-  byte witnesses;       /* must hold the start of this epoch: see ONE_ROUND_TRIP */
+  byte undisturbed;     /* replies that show no other take-over: see RECHECKS */
   byte aligned;         /* replicas that were cut since they were fenced */
   byte counted;         /* replicas whose completions count */
   byte holds[3];        /* length that each replica is believed to hold */
@@ -99,7 +101,7 @@ Owner owner[OWNERS];
 Log promised;           /* all that any owner has acknowledged or may show to a reader */
 byte restarts;
 
-hidden byte i, j, k, n, record, standing, voters, lost, basis, asked, best, stays_open;
+hidden byte i, j, k, n, record, standing, voters, lost, basis, asked, best, stays_open, previous_promise;
 hidden byte keeps_promises[3];
 hidden Outcome mine, its[3];
 hidden Facts said[3];
@@ -207,6 +209,7 @@ inline note_replies() {
     clear_facts(me.reply[n])
   }
   me.heard = 0;
+  me.undisturbed = 0;
   me.found = false
 }
 
@@ -261,15 +264,13 @@ inline commit_to(end) {
 #define COPIES 2
 #endif
 #define ON_QUORUM(n) (HOLDS(0, n) + HOLDS(1, n) + HOLDS(2, n) >= COPIES)
-#define SAW(r) (!HAS(me.witnesses, r) || me.holds[r] >= me.start)
 #define ALL_HAVE_VOTED (me.counted == ALL && me.aligned == ALL && me.joining == 0)
 
 /* The owner commits as soon as it can: a completion that is late only promises less. */
 inline advance() {
   if
-  :: me.phase == STARTING && ON_QUORUM(me.start) && SAW(0) && SAW(1) && SAW(2) ->
+  :: me.phase == STARTING && ON_QUORUM(me.start) ->
      me.phase = SERVING;
-     me.witnesses = 0;
      me.commit = me.start;
      me.start = 0
   :: else
@@ -305,6 +306,12 @@ inline answer_early() {
 #define FOUND me.found
 #endif
 
+#ifdef WRITES_BEHIND_START
+#define FIRST_WRITING_PHASE STARTING
+#else
+#define FIRST_WRITING_PHASE SERVING
+#endif
+
 proctype Own(byte o) {
 end:
   do
@@ -316,8 +323,11 @@ end:
        :: basis == MAJORITY_OF_VOTERS || basis == ALL_MEMBERS && MAY_DECLARE(me.heard) ->
           me.phase = CHECKING;
           me.counted = (basis == ALL_MEMBERS -> me.heard : voters);
-          me.witnesses = WITNESSES(basis, voters);
-          me.unchecked = (RECHECKS(basis) -> me.counted : 0);
+          me.unchecked = (RECHECKS(basis, me.undisturbed & voters, ALL) -> me.counted : 0);
+          /* An empty voter's reply is never void, so without a recheck it is fenced again. */
+          for (n : 0 .. 2) {
+            me.counted = me.counted & ~(me.unchecked == 0 && me.reply[n].standing == EMPTY -> BIT(n) : 0)
+          }
           answer_early();
           note_replies()
        :: else
@@ -326,7 +336,7 @@ end:
 
   :: d_step { me.phase == CHECKING && me.unchecked == 0 -> adopt() }
 
-  :: d_step { me.phase == SERVING && me.writes < WRITES ->
+  :: d_step { me.phase >= FIRST_WRITING_PHASE && me.writes < WRITES ->
        append(me.log, DATA(o, me.writes));
        me.writes++
      }
@@ -390,10 +400,15 @@ end:
        replay(it.log, its[r]);
        me.steady[r] = (its[r].epoch == it.epoch -> its[r].rank : 0);
 #endif
+       previous_promise = it.epoch;
        fence();
        me.found = me.found || !it.blank;
        replay(me.log, mine);
        replay(it.log, its[r]);
+       j = MAX(mine.epoch, its[r].epoch);
+       me.undisturbed = (SAME_LAST_EPOCH(mine.epoch, j) -> me.undisturbed : 0) |
+                        (!it.blank && SAME_LAST_EPOCH(its[r].epoch, j) &&
+                         PROMISED_NO_MORE(previous_promise, its[r].epoch) -> BIT(r) : 0);
        if
        :: its[r].rank > mine.rank -> copy(me.log, it.log)
        :: else

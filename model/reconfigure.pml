@@ -6,6 +6,9 @@
  * as good as one step, so a take-over is one step here. There are no writes: the other records
  * must not be lost either, and commit by the same rule.
  *
+ * With STALE_REPLY, one more successor that does not check its fences again also tries a reply from
+ * before a lost disk.
+ *
  * With FOUNDERS=1 the range is the child of a split, all nodes are its founders, and node 2 has not
  * applied the split yet.
  *
@@ -53,7 +56,6 @@ typedef Owner {
   bool has_range;
   byte start;           /* length of the log with its start record, until that commits */
   byte commit;
-  byte witnesses;
   byte counted;         /* replicas whose completions count while they are members */
   byte holds[4];
   byte joining;         /* attached in quarantine */
@@ -62,7 +64,9 @@ typedef Owner {
 }
 
 /* What a node says to a fence, and how much of its log has committed. */
-typedef Reply { Facts facts; bool blank; short last; byte rank; byte removal_mark; byte agrees }
+typedef Reply {
+  Facts facts; bool blank; short last; byte rank; byte removal_mark; byte agrees; byte previous_promise
+}
 
 Replica replica[4];
 Owner owner[OWNERS];
@@ -97,6 +101,7 @@ inline common_prefix(one, two) {
 inline answer(reply, node) {
   copy_facts(reply.facts, node.facts);
   reply.blank = node.blank;
+  reply.previous_promise = node.epoch;
   reply.last = LAST(node.log);
   reply.rank = RANK(node.log);
   reply.removal_mark = node.removal_mark;
@@ -186,7 +191,6 @@ inline take_over() {
      append(me.log, record);
      me.counted = asked;
      me.joining = asked - voters;
-     me.witnesses = WITNESSES(basis, voters);
      me.has_range = true
   :: else
   fi; skip
@@ -209,10 +213,9 @@ inline advance() {
      asked = HOLDERS(j);
      set = QUORUM_SET;
      if
-     :: MAJORITY(asked & me.counted, set) && (me.witnesses & ~asked) == 0 ->
+     :: MAJORITY(asked & me.counted, set) ->
         me.commit = j;
-        me.start = 0;
-        me.witnesses = 0
+        me.start = 0
      :: else -> break
      fi
   od;
@@ -367,7 +370,7 @@ end:
   od
 }
 
-#ifdef ONE_ROUND_TRIP
+#ifdef STALE_REPLY
 /* What a node told one more successor just before it lost its disk, and the promise with it. */
 Log stale_log;
 Reply stale;
@@ -411,7 +414,7 @@ end:
 #endif
          if
          :: how >= FORGOT ->
-#ifdef ONE_ROUND_TRIP
+#ifdef STALE_REPLY
             if
             :: it.facts.standing == VOTER ->
                stale_node = r;
@@ -451,11 +454,16 @@ end:
 
 #define IN_USE(set) (ENDS_WITH(said[0].last, set) || ENDS_WITH(said[1].last, set) || \
                      ENDS_WITH(said[2].last, set) || ENDS_WITH(said[3].last, set))
-#ifdef ONE_ROUND_TRIP
+#ifdef STALE_REPLY
 #define STALE_CASES (stale_node == NOBODY -> 0 : 25)
 #else
 #define STALE_CASES 0
 #endif
+
+#define IF_UNDISTURBED(r) \
+  (!said[r].blank && SAME_LAST_EPOCH(EPOCH_OF(said[r].last), EPOCH_OF(said[best].last)) && \
+   PROMISED_NO_MORE(said[r].previous_promise, EPOCH_OF(said[r].last)) -> BIT(r) : 0)
+#define UNDISTURBED (IF_UNDISTURBED(0) | IF_UNDISTURBED(1) | IF_UNDISTURBED(2) | IF_UNDISTURBED(3))
 
 /* One more successor: whichever set it has in mind, what it may adopt holds all promises. */
 proctype Probe() {
@@ -467,13 +475,14 @@ end:
        trial = 0;
        do
        :: trial < 25 + STALE_CASES ->
-#ifdef ONE_ROUND_TRIP
+#ifdef STALE_REPLY
           if
           :: trial == 25 && stale_node != NOBODY ->
              copy_facts(said[stale_node].facts, stale.facts);
              said[stale_node].blank = false;
              said[stale_node].last = stale.last;
              said[stale_node].rank = stale.rank;
+             said[stale_node].previous_promise = stale.previous_promise;
              said[stale_node].removal_mark = stale.removal_mark;
              common_prefix(stale_log, promised);
              said[stale_node].agrees = j
@@ -485,7 +494,8 @@ end:
           if
           :: (asked != set || trial % 5 == 4) && IN_USE(set) ->
              consider();
-             assert(basis == CLOSED || trial >= 25 && RECHECKS(basis) || successor_adopts_all_promises)
+             assert(basis == CLOSED || trial >= 25 && RECHECKS(basis, UNDISTURBED & voters, set) ||
+                    successor_adopts_all_promises)
           :: else
           fi;
           trial++

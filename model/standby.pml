@@ -1,14 +1,14 @@
 /*
- * A standby's take-over in two round trips, as a client sees it. Weir does not use it yet: see
- * journal/hiding-a-stalled-owner.md. Restarts are left to range.pml, with ONE_ROUND_TRIP and
- * EARLY_ANSWERS.
+ * A take-over in two round trips, as a client sees it: see journal/short-take-over.md. Restarts are
+ * left to range.pml, with WRITES_BEHIND_START and EARLY_ANSWERS.
  *
  * Owner o has epoch o + 1, and owner 0 serves from the start. The others may fence at any time, so
  * every false alarm is covered. One client has pipelined WRITES writes to one key. Any of them may
  * reach any owner at any time, which covers resends, and attempts that a stalled owner reads late.
  *
  * A successor logs writes right behind its start record, before that has committed. It answers a
- * retry at once if two of the fence's replies show that the first attempt has committed.
+ * retry at once if two of the fence's replies show that the first attempt has committed. Weir gives
+ * no such early answers, and waits for the start record, which only promises less.
  *
  * The script defines OWNERS and WRITES. Each NO_* macro removes one rule.
  */

@@ -105,16 +105,10 @@ inline start_node(node, how, holds_nothing) {
 #define OF_ABSENCE(facts, founded) (founded && !facts.new_disk_id -> OF_NEVER_HAD(facts) : LOST)
 #endif
 
-#if defined(ONE_ROUND_TRIP) && !defined(NO_VOID_EMPTY_REPLIES)
-#define OF_EMPTY(facts, named, founded) MAX(OF_ABSENCE(facts, founded), OF_VOTER(facts, named))
-#else
-#define OF_EMPTY(facts, named, founded) OF_ABSENCE(facts, founded)
-#endif
-
 /* The log names boot id `named` for this node, and has founders if `founded`. */
 #define JUDGE(facts, named, founded) \
   (facts.standing == VOTER -> OF_VOTER(facts, named) : \
-   (facts.standing == EMPTY -> OF_EMPTY(facts, named, founded) : facts.standing))
+   (facts.standing == EMPTY -> OF_ABSENCE(facts, founded) : facts.standing))
 
 /* A copy is made, by a split or an import, from a state that has founders if `founded`. */
 inline come_into_being(node, founded) {
@@ -145,20 +139,23 @@ inline come_into_being(node, founded) {
    (ACCOUNTED_FOR(heard, set) && lost <= LOST_MAX -> ALL_MEMBERS : CLOSED))
 
 /*
- * Weir checks that all tickets of a basis still work. ONE_ROUND_TRIP is a variant that spares a
- * majority of voters that: a reply is void once the log names a later boot id. So that the
- * other replies show this, the voters among all members must hold the start of that epoch.
+ * A take-over checks that all tickets of its basis still work, unless a majority of voters is
+ * undisturbed: each has a log that ends in the adopted log's epoch, and had promised no later one.
  */
-#if defined(NO_RECHECK)
-#define RECHECKS(basis) false
-#elif defined(ONE_ROUND_TRIP)
-#define RECHECKS(basis) (basis == ALL_MEMBERS)
+#ifdef NO_RECHECK
+#define RECHECKS(basis, undisturbed, set) false
 #else
-#define RECHECKS(basis) true
+#define RECHECKS(basis, undisturbed, set) (basis == ALL_MEMBERS || !MAJORITY(undisturbed, set))
 #endif
 
-#if defined(ONE_ROUND_TRIP) && !defined(NO_WITNESSES)
-#define WITNESSES(basis, voters) (basis == ALL_MEMBERS -> voters : 0)
+#ifdef NO_PREVIOUS_PROMISE
+#define PROMISED_NO_MORE(promised, logged) true
 #else
-#define WITNESSES(basis, voters) 0
+#define PROMISED_NO_MORE(promised, logged) ((promised) == (logged))
+#endif
+
+#ifdef NO_SAME_LAST_EPOCH
+#define SAME_LAST_EPOCH(one, two) true
+#else
+#define SAME_LAST_EPOCH(one, two) ((one) == (two))
 #endif

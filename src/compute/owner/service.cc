@@ -124,8 +124,10 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     for (const RangeId id : unsettled_) {
       Claim& claim = claims_.at(id);
       if (!target.IsIn(claim.bounds())) continue;
+      constexpr bool kIsWrite = std::same_as<Request, wire::Write>;
+      if (ServedRange* starting = kIsWrite ? claim.StartingForWrites() : nullptr) return starting;
       auto [size, resume] = Keep(to, request);
-      claim.Park(to, size, std::move(resume));
+      claim.Park(to, size, kIsWrite, std::move(resume));
       return nullptr;
     }
     const Directory& directory = lane_.directory;

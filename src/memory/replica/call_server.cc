@@ -118,6 +118,12 @@ void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
     if (request.evicts) replica.GiveUp(request);
     return server_.Fail(to, Code::kDamaged, replica.failure());
   }
+  // A Sync would first wait for the checkpoint, or see that the split drops no keys.
+  if (const Contents* contents = replica.contents();
+      request.wants_room && reply.granted && contents != nullptr && replica.durable() &&
+      contents->StartOfPlainTail().position == contents->applied()) {
+    reply.room = Grant(replica, {.priority = wire::Priority::kErase});
+  }
   if (!reply.granted || !node_.options.ack_disk) return server_.Reply(to, reply);
   node_.journal->WhenDurable([this, to, reply = std::move(reply)](bool durable) mutable {
     loop_.Post([this, to, durable, reply = std::move(reply)] {

@@ -141,6 +141,16 @@ log::RangeState Contents::OutlineAtEnd() const {
   return outline;
 }
 
+log::Point Contents::StartOfPlainTail(size_t size_max) const {
+  log::Point start = state_.history.end;
+  Walk(applied(), [&](const log::Record& record, const pool::Block&) {
+    if (record.kind() == log::Kind::kSplit || end() - record.start() > size_max)
+      start = record.end();
+    return true;
+  });
+  return start;
+}
+
 std::string Contents::Copy(Position from, Position to, size_t size_wanted) const {
   std::string records;
   Walk(from, [&](const log::Record& record, const pool::Block&) {

@@ -40,6 +40,9 @@ class Contents {
   std::optional<log::RangeState> StateAtEnd() const;
   // Just its range, seal and rank, which cost far less.
   log::RangeState OutlineAtEnd() const;
+  // Where the longest run of unapplied records begins that ends the log, holds no split and has at
+  // most that size.
+  log::Point StartOfPlainTail(size_t size_max = SIZE_MAX) const;
   // The records from `from` that end by `to`, or as many as first pass `size_wanted`.
   std::string Copy(Position from, Position to, size_t size_wanted = SIZE_MAX) const;
   // The contents of a new range, with what the whole log has of its keys. `saved` is opened from a

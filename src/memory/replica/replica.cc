@@ -46,6 +46,7 @@ wire::Fence::Reply Replica::Fence(const wire::Fence& fence) {
   Revoke();
   Absorb();
   inbox_.Clear();
+  const Epoch previous_promise = promised_;
   Promise(fence.epoch);
   holder_ = fence.holder;
   if (fence.serial != 0) last_fence_ = {fence.epoch, fence.serial};
@@ -57,14 +58,19 @@ wire::Fence::Reply Replica::Fence(const wire::Fence& fence) {
                            .forgotten = forgotten(),
                            .continuity = node_.continuity,
                            .removal_mark = removal_mark_,
-                           .ack_disk = node_.options.ack_disk};
+                           .ack_disk = node_.options.ack_disk,
+                           .previous_promise = previous_promise};
   if (contents_) {
     const std::optional<log::RangeState> state = contents_->StateAtEnd();
     if (!state) Fail(absl::DataLossError(kUnknownRecord));
     if (!failure_.empty()) return {};
     reply.applied = contents_->applied();
     reply.history = state->history;
-    if (fence.take_over) reply.state = state->Serialize();
+    if (fence.take_over) {
+      reply.state = state->Serialize();
+      reply.tail_start = contents_->StartOfPlainTail(wire::Fence::kTailSizeMax);
+      reply.tail = contents_->Copy(reply.tail_start.position, contents_->end());
+    }
   }
   ticket_ = node_.regions->Register(std::make_shared<pool::Region>());
   reply.ticket = {id_, ticket_};
@@ -253,7 +259,8 @@ bool Replica::SplitWouldDropKeys(std::string_view records) {
 wire::Room Replica::Grant(const wire::Grant& request, Instant now, Task on_news) {
   copies_.reset();  // Catching up is over, and this would keep its last block for ever.
   wire::Grant sized = request;
-  if (std::exchange(in_take_over_, false)) {
+  in_take_over_ = in_take_over_ && request.size_wanted == 0;
+  if (in_take_over_) {
     // A busy range's new owner would spend round trips on growing its segments, with writes
     // waiting.
     const bool has_room = node_.log_pressure() < kRoomyPressure;

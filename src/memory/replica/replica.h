@@ -233,7 +233,7 @@ class Replica {
   // The epoch and the serial of the last fence that was granted with one.
   std::pair<Epoch, uint64_t> last_fence_;
   pool::Handle ticket_ = 0;
-  bool in_take_over_ = false;  // The ticket is a take-over's, and has got no segment yet.
+  bool in_take_over_ = false;  // The ticket is a take-over's, and has asked for no size yet.
   std::string failure_;
   std::string removal_mark_;
   std::vector<absl::AnyInvocable<void(bool)>> discards_;  // Waiting for the next checkpoint.

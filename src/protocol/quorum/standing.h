@@ -17,6 +17,7 @@ struct Copy {
   log::Rank rank;
   std::vector<std::string> replicas;
   log::Identities identities;
+  Epoch previous_promise = 0;  // Before the fence that it answers.
 };
 
 // How far the node's word on the range counts, given the best log that is known. Never kEmpty.

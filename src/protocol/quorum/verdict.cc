@@ -90,6 +90,19 @@ std::string BestOf(const Evidence& evidence, const Names& nodes) {
   return best;
 }
 
+bool NeedsRecheck(const Evidence& evidence, const Verdict& verdict) {
+  WEIR_CHECK(verdict.adoptable());
+  if (verdict.kind != kVoters) return true;
+  const Copy& best = evidence.copies.at(verdict.best);
+  const size_t undisturbed = std::ranges::count_if(verdict.basis, [&](const std::string& node) {
+    const Copy& copy = evidence.copies.at(node);
+    const Epoch epoch = copy.rank.first;
+    if (copy.replicas != best.replicas || epoch != best.rank.first) return false;
+    return copy.previous_promise == epoch && Judge(node, copy, best.identities) == Standing::kVoter;
+  });
+  return undisturbed <= best.replicas.size() / 2;
+}
+
 Verdict Decide(const Evidence& evidence) {
   const Copy* best = nullptr;
   for (const auto& [node, copy] : evidence.copies) {

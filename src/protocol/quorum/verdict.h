@@ -52,6 +52,15 @@ struct Verdict {
 // A log may be adopted if it is the best of a basis in the very set with which it ends.
 Verdict Decide(const Evidence& evidence);
 
+// Whether a take-over must ask the basis of an adoptable verdict again before it goes on.
+//
+// A member may have answered, lost its disk and the promise with it, and then helped an earlier
+// epoch to commit. It can only have been let back in with the knowledge of another member of any
+// majority. Either that one's log names the new boot id, which voids the old reply, or it was
+// fenced for a take-over. So there is no need if a majority votes whose logs all end in the adopted
+// log's epoch, and who had promised no later one.
+bool NeedsRecheck(const Evidence& evidence, const Verdict& verdict);
+
 // The one of those nodes that has the best log; empty if none has a log.
 std::string BestOf(const Evidence& evidence, const Names& nodes);
 

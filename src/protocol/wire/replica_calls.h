@@ -74,9 +74,17 @@ struct Fence {
     std::string removal_mark;  // Of the replica's last Discard, even if it has been filled since.
     // It will not count a crash as a loss, so it holds only what a FLUSH has covered.
     bool ack_disk = true;
+    Epoch previous_promise = 0;
+    // For a take-over: the last unapplied records, as far back as a split or kTailSizeMax.
+    log::Point tail_start;
+    std::string tail;
+    // It follows the end of the log. Without a segment, the replica needs a Sync.
+    Room room;
     WEIR_FIELDS(granted, promised, holder, ticket, standing, applied, history, forgotten,
-                continuity, state, removal_mark, ack_disk)
+                continuity, state, removal_mark, ack_disk, previous_promise, tail_start, tail, room)
   };
+
+  static constexpr size_t kTailSizeMax = 64 * kKiB;
 
   Fixed64 range;
   Epoch epoch = 0;
@@ -97,7 +105,9 @@ struct Fence {
   // If not 0, it orders one owner's fences, which share an epoch. One that a later one has
   // overtaken is refused.
   uint64_t serial = 0;
-  WEIR_FIELDS(range, epoch, holder, take_over, found, standing_max, evicts, ancestor, serial)
+  bool wants_room = false;  // The caller means to append to the log.
+  WEIR_FIELDS(range, epoch, holder, take_over, found, standing_max, evicts, ancestor, serial,
+              wants_room)
 };
 
 // A replica that holds the owner's log, with the owner's ticket for it.

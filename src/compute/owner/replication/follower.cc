@@ -50,6 +50,7 @@ void Follower::Attach(Standing standing_max) {
   wire::Fence fence{log_.range().id, log_.epoch(), lane_.options.lane_id};
   fence.standing_max = standing_max;
   fence.serial = ++lane_.fence_count;
+  fence.wants_room = true;
   lane_.PeerNamed(peer_.name())
       .calls()
       .Call(fence, link_lifetime_.Guard([this](const auto& result) { OnFenced(result); }));
@@ -96,6 +97,19 @@ void Follower::Inherit(const wire::Fence::Reply& fenced, bool votes) {
   link_.counts = true;
 }
 
+// The reply may be older than the adopted log, so it must not demote or enrol a node that has since
+// restarted.
+void Follower::Await(OnFenceReply& on_reply) {
+  on_reply = link_lifetime_.Guard([this](const rpc::Result<wire::Fence::Reply>& result) {
+    const bool votes =
+        result.ok() && result.reply.standing == Standing::kVoter &&
+        quorum::Judge(peer_.name(),
+                      {.standing = Standing::kVoter, .continuity = result.reply.continuity},
+                      log_.state().identities) == Standing::kVoter;
+    votes ? OnFenced(result) : Attach();
+  });
+}
+
 void Follower::Begin(const wire::Fence::Reply& fenced, bool votes) {
   link_.phase = Phase::kFenced;
   link_.ticket = fenced.ticket;
@@ -113,6 +127,12 @@ void Follower::Begin(const wire::Fence::Reply& fenced, bool votes) {
   link_.written = link_.needs_checkpoint ? 0 : link_.keep;
   link_.rejoin_target = std::max(log_.commit(), log_.first_commit());
   link_.enrolled_at = log_.Enrol(peer_.name(), fenced.continuity);
+  const LogWindow& window = log_.window();
+  const bool is_prefix = !link_.needs_checkpoint && link_.keep == fenced.history.end.position;
+  if (is_prefix && fenced.room.segment &&
+      (link_.keep == window.end() || !window.At(link_.keep).empty())) {
+    Stream(fenced.room);
+  }
 }
 
 void Follower::Detach(std::string_view why) {
@@ -233,12 +253,16 @@ void Follower::OnSynced(const rpc::Result<wire::Sync::Reply>& result) {
   if (end < window.start()) {
     link_.phase = Phase::kFenced;
   } else {
-    link_.phase = Phase::kStreaming;
-    link_.booked = end;
-    link_.segments.Add(result.reply.room, wire::Priority::kErase, lane_.loop.now());
-    backoff_ = kBackoffMin;
+    Stream(result.reply.room);
   }
   log_.OnFollowerChanged();
+}
+
+void Follower::Stream(const wire::Room& room) {
+  link_.phase = Phase::kStreaming;
+  link_.booked = link_.sent = link_.keep;
+  link_.segments.Add(room, wire::Priority::kErase, lane_.loop.now());
+  backoff_ = kBackoffMin;
 }
 
 bool Follower::silent() const {

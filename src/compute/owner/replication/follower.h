@@ -6,6 +6,7 @@
 #include "compute/owner/lane.h"
 #include "compute/owner/replication/segments.h"
 #include "compute/owner/takeover/freeing_check.h"
+#include "compute/owner/takeover/takeover.h"
 #include "protocol/wire/replica_calls.h"
 
 namespace weir::owner {
@@ -16,6 +17,7 @@ class Replicator;
 //
 //   detached --fence--> syncing (it cuts its log and fills it from a peer) --> streaming
 //
+// One whose log ends at a record of the owner's window needs no sync.
 // Any failure leads back to detached, and forgets all that the replica had completed.
 class Follower final : Peer::Subscriber {
  public:
@@ -31,6 +33,8 @@ class Follower final : Peer::Subscriber {
   void Attach(wire::Standing standing_max = wire::Standing::kVoter);
   // Starts from the take-over's fence. It then counts even while it is in quarantine.
   void Inherit(const wire::Fence::Reply& fenced, bool votes);
+  // Starts from the take-over's fence once that is answered, if by a voter. Else like Attach().
+  void Await(OnFenceReply& on_reply);
 
   // Sends whatever is due: a sync, records, a probe, a request for segments, an end of quarantine.
   void Pump();
@@ -129,6 +133,7 @@ class Follower final : Peer::Subscriber {
   void Sync();
   void CheckUpperKeys(const wire::ReplicaSummary& kept);
   void OnSynced(const rpc::Result<wire::Sync::Reply>& result);
+  void Stream(const wire::Room& room);
   void PostVerbs();
   std::optional<Need> UnmetNeed() const;
   void RequestSegments();

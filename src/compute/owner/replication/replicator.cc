@@ -33,7 +33,7 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
     : lane_(lane),
       listener_(listener),
       state_(std::move(adoption.state)),
-      window_(state_.position(), lane.window_bytes),
+      window_(state_.position() - adoption.tail.size(), lane.window_bytes),
       began_(lane.loop.now()),
       sole_copy_(adoption.sole_copy),
       commit_(adoption.commit),
@@ -46,6 +46,14 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
       rival_timer_(lane.loop, [this] { OnRivalTimeout(); }),
       lost_log_timer_(lane.loop, [this] { listener_.OnStuck(epoch()); }),
       lost_node_timer_(lane.loop, [this] { LookForLostNode(); }) {
+  for (std::string_view tail = adoption.tail; const auto record = log::Record::Peek(tail);) {
+    Buffer copy;
+    copy.Append(record->bytes());
+    tail.remove_prefix(copy.size());
+    window_.Append(std::move(copy));
+  }
+  WEIR_CHECK(commit_ <= window_.start());
+  WEIR_CHECK(window_.end() == state_.position());
   // Release 0.1.0 logged no join for most recoveries, so the ranges that they replaced live on.
   const bool lacks_join = RecoveredBetween(range().joined, state_.history.epoch());
   Append(log::Kind::kStart, log::Start{adoption.epoch});
@@ -63,9 +71,12 @@ Replicator::Replicator(Lane& lane, Listener& listener, Adoption adoption)
   MarkUrgent();
   for (const std::string& name : range().replicas) {
     Follower& follower = followers_.emplace_back(lane, *this, name, Role::kMember);
-    const auto fenced = adoption.fenced.find(name);
-    fenced != adoption.fenced.end() ? follower.Inherit(fenced->second, Has(adoption.voters, name))
-                                    : follower.Attach();
+    if (const auto fenced = adoption.fenced.find(name); fenced != adoption.fenced.end()) {
+      follower.Inherit(fenced->second, Has(adoption.voters, name));
+    } else {
+      const auto late = adoption.unanswered.find(name);
+      late != adoption.unanswered.end() ? follower.Await(*late->second) : follower.Attach();
+    }
   }
 }
 

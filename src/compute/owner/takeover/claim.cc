@@ -36,11 +36,8 @@ Claim::Claim(Lane& lane, LaneReads& reads, Host& host, wire::Take take)
                 const bool expired = takeover_ && takeover_->expired();
                 lane_.server.Fail(to, expired ? Code::kExpired : Code::kBusy, Obstacle());
               }),
-      parked_(lane.loop, kParkingPatience,
-              [this](Parked& request) {
-                lane_.parked_bytes -= request.size;
-                lane_.server.Fail(request.to, Code::kRetry, Obstacle());
-              }),
+      parked_(lane.loop, kParkingPatience, [this](Parked& request) { TurnAway(request); }),
+      parked_writes_(lane.loop, kParkingPatience, [this](Parked& request) { TurnAway(request); }),
       give_up_(lane.loop, [this] {
         spdlog::warn("range {:016x}: {}", id(), Obstacle());
         takeover_ && takeover_->sole_witness() ? give_up_.After(kTakeoverPatience) : End();
@@ -165,6 +162,20 @@ void Claim::Adopt(Adoption adoption) {
                         std::move(adoption));
   joiner_.emplace(lane_, reads_.scans, served_range_->log(), host_,
                   static_cast<Joiner::Listener&>(*this));
+  ResumeWritesIfStarting();
+}
+
+// Without a quorum that takes records they would be refused, where parking lets them be sent again.
+ServedRange* Claim::StartingForWrites() {
+  if (!served_range_) return nullptr;
+  const Replicator& log = served_range_->log();
+  const bool keeps_its_keys = log.state().sealed == 0 && log.range().joined != log.epoch();
+  return !log.serving() && keeps_its_keys && log.responsive() ? &*served_range_ : nullptr;
+}
+
+void Claim::ResumeWritesIfStarting() {
+  if (StartingForWrites() == nullptr) return;
+  for (Task& resume : Unpark(/*only_writes=*/true)) resume();
 }
 
 void Claim::Inherit(const wire::Take& take) {
@@ -179,28 +190,37 @@ void Claim::OnJoined() {
   End();
 }
 
-void Claim::Park(rpc::ReplyTo to, size_t size, Task resume) {
+void Claim::Park(rpc::ReplyTo to, size_t size, bool is_write, Task resume) {
   if (lane_.parked_bytes >= lane_.options.shares.parked_calls)
     return lane_.server.Fail(to, Code::kRetry, Obstacle());
   lane_.parked_bytes += size;
-  parked_.Add(0, {to, size, std::move(resume)});
+  (is_write ? parked_writes_ : parked_).Add(0, {to, size, std::move(resume)});
 }
 
-std::vector<Task> Claim::Unpark() {
+void Claim::TurnAway(Parked& request) {
+  lane_.parked_bytes -= request.size;
+  lane_.server.Fail(request.to, Code::kRetry, Obstacle());
+}
+
+std::vector<Task> Claim::Unpark(bool only_writes) {
   std::vector<Task> requests;
-  parked_.Release(0, [&](Parked& request) {
+  const auto take = [&](Parked& request) {
     lane_.parked_bytes -= request.size;
     requests.push_back(std::move(request.resume));
-  });
+  };
+  if (!only_writes) parked_.Release(0, take);
+  parked_writes_.Release(0, take);
   return requests;
 }
 
 void Claim::OnProgress() {
+  const bool starts = !serving_ && !joiner_->sealed() && served_range_->log().serving();
+  // Before the writes behind the start record are answered.
+  if (starts && IsBarred()) return OnStuck(served_range_->log().epoch());
   served_range_->OnProgress();
   if (joiner_->sealed()) return joiner_->OnProgress();
   if (serving_ && served_range_->log().range() != announced_) Announce();
-  if (serving_ || !served_range_->log().serving()) return;
-  if (IsBarred()) return OnStuck(served_range_->log().epoch());
+  if (!starts) return ResumeWritesIfStarting();
   serving_ = true;
   takeovers.Add();
   takeover_lengths.Observe(lane_.loop.now() - *std::exchange(takeover_began_, std::nullopt));

@@ -12,6 +12,7 @@ namespace weir::owner {
 //   waiting (for a split to commit) -> taking over -> starting -> serving -> sealed
 //
 // A served range that is stuck goes back to taking over. Unless it serves, requests are parked.
+// Only writes need not wait for the start record to commit: they are logged behind it.
 class Claim final : Replicator::Listener, Joiner::Listener {
  public:
   // The lane's service.
@@ -55,7 +56,10 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   }
 
   // Runs `resume` once the claim serves or has ended, or answers kRetry if that takes too long.
-  void Park(rpc::ReplyTo to, size_t size, Task resume);
+  // A write is resumed as soon as StartingForWrites() would take it.
+  void Park(rpc::ReplyTo to, size_t size, bool is_write, Task resume);
+  // Null unless writes may be logged behind a start record that has yet to commit.
+  ServedRange* StartingForWrites();
 
   RangeId id() const { return take_.range.id; }
   // Only a guess until the claim serves.
@@ -92,7 +96,9 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   void StopServing();
   void DropServedRange();
   void End();
-  std::vector<Task> Unpark();
+  void ResumeWritesIfStarting();
+  void TurnAway(Parked& request);
+  std::vector<Task> Unpark(bool only_writes = false);
   std::string Obstacle() const;
 
   Lane& lane_;
@@ -112,6 +118,7 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   Descriptor announced_;
   WaitQueue<rpc::ReplyTo> takers_;
   WaitQueue<Parked> parked_;
+  WaitQueue<Parked> parked_writes_;
   io::Timer give_up_;
   Lifetime served_range_lifetime_;
 };

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/base/check.h"
+#include "common/base/counter.h"
 #include "common/base/lists.h"
 #include "compute/owner/takeover/cleanup.h"
 #include "compute/owner/takeover/successor_range.h"
@@ -27,12 +29,27 @@ constexpr int kRecheckPatience = 4;
 // split, which is far quicker than a copy.
 constexpr Duration kSplitBackoff = 256ms;
 
+Counter rechecks("weir_owner_takeover_rechecks_total",
+                 "Attempts at a take-over that needed a round trip to check their fences");
+
 // Whether the replica knows of an owner or a recovery that a plan with that epoch did not. A mere
 // promise within the same leap may be from an earlier attempt, or from a take-over that failed.
 bool IsLaterThan(Epoch planned, const wire::Fence::Reply& reply) {
   if (!reply.granted) return RecoveredBetween(planned, reply.promised);
   const RemovalMark removal_mark = RemovalMark::Parse(reply.removal_mark).value_or(RemovalMark{});
   return std::max(reply.history.epoch(), removal_mark.epoch) > planned;
+}
+
+// Replicas would reject a damaged one, in every attempt anew.
+bool HasIntactTail(RangeId range, const wire::Fence::Reply& reply) {
+  log::Point end = reply.tail_start;
+  for (std::string_view rest = reply.tail; !rest.empty();) {
+    const std::optional<log::Record> record = log::Record::Peek(rest);
+    if (!record || !record->Follows(range, end)) return false;
+    end = record->end();
+    rest.remove_prefix(record->bytes().size());
+  }
+  return reply.tail_start.position >= reply.applied && end.position == reply.history.end.position;
 }
 
 }  // namespace
@@ -131,6 +148,7 @@ void Takeover::Attempt() {
   prior_route_ = lane_.directory.Find(take_.range.bounds.start);
   evidence_.copies.clear();
   fenced_.clear();
+  receivers_.clear();
   logs_.clear();
   joined_.reset();
   unanswered_ = 0;
@@ -151,8 +169,11 @@ void Takeover::Ask(const Names& nodes) {
       fence.ancestor = take_.ancestor;
     }
     if (Has(stale_, node)) fence.standing_max = Standing::kForgetful;
+    fence.wants_room = true;
+    const auto receiver = receivers_[node] = std::make_shared<OnFenceReply>(
+        phase_.Guard([this, node](const auto& result) { OnFenced(node, result); }));
     lane_.PeerNamed(node).calls().Call(
-        fence, phase_.Guard([this, node](const auto& result) { OnFenced(node, result); }));
+        fence, [receiver](const auto& result) { std::exchange(*receiver, nullptr)(result); });
   }
 }
 
@@ -190,9 +211,9 @@ void Takeover::Hear(const std::string& node, const wire::Fence::Reply& reply) {
     obstacle_ = fmt::format("{} holds it in an unknown format", node);
     return;
   }
-  const quorum::Copy& copy =
-      evidence_.copies[node] = {reply.standing,       reply.forgotten,       reply.continuity,
-                                reply.history.rank(), state->range.replicas, state->identities};
+  const quorum::Copy& copy = evidence_.copies[node] = {
+      reply.standing,        reply.forgotten,   reply.continuity,      reply.history.rank(),
+      state->range.replicas, state->identities, reply.previous_promise};
   fenced_[node] = reply;
   if (!empty) logs_[node] = *std::move(state);
   if (take_.accept_loss) return;
@@ -235,8 +256,8 @@ void Takeover::Decide() {
       if (IsBarredBySuccessorRange(lane_.directory, log)) return GiveUpAttempt(verdict);
       // Those that a recovery gave up lose their votes at a restart, and else the route bars them.
       const bool unvouched = !take_.found && (verdict.kind == Kind::kAll || !prior_route_);
-      return verdict.kind == Kind::kAllButLost || leaps || unvouched ? SearchAllNodes(verdict)
-                                                                     : Recheck(verdict);
+      if (verdict.kind == Kind::kAllButLost || leaps || unvouched) return SearchAllNodes(verdict);
+      return quorum::NeedsRecheck(evidence_, verdict) ? Recheck(verdict) : Adopt(verdict);
     }
   } else if (std::ranges::any_of(verdict.restarted, says_it_votes)) {
     // It has restarted and rejoined since it answered.
@@ -366,6 +387,7 @@ void Takeover::SearchAllNodes(const quorum::Verdict& verdict) {
 }
 
 void Takeover::Recheck(const quorum::Verdict& verdict) {
+  rechecks.Add();
   phase_.Renew();
   retry_.After(std::max({kRecheckPatienceMin, kStragglerPatience * backoff_,
                          kRecheckPatience * (lane_.loop.now() - began_)}));
@@ -387,11 +409,24 @@ void Takeover::Adopt(const quorum::Verdict& verdict) {
                     .state = std::move(logs_.at(verdict.best)),
                     .commit = fenced_.at(verdict.best).applied,
                     .voters = verdict.voters};
+  WEIR_CHECK(adoption.state.history.epoch() < epoch_);
+  WEIR_CHECK(adoption.commit <= adoption.state.position());
+  // One that is short of room must keep what it has for the start record. A Sync finds more.
+  const bool roomy = std::ranges::all_of(verdict.basis, [&](const std::string& node) {
+    return fenced_.at(node).room.shortage <= wire::Shortage::kPace;
+  });
+  if (wire::Fence::Reply& best = fenced_.at(verdict.best);
+      roomy && HasIntactTail(take_.range.id, best)) {
+    adoption.tail = std::move(best.tail);
+  }
+  adoption.unanswered = std::move(receivers_);
+  std::erase_if(adoption.unanswered, [](const auto& entry) { return *entry.second == nullptr; });
   // If the holders suffice, the others can wait for the split that makes the range.
   const Names holders = HoldersAmong(verdict.basis);
   const bool suffice =
       !take_.accept_loss && holders.size() > adoption.state.range.replicas.size() / 2;
   for (const std::string& node : suffice ? holders : verdict.basis) {
+    WEIR_CHECK(fenced_.at(node).promised == epoch_);
     adoption.fenced[node] = std::move(fenced_.at(node));
   }
   if (take_.accept_loss) adoption.recovery_order = take_.range;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -14,6 +15,10 @@
 
 namespace weir::owner {
 
+using OnFenceReply = absl::AnyInvocable<void(const rpc::Result<wire::Fence::Reply>&)>;
+// By node, who gets the reply to a fence that is under way. It is null once that has come.
+using FenceReceivers = std::map<std::string, std::shared_ptr<OnFenceReply>>;
+
 // An epoch that this lane has won, and the log that it must continue.
 struct Adoption {
   Epoch epoch = 0;
@@ -22,6 +27,8 @@ struct Adoption {
   // The replies to the fence from the replicas that count at once, and which of those vote.
   std::map<std::string, wire::Fence::Reply> fenced;
   quorum::Names voters;
+  FenceReceivers unanswered;
+  std::string tail;  // The log's last records, which some replicas may lack.
   // An operator's word on the range's replicas and its last key, which overrules the log's.
   std::optional<Descriptor> recovery_order;
   std::optional<log::Join> join;  // To follow the start record.
@@ -34,10 +41,10 @@ struct Adoption {
 // to a rival.
 //
 // A second round trip then shows that no member of the basis has restarted, and so perhaps
-// forgotten its fence, before the last one had answered. All memory nodes are first searched for a
-// later home of the keys, unless most members vote, the lane has a route for the keys, and the
-// epoch tells of no recovery that the log lacks.
-// They are also searched once for a later log, if it has long found none to adopt.
+// forgotten its fence, before the last one had answered. The usual take-over needs none: see
+// quorum::NeedsRecheck(). All memory nodes are first searched for a later home of the keys, unless
+// most members vote, the lane has a route for the keys, and the epoch tells of no recovery that the
+// log lacks. They are also searched once for a later log, if it has long found none to adopt.
 //
 // A recovery order may have waited for any time. It expires if a copy of its keys has logged an
 // epoch above the recovery order's, or is of a later range than the recovery order's source. It
@@ -104,6 +111,7 @@ class Takeover {
   Epoch epoch_ = 0;
   quorum::Evidence evidence_;
   std::map<std::string, wire::Fence::Reply> fenced_;
+  FenceReceivers receivers_;
   std::map<std::string, log::RangeState> logs_;
   std::optional<log::RemovalMark> joined_;  // The latest final one.
   Instant began_;

@@ -295,6 +295,7 @@ bool Writes::HasRoomForResult(const wire::Write& request, size_t size) const {
 }
 
 bool Writes::MayReadAtOnce(Group& batch) {
+  if (!log_.serving()) return false;  // The adopted log may have uncommitted writes to any key.
   return std::ranges::all_of(batch.values.entries(), [&](const Values::Entry& entry) {
     return entry.known() || !recent_keys_.MayContain(entry.key());
   });

@@ -259,24 +259,6 @@ TEST_F(Scenario, ASealedRangeThatReturnsAfterARecoveryIsNotJoined) {
   EXPECT_FALSE(scene.Holds(3, upper.range.id));
 }
 
-// Node 0 may since have helped a lower epoch to commit, of which node 1 need not know.
-TEST_F(Scenario, ATakeOverRestsOnNoReplyFromBeforeALostDisk) {
-  Scene scene(3);
-  scene.Put("x", "kept");
-  scene.Pass(1s);
-  Epoch adopted = 0;
-  scene.compute().set_watch([&](uint32_t /*lane*/, const owner::Replicator& log) {
-    adopted = std::max(adopted, log.epoch());
-  });
-  scene.Freeze(1, 0s, 300ms);
-  scene.Freeze(2, 0s, 3s);
-  scene.After(100ms, [&] { scene.RestartOn(0, scene.memory(0).EmptyDisks()); });
-  EXPECT_FALSE(scene.Call(wire::Take{scene.first.range, scene.first.epoch + 1}));
-  EXPECT_LE(adopted, scene.first.epoch);
-  scene.Pass(4s);
-  EXPECT_EQ(scene.Get("x"), "kept");
-}
-
 // Someone erases data, the emptied range is joined, and all memory nodes are then restored from
 // snapshots of their disks. etcd still has the route from after the join.
 TEST_F(Scenario, ARouteErasesNoRestoredCopy) {

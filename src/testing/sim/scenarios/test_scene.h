@@ -45,6 +45,8 @@ class Scene {
     }
     StartCompute();
     first = Call(wire::Take{.range = {.id = 1, .replicas = kFirstSet}, .found = true}).value();
+    // A new range is served a little before its replicas have left quarantine.
+    while (!Votes(0, 1) || !Votes(1, 1) || !Votes(2, 1)) Pass(100us);
   }
   ~Scene() { process_.Stop(); }
 
