@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "common/io/loop/loop_thread.h"
 #include "common/io/loop/thread_pool.h"
@@ -18,6 +19,19 @@ class Loops {
     threads_.emplace_back(std::move(thread_name), credentials_, io::LoopThread::Begin::kOnStart);
     return threads_.back().loop();
   }
+
+  // One of `count` lanes. Several share their connections, which network loops then carry.
+  io::EventLoop& AddLane(uint32_t index, uint32_t count, Duration turn_spacing) {
+    while (count > 1 && network_loops_.size() * kLanesPerNetworkLoop < count) {
+      network_loops_.push_back(&Add("network-" + std::to_string(network_loops_.size())));
+      network_loops_.back()->set_turn_spacing(turn_spacing);
+    }
+    io::EventLoop& lane = Add("lane-" + std::to_string(index));
+    lane.set_turn_spacing(turn_spacing);
+    lane.UseNetworkLoops(network_loops_);
+    return lane;
+  }
+  const std::vector<io::EventLoop*>& network_loops() const { return network_loops_; }
 
   // For leases, which must be on time however busy the machine is.
   io::EventLoop& AddUrgent(std::string thread_name) {
@@ -48,8 +62,11 @@ class Loops {
   }
 
  private:
+  static constexpr size_t kLanesPerNetworkLoop = 4;
+
   io::Credentials credentials_;
   std::deque<io::LoopThread> threads_;
+  std::vector<io::EventLoop*> network_loops_;
 };
 
 }  // namespace weir::node

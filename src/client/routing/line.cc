@@ -23,12 +23,17 @@ Counter spares("weir_client_spare_connections_total",
 Counter replaced("weir_client_stuck_connections_total",
                  "Connections to owners that were replaced, because a second one was answered.");
 
+io::Endpoint OnOtherConnection(io::Endpoint endpoint) {
+  endpoint.connection ^= 1;
+  return endpoint;
+}
+
 }  // namespace
 
 Line::Line(io::Loop& loop, const io::Endpoint& endpoint, Task on_replaced)
     : loop_(loop),
       on_replaced_(std::move(on_replaced)),
-      connections_{{{{loop, endpoint}}, {{loop, endpoint}}}},
+      connections_{{{{loop, endpoint}}, {{loop, OnOtherConnection(endpoint)}}}},
       replace_timer_(loop, [this] { Replace(); }) {}
 
 void Line::Watch(Duration elapsed, Duration owed_for) {

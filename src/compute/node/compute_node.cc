@@ -71,6 +71,7 @@ class ComputeNode final : public Node {
     WEIR_TRY(opened);
     std::vector<io::Loop*> lane_loops(lanes_.size());
     std::ranges::transform(lanes_, lane_loops.begin(), &Lane::loop);
+    std::ranges::copy(loops_.network_loops(), std::back_inserter(lane_loops));
     hang_watch_.emplace(std::move(lane_loops));
     serving_ = true;
     spdlog::info(
@@ -137,8 +138,7 @@ class ComputeNode final : public Node {
   void AddLane(const LaneId& lane_id) {
     const NodeOptions& node = options_.node;
     Lane& lane = lanes_.emplace_back();
-    lane.loop = &loops_.Add(fmt::format("lane-{}", lane_id.lane));
-    lane.loop->set_turn_spacing(options_.turn_spacing);
+    lane.loop = &loops_.AddLane(lane_id.lane, node.lanes, options_.turn_spacing);
     lane.loop->set_shortcut([this, &loop = *lane.loop, lane_id](const io::Endpoint& endpoint) {
       const bool own = endpoint.address == lane_id.address &&
                        (endpoint.node.empty() || endpoint.node == lane_id.node);
@@ -160,7 +160,7 @@ class ComputeNode final : public Node {
             }};
   }
 
-  std::unique_ptr<io::Stream> DialWithin(io::Loop& from, const io::Endpoint& endpoint) {
+  std::unique_ptr<io::Stream> DialWithin(io::EventLoop& from, const io::Endpoint& endpoint) {
     Destination to = Direct({endpoint.service, endpoint.lane, /*trusted=*/true});
     return to.loop ? io::DialLocal(from, *to.loop, std::move(to.accept)) : nullptr;
   }

@@ -7,6 +7,7 @@
 
 #include "common/base/check.h"
 #include "common/base/units.h"
+#include "common/io/net/lane_balancer.h"
 #include "common/io/net/listener.h"
 #include "memory/journal/paced_executor.h"
 #include "memory/node/etcd_recorder.h"
@@ -192,14 +193,15 @@ class MemoryNode final : public Node {
   }
 
   io::Listener::Destination Direct(const io::Listener::Guest& guest) {
-    const size_t lane = guest.lane % options_.node.lanes;
     if (guest.trusted && guest.service == io::Service::kVerbs) {
-      return {verb_loops_[lane],
-              [this, lane](auto stream) { service_->AcceptVerbs(lane, std::move(stream)); }};
+      const auto lane = verb_lanes_.Choose(guest);
+      return {verb_loops_[*lane],
+              [this, lane](auto stream) { service_->AcceptVerbs(*lane, std::move(stream)); }};
     }
     if (guest.trusted && guest.service == io::Service::kReplica) {
-      return {call_loops_[lane],
-              [this, lane](auto stream) { service_->AcceptCalls(lane, std::move(stream)); }};
+      const auto lane = call_lanes_.Choose(guest);
+      return {call_loops_[*lane],
+              [this, lane](auto stream) { service_->AcceptCalls(*lane, std::move(stream)); }};
     }
     if (guest.trusted && guest.service == io::Service::kLease) {
       return {&lease_loop_, [this](auto stream) { lease_monitor_->Accept(std::move(stream)); }};
@@ -223,6 +225,8 @@ class MemoryNode final : public Node {
   io::EventLoop& lease_loop_ = loops_.AddUrgent("leases");
   std::vector<io::EventLoop*> verb_loops_;
   std::vector<io::EventLoop*> call_loops_;
+  io::LaneBalancer verb_lanes_{options_.node.lanes};
+  io::LaneBalancer call_lanes_{options_.node.lanes};
   std::optional<replica::Environment> environment_;
   std::unique_ptr<replica::Service> service_;
   std::optional<EtcdRecorder> recorder_;

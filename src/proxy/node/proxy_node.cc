@@ -53,14 +53,14 @@ class Proxy final : public Node {
     WEIR_TRY(port_.Reserve(options_.resp));
     std::vector<io::Loop*> lanes;
     for (uint32_t lane = 0; lane < node.lanes; ++lane) {
-      io::EventLoop& loop = loops_.Add(fmt::format("lane-{}", lane));
-      loop.set_turn_spacing(options_.turn_spacing);
+      io::EventLoop& loop = loops_.AddLane(lane, node.lanes, options_.turn_spacing);
       port_.AddLane(loop, options_.nodes, lease_periods_, {.node_name = node.name});
       lanes.push_back(&loop);
     }
     loops_.Start();
     WEIR_TRY(AwaitCluster());
     WEIR_TRY(port_.Open());
+    std::ranges::copy(loops_.network_loops(), std::back_inserter(lanes));
     hang_watch_.emplace(std::move(lanes));
     spdlog::info("proxy {} serves RESP on port {}, metrics on port {}; {} lanes, memory budget {}",
                  node.name, port_.port(), metrics_.port(), node.lanes, FormatSize(memory_));

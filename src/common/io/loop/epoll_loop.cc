@@ -9,7 +9,7 @@
 #include "common/base/check.h"
 #include "common/base/clock.h"
 #include "common/base/counter.h"
-#include "common/io/net/socket_stream.h"
+#include "common/io/net/connection_pool.h"
 
 namespace weir::io {
 namespace {
@@ -60,7 +60,10 @@ EpollLoop::EpollLoop(Credentials credentials)
       credentials_(std::move(credentials)),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       crowd_epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      read_buffer_(std::make_unique_for_overwrite<char[]>(kReadBufferSize)) {}
+      read_buffer_(std::make_unique_for_overwrite<char[]>(kReadBufferSize)),
+      connections_(std::make_unique<ConnectionPool>(*this)) {}
+
+EpollLoop::~EpollLoop() = default;
 
 absl::Status EpollLoop::Start() {
   epoll_event ring{.events = EPOLLIN | EPOLLET, .data = {.u64 = 0}};
@@ -81,8 +84,9 @@ uint64_t EpollLoop::WallTime() const {
 
 std::unique_ptr<Stream> EpollLoop::Dial(const Endpoint& endpoint) {
   if (auto stream = shortcut_ ? shortcut_(endpoint) : nullptr) return stream;
-  return std::make_unique<SocketStream>(*this, endpoint.address,
-                                        Purpose{endpoint.service, endpoint.lane, endpoint.node});
+  EpollLoop& carrier = Of(NetworkLoop(std::hash<std::string>()(endpoint.address)));
+  if (&carrier == this) return connections_->Dial(endpoint);
+  return carrier.connections().DialFor(*this, endpoint);
 }
 
 std::unique_ptr<Stream> EpollLoop::DialPlain(const std::string& address) {
@@ -120,6 +124,7 @@ void EpollLoop::Run() {
   period_length_ = 0ns;
   BeginPeriod();
   FlushAll();
+  connections_->StopServing();
   stall_watch_.reset();
   stopping_ = false;
 }
@@ -128,18 +133,27 @@ bool EpollLoop::AwaitPeriod() {
   // Short turns must not cost a loop that is behind more sends than long ones would.
   period_length_ = has_backlog() ? std::max(spacing(), pacer_.spacing_max() / 2) : spacing();
   if (period_length_ <= kSpacingMin || urgent()) period_length_ = 0ns;
-  const Instant end = period_start_ + period_length_;
-  if (Now() >= end) return true;
-  if (has_backlog() || hurried()) return false;
-  // Away from epoll, so that what arrives meanwhile costs its sender no wake-up.
-  std::this_thread::sleep_until(end);
-  if (stall_watch_) stall_watch_->OnPaused(end, Now());
-  return true;
+  const bool ends_period = sends_renewed_ || period_length_ == 0ns;
+  const Instant end = period_start_ + period_length_ / (ends_period ? 1 : 2);
+  if (Now() < end) {
+    if (has_backlog() || hurried()) return false;
+    // Away from epoll, so that what arrives meanwhile costs its sender no wake-up.
+    std::this_thread::sleep_until(end);
+    if (stall_watch_) stall_watch_->OnPaused(end, Now());
+  }
+  if (!ends_period) RenewSends();
+  return ends_period;
 }
 
 void EpollLoop::BeginPeriod() {
-  ++period_;
   period_start_ = now();
+  sends_renewed_ = false;
+  if (!relays() || period_length_ == 0ns) RenewSends();
+}
+
+void EpollLoop::RenewSends() {
+  sends_renewed_ = true;
+  ++period_;
   for (const uint64_t id : held_) {
     if (Watcher** watcher = watchers_.Find(id)) {
       (*watcher)->held_ = false;

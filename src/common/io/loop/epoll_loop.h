@@ -15,6 +15,7 @@
 
 namespace weir::io {
 
+class ConnectionPool;
 class Watcher;
 
 // The only EventLoop, as this folder's sockets see it. Descriptors are level-triggered, so one
@@ -24,13 +25,15 @@ class Watcher;
 // first, and sends the replies that they lead to before it reads requests.
 //
 // A busy loop keeps a cadence: it polls at the start of each period, and sends on a socket once in
-// it. Timers and left-over input add turns to a period, but no packets.
+// it. Timers and left-over input add turns to a period, but no packets. A network loop sends in the
+// middle of the period, when its lanes have dealt with what it read at the start.
 //
 // The connections accepted on plain ports, the crowd, may be thousands. They have an epoll of their
 // own, of which a turn takes only some, so the cluster's own connections are served in every turn.
 class EpollLoop final : public EventLoop {
  public:
   explicit EpollLoop(Credentials credentials);
+  ~EpollLoop() override;
   // Must succeed before any other use.
   absl::Status Start();
 
@@ -48,6 +51,8 @@ class EpollLoop final : public EventLoop {
 
   // Whether Run() is turning it.
   bool running() const { return stall_watch_.has_value(); }
+  bool urgent() const { return now() < hurried_until(); }
+  ConnectionPool& connections() { return *connections_; }
   const Credentials& credentials() const { return credentials_; }
   // Shared by all streams; its contents last for one OnEvents() call.
   std::span<char> read_buffer() { return {read_buffer_.get(), kReadBufferSize}; }
@@ -84,7 +89,8 @@ class EpollLoop final : public EventLoop {
   // Sleeps through the rest of the period, unless there is work. Returns whether it is over.
   bool AwaitPeriod();
   void BeginPeriod();
-  bool urgent() const { return now() < hurried_until(); }
+  // Gives each socket its next send.
+  void RenewSends();
   bool has_backlog() const { return (fell_short_ && running()) || !revisits_.empty() || behind(); }
   void WaitAndTurn(Instant deadline, bool begins_period);
   std::span<epoll_event> Wait(Instant deadline);
@@ -114,6 +120,7 @@ class EpollLoop final : public EventLoop {
   std::array<epoll_event, kCrowdEventCountMax> crowd_events_{};
   std::span<epoll_event> crowd_ready_;  // Those of them that have yet to be served.
   bool fell_short_ = false;
+  bool sends_renewed_ = true;  // In this period.
   uint64_t period_ = 1;
   Instant turn_start_;
   Instant period_start_;
@@ -126,6 +133,7 @@ class EpollLoop final : public EventLoop {
   Inbox inbox_;                            // Its tasks may own watchers.
   Resolver resolver_{*this};               // Its threads post to the inbox.
   std::array<std::optional<ThreadPool>, 4> securers_;  // So do theirs.
+  std::unique_ptr<ConnectionPool> connections_;
 };
 
 // Owns a socket and hears when it is ready. It may be destroyed in its own OnEvents().
@@ -138,6 +146,10 @@ class Watcher {
   // The order within a turn. A read's answer is held until the verbs that confirm it are seen, and
   // answers make room for requests.
   enum class Rank : uint8_t { kCompletions, kAnswers, kOther };
+
+  static Rank RankOfAnswers(Service service) {
+    return service == Service::kVerbs ? Rank::kCompletions : Rank::kAnswers;
+  }
 
   explicit Watcher(EpollLoop& loop, bool in_crowd = false, Rank rank = Rank::kOther)
       : loop_(loop), id_(loop.watchers_.Add(this)), in_crowd_(in_crowd), rank_(rank) {}

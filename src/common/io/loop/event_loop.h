@@ -27,7 +27,8 @@ class EventLoop : public Loop {
   virtual void Turn(Duration timeout) = 0;
   // Reads the clock, for work that is started outside a turn.
   virtual void RefreshClock() = 0;
-  // Turns until Stop(), which is thread-safe. These turns last about a millisecond at most.
+  // Turns until Stop(), which is thread-safe, and then closes the connections that it accepted.
+  // These turns last about a millisecond at most.
   virtual void Run() = 0;
   virtual void Stop() = 0;
   // How far apart Run() may space its turns when it is busy. Only before that.
@@ -39,6 +40,17 @@ class EventLoop : public Loop {
   // Dial() asks this first, and uses TCP if it returns null.
   using Shortcut = std::function<std::unique_ptr<Stream>(const Endpoint&)>;
   void set_shortcut(Shortcut shortcut) { shortcut_ = std::move(shortcut); }
+  // Has those loops carry this one's connections, so that several lanes can share them. Only before
+  // any of them turns. They must be turned by Run(), and none destroyed until all have stopped.
+  void UseNetworkLoops(std::vector<EventLoop*> loops) {
+    for (EventLoop* loop : loops) loop->relays_ = true;
+    network_loops_ = std::move(loops);
+  }
+  // One of those, or else this loop.
+  EventLoop& NetworkLoop(size_t choice) {
+    return network_loops_.empty() ? *this : *network_loops_[choice % network_loops_.size()];
+  }
+  bool relays() const { return relays_; }
 
   // A connection without Weir's handshake. It still uses TLS if the credentials have that.
   virtual std::unique_ptr<Stream> DialPlain(const std::string& address) = 0;
@@ -49,6 +61,8 @@ class EventLoop : public Loop {
   // Short enough for a memory node's answers to reach a paced lane by its next turn.
   Pacer pacer_{500us};
   Shortcut shortcut_;
+  std::vector<EventLoop*> network_loops_;
+  bool relays_ = false;
   Turning turning_ = Turning::kSteadily;
 };
 

@@ -20,7 +20,7 @@ TEST_F(ConnectorTest, AHandshakeEndsBetweenPollsOnceTheyHaveProvedFarApart) {
   caller->Turn(0ns);
   EXPECT_TRUE(TurnUntil([&] { return accepted.size() == 1; }));
 
-  const TestPeer second(caller->Dial({.address = address()}));
+  const TestPeer second(caller->Dial({.address = address(), .connection = 1}));
   ASSERT_TRUE(TurnUntil([&] { return accepted.size() == 2; }));
   EXPECT_TRUE(TurnUntil([&] {
     caller->Turn(0ns);

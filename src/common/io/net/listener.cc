@@ -7,7 +7,7 @@
 
 #include "common/base/check.h"
 #include "common/base/counter.h"
-#include "common/io/net/socket_stream.h"
+#include "common/io/net/connection_pool.h"
 
 namespace weir::io {
 namespace {
@@ -26,6 +26,7 @@ struct Port {
   Listener::Guard guard;
   bool own_protocol = false;
   Choose choose;
+  std::shared_ptr<std::atomic<bool>> open = std::make_shared<std::atomic<bool>>(true);
 };
 
 absl::Status OutOfQuota() {
@@ -41,6 +42,7 @@ class Acceptor final : Watcher {
     Exchange(std::move(socket));
     Resume();
   }
+  ~Acceptor() { *port_.open = false; }
 
  private:
   struct Caller {
@@ -98,7 +100,7 @@ class Acceptor final : Watcher {
     const Credentials& credentials = port_.guard.credentials;
     if (!port_.own_protocol && !credentials.tls) {
       TuneConnection(socket, /*own_protocol=*/false);
-      return HandOver(port_.choose({}), {std::move(socket)}, std::nullopt);
+      return HandOver(port_.choose({}), {std::move(socket)});
     }
     std::optional<Handshake> handshake;
     if (port_.own_protocol) handshake.emplace(Handshake::Side::kNode, credentials);
@@ -124,32 +126,48 @@ class Acceptor final : Watcher {
 
   absl::Status Admit(const Opener& opener, Connection connection) {
     if (!port_.own_protocol) {
-      HandOver(port_.choose({}), std::move(connection), std::nullopt);
+      HandOver(port_.choose({}), std::move(connection));
       return absl::OkStatus();
     }
     const Handshake& handshake = opener.handshake();
-    const Service service = handshake.purpose().service;
+    const Listener::Guest guest{handshake.purpose().service, handshake.purpose().lane,
+                                handshake.trusted()};
     Destination destination;
-    if (handshake.admission().ok())
-      destination = port_.choose({service, handshake.purpose().lane, handshake.trusted()});
+    if (handshake.admission().ok()) destination = port_.choose(guest);
     if (destination.loop != nullptr && handshake.from_client()) {
       if (!HasQuota(CallerKind::kClient)) return OutOfQuota();
       Charge(connection.socket, CallerKind::kClient);
     }
     const std::string verdict = handshake.Verdict(destination.loop != nullptr);
-    if (Opener::Send(connection.socket, connection.tls.get(), verdict).ok()) {
-      HandOver(std::move(destination), std::move(connection), service);
+    if (Opener::Send(connection.socket, connection.tls.get(), verdict).ok() &&
+        destination.loop != nullptr) {
+      HandOver(std::move(destination), std::move(connection), guest);
     }
     return handshake.admission();
   }
 
-  static void HandOver(Destination destination, Connection connection,
-                       std::optional<Service> service) {
+  static void HandOver(Destination destination, Connection connection) {
     if (destination.loop == nullptr) return;
     EpollLoop& loop = EpollLoop::Of(*destination.loop);
-    loop.Post([&loop, accept = std::move(destination.accept), connection = std::move(connection),
-               service]() mutable {
-      accept(std::make_unique<SocketStream>(loop, std::move(connection), service));
+    loop.Post([&loop, accept = std::move(destination.accept),
+               connection = std::move(connection)]() mutable {
+      accept(std::make_unique<SocketStream>(loop, std::move(connection), std::nullopt));
+    });
+  }
+
+  void HandOver(Destination first, Connection connection, const Listener::Guest& guest) {
+    EpollLoop& loop = EpollLoop::Of(first.loop->NetworkLoop(guest_count_++));
+    Multiplexer::Host host{
+        .is_open = [open = port_.open] { return open->load(); },
+        .accept =
+            [&loop, first = std::move(first), guest, choose = port_.choose](uint32_t lane,
+                                                                            auto stream) {
+              loop.connections().Deliver(
+                  std::move(stream),
+                  first.loop == &loop ? first : choose({guest.service, lane, guest.trusted}));
+            }};
+    loop.Post([&loop, connection = std::move(connection), guest, host = std::move(host)]() mutable {
+      loop.connections().Accept(std::move(connection), guest, host);
     });
   }
 
@@ -164,6 +182,7 @@ class Acceptor final : Watcher {
   SlotTable<Caller> callers_;
   Timer rest_timer_{loop(), [this] { Resume(); }};
   Instant next_warning_;
+  size_t guest_count_ = 0;
 };
 
 // Listens at once, but sets up its acceptor on the loop's thread, which may be running already.

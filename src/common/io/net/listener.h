@@ -28,6 +28,8 @@ class Listener {
   };
 
   // For Weir's own protocols. Port 0 picks a free one. An error names the address and the cause.
+  // All of a connection's streams go to the destination of its first. But if that loop has network
+  // loops, `choose` is asked again for each stream, on one of their threads.
   static absl::StatusOr<std::unique_ptr<Listener>> Open(
       EventLoop& loop, const std::string& address, Credentials credentials,
       std::function<Destination(const Guest&)> choose);
@@ -45,7 +47,8 @@ class Listener {
   virtual ~Listener() = default;
 
   virtual uint16_t port() const = 0;
-  // Frees the port, and drops the callers that have not been handed over. Only on `loop`.
+  // Frees the port, drops the callers that have not been handed over, and refuses new streams. Only
+  // on `loop`.
   virtual void Close() = 0;
 };
 

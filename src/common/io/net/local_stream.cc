@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "common/base/lifetime.h"
+#include "common/io/loop/epoll_loop.h"
 
 namespace weir::io {
 namespace {
@@ -17,6 +18,8 @@ namespace {
 constexpr size_t kParcelSize = 256 * kKiB;
 // A loop's own bytes reach it in the same turn, but only so often, or a turn might never end.
 constexpr int kEchoCountMax = 4;
+// A network loop parses nothing, so its pacer counts this many bytes as a request.
+constexpr size_t kRequestSize = 128;
 
 class LocalStream;
 
@@ -26,7 +29,7 @@ struct Parcel {
 };
 
 struct End {
-  Loop& loop;
+  EpollLoop& loop;
   LocalStream* stream = nullptr;     // Once started. Only for the loop's thread.
   std::atomic<bool> called = false;  // A task to serve it has been posted.
 
@@ -35,20 +38,32 @@ struct End {
   std::atomic<size_t> input_size = 0;
   Buffer spare;            // An emptied parcel, on its way back to the writer.
   bool backed_up = false;  // It is to be told when its output has been read.
+  bool finished = false;
   bool gone = false;
 };
 
 struct Pair {
-  Pair(Loop& first, Loop& second) : ends{{{first}, {second}}} {}
+  Pair(EventLoop& first, EventLoop& second)
+      : ends{{{EpollLoop::Of(first)}, {EpollLoop::Of(second)}}} {}
 
   std::mutex mutex;
   std::array<End, 2> ends;
+  bool connected = true;
+  absl::Status close_reason = absl::UnavailableError("the peer closed the connection");
+  Instant hurried_until;  // Of a lane, for its network loop.
 };
 
-class LocalStream final : public Stream {
+// It is a watcher without a socket, so that it shares the loop's turns as sockets do.
+class LocalStream final : public RelayEnd, Watcher {
  public:
-  LocalStream(std::shared_ptr<Pair> pair, size_t side)
-      : pair_(std::move(pair)), own_(pair_->ends[side]), peer_(pair_->ends[1 - side]) {}
+  // Side 0 is the one that dials.
+  LocalStream(std::shared_ptr<Pair> pair, size_t side, Service service, bool connected)
+      : Watcher(pair->ends[side].loop, /*in_crowd=*/false,
+                side == 0 ? RankOfAnswers(service) : Rank::kOther),
+        pair_(std::move(pair)),
+        own_(pair_->ends[side]),
+        peer_(pair_->ends[1 - side]),
+        connected_(connected) {}
 
   ~LocalStream() override {
     own_.stream = nullptr;
@@ -62,12 +77,12 @@ class LocalStream final : public Stream {
   void Start(Receiver& receiver) override {
     receiver_ = &receiver;
     own_.stream = this;
-    Call(own_);
+    Revisit();
   }
 
   Buffer& Output() override {
     if (output_.size() >= kParcelSize) HandOver();
-    if (!std::exchange(flush_due_, true)) own_.loop.Defer(lifetime_.Guard([this] { Flush(); }));
+    if (!std::exchange(flush_due_, true)) own_.loop.Defer(lifetime_.Guard([this] { Send(); }));
     return output_;
   }
 
@@ -78,14 +93,24 @@ class LocalStream final : public Stream {
   void Pause(bool paused) override {
     if (std::exchange(paused_, paused) == paused || paused) return;
     offer_due_ = true;
-    Call(own_);
+    Revisit();
+  }
+
+  void Finish() override {
+    if (!peer_.loop.relays()) return;
+    Pause(false);
+    HandOver();
+    {
+      const std::lock_guard lock(pair_->mutex);
+      own_.finished = true;
+    }
+    Call(peer_);
   }
 
   bool ShouldYield() override {
     if (closed_ || !own_.loop.ShareIsUsed()) return false;
     yielded_ = offer_due_ = true;
-    own_.loop.NoteInputLeft();
-    Call(own_);
+    Revisit();
     return true;
   }
 
@@ -93,28 +118,63 @@ class LocalStream final : public Stream {
     return std::max<Duration>(own_.loop.now() - arrival_, 0ns);
   }
 
-  bool ever_connected() const override { return true; }
+  bool ever_connected() const override { return connected_; }
+
+  void Connect() override {
+    {
+      const std::lock_guard lock(pair_->mutex);
+      pair_->connected = true;
+    }
+    Call(peer_);
+  }
+
+  void Forward(std::string_view bytes, Duration age) override {
+    Output().Append(bytes);
+    output_age_ = age;
+    uncounted_size_ += bytes.size();
+    own_.loop.CountRequest(uncounted_size_ / kRequestSize);
+    uncounted_size_ %= kRequestSize;
+  }
+
+  bool AwaitDrain() override {
+    if (peer_.input_size <= kParcelSize) return false;
+    const std::lock_guard lock(pair_->mutex);
+    own_.backed_up |= peer_.input_size > kParcelSize;
+    return peer_.input_size > kParcelSize;
+  }
+
+  void Explain(const absl::Status& reason, bool ever_connected) override {
+    HandOver();
+    const std::lock_guard lock(pair_->mutex);
+    pair_->close_reason = reason;
+    pair_->connected = ever_connected;
+  }
 
  private:
+  void OnEvents(uint32_t /*events*/) override { Serve(); }
+
   // Has the end served in a later turn of its loop.
   void Call(End& end) {
     if (end.called.exchange(true)) return;
     end.loop.Post([pair = pair_, &end] {
       end.called = false;
-      if (end.stream != nullptr) end.stream->Serve();
+      if (end.stream != nullptr) end.stream->Revisit();
     });
   }
 
   void HandOver() {
+    if (!connected_) return;
     const std::lock_guard lock(pair_->mutex);
     if (peer_.gone) output_.Clear();
     if (output_.empty()) return;
     peer_.input_size += output_.size();
-    peer_.input.push_back({std::exchange(output_, std::move(peer_.spare)), own_.loop.now()});
+    peer_.input.push_back(
+        {std::exchange(output_, std::move(peer_.spare)), own_.loop.now() - output_age_});
+    if (peer_.loop.relays() && own_.loop.urgent()) pair_->hurried_until = own_.loop.hurried_until();
     own_.backed_up |= paused_ || unsent() > 0;
   }
 
-  void Flush() {
+  void Send() {
     flush_due_ = false;
     HandOver();
     if (&peer_.loop != &own_.loop || peer_.stream == nullptr) return Call(peer_);
@@ -136,21 +196,27 @@ class LocalStream final : public Stream {
     if (own_.spare.capacity() == 0) own_.spare = std::move(emptied_);
     const bool more = !paused_ && !own_.input.empty();
     const bool peer_drained = !parcels.empty() && peer_.backed_up && own_.input_size <= kParcelSize;
-    const bool drained = unsent() == 0 && std::exchange(own_.backed_up, false);
+    const bool drained = peer_.input_size <= kParcelSize &&
+                         (output_.empty() || own_.loop.relays()) &&
+                         std::exchange(own_.backed_up, false);
+    const bool input_ended = own_.input.empty() && std::exchange(peer_.finished, false);
+    const bool was_connected = std::exchange(connected_, pair_->connected);
+    const Duration hurry = pair_->hurried_until - own_.loop.now();
     closed_ = peer_.gone && !more;
+    const absl::Status reason = closed_ ? pair_->close_reason : absl::OkStatus();
     lock.unlock();
-    if (more) {
-      own_.loop.NoteInputLeft();
-      Call(own_);
-    }
+    if (closed_) connected_ &= was_connected;
+    if (connected_ && !was_connected) Output();
+    if (own_.loop.relays() && hurry > 0ns) own_.loop.Hurry(hurry);
+    if (more) Revisit();
     if (peer_drained) Call(peer_);
 
     const auto alive = lifetime_.watch();
     for (Buffer& parcel : parcels) Join(std::move(parcel));
     if (!paused_ && std::exchange(offer_due_, false) && !unused_.empty()) Offer();
     if (alive.expired()) return;
-    if (closed_)
-      return receiver_->OnClose(absl::UnavailableError("the peer closed the connection"));
+    if (closed_) return receiver_->OnClose(reason);
+    if (input_ended) receiver_->OnEndOfInput();
     if (drained) receiver_->OnDrained();
   }
 
@@ -179,6 +245,9 @@ class LocalStream final : public Stream {
   const std::shared_ptr<Pair> pair_;
   End& own_;
   End& peer_;
+  bool connected_;
+  Duration output_age_{};
+  size_t uncounted_size_ = 0;
   Receiver* receiver_ = nullptr;
   Buffer output_;
   Buffer unused_;   // Input that the receiver has not used.
@@ -194,13 +263,32 @@ class LocalStream final : public Stream {
   Lifetime lifetime_;
 };
 
+template <class Accept>
+std::unique_ptr<LocalStream> MakePair(EventLoop& from, EventLoop& to, Accept accept,
+                                      Service service = Service::kOwner, bool connected = true) {
+  auto pair = std::make_shared<Pair>(from, to);
+  pair->connected = connected;
+  to.Post([pair, service, accept = std::move(accept)] {
+    accept(std::make_unique<LocalStream>(pair, 1, service, /*connected=*/true));
+  });
+  return std::make_unique<LocalStream>(std::move(pair), 0, service, connected);
+}
+
 }  // namespace
 
-std::unique_ptr<Stream> DialLocal(Loop& from, Loop& to,
+std::unique_ptr<Stream> DialLocal(EventLoop& from, EventLoop& to,
                                   std::function<void(std::unique_ptr<Stream>)> accept) {
-  auto pair = std::make_shared<Pair>(from, to);
-  to.Post([pair, accept = std::move(accept)] { accept(std::make_unique<LocalStream>(pair, 1)); });
-  return std::make_unique<LocalStream>(std::move(pair), 0);
+  return MakePair(from, to, std::move(accept));
+}
+
+std::unique_ptr<Stream> DialRelay(EventLoop& lane, EventLoop& network, Service service,
+                                  std::function<void(std::unique_ptr<RelayEnd>)> accept) {
+  return MakePair(lane, network, std::move(accept), service, /*connected=*/false);
+}
+
+std::unique_ptr<RelayEnd> DialLane(EventLoop& network, EventLoop& lane,
+                                   std::function<void(std::unique_ptr<Stream>)> accept) {
+  return MakePair(network, lane, std::move(accept));
 }
 
 }  // namespace weir::io

@@ -28,11 +28,9 @@ constexpr size_t kKeptCapacity = 2 * kKiB;
 // What all of a loop's streams may keep until they are trimmed.
 constexpr size_t kLoopKeptCapacity = 16 * kMiB;
 constexpr Duration kTrimPeriod = 1s;
-// A peer that has all the output, and has sent nothing for so long, is taken to have read it.
-constexpr Duration kLingerTime = 1s;
-constexpr Duration kLingerPeriod = 10ms;
-// Holding this much back would save no packets.
-constexpr size_t kFullSendSize = 64 * kKiB;
+// What a source is asked for at a time, and how often in a turn.
+constexpr int kFillSize = 240 * kKiB;
+constexpr int kFillCountMax = 4;
 constexpr size_t kSentPieceCountMax = 16;
 // Plain text that is encrypted for one send, and for one turn.
 constexpr size_t kBatchSize = 128 * kKiB;
@@ -86,8 +84,7 @@ Duration TimeSince(const timespec& stamp) {
 
 SocketStream::SocketStream(EpollLoop& loop, const std::string& address,
                            std::optional<Purpose> purpose)
-    : Watcher(loop, /*in_crowd=*/false,
-              purpose && purpose->service == Service::kVerbs ? Rank::kCompletions : Rank::kAnswers),
+    : Watcher(loop, /*in_crowd=*/false, purpose ? RankOfAnswers(purpose->service) : Rank::kAnswers),
       traffic_(TrafficOf(purpose ? std::optional(purpose->service) : std::nullopt)) {
   connector_ = std::make_unique<Connector>(loop, address, std::move(purpose),
                                            [this](auto opened) { OnOpened(std::move(opened)); });
@@ -102,7 +99,7 @@ SocketStream::SocketStream(EpollLoop& loop, Connection connection, std::optional
 }
 
 SocketStream::~SocketStream() {
-  if (socket() && output_held_) Send(SIZE_MAX);
+  if (socket() && !output_.empty() && (output_held_ || source_ != nullptr)) Send(SIZE_MAX);
   loop().kept_capacity() -= kept_capacity_;
   if (socket() && output_.empty() && !output_ended_) SendEndNotice();
 }
@@ -127,6 +124,14 @@ void SocketStream::OnOpened(absl::StatusOr<Connection> connection) {
   tls_ = std::move(connection->tls);
   ever_connected_ = true;
   MarkDirty();
+  if (limits_kernel_queue_) LimitKernelQueue();
+  if (source_ != nullptr) source_->OnConnected();
+}
+
+void SocketStream::LimitKernelQueue() {
+  limits_kernel_queue_ = true;
+  if (socket())
+    setsockopt(socket().get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kFillSize, sizeof kFillSize);
 }
 
 void SocketStream::Finish() {
@@ -160,9 +165,13 @@ void SocketStream::Pause(bool paused) {
 
 bool SocketStream::ShouldYield() {
   if (!loop().ShareIsUsed()) return false;
+  OfferAgain();
+  return true;
+}
+
+void SocketStream::OfferAgain() {
   yielded_ = true;
   Revisit();
-  return true;
 }
 
 // The peer had to wait for this side's last packet of TCP's handshake, or of TLS's. If that was
@@ -281,7 +290,7 @@ void SocketStream::Offer(std::string_view bytes) {
 }
 
 void SocketStream::OfferRemainder() {
-  if (paused_ || remainder_.empty()) return;
+  if (paused_ || (remainder_.empty() && source_ == nullptr)) return;
   const auto alive = AliveCheck();
   // The bytes must outlast the stream, if the receiver destroys it.
   Buffer bytes = std::move(remainder_);
@@ -294,15 +303,17 @@ void SocketStream::OfferRemainder() {
 void SocketStream::Flush() {
   if (!socket()) {
     backed_up_ = !output_.empty();
+    if (source_ != nullptr) source_->OnLeftOver();
     return;
   }
-  const bool has_news = !backed_up_ && !output_.empty();
+  const size_t size = sendable();
+  const bool has_news = !backed_up_ && size > 0;
   const bool was_held =
-      std::exchange(output_held_, has_news && !TakeSend() && output_.size() < kFullSendSize);
+      std::exchange(output_held_, has_news && !TakeSend() && size < kFullSendSize);
   if (has_news && !output_held_) {
     // After an error the output stays, and the socket reports the error in the next turn.
-    Send(SIZE_MAX);
-    backed_up_ = !output_.empty();
+    FillAndSend(SIZE_MAX);
+    backed_up_ = sendable() > 0;
     // The receiver may have paused because of output that then went all at once.
     if (!backed_up_ && (paused_ || was_held)) {
       Later([this] {
@@ -310,11 +321,23 @@ void SocketStream::Flush() {
       });
     }
   }
+  if (source_ != nullptr && (backed_up_ || output_held_)) source_->OnLeftOver();
   if (receiver_ == nullptr) return;
   const uint32_t events = (paused_ || input_ended_ ? 0U : EPOLLIN) | (backed_up_ ? EPOLLOUT : 0U);
   if (absl::Status status = Watch(events); !status.ok()) {
     Later([this, status] { Close(status); });
   }
+}
+
+int SocketStream::FillAndSend(size_t size_max) {
+  if (source_ == nullptr) return Send(size_max);
+  for (int count = 0; count < kFillCountMax; ++count) {
+    source_->Fill(kFillSize);
+    if (output_.empty()) return 0;
+    if (const int error = Send(size_max); error != 0 || !output_.empty()) return error;
+  }
+  loop().CountSocketCall(/*fell_short=*/true);
+  return 0;
 }
 
 int SocketStream::Send(size_t size_max) {
@@ -382,8 +405,8 @@ void SocketStream::CountSent(size_t count, bool fell_short) {
 }
 
 void SocketStream::OnWritable() {
-  if (const int error = Send(ration())) return Close(SocketError(error));
-  if (!output_.empty()) return;
+  if (const int error = FillAndSend(ration())) return Close(SocketError(error));
+  if (sendable() > 0) return;
   backed_up_ = false;
   MarkDirty();
   receiver_->OnDrained();

@@ -9,6 +9,26 @@ namespace weir::io {
 // fill packets.
 class SocketStream final : public Stream, Watcher {
  public:
+  // Holding this much back would save no packets.
+  static constexpr size_t kFullSendSize = 64 * kKiB;
+  // A peer that has all the output, and has sent nothing for so long, is taken to have read it.
+  static constexpr Duration kLingerTime = 1s;
+  static constexpr Duration kLingerPeriod = 10ms;
+
+  // Makes the output only when the socket is about to send. It must not destroy the stream.
+  class Source {
+   public:
+    virtual void OnConnected() = 0;
+    virtual size_t sendable() const = 0;
+    // Appends to FillBuffer(), until it has no more or `size` bytes are unsent.
+    virtual void Fill(size_t size) = 0;
+    // What it still has will outlast this turn.
+    virtual void OnLeftOver() = 0;
+
+   protected:
+    ~Source() = default;
+  };
+
   // Dials. Without a purpose there is no handshake.
   SocketStream(EpollLoop& loop, const std::string& address, std::optional<Purpose> purpose);
   // Takes over a connection that is ready for payload.
@@ -33,6 +53,17 @@ class SocketStream final : public Stream, Watcher {
   Instant opened_after() const override;
   Inflow Acknowledge() override;
 
+  void set_source(Source& source) { source_ = &source; }
+  void AskToFill() { MarkDirty(); }
+  Buffer& FillBuffer() { return output_.Back(); }
+  // Calls OnData() soon, before more is read, even if there are no bytes to offer.
+  void OfferAgain();
+  // Keeps most of what the network cannot take yet out of the kernel.
+  void LimitKernelQueue();
+  // Whether the peer's kernel has all the output.
+  bool IsDelivered() const { return output_.empty() && IsAcknowledged(socket()); }
+  bool secure() const { return tls_ != nullptr; }
+
   struct Traffic;
 
  private:
@@ -47,7 +78,11 @@ class SocketStream final : public Stream, Watcher {
   void OnInputEnded();
   void Offer(std::string_view bytes);
   void OfferRemainder();
-  // Returns errno, or 0.
+  size_t sendable() const {
+    return output_.size() + (source_ != nullptr ? source_->sendable() : 0);
+  }
+  // These return errno, or 0.
+  int FillAndSend(size_t size_max);
   int Send(size_t size_max);
   int SendEncrypted(size_t size_max);
   bool EncryptBatch(size_t size_max, Buffer& records);
@@ -67,6 +102,7 @@ class SocketStream final : public Stream, Watcher {
 
   Traffic& traffic_;
   Receiver* receiver_ = nullptr;
+  Source* source_ = nullptr;
   std::unique_ptr<Connector> connector_;
   std::unique_ptr<TlsSession> tls_;
   ByteQueue output_;
@@ -80,6 +116,7 @@ class SocketStream final : public Stream, Watcher {
   bool unread_ = false;             // The last read filled its room.
   bool output_held_ = false;        // It waits for the next period.
   bool ever_connected_ = false;
+  bool limits_kernel_queue_ = false;
   bool paused_ = false;
   bool input_ended_ = false;
   bool output_ended_ = false;

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/resource.h>
 
+#include "common/io/net/bundle.h"
 #include "common/io/net/test_peer.h"
 #include "common/io/security/test_tls.h"
 
@@ -40,13 +41,15 @@ class Connected : TestAuthority, public testing::TestWithParam<bool>, public Tes
 INSTANTIATE_TEST_SUITE_P(PlainAndTls, Connected, testing::Bool());
 
 TEST_P(Connected, CarriesBytesBothWaysAndCountsThem) {
+  for (int i = 0; i < 5; ++i) loop->Turn(5ms);  // For the first credits.
   const uint64_t sent = CounterValue("weir_net_verbs_sent_bytes_total");
   const uint64_t received = CounterValue("weir_net_verbs_received_bytes_total");
   caller().stream->Output().Append("question");
   node().stream->Output().Append("answer");
   ASSERT_TRUE(
       TurnUntil([&] { return node().received == "question" && caller().received == "answer"; }));
-  const uint64_t size = tls() ? 14 + 2 * 22 : 14;  // A record adds 22 bytes.
+  const uint64_t size =
+      14 + 2 * Bundle::kHeaderSize + (tls() ? 2 * 22 : 0);  // A record adds 22 bytes.
   EXPECT_EQ(CounterValue("weir_net_verbs_sent_bytes_total") - sent, size);
   EXPECT_EQ(CounterValue("weir_net_verbs_received_bytes_total") - received, size);
 }

@@ -19,17 +19,20 @@ enum class Service : uint8_t {
   kLease = 4,    // A memory node's leases: protocol/wire/lease_messages.h.
 };
 
-// A node runs several event loops, its lanes. A connection is served by lane `lane % count`.
+// A node runs several event loops, its lanes. A compute node serves a stream on lane `lane %
+// count`.
 struct Endpoint {
   std::string address;  // host:port
   Service service = Service::kOwner;
   uint32_t lane = 0;
   // Any other node at the address counts as unreachable. Empty if any node of the cluster will do.
   std::string node;
+  // Streams that differ only in their lane share a connection. Another number here gives another.
+  uint8_t connection = 0;
 };
 
-// An ordered, reliable byte stream that belongs to one loop. Destroying it closes it without
-// sending what is left; that is allowed inside its own callbacks, and none follows.
+// An ordered, reliable byte stream that belongs to one loop. Destroying it closes it, and what is
+// left may not be sent; that is allowed inside its own callbacks, and none follows.
 class Stream {
  public:
   // Called only from the loop, never from inside a method of the stream.
