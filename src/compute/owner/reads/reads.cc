@@ -1,5 +1,7 @@
 #include "compute/owner/reads/reads.h"
 
+#include <climits>
+
 #include "common/base/counter.h"
 
 namespace weir::owner {
@@ -10,7 +12,9 @@ using rpc::Code;
 // With its attempts. Its keys come on top, here and in each attempt that is unsent.
 constexpr size_t kReadSize = 768;
 constexpr Duration kLookPeriod = 5ms;
-constexpr size_t kPromptLookCount = 4;
+constexpr size_t kPromptLookCount = 8;
+// After so many looks, a read whose node is quiet is hedged whatever that costs.
+constexpr size_t kThriftyLookCount = 3;
 constexpr Duration kOverduePeriod = 100ms;
 constexpr int64_t kHedgeCost = 20;
 constexpr int64_t kHedgeCreditMax = 1000 * kHedgeCost;
@@ -33,6 +37,7 @@ Reads<Call>::Reads(Lane& lane)
     : loop_(lane.loop),
       server_(lane.server),
       memory_(lane.reads_memory),
+      peers_(lane.peers),
       fresh_(loop_, kLookPeriod, [this](uint64_t id) { OnLate(id); }),
       watched_(loop_, kLookPeriod, [this](uint64_t id) { OnLate(id); }),
       overdue_(loop_, kOverduePeriod, [this](uint64_t id) { OnLate(id); }) {}
@@ -60,41 +65,66 @@ void Reads<Call>::Start(Replicator& log, Call call, Confirm confirm, Recipient r
   read.recipient = std::move(recipient);
   read.deadline = loop_.now() + Replicator::kPatience;
   hedge_credit_ = std::min(hedge_credit_ + 1, kHedgeCreditMax);
+  ++read_count_;
+  if (std::is_same_v<Call, wire::Lookup> && loop_.now() >= next_review_) ReviewShares();
   Send(id, read, /*first=*/true);
   lateness_.CountRead();
   fresh_.set_patience(lateness_.threshold());
   fresh_.Add(0, id);
 }
 
-// A range's reads favour one replica, so that only that one's memory need hold its hot data. A
-// read that it declines needs a disk wherever it goes.
 template <class Call>
-const Follower* Reads<Call>::Choose(const Read& read) const {
+void Reads<Call>::ReviewShares() {
+  next_review_ = loop_.now() + ReadShare::kReviewPeriod;
+  std::vector<ReadShare*> shares;
+  shares.reserve(peers_.size());
+  for (auto& [name, peer] : peers_) shares.push_back(&peer.read_share());
+  ReadShare::Review(loop_.now(), shares);
+}
+
+// A range's reads favour one replica, so that only that one's memory need hold its hot data. Those
+// beyond its share go to the next. A read that it declines needs a disk wherever it goes.
+template <class Call>
+const Follower* Reads<Call>::Choose(const Read& read) {
   const std::deque<Follower>& followers = read.log->followers();
-  const Follower* quiet = nullptr;
-  for (size_t i = 0; i < followers.size(); ++i) {
-    const Follower& follower = followers[(read.log->range().id + i) % followers.size()];
+  const RangeId range = read.log->range().id;
+  const size_t count = followers.size();
+  const Follower* best = nullptr;
+  int best_size = INT_MIN;
+  for (size_t i = 0; i < count; ++i) {
+    const Follower& follower = followers[(range + i) % count];
     if (!follower.votes() || !follower.streaming() || follower.written() < read.call.point.commit ||
         std::ranges::count(read.attempts, &follower, &Attempt::follower) > 0) {
       continue;
     }
-    if (!follower.peer().quiet()) return &follower;
-    if (quiet == nullptr) quiet = &follower;
+    ReadShare& share = follower.peer().read_share();
+    int size = -1;
+    if (!follower.peer().quiet()) {
+      if (std::is_same_v<Call, wire::Lookup> && share.TakeProbe(loop_.now())) return &follower;
+      const uint64_t range_hash = (range + i) * 0x9e3779b97f4a7c15 >> 32;
+      size = share.Takes(ReadShare::RankOf(range_hash, read_count_)) ? INT_MAX : share.size();
+      if (size == INT_MAX && best_size < size && !share.may_be_slow()) return &follower;
+    }
+    if (size > best_size) std::tie(best, best_size) = std::pair(&follower, size);
   }
-  return quiet;
+  return best;
 }
 
 template <class Call>
 bool Reads<Call>::Send(uint64_t id, Read& read, bool first) {
   const Follower* follower = Choose(read);
-  if (follower == nullptr) return false;
-  read.call.point.ticket = follower->ticket();
+  if (follower != nullptr) SendTo(*follower, id, read, first);
+  return follower != nullptr;
+}
+
+template <class Call>
+void Reads<Call>::SendTo(const Follower& follower, uint64_t id, Read& read, bool first) {
+  read.call.point.ticket = follower.ticket();
   read.call.declinable = first;
-  follower->peer().ExpectAnswer();
-  const auto call = follower->peer().calls().Call(
+  follower.peer().ExpectAnswer();
+  const auto call = follower.peer().calls().Call(
       read.call, [this, id](const Result& result) { OnAnswer(id, result); }, &read, read.sheddable);
-  read.attempts.push_back({follower, call});
-  return true;
+  read.attempts.push_back({&follower, call, loop_.now()});
 }
 
 template <class Call>
@@ -126,7 +156,23 @@ template <class Call>
 bool Reads<Call>::MayHedge(const Read& read) const {
   if (hedge_credit_ >= kHedgeCost) return true;
   return read.attempts.back().follower->peer().quiet() &&
-         (hedge_credit_ - kHedgeCost >= -kHedgeDebtMax || read.look_count >= kPromptLookCount);
+         (hedge_credit_ - kHedgeCost >= -kHedgeDebtMax || read.look_count >= kThriftyLookCount);
+}
+
+// While all replicas are late, a hedge would only make them later.
+template <class Call>
+void Reads<Call>::Hedge(uint64_t id, Read& read) {
+  const Follower* other = Choose(read);
+  if (other == nullptr) return;
+  const Attempt& last = read.attempts.back();
+  const bool may_be_sooner =
+      other->peer().quiet() ? read.look_count >= kPromptLookCount
+                            : last.follower->peer().quiet() ||
+                                  2 * other->peer().read_share().delay() < loop_.now() - last.sent;
+  if (!may_be_sooner) return;
+  SendTo(*other, id, read, /*first=*/false);
+  hedges.Add();
+  hedge_credit_ = std::max(hedge_credit_ - kHedgeCost, -kHedgeDebtMax);
 }
 
 template <class Call>
@@ -142,9 +188,8 @@ void Reads<Call>::OnLate(uint64_t id) {
   if (read->look_count == 0) lateness_.CountLate();
   if (read->attempts.empty()) {
     Send(id, *read);
-  } else if (MayHedge(*read) && Send(id, *read)) {
-    hedges.Add();
-    hedge_credit_ = std::max(hedge_credit_ - kHedgeCost, -kHedgeDebtMax);
+  } else if (MayHedge(*read)) {
+    Hedge(id, *read);
   }
   // Looking often at all the reads of an overloaded lane would add to the overload.
   (++read->look_count < kPromptLookCount ? watched_ : overdue_).Add(0, id);
@@ -154,7 +199,9 @@ template <class Call>
 void Reads<Call>::Finish(uint64_t id, const Result& result) {
   Read& read = *reads_.Find(id);
   for (const Attempt& attempt : read.attempts) {
-    attempt.follower->peer().calls().Abandon(attempt.call);
+    Peer& peer = attempt.follower->peer();
+    peer.calls().Abandon(attempt.call);
+    if (std::is_same_v<Call, wire::Lookup>) peer.read_share().OnLookup(loop_.now() - attempt.sent);
   }
   Replicator& log = *read.log;
   const uint64_t round = read.round;

@@ -37,6 +37,7 @@ class Reads {
   struct Attempt {
     const Follower* follower;
     rpc::Caller::CallId call;
+    Instant sent;
   };
 
   struct Read {
@@ -57,17 +58,23 @@ class Reads {
   };
 
   void Deliver(Recipient& recipient, const Result& result);
-  const Follower* Choose(const Read& read) const;
+  const Follower* Choose(const Read& read);
+  void ReviewShares();
   // Only the first replica that is asked may decline the read.
   bool Send(uint64_t id, Read& read, bool first = false);
+  void SendTo(const Follower& follower, uint64_t id, Read& read, bool first);
   void OnAnswer(uint64_t id, const Result& result);
   bool MayHedge(const Read& read) const;
+  void Hedge(uint64_t id, Read& read);
   void OnLate(uint64_t id);
   void Finish(uint64_t id, const Result& result);
 
   io::Loop& loop_;
   rpc::Server& server_;
   Quota& memory_;
+  std::map<std::string, Peer>& peers_;
+  Instant next_review_;
+  uint64_t read_count_ = 0;
   SlotTable<Read> reads_;
   // Every read is in one of these, until it is found to have finished.
   WaitQueue<uint64_t> fresh_;

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/rpc/caller.h"
+#include "compute/owner/reads/read_share.h"
 #include "protocol/lease/lease_holder.h"
 #include "protocol/pool/queue_pair.h"
 #include "protocol/wire/inventory_calls.h"
@@ -48,6 +49,7 @@ class Peer final : pool::QueuePair::Listener {
   // To be called with each read sent. The peer is quiet while it leaves them all unanswered.
   void ExpectAnswer();
   bool quiet() const;
+  ReadShare& read_share() { return read_share_; }
 
  private:
   void OnCompletion(const pool::Completion& completion) override;
@@ -68,6 +70,7 @@ class Peer final : pool::QueuePair::Listener {
   Instant expecting_since_;
   Instant completed_at_;
   Instant next_touch_;
+  ReadShare read_share_;
 };
 
 }  // namespace weir::owner

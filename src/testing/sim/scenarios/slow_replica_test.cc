@@ -1,0 +1,50 @@
+// What a slow or stalled memory node costs the reads of its ranges.
+
+#include "testing/sim/scenarios/test_scene.h"
+
+namespace weir::sim {
+namespace {
+
+// The parameter is the node. One of the three is that which the range favours.
+class SlowReplica : public Scenario, public testing::WithParamInterface<size_t> {
+ protected:
+  // A lookup and a write that reads, each millisecond. Returns the waits, longest first.
+  std::vector<Duration> Read(Duration length) {
+    std::vector<Duration> waits;
+    for (int i = 0; i < length / 1ms; ++i, scene_.Pass(1ms)) {
+      scene_.UseClient(0, [&, key = std::to_string(i)](Store& store) {
+        const auto record = [&, start = scene_.now()](Status status, auto /*result*/) {
+          waits.push_back(status.ok() ? scene_.now() - start : 1h);
+        };
+        const Operation step{.kind = Operation::Kind::kErase,
+                             .key = key,
+                             .condition = Operation::Condition::kPresent};
+        store.Get(key, record);
+        store.Transact({&step, 1}, record);
+      });
+    }
+    while (std::ssize(waits) < 2 * (length / 1ms)) scene_.Pass(1ms);
+    std::ranges::sort(waits, std::greater());
+    return waits;
+  }
+
+  Scene scene_{3};
+};
+
+TEST_P(SlowReplica, AStallCostsNoReadMuch) {
+  Read(100ms);
+  scene_.Freeze(GetParam(), 50ms, 300ms);
+  EXPECT_LE(Read(500ms).front(), 20ms);
+}
+
+// It answers too often to count as quiet.
+TEST_P(SlowReplica, ItDropsOutWithinSeconds) {
+  for (int i = 0; i < 1000; ++i) scene_.Freeze(GetParam(), i * 6ms, 5900us);
+  Read(5s);
+  EXPECT_LE(Read(500ms)[10], 4ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(, SlowReplica, testing::Values(0, 1, 2));
+
+}  // namespace
+}  // namespace weir::sim
