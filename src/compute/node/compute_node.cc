@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 #include "common/base/units.h"
+#include "common/io/loop/thread_pool.h"
 #include "common/io/net/listener.h"
 #include "common/io/net/local_stream.h"
 #include "compute/node/compute_budgets.h"
@@ -89,6 +90,7 @@ class ComputeNode final : public Node {
     controller_.reset();
     hang_watch_.reset();
     loops_.Stop();
+    worker_.Stop();
     // Peers hear of the stop before etcd, which may be slow to answer.
     listener_.reset();
     redis_port_.reset();
@@ -144,9 +146,11 @@ class ComputeNode final : public Node {
                        (endpoint.node.empty() || endpoint.node == lane_id.node);
       return own ? DialWithin(loop, endpoint) : nullptr;
     });
-    lane.owner = owner::Service::Create(
-        *lane.loop, directory_, *lease_holder_,
-        {.lane_id = lane_id, .ack_disk = node.ack_disk, .shares = budgets_.owner});
+    lane.owner = owner::Service::Create(*lane.loop, directory_, *lease_holder_,
+                                        {.lane_id = lane_id,
+                                         .ack_disk = node.ack_disk,
+                                         .shares = budgets_.owner,
+                                         .worker = &worker_});
     // The router learns of other nodes from this node's lanes, which answer from the directory.
     redis_port_->AddLane(*lane.loop, {lane_id.address}, lease_holder_->lease_periods(),
                          {.node_name = node.name});
@@ -172,6 +176,7 @@ class ComputeNode final : public Node {
   io::EventLoop& door_ = loops_.Add("accept");
   QuotaKeeper quota_keeper_{door_, directory_, options_.node.lanes};
   std::optional<lease::LeaseHolder> lease_holder_;
+  io::ThreadPool worker_{"long-writes", 1};
   std::vector<Lane> lanes_;
   bool serving_ = false;
   std::unique_ptr<io::Listener> listener_;

@@ -51,6 +51,12 @@ void ServedRange::Serve(Requester to, const wire::Write& request,
   writes_.Submit(to, request, operations);
 }
 
+void ServedRange::Serve(Requester to, const wire::Write& request,
+                        const std::shared_ptr<LongWrite>& write) {
+  load_.CountWrite(write->operations.front().key);
+  writes_.Submit(to, request, write);
+}
+
 // A stamp that a client got from a deposed owner is never ahead, but this lane may be the deposed
 // one.
 bool ServedRange::RefuseIfForeign(rpc::ReplyTo to, wire::Stamp at) {

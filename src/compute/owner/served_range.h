@@ -22,6 +22,7 @@ class ServedRange {
   ServedRange(Lane& lane, LaneReads& reads, Replicator::Listener& listener, Adoption adoption);
 
   void Serve(Requester to, const wire::Write& request, std::span<const Operation> operations);
+  void Serve(Requester to, const wire::Write& request, const std::shared_ptr<LongWrite>& write);
   void Serve(Requester to, const wire::Get& request);
   void Serve(Requester to, const wire::Scan& request);
   void Serve(rpc::ReplyTo to, const wire::Hold& request);

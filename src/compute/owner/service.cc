@@ -147,16 +147,39 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   }
 
   void Handle(Requester to, const wire::Write& request) {
-    if (!wire::DecodeOperations(request.operations, operations_) ||
-        std::max(request.floor_distance, request.after_distance) > request.number) {
+    const size_t count_max = lane_.options.inline_step_count_max;
+    const bool is_numbered =
+        std::max(request.floor_distance, request.after_distance) <= request.number;
+    if (!is_numbered || !wire::DecodeOperations(request.operations, operations_, count_max)) {
+      if (is_numbered && operations_.size() == count_max) return HandleLong(to, request);
       return lane_.server.Fail(to, Code::kInvalid, "the write is malformed");
     }
     if (const Status status = wire::Validate(operations_); !status.ok()) {
       return lane_.server.Fail(to, Code::kInvalid, status.message);
     }
-    ServedRange* served_range = Locate(to, request, {operations_.front().key});
+    Submit(to, request, operations_.front().key, std::span<const Operation>(operations_));
+  }
+
+  void HandleLong(Requester to, const wire::Write& request) {
+    if (lane_.waiting_bytes >= lane_.options.shares.waiting_writes) {
+      CountRefusal(Refusal::kQueue);
+      ++lane_.totals.refused_writes;
+      return lane_.server.Fail(to, Code::kBusy, WordsOf(Refusal::kQueue));
+    }
+    lane_.waiting_bytes += request.operations.size();
+    LongWrite::Prepare(lane_, request, lifetime_.Guard([this, to](const auto& write) {
+      lane_.waiting_bytes -= write->bytes.size();
+      if (!write->validity.ok())
+        return lane_.server.Fail(to, Code::kInvalid, write->validity.message);
+      Submit(to, write->request, write->operations.front().key, write);
+    }));
+  }
+
+  template <class Steps>
+  void Submit(Requester to, const wire::Write& request, std::string_view key, const Steps& steps) {
+    ServedRange* served_range = Locate(to, request, {key});
     if (served_range == nullptr) return;
-    if (lane_.sessions.Admits(request)) return served_range->Serve(to, request, operations_);
+    if (lane_.sessions.Admits(request)) return served_range->Serve(to, request, steps);
     auto [size, resume] = Keep(to, request);
     lane_.sessions.Park(to, request, size, std::move(resume));
   }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "common/io/loop/executor.h"
 #include "common/io/loop/loop.h"
 #include "compute/owner/shares.h"
 #include "protocol/lease/lease_holder.h"
@@ -22,6 +23,9 @@ struct Options {
   size_t uncommitted_bytes_max = 8 * kMiB;
   size_t window_bytes_max = 32 * kMiB;
   Shares shares;
+  // One thread, for the writes that have more steps than this. It must stop before the loop goes.
+  io::Executor* worker = nullptr;
+  size_t inline_step_count_max = 2048;
 };
 
 // One lane of a compute node: serves protocol/wire/owner_calls.h for the ranges that it has been

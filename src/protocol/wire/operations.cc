@@ -66,10 +66,11 @@ void EncodeOperation(Buffer& out, const Operation& step) {
   Encode(out, ZigZag(step.first), ZigZag(step.last), ZigZag(step.amount), step.watch);
 }
 
-bool DecodeOperations(std::string_view bytes, std::vector<Operation>& operations) {
+bool DecodeOperations(std::string_view bytes, std::vector<Operation>& operations,
+                      size_t count_max) {
   operations.clear();
   for (Reader reader(bytes); !reader.done();) {
-    if (operations.size() == kTransactionSizeMax / kStepOverhead) return false;
+    if (operations.size() == std::min(count_max, kTransactionSizeMax / kStepOverhead)) return false;
     Operation& step = operations.emplace_back();
     bool has_numbers = false;
     if (!reader(step.kind, step.condition, step.report, step.key, step.value, step.expected,

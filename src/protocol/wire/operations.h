@@ -12,7 +12,9 @@
 namespace weir::wire {
 
 void EncodeOperation(Buffer& out, const Operation& step);
-[[nodiscard]] bool DecodeOperations(std::string_view bytes, std::vector<Operation>& operations);
+// It fails with `count_max` operations if there are more.
+[[nodiscard]] bool DecodeOperations(std::string_view bytes, std::vector<Operation>& operations,
+                                    size_t count_max = SIZE_MAX);
 
 // For the bounds of an interval. A scan resumes just after a key, which takes one byte more.
 inline constexpr size_t kBoundSizeMax = kKeySizeMax + 1;

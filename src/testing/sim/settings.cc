@@ -36,6 +36,7 @@ void DrawNodes(Chance& chance, Settings& settings) {
   settings.separate_journal_disk = chance.OneIn(2);
 
   settings.owner.ack_disk = settings.replica.ack_disk = !chance.OneIn(3);
+  settings.owner.inline_step_count_max = 2;
   if (!chance.OneIn(4)) {
     settings.owner.uncommitted_bytes_max = chance.Spread(16 * kKiB, kMiB);
     settings.owner.window_bytes_max = settings.owner.uncommitted_bytes_max * chance.Between(1, 4);

@@ -21,6 +21,12 @@ class RecentKeys {
     newer_.mark = last_marks_[hash % last_marks_.size()] = mark;
   }
 
+  // For a write of too many keys to list: any key may be among them.
+  void AddAll(Position mark) {
+    forgotten_ = mark;
+    last_marks_.fill(mark);
+  }
+
   // How far short of the commit point a replica may stand, and still have the key's last write.
   uint64_t Slack(std::string_view key, Position commit) {
     // Earlier owners' writes lie below any commit point at which this one serves.

@@ -64,16 +64,19 @@ bool HasRoomToRemember(const log::RetryTable& retries, const wire::Write& reques
 
 Writes::Waiting::Waiting(Requester reply_to, const wire::Write& attempt,
                          std::span<const Operation> steps)
-    : to(reply_to), request(attempt), operations(steps.begin(), steps.end()) {
+    : to(reply_to), request(attempt), steps_(steps.begin(), steps.end()) {
   bytes_.Append(attempt.operations);
   request.operations = bytes_.view();
-  for (Operation& step : operations) {
+  for (Operation& step : steps_) {
     for (std::string_view* field : {&step.key, &step.value, &step.expected}) {
       const size_t offset = field->empty() ? 0 : field->data() - attempt.operations.data();
       *field = request.operations.substr(offset, field->size());
     }
   }
 }
+
+Writes::Waiting::Waiting(Requester reply_to, std::shared_ptr<LongWrite> write)
+    : to(reply_to), request(write->request), long_write(std::move(write)) {}
 
 Writes::Writes(Lane& lane, Replicator& log, Reads<wire::Lookup>& lookups)
     : lane_(lane),
@@ -96,16 +99,28 @@ void Writes::Submit(Requester to, const wire::Write& request,
   const Admission::Applicant applicant = ApplicantFor(request, operations);
   if (!request.in_doubt && admission_.Sheds(applicant)) return Refuse(to, Refusal::kBacklog);
   if (admission_.Passes(applicant)) return Admit(to, request, operations);
-  if (!HasRoomToWait(to, request)) return;
-  admission_.Wait(applicant,
-                  [this, write = Waiting(to, request, operations)](Code code, Refusal why) {
-                    EndWait(write.request);
-                    if (!lane_.server.IsOpen(write.to)) return;
-                    if (code == Code::kRetry) return lane_.server.Fail(write.to, code);
-                    if (AnswerIfLogged(write.to, write.request)) return;
-                    if (code == Code::kBusy) return TurnAway(write, code, why);
-                    Admit(write.to, write.request, write.operations);
-                  });
+  if (HasRoomToWait(to, request)) AwaitAdmission(applicant, Waiting(to, request, operations));
+}
+
+void Writes::Submit(Requester to, const wire::Write& request,
+                    const std::shared_ptr<LongWrite>& write) {
+  if (AnswerIfLogged(to, request)) return;
+  if (request.withdrawn) return LogRefusal(Waiting(to, write));
+  const auto applicant = admission_.ApplicantOf(PartyOf(request), kKiB, write->puts);
+  if (admission_.Passes(applicant)) return Queue(Waiting(to, write));
+  if (HasRoomToWait(to, request)) AwaitAdmission(applicant, Waiting(to, write));
+}
+
+void Writes::AwaitAdmission(const Admission::Applicant& applicant, Waiting write) {
+  admission_.Wait(applicant, [this, write = std::move(write)](Code code, Refusal why) mutable {
+    EndWait(write.request);
+    if (!lane_.server.IsOpen(write.to)) return;
+    if (code == Code::kRetry) return lane_.server.Fail(write.to, code);
+    if (AnswerIfLogged(write.to, write.request)) return;
+    if (code == Code::kBusy) return TurnAway(write, code, why);
+    if (write.long_write) return Queue(std::move(write));
+    Admit(write.to, write.request, write.steps());
+  });
 }
 
 // The size of a write that must read is known only afterwards, and it then applies again.
@@ -173,21 +188,23 @@ bool Writes::AnswerIfLogged(Requester to, const wire::Write& request) {
   return true;
 }
 
+bool Writes::AwaitsPredecessor(const wire::Write& request) const {
+  return request.after_distance != 0 && request.after_distance <= request.floor_distance &&
+         !log_.retries().Find(request.client, request.number - request.after_distance);
+}
+
 bool Writes::RefuseIfOutOfPlace(Requester to, const wire::Write& request,
                                 std::span<const Operation> operations, bool as_refusal) {
   const log::RetryTable& retries = log_.retries();
-  const bool follows_awaited =
-      request.after_distance != 0 && request.after_distance <= request.floor_distance;
   if (!log_.range().bounds.Contains(operations.front().key) || log_.state().sealed != 0) {
     lane_.server.Fail(to, Code::kRetry, "the range was split or joined");
   } else if (const uint64_t floor = retries.FloorOf(request.client); request.number < floor) {
     lane_.server.Fail(to, Code::kStaleNumber, Encoded(Fixed64(floor)));
-  } else if (follows_awaited &&
-             !retries.Find(request.client, request.number - request.after_distance)) {
+  } else if (AwaitsPredecessor(request)) {
     lane_.server.Fail(to, Code::kOutOfOrder);
   } else if (!HasRoomToRemember(retries, request, as_refusal ? operations.first(0) : operations)) {
     const bool settles = request.in_doubt && HasRoomToRemember(retries, request, {});
-    settles ? LogRefusal(Waiting(to, request, operations)) : Refuse(to, Refusal::kRetries);
+    settles ? LogRefusal(Waiting(to, request, operations.first(1))) : Refuse(to, Refusal::kRetries);
   } else {
     return false;
   }
@@ -204,17 +221,30 @@ bool Writes::RefuseIfFenced(Requester to, const wire::Write& request) {
 void Writes::Admit(Requester to, const wire::Write& request,
                    std::span<const Operation> operations) {
   const std::string_view key = operations.front().key;
-  auto group = groups_.empty() ? groups_.end() : groups_.find(Hash(GroupOf(key)));
-  if (group == groups_.end() && std::ranges::all_of(operations, wire::IsBlind)) {
+  const auto group = groups_.empty() ? groups_.end() : groups_.find(Hash(GroupOf(key)));
+  if (std::ranges::all_of(operations, wire::IsBlind) &&
+      (group == groups_.end() || MayPass(group->second, request, operations))) {
     if (RefuseIfOutOfPlace(to, request, operations) || RefuseIfFenced(to, request)) return;
     return Log(to, request, MutationsOf(operations), "");
   }
-  if (!HasRoomToWait(to, request)) return;
-  if (group == groups_.end()) {
-    group = groups_.try_emplace(Hash(GroupOf(key))).first;
-    BeginBatchSoon(group);
-  }
-  group->second.queue.Push(Waiting(to, request, operations));
+  Queue(Waiting(to, request, operations));
+}
+
+// The writes behind the long one have yet to read, so they will see this one.
+bool Writes::MayPass(Group& group, const wire::Write& request,
+                     std::span<const Operation> operations) {
+  const auto is_read = [&](const Operation& step) {
+    return group.values().Find(step.key) != nullptr;
+  };
+  return group.long_write() != nullptr && !AwaitsPredecessor(request) &&
+         std::ranges::none_of(operations, is_read);
+}
+
+void Writes::Queue(Waiting write) {
+  if (!HasRoomToWait(write.to, write.request)) return;
+  const auto [group, is_new] = groups_.try_emplace(Hash(GroupOf(write.steps().front().key)));
+  if (is_new) BeginBatchSoon(group);
+  group->second.queue.Push(std::move(write));
 }
 
 void Writes::TurnAway(const Waiting& write, Code code, Refusal why) {
@@ -234,11 +264,12 @@ void Writes::LogRefusal(const Waiting& write) {
   const Need need{Replicator::SizeOf({}, wire::kRefusedOutcomes), wire::Priority::kErase};
   admission_.Wait(
       {.party = PartyOf(write.request), .need = need, .decided = true},
-      [this, write = Waiting(write.to, write.request, write.operations)](Code code, Refusal why) {
+      [this, write = Waiting(write.to, write.request, write.steps().first(1))](Code code,
+                                                                               Refusal why) {
         EndWait(write.request);
         if (code != Code::kOk) return lane_.server.Fail(write.to, code, WordsOf(why));
         if (AnswerIfLogged(write.to, write.request) ||
-            RefuseIfOutOfPlace(write.to, write.request, write.operations, /*as_refusal=*/true))
+            RefuseIfOutOfPlace(write.to, write.request, write.steps(), /*as_refusal=*/true))
           return;
         refusals_logged.Add();
         Log(write.to, write.request, {}, wire::kRefusedOutcomes);
@@ -250,8 +281,10 @@ void Writes::Log(Requester to, const wire::Write& request, std::span<const log::
   log_.AppendWrite({request.client, request.number, request.floor_distance, outcomes,
                     static_cast<uint32_t>(mutations.size())},
                    mutations);
+  const bool is_long = mutations.size() > lane_.options.inline_step_count_max;
+  if (is_long) recent_keys_.AddAll(log_.appended());
   for (const log::Mutation& mutation : mutations) {
-    recent_keys_.Add(mutation.key, log_.appended());
+    if (!is_long) recent_keys_.Add(mutation.key, log_.appended());
     watches_.OnWrite(mutation.key);
     counters_.OnWrite(mutation.key);
   }
@@ -296,7 +329,8 @@ bool Writes::HasRoomForResult(const wire::Write& request, size_t size) const {
 
 bool Writes::MayReadAtOnce(Group& batch) {
   if (!log_.serving()) return false;  // The adopted log may have uncommitted writes to any key.
-  return std::ranges::all_of(batch.values.entries(), [&](const Values::Entry& entry) {
+  if (batch.long_write() != nullptr) return batch.values().entries().empty();
+  return std::ranges::all_of(batch.values().entries(), [&](const Values::Entry& entry) {
     return entry.known() || !recent_keys_.MayContain(entry.key());
   });
 }
@@ -326,18 +360,19 @@ void Writes::BeginBatch(Groups::iterator group) {
 }
 
 void Writes::FormBatch(Group& batch) {
-  batch.values = {};
+  batch.shared_values = {};
   batch.batch_size = batch.reads_started = 0;
+  if (batch.long_write() != nullptr) return void(++batch.batch_size);
   for (const Waiting& write : batch.queue.items()) {
-    const bool is_full = batch.values.entries().size() >= kBatchKeyCountWanted ||
-                         write.operations.size() > kBatchKeyCountWanted;
+    const bool is_full = batch.values().entries().size() >= kBatchKeyCountWanted ||
+                         write.steps().size() > kBatchKeyCountWanted || write.long_write;
     if (batch.batch_size > 0 && is_full) break;
-    batch.values.Want(write.operations);
-    if (batch.values.entries().size() >= kBatchKeyCountWanted) batch.values.Sort();
+    batch.values().Want(write.steps());
+    if (batch.values().entries().size() >= kBatchKeyCountWanted) batch.values().Sort();
     ++batch.batch_size;
   }
-  batch.values.Sort();
-  for (Values::Entry& entry : batch.values.entries()) {
+  batch.values().Sort();
+  for (Values::Entry& entry : batch.values().entries()) {
     if (const std::string* value = counters_.Find(entry.key())) entry.Set(*value);
   }
 }
@@ -345,7 +380,7 @@ void Writes::FormBatch(Group& batch) {
 // The reads need no confirmation, because their outcomes are answered only once they commit.
 void Writes::StartReads(Groups::iterator group) {
   Group& batch = group->second;
-  const std::span<Values::Entry> entries = batch.values.entries();
+  const std::span<Values::Entry> entries = batch.values().entries();
   // The extra one keeps the batch open, should a read fail at once.
   ++batch.reads_pending;
   while (batch.failure == Code::kOk && batch.reads_started < entries.size() &&
@@ -391,15 +426,20 @@ void Writes::FinishBatch(Groups::iterator group) {
         Fail(write, Code::kTooLarge, "a transaction may read 128 MiB of values at most");
       } else if (batch.failure != Code::kOk) {
         TurnAway(write, batch.failure, batch.why);
-      } else if (!RefuseIfOutOfPlace(write.to, write.request, write.operations) &&
+      } else if (!RefuseIfOutOfPlace(write.to, write.request, write.steps()) &&
                  !RefuseIfFenced(write.to, write.request) && !Decide(group)) {
         return;
       }
     }
     EndWait(write.request);
   }
+  if (batch.long_write() != nullptr) {
+    // Even freeing it takes long.
+    lane_.options.worker->Submit([unused = batch.queue.Pop().long_write] {});
+    --batch.batch_size;
+  }
   if (batch.queue.size() == batch.batch_size) return void(groups_.erase(group));
-  batch.values = {};
+  batch.shared_values = {};
   for (; batch.batch_size > 0; --batch.batch_size) batch.queue.Pop();
   batch.decided_count = 0;
   batch.value_memory = {};
@@ -411,7 +451,15 @@ void Writes::FinishBatch(Groups::iterator group) {
 bool Writes::Decide(Groups::iterator group) {
   Group& batch = group->second;
   const Waiting& write = batch.queue.items()[batch.decided_count];
-  const bool is_paced = MayLogUnforeseen(write.operations);
+  LongWrite* const long_write = write.long_write.get();
+  const bool is_delegated = long_write != nullptr && !long_write->uses_watches;
+  if (is_delegated && !long_write->effect) {
+    LongWrite::Evaluate(lane_, write.long_write,
+                        lifetime_.Guard([this, group] { FinishBatch(group); }));
+    return false;
+  }
+  const bool puts = long_write != nullptr ? long_write->puts : wire::HasPut(write.steps());
+  const bool is_paced = puts && MayLogUnforeseen(write.steps());
   if (is_paced && unforeseen_size_ >= kUnforeseenSizeMax) {
     if (!HasWaitedTooLong(batch)) {
       paced_groups_.Push(group);
@@ -420,14 +468,15 @@ bool Writes::Decide(Groups::iterator group) {
     TurnAway(write, Code::kBusy, Refusal::kBacklog);
     return true;
   }
-  const Effect effect = Evaluate(write.operations, batch.values, watches_);
+  const Effect own_effect =
+      is_delegated ? Effect{} : Evaluate(write.steps(), batch.values(), watches_);
+  const Effect& effect = is_delegated ? *long_write->effect : own_effect;
   if (!HasRoomForResult(write.request, effect.outcomes.size())) {
     TurnAway(write, Code::kBusy, Refusal::kRetries);
     return true;
   }
   const size_t size = Replicator::SizeOf(effect.mutations, effect.outcomes.view());
-  auto applicant =
-      admission_.ApplicantOf(PartyOf(write.request), size, wire::HasPut(write.operations));
+  auto applicant = admission_.ApplicantOf(PartyOf(write.request), size, puts);
   applicant.decided = true;
   if (!admission_.Passes(applicant)) {
     admission_.Wait(applicant, lifetime_.Guard([this, group](Code code, Refusal why) {
@@ -439,7 +488,7 @@ bool Writes::Decide(Groups::iterator group) {
   }
   Log(write.to, write.request, effect.mutations, effect.outcomes.view());
   CountResults();
-  Remember(effect, write.operations, batch.values);
+  if (long_write == nullptr) Remember(effect, write.steps(), batch.values());
   if (is_paced) CountUnforeseen(size - std::min(size, CostOf(write.request)));
   return true;
 }

@@ -9,6 +9,7 @@
 #include "compute/owner/writes/admission.h"
 #include "compute/owner/writes/counter_cache.h"
 #include "compute/owner/writes/horizon.h"
+#include "compute/owner/writes/long_write.h"
 #include "compute/owner/writes/senders.h"
 #include "compute/owner/writes/transaction.h"
 
@@ -20,6 +21,8 @@ namespace weir::owner {
 // A write that must read its keys blocks its group: it waits for earlier writes to those keys to
 // commit, reads, and is then logged with its outcomes. The writes that queue behind it share one
 // such batch. A counter that was incremented lately needs neither the wait nor the read.
+//
+// A long write has a batch to itself. Blind writes pass it, unless it reads their keys.
 class Writes {
  public:
   Writes(Lane& lane, Replicator& log, Reads<wire::Lookup>& lookups);
@@ -27,6 +30,7 @@ class Writes {
 
   // The operations are the request's, decoded and valid.
   void Submit(Requester to, const wire::Write& request, std::span<const Operation> operations);
+  void Submit(Requester to, const wire::Write& request, const std::shared_ptr<LongWrite>& write);
   // Answers what has committed, and admits what there is room for.
   void OnProgress();
   // Answers all that is waiting, as the range is lost.
@@ -41,12 +45,19 @@ class Writes {
   class Waiting {
    public:
     Waiting(Requester reply_to, const wire::Write& attempt, std::span<const Operation> steps);
+    Waiting(Requester reply_to, std::shared_ptr<LongWrite> write);
+
+    std::span<const Operation> steps() const {
+      if (long_write) return long_write->operations;
+      return steps_;
+    }
 
     Requester to;
     wire::Write request;
-    absl::InlinedVector<Operation, 1> operations;
+    std::shared_ptr<LongWrite> long_write;
 
    private:
+    absl::InlinedVector<Operation, 1> steps_;
     Buffer bytes_;
   };
 
@@ -57,12 +68,15 @@ class Writes {
   };
 
   struct Group {
+    LongWrite* long_write() { return queue.front().long_write.get(); }
+    Values& values() { return long_write() != nullptr ? long_write()->values : shared_values; }
+
     Fifo<Waiting> queue;
     // This batch: how many of the queue it covers, and the values that they need. Those point into
     // the writes, which therefore stay until the batch is over.
     size_t batch_size = 0;
     size_t decided_count = 0;
-    Values values;
+    Values shared_values;
     Quota::Charge value_memory;
     size_t reads_started = 0;
     size_t reads_pending = 0;
@@ -80,6 +94,10 @@ class Writes {
                                     std::span<const Operation> operations);
   std::span<const log::Mutation> MutationsOf(std::span<const Operation> operations);
   void Admit(Requester to, const wire::Write& request, std::span<const Operation> operations);
+  void AwaitAdmission(const Admission::Applicant& applicant, Waiting write);
+  bool MayPass(Group& group, const wire::Write& request, std::span<const Operation> operations);
+  bool AwaitsPredecessor(const wire::Write& request) const;
+  void Queue(Waiting write);
   void TurnAway(const Waiting& write, rpc::Code code, Refusal why);
   void Fail(const Waiting& write, rpc::Code code, std::string_view detail);
   void LogRefusal(const Waiting& write);

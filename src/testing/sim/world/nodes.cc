@@ -11,10 +11,12 @@ void ComputeNode::Start() {
   directory_.emplace();
   lease_holder_.emplace(process_->AddLoop(), *directory_, name(), settings_.lease_timeout);
   std::vector<Loop*> loops;
+  Executor& worker = process_->AddExecutor(1);
   for (uint32_t lane = 0; lane < settings_.compute_lanes; ++lane) {
     loops.push_back(&process_->AddLoop());
     owner::Options options = settings_.owner;
     options.lane_id = lane_id(lane);
+    options.worker = &worker;
     lanes_.push_back(owner::Service::Create(*loops.back(), *directory_, *lease_holder_, options));
     loops.back()->AfterEachTurn([this, lane] {
       lanes_[lane]->VisitLogs([&](const owner::Replicator& log) { watch_(lane, log); });

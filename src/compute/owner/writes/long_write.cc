@@ -1,0 +1,54 @@
+#include "compute/owner/writes/long_write.h"
+
+#include "protocol/wire/operations.h"
+
+namespace weir::owner {
+namespace {
+
+bool UsesWatch(const Operation& step) {
+  return step.kind == Operation::Kind::kWatch || step.condition == Operation::Condition::kUnchanged;
+}
+
+void Examine(LongWrite& write) {
+  const bool decoded = wire::DecodeOperations(write.request.operations, write.operations);
+  write.validity = decoded ? wire::Validate(write.operations)
+                           : Status{Status::Code::kInvalid, "the write is malformed"};
+  if (!write.validity.ok()) return;
+  write.puts = wire::HasPut(write.operations);
+  write.uses_watches = std::ranges::any_of(write.operations, UsesWatch);
+  write.values.Want(write.operations);
+  write.values.Sort();
+}
+
+}  // namespace
+
+void LongWrite::Prepare(Lane& lane, const wire::Write& request,
+                        absl::AnyInvocable<void(std::shared_ptr<LongWrite>)> done) {
+  auto write = std::make_shared<LongWrite>();
+  write->bytes.Append(request.operations);
+  write->request = request;
+  write->request.operations = write->bytes.view();
+  lane.options.worker->Submit(
+      [&loop = lane.loop, write = std::move(write), done = std::move(done)]() mutable {
+        Examine(*write);
+        loop.Post([write = std::move(write), done = std::move(done)]() mutable {
+          done(std::move(write));
+        });
+      });
+}
+
+void LongWrite::Evaluate(Lane& lane, std::shared_ptr<LongWrite> write, Task done) {
+  lane.options.worker->Submit([&loop = lane.loop, write = std::move(write),
+                               done = std::move(done)]() mutable {
+    WatchTable table;
+    Watches none(table, /*seed=*/0, /*range=*/0, /*start=*/0);
+    Effect& effect = write->effect.emplace(owner::Evaluate(write->operations, write->values, none));
+    // No outcomes say that every step was applied.
+    if (!effect.mutations.empty() && std::ranges::all_of(write->operations, wire::IsBlind)) {
+      effect.outcomes = {};
+    }
+    loop.Post(std::move(done));
+  });
+}
+
+}  // namespace weir::owner
