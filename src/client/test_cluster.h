@@ -56,6 +56,8 @@ class TestCluster {
       Handle<wire::Scan>(node);
       Handle<wire::Hold>(node);
       Handle<wire::Release>(node);
+      Handle<wire::HoldLane>(node);
+      Handle<wire::ReleaseLane>(node);
       Handle<wire::Pin>(node);
       Handle<wire::Unpin>(node);
       HandleAsides(servers_[node]);
@@ -373,12 +375,41 @@ class TestCluster {
     Range& range = RangeOf(hold.key);
     if (!Owns(requester, range)) return;
     const wire::Stamp at = NewPosition(range);
-    if (hold.freeze) {
-      ++freeze_count;
-      if (!IsHeld(range)) range.held_until = loop.now() + wire::Hold::kLengthMax;
-      range.holds.insert(at.position);
-    }
+    if (hold.freeze) Freeze(range, at);
     requester.server.Reply(requester.to, wire::Hold::Reply{at, range.route, at.position});
+  }
+
+  void Freeze(Range& range, wire::Stamp at) {
+    ++freeze_count;
+    if (!IsHeld(range)) range.held_until = loop.now() + wire::Hold::kLengthMax;
+    range.holds.insert(at.position);
+  }
+
+  void Serve(const Requester& requester, const wire::HoldLane& hold) {
+    if (!Owns(requester, RangeOf(hold.key))) return;
+    wire::HoldLane::Reply reply{.route = RouteOf(hold.key), .hold = lane_holds_.size()};
+    std::vector<wire::HeldPart>& parts = lane_holds_.emplace_back();
+    for (auto& [start, range] : ranges_) {
+      const Bounds& bounds = range.route.range.bounds;
+      if (range.route.owner.node != requester.node || bounds.Intersect(hold.interval).empty())
+        continue;
+      if (hold.freeze) {
+        parts.push_back({bounds, NewPosition(range)});
+        Freeze(range, parts.back().at);
+      } else if (!bounds.Contains(hold.key)) {
+        reply.others.push_back(range.route);
+      }
+    }
+    requester.server.Reply(requester.to, reply);
+  }
+
+  void Serve(const Requester& requester, const wire::ReleaseLane& release) {
+    wire::ReleaseLane::Reply reply;
+    for (const wire::HeldPart& part : lane_holds_.at(release.hold)) {
+      Range& range = RangeOf(part.bounds.start);
+      if (IsHeld(range) && range.holds.erase(part.at.position) > 0) reply.parts.push_back(part);
+    }
+    requester.server.Reply(requester.to, reply);
   }
 
   void Serve(const Requester& requester, const wire::Release& release) {
@@ -413,6 +444,7 @@ class TestCluster {
   std::map<std::string, rpc::Server> servers_;
   std::map<std::string, Range, std::less<>> ranges_;
   std::vector<Pin> pins_;  // A position is a place here, counted from 1.
+  std::vector<std::vector<wire::HeldPart>> lane_holds_;
   std::deque<Answer> answers_;
   std::deque<io::Timer> timers_;
 };

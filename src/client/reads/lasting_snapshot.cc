@@ -12,7 +12,7 @@ Opening::Opening(Reads& reads, Bounds interval, Duration ttl, Allowance& allowan
       done_(std::move(done)),
       ttl_(ttl),
       id_{.interval = std::move(interval)},
-      snapshot_(reads, *this, {.interval = id_.interval, .patience = 10s}),
+      snapshot_(reads, *this, {.interval = id_.interval, .by_lane = true, .patience = 10s}),
       pins_(reads, [this] { OnPinned(); }) {}
 
 void Opening::OnSnapshot(Status status) {

@@ -1,5 +1,7 @@
 #include "client/reads/snapshot.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "client/routing/backoff.h"
 #include "common/base/counter.h"
 
@@ -20,8 +22,17 @@ constexpr Duration kRenewInterval = 300ms;
 
 Counter failures("weir_client_snapshot_failures_total", "Snapshots that had to be taken again.");
 
+template <class Callback>
+void Release(Link& link, const wire::Release& release, Callback done) {
+  if (release.range == 0) {
+    link.caller().Call(wire::ReleaseLane{release.hold}, std::move(done));
+  } else {
+    link.caller().Call(release, std::move(done));
+  }
+}
+
 void ReleaseUnheard(Link& link, const wire::Release& release) {
-  link.caller().Call(release, [&link](const auto& result) { link.Note(result.code); });
+  Release(link, release, [&link](const auto& result) { link.Note(result.code); });
 }
 
 }  // namespace
@@ -47,6 +58,7 @@ Snapshot::Snapshot(Reads& reads, Reader& reader, Scope scope)
 
 void Snapshot::Take() {
   timer_.Cancel();
+  by_lane_ = scope_.by_lane;
   Begin(Phase::kWarm);
 }
 
@@ -86,7 +98,7 @@ void Snapshot::Advance() {
   if (phase_ == Phase::kWatch) return Succeed();
   if (range_count > 1) return scope_.watch ? Begin(Phase::kWatch) : AwaitFreeze(range_count);
   // One range's position is a snapshot by itself.
-  if (parts_.size() == 1) return Succeed();
+  if (!std::exchange(by_lane_, false) && parts_.size() == 1) return Succeed();
   Begin(Phase::kConfirm);
 }
 
@@ -98,6 +110,7 @@ void Snapshot::AwaitFreeze(size_t range_count) {
                              : std::clamp(2 * (reads_.loop().now() - began_), wire::Hold::kDelayMax,
                                           wire::Hold::kLengthMax);
   phase_ = Phase::kWait;
+  by_lane_ = scope_.by_lane;
   reads_.freeze_gate().Enter(range_count, [this, limit](bool admitted) {
     if (!admitted) return Fail({Status::Code::kBusy, "too many reads across ranges are waiting"});
     timer_.After(limit);
@@ -111,14 +124,20 @@ size_t Snapshot::Walk() {
   parts_.clear();
   complete_ = false;
   size_t range_count = 0;
+  absl::flat_hash_set<std::pair<std::string, uint32_t>> asked_lanes;
   for (Bounds rest = scope_.interval; !complete_ && range_count < scope_.range_count_max;
        ++range_count) {
     const std::string key = LeadingKey(rest, scope_.reverse);
     if (const Part* part = FindHeard(key)) {
       parts_.push_back({part->bounds.Intersect(rest), part->at});
       complete_ = !MovePast(part->bounds, rest);
+    } else if (phase_ == Phase::kRelease) {
+      break;
     } else if (const RouteMap::Entry route = reads_.locator().routes().Find(key)) {
-      if (phase_ != Phase::kWarm) Hold(key);
+      if (phase_ != Phase::kWarm &&
+          (!by_lane_ || asked_lanes.emplace(route->owner.node, route->owner.lane).second)) {
+        Hold(key);
+      }
       complete_ = !MovePast(route->range.bounds, rest);
     } else {
       Hold(key);
@@ -153,6 +172,7 @@ const Snapshot::Part* Snapshot::FindHeard(std::string_view key) const {
 
 void Snapshot::Hold(const std::string& key) {
   ++unanswered_count_;
+  if (by_lane_) return HoldLane(key);
   const bool freeze = phase_ == Phase::kFreeze;
   reads_.Ask(key, wire::Hold{.freeze = freeze, .watch = phase_ == Phase::kWatch},
              [this, attempt = attempt_.watch(), key, freeze](const auto& result, Link* link) {
@@ -171,11 +191,49 @@ void Snapshot::OnHeld(std::string_view key, const rpc::Result<wire::Hold::Reply>
   const Bounds& bounds = result.reply.route.range.bounds;
   if (!bounds.Contains(key)) return Retake();
   reads_.locator().Confirm(key, result.reply.route);
+  Hear({bounds, result.reply.at});
+  if (--unanswered_count_ == 0) Advance();
+}
+
+void Snapshot::HoldLane(const std::string& key) {
+  const bool freeze = phase_ == Phase::kFreeze;
+  reads_.Ask(key, wire::HoldLane{.interval = scope_.interval, .freeze = freeze},
+             [this, attempt = attempt_.watch(), key, freeze](const auto& result, Link* link) {
+               if (freeze && result.ok()) {
+                 const wire::Release release{.hold = result.reply.hold};
+                 if (attempt.expired()) return ReleaseUnheard(*link, release);
+                 held_.push_back({link, release});
+               }
+               if (!attempt.expired()) OnLaneHeld(key, result);
+             });
+}
+
+// Positions come only with the releases, so that no work for each range is done while writes wait.
+void Snapshot::OnLaneHeld(std::string_view key, const rpc::Result<wire::HoldLane::Reply>& result) {
+  if (result.code == rpc::Code::kRetry && phase_ == Phase::kFreeze) return Retake();
+  if (!result.ok()) return Fail(ToStatus(result.code, result.detail));
+  const Bounds& bounds = result.reply.route.range.bounds;
+  if (!bounds.Contains(key)) return Retake();
+  Locator& locator = reads_.locator();
+  locator.Confirm(key, result.reply.route);
+  if (phase_ != Phase::kFreeze) Hear({bounds});
+  for (const Route& route : result.reply.others) {
+    const std::string& start = route.range.bounds.start;
+    // The lane may have lost the range unawares.
+    const RouteMap::Entry known = locator.routes().Find(start);
+    if (known && known->epoch > route.epoch && known->owner != route.owner) continue;
+    locator.Confirm(start, route);
+    if (FindHeard(start) == nullptr) heard_.emplace(start, Part{route.range.bounds});
+  }
+  if (--unanswered_count_ == 0) phase_ == Phase::kFreeze ? ReleaseAll() : Advance();
+}
+
+void Snapshot::Hear(const Part& part) {
+  const Bounds& bounds = part.bounds;
   // Earlier answers from inside these bounds, before a join, would hide this one.
   heard_.erase(heard_.lower_bound(bounds.start),
                bounds.end.empty() ? heard_.end() : heard_.lower_bound(bounds.end));
-  heard_.emplace(bounds.start, Part{bounds, result.reply.at});
-  if (--unanswered_count_ == 0) Advance();
+  heard_.emplace(bounds.start, part);
 }
 
 void Snapshot::ReleaseAll() {
@@ -184,14 +242,23 @@ void Snapshot::ReleaseAll() {
   timer_.After(kReleaseWait);
   unanswered_count_ = held_.size();
   for (const Held& held : std::exchange(held_, {})) {
-    held.link->caller().Call(
-        held.release, [this, attempt = attempt_.watch(), link = held.link](const auto& result) {
-          link->Note(result.code);
-          if (attempt.expired()) return;
-          if (!result.ok()) return Retake();
-          if (--unanswered_count_ == 0) Succeed();
-        });
+    Release(*held.link, held.release,
+            [this, attempt = attempt_.watch(), link = held.link](const auto& result) {
+              link->Note(result.code);
+              if (attempt.expired()) return;
+              if (!result.ok()) return Retake();
+              if constexpr (requires { result.reply.parts; }) {
+                for (const Part& part : result.reply.parts) Hear(part);
+              }
+              if (--unanswered_count_ == 0) OnReleased();
+            });
   }
+}
+
+// A range is missing if it was on a lane that was not asked, or if its hold did not last.
+void Snapshot::OnReleased() {
+  if (by_lane_) Walk();
+  by_lane_ && !complete_ ? Retake() : Succeed();
 }
 
 void Snapshot::Succeed() {

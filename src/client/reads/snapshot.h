@@ -31,14 +31,12 @@ class Snapshot {
     size_t range_count_max = SIZE_MAX;
     // Freezes nothing, and leaves it to the reader to find its keys unchanged. See wire::Hold.
     bool watch = false;
+    // Makes a call for each lane, and not for each range. Only for a whole interval, forwards.
+    bool by_lane = false;
     Duration patience = 3s;  // From the first failure.
   };
 
-  // Only keys inside the bounds may be read at the position.
-  struct Part {
-    Bounds bounds;
-    wire::Stamp at;
-  };
+  using Part = wire::HeldPart;
 
   Snapshot(Reads& reads, Reader& reader, Scope scope);
 
@@ -70,7 +68,7 @@ class Snapshot {
 
   struct Held {
     Link* link;
-    wire::Release release;
+    wire::Release release;  // Of range 0 for a whole lane.
   };
 
   void Begin(Phase phase);
@@ -81,7 +79,11 @@ class Snapshot {
   const Part* FindHeard(std::string_view key) const;
   void Hold(const std::string& key);
   void OnHeld(std::string_view key, const rpc::Result<wire::Hold::Reply>& result);
+  void HoldLane(const std::string& key);
+  void OnLaneHeld(std::string_view key, const rpc::Result<wire::HoldLane::Reply>& result);
+  void Hear(const Part& part);
   void ReleaseAll();
+  void OnReleased();
   void Succeed();
   void Abort();
   void Fail(Status status);
@@ -101,6 +103,7 @@ class Snapshot {
   std::vector<Held> held_;
   std::vector<Part> parts_;
   bool complete_ = false;
+  bool by_lane_ = false;  // As in the scope, unless that seems to lie in one range.
   bool watched_ = false;
   size_t read_count_ = 0;
   io::Timer timer_;

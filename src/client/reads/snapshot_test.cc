@@ -354,6 +354,51 @@ TEST_F(SnapshotTest, AnOpeningThatFailsOrStartsAgainLeavesNoPinBehind) {
   EXPECT_EQ(PinCount(), 10);
 }
 
+TEST_F(SnapshotTest, AnOpeningLearnsAndFreezesAThousandRangesByACallForEachLane) {
+  data.clear();
+  for (int i = 0; i < 990; ++i) Split(fmt::format("x{:03}", i), Node(i));
+  int unanswered = 0;
+  int unanswered_max = 0;
+  Next(kPin, INT_MAX, [&](const Call& call) {
+    unanswered_max = std::max(unanswered_max, ++unanswered);
+    After(1ms, [&, call] {
+      --unanswered;
+      call.Serve();
+    });
+  });
+  EXPECT_EQ(Await(Open({})), kOk);
+  EXPECT_EQ(PinCount(), 1000);
+  EXPECT_EQ(call_counts[wire::OwnerCall::kHoldLane], 3 + 3);
+  EXPECT_EQ(call_counts[wire::OwnerCall::kReleaseLane], 3);
+  EXPECT_LT(call_counts[kHold], 10);
+  EXPECT_LE(unanswered_max, 3 * 128);
+}
+
+TEST_F(SnapshotTest, AnOpeningStartsAgainIfARangeMovesWhileItsLaneIsHeld) {
+  WarmRoutes();
+  Next(wire::OwnerCall::kReleaseLane, 1, [&](const Call& call) {
+    Move("50", "a");
+    call.Serve();
+  });
+  EXPECT_EQ(Await(Open({})), kOk);
+  EXPECT_EQ(freeze_count, 2 * 10);
+  EXPECT_EQ(PinCount(), 10);
+}
+
+TEST_F(SnapshotTest, AnOpeningWaitsOutAStalledLaneWithoutHoldingTheOthersAgain) {
+  WarmRoutes();
+  const Instant end = loop.now() + 200ms;
+  script = [&](const Call& call) {
+    if (call.node != "b" || loop.now() >= end) return call.Serve();
+    After(end - loop.now(), [call] { call.Serve(); });
+  };
+  const Answer& opened = Open({});
+  loop.RunFor(20ms);
+  for (; loop.now() < end - 1ms; loop.RunFor(100us)) ASSERT_FALSE(IsHeld("05"));
+  EXPECT_EQ(freeze_count, 7);
+  EXPECT_EQ(Await(opened), kOk);
+}
+
 TEST_F(SnapshotTest, APinWhoseAnswerIsLostFollowsTheSplitThatCameAfterIt) {
   Next(kPin, 1, [&](const Call& call) {
     call.ServeWithoutReply();

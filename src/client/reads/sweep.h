@@ -1,11 +1,15 @@
 #pragma once
 
+#include <deque>
+#include <map>
+
 #include "client/reads/snapshot.h"
 
 namespace weir::client {
 
 // Makes a call on every range of some intervals, whose reply names the range's bounds. The ranges
-// that the routes show are asked all at once, and the others as they come to light.
+// that the routes show are asked side by side, and the others as they come to light. A lane gets
+// only so many calls at a time that its writes do not wait long behind them.
 template <class Request>
 class Sweep {
  public:
@@ -17,7 +21,10 @@ class Sweep {
     while (true) {
       const RouteMap::Entry& route = reads_.locator().routes().Find(LeadingKey(rest, false));
       const Bounds piece = route ? rest.Intersect(route->range.bounds) : rest;
-      Ask(piece, request);
+      Queue& queue = queues_[route ? LaneKey(route->owner.node, route->owner.lane) : LaneKey()];
+      ++unanswered_count_;
+      queue.waiting.emplace_back(piece, request);
+      AskNext(queue);
       if (piece.end == rest.end) return;
       rest.start = piece.end;
     }
@@ -31,11 +38,28 @@ class Sweep {
   bool found() const { return found_; }
 
  private:
-  void Ask(const Bounds& piece, Request request) {
-    ++unanswered_count_;
+  static constexpr size_t kCallsPerLaneMax = 128;
+
+  using LaneKey = std::pair<std::string, uint32_t>;
+
+  struct Queue {
+    size_t asked_count = 0;
+    std::deque<std::pair<Bounds, Request>> waiting;
+  };
+
+  void AskNext(Queue& queue) {
+    if (queue.waiting.empty() || queue.asked_count == kCallsPerLaneMax) return;
+    ++queue.asked_count;
+    Ask(queue, queue.waiting.front().first, queue.waiting.front().second);
+    queue.waiting.pop_front();
+  }
+
+  void Ask(Queue& queue, const Bounds& piece, Request request) {
     if constexpr (requires { request.interval; }) request.interval = piece;
     reads_.Ask(LeadingKey(piece, false), request,
-               [this, piece, request](const auto& result, Link* /*link*/) {
+               [this, &queue, piece, request](const auto& result, Link* /*link*/) {
+                 --queue.asked_count;
+                 AskNext(queue);
                  if (result.ok()) {
                    OnReply(piece, request, result.reply);
                  } else if (code_ == rpc::Code::kOk) {
@@ -54,7 +78,8 @@ class Sweep {
 
   Reads& reads_;
   Task on_done_;
-  size_t unanswered_count_ = 0;
+  std::map<LaneKey, Queue> queues_;
+  size_t unanswered_count_ = 0;  // With those that wait.
   rpc::Code code_ = rpc::Code::kOk;
   std::string detail_;
   bool found_ = false;

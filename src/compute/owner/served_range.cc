@@ -172,6 +172,13 @@ void ServedRange::Serve(rpc::ReplyTo to, const wire::Hold& request) {
   lane_.server.Reply(to, reply);
 }
 
+std::optional<uint64_t> ServedRange::Freeze(wire::HeldPart& part) {
+  if (writes_.senders().AnyFenced()) return std::nullopt;
+  part = {log_.range().bounds, stamp()};
+  log_.KeepReadable(part.at.position);
+  return holds_.Begin(part.bounds);
+}
+
 // The bounds need no check: a split takes effect when it commits, and nothing does during a hold.
 void ServedRange::Serve(rpc::ReplyTo to, const wire::Release& request) {
   if (!holds_.End(request.hold)) return lane_.server.Fail(to, Code::kRetry, "the hold ran out");

@@ -33,6 +33,11 @@ class ServedRange {
   void Serve(rpc::ReplyTo to, const wire::Reconfigure& request);
   void Serve(rpc::ReplyTo to, const wire::Evict& request);
 
+  // For a hold of the whole lane. Nothing if no position may be named just now.
+  std::optional<uint64_t> Freeze(wire::HeldPart& part);
+  // Whether the hold has lasted.
+  bool Thaw(uint64_t hold) { return holds_.End(hold); }
+
   // Appends a split record, and returns the new range. It exists once that record commits.
   Descriptor Split(std::string_view key, bool reserved);
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "compute/owner/gauges.h"
+#include "compute/owner/reads/lane_holds.h"
 #include "compute/owner/takeover/claim.h"
 #include "compute/owner/takeover/cleanup.h"
 #include "protocol/topology/key_ranks.h"
@@ -46,6 +47,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       CountRefusal(Refusal::kLane);
       ++lane_.totals.refused_writes;
     });
+    Offer<wire::HoldLane, wire::ReleaseLane>(rpc::Audience::kAll);
     // Many routes may come at once, and one review does for all.
     const auto review = lifetime_.Guard([this] { review_timer_.Within(0s); });
     directory.Listen(this, [&loop, review] { loop.Post(review); });
@@ -208,6 +210,23 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     return RefuseIfLong(to, interval.start, kBoundSizeMax) ||
            RefuseIfLong(to, interval.end, kBoundSizeMax);
   }
+
+  void Handle(Requester to, const wire::HoldLane& request) {
+    const Bounds& interval = request.interval;
+    if (interval.empty()) return lane_.server.Fail(to, Code::kInvalid, "the hold asks for nothing");
+    if (RefuseIfLong(to, request.key, kBoundSizeMax) || RefuseIfLong(to, interval)) return;
+    const ServedRange* of_key = Locate(to, request, {request.key});
+    if (of_key == nullptr) return;
+    std::vector<ServedRange*> ranges;
+    if (ServedRange* first = FindServed({interval.start})) ranges.push_back(first);
+    for (auto it = serving_.upper_bound(interval.start);
+         it != serving_.end() && interval.Contains(it->first); ++it) {
+      ranges.push_back(it->second->serving());
+    }
+    lane_holds_.Serve(to, request, *of_key, ranges);
+  }
+
+  void Handle(Requester to, const wire::ReleaseLane& request) { lane_holds_.Serve(to, request); }
 
   void Handle(Requester to, const wire::Pin& request) {
     if (request.interval.empty() || request.snapshot == 0 || request.at.position == 0 ||
@@ -397,6 +416,10 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   std::vector<Claim*> ranked_;
   absl::flat_hash_map<RangeId, Instant> next_doubts_;
   std::vector<Operation> operations_;
+  LaneHolds lane_holds_{lane_, [this](RangeId id) {
+                          const auto claim = claims_.find(id);
+                          return claim == claims_.end() ? nullptr : claim->second.serving();
+                        }};
   Gauges gauges_;
   io::Timer review_timer_{lane_.loop, [this] { ReviewClaims(); }};
   Lifetime lifetime_;

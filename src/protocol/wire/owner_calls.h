@@ -16,6 +16,8 @@ enum class OwnerCall : uint8_t {
   kScan = 3,
   kHold = 4,
   kRelease = 5,
+  kHoldLane = 13,
+  kReleaseLane = 14,
   kPin = 6,
   kUnpin = 7,
   kRenew = 8,
@@ -182,6 +184,42 @@ struct Release {
   RangeId range = 0;
   Fixed64 hold;
   WEIR_FIELDS(range, hold)
+};
+
+// A Hold of all the ranges that the key's lane serves of the interval. So a freeze of thousands of
+// ranges takes the client no longer than a call for each lane. Without `freeze` it only names them.
+struct HoldLane {
+  static constexpr OwnerCall kType = OwnerCall::kHoldLane;
+  struct Reply {
+    Route route;                // Of the key.
+    std::vector<Route> others;  // Without `freeze`. None is confirmed.
+    Fixed64 hold;
+    WEIR_FIELDS(route, others, hold)
+  };
+
+  std::string_view key;
+  Bounds interval;  // Not empty.
+  bool freeze = false;
+  WEIR_FIELDS(key, interval, freeze)
+};
+
+// Only keys inside the bounds may be read at the position.
+struct HeldPart {
+  Bounds bounds;
+  Stamp at;
+  WEIR_FIELDS(bounds, at)
+};
+
+// Sent, once, to the lane that answered the HoldLane.
+struct ReleaseLane {
+  static constexpr OwnerCall kType = OwnerCall::kReleaseLane;
+  struct Reply {
+    std::vector<HeldPart> parts;  // The ranges for which a Release would have succeeded.
+    WEIR_FIELDS(parts)
+  };
+
+  Fixed64 hold;
+  WEIR_FIELDS(hold)
 };
 
 // Keeps the keys that one range holds of the interval, from its start, readable at a stamp, through
