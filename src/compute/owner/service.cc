@@ -357,8 +357,10 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     }
     serving_.emplace(claim.bounds().start, &claim);
     ranks_.reset();
-    for (const RangeId id : unsettled_) claims_.at(id).OnOtherServing();
+    for (const RangeId id : sealed_) claims_.at(id).OnOtherServing();
   }
+
+  void OnSealed(Claim& claim) override { sealed_.insert(claim.id()); }
 
   void OnStoppedServing(Claim& claim) override {
     auto entry = serving_.lower_bound(claim.bounds().start);
@@ -371,6 +373,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   void OnEnded(Claim& claim) override {
     const RangeId id = claim.id();
     unsettled_.erase(id);
+    sealed_.erase(id);
     claims_.erase(id);
     lane_.claimed.erase(id);
     if (lane_.cleanups.contains(id)) lane_.cleanups.at(id)->RenewLease();
@@ -382,7 +385,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   }
 
   const JoinPayload* JoinPayloadFor(const log::RangeState& lower) override {
-    for (const RangeId id : unsettled_) {
+    for (const RangeId id : sealed_) {
       if (const JoinPayload* join_payload = claims_.at(id).JoinPayloadFor(lower))
         return join_payload;
     }
@@ -411,6 +414,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   // Each claim is in one of these two. A range's first key never changes.
   absl::btree_multimap<std::string, Claim*, KeyLess> serving_;
   std::set<RangeId> unsettled_;
+  std::set<RangeId> sealed_;  // The claims that have ever been.
   // A quicker form of `serving_`, made when it is needed.
   std::optional<KeyRanks> ranks_;
   std::vector<Claim*> ranked_;

@@ -61,12 +61,13 @@ wire::Fence::Reply Replica::Fence(const wire::Fence& fence) {
                            .ack_disk = node_.options.ack_disk,
                            .previous_promise = previous_promise};
   if (contents_) {
-    const std::optional<log::RangeState> state = contents_->StateAtEnd();
+    std::optional<log::RangeState> state = contents_->StateAtEnd();
     if (!state) Fail(absl::DataLossError(kUnknownRecord));
     if (!failure_.empty()) return {};
     reply.applied = contents_->applied();
     reply.history = state->history;
     if (fence.take_over) {
+      reply.retries = Encoded(std::exchange(state->retries, {}).ToImage());
       reply.state = state->Serialize();
       reply.tail_start = contents_->StartOfPlainTail(wire::Fence::kTailSizeMax);
       reply.tail = contents_->Copy(reply.tail_start.position, contents_->end());

@@ -11,6 +11,7 @@ constexpr size_t kEntryOverhead = 12;
 }  // namespace
 
 RetryTable::RetryTable(const Image& image) : horizon_(image.horizon) {
+  clients_.reserve(image.clients.size());
   for (const Image::Client& stored : image.clients) {
     Client& client = FindOrAdd(stored.id);
     client.floor = stored.floor;
@@ -21,8 +22,10 @@ RetryTable::RetryTable(const Image& image) : horizon_(image.horizon) {
 
 RetryTable::Image RetryTable::ToImage() const {
   Image image{.horizon = horizon_};
+  image.clients.reserve(clients_.size());
   for (const auto& [id, client] : clients_) {
     Image::Client& stored = image.clients.emplace_back(id, client.floor);
+    stored.entries.reserve(client.numbers.size() - client.first);
     for (size_t i = client.first; i < client.numbers.size(); ++i) {
       stored.entries.push_back({client.numbers[i], std::string(client.OutcomesAt(i))});
     }

@@ -70,7 +70,10 @@ struct Fence {
     log::History history;
     bool forgotten = false;  // It is empty, and knows that it may not always have been.
     Continuity continuity;
-    std::string state;         // For a take-over: the log::RangeState at the end of the log.
+    // For a take-over: the log::RangeState at the end of the log. The image of its retry table
+    // comes apart, as only that of the adopted log is read.
+    std::string state;
+    std::string retries;
     std::string removal_mark;  // Of the replica's last Discard, even if it has been filled since.
     // It will not count a crash as a loss, so it holds only what a FLUSH has covered.
     bool ack_disk = true;
@@ -81,7 +84,8 @@ struct Fence {
     // It follows the end of the log. Without a segment, the replica needs a Sync.
     Room room;
     WEIR_FIELDS(granted, promised, holder, ticket, standing, applied, history, forgotten,
-                continuity, state, removal_mark, ack_disk, previous_promise, tail_start, tail, room)
+                continuity, state, retries, removal_mark, ack_disk, previous_promise, tail_start,
+                tail, room)
   };
 
   static constexpr size_t kTailSizeMax = 64 * kKiB;

@@ -162,6 +162,7 @@ void Claim::Adopt(Adoption adoption) {
                         std::move(adoption));
   joiner_.emplace(lane_, reads_.scans, served_range_->log(), host_,
                   static_cast<Joiner::Listener&>(*this));
+  if (joiner_->sealed()) host_.OnSealed(*this);
   ResumeWritesIfStarting();
 }
 
@@ -183,6 +184,11 @@ void Claim::Inherit(const wire::Take& take) {
   DropServedRange();
   take_ = take;
   TakeOver();
+}
+
+void Claim::OnSealed() {
+  StopServing();
+  host_.OnSealed(*this);
 }
 
 void Claim::OnJoined() {

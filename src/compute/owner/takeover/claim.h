@@ -22,6 +22,8 @@ class Claim final : Replicator::Listener, Joiner::Listener {
     virtual const JoinPayload* JoinPayloadFor(const log::RangeState& lower) = 0;
     virtual void OnServing(Claim& claim) = 0;
     virtual void OnStoppedServing(Claim& claim) = 0;
+    // It has logged a seal, or adopted one.
+    virtual void OnSealed(Claim& claim) = 0;
     // Must destroy the claim.
     virtual void OnEnded(Claim& claim) = 0;
 
@@ -82,7 +84,7 @@ class Claim final : Replicator::Listener, Joiner::Listener {
   void OnProgress() override;
   void OnDeposed(const LaneId& rival) override;
   void OnStuck(Epoch epoch) override;
-  void OnSealed() override { StopServing(); }
+  void OnSealed() override;
   void OnJoined() override;
 
   // Finds out whether the range is lost, if someone is said to serve it in a later epoch.

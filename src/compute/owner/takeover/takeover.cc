@@ -404,6 +404,11 @@ void Takeover::Recheck(const quorum::Verdict& verdict) {
 }
 
 void Takeover::Adopt(const quorum::Verdict& verdict) {
+  log::RetryTable::Image retries;
+  if (!Decode(fenced_.at(verdict.best).retries, retries)) {
+    return RetrySoon(verdict.best + " holds it in an unknown format");
+  }
+  logs_.at(verdict.best).retries = log::RetryTable(retries);
   retry_.Cancel();
   Adoption adoption{.epoch = epoch_,
                     .state = std::move(logs_.at(verdict.best)),

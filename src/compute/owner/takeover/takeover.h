@@ -112,8 +112,8 @@ class Takeover {
   quorum::Evidence evidence_;
   std::map<std::string, wire::Fence::Reply> fenced_;
   FenceReceivers receivers_;
-  std::map<std::string, log::RangeState> logs_;
-  std::optional<log::RemovalMark> joined_;  // The latest final one.
+  std::map<std::string, log::RangeState> logs_;  // Without their retry tables.
+  std::optional<log::RemovalMark> joined_;       // The latest final one.
   Instant began_;
   // From before the fences. A later one may tell of a join that the replies merely preceded.
   std::optional<Route> prior_route_;
