@@ -74,6 +74,25 @@ new nodes only delayed it. But while 1,000 splits ran back to back, 5 of 10 got 
 Then none of 28 failed, at a median of 227 ms; the worst took 2.8 s, so `OPEN` now persists for 10 s. A move during the
 freeze itself still spoils the attempt. Since [a late pin reopened a snapshot](bug-a-late-pin-reopens-a-closed-snapshot.md), only the upper part of a split accepts an earlier epoch's stamp.
 
+## A freeze for each lane
+
+Under writes, openings began to fail from about 3,000 ranges. The client's one thread needed 39 ms to hold and release them, and a freeze may delay a write by 20. At 6,000 ranges 3 of 3 failed after some 35 attempts each,
+and writes waited 217 ms. A client without routes first spent 15 s learning them one by one.
+
+| Option | Verdict |
+| --- | --- |
+| A cut at a time that is named ahead, by each lane's clock | A stall would hold no write. But the snapshot's order would rest on clocks, and a take-over still loses the position. Not built. |
+| One flag for the whole lane, which its ranges read | It saves a short loop on the lane. But an idle range would lose its hold with a busy one, and a narrow snapshot would hold every range. Not built. |
+| **One call for each lane, which holds its ranges one by one** | Chosen. The argument for safety, and the limits of a freeze, stay as they were. |
+
+`HoldLane` answers with a number alone. The bounds and positions come with `ReleaseLane`, for the ranges whose holds lasted and whose owner was then confirmed. So while writes wait, the client does nothing for each range.
+It then checks that the parts cover its interval. A range that was on its way to another lane leaves a gap, and the opening starts again.
+
+Before it does, it asks each lane for its routes, without a freeze. That waits out a stalled owner or finds its successor, and costs writes nothing. A client without routes learns them by the same call.
+Pins, renewals and closes go to a lane 128 at a time, since thousands at once held up the writes behind them.
+
+A take-over between the hold and the pin still costs an attempt. Scans and `MGET`s hold their ranges one by one as before, since the limit on a reply keeps them narrow.
+
 ## A test that proved nothing
 
 The first chain test on real nodes passed with the freeze removed. On one machine all holds arrive within microseconds,

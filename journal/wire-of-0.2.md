@@ -90,6 +90,8 @@ With several take-overs a second, two rules of today will hurt. A snapshot start
 
 ## Open: a snapshot without a common freeze
 
+This was decided against: [a freeze by lane](snapshots.md#a-freeze-for-each-lane) needs no clock.
+
 Today all owners must stand still at one moment, so one stalled owner fails the snapshot and holds up the rest. At 3,000 ranges that happens often, and a backup needs one every ten seconds.
 
 The candidate: the client reads each lane's clock, as it does for deadlines, and names a moment ahead by each, with the error δ of that reading. Each owner then holds its acknowledgments

@@ -51,7 +51,9 @@ void CommitBehindSlowTakeOver(bool start_arrives) {
   scene.RestartOn(0, std::move(old_disks));
   scene.memory(2).Kill();
   scene.memory(2).Start();
-  scene.Pass(1s);
+  // The old owner would log node 0's new boot id, which voids its reply.
+  scene.RestartComputeAndClient();
+  ASSERT_TRUE(scene.Take(scene.first));
   ASSERT_FALSE(start.empty());
   if (start_arrives) {
     ASSERT_TRUE(ReplicaOn(scene, 1).AddFetched(start).ok());
