@@ -1,7 +1,7 @@
 # A piped bulk load lost up to 42% of its commands to BUSY
 
 **Found by** an independent tester (a model), on Redis clients. An earlier tester found the opposite fault: paced clients under overload got no
-`BUSY`, and fell 9 to 12 s behind. That one stays open.
+`BUSY`, and fell 9 to 12 s behind. That one was [mended later](redis-overload.md).
 
 **How it showed.** `generator | redis-cli --pipe`, alone on an idle cluster, got "commands arrive faster than they are served" in 10 of 10 loads.
 So did a redis-py pipeline over a 100 Mbit/s link.
@@ -20,4 +20,4 @@ a lane. Refusing loses a load that stock tools do not resend; holding back loses
 Before, that depended on the guess. `weir_resp_refused_total{reason="flood"}` is gone.
 
 **Tests.** `Connection.HoldsBackALoadThatComesSteadilyAndTooFast` replaces the test that demanded refusals of the same sender. The tester's script
-then had 0 of 1,000,000 commands refused. `tests/test_open_clients.py` shows the paced client, and is expected to fail.
+then had 0 of 1,000,000 commands refused.

@@ -60,6 +60,7 @@ class RedisPort {
   const Budgets budgets_;
   io::FileDescriptor reservation_;
   io::SocketAddress address_;
+  const std::shared_ptr<resp::OverloadedConnections> overloaded_ = resp::Options().overloaded;
   std::vector<Lane> lanes_;
   size_t connection_count_ = 0;
   std::atomic<bool> open_ = false;

@@ -13,6 +13,7 @@ struct RefusalCounter : Counter {
 
 inline RefusalCounter refused_for_memory("memory");
 inline RefusalCounter refused_for_lease("lease");
+inline RefusalCounter refused_for_overload("overload");
 inline RefusalCounter refused_by_store("store");
 
 }  // namespace weir::resp

@@ -6,6 +6,7 @@
 #include "common/io/loop/loop.h"
 #include "common/io/net/buffer_budget.h"
 #include "protocol/lease/lease_periods.h"
+#include "proxy/resp/connection/backlog.h"
 #include "weir/store.h"
 
 namespace weir::resp {
@@ -31,6 +32,8 @@ struct Options {
   // Another way to the same data, with connections of its own, for reads that are likely to be
   // large. Writes and small reads then do not queue behind them. It must end when the store does.
   Store* store_for_large_reads = nullptr;
+  // Shared by all of the process's servers.
+  std::shared_ptr<OverloadedConnections> overloaded = std::make_shared<OverloadedConnections>();
 };
 
 // Speaks RESP2 and RESP3 on one loop, and passes the commands to a store on the same loop.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <forward_list>
 #include <memory>
 #include <optional>
@@ -70,6 +71,10 @@ struct Plan {
   }
 
   bool empty() const { return steps.empty() && !scan; }
+  bool writes() const {
+    return std::ranges::any_of(steps,
+                               [](auto& step) { return step.kind != Operation::Kind::kRead; });
+  }
   // Keeps the capacity.
   void Clear() {
     steps.clear();

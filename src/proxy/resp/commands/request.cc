@@ -27,10 +27,9 @@ void Request::Prepare() {
     return;
   }
   size_t size = 0;
-  bool writes = false;
+  const bool writes = plan.writes();
   for (const Operation& step : plan.steps) {
     size += step.key.size() + step.value.size() + step.expected.size();
-    writes |= step.kind != Operation::Kind::kRead;
     value_count += step.kind == Operation::Kind::kRead || step.report == Operation::Report::kValue;
     key_hashes.push_back(Hash(step.key));
   }

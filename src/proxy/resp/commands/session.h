@@ -27,6 +27,7 @@ struct Session {
     protocol = Protocol::kResp2;
     authenticated = options.password.empty();
     name.clear();
+    bulk.reset();
     transaction.reset();
     watches.reset();
   }
@@ -41,6 +42,7 @@ struct Session {
   Protocol protocol = Protocol::kResp2;
   bool authenticated = false;
   bool quitting = false;
+  std::optional<bool> bulk;  // It would rather wait than be refused, if it has said.
   std::string name;
   std::unique_ptr<Transaction> transaction;
   std::shared_ptr<WatchList> watches;  // Null if no key is watched.

@@ -106,6 +106,10 @@ void Client(const Call& call) {
     if (!CheckName(call, words[2])) return;
     name = words[2];
     call.reply().Ok();
+  } else if (Is(words[1], "bulk") && words.size() == 3) {
+    if (!Is(words[2], "on") && !Is(words[2], "off")) return FailOption(call, words[2]);
+    call.session.bulk = Is(words[2], "on");
+    call.reply().Ok();
   } else if (Is(words[1], "setinfo") && words.size() == 4) {
     call.reply().Ok();
   } else {

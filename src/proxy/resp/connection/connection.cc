@@ -24,6 +24,15 @@ constexpr Allowance kStranger = {
 
 // Input that is read whatever the connection waits for, because pausing costs system calls.
 constexpr size_t kReadAheadSize = 16 * kKiB;
+// Input that is read while the store answers, because a backlog can be timed only once it is here.
+constexpr size_t kTimedInputSize = 4 * kMiB;
+// The part of the lane's memory that all such input may take.
+constexpr size_t kTimedInputDivisor = 8;
+// A client with so few commands waiting limits itself, however slow their answers are.
+constexpr size_t kModestCount = 128;
+constexpr size_t kUnreadSize = 512 * kKiB;
+// A hang-up cannot be told from a half-close, after which the client still wants its replies.
+constexpr Duration kHungUpPatience = 250ms;
 // Unsent replies that stop a connection while the lane is short of memory.
 constexpr size_t kThriftyUnsentSize = 64 * kKiB;
 
@@ -38,6 +47,7 @@ constexpr Duration kStopPatience = 1s;
 constexpr Duration kStopReadPatience = 5s;
 
 constexpr std::string_view kNoMemory = "BUSY too many large commands are waiting on this node";
+constexpr std::string_view kTooManyReads = "BUSY too many reads are waiting on this node";
 constexpr std::string_view kFenced = "BUSY the node lost its lease, perhaps after this was sent";
 
 Counter commands_total("weir_resp_commands_total", "Commands received over RESP.");
@@ -98,13 +108,18 @@ size_t Connection::OnData(std::string_view bytes) {
   }
   fence_.OnReceived(bytes.size());
   pipeline_.BeginBatch();
+  received_size_ += bytes.size();
   std::string_view input = bytes;
   if (wait_ == Wait::kInput && input_.empty()) {
     ConnectionScheduler::Visit visit(shared_.connection_scheduler, *this);
     wait_ = RunCommands(input, visit);
-    input_.Back().Append(input);
+    if (!input.empty()) {
+      backlog_.OnQueued(received_size_, shared_.loop.now(), stream_->input_age());
+      input_.Back().Append(input);
+    }
     AfterCommands();
   } else {
+    backlog_.OnQueued(received_size_, shared_.loop.now(), stream_->input_age());
     input_.Back().Append(input);
     wait_ == Wait::kInput ? OnCalled() : AfterCommands();
   }
@@ -145,10 +160,50 @@ Connection::Wait Connection::RunCommands(std::string_view& input,
       }
       next_->lease_period = fence_.lease_period();
     }
-    if (!visit.Admits(pipeline_.load(), pipeline_.LoadOf(*next_))) return Wait::kLaneRoom;
-    pipeline_.Submit(std::move(next_));
+    if (AdmitNext(visit)) pipeline_.Submit(std::move(next_));
+    if (next_) return Wait::kLaneRoom;
   }
   return Wait::kInput;
+}
+
+bool Connection::AdmitNext(ConnectionScheduler::Visit& visit) {
+  const Instant now = shared_.loop.now();
+  if (awaits_lane_since_ && !next_->is_write() && session_.bulk != true) {
+    const Duration wait = now - *awaits_lane_since_;
+    if (shared_.connection_scheduler.ShedsRead(wait) || (input_ended_ && wait > kHungUpPatience)) {
+      refused_for_overload.Add();
+      RefuseNext(kTooManyReads);
+      return false;
+    }
+  }
+  if (visit.Admits(pipeline_.load(), pipeline_.LoadOf(*next_))) return true;
+  awaits_lane_since_ = awaits_lane_since_.value_or(now);
+  return false;
+}
+
+bool Connection::ShedsNext() {
+  using enum rpc::Overload::Kind;
+  const Instant now = shared_.loop.now();
+  const bool writes = next_->plan.writes();
+  has_read_ |= !writes;
+  // A client that does not read its replies has no use for a prompt refusal.
+  const bool excused = received_size_ - parsed_size_ < kModestCount * (next_end_ - next_start_) ||
+                       unsent() > kUnreadSize;
+  const bool sheds = backlog_.Sheds(now, next_end_, excused, writes ? kWrite : kRead);
+  if (!backlog_.overloaded(now) || IsBulk()) return false;
+  pipeline_.ShedFollowers();
+  return sheds;
+}
+
+// A bulk load and a client that sends too fast can look exactly alike, and stock tools do not say
+// what they are. Holding back a lone writer costs only its own time.
+bool Connection::IsBulk() {
+  if (session_.bulk == true) return true;
+  if (const Instant now = shared_.loop.now(); now >= next_report_) {
+    next_report_ = now + OverloadedConnections::kReportPeriod;
+    is_overloaded_alone_ = !shared_.options.overloaded->Report(session_.id, now);
+  }
+  return session_.bulk.value_or(is_overloaded_alone_ && !has_read_);
 }
 
 bool Connection::Parse(std::string_view& input) {
@@ -164,7 +219,14 @@ bool Connection::Parse(std::string_view& input) {
   if (verdict == kCommand) {
     next_ = shared_.pools.requests.Take();
     Execute(session_, parser_.words(), *next_);
-    if (!next_->plan.empty()) next_->Prepare();
+    awaits_lane_since_.reset();
+    if (next_->plan.empty()) return true;
+    if (ShedsNext()) {
+      refused_for_overload.Add();
+      RefuseNext(kTooFast);
+    } else {
+      next_->Prepare();
+    }
   } else if (verdict == kTooLarge) {
     SubmitError(fmt::format("ERR {}", parser_.problem()));
   } else {
@@ -180,7 +242,7 @@ bool Connection::Parse(std::string_view& input) {
 
 void Connection::RefuseNext(std::string_view error) {
   next_->plan.Clear();
-  next_->bytes = Buffer();
+  if (!next_->bytes.empty()) next_->bytes = Buffer();
   next_->writer().Error(error);
   pipeline_.Submit(std::move(next_));
 }
@@ -196,7 +258,7 @@ void Connection::AfterCommands() {
   if (input_ended_ && wait_ == Wait::kInput) session_.quitting = true;
   if (session_.quitting || input_.empty()) input_ = ByteQueue();
   parser_.Trim();
-  stream_->Pause(!ShouldRead());
+  PauseOrRead();
   Declare(held_size());
   if (session_.quitting || stop_began_ || (AwaitsReader() && !review_timer_.armed())) ReviewSoon();
 }
@@ -219,6 +281,7 @@ Buffer& Connection::Output() {
 void Connection::Splice(Buffer& reply) { stream_ ? stream_->Splice(reply) : reply.Clear(); }
 
 void Connection::OnProgress() {
+  answered_at_ = shared_.loop.now();
   if (stream_) Declare(held_size());
   if (session_.quitting || stop_began_) ReviewSoon();
   if (session_.quitting) return;
@@ -229,6 +292,8 @@ void Connection::OnProgress() {
   }
   if (pipeline_.empty()) ReviewSoon();
 }
+
+void Connection::OnShed() { backlog_.CountRefusal(shared_.loop.now()); }
 
 size_t Connection::held_size() const {
   return input_.size() + parser_.held_size() + (next_ ? next_->held_size() : 0) +
@@ -263,9 +328,28 @@ bool Connection::HasRoom() const {
 
 bool Connection::AwaitsReader() const { return wait_ == Wait::kRoom && pipeline_.empty(); }
 
-// While the store is what holds a client back, it is enough not to read.
+void Connection::PauseOrRead() {
+  CountInput();
+  const bool reads = ShouldRead();
+  if (!reads && IsServed()) backlog_.OnOverflow(shared_.loop.now());
+  stream_->Pause(!reads);
+}
+
+void Connection::CountInput() {
+  shared_.input_size += input_.size() - std::exchange(counted_input_size_, input_.size());
+}
+
+// Otherwise the store stands still, which is no overload.
+bool Connection::IsServed() const {
+  return wait_ != Wait::kFence && shared_.loop.now() < answered_at_ + 100ms;
+}
+
 bool Connection::ShouldRead() const {
   if (wait_ == Wait::kInput || session_.quitting || input_.size() < kReadAheadSize) return true;
+  if (IsServed() && session_.bulk != true && input_.size() < kTimedInputSize &&
+      shared_.input_size < shared_.options.held_size_max / kTimedInputDivisor) {
+    return true;
+  }
   return AwaitsReader() && !HasRoom() && HasBacklogRoom();
 }
 
@@ -283,7 +367,7 @@ void Connection::Review() {
     return shared_.connection_scheduler.Call(*this);
   }
   wait_ = Wait::kRoom;
-  stream_->Pause(!ShouldRead());
+  PauseOrRead();
   if (AwaitsReader()) WatchReader();
 }
 
@@ -344,6 +428,7 @@ void Connection::Close() {
   session_.watches.reset();
   input_ = ByteQueue();
   next_.reset();
+  CountInput();
   pipeline_.DropReplies();
   Declare(0);
   ReviewSoon();

@@ -13,6 +13,7 @@
 namespace weir::resp {
 
 // One client: reads its commands as fast as the store and the client itself take the results.
+// It refuses some if the client keeps sending more than that, unless it is a bulk load.
 // Commands that it has begun are carried out even if the client goes away.
 class Connection final : io::Stream::Receiver,
                          Pipeline::Sink,
@@ -27,6 +28,7 @@ class Connection final : io::Stream::Receiver,
     Pipeline::Pools pools;
     ConnectionScheduler connection_scheduler{loop};
     io::BufferBudget holdings{loop, options.held_size_max};
+    size_t input_size = 0;  // That waits on all connections.
     Instant next_warning;
   };
 
@@ -61,6 +63,7 @@ class Connection final : io::Stream::Receiver,
   void Splice(Buffer& reply) override;
   size_t unsent() const override { return stream_ ? stream_->unsent() : 0; }
   void OnProgress() override;
+  void OnShed() override;
 
   void OnCalled() override;
 
@@ -70,6 +73,10 @@ class Connection final : io::Stream::Receiver,
   Wait RunCommands(std::string_view& input, ConnectionScheduler::Visit& visit);
   // Sets next_ if a command is complete. False if more input is needed.
   bool Parse(std::string_view& input);
+  bool ShedsNext();
+  bool IsBulk();
+  // Whether the lane has room for the next command. If that is gone, it has been refused instead.
+  bool AdmitNext(ConnectionScheduler::Visit& visit);
   void RefuseNext(std::string_view error);
   void SubmitError(std::string_view error);
   void QuitWith(std::string_view error);
@@ -78,7 +85,10 @@ class Connection final : io::Stream::Receiver,
   bool HasRoom() const;
   bool AwaitsReader() const;
   bool ShouldRead() const;
+  bool IsServed() const;
   bool HasBacklogRoom() const;
+  void PauseOrRead();
+  void CountInput();
 
   void ReviewSoon() { review_timer_.Within(0ns); }
   void Review();
@@ -97,11 +107,19 @@ class Connection final : io::Stream::Receiver,
 
   ByteQueue input_;
   std::unique_ptr<Request> next_;  // Parsed, but not begun.
-  // Offsets in the input: how far it has been parsed, and where `next_` begins and ends.
+  // Offsets in the input: how far it has been read and parsed, and where `next_` begins and ends.
+  uint64_t received_size_ = 0;
   uint64_t parsed_size_ = 0;
   uint64_t next_start_ = 0;
   uint64_t next_end_ = 0;
   InputFence fence_;
+  Backlog backlog_;
+  size_t counted_input_size_ = 0;
+  std::optional<Instant> awaits_lane_since_;
+  Instant answered_at_ = Instant::min();
+  Instant next_report_;
+  bool is_overloaded_alone_ = true;
+  bool has_read_ = false;
   Wait wait_ = Wait::kInput;
   bool input_ended_ = false;
   bool dismissed_ = false;

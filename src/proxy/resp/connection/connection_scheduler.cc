@@ -23,7 +23,7 @@ constexpr size_t kGrantSize = 128 * kKiB;
 constexpr Duration kStandstillMax = 10ms;
 
 constexpr size_t kUnknownValueSize = 256 * kKiB;
-constexpr Duration kFirstValueDiskId = 100ms;
+constexpr Duration kFirstValueLifetime = 100ms;
 
 }  // namespace
 
@@ -100,7 +100,13 @@ size_t ConnectionScheduler::first_value_size() const {
 
 void ConnectionScheduler::NoteFirstValue(size_t size) {
   first_value_size_ = std::max({kModestLoad, first_value_size() / 4 * 3, size});
-  first_value_expiry_ = loop_.now() + kFirstValueDiskId;
+  first_value_expiry_ = loop_.now() + kFirstValueLifetime;
+}
+
+// Ever later as the load grows, or a store that is merely slow would be given more without end.
+Instant ConnectionScheduler::StandstillEnd() const {
+  const auto excess = static_cast<int64_t>(std::max<size_t>(load_ / kLaneLoadMax, 1));
+  return last_movement_ + excess * excess * kStandstillMax;
 }
 
 void ConnectionScheduler::BeginRound() {
@@ -112,9 +118,7 @@ void ConnectionScheduler::BeginRound() {
 
 void ConnectionScheduler::Serve() {
   BeginRound();
-  const auto has_room = [this] {
-    return HasRoom() || loop_.now() - last_movement_ >= kStandstillMax;
-  };
+  const auto has_room = [this] { return HasRoom() || loop_.now() >= StandstillEnd(); };
   while (!awaiting_room_.empty() && has_room() && effort_ < kRoundEffortMax) {
     Member& member = *awaiting_room_.front();
     member.for_room_.Leave();
@@ -130,8 +134,7 @@ void ConnectionScheduler::Serve() {
     member.OnCalled();
   }
   if (!awaiting_turn_.empty()) timer_.Within(0ns);
-  if (!awaiting_room_.empty())
-    timer_.NoLaterThan(has_room() ? round_ : last_movement_ + kStandstillMax);
+  if (!awaiting_room_.empty()) timer_.NoLaterThan(has_room() ? round_ : StandstillEnd());
 }
 
 }  // namespace weir::resp

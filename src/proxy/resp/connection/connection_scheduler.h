@@ -3,6 +3,7 @@
 #include <list>
 
 #include "common/io/loop/loop.h"
+#include "common/rpc/overload.h"
 #include "common/rpc/throttle.h"
 
 namespace weir::resp {
@@ -68,6 +69,11 @@ class ConnectionScheduler {
   // In a later turn, behind those that asked earlier.
   void Call(Member& member);
 
+  // Whether to refuse a read that has waited so long for room.
+  bool ShedsRead(Duration wait) {
+    return granted_ > 0 && reads_overload_.Refuses(loop_.now(), wait, rpc::Overload::Kind::kRead);
+  }
+
   void AddLoad(size_t load) { load_ += load; }
   void RemoveLoad(size_t load, Instant added);
 
@@ -80,6 +86,7 @@ class ConnectionScheduler {
   static constexpr size_t kBytesPerEffort = kKiB;
 
   bool HasRoom();
+  Instant StandstillEnd() const;
   void BeginRound();
   void Serve();
 
@@ -93,6 +100,8 @@ class ConnectionScheduler {
   Instant first_value_expiry_;
   // Keeps an excess in the connections' input, where it costs least to hold or to refuse.
   rpc::Throttle throttle_{{.tolerated = 30ms, .wanted = 14ms}};
+  // Only large reads wait for room, and their clients expect them to take a while.
+  rpc::Overload reads_overload_{{.tolerated = 300ms, .target = 80ms}};
   size_t granted_ = 0;     // What the member that is being called may add to the load.
   Instant last_movement_;  // Of the queue for room, or of a large load.
   io::Timer timer_;

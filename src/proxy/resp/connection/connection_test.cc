@@ -74,7 +74,7 @@ TEST(Connection, HoldsBackALoadThatComesSteadilyAndTooFast) {
     rig.Turn(1ms);
     if (ms % 100 == 99) rig.store.AnswerAll();
   }
-  EXPECT_FALSE(rig.peer.unsent.empty());
+  EXPECT_LT(rig.store.data.size(), sent / 2);
 
   const std::vector<std::string> lines = absl::StrSplit(rig.Ask(""), "\r\n");
   ASSERT_EQ(lines.size(), 3 * sent + 1);

@@ -30,6 +30,9 @@ struct alignas(64) PendingReply {
   Writer writer() { return Writer(reply, protocol); }
   bool is_write() const { return kind >= Request::Kind::kPut; }
   bool is_scan() const { return kind == Request::Kind::kScan; }
+  bool closes_snapshot() const {
+    return is_scan() && request->plan.scan->action == ScanPlan::Action::kClose;
+  }
   // Whether its fate still depends on earlier pending replies.
   bool follows() const { return !predecessors.empty(); }
   bool settled() const { return state == State::kDone && !follows(); }

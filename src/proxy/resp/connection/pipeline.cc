@@ -15,14 +15,15 @@ namespace {
 using Kind = Request::Kind;
 using State = PendingReply::State;
 
-// However small recent values were, the next ones may be of the largest size.
-constexpr size_t kExpectedValueSizeMin = 64 * kKiB;
+// That estimate allows 256 lookups in flight, and as many more for each such time that one takes.
+constexpr Duration kWindowTime = 500us;
 // A read whose answer finds this much waiting is refused. Only scans and MGETs can get so far.
 constexpr size_t kWaitingSizeMax = 320 * kMiB;
 // A small request costs the lane and the owner as much as so many bytes.
 constexpr size_t kRequestLoad = 256;
 // Riders copy their leader's value.
 constexpr size_t kTurnCopySizeMax = 2 * kMiB;
+constexpr Duration kFollowerPatience = 25ms;
 constexpr size_t kPrefetchSizeMax = 512;
 
 struct CommandWaits : Histogram {
@@ -120,7 +121,6 @@ size_t Pipeline::LoadOf(const Request& request) const {
 }
 
 void Pipeline::Advance() {
-  advance_due_ = false;
   const size_t answered_size_max = answered_size_ + kTurnCopySizeMax;
   for (PendingReply* pending_reply : followers_) {
     if (answered_size_ > answered_size_max) {
@@ -146,8 +146,11 @@ void Pipeline::Review(PendingReply& pending_reply) {
       predecessors.end());
   if (pending_reply.state != State::kWaiting) return;
 
-  if (refusing_) {
+  if (refusing_ || (dropping_ && !pending_reply.is_write() && !pending_reply.closes_snapshot())) {
     if (predecessors.empty()) RefuseForStop(pending_reply);
+  } else if (loop_.now() < sheds_until_ &&
+             loop_.now() - pending_reply.arrived > kFollowerPatience) {
+    if (predecessors.empty()) Shed(pending_reply);
   } else if (predecessors.empty()) {
     Send(pending_reply);
   } else if ((pending_reply.kind == Kind::kGet ||
@@ -163,6 +166,14 @@ void Pipeline::Review(PendingReply& pending_reply) {
     }
     Send(pending_reply);
   }
+}
+
+void Pipeline::Shed(PendingReply& pending_reply) {
+  refused_for_overload.Add();
+  sink_.OnShed();
+  pending_reply.failed = true;
+  pending_reply.writer().Error(kTooFast);
+  Finish(pending_reply, pending_reply.reply.size());
 }
 
 void Pipeline::RefuseForStop(PendingReply& pending_reply) {
@@ -418,8 +429,8 @@ void Pipeline::OnAnswer(PendingReply& pending_reply, Status status, WriteReply w
 
   if (may_retire) {
     Retire();
-  } else if (!followers_.empty() && !std::exchange(advance_due_, true)) {
-    loop_.Defer(lifetime_.Guard([this] { Advance(); }));
+  } else if (!followers_.empty()) {
+    advance_.Schedule();
   }
   sink_.OnProgress();
 }
@@ -434,13 +445,20 @@ void Pipeline::Finish(PendingReply& pending_reply, size_t reply_size) {
   connection_scheduler_.RemoveLoad(load, pending_reply.arrived);
   // A refusal is short whatever the values are.
   if (pending_reply.value_count == 0 || pending_reply.failed) return;
+  const Duration delay = loop_.now() - pending_reply.arrived;
+  if (delay < quickest_lookup_ && pending_reply.kind == Kind::kGet) NoteQuickestLookup(delay);
   NoteValueSize(pending_reply.value_count == 1 ? reply_size
                                                : reply_size / pending_reply.value_count);
 }
 
+void Pipeline::NoteQuickestLookup(Duration delay) {
+  quickest_lookup_ = delay;
+  expected_value_size_min_ = kExpectedValueSizeMin / (1 + delay / kWindowTime);
+}
+
 void Pipeline::NoteValueSize(size_t value_size) {
   expected_value_size_ =
-      std::max({kExpectedValueSizeMin, expected_value_size_ / 4 * 3, value_size});
+      std::max({expected_value_size_min_, expected_value_size_ / 4 * 3, value_size});
   if (!likely_value_size_)
     connection_scheduler_.NoteFirstValue(std::min(value_size, kValueSizeMax));
   likely_value_size_ = std::max(likely_value_size_.value_or(0) / 4, value_size);

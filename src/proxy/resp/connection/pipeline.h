@@ -3,7 +3,6 @@
 #include <memory>
 #include <vector>
 
-#include "common/base/lifetime.h"
 #include "common/io/loop/loop.h"
 #include "proxy/resp/connection/connection_scheduler.h"
 #include "proxy/resp/connection/window.h"
@@ -34,6 +33,8 @@ class Pipeline {
     virtual size_t unsent() const = 0;
     // Requests were answered or retired. It must not call Submit() or destroy the pipeline.
     virtual void OnProgress() = 0;
+    // See ShedFollowers().
+    virtual void OnShed() = 0;
 
    protected:
     ~Sink() = default;
@@ -67,6 +68,9 @@ class Pipeline {
   // So do the reads that the store has now, which may take longer than any write.
   void GiveUpReads();
 
+  // For a while, a request that has long waited for others gets BUSY when its turn comes.
+  void ShedFollowers() { sheds_until_ = loop_.now() + 400ms; }
+
   // What a request would add to the load: see ConnectionScheduler.
   size_t LoadOf(const Request& request) const;
   size_t load() const { return load_; }
@@ -86,9 +90,12 @@ class Pipeline {
   static constexpr size_t kRequestCountMax = 4096;
   static constexpr size_t kScanCountMax = 64;
   static constexpr size_t kLoadMax = 2 * kMiB;
+  // However small recent values were, the next ones may be of the largest size.
+  static constexpr size_t kExpectedValueSizeMin = 64 * kKiB;
 
   void Advance();
   void Review(PendingReply& pending_reply);
+  void Shed(PendingReply& pending_reply);
   void RefuseForStop(PendingReply& pending_reply);
   bool LetsWritesPass(PendingReply::Number number);
   void TryToRide(PendingReply& read);
@@ -106,6 +113,7 @@ class Pipeline {
   void OnAnswer(PendingReply& pending_reply, Status status, WriteReply write_reply);
 
   void Finish(PendingReply& pending_reply, size_t reply_size);
+  void NoteQuickestLookup(Duration delay);
   void NoteValueSize(size_t value_size);
   void Charge(PendingReply& pending_reply, size_t reply_size);
   void Release(PendingReply& pending_reply);
@@ -127,9 +135,9 @@ class Pipeline {
   std::vector<PendingReply*> fresh_puts_;  // Sent in this visit, and still holding their values.
   std::vector<std::unique_ptr<PendingReply>> given_up_;  // Retired, but known to the store.
   size_t given_up_count_ = 0;                            // Of those that it has yet to answer.
-  bool advance_due_ = false;
   uint64_t batch_ = 0;
   Instant warmed_at_;
+  Instant sheds_until_;
 
   size_t held_size_ = 0;
   size_t answered_size_ = 0;
@@ -138,9 +146,11 @@ class Pipeline {
   bool refusing_ = false;
   // A cautious guess for the memory that a value will need, and a fair one for its load.
   size_t expected_value_size_ = kValueSizeMax;
+  Duration quickest_lookup_ = Duration::max();
+  size_t expected_value_size_min_ = kExpectedValueSizeMin;
   std::optional<size_t> likely_value_size_;
   io::Timer advance_timer_{loop_, [this] { Advance(); }};
-  Lifetime lifetime_;
+  io::Deferred advance_{loop_, [this] { Advance(); }};
 };
 
 }  // namespace weir::resp

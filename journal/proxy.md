@@ -1,0 +1,44 @@
+# The proxy, its lease, and readiness
+
+## The problem
+
+A stock Redis client knows one address. While that compute node is frozen the client hangs, although its keys have new owners after 20 ms. On 20 compute
+nodes, 19 commands in 20 are also forwarded, which made two thirds of a node's packets. Redis Cluster's slots cannot describe key ranges, so the routing has to
+run on the client's machine, in a process of its own.
+
+## What it is
+
+| Option | Verdict |
+| --- | --- |
+| A compute node that starts drained | Tried as a prototype. It needs the cluster's secret and etcd on every application machine, and a lease connection to every memory node. |
+| **The Redis front end on the client library, and nothing else** | Chosen. `RedisPort` is the same class in a compute node and in a proxy. |
+
+## Its witnesses
+
+A proxy [writes for others](fencing-sessions.md), so it needs a lease. It may not talk to memory nodes, so compute nodes answer its questions.
+
+| Option | Verdict |
+| --- | --- |
+| Ask all nodes, as the simulator's front end did | 44 questions a second from each proxy to each node. A thousand proxies would use up a node's 50,000 packets. |
+| Two of three, as a compute node does | A compute node needs two because a commit does. A proxy commits nothing. |
+| **One of two, and four when a question is overdue** | Chosen. One that stalls delays no renewal, and after 40 ms it goes to the back of a shuffled list. The lease also outlasts the loss of both. |
+
+I first let any answer count. A proxy that was cut off together with one compute node would then have kept its lease and called itself ready, while no write
+could succeed. So the answer now says whether the node has a lease of its own. The simulator's clients use the same `Witnesses` class.
+
+## Ready means that it takes writes
+
+A compute node listened before it had its first lease, and the fence counts the first input of any such connection as old. So a client that reconnected quickly
+after a restart got one `BUSY`, in 18 of 18 restarts.
+
+| Option | Verdict |
+| --- | --- |
+| Tell systemd later | Clients that retry do not ask systemd. |
+| Trust input that comes after the first lease | A connection can wait in the backlog for as long as etcd is away, and its client may have given up. |
+| **Bind at once, and listen only with the lease** | Chosen. A taken port is still reported before etcd is asked. The other ports are answered from the same moment, so the status does not show the node too soon. |
+
+Without memory nodes a compute node opens its ports after a second anyway, since `weir status` needs them. A proxy exits instead.
+
+## Packaging
+
+Debian's `haproxy` package starts a service, so the tests unpack it, as they do Prometheus.

@@ -1,0 +1,175 @@
+// What becomes of clients that ask for more than the store can do.
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "proxy/resp/test_rig.h"
+
+namespace weir::resp {
+namespace {
+
+// It sends at its own pace, and times the replies, which must be of one line each.
+struct PacedClient {
+  void Send(Instant now, size_t count) {
+    for (; count > 0; --count) {
+      peer.unsent.Append(fmt::format(fmt::runtime(commands[sent % commands.size()]), sent));
+      ++sent;
+      due.push_back(now);
+    }
+  }
+
+  void Read(Instant now) {
+    for (const auto line : absl::StrSplit(peer.received, "\r\n", absl::SkipEmpty())) {
+      ++(absl::StartsWith(line, "-BUSY") ? tally.refused : tally.served);
+      tally.worst = std::max(tally.worst, now - due.front());
+      due.pop_front();
+    }
+    peer.received.clear();
+  }
+
+  Peer& peer;
+  std::vector<std::string> commands;
+  size_t sent = 0;
+  std::deque<Instant> due;
+  struct {
+    size_t served = 0;
+    size_t refused = 0;
+    Duration worst{};
+  } tally;
+};
+
+const std::string kSet = "SET {} v\n";
+const std::string kGet = "GET absent{}\n";
+
+struct OverloadTest : testing::Test {
+  static constexpr size_t kCapacity = 100;  // Commands in a millisecond.
+
+  ~OverloadTest() override { rig.Settle(); }
+
+  PacedClient& Add(std::vector<std::string> commands, const std::string& greeting = "") {
+    Peer& peer = rig.Connect();
+    rig.Ask(peer, greeting);
+    return clients.emplace_back(PacedClient{peer, std::move(commands)});
+  }
+
+  // Each client sends so many commands in each millisecond. The tallies start anew.
+  void Run(Duration length, size_t pace, size_t capacity = kCapacity) {
+    for (PacedClient& client : clients) client.tally = {};
+    for (; length > 0ms; length -= 1ms) {
+      for (PacedClient& client : clients) client.Send(rig.loop.now(), pace);
+      for (int i = 0; i < 8; ++i) rig.Turn(125us);
+      for (size_t i = 0; i < 2 * capacity && rig.store.pending_count() > 0; ++i) rig.store.Step(0);
+      for (PacedClient& client : clients) client.Read(rig.loop.now());
+      rig.store.data.clear();
+    }
+  }
+
+  Rig rig;
+  std::deque<PacedClient> clients;
+};
+
+TEST_F(OverloadTest, TheExcessIsRefusedPromptlyAndServiceReturnsAtOnce) {
+  PacedClient& client = Add({kSet, kGet});
+  Run(1500ms, 2 * kCapacity);
+  Run(500ms, 2 * kCapacity);
+  EXPECT_GE(client.tally.served, 500 * kCapacity * 9 / 10);
+  EXPECT_LE(client.tally.worst, 50ms);
+  Run(100ms, kCapacity / 2);
+  Run(500ms, kCapacity / 2);
+  EXPECT_EQ(client.tally.refused, 0);
+  EXPECT_LE(client.tally.worst, 5ms);
+}
+
+TEST_F(OverloadTest, SeveralWritersAreRefusedButNotAModestClientBesideThem) {
+  Add({kSet});
+  Add({kSet});
+  Run(1500ms, kCapacity);
+  for (int i = 0; i < 10; ++i) {
+    rig.peer.unsent.Append("SET modest v\n");
+    Run(50ms, kCapacity);
+    EXPECT_EQ(std::exchange(rig.peer.received, ""), "+OK\r\n");
+    for (const PacedClient& client : clients) EXPECT_LE(client.tally.worst, 50ms);
+  }
+}
+
+TEST_F(OverloadTest, ABacklogThatIsMostlyAtTheClientIsFoundToo) {
+  PacedClient& client = Add({"SET {} " + std::string(2000, 'v') + "\n"}, "CLIENT BULK OFF\n");
+  Run(1s, kCapacity * 3 / 2);
+  EXPECT_GT(client.tally.refused, 0);
+  EXPECT_TRUE(client.peer.unsent.empty());
+}
+
+TEST_F(OverloadTest, ALoneWriterIsHeldBack) {
+  PacedClient& client = Add({kSet});
+  Run(1s, 2 * kCapacity);
+  EXPECT_EQ(client.tally.refused, 0);
+}
+
+TEST_F(OverloadTest, LoadsThatSaySoAreHeldBack) {
+  Add({kSet}, "CLIENT BULK ON\n");
+  Add({kSet, kGet}, "client bulk on\n");
+  Run(1s, kCapacity);
+  for (const PacedClient& client : clients) EXPECT_EQ(client.tally.refused, 0);
+}
+
+TEST_F(OverloadTest, ABatchIsNotRefusedHoweverLongItTakes) {
+  PacedClient& client = Add({kSet, kGet});
+  Run(1ms, 100'000, /*capacity=*/50);
+  Run(2100ms, 0, /*capacity=*/50);
+  EXPECT_EQ(client.tally.refused, 0);
+  EXPECT_TRUE(client.due.empty());
+}
+
+TEST_F(OverloadTest, TheBacklogOfAStallIsNotRefused) {
+  PacedClient& client = Add({kSet, kGet});
+  Run(100ms, kCapacity / 2);
+  Run(800ms, kCapacity / 2, /*capacity=*/0);
+  Run(1s, kCapacity / 2);
+  EXPECT_EQ(client.tally.refused, 0);
+  EXPECT_LT(client.due.size(), 2 * kCapacity);
+}
+
+TEST_F(OverloadTest, CommandsThatWaitForEachOtherAreRefusedToo) {
+  PacedClient& client = Add({"SET p {}\n", "EXISTS p {}\n"});
+  Run(1500ms, 10);
+  Run(200ms, 10);
+  EXPECT_GT(client.tally.served, 100);
+  EXPECT_LE(client.tally.worst, 50ms);
+}
+
+TEST_F(OverloadTest, TheScansOfClientsThatHaveLeftDoNotPileUp) {
+  // 400 clients a second ask, and hang up. The store answers 50 in that time.
+  for (int i = 0; i < 2000; ++i) {
+    Peer& peer = rig.Connect();
+    peer.unsent.Append("SCAN 0\n");
+    rig.Turn(2500us);
+    peer.receiver->OnEndOfInput();
+    if (i % 4 == 0) rig.store.Step(0, {Status::Code::kBusy, "slow"});
+  }
+  EXPECT_LT(ConnectionCount(), 200);
+  EXPECT_LT(rig.store.pending_count(), 60);
+}
+
+TEST_F(OverloadTest, ALongerWayGetsMoreLookupsInFlight) {
+  const auto count_in_flight = [this](Duration round_trip) {
+    Peer& peer = rig.Connect();
+    for (int i = 0; i < 20'000; ++i) peer.unsent.Append(fmt::format("GET {}\n", i));
+    for (int round = 0; round < 4; ++round) {
+      rig.store.AnswerAll();
+      for (int i = 0; i < 20; ++i) rig.Turn();
+      rig.Turn(round_trip);
+    }
+    const size_t count = rig.store.pending_count();
+    rig.Settle();
+    return count;
+  };
+  EXPECT_EQ(count_in_flight(200us), 256);
+  EXPECT_GT(count_in_flight(5ms), 2000);
+}
+
+}  // namespace
+}  // namespace weir::resp
