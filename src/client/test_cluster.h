@@ -365,7 +365,7 @@ class TestCluster {
           scan.reverse ? Bounds{interval.start, reached.start} : Bounds{reached.end, interval.end};
     }
     Buffer encoded;
-    for (const Row& row : rows) wire::EncodeRow(encoded, row);
+    for (const Row& row : rows) wire::EncodeRow(encoded, {row.key, row.value});
     reply.rows = encoded.view();
     requester.server.Reply(requester.to, reply);
   }

@@ -51,7 +51,7 @@ absl::StatusOr<Contents> Contents::Check(const InputFile& file, WorkerPool& work
 }
 
 // The mark's checksum ties the block to the file that was checked.
-absl::StatusOr<std::vector<Row>> Contents::Read(size_t index, Block& block) const {
+absl::StatusOr<std::vector<wire::StoredRow>> Contents::Read(size_t index, Block& block) const {
   const absl::StatusOr<bool> found = file_->ReaderAt(blocks_[index].mark).Next(block);
   WEIR_TRY(file_->Blame(found.status()));
   if (!*found) return file_->Blame(absl::DataLossError("it has changed since it was checked"));

@@ -2,6 +2,7 @@
 
 #include "commands/backup/files.h"
 #include "commands/backup/worker_pool.h"
+#include "protocol/wire/operations.h"
 
 namespace weir::backup {
 
@@ -20,7 +21,7 @@ class Contents {
   // In key order.
   const std::vector<Entry>& blocks() const { return blocks_; }
   // The rows point into `block`. Thread-safe, and only for a regular file.
-  absl::StatusOr<std::vector<Row>> Read(size_t index, Block& block) const;
+  absl::StatusOr<std::vector<wire::StoredRow>> Read(size_t index, Block& block) const;
 
   uint64_t rows_size() const { return rows_size_; }
   std::string Describe() const;

@@ -183,11 +183,15 @@ bool OutputFile::HoldsMoreThanAnEmptyDump() const {
     Block block;
     return reader.Start().ok() && reader.Next(block).value_or(true);
   }
-  DumpWriter empty([](std::string_view /*bytes*/) { return absl::OkStatus(); });
+  size_t empty_size = 0;
+  DumpWriter empty([&empty_size](std::string_view bytes) {
+    empty_size += bytes.size();
+    return absl::OkStatus();
+  });
   empty.Start(0).IgnoreError();
   empty.End().IgnoreError();
   struct stat facts = {};
-  return stat(target_.c_str(), &facts) == 0 && std::cmp_greater(facts.st_size, empty.size());
+  return stat(target_.c_str(), &facts) == 0 && std::cmp_greater(facts.st_size, empty_size);
 }
 
 absl::Status OutputFile::Failure(int error_number) const {

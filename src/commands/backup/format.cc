@@ -22,10 +22,8 @@ struct Frame {
   uint32_t section;
   uint32_t rows_size;
   uint32_t body_size;
-
-  bool operator==(const Frame&) const = default;
 };
-constexpr Frame kEnd{UINT32_MAX, 0, 0};
+constexpr uint32_t kEndSection = UINT32_MAX;
 
 Mark After(Mark mark, std::string_view fields, std::string_view body) {
   return {mark.offset + fields.size() + body.size() + sizeof mark.checksum,
@@ -37,7 +35,7 @@ absl::Status Damaged(Mark mark) {
       fmt::format("the dump is damaged in the record at byte {}", mark.offset));
 }
 
-bool IsBeyondLimits(const Row& row) {
+bool IsBeyondLimits(const wire::StoredRow& row) {
   return row.key.size() > kKeySizeMax || row.value.size() > kValueSizeMax;
 }
 
@@ -54,7 +52,7 @@ Block Pack(uint32_t section, std::string_view encoded_rows) {
   return block;
 }
 
-absl::StatusOr<std::vector<Row>> Unpack(Block& block) {
+absl::StatusOr<std::vector<wire::StoredRow>> Unpack(Block& block) {
   if (block.body.size() != block.rows_size) {
     Buffer plain;
     if (ZSTD_decompress(plain.Extend(block.rows_size), block.rows_size, block.body.data(),
@@ -63,9 +61,9 @@ absl::StatusOr<std::vector<Row>> Unpack(Block& block) {
     }
     block.body = std::move(plain);
   }
-  std::vector<Row> rows;
+  std::vector<wire::StoredRow> rows;
   if (!wire::DecodeRows(block.body.view(), rows) || std::ranges::any_of(rows, IsBeyondLimits) ||
-      std::ranges::adjacent_find(rows, std::greater_equal(), &Row::key) != rows.end()) {
+      std::ranges::adjacent_find(rows, std::greater_equal(), &wire::StoredRow::key) != rows.end()) {
     return absl::DataLossError("the dump has a block with malformed rows");
   }
   return rows;
@@ -80,7 +78,10 @@ absl::Status DumpWriter::Add(const Block& block) {
   return Write(BytesOf(frame), block.body.view());
 }
 
-absl::Status DumpWriter::End() { return Write(BytesOf(kEnd), ""); }
+absl::Status DumpWriter::End(const std::optional<Coverage>& coverage) {
+  const std::string body = coverage ? Encoded(*coverage) : "";
+  return Write(BytesOf(Frame{kEndSection, 0, static_cast<uint32_t>(body.size())}), body);
+}
 
 absl::Status DumpWriter::Write(std::string_view fields, std::string_view body) {
   mark_ = After(mark_, fields, body);
@@ -98,7 +99,8 @@ absl::StatusOr<uint64_t> DumpReader::Start() {
     return absl::InvalidArgumentError("it is not a Weir dump");
   }
   WEIR_TRY(Fill(std::span(header).subspan(*size)));
-  WEIR_TRY(CheckVersion("the dump", Load<uint32_t>(&header[kMagic.size()]), kDumpVersion));
+  const auto version = Load<uint32_t>(&header[kMagic.size()]);
+  WEIR_TRY(CheckVersion("the dump", version, std::clamp(version, kDumpVersionMin, kDumpVersion)));
   WEIR_TRY(ReadChecksum(BytesOf(header), ""));
   return Load<uint64_t>(&header[kMagic.size() + sizeof kDumpVersion]);
 }
@@ -106,8 +108,11 @@ absl::StatusOr<uint64_t> DumpReader::Start() {
 absl::StatusOr<bool> DumpReader::Next(Block& block) {
   Frame frame{};
   WEIR_TRY(Fill({reinterpret_cast<char*>(&frame), sizeof frame}));
-  if (frame == kEnd) {
-    WEIR_TRY(ReadChecksum(BytesOf(frame), ""));
+  if (frame.section == kEndSection && frame.rows_size == 0 && frame.body_size <= kBlockSizeMax) {
+    std::string body(frame.body_size, '\0');
+    if (!body.empty()) WEIR_TRY(Fill(body));
+    if (!body.empty() && !Decode(body, coverage_)) return Damaged(mark_);
+    WEIR_TRY(ReadChecksum(BytesOf(frame), body));
     if (padded_) return false;
     char extra = 0;
     const absl::StatusOr<size_t> size = input_({&extra, 1});

@@ -8,12 +8,15 @@
 #include <vector>
 
 #include "common/base/buffer.h"
+#include "common/base/keys.h"
 #include "common/base/types.h"
+#include "protocol/wire/operations.h"
 #include "weir/types.h"
 
 namespace weir::backup {
 
-inline constexpr uint32_t kDumpVersion = 1;
+inline constexpr uint32_t kDumpVersion = 2;
+inline constexpr uint32_t kDumpVersionMin = 1;
 inline constexpr size_t kBlockSizeMax = 4 * kMiB;
 
 // Ascending rows. The blocks of one section ascend too, and lie below those of the next section.
@@ -26,7 +29,23 @@ struct Block {
 // Requires from 1 to kBlockSizeMax bytes from wire::EncodeRow().
 Block Pack(uint32_t section, std::string_view encoded_rows);
 // The rows point into the block, which is no longer compressed afterwards.
-absl::StatusOr<std::vector<Row>> Unpack(Block& block);
+absl::StatusOr<std::vector<wire::StoredRow>> Unpack(Block& block);
+
+// What a dump is a copy of. An end record without it stands for all keys, and names no position.
+struct Coverage {
+  // A place in one range's log, from which later changes can be followed.
+  struct Stamp {
+    Bounds keys;
+    Fixed64 range;
+    Epoch epoch = 0;
+    Position position = 0;
+    WEIR_FIELDS(keys, range, epoch, position)
+  };
+
+  Bounds keys;
+  std::vector<Stamp> stamps;
+  WEIR_FIELDS(keys, stamps)
+};
 
 // A place between records, with all that is needed to go on from there.
 struct Mark {
@@ -46,7 +65,7 @@ class DumpWriter {
   // `taken_at` is in nanoseconds since 1970.
   absl::Status Start(uint64_t taken_at);
   absl::Status Add(const Block& block);
-  absl::Status End();
+  absl::Status End(const std::optional<Coverage>& coverage = {});
 
   uint64_t size() const { return mark_.offset; }
 
@@ -73,6 +92,8 @@ class DumpReader {
   absl::StatusOr<bool> Next(Block& block);
 
   Mark mark() const { return mark_; }
+  // Once Next() has returned false.
+  const Coverage& coverage() const { return coverage_; }
 
  private:
   absl::Status Fill(std::span<char> bytes);
@@ -81,6 +102,7 @@ class DumpReader {
   Input input_;
   Mark mark_;
   bool padded_;
+  Coverage coverage_;
 };
 
 // Reads from memory, which must outlive the result.

@@ -50,7 +50,7 @@ absl::StatusOr<std::vector<Rows>> Read(std::string_view dump) {
     const auto rows = Unpack(block);
     WEIR_TRY(rows.status());
     blocks.emplace_back();
-    for (const Row& row : *rows) blocks.back().emplace_back(row.key, row.value);
+    for (const wire::StoredRow& row : *rows) blocks.back().emplace_back(row.key, row.value);
   }
 }
 

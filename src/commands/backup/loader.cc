@@ -12,7 +12,7 @@ constexpr size_t kBatchSizeMax = 64 * kKiB;
 constexpr double kWindowMax = 8192;
 constexpr double kWindowGrowth = 0.125;  // For each row written. A refusal halves the window.
 
-size_t BatchLength(std::span<const Row> rows) {
+size_t BatchLength(std::span<const wire::StoredRow> rows) {
   const std::string_view group = GroupOf(rows.front().key);
   size_t count = 0;
   for (size_t size = 0; count < std::min(rows.size(), kBatchRowsMax) && size < kBatchSizeMax &&
@@ -32,7 +32,7 @@ Loader::Loader(const Target& target, WorkerPool& worker_pool)
       router_(client::MakeRouter(*loop_, target.addresses, client::Shedding::kOff)),
       window_(kWindowMax) {}
 
-absl::Status Loader::Load(std::span<const Row> rows) {
+absl::Status Loader::Load(std::span<const wire::StoredRow> rows) {
   while (!rows.empty()) {
     unsent_.push_back(rows.first(BatchLength(rows)));
     rows = rows.subspan(unsent_.back().size());
@@ -56,7 +56,7 @@ absl::Status Loader::Load(std::span<const Row> rows) {
 
 void Loader::Send(Batch batch) {
   steps_.clear();
-  for (const Row& row : batch) {
+  for (const wire::StoredRow& row : batch) {
     steps_.push_back({.kind = Operation::Kind::kPut,
                       .key = row.key,
                       .value = row.value,

@@ -4,6 +4,7 @@
 
 #include "client/router.h"
 #include "commands/backup/session.h"
+#include "protocol/wire/operations.h"
 
 namespace weir::backup {
 
@@ -14,10 +15,10 @@ class Loader {
   Loader(const Target& target, WorkerPool& worker_pool);
 
   // Returns once the store holds all the rows. It fails if a key has another value.
-  absl::Status Load(std::span<const Row> rows);
+  absl::Status Load(std::span<const wire::StoredRow> rows);
 
  private:
-  using Batch = std::span<const Row>;  // Of one group.
+  using Batch = std::span<const wire::StoredRow>;  // Of one group.
 
   void Send(Batch batch);
   void OnAnswer(Batch batch, Status status, std::span<const Outcome> outcomes);

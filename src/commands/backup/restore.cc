@@ -18,7 +18,7 @@ constexpr uint64_t kStretchSizeMin = 4 * kMiB;
 
 absl::Status CheckEmpty(const Target& target, WorkerPool& worker_pool) {
   Session session(target, worker_pool);
-  return session.ReadRows({}, [](const Row& row) {
+  return session.ReadRows({}, [](const wire::StoredRow& row) {
     return absl::FailedPreconditionError(fmt::format(
         "the cluster is not empty: it has the key {}. A restore needs an empty one; to finish an "
         "interrupted restore of this dump, add --resume",
@@ -74,7 +74,7 @@ class Restorer {
   }
 
  private:
-  static absl::Status Foreign(const Row& row) {
+  static absl::Status Foreign(const wire::StoredRow& row) {
     return absl::FailedPreconditionError(fmt::format(
         "the cluster holds other data: its key {} is not in the dump, or has another value there. "
         "Nothing was written",
@@ -107,7 +107,7 @@ class Restorer {
 
       auto next = rows->begin();
       size_t found_count = 0;
-      WEIR_TRY(session.ReadRows(keys, [&](const Row& row) {
+      WEIR_TRY(session.ReadRows(keys, [&](const wire::StoredRow& row) {
         while (next != rows->end() && next->key < row.key) ++next;
         ++found_count;
         const bool same = next != rows->end() && next->key == row.key && next->value == row.value;

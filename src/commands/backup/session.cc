@@ -100,7 +100,7 @@ absl::Status Session::Read(Bounds interval, uint64_t snapshot, OnPage on_page) {
                  wire::Scan{.interval = *rest, .limit = UINT64_MAX, .snapshot = snapshot}, done);
     });
     if (code_ == Code::kOk) {
-      std::vector<Row> rows;
+      std::vector<wire::StoredRow> rows;
       if (page.size() > kBlockSizeMax || !wire::DecodeRows(page.view(), rows)) {
         return absl::InternalError("an owner sent a page that makes no sense");
       }
@@ -117,10 +117,10 @@ absl::Status Session::Read(Bounds interval, uint64_t snapshot, OnPage on_page) {
 }
 
 absl::Status Session::ReadRows(Bounds interval,
-                               absl::FunctionRef<absl::Status(const Row&)> on_row) {
+                               absl::FunctionRef<absl::Status(const wire::StoredRow&)> on_row) {
   return Read(std::move(interval), /*snapshot=*/0,
-              [&](std::string_view, std::span<const Row> rows) {
-                for (const Row& row : rows) WEIR_TRY(on_row(row));
+              [&](std::string_view, std::span<const wire::StoredRow> rows) {
+                for (const wire::StoredRow& row : rows) WEIR_TRY(on_row(row));
                 return absl::OkStatus();
               });
 }

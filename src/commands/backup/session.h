@@ -6,6 +6,7 @@
 #include "commands/backup/worker_pool.h"
 #include "control/etcd/mirror.h"
 #include "control/status/status.h"
+#include "protocol/wire/operations.h"
 
 namespace weir::backup {
 
@@ -52,10 +53,12 @@ class Session {
   void Close(const client::SnapshotId& id);
 
   // Gets a page that is not empty, both encoded and as rows.
-  using OnPage = absl::FunctionRef<absl::Status(std::string_view, std::span<const Row>)>;
+  using OnPage =
+      absl::FunctionRef<absl::Status(std::string_view, std::span<const wire::StoredRow>)>;
   // Without a snapshot, each page is the latest.
   absl::Status Read(Bounds interval, uint64_t snapshot, OnPage on_page);
-  absl::Status ReadRows(Bounds interval, absl::FunctionRef<absl::Status(const Row&)> on_row);
+  absl::Status ReadRows(Bounds interval,
+                        absl::FunctionRef<absl::Status(const wire::StoredRow&)> on_row);
 
  private:
   // Runs `start`, and then the loop until Finish().

@@ -8,6 +8,7 @@
 //   optional                       bool, then the value if there is one
 //   vector                         varint count, then the elements
 //   struct with WEIR_FIELDS        the listed fields
+//   struct with PutTo and GetFrom  what those write and read
 //
 // A decoded string_view points into the input.
 
@@ -63,6 +64,8 @@ struct Fixed64 {
 template <class T>
 concept HasFields = requires(T& value) { value.Fields(); };
 template <class T>
+concept HasOwnCodec = requires { &T::GetFrom; };
+template <class T>
 concept Number = std::unsigned_integral<T> || std::is_enum_v<T>;
 
 inline constexpr size_t kVarintSizeMax = 10;
@@ -71,6 +74,16 @@ inline char* PutVarint(char* out, uint64_t value) {
   for (; value >= 0x80; value >>= 7) *out++ = static_cast<char>(value | 0x80);
   *out++ = static_cast<char>(value);
   return out;
+}
+
+// Only for bytes that have been checked.
+inline uint64_t TakeVarint(const char*& next) {
+  uint64_t value = 0;
+  for (int shift = 0;; shift += 7) {
+    const auto byte = static_cast<uint8_t>(*next++);
+    value |= uint64_t{byte & 0x7fU} << shift;
+    if (byte < 0x80) return value;
+  }
 }
 
 class Writer {
@@ -106,6 +119,10 @@ class Writer {
   template <HasFields T>
   void Put(const T& value) {
     std::apply(*this, value.Fields());
+  }
+  template <HasOwnCodec T>
+  void Put(const T& value) {
+    value.PutTo(*this);
   }
 
   Buffer& out_;
@@ -189,6 +206,10 @@ class Reader {
   bool Get(T& value) {
     return std::apply([this](auto&... fields) { return (this->Get(fields) && ...); },
                       value.Fields());
+  }
+  template <HasOwnCodec T>
+  bool Get(T& value) {
+    return value.GetFrom(*this);
   }
 
   std::string_view rest_;

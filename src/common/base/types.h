@@ -20,6 +20,8 @@ using RangeId = uint64_t;
 using Epoch = uint64_t;
 // A byte offset in a range's log. A write's version is the end of the record that holds it.
 using Position = uint64_t;
+// Milliseconds since 1970. As a value's deadline, 0 means that it has none.
+using UnixMs = uint64_t;
 
 inline constexpr size_t kKiB = 1024;
 inline constexpr size_t kMiB = 1024 * kKiB;

@@ -36,9 +36,9 @@ bool DiskIsStuck(const Node& node) {
   return node.environment.files.LongestWait() > kDiskStuckAfter;
 }
 
-wire::Lookup::Reply LookupReply(Value value, bool presence_only) {
-  if (value && presence_only) return {"", static_cast<uint32_t>(value->size())};
-  return {value};
+wire::Lookup::Reply LookupReply(Value value, UnixMs deadline, bool presence_only) {
+  if (value && presence_only) return {"", static_cast<uint32_t>(value->size()), deadline};
+  return {value, 0, deadline};
 }
 
 template <class Request>
@@ -94,6 +94,9 @@ CallServer::CallServer(Node& node, io::Loop& loop)
       }) {
   Offer<wire::Fence, wire::Inventory, wire::MiddleKey, wire::FetchRows, wire::Bury, wire::WriteOff,
         wire::Verify, wire::Lookup>();
+  server_.Handle<wire::ReadClock>([this](ReplyTo to, const wire::ReadClock& /*request*/) {
+    server_.Reply(to, wire::ReadClock::Reply{loop_.WallTime()});
+  });
   OfferWithTicket<wire::Sync, wire::Advance, wire::Discard, wire::Grant, wire::ReadRows,
                   wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile>();
   server_.ShedUnderOverload(loop);
@@ -313,7 +316,8 @@ void CallServer::Offload(ReplyTo to, Read read, MakeReply reply) {
 
 void CallServer::Pursue(ColdRead read) {
   const store::ColdLookup::Step step = read.lookup->Advance();
-  if (step.done) return gate_.Reply(read.to, LookupReply(step.value, read.presence_only));
+  if (step.done)
+    return gate_.Reply(read.to, LookupReply(step.value, step.deadline, read.presence_only));
   if (step.block_size <= Quota::kSmallSize) {
     Quota::Charge charge = gate_.ChargeSmall(read.key_size, read.for_write);
     if (charge.size() == 0) return server_.Fail(read.to, Code::kBusy, kDiskIsBusy);
@@ -345,8 +349,9 @@ void CallServer::ReadBlock(ColdRead read, const std::optional<io::ReadRequest>& 
     threaded_lookups.Add();
     Offload(
         read.to, [lookup = std::move(read.lookup)] { return lookup->Run(); },
-        [presence_only = read.presence_only, memory = std::move(memory)](Value value) {
-          return LookupReply(value, presence_only);
+        [presence_only = read.presence_only,
+         memory = std::move(memory)](const store::ColdLookup::Step& last) {
+          return LookupReply(last.value, last.deadline, presence_only);
         });
   };
   // Handing a read to a disk that is stuck can block the loop.
@@ -386,7 +391,7 @@ void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replic
     return Pursue({to, std::move(found.cold), static_cast<uint32_t>(request.key.size()),
                    request.presence_only, request.for_write, request.declinable});
   }
-  const wire::Lookup::Reply reply = LookupReply(found.value, request.presence_only);
+  const wire::Lookup::Reply reply = LookupReply(found.value, found.deadline, request.presence_only);
   const size_t size = reply.value.value_or("").size();
   if (size <= Quota::kSmallSize || pass) return gate_.Reply(to, reply);
   const ReadGate::Read at_gate{to, {size, size}, request.key.size(), request.for_write};

@@ -20,6 +20,16 @@ store::Retention RetentionOf(const log::RangeState& state, Position floor,
   return retention;
 }
 
+// For a record that the range's state has accepted.
+void ExtendTimeline(store::Tree& tree, const log::Record& record) {
+  const Position version = record.end().position;
+  if (record.kind() == log::Kind::kTime) {
+    if (log::Time tick; Decode(record.body(), tick)) tree.SetTime(tick.time, version);
+  } else if (record.kind() == log::Kind::kClear) {
+    if (log::Clear clear; Decode(record.body(), clear)) tree.Clear(clear.keys, version);
+  }
+}
+
 }  // namespace
 
 void Contents::Walk(Position from,
@@ -96,7 +106,7 @@ bool Contents::Apply(OnSplit on_split, log::RangeState::OnJoin on_join) {
     understood = state_.Apply(
         record,
         [&](const log::Mutation& change) {
-          tree_->Insert(change.key, change.value, version, block);
+          tree_->Insert(change.key, change.value, version, block, change.deadline != 0);
         },
         [&](log::RangeState child) {
           std::unique_ptr<store::Tree> upper = tree_->Split(child.range.bounds.start);
@@ -106,6 +116,7 @@ bool Contents::Apply(OnSplit on_split, log::RangeState::OnJoin on_join) {
           tree_->Widen(state_.range.bounds.end, version);
           on_join();
         });
+    if (understood) ExtendTimeline(*tree_, record);
     return understood;
   });
   unapplied_pins_.erase(unapplied_pins_.begin(), unapplied_pins_.lower_bound(applied()));
@@ -174,7 +185,8 @@ std::optional<Contents> Contents::Excerpt(Contents saved, const Descriptor& rang
     const Position version = record.end().position;
     const std::string end_before = last.range.bounds.end;
     const auto on_mutation = [&](const log::Mutation& change) {
-      if (wanted.Contains(change.key)) tree->Insert(change.key, change.value, version, block);
+      if (wanted.Contains(change.key))
+        tree->Insert(change.key, change.value, version, block, change.deadline != 0);
     };
     const auto on_join = [&] {
       if (Bounds{end_before, last.range.bounds.end}.Intersect(wanted).empty()) return;
@@ -182,7 +194,10 @@ std::optional<Contents> Contents::Excerpt(Contents saved, const Descriptor& rang
       held.end = last.range.bounds.end;
       tree->Widen(held.end, version);
     };
-    return version <= until && last.Apply(record, on_mutation, [](const auto&) {}, on_join);
+    if (version > until || !last.Apply(record, on_mutation, [](const auto&) {}, on_join))
+      return false;
+    ExtendTimeline(*tree, record);
+    return true;
   });
   if (last.position() < until || held.Intersect(wanted) != wanted) return std::nullopt;
 
@@ -197,6 +212,10 @@ std::optional<Contents> Contents::Excerpt(Contents saved, const Descriptor& rang
   // Its log begins above the versions in the tree.
   state.history = {.terms = {{last.history.epoch(), last.position()}}, .end = last.history.end};
   state.retries = std::move(last.retries);
+  state.level = last.level;
+  state.time = last.time;
+  state.deadline_min = last.deadline_min;
+  state.deadline_max = last.deadline_max;
   return Contents(std::move(state), std::move(tree));
 }
 

@@ -76,7 +76,7 @@ const SortedFile* RunSearch::Candidate() {
 }
 
 absl::Status RunSearch::Find(std::string_view key, Position at, BlockReader& reader,
-                             std::optional<std::string_view>& value) {
+                             Record& found) {
   for (; Candidate() != nullptr; ++next_) {
     const SortedFile& file = *probes_[next_].file;
     if (!file.MayHold(key, hash_)) continue;
@@ -89,7 +89,7 @@ absl::Status RunSearch::Find(std::string_view key, Position at, BlockReader& rea
     BlockView block;
     WEIR_TRY(reader.Read(file, number, block));
     if (const std::optional<Record> record = block.Find(key, hash_, at)) {
-      value = record->value;
+      found = *record;
       break;
     }
     ++false_match_count_;

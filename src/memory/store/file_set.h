@@ -4,6 +4,7 @@
 
 #include "memory/store/cut.h"
 #include "memory/store/file/block_reader.h"
+#include "memory/store/timeline.h"
 #include "memory/store/tree.h"
 
 namespace weir::store {
@@ -72,6 +73,8 @@ class FileSet {
   Bounds bounds;
   Retention retention;
   std::vector<RunPtr> runs;  // Newest first. A key's versions never rise along this list.
+  // As of the last flush. Merges use no later one, so the files lack nothing that was alive then.
+  TimelinePtr timeline = Timeline::Empty();
 };
 
 // The share of the file, from 0 to 1, that is inside the bounds.
@@ -88,10 +91,9 @@ class RunSearch {
 
   // The next file whose filter passes the key's own hash; null if there is none.
   const SortedFile* Candidate();
-  // Sets `value` from the first run with a version of the same key up to `at`; it lasts as long as
+  // Sets `found` from the first run with a version of the same key up to `at`; it lasts as long as
   // the reader's block. After a failure, another call goes on from the run that could not be read.
-  absl::Status Find(std::string_view key, Position at, BlockReader& reader,
-                    std::optional<std::string_view>& value);
+  absl::Status Find(std::string_view key, Position at, BlockReader& reader, Record& found);
 
   size_t probed_count() const { return next_; }
   // The blocks that it has read in vain.

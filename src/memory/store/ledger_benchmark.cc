@@ -70,7 +70,7 @@ class Replica {
       for (const std::string& key : keys_) {
         const Lookup lookup = tree_->Get(key, position_);
         reply_.Clear();
-        reply_.Append(*(lookup.cold ? lookup.cold->Run().value() : lookup.value));
+        reply_.Append(*(lookup.cold ? lookup.cold->Run().value().value : lookup.value));
       }
     });
     AddCpuTime(totals.scan_ns, [&] {

@@ -1,10 +1,13 @@
 #include "memory/store/lsm_tree.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <array>
 #include <ranges>
 
 #include "common/base/check.h"
 #include "common/base/hash.h"
+#include "memory/store/dead_files.h"
 #include "memory/store/file/file_claims.h"
 #include "memory/store/file/interest.h"
 #include "memory/store/lookup_prefetch.h"
@@ -21,8 +24,9 @@ namespace {
 class RunsLookup final : public ColdLookup {
  public:
   RunsLookup(std::shared_ptr<const FileSet> files, RunSearch search, std::string_view key,
-             Position at, std::shared_ptr<ScanReports> reports)
+             Position at, std::shared_ptr<ScanReports> reports, TimelinePtr timeline)
       : files_(std::move(files)),
+        timeline_(std::move(timeline)),
         search_(std::move(search)),
         key_(key),
         at_(at),
@@ -35,23 +39,30 @@ class RunsLookup final : public ColdLookup {
 
   Step Advance() override {
     Step step;
-    const absl::Status found = search_.Find(key_, at_, reader_, step.value);
-    step.done = found.ok();
+    const absl::Status found = Find(step);
     if (found != WouldBlock()) return step;
     step.block_size = reader_.missed_size();
     step.read = reader_.RequestMissed();
     return step;
   }
 
-  absl::StatusOr<std::optional<std::string_view>> Run() override {
+  absl::StatusOr<Step> Run() override {
     reader_ = BlockReader(Access::kBlocking);
-    std::optional<std::string_view> value;
-    WEIR_TRY(search_.Find(key_, at_, reader_, value));
-    return value;
+    Step step;
+    WEIR_TRY(Find(step));
+    return step;
   }
 
  private:
+  absl::Status Find(Step& step) {
+    Record found;
+    WEIR_TRY(search_.Find(key_, at_, reader_, found));
+    step = timeline_->Hides(found, at_) ? Step{true} : Step{true, found.value, found.deadline};
+    return absl::OkStatus();
+  }
+
   const std::shared_ptr<const FileSet> files_;
+  const TimelinePtr timeline_;
   RunSearch search_;
   const std::string key_;
   const Position at_;
@@ -67,18 +78,25 @@ class LsmTree final : public Tree {
         seed_(seed),
         layout_(std::move(layout)),
         memtables_(folder, seed),
-        retention_(files->retention) {
+        retention_(files->retention),
+        timeline_(files->timeline),
+        rotated_timeline_(timeline_) {
     SetFiles(std::move(files));
     if (!files_->runs.empty()) last_rank_ = files_->runs.front()->rank();
   }
 
   void Insert(std::string_view key, std::optional<std::string_view> value, Position version,
-              const pool::Block& block) override {
+              const pool::Block& block, bool has_deadline) override {
     TakeReports();
     interest_.CountWrite();
     if (value) dead_spans_.OnValue(key);
-    memtables_.Insert({key, value, version}, block);
+    memtables_.Insert({key, value, version, has_deadline ? DeadlineBehind(*value) : 0}, block);
     last_version_ = version;
+  }
+
+  void SetTime(UnixMs time, Position version) override { Extend(Timeline::Tick{version, time}); }
+  void Clear(const Bounds& keys, Position version) override {
+    Extend(Timeline::Clear{version, keys});
   }
 
   bool Readable(Position at) const override { return Allows(retention_, at); }
@@ -88,21 +106,22 @@ class LsmTree final : public Tree {
     if (due_ && (narrowed.floor >= due_->floor_limit || narrowed.pins != retention_.pins)) {
       due_.reset();
     }
+    const Position last_end = files_->timeline->version();
+    if (retention_.floor < last_end && last_end <= narrowed.floor) due_.reset();
     retention_ = std::move(narrowed);
   }
 
   Lookup Get(std::string_view key, Position at) override {
     interest_.CountRead();
     const uint64_t hash = Hash(key);
-    if (const Entry* entry = memtables_.Find(key, hash, at)) return {entry->value()};
+    if (const Entry* entry = memtables_.Find(key, hash, at)) return Shown(entry->record(), at);
     RunSearch search(*files_, key, hash);
-    Lookup lookup;
-    const bool resident = search.Find(key, at, reader_, lookup.value).ok();
+    Record found;
+    const bool resident = search.Find(key, at, reader_, found).ok();
     run_cost_.Add(search.probed_count() * RunCost::kFilterProbe);
-    if (!resident) {
-      lookup.cold = std::make_unique<RunsLookup>(files_, std::move(search), key, at, reports_);
-    }
-    return lookup;
+    if (resident) return Shown(found, at);
+    return {.cold = std::make_unique<RunsLookup>(files_, std::move(search), key, at, reports_,
+                                                 timeline_)};
   }
 
   void StepPrefetch(LookupPrefetch& prefetch) override { prefetch.Step(memtables_, files_); }
@@ -110,13 +129,15 @@ class LsmTree final : public Tree {
   std::unique_ptr<PageReader> Scan(const PageQuery& query) override {
     interest_.CountRead();
     PageQuery fixed{query.interval.Intersect(files_->bounds), query.reverse,
-                    std::min(query.at, last_version_), query.row_count_max, query.bytes_max};
+                    std::min(query.at, std::max(last_version_, timeline_->version())),
+                    query.row_count_max, query.bytes_max};
     TakeReports();
     std::optional<Bounds> rest = query.may_leap ? dead_spans_.Skip(fixed) : fixed.interval;
     if (!rest)
       return NewPageReader({.files = std::make_shared<FileSet>(), .reports = reports_}, fixed);
     ScanInputs inputs{.files = files_, .reports = reports_, .leapt = *rest != fixed.interval};
     fixed.interval = *std::move(rest);
+    if (timeline_->version() > 0) inputs.timeline = timeline_;
 
     const std::vector<ImmutableMemtable>& immutable = memtables_.immutable();
     inputs.memtables.reserve(immutable.size() + 1);
@@ -128,13 +149,19 @@ class LsmTree final : public Tree {
     return NewPageReader(std::move(inputs), std::move(fixed));
   }
 
-  void Rotate() override { memtables_.Rotate(); }
+  void Rotate() override {
+    memtables_.Rotate();
+    rotated_timeline_ = timeline_;
+  }
 
   std::unique_ptr<Job> PlanFlush() override {
-    if (memtables_.immutable().empty()) return nullptr;
+    if (memtables_.immutable().empty() &&
+        rotated_timeline_->version() == files_->timeline->version())
+      return nullptr;
     interest_.OnFlush(folder_.cache);
-    auto job = layout_->PlanFlush(View(), memtables_.immutable());
+    auto job = layout_->PlanFlush(View(), memtables_.immutable(), rotated_timeline_);
     flush_cut_ = {};
+    flush_timeline_ = rotated_timeline_;
     return job;
   }
 
@@ -149,7 +176,8 @@ class LsmTree final : public Tree {
 
   void Install(std::unique_ptr<Job> job) override {
     Change change = static_cast<RunJob&>(*job).TakeChange();
-    change.cut = change.flushed_count > 0 ? flush_cut_ : merge_cut_;
+    change.cut = change.is_flush() ? flush_cut_ : merge_cut_;
+    merging_ = merging_ && change.is_flush();
     Apply(std::move(change));
   }
 
@@ -192,6 +220,7 @@ class LsmTree final : public Tree {
     upper->dead_spans_ = dead_spans_;
     upper->last_rank_ = last_rank_;
     upper->retention_ = retention_;
+    upper->timeline_ = timeline_;
     upper->last_version_ = last_version_;
     upper->interest_ = interest_;
     run_cost_.Halve();
@@ -230,10 +259,11 @@ class LsmTree final : public Tree {
             .file_bytes = claims_->inside_bytes(),
             .stored_bytes = claims_->inside_bytes() + claims_->UnclaimedBytes(),
             .garbage_bytes = GarbageBytes(),
-            .erased_bytes = ErasedBytes(),
+            .erased_bytes = ErasedBytes() + EndedBytes(),
             .whole_file_bytes = claims_->whole_bytes(),
             .last_version = last_version_,
             .run_count = files_->runs.size(),
+            .clear_count = timeline_->clears().size(),
             .debt_bytes = due.merge.estimate.read_bytes,
             .merge_output_bytes = due.merge.estimate.written_bytes,
             .merge_freed_bytes = due.merge.estimate.freed_bytes,
@@ -270,17 +300,19 @@ class LsmTree final : public Tree {
   std::unique_ptr<Job> Plan(const Layout::Merge& merge) {
     if (merge.end_run == 0) return nullptr;
     merge_cut_ = {};
+    merging_ = true;
     return layout_->PlanMerge(View(), merge);
   }
 
   void Apply(Change change) {
     auto files = std::make_shared<FileSet>(*files_);
     files->retention = Intersect(files->retention, change.retention);
-    if (change.flushed_count > 0) {
+    if (change.is_flush()) {
       memtables_.Drop(change.flushed_count);
       uint64_t bytes = 0;
       for (const FilePtr& file : change.files) bytes += file->ref().size();
       run_cost_.OnFlush(bytes, claims_->inside_bytes() + bytes);
+      files->timeline = std::move(flush_timeline_);
       files->Add(++last_rank_, std::move(change.files), change.cut);
     } else {
       if (files->runs.empty() || files->runs.back()->rank() >= change.rank_min) {
@@ -292,6 +324,44 @@ class LsmTree final : public Tree {
       files->Add(change.rank_max, std::move(change.files), change.cut);
     }
     SetFiles(std::move(files));
+    DropDead();
+  }
+
+  // A rebuild may bring back records that a clear hides, and damage leaves a file's contents open.
+  void DropDead() {
+    if (files_->timeline->version() == 0 || rebuilt_rank_ > 0 || DamagedRank() > 0) return;
+    auto files = std::make_shared<FileSet>(*files_);
+    DropDeadFiles(*files, retention_, memtables_.immutable().empty() && !merging_);
+    if (!timeline_->clears().empty()) {
+      absl::flat_hash_set<Position> kept;
+      for (const Timeline::Clear& clear : files->timeline->clears()) kept.insert(clear.version);
+      auto timeline = std::make_shared<Timeline>(*timeline_);
+      timeline->DropClears([&](const Timeline::Clear& clear) {
+        return clear.version <= files->timeline->version() && !kept.contains(clear.version);
+      });
+      timeline_ = std::move(timeline);
+    }
+    SetFiles(std::move(files));
+  }
+
+  void Extend(auto event) {
+    auto timeline = std::make_shared<Timeline>(*timeline_);
+    timeline->Add(std::move(event));
+    timeline->DropTicks(retention_);
+    timeline_ = std::move(timeline);
+  }
+
+  Lookup Shown(const Record& record, Position at) const {
+    return timeline_->Hides(record, at) ? Lookup{} : Lookup{record.value, record.deadline};
+  }
+
+  uint64_t EndedBytes() const {
+    const Position at = std::min(Lowest(retention_), timeline_->version());
+    if (at <= files_->timeline->version()) return 0;
+    if (std::exchange(ended_at_, at) != at) {
+      ended_bytes_ = EstimateEndedBytes(*files_, memtables_, *timeline_, at);
+    }
+    return ended_bytes_;
   }
 
   void TakeReports() {
@@ -355,6 +425,7 @@ class LsmTree final : public Tree {
 
   std::shared_ptr<const FileSet> Within(Bounds bounds) const {
     auto files = std::make_shared<FileSet>(FileSet{std::move(bounds), files_->retention});
+    files->timeline = files_->timeline;
     for (const RunPtr& run : files_->runs) files->Add(run->rank(), run->files(), run->cut());
     return files;
   }
@@ -364,6 +435,7 @@ class LsmTree final : public Tree {
     files_ = std::move(files);
     due_.reset();
     seen_damaged_count_.reset();
+    ended_at_ = 0;
     claims_ = std::make_unique<FileClaims>(folder_, *files_);
     file_value_count_ = 0;
     for (const RunPtr& run : files_->runs) {
@@ -382,6 +454,12 @@ class LsmTree final : public Tree {
   std::shared_ptr<const FileSet> files_;
   BlockReader reader_{Access::kResident};  // Pins the last value found in `files_`.
   Retention retention_;
+  TimelinePtr timeline_;
+  TimelinePtr rotated_timeline_;   // As it was at the last rotation.
+  TimelinePtr flush_timeline_;     // That of the flush under way.
+  bool merging_ = false;           // A merge has been planned and not installed.
+  mutable Position ended_at_ = 0;  // For which `ended_bytes_` was estimated.
+  mutable uint64_t ended_bytes_ = 0;
   Position last_version_ = 0;
   uint64_t last_rank_ = 0;
   Position flushed_version_ = 0;

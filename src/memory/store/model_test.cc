@@ -20,12 +20,27 @@ struct Setting {
   size_t step_count;
   uint64_t flush_count_min;
   uint64_t merge_count_min;
+  bool has_timeline = false;
 };
 
 class Model {
  public:
-  void Write(const std::string& key, std::optional<std::string> value, Position version) {
-    versions_[key][version] = std::move(value);
+  void Write(const std::string& key, std::optional<std::string> value, Position version,
+             UnixMs deadline = 0) {
+    versions_[key][version] = deadline != 0 && deadline <= time ? std::nullopt : std::move(value);
+    deadlines_.erase(key);
+    if (deadline > time) deadlines_[key] = deadline;
+  }
+
+  void SetTime(UnixMs now, Position version) {
+    time = now;
+    for (const auto& [key, deadline] : std::map(deadlines_)) {
+      if (deadline <= now) Write(key, std::nullopt, version);
+    }
+  }
+
+  UnixMs DeadlineOf(const std::string& key) const {
+    return deadlines_.contains(key) ? deadlines_.at(key) : 0;
   }
 
   std::optional<std::string> Get(const std::string& key, Position at) const {
@@ -43,6 +58,8 @@ class Model {
     return rows;
   }
 
+  UnixMs time = 10;
+
  private:
   using Versions = std::map<Position, std::optional<std::string>>;
 
@@ -52,6 +69,7 @@ class Model {
   }
 
   std::map<std::string, Versions> versions_;
+  std::map<std::string, UnixMs> deadlines_;
 };
 
 class Driver {
@@ -59,10 +77,13 @@ class Driver {
   Driver(const Setting& setting, uint64_t seed)
       : setting_(setting), random_(seed), rig_(setting.options, setting.file_budget) {
     ranges_.push_back({.tree = rig_.engine->NewTree({}, seed)});
+    if (setting.has_timeline) Tick();
   }
 
   void Step() {
     Range& range = ranges_[Below(ranges_.size())];
+    if (setting_.has_timeline && Below(20) == 0) return Tick();
+    if (setting_.has_timeline && Below(100) == 0) return Clear(range);
     const size_t draw = Below(1000);
     if (draw < 250) return Write();
     if (draw < 400) return Get(PickKey());
@@ -155,8 +176,27 @@ class Driver {
         value = std::to_string(rig_.log.position);
         value->resize(Below(Below(50) == 0 ? setting_.value_size_max : 300), 'v');
       }
-      rig_.log.Write(*RangeOf(key).tree, key, value, i == 0 ? 1 : Below(3));
-      model_.Write(key, std::move(value), rig_.log.position);
+      // For long stretches all values expire, so that whole files do.
+      const bool expires =
+          setting_.has_timeline && value && (model_.time / 400 % 4 != 0 || Below(2) == 0);
+      const UnixMs deadline = expires ? model_.time - 2 + Below(Below(2) == 0 ? 10 : 60) : 0;
+      rig_.log.Write(*RangeOf(key).tree, key, value, i == 0 ? 1 : Below(3), deadline);
+      model_.Write(key, std::move(value), rig_.log.position, deadline);
+    }
+  }
+
+  void Tick() {
+    model_.SetTime(model_.time + 1 + Below(Below(30) == 0 ? 80 : 3), ++rig_.log.position);
+    for (Range& range : ranges_) range.tree->SetTime(model_.time, rig_.log.position);
+  }
+
+  void Clear(Range& range) {
+    const Bounds keys =
+        range.bounds.Intersect(Below(8) == 0 ? Bounds{} : Bounds{PickKey(), PickKey()});
+    if (keys.empty()) return;
+    range.tree->Clear(keys, ++rig_.log.position);
+    for (const auto& [key, value] : model_.Scan(keys, kNewest, false)) {
+      model_.Write(key, std::nullopt, rig_.log.position);
     }
   }
 
@@ -260,7 +300,7 @@ class Driver {
     left.tree->Widen(right.end, version);
     left.bounds.end = right.end;
     for (const auto& [key, value] : model_.Scan(right, version, false)) {
-      rig_.log.Write(*left.tree, key, value, 0);
+      rig_.log.Write(*left.tree, key, value, 0, model_.DeadlineOf(key));
     }
     joins_.emplace_back(right, version);
     std::erase_if(ranges_, [&](const Range& range) { return range.bounds == right; });
@@ -385,11 +425,14 @@ TEST_P(ModelTest, AgreesWithAMap) {
 
 INSTANTIATE_TEST_SUITE_P(
     Settings, ModelTest,
-    testing::Values(Setting{"Tiny", {2 * kKiB, 3}, 256 * kKiB, 30, 9000, 3, 110000, 2000, 1000},
-                    Setting{"NoMemory", {16 * kKiB, 6}, 0, 100, 9000, 6, 30000, 500, 100},
-                    Setting{"TightMemory", {64 * kKiB, 8}, kMiB, 1000, 70000, 20, 15000, 200, 30},
-                    Setting{"Large", {}, 256 * kMiB, 5000, 20000, 100, 6000, 100, 3},
-                    Setting{"HugeValues", {4 * kMiB, 4}, 8 * kMiB, 50, kMiB, 5, 4000, 50, 10}),
+    testing::Values(
+        Setting{"Tiny", {2 * kKiB, 3}, 256 * kKiB, 30, 9000, 3, 110000, 2000, 1000},
+        Setting{"NoMemory", {16 * kKiB, 6}, 0, 100, 9000, 6, 30000, 500, 100},
+        Setting{"TightMemory", {64 * kKiB, 8}, kMiB, 1000, 70000, 20, 15000, 200, 30},
+        Setting{"TinyExpiring", {2 * kKiB, 3}, 256 * kKiB, 30, 9000, 3, 60000, 1000, 300, true},
+        Setting{"ColdExpiring", {16 * kKiB, 8}, 0, 300, 9000, 10, 30000, 500, 50, true},
+        Setting{"Large", {}, 256 * kMiB, 5000, 20000, 100, 6000, 100, 3},
+        Setting{"HugeValues", {4 * kMiB, 4}, 8 * kMiB, 50, kMiB, 5, 4000, 50, 10}),
     [](const auto& info) { return info.param.name; });
 
 }  // namespace

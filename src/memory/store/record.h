@@ -16,6 +16,7 @@ struct Record {
   std::string_view key;
   std::optional<std::string_view> value;  // Nothing for a tombstone.
   Position version = 0;
+  UnixMs deadline = 0;
 
   size_t size() const { return key.size() + (value ? value->size() : 0); }
 };

@@ -8,6 +8,7 @@
 
 #include "common/base/check.h"
 #include "common/base/counter.h"
+#include "common/base/rows.h"
 #include "common/io/disk/memory_disk.h"
 #include "memory/store/engine.h"
 
@@ -36,8 +37,9 @@ class TestLog {
       : arena_(arena), block_size_(block_size) {}
 
   void Write(Tree& tree, std::string_view key, std::optional<std::string_view> value,
-             Position step = 1) {
-    const size_t size = key.size() + value.value_or("").size();
+             Position step = 1, UnixMs deadline = 0) {
+    const std::string behind = deadline != 0 ? Encoded(deadline) : "";
+    const size_t size = key.size() + value.value_or("").size() + behind.size();
     if (!block_ || used_ + size > block_->size()) {
       block_ = arena_.Allocate(std::max(size, block_size_), pool::Arena::Use::kLog);
       WEIR_CHECK(block_ != nullptr);
@@ -45,7 +47,8 @@ class TestLog {
     }
     key = Copy(key);
     if (value) value = Copy(*value);
-    tree.Insert(key, value, position += step, block_);
+    Copy(behind);
+    tree.Insert(key, value, position += step, block_, deadline != 0);
   }
 
   Position position = 0;
@@ -129,7 +132,7 @@ inline absl::StatusOr<std::optional<std::string>> Answer(Lookup lookup) {
   if (!step.done) {
     const auto value = lookup.cold->Run();
     WEIR_TRY(value.status());
-    lookup.value = *value;
+    lookup.value = value->value;
   }
   if (!lookup.value) return std::nullopt;
   return std::string(*lookup.value);
@@ -142,8 +145,11 @@ inline absl::StatusOr<Page> ReadPage(PageReader& reader) {
 
 inline void AppendRows(const Page& page, Rows& rows) {
   for (Reader reader(page.rows.view()); !reader.done();) {
-    auto& [key, value] = rows.emplace_back();
-    WEIR_CHECK(reader(key, value));
+    std::string_view key;
+    std::string_view value;
+    UnixMs deadline = 0;
+    WEIR_CHECK(GetRow(reader, key, value, deadline));
+    rows.emplace_back(key, value);
   }
 }
 

@@ -36,6 +36,7 @@ class ColdLookup {
   struct Step {
     bool done = false;
     std::optional<std::string_view> value;
+    UnixMs deadline = 0;
     std::optional<io::ReadRequest> read;
     size_t block_size = 0;  // Of the block that it needs next.
   };
@@ -44,12 +45,13 @@ class ColdLookup {
   // Never blocks. Unless it is done, call it again once `read` has succeeded, or else call Run().
   virtual Step Advance() = 0;
   // Blocks. The value lasts as long as this object. A failed checksum is a DataLoss error.
-  virtual absl::StatusOr<std::optional<std::string_view>> Run() = 0;
+  virtual absl::StatusOr<Step> Run() = 0;
 };
 
 struct Lookup {
   // Lasts until the next call on the tree.
   std::optional<std::string_view> value;
+  UnixMs deadline = 0;
   // If set, it has the answer instead.
   std::unique_ptr<ColdLookup> cold;
 };
@@ -66,7 +68,7 @@ struct PageQuery {
 };
 
 struct Page {
-  Buffer rows;  // Key and value, each as common/base/codec.h encodes a string.
+  Buffer rows;  // As common/base/rows.h encodes them.
   // The part of the interval that was not reached, always smaller than the interval and not empty;
   // nothing if the end was reached.
   std::optional<Bounds> rest;
@@ -154,10 +156,11 @@ struct TreeStats {
   // These three are estimates too.
   uint64_t stored_bytes = 0;      // The same, with its share of what no tree uses of shared files.
   uint64_t garbage_bytes = 0;     // The part of that which sweeps could free now.
-  uint64_t erased_bytes = 0;      // What the active memtable's tombstones make garbage of.
+  uint64_t erased_bytes = 0;      // What unflushed tombstones, clears and expiry make garbage of.
   uint64_t whole_file_bytes = 0;  // Shared or not.
   Position last_version = 0;
   uint64_t run_count = 0;
+  uint64_t clear_count = 0;         // The clears that reads must still heed.
   uint64_t debt_bytes = 0;          // What the merges that are due would read.
   uint64_t merge_output_bytes = 0;  // And about what they would write.
   uint64_t merge_freed_bytes = 0;
@@ -194,8 +197,17 @@ class Tree {
 
   // Adds a value, or a tombstone if there is none. Key and value lie in `block` and are not copied.
   // Versions never fall; of two equal versions of a key the later insert counts.
+  // If the value has a deadline, that lies right behind it, as a varint.
   virtual void Insert(std::string_view key, std::optional<std::string_view> value, Position version,
-                      const pool::Block& block) = 0;
+                      const pool::Block& block, bool has_deadline) = 0;
+  void Insert(std::string_view key, std::optional<std::string_view> value, Position version,
+              const pool::Block& block) {
+    Insert(key, value, version, block, /*has_deadline=*/false);
+  }
+  // From that version on, the values whose deadlines are up to `time` are gone. Times rise.
+  virtual void SetTime(UnixMs time, Position version) = 0;
+  // From that version on, all earlier values of these keys are gone.
+  virtual void Clear(const Bounds& keys, Position version) = 0;
 
   // Whether Get() and Scan() at this position are allowed.
   virtual bool Readable(Position at) const = 0;

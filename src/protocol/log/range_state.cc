@@ -15,7 +15,7 @@ bool ApplyWrites(RangeState& state, std::string_view body, RangeState::OnMutatio
     for (uint32_t i = 0; i < write.mutation_count; ++i) {
       Mutation mutation;
       if (!reader(mutation)) return false;
-      state.erased = state.erased || !mutation.value;
+      state.Note(mutation);
       on_mutation(mutation);
     }
   }
@@ -72,9 +72,29 @@ bool ApplyJoin(RangeState& state, std::string_view body, RangeState::OnMutation 
   on_join();
   for (Reader reader(join.rows); !reader.done();) {
     Mutation row{.value = ""};
-    if (!reader(row.key) || !reader(*row.value)) return false;
+    if (!GetRow(reader, row.key, *row.value, row.deadline)) return false;
+    state.Note(row);
     on_mutation(row);
   }
+  return true;
+}
+
+bool ApplyTime(RangeState& state, std::string_view body) {
+  Time record;
+  if (!Decode(body, record) || record.time <= state.time) return false;
+  state.time = record.time;
+  if (state.time >= state.deadline_max) state.deadline_min = state.deadline_max = 0;
+  return true;
+}
+
+bool ApplyClear(RangeState& state, std::string_view body) {
+  Clear clear;
+  if (!Decode(body, clear) || clear.write.mutation_count != 0 || clear.keys.empty() ||
+      clear.keys.Intersect(state.range.bounds) != clear.keys) {
+    return false;
+  }
+  state.retries.Add(clear.write);
+  state.erased = true;
   return true;
 }
 
@@ -104,8 +124,9 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
   bool unused = false;  // What version 3 has in place of the identities.
   if (!reader(version, state.range, state.history, retries) || version < kVersionMin ||
       version > kVersion || !(version == 3 ? reader(unused) : reader(state.identities)) ||
-      !Decode(reader.rest(), state.pins, state.end_epoch, state.sealed, state.reserved,
-              state.erased)) {
+      !reader(state.pins, state.end_epoch, state.sealed, state.reserved, state.erased) ||
+      (version >= 5 && !reader(state.level, state.time, state.deadline_min, state.deadline_max)) ||
+      !reader.done() || state.level > Level::kKnown) {
     return std::nullopt;
   }
   state.retries = RetryTable(retries);
@@ -123,7 +144,7 @@ Epoch RangeState::SettledEpoch() const {
 
 std::string RangeState::Serialize() const {
   return Encoded(kVersion, range, history, retries.ToImage(), identities, pins, end_epoch, sealed,
-                 reserved, erased);
+                 reserved, erased, level, time, deadline_min, deadline_max);
 }
 
 const Pin* RangeState::FindPin(uint64_t snapshot) const {
@@ -134,7 +155,7 @@ const Pin* RangeState::FindPin(uint64_t snapshot) const {
 
 bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_split,
                        OnJoin on_join) {
-  if (record.version() != kRecordVersion) return false;
+  if (record.version() < kRecordVersionMin || record.version() > kRecordVersion) return false;
   history.end = record.end();
   switch (record.kind()) {
     case Kind::kStart: {
@@ -165,6 +186,12 @@ bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_
     }
     case Kind::kIdentity:
       return ApplyIdentity(*this, record.body());
+    case Kind::kLevel:
+      return Decode(record.body(), level) && level <= Level::kKnown;
+    case Kind::kTime:
+      return ApplyTime(*this, record.body());
+    case Kind::kClear:
+      return ApplyClear(*this, record.body());
     case Kind::kSeal:
       sealed = history.epoch();
       return record.body().empty();

@@ -15,7 +15,7 @@ namespace weir::log {
 // All that a range's log says apart from keys and values. It depends on the log alone, so it is
 // the same on every node, and it is what a new owner adopts.
 struct RangeState {
-  static constexpr uint8_t kVersion = 4;
+  static constexpr uint8_t kVersion = 5;
   static constexpr uint8_t kVersionMin = 3;
 
   Descriptor range;
@@ -27,7 +27,12 @@ struct RangeState {
   Epoch sealed = 0;       // That of its seal; 0 if it has none.
   // An operator made its start, which stays until keys were erased here and none are left.
   bool reserved = false;
-  bool erased = false;  // Some key has been, since the split that made the range.
+  bool erased = false;  // Or given a deadline: some key, since the split that made the range.
+  uint32_t level = Level::kKnown;
+  UnixMs time = 0;  // Of the last time record.
+  // The deadline of every value that is still alive lies between these. Both are 0 if none has one.
+  UnixMs deadline_min = 0;
+  UnixMs deadline_max = 0;
 
   // Founds a range that no split has made, as a new cluster's first.
   static RangeState Found(const Descriptor& range);
@@ -46,6 +51,15 @@ struct RangeState {
   [[nodiscard]] bool Apply(
       const Record& record, OnMutation on_mutation = [](const Mutation&) {},
       OnSplit on_split = [](const RangeState&) {}, OnJoin on_join = [] {});
+
+  // What Apply() does for each mutation.
+  void Note(const Mutation& mutation) {
+    erased = erased || !mutation.value || mutation.deadline != 0;
+    if (mutation.deadline <= time) return;
+    deadline_min =
+        deadline_max == 0 ? mutation.deadline : std::min(deadline_min, mutation.deadline);
+    deadline_max = std::max(deadline_max, mutation.deadline);
+  }
 
   Position position() const { return history.end.position; }
   // The last epoch whose bounds are final in this log. A recovery begins with its start and its

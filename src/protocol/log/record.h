@@ -8,11 +8,13 @@
 #include <vector>
 
 #include "common/base/keys.h"
+#include "common/base/rows.h"
 #include "common/base/types.h"
 
 namespace weir::log {
 
-inline constexpr uint8_t kRecordVersion = 2;
+inline constexpr uint8_t kRecordVersion = 3;
+inline constexpr uint8_t kRecordVersionMin = 2;
 
 enum class Kind : uint8_t {
   kStart = 1,
@@ -26,6 +28,9 @@ enum class Kind : uint8_t {
   kSeal = 9,
   kJoin = 10,
   kIdentity = 11,  // Its body is an Identity.
+  kLevel = 12,
+  kTime = 13,
+  kClear = 14,
 };
 
 // The end of a log: all that is needed to check or make the next record.
@@ -104,7 +109,45 @@ struct Write {
 struct Mutation {
   std::string_view key;
   std::optional<std::string_view> value;  // Nothing erases the key.
-  WEIR_FIELDS(key, value)
+  UnixMs deadline = 0;  // Of a value. It is stored right behind it, where memtables look for it.
+
+  enum class Tag : uint8_t { kErase, kPut, kPutWithDeadline };
+
+  void PutTo(Writer& out) const {
+    if (!value) return out(key, Tag::kErase);
+    deadline == 0 ? out(key, Tag::kPut, *value) : out(key, Tag::kPutWithDeadline, *value, deadline);
+  }
+
+  [[nodiscard]] bool GetFrom(Reader& in) {
+    Tag tag{};
+    value.reset();
+    deadline = 0;
+    if (!in(key, tag) || key.size() >= kDeadlineMark || tag > Tag::kPutWithDeadline) return false;
+    if (tag == Tag::kErase) return true;
+    return in(value.emplace()) && (tag == Tag::kPut || (in(deadline) && deadline != 0));
+  }
+};
+
+// Kind::kLevel: the records behind it may use the formats of that level.
+struct Level {
+  // The highest that this program knows. All of its formats belong to it, and need no such record.
+  static constexpr uint32_t kKnown = 1;
+
+  uint32_t level = 0;
+  WEIR_FIELDS(level)
+};
+
+// Kind::kTime: from here on, every value whose deadline is up to this time is gone.
+struct Time {
+  UnixMs time = 0;
+  WEIR_FIELDS(time)
+};
+
+// Kind::kClear: a write that erases all keys of an interval inside the range.
+struct Clear {
+  Write write;  // Without mutations.
+  Bounds keys;
+  WEIR_FIELDS(write, keys)
 };
 
 // Kind::kSplit: the keys from `key` on belong to a new range, whose log starts where this ends.
@@ -161,8 +204,16 @@ struct Join {
   std::string_view end;
   Epoch end_epoch = 0;
   std::string_view retries;  // An encoded RetryTable::Image.
-  std::string_view rows;     // Key and value, one after another.
-  WEIR_FIELDS(end, end_epoch, retries, rows)
+  std::string_view rows;     // As common/base/rows.h encodes them.
+  // The sealed range and the end of its log, so that a reader of that log can go on in this one.
+  // Both are 0 if no keys are joined, and a record of version 2 has neither.
+  RangeId range = 0;
+  Position position = 0;
+
+  void PutTo(Writer& out) const { out(end, end_epoch, retries, rows, range, position); }
+  [[nodiscard]] bool GetFrom(Reader& in) {
+    return in(end, end_epoch, retries, rows) && (in.done() || in(range, position));
+  }
 };
 
 }  // namespace weir::log

@@ -26,6 +26,7 @@ enum class ReplicaCall : uint8_t {
   kInventory = 16,
   kMiddleKey = 17,
   kWriteOff = 18,
+  kReadClock = 24,
 };
 
 // How far a replica trusts itself. Only a voter answers reads, and others trust it no further than

@@ -168,7 +168,15 @@ std::optional<Status> DecodeOutcomes(std::string_view bytes, size_t step_count,
 bool DecodeRows(std::string_view bytes, std::vector<Row>& rows) {
   for (Reader reader(bytes); !reader.done();) {
     Row& row = rows.emplace_back();
-    if (!reader(row.key, row.value)) return false;
+    if (UnixMs deadline = 0; !GetRow(reader, row.key, row.value, deadline)) return false;
+  }
+  return true;
+}
+
+bool DecodeRows(std::string_view bytes, std::vector<StoredRow>& rows) {
+  for (Reader reader(bytes); !reader.done();) {
+    StoredRow& row = rows.emplace_back();
+    if (!GetRow(reader, row.key, row.value, row.deadline)) return false;
   }
   return true;
 }

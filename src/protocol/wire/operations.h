@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/base/codec.h"
+#include "common/base/rows.h"
 #include "weir/types.h"
 
 namespace weir::wire {
@@ -92,8 +93,18 @@ void EncodeFailure(Buffer& out, Failure failure, size_t step_index);
 [[nodiscard]] std::optional<Status> DecodeOutcomes(std::string_view bytes, size_t step_count,
                                                    std::vector<Outcome>& outcomes);
 
-inline void EncodeRow(Buffer& out, const Row& row) { Encode(out, row.key, row.value); }
+// For dumps, which keep the deadlines that a scan's caller is not shown.
+struct StoredRow {
+  std::string_view key;
+  std::string_view value;
+  UnixMs deadline = 0;
+};
+
+inline void EncodeRow(Buffer& out, const StoredRow& row) {
+  PutRow(out, row.key, row.value, row.deadline);
+}
 // Adds to `rows`.
 [[nodiscard]] bool DecodeRows(std::string_view bytes, std::vector<Row>& rows);
+[[nodiscard]] bool DecodeRows(std::string_view bytes, std::vector<StoredRow>& rows);
 
 }  // namespace weir::wire

@@ -107,7 +107,8 @@ struct Get {
   struct Reply {
     std::optional<std::string_view> value;
     uint32_t omitted_size = 0;  // Of a value that comes back empty.
-    WEIR_FIELDS(value, omitted_size)
+    UnixMs deadline = 0;
+    WEIR_FIELDS(value, omitted_size, deadline)
   };
 
   std::string_view key;

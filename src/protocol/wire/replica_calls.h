@@ -213,6 +213,16 @@ struct Advance {
   WEIR_FIELDS(ticket, progress, held_by_all, end_quarantine, return_segments)
 };
 
+// For the owner's estimate of the time, by which keys expire.
+struct ReadClock {
+  static constexpr ReplicaCall kType = ReplicaCall::kReadClock;
+  struct Reply {
+    Fixed64 wall_time;  // In nanoseconds since 1970.
+    WEIR_FIELDS(wall_time)
+  };
+  WEIR_FIELDS()
+};
+
 // What a read needs: a voter that has applied the log up to `commit`.
 struct ReadPoint {
   Ticket ticket;

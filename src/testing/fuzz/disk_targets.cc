@@ -163,7 +163,7 @@ Inputs LogSeeds() {
   log::WriteCoder coder;
   for (const log::Write& write : {log::Write{5, 40, 2, "", 1}, {6, 39, 9, "\x02", 1}}) {
     coder.Put(writes, write);
-    Encode(writes, log::Mutation{"t/e", write.outcomes});
+    Encode(writes, log::Mutation{"t/e", write.outcomes, write.outcomes.size() * 5000});
   }
   const log::RetryTable::Image retries{4, {{6, 5, {{7, "x"}}}}};
   const auto seed = [](log::Kind kind, std::string_view body) {
@@ -179,6 +179,9 @@ Inputs LogSeeds() {
           seed(kPin, Encoded(log::Pin{78, 9000, {"t/b", "t/e"}, 1'000'000, 60'000})),
           seed(kUnpin, Encoded(log::Unpin{77})),
           seed(kSeal, ""),
+          seed(kLevel, Encoded(log::Level{1})),
+          seed(kWrites, writes.view()) + seed(kTime, Encoded(log::Time{5000})),
+          seed(kClear, Encoded(log::Clear{{5, 41}, {"t/b", "t/e"}})),
           seed(kIdentity, Encoded(log::Identity{"memory-0", 5, 6})),
           seed(kJoin, Encoded(log::Join{"x", 1, Encoded(retries),
                                         Encoded(std::string("t/n"), std::string("1"))}))};

@@ -34,9 +34,9 @@ absl::Status ReadDump(std::string_view dump, Rows& rows) {
   for (backup::Block block;;) {
     const absl::StatusOr<bool> more = reader.Next(block);
     if (!more.ok() || !*more) return more.status();
-    const absl::StatusOr<std::vector<Row>> unpacked = backup::Unpack(block);
+    const absl::StatusOr<std::vector<wire::StoredRow>> unpacked = backup::Unpack(block);
     WEIR_TRY(unpacked.status());
-    for (const Row& row : *unpacked) rows.emplace(row.key, row.value);
+    for (const wire::StoredRow& row : *unpacked) rows.emplace(row.key, row.value);
   }
 }
 

@@ -1,5 +1,5 @@
 // Today's code must read what earlier releases stored, and leave alone what later ones will.
-// The samples here and in golden.inc are never to be changed: a new version adds its own.
+// The samples here and in golden*.inc are never to be changed: a new version adds its own.
 
 #include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
@@ -28,10 +28,8 @@ constexpr size_t kContentsOffset = 24;  // In a small file.
 const std::string kCheckpoint = "range-0000000000000007";
 
 // Each line has a file's name and size, an offset, and the bytes there. All else is zeros.
-Files Golden() {
-  std::istringstream lines(
-#include "testing/fuzz/golden.inc"
-  );
+Files FilesOf(const char* text) {
+  std::istringstream lines(text);
   Files files;
   std::string name;
   std::string hex;
@@ -42,14 +40,66 @@ Files Golden() {
   return files;
 }
 
+Files Golden() {
+  return FilesOf(
+#include "testing/fuzz/golden.inc"
+  );
+}
+
+// Of release 0.2.
+Files GoldenWithDeadlines() {
+  return FilesOf(
+#include "testing/fuzz/golden_deadlines.inc"
+  );
+}
+
 // To make the sample of a new version.
 TEST(Formats, DISABLED_PrintGolden) {
-  io::MemoryDisk disk;
-  Fill(disk, WriteSample());
-  ASSERT_TRUE(
-      node::SaveFirstCopy(disk, {.cluster_id = "cluster-id", .node_name = "memory-0"}).ok());
-  Files files = FilesOn(disk);
-  files["dump"] = WriteDump(BlocksOf(SampleRows()));
+  using enum log::Kind;
+  StoredNode node({});
+  const Descriptor range{kSampleRange, {"", "m"}, {"memory-0"}};
+  node.replica(kSampleRange).Fence({.range = kSampleRange, .epoch = 1, .found = range});
+  const auto log = [&](log::Kind kind, const auto&... body) {
+    node.Log(kSampleRange, kind, Encoded(body...));
+  };
+  uint64_t number = 0;
+  const auto put = [&](std::string_view key, UnixMs deadline) {
+    log(kWrites, log::Write{5, ++number, 0, "", 1}, log::Mutation{key, key, deadline});
+  };
+  log(kStart, log::Start{1});
+  log(kLevel, log::Level{1});
+  put("a", 0);
+  put("b", 1000);
+  put("c", 2000);
+  put("d", 3000);
+  put("e", 0);
+  put("f", 0);
+  log(kPin, log::Pin{77, node.replica(kSampleRange).contents()->applied(), {"", "m"}, 1, 60'000});
+  log(kTime, log::Time{1000});
+  log(kClear, log::Write{5, ++number}, Bounds{"e", "f"});
+  node.Flush(kSampleRange);
+  // The rest is only in the journal.
+  Buffer rows;
+  PutRow(rows, "n", "n", 5000);
+  PutRow(rows, "o", "o", 0);
+  log(kStart, log::Start{2});
+  log(kJoin, log::Join{"", 0, Encoded(log::RetryTable::Image{}), rows.view(), 8, 900});
+  put("g", 4000);
+  log(kTime, log::Time{2000});
+  log(kClear, log::Write{5, ++number}, Bounds{"f", "g"});
+  log(kComplete, log::Complete{});
+  node.Run(2ms);
+
+  Files files = node.files();
+  backup::DumpWriter writer([&](std::string_view bytes) {
+    files["dump"] += bytes;
+    return absl::OkStatus();
+  });
+  backup::Coverage coverage;
+  coverage.keys.start = "m";
+  coverage.stamps.push_back({coverage.keys, 8, 1, 900});
+  ASSERT_TRUE(writer.Start(1).ok() && writer.Add(backup::Pack(0, rows.view())).ok() &&
+              writer.End(coverage).ok());
   for (const auto& [name, contents] : files) {
     for (const Span& span : SpansOf({{name, contents}})) {
       fmt::print("{} {} {} {}\n", name, contents.size(), span.offset,
@@ -89,6 +139,36 @@ TEST(Formats, ReadsTheGoldenFolder) {
       log::RemovalMark::Parse(node.replica(kSampleFreed).removal_mark()).value();
   EXPECT_EQ(removal_mark.rank(), log::Rank(4, 900));
   EXPECT_EQ(removal_mark.replicas.size(), 3);
+}
+
+TEST(Formats, ReadsTheGoldenFolderWithDeadlinesAndClears) {
+  StoredNode node(GoldenWithDeadlines());
+  ASSERT_EQ(node.ranges(), std::vector{kSampleRange});
+  EXPECT_EQ(node.Read(kSampleRange).value(),
+            (Rows{{"a", "a"}, {"d", "d"}, {"g", "g"}, {"n", "n"}, {"o", "o"}}));
+  replica::Contents& contents = *node.replica(kSampleRange).contents();
+  const log::RangeState& state = contents.state();
+  EXPECT_EQ(std::tuple(state.level, state.time, state.deadline_min, state.deadline_max),
+            std::tuple(1U, 2000U, 1000U, 5000U));
+  EXPECT_EQ(store::ScanAll(contents.tree(), {"", "m"}, state.FindPin(77)->position)->size(), 6);
+
+  node.Log(kSampleRange, log::Kind::kTime, Encoded(log::Time{4999}));
+  EXPECT_EQ(node.Read(kSampleRange).value(), (Rows{{"a", "a"}, {"n", "n"}, {"o", "o"}}));
+  node.Log(kSampleRange, log::Kind::kTime, Encoded(log::Time{5000}));
+  EXPECT_EQ(node.Read(kSampleRange).value(), (Rows{{"a", "a"}, {"o", "o"}}));
+}
+
+TEST(Formats, ReadsTheGoldenDumpWithDeadlines) {
+  const std::string dump = GoldenWithDeadlines().at("dump");
+  backup::DumpReader reader(backup::InputFrom(dump));
+  backup::Block block;
+  ASSERT_TRUE(reader.Start().ok() && reader.Next(block).value());
+  EXPECT_THAT(
+      backup::Unpack(block).value(),
+      testing::ElementsAre(testing::FieldsAre("n", "n", 5000), testing::FieldsAre("o", "o", 0)));
+  ASSERT_FALSE(reader.Next(block).value());
+  EXPECT_EQ(reader.coverage().keys, (Bounds{"m", ""}));
+  EXPECT_EQ(reader.coverage().stamps.at(0).position, 900);
 }
 
 TEST(Formats, ReadsTheGoldenRangeStateOfVersion4AndAnIdentityRecord) {

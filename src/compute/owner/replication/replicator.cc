@@ -86,8 +86,8 @@ size_t Replicator::SizeOf(std::span<const log::Mutation> mutations, std::string_
   };
   size_t size =
       log::Record::kHeaderSize + 2 * sizeof(Fixed64) + 2 * kVarintSizeMax + size_of(outcomes);
-  for (const auto& [key, value] : mutations) {
-    size += size_of(key) + 1 + (value ? size_of(*value) : 0);
+  for (const auto& [key, value, deadline] : mutations) {
+    size += size_of(key) + 1 + (value ? size_of(*value) : 0) + (deadline != 0 ? kVarintSizeMax : 0);
   }
   return size;
 }
@@ -102,7 +102,7 @@ void Replicator::AppendWrite(const log::Write& write, std::span<const log::Mutat
   coder_.Put(writes_, write);
   for (const log::Mutation& mutation : mutations) {
     Encode(writes_, mutation);
-    state_.erased = state_.erased || !mutation.value;
+    state_.Note(mutation);
   }
   state_.retries.Add(write);
   if (writes_.size() >= kRecordSizeWanted) CloseWrites();

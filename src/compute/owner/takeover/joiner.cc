@@ -134,7 +134,9 @@ void Joiner::ReadJoinPayload(const Bounds& bounds) {
                        bounds.end,
                        bounds == state.range.bounds ? state.end_epoch : 0,
                        Encoded(state.retries.ToImage()),
-                       std::move(rows)};
+                       std::move(rows),
+                       state.range.id,
+                       state.position()};
       backoff_ = kBackoffMin;
       timer_.After(0s);
     });

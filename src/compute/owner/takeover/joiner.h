@@ -13,7 +13,7 @@ struct JoinPayload {
   bool Fits(const log::RangeState& lower) const {
     return lower.range.bounds.end == start && lower.end_epoch <= sealed;
   }
-  log::Join record() const { return {end, end_epoch, retries, rows}; }
+  log::Join record() const { return {end, end_epoch, retries, rows, range, position}; }
 
   std::string start;
   Epoch sealed = 0;
@@ -21,6 +21,8 @@ struct JoinPayload {
   Epoch end_epoch = 0;
   std::string retries;
   std::string rows;
+  RangeId range = 0;
+  Position position = 0;
 };
 
 inline bool MayBeSealed(const log::RangeState& state) {

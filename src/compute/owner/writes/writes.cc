@@ -403,7 +403,7 @@ void Writes::OnRead(Groups::iterator group, Values::Entry& entry,
   Group& batch = group->second;
   if (batch.failure == Code::kOk) batch.failure = result.code;
   if (batch.failure == Code::kOk) {
-    const auto& [value, omitted_size] = result.reply;
+    const auto& [value, omitted_size, deadline] = result.reply;
     value && !entry.needs_bytes() ? entry.SetSize(omitted_size) : entry.Set(value);
     const size_t size = entry.held_size();
     if (batch.value_memory.size() + size > kBatchValueBytesMax) {

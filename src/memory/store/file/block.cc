@@ -25,8 +25,10 @@ bool RecordFits(std::string_view bytes) {
   uint32_t key_size = 0;
   uint32_t value_code = 0;
   Position version = 0;
-  return reader(key_size, value_code, version) &&
-         size_t{key_size} + std::max(value_code, 1U) - 1 <= reader.rest().size();
+  UnixMs deadline = 0;
+  return reader(key_size, value_code, version) && key_size < 2 * kDeadlineMark &&
+         (key_size < kDeadlineMark || reader(deadline)) &&
+         key_size % kDeadlineMark + std::max(value_code, 1U) - 1 <= reader.rest().size();
 }
 
 }  // namespace
@@ -93,9 +95,11 @@ size_t BlockBuilder::SizeAlone(const Record& record) {
 void BlockBuilder::Add(const Record& record, uint64_t hash) {
   offsets_.push_back(used_);
   tags_.push_back(Tag(hash));
-  char* out = PutVarint(data_ + used_, record.key.size());
+  char* out =
+      PutVarint(data_ + used_, record.key.size() + (record.deadline != 0 ? kDeadlineMark : 0));
   out = PutVarint(out, record.value ? record.value->size() + 1 : 0);
   out = PutVarint(out, record.version);
+  if (record.deadline != 0) out = PutVarint(out, record.deadline);
   out = CopyBytes(record.key, out);
   if (record.value) out = CopyBytes(*record.value, out);
   PrefetchHead({data_ + used_, out}, kWriteAhead);

@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "common/base/rows.h"
 #include "memory/store/record.h"
 
 namespace weir::store {
@@ -25,9 +26,13 @@ class BlockView {
 
   Record operator[](size_t slot) const {
     const char* next = data_ + OffsetOf(slot);
-    const size_t key_size = TakeVarint(next);
+    size_t key_size = TakeVarint(next);
     const size_t value_code = TakeVarint(next);
     Record record{.version = TakeVarint(next)};
+    if (key_size >= kDeadlineMark) {
+      key_size -= kDeadlineMark;
+      record.deadline = TakeVarint(next);
+    }
     record.key = {next, key_size};
     if (value_code != 0) record.value.emplace(next + key_size, value_code - 1);
     return record;
@@ -43,15 +48,6 @@ class BlockView {
 
   // From `slot` on, the first whose key may have that hash; at least count() if there is none.
   size_t NextMatch(uint64_t hash, size_t slot) const;
-
-  static uint64_t TakeVarint(const char*& next) {
-    uint64_t value = 0;
-    for (int shift = 0;; shift += 7) {
-      const auto byte = static_cast<uint8_t>(*next++);
-      value |= uint64_t{byte & 0x7fU} << shift;
-      if (byte < 0x80) return value;
-    }
-  }
 
   const char* data_ = nullptr;
   const char* offsets_ = nullptr;

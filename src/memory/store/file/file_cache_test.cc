@@ -75,7 +75,7 @@ TEST_F(FileCacheTest, AColdLookupNamesItsReadAndSurvivesItsFailure) {
       ASSERT_TRUE(read->file->Read(read->offset, read->Allocate()).ok());
       EXPECT_EQ(lookup.cold->Advance().value, value_);
     } else {
-      EXPECT_EQ(lookup.cold->Run().value(), value_);
+      EXPECT_EQ(lookup.cold->Run().value().value, value_);
     }
   }
   EXPECT_GT(cold_count, 50);

@@ -7,7 +7,8 @@
 
 namespace weir::store {
 
-inline constexpr uint32_t kFileFormat = 2;
+inline constexpr uint32_t kFileFormat = 3;
+inline constexpr uint32_t kFileFormatMin = 2;
 
 // A block starts within this distance of its chunk's start.
 inline constexpr size_t kChunkSize = kMiB;
@@ -41,6 +42,13 @@ struct FileStats {
   std::string samples;  // Of its keys, as memory/store/merge/samples.h encodes them.
   WEIR_FIELDS(record_count, value_count, version_max, record_bytes, stale_bytes, floor, pin_count,
               samples)
+
+  // FileMeta stores these apart. A file of format 2 has them all 0.
+  uint64_t expiring_count = 0;  // The values that have a deadline.
+  UnixMs deadline_min = 0;
+  UnixMs deadline_max = 0;
+  Position version_min = 0;
+  Position cleared_to = 0;  // No clear up to this version hides any of its records.
 };
 
 struct BlockEntry {
@@ -61,7 +69,17 @@ struct FileMeta {
   FileStats stats;
   std::string_view blocks;  // One BlockEntry after another.
   std::string_view filter;
-  WEIR_FIELDS(format, salt, first_key, last_key, stats, blocks, filter)
+  std::vector<std::string_view> sections;  // For later releases. A file with any is refused.
+
+  void PutTo(Writer& out) const {
+    out(format, salt, first_key, last_key, stats, blocks, filter, stats.expiring_count,
+        stats.deadline_min, stats.deadline_max, stats.version_min, stats.cleared_to, sections);
+  }
+  [[nodiscard]] bool GetFrom(Reader& in) {
+    return in(format, salt, first_key, last_key, stats, blocks, filter) &&
+           (format < 3 || in(stats.expiring_count, stats.deadline_min, stats.deadline_max,
+                             stats.version_min, stats.cleared_to, sections));
+  }
 };
 
 }  // namespace weir::store

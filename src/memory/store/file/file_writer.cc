@@ -56,6 +56,12 @@ absl::Status FileWriter::Add(const Record& record, uint64_t hash, bool new_key) 
   last_version_ = record.version;
   ++stats_.record_count;
   if (record.value) ++stats_.value_count;
+  if (record.deadline != 0) {
+    if (stats_.expiring_count++ == 0) stats_.deadline_min = record.deadline;
+    stats_.deadline_min = std::min(stats_.deadline_min, record.deadline);
+    stats_.deadline_max = std::max(stats_.deadline_max, record.deadline);
+  }
+  stats_.version_min = std::min(stats_.version_min, record.version);
   stats_.version_max = std::max(stats_.version_max, record.version);
   return absl::OkStatus();
 }

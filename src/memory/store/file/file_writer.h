@@ -34,7 +34,7 @@ class FileWriter {
   std::unique_ptr<StoredFile> stored_;
   const uint64_t salt_;
   FileRef ref_;
-  FileStats stats_;
+  FileStats stats_{.version_min = UINT64_MAX};
 
   BlockBuilder block_;
   std::string separator_;

@@ -36,8 +36,10 @@ bool Plausible(const Listing& listing) {
 }  // namespace
 
 Listing ListingOf(const FileSet& files) {
-  Listing listing{
-      .bounds = files.bounds, .floor = files.retention.floor, .pins = files.retention.pins};
+  Listing listing{.bounds = files.bounds,
+                  .floor = files.retention.floor,
+                  .pins = files.retention.pins,
+                  .timeline = *files.timeline};
   for (const RunPtr& run : files.runs) {
     std::vector<FileRef>& refs = listing.runs.emplace_back();
     for (const FilePtr& file : run->files()) refs.push_back(file->ref());
@@ -47,7 +49,7 @@ Listing ListingOf(const FileSet& files) {
 }
 
 absl::StatusOr<Listing> ReadListing(Reader& reader) {
-  WEIR_TRY(CheckLeadingVersion("a checkpoint", reader.rest(), kListingFormat));
+  WEIR_TRY(CheckLeadingVersion("a checkpoint", reader.rest(), kListingFormatMin, kListingFormat));
   Listing listing;
   if (!reader(listing) || !Plausible(listing)) {
     return absl::DataLossError("A list of files is malformed");
@@ -58,6 +60,7 @@ absl::StatusOr<Listing> ReadListing(Reader& reader) {
 absl::StatusOr<std::shared_ptr<const FileSet>> Assemble(
     const Listing& listing, absl::FunctionRef<absl::StatusOr<FilePtr>(const FileRef&)> open) {
   auto set = std::make_shared<FileSet>(FileSet{listing.bounds, {listing.floor, listing.pins}});
+  set->timeline = std::make_shared<Timeline>(listing.timeline);
   for (size_t i = 0; i < listing.runs.size(); ++i) {
     std::vector<FilePtr> files;
     for (const FileRef& ref : listing.runs[i]) {

@@ -6,7 +6,8 @@
 
 namespace weir::store {
 
-inline constexpr uint32_t kListingFormat = 3;
+inline constexpr uint32_t kListingFormat = 4;
+inline constexpr uint32_t kListingFormatMin = 3;
 
 // A FileSet as a checkpoint stores it and as a peer is told it.
 struct Listing {
@@ -16,7 +17,12 @@ struct Listing {
   std::vector<Position> pins;
   std::vector<std::vector<FileRef>> runs;  // Newest first.
   std::vector<Cut> cuts;                   // One for each run.
-  WEIR_FIELDS(format, bounds, floor, pins, runs, cuts)
+  Timeline timeline;
+
+  void PutTo(Writer& out) const { out(format, bounds, floor, pins, runs, cuts, timeline); }
+  [[nodiscard]] bool GetFrom(Reader& in) {
+    return in(format, bounds, floor, pins, runs, cuts) && (format < 4 || in(timeline));
+  }
 };
 
 Listing ListingOf(const FileSet& files);

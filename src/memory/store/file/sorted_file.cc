@@ -34,11 +34,15 @@ absl::StatusOr<FilePtr> SortedFile::Open(std::unique_ptr<StoredFile>& stored, co
 
 absl::StatusOr<FilePtr> SortedFile::Parse(std::unique_ptr<StoredFile>& stored, const FileRef& ref,
                                           std::string_view meta_bytes) {
-  WEIR_TRY(CheckLeadingVersion(stored->name(), meta_bytes, kFileFormat));
+  WEIR_TRY(CheckLeadingVersion(stored->name(), meta_bytes, kFileFormatMin, kFileFormat));
   FileMeta meta;
   if (!Reader{meta_bytes}(meta) || meta.first_key > meta.last_key || meta.filter.empty() ||
       meta.filter.size() % kCacheLineSize != 0) {
     return stored->Damaged("its metadata is malformed");
+  }
+  if (!meta.sections.empty()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "{} has a section that this Weir cannot read: use a newer release", stored->name()));
   }
   auto file = std::make_unique<SortedFile>(ref, meta);
   file->ref_.id = stored->id();

@@ -40,6 +40,7 @@ Entry& Memtable::Append(const Record& record, uint64_t hash, const pool::Block& 
   if (count_ % kSheetSize == 0) heap_bytes_ += kSheetCost;
   entry.key_data = record.key.data();
   entry.key_size = record.key.size();
+  entry.has_deadline = record.deadline != 0;
   entry.value_data = record.value ? record.value->data() : nullptr;
   entry.value_size = record.value ? record.value->size() : Entry::kTombstone;
   entry.version = record.version;

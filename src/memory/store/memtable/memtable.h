@@ -5,11 +5,18 @@
 #include <memory>
 #include <vector>
 
+#include "common/base/codec.h"
 #include "memory/store/cut.h"
 #include "memory/store/record.h"
 #include "protocol/pool/arena.h"
 
 namespace weir::store {
+
+// For a value in a log block that has one.
+inline UnixMs DeadlineBehind(std::string_view value) {
+  const char* next = std::to_address(value.end());
+  return TakeVarint(next);
+}
 
 // Points at a record in a log block.
 struct Entry {
@@ -20,7 +27,9 @@ struct Entry {
     if (value_size == kTombstone) return std::nullopt;
     return std::string_view(value_data, value_size);
   }
-  Record record() const { return {key(), value(), version}; }
+  Record record() const {
+    return {key(), value(), version, has_deadline ? DeadlineBehind({value_data, value_size}) : 0};
+  }
   void Prefetch() const {
     PrefetchHead(key());
     PrefetchHead(value().value_or(std::string_view()));
@@ -29,7 +38,8 @@ struct Entry {
   const char* key_data;
   const char* value_data;
   Position version;
-  uint32_t key_size;
+  uint16_t key_size;
+  bool has_deadline;
   uint32_t value_size;
   // Only the MemtableIndex uses these, and it sets them later than the rest.
   uint32_t previous;

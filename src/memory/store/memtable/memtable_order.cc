@@ -7,8 +7,9 @@ namespace {
 constexpr size_t kPrefixSlack = 3;
 
 Entry Probe(std::string_view key, Position version) {
-  return {
-      .key_data = key.data(), .version = version, .key_size = static_cast<uint32_t>(key.size())};
+  return {.key_data = key.data(),
+          .version = version,
+          .key_size = static_cast<uint16_t>(std::min<size_t>(key.size(), UINT16_MAX))};
 }
 
 }  // namespace

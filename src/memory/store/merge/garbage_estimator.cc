@@ -50,6 +50,11 @@ class Samples {
     return Those(among, [&](size_t i) { return samples_[i].version > retention.pins[count - 1]; });
   }
 
+  uint64_t Ended(const Timeline& timeline, Position at) const {
+    if (timeline.version() == 0) return 0;
+    return Those(inside, [&](size_t i) { return timeline.Hides(samples_[i].record(), at); });
+  }
+
   double Bytes(uint64_t among) const {
     double sum = 0;
     ForEach(among, [&](size_t i) { sum += static_cast<double>(samples_[i].bytes); });
@@ -158,6 +163,8 @@ class GarbageEstimator::Count {
       left_bytes -= bytes;
       left &= ~those;
     };
+    take(run, samples.Ended(*files_.timeline, Lowest(retention_)));
+
     // Records that a newer run hides.
     for (size_t newer = 0; newer < run; ++newer) {
       const Position version_max = summaries_[newer].version_max;

@@ -54,7 +54,8 @@ class Layout {
   virtual std::unique_ptr<RunJob> PlanMerge(const View& view, const Merge& merge) const = 0;
   // The memtables are oldest first.
   virtual std::unique_ptr<RunJob> PlanFlush(const View& view,
-                                            std::span<const ImmutableMemtable> memtables) const = 0;
+                                            std::span<const ImmutableMemtable> memtables,
+                                            TimelinePtr timeline) const = 0;
 };
 
 // Size-tiered runs of whole records. The seed shifts the thresholds.

@@ -146,7 +146,7 @@ absl::StatusOr<Job::Progress> RunJob::Step() {
   const uint64_t read = work_->read_bytes() - read_before;
   const uint64_t written = work_->writer.disk_bytes() - written_before;
 
-  const bool flush = change_.flushed_count > 0;
+  const bool flush = change_.is_flush();
   (flush ? flush_written : merge_written).Add(written);
   merge_read.Add(read);
   witnessed.Add(std::exchange(work_->witnessed_bytes, 0));

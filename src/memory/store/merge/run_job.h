@@ -15,13 +15,15 @@ struct Stretch {
 
 // What a finished job does to its tree.
 struct Change {
-  size_t flushed_count = 0;  // The oldest immutable memtables go. 0 for a merge.
+  size_t flushed_count = 0;  // For a flush, so many of the oldest immutable memtables go.
   // For a merge, the runs with these ranks go, and the output takes the highest.
   uint64_t rank_min = 0;
   uint64_t rank_max = 0;
   Retention retention;
   std::vector<FilePtr> files;
   Cut cut;  // By the splits since the job was planned.
+
+  bool is_flush() const { return rank_max == 0; }
 };
 
 // Writes one run. The work is destroyed in the background, wherever the job is dropped.

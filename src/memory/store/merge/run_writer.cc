@@ -8,25 +8,22 @@
 namespace weir::store {
 
 absl::Status RunWriter::Add(const Record& record) {
-  bool visible = true;
-  if (in_key_ && record.key == key_) {
-    visible = Visible(record.version);
-  } else {
+  if (!in_key_ || record.key != key_) {
     WEIR_TRY(EndKey());
     if (file_ && file_->size() >= folder_.options.file_size) WEIR_TRY(EndFile());
     in_key_ = true;
     key_ = record.key;
     hash_.reset();
     written_ = false;
-    if (hidden_by_ && record.key == hidden_key_) {
-      newer_ = *hidden_by_;
-      visible = Visible(record.version);
-    }
+    newer_ = kNewest;
+    if (hidden_by_ && record.key == hidden_key_) newer_ = *hidden_by_;
   }
-  newer_ = record.version;
-  if (!visible) return absl::OkStatus();
+  const Timeline& timeline = *setting_.timeline;
+  const Position end = std::min(std::exchange(newer_, record.version), timeline.ClearedAt(record));
+  if (!Sees(setting_.retention, record.version, end)) return absl::OkStatus();
+  const Position expired = timeline.ExpiredAt(record.deadline);
   // Of tombstones with no value between them, the oldest says it all.
-  if (!record.value) {
+  if (!record.value || (expired < end && !Sees(setting_.retention, record.version, expired))) {
     tombstone_ = record.version;
     return absl::OkStatus();
   }
@@ -59,7 +56,8 @@ absl::Status RunWriter::Write(const Record& record, bool bare_tombstone) {
                                      folder_.options.file_size));
   }
   if (!written_) {
-    sampler_.Offer({record.key, record.version, BlockBuilder::UsualSize(record), bare_tombstone},
+    sampler_.Offer({record.key, record.version, BlockBuilder::UsualSize(record), bare_tombstone,
+                    record.deadline},
                    KeyHash());
   }
   return file_->Add(record, KeyHash(), !std::exchange(written_, true));
@@ -69,6 +67,8 @@ absl::Status RunWriter::EndFile() {
   FileStats& stats = file_->stats();
   stats.samples = sampler_.Take();
   stats.floor = setting_.retention.floor;
+  stats.cleared_to = std::max(stats.version_min,
+                              std::min(Lowest(setting_.retention), setting_.timeline->version()));
   stats.pin_count = CountPinsBelow(setting_.retention, stats.version_max);
   absl::StatusOr<FilePtr> file = file_->Finish();
   WEIR_TRY(file.status());

@@ -11,7 +11,7 @@ namespace weir::store {
 //
 // A tombstone is left out if no older version is kept here and no older run may hold the key. That
 // stays true whatever happens meanwhile: flushes add only newer runs, and merges and splits never
-// add keys.
+// add keys. A value that has expired for every read that sees it counts as a tombstone.
 class RunWriter {
  public:
   struct Setting {
@@ -19,6 +19,7 @@ class RunWriter {
     std::vector<RunPtr> older_runs;
     uint64_t seed = 0;
     FileCache::Demand demand = FileCache::Demand::kSpare;
+    TimelinePtr timeline = Timeline::Empty();
   };
 
   RunWriter(Folder& folder, Setting setting) : folder_(folder), setting_(std::move(setting)) {}
@@ -43,7 +44,6 @@ class RunWriter {
   uint64_t disk_bytes() const { return finished_bytes_ + (file_ ? file_->disk_bytes() : 0); }
 
  private:
-  bool Visible(Position version) const { return Sees(setting_.retention, version, newer_); }
   absl::Status EndKey();
   absl::Status Write(const Record& record, bool bare_tombstone = false);
   absl::Status EndFile();

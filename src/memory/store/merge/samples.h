@@ -14,7 +14,24 @@ struct Sample {
   Position version = 0;
   uint64_t bytes = 0;      // That it stands for.
   bool tombstone = false;  // With nothing under it in this file.
-  WEIR_FIELDS(key, version, bytes, tombstone)
+  UnixMs deadline = 0;
+
+  // Without its value.
+  Record record() const { return {key, std::nullopt, version, deadline}; }
+
+  enum class Tag : uint8_t { kValue, kTombstone, kValueWithDeadline };
+
+  void PutTo(Writer& out) const {
+    out(key, version, bytes);
+    deadline != 0 ? out(Tag::kValueWithDeadline, deadline) : out(tombstone);
+  }
+  [[nodiscard]] bool GetFrom(Reader& in) {
+    Tag tag{};
+    if (!in(key, version, bytes, tag) || tag > Tag::kValueWithDeadline) return false;
+    tombstone = tag == Tag::kTombstone;
+    deadline = 0;
+    return tag != Tag::kValueWithDeadline || in(deadline);
+  }
 };
 
 // Draws a file's samples. A record's chance grows with its size (priority sampling).

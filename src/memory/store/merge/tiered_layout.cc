@@ -127,7 +127,8 @@ class TieredLayout final : public Layout {
     const std::vector<RunPtr>& runs = view.files.runs;
     auto job = NewJob(
         view, merge.end_run,
-        {.rank_min = runs[merge.end_run - 1]->rank(), .rank_max = runs[merge.first_run]->rank()});
+        {.rank_min = runs[merge.end_run - 1]->rank(), .rank_max = runs[merge.first_run]->rank()},
+        view.files.timeline);
     const std::vector<Input> inputs = InKeyOrder(view, merge);
     size_t first = 0;          // Of the inputs that no stretch has yet.
     std::string_view reached;  // The highest key of the inputs so far.
@@ -149,9 +150,9 @@ class TieredLayout final : public Layout {
     return job;
   }
 
-  std::unique_ptr<RunJob> PlanFlush(const View& view,
-                                    std::span<const ImmutableMemtable> memtables) const override {
-    auto job = NewJob(view, 0, {.flushed_count = memtables.size()});
+  std::unique_ptr<RunJob> PlanFlush(const View& view, std::span<const ImmutableMemtable> memtables,
+                                    TimelinePtr timeline) const override {
+    auto job = NewJob(view, 0, {.flushed_count = memtables.size()}, std::move(timeline));
     Stretch stretch;
     for (const ImmutableMemtable& immutable : std::views::reverse(memtables)) {
       const Bounds alive = immutable.cut.Clip(view.files.bounds);
@@ -240,10 +241,14 @@ class TieredLayout final : public Layout {
            file.inside >= kMovedSizeMin * static_cast<double>(folder_.options.file_size);
   }
 
-  std::unique_ptr<RunJob> NewJob(const View& view, size_t first_older, Change change) const {
+  std::unique_ptr<RunJob> NewJob(const View& view, size_t first_older, Change change,
+                                 TimelinePtr timeline) const {
     const std::vector<RunPtr>& runs = view.files.runs;
-    RunWriter::Setting setting{
-        view.retention, {runs.begin() + first_older, runs.end()}, seed_, view.demand};
+    RunWriter::Setting setting{view.retention,
+                               {runs.begin() + first_older, runs.end()},
+                               seed_,
+                               view.demand,
+                               std::move(timeline)};
     return std::make_unique<RunJob>(folder_, std::move(setting), std::move(change));
   }
 

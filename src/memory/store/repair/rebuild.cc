@@ -119,8 +119,8 @@ absl::StatusOr<uint64_t> RunRebuild::WriteOffers() {
       next = key;
       break;
     }
-    for (const auto& [version, value] : *versions) {
-      const Record record{key, value, version};
+    for (const auto& [version, value, deadline] : *versions) {
+      const Record record{key, value, version, deadline};
       WEIR_TRY(writer_->Add(record));
       bytes += record.size();
     }

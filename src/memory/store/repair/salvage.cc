@@ -34,7 +34,8 @@ struct RunReader {
 // Merges the runs' keys.
 class Salvager {
  public:
-  Salvager(const FileSet& files, const SalvageQuery& query) : query_(query) {
+  Salvager(const FileSet& files, const SalvageQuery& query)
+      : query_(query), timeline_(*files.timeline) {
     salvage_.served = salvage_.allowed = Intersect(files.retention, query.retention);
     Position older_max = 0;
     for (const RunPtr& run : std::views::reverse(files.runs)) {
@@ -70,8 +71,10 @@ class Salvager {
         passed_ += BlockBuilder::UsualSize(*record);
         if (record->version <= query_.version_max) {
           LimitVersions(versions.size(), newer);
-          if (Sees(salvage_.served, record->version, newer)) {
-            Encode(versions, SalvagedVersion{record->version, record->value});
+          // The requester may have forgotten a clear that has nothing left to hide there.
+          if (Sees(salvage_.served, record->version,
+                   std::min(newer, timeline_.ClearedAt(*record)))) {
+            Encode(versions, SalvagedVersion{record->version, record->value, record->deadline});
           }
         }
         newer = record->version;
@@ -127,6 +130,7 @@ class Salvager {
   }
 
   const SalvageQuery& query_;
+  const Timeline& timeline_;
   std::deque<RunReader> runs_;  // Newest first.
   size_t passed_ = 0;
   Buffer keys_;

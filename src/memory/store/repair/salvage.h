@@ -9,7 +9,8 @@ namespace weir::store {
 struct SalvagedVersion {
   Position version = 0;
   std::optional<std::string_view> value;  // Nothing for a tombstone.
-  WEIR_FIELDS(version, value)
+  UnixMs deadline = 0;
+  WEIR_FIELDS(version, value, deadline)
 };
 
 struct SalvagedKey {

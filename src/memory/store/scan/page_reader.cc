@@ -6,6 +6,7 @@
 
 #include "common/base/check.h"
 #include "common/base/hash.h"
+#include "common/base/rows.h"
 #include "memory/store/merge/heap.h"
 #include "memory/store/scan/memtable_walk.h"
 #include "weir/types.h"
@@ -167,16 +168,17 @@ class PageBuilder {
         heap_.clear();  // The page ends here, and the walk's key is gone.
         return StopShortOf({key_, key_ + '\0'}, resolved);
       }
-      if (found && found->value) {
+      if (found && found->value &&
+          !(inputs_.timeline && inputs_.timeline->Hides(*found, query_.at))) {
         MakeRoom(found->size());
-        Encode(page_.rows, key_, *found->value);
+        PutRow(page_.rows, key_, *found->value, found->deadline);
         ++row_count_;
         bytes_ += key_.size() + found->value->size();
-        found->value.reset();
       } else {
         bytes_ += key_.size() + kPassedSize;
         if (!in_memtable) ++dead_count_;
       }
+      if (found) found->value.reset();
       const absl::Status moved = walk.Advance(key_);
       if (!moved.ok()) {
         const Bounds beyond = query_.reverse ? Bounds{"", key_} : Bounds{key_ + '\0', ""};

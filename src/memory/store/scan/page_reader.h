@@ -17,7 +17,8 @@ struct ScanInputs {
   std::vector<Part> memtables;  // Newest first.
   std::shared_ptr<const FileSet> files;
   std::shared_ptr<ScanReports> reports;
-  bool leapt = false;  // The query has left out dead keys at its start, which is progress.
+  bool leapt = false;    // The query has left out dead keys at its start, which is progress.
+  TimelinePtr timeline;  // Null if it is empty.
 };
 
 // It merges one KeyWalk for each memtable and run, and reports the dead keys that it passes.

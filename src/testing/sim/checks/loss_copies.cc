@@ -11,7 +11,7 @@ std::optional<std::string> Read(replica::Contents& contents, const std::string& 
   log::RangeState state = contents.state();
   if (state.range.bounds.Contains(key)) {
     const store::Lookup found = contents.tree().Get(key, store::kNewest);
-    value = found.cold ? found.cold->Run().value_or(std::nullopt) : found.value;
+    value = found.cold ? found.cold->Run().value_or(store::ColdLookup::Step{}).value : found.value;
   }
   if (!with_unapplied) return value;
   const std::string unapplied = contents.Copy(contents.applied(), contents.end());

@@ -151,7 +151,8 @@ TEST_F(Memory, ACopyThatTheWritesOutranNeedsOnlyOneMoreCheckpoint) {
   for (size_t number = count - kKeyCount; number < count; ++number) {
     const std::string name = key(number);
     const store::Lookup found = tree.Get(name, store::kNewest);
-    ASSERT_TRUE((found.cold ? found.cold->Run().value() : found.value) == value(number)) << number;
+    ASSERT_TRUE((found.cold ? found.cold->Run().value().value : found.value) == value(number))
+        << number;
   }
 }
 
