@@ -291,6 +291,8 @@ A replica checks a fence exactly as today. Before it answers, its journal has th
 
 ### The take-over
 
+This part is built, with [a simpler rule for the recheck](short-take-over.md) and without early answers.
+
 1. The standby sends its fences, and answers every `AwaitMoves` with the new routes. It parks the requests that come.
 2. With two replies it checks the conditions below. If one fails, it goes on with today's recheck and `Sync`, under the same fence.
 3. It adopts the longer log. It answers the retries that both replies hold.

@@ -35,7 +35,7 @@ Spin and a scripted scenario each lose a write without any one of the three part
 | Part | Why | Macro |
 | --- | --- | --- |
 | The previous promise | B was fenced by the other take-over, and has none of its records. | `NO_PREVIOUS_PROMISE` |
-| The same last epoch | B has its start record, but not the identity record behind that. My first version lacked this. | `NO_SAME_LAST_EPOCH` |
+| The same last epoch | B has its start record, but not the identity record behind that. | `NO_SAME_LAST_EPOCH` |
 | Void replies | A rejoined under the old owner. With a recheck always, this rule had been redundant. | `NO_VOID_REPLIES` |
 
 An empty voter is never undisturbed, so its old replies need no rule of their own. Without a recheck it is fenced anew before it counts. The model at first lacked that, and logged an outdated identity.
@@ -54,3 +54,30 @@ A claim passes writes on once a quorum takes records, unless the range is sealed
 since the owner does not know the keys of the adopted tail. Lookups wait too, and so take three round trips.
 
 Early answers, for retries that two replies hold, are not built. They would gain one round trip for those writes alone.
+
+## The CPU for each range
+
+A compute node with 150 idle ranges was killed, and one that had just started took them over. 64 clients had written to them. The figures are the CPU time of the lane, and of a replica's threads for calls and verbs, in the next 300 ms.
+The machine had a load of 100 to 400, so waits meant nothing.
+
+| | Lane, µs a range, in three runs | Replica, µs a range |
+| --- | --- | --- |
+| Before | 124, 131, 124 | 34 to 59 |
+| Now | 84, 99, 83 | 35 to 52 |
+| The aim | 50 | 25 |
+
+**The aim is missed,** though the figures are well below the 200 µs at which the wire model failed. The second build also had other changes to the loops and the memtables.
+
+- Two round trips by themselves gained no CPU that could be seen. Counting the whole process, the successor took 98 to 173 µs before and 116 to 181 after. I had expected fewer calls to show.
+- The lane then parsed only the adopted log's retry table, and stopped looking at every other claim twice for a join. Those two were measured together.
+- The profile is flat. Half of the lane's samples are in the kernel, many of them page faults, which a process that has run for a while should not have. That was not measured.
+- Each replica still copies and encodes its whole retry table. With thousands of clients on a range, that will be the main cost. Asking only one replica for it would cost a round trip whenever that one stalls.
+
+The journals were in memory, where a sync ends at once. A replica made 3 to 124 of them for all 150 ranges before, and 32 to 113 now.
+
+## A finding of the sweeps
+
+One seed in the first 8,500 failed, in a run beyond the promised faults. A range was sealed and joined to the one below, and a write to its keys was acknowledged there. Several disks were then lost, and the operator recovered twice.
+The second recovery stopped at the sealed range's first key, and its left-over copies were joined again. So the write was lost, although the checker had found a copy that still held it.
+
+The trace points to the plan of the recovery (`SealedAbove`), which this change did not touch. That is not proven. The seed belongs to a draft of this change, and there is no test for it yet.

@@ -91,6 +91,16 @@ It then checks that the parts cover its interval. A range that was on its way to
 Before it does, it asks each lane for its routes, without a freeze. That waits out a stalled owner or finds its successor, and costs writes nothing. A client without routes learns them by the same call.
 Pins, renewals and closes go to a lane 128 at a time, since thousands at once held up the writes behind them.
 
+All nodes shared three cores of a machine with a load of 200 to 440, so these runs show that openings succeed, and not that no write is late.
+
+| Ranges and lanes | Openings that failed | Further attempts for one | Time to open | Worst write, ms (before the openings) |
+| --- | --- | --- | --- | --- |
+| 6,000 on two, beside three other jobs on those cores | 0 of 5 | 1 to 18 | 0.9 to 10 s | 423 (115) |
+| 6,000 on two | 0 of 5 | 0 to 2 | 0.4 to 0.7 s, also without routes | 148 (100) |
+| 3,000 on four; once a second one stops for 200 ms, which made 2,809 take-overs | 0 of 35 | 0 to 3 | 0.12 to 1.6 s | Not taken |
+
+A lane releases and confirms all its ranges in one turn. With thousands of them, that turn is long.
+
 A take-over between the hold and the pin still costs an attempt. Scans and `MGET`s hold their ranges one by one as before, since the limit on a reply keeps them narrow.
 
 ## A test that proved nothing
