@@ -1,0 +1,94 @@
+#!/usr/bin/python3
+"""Measures how long writes wait while the nodes of a loaded local cluster keep stalling.
+
+Once a second, a random compute node stands still for 60 to 200 ms. The load goes through the C++
+client, since a Redis port stalls with its node.
+"""
+
+import argparse
+import json
+import os
+import random
+import signal
+import time
+from typing import Any
+
+from harness import background_bench, cluster_words, local_cluster, make_parser
+
+from cluster import Cluster
+
+
+def parse_flags() -> argparse.Namespace:
+    parser = make_parser(__doc__)
+    parser.set_defaults(rate=96_000, keys=500_000, compute_lanes=1, memory_lanes=1,
+                        pool_size="1GiB")
+    add = parser.add_argument
+    add("--compute", type=int, default=5)
+    add("--memory", type=int, default=6)
+    add("--verb-latency", default="3ms")
+    add("--warm-up", default="6s", help="for the planner to spread the load")
+    add("--stalls", type=int, default=20)
+    add("--period", type=float, default=1, help="seconds from one stall to the next")
+    add("--stall-ms", type=float, nargs=2, default=[60, 200], metavar=("LEAST", "MOST"))
+    add("--targets", nargs="+", choices=["none", "compute", "both", "same"],
+        default=["compute", "both"],
+        help="one run for each: `both` adds a memory node, and `same` always stalls one node")
+    add("--seed", type=int)
+    add("--up", nargs="*", default=[], help="more flags for `weir local up`")
+    return parser.parse_args()
+
+
+def victims_of(target: str, nodes: dict[str, list[int]], chance: random.Random) -> list[int]:
+    compute, memory = chance.choice(nodes["compute"]), chance.choice(nodes["memory"])
+    victims = {"compute": [compute], "both": [compute, memory], "same": nodes["compute"][-1:]}
+    return victims.get(target, [])
+
+
+def stall(pids: list[int], seconds: float) -> None:
+    try:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        time.sleep(seconds)
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def run(cluster: Cluster, flags: argparse.Namespace, target: str) -> Any:
+    chance = random.Random(flags.seed)
+    nodes = {role: [node["pid"] for node in cluster.nodes(role)] for role in ("compute", "memory")}
+    with background_bench(cluster, rate=flags.rate, keys=flags.keys, warm_up=flags.warm_up,
+                          settle="1s") as result:
+        for _ in range(flags.stalls):
+            length = chance.uniform(*flags.stall_ms) / 1000
+            stall(victims_of(target, nodes, chance), length)
+            time.sleep(flags.period - length)
+    return result
+
+
+def describe(result: Any) -> str:
+    writes, totals = result["writes"], result["node_totals"]["compute"]
+    share = 100 * writes["slow"] / (writes["rate"] * result["elapsed_s"])
+    return (f"{writes['slow']:,} writes late ({share:.3f}%), {writes['refused']:,} refused, "
+            f"{result['wrong']} wrong; p50 {writes['p50_ms']}, p99 {writes['p99_ms']}, "
+            f"worst {writes['worst_ms']} ms; ranges failed over "
+            f"{totals['weir_owner_failovers_total']:.0f}, of those by standbys "
+            f"{totals.get('weir_standby_takeovers_total', 0):.0f}, moved by the planner "
+            f"{totals['weir_planner_takes_total']:.0f}; "
+            f"{result['cpu_s_per_million']['nodes']:.1f} CPU-s per million")
+
+
+def main() -> None:
+    flags = parse_flags()
+    results = {}
+    with local_cluster(flags.dir, *cluster_words(flags), f"--verb-latency={flags.verb_latency}",
+                       *flags.up, logs=flags.logs) as cluster:
+        for target in flags.targets:
+            results[target] = run(cluster, flags, target)
+            print(f"{target}: {describe(results[target])}", flush=True)
+    if flags.json:
+        flags.json.write_text(json.dumps(results))
+
+
+if __name__ == "__main__":
+    main()
