@@ -231,6 +231,7 @@ class TestCluster {
       ++ping_count;
       After(ping_delay, [&server, to] { server.Reply(to, rpc::Done{}); });
     });
+    server.Handle<wire::AwaitMoves>([](rpc::ReplyTo /*to*/, const wire::AwaitMoves& /*call*/) {});
     server.Handle<wire::Roster>([this, &server](rpc::ReplyTo to, const wire::Roster& /*call*/) {
       server.Reply(to, wire::Roster::Reply{roster});
     });

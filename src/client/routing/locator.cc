@@ -76,6 +76,13 @@ void Locator::Learn(const Route& route) {
   wake_(loop_.now());
 }
 
+void Locator::HearOf(const wire::AwaitMoves::Move& move) {
+  const RouteMap::Entry known = routes_.Find(move.route.range.bounds.start);
+  if (known && (*known == move.route || known->epoch > move.route.epoch)) return;
+  if (known && move.tentative) links_.To(known->owner.address, known->owner.lane).Distrust();
+  Learn(move.route);
+}
+
 void Locator::Refused(std::string_view key, const Link& by, std::string_view detail) {
   TakeHint(key, by, detail);
   Path& path = PathOf(key);
@@ -209,6 +216,7 @@ bool Locator::Watch(Duration elapsed) {
     link.Watch(elapsed);
     any_suspect |= link.suspect();
   }
+  move_listener_.Watch();
   preconnector_.Watch();
   return any_suspect;
 }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/routing/link.h"
+#include "client/routing/move_listener.h"
 #include "client/routing/preconnector.h"
 #include "protocol/topology/key_ranks.h"
 #include "protocol/topology/route_map.h"
@@ -65,6 +66,7 @@ class Locator {
   // Searches ask these too from now on.
   void AddNodes(const std::vector<RunningNode>& nodes);
 
+  MoveListener& move_listener() { return move_listener_; }
   const RouteMap& routes() const { return routes_; }
   // The reference lasts until the next route is learnt.
   Path& PathOf(std::string_view key);
@@ -96,6 +98,7 @@ class Locator {
   Path& FindPath(std::string_view key);
   void ForgetEdges();
   void Learn(const Route& route);
+  void HearOf(const wire::AwaitMoves::Move& move);
   void TakeHint(std::string_view key, const Link& from, std::string_view detail);
   void StartRound(Path& path);
   Link* NextToAsk(Path& path);
@@ -108,6 +111,7 @@ class Locator {
   absl::AnyInvocable<void(Instant)> wake_;
   Links links_{loop_};
   Preconnector preconnector_{loop_, links_};
+  MoveListener move_listener_{loop_, links_, [this](const auto& move) { HearOf(move); }};
   RouteMap routes_;
   absl::flat_hash_map<const Route*, std::shared_ptr<Path>> paths_;
   size_t paths_in_use_ = 0;  // When unused ones were last dropped.

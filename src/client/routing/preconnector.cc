@@ -6,14 +6,16 @@ void Preconnector::Watch() {
   if (loop_.now() < next_question_) return;
   std::vector<Link*> answering;
   for (auto& [lane_id, link] : links_.all()) {
-    if (link.caller().connected() && !link.suspect() && !link.line().has_asides()) {
+    if (link.caller().connected() && !link.suspect() && !asked_.contains(&link)) {
       answering.push_back(&link);
     }
   }
   if (answering.empty()) return;
   next_question_ = loop_.now() + wire::Roster::kPeriod;
   Link& link = *answering[loop_.Random() % answering.size()];
-  link.line().Aside(wire::Roster{}, [this](const auto& result) {
+  asked_.insert(&link);
+  link.line().Aside(wire::Roster{}, [this, &link](const auto& result) {
+    asked_.erase(&link);
     if (result.ok()) Greet(result.reply.nodes);
   });
 }

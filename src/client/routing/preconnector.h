@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "client/routing/link.h"
 #include "protocol/wire/owner_calls.h"
@@ -27,6 +28,7 @@ class Preconnector {
   io::Loop& loop_;
   Links& links_;
   Instant next_question_;
+  absl::flat_hash_set<const Link*> asked_;           // They have yet to answer.
   absl::flat_hash_map<std::string, uint64_t> runs_;  // By address.
 };
 

@@ -219,7 +219,11 @@ Writes::Writes(io::Loop& loop, Dispatcher& dispatcher, const lease::Origin* orig
       client_(loop.Random()),
       origin_(origin),
       extension_timer_(loop, [this] { ExtendDeadlines(); }) {
-  if (origin != nullptr) deadlines_.emplace(loop, origin->lease_periods, client_);
+  if (origin == nullptr) return;
+  deadlines_.emplace(loop, origin->lease_periods, client_);
+  // Reads its clock ahead of need.
+  dispatcher.locator().move_listener().set_on_standby(
+      [this](Link& standby) { deadlines_->For(standby, origin_->lease_periods.current()); });
 }
 
 Writes::~Writes() = default;

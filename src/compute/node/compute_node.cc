@@ -146,11 +146,13 @@ class ComputeNode final : public Node {
                        (endpoint.node.empty() || endpoint.node == lane_id.node);
       return own ? DialWithin(loop, endpoint) : nullptr;
     });
-    lane.owner = owner::Service::Create(*lane.loop, directory_, *lease_holder_,
-                                        {.lane_id = lane_id,
-                                         .ack_disk = node.ack_disk,
-                                         .shares = budgets_.owner,
-                                         .worker = &worker_});
+    lane.owner =
+        owner::Service::Create(*lane.loop, directory_, *lease_holder_,
+                               {.lane_id = lane_id,
+                                .ack_disk = node.ack_disk,
+                                .shares = budgets_.owner,
+                                .worker = &worker_,
+                                .standby_patience = wire::FailoverStep(options_.lease_timeout)});
     // The router learns of other nodes from this node's lanes, which answer from the directory.
     redis_port_->AddLane(*lane.loop, {lane_id.address}, lease_holder_->lease_periods(),
                          {.node_name = node.name});

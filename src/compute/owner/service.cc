@@ -5,8 +5,11 @@
 
 #include <set>
 
+#include "common/base/counter.h"
 #include "compute/owner/gauges.h"
 #include "compute/owner/reads/lane_holds.h"
+#include "compute/owner/standby/owner_watch.h"
+#include "compute/owner/standby/standbys.h"
 #include "compute/owner/takeover/claim.h"
 #include "compute/owner/takeover/cleanup.h"
 #include "protocol/topology/key_ranks.h"
@@ -17,6 +20,8 @@ namespace {
 
 using rpc::Code;
 using wire::kBoundSizeMax;
+
+Counter alarms("weir_standby_takeovers_total", "Take-overs begun as the standby of a silent owner");
 
 // The key that a request is routed by, or with `below`, the key just before it.
 struct Target {
@@ -41,6 +46,8 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
           wire::Renew, wire::Ping, wire::Roster, wire::Extend>(rpc::Audience::kAll);
     Offer<wire::Take, wire::Split, wire::Report, wire::Reconfigure, wire::Evict, wire::Join,
           wire::Confirm>(rpc::Audience::kTrusted);
+    Offer<wire::AwaitMoves>(rpc::Audience::kAll);
+    Offer<wire::Cover>(rpc::Audience::kTrusted);
     lane_.server.Bound<wire::Get, wire::Scan>(loop, lane_.options.shares.connections);
     lane_.server.ShedUnderOverload(loop, [this](uint8_t type) {
       if (wire::OwnerCall{type} != wire::Write::kType) return;
@@ -60,6 +67,9 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
 
   void Stop(Task on_answered, Task on_closed) override {
     lane_.loop.Hurry(kStopHurryLength);
+    standbys_.Dismiss();
+    owner_watch_.Stop();
+    move_feed_.AnswerAll();
     lane_.server.Stop(std::move(on_answered), std::move(on_closed));
   }
 
@@ -122,6 +132,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   template <class Request>
   ServedRange* Locate(Requester to, const Request& request, Target target) {
     lane_.loop.CountRequest();
+    standbys_.NoteRequest();
     if (ServedRange* served_range = FindServed(target)) return served_range;
     for (const RangeId id : unsettled_) {
       Claim& claim = claims_.at(id);
@@ -274,7 +285,36 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     if (request.optional && !lane_.lease_holder.InTouch(replicas)) {
       return lane_.server.Fail(to, Code::kRetry, "the node is not yet in touch with its replicas");
     }
-    ClaimFor(request).Take(to, request);
+    Claim& claim = ClaimFor(request);
+    standbys_.SettleIn(claim.id());
+    // Once its fences have left, a stall of this lane holds the range up.
+    if (request.optional && claim.log() == nullptr) {
+      standbys_.Cover({request.range, request.epoch + 1, lane_.options.lane_id});
+    }
+    claim.Take(to, request);
+  }
+
+  void Handle(Requester to, const wire::Cover& request) { owner_watch_.Serve(to, request); }
+  void Handle(Requester to, const wire::AwaitMoves& request) {
+    // That client is in use, and may write here at any time.
+    standbys_.NoteRequest();
+    move_feed_.Serve(to, request);
+  }
+
+  // Clients are called in the same round trip as the fences, and their requests are parked.
+  void StandIn(const wire::CoveredRange& covered) {
+    const auto& [range, epoch, owner] = covered.route;
+    const std::optional<Route> known = lane_.directory.Find(range.bounds.start);
+    if (known && known->epoch > epoch) return;
+    // A claim here may be one that the silent owner has just deposed.
+    if (const auto claim = claims_.find(range.id); claim != claims_.end()) {
+      const Replicator* log = claim->second.log();
+      if (log == nullptr || log->epoch() >= epoch) return;
+    }
+    alarms.Add();
+    standbys_.StandIn(range.id, covered.home);
+    move_feed_.Publish({{range, epoch + 1, lane_.options.lane_id}, /*tentative=*/true});
+    OnVacancy(range, epoch);
   }
 
   void Handle(Requester to, const wire::Split& request) {
@@ -316,6 +356,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
         .totals = lane_.totals,
         .cut_off = lane_.lease_holder.lease_periods().HasLongLapsed(lane_.loop.now())};
     for (auto& [id, claim] : claims_) reply.ranges.push_back(claim.Report());
+    standbys_.Annotate(reply);
     lane_.server.Reply(to, reply);
   }
 
@@ -330,6 +371,8 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
 
   void ReviewClaims() {
     for (auto& [id, claim] : claims_) claim.HeedRecovery();
+    // Their replicas may have changed.
+    for (const auto& [start, claim] : serving_) standbys_.Cover(claim->serving()->route());
     gauges_.Update(claims_);
     if (!claims_.empty()) review_timer_.After(kReviewPeriod);
   }
@@ -358,6 +401,12 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     serving_.emplace(claim.bounds().start, &claim);
     ranks_.reset();
     for (const RangeId id : sealed_) claims_.at(id).OnOtherServing();
+    move_feed_.Publish({claim.serving()->route()});
+    standbys_.Cover(claim.serving()->route());
+    // It may have been split off that one.
+    if (ServedRange* lower = FindServed({claim.bounds().start, /*below=*/true})) {
+      standbys_.Cover(lower->route());
+    }
   }
 
   void OnSealed(Claim& claim) override { sealed_.insert(claim.id()); }
@@ -366,6 +415,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     auto entry = serving_.lower_bound(claim.bounds().start);
     while (entry->second != &claim) ++entry;
     serving_.erase(entry);
+    standbys_.Uncover(claim.id());
     ranks_.reset();
     unsettled_.insert(claim.id());
   }
@@ -375,6 +425,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     unsettled_.erase(id);
     sealed_.erase(id);
     claims_.erase(id);
+    standbys_.Forget(id);
     lane_.claimed.erase(id);
     if (lane_.cleanups.contains(id)) lane_.cleanups.at(id)->RenewLease();
   }
@@ -410,6 +461,9 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
 
   owner::Lane lane_;
   LaneReads reads_;
+  MoveFeed move_feed_{lane_.loop, lane_.server};
+  Standbys standbys_{lane_, move_feed_};
+  OwnerWatch owner_watch_{lane_, [this](const wire::CoveredRange& range) { StandIn(range); }};
   std::map<RangeId, Claim> claims_;
   // Each claim is in one of these two. A range's first key never changes.
   absl::btree_multimap<std::string, Claim*, KeyLess> serving_;

@@ -26,6 +26,8 @@ struct Options {
   // One thread, for the writes that have more steps than this. It must stop before the loop goes.
   io::Executor* worker = nullptr;
   size_t inline_step_count_max = 2048;
+  // How long a lane that has requests may be silent before its standbys take its ranges.
+  Duration standby_patience = 15ms;
 };
 
 // One lane of a compute node: serves protocol/wire/owner_calls.h for the ranges that it has been
@@ -39,6 +41,8 @@ struct Options {
 //       Replicator   the log and its commit point, with a Follower for each replica
 //     Joiner         joins the range to the one below
 //   Reads, Peer      lookups, scans and connections to memory nodes, shared by all the ranges
+//   Standbys         has other lanes watch this one, as OwnerWatch watches them
+//   MoveFeed         tells clients of the ranges that come here
 class Service {
  public:
   // It becomes the lease holder's next lane.

@@ -13,6 +13,13 @@ constexpr Duration kStepTime = 2s;
 constexpr int kLooksUntilOrphan = 2;
 constexpr size_t kAdoptionsPerLookMax = 256;
 
+// A range that a standby has taken stays for so long, and until its lane has had no stall for so
+// long.
+constexpr Duration kCalmTime = 1s;
+// A look returns this share of them, or so many if that is more.
+constexpr size_t kReturnDivisor = 3;
+constexpr size_t kReturnCountMin = 8;
+
 // Until they have flushed, both parts of a split count all of the memtables that they share.
 constexpr Duration kSizeSettlingTime = 1s;
 // A node keeps as much disk free as its largest range takes, for merging that.
@@ -111,6 +118,11 @@ struct Planner::Look {
   bool IsClosed(const LaneId& lane_id) const {
     return open_lane_count < lanes.size() && state.IsDraining(lane_id.node);
   }
+  // The lane that a standby holds the range for, if that may have it back some time.
+  std::optional<size_t> HomeOf(const RangeView& view) const {
+    if (!view.served || !view.served->home || IsClosed(*view.served->home)) return std::nullopt;
+    return LaneOf(*view.served->home);
+  }
   // Among how many a load should be divided: the lanes, or the memory nodes if those are many more.
   size_t Width() const {
     const size_t memory_count = survey.inventories.size();
@@ -151,6 +163,7 @@ Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& surve
   NoteArrivals(look);
   AdoptOrphans(look);
   if (state.record->formed) {
+    ReturnRanges(look);
     SplitRanges(look);
     if (!survey.inventories.empty())
       look.plan.joins = joins_.Decide(now, state, look.cluster_view, traffic_);
@@ -198,7 +211,13 @@ void Planner::NoteArrivals(const Look& look) {
   for (const LaneId& lane_id : look.lanes) {
     greeted_at_[lane_id.node] = earlier.contains(lane_id.node) ? earlier.at(lane_id.node) : for_new;
   }
-  for (const RangeView& view : look.cluster_view.ranges) greeted_at_.erase(view.route.owner.node);
+  for (const RangeView& view : look.cluster_view.ranges) {
+    greeted_at_.erase(view.route.owner.node);
+    // The clients of a node that has only stalled are still connected.
+    if (look.HomeOf(view) &&
+        !look.survey.FindLane(*view.served->home)->reply->stall_ages_ms.empty())
+      greeted_at_.erase(view.served->home->node);
+  }
 }
 
 void Planner::ObserveStrain(const Look& look) {
@@ -240,6 +259,35 @@ void Planner::AdoptOrphans(Look& look) {
     }
     Give(look, view, look.lanes[*lane], "nobody serves it");
   }
+}
+
+void Planner::ReturnRanges(Look& look) {
+  std::vector<const RangeView*> due;
+  for (const RangeView& view : look.cluster_view.ranges) {
+    if (!look.HomeOf(view) || !CanMove(look, view) || !view.served->learner.empty()) continue;
+    const LaneId& home = *view.served->home;
+    const std::vector<uint32_t>& stall_ages = look.survey.FindLane(home)->reply->stall_ages_ms;
+    const bool is_calm = stall_ages.empty() || stall_ages.back() * 1ms >= kCalmTime;
+    if (is_calm && IsGreeted(look, home) &&
+        look.now >= paces_.at(view.id()).owned_since + kCalmTime) {
+      due.push_back(&view);
+    }
+  }
+  due.resize(std::min(due.size(), std::max(kReturnCountMin, due.size() / kReturnDivisor)));
+  for (const RangeView* view : due) {
+    Give(look, *view, look.lanes[*look.HomeOf(*view)], "whose stall is over");
+  }
+}
+
+// Without a quorum, a take-over would not finish.
+bool Planner::CanMove(const Look& look, const RangeView& view) const {
+  return view.served && view.served->caught_up.size() > view.route.range.replicas.size() / 2 &&
+         view.takers.empty() && look.now >= paces_.at(view.id()).busy_until;
+}
+
+bool Planner::IsGreeted(const Look& look, const LaneId& lane_id) const {
+  const auto greeted = greeted_at_.find(lane_id.node);
+  return greeted == greeted_at_.end() || look.now >= greeted->second;
 }
 
 bool Planner::IsOversized(const Look& look, const RangeView& view) const {
@@ -308,8 +356,7 @@ void Planner::EvenOut(Look& look) {
     reason = "to keep lanes on few memory nodes";
   }
   for (const LaneBalancer::Move& move : moves) {
-    const auto greeted = greeted_at_.find(look.lanes[move.to_lane].node);
-    if (greeted != greeted_at_.end() && look.now < greeted->second) continue;
+    if (!IsGreeted(look, look.lanes[move.to_lane])) continue;
     const RangeView& view = look.cluster_view.ranges[move.item];
     paces_.at(view.id()).moved_at = look.now;
     Give(look, view, look.lanes[move.to_lane],
@@ -378,18 +425,19 @@ LaneBalancer Planner::Weigh(const Look& look, By by,
   }
   for (size_t i = 0; i < look.cluster_view.ranges.size(); ++i) {
     const RangeView& view = look.cluster_view.ranges[i];
-    // An orphan weighs on the lane that will get it back, if there is one.
-    const auto lane = look.LaneOf(view.takers.empty() ? view.route.owner : view.takers.front());
+    // An orphan, or a range with a standby, weighs on the lane that will get it back, if any.
+    const auto home = look.HomeOf(view);
+    const auto lane =
+        home ? home : look.LaneOf(view.takers.empty() ? view.route.owner : view.takers.front());
     if (!lane) continue;
     const std::vector<std::string>& replicas = view.route.range.replicas;
     const Pace& pace = paces_.at(view.id());
-    // Without a quorum, a take-over would not finish. A learner would have to start again.
-    const bool can_move = view.served && view.served->caught_up.size() > replicas.size() / 2 &&
-                          view.takers.empty() && look.now >= pace.busy_until;
-    const bool movable = can_move && (look.IsClosed(view.route.owner) ||
-                                      (view.served->learner.empty() &&
-                                       look.now >= pace.moved_at + kTimeBetweenMoves &&
-                                       !look.state.IsAssigned(view.bounds())));
+    // A learner would have to start again.
+    const bool movable =
+        !home && CanMove(look, view) &&
+        (look.IsClosed(view.route.owner) ||
+         (view.served->learner.empty() && look.now >= pace.moved_at + kTimeBetweenMoves &&
+          !look.state.IsAssigned(view.bounds())));
     const double lasting_rate = traffic_.lasting_rate(view.id());
     double rate = by == By::kLastingRate ? lasting_rate : traffic_.rate(view.id());
     // Just after a split, the lasting rate is still that of the whole.
@@ -430,7 +478,7 @@ std::vector<ReplicaBalancer::Candidate> Planner::FreeToSpread(const Look& look) 
     const Pace& pace = paces_.at(view.id());
     if (!view.HasQuorum() || !view.served->learner.empty() ||
         view.route.range.replicas.size() != kReplicaCount || !view.takers.empty() ||
-        look.now < pace.busy_until || replica_balancer_.IsMoving(view.id())) {
+        look.now < pace.busy_until || replica_balancer_.IsMoving(view.id()) || look.HomeOf(view)) {
       continue;
     }
     const Duration age = look.now - pace.reshaped_at;

@@ -53,7 +53,8 @@ struct Plan {
 //
 // Each Decide() is one look at the cluster. It draws a ClusterView from the nodes' answers, and
 // then:
-//   1. gives the ranges that no lane serves an owner, where leases have not;
+//   1. gives the ranges that no lane serves an owner, where leases have not, and returns those
+//      that standbys have taken;
 //   2. splits those that are too large or too hot, and joins those that stay small (Joins);
 //   3. evens out the lanes, by Traffic and Strain, and keeps their Links few (LaneBalancer);
 //   4. replaces copies that are lost (Repairs), and evens out the memory nodes (ReplicaBalancer);
@@ -97,6 +98,9 @@ class Planner {
   void ObserveStrain(const Look& look);
   void Found(Look& look);
   void AdoptOrphans(Look& look);
+  void ReturnRanges(Look& look);
+  bool CanMove(const Look& look, const RangeView& view) const;
+  bool IsGreeted(const Look& look, const LaneId& lane_id) const;
   void SplitRanges(Look& look);
   bool IsOversized(const Look& look, const RangeView& view) const;
   bool IsHot(const Look& look, const RangeView& view) const;

@@ -42,7 +42,8 @@ std::vector<RunningNode> Mirror::Roster() {
     const auto member = state_.members.find(name);
     if (member == state_.members.end() || member->second.role != Role::kCompute) continue;
     nodes.push_back({member->second.address, static_cast<uint16_t>(member->second.lanes),
-                     static_cast<uint64_t>(lease)});
+                     static_cast<uint64_t>(lease), name, member->second.zone,
+                     state_.IsDraining(name)});
   }
   return nodes;
 }

@@ -24,6 +24,11 @@ struct RunningNode {
   uint16_t lane_count = 0;
   uint64_t run = 0;  // Differs each time that it starts or comes back. Not 0.
   WEIR_FIELDS(address, lane_count, run)
+
+  // Clients are not told these.
+  std::string name;
+  std::string zone;
+  bool draining = false;
 };
 
 // What a range covers and where its copies are. The range's log is the authority on this.

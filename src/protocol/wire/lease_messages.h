@@ -27,6 +27,12 @@ enum class Pace : uint8_t { kRare, kSlow, kBrisk };
 inline constexpr Duration kRareBeatPeriod = 2s;
 inline constexpr Duration kSlowBeatPeriod = 250ms;
 
+// How long a step of a fail-over may take before the next is tried, for a lease with that time-out.
+// A standby waits so long for a beat, and a memory node for a successor to take up its offer.
+constexpr Duration FailoverStep(Duration timeout) {
+  return std::max(std::min<Duration>(timeout, 15ms), timeout * 15 / 100);
+}
+
 constexpr Duration BeatPeriod(Pace pace, Duration timeout) {
   if (pace == Pace::kBrisk) return timeout / 4;
   return pace == Pace::kSlow ? kSlowBeatPeriod : kRareBeatPeriod;

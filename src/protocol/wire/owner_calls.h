@@ -24,6 +24,7 @@ enum class OwnerCall : uint8_t {
   kPing = 9,
   kRoster = 10,
   kExtend = 11,
+  kAwaitMoves = 15,
   // From here on: for the planner and operators.
   kTake = 16,
   kSplit = 17,
@@ -32,6 +33,7 @@ enum class OwnerCall : uint8_t {
   kEvict = 20,
   kJoin = 21,
   kConfirm = 22,
+  kCover = 23,
 };
 
 // A range has one more only for the moment in which a replica is replaced.
@@ -402,7 +404,9 @@ struct OwnedRange {
   bool starting = false;
   // Neither a snapshot nor an operator's split is known to stand in the way of a Join.
   bool joinable = false;
-  WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting, joinable)
+  // The lane that it should go back to, if this one has it only as a standby.
+  std::optional<LaneId> home;
+  WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting, joinable, home)
 };
 
 // Since the lane started.
@@ -419,12 +423,15 @@ struct LaneTotals {
 // The ranges that this lane serves or is taking over.
 struct Report {
   static constexpr OwnerCall kType = OwnerCall::kReport;
+  static constexpr Duration kStallMemory = 10s;
   struct Reply {
     std::vector<OwnedRange> ranges;
     LaneTotals totals;
     // The node's lease has not been confirmed for a second, or ever.
     bool cut_off = false;
-    WEIR_FIELDS(ranges, totals, cut_off)
+    // How long ago the lane stood still for well longer than its standbys wait, latest last.
+    std::vector<uint32_t> stall_ages_ms;
+    WEIR_FIELDS(ranges, totals, cut_off, stall_ages_ms)
   };
 
   WEIR_FIELDS()

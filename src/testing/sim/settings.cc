@@ -122,6 +122,7 @@ void DrawPhysics(Chance& chance, Settings& settings) {
   // Short beside the faults, but not so short that beats are all that a long run simulates.
   settings.lease_timeout =
       std::max(chance.Spread(5ms, 100ms), settings.storm_length / 100) + 4 * physics.latency;
+  settings.owner.standby_patience = settings.lease_timeout * 2 / 3;
 }
 
 void GoBeyond(Chance& chance, Settings& settings) {

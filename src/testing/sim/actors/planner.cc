@@ -119,6 +119,7 @@ void Planner::StartCompute(ComputeNode& node, bool with_routes) {
     for (const auto& peer : cluster_.computes) {
       node.directory()->SetAddress(peer->name(), peer->name());
     }
+    node.directory()->SetRoster(cluster_.Roster());
   });
   if (with_routes) TellRoutes(node);
 }

@@ -244,4 +244,13 @@ Cluster::Cluster(Network& network, const Settings& settings) {
   }
 }
 
+std::vector<RunningNode> Cluster::Roster() const {
+  std::vector<RunningNode> roster;
+  roster.reserve(computes.size());
+  for (const auto& node : computes) {
+    roster.push_back({node->name(), node->lane_count(), /*run=*/1, node->name()});
+  }
+  return roster;
+}
+
 }  // namespace weir::sim

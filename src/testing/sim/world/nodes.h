@@ -55,6 +55,7 @@ class ComputeNode final : public Node {
   // Whether the lane still has the log that it won in that epoch.
   bool HasLog(uint32_t lane, RangeId range, Epoch epoch) const;
 
+  uint16_t lane_count() const { return settings_.compute_lanes; }
   LaneId lane_id(uint32_t lane) const { return {name(), lane, name()}; }
   // Null while it is down.
   Directory* directory() { return directory_ ? &*directory_ : nullptr; }
@@ -152,6 +153,9 @@ class MemoryNode final : public Node {
 
 struct Cluster {
   Cluster(Network& network, const Settings& settings);
+
+  // Of all compute nodes, running or not.
+  std::vector<RunningNode> Roster() const;
 
   std::vector<std::unique_ptr<ComputeNode>> computes;
   std::vector<std::unique_ptr<MemoryNode>> memories;

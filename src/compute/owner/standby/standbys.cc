@@ -1,0 +1,188 @@
+#include "compute/owner/standby/standbys.h"
+
+#include "compute/owner/standby/choice.h"
+
+namespace weir::owner {
+namespace {
+
+constexpr Duration kReviewPeriod = 500ms;
+// What stalled the last owner may be a request, which its client now sends here. If that moved the
+// range again, the request might never end. So for so many beats nobody covers the range.
+constexpr uint32_t kProbationBeats = 32;
+// A range that has not gone back by then stays.
+constexpr Duration kHomeLifetime = 30s;
+constexpr size_t kStallCountMax = 64;
+
+}  // namespace
+
+Standbys::Standbys(Lane& lane, MoveFeed& feed) : lane_(lane), feed_(feed) {
+  review_timer_.After(kReviewPeriod);
+}
+
+void Standbys::Cover(const Route& route) {
+  const RangeId id = route.range.id;
+  Range& range = ranges_[id];
+  if (range.route == route) return;
+  if (range.on_probation && !range.route) probation_beats_left_ = kProbationBeats;
+  range.route = route;
+  Assign(id, range);
+  if (standbys_.empty()) review_timer_.Within(0ns);
+  if (range.standby == nullptr) return;
+  range.standby->changed.insert(id);
+  send_changes_.Schedule();
+}
+
+void Standbys::Uncover(RangeId range) {
+  const auto found = ranges_.find(range);
+  if (found == ranges_.end()) return;
+  found->second.route.reset();
+  Assign(range, found->second);
+}
+
+void Standbys::Forget(RangeId range) {
+  Uncover(range);
+  ranges_.erase(range);
+}
+
+void Standbys::StandIn(RangeId range, const LaneId& home) {
+  Forget(range);
+  ranges_[range] = {.home = home, .taken_at = lane_.loop.now(), .on_probation = true};
+  NoteRequest();
+}
+
+void Standbys::SettleIn(RangeId range) {
+  const auto found = ranges_.find(range);
+  if (found == ranges_.end() || !found->second.home) return;
+  const std::optional<Route> route = found->second.route;
+  Forget(range);
+  if (route) Cover(*route);
+}
+
+void Standbys::Annotate(wire::Report::Reply& report) {
+  const Instant now = lane_.loop.now();
+  for (const Instant stall : stalls_) {
+    if (now - stall < wire::Report::kStallMemory)
+      report.stall_ages_ms.push_back((now - stall) / 1ms);
+  }
+  for (wire::OwnedRange& owned : report.ranges) {
+    const RangeId id = owned.route.range.id;
+    const auto found = ranges_.find(id);
+    if (found == ranges_.end() || !found->second.home) continue;
+    Range& range = found->second;
+    range.has_learner = !owned.learner.empty();
+    if (now > range.taken_at + kHomeLifetime && !range.has_learner) {
+      SettleIn(id);
+      continue;
+    }
+    if (range.home != lane_.options.lane_id) owned.home = range.home;
+    Assign(id, range);
+  }
+}
+
+void Standbys::Dismiss() {
+  dismissed_ = true;
+  Review();
+}
+
+void Standbys::Beat() {
+  const Instant now = lane_.loop.now();
+  if (beat_at_ && now - *beat_at_ > lane_.options.standby_patience * 3 / 2) {
+    stalls_.push_back(now);
+    if (stalls_.size() > kStallCountMax) stalls_.pop_front();
+  }
+  if (probation_beats_left_ > 0 && --probation_beats_left_ == 0) {
+    for (auto& [id, range] : ranges_) range.on_probation &= !range.route;
+    AssignAll();
+  }
+  beats_left_ = standbys_.empty() ? 0 : beats_left_ - 1;
+  beat_at_ = beats_left_ > 0 ? std::optional(now) : std::nullopt;
+  if (beat_at_) beat_timer_.After(lane_.options.standby_patience / wire::Cover::kBeatsPerPatience);
+  for (Standby& standby : standbys_) {
+    if (!standby.ranges.empty()) Send(standby);
+    if (standby.caller.waiting() > 2 * wire::Cover::kUnansweredMax) SetAnswers(standby, false);
+  }
+}
+
+void Standbys::Send(Standby& standby) {
+  if (!standby.caller.open()) {
+    standby.sender = lane_.loop.Random();
+    standby.changed = standby.ranges;
+  }
+  wire::Cover beat{.sender = standby.sender};
+  if (beat_at_ && !standby.ranges.empty()) beat.patience_us = lane_.options.standby_patience / 1us;
+  for (const RangeId id : std::exchange(standby.changed, {})) {
+    if (standby.ranges.contains(id)) {
+      const Range& range = ranges_.at(id);
+      beat.added.push_back({*range.route, range.home.value_or(lane_.options.lane_id)});
+    } else {
+      beat.removed.push_back(id);
+    }
+  }
+  standby.sent_at = lane_.loop.now();
+  standby.caller.Call(beat,
+                      [this, &standby](const auto& result) { SetAnswers(standby, result.ok()); });
+}
+
+void Standbys::SendChanges() {
+  for (Standby& standby : standbys_) {
+    if (!standby.changed.empty()) Send(standby);
+  }
+}
+
+void Standbys::SetAnswers(Standby& standby, bool answers) {
+  if (std::exchange(standby.answers, answers) != answers) AssignAll();
+}
+
+void Standbys::Review() {
+  review_timer_.After(kReviewPeriod);
+  std::vector<LaneId> chosen;
+  if (!dismissed_) chosen = ChooseStandbys(lane_.options.lane_id, lane_.directory.Roster());
+  // Closing its connection relieves a standby.
+  standbys_.remove_if([&](Standby& standby) {
+    if (std::ranges::count(chosen, standby.lane_id) > 0) return false;
+    SetAnswers(standby, false);
+    return true;
+  });
+  for (const LaneId& lane_id : chosen) {
+    if (std::ranges::count(standbys_, lane_id, &Standby::lane_id) == 0) {
+      standbys_.emplace_back(lane_.loop, lane_id);
+    }
+  }
+  for (Standby& standby : standbys_) {
+    // It may be stuck in TCP's back-off.
+    if (standby.caller.waiting() > 0 &&
+        lane_.loop.now() > standby.sent_at + 2 * kReviewPeriod + lane_.options.standby_patience) {
+      standby.caller.Reset();
+    }
+    if (!standby.caller.open()) Send(standby);
+  }
+  feed_.SetStandbys(std::move(chosen));
+}
+
+void Standbys::Assign(RangeId id, Range& range) {
+  Standby* chosen = nullptr;
+  // Each take-over makes a learner start again, so stalls may cost it only one.
+  if (range.route && !range.on_probation && !range.has_learner) {
+    const auto rank = [id](const Standby& standby) { return Hash(standby.lane_id.node, id); };
+    for (Standby& standby : standbys_) {
+      if (standby.answers && (chosen == nullptr || rank(standby) < rank(*chosen)))
+        chosen = &standby;
+    }
+  }
+  if (chosen == range.standby) return;
+  if (Standby* former = std::exchange(range.standby, chosen)) {
+    former->ranges.erase(id);
+    former->changed.insert(id);
+  }
+  if (chosen != nullptr) {
+    chosen->ranges.insert(id);
+    chosen->changed.insert(id);
+  }
+  send_changes_.Schedule();
+}
+
+void Standbys::AssignAll() {
+  for (auto& [id, range] : ranges_) Assign(id, range);
+}
+
+}  // namespace weir::owner

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <list>
+
+#include "compute/owner/lane.h"
+#include "compute/owner/standby/move_feed.h"
+
+namespace weir::owner {
+
+// An owner's side of the watch. It shares the lane's ranges out among a few lanes of other nodes,
+// and beats to them while the lane has requests. The beats come from the lane's own loop, so they
+// stop for anything that stops its writes. OwnerWatch is the other side.
+class Standbys {
+ public:
+  Standbys(Lane& lane, MoveFeed& feed);
+
+  // To be called for each request.
+  void NoteRequest() {
+    if (std::exchange(beats_left_, kBeatsAfterRequest) == 0) Beat();
+  }
+
+  // Has a standby watch over the range, which is served here, or is about to be.
+  void Cover(const Route& route);
+  void Uncover(RangeId range);
+  void Forget(RangeId range);
+
+  // This lane takes the range in place of a stalled owner.
+  void StandIn(RangeId range, const LaneId& home);
+  // The range is meant to be here.
+  void SettleIn(RangeId range);
+  // Adds what the planner needs in order to move ranges back, and notes which have learners.
+  void Annotate(wire::Report::Reply& report);
+
+  // For good.
+  void Dismiss();
+
+ private:
+  struct Standby {
+    Standby(io::Loop& loop, const LaneId& id)
+        : lane_id(id), caller(loop, {id.address, io::Service::kOwner, id.lane, id.node}) {}
+
+    LaneId lane_id;
+    rpc::Caller caller;
+    uint64_t sender = 0;
+    bool answers = false;
+    Instant sent_at;
+    std::set<RangeId> ranges;
+    std::set<RangeId> changed;  // Since the last beat.
+  };
+
+  struct Range {
+    std::optional<Route> route;  // Nothing while it is not to be covered.
+    Standby* standby = nullptr;
+    // The rest is for a range that this lane stands in for.
+    std::optional<LaneId> home;
+    Instant taken_at;
+    bool on_probation = false;
+    bool has_learner = false;
+  };
+
+  // About four seconds.
+  static constexpr uint32_t kBeatsAfterRequest = 1024;
+
+  void Beat();
+  void Send(Standby& standby);
+  void SendChanges();
+  void SetAnswers(Standby& standby, bool answers);
+  void Review();
+  void Assign(RangeId id, Range& range);
+  void AssignAll();
+
+  Lane& lane_;
+  MoveFeed& feed_;
+  std::list<Standby> standbys_;
+  std::map<RangeId, Range> ranges_;
+  uint32_t beats_left_ = 0;
+  uint32_t probation_beats_left_ = 0;
+  std::optional<Instant> beat_at_;  // Nothing while the lane is idle.
+  std::deque<Instant> stalls_;      // When the last few ended.
+  bool dismissed_ = false;
+  io::Timer beat_timer_{lane_.loop, [this] { Beat(); }};
+  io::Timer review_timer_{lane_.loop, [this] { Review(); }};
+  io::Deferred send_changes_{lane_.loop, [this] { SendChanges(); }};
+};
+
+}  // namespace weir::owner
