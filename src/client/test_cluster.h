@@ -9,7 +9,7 @@
 #include "common/rpc/server.h"
 #include "common/rpc/test_loop.h"
 #include "protocol/wire/operations.h"
-#include "protocol/wire/owner_calls.h"
+#include "protocol/wire/standby_calls.h"
 
 namespace weir::client::test {
 

@@ -1,0 +1,117 @@
+// What a stalled owner costs a write, and when its standby must keep still.
+
+#include "testing/sim/scenarios/test_scene.h"
+
+namespace weir::sim {
+namespace {
+
+// Leases are too slow to take part.
+class Standby : public Scenario, public testing::WithParamInterface<size_t> {
+ protected:
+  Standby() {
+    std::vector<RunningNode> roster;
+    for (size_t index = 0; index < GetParam(); ++index) {
+      if (index > 0) scene_.StartCompute(index);
+      const std::string& name = scene_.compute(index).name();
+      roster.push_back({.address = name, .lane_count = 1, .run = 1, .name = name});
+    }
+    for (size_t index = 0; index < GetParam(); ++index) {
+      scene_.compute(index).directory()->SetRoster(roster);
+    }
+    WriteFor(2s);
+  }
+
+  // Returns the longest wait.
+  Duration WriteFor(Duration length) {
+    Duration longest{};
+    for (const Duration end = scene_.now() + length; scene_.now() < end; scene_.Pass(2ms)) {
+      const Duration began = scene_.now();
+      scene_.Put("x", std::to_string(++write_count_));
+      longest = std::max(longest, scene_.now() - began);
+    }
+    EXPECT_EQ(scene_.Get("x"), std::to_string(write_count_));
+    return longest;
+  }
+
+  void Stall(Node& node, Duration length) {
+    for (Thread* thread : node.process()->threads()) thread->StallUntil(scene_.now() + length);
+  }
+
+  Route route() { return *scene_.compute().directory()->Find("x"); }
+  ComputeNode& owner() { return scene_.compute(route().owner.node.back() - '0'); }
+  Epoch TakeoverCount() { return route().epoch - scene_.first.epoch; }
+
+  Scene scene_{Settings{.compute_count = GetParam(),
+                        .compute_lanes = 1,
+                        .memory_count = 3,
+                        .memory_lanes = 1,
+                        .lease_timeout = 10s,
+                        .replica = {.memtable_size = 16 * kKiB, .journal_size = kMiB},
+                        .arena = {.budget = 16 * kMiB, .log_budget = 8 * kMiB}}};
+  int write_count_ = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(ComputeCounts, Standby, testing::Values(2, 3, 6));
+
+TEST_P(Standby, HidesEachStallOfAnOwnerAndAReplica) {
+  for (size_t round = 1; round <= 6; ++round) {
+    Stall(owner(), 200ms);
+    Stall(scene_.memory(round % 3), 200ms);
+    EXPECT_LT(WriteFor(1s) / 1ms, 30);
+    EXPECT_EQ(TakeoverCount(), round);
+  }
+}
+
+TEST_P(Standby, KeepsStillAfterItsOwnStall) {
+  for (size_t index = 1; index < GetParam(); ++index) Stall(scene_.compute(index), 40ms);
+  WriteFor(1s);
+  EXPECT_EQ(TakeoverCount(), 0);
+}
+
+TEST_P(Standby, KeepsStillIfItWakesJustBeforeTheOwner) {
+  for (size_t index = 1; index < GetParam(); ++index) Stall(scene_.compute(index), 30ms);
+  Stall(owner(), 34ms);
+  WriteFor(1s);
+  EXPECT_EQ(TakeoverCount(), 0);
+}
+
+TEST_P(Standby, KeepsStillIfTheReplicasAreSilentToo) {
+  Stall(owner(), 30ms);
+  for (const size_t index : {0, 1}) Stall(scene_.memory(index), 34ms);
+  WriteFor(1s);
+  EXPECT_EQ(TakeoverCount(), 0);
+}
+
+TEST_P(Standby, WatchesAgainAfterALongStallOfItsOwn) {
+  for (size_t index = 1; index < GetParam(); ++index) Stall(scene_.compute(index), 3s);
+  WriteFor(4s);
+  EXPECT_EQ(TakeoverCount(), 0);
+  Stall(owner(), 200ms);
+  EXPECT_LT(WriteFor(1s) / 1ms, 30);
+}
+
+TEST_P(Standby, DoesNotWatchAnIdleOwner) {
+  scene_.Pass(15s);
+  Stall(owner(), 200ms);
+  scene_.Pass(1s);
+  EXPECT_EQ(TakeoverCount(), 0);
+}
+
+TEST_P(Standby, GrowsPatientWhereAllNodesKeepStalling) {
+  const auto stall_for = [&](Duration length) {
+    for (Duration delay{}; delay < length; delay += 150ms) {
+      for (size_t index = 0; index < GetParam(); ++index) {
+        scene_.After(delay + static_cast<int>(index) * 25ms,
+                     [this, index] { Stall(scene_.compute(index), 22ms); });
+      }
+    }
+    WriteFor(length);
+  };
+  stall_for(3s);
+  const Epoch count = TakeoverCount();
+  stall_for(10s);
+  EXPECT_LE(TakeoverCount() - count, 2);
+}
+
+}  // namespace
+}  // namespace weir::sim
