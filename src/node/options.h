@@ -27,7 +27,7 @@ struct ComputeOptions {
   NodeOptions node{.listen = "127.0.0.1:7400", .metrics = "127.0.0.1:7401"};
   std::string resp = "127.0.0.1:6379";             // --resp HOST:PORT
   uint64_t range_size = kGiB;                      // --range-size
-  Duration lease_timeout = 15ms;                   // --lease-timeout
+  Duration lease_timeout = 100ms;                  // --lease-timeout
   Duration replace_after = 60s;                    // --replace-after
   Duration turn_spacing = io::kSpacingMaxDefault;  // --turn-spacing
   bool fixed_replicas = false;                     // --fixed-replicas

@@ -74,6 +74,7 @@ void Controller::Learn(const ClusterState& news) {
   for (const auto& [name, member] : news.members) {
     directory_.SetAddress(name, member.lost ? "" : member.address);
     directory_.SetLost(name, member.lost);
+    directory_.SetZone(name, member.zone);
     if (member.role == Role::kMemory) directory_.AddMemoryNode(name);
   }
   directory_.SetRoster(mirror_.Roster());

@@ -2,24 +2,19 @@
 
 #include <algorithm>
 
-#include "common/base/recent_peak.h"
 #include "protocol/wire/lease_messages.h"
 
 namespace weir::lease {
 
 // The failure detector: judges from its heartbeats whether a compute node is alive.
 //
-// Silence counts only while the judge is running, so its own stalls accuse nobody. And it is as
-// patient as the node's late beats call for, so that neither overload nor a jittery network can
-// move ranges about.
+// Silence counts only while the judge is running, so its own stalls accuse nobody.
 class FailureDetector {
  public:
   FailureDetector(Instant now, Duration timeout) : timeout_(timeout), counted_to_(now) {}
 
   void Hear(Instant now, wire::Pace pace) {
     Count(now);
-    if (brisk() && silence_ < kOutageMin) gaps_.Add(silence_);
-    if (brisk() && silence_ < 3 * timeout_) jitter_.Add(silence_);
     silence_ = 0ns;
     pace_ = pace;
     hurried_ = false;
@@ -39,40 +34,24 @@ class FailureDetector {
   void Count(Instant now) {
     const Duration elapsed = now - std::exchange(counted_to_, now);
     silence_ += lapsed() ? elapsed : std::min(elapsed, look_period() + beat_period() / 4);
-    gaps_.Age(now);
-    jitter_.Age(now);
   }
 
   Duration timeout() const { return timeout_; }
   // A beat that is on time comes before the first look, which then costs no wake-up.
   Duration look_period() const { return beat_period() * (silence_ == 0ns ? 3 : 1) / 2; }
   // A beat that the node promised is missing.
-  bool overdue() const {
-    return silence_ >= std::max(2 * beat_period(), brisk() ? lateness() : 0ns);
-  }
-  bool lapsed() const {
-    return silence_ >= std::max(timeout_, lateness()) + (brisk() ? 0ns : 3 * beat_period());
-  }
+  bool overdue() const { return silence_ >= 2 * beat_period(); }
+  bool lapsed() const { return silence_ >= timeout_ + (brisk() ? 0ns : 3 * beat_period()); }
 
  private:
-  // A longer gap was a failure, and says nothing of how late a working node can be.
-  static constexpr Duration kOutageMin = 400ms;
-
   bool brisk() const { return pace_ == wire::Pace::kBrisk; }
   Duration beat_period() const { return wire::BeatPeriod(pace_, timeout_); }
-  // Jitter is remembered for long, so it may only double the time that a real failure costs.
-  Duration lateness() const {
-    return std::max(gaps_.peak() * 3 / 2, std::min(jitter_.peak() * 3 / 2, 2 * timeout_));
-  }
 
   Duration timeout_;
   wire::Pace pace_ = wire::Pace::kSlow;
   bool hurried_ = false;
   Duration silence_{};
   Instant counted_to_;
-  // The longest gaps between brisk beats: of any length, and of the short ones.
-  RecentPeak<Duration> gaps_{5s};
-  RecentPeak<Duration> jitter_{1min};
 };
 
 }  // namespace weir::lease

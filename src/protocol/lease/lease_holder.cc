@@ -13,11 +13,13 @@ constexpr size_t kWatcherCount = 3;
 constexpr size_t kWitnessQuorum = 2;
 // Each doubt wakes the doubted node, and overloaded clients doubt all the time.
 constexpr Duration kDoubtSpacing = 100ms;
-// News waits so many time-outs before it goes to nodes that should not need it.
-constexpr int kPostponedTimeouts = 4;
+// News waits so many steps of a fail-over before it goes to nodes that should not need it.
+constexpr int kPostponedSteps = 4;
 // After a partition, TCP alone would take about as long again to resend.
 constexpr size_t kEchoesOwedMax = 6;
 constexpr Duration kDialSpacing = 20ms;
+// A node that has only stalled answers on its other connections by then, so they are not reset.
+constexpr Duration kRegainDelay = 20ms;
 
 bool MostAreIn(const std::vector<std::string>& nodes, const auto& set) {
   const size_t count =
@@ -81,7 +83,7 @@ void LeaseHolder::Announce(const Route& route) {
     for (const std::string& node : route.range.replicas) {
       if (Link& link = LinkTo(node); &link != herald) link.postponed.push_back({route});
     }
-    postponed_timer_.Within(kPostponedTimeouts * timeout_);
+    postponed_timer_.Within(kPostponedSteps * wire::FailoverStep(timeout_));
     TellRivals(route);
   });
 }
@@ -200,6 +202,13 @@ void LeaseHolder::ChooseWatchers() {
   std::ranges::sort(ranking, {}, [seed = Hash(node_)](const Link* link) {
     return std::pair(!link->answered, Hash(link->node, seed));
   });
+  // The zones take turns, so that the loss of one leaves enough witnesses.
+  std::map<std::string, size_t> zone_counts;
+  std::map<std::string, size_t> turns;
+  for (const Link* link : ranking) turns[link->node] = zone_counts[directory_.ZoneOf(link->node)]++;
+  std::ranges::stable_sort(ranking, {}, [&](const Link* link) {
+    return std::pair(!link->answered, turns.at(link->node));
+  });
   for (size_t rank = 0; rank < ranking.size(); ++rank) {
     ranking[rank]->watches = rank < kWatcherCount;
     ranking[rank]->stands_by = rank < 2 * kWatcherCount;
@@ -210,7 +219,8 @@ void LeaseHolder::ChooseWatchers() {
 LeaseHolder::Link* LeaseHolder::Herald() {
   const auto freshness = [&](const auto& entry) {
     const Link& link = entry.second;
-    return std::pair(link.answered, std::min(link.heard_at, loop_.now() - timeout_ / 2));
+    return std::pair(link.answered,
+                     std::min(link.heard_at, loop_.now() - wire::FailoverStep(timeout_) / 2));
   };
   return links_.empty() ? nullptr : &std::ranges::max_element(links_, {}, freshness)->second;
 }
@@ -294,6 +304,11 @@ void LeaseHolder::SendPostponedClaims() {
 void LeaseHolder::Handle(Link& link, const wire::Echo& /*echo*/) {
   link.echoes_owed = 0;
   if (link.answered) return;
+  link.silent_since ? link.regain_timer.Within(kRegainDelay) : Regain(link);
+}
+
+void LeaseHolder::Regain(Link& link) {
+  if (!link.channel) return;
   SetAnswered(link, true);
   for (const LaneEntry& entry : lanes_) {
     Tell(entry, [node = link.node, since = link.silent_since](Lane& lane) {
@@ -367,7 +382,7 @@ void LeaseHolder::HandToLane(const Descriptor& range, Epoch promised) {
         postponed_claims_.emplace_back(wire::Claim{range.id, number, promised + 1});
     Record(own);
     for (const std::string& node : range.replicas) LinkTo(node).Send(own);
-    postponed_timer_.Within(kPostponedTimeouts * timeout_);
+    postponed_timer_.Within(kPostponedSteps * wire::FailoverStep(timeout_));
   }
   Tell(lanes_[number], [range, promised](Lane& lane) { lane.OnVacancy(range, promised); });
 }

@@ -82,6 +82,7 @@ class LeaseHolder {
     std::vector<wire::Served> postponed;
     std::set<RangeId> withheld;  // Claims that were taken back on this connection only.
     std::map<std::string, Instant> next_doubts;  // By compute node.
+    io::Timer regain_timer{lease_holder.loop_, [this] { lease_holder.Regain(*this); }};
   };
 
   struct LaneEntry {
@@ -105,6 +106,7 @@ class LeaseHolder {
   Link& LinkTo(const std::string& node);
   void LinkToAll();
   void SetAnswered(Link& link, bool answered);
+  void Regain(Link& link);
   void DoBackgroundTasks();
   void ChooseWatchers();
   void WithholdStrandedClaims();

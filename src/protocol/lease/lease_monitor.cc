@@ -56,9 +56,9 @@ void LeaseMonitor::Handle(Session& session, const wire::Hello& hello) {
                                    std::max<Duration>(hello.timeout_us * 1us, kTimeoutMin));
   leases_[hello.node] = &session;
   departed_.erase(hello.node);
-  timeout_ = kPeriodMax;
+  step_ = kPeriodMax;
   for (const auto& [node, lease] : leases_)
-    timeout_ = std::min(timeout_, lease->failure_detector->timeout());
+    step_ = std::min(step_, wire::FailoverStep(lease->failure_detector->timeout()));
   if (!gathered_at_) gathered_at_ = loop_.now() + kGatheringTime;
   session.look_timer.After(session.failure_detector->look_period());
   SurveyWithin(0ns);
@@ -78,7 +78,7 @@ void LeaseMonitor::Handle(Session& session, const wire::Renewal& renewal) {
 
 void LeaseMonitor::Handle(Session& session, const wire::Claim& claim) {
   session.claims.Apply(claim);
-  if (surveyed_.contains(claim.range)) SurveyWithin(timeout_);
+  if (surveyed_.contains(claim.range)) SurveyWithin(step_);
 }
 
 void LeaseMonitor::Handle(Session& /*session*/, const wire::Doubt& doubt) { Hurry(doubt.node, 2); }
@@ -87,7 +87,7 @@ void LeaseMonitor::Handle(Session& /*session*/, const wire::Doubt& doubt) { Hurr
 void LeaseMonitor::Handle(Session& /*session*/, const wire::Alarm& alarm) { Hurry(alarm.node, 1); }
 
 void LeaseMonitor::Handle(Session& session, const wire::Served& served) {
-  SurveyWithin(timeout_);
+  SurveyWithin(step_);
   for (const auto& [node, lease] : leases_) {
     if (lease != &session) lease->Send(served);
   }
@@ -161,7 +161,7 @@ void LeaseMonitor::SurveyWithin(Duration delay) {
 void LeaseMonitor::Survey() {
   const Instant now = loop_.now();
   // A successor's start record may apply a split, whose upper part nobody has claimed.
-  survey_timer_.After(std::clamp((now - changed_at_) / 2, timeout_, kSurveyPeriodMax));
+  survey_timer_.After(std::clamp((now - changed_at_) / 2, step_, kSurveyPeriodMax));
   std::map<RangeId, Vacancy> earlier = std::exchange(vacancies_, {});
   surveyed_.clear();
   visit_replicas_(std::nullopt, [&](const Descriptor& range, Epoch promised, const LaneId& holder) {
@@ -201,8 +201,7 @@ Instant LeaseMonitor::FirstOffer(RangeId range, const Vacancy& vacancy,
     failed = claims->second.Find(range);
   }
   if (failed != nullptr && failed->epoch >= vacancy.promised) return vacancy.since;
-  return std::max(*gathered_at_,
-                  vacancy.since + (holder.node.empty() ? timeout_ / 4 : 4 * timeout_));
+  return std::max(*gathered_at_, vacancy.since + (holder.node.empty() ? step_ / 4 : 4 * step_));
 }
 
 std::vector<LeaseMonitor::Session*> LeaseMonitor::Ranking(uint64_t seed) const {
@@ -218,7 +217,7 @@ std::vector<LeaseMonitor::Session*> LeaseMonitor::Ranking(uint64_t seed) const {
 
 void LeaseMonitor::Offer(const Descriptor& range, Vacancy& vacancy) {
   const std::vector<Session*> successors = Ranking(range.id);
-  const Duration pause = std::clamp((loop_.now() - vacancy.since) / 4, timeout_, kPeriodMax);
+  const Duration pause = std::clamp((loop_.now() - vacancy.since) / 4, step_, kPeriodMax);
   vacancy.next_offer = loop_.now() + pause;
   if (!successors.empty()) ++vacancy.offer_count;
   for (Session* successor : successors | std::views::take(vacancy.offer_count)) {

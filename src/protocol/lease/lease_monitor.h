@@ -16,7 +16,7 @@ namespace weir::lease {
 
 // A memory node's side of leases. It hears the compute nodes' beats and claims, and offers each of
 // its ranges that no live lease covers to that range's successors: at once to the first, and to
-// one more after each time-out. It should have a loop to itself.
+// one more after each FailoverStep(). It should have a loop to itself.
 class LeaseMonitor {
  public:
   using Visit = absl::FunctionRef<void(const Descriptor&, Epoch promised, const LaneId& holder)>;
@@ -87,7 +87,7 @@ class LeaseMonitor {
   SlotTable<Session> sessions_;
   std::map<std::string, Session*> leases_;
   std::map<std::string, Claims> departed_;  // Their connections closed.
-  Duration timeout_ = 1s;                   // The shortest of any lease.
+  Duration step_ = 1s;                      // The shortest FailoverStep() of any lease.
   absl::flat_hash_set<RangeId> surveyed_;
   std::map<RangeId, Vacancy> vacancies_;
   std::optional<Instant> gathered_at_;  // Nothing until a compute node has come.

@@ -24,7 +24,9 @@ class LeasePeriods {
  public:
   // The most that a lease period outlasts the last answer. At the default time-out it is 90 ms, and
   // a silence of up to 65 ms ends no lease period.
-  static constexpr Duration LengthFor(Duration lease_timeout) { return lease_timeout + 75ms; }
+  static constexpr Duration LengthFor(Duration lease_timeout) {
+    return std::max<Duration>(lease_timeout * 9 / 10, 90ms);
+  }
 
   struct Standing {
     LeasePeriod lease_period = kNoLeasePeriod;

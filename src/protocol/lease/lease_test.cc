@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "common/base/hash.h"
 #include "common/rpc/test_loop.h"
 #include "protocol/lease/lease_holder.h"
 #include "protocol/lease/lease_monitor.h"
@@ -302,6 +303,21 @@ TEST_F(ManyLeases, WatchersAlertTheReplicasOfAnIdleOwnerToo) {
   EXPECT_LE(TimeToTakeAll(), 1s);
 }
 
+TEST_F(ManyLeases, ASilentZoneFencesNoNodeOfAnother) {
+  std::vector<std::string> zone = memories_;
+  std::ranges::sort(zone, {}, [](const std::string& node) { return Hash(node, Hash("c0")); });
+  for (size_t rank = 0; rank < zone.size(); ++rank) {
+    owner().directory.SetZone(zone[rank], std::to_string(3 * rank / zone.size()));
+  }
+  zone.resize(zone.size() / 3);
+  loop_.RunFor(1s);
+  const LeasePeriod before = owner().lease_holder->lease_periods().current();
+  ASSERT_NE(before, kNoLeasePeriod);
+  Stall(owner(), zone);
+  loop_.RunFor(2s);
+  EXPECT_EQ(owner().lease_holder->lease_periods().current(), before);
+}
+
 TEST_F(ManyLeases, WatchersAloneCannotDeposeAnOwner) {
   Load();
   Stall(owner(), {lacking_.begin(), lacking_.end()});
@@ -359,20 +375,13 @@ TEST(FailureDetector, DiscountsTheJudgesOwnStall) {
   EXPECT_GE(TimeToLapse(failure_detector, now), kTimeout / 2);
 }
 
-TEST(FailureDetector, GrowsPatientAfterAFalseAlarmAndThenForgetsIt) {
+TEST(FailureDetector, IsNoSlowerAfterAStall) {
   Instant now(1h);
   FailureDetector failure_detector(now, kTimeout);
   failure_detector.Hear(now, wire::Pace::kBrisk);
   EXPECT_EQ(TimeToLapse(failure_detector, now), kTimeout);
   failure_detector.Hear(now += 24ms, wire::Pace::kBrisk);
-  EXPECT_EQ(TimeToLapse(failure_detector, now), 60ms);
-  // An outage is no late beat.
-  for (int i = 0; i < 4; ++i) failure_detector.Count(now += failure_detector.look_period());
-  for (int i = 0; i < 3000; ++i) failure_detector.Hear(now += 4ms, wire::Pace::kBrisk);
-  FailureDetector later = failure_detector;
-  EXPECT_EQ(TimeToLapse(failure_detector, now), 2 * kTimeout);
-  for (int i = 0; i < 30'000; ++i) later.Hear(now += 4ms, wire::Pace::kBrisk);
-  EXPECT_EQ(TimeToLapse(later, now), kTimeout);
+  EXPECT_EQ(TimeToLapse(failure_detector, now), kTimeout);
 }
 
 }  // namespace

@@ -27,6 +27,18 @@ class Directory {
     return it == addresses_.end() ? "" : it->second;
   }
 
+  void SetZone(const std::string& node, const std::string& zone) {
+    const std::lock_guard lock(mutex_);
+    zones_[node] = zone;
+  }
+
+  // Empty if unknown.
+  std::string ZoneOf(const std::string& node) const {
+    const std::lock_guard lock(mutex_);
+    const auto it = zones_.find(node);
+    return it == zones_.end() ? "" : it->second;
+  }
+
   void SetRoster(std::vector<RunningNode> nodes) {
     const std::lock_guard lock(mutex_);
     roster_ = std::move(nodes);
@@ -111,6 +123,7 @@ class Directory {
 
   mutable std::mutex mutex_;
   std::map<std::string, std::string> addresses_;
+  std::map<std::string, std::string> zones_;
   std::vector<RunningNode> roster_;
   RouteMap routes_;
   RecoveryOrders recovery_orders_;

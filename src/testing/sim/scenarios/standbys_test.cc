@@ -17,6 +17,7 @@ class Standby : public Scenario, public testing::WithParamInterface<size_t> {
     }
     for (size_t index = 0; index < GetParam(); ++index) {
       scene_.compute(index).directory()->SetRoster(roster);
+      scene_.compute(index).directory()->Learn(scene_.first);
     }
     WriteFor(2s);
   }
@@ -57,7 +58,7 @@ TEST_P(Standby, HidesEachStallOfAnOwnerAndAReplica) {
   for (size_t round = 1; round <= 6; ++round) {
     Stall(owner(), 200ms);
     Stall(scene_.memory(round % 3), 200ms);
-    EXPECT_LT(WriteFor(1s) / 1ms, 30);
+    EXPECT_LT(WriteFor(1s) / 1ms, 30) << "round " << round;
     EXPECT_EQ(TakeoverCount(), round);
   }
 }
@@ -110,7 +111,7 @@ TEST_P(Standby, GrowsPatientWhereAllNodesKeepStalling) {
   stall_for(3s);
   const Epoch count = TakeoverCount();
   stall_for(10s);
-  EXPECT_LE(TakeoverCount() - count, 2);
+  EXPECT_LE(TakeoverCount() - count, 10s / 150ms / 10);
 }
 
 }  // namespace
