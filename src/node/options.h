@@ -41,7 +41,7 @@ struct ProxyOptions {
   std::string cluster_id;                          // --cluster-id
   bool has_certificate = false;                    // --tls-cert-file. Its own ports then use TLS.
   Duration connect_timeout = 10s;                  // --connect-timeout
-  Duration lease_timeout = 15ms;                   // --lease-timeout
+  Duration lease_timeout = 100ms;                  // --lease-timeout
   Duration turn_spacing = io::kSpacingMaxDefault;  // --turn-spacing
 };
 
