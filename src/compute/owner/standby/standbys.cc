@@ -90,7 +90,8 @@ void Standbys::Beat() {
     stalls_.push_back(now);
     if (stalls_.size() > kStallCountMax) stalls_.pop_front();
   }
-  if (probation_beats_left_ > 0 && --probation_beats_left_ == 0) {
+  if (probation_beats_left_ > 0) --probation_beats_left_;
+  if (probation_beats_left_ == 1) {
     for (auto& [id, range] : ranges_) range.on_probation &= !range.route;
     AssignAll();
   }
