@@ -55,6 +55,7 @@ TEST_F(Scenario, APinThatASplitMovedOutlastsANewOwnerThatIsSlowToCommit) {
   // Both commit, and the owner's word of that never arrives.
   scene.compute().set_watch([&](uint32_t /*lane*/, const owner::Replicator& log) {
     if (log.range().bounds.end.empty() || std::exchange(ended, true)) return;
+    for (const size_t index : {0, 1, 2}) scene.Freeze(index, 0s, 300us);
     scene.After(200us, [&] {
       for (const size_t index : {0, 1, 2}) scene.CutOffFromCompute(index, 20ms);
     });
