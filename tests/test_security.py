@@ -133,9 +133,9 @@ def test_the_node_ports_take_no_proof_from_outside_the_session(cluster):
             for proves in (True, False):
                 with connect(cluster, node["address"], cert="node") as peer:
                     replies = peer.makefile("rb")
-                    opening = replies.read(176)
-                    cluster_and_node = opening[48:]
-                    greeting = os.urandom(32) + struct.pack("<II", service, 0) + cluster_and_node
+                    opening = replies.read(180)
+                    versions_and_names = opening[48:]
+                    greeting = os.urandom(32) + struct.pack("<II", service, 0) + versions_and_names
                     proof = hmac.digest(secret, b"weir caller" + greeting + opening[8:], "sha256")
                     proofs = (proof if proves else b"").ljust(64, b"\0")
                     peer.sendall(opening[:8] + greeting + proofs)

@@ -41,7 +41,8 @@ void ConnectionPool::Deliver(std::unique_ptr<SharedStream> stream,
                              const Listener::Destination& destination) {
   if (destination.loop == &loop_) return destination.accept(std::move(stream));
   if (destination.loop == nullptr) return;
-  AddRelay(std::move(stream), DialLane(loop_, *destination.loop, destination.accept));
+  auto lane = DialLane(loop_, *destination.loop, stream->wire_version(), destination.accept);
+  AddRelay(std::move(stream), std::move(lane));
 }
 
 void ConnectionPool::AddRelay(std::unique_ptr<SharedStream> remote,

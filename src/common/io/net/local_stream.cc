@@ -46,6 +46,7 @@ struct Pair {
   Pair(EventLoop& first, EventLoop& second)
       : ends{{{EpollLoop::Of(first)}, {EpollLoop::Of(second)}}} {}
 
+  std::atomic<uint16_t> wire_version = 0;
   std::mutex mutex;
   std::array<End, 2> ends;
   bool connected = true;
@@ -119,8 +120,10 @@ class LocalStream final : public RelayEnd, Watcher {
   }
 
   bool ever_connected() const override { return connected_; }
+  uint16_t wire_version() const override { return pair_->wire_version; }
 
-  void Connect() override {
+  void Connect(uint16_t wire_version) override {
+    pair_->wire_version = wire_version;
     {
       const std::lock_guard lock(pair_->mutex);
       pair_->connected = true;
@@ -265,9 +268,11 @@ class LocalStream final : public RelayEnd, Watcher {
 
 template <class Accept>
 std::unique_ptr<LocalStream> MakePair(EventLoop& from, EventLoop& to, Accept accept,
-                                      Service service = Service::kOwner, bool connected = true) {
+                                      uint16_t wire_version, Service service = Service::kOwner,
+                                      bool connected = true) {
   auto pair = std::make_shared<Pair>(from, to);
   pair->connected = connected;
+  pair->wire_version = wire_version;
   to.Post([pair, service, accept = std::move(accept)] {
     accept(std::make_unique<LocalStream>(pair, 1, service, /*connected=*/true));
   });
@@ -278,17 +283,17 @@ std::unique_ptr<LocalStream> MakePair(EventLoop& from, EventLoop& to, Accept acc
 
 std::unique_ptr<Stream> DialLocal(EventLoop& from, EventLoop& to,
                                   std::function<void(std::unique_ptr<Stream>)> accept) {
-  return MakePair(from, to, std::move(accept));
+  return MakePair(from, to, std::move(accept), kWireVersion);
 }
 
 std::unique_ptr<Stream> DialRelay(EventLoop& lane, EventLoop& network, Service service,
                                   std::function<void(std::unique_ptr<RelayEnd>)> accept) {
-  return MakePair(lane, network, std::move(accept), service, /*connected=*/false);
+  return MakePair(lane, network, std::move(accept), kWireVersionMin, service, /*connected=*/false);
 }
 
-std::unique_ptr<RelayEnd> DialLane(EventLoop& network, EventLoop& lane,
+std::unique_ptr<RelayEnd> DialLane(EventLoop& network, EventLoop& lane, uint16_t wire_version,
                                    std::function<void(std::unique_ptr<Stream>)> accept) {
-  return MakePair(network, lane, std::move(accept));
+  return MakePair(network, lane, std::move(accept), wire_version);
 }
 
 }  // namespace weir::io

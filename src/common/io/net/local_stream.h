@@ -18,7 +18,7 @@ std::unique_ptr<Stream> DialLocal(EventLoop& from, EventLoop& to,
 class RelayEnd : public Stream {
  public:
   // Until this, a lane that dialed keeps its output, and so knows that none has reached its peer.
-  virtual void Connect() = 0;
+  virtual void Connect(uint16_t wire_version) = 0;
   // Outputs bytes that have been on this machine for so long.
   virtual void Forward(std::string_view bytes, Duration age) = 0;
   // Whether the lane is behind with its input. If so, OnDrained() follows.
@@ -30,7 +30,7 @@ class RelayEnd : public Stream {
 // Like DialLocal(), from a lane to its network loop, and the other way.
 std::unique_ptr<Stream> DialRelay(EventLoop& lane, EventLoop& network, Service service,
                                   std::function<void(std::unique_ptr<RelayEnd>)> accept);
-std::unique_ptr<RelayEnd> DialLane(EventLoop& network, EventLoop& lane,
+std::unique_ptr<RelayEnd> DialLane(EventLoop& network, EventLoop& lane, uint16_t wire_version,
                                    std::function<void(std::unique_ptr<Stream>)> accept);
 
 }  // namespace weir::io

@@ -152,7 +152,8 @@ void Opener::FinishIfOver(absl::Status status) {
 
 void Opener::Finish(absl::Status outcome) {
   Done done = std::move(done_);
-  if (outcome.ok()) return done(Connection{Exchange(FileDescriptor()), std::move(tls_)});
+  const uint16_t version = handshake_ ? handshake_->version() : 0;
+  if (outcome.ok()) return done(Connection{Exchange(FileDescriptor()), std::move(tls_), version});
   done(std::move(outcome));
 }
 

@@ -11,6 +11,7 @@ namespace weir::io {
 struct Connection {
   FileDescriptor socket;
   std::unique_ptr<TlsSession> tls;  // Null for plain TCP.
+  uint16_t wire_version = 0;        // 0 without Weir's handshake.
 };
 
 // Takes a connection through what comes before its first byte of payload: connecting, TLS's

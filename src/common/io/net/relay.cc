@@ -21,9 +21,9 @@ Relay::Relay(std::unique_ptr<SharedStream> remote, std::unique_ptr<RelayEnd> lan
   remote_->Start(from_remote_);
   lane_->Start(from_lane_);
   if (remote_->ever_connected()) {
-    lane_->Connect();
+    lane_->Connect(remote_->wire_version());
   } else {
-    remote_->set_on_connected([this] { lane_->Connect(); });
+    remote_->set_on_connected([this] { lane_->Connect(remote_->wire_version()); });
   }
 }
 

@@ -23,6 +23,10 @@ bool SharedStream::ever_connected() const {
   return multiplexer_ != nullptr ? multiplexer_->socket_.ever_connected() : was_connected_;
 }
 
+uint16_t SharedStream::wire_version() const {
+  return multiplexer_ != nullptr ? multiplexer_->socket_.wire_version() : kWireVersionMin;
+}
+
 void SharedStream::AskToSend() {
   if (multiplexer_ != nullptr) multiplexer_->Enqueue(*this);
 }

@@ -37,6 +37,7 @@ class SharedStream final : public Stream {
   bool ShouldYield() override;
   Duration input_age() const override { return loop_.now() - arrival_; }
   bool ever_connected() const override;
+  uint16_t wire_version() const override;
 
   // How far the peer may send ahead. Unlike a pause, 0 still lets in what is on its way.
   void SetWindow(size_t size);

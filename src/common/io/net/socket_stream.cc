@@ -94,7 +94,8 @@ SocketStream::SocketStream(EpollLoop& loop, Connection connection, std::optional
     : Watcher(loop, /*in_crowd=*/!service),
       traffic_(TrafficOf(service)),
       tls_(std::move(connection.tls)),
-      ever_connected_(true) {
+      ever_connected_(true),
+      wire_version_(connection.wire_version) {
   Exchange(std::move(connection.socket));
 }
 
@@ -123,6 +124,7 @@ void SocketStream::OnOpened(absl::StatusOr<Connection> connection) {
   Exchange(std::move(connection->socket));
   tls_ = std::move(connection->tls);
   ever_connected_ = true;
+  wire_version_ = connection->wire_version;
   MarkDirty();
   if (limits_kernel_queue_) LimitKernelQueue();
   if (source_ != nullptr) source_->OnConnected();

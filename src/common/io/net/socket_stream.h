@@ -50,6 +50,7 @@ class SocketStream final : public Stream, Watcher {
   bool ShouldYield() override;
   Duration input_age() const override { return std::max<Duration>(loop().now() - arrival_, 0ns); }
   bool ever_connected() const override { return ever_connected_; }
+  uint16_t wire_version() const override { return wire_version_; }
   Instant opened_after() const override;
   Inflow Acknowledge() override;
 
@@ -116,6 +117,7 @@ class SocketStream final : public Stream, Watcher {
   bool unread_ = false;             // The last read filled its room.
   bool output_held_ = false;        // It waits for the next period.
   bool ever_connected_ = false;
+  uint16_t wire_version_ = kWireVersionMin;
   bool limits_kernel_queue_ = false;
   bool paused_ = false;
   bool input_ended_ = false;

@@ -11,6 +11,11 @@
 
 namespace weir::io {
 
+// Covers the handshake and every message of the services behind it.
+inline constexpr uint16_t kWireVersion = 10;
+// The oldest that this program still speaks.
+inline constexpr uint16_t kWireVersionMin = 10;
+
 // What a connection to a node's port asks for.
 enum class Service : uint8_t {
   kOwner = 1,    // A compute node's requests: protocol/wire/owner_calls.h.
@@ -87,6 +92,8 @@ class Stream {
 
   // False while no output can have reached the peer.
   virtual bool ever_connected() const = 0;
+  // The highest that both programs know. Until the stream is connected, it is the oldest.
+  virtual uint16_t wire_version() const { return kWireVersion; }
 
   // For an accepted stream, before any output: the peer has sent no input before this time.
   virtual Instant opened_after() const { return Instant::max(); }

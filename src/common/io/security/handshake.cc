@@ -37,6 +37,7 @@ struct Greeting {
   uint16_t service = 0;
   uint16_t is_client = 0;
   uint32_t lane = 0;
+  VersionSpan versions;
   Name cluster{};
   Name node{};
 };
@@ -49,22 +50,26 @@ T Front(std::string_view bytes) {
 
 bool Absent(std::string_view proof) { return proof.find_first_not_of('\0') == proof.npos; }
 
-Preamble PreambleOf(bool tls) { return {.transport = static_cast<uint16_t>(tls ? 1 : 0)}; }
+Preamble PreambleOf(bool tls, uint16_t version = kWireVersion) {
+  return {.version = version, .transport = static_cast<uint16_t>(tls ? 1 : 0)};
+}
 
-absl::Status CheckPreamble(const Preamble& peer, const Preamble& own) {
+absl::Status VersionMismatch(uint16_t peer, uint16_t own) {
+  absl::Status mismatch = absl::FailedPreconditionError(fmt::format(
+      "the peer speaks version {} of Weir's protocol, and this program version {}", peer, own));
+  mismatch.SetPayload(kVersionMismatch, {});
+  return mismatch;
+}
+
+absl::Status CheckPreamble(const Preamble& peer, bool tls, VersionSpan versions) {
+  const Preamble own = PreambleOf(tls);
   if (BeginsTls({peer.magic.data(), peer.magic.size()})) {
     return absl::UnauthenticatedError("the peer speaks TLS, but this node has no --tls-cert-file");
   }
   if (peer.magic != own.magic) {
     return absl::FailedPreconditionError("the peer does not speak Weir's own protocol");
   }
-  if (peer.version != own.version) {
-    absl::Status mismatch = absl::FailedPreconditionError(
-        fmt::format("the peer speaks version {} of Weir's protocol, and this program version {}",
-                    peer.version, own.version));
-    mismatch.SetPayload(kVersionMismatch, {});
-    return mismatch;
-  }
+  if (peer.version < versions.lowest) return VersionMismatch(peer.version, versions.highest);
   if (peer.transport != own.transport) {
     return absl::UnauthenticatedError("the node demands TLS, and no CA file was given");
   }
@@ -108,9 +113,12 @@ absl::Status Handshake::Explain(Outcome outcome) {
   return absl::UnavailableError("the node does not offer that service");
 }
 
-Handshake::Handshake(Side side, Credentials credentials, Purpose purpose)
-    : side_(side), credentials_(std::move(credentials)), purpose_(std::move(purpose)) {
-  Greeting greeting;
+Handshake::Handshake(Side side, Credentials credentials, Purpose purpose, VersionSpan versions)
+    : side_(side),
+      credentials_(std::move(credentials)),
+      purpose_(std::move(purpose)),
+      versions_(versions) {
+  Greeting greeting{.versions = versions};
   WEIR_CHECK(getentropy(greeting.nonce.data(), greeting.nonce.size()) == 0);
   greeting.cluster = ToName(credentials_.cluster->get());
   greeting.node = ToName(side == Side::kCaller ? purpose_.node : credentials_.node);
@@ -130,7 +138,7 @@ void Handshake::OnSecured(std::string binding, bool peer_certified) {
 }
 
 std::string Handshake::opening() const {
-  return std::string(BytesOf(PreambleOf(!binding_.empty()))) + own_greeting_;
+  return std::string(BytesOf(PreambleOf(!binding_.empty(), versions_.highest))) + own_greeting_;
 }
 
 size_t Handshake::wanted() const {
@@ -143,7 +151,8 @@ absl::StatusOr<std::string> Handshake::Next(std::string_view bytes) {
   WEIR_CHECK(step_ != Step::kDone);
   WEIR_CHECK(bytes.size() == wanted());
   if (step_ == Step::kPreamble) {
-    WEIR_TRY(CheckPreamble(Front<Preamble>(bytes), PreambleOf(!binding_.empty())));
+    WEIR_TRY(CheckPreamble(Front<Preamble>(bytes), !binding_.empty(), versions_));
+    peer_version_ = Front<Preamble>(bytes).version;
     step_ = Step::kGreeting;
   } else if (step_ == Step::kGreeting) {
     step_ = side_ == Side::kCaller ? Step::kVerdict : Step::kProofs;
@@ -165,6 +174,12 @@ std::string Handshake::Proof(Side side, const std::string& credential) const {
 }
 
 absl::StatusOr<std::string> Handshake::OnGreeting(std::string_view greeting) {
+  // Unlike the preamble, the greeting is covered by the proofs.
+  const VersionSpan peer = Front<Greeting>(greeting).versions;
+  version_ = std::min(peer.highest, versions_.highest);
+  if (version_ < std::max(peer.lowest, versions_.lowest) || peer.highest != peer_version_) {
+    return VersionMismatch(peer_version_, versions_.highest);
+  }
   if (side_ == Side::kCaller) {
     both_greetings_ = own_greeting_ + std::string(greeting);
     // Before the proofs, so that a stranger's other credentials do not pass for a denial.

@@ -11,11 +11,13 @@
 
 namespace weir::io {
 
-// Covers the handshake and every message of the services behind it.
-inline constexpr uint16_t kWireVersion = 10;
-
-// Whether a connection ended because its two sides have different wire versions.
+// Whether a connection ended because its two sides have no wire version in common.
 bool IsVersionMismatch(const absl::Status& reason);
+
+struct VersionSpan {
+  uint16_t lowest = kWireVersionMin;
+  uint16_t highest = kWireVersion;
+};
 
 struct Purpose {
   Service service = Service::kOwner;
@@ -30,7 +32,7 @@ class Handshake {
   enum class Side : uint8_t { kCaller, kNode };
 
   // A node learns the purpose from its caller.
-  Handshake(Side side, Credentials credentials, Purpose purpose = {});
+  Handshake(Side side, Credentials credentials, Purpose purpose = {}, VersionSpan versions = {});
 
   // What a node with TLS says to a caller without.
   static std::string TlsDemand();
@@ -40,6 +42,8 @@ class Handshake {
   std::string opening() const;
   size_t wanted() const;
   absl::StatusOr<std::string> Next(std::string_view bytes);
+  // Once no more bytes are wanted.
+  uint16_t version() const { return version_; }
 
   // The rest is for a node that wants no more bytes, and has yet to send its verdict.
   absl::Status admission() const;
@@ -63,6 +67,9 @@ class Handshake {
   Side side_;
   Credentials credentials_;
   Purpose purpose_;
+  VersionSpan versions_;
+  uint16_t peer_version_ = 0;  // From its preamble.
+  uint16_t version_ = 0;
   Step step_ = Step::kPreamble;
   std::string own_greeting_;
   std::string both_greetings_;  // The caller's first.

@@ -97,6 +97,34 @@ TEST(Handshake, BothSidesNameBothVersions) {
   }
 }
 
+// The version that both sides then speak, or 0 if both report a mismatch.
+int Agree(VersionSpan callers, VersionSpan nodes) {
+  Handshake caller(Handshake::Side::kCaller, {}, {}, callers);
+  Handshake node(Handshake::Side::kNode, {}, {}, nodes);
+  const bool mismatch = IsVersionMismatch(Feed(caller, node.opening()).status());
+  EXPECT_EQ(IsVersionMismatch(Feed(node, caller.opening()).status()), mismatch);
+  if (mismatch) return 0;
+  EXPECT_EQ(caller.version(), node.version());
+  return node.version();
+}
+
+TEST(Handshake, AConnectionSpeaksTheHighestVersionThatBothKnow) {
+  EXPECT_EQ(Agree({10, 11}, {10, 11}), 11);
+  EXPECT_EQ(Agree({10, 10}, {10, 11}), 10);
+  EXPECT_EQ(Agree({11, 12}, {10, 11}), 11);
+  EXPECT_EQ(Agree({11, 12}, {10, 10}), 0);
+  EXPECT_EQ(Agree({10, 10}, {11, 12}), 0);
+}
+
+TEST(Handshake, TheProofsCoverTheVersions) {
+  Handshake caller(Handshake::Side::kCaller, {"s"}, {}, {10, 11});
+  Handshake node(Handshake::Side::kNode, {"s"}, {}, {10, 11});
+  std::string lowered = caller.opening();
+  for (const size_t place : {4, 50}) ASSERT_EQ(std::exchange(lowered[place], 10), 11);
+  ASSERT_TRUE(Feed(node, lowered + *Feed(caller, node.opening())).ok());
+  EXPECT_TRUE(absl::IsUnauthenticated(node.admission()));
+}
+
 TEST(Handshake, StrangersAndSilentPeersAreClosedWithoutHoldingUpOthers) {
   TestNetwork network;
   network.Listen();
