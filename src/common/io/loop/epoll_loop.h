@@ -11,6 +11,7 @@
 #include "common/io/loop/inbox.h"
 #include "common/io/loop/stall_watch.h"
 #include "common/io/loop/thread_pool.h"
+#include "common/io/net/handshake_triage.h"
 #include "common/io/net/resolver.h"
 
 namespace weir::io {
@@ -71,6 +72,7 @@ class EpollLoop final : public EventLoop {
   // Where TLS handshakes are computed. The crowd's give way to all else. Newcomers queue apart, or
   // in a storm those that have begun would all time out behind them.
   Executor& securer(bool for_crowd, bool for_newcomer);
+  HandshakeTriage& triage(bool for_crowd) { return triages_[for_crowd ? 1 : 0]; }
   // Holds TLS records on their way to or from a socket, for one call.
   Buffer& record_buffer() { return record_buffer_; }
   // What its streams keep allocated for their next traffic.
@@ -128,6 +130,7 @@ class EpollLoop final : public EventLoop {
   std::array<epoll_event, kEventCountMax> events_{};
   std::unique_ptr<char[]> read_buffer_;
   Buffer record_buffer_;
+  std::array<HandshakeTriage, 2> triages_;
   bool stopping_ = false;
   std::optional<StallWatch> stall_watch_;  // During Run(): a caller of Turn() keeps its own time.
   Inbox inbox_;                            // Its tasks may own watchers.

@@ -11,7 +11,10 @@ constexpr Duration kOpeningTimeMax = 2s;
 constexpr Duration kCrowdOpeningTimeMax = 10s;
 
 absl::StatusOr<uint32_t> Shake(TlsContext& context, const TlsSession::Terms& terms,
-                               Connection& connection) {
+                               Connection& connection, HandshakeTriage& triage) {
+  if (!connection.tls && terms.host.empty()) {
+    WEIR_TRY(triage.Judge(Now(), TimeSinceInput(connection.socket), HasHungUp(connection.socket)));
+  }
   if (!connection.tls) {
     auto session = TlsSession::Create(context, terms, connection.socket);
     WEIR_TRY(session.status());
@@ -75,7 +78,8 @@ void Opener::Secure() {
   securer.Submit([this, &loop = loop(), alive = lifetime_.watch(), context = tls_context_,
                   terms = terms_, lent = std::move(lent)]() mutable {
     if (alive.expired()) return;
-    absl::StatusOr<uint32_t> awaited = Shake(*context, terms, lent);
+    absl::StatusOr<uint32_t> awaited =
+        Shake(*context, terms, lent, loop.triage(!terms.own_protocol));
     loop.Post([this, alive, lent = std::move(lent), awaited = std::move(awaited)]() mutable {
       if (alive.expired()) return;
       Exchange(std::move(lent.socket));

@@ -6,6 +6,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -139,6 +140,18 @@ SocketAddress LocalAddress(const FileDescriptor& socket) {
   SocketAddress address{.size = sizeof(sockaddr_storage)};
   getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.size);
   return address;
+}
+
+bool HasHungUp(const FileDescriptor& socket) {
+  pollfd watch{.fd = socket.get(), .events = POLLRDHUP};
+  return poll(&watch, 1, 0) > 0;
+}
+
+Duration TimeSinceInput(const FileDescriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_last_data_recv * 1ms;
 }
 
 bool IsAcknowledged(const FileDescriptor& socket) {

@@ -60,6 +60,10 @@ absl::StatusOr<FileDescriptor> Listen(const SocketAddress& address);
 absl::StatusOr<FileDescriptor> StartConnecting(const SocketAddress& address);
 int PendingError(const FileDescriptor& socket);
 SocketAddress LocalAddress(const FileDescriptor& socket);
+// Whether the peer has closed its side, even if input is still unread.
+bool HasHungUp(const FileDescriptor& socket);
+// Coarse by some milliseconds.
+Duration TimeSinceInput(const FileDescriptor& socket);
 // Whether the peer's kernel has all that was sent.
 bool IsAcknowledged(const FileDescriptor& socket);
 

@@ -14,6 +14,7 @@ namespace {
 constexpr uint64_t kKeySizeMax = kGiB;
 // Of records without payload in one read. Each may ask for a new key, which is costly to make.
 constexpr size_t kIdleRecordCountMax = 32;
+constexpr size_t kOwedSizeMax = 64 * kKiB;
 
 Counter handshake_count("weir_tls_handshakes_total", "TLS handshakes that were completed.");
 
@@ -60,9 +61,12 @@ struct TlsSession::Wire {
   static int Write(BIO* bio, const char* bytes, int size) {
     TlsSession& session = Of(bio);
     if (session.socket_ < 0) {
-      // Reading brings forth only alerts, after which the connection is closed.
-      if (session.output_ == nullptr) session.wire_trouble_ = absl::DataLossError("TLS failed");
-      if (session.output_ != nullptr) session.output_->Append({bytes, static_cast<size_t>(size)});
+      (session.output_ != nullptr ? *session.output_ : session.owed_records_)
+          .Append({bytes, static_cast<size_t>(size)});
+      // Before TLS 1.3, reading brings forth only alerts, after which the connection is closed.
+      const size_t size_max = SSL_version(session.ssl_) < TLS1_3_VERSION ? 0 : kOwedSizeMax;
+      if (session.owed_records_.size() > size_max)
+        session.wire_trouble_ = absl::DataLossError("TLS failed");
       return size;
     }
     const ssize_t count = send(session.socket_, bytes, size, MSG_NOSIGNAL);
@@ -173,14 +177,19 @@ absl::StatusOr<size_t> TlsSession::Receive(std::span<char> room) {
   return 0;
 }
 
+void TlsSession::BeginOutput(Buffer& records) {
+  socket_ = -1;
+  output_ = &records;
+  records.Append(owed_records_.view());
+  owed_records_.Clear();
+}
+
 bool TlsSession::Encrypt(std::string_view bytes, Buffer& records) {
-  // OpenSSL announces the key in its next call, which must not be a read: that has no output.
   if (size_under_key_ >= kKeySizeMax && SSL_version(ssl_) >= TLS1_3_VERSION) {
     size_under_key_ = 0;
     SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED);
   }
-  socket_ = -1;
-  output_ = &records;
+  BeginOutput(records);
   size_t count = 0;
   const bool encrypted = SSL_write_ex(ssl_, bytes.data(), bytes.size(), &count) == 1;
   output_ = nullptr;
@@ -190,8 +199,7 @@ bool TlsSession::Encrypt(std::string_view bytes, Buffer& records) {
 }
 
 void TlsSession::EncryptEnd(Buffer& records) {
-  socket_ = -1;
-  output_ = &records;
+  BeginOutput(records);
   if (SSL_shutdown(ssl_) < 0) ERR_clear_error();
   output_ = nullptr;
 }

@@ -60,12 +60,14 @@ class TlsSession {
 
   TlsSession(SSL* ssl, int socket);
   absl::Status Failure();
+  void BeginOutput(Buffer& records);
 
   SSL* const ssl_;
   int socket_;  // Negative once the stream has taken over.
   std::string_view input_;
   size_t unfinished_size_ = 0;
   Buffer* output_ = nullptr;
+  Buffer owed_records_;  // Answers to key updates, which go before the next output.
   bool heard_ = false;
   absl::Status wire_trouble_;
   uint64_t size_under_key_ = 0;

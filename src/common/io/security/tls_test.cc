@@ -1,5 +1,8 @@
 #include <sys/epoll.h>
 
+#include <latch>
+
+#include "common/io/loop/epoll_loop.h"
 #include "common/io/security/openssl.h"
 #include "common/io/security/test_meeting.h"
 #include "common/io/security/test_tls.h"
@@ -124,6 +127,59 @@ TEST_F(Tls, AnOpeningMayBeAbandonedAtAnyStage) {
   }
   const TestPeer patient(network.loop->Dial({network.address()}));
   EXPECT_TRUE(network.TurnUntil([&] { return patient.stream->ever_connected(); }));
+}
+
+TEST_F(Tls, NoHandshakeIsBegunForACallerThatHasGivenUp) {
+  TestNetwork network(node);
+  network.Listen(node);
+  const auto queue = std::make_shared<std::latch>(1);
+  for (int i = 0; i < 2; ++i) {
+    EpollLoop::Of(*network.loop).securer(false, true).Submit([queue] { queue->wait(); });
+  }
+  TestPeer caller(network.loop->Dial({network.address()}));
+  network.TurnFor(700ms);
+  const uint64_t refused = CounterValue("weir_net_refused_handshakes_total");
+  caller.stream.reset();
+  queue->count_down();
+  EXPECT_TRUE(network.TurnUntil(
+      [&] { return CounterValue("weir_net_refused_handshakes_total") > refused; }));
+}
+
+TEST(HandshakeTriage, DropsOldCallersOnlyWhileOthersGiveUp) {
+  HandshakeTriage triage;
+  const Instant now(1h);
+  EXPECT_TRUE(triage.Judge(now, 1ms, /*hung_up=*/true).ok());
+  EXPECT_TRUE(triage.Judge(now, 8s, /*hung_up=*/false).ok());
+  EXPECT_FALSE(triage.Judge(now, 2s, /*hung_up=*/true).ok());
+  EXPECT_FALSE(triage.Judge(now, 1900ms, /*hung_up=*/false).ok());
+  EXPECT_TRUE(triage.Judge(now, 900ms, /*hung_up=*/false).ok());
+  EXPECT_TRUE(triage.Judge(now + 1min, 8s, /*hung_up=*/false).ok());
+}
+
+TEST_F(Tls, APeerMayAskForNewKeysSeveralTimesInARow) {
+  int numbers[2];
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, numbers), 0);
+  const FileDescriptor sockets[] = {FileDescriptor(numbers[0]), FileDescriptor(numbers[1])};
+  const std::unique_ptr<SSL, void (*)(SSL*)> peer(SSL_new(node.tls->Current()->get()), SSL_free);
+  SSL_set_fd(peer.get(), numbers[0]);
+  const auto session = *TlsSession::Create(*node.tls, {}, sockets[1]);
+  for (const uint32_t awaited : {uint32_t{EPOLLIN}, 0U}) {
+    SSL_connect(peer.get());
+    ASSERT_EQ(*session->Shake(), awaited);
+  }
+  std::string room(kMiB, '\0');
+  for (int i = 0; i < 3; ++i) {
+    SSL_key_update(peer.get(), SSL_KEY_UPDATE_REQUESTED);
+    ASSERT_EQ(SSL_do_handshake(peer.get()), 1);
+    char record[100];
+    const size_t size = read(numbers[1], record, sizeof record);
+    ASSERT_TRUE(session->Open({record, size}, room).ok());
+  }
+  Buffer records;
+  ASSERT_TRUE(session->Encrypt("the fare", records));
+  ASSERT_EQ(write(numbers[1], records.data(), records.size()), records.size());
+  ASSERT_EQ(SSL_read(peer.get(), room.data(), 100), 8);
+  EXPECT_TRUE(room.starts_with("the fare"));
 }
 
 // Two sessions whose records the test carries.
