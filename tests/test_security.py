@@ -344,3 +344,31 @@ def test_no_secret_is_in_a_command_line_a_log_or_an_open_file(cluster):
     assert not any(line in text for line in lines for text in texts)
     cluster.up()
     assert cluster.patient().get("fare") == b"12"
+
+
+def test_the_secret_and_the_password_change_without_a_stop(tmp_path):
+    with managed_cluster(tmp_path / "cluster") as cluster:
+        cluster.up(tls=True)
+        old = {name: cluster.credential(name) for name in ("secret", "password")}
+        client = cluster.patient()
+        assert client.set("fare", "12")
+
+        def admits(password):
+            with connect(cluster, cluster.node("compute-0")["resp"]) as peer:
+                peer.sendall(f"AUTH {password}\r\n".encode())
+                return peer.recv(100) == b"+OK\r\n"
+
+        def changes_read():
+            return min((cluster.dir / f"logs/{node['name']}.log").read_text()
+                       .count("read the changed --secret-file") for node in weir_nodes(cluster))
+
+        for step, form in enumerate(["{old}\nalso: {new}", "{new}\nalso: {old}", "{new}"], 1):
+            for name, text in old.items():
+                (cluster.tls / name).write_text(form.format(old=text, new=f"new-{name}"))
+            wait_until(lambda: changes_read() == step)
+            wait_until(lambda: admits("new-password") and admits(old["password"]) == (step < 3))
+            cluster.wait_healthy()
+        cluster.kill("compute-1")
+        cluster.start("compute-1")
+        assert cluster.patient(1).get("fare") == client.get("fare") == b"12"
+        assert cluster.metrics("memory-0")

@@ -14,7 +14,7 @@ std::string Approach(const io::Credentials& node, ClientOptions options) {
   node.cluster->Adopt(options.cluster_id);
   network.Listen(node);
   options.addresses = {network.address()};
-  options.password = node.password;
+  options.password = node.password.text();
   const auto client = Client::Create(std::move(options));
   std::string outcome;
   client->Get("key", [&](Status status, Value /*value*/) {

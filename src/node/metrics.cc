@@ -64,8 +64,11 @@ void MetricsServer::Accept(std::unique_ptr<io::Stream> stream) {
 bool MetricsServer::Admits(std::string_view request) const {
   if (credentials_.secret.empty() && credentials_.password.empty()) return true;
   const std::string token = BearerToken(request);
-  return !token.empty() && (io::SameSignature(token, io::MetricsToken(credentials_.secret)) ||
-                            io::SameSignature(token, io::MetricsToken(credentials_.password)));
+  const auto matches = [&](const std::string& text) {
+    return io::SameSignature(token, io::MetricsToken(text));
+  };
+  return std::ranges::any_of(credentials_.secret.accepted(), matches) ||
+         std::ranges::any_of(credentials_.password.accepted(), matches);
 }
 
 std::string MetricsServer::Answer(std::string_view request) const {

@@ -28,7 +28,7 @@ class RespClient final : public Client {
     std::map<std::string, Shard> shards;
     for (const std::string& address : options.addresses) {
       shards[options.sharded ? address : ""].lines.push_back(&lines_.emplace_back(Line{
-          std::make_unique<RespConnection>(*loop_, address, options.credentials.password,
+          std::make_unique<RespConnection>(*loop_, address, options.credentials.password.text(),
                                            options.pipeline == 0 ? SIZE_MAX : options.pipeline)}));
     }
     for (auto& [address, shard] : shards) shards_.push_back(std::move(shard));

@@ -5,9 +5,9 @@
 namespace weir::control {
 
 absl::StatusOr<io::Credentials> AccessFiles::ReadCredentials() const {
-  const auto secret_text = io::ReadCredential("--secret-file", secret);
+  const auto secret_text = io::Secret::Read("--secret-file", secret);
   WEIR_TRY(secret_text.status());
-  const auto password_text = io::ReadCredential("--password-file", password);
+  const auto password_text = io::Secret::Read("--password-file", password);
   WEIR_TRY(password_text.status());
   const auto context = io::TlsContext::Load(tls);
   WEIR_TRY(context.status());

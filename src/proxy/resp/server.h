@@ -5,6 +5,7 @@
 
 #include "common/io/loop/loop.h"
 #include "common/io/net/buffer_budget.h"
+#include "common/io/security/secret.h"
 #include "protocol/lease/lease_periods.h"
 #include "proxy/resp/connection/backlog.h"
 #include "weir/store.h"
@@ -22,7 +23,7 @@ uint64_t CommandTotal();
 struct Options {
   std::string node_name;
   // If not empty, a connection must AUTH with it first.
-  std::string password;
+  io::Secret password;
   // For all of the process's servers together.
   size_t connection_count_max = ConnectionCountMax();
   // What one server's connections may keep in all: see io::BufferBudget.

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "common/io/security/cluster_id.h"
+#include "common/io/security/secret.h"
 
 namespace weir::io {
 
@@ -14,8 +15,8 @@ class TlsContext;
 // What a node or a client knows. Peers prove the secret and the password by challenge and response;
 // they are never sent. A node demands only those that it has been given.
 struct Credentials {
-  std::string secret;    // The cluster's, for nodes and operators.
-  std::string password;  // For clients.
+  Secret secret;    // The cluster's, for nodes and operators.
+  Secret password;  // For clients.
   // If set, every connection uses TLS, and whoever proves the secret must show a certificate too.
   std::shared_ptr<TlsContext> tls;
   bool all_callers_certified = false;  // So must clients and readers of the metrics.
@@ -26,9 +27,6 @@ struct Credentials {
   std::shared_ptr<ClusterId> cluster = std::make_shared<ClusterId>();
   std::string node;  // A listening node's own name.
 };
-
-// A secret or a password: the file's text, less the white space around it. Empty if the path is.
-absl::StatusOr<std::string> ReadCredential(std::string_view flag, const std::string& path);
 
 // HMAC-SHA256.
 std::string Sign(std::string_view credential, std::string_view text);

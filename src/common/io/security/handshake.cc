@@ -123,6 +123,9 @@ Handshake::Handshake(Side side, Credentials credentials, Purpose purpose, Versio
   greeting.cluster = ToName(credentials_.cluster->get());
   greeting.node = ToName(side == Side::kCaller ? purpose_.node : credentials_.node);
   if (side == Side::kCaller) {
+    // The verdict is checked by what was proved, even if the files change meanwhile.
+    credentials_.secret = credentials_.secret.text();
+    credentials_.password = credentials_.password.text();
     greeting.service = static_cast<uint16_t>(purpose_.service);
     greeting.is_client = credentials_.is_client ? 1 : 0;
     greeting.lane = purpose_.lane;
@@ -184,7 +187,7 @@ absl::StatusOr<std::string> Handshake::OnGreeting(std::string_view greeting) {
     both_greetings_ = own_greeting_ + std::string(greeting);
     // Before the proofs, so that a stranger's other credentials do not pass for a denial.
     WEIR_TRY(CheckIdentity());
-    return Proof(side_, credentials_.secret) + Proof(side_, credentials_.password);
+    return Proof(side_, credentials_.secret.text()) + Proof(side_, credentials_.password.text());
   }
   both_greetings_ = std::string(greeting) + own_greeting_;
   const auto caller = Front<Greeting>(greeting);
@@ -217,22 +220,26 @@ Handshake::Outcome Handshake::Judge(std::string_view secret_proof,
       !CheckIdentity().ok()) {
     return Outcome::kNotOffered;
   }
-  const std::string& secret = credentials_.secret;
-  const std::string& password = credentials_.password;
+  const Secret& secret = credentials_.secret;
+  const Secret& password = credentials_.password;
   if (!secret.empty() && !Absent(secret_proof)) {
     if (!binding_.empty() && !peer_certified_) return Outcome::kCertificateMissing;
-    if (!SameSignature(secret_proof, Proof(Side::kCaller, secret))) return Outcome::kSecretWrong;
-    proven_credential_ = secret;
+    if (!Proves(secret_proof, secret)) return Outcome::kSecretWrong;
   } else if (!password.empty() && purpose_.service == Service::kOwner) {
     if (Absent(password_proof)) return Outcome::kPasswordMissing;
-    if (!SameSignature(password_proof, Proof(Side::kCaller, password)))
-      return Outcome::kPasswordWrong;
-    proven_credential_ = password;
+    if (!Proves(password_proof, password)) return Outcome::kPasswordWrong;
   } else if (!secret.empty()) {
     return Outcome::kSecretMissing;
   }
   trusted_ = secret.empty() || !Absent(secret_proof);
   return Outcome::kAdmitted;
+}
+
+bool Handshake::Proves(std::string_view proof, const Secret& credential) {
+  for (const std::string& text : credential.accepted()) {
+    if (SameSignature(proof, Proof(Side::kCaller, text))) proven_credential_ = text;
+  }
+  return !proven_credential_.empty();
 }
 
 absl::Status Handshake::admission() const { return Explain(outcome_); }
@@ -248,7 +255,7 @@ absl::Status Handshake::CheckVerdict(std::string_view verdict) const {
   WEIR_TRY(Explain(Front<Outcome>(verdict)));
   const bool by_secret = !credentials_.secret.empty();
   if (!by_secret && purpose_.service != Service::kOwner) return absl::OkStatus();
-  const std::string& credential = by_secret ? credentials_.secret : credentials_.password;
+  const std::string credential = (by_secret ? credentials_.secret : credentials_.password).text();
   if (credential.empty() || SameSignature(verdict.substr(1), Proof(Side::kNode, credential))) {
     return absl::OkStatus();
   }

@@ -62,6 +62,8 @@ class Handshake {
   absl::StatusOr<std::string> OnGreeting(std::string_view greeting);
   absl::Status CheckIdentity() const;
   Outcome Judge(std::string_view secret_proof, std::string_view password_proof);
+  // Whether the proof is of any text that the credential accepts, which becomes the proven one.
+  bool Proves(std::string_view proof, const Secret& credential);
   absl::Status CheckVerdict(std::string_view verdict) const;
 
   Side side_;

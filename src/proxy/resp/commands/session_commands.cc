@@ -21,10 +21,11 @@ std::array<unsigned char, SHA256_DIGEST_LENGTH> Digest(std::string_view bytes) {
 
 // Fails the call unless they are right. Without a password, the default user takes any.
 bool CheckCredentials(const Call& call, std::string_view user, std::string_view password) {
-  const std::string& wanted = call.session.options.password;
+  const std::vector<std::string> wanted = call.session.options.password.accepted();
   // Digests are compared, so that the time taken tells nothing of how much was right.
-  const bool matches =
-      CRYPTO_memcmp(Digest(password).data(), Digest(wanted).data(), SHA256_DIGEST_LENGTH) == 0;
+  const bool matches = std::ranges::any_of(wanted, [&](const std::string& text) {
+    return CRYPTO_memcmp(Digest(password).data(), Digest(text).data(), SHA256_DIGEST_LENGTH) == 0;
+  });
   if (user == "default" && (matches || wanted.empty())) return true;
   call.Fail("WRONGPASS invalid username-password pair");
   return false;
