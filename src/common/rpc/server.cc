@@ -112,9 +112,9 @@ bool Server::Session::Serve(std::string_view frame, Meter::Charge charge) {
     if (!admitted) return true;
     to.charge = *admitted;
   }
-  server.sheddable_ = Sheddable{sheddable};
+  sheddable_ = Sheddable{sheddable};
   const bool well_formed = handler.run(to, reader.rest());
-  server.sheddable_ = Sheddable::kNo;
+  sheddable_ = Sheddable::kNo;
   return well_formed;
 }
 

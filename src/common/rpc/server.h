@@ -160,7 +160,8 @@ class Server {
   size_t ended_count_ = 0;  // Of the sessions.
   bool sheds_ = false;
   absl::AnyInvocable<void(uint8_t)> on_shed_;
-  Sheddable sheddable_ = Sheddable::kNo;
+  // Not of the object, because a handler may destroy the server.
+  static inline thread_local Sheddable sheddable_ = Sheddable::kNo;
   bool stopping_ = false;
   Task on_answered_;
   Task on_closed_;
