@@ -75,6 +75,11 @@ The machine had a load of 100 to 400, so waits meant nothing.
 
 The journals were in memory, where a sync ends at once. A replica made 3 to 124 of them for all 150 ranges before, and 32 to 113 now.
 
+## What no test covers
+
+The simulator misses the removal of two rules: that a late reply from before a rejoin is not used, and that a fence grants no segment until an imported checkpoint is saved. A scenario for the first passed without its rule, and was dropped.
+Nor does a test show that a log which a recovery has barred answers no write behind its start record.
+
 ## A finding of the sweeps
 
 One seed in the first 8,500 failed, in a run beyond the promised faults. A range was sealed and joined to the one below, and a write to its keys was acknowledged there. Several disks were then lost, and the operator recovered twice.

@@ -83,23 +83,20 @@ TEST_F(Scenario, ATakeOverRestsOnNoReplyFromBeforeARejoin) {
   EXPECT_EQ(scene.Get("x"), "new");
 }
 
-// Node 2 answers a fence, loses its disk and rejoins. Only then are the others fenced.
-TEST_F(Scenario, ALateReplyFromBeforeARejoinCostsNoVote) {
-  Scene scene(3, /*ack_disk=*/true, /*compute_count=*/2);
-  StartSecondCompute(scene);
-  scene.Pass(1s);
-  for (const size_t index : {0, 1}) scene.CutOffSecondCompute(index, 2s);
-  scene.HoldAnswersToSecondCompute(2, 2500ms);
-  scene.TellSecondCompute({scene.first.range, scene.first.epoch + 100});
-  scene.Pass(10ms);
-  ASSERT_GT(ReplicaOn(scene, 2).promised(), 100);
-  scene.RestartOn(2, scene.memory(2).EmptyDisks());
-  scene.Pass(1s);
-  for (int count = 0; count < 30'000; ++count) {
-    ASSERT_TRUE(scene.Votes(2, scene.first.range.id));
-    scene.Pass(100us);
+// Only a sync sees to it that a split drops no keys.
+TEST_F(Scenario, AFencesTailHoldsNoSplit) {
+  for (const bool splits : {false, true}) {
+    std::optional<rpc::Code> code;
+    Scene scene(3);
+    scene.Put("x", "old");
+    for (const size_t index : {1, 2}) scene.CutOffFromCompute(index, 1s);
+    splits ? scene.BeginCall(wire::Split{"m"}, code) : scene.BeginPut("x", "new");
+    scene.Pass(5ms);
+    const wire::Fence::Reply reply =
+        ReplicaOn(scene, 0).Fence({.range = scene.first.range.id, .epoch = 100, .take_over = true});
+    ASSERT_LT(reply.applied, reply.history.end.position);
+    EXPECT_EQ(reply.tail.empty(), splits);
   }
-  EXPECT_GT(ReplicaOn(scene, 2).promised(), 100);
 }
 
 // The last write, of "2", has reached only node 0, and node 2 is frozen. The lane then takes the
