@@ -371,4 +371,7 @@ def test_the_secret_and_the_password_change_without_a_stop(tmp_path):
         cluster.kill("compute-1")
         cluster.start("compute-1")
         assert cluster.patient(1).get("fare") == client.get("fare") == b"12"
+        with pytest.raises(OSError, match="401"):
+            cluster.metrics("memory-0")
+        (cluster.tls / "metrics-token").write_text(cluster.run("metrics-token").stdout)
         assert cluster.metrics("memory-0")
