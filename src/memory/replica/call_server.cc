@@ -89,8 +89,9 @@ CallServer::CallServer(Node& node, io::Loop& loop)
       context_(node, loop),
       indexer_(loop),
       reads_(loop),
-      lookups_(loop, [this](ReplyTo to, const wire::Lookup& request, Replica* replica) {
-        CheckTicket(to, request, replica);
+      lookups_(loop, [this](ReplyTo to, const wire::Lookup& request, Replica* replica,
+                            store::LookupPrefetch& prefetch) {
+        CheckTicket(to, request, replica, ReadGate::Pass(), &prefetch);
       }) {
   Offer<wire::Fence, wire::Inventory, wire::MiddleKey, wire::FetchRows, wire::Bury, wire::WriteOff,
         wire::Verify, wire::Lookup>();
@@ -369,7 +370,7 @@ void CallServer::Handle(ReplyTo to, const wire::Lookup& request) {
 }
 
 void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replica,
-                        ReadGate::Pass pass) {
+                        ReadGate::Pass pass, store::LookupPrefetch* prefetch) {
   Contents& contents = *replica.contents();
   const Bounds& bounds = contents.state().range.bounds;
   wire::ReadPoint point = request.point;
@@ -382,7 +383,8 @@ void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replic
   if (!at) return;
   if (!bounds.Contains(request.key)) return server_.Fail(to, Code::kElsewhere);
   if (!pass) lookups.Add();
-  store::Lookup found = contents.tree().Get(request.key, *at);
+  store::Lookup found = prefetch != nullptr ? contents.tree().Get(*prefetch, *at)
+                                            : contents.tree().Get(request.key, *at);
   if (found.cold != nullptr) {
     if (request.declinable &&
         (reads_.delay(LineOf(request.for_write)) > kDiskDelayTolerated || DiskIsStuck(node_))) {

@@ -54,7 +54,7 @@ class CallServer {
   void Handle(rpc::ReplyTo to, const wire::Discard& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::Grant& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::Lookup& request, Replica& replica,
-              ReadGate::Pass pass = {});
+              ReadGate::Pass pass = {}, store::LookupPrefetch* prefetch = nullptr);
   void Handle(rpc::ReplyTo to, const wire::ReadRows& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::FetchLog& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::FetchCheckpoint& request, Replica& replica);

@@ -36,6 +36,11 @@ class Replica {
     mutex_.lock();
     if (resting_) EndRest();
   }
+  bool try_lock() {
+    if (!mutex_.try_lock()) return false;
+    if (resting_) EndRest();
+    return true;
+  }
   void unlock() { mutex_.unlock(); }
 
   RangeId id() const { return id_; }

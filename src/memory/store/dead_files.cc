@@ -40,7 +40,8 @@ bool IsDead(const SortedFile& file, const Bounds& alive, const FileSet& older, P
 }  // namespace
 
 void DropDeadFiles(FileSet& files, const Retention& retention, bool may_drop_clears) {
-  const std::vector<RunPtr> runs = std::exchange(files.runs, {});
+  const std::vector<RunPtr> runs = files.runs;
+  files.Remove(0, UINT64_MAX);
   files.retention = Intersect(files.retention, retention);
   for (const RunPtr& run : std::views::reverse(runs)) {
     std::vector<FilePtr> kept;
@@ -49,7 +50,7 @@ void DropDeadFiles(FileSet& files, const Retention& retention, bool may_drop_cle
       is_dead ? dropped.Add(file->ref().size()) : kept.push_back(file);
     }
     if (kept.size() == run->files().size()) {
-      files.runs.insert(files.runs.begin(), run);
+      files.Add(run);
     } else {
       files.Add(run->rank(), std::move(kept), run->cut());
     }

@@ -27,17 +27,13 @@ Run::Run(uint64_t rank, std::vector<FilePtr> files, Cut cut)
   std::vector<std::string_view> starts;
   for (size_t i = 1; i < files_.size(); ++i) starts.emplace_back(files_[i]->first_key());
   starts_ = KeyIndex(starts);
-  if (files_.size() == 1 && cut_.key.empty()) {
-    sole_file_ = files_.front().get();
-    sole_filter_ = sole_file_->filter().lines();
-  }
+  if (files_.size() == 1 && cut_.key.empty()) sole_probe_ = ProbeFor({});
 }
 
-Run::Probe Run::ProbeFor(std::string_view key, uint64_t hash) const {
-  if (sole_file_ == nullptr && !cut_.Spares(key)) return {};
-  const SortedFile* file = sole_file_ != nullptr ? sole_file_ : &FileFor(key);
-  const auto lines = sole_file_ != nullptr ? sole_filter_ : file->filter().lines();
-  return {file, &lines[Filter::LineOf(hash, lines.size())]};
+Run::Probe Run::ProbeFor(std::string_view key) const {
+  if (sole_probe_.file != nullptr || !cut_.Spares(key)) return sole_probe_;
+  const SortedFile& file = FileFor(key);
+  return {&file, file.filter().lines()};
 }
 
 bool Run::damaged() const {
@@ -50,9 +46,21 @@ void FileSet::Add(uint64_t rank, std::vector<FilePtr> files, Cut cut) {
   std::erase_if(files, [&](const FilePtr& file) { return !file->Overlaps(alive); });
   if (files.empty() || alive.empty()) return;
   if (cut.Spares(files.back()->last_key())) cut = {};
+  Add(std::make_shared<Run>(rank, std::move(files), std::move(cut)));
+}
+
+void FileSet::Add(RunPtr run) {
   const auto older =
-      std::ranges::find_if(runs, [&](const auto& run) { return run->rank() < rank; });
-  runs.insert(older, std::make_shared<Run>(rank, std::move(files), std::move(cut)));
+      std::ranges::find_if(runs, [&](const RunPtr& other) { return other->rank() < run->rank(); });
+  sole_probes.insert(sole_probes.begin() + (older - runs.begin()), run->sole_probe());
+  runs.insert(older, std::move(run));
+}
+
+void FileSet::Remove(uint64_t rank_min, uint64_t rank_max) {
+  std::erase_if(
+      runs, [&](const RunPtr& run) { return run->rank() >= rank_min && run->rank() <= rank_max; });
+  sole_probes.clear();
+  for (const RunPtr& run : runs) sole_probes.push_back(run->sole_probe());
 }
 
 double ShareInside(const SortedFile& file, const Bounds& bounds) {
@@ -62,30 +70,61 @@ double ShareInside(const SortedFile& file, const Bounds& bounds) {
          static_cast<double>(file.ref().data_size);
 }
 
-RunSearch::RunSearch(const FileSet& files, std::string_view key, uint64_t hash) : hash_(hash) {
-  for (const RunPtr& run : files.runs) {
-    const Run::Probe probe = run->ProbeFor(key, hash);
-    if (probe.file != nullptr) probes_.push_back(probe);
-  }
-  for (const Run::Probe& probe : probes_) PrefetchLine(probe.line);
+RunSearch::RunSearch(const FileSet& files, std::string_view key, uint64_t hash)
+    : files_(&files), hash_(hash), group_hash_(GroupHash(key, hash)) {
+  StepFilters(key);
 }
 
-const SortedFile* RunSearch::Candidate() {
-  while (next_ < probes_.size() && !probes_[next_].line->MayContain(hash_)) ++next_;
-  return next_ < probes_.size() ? probes_[next_].file : nullptr;
+bool RunSearch::StepFilters(std::string_view key) {
+  if (stage_ == Stage::kGroupFilter) {
+    if (ProbeOf(next_, key).LineFor(group_hash_).MayContain(group_hash_)) {
+      stage_ = Stage::kBlock;
+      return block_search_->Step(key);
+    }
+    stage_ = Stage::kKeyFilter;
+    ++next_;
+  }
+  for (; next_ < fetched_end_; ++next_) {
+    const Filter::Line* line = lines_[next_ % kProbedAtOnce];
+    if (line == nullptr || !line->MayContain(hash_)) continue;
+    const Run::Probe probe = ProbeOf(next_, key);
+    PrefetchLine(&probe.LineFor(group_hash_));
+    block_search_.emplace(*probe.file);
+    stage_ = Stage::kGroupFilter;
+    return true;
+  }
+  fetched_end_ = std::min(next_ + kProbedAtOnce, files_->sole_probes.size());
+  for (size_t run = next_; run < fetched_end_; ++run) {
+    const Run::Probe probe = ProbeOf(run, key);
+    lines_[run % kProbedAtOnce] = probe.file != nullptr ? &probe.LineFor(hash_) : nullptr;
+    PrefetchLine(lines_[run % kProbedAtOnce]);
+  }
+  return next_ < fetched_end_;
+}
+
+bool RunSearch::Step(std::string_view key) {
+  if (stage_ < Stage::kBlock) return StepFilters(key);
+  if (stage_ == Stage::kRecord) return false;
+  if (block_search_->Step(key)) return true;
+  if (const std::optional<BlockView> block = block_search_->block()) block->PrefetchMatch(hash_);
+  stage_ = Stage::kRecord;
+  return false;
 }
 
 absl::Status RunSearch::Find(std::string_view key, Position at, BlockReader& reader,
                              Record& found) {
-  for (; Candidate() != nullptr; ++next_) {
-    const SortedFile& file = *probes_[next_].file;
-    if (!file.MayHold(key, hash_)) continue;
-    const size_t number = file.BlockFor(key, at);
+  for (;; ++next_, stage_ = Stage::kKeyFilter) {
+    while (stage_ < Stage::kBlock) {
+      if (!StepFilters(key)) return absl::OkStatus();
+    }
+    const SortedFile& file = block_search_->file();
+    const size_t number = block_search_->Finish(key, at);
     // A key outside the file leads to one of its ends. Others are spared the comparisons.
     if ((number == 0 || number + 1 == file.block_count()) &&
         (key < file.first_key() || key > file.last_key())) {
       continue;
     }
+    if (Chunk::Pin pin = block_search_->TakePin()) reader.Adopt(std::move(pin));
     BlockView block;
     WEIR_TRY(reader.Read(file, number, block));
     if (const std::optional<Record> record = block.Find(key, hash_, at)) {

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include "memory/store/cut.h"
 #include "memory/store/file/block_reader.h"
+#include "memory/store/file/block_search.h"
 #include "memory/store/timeline.h"
 #include "memory/store/tree.h"
 
@@ -29,13 +28,19 @@ class Run {
     return *files_[files_.size() == 1 ? 0 : starts_.CountUpTo(key)];
   }
 
-  // That file and its filter's line for the key's hash, neither of which this touches if it can
-  // help it. Null if the key is cut off.
+  // A file and its filter, which can be probed without touching the file.
   struct Probe {
-    const SortedFile* file;
-    const Filter::Line* line;
+    const Filter::Line& LineFor(uint64_t hash) const {
+      return lines[Filter::LineOf(hash, lines.size())];
+    }
+
+    const SortedFile* file = nullptr;
+    std::span<const Filter::Line> lines;
   };
-  Probe ProbeFor(std::string_view key, uint64_t hash) const;
+  // Of FileFor(). It has no file if the key is cut off.
+  Probe ProbeFor(std::string_view key) const;
+  // The same for every key, if the run has one file and no cut. Otherwise it has no file.
+  const Probe& sole_probe() const { return sole_probe_; }
 
   const std::vector<FilePtr>& files() const { return files_; }
   // Higher for a newer run of one tree. It lets a job name its inputs across a split.
@@ -47,9 +52,7 @@ class Run {
   double false_match_rate() const { return false_match_rate_; }
 
  private:
-  // Set if there is only one file, and no cut.
-  const SortedFile* sole_file_ = nullptr;
-  std::span<const Filter::Line> sole_filter_;
+  Probe sole_probe_;
   std::vector<FilePtr> files_;
   KeyIndex starts_;  // Of all files but the first.
   uint64_t rank_;
@@ -67,12 +70,16 @@ class FileSet {
   // Adds a run at its rank, cut at the end of the bounds or earlier, and without the files that are
   // dead as a whole, if any others are left.
   void Add(uint64_t rank, std::vector<FilePtr> files, Cut cut);
+  void Add(RunPtr run);
+  void Remove(uint64_t rank_min, uint64_t rank_max);
   // Where the run's keys count. Never empty.
   Bounds BoundsOf(const Run& run) const { return run.cut().Clip(bounds); }
 
   Bounds bounds;
   Retention retention;
+  // Only Add() and Remove() change these two.
   std::vector<RunPtr> runs;  // Newest first. A key's versions never rise along this list.
+  std::vector<Run::Probe> sole_probes;  // Of each run, side by side for the cache's sake.
   // As of the last flush. Merges use no later one, so the files lack nothing that was alive then.
   TimelinePtr timeline = Timeline::Empty();
 };
@@ -83,14 +90,15 @@ inline uint64_t BytesInside(const SortedFile& file, const Bounds& bounds) {
   return static_cast<uint64_t>(ShareInside(file, bounds) * static_cast<double>(file.ref().size()));
 }
 
-// A search for one key through a set's runs. The set must outlive it.
+// A search for one key through a set's runs. Every call takes that key. The set must outlive it.
 class RunSearch {
  public:
-  // Starts to fetch the filters, so that their cache misses overlap.
+  // Starts to fetch the first filters, so that their cache misses overlap.
   RunSearch(const FileSet& files, std::string_view key, uint64_t hash);
 
-  // The next file whose filter passes the key's own hash; null if there is none.
-  const SortedFile* Candidate();
+  // Does a part of Find()'s work, up to the next dependent cache miss, which it starts to fetch.
+  // False once it has no more to fetch.
+  bool Step(std::string_view key);
   // Sets `found` from the first run with a version of the same key up to `at`; it lasts as long as
   // the reader's block. After a failure, another call goes on from the run that could not be read.
   absl::Status Find(std::string_view key, Position at, BlockReader& reader, Record& found);
@@ -100,10 +108,27 @@ class RunSearch {
   size_t false_match_count() const { return false_match_count_; }
 
  private:
-  size_t false_match_count_ = 0;
+  static constexpr size_t kProbedAtOnce = 12;
+
+  // What has been asked for, of the run at `next_`.
+  enum class Stage : uint8_t { kKeyFilter, kGroupFilter, kBlock, kRecord };
+
+  Run::Probe ProbeOf(size_t run, std::string_view key) const {
+    const Run::Probe& sole = files_->sole_probes[run];
+    return sole.file != nullptr ? sole : files_->runs[run]->ProbeFor(key);
+  }
+  // False once no run is left.
+  bool StepFilters(std::string_view key);
+
+  const FileSet* files_;
   uint64_t hash_;
-  absl::InlinedVector<Run::Probe, 24> probes_;
+  uint64_t group_hash_;
+  Stage stage_ = Stage::kKeyFilter;
   size_t next_ = 0;
+  size_t fetched_end_ = 0;  // The runs whose filters have been asked for.
+  size_t false_match_count_ = 0;
+  std::array<const Filter::Line*, kProbedAtOnce> lines_;  // Of the last of those; null if cut off.
+  std::optional<BlockSearch> block_search_;
 };
 
 }  // namespace weir::store

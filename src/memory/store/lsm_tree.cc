@@ -112,16 +112,10 @@ class LsmTree final : public Tree {
   }
 
   Lookup Get(std::string_view key, Position at) override {
-    interest_.CountRead();
-    const uint64_t hash = Hash(key);
-    if (const Entry* entry = memtables_.Find(key, hash, at)) return Shown(entry->record(), at);
-    RunSearch search(*files_, key, hash);
-    Record found;
-    const bool resident = search.Find(key, at, reader_, found).ok();
-    run_cost_.Add(search.probed_count() * RunCost::kFilterProbe);
-    if (resident) return Shown(found, at);
-    return {.cold = std::make_unique<RunsLookup>(files_, std::move(search), key, at, reports_,
-                                                 timeline_)};
+    return Find(key, Hash(key), at, nullptr);
+  }
+  Lookup Get(LookupPrefetch& prefetch, Position at) override {
+    return Find(prefetch.key(), prefetch.hash(), at, &prefetch);
   }
 
   void StepPrefetch(LookupPrefetch& prefetch) override { prefetch.Step(memtables_, files_); }
@@ -296,6 +290,25 @@ class LsmTree final : public Tree {
   std::string MiddleKey() override { return FindMiddleKey(*files_, memtables_); }
 
  private:
+  Lookup Find(std::string_view key, uint64_t hash, Position at, LookupPrefetch* prefetch) {
+    interest_.CountRead();
+    if (const Entry* entry = memtables_.Find(key, hash, at)) return Shown(entry->record(), at);
+    if (RunSearch* begun = prefetch != nullptr ? prefetch->SearchOf(*files_) : nullptr) {
+      return FindInFiles(*begun, key, at, prefetch->reader());
+    }
+    RunSearch search(*files_, key, hash);
+    return FindInFiles(search, key, at, reader_);
+  }
+
+  Lookup FindInFiles(RunSearch& search, std::string_view key, Position at, BlockReader& reader) {
+    Record found;
+    const bool resident = search.Find(key, at, reader, found).ok();
+    run_cost_.Add(search.probed_count() * RunCost::kFilterProbe);
+    if (resident) return Shown(found, at);
+    return {.cold = std::make_unique<RunsLookup>(files_, std::move(search), key, at, reports_,
+                                                 timeline_)};
+  }
+
   // Damage that another thread has just found leaves a sweep with no runs.
   std::unique_ptr<Job> Plan(const Layout::Merge& merge) {
     if (merge.end_run == 0) return nullptr;
@@ -318,9 +331,7 @@ class LsmTree final : public Tree {
       if (files->runs.empty() || files->runs.back()->rank() >= change.rank_min) {
         reports_->dead_count = 0;
       }
-      std::erase_if(files->runs, [&](const RunPtr& run) {
-        return run->rank() >= change.rank_min && run->rank() <= change.rank_max;
-      });
+      files->Remove(change.rank_min, change.rank_max);
       files->Add(change.rank_max, std::move(change.files), change.cut);
     }
     SetFiles(std::move(files));
@@ -431,6 +442,7 @@ class LsmTree final : public Tree {
   }
 
   void SetFiles(std::shared_ptr<const FileSet> files) {
+    WEIR_CHECK(files->sole_probes.size() == files->runs.size());
     reader_.Release();
     files_ = std::move(files);
     due_.reset();

@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 
+#include "memory/store/lookup_prefetch.h"
 #include "memory/store/test_rig.h"
 
 namespace weir::store {
@@ -204,7 +205,13 @@ class Driver {
     const Position at = PickPosition({key, key + '\0'});
     Tree& tree = *RangeOf(key).tree;
     ASSERT_TRUE(tree.Readable(at));
-    Lookup lookup = tree.Get(key, at);
+    LookupPrefetch prefetch(key);
+    for (size_t steps = Below(20); steps > 0; --steps) {
+      prefetch.needs_tree() ? tree.StepPrefetch(prefetch) : prefetch.Step();
+    }
+    // What the prefetch has found may be out of date by the time that it is used.
+    if (Below(8) == 0) Advance(RangeOf(key), RangeOf(key).flush);
+    Lookup lookup = Below(4) == 0 ? tree.Get(key, at) : tree.Get(prefetch, at);
     const bool cold = lookup.cold != nullptr;
     Check(cold, [lookup = std::move(lookup), expected = model_.Get(key, at), key]() mutable {
       ASSERT_EQ(Answer(std::move(lookup)).value(), expected) << Printable(key);

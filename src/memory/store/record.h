@@ -5,7 +5,9 @@
 #include <string_view>
 
 #include "common/base/codec.h"
+#include "common/base/hash.h"
 #include "common/base/key_words.h"
+#include "common/base/keys.h"
 #include "common/base/prefetch.h"
 #include "common/base/types.h"
 
@@ -20,6 +22,12 @@ struct Record {
 
   size_t size() const { return key.size() + (value ? value->size() : 0); }
 };
+
+// `hash` is the key's.
+inline uint64_t GroupHash(std::string_view key, uint64_t hash) {
+  const std::string_view group = GroupOf(key);
+  return group.size() < key.size() ? Hash(group) : hash;
+}
 
 inline char* CopyBytes(std::string_view bytes, char* out) {
   if (!bytes.empty()) std::memcpy(out, bytes.data(), bytes.size());

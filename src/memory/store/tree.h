@@ -216,6 +216,8 @@ class Tree {
 
   // The newest version up to `at`. All unflushed memtables together cost one probe.
   virtual Lookup Get(std::string_view key, Position at) = 0;
+  // The same for the key of a prefetch, which must outlast the value too.
+  virtual Lookup Get(LookupPrefetch& prefetch, Position at) = 0;
   // For a Get() that will follow: a step of its prefetch that LookupPrefetch::needs_tree().
   virtual void StepPrefetch(LookupPrefetch& prefetch) = 0;
   virtual std::unique_ptr<PageReader> Scan(const PageQuery& query) = 0;

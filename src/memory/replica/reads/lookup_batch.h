@@ -13,7 +13,8 @@ namespace weir::replica {
 // side by side. Each is then served, with all its checks, as if it had just arrived.
 class LookupBatch {
  public:
-  using Serve = absl::AnyInvocable<void(rpc::ReplyTo, const wire::Lookup&, Replica*)>;
+  using Serve =
+      absl::AnyInvocable<void(rpc::ReplyTo, const wire::Lookup&, Replica*, store::LookupPrefetch&)>;
 
   LookupBatch(io::Loop& loop, Serve serve)
       : serve_(std::move(serve)), turn_end_(loop, [this] { Run(); }) {}
@@ -33,8 +34,8 @@ class LookupBatch {
   };
 
   void Run();
-  // False once it has no more to do.
-  static bool Step(Held& held);
+  // The steps that need the replicas' locks.
+  static void StepTrees(std::span<Held> batch);
 
   Serve serve_;
   io::Deferred turn_end_;

@@ -26,6 +26,8 @@ class BlockReader {
 
   // The block lasts until the next call. The file must last until then too.
   absl::Status Read(const SortedFile& file, size_t block, BlockView& view);
+  // Spares the next Read() pinning that chunk.
+  void Adopt(Chunk::Pin pin) { pin_ = std::move(pin); }
   void Release() {
     pin_.reset();
     buffered_ = nullptr;

@@ -20,20 +20,22 @@ size_t CountLess(std::span<const uint64_t> words, uint64_t word) {
 KeyIndex::KeyIndex(std::span<const std::string_view> keys) {
   if (keys.empty()) return;
   prefix_ = keys.front().substr(0, SharedPrefixSize(keys.front(), keys.back()));
-  std::vector<uint64_t>& words = levels_.back();
-  words.reserve(keys.size());
-  for (std::string_view key : keys) {
-    key.remove_prefix(prefix_.size());
-    if (words.size() % kStride == 0) tail_counts_.push_back(tail_ends_.size());
-    words.push_back(Abbreviate(key));
-    if (!IsPartial(words.back())) continue;
+  level_starts_[1] = keys.size() / kStride / kStride;
+  level_starts_[2] = level_starts_[1] + keys.size() / kStride;
+  level_starts_[3] = level_starts_[2] + keys.size();
+  levels_.resize(level_starts_.back());
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const std::string_view key = keys[i].substr(prefix_.size());
+    if (i % kStride == 0) tail_counts_.push_back(tail_ends_.size());
+    levels_[level_starts_[kLevelCount - 1] + i] = Abbreviate(key);
+    if (key.size() <= kAbbreviatedSize) continue;
     tails_ += key.substr(kAbbreviatedSize);
     tail_ends_.push_back(tails_.size());
   }
   for (size_t depth = kLevelCount - 1; depth > 0; --depth) {
-    std::vector<uint64_t>& above = levels_[depth - 1];
-    above.resize(levels_[depth].size() / kStride);
-    for (size_t i = 0; i < above.size(); ++i) above[i] = levels_[depth][(i + 1) * kStride - 1];
+    for (size_t i = 0; i < Level(depth - 1).size(); ++i) {
+      levels_[level_starts_[depth - 1] + i] = Level(depth)[(i + 1) * kStride - 1];
+    }
   }
   tails_.shrink_to_fit();
   tail_ends_.shrink_to_fit();
@@ -52,59 +54,75 @@ std::string KeyIndex::Key(size_t index) const {
 }
 
 size_t KeyIndex::memory_bytes() const {
-  size_t bytes = prefix_.size() +
-                 (tail_counts_.capacity() + tail_ends_.capacity()) * sizeof(uint32_t) +
-                 tails_.size();
-  for (const auto& level : levels_) bytes += level.capacity() * sizeof(uint64_t);
-  return bytes;
+  return prefix_.size() + levels_.capacity() * sizeof(uint64_t) +
+         (tail_counts_.capacity() + tail_ends_.capacity()) * sizeof(uint32_t) + tails_.size();
 }
 
-size_t KeyIndex::Count(std::string_view key, bool with_equal, const char* beside) const {
-  if (words().empty()) return 0;
+KeyIndex::Search KeyIndex::Begin(std::string_view key, bool with_equal) const {
+  PrefetchHead(prefix_);
+  PrefetchObjects(Level(0));
+  const uint64_t word = Abbreviate(key.substr(std::min(key.size(), prefix_.size())));
+  return {.word = with_equal && !IsPartial(word) ? word + 1 : word, .with_equal = with_equal};
+}
+
+bool KeyIndex::Step(Search& search, const char* beside) const {
+  if (search.depth > kLevelCount) return false;
+  if (search.depth == kLevelCount) {
+    PrefetchHead(Tail(search.first));
+    ++search.depth;
+    return true;
+  }
+  Descend(search, beside);
+  if (search.depth < kLevelCount) return true;
+  if (!IsPartial(search.word) || search.first == size() || words()[search.first] != search.word) {
+    ++search.depth;
+    return false;
+  }
+  PrefetchLine(&tail_ends_[TailRank(search.first)]);
+  return true;
+}
+
+size_t KeyIndex::Count(std::string_view key, Search search, const char* beside) const {
   if (const int order = key.substr(0, prefix_.size()).compare(prefix_); order != 0) {
     return order < 0 ? 0 : size();
   }
   key.remove_prefix(prefix_.size());
-  const uint64_t word = Abbreviate(key);
-  if (!IsPartial(word)) return CountWordsBelow(with_equal ? word + 1 : word, beside);
+  while (search.depth < kLevelCount) Descend(search, beside);
+  const size_t low = search.first;
+  if (key.size() <= kAbbreviatedSize) return low;
 
-  const size_t low = CountWordsBelow(word, beside);
-  if (low == size() || words()[low] != word) return low;
   key.remove_prefix(kAbbreviatedSize);
-  return PartitionPoint(low, CountWordsBelow(word + 1), [&](size_t index) {
-    return with_equal ? Tail(index) <= key : Tail(index) < key;
+  size_t high = low;
+  while (high < size() && words()[high] == search.word) high = std::min(size(), 2 * high - low + 1);
+  return PartitionPoint(low, high, [&](size_t index) {
+    return words()[index] == search.word &&
+           (search.with_equal ? Tail(index) <= key : Tail(index) < key);
   });
 }
 
-bool KeyIndex::PrefetchLevel(std::string_view key, size_t depth, const char* beside) const {
-  if (depth >= kLevelCount) return false;
-  Descend(Abbreviate(key.substr(std::min(key.size(), prefix_.size()))), depth, beside);
-  return true;
+std::span<const uint64_t> KeyIndex::StrideOf(const Search& search) const {
+  const std::span<const uint64_t> rest = Level(search.depth).subspan(search.first);
+  return search.depth == 0 ? rest : rest.first(std::min(kStride, rest.size()));
 }
 
-size_t KeyIndex::CountWordsBelow(uint64_t word, const char* beside) const {
-  const std::span<const uint64_t> stride = Descend(word, kLevelCount - 1, beside);
-  return stride.data() - words().data() + CountLess(stride, word);
+void KeyIndex::Descend(Search& search, const char* beside) const {
+  search.first += CountLess(StrideOf(search), search.word);
+  if (++search.depth == kLevelCount) return;
+  const size_t stride = search.first;
+  search.first *= kStride;
+  PrefetchObjects(StrideOf(search));
+  if (beside == nullptr || search.depth < kLevelCount - 1) return;
+  PrefetchHead({beside, (kStride + 2) * sizeof(uint32_t)}, search.first * sizeof(uint32_t));
+  if (tail_ends_.size() > size() / 4) Prefetch(tail_counts_.data(), 1, stride * sizeof(uint32_t));
 }
 
-std::span<const uint64_t> KeyIndex::Descend(uint64_t word, size_t depth, const char* beside) const {
-  std::span<const uint64_t> stride = levels_[0];
-  size_t first = 0;
-  for (size_t next = 1; next <= depth; ++next) {
-    first = (first + CountLess(stride, word)) * kStride;
-    const std::span<const uint64_t> rest = std::span(levels_[next]).subspan(first);
-    stride = rest.first(std::min(kStride, rest.size()));
-  }
-  PrefetchObjects(stride);
-  if (beside != nullptr && depth == kLevelCount - 1) {
-    PrefetchHead({beside, (kStride + 2) * sizeof(uint32_t)}, first * sizeof(uint32_t));
-  }
-  return stride;
+size_t KeyIndex::TailRank(size_t index) const {
+  const auto before = words().first(index).last(index % kStride);
+  return tail_counts_[index / kStride] + std::ranges::count_if(before, IsPartial);
 }
 
 std::string_view KeyIndex::Tail(size_t index) const {
-  const auto before = std::span(words()).first(index).last(index % kStride);
-  const size_t rank = tail_counts_[index / kStride] + std::ranges::count_if(before, IsPartial);
+  const size_t rank = TailRank(index);
   const size_t begin = rank == 0 ? 0 : tail_ends_[rank - 1];
   return std::string_view(tails_).substr(begin, tail_ends_[rank] - begin);
 }

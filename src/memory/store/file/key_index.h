@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cstdint>
 #include <span>
 #include <string>
 #include <string_view>
@@ -16,15 +17,23 @@ class KeyIndex {
   // The keys never fall, and come to less than 4 GiB.
   explicit KeyIndex(std::span<const std::string_view> keys);
 
-  size_t CountBelow(std::string_view key) const { return Count(key, false, nullptr); }
-  // `beside` has 4 bytes for each key, if it is given. Those near the result are fetched meanwhile.
-  size_t CountUpTo(std::string_view key, const char* beside = nullptr) const {
-    return Count(key, true, beside);
-  }
+  // A search that goes one dependent cache miss at a time.
+  struct Search {
+    uint64_t word = 0;   // It counts the words below this one.
+    uint32_t first = 0;  // Of the stride that it has reached, or at last that count.
+    uint8_t depth = 0;
+    bool with_equal = false;
+  };
 
-  // Fetches the part of one level that a search needs, which is quick once the levels above have
-  // been. False if there is no level at that depth.
-  bool PrefetchLevel(std::string_view key, size_t depth, const char* beside) const;
+  size_t CountBelow(std::string_view key) const { return Count(key, Begin(key, false)); }
+  size_t CountUpTo(std::string_view key) const { return Count(key, Begin(key, true)); }
+
+  // Both start to fetch what the next step needs. `beside` has 4 bytes for each key, if it is
+  // given, and those near the result are fetched too. False if there is no more to fetch.
+  Search Begin(std::string_view key, bool with_equal) const;
+  bool Step(Search& search, const char* beside) const;
+  // After any number of steps.
+  size_t Count(std::string_view key, Search search, const char* beside = nullptr) const;
 
   std::string Key(size_t index) const;
   size_t size() const { return words().size(); }
@@ -34,17 +43,20 @@ class KeyIndex {
   static constexpr size_t kStride = 16;
   static constexpr size_t kLevelCount = 3;
 
-  size_t Count(std::string_view key, bool with_equal, const char* beside) const;
-  size_t CountWordsBelow(uint64_t word, const char* beside = nullptr) const;
-  // Where the search goes on at that depth.
-  std::span<const uint64_t> Descend(uint64_t word, size_t depth, const char* beside) const;
-  const std::vector<uint64_t>& words() const { return levels_.back(); }
+  void Descend(Search& search, const char* beside) const;
+  std::span<const uint64_t> Level(size_t depth) const {
+    return {levels_.data() + level_starts_[depth], levels_.data() + level_starts_[depth + 1]};
+  }
+  std::span<const uint64_t> StrideOf(const Search& search) const;
+  std::span<const uint64_t> words() const { return Level(kLevelCount - 1); }
+  size_t TailRank(size_t index) const;
   std::string_view Tail(size_t index) const;
 
   std::string prefix_;
-  // The last has each key's abbreviation, after the prefix. Each other has the last word of every
-  // whole stride of the next.
-  std::array<std::vector<uint64_t>, kLevelCount> levels_;
+  // The last level has each key's abbreviation, after the prefix. Each other has the last word of
+  // every whole stride of the next.
+  std::vector<uint64_t> levels_;
+  std::array<uint32_t, kLevelCount + 1> level_starts_ = {};
   // Only keys with partial words have tails. How many do before each stride; empty if none does.
   std::vector<uint32_t> tail_counts_;
   std::vector<uint32_t> tail_ends_;

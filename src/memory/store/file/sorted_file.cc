@@ -123,8 +123,9 @@ bool SortedFile::IndexBlocks(std::string_view encoded) {
   return offset == ref_.data_size;
 }
 
-size_t SortedFile::BlockFor(std::string_view key, Position at) const {
-  const size_t last = separators_.CountUpTo(key, reinterpret_cast<const char*>(places_.data()));
+size_t SortedFile::BlockFor(std::string_view key, Position at,
+                            const KeyIndex::Search& search) const {
+  const size_t last = separators_.Count(key, search, reinterpret_cast<const char*>(places_.data()));
   static_assert(sizeof(Place) == sizeof(uint32_t));
   const auto end = std::ranges::upper_bound(continuations_, last, {}, &Continuation::block);
   if (end == continuations_.begin() || std::prev(end)->block != last) return last;

@@ -42,11 +42,15 @@ class SortedFile : public std::enable_shared_from_this<SortedFile> {
     return filter_.MayContain(hash) && filter_.MayContain(Hash(GroupOf(key)));
   }
   // The only block that can hold the key's newest version up to `at`.
-  size_t BlockFor(std::string_view key, Position at) const;
-  // For BlockFor(), as KeyIndex::PrefetchLevel().
-  bool PrefetchIndex(std::string_view key, size_t depth) const {
-    return separators_.PrefetchLevel(key, depth, reinterpret_cast<const char*>(places_.data()));
+  size_t BlockFor(std::string_view key, Position at) const {
+    return BlockFor(key, at, BeginSearch(key));
   }
+  // The same in steps, as in KeyIndex.
+  KeyIndex::Search BeginSearch(std::string_view key) const { return separators_.Begin(key, true); }
+  bool StepSearch(KeyIndex::Search& search) const {
+    return separators_.Step(search, reinterpret_cast<const char*>(places_.data()));
+  }
+  size_t BlockFor(std::string_view key, Position at, const KeyIndex::Search& search) const;
   // No later block holds a key below this one.
   size_t BlockBefore(std::string_view key) const { return separators_.CountBelow(key); }
   // No key of the block is below it.

@@ -33,9 +33,7 @@ Entry& Memtable::Append(const Record& record, uint64_t hash, const pool::Block& 
   bytes_ += record.size();
   if (!record.value) ++tombstone_count_;
 
-  const std::string_view group = GroupOf(record.key);
-  sheets_.back()->group_tags[count_ % kSheetSize] =
-      GroupTag(group.size() < record.key.size() ? Hash(group) : hash);
+  sheets_.back()->group_tags[count_ % kSheetSize] = GroupTag(GroupHash(record.key, hash));
   Entry& entry = sheets_.back()->entries[count_++ % kSheetSize];
   if (count_ % kSheetSize == 0) heap_bytes_ += kSheetCost;
   entry.key_data = record.key.data();

@@ -49,7 +49,8 @@ void LookupInBatches(benchmark::State& state) {
       for (auto& one : prefetchs) one->needs_tree() ? tree->StepPrefetch(*one) : one->Step();
     }
     reply.Clear();
-    for (const std::string& key : batch) reply.Append(tree->Get(key, kNewest).value.value());
+    for (auto& one : prefetchs) reply.Append(tree->Get(*one, kNewest).value.value());
+    if (prefetchs.empty()) reply.Append(tree->Get(batch[0], kNewest).value.value());
   }
 }
 BENCHMARK(LookupInBatches)->ArgNames({"flushed", "batch"})->ArgsProduct({{0, 1}, {1, 4, 32}});

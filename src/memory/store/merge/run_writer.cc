@@ -34,7 +34,9 @@ absl::Status RunWriter::Add(const Record& record) {
 void RunWriter::ExpectTombstone(std::string_view key) const {
   if (setting_.older_runs.empty()) return;
   const uint64_t hash = Hash(key);
-  for (const RunPtr& run : setting_.older_runs) PrefetchLine(run->ProbeFor(key, hash).line);
+  for (const RunPtr& run : setting_.older_runs) {
+    if (const Run::Probe probe = run->ProbeFor(key); probe.file) PrefetchLine(&probe.LineFor(hash));
+  }
 }
 
 absl::Status RunWriter::FinishFile() {
