@@ -63,9 +63,15 @@ std::optional<Record> BlockView::Find(std::string_view key, uint64_t hash, Posit
   return std::nullopt;
 }
 
+void BlockView::PrefetchKeys() const {
+  constexpr size_t kUsualHeadSize = 48;
+  for (size_t slot = 0; slot < count_; slot += count_ / 32 + 1) {
+    Prefetch(data_ + OffsetOf(slot), kUsualHeadSize);
+  }
+}
+
 size_t BlockView::LowerBound(std::string_view key, Position at) const {
-  for (size_t slot = 0; slot < count_; slot += count_ / 16 + 1)
-    PrefetchLine(data_ + OffsetOf(slot));
+  PrefetchKeys();
   return PartitionPoint(0, count_, [&](size_t slot) {
     const Record record = (*this)[slot];
     const int order = record.key.compare(key);

@@ -21,6 +21,8 @@ class BlockView {
   static void PrefetchTrailer(std::string_view bytes);
   // The first record that Find() will look at.
   void PrefetchMatch(uint64_t hash) const;
+  // Of all records, or of some if they are many.
+  void PrefetchKeys() const;
 
   size_t count() const { return count_; }
 

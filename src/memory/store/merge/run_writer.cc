@@ -33,10 +33,8 @@ absl::Status RunWriter::Add(const Record& record) {
 
 void RunWriter::ExpectTombstone(std::string_view key) const {
   if (setting_.older_runs.empty()) return;
-  const uint64_t hash = Hash(key);
-  for (const RunPtr& run : setting_.older_runs) {
-    if (const Run::Probe probe = run->ProbeFor(key); probe.file) PrefetchLine(&probe.LineFor(hash));
-  }
+  const Run::Probe probe = setting_.older_runs[likely_run_]->ProbeFor(key);
+  if (probe.file != nullptr) PrefetchLine(&probe.LineFor(Hash(key)));
 }
 
 absl::Status RunWriter::FinishFile() {
@@ -85,11 +83,19 @@ uint64_t RunWriter::KeyHash() {
   return *hash_;
 }
 
-// Oldest first, since what is deleted is usually old.
+// Keys that are deleted together are usually of one age. So it looks ever further to both sides of
+// the run that held the last.
 bool RunWriter::OlderMayHold() {
-  return std::ranges::any_of(std::views::reverse(setting_.older_runs), [&](const RunPtr& run) {
-    return run->FileFor(key_).MayHold(key_, KeyHash());
-  });
+  const std::vector<RunPtr>& runs = setting_.older_runs;
+  const auto holds = [&](size_t run) {
+    if (run >= runs.size() || !runs[run]->FileFor(key_).MayHold(key_, KeyHash())) return false;
+    likely_run_ = run;
+    return true;
+  };
+  for (size_t distance = 0; distance < runs.size(); ++distance) {
+    if (holds(likely_run_ + distance) || holds(likely_run_ - distance - 1)) return true;
+  }
+  return false;
 }
 
 }  // namespace weir::store

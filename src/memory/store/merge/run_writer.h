@@ -57,6 +57,7 @@ class RunWriter {
   uint64_t expected_bytes_ = 0;
   uint64_t finished_bytes_ = 0;
   Sampler sampler_;
+  size_t likely_run_ = 0;  // Of the older runs, the one that held the last tombstone's key.
   std::string hidden_key_;
   std::optional<Position> hidden_by_;
 
