@@ -11,7 +11,8 @@ Counter cold_bytes("weir_store_cold_read_bytes_total", "Bytes read for lookups a
 
 }  // namespace
 
-absl::Status BlockReader::Read(const SortedFile& file, size_t block, BlockView& view) {
+absl::Status BlockReader::Read(const SortedFile& file, size_t block, BlockView& view,
+                               size_t ahead) {
   const SortedFile::Extent extent = file.ExtentOf(block);
   if (pin_.get() != &extent.chunk) pin_ = extent.chunk.TryPin();
   if (pin_) {
@@ -26,8 +27,8 @@ absl::Status BlockReader::Read(const SortedFile& file, size_t block, BlockView& 
       return WouldBlock();
     }
     if (file.stands_in()) return file.stored().Damaged("its index is lost");
-    const bool reads_ahead = access_ != Access::kBulk && IsOnward(file);
-    const io::ReadRequest request = Prepare(file, extent);
+    const bool reads_ahead = ahead > 0 || (access_ != Access::kBulk && IsOnward(file));
+    const io::ReadRequest request = Prepare(file, extent, ahead);
     if (absl::Status read = file.stored().Read(request.offset, request.Allocate()); !read.ok()) {
       buffered_ = nullptr;
       // The damage may be in what it read ahead. This time it reads the block alone.
@@ -61,13 +62,14 @@ std::optional<io::ReadRequest> BlockReader::RequestMissed() {
   return request;
 }
 
-io::ReadRequest BlockReader::Prepare(const SortedFile& file, const SortedFile::Extent& extent) {
+io::ReadRequest BlockReader::Prepare(const SortedFile& file, const SortedFile::Extent& extent,
+                                     size_t ahead) {
   Chunk& chunk = extent.chunk;
   const bool onward = IsOnward(file);
   const bool backward = onward && chunk.offset + extent.offset < buffered_->offset + begin_;
   const size_t extra = access_ == Access::kBulk ? bulk_size_ : onward ? 2 * (end_ - begin_) : 0;
   const size_t before = backward ? std::min(extra, extent.offset) : 0;
-  const size_t after = backward ? 0 : extra;
+  const size_t after = backward ? 0 : std::max(extra, ahead);
 
   begin_ = (extent.offset - before) / io::kSectorSize * io::kSectorSize;
   end_ =

@@ -24,8 +24,9 @@ class BlockReader {
   explicit BlockReader(Access access, size_t bulk_size = kChunkSize)
       : access_(access), bulk_size_(bulk_size) {}
 
-  // The block lasts until the next call. The file must last until then too.
-  absl::Status Read(const SortedFile& file, size_t block, BlockView& view);
+  // The block lasts until the next call. The file must last until then too. If it goes to the
+  // disk, it also reads at least `ahead` bytes more of the chunk.
+  absl::Status Read(const SortedFile& file, size_t block, BlockView& view, size_t ahead = 0);
   // Spares the next Read() pinning that chunk.
   void Adopt(Chunk::Pin pin) { pin_ = std::move(pin); }
   void Release() {
@@ -50,7 +51,8 @@ class BlockReader {
     return buffered_ != nullptr && buffered_file_ == &file;
   }
   // Chooses the bytes for the block and any reading ahead. The caller reads them into the buffer.
-  io::ReadRequest Prepare(const SortedFile& file, const SortedFile::Extent& extent);
+  io::ReadRequest Prepare(const SortedFile& file, const SortedFile::Extent& extent,
+                          size_t ahead = 0);
 
   Access access_;
   size_t bulk_size_;

@@ -30,6 +30,8 @@ class Chunk {
     }
     return nullptr;
   }
+  // Only a hint, without a pin.
+  bool resident() const { return state_.load(std::memory_order_relaxed) >= kResident; }
   // Requires a pin.
   const char* data() const { return data_; }
   // Notes a user's read, whether the chunk is in memory or not. Racing reads may count as one.

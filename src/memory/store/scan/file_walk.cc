@@ -12,7 +12,18 @@ class FileWalk final : public KeyWalk {
   FileWalk(std::span<const FilePtr> files, const PageQuery& query, Access access)
       : cursor_(files, access),
         query_(query),
-        first_file_(query.reverse ? *files.back() : *files.front()) {}
+        first_file_(query.reverse ? *files.back() : *files.front()) {
+    if (!query.reverse) cursor_.StopAt(query.interval.end);
+    if (!query.interval.Contains(edge())) prefetch_.emplace(first_file_);
+  }
+
+  bool StepPrefetch() override {
+    if (!prefetch_) return false;
+    if (prefetch_->Step(query_.reverse ? query_.interval.end : query_.interval.start)) return true;
+    if (const std::optional<BlockView> block = prefetch_->block()) block->PrefetchKeys();
+    prefetch_.reset();
+    return false;
+  }
 
   absl::Status Advance(std::string_view key) override {
     const bool first = !key_;
@@ -40,6 +51,10 @@ class FileWalk final : public KeyWalk {
     if (query_.reverse ? reached >= interval.start
                        : interval.end.empty() || reached < interval.end) {
       key_ = reached;
+      const std::string_view value = cursor_.record().value.value_or(reached);
+      PrefetchHead(value);
+      if (!first && !query_.reverse)
+        PrefetchHead({reached.data(), std::to_address(value.end())}, kReadAhead);
     }
     return absl::OkStatus();
   }
@@ -71,7 +86,11 @@ class FileWalk final : public KeyWalk {
 
  private:
   static constexpr int kStepsBeforeSeek = 8;
+  static constexpr size_t kReadAhead = 1536;
 
+  const std::string& edge() const {
+    return query_.reverse ? first_file_.last_key() : first_file_.first_key();
+  }
   bool At(std::string_view key) const { return cursor_.valid() && cursor_.record().key == key; }
 
   absl::Status Malformed(const SortedFile& file, std::string_view how) {
@@ -86,9 +105,8 @@ class FileWalk final : public KeyWalk {
 
   // A page often ends before a run's first key, which is known without reading a block.
   bool PutOffReading() {
-    const std::string& edge = query_.reverse ? first_file_.last_key() : first_file_.first_key();
-    put_off_ = query_.interval.Contains(edge);
-    if (put_off_) key_ = edge;
+    put_off_ = query_.interval.Contains(edge());
+    if (put_off_) key_ = edge();
     return put_off_;
   }
 
@@ -126,6 +144,7 @@ class FileWalk final : public KeyWalk {
   RunCursor cursor_;
   const PageQuery& query_;
   const SortedFile& first_file_;
+  std::optional<BlockSearch> prefetch_;
   bool put_off_ = false;
   bool malformed_ = false;
   std::string next_start_;

@@ -9,6 +9,7 @@
 #include "common/base/rows.h"
 #include "memory/store/merge/heap.h"
 #include "memory/store/scan/memtable_walk.h"
+#include "memory/store/scan/run_cursor.h"
 #include "weir/types.h"
 
 namespace weir::store {
@@ -92,7 +93,14 @@ class PageBuilder {
   absl::Status StartWalks() {
     const std::optional<uint64_t> group = scan_.group_hash;
     absl::InlinedVector<std::pair<std::span<const FilePtr>, const PageQuery*>, 32> runs;
-    for (const RunPtr& run : inputs_.files->runs) {
+    const std::vector<Run::Probe>& probes = inputs_.files->sole_probes;
+    for (const Run::Probe& probe : probes) {
+      if (group && probe.file != nullptr) PrefetchLine(&probe.LineFor(*group));
+    }
+    for (size_t i = 0; i < probes.size(); ++i) {
+      if (group && probes[i].file != nullptr && !probes[i].LineFor(*group).MayContain(*group))
+        continue;
+      const RunPtr& run = inputs_.files->runs[i];
       const PageQuery* query = QueryUpTo(run->cut());
       if (query == nullptr) continue;
       const std::span<const FilePtr> files = FilesIn(*run, query->interval);
@@ -109,6 +117,9 @@ class PageBuilder {
     for (const auto& [files, query] : runs) {
       if (group && files.size() == 1 && !files.front()->filter().MayContain(*group)) continue;
       walks_.push_back(WalkFiles(files, *query, scan_.access));
+    }
+    for (bool more = true; std::exchange(more, false);) {
+      for (const auto& walk : walks_) more |= walk->StepPrefetch();
     }
     for (size_t age = 0; age < walks_.size(); ++age) {
       KeyWalk& walk = *walks_[age];
@@ -269,7 +280,7 @@ class TreePageReader final : public PageReader {
         block_size = std::max(block_size, file->BlockSizeMaxIn(query_.interval));
       }
       cost.reply_size = std::max(cost.reply_size, query_.bytes_max + block_size);
-      cost.memory_size += block_size + 2 * io::kSectorSize;
+      cost.memory_size += block_size + RunCursor::kRestSizeMax + 2 * io::kSectorSize;
     }
     return cost;
   }

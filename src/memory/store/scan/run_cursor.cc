@@ -49,6 +49,10 @@ absl::Status RunCursor::Previous() {
 
 absl::Status RunCursor::NextBlock() {
   if (block_number_ + 1 < files_[file_]->block_count()) {
+    if (EndFromDisk(block_number_ + 1) == block_number_ + 1) {
+      valid_ = false;
+      return absl::OkStatus();
+    }
     WEIR_TRY(Enter(file_, block_number_ + 1));
   } else if (file_ + 1 < files_.size()) {
     WEIR_TRY(Enter(file_ + 1, 0));
@@ -66,7 +70,15 @@ absl::Status RunCursor::Enter(size_t file, size_t block) {
   file_ = file;
   block_number_ = block;
   valid_ = true;
-  return reader_.Read(*files_[file], block, block_);
+  const size_t end = EndFromDisk(block).value_or(0);
+  const size_t rest =
+      end > block ? files_[file]->OffsetOf(end) - files_[file]->OffsetOf(block + 1) : 0;
+  return reader_.Read(*files_[file], block, block_, rest <= kRestSizeMax ? rest : 0);
+}
+
+std::optional<size_t> RunCursor::EndFromDisk(size_t block) const {
+  if (end_.empty() || file().ChunkOf(block).resident()) return std::nullopt;
+  return file().BlockBefore(end_) + 1;
 }
 
 }  // namespace weir::store

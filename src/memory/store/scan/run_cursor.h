@@ -9,8 +9,14 @@ namespace weir::store {
 // failure it cannot move.
 class RunCursor {
  public:
+  static constexpr size_t kRestSizeMax = 32 * kKiB;  // That StopAt() makes it read ahead.
+
   RunCursor(std::span<const FilePtr> files, Access access, size_t bulk_size = kChunkSize)
       : files_(files), reader_(access, bulk_size) {}
+
+  // For a cursor that only goes forward: nothing from this key on is wanted, unless it is empty. So
+  // it may end early, and reads the last few blocks at once. The key must outlive the cursor.
+  void StopAt(std::string_view end) { end_ = end; }
 
   // To the first record that does not sort before the key's newest version up to `at`.
   absl::Status Seek(std::string_view key, Position at);
@@ -51,9 +57,12 @@ class RunCursor {
  private:
   absl::Status Enter(size_t file, size_t block);
   absl::Status NextBlock();
+  // The end of the wanted blocks of the present file, if that matters for reading this one.
+  std::optional<size_t> EndFromDisk(size_t block) const;
 
   std::span<const FilePtr> files_;
   BlockReader reader_;
+  std::string_view end_;
   bool valid_ = false;
   size_t file_ = 0;
   size_t block_number_ = 0;
