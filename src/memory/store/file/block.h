@@ -27,17 +27,24 @@ class BlockView {
   size_t count() const { return count_; }
 
   Record operator[](size_t slot) const {
-    const char* next = data_ + OffsetOf(slot);
-    size_t key_size = TakeVarint(next);
-    const size_t value_code = TakeVarint(next);
-    Record record{.version = TakeVarint(next)};
-    if (key_size >= kDeadlineMark) {
-      key_size -= kDeadlineMark;
-      record.deadline = TakeVarint(next);
-    }
-    record.key = {next, key_size};
-    if (value_code != 0) record.value.emplace(next + key_size, value_code - 1);
+    Record record;
+    Decode(slot, record);
     return record;
+  }
+  // A cursor uses this, since copying a record that was just written stalls the processor.
+  void Decode(size_t slot, Record& record) const {
+    const char* next = data_ + OffsetOf(slot);
+    const size_t key_code = TakeVarint(next);
+    const size_t value_code = TakeVarint(next);
+    const size_t key_size = key_code % kDeadlineMark;
+    record.version = TakeVarint(next);
+    record.deadline = key_code >= kDeadlineMark ? TakeVarint(next) : 0;
+    record.key = {next, key_size};
+    if (value_code != 0) {
+      record.value.emplace(next + key_size, value_code - 1);
+    } else {
+      record.value.reset();
+    }
   }
 
   // The key's newest version up to `at`.

@@ -14,7 +14,7 @@ absl::Status RunCursor::Seek(std::string_view key, Position at) {
   WEIR_TRY(Enter(file, files_[file]->BlockFor(key, at)));
   slot_ = block_.LowerBound(key, at);
   if (slot_ == block_.count()) return NextBlock();
-  record_ = block_[slot_];
+  block_.Decode(slot_, record_);
   return absl::OkStatus();
 }
 
@@ -43,7 +43,7 @@ absl::Status RunCursor::Previous() {
     }
     slot_ = block_.count();
   }
-  record_ = block_[--slot_];
+  block_.Decode(--slot_, record_);
   return absl::OkStatus();
 }
 
@@ -61,7 +61,7 @@ absl::Status RunCursor::NextBlock() {
     return absl::OkStatus();
   }
   slot_ = 0;
-  record_ = block_[0];
+  block_.Decode(0, record_);
   return absl::OkStatus();
 }
 

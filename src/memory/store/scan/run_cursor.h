@@ -25,7 +25,7 @@ class RunCursor {
 
   absl::Status Next() {
     if (++slot_ == block_.count()) return NextBlock();
-    record_ = block_[slot_];
+    block_.Decode(slot_, record_);
     return absl::OkStatus();
   }
   absl::Status Previous();
