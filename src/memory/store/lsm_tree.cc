@@ -135,11 +135,12 @@ class LsmTree final : public Tree {
 
     const std::vector<ImmutableMemtable>& immutable = memtables_.immutable();
     inputs.memtables.reserve(immutable.size() + 1);
-    if (const auto& active = memtables_.active())
-      inputs.memtables.push_back({active, active->count()});
-    for (const ImmutableMemtable& one : std::views::reverse(immutable)) {
-      inputs.memtables.push_back({one.memtable, one.memtable->count(), one.cut});
-    }
+    const auto add = [&](const MemtablePtr& memtable, const Cut& cut) {
+      if (const size_t count = memtable->CountUpTo(fixed.at))
+        inputs.memtables.push_back({memtable, count, cut});
+    };
+    if (memtables_.active()) add(memtables_.active(), {});
+    for (const ImmutableMemtable& one : std::views::reverse(immutable)) add(one.memtable, one.cut);
     return NewPageReader(std::move(inputs), std::move(fixed));
   }
 

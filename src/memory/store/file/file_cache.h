@@ -43,6 +43,7 @@ class Chunk {
 
   // Set before the chunk is shared.
   uint64_t offset = 0;
+  Position version_min = 0;  // None of its records is older.
   uint32_t size = 0;
   uint32_t first_block = 0;
   uint32_t end_block = 0;

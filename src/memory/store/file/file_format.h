@@ -61,6 +61,11 @@ struct BlockEntry {
   WEIR_FIELDS(separator, continues_below, size, ends_chunk)
 };
 
+// A section starts with one of these bytes. A file with any other is refused.
+enum class Section : uint8_t {
+  kChunkVersions = 1,  // A list of each chunk's lowest version.
+};
+
 struct FileMeta {
   uint32_t format = kFileFormat;
   Fixed64 salt;  // Plus a block's offset, the seed of its checksum.
@@ -69,7 +74,7 @@ struct FileMeta {
   FileStats stats;
   std::string_view blocks;  // One BlockEntry after another.
   std::string_view filter;
-  std::vector<std::string_view> sections;  // For later releases. A file with any is refused.
+  std::vector<std::string_view> sections;
 
   void PutTo(Writer& out) const {
     out(format, salt, first_key, last_key, stats, blocks, filter, stats.expiring_count,

@@ -54,6 +54,7 @@ absl::Status FileWriter::Add(const Record& record, uint64_t hash, bool new_key) 
   }
   stats_.record_bytes += BlockBuilder::UsualSize(record);
   last_version_ = record.version;
+  chunk_versions_.back() = std::min(chunk_versions_.back(), record.version);
   ++stats_.record_count;
   if (record.value) ++stats_.value_count;
   if (record.deadline != 0) {
@@ -73,9 +74,16 @@ absl::StatusOr<FilePtr> FileWriter::Finish() {
   const bool grouped = grouped_key_count_ >= key_count_ - key_count_ / 16;
   const size_t bits = hashes_.size() * (grouped ? kFilterBitsPerGroupedHash : kFilterBitsPerHash);
   const Filter filter(hashes_, std::min(bits, key_count_ * kFilterBitsPerKeyMax));
+  const std::string versions = Encoded(Section::kChunkVersions, chunk_versions_);
   Buffer encoded;
-  Encode(encoded, FileMeta{kFileFormat, salt_, first_key_, last_key_, stats_, block_entries_.view(),
-                           filter.bytes()});
+  Encode(encoded, FileMeta{kFileFormat,
+                           salt_,
+                           first_key_,
+                           last_key_,
+                           stats_,
+                           block_entries_.view(),
+                           filter.bytes(),
+                           {versions}});
   if (encoded.size() > kMetaSizeMax || memories_.size() > kChunkCountMax) {
     return absl::OutOfRangeError("One key has more retained versions than a file can hold");
   }
@@ -140,6 +148,7 @@ void FileWriter::StartChunk(size_t size_min) {
   if (!memory && heap_.size() < size) heap_ = io::SectorBuffer(size);
   chunk_ = (memory ? *memory : heap_.span()).first(size);
   block_.Start(chunk_.data());
+  chunk_versions_.push_back(UINT64_MAX);
 }
 
 absl::Status FileWriter::EndChunk() {

@@ -42,8 +42,9 @@ class FileWriter {
   Buffer block_entries_;
 
   std::span<char> chunk_;
-  size_t chunk_used_ = 0;              // By finished blocks.
-  std::vector<pool::Block> memories_;  // Of each chunk so far; null where it was on the heap.
+  size_t chunk_used_ = 0;                 // By finished blocks.
+  std::vector<pool::Block> memories_;     // Of each chunk so far; null where it was on the heap.
+  std::vector<Position> chunk_versions_;  // The lowest of each.
   io::SectorBuffer heap_;
 
   std::string first_key_;

@@ -40,13 +40,23 @@ absl::StatusOr<FilePtr> SortedFile::Parse(std::unique_ptr<StoredFile>& stored, c
       meta.filter.size() % kCacheLineSize != 0) {
     return stored->Damaged("its metadata is malformed");
   }
-  if (!meta.sections.empty()) {
+  const auto is_known = [](std::string_view section) {
+    return section.starts_with(static_cast<char>(Section::kChunkVersions));
+  };
+  if (!std::ranges::all_of(meta.sections, is_known)) {
     return absl::FailedPreconditionError(fmt::format(
         "{} has a section that this Weir cannot read: use a newer release", stored->name()));
   }
   auto file = std::make_unique<SortedFile>(ref, meta);
   file->ref_.id = stored->id();
   if (!file->IndexBlocks(meta.blocks)) return stored->Damaged("its index is malformed");
+  for (const std::string_view section : meta.sections) {
+    std::vector<Position> versions;
+    if (!Decode(section.substr(1), versions) || versions.size() != file->chunks_.size()) {
+      return stored->Damaged("its list of versions is malformed");
+    }
+    for (size_t i = 0; i < versions.size(); ++i) file->chunks_[i].version_min = versions[i];
+  }
 
   Folder& folder = stored->folder();
   folder.cache.Add(stored->id(), file->chunks_, file->index_bytes());

@@ -77,6 +77,11 @@ class Memtable {
   const Entry& operator[](size_t number) const {
     return sheets_[number / kSheetSize]->entries[number % kSheetSize];
   }
+  // Likewise. The entries with versions up to `at`.
+  size_t CountUpTo(Position at) const {
+    const auto visible = [&](size_t number) { return (*this)[number].version <= at; };
+    return count_ == 0 || visible(count_ - 1) ? count_ : PartitionPoint(0, count_, visible);
+  }
   // How many leading bytes all keys share.
   size_t prefix_size() const { return prefix_.size(); }
   // Requires an entry.

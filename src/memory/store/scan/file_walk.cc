@@ -38,6 +38,9 @@ class FileWalk final : public KeyWalk {
       if (PutOffLargeBlock(key)) return absl::OkStatus();
       WEIR_TRY(query_.reverse ? StepBefore(key) : StepAfter(key));
     }
+    if (cursor_.valid() && cursor_.record().version > query_.at) {
+      WEIR_TRY(cursor_.SkipNewerChunks(query_.at, query_.reverse));
+    }
     key_.reset();
     if (!cursor_.valid()) return absl::OkStatus();
     const std::string_view reached = cursor_.record().key;

@@ -47,6 +47,27 @@ absl::Status RunCursor::Previous() {
   return absl::OkStatus();
 }
 
+absl::Status RunCursor::SkipNewerChunks(Position at, bool reverse) {
+  size_t file = file_;
+  const Chunk* chunk = &files_[file]->ChunkOf(block_number_);
+  if (chunk->version_min <= at) return absl::OkStatus();
+  while (chunk->version_min > at) {
+    const std::span<const Chunk> chunks = files_[file]->chunks();
+    if (chunk != (reverse ? &chunks.front() : &chunks.back())) {
+      chunk += reverse ? -1 : 1;
+    } else if (file == (reverse ? 0 : files_.size() - 1)) {
+      valid_ = false;
+      return absl::OkStatus();
+    } else {
+      chunk = reverse ? &files_[--file]->chunks().back() : &files_[++file]->chunks().front();
+    }
+  }
+  WEIR_TRY(Enter(file, reverse ? chunk->end_block - 1 : chunk->first_block));
+  slot_ = reverse ? block_.count() - 1 : 0;
+  block_.Decode(slot_, record_);
+  return absl::OkStatus();
+}
+
 absl::Status RunCursor::NextBlock() {
   if (block_number_ + 1 < files_[file_]->block_count()) {
     if (EndFromDisk(block_number_ + 1) == block_number_ + 1) {

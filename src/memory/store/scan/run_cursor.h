@@ -29,6 +29,9 @@ class RunCursor {
     return absl::OkStatus();
   }
   absl::Status Previous();
+  // Moves past the present chunk and those after it, or before it, for as long as all their
+  // versions are above `at`. It reads none of them.
+  absl::Status SkipNewerChunks(Position at, bool reverse);
 
   // Call it at each record, to fetch the keys that are coming. False if they are not in memory.
   bool PrefetchKeys() const {
