@@ -31,6 +31,14 @@ bool RecordFits(std::string_view bytes) {
          key_size % kDeadlineMark + std::max(value_code, 1U) - 1 <= reader.rest().size();
 }
 
+char* PutHead(const Record& record, char* out) {
+  out = PutVarint(out, record.key.size() + (record.deadline != 0 ? kDeadlineMark : 0));
+  out = PutVarint(out, record.value ? record.value->size() + 1 : 0);
+  out = PutVarint(out, record.version);
+  if (record.deadline != 0) out = PutVarint(out, record.deadline);
+  return out;
+}
+
 }  // namespace
 
 BlockView::BlockView(std::string_view bytes) : data_(bytes.data()) {
@@ -101,11 +109,7 @@ size_t BlockBuilder::SizeAlone(const Record& record) {
 void BlockBuilder::Add(const Record& record, uint64_t hash) {
   offsets_.push_back(used_);
   tags_.push_back(Tag(hash));
-  char* out =
-      PutVarint(data_ + used_, record.key.size() + (record.deadline != 0 ? kDeadlineMark : 0));
-  out = PutVarint(out, record.value ? record.value->size() + 1 : 0);
-  out = PutVarint(out, record.version);
-  if (record.deadline != 0) out = PutVarint(out, record.deadline);
+  char* out = PutHead(record, data_ + used_);
   out = CopyBytes(record.key, out);
   if (record.value) out = CopyBytes(*record.value, out);
   PrefetchHead({data_ + used_, out}, kWriteAhead);
@@ -123,6 +127,12 @@ void BlockBuilder::Finish(size_t size, uint64_t seed) {
   used_ = 0;
   offsets_.clear();
   tags_.clear();
+}
+
+size_t BlockBuilder::SizeWith(const Record& record) const {
+  char head[4 * kVarintSizeMax];
+  return used_ + (PutHead(record, head) - head) + record.size() +
+         (offsets_.size() + 1) * kSlotSize + kFooterSize;
 }
 
 size_t BlockBuilder::size() const {

@@ -84,6 +84,8 @@ class BlockBuilder {
   bool empty() const { return offsets_.empty(); }
   // If it were finished now; a multiple of the alignment.
   size_t size() const;
+  // With that record too, and not rounded up.
+  size_t SizeWith(const Record& record) const;
 
  private:
   char* data_ = nullptr;

@@ -59,6 +59,12 @@ void FileCache::Remove(uint64_t file) {
   files_.erase(found);
 }
 
+bool FileCache::WantsSectorBlocks(Demand demand) const {
+  const size_t budget = arena_.budget(kUse);
+  const size_t indexes = arena_.heap_bytes(kUse);
+  return chunk_bytes_ + indexes > budget && indexes < budget / (demand == Demand::kWanted ? 2 : 4);
+}
+
 pool::Block FileCache::AllocateOutput(size_t size, Demand demand) {
   const std::lock_guard lock(mutex_);
   if (demand == Demand::kWanted) Age(kMissesPerOutput);
@@ -67,7 +73,8 @@ pool::Block FileCache::AllocateOutput(size_t size, Demand demand) {
 
 void FileCache::FillOutput(Chunk& chunk, pool::Block memory, Demand demand) {
   if (!memory || !chunk.Claim()) return;
-  if (demand == Demand::kWanted) chunk.set_heat(std::max<uint32_t>(usual_heat_, 1));
+  // The same job's next file may halve it, before anyone has had a chance to read it.
+  if (demand == Demand::kWanted) chunk.set_heat(std::max<uint32_t>(usual_heat_, 2));
   chunk.Fill(std::move(memory));
 }
 

@@ -88,6 +88,9 @@ class FileCache {
   void Add(uint64_t file, std::span<Chunk> chunks, size_t index_bytes);
   void Remove(uint64_t file);
 
+  // Whether a new file should have one block in each sector. That halves what a cold lookup reads,
+  // for about 4% more disk and a larger index. So it is for nodes whose files do not fit in memory.
+  bool WantsSectorBlocks(Demand demand) const;
   // For a chunk that is being written. Null if no room could be made.
   pool::Block AllocateOutput(size_t size, Demand demand);
   void FillOutput(Chunk& chunk, pool::Block memory, Demand demand);

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kBlockSizeBetweenGroups = 4608;
 constexpr size_t kBlockSizeBetweenKeys = 6656;
 constexpr size_t kBlockSizeBetweenVersions = 8192;
+// With sector blocks, one also ends with a sector if that takes no more padding than this.
+constexpr size_t kPaddingMax = 512;
 
 constexpr size_t kFilterBitsPerHash = 16;
 constexpr size_t kFilterBitsPerKeyMax = 20;
@@ -39,12 +41,14 @@ absl::Status FileWriter::Add(const Record& record, uint64_t hash, bool new_key) 
   if (block_.empty()) {
     first_key_ = record.key;
     StartChunk(needed);
-  } else if (const size_t end = chunk_used_ + block_size;
-             end + needed > chunk_.size() || end >= kChunkSize) {
+  } else if (const size_t end = BlockEnd(); end + needed > chunk_.size() || end >= kChunkSize) {
     WEIR_TRY(StartNextBlock(record, new_key, true));
-  } else if (block_size >= size_max || needed >= kBlockSizeBetweenVersions) {
+  } else if (block_size >= size_max || needed >= kBlockSizeBetweenVersions ||
+             (sector_blocks_ && end % io::kSectorSize == 0 &&
+              chunk_used_ + block_.SizeWith(record) > end)) {
     WEIR_TRY(StartNextBlock(record, new_key, false));
   }
+  WEIR_CHECK(chunk_used_ + block_.size() + needed <= chunk_.size());
   block_.Add(record, hash);
 
   if (new_key) {
@@ -132,9 +136,15 @@ absl::Status FileWriter::StartNextBlock(const Record& next, bool new_key, bool e
   return absl::OkStatus();
 }
 
+size_t FileWriter::BlockEnd() const {
+  const size_t end = chunk_used_ + block_.size();
+  const size_t padded = RoundUp(end, io::kSectorSize);
+  return sector_blocks_ && padded - end <= kPaddingMax ? padded : end;
+}
+
 void FileWriter::EndBlock(bool ends_chunk) {
   // A chunk's padding goes inside its last block, so that a checksum covers every byte.
-  const size_t end = RoundUp(chunk_used_ + block_.size(), ends_chunk ? io::kSectorSize : 1);
+  const size_t end = RoundUp(BlockEnd(), ends_chunk ? io::kSectorSize : 1);
   const auto block_size = static_cast<uint32_t>(end - chunk_used_);
   block_.Finish(block_size, salt_ + size());
   Encode(block_entries_, BlockEntry{separator_, continues_below_, block_size, ends_chunk});

@@ -24,6 +24,8 @@ class FileWriter {
 
  private:
   absl::Status StartNextBlock(const Record& next, bool new_key, bool ends_chunk);
+  // In the chunk, if the block ended now.
+  size_t BlockEnd() const;
   void EndBlock(bool ends_chunk);
   void StartChunk(size_t size_min);
   absl::Status EndChunk();
@@ -31,6 +33,7 @@ class FileWriter {
 
   Folder& folder_;
   const FileCache::Demand demand_;
+  const bool sector_blocks_ = folder_.cache.WantsSectorBlocks(demand_);
   std::unique_ptr<StoredFile> stored_;
   const uint64_t salt_;
   FileRef ref_;

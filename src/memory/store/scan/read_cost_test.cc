@@ -21,6 +21,34 @@ class ReadCostTest : public testing::Test {
   LedgerKeys keys_;
 };
 
+TEST_F(ReadCostTest, AColdLookupReadsOneSector) {
+  // A node knows that its files do not fit once it has some.
+  rig_.log.Write(*tree_, "first", std::string(kMiB, 'v'));
+  Flush(*tree_);
+  Load(*tree_);
+  const uint64_t written = CounterValue("flush_written_bytes");
+  Flush(*tree_);
+  EXPECT_LT(CounterValue("flush_written_bytes") - written, kKeyCount * 385);
+  const uint64_t bytes = CounterValue("cold_read_bytes");
+  for (uint64_t key = 0; key < 1000; ++key) {
+    ASSERT_TRUE(Answer(tree_->Get(keys_.Key(key), kNewest)).value());
+  }
+  EXPECT_EQ(CounterValue("cold_read_bytes") - bytes, 1000 * io::kSectorSize);
+}
+
+TEST_F(ReadCostTest, PaddedBlocksTakeValuesOfAnySize) {
+  std::mt19937_64 random(1);
+  Rig rig({.file_size = 32 * kKiB}, 4 * kMiB);
+  const auto tree = rig.engine->NewTree({}, 1);
+  Rows rows;
+  for (uint64_t key = 0; key < 12'000; ++key) {
+    rows.emplace_back(NumberedKey(key), std::string(random() % (16 << random() % 11), 'v'));
+    rig.log.Write(*tree, rows.back().first, rows.back().second);
+  }
+  Flush(*tree);
+  EXPECT_TRUE(ScanAll(*tree).value() == rows);
+}
+
 TEST_F(ReadCostTest, AColdGroupTakesOneRead) {
   Load(*tree_);
   Flush(*tree_);
