@@ -128,7 +128,8 @@ void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
       contents->StartOfPlainTail().position == contents->applied()) {
     reply.room = Grant(replica, {.priority = wire::Priority::kErase});
   }
-  if (!reply.granted || !node_.options.ack_disk) return server_.Reply(to, reply);
+  // An eviction counts on no promise, and the journal may be waiting for the room that it frees.
+  if (!reply.granted || !node_.options.ack_disk || request.evicts) return server_.Reply(to, reply);
   node_.journal->WhenDurable([this, to, reply = std::move(reply)](bool durable) mutable {
     loop_.Post([this, to, durable, reply = std::move(reply)] {
       durable ? server_.Reply(to, reply) : server_.Fail(to, Code::kDamaged, "the journal failed");

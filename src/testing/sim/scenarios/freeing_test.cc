@@ -201,6 +201,16 @@ TEST_F(Scenario, AJoinedRangesCopiesStayUntilTheJoinRecordIsOnDiskUnderAckMemory
   for (const size_t index : {0, 1, 2}) EXPECT_FALSE(scene.Holds(index, upper));
 }
 
+// On a full device the journal waits for the room that the copy takes.
+TEST_F(Scenario, ACopyThatHasMovedIsFreedWhileItsJournalStandsStill) {
+  Scene scene(4);
+  PutAndFlush(scene, "x", "value");
+  scene.memory(0).process()->threads()[kJournalWriter]->StallUntil(scene.now() + 60s);
+  scene.Put("x", "not in that journal");
+  Reconfigure(scene, scene.first.range.id, kWithoutFirst);
+  EXPECT_FALSE(HoldsAfterEviction(scene, 0));
+}
+
 TEST_F(Scenario, ASealedCopyStaysWhileARangeThatWasSplitOffAtTheSameKeyIsAway) {
   Scene scene(9);
   const Route sealed = scene.SealAndStop("last");
