@@ -115,8 +115,11 @@ struct Planner::Look {
     return it == lane_numbers.end() ? std::nullopt : std::optional(it->second);
   }
   // A draining node keeps its ranges while no other answers.
-  bool IsClosed(const LaneId& lane_id) const {
+  bool IsDrained(const LaneId& lane_id) const {
     return open_lane_count < lanes.size() && state.IsDraining(lane_id.node);
+  }
+  bool IsClosed(const LaneId& lane_id) const {
+    return IsDrained(lane_id) || (open_lane_count < lanes.size() && stalls.shunned(lane_id.node));
   }
   // The lane that a standby holds the range for, if that may have it back some time.
   std::optional<size_t> HomeOf(const RangeView& view) const {
@@ -132,6 +135,7 @@ struct Planner::Look {
   Instant now;
   const ClusterState& state;
   const Survey& survey;
+  const Stalls& stalls;
   ClusterView cluster_view;
   std::vector<LaneId> lanes;  // Those that answered.
   std::map<std::pair<std::string, uint32_t>, size_t> lane_numbers;
@@ -141,12 +145,14 @@ struct Planner::Look {
 };
 
 Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& survey) {
-  Look look{now, state, survey, ClusterView::Draw(state, survey)};
+  stalls_.Observe(state, survey);
+  Look look{now, state, survey, stalls_, ClusterView::Draw(state, survey)};
   for (const LaneAnswer& lane : survey.lanes) {
     if (!lane.reply) continue;
     look.lane_numbers[{lane.lane_id.node, lane.lane_id.lane}] = look.lanes.size();
     look.lanes.push_back(lane.lane_id);
-    if (!state.IsDraining(lane.lane_id.node)) ++look.open_lane_count;
+    const std::string& node = lane.lane_id.node;
+    if (!state.IsDraining(node) && !stalls_.shunned(node)) ++look.open_lane_count;
   }
   look.range_size = options_.range_size;
   for (const auto& [node, inventory] : survey.inventories) {
@@ -321,7 +327,7 @@ void Planner::SplitRanges(Look& look) {
     if (view.bytes() < options_.range_size / 4) ++small_count;
     if (look.now < busy_until || !view.takers.empty()) {
       ++step_count;
-    } else if (view.served != nullptr && !look.IsClosed(view.route.owner) &&
+    } else if (view.served != nullptr && !look.IsDrained(view.route.owner) &&
                (IsOversized(look, view) || IsHot(look, view))) {
       candidates.emplace(busy_until, &view);
     }
@@ -359,8 +365,10 @@ void Planner::EvenOut(Look& look) {
     if (!IsGreeted(look, look.lanes[move.to_lane])) continue;
     const RangeView& view = look.cluster_view.ranges[move.item];
     paces_.at(view.id()).moved_at = look.now;
-    Give(look, view, look.lanes[move.to_lane],
-         look.IsClosed(view.route.owner) ? "to drain its node" : reason);
+    const LaneId& from = view.route.owner;
+    const char* why_closed =
+        look.IsDrained(from) ? "to drain its node" : "as its node often stalls";
+    Give(look, view, look.lanes[move.to_lane], look.IsClosed(from) ? why_closed : reason);
   }
 }
 
@@ -435,7 +443,7 @@ LaneBalancer Planner::Weigh(const Look& look, By by,
     // A learner would have to start again.
     const bool movable =
         !home && CanMove(look, view) &&
-        (look.IsClosed(view.route.owner) ||
+        (look.IsDrained(view.route.owner) ||
          (view.served->learner.empty() && look.now >= pace.moved_at + kTimeBetweenMoves &&
           !look.state.IsAssigned(view.bounds())));
     const double lasting_rate = traffic_.lasting_rate(view.id());

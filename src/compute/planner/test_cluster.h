@@ -19,6 +19,7 @@ struct TestCluster {
     uint64_t bytes = 0;
     std::vector<std::string> recent_keys;
     std::string learner;
+    std::optional<LaneId> home;
   };
 
   TestCluster(int compute_count, uint32_t lanes, int memory_count = 3) {
@@ -111,7 +112,9 @@ struct TestCluster {
       std::erase_if(caught_up, [&](const std::string& node) { return lagging.contains(node); });
       reply.ranges.push_back({range.route, true, caught_up, range.operations, 0,
                               keys.size() < 8 ? "" : keys[keys.size() / 2], range.learner});
+      reply.ranges.back().home = range.home;
     }
+    if (stall_ages_ms.contains(lane_id.node)) reply.stall_ages_ms = stall_ages_ms.at(lane_id.node);
     return reply;
   }
 
@@ -162,6 +165,7 @@ struct TestCluster {
   std::map<std::string, uint64_t> devices;  // The sizes of those without a limit.
   std::map<std::string, Duration> delays;   // Of compute nodes' answers.
   bool keys_ascend = false;                 // So a range's busy key is near the end of its bytes.
+  std::map<std::string, std::vector<uint32_t>> stall_ages_ms;
   size_t copy_count = 0;
   uint64_t copied_bytes = 0;
   ClusterState state;

@@ -1,0 +1,64 @@
+#include <gtest/gtest.h>
+
+#include "compute/planner/test_trial.h"
+
+namespace weir::control {
+namespace {
+
+struct StallsTest : testing::Test {
+  StallsTest() {
+    trial.Form(16).Run(10s);
+    Serve(10s);
+    trial.take_count = 0;
+  }
+
+  void Serve(Duration time) {
+    trial.Run(time, [&] { return trial.Uniform(); });
+  }
+
+  std::vector<LaneId> Owners() const {
+    std::vector<LaneId> owners;
+    owners.reserve(trial.ranges.size());
+    for (const auto& [start, range] : trial.ranges) owners.push_back(range.route.owner);
+    return owners;
+  }
+
+  Trial trial{4, 1};
+};
+
+TEST_F(StallsTest, RangesStayWithTheirStandbyUntilTheirLaneIsCalm) {
+  const std::vector<LaneId> before = Owners();
+  for (auto& [start, range] : trial.ranges) {
+    if (range.route.owner.node != "c1") continue;
+    trial.Give(start, {"c2"});
+    range.home = {"c1"};
+  }
+  trial.stall_ages_ms["c1"] = {500};
+  Serve(3s);
+  EXPECT_EQ(trial.take_count, 0);
+  trial.stall_ages_ms["c1"] = {1500};
+  Serve(kLookPause);
+  EXPECT_EQ(Owners(), before);
+}
+
+TEST_F(StallsTest, ANodeThatStallsOftenHasNoRangesUntilItIsCalm) {
+  trial.stall_ages_ms["c1"] = {2500, 1500, 500};
+  Serve(1s);
+  EXPECT_EQ(trial.CountByNode()["c1"], 0);
+  trial.stall_ages_ms["c1"] = {4000};
+  Serve(10s);
+  EXPECT_EQ(trial.CountByNode()["c1"], 0);
+  trial.stall_ages_ms["c1"] = {6000};
+  Serve(10s);
+  EXPECT_EQ(trial.CountByNode()["c1"], 4);
+}
+
+TEST_F(StallsTest, NothingMovesWhereAllNodesStall) {
+  for (const char* node : {"c0", "c2", "c3"}) trial.stall_ages_ms[node].assign(3, 500);
+  trial.stall_ages_ms["c1"].assign(8, 500);
+  Serve(5s);
+  EXPECT_EQ(trial.take_count, 0);
+}
+
+}  // namespace
+}  // namespace weir::control
