@@ -78,6 +78,19 @@ Two shorter ways were dropped on paper. Without the end's epoch the old rows wou
 And if the owner marked the sealed copies as having lost writes, the range would count as closed, and be reopened without waiting for silent nodes.
 Until the recovery, each new owner of the sealed range still takes the range below to its own lane, about five times a second in that seed.
 
+## A join that a copy has only logged
+
+One of 23,500 later seeds beyond the promises lost a write that a copy still held. A range had been joined, and its sealed copies were left over. The range below took a write behind the join, and then lost two disks.
+The recovery founded the lower keys anew, the sealed range joined its old rows to that, and the copy with the write was freed. Only an *applied* join had barred a sealed range, since a logged one may be overruled.
+
+Now a logged join bars it too, once a recovery has replaced the range that logged it: nothing can overrule or commit it any more. The owner and the view share that rule, `quorum::HasOrphanedJoin`.
+The keys are then a gap, which the recovery fills from their latest copy.
+
+My first guess was wrong for that seed, but was a bug too: a copy that had logged a join and then a split seemed to hold none of the joined keys. Its summary now says where the join ends.
+Widening the plan to the sealed keys was dropped on paper. They are a later part of the plan, and the sealed range would be joined before their turn came.
+
+The seed no longer takes that course, as other code has changed. `Scenario.ASealedRangeIsNotJoinedAgainBesideACopyThatHasOnlyLoggedItsJoin` fails without the rule.
+
 ## Checks
 
 The simulator used to forgive a recovered key any value that was ever sent for it. It now reads the key from every copy on every running node when the loss is accepted, and fails the run if the key comes

@@ -147,6 +147,26 @@ TEST_F(MissedJoinTest, ACopyFromBetweenTheJoinAndASplitOutweighsWholeSealedOnes)
   EXPECT_EQ(Sources(), "-g from m0/1, g- from m3/1");
 }
 
+// A recovery has founded the keys below anew. The old copy has logged a split after the join.
+TEST_F(MissedJoinTest, AJoinThatIsOnlyLoggedOutweighsWholeSealedCopies) {
+  const Route anew{{4, {"", "m"}, {"m3", "m4", "m5"}, /*joined=*/kEpochLeap}, kEpochLeap};
+  state.routes = {{4, anew}};
+  for (const std::string& node : anew.range.replicas) Hold(node, anew);
+  HoldSealedUpper();
+  wire::ReplicaSummary& copy = Hold("m0", lower);
+  EXPECT_TRUE(ClusterView::Draw(state, survey).gaps.empty());
+  copy.logged_epoch = joined.epoch;
+  copy.pending = joined.range;
+  copy.pending->bounds.end = "g";
+  copy.join_end = "";
+
+  const ClusterView view = ClusterView::Draw(state, survey);
+  ASSERT_EQ(view.gaps, std::vector{upper.range.bounds});
+  const std::vector<Reopening> plan = PlanRefounding(view.gaps[0], state, survey, view, "");
+  ASSERT_EQ(plan.size(), 1);
+  EXPECT_EQ(plan[0].take.value().donor, "m0");
+}
+
 // m5 has since been replaced, and its zone makes it the last choice for a new member.
 TEST_F(MissedJoinTest, AFormerMemberWithTheJoinOutweighsAMemberWithout) {
   state.routes[1].epoch = 9;

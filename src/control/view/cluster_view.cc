@@ -5,6 +5,7 @@
 
 #include "control/view/closure.h"
 #include "protocol/quorum/last_keys.h"
+#include "protocol/quorum/latest_copy.h"
 
 namespace weir::control {
 namespace {
@@ -178,6 +179,18 @@ bool AwaitsJoin(const RangeView& view) {
   return best.sealed != 0 && !RecoveredBetween(best.route.range.joined, best.logged_epoch);
 }
 
+// Its keys are then a gap too, which a recovery fills from the copy that has the join.
+bool HasOrphanedJoin(const RangeView& lower, const RangeView& upper, const Survey& survey) {
+  if (upper.BestCopy() == nullptr || !AwaitsJoin(upper)) return false;
+  const auto has_join = [&](const wire::ReplicaSummary& copy) {
+    return quorum::HasOrphanedJoin(copy, upper.bounds().start, upper.BestCopy()->sealed,
+                                   lower.route.range.joined);
+  };
+  return std::ranges::any_of(survey.inventories, [&](const auto& entry) {
+    return entry.second.reply && std::ranges::any_of(entry.second.reply->replicas, has_join);
+  });
+}
+
 // The join of a closed or sealed range may show only in a copy from before a later split. A
 // recovery then takes the keys from that.
 void DropJoinedAway(Views& views, const ClusterState& state, const Survey& survey,
@@ -311,7 +324,9 @@ ClusterView ClusterView::Draw(const ClusterState& state, const Survey& survey) {
 
   for (RangeView& view : sorted) {
     const std::string& start = view.bounds().start;
-    if (!cluster_view.ranges.empty() && WasSplitOffAgain(cluster_view.ranges.back(), view)) {
+    if (!cluster_view.ranges.empty() &&
+        (WasSplitOffAgain(cluster_view.ranges.back(), view) ||
+         HasOrphanedJoin(cluster_view.ranges.back(), view, survey))) {
       cluster_view.obsolete.push_back(view.id());
       continue;
     }

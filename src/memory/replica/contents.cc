@@ -141,12 +141,15 @@ std::optional<log::RangeState> Contents::StateAtEnd() const {
   return state;
 }
 
-log::RangeState Contents::OutlineAtEnd() const {
+log::RangeState Contents::OutlineAtEnd(std::optional<std::string>* join_end) const {
   log::RangeState outline{.range = state_.range,
                           .history = {.terms = {{state_.history.epoch()}}},
                           .sealed = state_.sealed};
   Walk(applied(), [&](const log::Record& record, const pool::Block&) {
-    return record.kind() == log::Kind::kWrites || outline.Apply(record);
+    if (record.kind() != log::Kind::kWrites && !outline.Apply(record)) return false;
+    if (join_end != nullptr && record.kind() == log::Kind::kJoin)
+      *join_end = outline.range.bounds.end;
+    return true;
   });
   outline.history.end = tail_.end();
   return outline;

@@ -38,8 +38,9 @@ class Contents {
 
   // The state as it would be if the whole log were committed.
   std::optional<log::RangeState> StateAtEnd() const;
-  // Just its range, seal and rank, which cost far less.
-  log::RangeState OutlineAtEnd() const;
+  // Just its range, seal and rank, which cost far less. It also tells where the last unapplied join
+  // ends.
+  log::RangeState OutlineAtEnd(std::optional<std::string>* join_end = nullptr) const;
   // Where the longest run of unapplied records begins that ends the log, holds no split and has at
   // most that size.
   log::Point StartOfPlainTail(size_t size_max = SIZE_MAX) const;

@@ -397,7 +397,8 @@ wire::ReplicaSummary Replica::Summary() {
   const store::TreeStats stats = contents_->tree().Stats();
   std::string damage;
   if (stats.damaged) damage = repair_obstacle_.empty() ? "it is being repaired" : repair_obstacle_;
-  const log::RangeState logged = contents_->OutlineAtEnd();
+  std::optional<std::string> join_end;
+  const log::RangeState logged = contents_->OutlineAtEnd(&join_end);
   const auto& pins = contents_->state().pins;
   const auto oldest = std::ranges::min_element(pins, {}, &log::Pin::position);
   const bool changes = logged.range != contents_->state().range;
@@ -423,7 +424,8 @@ wire::ReplicaSummary Replica::Summary() {
       .oldest_snapshot = oldest == pins.end() ? Fixed64{} : oldest->snapshot,
       .settled_epoch = logged.SettledEpoch(),
       .disk_short = node_.disk_refuses_puts() || node_.disk_for_puts < static_cast<double>(bytes),
-      .end_epoch = contents_->state().end_epoch};
+      .end_epoch = contents_->state().end_epoch,
+      .join_end = std::move(join_end)};
 }
 
 }  // namespace weir::replica

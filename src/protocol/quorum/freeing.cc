@@ -5,6 +5,7 @@
 #include "common/base/check.h"
 #include "common/base/lists.h"
 #include "protocol/quorum/last_keys.h"
+#include "protocol/quorum/latest_copy.h"
 #include "protocol/wire/owner_calls.h"
 
 namespace weir::quorum {
@@ -23,9 +24,7 @@ std::optional<Bounds> KeysServed(const SeenCopy& other, const Route* route) {
 }  // namespace
 
 Freeing Freeing::OfLeftOver(const wire::ReplicaSummary& copy) {
-  const Bounds& applied = copy.route.range.bounds;
-  const Bounds& logged = copy.logged().bounds;
-  return {Purpose::kLeftOver, copy, applied.EndsBefore(logged.end) ? logged : applied};
+  return {Purpose::kLeftOver, copy, KeysOf(copy)};
 }
 
 Freeing Freeing::OfUpperKeys(const wire::ReplicaSummary& copy, const std::string& end) {

@@ -13,6 +13,10 @@ log::Rank RankOf(const wire::ReplicaSummary& copy) {
                               : log::Rank{copy.logged_epoch, copy.logged_end};
 }
 
+const std::string& JoinEndOf(const wire::ReplicaSummary& copy) {
+  return copy.join_end ? *copy.join_end : copy.logged().bounds.end;
+}
+
 auto OrderOfLogs(const NodeCopy& copy) {
   return std::tuple(RankOf(*copy.summary), copy.trouble.empty(), copy.summary->damage.empty());
 }
@@ -35,7 +39,15 @@ auto OrderOfRanges(const NodeCopy& held, std::string_view key) {
 
 Bounds KeysOf(const wire::ReplicaSummary& copy) {
   const Bounds& applied = copy.route.range.bounds;
-  return applied.EndsBefore(copy.logged().bounds.end) ? copy.logged().bounds : applied;
+  return applied.EndsBefore(JoinEndOf(copy)) ? Bounds{applied.start, JoinEndOf(copy)} : applied;
+}
+
+bool HasOrphanedJoin(const wire::ReplicaSummary& copy, std::string_view sealed_start, Epoch sealed,
+                     Epoch joined_below) {
+  const Descriptor& logged = copy.logged();
+  return logged.joined > sealed && RecoveredBetween(logged.joined, joined_below) &&
+         logged.bounds.start < sealed_start && KeysOf(copy).Contains(sealed_start) &&
+         copy.failure.empty() && copy.damage.empty();
 }
 
 const NodeCopy* LatestCopy(std::span<const NodeCopy> copies, std::string_view key) {
@@ -62,7 +74,8 @@ std::vector<Part> DivideByLatestCopy(std::span<const NodeCopy> copies, const Bou
   std::set<std::string> edges = {keys.start};
   for (const NodeCopy& copy : copies) {
     const Bounds& applied = copy.summary->route.range.bounds;
-    edges.insert({applied.start, applied.end, copy.summary->logged().bounds.end});
+    edges.insert(
+        {applied.start, applied.end, copy.summary->logged().bounds.end, JoinEndOf(*copy.summary)});
   }
   std::vector<Part> parts;
   for (const std::string& edge : edges) {
@@ -72,7 +85,7 @@ std::vector<Part> DivideByLatestCopy(std::span<const NodeCopy> copies, const Bou
       // One tree cannot have both a join's rows and older keys beyond them.
       const wire::ReplicaSummary* copy = latest != nullptr ? latest->summary : nullptr;
       const bool joins = copy != nullptr && copy->logged().joined != copy->route.range.joined;
-      if (!joins || copy->logged().bounds.end != edge) continue;
+      if (!joins || JoinEndOf(*copy) != edge) continue;
     }
     if (!parts.empty()) parts.back().keys.end = edge;
     parts.push_back({{edge, keys.end}, latest});

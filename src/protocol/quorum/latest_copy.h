@@ -22,8 +22,14 @@ inline bool IsBeingFounded(const wire::ReplicaSummary& copy) {
   return copy.applied_epoch < copy.route.range.joined;
 }
 
-// A copy has the keys of its applied range, and those of a join that it has only logged.
+// A copy has the keys of its applied range, and those of a join that it has only logged, even if
+// a split follows that.
 Bounds KeysOf(const wire::ReplicaSummary& copy);
+
+// Whether the copy has logged the join of a sealed range, and a recovery has since founded the keys
+// below without it. It may then hold later writes, so the sealed range must not be joined again.
+bool HasOrphanedJoin(const wire::ReplicaSummary& copy, std::string_view sealed_start, Epoch sealed,
+                     Epoch joined_below);
 
 // Null if none has the key. Of equal ones it prefers a sound one, and then the first.
 const NodeCopy* LatestCopy(std::span<const NodeCopy> copies, std::string_view key);

@@ -58,15 +58,16 @@ struct ReplicaSummary {
   // Of its whole log, applied or not, which is what a take-over would go by.
   Epoch logged_epoch = 0;
   Position logged_end = 0;
-  std::optional<Descriptor> pending;  // Only if the range is not as applied.
-  Epoch sealed = 0;                   // That of the seal in its whole log; 0 if it has none.
-  Fixed64 oldest_snapshot;            // Of those that are open; 0 if none is.
-  Epoch settled_epoch = 0;            // Of its whole log. See log::RangeState.
-  bool disk_short = false;            // Its node has no room for another copy of this size.
-  Epoch end_epoch = 0;                // That of the split that made its applied end.
+  std::optional<Descriptor> pending;    // Only if the range is not as applied.
+  Epoch sealed = 0;                     // That of the seal in its whole log; 0 if it has none.
+  Fixed64 oldest_snapshot;              // Of those that are open; 0 if none is.
+  Epoch settled_epoch = 0;              // Of its whole log. See log::RangeState.
+  bool disk_short = false;              // Its node has no room for another copy of this size.
+  Epoch end_epoch = 0;                  // That of the split that made its applied end.
+  std::optional<std::string> join_end;  // Where the last join that is only logged ends.
   WEIR_FIELDS(route, standing, applied, bytes, debt_bytes, memtables, runs, failure, damage,
               immutable_memtables, pool_full, applied_epoch, identities, logged_epoch, logged_end,
-              pending, sealed, oldest_snapshot, settled_epoch, disk_short, end_epoch)
+              pending, sealed, oldest_snapshot, settled_epoch, disk_short, end_epoch, join_end)
 
   const Descriptor& logged() const { return pending ? *pending : route.range; }
 };

@@ -5,6 +5,7 @@
 #include "common/base/counter.h"
 #include "compute/owner/takeover/cleanup.h"
 #include "compute/owner/takeover/successor_range.h"
+#include "protocol/quorum/latest_copy.h"
 
 namespace weir::owner {
 namespace {
@@ -117,7 +118,7 @@ void Joiner::Step() {
   // The next take-over asks the successor range's owner, and buries the copies.
   if (replaced_ || IsBarredBySuccessorRange(lane_.directory, state)) return listener_.OnJoined();
   if (lower != nullptr && lower->epoch() != cleared_in_) {
-    Clear(lower->epoch());
+    Clear(lower->epoch(), lower->range().joined);
   } else {
     neighbours_.TakeBelow(*join_payload_);
   }
@@ -150,10 +151,13 @@ void Joiner::StepLater() {
   backoff_ = std::min(2 * backoff_, kBackoffMax);
 }
 
-void Joiner::Clear(Epoch lower_epoch) {
+void Joiner::Clear(Epoch lower_epoch, Epoch lower_joined) {
   if (std::exchange(clearing_, true)) return;
-  const auto visit = [this](const std::string& /*node*/, const wire::ReplicaSummary& copy) {
-    replaced_ = replaced_ || IsBarredByCopy(copy.route, log_.state());
+  const auto visit = [this, lower_joined](const std::string& /*node*/,
+                                          const wire::ReplicaSummary& copy) {
+    replaced_ =
+        replaced_ || IsBarredByCopy(copy.route, log_.state()) ||
+        quorum::HasOrphanedJoin(copy, log_.range().bounds.start, log_.state().sealed, lower_joined);
     YieldTo(copy.route.range);
   };
   const auto done = [this, lower_epoch](const std::set<std::string>& /*missing*/) {

@@ -90,7 +90,7 @@ class Joiner {
   void Step();
   void ReadJoinPayload(const Bounds& bounds);
   void StepLater();
-  void Clear(Epoch lower_epoch);
+  void Clear(Epoch lower_epoch, Epoch lower_joined);
   void YieldTo(const Descriptor& other);
   void Finish();
   void LookForSuccessorRange();

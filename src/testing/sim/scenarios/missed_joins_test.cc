@@ -109,6 +109,30 @@ TEST_F(Scenario, ASealedRangeIsJoinedAgainWithoutTheKeysOfALaterOne) {
   }
 }
 
+// Writes may follow the join in that log, and joining the sealed rows again would bury them.
+TEST_F(Scenario, ASealedRangeIsNotJoinedAgainBesideACopyThatHasOnlyLoggedItsJoin) {
+  Scene scene(9);
+  const Route upper = scene.Call(wire::Split{"m"}).value();
+  scene.MoveToSecondSet(upper.range.id);
+  scene.Put("x", "old");
+  std::optional<rpc::Code> code;
+  scene.BeginCall(wire::Join{upper.range.id}, code);
+  for (; !HasJoined(scene, 0); scene.memory(0).service()->Find(1)->Absorb()) scene.Pass(20us);
+  scene.RestartComputeAndClient();
+  for (const size_t index : {1, 2, 3, 4, 5}) scene.memory(index).Kill();
+  scene.Pass(50ms);
+  scene.memory(0).Kill();
+  ASSERT_TRUE(scene.Call(FoundAnew({"", "m"})));
+
+  for (const size_t index : {0, 3, 4, 5}) scene.memory(index).Start();
+  ASSERT_EQ(scene.memory(0).service()->Find(1)->Summary().join_end, "");
+  ASSERT_TRUE(scene.Holds(3, upper.range.id));
+  EXPECT_FALSE(scene.Take({{upper.range.id, upper.range.bounds, kSecondSet}}));
+  scene.Pass(10s);
+  EXPECT_EQ(scene.Call(wire::Confirm{"a"}).value().range.bounds.end, "m");
+  EXPECT_TRUE(scene.Holds(0, 1));
+}
+
 // Node 0 shares the lower range with nodes 1 and 2, and the upper one with nodes 3 and 4.
 Route SplitAcrossNodes(Scene& scene) {
   Route upper = scene.Call(wire::Split{"m"}).value();
