@@ -35,12 +35,16 @@ class GroupJournal final : public Journal {
         files_(disk, background, options, std::move(recovered)),
         writer_(files_, files_.durable_end(), end_, options.skip_trimmed) {}
 
-  void Append(const Entry& entry, std::shared_ptr<const void> owner) override {
+  void Enqueue(const Entry& entry, std::shared_ptr<const void> owner) override {
     WEIR_CHECK(entry.bytes.size() <= kEntrySizeMax);
-    Lock lock(mutex_);
+    const Lock lock(mutex_);
     queue_.push_back({entry, std::move(owner)});
     end_.store(end_ + SpanOf(entry), std::memory_order_release);
-    CommitSoon(lock);
+  }
+
+  void StartCommit() override {
+    Lock lock(mutex_);
+    if (!queue_.empty()) CommitSoon(lock);
   }
 
   void WhenDurable(absl::AnyInvocable<void(bool)> done) override {

@@ -69,7 +69,13 @@ class Journal {
 
   // Does not copy: `owner` keeps the bytes alive and unchanged until they are written.
   // At most 32 MiB.
-  virtual void Append(const Entry& entry, std::shared_ptr<const void> owner) = 0;
+  void Append(const Entry& entry, std::shared_ptr<const void> owner) {
+    Enqueue(entry, std::move(owner));
+    StartCommit();
+  }
+  // Its two halves, so that many entries can share one commit and one wake-up of the writer.
+  virtual void Enqueue(const Entry& entry, std::shared_ptr<const void> owner) = 0;
+  virtual void StartCommit() = 0;
 
   // Runs `done`, on any thread, once every entry appended so far is durable, or with false once
   // the disk has failed, which is final. Callbacks run in order, and never inside this call.

@@ -75,7 +75,8 @@ class MemoryNode final : public Node {
     listener_.reset();
     lease_monitor_.reset();
     const absl::StatusOr<uint64_t> token = service_ ? CloseService() : 0;
-    for (io::ThreadPool* executor : {&mergers_, &readers_, &flushers_, &journal_writer_}) {
+    for (io::ThreadPool* executor :
+         {&mergers_, &readers_, &flushers_, &journal_files_, &journal_writer_}) {
       executor->Stop();
     }
     if (recorder_) recorder_->Stop(token.value_or(0));
@@ -172,7 +173,8 @@ class MemoryNode final : public Node {
               return recorder_->TakeToken([this](uint64_t run) { return folders_.Renew(run); });
             },
         .name = options_.node.name,
-        .address_of = [this](const std::string& name) { return recorder_->AddressOf(name); }});
+        .address_of = [this](const std::string& name) { return recorder_->AddressOf(name); },
+        .journal_files = journal_files_});
     auto service = replica::Service::Open(*environment_, budgets_.replica);
     WEIR_TRY(service.status());
     service_ = *std::move(service);
@@ -215,8 +217,9 @@ class MemoryNode final : public Node {
   Folders folders_;
   std::unique_ptr<pool::Arena> arena_;
   io::ThreadPool journal_writer_{"journal", 1};
-  journal::PacedExecutor paced_journal_writer_{journal_writer_,
-                                               journal::CommitSpacing(options_.node.ack_disk)};
+  journal::PacedExecutor paced_journal_writer_{
+      journal_writer_, journal::CommitSpacing(options_.node.ack_disk), options_.node.ack_disk};
+  io::ThreadPool journal_files_{"journal-files", 1};
   io::ThreadPool readers_;
   io::ThreadPool flushers_;
   io::ThreadPool mergers_;

@@ -28,7 +28,7 @@ class MemoryService final : public Service {
           [this](absl::AnyInvocable<void(bool)> done) {
             node_.journal->WhenDurable(std::move(done));
           },
-          node_.options.verb_latency));
+          [this] { node_.journal->StartCommit(); }, node_.options.verb_latency));
     }
     job_scheduler_.emplace(node_, *node_.environment.call_loops.front());
     node_.wake_job_scheduler = [this] { job_scheduler_->Wake(); };

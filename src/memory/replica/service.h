@@ -76,6 +76,8 @@ struct Environment {
   std::function<std::string(const std::string& name)> address_of = [](const std::string& other) {
     return other;
   };
+  // Makes and retires the journal's files. If that falls behind, a commit must make its own.
+  io::Executor& journal_files = flushers;
 };
 
 // A memory node: its replicas, the verbs on their logs and the calls in

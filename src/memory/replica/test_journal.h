@@ -9,7 +9,8 @@ namespace weir::replica {
 // For tests. Commits only when told to.
 class HeldJournal final : public journal::Journal {
  public:
-  void Append(const journal::Entry& /*entry*/, std::shared_ptr<const void> /*owner*/) override {}
+  void StartCommit() override {}
+  void Enqueue(const journal::Entry& /*entry*/, std::shared_ptr<const void> /*owner*/) override {}
   void WhenDurable(absl::AnyInvocable<void(bool)> done) override { done_ = std::move(done); }
   journal::Offset end() const override { return 0; }
   journal::Offset durable_end() override { return 0; }

@@ -27,6 +27,7 @@ struct Context {
   io::Loop& loop;
   Regions& regions;
   VerbServer::WhenDurable when_durable;
+  std::function<void()> after_batches;
   Duration latency;
 };
 
@@ -99,14 +100,19 @@ class Mailbox : public std::enable_shared_from_this<Mailbox> {
       : loop_(&loop), deliver_(std::move(deliver)) {}
 
   void Put(bool durable) {
-    const std::lock_guard lock(mutex_);
+    const std::lock_guard against_closing(loop_mutex_);
     if (loop_ == nullptr) return;
-    if (outcomes_.empty()) loop_->Post([self = shared_from_this()] { self->Deliver(); });
+    std::unique_lock lock(mutex_);
     outcomes_.push_back(durable);
+    if (outcomes_.size() > 1) return;
+    // The loop may take this thread's core as it wakes, and must not then find the lock held.
+    lock.unlock();
+    loop_->Post([self = shared_from_this()] { self->Deliver(); });
   }
 
   // Afterwards nothing is delivered and the loop is left alone, so that it too may go.
   void Close() {
+    const std::lock_guard against_posting(loop_mutex_);
     const std::lock_guard lock(mutex_);
     loop_ = nullptr;
     outcomes_.clear();
@@ -121,8 +127,9 @@ class Mailbox : public std::enable_shared_from_this<Mailbox> {
     for (const bool durable : outcomes) deliver_(durable);
   }
 
-  std::mutex mutex_;
+  std::mutex loop_mutex_;
   io::Loop* loop_;
+  std::mutex mutex_;
   absl::InlinedVector<bool, 16> outcomes_;
   absl::AnyInvocable<void(bool)> deliver_;
 };
@@ -147,14 +154,21 @@ class Connection final : rpc::Channel::Receiver {
     replies_.Add(ReplyKind::kExecuted, [&](Buffer& results) {
       outcome = ExecuteBatch(context_.regions, batch, results);
     });
-    if (outcome == BatchOutcome::kAwaitsDisk) {
-      ++batches_without_call_;
-      CallDisk();
-    }
+    if (outcome == BatchOutcome::kAwaitsDisk) ++batches_without_call_;
+    turn_end_.Schedule();
     return outcome != BatchOutcome::kMalformed;
   }
 
-  void OnClose(const absl::Status& /*reason*/) override { std::exchange(on_close_, nullptr)(); }
+  void OnClose(const absl::Status& /*reason*/) override {
+    context_.after_batches();
+    std::exchange(on_close_, nullptr)();
+  }
+
+  // Not sooner, so that one commit takes the batches of all connections.
+  void EndTurn() {
+    CallDisk();
+    context_.after_batches();
+  }
 
   void CallDisk() {
     if (batches_without_call_ == 0 || batches_by_call_.size() == kDurabilityCallsMax) return;
@@ -194,6 +208,7 @@ class Connection final : rpc::Channel::Receiver {
   size_t batches_without_call_ = 0;
   size_t batches_unreported_ = 0;
   io::Timer report_timer_{context_.loop, [this] { ReportDurable(); }};
+  io::Deferred turn_end_{context_.loop, [this] { EndTurn(); }};
   Task on_close_;
 };
 
@@ -214,8 +229,11 @@ class LoopVerbServer final : public VerbServer {
 }  // namespace
 
 std::unique_ptr<VerbServer> VerbServer::Create(io::Loop& loop, Regions& regions,
-                                               WhenDurable when_durable, Duration latency) {
-  return std::make_unique<LoopVerbServer>(Context{loop, regions, std::move(when_durable), latency});
+                                               WhenDurable when_durable,
+                                               std::function<void()> after_batches,
+                                               Duration latency) {
+  return std::make_unique<LoopVerbServer>(
+      Context{loop, regions, std::move(when_durable), std::move(after_batches), latency});
 }
 
 }  // namespace weir::pool

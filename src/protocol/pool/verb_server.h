@@ -15,10 +15,12 @@ class VerbServer {
   // false if it never will be. Callbacks run in the order in which they were handed in.
   using WhenDurable = std::function<void(absl::AnyInvocable<void(bool)>)>;
 
+  // `after_batches` runs at the end of each turn in which some were executed.
   // No batch completes sooner than `latency` after it arrived, unless its connection has
   // megabytes of completions waiting.
   static std::unique_ptr<VerbServer> Create(io::Loop& loop, Regions& regions,
-                                            WhenDurable when_durable, Duration latency);
+                                            WhenDurable when_durable,
+                                            std::function<void()> after_batches, Duration latency);
   virtual ~VerbServer() = default;
 
   virtual void Accept(std::unique_ptr<io::Stream> stream) = 0;

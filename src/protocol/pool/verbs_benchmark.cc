@@ -21,7 +21,7 @@ class MemoryNode {
   explicit MemoryNode(Duration latency) {
     thread_.Call([&] {
       io::EventLoop& loop = thread_.loop();
-      server_ = VerbServer::Create(loop, *regions_, [](auto done) { done(true); }, latency);
+      server_ = VerbServer::Create(loop, *regions_, [](auto done) { done(true); }, [] {}, latency);
       listener_ = *io::Listener::Open(loop, "127.0.0.1:0", {}, [this](const auto&) {
         return io::Listener::Destination{
             &thread_.loop(), [this](auto stream) { server_->Accept(std::move(stream)); }};

@@ -34,7 +34,7 @@ class Verbs : public testing::Test, protected QueuePair::Listener {
   void StartServer(Duration latency) {
     server_ = VerbServer::Create(
         *network_.loop, *regions_, [this](auto done) { disk_.push_back(std::move(done)); },
-        latency);
+        [this] { appended_at_turn_ends_.push_back(appended_.size()); }, latency);
   }
 
   Handle AddRegion(size_t size, bool append_only = false) {
@@ -78,6 +78,7 @@ class Verbs : public testing::Test, protected QueuePair::Listener {
   std::unique_ptr<QueuePair> pair_;
   std::vector<std::string> completions_;
   std::string appended_;
+  std::vector<size_t> appended_at_turn_ends_;
   int broken_count_ = 0;
 };
 
@@ -92,6 +93,13 @@ TEST_F(Verbs, RunInOrderAsOneBatch) {
   EXPECT_THAT(Await(4), ElementsAre("1 ok", "2 ok hello", "3 ok", "4 ok hippo"));
   EXPECT_EQ(io::CounterValue("weir_pool_batches_total") - batches, 1);
   EXPECT_EQ(pair_->unsent(), 0);
+}
+
+TEST_F(Verbs, TheDiskHearsOfATurnsWritesOnce) {
+  const Handle handle = AddRegion(4096, true);
+  for (size_t offset = 0; offset < 100; ++offset) pair_->Write(handle, offset, "a", {});
+  Await(100);
+  EXPECT_THAT(appended_at_turn_ends_, ElementsAre(100));
 }
 
 TEST_F(Verbs, CompareAndSwap) {

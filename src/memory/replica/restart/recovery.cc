@@ -113,7 +113,7 @@ absl::StatusOr<journal::Offset> ReplayJournal(Node& node, const Stored& stored) 
     gap_end = 0;
   };
   auto journal = journal::Journal::Open(
-      environment.journal, environment.journal_writer, environment.flushers,
+      environment.journal, environment.journal_writer, environment.journal_files,
       {file_size, offset_min, spare_count_max, /*skip_trimmed=*/!options.ack_disk,
        DurableEndMin(node, stored), [&node] { node.wake_job_scheduler(); },
        /*end_lost=*/environment.missed_run,

@@ -107,7 +107,7 @@ wire::Room Inbox::Grant(const wire::Grant& request, Instant now, uint64_t unflus
   region->on_append = [this, on_news = std::move(on_news)](const pool::Block& block,
                                                            std::string_view bytes) mutable {
     if (!has_news_.exchange(true)) on_news();
-    node_.journal->Append({range_, static_cast<uint8_t>(EntryKind::kRecords), bytes}, block);
+    node_.journal->Enqueue({range_, static_cast<uint8_t>(EntryKind::kRecords), bytes}, block);
   };
   const bool single = size > std::max(ordinary_size, wire::kLargeRecordSize);
   room.segment = {node_.regions->Register(region), region->block->size(), single};
