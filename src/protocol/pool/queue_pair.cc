@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kBatchBytesGoal = 256 * kKiB;
 // A node that leaves this many verbs unanswered is taken for broken.
 constexpr size_t kIncompleteVerbsMax = size_t{1} << 20;
+constexpr size_t kForeseenCount = 8;
 
 class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
  public:
@@ -38,8 +39,9 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
            expected, desired);
   }
 
-  void Flush(Handle handle, const Tag& tag) override {
-    Encode(Post({tag, 0, Verb::kFlush}), Verb::kFlush, Fixed64(handle));
+  void Flush() override {
+    WEIR_CHECK(link_ && link_->batch_verb_count > 0);
+    link_->batch_flushes = link_->posted.items().back().flushes = true;
   }
 
   size_t unsent() const override {
@@ -51,6 +53,14 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     Tag tag;
     uint32_t read_size = 0;
     Verb verb = Verb::kRead;
+    bool flushes = false;
+
+    bool has_result() const { return read_size > 0 || verb == Verb::kCompareAndSwap; }
+  };
+
+  struct Sent {
+    size_t verb_count = 0;
+    bool flushes = false;
   };
 
   // All that ends with a connection.
@@ -63,9 +73,11 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     Buffer batch;
     size_t batch_verb_count = 0;
     size_t batch_transfer_size = 0;
+    bool batch_flushes = false;
+    Fifo<Sent> batches;
     Fifo<Posted> posted;
     Fifo<Tag> flushes;          // Accepted, and waiting for the disk.
-    Fifo<size_t> flush_counts;  // How many of those each batch has; never 0.
+    Fifo<size_t> flush_counts;  // How many of those each batch with the flag has.
   };
 
   // Enters a verb in a batch with room for it, and returns where to encode it.
@@ -86,7 +98,8 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
 
   void SendBatch() {
     Link& link = *link_;
-    link.channel.Send(kVerbFormatVersion, link.batch.view());
+    link.channel.Send(kVerbFormatVersion, link.batch.view(), link.batch_flushes);
+    link.batches.Push({link.batch_verb_count, std::exchange(link.batch_flushes, false)});
     link.batch.Clear();
     if (link.batch.capacity() > 4 * kBatchBytesGoal) link.batch = Buffer();
     link.batch_verb_count = link.batch_transfer_size = 0;
@@ -114,21 +127,30 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
   void OnClose(const absl::Status& /*reason*/) override { Break(); }
 
   bool OnExecuted(Reader results) {
-    size_t flush_count = 0;
-    while (!results.done()) {
-      if (link_->posted.empty()) return false;
-      const Posted posted = link_->posted.Pop();
-      Completion completion{.verb = posted.verb, .tag = posted.tag};
-      if (!ReadResult(results, posted, completion)) return false;
-      if (posted.verb == Verb::kFlush && completion.status == VerbStatus::kOk) {
-        link_->flushes.Push(posted.tag);
-        ++flush_count;
-      } else {
+    if (link_->batches.empty()) return false;
+    const Sent batch = link_->batches.Pop();
+    const size_t flushes_before = link_->flushes.size();
+    size_t foreseen = 0;
+    for (size_t index = 0; index < batch.verb_count;) {
+      size_t listed = batch.verb_count;
+      if (!results.done() && (!results(listed) || listed < index || listed >= batch.verb_count)) {
+        return false;
+      }
+      for (; index <= listed && index < batch.verb_count; ++index) {
+        for (; foreseen < std::min(index + kForeseenCount, batch.verb_count); ++foreseen) {
+          listener_.Foresee(link_->posted.items()[foreseen - index].tag);
+        }
+        const Posted posted = link_->posted.Pop();
+        Completion completion{.verb = posted.verb, .tag = posted.tag};
+        if (index == listed ? !ReadResult(results, posted, completion) : posted.has_result()) {
+          return false;
+        }
+        if (posted.flushes && completion.status == VerbStatus::kOk) link_->flushes.Push(posted.tag);
         listener_.OnCompletion(completion);
       }
     }
-    if (flush_count > 0) link_->flush_counts.Push(flush_count);
-    return true;
+    if (batch.flushes) link_->flush_counts.Push(link_->flushes.size() - flushes_before);
+    return results.done();
   }
 
   static bool ReadResult(Reader& results, const Posted& posted, Completion& completion) {
@@ -136,8 +158,8 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     if (completion.status == VerbStatus::kRejected) return posted.verb == Verb::kWrite;
     if (completion.status != VerbStatus::kOk) return completion.status <= VerbStatus::kOutOfBounds;
     if (posted.verb == Verb::kCompareAndSwap) return results(completion.previous);
-    return posted.verb != Verb::kRead ||
-           (results(completion.bytes) && completion.bytes.size() == posted.read_size);
+    return posted.has_result() && results(completion.bytes) &&
+           completion.bytes.size() == posted.read_size;
   }
 
   bool OnFlushed(std::string_view body) {
@@ -149,6 +171,7 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     const VerbStatus status = durable ? VerbStatus::kOk : VerbStatus::kDiskFailed;
     for (; batch_count > 0; --batch_count) {
       for (size_t left = link_->flush_counts.Pop(); left > 0; --left) {
+        if (left > kForeseenCount) listener_.Foresee(link_->flushes.items()[kForeseenCount]);
         listener_.OnCompletion({Verb::kFlush, status, link_->flushes.Pop()});
       }
     }

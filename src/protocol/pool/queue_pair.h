@@ -39,13 +39,14 @@ struct Completion {
 //
 // The verbs posted in one turn travel as a batch and are executed in order. They complete in order
 // too, except that a FLUSH completes later than the verbs around it, when its data is durable.
-// (A FLUSH whose handle is refused has nothing to wait for, and completes in its place.)
 class QueuePair {
  public:
   // Never called from inside a method of the queue pair. May post verbs; must not destroy it.
   class Listener {
    public:
     virtual void OnCompletion(const Completion& completion) = 0;
+    // Shows a tag a little before its completion, so that the listener can prefetch.
+    virtual void Foresee(const Tag& /*tag*/) {}
     // The connection failed. Verbs that have not completed never will, and may have been executed.
     // The next verb posted opens a new connection.
     virtual void OnBroken() = 0;
@@ -62,8 +63,10 @@ class QueuePair {
   virtual void Write(Handle handle, uint64_t offset, std::string_view bytes, const Tag& tag) = 0;
   virtual void CompareAndSwap(Handle handle, uint64_t offset, uint64_t expected, uint64_t desired,
                               const Tag& tag) = 0;
-  // Checks the handle, and completes when all that the node had taken in by then is durable.
-  virtual void Flush(Handle handle, const Tag& tag) = 0;
+  // Must directly follow another verb, whose tag it takes. If that one succeeds, this completes
+  // when all that the node had taken in by then is durable, and otherwise never. It adds nothing to
+  // the batch, whose FLUSHes all travel as one flag.
+  virtual void Flush() = 0;
 
   // Bytes posted but not yet sent.
   virtual size_t unsent() const = 0;

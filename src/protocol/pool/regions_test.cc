@@ -81,8 +81,8 @@ TEST(Regions, NoWriteLandsAfterARevocation) {
       for (;; confirmed += record.size()) {
         Buffer result;
         const std::string verb = Encoded(Verb::kWrite, Fixed64(handle), confirmed, record);
-        ExecuteBatch(*regions, Encoded(kVerbFormatVersion, verb), result);
-        if (result.view() != Encoded(VerbStatus::kOk)) return;
+        ExecuteBatch(*regions, Encoded(kVerbFormatVersion, verb, false), result);
+        if (!result.empty()) return;
       }
     });
     while (region->filled == 0) std::this_thread::yield();

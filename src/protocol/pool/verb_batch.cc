@@ -43,26 +43,25 @@ bool Parse(Reader& batch, Request& request) {
     case Verb::kCompareAndSwap:
       return batch(request.offset, request.expected, request.desired);
     case Verb::kFlush:
-      return true;
+      break;
   }
   return false;
 }
 
-// Each verb's method appends its result.
 class Execution {
  public:
   Execution(Regions& regions, std::string_view batch, Buffer& results)
       : regions_(regions), batch_(batch), results_(results) {}
 
-  BatchOutcome Run() {
+  bool Run() {
     while (!batch_.done()) {
-      if (!RunGroup()) return BatchOutcome::kMalformed;
+      if (!RunGroup()) return false;
     }
     batches.Add();
     verbs.Add(verb_count_);
     written_bytes.Add(written_size_);
     if (read_size_ > 0) read_bytes.Add(read_size_);
-    return awaits_disk_ ? BatchOutcome::kAwaitsDisk : BatchOutcome::kDone;
+    return true;
   }
 
  private:
@@ -80,7 +79,10 @@ class Execution {
       handles[count] = requests[count].handle;
     }
     regions_.Prefetch(std::span(handles).first(count));
-    for (const Request& request : std::span(requests).first(count)) RunVerb(request);
+    for (const Request& request : std::span(requests).first(count)) {
+      RunVerb(request);
+      ++executed_count_;
+    }
     return well_formed;
   }
 
@@ -93,7 +95,7 @@ class Execution {
       case Verb::kCompareAndSwap:
         return CompareAndSwap(request.handle, request.offset, request.expected, request.desired);
       case Verb::kFlush:
-        return Flush(request.handle);
+        break;
     }
   }
 
@@ -102,7 +104,7 @@ class Execution {
       const size_t limit = region.on_append ? region.filled.load() : MemoryOf(region).size();
       if (!Fits(offset, size, limit) || !Fits(read_size_, size, kTransferSizeMax)) return false;
       read_size_ += size;
-      Encode(results_, VerbStatus::kOk, std::string_view(MemoryOf(region).data() + offset, size));
+      if (size > 0) List(VerbStatus::kOk, std::string_view(MemoryOf(region).data() + offset, size));
       return true;
     });
   }
@@ -114,7 +116,7 @@ class Execution {
       char* place = MemoryOf(region).data() + offset;
       bytes.copy(place, bytes.size());
       if (region.accepts && !region.accepts({place, bytes.size()})) {
-        Encode(results_, VerbStatus::kRejected);
+        List(VerbStatus::kRejected);
         return true;
       }
       written_size_ += bytes.size();
@@ -122,7 +124,6 @@ class Execution {
         region.filled.store(offset + bytes.size(), std::memory_order_release);
         region.on_append(region.block, {place, bytes.size()});
       }
-      Encode(results_, VerbStatus::kOk);
       return true;
     });
   }
@@ -134,27 +135,24 @@ class Execution {
       char* word = MemoryOf(region).data() + offset;
       const auto previous = Load<uint64_t>(word);
       if (previous == expected) Save(word, desired);
-      Encode(results_, VerbStatus::kOk, previous);
+      List(VerbStatus::kOk, previous);
       return true;
     });
   }
 
-  void Flush(Handle handle) {
-    Access(handle, [&](Region& /*region*/) {
-      awaits_disk_ = true;
-      Encode(results_, VerbStatus::kOk);
-      return true;
-    });
+  template <class... Values>
+  void List(VerbStatus status, const Values&... values) {
+    Encode(results_, executed_count_, status, values...);
   }
 
-  // `verb` appends its own result, or returns false if it is out of bounds.
+  // `verb` lists any result of its own, or returns false if it is out of bounds.
   template <class Body>
   void Access(Handle handle, Body verb) {
     bool in_bounds = false;
     if (!regions_.Access(handle, [&](Region& region) { in_bounds = verb(region); })) {
-      Encode(results_, VerbStatus::kRevoked);
+      List(VerbStatus::kRevoked);
     } else if (!in_bounds) {
-      Encode(results_, VerbStatus::kOutOfBounds);
+      List(VerbStatus::kOutOfBounds);
     }
   }
 
@@ -162,9 +160,9 @@ class Execution {
   Reader batch_;
   Buffer& results_;
   size_t verb_count_ = 0;
+  size_t executed_count_ = 0;
   size_t read_size_ = 0;
   size_t written_size_ = 0;
-  bool awaits_disk_ = false;
 };
 
 }  // namespace
@@ -172,10 +170,12 @@ class Execution {
 BatchOutcome ExecuteBatch(Regions& regions, std::string_view frame, Buffer& results) {
   uint8_t version = 0;
   std::string_view batch;
-  if (!Decode(frame, version, batch) || version != kVerbFormatVersion) {
+  bool flushes = false;
+  if (!Decode(frame, version, batch, flushes) || version != kVerbFormatVersion ||
+      !Execution(regions, batch, results).Run()) {
     return BatchOutcome::kMalformed;
   }
-  return Execution(regions, batch, results).Run();
+  return flushes ? BatchOutcome::kAwaitsDisk : BatchOutcome::kDone;
 }
 
 }  // namespace weir::pool

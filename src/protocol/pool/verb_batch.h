@@ -9,11 +9,11 @@ namespace weir::pool {
 
 enum class BatchOutcome : uint8_t {
   kDone,
-  kAwaitsDisk,  // It has a FLUSH that was accepted.
+  kAwaitsDisk,  // It has a FLUSH.
   kMalformed,   // The verbs before the flaw have been executed.
 };
 
-// Executes a batch's verbs in order, and appends their results.
+// Executes a batch's verbs in order, and lists those that failed or found something.
 BatchOutcome ExecuteBatch(Regions& regions, std::string_view frame, Buffer& results);
 
 }  // namespace weir::pool

@@ -6,16 +6,16 @@
 
 namespace weir::pool {
 
-// Opens every batch.
-inline constexpr uint8_t kVerbFormatVersion = 1;
+// Opens every batch. Its verbs follow, and then whether it has a FLUSH.
+inline constexpr uint8_t kVerbFormatVersion = 2;
 
 inline constexpr size_t kBatchVerbsMax = 4096;
 // For one WRITE, and for all the READs of one batch together.
 inline constexpr size_t kTransferSizeMax = 24 * kMiB;
 
 enum class ReplyKind : uint8_t {
-  kExecuted = 1,  // One result for each verb of the next batch.
-  kFlushed = 2,   // The outcome for the next few batches that had a FLUSH accepted.
+  kExecuted = 1,  // The verbs of the next batch that failed or found something.
+  kFlushed = 2,   // The outcome for the next few batches that had a FLUSH.
 };
 
 }  // namespace weir::pool

@@ -79,7 +79,7 @@ void RoundTrip(benchmark::State& state) {
   for ([[maybe_unused]] auto iteration : state) {
     for (const Handle handle : handles) {
       pair->Write(handle, offset, record, {});
-      if (flush) pair->Flush(handle, {});
+      if (flush) pair->Flush();
       pair->Read(handle, 0, 0, {});
     }
     offset = (offset + kRecordSize) % (kSegmentSize - kRecordSize);

@@ -52,8 +52,10 @@ class Verbs : public testing::Test, protected QueuePair::Listener {
   // As "SOURCE STATUS", followed by what a READ or a compare-and-swap found.
   void OnCompletion(const Completion& completion) override {
     constexpr std::string_view kNames[] = {"ok", "revoked", "bounds", "disk"};
+    const bool flushed = completion.verb == Verb::kFlush && completion.status == VerbStatus::kOk;
     std::string text =
-        fmt::format("{} {}", completion.tag.source, kNames[static_cast<int>(completion.status)]);
+        fmt::format("{} {}", completion.tag.source,
+                    flushed ? "flushed" : kNames[static_cast<int>(completion.status)]);
     if (!completion.bytes.empty()) text += fmt::format(" {}", completion.bytes);
     if (completion.previous != 0) text += fmt::format(" {}", completion.previous);
     completions_.push_back(std::move(text));
@@ -63,6 +65,11 @@ class Verbs : public testing::Test, protected QueuePair::Listener {
   std::vector<std::string> Await(size_t count) {
     EXPECT_TRUE(network_.TurnUntil([&] { return completions_.size() >= count; }));
     return std::exchange(completions_, {});
+  }
+
+  void ProbeAndFlush(Handle handle, uint64_t source) {
+    pair_->Read(handle, 0, 0, {source});
+    pair_->Flush();
   }
 
   void FinishDiskCall(bool durable) {
@@ -152,25 +159,26 @@ TEST_F(Verbs, AStaleHandleGetsNothingOfItsSuccessor) {
   pair_->Write(stale, 0, "old", {2});
   pair_->Read(stale, 0, 3, {3});
   pair_->CompareAndSwap(stale, 0, 0, 1, {4});
-  pair_->Flush(stale, {5});
+  pair_->Flush();
   pair_->Read(fresh, 0, 3, {6});
-  EXPECT_THAT(Await(6),
-              ElementsAre("1 ok", "2 revoked", "3 revoked", "4 revoked", "5 revoked", "6 ok new"));
-  EXPECT_THAT(disk_, IsEmpty());
+  pair_->Flush();
+  EXPECT_THAT(Await(5), ElementsAre("1 ok", "2 revoked", "3 revoked", "4 revoked", "6 ok new"));
+  FinishDiskCall(true);
+  EXPECT_THAT(Await(1), ElementsAre("6 flushed"));
 }
 
 TEST_F(Verbs, AStalledFlushDelaysOnlyItself) {
   const Handle handle = AddRegion(4096);
-  pair_->Flush(handle, {1});
+  ProbeAndFlush(handle, 1);
   pair_->Write(handle, 0, "a", {2});
-  pair_->Flush(handle, {3});
-  EXPECT_THAT(Await(1), ElementsAre("2 ok"));
-  pair_->Flush(handle, {4});
+  ProbeAndFlush(handle, 3);
+  EXPECT_THAT(Await(3), ElementsAre("1 ok", "2 ok", "3 ok"));
+  ProbeAndFlush(handle, 4);
   pair_->Read(handle, 0, 1, {5});
-  EXPECT_THAT(Await(1), ElementsAre("5 ok a"));
+  EXPECT_THAT(Await(2), ElementsAre("4 ok", "5 ok a"));
   ASSERT_EQ(disk_.size(), 2);
   FinishDiskCall(true);
-  EXPECT_THAT(Await(2), ElementsAre("1 ok", "3 ok"));
+  EXPECT_THAT(Await(2), ElementsAre("1 flushed", "3 flushed"));
   FinishDiskCall(false);
   EXPECT_THAT(Await(1), ElementsAre("4 disk"));
 }
@@ -178,33 +186,33 @@ TEST_F(Verbs, AStalledFlushDelaysOnlyItself) {
 TEST_F(Verbs, APacedLoopReportsAFlushWithItsNextReplyOrSoon) {
   const Handle handle = AddRegion(4096);
   const auto flush = [&](uint64_t source, size_t awaited = 1) {
-    pair_->Flush(handle, {source});
-    pair_->Read(handle, 0, 0, {});
+    ProbeAndFlush(handle, source);
     return Await(awaited);
   };
   network_.loop->set_spacing(1h);
-  for (const uint64_t source : {1, 2, 3}) ASSERT_THAT(flush(source), ElementsAre("0 ok"));
+  for (const uint64_t source : {1, 2, 3}) {
+    ASSERT_THAT(flush(source), ElementsAre(fmt::format("{} ok", source)));
+  }
   FinishDiskCall(true);
   FinishDiskCall(true);
   for (int turn = 0; turn < 10; ++turn) network_.loop->Turn(1ms);
   EXPECT_THAT(completions_, IsEmpty());
-  EXPECT_THAT(flush(4, 3), ElementsAre("1 ok", "2 ok", "0 ok"));
+  EXPECT_THAT(flush(4, 3), ElementsAre("1 flushed", "2 flushed", "4 ok"));
 
   FinishDiskCall(true);
   FinishDiskCall(false);
-  EXPECT_THAT(Await(2), ElementsAre("3 ok", "4 disk"));
+  EXPECT_THAT(Await(2), ElementsAre("3 flushed", "4 disk"));
 
   network_.loop->set_spacing(1ms);
   flush(5);
   FinishDiskCall(true);
-  EXPECT_THAT(Await(1), ElementsAre("5 ok"));
+  EXPECT_THAT(Await(1), ElementsAre("5 flushed"));
 }
 
 TEST_F(Verbs, ALongStallCostsABoundedNumberOfDiskCalls) {
   const Handle handle = AddRegion(0);
   for (uint64_t source = 0; source < 1500; ++source) {
-    pair_->Flush(handle, {source});
-    pair_->Read(handle, 0, 0, {});
+    ProbeAndFlush(handle, source);
     Await(1);
   }
   ASSERT_EQ(disk_.size(), 1024);
@@ -212,13 +220,13 @@ TEST_F(Verbs, ALongStallCostsABoundedNumberOfDiskCalls) {
   EXPECT_EQ(Await(1024).size(), 1024);
   ASSERT_EQ(disk_.size(), 1);
   FinishDiskCall(true);
-  EXPECT_EQ(Await(1500 - 1024).back(), "1499 ok");
+  EXPECT_EQ(Await(1500 - 1024).back(), "1499 flushed");
 }
 
 TEST_F(Verbs, ABreakDropsWhatWasPendingAndTheNextVerbReconnects) {
   const Handle handle = AddRegion(0);
-  pair_->Flush(handle, {1});
-  ASSERT_TRUE(network_.TurnUntil([&] { return !disk_.empty(); }));
+  ProbeAndFlush(handle, 1);
+  ASSERT_THAT(Await(1), ElementsAre("1 ok"));
   StartServer(0us);
   ASSERT_TRUE(network_.TurnUntil([&] { return broken_count_ == 1; }));
   FinishDiskCall(true);
@@ -227,8 +235,8 @@ TEST_F(Verbs, ABreakDropsWhatWasPendingAndTheNextVerbReconnects) {
 }
 
 TEST_F(Verbs, TheDiskMayAnswerAfterTheLoopIsGone) {
-  pair_->Flush(AddRegion(0), {1});
-  ASSERT_TRUE(network_.TurnUntil([&] { return !disk_.empty(); }));
+  ProbeAndFlush(AddRegion(0), 1);
+  ASSERT_THAT(Await(1), ElementsAre("1 ok"));
   pair_.reset();
   server_.reset();
   network_.listener.reset();
@@ -242,12 +250,12 @@ TEST_F(Verbs, LatencyHoldsCompletionsButNotTheLoop) {
   const Handle handle = AddRegion(4096, true);
   const Instant start = network_.loop->now();
   pair_->Write(handle, 0, "a", {1});
-  pair_->Flush(handle, {2});
+  pair_->Flush();
   ASSERT_TRUE(network_.TurnUntil([&] { return !disk_.empty(); }));
   FinishDiskCall(true);
   ASSERT_TRUE(network_.TurnUntil([&] { return !completions_.empty(); }));
   EXPECT_GE(network_.loop->now() - start, 300ms);
-  EXPECT_THAT(Await(2), ElementsAre("1 ok", "2 ok"));
+  EXPECT_THAT(Await(2), ElementsAre("1 ok", "1 flushed"));
 
   StartServer(1h);
   ASSERT_TRUE(network_.TurnUntil([&] { return broken_count_ == 1; }));
@@ -294,11 +302,14 @@ TEST_F(Verbs, AMalformedBatchClosesOnlyItsConnection) {
   pair_->Write(handle, 0, "a", {});
   Await(1);
   std::string too_many;
-  for (size_t i = 0; i <= kBatchVerbsMax; ++i) too_many += Encoded(Verb::kFlush, handle);
+  for (size_t i = 0; i <= kBatchVerbsMax; ++i) too_many += Encoded(Verb::kRead, handle, 0U, 0U);
   const std::string cut_write = Encoded(Verb::kWrite, handle, 1U, 5U) + "abcd";
   for (const std::string& frame :
-       {std::string(), Encoded(99U, std::string()), Encoded(kVerbFormatVersion, too_many),
-        Encoded(kVerbFormatVersion, Encoded(9U, handle)), Encoded(kVerbFormatVersion, cut_write)}) {
+       {std::string(), Encoded(99U, std::string(), false),
+        Encoded(kVerbFormatVersion, too_many, false),
+        Encoded(kVerbFormatVersion, Encoded(9U, handle), false),
+        Encoded(kVerbFormatVersion, Encoded(Verb::kFlush, handle), false),
+        Encoded(kVerbFormatVersion, cut_write, false)}) {
     io::TestPeer peer(network_.loop->Dial(endpoint()));
     SendFrame(peer, frame);
     ASSERT_TRUE(network_.TurnUntil([&] { return peer.closed.has_value(); }));
@@ -311,10 +322,12 @@ TEST_F(Verbs, AMalformedBatchClosesOnlyItsConnection) {
 
 TEST_F(Verbs, AMalformedReplyBreaksThePair) {
   server_.reset();
-  const std::string wrong_size = Encoded(VerbStatus::kOk, std::string("abc"));
+  const std::string wrong_size = Encoded(0U, VerbStatus::kOk, std::string("abc"));
   for (const std::string& frame :
        {Encoded(9U, std::string()), Encoded(ReplyKind::kExecuted, wrong_size),
-        Encoded(ReplyKind::kExecuted, Encoded(77U)),
+        Encoded(ReplyKind::kExecuted, Encoded(0U, 77U)),
+        Encoded(ReplyKind::kExecuted, std::string()),
+        Encoded(ReplyKind::kExecuted, Encoded(1U, VerbStatus::kRevoked)),
         Encoded(ReplyKind::kFlushed, Encoded(true, 1U))}) {
     network_.accepted.clear();
     broken_count_ = 0;
@@ -330,7 +343,7 @@ TEST_F(Verbs, MutatedBatchesStayInsideTheirRegion) {
   const Fixed64 handle = AddRegion(4096);
   const std::string intact =
       Encoded(Verb::kWrite, handle, 4090U, std::string("abcdef"), Verb::kRead, handle, 4000U, 96U,
-              Verb::kCompareAndSwap, handle, 4088U, 1U, 2U, Verb::kFlush, handle);
+              Verb::kCompareAndSwap, handle, 4088U, 1U, 2U);
   std::mt19937 random(1);
   size_t malformed_count = 0;
   for (int round = 0; round < 50000; ++round) {
@@ -338,7 +351,7 @@ TEST_F(Verbs, MutatedBatchesStayInsideTheirRegion) {
     for (int i = 0; i < 2; ++i) verbs[random() % verbs.size()] = static_cast<char>(random());
     Buffer results;
     const BatchOutcome outcome =
-        ExecuteBatch(*regions_, Encoded(kVerbFormatVersion, verbs), results);
+        ExecuteBatch(*regions_, Encoded(kVerbFormatVersion, verbs, true), results);
     malformed_count += outcome == BatchOutcome::kMalformed;
     ASSERT_LT(results.size(), 2 * 4096);
   }

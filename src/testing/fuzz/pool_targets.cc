@@ -42,7 +42,7 @@ struct Pool {
 void RunVerbs(std::string_view input) {
   Pool pool;
   Buffer results;
-  pool::ExecuteBatch(*pool.regions, Exact(Encoded(pool::kVerbFormatVersion, input)).view(),
+  pool::ExecuteBatch(*pool.regions, Exact(Encoded(pool::kVerbFormatVersion, input, true)).view(),
                      results);
   WEIR_CHECK(results.size() <= input.size() * Pool::kSize);
   if (input.find(Pool::kFiller) == std::string_view::npos) {
@@ -63,8 +63,7 @@ Inputs VerbSeeds() {
     seeds.push_back(Encoded(Verb::kWrite, handle, 0U, std::string("some bytes"),  //
                             Verb::kWrite, handle, 10U, std::string(40, 'x'),      //
                             Verb::kRead, handle, 4U, 40U,                         //
-                            Verb::kCompareAndSwap, handle, 56U, 0U, 9U,           //
-                            Verb::kFlush, handle));
+                            Verb::kCompareAndSwap, handle, 56U, 0U, 9U));
   }
   return seeds;
 }

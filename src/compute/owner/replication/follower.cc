@@ -298,6 +298,7 @@ void Follower::PostVerbs() {
     return pump_timer_.Within(kPumpRetry);
   }
   if (link_.verbs_pending == 0) link_.awaited_since = lane_.loop.now();
+  const size_t pending_before = link_.verbs_pending;
   // A WRITE that completes shows that the ticket worked, so it doubles as the round's probe.
   while (!link_.places.empty() && link_.sent - link_.written < kBytesPendingMax) {
     const std::string_view record = window.At(link_.sent);
@@ -307,14 +308,16 @@ void Follower::PostVerbs() {
     verbs.Write(place.handle, place.offset, record, {link_.subscription, link_.sent, round});
     ++link_.verbs_pending;
   }
-  if (link_.probed_round < round) {
+  // A FLUSH needs a verb before it, or a node that has restarted since the sync would complete it.
+  if (link_.probed_round < round || (must_flush() && link_.verbs_pending == pending_before)) {
     link_.probed_round = round;
-    verbs.Read(link_.ticket.handle, 0, 0, {.source = link_.subscription, .round = round});
+    verbs.Read(link_.ticket.handle, 0, 0,
+               {link_.subscription, streaming() ? link_.sent : 0, round});
     ++link_.verbs_pending;
   }
   if (must_flush()) {
     link_.flushed = link_.sent;
-    verbs.Flush(link_.ticket.handle, {link_.subscription, link_.sent});
+    verbs.Flush();
     ++link_.verbs_pending;
   }
 }
