@@ -6,6 +6,7 @@
 #include "common/base/check.h"
 #include "common/base/codec.h"
 #include "common/base/counter.h"
+#include "common/base/prefetch.h"
 #include "common/io/disk/file_error.h"
 #include "memory/journal/format.h"
 
@@ -17,6 +18,7 @@ constexpr size_t kFrameSizeGoal = kMiB;
 // A write waits its turn at the device whatever its size. So a journal that has fallen behind takes
 // a larger share by writing many frames at once.
 constexpr size_t kWriteSizeGoal = 8 * kMiB;
+constexpr size_t kPrefetchDistance = 4;
 
 Counter commits("weir_journal_commits_total", "Group commits of the journal.");
 Counter entry_bytes("weir_journal_entry_bytes_total", "Bytes of entries put in the journal.");
@@ -75,10 +77,13 @@ absl::Status FrameWriter::AddFrame(std::span<QueuedEntry>& entries) {
   char* const frame = buffer_.data() + buffered_size_;
   char* const start = frame + sizeof(FrameHeader);
   char* end = start;
-  for (QueuedEntry& queued : entries.first(count)) {
-    end = PutEntry(end, queued.entry);
-    queued.owner.reset();
+  for (size_t i = 0; i < count; ++i) {
+    if (i + kPrefetchDistance < count) PrefetchHead(entries[i + kPrefetchDistance].entry.bytes);
+    PrefetchLine(entries[i].owner.get());
+    end = PutEntry(end, entries[i].entry);
   }
+  // Apart from the copies, as each of these waits for all earlier stores.
+  for (QueuedEntry& queued : entries.first(count)) queued.owner.reset();
   entries = entries.subspan(count);
   const size_t size = FrameSize(end - start);
   std::fill(end, frame + size, 0);

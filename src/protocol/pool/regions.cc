@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kChunkSize = 512;
 constexpr size_t kChunkCount = 8192;
 constexpr uint64_t kSlotCount = kChunkSize * kChunkCount;
+constexpr size_t kPrefetchedSizeMax = 2 * kKiB;
 
 // A handle is (generation * kSlotCount + slot index) ^ key. The key changes with the seed, so a
 // handle from an earlier start is as good as a random number.
@@ -32,6 +33,9 @@ class RegionTable final : public Regions {
       slot.handle = ((slot.handle ^ key_) + kSlotCount) ^ key_;
     } while (slot.handle == 0);
     slot.address.store(region.get(), std::memory_order_relaxed);
+    slot.block.store(region->block.get(), std::memory_order_relaxed);
+    slot.memory.store(region->block ? region->block->data() : nullptr, std::memory_order_relaxed);
+    slot.context.store(region->context, std::memory_order_relaxed);
     slot.region = std::move(region);
     return slot.handle;
   }
@@ -49,14 +53,19 @@ class RegionTable final : public Regions {
     free_.push_back(IndexOf(handle));
   }
 
-  void Prefetch(std::span<const Handle> handles) override {
-    for (const Handle handle : handles) {
-      if (const Slot* slot = Find(handle)) weir::Prefetch(slot, sizeof(Slot));
+  void Prefetch(std::span<const Target> targets) override {
+    for (const Target& target : targets) {
+      if (const Slot* slot = Find(target.handle)) PrefetchObject(*slot);
     }
-    for (const Handle handle : handles) {
-      if (const Slot* slot = Find(handle)) {
-        weir::Prefetch(slot->address.load(std::memory_order_relaxed), sizeof(Region));
-      }
+    for (const Target& target : targets) {
+      const Slot* slot = Find(target.handle);
+      if (slot == nullptr) continue;
+      weir::Prefetch(slot->address.load(std::memory_order_relaxed), sizeof(Region));
+      if (target.written_size == 0) continue;
+      PrefetchLine(slot->block.load(std::memory_order_relaxed));
+      PrefetchLine(slot->context.load(std::memory_order_relaxed));
+      weir::Prefetch(slot->memory.load(std::memory_order_relaxed),
+                     std::min(target.written_size, kPrefetchedSizeMax), target.offset);
     }
   }
 
@@ -76,7 +85,11 @@ class RegionTable final : public Regions {
     std::mutex mutex;
     Handle handle = 0;  // The last one issued, live only while there is a region.
     std::shared_ptr<Region> region;
-    std::atomic<const Region*> address = nullptr;  // For prefetching; it may dangle.
+    // For prefetching; they may dangle.
+    std::atomic<const Region*> address = nullptr;
+    std::atomic<const void*> block = nullptr;
+    std::atomic<const void*> memory = nullptr;
+    std::atomic<const void*> context = nullptr;
 
     bool Holds(Handle wanted) const { return handle == wanted && region != nullptr; }
   };

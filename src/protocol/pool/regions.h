@@ -24,6 +24,8 @@ struct Region {
   absl::AnyInvocable<void(const Block& block, std::string_view bytes)> on_append;
   // If set, it sees those bytes before `filled` moves, and may refuse them.
   absl::AnyInvocable<bool(std::string_view bytes)> accepts;
+  // The cache line that those two use, to be prefetched.
+  const void* context = nullptr;
   std::atomic<size_t> filled = 0;
 
   // Held by Regions::Access(), because a region may be registered under several handles.
@@ -42,8 +44,13 @@ class Regions {
   // does nothing. Must not be called from inside Access() or `on_append` of the same region.
   virtual void Revoke(Handle handle) = 0;
 
-  // Starts to load what Access() will need of each. That takes two steps, so it pays for several.
-  virtual void Prefetch(std::span<const Handle> handles) = 0;
+  struct Target {
+    Handle handle = 0;
+    uint64_t offset = 0;
+    size_t written_size = 0;
+  };
+  // Starts to load what a verb will need of each. That takes two steps, so it pays for several.
+  virtual void Prefetch(std::span<const Target> targets) = 0;
   // Runs `verb` on the region, excluding revocation and other verbs. False if there is none.
   virtual bool Access(Handle handle, absl::FunctionRef<void(Region&)> verb) = 0;
 };

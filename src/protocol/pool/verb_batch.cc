@@ -70,15 +70,16 @@ class Execution {
   // Most verbs are for different regions, whose cache misses a group takes side by side.
   bool RunGroup() {
     std::array<Request, kGroupSize> requests;
-    std::array<Handle, kGroupSize> handles{};
+    std::array<Regions::Target, kGroupSize> targets;
     size_t count = 0;
     bool well_formed = true;
     for (; count < kGroupSize && !batch_.done(); ++count) {
       well_formed = ++verb_count_ <= kBatchVerbsMax && Parse(batch_, requests[count]);
       if (!well_formed) break;
-      handles[count] = requests[count].handle;
+      targets[count] = {requests[count].handle, requests[count].offset,
+                        requests[count].bytes.size()};
     }
-    regions_.Prefetch(std::span(handles).first(count));
+    regions_.Prefetch(std::span(targets).first(count));
     for (const Request& request : std::span(requests).first(count)) {
       RunVerb(request);
       ++executed_count_;

@@ -104,9 +104,10 @@ wire::Room Inbox::Grant(const wire::Grant& request, Instant now, uint64_t unflus
   if (region->block == nullptr) return room;
 
   region->accepts = [this](std::string_view records) { return Accept(records); };
-  region->on_append = [this, on_news = std::move(on_news)](const pool::Block& block,
-                                                           std::string_view bytes) mutable {
-    if (!has_news_.exchange(true)) on_news();
+  if (segments_.empty()) on_news_ = std::move(on_news);
+  region->context = this;
+  region->on_append = [this](const pool::Block& block, std::string_view bytes) {
+    if (!has_news_.exchange(true)) on_news_();
     node_.journal->Enqueue({range_, static_cast<uint8_t>(EntryKind::kRecords), bytes}, block);
   };
   const bool single = size > std::max(ordinary_size, wire::kLargeRecordSize);

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "common/base/prefetch.h"
 #include "memory/replica/node.h"
 #include "memory/replica/writes/grant_pacer.h"
 #include "protocol/log/record.h"
@@ -55,13 +56,16 @@ class Inbox {
   size_t OrdinarySize(size_t size_wanted) const;
   pool::Block Allocate(size_t size, wire::Priority priority) const;
 
-  Node& node_;
+  // What every WRITE needs lies in one cache line.
+  alignas(kCacheLineSize) Node& node_;
   RangeId range_;
+  std::atomic<bool> has_news_ = false;
+  log::Point end_;  // Of the last WRITE. While there are segments, only the verb thread uses it.
+  Task on_news_;    // Likewise.
+
   GrantPacer pacer_;
   std::deque<Granted> segments_;
   size_t drained_ = 0;  // Of the first segment.
-  std::atomic<bool> has_news_ = false;
-  log::Point end_;  // Of the last WRITE. While there are segments, only the verb thread uses it.
 };
 
 }  // namespace weir::replica
