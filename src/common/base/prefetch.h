@@ -25,6 +25,10 @@ inline void Prefetch(const void* start, size_t size, size_t distance = 0) {
   }
 }
 
+inline void PrefetchFromTo(const void* start, const void* end) {
+  Prefetch(start, reinterpret_cast<uintptr_t>(end) - reinterpret_cast<uintptr_t>(start));
+}
+
 // The first few lines of what may be long. The processor sees the rest coming by itself.
 inline void PrefetchHead(std::string_view bytes, size_t distance = 0) {
   constexpr size_t kSizeMax = 8 * kCacheLineSize;

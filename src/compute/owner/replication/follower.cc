@@ -113,7 +113,7 @@ void Follower::Await(OnFenceReply& on_reply) {
 void Follower::Begin(const wire::Fence::Reply& fenced, bool votes) {
   link_.phase = Phase::kFenced;
   link_.ticket = fenced.ticket;
-  link_.subscription = peer_.Subscribe(*this);
+  link_.subscription = peer_.Subscribe(*this, &log_);
   link_.ack_disk = lane_.options.ack_disk || fenced.ack_disk;
   link_.counts = votes;
   // The checkpoint that an empty one copies may no longer name it as a founder.
@@ -172,7 +172,7 @@ std::optional<Position> Follower::needs_from() const {
 
 void Follower::Pump() {
   if (!attached()) return;
-  const bool catching_up = link_.phase == Phase::kSyncing || upper_keys_.has_value();
+  const bool catching_up = link_.phase == Phase::kSyncing || (!streaming() && upper_keys_);
   if (catching_up && link_.paced && counts() && !log_.CanSpare(*this)) {
     return Detach("the quorum now waits for its paced copy");
   }

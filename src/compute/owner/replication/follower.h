@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "common/base/fifo.h"
+#include "common/base/prefetch.h"
 #include "compute/owner/lane.h"
 #include "compute/owner/replication/segments.h"
 #include "compute/owner/takeover/freeing_check.h"
@@ -47,6 +48,8 @@ class Follower final : Peer::Subscriber {
   bool Shrink();
   void Detach(std::string_view why);
   void Become(Role role);
+  // Starts to load what Pump() needs.
+  void Prefetch() const { PrefetchFromTo(this, &link_.rejoin_target); }
 
   Role role() const { return role_; }
   bool member() const { return role_ == Role::kMember; }

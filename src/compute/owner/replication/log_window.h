@@ -36,17 +36,28 @@ class LogWindow {
   // Drops the records that end by that position.
   void DropBelow(Position position) {
     while (!records_.empty() && start() + records_.front().bytes.size() <= position) {
-      total_bytes_ -= records_.Pop().bytes.size();
+      Buffer bytes = records_.Pop().bytes;
+      total_bytes_ -= bytes.size();
+      if (bytes.capacity() <= kSpareSizeMax) spare_ = std::move(bytes);
     }
   }
 
+  // An empty buffer, with the memory of a dropped record if there is one.
+  Buffer TakeSpare() {
+    spare_.Clear();
+    return std::move(spare_);
+  }
+
  private:
+  static constexpr size_t kSpareSizeMax = 64 * kKiB;
+
   struct Entry {
     Position start;
     Buffer bytes;
   };
 
   Fifo<Entry, 4> records_;
+  Buffer spare_;
   Position end_;
   size_t& total_bytes_;
 };

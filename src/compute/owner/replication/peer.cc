@@ -1,5 +1,6 @@
 #include "compute/owner/replication/peer.h"
 
+#include "common/base/prefetch.h"
 #include "protocol/wire/replica_calls.h"
 
 namespace weir::owner {
@@ -77,14 +78,21 @@ bool Peer::quiet() const {
 
 void Peer::OnCompletion(const pool::Completion& completion) {
   completed_at_ = loop_.now();
-  if (Subscriber** subscriber = subscribers_.Find(completion.tag.source)) {
-    (*subscriber)->OnCompletion(completion);
+  if (const Subscription* found = subscribers_.Find(completion.tag.source)) {
+    found->subscriber->OnCompletion(completion);
+  }
+}
+
+void Peer::Foresee(const pool::Tag& tag) {
+  if (const Subscription* found = subscribers_.Find(tag.source)) {
+    Prefetch(found->subscriber, 4 * kCacheLineSize);
+    PrefetchLine(found->context);
   }
 }
 
 void Peer::OnBroken() {
   for (const uint64_t subscription : subscribers_.Ids()) {
-    if (Subscriber** subscriber = subscribers_.Find(subscription)) (*subscriber)->OnBroken();
+    if (const Subscription* found = subscribers_.Find(subscription)) found->subscriber->OnBroken();
   }
 }
 

@@ -33,7 +33,10 @@ class Peer final : pool::QueuePair::Listener {
   // TCP's back-off, and are opened anew.
   void Reconnect(std::optional<Instant> silent_since);
 
-  uint64_t Subscribe(Subscriber& subscriber) { return subscribers_.Add(&subscriber); }
+  // The subscriber's start and the line at `context` are prefetched for its completions.
+  uint64_t Subscribe(Subscriber& subscriber, const void* context) {
+    return subscribers_.Add(Subscription{&subscriber, context});
+  }
   void Unsubscribe(uint64_t subscription) { subscribers_.Remove(subscription); }
 
   const std::string& name() const { return name_; }
@@ -52,7 +55,13 @@ class Peer final : pool::QueuePair::Listener {
   ReadShare& read_share() { return read_share_; }
 
  private:
+  struct Subscription {
+    Subscriber* subscriber;
+    const void* context;
+  };
+
   void OnCompletion(const pool::Completion& completion) override;
+  void Foresee(const pool::Tag& tag) override;
   void OnBroken() override;
 
   void BreakVerbs();
@@ -64,7 +73,7 @@ class Peer final : pool::QueuePair::Listener {
   rpc::Caller calls_;
   std::unique_ptr<pool::QueuePair> verbs_;
   std::string verbs_address_;
-  SlotTable<Subscriber*> subscribers_;
+  SlotTable<Subscription> subscribers_;
   bool inventory_asked_ = false;
   std::vector<OnInventory> await_next_inventory_;
   Instant expecting_since_;

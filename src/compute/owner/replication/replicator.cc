@@ -95,6 +95,7 @@ size_t Replicator::SizeOf(std::span<const log::Mutation> mutations, std::string_
 void Replicator::AppendWrite(const log::Write& write, std::span<const log::Mutation> mutations) {
   if (writes_.empty()) {
     coder_ = {};
+    writes_ = window_.TakeSpare();
     writes_.Reserve(record_size_expected_);
     writes_.Extend(log::Record::kHeaderSize);
     ScheduleTurnEnd();
@@ -185,10 +186,15 @@ template <class Measure>
 uint64_t Replicator::OnMajority(Measure measure) const {
   absl::InlinedVector<uint64_t, 4> values;
   for (const Follower& follower : followers_) {
-    values.push_back(follower.counts() ? std::invoke(measure, follower) : 0);
+    if (follower.counts()) values.push_back(std::invoke(measure, follower));
   }
-  std::ranges::sort(values, std::greater());
-  return values[majority() - 1];
+  uint64_t reached = 0;
+  for (const uint64_t value : values) {
+    const size_t count =
+        std::ranges::count_if(values, [&](uint64_t other) { return other >= value; });
+    reached = std::max(reached, count >= majority() ? value : 0);
+  }
+  return reached;
 }
 
 template <class Test>
@@ -293,12 +299,19 @@ bool Replicator::CanSpare(const Follower& follower) const {
   return others >= majority();
 }
 
+// A lane's ranges do not all fit in its cache. This takes the misses side by side.
+void Replicator::JoinTurn() {
+  PrefetchFromTo(this, &rival_timer_);
+  for (const Follower& follower : followers_) follower.Prefetch();
+  turn_end_.Schedule();
+}
+
 void Replicator::EndTurn() {
   // This may admit waiting writes and start reads, which then leave with the rest.
   AdvanceQuorum();
   if (CompleteIsDue()) Append(log::Kind::kComplete, log::Complete{});
   CloseWrites();
-  turn_end_.Cancel();  // What the steps above have scheduled it for leaves now.
+  turn_end_scheduled_ = false;  // Only now, as what the steps above have added leaves at once.
   round_posted_ = true;
   for (Follower& follower : followers_) follower.Pump();
   TrimWindow();
@@ -348,6 +361,7 @@ void Replicator::TrimWindow() {
 void Replicator::OnIdle() {
   const Duration quiet = lane_.loop.now() - appended_at_;
   bool settled = quiet >= kShrinkAfter;
+  if (settled) window_.TakeSpare();
   for (Follower& follower : followers_) {
     if (quiet >= kIdleAfter) settled = follower.Tell() && settled;
     if (quiet >= kShrinkAfter) settled = follower.Shrink() && settled;

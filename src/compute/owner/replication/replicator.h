@@ -63,6 +63,7 @@ class Replicator {
     Encode(record, body);
     WEIR_CHECK(state_.Apply(CloseRecord(record, kind)));
     window_.Append(std::move(record));
+    range_news_ = true;
     if (kind == log::Kind::kPin) pinned_at_ = window_.end();
   }
 
@@ -118,6 +119,8 @@ class Replicator {
   // At the end of the log.
   const log::RangeState& state() const { return state_; }
   const Descriptor& range() const { return state_.range; }
+  // Whether range() may have changed since the last call.
+  bool TakeRangeNews() { return std::exchange(range_news_, false); }
   const log::RetryTable& retries() const { return state_.retries; }
   // In any role. None is ever removed.
   const std::deque<Follower>& followers() const { return followers_; }
@@ -158,7 +161,10 @@ class Replicator {
   log::Record CloseRecord(Buffer& record, log::Kind kind);
   void CloseWrites();
   bool CompleteIsDue() const;
-  void ScheduleTurnEnd() { turn_end_.Schedule(); }
+  void ScheduleTurnEnd() {
+    if (!std::exchange(turn_end_scheduled_, true)) JoinTurn();
+  }
+  void JoinTurn();
   void EndTurn();
   void AdvanceQuorum();
   uint64_t LastConfirmed();
@@ -174,6 +180,7 @@ class Replicator {
   template <class Test>
   bool OfMajority(Test test) const;
 
+  bool turn_end_scheduled_ = false;  // First, as the followers have this line prefetched.
   Lane& lane_;
   Listener& listener_;
   log::RangeState
@@ -193,6 +200,7 @@ class Replicator {
   Position urgent_ = 0;        // See MarkUrgent().
   Position pinned_at_ = 0;     // The end of the last pin record.
   bool frozen_ = false;
+  bool range_news_ = false;
   Instant appended_at_;
   Instant uncommitted_since_;  // Since the last progress, or since there has been any to make.
   WaitQueue<Waiter> commit_waiters_;

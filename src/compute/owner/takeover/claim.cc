@@ -225,7 +225,9 @@ void Claim::OnProgress() {
   if (starts && IsBarred()) return OnStuck(served_range_->log().epoch());
   served_range_->OnProgress();
   if (joiner_->sealed()) return joiner_->OnProgress();
-  if (serving_ && served_range_->log().range() != announced_) Announce();
+  if (Replicator& log = served_range_->log(); serving_ && log.TakeRangeNews()) {
+    if (log.range() != announced_) Announce();
+  }
   if (!starts) return ResumeWritesIfStarting();
   serving_ = true;
   takeovers.Add();
