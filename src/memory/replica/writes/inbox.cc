@@ -14,6 +14,7 @@ using wire::Shortage;
 
 constexpr auto kLog = pool::Arena::Use::kLog;
 constexpr size_t kSegmentCountMax = 64;
+constexpr size_t kPrefetchedSizeMax = 512 * kKiB;
 // Puts are paced from the first share of the budget on, and end at the second. The rest is kept
 // for erasures, and records that are logged already may take a little more than all.
 constexpr double kPacedPressure = 0.65;
@@ -106,13 +107,16 @@ wire::Room Inbox::Grant(const wire::Grant& request, Instant now, uint64_t unflus
   region->accepts = [this](std::string_view records) { return Accept(records); };
   if (segments_.empty()) on_news_ = std::move(on_news);
   region->context = this;
-  region->on_append = [this](const pool::Block& block, std::string_view bytes) {
-    if (!has_news_.exchange(true)) on_news_();
+  const uint64_t number = ++granted_count_;
+  region->on_append = [this, number](const pool::Block& block, std::string_view bytes) {
+    if (number > written_number_) written_number_ = number;
+    const size_t before = news_size_.fetch_add(bytes.size());
+    if (before == 0 || (before < kMuch && before + bytes.size() >= kMuch)) on_news_();
     node_.journal->Enqueue({range_, static_cast<uint8_t>(EntryKind::kRecords), bytes}, block);
   };
   const bool single = size > std::max(ordinary_size, wire::kLargeRecordSize);
   room.segment = {node_.regions->Register(region), region->block->size(), single};
-  segments_.push_back({*room.segment, std::move(region)});
+  segments_.push_back({number, *room.segment, std::move(region)});
   return room;
 }
 
@@ -129,14 +133,14 @@ bool Inbox::Accept(std::string_view records) {
 }
 
 void Inbox::Drain(absl::FunctionRef<void(std::string_view, const pool::Block&)> take) {
-  has_news_.exchange(false);
+  news_size_.exchange(0);
   while (!segments_.empty()) {
     // Looked at first: once a later segment has been written, this one has all it will get.
-    const bool moved_on =
-        std::any_of(segments_.begin() + 1, segments_.end(),
-                    [](const Granted& later) { return later.region->filled > 0; });
+    const bool moved_on = written_number_ > segments_.front().number;
     const pool::Region& region = *segments_.front().region;
     const size_t filled = region.filled;
+    // Parsing would miss the cache for each write in turn, as it leaps over the values.
+    Prefetch(region.block->data(), std::min(filled - drained_, kPrefetchedSizeMax), drained_);
     if (filled > drained_) take({region.block->data() + drained_, filled - drained_}, region.block);
     drained_ = filled;
     const wire::Segment& segment = segments_.front().segment;

@@ -14,13 +14,13 @@ namespace weir::replica {
 // WRITE must hold intact records that follow the last. It goes to the journal at once; the replica
 // takes the bytes in later.
 //
-// The replica's lock guards all but has_news().
+// The replica's lock guards all but the three that tell of news.
 class Inbox {
  public:
   Inbox(Node& node, RangeId range) : node_(node), range_(range) {}
 
-  // `on_news` runs on a verb thread when has_news() becomes true. A sync wants size 0, and always
-  // gets room for a start record.
+  // `on_news` runs on a verb thread when has_news() or has_much() becomes true. A sync wants size
+  // 0, and always gets room for a start record.
   wire::Room Grant(const wire::Grant& request, Instant now, uint64_t unflushed_bytes, Task on_news);
 
   // Before a grant: where the log ends. While there are segments, it knows better.
@@ -32,8 +32,10 @@ class Inbox {
     return IndexesOverflow() || Strain(unflushed_bytes).pool >= 1;
   }
 
-  // Set before a WRITE reaches the journal, and cleared only by Drain().
-  bool has_news() const { return has_news_; }
+  // Raised before a WRITE reaches the journal, and cleared only by Drain().
+  size_t news_size() const { return news_size_; }
+  bool has_news() const { return news_size_ > 0; }
+  bool has_much() const { return news_size_ >= kMuch; }
   // Hands over what has arrived since the last call, in order.
   void Drain(absl::FunctionRef<void(std::string_view, const pool::Block&)> take);
   // Shows the same, and leaves it.
@@ -45,7 +47,10 @@ class Inbox {
   void Clear();
 
  private:
+  static constexpr size_t kMuch = 32 * kKiB;
+
   struct Granted {
+    uint64_t number;
     wire::Segment segment;  // Once it is full, only the log keeps the block.
     std::shared_ptr<pool::Region> region;
   };
@@ -59,12 +64,14 @@ class Inbox {
   // What every WRITE needs lies in one cache line.
   alignas(kCacheLineSize) Node& node_;
   RangeId range_;
-  std::atomic<bool> has_news_ = false;
+  std::atomic<size_t> news_size_ = 0;
+  std::atomic<uint64_t> written_number_ = 0;  // Of the latest segment that has had a WRITE.
   log::Point end_;  // Of the last WRITE. While there are segments, only the verb thread uses it.
   Task on_news_;    // Likewise.
 
   GrantPacer pacer_;
   std::deque<Granted> segments_;
+  uint64_t granted_count_ = 0;
   size_t drained_ = 0;  // Of the first segment.
 };
 

@@ -2,10 +2,10 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <deque>
 #include <mutex>
 #include <vector>
 
+#include "common/base/fifo.h"
 #include "common/io/loop/loop.h"
 #include "memory/replica/replica.h"
 
@@ -14,56 +14,42 @@ namespace weir::replica {
 // Has replicas take in their new records on a call loop, a little later, so that a verb thread
 // neither does that work nor pays for a wake-up with each batch.
 //
-// A visit to a replica costs dozens of cache misses, however little has arrived. So when many have
-// news they take turns, and each gathers more meanwhile. A read takes in what it needs by itself.
+// A visit to a replica costs dozens of cache misses, however little has arrived. So it comes soon
+// only if much has. A read takes in what it needs by itself.
 class Indexer {
  public:
-  explicit Indexer(io::Loop& loop) : loop_(loop), timer_(loop, [this] { Run(); }) {}
+  explicit Indexer(io::Loop& loop) : soon_(loop, 4ms), later_(loop, 64ms) {}
 
   // Thread-safe.
-  void Notify(Replica& replica) {
-    std::unique_lock lock(mutex_);
-    waiting_.push_back(&replica);
-    if (std::exchange(awake_, true)) return;
-    lock.unlock();
-    loop_.Post([this] { timer_.After(kPeriod); });
-  }
+  void Notify(Replica& replica) { (replica.inbox().has_much() ? soon_ : later_).Add(replica); }
 
  private:
-  static constexpr Duration kPeriod = 2ms;
-  static constexpr size_t kPeriodsPerRound = 16;
-  static constexpr size_t kVisitCountMin = 4;
+  // Visits all that were added, once in each period.
+  class Visits {
+   public:
+    Visits(io::Loop& loop, Duration period)
+        : loop_(loop), period_(period), timer_(loop, [this] { Run(); }) {}
 
-  void Run() {
-    {
-      const std::lock_guard lock(mutex_);
-      batch_.swap(waiting_);
-      awake_ = !batch_.empty() || !queue_.empty();
-      if (!awake_) return;
-    }
-    timer_.After(kPeriod);
-    for (Replica* replica : batch_) {
-      if (queued_.insert(replica).second) queue_.push_back(replica);
-    }
-    batch_.clear();
-    const size_t count = std::max(queue_.size() / kPeriodsPerRound, kVisitCountMin);
-    for (size_t i = 0; i < count && !queue_.empty(); ++i) {
-      Replica* replica = queue_.front();
-      queue_.pop_front();
-      queued_.erase(replica);
-      const std::lock_guard lock(*replica);
-      replica->Absorb();
-    }
-  }
+    void Add(Replica& replica);
 
-  io::Loop& loop_;
-  io::Timer timer_;
-  std::vector<Replica*> batch_;
-  std::deque<Replica*> queue_;
-  absl::flat_hash_set<Replica*> queued_;
-  std::mutex mutex_;  // Guards the rest.
-  std::vector<Replica*> waiting_;
-  bool awake_ = false;
+   private:
+    // False if there are none.
+    bool TakeAdded();
+    void Run();
+
+    io::Loop& loop_;
+    const Duration period_;
+    io::Timer timer_;
+    Fifo<Replica*> due_;
+    std::vector<Replica*> taken_;
+    absl::flat_hash_set<Replica*> seen_;
+    std::mutex mutex_;  // Guards the rest.
+    std::vector<Replica*> added_;
+    bool awake_ = false;
+  };
+
+  Visits soon_;
+  Visits later_;
 };
 
 }  // namespace weir::replica
