@@ -7,6 +7,8 @@ namespace weir::owner {
 namespace {
 
 constexpr Duration kQuietAfter = 5ms;
+// The threads of a node that was paused do not all answer at the same moment.
+constexpr Duration kThawTime = 5ms;
 
 }  // namespace
 
@@ -32,12 +34,18 @@ void Peer::BreakVerbs() {
 
 void Peer::Reconnect(std::optional<Instant> silent_since) {
   if (silent_since) {
-    if (completed_at_ <= *silent_since) BreakVerbs();
-    if (calls_.last_heard() <= *silent_since) calls_.Reset();
+    silent_since_ = *silent_since;
+    reset_timer_.After(kThawTime);
   }
   // Both are refused, having no handle.
   verbs().Read(0, 0, 0, {});
   calls_.Call(wire::Advance{}, [](const auto& /*result*/) {});
+}
+
+void Peer::ResetSilentConnections() {
+  if (completed_at_ <= silent_since_) BreakVerbs();
+  if (calls_.last_heard() <= silent_since_) calls_.Reset();
+  Reconnect(std::nullopt);
 }
 
 pool::QueuePair& Peer::verbs() {

@@ -30,7 +30,7 @@ class Peer final : pool::QueuePair::Listener {
   void SetAddress(const std::string& address);
 
   // Opens both connections ahead of need. Those that have been silent since then may be stuck in
-  // TCP's back-off, and are opened anew.
+  // TCP's back-off, and are opened anew unless they answer soon.
   void Reconnect(std::optional<Instant> silent_since);
 
   // The subscriber's start and the line at `context` are prefetched for its completions.
@@ -65,6 +65,7 @@ class Peer final : pool::QueuePair::Listener {
   void OnBroken() override;
 
   void BreakVerbs();
+  void ResetSilentConnections();
   void SendInventoryCall();
 
   io::Loop& loop_;
@@ -79,6 +80,8 @@ class Peer final : pool::QueuePair::Listener {
   Instant expecting_since_;
   Instant completed_at_;
   Instant next_touch_;
+  Instant silent_since_;
+  io::Timer reset_timer_{loop_, [this] { ResetSilentConnections(); }};
   ReadShare read_share_;
 };
 
