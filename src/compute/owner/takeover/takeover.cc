@@ -183,7 +183,7 @@ void Takeover::OnFenced(const std::string& node, const rpc::Result<wire::Fence::
     obstacle_ = fmt::format("{} cannot be fenced: {}", node, result.detail);
   } else if (take_.accept_loss && IsLaterThan(planned_epoch_, result.reply)) {
     return Expire();
-  } else if (!result.reply.granted) {
+  } else if (!result.reply.granted || result.reply.promised != epoch_) {
     obstacle_ = node + (result.reply.promised < epoch_ ? " has yet to make it from an older copy"
                                                        : " has promised a later epoch");
     take_.epoch = std::max(take_.epoch, result.reply.promised);
