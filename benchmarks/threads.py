@@ -6,6 +6,7 @@ scheduled in a second, and the share of a core that the busiest took. `--rate 0`
 Give each range several MiB, or the planner's attempts to join them are counted too.
 """
 
+import math
 import re
 import time
 from pathlib import Path
@@ -49,8 +50,10 @@ def main() -> None:
             time.sleep(flags.seconds)
             after = usage_of(cluster)
     writes = result["writes"]
-    print(f"{flags.ranges} ranges: {writes['rate']:,.0f} writes/s, p50 {writes['p50_ms']:.1f}, "
-          f"p99 {writes['p99_ms']:.0f}, worst {writes['worst_ms']:.0f} ms, "
+    # Where writes failed, a wait has no value.
+    p50, p99, worst = (writes[f"{name}_ms"] or math.inf for name in ("p50", "p99", "worst"))
+    print(f"{flags.ranges} ranges: {writes['rate']:,.0f} writes/s, "
+          f"p50 {p50:.1f}, p99 {p99:.0f}, worst {worst:.0f} ms, "
           f"{writes['misses']} missed, {result['wrong']} wrong, "
           f"{result['cpu_s_per_million']['nodes']:.2f} CPU-s per million")
     costs = []

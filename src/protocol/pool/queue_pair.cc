@@ -40,7 +40,8 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
   }
 
   void Flush() override {
-    WEIR_CHECK(link_ && link_->batch_verb_count > 0);
+    WEIR_CHECK(link_.has_value());
+    WEIR_CHECK(link_->batch_verb_count > 0);
     link_->batch_flushes = link_->posted.items().back().flushes = true;
   }
 

@@ -20,13 +20,10 @@ void Indexer::Visits::Add(Replica& replica) {
 bool Indexer::Visits::TakeAdded() {
   {
     const std::lock_guard lock(mutex_);
-    taken_.swap(added_);
-    awake_ = !taken_.empty();
+    due_.swap(added_);
+    awake_ = !due_.empty();
   }
-  for (Replica* replica : taken_) {
-    if (seen_.insert(replica).second) due_.Push(replica);
-  }
-  taken_.clear();
+  std::erase_if(due_, [this](Replica* replica) { return !seen_.insert(replica).second; });
   seen_.clear();
   return !due_.empty();
 }
@@ -34,8 +31,9 @@ bool Indexer::Visits::TakeAdded() {
 void Indexer::Visits::Run() {
   if (due_.empty() && !TakeAdded()) return;
   for (size_t size = 0; size < kTurnSize && !due_.empty();) {
-    Replica& replica = *due_.Pop();
-    if (!due_.empty()) Prefetch(due_.front(), sizeof(Replica));
+    Replica& replica = *due_.back();
+    due_.pop_back();
+    if (!due_.empty()) Prefetch(due_.back(), sizeof(Replica));
     if (!replica.inbox().has_news()) continue;
     size += kVisitSize + replica.inbox().news_size();
     const std::lock_guard lock(replica);

@@ -5,7 +5,6 @@
 #include <mutex>
 #include <vector>
 
-#include "common/base/fifo.h"
 #include "common/io/loop/loop.h"
 #include "memory/replica/replica.h"
 
@@ -40,8 +39,7 @@ class Indexer {
     io::Loop& loop_;
     const Duration period_;
     io::Timer timer_;
-    Fifo<Replica*> due_;
-    std::vector<Replica*> taken_;
+    std::vector<Replica*> due_;
     absl::flat_hash_set<Replica*> seen_;
     std::mutex mutex_;  // Guards the rest.
     std::vector<Replica*> added_;
