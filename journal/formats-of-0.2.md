@@ -1,6 +1,7 @@
 # The stored formats of 0.2
 
-**Status: designed, not built,** except for the folders' own records. Sizes are computed, not measured.
+**Status: built,** except for the level in etcd. Nothing writes a level record or a dump's stamps yet. Pins and the floor got no time of their own, and
+[expiry](expiry.md) says why. Sizes are computed, not measured.
 
 ## The problem
 

@@ -269,8 +269,8 @@ def test_every_command_on_every_node(cluster, node, prefix):
     assert call("SNAPSHOT", "CLOSE", snapshot) == "OK"
     with pytest.raises(redis.ResponseError, match="equal up to"):
         client.delete(fare, "other")
-    with pytest.raises(redis.ResponseError, match="EX"):
-        client.set(fare, "5", ex=10)
+    with pytest.raises(redis.ResponseError, match="invalid expire time"):
+        client.set(fare, "5", ex=-1)
     assert cluster.patient(1 - node).get(fare) == b"4"
     assert client.delete(fare, state, tip) == 2
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include "weir/types.h"
 
 namespace weir {
@@ -15,6 +16,12 @@ class Store {
 
   virtual void Put(std::string_view key, std::string_view value, WriteCallback done) = 0;
   virtual void Erase(std::string_view key, WriteCallback done) = 0;
+  // Erases the keys from `start` up to but excluding `end`, one range after another. An empty `end`
+  // is unbounded. It is not ordered with writes that are under way. After kUnknown, any part of the
+  // interval may be erased.
+  void EraseRange(std::string_view start, std::string_view end, WriteCallback done) {
+    EraseRest(start, std::string(end), /*has_begun=*/false, std::move(done));
+  }
   // Applies the steps atomically and reports one outcome for each. All keys must be in one group:
   // equal up to the end of their first "{...}". After kCheckFailed there are outcomes only up to
   // the step that failed, and none was applied.
@@ -44,6 +51,22 @@ class Store {
   // For a program that serves many users: the operations issued from now on are for this one. Under
   // overload each party gets a fair share, so one that asks for little is not refused.
   virtual void ActFor(uint64_t /*party*/) {}
+
+ private:
+  void EraseRest(std::string_view start, const std::string& end, bool has_begun,
+                 WriteCallback done) {
+    Operation step;
+    step.kind = Operation::Kind::kEraseRange;
+    step.key = start;
+    step.value = end;
+    Transact({&step, 1}, [this, end, has_begun, done = std::move(done)](
+                             Status status, std::span<const Outcome> outcomes) {
+      if (status.ok() && !outcomes[0].new_value.empty())
+        return EraseRest(outcomes[0].new_value, end, /*has_begun=*/true, done);
+      if (!status.ok() && has_begun) status.code = Status::Code::kUnknown;
+      done(status);
+    });
+  }
 };
 
 }  // namespace weir

@@ -58,6 +58,10 @@ struct Operation {
     kIncrementFloat,  // Adds the decimal fraction in `value`.
     kAppend,
     kOverwrite,  // Writes `value` from byte `first` on, after zero bytes if the key's is shorter.
+    kExpire,     // Only changes when the key expires. It is not applied to an absent key.
+    // For Store::EraseRange(), and alone in its transaction. Erases from `key` towards `value`, as
+    // far as one range goes. Outcome::new_value says where the rest starts, if there is any.
+    kEraseRange,
   };
   // What must hold for the step to be applied.
   enum class Condition : uint8_t {
@@ -67,11 +71,25 @@ struct Operation {
     kEquals,
     kNotEquals,  // Also holds for an absent key.
     // The key had no write between the start of the transaction that gave `watch` and the start of
-    // this one. It also fails if the key's range has changed owner since.
+    // this one, and has not expired. It also fails if the key's range has changed owner or had an
+    // EraseRange() since.
     kUnchanged,
+    // These four hold only for a key that is present.
+    kExpires,
+    kNeverExpires,
+    kExpiresSooner,  // Than the step's `expiry` says.
+    kExpiresLater,   // Or never.
   };
   // What the outcome tells about the key as it was before this step.
-  enum class Report : uint8_t { kNothing, kPresence, kValue, kSize, kPart };
+  enum class Report : uint8_t { kNothing, kPresence, kValue, kSize, kPart, kExpiry };
+  // When a key that the step writes expires, by the cluster's clocks.
+  enum class Expiry : uint8_t {
+    kUsual,  // kNever for a put, and kKeep for any other step.
+    kNever,
+    kKeep,
+    kAfter,  // In `expiry_ms`. The key is gone at once unless that is above 0.
+    kAt,     // At `expiry_ms` since 1970.
+  };
 
   Kind kind = Kind::kRead;
   std::string_view key;
@@ -79,6 +97,8 @@ struct Operation {
   Condition condition = Condition::kAlways;
   std::string_view expected;  // For kEquals and kNotEquals.
   Report report = Report::kNothing;
+  Expiry expiry = Expiry::kUsual;
+  int64_t expiry_ms = 0;
   // For Report::kPart, its first and last byte. Negative places count from the end.
   int32_t first = 0;
   int32_t last = 0;
@@ -95,6 +115,9 @@ struct Outcome {
   int64_t number = 0;          // The sum of kIncrement; the new size after kAppend or kOverwrite.
   std::string_view new_value;  // The sum of kIncrementFloat.
   uint64_t watch = 0;
+  // For Report::kExpiry: the time since 1970, and the time left. Both are 0 if it never expires.
+  int64_t expires_at_ms = 0;
+  int64_t expires_in_ms = 0;
   Reserved reserved = {};
 };
 

@@ -31,6 +31,7 @@ struct ComputeOptions {
   Duration replace_after = 60s;                    // --replace-after
   Duration turn_spacing = io::kSpacingMaxDefault;  // --turn-spacing
   bool fixed_replicas = false;                     // --fixed-replicas
+  bool allow_flush = false;                        // --allow-flush
 };
 
 // Of `node`, it has only the name, the credentials, the metrics, the memory and the lanes.
@@ -41,6 +42,7 @@ struct ProxyOptions {
   std::string cluster_id;                          // --cluster-id
   bool has_certificate = false;                    // --tls-cert-file. Its own ports then use TLS.
   Duration connect_timeout = 10s;                  // --connect-timeout
+  bool allow_flush = false;                        // --allow-flush
   Duration lease_timeout = 100ms;                  // --lease-timeout
   Duration turn_spacing = io::kSpacingMaxDefault;  // --turn-spacing
 };

@@ -17,7 +17,7 @@ const cases = {
     assert.deepEqual(await client.getBuffer(binaryKey), largestValue);
     assert.equal(await client.del(binaryKey), 1);
 
-    await assert.rejects(client.set(fare, "0", "EX", 10), /ReplyError: ERR .*EX/);
+    await assert.rejects(client.set(fare, "0", "EX", 0), /ReplyError: ERR invalid expire time/);
     await assert.rejects(client.lpop(fare), /ERR unknown command/);
     await assert.rejects(client.del(fare, "other"), /CROSSSLOT/);
     assert.equal(await client.get(fare), "18.50 €");

@@ -17,8 +17,8 @@ const cases = {
     assert.deepEqual(await binary.get(binaryKey), largestValue);
     assert.equal(await client.del(binaryKey), 1);
 
-    const expiration = { type: "EX", value: 10 };
-    await assert.rejects(client.set(fare, "0", { expiration }), /ERR .*EX/);
+    const expiration = { type: "EX", value: -1 };
+    await assert.rejects(client.set(fare, "0", { expiration }), /ERR invalid expire time/);
     await assert.rejects(client.lPop(fare), /ERR unknown command/);
     await assert.rejects(client.del([fare, "other"]), /CROSSSLOT/);
     assert.equal(await client.get(fare), "18.50 €");

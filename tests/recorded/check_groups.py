@@ -3,7 +3,8 @@
 The order must give every reply, respect real time, and keep a connection's calls on one key as they
 were sent. A refused call is not in it. A write in doubt is in it once or not at all, and never
 after a later write to one of its keys from its connection. A write whose node was
-fenced comes before every write that was sent after the fence.
+fenced comes before every write that was sent after the fence. A key may expire at any time
+after its time to live, counted from when that was sent.
 """
 
 import math
@@ -12,7 +13,7 @@ from dataclasses import dataclass, replace
 from typing import Iterator
 
 from recorded.history import Call, Undecided, Violation
-from recorded.reference import Rows, covers, execute, group_of, named_keys
+from recorded.reference import Rows, covers, execute, expiries, group_of, named_keys
 
 MAX_STATES = 2_000_000
 SCANS = (b"RANGE", b"KEYS")
@@ -112,9 +113,10 @@ def _ready(steps: list[Step], done: int) -> Iterator[Step]:
 
 def _moves(steps: list[Step], done: int, rows: Rows) -> list[tuple[int, Rows]]:
     """The likeliest move comes last."""
-    moves = []
-    for step in sorted(_ready(steps, done), key=lambda step: -step.call.deadline):
-        new_rows, reply = execute(rows, step.call.words)
+    ready = sorted(_ready(steps, done), key=lambda step: -step.call.deadline)
+    moves = [(done, left) for left in expiries(rows, ready[-1].call.deadline)] if ready else []
+    for step in ready:
+        new_rows, reply = execute(rows, step.call.words, step.call.sent)
         if step.call.in_doubt or reply == step.call.reply:
             move = done | step.bit | step.shuts_out, new_rows
             if not step.call.writes:

@@ -9,6 +9,8 @@ from recorded.history import NOT_AN_INTEGER, Call, Error, Reply, Words, queued
 # A watch that no write has ended is a row too: from this and its tag to its key.
 Rows = dict[bytes, bytes]
 _WATCH = b"\xff"
+# So is the time from which a key may expire: from this and the key to that time.
+_DEADLINE = b"\xfe"
 
 
 def group_of(key: bytes) -> bytes:
@@ -22,6 +24,8 @@ def named_keys(words: Words) -> Words:
         return tuple(key for command in queued(words) for key in named_keys(command))
     if words[0] == b"EXEC":
         return tuple(key for _, key, _ in _conditions(words))
+    if words[0] == b"DELRANGE":  # Only between keys that differ in their last byte.
+        return tuple(words[1][:-1] + bytes([last]) for last in range(words[1][-1], words[2][-1]))
     if words[0] in (b"MSET", b"MSETNX"):
         return words[1::2]
     takes_many = words[0] in (b"MGET", b"EXISTS", b"DEL", b"UNLINK", b"RANGE")
@@ -38,11 +42,18 @@ def written_keys(calls: list[Call]) -> list[bytes]:
     return sorted({key for call in calls if call.writes for key in named_keys(call.words)})
 
 
-def execute(rows: Rows, words: Words) -> tuple[Rows, Reply]:
+def expiries(rows: Rows, time: float) -> Iterator[Rows]:
+    """The rows without each key that may have expired by then."""
+    for key, deadline in rows.items():
+        if key.startswith(_DEADLINE) and float(deadline) <= time:
+            yield _changed(rows, {key: None, key[1:]: None})
+
+
+def execute(rows: Rows, words: Words, sent: float = 0) -> tuple[Rows, Reply]:
     """Returns the rows after the command, and its reply. `rows` is not changed."""
     name, args = words[0], words[1:]
     if name == b"MULTI":
-        return _transact(rows, queued(words))
+        return _transact(rows, queued(words), sent)
     if name == b"WATCH":
         return rows | {_WATCH + args[1]: args[0]}, b"OK"
     if name == b"GETRANGE":  # With places from 0 up.
@@ -65,7 +76,11 @@ def execute(rows: Rows, words: Words) -> tuple[Rows, Reply]:
         keys = sorted((key for key in rows if covers(words, key)), reverse=b"REV" in args)
         return rows, tuple(word for key in keys[:limit_of(words)] for word in (key, rows[key]))
     changes, reply = _write(rows, name, args)
-    return _changed(rows, changes), reply
+    if name.startswith((b"INCR", b"DECR", b"APPEND", b"SETRANGE")) or b"KEEPTTL" in args:
+        return _changed(rows, changes), reply
+    expires = name == b"PEXPIRE" or b"PX" in args
+    deadline = b"%f" % (sent + int(args[-1]) / 1000) if expires else None
+    return _changed(rows, {**changes, **{_DEADLINE + key: deadline for key in changes}}), reply
 
 
 def limit_of(words: Words) -> int | None:
@@ -85,13 +100,13 @@ def _holds(rows: Rows, name: bytes, key: bytes, operand: bytes) -> bool:
             b"IFNE": old != operand, b"WATCHED": _WATCH + operand in rows}[name]
 
 
-def _transact(before: Rows, commands: list[Words]) -> tuple[Rows, Reply]:
+def _transact(before: Rows, commands: list[Words], sent: float) -> tuple[Rows, Reply]:
     if commands[-1][0] == b"EXEC":
         if not all(_holds(before, *condition) for condition in _conditions(commands.pop())):
             return before, None
     rows, replies = before, []
     for command in commands:
-        rows, reply = execute(rows, command)
+        rows, reply = execute(rows, command, sent)
         if isinstance(reply, Error):
             return before, Error(f"EXECABORT Transaction discarded because of: {NOT_AN_INTEGER}")
         replies.append(reply)
@@ -113,6 +128,10 @@ def _write(rows: Rows, name: bytes, args: Words) -> tuple[Mapping[bytes, bytes |
         return dict(zip(args[::2], args[1::2])) if is_free else {}, int(is_free)
     if name in (b"DEL", b"UNLINK"):
         return dict.fromkeys(args), len(rows.keys() & set(args))
+    if name == b"DELRANGE":
+        return dict.fromkeys(named_keys((name, *args))), b"OK"
+    if name in (b"PEXPIRE", b"PERSIST"):
+        return ({key: old}, 1) if _DEADLINE * (name == b"PERSIST") + key in rows else ({}, 0)
     if name == b"DELIFEQ":
         return ({key: None}, 1) if old == args[1] else ({}, 0)
     if name in (b"GETSET", b"GETDEL"):

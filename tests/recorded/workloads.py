@@ -98,6 +98,7 @@ class Groups:
     def _other_write(self, chance: Random, group: bytes) -> Words:
         key, other = self._several(chance, group)[:2]
         counter, amount = group + b"n", b"%d" % chance.randrange(10**9)
+        ttl = b"%d" % chance.choice([1, 5, 30, 200, 3000])
         commands: list[Words] = [
             (b"SETNX", key, _new_value(chance, 50)), (b"GETSET", key, _new_value(chance, 50)),
             (b"MSETNX", key, _new_value(chance, 50), other, _new_value(chance, 50)),
@@ -106,7 +107,9 @@ class Groups:
             (b"SETRANGE", key, b"%d" % chance.randrange(20), _new_value(chance, 50)),
             (b"INCR", key), (b"INCR", counter), (b"DECR", counter), (b"INCRBY", counter, amount),
             (b"DECRBY", counter, amount), (b"INCRBYFLOAT", counter, amount + b".0"),
-            (b"SET", counter, amount)]
+            (b"SET", counter, amount), (b"SET", key, _new_value(chance, 50), b"PX", ttl),
+            (b"PEXPIRE", chance.choice([key, counter]), ttl), (b"PERSIST", key),
+            (b"SET", key, _new_value(chance, 50), b"KEEPTTL")]
         return chance.choice(commands)
 
     def _watched(self, chance: Random, group: bytes) -> list[Words]:
@@ -116,6 +119,8 @@ class Groups:
 
     def _command(self, chance: Random, group: bytes) -> Words:
         key, several, kind = self._key(chance, group), self._several(chance, group), chance.random()
+        if kind < 0.01:
+            return (b"DELRANGE", key, group + b"{")  # Up to and with z.
         if kind < 0.55:
             return self._write(chance, group)
         if kind < 0.6:

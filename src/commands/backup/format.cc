@@ -36,7 +36,8 @@ absl::Status Damaged(Mark mark) {
 }
 
 bool IsBeyondLimits(const wire::StoredRow& row) {
-  return row.key.size() > kKeySizeMax || row.value.size() > kValueSizeMax;
+  return row.key.size() > kKeySizeMax || row.value.size() > kValueSizeMax ||
+         row.deadline > INT64_MAX;
 }
 
 }  // namespace

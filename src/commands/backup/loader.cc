@@ -57,11 +57,14 @@ absl::Status Loader::Load(std::span<const wire::StoredRow> rows) {
 void Loader::Send(Batch batch) {
   steps_.clear();
   for (const wire::StoredRow& row : batch) {
-    steps_.push_back({.kind = Operation::Kind::kPut,
-                      .key = row.key,
-                      .value = row.value,
-                      .condition = Operation::Condition::kAbsent,
-                      .report = Operation::Report::kValue});
+    steps_.push_back(
+        {.kind = Operation::Kind::kPut,
+         .key = row.key,
+         .value = row.value,
+         .condition = Operation::Condition::kAbsent,
+         .report = Operation::Report::kValue,
+         .expiry = row.deadline != 0 ? Operation::Expiry::kAt : Operation::Expiry::kNever,
+         .expiry_ms = static_cast<int64_t>(row.deadline)});
   }
   in_flight_ += batch.size();
   router_->Transact(steps_, [this, batch](Status status, std::span<const Outcome> outcomes) {

@@ -74,7 +74,13 @@ void Driver::Write(Id id, Flight& flight) {
   if (version == kAbsent) return store_.Erase(name, done);
   const std::string_view value = values_.Make(trips.Salt(key), version);
   flight.size = name.size() + value.size();
-  store_.Put(name, value, done);
+  if (trips.TtlOf(key) == 0ms) return store_.Put(name, value, done);
+  const Operation step{.kind = Operation::Kind::kPut,
+                       .key = name,
+                       .value = value,
+                       .expiry = Operation::Expiry::kAfter,
+                       .expiry_ms = trips.TtlOf(key).count()};
+  store_.Transact({&step, 1}, [done](Status status, auto /*outcomes*/) { done(status); });
 }
 
 void Driver::Lookup(Id id, Flight& flight) {
@@ -134,6 +140,7 @@ void Driver::CheckWaiting() {
 void Driver::Check(Id id, const Status& status, Value value, Instant now) {
   const Flight& flight = *flights_.Find(id);
   const Request& request = flight.request;
+  request.trips->Age(now);
   if (request.kind == kLookup) {
     EndRead(request, request.key, flight.claim, status.ok(), value);
   } else {
@@ -148,6 +155,8 @@ void Driver::OnRows(Id id, const Status& status, std::span<const Row> rows) {
   CheckWaiting();
   const Flight& flight = *flights_.Find(id);
   const Request& request = flight.request;
+  const Instant now = Now();
+  request.trips->Age(now);
   // A row that is out of place is never matched, and neither is any after it.
   std::vector<Value> values(request.trips->trip_keys());
   for (uint32_t step = 0; step < values.size() && !rows.empty(); ++step) {
@@ -163,7 +172,7 @@ void Driver::OnRows(Id id, const Status& status, std::span<const Row> rows) {
     EndRead(request, ScannedKey(request, step), flight.row_claims[step],
             status.ok() && rows.empty(), values[step]);
   }
-  Finish(id, flight, status, Now());
+  Finish(id, flight, status, now);
 }
 
 void Driver::Finish(Id id, const Flight& flight, const Status& status, Instant now) {

@@ -54,7 +54,12 @@ class RespClient final : public Client {
     ForRead(query.start).Send(words, std::move(done));
   }
 
-  void Transact(std::span<const Operation>, TransactionCallback done) override {
+  void Transact(std::span<const Operation> steps, TransactionCallback done) override {
+    if (steps.size() == 1 && steps[0].expiry == Operation::Expiry::kAfter) {
+      return Write(
+          Command("SET", steps[0].key, steps[0].value, "PX", std::to_string(steps[0].expiry_ms)),
+          [done = std::move(done)](Status status) { done(status, {}); });
+    }
     loop_->Defer([done = std::move(done)] { done(kUnsupported, {}); });
   }
 

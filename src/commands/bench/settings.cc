@@ -43,6 +43,8 @@ absl::Status Validate(const Settings& settings) {
   WEIR_TRY(Require(settings.tick.value_or(0ms) <= 10ms, "--tick must be at most 10ms"));
   WEIR_TRY(Require(shape.trip_keys >= 1 && shape.trip_keys <= kTripKeysMax,
                    fmt::format("--trip-keys must be from 1 to {}", kTripKeysMax)));
+  WEIR_TRY(Require(!shape.expiring || !settings.closed_loop,
+                   "the shape expiring needs a rate, not a closed loop"));
   WEIR_TRY(Require(shape.connections <= 1'000'000, "--connections must be at most a million"));
   return Require(kValueSizeMin <= shape.value_size && shape.value_size <= shape.value_size_max &&
                      shape.value_size_max <= kValueSizeMax,

@@ -7,6 +7,7 @@ namespace weir::bench {
 const std::map<std::string, Shape>& Shapes() {
   static const std::map<std::string, Shape> shapes = {
       {"ledger", {}},
+      {"expiring", {.expiring = true}},
       {"time-ordered", {.open_trips = 1, .ordered = true, .hot_share = 0}},
       {"scan-heavy", {.scans_per_write = 0.5, .trip_keys = 50}},
       {"cold-reads", {.hot_share = 0, .uniform_share = 1, .deleted_share = 0}},

@@ -21,7 +21,8 @@ struct Shape {
   bool ordered = false;    // Trip ids rise with time instead of being scrambled.
   bool ungrouped = false;  // No braces in keys, so that a range may split inside a trip.
 
-  // Sizes between the two are spread evenly on a logarithmic scale.
+  bool expiring = false;  // New keys get a time to live, and so need no delete.
+                          // Sizes between the two are spread evenly on a logarithmic scale.
   size_t value_size = 300;
   size_t value_size_max = 300;
 

@@ -16,6 +16,10 @@ namespace {
 constexpr KeyNumber kFirstHot = Trips::kOriginSpacing / 4;
 constexpr KeyNumber kFirstUnwritten = Trips::kOriginSpacing / 2;
 
+constexpr Duration kCohortLength = 10ms;
+// A SET may be issued late, and then be retried for some seconds.
+constexpr Duration kExpiryDelayMax = 8s;
+
 constexpr size_t kIdSize = 16;
 constexpr std::string_view kStatusField = "status";
 
@@ -45,9 +49,10 @@ Trips::Trips(const Shape& shape, const Options& options)
       trip_keys_(shape.trip_keys),
       open_bits_(OpenBits(shape, live_keys_)),
       recent_keys_(std::max(live_keys_ / 100, block_keys())),
-      ring_slots_(live_keys_ + options.lingering_keys),
+      ring_slots_(live_keys_ + options.lingering_keys + (options.ttl > 0ms ? 2 * recent_keys_ : 0)),
       ordered_(shape.ordered),
-      checker_(ring_slots_ + hot_keys_ + 1) {
+      checker_(ring_slots_ + hot_keys_ + 1),
+      ttl_(options.ttl) {
   name_ = (shape.ungrouped ? "ledger/trip:" : "ledger/{trip:") + options.id_prefix;
   if (ordered_) name_ += fmt::format("{:08x}", options.epoch_s);
   id_at_ = name_.size();
@@ -100,6 +105,36 @@ bool Trips::Advance() {
   if (!checker_.Vacant((newest() + 1) % ring_slots_)) return false;
   ++oldest_;
   return true;
+}
+
+std::chrono::milliseconds Trips::TtlOf(KeyNumber key) const {
+  return key >= live_keys_ && key < kFirstHot ? ttl_ : 0ms;
+}
+
+void Trips::OnNewKey(Instant due) {
+  if (ttl_ > 0ms &&
+      (cohorts_.size() == doubtful_cohort_count_ || due >= cohorts_.back().due + kCohortLength)) {
+    cohorts_.push_back({newest(), due});
+  }
+}
+
+// To the checker, expiry is a delete of unknown outcome, and later one that is acknowledged.
+void Trips::AgeCohorts(Instant now) {
+  const auto erase = [this](KeyNumber key, Checker::Fate fate) {
+    const Checker::Slot slot = key % ring_slots_;
+    checker_.EndWrite(slot, checker_.BeginWrite(slot, kAbsent), fate);
+  };
+  for (size_t& count = doubtful_cohort_count_;
+       count < cohorts_.size() && now >= cohorts_[count].due + ttl_;) {
+    const KeyNumber end = ++count < cohorts_.size() ? cohorts_[count].first : newest() + 1;
+    while (first_sure_ < end) erase(first_sure_++, Checker::Fate::kUnknown);
+  }
+  for (; doubtful_cohort_count_ > 0 && now >= cohorts_.front().due + ttl_ + kExpiryDelayMax;
+       --doubtful_cohort_count_, cohorts_.pop_front()) {
+    // Recent keys were still being overwritten.
+    while (first_doubtful_ + 2 * recent_keys_ < cohorts_.front().first)
+      erase(first_doubtful_++, Checker::Fate::kAcknowledged);
+  }
 }
 
 KeyNumber Trips::PickUniform(Random& random) {

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <string>
 #include <string_view>
 
 #include "commands/bench/checker.h"
 #include "commands/bench/random.h"
 #include "commands/bench/shape.h"
+#include "common/base/types.h"
 
 namespace weir::bench {
 
@@ -32,6 +34,8 @@ class Trips {
     uint32_t hot_keys = 0;
     // How many deleted keys may wait for their operations to end before Advance() must fail.
     uint64_t lingering_keys = 0;
+    // If not 0, the keys after the first window expire this long after their last write.
+    std::chrono::milliseconds ttl{};
   };
   static constexpr uint64_t kOriginSpacing = uint64_t{1} << 48;
 
@@ -60,6 +64,15 @@ class Trips {
   KeyNumber newest() const { return oldest_ + live_keys_ - 1; }
   KeyNumber last_deleted() const { return oldest_ - 1; }
 
+  // 0 if the key must be deleted.
+  std::chrono::milliseconds TtlOf(KeyNumber key) const;
+  // The newest key is written no earlier than this.
+  void OnNewKey(Instant due);
+  // Tells the checker which keys may have expired by now, and which must have.
+  void Age(Instant now) {
+    if (!cohorts_.empty()) AgeCohorts(now);
+  }
+
   KeyNumber PickUniform(Random& random);
   // Among the newest hundredth of the live keys.
   KeyNumber PickRecent(Random& random);
@@ -72,6 +85,13 @@ class Trips {
   KeyNumber InWholeTrip(KeyNumber key) const;
 
  private:
+  // The keys up to the next cohort's, which were first written at about the same time.
+  struct Cohort {
+    KeyNumber first;
+    Instant due;
+  };
+
+  void AgeCohorts(Instant now);
   uint64_t block_keys() const { return uint64_t{trip_keys_} << open_bits_; }
   KeyNumber TakeRecent(KeyNumber& next, Random& random) const;
   void PrefetchSlot(KeyNumber key) const { checker_.PrefetchWord(key % ring_slots_); }
@@ -87,6 +107,11 @@ class Trips {
   Checker checker_;
 
   KeyNumber oldest_ = 0;
+  std::chrono::milliseconds ttl_;
+  std::deque<Cohort> cohorts_;
+  size_t doubtful_cohort_count_ = 0;
+  KeyNumber first_sure_ = live_keys_;      // Those before it may have expired,
+  KeyNumber first_doubtful_ = live_keys_;  // and those before this one have.
   // Picked one call ahead, so that their slots are in the cache by the time that they are needed.
   KeyNumber next_uniform_ = 0;
   KeyNumber next_recent_ = 0;

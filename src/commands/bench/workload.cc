@@ -11,6 +11,13 @@ constexpr double kQuietShare = 0.01;
 // Lies in the middle of the other ids, and so inside one of their ranges.
 constexpr const char* kSurgePrefix = "7777-";
 
+// As long as a key would stay until it is deleted.
+std::chrono::milliseconds TimeToLive(const Shape& shape) {
+  if (!shape.expiring) return 0ms;
+  const double seconds = static_cast<double>(shape.keys) / (shape.rate * shape.new_share);
+  return std::max(2000ms, std::chrono::milliseconds(static_cast<int64_t>(1000 * seconds)));
+}
+
 // Lasts through some twenty seconds in which one key's delete cannot end.
 uint64_t LingeringKeys(const Settings& settings) {
   constexpr double kMost = 1 << 22;
@@ -30,6 +37,7 @@ Workload::Workload(const Settings& settings, RunId run, uint32_t thread)
       .live_keys = (shape_.keys + index) / threads,
       .hot_keys = shape_.hot_share > 0 ? std::max((kHotKeys + index) / threads, 1U) : 0,
       .lingering_keys = LingeringKeys(settings),
+      .ttl = TimeToLive(shape_),
   };
   populations_.emplace_back(shape_, options);
   if (shape_.surge_share == 0) return;
@@ -84,7 +92,9 @@ bool Workload::IssueNewKey(Trips& trips, Instant due, Driver& driver) {
     undeleted_.pop_front();
   }
   if (!trips.Advance()) return false;
+  trips.OnNewKey(due);
   driver.Issue({.kind = kWrite, .trips = &trips, .key = trips.newest(), .due = due});
+  if (trips.TtlOf(trips.last_deleted()) > 0ms) return true;
   driver.Issue({.kind = kDelete, .trips = &trips, .key = trips.last_deleted(), .due = due});
   return true;
 }

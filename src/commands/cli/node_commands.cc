@@ -110,6 +110,8 @@ void AddCompute(CLI::App& app) {
   AddCommonFlags(command, options.node, /*cores_per_lane=*/2);
   AddCredentialFlags(command, flags->files);
   AddAddressFlag(command, "--resp", options.resp, "Where to serve Redis clients");
+  command.add_flag("--allow-flush", options.allow_flush,
+                   "Let FLUSHALL and FLUSHDB delete all keys");
   AddSizeFlag(command, "--range-size", options.range_size, "Split ranges larger than this");
   AddDurationFlag(command, "--lease-timeout", options.lease_timeout,
                   "Others take over this node's ranges when it is silent for this long");
@@ -141,6 +143,8 @@ void AddProxy(CLI::App& app) {
       ->type_name("NAME")
       ->capture_default_str();
   AddAddressFlag(command, "--resp", options.resp, "Where to serve Redis clients");
+  command.add_flag("--allow-flush", options.allow_flush,
+                   "Let FLUSHALL and FLUSHDB delete all keys");
   AddProcessFlags(command, options.node, /*cores_per_lane=*/4);
   AddClientCredentialFlags(command, flags->files);
   AddDurationFlag(command, "--lease-timeout", options.lease_timeout,

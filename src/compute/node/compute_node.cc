@@ -155,7 +155,7 @@ class ComputeNode final : public Node {
                                 .standby_patience = wire::FailoverStep(options_.lease_timeout)});
     // The router learns of other nodes from this node's lanes, which answer from the directory.
     redis_port_->AddLane(*lane.loop, {lane_id.address}, lease_holder_->lease_periods(),
-                         {.node_name = node.name});
+                         {.node_name = node.name, .allow_flush = options_.allow_flush});
   }
 
   Destination Direct(const io::Listener::Guest& guest) {

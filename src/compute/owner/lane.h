@@ -7,6 +7,7 @@
 #include "common/base/hash.h"
 #include "common/base/quota.h"
 #include "common/rpc/server.h"
+#include "compute/owner/expiry/node_clock.h"
 #include "compute/owner/replication/peer.h"
 #include "compute/owner/service.h"
 #include "compute/owner/writes/sessions.h"
@@ -25,6 +26,7 @@ struct Lane {
   const Options options;
   rpc::Server server;
   Sessions sessions{loop, server};
+  std::map<std::string, NodeClock> clocks;  // Of the peers.
   std::map<std::string, Peer> peers;
   // Bytes in all the ranges' log windows.
   size_t window_bytes = 0;

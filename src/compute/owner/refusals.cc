@@ -30,6 +30,8 @@ Reason reasons[] = {
     {Refusal::kQueue, "queue", "too many writes are waiting for the range"},
     {Refusal::kRetries, "retries", "the range remembers too many unacknowledged writes"},
     {Refusal::kUnread, "unread", "the keys could not be read"},
+    {Refusal::kClears, "clears",
+     "the range has too many range deletes that merges have yet to carry out"},
     {Refusal::kLane, "lane", "the key's owner is overloaded"},
 };
 

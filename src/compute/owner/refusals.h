@@ -17,6 +17,7 @@ enum class Refusal : uint8_t {
   kQueue,
   kRetries,
   kUnread,
+  kClears,
   kLane,
 };
 

@@ -28,6 +28,17 @@ std::optional<Bounds> RestOf(const Bounds& interval, const Bounds& part, bool re
   return std::nullopt;
 }
 
+// The deadline that decides whether a scan with this first page is up to date; 0 if none does.
+// Nothing if more pages will follow, since those may hold any.
+std::optional<UnixMs> FirstDeadline(const wire::ReadRows::Reply& page, uint64_t limit) {
+  UnixMs first = 0;
+  wire::StoredRow row;
+  for (Reader reader(page.rows); GetRow(reader, row.key, row.value, row.deadline); --limit) {
+    if (row.deadline != 0 && (first == 0 || row.deadline < first)) first = row.deadline;
+  }
+  return page.rest && limit > 0 ? std::nullopt : std::optional(first);
+}
+
 bool Covers(const log::Pin* pin, const Bounds& keys) {
   return pin != nullptr && pin->bounds.Intersect(keys) == keys;
 }
@@ -39,7 +50,8 @@ ServedRange::ServedRange(Lane& lane, LaneReads& reads, Replicator::Listener& lis
     : lane_(lane),
       reads_(reads),
       log_(lane, listener, std::move(adoption)),
-      writes_(lane, log_, reads.lookups),
+      time_(lane, log_),
+      writes_(lane, log_, time_, reads.lookups),
       holds_(lane.loop, log_),
       pins_(lane.loop, log_),
       reconfigurer_(lane, log_),
@@ -72,7 +84,37 @@ void ServedRange::PutOffForFencedWrite(rpc::ReplyTo to) {
   lane_.server.Fail(to, Code::kRetry, "a fenced node's write has yet to commit");
 }
 
-void ServedRange::Serve(Requester to, const wire::Get& request) {
+template <class To, class Request>
+void ServedRange::ServeAgainPast(UnixMs deadline, To to, Request request, Bounds bounds) {
+  std::string key;
+  if constexpr (requires { request.key; }) key = request.key;
+  time_.ReachAndCommit(
+      deadline, [this, &server = lane_.server, to, request = std::move(request),
+                 bounds = std::move(bounds), key = std::move(key)](bool committed) mutable {
+        if (!committed || log_.range().bounds != bounds || log_.state().sealed != 0) {
+          return server.Fail(to, Code::kRetry, "the range's time could not be moved on");
+        }
+        if constexpr (requires { request.key; }) request.key = key;
+        Serve(to, request, Pass::kSecond);
+      });
+}
+
+Reads<wire::Lookup>::Done ServedRange::CheckingDeadline(Requester to, const wire::Get& request) {
+  return [this, &server = lane_.server, to, request = request,
+          key = std::string(request.key)](const auto& result) mutable {
+    if (!result.ok()) return server.Fail(to, result.code, result.detail);
+    if (time_.MayHavePassed(result.reply.deadline)) {
+      if (request.unchanged) return server.Fail(to, Code::kExpired, "the key may have expired");
+      if (!log_.range().bounds.Contains(key)) return server.Fail(to, Code::kRetry);
+      request.key = key;
+      return ServeAgainPast(result.reply.deadline, to, request, log_.range().bounds);
+    }
+    lookup_waits.Observe(lane_.loop.now() - to.arrived);
+    server.Reply(to, result.reply);
+  };
+}
+
+void ServedRange::Serve(Requester to, const wire::Get& request, Pass pass) {
   using Confirm = Reads<wire::Lookup>::Confirm;
   lookups.Add();
   ++lane_.totals.reads;
@@ -88,17 +130,25 @@ void ServedRange::Serve(Requester to, const wire::Get& request) {
     return lane_.server.Fail(to, Code::kExpired, "the key may have changed");
   }
   if (request.at != wire::kLatest) log_.KeepReadable(request.at.position);
-  const uint64_t slack = writes_.recent_keys().Slack(request.key, log_.commit());
+  const uint64_t slack =
+      std::min(writes_.recent_keys().Slack(request.key, log_.commit()), time_.slack());
+  Reads<wire::Lookup>::Recipient recipient = to;
+  if (request.unchanged
+          ? time_.has_deadlines() || log_.state().time != 0
+          : time_.has_deadlines() && pass == Pass::kFirst && request.at == wire::kLatest) {
+    recipient = CheckingDeadline(to, request);
+  }
   reads_.lookups.Start(
       log_,
       {.point = {.at = request.at.position},
        .key = request.key,
        .presence_only = request.presence_only,
        .slack = slack},
-      request.at == wire::kLatest || request.unchanged ? Confirm::kYes : Confirm::kNo, to, to);
+      request.at == wire::kLatest || request.unchanged ? Confirm::kYes : Confirm::kNo,
+      std::move(recipient), to);
 }
 
-void ServedRange::Serve(Requester to, const wire::Scan& request) {
+void ServedRange::Serve(Requester to, const wire::Scan& request, Pass pass) {
   using Confirm = Reads<wire::ReadRows>::Confirm;
   pages.Add();
   ++lane_.totals.reads;
@@ -122,11 +172,20 @@ void ServedRange::Serve(Requester to, const wire::Scan& request) {
       {.at = reply.at.position}, part, request.limit, request.reverse, !latest};
   // A later owner may have closed the snapshot.
   const Confirm confirm = latest || request.snapshot != 0 ? Confirm::kYes : Confirm::kNo;
+  const bool checks_time = latest && pass == Pass::kFirst && time_.AnyMayHavePassed();
   reads_.scans.Start(
       log_, read, confirm,
-      [this, &server = lane_.server, to, request, part, reply, latest](const auto& result) mutable {
+      [this, &server = lane_.server, to, request, part, reply, latest,
+       checks_time](const auto& result) mutable {
         if (latest) log_.floor().EndRead(reply.at.position);
         if (!result.ok()) return server.Fail(to, result.code, result.detail);
+        if (checks_time) {
+          const std::optional<UnixMs> first = FirstDeadline(result.reply, request.limit);
+          if (!first || time_.MayHavePassed(*first)) {
+            return ServeAgainPast(first.value_or(log_.state().deadline_max), to, request,
+                                  reply.bounds);
+          }
+        }
         // Scans that merely cross an emptied range must not keep it from being joined.
         if (!result.reply.rows.empty()) load_.CountRead(part.start);
         reply.rows = result.reply.rows;
@@ -162,7 +221,10 @@ void ServedRange::ExpireOnceConfirmed(rpc::ReplyTo to) {
   });
 }
 
-void ServedRange::Serve(rpc::ReplyTo to, const wire::Hold& request) {
+void ServedRange::Serve(rpc::ReplyTo to, const wire::Hold& request, Pass pass) {
+  if (pass == Pass::kFirst && !request.route_only && !request.watch && NeedsTimeToHold()) {
+    return ServeAgainPast(log_.state().deadline_max, to, request, log_.range().bounds);
+  }
   if (!request.route_only && writes_.senders().AnyFenced()) return PutOffForFencedWrite(to);
   wire::Hold::Reply reply{stamp(), route()};
   if (!request.route_only) log_.KeepReadable(reply.at.position);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "compute/owner/expiry/range_time.h"
 #include "compute/owner/load_meter.h"
 #include "compute/owner/reads/holds.h"
 #include "compute/owner/reads/pins.h"
@@ -23,9 +24,11 @@ class ServedRange {
 
   void Serve(Requester to, const wire::Write& request, std::span<const Operation> operations);
   void Serve(Requester to, const wire::Write& request, const std::shared_ptr<LongWrite>& write);
-  void Serve(Requester to, const wire::Get& request);
-  void Serve(Requester to, const wire::Scan& request);
-  void Serve(rpc::ReplyTo to, const wire::Hold& request);
+  // A read that might show a key past its deadline is served again, once the time has committed.
+  enum class Pass : bool { kFirst, kSecond };
+  void Serve(Requester to, const wire::Get& request, Pass pass = Pass::kFirst);
+  void Serve(Requester to, const wire::Scan& request, Pass pass = Pass::kFirst);
+  void Serve(rpc::ReplyTo to, const wire::Hold& request, Pass pass = Pass::kFirst);
   void Serve(rpc::ReplyTo to, const wire::Release& request);
   void Serve(rpc::ReplyTo to, const wire::Pin& request);
   void Serve(rpc::ReplyTo to, const wire::Unpin& request);
@@ -40,6 +43,13 @@ class ServedRange {
 
   // Appends a split record, and returns the new range. It exists once that record commits.
   Descriptor Split(std::string_view key, bool reserved);
+
+  // Whether a position that is named now might show a key past its deadline. Nothing commits during
+  // a freeze, whose first holder has moved the time on.
+  bool NeedsTimeToHold() { return !holds_.frozen() && time_.AnyMayHavePassed(); }
+  void CommitTime(Replicator::Waiter waiter) {
+    time_.ReachAndCommit(log_.state().deadline_max, std::move(waiter));
+  }
 
   void OnProgress();
   // Answers all that is waiting. Only destruction may follow.
@@ -58,10 +68,15 @@ class ServedRange {
   template <class Message>
   void ReplyOnceCommitted(rpc::ReplyTo to, Message reply, rpc::Code otherwise = rpc::Code::kRetry);
   void ExpireOnceConfirmed(rpc::ReplyTo to);
+  Reads<wire::Lookup>::Done CheckingDeadline(Requester to, const wire::Get& request);
+  // The range must still have these bounds then.
+  template <class To, class Request>
+  void ServeAgainPast(UnixMs deadline, To to, Request request, Bounds bounds);
 
   Lane& lane_;
   LaneReads& reads_;
   Replicator log_;
+  RangeTime time_;
   Writes writes_;
   Holds holds_;
   Pins pins_;

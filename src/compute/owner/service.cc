@@ -222,7 +222,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
            RefuseIfLong(to, interval.end, kBoundSizeMax);
   }
 
-  void Handle(Requester to, const wire::HoldLane& request) {
+  void Handle(Requester to, const wire::HoldLane& request, bool has_waited = false) {
     const Bounds& interval = request.interval;
     if (interval.empty()) return lane_.server.Fail(to, Code::kInvalid, "the hold asks for nothing");
     if (RefuseIfLong(to, request.key, kBoundSizeMax) || RefuseIfLong(to, interval)) return;
@@ -234,7 +234,26 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
          it != serving_.end() && interval.Contains(it->first); ++it) {
       ranges.push_back(it->second->serving());
     }
+    if (request.freeze && !has_waited &&
+        std::ranges::any_of(ranges, &ServedRange::NeedsTimeToHold)) {
+      return HoldOnceTimesCommit(to, request, ranges);
+    }
     lane_holds_.Serve(to, request, *of_key, ranges);
+  }
+
+  void HoldOnceTimesCommit(Requester to, const wire::HoldLane& request,
+                           std::vector<ServedRange*> ranges) {
+    std::erase_if(ranges, std::not_fn(&ServedRange::NeedsTimeToHold));
+    const auto left = std::make_shared<size_t>(ranges.size());
+    const auto again = std::make_shared<Task>(
+        lifetime_.Guard([this, to, key = std::string(request.key), interval = request.interval] {
+          Handle(to, wire::HoldLane{key, interval, /*freeze=*/true}, /*has_waited=*/true);
+        }));
+    for (ServedRange* range : ranges) {
+      range->CommitTime([&loop = lane_.loop, left, again](bool /*committed*/) {
+        if (--*left == 0) loop.Defer(std::move(*again));
+      });
+    }
   }
 
   void Handle(Requester to, const wire::ReleaseLane& request) { lane_holds_.Serve(to, request); }

@@ -99,7 +99,7 @@ CallServer::CallServer(Node& node, io::Loop& loop)
     server_.Reply(to, wire::ReadClock::Reply{loop_.WallTime()});
   });
   OfferWithTicket<wire::Sync, wire::Advance, wire::Discard, wire::Grant, wire::ReadRows,
-                  wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile>();
+                  wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile, wire::CountClears>();
   server_.ShedUnderOverload(loop);
 }
 
@@ -434,6 +434,10 @@ void CallServer::Handle(ReplyTo to, const wire::ReadRows& request, Replica& repl
   const size_t request_size = request.interval.start.size() + request.interval.end.size();
   const ReadGate::Read at_gate{to, reader->Cost(), request_size};
   ReadFromDisk(at_gate, [reader = std::move(reader)] { return reader->Read(); }, reply);
+}
+
+void CallServer::Handle(ReplyTo to, const wire::CountClears& /*request*/, Replica& replica) {
+  server_.Reply(to, wire::CountClears::Reply{replica.contents()->tree().Stats().clear_count});
 }
 
 void CallServer::Handle(ReplyTo to, const wire::FetchLog& request, Replica& replica) {

@@ -56,6 +56,7 @@ class CallServer {
   void Handle(rpc::ReplyTo to, const wire::Lookup& request, Replica& replica,
               ReadGate::Pass pass = {}, store::LookupPrefetch* prefetch = nullptr);
   void Handle(rpc::ReplyTo to, const wire::ReadRows& request, Replica& replica);
+  void Handle(rpc::ReplyTo to, const wire::CountClears& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::FetchLog& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::FetchCheckpoint& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::FetchFile& request, Replica& replica);

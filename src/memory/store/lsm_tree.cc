@@ -258,7 +258,10 @@ class LsmTree final : public Tree {
             .whole_file_bytes = claims_->whole_bytes(),
             .last_version = last_version_,
             .run_count = files_->runs.size(),
-            .clear_count = timeline_->clears().size(),
+            .clear_count = timeline_->CountClears(),
+            .clears_want_flush =
+                timeline_->CountClears() >=
+                timeline_->CountClears(rotated_timeline_->version()) + Timeline::kClearCountDue,
             .debt_bytes = due.merge.estimate.read_bytes,
             .merge_output_bytes = due.merge.estimate.written_bytes,
             .merge_freed_bytes = due.merge.estimate.freed_bytes,
@@ -343,7 +346,7 @@ class LsmTree final : public Tree {
   void DropDead() {
     if (files_->timeline->version() == 0 || rebuilt_rank_ > 0 || DamagedRank() > 0) return;
     auto files = std::make_shared<FileSet>(*files_);
-    DropDeadFiles(*files, retention_, memtables_.immutable().empty() && !merging_);
+    DropDeadFiles(*files, retention_, !memtables_.has_frozen_index() && !merging_);
     if (!timeline_->clears().empty()) {
       absl::flat_hash_set<Position> kept;
       for (const Timeline::Clear& clear : files->timeline->clears()) kept.insert(clear.version);

@@ -36,6 +36,14 @@ void Timeline::DropClears(absl::FunctionRef<bool(const Clear&)> is_spent) {
   IndexClears();
 }
 
+size_t Timeline::CountClears(Position up_to) const {
+  size_t count = 0;
+  for (const auto& [version, keys] : clears_) {
+    if (version <= up_to) count += 1 + (keys.start.size() + keys.end.size()) / 256;
+  }
+  return count;
+}
+
 bool Timeline::GetFrom(Reader& in) {
   if (!in(ticks_, clears_)) return false;
   for (const Clear& clear : clears_) last_clear_ = std::max(last_clear_, clear.version);

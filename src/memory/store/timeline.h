@@ -29,6 +29,9 @@ class Timeline {
     WEIR_FIELDS(version, keys)
   };
 
+  // So many clears are worth a flush, and then a merge of everything.
+  static constexpr size_t kClearCountDue = 512;
+
   static std::shared_ptr<const Timeline> Empty();
 
   // Versions rise, and so do times.
@@ -58,6 +61,9 @@ class Timeline {
   }
   // By their first keys.
   const std::vector<Clear>& clears() const { return clears_; }
+
+  // Of those up to that version. One with long bounds counts as several.
+  size_t CountClears(Position up_to = kNewest) const;
 
   void PutTo(Writer& out) const { out(ticks_, clears_); }
   [[nodiscard]] bool GetFrom(Reader& in);

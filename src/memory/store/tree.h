@@ -160,7 +160,8 @@ struct TreeStats {
   uint64_t whole_file_bytes = 0;  // Shared or not.
   Position last_version = 0;
   uint64_t run_count = 0;
-  uint64_t clear_count = 0;         // The clears that reads must still heed.
+  uint64_t clear_count = 0;  // The clears that reads must still heed.
+  bool clears_want_flush = false;
   uint64_t debt_bytes = 0;          // What the merges that are due would read.
   uint64_t merge_output_bytes = 0;  // And about what they would write.
   uint64_t merge_freed_bytes = 0;

@@ -27,6 +27,7 @@ enum class ReplicaCall : uint8_t {
   kMiddleKey = 17,
   kWriteOff = 18,
   kReadClock = 24,
+  kCountClears = 25,
 };
 
 // How far a replica trusts itself. Only a voter answers reads, and others trust it no further than

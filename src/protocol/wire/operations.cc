@@ -10,6 +10,7 @@ namespace {
 constexpr uint8_t kApplied = 1;
 constexpr uint8_t kFailed = 3;
 constexpr uint8_t kHasNumbers = 4;
+constexpr uint8_t kHasExpiry = 8;
 
 // Keeps small negative numbers short.
 uint64_t ZigZag(int64_t number) {
@@ -25,9 +26,9 @@ bool ReadSigned(Reader& reader, Signed& number) {
 }
 
 bool IsKnown(const Operation& step) {
-  return step.kind <= Operation::Kind::kOverwrite &&
-         step.condition <= Operation::Condition::kUnchanged &&
-         step.report <= Operation::Report::kPart;
+  return step.kind <= Operation::Kind::kEraseRange &&
+         step.condition <= Operation::Condition::kExpiresLater &&
+         step.report <= Operation::Report::kExpiry && step.expiry <= Operation::Expiry::kAt;
 }
 
 std::optional<Status> StatusOf(Failure failure) {
@@ -61,7 +62,8 @@ std::optional<Status> StatusOf(Failure failure) {
 void EncodeOperation(Buffer& out, const Operation& step) {
   const bool has_numbers = (step.first | step.last | step.amount) != 0 || step.watch != 0;
   Encode(out, step.kind, step.condition, step.report, step.key, step.value, step.expected,
-         has_numbers);
+         static_cast<uint8_t>(static_cast<uint8_t>(step.expiry) << 1 | uint8_t{has_numbers}));
+  if (SetsDeadline(step)) Encode(out, ZigZag(step.expiry_ms));
   if (!has_numbers) return;
   Encode(out, ZigZag(step.first), ZigZag(step.last), ZigZag(step.amount), step.watch);
 }
@@ -72,12 +74,14 @@ bool DecodeOperations(std::string_view bytes, std::vector<Operation>& operations
   for (Reader reader(bytes); !reader.done();) {
     if (operations.size() == std::min(count_max, kTransactionSizeMax / kStepOverhead)) return false;
     Operation& step = operations.emplace_back();
-    bool has_numbers = false;
+    uint8_t form = 0;  // Its expiry, and in the lowest bit whether numbers follow.
     if (!reader(step.kind, step.condition, step.report, step.key, step.value, step.expected,
-                has_numbers) ||
-        !IsKnown(step)) {
+                form)) {
       return false;
     }
+    step.expiry = static_cast<Operation::Expiry>(form >> 1);
+    if (!IsKnown(step) || (SetsDeadline(step) && !ReadSigned(reader, step.expiry_ms))) return false;
+    const bool has_numbers = form & 1;
     if (has_numbers && !(ReadSigned(reader, step.first) && ReadSigned(reader, step.last) &&
                          ReadSigned(reader, step.amount) && reader(step.watch))) {
       return false;
@@ -96,7 +100,18 @@ Status Validate(std::span<const Operation> operations) {
     }
     if ((step.reserved[0] | step.reserved[1]) != 0) return kUnknownField;
     if (!IsKnown(step)) {
-      return {Status::Code::kInvalid, "a step has an unknown kind, condition or report"};
+      return {Status::Code::kInvalid, "a step has an unknown kind, condition, report or expiry"};
+    }
+    if (step.expiry_ms != 0 && !SetsDeadline(step)) {
+      return {Status::Code::kInvalid, "expiry_ms needs Expiry::kAfter or Expiry::kAt"};
+    }
+    if (step.kind == Operation::Kind::kEraseRange) {
+      if (step.value.size() > kBoundSizeMax) return kLongKey;
+      if (operations.size() > 1 || step.condition != Operation::Condition::kAlways ||
+          step.report != Operation::Report::kNothing) {
+        return {Status::Code::kInvalid,
+                "an interval is erased alone, and without a condition or report"};
+      }
     }
     if (step.kind == Operation::Kind::kOverwrite && step.first < 0) {
       return {Status::Code::kInvalid, "offset is out of range"};
@@ -128,8 +143,10 @@ Extent PartOf(int64_t first, int64_t last, size_t size) {
 void EncodeOutcome(Buffer& out, const Outcome& outcome) {
   const bool has_numbers = outcome.old_size != 0 || outcome.number != 0 ||
                            !outcome.new_value.empty() || outcome.watch != 0;
-  const uint8_t flags = (outcome.applied ? kApplied : 0) | (has_numbers ? kHasNumbers : 0);
+  const uint8_t flags = (outcome.applied ? kApplied : 0) | (has_numbers ? kHasNumbers : 0) |
+                        (outcome.expires_at_ms != 0 ? kHasExpiry : 0);
   Encode(out, flags, outcome.was_present, outcome.old_value);
+  if (flags & kHasExpiry) Encode(out, ZigZag(outcome.expires_at_ms), ZigZag(outcome.expires_in_ms));
   if (!has_numbers) return;
   Encode(out, ZigZag(outcome.number), outcome.old_size, outcome.new_value, outcome.watch);
 }
@@ -153,10 +170,14 @@ std::optional<Status> DecodeOutcomes(std::string_view bytes, size_t step_count,
   for (Outcome& outcome : outcomes) {
     uint8_t flags = 0;
     if (!reader(flags, outcome.was_present, outcome.old_value) ||
-        (flags & ~(kApplied | kHasNumbers)) != 0) {
+        (flags & ~(kApplied | kHasNumbers | kHasExpiry)) != 0) {
       return std::nullopt;
     }
     outcome.applied = flags & kApplied;
+    if ((flags & kHasExpiry) &&
+        !(ReadSigned(reader, outcome.expires_at_ms) && ReadSigned(reader, outcome.expires_in_ms))) {
+      return std::nullopt;
+    }
     if ((flags & kHasNumbers) && !(ReadSigned(reader, outcome.number) &&
                                    reader(outcome.old_size, outcome.new_value, outcome.watch))) {
       return std::nullopt;

@@ -33,21 +33,26 @@ Status Validate(std::span<const Operation> operations);
 // True for a put or an erase that needs no decision.
 inline bool IsBlind(const Operation& step) {
   return step.kind <= Operation::Kind::kErase && step.condition == Operation::Condition::kAlways &&
-         step.report == Operation::Report::kNothing;
+         step.report == Operation::Report::kNothing && step.expiry != Operation::Expiry::kKeep;
 }
 
 // True if the step works out a new value from the old one.
-inline bool Modifies(const Operation& step) { return step.kind >= Operation::Kind::kIncrement; }
+inline bool Modifies(const Operation& step) {
+  return step.kind >= Operation::Kind::kIncrement && step.kind <= Operation::Kind::kExpire;
+}
+inline bool SetsDeadline(const Operation& step) { return step.expiry >= Operation::Expiry::kAfter; }
 inline bool Puts(const Operation& step) {
   return step.kind == Operation::Kind::kPut || Modifies(step);
 }
 inline bool Writes(const Operation& step) {
-  return step.kind == Operation::Kind::kErase || Puts(step);
+  return step.kind == Operation::Kind::kErase || step.kind == Operation::Kind::kEraseRange ||
+         Puts(step);
 }
 inline bool HasPut(std::span<const Operation> steps) { return std::ranges::any_of(steps, Puts); }
 
 inline bool ReadsKey(const Operation& step) {
   return Modifies(step) || step.report != Operation::Report::kNothing ||
+         step.expiry == Operation::Expiry::kKeep ||
          (step.condition != Operation::Condition::kAlways &&
           step.condition != Operation::Condition::kUnchanged);
 }
@@ -58,7 +63,7 @@ inline bool ReportsBytes(const Operation& step) {
 
 inline bool ReportsNumber(const Operation& step) {
   return Modifies(step) || step.kind == Operation::Kind::kWatch ||
-         step.report == Operation::Report::kSize;
+         step.report == Operation::Report::kSize || step.report == Operation::Report::kExpiry;
 }
 
 struct Extent {

@@ -223,6 +223,17 @@ struct ReadClock {
   WEIR_FIELDS()
 };
 
+// How many clears the replica still keeps. One with long bounds counts as several.
+struct CountClears {
+  static constexpr ReplicaCall kType = ReplicaCall::kCountClears;
+  struct Reply {
+    uint64_t count = 0;
+    WEIR_FIELDS(count)
+  };
+  Ticket ticket;
+  WEIR_FIELDS(ticket)
+};
+
 // What a read needs: a voter that has applied the log up to `commit`.
 struct ReadPoint {
   Ticket ticket;

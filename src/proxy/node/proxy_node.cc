@@ -54,7 +54,8 @@ class Proxy final : public Node {
     std::vector<io::Loop*> lanes;
     for (uint32_t lane = 0; lane < node.lanes; ++lane) {
       io::EventLoop& loop = loops_.AddLane(lane, node.lanes, options_.turn_spacing);
-      port_.AddLane(loop, options_.nodes, lease_periods_, {.node_name = node.name});
+      port_.AddLane(loop, options_.nodes, lease_periods_,
+                    {.node_name = node.name, .allow_flush = options_.allow_flush});
       lanes.push_back(&loop);
     }
     loops_.Start();

@@ -35,6 +35,7 @@ struct Options {
   Store* store_for_large_reads = nullptr;
   // Shared by all of the process's servers.
   std::shared_ptr<OverloadedConnections> overloaded = std::make_shared<OverloadedConnections>();
+  bool allow_flush = false;
 };
 
 // Speaks RESP2 and RESP3 on one loop, and passes the commands to a store on the same loop.

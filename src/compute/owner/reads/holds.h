@@ -18,6 +18,7 @@ class Holds {
   uint64_t Begin(Bounds& bounds);
   // Whether the commit point has stood still since that Begin().
   bool End(uint64_t hold);
+  bool frozen() const { return !holders_.empty(); }
   void OnProgress();
   // A split has just been appended to a range that had this end.
   void OnSplit(const std::string& end);

@@ -13,25 +13,30 @@ namespace weir::owner {
 // once it has committed itself, and it follows them in the log.
 class CounterCache {
  public:
-  const std::string* Find(std::string_view key) const {
+  struct Sum {
+    std::string value;
+    UnixMs deadline = 0;
+  };
+
+  const Sum* Find(std::string_view key) const {
     if (values_.empty()) return nullptr;
     const auto found = values_.find(View(key));
     return found == values_.end() ? nullptr : &found->second;
   }
 
   // The value must be the key's as of the end of the log.
-  void Add(std::string_view key, std::string_view value) {
+  void Add(std::string_view key, std::string_view value, UnixMs deadline) {
     const size_t size = SizeOf(key, value);
     if (size > kSizeMax) return;
     if (size_ + size > kSizeMax) *this = {};
-    if (values_.try_emplace(View(key), value).second) size_ += size;
+    if (values_.try_emplace(View(key), Sum{std::string(value), deadline}).second) size_ += size;
   }
 
   void OnWrite(std::string_view key) {
     if (values_.empty()) return;
     const auto found = values_.find(View(key));
     if (found == values_.end()) return;
-    size_ -= SizeOf(key, found->second);
+    size_ -= SizeOf(key, found->second.value);
     values_.erase(found);
   }
 
@@ -43,7 +48,7 @@ class CounterCache {
     return 2 * sizeof(std::string) + key.size() + value.size();
   }
 
-  absl::flat_hash_map<std::string, std::string> values_;
+  absl::flat_hash_map<std::string, Sum> values_;
   size_t size_ = 0;
 };
 

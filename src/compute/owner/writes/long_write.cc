@@ -16,7 +16,8 @@ void Examine(LongWrite& write) {
   if (!write.validity.ok()) return;
   write.puts = wire::HasPut(write.operations);
   write.uses_watches = std::ranges::any_of(write.operations, UsesWatch);
-  write.values.Want(write.operations);
+  write.sets_deadlines = std::ranges::any_of(write.operations, wire::SetsDeadline);
+  write.values.Want(write.operations, /*has_deadlines=*/true);
   write.values.Sort();
 }
 
@@ -37,18 +38,19 @@ void LongWrite::Prepare(Lane& lane, const wire::Write& request,
       });
 }
 
-void LongWrite::Evaluate(Lane& lane, std::shared_ptr<LongWrite> write, Task done) {
-  lane.options.worker->Submit([&loop = lane.loop, write = std::move(write),
-                               done = std::move(done)]() mutable {
-    WatchTable table;
-    Watches none(table, /*seed=*/0, /*range=*/0, /*start=*/0);
-    Effect& effect = write->effect.emplace(owner::Evaluate(write->operations, write->values, none));
-    // No outcomes say that every step was applied.
-    if (!effect.mutations.empty() && std::ranges::all_of(write->operations, wire::IsBlind)) {
-      effect.outcomes = {};
-    }
-    loop.Post(std::move(done));
-  });
+void LongWrite::Evaluate(Lane& lane, std::shared_ptr<LongWrite> write, TimeSpan now, Task done) {
+  lane.options.worker->Submit(
+      [&loop = lane.loop, now, write = std::move(write), done = std::move(done)]() mutable {
+        WatchTable table;
+        Watches none(table, /*seed=*/0, /*range=*/0, /*start=*/0);
+        Effect& effect =
+            write->effect.emplace(owner::Evaluate(write->operations, write->values, none, now));
+        // No outcomes say that every step was applied.
+        if (!effect.mutations.empty() && std::ranges::all_of(write->operations, wire::IsBlind)) {
+          effect.outcomes = {};
+        }
+        loop.Post(std::move(done));
+      });
 }
 
 }  // namespace weir::owner

@@ -14,13 +14,14 @@ struct LongWrite {
   static void Prepare(Lane& lane, const wire::Write& request,
                       absl::AnyInvocable<void(std::shared_ptr<LongWrite>)> done);
   // Sets `effect`. Requires that the values are known, and that it uses no watches.
-  static void Evaluate(Lane& lane, std::shared_ptr<LongWrite> write, Task done);
+  static void Evaluate(Lane& lane, std::shared_ptr<LongWrite> write, TimeSpan now, Task done);
 
   Buffer bytes;
   wire::Write request;
   Status validity;
   std::vector<Operation> operations;
   bool puts = false;
+  bool sets_deadlines = false;
   bool uses_watches = false;  // Those are the lane's, so it must be evaluated there.
   Values values;
   std::optional<Effect> effect;

@@ -15,11 +15,14 @@ using Kind = Operation::Kind;
 using Report = Operation::Report;
 using wire::Failure;
 
+UnixMs OrForEver(UnixMs deadline) { return deadline != 0 ? deadline : UINT64_MAX; }
+
 class Evaluation {
  public:
-  Evaluation(const Values& values, Watches& watches) : values_(values), watches_(watches) {}
+  Evaluation(const Values& values, Watches& watches, TimeSpan now, Effect& effect)
+      : values_(values), watches_(watches), now_(now), effect_(effect) {}
 
-  Effect Run(std::span<const Operation> steps) && {
+  void Run(std::span<const Operation> steps) && {
     uint64_t skip_count = 0;
     for (const Operation& step : steps) {
       is_last_ = &step == &steps.back();
@@ -35,11 +38,10 @@ class Evaluation {
         failure = Failure::kTransactionSize;
       }
       if (failure == Failure::kNone) continue;
-      Effect nothing;
-      wire::EncodeFailure(nothing.outcomes, failure, &step - steps.data());
-      return nothing;
+      effect_.mutations.clear();
+      effect_.outcomes.Clear();
+      return wire::EncodeFailure(effect_.outcomes, failure, &step - steps.data());
     }
-    return std::move(effect_);
   }
 
  private:
@@ -53,12 +55,18 @@ class Evaluation {
     const auto found = written_.find(step.key);
     std::optional<Written> written;
     if (found != written_.end()) written = found->second;
-    const std::optional<Excerpt> old = wire::ReadsKey(step) ? Current(step, written) : std::nullopt;
+    const bool reads =
+        wire::ReadsKey(step) || (step.kind == Kind::kWatch && values_.Find(step.key));
+    std::optional<Excerpt> old = reads ? Current(step, written) : std::nullopt;
+    if (old && HasPassed(old->deadline)) old.reset();
+
+    deadline_ = DeadlineAfter(step, old ? old->deadline : 0, now_);
     Outcome outcome = Reported(step, old);
     outcome.applied = step.kind != Kind::kRead && Meets(step, old);
     if (step.kind == Kind::kCheck && !outcome.applied) return Failure::kCheck;
     if (step.kind == Kind::kIf && !outcome.applied) skip_count = step.amount;
-    if (step.kind == Kind::kWatch && outcome.applied) outcome.watch = watches_.Begin(step.key);
+    if (step.kind == Kind::kWatch && outcome.applied)
+      outcome.watch = watches_.Begin(step.key, old ? old->deadline : 0);
 
     std::string old_value;  // A change in place would spoil the view.
     if (wire::Modifies(step)) outcome.old_value = old_value = outcome.old_value;
@@ -74,26 +82,38 @@ class Evaluation {
 
   std::optional<Excerpt> Current(const Operation& step, std::optional<Written> written) const {
     if (written) {
-      const Value value = effect_.mutations[written->mutation].value;
-      return value ? std::optional(Excerpt::Whole(*value)) : std::nullopt;
+      const auto& [key, value, deadline] = effect_.mutations[written->mutation];
+      return value ? std::optional(Excerpt{value->size(), 0, *value, deadline}) : std::nullopt;
     }
     const Values::Entry* read = values_.Find(step.key);
     WEIR_CHECK(read != nullptr);
     return read->Get();
   }
 
-  static Outcome Reported(const Operation& step, const std::optional<Excerpt>& old) {
+  bool HasPassed(UnixMs deadline) {
+    if (deadline > now_.earliest) effect_.pending = std::min(effect_.pending, deadline);
+    if (deadline == 0 || deadline > now_.earliest) return false;
+    effect_.passed = std::max(effect_.passed, deadline);
+    return true;
+  }
+
+  Outcome Reported(const Operation& step, const std::optional<Excerpt>& old) const {
     Outcome outcome{.was_present = old && step.report != Report::kNothing};
     if (!outcome.was_present) return outcome;
     if (step.report == Report::kValue) outcome.old_value = old->bytes;
     if (step.report == Report::kSize) outcome.old_size = old->size;
+    if (step.report == Report::kExpiry) {
+      outcome.expires_at_ms = static_cast<int64_t>(old->deadline);
+      outcome.expires_in_ms =
+          static_cast<int64_t>(old->deadline - std::min(old->deadline, now_.latest));
+    }
     if (step.report != Report::kPart) return outcome;
     const wire::Extent part = wire::PartOf(step.first, step.last, old->size);
     if (part.size > 0) outcome.old_value = old->bytes.substr(part.offset - old->offset, part.size);
     return outcome;
   }
 
-  bool Meets(const Operation& step, const std::optional<Excerpt>& old) const {
+  bool Meets(const Operation& step, const std::optional<Excerpt>& old) {
     switch (step.condition) {
       case Condition::kAlways:
         return true;
@@ -106,7 +126,16 @@ class Evaluation {
       case Condition::kNotEquals:
         return !old || old->bytes != step.expected;
       case Condition::kUnchanged:
-        return watches_.IsUnchanged(step.key, step.watch);
+        return watches_.IsUnchanged(step.key, step.watch) &&
+               !HasPassed(watches_.DeadlineOf(step.key));
+      case Condition::kExpires:
+        return old && old->deadline != 0;
+      case Condition::kNeverExpires:
+        return old && old->deadline == 0;
+      case Condition::kExpiresSooner:
+        return old && OrForEver(old->deadline) < OrForEver(deadline_);
+      case Condition::kExpiresLater:
+        return old && OrForEver(old->deadline) > OrForEver(deadline_);
     }
     return false;
   }
@@ -121,7 +150,7 @@ class Evaluation {
         [[fallthrough]];
       case Kind::kPut:
         written_size_ += step.value.size();
-        Write(MutationOf(step), written, nullptr);
+        Write(MutationOf(step, now_), written, nullptr);
         return Failure::kNone;
       case Kind::kIncrement:
         return Increment(step, value.value_or("0"), written, outcome);
@@ -130,6 +159,11 @@ class Evaluation {
       case Kind::kAppend:
       case Kind::kOverwrite:
         return Overwrite(step, value.value_or(""), written, outcome);
+      case Kind::kExpire:
+        outcome.applied = old.has_value();
+        if (old) Rewrite(step, old->bytes, written);
+        break;
+      case Kind::kEraseRange:
       case Kind::kRead:
       case Kind::kCheck:
       case Kind::kIf:
@@ -180,12 +214,24 @@ class Evaluation {
     return Failure::kNone;
   }
 
+  // A value that was read is copied, since the write replaces what the view points into.
+  void Rewrite(const Operation& step, std::string_view old, std::optional<Written>& written) {
+    if (written) return Write({step.key, old}, written, written->made_value);
+    std::string& value = MakeValue(std::string(old));
+    Write({step.key, value}, written, &value);
+  }
+
   std::string& MakeValue(std::string value) {
     written_size_ += value.size();
     return effect_.made_values.emplace_front(std::move(value));
   }
 
   void Write(log::Mutation mutation, std::optional<Written>& written, std::string* made_value) {
+    if (mutation.value && deadline_ != 0 && deadline_ <= now_.earliest) {
+      mutation.value.reset();
+      made_value = nullptr;
+    }
+    mutation.deadline = mutation.value ? deadline_ : 0;
     written = {written ? written->mutation : effect_.mutations.size(), made_value};
     if (written->mutation == effect_.mutations.size()) effect_.mutations.emplace_back();
     effect_.mutations[written->mutation] = mutation;
@@ -193,7 +239,9 @@ class Evaluation {
 
   const Values& values_;
   Watches& watches_;
-  Effect effect_;
+  const TimeSpan now_;
+  UnixMs deadline_ = 0;  // Of whatever the present step writes.
+  Effect& effect_;
   std::map<std::string_view, Written> written_;
   bool is_last_ = false;
   size_t written_size_ = 0;  // Also bounds the work, as it counts what later steps replace.
@@ -202,8 +250,20 @@ class Evaluation {
 
 }  // namespace
 
-Effect Evaluate(std::span<const Operation> operations, const Values& values, Watches& watches) {
-  return Evaluation(values, watches).Run(operations);
+Effect Evaluate(std::span<const Operation> operations, const Values& values, Watches& watches,
+                TimeSpan now) {
+  Effect effect;
+  Evaluation(values, watches, now, effect).Run(operations);
+  return effect;
+}
+
+Effect EvaluateClear(const Operation& step, const Bounds& range) {
+  Effect effect{.cleared = range.Intersect({std::string(step.key), std::string(step.value)})};
+  Outcome outcome{.applied = true};
+  if (range.EndsBefore(step.value)) outcome.new_value = range.end;
+  wire::EncodeOutcome(effect.outcomes, outcome);
+  if (effect.cleared->empty()) effect.cleared.reset();
+  return effect;
 }
 
 }  // namespace weir::owner

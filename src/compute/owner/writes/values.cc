@@ -20,8 +20,8 @@ Values::Entry::Entry(const Operation& step)
   if (step.report == Operation::Report::kPart) parts_.emplace_back(step.first, step.last);
 }
 
-void Values::Entry::Set(Value value) {
-  SetSize(value ? std::optional(value->size()) : std::nullopt);
+void Values::Entry::Set(Value value, UnixMs deadline) {
+  SetSize(value ? std::optional(value->size()) : std::nullopt, deadline);
   if (!value) return;
   size_t begin = whole_ ? 0 : value->size();
   size_t end = whole_ ? value->size() : 0;
@@ -35,19 +35,21 @@ void Values::Entry::Set(Value value) {
   if (begin < end) bytes_ = value->substr(begin, end - begin);
 }
 
-void Values::Entry::SetSize(std::optional<size_t> size) {
+void Values::Entry::SetSize(std::optional<size_t> size, UnixMs deadline) {
+  deadline_ = deadline;
   known_ = true;
   size_ = size;
   bytes_.clear();
 }
 
 std::optional<Excerpt> Values::Entry::Get() const {
-  return size_ ? std::optional(Excerpt{*size_, offset_, bytes_}) : std::nullopt;
+  return size_ ? std::optional(Excerpt{*size_, offset_, bytes_, deadline_}) : std::nullopt;
 }
 
-void Values::Want(std::span<const Operation> steps) {
+void Values::Want(std::span<const Operation> steps, bool has_deadlines) {
   for (const Operation& step : steps) {
-    if (wire::ReadsKey(step)) entries_.emplace_back(step);
+    if (wire::ReadsKey(step) || (has_deadlines && step.kind == Operation::Kind::kWatch))
+      entries_.emplace_back(step);
   }
 }
 

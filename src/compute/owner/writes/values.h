@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 
+#include "common/base/types.h"
 #include "weir/types.h"
 
 namespace weir::owner {
@@ -15,8 +16,7 @@ struct Excerpt {
   size_t size = 0;    // Of the whole value.
   size_t offset = 0;  // Of `bytes` in it.
   std::string_view bytes;
-
-  static Excerpt Whole(std::string_view value) { return {.size = value.size(), .bytes = value}; }
+  UnixMs deadline = 0;
 };
 
 // The current values of the keys that some transactions must read. It does not own the keys.
@@ -24,7 +24,9 @@ class Values {
  public:
   class Entry {
    public:
-    Entry(std::string_view key, Value value) : key_(key), whole_(true) { Set(value); }
+    Entry(std::string_view key, Value value, UnixMs deadline = 0) : key_(key), whole_(true) {
+      Set(value, deadline);
+    }
     explicit Entry(const Operation& step);
 
     std::string_view key() const { return key_; }
@@ -34,8 +36,8 @@ class Values {
     size_t held_size() const { return bytes_.size(); }
 
     // Keeps no more of the value than is needed.
-    void Set(Value value);
-    void SetSize(std::optional<size_t> size);
+    void Set(Value value, UnixMs deadline = 0);
+    void SetSize(std::optional<size_t> size, UnixMs deadline = 0);
     // Nothing if the key is absent.
     std::optional<Excerpt> Get() const;
 
@@ -48,6 +50,7 @@ class Values {
     absl::InlinedVector<std::pair<int32_t, int32_t>, 1> parts_;  // As in Report::kPart.
     std::optional<size_t> size_;
     size_t offset_ = 0;
+    UnixMs deadline_ = 0;
     std::string bytes_;
   };
 
@@ -55,7 +58,8 @@ class Values {
   Values(std::initializer_list<Entry> entries) : entries_(entries) { Sort(); }
 
   // Adds the keys that the steps must read. Sort() must follow the last call.
-  void Want(std::span<const Operation> steps);
+  // A watch must read too if its key may have a deadline.
+  void Want(std::span<const Operation> steps, bool has_deadlines = false);
   // Leaves one entry for each key.
   void Sort();
 

@@ -18,32 +18,36 @@ Watches::Watches(WatchTable& table, uint64_t seed, RangeId range, Position start
   used_ = true;
 }
 
-uint64_t Watches::Begin(std::string_view key) {
+uint64_t Watches::Begin(std::string_view key, UnixMs deadline) {
   used_ = true;
   const uint64_t hash = Hash(key, seed_);
-  uint64_t id = Find(hash);
+  const WatchTable::Watch old = Find(hash);
+  uint64_t id = old.deadline == deadline ? old.id : 0;  // Or else the key has expired.
   while (id == 0) id = seed_ + ++table_.id_count_;
   if (table_.newer_.size() >= WatchTable::kKeyCountKept) {
     std::swap(table_.newer_, table_.older_);
     table_.newer_.clear();
   }
-  return table_.newer_[hash] = id;
+  table_.newer_[hash] = {id, deadline};
+  return id;
 }
 
 bool Watches::IsUnchanged(std::string_view key, uint64_t id) const {
-  return id != 0 && Find(Hash(key, seed_)) == id;
+  return id != 0 && Find(Hash(key, seed_)).id == id;
 }
+
+UnixMs Watches::DeadlineOf(std::string_view key) const { return Find(Hash(key, seed_)).deadline; }
 
 void Watches::OnSplit(RangeId upper, Position position) {
   if (table_.splits_.size() >= kSplitCountMax) table_.splits_.clear();
   if (used_) table_.splits_[upper] = {position, seed_};
 }
 
-uint64_t Watches::Find(uint64_t hash) const {
+WatchTable::Watch Watches::Find(uint64_t hash) const {
   for (const auto* half : {&table_.newer_, &table_.older_}) {
     if (const auto found = half->find(hash); found != half->end()) return found->second;
   }
-  return 0;
+  return {};
 }
 
 void Watches::Forget(std::string_view key) {

@@ -26,9 +26,14 @@ class WatchTable {
     uint64_t seed = 0;
   };
 
-  // Ids by the hash of the key. When the newer half is full, the older is dropped.
-  absl::flat_hash_map<uint64_t, uint64_t> newer_;
-  absl::flat_hash_map<uint64_t, uint64_t> older_;
+  struct Watch {
+    uint64_t id = 0;
+    UnixMs deadline = 0;
+  };
+
+  // By the hash of the key. When the newer half is full, the older is dropped.
+  absl::flat_hash_map<uint64_t, Watch> newer_;
+  absl::flat_hash_map<uint64_t, Watch> older_;
   uint64_t id_count_ = 0;
   std::map<RangeId, Split> splits_;  // By the upper part, until the lane has taken that.
 };
@@ -40,17 +45,21 @@ class Watches {
   // `seed` is random. `start` is where this owner's records begin in the range's log.
   Watches(WatchTable& table, uint64_t seed, RangeId range, Position start);
 
-  // Returns the key's id, which is never 0.
-  uint64_t Begin(std::string_view key);
+  // Returns the key's id, which is never 0. The deadline is that of its value.
+  uint64_t Begin(std::string_view key, UnixMs deadline = 0);
+  // It knows of writes only, so the caller must judge the deadline too.
   bool IsUnchanged(std::string_view key, uint64_t id) const;
+  UnixMs DeadlineOf(std::string_view key) const;
   void OnWrite(std::string_view key) {
     if (used_) Forget(key);
   }
+  // `seed` is random.
+  void ForgetAll(uint64_t seed) { seed_ = seed; }
   // The watches carry on in the upper part, if this lane takes it with nothing logged in between.
   void OnSplit(RangeId upper, Position position);
 
  private:
-  uint64_t Find(uint64_t hash) const;
+  WatchTable::Watch Find(uint64_t hash) const;
   void Forget(std::string_view key);
 
   WatchTable& table_;

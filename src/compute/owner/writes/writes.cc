@@ -78,9 +78,10 @@ Writes::Waiting::Waiting(Requester reply_to, const wire::Write& attempt,
 Writes::Waiting::Waiting(Requester reply_to, std::shared_ptr<LongWrite> write)
     : to(reply_to), request(write->request), long_write(std::move(write)) {}
 
-Writes::Writes(Lane& lane, Replicator& log, Reads<wire::Lookup>& lookups)
+Writes::Writes(Lane& lane, Replicator& log, RangeTime& time, Reads<wire::Lookup>& lookups)
     : lane_(lane),
       log_(log),
+      time_(time),
       lookups_(lookups),
       admission_(lane, log),
       uncommitted_(
@@ -132,10 +133,18 @@ Admission::Applicant Writes::ApplicantFor(const wire::Write& request,
   return admission_.ApplicantOf(PartyOf(request), size, wire::HasPut(operations));
 }
 
-std::span<const log::Mutation> Writes::MutationsOf(std::span<const Operation> operations) {
+std::span<const log::Mutation> Writes::MutationsOf(std::span<const Operation> operations,
+                                                   TimeSpan now) {
   mutations_.clear();
-  for (const Operation& step : operations) mutations_.push_back(MutationOf(step));
+  for (const Operation& step : operations) mutations_.push_back(MutationOf(step, now));
   return mutations_;
+}
+
+std::optional<TimeSpan> Writes::TimeFor(Requester to, bool needs_clocks) {
+  if (!needs_clocks) return TimeSpan{log_.state().time, log_.state().time};
+  const std::optional<TimeSpan> now = time_.Now();
+  if (!now) lane_.server.Fail(to, Code::kRetry, "the replicas have yet to tell the time");
+  return now;
 }
 
 void Writes::OnProgress() {
@@ -225,7 +234,9 @@ void Writes::Admit(Requester to, const wire::Write& request,
   if (std::ranges::all_of(operations, wire::IsBlind) &&
       (group == groups_.end() || MayPass(group->second, request, operations))) {
     if (RefuseIfOutOfPlace(to, request, operations) || RefuseIfFenced(to, request)) return;
-    return Log(to, request, MutationsOf(operations), "");
+    const auto now = TimeFor(to, std::ranges::any_of(operations, wire::SetsDeadline));
+    if (now) Log(to, request, MutationsOf(operations, *now), "");
+    return;
   }
   Queue(Waiting(to, request, operations));
 }
@@ -287,11 +298,40 @@ void Writes::Log(Requester to, const wire::Write& request, std::span<const log::
     if (!is_long) recent_keys_.Add(mutation.key, log_.appended());
     watches_.OnWrite(mutation.key);
     counters_.OnWrite(mutation.key);
+    if (mutation.deadline != 0) time_.OnDeadlineLogged();
   }
   if (!mutations.empty()) senders_.Add(request, log_.appended());
   logged.Add();
   admission_.OnLogged(PartyOf(request), Replicator::SizeOf(mutations, outcomes));
   Acknowledge(to, outcomes);
+  horizon_.RaiseIfDue();
+}
+
+// Keys are known here by their hashes, so all count as written. Open batches have read theirs, or
+// will read them, from before the clear.
+void Writes::LogClear(const Waiting& write, const Effect& effect) {
+  const wire::Write& request = write.request;
+  const std::string_view outcomes = effect.outcomes.view();
+  log_.Append(log::Kind::kClear,
+              log::Clear{{request.client, request.number, request.floor_distance, outcomes},
+                         *effect.cleared});
+  cleared_at_ = log_.appended();
+  recent_keys_.AddAll(cleared_at_);
+  watches_.ForgetAll(lane_.loop.Random());
+  counters_ = {};
+  for (auto& [name, group] : groups_) {
+    if (group.long_write() != nullptr) {
+      if (!group.values().entries().empty())
+        group.failure = Code::kRetry;  // The worker may have them.
+      continue;
+    }
+    for (Values::Entry& entry : group.values().entries()) {
+      if (effect.cleared->Contains(entry.key())) entry.Set(std::nullopt);
+    }
+  }
+  senders_.Add(request, cleared_at_);
+  logged.Add();
+  Acknowledge(write.to, outcomes);
   horizon_.RaiseIfDue();
 }
 
@@ -350,7 +390,8 @@ void Writes::BeginBatch(Groups::iterator group) {
   log_.AfterCommit(lifetime_.Guard([this, group](bool committed) {
     Group& batch = group->second;
     if (committed) {
-      FormBatch(batch);  // More have queued meanwhile.
+      // More have queued meanwhile. A new batch would not know of an uncommitted clear.
+      if (log_.commit() >= cleared_at_) FormBatch(batch);
       return StartReads(group);
     }
     batch.batch_size = batch.queue.size();
@@ -363,17 +404,19 @@ void Writes::FormBatch(Group& batch) {
   batch.shared_values = {};
   batch.batch_size = batch.reads_started = 0;
   if (batch.long_write() != nullptr) return void(++batch.batch_size);
+  bool has_deadlines = time_.has_deadlines();
   for (const Waiting& write : batch.queue.items()) {
     const bool is_full = batch.values().entries().size() >= kBatchKeyCountWanted ||
                          write.steps().size() > kBatchKeyCountWanted || write.long_write;
     if (batch.batch_size > 0 && is_full) break;
-    batch.values().Want(write.steps());
+    has_deadlines = has_deadlines || std::ranges::any_of(write.steps(), wire::SetsDeadline);
+    batch.values().Want(write.steps(), has_deadlines);
     if (batch.values().entries().size() >= kBatchKeyCountWanted) batch.values().Sort();
     ++batch.batch_size;
   }
   batch.values().Sort();
   for (Values::Entry& entry : batch.values().entries()) {
-    if (const std::string* value = counters_.Find(entry.key())) entry.Set(*value);
+    if (const auto* sum = counters_.Find(entry.key())) entry.Set(sum->value, sum->deadline);
   }
 }
 
@@ -402,9 +445,10 @@ void Writes::OnRead(Groups::iterator group, Values::Entry& entry,
                     const Reads<wire::Lookup>::Result& result) {
   Group& batch = group->second;
   if (batch.failure == Code::kOk) batch.failure = result.code;
-  if (batch.failure == Code::kOk) {
+  if (batch.failure == Code::kOk && !entry.known()) {
     const auto& [value, omitted_size, deadline] = result.reply;
-    value && !entry.needs_bytes() ? entry.SetSize(omitted_size) : entry.Set(value);
+    value && !entry.needs_bytes() ? entry.SetSize(omitted_size, deadline)
+                                  : entry.Set(value, deadline);
     const size_t size = entry.held_size();
     if (batch.value_memory.size() + size > kBatchValueBytesMax) {
       batch.failure = Code::kTooLarge;
@@ -453,8 +497,17 @@ bool Writes::Decide(Groups::iterator group) {
   const Waiting& write = batch.queue.items()[batch.decided_count];
   LongWrite* const long_write = write.long_write.get();
   const bool is_delegated = long_write != nullptr && !long_write->uses_watches;
+  const auto now =
+      TimeFor(write.to,
+              time_.has_deadlines() ||
+                  (long_write != nullptr ? long_write->sets_deadlines
+                                         : std::ranges::any_of(write.steps(), wire::SetsDeadline)));
+  if (!now) return true;
+  // While the worker had it, a reader may have seen one of its keys expire.
+  if (is_delegated && long_write->effect && !long_write->effect->HoldsAt(log_.state().time, *now))
+    long_write->effect.reset();
   if (is_delegated && !long_write->effect) {
-    LongWrite::Evaluate(lane_, write.long_write,
+    LongWrite::Evaluate(lane_, write.long_write, *now,
                         lifetime_.Guard([this, group] { FinishBatch(group); }));
     return false;
   }
@@ -468,9 +521,17 @@ bool Writes::Decide(Groups::iterator group) {
     TurnAway(write, Code::kBusy, Refusal::kBacklog);
     return true;
   }
-  const Effect own_effect =
-      is_delegated ? Effect{} : Evaluate(write.steps(), batch.values(), watches_);
+  const bool clears = write.steps().front().kind == Operation::Kind::kEraseRange;
+  if (clears && !clear_limit_.Admits(log_)) {
+    TurnAway(write, Code::kBusy, Refusal::kClears);
+    return true;
+  }
+  const Effect own_effect = clears ? EvaluateClear(write.steps().front(), log_.range().bounds)
+                            : is_delegated
+                                ? Effect{}
+                                : Evaluate(write.steps(), batch.values(), watches_, *now);
   const Effect& effect = is_delegated ? *long_write->effect : own_effect;
+  time_.Reach(effect.passed);
   if (!HasRoomForResult(write.request, effect.outcomes.size())) {
     TurnAway(write, Code::kBusy, Refusal::kRetries);
     return true;
@@ -480,13 +541,14 @@ bool Writes::Decide(Groups::iterator group) {
   applicant.decided = true;
   if (!admission_.Passes(applicant)) {
     admission_.Wait(applicant, lifetime_.Guard([this, group](Code code, Refusal why) {
-      group->second.failure = code;
+      if (code != Code::kOk) group->second.failure = code;
       group->second.why = why;
       FinishBatch(group);
     }));
     return false;
   }
-  Log(write.to, write.request, effect.mutations, effect.outcomes.view());
+  effect.cleared ? LogClear(write, effect)
+                 : Log(write.to, write.request, effect.mutations, effect.outcomes.view());
   CountResults();
   if (long_write == nullptr) Remember(effect, write.steps(), batch.values());
   if (is_paced) CountUnforeseen(size - std::min(size, CostOf(write.request)));
@@ -513,12 +575,14 @@ void Writes::CountUnforeseen(size_t size) {
 
 void Writes::Remember(const Effect& effect, std::span<const Operation> operations, Values& values) {
   for (const log::Mutation& mutation : effect.mutations) {
-    if (Values::Entry* known = values.Find(mutation.key)) known->Set(mutation.value);
+    if (Values::Entry* known = values.Find(mutation.key))
+      known->Set(mutation.value, mutation.deadline);
   }
   for (const Operation& step : operations) {
     if (step.kind != Operation::Kind::kIncrement && step.kind != Operation::Kind::kIncrementFloat)
       continue;
-    if (const auto value = values.Find(step.key)->Get()) counters_.Add(step.key, value->bytes);
+    if (const auto value = values.Find(step.key)->Get())
+      counters_.Add(step.key, value->bytes, value->deadline);
   }
 }
 

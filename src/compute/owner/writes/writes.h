@@ -3,10 +3,12 @@
 #include <map>
 
 #include "common/base/fifo.h"
+#include "compute/owner/expiry/range_time.h"
 #include "compute/owner/reads/reads.h"
 #include "compute/owner/reads/recent_keys.h"
 #include "compute/owner/refusals.h"
 #include "compute/owner/writes/admission.h"
+#include "compute/owner/writes/clear_limit.h"
 #include "compute/owner/writes/counter_cache.h"
 #include "compute/owner/writes/horizon.h"
 #include "compute/owner/writes/long_write.h"
@@ -25,7 +27,7 @@ namespace weir::owner {
 // A long write has a batch to itself. Blind writes pass it, unless it reads their keys.
 class Writes {
  public:
-  Writes(Lane& lane, Replicator& log, Reads<wire::Lookup>& lookups);
+  Writes(Lane& lane, Replicator& log, RangeTime& time, Reads<wire::Lookup>& lookups);
   ~Writes() { lane_.waiting_bytes -= waiting_bytes_; }
 
   // The operations are the request's, decoded and valid.
@@ -92,7 +94,10 @@ class Writes {
   bool RefuseIfFenced(Requester to, const wire::Write& request);
   Admission::Applicant ApplicantFor(const wire::Write& request,
                                     std::span<const Operation> operations);
-  std::span<const log::Mutation> MutationsOf(std::span<const Operation> operations);
+  std::span<const log::Mutation> MutationsOf(std::span<const Operation> operations,
+                                             TimeSpan now = {});
+  // Nothing if the write was told to try again, as the time is not known yet.
+  std::optional<TimeSpan> TimeFor(Requester to, bool needs_clocks);
   void Admit(Requester to, const wire::Write& request, std::span<const Operation> operations);
   void AwaitAdmission(const Admission::Applicant& applicant, Waiting write);
   bool MayPass(Group& group, const wire::Write& request, std::span<const Operation> operations);
@@ -103,6 +108,7 @@ class Writes {
   void LogRefusal(const Waiting& write);
   void Log(Requester to, const wire::Write& request, std::span<const log::Mutation> mutations,
            std::string_view outcomes);
+  void LogClear(const Waiting& write, const Effect& effect);
   void Acknowledge(Requester to, std::string_view outcomes);
   void Answer(Requester to, std::string_view outcomes);
   void Refuse(Requester to, Refusal why);
@@ -127,6 +133,7 @@ class Writes {
 
   Lane& lane_;
   Replicator& log_;
+  RangeTime& time_;
   Reads<wire::Lookup>& lookups_;
   Admission admission_;
   WaitQueue<Acknowledgment> uncommitted_;
@@ -134,6 +141,8 @@ class Writes {
   Senders senders_{lane_.loop, lane_.sessions};
   Watches watches_;
   CounterCache counters_;
+  ClearLimit clear_limit_;
+  Position cleared_at_ = 0;  // The end of the last clear.
   Groups groups_;
   std::vector<Groups::iterator> due_groups_;  // Their batches begin at the end of this turn.
   Fifo<Groups::iterator> paced_groups_;       // They wait for the unforeseen bytes to commit.

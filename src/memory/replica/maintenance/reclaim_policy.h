@@ -23,7 +23,7 @@ class ReclaimPolicy {
     const auto track = [now](std::optional<Instant>& since, bool holds) {
       since = holds ? std::optional(since.value_or(now)) : std::nullopt;
     };
-    track(filled_at_, stats.active_bytes > 0);
+    track(filled_at_, stats.active_bytes > 0 || stats.erased_bytes > 0);
     track(erased_at_, stats.erased_bytes > 0);
     track(littered_at_, stats.garbage_bytes > Much(stats.stored_bytes));
 
@@ -42,10 +42,10 @@ class ReclaimPolicy {
     }
     const uint64_t bytes = stats.file_bytes + stats.immutable_bytes + stats.active_bytes;
     const uint64_t erased = std::max(stats.erased_bytes, hidden_.by_tombstones);
-    wishes.flush =
-        (disk_tight && from(erased_at_, kTightDelay)) || (overdue && erased > Much(bytes)) ||
-        (idle &&
-         (erased + hidden_.by_values > bytes / kIdleShare || from(filled_at_, kUnflushedMax)));
+    wishes.flush = stats.clears_want_flush || (disk_tight && from(erased_at_, kTightDelay)) ||
+                   (overdue && erased > Much(bytes)) ||
+                   (idle && (erased + hidden_.by_values > bytes / kIdleShare ||
+                             from(filled_at_, kUnflushedMax)));
     // One sweep may free only a part of what was erased, and the samples may miss some of it.
     const bool worthwhile = stats.garbage_bytes > stats.stored_bytes / kIdleShare;
     if (erased > Much(bytes)) emptied_at_ = now;
@@ -81,7 +81,7 @@ class ReclaimPolicy {
 
   Position last_version_ = 0;
   Instant written_at_;
-  std::optional<Instant> filled_at_;    // Since when the active memtable has entries.
+  std::optional<Instant> filled_at_;    // Since when there is something to flush.
   std::optional<Instant> erased_at_;    // Since when it has tombstones.
   std::optional<Instant> littered_at_;  // Since when much of the files is garbage.
   std::optional<Instant> emptied_at_;   // When tombstones last hid much, until that is swept.

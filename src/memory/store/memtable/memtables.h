@@ -36,6 +36,8 @@ class Memtables {
   // Null if it would be empty.
   const std::shared_ptr<Memtable>& active() const { return active_; }
   uint64_t immutable_bytes() const;
+  // Only then can Find() return an entry that has been flushed.
+  bool has_frozen_index() const { return !frozen_.empty(); }
 
  private:
   struct Frozen {

@@ -110,7 +110,11 @@ class TieredLayout final : public Layout {
         AssessRuns(view, total * (mortal ? kMortalBudgetShare : kLastingBudgetShare), due);
     const bool scanned =
         garbage > 0 && static_cast<double>(view.scanned_dead_count) >= records * kScannedDeadShare;
-    if (scanned || (by_garbage >= 1 && outside > garbage)) {
+    if (view.blocked_run_count == 0 && !runs.empty() &&
+        view.files.timeline->CountClears(Lowest(view.retention)) >= Timeline::kClearCountDue) {
+      due.merge = MergeOfAll(tallies_);
+      due.merge.moved_garbage_max = -1;  // Samples miss what small clears hide.
+    } else if (scanned || (by_garbage >= 1 && outside > garbage)) {
       due.merge = MergeOfAll(tallies_);
       if (scanned) due.merge.moved_garbage_max = 0;
     } else if (by_garbage >= std::max(by_runs, 1.0)) {

@@ -71,8 +71,20 @@ TEST_F(Commands, SetsOnConditions) {
 }
 
 TEST_F(Commands, RefusesBadRequestsAndChangesNothing) {
-  for (const char* line : {"SET k v EX 10",
-                           "SET k v KEEPTTL",
+  for (const char* line : {"SET k v EX 0",
+                           "SET k v EX",
+                           "SET k v EX x",
+                           "SET k v EX 1 PX 1",
+                           "SET k v KEEPTTL EX 1",
+                           "SET k v EX 9223372036854775",
+                           "SETEX k -1 v",
+                           "GETEX k KEEPTTL",
+                           "EXPIRE k 1 NX GT",
+                           "EXPIRE k 1 GT LT",
+                           "EXPIRE k 1 SOON",
+                           "FLUSHALL",
+                           "FLUSHDB SYNC",
+                           "DELRANGE a",
                            "SET k v NX XX",
                            "SET k v IFEQ",
                            "SET k v IFEQ a IFEQ b",
@@ -192,7 +204,7 @@ TEST_F(Commands, AppliesNothingOfARefusedOrDiscardedTransaction) {
   std::string too_many;
   for (int i = 0; i < 9; ++i) too_many += large;
   for (const std::string& bad :
-       {std::string("NOPE\n"), std::string("SET k v EX 1\n"), std::string("RANGE a b\n"), too_many,
+       {std::string("NOPE\n"), std::string("SET k v EX 0\n"), std::string("RANGE a b\n"), too_many,
         Encoding({"SET", "k", std::string(kValueSizeMax + 1, 'v')})}) {
     EXPECT_THAT(Ask("MULTI\nSET k 1\n" + bad + "SET k 2\nEXEC\n"), HasSubstr("\r\n-EXECABORT "));
   }

@@ -30,6 +30,33 @@ void SetRange(const Call& call);
 void GetRange(const Call& call);
 void Strlen(const Call& call);
 
+// expiry_commands.cc
+void SetEx(const Call& call);
+void PsetEx(const Call& call);
+void GetEx(const Call& call);
+void Expire(const Call& call);
+void Pexpire(const Call& call);
+void ExpireAt(const Call& call);
+void PexpireAt(const Call& call);
+void Persist(const Call& call);
+void Ttl(const Call& call);
+void Pttl(const Call& call);
+void ExpireTime(const Call& call);
+void PexpireTime(const Call& call);
+
+// Of SET and GETEX: EX, PX, EXAT or PXAT with a time, or else one bare word.
+class ExpiryOption {
+ public:
+  // Moves `index` to the option's last word. False if there is none, or it is in conflict.
+  bool Take(Words words, size_t& index, std::string_view bare_name);
+  // False if it has failed the call.
+  bool ApplyTo(const Call& call, Operation& step, Operation::Expiry bare) const;
+
+ private:
+  std::string_view name_;
+  std::string_view time_;
+};
+
 // transaction_commands.cc
 void Multi(const Call& call);
 void Exec(const Call& call);
@@ -43,6 +70,8 @@ void Scan(const Call& call);
 void Keys(const Call& call);
 void Dbsize(const Call& call);
 void Snapshot(const Call& call);
+void DelRange(const Call& call);
+void FlushAll(const Call& call);
 
 // session_commands.cc
 void Auth(const Call& call);

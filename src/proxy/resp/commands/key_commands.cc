@@ -53,7 +53,9 @@ void Set(const Call& call) {
   const Words words = call.words;
   Plan& plan = call.request.plan;
   Operation& step = plan.steps.emplace_back(Kind::kPut, words[1], words[2]);
+  ExpiryOption expiry;
   for (size_t i = 3; i < words.size(); ++i) {
+    if (expiry.Take(words, i, "keepttl")) continue;
     if (Is(words[i], "get")) {
       step.report = Report::kValue;
       continue;
@@ -67,6 +69,7 @@ void Set(const Call& call) {
     step.condition = condition;
     if (Compares(condition)) step.expected = words[++i];
   }
+  if (!expiry.ApplyTo(call, step, Operation::Expiry::kKeep)) return;
   plan.parts.push_back({step.report == Report::kValue ? Shape::kValue : Shape::kOkIfApplied});
 }
 

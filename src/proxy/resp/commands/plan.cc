@@ -28,6 +28,11 @@ void WriteValue(Writer& reply, const Outcome& outcome) {
   outcome.was_present ? reply.Bulk(outcome.old_value) : reply.Null();
 }
 
+void WriteTime(Writer& reply, const Outcome& outcome, int64_t time_ms, int64_t unit_ms) {
+  if (outcome.expires_at_ms == 0) return reply.Integer(outcome.was_present ? -1 : -2);
+  reply.Integer(time_ms / unit_ms + (2 * (time_ms % unit_ms) >= unit_ms ? 1 : 0));
+}
+
 size_t SizeOfValues(std::span<const Outcome> outcomes) {
   size_t size = 0;
   for (const Outcome& outcome : outcomes) size += outcome.old_value.size();
@@ -88,6 +93,14 @@ void WritePart(Writer reply, Part::Shape shape, std::span<const Outcome> outcome
       return reply.Integer(outcomes[0].number);
     case Part::Shape::kNewValue:
       return reply.Bulk(outcomes[0].new_value);
+    case Part::Shape::kSecondsLeft:
+      return WriteTime(reply, outcomes[0], outcomes[0].expires_in_ms, 1000);
+    case Part::Shape::kMillisecondsLeft:
+      return WriteTime(reply, outcomes[0], outcomes[0].expires_in_ms, 1);
+    case Part::Shape::kUnixSeconds:
+      return WriteTime(reply, outcomes[0], outcomes[0].expires_at_ms, 1000);
+    case Part::Shape::kUnixMilliseconds:
+      return WriteTime(reply, outcomes[0], outcomes[0].expires_at_ms, 1);
     case Part::Shape::kApplied:
       return reply.Integer(outcomes.back().applied ? 1 : 0);
     default:

@@ -28,6 +28,10 @@ struct Part {
     kPart,
     kNumber,
     kNewValue,
+    kSecondsLeft,
+    kMillisecondsLeft,
+    kUnixSeconds,
+    kUnixMilliseconds,
     kApplied,  // 1 or 0, by the last step.
     kLiteral,  // No steps: the reply is the next `count` bytes of Plan::literals.
   };
@@ -38,7 +42,7 @@ struct Part {
 
 // A command on an interval of keys, which is ordered as if it named them all.
 struct ScanPlan {
-  enum class Action : uint8_t { kRead, kListKeys, kListPage, kOpen, kClose };
+  enum class Action : uint8_t { kRead, kListKeys, kListPage, kOpen, kClose, kErase };
 
   Action action = Action::kRead;
   Bounds bounds;
@@ -72,8 +76,11 @@ struct Plan {
 
   bool empty() const { return steps.empty() && !scan; }
   bool writes() const {
-    return std::ranges::any_of(steps,
-                               [](auto& step) { return step.kind != Operation::Kind::kRead; });
+    if (scan) return scan->action == ScanPlan::Action::kErase;
+    // Only a transaction tells when a key expires.
+    return std::ranges::any_of(steps, [](auto& step) {
+      return step.kind != Operation::Kind::kRead || step.report == Operation::Report::kExpiry;
+    });
   }
   // Keeps the capacity.
   void Clear() {

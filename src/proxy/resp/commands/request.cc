@@ -22,8 +22,8 @@ void MoveTo(char*& room, std::string_view& bytes) {
 
 void Request::Prepare() {
   if (plan.scan) {
-    kind = Kind::kScan;
-    value_count = 1;
+    kind = plan.scan->action == ScanPlan::Action::kErase ? Kind::kEraseRange : Kind::kScan;
+    value_count = kind == Kind::kScan ? 1 : 0;
     return;
   }
   size_t size = 0;
@@ -61,8 +61,9 @@ void Request::Prepare() {
   } else if (!writes) {
     kind = Kind::kGet;
   } else {
-    kind =
-        first.kind == Operation::Kind::kPut && wire::IsBlind(first) ? Kind::kPut : Kind::kTransact;
+    kind = first.kind == Operation::Kind::kPut && wire::IsBlind(first) && !wire::SetsDeadline(first)
+               ? Kind::kPut
+               : Kind::kTransact;
   }
 }
 

@@ -15,7 +15,7 @@ namespace weir::resp {
 // What one command asks, as it was parsed.
 struct Request {
   // The store's method that carries out the plan.
-  enum class Kind : uint8_t { kGet, kMultiGet, kExists, kScan, kPut, kTransact };
+  enum class Kind : uint8_t { kGet, kMultiGet, kExists, kScan, kPut, kTransact, kEraseRange };
 
   // Makes the plan independent of the input that it points into, and describes it.
   void Prepare();

@@ -105,6 +105,31 @@ void Range(const Call& call) {
   call.request.plan.scan = std::move(scan);
 }
 
+void DelRange(const Call& call) {
+  ScanPlan erase{.action = ScanPlan::Action::kErase};
+  if (!ParseBounds(call, 1, erase.bounds)) return;
+  // No key starts with a bound that is longer than any key.
+  if (std::string& start = erase.bounds.start; start.size() > kKeySizeMax) {
+    start = PrefixEnd(start.substr(0, kKeySizeMax));
+    if (start.empty()) return call.reply().Ok();
+  }
+  if (erase.bounds.empty()) return call.reply().Ok();
+  call.request.plan.scan = std::move(erase);
+}
+
+void FlushAll(const Call& call) {
+  const std::string_view last = call.words.back();
+  if (call.words.size() > 2 ||
+      (call.words.size() == 2 && !Is(last, "async") && !Is(last, "sync"))) {
+    return FailOption(call, last);
+  }
+  if (!call.session.options.allow_flush) {
+    return call.Fail(
+        "ERR FLUSHALL and FLUSHDB are refused unless the node runs with --allow-flush");
+  }
+  call.request.plan.scan = {.action = ScanPlan::Action::kErase};
+}
+
 void Snapshot(const Call& call) {
   if (Is(call.words[1], "open") && call.words.size() >= 4) return OpenSnapshot(call);
   if (Is(call.words[1], "close") && call.words.size() == 3) return CloseSnapshot(call);

@@ -29,7 +29,9 @@ struct alignas(64) PendingReply {
 
   Writer writer() { return Writer(reply, protocol); }
   bool is_write() const { return kind >= Request::Kind::kPut; }
-  bool is_scan() const { return kind == Request::Kind::kScan; }
+  bool is_scan() const {
+    return kind == Request::Kind::kScan || kind == Request::Kind::kEraseRange;
+  }
   bool closes_snapshot() const {
     return is_scan() && request->plan.scan->action == ScanPlan::Action::kClose;
   }

@@ -157,7 +157,7 @@ void Pipeline::Review(PendingReply& pending_reply) {
               (pending_reply.kind == Kind::kExists && pending_reply.simple)) &&
              predecessors.size() == 1) {
     TryToRide(pending_reply);
-  } else if (pending_reply.is_write() &&
+  } else if (pending_reply.is_write() && !pending_reply.is_scan() &&
              std::ranges::all_of(predecessors, [this](PendingReply::Number other) {
                return LetsWritesPass(other);
              })) {
@@ -198,8 +198,8 @@ bool Pipeline::LetsWritesPass(PendingReply::Number number) {
   // Once the leader has failed, the riders ahead of this one may be reading the store.
   if (pending_reply.state == State::kRiding)
     return pending_reply.leader->is_write() && !pending_reply.leader->failed;
-  // An EXEC needs the answer to its WATCH.
-  if (pending_reply.watches) return pending_reply.state == State::kDone;
+  // An EXEC needs the answer to its WATCH, and the store orders no write behind a DELRANGE.
+  if (pending_reply.watches || pending_reply.is_scan()) return pending_reply.state == State::kDone;
   return pending_reply.is_write() && pending_reply.state != State::kWaiting;
 }
 
@@ -277,7 +277,24 @@ void Pipeline::Send(PendingReply& pending_reply) {
       return SendMultiGet(pending_reply);
     case Kind::kScan:
       return SendScan(pending_reply);
+    case Kind::kEraseRange:
+      return SendErase(pending_reply, pending_reply.request->plan.scan->bounds.start);
   }
+}
+
+// Unlike Store::EraseRange(), it writes to every range for this party and in the same lease period.
+void Pipeline::SendErase(PendingReply& pending_reply, std::string_view start) {
+  const Bounds& keys = pending_reply.request->plan.scan->bounds;
+  const Operation step{Operation::Kind::kEraseRange, start, keys.end};
+  store_.ActFor(party_);
+  if (origin_ != nullptr) origin_->lease_period = pending_reply.request->lease_period;
+  store_.Transact({&step, 1}, [this, &pending_reply, has_begun = start != keys.start](
+                                  Status status, std::span<const Outcome> outcomes) {
+    if (status.ok() && !outcomes[0].new_value.empty())
+      return SendErase(pending_reply, outcomes[0].new_value);
+    if (!status.ok() && has_begun) status.code = Status::Code::kUnknown;
+    OnAnswer(pending_reply, status, [](Writer reply) { reply.Ok(); });
+  });
 }
 
 void Pipeline::SendTransaction(PendingReply& pending_reply) {

@@ -106,6 +106,7 @@ class Pipeline {
   void SendTransaction(PendingReply& pending_reply);
   void SendMultiGet(PendingReply& pending_reply);
   void SendScan(PendingReply& pending_reply);
+  void SendErase(PendingReply& pending_reply, std::string_view start);
   void ListKeys(PendingReply& pending_reply);
   void ListPage(PendingReply& pending_reply);
   void OnOutcomes(PendingReply& pending_reply, Status status, std::span<const Outcome> outcomes);

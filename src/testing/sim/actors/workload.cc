@@ -5,7 +5,8 @@
 
 namespace weir::sim {
 
-KeySpace::KeySpace(const Settings& settings, Chance& chance) {
+KeySpace::KeySpace(const Settings& settings, Chance& chance)
+    : has_deadlines(chance.OneIn(2)), has_clears(chance.OneIn(2)) {
   for (size_t group = 0; group < settings.group_count; ++group) {
     if (group % 2 == 1) {
       chain_keys.push_back(keys.size());
@@ -122,6 +123,8 @@ void Client::Issue(const std::vector<KeyId>& group) {
   const auto request = static_cast<Request>(chance().Weighted(settings_.requests));
   if (request == Request::kChain && !own_chain_keys_.empty()) return ExtendChain();
   --calls_left_;
+  if (space_.has_deadlines && chance().OneIn(8)) return Expire(group);
+  if (space_.has_clears && chance().OneIn(20)) return EraseRange(group);
   if (request == Request::kTransact) return chance().OneIn(2) ? Guard(group) : Transact(group, {});
   if (request == Request::kSnapshot) return UseSnapshot();
   if (request == Request::kScan || request == Request::kMultiGet) return Read(request);
@@ -139,6 +142,31 @@ void Client::Issue(const std::vector<KeyId>& group) {
     if (chance().OneIn(2) && MayCall()) Issue(group);
   };
   recorder_.Run(NewCall(follow), {step}, /*plain=*/true);
+}
+
+// Puts a value that expires, or moves the deadline of the last one that was seen.
+void Client::Expire(const std::vector<KeyId>& group) {
+  Step step = Put(chance().Pick(group));
+  if (const ValueId seen = recorder_.LastSeen(step.key); seen != kNoValue && chance().OneIn(3)) {
+    step = {.kind = Operation::Kind::kIf,
+            .key = step.key,
+            .condition = Operation::Condition::kEquals,
+            .expected = seen};
+  } else if (chance().OneIn(3)) {
+    step = OnCondition(step);
+  }
+  step.ttl = ceil<std::chrono::milliseconds>(
+      chance().Spread(100us, std::max<Duration>(1ms, settings_.storm_length / 8)));
+  recorder_.Run(NewCall(), {step}, /*plain=*/false);
+}
+
+void Client::EraseRange(const std::vector<KeyId>& group) {
+  const Recorder::Interval keys = PartOf({group.front(), group.back() + 1});
+  std::vector<Step> steps;
+  for (KeyId key = keys.first; key < keys.end; ++key) {
+    steps.push_back({.kind = Operation::Kind::kErase, .key = key, .by_range = true});
+  }
+  recorder_.Run(NewCall(), std::move(steps), /*plain=*/false);
 }
 
 // Each link begins when the one before it was acknowledged.

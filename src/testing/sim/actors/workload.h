@@ -18,6 +18,9 @@ struct KeySpace {
   std::vector<std::vector<KeyId>> shared_groups;
   std::vector<KeyId> chain_keys;
   std::map<KeyId, KeyId> tallies;  // By the group's first key.
+  // In half of the runs each, so that the others take the paths of ranges without them.
+  bool has_deadlines = false;
+  bool has_clears = false;
 };
 
 // The real client, making random calls in bursts. Every other one holds a lease, unless clocks
@@ -48,6 +51,8 @@ class Client final : public Node {
   void Issue(const std::vector<KeyId>& group);
   Recorder::Caller NewCall(std::function<void()> then = [] {});
   void ExtendChain();
+  void Expire(const std::vector<KeyId>& group);
+  void EraseRange(const std::vector<KeyId>& group);
   void Transact(const std::vector<KeyId>& group, const std::vector<Step>& first_steps);
   void Guard(const std::vector<KeyId>& group);
   void Watch(const std::vector<KeyId>& group);

@@ -65,6 +65,7 @@ class Search {
   }
 
   absl::Status Run(const History& history) {
+    deadlines_ = &history.deadlines;
     if (Deepen(/*hasty=*/true, 0) || Deepen(/*hasty=*/true, parts_.size()) ||
         Deepen(/*hasty=*/false, 0)) {
       return absl::OkStatus();
@@ -115,8 +116,9 @@ class Search {
       case Operation::Condition::kUnchanged:
         return std::binary_search(state.begin() + key_count_, state.end(),
                                   WatchOf(step.key, step.watched));
+      default:
+        return false;
     }
-    return false;
   }
 
   bool IsUsedWatch(const Part& part, const Step& step) const {
@@ -152,14 +154,19 @@ class Search {
         std::sort(state.begin() + key_count_, state.end());
       }
       if (!step.writes() || !allowed || (old == kNoValue && step.value == kNoValue)) continue;
-      ValueId value = named_.contains(step.value) ? step.value : kAnonymous;
+      ValueId value =
+          named_.contains(step.value) || deadlines_->contains(step.value) ? step.value : kAnonymous;
       if (IsTally(step.value)) value = old | step.value;
       if (!may_write(old, value)) return false;
-      state[step.key - first_key_] = value;
-      const auto is_ended = [&](uint64_t watch) { return static_cast<KeyId>(watch) == step.key; };
-      state.erase(std::remove_if(state.begin() + key_count_, state.end(), is_ended), state.end());
+      Set(state, step.key, value);
     }
     return true;
+  }
+
+  void Set(State& state, KeyId key, ValueId value) const {
+    state[key - first_key_] = value;
+    const auto is_ended = [key](uint64_t watch) { return static_cast<KeyId>(watch) == key; };
+    state.erase(std::remove_if(state.begin() + key_count_, state.end(), is_ended), state.end());
   }
 
   bool Fits(const Part& part, State& state) const {
@@ -258,7 +265,10 @@ class Search {
     if (parts_[index].done() || std::ranges::any_of(parts_[index].steps, seen)) {
       return Place(index, state);
     }
-    if (hasty_ && !Helps(parts_[index], state)) return false;
+    const auto expires = [this](const Step& step) { return deadlines_->contains(step.value); };
+    if (hasty_ && !Helps(parts_[index], state) &&
+        std::ranges::none_of(parts_[index].steps, expires))
+      return false;
     if (guesses_left_ == 0) {
       wants_more_guesses_ = true;
       return false;
@@ -298,11 +308,31 @@ class Search {
     }
     std::ranges::sort(candidates, {},
                       [this](size_t i) { return std::pair(parts_[i].call->ended, i); });
-    return std::ranges::any_of(candidates, [&](size_t index) { return Try(index, state); });
+    const auto unknown =
+        std::ranges::find_if(candidates, [this](size_t i) { return !parts_[i].done(); });
+    const auto works = [&](size_t index) { return Try(index, state); };
+    return std::any_of(candidates.begin(), unknown, works) ||
+           TryExpiry(state, parts_[candidates.front()].call->end_time) ||
+           std::any_of(unknown, candidates.end(), works);
+  }
+
+  // Has a value expire next, which is no later than that time.
+  bool TryExpiry(const State& state, Duration time) {
+    for (KeyId index = 0; index < key_count_; ++index) {
+      const auto deadline = deadlines_->find(state[index]);
+      if (deadline == deadlines_->end() || deadline->second > time ||
+          readers_left_[state[index]] > 0)
+        continue;
+      State without = state;
+      Set(without, first_key_ + index, kNoValue);
+      if (Extend(without)) return true;
+    }
+    return false;
   }
 
   KeyId first_key_;
   size_t key_count_;
+  const std::map<ValueId, Duration>* deadlines_ = nullptr;
   std::vector<Part> parts_{1};
   int left_ = 0;  // Of the parts that are done.
   absl::flat_hash_map<ValueId, int> readers_left_;

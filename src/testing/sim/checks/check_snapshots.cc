@@ -98,6 +98,7 @@ std::vector<Versions> FindVersions(const History& history) {
       Versions& versions = all[step.key];
       const Call* last = std::exchange(last_writer[step.key], &call);
       versions.known = versions.known && step.kind == Operation::Kind::kPut &&
+                       !history.deadlines.contains(step.value) &&
                        step.condition == Operation::Condition::kAlways &&
                        (step.applied || call.end != Call::End::kDone) &&
                        (last == nullptr || last->client == call.client);

@@ -9,6 +9,7 @@ namespace weir::sim {
 // Whether, for each group of keys, of which one at most is a tally, the calls can be put in one
 // order that
 //  - gives every outcome that a client saw, with each call's steps together;
+//  - has a value vanish by itself only after its deadline, and for good;
 //  - has no write to a key between a watch and a check that it passed;
 //  - has every call that is done, no refused one, and each unknown one at most once;
 //  - has a call before all that began after it was done;

@@ -24,9 +24,9 @@ std::string DescribeAction(const Step& step, const std::string& key) {
 std::string DescribeRequest(const Step& step, const std::string& key) {
   if (!step.is_logged()) return key;
   std::string text = DescribeAction(step, key);
+  if (step.ttl != 0ms) text += fmt::format(" for {} ms", step.ttl.count());
+  if (step.by_range) text += " by range";
   switch (step.condition) {
-    case Operation::Condition::kAlways:
-      return text;
     case Operation::Condition::kAbsent:
       return text + " if absent";
     case Operation::Condition::kPresent:
@@ -37,8 +37,9 @@ std::string DescribeRequest(const Step& step, const std::string& key) {
       return text + " unless " + Name(step.expected);
     case Operation::Condition::kUnchanged:
       return fmt::format("{} if unchanged since call {}", text, step.watched);
+    default:
+      return text;
   }
-  return text;
 }
 
 std::string DescribeOutcome(const Step& step) {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
+#include "common/base/types.h"
 #include "protocol/wire/operations.h"
 
 // What the clients of one run asked and were told.
@@ -37,6 +39,9 @@ struct Step {
   // For kUnchanged: when the call with the watch began, and the id that it got.
   Tick watched = 0;
   uint64_t watch = 0;
+  // Of a put. A kIf that has one stands for a kExpire of the value that it expects.
+  std::chrono::milliseconds ttl{};
+  bool by_range = false;  // The call's steps erase adjacent keys, as one interval.
 
   static Step Read(KeyId key, ValueId seen) {
     return {.key = key,
@@ -61,6 +66,7 @@ struct Call {
   std::vector<Step> steps;  // Their outcomes count only for kDone.
   // By then its client had lost its lease. If it writes, no write that began later precedes it.
   Tick fenced = kNever;
+  Duration end_time = Duration::max();
 
   // Whether its writes can no longer land once those of a call that began later have.
   bool MustPrecede(const Call& later) const;
@@ -69,6 +75,8 @@ struct Call {
 struct History {
   std::vector<std::string> keys;  // In byte order.
   std::vector<Call> calls;        // In the order in which they began.
+  // The values that may expire, each with the time before which it must not.
+  std::map<ValueId, Duration> deadlines;
 
   // One line for people.
   std::string Describe(const Call& call) const;

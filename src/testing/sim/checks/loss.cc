@@ -75,7 +75,7 @@ absl::StatusOr<History> Forgive(const History& history, const Loss& loss) {
   const auto border = std::ranges::lower_bound(history.calls, loss.until, {}, &Call::began);
   const Calls before(history.calls.begin(), border);
   const Calls after(border, history.calls.end());
-  History left = {history.keys, {before.begin(), before.end()}};
+  History left = {history.keys, {before.begin(), before.end()}, history.deadlines};
   const std::set<ValueId> seen = ValuesSeen(before);
   for (size_t index = 0; index < before.size(); ++index) {
     const bool may_land = MayYetLand(before.subspan(index), seen);
@@ -90,6 +90,11 @@ absl::StatusOr<History> Forgive(const History& history, const Loss& loss) {
     const Call* write = FindWrite(before, key, held);
     const std::optional<ValueId> first = FirstRead(after, key);
     if (write == nullptr || write->end != Call::End::kDone || !first || after.empty()) continue;
+    const auto may_expire = [key = key](const Call& call) {
+      return std::ranges::any_of(
+          call.steps, [key](const Step& step) { return step.key == key && step.ttl != 0ms; });
+    };
+    if (*first == kNoValue && std::ranges::any_of(before, may_expire)) continue;
     if (IsOlderThan(*write, before, key, *first)) {
       return absl::InternalError(
           fmt::format("a recovery took {} back to before a write that a copy held: {}",

@@ -77,9 +77,16 @@ void Recorder::EndLoss() {
 }
 
 absl::Status Recorder::Judge() const {
-  if (loss_.keys.empty()) return Check(history_);
-  WEIR_TRY(Check(before_loss_));
-  const absl::StatusOr<History> left = Forgive(history_, loss_);
+  // Only two wrong clocks may make a key expire early.
+  const auto by_the_clocks = [this](History history) {
+    for (auto& [value, deadline] : history.deadlines) {
+      if (world_.clock_fault_count() > 1) deadline = {};
+    }
+    return history;
+  };
+  if (loss_.keys.empty()) return Check(by_the_clocks(history_));
+  WEIR_TRY(Check(by_the_clocks(before_loss_)));
+  const absl::StatusOr<History> left = Forgive(by_the_clocks(history_), loss_);
   return left.ok() ? Check(*left) : left.status();
 }
 
@@ -116,6 +123,13 @@ ValueId Recorder::IdentifyByStart(std::string_view start, size_t size) {
 }
 
 size_t Recorder::Begin(const Caller& caller, std::vector<Step> steps) {
+  for (const Step& step : steps) {
+    if (step.ttl == 0ms) continue;
+    Duration& deadline =
+        history_.deadlines.try_emplace(step.writes() ? step.value : step.expected, Duration::max())
+            .first->second;
+    deadline = std::min(deadline, world_.now() + step.ttl);
+  }
   history_.calls.push_back({.client = caller.client, .began = ++tick_, .steps = std::move(steps)});
   answered_.push_back(false);
   if (world_.trace() != Trace::kNothing) {
@@ -134,6 +148,7 @@ void Recorder::End(size_t index, Status status, const Reply& read_reply) {
     allowed = true;
     call.end = Call::End::kDone;
     call.ended = ++tick_;
+    call.end_time = world_.now();
     read_reply(call);
     for (const Step& step : call.steps) {
       if (step.report == Operation::Report::kValue) last_seen_[step.key] = step.old_value;
@@ -172,6 +187,7 @@ void Recorder::Fence(uint32_t client) {
 void Recorder::Run(const Caller& caller, std::vector<Step> steps, bool plain) {
   const Step step = steps.front();
   const size_t index = Begin(caller, std::move(steps));
+  if (step.by_range) return EraseRange(caller, index);
   if (!plain) return Transact(caller, index);
   const std::string& key = history_.keys[step.key];
   if (!step.writes()) {
@@ -189,6 +205,17 @@ void Recorder::Run(const Caller& caller, std::vector<Step> steps, bool plain) {
   caller.store.Put(key, Bytes(step.value), done);
 }
 
+void Recorder::EraseRange(const Caller& caller, size_t index) {
+  const std::vector<Step>& steps = history_.calls[index].steps;
+  caller.store.EraseRange(history_.keys[steps.front().key], history_.keys[steps.back().key] + '\0',
+                          [=, this, then = caller.then](Status status) {
+                            End(index, status, [](Call& call) {
+                              for (Step& step : call.steps) step.applied = true;
+                            });
+                            then();
+                          });
+}
+
 void Recorder::Transact(const Caller& caller, size_t index) {
   std::deque<std::string> values;
   std::vector<Operation> operations;
@@ -203,6 +230,11 @@ void Recorder::Transact(const Caller& caller, size_t index) {
                           .last = step.report == Operation::Report::kPart ? kStartSize - 1 : 0,
                           .amount = step.skip_count,
                           .watch = step.watch});
+    if (step.ttl != 0ms) {
+      if (!step.writes()) operations.back().kind = Operation::Kind::kExpire;
+      operations.back().expiry = Operation::Expiry::kAfter;
+      operations.back().expiry_ms = step.ttl.count();
+    }
     if (adds) ExpressAddition(BitsOf(step.value), operations.back(), values.emplace_back());
   }
   caller.store.Transact(

@@ -96,6 +96,7 @@ class Recorder {
   // `read_reply` adds the outcomes to a call that succeeded.
   void End(size_t index, Status status, const Reply& read_reply);
   void Transact(const Caller& caller, size_t index);
+  void EraseRange(const Caller& caller, size_t index);
   void ReadOutcomes(Call& call, std::span<const Outcome> outcomes);
   ValueId IdentifyByStart(std::string_view start, size_t size);
   // Like End(), for a call that may find the snapshot gone.

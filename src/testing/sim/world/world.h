@@ -40,8 +40,9 @@ class World {
   bool calm() const { return calm_; }
 
   // Whether all clocks have agreed and kept pace so far.
-  bool clocks_are_right() const { return clocks_are_right_; }
-  void DistrustClocks() { clocks_are_right_ = false; }
+  bool clocks_are_right() const { return clock_fault_count_ == 0; }
+  int clock_fault_count() const { return clock_fault_count_; }
+  void DistrustClocks() { ++clock_fault_count_; }
 
   // Only the first failure is kept.
   void Fail(std::string reason);
@@ -80,7 +81,7 @@ class World {
   uint64_t event_count_ = 0;
   Duration disturbed_until_{};
   bool calm_ = false;
-  bool clocks_are_right_ = true;
+  int clock_fault_count_ = 0;
   std::string failure_;
   uint64_t digest_ = 0;
   std::string_view actor_;

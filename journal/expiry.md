@@ -1,0 +1,62 @@
+# Expiry and range deletes
+
+## The problem
+
+A ledger keeps each trip for a fixed time. Until 0.2 that took one `DEL` for each key: a third of all writes, each of which read its key first through the Redis port,
+and left a tombstone for merges to carry down to the value.
+
+Expiry is easy on one machine and easy to get wrong on three. If each replica judged by its own clock, a hedged read could show a key that the last read had missed, a
+snapshot would change as it aged, and a join, which needs two replicas to give the same rows, might never finish.
+
+## Time is a function of the position
+
+The owner logs a rising **range time**, and a value is gone from the first time record that reaches its deadline.
+
+| Where a read gets its time | For | Against | Verdict |
+| --- | --- | --- | --- |
+| The replica's clock | Nothing to log | All of the above | No |
+| The owner passes it, and stamps, pins and the floor each carry one. This was [the plan](formats-of-0.2.md). | Replicas keep no list | A field in five messages and two formats, and each can be forgotten or mismatched | No |
+| **The tree keeps the time records as a list of (position, time)** | No stamp, pin, floor or client changes. A read's position says everything. | A short list in each checkpoint | **Yes** |
+
+The list keeps only the records that give some readable position its time, so it is usually one entry and one for each pin. A clear is the same kind of thing, a position from which some
+values are gone, so one class, `store::Timeline`, serves both. A merge then needs no new rule: a record is dropped if no allowed read falls between its version and its end. An expired value must still hide older
+ones, so it becomes a tombstone, which is dropped at once unless an older run may hold the key.
+
+Files get the timeline only at a flush, and merges use no later one. Repair depends on that: it assumes that files have dropped nothing that is visible at their own position. An idle range therefore makes a flush with no memtable in it.
+
+## When the time is logged
+
+| Option | Cost | Verdict |
+| --- | --- | --- |
+| Once a second | A key is up to a second late, which breaks `SET … PX 100` locks | Only for space |
+| Before every read | Reads become writes | Only for reads at a stamp |
+| The owner hides what its clock has passed, and logs later | A take-over or an uncommitted `PERSIST` brings the key back | No |
+| **When a reply shows a deadline that has passed: log, wait for the commit, read again** | Nothing unless that happens | **For lookups and one-page scans** |
+
+A read of several pages or ranges cannot start again whenever it meets such a key: under steady expiry it would never end. So its owner logs the time before it names the position.
+
+## Whose clock
+
+The first idea was to cap the owner's clock by the median of the replicas'. That misses half the problem. An owner whose clock is *behind* turns `EX 60` into a deadline that has already passed. So both
+the deadline and the time come from the median. The owner's own clock counts only when a replica is away, since it may share a machine with one.
+
+A reading is an interval, as wide as its round trip. Deadlines count from its top and keys expire by its bottom, so a slow answer or a frozen owner makes keys late and never early. A lane asks each node once a second, and only
+while it uses deadlines. Its first such write is told to retry.
+
+## Range deletes
+
+A clear is a write like any other, so it has a number, is retried, and applies once. The client sends one to each range in turn, and each outcome says where the next range starts.
+
+The owner knows recent writes, counters and watches by the hash of the key, so a clear invalidates them all. Conditional writes that have already read a covered key are told that it is absent. Making the clear wait for them was the plan, and would
+have starved it under a steady stream of such writes.
+
+## Wrong guesses
+
+- **That a file's lowest version tells when a clear can be forgotten.** A merged file keeps older keys on both sides of the interval, so it would hold the clear for ever. Each file now says up to which version clears were applied to it.
+- **That a clear can go as soon as no file needs it.** A merge that began earlier brings back the records of a file that has since been dropped. So does a rebuild from a peer, and an index that a split froze still finds flushed entries. All three now hold clears back.
+- **That `Row` could gain a deadline.** Programs bind its two fields by `auto [key, value]`, as our own example does. Dumps use a row type of their own.
+
+## Left as it is
+
+- `TTL` is a logged transaction, since only outcomes carry a deadline to the client. A plain lookup would do, and its reply has the field.
+- `EXPIRE` logs the value again.

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "common/base/types.h"
+
+namespace weir::owner {
+
+// The time, as exactly as it is known. A key expires by the earliest, and its time to live counts
+// from the latest, so doubt never shortens its life.
+struct TimeSpan {
+  UnixMs earliest = 0;
+  UnixMs latest = 0;
+};
+
+}  // namespace weir::owner
