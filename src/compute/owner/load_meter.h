@@ -22,13 +22,11 @@ class LoadMeter {
 
   // Empty if too few of the sampled keys are inside the bounds.
   std::string MedianKey(const Bounds& bounds) const {
-    std::vector<std::string_view> keys;
-    std::ranges::copy_if(samples_, std::back_inserter(keys),
-                         [&](std::string_view key) { return bounds.Contains(key); });
-    if (keys.size() < kSampleCount / 4) return "";
-    const auto median = keys.begin() + keys.size() / 2;
-    std::ranges::nth_element(keys, median);
-    return std::string(*median);
+    if (bounds != bounds_) {
+      bounds_ = bounds;
+      median_ = FindMedian();
+    }
+    return median_;
   }
 
  private:
@@ -41,6 +39,18 @@ class LoadMeter {
     gap_ = loop_.Random() % kGapMax;
     if (samples_.size() < kSampleCount) samples_.emplace_back();
     samples_[sampled_++ % kSampleCount] = key;
+    // Not when it is asked for, since one turn asks all the lane's ranges.
+    if (sampled_ % (kSampleCount / 2) == kSampleCount / 4) median_ = FindMedian();
+  }
+
+  std::string FindMedian() const {
+    std::vector<std::string_view> keys(samples_.begin(), samples_.end());
+    for (const std::string_view key : keys) __builtin_prefetch(key.data());
+    std::erase_if(keys, [&](std::string_view key) { return !bounds_.Contains(key); });
+    if (keys.size() < kSampleCount / 4) return "";
+    const auto median = keys.begin() + std::ssize(keys) / 2;
+    std::ranges::nth_element(keys, median);
+    return std::string(*median);
   }
 
   io::Loop& loop_;
@@ -49,6 +59,8 @@ class LoadMeter {
   uint64_t gap_ = 0;
   uint64_t sampled_ = 0;
   std::vector<std::string> samples_;
+  mutable Bounds bounds_;
+  mutable std::string median_;
 };
 
 }  // namespace weir::owner
