@@ -27,7 +27,7 @@ constexpr uint32_t kPromptRetriesMax = 8;
 
 Counter retries("weir_client_retries_total", "Attempts that failed and were to be sent again.");
 Counter shed("weir_client_shed_total",
-             "Calls refused unsent, because earlier ones had long been waiting to leave.");
+             "Calls refused unsent, because their owner or the way there was overloaded.");
 Counter reviewed("weir_client_reviewed_calls_total",
                  "Looks at calls that waited to be sent, or whose owner was silent.");
 
@@ -46,10 +46,10 @@ bool Dispatcher::Sheds(std::string_view key) {
   const auto known = lane_by_link_.find(target.link);
   if (known == lane_by_link_.end()) return false;
   InFlight& lane = *known->second;
-  if (!AddsToBacklog(lane, Flows::FlowOf(party_, target.range)) ||
-      !lane.send_queue.Sheds(loop_.now())) {
+  if (!AddsToBacklog(lane, Flows::FlowOf(party_, target.range))) return false;
+  const Instant now = loop_.now();
+  if (!lane.send_queue.Sheds(now) && (!lane.credit.needed(now) || lane.credit.TrySpend()))
     return false;
-  }
   shed.Add();
   return true;
 }
@@ -77,6 +77,9 @@ void Dispatcher::Wait(PendingCall& pending_call) {
 
 Link& Dispatcher::Answered(PendingCall& pending_call, Code code) {
   Link& link = *pending_call.link_;
+  Credit& credit = pending_call.in_flight_->credit;
+  if (code == Code::kOk) credit.OnServed();
+  if (code == Code::kOverloaded) credit.OnRefused(loop_.now());
   EndAttempt(pending_call);
   link.Note(code);
   if (!link.down()) link.line().OnAnswered(AttentiveTime() - pending_call.sent_);
@@ -117,7 +120,7 @@ void Dispatcher::Tick() {
   any_overloaded_ = false;
   for (InFlight& lane : lanes_) {
     lane.send_queue.Watch(loop_.now(), attentive_clock_, lane.link.caller());
-    any_overloaded_ |= lane.send_queue.overloaded(loop_.now());
+    any_overloaded_ |= lane.send_queue.overloaded(loop_.now()) || lane.credit.needed(loop_.now());
     if (lane.oldest == nullptr) continue;
     if (oldest == nullptr || lane.oldest->serial_ < oldest->serial_) oldest = lane.oldest;
     may_expire |= clock_ >= lane.expiry;

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "client/router.h"
+#include "client/routing/credit.h"
 #include "client/routing/flows.h"
 #include "client/routing/locator.h"
 #include "client/routing/send_queue.h"
@@ -22,6 +23,7 @@ struct InFlight {
   Duration expiry = Duration::max();
   Flows flows;
   SendQueue send_queue;
+  Credit credit;
 };
 
 // A call that must reach the owner of a key. It has at most one attempt in flight.
@@ -84,7 +86,7 @@ class Dispatcher {
 
   // For the pending calls that are started from now on.
   void ActFor(uint64_t party) { party_ = party; }
-  // Whether a call for that key is to be refused, because the way to its owner is overloaded.
+  // Whether a call for that key is to be refused, because its owner or the way there is overloaded.
   bool Sheds(std::string_view key);
   // Runs none of the pending call's callbacks but Prepare() and Send().
   void Start(PendingCall& pending_call);
@@ -132,7 +134,7 @@ class Dispatcher {
   uint64_t party_ = 0;
   Instant last_tick_;
   Instant last_review_;
-  bool any_overloaded_ = false;  // Of the send queues, at the last tick.
+  bool any_overloaded_ = false;  // Of the lanes, at the last tick.
   io::Timer tick_timer_;
   io::Timer review_timer_;
 };

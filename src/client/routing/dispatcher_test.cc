@@ -75,6 +75,7 @@ TEST_F(SheddingTest, OnlyAGreedyPartyMayBeRefused) {
   EXPECT_NEAR(OkCount(1), 30'000, 2000);
   EXPECT_EQ(OkCount(2), 600);
   EXPECT_LT(answers[2].back()->wait, 30ms);
+  EXPECT_LT(call_counts[kWrite], 44'000) << "most are to be refused unsent";
 }
 
 TEST_F(SheddingTest, ABatchThatIsIssuedAtOnceMayNotBeRefused) {

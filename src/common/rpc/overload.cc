@@ -12,8 +12,7 @@ constexpr int kLateCountMax = 5;
 constexpr int kUndrainedCountMax = 3;
 // In a period. A queue that drains more slowly would make requests late for many seconds.
 constexpr Duration kDrainMin = 5ms;
-// Overload ends this long after the last time that one request in so many was being refused.
-constexpr Duration kCalmTime = 400ms;
+// Overload goes on while one request in so many is refused.
 constexpr uint64_t kRefusalOdds = 20;
 
 // A loop that keeps up runs out of input at least this often, on average.
@@ -36,7 +35,7 @@ void Overload::EndPeriod(Instant now) {
   refusal_count_ /= 2;
 }
 
-void Overload::Activate(Instant now) { active_until_ = std::max(active_until_, now + kCalmTime); }
+void Overload::Activate(Instant now) { active_until_ = std::max(active_until_, now + waits_.calm); }
 
 // The share rises from none to all over one and a half targets.
 bool Overload::Pick(Instant now, Duration wait, Kind kind) {
@@ -51,7 +50,8 @@ bool Overload::Pick(Instant now, Duration wait, Kind kind) {
 void Overload::Count(Instant now, bool refused) {
   if (!active(now)) return;
   ++request_count_;
-  if (refused && ++refusal_count_ * kRefusalOdds >= request_count_) active_until_ = now + kCalmTime;
+  if (refused && ++refusal_count_ * kRefusalOdds >= request_count_)
+    active_until_ = now + waits_.calm;
 }
 
 Duration QueueClock::WaitOf(Instant now, Stamp made, Duration input_age, Duration behind_for) {

@@ -21,6 +21,7 @@ class Overload {
   struct Waits {
     Duration tolerated = 50ms;
     Duration target = 10ms;
+    Duration calm = 400ms;  // How long the overload outlasts its refusals.
   };
 
   Overload() = default;

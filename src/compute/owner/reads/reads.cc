@@ -130,8 +130,10 @@ void Reads<Call>::SendTo(const Follower& follower, uint64_t id, Read& read, bool
 template <class Call>
 void Reads<Call>::OnAnswer(uint64_t id, const Result& result) {
   Read& read = *reads_.Find(id);
-  if (result.ok() || result.code == Code::kInvalid || result.code == Code::kOverloaded)
-    return Finish(id, result);
+  if (result.ok() || result.code == Code::kInvalid) return Finish(id, result);
+  if (result.code == Code::kOverloaded) {
+    return Finish(id, {.code = Code::kBusy, .detail = "the key's replica is overloaded"});
+  }
   if (result.code == Code::kElsewhere) return Finish(id, {.code = Code::kRetry});
   ++read.failures;
   read.damaged += result.code == Code::kDamaged ? 1 : 0;
@@ -224,7 +226,7 @@ void Reads<Call>::Finish(uint64_t id, const Result& result) {
 
 template <class Call>
 void Reads<Call>::Deliver(Recipient& recipient, const Result& result) {
-  if (result.code == Code::kBusy || result.code == Code::kOverloaded) refused.Add();
+  if (result.code == Code::kBusy) refused.Add();
   if (Done* done = std::get_if<Done>(&recipient)) return (*done)(result);
   const Requester to = std::get<Requester>(recipient);
   if (result.ok()) lookup_waits.Observe(loop_.now() - to.arrived);

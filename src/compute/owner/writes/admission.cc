@@ -106,7 +106,7 @@ bool Admission::IsOverloaded() {
       oldest = std::min(oldest, queue.oldest());
   }
   overload_.Observe(now, now - oldest);
-  return overload_.active(now);
+  return overload_.active(now) || commits_.overloaded(now);
 }
 
 void Admission::Expire() {
@@ -116,12 +116,16 @@ void Admission::Expire() {
     if (queue.empty()) continue;
     const Refusal obstacle = ObstacleTo(queue.front().applicant);
     const Instant now = lane_.loop.now();
-    if (overloaded && obstacle == Refusal::kBacklog) commits_.OnOverflow(now);
+
     const bool is_full = obstacle == Refusal::kPool || obstacle == Refusal::kDisk;
-    for (Waiter& waiter : overloaded || is_full
-                              ? queue.Expire(now, kOverloadPatience, kGreedyPatience)
-                              : queue.Expire(now, kPatience, kPatience)) {
+    for (Waiter& waiter :
+         (overloaded && (obstacle != Refusal::kGrant || now - admitted_at_ < kGrantGapMax)) ||
+                 is_full
+             ? queue.Expire(now, kOverloadPatience, kGreedyPatience)
+             : queue.Expire(now, kPatience, kPatience)) {
       overload_.Count(now, /*refused=*/true);
+      if (overloaded && (obstacle == Refusal::kBacklog || obstacle == Refusal::kPace))
+        commits_.OnOverflow(now);
       waiter.done(Code::kBusy, obstacle == Refusal::kNone ? Refusal::kBacklog : obstacle);
     }
     expiry_timer_.Within(kExpiryPeriod);

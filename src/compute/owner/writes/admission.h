@@ -69,8 +69,8 @@ class Admission {
   size_t next_queue_ = 0;
   Usage usage_;
   CommitQueue commits_;
-  rpc::Overload overload_;  // Of the queues.
-  Instant admitted_at_;     // From them.
+  rpc::Overload overload_{{.calm = CommitQueue::kCalmTime}};  // Of the queues.
+  Instant admitted_at_;                                       // From them.
   io::Timer expiry_timer_;
 };
 
