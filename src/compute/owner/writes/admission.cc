@@ -35,7 +35,7 @@ Admission::Applicant Admission::ApplicantOf(uint64_t party, size_t size, bool pu
 
 bool Admission::Sheds(const Applicant& applicant) {
   return commits_.overloaded(lane_.loop.now()) &&
-         commits_.Sheds(lane_.loop, /*exempt=*/applicant.modest || !HasBacklog());
+         commits_.Sheds(lane_.loop, applicant.modest || !HasBacklog() ? 0 : log_.backlog());
 }
 
 bool Admission::Passes(const Applicant& applicant) {

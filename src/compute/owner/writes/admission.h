@@ -41,7 +41,10 @@ class Admission {
   void Wait(const Applicant& applicant, Done done);
 
   // A write that took this long has committed, and with it the log up to the commit point.
-  void OnCommit(Duration delay) { commits_.OnCommit(lane_.loop.now(), delay); }
+  void OnCommit(Duration delay) {
+    const Position before = std::exchange(counted_, log_.commit());
+    commits_.OnCommit(lane_.loop.now(), delay, counted_ - before);
+  }
   void OnProgress();
   // Fails all that wait with kRetry.
   void Abort();
@@ -69,6 +72,7 @@ class Admission {
   size_t next_queue_ = 0;
   Usage usage_;
   CommitQueue commits_;
+  Position counted_ = log_.commit();
   rpc::Overload overload_{{.calm = CommitQueue::kCalmTime}};  // Of the queues.
   Instant admitted_at_;                                       // From them.
   io::Timer expiry_timer_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <utility>
 
 #include "common/io/loop/loop.h"
@@ -8,8 +9,9 @@
 namespace weir::owner {
 
 // The queue between a range's log and its replicas' disks. The owner sees only the whole time that
-// a commit takes, so it tolerates much of that. Once the queue is overloaded, the time in it is
-// taken to be what a commit needs beyond the quickest of the last seconds.
+// a commit takes, so it tolerates much of that. Once the queue is overloaded, a new write's time in
+// it is taken to be what the backlog needs at the present rate, less two of the quickest commits of
+// the last seconds: the one under way, and its own.
 //
 // So that those include a commit that met no queue, all overloaded ranges let their queues run
 // empty every few seconds, at the same times of the wall clock.
@@ -18,23 +20,28 @@ class CommitQueue {
   // A disk that is overloaded still keeps up between its flushes.
   static constexpr Duration kCalmTime = 5s;
 
-  void OnCommit(Instant now, Duration delay) {
+  void OnCommit(Instant now, Duration delay, uint64_t size) {
+    recent_size_ *= std::exp((std::exchange(committed_at_, now) - now) / kRateTime);
+    recent_size_ += static_cast<double>(size);
     if (now >= span_end_) {
       quickest_before_ = std::exchange(quickest_, delay);
       span_end_ = now + kSpan;
     }
     quickest_ = std::min(quickest_, delay);
     delay_ = delay;
-    wait_ = delay - std::min(quickest_, quickest_before_);
-    overload_.Observe(now, overloaded(now) ? wait_ : delay);
+    overload_.Observe(now, overloaded(now) ? delay - quickest() : delay);
   }
 
   bool overloaded(Instant now) const { return overload_.active(now); }
   // For each write that arrives while it is.
-  bool Sheds(const io::Loop& loop, bool exempt) {
-    if (!exempt && wait_ > kTarget / 2 && Duration(loop.WallTime()) % kSpan < delay_ + kTarget)
-      return true;
-    return overload_.Sheds(loop.now(), exempt ? 0ns : wait_, rpc::Overload::Kind::kWrite);
+  bool Sheds(const io::Loop& loop, size_t backlog) {
+    const auto time = kRateTime * (static_cast<double>(backlog) / (recent_size_ + 1));
+    const Duration wait = std::chrono::duration_cast<Duration>(time) - 2 * quickest();
+    const bool drains = Duration(loop.WallTime()) % kSpan < delay_ + kTarget;
+    if (drains && backlog > 0 && loop.now() < shed_at_ + kSpan / 4) return true;
+    if (!overload_.Sheds(loop.now(), wait, rpc::Overload::Kind::kWrite)) return false;
+    shed_at_ = loop.now();
+    return true;
   }
   // The writes that wait to enter it are being refused, as the disks are behind.
   void OnOverflow(Instant now) { overload_.Activate(now); }
@@ -42,13 +49,18 @@ class CommitQueue {
  private:
   static constexpr Duration kTarget = 20ms;
   static constexpr Duration kSpan = 2s;
+  static constexpr std::chrono::duration<double> kRateTime = 250ms;
+
+  Duration quickest() const { return std::min(quickest_, quickest_before_); }
 
   rpc::Overload overload_{{.tolerated = 250ms, .target = kTarget, .calm = kCalmTime}};
   Duration delay_{};
-  Duration wait_{};
+  double recent_size_ = 0;  // It fades over kRateTime.
+  Instant committed_at_;
+  Instant shed_at_;
   Instant span_end_;
-  Duration quickest_ = Duration::max();
-  Duration quickest_before_ = Duration::max();
+  Duration quickest_ = kSpan;
+  Duration quickest_before_ = kSpan;
 };
 
 }  // namespace weir::owner
