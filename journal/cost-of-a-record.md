@@ -82,7 +82,7 @@ About half of what the verb and journal threads still cost is going to sleep and
 
 | Option | Why not |
 | --- | --- |
-| Huge pages for the heap | It saved 6% side by side, and perhaps a fifth with 225 ranges above, so it is the best next step. Resident memory was not measured, and the kernel may fill pages that a node has given back. That must be checked against the memory budget first. |
+| Huge pages for the heap | It saved 6% side by side, and perhaps a fifth with 225 ranges above, so it is the best next step. `tests/test_memory_budget.py` passed with it once. But a fault on a loop may then wait for the kernel to compact memory, and the kernel may refill pages that a node has given back. Both need a long run first. |
 | Sending a record without copying it | It would save 1% at most. A record of a few hundred bytes is cheaper to copy than to give the kernel as a piece of its own (E). |
 | Indexing on the verb thread, while the record is hot | It is not committed then, and appends would wait for the replica's lock behind lookups. Its checksum is already computed only once. |
 | One reply for a batch, held until it is durable | It saves one send of two, about 1%, and needs a timer that costs half of that (E). Lookups would wait for the disk. |
