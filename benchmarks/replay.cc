@@ -198,6 +198,10 @@ class ClientPlayer final : public Player {
         return client_->CloseSnapshot(scan.snapshot.value_or(""), [check](Status status) {
           check(status, [](resp::Writer reply) { reply.Ok(); });
         });
+      case resp::ScanPlan::Action::kErase:
+        return client_->EraseRange(start, end, [check](Status status) {
+          check(status, [](resp::Writer reply) { reply.Ok(); });
+        });
       case resp::ScanPlan::Action::kListKeys:
       case resp::ScanPlan::Action::kListPage:
         CheckFailed("the library has no KEYS, SCAN or DBSIZE", __FILE__, __LINE__);

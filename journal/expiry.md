@@ -50,10 +50,27 @@ A clear is a write like any other, so it has a number, is retried, and applies o
 The owner knows recent writes, counters and watches by the hash of the key, so a clear invalidates them all. Conditional writes that have already read a covered key are told that it is absent. Making the clear wait for them was the plan, and would
 have starved it under a steady stream of such writes.
 
+## What it saves
+
+`weir bench` at 60,000 SETs a second on 300,000 keys, for 15 s after the keys had turned over once. One compute node, three memory nodes and the generator shared three cores of a busy machine, with files in memory. Each figure is one run.
+
+| Interface | Shape | Nodes' CPU, s for a million operations | Merges wrote, MiB |
+| --- | --- | --- | --- |
+| C++ | `ledger` | 8.4 | 135 |
+| C++ | `expiring` | 6.0, which is 28% less | 42 |
+| RESP | `ledger` | 17.2 | 223 |
+| RESP | `expiring` | 8.6, which is 50% less | 60 |
+
+The aim was a third. A Redis `DEL` also read its key, so it gains more. The `ledger` run through RESP had too few cores to complete every operation, so its figure is the least certain.
+
+Only 1% to 3% of the flushed bytes were dropped unread. This load has four hot keys that never expire, and one such value in a file means that a sweep must read it.
+
 ## Wrong guesses
 
 - **That a file's lowest version tells when a clear can be forgotten.** A merged file keeps older keys on both sides of the interval, so it would hold the clear for ever. Each file now says up to which version clears were applied to it.
 - **That a clear can go as soon as no file needs it.** A merge that began earlier brings back the records of a file that has since been dropped. So does a rebuild from a peer, and an index that a split froze still finds flushed entries. All three now hold clears back.
+- **That a lookup sees a committed time record.** A replica may answer from short of the commit point if the key has had no write since, so the second read showed the key again. That slack now ends at the last time record.
+- **That the policy for idle trees would flush.** It looked only at trees whose memtable held something, so files that expired later stayed for good.
 - **That `Row` could gain a deadline.** Programs bind its two fields by `auto [key, value]`, as our own example does. Dumps use a row type of their own.
 
 ## Left as it is

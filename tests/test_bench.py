@@ -152,3 +152,11 @@ def test_absent_server_is_named(new_cluster):
     address = f"127.0.0.1:{new_cluster.base_port}"
     done = weir("bench", "--resp", address, "--patience", "1s", check=False)
     assert done.returncode == 1 and address in done.stderr
+
+
+@pytest.mark.parametrize("interface", ["client", "resp"])
+def test_the_expiring_shape_deletes_only_the_loaded_keys(cluster, interface):
+    result = bench(cluster, "--shape", "expiring", "--interface", interface, "--keys", 500,
+                   "--duration", "3s")
+    assert result["deletes"]["count"] <= 500
+    wait_until(lambda: not ledger_keys(cluster))

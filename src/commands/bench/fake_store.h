@@ -8,6 +8,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <thread>
 #include <vector>
@@ -53,6 +54,7 @@ struct FakeStore {
   std::mutex mutex;
   std::map<std::string, std::string> data;
   std::map<std::string, std::string> replaced;  // Each key's value before its last write.
+  std::set<std::string> expiring;  // No test lasts until one of these keys would expire.
   std::optional<Instant> pause_end;
   std::function<void(Kind, const std::string& key, bool present)> watch;
 };
@@ -90,7 +92,11 @@ class FakeClient final : public Client {
     });
   }
 
-  void Transact(std::span<const Operation>, TransactionCallback) override { WEIR_CHECK(false); }
+  void Transact(std::span<const Operation> steps, TransactionCallback done) override {
+    WEIR_CHECK(steps[0].expiry == Operation::Expiry::kAfter);
+    At(Now(), [this, key = std::string(steps[0].key)] { store_.expiring.insert(key); });
+    Put(steps[0].key, steps[0].value, [done](Status status) { done(status, {}); });
+  }
   void MultiGet(std::span<const std::string_view>, MultiGetCallback) override { WEIR_CHECK(false); }
   void OpenSnapshot(const SnapshotQuery&, OpenCallback) override { WEIR_CHECK(false); }
   void CloseSnapshot(std::string_view, CloseCallback) override { WEIR_CHECK(false); }

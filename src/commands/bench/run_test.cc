@@ -74,6 +74,7 @@ TEST_F(RunTest, RightStorePassesEveryShapeHoweverUnpleasant) {
     EXPECT_GT(result.tally.outcomes[kWrite].refused, 0);
     EXPECT_GT(result.tally.outcomes[kWrite].unknown, 0);
     EXPECT_THAT(result.ReasonsNotHeld(), Contains(HasSubstr("writes failed")));
+    for (const std::string& key : store_.expiring) store_.data.erase(key);
     EXPECT_THAT(store_.data, IsEmpty());
   }
 }

@@ -142,7 +142,6 @@ class Evaluation {
 
   Failure Apply(const Operation& step, const std::optional<Excerpt>& old,
                 std::optional<Written>& written, Outcome& outcome) {
-    const Value value = old ? Value(old->bytes) : std::nullopt;
     switch (step.kind) {
       case Kind::kErase:
         // Erasing what is known to be absent is no change, for the log or for a watcher.
@@ -153,12 +152,12 @@ class Evaluation {
         Write(MutationOf(step, now_), written, nullptr);
         return Failure::kNone;
       case Kind::kIncrement:
-        return Increment(step, value.value_or("0"), written, outcome);
+        return Increment(step, old ? old->bytes : "0", written, outcome);
       case Kind::kIncrementFloat:
-        return IncrementFloat(step, value.value_or("0"), written, outcome);
+        return IncrementFloat(step, old ? old->bytes : "0", written, outcome);
       case Kind::kAppend:
       case Kind::kOverwrite:
-        return Overwrite(step, value.value_or(""), written, outcome);
+        return Overwrite(step, old ? old->bytes : "", written, outcome);
       case Kind::kExpire:
         outcome.applied = old.has_value();
         if (old) Rewrite(step, old->bytes, written);
