@@ -53,6 +53,8 @@ checks the record's own checksum before it acknowledges it.
 
 ## Overload
 
+[One rule for overload](one-overload-rule.md) says what was built instead of the window and the patience.
+
 - A queue judges only the time that requests have spent in it. The receiver says the result in the window, and senders estimate nothing.
 - A call carries its **patience**: the milliseconds that its caller will still wait, less what each hop has used. It is a duration, so no clocks need agree. A call that has run out
   is refused before it is copied. It only ever causes a refusal of an attempt, so a wrong one costs time and no correctness.
