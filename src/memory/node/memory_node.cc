@@ -42,7 +42,7 @@ class MemoryNode final : public Node {
         arena_(pool::Arena::Create(budgets.arena)),
         readers_("reader", kReadersPerLane * options.node.lanes),
         // Spare threads, so that housekeeping and copies do not queue behind the jobs.
-        flushers_("flusher", budgets.replica.job_count_max + 2),
+        flushers_("flusher", budgets.replica.job_count_max + 2, io::ThreadPool::Priority::kBatch),
         mergers_("merger", budgets.replica.job_count_max + 1, io::ThreadPool::Priority::kLow),
         loops_(options.node.access.credentials) {}
   ~MemoryNode() override { Stop().IgnoreError(); }

@@ -11,6 +11,11 @@
 namespace weir::io {
 namespace {
 
+void StopPreempting() {
+  const sched_param none{};
+  sched_setscheduler(0, SCHED_BATCH, &none);
+}
+
 // On Linux both priorities belong to the thread. The idle classes are avoided: a merge that never
 // runs ends up stopping the writes.
 void LowerThisThread() {
@@ -38,6 +43,7 @@ ThreadPool::ThreadPool(const std::string& name, size_t thread_count, Priority pr
   for (size_t i = 0; i < thread_count; ++i) {
     threads_.emplace_back([this, name, priority] {
       NameThisThread(name);
+      if (priority != Priority::kNormal) StopPreempting();
       if (priority == Priority::kLow) LowerThisThread();
       Work();
     });

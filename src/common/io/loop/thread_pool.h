@@ -15,8 +15,9 @@ namespace weir::io {
 // Threads that take tasks from one queue. Those who submit must bound what they have queued.
 class ThreadPool final : public Executor {
  public:
-  // kLow gives way to other threads, on the cores and on the disk, but is never starved.
-  enum class Priority : uint8_t { kNormal, kLow };
+  // kBatch has a normal share of the cores, but does not preempt another thread when it wakes.
+  // kLow also gives way to other threads, on the cores and on the disk, but is never starved.
+  enum class Priority : uint8_t { kNormal, kBatch, kLow };
 
   ThreadPool(const std::string& name, size_t thread_count, Priority priority = Priority::kNormal);
   ~ThreadPool() override;

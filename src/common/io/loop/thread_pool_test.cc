@@ -31,6 +31,14 @@ TEST(ThreadPool, TasksOverlap) {
   EXPECT_TRUE(together.try_wait());
 }
 
+TEST(ThreadPool, BatchThreadsKeepTheirShareButDoNotPreempt) {
+  std::pair<int, int> seen;
+  ThreadPool pool("test", 1, ThreadPool::Priority::kBatch);
+  pool.Submit([&] { seen = {sched_getscheduler(0), getpriority(PRIO_PROCESS, 0)}; });
+  pool.Stop();
+  EXPECT_EQ(seen, std::pair(SCHED_BATCH, getpriority(PRIO_PROCESS, 0)));
+}
+
 TEST(ThreadPool, LowPriorityAffectsOnlyItsThreads) {
   const int own = getpriority(PRIO_PROCESS, 0);
   int lowered = 0;
