@@ -41,16 +41,6 @@ absl::Status BlockReader::Read(const SortedFile& file, size_t block, BlockView& 
   return absl::OkStatus();
 }
 
-void BlockReader::PrefetchKeysAfter(const SortedFile& file, size_t block) const {
-  if (!pin_ || block + 2 >= pin_->end_block) return;
-  const auto bytes_of = [&](size_t number) {
-    const SortedFile::Extent extent = file.ExtentOf(number);
-    return std::string_view(pin_->data() + extent.offset, extent.size);
-  };
-  BlockView::PrefetchTrailer(bytes_of(block + 2));
-  BlockView(bytes_of(block + 1)).PrefetchKeys();
-}
-
 std::optional<io::ReadRequest> BlockReader::RequestMissed() {
   const SortedFile* file = std::exchange(missed_file_, nullptr);
   if (file == nullptr || file->stands_in()) return std::nullopt;

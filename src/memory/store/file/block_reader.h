@@ -40,10 +40,6 @@ class BlockReader {
   // succeeded, Read() finds the block. Nothing if even this would block.
   std::optional<io::ReadRequest> RequestMissed();
 
-  // Both are about the last block that was read.
-  bool in_memory() const { return pin_ != nullptr; }
-  void PrefetchKeysAfter(const SortedFile& file, size_t block) const;
-
   uint64_t disk_bytes() const { return disk_bytes_; }
 
  private:

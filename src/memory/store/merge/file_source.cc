@@ -7,11 +7,10 @@ namespace {
 
 class FileSource final : public Source {
  public:
-  FileSource(std::vector<FilePtr> files, Bounds bounds, size_t read_size, bool most_are_written)
+  FileSource(std::vector<FilePtr> files, Bounds bounds, size_t read_size)
       : files_(std::move(files)),
         bounds_(std::move(bounds)),
         passes_end_(!bounds_.end.empty() && files_.back()->last_key() >= bounds_.end),
-        most_are_written_(most_are_written),
         cursor_(files_, Access::kBulk, read_size) {}
 
   absl::Status Advance() override {
@@ -21,7 +20,7 @@ class FileSource final : public Source {
     // Other sources' records usually come first.
     coming_tombstone_ = inside && !record_->value ? record_->key : std::string_view();
     // The hardware loses track of this many streams.
-    if (inside && (most_are_written_ || !cursor_.PrefetchKeys())) {
+    if (inside) {
       PrefetchHead(record_->key, kReadAhead);
       PrefetchHead(record_->value.value_or(std::string_view()), kReadAhead);
     }
@@ -36,16 +35,13 @@ class FileSource final : public Source {
   const std::vector<FilePtr> files_;
   const Bounds bounds_;
   const bool passes_end_;
-  const bool most_are_written_;
   RunCursor cursor_;
 };
 
 }  // namespace
 
-std::unique_ptr<Source> ReadFiles(std::vector<FilePtr> files, Bounds bounds, size_t read_size,
-                                  bool most_are_written) {
-  return std::make_unique<FileSource>(std::move(files), std::move(bounds), read_size,
-                                      most_are_written);
+std::unique_ptr<Source> ReadFiles(std::vector<FilePtr> files, Bounds bounds, size_t read_size) {
+  return std::make_unique<FileSource>(std::move(files), std::move(bounds), read_size);
 }
 
 }  // namespace weir::store

@@ -26,9 +26,7 @@ class Source {
 
 // The first Advance() sorts the memtable, which is immutable. The bounds are not empty.
 std::unique_ptr<Source> ReadMemtable(MemtablePtr memtable, Bounds bounds);
-// The files are in key order. It reads about `read_size` bytes at a time. Unless
-// `most_are_written`, it spares the processor's cache the values.
-std::unique_ptr<Source> ReadFiles(std::vector<FilePtr> files, Bounds bounds, size_t read_size,
-                                  bool most_are_written);
+// The files are in key order. It reads about `read_size` bytes at a time.
+std::unique_ptr<Source> ReadFiles(std::vector<FilePtr> files, Bounds bounds, size_t read_size);
 
 }  // namespace weir::store

@@ -47,11 +47,9 @@ constexpr size_t kMergeBufferSize = 16 * kMiB;
 
 // The run's files that overlap the bounds, as a source; null if there are none.
 std::unique_ptr<Source> ReadOverlap(std::vector<FilePtr> files, const Bounds& bounds,
-                                    size_t read_size, bool most_are_written) {
+                                    size_t read_size) {
   std::erase_if(files, [&](const FilePtr& file) { return !file->Overlaps(bounds); });
-  return files.empty() || bounds.empty()
-             ? nullptr
-             : ReadFiles(std::move(files), bounds, read_size, most_are_written);
+  return files.empty() || bounds.empty() ? nullptr : ReadFiles(std::move(files), bounds, read_size);
 }
 
 class TieredLayout final : public Layout {
@@ -201,11 +199,9 @@ class TieredLayout final : public Layout {
     const Bounds span{low, std::string(high) + '\0'};
     Stretch stretch{.prefix_size = SharedPrefixSize(low, high)};
     const size_t source_count = merge.witnesses.size() + merge.end_run - merge.first_run;
-    const bool most_are_written = merge.estimate.written_bytes > merge.estimate.freed_bytes / 2;
     const auto add = [&](size_t run, std::vector<FilePtr> of_run) {
-      auto source =
-          ReadOverlap(std::move(of_run), view.files.BoundsOf(*runs[run]).Intersect(span),
-                      kMergeBufferSize / source_count, most_are_written && run >= merge.first_run);
+      auto source = ReadOverlap(std::move(of_run), view.files.BoundsOf(*runs[run]).Intersect(span),
+                                kMergeBufferSize / source_count);
       if (source) stretch.sources.push_back(std::move(source));
     };
     for (const size_t run : merge.witnesses) add(run, runs[run]->files());

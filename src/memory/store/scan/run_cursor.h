@@ -33,12 +33,6 @@ class RunCursor {
   // versions are above `at`. It reads none of them.
   absl::Status SkipNewerChunks(Position at, bool reverse);
 
-  // Call it at each record, to fetch the keys that are coming. False if they are not in memory.
-  bool PrefetchKeys() const {
-    if (slot_ == 0) reader_.PrefetchKeysAfter(file(), block_number_);
-    return reader_.in_memory();
-  }
-
   bool valid() const { return valid_; }
   const SortedFile& file() const { return *files_[file_]; }
   // Lasts until the cursor moves.
