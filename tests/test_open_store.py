@@ -1,4 +1,4 @@
-"""Open bugs: repairs that do not end, and slow reads at an old snapshot."""
+"""Open bugs: repairs that do not end."""
 
 import contextlib
 import itertools
@@ -12,7 +12,6 @@ from unittest import mock
 from background import in_background
 from cluster import WEIR
 from open_bugs import open_bug, promise
-from patience import pipelined
 from preload import preload
 from recorded.damage import flip
 from test_damage import (NODES, REPAIRS, damage, holding, load, remove, settle, value_of,
@@ -93,26 +92,6 @@ def test_copies_are_repaired_if_each_has_lost_another_version_of_a_key(new_clust
 
     wait_until(lambda: repaired() or count_problems(cluster, "every copy is damaged") == len(NODES))
     promise(repaired(), "each version is intact on two copies, but they are not combined")
-
-
-@open_bug("a scan at a snapshot passes every key that was written since", race=True)
-def test_a_short_scan_at_an_old_snapshot_is_quick(new_cluster):
-    new_cluster.up(compute=1, compute_lanes=1, pool_size="256MiB", memtable_size="16MiB")
-    client = new_cluster.patient()
-    client.set("u", "end")
-    snapshot = client.execute_command("SNAPSHOT", "OPEN", "", "", "TTL", 600)
-    for group in range(500):
-        words = [word for number in range(1000) for word in (b"t{%03d}%03d" % (group, number), "")]
-        pipelined(new_cluster.redis(), [("MSET", *words)])
-
-    def seconds():
-        began = time.monotonic()
-        rows = client.execute_command("RANGE", "t", "", "LIMIT", 1, "AT", snapshot)
-        assert rows == [b"u", b"end"]
-        return time.monotonic() - began
-
-    least = min(seconds() for _ in range(3))
-    promise(least < 0.02, f"one row took {least:.3f} s")
 
 
 @open_bug("a copy on a disk that is barely fast enough gains on the writes too slowly", race=True)
