@@ -14,7 +14,7 @@ class RunCost {
  public:
   static constexpr double kMergedByte = 2;
   static constexpr uint64_t kFilterProbe = 8;
-  static constexpr uint64_t kSeek = 700;
+  static constexpr uint64_t kSeek = 2000;  // Twice its time, as lookups and grants wait behind it.
   static constexpr uint64_t kDiskRead = 20'000;
 
   // What a read paid for all runs together.
