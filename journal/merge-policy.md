@@ -147,3 +147,62 @@ to the outer caches was no better.
 More garbage now buys little. More runs buy much where memtables are small: with 24, the journal included, a ledger writes 3.2
 bytes at 1/64 and 4.3 at 1/256, so it **misses the aim of 3** there. Scans across groups have paid once already, so the bound stays.
 The next step is a bound that rises for trees that nobody scans so.
+
+## Each tree chooses its number of runs
+
+### The problem
+
+A profile of the ledger showed that merges for the bound of 24 rewrote data that would have died where it lay. A bound of 72 cut merge writes from 0.60 to 0.03 bytes for
+each user byte. But that constant suits only a load that deletes its oldest keys and never scans across groups.
+
+### The rule (74199f0)
+
+A tree adds up what its reads have paid for each run while half of its bytes were flushed (`RunCost`). A merge is due once all runs together have cost what merging half of the tree would.
+Where nothing dies, an eighth will do, since a merge then pays for longer. The count stays between the old 13 to 16 and a new 104 to 128, and only the upper bound slows writes.
+A tree that is only read merges once its reads have paid for that.
+
+The prices are fixed, so that the simulator repeats. They are rounded from profiles, and only the seek's was tuned.
+
+| | ns |
+| --- | --- |
+| A byte merged | 2 |
+| A filter probed | 8 |
+| A seek, for each run but one | 2,000 |
+| The same on the disk, or a block read in vain | 20,000 |
+| Assessing a run and naming it in a checkpoint, for each flush | 8,000 |
+
+`Space` now has three trees of 96 MiB. Unless noted, a hundred SETs come with fifty cold lookups and one scan of a trip. Each pair is the old bound and the rule.
+
+| Load, and the memtable's share | Merged | Mean runs |
+| --- | --- | --- |
+| Ledger, 1/12 | 0.65, **0.02** | 10, 44 |
+| Ledger, 1/64 | 1.24, **0.61** | 11, 40 |
+| Ledger, 1/256 | 2.09, **0.73** | 11, 37 |
+| Ledger, 1/64, no reads | 1.22, **0.44** | 11, 67 |
+| The same, absent lookups | 1.30, **0.67** | 11, 27 |
+| The same, cold scans across groups | 1.19, 1.19 | 11, 11 |
+| Time-ordered, 1/12; 1/64 | 0.54, **0.02**; 1.13, **0.82** | 10, 46; 10, 37 |
+| Trips of 50 keys | 0.56, **0.00**; 1.29, **0.65** | 10, 36; 11, 23 |
+| Skewed overwrites | 0.85, 0.85; 1.46, **1.36** | 6, 5; 9, 10 |
+| Uniform overwrites | 2.17, 2.16; 2.97, 3.02 | 6, 6; 9, 8 |
+| Random lifetimes | 2.69, 2.69; 3.72, **3.16** | 4, 4; 7, 13 |
+| No deletes | 0, 0; 1.00, **0.85** | 7, 7; 8, 15 |
+
+A cluster at 100,000 writes/s on 1.2 million keys wrote 2.51 bytes for a user byte and copy before. It writes 1.96 to 2.09 after a warm-up of 20 s, and 1.88 after 45 s (one run).
+The load leaves large runs, which are swept more than once as they die. A trace showed next to no merge writes after that, so the rest is the journal and the flushes.
+
+**The aim of 1.8 is out of reach for small memtables.** At 1/64 the ledger's overwrites land in the next few runs, and that garbage alone is over the node's allowance.
+
+### The price
+
+- A cold scan of a trip takes 1.6 reads among 44 runs and 1.2 among 11, since a filter passes 1% of absent groups. It took 1.5 before [a group was read at once](store-cost.md#cold-reads).
+  A second hash for each group would mend that, for a sixth more filter. It is not built.
+- With one scan across groups for a hundred SETs, from memory, a scan takes 28 µs among 19 runs, where it took 20. I first priced a seek at 700 ns. The tree then kept 44 runs, and a scan took 56 µs.
+- A replica that served no reads has many runs when it starts to.
+
+### What else had assumed few runs
+
+- Choosing a sweep was cubic in the runs. It now uses running sums, and prices wide sweeps only every few runs.
+- Over a hundred runs, most samples would match some filter falsely. They now test their group too.
+- A merge read 1 MiB ahead in each run. Its sources now share 16 MiB. Runs with large blocks count for more, so one block of each still fits in 24 MiB.
+- A node kept at most 8,192 files open. It may now keep 131,072, and its trees fall back to few runs if its quota is short.

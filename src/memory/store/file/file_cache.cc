@@ -62,7 +62,7 @@ void FileCache::Remove(uint64_t file) {
 bool FileCache::WantsSectorBlocks(Demand demand) const {
   const size_t budget = arena_.budget(kUse);
   const size_t indexes = arena_.heap_bytes(kUse);
-  return chunk_bytes_ + indexes > budget && indexes < budget / (demand == Demand::kWanted ? 2 : 4);
+  return demand == Demand::kWanted && chunk_bytes_ + indexes > budget && indexes < budget / 2;
 }
 
 pool::Block FileCache::AllocateOutput(size_t size, Demand demand) {

@@ -89,7 +89,7 @@ class FileCache {
   void Remove(uint64_t file);
 
   // Whether a new file should have one block in each sector. That halves what a cold lookup reads,
-  // for about 4% more disk and a larger index. So it is for nodes whose files do not fit in memory.
+  // for up to 12% more disk and a larger index. So it is only for files that will be read cold.
   bool WantsSectorBlocks(Demand demand) const;
   // For a chunk that is being written. Null if no room could be made.
   pool::Block AllocateOutput(size_t size, Demand demand);

@@ -26,6 +26,7 @@ TEST_F(ReadCostTest, AColdLookupReadsOneSector) {
   rig_.log.Write(*tree_, "first", std::string(kMiB, 'v'));
   Flush(*tree_);
   Load(*tree_);
+  tree_->Get("first", kNewest);  // Only a tree that is read pads its blocks.
   const uint64_t written = CounterValue("flush_written_bytes");
   Flush(*tree_);
   EXPECT_LT(CounterValue("flush_written_bytes") - written, kKeyCount * 385);
@@ -45,6 +46,7 @@ TEST_F(ReadCostTest, PaddedBlocksTakeValuesOfAnySize) {
     rows.emplace_back(NumberedKey(key), std::string(random() % (16 << random() % 11), 'v'));
     rig.log.Write(*tree, rows.back().first, rows.back().second);
   }
+  tree->Get("", kNewest);
   Flush(*tree);
   EXPECT_TRUE(ScanAll(*tree).value() == rows);
 }
