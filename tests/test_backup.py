@@ -127,7 +127,7 @@ def test_a_spoilt_dump_is_refused_before_anything_is_written(dump, empty, tmp_pa
     flipped = good[:-40] + bytes([good[-40] ^ 1]) + good[-39:]
     for contents, cause in [(good[:-20], "cut off"), (good[:len(good) // 2], "cut off"),
                             (flipped, "damaged"), (good + b"\n", "damaged"), (b"", "empty"),
-                            (good[:8] + b"\2" + good[9:], "newer"), (b"SET a b\n", "not a Weir")]:
+                            (good[:8] + b"\3" + good[9:], "newer"), (b"SET a b\n", "not a Weir")]:
         path.write_bytes(contents)
         assert cause in refusal(empty.run("restore", path, check=False))
         assert cause in refusal(weir("restore", "--verify", path, check=False))

@@ -14,6 +14,7 @@ import os
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from unittest import mock
 
 import pytest
 
@@ -113,7 +114,10 @@ def strike(cluster, traffic, faults, spans, tally):
 def restored(dumps, folder):
     for dump in dumps.sample():
         with managed_cluster(folder / dump.path.name) as empty:
-            empty.up(compute=1, pool_size="256MiB")
+            # A day behind, so that it shows the keys that have expired since the dump.
+            with mock.patch.dict(os.environ, WEIR_TEST_CLOCK_SHIFT="-86400"):
+                preload("skewed_clock", folder)
+                empty.up(compute=1, pool_size="256MiB")
             yield dump.restore(empty)
 
 
