@@ -53,6 +53,18 @@ uint64_t RetryTable::FloorOf(uint64_t client) const {
   return known == clients_.end() ? horizon_ : std::max(horizon_, known->second.floor);
 }
 
+std::vector<RetryTable::OpenWrite> RetryTable::OpenWrites(const Bounds& keys) const {
+  std::vector<OpenWrite> writes;
+  for (const auto& [id, client] : clients_) {
+    for (size_t i = client.first; i < client.outcomes.size(); ++i) {
+      const std::optional<OpenOutcome> open = OpenOutcome::Parse(client.outcomes[i]);
+      if (open && open->IsFor(keys)) writes.push_back({open->position, id, client.numbers[i]});
+    }
+  }
+  std::ranges::sort(writes);
+  return writes;
+}
+
 void RetryTable::Add(const Write& write) {
   Client& client = FindOrAdd(write.client);
   RaiseFloor(client, write.number - write.floor_distance);
@@ -79,7 +91,12 @@ RetryTable::Client& RetryTable::FindOrAdd(uint64_t id) {
 
 void RetryTable::Insert(Client& client, uint64_t number, std::string_view outcomes) {
   const size_t index = client.LowerBound(number);
-  if (index < client.numbers.size() && client.numbers[index] == number) return;
+  if (index < client.numbers.size() && client.numbers[index] == number) {
+    if (!OpenOutcome::Marks(client.OutcomesAt(index))) return;
+    bytes_ += outcomes.size() - client.outcomes[index].size();
+    client.outcomes[index] = outcomes;
+    return;
+  }
   if (!outcomes.empty() || !client.outcomes.empty()) {
     client.outcomes.resize(client.numbers.size());
     client.outcomes.emplace(client.outcomes.begin() + index, outcomes);
@@ -95,7 +112,7 @@ void RetryTable::Merge(const Image& other) {
     Client& known = FindOrAdd(client.id);
     RaiseFloor(known, client.floor);
     for (const Entry& entry : client.entries) {
-      if (entry.number < FloorOf(client.id) || Find(client.id, entry.number)) continue;
+      if (entry.number < FloorOf(client.id)) continue;
       Insert(known, entry.number, entry.outcomes);
     }
   }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/log/open_outcome.h"
 #include "protocol/log/record.h"
 
 namespace weir::log {
@@ -48,7 +49,23 @@ class RetryTable {
   std::optional<std::string_view> Find(uint64_t client, uint64_t number) const;
   // Lower numbers from this client must be refused.
   uint64_t FloorOf(uint64_t client) const;
+  // Whether the client has said that it no longer awaits that write.
+  bool IsDoneWith(uint64_t client, uint64_t number) const {
+    const uint64_t floor = FloorOf(client);
+    return number < floor && floor > horizon_;
+  }
 
+  struct OpenWrite {
+    Position position;  // Of its OpenOutcome.
+    uint64_t client;
+    uint64_t number;
+
+    auto operator<=>(const OpenWrite&) const = default;
+  };
+  // Those whose outcomes the owner of these keys has to replace, in order.
+  std::vector<OpenWrite> OpenWrites(const Bounds& keys) const;
+
+  // A write that is there already keeps its outcomes, unless they are open.
   void Add(const Write& write);
   // Takes in what another range remembers.
   void Merge(const Image& other);

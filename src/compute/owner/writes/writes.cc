@@ -155,6 +155,7 @@ void Writes::OnProgress() {
     Answer(write.to, write.outcomes);
     newest = write.since;
   });
+  counted_erases_.OnProgress();
   if (newest) admission_.OnCommit(lane_.loop.now() - *newest);
   CountResults();
   admission_.OnProgress();
@@ -164,6 +165,7 @@ void Writes::Abort() {
   lifetime_.Renew();
   horizon_.Stop();
   uncommitted_.GiveUpAll();
+  counted_erases_.Abort();
   admission_.Abort();
   due_groups_.clear();
   while (!paced_groups_.empty()) paced_groups_.Pop();
@@ -193,12 +195,13 @@ bool Writes::AnswerIfLogged(Requester to, const wire::Write& request) {
   const auto outcomes = log_.retries().Find(request.client, request.number);
   if (!outcomes) return false;
   repeated.Add();
-  Acknowledge(to, *outcomes);
+  Acknowledge(to, request, *outcomes);
   return true;
 }
 
 bool Writes::AwaitsPredecessor(const wire::Write& request) const {
   return request.after_distance != 0 && request.after_distance <= request.floor_distance &&
+         !log_.retries().IsDoneWith(request.client, request.number - request.after_distance) &&
          !log_.retries().Find(request.client, request.number - request.after_distance);
 }
 
@@ -237,6 +240,12 @@ void Writes::Admit(Requester to, const wire::Write& request,
     const auto now = TimeFor(to, std::ranges::any_of(operations, wire::SetsDeadline));
     if (now) Log(to, request, MutationsOf(operations, *now), "");
     return;
+  }
+  if (group == groups_.end() && counted_erases_.Suits(operations) && !time_.has_deadlines() &&
+      !recent_keys_.MayContain(key) && !watches_.IsWatched(key)) {
+    if (RefuseIfOutOfPlace(to, request, operations)) return;
+    if (RefuseIfFenced(to, request)) return;
+    return Log(to, request, MutationsOf(operations, {}), counted_erases_.Open(key));
   }
   Queue(Waiting(to, request, operations));
 }
@@ -303,7 +312,7 @@ void Writes::Log(Requester to, const wire::Write& request, std::span<const log::
   if (!mutations.empty()) senders_.Add(request, log_.appended());
   logged.Add();
   admission_.OnLogged(PartyOf(request), Replicator::SizeOf(mutations, outcomes));
-  Acknowledge(to, outcomes);
+  Acknowledge(to, request, outcomes);
   horizon_.RaiseIfDue();
 }
 
@@ -331,11 +340,14 @@ void Writes::LogClear(const Waiting& write, const Effect& effect) {
   }
   senders_.Add(request, cleared_at_);
   logged.Add();
-  Acknowledge(write.to, outcomes);
+  Acknowledge(write.to, request, outcomes);
   horizon_.RaiseIfDue();
 }
 
-void Writes::Acknowledge(Requester to, std::string_view outcomes) {
+void Writes::Acknowledge(Requester to, const wire::Write& request, std::string_view outcomes) {
+  if (const auto open = log::OpenOutcome::Parse(outcomes)) {
+    return counted_erases_.Acknowledge(to, request, *open);
+  }
   if (log_.commit() >= log_.appended()) return Answer(to, outcomes);
   uncommitted_.Add(log_.appended(), {to, std::string(outcomes), lane_.loop.now()});
 }

@@ -9,6 +9,7 @@
 #include "compute/owner/refusals.h"
 #include "compute/owner/writes/admission.h"
 #include "compute/owner/writes/clear_limit.h"
+#include "compute/owner/writes/counted_erases.h"
 #include "compute/owner/writes/counter_cache.h"
 #include "compute/owner/writes/horizon.h"
 #include "compute/owner/writes/long_write.h"
@@ -22,7 +23,8 @@ namespace weir::owner {
 //
 // A write that must read its keys blocks its group: it waits for earlier writes to those keys to
 // commit, reads, and is then logged with its outcomes. The writes that queue behind it share one
-// such batch. A counter that was incremented lately needs neither the wait nor the read.
+// such batch. A counter that was incremented lately needs neither the wait nor the read, and a
+// lone erase reads beside its commit: see CountedErases.
 //
 // A long write has a batch to itself. Blind writes pass it, unless it reads their keys.
 class Writes {
@@ -109,7 +111,7 @@ class Writes {
   void Log(Requester to, const wire::Write& request, std::span<const log::Mutation> mutations,
            std::string_view outcomes);
   void LogClear(const Waiting& write, const Effect& effect);
-  void Acknowledge(Requester to, std::string_view outcomes);
+  void Acknowledge(Requester to, const wire::Write& request, std::string_view outcomes);
   void Answer(Requester to, std::string_view outcomes);
   void Refuse(Requester to, Refusal why);
   void CountResults();
@@ -137,6 +139,8 @@ class Writes {
   Reads<wire::Lookup>& lookups_;
   Admission admission_;
   WaitQueue<Acknowledgment> uncommitted_;
+  CountedErases counted_erases_{lane_, log_, lookups_, admission_,
+                                [this](Requester to, auto outcomes) { Answer(to, outcomes); }};
   RecentKeys recent_keys_;
   Senders senders_{lane_.loop, lane_.sessions};
   Watches watches_;

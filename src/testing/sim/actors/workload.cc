@@ -141,7 +141,9 @@ void Client::Issue(const std::vector<KeyId>& group) {
   const auto follow = [this, &group] {
     if (chance().OneIn(2) && MayCall()) Issue(group);
   };
-  recorder_.Run(NewCall(follow), {step}, /*plain=*/true);
+  const bool counts = request == Request::kErase && chance().OneIn(2);
+  if (counts) step.report = Operation::Report::kPresence;
+  recorder_.Run(NewCall(follow), {step}, /*plain=*/!counts);
 }
 
 // Puts a value that expires, or moves the deadline of the last one that was seen.

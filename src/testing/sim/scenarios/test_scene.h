@@ -128,6 +128,11 @@ class Scene {
     });
   }
 
+  template <class Request, class Callback>
+  void BeginCall(const Request& request, const Callback& done) {
+    loop_.Post([this, request, done] { lane_.Call(request, done); });
+  }
+
   // Does not wait.
   template <class Request = wire::Take>
   void TellSecondCompute(const Request& request) {
