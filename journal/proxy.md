@@ -39,6 +39,17 @@ after a restart got one `BUSY`, in 18 of 18 restarts.
 
 Without memory nodes a compute node opens its ports after a second anyway, since `weir status` needs them. A proxy exits instead.
 
+## Cursors that work on any port
+
+Behind a balancer, a pool of connections sends one scan's pages to different nodes. Stock clients keep a cursor in a double, so it has 53 bits.
+
+| Option | Verdict |
+| --- | --- |
+| Put the key in the cursor | Six bytes of a key do not get past a common prefix. |
+| Name the issuer in the cursor, and ask it | Nobody can call a proxy, and a restart loses the scan. |
+| Store cursors as keys | No part of the key space is Weir's own, and each page would cost a commit. |
+| **Leave copies on two compute nodes, by a hash of cursor and address** | Chosen. A page does not wait for them, so a port that finds none asks again for half a second. |
+
 ## Packaging
 
 Debian's `haproxy` package starts a service, so the tests unpack it, as they do Prometheus.

@@ -108,3 +108,23 @@ def test_it_needs_only_the_clients_credentials(new_cluster, tmp_path):
             proxy.terminate()
         assert "stopped cleanly" in proxy.stderr.read()
     assert proxy.returncode == 0
+
+
+def test_a_scan_goes_on_at_any_port_and_outlasts_a_node(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute=3, proxies=1)
+    wait_until(lambda: cluster.metrics("proxy-0")["weir_proxy_known_nodes"] == 3)
+    host, port = cluster.node("proxy-0")["resp"].split(":")
+    clients = [Patient(host, int(port)), *(cluster.patient(number) for number in range(3))]
+    keys = [b"{trip}%02d" % number for number in range(40)]
+    assert clients[0].mset(dict.fromkeys(keys, "v"))
+    cursor, found = 0, []
+    for page in range(14):
+        cursor, more = clients[page % len(clients)].scan(cursor, count=3)
+        found += more
+        if page == 7:
+            cluster.kill("compute-2")  # It has just issued the cursor.
+            clients.pop()
+    assert (cursor, found) == (0, keys)
+    with pytest.raises(redis.ResponseError, match="invalid cursor"):
+        clients[0].scan(12345)

@@ -21,8 +21,8 @@ Gauge known_nodes("weir_proxy_known_nodes", "Compute nodes that this proxy has h
 Witnesses::Witness::Witness(io::Loop& loop, const std::string& address)
     : caller(loop, {.address = address, .lane = static_cast<uint8_t>(loop.Random())}) {}
 
-Witnesses::Witnesses(io::Loop& loop, const std::vector<std::string>& seeds, OnNodes on_new_nodes)
-    : loop_(loop), on_new_nodes_(std::move(on_new_nodes)), known_count_(known_nodes) {
+Witnesses::Witnesses(io::Loop& loop, const std::vector<std::string>& seeds, OnNodes on_roster)
+    : loop_(loop), on_roster_(std::move(on_roster)), known_count_(known_nodes) {
   for (const std::string& address : seeds) seeds_.emplace_back(loop, address);
 }
 
@@ -76,14 +76,13 @@ void Witnesses::AskForRoster(Witness& witness) {
 }
 
 void Witnesses::TakeRoster(const std::vector<RunningNode>& nodes) {
-  const size_t count_before = nodes_.size();
   for (const RunningNode& node : nodes) {
     if (std::ranges::count(nodes_, node.address, &Witness::address) > 0) continue;
     // At a random place, so that many processes spread their questions over all nodes.
     const auto place = static_cast<ptrdiff_t>(loop_.Random() % (nodes_.size() + 1));
     nodes_.emplace(std::next(nodes_.begin(), place), loop_, node.address);
   }
-  if (nodes_.size() > count_before) on_new_nodes_(nodes);
+  on_roster_(nodes);
   // One that still answers may only have lost etcd.
   nodes_.remove_if([&](const Witness& witness) {
     return witness.failed &&

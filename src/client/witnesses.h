@@ -21,8 +21,8 @@ class Witnesses {
   using OnAnswer = std::function<void(const std::string& witness, uint64_t clock)>;
   using OnNodes = std::function<void(const std::vector<RunningNode>&)>;
 
-  // It learns of the other nodes from the `seeds`, and tells `on_new_nodes`.
-  Witnesses(io::Loop& loop, const std::vector<std::string>& seeds, OnNodes on_new_nodes);
+  // It learns of the other nodes from the `seeds`, and tells `on_roster` every second.
+  Witnesses(io::Loop& loop, const std::vector<std::string>& seeds, OnNodes on_roster);
 
   // `on_answer` runs for each answer. More are asked if the last question is `overdue`.
   void Ask(bool overdue, const OnAnswer& on_answer);
@@ -47,7 +47,7 @@ class Witnesses {
   void TakeRoster(const std::vector<RunningNode>& nodes);
 
   io::Loop& loop_;
-  OnNodes on_new_nodes_;
+  OnNodes on_roster_;
   std::list<Witness> nodes_;
   // Kept apart, because a seed may be another name of one of those.
   std::list<Witness> seeds_;

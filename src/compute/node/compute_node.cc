@@ -115,8 +115,9 @@ class ComputeNode final : public Node {
     WEIR_TRY(Blame("--listen", listener.status()));
     listener_ = *std::move(listener);
     WEIR_TRY(Blame("--metrics", metrics_.Open(node.metrics)));
-    return redis_port_.emplace(door_, node.access.credentials, budgets_.resp)
-        .Reserve(options_.resp);
+    redis_port_.emplace(door_, node.access.credentials, budgets_.resp,
+                        [this] { return directory_.Roster(); });
+    return redis_port_->Reserve(options_.resp);
   }
 
   void StopOwners() {

@@ -12,6 +12,7 @@
 #include "compute/owner/standby/standbys.h"
 #include "compute/owner/takeover/claim.h"
 #include "compute/owner/takeover/cleanup.h"
+#include "protocol/topology/cursor_table.h"
 #include "protocol/topology/key_ranks.h"
 #include "protocol/wire/operations.h"
 
@@ -44,6 +45,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     lease_holder.AddLane(loop, *this);
     Offer<wire::Write, wire::Get, wire::Scan, wire::Hold, wire::Release, wire::Pin, wire::Unpin,
           wire::Renew, wire::Ping, wire::Roster, wire::Extend>(rpc::Audience::kAll);
+    Offer<wire::Cursor>(rpc::Audience::kAll);
     Offer<wire::Take, wire::Split, wire::Report, wire::Reconfigure, wire::Evict, wire::Join,
           wire::Confirm>(rpc::Audience::kTrusted);
     Offer<wire::AwaitMoves>(rpc::Audience::kAll);
@@ -364,6 +366,13 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     });
   }
 
+  void Handle(Requester to, const wire::Cursor& request) {
+    if (RefuseIfLong(to, request.key, kBoundSizeMax)) return;
+    const std::string key = request.key.empty() ? cursors_.Use(request.cursor).value_or("") : "";
+    if (!request.key.empty()) cursors_.Keep(request.cursor, std::string(request.key));
+    lane_.server.Reply(to, wire::Cursor::Reply{key});
+  }
+
   void Handle(Requester to, const wire::Ping& /*request*/) { lane_.server.Reply(to, rpc::Done{}); }
 
   void Handle(Requester to, const wire::Roster& /*request*/) {
@@ -497,6 +506,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
                           const auto claim = claims_.find(id);
                           return claim == claims_.end() ? nullptr : claim->second.serving();
                         }};
+  CursorTable cursors_;
   Gauges gauges_;
   io::Timer review_timer_{lane_.loop, [this] { ReviewClaims(); }};
   Lifetime lifetime_;

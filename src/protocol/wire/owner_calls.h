@@ -25,6 +25,7 @@ enum class OwnerCall : uint8_t {
   kRoster = 10,
   kExtend = 11,
   kAwaitMoves = 15,
+  kCursor = 31,
   // From here on: for the planner and operators.
   kTake = 16,
   kSplit = 17,
@@ -290,6 +291,19 @@ struct Roster {
   };
 
   WEIR_FIELDS()
+};
+
+// Leaves the key at which a cursor of Redis's SCAN goes on with this lane, or asks for it.
+struct Cursor {
+  static constexpr OwnerCall kType = OwnerCall::kCursor;
+  struct Reply {
+    std::string_view key;  // Empty if it is unknown, or was not asked for.
+    WEIR_FIELDS(key)
+  };
+
+  Fixed64 cursor;
+  std::string_view key;  // Empty to ask.
+  WEIR_FIELDS(cursor, key)
 };
 
 // Makes this lane the range's owner, fencing whoever was. A no-op if the lane serves the range

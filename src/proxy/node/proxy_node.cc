@@ -95,19 +95,26 @@ class Proxy final : public Node {
     });
   }
 
+  void OnRoster(const std::vector<RunningNode>& nodes) {
+    port_.AddNodes(nodes);
+    door_.Post([this, nodes] { roster_ = nodes; });
+  }
+
   const ProxyOptions options_;
   const uint64_t memory_;
+  std::vector<RunningNode> roster_;  // Belongs to the door.
   Loops loops_;
   io::EventLoop& door_ = loops_.Add("accept");
   io::EventLoop& lease_loop_ = loops_.AddUrgent("lease");
   client::Witnesses witnesses_{lease_loop_, options_.nodes,
-                               [this](const auto& nodes) { port_.AddNodes(nodes); }};
+                               [this](const auto& nodes) { OnRoster(nodes); }};
   lease::LeasePeriods lease_periods_{
       lease_loop_, lease::LeasePeriods::LengthFor(options_.lease_timeout),
       client::Witnesses::kQuorum,
       [this](Instant asked, bool overdue) { AskForRenewal(asked, overdue); }};
   RedisPort port_{door_, TowardsClients(options_),
-                  RedisPort::Budgets::Of(memory_, memory_ / options_.node.lanes / 16)};
+                  RedisPort::Budgets::Of(memory_, memory_ / options_.node.lanes / 16),
+                  [this] { return roster_; }};
   MemoryWatch memory_watch_{door_, options_.node, memory_, memory_ / 4};
   MetricsServer metrics_{door_, ProcessKind::kProxy, TowardsClients(options_),
                          [this] { return port_.Obstacle(); }};

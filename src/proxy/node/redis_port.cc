@@ -64,6 +64,7 @@ void RedisPort::AddLane(io::EventLoop& loop, const std::vector<std::string>& nod
   options.held_size_max = budgets_.connections;
   options.origin = lane.origin.get();
   options.store_for_large_reads = lane.large_reads_router.get();
+  options.cursors = &cursors_;
   options.overloaded = overloaded_;
   lane.server = resp::Server::Create(loop, *lane.router, std::move(options));
 }

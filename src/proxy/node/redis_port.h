@@ -4,6 +4,7 @@
 #include "common/io/net/listener.h"
 #include "common/io/net/socket.h"
 #include "protocol/topology/route.h"
+#include "proxy/node/cursor_copies.h"
 #include "proxy/resp/server.h"
 
 namespace weir::node {
@@ -21,8 +22,12 @@ class RedisPort {
     size_t operations = 0;
   };
 
-  RedisPort(io::EventLoop& door, io::Credentials credentials, const Budgets& budgets)
-      : door_(door), credentials_(std::move(credentials)), budgets_(budgets) {}
+  RedisPort(io::EventLoop& door, io::Credentials credentials, const Budgets& budgets,
+            CursorCopies::Roster roster)
+      : door_(door),
+        credentials_(std::move(credentials)),
+        budgets_(budgets),
+        cursors_(door, std::move(roster)) {}
 
   // Takes the address, but callers are refused until Open().
   absl::Status Reserve(const std::string& address);
@@ -58,6 +63,7 @@ class RedisPort {
   io::EventLoop& door_;
   const io::Credentials credentials_;
   const Budgets budgets_;
+  CursorCopies cursors_;
   io::FileDescriptor reservation_;
   io::SocketAddress address_;
   const std::shared_ptr<resp::OverloadedConnections> overloaded_ = resp::Options().overloaded;

@@ -20,6 +20,18 @@ size_t ConnectionCount();
 uint64_t AcceptedTotal();
 uint64_t CommandTotal();
 
+// Makes the cursors of SCAN known to the cluster's other Redis ports. Thread-safe.
+class CursorExchange {
+ public:
+  using OnFound = absl::AnyInvocable<void(Status, const std::string& key)>;
+
+  virtual void Share(uint64_t cursor, std::string key) = 0;
+  virtual void Find(uint64_t cursor, io::Loop& answer_on, OnFound done) = 0;
+
+ protected:
+  ~CursorExchange() = default;
+};
+
 struct Options {
   std::string node_name;
   // If not empty, a connection must AUTH with it first.
@@ -33,6 +45,7 @@ struct Options {
   // Another way to the same data, with connections of its own, for reads that are likely to be
   // large. Writes and small reads then do not queue behind them. It must end when the store does.
   Store* store_for_large_reads = nullptr;
+  CursorExchange* cursors = nullptr;
   // Shared by all of the process's servers.
   std::shared_ptr<OverloadedConnections> overloaded = std::make_shared<OverloadedConnections>();
   bool allow_flush = false;

@@ -2,7 +2,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "proxy/resp/commands/cursor_table.h"
+#include "protocol/topology/cursor_table.h"
 #include "proxy/resp/commands/glob.h"
 #include "proxy/resp/syntax/parser.h"
 #include "proxy/resp/test_rig.h"

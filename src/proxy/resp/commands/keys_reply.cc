@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "proxy/resp/commands/cursor_table.h"
+#include "protocol/topology/cursor_table.h"
 #include "proxy/resp/commands/glob.h"
 #include "proxy/resp/commands/plan.h"
 
@@ -61,13 +61,14 @@ Status KeysReply::EndPage(Status status, std::span<const Row> rows, uint64_t lim
   return too_large ? Status{} : status;
 }
 
-Buffer KeysReply::Page(uint64_t random) && {
+Buffer KeysReply::Page(uint64_t random, CursorExchange* exchange) && {
   std::string next = has_more_ ? NextKey(std::move(last_key_)) : "";
+  const uint64_t cursor = next.empty() ? 0 : CursorTable::Shared().Add(next, random);
+  if (cursor != 0 && exchange != nullptr) exchange->Share(cursor, std::move(next));
   Buffer page;
   Writer writer(page);
   writer.Array(2);
-  writer.Bulk(
-      fmt::to_string(next.empty() ? 0 : CursorTable::Shared().Add(std::move(next), random)));
+  writer.Bulk(fmt::to_string(cursor));
   writer.Raw(std::move(*this).Reply().view());
   return page;
 }

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "proxy/resp/server.h"
 #include "proxy/resp/syntax/long_reply.h"
 
 namespace weir::resp {
@@ -21,7 +22,7 @@ class KeysReply final : public RowSink {
 
   // The same for SCAN, which asked for `limit` rows. `random` goes into a new cursor.
   Status EndPage(Status status, std::span<const Row> rows, uint64_t limit);
-  Buffer Page(uint64_t random) &&;
+  Buffer Page(uint64_t random, CursorExchange* exchange) &&;
 
  private:
   std::optional<std::string> pattern_;

@@ -50,6 +50,7 @@ struct ScanPlan {
   bool reverse = false;
   // Set for KEYS, and for a page of SCAN, whose reply is a cursor and the keys that match.
   std::optional<std::string> pattern;
+  uint64_t foreign_cursor = 0;  // The page starts where this one says, which has yet to be found.
   std::optional<std::string> snapshot;  // The id to read at, or to close.
   std::chrono::milliseconds ttl = SnapshotQuery().ttl;
 };

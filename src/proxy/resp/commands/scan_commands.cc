@@ -4,7 +4,7 @@
 #include <charconv>
 
 #include "client/reads/snapshot_id.h"
-#include "proxy/resp/commands/cursor_table.h"
+#include "protocol/topology/cursor_table.h"
 #include "proxy/resp/commands/glob.h"
 #include "proxy/resp/commands/handlers.h"
 
@@ -158,16 +158,18 @@ void Scan(const Call& call) {
   Bounds bounds;
   if (!ParsePattern(call, pattern, bounds)) return;
   if (!wants_strings) return WriteEmptyPage(call);
-  if (cursor != 0) {
-    const std::optional<std::string> next = CursorTable::Shared().Use(cursor);
-    if (!next) return call.Fail("ERR invalid cursor: it has expired, or is another node's");
+  if (const std::optional<std::string> next = CursorTable::Shared().Use(cursor)) {
     bounds.start = std::max(bounds.start, *next);
+    cursor = 0;
   }
+  if (cursor != 0 && call.session.options.cursors == nullptr)
+    return call.Fail("ERR invalid cursor");
   if (bounds.empty()) return WriteEmptyPage(call);
   call.request.plan.scan = {.action = ScanPlan::Action::kListPage,
                             .bounds = std::move(bounds),
                             .limit = std::min(count, kPageRowCountMax),
-                            .pattern = std::string(pattern)};
+                            .pattern = std::string(pattern),
+                            .foreign_cursor = cursor};
 }
 
 void Keys(const Call& call) {

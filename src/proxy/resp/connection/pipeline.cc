@@ -352,6 +352,7 @@ void Pipeline::SendScan(PendingReply& pending_reply) {
   const ScanPlan& asked = *pending_reply.request->plan.scan;
   const auto& [start, end] = asked.bounds;
   if (asked.action == ScanPlan::Action::kListKeys) return ListKeys(pending_reply);
+  if (asked.foreign_cursor != 0) return FindCursor(pending_reply);
   if (asked.action == ScanPlan::Action::kListPage) return ListPage(pending_reply);
   if (asked.action == ScanPlan::Action::kOpen) {
     return store_.OpenSnapshot(
@@ -388,6 +389,17 @@ void Pipeline::ListKeys(PendingReply& pending_reply) {
             });
 }
 
+void Pipeline::FindCursor(PendingReply& pending_reply) {
+  const auto on_found = [this, &pending_reply](Status status, const std::string& key) {
+    if (!status.ok() || pending_reply.given_up)
+      return OnAnswer(pending_reply, status, [](Writer) {});
+    std::string& start = pending_reply.request->plan.scan->bounds.start;
+    start = std::max(start, key);
+    ListPage(pending_reply);
+  };
+  cursors_->Find(pending_reply.request->plan.scan->foreign_cursor, loop_, on_found);
+}
+
 void Pipeline::ListPage(PendingReply& pending_reply) {
   const ScanPlan& asked = *pending_reply.request->plan.scan;
   const auto keys = std::make_shared<KeysReply>(asked.pattern);
@@ -397,9 +409,9 @@ void Pipeline::ListPage(PendingReply& pending_reply) {
                            .sink = keys.get()};
   StoreFor(pending_reply)
       .Scan(query, [this, &pending_reply, keys](Status status, std::span<const Row> rows) {
-        OnAnswer(pending_reply,
-                 keys->EndPage(status, rows, pending_reply.request->plan.scan->limit),
-                 [&](Writer) { pending_reply.reply = std::move(*keys).Page(loop_.Random()); });
+        OnAnswer(
+            pending_reply, keys->EndPage(status, rows, pending_reply.request->plan.scan->limit),
+            [&](Writer) { pending_reply.reply = std::move(*keys).Page(loop_.Random(), cursors_); });
       });
 }
 

@@ -53,7 +53,8 @@ class Pipeline {
         pools_(pools),
         connection_scheduler_(connection_scheduler),
         sink_(sink),
-        origin_(options.origin) {}
+        origin_(options.origin),
+        cursors_(options.cursors) {}
 
   // Says that all requests submitted until the next call have already arrived.
   void BeginBatch() { ++batch_; }
@@ -108,6 +109,7 @@ class Pipeline {
   void SendScan(PendingReply& pending_reply);
   void SendErase(PendingReply& pending_reply, std::string_view start);
   void ListKeys(PendingReply& pending_reply);
+  void FindCursor(PendingReply& pending_reply);
   void ListPage(PendingReply& pending_reply);
   void OnOutcomes(PendingReply& pending_reply, Status status, std::span<const Outcome> outcomes);
   template <class WriteReply>
@@ -127,6 +129,7 @@ class Pipeline {
   ConnectionScheduler& connection_scheduler_;
   Sink& sink_;
   lease::Origin* const origin_;
+  CursorExchange* const cursors_;
 
   const uint64_t party_ = loop_.Random();
   Window window_;

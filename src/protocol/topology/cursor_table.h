@@ -10,7 +10,7 @@
 
 #include "common/base/types.h"
 
-namespace weir::resp {
+namespace weir {
 
 // The keys at which SCAN's cursors go on. Stock clients hold a cursor in a double, so it cannot be
 // the key itself. Thread-safe. The oldest cursors are forgotten; used ones are counted apart, so
@@ -22,11 +22,13 @@ class CursorTable {
   // `size_max` bounds the bytes of the unused cursors, and those of the used ones.
   explicit CursorTable(size_t size_max = 8 * kMiB) : size_max_(size_max) {}
 
-  // The table that all of this process's servers share.
+  // The table that all of this process's Redis servers share.
   static CursorTable& Shared();
 
-  // Cursors are random, so that one from another node or an earlier run is unknown. None is 0.
+  // Cursors are random, so that those of different nodes and runs differ. None is 0.
   uint64_t Add(std::string key, uint64_t random);
+  // For a cursor that another table has issued.
+  void Keep(uint64_t cursor, std::string key);
   std::optional<std::string> Use(uint64_t cursor);
 
  private:
@@ -45,10 +47,10 @@ class CursorTable {
   void Trim(Queue& queue);
 
   const size_t size_max_;
-  std::mutex mutex_;
+  std::recursive_mutex mutex_;
   Queue unused_;
   Queue used_;
   absl::flat_hash_map<uint64_t, std::list<Entry>::iterator> by_cursor_;
 };
 
-}  // namespace weir::resp
+}  // namespace weir

@@ -1,6 +1,6 @@
-#include "proxy/resp/commands/cursor_table.h"
+#include "protocol/topology/cursor_table.h"
 
-namespace weir::resp {
+namespace weir {
 
 CursorTable& CursorTable::Shared() {
   static CursorTable table;
@@ -11,11 +11,17 @@ uint64_t CursorTable::Add(std::string key, uint64_t random) {
   const std::lock_guard lock(mutex_);
   uint64_t cursor = random % kCursorMax + 1;
   while (by_cursor_.contains(cursor)) cursor = cursor % kCursorMax + 1;
+  Keep(cursor, std::move(key));
+  return cursor;
+}
+
+void CursorTable::Keep(uint64_t cursor, std::string key) {
+  const std::lock_guard lock(mutex_);
+  if (by_cursor_.contains(cursor)) return;
   const auto entry = unused_.entries.insert(unused_.entries.end(), {cursor, std::move(key)});
   by_cursor_[cursor] = entry;
   unused_.size += entry->size();
   Trim(unused_);
-  return cursor;
 }
 
 std::optional<std::string> CursorTable::Use(uint64_t cursor) {
@@ -41,4 +47,4 @@ void CursorTable::Trim(Queue& queue) {
   }
 }
 
-}  // namespace weir::resp
+}  // namespace weir
