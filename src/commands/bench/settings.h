@@ -12,7 +12,7 @@ namespace weir::bench {
 
 struct Settings {
   std::string shape_name = "ledger";
-  std::string interface;  // For the report.
+  std::string interface = "client";  // Or resp, or proxy.
   Shape shape;
 
   Duration duration = 10s;
