@@ -17,12 +17,19 @@ to the memory nodes. A third of the ledger's writes are deletes, and a connectio
 A busy client's next write lets the range forget the outcome, and nothing more is logged. After 50 ms without that, the owner logs the true outcome. So the read floor
 lags by about 50 ms. A new owner reads and replaces all that it finds open, and a range is not sealed for a join while it has any.
 
-The old way is still used if the key has an uncommitted write or a watcher, if it is longer than 128 bytes, if its group has writes waiting, and for a second after such a read was slow or failed.
+The old way is still used if the key has an uncommitted write or a watcher, if it is longer than 128 bytes, if its group has writes waiting, if its range has keys that expire, and for a second after such a read was slow or failed.
 
 ## What it costs
 
 - A `DEL` of an absent key now writes a tombstone, as the C++ client's `Erase` always did.
 - If the read fails for good, as when every copy of the key is damaged, the key is gone and the answer is `UNKNOWN`. Before, it was an error and nothing changed.
+
+## What it gains
+
+In the simulator a counted erase now takes less than 1.2 times as long as a blind one. `--verb-latency` cannot show this on one machine, since it does not delay lookups.
+
+It did not bring the CPU of RESP near the C++ client's. On three shared cores, one closed loop each with 4,096 in flight, the nodes took 12.1 CPU-s for a million operations against 4.8.
+The lanes' profile is flat, and RESP did under half as many operations, so each bore twice the fixed costs.
 
 ## A wrong guess
 
