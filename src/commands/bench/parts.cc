@@ -164,6 +164,8 @@ absl::StatusOr<Result> MergeParts(std::span<const Result> parts) {
     whole.keys_read_back += part.keys_read_back;
     whole.afterwards.Update(part.afterwards);
   }
+  whole.parts.assign(parts.begin(), parts.end());
+  std::ranges::sort(whole.parts, {}, [](const Result& part) { return part.settings.part; });
   return whole;
 }
 

@@ -88,6 +88,20 @@ std::string CostLines(const Result& result) {
   return text;
 }
 
+std::string PartTable(const std::vector<Result>& parts) {
+  if (parts.empty()) return {};
+  std::string text =
+      "part  writes/s  worst write, ms  missed writes  generator's worst stall, ms  its load\n";
+  for (const Result& part : parts) {
+    const Outcomes& writes = part.tally.outcomes[kWrite];
+    text += fmt::format("{:>4}{:>10.0f}{:>17.2f}{:>15}{:>29.2f}{:>9.0f}%{}\n", part.settings.part,
+                        part.Rate(kWrite), Milliseconds(writes.waits.worst()), writes.misses(),
+                        Milliseconds(part.tally.worst_stall), 100 * part.GeneratorLoad(),
+                        part.GeneratorIsSaturated() ? ", saturated" : "");
+  }
+  return text;
+}
+
 Json OrNull(std::optional<double> number) { return number ? Json(*number) : Json(); }
 
 Json SettingsJson(const Settings& settings) {
@@ -153,6 +167,15 @@ Json TimelineJson(const std::vector<Second>& timeline) {
   return json;
 }
 
+Json PartJson(const Result& part) {
+  return {{"part", part.settings.part},
+          {"worst_stall_ms", Milliseconds(part.tally.worst_stall)},
+          {"generator_saturated", part.GeneratorIsSaturated()},
+          {"generator_cpu_s", part.costs.own_cpu_s},
+          {"writes", OutcomesJson(part.tally.outcomes[kWrite], part.Rate(kWrite))},
+          {"timeline", TimelineJson(part.tally.timeline)}};
+}
+
 }  // namespace
 
 std::string ProgressLine(size_t seconds, const Second& second, int64_t wrong) {
@@ -170,7 +193,7 @@ std::string TextReport(const Result& result) {
     text += fmt::format("generator's worst stall: {:.2f} ms (included in the waits)\n",
                         Milliseconds(result.tally.worst_stall));
   }
-  text += CostLines(result);
+  text += PartTable(result.parts) + CostLines(result);
   if (result.settings.read_back) text += fmt::format("keys read back: {}\n", result.keys_read_back);
   text += fmt::format("wrong answers: {}\n", int64_t{result.wrong.count});
   for (const std::string& example : result.wrong.examples) text += fmt::format("  {}\n", example);
@@ -197,6 +220,7 @@ std::string JsonReport(const Result& result) {
                {"failure_afterwards", std::string(result.afterwards.message())},
                {"first_failure", result.tally.first_failure},
                {"worst_stall_ms", Milliseconds(result.tally.worst_stall)},
+               {"generator_saturated", result.GeneratorIsSaturated()},
                {"generator_cpu_s", result.costs.own_cpu_s},
                {"cpu_s_per_million",
                 {{"generator", OrNull(result.OwnCpu())},
@@ -213,6 +237,7 @@ std::string JsonReport(const Result& result) {
         OutcomesJson(result.tally.outcomes[kind], result.Rate(kind));
   }
   json["timeline"] = TimelineJson(result.tally.timeline);
+  for (const Result& part : result.parts) json["parts"].push_back(PartJson(part));
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 

@@ -19,6 +19,19 @@ double MillionOperations(const Tally& tally) {
 
 }  // namespace
 
+double Result::GeneratorLoad() const {
+  return Ratio(costs.own_cpu_s, Seconds(elapsed) * settings.threads).value_or(0);
+}
+
+// By its lateness, since a generator that shares its cores shows little load.
+bool Result::GeneratorIsSaturated() const {
+  if (!parts.empty()) return std::ranges::any_of(parts, &Result::GeneratorIsSaturated);
+  const auto late_count = std::ranges::count_if(tally.timeline, [](const Second& second) {
+    return Duration(int64_t{second.stall_ns}) >= kWriteWaitMax;
+  });
+  return late_count > 1 && late_count * 2s > elapsed;
+}
+
 double Result::Rate(Kind kind) const {
   return Ratio(tally.outcomes[kind].waits.count(), Seconds(elapsed)).value_or(0);
 }
@@ -65,7 +78,12 @@ std::vector<std::string> Result::ReasonsNotHeld() const {
   }
   if (!tally.outcomes[kScan].Quantile(0.99)) reasons.emplace_back("over 1% of scans failed");
   if (tally.outcomes[kWrite].waits.count() == 0) reasons.emplace_back("nothing was written");
-  if (!reasons.empty() && tally.worst_stall >= kLookupP99Max) {
+  if (GeneratorIsSaturated()) {
+    reasons.push_back(fmt::format(
+        "the generator was saturated and ran up to {} ms late, so these waits are not the store's: "
+        "give it more --threads or cores",
+        tally.worst_stall / 1ms));
+  } else if (!reasons.empty() && tally.worst_stall >= kLookupP99Max) {
     reasons.push_back(
         fmt::format("the generator itself ran {} ms late and may need more --threads or cores",
                     tally.worst_stall / 1ms));

@@ -35,6 +35,13 @@ struct Result {
   uint64_t keys_read_back = 0;
   absl::Status afterwards;  // Of reading back and cleaning up.
 
+  std::vector<Result> parts;  // Of a merged result, in order.
+
+  // The share of the time for which the generator's threads were running.
+  double GeneratorLoad() const;
+  // It then measures its own backlog, and not the store.
+  bool GeneratorIsSaturated() const;
+
   // Successes a second.
   double Rate(Kind kind) const;
 

@@ -81,7 +81,22 @@ TEST_F(VerdictTest, MergedPartsReadAsOneRun) {
   Add(990, kLookup, 19ms);
   result_.costs.own_cpu_s = 4;
   result_.settings = {.threads = 6};
+  result_.parts = {first, second};
   EXPECT_EQ(JsonReport(MergeParts({{first, second}}).value()), JsonReport(result_));
+}
+
+TEST_F(VerdictTest, TheMachineWhoseGeneratorWasSaturatedIsNamed) {
+  result_.settings.parts = 2;
+  result_.elapsed = 3s;
+  result_.tally = Tally(3);
+  result_.tally.Reached(0s, 900ms);
+  EXPECT_FALSE(result_.GeneratorIsSaturated());
+  Result late = result_;
+  late.settings.part = 2;
+  late.tally.Reached(1s, 1900ms);
+  const std::string text = TextReport(MergeParts({{late, result_}}).value());
+  EXPECT_THAT(text, testing::ContainsRegex("\n   1 [^\n]*%\n   2 [^\n]*%, saturated\n"));
+  EXPECT_THAT(text, HasSubstr("the generator was saturated"));
 }
 
 TEST_F(VerdictTest, OnlyAllPartsOfOneRunAreMerged) {
