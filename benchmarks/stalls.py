@@ -16,6 +16,7 @@ from typing import Any
 from harness import background_bench, cluster_words, local_cluster, make_parser
 
 from cluster import Cluster
+from waiting import wait_until
 
 
 def parse_flags() -> argparse.Namespace:
@@ -30,9 +31,10 @@ def parse_flags() -> argparse.Namespace:
     add("--stalls", type=int, default=20)
     add("--period", type=float, default=1, help="seconds from one stall to the next")
     add("--stall-ms", type=float, nargs=2, default=[60, 200], metavar=("LEAST", "MOST"))
-    add("--targets", nargs="+", choices=["none", "compute", "both", "same"],
+    add("--targets", nargs="+", choices=["none", "compute", "both", "same", "restart"],
         default=["compute", "both"],
-        help="one run for each: `both` adds a memory node, and `same` always stalls one node")
+        help="one run for each: `both` adds a memory node, `same` always stalls one node, "
+             "and `restart` stops and starts each compute node instead")
     add("--seed", type=int)
     add("--up", nargs="*", default=[], help="more flags for `weir local up`")
     return parser.parse_args()
@@ -54,12 +56,22 @@ def stall(pids: list[int], seconds: float) -> None:
             os.kill(pid, signal.SIGCONT)
 
 
+def restart_each(cluster: Cluster) -> None:
+    for node in cluster.nodes("compute"):
+        cluster.kill(node["name"], signal.SIGTERM)
+        wait_until(lambda: not cluster.running(node["name"]))
+        cluster.start(node["name"])
+        time.sleep(2)
+
+
 def run(cluster: Cluster, flags: argparse.Namespace, target: str) -> Any:
     chance = random.Random(flags.seed)
     nodes = {role: [node["pid"] for node in cluster.nodes(role)] for role in ("compute", "memory")}
     with background_bench(cluster, rate=flags.rate, keys=flags.keys, warm_up=flags.warm_up,
                           settle="1s") as result:
-        for _ in range(flags.stalls):
+        if target == "restart":
+            restart_each(cluster)
+        for _ in range(0 if target == "restart" else flags.stalls):
             length = chance.uniform(*flags.stall_ms) / 1000
             stall(victims_of(target, nodes, chance), length)
             time.sleep(flags.period - length)
@@ -67,11 +79,14 @@ def run(cluster: Cluster, flags: argparse.Namespace, target: str) -> Any:
 
 
 def describe(result: Any) -> str:
-    writes, totals = result["writes"], result["node_totals"]["compute"]
+    writes, totals = result["writes"], result["node_totals"].get("compute")
     share = 100 * writes["slow"] / (writes["rate"] * result["elapsed_s"])
-    return (f"{writes['slow']:,} writes late ({share:.3f}%), {writes['refused']:,} refused, "
-            f"{result['wrong']} wrong; p50 {writes['p50_ms']}, p99 {writes['p99_ms']}, "
-            f"worst {writes['worst_ms']} ms; ranges failed over "
+    waits = (f"{writes['slow']:,} writes late ({share:.3f}%), {writes['refused']:,} refused, "
+             f"{result['wrong']} wrong; p50 {writes['p50_ms']}, p99 {writes['p99_ms']}, "
+             f"worst {writes['worst_ms']} ms")
+    if not totals:  # A restart loses them.
+        return waits
+    return (f"{waits}; ranges failed over "
             f"{totals['weir_owner_failovers_total']:.0f}, of those by standbys "
             f"{totals.get('weir_standby_takeovers_total', 0):.0f}, moved by the planner "
             f"{totals['weir_planner_takes_total']:.0f}; "

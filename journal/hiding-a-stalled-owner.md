@@ -1,6 +1,6 @@
 # Hiding a stalled owner
 
-**Status:** chosen in the wire model and checked in Spin, but not built.
+**Status:** chosen in the wire model and checked in Spin. [Standbys](standbys.md) has what was built, and where it departs from this.
 
 ## The problem
 

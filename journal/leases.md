@@ -1,5 +1,7 @@
 # Leases: who notices a dead owner, and who takes over
 
+[Standbys](standbys.md) have since taken over the quick part. The time-out is now 100 ms, and does not adapt.
+
 Before, the planner gave out a dead owner's ranges: about 0.5 s after a kill, 3 to 6 s after a freeze, and never
 while etcd was down. The aim is 50 ms, of which the take-over itself and the clients' resends need about 10.
 Nothing here bears on any answer, since a take-over is safe at any time. It only decides when, and by whom.

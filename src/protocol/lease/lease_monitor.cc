@@ -81,10 +81,14 @@ void LeaseMonitor::Handle(Session& session, const wire::Claim& claim) {
   if (surveyed_.contains(claim.range)) SurveyWithin(step_);
 }
 
-void LeaseMonitor::Handle(Session& /*session*/, const wire::Doubt& doubt) { Hurry(doubt.node, 2); }
+void LeaseMonitor::Handle(Session& /*session*/, const wire::Doubt& doubt) {
+  Hurry(doubt.node, /*is_overdue=*/false);
+}
 
 // The node has been silent for half its time-out already.
-void LeaseMonitor::Handle(Session& /*session*/, const wire::Alarm& alarm) { Hurry(alarm.node, 1); }
+void LeaseMonitor::Handle(Session& /*session*/, const wire::Alarm& alarm) {
+  Hurry(alarm.node, /*is_overdue=*/true);
+}
 
 void LeaseMonitor::Handle(Session& session, const wire::Served& served) {
   SurveyWithin(step_);
@@ -118,12 +122,16 @@ void LeaseMonitor::Close(Session& session) {
   sessions_.Remove(session.id);
 }
 
-void LeaseMonitor::Hurry(const std::string& node, int timeout_halves) {
+void LeaseMonitor::Hurry(const std::string& node, bool is_overdue) {
   const auto found = leases_.find(node);
   if (found == leases_.end() || found->second->failure_detector->lapsed()) return;
   Session& lease = *found->second;
-  if (lease.failure_detector->Hurry(loop_.now(),
-                                    lease.failure_detector->timeout() * timeout_halves / 2)) {
+  // No standby watches an idle node, and no load delays its beat.
+  const bool is_idle =
+      lease.last_beat.pace == (lease.last_beat.watch ? wire::Pace::kSlow : wire::Pace::kRare);
+  const Duration timeout = lease.failure_detector->timeout();
+  const Duration when_doubted = is_idle ? wire::FailoverStep(timeout) * 4 / 5 : timeout;
+  if (lease.failure_detector->Hurry(loop_.now(), is_overdue ? timeout / 2 : when_doubted)) {
     lease.Send(wire::Nudge{});
   }
   lease.look_timer.Within(lease.failure_detector->look_period());

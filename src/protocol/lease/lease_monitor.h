@@ -68,8 +68,8 @@ class LeaseMonitor {
   void Handle(Session& session, wire::Vacancy vacancy);
   void Close(Session& session);
 
-  // Demands a beat of the node within so many halves of its time-out.
-  void Hurry(const std::string& node, int timeout_halves);
+  // Demands a beat of the node, which a client doubts or a watcher finds overdue.
+  void Hurry(const std::string& node, bool is_overdue);
   void Look(Session& lease);
   void RaiseAlarm(const Session& late);
   // A lease or a claim has changed, which calls for a survey within that time.

@@ -231,7 +231,7 @@ TEST_F(Leases, AnIdleOwnerIsReplacedSlowlyUnlessAClientDoubtsIt) {
   loop_.RunFor(200ms);
   EXPECT_EQ(TakenCount(), 0);
   computes_[1].lease_holder->Doubt(fenced_[1]);
-  EXPECT_LE(TimeToTakeAll(), kTimeout * 5 / 4);
+  EXPECT_LT(TimeToTakeAll(), wire::FailoverStep(kTimeout));
 }
 
 TEST_F(Leases, AnIdleOwnerThatNobodyAsksForIsReplacedToo) {
