@@ -1,6 +1,6 @@
 # Upgrading without a stop
 
-**Status: designed, not built.** Nothing here has run. [The wire](wire-of-0.2.md) and [the stored formats](formats-of-0.2.md) have their own files.
+**Status: designed.** Only the greeting's versions and the changing of secrets are built. [The wire](wire-of-0.2.md) and [the stored formats](formats-of-0.2.md) have their own files.
 
 ## The problem
 
@@ -63,6 +63,8 @@ cluster run one more command to get a feature, for a way back that does not exis
 
 These need no change to the wire. A file may hold two. A caller proves the first, and a node accepts either and answers with the one that matched.
 The operator adds the new one as the second everywhere, then swaps them, then removes the old.
+
+The second is marked by `also:`. A plain second line would have split the secrets that `base64` has wrapped, and made their short last line a secret of its own.
 
 ## The proof that is owed
 

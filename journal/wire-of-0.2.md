@@ -16,6 +16,8 @@ What is wrong today, from the profiles of 0.1.3:
 
 ## One envelope for each send
 
+This was built with [another header](shared-connections.md).
+
 Frames stay as they are. All that one turn has for one lane of the peer travels in a **bundle**:
 
 | Size | Field |

@@ -30,9 +30,10 @@ void AddAddressFlag(CLI::App& command, const std::string& name, std::string& add
 }
 
 // Those that a proxy has too.
-void AddProcessFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_per_lane) {
-  node.lanes = std::clamp<uint64_t>(local::ThisMachine().core_count / cores_per_lane, 1,
-                                    control::kLaneCountMax);
+void AddProcessFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_per_lane,
+                     uint32_t default_lanes_max = control::kLaneCountMax) {
+  node.lanes =
+      std::clamp<uint64_t>(local::ThisMachine().core_count / cores_per_lane, 1, default_lanes_max);
   command.allow_config_extras(CLI::config_extras_mode::error);
   AddAddressFlag(command, "--metrics", node.metrics,
                  "Where to serve /metrics, /healthz and /readyz");
@@ -51,7 +52,8 @@ void AddProcessFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_
       ->group("Security");
 }
 
-void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_per_lane) {
+void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_per_lane,
+                    uint32_t default_lanes_max = control::kLaneCountMax) {
   command.add_option("--name", node.name, "The node's name, unique in the cluster")
       ->type_name("NAME")
       ->required();
@@ -60,7 +62,7 @@ void AddCommonFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_p
                   "How long to wait for etcd when starting");
   AddAddressFlag(command, "--listen", node.listen, "Where to serve other nodes and the C++ client");
   AddAddressFlag(command, "--advertise", node.advertise, "Where others connect, if not --listen");
-  AddProcessFlags(command, node, cores_per_lane);
+  AddProcessFlags(command, node, cores_per_lane, default_lanes_max);
   command.add_option("--zone", node.zone, "Such as the node's rack; copies go to different zones")
       ->type_name("NAME");
   command
@@ -107,7 +109,8 @@ void AddCompute(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("compute", "Run a compute node in the foreground");
   const auto flags = std::make_shared<NodeFlags<node::ComputeOptions>>();
   node::ComputeOptions& options = flags->options;
-  AddCommonFlags(command, options.node, /*cores_per_lane=*/2);
+  // Four lanes carried little more than two: journal/shared-connections.md.
+  AddCommonFlags(command, options.node, /*cores_per_lane=*/4, /*default_lanes_max=*/2);
   AddCredentialFlags(command, flags->files);
   AddAddressFlag(command, "--resp", options.resp, "Where to serve Redis clients");
   command.add_flag("--allow-flush", options.allow_flush,
