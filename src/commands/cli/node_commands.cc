@@ -38,9 +38,10 @@ void AddProcessFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_
   AddAddressFlag(command, "--metrics", node.metrics,
                  "Where to serve /metrics, /healthz and /readyz");
   command
-      .add_option("--lanes", node.lanes,
-                  fmt::format("Event loops that serve requests; unless given, one for {} CPUs",
-                              cores_per_lane))
+      .add_option(
+          "--lanes", node.lanes,
+          fmt::format("Event loops that serve requests; unless given, one for {} CPUs, up to {}",
+                      cores_per_lane, default_lanes_max))
       ->check(CLI::Range(1U, control::kLaneCountMax))
       ->capture_default_str();
   node.machine_memory = local::ThisMachine().memory_size;
