@@ -122,25 +122,20 @@ TEST_F(Turns, InputIsAsOldAsItsWaitInTheKernel) {
 }
 
 TEST_F(Turns, TimersThatAreDueAtOnceAddNoPackets) {
-  std::vector<Ends> clients;
-  while (clients.size() < 32) clients.push_back(Connect(*others_, *node_));
+  const Ends client = Connect(*others_, *node_);
+  // With input always left over, the period is half of this, and so outlasts the test.
+  node_->set_turn_spacing(2h);
+  size_t turn_count = 0;
   size_t held_count = 0;
-  Instant last = Now();
-  const Instant deadline = last + 20s;
   io::Timer timer(*node_, [&] {
-    // A steady million requests a second, so that the loop takes up a cadence.
-    node_->CountRequest((node_->now() - std::exchange(last, node_->now())) / 1us);
-    held_count += clients[0].served.channel.stream().unsent() > 0 ? 1 : 0;
-    for (const Ends& client : clients) client.served.channel.Send(true);
-    held_count < 100 && last < deadline ? timer.After(0ns) : node_->Stop();
+    node_->NoteInputLeft();
+    held_count += client.served.channel.stream().unsent() > 0 ? 1 : 0;
+    client.served.channel.Send(true);
+    ++turn_count < 100 ? timer.After(0ns) : node_->Stop();
   });
   timer.After(0ns);
-  std::thread reader([&] { others_->Run(); });
-  node_->set_turn_spacing(32ms);
   node_->Run();
-  others_->Stop();
-  reader.join();
-  EXPECT_EQ(held_count, 100);
+  EXPECT_GE(held_count, 96);  // The first turns come before the cadence.
 }
 
 }  // namespace
