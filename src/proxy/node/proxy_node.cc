@@ -22,7 +22,8 @@ namespace {
 constexpr Duration kLeaseTimeoutMin = 2ms;
 constexpr Duration kLeaseTimeoutMax = 60s;
 constexpr Duration kTurnSpacingMax = 2ms;
-constexpr uint64_t kLaneMemory = kGiB;
+// It also allows 16,384 connections.
+constexpr uint64_t kLaneMemory = 2 * kGiB;
 // Its shares still hold the largest command and the largest answer.
 constexpr uint64_t kLaneMemoryMin = 256 * kMiB;
 // Another node may yet accept the credentials that one has turned down.
