@@ -77,3 +77,14 @@ Only 1% to 3% of the flushed bytes were dropped unread. This load has four hot k
 
 - `TTL` is a logged transaction, since only outcomes carry a deadline to the client. A plain lookup would do, and its reply has the field.
 - `EXPIRE` logs the value again.
+- [Keys with one deadline expire apart in different ranges.](bug-ranges-expire-apart.md)
+
+## What the tests catch
+
+| Rule removed | Of 250 random seeds, failed | Scenario that fails |
+| --- | --- | --- |
+| The owner uses the median, and not its own clock | 0 | `AKeyExpiresOnTimeWhicheverOneClockIsWrong` |
+| A condition that finds a key expired logs the time | 0 | `AKeyThatOnlyAConditionHasSeenExpiredStaysGoneToo` |
+| A clear tells open batches that their keys are absent | 8 | |
+
+So the seeds are weak on clocks. They seldom have exactly one wrong clock on an owner, and they do not judge how late a key expires.

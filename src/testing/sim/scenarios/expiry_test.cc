@@ -66,6 +66,18 @@ TEST_F(Scenario, AnExpiredKeyStaysGoneWhenAllClocksGoBackAndTheOwnerChanges) {
   EXPECT_EQ(scene.Get("k"), "no value");
 }
 
+TEST_F(Scenario, AKeyThatOnlyAConditionHasSeenExpiredStaysGoneToo) {
+  Scene scene(3);
+  ASSERT_EQ(scene.Write({Expiring("k", "v", 100ms)}), Code::kOk);
+  scene.Pass(200ms);
+  ASSERT_EQ(scene.Write({{Kind::kCheck, "k", "", Operation::Condition::kPresent}}),
+            Code::kCheckFailed);
+  for (size_t memory = 0; memory < 3; ++memory) scene.memory(memory).host().wall_offset = -1h;
+  scene.RestartComputeAndClient();
+  ASSERT_TRUE(scene.Take(scene.first));
+  EXPECT_EQ(scene.Get("k"), "no value");
+}
+
 TEST_F(Scenario, DeadlinesOutlastASplitAndAJoin) {
   Scene scene(3);
   ASSERT_EQ(scene.Write({Expiring("x", "v", 60s)}), Code::kOk);
