@@ -17,6 +17,9 @@ Each lane keeps a share for each memory node. It falls while the node's mean del
 A range's reads lie within an eighth of the scale, so at most about an eighth of a node's ranges are read from two places. Nothing moves while no node has a queue.
 A node that gets no lookups is sent four a second, to learn when it has recovered. A read is hedged only to a replica whose usual delay is under half of the read's wait, or if its own has gone quiet.
 
+A transaction that read 140 values of 1 MiB had each hedged twice, and moved 420 MiB; so did 4430b2b. That is the likely reason why it once never met its deadline on a starved machine.
+Unfinished hedges are now bounded to 16 MiB, at the size of recent replies. The first such burst after small replies is still hedged.
+
 ## Results
 
 In the simulator, a node that runs once in 6 ms gave reads a p99 of 6.9 ms. Five seconds later it is now under 4 ms. A stall of 300 ms costs no lookup or `DEL` over 20 ms.

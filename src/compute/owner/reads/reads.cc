@@ -20,10 +20,15 @@ constexpr int64_t kHedgeCost = 20;
 constexpr int64_t kHedgeCreditMax = 1000 * kHedgeCost;
 // For the reads that a node had when it went quiet. One that is overloaded goes quiet all the time.
 constexpr int64_t kHedgeDebtMax = 2000 * kHedgeCost;
+// Of their likely replies. Large reads are late for their size, and hedges would only treble that.
+constexpr size_t kHedgedSizeMax = 16 * kMiB;
 
 Counter hedges("weir_owner_read_hedges_total", "Reads sent to a second replica for being late");
 Counter refused("weir_owner_reads_refused_total",
                 "Reads that found too many waiting, or no replica");
+
+size_t SizeOf(const wire::Lookup::Reply& reply) { return reply.value ? reply.value->size() : 0; }
+size_t SizeOf(const wire::ReadRows::Reply& reply) { return reply.rows.size(); }
 
 size_t SizeOfKeys(const wire::Lookup& call) { return call.key.size(); }
 size_t SizeOfKeys(const wire::ReadRows& call) {
@@ -130,6 +135,7 @@ void Reads<Call>::SendTo(const Follower& follower, uint64_t id, Read& read, bool
 template <class Call>
 void Reads<Call>::OnAnswer(uint64_t id, const Result& result) {
   Read& read = *reads_.Find(id);
+  if (result.ok()) reply_size_ = (15 * reply_size_ + SizeOf(result.reply)) / 16;
   if (result.ok() || result.code == Code::kInvalid) return Finish(id, result);
   if (result.code == Code::kOverloaded) {
     return Finish(id, {.code = Code::kBusy, .detail = "the key's replica is overloaded"});
@@ -156,6 +162,7 @@ void Reads<Call>::OnAnswer(uint64_t id, const Result& result) {
 
 template <class Call>
 bool Reads<Call>::MayHedge(const Read& read) const {
+  if (hedge_count_ * reply_size_ >= kHedgedSizeMax) return false;
   if (hedge_credit_ >= kHedgeCost) return true;
   return read.attempts.back().follower->peer().quiet() &&
          (hedge_credit_ - kHedgeCost >= -kHedgeDebtMax || read.look_count >= kThriftyLookCount);
@@ -174,6 +181,8 @@ void Reads<Call>::Hedge(uint64_t id, Read& read) {
   if (!may_be_sooner) return;
   SendTo(*other, id, read, /*first=*/false);
   hedges.Add();
+  ++read.hedge_count;
+  ++hedge_count_;
   hedge_credit_ = std::max(hedge_credit_ - kHedgeCost, -kHedgeDebtMax);
 }
 
@@ -205,6 +214,7 @@ void Reads<Call>::Finish(uint64_t id, const Result& result) {
     peer.calls().Abandon(attempt.call);
     if (std::is_same_v<Call, wire::Lookup>) peer.read_share().OnLookup(loop_.now() - attempt.sent);
   }
+  hedge_count_ -= read.hedge_count;
   Replicator& log = *read.log;
   const uint64_t round = read.round;
   Recipient recipient = std::move(read.recipient);

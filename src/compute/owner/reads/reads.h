@@ -53,6 +53,7 @@ class Reads {
     uint16_t failures = 0;
     uint16_t damaged = 0;
     uint16_t look_count = 0;
+    uint16_t hedge_count = 0;
     bool found_busy = false;
     rpc::Sheddable sheddable = rpc::Sheddable::kNo;
   };
@@ -83,6 +84,8 @@ class Reads {
   Lateness lateness_;
   // Earned by reads and spent by hedges, which keeps hedges to a twentieth.
   int64_t hedge_credit_ = 0;
+  size_t hedge_count_ = 0;  // Of the unfinished reads.
+  size_t reply_size_ = 0;   // A running mean.
 };
 
 extern template class Reads<wire::Lookup>;

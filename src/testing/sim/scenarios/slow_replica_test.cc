@@ -1,5 +1,6 @@
 // What a slow or stalled memory node costs the reads of its ranges.
 
+#include "common/base/counter.h"
 #include "testing/sim/scenarios/test_scene.h"
 
 namespace weir::sim {
@@ -45,6 +46,32 @@ TEST_P(SlowReplica, ItDropsOutWithinSeconds) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, SlowReplica, testing::Values(0, 1, 2));
+
+// A value takes 10 ms to arrive, so the node seems quiet between any two.
+TEST_F(Scenario, ReadsThatAreLateForTheirSizeAreNotAllHedged) {
+  Scene scene({.physics = {.byte_time_ns = 10, .socket_buffer_size = 2 * kMiB},
+               .compute_count = 1,
+               .compute_lanes = 1,
+               .memory_count = 3,
+               .memory_lanes = 1,
+               .lease_timeout = 20ms,
+               .replica = {.memtable_size = 256 * kMiB, .journal_size = 512 * kMiB},
+               .arena = {.budget = 1024 * kMiB, .log_budget = 512 * kMiB}});
+  std::deque<std::string> keys;
+  std::vector<Operation> steps;
+  for (int i = 0; i < 60; ++i) {
+    scene.Put(keys.emplace_back("{g}" + std::to_string(i)), std::string(kMiB, 'v'));
+    steps.push_back({.kind = Operation::Kind::kErase,
+                     .key = keys.back(),
+                     .condition = Operation::Condition::kEquals});
+  }
+  for (int i = 0; i < 30; ++i) ASSERT_EQ(scene.Get(keys[0]).size(), kMiB);
+  const auto all = Counter::All();
+  const Counter& hedges = **std::ranges::find(all, "weir_owner_read_hedges_total", &Counter::name);
+  const uint64_t before = hedges.value();
+  EXPECT_EQ(scene.Write(steps), Status::Code::kOk);
+  EXPECT_LE(hedges.value() - before, 70);
+}
 
 }  // namespace
 }  // namespace weir::sim
