@@ -1,6 +1,7 @@
 # The wire of 0.2
 
-**Status: designed.** Only the steps for guards and counters are built. Figures are marked M where measured, and E where estimated.
+**Status: mostly built,** with the departures that [shared connections](shared-connections.md), [the overload rule](one-overload-rule.md), [the cost of a record](cost-of-a-record.md) and [standbys](standbys.md) explain.
+Batched lookups, `Digest`, `Purge`, `ReadLog` and users are not. Figures are marked M where measured, and E where estimated.
 
 ## The problem
 

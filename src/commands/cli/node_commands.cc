@@ -151,8 +151,9 @@ void AddProxy(CLI::App& app) {
                    "Let FLUSHALL and FLUSHDB delete all keys");
   AddProcessFlags(command, options.node, /*cores_per_lane=*/4);
   AddClientCredentialFlags(command, flags->files);
-  AddDurationFlag(command, "--lease-timeout", options.lease_timeout,
-                  "The proxy is fenced when it has heard no node for 75ms more than this");
+  AddDurationFlag(
+      command, "--lease-timeout", options.lease_timeout,
+      "The proxy is fenced when it has heard no node for 90% of this, and 90ms at least");
   AddDurationFlag(command, "--turn-spacing", options.turn_spacing,
                   "How long a busy lane lets requests gather, to save CPU");
   OnRun(command, [flags] {
