@@ -50,7 +50,9 @@ struct Pair {
   std::mutex mutex;
   std::array<End, 2> ends;
   bool connected = true;
-  absl::Status close_reason = absl::UnavailableError("the peer closed the connection");
+  // Not a Status, whose copies share a count that TSan cannot see into.
+  absl::StatusCode close_code = absl::StatusCode::kUnavailable;
+  std::string close_message = "the peer closed the connection";
   Instant hurried_until;  // Of a lane, for its network loop.
 };
 
@@ -149,7 +151,8 @@ class LocalStream final : public RelayEnd, Watcher {
   void Explain(const absl::Status& reason, bool ever_connected) override {
     HandOver();
     const std::lock_guard lock(pair_->mutex);
-    pair_->close_reason = reason;
+    pair_->close_code = reason.code();
+    pair_->close_message = std::string(reason.message());
     pair_->connected = ever_connected;
   }
 
@@ -206,7 +209,8 @@ class LocalStream final : public RelayEnd, Watcher {
     const bool was_connected = std::exchange(connected_, pair_->connected);
     const Duration hurry = pair_->hurried_until - own_.loop.now();
     closed_ = peer_.gone && !more;
-    const absl::Status reason = closed_ ? pair_->close_reason : absl::OkStatus();
+    const absl::Status reason =
+        closed_ ? absl::Status(pair_->close_code, pair_->close_message) : absl::OkStatus();
     lock.unlock();
     if (closed_) connected_ &= was_connected;
     if (connected_ && !was_connected) Output();
