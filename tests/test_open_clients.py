@@ -61,6 +61,20 @@ def test_one_crash_gives_no_unknown_to_a_client_that_pauses_amid_a_write(new_clu
     promise(result == "known\n", "one node's failure gave UNKNOWN")
 
 
+@open_bug("a Redis client that sends too fast falls behind, and gets no BUSY", race=True)
+def test_a_paced_client_that_asks_too_much_is_answered_within_a_second(shared_cluster):
+    # Each of these waits for the one before it, so no machine serves 100,000 a second.
+    batch = b"SET p v\nEXISTS p q\n" * 500
+    with connections([shared_cluster.node("compute-0")["resp"]], 1) as [client]:
+        began, reply_count = time.monotonic(), 0
+        for number in range(1, 51):
+            client.sendall(batch)
+            time.sleep(max(0, began + number / 100 - time.monotonic()))
+        while reply_count < 50_000 and time.monotonic() < began + 1.5:
+            reply_count += client.recv(1 << 20).count(b"\n")
+    promise(reply_count == 50_000, f"{reply_count} of 50,000 commands were answered")
+
+
 @open_bug("a DEL of very many keys holds up other writes", race=True)
 def test_no_write_waits_50_ms_beside_a_del_of_130000_keys(new_cluster):
     new_cluster.up(pool_size="256MiB", memtable_size="16MiB")
