@@ -18,7 +18,8 @@ A range's reads lie within an eighth of the scale, so at most about an eighth of
 A node that gets no lookups is sent four a second, to learn when it has recovered. A read is hedged only to a replica whose usual delay is under half of the read's wait, or if its own has gone quiet.
 
 A transaction that read 140 values of 1 MiB had each hedged twice, and moved 420 MiB; so did 4430b2b. That is the likely reason why it once never met its deadline on a starved machine.
-Unfinished hedges are now bounded to 16 MiB, at the size of recent replies. The first such burst after small replies is still hedged.
+Unfinished hedges are now bounded to 4 MiB, at the size of the largest recent reply. A first bound of 16 MiB, at their mean size, would have let most hedges of 12 such reads through.
+Under TSan on two cores, those took 2 to 3 s and failed; with the bound they took 0.5 to 0.8 s. The first such burst after small replies is still hedged.
 
 ## Results
 

@@ -21,7 +21,7 @@ constexpr int64_t kHedgeCreditMax = 1000 * kHedgeCost;
 // For the reads that a node had when it went quiet. One that is overloaded goes quiet all the time.
 constexpr int64_t kHedgeDebtMax = 2000 * kHedgeCost;
 // Of their likely replies. Large reads are late for their size, and hedges would only treble that.
-constexpr size_t kHedgedSizeMax = 16 * kMiB;
+constexpr size_t kHedgedSizeMax = 4 * kMiB;
 
 Counter hedges("weir_owner_read_hedges_total", "Reads sent to a second replica for being late");
 Counter refused("weir_owner_reads_refused_total",
@@ -135,7 +135,7 @@ void Reads<Call>::SendTo(const Follower& follower, uint64_t id, Read& read, bool
 template <class Call>
 void Reads<Call>::OnAnswer(uint64_t id, const Result& result) {
   Read& read = *reads_.Find(id);
-  if (result.ok()) reply_size_ = (15 * reply_size_ + SizeOf(result.reply)) / 16;
+  if (result.ok()) reply_size_ = std::max(reply_size_ / 8 * 7, SizeOf(result.reply));
   if (result.ok() || result.code == Code::kInvalid) return Finish(id, result);
   if (result.code == Code::kOverloaded) {
     return Finish(id, {.code = Code::kBusy, .detail = "the key's replica is overloaded"});
