@@ -19,7 +19,7 @@ A node that gets no lookups is sent four a second, to learn when it has recovere
 
 A transaction that read 140 values of 1 MiB had each hedged twice, and moved 420 MiB; so did 4430b2b. That is the likely reason why it once never met its deadline on a starved machine.
 Unfinished hedges are now bounded to 4 MiB, at the size of the largest recent reply. A first bound of 16 MiB, at their mean size, would have let most hedges of 12 such reads through.
-Under TSan on two cores, those took 2 to 3 s and failed; with the bound they took 0.5 to 0.8 s. The first such burst after small replies is still hedged.
+Under TSan on two cores, built by GCC, those took 1.3 to 2.0 s without the bound and 0.5 to 1.1 s with it. Built by Clang, without it, they took 2 to 3 s and failed.
 
 ## Results
 
