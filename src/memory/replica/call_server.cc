@@ -437,6 +437,7 @@ void CallServer::Handle(ReplyTo to, const wire::ReadRows& request, Replica& repl
 }
 
 void CallServer::Handle(ReplyTo to, const wire::CountClears& /*request*/, Replica& replica) {
+  replica.Absorb();  // A replica that serves no reads applies its log late.
   server_.Reply(to, wire::CountClears::Reply{replica.contents()->tree().Stats().clear_count});
 }
 
