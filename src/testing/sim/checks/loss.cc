@@ -13,12 +13,20 @@ namespace {
 
 using Calls = std::span<const Call>;
 
-// Nothing if that read failed.
-std::optional<ValueId> FirstRead(Calls calls, KeyId key) {
+// Nothing if that read failed. If it found the key absent, a read beside it may still have seen a
+// value that was about to expire, and that one came first.
+std::optional<ValueId> FirstRead(const History& history, Calls calls, KeyId key) {
+  Tick first_end = kNever;
   for (const Call& call : calls) {
     const auto step = std::ranges::find(call.steps, key, &Step::key);
     if (step == call.steps.end()) continue;
-    return call.end == Call::End::kDone ? std::optional(step->old_value) : std::nullopt;
+    if (first_end == kNever) {
+      if (call.end != Call::End::kDone) return std::nullopt;
+      if (step->old_value != kNoValue) return step->old_value;
+      first_end = call.ended;
+    }
+    if (call.began > first_end || std::ranges::any_of(call.steps, &Step::writes)) break;
+    if (history.deadlines.contains(step->old_value)) return step->old_value;
   }
   return kNoValue;
 }
@@ -82,13 +90,14 @@ absl::StatusOr<History> Forgive(const History& history, const Loss& loss) {
     std::erase_if(left.calls[index].steps, [&](const Step& step) {
       if (!loss.keys[step.key]) return false;
       if (!may_land || step.value == kNoValue) return !may_land;
-      return std::ranges::count(WritesShownBy(FirstRead(after, step.key).value_or(kNoValue)),
-                                step.value) > 0;
+      return std::ranges::count(
+                 WritesShownBy(FirstRead(history, after, step.key).value_or(kNoValue)),
+                 step.value) > 0;
     });
   }
   for (const auto& [key, held] : loss.held) {
     const Call* write = FindWrite(before, key, held);
-    const std::optional<ValueId> first = FirstRead(after, key);
+    const std::optional<ValueId> first = FirstRead(history, after, key);
     if (write == nullptr || write->end != Call::End::kDone || !first || after.empty()) continue;
     const auto may_expire = [key = key](const Call& call) {
       return std::ranges::any_of(
@@ -103,7 +112,7 @@ absl::StatusOr<History> Forgive(const History& history, const Loss& loss) {
   }
   std::vector<bool> unread(loss.keys.size());
   for (KeyId key = 0; key < loss.keys.size(); ++key) {
-    const std::optional<ValueId> first = loss.keys[key] ? FirstRead(after, key) : kNoValue;
+    const std::optional<ValueId> first = loss.keys[key] ? FirstRead(history, after, key) : kNoValue;
     unread[key] = !first;
     const ValueId value = first.value_or(kNoValue);
     if (value == kNoValue) continue;
