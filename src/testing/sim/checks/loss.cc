@@ -99,11 +99,10 @@ absl::StatusOr<History> Forgive(const History& history, const Loss& loss) {
     const Call* write = FindWrite(before, key, held);
     const std::optional<ValueId> first = FirstRead(history, after, key);
     if (write == nullptr || write->end != Call::End::kDone || !first || after.empty()) continue;
-    const auto may_expire = [key = key](const Call& call) {
-      return std::ranges::any_of(
-          call.steps, [key](const Step& step) { return step.key == key && step.ttl != 0ms; });
+    const auto may_have_been_left = [&, key = key](const auto& expiring) {
+      return !IsOlderThan(*write, before, key, expiring.first);
     };
-    if (*first == kNoValue && std::ranges::any_of(before, may_expire)) continue;
+    if (*first == kNoValue && std::ranges::any_of(history.deadlines, may_have_been_left)) continue;
     if (IsOlderThan(*write, before, key, *first)) {
       return absl::InternalError(
           fmt::format("a recovery took {} back to before a write that a copy held: {}",
