@@ -2,7 +2,7 @@
 """Measures how long writes wait while the nodes of a loaded local cluster keep stalling.
 
 Once a second, a random compute node stands still for 60 to 200 ms. The load goes through the C++
-client, since a Redis port stalls with its node.
+client or through proxies, since a compute node's own Redis port stalls with it.
 """
 
 import argparse
@@ -26,6 +26,7 @@ def parse_flags() -> argparse.Namespace:
     add = parser.add_argument
     add("--compute", type=int, default=5)
     add("--memory", type=int, default=6)
+    add("--proxies", type=int, default=0, help="send the load through so many")
     add("--verb-latency", default="3ms")
     add("--warm-up", default="6s", help="for the planner to spread the load")
     add("--stalls", type=int, default=20)
@@ -67,8 +68,12 @@ def restart_each(cluster: Cluster) -> None:
 def run(cluster: Cluster, flags: argparse.Namespace, target: str) -> Any:
     chance = random.Random(flags.seed)
     nodes = {role: [node["pid"] for node in cluster.nodes(role)] for role in ("compute", "memory")}
+    options: dict[str, Any] = {"settle": "1s"}
+    if flags.proxies:
+        options["resp"] = ",".join(node["resp"] for node in cluster.nodes("proxy"))
+        options["connections"] = 64
     with background_bench(cluster, rate=flags.rate, keys=flags.keys, warm_up=flags.warm_up,
-                          settle="1s") as result:
+                          **options) as result:
         if target == "restart":
             restart_each(cluster)
         for _ in range(0 if target == "restart" else flags.stalls):
@@ -96,8 +101,9 @@ def describe(result: Any) -> str:
 def main() -> None:
     flags = parse_flags()
     results = {}
+    proxies = [f"--proxies={flags.proxies}", "--proxy-lanes=1"] if flags.proxies else []
     with local_cluster(flags.dir, *cluster_words(flags), f"--verb-latency={flags.verb_latency}",
-                       *flags.up, logs=flags.logs) as cluster:
+                       *proxies, *flags.up, logs=flags.logs) as cluster:
         for target in flags.targets:
             results[target] = run(cluster, flags, target)
             print(f"{target}: {describe(results[target])}", flush=True)
