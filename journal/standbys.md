@@ -26,6 +26,19 @@ or 39 ms with a memory node. Release 0.1.3's design had 1.5% and 1.1% late there
 So the short take-over by itself hides little: it is the noticing and the calling of clients that count. CPU fell by a tenth, although there are more beats than before. Probably
 that is because they now wake no thread of their own, but I did not profile it.
 
+More runs on the idle machine, at the same rate and latency. "Before" is the baseline above for the proxies and the 9 s surges, and otherwise lacks all changes of 0.2.
+
+| | Late writes before | Late writes now | Worst now, ms |
+| --- | --- | --- | --- |
+| Both kinds of node stall; through four proxies | 35,748, 62,413, 61,969 | **1**, 0, 0 | **50.01**, 42, 46 |
+| Both kinds stall; three compute nodes of four lanes, three memory nodes | 27,494, 29,443, 19,529 | 0, 0, 0 | 49.7, 46, 45 |
+| There, each compute node restarts | 0, 0, 460 | 0, 0, 0 | 34, 36, 44 |
+| The `surge` shape for 9 s, C++ client | 0, 0, 0 | 0, **4**, 0 | 30, **51**, 45 |
+| The same through RESP | 772, 0, 4 | 0, **142**, 0 | 38, **56**, 43 |
+| Through RESP for 12 s, a few commits earlier | 8,607, 761, 27,920 | **26,806, 49,344, 37,468** | **350, 666, 317** |
+
+In the 9 s surges all late writes came in the first second, while the new cluster spread its load. The last row is unexplained, and no timeline of it was kept.
+
 Single runs on those four cores, with three compute nodes. "Before" also lacks the other changes of 0.2.
 
 | | Before | Now |
@@ -60,7 +73,7 @@ Three rules were not in the design. All came from reasoning, and none has a test
 The old time-out of 15 ms stretched to one and a half times the last gap, so one stall switched fail-over off for the next. In the baseline above, ten stalls of one node failed over only three to five ranges.
 It is now a fixed 100 ms. Offers still follow each other in 15 ms, and a node is still fenced after 90 ms.
 
-I had expected to delete the clients' early probes and the doubts. But no standby watches an idle lane, and the first write to one that was frozen then took 129 ms, where it had taken 45. So both stay, and a doubt gives an idle node 12 ms.
+I had expected to delete the clients' early probes and the doubts. But no standby watches an idle lane, and the first write to one that was frozen then took 129 ms, where it had taken 45. So both stay, and a doubt gives an idle node 12 ms. That write now takes 21 ms.
 
 Watchers are now dealt out over the zones. By hash alone, five of a node's six witnesses could share a zone, whose silence fenced that node for 0.7 s.
 
