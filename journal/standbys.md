@@ -37,7 +37,8 @@ More runs on the idle machine, at the same rate and latency. "Before" is the bas
 | The same through RESP | 772, 0, 4 | 0, **142**, 0 | 38, **56**, 43 |
 | Through RESP for 12 s, a few commits earlier | 8,607, 761, 27,920 | **26,806, 49,344, 37,468** | **350, 666, 317** |
 
-In the 9 s surges all late writes came in the first second, while the new cluster spread its load. The last row is unexplained, and no timeline of it was kept.
+In the 9 s surges all late writes came in the first second, while the new cluster spread its load. The last row did not repeat: run by itself, the same commit had 425, 0 and 0 late, and 59 ms at worst.
+Each of the bad runs began just after another cluster's files were deleted, so I suspect the disk, but have no proof.
 
 Single runs on those four cores, with three compute nodes. "Before" also lacks the other changes of 0.2.
 
@@ -62,7 +63,7 @@ Single runs on those four cores, with three compute nodes. "Before" also lacks t
 | The old owner takes its ranges back. | The planner returns them, and counts them on their old lane meanwhile. | Only one party moves ranges, so nothing can fight. |
 | Each alarm adds 2 ms of patience. | Each late beat adds a tenth, fading in 2 s. | It counts the standby's own stalls too, and stays high once the alarms have stopped. |
 
-Three rules were not in the design. All came from reasoning, and none has a test of its own.
+Three rules were not in the design. All came from reasoning, and only the first has a test.
 
 - **Probation.** A request that holds a lane would move its range, be resent, and hold the standby, for ever. So a range is covered again only 32 beats after an alarm.
 - **Learners.** Each take-over makes a new replica start again. A range that a standby has taken is neither covered nor returned while it fills one. A member that copies a checkpoint has no such shelter.
@@ -76,6 +77,14 @@ It is now a fixed 100 ms. Offers still follow each other in 15 ms, and a node is
 I had expected to delete the clients' early probes and the doubts. But no standby watches an idle lane, and the first write to one that was frozen then took 129 ms, where it had taken 45. So both stay, and a doubt gives an idle node 12 ms. That write now takes 21 ms.
 
 Watchers are now dealt out over the zones. By hash alone, five of a node's six witnesses could share a zone, whose silence fenced that node for 0.7 s.
+
+## A load that slows any owner
+
+Under ThreadSanitizer on one core, a client with 44 writes of 1 MiB kept its range moving: twelve times in 12 s, and each move had it send them all again. The growing patience counts late beats and not their length,
+so it never catches up with an owner whose every turn is long. A scenario with such an owner had 25 take-overs in 10 s. It has one, now that probation ends only after 32 punctual beats in a row.
+The planner also waits until the standby is calm.
+
+That still left seven moves in the real case, whose stalls are as far apart as those of the benchmark. A back-off by time would thus also stop the hiding of stalls. What differs is the price of a move. So a standby that gets a write of over 64 KiB keeps its new ranges, uncovered, for 30 s.
 
 ## A bug that the new timing showed
 

@@ -162,6 +162,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   }
 
   void Handle(Requester to, const wire::Write& request) {
+    if (request.operations.size() > rpc::Caller::kBulkSize) standbys_.NoteLargeWrite();
     const size_t count_max = lane_.options.inline_step_count_max;
     const bool is_numbered =
         std::max(request.floor_distance, request.after_distance) <= request.number;

@@ -7,7 +7,8 @@ namespace {
 
 constexpr Duration kReviewPeriod = 500ms;
 // What stalled the last owner may be a request, which its client now sends here. If that moved the
-// range again, the request might never end. So for so many beats nobody covers the range.
+// range again, the request might never end. So nobody covers the range until so many beats in a row
+// were on time.
 constexpr uint32_t kProbationBeats = 32;
 // A range that has not gone back by then stays.
 constexpr Duration kHomeLifetime = 30s;
@@ -17,6 +18,14 @@ constexpr size_t kStallCountMax = 64;
 
 Standbys::Standbys(Lane& lane, MoveFeed& feed) : lane_(lane), feed_(feed) {
   review_timer_.After(kReviewPeriod);
+}
+
+void Standbys::NoteLargeWrite() {
+  for (auto& [id, range] : ranges_) {
+    if (!range.home || std::exchange(range.has_large_writes, true)) continue;
+    range.home = lane_.options.lane_id;
+    Assign(id, range);
+  }
 }
 
 void Standbys::Cover(const Route& route) {
@@ -90,7 +99,10 @@ void Standbys::Beat() {
     stalls_.push_back(now);
     if (stalls_.size() > kStallCountMax) stalls_.pop_front();
   }
-  if (probation_beats_left_ > 0) --probation_beats_left_;
+  const bool is_late = beat_at_ && now - *beat_at_ > lane_.options.standby_patience;
+  if (probation_beats_left_ > 0) {
+    probation_beats_left_ = is_late ? kProbationBeats : probation_beats_left_ - 1;
+  }
   if (probation_beats_left_ == 1) {
     for (auto& [id, range] : ranges_) range.on_probation &= !range.route;
     AssignAll();
@@ -163,7 +175,7 @@ void Standbys::Review() {
 void Standbys::Assign(RangeId id, Range& range) {
   Standby* chosen = nullptr;
   // Each take-over makes a learner start again, so stalls may cost it only one.
-  if (range.route && !range.on_probation && !range.has_learner) {
+  if (range.route && !range.on_probation && !range.has_learner && !range.has_large_writes) {
     const auto rank = [id](const Standby& standby) { return Hash(standby.lane_id.node, id); };
     for (Standby& standby : standbys_) {
       if (standby.answers && (chosen == nullptr || rank(standby) < rank(*chosen)))

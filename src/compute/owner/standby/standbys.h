@@ -19,6 +19,10 @@ class Standbys {
     if (std::exchange(beats_left_, kBeatsAfterRequest) == 0) Beat();
   }
 
+  // Each move has clients send all such writes again, which may cost more than any stall. So the
+  // ranges that this lane stands in for stay here, uncovered, for half a minute.
+  void NoteLargeWrite();
+
   // Has a standby watch over the range, which is served here, or is about to be.
   void Cover(const Route& route);
   void Uncover(RangeId range);
@@ -56,6 +60,7 @@ class Standbys {
     Instant taken_at;
     bool on_probation = false;
     bool has_learner = false;
+    bool has_large_writes = false;
   };
 
   // About four seconds.
