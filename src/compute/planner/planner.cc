@@ -268,13 +268,18 @@ void Planner::AdoptOrphans(Look& look) {
 }
 
 void Planner::ReturnRanges(Look& look) {
+  const auto is_calm = [&](const LaneId& lane_id) {
+    const LaneAnswer* lane = look.survey.FindLane(lane_id);
+    if (lane == nullptr || !lane->reply) return false;
+    const std::vector<uint32_t>& ages = lane->reply->stall_ages_ms;
+    return ages.empty() || ages.back() * 1ms >= kCalmTime;
+  };
   std::vector<const RangeView*> due;
   for (const RangeView& view : look.cluster_view.ranges) {
     if (!look.HomeOf(view) || !CanMove(look, view) || !view.served->learner.empty()) continue;
     const LaneId& home = *view.served->home;
-    const std::vector<uint32_t>& stall_ages = look.survey.FindLane(home)->reply->stall_ages_ms;
-    const bool is_calm = stall_ages.empty() || stall_ages.back() * 1ms >= kCalmTime;
-    if (is_calm && IsGreeted(look, home) &&
+    // If the standby stalls too, the range's own load may be the cause.
+    if (is_calm(home) && is_calm(view.route.owner) && IsGreeted(look, home) &&
         look.now >= paces_.at(view.id()).owned_since + kCalmTime) {
       due.push_back(&view);
     }

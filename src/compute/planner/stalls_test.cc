@@ -26,7 +26,7 @@ struct StallsTest : testing::Test {
   Trial trial{4, 1};
 };
 
-TEST_F(StallsTest, RangesStayWithTheirStandbyUntilTheirLaneIsCalm) {
+TEST_F(StallsTest, RangesStayWithTheirStandbyUntilBothLanesAreCalm) {
   const std::vector<LaneId> before = Owners();
   for (auto& [start, range] : trial.ranges) {
     if (range.route.owner.node != "c1") continue;
@@ -37,6 +37,10 @@ TEST_F(StallsTest, RangesStayWithTheirStandbyUntilTheirLaneIsCalm) {
   Serve(3s);
   EXPECT_EQ(trial.take_count, 0);
   trial.stall_ages_ms["c1"] = {1500};
+  trial.stall_ages_ms["c2"] = {500};
+  Serve(3s);
+  EXPECT_EQ(trial.take_count, 0) << "the stalls may follow the ranges";
+  trial.stall_ages_ms["c2"] = {1500};
   Serve(kLookPause);
   EXPECT_EQ(Owners(), before);
 }

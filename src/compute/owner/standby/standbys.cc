@@ -7,7 +7,8 @@ namespace {
 
 constexpr Duration kReviewPeriod = 500ms;
 // What stalled the last owner may be a request, which its client now sends here. If that moved the
-// range again, the request might never end. So for so many beats nobody covers the range.
+// range again, the request might never end. So nobody covers the range until so many beats in a row
+// were on time.
 constexpr uint32_t kProbationBeats = 32;
 // A range that has not gone back by then stays.
 constexpr Duration kHomeLifetime = 30s;
@@ -90,7 +91,10 @@ void Standbys::Beat() {
     stalls_.push_back(now);
     if (stalls_.size() > kStallCountMax) stalls_.pop_front();
   }
-  if (probation_beats_left_ > 0) --probation_beats_left_;
+  const bool is_late = beat_at_ && now - *beat_at_ > lane_.options.standby_patience;
+  if (probation_beats_left_ > 0) {
+    probation_beats_left_ = is_late ? kProbationBeats : probation_beats_left_ - 1;
+  }
   if (probation_beats_left_ == 1) {
     for (auto& [id, range] : ranges_) range.on_probation &= !range.route;
     AssignAll();

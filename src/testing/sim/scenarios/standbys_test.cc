@@ -98,6 +98,19 @@ TEST_P(Standby, DoesNotWatchAnIdleOwner) {
   EXPECT_EQ(TakeoverCount(), 0);
 }
 
+TEST_P(Standby, MovesALoadThatSlowsAnyOwnerOnlyOnce) {
+  for (Duration delay{}; delay < 10s; delay += 110ms) {
+    scene_.After(delay, [this] {
+      for (size_t index = 0; index < GetParam(); ++index) {
+        ComputeNode& node = scene_.compute(index);
+        if (node.directory()->Find("x")->owner.node == node.name()) Stall(node, 100ms);
+      }
+    });
+  }
+  WriteFor(11s);
+  EXPECT_EQ(TakeoverCount(), 1);
+}
+
 TEST_P(Standby, GrowsPatientWhereAllNodesKeepStalling) {
   const auto stall_for = [&](Duration length) {
     for (Duration delay{}; delay < length; delay += 150ms) {
