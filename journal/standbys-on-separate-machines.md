@@ -33,7 +33,9 @@ An alarm here is one range taken by a standby. The wire model is the plain one, 
 - **Standbys make no storm, and their gain is not shown.** On the calm load machines they halved the late share in the first pair, and made no difference in the second. Two pairs cannot tell that from the hosts' moods.
 - **A take-over lasts 17 to 20 ms there.** With 15 ms to notice and a write's usual 13, little of the 50 ms is left. Standbys had 35 suspicions for each alarm, and each late beat makes them wait longer, so most alarms were probably later than 15 ms. That was not traced.
 - **The second lane is no longer ruinous, but it is dear.** Compute nodes took 4.6 to 4.9 CPU-s per million with two, and 2.5 with one. The cluster also had twice the ranges.
-- **One client's writes were refused with one lane,** as "the key's owner is overloaded". No compute node counted a refusal in those 25 s, so that client refused them by itself. That was not traced.
-- **Disk bytes were 2.0 to 2.35 for a user byte and copy,** where one machine has shown about 1.75. These clusters were a minute old, and may still have been moving copies.
+- **One client's writes were refused with one lane,** as "the key's owner is overloaded". No compute node counted a refusal in those 25 s, so that client refused them by itself.
+  They were a sixteenth of its calls, which is one thread's share of one owner. Reading then found a bug that fits: the client timed its send queue by a byte of one connection, and went on waiting for that byte once a spare had replaced it.
+  That is fixed, with a unit test, but the run was not repeated.
+- **Disk bytes were 2.0 to 2.35 for a user byte and copy,** where one machine has shown 1.75. These clusters were a minute old, and may still have been moving copies.
 - **The run through proxies was badly set up.** It had 8 million keys, a proxy of two lanes on each load machine, and 1,024 connections in all with 16 commands in flight. That allows the rate only if a command takes 9 ms.
   They took about 31, and 208,000 writes/s were carried. So it says nothing of the proxy's limit, but a pipeline's wait is over twice the C++ client's.

@@ -13,7 +13,9 @@ class SendQueue {
   void Watch(Instant now, Duration clock, const rpc::Caller& caller) {
     const size_t unsent = caller.unsent();
     wait_ = std::max(wait_, clock - marked_at_);
-    if (caller.calls_size() >= mark_ + unsent) {
+    // Each connection counts its own bytes, so a spare might not reach the mark for hours.
+    const bool replaced = std::exchange(marked_caller_, &caller) != &caller;
+    if (replaced || caller.calls_size() >= mark_ + unsent) {
       wait_ = unsent == 0 ? 0ns : clock - marked_at_;
       mark_ = caller.calls_size();
       marked_at_ = clock;
@@ -28,6 +30,7 @@ class SendQueue {
  private:
   rpc::Overload overload_;
   Duration wait_{};
+  const rpc::Caller* marked_caller_ = nullptr;
   uint64_t mark_ = 0;
   Duration marked_at_{};
 };
