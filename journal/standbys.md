@@ -91,6 +91,9 @@ That still left seven moves in the real case, whose stalls are as far apart as t
 When a memory node woke from a long stall, its lease's echo could arrive just before its other answers. The lanes then took their connections to it for stuck and reset them, which made a recovery begin again.
 The scenario for that had passed by the luck of its draws. Lanes now hear of the return 20 ms later.
 
+Large answers do the same. Each replica sends the whole retry table in a take-over. With 14 MiB of answers in it, under ThreadSanitizer, one test's write found no owner in time; repeats of that test had one or two alarms each.
+A range with over 2 MiB there now has no standby. Sending the table from one replica only would be the better cure, and is not built.
+
 ## Not measured
 
 Nothing here ran on separate machines, where the 15 ms and the growing patience may need other values. A stall of an owner together with its standby waits for the lease.

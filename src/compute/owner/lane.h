@@ -41,6 +41,8 @@ struct Lane {
   uint64_t fence_count = 0;
   std::map<RangeId, std::shared_ptr<Cleanup>> cleanups;
   std::set<RangeId> claimed;  // Served or being taken over.
+  // For a range that has just logged a write with much to answer.
+  absl::AnyInvocable<void(RangeId, size_t retry_bytes)> on_large_outcomes = [](RangeId, size_t) {};
 
   // Also looks the node's address up again.
   Peer& PeerNamed(const std::string& name) {

@@ -43,6 +43,9 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
               Options options)
       : lane_{loop, directory, lease_holder, std::move(options)}, reads_(lane_) {
     lease_holder.AddLane(loop, *this);
+    lane_.on_large_outcomes = [this](RangeId id, size_t size) {
+      standbys_.NoteRetryBytes(id, size);
+    };
     Offer<wire::Write, wire::Get, wire::Scan, wire::Hold, wire::Release, wire::Pin, wire::Unpin,
           wire::Renew, wire::Ping, wire::Roster, wire::Extend>(rpc::Audience::kAll);
     Offer<wire::Cursor>(rpc::Audience::kAll);
@@ -432,6 +435,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     for (const RangeId id : sealed_) claims_.at(id).OnOtherServing();
     move_feed_.Publish({claim.serving()->route()});
     standbys_.Cover(claim.serving()->route());
+    standbys_.NoteRetryBytes(claim.id(), claim.serving()->log().retries().bytes());
     // It may have been split off that one.
     if (ServedRange* lower = FindServed({claim.bounds().start, /*below=*/true})) {
       standbys_.Cover(lower->route());

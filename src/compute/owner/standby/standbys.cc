@@ -12,6 +12,7 @@ constexpr Duration kReviewPeriod = 500ms;
 constexpr uint32_t kProbationBeats = 32;
 // A range that has not gone back by then stays.
 constexpr Duration kHomeLifetime = 30s;
+constexpr size_t kRetryBytesMax = 2 * kMiB;
 constexpr size_t kStallCountMax = 64;
 
 }  // namespace
@@ -26,6 +27,16 @@ void Standbys::NoteLargeWrite() {
     range.home = lane_.options.lane_id;
     Assign(id, range);
   }
+}
+
+void Standbys::NoteRetryBytes(RangeId id, size_t size) {
+  const auto found = ranges_.find(id);
+  if (size <= kRetryBytesMax || found == ranges_.end()) return;
+  Range& range = found->second;
+  range.has_large_writes = true;
+  range.home = lane_.options.lane_id;
+  range.taken_at = lane_.loop.now();
+  Assign(id, range);
 }
 
 void Standbys::Cover(const Route& route) {

@@ -22,6 +22,8 @@ class Standbys {
   // Each move has clients send all such writes again, which may cost more than any stall. So the
   // ranges that this lane stands in for stay here, uncovered, for half a minute.
   void NoteLargeWrite();
+  // So does any range whose retry table is large, as each replica sends that in a take-over.
+  void NoteRetryBytes(RangeId id, size_t size);
 
   // Has a standby watch over the range, which is served here, or is about to be.
   void Cover(const Route& route);

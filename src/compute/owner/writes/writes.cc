@@ -310,6 +310,9 @@ void Writes::Log(Requester to, const wire::Write& request, std::span<const log::
     if (mutation.deadline != 0) time_.OnDeadlineLogged();
   }
   if (!mutations.empty()) senders_.Add(request, log_.appended());
+  if (outcomes.size() > Quota::kSmallSize) {
+    lane_.on_large_outcomes(log_.range().id, log_.retries().bytes());
+  }
   logged.Add();
   admission_.OnLogged(PartyOf(request), Replicator::SizeOf(mutations, outcomes));
   Acknowledge(to, request, outcomes);

@@ -111,6 +111,17 @@ TEST_P(Standby, MovesALoadThatSlowsAnyOwnerOnlyOnce) {
   EXPECT_EQ(TakeoverCount(), 1);
 }
 
+TEST_P(Standby, LeavesARangeWithALargeRetryTableAlone) {
+  scene_.Put("y", std::string(60 * kKiB, 'v'));
+  const std::vector<Operation> reads(
+      50, {.kind = Operation::Kind::kRead, .key = "y", .report = Operation::Report::kValue});
+  ASSERT_EQ(scene_.Write(reads), Status::Code::kOk);
+  WriteFor(50ms);
+  Stall(owner(), 100ms);
+  WriteFor(1s);
+  EXPECT_EQ(TakeoverCount(), 0);
+}
+
 TEST_P(Standby, MovesALoadOfLargeWritesOnlyOnce) {
   for (int round = 0; round < 4; ++round) {
     Stall(owner(), 100ms);
