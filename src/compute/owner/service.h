@@ -28,6 +28,9 @@ struct Options {
   size_t inline_step_count_max = 2048;
   // How long a lane that has requests may be silent before its standbys take its ranges.
   Duration standby_patience = 15ms;
+  // How long a new owner waits before it compares the replicas, and how much it compares at a time.
+  Duration comparison_delay = 3s;
+  size_t comparison_page_size = kMiB;
 };
 
 // One lane of a compute node: serves protocol/wire/owner_calls.h for the ranges that it has been

@@ -88,7 +88,8 @@ void FileSet::Close(const ClosedFile& file) {
   const Lock lock(mutex_);
   closed_.push_back(file);
   taken_.reset();
-  if (const std::optional<Offset> start = std::exchange(last_closed_end_, file.end)) {
+  const std::optional<Offset> start = std::exchange(last_closed_end_, file.end);
+  if (start && file.number > last_erased_) {
     expansion_ =
         std::max(static_cast<double>(file.size) / static_cast<double>(file.end - *start), 1.0);
   }
@@ -117,6 +118,23 @@ void FileSet::Trim(Offset offset) {
   Lock lock(mutex_);
   trimmed_ = std::max(trimmed_, offset);
   TendSoon(std::move(lock));
+}
+
+void FileSet::BeginErasure() {
+  Lock lock(mutex_);
+  erasure_ = Erasure::kWanted;
+  TendSoon(std::move(lock));
+}
+
+std::optional<Offset> FileSet::ErasureNeeds() {
+  const Lock lock(mutex_);
+  if (erasure_ == Erasure::kNone) return std::nullopt;
+  Offset end = 0;
+  if (erasure_ == Erasure::kWanted || taken_ <= last_erased_.load()) return end;
+  for (const ClosedFile& file : closed_) {
+    if (file.number <= last_erased_) end = file.end;
+  }
+  return end;
 }
 
 void FileSet::SetNote(std::string note) {
@@ -148,8 +166,8 @@ Offset FileSet::durable_end() {
 }
 
 void FileSet::TendSoon(Lock lock) {
-  if (tending_ || starved_ || !failure_.ok() || !(wants_spare_ || CanRetire() || HasExcess()))
-    return;
+  if (tending_ || starved_ || !failure_.ok()) return;
+  if (!wants_spare_ && !CanRetire() && !HasExcess() && erasure_ != Erasure::kWanted) return;
   tending_ = true;
   lock.unlock();
   background_.Submit([this] {
@@ -164,14 +182,24 @@ void FileSet::TendSoon(Lock lock) {
 
 absl::Status FileSet::Tend() {
   Lock lock(mutex_);
+  // Here, since no file is then on its way to a higher number.
+  if (erasure_ == Erasure::kWanted) {
+    lock.unlock();
+    const Lock numbering(numbering_mutex_);
+    lock.lock();
+    last_erased_ = extent_.last_file;
+    erasure_ = Erasure::kBegun;
+  }
   while (CanRetire()) {
     const ClosedFile oldest = closed_.front();
     // A removal takes long, and the writer may need a file before it ends.
-    if (wants_spare_ && !Suits(oldest.size)) break;
+    if (wants_spare_ && !MayRecycle(oldest)) break;
     lock.unlock();
     WEIR_TRY(Retire(oldest));
     lock.lock();
   }
+  const uint64_t first = closed_.empty() ? taken_.value_or(0) : closed_.front().number;
+  if (erasure_ == Erasure::kBegun && first > last_erased_) erasure_ = Erasure::kNone;
   if (HasExcess() && !CanRetire()) {
     lock.unlock();
     return DropSpare();
@@ -202,7 +230,7 @@ absl::Status FileSet::Retire(const ClosedFile& oldest) {
   // A file that was lost or cut short since it was written is no longer missed.
   const size_t wanted =
       std::min(spare_count_max_, bytes_ > BytesMax() ? SpareCountMin() : SIZE_MAX);
-  if (size.value_or(0) != oldest.size || !Suits(oldest.size) || SpareCount() >= wanted) {
+  if (size.value_or(0) != oldest.size || !MayRecycle(oldest) || SpareCount() >= wanted) {
     numbering.unlock();
     bytes_ -= oldest.size;
     return UnlessMissing(disk_.RemoveLarge(name));

@@ -24,12 +24,16 @@ class FileSet {
   absl::StatusOr<SpareFile> Take();
   void CountGrowth(uint64_t bytes) { bytes_ += bytes; }
   void Close(const ClosedFile& file);
+  // Whether the file is to be erased, and another is ready.
+  bool ShouldLeave(uint64_t number) { return number <= last_erased_ && SpareCount() > 0; }
   // Fails if the file that the writer has taken, and not closed, has lost its name.
   absl::Status CheckTaken();
   // Reports a commit. Returns the background's failure, if it has had one.
   absl::Status Committed(Offset end);
 
   void Trim(Offset offset);
+  void BeginErasure();
+  std::optional<Offset> ErasureNeeds();
   void SetNote(std::string note);
   std::string note();
   void Fit(uint64_t bytes, uint64_t busy_bytes);
@@ -42,6 +46,7 @@ class FileSet {
 
  private:
   using Lock = std::unique_lock<std::mutex>;
+  enum class Erasure : uint8_t { kNone, kWanted, kBegun };
 
   absl::StatusOr<SpareFile> ReopenLast();
   // The background's work, as one task at a time: it retires trimmed files, and makes or drops
@@ -56,6 +61,9 @@ class FileSet {
   size_t SpareCount();
   uint64_t FileSize() const;
   bool Suits(uint64_t file_size) const;
+  bool MayRecycle(const ClosedFile& file) const {
+    return file.number > last_erased_ && Suits(file.size);
+  }
   size_t SpareCountMin() const;
   uint64_t BytesMax() const { return std::max<uint64_t>(room_, busy_bytes_); }
   // These two require mutex_.
@@ -71,6 +79,7 @@ class FileSet {
   std::atomic<uint64_t> busy_bytes_ = 0;
   std::atomic<double> expansion_ = 1;
   std::atomic<bool> starved_ = false;
+  std::atomic<uint64_t> last_erased_ = 0;  // No file up to this number is used again.
   std::optional<uint64_t> last_position_;  // The writer's, until it has taken a file.
 
   // Held, across disk calls, from choosing a number until the file is a spare. Before mutex_.
@@ -88,6 +97,7 @@ class FileSet {
   std::optional<Offset> last_closed_end_;
   bool wants_spare_ = true;
   bool tending_ = false;
+  Erasure erasure_ = Erasure::kNone;
   absl::Status failure_;
 };
 

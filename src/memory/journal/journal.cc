@@ -57,6 +57,8 @@ class GroupJournal final : public Journal {
   Offset end() const override { return end_; }
   Offset durable_end() override { return files_.durable_end(); }
   void Trim(Offset offset) override { files_.Trim(offset); }
+  void BeginErasure() override { files_.BeginErasure(); }
+  std::optional<Offset> ErasureNeeds() override { return files_.ErasureNeeds(); }
   void SetNote(std::string note) override { files_.SetNote(std::move(note)); }
   std::string note() override { return files_.note(); }
 

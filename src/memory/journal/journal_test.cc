@@ -173,6 +173,29 @@ TEST(Journal, TheNoteIsSavedBeforeAFileIsRetiredAndOutlastsRestarts) {
   EXPECT_EQ(DiskId(*copy).journal->note(), "note");
 }
 
+TEST(Journal, AnErasureLeavesNoEarlierBytesEvenInRecycledFiles) {
+  const std::string secret(64, 'x');
+  io::MemoryDisk disk;
+  DiskId disk_id(disk);
+  Journal& journal = *disk_id.journal;
+  disk_id.Commit(60, 256 * 30 + 'x');
+  journal.Trim(journal.end());
+  disk_id.Commit(20, 1);
+  ASSERT_TRUE(disk.HoldsBytes(secret));
+
+  journal.BeginErasure();
+  std::vector<Logged> needed;
+  for (int count = 0; journal.ErasureNeeds() == 0; ++count) {
+    ASSERT_LT(count, 10);
+    needed = disk_id.Commit(1, 2);
+  }
+  journal.Trim(journal.ErasureNeeds().value());
+  disk_id.Settle();
+  EXPECT_FALSE(journal.ErasureNeeds());
+  EXPECT_FALSE(disk.AfterPowerCut(0)->HoldsBytes(secret));
+  EXPECT_TRUE(Survivors(disk) == needed);
+}
+
 TEST(Journal, TrimmedFilesAreRecycledAndTheirOldFramesStayDead) {
   io::MemoryDisk disk;
   DiskId disk_id(disk);

@@ -121,7 +121,7 @@ class LsmTree final : public Tree {
   void StepPrefetch(LookupPrefetch& prefetch) override { prefetch.Step(memtables_, files_); }
 
   std::unique_ptr<PageReader> Scan(const PageQuery& query) override {
-    interest_.CountRead();
+    if (!query.background) interest_.CountRead();
     PageQuery fixed{query.interval.Intersect(files_->bounds), query.reverse,
                     std::min(query.at, std::max(last_version_, timeline_->version())),
                     query.row_count_max, query.bytes_max};
@@ -130,6 +130,7 @@ class LsmTree final : public Tree {
     if (!rest)
       return NewPageReader({.files = std::make_shared<FileSet>(), .reports = reports_}, fixed);
     ScanInputs inputs{.files = files_, .reports = reports_, .leapt = *rest != fixed.interval};
+    if (query.background) inputs.reports = std::make_shared<ScanReports>();
     fixed.interval = *std::move(rest);
     if (timeline_->version() > 0) inputs.timeline = timeline_;
 
@@ -167,6 +168,12 @@ class LsmTree final : public Tree {
 
   std::unique_ptr<Job> PlanSweep() override {
     return GarbageBytes() > 0 ? Plan(Due().sweep) : nullptr;
+  }
+
+  std::unique_ptr<Job> PlanRewrite() override {
+    if (BlockedRunCount() > 0) return nullptr;
+    Due();  // The layout plans from its last assessment.
+    return Plan({.end_run = files_->runs.size(), .moved_garbage_max = -1});
   }
 
   void Install(std::unique_ptr<Job> job) override {
@@ -257,6 +264,7 @@ class LsmTree final : public Tree {
             .erased_bytes = ErasedBytes() + EndedBytes(),
             .whole_file_bytes = claims_->whole_bytes(),
             .last_version = last_version_,
+            .lowest_readable = Lowest(retention_),
             .run_count = files_->runs.size(),
             .clear_count = timeline_->CountClears(),
             .clears_want_flush =

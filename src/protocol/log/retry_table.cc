@@ -139,6 +139,17 @@ uint64_t RetryTable::HighestUpTo(uint64_t limit) const {
   return highest;
 }
 
+uint64_t RetryTable::HighestWith(absl::FunctionRef<bool(std::string_view)> test,
+                                 uint64_t limit) const {
+  uint64_t highest = 0;
+  for (const auto& [id, client] : clients_) {
+    for (size_t i = client.first; i < client.outcomes.size() && client.numbers[i] <= limit; ++i) {
+      if (test(client.outcomes[i])) highest = std::max(highest, client.numbers[i]);
+    }
+  }
+  return highest;
+}
+
 size_t RetryTable::Client::BytesBefore(size_t index) const {
   size_t bytes = (index - first) * kEntryOverhead;
   for (size_t i = first; i < std::min(index, outcomes.size()); ++i) bytes += outcomes[i].size();

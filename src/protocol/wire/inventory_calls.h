@@ -26,6 +26,9 @@ enum class ReplicaCall : uint8_t {
   kInventory = 16,
   kMiddleKey = 17,
   kWriteOff = 18,
+  kDigest = 20,
+  kNoteComparison = 21,
+  kPurge = 22,
   kReadClock = 24,
   kCountClears = 25,
 };

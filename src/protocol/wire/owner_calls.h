@@ -34,6 +34,7 @@ enum class OwnerCall : uint8_t {
   kEvict = 20,
   kJoin = 21,
   kConfirm = 22,
+  kPreparePurge = 45,
   kCover = 23,
 };
 
@@ -402,6 +403,13 @@ struct Confirm {
   WEIR_FIELDS(key)
 };
 
+// Keys for which replicas gave different rows at one position.
+struct Difference {
+  Bounds keys;
+  std::vector<std::string> nodes;  // Those with which no other agreed.
+  WEIR_FIELDS(keys, nodes)
+};
+
 struct OwnedRange {
   Route route;  // Without replicas until a take-over has adopted a log.
   bool serving = false;
@@ -420,7 +428,9 @@ struct OwnedRange {
   bool joinable = false;
   // The lane that it should go back to, if this one has it only as a standby.
   std::optional<LaneId> home;
-  WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting, joinable, home)
+  std::vector<Difference> differences;
+  WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting, joinable, home,
+              differences)
 };
 
 // Since the lane started.

@@ -76,7 +76,7 @@ absl::Status RecyclingDisk::RemoveLarge(const std::string& name) {
 }
 
 absl::StatusOr<std::unique_ptr<File>> RecyclingDisk::Reuse(const std::string& name, uint64_t size) {
-  const std::optional<Spare> spare = TakeNearest(size);
+  const std::optional<Spare> spare = keeping_ ? TakeNearest(size) : std::nullopt;
   if (!spare) return inner_.Create(name);
   auto file = inner_.Rename(spare->name, name).ok() ? inner_.Open(name) : absl::UnknownError("");
   if (file.ok()) return std::make_unique<ReusedFile>(*std::move(file), spare->size);
