@@ -65,6 +65,13 @@ groups:
           summary: "Copies on {{ $labels.instance }} stay {{ $labels.state }}."
           action: Run weir status, which names the cause and the way out.
 
+      - alert: WeirCopiesDiffer
+        expr: sum without (instance) (max_over_time(weir_owner_replicas_differing[2m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Copies on {{ $labels.replica }} hold other rows than their peers."
+          action: Run weir status, which names the ranges and the way out. Keep the node's folders.
+
       - alert: WeirCopiesShareAZone
         expr: max without (instance) (weir_planner_ranges_sharing_a_zone) > 0
         for: 30m

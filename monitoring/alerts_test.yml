@@ -112,6 +112,19 @@ tests:
         exp_samples:
           - {labels: '{instance="bad", state="damaged"}', value: 1}
 
+  - name: WeirCopiesDiffer
+    interval: 15s
+    input_series:
+      - series: weir_owner_replicas_differing{instance="a", replica="bad"}
+        values: 1x9
+      - series: weir_owner_replicas_differing{instance="a", replica="ok"}
+        values: 0x9
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate, severity) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{replica="bad"}', value: 1}
+
   - name: WeirCopiesShareAZone
     interval: 1m
     input_series:

@@ -2,10 +2,12 @@
 
 #include "commands/cli/cluster_flags.h"
 #include "commands/cli/commands.h"
+#include "commands/cli/flags.h"
 #include "commands/cli/status_command.h"
 #include "common/base/check.h"
 #include "control/admin/admin.h"
 #include "control/admin/drain.h"
+#include "control/admin/purge.h"
 #include "control/recovery/losses.h"
 #include "control/view/cluster_view.h"
 
@@ -20,6 +22,8 @@ struct AdminFlags {
   std::string key;
   std::vector<std::string> more_keys;
   std::string node;
+  Bounds keys;
+  Duration patience = 1min;
 };
 
 void Tell(const std::string& line) {
@@ -48,6 +52,10 @@ absl::Status Split(const control::Access& access, const AdminFlags& flags) {
 
 absl::Status Move(const control::Access& access, const AdminFlags& flags) {
   return PrintRoute(control::MoveRange(access, flags.key, flags.node));
+}
+
+absl::Status Purge(const control::Access& access, const AdminFlags& flags) {
+  return control::PurgeKeys(access, flags.keys, flags.patience, Tell);
 }
 
 absl::Status Recover(const control::Access& access, const AdminFlags& flags) {
@@ -98,6 +106,12 @@ void AddAdminCommands(CLI::App& app) {
   CLI::App& move = add(app, "move", "Give the range that holds a key to a compute node", Move);
   move.add_option("KEY", flags->key, "Any key of the range")->required();
   move.add_option("NODE", flags->node, "The compute node's name")->required();
+
+  CLI::App& purge =
+      add(app, "purge", "Remove deleted, overwritten and expired values from all disks", Purge);
+  purge.add_option("START", flags->keys.start, "The first key")->required();
+  purge.add_option("END", flags->keys.end, "The key after the last; empty for no end")->required();
+  AddDurationFlag(purge, "--timeout", flags->patience, "Fail once nothing has moved for this long");
 
   CLI::App& node = *app.add_subcommand("node", "Act on one node")->require_subcommand(1);
   for (CLI::App* command :

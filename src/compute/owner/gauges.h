@@ -17,6 +17,7 @@ class Gauges {
   Gauge::Part without_quorum_;
   Gauge::Part copies_behind_;
   Gauge::Part lag_;
+  Gauge::Part differing_;
 };
 
 }  // namespace weir::owner

@@ -343,6 +343,7 @@ wire::OwnedRange ServedRange::Report() const {
     }
   }
   if (const Follower* learner = log_.learner()) report.learner = learner->peer().name();
+  report.differences = comparer_.differences();
   return report;
 }
 

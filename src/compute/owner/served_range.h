@@ -1,10 +1,12 @@
 #pragma once
 
+#include "compute/owner/expiry/prepare_purge.h"
 #include "compute/owner/expiry/range_time.h"
 #include "compute/owner/load_meter.h"
 #include "compute/owner/reads/holds.h"
 #include "compute/owner/reads/pins.h"
 #include "compute/owner/replication/reconfigurer.h"
+#include "compute/owner/scrub/comparer.h"
 #include "compute/owner/writes/writes.h"
 
 namespace weir::owner {
@@ -33,6 +35,9 @@ class ServedRange {
   void Serve(rpc::ReplyTo to, const wire::Pin& request);
   void Serve(rpc::ReplyTo to, const wire::Unpin& request);
   void Serve(rpc::ReplyTo to, const wire::Renew& request);
+  void Serve(rpc::ReplyTo to, const wire::PreparePurge& request) {
+    PreparePurge(lane_, log_, time_, to, request);
+  }
   void Serve(rpc::ReplyTo to, const wire::Reconfigure& request);
   void Serve(rpc::ReplyTo to, const wire::Evict& request);
 
@@ -56,6 +61,7 @@ class ServedRange {
   void Abort();
 
   Replicator& log() { return log_; }
+  const Comparer& comparer() const { return comparer_; }
   Route route() const { return {log_.range(), log_.epoch(), lane_.options.lane_id}; }
   wire::OwnedRange Report() const;
 
@@ -82,6 +88,7 @@ class ServedRange {
   Pins pins_;
   Reconfigurer reconfigurer_;
   LoadMeter load_;
+  Comparer comparer_{lane_, log_};
 };
 
 }  // namespace weir::owner

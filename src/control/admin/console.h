@@ -56,6 +56,8 @@ class Console {
   }
 
   Etcd& etcd() { return etcd_; }
+  io::EventLoop& loop() { return *loop_; }
+  NodeClient& node_client() { return node_client_; }
 
  private:
   static absl::Status Failure(const LaneId& lane_id, rpc::Code code, std::string_view detail);

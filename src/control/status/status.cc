@@ -164,6 +164,7 @@ class Doctor {
     if (view.route.range.replicas.size() > kReplicaCount) {
       Note(view, "a copy is being replaced", "wait");
     }
+    if (view.served != nullptr) ExplainDifferences(view);
     if (const auto zone = zone_check_.SharedZone(view)) ExplainSharedZone(view, *zone);
     if (range.serving) {
       ++range_counts_[view.route.owner.node];
@@ -221,6 +222,26 @@ class Doctor {
            "bring back, repair or recover those keys first");
     } else if (view.HasQuorum()) {
       Note(view, fmt::format("the copy on {} is catching up", node), "wait");
+    }
+  }
+
+  // A drain would not do, as the new copy might be filled from the wrong one.
+  void ExplainDifferences(const RangeView& view) {
+    std::set<std::string> nodes;
+    for (const wire::Difference& difference : view.served->differences) {
+      nodes.insert(difference.nodes.begin(), difference.nodes.end());
+    }
+    if (nodes.size() == 1) {
+      const std::string& node = *nodes.begin();
+      Note(view, fmt::format("the copy on {} differs from the others, so reads may be wrong", node),
+           fmt::format("stop {}, move its folders aside, and have it filled anew: {}", node,
+                       StartCommand(node)));
+    } else if (!nodes.empty()) {
+      Note(
+          view,
+          fmt::format("the copies on {} differ, so reads may be wrong", fmt::join(nodes, " and ")),
+          "bring back any copy that is away, so that a majority can tell; if this lasts, write the "
+          "keys that the owner's log names again, or restore them from a backup");
     }
   }
 

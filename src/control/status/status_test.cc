@@ -183,6 +183,19 @@ TEST_F(StatusTest, ADamagedFileIsAProblemButHealthy) {
   EXPECT_THAT(status.problems[0].cause, HasSubstr("has a damaged file: it is being repaired"));
 }
 
+TEST_F(StatusTest, ACopyThatDiffersIsUnhealthyAndIsRefilledOnlyIfAMajorityTells) {
+  const auto diagnose = [this](const std::vector<std::string>& nodes) {
+    Survey survey = TakeSurvey();
+    survey.lanes.at(0).reply->ranges.at(0).differences = {{{"a", "b"}, nodes}};
+    const ClusterStatus status = Diagnose(state, survey, "/d");
+    EXPECT_FALSE(status.healthy);
+    return status.problems.at(0);
+  };
+  EXPECT_THAT(diagnose({"m1"}).cause, HasSubstr("the copy on m1 differs from the others"));
+  EXPECT_THAT(diagnose({"m1"}).remedy, HasSubstr("stop m1, move its folders aside"));
+  EXPECT_THAT(diagnose({"m0", "m1"}).remedy, Not(HasSubstr("folders")));
+}
+
 TEST_F(StatusTest, APoolThatIsFullOfRangesIsAProblemButHealthy) {
   pool_size = 2 * kPoolBytesPerReplica;
   EXPECT_TRUE(Status().healthy);

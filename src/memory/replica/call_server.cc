@@ -1,6 +1,7 @@
 #include "memory/replica/call_server.h"
 
 #include "common/base/counter.h"
+#include "common/base/hash.h"
 #include "common/io/disk/file_error.h"
 #include "memory/replica/inventory.h"
 
@@ -39,6 +40,20 @@ bool DiskIsStuck(const Node& node) {
 wire::Lookup::Reply LookupReply(Value value, UnixMs deadline, bool presence_only) {
   if (value && presence_only) return {"", static_cast<uint32_t>(value->size()), deadline};
   return {value, 0, deadline};
+}
+
+// Blocks.
+absl::StatusOr<wire::Digest::Reply> ReadDigest(store::PageReader& reader) {
+  const absl::StatusOr<store::Page> page = reader.Read();
+  if (!page.ok()) return page.status();
+  uint64_t sum = 0;
+  std::string_view key;
+  std::string_view value;
+  UnixMs deadline = 0;
+  for (Reader rows(page->rows.view()); GetRow(rows, key, value, deadline);) {
+    sum += Hash(value, Hash(key, deadline));
+  }
+  return wire::Digest::Reply{sum, page->rest};
 }
 
 template <class Request>
@@ -95,6 +110,8 @@ CallServer::CallServer(Node& node, io::Loop& loop)
       }) {
   Offer<wire::Fence, wire::Inventory, wire::MiddleKey, wire::FetchRows, wire::Bury, wire::WriteOff,
         wire::Verify, wire::Lookup>();
+  Offer<wire::Purge>();
+  OfferWithTicket<wire::Digest, wire::NoteComparison>();
   server_.Handle<wire::ReadClock>([this](ReplyTo to, const wire::ReadClock& /*request*/) {
     server_.Reply(to, wire::ReadClock::Reply{loop_.WallTime()});
   });
@@ -173,6 +190,13 @@ void CallServer::Handle(ReplyTo to, const wire::WriteOff& request) {
     std::ignore = replica.Discard(removal_mark, [](bool /*durable*/) {});
   }
   server_.Reply(to, rpc::Done{});
+}
+
+void CallServer::Handle(ReplyTo to, const wire::Purge& request) {
+  if (request.id == 0 || &loop_ != node_.environment.call_loops.front()) {
+    return server_.Fail(to, Code::kInvalid, "a purge needs an id, and the first lane");
+  }
+  server_.Reply(to, purger_.Serve(request));
 }
 
 void CallServer::Handle(ReplyTo to, const wire::FetchRows& request) {
@@ -434,6 +458,33 @@ void CallServer::Handle(ReplyTo to, const wire::ReadRows& request, Replica& repl
   const size_t request_size = request.interval.start.size() + request.interval.end.size();
   const ReadGate::Read at_gate{to, reader->Cost(), request_size};
   ReadFromDisk(at_gate, [reader = std::move(reader)] { return reader->Read(); }, reply);
+}
+
+void CallServer::Handle(ReplyTo to, const wire::Digest& request, Replica& replica) {
+  if (request.interval.empty()) return server_.Fail(to, Code::kInvalid);
+  const std::optional<Position> at = PrepareRead(to, request.point, replica, &request.interval);
+  if (!at) return;
+  if (DiskIsStuck(node_)) return server_.Fail(to, Code::kBusy);
+  std::unique_ptr<store::PageReader> reader =
+      replica.contents()->tree().Scan({.interval = request.interval,
+                                       .at = *at,
+                                       .row_count_max = UINT64_MAX,
+                                       .bytes_max = std::min<size_t>(request.page_size, kPageSize),
+                                       .may_leap = false,
+                                       .background = true});
+  const size_t request_size = request.interval.start.size() + request.interval.end.size();
+  const ReadGate::Read at_gate{to, reader->Cost(), request_size};
+  ReadFromDisk(
+      at_gate, [reader = std::move(reader)] { return ReadDigest(*reader); },
+      [](const wire::Digest::Reply& reply) { return reply; });
+}
+
+void CallServer::Handle(ReplyTo to, const wire::NoteComparison& request, Replica& replica) {
+  const store::TreeStats stats = replica.contents()->tree().Stats();
+  server_.Reply(to, wire::NoteComparison::Reply{
+                        replica.NoteComparison(request.note, loop_.now()),
+                        static_cast<uint64_t>(node_.options.scrub_period / 1ms),
+                        stats.file_bytes + stats.immutable_bytes + stats.active_bytes});
 }
 
 void CallServer::Handle(ReplyTo to, const wire::CountClears& /*request*/, Replica& replica) {

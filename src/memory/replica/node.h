@@ -86,6 +86,12 @@ class Node {
   std::atomic<uint64_t> flush_count = 0;                 // That have ended.
   std::atomic<uint64_t> fetched_bytes = 0;               // Of log and files, from peers.
   std::atomic<uint64_t> spool_bytes = 0;                 // On disk. See LogSpool.
+  // For a purge.
+  std::atomic<uint64_t> imports_begun = 0;
+  std::atomic<uint64_t> imports_ended = 0;
+  std::atomic<journal::Offset> journal_wanted_from = 0;  // Replicas let go of all below this.
+  std::atomic<bool> drops_spares = false;
+  std::atomic<bool> rewrite_lacks_room = false;
 
  private:
   std::mutex mutex_;  // Never held while taking another lock.

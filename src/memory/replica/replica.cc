@@ -130,7 +130,10 @@ std::optional<journal::Offset> Replica::CarryPromise(uint64_t journal_lag_max) {
       carried_.reset();
       return std::nullopt;
     }
-    if (journal_end() - carried_->from > journal_lag_max) JournalPromise();
+    if (journal_end() - carried_->from > journal_lag_max ||
+        carried_->from < node_.journal_wanted_from) {
+      JournalPromise();
+    }
   }
   return carried_->needed_from;
 }
@@ -187,6 +190,7 @@ void Replica::Become(Contents contents, Standing standing) {
   standing_ = standing;
   forgotten_ = false;
   ++generation_;
+  purge_progress_ = {};
   flush_wanted_ = memtable_rotated_at_ = flushed_at_ = contents_->applied();
   exported_.reset();
   checkpoints_.Restart(journal_end());
@@ -241,6 +245,8 @@ void Replica::OnSplit(Contents child) {
   const bool judged = upper.forgotten() || !child.state().identities.founders.empty();
   const Standing standing = judged ? upper.JudgeAbsence(child.state()) : standing_;
   upper.Become(std::move(child), standing);
+  if (purge_progress_.stage == PurgeProgress::Stage::kClean)
+    upper.purge_progress_ = purge_progress_;
 }
 
 bool Replica::SplitWouldDropKeys(std::string_view records) {
@@ -336,6 +342,7 @@ bool Replica::Discard(std::string removal_mark, absl::AnyInvocable<void(bool)> d
   contents_.reset();
   standing_ = Standing::kEmpty;
   ++generation_;
+  purge_progress_ = {};
   copies_.reset();
   held_by_all_ = 0;
   freshly_replaced_ = false;
@@ -383,6 +390,18 @@ std::optional<Position> Replica::LendFiles(const log::History& history, Position
   if (shared < position || !FlushTo(position)) return std::nullopt;
   const std::optional<Position> own = checkpoints_.files_position();
   return own <= shared ? own : std::nullopt;
+}
+
+wire::ComparisonNote Replica::NoteComparison(const wire::ComparisonNote& note, Instant now) {
+  if (note.serial > comparison_note_.serial) {
+    comparison_note_ = note;
+    comparison_noted_at_ = now;
+  }
+  wire::ComparisonNote latest = comparison_note_;
+  // Each loop has its own reading of the clock.
+  const Duration waited = std::max(now - comparison_noted_at_, Duration());
+  latest.wait_ms -= std::min<uint64_t>(latest.wait_ms, waited / 1ms);
+  return latest;
 }
 
 void Replica::Fail(const absl::Status& cause) {

@@ -3,11 +3,13 @@
 #include <mutex>
 
 #include "memory/replica/contents.h"
+#include "memory/replica/maintenance/purge_progress.h"
 #include "memory/replica/maintenance/reclaim_policy.h"
 #include "memory/replica/restart/checkpoints.h"
 #include "memory/replica/restart/stored.h"
 #include "memory/replica/writes/inbox.h"
 #include "protocol/log/removal_mark.h"
+#include "protocol/wire/digest_calls.h"
 
 namespace weir::replica {
 
@@ -106,6 +108,16 @@ class Replica {
   // peer's history. If they are behind, it has them flushed.
   std::optional<Position> LendFiles(const log::History& history, Position position);
 
+  // Keeps the later of the two notes, and returns that.
+  wire::ComparisonNote NoteComparison(const wire::ComparisonNote& note, Instant now);
+
+  // For the Purger.
+  PurgeProgress& purge_progress() { return purge_progress_; }
+  bool save_pending() const { return checkpoints_.save_pending(); }
+  std::optional<Position> saved_position() const {
+    return checkpoints_.saved() ? std::optional(checkpoints_.saved()->mark.position) : std::nullopt;
+  }
+
   void Fail(const absl::Status& cause);
   wire::ReplicaSummary Summary();
 
@@ -134,6 +146,7 @@ class Replica {
     bool can_merge = false;
     bool can_rebuild = false;  // Its files are damaged, and nothing is in the way.
     bool wants_another_look = false;
+    PurgeProgress::Stage purge_stage = {};
   };
   struct Work {
     std::unique_ptr<store::Job> job;  // Null if there turned out to be nothing to do.
@@ -161,12 +174,13 @@ class Replica {
   Work BeginFlush();
   void EndFlush(Work work);
   Work BeginMerge(bool sweep);
+  Work BeginRewrite();  // A merge, for a purge.
   void EndMerge(Work work);
   std::optional<Saving> BeginSave();
   void EndSave(Saving saving);
   // In place of an End, for a job that is to be done again.
   void AbandonFlush();
-  void AbandonMerge() { merging_ = false; }
+  void AbandonMerge() { EndMerge({}); }
   void AbandonSave();
   void SaveAgain();
   // Whether the files reach that position, which is applied. If not, they soon will.
@@ -270,6 +284,9 @@ class Replica {
   Instant export_ends_;
   std::string repair_obstacle_;
   std::vector<std::string> damaged_peers_;
+  PurgeProgress purge_progress_;
+  wire::ComparisonNote comparison_note_;
+  Instant comparison_noted_at_;
 };
 
 }  // namespace weir::replica

@@ -8,6 +8,7 @@ namespace weir::replica {
 namespace {
 
 using wire::Standing;
+using PurgeStage = PurgeProgress::Stage;
 
 // Above this share of the pool, no log is kept for the sake of peers.
 constexpr double kPeerLogPressureMax = 0.7;
@@ -125,12 +126,14 @@ Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end, uint6
                 .can_rebuild = stats.damaged && CanRebuild()};
   // Each range has its own limit, so that those written evenly do not all flush at once.
   const uint64_t lag_max = journal_lag_max / 64 * (40 + (node_.seed ^ id_) % 16);
-  const journal::Offset old = journal_end - std::min(journal_end, lag_max);
+  const journal::Offset old =
+      std::max(journal_end - std::min(journal_end, lag_max), node_.journal_wanted_from.load());
   survey.flush_awaited = checkpoints_.needs_flush() || flush_wanted_ > flushed_at_;
   if (*survey.journal_needed_from < old && checkpoints_.flush_would_free_journal(old))
     survey.journal_overdue = old - *survey.journal_needed_from;
   survey.flush_due = survey.flush_awaited || survey.tidying.flush ||
                      memtable_rotated_at_ > flushed_at_ || survey.journal_overdue > 0;
+  survey.purge_stage = purge_progress_.stage;
   survey.wants_another_look = survey.flush_due || survey.flushing || exported_.has_value();
   return survey;
 }
@@ -204,8 +207,18 @@ Replica::Work Replica::BeginMerge(bool sweep) {
   return {sweep ? tree.PlanSweep() : tree.PlanMerge(), generation_};
 }
 
+Replica::Work Replica::BeginRewrite() {
+  if (!contents_ || purge_progress_.stage != PurgeStage::kRewriteDue) return {};
+  merging_ = true;
+  purge_progress_.stage = PurgeStage::kRewriting;
+  return {contents_->tree().PlanRewrite(), generation_};
+}
+
 void Replica::EndMerge(Work work) {
   merging_ = false;
+  if (purge_progress_.stage == PurgeStage::kRewriting) {
+    purge_progress_.stage = work.job ? PurgeStage::kClean : PurgeStage::kPreparing;
+  }
   if (Outdated(work) || !work.job) return;
   contents_->tree().Install(std::move(work.job));
   checkpoints_.SaveAgain();
@@ -270,6 +283,7 @@ void Replica::InstallRebuilt(Position position) {
   repair_obstacle_ = !installed && pinned ? "its repair waits for an open snapshot" : "";
   if (!installed) return;
   repairs.Add();
+  purge_progress_ = {};
   spdlog::info("range {:016x} is repaired", id_);
   SaveAgain();
 }

@@ -85,6 +85,9 @@ void DrawFaults(Chance& chance, Settings& settings) {
   if (!settings.replica.ack_disk) damage = 0;
   if (damage > 0) settings.actions[static_cast<size_t>(Action::kLoseDisk)] = 0;
   settings.replica.scrub_period = chance.Spread(settings.storm_length / 4, 100s);
+  settings.owner.comparison_delay = settings.storm_length / chance.Spread(4, 100);
+  settings.owner.comparison_page_size = chance.Spread(settings.value_size_max / 8, kMiB);
+  settings.purges = chance.OneIn(4);
   if (chance.OneIn(4)) {  // Little else, and without a break.
     settings.actions[static_cast<size_t>(Action::kScramble)] = 100;
     settings.episode_count = 40;

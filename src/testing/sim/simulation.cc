@@ -11,6 +11,7 @@
 #include "common/base/counter.h"
 #include "testing/sim/actors/nemesis.h"
 #include "testing/sim/actors/operator.h"
+#include "testing/sim/actors/purging_operator.h"
 #include "testing/sim/checks/auditor.h"
 #include "testing/sim/checks/loss_copies.h"
 
@@ -32,15 +33,15 @@ Counter returns_of_given_up("weir_sim_returns_of_given_up_total",
 Counter damaged_for_good("weir_sim_damaged_for_good_total",
                          "Runs that ended early, with keys damaged on every copy.");
 
-uint64_t PacedGrantCount() {
-  static const Counter& counter = *[] {
-    const std::vector<const Counter*> all = Counter::All();
-    const auto found = std::ranges::find(all, "weir_replica_grants_paced_total", &Counter::name);
-    WEIR_CHECK(found != all.end());
-    return *found;
-  }();
-  return counter.value();
+uint64_t CountOf(std::string_view name) {
+  const std::vector<const Counter*> all = Counter::All();
+  const auto found = std::ranges::find(all, name, &Counter::name);
+  WEIR_CHECK(found != all.end());
+  return (*found)->value();
 }
+
+uint64_t PacedGrantCount() { return CountOf("weir_replica_grants_paced_total"); }
+uint64_t DifferenceCount() { return CountOf("weir_owner_differences_total"); }
 
 // Puts the nodes' log lines into the trace.
 class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
@@ -87,6 +88,7 @@ class Simulation {
       AwaitHealth();
       if (!over()) Serve();
     }
+    if (!over()) AwaitPurge();
     // The history is judged across one loss only.
     if (over() || !settings_.beyond_promises || recorder_.has_loss() || MayDamageEveryCopy() ||
         cluster_.memories.size() == wire::kReplicaCount) {
@@ -97,7 +99,11 @@ class Simulation {
     if (!over()) BringBack(given_up);
   }
 
-  absl::Status Judge() const { return recorder_.Judge(); }
+  absl::Status Judge() const {
+    if (DifferenceCount() > differences_before_)
+      return absl::InternalError("replicas' digests differ");
+    return recorder_.Judge();
+  }
 
  private:
   std::vector<std::unique_ptr<Client>> MakeClients() {
@@ -153,11 +159,29 @@ class Simulation {
     });
   }
 
+  // A snapshot may stay open, and this planner never frees the files of a lost checkpoint. Clients
+  // get 30 s by the operator's clock, which may be slow.
+  void AwaitPurge() {
+    if (!recorder_.snapshots().empty() ||
+        settings_.actions[static_cast<size_t>(Action::kDamageFile)] > 0)
+      return;
+    for (const Duration end = world_.now() + 2 * wire::Write::kHorizonLag;
+         !over() && !purge_.waits_for().empty() && world_.now() < end;) {
+      world_.RunUntil(world_.now() + 100ms);
+    }
+    Await([this] {
+      return purge_.waits_for().empty() ? "" : "the purge waits: " + purge_.waits_for();
+    });
+    if (settings_.purges) AwaitHealth();
+  }
+
   void Storm() {
     const size_t share = settings_.call_count / clients_.size();
     for (const auto& client : clients_)
       client->Allow(2 * share, settings_.storm_length / share / 2);
     nemesis_.Begin();
+    if (settings_.purges)
+      purge_.BeginAfter(Duration(world_.chance().Below(settings_.storm_length.count())));
     world_.RunUntil(world_.now() + settings_.storm_length);
   }
 
@@ -404,6 +428,8 @@ class Simulation {
   std::vector<std::unique_ptr<Client>> clients_;
   Nemesis nemesis_;
   Auditor auditor_;
+  PurgingOperator purge_{network_, settings_, cluster_, planner_, recorder_.history()};
+  const uint64_t differences_before_ = DifferenceCount();
   // For the current round of calls after healing.
   uint64_t paced_before_ = 0;
   bool refused_ = false;

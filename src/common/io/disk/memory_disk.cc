@@ -316,7 +316,7 @@ std::map<std::string, std::string> MemoryDisk::ReadAll() {
   for (const std::string& name : names) {
     const std::unique_ptr<File> file = Open(name).value();
     SectorBuffer contents(file->Size().value() / kSectorSize * kSectorSize);
-    WEIR_CHECK(contents.size() == 0 || file->Read(0, contents.span()).ok());
+    if (contents.size() > 0) WEIR_CHECK(file->Read(0, contents.span()).ok());
     files[name] = contents.view();
   }
   return files;

@@ -82,6 +82,7 @@ void JobScheduler::Look() {
   KeepSpares(journal_end - needed_from);
   StartFlushes();
   StartRepairs();
+  StartRewrite();
   StartMerges();
 
   const bool relaxed = node_.log_pressure() <= kFlushPressure && !budget_.verdict().tight;
@@ -105,7 +106,8 @@ journal::Offset JobScheduler::SurveyReplicas(journal::Offset journal_end) {
   const uint64_t lag_max = std::min<uint64_t>(verdict.journal_lag_max, node_.journal_lag_max);
   const uint64_t promise_lag_max = lag_max / 2;
   while (!resting_promises_.empty() &&
-         journal_end - resting_promises_.begin()->first > promise_lag_max) {
+         (journal_end - resting_promises_.begin()->first > promise_lag_max ||
+          resting_promises_.begin()->first < node_.journal_wanted_from)) {
     // Taking its lock ends its rest.
     const std::lock_guard lock(node_.Obtain(resting_promises_.begin()->second));
     resting_promises_.erase(resting_promises_.begin());
@@ -212,7 +214,7 @@ void JobScheduler::KeepSpares(uint64_t journal_lag) {
       !verdict.tight && verdict.write_rate > static_cast<double>(node_.options.recycling_rate);
   const double bytes_max = std::min(kSpareSeconds * verdict.write_rate, verdict.easy_room);
   const auto allowed = static_cast<uint64_t>(worthwhile ? std::max(bytes_max, 0.0) : 0);
-  spare_files_.Look(node_.engine->disk_bytes(), allowed);
+  spare_files_.Look(node_.engine->disk_bytes(), node_.drops_spares ? 0 : allowed);
   // Its oldest and newest files are partly unused, and two are made ahead.
   const uint64_t needed =
       static_cast<uint64_t>(static_cast<double>(journal_lag) * node_.journal->expansion()) +
@@ -298,6 +300,28 @@ void JobScheduler::StartRepairs() {
                            LookSoon();
                          });
   }
+}
+
+// For a purge: one at a time, and none while the other merges are behind.
+void JobScheduler::StartRewrite() {
+  Candidate* next = nullptr;
+  for (Candidate& candidate : candidates_) {
+    const Replica::Survey& survey = candidate.survey;
+    if (survey.purge_stage == PurgeProgress::Stage::kRewriting || survey.tree.run_pressure > 0)
+      return;
+    if (survey.purge_stage == PurgeProgress::Stage::kRewriteDue && survey.can_merge)
+      next = &candidate;
+  }
+  if (next == nullptr || jobs_.merge_count() >= node_.options.job_count_max) return;
+  auto& [replica, survey] = *next;
+  const store::TreeStats& tree = survey.tree;
+  const uint64_t output_bytes = tree.file_bytes - std::min(tree.file_bytes, tree.garbage_bytes);
+  const auto needed = static_cast<double>(jobs_.merge_output_bytes() + output_bytes);
+  node_.rewrite_lacks_room = needed > budget_.verdict().room;
+  if (node_.rewrite_lacks_room) return;
+  survey.can_merge = false;
+  const std::lock_guard lock(*replica);
+  jobs_.Start({replica, replica->BeginRewrite(), /*is_merge=*/true, output_bytes});
 }
 
 // Merges that a tree asks for go first. Then the trees that free the most for the work are

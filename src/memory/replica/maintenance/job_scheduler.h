@@ -51,6 +51,7 @@ class JobScheduler {
   Capacity MeasureCapacity() const;
   void StartFlushes();
   void StartRepairs();
+  void StartRewrite();
   void StartMerges();
   bool Affords(const Replica::Survey& survey, uint64_t output_bytes);
 

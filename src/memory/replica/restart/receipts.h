@@ -41,6 +41,8 @@ class Receipts {
 
   void IssueForDiskId(journal::Journal& journal, uint64_t disk_id);
   void IssueForCheckpoint(journal::Journal& journal, RangeId range, journal::Offset replay_from);
+  // An entry that changes nothing.
+  void RepeatLatest(journal::Journal& journal) const;
 
  private:
   void Issue(journal::Journal& journal, Receipt receipt);
