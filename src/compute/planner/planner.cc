@@ -292,8 +292,8 @@ void Planner::ReturnRanges(Look& look) {
 
 // Without a quorum, a take-over would not finish.
 bool Planner::CanMove(const Look& look, const RangeView& view) const {
-  return view.served && view.served->caught_up.size() > view.route.range.replicas.size() / 2 &&
-         view.takers.empty() && look.now >= paces_.at(view.id()).busy_until;
+  return view.served && view.votes().IsQuorum(view.served->caught_up) && view.takers.empty() &&
+         look.now >= paces_.at(view.id()).busy_until;
 }
 
 bool Planner::IsGreeted(const Look& look, const LaneId& lane_id) const {

@@ -31,10 +31,11 @@ void PlanWriteOffs(const Survey& survey, const ClusterView& cluster_view, Repair
 
 // A copy that does not answer the planner counts if both its owner and etcd hear from it.
 bool CanCommit(const ClusterState& state, const RangeView& view) {
-  const size_t unseen_count = std::ranges::count_if(view.served->caught_up, [&](const auto& node) {
+  std::vector<std::string> voters = view.CaughtUp();
+  std::ranges::copy_if(view.served->caught_up, std::back_inserter(voters), [&](const auto& node) {
     return !view.replicas.contains(node) && state.leases.contains(node) && !state.IsLost(node);
   });
-  return view.CaughtUp().size() + unseen_count > view.route.range.replicas.size() / 2;
+  return view.votes().IsQuorum(voters);
 }
 
 template <class Key>
@@ -105,7 +106,7 @@ void Repairs::NoteFillings(Instant now, const Survey& survey, const ClusterView&
 }
 
 // The members that are to stay. Of four, that leaves out one that is draining, or else one that
-// lags, or else one that shares its zone, or else the oldest.
+// lags, or else one that shares its zone, or else the one that was to leave.
 std::vector<std::string> Repairs::Keepers(Instant now, const ClusterState& state,
                                           const RangeView& view) const {
   std::vector<std::string> keepers = view.route.range.replicas;
@@ -117,7 +118,7 @@ std::vector<std::string> Repairs::Keepers(Instant now, const ClusterState& state
   while (keepers.size() > kReplicaCount) {
     keepers.erase(std::ranges::min_element(keepers, {}, [&](const std::string& node) {
       return std::tuple(!state.IsDraining(node), std::ranges::count(view.CaughtUp(), node),
-                        CountInZoneOf(node, keepers, state) < 2);
+                        CountInZoneOf(node, keepers, state) < 2, view.votes().Stays(node));
     }));
   }
   return keepers;

@@ -298,14 +298,14 @@ class Doctor {
 
   // A put needs room on a majority. The full nodes are named in problems of their own.
   bool ExplainIfFull(const RangeView& view, const std::vector<std::string>& voters) {
-    size_t roomy_count = 0;
+    std::vector<std::string> roomy;
     bool for_disk = false;
     for (const std::string& node : voters) {
       const bool disk_full = survey_.FindInventory(node)->disk_bytes_for_puts == 0;
       for_disk = for_disk || disk_full;
-      if (!disk_full && !view.replicas.at(node)->pool_full) ++roomy_count;
+      if (!disk_full && !view.replicas.at(node)->pool_full) roomy.push_back(node);
     }
-    if (roomy_count > view.route.range.replicas.size() / 2) return false;
+    if (view.votes().IsQuorum(roomy)) return false;
     const std::string cause =
         fmt::format("puts get BUSY, because {} are full", for_disk ? "disks" : "pools");
     shortages_[{cause, for_disk ? DiskRemedy() : kPoolRemedy}].push_back(view.bounds());

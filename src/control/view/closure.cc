@@ -18,11 +18,13 @@ quorum::Evidence Gather(const RangeView& view, const ClusterState& state, const 
       evidence.copies[node] = {.forgotten = Has(inventory->forgotten, view.id()),
                                .continuity = inventory->continuity};
     } else if (const wire::ReplicaSummary& copy = *held->second; copy.failure.empty()) {
-      evidence.copies[node] = {.standing = copy.standing,
-                               .continuity = inventory->continuity,
-                               .rank = {copy.applied_epoch, copy.applied},
-                               .replicas = evidence.replicas,
-                               .identities = copy.identities};
+      evidence.copies[node] = {
+          .standing = copy.standing,
+          .continuity = inventory->continuity,
+          .rank = {copy.applied_epoch, copy.applied},
+          .replicas = evidence.replicas,
+          .identities = copy.identities,
+          .swapping = copy.swapping && copy.logged().replicas == evidence.replicas};
     }
   }
   return evidence;

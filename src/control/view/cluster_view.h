@@ -3,6 +3,7 @@
 #include "common/base/lists.h"
 #include "control/etcd/records.h"
 #include "control/view/survey.h"
+#include "protocol/topology/votes.h"
 
 namespace weir::control {
 
@@ -35,6 +36,10 @@ struct RangeView {
   bool HasCopy() const;
   // The one whose log a take-over would prefer; null if none answers.
   const wire::ReplicaSummary* BestCopy() const;
+  Votes votes() const {
+    const bool four = route.range.replicas.size() == Votes::kSwapSize;
+    return {route.range.replicas, four && BestCopy() != nullptr && BestCopy()->swapping};
+  }
   // The members that vote, by their own word and their owner's. Needs inventories.
   std::vector<std::string> CaughtUp() const;
   // Whether by its owner's word it has just the usual number of replicas, all caught up.
@@ -44,9 +49,7 @@ struct RangeView {
            served->caught_up.size() == kReplicaCount;
   }
   // Whether it is served, and can commit.
-  bool HasQuorum() const {
-    return confirmed || CaughtUp().size() > route.range.replicas.size() / 2;
-  }
+  bool HasQuorum() const { return confirmed || votes().IsQuorum(CaughtUp()); }
   // Whether it cannot, and may be waiting for a member whose copy is kept.
   bool IsHeldUp() const;
   // The memory node with the largest copy among the voters that have these very bounds; or empty.

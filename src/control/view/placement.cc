@@ -146,8 +146,7 @@ bool Placement::HasRoom(const Node& node, const RangeView& view) const {
   if (held == nullptr && node.count >= node.count_max) return false;
   const uint64_t bytes = view.bytes();
   if (held != nullptr && held->bytes >= bytes) return true;
-  if (view.served == nullptr ||
-      view.served->caught_up.size() <= view.route.range.replicas.size() / 2) {
+  if (view.served == nullptr || !view.votes().IsQuorum(view.served->caught_up)) {
     return node.room_to_limit >= Missing(bytes, held);
   }
   return node.room - Cost(node, bytes, held) >= (1 - kFillMax) * node.capacity;

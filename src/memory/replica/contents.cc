@@ -144,7 +144,8 @@ std::optional<log::RangeState> Contents::StateAtEnd() const {
 log::RangeState Contents::OutlineAtEnd(std::optional<std::string>* join_end) const {
   log::RangeState outline{.range = state_.range,
                           .history = {.terms = {{state_.history.epoch()}}},
-                          .sealed = state_.sealed};
+                          .sealed = state_.sealed,
+                          .swapping = state_.swapping};
   Walk(applied(), [&](const log::Record& record, const pool::Block&) {
     if (record.kind() != log::Kind::kWrites && !outline.Apply(record)) return false;
     if (join_end != nullptr && record.kind() == log::Kind::kJoin)

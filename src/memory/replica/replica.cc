@@ -444,7 +444,8 @@ wire::ReplicaSummary Replica::Summary() {
       .settled_epoch = logged.SettledEpoch(),
       .disk_short = node_.disk_refuses_puts() || node_.disk_for_puts < static_cast<double>(bytes),
       .end_epoch = contents_->state().end_epoch,
-      .join_end = std::move(join_end)};
+      .join_end = std::move(join_end),
+      .swapping = logged.swapping};
 }
 
 }  // namespace weir::replica

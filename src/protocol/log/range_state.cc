@@ -6,6 +6,9 @@
 namespace weir::log {
 namespace {
 
+constexpr uint8_t kErasedFlag = 1;
+constexpr uint8_t kSwappingFlag = 2;
+
 bool ApplyWrites(RangeState& state, std::string_view body, RangeState::OnMutation on_mutation) {
   WriteCoder coder;
   for (Reader reader(body); !reader.done();) {
@@ -122,13 +125,18 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
   RangeState state;
   RetryTable::Image retries;
   bool unused = false;  // What version 3 has in place of the identities.
+  uint8_t flags = 0;
   if (!reader(version, state.range, state.history, retries) || version < kVersionMin ||
       version > kVersion || !(version == 3 ? reader(unused) : reader(state.identities)) ||
-      !reader(state.pins, state.end_epoch, state.sealed, state.reserved, state.erased) ||
+      !reader(state.pins, state.end_epoch, state.sealed, state.reserved, flags) ||
       (version >= 5 && !reader(state.level, state.time, state.deadline_min, state.deadline_max)) ||
       !reader.done() || state.level > Level::kKnown) {
     return std::nullopt;
   }
+  state.erased = (flags & kErasedFlag) != 0;
+  state.swapping = (flags & kSwappingFlag) != 0;
+  const bool may_swap = version >= 5 && state.range.replicas.size() == Votes::kSwapSize;
+  if (flags > (may_swap ? kErasedFlag | kSwappingFlag : kErasedFlag)) return std::nullopt;
   state.retries = RetryTable(retries);
   return state;
 }
@@ -143,8 +151,9 @@ Epoch RangeState::SettledEpoch() const {
 }
 
 std::string RangeState::Serialize() const {
+  const uint8_t flags = (erased ? kErasedFlag : 0) | (swapping ? kSwappingFlag : 0);
   return Encoded(kVersion, range, history, retries.ToImage(), identities, pins, end_epoch, sealed,
-                 reserved, erased, level, time, deadline_min, deadline_max);
+                 reserved, flags, level, time, deadline_min, deadline_max);
 }
 
 const Pin* RangeState::FindPin(uint64_t snapshot) const {
@@ -178,10 +187,13 @@ bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_
       identities.founders.clear();
       history.Trim(record.progress().commit);
       return record.body().empty();
-    case Kind::kReplicas: {
+    case Kind::kReplicas:
+    case Kind::kSwap: {
       Replicas replicas;
       if (!Decode(record.body(), replicas) || replicas.names.empty()) return false;
+      if (record.kind() == Kind::kSwap && replicas.names.size() != Votes::kSwapSize) return false;
       range.replicas = std::move(replicas.names);
+      swapping = record.kind() == Kind::kSwap;
       return true;
     }
     case Kind::kIdentity:

@@ -31,6 +31,7 @@ enum class Kind : uint8_t {
   kLevel = 12,
   kTime = 13,
   kClear = 14,
+  kSwap = 15,
 };
 
 // The end of a log: all that is needed to check or make the next record.
@@ -171,6 +172,7 @@ struct Complete {
 };
 
 // Kind::kReplicas: the range's replica set. Quorums follow it at once, before it commits.
+// Kind::kSwap: the same, for a set that is in a swap. See Votes.
 struct Replicas {
   std::vector<std::string> names;
   WEIR_FIELDS(names)

@@ -171,6 +171,18 @@ TEST(Formats, ReadsTheGoldenDumpWithDeadlines) {
   EXPECT_EQ(reader.coverage().stamps.at(0).position, 900);
 }
 
+TEST(Formats, ReadsTheGoldenSwapRecordAndTheStateAfterIt) {
+  log::RangeState state = log::RangeState::Found({7, {}, {"a", "b", "c"}});
+  Buffer bytes;
+  bytes.Extend(log::Record::kHeaderSize);
+  bytes.Append(absl::HexStringToBytes("040161016301620164"));
+  ASSERT_TRUE(state.Apply(log::Record::Close(bytes, 7, state.history.end, log::Kind{15}, {})));
+  state = log::RangeState::Parse(state.Serialize()).value();
+  EXPECT_FALSE(state.erased);
+  EXPECT_TRUE(state.votes().IsQuorum(std::vector<std::string>{"a", "c"}));
+  EXPECT_FALSE(state.votes().IsQuorum(std::vector<std::string>{"a", "b"}));
+}
+
 TEST(Formats, ReadsTheGoldenRangeStateOfVersion4AndAnIdentityRecord) {
   const std::string stored = absl::HexStringToBytes(
       "040701610001016d000101050900000000000000000000000000000000000001016d010000000000"

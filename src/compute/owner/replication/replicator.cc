@@ -144,9 +144,9 @@ const Follower* Replicator::learner() const {
   return found == followers_.end() ? nullptr : &*found;
 }
 
-void Replicator::ChangeReplicas(std::vector<std::string> names) {
+void Replicator::ChangeReplicas(std::vector<std::string> names, bool swapping) {
   WEIR_CHECK(settled());
-  Append(log::Kind::kReplicas, log::Replicas{std::move(names)});
+  Append(swapping ? log::Kind::kSwap : log::Kind::kReplicas, log::Replicas{std::move(names)});
   MarkUrgent();
   for (Follower& follower : followers_) {
     const bool stays = Has(range().replicas, follower.peer().name());
@@ -184,25 +184,37 @@ void Replicator::Freeze(bool frozen) {
 
 template <class Measure>
 uint64_t Replicator::OnMajority(Measure measure) const {
-  absl::InlinedVector<uint64_t, 4> values;
+  const Votes votes = state_.votes();
+  absl::InlinedVector<uint64_t, 6> values;  // One for each vote.
   for (const Follower& follower : followers_) {
-    if (follower.counts()) values.push_back(std::invoke(measure, follower));
+    if (!follower.counts()) continue;
+    const uint64_t value = std::invoke(measure, follower);
+    values.push_back(value);
+    if (votes.Stays(follower.peer().name())) values.push_back(value);
   }
   uint64_t reached = 0;
   for (const uint64_t value : values) {
     const size_t count =
         std::ranges::count_if(values, [&](uint64_t other) { return other >= value; });
-    reached = std::max(reached, count >= majority() ? value : 0);
+    reached = std::max(reached, count >= votes.needed() ? value : 0);
   }
   return reached;
 }
 
 template <class Test>
-bool Replicator::OfMajority(Test test) const {
-  size_t missing = majority();
+bool Replicator::HaveMostVotes(Test test) const {
+  const Votes votes = state_.votes();
+  size_t count = 0;
   return std::ranges::any_of(followers_, [&](const Follower& follower) {
-    return follower.counts() && std::invoke(test, follower) && --missing == 0;
+    if (follower.member() && test(follower)) count += votes.Of(follower.peer().name());
+    return count >= votes.needed();
   });
+}
+
+template <class Test>
+bool Replicator::OfMajority(Test test) const {
+  return HaveMostVotes(
+      [&](const Follower& follower) { return follower.counts() && std::invoke(test, follower); });
 }
 
 bool Replicator::delayed_by_freeze() const {
@@ -293,10 +305,8 @@ const Follower* Replicator::SourceFor(const Follower& follower, Position target)
 }
 
 bool Replicator::CanSpare(const Follower& follower) const {
-  const size_t others = std::ranges::count_if(followers_, [&](const Follower& other) {
-    return &other != &follower && other.counts() && other.streaming();
-  });
-  return others >= majority();
+  return OfMajority(
+      [&](const Follower& other) { return &other != &follower && other.streaming(); });
 }
 
 // A lane's ranges do not all fit in its cache. This takes the misses side by side.
@@ -393,8 +403,9 @@ void Replicator::LookForLostNode() {
 
 void Replicator::OnFollowerChanged() {
   const size_t in_quarantine = CountQuarantined();
-  // One replica can rejoin on the word of all the others; two cannot.
-  if (in_quarantine > 1) return listener_.OnStuck(epoch());
+  // One replica can rejoin on the word of all the others. Two can only in a swap.
+  const auto may_vouch = [](const Follower& other) { return !other.attached() || other.counts(); };
+  if (in_quarantine > 1 && !HaveMostVotes(may_vouch)) return listener_.OnStuck(epoch());
   if (in_quarantine == 1) lost_node_timer_.Within(kLostNodeLookPeriod);
   // Before the start record commits, the adopted log may have gone with its only holder. A rival's
   // fence looks the same at first, and two lanes that both struck back at once would never stop.
@@ -408,10 +419,8 @@ void Replicator::OnFollowerChanged() {
 void Replicator::OnOutranked(Epoch epoch, const LaneId& rival) {
   if (epoch >= rival_epoch_ && !rival.node.empty()) rival_ = rival;
   rival_epoch_ = std::max(rival_epoch_, epoch);
-  const size_t left = std::ranges::count_if(followers_, [](const Follower& follower) {
-    return follower.member() && !follower.outranked();
-  });
-  if (left < majority()) return listener_.OnDeposed(rival_);
+  const auto is_left = [](const Follower& follower) { return !follower.outranked(); };
+  if (!HaveMostVotes(is_left)) return listener_.OnDeposed(rival_);
   rival_timer_.Within(kRivalGrace);
   // An idle range would not otherwise notice that the other replicas were fenced too.
   NextRound();

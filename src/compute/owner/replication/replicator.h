@@ -24,8 +24,8 @@ namespace weir::owner {
 //   3. The window has every record of this epoch that has yet to commit.
 //
 // Ownership is confirmed in numbered rounds. Round n is confirmed once a majority has completed a
-// verb that was posted after NextRound() returned n. Every majority is one of the newest replica
-// set in the log, committed or not.
+// verb that was posted after NextRound() returned n. Every majority is one of the Votes of the
+// newest replica set in the log, committed or not.
 class Replicator {
  public:
   // Called from inside the replicator, so none may destroy it.
@@ -81,7 +81,8 @@ class Replicator {
   // Null if there is none.
   const Follower* learner() const;
   // Requires settled(). The set must differ from the last by one member, or by the learner.
-  void ChangeReplicas(std::vector<std::string> names);
+  // After a swap it may also be the same, and must have the two that stay.
+  void ChangeReplicas(std::vector<std::string> names, bool swapping);
 
   uint64_t NextRound();
   // Counts this turn's completions too, so that an answer need not be held until its end.
@@ -173,7 +174,9 @@ class Replicator {
   void OnRivalTimeout();
   size_t CountQuarantined() const;
   void LookForLostNode();
-  size_t majority() const { return range().replicas.size() / 2 + 1; }
+  // Whether the members that pass have most of the votes, whether they count or not.
+  template <class Test>
+  bool HaveMostVotes(Test test) const;
   // The highest value that a majority of the followers has reached, and whether a majority passes.
   template <class Measure>
   uint64_t OnMajority(Measure measure) const;

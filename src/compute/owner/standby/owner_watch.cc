@@ -5,6 +5,8 @@
 #include "common/base/counter.h"
 #include "protocol/wire/replica_calls.h"
 
+#include "protocol/topology/votes.h"
+
 namespace weir::owner {
 namespace {
 
@@ -105,10 +107,8 @@ void OwnerWatch::Suspect(Owner& owner) {
 }
 
 bool OwnerWatch::MostHaveAnswered(const std::vector<std::string>& replicas, Instant since) {
-  const size_t count = std::ranges::count_if(replicas, [&](const std::string& node) {
-    return lane_.peers.at(node).calls().last_heard() > since;
-  });
-  return count > replicas.size() / 2;
+  return Votes::Presumed(replicas).QuorumPasses(
+      [&](const std::string& node) { return lane_.peers.at(node).calls().last_heard() > since; });
 }
 
 }  // namespace weir::owner

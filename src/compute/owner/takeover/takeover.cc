@@ -212,8 +212,8 @@ void Takeover::Hear(const std::string& node, const wire::Fence::Reply& reply) {
     return;
   }
   const quorum::Copy& copy = evidence_.copies[node] = {
-      reply.standing,        reply.forgotten,   reply.continuity,      reply.history.rank(),
-      state->range.replicas, state->identities, reply.previous_promise};
+      reply.standing,        reply.forgotten,   reply.continuity,       reply.history.rank(),
+      state->range.replicas, state->identities, reply.previous_promise, state->swapping};
   fenced_[node] = reply;
   if (!empty) logs_[node] = *std::move(state);
   if (take_.accept_loss) return;
@@ -246,7 +246,7 @@ void Takeover::Decide() {
     if (AllFenced(nodes_) && !verdict.best.empty()) return Recheck(verdict);
   } else if (verdict.adoptable()) {
     const log::RangeState& log = logs_.at(verdict.best);
-    const bool most_hold = HoldersAmong(verdict.basis).size() > log.range.replicas.size() / 2;
+    const bool most_hold = log.votes().IsQuorum(HoldersAmong(verdict.basis));
     // A recovery may have given up those that have answered, for a member that has yet to, or for
     // nodes that their logs do not name.
     const bool leaps = RecoveredBetween(log.history.epoch(), epoch_);
@@ -428,8 +428,7 @@ void Takeover::Adopt(const quorum::Verdict& verdict) {
   std::erase_if(adoption.unanswered, [](const auto& entry) { return *entry.second == nullptr; });
   // If the holders suffice, the others can wait for the split that makes the range.
   const Names holders = HoldersAmong(verdict.basis);
-  const bool suffice =
-      !take_.accept_loss && holders.size() > adoption.state.range.replicas.size() / 2;
+  const bool suffice = !take_.accept_loss && adoption.state.votes().IsQuorum(holders);
   for (const std::string& node : suffice ? holders : verdict.basis) {
     WEIR_CHECK(fenced_.at(node).promised == epoch_);
     adoption.fenced[node] = std::move(fenced_.at(node));
