@@ -25,6 +25,18 @@ uint64_t LingeringKeys(const Settings& settings) {
   return std::clamp(10 * settings.shape.rate / settings.all_threads(), 1024.0, kMost);
 }
 
+// A key's writes share a connection, so a limited pipeline needs enough keys to carry their rate.
+uint32_t HotKeys(const Settings& settings, uint32_t index) {
+  constexpr double kMost = 1024;
+  const Shape& shape = settings.shape;
+  if (shape.hot_share == 0) return 0;
+  const uint32_t threads = settings.all_threads();
+  const double in_flight = settings.closed_loop ? static_cast<double>(settings.window)
+                                                : shape.rate / threads * (kWriteWaitMax / 1.0s);
+  const double needed = shape.pipeline > 0 ? shape.hot_share * in_flight / shape.pipeline : 0;
+  return std::max((kHotKeys + index) / threads, 1 + static_cast<uint32_t>(std::min(needed, kMost)));
+}
+
 }  // namespace
 
 Workload::Workload(const Settings& settings, RunId run, uint32_t thread)
@@ -35,7 +47,7 @@ Workload::Workload(const Settings& settings, RunId run, uint32_t thread)
       .origin = run.seed + 2 * thread * Trips::kOriginSpacing,
       .epoch_s = run.epoch_s,
       .live_keys = (shape_.keys + index) / threads,
-      .hot_keys = shape_.hot_share > 0 ? std::max((kHotKeys + index) / threads, 1U) : 0,
+      .hot_keys = HotKeys(settings, index),
       .lingering_keys = LingeringKeys(settings),
       .ttl = TimeToLive(shape_),
   };

@@ -122,6 +122,8 @@ class BenchCommand {
                 "RESP connections; 0 for 8 a server. Each thread has one to each at least");
     AddOverride(command, "--pipeline", &Shape::pipeline,
                 "RESP commands in flight on a connection; 0 for no limit");
+    AddOverride(command, "--batch", &Shape::batch,
+                "With a --pipeline, commands that are sent together; 0 for half of it");
     CLI::Option* size = AddSizeFlag(command, "--value-size", flagged_.value_size, "Of each value");
     Overrides(size, &Shape::value_size);
     overrides_.emplace_back([this, size] {
@@ -232,8 +234,8 @@ class BenchCommand {
     surroundings.connect = [this, addresses, as_client = AsClient(*credentials)](uint32_t thread) {
       if (settings_.interface == "client") return client::CreateClient(addresses, as_client);
       return bench::CreateRespClient({ConnectionsOf(thread, addresses), as_client,
-                                      settings_.shape.pipeline, resp_.sharded,
-                                      resp_.wait_replicas});
+                                      settings_.shape.pipeline, resp_.sharded, resp_.wait_replicas,
+                                      settings_.shape.batch});
     };
     return absl::OkStatus();
   }
