@@ -111,6 +111,7 @@ class LoopRouter final : public Router {
 
   bool idle() const override { return allowance_->unused() && answers_.empty(); }
   Locator& locator() override { return dispatcher_.locator(); }
+  const wire::Stamp& read_at() const override { return read_at_; }
 
  private:
   // For a scan that wants no row, but must still tell whether its snapshot is gone.
@@ -127,9 +128,10 @@ class LoopRouter final : public Router {
     const Status status = AdmitCall(ValidateKey(key), key.size(), key);
     if (!status.ok()) return AnswerEmpty(std::move(done), status);
     reads_.Ask(key, wire::Get{.presence_only = presence_only},
-               [share = Allowance::Share(*allowance_, key.size()), done = std::move(done)](
+               [this, share = Allowance::Share(*allowance_, key.size()), done = std::move(done)](
                    const auto& result, Link* /*link*/) mutable {
                  share.Return();
+                 read_at_ = result.reply.at;
                  if (result.ok()) return done({}, result.reply.value);
                  done(ToStatus(result.code, result.detail), {});
                });
@@ -195,6 +197,7 @@ class LoopRouter final : public Router {
   Dispatcher dispatcher_;
   Writes writes_;
   Reads reads_;
+  wire::Stamp read_at_;
   std::vector<Task> answers_;  // Soon emptied.
   Duration answer_delay_{};    // For the next of them.
   io::Timer answer_timer_;

@@ -37,9 +37,9 @@ bool DiskIsStuck(const Node& node) {
   return node.environment.files.LongestWait() > kDiskStuckAfter;
 }
 
-wire::Lookup::Reply LookupReply(Value value, UnixMs deadline, bool presence_only) {
-  if (value && presence_only) return {"", static_cast<uint32_t>(value->size()), deadline};
-  return {value, 0, deadline};
+wire::Lookup::Reply LookupReply(Value value, UnixMs deadline, bool presence_only, wire::Stamp at) {
+  if (value && presence_only) return {"", static_cast<uint32_t>(value->size()), deadline, at};
+  return {value, 0, deadline, at};
 }
 
 // Blocks.
@@ -343,7 +343,8 @@ void CallServer::Offload(ReplyTo to, Read read, MakeReply reply) {
 void CallServer::Pursue(ColdRead read) {
   const store::ColdLookup::Step step = read.lookup->Advance();
   if (step.done)
-    return gate_.Reply(read.to, LookupReply(step.value, step.deadline, read.presence_only));
+    return gate_.Reply(read.to,
+                       LookupReply(step.value, step.deadline, read.presence_only, read.at));
   if (step.block_size <= Quota::kSmallSize) {
     Quota::Charge charge = gate_.ChargeSmall(read.key_size, read.for_write);
     if (charge.size() == 0) return server_.Fail(read.to, Code::kBusy, kDiskIsBusy);
@@ -375,9 +376,9 @@ void CallServer::ReadBlock(ColdRead read, const std::optional<io::ReadRequest>& 
     threaded_lookups.Add();
     Offload(
         read.to, [lookup = std::move(read.lookup)] { return lookup->Run(); },
-        [presence_only = read.presence_only,
+        [presence_only = read.presence_only, at = read.at,
          memory = std::move(memory)](const store::ColdLookup::Step& last) {
-          return LookupReply(last.value, last.deadline, presence_only);
+          return LookupReply(last.value, last.deadline, presence_only, at);
         });
   };
   // Handing a read to a disk that is stuck can block the loop.
@@ -408,6 +409,8 @@ void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replic
   if (!at) return;
   if (!bounds.Contains(request.key)) return server_.Fail(to, Code::kElsewhere);
   if (!pass) lookups.Add();
+  const wire::Stamp stamp{replica.promised(),
+                          point.at != 0 ? *at : std::max(contents.applied(), request.point.commit)};
   store::Lookup found = prefetch != nullptr ? contents.tree().Get(*prefetch, *at)
                                             : contents.tree().Get(request.key, *at);
   if (found.cold != nullptr) {
@@ -416,9 +419,10 @@ void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replic
       return Decline(to);
     }
     return Pursue({to, std::move(found.cold), static_cast<uint32_t>(request.key.size()),
-                   request.presence_only, request.for_write, request.declinable});
+                   request.presence_only, request.for_write, request.declinable, stamp});
   }
-  const wire::Lookup::Reply reply = LookupReply(found.value, found.deadline, request.presence_only);
+  const wire::Lookup::Reply reply =
+      LookupReply(found.value, found.deadline, request.presence_only, stamp);
   const size_t size = reply.value.value_or("").size();
   if (size <= Quota::kSmallSize || pass) return gate_.Reply(to, reply);
   const ReadGate::Read at_gate{to, {size, size}, request.key.size(), request.for_write};

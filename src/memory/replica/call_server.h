@@ -31,6 +31,7 @@ class CallServer {
     bool presence_only = false;
     bool for_write = false;
     bool declinable = false;
+    wire::Stamp at;
   };
 
   template <class... Requests>

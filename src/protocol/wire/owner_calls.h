@@ -112,7 +112,9 @@ struct Get {
     std::optional<std::string_view> value;
     uint32_t omitted_size = 0;  // Of a value that comes back empty.
     UnixMs deadline = 0;
-    WEIR_FIELDS(value, omitted_size, deadline)
+    // The key was in this state there. Of two answers in one epoch, it tells which is the later.
+    Stamp at;
+    WEIR_FIELDS(value, omitted_size, deadline, at)
   };
 
   std::string_view key;

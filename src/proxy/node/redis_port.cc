@@ -64,6 +64,9 @@ void RedisPort::AddLane(io::EventLoop& loop, const std::vector<std::string>& nod
   options.held_size_max = budgets_.connections;
   options.origin = lane.origin.get();
   options.store_for_large_reads = lane.large_reads_router.get();
+  options.read_at = [](const Store& store) -> const wire::Stamp& {
+    return static_cast<const client::Router&>(store).read_at();
+  };
   options.cursors = &cursors_;
   options.overloaded = overloaded_;
   lane.server = resp::Server::Create(loop, *lane.router, std::move(options));

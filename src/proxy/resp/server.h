@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "client/router.h"
 #include "common/io/loop/loop.h"
 #include "common/io/net/buffer_budget.h"
 #include "common/io/security/secret.h"
@@ -45,6 +46,8 @@ struct Options {
   // Another way to the same data, with connections of its own, for reads that are likely to be
   // large. Writes and small reads then do not queue behind them. It must end when the store does.
   Store* store_for_large_reads = nullptr;
+  // See client::Router::read_at(). With it, the GETs of a key need not wait for one another.
+  const wire::Stamp& (*read_at)(const Store&) = nullptr;
   CursorExchange* cursors = nullptr;
   // Shared by all of the process's servers.
   std::shared_ptr<OverloadedConnections> overloaded = std::make_shared<OverloadedConnections>();

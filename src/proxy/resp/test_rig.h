@@ -11,6 +11,7 @@
 
 #include "client/reads/snapshot_id.h"
 #include "protocol/wire/operations.h"
+#include "protocol/wire/owner_calls.h"
 #include "proxy/resp/server.h"
 #include "proxy/resp/syntax/writer.h"
 
@@ -169,6 +170,7 @@ class FakeStore : public Store {
     const auto chosen = std::next(pending_.begin(), static_cast<ptrdiff_t>(index));
     if (chosen->answer) {
       Task answer = std::move(chosen->answer);
+      read_at_ = chosen->at;
       pending_.erase(chosen);
       return answer();
     }
@@ -178,6 +180,8 @@ class FakeStore : public Store {
       }
     }
     chosen->answer = chosen->apply(status);
+    ++now.position;
+    chosen->at = now;
   }
   // One round trip.
   void AnswerAll(Status status = {}) {
@@ -185,6 +189,9 @@ class FakeStore : public Store {
       if (!pending_.front().answer) Step(0, status);
       Step(0);
     }
+  }
+  static const wire::Stamp& ReadAt(const Store& store) {
+    return static_cast<const FakeStore&>(store).read_at_;
   }
   size_t pending_count() const { return pending_.size(); }
 
@@ -195,6 +202,7 @@ class FakeStore : public Store {
   };
 
   Data data;
+  wire::Stamp now = {1, 1};
   std::map<std::string, Snapshot> snapshots;  // By id.
   size_t rows_scanned = 0;
   size_t row_count_max = SIZE_MAX;
@@ -211,6 +219,7 @@ class FakeStore : public Store {
     std::set<std::string> ordered_keys;
     std::function<Task(Status)> apply;
     Task answer;
+    wire::Stamp at;
   };
 
   Pending& Add(std::span<const Operation> steps, Status validity, TransactionCallback done) {
@@ -245,12 +254,16 @@ class FakeStore : public Store {
   }
 
   std::list<Pending> pending_;
+  wire::Stamp read_at_;
   uint64_t opened_count_ = 0;
 };
 
 struct Rig {
   explicit Rig(std::string password = "")
-      : server(Server::Create(loop, store, {"compute-7", std::move(password)})) {}
+      : server(Server::Create(loop, store,
+                              {.node_name = "compute-7",
+                               .password = std::move(password),
+                               .read_at = FakeStore::ReadAt})) {}
 
   Peer& Connect() {
     server->Accept(std::make_unique<FakeStream>(peers.emplace_back()));

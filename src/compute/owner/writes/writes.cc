@@ -461,7 +461,7 @@ void Writes::OnRead(Groups::iterator group, Values::Entry& entry,
   Group& batch = group->second;
   if (batch.failure == Code::kOk) batch.failure = result.code;
   if (batch.failure == Code::kOk && !entry.known()) {
-    const auto& [value, omitted_size, deadline] = result.reply;
+    const auto& [value, omitted_size, deadline, at] = result.reply;
     value && !entry.needs_bytes() ? entry.SetSize(omitted_size, deadline)
                                   : entry.Set(value, deadline);
     const size_t size = entry.held_size();

@@ -8,7 +8,8 @@ void PendingReply::Fill(Request& from) {
   simple = plan.steps.size() == 1 && !plan.is_exec && !plan.watches &&
            plan.steps.front().report != Operation::Report::kPart;
   watches = plan.watches && !plan.is_exec;
-  failed = ridden = overtaken = false;
+  failed = ridden = overtaken = sent_early = must_wait = false;
+  read_at = {};
   if (plan.empty()) {
     std::swap(reply, from.reply);
     kind = Request::Kind::kGet;

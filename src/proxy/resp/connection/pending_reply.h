@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "protocol/wire/owner_calls.h"
 #include "proxy/resp/commands/request.h"
 
 namespace weir::resp {
@@ -32,6 +33,7 @@ struct alignas(64) PendingReply {
   bool is_scan() const {
     return kind == Request::Kind::kScan || kind == Request::Kind::kEraseRange;
   }
+  bool is_lookup() const { return simple && kind == Request::Kind::kGet; }
   bool closes_snapshot() const {
     return is_scan() && request->plan.scan->action == ScanPlan::Action::kClose;
   }
@@ -51,6 +53,9 @@ struct alignas(64) PendingReply {
   PendingReply* leader = nullptr;  // While sent or riding: the one that the store is working on.
   Instant arrived;
   uint64_t batch = 0;  // In which it arrived or, once sent, in which it was sent.
+  // Of a lookup: where its key was read or, until then, where its predecessor's was. Zero if
+  // unknown.
+  wire::Stamp read_at;
   size_t charged_size = 0;
   uint32_t own_size = 0;  // Of the request.
   uint32_t value_count = 0;
@@ -64,8 +69,10 @@ struct alignas(64) PendingReply {
   bool watches : 1 = false;  // It is a WATCH.
   bool failed : 1 = false;
   bool ridden : 1 = false;
-  bool overtaken : 1 = false;  // A later write was sent past this one's riders.
-  bool given_up : 1 = false;   // A read that has had BUSY, although the store still has it.
+  bool overtaken : 1 = false;   // A later write was sent past this one's riders.
+  bool sent_early : 1 = false;  // A lookup that is in flight beside its predecessor's.
+  bool must_wait : 1 = false;   // Its early answer could not be used.
+  bool given_up : 1 = false;    // A read that has had BUSY, although the store still has it.
 
   absl::InlinedVector<char, 56> key;  // If it is simple.
 };

@@ -37,12 +37,20 @@ const CommandWaits write_waits("write");
 const CommandWaits lookup_waits("lookup");
 const CommandWaits scan_waits("scan");
 
+Counter repeated_lookups(
+    "weir_resp_repeated_lookups_total",
+    "GETs sent again, as they may have overtaken an earlier GET of their key.");
+
 void CountWait(const PendingReply& pending_reply, Instant now) {
   if (!pending_reply.planned) return;
   const Histogram& waits = pending_reply.is_write()  ? write_waits
                            : pending_reply.is_scan() ? scan_waits
                                                      : lookup_waits;
   waits.Observe(now - pending_reply.arrived);
+}
+
+bool IsNoEarlier(wire::Stamp stamp, wire::Stamp other) {
+  return other.position != 0 && stamp.epoch == other.epoch && stamp.position >= other.position;
 }
 
 Outcome OutcomeOf(Value value) {
@@ -139,11 +147,7 @@ void Pipeline::Review(PendingReply& pending_reply) {
   auto& predecessors = pending_reply.predecessors;
   if (pending_reply.state == State::kRiding && pending_reply.leader->state == State::kDone)
     FinishRide(pending_reply);
-  predecessors.erase(
-      std::ranges::remove_if(
-          predecessors, [this](PendingReply::Number other) { return window_.IsSettled(other); })
-          .begin(),
-      predecessors.end());
+  DropSettledPredecessors(pending_reply);
   if (pending_reply.state != State::kWaiting) return;
 
   if (refusing_ || (dropping_ && !pending_reply.is_write() && !pending_reply.closes_snapshot())) {
@@ -157,6 +161,7 @@ void Pipeline::Review(PendingReply& pending_reply) {
               (pending_reply.kind == Kind::kExists && pending_reply.simple)) &&
              predecessors.size() == 1) {
     TryToRide(pending_reply);
+    if (pending_reply.state == State::kWaiting) TryToSendEarly(pending_reply);
   } else if (pending_reply.is_write() && !pending_reply.is_scan() &&
              std::ranges::all_of(predecessors, [this](PendingReply::Number other) {
                return LetsWritesPass(other);
@@ -166,6 +171,14 @@ void Pipeline::Review(PendingReply& pending_reply) {
     }
     Send(pending_reply);
   }
+}
+
+void Pipeline::DropSettledPredecessors(PendingReply& pending_reply) {
+  auto& predecessors = pending_reply.predecessors;
+  const auto is_settled = [this](PendingReply::Number other) { return window_.IsSettled(other); };
+  if (pending_reply.sent_early && pending_reply.follows() && is_settled(predecessors.front()))
+    pending_reply.read_at = window_.at(predecessors.front()).read_at;
+  predecessors.erase(std::ranges::remove_if(predecessors, is_settled).begin(), predecessors.end());
 }
 
 void Pipeline::Shed(PendingReply& pending_reply) {
@@ -226,6 +239,7 @@ void Pipeline::FinishRide(PendingReply& rider) {
   const PendingReply& leader = *rider.leader;
   if (!leader.is_write()) {
     rider.reply.Append(leader.reply.view());
+    rider.read_at = leader.read_at;
   } else if (!leader.failed) {
     const Outcome outcome =
         OutcomeOf(rider.request->plan.steps.front(), leader.request->plan.steps.front().value);
@@ -240,6 +254,15 @@ void Pipeline::FinishRide(PendingReply& rider) {
   Finish(rider, rider.reply.size());
 }
 
+void Pipeline::TryToSendEarly(PendingReply& read) {
+  const PendingReply& ahead = window_.at(read.predecessors.front());
+  if (read_at_ == nullptr || !read.is_lookup() || read.must_wait) return;
+  if (ahead.state != State::kSent && ahead.state != State::kRiding) return;
+  if (!ahead.leader->is_lookup()) return;
+  read.sent_early = true;
+  Send(read);
+}
+
 // The reply to an EXISTS does not show what it cost, so a long row of them counts as large.
 Store& Pipeline::StoreFor(const PendingReply& pending_reply) const {
   const size_t load = pending_reply.kind == Kind::kExists ? load_ : pending_reply.load;
@@ -252,17 +275,12 @@ void Pipeline::Send(PendingReply& pending_reply) {
   pending_reply.leader = &pending_reply;
   Store& store = StoreFor(pending_reply);
   store.ActFor(party_);
-  if (origin_ != nullptr) origin_->lease_period = pending_reply.request->lease_period;
+  if (origin_ != nullptr && pending_reply.is_write())
+    origin_->lease_period = pending_reply.request->lease_period;
   // Each callback is two pointers, which std::function holds without allocating.
   switch (pending_reply.kind) {
     case Kind::kGet:
-      return store.Get(
-          pending_reply.request->least_key, [this, &pending_reply](Status status, Value value) {
-            const Outcome outcome =
-                pending_reply.simple ? OutcomeOf(value)
-                                     : OutcomeOf(pending_reply.request->plan.steps.front(), value);
-            OnOutcomes(pending_reply, status, {&outcome, 1});
-          });
+      return SendGet(pending_reply, store);
     case Kind::kPut:
       return store.Put(pending_reply.request->least_key,
                        pending_reply.request->plan.steps.front().value,
@@ -280,6 +298,37 @@ void Pipeline::Send(PendingReply& pending_reply) {
     case Kind::kEraseRange:
       return SendErase(pending_reply, pending_reply.request->plan.scan->bounds.start);
   }
+}
+
+void Pipeline::SendGet(PendingReply& pending_reply, Store& store) {
+  if (&store == &store_) {
+    return store.Get(pending_reply.least_key(), [this, &pending_reply](Status status, Value value) {
+      OnValue(pending_reply, store_, status, value);
+    });
+  }
+  store.Get(pending_reply.least_key(), [this, &pending_reply](Status status, Value value) {
+    OnValue(pending_reply, large_store_, status, value);
+  });
+}
+
+void Pipeline::OnValue(PendingReply& read, const Store& store, Status status, Value value) {
+  const wire::Stamp at = status.ok() && read_at_ != nullptr ? read_at_(store) : wire::Stamp();
+  if (read.sent_early && !read.given_up) {
+    DropSettledPredecessors(read);
+    read.sent_early = false;
+    if (status.ok() && (read.follows() || !IsNoEarlier(at, read.read_at))) {
+      repeated_lookups.Add();
+      read.state = State::kWaiting;
+      read.must_wait = true;
+      read.read_at = {};
+      Review(read);
+      return advance_.Schedule();
+    }
+  }
+  read.read_at = at;
+  const Outcome outcome =
+      read.simple ? OutcomeOf(value) : OutcomeOf(read.request->plan.steps.front(), value);
+  OnOutcomes(read, status, {&outcome, 1});
 }
 
 // Unlike Store::EraseRange(), it writes to every range for this party and in the same lease period.
@@ -466,6 +515,7 @@ void Pipeline::OnAnswer(PendingReply& pending_reply, Status status, WriteReply w
 
 void Pipeline::Finish(PendingReply& pending_reply, size_t reply_size) {
   pending_reply.state = State::kDone;
+  pending_reply.sent_early = false;
   answered_size_ += pending_reply.reply.size();
   Charge(pending_reply, reply_size);
   if (!pending_reply.simple && !pending_reply.request) return;

@@ -21,6 +21,8 @@ namespace weir::resp {
 //     that was sent: it takes effect at the same instant, which then lies between the GET's own
 //     arrival and its reply. A write need not wait for the riders of a SET either, unless
 //     that has failed.
+//  4. A GET that comes too late to ride on a GET goes out beside it. Its answer stands if it was
+//     read no earlier in the log. Otherwise it is sent again, by the first rule.
 //
 // It must outlive the store's callbacks: destroy it only when it is idle.
 class Pipeline {
@@ -54,6 +56,7 @@ class Pipeline {
         connection_scheduler_(connection_scheduler),
         sink_(sink),
         origin_(options.origin),
+        read_at_(options.read_at),
         cursors_(options.cursors) {}
 
   // Says that all requests submitted until the next call have already arrived.
@@ -96,14 +99,18 @@ class Pipeline {
 
   void Advance();
   void Review(PendingReply& pending_reply);
+  void DropSettledPredecessors(PendingReply& pending_reply);
   void Shed(PendingReply& pending_reply);
   void RefuseForStop(PendingReply& pending_reply);
   bool LetsWritesPass(PendingReply::Number number);
   void TryToRide(PendingReply& read);
   void FinishRide(PendingReply& rider);
+  void TryToSendEarly(PendingReply& read);
 
   Store& StoreFor(const PendingReply& pending_reply) const;
   void Send(PendingReply& pending_reply);
+  void SendGet(PendingReply& pending_reply, Store& store);
+  void OnValue(PendingReply& read, const Store& store, Status status, Value value);
   void SendTransaction(PendingReply& pending_reply);
   void SendMultiGet(PendingReply& pending_reply);
   void SendScan(PendingReply& pending_reply);
@@ -129,6 +136,7 @@ class Pipeline {
   ConnectionScheduler& connection_scheduler_;
   Sink& sink_;
   lease::Origin* const origin_;
+  const decltype(Options::read_at) read_at_;
   CursorExchange* const cursors_;
 
   const uint64_t party_ = loop_.Random();

@@ -49,6 +49,29 @@ TEST(Pipeline, NeverAnswersFromWhatWasSentBeforeTheGetArrived) {
   }
 }
 
+TEST(Pipeline, GetsOfAKeyThatArriveApartShareARoundTrip) {
+  Rig rig;
+  rig.store.data["k"] = "v";
+  rig.Run("GET k");
+  for (int i = 0; i < 3; ++i) rig.Send("GET k\n");
+  EXPECT_EQ(rig.Settle(), 1);
+  EXPECT_EQ(rig.peer.received, Bulk("v") + Bulk("v") + Bulk("v"));
+}
+
+TEST(Pipeline, AGetThatMayHaveBeenReadFirstIsSentAgain) {
+  for (const bool in_new_epoch : {false, true}) {
+    Rig rig;
+    rig.store.data["k"] = "old";
+    rig.Run("GET k");
+    for (int i = 0; i < 2; ++i) rig.Send("GET k\n");
+    ASSERT_EQ(rig.store.pending_count(), 2);
+    rig.store.Step(1);
+    rig.store.data["k"] = "new";
+    if (in_new_epoch) rig.store.now = {2, 0};  // After a join, positions may be lower.
+    EXPECT_EQ(rig.Ask(""), Bulk("new") + Bulk("new"));
+  }
+}
+
 TEST(Pipeline, ReadsTheStoreBehindAFailedSetUnlessALaterOneHasGone) {
   Rig rig;
   rig.store.data["k"] = "old";
@@ -209,6 +232,7 @@ TEST(Pipeline, RandomPipelinesAnswerAsIfRunOneAtATime) {
 
 TEST(Pipeline, ReadsAreFreshAndNeverGoBackWhileAnotherClientWrites) {
   // All but the first two return k's value. Half of the runs use only the first five.
+  // A further third uses only GET.
   const char* const reads[] = {"RANGE a '' LIMIT 1\n",
                                "RANGE '' '' LIMIT 1 REV\n",
                                "RANGE b '' LIMIT 1\n",
@@ -219,7 +243,7 @@ TEST(Pipeline, ReadsAreFreshAndNeverGoBackWhileAnotherClientWrites) {
                                "GET k\n",
                                "GET k\n",
                                "MGET k j\n"};
-  for (uint64_t seed = 0; seed < 200; ++seed) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
     std::mt19937_64 random(seed);
     Rig rig;
     rig.store.data = {{"a", ""}, {"z", ""}};
@@ -227,7 +251,7 @@ TEST(Pipeline, ReadsAreFreshAndNeverGoBackWhileAnotherClientWrites) {
     for (int version = 0; version < 200; ++version) {
       rig.store.data["k"] = fmt::format("v{}", version);
       for (uint64_t count = random() % 3; count > 0; --count) {
-        const size_t index = random() % (seed % 2 == 0 ? 5 : std::size(reads));
+        const size_t index = seed >= 200 ? 6 : random() % (seed % 2 == 0 ? 5 : std::size(reads));
         rig.peer.unsent.Append(reads[index]);
         if (index >= 2) version_at_arrival.push_back(version);
       }
