@@ -22,7 +22,8 @@ namespace {
 using rpc::Code;
 using wire::kBoundSizeMax;
 
-Counter alarms("weir_standby_takeovers_total", "Take-overs begun as the standby of a silent owner");
+Counter alarms("weir_standby_takeovers_total",
+               "Take-overs begun as the standby of a stalled owner");
 
 // The key that a request is routed by, or with `below`, the key just before it.
 struct Target {

@@ -37,8 +37,8 @@ void Peer::Reconnect(std::optional<Instant> silent_since) {
     silent_since_ = *silent_since;
     reset_timer_.After(kThawTime);
   }
-  // Both are refused, having no handle.
-  verbs().Read(0, 0, 0, {});
+  Ping();
+  // This is refused too.
   calls_.Call(wire::Advance{}, [](const auto& /*result*/) {});
 }
 
@@ -59,6 +59,11 @@ pool::QueuePair& Peer::verbs() {
         loop_, {verbs_address_, io::Service::kVerbs, calls_.endpoint().lane, name_}, *this);
   }
   return *verbs_;
+}
+
+Duration Peer::lag() const {
+  if (broken_since_) return loop_.now() - *broken_since_;
+  return verbs_ == nullptr ? 0ns : verbs_->lag();
 }
 
 void Peer::AskInventory(OnInventory done) {
@@ -86,6 +91,7 @@ bool Peer::quiet() const {
 
 void Peer::OnCompletion(const pool::Completion& completion) {
   completed_at_ = loop_.now();
+  broken_since_.reset();
   if (const Subscription* found = subscribers_.Find(completion.tag.source)) {
     found->subscriber->OnCompletion(completion);
   }
@@ -99,6 +105,7 @@ void Peer::Foresee(const pool::Tag& tag) {
 }
 
 void Peer::OnBroken() {
+  if (!broken_since_) broken_since_ = loop_.now();
   for (const uint64_t subscription : subscribers_.Ids()) {
     if (const Subscription* found = subscribers_.Find(subscription)) found->subscriber->OnBroken();
   }

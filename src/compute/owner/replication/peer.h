@@ -44,6 +44,12 @@ class Peer final : pool::QueuePair::Listener {
   rpc::Caller& calls() { return calls_; }
   // Using it keeps the node's beats brisk.
   pool::QueuePair& verbs();
+  // How overdue the node's answer to a verb is. Its disk has no part in that.
+  Duration lag() const;
+  // When a verb last completed.
+  Instant completed_at() const { return completed_at_; }
+  // Posts a verb that is refused, having no handle.
+  void Ping() { verbs().Read(0, 0, 0, {}); }
 
   // The answer is from after this call. It lists all the node's copies, so callers share it.
   using OnInventory = absl::AnyInvocable<void(const rpc::Result<wire::Inventory::Reply>&)>;
@@ -79,6 +85,7 @@ class Peer final : pool::QueuePair::Listener {
   std::vector<OnInventory> await_next_inventory_;
   Instant expecting_since_;
   Instant completed_at_;
+  std::optional<Instant> broken_since_;
   Instant next_touch_;
   Instant silent_since_;
   io::Timer reset_timer_{loop_, [this] { ResetSilentConnections(); }};

@@ -46,6 +46,7 @@ void OwnerWatch::Serve(rpc::ReplyTo to, const wire::Cover& beat) {
   owner.suspected_at.reset();
   owner.heard_at = busy ? std::optional(now) : std::nullopt;
   busy ? LookAt(owner, now + PatienceWith(owner) / 2) : owner.timer.Cancel();
+  HearOfStuckRanges(owner, busy ? beat.stuck : std::span<const wire::StuckRange>());
 }
 
 void OwnerWatch::Stop() {
@@ -104,6 +105,35 @@ void OwnerWatch::Suspect(Owner& owner) {
   for (const std::string& node : replicas) {
     lane_.PeerNamed(node).calls().Call(wire::Advance{}, [](const auto& /*result*/) {});
   }
+}
+
+void OwnerWatch::HearOfStuckRanges(Owner& owner, std::span<const wire::StuckRange> stuck) {
+  if (stuck.empty()) {
+    owner.asked_at.clear();
+    owner.late_beat_count += std::exchange(owner.counts_as_late, false) ? 1 : 0;
+  }
+  for (const auto& [id, lag_us] : stuck) {
+    const auto covered = owner.ranges.find(id);
+    if (covered == owner.ranges.end()) continue;
+    const std::vector<std::string>& replicas = covered->second.route.range.replicas;
+    const size_t prompt_count = std::ranges::count_if(
+        replicas, [&](const std::string& node) { return IsPrompt(owner, node); });
+    owner.counts_as_late |= std::cmp_greater(lag_us, owner.least_patience / 1us);
+    if (prompt_count > replicas.size() / 2 && std::cmp_greater(lag_us, PatienceWith(owner) / 1us)) {
+      alarm_(covered->second);
+    }
+  }
+}
+
+bool OwnerWatch::IsPrompt(Owner& owner, const std::string& node) {
+  const Instant now = lane_.loop.now();
+  Peer& peer = lane_.PeerNamed(node);
+  Instant& asked_at = owner.asked_at.try_emplace(node, now).first->second;
+  // When a node wakes from a stall, the owner needs a moment to hear so and to say so.
+  if (peer.lag() > owner.least_patience / 2) asked_at = now + owner.least_patience;
+  const bool has_answered = peer.completed_at() > std::max(asked_at, now - owner.least_patience);
+  if (peer.lag() == 0ns) peer.Ping();
+  return has_answered;
 }
 
 bool OwnerWatch::MostHaveAnswered(const std::vector<std::string>& replicas, Instant since) {
