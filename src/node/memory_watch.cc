@@ -2,6 +2,7 @@
 
 #include <mimalloc.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 
 #include "common/base/units.h"
 #include "common/io/loop/resident.h"
@@ -12,6 +13,7 @@ namespace {
 constexpr Duration kLookPeriod = 100ms;
 // Giving pages back makes the process small again, though the cause may last.
 constexpr Duration kThriftTime = 10s;
+constexpr uint64_t kSpareForHugePages = 512 * kMiB;
 
 Gauge budget_gauge("weir_memory_budget_bytes", "What the node keeps its resident memory within");
 
@@ -24,9 +26,18 @@ void SetThrift([[maybe_unused]] bool thrifty) {
 
 }  // namespace
 
+void PutHeapOnHugePages() {
+#ifndef WEIR_SANITIZED
+  mi_option_enable(mi_option_large_os_pages);
+  // Otherwise a thread's first 32 MiB, which it uses most, are left out.
+  mi_option_set(mi_option_eager_commit_delay, 0);
+#endif
+}
+
 MemoryWatch::MemoryWatch(io::Loop& loop, const NodeOptions& options, uint64_t budget,
                          uint64_t usual)
-    : loop_(loop), usual_(usual), budget_(budget_gauge) {
+    : loop_(loop), usual_(usual), spare_(budget - usual), budget_(budget_gauge) {
+  if (spare_ >= kSpareForHugePages) PutHeapOnHugePages();
   budget_.Set(static_cast<int64_t>(budget));
   if (budget > options.machine_memory) {
     spdlog::warn("the memory budget is {}, but this machine gives Weir only {}", FormatSize(budget),
@@ -36,7 +47,11 @@ MemoryWatch::MemoryWatch(io::Loop& loop, const NodeOptions& options, uint64_t bu
 }
 
 void MemoryWatch::Look() {
-  if (io::ResidentBytes() > usual_) thrifty_until_ = loop_.now() + kThriftTime;
+  const uint64_t resident = io::ResidentBytes();
+  if (spare_ >= kSpareForHugePages) {
+    prctl(PR_SET_THP_DISABLE, resident > usual_ + spare_ / 4 * 3 ? 1UL : 0UL, 0UL, 0UL, 0UL);
+  }
+  if (resident > usual_) thrifty_until_ = loop_.now() + kThriftTime;
   SetThrift(loop_.now() < thrifty_until_);
   timer_.After(kLookPeriod);
 }

@@ -15,6 +15,7 @@
 #include "commands/local/machine.h"
 #include "common/base/check.h"
 #include "control/etcd/http_client.h"
+#include "node/memory_watch.h"
 
 namespace weir::cli {
 namespace {
@@ -51,6 +52,7 @@ class BenchCommand {
   }
 
   absl::Status Run() {
+    node::PutHeapOnHugePages();
     const absl::StatusOr<bench::Result> result = merged_.empty() ? Measure() : MergeFiles(merged_);
     WEIR_TRY(result.status());
     fmt::print("{}", bench::TextReport(*result));
