@@ -176,7 +176,7 @@ class LoopRouter final : public Router {
   // For an operation that is one call to the key's owner.
   Status AdmitCall(Status validity, size_t size, std::string_view key) {
     const Status status = Admit(validity, size);
-    if (!status.ok() || !dispatcher_.Sheds(key)) return status;
+    if (!status.ok() || !dispatcher_.Sheds(key, answers_.size())) return status;
     answer_delay_ = kSheddingDelay;
     return ToStatus(rpc::Code::kOverloaded, {});
   }

@@ -18,6 +18,8 @@ constexpr Duration kInattentionMax = 2 * kTick;
 constexpr size_t kModestPendingCallCount = 512;
 // Nor does one that issues a batch, however large, and then waits for it.
 constexpr Duration kBacklogAge = 5ms;
+// Nor a closed loop, unless its window is so large that its calls would soon run out of patience.
+constexpr Duration kClosedLoopBacklogAge = 500ms;
 // The pause after a review, for each call that it looked at. A look is a cache miss or two, so this
 // keeps reviews to a fraction of the thread's time.
 constexpr Duration kReviewSpacing = 500ns;
@@ -40,7 +42,8 @@ Dispatcher::Dispatcher(io::Loop& loop, const std::vector<std::string>& seeds, Sh
       tick_timer_(loop, [this] { Tick(); }),
       review_timer_(loop, [this] { Review(); }) {}
 
-bool Dispatcher::Sheds(std::string_view key) {
+bool Dispatcher::Sheds(std::string_view key, size_t refused_count) {
+  closed_loop_.OnIssued(loop_.now(), pending_call_count_ + refused_count);
   if (!any_overloaded_) return false;
   const Target target = locator_.QuickTarget(key);
   const auto known = lane_by_link_.find(target.link);
@@ -233,8 +236,9 @@ void Dispatcher::BeginAttempt(PendingCall& pending_call, Target target) {
 }
 
 bool Dispatcher::AddsToBacklog(const InFlight& lane, Flows::Flow flow) const {
+  const Duration age = closed_loop_.detected() ? kClosedLoopBacklogAge : kBacklogAge;
   return shedding_ == Shedding::kOn && pending_call_count_ > kModestPendingCallCount &&
-         lane.oldest != nullptr && AttentiveTime() - lane.oldest->sent_ >= kBacklogAge &&
+         lane.oldest != nullptr && AttentiveTime() - lane.oldest->sent_ >= age &&
          !lane.flows.IsModest(flow);
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "client/router.h"
+#include "client/routing/closed_loop.h"
 #include "client/routing/credit.h"
 #include "client/routing/flows.h"
 #include "client/routing/locator.h"
@@ -87,7 +88,8 @@ class Dispatcher {
   // For the pending calls that are started from now on.
   void ActFor(uint64_t party) { party_ = party; }
   // Whether a call for that key is to be refused, because its owner or the way there is overloaded.
-  bool Sheds(std::string_view key);
+  // The program has yet to hear of `refused_count` earlier refusals.
+  bool Sheds(std::string_view key, size_t refused_count);
   // Runs none of the pending call's callbacks but Prepare() and Send().
   void Start(PendingCall& pending_call);
   // Ends the attempt in flight, and returns where it went.
@@ -126,6 +128,7 @@ class Dispatcher {
   std::vector<std::pair<uint64_t, PendingCall*>> waiting_;
   size_t reviewed_count_ = 0;  // By the last review.
   size_t pending_call_count_ = 0;
+  ClosedLoopDetector closed_loop_;
   uint64_t last_serial_ = 0;
   // Measures patience. It skips this thread's own stalls, in which nothing could have been sent.
   Duration clock_{};
