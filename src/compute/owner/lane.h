@@ -48,7 +48,9 @@ struct Lane {
   Peer& PeerNamed(const std::string& name) {
     // A node's lanes go to consecutive lanes of the memory node.
     const auto lane = static_cast<uint16_t>(Hash(options.lane_id.node)) + options.lane_id.lane;
-    Peer& peer = peers.try_emplace(name, loop, lease_holder, name, lane).first->second;
+    const auto [known, is_new] = peers.try_emplace(name, loop, lease_holder, name, lane);
+    if (is_new) loop.NotePeerCount(directory.MemoryNodes().size());
+    Peer& peer = known->second;
     peer.SetAddress(directory.AddressOf(name));
     return peer;
   }

@@ -84,8 +84,9 @@ uint64_t EpollLoop::WallTime() const {
 
 std::unique_ptr<Stream> EpollLoop::Dial(const Endpoint& endpoint) {
   if (auto stream = shortcut_ ? shortcut_(endpoint) : nullptr) return stream;
+  if (peer_count() <= kFewPeersMax) return connections_->Dial(endpoint, Sharing::kOneLane);
   EpollLoop& carrier = Of(NetworkLoop(std::hash<std::string>()(endpoint.address)));
-  if (&carrier == this) return connections_->Dial(endpoint);
+  if (&carrier == this) return connections_->Dial(endpoint, Sharing::kAllLanes);
   return carrier.connections().DialFor(*this, endpoint);
 }
 

@@ -58,8 +58,11 @@ class Loop {
 
   // Never blocks or fails: trouble is reported by closing the stream.
   virtual std::unique_ptr<Stream> Dial(const Endpoint& endpoint) = 0;
+  // It may dial so many nodes of one kind, which decides whether lanes share their connections.
+  void NotePeerCount(size_t count) { peer_count_ = std::max(peer_count_, count); }
 
  protected:
+  size_t peer_count() const { return peer_count_; }
   void BeginTurn(Instant now) { now_ = now; }
   // Runs due timers, then deferred tasks, those deferred meanwhile included.
   void FinishTurn();
@@ -83,6 +86,7 @@ class Loop {
 
   Instant now_;
   uint64_t request_count_ = 0;
+  size_t peer_count_ = 0;
   Instant hurried_until_;
   Instant halved_until_;
   Instant share_end_ = Instant::max();

@@ -130,8 +130,8 @@ class Acceptor final : Watcher {
       return absl::OkStatus();
     }
     const Handshake& handshake = opener.handshake();
-    const Listener::Guest guest{handshake.purpose().service, handshake.purpose().lane,
-                                handshake.trusted()};
+    const Purpose purpose = handshake.purpose();
+    const Listener::Guest guest{purpose.service, purpose.lane & ~kOneLaneFlag, handshake.trusted()};
     Destination destination;
     if (handshake.admission().ok()) destination = port_.choose(guest);
     if (destination.loop != nullptr && handshake.from_client()) {
@@ -141,7 +141,8 @@ class Acceptor final : Watcher {
     const std::string verdict = handshake.Verdict(destination.loop != nullptr);
     if (Opener::Send(connection.socket, connection.tls.get(), verdict).ok() &&
         destination.loop != nullptr) {
-      HandOver(std::move(destination), std::move(connection), guest);
+      HandOver(std::move(destination), std::move(connection), guest,
+               Sharing{purpose.lane != guest.lane});
     }
     return handshake.admission();
   }
@@ -155,8 +156,10 @@ class Acceptor final : Watcher {
     });
   }
 
-  void HandOver(Destination first, Connection connection, const Listener::Guest& guest) {
-    EpollLoop& loop = EpollLoop::Of(first.loop->NetworkLoop(guest_count_++));
+  void HandOver(Destination first, Connection connection, const Listener::Guest& guest,
+                Sharing sharing) {
+    EpollLoop& loop = EpollLoop::Of(
+        sharing == Sharing::kOneLane ? *first.loop : first.loop->NetworkLoop(guest_count_++));
     Multiplexer::Host host{
         .is_open = [open = port_.open] { return open->load(); },
         .accept =
