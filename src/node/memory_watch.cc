@@ -2,7 +2,6 @@
 
 #include <mimalloc.h>
 #include <spdlog/spdlog.h>
-#include <sys/prctl.h>
 
 #include "common/base/units.h"
 #include "common/io/loop/resident.h"
@@ -26,18 +25,18 @@ void SetThrift([[maybe_unused]] bool thrifty) {
 
 }  // namespace
 
-void PutHeapOnHugePages() {
+void SetHugePages([[maybe_unused]] bool wanted) {
 #ifndef WEIR_SANITIZED
-  mi_option_enable(mi_option_large_os_pages);
+  mi_option_set_enabled(mi_option_large_os_pages, wanted);
   // Otherwise a thread's first 32 MiB, which it uses most, are left out.
-  mi_option_set(mi_option_eager_commit_delay, 0);
+  if (wanted) mi_option_set(mi_option_eager_commit_delay, 0);
 #endif
 }
 
 MemoryWatch::MemoryWatch(io::Loop& loop, const NodeOptions& options, uint64_t budget,
                          uint64_t usual)
-    : loop_(loop), usual_(usual), spare_(budget - usual), budget_(budget_gauge) {
-  if (spare_ >= kSpareForHugePages) PutHeapOnHugePages();
+    : loop_(loop), usual_(usual), budget_(budget_gauge) {
+  SetHugePages(budget >= usual + kSpareForHugePages);
   budget_.Set(static_cast<int64_t>(budget));
   if (budget > options.machine_memory) {
     spdlog::warn("the memory budget is {}, but this machine gives Weir only {}", FormatSize(budget),
@@ -47,11 +46,8 @@ MemoryWatch::MemoryWatch(io::Loop& loop, const NodeOptions& options, uint64_t bu
 }
 
 void MemoryWatch::Look() {
-  const uint64_t resident = io::ResidentBytes();
-  if (spare_ >= kSpareForHugePages) {
-    prctl(PR_SET_THP_DISABLE, resident > usual_ + spare_ / 4 * 3 ? 1UL : 0UL, 0UL, 0UL, 0UL);
-  }
-  if (resident > usual_) thrifty_until_ = loop_.now() + kThriftTime;
+  SetHugePages(false);
+  if (io::ResidentBytes() > usual_) thrifty_until_ = loop_.now() + kThriftTime;
   SetThrift(loop_.now() < thrifty_until_);
   timer_.After(kLookPeriod);
 }

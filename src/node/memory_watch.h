@@ -6,14 +6,14 @@
 
 namespace weir::node {
 
-// For the threads that have yet to allocate. Each then takes at least 2 MiB.
-void PutHeapOnHugePages();
+// For the heap that threads take from now on, in pieces of 32 MiB.
+void SetHugePages(bool wanted);
 
 // Shows a node's memory budget, and keeps the allocator within it. The allocator holds on to freed
 // pages, which saves CPU. While the process is large, it is told to give them back at once.
 //
-// A node with memory to spare has its heap on huge pages. The kernel may fill those up again where
-// they were given back, so the process takes no more of them while it is near its budget.
+// If there is memory to spare, the heap that the loops take at the start is on huge pages. What a
+// burst adds is not, since a huge page is resident as a whole.
 class MemoryWatch {
  public:
   // `usual` is the size up to which freed pages do no harm.
@@ -24,7 +24,6 @@ class MemoryWatch {
 
   io::Loop& loop_;
   const uint64_t usual_;
-  const uint64_t spare_;
   Gauge::Part budget_;
   Instant thrifty_until_;
   io::Timer timer_{loop_, [this] { Look(); }};

@@ -52,7 +52,7 @@ class BenchCommand {
   }
 
   absl::Status Run() {
-    node::PutHeapOnHugePages();
+    node::SetHugePages(true);
     const absl::StatusOr<bench::Result> result = merged_.empty() ? Measure() : MergeFiles(merged_);
     WEIR_TRY(result.status());
     fmt::print("{}", bench::TextReport(*result));
