@@ -88,6 +88,31 @@ TEST_F(SharingTest, ManyNewConnectionsDoNotAllReadAtOnce) {
   for (const Peer* peer : peers) EXPECT_EQ(peer->received, "$-1\r\n");
 }
 
+TEST_F(SharingTest, ALargePoolLeavesRoomForLargeCommandsAndFirstReads) {
+  Connect(1000, Encoding({"SET", "k", std::string(300, 'v')}), 16);
+  Turns(100);
+  ASSERT_EQ(rig.store.pending_count(), 16'000);
+  Connect(1, Encoding({"SET", "k", kLarge}));
+  Connect(4, "GET k\n");
+  Turns(20);
+  EXPECT_EQ(rig.store.pending_count(), 16'005);
+  rig.Settle();
+}
+
+TEST_F(SharingTest, ADistantStoreGetsMoreSmallCommandsAtOnceButNoMoreLargeOnes) {
+  rig.Send("SET k v\n");
+  Turns(10, 1ms);
+  rig.Settle();
+  Connect(8, Encoding({"SET", "k", std::string(300, 'v')}), 2000);
+  Turns(200);
+  EXPECT_EQ(rig.store.pending_count(), 16'000);
+  rig.Settle();
+  Connect(6, Encoding({"SET", "k", kLarge}));
+  Turns(50);
+  EXPECT_EQ(rig.store.pending_count(), 4);
+  rig.Settle();
+}
+
 TEST_F(SharingTest, ReadsThatAreLikelyToBeLargeGoTheirOwnWay) {
   FakeStore other;
   Configure({.store_for_large_reads = &other});

@@ -18,6 +18,13 @@ constexpr size_t kVisitEffort = 8;  // Its system calls.
 constexpr size_t kLaneLoadMin = 256 * kKiB;
 constexpr size_t kLaneLoadMax = 4 * kMiB;
 constexpr size_t kModestLoad = 32 * kKiB;
+// So much of each connection's is not counted, or a large pool would leave no room for others.
+constexpr size_t kLightLoad = 16 * kKiB;
+// Small commands in flight mostly wait for the network. The lane's bound on them grows by itself
+// for each such time that a write takes.
+constexpr size_t kSmallLoad = 2 * kKiB;
+constexpr Duration kBoundTime = 3ms;
+constexpr int64_t kBoundGrowthMax = 7;
 constexpr size_t kGrantSize = 128 * kKiB;
 // The load may be stuck on a range that is away. That must not stop work on the others.
 constexpr Duration kStandstillMax = 10ms;
@@ -84,6 +91,14 @@ void ConnectionScheduler::Call(Member& member) {
 
 bool ConnectionScheduler::HasRoom() {
   return load_ < kLaneLoadMin || (throttle_.Allows(loop_.now(), load_) && load_ < kLaneLoadMax);
+}
+
+size_t ConnectionScheduler::AddLoad(size_t own_load, size_t load) {
+  if (own_load + load <= kLightLoad) return 0;
+  if (load <= kSmallLoad && quickest_write_ >= kBoundTime)
+    load /= 1 + std::min(*quickest_write_ / kBoundTime, kBoundGrowthMax);
+  load_ += load;
+  return load;
 }
 
 void ConnectionScheduler::RemoveLoad(size_t load, Instant added) {

@@ -74,8 +74,12 @@ class ConnectionScheduler {
     return granted_ > 0 && reads_overload_.Refuses(loop_.now(), wait, rpc::Overload::Kind::kRead);
   }
 
-  void AddLoad(size_t load) { load_ += load; }
+  // For a command that is begun. Returns what it counts as, which is to be removed again.
+  size_t AddLoad(size_t own_load, size_t load);
   void RemoveLoad(size_t load, Instant added);
+  void NoteWrite(Duration delay) {
+    quickest_write_ = std::min(quickest_write_.value_or(delay), delay);
+  }
 
   // A guess for a connection that has read nothing yet: many new ones may all want large values.
   size_t first_value_size() const;
@@ -96,6 +100,7 @@ class ConnectionScheduler {
   Instant round_;
   size_t effort_ = 0;  // In this round.
   size_t load_ = 0;
+  std::optional<Duration> quickest_write_;
   size_t first_value_size_ = 0;
   Instant first_value_expiry_;
   // Keeps an excess in the connections' input, where it costs least to hold or to refuse.

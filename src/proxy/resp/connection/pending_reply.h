@@ -49,17 +49,17 @@ struct alignas(64) PendingReply {
   std::unique_ptr<Request> request;  // Null if it had no plan, or is simple and no longer needed.
   absl::InlinedVector<Number, 2> predecessors;
 
-  Number number = 0;
-  PendingReply* leader = nullptr;  // While sent or riding: the one that the store is working on.
   Instant arrived;
   uint64_t batch = 0;  // In which it arrived or, once sent, in which it was sent.
   // Of a lookup: where its key was read or, until then, where its predecessor's was. Zero if
   // unknown.
   wire::Stamp read_at;
-  size_t charged_size = 0;
+  uint32_t charged_size = 0;
   uint32_t own_size = 0;  // Of the request.
   uint32_t value_count = 0;
-  size_t load = 0;  // What it adds to the lane's until it is answered.
+  // What it adds to its connection's load and to its lane's, until it is answered.
+  uint32_t load = 0;
+  uint32_t lane_load = 0;
   Request::Kind kind = Request::Kind::kGet;
   Part::Shape shape = Part::Shape::kOk;  // Of the reply, if it is simple.
   Protocol protocol = Protocol::kResp2;
@@ -74,7 +74,10 @@ struct alignas(64) PendingReply {
   bool must_wait : 1 = false;   // Its early answer could not be used.
   bool given_up : 1 = false;    // A read that has had BUSY, although the store still has it.
 
-  absl::InlinedVector<char, 56> key;  // If it is simple.
+  // An answer needs only the two cache lines above.
+  Number number = 0;
+  PendingReply* leader = nullptr;     // While sent or riding: the one that the store is working on.
+  absl::InlinedVector<char, 40> key;  // If it is simple.
 };
 
 }  // namespace weir::resp

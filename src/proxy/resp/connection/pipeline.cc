@@ -21,6 +21,8 @@ constexpr Duration kWindowTime = 500us;
 constexpr size_t kWaitingSizeMax = 320 * kMiB;
 // A small request costs the lane and the owner as much as so many bytes.
 constexpr size_t kRequestLoad = 256;
+// Past every bound, and within 32 bits.
+constexpr size_t kEstimateMax = kGiB;
 // Riders copy their leader's value.
 constexpr size_t kTurnCopySizeMax = 2 * kMiB;
 constexpr Duration kFollowerPatience = 25ms;
@@ -91,8 +93,8 @@ void Pipeline::Submit(std::unique_ptr<Request> submitted) {
   PendingReply& pending_reply = window_.Push(std::move(taken));
   pending_reply.batch = batch_;
   pending_reply.arrived = loop_.now();
+  pending_reply.lane_load = connection_scheduler_.AddLoad(load_, pending_reply.load);
   load_ += pending_reply.load;
-  connection_scheduler_.AddLoad(pending_reply.load);
   Charge(pending_reply, pending_reply.value_count * expected_value_size_);
   pending_reply.predecessors.empty() ? Send(pending_reply) : Review(pending_reply);
   if (pending_reply.follows()) followers_.push_back(&pending_reply);
@@ -124,8 +126,9 @@ size_t Pipeline::LoadOf(const Request& request) const {
   // Very many short keys take far more memory than their bytes.
   const size_t overhead =
       std::max(lookup_count * kRequestLoad, request.plan.steps.size() * sizeof(Operation));
-  return overhead + request.bytes.size() + request.plan.literals.size() +
-         request.value_count * value_size;
+  return std::min(overhead + request.bytes.size() + request.plan.literals.size() +
+                      request.value_count * value_size,
+                  kEstimateMax);
 }
 
 void Pipeline::Advance() {
@@ -519,12 +522,14 @@ void Pipeline::Finish(PendingReply& pending_reply, size_t reply_size) {
   answered_size_ += pending_reply.reply.size();
   Charge(pending_reply, reply_size);
   if (!pending_reply.simple && !pending_reply.request) return;
-  const size_t load = std::exchange(pending_reply.load, 0);
-  load_ -= load;
-  connection_scheduler_.RemoveLoad(load, pending_reply.arrived);
-  // A refusal is short whatever the values are.
-  if (pending_reply.value_count == 0 || pending_reply.failed) return;
+  load_ -= std::exchange(pending_reply.load, 0);
+  connection_scheduler_.RemoveLoad(std::exchange(pending_reply.lane_load, 0),
+                                   pending_reply.arrived);
+  // A refusal says nothing of distances or values.
+  if (pending_reply.failed) return;
   const Duration delay = loop_.now() - pending_reply.arrived;
+  if (pending_reply.is_write()) connection_scheduler_.NoteWrite(delay);
+  if (pending_reply.value_count == 0) return;
   if (delay < quickest_lookup_ && pending_reply.kind == Kind::kGet) NoteQuickestLookup(delay);
   NoteValueSize(pending_reply.value_count == 1 ? reply_size
                                                : reply_size / pending_reply.value_count);
@@ -544,7 +549,7 @@ void Pipeline::NoteValueSize(size_t value_size) {
 }
 
 void Pipeline::Charge(PendingReply& pending_reply, size_t reply_size) {
-  const size_t size = pending_reply.own_size + reply_size;
+  const size_t size = std::min(pending_reply.own_size + reply_size, kEstimateMax);
   held_size_ += size - std::exchange(pending_reply.charged_size, size);
 }
 
