@@ -10,6 +10,7 @@ void PendingReply::Fill(Request& from) {
   watches = plan.watches && !plan.is_exec;
   failed = ridden = overtaken = sent_early = must_wait = false;
   read_at = {};
+  usual = Usual::kNone;
   if (plan.empty()) {
     std::swap(reply, from.reply);
     kind = Request::Kind::kGet;
@@ -23,7 +24,9 @@ void PendingReply::Fill(Request& from) {
   value_count = from.value_count;
   if (!simple) return;
   shape = plan.parts.front().shape;
-  key.assign(from.least_key.begin(), from.least_key.end());
+  // Not assign(), which goes byte by byte.
+  key.resize(from.least_key.size());
+  std::copy(from.least_key.begin(), from.least_key.end(), key.data());
 }
 
 bool PendingReply::Recycle() {

@@ -64,6 +64,8 @@ struct alignas(64) PendingReply {
   Part::Shape shape = Part::Shape::kOk;  // Of the reply, if it is simple.
   Protocol protocol = Protocol::kResp2;
   State state = State::kWaiting;
+  // In place of `reply`, whose bytes would be out of the cache.
+  enum class Usual : uint8_t { kNone, kOk, kZero, kOne } usual = Usual::kNone;
   bool planned : 1 = false;  // It needs the store.
   bool simple : 1 = false;   // One command on one key, whose reply follows from its shape.
   bool watches : 1 = false;  // It is a WATCH.

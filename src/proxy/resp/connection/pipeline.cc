@@ -14,6 +14,7 @@ namespace {
 
 using Kind = Request::Kind;
 using State = PendingReply::State;
+using Usual = PendingReply::Usual;
 
 // That estimate allows 256 lookups in flight, and as many more for each such time that one takes.
 constexpr Duration kWindowTime = 500us;
@@ -51,6 +52,18 @@ void CountWait(const PendingReply& pending_reply, Instant now) {
   waits.Observe(now - pending_reply.arrived);
 }
 
+Usual UsualReply(const PendingReply& pending_reply, const Outcome& outcome) {
+  if (!pending_reply.simple) return Usual::kNone;
+  if (pending_reply.shape == Part::Shape::kPresentCount)
+    return outcome.was_present ? Usual::kOne : Usual::kZero;
+  return pending_reply.shape == Part::Shape::kOkIfApplied && outcome.applied ? Usual::kOk
+                                                                             : Usual::kNone;
+}
+
+void Write(Buffer& out, Usual reply) {
+  reply == Usual::kOk ? Writer(out).Ok() : Writer(out).Integer(reply == Usual::kOne ? 1 : 0);
+}
+
 bool IsNoEarlier(wire::Stamp stamp, wire::Stamp other) {
   return other.position != 0 && stamp.epoch == other.epoch && stamp.position >= other.position;
 }
@@ -79,7 +92,8 @@ Outcome OutcomeOf(const Operation& step, Value value) {
 }  // namespace
 
 void Pipeline::Submit(std::unique_ptr<Request> submitted) {
-  std::unique_ptr<PendingReply> taken = pools_.pending_replies.Take();
+  if (!submitted->key_hashes.empty()) window_.WarmKey(submitted->key_hashes.front());
+  std::unique_ptr<PendingReply> taken = pools_.pending_replies(submitted->is_write()).Take();
   taken->Fill(*submitted);
   if (submitted->plan.empty()) {
     pools_.requests.Return(std::move(submitted));
@@ -479,6 +493,8 @@ void Pipeline::OnOutcomes(PendingReply& pending_reply, Status status,
     NoteValueSize(outcomes[0].old_size);
   }
   OnAnswer(pending_reply, status, [&](Writer reply) {
+    pending_reply.usual = UsualReply(pending_reply, outcomes.front());
+    if (pending_reply.usual != Usual::kNone) return;
     pending_reply.simple ? WritePart(reply, pending_reply.shape, outcomes)
                          : WriteOutcomes(reply, pending_reply.request->plan, outcomes);
   });
@@ -566,13 +582,15 @@ void Pipeline::Retire() {
     CountWait(*pending_reply, loop_.now());
     answered_size_ -= pending_reply->reply.size();
     if (!pending_reply->reply.empty()) sink_.Splice(pending_reply->reply);
+    if (pending_reply->usual != Usual::kNone) Write(sink_.Output(), pending_reply->usual);
     held_size_ -= std::exchange(pending_reply->charged_size, 0);
     if (pending_reply->given_up) {
       given_up_.push_back(std::move(pending_reply));
       continue;
     }
     if (pending_reply->request) Release(*pending_reply);
-    pools_.pending_replies.Return(std::move(pending_reply));
+    Spares<PendingReply>& spares = pools_.pending_replies(pending_reply->is_write());
+    spares.Return(std::move(pending_reply));
   }
 }
 

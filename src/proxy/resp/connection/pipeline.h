@@ -44,7 +44,13 @@ class Pipeline {
 
   struct Pools {
     Spares<Request> requests;
-    Spares<PendingReply> pending_replies;
+    // Apart, because only those of reads need keep a buffer.
+    Spares<PendingReply> for_reads;
+    Spares<PendingReply> for_writes;
+
+    Spares<PendingReply>& pending_replies(bool is_write) {
+      return is_write ? for_writes : for_reads;
+    }
   };
 
   Pipeline(io::Loop& loop, Store& store, const Options& options, Pools& pools,
