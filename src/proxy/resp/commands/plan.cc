@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/base/numbers.h"
 #include "proxy/resp/syntax/long_reply.h"
 
 namespace weir::resp {
@@ -103,6 +104,12 @@ void WritePart(Writer reply, Part::Shape shape, std::span<const Outcome> outcome
       return WriteTime(reply, outcomes[0], outcomes[0].expires_at_ms, 1);
     case Part::Shape::kApplied:
       return reply.Integer(outcomes.back().applied ? 1 : 0);
+    case Part::Shape::kBadTime:
+      return outcomes[0].was_present ? reply.Error("ERR invalid expire time in 'getex' command")
+                                     : reply.Null();
+    case Part::Shape::kBadNumber:
+      return outcomes[0].was_present ? reply.Error(fmt::format("ERR {}", kNotAnInteger))
+                                     : reply.Null();
     default:
       return reply.Ok();
   }

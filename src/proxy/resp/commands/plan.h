@@ -33,7 +33,9 @@ struct Part {
     kUnixSeconds,
     kUnixMilliseconds,
     kApplied,  // 1 or 0, by the last step.
-    kLiteral,  // No steps: the reply is the next `count` bytes of Plan::literals.
+    kBadTime,
+    kBadNumber,  // These two are errors, unless the key is absent.
+    kLiteral,    // No steps: the reply is the next `count` bytes of Plan::literals.
   };
 
   Shape shape = Shape::kOk;
