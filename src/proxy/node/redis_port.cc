@@ -68,7 +68,9 @@ void RedisPort::AddLane(io::EventLoop& loop, const std::vector<std::string>& nod
     return static_cast<const client::Router&>(store).read_at();
   };
   options.cursors = &cursors_;
-  options.overloaded = overloaded_;
+  options.clients = common_.clients;
+  options.slow_log = common_.slow_log;
+  options.overloaded = common_.overloaded;
   lane.server = resp::Server::Create(loop, *lane.router, std::move(options));
 }
 

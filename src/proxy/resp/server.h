@@ -8,6 +8,8 @@
 #include "common/io/net/buffer_budget.h"
 #include "common/io/security/secret.h"
 #include "protocol/lease/lease_periods.h"
+#include "proxy/resp/commands/clients.h"
+#include "proxy/resp/commands/slow_log.h"
 #include "proxy/resp/connection/backlog.h"
 #include "weir/store.h"
 
@@ -49,7 +51,9 @@ struct Options {
   // See client::Router::read_at(). With it, the GETs of a key need not wait for one another.
   const wire::Stamp& (*read_at)(const Store&) = nullptr;
   CursorExchange* cursors = nullptr;
-  // Shared by all of the process's servers.
+  // These three are shared by all of the process's servers.
+  std::shared_ptr<Clients> clients = std::make_shared<Clients>();
+  std::shared_ptr<SlowLog> slow_log = std::make_shared<SlowLog>();
   std::shared_ptr<OverloadedConnections> overloaded = std::make_shared<OverloadedConnections>();
   bool allow_flush = false;
 };

@@ -176,6 +176,13 @@ void SocketStream::OfferAgain() {
   Revisit();
 }
 
+std::string SocketStream::peer_address() const {
+  SocketAddress peer{.size = sizeof peer.storage};
+  if (getpeername(socket().get(), reinterpret_cast<sockaddr*>(&peer.storage), &peer.size) != 0)
+    return "";
+  return peer.ToString();
+}
+
 // The peer had to wait for this side's last packet of TCP's handshake, or of TLS's. If that was
 // sent twice, there is no telling when the first one left.
 Instant SocketStream::opened_after() const {

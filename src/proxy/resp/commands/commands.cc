@@ -91,7 +91,9 @@ constexpr Command kCommands[] = {
     {"auth", Auth, -2, kNoKeys, kNoAuth | kNoMulti, "Give the password", "[user] password"},
     {"hello", Hello, -1, kNoKeys, kNoAuth | kNoMulti, "Choose the protocol's version",
      "[version] [AUTH user password] [SETNAME name]"},
-    {"client", Client, -2, kNoKeys, kNoMulti, "Name or identify the connection"},
+    {"client", Client, -2, kNoKeys, kNoMulti, "Name, list or close connections"},
+    {"slowlog", Slowlog, -2, kNoKeys, kNoMulti, "List the commands that waited long",
+     "GET|LEN|RESET [count]"},
     {"select", Select, 2, kNoKeys, 0, "Choose database 0, the only one", "index"},
     {"reset", Reset, 1, kNoKeys, kNoAuth | kImmediate, "Make the connection as new"},
     {"quit", Quit, -1, kNoKeys, kNoAuth | kImmediate, "Close the connection"},
@@ -164,7 +166,9 @@ void Execute(Session& session, Words words, Request& request) {
   const Call call = {session, words, request};
   request.protocol = session.protocol;
   const Command* command = FindCommand(words[0]);
+  session.record.OnCommand(command);
   if (command == nullptr) return FailUnknown(call);
+  request.command = command - kCommands;
   if (!session.authenticated && !(command->flags & kNoAuth)) {
     return call.Fail("NOAUTH Authentication required.");
   }

@@ -83,6 +83,13 @@ void Quit(const Call& call);
 void Ping(const Call& call);
 void Echo(const Call& call);
 
+// load_commands.cc
+void ClientList(const Call& call);
+void ClientKill(const Call& call);
+void Slowlog(const Call& call);
+// Fails the call unless its user may see and end other users' connections.
+bool CheckOperator(const Call& call);
+
 // server_commands.cc
 void Info(const Call& call);
 void Config(const Call& call);

@@ -49,7 +49,7 @@ void WriteGreeting(Writer reply, const Session& session) {
   reply.Bulk("proto");
   reply.Integer(static_cast<int64_t>(session.protocol));
   reply.Bulk("id");
-  reply.Integer(session.id);
+  reply.Integer(session.record.id);
   text("mode", "standalone");
   text("role", "master");
   reply.Bulk("modules");
@@ -91,26 +91,33 @@ void Hello(const Call& call) {
   }
   if (!authenticated) return call.Fail("NOAUTH HELLO needs AUTH first, or its own AUTH option");
   session.authenticated = true;
-  if (name) session.name = *name;
+  if (name) session.record.set_name(*name);
   if (words.size() > 1) session.protocol = words[1] == "3" ? Protocol::kResp3 : Protocol::kResp2;
   WriteGreeting(call.reply(), session);
 }
 
 void Client(const Call& call) {
   const Words words = call.words;
-  std::string& name = call.session.name;
+  ClientRecord& record = call.session.record;
   if (Is(words[1], "id") && words.size() == 2) {
-    call.reply().Integer(call.session.id);
+    call.reply().Integer(record.id);
   } else if (Is(words[1], "getname") && words.size() == 2) {
+    const std::string name = record.names().name;
     name.empty() ? call.reply().Null() : call.reply().Bulk(name);
   } else if (Is(words[1], "setname") && words.size() == 3) {
     if (!CheckName(call, words[2])) return;
-    name = words[2];
+    record.set_name(words[2]);
     call.reply().Ok();
   } else if (Is(words[1], "bulk") && words.size() == 3) {
     if (!Is(words[2], "on") && !Is(words[2], "off")) return FailOption(call, words[2]);
     call.session.bulk = Is(words[2], "on");
     call.reply().Ok();
+  } else if (Is(words[1], "info") && words.size() == 2) {
+    call.reply().Verbatim(record.Describe(record.active_at()));
+  } else if (Is(words[1], "list")) {
+    ClientList(call);
+  } else if (Is(words[1], "kill") && words.size() > 2) {
+    ClientKill(call);
   } else if (Is(words[1], "setinfo") && words.size() == 4) {
     call.reply().Ok();
   } else {

@@ -20,6 +20,7 @@ void PendingReply::Fill(Request& from) {
   state = State::kWaiting;
   kind = from.kind;
   protocol = from.protocol;
+  command = from.command;
   own_size = from.bytes.size() + plan.literals.size() + plan.steps.size() * sizeof(Operation);
   value_count = from.value_count;
   if (!simple) return;

@@ -63,6 +63,7 @@ struct alignas(64) PendingReply {
   Request::Kind kind = Request::Kind::kGet;
   Part::Shape shape = Part::Shape::kOk;  // Of the reply, if it is simple.
   Protocol protocol = Protocol::kResp2;
+  uint8_t command = 0;
   State state = State::kWaiting;
   // In place of `reply`, whose bytes would be out of the cache.
   enum class Usual : uint8_t { kNone, kOk, kZero, kOne } usual = Usual::kNone;

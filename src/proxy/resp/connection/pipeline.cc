@@ -541,9 +541,11 @@ void Pipeline::Finish(PendingReply& pending_reply, size_t reply_size) {
   load_ -= std::exchange(pending_reply.load, 0);
   connection_scheduler_.RemoveLoad(std::exchange(pending_reply.lane_load, 0),
                                    pending_reply.arrived);
+  const Duration delay = loop_.now() - pending_reply.arrived;
+  if (slow_log_.IsSlow(delay) && std::exchange(slow_at_, loop_.now()) != loop_.now())
+    sink_.OnSlow(pending_reply);
   // A refusal says nothing of distances or values.
   if (pending_reply.failed) return;
-  const Duration delay = loop_.now() - pending_reply.arrived;
   if (pending_reply.is_write()) connection_scheduler_.NoteWrite(delay);
   if (pending_reply.value_count == 0) return;
   if (delay < quickest_lookup_ && pending_reply.kind == Kind::kGet) NoteQuickestLookup(delay);

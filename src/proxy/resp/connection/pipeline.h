@@ -37,6 +37,8 @@ class Pipeline {
     virtual void OnProgress() = 0;
     // See ShedFollowers().
     virtual void OnShed() = 0;
+    // For the first slow command that is answered in a turn.
+    virtual void OnSlow(const PendingReply& pending_reply) = 0;
 
    protected:
     ~Sink() = default;
@@ -62,6 +64,7 @@ class Pipeline {
         connection_scheduler_(connection_scheduler),
         sink_(sink),
         origin_(options.origin),
+        slow_log_(*options.slow_log),
         read_at_(options.read_at),
         cursors_(options.cursors) {}
 
@@ -142,6 +145,7 @@ class Pipeline {
   ConnectionScheduler& connection_scheduler_;
   Sink& sink_;
   lease::Origin* const origin_;
+  const SlowLog& slow_log_;
   const decltype(Options::read_at) read_at_;
   CursorExchange* const cursors_;
 
@@ -155,6 +159,7 @@ class Pipeline {
   size_t given_up_count_ = 0;                            // Of those that it has yet to answer.
   uint64_t batch_ = 0;
   Instant warmed_at_;
+  Instant slow_at_;
   Instant sheds_until_;
 
   size_t held_size_ = 0;
