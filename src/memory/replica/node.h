@@ -6,10 +6,12 @@
 #include <limits>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "common/io/disk/recycling_disk.h"
 #include "memory/journal/journal.h"
 #include "memory/replica/restart/disk_id_file.h"
+#include "memory/replica/restart/mark_archive.h"
 #include "memory/replica/restart/receipts.h"
 #include "memory/replica/service.h"
 #include "memory/store/engine.h"
@@ -33,6 +35,7 @@ class Node {
 
   // Makes an empty replica if there is none. Replicas last as long as the node.
   Replica& Obtain(RangeId range);
+  // Makes one only for a removal mark in the archive.
   Replica* Find(RangeId range);
   // In the order of their ids, and without the empty ones that are at rest.
   std::vector<Replica*> All();
@@ -42,6 +45,8 @@ class Node {
   size_t replica_count() const { return std::max<size_t>(awake_count_, 1); }
   // With the replica's lock held.
   void SetResting(Replica& replica, bool resting);
+  // The oldest freed replicas that are at rest, once too many have checkpoints.
+  std::vector<Replica*> MarksToArchive();
 
   // With the spare files and the spools.
   uint64_t disk_bytes() const {
@@ -63,6 +68,7 @@ class Node {
   const std::unique_ptr<pool::Regions> regions;
   wire::Continuity continuity;  // Changes only during recovery.
   DiskIdFile disk_id_file{environment.files};
+  MarkArchive mark_archive{environment.files};
   Receipts receipts;  // Not thread-safe.
   io::RecyclingDisk files_disk{environment.files};
   std::unique_ptr<store::Engine> engine;
@@ -94,11 +100,13 @@ class Node {
   std::atomic<bool> rewrite_lacks_room = false;
 
  private:
-  std::mutex mutex_;  // Never held while taking another lock.
+  std::mutex mutex_;  // Never held while taking another lock, but the archive's.
   std::map<RangeId, std::unique_ptr<Replica>> replicas_;
   std::map<RangeId, Replica*> awake_;
   static constexpr size_t kRecentRemovalMarkCountMax = 1024;
+  static constexpr size_t kArchiveBatchSizeMax = 2048;
   std::deque<std::pair<RangeId, std::string>> recent_removal_marks_;
+  std::set<std::pair<journal::Offset, RangeId>> unarchived_;  // Some may have changed since.
   std::atomic<size_t> awake_count_ = 0;
   Instant copies_booked_until_;
 };

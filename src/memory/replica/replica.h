@@ -124,6 +124,8 @@ class Replica {
   // Recovery, before any loop runs.
   void Restore(const CheckpointNote& note, std::optional<log::RangeState> state,
                store::Checkpoint checkpoint);
+  // At any time, but before anyone else knows of it.
+  void Restore(const MarkArchive::Entry& entry);
   void Replay(journal::Offset offset, const journal::Entry& entry);
   void MarkForgetful();
   // The journal lacked entries below `end`, which was noticed at `offset`.
@@ -183,6 +185,10 @@ class Replica {
   void AbandonMerge() { EndMerge({}); }
   void AbandonSave();
   void SaveAgain();
+  // Of a freed replica whose checkpoint is saved, and has yet to be archived.
+  std::optional<MarkArchive::Entry> ArchiveEntry() const;
+  std::optional<MarkArchive::Entry> BeginArchiving();
+  void EndArchiving(bool archived) { checkpoints_.EndArchiving(archived); }
   // Whether the files reach that position, which is applied. If not, they soon will.
   bool FlushTo(Position position);
   // Nothing if something has come in the way since the survey.

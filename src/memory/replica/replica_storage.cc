@@ -3,6 +3,7 @@
 #include "common/base/counter.h"
 #include "common/base/lists.h"
 #include "memory/replica/replica.h"
+#include "memory/store/file_set.h"
 
 namespace weir::replica {
 namespace {
@@ -33,6 +34,29 @@ void Replica::Restore(const CheckpointNote& note, std::optional<log::RangeState>
   checkpoints_.Recovered(
       {std::move(checkpoint.files),
        checkpoints_.MarkNow(std::move(checkpoint.note), position, replay_from_)});
+}
+
+void Replica::Restore(const MarkArchive::Entry& entry) {
+  const CheckpointNote note{.promised = entry.promised,
+                            .replay_from = entry.replay_from,
+                            .removal_mark = entry.removal_mark};
+  Restore(note, std::nullopt, {std::make_shared<store::FileSet>(), Encoded(note)});
+  checkpoints_.EndArchiving(/*archived=*/true);
+}
+
+std::optional<MarkArchive::Entry> Replica::ArchiveEntry() const {
+  CheckpointNote note;
+  if (contents_ || !failure_.empty() || !checkpoints_.saved() || checkpoints_.save_pending() ||
+      checkpoints_.archived() || !Decode(*checkpoints_.saved()->mark.note, note)) {
+    return std::nullopt;
+  }
+  return MarkArchive::Entry{note.promised, note.replay_from, std::move(note.removal_mark)};
+}
+
+std::optional<MarkArchive::Entry> Replica::BeginArchiving() {
+  std::optional<MarkArchive::Entry> entry = ArchiveEntry();
+  if (entry) checkpoints_.BeginArchiving();
+  return entry;
 }
 
 // Records that do not fit follow something that is lost: entries, or a checkpoint.

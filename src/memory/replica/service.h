@@ -38,6 +38,11 @@ struct Options {
   size_t read_memory_size = 64 * kMiB;
   // Puts are refused while the files' indexes and the retry tables take more than this.
   size_t index_memory_size = SIZE_MAX;
+  // So many removal marks keep their checkpoints, or up to half as many again. The rest are
+  // archived.
+  size_t recent_mark_count = 1024;
+  // A start that finds more in the archive forgets all but half as many, and counts that as a loss.
+  size_t archived_mark_count_max = 500'000;
 };
 
 // All that a memory node's logic gets from outside. It must outlive the service.

@@ -46,6 +46,7 @@ void DrawNodes(Chance& chance, Settings& settings) {
   settings.replica.verb_latency = chance.OneIn(2) ? 0us : 2us;
   settings.replica.job_count_max = chance.Between(1, 3);
   settings.replica.recycling_rate = settings.replica.journal_size % 2 * kGiB;
+  if (settings.replica.journal_size % 3 == 0) settings.replica.recent_mark_count = 0;
 
   // From just enough for a few segments in each range, so that the pool fills up.
   const size_t needed = std::max(512 * kKiB, 64 * settings.value_size_max);

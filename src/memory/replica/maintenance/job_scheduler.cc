@@ -84,6 +84,7 @@ void JobScheduler::Look() {
   StartRepairs();
   StartRewrite();
   StartMerges();
+  mark_archiver_.StartIfDue();
 
   const bool relaxed = node_.log_pressure() <= kFlushPressure && !budget_.verdict().tight;
   look_delay_ = relaxed ? kDelayPerReplica * static_cast<int>(candidates_.size()) : 0us;

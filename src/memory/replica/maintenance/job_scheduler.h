@@ -4,6 +4,7 @@
 
 #include "memory/replica/maintenance/disk_budget.h"
 #include "memory/replica/maintenance/job_runner.h"
+#include "memory/replica/maintenance/mark_archiver.h"
 #include "memory/replica/maintenance/spare_keeper.h"
 #include "memory/replica/repair/repair.h"
 #include "memory/replica/repair/scrubber.h"
@@ -80,6 +81,7 @@ class JobScheduler {
   JobContext context_;  // With a gate of its own, which pressure on the pool does not open.
   std::map<RangeId, Repair> repairs_;
   Scrubber scrubber_;
+  MarkArchiver mark_archiver_{node_, loop_, offloader_};
 };
 
 }  // namespace weir::replica
