@@ -111,7 +111,7 @@ void UpdateMap(const ClusterState& state, const ClusterView& cluster_view, Plan&
 
 struct Planner::Look {
   std::optional<size_t> LaneOf(const LaneId& lane_id) const {
-    const auto it = lane_numbers.find({lane_id.node, lane_id.lane});
+    const auto it = lane_numbers.find(Lane(lane_id.node, lane_id.lane));
     return it == lane_numbers.end() ? std::nullopt : std::optional(it->second);
   }
   // A draining node keeps its ranges while no other answers.
@@ -138,7 +138,7 @@ struct Planner::Look {
   const Stalls& stalls;
   ClusterView cluster_view;
   std::vector<LaneId> lanes;  // Those that answered.
-  std::map<std::pair<std::string, uint32_t>, size_t> lane_numbers;
+  absl::flat_hash_map<Lane, size_t> lane_numbers;
   size_t open_lane_count = 0;
   uint64_t range_size = 0;
   Plan plan;
@@ -196,9 +196,9 @@ Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& surve
 }
 
 void Planner::UpdatePaces(const Look& look) {
-  std::map<RangeId, Pace> earlier = std::exchange(paces_, {});
+  paces_.Follow(look.cluster_view);
   for (const RangeView& view : look.cluster_view.ranges) {
-    Pace& pace = paces_[view.id()] = std::move(earlier[view.id()]);
+    Pace& pace = paces_.at(view.id());
     if (view.served != nullptr && pace.route != view.route) {
       if (pace.route.range.id == 0 || pace.route.range.bounds != view.bounds())
         pace.reshaped_at = look.now;
@@ -292,8 +292,8 @@ void Planner::ReturnRanges(Look& look) {
 
 // Without a quorum, a take-over would not finish.
 bool Planner::CanMove(const Look& look, const RangeView& view) const {
-  return view.served && view.votes().IsQuorum(view.served->caught_up) && view.takers.empty() &&
-         look.now >= paces_.at(view.id()).busy_until;
+  return view.served && (view.IsWhole() || view.votes().IsQuorum(view.served->caught_up)) &&
+         view.takers.empty() && look.now >= paces_.at(view.id()).busy_until;
 }
 
 bool Planner::IsGreeted(const Look& look, const LaneId& lane_id) const {
@@ -499,7 +499,7 @@ std::vector<ReplicaBalancer::Candidate> Planner::FreeToSpread(const Look& look) 
                              view.bytes() <= std::max(look.range_size / 4, kNewTailBytes);
     // Copies are placed to suit their owners, so those settle first.
     if (!is_new_tail && (age < kSplittingTime || !look.plan.takes.empty())) continue;
-    const bool has_laggard = view.CaughtUp().size() < kReplicaCount;
+    const bool has_laggard = !view.bytes_if_plain && view.CaughtUp().size() < kReplicaCount;
     candidates.push_back(
         {&view, is_new_tail, look.now - pace.owned_since, has_laggard, !traffic_.idle()});
   }

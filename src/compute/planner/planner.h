@@ -124,7 +124,7 @@ class Planner {
   Joins joins_;
   Repairs repairs_;
   ReplicaBalancer replica_balancer_;
-  std::map<RangeId, Pace> paces_;
+  ByRange<Pace> paces_;
   std::map<std::string, Instant> greeted_at_;  // For the nodes that answer and have no range.
   std::vector<Instant> load_splits_;           // The recent ones, in order.
   Instant loaded_at_ = Instant::min();

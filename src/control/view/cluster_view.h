@@ -2,6 +2,7 @@
 
 #include "common/base/lists.h"
 #include "control/etcd/records.h"
+#include "control/view/copies_by_node.h"
 #include "control/view/survey.h"
 #include "protocol/topology/votes.h"
 
@@ -25,9 +26,13 @@ struct RangeView {
   // Once a range below has an owner, members that lack this one may yet make it, or it may be gone.
   bool awaits_lower = false;
   // By memory node, whether that is a member or not.
-  std::map<std::string, const wire::ReplicaSummary*> replicas;
+  CopiesByNode replicas;
   // Those of them that are neither filled nor freed for now, with their first quorum::LastKeys.
   std::map<std::string, Bounds> kept;
+  // Set for nearly all ranges, so that nobody need look at their copies: it is served, and has
+  // three members, all caught up and with its very bounds, and no other copy. This is then its
+  // bytes().
+  std::optional<uint64_t> bytes_if_plain;
 
   RangeId id() const { return route.range.id; }
   const Bounds& bounds() const { return route.range.bounds; }
@@ -49,7 +54,7 @@ struct RangeView {
            served->caught_up.size() == kReplicaCount;
   }
   // Whether it is served, and can commit.
-  bool HasQuorum() const { return confirmed || votes().IsQuorum(CaughtUp()); }
+  bool HasQuorum() const { return bytes_if_plain || confirmed || votes().IsQuorum(CaughtUp()); }
   // Whether it cannot, and may be waiting for a member whose copy is kept.
   bool IsHeldUp() const;
   // The memory node with the largest copy among the voters that have these very bounds; or empty.

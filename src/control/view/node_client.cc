@@ -31,11 +31,11 @@ void NodeClient::Ask(const io::Endpoint& endpoint, const std::shared_ptr<Round>&
   const bool awaited = !peer.silent;
   if (awaited) ++round->awaited;
   const Instant deadline = loop_.now() + kSurveyTimeout;
-  auto on_result = [this, &peer, &answer, round, awaited, deadline](const auto& result) {
+  auto on_result = [this, &peer, &answer, round, awaited, deadline](auto& result) {
     peer.silent = !result.ok() && loop_.now() >= deadline;
     if (round->awaited == 0) return;
     if (result.ok()) {
-      answer.reply = result.reply;
+      answer.reply = std::move(result.reply);
       answer.delay = loop_.now() - (deadline - kSurveyTimeout);
     } else {
       answer.trouble = result.detail;

@@ -14,7 +14,7 @@ constexpr double kFillMaxUnderWay = 0.92;
 constexpr double kSetUpBytes = kMiB;
 
 const wire::ReplicaSummary* CopyOn(const RangeView& view, std::string_view node) {
-  const auto copy = view.replicas.find(std::string(node));
+  const auto copy = view.replicas.find(node);
   return copy == view.replicas.end() ? nullptr : copy->second;
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
 
 #include "control/view/cluster_view.h"
 #include "control/view/links.h"
@@ -100,7 +101,7 @@ class Placement {
   absl::flat_hash_map<std::string_view, size_t> indexes_;
   absl::flat_hash_set<std::pair<RangeId, size_t>> expected_;  // With the nodes' numbers.
   absl::flat_hash_map<RangeId, RelativeLoad> relative_loads_;
-  std::map<Lane, Links> links_;
+  absl::node_hash_map<Lane, Links> links_;
 };
 
 }  // namespace weir::control
