@@ -154,8 +154,11 @@ void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
   });
 }
 
-void CallServer::Handle(ReplyTo to, const wire::Inventory& /*request*/) {
-  server_.Reply(to, TakeInventory(node_));
+void CallServer::Handle(ReplyTo to, const wire::Inventory& request) {
+  if (request.intervals.size() > wire::Inventory::kIntervalCountMax) {
+    return server_.Fail(to, Code::kInvalid, "too many intervals");
+  }
+  server_.Reply(to, TakeInventory(node_, request));
 }
 
 void CallServer::Handle(ReplyTo to, const wire::MiddleKey& request) {

@@ -68,6 +68,7 @@ bool Contents::Add(std::string_view records, const pool::Block& block, bool chec
       if (!CutAt(record->start())) return false;
     }
     tail_.Append(*record, block);
+    if (record->kind() == log::Kind::kJoin) last_join_end_ = end();
     if (log::Pin pin; record->kind() == log::Kind::kPin && Decode(record->body(), pin)) {
       unapplied_pins_[record->start()] = pin.position;
     }

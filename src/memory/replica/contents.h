@@ -53,6 +53,8 @@ class Contents {
   Position applied() const { return state_.position(); }
   Position end() const { return tail_.end().position; }
   const log::RangeState& state() const { return state_; }
+  // False if it surely has no join to apply.
+  bool may_widen() const { return last_join_end_ > applied(); }
   LogTail& tail() { return tail_; }
   store::Tree& tree() { return *tree_; }
 
@@ -67,6 +69,7 @@ class Contents {
   LogTail tail_;
   std::unique_ptr<store::Tree> tree_;
   log::Progress progress_;
+  Position last_join_end_ = 0;
   // What they pin, by the start of their records. A new owner's floor may pass a pin that has
   // committed, if a split has since taken it out of the range.
   std::map<Position, Position> unapplied_pins_;

@@ -5,6 +5,7 @@
 
 #include "common/io/loop/thread_pool.h"
 #include "common/io/net/test_peer.h"
+#include "memory/replica/inventory.h"
 #include "memory/replica/maintenance/job_scheduler.h"
 #include "memory/replica/restart/recovery.h"
 #include "memory/store/file_set.h"
@@ -99,6 +100,25 @@ class ReplicaTest : public testing::Test {
   ReplicaTest() { spdlog::set_level(spdlog::level::off); }
   ~ReplicaTest() override { spdlog::set_level(spdlog::level::info); }
 };
+
+TEST_F(ReplicaTest, AnInventoryOfSomeKeysHasTheCopiesThatHaveAppliedOrLoggedThem) {
+  NodeRun run;
+  run.Found();
+  run.Log(log::Kind::kSplit, log::Split{"m", kChild});
+  const auto holders = [&](std::vector<Bounds> intervals) {
+    std::vector<RangeId> ranges;
+    for (const auto& copy : TakeInventory(run.node, {std::move(intervals)}).replicas) {
+      ranges.push_back(copy.route.range.id);
+    }
+    return ranges;
+  };
+  EXPECT_EQ(holders({Bounds{"a", "m"}}), std::vector{kRange});
+  EXPECT_EQ(holders({Bounds{"m", ""}}), std::vector{kChild});
+  EXPECT_EQ(holders({Bounds{"a", "b"}, Bounds{"x", "y"}}), (std::vector{kRange, kChild}));
+  const std::string retries = Encoded(log::RetryTable::Image{});
+  ASSERT_TRUE(run.Append(log::Kind::kJoin, log::Join{.end = "", .retries = retries}).ok());
+  EXPECT_EQ(holders({Bounds{"m", ""}}), (std::vector{kRange, kChild}));
+}
 
 TEST_F(ReplicaTest, APowerCutLeavesADiscardedReplicaWholeOrEmpty) {
   bool finished = false;

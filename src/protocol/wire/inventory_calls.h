@@ -111,8 +111,12 @@ struct Inventory {
                 log_bytes_used, log_bytes_max, disk_bytes_usable, disk_bytes_for_puts, continuity,
                 forgotten, disk_trouble, fetched_bytes, departures, lost_checkpoints)
   };
+  static constexpr size_t kIntervalCountMax = 64;
 
-  WEIR_FIELDS()
+  // Unless it is empty, the reply may leave out the copies that have none of these keys, applied or
+  // logged, and lists no range as forgotten.
+  std::vector<Bounds> intervals;
+  WEIR_FIELDS(intervals)
 };
 
 // A key near the middle of the range's bytes; empty if there is none.

@@ -66,7 +66,8 @@ Duration Peer::lag() const {
   return verbs_ == nullptr ? 0ns : verbs_->lag();
 }
 
-void Peer::AskInventory(OnInventory done) {
+void Peer::AskInventory(const Bounds& keys, OnInventory done) {
+  next_inventory_.intervals.push_back(keys);
   await_next_inventory_.push_back(std::move(done));
   if (!inventory_asked_) SendInventoryCall();
 }
@@ -75,8 +76,11 @@ void Peer::SendInventoryCall() {
   inventory_asked_ = !await_next_inventory_.empty();
   if (!inventory_asked_) return;
   auto waiters = std::exchange(await_next_inventory_, {});
-  calls_.Call(wire::Inventory{}, [this, waiters = std::move(waiters)](const auto& result) mutable {
-    for (OnInventory& waiter : waiters) waiter(result);
+  wire::Inventory request = std::exchange(next_inventory_, {});
+  if (request.intervals.size() > wire::Inventory::kIntervalCountMax) request.intervals = {Bounds()};
+  calls_.Call(request, [this, waiters = std::move(waiters)](const auto& result) mutable {
+    const IndexedInventory inventory(result.reply.replicas);
+    for (OnInventory& waiter : waiters) waiter(result.ok() ? &inventory : nullptr);
     SendInventoryCall();
   });
 }

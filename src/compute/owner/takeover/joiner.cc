@@ -174,7 +174,7 @@ void Joiner::Clear(Epoch lower_epoch, Epoch lower_joined) {
   };
   log_.AfterRound(log_.NextRound(), lifetime_.Guard([this, visit, done](bool ours) {
     clearing_ = ours;
-    if (ours) search_.emplace(lane_, std::vector<std::string>(), visit, done);
+    if (ours) search_.emplace(lane_, log_.range().bounds, std::vector<std::string>(), visit, done);
   }));
 }
 

@@ -82,9 +82,10 @@ void Takeover::CheckFounded() {
   const auto visit = [this](const std::string& /*node*/, const wire::ReplicaSummary& copy) {
     founded_ = founded_ || (copy.route.range.id == take_.range.id && !quorum::IsBeingFounded(copy));
   };
-  search_.emplace(lane_, Names(), visit, [this](const std::set<std::string>& /*missing*/) {
-    founded_ ? Attempt() : std::exchange(done_, nullptr)(std::nullopt);
-  });
+  search_.emplace(lane_, Bounds(), Names(), visit,
+                  [this](const std::set<std::string>& /*missing*/) {
+                    founded_ ? Attempt() : std::exchange(done_, nullptr)(std::nullopt);
+                  });
 }
 
 // Another recovery or a join may have given the keys to other replicas, of which a fence would show
@@ -99,7 +100,7 @@ void Takeover::CheckRecoveryOrder() {
       old_copies_.emplace_back(node, copy);
     }
   };
-  search_.emplace(lane_, Names(), visit, [this](const std::set<std::string>& missing) {
+  search_.emplace(lane_, Bounds(), Names(), visit, [this](const std::set<std::string>& missing) {
     const auto fell_silent = [&](const std::string& node) { return missing.contains(node); };
     if (expired_ || HasLaterSource() || std::ranges::any_of(take_.surveyed, fell_silent)) {
       return Expire();
@@ -328,7 +329,8 @@ void Takeover::LookForLaterLog(log::Rank rank) {
     const bool later = log::Rank{copy.logged_epoch, copy.logged_end} > rank;
     if (copy.route.range.id == take_.range.id && later) later_logs_on_.push_back(node);
   };
-  search_.emplace(lane_, Names(), visit, [](const std::set<std::string>& /*missing*/) {});
+  search_.emplace(lane_, BestLog()->range.bounds, Names(), visit,
+                  [](const std::set<std::string>& /*missing*/) {});
 }
 
 // They must remember it, or the next lane would serve what is left, and the status could not say
@@ -383,7 +385,7 @@ void Takeover::SearchAllNodes(const quorum::Verdict& verdict) {
     if (log.history.rank() < evidence_.committed) return RetrySoon("another node has a later log");
     Recheck(verdict);
   };
-  search_.emplace(lane_, verdict.basis, visit, done);
+  search_.emplace(lane_, log.range.bounds, verdict.basis, visit, done);
 }
 
 void Takeover::Recheck(const quorum::Verdict& verdict) {
