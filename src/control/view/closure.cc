@@ -75,7 +75,7 @@ std::optional<Closure> WhyClosed(const RangeView& view, const ClusterState& stat
                           std::ranges::all_of(view.replicas, [](const auto& copy) {
                             return quorum::IsBeingFounded(*copy.second);
                           }));
-  if (verdict.adoptable() && !ordered) return std::nullopt;
+  if (verdict.adoptable() && !ordered && !view.only_outsider_has_copy) return std::nullopt;
   Closure closure{.absent = verdict.silent,
                   .restarted = verdict.restarted,
                   .elsewhere = NamedElsewhere(view, state, survey),

@@ -92,6 +92,15 @@ void SettleReplicaSet(const ClusterState& state, const Survey& survey, RangeView
 void AddLastCopy(const ClusterState& state, const Survey& survey, RangeView& view) {
   std::vector<std::string>& members = view.route.range.replicas;
   if (view.confirmed || view.replicas.empty() || MayHaveCopy(members, view, state, survey)) return;
+  const auto may_split_it_off = [&start = view.bounds().start](const wire::ReplicaSummary& copy) {
+    const Bounds& bounds = copy.route.range.bounds;
+    return copy.standing != wire::Standing::kForgetful && bounds.start < start &&
+           bounds.Contains(start);
+  };
+  view.only_outsider_has_copy = std::ranges::none_of(members, [&](const std::string& node) {
+    const wire::Inventory::Reply* inventory = survey.FindInventory(node);
+    return inventory != nullptr && std::ranges::any_of(inventory->replicas, may_split_it_off);
+  });
   members.push_back(std::ranges::find(view.replicas, view.BestCopy(), &Copy::second)->first);
 }
 

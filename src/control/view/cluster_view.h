@@ -25,6 +25,8 @@ struct RangeView {
   bool may_be_joined = false;
   // Once a range below has an owner, members that lack this one may yet make it, or it may be gone.
   bool awaits_lower = false;
+  // No member has a copy or can still make one. The last in `route` is another node, which has.
+  bool only_outsider_has_copy = false;
   // By memory node, whether that is a member or not.
   CopiesByNode replicas;
   // Those of them that are neither filled nor freed for now, with their first quorum::LastKeys.
