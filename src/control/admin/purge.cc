@@ -39,6 +39,7 @@ void Purge::Call(const io::Endpoint& endpoint, const Request& request, std::stri
 }
 
 void Purge::Step(const ClusterState& state, const ClusterView& cluster_view, Done done) {
+  if (ShowsRecovery(cluster_view)) return done({.recovered = true});
   done_ = std::move(done);
   bounds_.clear();
   unanswered_ = 1;
@@ -56,6 +57,15 @@ void Purge::End(const ClusterState& state, Done done) {
          [](const auto& /*reply*/) {});
   }
   OnAnswer();
+}
+
+bool Purge::ShowsRecovery(const ClusterView& cluster_view) {
+  Epoch highest = 0;
+  for (const RangeView& view : cluster_view.ranges) {
+    if (!view.bounds().Intersect(keys_).empty()) highest = std::max(highest, view.route.epoch);
+  }
+  if (!first_epoch_) first_epoch_ = highest;
+  return RecoveredBetween(*first_epoch_, highest);
 }
 
 // A range that is split off in the last step has a clean retry table, and needs only a position.
@@ -123,7 +133,7 @@ void Purge::OnAnswer() {
   if (repeated && !complete) EndStage();
   std::ranges::sort(waits_, {},
                     [](const Wait& wait) { return std::tie(wait.working, wait.cause); });
-  std::exchange(done_, nullptr)({complete, std::exchange(waits_, {})});
+  std::exchange(done_, nullptr)({.complete = complete, .waits = std::exchange(waits_, {})});
 }
 
 bool Purge::RangesTile() const {
@@ -164,6 +174,10 @@ absl::Status PurgeKeys(const Access& access, const Bounds& keys, Duration patien
     round = await([&](Purge::Done done) {
       purge.Step(console.state(), console.cluster_view(), std::move(done));
     });
+    if (round.recovered) {
+      round.waits = {{"a recovery may have brought deleted keys back, so first delete them again"}};
+      break;
+    }
     if (round.waits.empty()) continue;
     const Purge::Wait& first = round.waits.front();
     if (first.working || round.waits != last_waits) moved_at = Now();

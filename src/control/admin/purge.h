@@ -27,6 +27,7 @@ class Purge {
   };
   struct Round {
     bool complete = false;
+    bool recovered = false;  // Some of the keys, which may have undone deletes. The purge must end.
     std::vector<Wait> waits;  // Those that are working come last.
   };
   using Done = absl::AnyInvocable<void(Round)>;
@@ -44,6 +45,7 @@ class Purge {
   template <class Request, class OnReply>
   void Call(const io::Endpoint& endpoint, const Request& request, std::string subject,
             const OnReply& on_reply);
+  bool ShowsRecovery(const ClusterView& cluster_view);
   void AskOwners(const ClusterView& cluster_view);
   void AskMemoryNodes(const ClusterState& state, const ClusterView& cluster_view);
   void OnAnswer();
@@ -57,6 +59,7 @@ class Purge {
   Stage stage_ = Stage::kFinding;
   uint64_t number_ = 0;  // The result of the first step.
   Instant forget_at_;
+  std::optional<Epoch> first_epoch_;  // The highest in the first round.
   std::map<RangeId, wire::Stamp> marks_;
 
   // Of the round under way.

@@ -428,7 +428,7 @@ class Simulation {
   std::vector<std::unique_ptr<Client>> clients_;
   Nemesis nemesis_;
   Auditor auditor_;
-  PurgingOperator purge_{network_, settings_, cluster_, planner_, recorder_.history()};
+  PurgingOperator purge_{network_, settings_, cluster_, planner_, recorder_};
   const uint64_t differences_before_ = DifferenceCount();
   // For the current round of calls after healing.
   uint64_t paced_before_ = 0;

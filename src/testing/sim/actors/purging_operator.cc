@@ -48,11 +48,11 @@ std::set<ValueId> DeadValues(const History& history, const Bounds& keys) {
 }  // namespace
 
 PurgingOperator::PurgingOperator(Network& network, const Settings& settings, Cluster& cluster,
-                                 Planner& planner, const History& history)
+                                 Planner& planner, const Recorder& recorder)
     : Node(network, settings, "purging-operator"),
       cluster_(cluster),
       planner_(planner),
-      history_(history),
+      recorder_(recorder),
       loop_(process_.emplace(network, host_).AddLoop()) {}
 
 void PurgingOperator::BeginAfter(Duration delay) {
@@ -78,12 +78,15 @@ void PurgingOperator::Step() {
   for (const auto& node : cluster_.memories) boot_ids_.push_back(node->boot_id());
   const auto on_round = [this](const control::Purge::Round& round) {
     if (round.complete) return SearchDisks();
+    if (round.recovered) return waits_for_.clear();
     waits_for_ = round.waits.empty() ? "its next round" : round.waits.front().cause;
     world().Note("the purge waits: {}", waits_for_);
     timer_.After(round.waits.empty() ? 0ms : world().calm() ? 250ms : settings_.survey_period);
   };
   node_client_.TakeSurvey(
       state_, /*with_inventories=*/true, [=, this](const control::Survey& survey) {
+        // A recovery before the first look has made some of them live again.
+        if (!std::exchange(has_stepped_, true) && recorder_.has_loss()) dead_.clear();
         purge_->Step(state_, control::ClusterView::Draw(state_, survey), on_round);
       });
 }

@@ -4,7 +4,7 @@
 
 #include "control/admin/purge.h"
 #include "testing/sim/actors/planner.h"
-#include "testing/sim/checks/history.h"
+#include "testing/sim/checks/recorder.h"
 
 namespace weir::sim {
 
@@ -13,7 +13,7 @@ namespace weir::sim {
 class PurgingOperator final : public Node {
  public:
   PurgingOperator(Network& network, const Settings& settings, Cluster& cluster, Planner& planner,
-                  const History& history);
+                  const Recorder& recorder);
   ~PurgingOperator() { process_->Stop(); }
 
   void BeginAfter(Duration delay);
@@ -27,12 +27,14 @@ class PurgingOperator final : public Node {
 
   Cluster& cluster_;
   Planner& planner_;
-  const History& history_;
+  const Recorder& recorder_;
+  const History& history_ = recorder_.history();
   Loop& loop_;
   control::NodeClient node_client_{loop_};
   control::ClusterState state_;
   std::optional<control::Purge> purge_;
   std::set<ValueId> dead_;
+  bool has_stepped_ = false;
   std::vector<uint64_t> boot_ids_;  // At the start of the round. A restart may bring an old disk.
   std::string waits_for_;
   io::Timer timer_{loop_, [this] { Step(); }};
