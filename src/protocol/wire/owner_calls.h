@@ -340,8 +340,11 @@ struct Take {
   bool sole_copy = false;
   // With `accept_loss`: the memory nodes that answered when the order was planned.
   std::vector<std::string> surveyed;
+  // With `accept_loss`: what quorum::RangeBelow found then, or a range just reopened below, ends
+  // here.
+  std::string end_below;
   WEIR_FIELDS(range, epoch, found, accept_loss, yields, absent, optional, donor, ancestor,
-              ancestor_joined, sole_copy, surveyed)
+              ancestor_joined, sole_copy, surveyed, end_below)
 };
 
 // Splits the range that holds the key, at the start of the key's group; a no-op if a range starts
