@@ -84,6 +84,12 @@ class PolledClient final : public Client {
   void CloseSnapshot(std::string_view id, CloseCallback done) override {
     store().CloseSnapshot(id, std::move(done));
   }
+  void OpenFeed(const FeedQuery& query, OpenCallback done) override {
+    store().OpenFeed(query, std::move(done));
+  }
+  void ReadFeed(const FeedRead& read, FeedCallback done) override {
+    store().ReadFeed(read, std::move(done));
+  }
   void ActFor(uint64_t party) override { store().ActFor(party); }
 
   void Poll(std::chrono::nanoseconds timeout) override {

@@ -1,5 +1,7 @@
 #include "client/router.h"
 
+#include "client/feed/feed_opening.h"
+#include "client/feed/feed_reading.h"
 #include "client/reads/lasting_snapshot.h"
 #include "client/reads/multi_get.h"
 #include "client/reads/scan.h"
@@ -29,6 +31,26 @@ Status Validate(const SnapshotQuery& query, const Bounds& interval) {
     return {Status::Code::kInvalid, "a snapshot's TTL must be above 0, and 24 hours at most"};
   }
   return {};
+}
+
+Status Validate(const FeedQuery& query, const Bounds& interval, SnapshotId& id) {
+  if (query.reserved != Reserved{}) return wire::kUnknownField;
+  if (interval.empty()) return {Status::Code::kInvalid, "a feed's start must be below its end"};
+  if (!query.snapshot) return {};
+  const Status status = id.Parse(*query.snapshot);
+  return status.ok() ? id.Covers(interval) : status;
+}
+
+Status Validate(const FeedRead& read, FeedCursor& cursor, std::optional<FeedCursor>& until) {
+  if (read.reserved != Reserved{}) return wire::kUnknownField;
+  if (read.limit == 0) return {Status::Code::kInvalid, "a feed's limit must be above 0"};
+  if (read.wait < 0ms || read.wait > kFeedWaitMax) {
+    return {Status::Code::kInvalid, "a read of a feed may wait for an hour at most"};
+  }
+  if (const Status status = cursor.Parse(read.cursor); !status.ok() || !read.until) return status;
+  if (const Status status = until.emplace().Parse(*read.until); !status.ok()) return status;
+  if (until->interval().Intersect(cursor.interval()) == cursor.interval()) return {};
+  return {Status::Code::kInvalid, "the cursor to read up to must cover the feed's interval"};
 }
 
 // Checks and admits each operation, and hands it to the part that carries it out.
@@ -105,6 +127,29 @@ class LoopRouter final : public Router {
     const Status status = Admit(id.Parse(text), text.size());
     if (!status.ok()) return AnswerLater([done = std::move(done), status] { done(status); });
     reads_.Add<Closing>(id, *allowance_, std::move(done)).Start();
+  }
+
+  void OpenFeed(const FeedQuery& query, OpenCallback done) override {
+    Bounds interval = IntervalOf(query.start, query.end);
+    SnapshotId id;
+    const Status status = Admit(Validate(query, interval, id), SizeOf(interval));
+    if (!status.ok()) return AnswerEmpty(std::move(done), status);
+    Allowance::Share share(*allowance_, SizeOf(interval));
+    reads_.Add<FeedOpening>(std::move(interval), id.number, std::move(share), std::move(done))
+        .Start();
+  }
+
+  void ReadFeed(const FeedRead& read, FeedCallback done) override {
+    FeedCursor cursor;
+    std::optional<FeedCursor> until;
+    const Status validity = Validate(read, cursor, until);
+    const size_t size = cursor.held_size();
+    const Status status = Admit(validity, size);
+    if (!status.ok()) return AnswerEmpty(std::move(done), status);
+    reads_
+        .Add<FeedReading>(std::move(cursor), until, read, Allowance::Share(*allowance_, size),
+                          std::move(done))
+        .Start();
   }
 
   void ActFor(uint64_t party) override { dispatcher_.ActFor(party); }

@@ -28,6 +28,7 @@ struct ComputeOptions {
   std::string resp = "127.0.0.1:6379";             // --resp HOST:PORT
   uint64_t range_size = kGiB;                      // --range-size
   Duration lease_timeout = 100ms;                  // --lease-timeout
+  Duration feed_retention = 1h;                    // --feed-retention
   Duration replace_after = 60s;                    // --replace-after
   Duration turn_spacing = io::kSpacingMaxDefault;  // --turn-spacing
   bool fixed_replicas = false;                     // --fixed-replicas

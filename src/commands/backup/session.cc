@@ -64,7 +64,9 @@ absl::StatusOr<client::SnapshotId> Session::Open(Duration ttl) {
     Finish(status.ok() ? id.Parse(text) : status);
   };
   for (Retries retries(target_, worker_pool_);;) {
-    Await([&] { reads_.Add<client::Opening>(Bounds{}, ttl, allowance_, done).Start(); });
+    Await([&] {
+      reads_.Add<client::Opening>(Bounds{}, ttl, allowance_, done, client::KeepLog::kNo).Start();
+    });
     if (code_ == Code::kOk) return id;
     WEIR_TRY(retries.OnFailure("take a snapshot", *code_, message_));
   }

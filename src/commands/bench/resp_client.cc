@@ -80,6 +80,14 @@ class RespClient final : public Client {
     loop_->Defer([done = std::move(done)] { done(kUnsupported); });
   }
 
+  void OpenFeed(const FeedQuery&, OpenCallback done) override {
+    loop_->Defer([done = std::move(done)] { done(kUnsupported, {}); });
+  }
+
+  void ReadFeed(const FeedRead&, FeedCallback done) override {
+    loop_->Defer([done = std::move(done)] { done(kUnsupported, {}); });
+  }
+
   void Poll(std::chrono::nanoseconds timeout) override {
     for (Shard& shard : shards_) {
       if (shard.pool) shard.pool->EndBatch();

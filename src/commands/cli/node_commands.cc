@@ -117,6 +117,8 @@ void AddCompute(CLI::App& app) {
   command.add_flag("--allow-flush", options.allow_flush,
                    "Let FLUSHALL and FLUSHDB delete all keys");
   AddSizeFlag(command, "--range-size", options.range_size, "Split ranges larger than this");
+  AddDurationFlag(command, "--feed-retention", options.feed_retention,
+                  "How long a reader of the change feed may be away");
   AddDurationFlag(command, "--lease-timeout", options.lease_timeout,
                   "Others take over this node's ranges when it is silent for this long");
   AddDurationFlag(command, "--turn-spacing", options.turn_spacing,

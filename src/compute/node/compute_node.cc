@@ -153,7 +153,8 @@ class ComputeNode final : public Node {
                                 .ack_disk = node.ack_disk,
                                 .shares = budgets_.owner,
                                 .worker = &worker_,
-                                .standby_patience = wire::FailoverStep(options_.lease_timeout)});
+                                .standby_patience = wire::FailoverStep(options_.lease_timeout),
+                                .feed_retention = options_.feed_retention});
     // The router learns of other nodes from this node's lanes, which answer from the directory.
     redis_port_->AddLane(*lane.loop, {lane_id.address}, lease_holder_->lease_periods(),
                          {.node_name = node.name, .allow_flush = options_.allow_flush});
@@ -201,6 +202,9 @@ absl::StatusOr<std::unique_ptr<Node>> StartComputeNode(const ComputeOptions& opt
     return absl::InvalidArgumentError("--range-size must be at least " + FormatSize(kRangeSizeMin));
   }
   WEIR_TRY(CheckTimes(options.lease_timeout, options.turn_spacing));
+  if (options.feed_retention < 1s || options.feed_retention > 30 * 24h) {
+    return absl::InvalidArgumentError("--feed-retention must be from 1s to 720h");
+  }
   const auto budgets = PlanComputeBudgets(options.node);
   WEIR_TRY(budgets.status());
   WEIR_TRY(PlanComputeDescriptors(io::DescriptorCountMax(), options.node.lanes).shortage);

@@ -12,6 +12,8 @@ Gauge lag("weir_owner_replica_lag_bytes", "Committed log that a memory node has 
           "replica");
 Gauge differing("weir_owner_replicas_differing",
                 "Copies on a memory node whose rows differ from the other copies'", "replica");
+Gauge followed("weir_feed_ranges",
+               "Ranges that this node serves, and whose log is kept for the change feed");
 
 }  // namespace
 
@@ -20,10 +22,12 @@ Gauges::Gauges()
       without_quorum_(without_quorum),
       copies_behind_(copies_behind),
       lag_(lag),
-      differing_(differing) {}
+      differing_(differing),
+      followed_(followed) {}
 
 void Gauges::Update(std::map<RangeId, Claim>& claims) {
   int64_t served_count = 0;
+  int64_t followed_count = 0;
   int64_t without_quorum_count = 0;
   Gauge::Levels behind;
   Gauge::Levels lags;
@@ -37,6 +41,7 @@ void Gauges::Update(std::map<RangeId, Claim>& claims) {
     for (const wire::Difference& difference : claim.serving()->comparer().differences()) {
       odd_nodes.insert(difference.nodes.begin(), difference.nodes.end());
     }
+    followed_count += log->state().feed.stream() != 0 ? 1 : 0;
     for (const Follower& follower : log->followers()) {
       if (!follower.member()) continue;
       behind[follower.peer().name()] += follower.caught_up() ? 0 : 1;
@@ -45,6 +50,7 @@ void Gauges::Update(std::map<RangeId, Claim>& claims) {
     }
   }
   served_.Set(served_count);
+  followed_.Set(followed_count);
   without_quorum_.Set(without_quorum_count);
   copies_behind_.SetAll(std::move(behind));
   lag_.SetAll(std::move(lags));

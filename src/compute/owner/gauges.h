@@ -18,6 +18,7 @@ class Gauges {
   Gauge::Part copies_behind_;
   Gauge::Part lag_;
   Gauge::Part differing_;
+  Gauge::Part followed_;
 };
 
 }  // namespace weir::owner

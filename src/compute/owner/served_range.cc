@@ -286,6 +286,17 @@ void ServedRange::Serve(rpc::ReplyTo to, const wire::Renew& request) {
   pins_.Renew(request.snapshot) ? ReplyOnceCommitted(to, reply) : ReplyOnceConfirmed(to, reply);
 }
 
+void ServedRange::Serve(rpc::ReplyTo to, const wire::OpenFeed& request) {
+  if (request.snapshot == 0) {
+    if (!RefuseIfForeign(to, request.at)) feed_.Open(to, request.at.position, /*is_pinned=*/false);
+    return;
+  }
+  const log::Pin* pin = log_.state().FindPin(request.snapshot);
+  Covers(pin, request.interval.Intersect(log_.range().bounds))
+      ? feed_.Open(to, pin->position, /*is_pinned=*/true)
+      : ExpireOnceConfirmed(to);
+}
+
 void ServedRange::Serve(rpc::ReplyTo to, const wire::Reconfigure& request) {
   if (request.replicas.size() != wire::kReplicaCount ||
       std::set(request.replicas.begin(), request.replicas.end()).size() != wire::kReplicaCount ||
@@ -326,6 +337,7 @@ void ServedRange::Abort() {
   writes_.Abort();
   reads_.lookups.Abort(log_);
   reads_.scans.Abort(log_);
+  feed_.Abort();
   log_.GiveUpWaiters();
 }
 

@@ -2,6 +2,7 @@
 
 #include "compute/owner/expiry/prepare_purge.h"
 #include "compute/owner/expiry/range_time.h"
+#include "compute/owner/feed/range_feed.h"
 #include "compute/owner/load_meter.h"
 #include "compute/owner/reads/holds.h"
 #include "compute/owner/reads/pins.h"
@@ -38,6 +39,7 @@ class ServedRange {
   void Serve(rpc::ReplyTo to, const wire::PreparePurge& request) {
     PreparePurge(lane_, log_, time_, to, request);
   }
+  void Serve(rpc::ReplyTo to, const wire::OpenFeed& request);
   void Serve(rpc::ReplyTo to, const wire::Reconfigure& request);
   void Serve(rpc::ReplyTo to, const wire::Evict& request);
 
@@ -62,6 +64,7 @@ class ServedRange {
 
   Replicator& log() { return log_; }
   const Comparer& comparer() const { return comparer_; }
+  RangeFeed& feed() { return feed_; }
   Route route() const { return {log_.range(), log_.epoch(), lane_.options.lane_id}; }
   wire::OwnedRange Report() const;
 
@@ -89,6 +92,7 @@ class ServedRange {
   Reconfigurer reconfigurer_;
   LoadMeter load_;
   Comparer comparer_{lane_, log_};
+  RangeFeed feed_{lane_, log_};
 };
 
 }  // namespace weir::owner

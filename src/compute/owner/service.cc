@@ -55,7 +55,9 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
           wire::Confirm>(rpc::Audience::kTrusted);
     Offer<wire::AwaitMoves>(rpc::Audience::kAll);
     Offer<wire::Cover>(rpc::Audience::kTrusted);
-    lane_.server.Bound<wire::Get, wire::Scan>(loop, lane_.options.shares.connections);
+    Offer<wire::OpenFeed, wire::PollFeed, wire::ReadFeed>(rpc::Audience::kAll);
+    lane_.server.Bound<wire::Get, wire::Scan, wire::PollFeed, wire::ReadFeed>(
+        loop, lane_.options.shares.connections);
     lane_.server.ShedUnderOverload(loop, [this](uint8_t type) {
       if (wire::OwnerCall{type} != wire::Write::kType) return;
       CountRefusal(Refusal::kLane);
@@ -236,17 +238,51 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     if (RefuseIfLong(to, request.key, kBoundSizeMax) || RefuseIfLong(to, interval)) return;
     const ServedRange* of_key = Locate(to, request, {request.key});
     if (of_key == nullptr) return;
+    const std::vector<ServedRange*> ranges = ServedIn(interval);
+    if (request.freeze && !has_waited &&
+        std::ranges::any_of(ranges, &ServedRange::NeedsTimeToHold)) {
+      return HoldOnceTimesCommit(to, request, ranges);
+    }
+    lane_holds_.Serve(to, request, *of_key, ranges);
+  }
+
+  std::vector<ServedRange*> ServedIn(const Bounds& interval) {
     std::vector<ServedRange*> ranges;
     if (ServedRange* first = FindServed({interval.start})) ranges.push_back(first);
     for (auto it = serving_.upper_bound(interval.start);
          it != serving_.end() && interval.Contains(it->first); ++it) {
       ranges.push_back(it->second->serving());
     }
-    if (request.freeze && !has_waited &&
-        std::ranges::any_of(ranges, &ServedRange::NeedsTimeToHold)) {
-      return HoldOnceTimesCommit(to, request, ranges);
+    return ranges;
+  }
+
+  // Like Locate(), for a call of the change feed.
+  template <class Request>
+  ServedRange* LocateFeed(Requester to, const Request& request, std::string_view key) {
+    if (!request.valid()) {
+      lane_.server.Fail(to, Code::kInvalid, "the call of the feed is malformed");
+      return nullptr;
     }
-    lane_holds_.Serve(to, request, *of_key, ranges);
+    return RefuseIfLong(to, request.interval) || RefuseIfLong(to, key, kBoundSizeMax)
+               ? nullptr
+               : Locate(to, request, {key});
+  }
+
+  void Handle(Requester to, const wire::OpenFeed& request) {
+    if (ServedRange* range = LocateFeed(to, request, request.interval.start))
+      range->Serve(to, request);
+  }
+
+  void Handle(Requester to, const wire::ReadFeed& request) {
+    if (ServedRange* range = LocateFeed(to, request, request.interval.start))
+      range->feed().Serve(to, request);
+  }
+
+  void Handle(Requester to, const wire::PollFeed& request) {
+    if (LocateFeed(to, request, request.key) == nullptr) return;
+    std::vector<RangeFeed*> feeds;
+    for (ServedRange* range : ServedIn(request.interval)) feeds.push_back(&range->feed());
+    RangeFeed::Serve(lane_, to, request, feeds);
   }
 
   void HoldOnceTimesCommit(Requester to, const wire::HoldLane& request,

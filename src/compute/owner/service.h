@@ -31,6 +31,8 @@ struct Options {
   // How long a new owner waits before it compares the replicas, and how much it compares at a time.
   Duration comparison_delay = 3s;
   size_t comparison_page_size = kMiB;
+  // How long a reader of the change feed may be away.
+  Duration feed_retention = 1h;
 };
 
 // One lane of a compute node: serves protocol/wire/owner_calls.h for the ranges that it has been

@@ -6,6 +6,7 @@
 
 #include "common/io/disk/read_queue.h"
 #include "common/rpc/server.h"
+#include "memory/replica/feed/feed_server.h"
 #include "memory/replica/maintenance/purger.h"
 #include "memory/replica/reads/lookup_batch.h"
 #include "memory/replica/reads/read_gate.h"
@@ -93,6 +94,7 @@ class CallServer {
   JobContext context_;
   Verifier verifier_{context_, server_};
   Purger purger_{node_, loop_};
+  FeedServer feed_server_{context_, server_, gate_};
   Indexer indexer_;
   io::ReadQueue reads_;
   LookupBatch lookups_;

@@ -99,7 +99,7 @@ void Contents::Learn(log::Progress progress) {
   progress_.floor = std::max(progress_.floor, std::min(progress.floor, progress_.commit));
 }
 
-bool Contents::Apply(OnSplit on_split, log::RangeState::OnJoin on_join) {
+bool Contents::Apply(OnSplit on_split, log::RangeState::OnJoin on_join, OnApplied on_applied) {
   bool understood = true;
   Walk(applied(), [&](const log::Record& record, const pool::Block& block) {
     const Position version = record.end().position;
@@ -117,8 +117,10 @@ bool Contents::Apply(OnSplit on_split, log::RangeState::OnJoin on_join) {
           tree_->Widen(state_.range.bounds.end, version);
           on_join();
         });
-    if (understood) ExtendTimeline(*tree_, record);
-    return understood;
+    if (!understood) return false;
+    ExtendTimeline(*tree_, record);
+    on_applied(record, block);
+    return true;
   });
   unapplied_pins_.erase(unapplied_pins_.begin(), unapplied_pins_.lower_bound(applied()));
   tree_->Retain(RetentionOf(state_, progress_.floor, unapplied_pins_));

@@ -13,6 +13,7 @@ namespace weir::replica {
 //   files ... | start of the tail ... applied ... end
 class Contents {
  public:
+  using OnApplied = absl::FunctionRef<void(const log::Record&, const pool::Block&)>;
   using OnSplit = absl::FunctionRef<void(Contents child)>;
 
   // The tree holds all that the log says up to the state's position.
@@ -31,7 +32,7 @@ class Contents {
   // Requires that the log is the owner's as far as its commit point.
   void Learn(log::Progress progress);
   // Applies what is known to be committed. False if a record cannot be understood.
-  [[nodiscard]] bool Apply(OnSplit on_split, log::RangeState::OnJoin on_join);
+  [[nodiscard]] bool Apply(OnSplit on_split, log::RangeState::OnJoin on_join, OnApplied on_applied);
 
   // Lets go of the pins that the log has ended, even if that is not committed: their time is up.
   void DropEndedPins();

@@ -10,6 +10,7 @@
 
 #include "common/io/disk/recycling_disk.h"
 #include "memory/journal/journal.h"
+#include "memory/replica/feed/log_archive.h"
 #include "memory/replica/restart/disk_id_file.h"
 #include "memory/replica/restart/mark_archive.h"
 #include "memory/replica/restart/receipts.h"
@@ -48,7 +49,7 @@ class Node {
   // The oldest freed replicas that are at rest, once too many have checkpoints.
   std::vector<Replica*> MarksToArchive();
 
-  // With the spare files and the spools.
+  // With the spare files and the spools. Without the log archive, which gives way to all of these.
   uint64_t disk_bytes() const {
     return engine->disk_bytes() + files_disk.spare_bytes() + spool_bytes + journal->disk_bytes();
   }
@@ -71,6 +72,7 @@ class Node {
   MarkArchive mark_archive{environment.files};
   Receipts receipts;  // Not thread-safe.
   io::RecyclingDisk files_disk{environment.files};
+  LogArchive log_archive{files_disk};
   std::unique_ptr<store::Engine> engine;
   std::unique_ptr<journal::Journal> journal;  // Null while it is being replayed.
   // Says that there may be something to flush, merge or save.

@@ -187,6 +187,7 @@ Contents Replica::Open(log::RangeState state, std::shared_ptr<const store::FileS
 
 void Replica::Become(Contents contents, Standing standing) {
   contents_ = std::move(contents);
+  recorder_.Restart(contents_->state());
   standing_ = standing;
   forgotten_ = false;
   ++generation_;
@@ -224,8 +225,17 @@ void Replica::DrainInbox() {
 
 void Replica::ApplyCommitted() {
   if (!contents_->Apply([this](Contents child) { OnSplit(std::move(child)); },
-                        [this] { checkpoints_.OnJoin(); })) {
+                        [this] { checkpoints_.OnJoin(); },
+                        [this](const auto&... applied) { OnApplied(applied...); })) {
     Fail(absl::DataLossError(kUnknownRecord));
+  }
+}
+
+void Replica::OnApplied(const log::Record& record, const pool::Block& block) {
+  recorder_.OnApplied(record, block, contents_->state());
+  // After a restart, no owner may come to say that the end of the stream has committed.
+  if (record.kind() == log::Kind::kSeal && contents_->state().feed.stream() != 0) {
+    Journal(EntryKind::kCommit, Encoded(record.end()));
   }
 }
 
@@ -339,6 +349,7 @@ bool Replica::Discard(std::string removal_mark, absl::AnyInvocable<void(bool)> d
   discards.Add();
   Revoke();
   inbox_.Clear();
+  recorder_.Stop();
   contents_.reset();
   standing_ = Standing::kEmpty;
   ++generation_;

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "memory/replica/contents.h"
+#include "memory/replica/feed/log_recorder.h"
 #include "memory/replica/maintenance/purge_progress.h"
 #include "memory/replica/maintenance/reclaim_policy.h"
 #include "memory/replica/restart/checkpoints.h"
@@ -226,6 +227,7 @@ class Replica {
   wire::Standing JudgeAbsence(const log::RangeState& state) const;
   void DrainInbox();
   void ApplyCommitted();
+  void OnApplied(const log::Record& record, const pool::Block& block);
   void OnSplit(Contents child);
   Contents Open(log::RangeState state, std::shared_ptr<const store::FileSet> files);
   void Become(Contents contents, wire::Standing standing);
@@ -275,6 +277,7 @@ class Replica {
   size_t copies_used_ = 0;
   Position held_by_all_ = 0;
 
+  LogRecorder recorder_{node_.log_archive, id_};
   Checkpoints checkpoints_;
   journal::Offset replay_from_ = 0;
   Position memtable_rotated_at_ = 0;

@@ -204,6 +204,7 @@ Replica::Work Replica::BeginFlush() {
   flushed_before_ = flushed_at_;
   memtable_rotated_at_ = flushed_at_ = contents_->applied();
   reclaim_policy_.OnFlush();
+  recorder_.Restart(contents_->state());
   checkpoints_.OnFlushBegun(checkpoints_.MarkNow(Encoded(note), flushed_at_, note.replay_from));
   flushing_ = true;
   contents_->tree().Rotate();
@@ -250,6 +251,11 @@ void Replica::EndMerge(Work work) {
 
 std::optional<Replica::Saving> Replica::BeginSave() {
   if (!failure_.empty()) return std::nullopt;
+  if (checkpoints_.save_pending() &&
+      node_.log_archive.NeedsJournal(
+          id_, contents_ ? checkpoints_.files_position().value_or(0) : UINT64_MAX)) {
+    return std::nullopt;
+  }
   std::optional<Checkpoints::Mark> mark = checkpoints_.BeginSave();
   if (!mark) return std::nullopt;
   auto files = contents_ ? contents_->tree().Files() : node_.engine->NewTree({}, 0)->Files();

@@ -55,7 +55,22 @@ bool ApplySplit(RangeState& state, std::string_view body, RangeState::OnSplit on
   state.end_epoch = split.child != 0 ? first.epoch : 0;
   NarrowPins(state);
   NarrowPins(child);
+  Position lowest_pin = state.position();
+  for (const Pin& pin : child.pins) lowest_pin = std::min(lowest_pin, pin.position);
+  child.feed.Branch({split.child, state.position()}, lowest_pin);
   on_split(std::move(child));
+  return true;
+}
+
+// One that begins at the end of the log.
+FeedState::Stream NewStream(const RangeState& state) {
+  return {state.history.end.checksum | 1, state.position()};
+}
+
+bool ApplyFeed(RangeState& state, std::string_view body) {
+  Feed record;
+  if (!Decode(body, record)) return false;
+  state.feed.Apply(record, NewStream(state), state.history.epoch());
   return true;
 }
 
@@ -68,7 +83,11 @@ bool ApplyJoin(RangeState& state, std::string_view body, RangeState::OnMutation 
   const bool adds_keys = bounds.EndsBefore(join.end);
   if (!adds_keys && (join.end != bounds.end || !join.rows.empty())) return false;
   state.range.joined = state.history.epoch();
-  if (!adds_keys) return true;
+  if (!adds_keys) {
+    state.feed = {};  // It follows a recovery, which may have lost what readers have had.
+    return true;
+  }
+  state.feed.Join(join.feed, NewStream(state));
   bounds.end = join.end;
   state.end_epoch = join.end_epoch;
   state.retries.Merge(retries);
@@ -130,7 +149,8 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
       version > kVersion || !(version == 3 ? reader(unused) : reader(state.identities)) ||
       !reader(state.pins, state.end_epoch, state.sealed, state.reserved, flags) ||
       (version >= 5 && !reader(state.level, state.time, state.deadline_min, state.deadline_max)) ||
-      !reader.done() || state.level > Level::kKnown) {
+      (version >= 5 && !reader.done() && !reader(state.feed)) || !reader.done() ||
+      state.level > Level::kKnown) {
     return std::nullopt;
   }
   state.erased = (flags & kErasedFlag) != 0;
@@ -153,7 +173,8 @@ Epoch RangeState::SettledEpoch() const {
 std::string RangeState::Serialize() const {
   const uint8_t flags = (erased ? kErasedFlag : 0) | (swapping ? kSwappingFlag : 0);
   return Encoded(kVersion, range, history, retries.ToImage(), identities, pins, end_epoch, sealed,
-                 reserved, flags, level, time, deadline_min, deadline_max);
+                 reserved, flags, level, time, deadline_min, deadline_max) +
+         (feed.stream() != 0 ? Encoded(feed) : "");
 }
 
 const Pin* RangeState::FindPin(uint64_t snapshot) const {
@@ -204,6 +225,8 @@ bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_
       return ApplyTime(*this, record.body());
     case Kind::kClear:
       return ApplyClear(*this, record.body());
+    case Kind::kFeed:
+      return ApplyFeed(*this, record.body());
     case Kind::kSeal:
       sealed = history.epoch();
       return record.body().empty();

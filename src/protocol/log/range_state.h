@@ -35,6 +35,7 @@ struct RangeState {
   // The deadline of every value that is still alive lies between these. Both are 0 if none has one.
   UnixMs deadline_min = 0;
   UnixMs deadline_max = 0;
+  FeedState feed;
 
   // Founds a range that no split has made, as a new cluster's first.
   static RangeState Found(const Descriptor& range);

@@ -10,6 +10,7 @@
 #include "common/base/keys.h"
 #include "common/base/rows.h"
 #include "common/base/types.h"
+#include "protocol/log/feed_state.h"
 
 namespace weir::log {
 
@@ -32,6 +33,7 @@ enum class Kind : uint8_t {
   kTime = 13,
   kClear = 14,
   kSwap = 15,
+  kFeed = 16,
 };
 
 // The end of a log: all that is needed to check or make the next record.
@@ -207,14 +209,19 @@ struct Join {
   Epoch end_epoch = 0;
   std::string_view retries;  // An encoded RetryTable::Image.
   std::string_view rows;     // As common/base/rows.h encodes them.
-  // The sealed range and the end of its log, so that a reader of that log can go on in this one.
-  // Both are 0 if no keys are joined, and a record of version 2 has neither.
+  // The sealed range and the end of its log. Both are 0 if no keys are joined, and a record of
+  // version 2 has neither.
   RangeId range = 0;
   Position position = 0;
+  FeedState feed;  // The sealed range's. It is stored only if that has a stream.
 
-  void PutTo(Writer& out) const { out(end, end_epoch, retries, rows, range, position); }
+  void PutTo(Writer& out) const {
+    out(end, end_epoch, retries, rows, range, position);
+    if (feed.stream() != 0) out(feed);
+  }
   [[nodiscard]] bool GetFrom(Reader& in) {
-    return in(end, end_epoch, retries, rows) && (in.done() || in(range, position));
+    return in(end, end_epoch, retries, rows) && (in.done() || in(range, position)) &&
+           (in.done() || in(feed));
   }
 };
 

@@ -26,6 +26,9 @@ enum class OwnerCall : uint8_t {
   kExtend = 11,
   kAwaitMoves = 15,
   kCursor = 31,
+  kOpenFeed = 40,
+  kPollFeed = 41,
+  kReadFeed = 42,
   // From here on: for the planner and operators.
   kTake = 16,
   kSplit = 17,

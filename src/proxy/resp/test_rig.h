@@ -164,6 +164,8 @@ class FakeStore : public Store {
       return [=] { done(status); };
     };
   }
+  void OpenFeed(const FeedQuery& /*query*/, OpenCallback done) override { Expire(std::move(done)); }
+  void ReadFeed(const FeedRead& /*read*/, FeedCallback done) override { Expire(std::move(done)); }
 
   // Applies one of the unanswered operations, or fails it, or else answers it.
   void Step(size_t index, Status status = {}) {
@@ -196,6 +198,13 @@ class FakeStore : public Store {
   size_t pending_count() const { return pending_.size(); }
 
   using Data = std::map<std::string, std::string, std::less<>>;
+  template <class Callback>
+  void Expire(Callback done) {
+    pending_.emplace_back().apply = [done = std::move(done)](Status /*status*/) -> Task {
+      return [=] { done({Status::Code::kExpired, "this store keeps no changes"}, {}); };
+    };
+  }
+
   struct Snapshot {
     Data data;
     Duration ttl{};

@@ -155,6 +155,9 @@ Settings Settings::Draw(Chance& chance, Faults faults) {
   DrawFaults(chance, settings);
   DrawAmbushes(chance, settings);
   DrawPhysics(chance, settings);
+  settings.has_feed_reader = settings.call_count % 3 == 0;
+  // Either streams end during the run, or no clock jumps far enough to end a file.
+  settings.owner.feed_retention = settings.call_count % 8 == 0 ? settings.storm_length : 100'000h;
   const bool drawn = chance.OneIn(4);
   if (faults == Faults::kBySeed ? drawn : faults == Faults::kBeyond) GoBeyond(chance, settings);
   return settings;

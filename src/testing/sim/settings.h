@@ -136,6 +136,7 @@ struct Settings {
   size_t snapshot_count = 0;  // Of lasting ones, roughly, while faults last.
   uint64_t close_odds = 0;
   Duration ttl_max = 1h;
+  bool has_feed_reader = false;
 
   bool beyond_promises = false;
   size_t excess_loss_count = 0;  // At most so many losses come before the last has been made up.

@@ -9,6 +9,7 @@
 
 #include "common/base/check.h"
 #include "common/base/counter.h"
+#include "testing/sim/actors/feed_reader.h"
 #include "testing/sim/actors/nemesis.h"
 #include "testing/sim/actors/operator.h"
 #include "testing/sim/actors/purging_operator.h"
@@ -79,6 +80,10 @@ class Simulation {
     for (const auto& node : cluster_.memories) node->Start();
     for (const auto& node : cluster_.computes) planner_.StartCompute(*node);
     if (!settings_.faults_while_founding) AwaitFounding();
+    if (settings_.has_feed_reader) {
+      feed_reader_.emplace(network_, settings_, recorder_.history(),
+                           [this] { return FeedMayExpire(); });
+    }
     Storm();
     Heal();
     if (!over()) Serve();
@@ -105,6 +110,14 @@ class Simulation {
     return recorder_.Judge();
   }
 
+  void FinishFeed() {
+    if (!feed_reader_ || over()) return;
+    feed_reader_->Finish();
+    Await([this] {
+      return feed_reader_->done() ? "" : "the feed cannot be read: " + feed_reader_->last_failure();
+    });
+  }
+
  private:
   std::vector<std::unique_ptr<Client>> MakeClients() {
     std::vector<std::unique_ptr<Client>> clients(settings_.client_count);
@@ -123,6 +136,11 @@ class Simulation {
       damaged_for_good_ = operator_.FindsDamageForGood();
     }
     damaged_for_good_ ? damaged_for_good.Add() : world_.Fail("stuck: " + complaint);
+  }
+
+  bool FeedMayExpire() const {
+    return settings_.beyond_promises || settings_.purges || settings_.owner.feed_retention < 1h ||
+           std::ranges::count_if(cluster_.memories, &MemoryNode::had_disk_fault) > 1;
   }
 
   bool MayDamageEveryCopy() const {
@@ -430,6 +448,7 @@ class Simulation {
   Auditor auditor_;
   PurgingOperator purge_{network_, settings_, cluster_, planner_, recorder_};
   const uint64_t differences_before_ = DifferenceCount();
+  std::optional<FeedReader> feed_reader_;
   // For the current round of calls after healing.
   uint64_t paced_before_ = 0;
   bool refused_ = false;
@@ -448,6 +467,7 @@ Verdict Simulate(uint64_t seed, Faults faults, Trace trace) {
   {
     Simulation simulation(world, faults);
     simulation.Run();
+    simulation.FinishFeed();
     verdict = {world.failure(), world.digest(), world.event_count()};
     if (const absl::Status checked = simulation.Judge(); !checked.ok()) {
       verdict.failure += (world.failed() ? "\n  and " : "") + std::string(checked.message());

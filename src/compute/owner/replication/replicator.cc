@@ -102,7 +102,10 @@ void Replicator::AppendWrite(const log::Write& write, std::span<const log::Mutat
   }
   coder_.Put(writes_, write);
   for (const log::Mutation& mutation : mutations) {
-    Encode(writes_, mutation);
+    // The time may have moved on while a long write was evaluated. A feed would never end that
+    // value.
+    const bool is_gone = mutation.deadline != 0 && mutation.deadline <= state_.time;
+    is_gone ? Encode(writes_, log::Mutation{mutation.key}) : Encode(writes_, mutation);
     state_.Note(mutation);
   }
   state_.retries.Add(write);

@@ -138,7 +138,8 @@ void Joiner::ReadJoinPayload(const Bounds& bounds) {
                        Encoded(state.retries.ToImage()),
                        std::move(rows),
                        state.range.id,
-                       state.position()};
+                       state.position(),
+                       state.feed};
       backoff_ = kBackoffMin;
       timer_.After(0s);
     });

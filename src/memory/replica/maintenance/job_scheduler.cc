@@ -85,6 +85,8 @@ void JobScheduler::Look() {
   StartRewrite();
   StartMerges();
   mark_archiver_.StartIfDue();
+  archiver_.Look(budget_.verdict().easy_room + static_cast<double>(node_.files_disk.spare_bytes()) -
+                 static_cast<double>(jobs_.merge_output_bytes()));
 
   const bool relaxed = node_.log_pressure() <= kFlushPressure && !budget_.verdict().tight;
   look_delay_ = relaxed ? kDelayPerReplica * static_cast<int>(candidates_.size()) : 0us;
@@ -213,7 +215,9 @@ void JobScheduler::KeepSpares(uint64_t journal_lag) {
   const DiskBudget::Verdict& verdict = budget_.verdict();
   const bool worthwhile =
       !verdict.tight && verdict.write_rate > static_cast<double>(node_.options.recycling_rate);
-  const double bytes_max = std::min(kSpareSeconds * verdict.write_rate, verdict.easy_room);
+  const double bytes_max =
+      std::min(kSpareSeconds * verdict.write_rate,
+               verdict.easy_room - static_cast<double>(node_.log_archive.disk_bytes()));
   const auto allowed = static_cast<uint64_t>(worthwhile ? std::max(bytes_max, 0.0) : 0);
   spare_files_.Look(node_.engine->disk_bytes(), node_.drops_spares ? 0 : allowed);
   // Its oldest and newest files are partly unused, and two are made ahead.
@@ -228,7 +232,8 @@ JobScheduler::Capacity JobScheduler::MeasureCapacity() const {
   const auto free_bytes = [](io::Disk& disk) {
     return static_cast<double>(disk.FreeBytes().value_or(UINT64_MAX));
   };
-  return {free_bytes(node_.environment.files) + static_cast<double>(node_.disk_bytes()),
+  return {free_bytes(node_.environment.files) +
+              static_cast<double>(node_.disk_bytes() + node_.log_archive.disk_bytes()),
           free_bytes(node_.environment.journal) + static_cast<double>(node_.journal->disk_bytes())};
 }
 

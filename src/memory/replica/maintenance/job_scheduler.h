@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "memory/replica/feed/log_archiver.h"
 #include "memory/replica/maintenance/disk_budget.h"
 #include "memory/replica/maintenance/job_runner.h"
 #include "memory/replica/maintenance/mark_archiver.h"
@@ -78,6 +79,7 @@ class JobScheduler {
   std::optional<Instant> cramped_since_;  // No merge is running, and one has not fitted since.
 
   JobRunner jobs_;
+  LogArchiver archiver_{node_, loop_, gate_, [this] { LookSoon(); }};
   JobContext context_;  // With a gate of its own, which pressure on the pool does not open.
   std::map<RangeId, Repair> repairs_;
   Scrubber scrubber_;

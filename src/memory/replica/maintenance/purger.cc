@@ -14,6 +14,7 @@ using CopyStage = PurgeProgress::Stage;
 using FileSets = std::vector<std::shared_ptr<const store::FileSet>>;
 
 constexpr Duration kLookPeriod = 100ms;
+constexpr Duration kFeedGrace = 10s;
 
 Counter purges("weir_replica_purges_total", "Times that a purge has cleaned this node's disks");
 
@@ -66,6 +67,7 @@ wire::Purge::Reply Purger::Serve(const wire::Purge& request) {
 
 void Purger::End() {
   purge_ = {};
+  feed_mark_ = 0;
   timer_.Cancel();
   stage_ = Stage::kCopies;
   node_.drops_spares = false;
@@ -81,6 +83,7 @@ void Purger::Look() {
   timer_.After(kLookPeriod);
   node_.wake_job_scheduler();
   std::optional<Reply> wait = CleanCopies();
+  if (!wait) wait = EraseFeedLog();
   if (!wait) wait = EraseJournal();
   if (!wait) wait = AwaitOldFiles();
   reply_ = wait.value_or(Reply{.clean = attempt_});
@@ -110,7 +113,10 @@ std::optional<Purger::Reply> Purger::CleanCopies() {
     due_count += stage == CopyStage::kRewriteDue || stage == CopyStage::kRewriting ? 1 : 0;
   }
   const uint64_t imports_begun = node_.imports_begun;
-  if (std::exchange(imports_begun_, imports_begun) != imports_begun) stage_ = Stage::kCopies;
+  if (std::exchange(imports_begun_, imports_begun) != imports_begun) {
+    stage_ = Stage::kCopies;
+    feed_mark_ = 0;
+  }
 
   std::optional<Reply> wait;
   if (obstacle) {
@@ -174,6 +180,29 @@ std::optional<Position> Purger::ReachedMark(const Contents& contents) const {
   const bool reached = mark != purge_.marks.end() && mark->range == state.range.id &&
                        state.history.rank() >= log::Rank{mark->at.epoch, mark->at.position};
   return reached ? std::optional(mark->at.position) : std::nullopt;
+}
+
+std::optional<Purger::Reply> Purger::EraseFeedLog() {
+  LogArchive& archive = node_.log_archive;
+  if (feed_mark_ == 0) {
+    feed_mark_ = archive.Mark();
+    feed_due_ =
+        archive.HasOnlyOpenPieces() ? std::nullopt : std::optional(loop_.now() + kFeedGrace);
+  }
+  if (!feed_due_) return std::nullopt;
+  if (loop_.now() < *feed_due_) {
+    return Reply{.waits_for = "lets readers of the change feed catch up", .working = true};
+  }
+  if (offloader_.size() == 0) {
+    offloader_.Run(
+        node_.environment.mergers,
+        [&archive, keys = purge_.keys, mark = feed_mark_] { return archive.Purge(keys, mark); },
+        [this, due = feed_due_](const absl::Status& status) {
+          if (status.ok() && due == feed_due_) feed_due_.reset();
+        });
+  }
+  return Reply{.waits_for = fmt::format("has {} MiB of the change feed's log to go through",
+                                        archive.disk_bytes() / kMiB)};
 }
 
 std::optional<Purger::Reply> Purger::EraseJournal() {

@@ -14,8 +14,10 @@ namespace weir::replica {
 //   of
 //      the interval, even outside its bounds, it waits for older reads to end and rewrites them
 //      all.
-//   2. The journal leaves and removes all its files. Copies are flushed as that needs.
-//   3. The folder is listed until each file that was there is gone, or is in use by a clean copy.
+//   2. The log that is kept of those keys for the change feed goes, once its readers have had
+//      some seconds to get past it.
+//   3. The journal leaves and removes all its files. Copies are flushed as that needs.
+//   4. The folder is listed until each file that was there is gone, or is in use by a clean copy.
 //
 // A copy that is not clean, at any time, sends it back to the first step.
 class Purger {
@@ -34,6 +36,7 @@ class Purger {
   // Each returns what it waits for, or nothing once its step is done.
   std::optional<Reply> CleanCopies();
   std::optional<std::string> Advance(Replica& replica);
+  std::optional<Reply> EraseFeedLog();
   std::optional<Reply> EraseJournal();
   std::optional<Reply> AwaitOldFiles();
   // Nothing unless the copy has a mark, and has applied its log that far.
@@ -47,6 +50,9 @@ class Purger {
   Stage stage_ = Stage::kCopies;
   uint64_t attempt_ = 0;  // Random, and new at each end of the first step.
   uint64_t imports_begun_ = 0;
+  // The archive's pieces below this may hold dead values. 0 until the copies are first clean.
+  LogArchive::PieceId feed_mark_ = 0;
+  std::optional<Instant> feed_due_;  // Until those are gone.
   journal::Offset journal_end_ = 0;
   std::optional<Names> old_files_;  // From the attempt's first listing on.
   absl::Status listing_failure_;

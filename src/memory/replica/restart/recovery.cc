@@ -259,6 +259,7 @@ absl::Status Recover(Node& node) {
 
   const absl::StatusOr<journal::Offset> reach = RestoreCheckpoints(node, *stored);
   WEIR_TRY(reach.status());
+  WEIR_TRY(node.log_archive.Load());
   const absl::StatusOr<journal::Offset> gap_end = ReplayJournal(node, {*stored, *stop, *reach});
   WEIR_TRY(gap_end.status());
 

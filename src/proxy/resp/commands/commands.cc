@@ -80,6 +80,8 @@ constexpr Command kCommands[] = {
      "cursor [MATCH pattern] [COUNT count] [TYPE type]"},
     {"snapshot", Snapshot, -2, kNoKeys, kReadOnly | kNoMulti, "Open or close a lasting snapshot",
      "OPEN|CLOSE [start end] [TTL seconds] [id]"},
+    {"feed", Feed, -2, kNoKeys, kReadOnly | kNoMulti, "Follow the changes to an interval of keys",
+     "OPEN|READ [start end] [AT id] [cursor] [LIMIT count] [BLOCK milliseconds]"},
     {"type", Type, 2, kOneKey, kReadOnly, "Say string if the key is present, else none", "key"},
     {"strlen", Strlen, 2, kOneKey, kReadOnly, "Measure a value", "key"},
     {"unlink", Del, -2, kAllKeys, kWrite, "The same as DEL", "key [key ...]"},

@@ -70,6 +70,7 @@ void Scan(const Call& call);
 void Keys(const Call& call);
 void Dbsize(const Call& call);
 void Snapshot(const Call& call);
+void Feed(const Call& call);
 void DelRange(const Call& call);
 void FlushAll(const Call& call);
 

@@ -44,7 +44,16 @@ struct Part {
 
 // A command on an interval of keys, which is ordered as if it named them all.
 struct ScanPlan {
-  enum class Action : uint8_t { kRead, kListKeys, kListPage, kOpen, kClose, kErase };
+  enum class Action : uint8_t {
+    kRead,
+    kListKeys,
+    kListPage,
+    kOpen,
+    kClose,
+    kErase,
+    kOpenFeed,
+    kReadFeed
+  };
 
   Action action = Action::kRead;
   Bounds bounds;
@@ -55,6 +64,8 @@ struct ScanPlan {
   uint64_t foreign_cursor = 0;  // The page starts where this one says, which has yet to be found.
   std::optional<std::string> snapshot;  // The id to read at, or to close.
   std::chrono::milliseconds ttl = SnapshotQuery().ttl;
+  std::string feed_cursor;
+  uint64_t block_ms = 0;  // What is left of it.
 };
 
 // What a command asks of the store, which is some steps or a scan, and how it is then answered.
@@ -74,7 +85,7 @@ struct Plan {
   std::vector<std::string_view> Keep(std::span<const std::string_view> words);
   size_t held_size() const {
     return steps.capacity() * sizeof(Operation) + parts.capacity() * sizeof(Part) +
-           literals.capacity() + kept_size;
+           literals.capacity() + kept_size + (scan ? scan->feed_cursor.size() : 0);
   }
 
   bool empty() const { return steps.empty() && !scan; }

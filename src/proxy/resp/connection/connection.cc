@@ -270,6 +270,7 @@ void Connection::AfterCommands() {
 // A client that has only stopped sending, as `nc -N` does, still gets all its replies.
 bool Connection::OnEndOfInput() {
   input_ended_ = true;
+  pipeline_.StopBlocking();
   AfterCommands();
   return true;
 }

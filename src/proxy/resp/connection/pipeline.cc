@@ -6,6 +6,7 @@
 #include "common/base/histogram.h"
 #include "common/base/quota.h"
 #include "protocol/wire/operations.h"
+#include "proxy/resp/commands/feed_reply.h"
 #include "proxy/resp/commands/keys_reply.h"
 #include "proxy/resp/metrics.h"
 
@@ -28,6 +29,8 @@ constexpr size_t kEstimateMax = kGiB;
 constexpr size_t kTurnCopySizeMax = 2 * kMiB;
 constexpr Duration kFollowerPatience = 25ms;
 constexpr size_t kPrefetchSizeMax = 512;
+// A FEED READ that blocks looks this often whether it is still wanted.
+constexpr uint64_t kFeedWaitMs = 1000;
 
 struct CommandWaits : Histogram {
   explicit CommandWaits(std::string_view operation) noexcept
@@ -420,6 +423,14 @@ void Pipeline::SendScan(PendingReply& pending_reply) {
   if (asked.action == ScanPlan::Action::kListKeys) return ListKeys(pending_reply);
   if (asked.foreign_cursor != 0) return FindCursor(pending_reply);
   if (asked.action == ScanPlan::Action::kListPage) return ListPage(pending_reply);
+  if (asked.action == ScanPlan::Action::kReadFeed) return ReadFeed(pending_reply);
+  if (asked.action == ScanPlan::Action::kOpenFeed) {
+    return store_.OpenFeed({start, end, asked.snapshot},
+                           [this, &pending_reply](Status status, std::string_view cursor) {
+                             OnAnswer(pending_reply, status,
+                                      [&](Writer reply) { reply.Bulk(cursor); });
+                           });
+  }
   if (asked.action == ScanPlan::Action::kOpen) {
     return store_.OpenSnapshot(
         {start, end, asked.ttl}, [this, &pending_reply](Status status, std::string_view id) {
@@ -441,6 +452,29 @@ void Pipeline::SendScan(PendingReply& pending_reply) {
                           [&](Writer) { pending_reply.reply = std::move(early).Finish(rows); });
         }
         OnAnswer(pending_reply, status, [&](Writer reply) { WriteRows(reply, rows); });
+      });
+}
+
+void Pipeline::ReadFeed(PendingReply& pending_reply) {
+  ScanPlan& asked = *pending_reply.request->plan.scan;
+  const uint64_t wait_ms = std::min(asked.block_ms, kFeedWaitMs);
+  asked.block_ms -= wait_ms;
+  // Waiting for a change is neither load nor delay.
+  if (const size_t load = wait_ms > 0 ? std::exchange(pending_reply.load, 0) : 0; load > 0) {
+    load_ -= load;
+    connection_scheduler_.RemoveLoad(load, pending_reply.arrived);
+  }
+  large_store_.ActFor(party_);
+  large_store_.ReadFeed(
+      {asked.feed_cursor, asked.limit, wait_ms * 1ms},
+      [this, &pending_reply, &asked, wait_ms](Status status, const FeedPage& page) {
+        if (wait_ms > 0) pending_reply.arrived = loop_.now();
+        if (status.ok() && page.changes.empty() && asked.block_ms > 0 && may_block_ && !dropping_ &&
+            !refusing_) {
+          asked.feed_cursor = page.cursor;
+          return ReadFeed(pending_reply);
+        }
+        OnAnswer(pending_reply, status, [&](Writer reply) { WriteFeedPage(reply, page); });
       });
 }
 

@@ -80,6 +80,8 @@ class Pipeline {
   void RefuseUnsent() { refusing_ = true; }
   // So do the reads that the store has now, which may take longer than any write.
   void GiveUpReads();
+  // A FEED READ soon ends its wait for a change, since the client may be gone.
+  void StopBlocking() { may_block_ = false; }
 
   // For a while, a request that has long waited for others gets BUSY when its turn comes.
   void ShedFollowers() { sheds_until_ = loop_.now() + 400ms; }
@@ -124,6 +126,7 @@ class Pipeline {
   void SendMultiGet(PendingReply& pending_reply);
   void SendScan(PendingReply& pending_reply);
   void SendErase(PendingReply& pending_reply, std::string_view start);
+  void ReadFeed(PendingReply& pending_reply);
   void ListKeys(PendingReply& pending_reply);
   void FindCursor(PendingReply& pending_reply);
   void ListPage(PendingReply& pending_reply);
@@ -167,6 +170,7 @@ class Pipeline {
   size_t load_ = 0;
   bool dropping_ = false;
   bool refusing_ = false;
+  bool may_block_ = true;
   // A cautious guess for the memory that a value will need, and a fair one for its load.
   size_t expected_value_size_ = kValueSizeMax;
   Duration quickest_lookup_ = Duration::max();

@@ -147,16 +147,21 @@ void MemoryNode::CutPower() {
 }
 
 void MemoryNode::ReplaceDisks(Disks disks) {
+  had_disk_fault_ = true;
   ++loss_count_;
   for (size_t index = 0; index < disks.size(); ++index) {
     if (disks[index] != nullptr) disks_[index] = std::move(disks[index]);
   }
 }
 
-void MemoryNode::FailDiskAfter(uint64_t count) { world().chance().Pick(disks_)->FailAfter(count); }
+void MemoryNode::FailDiskAfter(uint64_t count) {
+  had_disk_fault_ = true;
+  world().chance().Pick(disks_)->FailAfter(count);
+}
 
 void MemoryNode::LimitDisks(std::optional<uint64_t> room) {
   disks_limited_ = room.has_value();
+  had_disk_fault_ = true;
   for (const auto& disk : disks_) disk->SetCapacity(room ? disk->used_bytes() + *room : UINT64_MAX);
 }
 
@@ -170,7 +175,7 @@ void MemoryNode::DamageFile() {
   const uint64_t size = *(*disk.Open(file))->Size();
   if (size == 0) return;
   world().Note("{} of {} is damaged", file, name());
-  damaged_ = true;
+  damaged_ = had_disk_fault_ = true;
   if (chance.OneIn(4)) return disk.Remove(file).IgnoreError();
   const uint64_t byte = chance.Spread(1, size) - 1;
   if (chance.OneIn(3)) return disk.Truncate(file, byte);

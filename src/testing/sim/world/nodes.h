@@ -117,6 +117,8 @@ class MemoryNode final : public Node {
   replica::Service* service() const { return service_.get(); }
   // How many faults so far may have cost it what it had acknowledged.
   uint64_t loss_count() const { return loss_count_; }
+  // Whether its disks were ever replaced, damaged, filled or made to fail.
+  bool had_disk_fault() const { return had_disk_fault_; }
 
   // Whether it runs, with so much memory for logs in use that writes are about to be paced.
   bool IsFull() const;
@@ -134,6 +136,7 @@ class MemoryNode final : public Node {
   Lifetime stopping_;
   Disks disks_;
   bool disks_limited_ = false;
+  bool had_disk_fault_ = false;
   uint64_t loss_count_ = 0;
   bool damaged_ = false;  // Any later start may be the one that comes upon it.
   std::unique_ptr<pool::Arena> arena_;
