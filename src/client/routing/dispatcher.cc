@@ -268,7 +268,10 @@ Status ToStatus(Code code, std::string_view detail) {
       return {};
     case Code::kInvalid:
     case Code::kTooLarge:
+    case Code::kUnsupported:
       return {Status::Code::kInvalid, detail};
+    case Code::kDenied:
+      return {Status::Code::kDenied, detail};
     case Code::kDamaged:
       return {Status::Code::kDamaged, detail};
     case Code::kOverloaded:

@@ -7,6 +7,7 @@
 #include "common/base/check.h"
 #include "control/admin/admin.h"
 #include "control/admin/drain.h"
+#include "control/admin/finish_upgrade.h"
 #include "control/admin/purge.h"
 #include "control/recovery/losses.h"
 #include "control/view/cluster_view.h"
@@ -79,6 +80,10 @@ absl::Status Undrain(const control::Access& access, const AdminFlags& flags) {
   return control::Undrain(access, flags.node, Tell);
 }
 
+absl::Status FinishUpgrade(const control::Access& access, const AdminFlags& /*flags*/) {
+  return control::FinishUpgrade(access, Tell);
+}
+
 }  // namespace
 
 void AddAdminCommands(CLI::App& app) {
@@ -121,6 +126,11 @@ void AddAdminCommands(CLI::App& app) {
              DeclareLost)}) {
     command->add_option("NAME", flags->node, "The node's name")->required();
   }
+
+  CLI::App& upgrade =
+      *app.add_subcommand("upgrade", "End a rolling upgrade")->require_subcommand(1);
+  add(upgrade, "finish", "Allow the new release's formats, after which there is no way back",
+      FinishUpgrade);
 
   auto& recover =
       add(app, "recover", "Reopen ranges that cannot prove that they lost nothing", Recover);

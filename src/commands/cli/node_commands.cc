@@ -29,6 +29,12 @@ void AddAddressFlag(CLI::App& command, const std::string& name, std::string& add
   command.add_option(name, address, help)->type_name("HOST:PORT")->capture_default_str();
 }
 
+void AddUsersFlag(CLI::App& command, control::AccessFiles& files) {
+  command.add_option("--users-file", files.users, "Further users, and the keys that each may use")
+      ->type_name("FILE")
+      ->group("Security");
+}
+
 // Those that a proxy has too.
 void AddProcessFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_per_lane,
                      uint32_t default_lanes_max = control::kLaneCountMax) {
@@ -113,6 +119,7 @@ void AddCompute(CLI::App& app) {
   // Four lanes carried little more than two: journal/shared-connections.md.
   AddCommonFlags(command, options.node, /*cores_per_lane=*/4, /*default_lanes_max=*/2);
   AddCredentialFlags(command, flags->files);
+  AddUsersFlag(command, flags->files);
   AddAddressFlag(command, "--resp", options.resp, "Where to serve Redis clients");
   command.add_flag("--allow-flush", options.allow_flush,
                    "Let FLUSHALL and FLUSHDB delete all keys");
@@ -153,6 +160,10 @@ void AddProxy(CLI::App& app) {
                    "Let FLUSHALL and FLUSHDB delete all keys");
   AddProcessFlags(command, options.node, /*cores_per_lane=*/4);
   AddClientCredentialFlags(command, flags->files);
+  command.add_option("--user", flags->files.user, "Act as this user, whose password that is")
+      ->type_name("NAME")
+      ->group("Security");
+  AddUsersFlag(command, flags->files);
   AddDurationFlag(
       command, "--lease-timeout", options.lease_timeout,
       "The proxy is fenced when it has heard no node for 90% of this, and 90ms at least");

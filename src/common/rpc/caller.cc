@@ -31,7 +31,7 @@ bool Caller::OnFrame(std::string_view frame) {
   Code code = Code::kOk;
   if (!reader(id, code)) return false;
   std::string_view body = reader.rest();
-  if (code != Code::kOk && !Decode(reader.rest(), body)) return false;
+  if (code != Code::kOk && !(IsKnown(code) && Decode(reader.rest(), body))) return false;
   if (id == 0 && code == Code::kUnreachable) {
     Close(code, absl::UnavailableError(std::string(body)));
     return true;

@@ -41,7 +41,8 @@ class Channel final : io::Stream::Receiver {
     Buffer& out = stream_->Output();
     const size_t start = out.size();
     out.Extend(sizeof(uint32_t));
-    Encode(out, values...);
+    Writer(out).Message(kNewestIn<std::tuple<Values...>> > 0 ? stream_->wire_version() : 0,
+                        values...);
     Save(out.data() + start, static_cast<uint32_t>(out.size() - start - sizeof(uint32_t)));
     return out.size() - start;
   }

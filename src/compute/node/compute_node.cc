@@ -9,6 +9,7 @@
 #include "common/io/net/local_stream.h"
 #include "compute/node/compute_budgets.h"
 #include "compute/owner/service.h"
+#include "compute/owner/user_guard.h"
 #include "compute/planner/controller.h"
 #include "node/addresses.h"
 #include "node/countdown.h"
@@ -163,8 +164,10 @@ class ComputeNode final : public Node {
   Destination Direct(const io::Listener::Guest& guest) {
     if (guest.service != io::Service::kOwner) return {};
     Lane& lane = lanes_[guest.lane % lanes_.size()];
-    return {lane.loop, [&lane, trusted = guest.trusted](auto stream) {
-              lane.owner->Accept(std::move(stream), trusted);
+    return {lane.loop, [&lane, guest, users = options_.node.access.credentials.users](auto stream) {
+              lane.owner->Accept(
+                  std::move(stream), guest.trusted,
+                  guest.user.empty() ? nullptr : owner::GuardFor({users, guest.user}));
             }};
   }
 

@@ -341,6 +341,10 @@ void ServedRange::Abort() {
   log_.GiveUpWaiters();
 }
 
+void ServedRange::Serve(rpc::ReplyTo to, const wire::HotKeys& /*request*/) {
+  lane_.server.Reply(to, load_.HotKeys(log_.range().bounds));
+}
+
 wire::OwnedRange ServedRange::Report() const {
   wire::OwnedRange report{.route = route(),
                           .serving = log_.serving() && log_.state().sealed == 0,
@@ -348,7 +352,8 @@ wire::OwnedRange ServedRange::Report() const {
                           .reads = load_.reads(),
                           .busy_key = load_.MedianKey(log_.range().bounds),
                           .starting = !log_.serving(),
-                          .joinable = MayBeSealed(log_.state())};
+                          .joinable = MayBeSealed(log_.state()),
+                          .level = log_.state().level};
   for (const Follower& follower : log_.followers()) {
     if (follower.member() && follower.caught_up()) {
       report.caught_up.push_back(follower.peer().name());

@@ -42,6 +42,7 @@ class ServedRange {
   void Serve(rpc::ReplyTo to, const wire::OpenFeed& request);
   void Serve(rpc::ReplyTo to, const wire::Reconfigure& request);
   void Serve(rpc::ReplyTo to, const wire::Evict& request);
+  void Serve(rpc::ReplyTo to, const wire::HotKeys& request);
 
   // For a hold of the whole lane. Nothing if no position may be named just now.
   std::optional<uint64_t> Freeze(wire::HeldPart& part);

@@ -54,7 +54,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     Offer<wire::Take, wire::Split, wire::Report, wire::Reconfigure, wire::Evict, wire::Join,
           wire::Confirm>(rpc::Audience::kTrusted);
     Offer<wire::AwaitMoves>(rpc::Audience::kAll);
-    Offer<wire::Cover>(rpc::Audience::kTrusted);
+    Offer<wire::Cover, wire::HotKeys>(rpc::Audience::kTrusted);
     Offer<wire::OpenFeed, wire::PollFeed, wire::ReadFeed>(rpc::Audience::kAll);
     lane_.server.Bound<wire::Get, wire::Scan, wire::PollFeed, wire::ReadFeed>(
         loop, lane_.options.shares.connections);
@@ -70,8 +70,8 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   }
   ~LaneService() override { lane_.directory.StopListening(this); }
 
-  void Accept(std::unique_ptr<io::Stream> stream, bool trusted) override {
-    lane_.server.Accept(std::move(stream), trusted);
+  void Accept(std::unique_ptr<io::Stream> stream, bool trusted, rpc::Guard guard) override {
+    lane_.server.Accept(std::move(stream), trusted, std::move(guard));
   }
 
   void Stop(Task on_answered, Task on_closed) override {
@@ -443,6 +443,8 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     for (auto& [id, claim] : claims_) claim.HeedRecovery();
     // Their replicas may have changed.
     for (const auto& [start, claim] : serving_) standbys_.Cover(claim->serving()->route());
+    const uint32_t level = std::min(lane_.directory.level(), lane_.options.known_level);
+    for (const auto& [start, claim] : serving_) claim->serving()->log().RaiseLevel(level);
     gauges_.Update(claims_);
     if (!claims_.empty()) review_timer_.After(kReviewPeriod);
   }

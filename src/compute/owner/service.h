@@ -5,6 +5,7 @@
 
 #include "common/io/loop/executor.h"
 #include "common/io/loop/loop.h"
+#include "common/rpc/server.h"
 #include "compute/owner/shares.h"
 #include "protocol/lease/lease_holder.h"
 #include "protocol/topology/directory.h"
@@ -33,6 +34,7 @@ struct Options {
   size_t comparison_page_size = kMiB;
   // How long a reader of the change feed may be away.
   Duration feed_retention = 1h;
+  uint32_t known_level = kKnownLevel;  // Only the simulator plays other releases.
 };
 
 // One lane of a compute node: serves protocol/wire/owner_calls.h for the ranges that it has been
@@ -56,7 +58,8 @@ class Service {
   virtual ~Service() = default;
 
   // Only a trusted peer, one that proved the cluster secret, may make the planner's calls.
-  virtual void Accept(std::unique_ptr<io::Stream> stream, bool trusted) = 0;
+  virtual void Accept(std::unique_ptr<io::Stream> stream, bool trusted,
+                      rpc::Guard guard = nullptr) = 0;
 
   // Answers the calls that it has begun, and turns the rest away: see rpc::Server::Stop().
   virtual void Stop(Task on_answered, Task on_closed) = 0;

@@ -71,6 +71,7 @@ Controller::~Controller() { thread_.Stop(); }
 void Controller::Learn(const ClusterState& news) {
   // The node may have joined before the cluster had an id.
   if (news.record) cluster_->Adopt(news.record->id);
+  if (news.record) directory_.RaiseLevel(news.record->level);
   // First, as they bar the copies that a recovery gave up, which the addresses lead to.
   for (const auto& [id, route] : news.routes) directory_.Learn(route);
   directory_.Learn(news.recovery_orders);

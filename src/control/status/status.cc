@@ -10,6 +10,7 @@
 #include "control/view/closure.h"
 #include "control/view/lockout.h"
 #include "control/view/placement.h"
+#include "control/view/upgrade.h"
 #include "control/view/zones.h"
 
 namespace weir::control {
@@ -32,6 +33,7 @@ class Doctor {
   ClusterStatus Examine() && {
     status_.record = state_.record.value_or(ClusterRecord{});
     status_.planner = state_.planner;
+    status_.upgrade_step = Upgrade::Of(state_, survey_).NextStep(local_dir_);
     for (const auto& [name, member] : state_.members) ExamineNode(member);
     ExplainCutOffNodes();
     const ClusterView cluster_view = ClusterView::Draw(state_, survey_);

@@ -109,7 +109,7 @@ CallServer::CallServer(Node& node, io::Loop& loop)
         CheckTicket(to, request, replica, ReadGate::Pass(), &prefetch);
       }) {
   Offer<wire::Fence, wire::Inventory, wire::MiddleKey, wire::FetchRows, wire::Bury, wire::WriteOff,
-        wire::Verify, wire::Lookup>();
+        wire::Verify, wire::Lookup, wire::RaiseLevel>();
   Offer<wire::Purge>();
   OfferWithTicket<wire::Digest, wire::NoteComparison>();
   server_.Handle<wire::ReadClock>([this](ReplyTo to, const wire::ReadClock& /*request*/) {
@@ -131,6 +131,12 @@ void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
   if (request.found && (request.found->id != request.range || request.found->bounds.empty())) {
     return server_.Fail(to, Code::kInvalid, "the range to found is malformed");
   }
+  // The caller would depose an owner, and then be unable to read the log.
+  const uint32_t level = node_.environment.level();
+  if (request.known_level < level) {
+    return server_.Fail(to, Code::kUnsupported,
+                        "the cluster's level needs a later release of the compute node");
+  }
   Replica& replica = node_.Obtain(request.range);
   const std::lock_guard lock(replica);
   wire::Fence::Reply reply;
@@ -139,6 +145,7 @@ void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
     if (request.evicts) replica.GiveUp(request);
     return server_.Fail(to, Code::kDamaged, replica.failure());
   }
+  reply.level = level;
   // A Sync would first wait for the checkpoint, or see that the split drops no keys.
   if (const Contents* contents = replica.contents();
       request.wants_room && reply.granted && contents != nullptr && replica.durable() &&
@@ -152,6 +159,21 @@ void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
       durable ? server_.Reply(to, reply) : server_.Fail(to, Code::kDamaged, "the journal failed");
     });
   });
+}
+
+void CallServer::Handle(ReplyTo to, const wire::RaiseLevel& request) {
+  if (request.level > node_.options.known_level) {
+    return server_.Fail(to, Code::kUnsupported,
+                        "that level needs a later release of the memory node");
+  }
+  if (request.level <= node_.environment.level()) return server_.Reply(to, rpc::Done{});
+  context_.offloader.Run(
+      node_.environment.flushers,
+      [this, request] { return node_.environment.raise_level(request.level); },
+      [this, to](const absl::Status& saved) {
+        saved.ok() ? server_.Reply(to, rpc::Done{})
+                   : server_.Fail(to, Code::kDamaged, std::string(saved.message()));
+      });
 }
 
 void CallServer::Handle(ReplyTo to, const wire::Inventory& request) {

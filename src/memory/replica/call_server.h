@@ -48,6 +48,7 @@ class CallServer {
   void Handle(rpc::ReplyTo to, const wire::Bury& request);
   void Handle(rpc::ReplyTo to, const wire::WriteOff& request);
   void Handle(rpc::ReplyTo to, const wire::Purge& request);
+  void Handle(rpc::ReplyTo to, const wire::RaiseLevel& request);
   void Handle(rpc::ReplyTo to, const wire::Verify& request) { verifier_.Serve(to, request); }
   void Handle(rpc::ReplyTo to, const wire::FetchRows& request);
   void Handle(rpc::ReplyTo to, const wire::Lookup& request);

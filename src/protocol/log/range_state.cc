@@ -90,6 +90,7 @@ bool ApplyJoin(RangeState& state, std::string_view body, RangeState::OnMutation 
   state.feed.Join(join.feed, NewStream(state));
   bounds.end = join.end;
   state.end_epoch = join.end_epoch;
+  state.level = std::max(state.level, join.level);
   state.retries.Merge(retries);
   on_join();
   for (Reader reader(join.rows); !reader.done();) {
@@ -149,8 +150,7 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
       version > kVersion || !(version == 3 ? reader(unused) : reader(state.identities)) ||
       !reader(state.pins, state.end_epoch, state.sealed, state.reserved, flags) ||
       (version >= 5 && !reader(state.level, state.time, state.deadline_min, state.deadline_max)) ||
-      (version >= 5 && !reader.done() && !reader(state.feed)) || !reader.done() ||
-      state.level > Level::kKnown) {
+      (version >= 5 && !reader.done() && !reader(state.feed)) || !reader.done()) {
     return std::nullopt;
   }
   state.erased = (flags & kErasedFlag) != 0;
@@ -219,8 +219,10 @@ bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_
     }
     case Kind::kIdentity:
       return ApplyIdentity(*this, record.body());
-    case Kind::kLevel:
-      return Decode(record.body(), level) && level <= Level::kKnown;
+    case Kind::kLevel: {
+      const uint32_t before = level;
+      return Decode(record.body(), level) && level >= before;
+    }
     case Kind::kTime:
       return ApplyTime(*this, record.body());
     case Kind::kClear:

@@ -30,7 +30,7 @@ struct RangeState {
   bool reserved = false;
   bool erased = false;    // Or given a deadline: some key, since the split that made the range.
   bool swapping = false;  // Its replica set is in a swap.
-  uint32_t level = Level::kKnown;
+  uint32_t level = kFirstLevel;
   UnixMs time = 0;  // Of the last time record.
   // The deadline of every value that is still alive lies between these. Both are 0 if none has one.
   UnixMs deadline_min = 0;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/base/keys.h"
+#include "common/base/level.h"
 #include "common/base/rows.h"
 #include "common/base/types.h"
 #include "protocol/log/feed_state.h"
@@ -133,9 +134,6 @@ struct Mutation {
 
 // Kind::kLevel: the records behind it may use the formats of that level.
 struct Level {
-  // The highest that this program knows. All of its formats belong to it, and need no such record.
-  static constexpr uint32_t kKnown = 1;
-
   uint32_t level = 0;
   WEIR_FIELDS(level)
 };
@@ -213,15 +211,18 @@ struct Join {
   // version 2 has neither.
   RangeId range = 0;
   Position position = 0;
-  FeedState feed;  // The sealed range's. It is stored only if that has a stream.
+  FeedState
+      feed;  // The sealed range's. It is stored only if that has a stream, or the level follows.
+  uint32_t level = kFirstLevel;  // The sealed range's, to which this one rises.
 
   void PutTo(Writer& out) const {
     out(end, end_epoch, retries, rows, range, position);
-    if (feed.stream() != 0) out(feed);
+    if (feed.stream() != 0 || level != kFirstLevel) out(feed);
+    if (level != kFirstLevel) out(level);
   }
   [[nodiscard]] bool GetFrom(Reader& in) {
     return in(end, end_epoch, retries, rows) && (in.done() || in(range, position)) &&
-           (in.done() || in(feed));
+           (in.done() || in(feed)) && (in.done() || in(level));
   }
 };
 

@@ -2,6 +2,7 @@
 
 // The calls that a memory node serves to the planner and to operators.
 
+#include "common/base/level.h"
 #include "common/rpc/code.h"
 #include "protocol/log/identities.h"
 #include "protocol/topology/route.h"
@@ -35,6 +36,7 @@ enum class ReplicaCall : uint8_t {
   kPurge = 22,
   kReadClock = 24,
   kCountClears = 25,
+  kRaiseLevel = 26,
 };
 
 // How far a replica trusts itself. Only a voter answers reads, and others trust it no further than
@@ -111,9 +113,10 @@ struct Inventory {
     uint64_t fetched_bytes = 0;  // Copied from peers since it started.
     std::vector<Departure> departures;  // Of those that are forgotten.
     bool lost_checkpoints = false;      // It keeps unlisted files, as those may have named them.
+    uint32_t level = kFirstLevel;       // Of its folders.
     WEIR_FIELDS(replicas, pool_bytes_used, pool_bytes_max, disk_bytes_used, disk_bytes_max,
                 log_bytes_used, log_bytes_max, disk_bytes_usable, disk_bytes_for_puts, continuity,
-                forgotten, disk_trouble, fetched_bytes, departures, lost_checkpoints)
+                forgotten, disk_trouble, fetched_bytes, departures, lost_checkpoints, level)
   };
   static constexpr size_t kIntervalCountMax = 64;
 
@@ -143,6 +146,16 @@ struct WriteOff {
 
   Fixed64 boot_id;  // A later one may have lost more, and ignores the call.
   WEIR_FIELDS(boot_id)
+};
+
+// Has the node save that level in its folders, unless they have it. From then on no program that
+// lacks it opens them. kUnsupported if this one does.
+struct RaiseLevel {
+  static constexpr ReplicaCall kType = ReplicaCall::kRaiseLevel;
+  using Reply = rpc::Done;
+
+  uint32_t level = kFirstLevel;
+  WEIR_FIELDS(level)
 };
 
 }  // namespace weir::wire

@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "common/base/level.h"
 #include "common/rpc/code.h"
 #include "protocol/topology/route.h"
 
@@ -38,6 +39,7 @@ enum class OwnerCall : uint8_t {
   kJoin = 21,
   kConfirm = 22,
   kPreparePurge = 45,
+  kHotKeys = 60,
   kCover = 23,
 };
 
@@ -411,6 +413,24 @@ struct Confirm {
   WEIR_FIELDS(key)
 };
 
+// The keys that occur most in a sample of the range's latest requests.
+struct HotKeys {
+  static constexpr OwnerCall kType = OwnerCall::kHotKeys;
+  struct Key {
+    std::string key;
+    uint32_t count = 0;
+    WEIR_FIELDS(key, count)
+  };
+  struct Reply {
+    uint32_t sample_count = 0;
+    std::vector<Key> keys;  // The hottest first. None if the load is spread widely.
+    WEIR_FIELDS(sample_count, keys)
+  };
+
+  RangeId range = 0;
+  WEIR_FIELDS(range)
+};
+
 // Keys for which replicas gave different rows at one position.
 struct Difference {
   Bounds keys;
@@ -437,8 +457,9 @@ struct OwnedRange {
   // The lane that it should go back to, if this one has it only as a standby.
   std::optional<LaneId> home;
   std::vector<Difference> differences;
+  uint32_t level = kFirstLevel;  // Of its log.
   WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting, joinable, home,
-              differences)
+              differences, level)
 };
 
 // Since the lane started.

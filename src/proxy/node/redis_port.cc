@@ -60,6 +60,7 @@ void RedisPort::AddLane(io::EventLoop& loop, const std::vector<std::string>& nod
   lane.large_reads_router =
       client::MakeRouter(loop, nodes, client::Shedding::kOff, /*origin=*/nullptr, allowance);
   options.password = credentials_.password;
+  options.users = credentials_.users;
   options.connection_count_max = std::min(resp::ConnectionCountMax(), budgets_.connection_count);
   options.held_size_max = budgets_.connections;
   options.origin = lane.origin.get();

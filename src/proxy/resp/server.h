@@ -56,6 +56,7 @@ struct Options {
   std::shared_ptr<SlowLog> slow_log = std::make_shared<SlowLog>();
   std::shared_ptr<OverloadedConnections> overloaded = std::make_shared<OverloadedConnections>();
   bool allow_flush = false;
+  std::shared_ptr<const io::Users> users;  // Besides the default one. May be null.
 };
 
 // Speaks RESP2 and RESP3 on one loop, and passes the commands to a store on the same loop.

@@ -131,7 +131,8 @@ class Acceptor final : Watcher {
     }
     const Handshake& handshake = opener.handshake();
     const Purpose purpose = handshake.purpose();
-    const Listener::Guest guest{purpose.service, purpose.lane & ~kOneLaneFlag, handshake.trusted()};
+    const Listener::Guest guest{purpose.service, purpose.lane & ~kOneLaneFlag, handshake.trusted(),
+                                handshake.user()};
     Destination destination;
     if (handshake.admission().ok()) destination = port_.choose(guest);
     if (destination.loop != nullptr && handshake.from_client()) {
@@ -167,7 +168,8 @@ class Acceptor final : Watcher {
                                                                             auto stream) {
               loop.connections().Deliver(
                   std::move(stream),
-                  first.loop == &loop ? first : choose({guest.service, lane, guest.trusted}));
+                  first.loop == &loop ? first
+                                      : choose({guest.service, lane, guest.trusted, guest.user}));
             }};
     loop.Post([&loop, connection = std::move(connection), guest, host = std::move(host)]() mutable {
       loop.connections().Accept(std::move(connection), guest, host);

@@ -48,6 +48,8 @@ class Follower final : Peer::Subscriber {
   bool Shrink();
   void Detach(std::string_view why);
   void Become(Role role);
+  // Whether the node's folders are known to have that level. If not, it is asked to save it.
+  bool Reach(uint32_t level);
   // Starts to load what Pump() needs.
   void Prefetch() const { PrefetchFromTo(this, &link_.rejoin_target); }
 
@@ -128,6 +130,9 @@ class Follower final : Peer::Subscriber {
     Position rejoin_target = 0;
     Position enrolled_at = 0;
     bool rejoining = false;
+
+    uint32_t level = 0;  // Of its folders.
+    bool raising_level = false;
   };
 
   void OnFenced(const rpc::Result<wire::Fence::Reply>& result);

@@ -152,7 +152,8 @@ void Reconfigurer::Fence(const std::string& node) {
                   .epoch = log_.epoch(),
                   .holder = lane_.options.lane_id,
                   .evicts = true,
-                  .serial = ++lane_.fence_count},
+                  .serial = ++lane_.fence_count,
+                  .known_level = lane_.options.known_level},
       attempt.Guard([this, node](const rpc::Result<wire::Fence::Reply>& result) {
         if (!result.ok() || !log_.settled()) return;
         if (result.reply.granted) return Discard(node, result.reply);

@@ -157,6 +157,16 @@ void Replicator::ChangeReplicas(std::vector<std::string> names, bool swapping) {
   }
 }
 
+void Replicator::RaiseLevel(uint32_t level) {
+  // Never among a term's opening records, whose bytes SettledEpoch() counts.
+  if (state_.level >= level || !serving() || state_.sealed != 0) return;
+  bool reached = true;
+  for (Follower& follower : followers_) {
+    if (follower.attached()) reached = follower.Reach(level) && reached;
+  }
+  if (reached && OfMajority(&Follower::attached)) Append(log::Kind::kLevel, log::Level{level});
+}
+
 uint64_t Replicator::NextRound() {
   if (std::exchange(round_posted_, false)) ++round_;
   ScheduleTurnEnd();

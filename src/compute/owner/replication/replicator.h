@@ -84,6 +84,10 @@ class Replicator {
   // After a swap it may also be the same, and must have the two that stay.
   void ChangeReplicas(std::vector<std::string> names, bool swapping);
 
+  // Logs that level once every attached replica has it in its folders; so call it now and then. Any
+  // other replica must save it before it attaches.
+  void RaiseLevel(uint32_t level);
+
   uint64_t NextRound();
   // Counts this turn's completions too, so that an answer need not be held until its end.
   bool confirmed(uint64_t round) { return round <= confirmed_round_ || round <= LastConfirmed(); }

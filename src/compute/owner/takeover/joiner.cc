@@ -139,7 +139,8 @@ void Joiner::ReadJoinPayload(const Bounds& bounds) {
                        std::move(rows),
                        state.range.id,
                        state.position(),
-                       state.feed};
+                       state.feed,
+                       state.level};
       backoff_ = kBackoffMin;
       timer_.After(0s);
     });

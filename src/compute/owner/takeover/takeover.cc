@@ -135,6 +135,7 @@ void Takeover::RetireOldCopies() {
     if (!take_.range.bounds.Contains(copy.route.range.bounds.start)) continue;
     wire::Fence fence{copy.route.range.id, planned_epoch_, lane_.options.lane_id};
     fence.standing_max = Standing::kForgetful;
+    fence.known_level = lane_.options.known_level;
     lane_.PeerNamed(node).calls().Call(fence, [](const auto& /*result*/) {});
   }
 }
@@ -175,6 +176,7 @@ void Takeover::Ask(const Names& nodes) {
     }
     if (Has(stale_, node)) fence.standing_max = Standing::kForgetful;
     fence.wants_room = true;
+    fence.known_level = lane_.options.known_level;
     const auto receiver = receivers_[node] = std::make_shared<OnFenceReply>(
         phase_.Guard([this, node](const auto& result) { OnFenced(node, result); }));
     lane_.PeerNamed(node).calls().Call(

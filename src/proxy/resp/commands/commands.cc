@@ -4,6 +4,7 @@
 
 #include "common/base/keys.h"
 #include "proxy/resp/commands/handlers.h"
+#include "proxy/resp/commands/permissions.h"
 
 namespace weir::resp {
 namespace {
@@ -138,6 +139,7 @@ void Enqueue(const Command& command, const Call& call) {
   const std::vector<std::string_view> kept = plan.Keep(call.words);
   Request& request = call.request;
   command.run({call.session, kept, request});
+  if (call.session.login) CheckPermission(call);
   if (request.reply.view().starts_with('-')) return;
 
   if (request.plan.empty()) {
@@ -178,6 +180,7 @@ void Execute(Session& session, Words words, Request& request) {
   if (!KeysFit(command->keys, words)) return call.Fail("ERR a key is limited to 4 KiB");
   if (session.transaction && !(command->flags & kImmediate)) return Enqueue(*command, call);
   command->run(call);
+  if (session.login) CheckPermission(call);
 }
 
 void Refuse(Session& session, std::string_view error, Request& request) {

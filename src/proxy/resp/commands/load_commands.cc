@@ -58,7 +58,10 @@ void WriteEntry(Writer reply, const SlowLog::Entry& entry) {
 
 }  // namespace
 
-bool CheckOperator(const Call& call) { return call.session.authenticated; }
+bool CheckOperator(const Call& call) {
+  if (call.session.login) call.Fail("NOPERM only the default user may run that command");
+  return !call.session.login;
+}
 
 void ClientList(const Call& call) {
   if (!CheckOperator(call)) return;

@@ -18,6 +18,8 @@ std::string_view ErrorPrefix(Status::Code code) {
       return "UNKNOWN";
     case Status::Code::kExpired:
       return "EXPIRED";
+    case Status::Code::kDenied:
+      return "NOPERM";
     case Status::Code::kCrossGroup:
       return "CROSSSLOT";
     default:
@@ -53,12 +55,6 @@ std::vector<std::string_view> Plan::Keep(std::span<const std::string_view> words
     rest.remove_prefix(word.size());
   }
   return copies;
-}
-
-std::string PrefixEnd(std::string prefix) {
-  while (prefix.ends_with('\xff')) prefix.pop_back();
-  if (!prefix.empty()) ++prefix.back();
-  return prefix;
 }
 
 void WriteFailure(Writer reply, Status status) {

@@ -110,9 +110,6 @@ struct Plan {
   }
 };
 
-// The least key above all those with the prefix; empty if there is none.
-std::string PrefixEnd(std::string prefix);
-
 void WriteFailure(Writer reply, Status status);
 void WriteExecFailure(Writer reply, Status status);
 void WritePart(Writer reply, Part::Shape shape, std::span<const Outcome> outcomes);

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "common/io/security/users.h"
 #include "proxy/resp/commands/plan.h"
 #include "proxy/resp/server.h"
 #include "proxy/resp/syntax/writer.h"
@@ -26,6 +27,8 @@ struct Session {
   void Reset() {
     protocol = Protocol::kResp2;
     authenticated = options.password.empty();
+    login.reset();
+    record.set_user(io::kDefaultUser);
     record.set_name("");
     bulk.reset();
     transaction.reset();
@@ -41,7 +44,8 @@ struct Session {
   Protocol protocol = Protocol::kResp2;
   bool authenticated = false;
   bool quitting = false;
-  std::optional<bool> bulk;  // It would rather wait than be refused, if it has said.
+  std::unique_ptr<io::Login> login;  // Null for the default user, who may use all keys.
+  std::optional<bool> bulk;          // It would rather wait than be refused, if it has said.
   std::unique_ptr<Transaction> transaction;
   std::shared_ptr<WatchList> watches;  // Null if no key is watched.
 };
