@@ -19,6 +19,7 @@ from typing import Any, TypeVar
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
+import cluster as cluster_module  # noqa: E402
 from cluster import WEIR, Cluster  # noqa: E402
 from preload import preload  # noqa: E402
 from waiting import wait_until  # noqa: E402
@@ -29,6 +30,12 @@ CLUSTER_FLAGS = ["ack", "compute", "memory", "compute_lanes", "memory_lanes", "p
                  "range_size", "tls"]
 
 Sample = TypeVar("Sample")
+
+
+def use_program(program: Path) -> None:
+    """For the commands and nodes that start from now on."""
+    global WEIR
+    WEIR = cluster_module.WEIR = program.resolve()
 
 
 def make_parser(description: str | None) -> argparse.ArgumentParser:

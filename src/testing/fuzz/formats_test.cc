@@ -49,6 +49,7 @@ Files Golden() {
 // Of release 0.2.
 Files GoldenWithDeadlines() {
   return FilesOf(
+#include "protocol/log/open_outcome.h"
 #include "testing/fuzz/golden_deadlines.inc"
   );
 }
@@ -139,6 +140,18 @@ TEST(Formats, ReadsTheGoldenFolder) {
       log::RemovalMark::Parse(node.replica(kSampleFreed).removal_mark()).value();
   EXPECT_EQ(removal_mark.rank(), log::Rank(4, 900));
   EXPECT_EQ(removal_mark.replicas.size(), 3);
+}
+
+TEST(Formats, ReadsTheGoldenRecordOfAnEraseWithAnOpenOutcome) {
+  const std::string bytes = absl::HexStringToBytes(
+      "f627001b5ff3f4e82c0100000000000040000000030200000000000000000000"
+      "0500000000000000290000000000000000080602ac02036b657901036b657900");
+  const log::Record record = log::Record::Peek(bytes).value();
+  log::RangeState state;
+  ASSERT_TRUE(record.Follows(kSampleRange, {300, 9}) && state.Apply(record));
+  const auto open = log::OpenOutcome::Parse(state.retries.Find(5, 41).value()).value();
+  EXPECT_EQ(std::tuple(open.epoch, open.position, open.key), std::tuple(2U, 300U, "key"));
+  EXPECT_EQ(log::RangeState::Parse(state.Serialize())->retries.OpenWrites({}).size(), 1);
 }
 
 TEST(Formats, ReadsTheGoldenFolderWithDeadlinesAndClears) {
