@@ -104,15 +104,28 @@ bool RunSearch::StepFilters(std::string_view key) {
 
 bool RunSearch::Step(std::string_view key) {
   if (stage_ < Stage::kBlock) return StepFilters(key);
-  if (stage_ == Stage::kRecord) return false;
+  if (stage_ == Stage::kValue) return false;
   if (block_search_->Step(key)) return true;
-  if (const std::optional<BlockView> block = block_search_->block()) block->PrefetchMatch(hash_);
-  stage_ = Stage::kRecord;
+  const std::optional<BlockView> block = block_search_->block();
+  if (block && std::exchange(stage_, Stage::kHeads) == Stage::kBlock &&
+      block->PrefetchHeadsFor(hash_)) {
+    return true;
+  }
+  if (block) newest_ = block->Find(key, hash_, kNewest);
+  if (newest_ && newest_->value) PrefetchHead(*newest_->value);
+  stage_ = Stage::kValue;
   return false;
 }
 
 absl::Status RunSearch::Find(std::string_view key, Position at, BlockReader& reader,
                              Record& found) {
+  if (const auto newest = std::exchange(newest_, std::nullopt); newest && newest->version <= at) {
+    Chunk::Pin pin = block_search_->TakePin();
+    pin->Touch();
+    reader.Adopt(std::move(pin));
+    found = *newest;
+    return absl::OkStatus();
+  }
   for (;; ++next_, stage_ = Stage::kKeyFilter) {
     while (stage_ < Stage::kBlock) {
       if (!StepFilters(key)) return absl::OkStatus();

@@ -111,7 +111,7 @@ class RunSearch {
   static constexpr size_t kProbedAtOnce = 12;
 
   // What has been asked for, of the run at `next_`.
-  enum class Stage : uint8_t { kKeyFilter, kGroupFilter, kBlock, kRecord };
+  enum class Stage : uint8_t { kKeyFilter, kGroupFilter, kBlock, kHeads, kValue };
 
   Run::Probe ProbeOf(size_t run, std::string_view key) const {
     const Run::Probe& sole = files_->sole_probes[run];
@@ -129,6 +129,7 @@ class RunSearch {
   size_t false_match_count_ = 0;
   std::array<const Filter::Line*, kProbedAtOnce> lines_;  // Of the last of those; null if cut off.
   std::optional<BlockSearch> block_search_;
+  std::optional<Record> newest_;  // In that search's block, if a step has found it.
 };
 
 }  // namespace weir::store

@@ -54,7 +54,7 @@ class Sampler {
   };
 
   // Tombstones are small, but die for other reasons than values, so they need their own share.
-  static double Favour(const Sample& sample) { return sample.tombstone ? 4 : 1; }
+  static double Favour(const Sample& sample) { return sample.tombstone ? 8 : 1; }
   static double Weight(const Sample& sample) {
     return static_cast<double>(sample.bytes) * Favour(sample);
   }
