@@ -393,6 +393,21 @@ TEST_F(ReplicaTest, AQuietRangeLetsTheJournalGoWhileOthersAlwaysHaveFullMemtable
   EXPECT_GE(survey(kRange).journal_needed_from, written_at);
 }
 
+TEST_F(ReplicaTest, AFlushDoesNotHaveEveryReplicaSurveyed) {
+  constexpr uint64_t kCount = 500;
+  NodeRun run;
+  for (RangeId range = kRange; range < kRange + kCount; ++range) run.Found(range);
+  run.RunUntil([&] { return run.node.flush_count >= kCount; });
+  const uint64_t before = store::CounterValue("surveys", "replica");
+  const Instant began = run.loop->now();
+  for (int flush = 0; flush < 20; ++flush) {
+    run.Write("key", "value");
+    run.Flush();
+  }
+  const uint64_t full_count_max = (run.loop->now() - began) / 150ms + 2;
+  EXPECT_LE(store::CounterValue("surveys", "replica") - before, full_count_max * kCount);
+}
+
 TEST_F(ReplicaTest, LogThatIsKeptForAPeerPacesNoPuts) {
   NodeRun run;
   run.Found();

@@ -24,7 +24,7 @@ Counter postponements("weir_replica_jobs_postponed_total",
 }  // namespace
 
 JobRunner::JobRunner(Node& node, io::Loop& loop, Offloader& offloader, DiskGate& gate,
-                     Task on_change)
+                     OnChange on_change)
     : node_(node),
       loop_(loop),
       offloader_(offloader),
@@ -77,7 +77,7 @@ void JobRunner::OnStepped(std::unique_ptr<Running> running,
       // A merge that meets damage has marked the file, which leads to a repair.
       if (!running->is_merge || !absl::IsDataLoss(progress.status()))
         replica.Fail(progress.status());
-      on_change_();
+      on_change_(replica);
       running->work = {};
     }
     if (progress.ok()) running->written_bytes += progress->written_bytes;
@@ -121,7 +121,7 @@ void JobRunner::Finish(Running& running) {
   const bool did_something = !running.is_merge || running.work.job != nullptr;
   running.is_merge ? running.replica->EndMerge(std::move(running.work))
                    : running.replica->EndFlush(std::move(running.work));
-  if (did_something) on_change_();
+  if (did_something) on_change_(*running.replica);
 }
 
 void JobRunner::Save(Replica& replica, Replica::Saving saving) {
@@ -140,7 +140,7 @@ void JobRunner::Save(Replica& replica, Replica::Saving saving) {
                                             saving.checkpoint.mark.replay_from);
         }
         status.ok() ? replica.EndSave(std::move(saving)) : replica.Fail(status);
-        on_change_();
+        on_change_(replica);
       });
 }
 
@@ -152,15 +152,15 @@ void JobRunner::Postpone(Replica& replica, const absl::Status& cause, void (Repl
   }
   postponed_.emplace_back(&replica, abandon);
   postponed_timer_.Within(kShortagePause);
-  on_change_();
+  on_change_(replica);
 }
 
 void JobRunner::RetryPostponed() {
   for (const auto& [replica, abandon] : std::exchange(postponed_, {})) {
     const std::lock_guard lock(*replica);
     (replica->*abandon)();
+    on_change_(*replica);
   }
-  on_change_();
 }
 
 }  // namespace weir::replica

@@ -25,8 +25,10 @@ class JobRunner {
     DiskGate::Kind kind() const { return is_merge ? DiskGate::kMerge : DiskGate::kFlush; }
   };
 
-  // `on_change` runs when a job has ended or may be planned again, perhaps under a replica's lock.
-  JobRunner(Node& node, io::Loop& loop, Offloader& offloader, DiskGate& gate, Task on_change);
+  // Runs when a replica's job has ended or may be planned again, perhaps under its lock.
+  using OnChange = absl::AnyInvocable<void(Replica&)>;
+
+  JobRunner(Node& node, io::Loop& loop, Offloader& offloader, DiskGate& gate, OnChange on_change);
 
   // Both with the replica's lock held.
   void Start(Running running);
@@ -56,7 +58,7 @@ class JobRunner {
   io::Loop& loop_;
   Offloader& offloader_;
   DiskGate& gate_;
-  Task on_change_;
+  OnChange on_change_;
   double flush_yield_ = 1;  // Bytes of file for each of log, lately.
 
   std::vector<std::pair<Replica*, void (Replica::*)()>> postponed_;
