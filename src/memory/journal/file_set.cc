@@ -6,6 +6,7 @@
 
 #include "common/base/check.h"
 #include "common/base/counter.h"
+#include "common/io/disk/discard.h"
 #include "common/io/disk/file_error.h"
 #include "memory/journal/format.h"
 
@@ -16,6 +17,9 @@ namespace {
 constexpr uint64_t kFirstFileSize = kMiB;
 constexpr uint64_t kFileSizeGrowth = 4;
 constexpr uint64_t kFilesPerRoom = 8;
+constexpr size_t kBusySpareCountMax = 3;
+// While busy, it frees a byte of what is set aside for this many that it writes.
+constexpr uint64_t kWrittenPerFreed = 2;
 // A name that the next start removes.
 constexpr char kDroppedFile[] = ".journal-dropped.tmp";
 
@@ -31,7 +35,7 @@ absl::Status UnlessMissing(const absl::Status& status) {
 
 FileSet::FileSet(io::Disk& disk, io::Executor& background, const Journal::Options& options,
                  Recovered recovered)
-    : disk_(disk),
+    : disk_(disk, "journal-"),
       background_(background),
       file_size_max_(io::RoundUpToSector(options.file_size)),
       spare_count_max_(options.spare_count_max),
@@ -167,7 +171,9 @@ Offset FileSet::durable_end() {
 
 void FileSet::TendSoon(Lock lock) {
   if (tending_ || starved_ || !failure_.ok()) return;
-  if (!wants_spare_ && !CanRetire() && !HasExcess() && erasure_ != Erasure::kWanted) return;
+  if (!wants_spare_ && !CanRetire() && !HasExcess() && !ShouldFreeSetAside() &&
+      erasure_ != Erasure::kWanted)
+    return;
   tending_ = true;
   lock.unlock();
   background_.Submit([this] {
@@ -198,8 +204,17 @@ absl::Status FileSet::Tend() {
     WEIR_TRY(Retire(oldest));
     lock.lock();
   }
+  if (!wants_spare_ && ShouldFreeSetAside()) {
+    freed_at_ = durable_end_;
+    lock.unlock();
+    WEIR_TRY(UnlessMissing(disk_.FreeSome(io::kDiscardSize)));
+    // For an erasure's sake.
+    if (disk_.spare_bytes() == 0) WEIR_TRY(disk_.Sync());
+    lock.lock();
+  }
   const uint64_t first = closed_.empty() ? taken_.value_or(0) : closed_.front().number;
-  if (erasure_ == Erasure::kBegun && first > last_erased_) erasure_ = Erasure::kNone;
+  if (erasure_ == Erasure::kBegun && first > last_erased_ && disk_.spare_bytes() == 0)
+    erasure_ = Erasure::kNone;
   if (HasExcess() && !CanRetire()) {
     lock.unlock();
     return DropSpare();
@@ -228,12 +243,14 @@ absl::Status FileSet::Retire(const ClosedFile& oldest) {
   auto file = disk_.Open(name);
   const absl::StatusOr<uint64_t> size = file.ok() ? (*file)->Size() : file.status();
   // A file that was lost or cut short since it was written is no longer missed.
-  const size_t wanted =
-      std::min(spare_count_max_, bytes_ > BytesMax() ? SpareCountMin() : SIZE_MAX);
-  if (size.value_or(0) != oldest.size || !MayRecycle(oldest) || SpareCount() >= wanted) {
+  const bool reusable = size.value_or(0) == oldest.size && MayRecycle(oldest);
+  const size_t wanted = busy_bytes_ > 0  ? kBusySpareCountMax
+                        : bytes_ > room_ ? SpareCountMin()
+                                         : SIZE_MAX;
+  if (!reusable || SpareCount() >= std::min(spare_count_max_, wanted)) {
     numbering.unlock();
     bytes_ -= oldest.size;
-    return UnlessMissing(disk_.RemoveLarge(name));
+    return RemoveOrSetAside(name);
   }
   const absl::Status renamed = disk_.Rename(name, FileName(extent_.last_file + 1));
   if (!renamed.ok()) {
@@ -265,7 +282,12 @@ absl::Status FileSet::DropSpare() {
   bytes_ -= spare.size;
   WEIR_TRY(UnlessMissing(disk_.Rename(FileName(spare.number), kDroppedFile)));
   numbering.unlock();
-  return UnlessMissing(disk_.RemoveLarge(kDroppedFile));
+  return RemoveOrSetAside(kDroppedFile);
+}
+
+absl::Status FileSet::RemoveOrSetAside(const std::string& name) {
+  disk_.SetKeeping(busy_bytes_ > 0 && !erasing());
+  return UnlessMissing(disk_.RemoveLarge(name));
 }
 
 // A failure leaves the number unused, so the next attempt replaces whatever this one left.
@@ -274,7 +296,9 @@ absl::Status FileSet::EnsureSpares(size_t count) {
   if (SpareCount() >= count) return absl::OkStatus();
   const std::string name = FileName(extent_.last_file + 1);
   const uint64_t size = std::min(next_size_, FileSize());
-  auto file = disk_.Create(name);
+  const uint64_t set_aside = disk_.spare_bytes();
+  auto file = erasing() ? disk_.Create(name) : disk_.Reuse(name, size);
+  const bool reused = disk_.spare_bytes() < set_aside;
   WEIR_TRY(file.status());
   absl::Status status = (*file)->Allocate(size);
   if (status.ok()) status = (*file)->Sync();
@@ -285,7 +309,7 @@ absl::Status FileSet::EnsureSpares(size_t count) {
     next_size_ = kFirstFileSize;
   }
   WEIR_TRY(status);
-  created_files.Add();
+  (reused ? recycled_files : created_files).Add();
   bytes_ += size;
   next_size_ = size * kFileSizeGrowth;
   return absl::OkStatus();
@@ -307,6 +331,11 @@ absl::Status FileSet::SaveExtent(Offset start, uint64_t last_file) {
   return absl::OkStatus();
 }
 
+bool FileSet::erasing() {
+  const Lock lock(mutex_);
+  return erasure_ != Erasure::kNone;
+}
+
 size_t FileSet::SpareCount() {
   const Lock lock(mutex_);
   return spares_.size();
@@ -326,7 +355,15 @@ size_t FileSet::SpareCountMin() const { return busy_bytes_ > 0 ? 2 : 1; }
 bool FileSet::HasExcess() const {
   if (spares_.empty()) return false;
   return spares_.back().size > 4 * FileSize() ||
+         (busy_bytes_ > 0 && spares_.size() > kBusySpareCountMax) ||
          (spares_.size() > SpareCountMin() && bytes_ - bytes_ / 8 > BytesMax());
+}
+
+bool FileSet::ShouldFreeSetAside() const {
+  if (disk_.spare_bytes() == 0) return false;
+  return busy_bytes_ == 0 || erasure_ != Erasure::kNone ||
+         (bytes() - bytes() / 8 > BytesMax() &&
+          durable_end_ >= freed_at_ + kWrittenPerFreed * std::min(io::kDiscardSize, FileSize()));
 }
 
 // The file with the last durable entry stays, so that offsets go on from there after a restart.

@@ -4,6 +4,7 @@
 #include <deque>
 #include <mutex>
 
+#include "common/io/disk/recycling_disk.h"
 #include "memory/journal/recovery.h"
 
 namespace weir::journal {
@@ -14,6 +15,9 @@ namespace weir::journal {
 //   2. They are retired oldest first, each durably before the next.
 //   3. A recycled file gets a higher number, which makes its old frames invalid.
 //   4. The saved extent covers a file before it is written to, and no longer when it is retired.
+//
+// A busy journal writes to as few files in turn as it can, since a device's write cache absorbs a
+// short lap. It sets the others aside, without numbers, for the next burst, and frees them slowly.
 class FileSet {
  public:
   FileSet(io::Disk& disk, io::Executor& background, const Journal::Options& options,
@@ -42,7 +46,7 @@ class FileSet {
   double expansion() const { return expansion_; }
   Offset trimmed();
   Offset durable_end();
-  uint64_t bytes() const { return bytes_; }
+  uint64_t bytes() const { return bytes_ + disk_.spare_bytes(); }
 
  private:
   using Lock = std::unique_lock<std::mutex>;
@@ -58,6 +62,8 @@ class FileSet {
   absl::Status EnsureSpares(size_t count);                    // Makes at most one.
   absl::Status SaveExtent(Offset start, uint64_t last_file);  // Requires numbering_mutex_.
   absl::Status AddSpare(SpareFile spare);
+  absl::Status RemoveOrSetAside(const std::string& name);
+  bool erasing();
   size_t SpareCount();
   uint64_t FileSize() const;
   bool Suits(uint64_t file_size) const;
@@ -66,15 +72,16 @@ class FileSet {
   }
   size_t SpareCountMin() const;
   uint64_t BytesMax() const { return std::max<uint64_t>(room_, busy_bytes_); }
-  // These two require mutex_.
+  // These three require mutex_.
   bool CanRetire() const;
   bool HasExcess() const;
+  bool ShouldFreeSetAside() const;
 
-  io::Disk& disk_;
+  io::RecyclingDisk disk_;  // It holds the files that are set aside.
   io::Executor& background_;
   const uint64_t file_size_max_;
   const size_t spare_count_max_;
-  std::atomic<uint64_t> bytes_ = 0;
+  std::atomic<uint64_t> bytes_ = 0;  // Of the numbered files.
   std::atomic<uint64_t> room_ = UINT64_MAX;
   std::atomic<uint64_t> busy_bytes_ = 0;
   std::atomic<double> expansion_ = 1;
@@ -93,6 +100,7 @@ class FileSet {
   std::optional<uint64_t> taken_;
   Offset trimmed_ = 0;
   Offset durable_end_;
+  Offset freed_at_ = 0;  // The durable end when some of what is set aside was last freed.
   std::string note_;
   std::optional<Offset> last_closed_end_;
   bool wants_spare_ = true;

@@ -186,6 +186,7 @@ absl::StatusOr<std::unique_ptr<Journal>> Journal::Open(io::Disk& disk, io::Execu
                                                        OnGap on_gap) {
   auto recovered = Recover(disk, options, replay, on_gap);
   WEIR_TRY(recovered.status());
+  WEIR_TRY(io::RemoveUnfinishedSmallFiles(disk));
   return std::make_unique<GroupJournal>(disk, writer, background, options, *std::move(recovered));
 }
 

@@ -231,6 +231,49 @@ TEST(Journal, ABusyOneKeepsTheSparesThatItsNextBurstNeeds) {
   EXPECT_LE(disk_id.journal->disk_bytes(), 128 * kKiB);
 }
 
+// A journal that has needed 24 files once, and now needs one.
+class JournalAfterABurst : public testing::Test {
+ protected:
+  JournalAfterABurst() {
+    journal_.Fit(128 * kKiB, 2 * kMiB);
+    run_.Commit(24, 256 * 230 + 'x');
+    Write(1);
+  }
+
+  void Write(int file_count) {
+    for (int i = 0; i < file_count; ++i) {
+      journal_.Trim(journal_.end());
+      run_.Commit(1, 256 * 230 + 1);
+    }
+  }
+
+  io::MemoryDisk disk_;
+  DiskId run_{disk_, {.file_size = 64 * kKiB, .spare_count_max = 32}};
+  Journal& journal_ = *run_.journal;
+};
+
+TEST_F(JournalAfterABurst, HasAShortLapAtOnceAndFreesTheRestSlowly) {
+  const auto is_numbered = [](const std::string& name) { return ParseFileName(name).has_value(); };
+  EXPECT_LE(std::ranges::count_if(*disk_.List(), is_numbered), 5);
+  journal_.Fit(128 * kKiB, 256 * kKiB);
+  Write(4);
+  EXPECT_GE(disk_.used_bytes(), 20 * 64 * kKiB);
+  EXPECT_EQ(journal_.disk_bytes() + kExtentSize, disk_.used_bytes());
+  Write(80);
+  EXPECT_LE(disk_.used_bytes(), 5 * 64 * kKiB + kExtentSize);
+}
+
+TEST_F(JournalAfterABurst, ErasesTheFilesThatWereSetAside) {
+  const std::string secret(64, 'x');
+  ASSERT_TRUE(disk_.HoldsBytes(secret));
+  journal_.BeginErasure();
+  for (int count = 0; journal_.ErasureNeeds(); ++count) {
+    ASSERT_LT(count, 10);
+    Write(1);
+  }
+  EXPECT_FALSE(disk_.AfterPowerCut(0)->HoldsBytes(secret));
+}
+
 TEST(Journal, ACommitOfManyFramesSurvives) {
   io::MemoryDisk disk;
   DiskId disk_id(disk, {});

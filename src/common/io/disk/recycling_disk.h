@@ -16,7 +16,9 @@ namespace weir::io {
 // It keeps and reuses nothing unless told to, and no spare outlasts a restart.
 class RecyclingDisk final : public Disk {
  public:
-  explicit RecyclingDisk(Disk& inner) : inner_(inner) {}
+  // Two in one folder need different labels.
+  explicit RecyclingDisk(Disk& inner, std::string label = "")
+      : inner_(inner), label_(std::move(label)) {}
 
   void SetKeeping(bool keeping) { keeping_ = keeping; }
   static bool IsSpare(std::string_view name) { return name.starts_with(".spare-"); }
@@ -51,6 +53,7 @@ class RecyclingDisk final : public Disk {
   std::optional<Spare> TakeNearest(uint64_t size);
 
   Disk& inner_;
+  const std::string label_;
   std::atomic<bool> keeping_ = false;
   std::atomic<uint64_t> spare_bytes_ = 0;
   std::atomic<uint64_t> next_number_ = 0;
