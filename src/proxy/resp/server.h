@@ -28,7 +28,8 @@ class CursorExchange {
  public:
   using OnFound = absl::AnyInvocable<void(Status, const std::string& key)>;
 
-  virtual void Share(uint64_t cursor, std::string key) = 0;
+  // `done` runs once the cursor would outlast this process, or that has taken too long.
+  virtual void Share(uint64_t cursor, std::string key, io::Loop& answer_on, Task done) = 0;
   virtual void Find(uint64_t cursor, io::Loop& answer_on, OnFound done) = 0;
 
  protected:

@@ -132,6 +132,22 @@ TEST_F(SharingTest, ReadsThatAreLikelyToBeLargeGoTheirOwnWay) {
   rig.Settle();
 }
 
+TEST_F(SharingTest, APageOfAScanWaitsForItsCursorsCopies) {
+  struct Exchange final : CursorExchange {
+    void Share(uint64_t, std::string, io::Loop&, Task done) override {
+      on_copied = std::move(done);
+    }
+    void Find(uint64_t, io::Loop&, OnFound) override {}
+    Task on_copied;
+  } exchange;
+  Configure({.cursors = &exchange});
+  rig.store.data = {{"a", ""}, {"b", ""}};
+  Peer& peer = rig.Connect();
+  EXPECT_EQ(rig.Ask(peer, "SCAN 0 COUNT 1\n"), "");
+  exchange.on_copied();
+  EXPECT_THAT(rig.Ask(peer, ""), testing::EndsWith(Encoding({"a"})));
+}
+
 TEST_F(SharingTest, RidersCopyALargeValueOverSeveralTurns) {
   for (int i = 0; i < 20; ++i) rig.Run("GET k");
   rig.store.data["k"] = kLarge;

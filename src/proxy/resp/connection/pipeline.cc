@@ -5,6 +5,7 @@
 #include "common/base/check.h"
 #include "common/base/histogram.h"
 #include "common/base/quota.h"
+#include "protocol/topology/cursor_table.h"
 #include "protocol/wire/operations.h"
 #include "proxy/resp/commands/feed_reply.h"
 #include "proxy/resp/commands/keys_reply.h"
@@ -509,9 +510,15 @@ void Pipeline::ListPage(PendingReply& pending_reply) {
                            .sink = keys.get()};
   StoreFor(pending_reply)
       .Scan(query, [this, &pending_reply, keys](Status status, std::span<const Row> rows) {
-        OnAnswer(
-            pending_reply, keys->EndPage(status, rows, pending_reply.request->plan.scan->limit),
-            [&](Writer) { pending_reply.reply = std::move(*keys).Page(loop_.Random(), cursors_); });
+        status = keys->EndPage(status, rows, pending_reply.request->plan.scan->limit);
+        std::string next = status.ok() ? keys->NextStart() : "";
+        const uint64_t cursor = next.empty() ? 0 : CursorTable::Shared().Add(next, loop_.Random());
+        const auto answer = [this, &pending_reply, keys, cursor](Status ending = {}) {
+          OnAnswer(pending_reply, ending,
+                   [&](Writer) { pending_reply.reply = std::move(*keys).Page(cursor); });
+        };
+        if (cursor == 0 || cursors_ == nullptr) return answer(status);
+        cursors_->Share(cursor, std::move(next), loop_, answer);
       });
 }
 
