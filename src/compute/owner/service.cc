@@ -365,7 +365,9 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   }
 
   // Clients are called in the same round trip as the fences, and their requests are parked.
-  void StandIn(const wire::CoveredRange& covered) {
+  void StandIn(const wire::CoveredRange& covered, OwnerWatch::Cause cause) {
+    // Where many machines are slow, the few quick ones would get more than they can carry.
+    if (cause == OwnerWatch::Cause::kStuck && !standbys_.HasRoom()) return;
     const auto& [range, epoch, owner] = covered.route;
     const std::optional<Route> known = lane_.directory.Find(range.bounds.start);
     if (known && known->epoch > epoch) return;
@@ -427,6 +429,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
         .cut_off = lane_.lease_holder.lease_periods().HasLongLapsed(lane_.loop.now())};
     for (auto& [id, claim] : claims_) reply.ranges.push_back(claim.Report());
     standbys_.Annotate(reply);
+    reply.behind_for_us = lane_.loop.behind_for() / 1us;
     lane_.server.Reply(to, reply);
   }
 
@@ -536,7 +539,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   LaneReads reads_;
   MoveFeed move_feed_{lane_.loop, lane_.server};
   Standbys standbys_{lane_, move_feed_};
-  OwnerWatch owner_watch_{lane_, [this](const wire::CoveredRange& range) { StandIn(range); }};
+  OwnerWatch owner_watch_{lane_, [this](const auto& range, auto cause) { StandIn(range, cause); }};
   std::map<RangeId, Claim> claims_;
   // Each claim is in one of these two. A range's first key never changes.
   absl::btree_multimap<std::string, Claim*, KeyLess> serving_;

@@ -77,6 +77,7 @@ struct TestCluster {
         LaneAnswer& answer = survey.lanes.emplace_back();
         answer.lane_id = {name, lane};
         if (delays.contains(name)) answer.delay = delays.at(name);
+        if (distances.contains(name)) answer.delay += distances.at(name);
         answer.refused = refusing.contains(name);
         if (!answer.refused && !silent.contains(name)) answer.reply = Report(answer.lane_id);
       }
@@ -114,6 +115,7 @@ struct TestCluster {
                               keys.size() < 8 ? "" : keys[keys.size() / 2], range.learner});
       reply.ranges.back().home = range.home;
     }
+    if (delays.contains(lane_id.node)) reply.behind_for_us = delays.at(lane_id.node) / 1us;
     if (stall_ages_ms.contains(lane_id.node)) reply.stall_ages_ms = stall_ages_ms.at(lane_id.node);
     return reply;
   }
@@ -162,9 +164,10 @@ struct TestCluster {
 
   uint64_t pool_size = kGiB;
   std::map<std::string, uint64_t> disk_limits;
-  std::map<std::string, uint64_t> devices;  // The sizes of those without a limit.
-  std::map<std::string, Duration> delays;   // Of compute nodes' answers.
-  bool keys_ascend = false;                 // So a range's busy key is near the end of its bytes.
+  std::map<std::string, uint64_t> devices;    // The sizes of those without a limit.
+  std::map<std::string, Duration> delays;     // Of compute nodes' answers, in their lanes' queues.
+  std::map<std::string, Duration> distances;  // And in the network.
+  bool keys_ascend = false;                   // So a range's busy key is near the end of its bytes.
   std::map<std::string, std::vector<uint32_t>> stall_ages_ms;
   size_t copy_count = 0;
   uint64_t copied_bytes = 0;

@@ -82,17 +82,16 @@ struct Trial : TestCluster {
     });
   }
 
-  // Of each lane that has a range.
+  // Of each compute node that has a range.
   std::vector<double> LinkCounts() const {
-    std::map<std::pair<std::string, uint32_t>, std::set<std::string>> links;
+    std::map<std::string, std::set<std::string>> links;
     for (const auto& [start, range] : ranges) {
       const auto& [descriptor, epoch, owner] = range.route;
-      links[{owner.node, owner.lane}].insert(descriptor.replicas.begin(),
-                                             descriptor.replicas.end());
+      links[owner.node].insert(descriptor.replicas.begin(), descriptor.replicas.end());
     }
     std::vector<double> counts;
     counts.reserve(links.size());
-    for (const auto& [lane, nodes] : links) counts.push_back(nodes.size());
+    for (const auto& [owner, nodes] : links) counts.push_back(nodes.size());
     return counts;
   }
   double WorstLinks() const { return std::ranges::max(LinkCounts()); }

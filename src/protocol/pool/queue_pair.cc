@@ -15,6 +15,8 @@ constexpr size_t kBatchBytesGoal = 256 * kKiB;
 // A node that leaves this many verbs unanswered is taken for broken.
 constexpr size_t kIncompleteVerbsMax = size_t{1} << 20;
 constexpr size_t kForeseenCount = 8;
+constexpr int kRoundTripSampleCount = 128;
+constexpr Duration kRoundTripRiseMax = 5ms;  // In one sample.
 constexpr size_t kBulkSize = 2 * kMiB;
 
 class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
@@ -50,10 +52,12 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     return link_ ? link_->batch.size() + link_->channel.stream().unsent() : 0;
   }
 
+  Duration round_trip() const override { return round_trip_; }
+
   Duration lag() const override {
     if (!link_ || link_->batches.empty() || link_->transfer_size > kBulkSize) return 0ns;
     const Duration wait = loop_.now() - link_->batches.items().front().at;
-    return std::max<Duration>(wait - link_->quickest.value_or(0ns), 0ns);
+    return std::max<Duration>(wait - round_trip_, 0ns);
   }
 
  private:
@@ -86,7 +90,6 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     bool batch_flushes = false;
     Fifo<Sent> batches;
     size_t transfer_size = 0;  // Of those.
-    std::optional<Duration> quickest;
     Fifo<Posted> posted;
     Fifo<Tag> flushes;          // Accepted, and waiting for the disk.
     Fifo<size_t> flush_counts;  // How many of those each batch with the flag has.
@@ -144,7 +147,8 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     if (link_->batches.empty()) return false;
     const Sent batch = link_->batches.Pop();
     link_->transfer_size -= batch.transfer_size;
-    link_->quickest = std::min(link_->quickest.value_or(Duration::max()), loop_.now() - batch.at);
+    round_trip_ += std::min<Duration>(loop_.now() - batch.at - round_trip_, kRoundTripRiseMax) /
+                   kRoundTripSampleCount;
     const size_t flushes_before = link_->flushes.size();
     size_t foreseen = 0;
     for (size_t index = 0; index < batch.verb_count;) {
@@ -198,6 +202,7 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
   const io::Endpoint endpoint_;
   Listener& listener_;
   std::optional<Link> link_;
+  Duration round_trip_{};
   io::Deferred turn_end_{loop_, [this] { EndTurn(); }};
 };
 

@@ -484,7 +484,8 @@ struct Report {
     bool cut_off = false;
     // How long ago the lane stood still for well longer than its standbys wait, latest last.
     std::vector<uint32_t> stall_ages_ms;
-    WEIR_FIELDS(ranges, totals, cut_off, stall_ages_ms)
+    uint64_t behind_for_us = 0;  // Since the lane last had no input left.
+    WEIR_FIELDS(ranges, totals, cut_off, stall_ages_ms, behind_for_us)
   };
 
   WEIR_FIELDS()

@@ -6,6 +6,7 @@
 namespace weir::owner {
 namespace {
 
+// Beyond the usual round trip.
 constexpr Duration kQuietAfter = 5ms;
 // The threads of a node that was paused do not all answer at the same moment.
 constexpr Duration kThawTime = 5ms;
@@ -90,7 +91,9 @@ void Peer::ExpectAnswer() {
 }
 
 bool Peer::quiet() const {
-  return expecting_since_ > calls_.last_heard() && loop_.now() - expecting_since_ >= kQuietAfter;
+  if (expecting_since_ <= calls_.last_heard()) return false;
+  const Duration excess = loop_.now() - expecting_since_ - kQuietAfter;
+  return excess >= 0ns && (verbs_ == nullptr || excess >= verbs_->round_trip());
 }
 
 void Peer::OnCompletion(const pool::Completion& completion) {

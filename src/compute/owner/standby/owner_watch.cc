@@ -86,7 +86,7 @@ void OwnerWatch::Look(Owner& owner) {
   std::erase_if(owner.untaken, [&](RangeId id) {
     const wire::CoveredRange& range = owner.ranges.at(id);
     if (!MostHaveAnswered(range.route.range.replicas, *owner.suspected_at)) return false;
-    alarm_(range);
+    alarm_(range, Cause::kSilent);
     return true;
   });
   if (!owner.untaken.empty()) LookAt(owner, now + period / 4);
@@ -120,7 +120,7 @@ void OwnerWatch::HearOfStuckRanges(Owner& owner, std::span<const wire::StuckRang
         replicas, [&](const std::string& node) { return IsPrompt(owner, node); });
     owner.counts_as_late |= std::cmp_greater(lag_us, owner.least_patience / 1us);
     if (prompt_count > replicas.size() / 2 && std::cmp_greater(lag_us, PatienceWith(owner) / 1us)) {
-      alarm_(covered->second);
+      alarm_(covered->second, Cause::kStuck);
     }
   }
 }

@@ -14,7 +14,8 @@ namespace weir::owner {
 // Likewise it takes a stuck range only if most replicas answer this lane promptly.
 class OwnerWatch {
  public:
-  using Alarm = absl::AnyInvocable<void(const wire::CoveredRange&)>;
+  enum class Cause : bool { kSilent, kStuck };
+  using Alarm = absl::AnyInvocable<void(const wire::CoveredRange&, Cause)>;
 
   OwnerWatch(Lane& lane, Alarm alarm) : lane_(lane), alarm_(std::move(alarm)) {}
 

@@ -70,6 +70,13 @@ void Standbys::StandIn(RangeId range, const LaneId& home) {
   NoteRequest();
 }
 
+bool Standbys::HasRoom() const {
+  const size_t count = std::ranges::count_if(ranges_, [&](const auto& entry) {
+    return entry.second.home && entry.second.home != lane_.options.lane_id;
+  });
+  return count * std::max<size_t>(standbys_.size(), 1) <= ranges_.size() - count;
+}
+
 void Standbys::SettleIn(RangeId range) {
   const auto found = ranges_.find(range);
   if (found == ranges_.end() || !found->second.home) return;

@@ -33,6 +33,8 @@ class Standbys {
 
   // This lane takes the range in place of a stalled owner.
   void StandIn(RangeId range, const LaneId& home);
+  // Whether such ranges are still few beside its own.
+  bool HasRoom() const;
   // The range is meant to be here.
   void SettleIn(RangeId range);
   // Adds what the planner needs in order to move ranges back, and notes which have learners.
