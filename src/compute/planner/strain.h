@@ -20,7 +20,7 @@ class Strain {
     return lanes_.at({lane_id.node, lane_id.lane}).strained;
   }
   // How much less than a fair load it should get, as a share of that. It grows while the lane is
-  // strained, and fades over minutes.
+  // strained by its own queue, and not by the network, and it fades over minutes.
   double handicap(const LaneId& lane_id) const {
     return lanes_.at({lane_id.node, lane_id.lane}).handicap;
   }
@@ -31,6 +31,7 @@ class Strain {
   struct Lane {
     Duration least = Duration::max();
     double excess_ms = 0;  // Over `least`, smoothed.
+    double queue_ms = 0;   // How long it has been behind its input, smoothed.
     bool strained = false;
     double handicap = 0;
     std::chrono::duration<double> saturated_for{};
