@@ -365,7 +365,8 @@ void Planner::EvenOut(Look& look) {
     if (!IsGreeted(look, look.lanes[move.to_lane])) continue;
     const RangeView& view = look.cluster_view.ranges[move.item];
     paces_.at(view.id()).moved_at = look.now;
-    Give(look, view, look.lanes[move.to_lane], look.IsDrained(view.route.owner) ? "to drain its node" : reason);
+    Give(look, view, look.lanes[move.to_lane],
+         look.IsDrained(view.route.owner) ? "to drain its node" : reason);
   }
 }
 

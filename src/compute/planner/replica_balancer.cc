@@ -89,6 +89,7 @@ class ReplicaBalancer::Search {
     uint64_t bytes = 0;
     RelativeLoad relative_load;
     const Links* links = nullptr;
+    const Links* lane_links = nullptr;
     absl::InlinedVector<const Node*, kReplicaCount> members;
     absl::InlinedVector<const Node*, kReplicaCount> nodes;  // With the swaps so far.
   };
@@ -116,7 +117,8 @@ class ReplicaBalancer::Search {
                   is_loaded,
                   view->bytes(),
                   placement.RelativeLoadOf(*view),
-                  &placement.LinksOf(*view)};
+                  &placement.LinksOf(*view),
+                  &placement.LaneLinksOf(*view)};
       for (const std::string& name : view->route.range.replicas) {
         if (const Node* node = placement.Find(name)) range.members.push_back(node);
       }
@@ -245,10 +247,14 @@ class ReplicaBalancer::Search {
   }
 
   // The better swap need not be corrected later, or else leaves the range's owner with fewer links.
-  static std::tuple<int, int, double> Rank(const Range& range, const Node& from, const Node& to) {
+  std::tuple<int, int, double> Rank(const Range& range, const Node& from, const Node& to) const {
     if (range.is_new_tail) return {0, 0, from.relative_load.bytes - to.relative_load.bytes};
+    const auto affinity = [&](const Links& links) {
+      return links.To(to.number) - links.To(from.number);
+    };
     return {2 * StaysNearShare(range, to, 1) + StaysNearShare(range, from, -1),
-            range.links->To(to.number) - range.links->To(from.number),
+            affinity(*range.lane_links) +
+                (std::ssize(targets_) > Links::kWanted ? affinity(*range.links) : 0),
             Gain(range, from.relative_load, to.relative_load)};
   }
 

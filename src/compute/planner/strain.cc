@@ -41,7 +41,8 @@ void Strain::Observe(Instant now, const Survey& survey,
     const Milliseconds excess = std::min(answer.delay - lane.least, kExcessMax);
     const double kept = std::exp(-elapsed / kSmoothingTime);
     lane.excess_ms = std::lerp(excess.count(), lane.excess_ms, kept);
-    const Milliseconds queue = std::min<Milliseconds>(answer.reply->behind_for_us * 1us, kExcessMax);
+    const Milliseconds queue =
+        std::min<Milliseconds>(answer.reply->behind_for_us * 1us, kExcessMax);
     lane.queue_ms = std::lerp(queue.count(), lane.queue_ms, kept);
     excesses.push_back(lane.excess_ms);
   }
@@ -56,7 +57,7 @@ void Strain::Observe(Instant now, const Survey& survey,
     const bool overloaded = lane.strained && lane.queue_ms > kQueueMsMax;
     lane.handicap =
         overloaded ? std::min(lane.handicap + kHandicapPerSecond * elapsed.count(), kHandicapMax)
-                      : lane.handicap * std::exp(-elapsed / kFadingTime);
+                   : lane.handicap * std::exp(-elapsed / kFadingTime);
     lane.saturated_for =
         lane.handicap >= kHandicapMax && overloaded ? lane.saturated_for + elapsed : 0s;
   }

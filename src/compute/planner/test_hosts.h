@@ -147,7 +147,8 @@ class Hosts : public Trial {
       range.operations += operations;
       range.bytes += operations * bytes_per_operation;
       const auto [first, count] = FirstAndCount(range);
-      range.recent_keys.assign(8, Key(first + static_cast<uint64_t>(count * (0.5 + (2 * Chance() - 1) * noise))));
+      range.recent_keys.assign(
+          8, Key(first + static_cast<uint64_t>(count * (0.5 + (2 * Chance() - 1) * noise))));
     }
   }
 

@@ -178,16 +178,13 @@ class Doctor {
   }
 
   void CountLinks() {
-    std::map<std::string, std::map<uint32_t, std::set<std::string>>> links;
+    std::map<std::string, std::set<std::string>> links;
     for (const RangeStatus& range : status_.ranges) {
       const auto& [descriptor, epoch, owner] = range.route;
       if (!range.serving) continue;
-      links[owner.node][owner.lane].insert(descriptor.replicas.begin(), descriptor.replicas.end());
+      links[owner.node].insert(descriptor.replicas.begin(), descriptor.replicas.end());
     }
-    for (NodeStatus& node : status_.nodes) {
-      for (const auto& [lane, nodes] : links[node.member.name])
-        node.links = std::max(node.links, nodes.size());
-    }
+    for (NodeStatus& node : status_.nodes) node.links = links[node.member.name].size();
   }
 
   // A member that is not caught up.

@@ -44,7 +44,7 @@ TEST_F(StatusTest, Healthy) {
   EXPECT_EQ(Text().find('\xff'), std::string::npos);
 }
 
-TEST_F(StatusTest, CountsTheLinksOfANodesWidestLane) {
+TEST_F(StatusTest, CountsTheLinksOfAllANodesLanes) {
   const auto links = [&](int node) {
     return nlohmann::json::parse(FormatJson(Status()))["nodes"][node]["links"];
   };
@@ -52,6 +52,8 @@ TEST_F(StatusTest, CountsTheLinksOfANodesWidestLane) {
   EXPECT_EQ(links(0), 4);
   EXPECT_EQ(links(1), 0);
   Give(At("z").route.range.bounds.start, {"c0", 1});
+  EXPECT_EQ(links(0), 4);
+  Give(At("z").route.range.bounds.start, {"c1"});
   EXPECT_EQ(links(0), 3);
 }
 

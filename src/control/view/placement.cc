@@ -133,7 +133,8 @@ void Placement::Bear(Node& node, const RangeView& view, int sign) {
   const RelativeLoad relative_load = RelativeLoadOf(view);
   node.relative_load.bytes += sign * relative_load.bytes;
   node.relative_load.load += sign * relative_load.load;
-  links_[LaneOf(view)].Add(node.number, sign);
+  links_[view.route.owner.node].Add(node.number, sign);
+  lane_links_[LaneOf(view)].Add(node.number, sign);
 }
 
 bool Placement::HasRoom(const Node& node, const RangeView& view) const {
@@ -175,7 +176,7 @@ std::string Placement::Choose(const RangeView& view, const std::vector<std::stri
     if (state_.members.contains(node)) zones.insert(state_.members.at(node).zone);
   }
   const RelativeLoad relative_load = RelativeLoadOf(view);
-  const Links& links = LinksOf(view);
+  const Links& links = LaneLinksOf(view);
   const uint64_t bytes = view.bytes();
   // A node takes copies at a fixed rate, so a repair is over soonest if all nodes share it.
   const bool is_short = view.CaughtUp().size() < kReplicaCount;
