@@ -21,8 +21,11 @@ constexpr Duration kPollLength = 15us;
 // Turns closer together than this are not worth a sleep.
 constexpr Duration kSpacingMin = 50us;
 // A turn's time for input. Answers finish work, so they may take most of it, but not all.
-constexpr Duration kInputTime = 800us;
-constexpr Duration kRequestTimeMin = 200us;
+constexpr Duration kInputTimeMin = 800us;
+constexpr Duration kInputTimeMax = 3ms;
+// A turn's sends cost much the same however little they carry, so its input may take this many
+// times as long. Otherwise a loop with many peers would do little but send.
+constexpr int kInputTimePerSendTime = 3;
 
 // No watcher has so low an id.
 constexpr uint64_t kCrowdId = 1;
@@ -179,10 +182,14 @@ void EpollLoop::WaitAndTurn(Instant deadline, bool begins_period) {
   if (ready.size() == kEventCountMax) NoteInputLeft();
   HandleInput(ready);
   FinishTurn();
+  const Instant sends_start = Now();
   FlushAll();
+  const Instant end = Now();
+  // A turn whose sends were held says nothing about their cost.
+  send_time_ = std::max(end - sends_start, send_time_ * 3 / 4);
   NoteBacklog(!revisits_.empty() || !crowd_ready_.empty());
   turn_count.Add();
-  if (stall_watch_) stall_watch_->OnTurnEnded(Now());
+  if (stall_watch_) stall_watch_->OnTurnEnded(end);
 }
 
 std::span<epoll_event> EpollLoop::Wait(Instant deadline) {
@@ -223,15 +230,18 @@ bool EpollLoop::ListVisits(std::span<const epoll_event> ready) {
 }
 
 void EpollLoop::HandleInput(std::span<const epoll_event> ready) {
-  const Instant answers_end = now() + kInputTime - kRequestTimeMin;
+  const Duration input_time = std::clamp(std::max(spacing(), kInputTimePerSendTime * send_time_),
+                                         kInputTimeMin, kInputTimeMax);
+  const Duration request_time_min = input_time / 4;
+  const Instant answers_end = now() + input_time - request_time_min;
   set_share_end(ShareOf(answers_end, 1));
   inbox_.Run();
   const bool has_crowd = ListVisits(ready);
   const bool has_answers = !answer_visits_.empty();
-  Visit(answer_visits_, std::max(answers_end, Now() + kRequestTimeMin));
-  const Duration left = std::max(now() + kInputTime - Now(), kRequestTimeMin);
+  Visit(answer_visits_, std::max(answers_end, Now() + request_time_min));
+  const Duration left = std::max(now() + input_time - Now(), request_time_min);
   if (running() && has_answers && (has_crowd || !other_visits_.empty())) {
-    set_share_end(Now() + kInputTime / 2);
+    set_share_end(Now() + input_time / 2);
     RunDeferred();
     FlushReplies();
     RefreshClock();
@@ -240,7 +250,7 @@ void EpollLoop::HandleInput(std::span<const epoll_event> ready) {
   Visit(other_visits_, has_crowd ? end - left / 2 : end);
   if (has_crowd) ServeCrowd(std::max(end, Now() + left / 2));
   // For what the loop sends to itself.
-  set_share_end(ShareOf(Now() + kInputTime / 2, 1));
+  set_share_end(ShareOf(Now() + input_time / 2, 1));
 }
 
 Instant EpollLoop::ShareOf(Instant end, size_t count) const {

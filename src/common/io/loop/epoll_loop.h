@@ -127,6 +127,7 @@ class EpollLoop final : public EventLoop {
   Instant turn_start_;
   Instant period_start_;
   Duration period_length_{};
+  Duration send_time_{};  // Of recent turns.
   std::array<epoll_event, kEventCountMax> events_{};
   std::unique_ptr<char[]> read_buffer_;
   Buffer record_buffer_;

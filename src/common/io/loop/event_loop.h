@@ -32,7 +32,7 @@ class EventLoop : public Loop {
   // Reads the clock, for work that is started outside a turn.
   virtual void RefreshClock() = 0;
   // Turns until Stop(), which is thread-safe, and then closes the connections that it accepted.
-  // These turns last about a millisecond at most.
+  // These turns take input for about a millisecond, or up to three if that saves many sends.
   virtual void Run() = 0;
   virtual void Stop() = 0;
   // How far apart Run() may space its turns when it is busy. Only before that.
