@@ -19,9 +19,11 @@ void Caller::Reset() {
   if (channel_) OnClose(absl::DeadlineExceededError("no answer"));
 }
 
-void Caller::Foresee(std::string_view frame) {
+void Caller::Foresee(std::string_view frame, Channel::Distance distance) {
   CallId id = 0;
-  const Pending* call = Reader(frame)(id) ? pending_.Find(id) : nullptr;
+  if (!Reader(frame)(id)) return;
+  if (distance == Channel::Distance::kFar) return pending_.Prefetch(id);
+  const Pending* call = pending_.Find(id);
   if (call != nullptr && call->subject != nullptr) Prefetch(call->subject, kSubjectSize);
 }
 

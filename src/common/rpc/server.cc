@@ -127,9 +127,8 @@ bool Server::Session::Serve(std::string_view frame, Meter::Charge charge) {
     return true;
   }
   if (handler.metered && charge.size == 0) {
-    const std::optional<Meter::Charge> admitted = account->meter.Admit(frame);
-    if (!admitted) return true;
-    to.charge = *admitted;
+    to.charge = account->meter.Admit(frame);
+    if (to.charge.size == 0) return true;
   }
   sheddable_ = Sheddable{sheddable};
   const bool well_formed = handler.run(to, reader.rest());

@@ -33,7 +33,7 @@ class Server {
     const auto type = static_cast<size_t>(Request::kType);
     if (handlers_.size() <= type) handlers_.resize(type + 1);
     handlers_[type].audience = audience;
-    handlers_[type].run = [this, handle = std::move(handle)](ReplyTo to,
+    handlers_[type].run = [this, handle = std::move(handle)](const ReplyTo& to,
                                                              std::string_view body) mutable {
       Request request;
       Reader reader(body);
@@ -142,7 +142,7 @@ class Server {
   struct Entry {
     Audience audience = Audience::kAll;
     bool metered = false;
-    absl::AnyInvocable<bool(ReplyTo, std::string_view)> run;
+    absl::AnyInvocable<bool(const ReplyTo&, std::string_view)> run;
   };
 
   // Null if it has closed, or has had its last reply.

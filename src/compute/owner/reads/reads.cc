@@ -129,7 +129,7 @@ void Reads<Call>::SendTo(const Follower& follower, uint64_t id, Read& read, bool
   follower.peer().ExpectAnswer();
   const auto call = follower.peer().calls().Call(
       read.call, [this, id](const Result& result) { OnAnswer(id, result); }, &read, read.sheddable);
-  read.attempts.push_back({&follower, call, loop_.now()});
+  read.attempts.emplace_back(&follower, call, loop_.now());
 }
 
 template <class Call>

@@ -100,6 +100,7 @@ void Replicator::AppendWrite(const log::Write& write, std::span<const log::Mutat
     writes_.Extend(log::Record::kHeaderSize);
     ScheduleTurnEnd();
   }
+  const size_t size_before = writes_.size();
   coder_.Put(writes_, write);
   for (const log::Mutation& mutation : mutations) {
     // The time may have moved on while a long write was evaluated. A feed would never end that
@@ -108,6 +109,7 @@ void Replicator::AppendWrite(const log::Write& write, std::span<const log::Mutat
     is_gone ? Encode(writes_, log::Mutation{mutation.key}) : Encode(writes_, mutation);
     state_.Note(mutation);
   }
+  writes_.PrefetchRoom(writes_.size() - size_before);
   state_.retries.Add(write);
   if (writes_.size() >= kRecordSizeWanted) CloseWrites();
 }
