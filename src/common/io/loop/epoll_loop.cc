@@ -26,6 +26,9 @@ constexpr Duration kInputTimeMax = 3ms;
 // A turn's sends cost much the same however little they carry, so its input may take this many
 // times as long. Otherwise a loop with many peers would do little but send.
 constexpr int kInputTimePerSendTime = 3;
+// With many peers, a period lasts this long for each of its sends. Virtual networks may carry only
+// some tens of thousands of packets a second for each machine, and delay all of them past that.
+constexpr Duration kTimePerSend = 100us;
 
 // No watcher has so low an id.
 constexpr uint64_t kCrowdId = 1;
@@ -87,7 +90,7 @@ uint64_t EpollLoop::WallTime() const {
 
 std::unique_ptr<Stream> EpollLoop::Dial(const Endpoint& endpoint) {
   if (auto stream = shortcut_ ? shortcut_(endpoint) : nullptr) return stream;
-  if (peer_count() <= kFewPeersMax) return connections_->Dial(endpoint, Sharing::kOneLane);
+  if (!has_many_peers()) return connections_->Dial(endpoint, Sharing::kOneLane);
   EpollLoop& carrier = Of(NetworkLoop(std::hash<std::string>()(endpoint.address)));
   if (&carrier == this) return connections_->Dial(endpoint, Sharing::kAllLanes);
   return carrier.connections().DialFor(*this, endpoint);
@@ -123,7 +126,7 @@ void EpollLoop::Run() {
     busy_time += Now() - turn_start_;
     const Duration spacing =
         pacer_.Spacing(now(), WallTime(), {request_count(), socket_call_count_, busy_time});
-    set_spacing(spacing / (spacing_halved() ? 2 : 1));
+    set_spacing(std::max(spacing / (spacing_halved() ? 2 : 1), SpacingForSends()));
   }
   period_length_ = 0ns;
   BeginPeriod();
@@ -133,14 +136,22 @@ void EpollLoop::Run() {
   stopping_ = false;
 }
 
+Duration EpollLoop::SpacingForSends() const {
+  if (!has_many_peers()) return 0ns;
+  // A network loop makes most of its sends later in the period.
+  const int64_t count = std::max(send_count_, relays() ? send_count_before_ : 0);
+  return std::min(count * kTimePerSend, pacer_.spacing_max() * 5 / 2);
+}
+
 bool EpollLoop::AwaitPeriod() {
   // Short turns must not cost a loop that is behind more sends than long ones would.
   period_length_ = has_backlog() ? std::max(spacing(), pacer_.spacing_max() / 2) : spacing();
-  if (period_length_ <= kSpacingMin || urgent()) period_length_ = 0ns;
+  if (urgent()) period_length_ = SpacingForSends() / 2;
+  if (period_length_ <= kSpacingMin) period_length_ = 0ns;
   const bool ends_period = sends_renewed_ || period_length_ == 0ns;
   const Instant end = period_start_ + period_length_ / (ends_period ? 1 : 2);
   if (Now() < end) {
-    if (has_backlog() || hurried()) return false;
+    if (has_backlog() || (hurried() && (!urgent() || next_deadline() <= Now()))) return false;
     // Away from epoll, so that what arrives meanwhile costs its sender no wake-up.
     std::this_thread::sleep_until(end);
     if (stall_watch_) stall_watch_->OnPaused(end, Now());
@@ -151,6 +162,7 @@ bool EpollLoop::AwaitPeriod() {
 
 void EpollLoop::BeginPeriod() {
   period_start_ = now();
+  send_count_before_ = std::exchange(send_count_, 0);
   sends_renewed_ = false;
   if (!relays() || period_length_ == 0ns) RenewSends();
 }

@@ -27,7 +27,8 @@ class Watcher;
 //
 // A busy loop keeps a cadence: it polls at the start of each period, and sends on a socket once in
 // it. Timers and left-over input add turns to a period, but no packets. A network loop sends in the
-// middle of the period, when its lanes have dealt with what it read at the start.
+// middle of the period, when its lanes have dealt with what it read at the start. With many peers,
+// the period also grows with its sends.
 //
 // The connections accepted on plain ports, the crowd, may be thousands. They have an epoll of their
 // own, of which a turn takes only some, so the cluster's own connections are served in every turn.
@@ -53,6 +54,9 @@ class EpollLoop final : public EventLoop {
   // Whether Run() is turning it.
   bool running() const { return stall_watch_.has_value(); }
   bool urgent() const { return now() < hurried_until(); }
+  // Only a loop that has many shares a connection, so those that carry one know it too.
+  void NoteManyPeers() { NotePeerCount(kFewPeersMax + 1); }
+  bool has_many_peers() const { return peer_count() > kFewPeersMax; }
   ConnectionPool& connections() { return *connections_; }
   const Credentials& credentials() const { return credentials_; }
   // Shared by all streams; its contents last for one OnEvents() call.
@@ -68,6 +72,8 @@ class EpollLoop final : public EventLoop {
     ++socket_call_count_;
     fell_short_ |= fell_short;
   }
+  // Bytes of Weir's own protocol are about to leave on one socket.
+  void CountSend() { ++send_count_; }
   Resolver& resolver() { return resolver_; }
   // Where TLS handshakes are computed. The crowd's give way to all else. Newcomers queue apart, or
   // in a storm those that have begun would all time out behind them.
@@ -88,6 +94,7 @@ class EpollLoop final : public EventLoop {
   static constexpr size_t kCrowdSizeMax = 1 * kMiB;
   static constexpr size_t kLeanRation = 8 * kKiB;
 
+  Duration SpacingForSends() const;
   // Sleeps through the rest of the period, unless there is work. Returns whether it is over.
   bool AwaitPeriod();
   void BeginPeriod();
@@ -112,6 +119,8 @@ class EpollLoop final : public EventLoop {
   FileDescriptor crowd_epoll_;
   size_t crowd_size_ = 0;  // Moved in this turn.
   uint64_t socket_call_count_ = 0;
+  int64_t send_count_ = 0;  // In this period, and in the last.
+  int64_t send_count_before_ = 0;
   size_t kept_capacity_ = 0;
   SlotTable<Watcher*> watchers_;
   std::vector<uint64_t> dirty_;
@@ -185,7 +194,8 @@ class Watcher {
   // Uses up this period's send. If that is gone, Flush() runs again in the next period.
   bool TakeSend() {
     const bool is_first = std::exchange(send_period_, loop_.period_) != loop_.period_;
-    if (is_first || loop_.period_length_ == 0ns || loop_.urgent()) return true;
+    if (is_first || loop_.period_length_ == 0ns) return true;
+    if (loop_.urgent() && !loop_.has_many_peers()) return true;
     if (!std::exchange(held_, true)) loop_.held_.push_back(id_);
     return false;
   }

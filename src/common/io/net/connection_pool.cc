@@ -23,6 +23,7 @@ std::unique_ptr<Stream> ConnectionPool::DialFor(EventLoop& lane, const Endpoint&
   return DialRelay(lane, loop_, endpoint.service, [this, endpoint](std::unique_ptr<RelayEnd> end) {
     // After the close of a stream that this one replaces, which may retire their connection.
     loop_.Defer([this, endpoint, end = std::move(end)]() mutable {
+      loop_.NoteManyPeers();
       AddRelay(Dial(endpoint, Sharing::kAllLanes), std::move(end));
     });
   });

@@ -171,7 +171,9 @@ class Acceptor final : Watcher {
                   first.loop == &loop ? first
                                       : choose({guest.service, lane, guest.trusted, guest.user}));
             }};
-    loop.Post([&loop, connection = std::move(connection), guest, host = std::move(host)]() mutable {
+    loop.Post([&loop, connection = std::move(connection), guest, sharing,
+               host = std::move(host)]() mutable {
+      if (sharing == Sharing::kAllLanes) loop.NoteManyPeers();
       loop.connections().Accept(std::move(connection), guest, host);
     });
   }

@@ -340,6 +340,7 @@ void SocketStream::Flush() {
 
 int SocketStream::FillAndSend(size_t size_max) {
   if (source_ == nullptr) return Send(size_max);
+  loop().CountSend();
   for (int count = 0; count < kFillCountMax; ++count) {
     source_->Fill(kFillSize);
     if (output_.empty()) return 0;
