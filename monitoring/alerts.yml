@@ -135,3 +135,12 @@ groups:
         annotations:
           summary: "The certificate in {{ $labels.flag }} of {{ $labels.instance }} has under 14 days left."
           action: Renew it, as docs/security.md describes.
+
+      - alert: WeirBackupBehind
+        # A backup that has stopped shows as WeirNodeDown.
+        expr: weir_backup_lag_seconds > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A disaster now would lose {{ $value }} s of the keys that {{ $labels.instance }} backs up."
+          action: Read its log. If it only lacks speed, share the backup among more processes.

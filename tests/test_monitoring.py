@@ -16,6 +16,7 @@ from pathlib import Path
 import redis
 
 from cluster import CRASH, WEIR, wait_until, weir
+from continuous import Backup
 
 ALERTS = Path(__file__).parents[1] / "monitoring/alerts.yml"
 
@@ -61,11 +62,12 @@ def test_the_alerts_fire_when_they_should():
     assert re.findall(r"- alert: (\w+)", ALERTS.read_text()) == tested
 
 
-def test_the_pages_are_sound_and_hold_all_that_alerts_and_docs_name(shared_cluster):
+def test_the_pages_are_sound_and_hold_all_that_alerts_and_docs_name(shared_cluster, tmp_path):
     cluster = shared_cluster
     wait_until(lambda: total(cluster, "compute", "weir_owner_ranges"))
     names = [node["name"] for node in cluster.nodes("compute")] + ["memory-0"]
-    series = set()
+    with Backup(cluster, tmp_path).running("--metrics=127.0.0.1:0") as backup:
+        series = {name for name in backup.metrics() if name.startswith("weir_backup_")}
     for name in names:
         promtool("check", "metrics", input=cluster.metrics_page(name))
         series |= set(cluster.metrics(name))

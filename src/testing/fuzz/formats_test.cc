@@ -96,11 +96,8 @@ TEST(Formats, DISABLED_PrintGolden) {
     files["dump"] += bytes;
     return absl::OkStatus();
   });
-  backup::Coverage coverage;
-  coverage.keys.start = "m";
-  coverage.stamps.push_back({coverage.keys, 8, 1, 900});
   ASSERT_TRUE(writer.Start(1).ok() && writer.Add(backup::Pack(0, rows.view())).ok() &&
-              writer.End(coverage).ok());
+              writer.End().ok());
   for (const auto& [name, contents] : files) {
     for (const Span& span : SpansOf({{name, contents}})) {
       fmt::print("{} {} {} {}\n", name, contents.size(), span.offset,
@@ -179,9 +176,7 @@ TEST(Formats, ReadsTheGoldenDumpWithDeadlines) {
   EXPECT_THAT(
       backup::Unpack(block).value(),
       testing::ElementsAre(testing::FieldsAre("n", "n", 5000), testing::FieldsAre("o", "o", 0)));
-  ASSERT_FALSE(reader.Next(block).value());
-  EXPECT_EQ(reader.coverage().keys, (Bounds{"m", ""}));
-  EXPECT_EQ(reader.coverage().stamps.at(0).position, 900);
+  EXPECT_FALSE(reader.Next(block).value());
 }
 
 TEST(Formats, ReadsTheGoldenSwapRecordAndTheStateAfterIt) {

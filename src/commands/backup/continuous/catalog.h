@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "commands/backup/continuous/folder.h"
+
+namespace weir::backup {
+
+// The points that a folder can be restored to, and the files that each needs. It reads names and
+// small records only, so it takes a file of rows for whole until it is told otherwise.
+//
+// A point counts only if all the keys that the folder has ever held can be restored to it. So
+// processes that restore different intervals choose the same point.
+class Catalog {
+ public:
+  // Points are promised to be no further apart.
+  static constexpr Duration kLossMax = 10s;
+
+  struct Plan {
+    UnixMs point = 0;
+    std::vector<Contents::File> files;  // In the order in which they apply.
+    // Not OK if the folder should have had a later point. It names this one as whole.
+    absl::Status refusal;
+  };
+
+  static absl::StatusOr<Catalog> Read(const Folder& folder);
+
+  // In order.
+  std::vector<UnixMs> Points() const;
+  // For the last point up to that time.
+  absl::StatusOr<Plan> PlanRestore(const Bounds& keys, UnixMs until) const;
+  // Refuses a part of the keys while a running backup could give the other parts a later point.
+  absl::Status CheckSettled(const Bounds& keys, UnixMs until) const;
+  // Later plans do without this file.
+  void Exclude(const std::string& path, const absl::Status& flaw);
+
+  bool HasOtherClusterThan(const std::string& cluster_id) const;
+  // Of that share alone, or 0.
+  UnixMs LastPointOf(const std::string& share) const;
+  // No restore to that time or later needs a generation of the share that began before this.
+  UnixMs FirstNeeded(const std::string& share, UnixMs time) const;
+
+ private:
+  struct Changes {
+    UnixMs to = 0;
+    UnixMs generation = 0;
+  };
+
+  struct Share {
+    std::string name;
+    std::optional<Bounds> keys;          // Unless none of its records can be read.
+    UnixMs reached = 0;                  // The latest point that it shows any sign of.
+    bool has_progress = false;           // Otherwise it may have reached a later one.
+    std::string flaw;                    // The last that was found.
+    std::map<UnixMs, BaseRecord> bases;  // The finished ones, by generation.
+    std::map<UnixMs, Changes> changes;   // By the point that they follow.
+    std::map<UnixMs, UnixMs> points;     // Each with the latest generation that leads to it.
+
+    void FindPoints();
+  };
+
+  explicit Catalog(Folder folder) : folder_(std::move(folder)) {}
+
+  absl::Status ReadShare(const std::string& name);
+  absl::Status ReadGeneration(Share& share, UnixMs start);
+  // The first of these keys that no share holds which `counts`.
+  std::optional<std::string> FirstGap(const Bounds& keys,
+                                      absl::FunctionRef<bool(const Share&)> counts) const;
+  bool CoverAll(absl::FunctionRef<bool(const Share&)> counts) const;
+  std::optional<UnixMs> LastPoint(UnixMs until) const;
+  bool IsLastUpTo(UnixMs point, UnixMs until) const;
+  bool LacksLaterPoint(UnixMs point, UnixMs until) const;
+  std::string WhyNoPointAfter(UnixMs point) const;
+  void AddFiles(const Share& share, Plan& plan) const;
+
+  Folder folder_;
+  std::set<std::string> cluster_ids_;
+  std::vector<Share> shares_;  // By their first keys.
+};
+
+}  // namespace weir::backup
