@@ -144,7 +144,10 @@ absl::StatusOr<std::string> Session::OpenFeed() {
   };
   for (Retries retries(target_, worker_pool_);;) {
     Await([&] {
-      reads_.Add<client::FeedOpening>(Bounds{}, /*snapshot=*/0, client::Allowance::Share(allowance_, 0), done).Start();
+      reads_
+          .Add<client::FeedOpening>(Bounds{}, /*snapshot=*/0,
+                                    client::Allowance::Share(allowance_, 0), done)
+          .Start();
     });
     if (code_ == Code::kOk) return cursor;
     WEIR_TRY(retries.OnFailure("take a point", *code_, message_));
@@ -166,7 +169,10 @@ absl::StatusOr<bool> Session::ReadFeed(client::FeedCursor cursor, const client::
   for (Retries retries(target_, worker_pool_); !caught_up;) {
     WEIR_TRY(worker_pool_.status());
     Await([&] {
-      reads_.Add<client::FeedReading>(cursor, until, FeedRead{.limit = UINT64_MAX}, client::Allowance::Share(allowance_, 0), done).Start();
+      reads_
+          .Add<client::FeedReading>(cursor, until, FeedRead{.limit = UINT64_MAX},
+                                    client::Allowance::Share(allowance_, 0), done)
+          .Start();
     });
     WEIR_TRY(saved);
     if (code_ == Code::kOk) {

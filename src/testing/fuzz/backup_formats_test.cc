@@ -62,7 +62,8 @@ TEST_F(BackupFormats, NamesANewerVersion) {
     if (name.starts_with(backup::names::kPoints)) continue;
     WriteGolden();
     std::fstream(folder().File(name).path).seekp(8).put(backup::kFolderFormat.version + 1);
-    EXPECT_THAT(std::string(Restore().status().message()), HasSubstr("use a newer release")) << name;
+    EXPECT_THAT(std::string(Restore().status().message()), HasSubstr("use a newer release"))
+        << name;
   }
 }
 

@@ -8,6 +8,15 @@ constexpr size_t kBlocksPerFlush = 64;
 constexpr size_t kSmallBlockSize = 4 * kKiB;
 constexpr size_t kLargeBlockSize = 64 * kKiB;
 
+constexpr size_t kDigitSize = 7;
+
+// The first bytes, and then how many there are.
+uint64_t DigitOf(std::string_view rest) {
+  char bytes[kDigitSize + 1] = {};
+  bytes[kDigitSize] = static_cast<char>(rest.copy(bytes, kDigitSize));
+  return __builtin_bswap64(Load<uint64_t>(bytes));
+}
+
 }  // namespace
 
 absl::Status ChangeSorter::Set(const wire::StoredRow& row) {
@@ -27,6 +36,19 @@ absl::Status ChangeSorter::DeleteRange(const Bounds& keys, UnixMs expired_by) {
   return FlushIfFull();
 }
 
+// The keys agree in their first `depth` bytes. Comparing whole keys would miss the cache each time.
+void ChangeSorter::Sort(std::span<Place> rows, size_t depth) const {
+  for (Place& row : rows) row.digit = DigitOf(KeyOf(row).substr(depth));
+  if (!std::ranges::is_sorted(rows, {}, &Place::digit)) {
+    std::ranges::sort(rows, {}, [](const Place& row) { return std::pair(row.digit, row.offset); });
+  }
+  for (auto first = rows.begin(), end = first; first != rows.end(); first = end) {
+    while (end != rows.end() && end->digit == first->digit) ++end;
+    if (end - first > 1 && first->key_size >= depth + kDigitSize)
+      Sort({first, end}, depth + kDigitSize);
+  }
+}
+
 absl::Status ChangeSorter::FlushIfFull() {
   return bytes_.size() + rows_.size() * sizeof(Place) < size_max_ ? absl::OkStatus() : Flush();
 }
@@ -36,7 +58,8 @@ absl::Status ChangeSorter::FlushIfFull() {
 absl::Status ChangeSorter::Flush() {
   Buffer block;
   const auto write = [&](uint32_t section) {
-    absl::Status status = block.empty() ? absl::OkStatus() : file_.Add(Pack(section, block.view()));
+    absl::Status status =
+        block.empty() ? absl::OkStatus() : file_->Add(Pack(section, block.view()));
     block.Clear();
     return status;
   };
@@ -45,7 +68,7 @@ absl::Status ChangeSorter::Flush() {
     WEIR_TRY(write(kRangeDeleteSection));
   }
 
-  std::ranges::stable_sort(rows_, {}, [this](const Place& place) { return KeyOf(place); });
+  Sort(rows_, 0);
   const size_t block_size =
       std::clamp(bytes_.size() / kBlocksPerFlush, kSmallBlockSize, kLargeBlockSize);
   RangeDeletes::Sweep sweep(range_deletes_);

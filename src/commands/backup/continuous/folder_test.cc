@@ -24,7 +24,11 @@ Rows Within(Rows rows, const Bounds& keys) {
 
 // Makes random changes to its rows, and reports them as the feed would.
 struct RandomStore {
-  std::string Key() { return chance() % 50 == 0 ? "" : std::to_string(chance() % 200); }
+  // Many differ only in how many zero bytes they end with.
+  std::string Key() {
+    return chance() % 50 == 0 ? ""
+                              : std::to_string(chance() % 12) + std::string(chance() % 17, '\0');
+  }
 
   absl::Status Change(ChangeSorter& sorter) {
     const std::string key = Key();

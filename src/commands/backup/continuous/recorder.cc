@@ -42,6 +42,7 @@ Recorder::Recorder(const Folder& folder, const Target& target, const Options& op
       whole_until_(whole_until) {
   while (sessions_.size() < target.ReaderCount(options.jobs)) {
     sessions_.emplace_back(target, worker_pool);
+    sorters_.emplace_back();
   }
 }
 
@@ -110,8 +111,9 @@ absl::Status Recorder::StartGeneration(const Point& point, std::string_view reas
 absl::Status Recorder::CopyBase(BaseRecord base) {
   const absl::StatusOr<Cut> cut = Cut::Parse(record_.cursor);
   WEIR_TRY(cut.status());
-  const uint64_t rate = options_.rate.value_or(kDumpRatePerMemoryNode * target_.memory_node_count *
-      cut->RangesOf(options_.keys).size() / cut->RangesOf({}).size());
+  const uint64_t rate =
+      options_.rate.value_or(kDumpRatePerMemoryNode * target_.memory_node_count *
+                             cut->RangesOf(options_.keys).size() / cut->RangesOf({}).size());
   base_ = std::make_unique<BaseCopy>(
       BaseCopy::Setting{folder_, target_, points_, sessions_.size(), rate}, Generation(),
       std::move(base));
@@ -143,11 +145,13 @@ absl::StatusOr<bool> Recorder::SaveChanges(const Point& point) {
   WEIR_TRY(from.status());
   const absl::StatusOr<Cut> to = Cut::Parse(point.cursor);
   WEIR_TRY(to.status());
-  const std::vector<Bounds> stretches = Stretches(from->RangesOf(options_.keys), kStretchesPerJob * sessions_.size());
+  const std::vector<Bounds> stretches =
+      Stretches(from->RangesOf(options_.keys), kStretchesPerJob * sessions_.size());
   std::atomic<size_t> next = 0;
   std::atomic<bool> expired = false;
   const auto work = [&](size_t job) {
-    ChangeSorter sorter(**file);
+    ChangeSorter& sorter = sorters_[job];
+    sorter.WriteTo(**file);
     for (size_t index = 0; !expired && (index = next++) < stretches.size();) {
       const absl::StatusOr<bool> read =
           from->ReadUpTo(*to, stretches[index], sessions_[job], sorter);

@@ -2,6 +2,7 @@
 
 #include "commands/backup/backup.h"
 #include "commands/backup/continuous/base_copy.h"
+#include "commands/backup/continuous/change_sorter.h"
 
 namespace weir::backup {
 
@@ -35,7 +36,9 @@ class Recorder {
   Points& points_;
   WorkerPool& worker_pool_;
   const std::string share_;
-  std::deque<Session> sessions_;  // One for each job.
+  // One of each for each job.
+  std::deque<Session> sessions_;
+  std::deque<ChangeSorter> sorters_;
   ShareRecord record_;
   std::unique_ptr<BaseCopy> base_;
   std::atomic<UnixMs> whole_until_;

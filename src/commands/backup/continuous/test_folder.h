@@ -86,7 +86,8 @@ class TestFolder {
 
   void Write(const std::string& name, absl::FunctionRef<void(ChangeSorter&)> change) {
     const std::unique_ptr<BlockFile> file = folder_.Create(name).value();
-    ChangeSorter sorter(*file, 16 * kKiB);
+    ChangeSorter sorter(16 * kKiB);
+    sorter.WriteTo(*file);
     change(sorter);
     WEIR_CHECK(sorter.Flush().ok() && file->Commit().ok());
   }
