@@ -22,10 +22,11 @@ uint64_t DigitOf(std::string_view rest) {
 absl::Status ChangeSorter::Set(const wire::StoredRow& row) {
   const auto offset = static_cast<uint32_t>(bytes_.size());
   wire::EncodeRow(bytes_, row);
+  const char* key = bytes_.data() + offset;
+  TakeVarint(key);
   rows_.push_back({offset, static_cast<uint32_t>(bytes_.size() - offset),
-                   static_cast<uint32_t>(keys_.size()), static_cast<uint32_t>(row.key.size()),
-                   row.deadline});
-  keys_.Append(row.key);
+                   static_cast<uint32_t>(key - bytes_.data()),
+                   static_cast<uint32_t>(row.key.size()), row.deadline});
   return FlushIfFull();
 }
 
@@ -49,8 +50,7 @@ void ChangeSorter::Sort(std::span<Place> rows, size_t depth) const {
 }
 
 absl::Status ChangeSorter::FlushIfFull() {
-  return bytes_.size() + keys_.size() + rows_.size() * sizeof(Place) < size_max_ ? absl::OkStatus()
-                                                                                 : Flush();
+  return bytes_.size() + rows_.size() * sizeof(Place) < size_max_ ? absl::OkStatus() : Flush();
 }
 
 // The range deletes go first. A row that one removes becomes a delete, as it may hide an older row
@@ -83,7 +83,6 @@ absl::Status ChangeSorter::Flush() {
     if (block.size() >= block_size) WEIR_TRY(write(0));
   }
   bytes_.Clear();
-  keys_.Clear();
   rows_.clear();
   range_deletes_ = {};
   return write(0);

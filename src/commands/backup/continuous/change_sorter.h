@@ -23,14 +23,14 @@ class ChangeSorter {
   struct Place {
     uint32_t offset = 0;
     uint32_t size = 0;
-    uint32_t key_offset = 0;  // In `keys_`.
+    uint32_t key_offset = 0;
     uint32_t key_size = 0;
     UnixMs deadline = 0;
     uint64_t digit = 0;  // The part of its key by which it is being sorted.
   };
 
   std::string_view KeyOf(const Place& place) const {
-    return {keys_.view().data() + place.key_offset, place.key_size};
+    return {bytes_.view().data() + place.key_offset, place.key_size};
   }
   void Sort(std::span<Place> rows, size_t depth) const;
   absl::Status FlushIfFull();
@@ -38,7 +38,6 @@ class ChangeSorter {
   BlockFile* file_ = nullptr;
   const size_t size_max_;
   Buffer bytes_;
-  Buffer keys_;  // Again, close together for the sort.
   std::vector<Place> rows_;
   RangeDeletes range_deletes_;
 };
