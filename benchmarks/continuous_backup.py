@@ -7,6 +7,7 @@ point is restored into a new cluster, and compared with the first one.
 
 import argparse
 import os
+import re
 import tempfile
 import time
 from collections.abc import Callable
@@ -70,6 +71,8 @@ def back_up_under_load(flags: argparse.Namespace, cluster: Cluster, folder: Path
             spans.append(stretch("changes", cluster, backup, is_over))
     if result["exit_code"] != 0:
         raise RuntimeError(f"the load failed: {result['wrong_examples']}")
+    rates = re.findall(r"load: .*, (\d+)/s", (cluster.dir / "logs/bench.log").read_text())
+    print(f"The load's first keys went in at {int(rates[-1]):,} a second.")
     report([measure(span, result) for span in spans])
     with backup.running():
         wait_until(lambda: backup.said("carrying on"))
