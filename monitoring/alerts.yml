@@ -137,8 +137,8 @@ groups:
           action: Renew it, as docs/security.md describes.
 
       - alert: WeirBackupBehind
-        # A backup that has stopped shows as WeirNodeDown.
-        expr: weir_backup_lag_seconds > 10
+        # A backup that has stopped shows as WeirNodeDown. A lag below 0 means a wrong clock.
+        expr: abs(weir_backup_lag_seconds) > 10
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -118,6 +118,22 @@ absl::Status Contents::Check(const std::string& stage) {
   return absl::OkStatus();
 }
 
+uint64_t Contents::OverlapSize() const {
+  using End = std::pair<std::string_view, uint32_t>;  // With the block's size.
+  std::priority_queue<End, std::vector<End>, std::greater<>> ends;
+  uint64_t size = 0;
+  uint64_t size_max = 0;
+  for (const Entry& entry : blocks_) {
+    for (; !ends.empty() && ends.top().first <= entry.keys.start; ends.pop()) {
+      size -= ends.top().second;
+    }
+    ends.emplace(entry.keys.end, entry.rows_size);
+    size += entry.rows_size;
+    size_max = std::max(size_max, size);
+  }
+  return size_max;
+}
+
 // The mark's checksum ties the block to the file that was checked.
 absl::StatusOr<std::vector<wire::StoredRow>> Contents::Read(const Entry& entry,
                                                             Block& block) const {

@@ -48,6 +48,8 @@ class Contents {
   // These two count the rows that are overridden too.
   uint64_t row_count() const { return row_count_; }
   uint64_t rows_size() const { return rows_size_; }
+  // The most bytes of rows in the blocks that span any one key.
+  uint64_t OverlapSize() const;
   uint64_t taken_at() const { return taken_at_; }  // Of the last file.
 
  private:

@@ -16,6 +16,13 @@ constexpr size_t kJobsPerLane = 2;
 constexpr size_t kJobCountMax = 64;
 // Less is not worth a range of its own.
 constexpr uint64_t kStretchSizeMin = 4 * kMiB;
+// For the blocks that all jobs have open.
+constexpr uint64_t kMergeSizeMax = 4 * kGiB;
+
+size_t DefaultJobCount(const Target& target, const Contents& contents) {
+  const size_t affordable = std::max<size_t>(kMergeSizeMax / (contents.OverlapSize() + 1), 1);
+  return std::min({kJobsPerLane * target.lane_count, kJobCountMax, affordable});
+}
 
 absl::Status CheckEmpty(const Target& target, const Bounds& keys, WorkerPool& worker_pool) {
   Session session(target, worker_pool);
@@ -39,8 +46,7 @@ class Restorer {
         contents_(contents),
         limit_(options.rate.value_or(0)),
         stretches_{{contents.keys()}} {
-    const size_t job_count =
-        options.jobs > 0 ? options.jobs : std::min(kJobsPerLane * target.lane_count, kJobCountMax);
+    const size_t job_count = options.jobs > 0 ? options.jobs : DefaultJobCount(target, contents);
     const uint64_t stretch_size = std::max(contents.rows_size() / job_count, kStretchSizeMin);
     uint64_t size = 0;
     for (const Contents::Entry& entry : contents.blocks()) {

@@ -47,7 +47,8 @@ absl::StatusOr<Target> Target::Find(const control::Access& access, Duration pati
 }
 
 absl::Status Retries::OnFailure(std::string_view action, Code code, std::string_view why) {
-  if (code != Code::kBusy && code != Code::kUnknown) {
+  const bool awaits_repair = code == Code::kDamaged && target_.persists;
+  if (code != Code::kBusy && code != Code::kUnknown && !awaits_repair) {
     return absl::FailedPreconditionError(fmt::format("cannot {}: {}", action, why));
   }
   if (Now() < deadline_) return worker_pool_.Sleep(kRetryPause);
@@ -117,11 +118,12 @@ absl::Status Session::Read(Bounds interval, uint64_t snapshot, OnPage on_page) {
       }
       if (!rows.empty()) WEIR_TRY(on_page(page.view(), rows));
       retries.OnProgress();
-    } else if (code_ == Code::kExpired) {
+    } else if (code_ == Code::kExpired && snapshot != 0) {
       return absl::UnavailableError(
           "the snapshot ran out, as it could not be renewed within --patience");
     } else {
-      WEIR_TRY(retries.OnFailure("read from key " + Printable(rest->start), *code_, message_));
+      const Code code = code_ == Code::kExpired ? Code::kBusy : *code_;
+      WEIR_TRY(retries.OnFailure("read from key " + Printable(rest->start), code, message_));
     }
   }
   return absl::OkStatus();
@@ -177,7 +179,9 @@ absl::StatusOr<bool> Session::ReadFeed(client::FeedCursor cursor, const client::
     WEIR_TRY(saved);
     if (code_ == Code::kOk) {
       retries.OnProgress();
-    } else if (code_ == Code::kExpired || code_ == Code::kDamaged) {
+    } else if (code_ == Code::kExpired || code_ == Code::kDamaged || code_ == Code::kInvalid) {
+      spdlog::warn("cannot read the changes from key {}: {}", Printable(cursor.interval().start),
+                   message_);
       return false;
     } else {
       WEIR_TRY(retries.OnFailure("read the changes from key " + Printable(cursor.interval().start),

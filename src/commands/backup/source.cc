@@ -68,7 +68,7 @@ std::string Source::DescribeWhole(const Contents& contents) const {
   }
   return fmt::format("{} is whole as of {}, which takes {} of rows. Its first point is {}.", name(),
                      time_, FormatSize(contents.rows_size()),
-                     FormatTime(catalog_->Points().front()));
+                     FormatTime(catalog_->Points(options_->keys).front()));
 }
 
 Summary Verify(const Options& options, WorkerPool& worker_pool) {

@@ -42,12 +42,12 @@ absl::StatusOr<UnixMs> Inspect(const Folder& folder, const std::string& share,
   return catalog->LastPointOf(share);
 }
 
-absl::Status KeepDropping(const Folder& folder, const std::string& share, Duration keep,
+absl::Status KeepDropping(const Folder& folder, const Bounds& keys, Duration keep,
                           const Recorder& recorder, WorkerPool& worker_pool) {
   const UnixMs keep_ms = keep / 1ms;
   while (keep > 0ns) {
     const UnixMs newest = recorder.whole_until();
-    if (newest > keep_ms) WEIR_TRY(DropBefore(folder, share, newest - keep_ms));
+    if (newest > keep_ms) WEIR_TRY(DropBefore(folder, keys, newest - keep_ms));
     WEIR_TRY(worker_pool.Sleep(std::clamp<Duration>(keep / 10, 1s, kDropPeriodMax)));
   }
   return absl::OkStatus();
@@ -102,7 +102,7 @@ Summary BackUp(const control::Access& access, const Options& options, WorkerPool
   const auto is_stopping = [&] { return !worker_pool.status().ok(); };
   const auto work = [&](size_t thread) {
     if (thread == 0) return points.KeepTaking();
-    if (thread == 1) return KeepDropping(folder, share, options.keep, recorder, workers);
+    if (thread == 1) return KeepDropping(folder, options.keys, options.keep, recorder, workers);
     WEIR_TRY(recorder.Run(is_stopping));
     return absl::CancelledError("stopped");
   };

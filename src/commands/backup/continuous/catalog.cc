@@ -33,6 +33,7 @@ absl::Status Catalog::ReadShare(const std::string& name) {
     if (absl::Status read = ReadGeneration(share, start); !absl::IsNotFound(read)) WEIR_TRY(read);
   }
   share.FindPoints();
+  if (!share.points.empty()) share.first_point = share.points.begin()->first;
   return absl::OkStatus();
 }
 
@@ -52,6 +53,14 @@ absl::Status Catalog::ReadGeneration(Share& share, UnixMs start) {
       share.changes[span->from] = {span->to, start};
       share.reached = std::max(share.reached, span->to);
     }
+  }
+  if (!share.bases.contains(start)) return absl::OkStatus();
+  for (const uint64_t number : share.bases[start].files) {
+    const std::string name = names::BaseRows(generation, number);
+    if (std::ranges::binary_search(*entries, name.substr(generation.size() + 1))) continue;
+    share.flaw = folder_.File(name).path + " is missing";
+    share.bases.erase(start);
+    break;
   }
   return absl::OkStatus();
 }
@@ -92,26 +101,28 @@ std::optional<std::string> Catalog::FirstGap(const Bounds& keys,
   return std::string(next);
 }
 
-bool Catalog::CoverAll(absl::FunctionRef<bool(const Share&)> counts) const {
+bool Catalog::CoverAll(UnixMs point, absl::FunctionRef<bool(const Share&)> counts) const {
   return std::ranges::all_of(shares_, [&](const Share& share) {
-    return !share.keys || counts(share) || !FirstGap(*share.keys, counts);
+    return share.first_point > point || counts(share) ||
+           !FirstGap(share.keys.value_or(Bounds{}), counts);
   });
 }
 
-std::vector<UnixMs> Catalog::Points() const {
+std::vector<UnixMs> Catalog::Points(const Bounds& keys) const {
   std::set<UnixMs> candidates;
   for (const Share& share : shares_) {
     for (const auto& point : share.points) candidates.insert(point.first);
   }
   std::vector<UnixMs> points;
-  std::ranges::copy_if(candidates, std::back_inserter(points), [this](UnixMs point) {
-    return CoverAll([point](const Share& share) { return share.points.contains(point); });
+  std::ranges::copy_if(candidates, std::back_inserter(points), [&](UnixMs point) {
+    const auto has_it = [point](const Share& share) { return share.points.contains(point); };
+    return !FirstGap(keys, has_it) && CoverAll(point, has_it);
   });
   return points;
 }
 
-std::optional<UnixMs> Catalog::LastPoint(UnixMs until) const {
-  const std::vector<UnixMs> points = Points();
+std::optional<UnixMs> Catalog::LastPoint(const Bounds& keys, UnixMs until) const {
+  const std::vector<UnixMs> points = Points(keys);
   const auto later = std::ranges::upper_bound(points, until);
   if (later == points.begin()) return std::nullopt;
   return *std::prev(later);
@@ -129,9 +140,9 @@ absl::StatusOr<Catalog::Plan> Catalog::PlanRestore(const Bounds& keys, UnixMs un
                     unread == shares_.end() ? ". --start and --end restore a part of the keys"
                                             : ": " + unread->flaw));
   }
-  const std::optional<UnixMs> point = LastPoint(until);
+  const std::optional<UnixMs> point = LastPoint(keys, until);
   if (!point) {
-    if (const std::vector<UnixMs> points = Points(); !points.empty()) {
+    if (const std::vector<UnixMs> points = Points(keys); !points.empty()) {
       return absl::OutOfRangeError(fmt::format("{} has no whole point up to {}; its first is {}",
                                                folder_.path(), FormatTime(until),
                                                FormatTime(points.front())));
@@ -179,6 +190,7 @@ bool Catalog::IsLastUpTo(UnixMs point, UnixMs until) const {
 bool Catalog::LacksLaterPoint(UnixMs point, UnixMs until) const {
   if (IsLastUpTo(point, until)) return false;
   return CoverAll(
+             point,
              [&](const Share& share) { return share.reached > point || !share.has_progress; }) ||
          std::ranges::any_of(shares_, [&](const Share& share) {
            return std::min(share.reached, until) > point + kLossMax / 1ms;
@@ -199,7 +211,7 @@ std::string Catalog::WhyNoPointAfter(UnixMs point) const {
 }
 
 absl::Status Catalog::CheckSettled(const Bounds& keys, UnixMs until) const {
-  const std::optional<UnixMs> point = LastPoint(until);
+  const std::optional<UnixMs> point = LastPoint(keys, until);
   const auto is_wanted = [&](const Share& share) {
     return !share.keys || share.keys->Intersect(keys) == *share.keys;
   };
@@ -223,9 +235,9 @@ UnixMs Catalog::LastPointOf(const std::string& share) const {
   return found == shares_.end() || found->points.empty() ? 0 : found->points.rbegin()->first;
 }
 
-UnixMs Catalog::FirstNeeded(const std::string& share, UnixMs time) const {
-  const std::optional<UnixMs> point = LastPoint(time);
-  const auto found = std::ranges::find(shares_, share, &Share::name);
+UnixMs Catalog::FirstNeeded(const Bounds& share, UnixMs time) const {
+  const std::optional<UnixMs> point = LastPoint(share, time);
+  const auto found = std::ranges::find(shares_, names::Share(share), &Share::name);
   if (!point || found == shares_.end() || !found->points.contains(*point)) return 0;
   return found->points.at(*point);
 }

@@ -10,8 +10,8 @@ namespace weir::backup {
 // The points that a folder can be restored to, and the files that each needs. It reads names and
 // small records only, so it takes a file of rows for whole until it is told otherwise.
 //
-// A point counts only if all the keys that the folder has ever held can be restored to it. So
-// processes that restore different intervals choose the same point.
+// A point counts only if all keys that have any point up to it can be restored to it. So processes
+// that restore different intervals choose the same point.
 class Catalog {
  public:
   // Points are promised to be no further apart.
@@ -27,7 +27,7 @@ class Catalog {
   static absl::StatusOr<Catalog> Read(const Folder& folder);
 
   // In order.
-  std::vector<UnixMs> Points() const;
+  std::vector<UnixMs> Points(const Bounds& keys) const;
   // For the last point up to that time.
   absl::StatusOr<Plan> PlanRestore(const Bounds& keys, UnixMs until) const;
   // Refuses a part of the keys while a running backup could give the other parts a later point.
@@ -39,7 +39,7 @@ class Catalog {
   // Of that share alone, or 0.
   UnixMs LastPointOf(const std::string& share) const;
   // No restore to that time or later needs a generation of the share that began before this.
-  UnixMs FirstNeeded(const std::string& share, UnixMs time) const;
+  UnixMs FirstNeeded(const Bounds& share, UnixMs time) const;
 
  private:
   struct Changes {
@@ -56,6 +56,7 @@ class Catalog {
     std::map<UnixMs, BaseRecord> bases;  // The finished ones, by generation.
     std::map<UnixMs, Changes> changes;   // By the point that they follow.
     std::map<UnixMs, UnixMs> points;     // Each with the latest generation that leads to it.
+    UnixMs first_point = kEndOfTime;     // Before any file was excluded.
 
     void FindPoints();
   };
@@ -67,8 +68,9 @@ class Catalog {
   // The first of these keys that no share holds which `counts`.
   std::optional<std::string> FirstGap(const Bounds& keys,
                                       absl::FunctionRef<bool(const Share&)> counts) const;
-  bool CoverAll(absl::FunctionRef<bool(const Share&)> counts) const;
-  std::optional<UnixMs> LastPoint(UnixMs until) const;
+  // Whether those hold all the keys that have any point up to this one.
+  bool CoverAll(UnixMs point, absl::FunctionRef<bool(const Share&)> counts) const;
+  std::optional<UnixMs> LastPoint(const Bounds& keys, UnixMs until) const;
   bool IsLastUpTo(UnixMs point, UnixMs until) const;
   bool LacksLaterPoint(UnixMs point, UnixMs until) const;
   std::string WhyNoPointAfter(UnixMs point) const;

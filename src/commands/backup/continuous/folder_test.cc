@@ -113,7 +113,7 @@ class BackupPoints : public testing::Test, public TestFolder {
     return HasSubstr("is whole up to " + FormatTime(point * 1000));
   }
   std::string Path(const std::string& name) const { return folder().File(name).path; }
-  std::vector<UnixMs> Points() const { return Catalog::Read(folder())->Points(); }
+  std::vector<UnixMs> Points() const { return Catalog::Read(folder())->Points({}); }
 };
 
 TEST_F(BackupPoints, TheLastUpToTheTimeIsRestored) {
@@ -176,9 +176,11 @@ TEST_F(BackupPoints, AllIntervalsGetTheSameOne) {
   EXPECT_EQ(Outcome({}, kLow), "4");
   AddGeneration(kHigh, 2, 6, /*finished=*/false);
   EXPECT_THAT(Outcome(), HasSubstr("is not finished"));
+  EXPECT_EQ(Outcome({}, kLow), "4");
   AddGeneration(kHigh, 2, 6);
   EXPECT_THAT(Points(), ElementsAre(3000, 4000));
   EXPECT_EQ(Outcome({}, kHigh), "4");
+  EXPECT_EQ(Outcome(2000, kLow), "2");
   EXPECT_EQ(Restore()->at("m").first, "4");
 }
 
@@ -213,10 +215,10 @@ TEST_F(BackupPoints, OnlyWhatNoKeptOneNeedsIsDropped) {
   AddGeneration(kLow, 3, 5);
   AddGeneration(kLow, 5, 8);
   AddGeneration(kHigh, 1, 5);
-  ASSERT_TRUE(DropBefore(folder(), names::Share(kLow), 3999).ok());
+  ASSERT_TRUE(DropBefore(folder(), kLow, 3999).ok());
   EXPECT_THAT(Points(), ElementsAre(2000, 3000, 4000, 5000));
   // The other interval has not come so far.
-  ASSERT_TRUE(DropBefore(folder(), names::Share(kLow), 8000).ok());
+  ASSERT_TRUE(DropBefore(folder(), kLow, 8000).ok());
   EXPECT_THAT(Points(), ElementsAre(4000, 5000));
   EXPECT_EQ(Outcome(), "5");
 }

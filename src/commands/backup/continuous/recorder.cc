@@ -79,6 +79,9 @@ absl::Status Recorder::Resume() {
   const absl::Status flaw = record.ok() ? base.status() : record.status();
   if (IsDamage(flaw) || absl::IsNotFound(flaw)) return StartAnew(std::string(flaw.message()));
   WEIR_TRY(flaw);
+  if (base->whole_from != 0 && record_.point >= base->whole_from && record_.point > whole_until_) {
+    return StartAnew("some of the folder's files are missing");
+  }
 
   spdlog::info("carrying on from {}", FormatTime(record_.point));
   WEIR_TRY(folder_.RemoveDrafts(Generation()));

@@ -4,7 +4,7 @@
 
 namespace weir::backup {
 
-// Removes the share's generations that no restore to that time or a later one needs.
-absl::Status DropBefore(const Folder& folder, const std::string& share, UnixMs time);
+// Removes the generations of those keys' share that no restore to that time or a later one needs.
+absl::Status DropBefore(const Folder& folder, const Bounds& keys, UnixMs time);
 
 }  // namespace weir::backup
