@@ -113,8 +113,7 @@ class Contents::Checker {
 
 absl::Status Contents::Check(const std::string& stage) {
   WEIR_TRY(Checker(*this, stage).Run());
-  std::ranges::sort(
-      blocks_, {}, [](const Entry& entry) -> auto& { return entry.keys.start; });
+  std::ranges::sort(blocks_, {}, [](const Entry& entry) -> auto& { return entry.keys.start; });
   return absl::OkStatus();
 }
 

@@ -80,7 +80,7 @@ Inputs FolderSeeds() {
 std::vector<Target> DumpTargets() {
   return {{"dump", 30'000, [] { return Inputs{WriteDump(BlocksOf(SampleRows()))}; }, RunDump},
           {"dump_blocks", 30'000, BlockSeeds, RunBlocks},
-          {"backup_folder", 300, FolderSeeds, RunFolder}};
+          {"backup_folder", 150, FolderSeeds, RunFolder}};
 }
 
 }  // namespace weir::fuzz

@@ -108,7 +108,7 @@ Summary BackUp(const control::Access& access, const Options& options, WorkerPool
   };
   Gauge::Part own_lag(lag);
   Instant stop_deadline = Now() + kStopTimeMax;
-  const absl::Status status = workers.Run(3, work, [&] {
+  absl::Status status = workers.Run(3, work, [&] {
     const UnixMs since = recorder.whole_until() != 0 ? recorder.whole_until() : began;
     own_lag.Set(static_cast<int64_t>(WallTime() - since) / 1000);
     if (!is_stopping()) stop_deadline = Now() + kStopTimeMax;

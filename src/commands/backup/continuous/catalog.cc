@@ -67,11 +67,11 @@ absl::Status Catalog::ReadGeneration(Share& share, UnixMs start) {
 
 void Catalog::Share::FindPoints() {
   points.clear();
-  for (auto base = bases.rbegin(); base != bases.rend(); ++base) {
-    for (auto next = changes.find(base->first); next != changes.end();
+  for (const auto& [start, base] : bases) {
+    for (auto next = changes.find(start); next != changes.end();
          next = changes.find(next->second.to)) {
       const UnixMs point = next->second.to;
-      if (point >= base->second.whole_from && !points.emplace(point, base->first).second) break;
+      if (point >= base.whole_from && !points.emplace(point, start).second) break;
     }
   }
 }

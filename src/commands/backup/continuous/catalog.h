@@ -49,14 +49,15 @@ class Catalog {
 
   struct Share {
     std::string name;
-    std::optional<Bounds> keys;          // Unless none of its records can be read.
-    UnixMs reached = 0;                  // The latest point that it shows any sign of.
-    bool has_progress = false;           // Otherwise it may have reached a later one.
-    std::string flaw;                    // The last that was found.
-    std::map<UnixMs, BaseRecord> bases;  // The finished ones, by generation.
-    std::map<UnixMs, Changes> changes;   // By the point that they follow.
-    std::map<UnixMs, UnixMs> points;     // Each with the latest generation that leads to it.
-    UnixMs first_point = kEndOfTime;     // Before any file was excluded.
+    std::optional<Bounds> keys;  // Unless none of its records can be read.
+    UnixMs reached = 0;          // The latest point that it shows any sign of.
+    bool has_progress = false;   // Otherwise it may have reached a later one.
+    std::string flaw;            // The last that was found.
+    // The finished ones, from the latest generation back.
+    std::map<UnixMs, BaseRecord, std::greater<>> bases;
+    std::map<UnixMs, Changes> changes;  // By the point that they follow.
+    std::map<UnixMs, UnixMs> points;    // Each with the latest generation that leads to it.
+    UnixMs first_point = kEndOfTime;    // Before any file was excluded.
 
     void FindPoints();
   };

@@ -55,7 +55,7 @@ absl::Status Recorder::Run(absl::FunctionRef<bool()> is_stopping) {
       whole_until_ = record_.point;
       if (!is_stopping()) WEIR_TRY(RenewBaseIfDue(*base));
     }
-    if (record_.point >= last) return absl::OkStatus();
+    if (record_.point >= std::max(last, base->whole_from)) return absl::OkStatus();
     if (last == kEndOfTime && is_stopping()) {
       const absl::StatusOr<Point> point = points_.Take();
       WEIR_TRY(point.status());
