@@ -200,6 +200,25 @@ def test_watch_appends_json_and_outlasts_etcd_and_nodes(cluster):
         see(lambda status: status["healthy"] and not status["problems"])
 
 
+def test_the_status_names_the_busiest_range_and_its_hot_key(shared_cluster):
+    shared_cluster.run("split", "busy")
+    client = shared_cluster.patient()
+
+    def after_reads(watch):
+        for number in range(60):
+            client.get(["a quiet one", f"busy{number}", "busy\x1b", "busy\x1b"][number % 4])
+        return watch.stdout.readline()
+
+    def hot_keys(line):
+        return [[bytes.fromhex(key["key_hex"]) for key in part["hot_keys"] if key["share"] > 0.5]
+                for part in json.loads(line).get("busiest", [])]
+
+    with watching("--dir", shared_cluster.dir, "--json", "--watch=100ms") as watch:
+        wait_until(lambda: hot_keys(after_reads(watch))[:1] == [[b"busy\x1b"]], pause=0)
+    with watching("--dir", shared_cluster.dir, "--watch=100ms") as watch:
+        wait_until(lambda: r'% for the key "busy\x1b"' in after_reads(watch), pause=0)
+
+
 def test_watch_redraws_a_terminal_and_appends_to_a_pipe(shared_cluster):
     screen, terminal = pty.openpty()
     fcntl.ioctl(terminal, termios.TIOCSWINSZ, struct.pack("4H", 8, 100, 0, 0))
