@@ -71,7 +71,7 @@ TEST_F(Scenario, NewAndWipedReplicasSaveTheLevelFirstEvenIfEtcdHasForgottenIt) {
   scene.Put("x", "1");
   scene.compute().Kill();
   scene.memory(1).Kill();
-  scene.memory(1).Start();  // So the take-over needs the wiped one's fence.
+  scene.memory(1).Start();
   scene.RestartOn(2, scene.memory(2).EmptyDisks());
   scene.RestartComputeAndClient();
   ASSERT_TRUE(scene.Take(scene.first));
