@@ -63,6 +63,7 @@ def test_a_snapshot_or_a_node_that_is_down_makes_it_fail_and_is_named(cluster):
         return done.stderr
 
     client = cluster.patient()
+    client.execute_command("FEED", "OPEN", "", "")
     client.set("key", secret("phone"))
     client.execute_command("SNAPSHOT", "OPEN", "", "", "TTL", 3600)
     client.delete("key")
@@ -75,5 +76,5 @@ def test_a_snapshot_or_a_node_that_is_down_makes_it_fail_and_is_named(cluster):
     wait_until(lambda: "memory-2 does not answer" in complaint())
     cluster.start("memory-2")
     cluster.run("purge", "", "")
-    assert secrets_on_disk(cluster) == set()
+    assert secrets_on_disk(cluster) == set()  # Nor in the log that was kept for the feed.
     assert "END must be above START" in cluster.run("purge", "b", "a", check=False).stderr

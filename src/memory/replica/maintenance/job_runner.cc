@@ -35,6 +35,7 @@ JobRunner::JobRunner(Node& node, io::Loop& loop, Offloader& offloader, DiskGate&
 
 void JobRunner::Start(Running running) {
   ++(running.is_merge ? merge_count_ : flush_count_);
+  if (running.pace_max != 0) ++slow_count_;
   merge_output_bytes_ += running.output_bytes;
   sweep_bytes_ += running.sweep_bytes;
   if (running.work.job == nullptr) return Finish(running);
@@ -94,6 +95,14 @@ void JobRunner::OnStepped(std::unique_ptr<Running> running,
   const uint64_t written = std::min(running->output_bytes, progress->written_bytes);
   running->output_bytes -= written;
   merge_output_bytes_ -= written;
+  // Its tree can have no other merge meanwhile, so it hurries once that would slow the writes.
+  if (running->pace_max != 0 && node_.backlog == 0 && !node_.disk_refuses_puts()) {
+    slow_timer_.After(
+        Duration(1s) *
+        std::max({progress->written_bytes, progress->bytes / 2, uint64_t{64 * kKiB}}) /
+        running->pace_max);
+    return slow_.push_back(std::move(running));
+  }
   // A merge that is served from memory still takes CPU, so no step counts as free.
   const std::chrono::duration<double> cost(
       static_cast<double>(std::max<uint64_t>(progress->bytes, 64 * kKiB)) /
@@ -111,6 +120,7 @@ void JobRunner::StepPacedMerges() {
 
 void JobRunner::Release(const Running& running) {
   --(running.is_merge ? merge_count_ : flush_count_);
+  if (running.pace_max != 0) --slow_count_;
   merge_output_bytes_ -= running.output_bytes;
   sweep_bytes_ -= running.sweep_bytes;
 }

@@ -21,6 +21,7 @@ class JobRunner {
     uint64_t sweep_bytes = 0;   // What it reads, if that is not part of its tree's debt.
     uint64_t log_bytes = 0;     // What a flush saves.
     uint64_t written_bytes = 0;
+    uint64_t pace_max = 0;  // If not 0, a merge writes no more bytes a second, and takes no slot.
 
     DiskGate::Kind kind() const { return is_merge ? DiskGate::kMerge : DiskGate::kFlush; }
   };
@@ -40,6 +41,7 @@ class JobRunner {
   // Sums over the jobs that are under way.
   size_t flush_count() const { return flush_count_; }
   size_t merge_count() const { return merge_count_; }
+  size_t merge_slots_used() const { return merge_count_ - slow_count_; }
   uint64_t merge_output_bytes() const { return merge_output_bytes_; }
   uint64_t sweep_bytes() const { return sweep_bytes_; }
 
@@ -74,6 +76,12 @@ class JobRunner {
   Instant next_merge_step_;
   std::deque<std::unique_ptr<Running>> paced_;
   io::Timer pace_timer_;
+  size_t slow_count_ = 0;  // Merges with a pace of their own.
+  std::vector<std::unique_ptr<Running>> slow_;
+  io::Timer slow_timer_{loop_, [this] {
+                          for (std::unique_ptr<Running>& running : std::exchange(slow_, {}))
+                            Step(std::move(running));
+                        }};
 };
 
 }  // namespace weir::replica

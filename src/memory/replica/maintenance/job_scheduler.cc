@@ -25,6 +25,9 @@ constexpr double kUrgentPressure = 0.58;
 // Merges run at the pace that would pay off the debt in this time.
 constexpr double kDebtSeconds = 4;
 constexpr double kMergeBytesPerSecondMin = 64 * kMiB;
+// A purge's rewrites come on top, and can wait. They keep to this unless the node is quiet.
+constexpr uint64_t kRewriteBytesPerSecond = 16 * kMiB;
+constexpr double kQuietWriteRate = 256 * kKiB;
 // One range's trouble may slow the node's other ranges, but never stops them.
 constexpr double kBacklogMax = 0.65;
 
@@ -363,7 +366,7 @@ void JobScheduler::StartRewrite() {
     if (survey.purge_stage == PurgeProgress::Stage::kRewriteDue && survey.can_merge)
       next = &candidate;
   }
-  if (next == nullptr || jobs_.merge_count() >= node_.options.job_count_max) return;
+  if (next == nullptr || jobs_.merge_slots_used() >= node_.options.job_count_max) return;
   auto& [replica, survey] = *next;
   const store::TreeStats& tree = survey.tree;
   const uint64_t output_bytes = tree.file_bytes - std::min(tree.file_bytes, tree.garbage_bytes);
@@ -372,7 +375,12 @@ void JobScheduler::StartRewrite() {
   if (node_.rewrite_lacks_room) return;
   survey.can_merge = false;
   const std::lock_guard lock(*replica);
-  Start({replica, replica->BeginRewrite(), /*is_merge=*/true, output_bytes});
+  const bool takes_writes = budget_.verdict().write_rate > kQuietWriteRate;
+  Start({.replica = replica,
+         .work = replica->BeginRewrite(),
+         .is_merge = true,
+         .output_bytes = output_bytes,
+         .pace_max = takes_writes ? kRewriteBytesPerSecond : 0});
 }
 
 // Merges that a tree asks for go first. Then the trees that free the most for the work are
@@ -413,7 +421,7 @@ void JobScheduler::StartMerges() {
     if (sweep && excess <= 0 && !survey.tidying.sweep) continue;
     const uint64_t output_bytes = sweep ? tree.sweep.written_bytes : tree.merge_output_bytes;
     const uint64_t sweep_bytes = sweep ? tree.sweep.read_bytes : 0;
-    if (jobs_.merge_count() < node_.options.job_count_max && Affords(survey, output_bytes)) {
+    if (jobs_.merge_slots_used() < node_.options.job_count_max && Affords(survey, output_bytes)) {
       const std::lock_guard lock(*replica);
       Start({replica, replica->BeginMerge(sweep), /*is_merge=*/true, output_bytes, sweep_bytes});
     } else {

@@ -12,6 +12,7 @@ struct PurgeProgress {
   uint64_t purge = 0;   // Its id, once the copy has reached its mark.
   Position target = 0;  // What was dead at this position is to go.
   Stage stage = Stage::kPreparing;
+  bool flush_booked = false;
 };
 
 }  // namespace weir::replica

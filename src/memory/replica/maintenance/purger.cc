@@ -14,6 +14,10 @@ using CopyStage = PurgeProgress::Stage;
 using FileSets = std::vector<std::shared_ptr<const store::FileSet>>;
 
 constexpr Duration kLookPeriod = 100ms;
+// All memtables at once would fill the disk's queue, and writes would be late.
+constexpr uint64_t kFlushBytesPerSecond = 32 * kMiB;
+constexpr uint64_t kFlushSizeMin = 256 * kKiB;  // What a flush costs at least, for its syncs.
+constexpr uint64_t kJournalStepSize = kMiB;
 constexpr Duration kFeedGrace = 10s;
 
 Counter purges("weir_replica_purges_total", "Times that a purge has cleaned this node's disks");
@@ -25,6 +29,14 @@ bool HasKeysOf(const store::FileSet& files, const Bounds& keys) {
   });
 }
 
+// Sorted files, and unfinished checkpoints and files of the feed. What a failed save has left of
+// another small file stays until the next start.
+bool MayHoldValues(std::string_view name) {
+  if (!name.starts_with('.')) return name.starts_with(store::kSortedPrefix);
+  name.remove_prefix(1);
+  return name.starts_with(store::kCheckpointPrefix) || name.starts_with("feed");
+}
+
 // Blocks. The files that may hold values and that none of the sets uses. The others are durably
 // gone. After the first listing, only a spare is added: any other new file has new contents.
 absl::StatusOr<std::set<std::string>> ListUnused(
@@ -34,9 +46,8 @@ absl::StatusOr<std::set<std::string>> ListUnused(
   WEIR_TRY(disk.Sync());
   std::set<std::string> unused;
   for (const std::string& name : *names) {
-    const bool holds_values =
-        name.starts_with(store::kSortedPrefix) || (name.starts_with('.') && name.ends_with(".tmp"));
-    if (io::RecyclingDisk::IsSpare(name) || (before ? before->contains(name) : holds_values)) {
+    if (io::RecyclingDisk::IsSpare(name) ||
+        (before ? before->contains(name) : MayHoldValues(name))) {
       unused.insert(name);
     }
   }
@@ -86,6 +97,7 @@ void Purger::Look() {
   if (!wait) wait = EraseFeedLog();
   if (!wait) wait = EraseJournal();
   if (!wait) wait = AwaitOldFiles();
+  node_.drops_spares = stage_ == Stage::kFiles;
   reply_ = wait.value_or(Reply{.clean = attempt_});
 }
 
@@ -133,7 +145,6 @@ std::optional<Purger::Reply> Purger::CleanCopies() {
     wait = {.waits_for = "keeps the files of a lost checkpoint"};
   }
   if (wait) stage_ = Stage::kCopies;
-  node_.drops_spares = !wait && stage_ != Stage::kClean;
   return wait;
 }
 
@@ -155,7 +166,10 @@ std::optional<std::string> Purger::Advance(Replica& replica) {
   if (stats.damaged) return "has yet to be repaired";
   if (progress.stage != CopyStage::kPreparing) return std::nullopt;
 
-  if (!replica.FlushTo(progress.target) || replica.saved_position() < progress.target) {
+  if (replica.saved_position() < progress.target) {
+    progress.flush_booked =
+        progress.flush_booked || BookFlush(stats.active_bytes + stats.immutable_bytes);
+    if (progress.flush_booked) replica.FlushTo(progress.target);
     return "has yet to be flushed";
   }
   if (!HasKeysOf(*contents->tree().Files(), purge_.keys)) {
@@ -169,6 +183,13 @@ std::optional<std::string> Purger::Advance(Replica& replica) {
   }
   progress.stage = CopyStage::kRewriteDue;
   return std::nullopt;
+}
+
+bool Purger::BookFlush(uint64_t bytes) {
+  if (flushes_booked_until_ > loop_.now()) return false;
+  flushes_booked_until_ = std::max(flushes_booked_until_, loop_.now() - kLookPeriod) +
+                          Duration(1s) * std::max(bytes, kFlushSizeMin) / kFlushBytesPerSecond;
+  return true;
 }
 
 // A copy without a mark may be left over from before a join, and may even have a higher epoch than
@@ -210,7 +231,7 @@ std::optional<Purger::Reply> Purger::EraseJournal() {
   if (stage_ == Stage::kCopies) {
     attempt_ = loop_.Random() | 1;
     old_files_.reset();
-    node_.files_disk.SetKeeping(false);
+    listing_count_ = 0;
     journal_end_ = journal.end();
     stage_ = Stage::kSyncing;
   }
@@ -220,28 +241,35 @@ std::optional<Purger::Reply> Purger::EraseJournal() {
   }
   if (stage_ == Stage::kJournal) {
     const std::optional<journal::Offset> needed = journal.ErasureNeeds();
-    node_.journal_wanted_from = needed.value_or(0);
+    journal::Offset wanted =
+        std::max<journal::Offset>(node_.journal_wanted_from, node_.journal_needed_from);
+    while (wanted < needed && BookFlush(kJournalStepSize)) wanted += kJournalStepSize;
+    node_.journal_wanted_from = std::min(wanted, needed.value_or(0));
     if (!needed) stage_ = Stage::kFiles;
   }
   if (stage_ > Stage::kJournal) return std::nullopt;
+  const journal::Offset from = node_.journal_needed_from;
+  const uint64_t left = from < journal_end_ ? journal_end_ - from : journal.disk_bytes();
   node_.receipts.RepeatLatest(journal);  // An idle journal makes no commit.
-  return Reply{.waits_for =
-                   fmt::format("has {} MiB of journal to replace", journal.disk_bytes() / kMiB)};
+  return Reply{.waits_for = fmt::format("has {} MiB of journal to replace", left / kMiB + 1)};
 }
 
 std::optional<Purger::Reply> Purger::AwaitOldFiles() {
-  if (stage_ == Stage::kFiles && old_files_ && old_files_->empty()) {
+  // One listing can miss a file that is just becoming a spare.
+  if (stage_ == Stage::kFiles && listing_count_ >= 2 && old_files_->empty()) {
     purges.Add();
     stage_ = Stage::kClean;
   }
   if (stage_ == Stage::kClean) return std::nullopt;
+  node_.files_disk.SetKeeping(false);
   if (offloader_.size() == 0) ListFiles();
   if (!listing_failure_.ok()) {
     return Reply{.waits_for = "cannot list its files: " + std::string(listing_failure_.message())};
   }
-  return Reply{.waits_for = old_files_ ? fmt::format("has {} old files to remove, such as {}",
-                                                     old_files_->size(), *old_files_->begin())
-                                       : "is listing its files"};
+  return Reply{.waits_for = old_files_ && !old_files_->empty()
+                                ? fmt::format("has {} old files to remove, such as {}",
+                                              old_files_->size(), *old_files_->begin())
+                                : "is listing its files"};
 }
 
 void Purger::ListFiles() {
@@ -260,7 +288,9 @@ void Purger::ListFiles() {
       },
       [this, attempt = attempt_](absl::StatusOr<Names> unused) {
         listing_failure_ = unused.status();
-        if (unused.ok() && attempt == attempt_) old_files_ = *std::move(unused);
+        if (!unused.ok() || attempt != attempt_) return;
+        old_files_ = *std::move(unused);
+        ++listing_count_;
       });
 }
 

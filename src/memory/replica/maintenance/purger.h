@@ -10,10 +10,9 @@ namespace weir::replica {
 
 // Rids a node's disks of an interval's dead values. It runs on the job scheduler's loop.
 //
-//   1. Each copy applies its log up to the mark and saves a checkpoint. If a file of its has keys
-//   of
-//      the interval, even outside its bounds, it waits for older reads to end and rewrites them
-//      all.
+//   1. Each copy applies its log up to the mark and saves a checkpoint. If one of its files has
+//      keys of the interval, even outside its bounds, it waits for older reads to end and then
+//      rewrites them all.
 //   2. The log that is kept of those keys for the change feed goes, once its readers have had
 //      some seconds to get past it.
 //   3. The journal leaves and removes all its files. Copies are flushed as that needs.
@@ -42,6 +41,8 @@ class Purger {
   // Nothing unless the copy has a mark, and has applied its log that far.
   std::optional<Position> ReachedMark(const Contents& contents) const;
   void ListFiles();
+  // Whether the pace allows that much more log to be flushed now.
+  bool BookFlush(uint64_t bytes);
 
   Node& node_;
   io::Loop& loop_;
@@ -54,6 +55,8 @@ class Purger {
   LogArchive::PieceId feed_mark_ = 0;
   std::optional<Instant> feed_due_;  // Until those are gone.
   journal::Offset journal_end_ = 0;
+  Instant flushes_booked_until_;
+  size_t listing_count_ = 0;        // In this attempt.
   std::optional<Names> old_files_;  // From the attempt's first listing on.
   absl::Status listing_failure_;
   Reply reply_;
