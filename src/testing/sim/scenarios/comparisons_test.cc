@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "common/base/gauge.h"
 #include "testing/sim/scenarios/test_scene.h"
 
 namespace weir::sim {
@@ -47,6 +48,11 @@ Names OddNodes(Scene& scene) {
   return {nodes.begin(), nodes.end()};
 }
 
+int64_t DifferingCopiesOn(const std::string& node) {
+  const std::vector<const Gauge*> all = Gauge::All();
+  return (*std::ranges::find(all, "weir_owner_replicas_differing", &Gauge::name))->levels()[node];
+}
+
 void ChangeOwner(Scene& scene) {
   scene.RestartComputeAndClient();
   ASSERT_TRUE(scene.Take(scene.first));
@@ -63,9 +69,11 @@ TEST_F(Scenario, AChangedAMissingAndAnExtraRowAreEachFoundOnTheirNodeUntilTheKey
     Plant(scene, node, plants[node].first, plants[node].second);
     scene.Pass(kPeriod * 5 / 4);
     EXPECT_THAT(OddNodes(scene), ElementsAre(kFirstSet[node]));
+    EXPECT_EQ(DifferingCopiesOn(kFirstSet[node]), 1);
     scene.Put(plants[node].first, "right");
     scene.Pass(6s);
     EXPECT_THAT(OddNodes(scene), IsEmpty());
+    EXPECT_EQ(DifferingCopiesOn(kFirstSet[node]), 0);
   }
 }
 
