@@ -429,8 +429,18 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
         .cut_off = lane_.lease_holder.lease_periods().HasLongLapsed(lane_.loop.now())};
     for (auto& [id, claim] : claims_) reply.ranges.push_back(claim.Report());
     standbys_.Annotate(reply);
+    reply.round_trip_us = MedianRoundTrip() / 1us;
     reply.behind_for_us = lane_.loop.behind_for() / 1us;
     lane_.server.Reply(to, reply);
+  }
+
+  Duration MedianRoundTrip() const {
+    std::vector<Duration> times;
+    for (const auto& [name, peer] : lane_.peers) {
+      if (const std::optional<Duration> time = peer.round_trip()) times.push_back(*time);
+    }
+    std::ranges::sort(times);
+    return times.empty() ? 0ns : times[(times.size() - 1) / 2];
   }
 
   Claim& ClaimFor(const wire::Take& take) {

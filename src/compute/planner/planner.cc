@@ -118,9 +118,13 @@ struct Planner::Look {
   bool IsDrained(const LaneId& lane_id) const {
     return open_lane_count < lanes.size() && state.IsDraining(lane_id.node);
   }
+  bool IsClosed(const LaneId& lane_id) const {
+    return IsDrained(lane_id) ||
+           (open_lane_count < lanes.size() && slow_nodes.shunned(lane_id.node));
+  }
   // The lane that a standby holds the range for, if that may have it back some time.
   std::optional<size_t> HomeOf(const RangeView& view) const {
-    if (!view.served || !view.served->home || IsDrained(*view.served->home)) return std::nullopt;
+    if (!view.served || !view.served->home || IsClosed(*view.served->home)) return std::nullopt;
     return LaneOf(*view.served->home);
   }
   // Among how many a load should be divided: the lanes, or the memory nodes if those are many more.
@@ -132,6 +136,7 @@ struct Planner::Look {
   Instant now;
   const ClusterState& state;
   const Survey& survey;
+  const SlowNodes& slow_nodes;
   ClusterView cluster_view;
   std::vector<LaneId> lanes;  // Those that answered.
   absl::flat_hash_map<Lane, size_t> lane_numbers;
@@ -141,13 +146,14 @@ struct Planner::Look {
 };
 
 Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& survey) {
-  Look look{now, state, survey, ClusterView::Draw(state, survey)};
+  slow_nodes_.Observe(now, state, survey, strain_.has_headroom());
+  Look look{now, state, survey, slow_nodes_, ClusterView::Draw(state, survey)};
   for (const LaneAnswer& lane : survey.lanes) {
     if (!lane.reply) continue;
     look.lane_numbers[{lane.lane_id.node, lane.lane_id.lane}] = look.lanes.size();
     look.lanes.push_back(lane.lane_id);
     const std::string& node = lane.lane_id.node;
-    if (!state.IsDraining(node)) ++look.open_lane_count;
+    if (!state.IsDraining(node) && !slow_nodes_.shunned(node)) ++look.open_lane_count;
   }
   look.range_size = options_.range_size;
   for (const auto& [node, inventory] : survey.inventories) {
@@ -255,7 +261,7 @@ void Planner::AdoptOrphans(Look& look) {
     if (!balancer) balancer = Weigh(look, By::kCount);
     // Clients still look for the range where it was, so a restarted owner gets it back.
     std::optional<size_t> lane = look.LaneOf(view.route.owner);
-    if (!lane || look.IsDrained(view.route.owner)) {
+    if (!lane || look.IsClosed(view.route.owner)) {
       balancer->Add(lane.emplace(balancer->Lightest()), {.load = 1}, {}, /*movable=*/false);
     }
     Give(look, view, look.lanes[*lane], "nobody serves it");
@@ -274,8 +280,8 @@ void Planner::ReturnRanges(Look& look) {
     if (!look.HomeOf(view) || !CanMove(look, view) || !view.served->learner.empty()) continue;
     const LaneId& home = *view.served->home;
     // If the standby stalls too, the range's own load may be the cause.
-    if (is_calm(home) && is_calm(view.route.owner) && IsGreeted(look, home) &&
-        look.now >= paces_.at(view.id()).owned_since + kCalmTime) {
+    if (is_calm(home) && (is_calm(view.route.owner) || look.IsClosed(view.route.owner)) &&
+        IsGreeted(look, home) && look.now >= paces_.at(view.id()).owned_since + kCalmTime) {
       due.push_back(&view);
     }
   }
@@ -365,8 +371,9 @@ void Planner::EvenOut(Look& look) {
     if (!IsGreeted(look, look.lanes[move.to_lane])) continue;
     const RangeView& view = look.cluster_view.ranges[move.item];
     paces_.at(view.id()).moved_at = look.now;
-    Give(look, view, look.lanes[move.to_lane],
-         look.IsDrained(view.route.owner) ? "to drain its node" : reason);
+    const LaneId& from = view.route.owner;
+    const char* why_closed = look.IsDrained(from) ? "to drain its node" : "as its node is slow";
+    Give(look, view, look.lanes[move.to_lane], look.IsClosed(from) ? why_closed : reason);
   }
 }
 
@@ -425,7 +432,7 @@ LaneBalancer Planner::Weigh(const Look& look, By by,
   LaneBalancer balancer;
   const double fair_load = by == By::kCount ? 0 : traffic_.total_rate() / look.open_lane_count;
   for (const LaneId& lane_id : look.lanes) {
-    balancer.AddLane(lane_id.node, look.IsDrained(lane_id),
+    balancer.AddLane(lane_id.node, look.IsClosed(lane_id),
                      {strain_.strained(lane_id), strain_.handicap(lane_id) * fair_load,
                       strain_.swamped(lane_id)});
   }

@@ -6,6 +6,7 @@
 #include "compute/planner/balance.h"
 #include "compute/planner/joins.h"
 #include "compute/planner/replica_balancer.h"
+#include "compute/planner/slow_nodes.h"
 #include "compute/planner/strain.h"
 
 namespace weir::control {
@@ -56,7 +57,7 @@ struct Plan {
 //   1. gives the ranges that no lane serves an owner, where leases have not, and returns those
 //      that standbys have taken;
 //   2. splits those that are too large or too hot, and joins those that stay small (Joins);
-//   3. evens out the lanes, by Traffic and Strain, and keeps their Links few
+//   3. evens out the lanes, by Traffic, Strain and SlowNodes, and keeps their Links few
 //   (LaneBalancer);
 //   4. replaces copies that are lost (Repairs), and evens out the memory nodes (ReplicaBalancer);
 //   5. brings the range map in etcd up to date.
@@ -119,6 +120,7 @@ class Planner {
   std::mt19937_64 random_;
   Traffic traffic_;
   Strain strain_;
+  SlowNodes slow_nodes_;
   Joins joins_;
   Repairs repairs_;
   ReplicaBalancer replica_balancer_;

@@ -46,7 +46,7 @@ TEST_F(StallsTest, RangesStayWithTheirStandbyUntilBothLanesAreCalm) {
 }
 
 // The others would get its load, and stall in their turn.
-TEST_F(StallsTest, ALaneThatKeepsUpKeepsItsRangesHoweverSlowItsMachine) {
+TEST_F(StallsTest, OneOfFewLanesKeepsItsRangesWhileItKeepsUp) {
   trial.stall_ages_ms["c1"].assign(8, 500);
   trial.distances["c1"] = 30ms;
   Serve(30s);

@@ -49,11 +49,15 @@ void Strain::Observe(Instant now, const Survey& survey,
   if (excesses.empty()) return;
   const auto median = excesses.begin() + (std::ssize(excesses) - 1) / 2;
   std::ranges::nth_element(excesses, median);
+  size_t busy_count = 0;
+  size_t behind_count = 0;
   for (const LaneAnswer& answer : survey.lanes) {
     if (!answer.reply) continue;
     Lane& lane = lanes_.at({answer.lane_id.node, answer.lane_id.lane});
     lane.strained =
         lane.excess_ms > kToleratedFactor * *median + kToleratedMs && is_busy(answer.lane_id);
+    busy_count += is_busy(answer.lane_id);
+    behind_count += is_busy(answer.lane_id) && lane.queue_ms > kQueueMsMax;
     const bool overloaded = lane.strained && lane.queue_ms > kQueueMsMax;
     lane.handicap =
         overloaded ? std::min(lane.handicap + kHandicapPerSecond * elapsed.count(), kHandicapMax)
@@ -61,6 +65,7 @@ void Strain::Observe(Instant now, const Survey& survey,
     lane.saturated_for =
         lane.handicap >= kHandicapMax && overloaded ? lane.saturated_for + elapsed : 0s;
   }
+  has_headroom_ = 3 * behind_count <= busy_count;
 }
 
 }  // namespace weir::control

@@ -26,6 +26,8 @@ class Strain {
   }
   // Whether it stays strained though its handicap can grow no more.
   bool swamped(const LaneId& lane_id) const;
+  // Whether most of the busy lanes keep up with their input.
+  bool has_headroom() const { return has_headroom_; }
 
  private:
   struct Lane {
@@ -39,6 +41,7 @@ class Strain {
 
   std::map<std::pair<std::string, uint32_t>, Lane> lanes_;
   Instant observed_at_;
+  bool has_headroom_ = true;
 };
 
 }  // namespace weir::control

@@ -116,6 +116,9 @@ struct TestCluster {
       reply.ranges.back().home = range.home;
     }
     if (delays.contains(lane_id.node)) reply.behind_for_us = delays.at(lane_id.node) / 1us;
+    if (distances.contains(lane_id.node) && !reply.ranges.empty()) {
+      reply.round_trip_us = distances.at(lane_id.node) / 1us;
+    }
     if (stall_ages_ms.contains(lane_id.node)) reply.stall_ages_ms = stall_ages_ms.at(lane_id.node);
     return reply;
   }

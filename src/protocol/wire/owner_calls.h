@@ -484,8 +484,10 @@ struct Report {
     bool cut_off = false;
     // How long ago the lane stood still for well longer than its standbys wait, latest last.
     std::vector<uint32_t> stall_ages_ms;
+    // The usual one to the median memory node of those that it uses; 0 if it is idle.
+    uint64_t round_trip_us = 0;
     uint64_t behind_for_us = 0;  // Since the lane last had no input left.
-    WEIR_FIELDS(ranges, totals, cut_off, stall_ages_ms, behind_for_us)
+    WEIR_FIELDS(ranges, totals, cut_off, stall_ages_ms, round_trip_us, behind_for_us)
   };
 
   WEIR_FIELDS()

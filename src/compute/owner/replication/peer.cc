@@ -8,6 +8,7 @@ namespace {
 
 // Beyond the usual round trip.
 constexpr Duration kQuietAfter = 5ms;
+constexpr Duration kIdleAfter = 100ms;
 // The threads of a node that was paused do not all answer at the same moment.
 constexpr Duration kThawTime = 5ms;
 
@@ -65,6 +66,11 @@ pool::QueuePair& Peer::verbs() {
 Duration Peer::lag() const {
   if (broken_since_) return loop_.now() - *broken_since_;
   return verbs_ == nullptr ? 0ns : verbs_->lag();
+}
+
+std::optional<Duration> Peer::round_trip() const {
+  if (verbs_ == nullptr || loop_.now() > completed_at_ + kIdleAfter) return std::nullopt;
+  return verbs_->round_trip();
 }
 
 void Peer::AskInventory(const Bounds& keys, OnInventory done) {

@@ -46,6 +46,8 @@ class Peer final : pool::QueuePair::Listener {
   pool::QueuePair& verbs();
   // How overdue the node's answer to a verb is. Its disk has no part in that.
   Duration lag() const;
+  // The usual one of a verb. Nothing unless one has completed lately.
+  std::optional<Duration> round_trip() const;
   // When a verb last completed.
   Instant completed_at() const { return completed_at_; }
   // Posts a verb that is refused, having no handle.
