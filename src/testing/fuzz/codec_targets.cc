@@ -95,7 +95,9 @@ class Echo final : rpc::Channel::Receiver {
 
  private:
   rpc::Channel::Receiver& Self() { return *this; }
-  void Foresee(std::string_view frame) override { foreseen_.emplace_back(frame); }
+  void Foresee(std::string_view frame, rpc::Channel::Distance distance) override {
+    if (distance == rpc::Channel::Distance::kFar) foreseen_.emplace_back(frame);
+  }
   bool OnFrame(std::string_view frame) override {
     WEIR_CHECK(foreseen_.empty() || foreseen_.at(frames_.size()) == frame);
     frames_.emplace_back(frame);
