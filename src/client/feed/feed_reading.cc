@@ -68,6 +68,7 @@ uint64_t FeedReading::BacklogOf(const FeedCursor::Part& part) const {
 void FeedReading::BeginRound() {
   part_count_ = cursor_.parts.size();
   turn_count_ = served_count_ = taken_count_ = 0;
+  for (const Call& call : calls_) share_.Shrink(call.bytes.size());
   calls_.clear();
   // Among thousands of parts, one turn each would not keep up with a hot range.
   busiest_.reset();
@@ -121,7 +122,7 @@ void FeedReading::Ask(size_t part, size_t size_max, std::optional<size_t> turn) 
              lifetime_.Guard([this, &call = calls_.back()](const auto& result, Link* /*link*/) {
                call.code = result.code;
                result.ok() ? Encode(call.bytes, result.reply) : call.bytes.Append(result.detail);
-               Advance();
+               share_.Grow(call.bytes.size()) ? Advance() : Fail(Allowance::kExhausted);
              }));
 }
 

@@ -150,17 +150,21 @@ absl::Status HandOverFeedLog(const Access& access, const Console& console, const
   WEIR_TRY(handover.List(node, /*await_all=*/true, leaving));
   if (leaving.empty()) return absl::OkStatus();
   tell("Handing over the log that it keeps for the change feed.");
-  LogExtents others;
-  for (const auto& [name, answer] : console.survey().inventories) {
-    if (!answer.reply || console.state().IsDraining(name)) continue;
-    WEIR_TRY(handover.List(name, /*await_all=*/false, others[name]));
+  // Each round adds one copy, and the other two may be on nodes that are being drained as well.
+  for (size_t round = 0; round < wire::kReplicaCount; ++round) {
+    LogExtents others;
+    for (const auto& [name, answer] : console.survey().inventories) {
+      if (!answer.reply || console.state().IsDraining(name)) continue;
+      WEIR_TRY(handover.List(name, /*await_all=*/false, others[name]));
+    }
+    const absl::StatusOr<size_t> left_out = handover.Copy(node, PlanFeedHandover(leaving, others));
+    WEIR_TRY(left_out.status());
+    if (*left_out > 0 && round + 1 == wire::kReplicaCount) {
+      tell(fmt::format("{} of its files were damaged or found no room, and have fewer copies now.",
+                       *left_out));
+    }
   }
-  const absl::StatusOr<size_t> left_out = handover.Copy(node, PlanFeedHandover(leaving, others));
-  if (left_out.value_or(0) > 0) {
-    tell(fmt::format("Files of it that were damaged or found no room, and so have a copy less: {}.",
-                     *left_out));
-  }
-  return left_out.status();
+  return absl::OkStatus();
 }
 
 }  // namespace weir::control
