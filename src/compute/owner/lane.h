@@ -43,6 +43,7 @@ struct Lane {
   std::set<RangeId> claimed;  // Served or being taken over.
   // For a range that has just logged a write with much to answer.
   absl::AnyInvocable<void(RangeId, size_t retry_bytes)> on_large_outcomes = [](RangeId, size_t) {};
+  Lifetime lifetime;
 
   // Also looks the node's address up again.
   Peer& PeerNamed(const std::string& name) {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "common/base/counter.h"
+#include "compute/owner/feed/lane_poll.h"
 #include "compute/owner/gauges.h"
 #include "compute/owner/reads/lane_holds.h"
 #include "compute/owner/standby/owner_watch.h"
@@ -282,7 +283,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     if (LocateFeed(to, request, request.key) == nullptr) return;
     std::vector<RangeFeed*> feeds;
     for (ServedRange* range : ServedIn(request.interval)) feeds.push_back(&range->feed());
-    RangeFeed::Serve(lane_, to, request, feeds);
+    PollLane(lane_, to, request, feeds);
   }
 
   void HoldOnceTimesCommit(Requester to, const wire::HoldLane& request,

@@ -97,47 +97,6 @@ void RangeFeed::Open(rpc::ReplyTo to, Position position, bool is_pinned) {
   });
 }
 
-void RangeFeed::Serve(Lane& lane, rpc::ReplyTo to, const wire::PollFeed& request,
-                      std::span<RangeFeed* const> ranges) {
-  struct Answer {
-    wire::PollFeed::Reply reply;
-    size_t awaited_count = 1;  // The loop below is one.
-  };
-  const auto answer = std::make_shared<Answer>();
-  const auto count_down = [&server = lane.server, to](Answer& sum) {
-    if (--sum.awaited_count == 0) server.Reply(to, sum.reply);
-  };
-  using enum wire::PollFeed::Purpose;
-  for (RangeFeed* range : ranges) {
-    if (request.purpose != kPrepare) {
-      range->NoteReader();
-    } else if (!range->PrepareForSnapshot()) {
-      continue;
-    }
-    Replicator& log = range->log_;
-    if (request.wants_routes) {
-      answer->reply.routes.push_back({log.range(), log.epoch(), lane.options.lane_id});
-    }
-    ++answer->awaited_count;
-    auto add = [answer, count_down, edges = wire::EdgesOf(log.range().bounds, request.interval),
-                head = wire::PollFeed::Head{range->state().stream(), log.commit()}](bool ours) {
-      if (ours) {
-        answer->reply.heads.push_back(head);
-        answer->reply.edges.value ^= edges;
-      }
-      count_down(*answer);
-    };
-    if (request.purpose == kLook) {
-      add(true);
-    } else if (request.purpose == kPrepare && log.appended() > log.commit()) {
-      log.AfterCommit(std::move(add));
-    } else {
-      log.AfterRound(log.NextRound(), std::move(add));
-    }
-  }
-  count_down(*answer);
-}
-
 void RangeFeed::Serve(rpc::ReplyTo to, const wire::ReadFeed& request) {
   // The reader's stream does not lead here, so it would meet a gap sooner or later.
   if (state().stream() == 0 || request.since < state().since) return Expire(to);

@@ -18,12 +18,15 @@ class RangeFeed {
   // Answers an OpenFeed, whose position has been checked.
   void Open(rpc::ReplyTo to, Position position, bool is_pinned);
   void Serve(rpc::ReplyTo to, const wire::ReadFeed& request);
-  // For all the lane's ranges in the interval.
-  static void Serve(Lane& lane, rpc::ReplyTo to, const wire::PollFeed& request,
-                    std::span<RangeFeed* const> ranges);
+  // For a PollFeed. The second is false if the log cannot be kept just now.
+  void NoteReader();
+  bool PrepareForSnapshot();
 
   // Answers all that is waiting.
   void Abort();
+
+  Replicator& log() { return log_; }
+  std::weak_ptr<const void> watch() const { return lifetime_.watch(); }
 
  private:
   struct Read {
@@ -38,8 +41,6 @@ class RangeFeed {
   }
   // False if that needs a record, and none can be logged now.
   bool KeepFor(Duration time);
-  void NoteReader();
-  bool PrepareForSnapshot();
   void StartTimer();
   void CountDown();
   void Search(rpc::ReplyTo to, wire::ReadFeed request, bool is_confirmed);
@@ -54,6 +55,7 @@ class RangeFeed {
   io::Timer timer_;
   std::string last_source_;  // The memory node that last had what was asked for.
   std::list<Read> reads_;
+  Lifetime lifetime_;
 };
 
 }  // namespace weir::owner
