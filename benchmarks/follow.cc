@@ -57,7 +57,7 @@ Tally Follow(const ClientOptions& options, const client::FeedCursor& first, Dura
     client->ReadFeed({cursor, UINT64_MAX}, [&](Status status, const FeedPage& page) {
       is_reading = false;
       if (!status.ok()) fmt::print(stderr, "{}\n", status.message);
-      WEIR_CHECK(status.ok() || status.code == Status::Code::kBusy);
+      if (!status.ok()) WEIR_CHECK(status.code == Status::Code::kBusy);
       if (status.ok()) cursor = page.cursor;
       Count(page, began, tally);
       is_done = length > 0s ? Now() >= began + length : page.caught_up;

@@ -113,6 +113,13 @@ groups:
             If no node crashed, look for stalls of the lease loops in the logs. Give the nodes
             CAP_SYS_NICE, or raise --lease-timeout.
 
+      - alert: WeirFeedLogDropped
+        expr: increase(weir_feed_log_early_drops_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot keep the change feed's log for all of --feed-retention."
+          action: Give it more disk or add a memory node, or else shorten the retention. Its log has the cause.
+
       - alert: WeirEtcdFailing
         expr: max without (instance) (weir_etcd_trouble) > 0
         for: 5m

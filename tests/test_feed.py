@@ -62,7 +62,9 @@ def test_every_kind_of_change_comes_in_order_on_any_node(shared_cluster):
     assert (kind, start, end) == (b"expire", b"k", b"l") and time >= deadline
 
 
-def test_a_blocked_read_ends_with_a_change_or_its_time(cluster):
+def test_a_blocked_read_ends_with_a_change_or_its_time(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute=1, compute_lanes=1)
     client = cluster.patient()
     cursor = open_feed(client, "b", "c")
     assert client.execute_command("FEED", "READ", cursor, "BLOCK", 20)[1] == []
@@ -71,6 +73,9 @@ def test_a_blocked_read_ends_with_a_change_or_its_time(cluster):
         assert client.execute_command("FEED", "READ", cursor, "BLOCK", 1100)[1] == []
         client.set("b1", "v")
         assert blocked.result()[1] == [[b"set", b"b1", b"v", None, 1]]
+    # Large reads wait for room on their lane, which the blocked ones must have left as it was.
+    client.set("large", bytes(100_000))
+    assert [len(client.get("large")) for _ in range(2)] == [100_000] * 2
 
 
 def test_bad_requests_are_refused(shared_cluster):

@@ -461,10 +461,7 @@ void Pipeline::ReadFeed(PendingReply& pending_reply) {
   const uint64_t wait_ms = std::min(asked.block_ms, kFeedWaitMs);
   asked.block_ms -= wait_ms;
   // Waiting for a change is neither load nor delay.
-  if (const size_t load = wait_ms > 0 ? std::exchange(pending_reply.load, 0) : 0; load > 0) {
-    load_ -= load;
-    connection_scheduler_.RemoveLoad(load, pending_reply.arrived);
-  }
+  if (wait_ms > 0) RemoveLoad(pending_reply);
   large_store_.ActFor(party_);
   large_store_.ReadFeed(
       {asked.feed_cursor, asked.limit, wait_ms * 1ms},
@@ -573,15 +570,19 @@ void Pipeline::OnAnswer(PendingReply& pending_reply, Status status, WriteReply w
   sink_.OnProgress();
 }
 
+void Pipeline::RemoveLoad(PendingReply& pending_reply) {
+  load_ -= std::exchange(pending_reply.load, 0);
+  connection_scheduler_.RemoveLoad(std::exchange(pending_reply.lane_load, 0),
+                                   pending_reply.arrived);
+}
+
 void Pipeline::Finish(PendingReply& pending_reply, size_t reply_size) {
   pending_reply.state = State::kDone;
   pending_reply.sent_early = false;
   answered_size_ += pending_reply.reply.size();
   Charge(pending_reply, reply_size);
   if (!pending_reply.simple && !pending_reply.request) return;
-  load_ -= std::exchange(pending_reply.load, 0);
-  connection_scheduler_.RemoveLoad(std::exchange(pending_reply.lane_load, 0),
-                                   pending_reply.arrived);
+  RemoveLoad(pending_reply);
   const Duration delay = loop_.now() - pending_reply.arrived;
   if (slow_log_.IsSlow(delay) && std::exchange(slow_at_, loop_.now()) != loop_.now())
     sink_.OnSlow(pending_reply);

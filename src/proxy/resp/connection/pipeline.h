@@ -134,6 +134,7 @@ class Pipeline {
   template <class WriteReply>
   void OnAnswer(PendingReply& pending_reply, Status status, WriteReply write_reply);
 
+  void RemoveLoad(PendingReply& pending_reply);
   void Finish(PendingReply& pending_reply, size_t reply_size);
   void NoteQuickestLookup(Duration delay);
   void NoteValueSize(size_t value_size);

@@ -206,10 +206,11 @@ TEST_F(Scenario, TheOldestKeptLogGivesItsRoomToWrites) {
   Settings settings = SettingsOf(3);
   settings.replica.disk_limit = 16 * kMiB;
   settings.replica.memtable_size = 128 * kKiB;
-  settings.replica.recycling_rate = kGiB;  // Spare files alone can fill so small a disk.
   Scene scene(settings);
+  scene.Pass(2s);  // A new owner keeps all versions, which alone would fill so small a disk.
   Feed away(scene);
   Feed present(scene);
+  scene.Pass(3s);  // So does an opening.
   for (int round = 0; round < 20; ++round) {
     Overwrite(scene, "a", 200);
     ASSERT_EQ(present.CatchUp(), Code::kOk);
