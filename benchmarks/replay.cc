@@ -142,7 +142,8 @@ class ClientPlayer final : public Player {
   ClientPlayer(std::span<const Exchange> script, ClientOptions access)
       : Player(script), client_(Client::Create(std::move(access))) {
     const resp::Options options;
-    resp::Session session(options, 1);
+    resp::ClientRecord record(1, "", {}, [] {});
+    resp::Session session(options, record);
     for (const Exchange& exchange : script) {
       resp::Request& request = requests_.emplace_back();
       ForEachArray(exchange.request, [&](resp::Words words) { Execute(session, words, request); });
