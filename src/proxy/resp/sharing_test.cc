@@ -53,6 +53,14 @@ TEST_F(SharingTest, PipeliningConnectionsTakeShortTurnsAndAModestOneNeverWaits) 
   for (const Peer* peer : greedy) EXPECT_GT(peer->received.size() / kReplySize, total / 200);
 }
 
+TEST_F(SharingTest, ALoopDoesNotPauseWhileConnectionsQueueForItsTurns) {
+  Connect(4, "PING\n", 3000);
+  Turns(2);
+  EXPECT_TRUE(rig.loop.behind());
+  rig.Settle();
+  EXPECT_FALSE(rig.loop.behind());
+}
+
 TEST_F(SharingTest, LargeWritesGoAFewAtATimeInTurnAndSmallOnesPassThem) {
   const std::vector<Peer*> greedy = Connect(12, Encoding({"SET", "k", kLarge}), 3);
   Turns(50);

@@ -32,7 +32,9 @@ class ManualLoop : public io::Loop {
   void Turn(Duration length = 1us) {
     BeginTurn(now() + length);
     FinishTurn();
+    NoteBacklog(/*in_sockets=*/false);
   }
+  using Loop::behind;
 
   uint64_t WallTime() const override { return 0; }
   void Post(Task task) override { Defer(std::move(task)); }

@@ -151,7 +151,8 @@ Connection::Wait Connection::RunCommands(std::string_view& input,
     if (!next_) {
       const size_t size_before = input.size();
       if (!Parse(input)) break;
-      visit.CountCommand(size_before - input.size());
+      const size_t size = size_before - input.size();
+      next_ ? visit.CountCommand(size) : visit.CountRefusal(size);
       if (!next_) continue;
     }
     if (next_->is_write()) {

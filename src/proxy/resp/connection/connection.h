@@ -121,7 +121,7 @@ class Connection final : io::Stream::Receiver,
   uint64_t next_start_ = 0;
   uint64_t next_end_ = 0;
   InputFence fence_;
-  Backlog backlog_;
+  Backlog backlog_{shared_.connection_scheduler.overload()};
   size_t counted_input_size_ = 0;
   std::optional<Instant> awaits_lane_since_;
   Instant answered_at_ = Instant::min();

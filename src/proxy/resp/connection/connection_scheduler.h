@@ -51,6 +51,10 @@ class ConnectionScheduler {
     bool Admits(size_t own_load, size_t load);
 
     void CountCommand(size_t size) { Spend(1 + size / kBytesPerEffort); }
+    // In place of that, for one that was only parsed.
+    void CountRefusal(size_t size) {
+      Spend((++refusal_count_ % 4 == 0 ? 1 : 0) + size / kBytesPerEffort);
+    }
 
    private:
     void Spend(size_t effort) {
@@ -62,6 +66,7 @@ class ConnectionScheduler {
     Member& member_;
     size_t effort_ = 0;
     size_t effort_max_ = 0;
+    size_t refusal_count_ = 0;
   };
 
   explicit ConnectionScheduler(io::Loop& loop) : loop_(loop), timer_(loop, [this] { Serve(); }) {}
@@ -73,6 +78,9 @@ class ConnectionScheduler {
   bool ShedsRead(Duration wait) {
     return granted_ > 0 && reads_overload_.Refuses(loop_.now(), wait, rpc::Overload::Kind::kRead);
   }
+
+  // Active while the lane's connections are being refused: see Backlog.
+  rpc::Overload& overload() { return overload_; }
 
   // For a command that is begun. Returns what it counts as, which is to be removed again.
   size_t AddLoad(size_t own_load, size_t load);
@@ -105,6 +113,8 @@ class ConnectionScheduler {
   Instant first_value_expiry_;
   // Keeps an excess in the connections' input, where it costs least to hold or to refuse.
   rpc::Throttle throttle_{{.tolerated = 30ms, .wanted = 14ms}};
+  rpc::Overload overload_;
+  Duration mean_delay_{};
   // Only large reads wait for room, and their clients expect them to take a while.
   rpc::Overload reads_overload_{{.tolerated = 300ms, .target = 80ms}};
   size_t granted_ = 0;     // What the member that is being called may add to the load.
