@@ -29,6 +29,10 @@ constexpr size_t kEstimateMax = kGiB;
 // Riders copy their leader's value.
 constexpr size_t kTurnCopySizeMax = 2 * kMiB;
 constexpr Duration kFollowerPatience = 25ms;
+constexpr size_t kGatheredCountMax = 64;
+constexpr size_t kGatheredSizeMax = 32 * kKiB;
+// Since their arrival, so that gathering makes no write late.
+constexpr Duration kGatherPatience = 30ms;
 constexpr size_t kPrefetchSizeMax = 512;
 // A FEED READ that blocks looks this often whether it is still wanted.
 constexpr uint64_t kFeedWaitMs = 1000;
@@ -99,6 +103,8 @@ void Pipeline::Submit(std::unique_ptr<Request> submitted) {
   if (!submitted->key_hashes.empty()) window_.WarmKey(submitted->key_hashes.front());
   std::unique_ptr<PendingReply> taken = pools_.pending_replies(submitted->is_write()).Take();
   taken->Fill(*submitted);
+  last_arrival_ = loop_.now();
+  if (window_.empty()) first_arrival_ = last_arrival_;
   if (submitted->plan.empty()) {
     pools_.requests.Return(std::move(submitted));
     Finish(*taken, taken->reply.size());
@@ -544,12 +550,13 @@ void Pipeline::OnAnswer(PendingReply& pending_reply, Status status, WriteReply w
     --given_up_count_;
     return sink_.OnProgress();
   }
-  const bool may_retire = followers_.empty() && &pending_reply == &window_.front();
+  const bool is_front = &pending_reply == &window_.front();
+  const bool leaves_now = is_front && followers_.empty() && !GathersReplies();
   if (!pending_reply.is_write() &&
       (dropping_ || answered_size_ + sink_.unsent() > kWaitingSizeMax)) {
     status = {Status::Code::kBusy, "too many replies are waiting to be read"};
   }
-  Buffer& out = may_retire ? sink_.Output() : pending_reply.reply;
+  Buffer& out = leaves_now ? sink_.Output() : pending_reply.reply;
   const size_t size_before = out.size();
   pending_reply.failed = !status.ok();
   if (status.code == Status::Code::kBusy) refused_by_store.Add();
@@ -560,12 +567,12 @@ void Pipeline::OnAnswer(PendingReply& pending_reply, Status status, WriteReply w
     const bool is_exec = pending_reply.request && pending_reply.request->plan.is_exec;
     is_exec ? WriteExecFailure(reply, status) : WriteFailure(reply, status);
   }
-  Finish(pending_reply, pending_reply.reply.size() + (may_retire ? out.size() - size_before : 0));
+  Finish(pending_reply, pending_reply.reply.size() + (leaves_now ? out.size() - size_before : 0));
 
-  if (may_retire) {
-    Retire();
-  } else if (!followers_.empty()) {
+  if (!followers_.empty()) {
     advance_.Schedule();
+  } else if (is_front || gather_timer_.armed()) {
+    Retire();
   }
   sink_.OnProgress();
 }
@@ -617,7 +624,18 @@ void Pipeline::Release(PendingReply& pending_reply) {
   pools_.requests.Return(std::move(pending_reply.request));
 }
 
+bool Pipeline::GathersReplies() const {
+  return first_arrival_ == last_arrival_ && load_ > 0 && window_.size() > 1 &&
+         window_.size() <= kGatheredCountMax && answered_size_ < kGatheredSizeMax &&
+         loop_.spacing() > 0ns && loop_.now() < first_arrival_ + kGatherPatience;
+}
+
 void Pipeline::Retire() {
+  if (GathersReplies()) {
+    if (!gather_timer_.armed()) gather_timer_.At(first_arrival_ + kGatherPatience);
+    return;
+  }
+  gather_timer_.Cancel();
   while (!window_.empty() && window_.front().settled()) {
     if (const PendingReply* soon = window_.Peek(4); soon && !soon->reply.empty()) {
       Prefetch(soon->reply.view().data(), std::min(soon->reply.size(), kPrefetchSizeMax));

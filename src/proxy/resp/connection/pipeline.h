@@ -24,6 +24,9 @@ namespace weir::resp {
 //  4. A GET that comes too late to ride on a GET goes out beside it. Its answer stands if it was
 //     read no earlier in the log. Otherwise it is sent again, by the first rule.
 //
+// On a paced loop, the replies to a short pipeline that arrived in one piece leave in one too. Its
+// client awaits them all, and a packet costs both sides more than several commands do.
+//
 // It must outlive the store's callbacks: destroy it only when it is idle.
 class Pipeline {
  public:
@@ -140,6 +143,7 @@ class Pipeline {
   void NoteValueSize(size_t value_size);
   void Charge(PendingReply& pending_reply, size_t reply_size);
   void Release(PendingReply& pending_reply);
+  bool GathersReplies() const;
   void Retire();
 
   io::Loop& loop_;
@@ -162,6 +166,9 @@ class Pipeline {
   std::vector<std::unique_ptr<PendingReply>> given_up_;  // Retired, but known to the store.
   size_t given_up_count_ = 0;                            // Of those that it has yet to answer.
   uint64_t batch_ = 0;
+  // Of the requests since the window was last empty.
+  Instant first_arrival_;
+  Instant last_arrival_;
   Instant warmed_at_;
   Instant slow_at_;
   Instant sheds_until_;
@@ -178,6 +185,7 @@ class Pipeline {
   size_t expected_value_size_min_ = kExpectedValueSizeMin;
   std::optional<size_t> likely_value_size_;
   io::Timer advance_timer_{loop_, [this] { Advance(); }};
+  io::Timer gather_timer_{loop_, [this] { Advance(); }};  // Armed while replies are held back.
   io::Deferred advance_{loop_, [this] { Advance(); }};
 };
 

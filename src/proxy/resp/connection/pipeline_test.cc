@@ -102,6 +102,27 @@ TEST(Pipeline, AWriteWaitsForTheGetsBehindASetThatHasFailed) {
   EXPECT_EQ(replies.substr(replies.size() - 13), Bulk("old") + ":1\r\n");
 }
 
+TEST(Pipeline, APacedLoopSendsAShortPipelinesRepliesTogetherButNotLate) {
+  for (const bool is_paced : {false, true}) {
+    Rig rig;
+    rig.loop.set_spacing(is_paced ? 1ms : 0ms);
+    const auto answer_one = [&] {
+      rig.store.Step(0);
+      rig.store.Step(0);
+      rig.Turn(1ms);
+      return std::exchange(rig.peer.received, "");
+    };
+    rig.Send("GET a\nSET b 1\n");
+    EXPECT_EQ(answer_one(), is_paced ? "" : "$-1\r\n");
+    EXPECT_EQ(answer_one(), is_paced ? "$-1\r\n+OK\r\n" : "+OK\r\n");
+    rig.Send("SET a 1\nSET stuck 1\n");
+    const std::string early = answer_one();
+    rig.Turn(30ms);
+    EXPECT_EQ(early + rig.peer.received, "+OK\r\n");
+    rig.Settle();
+  }
+}
+
 TEST(Pipeline, AScanHoldsUpOnlyItsOwnKeys) {
   Rig rig;
   rig.Send("SET b 1\nRANGE a c\nSET a 2\nSET c 3\nGET d\nRANGE e f\n");
@@ -187,13 +208,14 @@ void Churn(Rig& rig, std::mt19937_64& random, bool refusals) {
 }
 
 TEST(Pipeline, RandomPipelinesAnswerAsIfRunOneAtATime) {
-  for (uint64_t seed = 0; seed < 1500; ++seed) {
+  for (uint64_t seed = 0; seed < 1800; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     Rig rig;
     rig.peer.packet_size = 1 + random() % (seed % 3 == 0 ? 30 : 1000);
     const size_t key_count = 1 + random() % 8;
     const bool refusals = seed % 2 == 0;
+    if (seed >= 1500) rig.loop.set_spacing(1ms);
 
     // An entry of more than one command is a transaction.
     std::vector<std::vector<std::vector<std::string>>> script(100);
