@@ -12,6 +12,7 @@
 #include "compute/owner/service.h"
 #include "compute/owner/writes/sessions.h"
 #include "compute/owner/writes/watches.h"
+#include "protocol/log/record.h"
 #include "protocol/wire/owner_calls.h"
 
 namespace weir::owner {
@@ -37,6 +38,7 @@ struct Lane {
   Quota reads_memory{options.shares.reads};
   Quota results_memory{options.shares.results};
   WatchTable watches;
+  std::vector<log::Mutation> mutations;  // Of the write that is being logged.
   wire::LaneTotals totals;
   uint64_t fence_count = 0;
   std::map<RangeId, std::shared_ptr<Cleanup>> cleanups;

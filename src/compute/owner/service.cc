@@ -102,7 +102,13 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
 
   // Null if no range that is served here has it.
   ServedRange* FindServed(Target target) {
-    Claim* nearest = target.below ? NearestBelow(target.key) : NearestUpTo(target.key);
+    if (!target.below) {
+      ServedRange* nearest = NearestUpTo(target.key);
+      if (nearest == nullptr) return nullptr;
+      const std::string& end = nearest->log().range().bounds.end;
+      return end.empty() || target.key < end ? nearest : nullptr;
+    }
+    Claim* nearest = NearestBelow(target.key);
     return nearest != nullptr && target.IsIn(nearest->bounds()) ? nearest->serving() : nullptr;
   }
 
@@ -111,14 +117,14 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     return next == serving_.begin() ? nullptr : std::prev(next)->second;
   }
 
-  Claim* NearestUpTo(std::string_view key) {
+  ServedRange* NearestUpTo(std::string_view key) {
     if (!ranks_) {
       std::vector<std::string_view> starts;
       ranked_ = {nullptr};
       for (const auto& [start, claim] : serving_) {
         if (starts.empty() || starts.back() != start) starts.push_back(start);
         ranked_.resize(starts.size());
-        ranked_.push_back(claim);
+        ranked_.push_back(claim->serving());
       }
       ranks_.emplace(std::move(starts));
     }
@@ -558,7 +564,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   std::set<RangeId> sealed_;  // The claims that have ever been.
   // A quicker form of `serving_`, made when it is needed.
   std::optional<KeyRanks> ranks_;
-  std::vector<Claim*> ranked_;
+  std::vector<ServedRange*> ranked_;
   absl::flat_hash_map<RangeId, Instant> next_doubts_;
   std::vector<Operation> operations_;
   LaneHolds lane_holds_{lane_, [this](RangeId id) {

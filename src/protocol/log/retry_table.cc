@@ -36,6 +36,7 @@ RetryTable::Image RetryTable::ToImage() const {
 
 size_t RetryTable::Client::LowerBound(uint64_t number) const {
   if (number > highest) return numbers.size();
+  if (first < numbers.size() && number == numbers.back()) return numbers.size() - 1;
   return std::lower_bound(numbers.begin() + first, numbers.end(), number) - numbers.begin();
 }
 
@@ -165,7 +166,9 @@ size_t RetryTable::BytesWithFloor(uint64_t client, uint64_t floor) const {
 void RetryTable::RaiseFloor(Client& client, uint64_t floor) {
   if (floor <= client.floor) return;
   client.floor = floor;
-  const size_t first = client.LowerBound(floor);
+  // A floor passes each number once, so this is cheaper than a search.
+  size_t first = client.first;
+  while (first < client.numbers.size() && client.numbers[first] < floor) ++first;
   bytes_ -= client.BytesBefore(first);
   for (size_t i = client.first; i < std::min(first, client.outcomes.size()); ++i) {
     std::string().swap(client.outcomes[i]);  // They may be large.

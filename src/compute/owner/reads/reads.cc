@@ -11,6 +11,7 @@ using rpc::Code;
 
 // With its attempts. Its keys come on top, here and in each attempt that is unsent.
 constexpr size_t kReadSize = 768;
+constexpr size_t kReplyOverhead = 64;
 constexpr Duration kLookPeriod = 5ms;
 constexpr size_t kPromptLookCount = 8;
 // After so many looks, a read whose node is quiet is hedged whatever that costs.
@@ -221,6 +222,7 @@ void Reads<Call>::Finish(uint64_t id, const Result& result) {
   reads_.Remove(id);
   if (!result.ok() || log.confirmed(round)) return Deliver(recipient, result);
   Buffer reply;
+  reply.Reserve(SizeOf(result.reply) + kReplyOverhead);
   Encode(reply, result.reply);
   if (!memory_.HasRoom(reply.size())) {
     return Deliver(recipient, {.code = Code::kBusy, .detail = "too many reads await their quorum"});

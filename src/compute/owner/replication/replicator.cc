@@ -98,7 +98,7 @@ void Replicator::AppendWrite(const log::Write& write, std::span<const log::Mutat
     writes_ = window_.TakeSpare();
     writes_.Reserve(record_size_expected_);
     writes_.Extend(log::Record::kHeaderSize);
-    ScheduleTurnEnd();
+    ScheduleSends();
   }
   const size_t size_before = writes_.size();
   coder_.Put(writes_, write);
@@ -124,7 +124,7 @@ void Replicator::CloseWrites() {
 log::Record Replicator::CloseRecord(Buffer& record, log::Kind kind) {
   appended_at_ = lane_.loop.now();
   if (commit_ == window_.end()) uncommitted_since_ = appended_at_;
-  ScheduleTurnEnd();
+  ScheduleSends();
   return log::Record::Close(record, range().id, state_.history.end, kind, progress());
 }
 
@@ -171,7 +171,7 @@ void Replicator::RaiseLevel(uint32_t level) {
 
 uint64_t Replicator::NextRound() {
   if (std::exchange(round_posted_, false)) ++round_;
-  ScheduleTurnEnd();
+  ScheduleSends();
   return round_;
 }
 
@@ -333,7 +333,7 @@ void Replicator::JoinTurn() {
 
 void Replicator::EndTurn() {
   // This may admit waiting writes and start reads, which then leave with the rest.
-  AdvanceQuorum();
+  if (std::exchange(has_news_, false)) AdvanceQuorum();
   if (CompleteIsDue()) Append(log::Kind::kComplete, log::Complete{});
   CloseWrites();
   turn_end_scheduled_ = false;  // Only now, as what the steps above have added leaves at once.

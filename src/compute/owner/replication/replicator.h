@@ -63,7 +63,7 @@ class Replicator {
     Encode(record, body);
     WEIR_CHECK(state_.Apply(CloseRecord(record, kind)));
     window_.Append(std::move(record));
-    range_news_ = true;
+    range_news_ = has_news_ = true;
     if (kind == log::Kind::kPin) pinned_at_ = window_.end();
   }
 
@@ -167,6 +167,11 @@ class Replicator {
   void CloseWrites();
   bool CompleteIsDue() const;
   void ScheduleTurnEnd() {
+    has_news_ = true;
+    ScheduleSends();
+  }
+  // Enough for new writes and rounds, which neither commit anything nor make room.
+  void ScheduleSends() {
     if (!std::exchange(turn_end_scheduled_, true)) JoinTurn();
   }
   void JoinTurn();
@@ -188,6 +193,7 @@ class Replicator {
   bool OfMajority(Test test) const;
 
   bool turn_end_scheduled_ = false;  // First, as the followers have this line prefetched.
+  bool has_news_ = false;
   Lane& lane_;
   Listener& listener_;
   log::RangeState
