@@ -169,7 +169,7 @@ class LoopRouter final : public Router {
         .Start();
   }
 
-  void Read(std::string_view key, bool presence_only, GetCallback done) {
+  void Read(std::string_view key, bool presence_only, GetCallback&& done) {
     const Status status = AdmitCall(ValidateKey(key), key.size(), key);
     if (!status.ok()) return AnswerEmpty(std::move(done), status);
     reads_.Ask(key, wire::Get{.presence_only = presence_only},
@@ -204,7 +204,7 @@ class LoopRouter final : public Router {
         .Start();
   }
 
-  void Write(std::span<const Operation> steps, Writes::Callback done) {
+  void Write(std::span<const Operation> steps, Writes::Callback&& done) {
     const Status validity = wire::Validate(steps);
     const size_t size = validity.ok() ? Writes::SizeOf(steps) : 0;
     const Status status = AdmitCall(validity, size, validity.ok() ? steps.front().key : "");

@@ -232,6 +232,7 @@ void Dispatcher::BeginAttempt(PendingCall& pending_call, Target target) {
   pending_call.older_ = std::exchange(lane->newest, &pending_call);
   (pending_call.older_ ? pending_call.older_->newer_ : lane->oldest) = &pending_call;
   ++lane->count;
+  ++in_flight_count_;
   lane->expiry = std::min(lane->expiry, pending_call.started_ + pending_call.patience_.total);
 }
 
@@ -247,6 +248,7 @@ void Dispatcher::EndAttempt(PendingCall& pending_call) {
   (pending_call.older_ ? pending_call.older_->newer_ : lane.oldest) = pending_call.newer_;
   (pending_call.newer_ ? pending_call.newer_->older_ : lane.newest) = pending_call.older_;
   if (--lane.count == 0) lane.expiry = Duration::max();
+  --in_flight_count_;
   lane.flows.OnEnded(pending_call.flow_);
 }
 

@@ -33,7 +33,7 @@ class Writes {
   ~Writes();
 
   // Requires steps that passed wire::Validate(), and `size` from SizeOf().
-  void Start(std::span<const Operation> steps, size_t size, Allowance& allowance, Callback done);
+  void Start(std::span<const Operation> steps, size_t size, Allowance& allowance, Callback&& done);
   static size_t SizeOf(std::span<const Operation> steps);
 
   static void Run(Callback& done, Status status, std::span<const Outcome> outcomes = {});
