@@ -252,7 +252,7 @@ void EpollLoop::HandleInput(std::span<const epoll_event> ready) {
   const bool has_answers = !answer_visits_.empty();
   Visit(answer_visits_, std::max(answers_end, Now() + request_time_min));
   const Duration left = std::max(now() + input_time - Now(), request_time_min);
-  if (running() && has_answers && (has_crowd || !other_visits_.empty())) {
+  if (running() && !relays() && has_answers && (has_crowd || !other_visits_.empty())) {
     set_share_end(Now() + input_time / 2);
     RunDeferred();
     FlushReplies();
@@ -305,8 +305,19 @@ void EpollLoop::ServeCrowd(Instant end) {
   }
 }
 
+void EpollLoop::PostSoon(EpollLoop& to, Task task) {
+  to.inbox_.Put(std::move(task));
+  if (std::ranges::count(unrung_, &to) == 0) unrung_.push_back(&to);
+}
+
+void EpollLoop::RingDoorbells() {
+  for (EpollLoop* loop : unrung_) loop->inbox_.Ring();
+  unrung_.clear();
+}
+
 // Calls wait for the end of the turn, since its requests will add to them.
 void EpollLoop::FlushReplies() {
+  RingDoorbells();
   std::erase_if(dirty_, [this](uint64_t id) {
     Watcher** watcher = watchers_.Find(id);
     if (watcher == nullptr || (*watcher)->rank_ != Watcher::Rank::kOther) return false;
@@ -317,6 +328,7 @@ void EpollLoop::FlushReplies() {
 }
 
 void EpollLoop::FlushAll() {
+  RingDoorbells();
   for (const uint64_t id : dirty_) {
     if (Watcher** watcher = watchers_.Find(id)) {
       (*watcher)->dirty_ = false;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "common/base/byte_queue.h"
 #include "common/base/clock.h"
 #include "common/base/slot_table.h"
 #include "common/io/loop/event_loop.h"
@@ -51,6 +52,9 @@ class EpollLoop final : public EventLoop {
   void Run() override;
   void Stop() override;
 
+  // Posts to another loop, and wakes that only once this one's deferred tasks have run.
+  void PostSoon(EpollLoop& to, Task task);
+
   // Whether Run() is turning it.
   bool running() const { return stall_watch_.has_value(); }
   bool urgent() const { return now() < hurried_until(); }
@@ -81,6 +85,8 @@ class EpollLoop final : public EventLoop {
   HandshakeTriage& triage(bool for_crowd) { return triages_[for_crowd ? 1 : 0]; }
   // Holds TLS records on their way to or from a socket, for one call.
   Buffer& record_buffer() { return record_buffer_; }
+  // Empty, except while a socket has borrowed it.
+  ByteQueue& send_queue() { return send_queue_; }
   // What its streams keep allocated for their next traffic.
   size_t& kept_capacity() { return kept_capacity_; }
 
@@ -111,6 +117,7 @@ class EpollLoop final : public EventLoop {
   void ServeCrowd(Instant end);
   // The end of one of `count` equal shares of the time until `end`.
   Instant ShareOf(Instant end, size_t count) const;
+  void RingDoorbells();
   void FlushReplies();
   void FlushAll();
 
@@ -123,6 +130,7 @@ class EpollLoop final : public EventLoop {
   int64_t send_count_before_ = 0;
   size_t kept_capacity_ = 0;
   SlotTable<Watcher*> watchers_;
+  std::vector<EpollLoop*> unrung_;
   std::vector<uint64_t> dirty_;
   std::vector<uint64_t> held_;      // Their output waits for the next period.
   std::vector<uint64_t> revisits_;  // They have input left.
@@ -140,6 +148,7 @@ class EpollLoop final : public EventLoop {
   std::array<epoll_event, kEventCountMax> events_{};
   std::unique_ptr<char[]> read_buffer_;
   Buffer record_buffer_;
+  ByteQueue send_queue_;
   std::array<HandshakeTriage, 2> triages_;
   bool stopping_ = false;
   std::optional<StallWatch> stall_watch_;  // During Run(): a caller of Turn() keeps its own time.

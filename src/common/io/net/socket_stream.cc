@@ -1,5 +1,6 @@
 #include "common/io/net/socket_stream.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/ioctl.h>
@@ -341,6 +342,13 @@ void SocketStream::Flush() {
 int SocketStream::FillAndSend(size_t size_max) {
   if (source_ == nullptr) return Send(size_max);
   loop().CountSend();
+  // All sockets fill one queue, which stays in the cache. One that has bytes left over keeps it.
+  const bool borrows = output_.empty();
+  if (borrows) std::swap(output_, loop().send_queue());
+  const absl::Cleanup give_back = [&] {
+    if (borrows && output_.empty()) std::swap(output_, loop().send_queue());
+    CountKept();
+  };
   for (int count = 0; count < kFillCountMax; ++count) {
     source_->Fill(kFillSize);
     if (output_.empty()) return 0;
