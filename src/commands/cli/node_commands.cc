@@ -116,11 +116,17 @@ void AddCompute(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("compute", "Run a compute node in the foreground");
   const auto flags = std::make_shared<NodeFlags<node::ComputeOptions>>();
   node::ComputeOptions& options = flags->options;
-  // Four lanes carried little more than two: journal/shared-connections.md.
-  AddCommonFlags(command, options.node, /*cores_per_lane=*/4, /*default_lanes_max=*/2);
+  // A second lane costs a wide cluster more than it gives: journal/cost-of-a-lane.md.
+  constexpr uint32_t kCoresPerLane = 8;
+  AddCommonFlags(command, options.node, kCoresPerLane, /*default_lanes_max=*/2);
   AddCredentialFlags(command, flags->files);
   AddUsersFlag(command, flags->files);
   AddAddressFlag(command, "--resp", options.resp, "Where to serve Redis clients");
+  command
+      .add_option("--resp-lanes", options.resp_lanes,
+                  "Further event loops, which alone serve Redis clients; unless this or --lanes is "
+                  "given, 2 from 8 CPUs on")
+      ->check(CLI::Range(0U, control::kLaneCountMax));
   command.add_flag("--allow-flush", options.allow_flush,
                    "Let FLUSHALL and FLUSHDB delete all keys");
   AddSizeFlag(command, "--range-size", options.range_size, "Split ranges larger than this");
@@ -134,7 +140,13 @@ void AddCompute(CLI::App& app) {
                   "Replace the replicas of a memory node that stays away for this long");
   command.add_flag("--fixed-replicas", options.fixed_replicas,
                    "Move replicas only for repairs, drains and zones, not to balance");
-  OnRun(command, [flags] { return RunUntilSignal(*flags, node::StartComputeNode); });
+  OnRun(command, [flags, &command] {
+    if (command.count("--lanes") + command.count("--resp-lanes") == 0 &&
+        local::ThisMachine().core_count >= kCoresPerLane) {
+      flags->options.resp_lanes = 2;
+    }
+    return RunUntilSignal(*flags, node::StartComputeNode);
+  });
 }
 
 void AddProxy(CLI::App& app) {
