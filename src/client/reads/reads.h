@@ -4,7 +4,7 @@
 
 #include "client/reads/freeze_gate.h"
 #include "client/routing/dispatcher.h"
-#include "client/routing/kept_bytes.h"
+#include "common/base/kept_bytes.h"
 #include "common/base/slab.h"
 
 namespace weir::client {

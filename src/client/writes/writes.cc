@@ -1,8 +1,8 @@
 #include "client/writes/writes.h"
 
-#include "client/routing/kept_bytes.h"
 #include "common/base/counter.h"
 #include "common/base/hash.h"
+#include "common/base/kept_bytes.h"
 #include "protocol/wire/operations.h"
 
 namespace weir::client {
@@ -19,6 +19,7 @@ constexpr Duration kPromptness = 15ms;
 constexpr std::string_view kFenced = "the node lost its lease before the write was done";
 
 constexpr size_t kInlineSize = 448;
+constexpr uint64_t kShrinkPeriod = 65536;
 
 Counter unknown_writes("weir_client_unknown_writes_total",
                        "Writes whose outcome was never learnt.");
@@ -242,6 +243,10 @@ size_t Writes::SizeOf(std::span<const Operation> steps) {
 void Writes::Start(std::span<const Operation> steps, size_t size, Allowance& allowance,
                    Callback&& done) {
   const uint64_t group = Hash(GroupOf(steps.front().key));
+  // After a burst the table would stay too sparse for the cache.
+  if (++started_count_ % kShrinkPeriod == 0 && 8 * chain_ends_.size() < chain_ends_.capacity()) {
+    chain_ends_.rehash(0);
+  }
   Write*& chain_end = chain_ends_[group];
   if (chain_end != nullptr) {
     PrefetchLine(chain_end);

@@ -36,8 +36,14 @@ RetryTable::Image RetryTable::ToImage() const {
 
 size_t RetryTable::Client::LowerBound(uint64_t number) const {
   if (number > highest) return numbers.size();
-  if (first < numbers.size() && number == numbers.back()) return numbers.size() - 1;
-  return std::lower_bound(numbers.begin() + first, numbers.end(), number) - numbers.begin();
+  // Most searches are for a write's predecessor, which is near the end.
+  constexpr size_t kNearCount = 128;
+  const size_t near = numbers.size() - std::min(numbers.size() - first, kNearCount);
+  for (size_t index = numbers.size(); index > near; --index) {
+    if (numbers[index - 1] < number) return index;
+  }
+  return std::lower_bound(numbers.begin() + first, numbers.begin() + near, number) -
+         numbers.begin();
 }
 
 std::optional<std::string_view> RetryTable::Find(uint64_t client, uint64_t number) const {

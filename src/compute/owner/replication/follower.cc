@@ -150,8 +150,7 @@ void Follower::Detach(std::string_view why) {
   peer_.Unsubscribe(link_.subscription);
   // Before that, it may show an import that a restart would undo.
   if (streaming()) once_held_ = std::max(once_held_, held());
-  std::destroy_at(&link_);
-  std::construct_at(&link_);
+  link_ = {};
   upper_keys_.reset();
   link_lifetime_.Renew();
   AttachLater();
@@ -437,7 +436,8 @@ bool Follower::Shrink() {
   wire::Advance advance = NextAdvance();
   advance.return_segments = true;
   Send(advance);
-  link_.segments = {};
+  const Segments none;
+  link_.segments = none;
   RequestSegments();
   return true;
 }

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <optional>
-#include <vector>
 
 #include "protocol/wire/replica_calls.h"
 
@@ -72,7 +73,7 @@ class Segments {
   bool paced_ = false;
   bool brisk_ = false;  // A burst may use up even the smallest segment before another can come.
   bool has_single_ = false;
-  std::vector<wire::Segment> granted_;
+  absl::InlinedVector<wire::Segment, 1> granted_;
   Instant current_since_;
   Instant single_since_;
   std::array<State, 4> states_;
