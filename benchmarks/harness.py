@@ -62,7 +62,10 @@ def words_of(**options: object) -> list[str]:
 
 
 def cluster_words(flags: argparse.Namespace) -> list[str]:
-    return words_of(**{name: getattr(flags, name) for name in CLUSTER_FLAGS if name in flags})
+    options = {name: getattr(flags, name) for name in CLUSTER_FLAGS if name in flags}
+    if getattr(flags, "interface", None) == "proxy":
+        options |= {"proxies": 4, "proxy_lanes": 1}
+    return words_of(**options)
 
 
 @contextmanager
