@@ -27,6 +27,20 @@ The retry tables were the surprise. A split copies the whole table, and an idle 
 
 Nodes that are declared lost are left out and named. They stay in the list of members, so waiting for them would make every later purge fail.
 
+## Pace
+
+At first a node flushed all its memtables at once, and rewrote at the pace of other merges, 64 MiB a second or more. We expected the disk gate to protect the writes. It did not, with three memory nodes on one disk,
+200,000 SETs a second and a purge of all keys, which took 13 to 14 s:
+
+| Three runs | p99 of writes, ms | Worst, ms | SETs over 50 ms |
+| --- | --- | --- | --- |
+| No purge | 9, 12, 11 | 17, 29, 19 | 0, 0, 0 |
+| Purge | 20, 36, 19 | 35, 57, 36 | 0, 1,375, 0 |
+
+The stores of the second row also had expired keys left from an earlier load. Now the flushes go at 32 MiB a second, and a node that takes writes rewrites at 16, beside its other merges. It hurries if that holds writes back.
+With 400,000 keys a purge then took 18 s, and the run wrote 4.8 bytes to disk for each of the user's, against 4.3 to 4.6 without. Before, it was 9.6 against 6.6.
+Whether any write is still late is not shown: that machine was short of CPU, and runs without a purge had as many late writes as those with one.
+
 ## What the tests show
 
 A quarter of the simulator's seeds run the real purge from some moment of the storm on. When it succeeds, all disks are searched for the values that had been replaced before it began.
