@@ -159,6 +159,20 @@ TEST_F(OverloadTest, TheBacklogOfAStallIsNotRefused) {
   EXPECT_LT(client.due.size(), 2 * kCapacity);
 }
 
+TEST_F(OverloadTest, AFewSlowAnswersAreNoOverload) {
+  PacedClient& client = Add({kSet, kGet});
+  Run(100ms, kCapacity / 2);
+  for (int ms = 0; ms < 2000; ++ms) {
+    client.Send(rig.loop.now(), kCapacity / 2);
+    for (int i = 0; i < 4; ++i) rig.Turn(250us);
+    const size_t slow_count = ms % 200 == 0 ? 0 : 1;
+    while (rig.store.pending_count() > slow_count) rig.store.Step(slow_count);
+    client.Read(rig.loop.now());
+  }
+  EXPECT_EQ(client.tally.refused, 0);
+  EXPECT_LE(client.tally.worst / 1ms, 205);
+}
+
 TEST_F(OverloadTest, CommandsThatWaitForEachOtherAreRefusedToo) {
   PacedClient& client = Add({"SET p {}\n", "EXISTS p {}\n"});
   Run(1500ms, 10);

@@ -328,7 +328,7 @@ void Connection::DeclareHeldSize() {
 
 size_t Connection::held_size() const {
   return input_.size() + parser_.held_size() + (next_ ? next_->held_size() : 0) +
-         session_.held_size() + pipeline_.answered_size() + unsent();
+         session_.held_size() + pipeline_.answered_size() + pipeline_.pile_size() + unsent();
 }
 
 // A large command that has not begun can be refused. Replies can only be dropped with the client.
@@ -353,7 +353,8 @@ void Connection::Shed() {
 bool Connection::HasRoom() const {
   const size_t size_max = AllowanceOf(session_).held_size;
   const size_t unsent_size = stream_->unsent();
-  if (unsent_size > kThriftyUnsentSize && shared_.holdings.half_used()) return false;
+  if (unsent_size + pipeline_.pile_size() > kThriftyUnsentSize && shared_.holdings.half_used())
+    return false;
   return pipeline_.HasRoom(size_max - std::min(size_max, unsent_size));
 }
 

@@ -119,6 +119,7 @@ void Pipeline::Submit(std::unique_ptr<Request> submitted) {
   pending_reply.arrived = loop_.now();
   pending_reply.lane_load = connection_scheduler_.AddLoad(load_, pending_reply.load);
   load_ += pending_reply.load;
+  ++unanswered_count_;
   Charge(pending_reply, pending_reply.value_count * expected_value_size_);
   pending_reply.predecessors.empty() ? Send(pending_reply) : Review(pending_reply);
   if (pending_reply.follows()) followers_.push_back(&pending_reply);
@@ -578,6 +579,7 @@ void Pipeline::OnAnswer(PendingReply& pending_reply, Status status, WriteReply w
 }
 
 void Pipeline::RemoveLoad(PendingReply& pending_reply) {
+  --unanswered_count_;
   load_ -= std::exchange(pending_reply.load, 0);
   connection_scheduler_.RemoveLoad(std::exchange(pending_reply.lane_load, 0),
                                    pending_reply.arrived);

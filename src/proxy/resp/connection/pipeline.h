@@ -95,17 +95,23 @@ class Pipeline {
   // Of the replies that wait for earlier ones.
   size_t answered_size() const { return answered_size_; }
 
+  // Of the places of very many such replies, which pile up behind a slow one.
+  size_t pile_size() const {
+    return (window_.size() - std::min(window_.size(), kRequestCountMax)) * sizeof(PendingReply);
+  }
+
   bool empty() const { return window_.empty(); }
   bool idle() const { return empty() && given_up_count_ == 0; }
   // Whether another request may be submitted. Requests and replies, those still to come counted
   // at an estimate, should stay within `size_max`.
   bool HasRoom(size_t size_max) const {
-    return window_.size() < kRequestCountMax && window_.scan_count() < kScanCountMax &&
-           held_size_ < size_max && load_ < kLoadMax;
+    return unanswered_count_ < kRequestCountMax && window_.size() < kWindowSizeMax &&
+           window_.scan_count() < kScanCountMax && held_size_ < size_max && load_ < kLoadMax;
   }
 
  private:
   static constexpr size_t kRequestCountMax = 4096;
+  static constexpr size_t kWindowSizeMax = 32768;
   static constexpr size_t kScanCountMax = 64;
   static constexpr size_t kLoadMax = 2 * kMiB;
   // However small recent values were, the next ones may be of the largest size.
@@ -173,6 +179,7 @@ class Pipeline {
   Instant slow_at_;
   Instant sheds_until_;
 
+  size_t unanswered_count_ = 0;
   size_t held_size_ = 0;
   size_t answered_size_ = 0;
   size_t load_ = 0;
