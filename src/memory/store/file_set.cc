@@ -22,8 +22,10 @@ size_t CountPinsBelow(const Retention& retention, Position position) {
   return std::ranges::lower_bound(retention.pins, position) - retention.pins.begin();
 }
 
-Run::Run(uint64_t rank, std::vector<FilePtr> files, Cut cut)
+Run::Run(uint64_t rank, std::vector<FilePtr> files, Cut cut, const Bounds& alive)
     : files_(std::move(files)), rank_(rank), cut_(std::move(cut)) {
+  if (files_.front()->first_key() < alive.start) bounds_.start = alive.start;
+  if (!alive.Contains(files_.back()->last_key())) bounds_.end = alive.end;
   std::vector<std::string_view> starts;
   for (size_t i = 1; i < files_.size(); ++i) starts.emplace_back(files_[i]->first_key());
   starts_ = KeyIndex(starts);
@@ -46,7 +48,7 @@ void FileSet::Add(uint64_t rank, std::vector<FilePtr> files, Cut cut) {
   std::erase_if(files, [&](const FilePtr& file) { return !file->Overlaps(alive); });
   if (files.empty() || alive.empty()) return;
   if (cut.Spares(files.back()->last_key())) cut = {};
-  Add(std::make_shared<Run>(rank, std::move(files), std::move(cut)));
+  Add(std::make_shared<Run>(rank, std::move(files), std::move(cut), alive));
 }
 
 void FileSet::Add(RunPtr run) {

@@ -285,7 +285,7 @@ class LsmTree final : public Tree {
   HiddenBytes SampleHidden() override {
     HiddenBytes hidden;
     for (const RunPtr& run : files_->runs) {
-      const Bounds bounds = files_->BoundsOf(*run);
+      const Bounds& bounds = run->bounds();
       for (const FilePtr& file : run->files()) {
         Reader reader(file->stats().samples);
         for (Sample sample; reader(sample);) {

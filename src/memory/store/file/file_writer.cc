@@ -157,7 +157,10 @@ void FileWriter::EndBlock(bool ends_chunk) {
 }
 
 void FileWriter::StartChunk(size_t size_min) {
-  const size_t usual = std::clamp(folder_.options.file_size, io::kSectorSize, kChunkSize);
+  size_t usual = std::clamp(folder_.options.file_size, io::kSectorSize, kChunkSize);
+  // That spares a small file the copy into a smaller block.
+  if (memories_.empty() && expected_size_ > 0)
+    usual = std::min(usual, std::max(expected_size_, 64 * kKiB));
   const size_t size = std::bit_ceil(std::max(usual, size_min));
   const pool::Block& memory = memories_.emplace_back(folder_.cache.AllocateOutput(size, demand_));
   if (!memory && heap_.size() < size) heap_ = io::SectorBuffer(size);

@@ -11,7 +11,7 @@ class FileWriter {
  public:
   FileWriter(Folder& folder, uint64_t seed, FileCache::Demand demand);
 
-  void Expect(uint64_t size) { stored_->Expect(size); }
+  void Expect(uint64_t size) { stored_->Expect(expected_size_ = size); }
   // Records come in order. `hash` is the key's, and `new_key` says that it differs from the last.
   absl::Status Add(const Record& record, uint64_t hash, bool new_key);
   // Requires a record. The contents are durable when this succeeds.
@@ -43,6 +43,7 @@ class FileWriter {
   const bool sector_blocks_ = folder_.cache.WantsSectorBlocks(demand_);
   std::unique_ptr<StoredFile> stored_;
   const uint64_t salt_;
+  uint64_t expected_size_ = 0;
   FileRef ref_;
   FileStats stats_{.version_min = UINT64_MAX};
 

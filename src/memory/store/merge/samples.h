@@ -49,7 +49,7 @@ class Sampler {
  private:
   struct Drawn {
     double priority;
-    std::string key;
+    size_t key_offset;  // In `keys_`. The sample's own key has only its size right.
     Sample sample;
   };
 
@@ -59,10 +59,15 @@ class Sampler {
     return static_cast<double>(sample.bytes) * Favour(sample);
   }
   void Keep(const Sample& record, double priority);
-  void DropLeast();
+  // Keeps those of the highest priority.
+  void TrimTo(size_t count);
+  std::string_view KeyOf(const Drawn& drawn) const {
+    return keys_.view().substr(drawn.key_offset, drawn.sample.key.size());
+  }
 
-  std::vector<Drawn> heap_;  // Least first.
-  double threshold_ = 0;     // The highest priority that was not kept.
+  std::vector<Drawn> drawn_;
+  Buffer keys_;
+  double threshold_ = 0;  // The highest priority that was not kept.
   size_t offered_count_ = 0;
   size_t offered_bytes_ = 0;
 };
