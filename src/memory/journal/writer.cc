@@ -81,7 +81,7 @@ absl::Status FrameWriter::AddFrame(std::span<QueuedEntry>& entries) {
   char* end = start;
   for (size_t i = 0; i < count; ++i) {
     if (i + kPrefetchDistance < count) PrefetchHead(entries[i + kPrefetchDistance].entry.bytes);
-    PrefetchLine(entries[i].owner.get());
+    PrefetchForWrite(static_cast<const char*>(entries[i].owner.get()), 1);
     end = PutEntry(end, entries[i].entry);
   }
   // Apart from the copies, as each of these waits for all earlier stores.
