@@ -95,7 +95,10 @@ bool RunSearch::StepFilters(std::string_view key) {
     stage_ = Stage::kGroupFilter;
     return true;
   }
-  fetched_end_ = std::min(next_ + kProbedAtOnce, files_->sole_probes.size());
+  fetched_end_ =
+      std::min(next_ + (next_ == 0 ? kProbedFirst : kProbedAtOnce), files_->sole_probes.size());
+  const auto later = std::span(files_->sole_probes).subspan(fetched_end_);
+  PrefetchObjects(later.first(std::min(later.size(), kProbedAtOnce)));
   for (size_t run = next_; run < fetched_end_; ++run) {
     const Run::Probe probe = ProbeOf(run, key);
     lines_[run % kProbedAtOnce] = probe.file != nullptr ? &probe.LineFor(hash_) : nullptr;

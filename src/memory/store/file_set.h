@@ -110,7 +110,8 @@ class RunSearch {
   size_t false_match_count() const { return false_match_count_; }
 
  private:
-  static constexpr size_t kProbedAtOnce = 12;
+  static constexpr size_t kProbedAtOnce = 8;
+  static constexpr size_t kProbedFirst = 3;  // Young keys are read most.
 
   // What has been asked for, of the run at `next_`.
   enum class Stage : uint8_t { kKeyFilter, kGroupFilter, kBlock, kHeads, kValue };

@@ -118,7 +118,10 @@ class LsmTree final : public Tree {
     return Find(prefetch.key(), prefetch.hash(), at, &prefetch);
   }
 
-  void StepPrefetch(LookupPrefetch& prefetch) override { prefetch.Step(memtables_, files_); }
+  void StepPrefetch(LookupPrefetch& prefetch) override {
+    prefetch.last_version = last_version_;
+    prefetch.Step(memtables_, files_);
+  }
 
   std::unique_ptr<PageReader> Scan(const PageQuery& query) override {
     if (!query.background) interest_.CountRead();
@@ -304,10 +307,12 @@ class LsmTree final : public Tree {
  private:
   Lookup Find(std::string_view key, uint64_t hash, Position at, LookupPrefetch* prefetch) {
     interest_.CountRead();
-    if (const Entry* entry = memtables_.Find(key, hash, at)) return Shown(entry->record(), at);
-    if (RunSearch* begun = prefetch != nullptr ? prefetch->SearchOf(*files_) : nullptr) {
-      return FindInFiles(*begun, key, at, prefetch->reader());
-    }
+    RunSearch* begun = prefetch != nullptr ? prefetch->SearchOf(*files_) : nullptr;
+    const bool missed =
+        begun != nullptr && prefetch->missed_index() && prefetch->last_version == last_version_;
+    if (const Entry* entry = memtables_.Find(key, hash, at, missed))
+      return Shown(entry->record(), at);
+    if (begun != nullptr) return FindInFiles(*begun, key, at, prefetch->reader());
     RunSearch search(*files_, key, hash);
     return FindInFiles(search, key, at, reader_);
   }
