@@ -326,7 +326,7 @@ absl::Status FileSet::AddSpare(SpareFile spare) {
 absl::Status FileSet::SaveExtent(Offset start, uint64_t last_file) {
   const Extent next{
       .start = start, .durable_end = durable_end(), .last_file = last_file, .note = note()};
-  WEIR_TRY(SaveExtentFiles(disk_, next));
+  WEIR_TRY(UpdateExtentFiles(disk_, next));
   extent_ = next;
   return absl::OkStatus();
 }

@@ -214,6 +214,24 @@ TEST(Journal, TrimmedFilesAreRecycledAndTheirOldFramesStayDead) {
   EXPECT_EQ(disk_id.journal->disk_bytes() + kExtentSize, disk.used_bytes());
 }
 
+TEST(Journal, RecyclingKeepsTheFilesOfTheExtentAndReplacesALostOne) {
+  io::MemoryDisk disk;
+  DiskId run(disk);
+  const auto recycle = [&] {
+    run.Commit(3, 60000);
+    run.journal->Trim(run.journal->end());
+    run.Settle();
+  };
+  ASSERT_TRUE(disk.Remove(kExtentCopyFile).ok());
+  recycle();
+  const auto copy = disk.Open(kExtentCopyFile).value();
+  recycle();
+  io::SectorBuffer bytes(1);
+  ASSERT_TRUE(copy->Read(0, bytes.span()).ok());
+  EXPECT_NE(bytes.view().find(io::LoadSmallFile(disk, kExtentFile).value()),
+            std::string_view::npos);
+}
+
 TEST(Journal, ABusyOneKeepsTheSparesThatItsNextBurstNeeds) {
   io::MemoryDisk disk;
   DiskId disk_id(disk, {.file_size = 64 * kKiB, .spare_count_max = 32});

@@ -506,7 +506,7 @@ TEST_F(ReplicaTest, WorkThatFindsNoRoomIsDoneOnceThereIsSome) {
     run.Write("second", value);
     if (victim != "journal") run.executor.RunAll();
     if (victim == "checkpoint") run.Flush();
-    run.disk->SetCapacity(run.disk->used_bytes());
+    run.disk->SetCapacity(0);  // Whatever the journal frees.
     run.replica().FlushTo(run.replica().contents()->applied());
     run.replica().SaveAgain();
     run.RunUntil([&] {

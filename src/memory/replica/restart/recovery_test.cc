@@ -275,8 +275,10 @@ TEST_F(RecoveryTest, PutsAreTakenAgainOnceTheJournalHasFoundRoom) {
   run.Found(kQuiet);
   run.Run(5ms);
   run.machine.journal->SetCapacity(0);
-  while (!run.node.journal->wants_room()) run.WriteAndFlush(kQuiet, 10 * kKiB);
+  // Too large for any file that the journal could recycle.
+  run.WriteAndFlush(kQuiet, run.node.options.journal_size / 4);
   run.Run(2s);
+  ASSERT_TRUE(run.node.journal->wants_room());
   ASSERT_TRUE(run.node.disk_refuses_puts());
   run.machine.journal->SetCapacity(kGiB);
   run.Run(2s);
