@@ -75,8 +75,13 @@ std::vector<RetryTable::OpenWrite> RetryTable::OpenWrites(const Bounds& keys) co
 void RetryTable::Add(const Write& write) {
   Client& client = FindOrAdd(write.client);
   RaiseFloor(client, write.number - write.floor_distance);
-  Insert(client, write.number, write.outcomes);
-  LimitClients();
+  if (write.number > client.highest && write.outcomes.empty() && client.outcomes.empty()) {
+    client.numbers.push_back(client.highest = write.number);
+    bytes_ += kEntryOverhead;
+  } else {
+    Insert(client, write.number, write.outcomes);
+  }
+  if (clients_.size() > kClientCountMax) LimitClients();
 }
 
 void RetryTable::LimitClients() {
