@@ -69,7 +69,7 @@ class MemtableIndex {
   // position passes a hot key's versions an era at a time.
   static constexpr uint32_t kEraSize = 2048;
   // Linking an entry costs about as much as passing this many tags that are not in the cache.
-  static constexpr size_t kLinkCost = 24;
+  static constexpr size_t kLinkCost = 48;
   static constexpr size_t kLinkedAtOnce = 4096;
   // Bounds a search, and LinkAll() to about a millisecond.
   static constexpr size_t kUnlinkedMax = 32768;

@@ -35,7 +35,10 @@ absl::Status RunWriter::Add(const Record& record) {
 void RunWriter::ExpectTombstone(std::string_view key) const {
   if (setting_.older_runs.empty()) return;
   const Run::Probe probe = setting_.older_runs[likely_run_]->ProbeFor(key);
-  if (probe.file != nullptr) PrefetchLine(&probe.LineFor(Hash(key)));
+  if (probe.file == nullptr) return;
+  const uint64_t hash = Hash(key);
+  PrefetchLine(&probe.LineFor(hash));
+  PrefetchLine(&probe.LineFor(GroupHash(key, hash)));
 }
 
 absl::Status RunWriter::FinishFile() {
