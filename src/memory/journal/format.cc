@@ -115,9 +115,8 @@ char* PutEntry(char* out, const Entry& entry) {
 }
 
 bool ForEachEntry(std::string_view entries, absl::FunctionRef<void(const Entry&)> visit) {
-  return DecodeEach<StoredEntry>(entries, [&](const StoredEntry& entry) {
-    visit({entry.range, entry.kind, entry.bytes});
-  });
+  return DecodeEach<StoredEntry>(
+      entries, [&](const StoredEntry& entry) { visit({entry.range, entry.kind, entry.bytes}); });
 }
 
 std::string FileName(uint64_t number) { return io::NumberedName(kNamePrefix, number); }

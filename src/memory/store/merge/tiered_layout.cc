@@ -181,8 +181,8 @@ class TieredLayout final : public Layout {
         inputs.push_back({files[i], &tallies_[run].files[i], run});
       }
     }
-    std::ranges::sort(
-        inputs, {}, [](const Input& input) -> auto& { return input.file->first_key(); });
+    std::ranges::sort(inputs, {},
+                      [](const Input& input) -> auto& { return input.file->first_key(); });
     return inputs;
   }
 
