@@ -57,3 +57,26 @@ With 12 of each on 32 idle cores, the last two seconds of one run carried 229,00
 
   About 0.9 of the first row was the first touch of the pools, which flatters the ratios. Without it they are 1.5 and 1.25.
 - The front end's own code is under a third of a proxy's time, nearly all in scattered cache misses. Keeping `+OK` as a code instead of in a buffer, with two smaller changes, saved 4% of two proxies that ran side by side.
+
+## One proxy at a load machine's rate
+
+One run of 4 s each, at 180,000 writes a second with verbs delayed by 5 ms, on 32 cores whose host was busy. The proxy had two lanes.
+
+| | Median, p99, ms | Late | Cores: proxy, generator |
+| --- | --- | --- | --- |
+| C++ client | 8.7, 10 | 0 | 0, 0.8 |
+| 1,500 pooled connections | 15.5, 80 | 4.6% | 1.9, 1.5 |
+| 16 deep pipelines | 12.3, 94 | 5.7% | 1.4, 0.5 |
+
+The pool kept the lanes 94% busy, so it needs three. I did not trace the late writes of the deep pipelines.
+
+## Beside the peers
+
+`benchmarks/peers.py --seconds 5`, one run each. The machine's cores waited about 100 s for the host's during each row, so only the peaks say much. The deep closed loop made Weir refuse about a quarter of its writes.
+
+| Writes a second | Kvrocks' peak; a rate that it held | Weir's peak through RESP | Weir at twice Kvrocks' peak |
+| --- | --- | --- | --- |
+| On the disk | 272,000; 136,000 | 314,000 | Not carried |
+| On tmpfs | 219,000; 109,000 | 565,000 | Carried, but not held: 3,585 failed, and the worst took 243 ms |
+
+On the disk Valkey's peak was 539,000, and that of Kvrocks with a synced replica 64,000.

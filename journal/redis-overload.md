@@ -78,3 +78,9 @@ One run of 16 s each, with the nodes on 12 idle cores. The changes were not meas
 
 The late refusals are about as many as the first half second brings. The aim of 90% is missed. Where the port's own lanes are the limit, a refusal costs about a quarter of what serving does, which by arithmetic leaves two thirds.
 The load also sends its failed deletes again, and those take the place of the SETs that are counted. In the last row's closed loop 1.4% of the writes were refused, and none before; I did not trace that.
+
+## A slow answer is no overload
+
+On 20 + 40 machines, deep pipelines through proxies had 13% refused and a median of 133 ms, although owners answered in 20 and the lanes were 60% busy. That build still had the short turns above.
+It also counted answered commands against a connection's 4,096, which was 146 ms of its rate. About one write in a hundred took 50 to 200 ms there, so a connection nearly always stood behind one.
+Now 32,768 replies may wait, as far as the lane's memory allows. Commands that need no store still count against the 4,096, since nothing else paces them.

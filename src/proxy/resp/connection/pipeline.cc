@@ -108,6 +108,7 @@ void Pipeline::Submit(std::unique_ptr<Request> submitted) {
   if (submitted->plan.empty()) {
     pools_.requests.Return(std::move(submitted));
     Finish(*taken, taken->reply.size());
+    ++planless_count_;
     window_.Push(std::move(taken));
     if (window_.size() == 1) Retire();
     return;
@@ -644,6 +645,7 @@ void Pipeline::Retire() {
     }
     std::unique_ptr<PendingReply> pending_reply = window_.Pop();
     CountWait(*pending_reply, loop_.now());
+    if (!pending_reply->planned) --planless_count_;
     answered_size_ -= pending_reply->reply.size();
     if (!pending_reply->reply.empty()) sink_.Splice(pending_reply->reply);
     if (pending_reply->usual != Usual::kNone) Write(sink_.Output(), pending_reply->usual);

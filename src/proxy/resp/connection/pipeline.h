@@ -105,8 +105,9 @@ class Pipeline {
   // Whether another request may be submitted. Requests and replies, those still to come counted
   // at an estimate, should stay within `size_max`.
   bool HasRoom(size_t size_max) const {
-    return unanswered_count_ < kRequestCountMax && window_.size() < kWindowSizeMax &&
-           window_.scan_count() < kScanCountMax && held_size_ < size_max && load_ < kLoadMax;
+    return unanswered_count_ + planless_count_ < kRequestCountMax &&
+           window_.size() < kWindowSizeMax && window_.scan_count() < kScanCountMax &&
+           held_size_ < size_max && load_ < kLoadMax;
   }
 
  private:
@@ -180,6 +181,7 @@ class Pipeline {
   Instant sheds_until_;
 
   size_t unanswered_count_ = 0;
+  size_t planless_count_ = 0;  // In the window. The store does not pace those.
   size_t held_size_ = 0;
   size_t answered_size_ = 0;
   size_t load_ = 0;
