@@ -200,6 +200,19 @@ tests:
         exp_samples:
           - {labels: '{instance="bad"}', value: 1}
 
+  - name: WeirFeedLogDropped
+    interval: 15s
+    input_series:
+      - series: weir_feed_log_early_drops_total{instance="bad"}
+        values: 0+1x9
+      - series: weir_feed_log_early_drops_total{instance="ok"}
+        values: 5x9
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate, severity) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{instance="bad"}', value: 1}
+
   - name: WeirEtcdFailing
     interval: 15s
     input_series:
@@ -231,19 +244,6 @@ tests:
         eval_time: 16m
         exp_samples:
           - {labels: '{job="bad"}', value: 1}
-
-  - name: WeirFeedLogDropped
-    interval: 15s
-    input_series:
-      - series: weir_feed_log_early_drops_total{instance="bad"}
-        values: 0+1x9
-      - series: weir_feed_log_early_drops_total{instance="ok"}
-        values: 5x9
-    promql_expr_test:
-      - expr: sum without (alertname, alertstate, severity) (ALERTS{alertstate="firing"})
-        eval_time: 1m
-        exp_samples:
-          - {labels: '{instance="bad"}', value: 1}
 
   - name: WeirCertificateExpiring
     interval: 15s
