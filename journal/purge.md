@@ -13,7 +13,7 @@ A rider's deleted phone number was still on all three disks after 20 minutes. Sw
 | Files that an older checkpoint, a reader or a peer's copy still pins; spares; an unfinished file on top of a spare | The folder is listed until each file of the first listing is gone or in use by a clean copy. Asking the disk needs no list of who may hold a file. |
 | The journal, with its spares and the rest of a recycled file | It leaves each of its files after one more frame, and removes them. Recovery sees what it would after a large entry, so no format changed. |
 | Retry tables, and so checkpoints: the outcome of a `GETDEL`, a `SET … GET` or an `INCR` | The owner raises its horizon past them, after the 30 s that clients are promised. |
-| The log that is kept for the change feed | Its files with those keys are removed, after 10 s for readers. |
+| The log that is kept for the change feed | Its files with those keys are removed, after 10 s for readers. So is any file with a join whose retry table holds a value. |
 | A former, sealed or lagging copy | The node waits until it has caught up or is freed. |
 
 The retry tables were the surprise. A split copies the whole table, and an idle range with a small one never forgets it. So the value may be in any range, and the command asks them all.

@@ -4,7 +4,9 @@
 #include <gmock/gmock.h>
 
 #include "common/io/disk/memory_disk.h"
+#include "memory/replica/feed/log_recorder.h"
 #include "memory/replica/node.h"
+#include "protocol/wire/operations.h"
 
 namespace weir::replica {
 namespace {
@@ -87,6 +89,28 @@ TEST_F(LogArchiveTest, DamageFailsOnlyTheReadsThatNeedIt) {
   disk_.FlipBit(Store().name(), 8000);
   EXPECT_EQ(Read(first), "DATA_LOSS");
   EXPECT_EQ(Read(second), "b");
+}
+
+TEST_F(LogArchiveTest, APurgeOfAnyKeysTakesAJoinWhoseRetryTableHoldsAValue) {
+  for (const std::string_view value : {"", "phone"}) {
+    log::RangeState state{.range = {kRange, {"x", "z"}}};
+    state.feed.streams.push_back({kStream});
+    Buffer outcome;
+    wire::EncodeOutcome(outcome, {.old_value = value});
+    log::RetryTable retries;
+    retries.Add({5, 1, 0, outcome.view()});
+    Buffer bytes;
+    bytes.Extend(log::Record::kHeaderSize);
+    Encode(bytes, log::Join{"z", 1, Encoded(retries.ToImage())});
+    LogRecorder recorder(*archive_, kRange);
+    recorder.Restart(state);
+    recorder.OnApplied(log::Record::Close(bytes, kRange, {}, log::Kind::kJoin, {}), HeapBlock(1),
+                       state);
+    recorder.Stop();
+    ASSERT_TRUE(archive_->Purge({"a", "b"}, archive_->Mark()).ok());
+    EXPECT_EQ(archive_->HasOnlyOpenPieces(), !value.empty());
+    ASSERT_TRUE(archive_->Purge({}, archive_->Mark()).ok());
+  }
 }
 
 TEST_F(LogArchiveTest, APurgeSparesOtherKeysAndLaterPieces) {

@@ -1,14 +1,27 @@
 #include "memory/replica/feed/log_recorder.h"
 
 #include "memory/replica/node.h"
+#include "protocol/wire/operations.h"
 
 namespace weir::replica {
+namespace {
+
+bool HasOutcomeWithValue(const log::Record& join) {
+  log::Join body;
+  log::RetryTable::Image retries;
+  return Decode(join.body(), body) && Decode(body.retries, retries) &&
+         log::RetryTable(retries).HighestWith(wire::OutcomesHoldValue, UINT64_MAX) != 0;
+}
+
+}  // namespace
 
 void LogRecorder::Record(const log::Record& record, const pool::Block& block,
                          const log::RangeState& state) {
   if (stream_ != 0) archive_.Append(piece_, record.bytes(), block);
   if (record.kind() == log::Kind::kJoin) {
     if (keys_.EndsBefore(state.range.bounds.end)) keys_.end = state.range.bounds.end;
+    // Splits copy retry tables, so that value may be any key's, and any purge must remove it.
+    if (HasOutcomeWithValue(record)) keys_ = {};
     Link(record, state);
   }
   retention_ms_ = std::max(retention_ms_, state.feed.times.retention_ms);
