@@ -180,7 +180,7 @@ class Simulation {
   // A snapshot may stay open, and this planner never frees the files of a lost checkpoint. Clients
   // get 30 s by the operator's clock, which may be slow.
   void AwaitPurge() {
-    if (!recorder_.snapshots().empty() ||
+    if (settings_.requests[static_cast<size_t>(Request::kSnapshot)] > 0 ||
         settings_.actions[static_cast<size_t>(Action::kDamageFile)] > 0)
       return;
     for (const Duration end = world_.now() + 2 * wire::Write::kHorizonLag;
