@@ -32,24 +32,18 @@ Loader::Loader(const Target& target, WorkerPool& worker_pool)
       router_(client::MakeRouter(*loop_, target.addresses, client::Shedding::kOff)),
       window_(kWindowMax) {}
 
-absl::Status Loader::Add(Page page) {
-  const auto shared = std::make_shared<const Page>(std::move(page));
-  for (std::span rows = shared->rows; !rows.empty();) {
-    unsent_.push_back({rows.first(BatchLength(rows)), shared});
-    rows = rows.subspan(unsent_.back().rows.size());
+absl::Status Loader::Load(std::span<const wire::StoredRow> rows) {
+  while (!rows.empty()) {
+    unsent_.push_back(rows.first(BatchLength(rows)));
+    rows = rows.subspan(unsent_.back().size());
   }
-  return Work(/*drains=*/false);
-}
-
-absl::Status Loader::Work(bool drains) {
   Retries retries(target_, worker_pool_);
-  const auto is_done = [&] { return unsent_.empty() && (in_flight_ == 0 || !drains); };
-  while (!is_done()) {
+  while (!unsent_.empty() || in_flight_ > 0) {
     loop_->RefreshClock();
     for (; !unsent_.empty() && in_flight_ < window_ && code_ == Code::kOk; unsent_.pop_front()) {
-      Send(std::move(unsent_.front()));
+      Send(unsent_.front());
     }
-    loop_->Turn(is_done() ? 0ms : 10ms);
+    loop_->Turn(10ms);
     if (std::exchange(progressed_, false)) retries.OnProgress();
     if (code_ != Code::kOk && in_flight_ == 0) {
       WEIR_TRY(retries.OnFailure("write", std::exchange(code_, Code::kOk), message_));
@@ -62,7 +56,7 @@ absl::Status Loader::Work(bool drains) {
 
 void Loader::Send(Batch batch) {
   steps_.clear();
-  for (const wire::StoredRow& row : batch.rows) {
+  for (const wire::StoredRow& row : batch) {
     steps_.push_back(
         {.kind = Operation::Kind::kPut,
          .key = row.key,
@@ -72,30 +66,29 @@ void Loader::Send(Batch batch) {
          .expiry = row.deadline != 0 ? Operation::Expiry::kAt : Operation::Expiry::kNever,
          .expiry_ms = static_cast<int64_t>(row.deadline)});
   }
-  in_flight_ += batch.rows.size();
-  router_->Transact(
-      steps_, [this, batch = std::move(batch)](Status status, std::span<const Outcome> outcomes) {
-        OnAnswer(batch, status, outcomes);
-      });
+  in_flight_ += batch.size();
+  router_->Transact(steps_, [this, batch](Status status, std::span<const Outcome> outcomes) {
+    OnAnswer(batch, status, outcomes);
+  });
 }
 
-void Loader::OnAnswer(const Batch& batch, Status status, std::span<const Outcome> outcomes) {
-  in_flight_ -= batch.rows.size();
+void Loader::OnAnswer(Batch batch, Status status, std::span<const Outcome> outcomes) {
+  in_flight_ -= batch.size();
   if (!status.ok()) {
     unsent_.push_back(batch);
     code_ = status.code;
     message_ = status.message;
     return;
   }
-  for (size_t i = 0; i < batch.rows.size(); ++i) {
-    if (outcomes[i].applied || outcomes[i].old_value == batch.rows[i].value) continue;
+  for (size_t i = 0; i < batch.size(); ++i) {
+    if (outcomes[i].applied || outcomes[i].old_value == batch[i].value) continue;
     unsent_.push_back(batch);
     code_ = Code::kInvalid;
-    message_ = "someone else has set the key " + Printable(batch.rows[i].key) + " meanwhile";
+    message_ = "someone else has set the key " + Printable(batch[i].key) + " meanwhile";
     return;
   }
   progressed_ = true;
-  window_ = std::min(window_ + kWindowGrowth * batch.rows.size(), kWindowMax);
+  window_ = std::min(window_ + kWindowGrowth * batch.size(), kWindowMax);
 }
 
 }  // namespace weir::backup

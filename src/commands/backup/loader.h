@@ -3,7 +3,6 @@
 #include <deque>
 
 #include "client/router.h"
-#include "commands/backup/merger.h"
 #include "commands/backup/session.h"
 #include "protocol/wire/operations.h"
 
@@ -15,20 +14,14 @@ class Loader {
  public:
   Loader(const Target& target, WorkerPool& worker_pool);
 
-  // Returns once the rows are on their way. These two fail if a key has another value.
-  absl::Status Add(Page page);
-  // Returns once the store holds all rows.
-  absl::Status Drain() { return Work(/*drains=*/true); }
+  // Returns once the store holds all the rows. It fails if a key has another value.
+  absl::Status Load(std::span<const wire::StoredRow> rows);
 
  private:
-  struct Batch {
-    std::span<const wire::StoredRow> rows;  // Of one group.
-    std::shared_ptr<const Page> page;
-  };
+  using Batch = std::span<const wire::StoredRow>;  // Of one group.
 
-  absl::Status Work(bool drains);
   void Send(Batch batch);
-  void OnAnswer(const Batch& batch, Status status, std::span<const Outcome> outcomes);
+  void OnAnswer(Batch batch, Status status, std::span<const Outcome> outcomes);
 
   const Target& target_;
   WorkerPool& worker_pool_;

@@ -9,22 +9,23 @@ constexpr size_t kPageSize = kMiB;
 
 }  // namespace
 
-absl::StatusOr<Page> Merger::NextPage() {
-  Page page;
-  page.bytes.Reserve(2 * kPageSize);
-  for (; page.bytes.size() < kPageSize; Advance()) {
-    WEIR_TRY(OpenDueBlocks(page.read_size));
+absl::StatusOr<std::span<const wire::StoredRow>> Merger::NextPage() {
+  page_.Clear();
+  read_size_ = 0;
+  for (; page_.size() < kPageSize; Advance()) {
+    WEIR_TRY(OpenDueBlocks());
     if (heap_.empty() || !keys_.Contains(heap_.front().key)) break;
     const Cursor& cursor = *heap_.front().cursor;
     const wire::StoredRow& row = cursor.rows[cursor.next];
     if (last_key_ == row.key) continue;
     last_key_ = row.key;
     if (row.deadline != kDeleted && !range_deletes_.Removes(row, cursor.sequence)) {
-      wire::EncodeRow(page.bytes, row);
+      wire::EncodeRow(page_, row);
     }
   }
-  WEIR_CHECK(wire::DecodeRows(page.bytes.view(), page.rows));
-  return page;
+  rows_.clear();
+  WEIR_CHECK(wire::DecodeRows(page_.view(), rows_));
+  return rows_;
 }
 
 bool Merger::ComesAfter(const Head& one, const Head& other) {
@@ -32,7 +33,7 @@ bool Merger::ComesAfter(const Head& one, const Head& other) {
   return order != 0 ? order > 0 : one.cursor->sequence < other.cursor->sequence;
 }
 
-absl::Status Merger::OpenDueBlocks(uint64_t& read_size) {
+absl::Status Merger::OpenDueBlocks() {
   for (; next_block_ < contents_.blocks().size(); ++next_block_) {
     const Contents::Entry& entry = contents_.blocks()[next_block_];
     if (!heap_.empty() && entry.keys.start > heap_.front().key) break;
@@ -48,7 +49,7 @@ absl::Status Merger::OpenDueBlocks(uint64_t& read_size) {
                                                 &wire::StoredRow::key);
     if (first == cursor->rows.end()) continue;
     cursor->next = first - cursor->rows.begin();
-    if (cursor->next == 0) read_size += entry.rows_size;
+    if (cursor->next == 0) read_size_ += entry.rows_size;
     heap_.push_back({first->key, std::move(cursor)});
     std::ranges::push_heap(heap_, ComesAfter);
   }

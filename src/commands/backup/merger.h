@@ -4,12 +4,6 @@
 
 namespace weir::backup {
 
-struct Page {
-  Buffer bytes;
-  std::vector<wire::StoredRow> rows;  // They point into the bytes.
-  uint64_t read_size = 0;             // How much of Contents::rows_size() was read for it.
-};
-
 // Gives the rows of an interval that nothing overrides or deletes, in key order. It keeps in memory
 // the blocks that span the key which it has reached.
 class Merger {
@@ -17,8 +11,12 @@ class Merger {
   Merger(const Contents& contents, Bounds keys)
       : contents_(contents), keys_(std::move(keys)), range_deletes_(contents.range_deletes()) {}
 
-  // About 1 MiB of rows, or none at the end.
-  absl::StatusOr<Page> NextPage();
+  // About 1 MiB of rows, which last until the next call. None at the end.
+  absl::StatusOr<std::span<const wire::StoredRow>> NextPage();
+
+  size_t page_size() const { return page_.size(); }
+  // How much of Contents::rows_size() was read for that page.
+  uint64_t read_size() const { return read_size_; }
 
  private:
   struct Cursor {
@@ -33,7 +31,7 @@ class Merger {
   };
 
   static bool ComesAfter(const Head& one, const Head& other);
-  absl::Status OpenDueBlocks(uint64_t& read_size);
+  absl::Status OpenDueBlocks();
   void Advance();
 
   const Contents& contents_;
@@ -42,6 +40,9 @@ class Merger {
   std::vector<Head> heap_;
   RangeDeletes::Sweep range_deletes_;
   std::optional<std::string> last_key_;
+  Buffer page_;
+  std::vector<wire::StoredRow> rows_;
+  uint64_t read_size_ = 0;
 };
 
 }  // namespace weir::backup

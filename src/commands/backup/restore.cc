@@ -101,23 +101,22 @@ class Restorer {
     Session session(target_, worker_pool_);
     Merger merger(contents_, stretch.keys);
     for (Bounds keys{stretch.keys.start};; keys.start = keys.end) {
-      absl::StatusOr<Page> page = merger.NextPage();
-      WEIR_TRY(page.status());
-      keys.end = page->rows.empty() ? stretch.keys.end : std::string(page->rows.back().key) + '\0';
+      const auto rows = merger.NextPage();
+      WEIR_TRY(rows.status());
+      keys.end = rows->empty() ? stretch.keys.end : std::string(rows->back().key) + '\0';
 
-      auto next = page->rows.begin();
+      auto next = rows->begin();
       size_t found_count = 0;
       WEIR_TRY(session.ReadRows(keys, [&](const wire::StoredRow& row) {
-        while (next != page->rows.end() && next->key < row.key) ++next;
+        while (next != rows->end() && next->key < row.key) ++next;
         ++found_count;
-        const bool same =
-            next != page->rows.end() && next->key == row.key && next->value == row.value;
+        const bool same = next != rows->end() && next->key == row.key && next->value == row.value;
         return same ? absl::OkStatus() : Foreign(row);
       }));
-      if (page->rows.empty()) break;
-      stretch.present_pages.push_back(found_count == page->rows.size());
-      progress.Count(page->rows.size(), page->bytes.size());
-      progress.Advance(page->read_size);
+      if (rows->empty()) break;
+      stretch.present_pages.push_back(found_count == rows->size());
+      progress.Count(rows->size(), merger.page_size());
+      progress.Advance(merger.read_size());
     }
     stretch.is_present = std::ranges::count(stretch.present_pages, false) == 0;
     return absl::OkStatus();
@@ -140,20 +139,16 @@ class Restorer {
   absl::Status LoadStretch(Stretch& stretch, Progress& progress) {
     Loader loader(target_, worker_pool_);
     Merger merger(contents_, stretch.keys);
-    for (size_t index = 0;; ++index) {
-      absl::StatusOr<Page> page = merger.NextPage();
-      WEIR_TRY(page.status());
-      if (page->rows.empty()) return loader.Drain();
-      const size_t size = page->bytes.size();
-      progress.Count(page->rows.size(), size);
-      progress.Advance(page->read_size);
-      if (index < stretch.present_pages.size() && stretch.present_pages[index]) continue;
-      if (const Instant due = Now() + limit_.Charge(size); due > Now()) {
-        WEIR_TRY(loader.Drain());
-        WEIR_TRY(worker_pool_.Sleep(due - Now()));
+    for (size_t page = 0;; ++page) {
+      const auto rows = merger.NextPage();
+      if (!rows.ok() || rows->empty()) return rows.status();
+      if (page >= stretch.present_pages.size() || !stretch.present_pages[page]) {
+        WEIR_TRY(worker_pool_.Sleep(limit_.Charge(merger.page_size())));
+        WEIR_TRY(loader.Load(*rows));
+        loaded_size_ += merger.page_size();
       }
-      WEIR_TRY(loader.Add(*std::move(page)));
-      loaded_size_ += size;
+      progress.Count(rows->size(), merger.page_size());
+      progress.Advance(merger.read_size());
     }
   }
 

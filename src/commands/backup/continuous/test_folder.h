@@ -52,8 +52,8 @@ class TestFolder {
     for (Merger merger(*contents, keys);;) {
       const auto page = merger.NextPage();
       WEIR_TRY(page.status());
-      if (page->rows.empty()) return rows;
-      for (const wire::StoredRow& row : page->rows) {
+      if (page->empty()) return rows;
+      for (const wire::StoredRow& row : *page) {
         WEIR_CHECK(rows.empty() || rows.rbegin()->first < row.key);
         rows.try_emplace(std::string(row.key), row.value, row.deadline);
       }
