@@ -61,10 +61,20 @@ absl::StatusOr<Contents> Source::CheckFolder() {
   }
 }
 
-std::string Source::DescribeWhole(const Contents& contents) const {
+Summary Source::VerifyRest(const Contents& contents) const {
   if (dump_) {
     return fmt::format("{} is whole: {}, as of {}.", name(),
                        DescribeRows(contents.row_count(), contents.rows_size()), time_);
+  }
+  if (!options_->until) {
+    const absl::StatusOr<Catalog::Plan> plan = catalog_->PlanRestore(options_->keys, kEndOfTime);
+    WEIR_TRY(plan.status());
+    const absl::Status flaw = catalog_->CheckOtherFiles(options_->keys, *plan, *worker_pool_);
+    WEIR_TRY(worker_pool_->status());
+    if (!flaw.ok()) {
+      return absl::DataLossError(fmt::format("{}. The last point, {}, can still be restored",
+                                             std::string(flaw.message()), time_));
+    }
   }
   return fmt::format("{} is whole as of {}, which takes {} of rows. Its first point is {}.", name(),
                      time_, FormatSize(contents.rows_size()),
@@ -76,7 +86,7 @@ Summary Verify(const Options& options, WorkerPool& worker_pool) {
   WEIR_TRY(source.status());
   const absl::StatusOr<Contents> contents = source->Check();
   WEIR_TRY(contents.status());
-  return source->DescribeWhole(*contents);
+  return source->VerifyRest(*contents);
 }
 
 }  // namespace weir::backup

@@ -22,7 +22,8 @@ class Source {
   // The rest is for after Check().
   const std::string& time() const { return time_; }
   std::string ResumeFlags() const { return dump_ ? "--resume" : "--resume --until " + time_; }
-  std::string DescribeWhole(const Contents& contents) const;
+  // Without --until, it also reads the files of a backup's earlier points.
+  Summary VerifyRest(const Contents& contents) const;
 
  private:
   Source(const Options& options, WorkerPool& worker_pool)

@@ -39,17 +39,27 @@ absl::Status Catalog::ReadShare(const std::string& name) {
 
 absl::Status Catalog::ReadGeneration(Share& share, UnixMs start) {
   const std::string generation = names::Generation(share.name, start);
-  if (auto base = folder_.Read<BaseRecord>(names::Base(generation)); base.ok()) {
+  absl::StatusOr<BaseRecord> base = folder_.Read<BaseRecord>(names::Base(generation));
+  // Otherwise it is being begun or dropped.
+  const bool has_record = !absl::IsNotFound(base.status());
+  if (base.ok()) {
     cluster_ids_.insert(base->cluster_id);
     share.keys = base->keys;
     if (base->whole_from != 0) share.bases[start] = *std::move(base);
   } else {
     share.flaw = std::string(base.status().message());
+    if (has_record) share.damage = share.flaw;
   }
   const auto entries = folder_.List(generation);
   WEIR_TRY(entries.status());
+  UnixMs reached = start;
   for (const std::string& name : *entries) {
     if (const std::optional<names::Span> span = names::ParseChanges(name)) {
+      if (has_record && span->from > reached) {
+        share.damage = fmt::format("{} lacks the changes after {}", folder_.File(generation).path,
+                                   FormatTime(reached));
+      }
+      reached = span->to;
       share.changes[span->from] = {span->to, start};
       share.reached = std::max(share.reached, span->to);
     }
@@ -58,7 +68,7 @@ absl::Status Catalog::ReadGeneration(Share& share, UnixMs start) {
   for (const uint64_t number : share.bases[start].files) {
     const std::string name = names::BaseRows(generation, number);
     if (std::ranges::binary_search(*entries, name.substr(generation.size() + 1))) continue;
-    share.flaw = folder_.File(name).path + " is missing";
+    share.damage = share.flaw = folder_.File(name).path + " is missing";
     share.bases.erase(start);
     break;
   }
@@ -86,7 +96,7 @@ void Catalog::Exclude(const std::string& path, const absl::Status& flaw) {
   } else {
     share.bases.erase(names::ParseGeneration(generation.filename().string()).value_or(0));
   }
-  share.flaw = std::string(flaw.message());
+  share.damage = share.flaw = std::string(flaw.message());
   share.FindPoints();
 }
 
@@ -176,6 +186,39 @@ void Catalog::AddFiles(const Share& share, Plan& plan) const {
         folder_.File(names::Changes(names::Generation(share.name, generation), {from, to})));
     from = to;
   }
+}
+
+absl::Status Catalog::CheckOtherFiles(const Bounds& keys, const Plan& plan,
+                                      WorkerPool& worker_pool) const {
+  std::set<std::string_view> checked;
+  for (const Contents::File& file : plan.files) checked.insert(file.path);
+  for (const Share& share : shares_) {
+    if (share.keys && share.keys->Intersect(keys).empty()) continue;
+    if (!share.damage.empty()) return absl::DataLossError(share.damage);
+    std::map<std::string, std::vector<Contents::File>> by_generation;
+    const auto add = [&](const std::string& name) {
+      Contents::File file = folder_.File(name);
+      if (checked.contains(file.path)) return;
+      by_generation[name.substr(0, name.rfind('/'))].push_back(std::move(file));
+    };
+    for (const auto& [start, base] : share.bases) {
+      const std::string generation = names::Generation(share.name, start);
+      for (const uint64_t number : base.files) add(names::BaseRows(generation, number));
+    }
+    for (const auto& [from, next] : share.changes) {
+      add(names::Changes(names::Generation(share.name, next.generation), {from, next.to}));
+    }
+    for (auto& [generation, files] : by_generation) {
+      const Bounds no_keys{"-", "-"};
+      absl::Status flaw =
+          Contents(std::move(files), no_keys, worker_pool).Check("Checking " + generation);
+      if (flaw.ok()) continue;
+      // It may have been dropped meanwhile.
+      if (!absl::IsNotFound(folder_.Read<BaseRecord>(names::Base(generation)).status()))
+        return flaw;
+    }
+  }
+  return absl::OkStatus();
 }
 
 // Whether no point can ever come between the two.

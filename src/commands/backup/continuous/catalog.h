@@ -30,6 +30,9 @@ class Catalog {
   std::vector<UnixMs> Points(const Bounds& keys) const;
   // For the last point up to that time.
   absl::StatusOr<Plan> PlanRestore(const Bounds& keys, UnixMs until) const;
+  // Reads the files of all points that the plan leaves out. It also fails for a flaw that the plan
+  // could do without.
+  absl::Status CheckOtherFiles(const Bounds& keys, const Plan& plan, WorkerPool& worker_pool) const;
   // Refuses a part of the keys while a running backup could give the other parts a later point.
   absl::Status CheckSettled(const Bounds& keys, UnixMs until) const;
   // Later plans do without this file.
@@ -58,6 +61,7 @@ class Catalog {
     std::map<UnixMs, Changes> changes;  // By the point that they follow.
     std::map<UnixMs, UnixMs> points;    // Each with the latest generation that leads to it.
     UnixMs first_point = kEndOfTime;    // Before any file was excluded.
+    std::string damage;                 // The last flaw that a running backup cannot have caused.
 
     void FindPoints();
   };

@@ -161,6 +161,26 @@ TEST_F(BackupPoints, AnOlderBaseStandsInForOneThatIsUnfinishedOrDamaged) {
   EXPECT_EQ(Outcome(), "7");
 }
 
+TEST_F(BackupPoints, VerifyingReadsTheFilesOfAll) {
+  const auto verify = [this](std::optional<UnixMs> until = {}) {
+    return std::string(
+        Verify({.path = folder().path(), .until = until}, worker_pool()).status().message());
+  };
+  const std::string older = names::Generation(names::Share({}), 1000);
+  const std::string newer = names::Generation(names::Share({}), 3000);
+  for (const std::string& name : {names::BaseRows(older, 1), names::Changes(older, {1000, 2000}),
+                                  names::BaseRows(newer, 1)}) {
+    AddGeneration({}, 1, 3);
+    AddGeneration({}, 3, 5);
+    EXPECT_EQ(verify(), "");
+    std::fstream(Path(name)).seekp(41).put('?');
+    EXPECT_THAT(verify(), AllOf(HasSubstr(name), HasSubstr("can still be restored")));
+    EXPECT_EQ(verify(5000), "");
+    std::filesystem::remove(Path(name));
+    EXPECT_THAT(verify(), HasSubstr("can still be restored"));
+  }
+}
+
 TEST_F(BackupPoints, NoneLiesInAGapOfTheFeed) {
   AddGeneration({}, 1, 3);
   AddGeneration({}, 6, 8, /*finished=*/false);
