@@ -206,6 +206,9 @@ class ClientPlayer final : public Player {
       case resp::ScanPlan::Action::kListKeys:
       case resp::ScanPlan::Action::kListPage:
         CheckFailed("the library has no KEYS, SCAN or DBSIZE", __FILE__, __LINE__);
+      case resp::ScanPlan::Action::kOpenFeed:
+      case resp::ScanPlan::Action::kReadFeed:
+        CheckFailed("a feed cannot be replayed", __FILE__, __LINE__);
       case resp::ScanPlan::Action::kRead:
         return client_->Scan({start, end, scan.limit, scan.reverse, scan.snapshot},
                              [check, &scan](Status status, std::span<const Row> rows) {
