@@ -437,6 +437,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     for (auto& [id, claim] : claims_) reply.ranges.push_back(claim.Report());
     standbys_.Annotate(reply);
     reply.round_trip_us = MedianRoundTrip() / 1us;
+    reply.busy_percent = static_cast<uint32_t>(100 * lane_.loop.busy_share());
     reply.behind_for_us = lane_.loop.behind_for() / 1us;
     lane_.server.Reply(to, reply);
   }

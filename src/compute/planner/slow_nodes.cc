@@ -16,6 +16,9 @@ constexpr double kMedianFactor = 1.5;
 constexpr double kSlowMsMin = 8;
 // At most one node in so many, which adds a quarter to the others' load.
 constexpr size_t kNodesPerShunned = 5;
+// No node is added once the median one is this busy, and all return if it is that busy.
+constexpr double kBusyShareToShunMax = 0.65;
+constexpr double kBusyShareMax = 0.8;
 // Until a node may give its place to another, and until it returns anyway if it seems well.
 constexpr Duration kShunTimeMin = 20s;
 constexpr Duration kShunTime = 5min;
@@ -31,12 +34,14 @@ void SlowNodes::Measure(Instant now, const ClusterState& state, const Survey& su
   struct Sample {
     Milliseconds round_trip{};
     Milliseconds survey{};
+    double busy_share = 0;
   };
   std::map<std::string, Sample> samples;
   for (const LaneAnswer& lane : survey.lanes) {
     const std::string& name = lane.lane_id.node;
     if (lane.refused || !state.leases.contains(name) || state.IsDraining(name)) continue;
-    auto& [round_trip, delay] = samples[name];
+    auto& [round_trip, delay, busy_share] = samples[name];
+    if (lane.reply) busy_share = std::max(busy_share, lane.reply->busy_percent / 100.0);
     delay = std::max<Milliseconds>(delay, lane.reply ? lane.delay : Duration::max());
     if (lane.reply)
       round_trip = std::max<Milliseconds>(round_trip, lane.reply->round_trip_us * 1us);
@@ -51,17 +56,18 @@ void SlowNodes::Measure(Instant now, const ClusterState& state, const Survey& su
     Node& node = nodes_[name];
     node.in_use = sample.round_trip > 0ms && !node.shunned_at;
     if (node.in_use) smooth(node.round_trip_ms, sample.round_trip);
+    node.busy_share = std::lerp(node.busy_share, sample.busy_share, weight);
     smooth(node.survey_ms, sample.survey);
   }
 }
 
-double SlowNodes::Median(double Node::* time) const {
-  std::vector<double> times;
+double SlowNodes::Median(double Node::* figure) const {
+  std::vector<double> figures;
   for (const auto& [name, node] : nodes_) {
-    if (node.in_use) times.push_back(node.*time);
+    if (node.in_use) figures.push_back(node.*figure);
   }
-  std::ranges::sort(times);
-  return times.empty() ? 0 : times[times.size() / 2];
+  std::ranges::sort(figures);
+  return figures.empty() ? 0 : figures[figures.size() / 2];
 }
 
 void SlowNodes::Observe(Instant now, const ClusterState& state, const Survey& survey,
@@ -69,6 +75,8 @@ void SlowNodes::Observe(Instant now, const ClusterState& state, const Survey& su
   Measure(now, state, survey);
   const double slow_ms = std::max(kSlowMsMin, kMedianFactor * Median(&Node::round_trip_ms));
   const double well_ms = std::max(kSlowMsMin / 2, Median(&Node::survey_ms));
+  const double busy_share = Median(&Node::busy_share);
+  has_headroom &= busy_share <= kBusyShareMax;
   const size_t count_max = has_headroom ? nodes_.size() / kNodesPerShunned : 0;
   size_t count = 0;
   Node* slowest = nullptr;
@@ -96,7 +104,10 @@ void SlowNodes::Observe(Instant now, const ClusterState& state, const Survey& su
   }
   // If the rest could not carry the load, shunning again at once would only overload them again.
   if (!has_headroom) rests_until_ = now + kShunTimeMin;
-  if (slowest != nullptr && count < count_max && now >= rests_until_) slowest->shunned_at = now;
+  if (slowest != nullptr && count < count_max && now >= rests_until_ &&
+      busy_share <= kBusyShareToShunMax) {
+    slowest->shunned_at = now;
+  }
 }
 
 }  // namespace weir::control

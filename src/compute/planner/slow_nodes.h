@@ -18,17 +18,18 @@ class SlowNodes {
   bool shunned(const std::string& node) const;
 
  private:
-  // The times are smoothed.
+  // The figures are smoothed.
   struct Node {
     double round_trip_ms = 0;  // As of when it last had requests.
     double survey_ms = 0;
+    double busy_share = 0;  // Of its busiest lane.
     bool in_use = false;
     std::optional<Instant> shunned_at;
   };
 
   void Measure(Instant now, const ClusterState& state, const Survey& survey);
   // Over the nodes that are in use and not shunned; 0 if there is none.
-  double Median(double Node::* time) const;
+  double Median(double Node::* figure) const;
 
   std::map<std::string, Node> nodes_;
   Instant observed_at_;

@@ -73,6 +73,14 @@ TEST_F(SlowNodesTest, OnlyAFifthAreEmptiedAndARecoveredOneYieldsItsPlace) {
   EXPECT_THAT(EmptyNodes(), ElementsAre("c2", "c3"));
 }
 
+TEST_F(SlowNodesTest, ASlowNodeKeepsItsRangesIfTheRestAreBusy) {
+  trial.busy_percent = 70;
+  Serve(20s);
+  trial.distances["c1"] = 15ms;
+  Serve(20s);
+  EXPECT_EQ(trial.take_count, 0);
+}
+
 TEST_F(SlowNodesTest, ASlowNodeReturnsIfTheRestCannotKeepUp) {
   trial.distances["c1"] = 15ms;
   Serve(3s);

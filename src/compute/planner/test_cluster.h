@@ -104,7 +104,7 @@ struct TestCluster {
   }
 
   wire::Report::Reply Report(const LaneId& lane_id) const {
-    wire::Report::Reply reply;
+    wire::Report::Reply reply{.busy_percent = busy_percent};
     for (const auto& [start, range] : ranges) {
       if (!range.served || range.route.owner != lane_id) continue;
       std::vector<std::string> keys = range.recent_keys;
@@ -172,6 +172,7 @@ struct TestCluster {
   std::map<std::string, Duration> distances;  // And in the network.
   bool keys_ascend = false;                   // So a range's busy key is near the end of its bytes.
   std::map<std::string, std::vector<uint32_t>> stall_ages_ms;
+  uint32_t busy_percent = 0;
   size_t copy_count = 0;
   uint64_t copied_bytes = 0;
   ClusterState state;

@@ -486,8 +486,9 @@ struct Report {
     std::vector<uint32_t> stall_ages_ms;
     // The usual one to the median memory node of those that it uses; 0 if it is idle.
     uint64_t round_trip_us = 0;
+    uint32_t busy_percent = 0;
     uint64_t behind_for_us = 0;  // Since the lane last had no input left.
-    WEIR_FIELDS(ranges, totals, cut_off, stall_ages_ms, round_trip_us, behind_for_us)
+    WEIR_FIELDS(ranges, totals, cut_off, stall_ages_ms, round_trip_us, busy_percent, behind_for_us)
   };
 
   WEIR_FIELDS()

@@ -29,6 +29,9 @@ constexpr int kInputTimePerSendTime = 3;
 // With many peers, a period lasts this long for each of its sends. Virtual networks may carry only
 // some tens of thousands of packets a second for each machine, and delay all of them past that.
 constexpr Duration kTimePerSend = 100us;
+constexpr Duration kBusyMemory = 500ms;
+// The rest of a longer turn is a stall.
+constexpr Duration kBusyTurnMax = 10ms;
 
 // No watcher has so low an id.
 constexpr uint64_t kCrowdId = 1;
@@ -121,9 +124,13 @@ void EpollLoop::Run() {
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
   stall_watch_.emplace(*this);
   Turn(0ns);
+  Instant turn_end = Now();
   for (Duration busy_time{}; !stopping_;) {
     WaitAndTurn(Instant::max(), AwaitPeriod());
-    busy_time += Now() - turn_start_;
+    const Instant last_end = std::exchange(turn_end, Now());
+    busy_time += turn_end - turn_start_;
+    set_busy_share((busy_share() * kBusyMemory + std::min(turn_end - turn_start_, kBusyTurnMax)) /
+                   (kBusyMemory + (turn_end - last_end)));
     const Duration spacing =
         pacer_.Spacing(now(), WallTime(), {request_count(), socket_call_count_, busy_time});
     set_spacing(std::max(spacing / (spacing_halved() ? 2 : 1), SpacingForSends()));

@@ -55,6 +55,9 @@ class Loop {
   // How far apart the turns are being kept. Whoever turns the loop sets it.
   Duration spacing() const { return spacing_; }
   void set_spacing(Duration spacing) { spacing_ = spacing; }
+  // Likewise, the share of about the last half second that went into turns.
+  double busy_share() const { return busy_share_; }
+  void set_busy_share(double share) { busy_share_ = share; }
 
   // Never blocks or fails: trouble is reported by closing the stream.
   virtual std::unique_ptr<Stream> Dial(const Endpoint& endpoint) = 0;
@@ -93,6 +96,7 @@ class Loop {
   bool input_left_ = false;
   std::optional<Instant> behind_since_;
   Duration spacing_{};
+  double busy_share_ = 0;
   std::mt19937_64 random_;
   std::multimap<Instant, Timer*> timers_;
   std::vector<Task> deferred_;

@@ -13,6 +13,11 @@ namespace {
 // Each beat that was late enough for an alarm adds this share to the patience, and then fades.
 constexpr double kPatiencePerLateBeat = 0.1;
 constexpr std::chrono::duration<double> kFadingTime = 2s;
+// A busy lane that takes more ranges makes its own writes late too. Between these shares of its
+// time, its patience grows by up to this much.
+constexpr double kBusyShareLow = 0.5;
+constexpr double kBusyShareHigh = 0.7;
+constexpr double kPatienceWhenBusy = 1.5;
 // After so many times its patience, a standby that could not act leaves the matter to the leases.
 // It was probably cut off itself, and may hear the replicas again before it hears the owner.
 constexpr int kPatiencesUntilStale = 4;
@@ -59,9 +64,12 @@ void OwnerWatch::AnswerBeats(Owner& owner) {
   owner.unanswered.clear();
 }
 
-Duration OwnerWatch::PatienceWith(const Owner& owner) {
-  return duration_cast<Duration>(owner.least_patience *
-                                 (1 + kPatiencePerLateBeat * owner.late_beat_count));
+Duration OwnerWatch::PatienceWith(const Owner& owner) const {
+  const double busyness = std::clamp(
+      (lane_.loop.busy_share() - kBusyShareLow) / (kBusyShareHigh - kBusyShareLow), 0.0, 1.0);
+  return duration_cast<Duration>(
+      owner.least_patience *
+      (1 + kPatienceWhenBusy * busyness + kPatiencePerLateBeat * owner.late_beat_count));
 }
 
 void OwnerWatch::LookAt(Owner& owner, Instant time) {

@@ -11,6 +11,7 @@ namespace weir::owner {
 // The silence must be the owner's own. So halfway through its patience the standby pings those
 // ranges' replicas, and it takes a range only if most of them have answered and its own turns were
 // on time. Where beats are often late, as on an overloaded machine, it grows more patient.
+// So it does while it has little time to spare.
 // Likewise it takes a stuck range only if most replicas answer this lane promptly.
 class OwnerWatch {
  public:
@@ -45,7 +46,7 @@ class OwnerWatch {
   };
 
   void AnswerBeats(Owner& owner);
-  static Duration PatienceWith(const Owner& owner);
+  Duration PatienceWith(const Owner& owner) const;
   static void LookAt(Owner& owner, Instant time);
   void Look(Owner& owner);
   void Suspect(Owner& owner);
