@@ -404,7 +404,8 @@ TEST_F(ReplicaTest, AFlushDoesNotHaveEveryReplicaSurveyed) {
     run.Write("key", "value");
     run.Flush();
   }
-  const uint64_t full_count_max = (run.loop->now() - began) / 150ms + 2;
+  // A node that wakes up surveys so many at most every 50 ms.
+  const uint64_t full_count_max = (run.loop->now() - began) / 50ms + 3;
   EXPECT_LE(store::CounterValue("surveys", "replica") - before, full_count_max * kCount);
 }
 
