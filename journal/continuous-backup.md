@@ -90,6 +90,9 @@ On a smaller backup, checking the files and splitting took half a second, and [c
 
 We guessed that jobs lost time by waiting for each page's last answers. "Send a restore's next page before the last is answered" took 2.55 to 2.66 s against 2.24 to 3.31, and was reverted.
 
+With that change, one restore under TSan wrote nothing for two minutes and gave up. Its nodes were off the CPU for up to 2.3 s at a time, and a job could have nine values of 1 MiB in flight, which it sent again together.
+We take those two for the cause, but 15 further tries on crowded cores all passed.
+
 ## What the tests catch
 
 | Fault put into the product | Noticed by |
