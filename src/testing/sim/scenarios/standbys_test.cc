@@ -87,6 +87,20 @@ TEST_P(Standby, KeepsStillIfMostReplicasStall) {
   EXPECT_EQ(TakeoverCount(), 0);
 }
 
+TEST_P(Standby, TakesOverOnlyAfterALongerStallIfItIsBusy) {
+  for (size_t index = 1; index < GetParam(); ++index) {
+    for (Thread* thread : scene_.compute(index).process()->threads()) {
+      if (auto* loop = dynamic_cast<Loop*>(thread)) loop->set_busy_share(0.7);
+    }
+  }
+  Stall(owner(), 25ms);
+  WriteFor(1s);
+  EXPECT_EQ(TakeoverCount(), 0);
+  Stall(owner(), 200ms);
+  EXPECT_LT(WriteFor(1s) / 1ms, 50);
+  EXPECT_EQ(TakeoverCount(), 1);
+}
+
 TEST_P(Standby, KeepsStillAfterItsOwnStall) {
   for (size_t index = 1; index < GetParam(); ++index) Stall(scene_.compute(index), 40ms);
   WriteFor(1s);
