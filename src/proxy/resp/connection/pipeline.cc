@@ -580,7 +580,6 @@ void Pipeline::OnAnswer(PendingReply& pending_reply, Status status, WriteReply w
 }
 
 void Pipeline::RemoveLoad(PendingReply& pending_reply) {
-  --unanswered_count_;
   load_ -= std::exchange(pending_reply.load, 0);
   connection_scheduler_.RemoveLoad(std::exchange(pending_reply.lane_load, 0),
                                    pending_reply.arrived);
@@ -592,6 +591,7 @@ void Pipeline::Finish(PendingReply& pending_reply, size_t reply_size) {
   answered_size_ += pending_reply.reply.size();
   Charge(pending_reply, reply_size);
   if (!pending_reply.simple && !pending_reply.request) return;
+  --unanswered_count_;
   RemoveLoad(pending_reply);
   const Duration delay = loop_.now() - pending_reply.arrived;
   if (slow_log_.IsSlow(delay) && std::exchange(slow_at_, loop_.now()) != loop_.now())
