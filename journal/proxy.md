@@ -56,3 +56,8 @@ So a page now waits for both, at the cost of one more round trip. A node that ta
 ## Packaging
 
 Debian's `haproxy` package starts a service, so the tests unpack it, as they do Prometheus.
+
+## A compute node fails behind it
+
+`benchmarks/failover.py --interface proxy --targets compute` at 20,000 writes a second, on five cores of a shared machine. With one trial each, the worst write took 35 ms after a kill and 33 after a freeze.
+With three each, while the machine was far busier, kills stayed under 50 ms, one freeze took 63, and the node's return up to 73. No write was refused or unknown, so no connection broke with one in flight.
