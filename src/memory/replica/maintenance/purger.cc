@@ -46,6 +46,8 @@ absl::StatusOr<std::set<std::string>> ListUnused(
   WEIR_TRY(disk.Sync());
   std::set<std::string> unused;
   for (const std::string& name : *names) {
+    // The journal has erased its old ones. It shares this folder only in the simulator.
+    if (name.starts_with(".spare-journal-")) continue;
     if (io::RecyclingDisk::IsSpare(name) ||
         (before ? before->contains(name) : MayHoldValues(name))) {
       unused.insert(name);
