@@ -82,6 +82,12 @@ def local_cluster(parent: Path | str | None, *words: str,
                 shutil.copytree(cluster.dir / "logs", logs, dirs_exist_ok=True)
 
 
+def split_ledger(cluster: Cluster, count: int) -> None:
+    """Into so many ranges, at least two, with equal shares of the bench's trips."""
+    keys = [f"ledger/{{trip:{i * 16**6 // count:06x}" for i in range(1, count)]
+    cluster.run("split", keys[0], *(f"--and={key}" for key in keys[1:]))
+
+
 def slow_disks(folder: Path, mib_per_s: int, sync_ms: float = 0) -> None:
     """For the nodes that start from now on. A library is built in the folder."""
     os.environ["WEIR_TEST_DISK_RATE"] = str(mib_per_s * MIB)

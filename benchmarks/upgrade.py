@@ -17,7 +17,8 @@ from pathlib import Path
 
 import redis
 
-from harness import background_bench, cluster_words, local_cluster, make_parser, use_program
+from harness import (background_bench, cluster_words, local_cluster, make_parser, split_ledger,
+                     use_program)
 from spans import Span, measure, report
 
 from cluster import Cluster
@@ -81,13 +82,14 @@ def restart_in_turn(cluster: Cluster, program: Path, roles: list[str], step: str
     return spans
 
 
-def upgrade(cluster: Cluster, old: Path, new: Path) -> list[Span]:
+def upgrade(cluster: Cluster, old: Path, new: Path, straight: bool) -> list[Span]:
     roles = ["memory", "compute", "proxy"]
     spans = [Span("at rest", time.time(), time.time() + 2)]
     time.sleep(3)
     spans += restart_in_turn(cluster, new, roles, "forward")
-    spans += restart_in_turn(cluster, old, roles[::-1], "back")
-    spans += restart_in_turn(cluster, new, roles, "forward")
+    if not straight:
+        spans += restart_in_turn(cluster, old, roles[::-1], "back")
+        spans += restart_in_turn(cluster, new, roles, "forward")
     start = time.time()
     print(cluster.run("upgrade", "finish").stdout, end="")
     spans.append(Span("finish", start, time.time() + 1))
@@ -99,6 +101,8 @@ def main() -> int:
     parser = make_parser(__doc__)
     parser.add_argument("old", type=Path, help="the old build's weir")
     parser.add_argument("new", type=Path, help="the new build's")
+    parser.add_argument("--straight", action="store_true", help="do not go back")
+    parser.add_argument("--ranges", type=int, default=36, help="to begin with")
     parser.set_defaults(rate=100_000, keys=500_000, compute_lanes=2)
     flags = parser.parse_args()
     if "tls" in flags or flags.json:
@@ -106,16 +110,17 @@ def main() -> int:
     use_program(flags.old)
     stop = threading.Event()
     with local_cluster(flags.dir, *cluster_words(flags), "--compute=3", "--memory=3", "--proxies=1",
-                       logs=flags.logs) as cluster, \
-            background_bench(cluster, rate=flags.rate, keys=flags.keys, settle="5s") as result, \
-            ThreadPoolExecutor() as pool:
+                       logs=flags.logs) as cluster:
+        split_ledger(cluster, flags.ranges)
         ports = ["proxy-0", *(node["name"] for node in cluster.nodes("compute"))]
-        clients = [pool.submit(count, cluster, [name, ports[index - 1]], stop)
-                   for index, name in enumerate(ports)]
-        try:
-            spans = upgrade(cluster, flags.old, flags.new)
-        finally:
-            stop.set()
+        with background_bench(cluster, rate=flags.rate, keys=flags.keys, settle="5s") as result, \
+                ThreadPoolExecutor() as pool:
+            clients = [pool.submit(count, cluster, [name, ports[index - 1]], stop)
+                       for index, name in enumerate(ports)]
+            try:
+                spans = upgrade(cluster, flags.old, flags.new, flags.straight)
+            finally:
+                stop.set()
     report([measure(span, result) for span in spans])
     writes = {name: result["writes"][name] + result["deletes"][name]
               for name in ("count", "refused", "unknown", "slow", "misses")}
