@@ -76,8 +76,7 @@ struct ReplicaSummary {
   Epoch end_epoch = 0;                  // That of the split that made its applied end.
   std::optional<std::string> join_end;  // Where the last join that is only logged ends.
   bool swapping = false;                // At the end of its whole log. See Votes.
-  Since<11, uint32_t, IfUnknown::kOmit> trial{7};
-  WEIR_FIELDS(trial, route, standing, applied, bytes, debt_bytes, memtables, runs, failure, damage,
+  WEIR_FIELDS(route, standing, applied, bytes, debt_bytes, memtables, runs, failure, damage,
               immutable_memtables, pool_full, applied_epoch, identities, logged_epoch, logged_end,
               pending, sealed, oldest_snapshot, settled_epoch, disk_short, end_epoch, join_end,
               swapping)

@@ -54,8 +54,7 @@ struct Beat {
   bool wants_echo = false;
   bool watch = false;      // Raise the alarm if the next one is overdue.
   bool reluctant = false;  // Rank this node last among successors.
-  Since<11, uint32_t, IfUnknown::kOmit> trial{7};
-  WEIR_FIELDS(trial, pace, wants_echo, watch, reluctant)
+  WEIR_FIELDS(pace, wants_echo, watch, reluctant)
 };
 
 // The lease covers a range that this lane serves or is taking over; with epoch 0, no longer.

@@ -71,8 +71,7 @@ struct Write {
   static constexpr Duration kHorizonLag = 30s;
   struct Reply {
     std::string_view outcomes;  // See protocol/wire/operations.h.
-    Since<11, uint32_t, IfUnknown::kOmit> trial{7};
-    WEIR_FIELDS(trial, outcomes)
+    WEIR_FIELDS(outcomes)
   };
 
   Fixed64 client;  // Random.
@@ -93,8 +92,7 @@ struct Write {
   uint64_t deadline = 0;  // By the lane's clock; 0 if the client has yet to read that.
   // The lease period is over. Unless an earlier attempt was logged, a refusal is.
   bool withdrawn = false;
-  Since<11, uint32_t, IfUnknown::kOmit> trial{7};
-  WEIR_FIELDS(trial, client, number, floor_distance, after_distance, operations, party, in_doubt,
+  WEIR_FIELDS(client, number, floor_distance, after_distance, operations, party, in_doubt,
               lease_period, deadline, withdrawn)
 };
 
@@ -460,9 +458,8 @@ struct OwnedRange {
   std::optional<LaneId> home;
   std::vector<Difference> differences;
   uint32_t level = kFirstLevel;  // Of its log.
-  Since<11, uint32_t, IfUnknown::kOmit> trial{7};
-  WEIR_FIELDS(trial, route, serving, caught_up, writes, reads, busy_key, learner, starting,
-              joinable, home, differences, level)
+  WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting, joinable, home,
+              differences, level)
 };
 
 // Since the lane started.

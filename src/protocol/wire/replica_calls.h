@@ -84,8 +84,7 @@ struct Fence {
     // It follows the end of the log. Without a segment, the replica needs a Sync.
     Room room;
     uint32_t level = kFirstLevel;  // Of the node's folders. It may be given no log of a higher one.
-    Since<11, uint32_t, IfUnknown::kOmit> trial{7};
-    WEIR_FIELDS(trial, granted, promised, holder, ticket, standing, applied, history, forgotten,
+    WEIR_FIELDS(granted, promised, holder, ticket, standing, applied, history, forgotten,
                 continuity, state, retries, removal_mark, ack_disk, previous_promise, tail_start,
                 tail, room, level)
   };
@@ -260,8 +259,7 @@ struct Lookup {
   bool declinable = false;
   // A write waits for the answer.
   bool for_write = false;
-  Since<11, uint32_t, IfUnknown::kOmit> trial{7};
-  WEIR_FIELDS(trial, point, key, presence_only, slack, declinable, for_write)
+  WEIR_FIELDS(point, key, presence_only, slack, declinable, for_write)
 };
 
 struct ReadRows {
