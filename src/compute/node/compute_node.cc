@@ -2,12 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include <future>
 #include "common/base/check.h"
 #include "common/base/units.h"
 #include "common/io/loop/thread_pool.h"
 #include "common/io/net/listener.h"
 #include "common/io/net/local_stream.h"
 #include "compute/node/compute_budgets.h"
+#include "compute/node/hand_over.h"
+#include "compute/owner/replication/replicator.h"
 #include "compute/owner/service.h"
 #include "compute/owner/user_guard.h"
 #include "compute/planner/controller.h"
@@ -87,8 +90,10 @@ class ComputeNode final : public Node {
 
   absl::Status Stop() override {
     if (std::exchange(serving_, false)) {
+      lease_holder_->SetReluctant(true);
       // In this order, because the Redis clients' commands may need this node's own ranges.
       redis_port_->Stop();
+      HandOverRanges();
       StopOwners();
     }
     controller_.reset();
@@ -122,6 +127,26 @@ class ComputeNode final : public Node {
     redis_port_.emplace(door_, node.access.credentials, budgets_.resp,
                         [this] { return directory_.Roster(); });
     return redis_port_->Reserve(options_.resp);
+  }
+
+  void HandOverRanges() {
+    std::vector<Route> ranges;
+    for (Lane& lane : lanes_) {
+      std::packaged_task<std::vector<Route>()> list([&lane] {
+        std::vector<Route> served;
+        lane.owner->VisitLogs([&](const owner::Replicator& log) {
+          if (log.serving() && log.responsive()) served.push_back({log.range(), log.epoch()});
+        });
+        return served;
+      });
+      std::future<std::vector<Route>> listed = list.get_future();
+      lane.loop->Post(std::move(list));
+      if (listed.wait_for(kHandOverPatience) != std::future_status::ready) return;
+      std::ranges::copy(listed.get(), std::back_inserter(ranges));
+    }
+    std::vector<RunningNode> others = directory_.Roster();
+    std::erase_if(others, [this](const auto& node) { return node.name == options_.node.name; });
+    HandOver(std::move(ranges), others, options_.node.access.credentials);
   }
 
   void StopOwners() {

@@ -352,6 +352,9 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     if (request.absent.size() > (request.accept_loss ? (replicas.size() - 1) / 2 : 0)) {
       return lane_.server.Fail(to, Code::kInvalid, "too many replicas are absent");
     }
+    if (request.optional && lane_.lease_holder.reluctant()) {
+      return lane_.server.Fail(to, Code::kRetry, "the node is draining or stopping");
+    }
     if (request.optional && !lane_.lease_holder.InTouch(replicas)) {
       return lane_.server.Fail(to, Code::kRetry, "the node is not yet in touch with its replicas");
     }

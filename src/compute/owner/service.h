@@ -64,7 +64,7 @@ class Service {
   // Answers the calls that it has begun, and turns the rest away: see rpc::Server::Stop().
   virtual void Stop(Task on_answered, Task on_closed) = 0;
 
-  // For the simulator's audit: the log of each range that the lane has won, served or not.
+  // The log of each range that the lane has won, served or not.
   virtual void VisitLogs(const std::function<void(const Replicator&)>& visit) = 0;
 };
 

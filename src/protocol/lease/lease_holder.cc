@@ -114,8 +114,8 @@ void LeaseHolder::Doubt(const Route& route) {
 }
 
 void LeaseHolder::SetReluctant(bool reluctant) {
-  loop_.Post([this, reluctant] {
-    if (std::exchange(reluctant_, reluctant) == reluctant) return;
+  if (reluctant_.exchange(reluctant) == reluctant) return;
+  loop_.Post([this] {
     for (auto& [node, link] : links_) Beat(link);
   });
 }
