@@ -68,6 +68,13 @@ def connect(cluster, way, user):
                    username=user, password=f"of-{user}")
 
 
+def replace(cluster, text, news):
+    logs = [cluster.dir / f"logs/compute-{index}.log" for index in range(2)]
+    counts = [log.read_text().count(news) for log in logs]
+    save(cluster.users, text)
+    wait_until(lambda: all(log.read_text().count(news) > n for log, n in zip(logs, counts)))
+
+
 def is_denied(client, line):
     try:
         client.execute_command(*line.split())
@@ -102,21 +109,30 @@ def test_a_user_reaches_only_its_keys(cluster, way):
 
 @pytest.mark.parametrize("way", ["compute-0", "owners"])
 def test_open_connections_follow_the_file(cluster, way):
-    def replace(text, news):
-        logs = [cluster.dir / f"logs/compute-{index}.log" for index in range(2)]
-        counts = [log.read_text().count(news) for log in logs]
-        save(cluster.users, text)
-        wait_until(lambda: all(log.read_text().count(news) > n for log, n in zip(logs, counts)))
-
     with connect(cluster, way, "reader") as client:
         assert is_denied(client, "SET secret 2")
-        replace("user reader on hunter2", "keeping the old --users-file: line 1: word 4")
+        replace(cluster, "user reader on hunter2", "keeping the old --users-file: line 1: word 4")
         assert client.get("secret") == b"1"
-        replace("", "read the changed --users-file")
+        replace(cluster, "", "read the changed --users-file")
         assert is_denied(client, "GET secret")
-        replace(USERS, "read the changed --users-file")
+        replace(cluster, USERS, "read the changed --users-file")
         assert client.get("secret") == b"1"
     assert "hunter2" not in (cluster.dir / "logs/compute-0.log").read_text()
+
+
+def test_a_waiting_feed_read_ends_with_its_users_rights(cluster):
+    with connect(cluster, "compute-0", "reader") as client:
+        cursor = client.execute_command("FEED", "OPEN", "quiet", "quieter")
+        connection = client.connection_pool.get_connection("FEED")
+        commands = [("PING",), ("FEED", "READ", cursor, "BLOCK", 30_000)]
+        connection.send_packed_command(connection.pack_commands(commands))
+        assert connection.read_response() == b"PONG"
+        replace(cluster, "", "read the changed --users-file")
+        try:
+            with pytest.raises(redis.exceptions.NoPermissionError):
+                connection.read_response()
+        finally:
+            replace(cluster, USERS, "read the changed --users-file")
 
 
 @pytest.mark.skipif(SANITIZED, reason="sanitizer builds have no library")

@@ -13,6 +13,10 @@
 #include "proxy/resp/syntax/writer.h"
 #include "weir/types.h"
 
+namespace weir::io {
+class Login;
+}
+
 namespace weir::resp {
 
 // How the outcomes of one command's steps become its reply.
@@ -65,7 +69,8 @@ struct ScanPlan {
   std::optional<std::string> snapshot;  // The id to read at, or to close.
   std::chrono::milliseconds ttl = SnapshotQuery().ttl;
   std::string feed_cursor;
-  uint64_t block_ms = 0;  // What is left of it.
+  uint64_t block_ms = 0;             // What is left of it.
+  std::shared_ptr<io::Login> login;  // A read that waits may outlast its permission.
 };
 
 // What a command asks of the store, which is some steps or a scan, and how it is then answered.

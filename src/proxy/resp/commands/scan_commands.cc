@@ -109,6 +109,7 @@ void ReadFeed(const Call& call) {
     }
   }
   read.feed_cursor = words[2];
+  read.login = call.session.login;
   call.request.plan.scan = std::move(read);
 }
 

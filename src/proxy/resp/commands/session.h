@@ -44,7 +44,7 @@ struct Session {
   Protocol protocol = Protocol::kResp2;
   bool authenticated = false;
   bool quitting = false;
-  std::unique_ptr<io::Login> login;  // Null for the default user, who may use all keys.
+  std::shared_ptr<io::Login> login;  // Null for the default user, who may use all keys.
   std::optional<bool> bulk;          // It would rather wait than be refused, if it has said.
   std::unique_ptr<Transaction> transaction;
   std::shared_ptr<WatchList> watches;  // Null if no key is watched.

@@ -31,7 +31,7 @@ void LogIn(Session& session, std::string_view user) {
   session.record.set_user(user);
   session.login = user == io::kDefaultUser
                       ? nullptr
-                      : std::make_unique<io::Login>(session.options.users, std::string(user));
+                      : std::make_shared<io::Login>(session.options.users, std::string(user));
 }
 
 bool CheckName(const Call& call, std::string_view name) {

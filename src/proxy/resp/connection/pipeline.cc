@@ -5,8 +5,10 @@
 #include "common/base/check.h"
 #include "common/base/histogram.h"
 #include "common/base/quota.h"
+#include "common/io/security/users.h"
 #include "protocol/topology/cursor_table.h"
 #include "protocol/wire/operations.h"
+#include "protocol/wire/permissions.h"
 #include "proxy/resp/commands/feed_reply.h"
 #include "proxy/resp/commands/keys_reply.h"
 #include "proxy/resp/metrics.h"
@@ -475,6 +477,9 @@ void Pipeline::ReadFeed(PendingReply& pending_reply) {
       {asked.feed_cursor, asked.limit, wait_ms * 1ms},
       [this, &pending_reply, &asked, wait_ms](Status status, const FeedPage& page) {
         if (wait_ms > 0) pending_reply.arrived = loop_.now();
+        const wire::Denial denial =
+            asked.login ? wire::DenyRead(asked.login->user(), asked.bounds) : std::nullopt;
+        if (denial) status = {Status::Code::kDenied, *denial};
         if (status.ok() && page.changes.empty() && asked.block_ms > 0 && may_block_ && !dropping_ &&
             !refusing_) {
           asked.feed_cursor = page.cursor;
