@@ -80,6 +80,11 @@ The operator adds the new one as the second everywhere, then swaps them, then re
 
 The second is marked by `also:`. A plain second line would have split the secrets that `base64` has wrapped, and made their short last line a secret of its own.
 
+## The freeze
+
+Golden bytes for each message would need a filled sample of each, and would miss two flags that change places. So the test derives a listing from the codec: each struct's fields with their names and types, and each enum's values.
+It finds messages that it has not been told of by reading the headers. Only what is encoded by hand has golden bytes. The handshake's proofs and verdict, and the replies to verbs, have neither.
+
 ## Trials
 
 `benchmarks/upgrade.py` upgrades a loaded cluster node by node, goes back, goes forward and finishes, under the old build's C++ client. The commit "Try a release with wire 11 and level 2" is a new program for it.
