@@ -232,9 +232,11 @@ The nodes' trace showed two faults, both left over from the load before the run.
 | Before | 62, 102 | 7,384; 48,493 |
 | Never freeing anything | 1,064 (the host was short of CPU), 568 | 1,006,720; 463,355 |
 | Both remedies | 111, 22, 50 | 44,150; 0; 0 |
+| The same, with the extent in place (below) | 13, 32, 17 | None |
 
-The last row is from another machine of the kind, whose disk gave 535 MB/s after those runs. The remedies were measured only together. The time in discards fell from up to 1,650 ms a second to at most 150.
+The third row is from another machine of the kind, whose disk gave 535 MB/s after those runs. The remedies were measured only together. The time in discards fell from up to 1,650 ms a second to at most 150.
 **One run of three is still not held.** It missed in two seconds of its first nine, while the device was still slow after the load.
+The fourth row's machine wrote 2.4 to 4.8 GB/s for 15 s without slowing, so that row does not show the remedies' worth. No higher rate was tried.
 
 I had expected discards to be the whole cause. Never freeing is far worse, presumably since a discard also empties the cache.
 

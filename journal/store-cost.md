@@ -98,7 +98,8 @@ The first column is one machine with files in memory, 22 ranges and 100,000 writ
 I expected a tenth from the second row. Shared cache lines were not what made the verb thread dear with many ranges, or not at that rate.
 
 **Ranges still cost.** On an idle machine at 135,000 writes/s, with only the first row, 225 replicas cost 7.9 CPU-seconds for a million operations and 22 cost 4.3.
-The small ranges merged meanwhile and the large did not, and the one lane fell behind. Without merges the ratio is 1.6, so the aim of 1.2 is missed.
+The small ranges merged meanwhile and the large did not, and the one lane fell behind. With all rows, two lanes, and four million keys in place of ten, the figures were 8.5 and 5.9.
+That is a ratio of 1.45, so the aim of 1.2 is missed. Each is one run. The extra nanoseconds were 1,600 in calls, 1,170 in flushes (eleven times as many), 1,060 in verbs and 870 in merges.
 
 Not built:
 
