@@ -175,6 +175,59 @@ TEST_F(Scenario, AFeedFollowsKeysThatWereSplitOffMovedAndJoinedBeforeAPowerCut) 
   EXPECT_EQ(feed.CatchUp(cut.cursor), Code::kInvalid);
 }
 
+// The flush has one value to write, and so ends long before the log's file does.
+TEST_F(Scenario, AFeedSurvivesAPowerCutRightAfterACheckpoint) {
+  Settings settings = SettingsOf(3);
+  settings.replica = {.memtable_size = 64 * kMiB, .journal_size = kGiB};
+  settings.arena = {.budget = 64 * kMiB, .log_budget = 32 * kMiB};
+  Scene scene(settings);
+  Feed feed(scene);
+  scene.Pass(3s);
+  for (int i = 0; i < 90; ++i) scene.Put("a", std::string(128 * kKiB, 'v'));
+  scene.Pass(200ms);
+  for (const size_t memory : {0, 1, 2}) {
+    replica::Replica& copy = *scene.memory(memory).service()->Find(scene.first.range.id);
+    const Position end = copy.contents()->applied();
+    ASSERT_FALSE(copy.FlushTo(end));
+    while (copy.saved_position() < end) scene.Pass(10us);
+    scene.memory(memory).CutPower();
+  }
+  for (const size_t memory : {0, 1, 2}) scene.memory(memory).Start();
+  scene.Pass(3s);
+  EXPECT_EQ(feed.CatchUp(), Code::kOk);
+  EXPECT_EQ(feed.keys.size(), 90);
+}
+
+TEST_F(Scenario, AFeedPassesTheSealOfARangeWhoseCopyHasRestartedUnburied) {
+  Scene scene(SettingsOf(6));
+  Feed feed(scene);
+  scene.SealAndStop("v");
+  scene.Pass(2s);
+  scene.Put("y", "v");
+  scene.memory(2).Kill();
+  scene.memory(3).Start();
+  EXPECT_EQ(feed.CatchUp(), Code::kOk);
+  EXPECT_THAT(feed.keys, ElementsAre("x", "y"));
+}
+
+TEST_F(Scenario, AFeedShowsThatAKeyHasExpiredByJoiningARangeWithALaterTime) {
+  Scene scene(SettingsOf(3));
+  const Route upper = scene.Call(wire::Split{"m"}).value();
+  Feed feed(scene, {.start = "m"});
+  Operation put{
+      .kind = Operation::Kind::kPut, .expiry = Operation::Expiry::kAfter, .expiry_ms = 100};
+  for (const char* key : {"x", "a"}) {
+    put.key = key;
+    ASSERT_EQ(scene.Write({put}), Code::kOk);
+  }
+  scene.Pass(200ms);
+  ASSERT_EQ(scene.Get("a"), "no value");
+  ASSERT_TRUE(scene.Call(wire::Join{upper.range.id}));
+  ASSERT_EQ(scene.Get("x"), "no value");
+  EXPECT_EQ(feed.CatchUp(), Code::kOk);
+  EXPECT_THAT(feed.keys, ElementsAre("x", "m"));
+}
+
 TEST_F(Scenario, AnEmptyPageIsNotOnTheWordOfAnOwnerThatMayBeDeposed) {
   Scene scene(SettingsOf(3));
   Feed feed(scene);
