@@ -120,7 +120,8 @@ class MemoryNode final : public Node {
   replica::Service* service() const { return service_.get(); }
   // How many faults so far may have cost it what it had acknowledged.
   uint64_t loss_count() const { return loss_count_; }
-  // Whether its disks were ever replaced, damaged, filled or made to fail.
+  // Whether its disks were ever replaced, damaged, filled, made to fail or declared lost.
+  void NoteDeclaredLost() { had_disk_fault_ = true; }
   bool had_disk_fault() const { return had_disk_fault_; }
 
   // Whether it runs, with so much memory for logs in use that writes are about to be paced.
