@@ -80,6 +80,7 @@ With 3,000 ranges on four lanes, on the same cores and with standbys slowed down
 - **That one turn could confirm a lane's ranges.** With 750 of them it took about 5 ms. It now takes 64 in a turn.
 - **That the feed's files made a small disk refuse puts.** The same load did so without a feed. I next blamed spare files, and it did so without those too. It stopped once the writes began after the owner's first seconds, in which all versions are kept.
 - **That a blocked read could give its load back by its own arithmetic.** Meanwhile the lane had begun to count only part of a load. The sum went below zero, and large reads on that lane waited for ever. One function does it now.
+- **That a blocked read could keep its progress to itself.** On a quiet interval of a busy range, the reader's own cursor grew older than the retention while it waited. A broken connection then expired it. Such a wait now ends after ten seconds.
 - **That the log always has three copies.** A replica that catches up from a checkpoint skips a stretch. In one seed the second copy then got an old disk and the third was declared lost, and the feed rightly expired.
 
 ## What the tests catch
@@ -103,4 +104,5 @@ In a third of the simulator's seeds, a reader rebuilds an interval and compares 
 - Only a drain copies the files. Those on a lost disk are not made again, and the scrub does not read them.
 - On a disk that is over seven eighths full, the log goes at each flush, so even a reader that keeps up may expire.
 - Files are removed by their node's wall clock. One wrong clock costs one copy.
+- A purge removes whole files. So it can expire an absent reader that had only records without changes left to read.
 - A recovery expires a cursor at once, although the changes up to the loss may still be there.

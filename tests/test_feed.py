@@ -73,6 +73,10 @@ def test_a_blocked_read_ends_with_a_change_or_its_time(new_cluster):
         assert client.execute_command("FEED", "READ", cursor, "BLOCK", 1100)[1] == []
         client.set("b1", "v")
         assert blocked.result()[1] == [[b"set", b"b1", b"v", None, 1]]
+    cursor, _ = catch_up(client, cursor)
+    client.set("outside", "v")
+    moved, changes = client.execute_command("FEED", "READ", cursor, "BLOCK", 0)
+    assert changes == [] and moved != cursor
     # Large reads wait for room on their lane, which the blocked ones must have left as it was.
     client.set("large", bytes(100_000))
     assert [len(client.get("large")) for _ in range(2)] == [100_000] * 2

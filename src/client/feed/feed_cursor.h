@@ -4,6 +4,10 @@
 
 namespace weir::client {
 
+// A cursor also moves past other keys' changes, and its reader must get it before those are gone.
+// So a wait in which it has moved ends after this time.
+inline constexpr Duration kMovedCursorWaitMax = 10s;
+
 // All that any client needs to go on reading a feed. No node keeps anything for a reader.
 struct FeedCursor {
   // Keys that were in one range at their place.

@@ -45,7 +45,7 @@ void FeedReading::Start() {
 
 void FeedReading::PollAgain() {
   const Instant now = reads_.loop().now();
-  is_last_ = now >= deadline_;
+  is_last_ = now >= deadline_ || (has_moved_ && now >= began_ + kMovedCursorWaitMax);
   const bool confirms = is_last_ || now >= confirmed_at_ + kConfirmationPeriod;
   if (confirms) confirmed_at_ = now;
   poll_.Start(confirms ? FeedPoll::Purpose::kConfirm : FeedPoll::Purpose::kLook);
@@ -152,6 +152,7 @@ Status FeedReading::Take(const Call& call) {
   }
   if (call.turn && cut != part.place) served_count_ = *call.turn + 1;
   part.place = cut.value_or(reply.next);
+  has_moved_ = true;
   is_full_ = cut || changes_.size() >= limit_ || size_ >= kPageSize;
   if (cut) return {};
   if (reply.at_end && has_until_) return kPastUntil;

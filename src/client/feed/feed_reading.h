@@ -74,6 +74,7 @@ class FeedReading final : public Reads::Job {
   std::vector<Change> changes_;  // They point into the calls.
   size_t size_ = 0;
   bool is_full_ = false;
+  bool has_moved_ = false;
   Lifetime lifetime_;
 };
 

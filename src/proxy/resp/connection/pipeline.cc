@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/feed/feed_cursor.h"
 #include "common/base/check.h"
 #include "common/base/histogram.h"
 #include "common/base/quota.h"
@@ -476,15 +477,20 @@ void Pipeline::ReadFeed(PendingReply& pending_reply) {
   large_store_.ReadFeed(
       {asked.feed_cursor, asked.limit, wait_ms * 1ms},
       [this, &pending_reply, &asked, wait_ms](Status status, const FeedPage& page) {
-        if (wait_ms > 0) pending_reply.arrived = loop_.now();
         const wire::Denial denial =
             asked.login ? wire::DenyRead(asked.login->user(), asked.bounds) : std::nullopt;
         if (denial) status = {Status::Code::kDenied, *denial};
+        const Instant now = loop_.now();
+        if (page.cursor != asked.feed_cursor) {
+          const Duration left = pending_reply.arrived + client::kMovedCursorWaitMax - now;
+          asked.block_ms = std::min<uint64_t>(asked.block_ms, std::max(left, 0ns) / 1ms);
+        }
         if (status.ok() && page.changes.empty() && asked.block_ms > 0 && may_block_ && !dropping_ &&
             !refusing_) {
           asked.feed_cursor = page.cursor;
           return ReadFeed(pending_reply);
         }
+        if (wait_ms > 0) pending_reply.arrived = now;
         OnAnswer(pending_reply, status, [&](Writer reply) { WriteFeedPage(reply, page); });
       });
 }

@@ -35,7 +35,7 @@ class Feed {
 
   Code Read(uint64_t limit, std::optional<std::string_view> until = {}) {
     return Await([&](Store& store) {
-      store.ReadFeed({cursor, limit, 0ms, until}, [this](Status status, const FeedPage& page) {
+      store.ReadFeed({cursor, limit, wait, until}, [this](Status status, const FeedPage& page) {
         code_ = status.code;
         if (status.ok()) cursor = page.cursor;
         caught_up_ = page.caught_up;
@@ -58,6 +58,7 @@ class Feed {
 
   std::string cursor;
   Names keys;
+  std::chrono::milliseconds wait{};
 
  private:
   Code Await(const std::function<void(Store&)>& call) {
@@ -226,6 +227,18 @@ TEST_F(Scenario, AFeedShowsThatAKeyHasExpiredByJoiningARangeWithALaterTime) {
   ASSERT_EQ(scene.Get("x"), "no value");
   EXPECT_EQ(feed.CatchUp(), Code::kOk);
   EXPECT_THAT(feed.keys, ElementsAre("x", "m"));
+}
+
+TEST_F(Scenario, AFeedsLongWaitEndsOnceItsCursorHasMoved) {
+  Scene scene(SettingsOf(3));
+  Feed feed(scene, {.start = "m"});
+  feed.wait = 30s;
+  for (const bool moves : {false, true}) {
+    if (moves) scene.Put("a", "v");
+    const Duration began = scene.now();
+    EXPECT_EQ(feed.Read(1), Code::kOk);
+    EXPECT_EQ((scene.now() - began) / 1s, moves ? 10 : 30);
+  }
 }
 
 TEST_F(Scenario, AnEmptyPageIsNotOnTheWordOfAnOwnerThatMayBeDeposed) {
