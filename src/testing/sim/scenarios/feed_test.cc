@@ -181,6 +181,7 @@ TEST_F(Scenario, AFeedSurvivesAPowerCutRightAfterACheckpoint) {
   Settings settings = SettingsOf(3);
   settings.replica = {.memtable_size = 64 * kMiB, .journal_size = kGiB};
   settings.arena = {.budget = 64 * kMiB, .log_budget = 32 * kMiB};
+  settings.physics.disk_delay = 50ms;
   Scene scene(settings);
   Feed feed(scene);
   scene.Pass(3s);
@@ -191,6 +192,7 @@ TEST_F(Scenario, AFeedSurvivesAPowerCutRightAfterACheckpoint) {
     const Position end = copy.contents()->applied();
     ASSERT_FALSE(copy.FlushTo(end));
     while (copy.saved_position() < end) scene.Pass(10us);
+    EXPECT_GT(KeptBytes(scene, memory), end);
     scene.memory(memory).CutPower();
   }
   for (const size_t memory : {0, 1, 2}) scene.memory(memory).Start();
