@@ -135,6 +135,7 @@ def test_an_abandoned_feed_expires_and_frees_its_files(new_cluster):
     cursor = open_feed(client, "", "")
     write(client, random_rows(b"a", 1000))
     wait_until(lambda: cluster.metrics("memory-0").get("weir_feed_log_written_bytes_total"))
+    wait_until(lambda: cluster.metrics("compute-0").get("weir_feed_ranges"))
     client.execute_command("SNAPSHOT", "CLOSE", snapshot)
     wait_until(lambda: cluster.metrics("compute-0")["weir_feed_ranges"] == 0)
     wait_until(lambda: not log_files(cluster))
