@@ -87,8 +87,27 @@ One saturated lane, on 12 ranges of three memory nodes, on the busy machine. It 
 | Frames, calls and their encoding | About 750 | 100 | No function has over 2.5% |
 | Routing, admission, the retry table and the state of reads | About 1,200 | 170 | The same |
 
+## Against 0.1.3
+
+Commit 4d27718, which also has the same day's work on memory nodes, took turns with 0.1.3 on an idle machine of 32 cores. The load was [case A](0.2-against-0.1.3.md#method), for 12 s. No answer was wrong.
+
+| | 0.1.3 | 4d27718 |
+| --- | --- | --- |
+| Thousand writes/s | 849, 821, 918 | 1,443, 1,162, 1,129 |
+| CPU-s per million, all nodes | 11.1, 9.7, 9.4 | 6.8, 8.0, 8.2 |
+| Of that, compute nodes | 3.6, 3.6, 3.3 | 2.7, 3.1, 3.1 |
+| Median write, ms | 6.1, 6.9, 6.5 | 7.7, 7.4, 8.4 |
+| Worst write, ms | 1,197, 1,150, 1,560 | 75, 65, 62 |
+| Refused writes | 19,718, 36,973, 9,232 | None |
+| Seconds that the cores waited for the host's, in the whole round | 11, 58, 20 | 5, 36, 58 |
+
+By the medians that is 1.37 times the peak at 83% of the CPU, where the aim was twice at half. The busiest lane seems to set the peak. With twice the window, on 36 ranges, the rate was 1,287,000,
+the busiest lane 91% busy and the busiest call thread 72%. Lanes then cost 5,980, about twice the figure above. That difference was not profiled.
+
+`benchmarks/stalls.py` had no late or refused write in 12 stalls of a compute node, nor with a memory node stalling too. The worst write took 34 ms.
+
 ## Other loads
 
-Lookups of 64 KiB are no longer slower through C++: one node served 10,800 and 14,900 a second with 16 and 256 in flight, and 6,500 and 15,200 through RESP.
+Lookups of 64 KiB from memory were not slower through C++: one node served 10,800 and 14,900 a second with 16 and 256 in flight, and 6,500 and 15,200 through RESP.
 
-`time-ordered` is still bounded by one lane, at 340,000 to 390,000 writes/s on the idle machine. Only a range with several owners would lift that.
+`time-ordered` is still bounded by one lane, at 365,000 writes/s on the idle machine. Before this work one run carried 393,000, with refusals, as the network loop then did that lane's sends. Only a range with several owners would lift that.
