@@ -54,7 +54,26 @@ A deadline by the wall clock would let one wrong clock expire a feed. A timer in
 
 ## Measurements
 
-`benchmarks/feed.py` runs the ledger. Here four nodes, the generator and the reader shared three cores of a busy machine, with files in memory. It ran at 40,000 SETs a second on 16 ranges, once, and the store grew from row to row.
+`benchmarks/feed.py` runs the ledger for 7 s in each row, always in this order and on one growing store. These are three runs of 009708d on an idle 32-core machine, with three nodes of each kind.
+Disk bytes are those of all three copies.
+
+| Load | Feed | Nodes' CPU, s for a million operations | Disk bytes for each user byte | Write p99, ms | Worst write, ms |
+| --- | --- | --- | --- | --- | --- |
+| 700,000 SETs/s, `--ack memory`, files in memory | None | 5.7 to 6.1 | 5.3 to 5.4 | 6.5 to 6.8 | 13 to 15 |
+| | Not read | 6.3 to 6.5 | 7.9 to 8.0 | 6.4 to 6.6 | 13 to 16 |
+| | Three readers | 7.4, 7.5, 10.5 | 8.6 to 8.8 | 7.7 to 10.5 | 13 to 29 |
+| 200,000 SETs/s, `--ack disk`, one disk for all nodes | None | 14.7 to 15.5 | 5.7 to 6.1 | 9.2 to 9.8 | 15 to 18 |
+| | Not read | 15.1 to 15.7 | 10.6 to 11.3 | 13 to 15 | 19 to 29 |
+| | One reader | 13.7 to 15.9 | 7.5 to 11.4 | **41 to 52** | **52 to 95** |
+
+The three readers followed 1.06 million changes a second, 20 to 24 ms behind in the median and 199 ms at worst. They caught up at 3.7 to 4.3 million a second.
+The one reader caught up from the real disk at 0.64 to 1.1 million. No run had the full 1.8 million writes a second.
+
+**The last row breaks the 50 ms promise,** with 171, 22,086 and 16,083 misses. The cause is not known. The one disk took about 700 MB/s from the second row on, and the last row comes last, so it may only show a disk that has fallen behind.
+But reads of the log's files do not give way to the journal either. Running the rows in another order would tell which it is.
+The extra bytes on that disk, 1.6 to 1.8 for each copy, are also above the 1.1 that the format gives and the 0.9 measured in memory. The growing store's merges are counted in them.
+
+In an earlier run, four nodes, the generator and the reader shared three cores of a busy machine, with files in memory. It ran at 40,000 SETs a second on 16 ranges, once, and the store grew from row to row.
 
 | | Nodes' CPU, s for a million operations | p99 and worst write, ms |
 | --- | --- | --- |
