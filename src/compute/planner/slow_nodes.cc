@@ -17,8 +17,8 @@ constexpr double kSlowMsMin = 8;
 // At most one node in so many, which adds a quarter to the others' load.
 constexpr size_t kNodesPerShunned = 5;
 // No node is added once the median one is this busy, and all return if it is that busy.
-constexpr double kBusyShareToShunMax = 0.65;
-constexpr double kBusyShareMax = 0.8;
+constexpr double kBusyShareToShunMax = 0.5;
+constexpr double kBusyShareMax = 0.6;
 // Until a node may give its place to another, and until it returns anyway if it seems well.
 constexpr Duration kShunTimeMin = 20s;
 constexpr Duration kShunTime = 5min;
