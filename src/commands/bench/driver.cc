@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "common/base/trace.h"
 #include "common/base/keys.h"
 
 namespace weir::bench {
@@ -72,7 +71,7 @@ void Driver::Write(Id id, Flight& flight) {
   flight.claim.ticket = trips.checker().BeginWrite(flight.claim.slot, version);
 
   const std::string_view name = trips.Name(key);
-  const auto done = [this, id](Status status) { if (const Request& r = flights_[id].request; r.kind == kWrite && r.due != Instant()) { const Instant t = Now(); trace::Write(t.time_since_epoch().count(), (t - r.due).count()); } OnAnswer(id, status, {}); };
+  const auto done = [this, id](Status status) { OnAnswer(id, status, {}); };
   if (version == kAbsent) return store_.Erase(name, done);
   const std::string_view value = values_.Make(trips.Salt(key), version);
   flight.size = name.size() + value.size();

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "common/base/trace.h"
 #include "common/base/prefetch.h"
 
 namespace weir::rpc {
@@ -41,7 +40,6 @@ bool Caller::OnFrame(std::string_view frame) {
   }
   last_heard_ = loop_.now();
   ++reply_count_;
-  if (const Pending* p = pending_.Find(id)) { const int64_t t = loop_.now().time_since_epoch().count(); trace::Reply(this, endpoint_.address, int(endpoint_.service), p->traced % 64, t, t - p->traced); }
   replies_size_ += sizeof(uint32_t) + frame.size();
   if (pending_.Find(id) != nullptr) pending_.Take(id).done(code, body);
   return true;

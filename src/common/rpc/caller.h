@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "common/base/trace.h"
 #include "common/base/slot_table.h"
 #include "common/io/loop/loop.h"
 #include "common/rpc/channel.h"
@@ -44,7 +43,6 @@ class Caller final : Channel::Receiver {
           done(result);
         });
     const auto type = static_cast<uint32_t>(Request::kType);
-    pending_.Find(id)->traced = loop_.now().time_since_epoch().count() / 64 * 64 + type;
     const size_t size =
         sheddable == Sheddable::kNo
             ? channel_->Send(type, id, request)
@@ -87,7 +85,6 @@ class Caller final : Channel::Receiver {
         : subject(its_subject), done(std::move(callback)) {}
 
     const void* subject;
-    int64_t traced = 0;
     absl::AnyInvocable<void(Code, std::string_view)> done;
   };
 

@@ -5,7 +5,6 @@
 
 #include <set>
 
-#include "common/base/trace.h"
 #include "common/base/counter.h"
 #include "compute/owner/feed/lane_poll.h"
 #include "compute/owner/gauges.h"
@@ -361,7 +360,6 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     }
     Claim& claim = ClaimFor(request);
     standbys_.SettleIn(claim.id());
-    trace::Log("M %lu", uint64_t(claim.id()));
     // Once its fences have left, a stall of this lane holds the range up.
     if (request.optional && claim.log() == nullptr) {
       standbys_.Cover({request.range, request.epoch + 1, lane_.options.lane_id});
@@ -389,7 +387,6 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       if (log == nullptr || log->epoch() >= epoch) return;
     }
     alarms.Add();
-    trace::Log("A %s %lu", owner.address.c_str(), uint64_t(range.id));
     standbys_.StandIn(range.id, covered.home);
     move_feed_.Publish({{range, epoch + 1, lane_.options.lane_id}, /*tentative=*/true});
     OnVacancy(range, epoch);
@@ -492,7 +489,6 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
 
   void OnServing(Claim& claim) override {
     unsettled_.erase(claim.id());
-    trace::Log("O %lu", uint64_t(claim.id()));
     // Any that start inside were joined away. They would hide it until they found that out.
     for (auto it = serving_.lower_bound(claim.bounds().start);
          it != serving_.end() && claim.bounds().Contains(it->first); ++it) {

@@ -8,7 +8,6 @@
 #include <utility>
 #include <vector>
 
-#include "common/base/trace.h"
 #include "common/base/check.h"
 #include "common/base/counter.h"
 #include "common/base/histogram.h"
@@ -132,7 +131,6 @@ class GroupJournal final : public Journal {
     if (status.ok() && !entries_.empty()) {
       const Instant began = std::chrono::steady_clock::now();
       status = writer_.Commit(unwritten_);
-      if (auto d = std::chrono::steady_clock::now() - began; d > 10ms) trace::Log("J %.1Lf", d / 1.0ms);
       commit_lengths.Observe(std::chrono::steady_clock::now() - began);
     }
 

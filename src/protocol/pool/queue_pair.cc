@@ -4,7 +4,6 @@
 
 #include "common/base/check.h"
 #include "common/base/fifo.h"
-#include "common/base/trace.h"
 #include "common/rpc/channel.h"
 #include "protocol/pool/verb_format.h"
 
@@ -91,7 +90,6 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     bool batch_flushes = false;
     Fifo<Sent> batches;
     size_t transfer_size = 0;  // Of those.
-    Fifo<int64_t> t1, t2;
     Fifo<Posted> posted;
     Fifo<Tag> flushes;          // Accepted, and waiting for the disk.
     Fifo<size_t> flush_counts;  // How many of those each batch with the flag has.
@@ -120,7 +118,6 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
                        link.batch_transfer_size, loop_.now()});
     link.transfer_size += link.batch_transfer_size;
     link.batch.Clear();
-    link.t1.Push(loop_.now().time_since_epoch().count());
     if (link.batch.capacity() > 4 * kBatchBytesGoal) link.batch = Buffer();
     link.batch_verb_count = link.batch_transfer_size = 0;
   }
@@ -152,7 +149,6 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     link_->transfer_size -= batch.transfer_size;
     round_trip_ += std::min<Duration>(loop_.now() - batch.at - round_trip_, kRoundTripRiseMax) /
                    kRoundTripSampleCount;
-    { const int64_t t = loop_.now().time_since_epoch().count(), s = link_->t1.Pop(); trace::Reply(this, endpoint_.address, 2, 1, t, t - s); if (batch.flushes) link_->t2.Push(s); }
     const size_t flushes_before = link_->flushes.size();
     size_t foreseen = 0;
     for (size_t index = 0; index < batch.verb_count;) {
@@ -194,7 +190,6 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     }
     const VerbStatus status = durable ? VerbStatus::kOk : VerbStatus::kDiskFailed;
     for (; batch_count > 0; --batch_count) {
-      { const int64_t t = loop_.now().time_since_epoch().count(); trace::Reply(this, endpoint_.address, 2, 2, t, t - link_->t2.Pop()); }
       for (size_t left = link_->flush_counts.Pop(); left > 0; --left) {
         if (left > kForeseenCount) listener_.Foresee(link_->flushes.items()[kForeseenCount]);
         listener_.OnCompletion({Verb::kFlush, status, link_->flushes.Pop()});

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <thread>
 
-#include "common/base/trace.h"
 #include "common/base/check.h"
 #include "common/base/clock.h"
 #include "common/base/counter.h"
@@ -148,7 +147,7 @@ Duration EpollLoop::SpacingForSends() const {
   if (!has_many_peers()) return 0ns;
   // A network loop makes most of its sends later in the period.
   const int64_t count = std::max(send_count_, relays() ? send_count_before_ : 0);
-  return std::min(count * kTimePerSend * std::array{10, 6, 15}[trace::Factor(1, 3)] / 10, pacer_.spacing_max() * 5 / 2);
+  return std::min(count * kTimePerSend, pacer_.spacing_max() * 5 / 2);
 }
 
 bool EpollLoop::AwaitPeriod() {

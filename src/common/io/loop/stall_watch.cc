@@ -9,7 +9,6 @@
 #include <cstring>
 #include <ctime>
 
-#include "common/base/trace.h"
 #include "common/base/counter.h"
 
 namespace weir::io {
@@ -22,7 +21,6 @@ constexpr Duration kSamplePeriod = 2ms;
 
 Counter stalls("weir_loop_stalls_total", "Times that a loop kept its work waiting for over 10 ms.");
 
-thread_local Duration last_runnable;
 std::string ThreadName() {
   char name[16] = "";
   prctl(PR_GET_NAME, name);
@@ -64,7 +62,7 @@ void StallWatch::OnPaused(Instant due, Instant now) {
 
 void StallWatch::OnTurnBegun(Instant due) {
   const Instant now = begun_ = loop_.now();
-  const Instant wanted = std::min(due, now - (last_runnable = Sample(now)));
+  const Instant wanted = std::min(due, now - Sample(now));
   lateness_ += now - std::max(wanted, free_since_);
 }
 
@@ -79,7 +77,6 @@ void StallWatch::OnTurnEnded(Instant now) {
 
 void StallWatch::Report(Duration turn_length) {
   stalls.Add();
-  { const Usage u = ReadUsage(); trace::Log("T %s %.1f %.1f %.1f %.1f", name_.c_str(), Ms(lateness_), Ms(turn_length), Ms(u.running - usage_.running), Ms(u.runnable - usage_.runnable + last_runnable)); }
   const Duration length = lateness_ + turn_length;
   if (quiet_timer_.armed()) {
     ++unlogged_count_;

@@ -162,7 +162,6 @@ bool IsAcknowledged(const FileDescriptor& socket) {
 
 void TuneConnection(const FileDescriptor& socket, bool own_protocol) {
   SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  if (const char* cc = getenv("WEIR_CC")) setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, cc, strlen(cc));
   SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, own_protocol ? 5 : 60);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, own_protocol ? 1 : 5);

@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "common/base/trace.h"
 #include "common/base/counter.h"
 #include "protocol/wire/replica_calls.h"
 
@@ -66,7 +65,6 @@ void OwnerWatch::AnswerBeats(Owner& owner) {
 }
 
 Duration OwnerWatch::PatienceWith(const Owner& owner) const {
-  if (const int f = trace::Factor(0, 3)) return f == 1 ? 12ms : 35ms;
   const double busyness = std::clamp(
       (lane_.loop.busy_share() - kBusyShareLow) / (kBusyShareHigh - kBusyShareLow), 0.0, 1.0);
   return duration_cast<Duration>(
@@ -96,7 +94,6 @@ void OwnerWatch::Look(Owner& owner) {
   std::erase_if(owner.untaken, [&](RangeId id) {
     const wire::CoveredRange& range = owner.ranges.at(id);
     if (!MostHaveAnswered(range.route.range.replicas, *owner.suspected_at)) return false;
-    trace::Log("P %.1Lf %.1Lf", (now - *owner.heard_at) / 1.0ms, patience / 1.0ms);
     alarm_(range, Cause::kSilent);
     return true;
   });
@@ -131,7 +128,6 @@ void OwnerWatch::HearOfStuckRanges(Owner& owner, std::span<const wire::StuckRang
         replicas, [&](const std::string& node) { return IsPrompt(owner, node); });
     owner.counts_as_late |= std::cmp_greater(lag_us, owner.least_patience / 1us);
     if (prompt_count > replicas.size() / 2 && std::cmp_greater(lag_us, PatienceWith(owner) / 1us)) {
-      trace::Log("Q %.1f %.1Lf", lag_us / 1e3, PatienceWith(owner) / 1.0ms);
       alarm_(covered->second, Cause::kStuck);
     }
   }
