@@ -35,8 +35,14 @@ from the wall clock, so that all nodes agreed. That compares settings under the 
 | C | | | 1 | 15, 439 | 2.0 | 1,610 | 2.9, 7.0 | |
 | D | 20 + 40 | With slow nodes emptied; 60 million keys, 90 s | 1 | 17, 224 | 0.85 | 1,029 | 2.5, 6.5 | 14, 2.7 |
 | E | 20 + 40, older processors | The same, in slices | 1 | 22, 695 | **7.1** | 0.7% | 4.0, 8.7 | 18, 4.6 |
+| F | 20 + 40 | a9acd10, with no patch and its defaults | 1 | 25, 677 | **10.1** | 0.62% | 3.6, 7.5 | 20, 2.5 |
+| F | | Again | 1 | 25, 622 | **6.3** | 0.18% | 3.6, 7.4 | 20, 2.4 |
+| F | | No node is emptied unless the rest are at most half busy | 1 | 23, 594 | **4.8** | 0.06% | 3.7, 7.6 | |
+| F | | The same | 2 | 33, 612 | **15.8** | 0 | 5.8, 8.7 | 18, 2.0 |
+| F | | The same, with faults | 1 | 24, 655 | **6.3** | 0.54% | 3.5, 7.6 | |
+| F | | A long period's turns are no backlog | 1 | 29, 736 | **20**; 9 on the median load machine | 0.01% | 3.8, 7.7 | Not run |
 
-One run each on B and E was lost, because loading took longer than I had allowed. A new cluster loads only 0.7 to 1.3 million keys a second there, since each generator's window waits for the slowest owner.
+One run on F was lost because the generators started before the cluster was founded. One run each on B and E was lost, because loading took longer than I had allowed. A new cluster loads only 0.7 to 1.3 million keys a second there, since each generator's window waits for the slowest owner.
 
 ## Where writes wait
 
@@ -100,6 +106,19 @@ empties at most a fifth of the nodes, and keeps them empty for minutes. An empty
 Weir's late share was 1.15 times the wire model's on C without this, and 0.32 times on D with it. These are different machines, and a third of C's slices had no standbys, so the gain is not measured cleanly.
 On D the late writes were spread over all owners.
 
+Most of F's machines were slow. Emptying three of them left the others up to 82% busy, so the limits on the median lane's busy share fell from 65% and 80% to 50% and 60%. One run followed, and it was a little better.
+
+## The result
+
+**The peak is not held, and on slow hosts Weir is worse than the wire model.** On F it missed at least twice the model's share in every run. Its median write is 5 ms slower, its compute machines use about two cores,
+and neither standbys nor moves help where no lane has time to spare. On D, where lanes were about 45% busy, it missed a third of the model's share. So a lane's CPU for each send and request is now the lever.
+
+Lanes that were at most 76% busy on average refused writes. I suspect that a 5 ms period's several turns made a lane think that it was behind, so that it counted the network's delay as a queue. The last run excuses
+those turns. It refused fewer although the hosts were worse, but that is one run, and the change has no test.
+
+In the run with faults, a compute node and a memory node were cut off for 10 s, and later another pair lost power. The worst waits in those seconds were about 380 and 680 ms, where the seconds around them had 140 to 430.
+No write was unknown.
+
 ## Through the Redis protocol
 
 | Set | Path | Carried, thousand writes/s | Median, ms | Missed, % | Refused, % |
@@ -109,6 +128,9 @@ On D the late writes were spread over all owners.
 | D | Proxies of two lanes; 160 deep pipelines | 1,540 | 133 | 84 | 13 |
 | E | 0e314e2; 15,000 connections, in batches of 12 | 1,080 | 2,617 | 100 | 0.03 |
 | E | 0e314e2; 320 deep pipelines | 890 | | 75 | 31 |
+| F | 36,000 connections, in batches of 12 | 930 | 4,094 | 100 | 0.6 |
+
+**The last three rows had no thread short of CPU,** and more connections changed nothing. So some bound in the proxy probably limits it when round trips are long. The first row's build, on quicker hosts, did not meet it. It is not traced.
 
 In the first row a proxy's call to an owner took 21 ms, as the C++ client's did. The load machines were short of CPU, at under four commands to a loopback packet.
 Going straight to a node doubles its bytes, and round trips between nodes rose to 46 ms.
