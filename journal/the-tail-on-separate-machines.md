@@ -131,6 +131,7 @@ No write was unknown.
 | F | 36,000 connections, in batches of 12 | 930 | 4,094 | 100 | 0.6 |
 
 **The last three rows had no thread short of CPU,** and more connections changed nothing. So some bound in the proxy probably limits it when round trips are long. The first row's build, on quicker hosts, did not meet it. It is not traced.
+The suspect is the lane's throttle. Once engaged it aims at the quickest answer ever plus 14 ms, which is less than the usual 25 to 30 there, and it cuts a connection's exempt load to less than one batch.
 
 In the first row a proxy's call to an owner took 21 ms, as the C++ client's did. The load machines were short of CPU, at under four commands to a loopback packet.
 Going straight to a node doubles its bytes, and round trips between nodes rose to 46 ms.
