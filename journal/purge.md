@@ -38,8 +38,14 @@ At first a node flushed all its memtables at once, and rewrote at the pace of ot
 | Purge | 20, 36, 19 | 35, 57, 36 | 0, 1,375, 0 |
 
 The stores of the second row also had expired keys left from an earlier load. Now the flushes go at 32 MiB a second, and a node that takes writes rewrites at 16, beside its other merges. It hurries if that holds writes back.
-With 400,000 keys a purge then took 18 s, and the run wrote 4.8 bytes to disk for each of the user's, against 4.3 to 4.6 without. Before, it was 9.6 against 6.6.
-Whether any write is still late is not shown: that machine was short of CPU, and runs without a purge had as many late writes as those with one.
+A first check of that was void, as the machine was short of CPU and all runs had late writes. In a second, on a later program, a purge of a million keys took 21 to 22 s:
+
+| Three runs | p99 of writes, ms | Worst, ms | SETs over 50 ms | Bytes to disk for each of the user's |
+| --- | --- | --- | --- | --- |
+| No purge | 12, 15, 17 | 34, 34, 40 | 0, 0, 0 | 5.9, 5.8, 5.8 |
+| Purge | 24, 20, 12 | 48, 49, 49 | 0, 0, 0 | 6.4, 6.3, 6.1 |
+
+So none was late, but with almost no margin. Which step makes the worst wait was not traced. The journal's new files and the removal of its old ones are the first suspects.
 
 ## What the tests show
 
