@@ -218,6 +218,9 @@ void JobScheduler::AssessDisk(journal::Offset journal_end) {
                                     std::min(tree.whole_file_bytes, tree.garbage_bytes) +
                                     tree.active_bytes + tree.immutable_bytes);
   }
+  // The parts of a split each count a block that they share.
+  stored = std::min(stored, node_.engine->disk_bytes());
+  garbage = std::min(garbage, stored);
   const bool was_full = budget_.verdict().full;
   const DiskBudget::Verdict& verdict =
       budget_.Assess({.disk_bytes = static_cast<double>(node_.disk_bytes()),
