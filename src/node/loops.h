@@ -67,8 +67,7 @@ class Loops {
   io::Credentials credentials_;
   std::deque<io::LoopThread> threads_;
   std::vector<io::EventLoop*> network_loops_;
-  std::jthread rereader_ =
-      io::KeepRereading({credentials_.secret, credentials_.password}, credentials_.users);
+  std::jthread rereader_ = io::KeepRereading({credentials_.secret, credentials_.password});
 };
 
 }  // namespace weir::node

@@ -4,7 +4,6 @@
 
 #include "common/base/check.h"
 #include "control/admin/console.h"
-#include "control/admin/feed_handover.h"
 #include "control/view/placement.h"
 
 namespace weir::control {
@@ -93,10 +92,6 @@ absl::Status Drain(const Access& access, const std::string& node, Tell tell) {
     left.unsure = empty_looks < kEmptyLooksMin;
     return left;
   }));
-  // One that has failed meanwhile has nothing to give.
-  if (console.survey().FindInventory(node) != nullptr) {
-    WEIR_TRY(HandOverFeedLog(access, console, node, tell));
-  }
   tell(fmt::format("{} is empty. To remove it, stop it and run: {}", node,
                    Command("node lost " + node, access.local_dir)));
   return absl::OkStatus();

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/base/hash.h"
-#include "protocol/topology/votes.h"
 
 namespace weir::lease {
 namespace {
@@ -23,7 +22,9 @@ constexpr Duration kDialSpacing = 20ms;
 constexpr Duration kRegainDelay = 20ms;
 
 bool MostAreIn(const std::vector<std::string>& nodes, const auto& set) {
-  return Votes::Presumed(nodes).QuorumPasses([&](const auto& node) { return set.contains(node); });
+  const size_t count =
+      std::ranges::count_if(nodes, [&](const std::string& node) { return set.contains(node); });
+  return count > nodes.size() / 2;
 }
 
 // True at most once in each `spacing`.
@@ -114,8 +115,8 @@ void LeaseHolder::Doubt(const Route& route) {
 }
 
 void LeaseHolder::SetReluctant(bool reluctant) {
-  if (reluctant_.exchange(reluctant) == reluctant) return;
-  loop_.Post([this] {
+  loop_.Post([this, reluctant] {
+    if (std::exchange(reluctant_, reluctant) == reluctant) return;
     for (auto& [node, link] : links_) Beat(link);
   });
 }

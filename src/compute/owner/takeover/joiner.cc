@@ -138,9 +138,7 @@ void Joiner::ReadJoinPayload(const Bounds& bounds) {
                        Encoded(state.retries.ToImage()),
                        std::move(rows),
                        state.range.id,
-                       state.position(),
-                       state.feed,
-                       state.level};
+                       state.position()};
       backoff_ = kBackoffMin;
       timer_.After(0s);
     });
@@ -176,7 +174,7 @@ void Joiner::Clear(Epoch lower_epoch, Epoch lower_joined) {
   };
   log_.AfterRound(log_.NextRound(), lifetime_.Guard([this, visit, done](bool ours) {
     clearing_ = ours;
-    if (ours) search_.emplace(lane_, log_.range().bounds, std::vector<std::string>(), visit, done);
+    if (ours) search_.emplace(lane_, std::vector<std::string>(), visit, done);
   }));
 }
 

@@ -47,13 +47,9 @@ void Receipts::IssueForCheckpoint(journal::Journal& journal, RangeId range,
 void Receipts::Issue(journal::Journal& journal, Receipt receipt) {
   receipt.issued_at = journal.end();
   latest_ = receipt;
-  RepeatLatest(journal);
-  NoteLatest(journal);
-}
-
-void Receipts::RepeatLatest(journal::Journal& journal) const {
-  const auto bytes = std::make_shared<std::string>(Encoded(latest_));
+  const auto bytes = std::make_shared<std::string>(Encoded(receipt));
   journal.Append({0, static_cast<uint8_t>(EntryKind::kReceipt), *bytes}, bytes);
+  NoteLatest(journal);
 }
 
 // Not before it is durable, or a new disk id could be on record without the gap entry that precedes

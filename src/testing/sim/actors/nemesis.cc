@@ -225,7 +225,6 @@ bool Nemesis::DeclareExileLost() {
     return false;
   victim.losing = true;
   declared_lost.Add();
-  victim.node->NoteDeclaredLost();
   planner_.SetLost(victim.node->name(), true);
   return true;
 }
