@@ -63,6 +63,19 @@ have starved it under a steady stream of such writes.
 
 The aim was a third. A Redis `DEL` also read its key, so it gains more. The `ledger` run through RESP had too few cores to complete every operation, so its figure is the least certain.
 
+Later runs on 32 cores and a disk, through the C++ client, with a million keys, show less. Each cell has three runs.
+
+| Setting | `ledger` | `expiring` |
+| --- | --- | --- |
+| The default local cluster at 200,000 SETs a second: nodes' CPU | 17.7, 17.5, 18.3 | 18.3, 17.7, 17.6 |
+| Bytes to disk for each of the user's | 8.5, 9.0, 9.4 | 7.4, 7.3, 7.2 |
+| Flushes | 707, 702, 640 | 1,635, 1,149, 1,393 |
+| Worst write, ms | 15, 33, 19 | 28, 53, 41 |
+| One lane on each node and one compute node, offered 250,000: nodes' CPU | 8.9, 9.0, 9.6 | 6.5, 6.9, 8.1 |
+
+So lanes with time to spare save no CPU, and a fifth of the disk's bytes. We guess that their cost follows their turns and not their writes. The doubled flushes and the worse waits were not traced.
+Saturated lanes save 23% by the medians. That is a weak figure: the machine was short of CPU, and both shapes had 9% to 31% of their SETs refused. The aim of a third is not shown for the C++ client.
+
 Only 1% to 3% of the flushed bytes were dropped unread. This load has four hot keys that never expire, and one such value in a file means that a sweep must read it.
 
 ## Wrong guesses

@@ -67,6 +67,9 @@ SET k v PX x -> value is not an integer or out of range
 SET k v EX 10000000000000000 -> invalid expire time in 'set' command
 SETEX k -1 v -> invalid expire time in 'setex' command
 GETEX k EX 0 -> invalid expire time in 'getex' command
+GETEX k EX x -> value is not an integer or out of range
+GETEX missing PXAT -1 -> None
+GETEX missing EX x -> None
 EXPIRE k 9223370399119966 -> invalid expire time in 'expire' command
 EXPIRE k -9999999999999999 -> invalid expire time in 'expire' command
 PEXPIRE k 9223372036854770000 -> invalid expire time in 'pexpire' command

@@ -9,6 +9,10 @@
 #include "protocol/lease/lease_periods.h"
 #include "weir/store.h"
 
+namespace weir::wire {
+struct Stamp;
+}
+
 namespace weir::client {
 
 class Locator;
@@ -24,6 +28,8 @@ class Router : public Store {
   // Whether every callback has run.
   virtual bool idle() const = 0;
   virtual Locator& locator() = 0;
+  // Inside the callback of a Get() that succeeded: where in its range's log the key was read.
+  virtual const wire::Stamp& read_at() const = 0;
 };
 
 // Whether a node that lacks CPU may refuse the router's calls. Its caller may limit them by itself.

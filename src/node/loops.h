@@ -67,7 +67,8 @@ class Loops {
   io::Credentials credentials_;
   std::deque<io::LoopThread> threads_;
   std::vector<io::EventLoop*> network_loops_;
-  std::jthread rereader_ = io::KeepRereading({credentials_.secret, credentials_.password});
+  std::jthread rereader_ =
+      io::KeepRereading({credentials_.secret, credentials_.password}, credentials_.users);
 };
 
 }  // namespace weir::node

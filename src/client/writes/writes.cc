@@ -1,8 +1,8 @@
 #include "client/writes/writes.h"
 
-#include "client/routing/kept_bytes.h"
 #include "common/base/counter.h"
 #include "common/base/hash.h"
+#include "common/base/kept_bytes.h"
 #include "protocol/wire/operations.h"
 
 namespace weir::client {
@@ -19,6 +19,7 @@ constexpr Duration kPromptness = 15ms;
 constexpr std::string_view kFenced = "the node lost its lease before the write was done";
 
 constexpr size_t kInlineSize = 448;
+constexpr uint64_t kShrinkPeriod = 65536;
 
 Counter unknown_writes("weir_client_unknown_writes_total",
                        "Writes whose outcome was never learnt.");
@@ -28,7 +29,7 @@ Counter unknown_writes("weir_client_unknown_writes_total",
 class Writes::Write final : public PendingCall {
  public:
   Write(Writes& writes, std::span<const Operation> steps, size_t size, Allowance& allowance,
-        Callback done)
+        Callback&& done)
       : PendingCall({kRefusedPatience, kUncertainPatience}),
         writes_(writes),
         share_(allowance, size),
@@ -70,7 +71,7 @@ class Writes::Write final : public PendingCall {
   // Sending sooner would be safe, but would only earn a kOutOfOrder.
   bool MayFollow(const Write& before, const Link& link) const {
     if (out_of_order_ && before.number_ == sent_after_ && before.attempt_ < attempt_) return false;
-    return before.given_up_ || before.in_flight_to() == &link;
+    return before.in_flight_to() == &link || before.given_up_;
   }
 
   // The whole rest of the chain must move with this write, so all of it must have been refused.
@@ -107,6 +108,7 @@ class Writes::Write final : public PendingCall {
   }
 
   void OnAnswer(const rpc::Result<wire::Write::Reply>& result) {
+    if (behind_ == nullptr) writes_.chain_ends_.prefetch(group_);
     Code code = result.code;
     const bool refused_for_good = result.ok() && result.reply.outcomes == wire::kRefusedOutcomes;
     std::optional<Status> status;
@@ -239,15 +241,23 @@ size_t Writes::SizeOf(std::span<const Operation> steps) {
 }
 
 void Writes::Start(std::span<const Operation> steps, size_t size, Allowance& allowance,
-                   Callback done) {
+                   Callback&& done) {
   const uint64_t group = Hash(GroupOf(steps.front().key));
-  chain_ends_.prefetch(group);
+  // After a burst the table would stay too sparse for the cache.
+  if (++started_count_ % kShrinkPeriod == 0 && 8 * chain_ends_.size() < chain_ends_.capacity()) {
+    chain_ends_.rehash(0);
+  }
+  Write*& chain_end = chain_ends_[group];
+  if (chain_end != nullptr) {
+    PrefetchLine(chain_end);
+    PrefetchFromTo(&chain_end->number_, &chain_end->attempt_);
+  }
   const auto place = unresolved_.Add(*this, steps, size, allowance, std::move(done));
   Write& write = unresolved_[place];
   write.place_ = place;
   Number(write);
   write.group_ = group;
-  write.before_ = std::exchange(chain_ends_[write.group_], &write);
+  write.before_ = std::exchange(chain_end, &write);
   if (write.before_ != nullptr) write.before_->behind_ = &write;
   dispatcher_.Start(write);
 }
@@ -292,11 +302,11 @@ void Writes::Remove(Write& write) {
   if (write.before_ != nullptr) {
     write.before_->behind_ = write.behind_;
     write.before_->overtaken_ |= write.overtaken_;
-    if (write.before_->in_flight_to() == nullptr) dispatcher_.Wake();
+    dispatcher_.WakeFor(*write.before_);
   }
   if (write.behind_ != nullptr) {
     write.behind_->before_ = write.before_;
-    if (write.behind_->in_flight_to() == nullptr) dispatcher_.Wake();
+    dispatcher_.WakeFor(*write.behind_);
   } else if (write.before_ != nullptr) {
     chain_ends_[write.group_] = write.before_;
   } else {

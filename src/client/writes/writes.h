@@ -33,7 +33,7 @@ class Writes {
   ~Writes();
 
   // Requires steps that passed wire::Validate(), and `size` from SizeOf().
-  void Start(std::span<const Operation> steps, size_t size, Allowance& allowance, Callback done);
+  void Start(std::span<const Operation> steps, size_t size, Allowance& allowance, Callback&& done);
   static size_t SizeOf(std::span<const Operation> steps);
 
   static void Run(Callback& done, Status status, std::span<const Outcome> outcomes = {});
@@ -57,6 +57,7 @@ class Writes {
   io::Timer extension_timer_;
   uint64_t last_number_ = 0;
   uint64_t clock_offset_ = 0;
+  uint64_t started_count_ = 0;
   uint64_t attempt_count_ = 0;
   Slab<Write> unresolved_;
   // The ends of a list of them by number. The lowest is still awaited, and its number is the floor.

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "client/feed/feed_opening.h"
+#include "client/feed/feed_reading.h"
 #include "client/reads/lasting_snapshot.h"
 #include "commands/backup/format.h"
 #include "common/base/check.h"
@@ -21,7 +23,10 @@ constexpr Duration kRetryPause = 50ms;
 absl::StatusOr<Target> Target::Find(const control::Access& access, Duration patience) {
   absl::StatusOr<control::ClusterStatus> status = control::ReadStatus(access);
   WEIR_TRY(status.status());
-  Target target{.access = access, .patience = patience, .ranges = std::move(status->ranges)};
+  Target target{.access = access,
+                .cluster_id = status->record.id,
+                .patience = patience,
+                .ranges = std::move(status->ranges)};
   for (const control::NodeStatus& node : status->nodes) {
     if (node.member.lost) continue;
     if (node.member.role == control::Role::kCompute) {
@@ -42,13 +47,18 @@ absl::StatusOr<Target> Target::Find(const control::Access& access, Duration pati
 }
 
 absl::Status Retries::OnFailure(std::string_view action, Code code, std::string_view why) {
-  if (code != Code::kBusy && code != Code::kUnknown) {
+  const bool awaits_repair = code == Code::kDamaged && target_.persists;
+  if (code != Code::kBusy && code != Code::kUnknown && !awaits_repair) {
     return absl::FailedPreconditionError(fmt::format("cannot {}: {}", action, why));
   }
   if (Now() < deadline_) return worker_pool_.Sleep(kRetryPause);
-  return absl::UnavailableError(fmt::format("could not {} for {}: {}; see `{}`", action,
-                                            FormatDuration(target_.patience), why,
-                                            control::Command("status", target_.access.local_dir)));
+  const std::string complaint =
+      fmt::format("could not {} for {}: {}; see `{}`", action, FormatDuration(target_.patience),
+                  why, control::Command("status", target_.access.local_dir));
+  if (!target_.persists) return absl::UnavailableError(complaint);
+  spdlog::warn("{}", complaint);
+  OnProgress();
+  return worker_pool_.status();
 }
 
 Session::Session(const Target& target, WorkerPool& worker_pool)
@@ -64,7 +74,9 @@ absl::StatusOr<client::SnapshotId> Session::Open(Duration ttl) {
     Finish(status.ok() ? id.Parse(text) : status);
   };
   for (Retries retries(target_, worker_pool_);;) {
-    Await([&] { reads_.Add<client::Opening>(Bounds{}, ttl, allowance_, done).Start(); });
+    Await([&] {
+      reads_.Add<client::Opening>(Bounds{}, ttl, allowance_, done, client::KeepLog::kNo).Start();
+    });
     if (code_ == Code::kOk) return id;
     WEIR_TRY(retries.OnFailure("take a snapshot", *code_, message_));
   }
@@ -106,11 +118,12 @@ absl::Status Session::Read(Bounds interval, uint64_t snapshot, OnPage on_page) {
       }
       if (!rows.empty()) WEIR_TRY(on_page(page.view(), rows));
       retries.OnProgress();
-    } else if (code_ == Code::kExpired) {
+    } else if (code_ == Code::kExpired && snapshot != 0) {
       return absl::UnavailableError(
           "the snapshot ran out, as it could not be renewed within --patience");
     } else {
-      WEIR_TRY(retries.OnFailure("read from key " + Printable(rest->start), *code_, message_));
+      const Code code = code_ == Code::kExpired ? Code::kBusy : *code_;
+      WEIR_TRY(retries.OnFailure("read from key " + Printable(rest->start), code, message_));
     }
   }
   return absl::OkStatus();
@@ -123,6 +136,59 @@ absl::Status Session::ReadRows(Bounds interval,
                 for (const wire::StoredRow& row : rows) WEIR_TRY(on_row(row));
                 return absl::OkStatus();
               });
+}
+
+absl::StatusOr<std::string> Session::OpenFeed() {
+  std::string cursor;
+  const OpenCallback done = [&](Status status, std::string_view text) {
+    cursor = text;
+    Finish(status);
+  };
+  for (Retries retries(target_, worker_pool_);;) {
+    Await([&] {
+      reads_
+          .Add<client::FeedOpening>(Bounds{}, /*snapshot=*/0,
+                                    client::Allowance::Share(allowance_, 0), done)
+          .Start();
+    });
+    if (code_ == Code::kOk) return cursor;
+    WEIR_TRY(retries.OnFailure("take a point", *code_, message_));
+  }
+}
+
+absl::StatusOr<bool> Session::ReadFeed(client::FeedCursor cursor, const client::FeedCursor& until,
+                                       absl::FunctionRef<absl::Status(const Change&)> on_change) {
+  absl::Status saved;
+  bool caught_up = false;
+  const FeedCallback done = [&](Status status, const FeedPage& page) {
+    if (!status.ok()) return Finish(status);
+    for (auto change = page.changes.begin(); change != page.changes.end() && saved.ok(); ++change) {
+      saved = on_change(*change);
+    }
+    caught_up = page.caught_up;
+    Finish(cursor.Parse(page.cursor));
+  };
+  for (Retries retries(target_, worker_pool_); !caught_up;) {
+    WEIR_TRY(worker_pool_.status());
+    Await([&] {
+      reads_
+          .Add<client::FeedReading>(cursor, until, FeedRead{.limit = UINT64_MAX},
+                                    client::Allowance::Share(allowance_, 0), done)
+          .Start();
+    });
+    WEIR_TRY(saved);
+    if (code_ == Code::kOk) {
+      retries.OnProgress();
+    } else if (code_ == Code::kExpired || code_ == Code::kDamaged || code_ == Code::kInvalid) {
+      spdlog::warn("cannot read the changes from key {}: {}", Printable(cursor.interval().start),
+                   message_);
+      return false;
+    } else {
+      WEIR_TRY(retries.OnFailure("read the changes from key " + Printable(cursor.interval().start),
+                                 *code_, message_));
+    }
+  }
+  return true;
 }
 
 void Session::Await(absl::FunctionRef<void()> start) {

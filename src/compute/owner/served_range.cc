@@ -286,6 +286,17 @@ void ServedRange::Serve(rpc::ReplyTo to, const wire::Renew& request) {
   pins_.Renew(request.snapshot) ? ReplyOnceCommitted(to, reply) : ReplyOnceConfirmed(to, reply);
 }
 
+void ServedRange::Serve(rpc::ReplyTo to, const wire::OpenFeed& request) {
+  if (request.snapshot == 0) {
+    if (!RefuseIfForeign(to, request.at)) feed_.Open(to, request.at.position, /*is_pinned=*/false);
+    return;
+  }
+  const log::Pin* pin = log_.state().FindPin(request.snapshot);
+  Covers(pin, request.interval.Intersect(log_.range().bounds))
+      ? feed_.Open(to, pin->position, /*is_pinned=*/true)
+      : ExpireOnceConfirmed(to);
+}
+
 void ServedRange::Serve(rpc::ReplyTo to, const wire::Reconfigure& request) {
   if (request.replicas.size() != wire::kReplicaCount ||
       std::set(request.replicas.begin(), request.replicas.end()).size() != wire::kReplicaCount ||
@@ -326,7 +337,12 @@ void ServedRange::Abort() {
   writes_.Abort();
   reads_.lookups.Abort(log_);
   reads_.scans.Abort(log_);
+  feed_.Abort();
   log_.GiveUpWaiters();
+}
+
+void ServedRange::Serve(rpc::ReplyTo to, const wire::HotKeys& /*request*/) {
+  lane_.server.Reply(to, load_.HotKeys(log_.range().bounds));
 }
 
 wire::OwnedRange ServedRange::Report() const {
@@ -336,13 +352,15 @@ wire::OwnedRange ServedRange::Report() const {
                           .reads = load_.reads(),
                           .busy_key = load_.MedianKey(log_.range().bounds),
                           .starting = !log_.serving(),
-                          .joinable = MayBeSealed(log_.state())};
+                          .joinable = MayBeSealed(log_.state()),
+                          .level = log_.state().level};
   for (const Follower& follower : log_.followers()) {
     if (follower.member() && follower.caught_up()) {
       report.caught_up.push_back(follower.peer().name());
     }
   }
   if (const Follower* learner = log_.learner()) report.learner = learner->peer().name();
+  report.differences = comparer_.differences();
   return report;
 }
 

@@ -1,10 +1,13 @@
 #pragma once
 
+#include "compute/owner/expiry/prepare_purge.h"
 #include "compute/owner/expiry/range_time.h"
+#include "compute/owner/feed/range_feed.h"
 #include "compute/owner/load_meter.h"
 #include "compute/owner/reads/holds.h"
 #include "compute/owner/reads/pins.h"
 #include "compute/owner/replication/reconfigurer.h"
+#include "compute/owner/scrub/comparer.h"
 #include "compute/owner/writes/writes.h"
 
 namespace weir::owner {
@@ -33,8 +36,13 @@ class ServedRange {
   void Serve(rpc::ReplyTo to, const wire::Pin& request);
   void Serve(rpc::ReplyTo to, const wire::Unpin& request);
   void Serve(rpc::ReplyTo to, const wire::Renew& request);
+  void Serve(rpc::ReplyTo to, const wire::PreparePurge& request) {
+    PreparePurge(lane_, log_, time_, to, request);
+  }
+  void Serve(rpc::ReplyTo to, const wire::OpenFeed& request);
   void Serve(rpc::ReplyTo to, const wire::Reconfigure& request);
   void Serve(rpc::ReplyTo to, const wire::Evict& request);
+  void Serve(rpc::ReplyTo to, const wire::HotKeys& request);
 
   // For a hold of the whole lane. Nothing if no position may be named just now.
   std::optional<uint64_t> Freeze(wire::HeldPart& part);
@@ -56,6 +64,8 @@ class ServedRange {
   void Abort();
 
   Replicator& log() { return log_; }
+  const Comparer& comparer() const { return comparer_; }
+  RangeFeed& feed() { return feed_; }
   Route route() const { return {log_.range(), log_.epoch(), lane_.options.lane_id}; }
   wire::OwnedRange Report() const;
 
@@ -82,6 +92,8 @@ class ServedRange {
   Pins pins_;
   Reconfigurer reconfigurer_;
   LoadMeter load_;
+  Comparer comparer_{lane_, log_};
+  RangeFeed feed_{lane_, log_};
 };
 
 }  // namespace weir::owner

@@ -64,7 +64,9 @@ class Controller {
   bool writing_ = false;
   Instant looked_at_;
   Instant rests_until_;
+  bool inventories_wanted_ = false;
   Instant took_inventories_at_;
+  Instant inventories_rest_until_;
   std::map<RangeId, Route> unwritten_;
 
   Etcd etcd_;  // On the writer's thread, which is given one task at a time.

@@ -55,7 +55,23 @@ class Console {
     return *outcome;
   }
 
+  // For a reply that holds no views. It fails as Step() does.
+  template <class Request>
+  absl::StatusOr<typename Request::Reply> Ask(const io::Endpoint& endpoint,
+                                              const Request& request) {
+    std::optional<absl::StatusOr<typename Request::Reply>> outcome;
+    loop_->RefreshClock();
+    node_client_.Call(endpoint, request, [&](const auto& result) {
+      result.ok() ? outcome.emplace(result.reply)
+                  : outcome.emplace(Failure({endpoint.node}, result.code, result.detail));
+    });
+    while (!outcome) loop_->Turn(1s);
+    return *std::move(outcome);
+  }
+
   Etcd& etcd() { return etcd_; }
+  io::EventLoop& loop() { return *loop_; }
+  NodeClient& node_client() { return node_client_; }
 
  private:
   static absl::Status Failure(const LaneId& lane_id, rpc::Code code, std::string_view detail);

@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 #include "control/admin/console.h"
+#include "control/admin/feed_handover.h"
 #include "control/view/placement.h"
 
 namespace weir::control {
@@ -92,6 +93,10 @@ absl::Status Drain(const Access& access, const std::string& node, Tell tell) {
     left.unsure = empty_looks < kEmptyLooksMin;
     return left;
   }));
+  // One that has failed meanwhile has nothing to give.
+  if (console.survey().FindInventory(node) != nullptr) {
+    WEIR_TRY(HandOverFeedLog(access, console, node, tell));
+  }
   tell(fmt::format("{} is empty. To remove it, stop it and run: {}", node,
                    Command("node lost " + node, access.local_dir)));
   return absl::OkStatus();

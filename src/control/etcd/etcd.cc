@@ -253,8 +253,8 @@ absl::StatusOr<int64_t> Etcd::Count(const std::string& prefix) {
   return count;
 }
 
-absl::StatusOr<bool> Etcd::Commit(std::span<const Entry> unchanged,
-                                  std::span<const Entry> changes) {
+absl::StatusOr<bool> Etcd::Commit(std::span<const Entry> unchanged, std::span<const Entry> changes,
+                                  const Entry* prefix) {
   WEIR_CHECK(changes.size() <= kChangeCountMax);
   json request = {{"compare", json::array()}, {"success", json::array()}};
   for (const Entry& entry : unchanged) {
@@ -262,6 +262,13 @@ absl::StatusOr<bool> Etcd::Commit(std::span<const Entry> unchanged,
                                   {"target", "MOD"},
                                   {"result", "EQUAL"},
                                   {"mod_revision", std::to_string(entry.revision)}});
+  }
+  if (prefix != nullptr) {
+    request["compare"].push_back({{"key", ToBase64(prefix->key)},
+                                  {"range_end", ToBase64(PrefixEnd(prefix->key))},
+                                  {"target", "MOD"},
+                                  {"result", "LESS"},
+                                  {"mod_revision", std::to_string(prefix->revision + 1)}});
   }
   for (const Entry& change : changes) {
     json fields = {{"key", ToBase64(change.key)}};

@@ -8,6 +8,7 @@
 #include "control/view/closure.h"
 #include "control/view/placement.h"
 #include "protocol/quorum/latest_copy.h"
+#include "protocol/quorum/range_below.h"
 
 namespace weir::control {
 namespace {
@@ -68,7 +69,7 @@ Epoch LeapingEpoch(const Look& look) {
   for (const auto& [node, inventory] : look.survey.inventories) {
     if (!inventory.reply) continue;
     for (const wire::ReplicaSummary& copy : inventory.reply->replicas) {
-      highest = std::max(highest, copy.logged_epoch);
+      highest = std::max({highest, copy.logged_epoch, copy.route.epoch});
     }
   }
   return highest + kEpochLeap;
@@ -162,9 +163,13 @@ absl::StatusOr<wire::Take> PlanTake(const Look& look, const RangeView& view, con
       return copy.summary == part.latest->summary || quorum::IsBeingFounded(*copy.summary);
     });
   }
+  quorum::RangeBelow range_below(part.keys.start);
   for (const auto& [node, inventory] : look.survey.inventories) {
-    if (inventory.reply) take.surveyed.push_back(node);
+    if (!inventory.reply) continue;
+    take.surveyed.push_back(node);
+    for (const wire::ReplicaSummary& copy : inventory.reply->replicas) range_below.Hear(node, copy);
   }
+  take.end_below = range_below.end();
   WEIR_TRY(Place(look, view, closure.absent, take));
   return take;
 }
@@ -218,6 +223,12 @@ void PlanParts(const Look& look, const RangeView& view, const Closure& closure, 
     absl::StatusOr<wire::Take> take = PlanTake(look, view, closure, part);
     if (take.ok() && !below.ok()) take = below;
     below = take.status();
+    // Those that are reopened before it could join its keys too.
+    const auto reopened = std::find_if(reopenings.rbegin(), reopenings.rend(),
+                                       [](const Reopening& one) { return one.take.ok(); });
+    if (take.ok() && reopened != reopenings.rend()) {
+      take->end_below = std::max(take->end_below, reopened->bounds.end);
+    }
     reopenings.push_back({part.keys, given_up, std::move(take), SourceOf(view, part),
                           part.latest != nullptr ? part.latest->summary->damage : ""});
   }

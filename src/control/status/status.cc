@@ -10,6 +10,7 @@
 #include "control/view/closure.h"
 #include "control/view/lockout.h"
 #include "control/view/placement.h"
+#include "control/view/upgrade.h"
 #include "control/view/zones.h"
 
 namespace weir::control {
@@ -32,6 +33,7 @@ class Doctor {
   ClusterStatus Examine() && {
     status_.record = state_.record.value_or(ClusterRecord{});
     status_.planner = state_.planner;
+    status_.upgrade_step = Upgrade::Of(state_, survey_).NextStep(local_dir_);
     for (const auto& [name, member] : state_.members) ExamineNode(member);
     ExplainCutOffNodes();
     const ClusterView cluster_view = ClusterView::Draw(state_, survey_);
@@ -164,6 +166,7 @@ class Doctor {
     if (view.route.range.replicas.size() > kReplicaCount) {
       Note(view, "a copy is being replaced", "wait");
     }
+    if (view.served != nullptr) ExplainDifferences(view);
     if (const auto zone = zone_check_.SharedZone(view)) ExplainSharedZone(view, *zone);
     if (range.serving) {
       ++range_counts_[view.route.owner.node];
@@ -175,16 +178,13 @@ class Doctor {
   }
 
   void CountLinks() {
-    std::map<std::string, std::map<uint32_t, std::set<std::string>>> links;
+    std::map<std::string, std::set<std::string>> links;
     for (const RangeStatus& range : status_.ranges) {
       const auto& [descriptor, epoch, owner] = range.route;
       if (!range.serving) continue;
-      links[owner.node][owner.lane].insert(descriptor.replicas.begin(), descriptor.replicas.end());
+      links[owner.node].insert(descriptor.replicas.begin(), descriptor.replicas.end());
     }
-    for (NodeStatus& node : status_.nodes) {
-      for (const auto& [lane, nodes] : links[node.member.name])
-        node.links = std::max(node.links, nodes.size());
-    }
+    for (NodeStatus& node : status_.nodes) node.links = links[node.member.name].size();
   }
 
   // A member that is not caught up.
@@ -221,6 +221,26 @@ class Doctor {
            "bring back, repair or recover those keys first");
     } else if (view.HasQuorum()) {
       Note(view, fmt::format("the copy on {} is catching up", node), "wait");
+    }
+  }
+
+  // A drain would not do, as the new copy might be filled from the wrong one.
+  void ExplainDifferences(const RangeView& view) {
+    std::set<std::string> nodes;
+    for (const wire::Difference& difference : view.served->differences) {
+      nodes.insert(difference.nodes.begin(), difference.nodes.end());
+    }
+    if (nodes.size() == 1) {
+      const std::string& node = *nodes.begin();
+      Note(view, fmt::format("the copy on {} differs from the others, so reads may be wrong", node),
+           fmt::format("stop {}, move its folders aside, and have it filled anew: {}", node,
+                       StartCommand(node)));
+    } else if (!nodes.empty()) {
+      Note(
+          view,
+          fmt::format("the copies on {} differ, so reads may be wrong", fmt::join(nodes, " and ")),
+          "bring back any copy that is away, so that a majority can tell; if this lasts, write the "
+          "keys that the owner's log names again, or restore them from a backup");
     }
   }
 
@@ -277,14 +297,14 @@ class Doctor {
 
   // A put needs room on a majority. The full nodes are named in problems of their own.
   bool ExplainIfFull(const RangeView& view, const std::vector<std::string>& voters) {
-    size_t roomy_count = 0;
+    std::vector<std::string> roomy;
     bool for_disk = false;
     for (const std::string& node : voters) {
       const bool disk_full = survey_.FindInventory(node)->disk_bytes_for_puts == 0;
       for_disk = for_disk || disk_full;
-      if (!disk_full && !view.replicas.at(node)->pool_full) ++roomy_count;
+      if (!disk_full && !view.replicas.at(node)->pool_full) roomy.push_back(node);
     }
-    if (roomy_count > view.route.range.replicas.size() / 2) return false;
+    if (view.votes().IsQuorum(roomy)) return false;
     const std::string cause =
         fmt::format("puts get BUSY, because {} are full", for_disk ? "disks" : "pools");
     shortages_[{cause, for_disk ? DiskRemedy() : kPoolRemedy}].push_back(view.bounds());

@@ -53,6 +53,12 @@ struct RangeStatus {
   uint64_t debt_bytes = 0;  // Of the replica that is furthest behind in merging.
 };
 
+struct BusyRange {
+  Route route;
+  Rates rates;  // Only of writes and reads.
+  wire::HotKeys::Reply hot;
+};
+
 struct Problem {
   std::string cause;
   std::string remedy;
@@ -74,6 +80,8 @@ struct ClusterStatus {
   std::vector<NodeStatus> nodes;    // By name.
   std::vector<RangeStatus> ranges;  // In key order.
   std::vector<Problem> problems;    // Those that stop requests come first.
+  std::string upgrade_step;         // See Upgrade::NextStep().
+  std::vector<BusyRange> busiest;   // A few, the busiest first, once there are rates.
 
   // Whether a node or a zone may be stopped: it is healthy, every node that is not lost is at work,
   // and each could start again.

@@ -4,6 +4,7 @@
 
 #include "control/etcd/etcd_maintenance.h"
 #include "control/etcd/registry.h"
+#include "control/status/busiest.h"
 
 namespace weir::control {
 namespace {
@@ -106,6 +107,12 @@ void StatusReader::AddRates(ClusterStatus& status) {
     NodeStatus& node = *std::ranges::find(status.nodes, lane.lane_id.node,
                                           [](const NodeStatus& one) { return one.member.name; });
     (node.rates ? *node.rates : node.rates.emplace()) += *rates;
+  }
+  status.busiest = FindBusiest(last_survey_, console_.survey(), elapsed);
+  for (auto& [route, rates, hot] : status.busiest) {
+    const auto reply =
+        console_.Ask(NodeClient::EndpointOf(route.owner), wire::HotKeys{route.range.id});
+    if (reply.ok()) hot = *reply;
   }
   last_survey_ = console_.survey();
   last_surveyed_at_ = console_.surveyed_at();

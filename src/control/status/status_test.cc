@@ -44,7 +44,7 @@ TEST_F(StatusTest, Healthy) {
   EXPECT_EQ(Text().find('\xff'), std::string::npos);
 }
 
-TEST_F(StatusTest, CountsTheLinksOfANodesWidestLane) {
+TEST_F(StatusTest, CountsTheLinksOfAllANodesLanes) {
   const auto links = [&](int node) {
     return nlohmann::json::parse(FormatJson(Status()))["nodes"][node]["links"];
   };
@@ -52,6 +52,8 @@ TEST_F(StatusTest, CountsTheLinksOfANodesWidestLane) {
   EXPECT_EQ(links(0), 4);
   EXPECT_EQ(links(1), 0);
   Give(At("z").route.range.bounds.start, {"c0", 1});
+  EXPECT_EQ(links(0), 4);
+  Give(At("z").route.range.bounds.start, {"c1"});
   EXPECT_EQ(links(0), 3);
 }
 
@@ -181,6 +183,19 @@ TEST_F(StatusTest, ADamagedFileIsAProblemButHealthy) {
   const ClusterStatus status = Diagnose(state, survey, "/d");
   EXPECT_TRUE(status.healthy);
   EXPECT_THAT(status.problems[0].cause, HasSubstr("has a damaged file: it is being repaired"));
+}
+
+TEST_F(StatusTest, ACopyThatDiffersIsUnhealthyAndIsRefilledOnlyIfAMajorityTells) {
+  const auto diagnose = [this](const std::vector<std::string>& nodes) {
+    Survey survey = TakeSurvey();
+    survey.lanes.at(0).reply->ranges.at(0).differences = {{{"a", "b"}, nodes}};
+    const ClusterStatus status = Diagnose(state, survey, "/d");
+    EXPECT_FALSE(status.healthy);
+    return status.problems.at(0);
+  };
+  EXPECT_THAT(diagnose({"m1"}).cause, HasSubstr("the copy on m1 differs from the others"));
+  EXPECT_THAT(diagnose({"m1"}).remedy, HasSubstr("stop m1, move its folders aside"));
+  EXPECT_THAT(diagnose({"m0", "m1"}).remedy, Not(HasSubstr("folders")));
 }
 
 TEST_F(StatusTest, APoolThatIsFullOfRangesIsAProblemButHealthy) {

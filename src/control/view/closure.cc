@@ -18,11 +18,13 @@ quorum::Evidence Gather(const RangeView& view, const ClusterState& state, const 
       evidence.copies[node] = {.forgotten = Has(inventory->forgotten, view.id()),
                                .continuity = inventory->continuity};
     } else if (const wire::ReplicaSummary& copy = *held->second; copy.failure.empty()) {
-      evidence.copies[node] = {.standing = copy.standing,
-                               .continuity = inventory->continuity,
-                               .rank = {copy.applied_epoch, copy.applied},
-                               .replicas = evidence.replicas,
-                               .identities = copy.identities};
+      evidence.copies[node] = {
+          .standing = copy.standing,
+          .continuity = inventory->continuity,
+          .rank = {copy.applied_epoch, copy.applied},
+          .replicas = evidence.replicas,
+          .identities = copy.identities,
+          .swapping = copy.swapping && copy.logged().replicas == evidence.replicas};
     }
   }
   return evidence;
@@ -73,7 +75,7 @@ std::optional<Closure> WhyClosed(const RangeView& view, const ClusterState& stat
                           std::ranges::all_of(view.replicas, [](const auto& copy) {
                             return quorum::IsBeingFounded(*copy.second);
                           }));
-  if (verdict.adoptable() && !ordered) return std::nullopt;
+  if (verdict.adoptable() && !ordered && !view.only_outsider_has_copy) return std::nullopt;
   Closure closure{.absent = verdict.silent,
                   .restarted = verdict.restarted,
                   .elsewhere = NamedElsewhere(view, state, survey),

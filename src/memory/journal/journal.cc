@@ -57,6 +57,8 @@ class GroupJournal final : public Journal {
   Offset end() const override { return end_; }
   Offset durable_end() override { return files_.durable_end(); }
   void Trim(Offset offset) override { files_.Trim(offset); }
+  void BeginErasure() override { files_.BeginErasure(); }
+  std::optional<Offset> ErasureNeeds() override { return files_.ErasureNeeds(); }
   void SetNote(std::string note) override { files_.SetNote(std::move(note)); }
   std::string note() override { return files_.note(); }
 
@@ -184,6 +186,7 @@ absl::StatusOr<std::unique_ptr<Journal>> Journal::Open(io::Disk& disk, io::Execu
                                                        OnGap on_gap) {
   auto recovered = Recover(disk, options, replay, on_gap);
   WEIR_TRY(recovered.status());
+  WEIR_TRY(io::RemoveUnfinishedSmallFiles(disk));
   return std::make_unique<GroupJournal>(disk, writer, background, options, *std::move(recovered));
 }
 

@@ -89,6 +89,11 @@ class Journal {
   virtual Offset durable_end() = 0;
   // The entries below `offset` are no longer needed. They may still be replayed.
   virtual void Trim(Offset offset) = 0;
+  // Has all its present files removed rather than used again, the spares too. It leaves them one
+  // commit at a time, so entries must keep coming.
+  virtual void BeginErasure() = 0;
+  // Nothing once they are gone. Until then: how far it must be trimmed, or 0 if that is not known.
+  virtual std::optional<Offset> ErasureNeeds() = 0;
   // A few bytes that outlast trimming. They are saved, at the latest, before a file is next
   // retired, and cost no write of their own.
   virtual void SetNote(std::string note) = 0;

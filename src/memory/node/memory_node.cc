@@ -133,6 +133,7 @@ class MemoryNode final : public Node {
     WEIR_TRY(folders.status());
     folders_ = *std::move(folders);
     application.cluster_id = folders_.cluster_id();
+    application.stored_level = [this] { return folders_.level(); };
     auto membership = control::Membership::Join(application);
     WEIR_TRY(membership.status());
     membership_ = *std::move(membership);
@@ -172,12 +173,16 @@ class MemoryNode final : public Node {
             [this] {
               return recorder_->TakeToken([this](uint64_t run) { return folders_.Renew(run); });
             },
+        .level = [this] { return folders_.level(); },
+        .raise_level = [this](uint32_t level) { return folders_.RaiseLevel(level); },
         .name = options_.node.name,
         .address_of = [this](const std::string& name) { return recorder_->AddressOf(name); },
         .journal_files = journal_files_});
     auto service = replica::Service::Open(*environment_, budgets_.replica);
     WEIR_TRY(service.status());
     service_ = *std::move(service);
+    // Failing that, the first owner that needs it asks again.
+    folders_.RaiseLevel(membership_->level()).IgnoreError();
     recorder_->Start([this] { return service_->journal_durable_end(); },
                      [this] { return HeldRanges(); });
     folder_watch_.emplace(folders_, *service_);

@@ -1,6 +1,7 @@
 #include "memory/replica/call_server.h"
 
 #include "common/base/counter.h"
+#include "common/base/hash.h"
 #include "common/io/disk/file_error.h"
 #include "memory/replica/inventory.h"
 
@@ -36,9 +37,23 @@ bool DiskIsStuck(const Node& node) {
   return node.environment.files.LongestWait() > kDiskStuckAfter;
 }
 
-wire::Lookup::Reply LookupReply(Value value, UnixMs deadline, bool presence_only) {
-  if (value && presence_only) return {"", static_cast<uint32_t>(value->size()), deadline};
-  return {value, 0, deadline};
+wire::Lookup::Reply LookupReply(Value value, UnixMs deadline, bool presence_only, wire::Stamp at) {
+  if (value && presence_only) return {"", static_cast<uint32_t>(value->size()), deadline, at};
+  return {value, 0, deadline, at};
+}
+
+// Blocks.
+absl::StatusOr<wire::Digest::Reply> ReadDigest(store::PageReader& reader) {
+  const absl::StatusOr<store::Page> page = reader.Read();
+  if (!page.ok()) return page.status();
+  uint64_t sum = 0;
+  std::string_view key;
+  std::string_view value;
+  UnixMs deadline = 0;
+  for (Reader rows(page->rows.view()); GetRow(rows, key, value, deadline);) {
+    sum += Hash(value, Hash(key, deadline));
+  }
+  return wire::Digest::Reply{sum, page->rest};
 }
 
 template <class Request>
@@ -94,7 +109,9 @@ CallServer::CallServer(Node& node, io::Loop& loop)
         CheckTicket(to, request, replica, ReadGate::Pass(), &prefetch);
       }) {
   Offer<wire::Fence, wire::Inventory, wire::MiddleKey, wire::FetchRows, wire::Bury, wire::WriteOff,
-        wire::Verify, wire::Lookup>();
+        wire::Verify, wire::Lookup, wire::RaiseLevel>();
+  Offer<wire::Purge>();
+  OfferWithTicket<wire::Digest, wire::NoteComparison>();
   server_.Handle<wire::ReadClock>([this](ReplyTo to, const wire::ReadClock& /*request*/) {
     server_.Reply(to, wire::ReadClock::Reply{loop_.WallTime()});
   });
@@ -114,6 +131,12 @@ void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
   if (request.found && (request.found->id != request.range || request.found->bounds.empty())) {
     return server_.Fail(to, Code::kInvalid, "the range to found is malformed");
   }
+  // The caller would depose an owner, and then be unable to read the log.
+  const uint32_t level = node_.environment.level();
+  if (request.known_level < level) {
+    return server_.Fail(to, Code::kUnsupported,
+                        "the cluster's level needs a later release of the compute node");
+  }
   Replica& replica = node_.Obtain(request.range);
   const std::lock_guard lock(replica);
   wire::Fence::Reply reply;
@@ -122,6 +145,7 @@ void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
     if (request.evicts) replica.GiveUp(request);
     return server_.Fail(to, Code::kDamaged, replica.failure());
   }
+  reply.level = level;
   // A Sync would first wait for the checkpoint, or see that the split drops no keys.
   if (const Contents* contents = replica.contents();
       request.wants_room && reply.granted && contents != nullptr && replica.durable() &&
@@ -137,8 +161,26 @@ void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
   });
 }
 
-void CallServer::Handle(ReplyTo to, const wire::Inventory& /*request*/) {
-  server_.Reply(to, TakeInventory(node_));
+void CallServer::Handle(ReplyTo to, const wire::RaiseLevel& request) {
+  if (request.level > node_.options.known_level) {
+    return server_.Fail(to, Code::kUnsupported,
+                        "that level needs a later release of the memory node");
+  }
+  if (request.level <= node_.environment.level()) return server_.Reply(to, rpc::Done{});
+  context_.offloader.Run(
+      node_.environment.flushers,
+      [this, request] { return node_.environment.raise_level(request.level); },
+      [this, to](const absl::Status& saved) {
+        saved.ok() ? server_.Reply(to, rpc::Done{})
+                   : server_.Fail(to, Code::kDamaged, std::string(saved.message()));
+      });
+}
+
+void CallServer::Handle(ReplyTo to, const wire::Inventory& request) {
+  if (request.intervals.size() > wire::Inventory::kIntervalCountMax) {
+    return server_.Fail(to, Code::kInvalid, "too many intervals");
+  }
+  server_.Reply(to, TakeInventory(node_, request));
 }
 
 void CallServer::Handle(ReplyTo to, const wire::MiddleKey& request) {
@@ -173,6 +215,13 @@ void CallServer::Handle(ReplyTo to, const wire::WriteOff& request) {
     std::ignore = replica.Discard(removal_mark, [](bool /*durable*/) {});
   }
   server_.Reply(to, rpc::Done{});
+}
+
+void CallServer::Handle(ReplyTo to, const wire::Purge& request) {
+  if (request.id == 0 || &loop_ != node_.environment.call_loops.front()) {
+    return server_.Fail(to, Code::kInvalid, "a purge needs an id, and the first lane");
+  }
+  server_.Reply(to, purger_.Serve(request));
 }
 
 void CallServer::Handle(ReplyTo to, const wire::FetchRows& request) {
@@ -319,7 +368,8 @@ void CallServer::Offload(ReplyTo to, Read read, MakeReply reply) {
 void CallServer::Pursue(ColdRead read) {
   const store::ColdLookup::Step step = read.lookup->Advance();
   if (step.done)
-    return gate_.Reply(read.to, LookupReply(step.value, step.deadline, read.presence_only));
+    return gate_.Reply(read.to,
+                       LookupReply(step.value, step.deadline, read.presence_only, read.at));
   if (step.block_size <= Quota::kSmallSize) {
     Quota::Charge charge = gate_.ChargeSmall(read.key_size, read.for_write);
     if (charge.size() == 0) return server_.Fail(read.to, Code::kBusy, kDiskIsBusy);
@@ -351,9 +401,9 @@ void CallServer::ReadBlock(ColdRead read, const std::optional<io::ReadRequest>& 
     threaded_lookups.Add();
     Offload(
         read.to, [lookup = std::move(read.lookup)] { return lookup->Run(); },
-        [presence_only = read.presence_only,
+        [presence_only = read.presence_only, at = read.at,
          memory = std::move(memory)](const store::ColdLookup::Step& last) {
-          return LookupReply(last.value, last.deadline, presence_only);
+          return LookupReply(last.value, last.deadline, presence_only, at);
         });
   };
   // Handing a read to a disk that is stuck can block the loop.
@@ -384,6 +434,8 @@ void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replic
   if (!at) return;
   if (!bounds.Contains(request.key)) return server_.Fail(to, Code::kElsewhere);
   if (!pass) lookups.Add();
+  const wire::Stamp stamp{replica.promised(),
+                          point.at != 0 ? *at : std::max(contents.applied(), request.point.commit)};
   store::Lookup found = prefetch != nullptr ? contents.tree().Get(*prefetch, *at)
                                             : contents.tree().Get(request.key, *at);
   if (found.cold != nullptr) {
@@ -392,9 +444,10 @@ void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replic
       return Decline(to);
     }
     return Pursue({to, std::move(found.cold), static_cast<uint32_t>(request.key.size()),
-                   request.presence_only, request.for_write, request.declinable});
+                   request.presence_only, request.for_write, request.declinable, stamp});
   }
-  const wire::Lookup::Reply reply = LookupReply(found.value, found.deadline, request.presence_only);
+  const wire::Lookup::Reply reply =
+      LookupReply(found.value, found.deadline, request.presence_only, stamp);
   const size_t size = reply.value.value_or("").size();
   if (size <= Quota::kSmallSize || pass) return gate_.Reply(to, reply);
   const ReadGate::Read at_gate{to, {size, size}, request.key.size(), request.for_write};
@@ -434,6 +487,33 @@ void CallServer::Handle(ReplyTo to, const wire::ReadRows& request, Replica& repl
   const size_t request_size = request.interval.start.size() + request.interval.end.size();
   const ReadGate::Read at_gate{to, reader->Cost(), request_size};
   ReadFromDisk(at_gate, [reader = std::move(reader)] { return reader->Read(); }, reply);
+}
+
+void CallServer::Handle(ReplyTo to, const wire::Digest& request, Replica& replica) {
+  if (request.interval.empty()) return server_.Fail(to, Code::kInvalid);
+  const std::optional<Position> at = PrepareRead(to, request.point, replica, &request.interval);
+  if (!at) return;
+  if (DiskIsStuck(node_)) return server_.Fail(to, Code::kBusy);
+  std::unique_ptr<store::PageReader> reader =
+      replica.contents()->tree().Scan({.interval = request.interval,
+                                       .at = *at,
+                                       .row_count_max = UINT64_MAX,
+                                       .bytes_max = std::min<size_t>(request.page_size, kPageSize),
+                                       .may_leap = false,
+                                       .background = true});
+  const size_t request_size = request.interval.start.size() + request.interval.end.size();
+  const ReadGate::Read at_gate{to, reader->Cost(), request_size};
+  ReadFromDisk(
+      at_gate, [reader = std::move(reader)] { return ReadDigest(*reader); },
+      [](const wire::Digest::Reply& reply) { return reply; });
+}
+
+void CallServer::Handle(ReplyTo to, const wire::NoteComparison& request, Replica& replica) {
+  const store::TreeStats stats = replica.contents()->tree().Stats();
+  server_.Reply(to, wire::NoteComparison::Reply{
+                        replica.NoteComparison(request.note, loop_.now()),
+                        static_cast<uint64_t>(node_.options.scrub_period / 1ms),
+                        stats.file_bytes + stats.immutable_bytes + stats.active_bytes});
 }
 
 void CallServer::Handle(ReplyTo to, const wire::CountClears& /*request*/, Replica& replica) {

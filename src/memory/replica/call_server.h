@@ -6,6 +6,8 @@
 
 #include "common/io/disk/read_queue.h"
 #include "common/rpc/server.h"
+#include "memory/replica/feed/feed_server.h"
+#include "memory/replica/maintenance/purger.h"
 #include "memory/replica/reads/lookup_batch.h"
 #include "memory/replica/reads/read_gate.h"
 #include "memory/replica/repair/catch_up.h"
@@ -30,6 +32,7 @@ class CallServer {
     bool presence_only = false;
     bool for_write = false;
     bool declinable = false;
+    wire::Stamp at;
   };
 
   template <class... Requests>
@@ -44,6 +47,8 @@ class CallServer {
   void Handle(rpc::ReplyTo to, const wire::MiddleKey& request);
   void Handle(rpc::ReplyTo to, const wire::Bury& request);
   void Handle(rpc::ReplyTo to, const wire::WriteOff& request);
+  void Handle(rpc::ReplyTo to, const wire::Purge& request);
+  void Handle(rpc::ReplyTo to, const wire::RaiseLevel& request);
   void Handle(rpc::ReplyTo to, const wire::Verify& request) { verifier_.Serve(to, request); }
   void Handle(rpc::ReplyTo to, const wire::FetchRows& request);
   void Handle(rpc::ReplyTo to, const wire::Lookup& request);
@@ -56,6 +61,8 @@ class CallServer {
   void Handle(rpc::ReplyTo to, const wire::Lookup& request, Replica& replica,
               ReadGate::Pass pass = {}, store::LookupPrefetch* prefetch = nullptr);
   void Handle(rpc::ReplyTo to, const wire::ReadRows& request, Replica& replica);
+  void Handle(rpc::ReplyTo to, const wire::Digest& request, Replica& replica);
+  void Handle(rpc::ReplyTo to, const wire::NoteComparison& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::CountClears& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::FetchLog& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::FetchCheckpoint& request, Replica& replica);
@@ -87,6 +94,8 @@ class CallServer {
   ReadGate gate_;
   JobContext context_;
   Verifier verifier_{context_, server_};
+  Purger purger_{node_, loop_};
+  FeedServer feed_server_{context_, server_, gate_};
   Indexer indexer_;
   io::ReadQueue reads_;
   LookupBatch lookups_;

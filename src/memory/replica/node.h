@@ -6,10 +6,13 @@
 #include <limits>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "common/io/disk/recycling_disk.h"
 #include "memory/journal/journal.h"
+#include "memory/replica/feed/log_archive.h"
 #include "memory/replica/restart/disk_id_file.h"
+#include "memory/replica/restart/mark_archive.h"
 #include "memory/replica/restart/receipts.h"
 #include "memory/replica/service.h"
 #include "memory/store/engine.h"
@@ -33,6 +36,7 @@ class Node {
 
   // Makes an empty replica if there is none. Replicas last as long as the node.
   Replica& Obtain(RangeId range);
+  // Makes one only for a removal mark in the archive.
   Replica* Find(RangeId range);
   // In the order of their ids, and without the empty ones that are at rest.
   std::vector<Replica*> All();
@@ -42,8 +46,10 @@ class Node {
   size_t replica_count() const { return std::max<size_t>(awake_count_, 1); }
   // With the replica's lock held.
   void SetResting(Replica& replica, bool resting);
+  // The oldest freed replicas that are at rest, once too many have checkpoints.
+  std::vector<Replica*> MarksToArchive();
 
-  // With the spare files and the spools.
+  // With the spare files and the spools. Without the log archive, which gives way to all of these.
   uint64_t disk_bytes() const {
     return engine->disk_bytes() + files_disk.spare_bytes() + spool_bytes + journal->disk_bytes();
   }
@@ -63,8 +69,10 @@ class Node {
   const std::unique_ptr<pool::Regions> regions;
   wire::Continuity continuity;  // Changes only during recovery.
   DiskIdFile disk_id_file{environment.files};
+  MarkArchive mark_archive{environment.files};
   Receipts receipts;  // Not thread-safe.
   io::RecyclingDisk files_disk{environment.files};
+  LogArchive log_archive{files_disk};
   std::unique_ptr<store::Engine> engine;
   std::unique_ptr<journal::Journal> journal;  // Null while it is being replayed.
   // Says that there may be something to flush, merge or save.
@@ -86,13 +94,21 @@ class Node {
   std::atomic<uint64_t> flush_count = 0;                 // That have ended.
   std::atomic<uint64_t> fetched_bytes = 0;               // Of log and files, from peers.
   std::atomic<uint64_t> spool_bytes = 0;                 // On disk. See LogSpool.
+  // For a purge.
+  std::atomic<uint64_t> imports_begun = 0;
+  std::atomic<uint64_t> imports_ended = 0;
+  std::atomic<journal::Offset> journal_wanted_from = 0;  // Replicas let go of all below this.
+  std::atomic<bool> drops_spares = false;
+  std::atomic<bool> rewrite_lacks_room = false;
 
  private:
-  std::mutex mutex_;  // Never held while taking another lock.
+  std::mutex mutex_;  // Never held while taking another lock, but the archive's.
   std::map<RangeId, std::unique_ptr<Replica>> replicas_;
   std::map<RangeId, Replica*> awake_;
   static constexpr size_t kRecentRemovalMarkCountMax = 1024;
+  static constexpr size_t kArchiveBatchSizeMax = 2048;
   std::deque<std::pair<RangeId, std::string>> recent_removal_marks_;
+  std::set<std::pair<journal::Offset, RangeId>> unarchived_;  // Some may have changed since.
   std::atomic<size_t> awake_count_ = 0;
   Instant copies_booked_until_;
 };

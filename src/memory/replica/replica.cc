@@ -130,7 +130,10 @@ std::optional<journal::Offset> Replica::CarryPromise(uint64_t journal_lag_max) {
       carried_.reset();
       return std::nullopt;
     }
-    if (journal_end() - carried_->from > journal_lag_max) JournalPromise();
+    if (journal_end() - carried_->from > journal_lag_max ||
+        carried_->from < node_.journal_wanted_from) {
+      JournalPromise();
+    }
   }
   return carried_->needed_from;
 }
@@ -184,9 +187,11 @@ Contents Replica::Open(log::RangeState state, std::shared_ptr<const store::FileS
 
 void Replica::Become(Contents contents, Standing standing) {
   contents_ = std::move(contents);
+  recorder_.Restart(contents_->state());
   standing_ = standing;
   forgotten_ = false;
   ++generation_;
+  purge_progress_ = {};
   flush_wanted_ = memtable_rotated_at_ = flushed_at_ = contents_->applied();
   exported_.reset();
   checkpoints_.Restart(journal_end());
@@ -220,8 +225,17 @@ void Replica::DrainInbox() {
 
 void Replica::ApplyCommitted() {
   if (!contents_->Apply([this](Contents child) { OnSplit(std::move(child)); },
-                        [this] { checkpoints_.OnJoin(); })) {
+                        [this] { checkpoints_.OnJoin(); },
+                        [this](const auto&... applied) { OnApplied(applied...); })) {
     Fail(absl::DataLossError(kUnknownRecord));
+  }
+}
+
+void Replica::OnApplied(const log::Record& record, const pool::Block& block) {
+  recorder_.OnApplied(record, block, contents_->state());
+  // After a restart, no owner may come to say that the end of the stream has committed.
+  if (record.kind() == log::Kind::kSeal && contents_->state().feed.stream() != 0) {
+    Journal(EntryKind::kCommit, Encoded(record.end()));
   }
 }
 
@@ -241,6 +255,8 @@ void Replica::OnSplit(Contents child) {
   const bool judged = upper.forgotten() || !child.state().identities.founders.empty();
   const Standing standing = judged ? upper.JudgeAbsence(child.state()) : standing_;
   upper.Become(std::move(child), standing);
+  if (purge_progress_.stage == PurgeProgress::Stage::kClean)
+    upper.purge_progress_ = purge_progress_;
 }
 
 bool Replica::SplitWouldDropKeys(std::string_view records) {
@@ -333,9 +349,11 @@ bool Replica::Discard(std::string removal_mark, absl::AnyInvocable<void(bool)> d
   discards.Add();
   Revoke();
   inbox_.Clear();
+  recorder_.Stop();
   contents_.reset();
   standing_ = Standing::kEmpty;
   ++generation_;
+  purge_progress_ = {};
   copies_.reset();
   held_by_all_ = 0;
   freshly_replaced_ = false;
@@ -385,6 +403,18 @@ std::optional<Position> Replica::LendFiles(const log::History& history, Position
   return own <= shared ? own : std::nullopt;
 }
 
+wire::ComparisonNote Replica::NoteComparison(const wire::ComparisonNote& note, Instant now) {
+  if (note.serial > comparison_note_.serial) {
+    comparison_note_ = note;
+    comparison_noted_at_ = now;
+  }
+  wire::ComparisonNote latest = comparison_note_;
+  // Each loop has its own reading of the clock.
+  const Duration waited = std::max(now - comparison_noted_at_, Duration());
+  latest.wait_ms -= std::min<uint64_t>(latest.wait_ms, waited / 1ms);
+  return latest;
+}
+
 void Replica::Fail(const absl::Status& cause) {
   if (!failure_.empty()) return;
   failure_ = std::string(cause.message());
@@ -425,7 +455,8 @@ wire::ReplicaSummary Replica::Summary() {
       .settled_epoch = logged.SettledEpoch(),
       .disk_short = node_.disk_refuses_puts() || node_.disk_for_puts < static_cast<double>(bytes),
       .end_epoch = contents_->state().end_epoch,
-      .join_end = std::move(join_end)};
+      .join_end = std::move(join_end),
+      .swapping = logged.swapping};
 }
 
 }  // namespace weir::replica

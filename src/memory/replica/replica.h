@@ -3,11 +3,14 @@
 #include <mutex>
 
 #include "memory/replica/contents.h"
+#include "memory/replica/feed/log_recorder.h"
+#include "memory/replica/maintenance/purge_progress.h"
 #include "memory/replica/maintenance/reclaim_policy.h"
 #include "memory/replica/restart/checkpoints.h"
 #include "memory/replica/restart/stored.h"
 #include "memory/replica/writes/inbox.h"
 #include "protocol/log/removal_mark.h"
+#include "protocol/wire/digest_calls.h"
 
 namespace weir::replica {
 
@@ -106,12 +109,24 @@ class Replica {
   // peer's history. If they are behind, it has them flushed.
   std::optional<Position> LendFiles(const log::History& history, Position position);
 
+  // Keeps the later of the two notes, and returns that.
+  wire::ComparisonNote NoteComparison(const wire::ComparisonNote& note, Instant now);
+
+  // For the Purger.
+  PurgeProgress& purge_progress() { return purge_progress_; }
+  bool save_pending() const { return checkpoints_.save_pending(); }
+  std::optional<Position> saved_position() const {
+    return checkpoints_.saved() ? std::optional(checkpoints_.saved()->mark.position) : std::nullopt;
+  }
+
   void Fail(const absl::Status& cause);
   wire::ReplicaSummary Summary();
 
   // Recovery, before any loop runs.
   void Restore(const CheckpointNote& note, std::optional<log::RangeState> state,
                store::Checkpoint checkpoint);
+  // At any time, but before anyone else knows of it.
+  void Restore(const MarkArchive::Entry& entry);
   void Replay(journal::Offset offset, const journal::Entry& entry);
   void MarkForgetful();
   // The journal lacked entries below `end`, which was noticed at `offset`.
@@ -134,6 +149,7 @@ class Replica {
     bool can_merge = false;
     bool can_rebuild = false;  // Its files are damaged, and nothing is in the way.
     bool wants_another_look = false;
+    PurgeProgress::Stage purge_stage = {};
   };
   struct Work {
     std::unique_ptr<store::Job> job;  // Null if there turned out to be nothing to do.
@@ -161,14 +177,19 @@ class Replica {
   Work BeginFlush();
   void EndFlush(Work work);
   Work BeginMerge(bool sweep);
+  Work BeginRewrite();  // A merge, for a purge.
   void EndMerge(Work work);
   std::optional<Saving> BeginSave();
   void EndSave(Saving saving);
   // In place of an End, for a job that is to be done again.
   void AbandonFlush();
-  void AbandonMerge() { merging_ = false; }
+  void AbandonMerge() { EndMerge({}); }
   void AbandonSave();
   void SaveAgain();
+  // Of a freed replica whose checkpoint is saved, and has yet to be archived.
+  std::optional<MarkArchive::Entry> ArchiveEntry() const;
+  std::optional<MarkArchive::Entry> BeginArchiving();
+  void EndArchiving(bool archived) { checkpoints_.EndArchiving(archived); }
   // Whether the files reach that position, which is applied. If not, they soon will.
   bool FlushTo(Position position);
   // Nothing if something has come in the way since the survey.
@@ -206,6 +227,7 @@ class Replica {
   wire::Standing JudgeAbsence(const log::RangeState& state) const;
   void DrainInbox();
   void ApplyCommitted();
+  void OnApplied(const log::Record& record, const pool::Block& block);
   void OnSplit(Contents child);
   Contents Open(log::RangeState state, std::shared_ptr<const store::FileSet> files);
   void Become(Contents contents, wire::Standing standing);
@@ -255,6 +277,7 @@ class Replica {
   size_t copies_used_ = 0;
   Position held_by_all_ = 0;
 
+  LogRecorder recorder_{node_.log_archive, id_};
   Checkpoints checkpoints_;
   journal::Offset replay_from_ = 0;
   Position memtable_rotated_at_ = 0;
@@ -270,6 +293,9 @@ class Replica {
   Instant export_ends_;
   std::string repair_obstacle_;
   std::vector<std::string> damaged_peers_;
+  PurgeProgress purge_progress_;
+  wire::ComparisonNote comparison_note_;
+  Instant comparison_noted_at_;
 };
 
 }  // namespace weir::replica

@@ -3,11 +3,13 @@
 #include "common/base/counter.h"
 #include "common/base/lists.h"
 #include "memory/replica/replica.h"
+#include "memory/store/file_set.h"
 
 namespace weir::replica {
 namespace {
 
 using wire::Standing;
+using PurgeStage = PurgeProgress::Stage;
 
 // Above this share of the pool, no log is kept for the sake of peers.
 constexpr double kPeerLogPressureMax = 0.7;
@@ -32,6 +34,29 @@ void Replica::Restore(const CheckpointNote& note, std::optional<log::RangeState>
   checkpoints_.Recovered(
       {std::move(checkpoint.files),
        checkpoints_.MarkNow(std::move(checkpoint.note), position, replay_from_)});
+}
+
+void Replica::Restore(const MarkArchive::Entry& entry) {
+  const CheckpointNote note{.promised = entry.promised,
+                            .replay_from = entry.replay_from,
+                            .removal_mark = entry.removal_mark};
+  Restore(note, std::nullopt, {std::make_shared<store::FileSet>(), Encoded(note)});
+  checkpoints_.EndArchiving(/*archived=*/true);
+}
+
+std::optional<MarkArchive::Entry> Replica::ArchiveEntry() const {
+  CheckpointNote note;
+  if (contents_ || !failure_.empty() || !checkpoints_.saved() || checkpoints_.save_pending() ||
+      checkpoints_.archived() || !Decode(*checkpoints_.saved()->mark.note, note)) {
+    return std::nullopt;
+  }
+  return MarkArchive::Entry{note.promised, note.replay_from, std::move(note.removal_mark)};
+}
+
+std::optional<MarkArchive::Entry> Replica::BeginArchiving() {
+  std::optional<MarkArchive::Entry> entry = ArchiveEntry();
+  if (entry) checkpoints_.BeginArchiving();
+  return entry;
 }
 
 // Records that do not fit follow something that is lost: entries, or a checkpoint.
@@ -125,12 +150,14 @@ Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end, uint6
                 .can_rebuild = stats.damaged && CanRebuild()};
   // Each range has its own limit, so that those written evenly do not all flush at once.
   const uint64_t lag_max = journal_lag_max / 64 * (40 + (node_.seed ^ id_) % 16);
-  const journal::Offset old = journal_end - std::min(journal_end, lag_max);
+  const journal::Offset old =
+      std::max(journal_end - std::min(journal_end, lag_max), node_.journal_wanted_from.load());
   survey.flush_awaited = checkpoints_.needs_flush() || flush_wanted_ > flushed_at_;
   if (*survey.journal_needed_from < old && checkpoints_.flush_would_free_journal(old))
     survey.journal_overdue = old - *survey.journal_needed_from;
   survey.flush_due = survey.flush_awaited || survey.tidying.flush ||
                      memtable_rotated_at_ > flushed_at_ || survey.journal_overdue > 0;
+  survey.purge_stage = purge_progress_.stage;
   survey.wants_another_look = survey.flush_due || survey.flushing || exported_.has_value();
   return survey;
 }
@@ -177,6 +204,7 @@ Replica::Work Replica::BeginFlush() {
   flushed_before_ = flushed_at_;
   memtable_rotated_at_ = flushed_at_ = contents_->applied();
   reclaim_policy_.OnFlush();
+  recorder_.Restart(contents_->state());
   checkpoints_.OnFlushBegun(checkpoints_.MarkNow(Encoded(note), flushed_at_, note.replay_from));
   flushing_ = true;
   contents_->tree().Rotate();
@@ -204,8 +232,18 @@ Replica::Work Replica::BeginMerge(bool sweep) {
   return {sweep ? tree.PlanSweep() : tree.PlanMerge(), generation_};
 }
 
+Replica::Work Replica::BeginRewrite() {
+  if (!contents_ || purge_progress_.stage != PurgeStage::kRewriteDue) return {};
+  merging_ = true;
+  purge_progress_.stage = PurgeStage::kRewriting;
+  return {contents_->tree().PlanRewrite(), generation_};
+}
+
 void Replica::EndMerge(Work work) {
   merging_ = false;
+  if (purge_progress_.stage == PurgeStage::kRewriting) {
+    purge_progress_.stage = work.job ? PurgeStage::kClean : PurgeStage::kPreparing;
+  }
   if (Outdated(work) || !work.job) return;
   contents_->tree().Install(std::move(work.job));
   checkpoints_.SaveAgain();
@@ -213,6 +251,11 @@ void Replica::EndMerge(Work work) {
 
 std::optional<Replica::Saving> Replica::BeginSave() {
   if (!failure_.empty()) return std::nullopt;
+  if (checkpoints_.save_pending() &&
+      node_.log_archive.NeedsJournal(
+          id_, contents_ ? checkpoints_.files_position().value_or(0) : UINT64_MAX)) {
+    return std::nullopt;
+  }
   std::optional<Checkpoints::Mark> mark = checkpoints_.BeginSave();
   if (!mark) return std::nullopt;
   auto files = contents_ ? contents_->tree().Files() : node_.engine->NewTree({}, 0)->Files();
@@ -270,6 +313,7 @@ void Replica::InstallRebuilt(Position position) {
   repair_obstacle_ = !installed && pinned ? "its repair waits for an open snapshot" : "";
   if (!installed) return;
   repairs.Add();
+  purge_progress_ = {};
   spdlog::info("range {:016x} is repaired", id_);
   SaveAgain();
 }

@@ -80,6 +80,16 @@ class DiskEngine final : public Engine {
     return absl::OkStatus();
   }
 
+  absl::Status Remove(RangeId range) override {
+    {
+      const std::lock_guard scrub_lock(scrub_mutex_);
+      const std::lock_guard lock(mutex_);
+      saved_.erase(range);
+      attempted_.erase(range);
+    }
+    return RemoveCheckpointFile(folder_.disk, range);
+  }
+
   std::string Describe(const FileSet& files) const override { return Encoded(ListingOf(files)); }
 
   std::vector<uint64_t> DamagedFiles(const FileSet& files) const override {
@@ -102,6 +112,7 @@ class DiskEngine final : public Engine {
   }
 
   Scrubbed ScrubNext(bool save_place) override {
+    const std::lock_guard scrub_lock(scrub_mutex_);
     std::unique_lock lock(mutex_);
     const Scrub::Saved saved = saved_;
     lock.unlock();
@@ -179,6 +190,7 @@ class DiskEngine final : public Engine {
 
   Folder folder_;
   std::optional<Scrub> scrub_;
+  std::mutex scrub_mutex_;  // A step must not take a checkpoint that is being removed for lost.
   std::map<uint64_t, FilePtr> opened_;  // During recovery.
 
   std::mutex mutex_;  // Guards the rest.

@@ -82,6 +82,8 @@ class Engine {
 
   // Blocks. Atomically replaces the range's checkpoint. One call at a time for each range.
   virtual absl::Status Save(RangeId range, const Checkpoint& checkpoint) = 0;
+  // Likewise, for one that names no files. A crash may bring it back.
+  virtual absl::Status Remove(RangeId range) = 0;
 
   // The listing from which another node can import the set.
   virtual std::string Describe(const FileSet& files) const = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/hash.h"
+#include "protocol/topology/votes.h"
 
 namespace weir::lease {
 namespace {
@@ -22,9 +23,7 @@ constexpr Duration kDialSpacing = 20ms;
 constexpr Duration kRegainDelay = 20ms;
 
 bool MostAreIn(const std::vector<std::string>& nodes, const auto& set) {
-  const size_t count =
-      std::ranges::count_if(nodes, [&](const std::string& node) { return set.contains(node); });
-  return count > nodes.size() / 2;
+  return Votes::Presumed(nodes).QuorumPasses([&](const auto& node) { return set.contains(node); });
 }
 
 // True at most once in each `spacing`.
@@ -115,8 +114,8 @@ void LeaseHolder::Doubt(const Route& route) {
 }
 
 void LeaseHolder::SetReluctant(bool reluctant) {
-  loop_.Post([this, reluctant] {
-    if (std::exchange(reluctant_, reluctant) == reluctant) return;
+  if (reluctant_.exchange(reluctant) == reluctant) return;
+  loop_.Post([this] {
     for (auto& [node, link] : links_) Beat(link);
   });
 }

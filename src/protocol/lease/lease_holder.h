@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 
+#include <atomic>
 #include "common/io/loop/loop.h"
 #include "common/rpc/channel.h"
 #include "protocol/lease/claims.h"
@@ -51,6 +52,7 @@ class LeaseHolder {
   void Doubt(const Route& route);
   // A reluctant node succeeds another only if no willing one does.
   void SetReluctant(bool reluctant);
+  bool reluctant() const { return reluctant_; }
   // Gives up the lease for good, so that other nodes are offered this one's ranges at once.
   void Leave();
 
@@ -139,7 +141,7 @@ class LeaseHolder {
   std::vector<wire::Claim> postponed_claims_;               // Only their replicas have heard.
   std::map<std::string, Instant> next_alarms_;              // By compute node.
   Instant busy_until_;
-  bool reluctant_ = false;
+  std::atomic<bool> reluctant_ = false;
   bool left_ = false;
   io::Timer background_tasks_timer_;
   io::Timer brisk_timer_;

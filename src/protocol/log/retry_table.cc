@@ -36,7 +36,14 @@ RetryTable::Image RetryTable::ToImage() const {
 
 size_t RetryTable::Client::LowerBound(uint64_t number) const {
   if (number > highest) return numbers.size();
-  return std::lower_bound(numbers.begin() + first, numbers.end(), number) - numbers.begin();
+  // Most searches are for a write's predecessor, which is near the end.
+  constexpr size_t kNearCount = 128;
+  const size_t near = numbers.size() - std::min(numbers.size() - first, kNearCount);
+  for (size_t index = numbers.size(); index > near; --index) {
+    if (numbers[index - 1] < number) return index;
+  }
+  return std::lower_bound(numbers.begin() + first, numbers.begin() + near, number) -
+         numbers.begin();
 }
 
 std::optional<std::string_view> RetryTable::Find(uint64_t client, uint64_t number) const {
@@ -68,8 +75,13 @@ std::vector<RetryTable::OpenWrite> RetryTable::OpenWrites(const Bounds& keys) co
 void RetryTable::Add(const Write& write) {
   Client& client = FindOrAdd(write.client);
   RaiseFloor(client, write.number - write.floor_distance);
-  Insert(client, write.number, write.outcomes);
-  LimitClients();
+  if (write.number > client.highest && write.outcomes.empty() && client.outcomes.empty()) {
+    client.numbers.push_back(client.highest = write.number);
+    bytes_ += kEntryOverhead;
+  } else {
+    Insert(client, write.number, write.outcomes);
+  }
+  if (clients_.size() > kClientCountMax) LimitClients();
 }
 
 void RetryTable::LimitClients() {
@@ -139,6 +151,17 @@ uint64_t RetryTable::HighestUpTo(uint64_t limit) const {
   return highest;
 }
 
+uint64_t RetryTable::HighestWith(absl::FunctionRef<bool(std::string_view)> test,
+                                 uint64_t limit) const {
+  uint64_t highest = 0;
+  for (const auto& [id, client] : clients_) {
+    for (size_t i = client.first; i < client.outcomes.size() && client.numbers[i] <= limit; ++i) {
+      if (test(client.outcomes[i])) highest = std::max(highest, client.numbers[i]);
+    }
+  }
+  return highest;
+}
+
 size_t RetryTable::Client::BytesBefore(size_t index) const {
   size_t bytes = (index - first) * kEntryOverhead;
   for (size_t i = first; i < std::min(index, outcomes.size()); ++i) bytes += outcomes[i].size();
@@ -154,7 +177,9 @@ size_t RetryTable::BytesWithFloor(uint64_t client, uint64_t floor) const {
 void RetryTable::RaiseFloor(Client& client, uint64_t floor) {
   if (floor <= client.floor) return;
   client.floor = floor;
-  const size_t first = client.LowerBound(floor);
+  // A floor passes each number once, so this is cheaper than a search.
+  size_t first = client.first;
+  while (first < client.numbers.size() && client.numbers[first] < floor) ++first;
   bytes_ -= client.BytesBefore(first);
   for (size_t i = client.first; i < std::min(first, client.outcomes.size()); ++i) {
     std::string().swap(client.outcomes[i]);  // They may be large.

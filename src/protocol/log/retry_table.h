@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <algorithm>
 #include <string>
@@ -75,6 +76,8 @@ class RetryTable {
   uint64_t horizon() const { return horizon_; }
   // Of all clients whose numbers are not above `limit`; 0 if there is none.
   uint64_t HighestUpTo(uint64_t limit) const;
+  // Of the writes up to `limit` that have outcomes which pass the test; 0 if there is none.
+  uint64_t HighestWith(absl::FunctionRef<bool(std::string_view)> test, uint64_t limit) const;
   // About the size of the stored form, and no less: as it is, and if this client's floor were
   // raised.
   size_t bytes() const { return bytes_; }

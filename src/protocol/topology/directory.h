@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "common/base/level.h"
 #include "protocol/topology/recovery_orders.h"
 #include "protocol/topology/route_map.h"
 
@@ -37,6 +38,17 @@ class Directory {
     const std::lock_guard lock(mutex_);
     const auto it = zones_.find(node);
     return it == zones_.end() ? "" : it->second;
+  }
+
+  // The cluster's, to which owners raise their logs.
+  void RaiseLevel(uint32_t level) {
+    const std::lock_guard lock(mutex_);
+    level_ = std::max(level_, level);
+  }
+
+  uint32_t level() const {
+    const std::lock_guard lock(mutex_);
+    return level_;
   }
 
   void SetRoster(std::vector<RunningNode> nodes) {
@@ -129,6 +141,7 @@ class Directory {
   RecoveryOrders recovery_orders_;
   std::set<std::string> memory_nodes_;
   std::set<std::string> lost_;
+  uint32_t level_ = kFirstLevel;
   // Not ordered by address, or the simulator could not replay a seed.
   std::vector<std::pair<const void*, std::function<void()>>> listeners_;
 };

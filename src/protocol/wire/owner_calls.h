@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "common/base/level.h"
 #include "common/rpc/code.h"
 #include "protocol/topology/route.h"
 
@@ -26,6 +27,9 @@ enum class OwnerCall : uint8_t {
   kExtend = 11,
   kAwaitMoves = 15,
   kCursor = 31,
+  kOpenFeed = 40,
+  kPollFeed = 41,
+  kReadFeed = 42,
   // From here on: for the planner and operators.
   kTake = 16,
   kSplit = 17,
@@ -34,6 +38,8 @@ enum class OwnerCall : uint8_t {
   kEvict = 20,
   kJoin = 21,
   kConfirm = 22,
+  kPreparePurge = 45,
+  kHotKeys = 60,
   kCover = 23,
 };
 
@@ -111,7 +117,9 @@ struct Get {
     std::optional<std::string_view> value;
     uint32_t omitted_size = 0;  // Of a value that comes back empty.
     UnixMs deadline = 0;
-    WEIR_FIELDS(value, omitted_size, deadline)
+    // The key was in this state there. Of two answers in one epoch, it tells which is the later.
+    Stamp at;
+    WEIR_FIELDS(value, omitted_size, deadline, at)
   };
 
   std::string_view key;
@@ -337,8 +345,11 @@ struct Take {
   bool sole_copy = false;
   // With `accept_loss`: the memory nodes that answered when the order was planned.
   std::vector<std::string> surveyed;
+  // With `accept_loss`: what quorum::RangeBelow found then, or a range just reopened below, ends
+  // here.
+  std::string end_below;
   WEIR_FIELDS(range, epoch, found, accept_loss, yields, absent, optional, donor, ancestor,
-              ancestor_joined, sole_copy, surveyed)
+              ancestor_joined, sole_copy, surveyed, end_below)
 };
 
 // Splits the range that holds the key, at the start of the key's group; a no-op if a range starts
@@ -402,6 +413,31 @@ struct Confirm {
   WEIR_FIELDS(key)
 };
 
+// The keys that occur most in a sample of the range's latest requests.
+struct HotKeys {
+  static constexpr OwnerCall kType = OwnerCall::kHotKeys;
+  struct Key {
+    std::string key;
+    uint32_t count = 0;
+    WEIR_FIELDS(key, count)
+  };
+  struct Reply {
+    uint32_t sample_count = 0;
+    std::vector<Key> keys;  // The hottest first. None if the load is spread widely.
+    WEIR_FIELDS(sample_count, keys)
+  };
+
+  RangeId range = 0;
+  WEIR_FIELDS(range)
+};
+
+// Keys for which replicas gave different rows at one position.
+struct Difference {
+  Bounds keys;
+  std::vector<std::string> nodes;  // Those with which no other agreed.
+  WEIR_FIELDS(keys, nodes)
+};
+
 struct OwnedRange {
   Route route;  // Without replicas until a take-over has adopted a log.
   bool serving = false;
@@ -420,7 +456,10 @@ struct OwnedRange {
   bool joinable = false;
   // The lane that it should go back to, if this one has it only as a standby.
   std::optional<LaneId> home;
-  WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting, joinable, home)
+  std::vector<Difference> differences;
+  uint32_t level = kFirstLevel;  // Of its log.
+  WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting, joinable, home,
+              differences, level)
 };
 
 // Since the lane started.
@@ -445,7 +484,11 @@ struct Report {
     bool cut_off = false;
     // How long ago the lane stood still for well longer than its standbys wait, latest last.
     std::vector<uint32_t> stall_ages_ms;
-    WEIR_FIELDS(ranges, totals, cut_off, stall_ages_ms)
+    // The usual one to the median memory node of those that it uses; 0 if it is idle.
+    uint64_t round_trip_us = 0;
+    uint32_t busy_percent = 0;
+    uint64_t behind_for_us = 0;  // Since the lane last had no input left.
+    WEIR_FIELDS(ranges, totals, cut_off, stall_ages_ms, round_trip_us, busy_percent, behind_for_us)
   };
 
   WEIR_FIELDS()

@@ -83,9 +83,10 @@ struct Fence {
     std::string tail;
     // It follows the end of the log. Without a segment, the replica needs a Sync.
     Room room;
+    uint32_t level = kFirstLevel;  // Of the node's folders. It may be given no log of a higher one.
     WEIR_FIELDS(granted, promised, holder, ticket, standing, applied, history, forgotten,
                 continuity, state, retries, removal_mark, ack_disk, previous_promise, tail_start,
-                tail, room)
+                tail, room, level)
   };
 
   static constexpr size_t kTailSizeMax = 64 * kKiB;
@@ -110,8 +111,10 @@ struct Fence {
   // overtaken is refused.
   uint64_t serial = 0;
   bool wants_room = false;  // The caller means to append to the log.
+  // The highest that the caller knows. A node at a higher one promises nothing: kUnsupported.
+  uint32_t known_level = kKnownLevel;
   WEIR_FIELDS(range, epoch, holder, take_over, found, standing_max, evicts, ancestor, serial,
-              wants_room)
+              wants_room, known_level)
 };
 
 // A replica that holds the owner's log, with the owner's ticket for it.

@@ -60,12 +60,18 @@ void RedisPort::AddLane(io::EventLoop& loop, const std::vector<std::string>& nod
   lane.large_reads_router =
       client::MakeRouter(loop, nodes, client::Shedding::kOff, /*origin=*/nullptr, allowance);
   options.password = credentials_.password;
+  options.users = credentials_.users;
   options.connection_count_max = std::min(resp::ConnectionCountMax(), budgets_.connection_count);
   options.held_size_max = budgets_.connections;
   options.origin = lane.origin.get();
   options.store_for_large_reads = lane.large_reads_router.get();
+  options.read_at = [](const Store& store) -> const wire::Stamp& {
+    return static_cast<const client::Router&>(store).read_at();
+  };
   options.cursors = &cursors_;
-  options.overloaded = overloaded_;
+  options.clients = common_.clients;
+  options.slow_log = common_.slow_log;
+  options.overloaded = common_.overloaded;
   lane.server = resp::Server::Create(loop, *lane.router, std::move(options));
 }
 

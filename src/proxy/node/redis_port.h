@@ -66,7 +66,7 @@ class RedisPort {
   CursorCopies cursors_;
   io::FileDescriptor reservation_;
   io::SocketAddress address_;
-  const std::shared_ptr<resp::OverloadedConnections> overloaded_ = resp::Options().overloaded;
+  const resp::Options common_;  // For what the lanes share.
   std::vector<Lane> lanes_;
   size_t connection_count_ = 0;
   std::atomic<bool> open_ = false;

@@ -136,6 +136,7 @@ struct Settings {
   size_t snapshot_count = 0;  // Of lasting ones, roughly, while faults last.
   uint64_t close_odds = 0;
   Duration ttl_max = 1h;
+  bool has_feed_reader = false;
 
   bool beyond_promises = false;
   size_t excess_loss_count = 0;  // At most so many losses come before the last has been made up.
@@ -147,6 +148,7 @@ struct Settings {
   size_t range_count_max = 0;
   uint64_t resplit_odds = 0;  // One in so many joins is undone as soon as the planner hears of it.
   bool faults_while_founding = false;
+  bool purges = false;          // An operator runs a purge, from some time in the storm on.
   bool planner_adopts = false;  // Otherwise leases alone must find an orphaned range an owner.
   // The left-over copies on so many memory nodes are not freed until the storm is over.
   size_t untidy_count = 0;

@@ -310,6 +310,23 @@ void MemoryDisk::SetCapacity(uint64_t bytes) {
   state_->capacity = bytes;
 }
 
+std::map<std::string, std::string> MemoryDisk::ReadAll() {
+  std::map<std::string, std::string> files;
+  const std::vector<std::string> names = List().value();
+  for (const std::string& name : names) {
+    const std::unique_ptr<File> file = Open(name).value();
+    SectorBuffer contents(file->Size().value() / kSectorSize * kSectorSize);
+    if (contents.size() > 0) WEIR_CHECK(file->Read(0, contents.span()).ok());
+    files[name] = contents.view();
+  }
+  return files;
+}
+
+bool MemoryDisk::HoldsBytes(std::string_view bytes) {
+  return std::ranges::any_of(
+      ReadAll(), [&](const auto& file) { return file.second.find(bytes) != std::string::npos; });
+}
+
 uint64_t MemoryDisk::read_count() const {
   const std::lock_guard lock(state_->mutex);
   return state_->read_count;

@@ -25,6 +25,7 @@ class Listener {
     Service service = Service::kOwner;
     uint32_t lane = 0;
     bool trusted = false;  // It proved the secret, or this node has none.
+    std::string user;      // Empty for the default one, who may use all keys.
   };
 
   // For Weir's own protocols. Port 0 picks a free one. An error names the address and the cause.

@@ -1,5 +1,6 @@
 #include "common/io/net/socket_stream.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/ioctl.h>
@@ -176,6 +177,13 @@ void SocketStream::OfferAgain() {
   Revisit();
 }
 
+std::string SocketStream::peer_address() const {
+  SocketAddress peer{.size = sizeof peer.storage};
+  if (getpeername(socket().get(), reinterpret_cast<sockaddr*>(&peer.storage), &peer.size) != 0)
+    return "";
+  return peer.ToString();
+}
+
 // The peer had to wait for this side's last packet of TCP's handshake, or of TLS's. If that was
 // sent twice, there is no telling when the first one left.
 Instant SocketStream::opened_after() const {
@@ -333,6 +341,14 @@ void SocketStream::Flush() {
 
 int SocketStream::FillAndSend(size_t size_max) {
   if (source_ == nullptr) return Send(size_max);
+  loop().CountSend();
+  // All sockets fill one queue, which stays in the cache. One that has bytes left over keeps it.
+  const bool borrows = output_.empty();
+  if (borrows) std::swap(output_, loop().send_queue());
+  const absl::Cleanup give_back = [&] {
+    if (borrows && output_.empty()) std::swap(output_, loop().send_queue());
+    CountKept();
+  };
   for (int count = 0; count < kFillCountMax; ++count) {
     source_->Fill(kFillSize);
     if (output_.empty()) return 0;

@@ -51,6 +51,7 @@ class SocketStream final : public Stream, Watcher {
   Duration input_age() const override { return std::max<Duration>(loop().now() - arrival_, 0ns); }
   bool ever_connected() const override { return ever_connected_; }
   uint16_t wire_version() const override { return wire_version_; }
+  std::string peer_address() const override;
   Instant opened_after() const override;
   Inflow Acknowledge() override;
 

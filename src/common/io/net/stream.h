@@ -95,6 +95,8 @@ class Stream {
   // The highest that both programs know. Until the stream is connected, it is the oldest.
   virtual uint16_t wire_version() const { return kWireVersion; }
 
+  // As host:port. Empty unless the stream has a socket of its own.
+  virtual std::string peer_address() const { return ""; }
   // For an accepted stream, before any output: the peer has sent no input before this time.
   virtual Instant opened_after() const { return Instant::max(); }
 

@@ -49,6 +49,8 @@ class Handshake {
   absl::Status admission() const;
   Purpose purpose() const { return purpose_; }
   bool trusted() const { return trusted_; }
+  // Empty for the default one.
+  const std::string& user() const { return user_; }
   bool from_client() const { return from_client_ || !trusted_; }
   std::string Verdict(bool service_offered) const;
 
@@ -62,8 +64,9 @@ class Handshake {
   absl::StatusOr<std::string> OnGreeting(std::string_view greeting);
   absl::Status CheckIdentity() const;
   Outcome Judge(std::string_view secret_proof, std::string_view password_proof);
-  // Whether the proof is of any text that the credential accepts, which becomes the proven one.
-  bool Proves(std::string_view proof, const Secret& credential);
+  Outcome JudgeUser(std::string_view proof);
+  // Whether the proof is of any of these, which becomes the proven one.
+  bool Proves(std::string_view proof, const std::vector<std::string>& accepted);
   absl::Status CheckVerdict(std::string_view verdict) const;
 
   Side side_;
@@ -79,6 +82,7 @@ class Handshake {
   bool peer_certified_ = false;
   Outcome outcome_{};
   std::string proven_credential_;
+  std::string user_;
   bool trusted_ = false;
   bool from_client_ = false;
 };

@@ -12,6 +12,7 @@
 #include "common/base/units.h"
 #include "common/io/disk/flag_file.h"
 #include "common/io/loop/thread_pool.h"
+#include "common/io/security/users.h"
 
 namespace weir::io {
 namespace {
@@ -88,17 +89,19 @@ std::vector<std::string> Secret::accepted() const {
   return state_->texts;
 }
 
-std::jthread KeepRereading(std::vector<Secret> secrets) {
-  if (std::ranges::all_of(secrets, &Secret::empty)) return {};
-  return std::jthread([secrets = std::move(secrets)](const std::stop_token& stop) {
-    NameThisThread("secrets");
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any pause;
-    while (!pause.wait_for(lock, stop, kRereadPeriod, [&] { return stop.stop_requested(); })) {
-      for (const Secret& secret : secrets) secret.Reread();
-    }
-  });
+std::jthread KeepRereading(std::vector<Secret> secrets, std::shared_ptr<Users> users) {
+  if (std::ranges::all_of(secrets, &Secret::empty) && !users) return {};
+  return std::jthread(
+      [secrets = std::move(secrets), users = std::move(users)](const std::stop_token& stop) {
+        NameThisThread("secrets");
+        std::mutex mutex;
+        std::unique_lock lock(mutex);
+        std::condition_variable_any pause;
+        while (!pause.wait_for(lock, stop, kRereadPeriod, [&] { return stop.stop_requested(); })) {
+          for (const Secret& secret : secrets) secret.Reread();
+          if (users) users->Reread();
+        }
+      });
 }
 
 }  // namespace weir::io

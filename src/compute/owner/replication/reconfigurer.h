@@ -13,6 +13,7 @@ namespace weir::owner {
 //   the new one is a learner -> it leaves quarantine and keeps pace -> it is added, making four
 //   -> that commits -> the old one is removed -> that commits -> the old one may be evicted
 //
+// The four are in a swap, so the two that stay are a quorum throughout. See Votes.
 // No step is taken unless a majority of the resulting set is taking records, so writes go on.
 class Reconfigurer {
  public:
@@ -32,10 +33,12 @@ class Reconfigurer {
     Lifetime calls;
   };
 
+  std::vector<std::string> Unwanted() const;
   void Shrink();
   void Grow(const std::string& node);
   bool KeepsPace(const Follower& learner);
-  bool ChangeIfQuorate(std::vector<std::string> replicas);
+  bool IsQuorate(const Votes& votes) const;
+  bool ChangeIfQuorate(std::vector<std::string> replicas, bool swapping = false);
   void OnEvictionNews(const std::string& node);
   void OnWriteOffNews(const std::string& node, uint64_t boot_id);
   void EndIfForgotten(Eviction& eviction);

@@ -138,7 +138,9 @@ void Joiner::ReadJoinPayload(const Bounds& bounds) {
                        Encoded(state.retries.ToImage()),
                        std::move(rows),
                        state.range.id,
-                       state.position()};
+                       state.position(),
+                       state.feed,
+                       state.level};
       backoff_ = kBackoffMin;
       timer_.After(0s);
     });
@@ -174,7 +176,7 @@ void Joiner::Clear(Epoch lower_epoch, Epoch lower_joined) {
   };
   log_.AfterRound(log_.NextRound(), lifetime_.Guard([this, visit, done](bool ours) {
     clearing_ = ours;
-    if (ours) search_.emplace(lane_, std::vector<std::string>(), visit, done);
+    if (ours) search_.emplace(lane_, log_.range().bounds, std::vector<std::string>(), visit, done);
   }));
 }
 

@@ -13,7 +13,7 @@ struct JoinPayload {
   bool Fits(const log::RangeState& lower) const {
     return lower.range.bounds.end == start && lower.end_epoch <= sealed;
   }
-  log::Join record() const { return {end, end_epoch, retries, rows, range, position}; }
+  log::Join record() const { return {end, end_epoch, retries, rows, range, position, feed, level}; }
 
   std::string start;
   Epoch sealed = 0;
@@ -23,6 +23,8 @@ struct JoinPayload {
   std::string rows;
   RangeId range = 0;
   Position position = 0;
+  log::FeedState feed;
+  uint32_t level = kFirstLevel;
 };
 
 inline bool MayBeSealed(const log::RangeState& state) {

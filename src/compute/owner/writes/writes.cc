@@ -135,9 +135,10 @@ Admission::Applicant Writes::ApplicantFor(const wire::Write& request,
 
 std::span<const log::Mutation> Writes::MutationsOf(std::span<const Operation> operations,
                                                    TimeSpan now) {
-  mutations_.clear();
-  for (const Operation& step : operations) mutations_.push_back(MutationOf(step, now));
-  return mutations_;
+  std::vector<log::Mutation>& mutations = lane_.mutations;
+  mutations.resize(operations.size());
+  for (size_t i = 0; i < operations.size(); ++i) mutations[i] = MutationOf(operations[i], now);
+  return mutations;
 }
 
 std::optional<TimeSpan> Writes::TimeFor(Requester to, bool needs_clocks) {
@@ -461,7 +462,7 @@ void Writes::OnRead(Groups::iterator group, Values::Entry& entry,
   Group& batch = group->second;
   if (batch.failure == Code::kOk) batch.failure = result.code;
   if (batch.failure == Code::kOk && !entry.known()) {
-    const auto& [value, omitted_size, deadline] = result.reply;
+    const auto& [value, omitted_size, deadline, at] = result.reply;
     value && !entry.needs_bytes() ? entry.SetSize(omitted_size, deadline)
                                   : entry.Set(value, deadline);
     const size_t size = entry.held_size();

@@ -152,7 +152,6 @@ class Writes {
   Fifo<Groups::iterator> paced_groups_;       // They wait for the unforeseen bytes to commit.
   size_t unforeseen_size_ = 0;
   size_t waiting_bytes_ = 0;  // In `admission_` and `groups_`.
-  std::vector<log::Mutation> mutations_;
   Quota::Charge results_memory_;
   Horizon horizon_;
   Lifetime lifetime_;

@@ -158,6 +158,7 @@ void CatchUp::FetchCheckpoint() {
     return Finish(Code::kBusy, "other copies go first");
   }
   ++import_count_;
+  ++context_.node.imports_begun;
   importing_ = true;
   outrun_ = replica_.freshly_replaced();
   Ask(wire::FetchCheckpoint{sync_.source.value_or(wire::Source{}).ticket, Gone(), sync_.sole_copy},
@@ -300,6 +301,7 @@ void CatchUp::FailImport(const absl::Status& status) {
 }
 
 void CatchUp::EndImport() {
+  if (importing_) ++context_.node.imports_ended;
   if (std::exchange(importing_, false)) --import_count_;
   import_.reset();
   spool_.reset();

@@ -47,9 +47,13 @@ void Receipts::IssueForCheckpoint(journal::Journal& journal, RangeId range,
 void Receipts::Issue(journal::Journal& journal, Receipt receipt) {
   receipt.issued_at = journal.end();
   latest_ = receipt;
-  const auto bytes = std::make_shared<std::string>(Encoded(receipt));
-  journal.Append({0, static_cast<uint8_t>(EntryKind::kReceipt), *bytes}, bytes);
+  RepeatLatest(journal);
   NoteLatest(journal);
+}
+
+void Receipts::RepeatLatest(journal::Journal& journal) const {
+  const auto bytes = std::make_shared<std::string>(Encoded(latest_));
+  journal.Append({0, static_cast<uint8_t>(EntryKind::kReceipt), *bytes}, bytes);
 }
 
 // Not before it is durable, or a new disk id could be on record without the gap entry that precedes

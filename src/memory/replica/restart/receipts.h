@@ -32,6 +32,8 @@ class Receipts {
   // Its loss is known, and says nothing about the rest of the disk.
   void OnLost(RangeId range) { lost_.insert(range); }
   void Replay(std::string_view encoded);
+  // Its removal mark has stood in for a checkpoint until here.
+  void OnArchived(RangeId range) { saved_.erase(range); }
   // Those that have checkpoints, in order.
   std::vector<RangeId> saved_ranges() const;
   // The disk id of the latest receipt; 0 if there is none.
@@ -41,6 +43,8 @@ class Receipts {
 
   void IssueForDiskId(journal::Journal& journal, uint64_t disk_id);
   void IssueForCheckpoint(journal::Journal& journal, RangeId range, journal::Offset replay_from);
+  // An entry that changes nothing.
+  void RepeatLatest(journal::Journal& journal) const;
 
  private:
   void Issue(journal::Journal& journal, Receipt receipt);

@@ -32,7 +32,15 @@ absl::StatusOr<journal::Offset> RestoreCheckpoints(Node& node, const DiskIdFile:
                                     recovered);
   WEIR_TRY(engine.status());
   node.engine = std::move(*engine);
+  WEIR_TRY(node.mark_archive.Load());
+  // A checkpoint is never older than its range's entry.
+  for (const auto& [range, checkpoint] : recovered) node.mark_archive.Erase(range);
+  for (const RangeId range : node.engine->LostRanges()) node.mark_archive.Erase(range);
   journal::Offset highest = 0;
+  for (const auto& [range, entry] : node.mark_archive.entries()) {
+    highest = std::max(highest, entry.replay_from);
+    node.receipts.OnRestored(range, entry.replay_from);
+  }
   for (auto& [range, checkpoint] : recovered) {
     const std::string what = fmt::format("the checkpoint of range {:016x}", range);
     WEIR_TRY(CheckLeadingVersion(what + ": its note", checkpoint.note, CheckpointNote::kVersion));
@@ -150,8 +158,9 @@ struct Losses {
   bool memory = false;      // A crash under --ack memory.
   bool checkpoint = false;  // One that this disk id does not know to be lost.
   bool outdated = false;    // Other disks have stood in for some ranges.
+  bool marks = false;       // The archive is gone, or older than it was.
 
-  bool any() const { return gap_end != 0 || old_data || memory || checkpoint || outdated; }
+  bool any() const { return gap_end != 0 || old_data || memory || checkpoint || outdated || marks; }
 };
 
 Losses FindLosses(Node& node, const DiskIdFile::Record& stored,
@@ -175,16 +184,19 @@ Losses FindLosses(Node& node, const DiskIdFile::Record& stored,
           .memory = !node.options.ack_disk && has_run && !stopped_cleanly,
           .checkpoint = !std::ranges::includes(stored.lost_ranges, node.engine->LostRanges(), {},
                                                &Fixed64::value),
-          .outdated = !node.environment.outdated_ranges.empty()};
+          .outdated = !node.environment.outdated_ranges.empty(),
+          .marks = node.mark_archive.generation() < stored.archive_generation};
 }
 
 absl::Status SaveDiskId(Node& node, const DiskIdFile::Record& stored, const Losses& found) {
   DiskIdFile::Record record{.disk_id = node.continuity.disk_id,
-                            .previous_disk_id = stored.previous_disk_id};
+                            .previous_disk_id = stored.previous_disk_id,
+                            .archive_generation = node.mark_archive.generation()};
   // An old disk must still show as one if this start gets no further.
   if (record.disk_id != stored.disk_id) {
     record.previous_disk_id = found.old_data || found.outdated ? 0 : node.receipts.disk_id();
   }
+  for (const auto& [range, entry] : node.mark_archive.entries()) node.receipts.OnArchived(range);
   std::ranges::copy(node.receipts.saved_ranges(), std::back_inserter(record.ranges));
   std::ranges::copy(node.engine->LostRanges(), std::back_inserter(record.lost_ranges));
   return node.disk_id_file.Save(std::move(record));
@@ -247,13 +259,17 @@ absl::Status Recover(Node& node) {
 
   const absl::StatusOr<journal::Offset> reach = RestoreCheckpoints(node, *stored);
   WEIR_TRY(reach.status());
+  WEIR_TRY(node.log_archive.Load());
   const absl::StatusOr<journal::Offset> gap_end = ReplayJournal(node, {*stored, *stop, *reach});
   WEIR_TRY(gap_end.status());
 
   const absl::StatusOr<bool> ack_memory = LoadAckMemory(environment.files);
   WEIR_TRY(ack_memory.status());
   const Losses found = FindLosses(node, *stored, *stop, *gap_end, *ack_memory);
-  if (found.any()) node.continuity.disk_id = DrawNonZero(node);
+  // Under a new disk id, no range takes the node for a member that has yet to get its copy.
+  const size_t mark_count_max = node.options.archived_mark_count_max;
+  const bool forgets_marks = node.mark_archive.entries().size() > mark_count_max;
+  if (found.any() || forgets_marks) node.continuity.disk_id = DrawNonZero(node);
   // Before the evidence of a loss goes away.
   WEIR_TRY(SaveDiskId(node, *stored, found));
   // The record of a stop becomes that file below, as a full device may give no new one.
@@ -265,6 +281,11 @@ absl::Status Recover(Node& node) {
   if (*stop) WEIR_TRY(RemoveCleanStop(environment.files, !node.options.ack_disk));
 
   OwnUp(node, found);
+  if (forgets_marks) {
+    spdlog::info("forgetting the oldest removal marks: the copies catch up before they vote");
+    node.mark_archive.KeepNewest(mark_count_max / 2);
+    node.mark_archive.Save().IgnoreError();  // Or else the next save has that effect.
+  }
   if (*stop && *token != 0 && *token == (*stop)->token() &&
       (*stop)->continuity.disk_id == node.continuity.disk_id) {
     Resume(node, **stop);

@@ -15,6 +15,7 @@ using wire::Standing;
 constexpr RangeId kQuiet = 7;
 constexpr RangeId kBusy = 8;
 constexpr RangeId kFreed = 9;
+constexpr RangeId kFirstOfMany = 200;
 
 using DiskPtr = std::unique_ptr<io::MemoryDisk>;
 
@@ -37,10 +38,11 @@ struct Machine {
       if (name.starts_with(prefix) && name.ends_with(suffix)) WEIR_CHECK(data->Remove(name).ok());
     }
   }
-  size_t SortedFileCount() const {
+  size_t FileCount(std::string_view prefix) const {
     return std::ranges::count_if(data->List().value(),
-                                 [](const auto& name) { return name.starts_with("sorted-"); });
+                                 [&](const auto& name) { return name.starts_with(prefix); });
   }
+  size_t SortedFileCount() const { return FileCount("sorted-"); }
 };
 
 // One run of a memory node, with no network and in made-up time.
@@ -89,6 +91,29 @@ class BootId {
     }
     std::ignore = node.Obtain(kFreed).Discard("gone", [](bool /*durable*/) {});
     Run(50ms);
+  }
+  // Its removal mark and its promise are both its id.
+  void FoundAndFree(RangeId range) {
+    Found(range);
+    Write(range);
+    node.Obtain(range).Fence({.range = range, .epoch = range});
+    std::ignore = node.Obtain(range).Discard(std::to_string(range), [](bool /*durable*/) {});
+  }
+  void FreeMany(RangeId count) {
+    for (RangeId range = kFirstOfMany; range < kFirstOfMany + count; ++range) {
+      FoundAndFree(range);
+      Run(20ms);
+    }
+  }
+  bool HasMarkOf(RangeId range) {
+    Replica* replica = node.Find(range);
+    return replica != nullptr && replica->forgotten() && replica->promised() == range &&
+           replica->removal_mark() == std::to_string(range);
+  }
+  size_t MarkCount() {
+    size_t count = 0;
+    for (RangeId i = 0; i < 100; ++i) count += HasMarkOf(kFirstOfMany + i) ? 1 : 0;
+    return count;
   }
   // Trims all that is in the journal now, with no checkpoint saved meanwhile.
   void RollJournal() {
@@ -146,7 +171,10 @@ class BootId {
                    return machine.refused ? absl::FailedPreconditionError("no") : absl::OkStatus();
                  },
              .take_token = [this] { return std::exchange(machine.token, 0); }},
-            {.ack_disk = machine.ack_disk, .journal_size = kMiB}};
+            {.ack_disk = machine.ack_disk,
+             .journal_size = kMiB,
+             .recent_mark_count = 4,
+             .archived_mark_count_max = 40}};
   const absl::Status started;
 
  private:
@@ -247,8 +275,10 @@ TEST_F(RecoveryTest, PutsAreTakenAgainOnceTheJournalHasFoundRoom) {
   run.Found(kQuiet);
   run.Run(5ms);
   run.machine.journal->SetCapacity(0);
-  while (!run.node.journal->wants_room()) run.WriteAndFlush(kQuiet, 10 * kKiB);
+  // Too large for any file that the journal could recycle.
+  run.WriteAndFlush(kQuiet, run.node.options.journal_size / 4);
   run.Run(2s);
+  ASSERT_TRUE(run.node.journal->wants_room());
   ASSERT_TRUE(run.node.disk_refuses_puts());
   run.machine.journal->SetCapacity(kGiB);
   run.Run(2s);
@@ -464,6 +494,82 @@ TEST_F(RecoveryTest, TheOldestBootIdsAreDropped) {
     ASSERT_EQ(next.node.continuity.boot_ids, expected);
     machine = next.StopCleanly();
   }
+}
+
+TEST_F(RecoveryTest, OldRemovalMarksShareOneFileAndSayAllThatTheyDid) {
+  BootId first;
+  first.FreeMany(30);
+  EXPECT_LE(first.machine.FileCount("range-copy-"), 6);
+  BootId second(first.Crash());
+  EXPECT_EQ(second.disk_id(), first.disk_id());
+  EXPECT_EQ(second.MarkCount(), 30);
+  second.Run(50ms);
+  second.RollJournal();
+  BootId third(second.Crash());
+  EXPECT_EQ(third.disk_id(), first.disk_id());
+  EXPECT_LE(third.node.All().size(), 7);
+  EXPECT_EQ(third.MarkCount(), 30);
+}
+
+TEST_F(RecoveryTest, APowerCutAtAnyStepOfArchivingLosesNoMark) {
+  bool finished = false;
+  for (uint64_t step = 0; !finished; ++step) {
+    ASSERT_LT(step, 1000);
+    BootId first;
+    first.FreeMany(6);
+    first.machine.data->FailAfter(step / 4);
+    first.FoundAndFree(kFirstOfMany + 6);
+    first.Run(20ms);
+    finished = first.machine.FileCount("range-copy-") == 4;
+    BootId second(first.Crash());
+    ASSERT_TRUE(second.started.ok()) << second.started;
+    EXPECT_EQ(second.disk_id(), first.disk_id());
+    for (RangeId i = 0; i < 6; ++i) EXPECT_TRUE(second.HasMarkOf(kFirstOfMany + i));
+  }
+}
+
+TEST_F(RecoveryTest, TheLossOfTheArchiveIsNoticed) {
+  BootId first;
+  first.FreeMany(10);
+  first.RollJournal();
+  Machine machine = first.Crash();
+  machine.RemoveData("node-removal-marks", "marks");
+  BootId second(std::move(machine));
+  EXPECT_EQ(second.disk_id(), first.disk_id());
+  EXPECT_EQ(second.machine.FileCount("node-removal-marks"), 2);
+  machine = second.Crash();
+  machine.RemoveData("node-removal-marks");
+  BootId third(std::move(machine));
+  EXPECT_NE(third.disk_id(), first.disk_id());
+  EXPECT_EQ(BootId(third.Crash()).disk_id(), third.disk_id());
+}
+
+TEST_F(RecoveryTest, ARangeMayReturnAfterItsMarkWasArchived) {
+  BootId first;
+  first.FreeMany(10);
+  Replica& replica = first.node.Obtain(kFirstOfMany);
+  {
+    const std::lock_guard lock(replica);
+    replica.Fence({.range = kFirstOfMany, .epoch = 999, .found = Descriptor{kFirstOfMany}});
+  }
+  first.WriteAndFlush(kFirstOfMany);
+  BootId second(first.Crash());
+  EXPECT_EQ(second.disk_id(), first.disk_id());
+  EXPECT_EQ(second.node.Obtain(kFirstOfMany).contents()->applied(), replica.contents()->applied());
+}
+
+TEST_F(RecoveryTest, AStartForgetsTheOldestOfTooManyMarksUnderANewDiskId) {
+  BootId first;
+  first.Populate();
+  first.FreeMany(60);
+  first.RollJournal();
+  BootId second(first.StopCleanly());
+  EXPECT_NE(second.disk_id(), first.disk_id());
+  EXPECT_EQ(second.standing(kQuiet), Standing::kRestarted);
+  BootId third(second.Crash());
+  EXPECT_EQ(third.disk_id(), second.disk_id());
+  EXPECT_LE(third.MarkCount(), 26);
+  for (RangeId i = 36; i < 60; ++i) EXPECT_TRUE(third.HasMarkOf(kFirstOfMany + i));
 }
 
 }  // namespace

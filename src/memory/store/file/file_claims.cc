@@ -4,7 +4,7 @@ namespace weir::store {
 
 FileClaims::FileClaims(Folder& folder, const FileSet& files) : folder_(folder) {
   for (const RunPtr& run : files.runs) {
-    const Bounds bounds = files.BoundsOf(*run);
+    const Bounds& bounds = run->bounds();
     for (const FilePtr& file : run->files()) {
       const uint64_t bytes = BytesInside(*file, bounds);
       inside_bytes_ += bytes;

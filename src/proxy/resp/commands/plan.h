@@ -13,6 +13,10 @@
 #include "proxy/resp/syntax/writer.h"
 #include "weir/types.h"
 
+namespace weir::io {
+class Login;
+}
+
 namespace weir::resp {
 
 // How the outcomes of one command's steps become its reply.
@@ -33,7 +37,9 @@ struct Part {
     kUnixSeconds,
     kUnixMilliseconds,
     kApplied,  // 1 or 0, by the last step.
-    kLiteral,  // No steps: the reply is the next `count` bytes of Plan::literals.
+    kBadTime,
+    kBadNumber,  // These two are errors, unless the key is absent.
+    kLiteral,    // No steps: the reply is the next `count` bytes of Plan::literals.
   };
 
   Shape shape = Shape::kOk;
@@ -42,7 +48,16 @@ struct Part {
 
 // A command on an interval of keys, which is ordered as if it named them all.
 struct ScanPlan {
-  enum class Action : uint8_t { kRead, kListKeys, kListPage, kOpen, kClose, kErase };
+  enum class Action : uint8_t {
+    kRead,
+    kListKeys,
+    kListPage,
+    kOpen,
+    kClose,
+    kErase,
+    kOpenFeed,
+    kReadFeed
+  };
 
   Action action = Action::kRead;
   Bounds bounds;
@@ -53,6 +68,9 @@ struct ScanPlan {
   uint64_t foreign_cursor = 0;  // The page starts where this one says, which has yet to be found.
   std::optional<std::string> snapshot;  // The id to read at, or to close.
   std::chrono::milliseconds ttl = SnapshotQuery().ttl;
+  std::string feed_cursor;
+  uint64_t block_ms = 0;             // What is left of it.
+  std::shared_ptr<io::Login> login;  // A read that waits may outlast its permission.
 };
 
 // What a command asks of the store, which is some steps or a scan, and how it is then answered.
@@ -72,7 +90,7 @@ struct Plan {
   std::vector<std::string_view> Keep(std::span<const std::string_view> words);
   size_t held_size() const {
     return steps.capacity() * sizeof(Operation) + parts.capacity() * sizeof(Part) +
-           literals.capacity() + kept_size;
+           literals.capacity() + kept_size + (scan ? scan->feed_cursor.size() : 0);
   }
 
   bool empty() const { return steps.empty() && !scan; }
@@ -96,9 +114,6 @@ struct Plan {
     scan.reset();
   }
 };
-
-// The least key above all those with the prefix; empty if there is none.
-std::string PrefixEnd(std::string prefix);
 
 void WriteFailure(Writer reply, Status status);
 void WriteExecFailure(Writer reply, Status status);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "client/feed/feed_cursor.h"
 #include "client/reads/snapshot_id.h"
 #include "protocol/topology/cursor_table.h"
 #include "proxy/resp/commands/glob.h"
@@ -77,6 +78,41 @@ void CloseSnapshot(const Call& call) {
                             .snapshot = std::string(call.words[2])};
 }
 
+void OpenFeed(const Call& call) {
+  const Words words = call.words;
+  ScanPlan open = {.action = ScanPlan::Action::kOpenFeed};
+  if (!ParseBounds(call, 2, open.bounds)) return;
+  for (size_t i = 4; i < words.size(); i += 2) {
+    if (!Is(words[i], "at") || i + 1 == words.size() || open.snapshot) {
+      return FailOption(call, words[i]);
+    }
+    open.snapshot = words[i + 1];
+  }
+  call.request.plan.scan = std::move(open);
+}
+
+void ReadFeed(const Call& call) {
+  const Words words = call.words;
+  ScanPlan read = {.action = ScanPlan::Action::kReadFeed, .limit = FeedRead().limit};
+  if (!Check(call, client::FeedCursor::ParseInterval(words[2], read.bounds))) return;
+  for (size_t i = 3; i < words.size(); i += 2) {
+    if (i + 1 == words.size()) return FailOption(call, words[i]);
+    if (Is(words[i], "block")) {
+      if (!ParseNumber(words[i + 1], read.block_ms)) {
+        return call.Fail("ERR BLOCK must be a whole number of milliseconds, 0 or more");
+      }
+      if (read.block_ms == 0) read.block_ms = UINT64_MAX;
+    } else if (!Is(words[i], "limit")) {
+      return FailOption(call, words[i]);
+    } else if (!ParseNumber(words[i + 1], read.limit) || read.limit == 0) {
+      return call.Fail("ERR LIMIT must be an integer, 1 or more");
+    }
+  }
+  read.feed_cursor = words[2];
+  read.login = call.session.login;
+  call.request.plan.scan = std::move(read);
+}
+
 }  // namespace
 
 void Range(const Call& call) {
@@ -133,6 +169,12 @@ void FlushAll(const Call& call) {
 void Snapshot(const Call& call) {
   if (Is(call.words[1], "open") && call.words.size() >= 4) return OpenSnapshot(call);
   if (Is(call.words[1], "close") && call.words.size() == 3) return CloseSnapshot(call);
+  FailSubcommand(call);
+}
+
+void Feed(const Call& call) {
+  if (Is(call.words[1], "open") && call.words.size() >= 4) return OpenFeed(call);
+  if (Is(call.words[1], "read") && call.words.size() >= 3) return ReadFeed(call);
   FailSubcommand(call);
 }
 

@@ -2,6 +2,7 @@
 
 #include "protocol/wire/operations.h"
 #include "proxy/resp/commands/handlers.h"
+#include "proxy/resp/commands/permissions.h"
 
 namespace weir::resp::handlers {
 namespace {
@@ -81,6 +82,7 @@ void Watch(const Call& call) {
     plan.Clear();
     return WriteFailure(call.reply(), status);
   }
+  if (call.session.login && !CheckPermission(call)) return;
   if (!call.session.watches) call.session.watches = std::make_shared<WatchList>();
   plan.watches = call.session.watches;
   for (const Operation& step : plan.steps) plan.watches->Add(step.key);

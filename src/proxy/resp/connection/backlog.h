@@ -13,9 +13,13 @@ inline constexpr std::string_view kTooFast =
     "BUSY commands arrive faster than they are served; a bulk load sends CLIENT BULK ON first";
 
 // Times the input that waits on one connection, and says when its client asks for more than it can
-// get: see rpc::Overload.
+// get: see rpc::Overload. That takes half a second to find, so a connection that has been
+// overloaded stays so for as long as its lane's others keep being refused.
 class Backlog {
  public:
+  // It is shared by the lane's connections.
+  explicit Backlog(rpc::Overload& of_lane) : of_lane_(of_lane) {}
+
   // The input up to that offset has arrived, that long ago. Only for input that must wait.
   void OnQueued(uint64_t end, Instant now, Duration age);
   // No more input is taken in, so the backlog reaches into the client, and its length is unknown.
@@ -37,6 +41,8 @@ class Backlog {
     Instant time;
   };
 
+  rpc::Overload& of_lane_;
+  Instant relapses_until_;
   Fifo<Arrival> arrivals_;
   Instant flows_until_;
   Instant overflows_until_;

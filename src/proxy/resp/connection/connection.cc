@@ -67,12 +67,13 @@ const Allowance& AllowanceOf(const Session& session) {
 uint64_t CommandTotal() { return commands_total.value(); }
 
 Connection::Connection(Shared& shared, int64_t id, std::unique_ptr<io::Stream> stream,
-                       Task on_finished)
+                       Task on_finished, Task on_killed)
     : Holder(shared.holdings),
       shared_(shared),
       stream_(std::move(stream)),
       on_finished_(std::move(on_finished)),
-      session_(shared.options, id),
+      record_(id, stream_->peer_address(), shared.loop.now(), std::move(on_killed)),
+      session_(shared.options, record_),
       pipeline_(shared.loop, shared.store, shared.options, shared.pools,
                 shared.connection_scheduler, *this),
       fence_(shared.loop, shared.options.origin ? &shared.options.origin->lease_periods : nullptr,
@@ -81,6 +82,7 @@ Connection::Connection(Shared& shared, int64_t id, std::unique_ptr<io::Stream> s
                if (wait_ == Wait::kFence) shared_.connection_scheduler.Call(*this);
              }),
       review_timer_(shared.loop, [this] { Review(); }) {
+  shared.options.clients->Add(record_);
   stream_->Start(*this);
 }
 
@@ -109,6 +111,7 @@ size_t Connection::OnData(std::string_view bytes) {
   fence_.OnReceived(bytes.size());
   pipeline_.BeginBatch();
   received_size_ += bytes.size();
+  record_.OnInput(shared_.loop.now(), received_size_);
   std::string_view input = bytes;
   if (wait_ == Wait::kInput && input_.empty()) {
     ConnectionScheduler::Visit visit(shared_.connection_scheduler, *this);
@@ -141,13 +144,15 @@ void Connection::OnCalled() {
 
 Connection::Wait Connection::RunCommands(std::string_view& input,
                                          ConnectionScheduler::Visit& visit) {
+  if (record_.killed()) session_.quitting = true;
   while (!session_.quitting && (next_ || !input.empty())) {
     if (!HasRoom()) return Wait::kRoom;
     if (!visit.HasTime()) return Wait::kTurn;
     if (!next_) {
       const size_t size_before = input.size();
       if (!Parse(input)) break;
-      visit.CountCommand(size_before - input.size());
+      const size_t size = size_before - input.size();
+      next_ ? visit.CountCommand(size) : visit.CountRefusal(size);
       if (!next_) continue;
     }
     if (next_->is_write()) {
@@ -201,7 +206,7 @@ bool Connection::IsBulk() {
   if (session_.bulk == true) return true;
   if (const Instant now = shared_.loop.now(); now >= next_report_) {
     next_report_ = now + OverloadedConnections::kReportPeriod;
-    is_overloaded_alone_ = !shared_.options.overloaded->Report(session_.id, now);
+    is_overloaded_alone_ = !shared_.options.overloaded->Report(record_.id, now);
   }
   return session_.bulk.value_or(is_overloaded_alone_ && !has_read_);
 }
@@ -259,13 +264,14 @@ void Connection::AfterCommands() {
   if (session_.quitting || input_.empty()) input_ = ByteQueue();
   parser_.Trim();
   PauseOrRead();
-  Declare(held_size());
+  DeclareHeldSize();
   if (session_.quitting || stop_began_ || (AwaitsReader() && !review_timer_.armed())) ReviewSoon();
 }
 
 // A client that has only stopped sending, as `nc -N` does, still gets all its replies.
 bool Connection::OnEndOfInput() {
   input_ended_ = true;
+  pipeline_.StopBlocking();
   AfterCommands();
   return true;
 }
@@ -282,7 +288,7 @@ void Connection::Splice(Buffer& reply) { stream_ ? stream_->Splice(reply) : repl
 
 void Connection::OnProgress() {
   answered_at_ = shared_.loop.now();
-  if (stream_) Declare(held_size());
+  if (stream_) DeclareHeldSize();
   if (session_.quitting || stop_began_) ReviewSoon();
   if (session_.quitting) return;
   if (wait_ == Wait::kInput || wait_ == Wait::kTurn) return;
@@ -295,9 +301,34 @@ void Connection::OnProgress() {
 
 void Connection::OnShed() { backlog_.CountRefusal(shared_.loop.now()); }
 
+// It names no values, as those may be secret.
+void Connection::OnSlow(const PendingReply& pending_reply) {
+  std::vector<std::string> words = {std::string(AllCommands()[pending_reply.command].name)};
+  const auto add = [&](std::string_view key) {
+    words.emplace_back(key.substr(0, SlowLog::kWordSizeMax));
+  };
+  if (pending_reply.is_scan()) {
+    add(pending_reply.request->plan.scan->bounds.start);
+    add(pending_reply.request->plan.scan->bounds.end);
+  } else {
+    add(pending_reply.least_key());
+  }
+  shared_.options.slow_log->Add({.unix_seconds = Duration(shared_.loop.WallTime()) / 1s,
+                                 .wait = shared_.loop.now() - pending_reply.arrived,
+                                 .words = std::move(words),
+                                 .client_address = record_.address,
+                                 .client_name = record_.names().name});
+}
+
+void Connection::DeclareHeldSize() {
+  const size_t size = held_size();
+  Declare(size);
+  record_.set_held_size(size);
+}
+
 size_t Connection::held_size() const {
   return input_.size() + parser_.held_size() + (next_ ? next_->held_size() : 0) +
-         session_.held_size() + pipeline_.answered_size() + unsent();
+         session_.held_size() + pipeline_.answered_size() + pipeline_.pile_size() + unsent();
 }
 
 // A large command that has not begun can be refused. Replies can only be dropped with the client.
@@ -322,7 +353,8 @@ void Connection::Shed() {
 bool Connection::HasRoom() const {
   const size_t size_max = AllowanceOf(session_).held_size;
   const size_t unsent_size = stream_->unsent();
-  if (unsent_size > kThriftyUnsentSize && shared_.holdings.half_used()) return false;
+  if (unsent_size + pipeline_.pile_size() > kThriftyUnsentSize && shared_.holdings.half_used())
+    return false;
   return pipeline_.HasRoom(size_max - std::min(size_max, unsent_size));
 }
 
@@ -358,7 +390,7 @@ bool Connection::HasBacklogRoom() const {
 }
 
 void Connection::Review() {
-  if (stream_) Declare(held_size());
+  if (stream_) DeclareHeldSize();
   if (stop_began_) ReviewStop();
   if (session_.quitting) return ReviewEnd();
   if (wait_ == Wait::kInput || wait_ == Wait::kTurn) return;
@@ -421,6 +453,7 @@ void Connection::WatchReader() {
 }
 
 void Connection::Close() {
+  shared_.options.clients->Remove(record_);
   fence_.OnClosed();
   stream_.reset();
   session_.quitting = true;

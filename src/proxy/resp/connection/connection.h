@@ -33,7 +33,13 @@ class Connection final : io::Stream::Receiver,
   };
 
   // `on_finished` runs once the stream is closed and no command is left, and destroys this.
-  Connection(Shared& shared, int64_t id, std::unique_ptr<io::Stream> stream, Task on_finished);
+  // `on_killed` runs on any thread, and must have Close() called on this one.
+  Connection(Shared& shared, int64_t id, std::unique_ptr<io::Stream> stream, Task on_finished,
+             Task on_killed);
+  ~Connection() { shared_.options.clients->Remove(record_); }
+
+  // Its replies are dropped.
+  void Close();
 
   // Sends the error, and closes as soon as it has left, because descriptors are short.
   void Dismiss(std::string_view error);
@@ -64,6 +70,7 @@ class Connection final : io::Stream::Receiver,
   size_t unsent() const override { return stream_ ? stream_->unsent() : 0; }
   void OnProgress() override;
   void OnShed() override;
+  void OnSlow(const PendingReply& pending_reply) override;
 
   void OnCalled() override;
 
@@ -95,11 +102,12 @@ class Connection final : io::Stream::Receiver,
   void ReviewEnd();
   void ReviewStop();
   void WatchReader();
-  void Close();
+  void DeclareHeldSize();
 
   Shared& shared_;
   std::unique_ptr<io::Stream> stream_;  // Null once closed.
   Task on_finished_;
+  ClientRecord record_;
   Session session_;
   Parser parser_;
   Pipeline pipeline_;
@@ -113,7 +121,7 @@ class Connection final : io::Stream::Receiver,
   uint64_t next_start_ = 0;
   uint64_t next_end_ = 0;
   InputFence fence_;
-  Backlog backlog_;
+  Backlog backlog_{shared_.connection_scheduler.overload()};
   size_t counted_input_size_ = 0;
   std::optional<Instant> awaits_lane_since_;
   Instant answered_at_ = Instant::min();

@@ -8,7 +8,9 @@ void PendingReply::Fill(Request& from) {
   simple = plan.steps.size() == 1 && !plan.is_exec && !plan.watches &&
            plan.steps.front().report != Operation::Report::kPart;
   watches = plan.watches && !plan.is_exec;
-  failed = ridden = overtaken = false;
+  failed = ridden = overtaken = sent_early = must_wait = false;
+  read_at = {};
+  usual = Usual::kNone;
   if (plan.empty()) {
     std::swap(reply, from.reply);
     kind = Request::Kind::kGet;
@@ -18,11 +20,14 @@ void PendingReply::Fill(Request& from) {
   state = State::kWaiting;
   kind = from.kind;
   protocol = from.protocol;
+  command = from.command;
   own_size = from.bytes.size() + plan.literals.size() + plan.steps.size() * sizeof(Operation);
   value_count = from.value_count;
   if (!simple) return;
   shape = plan.parts.front().shape;
-  key.assign(from.least_key.begin(), from.least_key.end());
+  // Not assign(), which goes byte by byte.
+  key.resize(from.least_key.size());
+  std::copy(from.least_key.begin(), from.least_key.end(), key.data());
 }
 
 bool PendingReply::Recycle() {

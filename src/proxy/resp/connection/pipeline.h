@@ -21,6 +21,11 @@ namespace weir::resp {
 //     that was sent: it takes effect at the same instant, which then lies between the GET's own
 //     arrival and its reply. A write need not wait for the riders of a SET either, unless
 //     that has failed.
+//  4. A GET that comes too late to ride on a GET goes out beside it. Its answer stands if it was
+//     read no earlier in the log. Otherwise it is sent again, by the first rule.
+//
+// On a paced loop, the replies to a short pipeline that arrived in one piece leave in one too. Its
+// client awaits them all, and a packet costs both sides more than several commands do.
 //
 // It must outlive the store's callbacks: destroy it only when it is idle.
 class Pipeline {
@@ -35,6 +40,8 @@ class Pipeline {
     virtual void OnProgress() = 0;
     // See ShedFollowers().
     virtual void OnShed() = 0;
+    // For the first slow command that is answered in a turn.
+    virtual void OnSlow(const PendingReply& pending_reply) = 0;
 
    protected:
     ~Sink() = default;
@@ -42,7 +49,13 @@ class Pipeline {
 
   struct Pools {
     Spares<Request> requests;
-    Spares<PendingReply> pending_replies;
+    // Apart, because only those of reads need keep a buffer.
+    Spares<PendingReply> for_reads;
+    Spares<PendingReply> for_writes;
+
+    Spares<PendingReply>& pending_replies(bool is_write) {
+      return is_write ? for_writes : for_reads;
+    }
   };
 
   Pipeline(io::Loop& loop, Store& store, const Options& options, Pools& pools,
@@ -54,6 +67,8 @@ class Pipeline {
         connection_scheduler_(connection_scheduler),
         sink_(sink),
         origin_(options.origin),
+        slow_log_(*options.slow_log),
+        read_at_(options.read_at),
         cursors_(options.cursors) {}
 
   // Says that all requests submitted until the next call have already arrived.
@@ -68,6 +83,8 @@ class Pipeline {
   void RefuseUnsent() { refusing_ = true; }
   // So do the reads that the store has now, which may take longer than any write.
   void GiveUpReads();
+  // A FEED READ soon ends its wait for a change, since the client may be gone.
+  void StopBlocking() { may_block_ = false; }
 
   // For a while, a request that has long waited for others gets BUSY when its turn comes.
   void ShedFollowers() { sheds_until_ = loop_.now() + 400ms; }
@@ -78,17 +95,24 @@ class Pipeline {
   // Of the replies that wait for earlier ones.
   size_t answered_size() const { return answered_size_; }
 
+  // Of the places of very many such replies, which pile up behind a slow one.
+  size_t pile_size() const {
+    return (window_.size() - std::min(window_.size(), kRequestCountMax)) * sizeof(PendingReply);
+  }
+
   bool empty() const { return window_.empty(); }
   bool idle() const { return empty() && given_up_count_ == 0; }
   // Whether another request may be submitted. Requests and replies, those still to come counted
   // at an estimate, should stay within `size_max`.
   bool HasRoom(size_t size_max) const {
-    return window_.size() < kRequestCountMax && window_.scan_count() < kScanCountMax &&
+    return unanswered_count_ + planless_count_ < kRequestCountMax &&
+           window_.size() < kWindowSizeMax && window_.scan_count() < kScanCountMax &&
            held_size_ < size_max && load_ < kLoadMax;
   }
 
  private:
   static constexpr size_t kRequestCountMax = 4096;
+  static constexpr size_t kWindowSizeMax = 32768;
   static constexpr size_t kScanCountMax = 64;
   static constexpr size_t kLoadMax = 2 * kMiB;
   // However small recent values were, the next ones may be of the largest size.
@@ -96,18 +120,23 @@ class Pipeline {
 
   void Advance();
   void Review(PendingReply& pending_reply);
+  void DropSettledPredecessors(PendingReply& pending_reply);
   void Shed(PendingReply& pending_reply);
   void RefuseForStop(PendingReply& pending_reply);
   bool LetsWritesPass(PendingReply::Number number);
   void TryToRide(PendingReply& read);
   void FinishRide(PendingReply& rider);
+  void TryToSendEarly(PendingReply& read);
 
   Store& StoreFor(const PendingReply& pending_reply) const;
   void Send(PendingReply& pending_reply);
+  void SendGet(PendingReply& pending_reply, Store& store);
+  void OnValue(PendingReply& read, const Store& store, Status status, Value value);
   void SendTransaction(PendingReply& pending_reply);
   void SendMultiGet(PendingReply& pending_reply);
   void SendScan(PendingReply& pending_reply);
   void SendErase(PendingReply& pending_reply, std::string_view start);
+  void ReadFeed(PendingReply& pending_reply);
   void ListKeys(PendingReply& pending_reply);
   void FindCursor(PendingReply& pending_reply);
   void ListPage(PendingReply& pending_reply);
@@ -115,11 +144,13 @@ class Pipeline {
   template <class WriteReply>
   void OnAnswer(PendingReply& pending_reply, Status status, WriteReply write_reply);
 
+  void RemoveLoad(PendingReply& pending_reply);
   void Finish(PendingReply& pending_reply, size_t reply_size);
   void NoteQuickestLookup(Duration delay);
   void NoteValueSize(size_t value_size);
   void Charge(PendingReply& pending_reply, size_t reply_size);
   void Release(PendingReply& pending_reply);
+  bool GathersReplies() const;
   void Retire();
 
   io::Loop& loop_;
@@ -129,6 +160,8 @@ class Pipeline {
   ConnectionScheduler& connection_scheduler_;
   Sink& sink_;
   lease::Origin* const origin_;
+  const SlowLog& slow_log_;
+  const decltype(Options::read_at) read_at_;
   CursorExchange* const cursors_;
 
   const uint64_t party_ = loop_.Random();
@@ -140,20 +173,28 @@ class Pipeline {
   std::vector<std::unique_ptr<PendingReply>> given_up_;  // Retired, but known to the store.
   size_t given_up_count_ = 0;                            // Of those that it has yet to answer.
   uint64_t batch_ = 0;
+  // Of the requests since the window was last empty.
+  Instant first_arrival_;
+  Instant last_arrival_;
   Instant warmed_at_;
+  Instant slow_at_;
   Instant sheds_until_;
 
+  size_t unanswered_count_ = 0;
+  size_t planless_count_ = 0;  // In the window. The store does not pace those.
   size_t held_size_ = 0;
   size_t answered_size_ = 0;
   size_t load_ = 0;
   bool dropping_ = false;
   bool refusing_ = false;
+  bool may_block_ = true;
   // A cautious guess for the memory that a value will need, and a fair one for its load.
   size_t expected_value_size_ = kValueSizeMax;
   Duration quickest_lookup_ = Duration::max();
   size_t expected_value_size_min_ = kExpectedValueSizeMin;
   std::optional<size_t> likely_value_size_;
   io::Timer advance_timer_{loop_, [this] { Advance(); }};
+  io::Timer gather_timer_{loop_, [this] { Advance(); }};  // Armed while replies are held back.
   io::Deferred advance_{loop_, [this] { Advance(); }};
 };
 

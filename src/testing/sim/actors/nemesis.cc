@@ -225,6 +225,7 @@ bool Nemesis::DeclareExileLost() {
     return false;
   victim.losing = true;
   declared_lost.Add();
+  victim.node->NoteDeclaredLost();
   planner_.SetLost(victim.node->name(), true);
   return true;
 }

@@ -53,6 +53,7 @@ class Auditor {
     uint32_t lane = 0;
     log::History adopted;
     std::vector<std::string> adopted_set;
+    bool adopted_swap = false;
     Position commit = 0;
     // The end of its newest start record, split or change of the set, and the set there.
     Position reshaped_at = 0;

@@ -97,6 +97,9 @@ class Scene {
     network_.Cut(compute().host(), memory(index).host(), now() + length);
   }
 
+  void CutOff(Node& from, Node& to, Duration length) {
+    network_.Cut(from.host(), to.host(), now() + length);
+  }
   void CutOffSecondCompute(size_t index, Duration length) {
     network_.Cut(compute(1).host(), memory(index).host(), now() + length);
   }

@@ -17,6 +17,7 @@ void ComputeNode::Start() {
     owner::Options options = settings_.owner;
     options.lane_id = lane_id(lane);
     options.worker = &worker;
+    options.known_level = known_level_;
     lanes_.push_back(owner::Service::Create(*loops.back(), *directory_, *lease_holder_, options));
     loops.back()->AfterEachTurn([this, lane] {
       lanes_[lane]->VisitLogs([&](const owner::Replicator& log) { watch_(lane, log); });
@@ -75,8 +76,16 @@ void MemoryNode::Start() {
       .mergers = process.AddExecutor(world().chance().Between(1, 4)),
       .journal_durable_end = mark_.journal_durable_end,
       .take_token = [this] { return TakeToken(); },
+      .level = [this] { return level_; },
+      .raise_level =
+          [this](uint32_t level) {
+            level_ = std::max(level_, level);
+            return absl::OkStatus();
+          },
       .name = name()};
-  auto service = replica::Service::Open(environment, settings_.replica);
+  replica::Options options = settings_.replica;
+  options.known_level = known_level_;
+  auto service = replica::Service::Open(environment, options);
   if (absl::IsResourceExhausted(service.status()) && disks_limited_) {
     world().Note("{} cannot start until it is given room", name());
     End();
@@ -147,16 +156,24 @@ void MemoryNode::CutPower() {
 }
 
 void MemoryNode::ReplaceDisks(Disks disks) {
+  had_disk_fault_ = true;
   ++loss_count_;
+  if (std::ranges::all_of(disks, [](const auto& disk) { return disk && disk->List()->empty(); })) {
+    level_ = kFirstLevel;
+  }
   for (size_t index = 0; index < disks.size(); ++index) {
     if (disks[index] != nullptr) disks_[index] = std::move(disks[index]);
   }
 }
 
-void MemoryNode::FailDiskAfter(uint64_t count) { world().chance().Pick(disks_)->FailAfter(count); }
+void MemoryNode::FailDiskAfter(uint64_t count) {
+  had_disk_fault_ = true;
+  world().chance().Pick(disks_)->FailAfter(count);
+}
 
 void MemoryNode::LimitDisks(std::optional<uint64_t> room) {
   disks_limited_ = room.has_value();
+  had_disk_fault_ = true;
   for (const auto& disk : disks_) disk->SetCapacity(room ? disk->used_bytes() + *room : UINT64_MAX);
 }
 
@@ -170,7 +187,7 @@ void MemoryNode::DamageFile() {
   const uint64_t size = *(*disk.Open(file))->Size();
   if (size == 0) return;
   world().Note("{} of {} is damaged", file, name());
-  damaged_ = true;
+  damaged_ = had_disk_fault_ = true;
   if (chance.OneIn(4)) return disk.Remove(file).IgnoreError();
   const uint64_t byte = chance.Spread(1, size) - 1;
   if (chance.OneIn(3)) return disk.Truncate(file, byte);

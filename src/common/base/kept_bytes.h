@@ -5,9 +5,9 @@
 
 #include "common/base/buffer.h"
 
-namespace weir::client {
+namespace weir {
 
-// What a pending call keeps for its retries. Up to kInlineSize bytes need no allocation.
+// Bytes that a call keeps for a while. Up to kInlineSize bytes need no allocation.
 template <size_t kInlineSize>
 class KeptBytes {
  public:
@@ -34,4 +34,4 @@ class KeptBytes {
   std::array<char, kInlineSize> small_;
 };
 
-}  // namespace weir::client
+}  // namespace weir

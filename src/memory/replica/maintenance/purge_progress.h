@@ -1,0 +1,18 @@
+#pragma once
+
+#include "common/base/types.h"
+
+namespace weir::replica {
+
+// How far a purge has come with one copy. It starts again whenever the copy takes in a peer's
+// files or rows.
+struct PurgeProgress {
+  enum class Stage : uint8_t { kPreparing, kRewriteDue, kRewriting, kClean };
+
+  uint64_t purge = 0;   // Its id, once the copy has reached its mark.
+  Position target = 0;  // What was dead at this position is to go.
+  Stage stage = Stage::kPreparing;
+  bool flush_booked = false;
+};
+
+}  // namespace weir::replica
