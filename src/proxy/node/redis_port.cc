@@ -15,7 +15,7 @@ namespace {
 
 // Every write has its answer sooner, so only a client that does not read, or does not stop sending,
 // takes so long.
-constexpr Duration kStopPatience = 8s;
+constexpr Duration kStopPatience = 16s;
 // A connection may keep an eighth of this without being counted.
 constexpr uint64_t kMemoryPerConnection = 8 * io::BufferBudget::kUnit;
 constexpr const char* kTlsDemand =

@@ -261,7 +261,10 @@ class FakeStore : public Store {
     const size_t old_size = present ? found->second.size() : 0;
     if (holds && step.kind == Operation::Kind::kPut) data[std::string(step.key)] = step.value;
     if (holds && step.kind == Operation::Kind::kErase && present) data.erase(found);
-    return {holds, present && step.report != Operation::Report::kNothing, old_value, old_size};
+    Outcome outcome{holds, present && step.report != Operation::Report::kNothing, old_value,
+                    old_size};
+    if (step.kind == Operation::Kind::kWatch) outcome.watch = now.position;
+    return outcome;
   }
 
   std::list<Pending> pending_;

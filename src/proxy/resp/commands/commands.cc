@@ -155,6 +155,23 @@ void Enqueue(const Command& command, const Call& call) {
   call.reply().Simple("QUEUED");
 }
 
+void Run(const Command& command, const Call& call) {
+  const Session& session = call.session;
+  if (!session.authenticated && !(command.flags & kNoAuth)) {
+    return call.Fail("NOAUTH Authentication required.");
+  }
+  if (!HasArity(command, call.words)) return FailArity(call, command.name);
+  if (!KeysFit(command.keys, call.words)) return call.Fail("ERR a key is limited to 4 KiB");
+  if (session.transaction && !(command.flags & kImmediate)) return Enqueue(command, call);
+  command.run(call);
+  if (session.login) CheckPermission(call);
+}
+
+void DoomWatches(Session& session) {
+  if (!session.watches) session.watches = std::make_shared<WatchList>();
+  session.watches->Doom();
+}
+
 }  // namespace
 
 std::span<const Command> AllCommands() { return kCommands; }
@@ -173,14 +190,18 @@ void Execute(Session& session, Words words, Request& request) {
   session.record.OnCommand(command);
   if (command == nullptr) return FailUnknown(call);
   request.command = command - kCommands;
-  if (!session.authenticated && !(command->flags & kNoAuth)) {
-    return call.Fail("NOAUTH Authentication required.");
+  Run(*command, call);
+  if (command->run != Watch) {
+    if (session.watches) session.watches->EndRound();
+  } else if (request.plan.empty()) {
+    DoomWatches(session);
   }
-  if (!HasArity(*command, words)) return FailArity(call, command->name);
-  if (!KeysFit(command->keys, words)) return call.Fail("ERR a key is limited to 4 KiB");
-  if (session.transaction && !(command->flags & kImmediate)) return Enqueue(*command, call);
-  command->run(call);
-  if (session.login) CheckPermission(call);
+}
+
+void RefuseUnread(Session& session, std::string_view name, std::string_view error,
+                  Request& request) {
+  Refuse(session, error, request);
+  if (Is(name, "watch")) DoomWatches(session);
 }
 
 void Refuse(Session& session, std::string_view error, Request& request) {

@@ -42,7 +42,8 @@ TEST_F(Permissions, BindEachPartOfATransaction) {
   EXPECT_THAT(Ask("MULTI\nSET {g}own 1\nEXEC IFNE {g}hidden guess"), HasSubstr("-NOPERM"));
   EXPECT_EQ(Ask("EXISTS {g}own {g}shown"), ":0\r\n");
   EXPECT_THAT(Ask("WATCH {g}hidden\nWATCH {g}shown\nMULTI\nSET {g}own 1\nEXEC"),
-              AllOf(StartsWith("-NOPERM"), EndsWith("*1\r\n+OK\r\n")));
+              AllOf(StartsWith("-NOPERM"), HasSubstr("-EXECABORT")));
+  EXPECT_THAT(Ask("WATCH {g}shown\nMULTI\nSET {g}own 1\nEXEC"), EndsWith("*1\r\n+OK\r\n"));
 }
 
 TEST_F(Permissions, BindEveryCommandThatHasKeys) {

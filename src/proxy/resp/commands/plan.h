@@ -80,6 +80,7 @@ struct Plan {
   bool is_exec = false;    // The parts are the elements of an array.
   size_t check_count = 0;  // The first steps of an EXEC, which have no part in its reply.
   std::shared_ptr<WatchList> watches;  // Of a WATCH, or of an EXEC after one.
+  uint64_t watch_round = 0;            // Of a WATCH.
   std::string literals;
   std::optional<ScanPlan> scan;
   // What a transaction's steps point into: the words of each command, and the memory of them all.

@@ -41,8 +41,11 @@ constexpr Duration kReaderPatience = 10s;
 constexpr Duration kFirstWatchDelay = 1ms;
 constexpr Duration kWatchPeriod = 250ms;
 
-// How long a stop waits for a gap in a client's commands, and then again for its EXEC.
+// How long a stop waits for a gap in a client's commands, and then again for those begun.
 constexpr Duration kStopPatience = 1s;
+// And for an EXEC: in all, and while the client is silent.
+constexpr Duration kStopExecPatience = 10s;
+constexpr Duration kStopSilenceMax = 5s;
 // And for reads, behind which the replies to writes may wait.
 constexpr Duration kStopReadPatience = 5s;
 
@@ -111,6 +114,7 @@ size_t Connection::OnData(std::string_view bytes) {
   fence_.OnReceived(bytes.size());
   pipeline_.BeginBatch();
   received_size_ += bytes.size();
+  received_at_ = shared_.loop.now();
   record_.OnInput(shared_.loop.now(), received_size_);
   std::string_view input = bytes;
   if (wait_ == Wait::kInput && input_.empty()) {
@@ -146,7 +150,7 @@ Connection::Wait Connection::RunCommands(std::string_view& input,
                                          ConnectionScheduler::Visit& visit) {
   if (record_.killed()) session_.quitting = true;
   while (!session_.quitting && (next_ || !input.empty())) {
-    if (!HasRoom()) return Wait::kRoom;
+    if (!HasRoom() || IsCutOff()) return Wait::kRoom;
     if (!visit.HasTime()) return Wait::kTurn;
     if (!next_) {
       const size_t size_before = input.size();
@@ -233,7 +237,7 @@ bool Connection::Parse(std::string_view& input) {
       next_->Prepare();
     }
   } else if (verdict == kTooLarge) {
-    SubmitError(fmt::format("ERR {}", parser_.problem()));
+    SubmitError(fmt::format("ERR {}", parser_.problem()), parser_.skipped_name());
   } else {
     malformed_total.Add();
     if (parser_.problem() == Parser::kNoTls && shared_.loop.now() >= shared_.next_warning) {
@@ -252,9 +256,9 @@ void Connection::RefuseNext(std::string_view error) {
   pipeline_.Submit(std::move(next_));
 }
 
-void Connection::SubmitError(std::string_view error) {
+void Connection::SubmitError(std::string_view error, std::string_view command_name) {
   std::unique_ptr<Request> request = shared_.pools.requests.Take();
-  Refuse(session_, error, *request);
+  RefuseUnread(session_, command_name, error, *request);
   pipeline_.Submit(std::move(request));
 }
 
@@ -339,9 +343,9 @@ void Connection::Shed() {
   } else if (std::string_view input = input_.front(); wait_ == Wait::kInput &&
                                                       input.size() + parser_.held_size() >= half &&
                                                       parser_.SkipUnfinished(input)) {
+    SubmitError(kNoMemory, parser_.skipped_name());
     parsed_size_ += input_.front().size() - input.size();
     input_.Consume(input_.front().size() - input.size());
-    SubmitError(kNoMemory);
   } else {
     evicted_total.Add();
     return Close();
@@ -422,20 +426,28 @@ void Connection::ReviewEnd() {
 void Connection::ReviewStop() {
   const Duration waited = shared_.loop.now() - *stop_began_;
   const bool in_gap = wait_ == Wait::kInput && input_.empty() && pipeline_.empty();
-  const bool is_last_call = waited >= 2 * kStopPatience;
-  if (is_last_call) pipeline_.RefuseUnsent();
-  if (waited >= kStopReadPatience) {
-    pipeline_.GiveUpReads();
-  } else {
-    review_timer_.Within(kStopPatience - waited % kStopPatience);
-  }
-  const bool may_end =
-      is_last_call || (!session_.transaction && (in_gap || waited >= kStopPatience));
-  if (session_.quitting || !may_end) return;
+  review_timer_.Within(kStopPatience - waited % kStopPatience);
+  if (AwaitsExec()) return pipeline_.StopBlocking();
+  if (waited >= 2 * kStopPatience) pipeline_.RefuseUnsent();
+  if (waited >= kStopReadPatience) pipeline_.GiveUpReads();
+  if (session_.quitting || !(in_gap || IsCutOff())) return;
   session_.quitting = true;
   next_.reset();
   input_ = ByteQueue();
   stream_->Pause(false);
+}
+
+// Some clients reconnect unnoticed, and would go on without their WATCH or their MULTI.
+bool Connection::AwaitsExec() const {
+  const Instant now = shared_.loop.now();
+  const bool is_open = session_.transaction || session_.watches || (next_ && next_->plan.is_exec);
+  const bool is_silent = wait_ == Wait::kInput && pipeline_.empty() &&
+                         now >= std::max(received_at_, answered_at_) + kStopSilenceMax;
+  return is_open && !is_silent && !session_.quitting && now < *stop_began_ + kStopExecPatience;
+}
+
+bool Connection::IsCutOff() const {
+  return stop_began_ && shared_.loop.now() >= *stop_began_ + kStopPatience && !AwaitsExec();
 }
 
 // Polls, because a stream does not say when part of its output has left.

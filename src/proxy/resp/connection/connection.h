@@ -44,10 +44,10 @@ class Connection final : io::Stream::Receiver,
   // Sends the error, and closes as soon as it has left, because descriptors are short.
   void Dismiss(std::string_view error);
 
-  // Serves on until all that has arrived is answered and no MULTI is open, because some clients
+  // Serves on until all that has arrived is answered, because some clients
   // send a whole pipeline again if they get only a part of its replies. A client that leaves no
   // such gap is cut off between two commands. Either way, a command that gets no reply was never
-  // begun, so it is safe to send again.
+  // begun, so it is safe to send again. Neither happens while AwaitsExec().
   void Stop();
 
  private:
@@ -85,7 +85,7 @@ class Connection final : io::Stream::Receiver,
   // Whether the lane has room for the next command. If that is gone, it has been refused instead.
   bool AdmitNext(ConnectionScheduler::Visit& visit);
   void RefuseNext(std::string_view error);
-  void SubmitError(std::string_view error);
+  void SubmitError(std::string_view error, std::string_view command_name = "");
   void QuitWith(std::string_view error);
   void AfterCommands();
 
@@ -101,6 +101,8 @@ class Connection final : io::Stream::Receiver,
   void Review();
   void ReviewEnd();
   void ReviewStop();
+  bool AwaitsExec() const;
+  bool IsCutOff() const;
   void WatchReader();
   void DeclareHeldSize();
 
@@ -124,6 +126,7 @@ class Connection final : io::Stream::Receiver,
   Backlog backlog_{shared_.connection_scheduler.overload()};
   size_t counted_input_size_ = 0;
   std::optional<Instant> awaits_lane_since_;
+  Instant received_at_;
   Instant answered_at_ = Instant::min();
   Instant next_report_;
   bool is_overloaded_alone_ = true;

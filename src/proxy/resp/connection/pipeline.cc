@@ -40,6 +40,9 @@ constexpr size_t kPrefetchSizeMax = 512;
 // A FEED READ that blocks looks this often whether it is still wanted.
 constexpr uint64_t kFeedWaitMs = 1000;
 
+constexpr std::string_view kStopping = "BUSY the node is stopping";
+constexpr std::string_view kUnguarded = "BUSY a WATCH before this transaction was refused";
+
 struct CommandWaits : Histogram {
   explicit CommandWaits(std::string_view operation) noexcept
       : Histogram("weir_resp_wait_seconds",
@@ -183,7 +186,7 @@ void Pipeline::Review(PendingReply& pending_reply) {
   if (pending_reply.state != State::kWaiting) return;
 
   if (refusing_ || (dropping_ && !pending_reply.is_write() && !pending_reply.closes_snapshot())) {
-    if (predecessors.empty()) RefuseForStop(pending_reply);
+    if (predecessors.empty()) Refuse(pending_reply, kStopping);
   } else if (loop_.now() < sheds_until_ &&
              loop_.now() - pending_reply.arrived > kFollowerPatience) {
     if (predecessors.empty()) Shed(pending_reply);
@@ -216,14 +219,12 @@ void Pipeline::DropSettledPredecessors(PendingReply& pending_reply) {
 void Pipeline::Shed(PendingReply& pending_reply) {
   refused_for_overload.Add();
   sink_.OnShed();
-  pending_reply.failed = true;
-  pending_reply.writer().Error(kTooFast);
-  Finish(pending_reply, pending_reply.reply.size());
+  Refuse(pending_reply, kTooFast);
 }
 
-void Pipeline::RefuseForStop(PendingReply& pending_reply) {
+void Pipeline::Refuse(PendingReply& pending_reply, std::string_view error) {
   pending_reply.failed = true;
-  WriteFailure(pending_reply.writer(), {Status::Code::kBusy, "the node is stopping"});
+  pending_reply.writer().Error(error);
   Finish(pending_reply, pending_reply.reply.size());
 }
 
@@ -233,7 +234,7 @@ void Pipeline::GiveUpReads() {
     if (pending_reply.state != State::kSent || pending_reply.is_write()) return;
     pending_reply.given_up = true;
     ++given_up_count_;
-    RefuseForStop(pending_reply);
+    Refuse(pending_reply, kStopping);
   });
   if (given_up_count_ > count_before) Advance();
 }
@@ -380,12 +381,17 @@ void Pipeline::SendErase(PendingReply& pending_reply, std::string_view start) {
 
 void Pipeline::SendTransaction(PendingReply& pending_reply) {
   Plan& plan = pending_reply.request->plan;
+  if (plan.watches && plan.is_exec && !plan.watches->HasAllIds()) {
+    Refuse(pending_reply, kUnguarded);
+    return advance_.Schedule();
+  }
   if (plan.watches) plan.watches->FillInIds(plan.steps);
   store_.Transact(plan.steps, [this, &pending_reply](Status status,
                                                      std::span<const Outcome> outcomes) {
     if (!pending_reply.simple) {
       const Plan& sent = pending_reply.request->plan;
-      if (pending_reply.watches) sent.watches->OnAnswer(sent.steps, outcomes);
+      if (pending_reply.watches && status.ok())
+        sent.watches->OnAnswer(sent.watch_round, sent.steps, outcomes);
       if (status.code == Status::Code::kUnknown && std::ranges::none_of(sent.steps, wire::Writes)) {
         status.code = Status::Code::kBusy;
       }

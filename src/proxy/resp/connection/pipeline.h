@@ -122,7 +122,7 @@ class Pipeline {
   void Review(PendingReply& pending_reply);
   void DropSettledPredecessors(PendingReply& pending_reply);
   void Shed(PendingReply& pending_reply);
-  void RefuseForStop(PendingReply& pending_reply);
+  void Refuse(PendingReply& pending_reply, std::string_view error);
   bool LetsWritesPass(PendingReply::Number number);
   void TryToRide(PendingReply& read);
   void FinishRide(PendingReply& rider);
