@@ -73,15 +73,16 @@ Duration QuietTime(const FileDescriptor& socket) {
   return std::min(info.tcpi_last_data_sent, info.tcpi_last_data_recv) * 1ms;
 }
 
-// The kernel stamps packets by its wall clock, which a preloaded library may show otherwise.
-Duration TimeSince(const timespec& stamp) {
-  timespec now{};
-  syscall(SYS_clock_gettime, CLOCK_REALTIME, &now);
-  return std::max<Duration>((now.tv_sec - stamp.tv_sec) * 1s + (now.tv_nsec - stamp.tv_nsec) * 1ns,
-                            0ns);
-}
+Duration DurationOf(const timespec& time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; }
 
 }  // namespace
+
+// The kernel stamps packets by its wall clock, which a preloaded library may show otherwise.
+ArrivalClock::Reading SocketStream::ReadClocks() {
+  timespec wall{};
+  syscall(SYS_clock_gettime, CLOCK_REALTIME, &wall);
+  return {DurationOf(wall), Now()};
+}
 
 SocketStream::SocketStream(EpollLoop& loop, const std::string& address,
                            std::optional<Purpose> purpose)
@@ -279,10 +280,12 @@ ssize_t SocketStream::Receive(std::span<char> room) {
   const ssize_t count = recvmsg(socket().get(), &message, 0);
   if (count <= 0) return count;
   const cmsghdr* stamp = CMSG_FIRSTHDR(&message);
-  const Duration age =
-      stamp == nullptr ? 0ns
-                       : TimeSince(Load<timespec>(reinterpret_cast<const char*>(CMSG_DATA(stamp))));
-  arrival_ = Now() - age;
+  const ArrivalClock::Reading now = ReadClocks();
+  arrivals_.OnInput(
+      stamp == nullptr
+          ? now.wall
+          : DurationOf(Load<timespec>(reinterpret_cast<const char*>(CMSG_DATA(stamp)))),
+      now);
   return count;
 }
 
