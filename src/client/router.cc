@@ -155,6 +155,7 @@ class LoopRouter final : public Router {
   void ActFor(uint64_t party) override { dispatcher_.ActFor(party); }
 
   bool idle() const override { return allowance_->unused() && answers_.empty(); }
+  PatientParties& patient_parties() override { return writes_.patient_parties(); }
   Locator& locator() override { return dispatcher_.locator(); }
   const wire::Stamp& read_at() const override { return read_at_; }
 

@@ -12,6 +12,8 @@ using rpc::Code;
 
 constexpr Duration kRefusedPatience = 1s;
 constexpr Duration kUncertainPatience = 5s;
+// A write that waits holds back the floor, and with it what owners must remember.
+constexpr Duration kProlongationMax = 20s;
 // A deadline is at least three times as far off as this.
 constexpr Duration kExtensionPeriod = 20ms;
 constexpr Duration kPromptness = 15ms;
@@ -54,12 +56,27 @@ class Writes::Write final : public PendingCall {
 
   bool Prepare(const Link& link) override {
     if (!uncertain_ && fenced()) return GiveUpSoon();
-    if (before_ != nullptr && !MayFollow(*before_, link)) return false;
+    if (before_ != nullptr && !MayFollow(*before_, link)) {
+      Prolong();
+      return false;
+    }
     return !stale_ || TryRenumber();
   }
 
   bool fenced() const {
     return lease_period_ != lease::kNoLeasePeriod && writes_.deadlines_->HasEnded(lease_period_);
+  }
+
+  // Starts a patient party's write on its patience anew. False if it is to end as any other would.
+  bool Prolong() {
+    const Instant now = writes_.loop_.now();
+    const Duration age = now - began_;
+    if (uncertain_ || patience_.waiting == 0ns || age >= kProlongationMax ||
+        !writes_.patient_parties_.Contains(party_, now)) {
+      return false;
+    }
+    patience_ = {age + kRefusedPatience, age + kUncertainPatience};
+    return true;
   }
 
   bool GiveUpSoon() {
@@ -128,7 +145,8 @@ class Writes::Write final : public PendingCall {
       return status ? End(*status, writes_.outcomes_)
                     : End(ToStatus(Code::kBusy, fenced() ? kFenced : ""));
     }
-    if (!uncertain_ && (IsFinal(code) || (code == Code::kOutOfOrder && shed_))) {
+    const bool waits = uncertain_ || ((code == Code::kBusy || !IsFinal(code)) && Prolong());
+    if (!waits && (IsFinal(code) || (code == Code::kOutOfOrder && shed_))) {
       if (code == Code::kOverloaded || (code == Code::kBusy && was_out_of_order_))
         ShedRestOfChain();
       dispatcher.Finish(*this);

@@ -7,6 +7,7 @@
 #include "client/allowance.h"
 #include "client/routing/dispatcher.h"
 #include "client/writes/deadlines.h"
+#include "client/writes/patient_parties.h"
 #include "common/base/buffer.h"
 #include "common/base/slab.h"
 
@@ -38,6 +39,8 @@ class Writes {
 
   static void Run(Callback& done, Status status, std::span<const Outcome> outcomes = {});
 
+  PatientParties& patient_parties() { return patient_parties_; }
+
  private:
   class Write;
 
@@ -54,6 +57,7 @@ class Writes {
   const uint64_t client_;
   const lease::Origin* const origin_;
   std::optional<Deadlines> deadlines_;  // With an origin.
+  PatientParties patient_parties_;
   io::Timer extension_timer_;
   uint64_t last_number_ = 0;
   uint64_t clock_offset_ = 0;

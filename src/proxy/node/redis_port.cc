@@ -64,6 +64,7 @@ void RedisPort::AddLane(io::EventLoop& loop, const std::vector<std::string>& nod
   options.connection_count_max = std::min(resp::ConnectionCountMax(), budgets_.connection_count);
   options.held_size_max = budgets_.connections;
   options.origin = lane.origin.get();
+  options.patient_parties = &lane.router->patient_parties();
   options.store_for_large_reads = lane.large_reads_router.get();
   options.read_at = [](const Store& store) -> const wire::Stamp& {
     return static_cast<const client::Router&>(store).read_at();
@@ -71,7 +72,6 @@ void RedisPort::AddLane(io::EventLoop& loop, const std::vector<std::string>& nod
   options.cursors = &cursors_;
   options.clients = common_.clients;
   options.slow_log = common_.slow_log;
-  options.overloaded = common_.overloaded;
   lane.server = resp::Server::Create(loop, *lane.router, std::move(options));
 }
 

@@ -86,9 +86,9 @@ TEST_F(OverloadTest, TheExcessIsRefusedPromptlyAndServiceReturnsAtOnce) {
   EXPECT_LE(client.tally.worst, 5ms);
 }
 
-TEST_F(OverloadTest, SeveralWritersAreRefusedButNotAModestClientBesideThem) {
-  Add({kSet});
-  Add({kSet});
+TEST_F(OverloadTest, WritersThatAskForItAreRefusedButNotAModestClientBesideThem) {
+  Add({kSet}, "CLIENT BULK OFF\n");
+  Add({kSet}, "CLIENT BULK OFF\n");
   Run(1500ms, kCapacity);
   for (int i = 0; i < 10; ++i) {
     rig.peer.unsent.Append("SET modest v\n");
@@ -133,6 +133,19 @@ TEST_F(OverloadTest, ALoneWriterIsHeldBack) {
   PacedClient& client = Add({kSet});
   Run(1s, 2 * kCapacity);
   EXPECT_EQ(client.tally.refused, 0);
+}
+
+TEST_F(OverloadTest, SeveralWritersAreHeldBackButNotAModestClientBesideThem) {
+  std::vector<std::string> with_a_check(1000, kSet);
+  with_a_check.front() = kGet;
+  Add({kSet});
+  Add({kSet}, "EXISTS k\n");
+  Add(with_a_check);
+  Run(1s, kCapacity);
+  for (const PacedClient& client : clients) EXPECT_EQ(client.tally.refused, 0);
+  rig.peer.unsent.Append("SET modest v\n");
+  Run(50ms, kCapacity);
+  EXPECT_EQ(rig.peer.received, "+OK\r\n");
 }
 
 TEST_F(OverloadTest, LoadsThatSaySoAreHeldBack) {

@@ -71,6 +71,11 @@ struct ScanPlan {
   std::string feed_cursor;
   uint64_t block_ms = 0;             // What is left of it.
   std::shared_ptr<io::Login> login;  // A read that waits may outlast its permission.
+
+  size_t size() const {
+    return bounds.start.size() + bounds.end.size() + (pattern ? pattern->size() : 0) +
+           (snapshot ? snapshot->size() : 0) + feed_cursor.size();
+  }
 };
 
 // What a command asks of the store, which is some steps or a scan, and how it is then answered.
@@ -91,7 +96,7 @@ struct Plan {
   std::vector<std::string_view> Keep(std::span<const std::string_view> words);
   size_t held_size() const {
     return steps.capacity() * sizeof(Operation) + parts.capacity() * sizeof(Part) +
-           literals.capacity() + kept_size + (scan ? scan->feed_cursor.size() : 0);
+           literals.capacity() + kept_size + (scan ? scan->size() : 0);
   }
 
   bool empty() const { return steps.empty() && !scan; }

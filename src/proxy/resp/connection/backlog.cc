@@ -6,8 +6,6 @@ namespace {
 // Beyond it, input counts as having come with the last.
 constexpr size_t kArrivalCountMax = 256;
 constexpr Duration kArrivalSpacing = 1ms;
-// Longer than a client needs to overload its connection again, once its backlog has been refused.
-constexpr Duration kReportMemory = 2s;
 constexpr Duration kRelapseTime = 1min;
 
 }  // namespace
@@ -40,13 +38,6 @@ bool Backlog::Sheds(Instant now, uint64_t end, bool excused, rpc::Overload::Kind
   const bool sheds = overload_.Sheds(now, now < overflows_until_ ? 2 * wait : wait, kind);
   of_lane_.Count(now, sheds);
   return sheds;
-}
-
-bool OverloadedConnections::Report(int64_t connection, Instant now) {
-  const std::lock_guard lock(mutex_);
-  if (latest_[0].connection != connection) latest_[1] = latest_[0];
-  latest_[0] = {connection, now + kReportMemory};
-  return now < latest_[1].until;
 }
 
 }  // namespace weir::resp

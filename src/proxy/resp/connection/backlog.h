@@ -1,7 +1,5 @@
 #pragma once
 
-#include <array>
-#include <mutex>
 #include <string_view>
 
 #include "common/base/fifo.h"
@@ -48,24 +46,6 @@ class Backlog {
   Instant overflows_until_;
   // A low target, because a refusal must also wait for the replies ahead of it.
   rpc::Overload overload_{{.tolerated = 50ms, .target = 6ms}};
-};
-
-// Which of a process's connections are overloaded. Thread-safe.
-class OverloadedConnections {
- public:
-  static constexpr Duration kReportPeriod = 50ms;
-
-  // Notes that this one is, and returns whether another has lately been.
-  bool Report(int64_t connection, Instant now);
-
- private:
-  struct Entry {
-    int64_t connection = 0;
-    Instant until;
-  };
-
-  std::mutex mutex_;
-  std::array<Entry, 2> latest_;  // Of different connections, the later first.
 };
 
 }  // namespace weir::resp

@@ -33,7 +33,7 @@ constexpr size_t kModestCount = 128;
 constexpr size_t kUnreadSize = 512 * kKiB;
 // A hang-up cannot be told from a half-close, after which the client still wants its replies.
 constexpr Duration kHungUpPatience = 250ms;
-// Unsent replies that stop a connection while the lane is short of memory.
+// Unsent replies and waiting commands that stop a connection while the lane is short of memory.
 constexpr size_t kThriftyUnsentSize = 64 * kKiB;
 
 // How long a client may read nothing while nothing else can be done for it.
@@ -118,6 +118,7 @@ size_t Connection::OnData(std::string_view bytes) {
   record_.OnInput(shared_.loop.now(), received_size_);
   std::string_view input = bytes;
   if (wait_ == Wait::kInput && input_.empty()) {
+    if (pipeline_.empty()) burst_ = {};
     ConnectionScheduler::Visit visit(shared_.connection_scheduler, *this);
     wait_ = RunCommands(input, visit);
     if (!input.empty()) {
@@ -194,7 +195,7 @@ bool Connection::ShedsNext() {
   using enum rpc::Overload::Kind;
   const Instant now = shared_.loop.now();
   const bool writes = next_->plan.writes();
-  has_read_ |= !writes;
+  burst_.Add(writes, next_end_ - next_start_);
   // A client that does not read its replies has no use for a prompt refusal.
   const bool excused = received_size_ - parsed_size_ < kModestCount * (next_end_ - next_start_) ||
                        unsent() > kUnreadSize;
@@ -204,16 +205,9 @@ bool Connection::ShedsNext() {
   return sheds;
 }
 
-// A bulk load and a client that sends too fast can look exactly alike, and stock tools do not say
-// what they are. Holding back a lone writer costs only its own time.
-bool Connection::IsBulk() {
-  if (session_.bulk == true) return true;
-  if (const Instant now = shared_.loop.now(); now >= next_report_) {
-    next_report_ = now + OverloadedConnections::kReportPeriod;
-    is_overloaded_alone_ = !shared_.options.overloaded->Report(record_.id, now);
-  }
-  return session_.bulk.value_or(is_overloaded_alone_ && !has_read_);
-}
+// A bulk load and a client that writes too fast can look exactly alike. Refusing the first loses
+// its data, while holding back the second costs only its time.
+bool Connection::IsBulk() const { return session_.bulk.value_or(burst_.hardly_reads()); }
 
 bool Connection::Parse(std::string_view& input) {
   using enum Parser::Verdict;
@@ -264,6 +258,7 @@ void Connection::SubmitError(std::string_view error, std::string_view command_na
 
 void Connection::AfterCommands() {
   pipeline_.EndVisit();
+  pipeline_.SetPatient(IsBulk() && (session_.bulk == true || burst_.is_long(input_.size())));
   if (input_ended_ && wait_ == Wait::kInput) session_.quitting = true;
   if (session_.quitting || input_.empty()) input_ = ByteQueue();
   parser_.Trim();
@@ -332,7 +327,7 @@ void Connection::DeclareHeldSize() {
 
 size_t Connection::held_size() const {
   return input_.size() + parser_.held_size() + (next_ ? next_->held_size() : 0) +
-         session_.held_size() + pipeline_.answered_size() + pipeline_.pile_size() + unsent();
+         session_.held_size() + pipeline_.answered_size() + pipeline_.waiting_size() + unsent();
 }
 
 // A large command that has not begun can be refused. Replies can only be dropped with the client.
@@ -357,7 +352,7 @@ void Connection::Shed() {
 bool Connection::HasRoom() const {
   const size_t size_max = AllowanceOf(session_).held_size;
   const size_t unsent_size = stream_->unsent();
-  if (unsent_size + pipeline_.pile_size() > kThriftyUnsentSize && shared_.holdings.half_used())
+  if (unsent_size + pipeline_.waiting_size() > kThriftyUnsentSize && shared_.holdings.half_used())
     return false;
   return pipeline_.HasRoom(size_max - std::min(size_max, unsent_size));
 }

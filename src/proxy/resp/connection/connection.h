@@ -5,6 +5,8 @@
 #include "common/base/byte_queue.h"
 #include "common/io/net/buffer_budget.h"
 #include "proxy/resp/commands/session.h"
+#include "proxy/resp/connection/backlog.h"
+#include "proxy/resp/connection/burst.h"
 #include "proxy/resp/connection/connection_scheduler.h"
 #include "proxy/resp/connection/input_fence.h"
 #include "proxy/resp/connection/pipeline.h"
@@ -81,7 +83,7 @@ class Connection final : io::Stream::Receiver,
   // Sets next_ if a command is complete. False if more input is needed.
   bool Parse(std::string_view& input);
   bool ShedsNext();
-  bool IsBulk();
+  bool IsBulk() const;
   // Whether the lane has room for the next command. If that is gone, it has been refused instead.
   bool AdmitNext(ConnectionScheduler::Visit& visit);
   void RefuseNext(std::string_view error);
@@ -128,9 +130,7 @@ class Connection final : io::Stream::Receiver,
   std::optional<Instant> awaits_lane_since_;
   Instant received_at_;
   Instant answered_at_ = Instant::min();
-  Instant next_report_;
-  bool is_overloaded_alone_ = true;
-  bool has_read_ = false;
+  Burst burst_;
   Wait wait_ = Wait::kInput;
   bool input_ended_ = false;
   bool dismissed_ = false;

@@ -11,6 +11,7 @@ void PendingReply::Fill(Request& from) {
   failed = ridden = overtaken = sent_early = must_wait = false;
   read_at = {};
   usual = Usual::kNone;
+  key_count = plan.steps.size();
   if (plan.empty()) {
     std::swap(reply, from.reply);
     kind = Request::Kind::kGet;
@@ -21,13 +22,23 @@ void PendingReply::Fill(Request& from) {
   kind = from.kind;
   protocol = from.protocol;
   command = from.command;
-  own_size = from.bytes.size() + plan.literals.size() + plan.steps.size() * sizeof(Operation);
+  own_size = from.bytes.size() + plan.literals.size() + plan.steps.size() * sizeof(Operation) +
+             (plan.scan ? plan.scan->size() : 0);
   value_count = from.value_count;
   if (!simple) return;
   shape = plan.parts.front().shape;
   // Not assign(), which goes byte by byte.
   key.resize(from.least_key.size());
   std::copy(from.least_key.begin(), from.least_key.end(), key.data());
+}
+
+size_t PendingReply::held_size() const {
+  // A key's place in the window's table, which is seldom half full.
+  constexpr size_t kIndexedKeySize = 40;
+  return sizeof(PendingReply) + key.capacity() + key_count * kIndexedKeySize +
+         predecessors.capacity() * sizeof(Number) +
+         std::min(reply.capacity() - reply.size(), kSpareSizeMax) +
+         (request ? sizeof(Request) + request->held_size() : 0);
 }
 
 bool PendingReply::Recycle() {

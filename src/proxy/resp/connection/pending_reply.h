@@ -27,6 +27,8 @@ struct alignas(64) PendingReply {
   // Describes the request, or takes its reply if it has no plan.
   void Fill(Request& from);
   bool Recycle();
+  // Its memory, apart from the bytes of its reply.
+  size_t held_size() const;
 
   Writer writer() { return Writer(reply, protocol); }
   bool is_write() const { return kind >= Request::Kind::kPut; }
@@ -57,7 +59,8 @@ struct alignas(64) PendingReply {
   uint32_t charged_size = 0;
   uint32_t own_size = 0;  // Of the request.
   uint32_t value_count = 0;
-  // What it adds to its connection's load and to its lane's, until it is answered.
+  // What it adds to its connection's load and, once it is sent, to its lane's, until it is
+  // answered.
   uint32_t load = 0;
   uint32_t lane_load = 0;
   Request::Kind kind = Request::Kind::kGet;
@@ -75,10 +78,13 @@ struct alignas(64) PendingReply {
   bool overtaken : 1 = false;   // A later write was sent past this one's riders.
   bool sent_early : 1 = false;  // A lookup that is in flight beside its predecessor's.
   bool must_wait : 1 = false;   // Its early answer could not be used.
+  bool in_flight : 1 = false;   // It counts as its lane's load, and not as its connection's memory.
   bool given_up : 1 = false;    // A read that has had BUSY, although the store still has it.
 
-  // An answer needs only the two cache lines above.
   Number number = 0;
+  Instant sent;
+  uint32_t key_count = 0;
+  uint32_t waiting_size = 0;          // Its part of Pipeline::waiting_size().
   PendingReply* leader = nullptr;     // While sent or riding: the one that the store is working on.
   absl::InlinedVector<char, 40> key;  // If it is simple.
 };

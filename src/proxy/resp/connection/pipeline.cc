@@ -12,6 +12,7 @@
 #include "protocol/wire/permissions.h"
 #include "proxy/resp/commands/feed_reply.h"
 #include "proxy/resp/commands/keys_reply.h"
+#include "proxy/resp/connection/backlog.h"
 #include "proxy/resp/metrics.h"
 
 namespace weir::resp {
@@ -32,6 +33,8 @@ constexpr size_t kEstimateMax = kGiB;
 // Riders copy their leader's value.
 constexpr size_t kTurnCopySizeMax = 2 * kMiB;
 constexpr Duration kFollowerPatience = 25ms;
+// A store that takes none of a load's writes for so long is not slow, but full or away.
+constexpr Duration kLoadPatience = 4s;
 constexpr size_t kGatheredCountMax = 64;
 constexpr size_t kGatheredSizeMax = 32 * kKiB;
 // Since their arrival, so that gathering makes no write late.
@@ -110,7 +113,10 @@ void Pipeline::Submit(std::unique_ptr<Request> submitted) {
   std::unique_ptr<PendingReply> taken = pools_.pending_replies(submitted->is_write()).Take();
   taken->Fill(*submitted);
   last_arrival_ = loop_.now();
-  if (window_.empty()) first_arrival_ = last_arrival_;
+  if (window_.empty()) {
+    first_arrival_ = last_arrival_;
+    if (loop_.now() > busy_at_ + kLoadPatience) RenewPatience();
+  }
   if (submitted->plan.empty()) {
     pools_.requests.Return(std::move(submitted));
     Finish(*taken, taken->reply.size());
@@ -124,12 +130,14 @@ void Pipeline::Submit(std::unique_ptr<Request> submitted) {
   PendingReply& pending_reply = window_.Push(std::move(taken));
   pending_reply.batch = batch_;
   pending_reply.arrived = loop_.now();
-  pending_reply.lane_load = connection_scheduler_.AddLoad(load_, pending_reply.load);
   load_ += pending_reply.load;
   ++unanswered_count_;
   Charge(pending_reply, pending_reply.value_count * expected_value_size_);
   pending_reply.predecessors.empty() ? Send(pending_reply) : Review(pending_reply);
-  if (pending_reply.follows()) followers_.push_back(&pending_reply);
+  if (pending_reply.follows()) {
+    followers_.push_back(&pending_reply);
+    CountMemory(pending_reply);
+  }
   if (!pending_reply.simple || pending_reply.state != State::kSent) return;
   pending_reply.kind == Kind::kPut ? fresh_puts_.push_back(&pending_reply) : Release(pending_reply);
 }
@@ -141,7 +149,20 @@ void Pipeline::EndVisit() {
   fresh_puts_.clear();
 }
 
+void Pipeline::SetPatient(bool patient) {
+  patient = patient && !refusing_;
+  if (patient_parties_ == nullptr || std::exchange(patient_, patient) == patient) return;
+  patient ? patient_parties_->Set(party_, patient_until_) : patient_parties_->Remove(party_);
+}
+
+void Pipeline::RenewPatience() {
+  const Instant until = loop_.now() + kLoadPatience;
+  if (std::exchange(patient_until_, until) != until && patient_)
+    patient_parties_->Set(party_, until);
+}
+
 void Pipeline::DropReplies() {
+  SetPatient(false);
   dropping_ = true;
   answered_size_ = 0;
   window_.ForEach([](PendingReply& pending_reply) {
@@ -183,6 +204,7 @@ void Pipeline::Review(PendingReply& pending_reply) {
   if (pending_reply.state == State::kRiding && pending_reply.leader->state == State::kDone)
     FinishRide(pending_reply);
   DropSettledPredecessors(pending_reply);
+  if (pending_reply.settled()) CountMemory(pending_reply);
   if (pending_reply.state != State::kWaiting) return;
 
   if (refusing_ || (dropping_ && !pending_reply.is_write() && !pending_reply.closes_snapshot())) {
@@ -306,6 +328,7 @@ void Pipeline::Send(PendingReply& pending_reply) {
   pending_reply.state = State::kSent;
   pending_reply.batch = batch_;
   pending_reply.leader = &pending_reply;
+  AddLaneLoad(pending_reply);
   Store& store = StoreFor(pending_reply);
   store.ActFor(party_);
   if (origin_ != nullptr && pending_reply.is_write())
@@ -478,7 +501,10 @@ void Pipeline::ReadFeed(PendingReply& pending_reply) {
   const uint64_t wait_ms = std::min(asked.block_ms, kFeedWaitMs);
   asked.block_ms -= wait_ms;
   // Waiting for a change is neither load nor delay.
-  if (wait_ms > 0) RemoveLoad(pending_reply);
+  if (wait_ms > 0) {
+    RemoveLoad(pending_reply);
+    CountMemory(pending_reply);
+  }
   large_store_.ActFor(party_);
   large_store_.ReadFeed(
       {asked.feed_cursor, asked.limit, wait_ms * 1ms},
@@ -578,7 +604,12 @@ void Pipeline::OnAnswer(PendingReply& pending_reply, Status status, WriteReply w
   Buffer& out = leaves_now ? sink_.Output() : pending_reply.reply;
   const size_t size_before = out.size();
   pending_reply.failed = !status.ok();
-  if (status.code == Status::Code::kBusy) refused_by_store.Add();
+  if (status.code == Status::Code::kBusy) {
+    refused_by_store.Add();
+    if (pending_reply.is_write()) busy_at_ = loop_.now();
+  } else if (pending_reply.is_write() && status.code != Status::Code::kUnknown) {
+    RenewPatience();
+  }
   const Writer reply(out, pending_reply.protocol);
   if (status.ok()) {
     write_reply(reply);
@@ -596,10 +627,30 @@ void Pipeline::OnAnswer(PendingReply& pending_reply, Status status, WriteReply w
   sink_.OnProgress();
 }
 
+void Pipeline::AddLaneLoad(PendingReply& pending_reply) {
+  if (pending_reply.in_flight) return;
+  pending_reply.in_flight = true;
+  pending_reply.sent = loop_.now();
+  pending_reply.lane_load =
+      connection_scheduler_.AddLoad(load_ - pending_reply.load, pending_reply.load);
+  waiting_size_ -= std::exchange(pending_reply.waiting_size, 0);
+}
+
 void Pipeline::RemoveLoad(PendingReply& pending_reply) {
   load_ -= std::exchange(pending_reply.load, 0);
-  connection_scheduler_.RemoveLoad(std::exchange(pending_reply.lane_load, 0),
-                                   pending_reply.arrived);
+  if (!pending_reply.in_flight) return;
+  pending_reply.in_flight = false;
+  connection_scheduler_.RemoveLoad(pending_reply.lane_load, pending_reply.sent);
+}
+
+// For one that is not in flight. It first gives back a request that nothing needs any more.
+void Pipeline::CountMemory(PendingReply& pending_reply) {
+  if (pending_reply.request && pending_reply.settled() && !pending_reply.ridden &&
+      !pending_reply.given_up) {
+    Release(pending_reply);
+  }
+  const size_t size = pending_reply.held_size();
+  waiting_size_ += size - std::exchange(pending_reply.waiting_size, size);
 }
 
 void Pipeline::Finish(PendingReply& pending_reply, size_t reply_size) {
@@ -607,12 +658,13 @@ void Pipeline::Finish(PendingReply& pending_reply, size_t reply_size) {
   pending_reply.sent_early = false;
   answered_size_ += pending_reply.reply.size();
   Charge(pending_reply, reply_size);
-  if (!pending_reply.simple && !pending_reply.request) return;
+  if (!pending_reply.planned) return CountMemory(pending_reply);
   --unanswered_count_;
   RemoveLoad(pending_reply);
   const Duration delay = loop_.now() - pending_reply.arrived;
   if (slow_log_.IsSlow(delay) && std::exchange(slow_at_, loop_.now()) != loop_.now())
     sink_.OnSlow(pending_reply);
+  CountMemory(pending_reply);
   // A refusal says nothing of distances or values.
   if (pending_reply.failed) return;
   if (pending_reply.is_write()) connection_scheduler_.NoteWrite(delay);
@@ -667,6 +719,7 @@ void Pipeline::Retire() {
     if (!pending_reply->reply.empty()) sink_.Splice(pending_reply->reply);
     if (pending_reply->usual != Usual::kNone) Write(sink_.Output(), pending_reply->usual);
     held_size_ -= std::exchange(pending_reply->charged_size, 0);
+    waiting_size_ -= std::exchange(pending_reply->waiting_size, 0);
     if (pending_reply->given_up) {
       given_up_.push_back(std::move(pending_reply));
       continue;

@@ -67,6 +67,7 @@ class Pipeline {
         connection_scheduler_(connection_scheduler),
         sink_(sink),
         origin_(options.origin),
+        patient_parties_(options.patient_parties),
         slow_log_(*options.slow_log),
         read_at_(options.read_at),
         cursors_(options.cursors) {}
@@ -80,11 +81,17 @@ class Pipeline {
   // Nobody will read the replies, so none is kept from now on.
   void DropReplies();
   // From now on a request that has waited for others gets BUSY when its turn comes.
-  void RefuseUnsent() { refusing_ = true; }
+  void RefuseUnsent() {
+    refusing_ = true;
+    SetPatient(false);
+  }
   // So do the reads that the store has now, which may take longer than any write.
   void GiveUpReads();
   // A FEED READ soon ends its wait for a change, since the client may be gone.
   void StopBlocking() { may_block_ = false; }
+
+  // Whether writes wait for a busy owner. They do so only while the store takes some of them.
+  void SetPatient(bool patient);
 
   // For a while, a request that has long waited for others gets BUSY when its turn comes.
   void ShedFollowers() { sheds_until_ = loop_.now() + 400ms; }
@@ -95,10 +102,9 @@ class Pipeline {
   // Of the replies that wait for earlier ones.
   size_t answered_size() const { return answered_size_; }
 
-  // Of the places of very many such replies, which pile up behind a slow one.
-  size_t pile_size() const {
-    return (window_.size() - std::min(window_.size(), kRequestCountMax)) * sizeof(PendingReply);
-  }
+  // The other memory of the commands that are not in flight: they wait for earlier ones, before or
+  // after they are carried out, or for a change. That may last for ever.
+  size_t waiting_size() const { return waiting_size_; }
 
   bool empty() const { return window_.empty(); }
   bool idle() const { return empty() && given_up_count_ == 0; }
@@ -144,7 +150,10 @@ class Pipeline {
   template <class WriteReply>
   void OnAnswer(PendingReply& pending_reply, Status status, WriteReply write_reply);
 
+  void RenewPatience();
+  void AddLaneLoad(PendingReply& pending_reply);
   void RemoveLoad(PendingReply& pending_reply);
+  void CountMemory(PendingReply& pending_reply);
   void Finish(PendingReply& pending_reply, size_t reply_size);
   void NoteQuickestLookup(Duration delay);
   void NoteValueSize(size_t value_size);
@@ -160,6 +169,7 @@ class Pipeline {
   ConnectionScheduler& connection_scheduler_;
   Sink& sink_;
   lease::Origin* const origin_;
+  client::PatientParties* const patient_parties_;
   const SlowLog& slow_log_;
   const decltype(Options::read_at) read_at_;
   CursorExchange* const cursors_;
@@ -179,14 +189,18 @@ class Pipeline {
   Instant warmed_at_;
   Instant slow_at_;
   Instant sheds_until_;
+  Instant patient_until_;
+  Instant busy_at_ = Instant::min();  // When the store last refused a write.
 
   size_t unanswered_count_ = 0;
   size_t planless_count_ = 0;  // In the window. The store does not pace those.
   size_t held_size_ = 0;
   size_t answered_size_ = 0;
+  size_t waiting_size_ = 0;
   size_t load_ = 0;
   bool dropping_ = false;
   bool refusing_ = false;
+  bool patient_ = false;
   bool may_block_ = true;
   // A cautious guess for the memory that a value will need, and a fair one for its load.
   size_t expected_value_size_ = kValueSizeMax;

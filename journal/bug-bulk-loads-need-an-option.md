@@ -1,0 +1,26 @@
+# Bulk loads lost up to 60% of their commands unless they said what they were
+
+**Found by** independent testers (models), on the Redis protocol, on limits, and on what the manual admits.
+
+**How it showed.** Two `redis-cli --pipe` loads at once stored 570,000 to 821,000 of 1,200,000 keys. A lone load was refused in part too, if it began with one `EXISTS` or followed another within two seconds.
+Loads of `INCR` got `BUSY` even after `CLIENT BULK ON`.
+
+**Causes.** There were two.
+
+- A port held back only a connection that had never read and was [its only overloaded one](redis-overload.md#who-is-spared). It also remembered closed ones.
+- Being a load spared a connection only the port's own refusals. An owner's `BUSY`, or a second of being put off, ended a write as for anyone. On disks slowed to 8 MiB/s, I saw one of two piped loads lose 4,719 of its 6,000 commands that way.
+
+**Fix.** Any connection is a load while at most one in 64 of its recent commands is a read. The record of overloaded connections is gone.
+
+A load's writes are also sent again when an owner is busy. The router does that, since it keeps a group's writes in order through retries. The port could not: by the time it hears of a refusal, a later write to the key may have landed.
+The wait lasts as long as the store has taken one of the connection's writes in the last 4 s, and 20 s for any one write. So a full disk still gives its `BUSY`, with no list of which reasons pass.
+
+**Cost.**
+
+- A paced client that only writes is no longer refused when it sends too fast. It falls behind without bound, unless it sends `CLIENT BULK OFF`. That includes `weir bench` over RESP without lookups. [No guess can tell it from a load](bug-a-piped-load-is-refused.md). I did not measure its waits again.
+- A pipeline of writes learns of a full store up to 4 s later, and one that its client has abandoned may land for 25 s, where it was 5.
+- Resending wastes work. In the test below, the owner refused 367,000 attempts at 12,000 writes, within ten seconds. A window that shrinks on refusals would save most of that, and was not tried.
+
+**What is left.** A fence still refuses a load's writes, as it must. Reads on a bulk connection still get the store's `BUSY`.
+
+**Tests.** `OverloadTest.SeveralWritersAreHeldBackButNotAModestClientBesideThem`, `src/proxy/resp/patience_test.cc`, `src/client/writes/patient_parties_test.cc` and `tests/test_bulk_loads.py`.
