@@ -10,7 +10,8 @@ namespace {
 
 using wire::kBoundSizeMax;
 
-constexpr std::string_view kPrefix = "f1";  // With the version.
+constexpr std::string_view kPrefix = "f2";  // With the version.
+constexpr std::string_view kUnmarkedPrefix = "f1";
 constexpr size_t kChecksumSize = sizeof(uint64_t);
 // Of the parts once they are decoded. Keys are stored without the start that they share.
 constexpr size_t kDecodedSizeMax = 32 * kMiB;
@@ -24,11 +25,14 @@ Status Unpack(std::string_view text, size_t digit_count_max, std::string& bytes)
       text[1] <= '9') {
     return {Status::Code::kInvalid, "that cursor is from a newer release of Weir"};
   }
-  if (!text.starts_with(kPrefix) || text.size() > kDecodedSizeMax) return kMalformed;
+  const bool has_prefix = text.starts_with(kPrefix) || text.starts_with(kUnmarkedPrefix);
+  if (!has_prefix || text.size() > kDecodedSizeMax) return kMalformed;
   const std::string_view digits = text.substr(kPrefix.size(), digit_count_max);
   return absl::WebSafeBase64Unescape({digits.data(), digits.size()}, &bytes) ? Status{}
                                                                              : kMalformed;
 }
+
+std::string_view StartOf(const FeedCursor::Part& part) { return part.keys.start; }
 
 size_t SizeOf(const FeedCursor::Part& part) {
   return sizeof(part) + part.keys.start.size() + part.keys.end.size();
@@ -52,10 +56,9 @@ bool GetStart(Reader& reader, const std::string& previous, std::string& start) {
 }  // namespace
 
 void FeedCursor::Tidy(std::string_view next_key) {
-  const auto start_of = [](const Part& part) -> std::string_view { return part.keys.start; };
-  const auto unsorted = std::ranges::is_sorted_until(parts, {}, start_of);
-  std::ranges::sort(unsorted, parts.end(), {}, start_of);
-  std::ranges::inplace_merge(parts, unsorted, {}, start_of);
+  const auto unsorted = std::ranges::is_sorted_until(parts, {}, StartOf);
+  std::ranges::sort(unsorted, parts.end(), {}, StartOf);
+  std::ranges::inplace_merge(parts, unsorted, {}, StartOf);
   size_t last = 0;
   for (size_t i = 1; i < parts.size(); ++i) {
     if (parts[i].place == parts[last].place) {
@@ -66,8 +69,12 @@ void FeedCursor::Tidy(std::string_view next_key) {
     }
   }
   parts.resize(last + 1);
-  const size_t above = std::ranges::upper_bound(parts, next_key, {}, start_of) - parts.begin();
-  next = std::max<size_t>(above, 1) - 1;
+  next = IndexOf(next_key);
+}
+
+size_t FeedCursor::IndexOf(std::string_view key) const {
+  const size_t above = std::ranges::upper_bound(parts, key, {}, StartOf) - parts.begin();
+  return std::max<size_t>(above, 1) - 1;
 }
 
 void FeedCursor::Narrow(const Bounds& keys) {
@@ -111,8 +118,10 @@ Status FeedCursor::Parse(std::string_view text) {
   parts = {{.keys = {all.start}}};
   for (size_t size = 0;;) {
     Part& part = parts.back();
-    if (!reader(part.place, part.since) || part.place.stream == 0 ||
-        part.place.position > wire::FeedPlace::kSealed) {
+    wire::FeedPlace& place = part.place;
+    if (!reader(place.stream, place.position, place.write_count) ||
+        (text.starts_with(kPrefix) && !reader(place.mark)) || !reader(part.since) ||
+        place.stream == 0 || place.position > wire::FeedPlace::kSealed) {
       return kMalformed;
     }
     if (reader.done()) break;

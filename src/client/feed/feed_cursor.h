@@ -23,6 +23,8 @@ struct FeedCursor {
   // Keeps only these keys. Requires that it has some of them.
   void Narrow(const Bounds& keys);
   Bounds interval() const { return {parts.front().keys.start, parts.back().keys.end}; }
+  // The index of the part that has the key, or else of the nearest.
+  size_t IndexOf(std::string_view key) const;
   size_t held_size() const;
 
   // Letters, digits, '-' and '_', with a checksum. Requires that it is tidy.

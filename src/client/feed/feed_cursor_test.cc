@@ -23,6 +23,18 @@ TEST(FeedCursorTest, ReadsTheGoldenCursor) {
   }
 }
 
+// Nor is this one.
+TEST(FeedCursorTest, ReadsAndWritesTheGoldenCursorWithMarks) {
+  const std::string golden =
+      "f2AWEBegEJAAAAAAAAAGQCAAAAAAAAAAABAQFtCwAAAAAAAACsAgCId2ZVRDMiEQS9HTlN35HpFw";
+  FeedCursor marked = Sample();
+  marked.parts[1].place.mark = 0x1122334455667788;
+  EXPECT_EQ(marked.Text(), golden);
+  FeedCursor cursor;
+  ASSERT_TRUE(cursor.Parse(golden).ok());
+  EXPECT_EQ(cursor.parts.at(1).place, marked.parts[1].place);
+}
+
 TEST(FeedCursorTest, RefusesOneThatIsCutShortOrMistyped) {
   const std::string text = Sample().Text();
   for (size_t i = 0; i + 1 < text.size(); ++i) {
@@ -47,13 +59,13 @@ TEST(FeedCursorTest, RefusesImpossibleFieldsBehindARightChecksum) {
   EXPECT_FALSE(parses([](FeedCursor& cursor) { cursor.parts[0].place.position = UINT64_MAX; }));
 }
 
-TEST(FeedCursorTest, ThreeThousandRangesTakeUnderAHundredKilobytes) {
+TEST(FeedCursorTest, ThreeThousandRangesTakeUnderAHundredKilobytesBesideTheirMarks) {
   FeedCursor cursor;
   const auto key = [](uint64_t i) { return fmt::format("ledger/{{trip:{:012}}}", i * 400'009); };
   for (uint64_t i = 0; i < 3000; ++i) {
     cursor.parts.push_back({{key(i), key(i + 1)}, {~i, 100 * kGiB}, 100});
   }
-  EXPECT_LT(cursor.Text().size(), 100 * kKiB);
+  EXPECT_LT(cursor.Text().size(), 100 * kKiB + 3000 * sizeof(Fixed64) * 4 / 3);
 }
 
 }  // namespace

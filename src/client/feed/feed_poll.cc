@@ -37,9 +37,9 @@ void FeedPoll::Ask(const std::string& key) {
 
 void FeedPoll::Note(const wire::PollFeed::Reply& reply) {
   edges_ ^= reply.edges;
-  for (const auto& [stream, commit] : reply.heads) {
-    Position& head = heads_[stream];
-    head = std::max(head, commit);
+  for (const auto& [stream, commit, mark] : reply.heads) {
+    wire::FeedPlace& head = heads_[stream];
+    if (commit >= head.position) head = {.stream = stream, .position = commit, .mark = mark};
   }
 }
 

@@ -9,8 +9,8 @@
 
 namespace weir::client {
 
-// For each stream, the position up to which it is to be read.
-using FeedHeads = absl::flat_hash_map<log::StreamId, Position>;
+// For each stream, the place up to which it is to be read.
+using FeedHeads = absl::flat_hash_map<log::StreamId, wire::FeedPlace>;
 
 // Sends a wire::PollFeed to each lane that the routes name for an interval. If their ranges do not
 // cover it exactly, it goes through the interval from lane to lane, and so learns the routes.

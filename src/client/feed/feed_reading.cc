@@ -16,15 +16,15 @@ constexpr Duration kPauseMin = 5ms;
 constexpr Duration kPauseMax = 50ms;
 constexpr Duration kConfirmationPeriod = 1s;
 
-constexpr Status kPastUntil{Status::Code::kInvalid, "the cursor is past the one to read up to"};
+constexpr Status kPastUntil{Status::Code::kInvalid, wire::kPastUntil};
 
 }  // namespace
 
-FeedReading::FeedReading(Reads& reads, FeedCursor cursor, const std::optional<FeedCursor>& until,
+FeedReading::FeedReading(Reads& reads, FeedCursor cursor, std::optional<FeedCursor> until,
                          const FeedRead& read, Allowance::Share share, FeedCallback done)
     : reads_(reads),
       cursor_(std::move(cursor)),
-      has_until_(until.has_value()),
+      until_(std::move(until)),
       limit_(read.limit),
       began_(reads.loop().ExactNow()),
       deadline_(began_ + read.wait),
@@ -32,14 +32,13 @@ FeedReading::FeedReading(Reads& reads, FeedCursor cursor, const std::optional<Fe
       done_(std::move(done)),
       poll_(reads, cursor_.interval(), [this] { BeginRound(); }),
       pause_(reads.loop(), [this] { PollAgain(); }) {
-  if (!until) return;
+  if (!until_) return;
   is_last_ = true;
-  for (const FeedCursor::Part& part : until->parts)
-    poll_.heads()[part.place.stream] = part.place.position;
+  for (const FeedCursor::Part& part : until_->parts) poll_.heads()[part.place.stream] = part.place;
 }
 
 void FeedReading::Start() {
-  if (!has_until_) return poll_.Start(FeedPoll::Purpose::kLook);
+  if (!until_) return poll_.Start(FeedPoll::Purpose::kLook);
   reads_.loop().Post(lifetime_.Guard([this] { BeginRound(); }));
 }
 
@@ -54,18 +53,43 @@ void FeedReading::PollAgain() {
 Position FeedReading::HeadOf(const FeedCursor::Part& part) const {
   const auto found = poll_.heads().find(part.place.stream);
   // A head from before a seal says nothing about the stream that took the keys.
-  const bool is_known = found != poll_.heads().end() &&
-                        (has_until_ || part.place.position != wire::FeedPlace::kSealed);
-  return is_known ? found->second : ReadFeed::kCommitPoint;
+  const bool is_known =
+      found != poll_.heads().end() && (until_ || part.place.position != wire::FeedPlace::kSealed);
+  return is_known ? found->second.position : ReadFeed::kCommitPoint;
+}
+
+std::optional<wire::FeedPlace> FeedReading::UntilOf(const FeedCursor::Part& part) const {
+  if (!until_) return std::nullopt;
+  const auto found = poll_.heads().find(part.place.stream);
+  return found != poll_.heads().end() ? found->second
+                                      : until_->parts[until_->IndexOf(part.keys.start)].place;
 }
 
 uint64_t FeedReading::BacklogOf(const FeedCursor::Part& part) const {
   const Position head = HeadOf(part);
   if (head == ReadFeed::kCommitPoint) return kBacklogGuess;
+  if (until_ && head == part.place.position) {
+    // Only an owner can tell whether two marks are of one history.
+    const uint64_t mark = poll_.heads().at(part.place.stream).mark;
+    return mark != 0 && mark != part.place.mark ? 1 : 0;
+  }
   return head - std::min(head, part.place.position);
 }
 
+// A part has caught up only if it is at the very place that its owner names. If it is not behind
+// either, it needs a call of its own, in which a confirmed owner judges it.
+void FeedReading::ForgetDoubtfulHeads() {
+  for (const FeedCursor::Part& part : cursor_.parts) {
+    const auto found = poll_.heads().find(part.place.stream);
+    if (found != poll_.heads().end() && found->second.position <= part.place.position &&
+        found->second != part.place) {
+      poll_.heads().erase(found);
+    }
+  }
+}
+
 void FeedReading::BeginRound() {
+  if (!until_) ForgetDoubtfulHeads();
   part_count_ = cursor_.parts.size();
   turn_count_ = served_count_ = taken_count_ = 0;
   for (const Call& call : calls_) share_.Shrink(call.bytes.size());
@@ -75,8 +99,7 @@ void FeedReading::BeginRound() {
   uint64_t largest = ReadFeed::kSizeMax;
   for (size_t i = 0; i < part_count_; ++i) {
     const FeedCursor::Part& part = cursor_.parts[i];
-    if (has_until_ && std::pair(part.place.position, part.place.write_count) >
-                          std::pair(HeadOf(part), uint32_t{0})) {
+    if (until_ && part.place.offset() > std::pair(HeadOf(part), uint32_t{0})) {
       return Fail(kPastUntil);
     }
     if (const uint64_t backlog = BacklogOf(part); backlog > largest) {
@@ -113,12 +136,12 @@ void FeedReading::AskMore() {
 void FeedReading::Ask(size_t part, size_t size_max, std::optional<size_t> turn) {
   const FeedCursor::Part& asked = cursor_.parts[part];
   const Position head = HeadOf(asked);
-  const size_t size = std::min(size_max, head - asked.place.position);
+  const size_t size = std::max<size_t>(std::min(size_max, head - asked.place.position), 1);
   calls_.push_back({part, size, turn});
   awaited_size_ += size;
   const uint64_t count = std::min(limit_ - changes_.size(), ReadFeed::kSizeMax / sizeof(Change));
   reads_.Ask(LeadingKey(asked.keys, /*reverse=*/false),
-             ReadFeed{asked.keys, asked.place, asked.since, head, count, size},
+             ReadFeed{asked.keys, asked.place, asked.since, head, count, size, UntilOf(asked)},
              lifetime_.Guard([this, &call = calls_.back()](const auto& result, Link* /*link*/) {
                call.code = result.code;
                result.ok() ? Encode(call.bytes, result.reply) : call.bytes.Append(result.detail);
@@ -150,17 +173,18 @@ Status FeedReading::Take(const Call& call) {
   if (!Decode(call.bytes.view(), reply) || !AddChanges(reply.changes, part.place, cut)) {
     return {Status::Code::kBusy, "an owner sent malformed changes"};
   }
-  if (call.turn && cut != part.place) served_count_ = *call.turn + 1;
-  part.place = cut.value_or(reply.next);
-  has_moved_ = true;
+  if (call.turn && (!cut || cut->offset() != part.place.offset())) served_count_ = *call.turn + 1;
+  const wire::FeedPlace before = std::exchange(part.place, cut.value_or(reply.next));
+  has_moved_ = has_moved_ || part.place != before;
   is_full_ = cut || changes_.size() >= limit_ || size_ >= kPageSize;
   if (cut) return {};
-  if (reply.at_end && has_until_) return kPastUntil;
+  if (reply.at_end && until_) return kPastUntil;
   if (!reply.at_end && BacklogOf(part) > 0) unfinished_.push_back(call.part);
   if (reply.split_stream != 0) {
     FeedCursor::Part upper = part;
     part.keys.end = upper.keys.start = reply.split_key;
     upper.place.stream = reply.split_stream;
+    upper.place.mark = wire::FeedPlace::MarkAfter(reply.split_stream, reply.checksum);
     if (BacklogOf(upper) > 0) unfinished_.push_back(cursor_.parts.size());
     cursor_.parts.push_back(std::move(upper));
   }
@@ -175,18 +199,20 @@ bool FeedReading::AddChanges(std::string_view entries, const wire::FeedPlace& fr
   for (Reader reader(entries); !reader.done();) {
     if (!reader(entry) || (!entry.is_first && changes_.size() == count_before)) return false;
     if (entry.is_first) {
-      begun = {from.stream, from.position + entry.offset, entry.write_count};
+      begun = {from.stream, from.position + entry.offset, entry.write_count,
+               entry.mark.value_or(begun.mark)};
       count_before = changes_.size();
     } else {
       changes_.back().ends_transaction = false;
     }
-    if (count_before > 0 && (changes_.size() >= limit_ || (entry.is_first && size_ >= kPageSize))) {
+    const Change& change = entry.change;
+    size_ += sizeof(Change) + change.key.size() + change.value.size() + change.end.size();
+    if (count_before > 0 && (changes_.size() >= limit_ || size_ > kPageSize)) {
       changes_.resize(count_before);
       cut = begun;
       break;
     }
-    const Change& change = changes_.emplace_back(entry.change);
-    size_ += sizeof(Change) + change.key.size() + change.value.size() + change.end.size();
+    changes_.push_back(change);
   }
   return true;
 }

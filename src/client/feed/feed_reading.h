@@ -16,7 +16,7 @@ namespace weir::client {
 class FeedReading final : public Reads::Job {
  public:
   // Requires a limit above 0, and that `until` covers the cursor's interval.
-  FeedReading(Reads& reads, FeedCursor cursor, const std::optional<FeedCursor>& until,
+  FeedReading(Reads& reads, FeedCursor cursor, std::optional<FeedCursor> until,
               const FeedRead& read, Allowance::Share share, FeedCallback done);
 
   void Start();
@@ -33,7 +33,9 @@ class FeedReading final : public Reads::Job {
   };
 
   Position HeadOf(const FeedCursor::Part& part) const;
+  std::optional<wire::FeedPlace> UntilOf(const FeedCursor::Part& part) const;
   uint64_t BacklogOf(const FeedCursor::Part& part) const;
+  void ForgetDoubtfulHeads();
   void PollAgain();
   void BeginRound();
   void AskMore();
@@ -49,7 +51,7 @@ class FeedReading final : public Reads::Job {
 
   Reads& reads_;
   FeedCursor cursor_;
-  const bool has_until_;
+  const std::optional<FeedCursor> until_;
   const uint64_t limit_;
   const Instant began_;
   const Instant deadline_;

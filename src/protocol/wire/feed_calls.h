@@ -2,6 +2,8 @@
 
 // The calls behind the change feed. See log::StreamId, and journal/change-feed.md.
 
+#include <absl/functional/function_ref.h>
+
 #include "protocol/log/feed_state.h"
 #include "protocol/wire/replica_calls.h"
 #include "weir/feed.h"
@@ -16,10 +18,21 @@ struct FeedPlace {
   Fixed64 stream;
   Position position = 0;     // The start of a record.
   uint32_t write_count = 0;  // Of that record, those that it has had.
-  WEIR_FIELDS(stream, position, write_count)
+  // Tells its history from any other, such as that of a copy of the cluster that was started in its
+  // stead. It is the checksum of that record, or MarkAfter() the one before; each covers the whole
+  // log so far. 0 in the cursors of releases before 0.3.0.
+  Fixed64 mark;
+  WEIR_FIELDS(stream, position, write_count, mark)
 
+  // The seed of the next record's checksum, which so can be checked without the records before it.
+  static uint64_t MarkAfter(RangeId range, uint64_t checksum) { return range ^ checksum; }
+
+  // Orders the places of one stream.
+  std::pair<Position, uint32_t> offset() const { return {position, write_count}; }
   bool operator==(const FeedPlace& other) const { return Fields() == other.Fields(); }
 };
+
+inline constexpr std::string_view kPastUntil = "the cursor is past the one to read up to";
 
 // Names the place of a stamp or of a snapshot's pin, in the range that holds the interval's start,
 // and has the log kept for a reader. kExpired if it was not kept from there on. It then is from now
@@ -57,7 +70,8 @@ struct PollFeed {
   struct Head {
     Fixed64 stream;
     Position commit = 0;
-    WEIR_FIELDS(stream, commit)
+    Fixed64 mark;  // Of the place there, or 0 while later records have yet to commit.
+    WEIR_FIELDS(stream, commit, mark)
   };
   struct Reply {
     std::vector<Head> heads;
@@ -79,7 +93,8 @@ struct PollFeed {
 uint64_t EdgesOf(const Bounds& keys, const Bounds& within);
 
 // Reads some changes to the interval from one stream. It goes to the owner of the interval's first
-// key, whichever range the stream was of. kExpired if no memory node has them.
+// key, whichever range the stream was of. kExpired if no memory node has them, or if a place is of
+// another history.
 struct ReadFeed {
   static constexpr OwnerCall kType = OwnerCall::kReadFeed;
   static constexpr Position kCommitPoint = UINT64_MAX;
@@ -93,20 +108,30 @@ struct ReadFeed {
     std::string_view split_key;
     // Only for kCommitPoint: `next` is there, and the owner was confirmed after the call arrived.
     bool at_end = false;
-    WEIR_FIELDS(changes, next, split_stream, split_key, at_end)
+    // Of the record before `next`, if that was just read. Only owners know whose log a stream is,
+    // so a memory node may leave it to them to mark `next`.
+    Fixed64 checksum;
+    WEIR_FIELDS(changes, next, split_stream, split_key, at_end, checksum)
   };
 
   Bounds interval;  // Not empty.
   FeedPlace from;
-  Epoch since = 0;             // As OpenFeed gave it.
-  Position to = kCommitPoint;  // Or else a commit point of that stream, beyond `from`.
+  Epoch since = 0;  // As OpenFeed gave it.
+  // Or else a commit point of that stream. If `from` is there, only the marks are checked.
+  Position to = kCommitPoint;
   // It ends with the transaction that reaches either.
   uint64_t count_wanted = 0;
   uint64_t size_wanted = 0;
-  WEIR_FIELDS(interval, from, since, to, count_wanted, size_wanted)
+  // Where the reader will stop, in this stream or in one that it leads to.
+  std::optional<FeedPlace> until;
+  WEIR_FIELDS(interval, from, since, to, count_wanted, size_wanted, until)
+
+  // Checks the marks that are given for the place `from`, and returns the one to go on with, or 0
+  // if there is none. Nothing if one does not fit.
+  std::optional<uint64_t> CheckMarks(absl::FunctionRef<bool(uint64_t)> fits) const;
 
   bool valid() const {
-    return !interval.empty() && from.position < to && count_wanted > 0 && size_wanted > 0;
+    return !interval.empty() && from.position <= to && count_wanted > 0 && size_wanted > 0;
   }
 };
 
@@ -116,6 +141,7 @@ struct FeedEntry {
   bool is_first = false;
   uint64_t offset = 0;
   uint32_t write_count = 0;
+  std::optional<Fixed64> mark;  // Unless it is that of the transaction before, or the call's.
 
   void PutTo(Writer& out) const;
   [[nodiscard]] bool GetFrom(Reader& in);

@@ -168,7 +168,8 @@ Rewritten RewriteSnapshotId(std::string_view bytes) {
 Rewritten RewriteFeedCursor(std::string_view bytes) {
   client::FeedCursor cursor;
   std::string whole = std::string(bytes) + Encoded(Fixed64{Hash(bytes)});
-  if (!cursor.Parse("f1" + absl::WebSafeBase64Escape(whole)).ok()) return std::nullopt;
+  const std::string digits = absl::WebSafeBase64Escape(whole);
+  if (!cursor.Parse("f2" + digits).ok() && !cursor.Parse("f1" + digits).ok()) return std::nullopt;
   Bounds interval;
   WEIR_CHECK(client::FeedCursor::ParseInterval(cursor.Text(), interval).ok());
   WEIR_CHECK(interval == cursor.interval());

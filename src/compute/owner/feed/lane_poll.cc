@@ -43,7 +43,8 @@ class LanePoll : public std::enable_shared_from_this<LanePoll> {
       reply_.routes.push_back({log.range(), log.epoch(), lane_.options.lane_id});
     }
     const uint64_t edges = wire::EdgesOf(log.range().bounds, request_.interval);
-    const wire::PollFeed::Head head{log.state().feed.stream(), log.commit()};
+    const wire::PollFeed::Head head{log.state().feed.stream(), log.commit(),
+                                    range.MarkIfLast(log.commit())};
     if (request_.purpose == kLook) return Add(head, edges);
     ++awaited_count_;
     auto done = [self = shared_from_this(), head, edges](bool ours) {

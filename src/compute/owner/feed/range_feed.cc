@@ -13,6 +13,11 @@ constexpr uint64_t kCountdownStepCount = 8;
 constexpr uint64_t kCountdownStepMsMax = 60'000;
 constexpr size_t kReadSize = 2 * kKiB;
 constexpr std::string_view kNoRoom = "the range's replicas are full or away";
+constexpr std::string_view kNotKept =
+    "the changes after that cursor are no longer kept: open a new feed at a snapshot";
+constexpr std::string_view kOtherHistory =
+    "that cursor is not of this cluster's history, as when a copy of the cluster was put back: "
+    "open a new feed at a snapshot";
 
 Counter read_bytes("weir_feed_read_bytes_total", "Bytes of changes given to readers of the feed");
 Counter expiries("weir_feed_expired_reads_total",
@@ -75,6 +80,17 @@ void RangeFeed::OnceConfirmed(rpc::ReplyTo to, Task then) {
                   });
 }
 
+void RangeFeed::OnceCommitted(rpc::ReplyTo to, Task then) {
+  log_.AfterCommit([&server = lane_.server, to, then = std::move(then)](bool committed) mutable {
+    committed ? then() : server.Fail(to, Code::kRetry, "the range has no quorum");
+  });
+}
+
+uint64_t RangeFeed::MarkIfLast(Position position) const {
+  const log::Point& end = log_.state().history.end;
+  return end.position == position ? wire::FeedPlace::MarkAfter(log_.range().id, end.checksum) : 0;
+}
+
 bool RangeFeed::PrepareForSnapshot() {
   if (!KeepFor(std::min(kSnapshotPatience, lane_.options.feed_retention))) return false;
   // The step under way might be the last.
@@ -83,56 +99,128 @@ bool RangeFeed::PrepareForSnapshot() {
 }
 
 void RangeFeed::Open(rpc::ReplyTo to, Position position, bool is_pinned) {
-  const wire::OpenFeed::Reply reply{
-      log_.range().bounds, {state().StreamAt(position), position}, state().since};
+  wire::OpenFeed::Reply reply{
+      log_.range().bounds,
+      {.stream = state().StreamAt(position), .position = position, .mark = MarkIfLast(position)},
+      state().since};
   if ((reply.place.stream != 0 || !is_pinned) && !KeepFor(lane_.options.feed_retention)) {
     return lane_.server.Fail(to, log_.responsive() ? Code::kBusy : Code::kRetry, kNoRoom);
   }
   had_reader_ = had_reader_ || reply.place.stream != 0;
-  log_.AfterCommit([&server = lane_.server, to, reply](bool committed) {
-    if (!committed) return server.Fail(to, Code::kRetry, "the range has no quorum");
-    reply.place.stream != 0
-        ? server.Reply(to, reply)
-        : server.Fail(to, Code::kExpired, "the changes since that snapshot were not kept");
+  OnceCommitted(to, [this, to, reply]() mutable {
+    if (reply.place.stream == 0) {
+      return lane_.server.Fail(to, Code::kExpired, "the changes since that snapshot were not kept");
+    }
+    if (reply.place.mark != 0) return lane_.server.Reply(to, reply);
+    SearchMark(to, reply.place, /*held_size=*/0, [this, to, reply](const auto& found) mutable {
+      reply.place = found.next;
+      lane_.server.Reply(to, reply);
+    });
   });
 }
 
 void RangeFeed::Serve(rpc::ReplyTo to, const wire::ReadFeed& request) {
   // The reader's stream does not lead here, so it would meet a gap sooner or later.
-  if (state().stream() == 0 || request.since < state().since) return Expire(to);
+  if (state().stream() == 0 || request.since < state().since) return Expire(to, kNotKept);
   NoteReader();
-  const bool is_own = request.from.stream == state().stream();
-  if (!is_own || request.to <= log_.commit()) return Search(to, request, /*is_confirmed=*/false);
-  OnceConfirmed(to, [this, to, request = request, commit = log_.commit()]() mutable {
-    if (request.from.position > commit || request.to != wire::ReadFeed::kCommitPoint) {
-      return lane_.server.Fail(to, Code::kInvalid, "the cursor names no place in the log");
-    }
-    if (request.from.position == commit) {
-      return lane_.server.Reply(to, wire::ReadFeed::Reply{.next = request.from, .at_end = true});
-    }
+  if (IsPastUntil(request)) {
+    return OnceConfirmed(to,
+                         [this, to] { lane_.server.Fail(to, Code::kInvalid, wire::kPastUntil); });
+  }
+  const Position commit = log_.commit();
+  if (request.from.stream != state().stream())
+    return ServeChanges(to, request, /*is_confirmed=*/false);
+  if (request.from.position > commit ||
+      (request.to > commit && request.to != wire::ReadFeed::kCommitPoint)) {
+    return Expire(to, kOtherHistory);
+  }
+  if (request.from.position == commit) return ServeAtEnd(to, request);
+  if (request.to <= commit) return ServeChanges(to, request, /*is_confirmed=*/false);
+  OnceConfirmed(to, [this, to, request = request, commit]() mutable {
     request.to = commit;
-    Search(to, std::move(request), /*is_confirmed=*/true);
+    ServeChanges(to, request, /*is_confirmed=*/true);
   });
 }
 
-void RangeFeed::Search(rpc::ReplyTo to, wire::ReadFeed request, bool is_confirmed) {
-  const size_t size = kReadSize + 3 * (request.interval.start.size() + request.interval.end.size());
+bool RangeFeed::IsPastUntil(const wire::ReadFeed& request) const {
+  if (!request.until || request.until->stream == request.from.stream) return false;
+  const wire::FeedPlace& from = request.from;
+  // Keys leave a stream that goes on only by a split.
+  const auto& splits = log_.state().history.splits;
+  if (from.stream == state().stream() && (splits.empty() || splits.back().start <= from.position)) {
+    return true;
+  }
+  // On the way from a stream that this range was split off, positions only rise.
+  return from.position > request.until->position &&
+         std::ranges::any_of(state().streams,
+                             [&](const auto& one) { return one.id == from.stream; });
+}
+
+void RangeFeed::ServeAtEnd(rpc::ReplyTo to, const wire::ReadFeed& request) {
+  const uint64_t mark = MarkIfLast(request.from.position);
+  if (mark == 0) return OnceCommitted(to, [this, to, request] { Serve(to, request); });
+  if (!request.CheckMarks([mark](uint64_t given) { return given == mark; })) {
+    return Expire(to, kOtherHistory);
+  }
+  wire::ReadFeed::Reply reply{.next = request.from,
+                              .at_end = request.to == wire::ReadFeed::kCommitPoint};
+  reply.next.mark = mark;
+  OnceConfirmed(to, [this, to, reply] { lane_.server.Reply(to, reply); });
+}
+
+void RangeFeed::ServeChanges(rpc::ReplyTo to, const wire::ReadFeed& request, bool is_confirmed) {
+  auto answer = [this, to, request = request, is_confirmed](wire::ReadFeed::Reply reply) mutable {
+    wire::FeedPlace& next = reply.next;
+    if (next.position == wire::FeedPlace::kSealed) {
+      request.from = next;
+      request.to = wire::ReadFeed::kCommitPoint;
+      return ServeChanges(to, request, /*is_confirmed=*/false);
+    }
+    read_bytes.Add(reply.changes.size());
+    reply.at_end =
+        is_confirmed && next.stream == request.from.stream && next.position == request.to;
+    if (next.mark == 0 && next.stream == state().stream()) {
+      next.mark = reply.checksum != 0 ? wire::FeedPlace::MarkAfter(log_.range().id, reply.checksum)
+                                      : MarkIfLast(next.position);
+    }
+    if (next.mark != 0) return lane_.server.Reply(to, reply);
+    SearchMark(to, next, reply.changes.size(),
+               [this, to, held = Encoded(reply)](const auto& found) {
+                 wire::ReadFeed::Reply marked;
+                 WEIR_CHECK(Decode(held, marked));
+                 marked.next = found.next;
+                 lane_.server.Reply(to, marked);
+               });
+  };
+  Search(to, request, /*held_size=*/0, std::move(answer));
+}
+
+void RangeFeed::SearchMark(rpc::ReplyTo to, const wire::FeedPlace& place, size_t held_size,
+                           OnFound found) {
+  Task search = [this, to, place, held_size, found = std::move(found)]() mutable {
+    Search(to, {.from = place, .to = place.position, .count_wanted = 1, .size_wanted = 1},
+           held_size, std::move(found));
+  };
+  const bool is_due = place.stream == state().stream() && place.position >= log_.commit();
+  is_due ? OnceCommitted(to, std::move(search)) : search();
+}
+
+void RangeFeed::Search(rpc::ReplyTo to, wire::ReadFeed request, size_t held_size, OnFound found) {
+  const size_t size =
+      kReadSize + held_size + 4 * (request.interval.start.size() + request.interval.end.size());
   if (!lane_.reads_memory.HasRoom(size)) {
     return lane_.server.Fail(to, Code::kBusy, "too many reads are waiting");
   }
   const auto read = reads_.emplace(reads_.end());
   read->to = to;
   read->memory = {lane_.reads_memory, size};
-  const wire::FeedPlace end{request.from.stream, request.to};
   read->search.emplace(
       lane_, log_, std::move(request), last_source_,
-      [this, to, read, end, is_confirmed](rpc::Result<wire::ReadFeed::Reply> result) {
+      [this, to, read, found = std::move(found)](const LogSearch::Result& result) mutable {
         if (result.ok()) {
-          read_bytes.Add(result.reply.changes.size());
-          result.reply.at_end = is_confirmed && result.reply.next == end;
-          lane_.server.Reply(to, result.reply);
-        } else if (result.code == Code::kExpired) {
-          Expire(to);
+          found(result.reply);
+        } else if (result.code == Code::kExpired || result.code == Code::kInvalid) {
+          Expire(to, result.code == Code::kExpired ? kNotKept : kOtherHistory);
         } else {
           lane_.server.Fail(to, result.code, result.detail);
         }
@@ -140,11 +228,10 @@ void RangeFeed::Search(rpc::ReplyTo to, wire::ReadFeed request, bool is_confirme
       });
 }
 
-void RangeFeed::Expire(rpc::ReplyTo to) {
-  OnceConfirmed(to, [&server = lane_.server, to] {
+void RangeFeed::Expire(rpc::ReplyTo to, std::string_view why) {
+  OnceConfirmed(to, [&server = lane_.server, to, why] {
     expiries.Add();
-    server.Fail(to, Code::kExpired,
-                "the changes after that cursor are no longer kept: open a new feed at a snapshot");
+    server.Fail(to, Code::kExpired, why);
   });
 }
 

@@ -21,6 +21,8 @@ class RangeFeed {
   // For a PollFeed. The second is false if the log cannot be kept just now.
   void NoteReader();
   bool PrepareForSnapshot();
+  // The mark of that place in its own stream, or 0 if a record follows.
+  uint64_t MarkIfLast(Position position) const;
 
   // Answers all that is waiting.
   void Abort();
@@ -29,6 +31,8 @@ class RangeFeed {
   std::weak_ptr<const void> watch() const { return lifetime_.watch(); }
 
  private:
+  using OnFound = absl::AnyInvocable<void(const wire::ReadFeed::Reply&)>;
+
   struct Read {
     rpc::ReplyTo to;
     Quota::Charge memory;
@@ -43,10 +47,20 @@ class RangeFeed {
   bool KeepFor(Duration time);
   void StartTimer();
   void CountDown();
-  void Search(rpc::ReplyTo to, wire::ReadFeed request, bool is_confirmed);
+  // Whether the reader's stream is known to come after the one in which it is to stop.
+  bool IsPastUntil(const wire::ReadFeed& request) const;
+  void ServeAtEnd(rpc::ReplyTo to, const wire::ReadFeed& request);
+  void ServeChanges(rpc::ReplyTo to, const wire::ReadFeed& request, bool is_confirmed);
+  // These two answer any failure themselves. `held_size` is of what `found` keeps meanwhile.
+  void Search(rpc::ReplyTo to, wire::ReadFeed request, size_t held_size, OnFound found);
+  // Requires that a record starts there. `next` is then that place with its mark.
+  void SearchMark(rpc::ReplyTo to, const wire::FeedPlace& place, size_t held_size, OnFound found);
   // `then` runs only if the range is still served here.
   void OnceConfirmed(rpc::ReplyTo to, Task then);
-  void Expire(rpc::ReplyTo to);
+  // The same, once all that was logged so far has committed.
+  void OnceCommitted(rpc::ReplyTo to, Task then);
+  // `why` must last.
+  void Expire(rpc::ReplyTo to, std::string_view why);
 
   Lane& lane_;
   Replicator& log_;

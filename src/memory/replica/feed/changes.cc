@@ -9,7 +9,7 @@ using wire::FeedPlace;
 
 class ChangeFinder {
  public:
-  enum class Step : uint8_t { kGoOn, kStop, kMalformed };
+  enum class Step : uint8_t { kGoOn, kStop, kMalformed, kOtherHistory };
 
   explicit ChangeFinder(const wire::ReadFeed& read) : read_(read) {
     found_.next = read.from;
@@ -22,17 +22,30 @@ class ChangeFinder {
 
   Step Visit(const log::Record& record) {
     if (record.start() == FeedPlace::kSealed) return FollowLink(record.body());
+    if (position() == read_.from.position) {
+      const std::optional<uint64_t> mark = read_.CheckMarks([&](uint64_t given) {
+        return given == record.end().checksum || record.Follows(0, {position(), given});
+      });
+      if (!mark) return Step::kOtherHistory;
+      found_.next.mark = *mark != 0 ? *mark : record.end().checksum.value;
+      if (position() == read_.to) return Step::kStop;
+    }
+    found_.next.mark = record.end().checksum;
+    found_.checksum = 0;
+    if (record.kind() == log::Kind::kSeal) {
+      // A link is the same in many histories. So a reader rests before the seal, and passes both
+      // in one call.
+      if (position() == read_.from.position) found_.next.position = FeedPlace::kSealed;
+      return Step::kStop;
+    }
     Step step = Step::kGoOn;
     if (record.kind() == log::Kind::kWrites) step = VisitWrites(record.body());
     if (record.kind() == log::Kind::kClear) step = VisitClear(record.body());
     if (record.kind() == log::Kind::kTime) step = VisitTime(record.body());
     if (step != Step::kGoOn) return step;
     found_.next = {found_.next.stream, record.end().position};
+    found_.checksum = record.end().checksum;
     if (record.kind() == log::Kind::kSplit) step = FollowSplit(record.body());
-    if (record.kind() == log::Kind::kSeal) {
-      found_.next.position = FeedPlace::kSealed;
-      return Step::kStop;
-    }
     return step == Step::kGoOn && (full() || position() >= read_.to) ? Step::kStop : step;
   }
 
@@ -42,8 +55,10 @@ class ChangeFinder {
   }
 
   void Add(const Change& change, bool is_first = true) {
-    Encode(found_.entries, wire::FeedEntry{change, is_first, position() - read_.from.position,
-                                           found_.next.write_count});
+    wire::FeedEntry entry{change, is_first, position() - read_.from.position,
+                          found_.next.write_count};
+    if (std::exchange(last_mark_, found_.next.mark) != found_.next.mark) entry.mark = last_mark_;
+    Encode(found_.entries, entry);
     ++count_;
   }
 
@@ -98,6 +113,7 @@ class ChangeFinder {
     if (!Decode(body, split) || split.child == 0) return Step::kMalformed;
     if (split.key <= read_.interval.start) {
       found_.next.stream = split.child;
+      found_.next.mark = FeedPlace::MarkAfter(split.child, found_.checksum);
     } else if (read_.interval.Contains(split.key)) {
       found_.split_stream = split.child;
       found_.split_key = split.key;
@@ -110,7 +126,8 @@ class ChangeFinder {
   Step FollowLink(std::string_view body) {
     FeedPlace behind_join;
     UnixMs time = 0;
-    if (!Decode(body, behind_join, time)) return Step::kMalformed;
+    if (!Decode(body, behind_join.stream, behind_join.position, behind_join.write_count, time))
+      return Step::kMalformed;
     if (time != 0) AddExpiry(time);
     found_.next = behind_join;
     return Step::kStop;
@@ -119,6 +136,7 @@ class ChangeFinder {
   const wire::ReadFeed& read_;
   Changes found_;
   uint64_t count_ = 0;
+  uint64_t last_mark_ = read_.from.mark;  // Of the entries.
 };
 
 }  // namespace
@@ -133,6 +151,7 @@ absl::StatusOr<Changes> FindChanges(const wire::ReadFeed& read,
       if (record->start() != finder.position()) continue;
       const Step step = finder.Visit(*record);
       if (step == Step::kStop) return finder.Take();
+      if (step == Step::kOtherHistory) return absl::InvalidArgumentError("the mark does not fit");
       if (step == Step::kMalformed) return absl::DataLossError("a kept record is malformed");
     }
   }
@@ -145,7 +164,7 @@ absl::StatusOr<Changes> FindChanges(const wire::ReadFeed& read,
 std::string LinkRecord(const FeedPlace& behind_join, UnixMs time) {
   Buffer bytes;
   bytes.Extend(log::Record::kHeaderSize);
-  Encode(bytes, behind_join, time);
+  Encode(bytes, behind_join.stream, behind_join.position, behind_join.write_count, time);
   return std::string(
       log::Record::Close(bytes, 0, {FeedPlace::kSealed}, log::Kind::kFeed, {}).bytes());
 }

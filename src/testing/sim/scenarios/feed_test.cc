@@ -270,6 +270,90 @@ TEST_F(Scenario, ARecoveryExpiresEveryCursorOfItsRange) {
   EXPECT_THAT(fresh.keys, ElementsAre("b"));
 }
 
+// The disks of three memory nodes, from which the cluster can start twice.
+class ColdCopy {
+ public:
+  explicit ColdCopy(Scene& scene) : scene_(scene) {
+    scene.Pass(1s);
+    for (size_t index = 0; index < 6; ++index) {
+      disks_.push_back(scene.memory(index % 3).CopyDisks());
+    }
+  }
+
+  void PutBack() {
+    scene_.compute().Kill();
+    for (size_t memory = 0; memory < 3; ++memory, disks_.pop_front()) {
+      scene_.RestartOn(memory, std::move(disks_.front()));
+    }
+    scene_.RestartComputeAndClient();
+    ASSERT_TRUE(scene_.Take(scene_.first));
+    scene_.Pass(3s);
+  }
+
+ private:
+  Scene& scene_;
+  std::deque<MemoryNode::Disks> disks_;
+};
+
+// All writes are of one size, so both logs have their records at the same positions.
+TEST_F(Scenario, AFeedsCursorOfAnotherHistoryExpiresWhereverTheLogEnds) {
+  for (const size_t new_count : {1, 3, 5, 40}) {
+    SCOPED_TRACE(new_count);
+    Scene scene(SettingsOf(3));
+    Feed common(scene);
+    ColdCopy copy(scene);
+    copy.PutBack();
+    Overwrite(scene, "a", 3);
+    Feed read = common;
+    ASSERT_EQ(read.CatchUp(), Code::kOk);
+    Feed opened(scene);
+    const std::string snapshot = scene.OpenSnapshot();
+    Feed pinned(scene, {.snapshot = snapshot});
+
+    copy.PutBack();
+    Overwrite(scene, "b", new_count);
+    const Feed fresh(scene);
+    for (Feed* undone : {&read, &opened, &pinned}) {
+      EXPECT_NE(undone->CatchUp(fresh.cursor), Code::kOk);
+      EXPECT_EQ(undone->Read(1), Code::kExpired);
+      EXPECT_EQ(Feed(common).CatchUp(undone->cursor), Code::kExpired);
+    }
+    EXPECT_EQ(common.CatchUp(fresh.cursor), Code::kOk);
+    EXPECT_EQ(common.keys, Names(new_count, "b"));
+  }
+}
+
+TEST_F(Scenario, AFeedThatHasPassedItsUntilAndThenSplitsGivesNoChange) {
+  Scene scene(SettingsOf(3));
+  Feed feed(scene, {.start = "x"});
+  const std::string until = feed.cursor;
+  ASSERT_TRUE(scene.Call(wire::Split{"m"}));
+  ASSERT_EQ(feed.CatchUp(), Code::kOk);
+  Overwrite(scene, "x", 2);
+  EXPECT_EQ(feed.Read(1, until), Code::kInvalid);
+  ASSERT_TRUE(scene.Call(wire::Split{"p"}));
+  EXPECT_EQ(feed.Read(1, until), Code::kInvalid);
+  EXPECT_THAT(feed.keys, testing::IsEmpty());
+}
+
+TEST_F(Scenario, OnlyAFeedPagesFirstTransactionPassesItsSize) {
+  Settings settings = SettingsOf(3);
+  settings.replica = {.memtable_size = 64 * kMiB, .journal_size = kGiB};
+  settings.arena = {.budget = 64 * kMiB, .log_budget = 32 * kMiB};
+  Scene scene(settings);
+  Feed feed(scene);
+  scene.Put("small", "v");
+  const std::string value(kMiB, 'v');
+  std::vector<Operation> steps;
+  for (const char* key : {"{g}1", "{g}2", "{g}3"})
+    steps.push_back({Operation::Kind::kPut, key, value});
+  ASSERT_EQ(scene.Write(steps), Code::kOk);
+  ASSERT_EQ(feed.Read(100), Code::kOk);
+  EXPECT_THAT(feed.keys, ElementsAre("small"));
+  ASSERT_EQ(feed.Read(100), Code::kOk);
+  EXPECT_EQ(feed.keys.size(), 4);
+}
+
 TEST_F(Scenario, TheOldestKeptLogGivesItsRoomToWrites) {
   Settings settings = SettingsOf(3);
   settings.replica.disk_limit = 16 * kMiB;
