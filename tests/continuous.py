@@ -46,8 +46,7 @@ class Backup:
         self.start(*flags)
         try:
             yield self
-            self._process.terminate()
-            assert self._process.wait(120) == 0, self.log.read_text()
+            assert self.stop() == 0, self.log.read_text()
         finally:
             self.kill()
         assert not CRASH.search(self.log.read_text()), self.log.read_text()
@@ -55,6 +54,10 @@ class Backup:
     def start(self, *flags: str) -> None:
         with open(self.log, "a") as log:
             self._process = subprocess.Popen([*self._words, *flags], stderr=log)
+
+    def stop(self) -> int:
+        self._process.terminate()
+        return self._process.wait(120)
 
     def kill(self) -> None:
         self._process.kill()

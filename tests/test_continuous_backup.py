@@ -151,14 +151,7 @@ def test_a_shared_backup_has_exact_points_through_faults(new_cluster, target, tm
     assert "EXPIRED" not in low.log.read_text() + high.log.read_text()
 
 
-def test_an_expired_feed_starts_a_new_base(new_cluster, target, tmp_path):
-    cluster, folder = new_cluster, tmp_path / "backup"
-    cluster.up(compute=1, compute_args="--feed-retention=5s")
-    backup, client = Backup(cluster, folder), cluster.patient()
-    client.set("early", "1")
-    with backup.running():
-        backup.next_point()
-    last = last_point(folder)
+def write_until_the_feed_expires(client):
     cursor = client.execute_command("FEED", "OPEN", "", "")
 
     def has_expired():
@@ -169,6 +162,17 @@ def test_an_expired_feed_starts_a_new_base(new_cluster, target, tmp_path):
             return str(error).startswith("EXPIRED")
 
     wait_until(has_expired, pause=0.3)
+
+
+def test_an_expired_feed_starts_a_new_base(new_cluster, target, tmp_path):
+    cluster, folder = new_cluster, tmp_path / "backup"
+    cluster.up(compute=1, compute_args="--feed-retention=5s")
+    backup, client = Backup(cluster, folder), cluster.patient()
+    client.set("early", "1")
+    with backup.running():
+        backup.next_point()
+    last = last_point(folder)
+    write_until_the_feed_expires(client)
     with backup.running("--metrics=127.0.0.1:0"):
         backup.next_point()
         assert backup.said("EXPIRED") and backup.metrics()["weir_backup_gaps_total"] > 0

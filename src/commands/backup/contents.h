@@ -28,6 +28,9 @@ class Contents {
     Bounds keys;
   };
 
+  // For files that are only to be checked.
+  static Bounds NoKeys() { return {"-", "-"}; }
+
   // Only `keys` are of interest.
   Contents(std::vector<File> files, Bounds keys, WorkerPool& worker_pool)
       : files_(std::move(files)), keys_(std::move(keys)), worker_pool_(&worker_pool) {}

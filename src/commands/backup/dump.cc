@@ -170,7 +170,7 @@ Summary Dump(const control::Access& access, const Options& options, WorkerPool& 
   const Instant began = Now();
   const auto output = OutputFile::Create(options.path, worker_pool);
   WEIR_TRY(output.status());
-  const absl::StatusOr<Target> target = Target::Find(access, options.patience);
+  const absl::StatusOr<Target> target = Target::Find(access, options.patience, worker_pool);
   WEIR_TRY(target.status());
   Dumper dumper(*target, options, worker_pool, **output);
   const Summary contents = dumper.Run();

@@ -22,7 +22,7 @@ struct FileFormat {
   uint32_t version = 0;  // All from 1 on are read.
 };
 inline constexpr FileFormat kDumpFormat{"WEIRDUMP", "dump", 2};
-inline constexpr FileFormat kFolderFormat{"WEIRBACK", "backup file", 1};
+inline constexpr FileFormat kFolderFormat{"WEIRBACK", "backup file", 2};
 
 // What a file is read or written as.
 struct FileRole {

@@ -92,7 +92,7 @@ class Restorer {
   absl::Status Foreign(const wire::StoredRow& row) const {
     return absl::FailedPreconditionError(
         fmt::format("the cluster holds other data: its key {} is not in the {} as of {}, or has "
-                    "another value there. Nothing was written",
+                    "another value or deadline there. Nothing was written",
                     Printable(row.key), source_.noun(), source_.time()));
   }
 
@@ -110,7 +110,8 @@ class Restorer {
       WEIR_TRY(session.ReadRows(keys, [&](const wire::StoredRow& row) {
         while (next != rows->end() && next->key < row.key) ++next;
         ++found_count;
-        const bool same = next != rows->end() && next->key == row.key && next->value == row.value;
+        const bool same = next != rows->end() && next->key == row.key && next->value == row.value &&
+                          next->deadline == row.deadline;
         return same ? absl::OkStatus() : Foreign(row);
       }));
       if (rows->empty()) break;
@@ -144,8 +145,9 @@ class Restorer {
       if (!rows.ok() || rows->empty()) return rows.status();
       if (page >= stretch.present_pages.size() || !stretch.present_pages[page]) {
         WEIR_TRY(worker_pool_.Sleep(limit_.Charge(merger.page_size())));
-        WEIR_TRY(loader.Load(*rows));
-        loaded_size_ += merger.page_size();
+        const absl::StatusOr<uint64_t> added_size = loader.Load(*rows);
+        WEIR_TRY(added_size.status());
+        loaded_size_ += *added_size;
       }
       progress.Count(rows->size(), merger.page_size());
       progress.Advance(merger.read_size());
@@ -170,7 +172,7 @@ Summary Restore(const control::Access& access, const Options& options, WorkerPoo
   absl::StatusOr<Source> source = Source::Open(options, worker_pool);
   WEIR_TRY(source.status());
   WEIR_TRY(source->CheckRestorable());
-  const absl::StatusOr<Target> target = Target::Find(access, options.patience);
+  const absl::StatusOr<Target> target = Target::Find(access, options.patience, worker_pool);
   WEIR_TRY(target.status());
   if (!options.resume) WEIR_TRY(CheckEmpty(*target, options.keys, worker_pool));
   const absl::StatusOr<Contents> contents = source->Check();

@@ -17,16 +17,26 @@ namespace {
 using Code = Status::Code;
 
 constexpr Duration kRetryPause = 50ms;
+// The feed is given up once it has given nothing through both of these.
+constexpr Duration kStalledFeedTime = 30s;
+constexpr uint64_t kStalledFeedPointCount = 10;
 
 }  // namespace
 
-absl::StatusOr<Target> Target::Find(const control::Access& access, Duration patience) {
-  absl::StatusOr<control::ClusterStatus> status = control::ReadStatus(access);
-  WEIR_TRY(status.status());
-  Target target{.access = access,
-                .cluster_id = status->record.id,
-                .patience = patience,
-                .ranges = std::move(status->ranges)};
+absl::StatusOr<Target> Target::Find(const control::Access& access, Duration patience,
+                                    WorkerPool& worker_pool, bool persists) {
+  Target target{.access = access, .patience = patience, .persists = persists};
+  absl::StatusOr<control::ClusterStatus> status;
+  for (Retries retries(target, worker_pool);;) {
+    status = control::ReadStatus(access);
+    WEIR_TRY(status.status());
+    // Every connection is held to this id. While etcd is down, a local cluster's folder gives it.
+    target.cluster_id = access.credentials.cluster->get();
+    if (!target.cluster_id.empty()) break;
+    WEIR_TRY(retries.OnFailure("learn the cluster's id", Code::kBusy,
+                               "no memory node has joined it, or etcd is down"));
+  }
+  target.ranges = std::move(status->ranges);
   for (const control::NodeStatus& node : status->nodes) {
     if (node.member.lost) continue;
     if (node.member.role == control::Role::kCompute) {
@@ -157,6 +167,7 @@ absl::StatusOr<std::string> Session::OpenFeed() {
 }
 
 absl::StatusOr<bool> Session::ReadFeed(client::FeedCursor cursor, const client::FeedCursor& until,
+                                       PointCount point_count,
                                        absl::FunctionRef<absl::Status(const Change&)> on_change) {
   absl::Status saved;
   bool caught_up = false;
@@ -168,6 +179,8 @@ absl::StatusOr<bool> Session::ReadFeed(client::FeedCursor cursor, const client::
     caught_up = page.caught_up;
     Finish(cursor.Parse(page.cursor));
   };
+  Instant progressed_at = Now();
+  uint64_t points_then = point_count();
   for (Retries retries(target_, worker_pool_); !caught_up;) {
     WEIR_TRY(worker_pool_.status());
     Await([&] {
@@ -179,7 +192,11 @@ absl::StatusOr<bool> Session::ReadFeed(client::FeedCursor cursor, const client::
     WEIR_TRY(saved);
     if (code_ == Code::kOk) {
       retries.OnProgress();
-    } else if (code_ == Code::kExpired || code_ == Code::kDamaged || code_ == Code::kInvalid) {
+      progressed_at = Now();
+      points_then = point_count();
+    } else if (code_ == Code::kExpired || code_ == Code::kDamaged || code_ == Code::kInvalid ||
+               (Now() >= progressed_at + kStalledFeedTime &&
+                point_count() >= points_then + kStalledFeedPointCount)) {
       spdlog::warn("cannot read the changes from key {}: {}", Printable(cursor.interval().start),
                    message_);
       return false;

@@ -13,7 +13,9 @@ namespace weir::backup {
 
 // The cluster that is dumped or restored to, as it was when the work began.
 struct Target {
-  static absl::StatusOr<Target> Find(const control::Access& access, Duration patience);
+  // It waits for a new cluster to get its id.
+  static absl::StatusOr<Target> Find(const control::Access& access, Duration patience,
+                                     WorkerPool& worker_pool, bool persists = false);
 
   // How many threads should read it, unless the operator has chosen.
   size_t ReaderCount(size_t chosen) const {
@@ -21,9 +23,9 @@ struct Target {
   }
 
   control::Access access;
-  std::string cluster_id;
-  Duration patience{};    // With a cluster that refuses, or does not answer.
-  bool persists = false;  // When that has run out, it warns and goes on.
+  std::string cluster_id;  // Never empty.
+  Duration patience{};     // With a cluster that refuses, or does not answer.
+  bool persists = false;   // When that has run out, it warns and goes on.
   std::vector<std::string> addresses;
   // Knows the compute nodes of the moment, of which an idle thread would not hear otherwise.
   std::unique_ptr<control::Mirror> mirror;
@@ -70,8 +72,12 @@ class Session {
 
   // A cursor for all keys.
   absl::StatusOr<std::string> OpenFeed();
-  // False if the cluster cannot give all of those changes any more.
+  // Rises while all ranges are served.
+  using PointCount = absl::FunctionRef<uint64_t()>;
+  // False if the cluster cannot give all of those changes any more, or has long failed to although
+  // it was in service.
   absl::StatusOr<bool> ReadFeed(client::FeedCursor cursor, const client::FeedCursor& until,
+                                PointCount point_count,
                                 absl::FunctionRef<absl::Status(const Change&)> on_change);
 
  private:

@@ -6,6 +6,7 @@
 #include "commands/backup/continuous/recorder.h"
 #include "commands/backup/continuous/retention.h"
 #include "common/base/gauge.h"
+#include "common/base/hash.h"
 #include "node/loops.h"
 #include "node/metrics.h"
 
@@ -26,6 +27,21 @@ absl::StatusOr<io::FileDescriptor> Claim(const Folder& folder, const std::string
   return folder.Lock(share);
 }
 
+// The first process to come gives the folder to its cluster.
+absl::StatusOr<std::string> ClusterOf(const Folder& folder, const std::string& share,
+                                      const std::string& own_id) {
+  absl::StatusOr<std::string> id = folder.Read<std::string>(names::kCluster);
+  if (IsDamage(id.status())) {
+    return absl::DataLossError(std::string(id.status().message()) +
+                               "; if the folder is this cluster's, remove that file");
+  }
+  if (!absl::IsNotFound(id.status())) return id;
+  const absl::Status written = folder.WriteOnce(
+      names::kCluster, fmt::format("draft-{:016x}", Hash(own_id + share)), Encoded(own_id));
+  if (!absl::IsAlreadyExists(written)) WEIR_TRY(written);
+  return folder.Read<std::string>(names::kCluster);
+}
+
 // Returns the last point to which the share can be restored, or 0.
 absl::StatusOr<UnixMs> Inspect(const Folder& folder, const std::string& share,
                                const std::string& cluster_id) {
@@ -33,21 +49,21 @@ absl::StatusOr<UnixMs> Inspect(const Folder& folder, const std::string& share,
   const absl::StatusOr<Catalog> catalog = Catalog::Read(folder);
   WEIR_TRY(catalog.status());
   // After a disaster, an empty new cluster would otherwise become the latest point.
-  if (catalog->HasOtherClusterThan(cluster_id)) {
-    return absl::FailedPreconditionError(
-        folder.path() +
-        " holds the backup of another cluster; did you mean `weir restore`? If not, use a new "
-        "folder");
+  if (!catalog->HasOtherClusterThan(cluster_id)) {
+    const absl::StatusOr<std::string> owner = ClusterOf(folder, share, cluster_id);
+    WEIR_TRY(owner.status());
+    if (*owner == cluster_id) return catalog->LastPointOf(share);
   }
-  return catalog->LastPointOf(share);
+  return absl::FailedPreconditionError(folder.path() +
+                                       " holds the backup of another cluster; did you mean `weir "
+                                       "restore`? If not, use a new folder");
 }
 
-absl::Status KeepDropping(const Folder& folder, const Bounds& keys, Duration keep,
-                          const Recorder& recorder, WorkerPool& worker_pool) {
-  const UnixMs keep_ms = keep / 1ms;
+absl::Status KeepDropping(const Folder& folder, const Bounds& keys, Duration keep, const Ages& ages,
+                          WorkerPool& worker_pool) {
+  Retention retention(folder, keys, worker_pool);
   while (keep > 0ns) {
-    const UnixMs newest = recorder.whole_until();
-    if (newest > keep_ms) WEIR_TRY(DropBefore(folder, keys, newest - keep_ms));
+    WEIR_TRY(retention.DropBefore(ages.LastOlderThan(keep)));
     WEIR_TRY(worker_pool.Sleep(std::clamp<Duration>(keep / 10, 1s, kDropPeriodMax)));
   }
   return absl::OkStatus();
@@ -77,14 +93,14 @@ class MetricsPort {
 }  // namespace
 
 Summary BackUp(const control::Access& access, const Options& options, WorkerPool& worker_pool) {
-  const UnixMs began = WallTime();
   io::Credentials credentials = access.credentials;
   if (!options.has_certificate) credentials.tls = nullptr;
   MetricsPort metrics(credentials);
-  if (!options.metrics.empty()) WEIR_TRY(metrics.Open(options.metrics));
-  absl::StatusOr<Target> target = Target::Find(access, kWarningPeriod);
+  absl::StatusOr<Target> target =
+      Target::Find(access, kWarningPeriod, worker_pool, /*persists=*/true);
   WEIR_TRY(target.status());
-  target->persists = true;
+  // Any sooner, the port would show no lag while there is no cluster to back up.
+  if (!options.metrics.empty()) WEIR_TRY(metrics.Open(options.metrics));
 
   // The work outlasts an interruption by one point.
   std::atomic<bool> ended = false;
@@ -100,30 +116,34 @@ Summary BackUp(const control::Access& access, const Options& options, WorkerPool
   Points points(folder, share, *target, workers);
   Recorder recorder(folder, *target, options, points, workers, *whole_until);
   const auto is_stopping = [&] { return !worker_pool.status().ok(); };
+  bool has_saved_all = false;
   const auto work = [&](size_t thread) {
     if (thread == 0) return points.KeepTaking();
-    if (thread == 1) return KeepDropping(folder, options.keys, options.keep, recorder, workers);
+    if (thread == 1)
+      return KeepDropping(folder, options.keys, options.keep, recorder.ages(), workers);
     WEIR_TRY(recorder.Run(is_stopping));
+    WEIR_TRY(recorder.ages().Save());
+    has_saved_all = true;
     return absl::CancelledError("stopped");
   };
   Gauge::Part own_lag(lag);
   Instant stop_deadline = Now() + kStopTimeMax;
   absl::Status status = workers.Run(3, work, [&] {
-    const UnixMs since = recorder.whole_until() != 0 ? recorder.whole_until() : began;
-    own_lag.Set(static_cast<int64_t>(WallTime() - since) / 1000);
+    own_lag.Set(recorder.lag() / 1s);
     if (!is_stopping()) stop_deadline = Now() + kStopTimeMax;
     if (Now() > stop_deadline) ended = true;
   });
   if (!absl::IsCancelled(status)) return status;
-  if (ended) spdlog::warn("stopping without the last changes, which could not be read in time");
-  if (recorder.whole_until() == 0) {
-    return fmt::format(
-        "Stopped before the base was finished, so {} cannot be restored yet. Run this "
-        "again to carry on.",
-        folder.path());
-  }
-  return fmt::format("Stopped. {} has {} up to {}.", folder.path(), DescribeKeys(options.keys),
-                     FormatTime(recorder.whole_until()));
+  const std::string state =
+      recorder.whole_until() == 0
+          ? folder.path() + " cannot be restored yet, since the base is not finished"
+          : fmt::format("{} has {} up to {}", folder.path(), DescribeKeys(options.keys),
+                        FormatTime(recorder.whole_until()));
+  if (has_saved_all) return fmt::format("Stopped. {}.", state);
+  return absl::DeadlineExceededError(fmt::format(
+      "stopped without the last changes, which could not be saved in time. {}. Run this again to "
+      "carry on",
+      state));
 }
 
 }  // namespace weir::backup

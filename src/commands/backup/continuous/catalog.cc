@@ -25,37 +25,55 @@ absl::Status Catalog::ReadShare(const std::string& name) {
   if (progress.ok()) {
     share.keys = progress->keys;
     share.reached = progress->point;
+    share.recent_after = progress->recent_after;
   }
   const auto generations = folder_.ListTimes(name, names::ParseGeneration);
   WEIR_TRY(generations.status());
   for (const UnixMs start : *generations) {
-    // It may just have been dropped.
-    if (absl::Status read = ReadGeneration(share, start); !absl::IsNotFound(read)) WEIR_TRY(read);
+    const absl::Status read = ReadGeneration(share, start);
+    if (!absl::IsNotFound(read)) WEIR_TRY(read);
+    // It has just been dropped, with all before it.
+    if (!read.ok()) share.saved = 0;
   }
+  if (progress.ok()) ExpectChanges(share, progress->point);
   share.FindPoints();
   if (!share.points.empty()) share.first_point = share.points.begin()->first;
   return absl::OkStatus();
 }
 
+// The oldest generations may be removed, but nothing after one that stays.
+void Catalog::ExpectChanges(Share& share, UnixMs until) const {
+  if (share.saved == 0 || share.saved >= until) return;
+  share.damage =
+      fmt::format("{} lacks the changes after {}, up to {}", folder_.File(share.name).path,
+                  FormatTime(share.saved), FormatTime(until));
+}
+
 absl::Status Catalog::ReadGeneration(Share& share, UnixMs start) {
   const std::string generation = names::Generation(share.name, start);
   absl::StatusOr<BaseRecord> base = folder_.Read<BaseRecord>(names::Base(generation));
-  // Otherwise it is being begun or dropped.
-  const bool has_record = !absl::IsNotFound(base.status());
+  const auto entries = folder_.List(generation);
+  WEIR_TRY(entries.status());
   if (base.ok()) {
-    cluster_ids_.insert(base->cluster_id);
+    // Before 0.3.0, a backup could begin without knowing its cluster.
+    if (!base->cluster_id.empty()) cluster_ids_.insert(base->cluster_id);
+    ExpectChanges(share, base->follows);
     share.keys = base->keys;
     if (base->whole_from != 0) share.bases[start] = *std::move(base);
   } else {
     share.flaw = std::string(base.status().message());
-    if (has_record) share.damage = share.flaw;
+    // The record is a generation's first file, and may have come since it was looked for.
+    const bool is_new = absl::IsNotFound(base.status()) &&
+                        (std::ranges::binary_search(*entries, std::string(names::kBase)) ||
+                         std::ranges::all_of(*entries, [](const std::string& name) {
+                           return name.ends_with(OutputFile::kDraftSuffix);
+                         }));
+    if (!is_new) share.damage = share.flaw;
   }
-  const auto entries = folder_.List(generation);
-  WEIR_TRY(entries.status());
   UnixMs reached = start;
   for (const std::string& name : *entries) {
     if (const std::optional<names::Span> span = names::ParseChanges(name)) {
-      if (has_record && span->from > reached) {
+      if (span->from > reached) {
         share.damage = fmt::format("{} lacks the changes after {}", folder_.File(generation).path,
                                    FormatTime(reached));
       }
@@ -64,6 +82,7 @@ absl::Status Catalog::ReadGeneration(Share& share, UnixMs start) {
       share.reached = std::max(share.reached, span->to);
     }
   }
+  share.saved = std::max(share.saved, reached);
   if (!share.bases.contains(start)) return absl::OkStatus();
   for (const uint64_t number : share.bases[start].files) {
     const std::string name = names::BaseRows(generation, number);
@@ -209,9 +228,8 @@ absl::Status Catalog::CheckOtherFiles(const Bounds& keys, const Plan& plan,
       add(names::Changes(names::Generation(share.name, next.generation), {from, next.to}));
     }
     for (auto& [generation, files] : by_generation) {
-      const Bounds no_keys{"-", "-"};
-      absl::Status flaw =
-          Contents(std::move(files), no_keys, worker_pool).Check("Checking " + generation);
+      absl::Status flaw = Contents(std::move(files), Contents::NoKeys(), worker_pool)
+                              .Check("Checking " + generation);
       if (flaw.ok()) continue;
       // It may have been dropped meanwhile.
       if (!absl::IsNotFound(folder_.Read<BaseRecord>(names::Base(generation)).status()))
@@ -229,14 +247,16 @@ bool Catalog::IsLastUpTo(UnixMs point, UnixMs until) const {
          });
 }
 
-// A disaster stops the shares a point or two apart, which is no flaw.
+// A disaster stops the shares a point or two apart, which is no flaw. The points' times can show
+// that they are further apart, but a wrong clock can also hide that.
 bool Catalog::LacksLaterPoint(UnixMs point, UnixMs until) const {
   if (IsLastUpTo(point, until)) return false;
   return CoverAll(
              point,
              [&](const Share& share) { return share.reached > point || !share.has_progress; }) ||
          std::ranges::any_of(shares_, [&](const Share& share) {
-           return std::min(share.reached, until) > point + kLossMax / 1ms;
+           return std::min(share.reached, until) > point + kLossMax / 1ms ||
+                  (point < share.reached && share.reached <= until && point <= share.recent_after);
          });
 }
 
@@ -278,11 +298,13 @@ UnixMs Catalog::LastPointOf(const std::string& share) const {
   return found == shares_.end() || found->points.empty() ? 0 : found->points.rbegin()->first;
 }
 
-UnixMs Catalog::FirstNeeded(const Bounds& share, UnixMs time) const {
+Catalog::Needs Catalog::NeedsOf(const Bounds& share, UnixMs time) const {
   const std::optional<UnixMs> point = LastPoint(share, time);
   const auto found = std::ranges::find(shares_, names::Share(share), &Share::name);
-  if (!point || found == shares_.end() || !found->points.contains(*point)) return 0;
-  return found->points.at(*point);
+  if (!point || found == shares_.end() || !found->points.contains(*point)) return {};
+  Plan plan{*point};
+  AddFiles(*found, plan);
+  return {found->points.at(*point), std::move(plan.files)};
 }
 
 }  // namespace weir::backup

@@ -24,6 +24,12 @@ class Catalog {
     absl::Status refusal;
   };
 
+  // What one share gives to a restore.
+  struct Needs {
+    UnixMs generation = 0;  // Whose base it takes. No later point needs an earlier one.
+    std::vector<Contents::File> files;
+  };
+
   static absl::StatusOr<Catalog> Read(const Folder& folder);
 
   // In order.
@@ -41,8 +47,8 @@ class Catalog {
   bool HasOtherClusterThan(const std::string& cluster_id) const;
   // Of that share alone, or 0.
   UnixMs LastPointOf(const std::string& share) const;
-  // No restore to that time or later needs a generation of the share that began before this.
-  UnixMs FirstNeeded(const Bounds& share, UnixMs time) const;
+  // For the last point up to that time. Nothing if there is none.
+  Needs NeedsOf(const Bounds& share, UnixMs time) const;
 
  private:
   struct Changes {
@@ -54,6 +60,8 @@ class Catalog {
     std::string name;
     std::optional<Bounds> keys;  // Unless none of its records can be read.
     UnixMs reached = 0;          // The latest point that it shows any sign of.
+    UnixMs saved = 0;            // Where the generations end that were read so far.
+    UnixMs recent_after = 0;     // As in its progress.
     bool has_progress = false;   // Otherwise it may have reached a later one.
     std::string flaw;            // The last that was found.
     // The finished ones, from the latest generation back.
@@ -70,6 +78,7 @@ class Catalog {
 
   absl::Status ReadShare(const std::string& name);
   absl::Status ReadGeneration(Share& share, UnixMs start);
+  void ExpectChanges(Share& share, UnixMs until) const;
   // The first of these keys that no share holds which `counts`.
   std::optional<std::string> FirstGap(const Bounds& keys,
                                       absl::FunctionRef<bool(const Share&)> counts) const;

@@ -37,8 +37,8 @@ std::vector<Bounds> Cut::RangesOf(const Bounds& keys) const {
 }
 
 absl::StatusOr<bool> Cut::ReadUpTo(const Cut& later, const Bounds& keys, Session& session,
-                                   ChangeSorter& sorter) const {
-  return session.ReadFeed(Narrowed(keys), later.Narrowed(keys),
+                                   ChangeSorter& sorter, Session::PointCount point_count) const {
+  return session.ReadFeed(Narrowed(keys), later.Narrowed(keys), point_count,
                           [&](const Change& change) { return Save(change, sorter); });
 }
 

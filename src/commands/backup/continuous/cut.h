@@ -15,7 +15,7 @@ class Cut {
   std::vector<Bounds> RangesOf(const Bounds& keys) const;
   // The changes to the keys from here to a later cut. False if the feed no longer has them.
   absl::StatusOr<bool> ReadUpTo(const Cut& later, const Bounds& keys, Session& session,
-                                ChangeSorter& sorter) const;
+                                ChangeSorter& sorter, Session::PointCount point_count) const;
 
  private:
   client::FeedCursor Narrowed(const Bounds& keys) const;

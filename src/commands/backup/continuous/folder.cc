@@ -143,7 +143,16 @@ absl::Status Folder::MakeFolder(const std::string& name) const {
   const std::filesystem::path path = path_ / name;
   if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return Failure("create", path);
   const io::FileDescriptor parent(open((path / "..").c_str(), O_RDONLY | O_CLOEXEC));
-  return parent && fsync(parent.get()) == 0 ? absl::OkStatus() : Failure("create", path);
+  if (parent) return fsync(parent.get()) == 0 ? absl::OkStatus() : Failure("sync", path / "..");
+  // The folder above need not be readable.
+  const io::FileDescriptor own(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return own && syncfs(own.get()) == 0 ? absl::OkStatus() : Failure("create", path);
+}
+
+absl::Status Folder::Rename(const std::string& name, const std::string& new_name) const {
+  std::error_code error;
+  std::filesystem::rename(path_ / name, path_ / new_name, error);
+  return error ? Failure("rename", path_ / name, error.value()) : absl::OkStatus();
 }
 
 absl::Status Folder::Remove(const std::string& name) const {

@@ -31,7 +31,15 @@ struct ShareRecord {
   UnixMs point = 0;
   std::string cursor;         // Of that point.
   uint64_t changes_size = 0;  // Of the generation's rows.
-  WEIR_FIELDS(keys, generation, point, cursor, changes_size)
+  // The process has seen the points after this appear within Catalog::kLossMax before `point`.
+  UnixMs recent_after = 0;  // Not in version 1.
+
+  void PutTo(Writer& out) const {
+    out(keys, generation, point, cursor, changes_size, recent_after);
+  }
+  [[nodiscard]] bool GetFrom(Reader& in) {
+    return in(keys, generation, point, cursor, changes_size) && (in.done() || in(recent_after));
+  }
 };
 
 // A base is a copy of the keys whose pages are of different moments. The changes since its
@@ -43,13 +51,22 @@ struct BaseRecord {
   uint64_t rows_size = 0;
   std::vector<Bounds> unread;
   UnixMs whole_from = 0;  // 0 until it is finished.
-  WEIR_FIELDS(cluster_id, keys, files, rows_size, unread, whole_from)
+  UnixMs follows = 0;     // The point that the earlier generations had reached. Not in version 1.
+
+  void PutTo(Writer& out) const {
+    out(cluster_id, keys, files, rows_size, unread, whole_from, follows);
+  }
+  [[nodiscard]] bool GetFrom(Reader& in) {
+    return in(cluster_id, keys, files, rows_size, unread, whole_from) && (in.done() || in(follows));
+  }
 };
 
 // Paths inside the folder.
 namespace names {
 
+inline constexpr const char* kCluster = "cluster";
 inline constexpr const char* kPoints = "points";
+inline constexpr const char* kBase = "base";  // In a generation.
 
 struct Span {
   UnixMs from = 0;
@@ -59,8 +76,10 @@ struct Span {
 std::string PointAfter(UnixMs previous);
 std::string Share(const Bounds& keys);
 inline std::string Progress(const std::string& share) { return share + "/progress"; }
+inline std::string Ages(const std::string& share) { return share + "/ages"; }
+inline std::string Dropped(const std::string& share) { return share + "/dropped"; }
 std::string Generation(const std::string& share, UnixMs start);
-inline std::string Base(const std::string& generation) { return generation + "/base"; }
+inline std::string Base(const std::string& generation) { return generation + "/" + kBase; }
 std::string BaseRows(const std::string& generation, uint64_t number);
 std::string Changes(const std::string& generation, Span span);
 
@@ -108,6 +127,7 @@ class Folder {
   // These two succeed if it is done already.
   absl::Status MakeFolder(const std::string& name) const;
   absl::Status Remove(const std::string& name) const;
+  absl::Status Rename(const std::string& name, const std::string& new_name) const;
   // Of the files that a killed process was writing in that folder.
   absl::Status RemoveDrafts(const std::string& name) const;
 

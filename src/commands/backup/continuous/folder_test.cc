@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/fsuid.h>
 
 #include <fstream>
 #include <random>
@@ -91,9 +92,10 @@ TEST(BackupFolder, GivesEachPointExactlyFromABaseWhosePagesAreOfDifferentMoments
 class BackupPoints : public testing::Test, public TestFolder {
  protected:
   // The base is whole one point after `first`, unless it is not to be `finished`.
-  void AddGeneration(const Bounds& keys, UnixMs first, UnixMs last, bool finished = true) {
+  void AddGeneration(const Bounds& keys, UnixMs first, UnixMs last, bool finished = true,
+                     UnixMs follows = 0) {
     AddBase(keys, first * 1000, {{{keys.start + "-base", {"", 0}}}},
-            finished ? (first + 1) * 1000 : 0);
+            finished ? (first + 1) * 1000 : 0, follows * 1000);
     for (UnixMs point = first + 1; point <= last; ++point) {
       AddChanges(keys, first * 1000, {(point - 1) * 1000, point * 1000}, [&](ChangeSorter& sorter) {
         EXPECT_TRUE(sorter.Set({keys.start, std::to_string(point)}).ok());
@@ -235,12 +237,61 @@ TEST_F(BackupPoints, OnlyWhatNoKeptOneNeedsIsDropped) {
   AddGeneration(kLow, 3, 5);
   AddGeneration(kLow, 5, 8);
   AddGeneration(kHigh, 1, 5);
-  ASSERT_TRUE(DropBefore(folder(), kLow, 3999).ok());
+  Retention retention(folder(), kLow, worker_pool());
+  ASSERT_TRUE(retention.DropBefore(3999).ok());
   EXPECT_THAT(Points(), ElementsAre(2000, 3000, 4000, 5000));
   // The other interval has not come so far.
-  ASSERT_TRUE(DropBefore(folder(), kLow, 8000).ok());
+  ASSERT_TRUE(retention.DropBefore(8000).ok());
   EXPECT_THAT(Points(), ElementsAre(4000, 5000));
   EXPECT_EQ(Outcome(), "5");
+}
+
+TEST_F(BackupPoints, NoneIsDroppedForABaseThatCannotBeRead) {
+  AddGeneration({}, 1, 3);
+  AddGeneration({}, 3, 5);
+  AddGeneration({}, 5, 8);
+  std::fstream(Path(names::BaseRows(names::Generation(names::Share({}), 5000), 1)))
+      .seekp(41)
+      .put('?');
+  Retention retention(folder(), {}, worker_pool());
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_TRUE(retention.DropBefore(8000).ok());
+    EXPECT_EQ(Points().front(), 4000);
+    EXPECT_EQ(Outcome(), "8");
+  }
+}
+
+TEST_F(BackupPoints, VerifyingTellsMissingFilesFromAGapOfTheFeed) {
+  AddGeneration({}, 1, 3);
+  AddGeneration({}, 3, 5, /*finished=*/true, /*follows=*/3);
+  AddGeneration({}, 7, 9, /*finished=*/true, /*follows=*/5);
+  const auto passes_without = [this](const std::string& name) {
+    std::filesystem::rename(Path(name), Path("away"));
+    const bool passes = Verify({.path = folder().path()}, worker_pool()).ok();
+    std::filesystem::rename(Path("away"), Path(name));
+    return passes;
+  };
+  const std::string first = names::Generation(names::Share({}), 1000);
+  const std::string middle = names::Generation(names::Share({}), 3000);
+  EXPECT_TRUE(passes_without(first));
+  for (const std::string& name : {names::Base(first), names::Changes(first, {2000, 3000}), middle,
+                                  names::Base(middle), names::Changes(middle, {4000, 5000})}) {
+    EXPECT_FALSE(passes_without(name)) << name;
+  }
+}
+
+TEST_F(BackupPoints, AnIntervalMayBeFarBehindAlthoughTheTimesAreClose) {
+  AddGeneration(kLow, 1, 4);
+  AddGeneration(kHigh, 1, 6);
+  const std::string name = names::Progress(names::Share(kHigh));
+  ShareRecord progress = folder().Read<ShareRecord>(name).value();
+  progress.recent_after = 3000;
+  ASSERT_TRUE(folder().Write(name, progress).ok());
+  EXPECT_EQ(Outcome(), "4");
+  progress.recent_after = 4000;
+  ASSERT_TRUE(folder().Write(name, progress).ok());
+  EXPECT_THAT(Outcome(), WholeUpTo(4));
+  EXPECT_EQ(Outcome(4000), "4");
 }
 
 TEST(BackupFolder, OnlyOneWriterCreatesAPoint) {
@@ -250,6 +301,20 @@ TEST(BackupFolder, OnlyOneWriterCreatesAPoint) {
   EXPECT_TRUE(absl::IsAlreadyExists(backup.folder().WriteOnce("point", "draft", "other")));
   EXPECT_TRUE(backup.folder().Read<std::string>("point").value() == record);
   EXPECT_THAT(backup.Files(), ElementsAre("point"));
+}
+
+TEST(BackupFolder, NeedsNoRightToListTheFolderAbove) {
+  TestFolder above;
+  const Folder folder(above.folder().File("trips").path, above.worker_pool());
+  ASSERT_TRUE(folder.MakeFolder("").ok());
+  std::filesystem::permissions(folder.path(), std::filesystem::perms::all);
+  std::filesystem::permissions(above.folder().path(), std::filesystem::perms{0111});
+  // Root may list any folder.
+  constexpr uid_t kNobody = 65534;
+  const int user = setfsuid(kNobody);
+  EXPECT_EQ(folder.MakeFolder(""), absl::OkStatus());
+  setfsuid(user);
+  std::filesystem::permissions(above.folder().path(), std::filesystem::perms::owner_all);
 }
 
 TEST(BackupFolder, ReadsTimesOfRfc3339) {

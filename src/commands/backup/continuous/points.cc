@@ -8,7 +8,7 @@ namespace weir::backup {
 namespace {
 
 // A restore needs none of the files. A process that is further behind skips some points.
-constexpr UnixMs kKeptTime = 10min / 1ms;
+constexpr size_t kKeptCount = 10min / Points::kPeriod;
 
 }  // namespace
 
@@ -47,8 +47,9 @@ absl::StatusOr<Point> Points::TryToTake() {
     spdlog::warn("the last point has the time {}, so some clock is or was wrong",
                  FormatTime(point.time));
   }
-  for (const UnixMs file : *files) {
-    if (file != 0 && file + kKeptTime < previous) WEIR_TRY(folder_.Remove(names::PointAfter(file)));
+  for (size_t index = 0; index + kKeptCount < files->size(); ++index) {
+    if (const UnixMs file = (*files)[index]; file != 0)
+      WEIR_TRY(folder_.Remove(names::PointAfter(file)));
   }
   return point;
 }
@@ -74,7 +75,7 @@ absl::Status Points::KeepTaking() {
   }
 }
 
-absl::StatusOr<std::optional<Point>> Points::After(UnixMs time) const {
+absl::StatusOr<std::optional<Point>> Points::After(UnixMs time) {
   const auto files = List();
   WEIR_TRY(files.status());
   for (auto file = std::ranges::lower_bound(*files, time); file != files->end(); ++file) {
@@ -84,8 +85,29 @@ absl::StatusOr<std::optional<Point>> Points::After(UnixMs time) const {
   return std::nullopt;
 }
 
-absl::StatusOr<std::vector<UnixMs>> Points::List() const {
-  return folder_.ListTimes(names::kPoints, names::ParsePointAfter);
+absl::StatusOr<std::vector<UnixMs>> Points::List() {
+  const std::lock_guard lock(sightings_mutex_);
+  const Instant began = Now();
+  auto files = folder_.ListTimes(names::kPoints, names::ParsePointAfter);
+  if (files.ok()) sightings_.Note(*files, began, Now());
+  return files;
+}
+
+std::optional<Instant> Points::LastAbsent(UnixMs point) {
+  const std::lock_guard lock(sightings_mutex_);
+  return sightings_.LastAbsent(point);
+}
+
+absl::StatusOr<UnixMs> Points::RecentAfter(UnixMs point, Duration time) {
+  // One that was just taken has yet to be seen.
+  WEIR_TRY(List().status());
+  const std::lock_guard lock(sightings_mutex_);
+  return sightings_.RecentAfter(point, time);
+}
+
+uint64_t Points::count() {
+  const std::lock_guard lock(sightings_mutex_);
+  return sightings_.count();
 }
 
 }  // namespace weir::backup

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "commands/backup/continuous/folder.h"
+#include "commands/backup/continuous/sightings.h"
 #include "commands/backup/session.h"
 
 namespace weir::backup {
@@ -27,10 +28,15 @@ class Points {
   // Adds one whenever no other process has in time, until the worker pool stops.
   absl::Status KeepTaking();
   // The first later one that the folder still has, if any.
-  absl::StatusOr<std::optional<Point>> After(UnixMs time) const;
+  absl::StatusOr<std::optional<Point>> After(UnixMs time);
+
+  // As in Sightings.
+  std::optional<Instant> LastAbsent(UnixMs point);
+  absl::StatusOr<UnixMs> RecentAfter(UnixMs point, Duration time);
+  uint64_t count();
 
  private:
-  absl::StatusOr<std::vector<UnixMs>> List() const;
+  absl::StatusOr<std::vector<UnixMs>> List();
   absl::StatusOr<Point> TryToTake();
 
   const Folder& folder_;
@@ -38,6 +44,8 @@ class Points {
   WorkerPool& worker_pool_;
   std::mutex mutex_;  // For the session and the draft.
   Session session_;
+  std::mutex sightings_mutex_;  // Held through each listing.
+  Sightings sightings_;
 };
 
 }  // namespace weir::backup

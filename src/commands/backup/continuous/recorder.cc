@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "commands/backup/continuous/catalog.h"
 #include "commands/backup/continuous/cut.h"
 #include "common/base/counter.h"
 #include "common/base/units.h"
@@ -29,6 +30,12 @@ std::vector<Bounds> Stretches(const std::vector<Bounds>& ranges, size_t count_ma
   return stretches;
 }
 
+// Of a point from before this process, only its time tells. That can only add to the lag.
+Instant InstantOfInherited(UnixMs point) {
+  const UnixMs now = WallTime();
+  return Now() - 1ms * static_cast<int64_t>(point == 0 ? 0 : now - std::min(now, point));
+}
+
 }  // namespace
 
 Recorder::Recorder(const Folder& folder, const Target& target, const Options& options,
@@ -39,7 +46,9 @@ Recorder::Recorder(const Folder& folder, const Target& target, const Options& op
       points_(points),
       worker_pool_(worker_pool),
       share_(names::Share(options.keys)),
-      whole_until_(whole_until) {
+      whole_until_(whole_until),
+      whole_at_(InstantOfInherited(whole_until)),
+      ages_(folder, share_) {
   while (sessions_.size() < target.ReaderCount(options.jobs)) {
     sessions_.emplace_back(target, worker_pool);
     sorters_.emplace_back();
@@ -52,10 +61,10 @@ absl::Status Recorder::Run(absl::FunctionRef<bool()> is_stopping) {
     const absl::StatusOr<BaseCopy::State> base = base_->state();
     WEIR_TRY(base.status());
     if (base->whole_from != 0 && record_.point >= base->whole_from) {
-      whole_until_ = record_.point;
+      WEIR_TRY(NoteWhole());
       if (!is_stopping()) WEIR_TRY(RenewBaseIfDue(*base));
     }
-    if (record_.point >= std::max(last, base->whole_from)) return absl::OkStatus();
+    if (whole_until_ >= std::max(last, base->whole_from)) return absl::OkStatus();
     if (last == kEndOfTime && is_stopping()) {
       const absl::StatusOr<Point> point = points_.Take();
       WEIR_TRY(point.status());
@@ -100,13 +109,17 @@ absl::Status Recorder::StartGeneration(const Point& point, std::string_view reas
   spdlog::info("starting a new base at {}: {}", FormatTime(point.time), reason);
   const absl::StatusOr<Cut> cut = Cut::Parse(point.cursor);
   WEIR_TRY(cut.status());
-  record_ = {options_.keys, point.time, point.time, point.cursor};
+  const UnixMs follows = record_.point != 0 ? record_.point : whole_until_.load();
+  record_.keys = options_.keys;
+  record_.generation = point.time;
+  record_.changes_size = 0;
   BaseRecord base{.cluster_id = target_.cluster_id,
                   .keys = options_.keys,
-                  .unread = cut->RangesOf(options_.keys)};
+                  .unread = cut->RangesOf(options_.keys),
+                  .follows = follows};
   WEIR_TRY(folder_.MakeFolder(Generation()));
   WEIR_TRY(folder_.Write(names::Base(Generation()), base));
-  WEIR_TRY(folder_.Write(names::Progress(share_), record_));
+  WEIR_TRY(SaveProgress(point));
   return CopyBase(std::move(base));
 }
 
@@ -134,7 +147,21 @@ absl::Status Recorder::AdvanceTo(const Point& point) {
         FormatTime(record_.point));
     return StartAnew("the feed has expired");
   }
-  if (whole_until_ == record_.point) whole_until_ = point.time;
+  const bool was_whole = whole_until_ == record_.point;
+  WEIR_TRY(SaveProgress(point));
+  return was_whole ? NoteWhole() : absl::OkStatus();
+}
+
+absl::Status Recorder::NoteWhole() {
+  if (whole_until_.exchange(record_.point) == record_.point) return absl::OkStatus();
+  whole_at_ = points_.LastAbsent(record_.point).value_or(whole_at_);
+  return ages_.Note(record_.point, Now());
+}
+
+absl::Status Recorder::SaveProgress(const Point& point) {
+  const absl::StatusOr<UnixMs> recent_after = points_.RecentAfter(point.time, Catalog::kLossMax);
+  WEIR_TRY(recent_after.status());
+  record_.recent_after = *recent_after;
   record_.point = point.time;
   record_.cursor = point.cursor;
   return folder_.Write(names::Progress(share_), record_);
@@ -156,8 +183,8 @@ absl::StatusOr<bool> Recorder::SaveChanges(const Point& point) {
     ChangeSorter& sorter = sorters_[job];
     sorter.WriteTo(**file);
     for (size_t index = 0; !expired && (index = next++) < stretches.size();) {
-      const absl::StatusOr<bool> read =
-          from->ReadUpTo(*to, stretches[index], sessions_[job], sorter);
+      const absl::StatusOr<bool> read = from->ReadUpTo(*to, stretches[index], sessions_[job],
+                                                       sorter, [this] { return points_.count(); });
       WEIR_TRY(read.status());
       if (!*read) expired = true;
       WEIR_TRY(sorter.Flush());
@@ -173,7 +200,8 @@ absl::StatusOr<bool> Recorder::SaveChanges(const Point& point) {
 }
 
 absl::Status Recorder::RenewBaseIfDue(const BaseCopy::State& base) {
-  const bool is_old = 1ms * (record_.point - record_.generation) >= options_.base_period;
+  const bool is_old = 1ms * (record_.point - record_.generation) >= options_.base_period ||
+                      ages_.LastOlderThan(options_.base_period) >= record_.generation;
   if (!is_old &&
       record_.changes_size < kChangesPerBase * std::max(base.rows_size, kSmallBaseSize)) {
     return absl::OkStatus();

@@ -21,10 +21,11 @@ class TestFolder {
   WorkerPool& worker_pool() { return worker_pool_; }
 
   // A file for each page.
-  void AddBase(const Bounds& keys, UnixMs start, const std::vector<Rows>& pages,
-               UnixMs whole_from) {
+  void AddBase(const Bounds& keys, UnixMs start, const std::vector<Rows>& pages, UnixMs whole_from,
+               UnixMs follows = 0) {
     const std::string generation = MakeGeneration(keys, start);
-    BaseRecord base{.cluster_id = "cluster", .keys = keys, .whole_from = whole_from};
+    BaseRecord base{
+        .cluster_id = "cluster", .keys = keys, .whole_from = whole_from, .follows = follows};
     for (const Rows& page : pages) {
       base.files.push_back(base.files.size() + 1);
       Write(names::BaseRows(generation, base.files.back()), [&](ChangeSorter& sorter) {
