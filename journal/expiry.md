@@ -38,10 +38,9 @@ A read of several pages or ranges cannot start again whenever it meets such a ke
 ## Whose clock
 
 The first idea was to cap the owner's clock by the median of the replicas'. That misses half the problem. An owner whose clock is *behind* turns `EX 60` into a deadline that has already passed. So both
-the deadline and the time come from the median. The owner's own clock counts only when a replica is away, since it may share a machine with one.
+the deadline and the time come from the median.
 
-A reading is an interval, as wide as its round trip. Deadlines count from its top and keys expire by its bottom, so a slow answer or a frozen owner makes keys late and never early. A lane asks each node once a second, and only
-while it uses deadlines. Its first such write is told to retry.
+At first the owner kept readings for up to 30 s, advanced them by its own clock, and voted for a replica that was away. [Both let one machine expire keys early](bug-one-machines-clock-expires-keys-early.md), so it now asks each time.
 
 ## Range deletes
 
@@ -100,4 +99,4 @@ Only 1% to 3% of the flushed bytes were dropped unread. This load has four hot k
 | A condition that finds a key expired logs the time | 0 | `AKeyThatOnlyAConditionHasSeenExpiredStaysGoneToo` |
 | A clear tells open batches that their keys are absent | 8 | |
 
-So the seeds are weak on clocks. They seldom have exactly one wrong clock on an owner, and they do not judge how late a key expires.
+So the seeds were weak on clocks. Some now have one machine with wrong clocks. None judges how late a key expires.

@@ -27,7 +27,7 @@ struct Lane {
   const Options options;
   rpc::Server server;
   Sessions sessions{loop, server};
-  std::map<std::string, NodeClock> clocks;  // Of the peers.
+  NodeClocks clocks{loop};
   std::map<std::string, Peer> peers;
   // Bytes in all the ranges' log windows.
   size_t window_bytes = 0;

@@ -338,6 +338,7 @@ void ServedRange::Abort() {
   reads_.lookups.Abort(log_);
   reads_.scans.Abort(log_);
   feed_.Abort();
+  time_.clocks().GiveUpWaiters();
   log_.GiveUpWaiters();
 }
 

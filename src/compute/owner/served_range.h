@@ -63,6 +63,7 @@ class ServedRange {
   // Answers all that is waiting. Only destruction may follow.
   void Abort();
 
+  RangeTime& time() { return time_; }
   Replicator& log() { return log_; }
   const Comparer& comparer() const { return comparer_; }
   RangeFeed& feed() { return feed_; }

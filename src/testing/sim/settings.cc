@@ -123,6 +123,7 @@ void DrawPhysics(Chance& chance, Settings& settings) {
   physics.linger_odds = OddsOrNever(chance, 1, 4);
   physics.linger_max = chance.Spread(settings.storm_length / 4, 2 * settings.storm_length);
   physics.skewed_clocks = chance.OneIn(3);
+  physics.one_wrong_machine = !physics.skewed_clocks && settings.call_count % 4 == 1;
   // Short beside the faults, but not so short that beats are all that a long run simulates.
   settings.lease_timeout =
       std::max(chance.Spread(5ms, 100ms), settings.storm_length / 100) + 4 * physics.latency;

@@ -109,6 +109,9 @@ struct Physics {
   uint64_t linger_odds = 0;
   Duration linger_max = 1s;
   bool skewed_clocks = false;
+  // The first compute node and the first memory node share clocks that step, drift and pause. All
+  // others are right, so no key may expire early.
+  bool one_wrong_machine = false;
 };
 
 struct Settings {

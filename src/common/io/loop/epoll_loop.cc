@@ -87,6 +87,12 @@ absl::Status EpollLoop::Start() {
   return absl::OkStatus();
 }
 
+Duration EpollLoop::Uptime() const {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 uint64_t EpollLoop::WallTime() const {
   return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
 }

@@ -43,6 +43,7 @@ class EpollLoop final : public EventLoop {
   static EpollLoop& Of(EventLoop& loop) { return static_cast<EpollLoop&>(loop); }
 
   Instant ExactNow() const override { return Now(); }
+  Duration Uptime() const override;
   uint64_t WallTime() const override;
   void Post(Task task) override { inbox_.Post(std::move(task)); }
   std::unique_ptr<Stream> Dial(const Endpoint& endpoint) override;

@@ -28,6 +28,8 @@ class Loop {
   Instant now() const { return now_; }
   // The same clock, read afresh. The process may have been frozen since the turn began.
   virtual Instant ExactNow() const { return now_; }
+  // Monotonic too, but it also counts any time for which the machine knows that it slept.
+  virtual Duration Uptime() const { return ExactNow().time_since_epoch(); }
   // Nanoseconds since 1970. It may jump, so no answer may depend on it.
   virtual uint64_t WallTime() const = 0;
 

@@ -2,9 +2,7 @@
 
 #include <optional>
 
-#include "compute/owner/expiry/time_span.h"
-#include "compute/owner/lane.h"
-#include "compute/owner/replication/replicator.h"
+#include "compute/owner/expiry/replica_clocks.h"
 
 namespace weir::owner {
 
@@ -17,15 +15,19 @@ class RangeTime {
  public:
   RangeTime(Lane& lane, Replicator& log);
 
-  // The median of the replicas' clocks, so that one wrong clock changes nothing. The lane's own
-  // stands in for a replica that is away. Nothing until they have answered.
-  std::optional<TimeSpan> Now();
+  ReplicaClocks& clocks() { return clocks_; }
+  // The range's time, given the clocks'. It never goes back.
+  TimeSpan At(TimeSpan clocks) const;
+  // How far the logged time seems to be ahead of the clocks, and how far leaps keep it behind them.
+  UnixMs GuessLead() const;
+  UnixMs GuessLag() const { return has_deadlines() ? clocks_.Guess().HeldBack() / 1ms : 0; }
 
   // Whether a read at the commit point may meet a value with a deadline.
   bool has_deadlines() const {
     return log_.state().deadline_max != 0 || log_.commit() < logged_at_;
   }
-  // Whether the deadline, which may be 0, may have passed.
+  // Whether the deadline, which may be 0, may have passed. It is a guess, and only says when to
+  // ask.
   bool MayHavePassed(UnixMs deadline);
   // Whether that may be so of any value at the commit point.
   bool AnyMayHavePassed();
@@ -34,8 +36,9 @@ class RangeTime {
   uint64_t slack() const { return log_.commit() - std::min(log_.commit(), logged_at_); }
 
   // Logs the time, unless the log has reached that deadline already.
-  void Reach(UnixMs deadline);
-  // The same, and waits for the commit. The waiter also gets false if the time is not known.
+  void Reach(UnixMs deadline, TimeSpan now);
+  // Reads the clocks, does the same, and waits for the commit. The waiter also gets false if they
+  // do not answer.
   void ReachAndCommit(UnixMs deadline, Replicator::Waiter waiter);
   void OnDeadlineLogged() {
     if (!timer_.armed()) timer_.After(kPeriodMin);
@@ -45,7 +48,6 @@ class RangeTime {
   static constexpr Duration kPeriodMin = 1s;
   static constexpr Duration kPeriodMax = 8s;  // While nothing else is logged.
 
-  std::optional<TimeSpan> ReadClocks();
   void OnTimer();
 
   Lane& lane_;
@@ -53,8 +55,7 @@ class RangeTime {
   Position logged_at_ = 0;  // The end of the last time record.
   Position looked_at_ = 0;  // The end of the log after the timer last ran.
   Duration period_ = kPeriodMin;
-  std::optional<TimeSpan> clocks_;  // As of the turn at `clocks_read_`.
-  Instant clocks_read_;
+  ReplicaClocks clocks_;
   io::Timer timer_;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "compute/owner/expiry/replica_clocks.h"
 #include "compute/owner/reads/reads.h"
 #include "compute/owner/takeover/agreed_rows.h"
 #include "compute/owner/takeover/search.h"
@@ -69,8 +70,8 @@ class Joiner {
     ~Listener() = default;
   };
 
-  Joiner(Lane& lane, Reads<wire::ReadRows>& scans, Replicator& log, Neighbours& neighbours,
-         Listener& listener);
+  Joiner(Lane& lane, Reads<wire::ReadRows>& scans, Replicator& log, ReplicaClocks& clocks,
+         Neighbours& neighbours, Listener& listener);
 
   // Answers a wire::Join. Requires that the range is served.
   void Try(rpc::ReplyTo to);
@@ -88,7 +89,8 @@ class Joiner {
 
   void ReadRows(Bounds rest, size_t page_count_max, std::string rows, OnRows done);
   std::string_view Obstacle(const std::optional<std::string>& rows, Position read_from) const;
-  void Seal(rpc::ReplyTo to);
+  // `now` is a time that this range has reached, by its log or its clocks.
+  void Seal(rpc::ReplyTo to, UnixMs now);
   void Step();
   void ReadJoinPayload(const Bounds& bounds);
   void StepLater();
@@ -100,6 +102,7 @@ class Joiner {
   Lane& lane_;
   Reads<wire::ReadRows>& scans_;
   Replicator& log_;
+  ReplicaClocks& clocks_;
   Neighbours& neighbours_;
   Listener& listener_;
   bool stepping_ = false;

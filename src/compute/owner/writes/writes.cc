@@ -46,6 +46,17 @@ bool MayLogUnforeseen(std::span<const Operation> operations) {
   });
 }
 
+// Such a deadline has yet to come, but its key would be gone at once.
+bool NamesDeadlineBetween(std::span<const Operation> operations, UnixMs now, UnixMs logged_time) {
+  return now < logged_time && std::ranges::any_of(
+                                  operations,
+                                  [&](const Operation& step) {
+                                    const UnixMs deadline =
+                                        DeadlineAfter(step, 0, {logged_time, logged_time});
+                                    return now < deadline && deadline <= logged_time;
+                                  });
+}
+
 // No operations stand for a refusal.
 bool HasRoomToRemember(const log::RetryTable& retries, const wire::Write& request,
                        std::span<const Operation> operations) {
@@ -133,19 +144,17 @@ Admission::Applicant Writes::ApplicantFor(const wire::Write& request,
   return admission_.ApplicantOf(PartyOf(request), size, wire::HasPut(operations));
 }
 
-std::span<const log::Mutation> Writes::MutationsOf(std::span<const Operation> operations,
-                                                   TimeSpan now) {
+std::span<const log::Mutation> Writes::MutationsOf(std::span<const Operation> operations) {
   std::vector<log::Mutation>& mutations = lane_.mutations;
   mutations.resize(operations.size());
-  for (size_t i = 0; i < operations.size(); ++i) mutations[i] = MutationOf(operations[i], now);
+  for (size_t i = 0; i < operations.size(); ++i) mutations[i] = MutationOf(operations[i], {});
   return mutations;
 }
 
-std::optional<TimeSpan> Writes::TimeFor(Requester to, bool needs_clocks) {
-  if (!needs_clocks) return TimeSpan{log_.state().time, log_.state().time};
-  const std::optional<TimeSpan> now = time_.Now();
-  if (!now) lane_.server.Fail(to, Code::kRetry, "the replicas have yet to tell the time");
-  return now;
+bool Writes::NeedsClocks(const Waiting& write) const {
+  return time_.has_deadlines() ||
+         (write.long_write ? write.long_write->sets_deadlines
+                           : std::ranges::any_of(write.steps(), wire::SetsDeadline));
 }
 
 void Writes::OnProgress() {
@@ -236,17 +245,16 @@ void Writes::Admit(Requester to, const wire::Write& request,
   const std::string_view key = operations.front().key;
   const auto group = groups_.empty() ? groups_.end() : groups_.find(Hash(GroupOf(key)));
   if (std::ranges::all_of(operations, wire::IsBlind) &&
+      std::ranges::none_of(operations, wire::SetsDeadline) &&
       (group == groups_.end() || MayPass(group->second, request, operations))) {
     if (RefuseIfOutOfPlace(to, request, operations) || RefuseIfFenced(to, request)) return;
-    const auto now = TimeFor(to, std::ranges::any_of(operations, wire::SetsDeadline));
-    if (now) Log(to, request, MutationsOf(operations, *now), "");
-    return;
+    return Log(to, request, MutationsOf(operations), "");
   }
   if (group == groups_.end() && counted_erases_.Suits(operations) && !time_.has_deadlines() &&
       !recent_keys_.MayContain(key) && !watches_.IsWatched(key)) {
     if (RefuseIfOutOfPlace(to, request, operations)) return;
     if (RefuseIfFenced(to, request)) return;
-    return Log(to, request, MutationsOf(operations, {}), counted_erases_.Open(key));
+    return Log(to, request, MutationsOf(operations), counted_erases_.Open(key));
   }
   Queue(Waiting(to, request, operations));
 }
@@ -263,6 +271,8 @@ bool Writes::MayPass(Group& group, const wire::Write& request,
 
 void Writes::Queue(Waiting write) {
   if (!HasRoomToWait(write.to, write.request)) return;
+  write.queued = lane_.clocks.Now();
+  if (NeedsClocks(write)) time_.clocks().AskSince(write.queued);
   const auto [group, is_new] = groups_.try_emplace(Hash(GroupOf(write.steps().front().key)));
   if (is_new) BeginBatchSoon(group);
   group->second.queue.Push(std::move(write));
@@ -513,17 +523,26 @@ bool Writes::Decide(Groups::iterator group) {
   const Waiting& write = batch.queue.items()[batch.decided_count];
   LongWrite* const long_write = write.long_write.get();
   const bool is_delegated = long_write != nullptr && !long_write->uses_watches;
-  const auto now =
-      TimeFor(write.to,
-              time_.has_deadlines() ||
-                  (long_write != nullptr ? long_write->sets_deadlines
-                                         : std::ranges::any_of(write.steps(), wire::SetsDeadline)));
-  if (!now) return true;
+  const UnixMs logged_time = log_.state().time;
+  const std::optional<TimeSpan> clocks =
+      NeedsClocks(write) ? time_.clocks().Since(write.queued) : TimeSpan{logged_time, logged_time};
+  if (!clocks) {
+    time_.clocks().Await(write.queued, lifetime_.Guard([this, group](std::optional<TimeSpan> span) {
+      if (!span) group->second.failure = Code::kRetry;
+      FinishBatch(group);
+    }));
+    return false;
+  }
+  if (NamesDeadlineBetween(write.steps(), clocks->latest, logged_time)) {
+    TurnAway(write, Code::kBusy, Refusal::kClocks);
+    return true;
+  }
+  const TimeSpan now = time_.At(*clocks);
   // While the worker had it, a reader may have seen one of its keys expire.
-  if (is_delegated && long_write->effect && !long_write->effect->HoldsAt(log_.state().time, *now))
+  if (is_delegated && long_write->effect && !long_write->effect->HoldsAt(logged_time, now))
     long_write->effect.reset();
   if (is_delegated && !long_write->effect) {
-    LongWrite::Evaluate(lane_, write.long_write, *now,
+    LongWrite::Evaluate(lane_, write.long_write, now,
                         lifetime_.Guard([this, group] { FinishBatch(group); }));
     return false;
   }
@@ -543,11 +562,10 @@ bool Writes::Decide(Groups::iterator group) {
     return true;
   }
   const Effect own_effect = clears ? EvaluateClear(write.steps().front(), log_.range().bounds)
-                            : is_delegated
-                                ? Effect{}
-                                : Evaluate(write.steps(), batch.values(), watches_, *now);
+                            : is_delegated ? Effect{}
+                                           : Evaluate(write.steps(), batch.values(), watches_, now);
   const Effect& effect = is_delegated ? *long_write->effect : own_effect;
-  time_.Reach(effect.passed);
+  time_.Reach(effect.passed, now);
   if (!HasRoomForResult(write.request, effect.outcomes.size())) {
     TurnAway(write, Code::kBusy, Refusal::kRetries);
     return true;

@@ -24,7 +24,8 @@ namespace weir::owner {
 // A write that must read its keys blocks its group: it waits for earlier writes to those keys to
 // commit, reads, and is then logged with its outcomes. The writes that queue behind it share one
 // such batch. A counter that was incremented lately needs neither the wait nor the read, and a
-// lone erase reads beside its commit: see CountedErases.
+// lone erase reads beside its commit: see CountedErases. A write that sets a deadline blocks its
+// group likewise, until the replicas have told the time.
 //
 // A long write has a batch to itself. Blind writes pass it, unless it reads their keys.
 class Writes {
@@ -59,6 +60,7 @@ class Writes {
     Requester to;
     wire::Write request;
     std::shared_ptr<LongWrite> long_write;
+    Moment queued;
 
    private:
     absl::InlinedVector<Operation, 1> steps_;
@@ -96,10 +98,8 @@ class Writes {
   bool RefuseIfFenced(Requester to, const wire::Write& request);
   Admission::Applicant ApplicantFor(const wire::Write& request,
                                     std::span<const Operation> operations);
-  std::span<const log::Mutation> MutationsOf(std::span<const Operation> operations,
-                                             TimeSpan now = {});
-  // Nothing if the write was told to try again, as the time is not known yet.
-  std::optional<TimeSpan> TimeFor(Requester to, bool needs_clocks);
+  std::span<const log::Mutation> MutationsOf(std::span<const Operation> operations);
+  bool NeedsClocks(const Waiting& write) const;
   void Admit(Requester to, const wire::Write& request, std::span<const Operation> operations);
   void AwaitAdmission(const Admission::Applicant& applicant, Waiting write);
   bool MayPass(Group& group, const wire::Write& request, std::span<const Operation> operations);
@@ -127,7 +127,7 @@ class Writes {
   void OnRead(Groups::iterator group, Values::Entry& entry,
               const Reads<wire::Lookup>::Result& result);
   void FinishBatch(Groups::iterator group);
-  // False if the batch must wait for room, or for a commit.
+  // False if the batch must wait for room, for a commit, or for the clocks.
   bool Decide(Groups::iterator group);
   bool HasWaitedTooLong(const Group& batch) const;
   void CountUnforeseen(size_t size);

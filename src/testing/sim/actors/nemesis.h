@@ -65,6 +65,7 @@ class Nemesis {
   bool IsClient(const Node& node) const;
   void Scramble(size_t round_count);
   void JumpClock();
+  void UpsetWrongMachine();
   Node& PickNode();
   bool DamagesFirstNode() const;
   // When a fault that begins now ends.

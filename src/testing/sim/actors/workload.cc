@@ -55,7 +55,7 @@ void Client::Restart() {
   for (size_t i = 0; i < settings_.compute_count; ++i) {
     addresses[i] = fmt::format("compute-{}", (i + index_) % settings_.compute_count);
   }
-  if (index_ % 2 == 1 && !settings_.physics.skewed_clocks) {
+  if (index_ % 2 == 1 && !settings_.physics.skewed_clocks && !settings_.physics.one_wrong_machine) {
     front_end_.emplace(world(), process_->AddLoop(), addresses,
                        lease::LeasePeriods::LengthFor(settings_.lease_timeout),
                        [&recorder = recorder_, client = identity_] { recorder.Fence(client); });

@@ -89,7 +89,7 @@ void Auditor::WatchOwner(size_t compute, uint32_t lane, const owner::Replicator&
     Audit(range);
   }
   if (!range.joined_away) CheckBeliefs(range, log);
-  CheckPins(range, reign, log);
+  CheckPins(range, reign, log, cluster_.computes[compute]->host().Ticks(world_.now()));
   if (log.urgent() > reign.reshaped_at) {
     reign.reshaped_at = log.urgent();
     reign.set = log.range().replicas;
@@ -307,15 +307,16 @@ void Auditor::CheckBeliefs(Range& range, const owner::Replicator& log) {
 
 // A pin ends on time, however often the range moves. With wrong clocks, it still ends once one
 // owner has had it for its whole time, at the slowest pace.
-void Auditor::CheckPins(const Range& range, Reign& reign, const owner::Replicator& log) {
+void Auditor::CheckPins(const Range& range, Reign& reign, const owner::Replicator& log,
+                        Duration ticks) {
   for (const log::Pin& pin : log.state().pins) {
     const Duration ttl = pin.ttl_ms * 1ms;
     const Duration made_at =
         pins_made_at_.try_emplace({pin.snapshot, pin.deadline}, world_.now()).first->second;
     const Duration due =
-        world_.clocks_are_right() ? std::max(made_at + ttl, world_.now()) : world_.now() + 2 * ttl;
+        world_.clocks_are_right() ? std::max(made_at + ttl, ticks) : ticks + 2 * ttl;
     const auto known = reign.pins_due.try_emplace({pin.snapshot, pin.deadline}, due).first;
-    if (world_.now() > known->second + 1ms) Fail(range, "a pin has outlived its time");
+    if (ticks > known->second + 1ms) Fail(range, "a pin has outlived its time");
   }
 }
 

@@ -97,7 +97,8 @@ class Auditor {
   bool JoinIsOnMajority(const Range& upper) const;
   void Audit(Range& range);
   void CheckBeliefs(Range& range, const owner::Replicator& log);
-  void CheckPins(const Range& range, Reign& reign, const owner::Replicator& log);
+  // `ticks` are those of the owner's host.
+  void CheckPins(const Range& range, Reign& reign, const owner::Replicator& log, Duration ticks);
   void CheckLatestReign(const Range& range);
   void CheckCopy(const Range& range, size_t memory);
   void CheckAdoptable(const Range& range, size_t memory);
