@@ -13,12 +13,14 @@ Loads of `INCR` got `BUSY` even after `CLIENT BULK ON`.
 **Fix.** Any connection is a load while at most one in 64 of its recent commands is a read. The record of overloaded connections is gone.
 
 A load's writes are also sent again when an owner is busy. The router does that, since it keeps a group's writes in order through retries. The port could not: by the time it hears of a refusal, a later write to the key may have landed.
-The wait lasts as long as the store has taken one of the connection's writes in the last 4 s, and 20 s for any one write. So a full disk still gives its `BUSY`, with no list of which reasons pass.
+The wait lasts as long as the store has taken a write of any of the lane's loads in the last 4 s, and 20 s for any one write. So a full disk still gives its `BUSY`, with no list of which reasons pass.
+
+My first version asked for a success of the connection's own, and for two whole commands. Four loads of 1 MB values on slow disks then lost 10 of 60 writes. I changed both rules at once, and three runs lost none.
 
 **Cost.**
 
 - A paced client that only writes is no longer refused when it sends too fast. It falls behind without bound, unless it sends `CLIENT BULK OFF`. That includes `weir bench` over RESP without lookups. [No guess can tell it from a load](bug-a-piped-load-is-refused.md). I did not measure its waits again.
-- A pipeline of writes learns of a full store up to 4 s later, and one that its client has abandoned may land for 25 s, where it was 5.
+- A pipeline of writes learns of a full store up to 4 s later, or 20 s while another load is served, and one that its client has abandoned may land for 25 s, where it was 5.
 - Resending wastes work. In the test below, the owner refused 367,000 attempts at 12,000 writes, within ten seconds. A window that shrinks on refusals would save most of that, and was not tried.
 
 **What is left.** A fence still refuses a load's writes, as it must. Reads on a bulk connection still get the store's `BUSY`.

@@ -12,14 +12,16 @@ class PatientParties {
  public:
   void Set(uint64_t party, Instant until) { until_[party] = until; }
   void Remove(uint64_t party) { until_.erase(party); }
+  void ExtendAll(Instant until) { all_until_ = until; }
 
   bool Contains(uint64_t party, Instant now) const {
     const auto found = until_.find(party);
-    return found != until_.end() && now < found->second;
+    return found != until_.end() && now < std::max(found->second, all_until_);
   }
 
  private:
   absl::flat_hash_map<uint64_t, Instant> until_;
+  Instant all_until_;
 };
 
 }  // namespace weir::client

@@ -59,6 +59,21 @@ TEST_F(PatienceTest, ItLastsWhileTheStoreTakesSomeOfItsWrites) {
   EXPECT_FALSE(IsPatient());
 }
 
+TEST_F(PatienceTest, ItLastsWhileOtherLoadsAreServedFirst) {
+  Send(200, "SET {} v\n");
+  rig.Connect().unsent.Append("CLIENT BULK ON\nSET k v\n");
+  for (int i = 0; i < 20; ++i) {
+    store.Step(0);
+    rig.Turn(1s);
+  }
+  EXPECT_TRUE(IsPatient());
+}
+
+TEST_F(PatienceTest, ItBeginsWithALargeWriteThatHasMoreBehindIt) {
+  Send(1, "SET k " + std::string(20'000, 'v') + "\nSET");
+  EXPECT_TRUE(IsPatient());
+}
+
 TEST_F(PatienceTest, ItEndsWithTheConnection) {
   Send(200, "SET {} v\n");
   peer.receiver->OnClose(absl::UnavailableError("closed"));

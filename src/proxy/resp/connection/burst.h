@@ -20,7 +20,8 @@ class Burst {
   bool hardly_reads() const { return read_count_ * kCommandsPerRead <= count_; }
   // Rather than one request of a program, which can handle a refusal.
   bool is_long(size_t unparsed_size) const {
-    return count_ >= kLongCount || (count_ > 1 && size_ + unparsed_size >= kLongSize);
+    return count_ >= kLongCount ||
+           ((count_ > 1 || unparsed_size > 0) && size_ + unparsed_size >= kLongSize);
   }
 
  private:

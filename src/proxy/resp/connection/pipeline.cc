@@ -33,7 +33,7 @@ constexpr size_t kEstimateMax = kGiB;
 // Riders copy their leader's value.
 constexpr size_t kTurnCopySizeMax = 2 * kMiB;
 constexpr Duration kFollowerPatience = 25ms;
-// A store that takes none of a load's writes for so long is not slow, but full or away.
+// A store that takes no load's writes for so long is not slow, but full or away.
 constexpr Duration kLoadPatience = 4s;
 constexpr size_t kGatheredCountMax = 64;
 constexpr size_t kGatheredSizeMax = 32 * kKiB;
@@ -115,7 +115,10 @@ void Pipeline::Submit(std::unique_ptr<Request> submitted) {
   last_arrival_ = loop_.now();
   if (window_.empty()) {
     first_arrival_ = last_arrival_;
-    if (loop_.now() > busy_at_ + kLoadPatience) RenewPatience();
+    if (loop_.now() > busy_at_ + kLoadPatience) {
+      patient_until_ = loop_.now() + kLoadPatience;
+      if (patient_) patient_parties_->Set(party_, patient_until_);
+    }
   }
   if (submitted->plan.empty()) {
     pools_.requests.Return(std::move(submitted));
@@ -153,12 +156,6 @@ void Pipeline::SetPatient(bool patient) {
   patient = patient && !refusing_;
   if (patient_parties_ == nullptr || std::exchange(patient_, patient) == patient) return;
   patient ? patient_parties_->Set(party_, patient_until_) : patient_parties_->Remove(party_);
-}
-
-void Pipeline::RenewPatience() {
-  const Instant until = loop_.now() + kLoadPatience;
-  if (std::exchange(patient_until_, until) != until && patient_)
-    patient_parties_->Set(party_, until);
 }
 
 void Pipeline::DropReplies() {
@@ -607,8 +604,8 @@ void Pipeline::OnAnswer(PendingReply& pending_reply, Status status, WriteReply w
   if (status.code == Status::Code::kBusy) {
     refused_by_store.Add();
     if (pending_reply.is_write()) busy_at_ = loop_.now();
-  } else if (pending_reply.is_write() && status.code != Status::Code::kUnknown) {
-    RenewPatience();
+  } else if (patient_ && pending_reply.is_write() && status.code != Status::Code::kUnknown) {
+    patient_parties_->ExtendAll(loop_.now() + kLoadPatience);
   }
   const Writer reply(out, pending_reply.protocol);
   if (status.ok()) {

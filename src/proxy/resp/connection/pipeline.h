@@ -90,7 +90,8 @@ class Pipeline {
   // A FEED READ soon ends its wait for a change, since the client may be gone.
   void StopBlocking() { may_block_ = false; }
 
-  // Whether writes wait for a busy owner. They do so only while the store takes some of them.
+  // Whether writes wait for a busy owner. They do so only while the store takes some
+  // patient connection's.
   void SetPatient(bool patient);
 
   // For a while, a request that has long waited for others gets BUSY when its turn comes.
@@ -150,7 +151,6 @@ class Pipeline {
   template <class WriteReply>
   void OnAnswer(PendingReply& pending_reply, Status status, WriteReply write_reply);
 
-  void RenewPatience();
   void AddLaneLoad(PendingReply& pending_reply);
   void RemoveLoad(PendingReply& pending_reply);
   void CountMemory(PendingReply& pending_reply);
