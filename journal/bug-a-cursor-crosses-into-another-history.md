@@ -14,6 +14,6 @@ So the mark is the next record's seed. Where an owner does not know that, as at 
 
 **Cost.** A cursor grows by 11 characters for each range, so the test of its size allows 32 kB more for 3,000 ranges. Opening a feed on a busy range takes one more call to a replica, and so does reaching `until` there. Their time was not measured.
 
-**Left.** A cursor from before 0.3.0 has no mark until its first read. A base's pages have none either. If a base was being copied in the undone history, and no point at all was taken in it, its pages would stay. That was read, and not run.
+**Left.** A cursor from before 0.3.0 has no mark until its first read. A base's pages have none either, which was [a second bug](bug-a-base-keeps-rows-of-an-undone-history.md).
 
 **Tests.** `AFeedsCursorOfAnotherHistoryExpiresWhereverTheLogEnds` in the simulator's scenarios, and `test_a_copy_that_is_put_back_expires_cursors_and_gets_a_new_base`.

@@ -42,11 +42,14 @@ class Backup:
         self.log.write_text("")
 
     @contextlib.contextmanager
-    def running(self, *flags: str) -> Iterator["Backup"]:
+    def running(self, *flags: str, may_lag: bool = False) -> Iterator["Backup"]:
+        """If it `may_lag`, it may report that its stop came before its last point."""
         self.start(*flags)
         try:
             yield self
-            assert self.stop() == 0, self.log.read_text()
+            code, log = self.stop(), self.log.read_text()
+            gave_up = code == 1 and "stopped without the last changes" in log.splitlines()[-1]
+            assert code == 0 or (may_lag and gave_up), log
         finally:
             self.kill()
         assert not CRASH.search(self.log.read_text()), self.log.read_text()

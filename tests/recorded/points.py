@@ -43,7 +43,7 @@ class Points:
     @contextlib.contextmanager
     def running(self) -> Iterator[None]:
         low, high = self._backups
-        with low.running(), high.running():
+        with low.running(may_lag=True), high.running(may_lag=True):
             self._first = max(low.next_point(*INTERVALS[0]), high.next_point(*INTERVALS[1]))
             yield
             self._last = low.next_point(*INTERVALS[0])

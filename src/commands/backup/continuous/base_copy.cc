@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "commands/backup/continuous/catalog.h"
 #include "common/base/counter.h"
 #include "common/base/units.h"
 
@@ -22,17 +23,36 @@ class BaseCopy::Job {
   absl::Status Run() {
     Session session(copy_.setting_.target, copy_.worker_pool_);
     for (size_t index = 0; (index = copy_.next_section_++) < copy_.sections_.size();) {
-      const Bounds& keys = copy_.sections_[index];
-      WEIR_TRY(session.Read(keys, /*snapshot=*/0, [&](std::string_view page, auto rows) {
-        unread_[index] = Bounds{std::string(rows.back().key) + '\0', keys.end};
-        return Save(page);
-      }));
+      WEIR_TRY(CopySection(session, index));
       unread_[index].reset();
     }
     return Commit();
   }
 
  private:
+  // A page does not say which history it is of, but the points do. So it counts only while they are
+  // being taken; if it is later undone with its history, the feed expires.
+  bool HasRecentPoint() const {
+    const std::optional<Instant> absent = copy_.setting_.points.LastAbsent(kEndOfTime);
+    return absent && Now() - *absent <= Catalog::kLossMax;
+  }
+
+  absl::Status CopySection(Session& session, size_t index) {
+    Bounds rest = copy_.sections_[index];
+    const absl::Status too_late = absl::AbortedError("the page must be read again");
+    const auto on_page = [&](std::string_view page, std::span<const wire::StoredRow> rows) {
+      if (!HasRecentPoint()) return absl::Status(too_late);
+      rest.start = std::string(rows.back().key) + '\0';
+      unread_[index] = rest;
+      return Save(page);
+    };
+    while (true) {
+      while (!HasRecentPoint()) WEIR_TRY(copy_.worker_pool_.Sleep(kTickPeriod));
+      absl::Status read = session.Read(rest, /*snapshot=*/0, on_page);
+      if (read.ok() ? HasRecentPoint() : read != too_late) return read;
+    }
+  }
+
   absl::Status Save(std::string_view page) {
     if (!file_) {
       number_ = ++copy_.last_file_;

@@ -64,7 +64,7 @@ absl::Status Recorder::Run(absl::FunctionRef<bool()> is_stopping) {
       WEIR_TRY(NoteWhole());
       if (!is_stopping()) WEIR_TRY(RenewBaseIfDue(*base));
     }
-    if (whole_until_ >= std::max(last, base->whole_from)) return absl::OkStatus();
+    if (whole_until_ >= last) return absl::OkStatus();
     if (last == kEndOfTime && is_stopping()) {
       const absl::StatusOr<Point> point = points_.Take();
       WEIR_TRY(point.status());
