@@ -1,6 +1,6 @@
 // network.py preloads this into the nodes of a local cluster, so that a packet filter can tell
 // whose connection a packet belongs to. A process that has `--listen 127.0.0.1:PORT` connects from
-// the address 127.1.0.0 + PORT.
+// the address 127.1.0.0 + PORT. For a proxy, `--resp` gives the port.
 
 #include <dlfcn.h>
 #include <netinet/in.h>
@@ -15,7 +15,8 @@ unsigned listen_port = 0;
 
 [[gnu::constructor]] void FindListenPort(int count, char** words) {
   for (int i = 2; i < count; ++i) {
-    if (std::strcmp(words[i - 1], "--listen") == 0) {
+    const char* flag = std::strcmp(words[1], "proxy") == 0 ? "--resp" : "--listen";
+    if (std::strcmp(words[i - 1], flag) == 0) {
       std::sscanf(words[i], "127.0.0.1:%u", &listen_port);
     }
   }

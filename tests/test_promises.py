@@ -23,6 +23,7 @@ from cluster import wait_until
 from conftest import managed_cluster
 from network import NamespaceRefused, Network
 from preload import preload
+from recorded.abandons import Abandons
 from recorded.absences import Absences
 from recorded.backups import Backups
 from recorded.census import Census, check_census
@@ -45,6 +46,7 @@ from recorded.traffic import Traffic
 from recorded.workloads import Chain, spreading
 from sanitizers import SANITIZED
 from test_storage import RETRY_S
+from stalled_threads import TracingRefused
 
 BOUNDS = [int(word) for word in os.environ.get("WEIR_PROMISE_SEEDS", "1").split("-")]
 ONLY = os.environ.get("WEIR_PROMISE_FAULTS", "").split()
@@ -201,7 +203,7 @@ def in_own_process(function, *args):
     with ProcessPoolExecutor(1, multiprocessing.get_context("fork"), time_limit.start) as process:
         try:
             process.submit(function, *args).result()
-        except NamespaceRefused as refusal:
+        except (NamespaceRefused, TracingRefused) as refusal:
             pytest.skip(str(refusal))
 
 
@@ -295,6 +297,15 @@ def test_damage(tmp_path, seed, ack):
 @ack_modes("memory")
 def test_partitions(tmp_path, seed, ack):
     in_own_process(record_partitions, tmp_path, seed, ack)
+
+
+def record_abandons(folder, seed, ack):
+    record(folder, seed, ack, Abandons, Network())
+
+
+@ack_modes("memory")
+def test_abandons(tmp_path, seed, ack):
+    in_own_process(record_abandons, tmp_path, seed, ack)
 
 
 def record_stuck(folder, seed, ack):

@@ -17,8 +17,18 @@ Deadlines::Deadlines(io::Loop& loop, lease::LeasePeriods& lease_periods, uint64_
       client_(client),
       confirmation_timer_(loop, [this] { AwaitConfirmation(); }) {}
 
-uint64_t Deadlines::For(Link& link, lease::LeasePeriod lease_period) {
+lease::LeasePeriods::Standing Deadlines::ReadStanding() {
   const lease::LeasePeriods::Standing standing = lease_periods_.standing();
+  if (standing.lease_period == lease_period_) return standing;
+  std::vector<std::string> unreached = lease_periods_.unreached();
+  if (HasEnded(standing.lease_period)) return {};
+  lease_period_ = standing.lease_period;
+  unreached_ = std::move(unreached);
+  return standing;
+}
+
+uint64_t Deadlines::For(Link& link, lease::LeasePeriod lease_period) {
+  const lease::LeasePeriods::Standing standing = ReadStanding();
   if (standing.lease_period != lease_period) return 0;
   Lane& lane = lanes_[&link];
   const uint64_t deadline = lane.clock.DeadlineOf(standing);
@@ -27,7 +37,7 @@ uint64_t Deadlines::For(Link& link, lease::LeasePeriod lease_period) {
 }
 
 void Deadlines::Extend(Link& link) {
-  const lease::LeasePeriods::Standing standing = lease_periods_.standing();
+  const lease::LeasePeriods::Standing standing = ReadStanding();
   if (standing.lease_period == lease::kNoLeasePeriod) return;
   Lane& lane = lanes_[&link];
   const uint64_t deadline = lane.clock.DeadlineOf(standing);

@@ -106,8 +106,10 @@ class Writes::Write final : public PendingCall {
     sent_after_ = before_ != nullptr ? before_->number_ : number_;
     out_of_order_ = false;
     uint64_t deadline = 0;
+    std::vector<std::string> unreached;
     if (lease_period_ != lease::kNoLeasePeriod) {
       deadline = writes_.deadlines_->For(*in_flight_to(), lease_period_);
+      unreached = writes_.deadlines_->unreached();
       if (!writes_.extension_timer_.armed()) writes_.extension_timer_.After(kExtensionPeriod);
     }
     return caller.Call(
@@ -120,7 +122,8 @@ class Writes::Write final : public PendingCall {
                     .in_doubt = uncertain_,
                     .lease_period = lease_period_,
                     .deadline = deadline,
-                    .withdrawn = uncertain_ && fenced()},
+                    .withdrawn = uncertain_ && fenced(),
+                    .unreached = std::move(unreached)},
         [this](const auto& result) { OnAnswer(result); }, this, sheddable_);
   }
 

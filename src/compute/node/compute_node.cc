@@ -71,6 +71,10 @@ class ComputeNode final : public Node {
                             .greeting_time = node.access.credentials.tls ? kTlsGreetingTime : 0ns},
                         *membership_, directory_,
                         [this](bool draining) { lease_holder_->SetReluctant(draining); });
+    std::vector<io::Loop*> lane_loops = lane_loops_;
+    std::ranges::copy(loops_.network_loops(), std::back_inserter(lane_loops));
+    for (io::Loop* loop : lane_loops) lease_holder_->lease_periods().Watch(*loop);
+    lease_holder_->lease_periods().WatchDoor(door_);
     // Nobody is answered until the node takes writes, so that none takes it for ready too soon.
     absl::Status opened;
     loops_.Start(/*last=*/door_, [&] {
@@ -78,8 +82,6 @@ class ComputeNode final : public Node {
       opened = redis_port_->Open();
     });
     WEIR_TRY(opened);
-    std::vector<io::Loop*> lane_loops = lane_loops_;
-    std::ranges::copy(loops_.network_loops(), std::back_inserter(lane_loops));
     hang_watch_.emplace(std::move(lane_loops));
     serving_ = true;
     spdlog::info(

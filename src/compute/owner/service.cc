@@ -13,6 +13,7 @@
 #include "compute/owner/standby/standbys.h"
 #include "compute/owner/takeover/claim.h"
 #include "compute/owner/takeover/cleanup.h"
+#include "compute/owner/vouchers.h"
 #include "protocol/topology/cursor_table.h"
 #include "protocol/topology/key_ranks.h"
 #include "protocol/wire/operations.h"
@@ -50,7 +51,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     };
     Offer<wire::Write, wire::Get, wire::Scan, wire::Hold, wire::Release, wire::Pin, wire::Unpin,
           wire::Renew, wire::Ping, wire::Roster, wire::Extend>(rpc::Audience::kAll);
-    Offer<wire::Cursor>(rpc::Audience::kAll);
+    Offer<wire::Cursor, wire::Vouch>(rpc::Audience::kAll);
     Offer<wire::PreparePurge>(rpc::Audience::kTrusted);
     Offer<wire::Take, wire::Split, wire::Report, wire::Reconfigure, wire::Evict, wire::Join,
           wire::Confirm>(rpc::Audience::kTrusted);
@@ -209,15 +210,22 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   void Submit(Requester to, const wire::Write& request, std::string_view key, const Steps& steps) {
     ServedRange* served_range = Locate(to, request, {key});
     if (served_range == nullptr) return;
+    if (!Sessions::Covers(request, served_range->log().range().replicas)) {
+      if (!request.in_doubt) {
+        return lane_.server.Fail(to, Code::kBusy,
+                                 "the node is out of touch with most of the key's copies");
+      }
+      wire::Write withdrawn = request;
+      withdrawn.withdrawn = true;
+      return served_range->Serve(to, withdrawn, steps);
+    }
     if (lane_.sessions.Admits(request)) return served_range->Serve(to, request, steps);
     auto [size, resume] = Keep(to, request);
     lane_.sessions.Park(to, request, size, std::move(resume));
   }
 
-  void Handle(Requester to, const wire::Extend& request) {
-    const Instant expiry = lane_.lease_holder.lease_periods().standing().expiry;
-    lane_.sessions.Serve(to, request, /*node_has_lease=*/expiry > lane_.loop.now());
-  }
+  void Handle(Requester to, const wire::Extend& request) { lane_.sessions.Serve(to, request); }
+  void Handle(Requester to, const wire::Vouch& request) { vouchers_.Serve(to, request); }
 
   bool RefuseIfLong(Requester to, std::string_view key, size_t size_max = kKeySizeMax) {
     if (key.size() <= size_max) return false;
@@ -558,6 +566,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
 
   owner::Lane lane_;
   LaneReads reads_;
+  Vouchers vouchers_{lane_};
   MoveFeed move_feed_{lane_.loop, lane_.server};
   Standbys standbys_{lane_, move_feed_};
   OwnerWatch owner_watch_{lane_, [this](const auto& range, auto cause) { StandIn(range, cause); }};

@@ -75,6 +75,7 @@ Denial Deny(const io::User& user, OwnerCall type, std::string_view fields) {
     case OwnerCall::kPing:
     case OwnerCall::kRoster:
     case OwnerCall::kExtend:
+    case OwnerCall::kVouch:
     case OwnerCall::kAwaitMoves:
     case OwnerCall::kCursor:
       return std::nullopt;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -64,6 +65,11 @@ class Directory {
   void Learn(const Route& route) {
     const std::lock_guard lock(mutex_);
     const RouteMap::Entry known = routes_.Find(route.range.bounds.start);
+    bool has_moved = known == nullptr;
+    routes_.Visit(route.range.bounds, [&](const auto& /*start*/, const Route& old) {
+      has_moved |= old.epoch <= route.epoch && old.range.replicas != route.range.replicas;
+    });
+    if (has_moved) ++placement_version_;
     routes_.Learn(route);
     memory_nodes_.insert(route.range.replicas.begin(), route.range.replicas.end());
     if (!RecoveredBetween(0, route.range.joined) || (known && known->range == route.range)) return;
@@ -106,6 +112,18 @@ class Directory {
     return memory_nodes_;
   }
 
+  // Those of all known ranges.
+  std::set<std::vector<std::string>> ReplicaSets() const {
+    const std::lock_guard lock(mutex_);
+    std::set<std::vector<std::string>> sets;
+    routes_.Visit({}, [&](const auto& /*start*/, const Route& route) {
+      if (!route.range.replicas.empty()) sets.insert(route.range.replicas);
+    });
+    return sets;
+  }
+  // Rises whenever they may have changed.
+  uint64_t placement_version() const { return placement_version_; }
+
   // Whether an operator has declared it gone for good.
   void SetLost(const std::string& node, bool lost) {
     const std::lock_guard lock(mutex_);
@@ -138,6 +156,7 @@ class Directory {
   std::map<std::string, std::string> zones_;
   std::vector<RunningNode> roster_;
   RouteMap routes_;
+  std::atomic<uint64_t> placement_version_ = 0;
   RecoveryOrders recovery_orders_;
   std::set<std::string> memory_nodes_;
   std::set<std::string> lost_;

@@ -25,6 +25,7 @@ enum class OwnerCall : uint8_t {
   kPing = 9,
   kRoster = 10,
   kExtend = 11,
+  kVouch = 32,
   kAwaitMoves = 15,
   kCursor = 31,
   kOpenFeed = 40,
@@ -92,23 +93,42 @@ struct Write {
   uint64_t deadline = 0;  // By the lane's clock; 0 if the client has yet to read that.
   // The lease period is over. Unless an earlier attempt was logged, a refusal is.
   bool withdrawn = false;
+  // The lease period covers no range whose replicas have no quorum without these memory nodes.
+  std::vector<std::string> unreached;
   WEIR_FIELDS(client, number, floor_distance, after_distance, operations, party, in_doubt,
-              lease_period, deadline, withdrawn)
+              lease_period, deadline, withdrawn, unreached)
 };
 
 // Moves the deadline of all the client's Writes of one lease period, and reads the lane's clock.
 struct Extend {
   static constexpr OwnerCall kType = OwnerCall::kExtend;
   struct Reply {
-    Fixed64 clock;           // In nanoseconds from a random start.
-    bool has_lease = false;  // Only a node that has its own may renew a proxy's.
-    WEIR_FIELDS(clock, has_lease)
+    Fixed64 clock;  // In nanoseconds from a random start.
+    WEIR_FIELDS(clock)
   };
 
   Fixed64 client;
   uint64_t lease_period = 0;
   uint64_t deadline = 0;  // 0 moves nothing.
   WEIR_FIELDS(client, lease_period, deadline)
+};
+
+// Asks for the node's next lease::Contact, which renews a proxy's lease as it does the node's own.
+struct Vouch {
+  static constexpr OwnerCall kType = OwnerCall::kVouch;
+  struct Reply {
+    bool in_touch = false;  // Otherwise no contact came, and the rest says nothing.
+    // By the lane's clock.
+    Fixed64 asked;
+    Fixed64 contact;
+    Fixed64 answered;
+    std::vector<std::string> unreached;
+    bool stranded = false;
+    WEIR_FIELDS(in_touch, asked, contact, answered, unreached, stranded)
+  };
+
+  bool at_once = false;  // A recent contact will do.
+  WEIR_FIELDS(at_once)
 };
 
 struct Get {

@@ -97,7 +97,7 @@ void RedisPort::AddNodes(const std::vector<RunningNode>& nodes) {
 
 std::string_view RedisPort::Obstacle() const {
   if (!open_) return "the Redis port is closed";
-  const bool leased = lanes_.front().origin->lease_periods.standing().expiry > Now();
+  const bool leased = lanes_.front().origin->lease_periods.MayWrite(Now());
   return leased ? "" : "it has no lease, as it cannot reach the cluster";
 }
 

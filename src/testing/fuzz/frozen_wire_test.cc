@@ -45,9 +45,9 @@ Lines Messages() {
   schema.AddMessages<Inventory, MiddleKey, WriteOff, RaiseLevel>();
   schema.AddMessages<Hello, Beat, Claim, Doubt, Alarm, Served, Renewal, Renewed, Echo, Nudge,
                      Vacancy>();
-  schema.AddMessages<Write, Extend, Get, Scan, Hold, Release, HoldLane, ReleaseLane, Pin, Unpin,
-                     Renew, Ping, Roster, Cursor, Take, Split, Join, Reconfigure, Evict, Confirm,
-                     HotKeys, Report>();
+  schema.AddMessages<Write, Extend, Vouch, Get, Scan, Hold, Release, HoldLane, ReleaseLane, Pin,
+                     Unpin, Renew, Ping, Roster, Cursor, Take, Split, Join, Reconfigure, Evict,
+                     Confirm, HotKeys, Report>();
   schema.AddMessages<PreparePurge, Purge>();
   schema.AddMessages<Fence, Sync, Discard, Bury, Verify, Grant, Advance, ReadClock, CountClears,
                      Lookup, ReadRows, FetchLog, FetchCheckpoint, FetchFile, FetchRows>();

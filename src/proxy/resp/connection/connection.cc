@@ -111,7 +111,7 @@ size_t Connection::OnData(std::string_view bytes) {
     if (session_.authenticated) last_progress_ = shared_.loop.now();
     return bytes.size();
   }
-  fence_.OnReceived(bytes.size());
+  fence_.OnReceived(bytes);
   pipeline_.BeginBatch();
   received_size_ += bytes.size();
   received_at_ = shared_.loop.now();

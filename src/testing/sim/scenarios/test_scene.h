@@ -50,6 +50,7 @@ class Scene {
   }
   ~Scene() { process_.Stop(); }
 
+  Network& network() { return network_; }
   ComputeNode& compute(size_t index = 0) { return *cluster_.computes[index]; }
   MemoryNode& memory(size_t index) { return *cluster_.memories[index]; }
 
