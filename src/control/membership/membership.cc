@@ -297,13 +297,18 @@ absl::Status Membership::Renew(Duration timeout) {
     WEIR_TRY(ClaimName());
   } else if (resigning_.exchange(false)) {
     WEIR_TRY(Vacate());
-  } else if (options_.member.role == Role::kCompute && Now() >= abstains_until_ &&
-             renewal->revision != campaigned_at_revision_) {
-    if (options_.cluster_id.empty()) WEIR_TRY(Enrol());  // It joined before any memory node.
+  } else if (Now() >= abstains_until_ && renewal->revision != campaigned_at_revision_) {
+    const bool is_compute = options_.member.role == Role::kCompute;
+    // It may have joined before any memory node.
+    if (is_compute && options_.cluster_id.empty()) WEIR_TRY(Enrol());
     // The lease outlasts the keys if etcd was emptied by deleting them.
     const auto live = etcd_.Get(LiveKey(options_.member.name));
     WEIR_TRY(live.status());
-    WEIR_TRY(live->value ? Campaign() : Register());
+    if (!live->value) {
+      WEIR_TRY(Register());
+    } else if (is_compute) {
+      WEIR_TRY(Campaign());
+    }
     campaigned_at_revision_ = renewal->revision;
   }
   revision_ = renewal->revision;
