@@ -119,6 +119,16 @@ def test_the_status_waits_until_no_zone_has_two_copies(new_cluster):
     assert zone_counts(json.loads(cluster.run("status", "--json", "--wait").stdout)) == {3}
 
 
+def test_a_zone_that_was_drained_away_is_not_missed(new_cluster):
+    cluster = new_cluster
+    start_three_zones(cluster)
+    add(cluster, "--zone=a")
+    cluster.run("node", "drain", "memory-2")
+    cluster.kill("memory-2", signal.SIGTERM)
+    cluster.run("node", "lost", "memory-2")
+    wait_until(lambda: cluster.status()["complete"])
+
+
 def test_a_zone_may_fail_while_a_copy_moves_within_it(new_cluster):
     def has_four_members():
         return any(len(entry["replicas"]) == 4 for entry in cluster.status()["ranges"])

@@ -21,12 +21,12 @@ absl::Status RaiseClusterLevel(Etcd& etcd, const std::string& local_dir) {
       WEIR_TRY(state.Apply(entry.key, entry.value, 0));
     if (!state.record) return absl::NotFoundError("no Weir node has joined this etcd");
     const Upgrade upgrade = Upgrade::Of(state);
-    if (upgrade.newest.known_level <= upgrade.level) return absl::OkStatus();
-    if (const std::vector<std::string>& old = upgrade.lacking_level; !old.empty()) {
+    if (const std::vector<std::string>& old = upgrade.older; !old.empty()) {
       return absl::FailedPreconditionError(
           fmt::format("first start the new program on {}; or for a node that is gone for good: {}",
                       NameSome(old), Command("node lost " + old.front(), local_dir)));
     }
+    if (upgrade.newest.known_level <= upgrade.level) return absl::OkStatus();
     state.record->level = upgrade.newest.known_level;
     const Etcd::Entry after{kClusterKey, ToValue(*state.record)};
     const Etcd::Entry same_members{.key = MemberKey(""), .revision = members->revision};

@@ -42,6 +42,15 @@ TEST_F(LevelsTest, ANodeMayGoBackUntilTheUpgradeIsFinished) {
   EXPECT_THAT(StartAndStop("m1", 1).ToString(), HasSubstr("upgrade to level 2 is finished"));
 }
 
+TEST_F(LevelsTest, AnUpgradeWithoutANewLevelIsNotFinishedBesideAnOldProgram) {
+  Membership::Options old = Node("m1", 1);
+  old.member.release = "0.1.3";
+  ASSERT_TRUE(StartAndStop("m0", 1).ok() && Membership::Join(old).ok());
+  EXPECT_THAT(RaiseClusterLevel(etcd).ToString(), HasSubstr("first start the new program on m1"));
+  ASSERT_TRUE(StartAndStop("m1", 1).ok());
+  EXPECT_TRUE(RaiseClusterLevel(etcd).ok());
+}
+
 // Each in turn runs whole between any two of the other's calls to etcd.
 TEST_F(LevelsTest, AFinishAndAnOldNodesStartNeverBothSucceed) {
   for (const bool finish_is_outer : {true, false}) {

@@ -63,6 +63,11 @@ absl::Status MarkLost(Console& console, const std::string& node) {
   absl::StatusOr<Member> member = FindSilentMember(console, node);
   WEIR_TRY(member.status());
   member->lost = true;
+  // One that was drained has left its zone on purpose, and the zone ends with its last such node.
+  const auto holds = [&](const RangeView& view) { return view.HasMember(node); };
+  if (console.state().IsDraining(node) &&
+      std::ranges::none_of(console.cluster_view().ranges, holds))
+    member->zone.clear();
   const Etcd::Entry changes[] = {{MemberKey(node), ToValue(*member)}, {DrainKey(node)}};
   const absl::StatusOr<bool> marked = console.etcd().Commit({&*before, 1}, changes);
   WEIR_TRY(marked.status());

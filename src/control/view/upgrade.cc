@@ -26,7 +26,6 @@ Upgrade Upgrade::Of(const ClusterState& state, const Survey& survey) {
     for (const auto& [name, member] : state.members) {
       if (member.lost || member.role != role || !IsOlder(member, upgrade.newest)) continue;
       upgrade.older.push_back(name);
-      if (member.known_level < upgrade.newest.known_level) upgrade.lacking_level.push_back(name);
     }
   }
   for (const auto& [name, inventory] : survey.inventories) {

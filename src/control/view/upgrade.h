@@ -14,9 +14,8 @@ struct Upgrade {
 
   uint32_t level = kFirstLevel;  // The cluster's.
   Member newest;                 // One with the latest program.
-  // The members with an earlier program, memory nodes first, and those whose one lacks its level.
+  // The members with an earlier program, memory nodes first.
   std::vector<std::string> older;
-  std::vector<std::string> lacking_level;
   // Of those that answered: what has yet to reach the cluster's level.
   std::vector<std::string> folders_behind;
   size_t logs_behind = 0;
