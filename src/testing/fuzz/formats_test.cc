@@ -49,7 +49,6 @@ Files Golden() {
 // Of release 0.2.
 Files GoldenWithDeadlines() {
   return FilesOf(
-#include "protocol/log/open_outcome.h"
 #include "testing/fuzz/golden_deadlines.inc"
   );
 }
@@ -146,9 +145,8 @@ TEST(Formats, ReadsTheGoldenRecordOfAnEraseWithAnOpenOutcome) {
   const log::Record record = log::Record::Peek(bytes).value();
   log::RangeState state;
   ASSERT_TRUE(record.Follows(kSampleRange, {300, 9}) && state.Apply(record));
-  const auto open = log::OpenOutcome::Parse(state.retries.Find(5, 41).value()).value();
-  EXPECT_EQ(std::tuple(open.epoch, open.position, open.key), std::tuple(2U, 300U, "key"));
-  EXPECT_EQ(log::RangeState::Parse(state.Serialize())->retries.OpenWrites({}).size(), 1);
+  EXPECT_EQ(log::RangeState::Parse(state.Serialize())->retries.Find(5, 41),
+            absl::HexStringToBytes("0602ac02036b6579"));
 }
 
 TEST(Formats, ReadsTheGoldenFolderWithDeadlinesAndClears) {

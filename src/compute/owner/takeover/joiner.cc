@@ -79,7 +79,6 @@ std::string_view Joiner::Obstacle(const std::optional<std::string>& rows,
   if (log_.appended() - read_from > kGrowthMax || state.retries.bytes() > kRetryBytesMax) {
     return "it is being written";
   }
-  if (!state.retries.OpenWrites(state.range.bounds).empty()) return "it is being erased from";
   if (!log_.settled() || !log_.quorum_keeps_up()) return "its replicas are full or away";
   return "";
 }

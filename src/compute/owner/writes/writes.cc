@@ -1,5 +1,7 @@
 #include "compute/owner/writes/writes.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/base/counter.h"
 #include "protocol/wire/operations.h"
 
@@ -24,8 +26,16 @@ constexpr size_t kRetryBytesMaxForRefusals = 28 * kMiB;
 // A short append logs its whole value, which neither its sender nor admission has reckoned with. So
 // a range logs only this much of such bytes for each commit, and the writes behind them wait.
 constexpr size_t kUnforeseenSizeMax = 256 * kKiB;
+// A clear costs each replica work for all that it keeps, and the owner for each batch that reads.
+// It counts as so many such bytes, which also lets ClearLimit hear of it before many more are
+// logged.
+constexpr size_t kClearSize = 4 * kKiB;
+constexpr size_t kClearSizePerKeyByte = 16;
+constexpr size_t kClearSizePerBatch = 16;
+// More would wait in vain, and then all be refused in one turn.
+constexpr size_t kWaitingClearCountMax = 4096;
 // Well before their clients would give them up as unknown.
-constexpr Duration kUnforeseenPatience = 2s;
+constexpr Duration kQueuePatience = 2s;
 // A result that is no larger holds no values to speak of, and needs no room of its own.
 constexpr size_t kPlainResultSize = 64;
 // More numbers than this count as values.
@@ -165,7 +175,6 @@ void Writes::OnProgress() {
     Answer(write.to, write.outcomes);
     newest = write.since;
   });
-  counted_erases_.OnProgress();
   if (newest) admission_.OnCommit(lane_.loop.now() - *newest);
   CountResults();
   admission_.OnProgress();
@@ -175,9 +184,9 @@ void Writes::Abort() {
   lifetime_.Renew();
   horizon_.Stop();
   uncommitted_.GiveUpAll();
-  counted_erases_.Abort();
   admission_.Abort();
   due_groups_.clear();
+  reading_groups_.clear();
   while (!paced_groups_.empty()) paced_groups_.Pop();
   for (const auto& [name, group] : std::exchange(groups_, {})) {
     for (const Waiting& write : group.queue.items().subspan(group.decided_count))
@@ -205,7 +214,7 @@ bool Writes::AnswerIfLogged(Requester to, const wire::Write& request) {
   const auto outcomes = log_.retries().Find(request.client, request.number);
   if (!outcomes) return false;
   repeated.Add();
-  Acknowledge(to, request, *outcomes);
+  Acknowledge(to, *outcomes);
   return true;
 }
 
@@ -249,12 +258,6 @@ void Writes::Admit(Requester to, const wire::Write& request,
       (group == groups_.end() || MayPass(group->second, request, operations))) {
     if (RefuseIfOutOfPlace(to, request, operations) || RefuseIfFenced(to, request)) return;
     return Log(to, request, MutationsOf(operations), "");
-  }
-  if (group == groups_.end() && counted_erases_.Suits(operations) && !time_.has_deadlines() &&
-      !recent_keys_.MayContain(key) && !watches_.IsWatched(key)) {
-    if (RefuseIfOutOfPlace(to, request, operations)) return;
-    if (RefuseIfFenced(to, request)) return;
-    return Log(to, request, MutationsOf(operations), counted_erases_.Open(key));
   }
   Queue(Waiting(to, request, operations));
 }
@@ -326,7 +329,7 @@ void Writes::Log(Requester to, const wire::Write& request, std::span<const log::
   }
   logged.Add();
   admission_.OnLogged(PartyOf(request), Replicator::SizeOf(mutations, outcomes));
-  Acknowledge(to, request, outcomes);
+  Acknowledge(to, outcomes);
   horizon_.RaiseIfDue();
 }
 
@@ -342,26 +345,24 @@ void Writes::LogClear(const Waiting& write, const Effect& effect) {
   recent_keys_.AddAll(cleared_at_);
   watches_.ForgetAll(lane_.loop.Random());
   counters_ = {};
-  for (auto& [name, group] : groups_) {
-    if (group.long_write() != nullptr) {
-      if (!group.values().entries().empty())
-        group.failure = Code::kRetry;  // The worker may have them.
+  for (Group* group : reading_groups_) {
+    if (group->long_write() != nullptr) {
+      group->failure = Code::kRetry;  // The worker may have its values.
       continue;
     }
-    for (Values::Entry& entry : group.values().entries()) {
+    for (Values::Entry& entry : group->values().entries()) {
       if (effect.cleared->Contains(entry.key())) entry.Set(std::nullopt);
     }
   }
   senders_.Add(request, cleared_at_);
   logged.Add();
-  Acknowledge(write.to, request, outcomes);
+  Acknowledge(write.to, outcomes);
   horizon_.RaiseIfDue();
+  CountUnforeseen(kClearSize + kClearSizePerKeyByte * request.operations.size() +
+                  kClearSizePerBatch * reading_groups_.size());
 }
 
-void Writes::Acknowledge(Requester to, const wire::Write& request, std::string_view outcomes) {
-  if (const auto open = log::OpenOutcome::Parse(outcomes)) {
-    return counted_erases_.Acknowledge(to, request, *open);
-  }
+void Writes::Acknowledge(Requester to, std::string_view outcomes) {
   if (log_.commit() >= log_.appended()) return Answer(to, outcomes);
   uncommitted_.Add(log_.appended(), {to, std::string(outcomes), lane_.loop.now()});
 }
@@ -411,6 +412,12 @@ void Writes::BeginBatchSoon(Groups::iterator group) {
 }
 
 void Writes::BeginBatch(Groups::iterator group) {
+  const auto queue = group->second.queue.items();
+  const size_t overdue_count =
+      std::ranges::find_if_not(queue,
+                               [&](const Waiting& write) { return HasWaitedTooLong(write); }) -
+      queue.begin();
+  if (overdue_count > 0) return RefuseBatch(group, overdue_count);
   FormBatch(group->second);
   if (MayReadAtOnce(group->second)) return StartReads(group);
   log_.AfterCommit(lifetime_.Guard([this, group](bool committed) {
@@ -420,15 +427,22 @@ void Writes::BeginBatch(Groups::iterator group) {
       if (log_.commit() >= cleared_at_) FormBatch(batch);
       return StartReads(group);
     }
-    batch.batch_size = batch.queue.size();
-    batch.failure = Code::kBusy;
-    FinishBatch(group);
+    RefuseBatch(group, batch.queue.size());
   }));
+}
+
+void Writes::RefuseBatch(Groups::iterator group, size_t size) {
+  group->second.batch_size = size;
+  group->second.failure = Code::kBusy;
+  FinishBatch(group);
 }
 
 void Writes::FormBatch(Group& batch) {
   batch.shared_values = {};
   batch.batch_size = batch.reads_started = 0;
+  const absl::Cleanup list = [&] {
+    if (!batch.values().entries().empty()) reading_groups_.insert(&batch);
+  };
   if (batch.long_write() != nullptr) return void(++batch.batch_size);
   bool has_deadlines = time_.has_deadlines();
   for (const Waiting& write : batch.queue.items()) {
@@ -503,6 +517,7 @@ void Writes::FinishBatch(Groups::iterator group) {
     }
     EndWait(write.request);
   }
+  reading_groups_.erase(&batch);
   if (batch.long_write() != nullptr) {
     // Even freeing it takes long.
     lane_.options.worker->Submit([unused = batch.queue.Pop().long_write] {});
@@ -548,15 +563,15 @@ bool Writes::Decide(Groups::iterator group) {
   }
   const bool puts = long_write != nullptr ? long_write->puts : wire::HasPut(write.steps());
   const bool is_paced = puts && MayLogUnforeseen(write.steps());
-  if (is_paced && unforeseen_size_ >= kUnforeseenSizeMax) {
-    if (!HasWaitedTooLong(batch)) {
+  const bool clears = write.steps().front().kind == Operation::Kind::kEraseRange;
+  if ((is_paced || clears) && unforeseen_size_ >= kUnforeseenSizeMax) {
+    if (!HasWaitedTooLong(write) && (!clears || paced_groups_.size() < kWaitingClearCountMax)) {
       paced_groups_.Push(group);
       return false;
     }
     TurnAway(write, Code::kBusy, Refusal::kBacklog);
     return true;
   }
-  const bool clears = write.steps().front().kind == Operation::Kind::kEraseRange;
   if (clears && !clear_limit_.Admits(log_)) {
     TurnAway(write, Code::kBusy, Refusal::kClears);
     return true;
@@ -589,20 +604,25 @@ bool Writes::Decide(Groups::iterator group) {
   return true;
 }
 
-bool Writes::HasWaitedTooLong(const Group& batch) const {
-  return lane_.loop.now() - batch.queue.items()[batch.decided_count].to.arrived >=
-         kUnforeseenPatience;
+bool Writes::HasWaitedTooLong(const Waiting& write) const {
+  return lane_.loop.now() - write.to.arrived >= kQueuePatience;
 }
 
 void Writes::CountUnforeseen(size_t size) {
   unforeseen_size_ += size;
   if (unforeseen_size_ < kUnforeseenSizeMax) return;
-  log_.AfterCommit(lifetime_.Guard([this](bool /*committed*/) {
+  log_.AfterCommit(lifetime_.Guard([this](bool committed) {
     unforeseen_size_ = 0;
     // The groups take turns. One whose turn has not come keeps its place, until its time is up.
-    while (!paced_groups_.empty() && (unforeseen_size_ < kUnforeseenSizeMax ||
-                                      HasWaitedTooLong(paced_groups_.front()->second))) {
-      FinishBatch(paced_groups_.Pop());
+    while (!paced_groups_.empty() &&
+           (unforeseen_size_ < kUnforeseenSizeMax ||
+            HasWaitedTooLong(paced_groups_.front()->second.undecided()))) {
+      const Groups::iterator group = paced_groups_.Pop();
+      if (!committed) {
+        group->second.failure = Code::kBusy;
+        group->second.why = Refusal::kBacklog;
+      }
+      FinishBatch(group);
     }
   }));
 }
