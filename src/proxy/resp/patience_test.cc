@@ -74,6 +74,22 @@ TEST_F(PatienceTest, ItBeginsWithALargeWriteThatHasMoreBehindIt) {
   EXPECT_TRUE(IsPatient());
 }
 
+TEST_F(PatienceTest, ALoadHasOnlyAsMuchInFlightAsIsAnsweredPromptly) {
+  const auto count_after = [this](int round_count, Duration delay, Status status = {}) {
+    for (; round_count > 0; --round_count) {
+      rig.Turn(delay);
+      store.AnswerAll(status);
+      for (int i = 0; i < 40; ++i) rig.Turn();
+    }
+    return store.pending_count();
+  };
+  Send(50'000, "SET {} v\n");
+  EXPECT_LT(store.pending_count(), 300);
+  EXPECT_EQ(count_after(6, 1ms), 4096);
+  EXPECT_LT(count_after(4, 500ms), 40);
+  EXPECT_EQ(count_after(3, 1s, {Status::Code::kBusy, "away"}), 4096);
+}
+
 TEST_F(PatienceTest, ItEndsWithTheConnection) {
   Send(200, "SET {} v\n");
   peer.receiver->OnClose(absl::UnavailableError("closed"));

@@ -12,6 +12,7 @@ struct WaitingTest : testing::Test, Rig {
   Peer& ConnectBlocked() {
     Peer& client = Connect();
     for (int i = 0; i < 20; ++i) Ask(client, "GET small\n");
+    Ask(client, "CLIENT BULK OFF\n");
     client.unsent.Append("RANGE c/ c0\n");
     Turn();
     return client;

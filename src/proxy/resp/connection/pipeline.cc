@@ -601,6 +601,11 @@ void Pipeline::OnAnswer(PendingReply& pending_reply, Status status, WriteReply w
   Buffer& out = leaves_now ? sink_.Output() : pending_reply.reply;
   const size_t size_before = out.size();
   pending_reply.failed = !status.ok();
+  if (patient_ && pending_reply.in_flight) {
+    status.code == Status::Code::kBusy
+        ? load_window_.OnRefusal(load_)
+        : load_window_.OnAnswer(loop_.now() - pending_reply.sent, pending_reply.load, load_);
+  }
   if (status.code == Status::Code::kBusy) {
     refused_by_store.Add();
     if (pending_reply.is_write()) busy_at_ = loop_.now();

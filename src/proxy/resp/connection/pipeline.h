@@ -5,6 +5,7 @@
 
 #include "common/io/loop/loop.h"
 #include "proxy/resp/connection/connection_scheduler.h"
+#include "proxy/resp/connection/load_window.h"
 #include "proxy/resp/connection/window.h"
 #include "proxy/resp/server.h"
 #include "weir/store.h"
@@ -114,7 +115,7 @@ class Pipeline {
   bool HasRoom(size_t size_max) const {
     return unanswered_count_ + planless_count_ < kRequestCountMax &&
            window_.size() < kWindowSizeMax && window_.scan_count() < kScanCountMax &&
-           held_size_ < size_max && load_ < kLoadMax;
+           held_size_ < size_max && load_ < kLoadMax && (!patient_ || load_window_.HasRoom(load_));
   }
 
  private:
@@ -176,6 +177,7 @@ class Pipeline {
 
   const uint64_t party_ = loop_.Random();
   Window window_;
+  LoadWindow load_window_;
   // The pending replies that follow others, in order. Nothing is retired before they have been
   // reviewed, so a rider's leader is always there.
   std::vector<PendingReply*> followers_;
