@@ -1,5 +1,7 @@
 #include "memory/journal/file_set.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <bit>
 #include <utility>
@@ -99,15 +101,52 @@ void FileSet::Close(const ClosedFile& file) {
   }
 }
 
-absl::Status FileSet::CheckTaken() {
+absl::Status FileSet::DeletedError(uint64_t number) {
+  return absl::NotFoundError(FileName(number) + " was deleted while it was being written");
+}
+
+// What fails here for another reason is tried again by the next call.
+absl::Status FileSet::CheckFiles() {
+  const Lock numbering(numbering_mutex_);  // No file joins or leaves the set meanwhile.
+  const absl::StatusOr<std::vector<std::string>> names = disk_.List();
+  if (!names.ok()) return absl::OkStatus();
+  const auto is_gone = [&](const std::string& name) {
+    return !std::ranges::binary_search(*names, name);
+  };
   Lock lock(mutex_);
-  const std::optional<uint64_t> taken = taken_;
+  if (taken_ && is_gone(FileName(*taken_))) return DeletedError(*taken_);
+  Offset deleted_below = 0;
+  for (const ClosedFile& file : closed_) {
+    if (is_gone(FileName(file.number))) deleted_below = file.end;
+  }
+  std::vector<std::pair<uint64_t, uint64_t>> spares;
+  for (const SpareFile& spare : spares_) {
+    if (is_gone(FileName(spare.number))) spares.emplace_back(spare.number, spare.size);
+  }
   lock.unlock();
-  if (!taken || !absl::IsNotFound(disk_.Open(FileName(*taken)).status())) return absl::OkStatus();
-  lock.lock();
-  // Otherwise it may have been retired meanwhile.
-  if (taken_ != taken) return absl::OkStatus();
-  return absl::NotFoundError(FileName(*taken) + " was deleted while it was being written");
+  if (deleted_below_.exchange(deleted_below) < deleted_below) {
+    spdlog::error("a file of the journal was deleted: the node saves what it held");
+  }
+  for (const auto& [number, size] : spares) {
+    if (!RemakeSpare(number, size).ok()) disk_.Remove(FileName(number)).IgnoreError();
+  }
+  if (is_gone(kExtentFile) || is_gone(kExtentCopyFile)) {
+    SaveExtent(extent_.start, extent_.last_file).IgnoreError();
+  }
+  return absl::OkStatus();
+}
+
+// If the writer takes the deleted one meanwhile, it finds that out when it syncs.
+absl::Status FileSet::RemakeSpare(uint64_t number, uint64_t size) {
+  auto file = disk_.Create(FileName(number));
+  WEIR_TRY(file.status());
+  WEIR_TRY((*file)->Allocate(size));
+  WEIR_TRY((*file)->Sync());
+  WEIR_TRY(disk_.Sync());
+  const Lock lock(mutex_);
+  const auto spare = std::ranges::find(spares_, number, &SpareFile::number);
+  if (spare != spares_.end()) spare->file.swap(*file);
+  return absl::OkStatus();
 }
 
 absl::Status FileSet::Committed(Offset end) {

@@ -30,8 +30,10 @@ class FileSet {
   void Close(const ClosedFile& file);
   // Whether the file is to be erased, and another is ready.
   bool ShouldLeave(uint64_t number) { return number <= last_erased_ && SpareCount() > 0; }
-  // Fails if the file that the writer has taken, and not closed, has lost its name.
-  absl::Status CheckTaken();
+  // See Journal.
+  absl::Status CheckFiles();
+  Offset deleted_below() const { return deleted_below_; }
+  static absl::Status DeletedError(uint64_t number);
   // Reports a commit. Returns the background's failure, if it has had one.
   absl::Status Committed(Offset end);
 
@@ -62,6 +64,7 @@ class FileSet {
   absl::Status EnsureSpares(size_t count);                    // Makes at most one.
   absl::Status SaveExtent(Offset start, uint64_t last_file);  // Requires numbering_mutex_.
   absl::Status AddSpare(SpareFile spare);
+  absl::Status RemakeSpare(uint64_t number, uint64_t size);  // Requires numbering_mutex_.
   absl::Status RemoveOrSetAside(const std::string& name);
   bool erasing();
   size_t SpareCount();
@@ -86,6 +89,7 @@ class FileSet {
   std::atomic<uint64_t> busy_bytes_ = 0;
   std::atomic<double> expansion_ = 1;
   std::atomic<bool> starved_ = false;
+  std::atomic<Offset> deleted_below_ = 0;
   std::atomic<uint64_t> last_erased_ = 0;  // No file up to this number is used again.
   std::optional<uint64_t> last_position_;  // The writer's, until it has taken a file.
 

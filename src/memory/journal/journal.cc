@@ -88,12 +88,16 @@ class GroupJournal final : public Journal {
   void Fail(const absl::Status& cause) override {
     Lock lock(mutex_);
     if (!failure_.ok()) return;
-    failure_ = cause;
+    NoteFailure(cause);
     Resume(std::move(lock));
     LogFailure(cause);
   }
 
-  absl::Status CheckFile() override { return files_.CheckTaken(); }
+  absl::Status CheckFiles() override { return files_.CheckFiles(); }
+
+  Offset deleted_below() const override {
+    return std::max<Offset>(files_.deleted_below(), end_at_deletion_);
+  }
 
  private:
   using Lock = std::unique_lock<std::mutex>;
@@ -101,6 +105,11 @@ class GroupJournal final : public Journal {
 
   static void LogFailure(const absl::Status& cause) {
     spdlog::error("the journal has failed: {}", std::string(cause.message()));
+  }
+
+  void NoteFailure(const absl::Status& cause) {
+    failure_ = cause;
+    if (absl::IsNotFound(cause)) end_at_deletion_ = end();
   }
 
   void CommitSoon(Lock& lock) {
@@ -142,7 +151,7 @@ class GroupJournal final : public Journal {
       return on_stall_();
     }
     const bool newly_failed = failure_.ok() && !status.ok();
-    failure_.Update(status);
+    if (newly_failed) NoteFailure(status);
     status = failure_;
     answered_.swap(waiting_for_current_);
     lock.unlock();
@@ -168,6 +177,7 @@ class GroupJournal final : public Journal {
   Waiters waiting_for_current_;  // All came before those below.
   Waiters waiting_for_queue_;
   absl::Status failure_;
+  std::atomic<Offset> end_at_deletion_ = 0;
 
   FileSet files_;
 

@@ -115,10 +115,13 @@ class Journal {
   // compare end() with the oldest offset that is still needed.
   virtual uint64_t disk_bytes() const = 0;
   virtual absl::Status failure() const = 0;
-  // As if the disk had failed.
+  // As if the disk had failed. NotFound says that its files were deleted.
   virtual void Fail(const absl::Status& cause) = 0;
-  // Fails if the file that is being written has lost its name. Unlike the rest, it blocks.
-  virtual absl::Status CheckFile() = 0;
+  // Looks for files that were deleted, and makes those anew that held no entries. Fails if the one
+  // that is being written is gone, as its next commit would. Unlike the rest, it blocks.
+  virtual absl::Status CheckFiles() = 0;
+  // Entries below this were in deleted files, so a restart would miss them. 0 once all are retired.
+  virtual Offset deleted_below() const = 0;
 };
 
 }  // namespace weir::journal

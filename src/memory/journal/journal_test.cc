@@ -100,6 +100,19 @@ TEST(Journal, EntriesOfAnySizeSurviveThoughNobodyWaited) {
   for (uint64_t seed = 0; seed < 4; ++seed) EXPECT_TRUE(Survivors(disk, seed) == logged);
 }
 
+TEST(Journal, NoCommitToADeletedFileSucceeds) {
+  io::MemoryDisk disk;
+  DiskId disk_id(disk);
+  disk_id.Commit(1, 1);
+  ASSERT_TRUE(disk.Remove(FileName(1)).ok());
+  disk_id.Append(1);
+  std::optional<bool> durable;
+  disk_id.journal->WhenDurable([&](bool result) { durable = result; });
+  disk_id.Settle();
+  EXPECT_EQ(durable, false);
+  EXPECT_EQ(disk_id.journal->deleted_below(), disk_id.journal->end());
+}
+
 TEST(Journal, OneCommitServesAllWhoWaitAndReleasesTheBytes) {
   io::MemoryDisk disk;
   DiskId disk_id(disk);

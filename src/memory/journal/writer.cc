@@ -142,6 +142,7 @@ absl::Status FrameWriter::Sync() {
   if (synced_position_ == position_) return absl::OkStatus();
   WEIR_TRY(WriteOut());
   WEIR_TRY(current_.file->Sync());
+  if (current_.file->IsDeleted()) return FileSet::DeletedError(current_.number);
   synced_position_ = position_;
   durable_end_ = stored_end_;
   return absl::OkStatus();

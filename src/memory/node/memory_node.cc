@@ -69,8 +69,8 @@ class MemoryNode final : public Node {
   }
 
   absl::Status Stop() override {
-    if (std::exchange(serving_, false)) ShortenJournal();
     folder_watch_.reset();
+    if (std::exchange(serving_, false)) ShortenJournal();
     loops_.Stop();
     listener_.reset();
     lease_monitor_.reset();

@@ -47,6 +47,8 @@ std::string DiskTrouble(const Node& node) {
   if (const absl::Status failure = node.journal->failure(); !failure.ok()) {
     return "has failed: " + std::string(failure.message());
   }
+  if (node.journal->deleted_below() > 0)
+    return "has lost a journal file, whose writes are being saved";
   const Duration wait =
       std::max(node.environment.files.LongestWait(), node.environment.journal.LongestWait());
   return wait < kHungAfter ? ""

@@ -60,6 +60,11 @@ class Node {
   // Without what is kept for peers alone. No flush frees that, and it goes when room is needed.
   double unsaved_log_pressure() const;
 
+  // Replicas let go of all the journal below this.
+  journal::Offset JournalWantedFrom() const {
+    return std::max<journal::Offset>(journal_wanted_from, journal ? journal->deleted_below() : 0);
+  }
+
   // Books that much of the rate for paced copies, and says when it may be used.
   Instant BookCopy(Instant now, uint64_t bytes);
 
@@ -97,7 +102,7 @@ class Node {
   // For a purge.
   std::atomic<uint64_t> imports_begun = 0;
   std::atomic<uint64_t> imports_ended = 0;
-  std::atomic<journal::Offset> journal_wanted_from = 0;  // Replicas let go of all below this.
+  std::atomic<journal::Offset> journal_wanted_from = 0;
   std::atomic<bool> drops_spares = false;
   std::atomic<bool> rewrite_lacks_room = false;
 

@@ -131,7 +131,7 @@ std::optional<journal::Offset> Replica::CarryPromise(uint64_t journal_lag_max) {
       return std::nullopt;
     }
     if (journal_end() - carried_->from > journal_lag_max ||
-        carried_->from < node_.journal_wanted_from) {
+        carried_->from < node_.JournalWantedFrom()) {
       JournalPromise();
     }
   }

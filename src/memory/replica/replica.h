@@ -168,6 +168,8 @@ class Replica {
   // `journal_end` must have been read before the lock was taken.
   Survey Inspect(Instant now, journal::Offset journal_end, uint64_t journal_lag_max = UINT64_MAX,
                  bool disk_tight = false);
+  // Whether it is in service, and has yet to save what the journal has of it below that offset.
+  bool NeedsJournalBelow(journal::Offset offset);
   // If it is empty and has nothing to save or to report, it leaves Node::All() until its lock is
   // next taken.
   bool Rest();

@@ -151,7 +151,7 @@ Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end, uint6
   // Each range has its own limit, so that those written evenly do not all flush at once.
   const uint64_t lag_max = journal_lag_max / 64 * (40 + (node_.seed ^ id_) % 16);
   const journal::Offset old =
-      std::max(journal_end - std::min(journal_end, lag_max), node_.journal_wanted_from.load());
+      std::max(journal_end - std::min(journal_end, lag_max), node_.JournalWantedFrom());
   survey.flush_awaited = checkpoints_.needs_flush() || flush_wanted_ > flushed_at_;
   if (*survey.journal_needed_from < old && checkpoints_.flush_would_free_journal(old))
     survey.journal_overdue = old - *survey.journal_needed_from;
@@ -160,6 +160,10 @@ Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end, uint6
   survey.purge_stage = purge_progress_.stage;
   survey.wants_another_look = survey.flush_due || survey.flushing || exported_.has_value();
   return survey;
+}
+
+bool Replica::NeedsJournalBelow(journal::Offset offset) {
+  return contents_ && failure_.empty() && checkpoints_.NeedsFrom(0, /*quiet=*/false) < offset;
 }
 
 bool Replica::Rest() {

@@ -123,9 +123,9 @@ class Service {
   virtual uint64_t journal_durable_end() = 0;
   virtual bool HasDiskTrouble() = 0;
 
-  // Both are thread-safe. The first blocks, and fails if the journal's newest file was deleted. The
+  // Both are thread-safe. The first blocks, and does what Journal::CheckFiles() does. The
   // second takes all replicas out of service, as a failed disk does.
-  virtual absl::Status CheckJournalFile() = 0;
+  virtual absl::Status CheckJournalFiles() = 0;
   virtual void Fail(const absl::Status& cause) = 0;
 
   // Before a stop, while the loops run. From now on, flushes keep what a start would replay under

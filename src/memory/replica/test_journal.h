@@ -27,7 +27,8 @@ class HeldJournal final : public journal::Journal {
   uint64_t disk_bytes() const override { return 0; }
   absl::Status failure() const override { return absl::OkStatus(); }
   void Fail(const absl::Status& /*cause*/) override {}
-  absl::Status CheckFile() override { return absl::OkStatus(); }
+  absl::Status CheckFiles() override { return absl::OkStatus(); }
+  journal::Offset deleted_below() const override { return 0; }
 
   void Commit() { std::exchange(done_, nullptr)(true); }
 

@@ -51,6 +51,8 @@ class Engine {
     std::function<void()> on_damage = [] {};
     // These ranges have had checkpoints, so they are lost if they have none.
     std::vector<RangeId> expected;
+    // Otherwise Open() leaves that to a call of Tidy().
+    bool tidies = true;
   };
 
   struct Recovered {
@@ -64,13 +66,17 @@ class Engine {
     bool checkpoint_damaged = false;    // Saving it again mends it.
   };
 
-  // Blocks. Loads every checkpoint and removes files that none names. A file that is missing or has
+  // Blocks. Loads every checkpoint, and tidies the folder. A file that is missing or has
   // lost its metadata stays in its set, as a damaged one. An unknown format is an error.
   static absl::StatusOr<std::unique_ptr<Engine>> Open(io::Disk& disk, pool::Arena& arena,
                                                       io::Executor& background,
                                                       const Options& options,
                                                       std::vector<Recovered>& recovered);
   virtual ~Engine() = default;
+
+  // Blocks. Makes both copies of each checkpoint the same, and removes the files that none names.
+  // That destroys the newer data if a checkpoint is an old one. Before any other change.
+  virtual absl::Status Tidy() = 0;
 
   // The ranges whose checkpoints could not be loaded. Their files cannot be told from strays, so
   // none of those is removed until each of these ranges has been saved again.

@@ -200,6 +200,11 @@ class MemoryDisk::OpenFile final : public File {
     return inode_->size;
   }
 
+  bool IsDeleted() const override {
+    const std::lock_guard lock(state_->mutex);
+    return std::ranges::count(state_->names, inode_, &Names::value_type::second) == 0;
+  }
+
  private:
   const std::shared_ptr<State> state_;
   const std::shared_ptr<Inode> inode_;

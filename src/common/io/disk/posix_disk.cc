@@ -118,6 +118,12 @@ class PosixFile final : public File {
     return facts.st_size;
   }
 
+  bool IsDeleted() const override {
+    struct statx facts = {};
+    return statx(descriptor_, "", AT_EMPTY_PATH, STATX_NLINK, &facts) == 0 &&
+           (facts.stx_mask & STATX_NLINK) != 0 && facts.stx_nlink == 0;
+  }
+
   int descriptor() const override { return descriptor_; }
 
   std::shared_ptr<Waits> waits() const override { return waits_; }

@@ -36,6 +36,7 @@ class ReusedFile final : public File {
   }
   absl::Status Shorten(uint64_t size) override { return inner_->Shorten(size); }
   absl::StatusOr<uint64_t> Size() const override { return inner_->Size(); }
+  bool IsDeleted() const override { return inner_->IsDeleted(); }
 
   absl::Status Sync() override {
     std::unique_lock lock(mutex_);

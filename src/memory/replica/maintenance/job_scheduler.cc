@@ -126,6 +126,18 @@ uint64_t JobScheduler::JournalLagMax() const {
   return std::min<uint64_t>(budget_.verdict().journal_lag_max, node_.journal_lag_max);
 }
 
+// A replica that has failed saves nothing more. So if the journal was deleted, none fails until all
+// have saved what it held. No commit succeeds meanwhile.
+absl::Status JobScheduler::JournalFailure() const {
+  absl::Status failure = node_.journal->failure();
+  if (failure.ok()) return failure;
+  for (Replica* replica : node_.All()) {
+    const std::lock_guard lock(*replica);
+    if (replica->NeedsJournalBelow(node_.journal->deleted_below())) return absl::OkStatus();
+  }
+  return failure;
+}
+
 void JobScheduler::SurveyAll(journal::Offset journal_end) {
   surveyed_at_ = loop_.now();
   hurried_ = false;
@@ -133,7 +145,7 @@ void JobScheduler::SurveyAll(journal::Offset journal_end) {
   const uint64_t promise_lag_max = JournalLagMax() / 2;
   while (!resting_promises_.empty() &&
          (journal_end - resting_promises_.begin()->first > promise_lag_max ||
-          resting_promises_.begin()->first < node_.journal_wanted_from)) {
+          resting_promises_.begin()->first < node_.JournalWantedFrom())) {
     // Taking its lock ends its rest.
     const std::lock_guard lock(node_.Obtain(resting_promises_.begin()->second));
     resting_promises_.erase(resting_promises_.begin());
@@ -141,7 +153,7 @@ void JobScheduler::SurveyAll(journal::Offset journal_end) {
   journal::Offset needed_from =
       resting_promises_.empty() ? journal_end : resting_promises_.begin()->first;
 
-  const absl::Status journal_failure = node_.journal->failure();
+  const absl::Status journal_failure = JournalFailure();
   candidates_.clear();
   uint64_t retry_bytes = 0;
   uint64_t saved_log_bytes = 0;
@@ -164,8 +176,23 @@ void JobScheduler::SurveyAll(journal::Offset journal_end) {
   CountHeap(pool::Arena::Use::kLog, node_.engine->memtable_heap_bytes());
   // A retry table is kept as it is, and in the note of the last checkpoint.
   CountHeap(pool::Arena::Use::kFiles, 2 * retry_bytes);
-  node_.journal->Trim(needed_from);
   node_.journal_needed_from = needed_from;
+  TrimJournal();
+}
+
+// A journal without room needs the trimming before it can take the receipts. Under --ack memory it
+// may be far behind, and only a clean stop needs them.
+void JobScheduler::TrimJournal() {
+  journal::Journal& journal = *node_.journal;
+  const bool has_room = !journal.wants_room();
+  journal.Trim(
+      node_.receipts.Carry(journal, {.needed_from = node_.journal_needed_from,
+                                     .wanted_from = node_.JournalWantedFrom(),
+                                     .lag_max = has_room ? JournalLagMax() / 16 : 0,
+                                     .waits_for_round = has_room && node_.options.ack_disk}));
+  if (has_room && node_.receipts.IsCarrying(journal) && journal.failure().ok()) {
+    look_timer_.Within(kLookPeriod);
+  }
 }
 
 void JobScheduler::SurveyChanged(journal::Offset journal_end) {

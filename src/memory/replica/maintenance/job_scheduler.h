@@ -47,6 +47,8 @@ class JobScheduler {
   void Look();
   // It also trims the journal.
   void SurveyAll(journal::Offset journal_end);
+  void TrimJournal();
+  absl::Status JournalFailure() const;
   void SurveyChanged(journal::Offset journal_end);
   // Both with the replica's lock held.
   Replica::Survey Survey(Replica& replica, journal::Offset journal_end);

@@ -32,7 +32,10 @@ void MarkArchiver::StartIfDue() {
           Replica& replica = node_.Obtain(range);
           const std::lock_guard lock(replica);
           replica.EndArchiving(status.ok());
+          if (status.ok()) node_.receipts.OnArchived(range);
         }
+        if (status.ok())
+          node_.receipts.IssueForArchive(*node_.journal, node_.mark_archive.generation());
         node_.wake_job_scheduler();
       });
 }

@@ -28,19 +28,17 @@ absl::StatusOr<journal::Offset> RestoreCheckpoints(Node& node, const DiskIdFile:
   auto engine = store::Engine::Open(node.files_disk, environment.arena, environment.flushers,
                                     {.file_size = node.options.memtable_size,
                                      .on_damage = [&node] { node.wake_job_scheduler(); },
-                                     .expected = std::move(expected)},
+                                     .expected = std::move(expected),
+                                     .tidies = false},
                                     recovered);
   WEIR_TRY(engine.status());
   node.engine = std::move(*engine);
   WEIR_TRY(node.mark_archive.Load());
-  // A checkpoint is never older than its range's entry.
-  for (const auto& [range, checkpoint] : recovered) node.mark_archive.Erase(range);
-  for (const RangeId range : node.engine->LostRanges()) node.mark_archive.Erase(range);
   journal::Offset highest = 0;
   for (const auto& [range, entry] : node.mark_archive.entries()) {
     highest = std::max(highest, entry.replay_from);
-    node.receipts.OnRestored(range, entry.replay_from);
   }
+  for (const RangeId range : node.engine->LostRanges()) node.mark_archive.Erase(range);
   for (auto& [range, checkpoint] : recovered) {
     const std::string what = fmt::format("the checkpoint of range {:016x}", range);
     WEIR_TRY(CheckLeadingVersion(what + ": its note", checkpoint.note, CheckpointNote::kVersion));
@@ -55,7 +53,14 @@ absl::StatusOr<journal::Offset> RestoreCheckpoints(Node& node, const DiskIdFile:
     }
     highest = std::max(highest, note.replay_from);
     node.receipts.OnRestored(range, note.replay_from);
+    if (const auto entry = node.mark_archive.Find(range)) {
+      if (note.replay_from < entry->replay_from) node.receipts.OnOverruled(range);
+      node.mark_archive.Erase(range);
+    }
     node.Obtain(range).Restore(note, std::move(state), std::move(checkpoint));
+  }
+  for (const auto& [range, entry] : node.mark_archive.entries()) {
+    node.receipts.OnRestored(range, entry.replay_from);
   }
   for (const RangeId range : node.engine->LostRanges()) node.receipts.OnLost(range);
   return highest;
@@ -82,6 +87,9 @@ absl::Status SeekApproval(Node& node, const Stored& stored,
                           const journal::Journal::Survey& survey) {
   Receipts& receipts = node.receipts;
   receipts.Replay(survey.note);
+  for (const RangeId range : receipts.OldCheckpoints()) {
+    spdlog::warn("the checkpoint of range {:016x} is missing, or older than it has been", range);
+  }
   const auto is_forgetful = [](Replica* replica) {
     return replica->contents() != nullptr && replica->standing() == wire::Standing::kForgetful;
   };
@@ -125,9 +133,10 @@ absl::StatusOr<journal::Offset> ReplayJournal(Node& node, const Stored& stored) 
       {file_size, offset_min, spare_count_max, /*skip_trimmed=*/!options.ack_disk,
        DurableEndMin(node, stored), [&node] { node.wake_job_scheduler(); },
        /*end_lost=*/environment.missed_run,
-       [&](const auto& survey) {
+       [&](const auto& survey) -> absl::Status {
          replay.Finish();
-         return SeekApproval(node, stored, survey);
+         WEIR_TRY(SeekApproval(node, stored, survey));
+         return node.engine->Tidy();
        }},
       [&](journal::Offset offset, const journal::Entry& entry) {
         if (entry.kind == static_cast<uint8_t>(EntryKind::kReceipt)) {
@@ -185,7 +194,8 @@ Losses FindLosses(Node& node, const DiskIdFile::Record& stored,
           .checkpoint = !std::ranges::includes(stored.lost_ranges, node.engine->LostRanges(), {},
                                                &Fixed64::value),
           .outdated = !node.environment.outdated_ranges.empty(),
-          .marks = node.mark_archive.generation() < stored.archive_generation};
+          .marks = node.mark_archive.generation() <
+                   std::max(stored.archive_generation, node.receipts.archive_generation())};
 }
 
 absl::Status SaveDiskId(Node& node, const DiskIdFile::Record& stored, const Losses& found) {
@@ -229,6 +239,7 @@ void OwnUp(Node& node, const Losses& found) {
     for (Replica* replica : node.All()) replica->MarkForgetful();
   }
   node.receipts.IssueForDiskId(*node.journal, node.continuity.disk_id);
+  node.receipts.IssueForArchive(*node.journal, node.mark_archive.generation());
 }
 
 uint64_t DrawNonZero(const Node& node) {
@@ -284,6 +295,9 @@ absl::Status Recover(Node& node) {
   if (forgets_marks) {
     spdlog::info("forgetting the oldest removal marks: the copies catch up before they vote");
     node.mark_archive.KeepNewest(mark_count_max / 2);
+  }
+  // Old checkpoints have taken the place of their entries, and must not count as old again.
+  if (forgets_marks || (found.old_data && node.mark_archive.generation() > 0)) {
     node.mark_archive.Save().IgnoreError();  // Or else the next save has that effect.
   }
   if (*stop && *token != 0 && *token == (*stop)->token() &&
@@ -306,6 +320,7 @@ CleanStop PrepareToStop(Node& node) {
       stop.voters.emplace_back(replica->id());
     }
   }
+  node.receipts.PrepareToStop(*node.journal);
   return stop;
 }
 

@@ -270,6 +270,126 @@ TEST_F(RecoveryTest, RecordsThatFollowTrimmedOnesShowAnOldDataDisk) {
   EXPECT_TRUE(BootId({std::move(old), first.Crash().journal}).findings.lacks_records);
 }
 
+// Gives the file what `from` has under its name, which may be nothing.
+void PutBack(io::MemoryDisk& from, io::MemoryDisk& to, const std::string& name) {
+  to.Remove(name).IgnoreError();
+  const auto file = from.Open(name);
+  if (!file.ok()) return;
+  io::SectorBuffer bytes((*file)->Size().value());
+  WEIR_CHECK((*file)->Read(0, bytes.span()).ok());
+  WEIR_CHECK(to.Create(name).value()->Write(0, bytes.view()).ok());
+}
+
+// Every file, every two, and the files of the archive with those that vouch for it.
+std::vector<std::vector<std::string>> MixesOfFiles(io::MemoryDisk& one, io::MemoryDisk& other) {
+  std::set<std::string> names;
+  for (io::MemoryDisk* disk : {&one, &other}) {
+    std::ranges::copy(disk->List().value(), std::inserter(names, names.end()));
+  }
+  std::vector<std::vector<std::string>> mixes = {
+      {"node-life", "node-life-copy", "node-removal-marks", "node-removal-marks-copy"}};
+  for (auto first = names.begin(); first != names.end(); ++first) {
+    for (auto second = first; second != names.end(); ++second) mixes.push_back({*first, *second});
+  }
+  return mixes;
+}
+
+TEST_F(RecoveryTest, NoFilesThatAreOldOrGoneLoseAnythingUnnoticed) {
+  BootId first;
+  first.Populate();
+  first.FreeMany(8);
+  const Machine old = first.StopCleanly();
+  const Machine empty;
+  BootId second(old.Copy());
+  second.WriteAndFlush(kQuiet);
+  for (RangeId range = kFirstOfMany + 8; range < kFirstOfMany + 12; ++range) {
+    second.FoundAndFree(range);
+    second.Run(20ms);
+  }
+  for (int count = 0; count < 6; ++count) second.WriteAndFlush(kBusy, 40 * kKiB);
+  second.Write(kBusy);
+  const auto is_whole = [&](BootId& run, RangeId range) {
+    Contents* contents = run.node.Obtain(range).contents();
+    if (contents == nullptr) return run.disk_id() != second.disk_id();
+    return run.standing(range) == Standing::kForgetful ||
+           contents->end() == second.node.Obtain(range).contents()->end();
+  };
+  for (const bool crashes : {true, false}) {
+    Machine latest = crashes ? second.Crash() : second.StopCleanly();
+    for (const auto half : {&Machine::data, &Machine::journal}) {
+      for (const auto& mix : MixesOfFiles(*(old.*half), *(latest.*half))) {
+        for (const Machine* source : {&old, &empty}) {
+          Machine mixed = latest.Copy();
+          for (const std::string& name : mix) PutBack(*(source->*half), *(mixed.*half), name);
+          BootId run(std::move(mixed));
+          SCOPED_TRACE(testing::PrintToString(std::tuple(crashes, source == &old, mix)));
+          ASSERT_EQ(run.started, absl::OkStatus());
+          ASSERT_TRUE(is_whole(run, kQuiet) && is_whole(run, kBusy));
+          ASSERT_TRUE(run.MarkCount() == 12 || run.disk_id() != second.disk_id());
+        }
+      }
+    }
+  }
+}
+
+TEST_F(RecoveryTest, AnOldCheckpointOfAQuietRangeIsRefusedAndCostsNoNewerFile) {
+  for (const bool ack_disk : {true, false}) {
+    BootId first({.ack_disk = ack_disk});
+    first.Populate();
+    const DiskPtr old = first.machine.data->Clone();
+    first.WriteAndFlush(kQuiet);
+    for (int count = 0; count < 6; ++count) first.WriteAndFlush(kBusy, 40 * kKiB);
+    Machine machine = first.StopCleanly();
+    PutBack(*old, *machine.data, io::NumberedName("range-", kQuiet));
+    machine.RemoveData(".");
+    const auto before = machine.data->ReadAll();
+    machine.refused = true;
+    const BootId refused(std::move(machine));
+    EXPECT_TRUE(refused.findings.lacks_checkpoint);
+    EXPECT_TRUE(refused.machine.data->ReadAll() == before);
+  }
+}
+
+TEST_F(RecoveryTest, AnOldCheckpointInPlaceOfAnArchivedMarkIsNoticedOnce) {
+  BootId first;
+  first.Populate();
+  const DiskPtr old = first.machine.data->Clone();
+  std::ignore = first.node.Obtain(kQuiet).Discard("gone", [](bool /*durable*/) {});
+  first.FreeMany(12);
+  BootId second(first.StopCleanly());
+  for (int count = 0; count < 6; ++count) second.WriteAndFlush(kBusy, 40 * kKiB);
+  Machine machine = second.StopCleanly();
+  PutBack(*old, *machine.data, io::NumberedName("range-", kQuiet));
+  BootId third(std::move(machine));
+  EXPECT_TRUE(third.findings.lacks_checkpoint);
+  EXPECT_EQ(third.standing(kQuiet), Standing::kForgetful);
+  EXPECT_FALSE(BootId(third.StopCleanly()).findings.lacks_checkpoint);
+}
+
+TEST_F(RecoveryTest, WhicheverFileOfTheJournalIsDeletedItsWritesAreSaved) {
+  size_t failure_count = 0;
+  for (size_t index = 0;; ++index) {
+    BootId run;
+    run.Found(kQuiet);
+    for (int count = 0; count < 5; ++count) run.Write(kQuiet, 30 * kKiB);
+    const std::vector<std::string> names = run.machine.journal->List().value();
+    if (index == names.size()) break;
+    SCOPED_TRACE(names[index]);
+    ASSERT_TRUE(run.machine.journal->RemoveLarge(names[index]).ok());
+    const absl::Status checked = run.node.journal->CheckFiles();
+    if (!checked.ok()) run.node.journal->Fail(checked);
+    run.node.wake_job_scheduler();
+    run.Run(100ms);
+    failure_count += run.node.Obtain(kQuiet).failure().empty() ? 0 : 1;
+    BootId next(run.Crash());
+    EXPECT_EQ(next.standing(kQuiet), checked.ok() ? Standing::kRestarted : Standing::kForgetful);
+    ASSERT_NE(next.node.Obtain(kQuiet).contents(), nullptr);
+    EXPECT_EQ(next.node.Obtain(kQuiet).contents()->end(),
+              run.node.Obtain(kQuiet).contents()->end());
+  }
+  EXPECT_EQ(failure_count, 1);
+}
+
 TEST_F(RecoveryTest, PutsAreTakenAgainOnceTheJournalHasFoundRoom) {
   BootId run;
   run.Found(kQuiet);

@@ -271,6 +271,11 @@ void Nemesis::FailDisk(size_t memory) {
   MemoryNode& node = *victims_[memory].node;
   world_.Note("a disk of {} is about to fail", node.name());
   node.FailDiskAfter(chance_.Spread(1, 32) - 1);
+  CutPowerLater(memory);
+}
+
+void Nemesis::CutPowerLater(size_t memory) {
+  MemoryNode& node = *victims_[memory].node;
   world_.At(FaultEnd(), [this, memory, &node] {
     memory_crashes.Add();
     world_.Note("{} loses power", node.name());
@@ -298,7 +303,12 @@ void Nemesis::FillDisks(size_t memory) {
 
 // Whether the node is running or not.
 void Nemesis::DamageFile(size_t memory) {
-  victims_[memory].node->DamageFile();
+  victims_[memory].node->DamageFile([&] {
+    if (victims_[memory].busy) return true;
+    if (!Claim(memory, /*loses_data=*/!settings_.replica.ack_disk)) return false;
+    CutPowerLater(memory);
+    return true;
+  });
   if (chance_.OneIn(3)) CrashMemory(memory, chance_.OneIn(2));
 }
 

@@ -55,6 +55,7 @@ class Nemesis {
   void BackUp(size_t memory);
   void LoseDisk(size_t memory);
   void LoseDisks(const std::vector<size_t>& memories);
+  void CutPowerLater(size_t memory);
   void DamageFile(size_t memory);
   void StopMemory(size_t memory);
   void Exile(size_t memory);

@@ -126,7 +126,8 @@ void MemoryNode::StopCleanly(Task stopped) {
   service_->Close([this, stopped = std::move(stopped)](absl::StatusOr<uint64_t> token) mutable {
     const absl::Status& status = token.status();
     if (token.ok() && !EtcdFails(/*one_in=*/4)) mark_ = {service_->journal_durable_end(), *token};
-    const bool excused = absl::IsResourceExhausted(status) && settings_.replica.ack_disk;
+    const bool excused = (absl::IsResourceExhausted(status) && settings_.replica.ack_disk) ||
+                         (absl::IsNotFound(status) && damaged_);
     if (!status.ok() && !excused)
       world().Fail(fmt::format("{} cannot stop: {}", name(), status.ToString()));
     world().After(1us, [this, stopped = std::move(stopped)]() mutable {
@@ -177,7 +178,7 @@ void MemoryNode::LimitDisks(std::optional<uint64_t> room) {
   for (const auto& disk : disks_) disk->SetCapacity(room ? disk->used_bytes() + *room : UINT64_MAX);
 }
 
-void MemoryNode::DamageFile() {
+void MemoryNode::DamageFile(absl::FunctionRef<bool()> plan_restart) {
   Chance& chance = world().chance();
   io::MemoryDisk& disk = chance.OneIn(4) ? *disks_.back() : *disks_.front();
   std::vector<std::string> names = *disk.List();
@@ -188,7 +189,14 @@ void MemoryNode::DamageFile() {
   if (size == 0) return;
   world().Note("{} of {} is damaged", file, name());
   damaged_ = had_disk_fault_ = true;
-  if (chance.OneIn(4)) return disk.Remove(file).IgnoreError();
+  if (chance.OneIn(4) && (!file.starts_with("journal-") || plan_restart())) {
+    disk.Remove(file).IgnoreError();
+    // A real node looks four times a second.
+    const absl::Status checked =
+        service_ && chance.OneIn(2) ? service_->CheckJournalFiles() : absl::OkStatus();
+    if (!checked.ok()) service_->Fail(checked);
+    return;
+  }
   const uint64_t byte = chance.Spread(1, size) - 1;
   if (chance.OneIn(3)) return disk.Truncate(file, byte);
   for (uint64_t bit = chance.Between(1, 2); bit > 0; --bit) disk.FlipBit(file, 8 * byte + bit);

@@ -98,7 +98,8 @@ class MemoryNode final : public Node {
   // The disks take only so many more bytes, or with nothing, any number.
   void LimitDisks(std::optional<uint64_t> room);
   // Flips bits in one file, cuts it short or removes it.
-  void DamageFile();
+  // A deleted journal file can fail a running node until it restarts, so that needs `plan_restart`.
+  void DamageFile(absl::FunctionRef<bool()> plan_restart);
   // As a power cut could leave them now.
   Disks CopyDisks();
   Disks EmptyDisks() const;
