@@ -21,12 +21,11 @@ Only the last was built, so the others have no numbers.
 The owner holds the floor only while a page is compared, and for a second at most for each answer. The digest is a sum of the rows' hashes, as pages end at different keys on replicas with different garbage.
 Replicas are asked in turn, so a comparison never loads two disks of a quorum at once. These reads count neither towards a merge nor towards a tree's share of the cache: a scan that passes many dead keys otherwise has its whole tree merged.
 
-A pass takes a day, and an owner may last for seconds. So the place and the findings are a note that the replicas keep in memory, and a new owner asks for it. It is lost only if all of them restart together. The upper part of a split starts without one.
+A pass takes a day, and an owner may last for seconds. So the place is a note that the replicas keep in memory, and a new owner asks for it. It is lost only if all of them restart together. The upper part of a split starts without one.
 
-## Report, and do not repair
+## Report, or repair
 
-The owner could have the odd copy filled anew. But a difference means a bug or bad hardware, the odd copy is the only evidence, and if the bug hit two copies alike it is the only right one. So the status names the node, and the operator moves its folders aside.
-A drain is not the remedy, as the learner may be filled from the odd copy.
+At first a difference was only reported, as the odd copy is the only evidence of a bug, and may be the only right one. That [did harm](bug-a-copy-known-to-differ-answers.md), and the odd copy is now replaced.
 
 ## Cost
 
@@ -38,4 +37,4 @@ That is at most 3.5 s for each GiB and copy, or 0.4% of a core for 100 GiB a day
 Every seed of the simulator compares its replicas, with pages from a few bytes up, and any difference fails it. 900 seeds compared 72,873 pages. No seed has shown one, nor have 6,000 beyond the promises.
 With the digest taken at each replica's newest state instead of one position, 53 of 600 seeds fail.
 
-`comparisons_test.cc` plants a changed, a missing and an extra row. Each is found on its node within a period, also while the owner keeps changing. No difference has been planted in a real process.
+`comparisons_test.cc` plants a changed, a missing and an extra row. Each is found on its node within a period, also while the owner keeps changing. `tests/test_differing_copies.py` plants one in a real process.

@@ -66,11 +66,13 @@ groups:
           action: Run weir status, which names the cause and the way out.
 
       - alert: WeirCopiesDiffer
-        expr: sum without (instance) (max_over_time(weir_owner_replicas_differing[2m])) > 0
+        expr: |
+          sum without (instance) (max_over_time(weir_owner_replicas_differing[2m])) > 0
+          or label_replace(increase(weir_replica_outvoted_total[1h]), "replica", "$1", "instance", "(.*)") > 0
         labels: {severity: critical}
         annotations:
-          summary: "Copies on {{ $labels.replica }} hold other rows than their peers."
-          action: Run weir status, which names the ranges and the way out. Keep the node's folders.
+          summary: "Copies on {{ $labels.replica }} have held other rows than their peers."
+          action: Run weir status, which names the ranges and the way out. Check the machine's memory.
 
       - alert: WeirCopiesShareAZone
         expr: max without (instance) (weir_planner_ranges_sharing_a_zone) > 0

@@ -44,7 +44,7 @@ def test_a_node_refuses_an_old_checkpoint_of_a_range_that_has_long_been_quiet(ne
 
     assert cluster.run("local", "start", "memory-0", check=False).returncode == 1
     log = Path(cluster.node("memory-0")["log"]).read_text()
-    assert f"range {checkpoint.name[6:]} is missing, or older" in log
+    assert f"range {checkpoint.name[6:]} is missing or old" in log
     assert contents(folder / "files").items() >= before.items()
     checkpoint.write_bytes(new)
     cluster.start("memory-0")

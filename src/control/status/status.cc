@@ -113,6 +113,12 @@ class Doctor {
             {fmt::format("the disk of {} {}", member.name, inventory->disk_trouble),
              DiskRepair(member.name)});
       }
+      if (inventory->outvoted_count > 0) {
+        status_.problems.push_back(
+            {fmt::format("{} has had wrong rows in {} of its copies since it started", member.name,
+                         inventory->outvoted_count),
+             "check its machine's memory, and drain it if that is bad; otherwise report a bug"});
+      }
       if (node.disk_bytes_for_puts == 0) {
         node.full = true;
         status_.problems.push_back({"the disk of " + member.name + " is full", DiskRemedy()});
@@ -166,7 +172,7 @@ class Doctor {
     if (view.route.range.replicas.size() > kReplicaCount) {
       Note(view, "a copy is being replaced", "wait");
     }
-    if (view.served != nullptr) ExplainDifferences(view);
+    ExplainDifferences(view);
     if (const auto zone = zone_check_.SharedZone(view)) ExplainSharedZone(view, *zone);
     if (range.serving) {
       ++range_counts_[view.route.owner.node];
@@ -224,23 +230,22 @@ class Doctor {
     }
   }
 
-  // A drain would not do, as the new copy might be filled from the wrong one.
   void ExplainDifferences(const RangeView& view) {
-    std::set<std::string> nodes;
-    for (const wire::Difference& difference : view.served->differences) {
-      nodes.insert(difference.nodes.begin(), difference.nodes.end());
-    }
-    if (nodes.size() == 1) {
-      const std::string& node = *nodes.begin();
-      Note(view, fmt::format("the copy on {} differs from the others, so reads may be wrong", node),
-           fmt::format("stop {}, move its folders aside, and have it filled anew: {}", node,
-                       StartCommand(node)));
-    } else if (!nodes.empty()) {
-      Note(
-          view,
-          fmt::format("the copies on {} differ, so reads may be wrong", fmt::join(nodes, " and ")),
-          "bring back any copy that is away, so that a majority can tell; if this lasts, write the "
-          "keys that the owner's log names again, or restore them from a backup");
+    for (const auto& [node, replica] : view.replicas) {
+      if (!view.HasMember(node)) continue;
+      const wire::Credence& credence = replica->credence;
+      if (credence.outvoted) {
+        Note(view,
+             fmt::format("the copy on {} differs from the others, and is being replaced", node),
+             "wait");
+      } else if (!credence.disputed.empty()) {
+        Note(view,
+             fmt::format("copies differed on the keys {}{}, so the one on {} answers no read of "
+                         "them until it is confirmed",
+                         Describe(credence.disputed.front()),
+                         credence.disputed.size() > 1 ? " and others" : "", node),
+             "bring back any copy that is away; if this lasts, write or delete those keys again");
+      }
     }
   }
 

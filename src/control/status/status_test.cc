@@ -185,17 +185,26 @@ TEST_F(StatusTest, ADamagedFileIsAProblemButHealthy) {
   EXPECT_THAT(status.problems[0].cause, HasSubstr("has a damaged file: it is being repaired"));
 }
 
-TEST_F(StatusTest, ACopyThatDiffersIsUnhealthyAndIsRefilledOnlyIfAMajorityTells) {
-  const auto diagnose = [this](const std::vector<std::string>& nodes) {
+TEST_F(StatusTest, ACopyThatDiffersIsUnhealthyAndIsBlamedOnlyIfItIsOutvoted) {
+  const auto diagnose = [this](bool outvoted) {
     Survey survey = TakeSurvey();
-    survey.lanes.at(0).reply->ranges.at(0).differences = {{{"a", "b"}, nodes}};
+    survey.inventories["m1"].reply->replicas[0].credence = {.disputed = {{"a", "b"}},
+                                                            .outvoted = outvoted};
     const ClusterStatus status = Diagnose(state, survey, "/d");
     EXPECT_FALSE(status.healthy);
     return status.problems.at(0);
   };
-  EXPECT_THAT(diagnose({"m1"}).cause, HasSubstr("the copy on m1 differs from the others"));
-  EXPECT_THAT(diagnose({"m1"}).remedy, HasSubstr("stop m1, move its folders aside"));
-  EXPECT_THAT(diagnose({"m0", "m1"}).remedy, Not(HasSubstr("folders")));
+  EXPECT_THAT(diagnose(true).cause, HasSubstr("the copy on m1 differs from the others"));
+  EXPECT_THAT(diagnose(false).cause, HasSubstr("the one on m1 answers no read"));
+  EXPECT_THAT(diagnose(false).remedy, Not(HasSubstr("folders")));
+}
+
+TEST_F(StatusTest, ANodeWhoseWrongCopiesWereReplacedIsAProblemButHealthy) {
+  Survey survey = TakeSurvey();
+  survey.inventories["m1"].reply->outvoted_count = 2;
+  const ClusterStatus status = Diagnose(state, survey, "/d");
+  EXPECT_TRUE(status.healthy);
+  EXPECT_THAT(status.problems.at(0).cause, HasSubstr("m1 has had wrong rows in 2 of its copies"));
 }
 
 TEST_F(StatusTest, APoolThatIsFullOfRangesIsAProblemButHealthy) {

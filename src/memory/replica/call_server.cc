@@ -24,6 +24,8 @@ constexpr Duration kDiskDelayTolerated = 4ms;
 // A read that is given to such a disk may never end.
 constexpr Duration kDiskStuckAfter = 100ms;
 constexpr std::string_view kDiskIsBusy = "too many reads wait for the disk";
+constexpr std::string_view kDisputed = "the copies of a key differ, and none is known to be right";
+constexpr std::string_view kOutvoted = "the copy differs from its peers";
 
 Counter lookups("weir_replica_lookups_total", "Lookups answered by replicas");
 Counter declined_lookups("weir_replica_declined_lookups_total",
@@ -54,6 +56,16 @@ absl::StatusOr<wire::Digest::Reply> ReadDigest(store::PageReader& reader) {
     sum += Hash(value, Hash(key, deadline));
   }
   return wire::Digest::Reply{sum, page->rest};
+}
+
+// Whether a page of that read rests on disputed keys, even if only on their absence.
+bool IsDisputed(const store::Page& page, const wire::ReadRows& request,
+                const wire::Credence& credence) {
+  if (credence.disputed.empty()) return false;
+  Bounds covered = request.interval;
+  if (page.rest && request.reverse) covered.start = page.rest->end;
+  if (page.rest && !request.reverse) covered.end = page.rest->start;
+  return credence.Disputes(covered);
 }
 
 template <class Request>
@@ -88,13 +100,22 @@ void CallServer::CheckTicket(ReplyTo to, const Request& request, Replica* replic
   if (!replica->Honours(TicketOf(request))) {
     return server_.Fail(to, Code::kRevoked, "the ticket was revoked");
   }
-  constexpr bool kSuitsEmpty = std::same_as<Request, wire::Sync> ||
-                               std::same_as<Request, wire::Advance> ||
-                               std::same_as<Request, wire::Discard>;
+  constexpr bool kSuitsEmpty =
+      std::same_as<Request, wire::Sync> || std::same_as<Request, wire::Advance> ||
+      std::same_as<Request, wire::Discard> || std::same_as<Request, wire::JudgeRows>;
   if (!kSuitsEmpty && replica->contents() == nullptr) {
     return server_.Fail(to, Code::kRetry, "the replica is empty");
   }
   Handle(to, request, *replica, std::move(rest)...);
+}
+
+template <class Reply>
+void CallServer::ReplyOnceDurable(ReplyTo to, Reply reply) {
+  node_.journal->WhenDurable([this, to, reply = std::move(reply)](bool durable) mutable {
+    loop_.Post([this, to, durable, reply = std::move(reply)] {
+      durable ? server_.Reply(to, reply) : server_.Fail(to, Code::kDamaged, "the journal failed");
+    });
+  });
 }
 
 CallServer::CallServer(Node& node, io::Loop& loop)
@@ -111,7 +132,7 @@ CallServer::CallServer(Node& node, io::Loop& loop)
   Offer<wire::Fence, wire::Inventory, wire::MiddleKey, wire::FetchRows, wire::Bury, wire::WriteOff,
         wire::Verify, wire::Lookup, wire::RaiseLevel>();
   Offer<wire::Purge>();
-  OfferWithTicket<wire::Digest, wire::NoteComparison>();
+  OfferWithTicket<wire::Digest, wire::JudgeRows, wire::NoteComparison>();
   server_.Handle<wire::ReadClock>([this](ReplyTo to, const wire::ReadClock& /*request*/) {
     server_.Reply(to, wire::ReadClock::Reply{loop_.WallTime()});
   });
@@ -154,11 +175,7 @@ void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
   }
   // An eviction counts on no promise, and the journal may be waiting for the room that it frees.
   if (!reply.granted || !node_.options.ack_disk || request.evicts) return server_.Reply(to, reply);
-  node_.journal->WhenDurable([this, to, reply = std::move(reply)](bool durable) mutable {
-    loop_.Post([this, to, durable, reply = std::move(reply)] {
-      durable ? server_.Reply(to, reply) : server_.Fail(to, Code::kDamaged, "the journal failed");
-    });
-  });
+  ReplyOnceDurable(to, std::move(reply));
 }
 
 void CallServer::Handle(ReplyTo to, const wire::RaiseLevel& request) {
@@ -242,8 +259,8 @@ void CallServer::Handle(ReplyTo to, const wire::FetchRows& request) {
         return store::ReadSalvage(
             *files, {request.interval, request.position, {request.floor, request.pins}});
       },
-      [position](const std::string& salvage) {
-        return wire::FetchRows::Reply{salvage, *position};
+      [position, credence = replica->credence()](const std::string& salvage) {
+        return wire::FetchRows::Reply{salvage, *position, credence};
       });
 }
 
@@ -282,6 +299,7 @@ void CallServer::Handle(ReplyTo to, const wire::Advance& request, Replica& repli
 
 // Once it votes, another replica may lose its disk. A crash must not make this one suspect again.
 void CallServer::Rejoin(ReplyTo to, const wire::Ticket& ticket, Replica& replica) {
+  if (replica.credence().outvoted) return server_.Fail(to, Code::kRetry, kOutvoted);
   const auto finish = [this, to, ticket, &replica](bool durable) {
     if (!durable || !replica.Honours(ticket)) {
       return server_.Fail(to, Code::kRevoked, "the ticket was revoked");
@@ -433,6 +451,7 @@ void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replic
   const std::optional<Position> at = PrepareRead(to, point, replica);
   if (!at) return;
   if (!bounds.Contains(request.key)) return server_.Fail(to, Code::kElsewhere);
+  if (replica.credence().Disputes(request.key)) return server_.Fail(to, Code::kDamaged, kDisputed);
   if (!pass) lookups.Add();
   const wire::Stamp stamp{replica.promised(),
                           point.at != 0 ? *at : std::max(contents.applied(), request.point.commit)};
@@ -478,6 +497,9 @@ void CallServer::Handle(ReplyTo to, const wire::ReadRows& request, Replica& repl
   const std::optional<store::Page> page =
       request.continued ? std::nullopt : reader->ReadIfResident();
   if (page) {
+    if (IsDisputed(*page, request, replica.credence())) {
+      return server_.Fail(to, Code::kDamaged, kDisputed);
+    }
     const size_t size = page->rows.size();
     if (size <= Quota::kSmallSize || gate_.TryPass({to, {size, size}})) {
       return gate_.Reply(to, reply(*page));
@@ -486,7 +508,13 @@ void CallServer::Handle(ReplyTo to, const wire::ReadRows& request, Replica& repl
   if (request.declinable && DiskIsStuck(node_)) return Decline(to);
   const size_t request_size = request.interval.start.size() + request.interval.end.size();
   const ReadGate::Read at_gate{to, reader->Cost(), request_size};
-  ReadFromDisk(at_gate, [reader = std::move(reader)] { return reader->Read(); }, reply);
+  auto read = [reader = std::move(reader), request, credence = replica.credence()] {
+    absl::StatusOr<store::Page> cold = reader->Read();
+    if (cold.ok() && IsDisputed(*cold, request, credence))
+      cold = absl::DataLossError(std::string(kDisputed));
+    return cold;
+  };
+  ReadFromDisk(at_gate, std::move(read), reply);
 }
 
 void CallServer::Handle(ReplyTo to, const wire::Digest& request, Replica& replica) {
@@ -505,15 +533,28 @@ void CallServer::Handle(ReplyTo to, const wire::Digest& request, Replica& replic
   const ReadGate::Read at_gate{to, reader->Cost(), request_size};
   ReadFromDisk(
       at_gate, [reader = std::move(reader)] { return ReadDigest(*reader); },
-      [](const wire::Digest::Reply& reply) { return reply; });
+      [credence = replica.credence()](const wire::Digest::Reply& page) {
+        return wire::Digest::Reply{page.sum, page.rest, credence};
+      });
+}
+
+void CallServer::Handle(ReplyTo to, const wire::JudgeRows& request, Replica& replica) {
+  using Finding = wire::JudgeRows::Finding;
+  if (request.keys.empty() || request.finding > Finding::kOutvoted) {
+    return server_.Fail(to, Code::kInvalid);
+  }
+  replica.Judge(request.keys, request.finding);
+  if (request.finding == Finding::kConfirmed) return server_.Reply(to, rpc::Done{});
+  ReplyOnceDurable(to, rpc::Done{});
 }
 
 void CallServer::Handle(ReplyTo to, const wire::NoteComparison& request, Replica& replica) {
   const store::TreeStats stats = replica.contents()->tree().Stats();
-  server_.Reply(to, wire::NoteComparison::Reply{
-                        replica.NoteComparison(request.note, loop_.now()),
-                        static_cast<uint64_t>(node_.options.scrub_period / 1ms),
-                        stats.file_bytes + stats.immutable_bytes + stats.active_bytes});
+  server_.Reply(
+      to, wire::NoteComparison::Reply{replica.NoteComparison(request.note, loop_.now()),
+                                      static_cast<uint64_t>(node_.options.scrub_period / 1ms),
+                                      stats.file_bytes + stats.immutable_bytes + stats.active_bytes,
+                                      replica.credence().disputed});
 }
 
 void CallServer::Handle(ReplyTo to, const wire::CountClears& /*request*/, Replica& replica) {
@@ -546,11 +587,12 @@ void CallServer::Handle(ReplyTo to, const wire::FetchCheckpoint& request, Replic
   }
   std::vector<uint64_t> damaged = node_.engine->DamagedFiles(*saved->files);
   const bool is_last = request.sole_copy && !request.gone.empty();
+  if (replica.credence().outvoted && !is_last) return server_.Fail(to, Code::kDamaged, kOutvoted);
   if (!damaged.empty() && !is_last && !replica.IsBestLeft(request.gone)) {
     return server_.Fail(to, Code::kDamaged, "the source is waiting for its own repair");
   }
   server_.Reply(to, wire::FetchCheckpoint::Reply{node_.engine->Describe(*saved->files), note.state,
-                                                 std::move(damaged)});
+                                                 std::move(damaged), replica.credence()});
 }
 
 void CallServer::Handle(ReplyTo to, const wire::FetchFile& request, Replica& replica) {

@@ -41,6 +41,8 @@ class CallServer {
   void OfferWithTicket();
   template <class Request, class... Rest>
   void CheckTicket(rpc::ReplyTo to, const Request& request, Replica* replica, Rest... rest);
+  template <class Reply>
+  void ReplyOnceDurable(rpc::ReplyTo to, Reply reply);
 
   void Handle(rpc::ReplyTo to, const wire::Fence& request);
   void Handle(rpc::ReplyTo to, const wire::Inventory& request);
@@ -53,10 +55,11 @@ class CallServer {
   void Handle(rpc::ReplyTo to, const wire::FetchRows& request);
   void Handle(rpc::ReplyTo to, const wire::Lookup& request);
 
-  // These get the ticket's replica, locked. All but the first three require its contents.
+  // These get the ticket's replica, locked. All but the first four require its contents.
   void Handle(rpc::ReplyTo to, const wire::Sync& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::Advance& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::Discard& request, Replica& replica);
+  void Handle(rpc::ReplyTo to, const wire::JudgeRows& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::Grant& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::Lookup& request, Replica& replica,
               ReadGate::Pass pass = {}, store::LookupPrefetch* prefetch = nullptr);

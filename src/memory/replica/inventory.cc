@@ -70,7 +70,8 @@ wire::Inventory::Reply TakeInventory(Node& node, const wire::Inventory& request)
       .disk_trouble = DiskTrouble(node),
       .fetched_bytes = node.fetched_bytes,
       .lost_checkpoints = !node.engine->LostRanges().empty(),
-      .level = node.environment.level()};
+      .level = node.environment.level(),
+      .outvoted_count = node.outvoted_count};
   const auto add_forgotten = [&reply](RangeId range, std::string_view bytes) {
     reply.forgotten.push_back(range);
     const std::optional<log::RemovalMark> removal_mark = log::RemovalMark::Parse(bytes);

@@ -99,6 +99,7 @@ class Node {
   std::atomic<uint64_t> flush_count = 0;                 // That have ended.
   std::atomic<uint64_t> fetched_bytes = 0;               // Of log and files, from peers.
   std::atomic<uint64_t> spool_bytes = 0;                 // On disk. See LogSpool.
+  std::atomic<uint64_t> outvoted_count = 0;
   // For a purge.
   std::atomic<uint64_t> imports_begun = 0;
   std::atomic<uint64_t> imports_ended = 0;

@@ -59,7 +59,8 @@ wire::Fence::Reply Replica::Fence(const wire::Fence& fence) {
                            .continuity = node_.continuity,
                            .removal_mark = removal_mark_,
                            .ack_disk = node_.options.ack_disk,
-                           .previous_promise = previous_promise};
+                           .previous_promise = previous_promise,
+                           .outvoted = credence_.outvoted};
   if (contents_) {
     std::optional<log::RangeState> state = contents_->StateAtEnd();
     if (!state) Fail(absl::DataLossError(kUnknownRecord));
@@ -149,6 +150,7 @@ void Replica::Journal(EntryKind kind, std::string bytes) {
 void Replica::Found(const Descriptor& range) {
   Become({log::RangeState::Found(range), node_.engine->NewTree(range.bounds, node_.seed ^ id_)},
          forgotten() ? Standing::kForgetful : Standing::kRestarted);
+  credence_ = {.origins = {node_.environment.name}};
   Journal(EntryKind::kFound, Encoded(range));
 }
 
@@ -157,6 +159,7 @@ void Replica::FoundFrom(RangeId ancestor, const Descriptor& range) {
   Replica* old = ancestor == id_ ? nullptr : node_.Find(ancestor);
   if (old == nullptr || !removal_mark_.empty()) return;
   std::optional<Contents> excerpt;
+  wire::Credence credence;
   {
     const std::lock_guard lock(*old);
     const std::optional<Checkpoints::Saved>& saved = old->checkpoints_.saved();
@@ -166,10 +169,13 @@ void Replica::FoundFrom(RangeId ancestor, const Descriptor& range) {
     }
     std::optional<log::RangeState> state = log::RangeState::Parse(note.state);
     if (state) excerpt = old->contents_->Excerpt(Open(*std::move(state), saved->files), range);
+    credence = old->credence_;
   }
   if (!excerpt) return;
   excerpts.Add();
   Become(*std::move(excerpt), Standing::kForgetful);
+  ReplaceCredence(credence);
+  credence_.Narrow(range.bounds);
   replaced_ = true;
 }
 
@@ -233,6 +239,7 @@ void Replica::ApplyCommitted() {
 
 void Replica::OnApplied(const log::Record& record, const pool::Block& block) {
   recorder_.OnApplied(record, block, contents_->state());
+  if (record.kind() == log::Kind::kSplit) credence_.Narrow(contents_->state().range.bounds);
   // After a restart, no owner may come to say that the end of the stream has committed.
   if (record.kind() == log::Kind::kSeal && contents_->state().feed.stream() != 0) {
     Journal(EntryKind::kCommit, Encoded(record.end()));
@@ -255,6 +262,9 @@ void Replica::OnSplit(Contents child) {
   const bool judged = upper.forgotten() || !child.state().identities.founders.empty();
   const Standing standing = judged ? upper.JudgeAbsence(child.state()) : standing_;
   upper.Become(std::move(child), standing);
+  if (credence_.outvoted) upper.MarkForgetful();
+  upper.credence_ = credence_;
+  upper.credence_.Narrow(upper.contents_->state().range.bounds);
   if (purge_progress_.stage == PurgeProgress::Stage::kClean)
     upper.purge_progress_ = purge_progress_;
 }
@@ -356,6 +366,7 @@ bool Replica::Discard(std::string removal_mark, absl::AnyInvocable<void(bool)> d
   purge_progress_ = {};
   copies_.reset();
   held_by_all_ = 0;
+  credence_ = {};
   freshly_replaced_ = false;
   exported_.reset();
   removal_mark_ = std::move(removal_mark);
@@ -391,12 +402,14 @@ const Checkpoints::Saved* Replica::Export(Instant now, bool may_begin) {
   if (!exported_) return nullptr;
   if (may_begin) exported_log_from_ = exported_->mark.position;
   export_ends_ = now + kExportPatience;
+  confirmed_to_.clear();
   node_.wake_job_scheduler();
   return &*exported_;
 }
 
 std::optional<Position> Replica::LendFiles(const log::History& history, Position position) {
-  if (!contents_) return std::nullopt;
+  if (!contents_ || credence_.outvoted) return std::nullopt;
+  confirmed_to_.clear();
   const Position shared = log::CommonPrefix(history, contents_->state().history);
   if (shared < position || !FlushTo(position)) return std::nullopt;
   const std::optional<Position> own = checkpoints_.files_position();
@@ -431,6 +444,8 @@ wire::ReplicaSummary Replica::Summary() {
   const log::RangeState logged = contents_->OutlineAtEnd(&join_end);
   const auto& pins = contents_->state().pins;
   const auto oldest = std::ranges::min_element(pins, {}, &log::Pin::position);
+  wire::Credence credence = credence_;
+  credence.Narrow(contents_->state().range.bounds);
   const bool changes = logged.range != contents_->state().range;
   const uint64_t bytes = stats.active_bytes + stats.immutable_bytes + stats.file_bytes;
   return {
@@ -456,7 +471,8 @@ wire::ReplicaSummary Replica::Summary() {
       .disk_short = node_.disk_refuses_puts() || node_.disk_for_puts < static_cast<double>(bytes),
       .end_epoch = contents_->state().end_epoch,
       .join_end = std::move(join_end),
-      .swapping = logged.swapping};
+      .swapping = logged.swapping,
+      .credence = std::move(credence)};
 }
 
 }  // namespace weir::replica

@@ -30,7 +30,7 @@ namespace weir::replica {
 //      has the standing that quorum::Judge() gave its absence.
 //
 // replica.cc has what owners and peers ask of it; replica_storage.cc has recovery, maintenance and
-// repair.
+// repair; replica_credence.cc has what comparisons find.
 class Replica {
  public:
   Replica(Node& node, RangeId id) : node_(node), id_(id), inbox_(node, id) {}
@@ -108,6 +108,12 @@ class Replica {
   // For a peer's repair: where the files stand, if that is from `position` on and within the
   // peer's history. If they are behind, it has them flushed.
   std::optional<Position> LendFiles(const log::History& history, Position position);
+
+  const wire::Credence& credence() const { return credence_; }
+  void Judge(const Bounds& keys, wire::JudgeRows::Finding finding);
+  // Some of its rows come from that copy from now on, or all of them after a Replace().
+  void ShareCredence(const wire::Credence& source);
+  void ReplaceCredence(const wire::Credence& source);
 
   // Keeps the later of the two notes, and returns that.
   wire::ComparisonNote NoteComparison(const wire::ComparisonNote& note, Instant now);
@@ -239,6 +245,10 @@ class Replica {
   void FoundFrom(RangeId ancestor, const Descriptor& range);
   void Promise(Epoch epoch);
   void JournalPromise();
+  void SetCredence(wire::Credence credence);
+  void ReplayCredence(std::string_view bytes);
+  // Whether all its keys have been confirmed in turn, with these.
+  bool CountConfirmed(const Bounds& keys);
   void Journal(EntryKind kind, std::string bytes);
   // Copies records into the pool. If that is full, the heap takes a few, or all while recovering
   // or while no flush could free anything of this replica's.
@@ -296,6 +306,9 @@ class Replica {
   std::string repair_obstacle_;
   std::vector<std::string> damaged_peers_;
   PurgeProgress purge_progress_;
+  wire::Credence credence_;
+  // The keys below this have been confirmed since rows last came from a peer or went to one.
+  std::string confirmed_to_;
   wire::ComparisonNote comparison_note_;
   Instant comparison_noted_at_;
 };

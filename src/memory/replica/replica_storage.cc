@@ -24,6 +24,7 @@ void Replica::Restore(const CheckpointNote& note, std::optional<log::RangeState>
                       store::Checkpoint checkpoint) {
   promised_ = note.promised;
   removal_mark_ = note.removal_mark;
+  credence_ = note.credence;
   const Position position = state ? state->position() : 0;
   if (state) {
     Become(Open(*std::move(state), checkpoint.files),
@@ -85,13 +86,17 @@ void Replica::Replay(journal::Offset offset, const journal::Entry& entry) {
       checkpoints_.CountChange();
       if (Epoch epoch = 0; contents_ && Decode(entry.bytes, number, epoch)) {
         Promise(epoch);
-        standing_ = contents_->end() >= number ? Standing::kRestarted : Standing::kForgetful;
+        const bool is_whole = contents_->end() >= number && !credence_.outvoted;
+        standing_ = is_whole ? Standing::kRestarted : Standing::kForgetful;
       }
       break;
     case EntryKind::kForget:
       checkpoints_.CountChange();
       MarkForgetful();
       forgotten_ = !contents_;
+      break;
+    case EntryKind::kCredence:
+      ReplayCredence(entry.bytes);
       break;
     default:
       return Fail(absl::DataLossError(
@@ -204,6 +209,7 @@ Replica::Work Replica::BeginFlush() {
   note.state = contents_->state().Serialize();
   note.records = contents_->Copy(contents_->applied(), contents_->end());
   note.promised = promised_;
+  note.credence = credence_;
   note.forgetful = standing_ == Standing::kForgetful;
   flushed_before_ = flushed_at_;
   memtable_rotated_at_ = flushed_at_ = contents_->applied();

@@ -7,6 +7,7 @@
 #include "protocol/log/identities.h"
 #include "protocol/topology/route.h"
 #include "protocol/wire/continuity.h"
+#include "protocol/wire/credence.h"
 
 namespace weir::wire {
 
@@ -34,6 +35,7 @@ enum class ReplicaCall : uint8_t {
   kDigest = 20,
   kNoteComparison = 21,
   kPurge = 22,
+  kJudgeRows = 23,
   kReadClock = 24,
   kCountClears = 25,
   kRaiseLevel = 26,
@@ -76,10 +78,11 @@ struct ReplicaSummary {
   Epoch end_epoch = 0;                  // That of the split that made its applied end.
   std::optional<std::string> join_end;  // Where the last join that is only logged ends.
   bool swapping = false;                // At the end of its whole log. See Votes.
+  Credence credence;
   WEIR_FIELDS(route, standing, applied, bytes, debt_bytes, memtables, runs, failure, damage,
               immutable_memtables, pool_full, applied_epoch, identities, logged_epoch, logged_end,
               pending, sealed, oldest_snapshot, settled_epoch, disk_short, end_epoch, join_end,
-              swapping)
+              swapping, credence)
 
   const Descriptor& logged() const { return pending ? *pending : route.range; }
 };
@@ -114,9 +117,11 @@ struct Inventory {
     std::vector<Departure> departures;  // Of those that are forgotten.
     bool lost_checkpoints = false;      // It keeps unlisted files, as those may have named them.
     uint32_t level = kFirstLevel;       // Of its folders.
+    uint64_t outvoted_count = 0;        // Copies, since it started.
     WEIR_FIELDS(replicas, pool_bytes_used, pool_bytes_max, disk_bytes_used, disk_bytes_max,
                 log_bytes_used, log_bytes_max, disk_bytes_usable, disk_bytes_for_puts, continuity,
-                forgotten, disk_trouble, fetched_bytes, departures, lost_checkpoints, level)
+                forgotten, disk_trouble, fetched_bytes, departures, lost_checkpoints, level,
+                outvoted_count)
   };
   static constexpr size_t kIntervalCountMax = 64;
 

@@ -84,9 +84,10 @@ struct Fence {
     // It follows the end of the log. Without a segment, the replica needs a Sync.
     Room room;
     uint32_t level = kFirstLevel;  // Of the node's folders. It may be given no log of a higher one.
+    bool outvoted = false;         // See Credence.
     WEIR_FIELDS(granted, promised, holder, ticket, standing, applied, history, forgotten,
                 continuity, state, retries, removal_mark, ack_disk, previous_promise, tail_start,
-                tail, room, level)
+                tail, room, level, outvoted)
   };
 
   static constexpr size_t kTailSizeMax = 64 * kKiB;
@@ -299,14 +300,16 @@ struct FetchLog {
 
 // The replica keeps these files, and the log after them, for as long as they are being fetched.
 // It gives damaged files only in place of a copy that is gone, and only if its repair has found all
-// other copies damaged in the same place, or a recovery has found no other.
+// other copies damaged in the same place, or a recovery has found no other. An outvoted
+// copy gives its files only to such a recovery.
 struct FetchCheckpoint {
   static constexpr ReplicaCall kType = ReplicaCall::kFetchCheckpoint;
   struct Reply {
     std::string listing;
     std::string state;  // The log::RangeState that goes with the files.
     std::vector<uint64_t> damaged_files;
-    WEIR_FIELDS(listing, state, damaged_files)
+    Credence credence;
+    WEIR_FIELDS(listing, state, damaged_files, credence)
   };
 
   Ticket ticket;
@@ -339,7 +342,8 @@ struct FetchRows {
   struct Reply {
     std::string_view salvage;
     Position position = 0;  // Where the files stand.
-    WEIR_FIELDS(salvage, position)
+    Credence credence;
+    WEIR_FIELDS(salvage, position, credence)
   };
 
   Fixed64 range;

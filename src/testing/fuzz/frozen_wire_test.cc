@@ -39,7 +39,7 @@ const std::filesystem::path kGolden = kSource / "testing/fuzz/golden_wire.txt";
 Lines Messages() {
   using namespace wire;
   Schema schema;
-  schema.AddMessages<Digest, NoteComparison>();
+  schema.AddMessages<Digest, JudgeRows, NoteComparison>();
   schema.AddMessages<OpenFeed, PollFeed, ReadFeed, ReadLog, ListLogFiles, CopyLogFile,
                      FetchLogFile>();
   schema.AddMessages<Inventory, MiddleKey, WriteOff, RaiseLevel>();

@@ -130,8 +130,10 @@ void Follower::Begin(const wire::Fence::Reply& fenced, bool votes) {
   // Without a shared term, a cut might take records for which it was counted.
   const bool may_cut =
       link_.keep == fenced.history.end.position || log::ShareTerm(fenced.history, log_.history());
+  // Not sooner, as it may be the only one with the end of the adopted log, which has checksums.
+  const bool is_replaced = fenced.outvoted && log_.serving();
   link_.needs_checkpoint =
-      fenced.standing == Standing::kEmpty || link_.keep < fenced.applied || !may_cut;
+      fenced.standing == Standing::kEmpty || link_.keep < fenced.applied || !may_cut || is_replaced;
   link_.written = link_.needs_checkpoint ? 0 : link_.keep;
   link_.rejoin_target = std::max(log_.commit(), log_.first_commit());
   link_.enrolled_at = log_.Enrol(peer_.name(), fenced.continuity);

@@ -164,7 +164,8 @@ void CatchUp::FetchCheckpoint() {
   Ask(wire::FetchCheckpoint{sync_.source.value_or(wire::Source{}).ticket, Gone(), sync_.sole_copy},
       [this](const wire::FetchCheckpoint::Reply& reply) {
         std::optional<log::RangeState> state = log::RangeState::Parse(reply.state);
-        Contents* old = replica_.contents();
+        // What is wrong with an outvoted copy may lie in the cache of a file that both have.
+        Contents* old = replica_.credence().outvoted ? nullptr : replica_.contents();
         auto import = context_.node.engine->BeginImport(
             reply.listing, old != nullptr ? old->tree().Files().get() : nullptr,
             reply.damaged_files);
@@ -177,6 +178,7 @@ void CatchUp::FetchCheckpoint() {
           return Finish(Code::kBusy, "the disk is full");
         }
         imported_state_ = std::move(*state);
+        imported_credence_ = reply.credence;
         import_ = std::move(*import);
         if (outrun_) BeginSpool();
         FetchPieces();
@@ -282,6 +284,7 @@ void CatchUp::FinishImport() {
             if (old != nullptr) replica_.Absorb({.commit = sync_.keep});
             imports.Add();
             replica_.Replace(std::move(imported_state_), std::move(*files));
+            replica_.ReplaceCredence(imported_credence_);
             sync_.keep = replica_.contents()->applied();
             sync_.start_over = false;
             chasing_ = true;

@@ -70,6 +70,7 @@ class CatchUp {
   bool chasing_ = false;
   size_t ungated_bytes_ = 0;  // Of log, since it last waited for the journal.
   log::RangeState imported_state_;
+  wire::Credence imported_credence_;
   std::shared_ptr<store::Import> import_;
   std::deque<std::optional<std::string>> pieces_;  // Asked for and not yet added, in order.
   bool awaits_piece_ = false;

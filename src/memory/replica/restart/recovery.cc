@@ -41,7 +41,8 @@ absl::StatusOr<journal::Offset> RestoreCheckpoints(Node& node, const DiskIdFile:
   for (const RangeId range : node.engine->LostRanges()) node.mark_archive.Erase(range);
   for (auto& [range, checkpoint] : recovered) {
     const std::string what = fmt::format("the checkpoint of range {:016x}", range);
-    WEIR_TRY(CheckLeadingVersion(what + ": its note", checkpoint.note, CheckpointNote::kVersion));
+    WEIR_TRY(CheckLeadingVersion(what + ": its note", checkpoint.note, CheckpointNote::kVersionMin,
+                                 CheckpointNote::kVersion));
     CheckpointNote note;
     if (!Decode(checkpoint.note, note)) return absl::DataLossError(what + " is malformed");
     WEIR_TRY(CheckLeadingVersion(what + ": its state", note.state, log::RangeState::kVersionMin,
@@ -88,7 +89,7 @@ absl::Status SeekApproval(Node& node, const Stored& stored,
   Receipts& receipts = node.receipts;
   receipts.Replay(survey.note);
   for (const RangeId range : receipts.OldCheckpoints()) {
-    spdlog::warn("the checkpoint of range {:016x} is missing, or older than it has been", range);
+    spdlog::warn("the checkpoint of range {:016x} is missing or old", range);
   }
   const auto is_forgetful = [](Replica* replica) {
     return replica->contents() != nullptr && replica->standing() == wire::Standing::kForgetful;
