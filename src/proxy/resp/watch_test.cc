@@ -74,5 +74,13 @@ TEST_F(RefusedWatch, IsForgottenByUnwatch) {
   EXPECT_EQ(Post(), applied);
 }
 
+TEST_F(RefusedWatch, EndsWithItsTransactionAtAnExecThatIsTooLarge) {
+  Ask("WATCH a b\nMULTI\nSET k 1\n");
+  EXPECT_THAT(Ask(Encoding({"EXEC", "IFNE", "k", std::string(kValueSizeMax + 1, 'v')})),
+              StartsWith("-ERR"));
+  EXPECT_EQ(Ask("GET k\n"), "$-1\r\n");
+  EXPECT_EQ(Post(), applied);
+}
+
 }  // namespace
 }  // namespace weir::resp

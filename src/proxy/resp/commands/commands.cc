@@ -202,6 +202,10 @@ void RefuseUnread(Session& session, std::string_view name, std::string_view erro
                   Request& request) {
   Refuse(session, error, request);
   if (Is(name, "watch")) DoomWatches(session);
+  if (Is(name, "exec") && session.transaction) {
+    session.transaction.reset();
+    session.watches.reset();
+  }
 }
 
 void Refuse(Session& session, std::string_view error, Request& request) {
