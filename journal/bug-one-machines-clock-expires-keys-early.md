@@ -31,6 +31,9 @@ Old readings still serve one purpose: a read guesses from them whether a deadlin
 **Cost.** A write that sets a deadline takes one more round trip, and queues in its group like a write that must read. So does an increment of a cached counter in a range with deadlines. Other writes that read ask beside their read.
 Each time record takes one more round trip too.
 
+`weir bench --shape expiring` ran twice on each build, at 20,000 SETs a second, on a machine that was far overloaded. The compute node's CPU seconds for a million operations rose from 7.5 and 6.8 to 8.9 and 8.7.
+The median write took 9.6 and 24.6 ms before, and 13.5 and 17.3 ms after, which says little. Peak throughput was not measured.
+
 With one replica away and another's clock wrong, keys are now late, where the owner's vote used to make them punctual. A deadline that is set then stays late.
 `AKeyExpiresOnTimeWhicheverOneClockIsWrong` demanded that vote, and now expects the key to be kept in those three of its sixteen settings.
 

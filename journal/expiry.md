@@ -33,7 +33,7 @@ Files get the timeline only at a flush, and merges use no later one. Repair depe
 | The owner hides what its clock has passed, and logs later | A take-over or an uncommitted `PERSIST` brings the key back | No |
 | **When a reply shows a deadline that has passed: log, wait for the commit, read again** | Nothing unless that happens | **For lookups and one-page scans** |
 
-A read of several pages or ranges cannot start again whenever it meets such a key: under steady expiry it would never end. So its owner logs the time before it names the position.
+A read of several pages or ranges cannot start again whenever it meets such a key: under steady expiry it would never end. So its owner logs the time before it names the position. Several ranges [must agree on that time](bug-ranges-expire-apart.md).
 
 ## Whose clock
 
@@ -89,7 +89,6 @@ Only 1% to 3% of the flushed bytes were dropped unread. This load has four hot k
 
 - `TTL` is a logged transaction, since only outcomes carry a deadline to the client. A plain lookup would do, and its reply has the field.
 - `EXPIRE` logs the value again.
-- [Keys with one deadline expire apart in different ranges.](bug-ranges-expire-apart.md)
 
 ## What the tests catch
 

@@ -74,7 +74,8 @@ void MultiGet::AskMore() {
 }
 
 void MultiGet::OnValue(size_t index, const rpc::Result<wire::Get::Reply>& result) {
-  if (result.code == rpc::Code::kExpired) {
+  const UnixMs deadline = result.ok() && snapshot_->watched() ? result.reply.deadline : 0;
+  if (result.code == rpc::Code::kExpired || (deadline != 0 && deadline <= snapshot_->time())) {
     reading_.Renew();
     if (!snapshot_->watched()) return snapshot_->Retake();
     conflicts.Add();

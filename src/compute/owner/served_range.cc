@@ -85,18 +85,24 @@ void ServedRange::PutOffForFencedWrite(rpc::ReplyTo to) {
 }
 
 template <class To, class Request>
-void ServedRange::ServeAgainPast(UnixMs deadline, To to, Request request, Bounds bounds) {
+Replicator::Waiter ServedRange::ServingAgain(To to, Request request, Bounds bounds) {
   std::string key;
   if constexpr (requires { request.key; }) key = request.key;
-  time_.ReachAndCommit(
-      deadline, [this, &server = lane_.server, to, request = std::move(request),
-                 bounds = std::move(bounds), key = std::move(key)](bool committed) mutable {
-        if (!committed || log_.range().bounds != bounds || log_.state().sealed != 0) {
-          return server.Fail(to, Code::kRetry, "the range's time could not be moved on");
-        }
-        if constexpr (requires { request.key; }) request.key = key;
-        Serve(to, request, Pass::kSecond);
-      });
+  return [this, &server = lane_.server, to, request = std::move(request),
+          bounds = std::move(bounds), key = std::move(key)](bool committed) mutable {
+    if (!committed || log_.range().bounds != bounds || log_.state().sealed != 0) {
+      return server.Fail(to, Code::kRetry, "the range's time could not be moved on");
+    }
+    if constexpr (requires { request.key; }) request.key = key;
+    Serve(to, request, Pass::kSecond);
+  };
+}
+
+void ServedRange::AwaitTimeToHold(bool freeze, const wire::TimeStop& stop,
+                                  Replicator::Waiter waiter) {
+  if (stop.time != 0) return time_.StopAt(stop, std::move(waiter));
+  if (freeze) return time_.PrepareFreeze(holds_.frozen(), std::move(waiter));
+  time_.ReachAndCommit(log_.state().deadline_max, std::move(waiter));
 }
 
 Reads<wire::Lookup>::Done ServedRange::CheckingDeadline(Requester to, const wire::Get& request) {
@@ -107,7 +113,8 @@ Reads<wire::Lookup>::Done ServedRange::CheckingDeadline(Requester to, const wire
       if (request.unchanged) return server.Fail(to, Code::kExpired, "the key may have expired");
       if (!log_.range().bounds.Contains(key)) return server.Fail(to, Code::kRetry);
       request.key = key;
-      return ServeAgainPast(result.reply.deadline, to, request, log_.range().bounds);
+      return time_.ReachAndCommit(result.reply.deadline,
+                                  ServingAgain(to, request, log_.range().bounds));
     }
     lookup_waits.Observe(lane_.loop.now() - to.arrived);
     server.Reply(to, result.reply);
@@ -182,8 +189,8 @@ void ServedRange::Serve(Requester to, const wire::Scan& request, Pass pass) {
         if (checks_time) {
           const std::optional<UnixMs> first = FirstDeadline(result.reply, request.limit);
           if (!first || time_.MayHavePassed(*first)) {
-            return ServeAgainPast(first.value_or(log_.state().deadline_max), to, request,
-                                  reply.bounds);
+            return time_.ReachAndCommit(first.value_or(log_.state().deadline_max),
+                                        ServingAgain(to, request, reply.bounds));
           }
         }
         // Scans that merely cross an emptied range must not keep it from being joined.
@@ -222,21 +229,24 @@ void ServedRange::ExpireOnceConfirmed(rpc::ReplyTo to) {
 }
 
 void ServedRange::Serve(rpc::ReplyTo to, const wire::Hold& request, Pass pass) {
-  if (pass == Pass::kFirst && !request.route_only && !request.watch && NeedsTimeToHold()) {
-    return ServeAgainPast(log_.state().deadline_max, to, request, log_.range().bounds);
+  if (pass == Pass::kFirst && !request.route_only && !request.watch &&
+      NeedsTimeToHold(request.freeze, request.stop)) {
+    return AwaitTimeToHold(request.freeze, request.stop,
+                           ServingAgain(to, request, log_.range().bounds));
   }
   if (!request.route_only && writes_.senders().AnyFenced()) return PutOffForFencedWrite(to);
   wire::Hold::Reply reply{stamp(), route()};
   if (!request.route_only) log_.KeepReadable(reply.at.position);
   if (!request.freeze && !request.watch) return ReplyOnceConfirmed(to, std::move(reply));
+  reply.times = time_.TimesAtCommit(request.stop);
   if (request.watch) writes_.recent_keys().Watch();
   if (request.freeze) reply.hold = holds_.Begin(reply.route.range.bounds);
   lane_.server.Reply(to, reply);
 }
 
-std::optional<uint64_t> ServedRange::Freeze(wire::HeldPart& part) {
+std::optional<uint64_t> ServedRange::Freeze(const wire::TimeStop& stop, wire::HeldPart& part) {
   if (writes_.senders().AnyFenced()) return std::nullopt;
-  part = {log_.range().bounds, stamp()};
+  part = {log_.range().bounds, stamp(), time_.TimesAtCommit(stop)};
   log_.KeepReadable(part.at.position);
   return holds_.Begin(part.bounds);
 }
@@ -338,7 +348,7 @@ void ServedRange::Abort() {
   reads_.lookups.Abort(log_);
   reads_.scans.Abort(log_);
   feed_.Abort();
-  time_.clocks().GiveUpWaiters();
+  time_.GiveUpWaiters();
   log_.GiveUpWaiters();
 }
 
@@ -354,7 +364,9 @@ wire::OwnedRange ServedRange::Report() const {
                           .busy_key = load_.MedianKey(log_.range().bounds),
                           .starting = !log_.serving(),
                           .joinable = MayBeSealed(log_.state()),
-                          .level = log_.state().level};
+                          .level = log_.state().level,
+                          .time_lead_ms = time_.GuessLead(),
+                          .time_lag_ms = time_.GuessLag()};
   for (const Follower& follower : log_.followers()) {
     if (follower.member() && follower.caught_up()) {
       report.caught_up.push_back(follower.peer().name());

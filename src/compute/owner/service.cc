@@ -254,9 +254,12 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     const ServedRange* of_key = Locate(to, request, {request.key});
     if (of_key == nullptr) return;
     const std::vector<ServedRange*> ranges = ServedIn(interval);
-    if (request.freeze && !has_waited &&
-        std::ranges::any_of(ranges, &ServedRange::NeedsTimeToHold)) {
-      return HoldOnceTimesCommit(to, request, ranges);
+    if (!has_waited && (request.freeze || request.stop.time != 0)) {
+      std::vector<ServedRange*> behind = ranges;
+      std::erase_if(behind, [&](ServedRange* range) {
+        return !range->NeedsTimeToHold(request.freeze, request.stop);
+      });
+      if (!behind.empty()) return HoldOnceTimesCommit(to, request, behind);
     }
     lane_holds_.Serve(to, request, *of_key, ranges);
   }
@@ -301,17 +304,27 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   }
 
   void HoldOnceTimesCommit(Requester to, const wire::HoldLane& request,
-                           std::vector<ServedRange*> ranges) {
-    std::erase_if(ranges, std::not_fn(&ServedRange::NeedsTimeToHold));
-    const auto left = std::make_shared<size_t>(ranges.size());
-    const auto again = std::make_shared<Task>(
-        lifetime_.Guard([this, to, key = std::string(request.key), interval = request.interval] {
-          Handle(to, wire::HoldLane{key, interval, /*freeze=*/true}, /*has_waited=*/true);
-        }));
+                           const std::vector<ServedRange*>& ranges) {
+    struct Wait {
+      std::string key;
+      wire::HoldLane request;
+      size_t left = 0;
+      bool failed = false;
+    };
+    const auto wait =
+        std::make_shared<Wait>(Wait{std::string(request.key), request, ranges.size()});
+    wait->request.key = wait->key;
+    const auto count_down = [this, to, wait](bool committed) {
+      wait->failed = wait->failed || !committed;
+      if (--wait->left > 0) return;
+      if (wait->failed) {
+        return lane_.server.Fail(to, Code::kRetry, "a range's time could not be moved on");
+      }
+      lane_.loop.Defer(
+          lifetime_.Guard([this, to, wait] { Handle(to, wait->request, /*has_waited=*/true); }));
+    };
     for (ServedRange* range : ranges) {
-      range->CommitTime([&loop = lane_.loop, left, again](bool /*committed*/) {
-        if (--*left == 0) loop.Defer(std::move(*again));
-      });
+      range->AwaitTimeToHold(request.freeze, request.stop, lifetime_.Guard(count_down));
     }
   }
 

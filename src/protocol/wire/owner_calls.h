@@ -178,6 +178,25 @@ struct Scan {
   WEIR_FIELDS(interval, limit, reverse, at, snapshot)
 };
 
+// The times by which the keys at a position may be said to have expired: all from `from` up to but
+// excluding `until`, which may be none. The positions of a snapshot must have one in common, or
+// keys with one deadline could be gone in one range and alive in another.
+struct ExpiryTimes {
+  UnixMs from = 0;
+  UnixMs until = UINT64_MAX;
+  WEIR_FIELDS(from, until)
+};
+
+// Gives ranges such a time in common. In a hold without `freeze`, the owner waits for its clocks to
+// reach `time`, and commits just that time. It logs no later one until the same reader's freeze has
+// come, or is overdue.
+struct TimeStop {
+  UnixMs time = 0;      // A little ahead; 0 for no stop.
+  UnixMs reached = 0;   // By some range. One whose clocks are far behind that is excused.
+  uint64_t reader = 0;  // Random.
+  WEIR_FIELDS(time, reached, reader)
+};
+
 // The first half of a snapshot. With `freeze`, the range that holds the key acknowledges and shows
 // no further write until every holder has released it or a limit is reached. If ranges that cover
 // some keys were all held, and all were released with success after the last Hold was answered,
@@ -197,7 +216,8 @@ struct Hold {
     Stamp at;
     Route route;  // With the bounds at `at`.
     Fixed64 hold;
-    WEIR_FIELDS(at, route, hold)
+    ExpiryTimes times;
+    WEIR_FIELDS(at, route, hold, times)
   };
 
   std::string_view key;
@@ -205,7 +225,8 @@ struct Hold {
   bool watch = false;
   // Nothing will be read at the position, so flushes need not keep its versions.
   bool route_only = false;
-  WEIR_FIELDS(key, freeze, watch, route_only)
+  TimeStop stop;
+  WEIR_FIELDS(key, freeze, watch, route_only, stop)
 };
 
 // Sent, once, to the lane that answered the Hold. kRetry if the hold did not last.
@@ -232,14 +253,16 @@ struct HoldLane {
   std::string_view key;
   Bounds interval;  // Not empty.
   bool freeze = false;
-  WEIR_FIELDS(key, interval, freeze)
+  TimeStop stop;
+  WEIR_FIELDS(key, interval, freeze, stop)
 };
 
 // Only keys inside the bounds may be read at the position.
 struct HeldPart {
   Bounds bounds;
   Stamp at;
-  WEIR_FIELDS(bounds, at)
+  ExpiryTimes times;
+  WEIR_FIELDS(bounds, at, times)
 };
 
 // Sent, once, to the lane that answered the HoldLane.
@@ -478,8 +501,12 @@ struct OwnedRange {
   std::optional<LaneId> home;
   std::vector<Difference> differences;
   uint32_t level = kFirstLevel;  // Of its log.
+  // How far the time by which its keys expire is ahead of its replicas' clocks, and how far it
+  // stays behind them because they have leapt.
+  uint64_t time_lead_ms = 0;
+  uint64_t time_lag_ms = 0;
   WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting, joinable, home,
-              differences, level)
+              differences, level, time_lead_ms, time_lag_ms)
 };
 
 // Since the lane started.

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "compute/owner/expiry/replica_clocks.h"
+#include "compute/owner/expiry/time_stops.h"
 
 namespace weir::owner {
 
@@ -35,11 +36,23 @@ class RangeTime {
   // How far short of the commit point a replica may stand, and still have the last time record.
   uint64_t slack() const { return log_.commit() - std::min(log_.commit(), logged_at_); }
 
-  // Logs the time, unless the log has reached that deadline already.
-  void Reach(UnixMs deadline, TimeSpan now);
-  // Reads the clocks, does the same, and waits for the commit. The waiter also gets false if they
-  // do not answer.
+  // Logs the time, up to the first stop, unless the log has reached that deadline already. False if
+  // a stop keeps it short of both.
+  bool Reach(UnixMs deadline, TimeSpan now);
+  // After which a stop may have ended. The waiter gets false if the range is lost.
+  void Pause(Replicator::Waiter waiter);
+  // Reads the clocks, reaches the deadline or their time, and waits for the commit. The waiter also
+  // gets false if they do not answer.
   void ReachAndCommit(UnixMs deadline, Replicator::Waiter waiter);
+  // The same for all deadlines, but other ranges are frozen meanwhile. So it waits for no stop, and
+  // logs nothing if this one is `frozen` too. TimesAtCommit() then shows what is missing.
+  void PrepareFreeze(bool frozen, Replicator::Waiter waiter);
+  // For a hold without a freeze.
+  void StopAt(const wire::TimeStop& stop, Replicator::Waiter waiter);
+  // Ends the stop, if there is one.
+  wire::ExpiryTimes TimesAtCommit(const wire::TimeStop& stop);
+  void GiveUpWaiters();
+
   void OnDeadlineLogged() {
     if (!timer_.armed()) timer_.After(kPeriodMin);
   }
@@ -48,6 +61,13 @@ class RangeTime {
   static constexpr Duration kPeriodMin = 1s;
   static constexpr Duration kPeriodMax = 8s;  // While nothing else is logged.
 
+  using Step = absl::AnyInvocable<void(TimeSpan, Replicator::Waiter)>;
+
+  // Hands the waiter on to the step, unless the clocks do not answer.
+  void WithClocks(Replicator::Waiter waiter, Step step);
+  void CommitPastStops(UnixMs deadline, TimeSpan now, Replicator::Waiter waiter);
+  void Approach(const wire::TimeStop& stop, Replicator::Waiter waiter);
+  void EndPause(bool goes_on);
   void OnTimer();
 
   Lane& lane_;
@@ -56,6 +76,10 @@ class RangeTime {
   Position looked_at_ = 0;  // The end of the log after the timer last ran.
   Duration period_ = kPeriodMin;
   ReplicaClocks clocks_;
+  UnixMs due_ = 0;  // What the clocks showed before the last freeze.
+  TimeStops stops_;
+  std::vector<Replicator::Waiter> paused_;
+  io::Timer pause_timer_{lane_.loop, [this] { EndPause(true); }};
   io::Timer timer_;
 };
 

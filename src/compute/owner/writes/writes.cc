@@ -580,7 +580,10 @@ bool Writes::Decide(Groups::iterator group) {
                             : is_delegated ? Effect{}
                                            : Evaluate(write.steps(), batch.values(), watches_, now);
   const Effect& effect = is_delegated ? *long_write->effect : own_effect;
-  time_.Reach(effect.passed, now);
+  if (!time_.Reach(effect.passed, now)) {
+    time_.Pause(lifetime_.Guard([this, group](bool /*goes_on*/) { FinishBatch(group); }));
+    return false;
+  }
   if (!HasRoomForResult(write.request, effect.outcomes.size())) {
     TurnAway(write, Code::kBusy, Refusal::kRetries);
     return true;
