@@ -260,8 +260,8 @@ class Doctor {
     for (const auto& [zone, nodes] : FindDownZones(state_, placement_, cluster_view)) {
       status_.problems.insert(
           status_.problems.begin(),
-          {fmt::format("zone {} is down, and its copies are not rebuilt in the others unasked",
-                       Printable(zone)),
+          {fmt::format("{} is down, and its copies are not rebuilt in the others unasked",
+                       zone.empty() ? "a zone that etcd has forgotten" : "zone " + Printable(zone)),
            fmt::format("bring it back; or to rebuild them, for each of its {} nodes that hold "
                        "copies: {}",
                        nodes.size(), Command("node lost " + nodes.front()))});

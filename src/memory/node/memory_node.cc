@@ -70,7 +70,11 @@ class MemoryNode final : public Node {
 
   absl::Status Stop() override {
     folder_watch_.reset();
-    if (std::exchange(serving_, false)) ShortenJournal();
+    if (std::exchange(serving_, false)) {
+      // First, so that nobody who asks takes it for up, and stops the next node.
+      ClosePort(door_, *listener_);
+      ShortenJournal();
+    }
     loops_.Stop();
     listener_.reset();
     lease_monitor_.reset();
@@ -87,7 +91,7 @@ class MemoryNode final : public Node {
   }
 
  private:
-  // The node still serves, so this time is not spent with two copies, as a replay's would be.
+  // Its connections go on, so this time is not spent with two copies, as a replay's would be.
   void ShortenJournal() {
     std::optional<uint64_t> flushes = service_->ShortenJournal(kJournalSizeAtStop);
     if (flushes) spdlog::info("flushing first, so that the next start is quick");

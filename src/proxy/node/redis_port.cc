@@ -9,6 +9,7 @@
 #include "common/base/clock.h"
 #include "node/addresses.h"
 #include "node/countdown.h"
+#include "node/loops.h"
 
 namespace weir::node {
 namespace {
@@ -116,15 +117,6 @@ void RedisPort::Stop() {
 io::Listener::Destination RedisPort::Direct() {
   Lane& lane = lanes_[connection_count_++ % lanes_.size()];
   return {lane.loop, [&lane](auto stream) { lane.server->Accept(std::move(stream)); }};
-}
-
-void ClosePort(io::EventLoop& door, io::Listener& listener) {
-  Countdown closed;
-  door.Post([&listener, done = closed.Add()]() mutable {
-    listener.Close();
-    done();
-  });
-  closed.Wait(kStopPatience);
 }
 
 bool AwaitLease(const lease::LeasePeriods& lease_periods, Duration patience) {

@@ -73,9 +73,6 @@ class RedisPort {
   std::unique_ptr<io::Listener> listener_;
 };
 
-// When it returns, the lanes have been handed all that the listener accepted.
-void ClosePort(io::EventLoop& door, io::Listener& listener);
-
 // False if the process has no lease after that long.
 bool AwaitLease(const lease::LeasePeriods& lease_periods, Duration patience);
 
