@@ -14,7 +14,6 @@
 #include "common/rpc/caller.h"
 #include "common/rpc/server.h"
 #include "common/rpc/test_loop.h"
-#include "protocol/log/open_outcome.h"
 #include "protocol/pool/queue_pair.h"
 #include "protocol/pool/verb_format.h"
 #include "protocol/wire/digest_calls.h"
@@ -155,7 +154,6 @@ Lines Samples() {
   wire::EncodeOutcome(samples["full outcome"], {false, true, "old", 1, -2, "new", 5, 300, 4});
   wire::EncodeFailure(samples["failure"], wire::Failure::kCheck, 2);
   samples["refusal"].Append(wire::kRefusedOutcomes);
-  log::OpenOutcome{2, 300, "key"}.EncodeTo(samples["open outcome"]);
   wire::EncodeRow(samples["rows"], {"a", "1"});
   wire::EncodeRow(samples["rows"], {"b", "2", 300});
   samples["snapshot id"].Append(client::SnapshotId{7, {"a", "b"}}.Text());
