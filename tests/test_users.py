@@ -10,7 +10,7 @@ import redis
 import cpp_program
 from cluster import WEIR, weir
 from conftest import managed_cluster
-from patience import Patient
+from patience import Patient, patiently
 from sanitizers import SANITIZED
 from waiting import wait_until
 
@@ -118,6 +118,19 @@ def test_open_connections_follow_the_file(cluster, way):
         replace(cluster, USERS, "read the changed --users-file")
         assert client.get("secret") == b"1"
     assert "hunter2" not in (cluster.dir / "logs/compute-0.log").read_text()
+
+
+@pytest.mark.parametrize("way", ["compute-0", "owners"])
+def test_a_writer_learns_sizes_but_compares_no_deadline(cluster, way):
+    with connect(cluster, way, "trips") as client:
+        assert client.set("audit:{8}a", "hello", ex=3600)
+        assert client.strlen("audit:{8}a") == 5
+        assert patiently(lambda: client.pipeline().strlen("audit:{8}a").strlen("audit:{8}b")
+                         .execute()) == [5, 0]
+        assert is_denied(client, "EXPIRE audit:{8}a 7200 GT")
+        assert is_denied(client, "EXPIRE audit:{8}a 7200 LT")
+        assert is_denied(client, "GETRANGE audit:{8}a 0 1")
+        assert client.persist("audit:{8}a")
 
 
 def test_a_waiting_feed_read_ends_with_its_users_rights(cluster):

@@ -206,10 +206,9 @@ class ComputeNode final : public Node {
   Destination Direct(const io::Listener::Guest& guest) {
     if (guest.service != io::Service::kOwner) return {};
     Lane& lane = lanes_[guest.lane % lanes_.size()];
-    return {lane.loop, [&lane, guest, users = options_.node.access.credentials.users](auto stream) {
-              lane.owner->Accept(
-                  std::move(stream), guest.trusted,
-                  guest.user.empty() ? nullptr : owner::GuardFor({users, guest.user}));
+    return {lane.loop, [&lane, guest](auto stream) {
+              lane.owner->Accept(std::move(stream), guest.trusted,
+                                 guest.login ? owner::GuardFor(*guest.login) : nullptr);
             }};
   }
 

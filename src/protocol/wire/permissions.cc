@@ -22,7 +22,9 @@ bool RevealsValue(const Operation& step) {
          step.kind == Operation::Kind::kIncrement ||
          step.kind == Operation::Kind::kIncrementFloat ||
          step.condition == Operation::Condition::kEquals ||
-         step.condition == Operation::Condition::kNotEquals;
+         step.condition == Operation::Condition::kNotEquals ||
+         step.condition == Operation::Condition::kExpiresSooner ||
+         step.condition == Operation::Condition::kExpiresLater;
 }
 
 Denial DenyStep(const io::User& user, const Operation& step) {

@@ -19,6 +19,8 @@ constexpr size_t kUnansweredCountMax = 1024;
 
 constexpr Status kUnknown{Status::Code::kInvalid,
                           "invalid cursor: it has expired, or was never issued"};
+constexpr Status kDenied{Status::Code::kDenied,
+                         "the user has no permission to read all keys of that pattern"};
 constexpr Status kUnreachable{Status::Code::kBusy, "no node that may know this cursor answers"};
 
 }  // namespace
@@ -48,12 +50,13 @@ void CursorCopies::EndSharing(uint64_t id) {
   sharings_.Remove(id);
 }
 
-void CursorCopies::Find(uint64_t cursor, io::Loop& answer_on, OnFound done) {
-  loop_.Post([this, cursor, &answer_on, done = std::move(done)]() mutable {
-    const uint64_t id = searches_.Add(cursor, &answer_on, std::move(done));
-    searches_[id].timer.emplace(loop_, [this, id] { Ask(id); });
-    Ask(id);
-  });
+void CursorCopies::Find(uint64_t cursor, Bounds interval, io::Loop& answer_on, OnFound done) {
+  loop_.Post(
+      [this, cursor, interval = std::move(interval), &answer_on, done = std::move(done)]() mutable {
+        const uint64_t id = searches_.Add(cursor, std::move(interval), &answer_on, std::move(done));
+        searches_[id].timer.emplace(loop_, [this, id] { Ask(id); });
+        Ask(id);
+      });
 }
 
 std::vector<CursorCopies::Home*> CursorCopies::HomesOf(uint64_t cursor, size_t count) {
@@ -77,7 +80,9 @@ void CursorCopies::Ask(uint64_t id) {
   search.timer->After(kRoundLength);
   for (Home* home : HomesOf(search.cursor, kAskedCount)) {
     home->caller.Call(wire::Cursor{search.cursor}, [this, id](const auto& result) {
-      if (!result.ok() || searches_.Find(id) == nullptr) return;
+      if (searches_.Find(id) == nullptr) return;
+      if (result.code == rpc::Code::kDenied) return Finish(id, kDenied);
+      if (!result.ok()) return;
       if (!result.reply.key.empty()) return Finish(id, {}, std::string(result.reply.key));
       ++searches_[id].denial_count;
     });

@@ -19,7 +19,7 @@ class CursorCopies final : public resp::CursorExchange {
   CursorCopies(io::Loop& loop, Roster roster) : loop_(loop), roster_(std::move(roster)) {}
 
   void Share(uint64_t cursor, std::string key, io::Loop& answer_on, Task done) override;
-  void Find(uint64_t cursor, io::Loop& answer_on, OnFound done) override;
+  void Find(uint64_t cursor, Bounds interval, io::Loop& answer_on, OnFound done) override;
 
  private:
   struct Home {
@@ -38,6 +38,7 @@ class CursorCopies final : public resp::CursorExchange {
 
   struct Search {
     uint64_t cursor = 0;
+    Bounds interval;
     io::Loop* answer_on = nullptr;
     OnFound done;
     int round_count = 0;

@@ -8,6 +8,7 @@
 #include "client/witnesses.h"
 #include "common/base/check.h"
 #include "common/base/clock.h"
+#include "common/io/security/tls_context.h"
 #include "node/addresses.h"
 #include "node/budgets.h"
 #include "node/hang_watch.h"
@@ -138,6 +139,7 @@ absl::Status CheckProxyExposure(const ProxyOptions& options) {
     return absl::InvalidArgumentError(
         "--tls-require-client-cert needs --tls-ca-file, --tls-cert-file and --tls-key-file");
   }
+  if (options.has_certificate && credentials.tls) WEIR_TRY(credentials.tls->RequireProxy());
   for (const std::string& address : {options.resp, options.node.metrics}) {
     WEIR_TRY(ParseAddress(address).status());
     const auto loopback = io::IsLoopback(address);

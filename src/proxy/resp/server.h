@@ -4,6 +4,7 @@
 #include <string>
 
 #include "client/router.h"
+#include "common/base/keys.h"
 #include "common/io/loop/loop.h"
 #include "common/io/net/buffer_budget.h"
 #include "common/io/security/secret.h"
@@ -29,7 +30,8 @@ class CursorExchange {
 
   // `done` runs once the cursor would outlast this process, or that has taken too long.
   virtual void Share(uint64_t cursor, std::string key, io::Loop& answer_on, Task done) = 0;
-  virtual void Find(uint64_t cursor, io::Loop& answer_on, OnFound done) = 0;
+  // A key outside the interval is given as its nearer bound.
+  virtual void Find(uint64_t cursor, Bounds interval, io::Loop& answer_on, OnFound done) = 0;
 
  protected:
   ~CursorExchange() = default;

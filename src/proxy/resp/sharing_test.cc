@@ -145,7 +145,7 @@ TEST_F(SharingTest, APageOfAScanWaitsForItsCursorsCopies) {
     void Share(uint64_t, std::string, io::Loop&, Task done) override {
       on_copied = std::move(done);
     }
-    void Find(uint64_t, io::Loop&, OnFound) override {}
+    void Find(uint64_t, Bounds, io::Loop&, OnFound) override {}
     Task on_copied;
   } exchange;
   Configure({.cursors = &exchange});

@@ -132,7 +132,7 @@ class Acceptor final : Watcher {
     const Handshake& handshake = opener.handshake();
     const Purpose purpose = handshake.purpose();
     const Listener::Guest guest{purpose.service, purpose.lane & ~kOneLaneFlag, handshake.trusted(),
-                                handshake.user()};
+                                handshake.login()};
     Destination destination;
     if (handshake.admission().ok()) destination = port_.choose(guest);
     if (destination.loop != nullptr && handshake.from_client()) {
@@ -169,7 +169,7 @@ class Acceptor final : Watcher {
               loop.connections().Deliver(
                   std::move(stream),
                   first.loop == &loop ? first
-                                      : choose({guest.service, lane, guest.trusted, guest.user}));
+                                      : choose({guest.service, lane, guest.trusted, guest.login}));
             }};
     loop.Post([&loop, connection = std::move(connection), guest, sharing,
                host = std::move(host)]() mutable {

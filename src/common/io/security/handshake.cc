@@ -6,8 +6,8 @@
 #include "common/base/check.h"
 #include "common/base/codec.h"
 #include "common/base/keys.h"
+#include "common/io/security/sealed_password.h"
 #include "common/io/security/tls_context.h"
-#include "common/io/security/users.h"
 
 namespace weir::io {
 namespace {
@@ -134,7 +134,9 @@ Handshake::Handshake(Side side, Credentials credentials, Purpose purpose, Versio
     if (!credentials_.user.empty() && credentials_.user != kDefaultUser) {
       // A name that no user can have must not be cut to one that some user has.
       greeting.user = ToName(IsUserName(credentials_.user) ? credentials_.user : " ");
-      credentials_.password = PasswordDigest(credentials_.password.text());
+      user_ = credentials_.user;
+      user_password_ = credentials_.password.text();
+      credentials_.password = PasswordDigest(user_password_);
       credentials_.secret.clear();
     }
     greeting.service = static_cast<uint16_t>(purpose_.service);
@@ -158,7 +160,8 @@ std::string Handshake::opening() const {
 size_t Handshake::wanted() const {
   constexpr size_t kSizes[] = {sizeof(Preamble), sizeof(Greeting), 2 * kProofSize, 1 + kProofSize,
                                0};
-  return kSizes[static_cast<size_t>(step_)];
+  const bool has_sealed_password = step_ == Step::kProofs && !user_.empty();
+  return kSizes[static_cast<size_t>(step_)] + (has_sealed_password ? kSealedPasswordSize : 0);
 }
 
 absl::StatusOr<std::string> Handshake::Next(std::string_view bytes) {
@@ -187,6 +190,10 @@ std::string Handshake::Proof(Side side, const std::string& credential) const {
   return Sign(credential, label + both_greetings_ + binding_);
 }
 
+std::string Handshake::SealingKey(const std::string& password_digest) const {
+  return Sign(password_digest, "weir password" + both_greetings_ + binding_);
+}
+
 absl::StatusOr<std::string> Handshake::OnGreeting(std::string_view greeting) {
   // Unlike the preamble, the greeting is covered by the proofs.
   const VersionSpan peer = Front<Greeting>(greeting).versions;
@@ -198,7 +205,9 @@ absl::StatusOr<std::string> Handshake::OnGreeting(std::string_view greeting) {
     both_greetings_ = own_greeting_ + std::string(greeting);
     // Before the proofs, so that a stranger's other credentials do not pass for a denial.
     WEIR_TRY(CheckIdentity());
-    return Proof(side_, credentials_.secret.text()) + Proof(side_, credentials_.password.text());
+    const std::string credential = credentials_.password.text();
+    return Proof(side_, credentials_.secret.text()) + Proof(side_, credential) +
+           (user_.empty() ? "" : SealPassword(SealingKey(credential), user_password_));
   }
   both_greetings_ = std::string(greeting) + own_greeting_;
   const auto caller = Front<Greeting>(greeting);
@@ -250,9 +259,14 @@ Handshake::Outcome Handshake::Judge(std::string_view secret_proof,
 
 Handshake::Outcome Handshake::JudgeUser(std::string_view proof) {
   if (purpose_.service != Service::kOwner) return Outcome::kSecretMissing;
-  const bool proved =
-      credentials_.users && Proves(proof, credentials_.users->Find(user_)->password_digests);
-  return proved ? Outcome::kAdmitted : Outcome::kUserWrong;
+  if (credentials_.users &&
+      Proves(proof.substr(0, kProofSize), credentials_.users->Find(user_)->password_digests)) {
+    const std::string password =
+        UnsealPassword(SealingKey(proven_credential_), proof.substr(kProofSize));
+    login_ = Login::For(credentials_.users, user_, PasswordDigest(password));
+  }
+  if (!login_) proven_credential_.clear();
+  return login_ ? Outcome::kAdmitted : Outcome::kUserWrong;
 }
 
 bool Handshake::Proves(std::string_view proof, const std::vector<std::string>& accepted) {

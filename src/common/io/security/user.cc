@@ -154,7 +154,10 @@ bool KeySet::CoversPrefix(std::string_view prefix) const {
 }
 
 bool User::HasPassword(std::string_view password) const {
-  const std::string given = PasswordDigest(password);
+  return HasDigest(PasswordDigest(password));
+}
+
+bool User::HasDigest(std::string_view given) const {
   return std::ranges::any_of(
       password_digests, [&](const std::string& digest) { return SameSignature(given, digest); });
 }

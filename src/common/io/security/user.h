@@ -17,6 +17,7 @@ class KeySet {
   // As in Bounds.
   bool Covers(std::string_view start, std::string_view end) const;
   bool CoversPrefix(std::string_view prefix) const;
+  bool operator==(const KeySet&) const = default;
 
  private:
   const Bounds* Around(std::string_view key) const;
@@ -27,11 +28,13 @@ class KeySet {
 // One line of a --users-file.
 struct User {
   bool HasPassword(std::string_view password) const;
+  bool HasDigest(std::string_view given) const;
 
   std::string name;
   std::vector<std::string> password_digests;
   KeySet readable;
   KeySet writable;
+  uint64_t generation = 0;  // Tells it from other users who have had its name. Set by Users.
 };
 
 // The one of --password-file, who may use all keys.

@@ -17,6 +17,14 @@ absl::StatusOr<std::string> ReadText(const std::string& path) {
   return ReadFlagFile(kFlag, path, Secrecy::kPrivate, kMiB);
 }
 
+// One edit may remove a user and give its name to another.
+bool IsSameUser(const User& old, const User& next) {
+  if (old.password_digests.empty() || next.password_digests.empty()) return false;
+  return (old.readable == next.readable && old.writable == next.writable) ||
+         std::ranges::any_of(old.password_digests,
+                             [&](const std::string& digest) { return next.HasDigest(digest); });
+}
+
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<Users>> Users::Read(const std::string& path) {
@@ -42,6 +50,7 @@ void Users::Reread() {
   }
   if (std::exchange(settled_, true)) return;
   const absl::Status status = last_read_.ok() ? Replace(*last_read_) : last_read_.status();
+  refusal_.Set(kFlag, status);
   if (status.ok()) return spdlog::info("read the changed {} {}", kFlag, path_);
   spdlog::warn("keeping the old {}: {}", kFlag, std::string(status.message()));
 }
@@ -51,7 +60,11 @@ absl::Status Users::Replace(std::string_view text) {
   auto parsed = ParseUsers(text);
   WEIR_TRY(parsed.status());
   std::map<std::string, std::shared_ptr<const User>> by_name;
-  for (auto& [name, user] : *parsed) by_name[name] = std::make_shared<User>(std::move(user));
+  for (auto& [name, user] : *parsed) {
+    const std::shared_ptr<const User> old = Find(name);
+    user.generation = IsSameUser(*old, user) ? old->generation : change_count_ + 1;
+    by_name[name] = std::make_shared<User>(std::move(user));
+  }
   const std::lock_guard lock(mutex_);
   by_name_.swap(by_name);
   ++change_count_;
@@ -62,6 +75,24 @@ std::shared_ptr<const User> Users::Find(const std::string& name) const {
   const std::lock_guard lock(mutex_);
   const auto found = by_name_.find(name);
   return found != by_name_.end() ? found->second : std::make_shared<const User>(User{name});
+}
+
+std::optional<Login> Login::For(std::shared_ptr<const Users> users, const std::string& name,
+                                std::string password_digest) {
+  Login login;
+  login.users_ = std::move(users);
+  login.password_digest_ = std::move(password_digest);
+  login.user_ = std::make_shared<const User>(User{name});
+  return login.Follow() ? std::optional(std::move(login)) : std::nullopt;
+}
+
+bool Login::Follow() {
+  change_count_ = users_->change_count();
+  user_ = users_->Find(user_->name);
+  if (user_->HasDigest(password_digest_)) generation_ = user_->generation;
+  if (generation_ == user_->generation) return true;
+  user_ = std::make_shared<const User>(User{user_->name});
+  return false;
 }
 
 }  // namespace weir::io

@@ -3,7 +3,9 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <optional>
 
+#include "common/io/security/refused_file.h"
 #include "common/io/security/user.h"
 
 namespace weir::io {
@@ -25,31 +27,36 @@ class Users {
   std::string path_;  // Empty unless it can be read again, which a pipe cannot.
   absl::StatusOr<std::string> last_read_;
   bool settled_ = true;  // That has been taken in, or complained of.
+  RefusedFile refusal_;
   mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<const User>> by_name_;
   std::atomic<uint64_t> change_count_ = 0;
 };
 
-// The user that one connection has proved to be, whose rights follow the file.
+// The user that one connection has proved to be, whose rights follow the file. It has none of a
+// later user of that name, unless that one has the password that it proved.
 class Login {
  public:
-  Login(std::shared_ptr<const Users> users, const std::string& name)
-      : users_(std::move(users)),
-        change_count_(users_->change_count()),
-        user_(users_->Find(name)) {}
+  // Nothing unless the user has a password with that digest.
+  static std::optional<Login> For(std::shared_ptr<const Users> users, const std::string& name,
+                                  std::string password_digest);
 
   // Lasts until the next call.
   const User& user() {
-    if (const uint64_t count = users_->change_count(); count != change_count_) {
-      change_count_ = count;
-      user_ = users_->Find(user_->name);
-    }
+    if (users_->change_count() != change_count_) Follow();
     return *user_;
   }
 
  private:
+  Login() = default;
+
+  // Whether the file still has the user.
+  bool Follow();
+
   std::shared_ptr<const Users> users_;
-  uint64_t change_count_;
+  std::string password_digest_;
+  std::optional<uint64_t> generation_;
+  uint64_t change_count_ = 0;
   std::shared_ptr<const User> user_;
 };
 

@@ -14,9 +14,15 @@ wire::Denial Deny(const io::User& user, const Plan& plan) {
 }  // namespace
 
 bool CheckPermission(const Call& call) {
-  const wire::Denial denial = Deny(call.session.login->user(), call.request.plan);
-  if (denial) call.Fail("NOPERM " + *denial);
-  return !denial;
+  call.request.plan.login = call.session.login;
+  const std::optional<std::string> error = PermissionError(call.request.plan);
+  if (error) call.Fail(*error);
+  return !error;
+}
+
+std::optional<std::string> PermissionError(const Plan& plan) {
+  const wire::Denial denial = plan.login ? Deny(plan.login->user(), plan) : std::nullopt;
+  return denial ? std::optional("NOPERM " + *denial) : std::nullopt;
 }
 
 }  // namespace weir::resp

@@ -69,8 +69,7 @@ struct ScanPlan {
   std::optional<std::string> snapshot;  // The id to read at, or to close.
   std::chrono::milliseconds ttl = SnapshotQuery().ttl;
   std::string feed_cursor;
-  uint64_t block_ms = 0;             // What is left of it.
-  std::shared_ptr<io::Login> login;  // A read that waits may outlast its permission.
+  uint64_t block_ms = 0;  // What is left of it.
 
   size_t size() const {
     return bounds.start.size() + bounds.end.size() + (pattern ? pattern->size() : 0) +
@@ -88,6 +87,7 @@ struct Plan {
   uint64_t watch_round = 0;            // Of a WATCH.
   std::string literals;
   std::optional<ScanPlan> scan;
+  std::shared_ptr<io::Login> login;  // A command that waits may outlast its permission.
   // What a transaction's steps point into: the words of each command, and the memory of them all.
   std::forward_list<std::string> kept_words;
   size_t kept_size = 0;
@@ -118,6 +118,7 @@ struct Plan {
     kept_words.clear();
     kept_size = 0;
     scan.reset();
+    login.reset();
   }
 };
 

@@ -8,6 +8,7 @@
 #include "protocol/topology/cursor_table.h"
 #include "proxy/resp/commands/glob.h"
 #include "proxy/resp/commands/handlers.h"
+#include "proxy/resp/commands/permissions.h"
 
 namespace weir::resp::handlers {
 namespace {
@@ -109,7 +110,6 @@ void ReadFeed(const Call& call) {
     }
   }
   read.feed_cursor = words[2];
-  read.login = call.session.login;
   call.request.plan.scan = std::move(read);
 }
 
@@ -200,6 +200,12 @@ void Scan(const Call& call) {
   Bounds bounds;
   if (!ParsePattern(call, pattern, bounds)) return;
   if (!wants_strings) return WriteEmptyPage(call);
+  if (call.session.login) {
+    // The cursor may be another user's, so nothing may depend on its key yet.
+    call.request.plan.scan = {.bounds = bounds};
+    if (!CheckPermission(call)) return;
+    call.request.plan.Clear();
+  }
   if (const std::optional<std::string> next = CursorTable::Shared().Use(cursor)) {
     bounds.start = std::max(bounds.start, *next);
     cursor = 0;

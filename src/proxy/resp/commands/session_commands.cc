@@ -10,28 +10,31 @@ namespace {
 constexpr size_t kNameSizeMax = 1024;
 
 // Without a password, the default user takes any.
-bool IsPasswordOf(const Options& options, std::string_view user, std::string_view password) {
-  if (user != io::kDefaultUser)
-    return options.users && options.users->Find(std::string(user))->HasPassword(password);
+bool IsDefaultPassword(const Options& options, std::string_view password) {
   io::User own;
   for (const std::string& text : options.password.accepted())
     own.password_digests.push_back(io::PasswordDigest(text));
   return options.password.empty() || own.HasPassword(password);
 }
 
-// Fails the call unless they are right.
-bool CheckCredentials(const Call& call, std::string_view user, std::string_view password) {
-  if (IsPasswordOf(call.session.options, user, password)) return true;
+// As in Session. Nothing if it has failed the call, as they are wrong.
+std::optional<std::shared_ptr<io::Login>> CheckCredentials(const Call& call, std::string_view user,
+                                                           std::string_view password) {
+  const Options& options = call.session.options;
+  if (user == io::kDefaultUser) {
+    if (IsDefaultPassword(options, password)) return nullptr;
+  } else if (options.users) {
+    auto login = io::Login::For(options.users, std::string(user), io::PasswordDigest(password));
+    if (login) return std::make_shared<io::Login>(*std::move(login));
+  }
   call.Fail("WRONGPASS invalid username-password pair");
-  return false;
+  return std::nullopt;
 }
 
-void LogIn(Session& session, std::string_view user) {
+void LogIn(Session& session, std::shared_ptr<io::Login> login) {
   session.authenticated = true;
-  session.record.set_user(user);
-  session.login = user == io::kDefaultUser
-                      ? nullptr
-                      : std::make_shared<io::Login>(session.options.users, std::string(user));
+  session.record.set_user(login ? login->user().name : io::kDefaultUser);
+  session.login = std::move(login);
 }
 
 bool CheckName(const Call& call, std::string_view name) {
@@ -68,8 +71,9 @@ void Auth(const Call& call) {
     return call.Fail("ERR AUTH <password> called without any password configured");
   }
   const std::string_view user = words.size() == 3 ? words[1] : io::kDefaultUser;
-  if (!CheckCredentials(call, user, words.back())) return;
-  LogIn(call.session, user);
+  const auto login = CheckCredentials(call, user, words.back());
+  if (!login) return;
+  LogIn(call.session, *login);
   call.reply().Ok();
 }
 
@@ -79,12 +83,12 @@ void Hello(const Call& call) {
   if (words.size() > 1 && words[1] != "2" && words[1] != "3") {
     return call.Fail("NOPROTO unsupported protocol version");
   }
-  std::optional<std::string_view> user;
+  std::optional<std::shared_ptr<io::Login>> login;
   std::optional<std::string_view> name;
   for (size_t i = 2; i < words.size(); ++i) {
     if (Is(words[i], "auth") && i + 2 < words.size()) {
-      if (!CheckCredentials(call, words[i + 1], words[i + 2])) return;
-      user = words[i + 1];
+      login = CheckCredentials(call, words[i + 1], words[i + 2]);
+      if (!login) return;
       i += 2;
     } else if (Is(words[i], "setname") && i + 1 < words.size()) {
       name = words[++i];
@@ -93,9 +97,9 @@ void Hello(const Call& call) {
       return FailOption(call, words[i]);
     }
   }
-  if (!user && !session.authenticated)
+  if (!login && !session.authenticated)
     return call.Fail("NOAUTH HELLO needs AUTH first, or its own AUTH option");
-  if (user) LogIn(session, *user);
+  if (login) LogIn(session, *login);
   if (name) session.record.set_name(*name);
   if (words.size() > 1) session.protocol = words[1] == "3" ? Protocol::kResp3 : Protocol::kResp2;
   WriteGreeting(call.reply(), session);

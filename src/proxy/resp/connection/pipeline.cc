@@ -12,6 +12,7 @@
 #include "protocol/wire/permissions.h"
 #include "proxy/resp/commands/feed_reply.h"
 #include "proxy/resp/commands/keys_reply.h"
+#include "proxy/resp/commands/permissions.h"
 #include "proxy/resp/connection/backlog.h"
 #include "proxy/resp/metrics.h"
 
@@ -90,6 +91,13 @@ Outcome OutcomeOf(Value value) {
   return {.was_present = value.has_value(), .old_value = bytes, .old_size = bytes.size()};
 }
 
+// Its whole value is read, which the owner denies to a proxy whose own user may only write.
+bool WantsOnlySize(const PendingReply& read) {
+  return read.kind == Kind::kGet &&
+         (read.simple ? read.shape == Part::Shape::kLength
+                      : read.request->plan.steps.front().report == Operation::Report::kSize);
+}
+
 bool WantsLessThanValues(const Plan& plan) {
   return plan.is_exec && std::ranges::any_of(plan.steps, [](const Operation& step) {
            return step.report != Operation::Report::kValue;
@@ -141,7 +149,8 @@ void Pipeline::Submit(std::unique_ptr<Request> submitted) {
     followers_.push_back(&pending_reply);
     CountMemory(pending_reply);
   }
-  if (!pending_reply.simple || pending_reply.state != State::kSent) return;
+  if (!pending_reply.simple || pending_reply.state != State::kSent || WantsOnlySize(pending_reply))
+    return;
   pending_reply.kind == Kind::kPut ? fresh_puts_.push_back(&pending_reply) : Release(pending_reply);
 }
 
@@ -322,6 +331,12 @@ Store& Pipeline::StoreFor(const PendingReply& pending_reply) const {
 }
 
 void Pipeline::Send(PendingReply& pending_reply) {
+  // It may have waited for any time. One without its request has been sent before.
+  if (const auto error =
+          pending_reply.request ? PermissionError(pending_reply.request->plan) : std::nullopt) {
+    Refuse(pending_reply, *error);
+    return advance_.Schedule();
+  }
   pending_reply.state = State::kSent;
   pending_reply.batch = batch_;
   pending_reply.leader = &pending_reply;
@@ -366,10 +381,12 @@ void Pipeline::SendGet(PendingReply& pending_reply, Store& store) {
 
 void Pipeline::OnValue(PendingReply& read, const Store& store, Status status, Value value) {
   const wire::Stamp at = status.ok() && read_at_ != nullptr ? read_at_(store) : wire::Stamp();
+  const bool needs_transaction =
+      status.code == Status::Code::kDenied && !read.given_up && !refusing_ && WantsOnlySize(read);
   if (read.sent_early && !read.given_up) {
     DropSettledPredecessors(read);
     read.sent_early = false;
-    if (status.ok() && (read.follows() || !IsNoEarlier(at, read.read_at))) {
+    if ((status.ok() || needs_transaction) && (read.follows() || !IsNoEarlier(at, read.read_at))) {
       repeated_lookups.Add();
       read.state = State::kWaiting;
       read.must_wait = true;
@@ -379,6 +396,7 @@ void Pipeline::OnValue(PendingReply& read, const Store& store, Status status, Va
     }
   }
   read.read_at = at;
+  if (needs_transaction) return ReadByTransaction(read);
   const Outcome outcome =
       read.simple ? OutcomeOf(value) : OutcomeOf(read.request->plan.steps.front(), value);
   OnOutcomes(read, status, {&outcome, 1});
@@ -408,7 +426,7 @@ void Pipeline::SendTransaction(PendingReply& pending_reply) {
   if (plan.watches) plan.watches->FillInIds(plan.steps);
   store_.Transact(plan.steps, [this, &pending_reply](Status status,
                                                      std::span<const Outcome> outcomes) {
-    if (!pending_reply.simple) {
+    if (!pending_reply.simple || !pending_reply.is_write()) {
       const Plan& sent = pending_reply.request->plan;
       if (pending_reply.watches && status.ok())
         sent.watches->OnAnswer(sent.watch_round, sent.steps, outcomes);
@@ -418,6 +436,13 @@ void Pipeline::SendTransaction(PendingReply& pending_reply) {
     }
     OnOutcomes(pending_reply, status, outcomes);
   });
+}
+
+// The owner then takes of each value only what its step wants.
+void Pipeline::ReadByTransaction(PendingReply& read) {
+  store_.ActFor(party_);
+  if (origin_ != nullptr) origin_->lease_period = lease::kNoLeasePeriod;
+  SendTransaction(read);
 }
 
 void Pipeline::SendMultiGet(PendingReply& pending_reply) {
@@ -435,12 +460,11 @@ void Pipeline::SendMultiGet(PendingReply& pending_reply) {
       return OnAnswer(pending_reply, status,
                       [&](Writer) { pending_reply.reply = std::move(early).Finish(values); });
     }
-    // The whole values were too large, but the commands may want less of them.
-    if (status.code == Status::Code::kInvalid && !pending_reply.simple && !pending_reply.given_up &&
-        !refusing_ && WantsLessThanValues(pending_reply.request->plan)) {
-      store_.ActFor(party_);
-      if (origin_ != nullptr) origin_->lease_period = lease::kNoLeasePeriod;
-      return SendTransaction(pending_reply);
+    // The whole values were too large or denied, but the commands may want less of them.
+    if ((status.code == Status::Code::kInvalid || status.code == Status::Code::kDenied) &&
+        !pending_reply.simple && !pending_reply.given_up && !refusing_ &&
+        WantsLessThanValues(pending_reply.request->plan)) {
+      return ReadByTransaction(pending_reply);
     }
     absl::InlinedVector<Outcome, 16> outcomes;
     for (size_t i = 0; i < values.size(); ++i) {
@@ -506,8 +530,9 @@ void Pipeline::ReadFeed(PendingReply& pending_reply) {
   large_store_.ReadFeed(
       {asked.feed_cursor, asked.limit, wait_ms * 1ms},
       [this, &pending_reply, &asked, wait_ms](Status status, const FeedPage& page) {
+        const std::shared_ptr<io::Login>& login = pending_reply.request->plan.login;
         const wire::Denial denial =
-            asked.login ? wire::DenyRead(asked.login->user(), asked.bounds) : std::nullopt;
+            login ? wire::DenyRead(login->user(), asked.bounds) : std::nullopt;
         if (denial) status = {Status::Code::kDenied, *denial};
         const Instant now = loop_.now();
         if (page.cursor != asked.feed_cursor) {
@@ -543,7 +568,8 @@ void Pipeline::FindCursor(PendingReply& pending_reply) {
     start = std::max(start, key);
     ListPage(pending_reply);
   };
-  cursors_->Find(pending_reply.request->plan.scan->foreign_cursor, loop_, on_found);
+  const ScanPlan& asked = *pending_reply.request->plan.scan;
+  cursors_->Find(asked.foreign_cursor, asked.bounds, loop_, on_found);
 }
 
 void Pipeline::ListPage(PendingReply& pending_reply) {

@@ -141,6 +141,7 @@ class Pipeline {
   void SendGet(PendingReply& pending_reply, Store& store);
   void OnValue(PendingReply& read, const Store& store, Status status, Value value);
   void SendTransaction(PendingReply& pending_reply);
+  void ReadByTransaction(PendingReply& read);
   void SendMultiGet(PendingReply& pending_reply);
   void SendScan(PendingReply& pending_reply);
   void SendErase(PendingReply& pending_reply, std::string_view start);
