@@ -16,12 +16,15 @@ An outvoted copy [gives no peer its rows](bug-a-copy-known-to-differ-answers.md)
 So each copy stores its **origins**, the nodes that made its rows out of the log. A copy that is filled takes those of its source, and one that is repaired adds them. Only two copies without a common origin can outvote a third.
 A copy becomes its own origin once all its keys have been confirmed in turn. It starts that count again whenever it takes rows from a peer or gives some.
 
+A join had the same mistake: it takes the rows of any two copies that agree. It now first weighs the digests of all members, and seals the range only if some are confirmed. After the seal a tie could never end, as nobody can write.
+The first version also refused a join with one outvoted copy, which a scenario rightly expects to work. Two other scenarios joined a range whose only copies in reach were a source and its clone. They now have one confirmed first.
+
 ## Cost
 
 For one or two scrub periods after a move or a refill, a difference may be a tie. Those keys then cannot be read until they are written again. The same holds after the upgrade from 0.2, whose copies have no known origin.
 
-A join still takes the rows on which any two copies agree. So a wrong copy and its clone can pass a mistake on through a join, if no comparison has seen it yet.
+A join reads the range once more on each copy, and waits while only one witness answers.
 
 ## Tests
 
-`NoNewCopyIsFilledFromAnOutvotedOneEvenIfNoOtherCanBeReached` and `AWrongCopyAndItsCloneDoNotOutvoteTheRightOne` in `comparisons_test.cc`.
+`AJoinDoesNotTakeItsRowsFromAWrongCopyAndItsClone`, `NoNewCopyIsFilledFromAnOutvotedOneEvenIfNoOtherCanBeReached` and `AWrongCopyAndItsCloneDoNotOutvoteTheRightOne` in `comparisons_test.cc`.

@@ -51,6 +51,15 @@ void Joiner::ReadRows(Bounds rest, size_t page_count_max, std::string rows, OnRo
 }
 
 void Joiner::Try(rpc::ReplyTo to) {
+  if (agreement_ && !agreement_->ended()) {
+    return lane_.server.Fail(to, Code::kRetry, "it is being joined already");
+  }
+  agreement_.emplace(lane_, log_, [this, &server = lane_.server, to](bool agree) {
+    agree ? TryAgreed(to) : server.Fail(to, Code::kRetry, "its copies are not known to agree");
+  });
+}
+
+void Joiner::TryAgreed(rpc::ReplyTo to) {
   const auto on_rows = [this, &server = lane_.server, alive = lifetime_.watch(), to,
                         read_from = log_.commit()](std::optional<std::string> rows) {
     auto decide = [this, &server, alive, to, read_from,

@@ -2,6 +2,7 @@
 
 #include "compute/owner/expiry/replica_clocks.h"
 #include "compute/owner/reads/reads.h"
+#include "compute/owner/scrub/agreement_check.h"
 #include "compute/owner/takeover/agreed_rows.h"
 #include "compute/owner/takeover/search.h"
 
@@ -88,6 +89,7 @@ class Joiner {
   using OnRows = absl::AnyInvocable<void(std::optional<std::string>)>;
 
   void ReadRows(Bounds rest, size_t page_count_max, std::string rows, OnRows done);
+  void TryAgreed(rpc::ReplyTo to);
   std::string_view Obstacle(const std::optional<std::string>& rows, Position read_from) const;
   // `now` is a time that this range has reached, by its log or its clocks.
   void Seal(rpc::ReplyTo to, UnixMs now);
@@ -106,6 +108,7 @@ class Joiner {
   Neighbours& neighbours_;
   Listener& listener_;
   bool stepping_ = false;
+  std::optional<AgreementCheck> agreement_;
   std::optional<AgreedRows> sealed_rows_;
   std::optional<JoinPayload> join_payload_;
   // The epoch of the range below in which no recovery was found to have replaced this one.

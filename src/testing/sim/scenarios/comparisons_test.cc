@@ -33,8 +33,9 @@ void Fill(Scene& scene) {
   scene.Pass(200ms);
 }
 
-void Plant(Scene& scene, size_t node, std::string_view key, std::optional<std::string_view> value) {
-  replica::Contents& contents = *scene.memory(node).service()->Find(1)->contents();
+void Plant(Scene& scene, size_t node, std::string_view key, std::optional<std::string_view> value,
+           RangeId range = 1) {
+  replica::Contents& contents = *scene.memory(node).service()->Find(range)->contents();
   const pool::Block block = replica::HeapBlock(kKiB);
   char* const bytes = block->data();
   key = {bytes, key.copy(bytes, key.size())};
@@ -197,6 +198,28 @@ TEST_F(Scenario, AWrongCopyAndItsCloneDoNotOutvoteTheRightOne) {
   Plant(scene, 2, "key050", "wrong");
   scene.Pass(2 * kPeriod);
   EXPECT_EQ(StoredOn(scene, 2, "key050"), kRight);
+}
+
+TEST_F(Scenario, AJoinDoesNotTakeItsRowsFromAWrongCopyAndItsClone) {
+  Settings settings = WithSmallPages();
+  settings.owner.comparison_delay = 1h;
+  Scene scene(settings);
+  const RangeId upper = scene.Call(wire::Split{"key100"}).value().range.id;
+  Fill(scene);
+  Plant(scene, 0, "key150", "wrong", upper);
+  scene.Pass(2 * kPeriod);
+  scene.RestartOn(1, scene.memory(1).EmptyDisks());
+  scene.CutOff(scene.memory(1), scene.memory(2), 2 * kPeriod);
+  scene.Pass(3 * kPeriod);
+  ASSERT_EQ(StoredOn(scene, 1, "key150", upper), "wrong");
+  ASSERT_FALSE(scene.Call(wire::Join{upper}));
+  scene.StopCleanly(2);
+  ASSERT_FALSE(scene.Call(wire::Join{upper}));
+  scene.memory(2).Start();
+  scene.Put("key150", "again");
+  scene.Pass(1s);
+  EXPECT_TRUE(scene.Call(wire::Join{upper}));
+  EXPECT_EQ(scene.Get("key150"), "again");
 }
 
 }  // namespace
