@@ -24,9 +24,10 @@ When one returns, that lease period ends too, since TCP may now deliver old inpu
 | A lease period for each range | It would spare the other ranges two fences. But deadlines are extended for a whole lane, so each range would need its own calls. |
 
 **Cost.** When two replicas of any range are silent for 90 ms, every compute node and proxy is fenced, and again when they return. That costs each connection a `BUSY`, whatever its keys. With three memory nodes it was always so.
-A compute node makes 44 round trips a second to each memory node that holds copies, where it made them to three.
+A compute node makes 44 round trips a second to each memory node that holds copies, where it made them to three. So that cost now grows with both kinds of node.
+Four compute nodes and 24 memory nodes idled on 0.66 cores, where it was 0.27; one run each, on a crowded machine. Larger clusters were not measured.
 
 **What remains.** A node that reaches the replicas is not fenced when only its link to the client or to the owner fails; see [the abandoned write](bug-an-abandoned-write-lands-late.md).
 A node judges by the replicas that it has heard of, so a partition that begins just as a copy moves is judged by the earlier set.
 
-**Tests.** `tests/test_abandoned_writes.py`, the recorded `cut_off_with_memory_nodes`, and `src/testing/sim/scenarios/abandoned_writes_test.cc`, which tries every split of five memory nodes that leaves the owner its quorum.
+**Tests.** `tests/test_abandoned_writes.py`, the recorded `cut_off_with_memory_nodes`, and `src/testing/sim/scenarios/abandoned_writes_test.cc`, which tries every split of five memory nodes that leaves the owner its quorum. All three failed without the fix.

@@ -8,6 +8,8 @@ namespace {
 // A reading of this age shortens deadlines by 4 ms.
 constexpr Duration kReadingPeriod = 4s;
 constexpr Duration kConfirmationPoll = 250us;
+// With so many unanswered, half of the shortest lease is spent on the way.
+constexpr size_t kLaggingCallCount = 2;
 
 }  // namespace
 
@@ -41,7 +43,12 @@ void Deadlines::Extend(Link& link) {
   if (standing.lease_period == lease::kNoLeasePeriod) return;
   Lane& lane = lanes_[&link];
   const uint64_t deadline = lane.clock.DeadlineOf(standing);
-  if (deadline != lane.deadline_sent) Send(link, lane, standing.lease_period, deadline);
+  if (deadline == lane.deadline_sent) return;
+  if (lane.call_count >= kLaggingCallCount) {
+    if (!lane.bypass) lane.bypass = std::make_unique<Bypass>(loop_);
+    lane.bypass->Send(link.caller().endpoint(), {client_, standing.lease_period, deadline});
+  }
+  Send(link, lane, standing.lease_period, deadline);
 }
 
 void Deadlines::Doubt(Link& link) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/routing/link.h"
+#include "client/writes/bypass.h"
 #include "client/writes/lane_clock.h"
 
 namespace weir::client {
@@ -31,6 +32,7 @@ class Deadlines {
     Instant next_reading;
     uint64_t deadline_sent = 0;
     size_t call_count = 0;  // Unanswered.
+    std::unique_ptr<Bypass> bypass;
   };
 
   lease::LeasePeriods::Standing ReadStanding();
