@@ -50,7 +50,7 @@ So none was late, but with almost no margin. Which step makes the worst wait was
 ## What the tests show
 
 A quarter of the simulator's seeds run the real purge from some moment of the storm on. When it succeeds, all disks are searched for the values that had been replaced before it began.
-Unless the seed has snapshots or damage, it must also end. `tests/test_purge.py` searches real folders, and alone covers expired values.
+Unless the seed has damage, it must also end. `tests/test_purge.py` searches real folders, and alone covers expired values.
 
 | Rule removed | Of 600 seeds, failed |
 | --- | --- |

@@ -121,12 +121,14 @@ void Controller::Look() {
     if (planner_) spdlog::info("no longer the planner");
     shared_zones_.Set(0);
     irreplaceable_.Set(0);
+    feed_keeper_.reset();
     return planner_.reset();
   }
   if (!planner_) {
     spdlog::info("elected as the planner");
     options_.seed = thread_.loop().Random();
     planner_.emplace(options_);
+    feed_keeper_.emplace(thread_.loop());
     reach_ = Reach(options_.replace_after);
   }
   inventories_wanted_ = inventories_wanted_ || unsettled_ || watchful_;
@@ -160,6 +162,7 @@ void Controller::Decide(const Survey& survey) {
   for (const Plan::Split& split : plan.splits) Split(*state, split);
   for (const Joins::Join& join : plan.joins.joins) Join(join);
   Repair(plan.repairs);
+  feed_keeper_->Look(*state, survey);
   EndSettledRecoveryOrders(*state, survey);
   for (const Route& route : plan.routes_to_write) Publish(route);
   if (plan.shared_zone_count) shared_zones_.Set(static_cast<int64_t>(*plan.shared_zone_count));

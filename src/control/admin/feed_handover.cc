@@ -1,17 +1,11 @@
 #include "control/admin/feed_handover.h"
 
-#include <fmt/core.h>
-
-#include "common/base/check.h"
+#include "control/admin/console.h"
 
 namespace weir::control {
 namespace {
 
 using wire::LogExtent;
-
-constexpr Duration kStoringPatience = 20s;
-constexpr Duration kCopyTimeout = 10min;
-constexpr size_t kCopyCountMax = 4;  // At once. Each goes at the pace of its node's other copies.
 
 // The positions that one node has of each stream.
 class Coverage {
@@ -45,89 +39,85 @@ class Coverage {
   uint64_t size_ = 0;
 };
 
-class Handover {
- public:
-  Handover(const Access& access, const ClusterState& state)
-      : state_(state), loop_(io::EventLoop::Create(access.credentials)), client_(*loop_) {}
-
-  // With `await_all`, it first waits until the node has stored all that it keeps.
-  absl::Status List(const std::string& node, bool await_all, std::vector<LogExtent>& extents) {
-    const Instant deadline = Now() + kStoringPatience;
-    for (uint64_t after = 0;;) {
-      std::optional<absl::StatusOr<wire::ListLogFiles::Reply>> answer;
-      loop_->RefreshClock();
-      client_.Call(EndpointOf(node), wire::ListLogFiles{after}, [&](const auto& result) {
-        answer = result.reply;
-        if (!result.ok()) answer = Failure(node, result.detail);
-      });
-      while (!answer) loop_->Turn(1s);
-      WEIR_TRY(answer->status());
-      const wire::ListLogFiles::Reply& page = **answer;
-      if (await_all && page.has_unstored) {
-        if (Now() > deadline) return Failure(node, "it has yet to write some of it");
-        loop_->Turn(50ms);
-        continue;
-      }
-      if (page.extents.empty()) return absl::OkStatus();
-      extents.insert(extents.end(), page.extents.begin(), page.extents.end());
-      after = page.last;
-    }
-  }
-
-  // Returns how many files were left out, as damaged or for lack of room.
-  absl::StatusOr<size_t> Copy(const std::string& source, LogExtents plan) {
-    absl::Status outcome;
-    size_t left_out_count = 0;
-    std::set<std::string> busy;
-    while (true) {
-      for (auto& [node, extents] : plan) {
-        if (!outcome.ok() || busy.size() == kCopyCountMax) break;
-        if (extents.empty() || !busy.insert(node).second) continue;
-        const auto done = [&, node = node](const auto& result) {
-          busy.erase(node);
-          if (result.code == rpc::Code::kDamaged || result.code == rpc::Code::kTooLarge) {
-            ++left_out_count;
-          } else if (!result.ok() && result.code != rpc::Code::kExpired) {
-            outcome = Failure(node, result.detail);
-          }
-        };
-        client_.Call(EndpointOf(node),
-                     wire::CopyLogFile{extents.back(), source, EndpointOf(source).address}, done,
-                     kCopyTimeout);
-        extents.pop_back();
-      }
-      if (busy.empty()) break;
-      loop_->Turn(1s);
-    }
-    WEIR_TRY(outcome);
-    return left_out_count;
-  }
-
- private:
-  io::Endpoint EndpointOf(const std::string& node) const {
-    return NodeClient::EndpointOf(state_.members.at(node));
-  }
-  static absl::Status Failure(const std::string& node, std::string_view why) {
-    return absl::UnavailableError(fmt::format(
-        "the change feed's log is not yet handed over, as {} failed: {}; run the command again",
-        node, why));
-  }
-
-  const ClusterState& state_;
-  const std::unique_ptr<io::EventLoop> loop_;
-  NodeClient client_;
-};
-
-}  // namespace
-
-LogExtents PlanFeedHandover(const std::vector<LogExtent>& leaving, const LogExtents& others) {
+std::map<std::string, Coverage> CoverageOf(const LogExtents& files) {
   std::map<std::string, Coverage> nodes;
-  for (const auto& [node, extents] : others) {
+  for (const auto& [node, extents] : files) {
     Coverage& coverage = nodes[node];
     for (const LogExtent& extent : extents) coverage.Add(extent);
   }
-  LogExtents plan;
-  for (const LogExtent& extent : leaving) {
+  return nodes;
+}
+
+struct Listing {
+  NodeClient& nodes;
+  absl::AnyInvocable<void(FeedLogs)> done;
+  FeedLogs logs;
+  size_t unanswered_count = 1;
+
+  void CountDown() {
+    if (--unanswered_count == 0) done(std::move(logs));
+  }
+};
+
+void ListPages(const std::shared_ptr<Listing>& listing, const io::Endpoint& endpoint,
+               LogExtents& group, uint64_t after) {
+  listing->nodes.Call(endpoint, wire::ListLogFiles{after}, [=, &group](const auto& result) {
+    const wire::ListLogFiles::Reply& page = result.reply;
+    if (!result.ok()) {
+      group.erase(endpoint.node);
+      listing->logs.silent.insert(endpoint.node);
+      return listing->CountDown();
+    }
+    if (page.has_unstored) listing->logs.storing.insert(endpoint.node);
+    std::ranges::copy(page.extents, std::back_inserter(group[endpoint.node]));
+    page.extents.empty() ? listing->CountDown() : ListPages(listing, endpoint, group, page.last);
+  });
+}
+
+}  // namespace
+
+size_t FeedLogs::CountOwed(const std::string& node) const {
+  const auto files = draining.find(node);
+  if (files == draining.end()) return 1;
+  size_t count = storing.count(node);
+  const std::map<std::string, Coverage> others = CoverageOf(staying);
+  for (const LogExtent& extent : files->second) {
+    const size_t holder_count = std::ranges::count_if(
+        others, [&](const auto& other) { return other.second.Missing(extent) == 0; });
+    count += holder_count < wire::kReplicaCount ? 1 : 0;
+  }
+  return count;
+}
+
+void ListFeedLogs(NodeClient& nodes, const ClusterState& state, const Survey& survey,
+                  absl::AnyInvocable<void(FeedLogs)> done) {
+  const auto listing = std::make_shared<Listing>(Listing{nodes, std::move(done)});
+  FeedLogs& logs = listing->logs;
+  for (const auto& [name, member] : state.members) {
+    if (member.role != Role::kMemory || member.lost) continue;
+    if (survey.inventories.contains(name) && !survey.Answers(name)) {
+      logs.silent.insert(name);
+      continue;
+    }
+    ++listing->unanswered_count;
+    ListPages(listing, NodeClient::EndpointOf(member),
+              state.IsDraining(name) ? logs.draining : logs.staying, /*after=*/0);
+  }
+  listing->CountDown();
+}
+
+FeedLogs ListFeedLogs(Console& console) {
+  std::optional<FeedLogs> logs;
+  console.loop().RefreshClock();
+  ListFeedLogs(console.node_client(), console.state(), console.survey(),
+               [&](FeedLogs listed) { logs = std::move(listed); });
+  while (!logs) console.loop().Turn(1s);
+  return *std::move(logs);
+}
+
+FeedCopies PlanFeedHandover(const LogExtents& sources, const LogExtents& staying) {
+  std::map<std::string, Coverage> nodes = CoverageOf(staying);
+  const auto choose = [&](const LogExtent& extent) {
     size_t holder_count = 0;
     auto best = nodes.end();
     std::pair<uint64_t, uint64_t> best_rank;
@@ -136,35 +126,18 @@ LogExtents PlanFeedHandover(const std::vector<LogExtent>& leaving, const LogExte
       holder_count += rank.first == 0 ? 1 : 0;
       if (rank.first > 0 && rank > best_rank) std::tie(best, best_rank) = std::pair(it, rank);
     }
-    if (holder_count >= wire::kReplicaCount || best == nodes.end()) continue;
-    best->second.Add(extent);
-    plan[best->first].push_back(extent);
+    return holder_count < wire::kReplicaCount ? best : nodes.end();
+  };
+  FeedCopies plan;
+  for (const auto& [source, extents] : sources) {
+    for (const LogExtent& extent : extents) {
+      for (auto node = choose(extent); node != nodes.end(); node = choose(extent)) {
+        node->second.Add(extent);
+        plan[node->first].push_back({source, extent});
+      }
+    }
   }
   return plan;
-}
-
-absl::Status HandOverFeedLog(const Access& access, const Console& console, const std::string& node,
-                             Tell tell) {
-  Handover handover(access, console.state());
-  std::vector<LogExtent> leaving;
-  WEIR_TRY(handover.List(node, /*await_all=*/true, leaving));
-  if (leaving.empty()) return absl::OkStatus();
-  tell("Handing over the log that it keeps for the change feed.");
-  // Each round adds one copy, and the other two may be on nodes that are being drained as well.
-  for (size_t round = 0; round < wire::kReplicaCount; ++round) {
-    LogExtents others;
-    for (const auto& [name, answer] : console.survey().inventories) {
-      if (!answer.reply || console.state().IsDraining(name)) continue;
-      WEIR_TRY(handover.List(name, /*await_all=*/false, others[name]));
-    }
-    const absl::StatusOr<size_t> left_out = handover.Copy(node, PlanFeedHandover(leaving, others));
-    WEIR_TRY(left_out.status());
-    if (*left_out > 0 && round + 1 == wire::kReplicaCount) {
-      tell(fmt::format("{} of its files were damaged or found no room, and have fewer copies now.",
-                       *left_out));
-    }
-  }
-  return absl::OkStatus();
 }
 
 }  // namespace weir::control

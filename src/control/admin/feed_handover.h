@@ -1,19 +1,42 @@
 #pragma once
 
-#include "control/admin/progress.h"
+#include "control/view/node_client.h"
 #include "protocol/wire/feed_calls.h"
 
 namespace weir::control {
 
-// By the name of the memory node that has them, or is to get them.
+// By the name of the memory node that has them.
 using LogExtents = std::map<std::string, std::vector<wire::LogExtent>>;
 
-// Gives each of the leaving files that fewer than three of the `others` cover to the one of them
-// that has least of it, and then has least in all.
-LogExtents PlanFeedHandover(const std::vector<wire::LogExtent>& leaving, const LogExtents& others);
+// The files in which the memory nodes keep the log for the change feed.
+struct FeedLogs {
+  LogExtents staying;
+  LogExtents draining;
+  std::set<std::string> silent;
+  std::set<std::string> storing;  // More of their files are about to be written.
 
-// Has other memory nodes copy the log that this one keeps for the change feed. It holds no replica.
-absl::Status HandOverFeedLog(const Access& access, const Console& console, const std::string& node,
-                             Tell tell);
+  // How many files of a draining node have yet to be handed over. At least 1 if that is not known.
+  size_t CountOwed(const std::string& node) const;
+};
+
+// Asks all that are not lost, except those that the survey found silent. `done` may run at once.
+void ListFeedLogs(NodeClient& nodes, const ClusterState& state, const Survey& survey,
+                  absl::AnyInvocable<void(FeedLogs)> done);
+
+class Console;
+FeedLogs ListFeedLogs(Console& console);
+
+struct FeedCopy {
+  std::string source;
+  wire::LogExtent extent;
+
+  bool operator==(const FeedCopy&) const = default;
+};
+// By the node that is to make them.
+using FeedCopies = std::map<std::string, std::vector<FeedCopy>>;
+
+// Gives each file of the `sources` to as many `staying` nodes as it takes for three to cover it:
+// to those that have least of it, and then least in all.
+FeedCopies PlanFeedHandover(const LogExtents& sources, const LogExtents& staying);
 
 }  // namespace weir::control

@@ -7,9 +7,11 @@ namespace {
 
 TEST(FeedHandoverTest, AFileGoesToTheNodeThatHasLeastOfIt) {
   const wire::LogExtent file{1, 100, 200};
-  const LogExtents others = {
-      {"a", {{1, 0, 300}}}, {"b", {{1, 150, 300}}}, {"c", {{1, 0, 100}, {2, 0, 9000}}}};
-  EXPECT_EQ(PlanFeedHandover({file}, others), (LogExtents{{"c", {file}}}));
+  const LogExtents others = {{"a", {{1, 0, 300}}},
+                             {"b", {{1, 150, 300}}},
+                             {"c", {{1, 0, 100}, {2, 0, 9000}}},
+                             {"d", {file}}};
+  EXPECT_EQ(PlanFeedHandover({{"z", {file}}}, others), (FeedCopies{{"c", {{"z", file}}}}));
 }
 
 TEST(FeedHandoverTest, OneThatThreeNodesCoverInOtherPiecesIsNotCopied) {
@@ -17,13 +19,20 @@ TEST(FeedHandoverTest, OneThatThreeNodesCoverInOtherPiecesIsNotCopied) {
                              {"b", {{1, 150, 300}, {1, 100, 150}}},
                              {"c", {{1, 0, 120}, {1, 180, 200}, {1, 110, 190}}},
                              {"d", {}}};
-  EXPECT_EQ(PlanFeedHandover({{1, 100, 200}}, others), LogExtents());
-  EXPECT_EQ(PlanFeedHandover({{1, 100, 201}}, others), (LogExtents{{"d", {{1, 100, 201}}}}));
+  const wire::LogExtent covered{1, 100, 200};
+  const wire::LogExtent longer{1, 100, 201};
+  EXPECT_EQ(PlanFeedHandover({{"z", {covered}}}, others), FeedCopies());
+  EXPECT_EQ(PlanFeedHandover({{"z", {longer}}}, others), (FeedCopies{{"d", {{"z", longer}}}}));
+
+  const FeedLogs logs{.staying = others, .draining = {{"y", {covered}}, {"z", {covered, longer}}}};
+  EXPECT_EQ(logs.CountOwed("y"), 0);
+  EXPECT_EQ(logs.CountOwed("z"), 1);
+  EXPECT_EQ(logs.CountOwed("silent"), 1);
 }
 
 TEST(FeedHandoverTest, FilesAreSpreadEvenly) {
-  const LogExtents plan = PlanFeedHandover({{1, 0, 10}, {2, 0, 10}}, {{"a", {}}, {"b", {}}});
-  EXPECT_EQ(plan.size(), 2);
+  const LogExtents empty = {{"a", {}}, {"b", {}}, {"c", {}}, {"d", {}}, {"e", {}}, {"f", {}}};
+  EXPECT_EQ(PlanFeedHandover({{"z", {{1, 0, 10}, {2, 0, 10}}}}, empty).size(), 6);
 }
 
 }  // namespace

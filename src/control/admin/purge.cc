@@ -16,6 +16,47 @@ constexpr uint64_t kRandomIdBits = (1 << 24) - 1;
 
 }  // namespace
 
+bool RecoveryWatch::Sees(const ClusterState& state, const ClusterView& cluster_view) {
+  for (const auto& [bounds, epoch] : state.recovery_orders.epochs()) {
+    if (epoch != 0 && !keys_.Intersect({bounds.first, bounds.second}).empty()) return true;
+  }
+  const bool is_first = !highest_;
+  for (const RangeView& view : cluster_view.ranges) {
+    if (is_first) highest_ = std::max(highest_.value_or(0), view.route.epoch);
+    const Bounds keys = view.bounds().Intersect(keys_);
+    if (keys.empty()) continue;
+    const auto is_reopened = [&](const Route& closed) {
+      return RecoveredBetween(closed.epoch, view.route.epoch) &&
+             !closed.range.bounds.Intersect(keys).empty();
+    };
+    if (RecoveredBetween(*highest_, view.route.epoch) || std::ranges::any_of(closed_, is_reopened))
+      return true;
+    if (view.HasQuorum()) {
+      std::erase_if(closed_, [&](const Route& closed) {
+        return closed.range.id == view.id() && closed.range.bounds == view.bounds();
+      });
+    } else if (is_first) {
+      closed_.push_back(view.route);
+    }
+  }
+  return false;
+}
+
+std::optional<std::string> PurgePatience::Judge(const std::vector<Purge::Wait>& waits,
+                                                Instant now) {
+  const Instant before = std::exchange(judged_at_, now);
+  for (const auto& [cause, working, snapshot] : waits) {
+    if (working) continue;
+    Tally& tally = tallies_.try_emplace(cause, Tally{.seen_at = now}).first->second;
+    if (std::exchange(tally.seen_at, now) == before) tally.length += now - before;
+    if (tally.length >= patience_) return cause;
+  }
+  // A node names one cause at a time, so one that is missing from a few rounds may still be there.
+  std::erase_if(tallies_,
+                [&](const auto& entry) { return entry.second.seen_at + patience_ < now; });
+  return std::nullopt;
+}
+
 Purge::Purge(io::Loop& loop, NodeClient& nodes, Bounds keys)
     : loop_(loop),
       nodes_(nodes),
@@ -39,7 +80,7 @@ void Purge::Call(const io::Endpoint& endpoint, const Request& request, std::stri
 }
 
 void Purge::Step(const ClusterState& state, const ClusterView& cluster_view, Done done) {
-  if (ShowsRecovery(cluster_view)) return done({.recovered = true});
+  if (recovery_watch_.Sees(state, cluster_view)) return done({.recovered = true});
   done_ = std::move(done);
   bounds_.clear();
   unanswered_ = 1;
@@ -57,15 +98,6 @@ void Purge::End(const ClusterState& state, Done done) {
          [](const auto& /*reply*/) {});
   }
   OnAnswer();
-}
-
-bool Purge::ShowsRecovery(const ClusterView& cluster_view) {
-  Epoch highest = 0;
-  for (const RangeView& view : cluster_view.ranges) {
-    if (!view.bounds().Intersect(keys_).empty()) highest = std::max(highest, view.route.epoch);
-  }
-  if (!first_epoch_) first_epoch_ = highest;
-  return RecoveredBetween(*first_epoch_, highest);
 }
 
 // A range that is split off in the last step has a clean retry table, and needs only a position.
@@ -106,7 +138,8 @@ void Purge::AskMemoryNodes(const ClusterState& state, const ClusterView& cluster
     const auto on_reply = [this, node = name](const wire::Purge::Reply& reply) {
       answers_[node] = reply.clean;
       if (reply.clean != 0) return;
-      std::string& cause = waits_.emplace_back(node + " " + reply.waits_for, reply.working).cause;
+      std::string& cause =
+          waits_.emplace_back(node + " " + reply.waits_for, reply.working, reply.snapshot).cause;
       if (reply.snapshot == 0) return;
       cause += "; let the open snapshot end, or send: SNAPSHOT CLOSE " +
                client::SnapshotId{reply.snapshot}.Text();
@@ -165,32 +198,30 @@ absl::Status PurgeKeys(const Access& access, const Bounds& keys, Duration patien
     return *std::move(round);
   };
 
-  Purge::Round round;
-  std::vector<Purge::Wait> last_waits;
-  Instant told_at = Now();
-  for (Instant moved_at = Now(); !round.complete && Now() <= moved_at + patience;) {
-    if (!round.waits.empty()) console.Pause(kRoundPause);
+  PurgePatience waits(patience);
+  std::optional<std::string> failure;
+  for (Instant told_at = Now(); !failure;) {
     WEIR_TRY(console.Refresh());
-    round = await([&](Purge::Done done) {
+    const Purge::Round round = await([&](Purge::Done done) {
       purge.Step(console.state(), console.cluster_view(), std::move(done));
     });
+    if (round.complete) break;
     if (round.recovered) {
-      round.waits = {{"a recovery may have brought deleted keys back, so first delete them again"}};
-      break;
+      failure = "a recovery may have brought deleted keys back, so first delete them again";
+    } else if (round.waits.empty()) {
+      failure = waits.Judge({{"the ranges keep changing"}}, Now());
+    } else {
+      failure = waits.Judge(round.waits, Now());
+      if (Now() >= told_at + kTellPeriod) {
+        told_at = Now();
+        tell("Waiting: " + round.waits.front().cause);
+      }
+      console.Pause(kRoundPause);
     }
-    if (round.waits.empty()) continue;
-    const Purge::Wait& first = round.waits.front();
-    if (first.working || round.waits != last_waits) moved_at = Now();
-    last_waits = round.waits;
-    if (Now() < told_at + kTellPeriod) continue;
-    told_at = Now();
-    tell("Waiting: " + first.cause);
   }
   await([&](Purge::Done done) { purge.End(console.state(), std::move(done)); });
-  if (!round.complete) {
-    return absl::UnavailableError(
-        "the purge is not complete, and must be run again: " +
-        (round.waits.empty() ? "the ranges keep changing" : round.waits.front().cause));
+  if (failure) {
+    return absl::UnavailableError("the purge is not complete, and must be run again: " + *failure);
   }
   tell(fmt::format("Purged the keys {}.", Describe(keys)));
   for (const auto& [name, member] : console.state().members) {

@@ -7,6 +7,23 @@
 
 namespace weir::control {
 
+// Tells from looks at the cluster whether a recovery may have reopened some of an interval's keys
+// since the first. A leap in their epoch does not show that by itself, as a join hands them the
+// epoch of the range below. And all ranges that one plan reopens get the same leap.
+class RecoveryWatch {
+ public:
+  explicit RecoveryWatch(Bounds keys) : keys_(std::move(keys)) {}
+
+  bool Sees(const ClusterState& state, const ClusterView& cluster_view);
+
+ private:
+  const Bounds keys_;
+  // Of all ranges at the first look. Any later plan leaps above it.
+  std::optional<Epoch> highest_;
+  // The keys' ranges that have had no quorum since then, so that an earlier plan may name them.
+  std::vector<Route> closed_;
+};
+
 // Rids all disks of the values in an interval that were dead when it began. It takes three steps,
 // each of which covers all ranges: a node's journal is shared, and a split copies a retry table.
 //
@@ -20,10 +37,9 @@ namespace weir::control {
 class Purge {
  public:
   struct Wait {
-    std::string cause;     // A sentence without its full stop.
-    bool working = false;  // It ends by itself, however long it takes.
-
-    bool operator==(const Wait&) const = default;
+    std::string cause;      // A sentence without its full stop.
+    bool working = false;   // It ends by itself, however long it takes.
+    uint64_t snapshot = 0;  // One that is in the way.
   };
   struct Round {
     bool complete = false;
@@ -45,7 +61,6 @@ class Purge {
   template <class Request, class OnReply>
   void Call(const io::Endpoint& endpoint, const Request& request, std::string subject,
             const OnReply& on_reply);
-  bool ShowsRecovery(const ClusterView& cluster_view);
   void AskOwners(const ClusterView& cluster_view);
   void AskMemoryNodes(const ClusterState& state, const ClusterView& cluster_view);
   void OnAnswer();
@@ -59,7 +74,7 @@ class Purge {
   Stage stage_ = Stage::kFinding;
   uint64_t number_ = 0;  // The result of the first step.
   Instant forget_at_;
-  std::optional<Epoch> first_epoch_;  // The highest in the first round.
+  RecoveryWatch recovery_watch_{keys_};
   std::map<RangeId, wire::Stamp> marks_;
 
   // Of the round under way.
@@ -72,7 +87,26 @@ class Purge {
   Lifetime lifetime_;
 };
 
-// Blocks until the purge is complete. It fails once nothing has moved for `patience`.
+// Times each of a purge's waits by itself, so that work elsewhere hides none that lasts.
+class PurgePatience {
+ public:
+  explicit PurgePatience(Duration patience) : patience_(patience) {}
+
+  // Takes a round's waits, and returns a cause that has held the purge up for too long, if any.
+  std::optional<std::string> Judge(const std::vector<Purge::Wait>& waits, Instant now);
+
+ private:
+  struct Tally {
+    Duration length{};  // Between the rounds in a row that had it.
+    Instant seen_at;
+  };
+
+  const Duration patience_;
+  Instant judged_at_;
+  std::map<std::string, Tally> tallies_;  // By cause.
+};
+
+// Blocks until the purge is complete. It fails once one cause has held it up for `patience`.
 absl::Status PurgeKeys(const Access& access, const Bounds& keys, Duration patience, Tell tell);
 
 }  // namespace weir::control

@@ -27,6 +27,7 @@ struct NodeStatus {
   bool refuses = false;  // It runs, but with another version or other credentials.
   bool cut_off = false;  // See wire::Report.
   bool draining = false;
+  bool owes_feed_log = false;  // It is draining, and has yet to hand that over.
   size_t ranges = 0;           // That it serves, or holds a replica of.
   size_t links = 0;            // The most memory nodes that one of its lanes writes to.
   std::optional<Rates> rates;  // Of a compute node that has answered twice.
@@ -41,6 +42,8 @@ struct NodeStatus {
   bool full = false;  // Its disk or its pool refuses puts.
   uint64_t debt_bytes = 0;
   uint64_t memtables = 0;  // The most that one of its ranges has unflushed.
+
+  bool drained() const { return up && draining && ranges == 0 && !owes_feed_log; }
 };
 
 struct RangeStatus {

@@ -12,6 +12,7 @@ json NodeJson(const NodeStatus& node) {
   value.update({{"up", node.up},
                 {"lost", node.member.lost},
                 {"draining", node.draining},
+                {"drained", node.drained()},
                 {"ranges", node.ranges}});
   if (node.member.role == Role::kMemory) {
     value.update({{"pool_bytes_used", node.pool_bytes_used},

@@ -126,7 +126,7 @@ std::string StateOf(const NodeStatus& node, const ClusterStatus& status) {
   if (node.refuses) return "NO ACCESS";
   if (!node.up) return node.member.lost ? "lost" : "DOWN";
   if (node.full) return "FULL";
-  if (node.draining) return node.ranges > 0 ? "draining" : "drained";
+  if (node.draining) return node.drained() ? "drained" : "draining";
   return node.member.name == status.planner ? "up, planner" : "up";
 }
 

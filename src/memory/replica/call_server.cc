@@ -134,7 +134,7 @@ CallServer::CallServer(Node& node, io::Loop& loop)
   Offer<wire::Purge>();
   OfferWithTicket<wire::Digest, wire::JudgeRows, wire::NoteComparison>();
   server_.Handle<wire::ReadClock>([this](ReplyTo to, const wire::ReadClock& /*request*/) {
-    server_.Reply(to, wire::ReadClock::Reply{loop_.WallTime()});
+    server_.Reply(to, steady_time_.Read());
   });
   OfferWithTicket<wire::Sync, wire::Advance, wire::Discard, wire::Grant, wire::ReadRows,
                   wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile, wire::CountClears>();
@@ -592,7 +592,8 @@ void CallServer::Handle(ReplyTo to, const wire::FetchCheckpoint& request, Replic
     return server_.Fail(to, Code::kDamaged, "the source is waiting for its own repair");
   }
   server_.Reply(to, wire::FetchCheckpoint::Reply{node_.engine->Describe(*saved->files), note.state,
-                                                 std::move(damaged), replica.credence()});
+                                                 std::move(damaged), replica.credence(),
+                                                 replica.purge_progress().export_cleaned_by});
 }
 
 void CallServer::Handle(ReplyTo to, const wire::FetchFile& request, Replica& replica) {

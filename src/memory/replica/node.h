@@ -11,6 +11,7 @@
 #include "common/io/disk/recycling_disk.h"
 #include "memory/journal/journal.h"
 #include "memory/replica/feed/log_archive.h"
+#include "memory/replica/maintenance/import_watch.h"
 #include "memory/replica/restart/disk_id_file.h"
 #include "memory/replica/restart/mark_archive.h"
 #include "memory/replica/restart/receipts.h"
@@ -101,8 +102,8 @@ class Node {
   std::atomic<uint64_t> spool_bytes = 0;                 // On disk. See LogSpool.
   std::atomic<uint64_t> outvoted_count = 0;
   // For a purge.
-  std::atomic<uint64_t> imports_begun = 0;
-  std::atomic<uint64_t> imports_ended = 0;
+  ImportWatch imports;
+  std::atomic<bool> refuses_feed_files = false;
   std::atomic<journal::Offset> journal_wanted_from = 0;
   std::atomic<bool> drops_spares = false;
   std::atomic<bool> rewrite_lacks_room = false;

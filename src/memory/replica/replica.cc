@@ -398,6 +398,7 @@ const Checkpoints::Saved* Replica::Export(Instant now, bool may_begin) {
   if (may_begin && (!exported_ || exported_->mark.position < contents_->tail().start() ||
                     !node_.engine->DamagedFiles(*exported_->files).empty())) {
     exported_ = checkpoints_.saved();
+    purge_progress_.export_cleaned_by = save_pending() ? 0 : purge_progress_.cleaned_by();
   }
   if (!exported_) return nullptr;
   if (may_begin) exported_log_from_ = exported_->mark.position;

@@ -120,6 +120,7 @@ class Replica {
 
   // For the Purger.
   PurgeProgress& purge_progress() { return purge_progress_; }
+  const store::FileSet* merge_inputs() const { return merge_inputs_.get(); }
   bool save_pending() const { return checkpoints_.save_pending(); }
   std::optional<Position> saved_position() const {
     return checkpoints_.saved() ? std::optional(checkpoints_.saved()->mark.position) : std::nullopt;
@@ -297,7 +298,7 @@ class Replica {
   Position flushed_before_ = 0;  // Without that one.
   Position flush_wanted_ = 0;
   bool flushing_ = false;
-  bool merging_ = false;
+  std::shared_ptr<const store::FileSet> merge_inputs_;  // The files at the running merge's start.
   bool resting_ = false;
   ReclaimPolicy reclaim_policy_;
   std::optional<Checkpoints::Saved> exported_;

@@ -151,7 +151,7 @@ Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end, uint6
                                                  [&] { return contents_->tree().SampleHidden(); }),
                 .can_flush = !flushing_ && !stats.runs_full,
                 .flushing = flushing_ || checkpoints_.save_pending(),
-                .can_merge = !merging_,
+                .can_merge = !merge_inputs_,
                 .can_rebuild = stats.damaged && CanRebuild()};
   // Each range has its own limit, so that those written evenly do not all flush at once.
   const uint64_t lag_max = journal_lag_max / 64 * (40 + (node_.seed ^ id_) % 16);
@@ -237,20 +237,20 @@ void Replica::AbandonFlush() {
 
 Replica::Work Replica::BeginMerge(bool sweep) {
   if (!contents_) return {};
-  merging_ = true;
   store::Tree& tree = contents_->tree();
+  merge_inputs_ = tree.Files();
   return {sweep ? tree.PlanSweep() : tree.PlanMerge(), generation_};
 }
 
 Replica::Work Replica::BeginRewrite() {
   if (!contents_ || purge_progress_.stage != PurgeStage::kRewriteDue) return {};
-  merging_ = true;
+  merge_inputs_ = contents_->tree().Files();
   purge_progress_.stage = PurgeStage::kRewriting;
   return {contents_->tree().PlanRewrite(), generation_};
 }
 
 void Replica::EndMerge(Work work) {
-  merging_ = false;
+  merge_inputs_.reset();
   if (purge_progress_.stage == PurgeStage::kRewriting) {
     purge_progress_.stage = work.job ? PurgeStage::kClean : PurgeStage::kPreparing;
   }
@@ -296,7 +296,8 @@ bool Replica::FlushTo(Position position) {
 }
 
 bool Replica::CanRebuild() {
-  if (!contents_ || !failure_.empty() || merging_ || !checkpoints_.files_position()) return false;
+  if (!contents_ || !failure_.empty() || merge_inputs_ || !checkpoints_.files_position())
+    return false;
   const store::TreeStats stats = contents_->tree().Stats();
   return stats.damaged && !stats.rebuilt_at;
 }

@@ -221,8 +221,9 @@ struct Advance {
 struct ReadClock {
   static constexpr ReplicaCall kType = ReplicaCall::kReadClock;
   struct Reply {
-    Fixed64 wall_time;  // In nanoseconds since 1970.
-    WEIR_FIELDS(wall_time)
+    Fixed64 wall_time;    // In nanoseconds since 1970.
+    Fixed64 steady_time;  // The same, but it follows a leap of that clock only slowly.
+    WEIR_FIELDS(wall_time, steady_time)
   };
   WEIR_FIELDS()
 };
@@ -309,7 +310,8 @@ struct FetchCheckpoint {
     std::string state;  // The log::RangeState that goes with the files.
     std::vector<uint64_t> damaged_files;
     Credence credence;
-    WEIR_FIELDS(listing, state, damaged_files, credence)
+    Fixed64 cleaned_by;  // The id of a purge under way that has cleaned it; or 0.
+    WEIR_FIELDS(listing, state, damaged_files, credence, cleaned_by)
   };
 
   Ticket ticket;

@@ -177,12 +177,14 @@ class Simulation {
     });
   }
 
-  // A snapshot may stay open, and this planner never frees the files of a lost checkpoint. Clients
-  // get 30 s by the operator's clock, which may be slow.
+  // This planner never frees the files of a lost checkpoint. Clients get 30 s by the operator's
+  // clock, which may be slow.
   void AwaitPurge() {
-    if (settings_.requests[static_cast<size_t>(Request::kSnapshot)] > 0 ||
-        settings_.actions[static_cast<size_t>(Action::kDamageFile)] > 0)
-      return;
+    if (settings_.actions[static_cast<size_t>(Action::kDamageFile)] > 0) return;
+    if (!purge_.waits_for().empty()) {
+      recorder_.LetSnapshotsEnd();
+      purge_.CloseSnapshots();
+    }
     for (const Duration end = world_.now() + 2 * wire::Write::kHorizonLag;
          !over() && !purge_.waits_for().empty() && world_.now() < end;) {
       world_.RunUntil(world_.now() + 100ms);

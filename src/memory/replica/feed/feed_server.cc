@@ -68,8 +68,10 @@ void FeedServer::Serve(rpc::ReplyTo to, const wire::CopyLogFile& request) {
   if (static_cast<double>(archive.disk_bytes() + file.size()) > context_.node.disk_for_puts) {
     return server_.Fail(to, Code::kTooLarge, "the disk has no room for it");
   }
+  // Or else the nodes would keep giving each other what they have just removed.
+  if (context_.node.refuses_feed_files) return server_.Fail(to, Code::kBusy, "it is amid a purge");
   const std::optional<LogArchive::PieceId> piece = archive.BeginCopy(file);
-  if (!piece) return server_.Fail(to, Code::kBusy, "another command has had it copy the same file");
+  if (!piece) return server_.Fail(to, Code::kBusy, "it has been told to copy that file before");
   copies_.try_emplace(
       *piece, context_, request, *piece, [this, to, piece](Code code, std::string_view detail) {
         code == Code::kOk ? server_.Reply(to, rpc::Done{}) : server_.Fail(to, code, detail);

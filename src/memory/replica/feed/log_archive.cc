@@ -134,24 +134,21 @@ absl::StatusOr<Changes> LogArchive::Read(const wire::ReadFeed& read) {
   return FindChanges(read, {&run, 1});
 }
 
-bool LogArchive::HasOnlyOpenPieces() {
+std::vector<LogArchive::PieceId> LogArchive::EndedPieces() {
   const std::lock_guard lock(mutex_);
-  return disk_bytes_ == 0 && closed_.empty();
+  std::vector<PieceId> ended;
+  for (const auto& [id, piece] : pieces_) {
+    if (piece.phase != Phase::kOpen) ended.push_back(id);
+  }
+  return ended;
 }
 
-LogArchive::PieceId LogArchive::Mark() {
-  const std::lock_guard lock(mutex_);
-  return next_id_;
-}
-
-absl::Status LogArchive::Purge(const Bounds& keys, PieceId mark) {
+absl::Status LogArchive::Purge(const Bounds& keys, const std::vector<PieceId>& ended) {
   absl::Status result;
-  for (PieceId id = 0;;) {
+  for (const PieceId id : ended) {
     std::unique_lock lock(mutex_);
-    auto found = pieces_.upper_bound(id);
-    if (found == pieces_.end() || found->first >= mark) return result;
-    id = found->first;
-    if (found->second.phase == Phase::kOpen) continue;
+    auto found = pieces_.find(id);
+    if (found == pieces_.end()) continue;
     Bounds named = found->second.keys;
     if (const LogFile file = found->second.file; found->second.phase == Phase::kStored) {
       lock.unlock();
@@ -172,6 +169,7 @@ absl::Status LogArchive::Purge(const Bounds& keys, PieceId mark) {
       result = absl::UnavailableError("a file of the change feed is being written or removed");
     }
   }
+  return result;
 }
 
 wire::ListLogFiles::Reply LogArchive::List(PieceId after) {

@@ -49,12 +49,11 @@ class LogArchive {
   // there.
   absl::StatusOr<Changes> Read(const wire::ReadFeed& read);
 
-  bool HasOnlyOpenPieces();
-  // The pieces that were begun before this call have lower ids.
-  PieceId Mark();
-  // Removes the pieces below the mark that may name some of these keys, except for open ones. It
-  // blocks. Unavailable if one is being written or removed, and the call must be repeated.
-  absl::Status Purge(const Bounds& keys, PieceId mark);
+  // All that are not open, and so will get no more records.
+  std::vector<PieceId> EndedPieces();
+  // Removes those of them that may name some of these keys. It blocks. Unavailable if one is being
+  // written or removed, and the call must be repeated.
+  absl::Status Purge(const Bounds& keys, const std::vector<PieceId>& ended);
 
   wire::ListLogFiles::Reply List(PieceId after);
   // For a peer's file. EndWrite() must follow. Nothing if the node has it, or is getting it.

@@ -107,21 +107,21 @@ TEST_F(LogArchiveTest, APurgeOfAnyKeysTakesAJoinWhoseRetryTableHoldsAValue) {
     recorder.OnApplied(log::Record::Close(bytes, kRange, {}, log::Kind::kJoin, {}), HeapBlock(1),
                        state);
     recorder.Stop();
-    ASSERT_TRUE(archive_->Purge({"a", "b"}, archive_->Mark()).ok());
-    EXPECT_EQ(archive_->HasOnlyOpenPieces(), !value.empty());
-    ASSERT_TRUE(archive_->Purge({}, archive_->Mark()).ok());
+    ASSERT_TRUE(archive_->Purge({"a", "b"}, archive_->EndedPieces()).ok());
+    EXPECT_EQ(archive_->EndedPieces().empty(), !value.empty());
+    ASSERT_TRUE(archive_->Purge({}, archive_->EndedPieces()).ok());
   }
 }
 
-TEST_F(LogArchiveTest, APurgeSparesOtherKeysAndLaterPieces) {
+TEST_F(LogArchiveTest, APurgeSparesOtherKeysAndThePiecesThatWereOpen) {
   const Position purged = Put("a", "v");
   Store({"a", "b"});
   const Position other = Put("c", "v");
   Store({"c", std::string(kKeySizeMax, 'd')});
-  const LogArchive::PieceId mark = piece_;
+  const std::vector<LogArchive::PieceId> ended = archive_->EndedPieces();
   const Position later = Put("a", "v");
   Store({"a", "b"});
-  ASSERT_TRUE(archive_->Purge({"", "c"}, mark).ok());
+  ASSERT_TRUE(archive_->Purge({"", "c"}, ended).ok());
   EXPECT_THAT((std::vector{Read(purged), Read(other), Read(later)}),
               testing::ElementsAre("NOT_FOUND", "c", "a"));
   EXPECT_EQ(disk_.List()->size(), 2);

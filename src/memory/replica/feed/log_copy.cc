@@ -14,7 +14,7 @@ LogCopy::LogCopy(JobContext& context, wire::CopyLogFile request, LogArchive::Pie
       done_(std::move(done)),
       draft_(context.node.files_disk, {request_.extent}),
       next_step_(context) {
-  ++context_.node.imports_begun;  // It may bring back what a purge has removed.
+  context_.node.imports.Begin(/*cleaned_by=*/0);  // It may bring back what a purge has removed.
   Fetch();
 }
 
@@ -58,7 +58,7 @@ void LogCopy::Abandon(Code code, std::string detail) {
 
 void LogCopy::End(Code code, std::string_view detail) {
   context_.node.log_archive.EndWrite(piece_, /*stored=*/code == Code::kOk);
-  ++context_.node.imports_ended;
+  context_.node.imports.End(/*cleaned_by=*/0);
   context_.node.wake_job_scheduler();
   std::exchange(done_, nullptr)(code, detail);
 }

@@ -5,7 +5,7 @@
 namespace weir::replica {
 
 // How far a purge has come with one copy. It starts again whenever the copy takes in a peer's
-// files or rows.
+// files or rows, unless the same purge has cleaned those.
 struct PurgeProgress {
   enum class Stage : uint8_t { kPreparing, kRewriteDue, kRewriting, kClean };
 
@@ -13,6 +13,9 @@ struct PurgeProgress {
   Position target = 0;  // What was dead at this position is to go.
   Stage stage = Stage::kPreparing;
   bool flush_booked = false;
+  uint64_t export_cleaned_by = 0;  // The same as below, for the checkpoint that peers are given.
+
+  uint64_t cleaned_by() const { return stage == Stage::kClean ? purge : 0; }
 };
 
 }  // namespace weir::replica

@@ -19,6 +19,7 @@ constexpr uint64_t kFlushBytesPerSecond = 32 * kMiB;
 constexpr uint64_t kFlushSizeMin = 256 * kKiB;  // What a flush costs at least, for its syncs.
 constexpr uint64_t kJournalStepSize = kMiB;
 constexpr Duration kFeedGrace = 10s;
+constexpr std::string_view kKeptForReader = "keeps old values for a reader";
 
 Counter purges("weir_replica_purges_total", "Times that a purge has cleaned this node's disks");
 
@@ -27,6 +28,19 @@ bool HasKeysOf(const store::FileSet& files, const Bounds& keys) {
     return std::ranges::any_of(run->files(),
                                [&](const auto& file) { return file->Overlaps(keys); });
   });
+}
+
+uint64_t SnapshotInTheWay(Replica& replica) {
+  for (const log::Pin& pin : replica.contents()->state().pins) {
+    if (pin.position < replica.purge_progress().target) return pin.snapshot;
+  }
+  return 0;
+}
+
+std::string Describe(Replica& replica, const std::string& cause) {
+  if (replica.contents() == nullptr) return cause;
+  return fmt::format("has a copy of the range from {} that {}",
+                     Printable(replica.contents()->state().range.bounds.start), cause);
 }
 
 // Sorted files, and unfinished checkpoints and files of the feed. What a failed save has left of
@@ -80,7 +94,8 @@ wire::Purge::Reply Purger::Serve(const wire::Purge& request) {
 
 void Purger::End() {
   purge_ = {};
-  feed_mark_ = 0;
+  feed_pieces_.reset();
+  node_.refuses_feed_files = false;
   timer_.Cancel();
   stage_ = Stage::kCopies;
   node_.drops_spares = false;
@@ -104,33 +119,24 @@ void Purger::Look() {
 }
 
 std::optional<Purger::Reply> Purger::CleanCopies() {
-  // In this order, so that none that is under way is missed.
-  const uint64_t imports_ended = node_.imports_ended;
   std::optional<std::string> obstacle;
   uint64_t snapshot = 0;
   size_t due_count = 0;
   bool rewriting = false;
   for (Replica* replica : node_.All()) {
     const std::lock_guard lock(*replica);
-    if (std::optional<std::string> cause = Advance(*replica); cause && !obstacle) {
-      obstacle = std::move(cause);
-      if (const Contents* contents = replica->contents()) {
-        obstacle = fmt::format("has a copy of the range from {} that {}",
-                               Printable(contents->state().range.bounds.start), *obstacle);
-        for (const log::Pin& pin : contents->state().pins) {
-          if (pin.position < replica->purge_progress().target) snapshot = pin.snapshot;
-        }
-      }
+    if (const std::optional<std::string> cause = Advance(*replica); cause && snapshot == 0) {
+      // That one lasts, so those that come and go must not hide it.
+      if (*cause == kKeptForReader) snapshot = SnapshotInTheWay(*replica);
+      if (!obstacle || snapshot != 0) obstacle = Describe(*replica, *cause);
     }
     const CopyStage stage = replica->purge_progress().stage;
     rewriting = rewriting || stage == CopyStage::kRewriting;
     due_count += stage == CopyStage::kRewriteDue || stage == CopyStage::kRewriting ? 1 : 0;
   }
-  const uint64_t imports_begun = node_.imports_begun;
-  if (std::exchange(imports_begun_, imports_begun) != imports_begun) {
-    stage_ = Stage::kCopies;
-    feed_mark_ = 0;
-  }
+  const ImportWatch::News imports = node_.imports.Take(purge_.id);
+  importing_ = imports.under_way;
+  if (imports.unclean) feed_pieces_.reset();
 
   std::optional<Reply> wait;
   if (obstacle) {
@@ -141,7 +147,7 @@ std::optional<Purger::Reply> Purger::CleanCopies() {
                 fmt::format("has {} {} to rewrite{}", due_count, due_count == 1 ? "copy" : "copies",
                             has_room ? "" : ", and too little room on its disk"),
             .working = has_room};
-  } else if (imports_begun != imports_ended) {
+  } else if (imports.unclean) {
     wait = {.waits_for = "is copying a range from another node", .working = true};
   } else if (!node_.engine->LostRanges().empty()) {
     wait = {.waits_for = "keeps the files of a lost checkpoint"};
@@ -154,11 +160,14 @@ std::optional<std::string> Purger::Advance(Replica& replica) {
   if (!replica.failure().empty()) return "has failed: " + replica.failure();
   Contents* contents = replica.contents();
   if (contents == nullptr) {
-    return replica.save_pending() ? std::optional("is freeing a copy") : std::nullopt;
+    // After the first step, what is freed was clean.
+    const bool waits = replica.save_pending() && stage_ == Stage::kCopies;
+    return waits ? std::optional("is freeing a copy") : std::nullopt;
   }
   PurgeProgress& progress = replica.purge_progress();
   if (progress.purge != purge_.id) {
     stage_ = Stage::kCopies;
+    feed_pieces_.reset();
     replica.Absorb();
     const std::optional<Position> mark = ReachedMark(*contents);
     if (!mark) return "has yet to catch up or to be freed";
@@ -174,14 +183,17 @@ std::optional<std::string> Purger::Advance(Replica& replica) {
     if (progress.flush_booked) replica.FlushTo(progress.target);
     return "has yet to be flushed";
   }
-  if (!HasKeysOf(*contents->tree().Files(), purge_.keys)) {
+  // A flush drops dead files even if a merge is reading them, which then writes their values again.
+  const store::FileSet* merged = replica.merge_inputs();
+  if (!HasKeysOf(*contents->tree().Files(), purge_.keys) &&
+      (merged == nullptr || !HasKeysOf(*merged, purge_.keys))) {
     progress.stage = CopyStage::kClean;
     return std::nullopt;
   }
   if (stats.lowest_readable < progress.target &&
       !contents->state().range.bounds.Intersect(purge_.keys).empty()) {
     replica.Absorb();  // A copy that serves no reads learns of the floor late.
-    return "keeps old values for a reader";
+    return std::string(kKeptForReader);
   }
   progress.stage = CopyStage::kRewriteDue;
   return std::nullopt;
@@ -207,10 +219,10 @@ std::optional<Position> Purger::ReachedMark(const Contents& contents) const {
 
 std::optional<Purger::Reply> Purger::EraseFeedLog() {
   LogArchive& archive = node_.log_archive;
-  if (feed_mark_ == 0) {
-    feed_mark_ = archive.Mark();
-    feed_due_ =
-        archive.HasOnlyOpenPieces() ? std::nullopt : std::optional(loop_.now() + kFeedGrace);
+  if (!feed_pieces_) {
+    node_.refuses_feed_files = true;
+    feed_pieces_ = archive.EndedPieces();
+    feed_due_ = feed_pieces_->empty() ? std::nullopt : std::optional(loop_.now() + kFeedGrace);
   }
   if (!feed_due_) return std::nullopt;
   if (loop_.now() < *feed_due_) {
@@ -219,7 +231,9 @@ std::optional<Purger::Reply> Purger::EraseFeedLog() {
   if (offloader_.size() == 0) {
     offloader_.Run(
         node_.environment.mergers,
-        [&archive, keys = purge_.keys, mark = feed_mark_] { return archive.Purge(keys, mark); },
+        [&archive, keys = purge_.keys, pieces = *feed_pieces_] {
+          return archive.Purge(keys, pieces);
+        },
         [this, due = feed_due_](const absl::Status& status) {
           if (status.ok() && due == feed_due_) feed_due_.reset();
         });
@@ -271,7 +285,8 @@ std::optional<Purger::Reply> Purger::AwaitOldFiles() {
   return Reply{.waits_for = old_files_ && !old_files_->empty()
                                 ? fmt::format("has {} old files to remove, such as {}",
                                               old_files_->size(), *old_files_->begin())
-                                : "is listing its files"};
+                                : "is listing its files",
+               .working = importing_};  // No copy uses an import's files yet.
 }
 
 void Purger::ListFiles() {

@@ -11,14 +11,15 @@ namespace weir::replica {
 // Rids a node's disks of an interval's dead values. It runs on the job scheduler's loop.
 //
 //   1. Each copy applies its log up to the mark and saves a checkpoint. If one of its files has
-//      keys of the interval, even outside its bounds, it waits for older reads to end and then
-//      rewrites them all.
+//      keys of the interval, even outside its bounds, or one that a running merge reads, it waits
+//      for older reads to end and then rewrites them all.
 //   2. The log that is kept of those keys for the change feed goes, once its readers have had
 //      some seconds to get past it.
 //   3. The journal leaves and removes all its files. Copies are flushed as that needs.
 //   4. The folder is listed until each file that was there is gone, or is in use by a clean copy.
 //
-// A copy that is not clean, at any time, sends it back to the first step.
+// A copy that is not clean, at any time, sends it back to the first step. One that is filled from a
+// clean checkpoint of a peer is clean.
 class Purger {
  public:
   Purger(Node& node, io::Loop& loop) : node_(node), loop_(loop) {}
@@ -50,9 +51,10 @@ class Purger {
   Instant asked_at_;
   Stage stage_ = Stage::kCopies;
   uint64_t attempt_ = 0;  // Random, and new at each end of the first step.
-  uint64_t imports_begun_ = 0;
-  // The archive's pieces below this may hold dead values. 0 until the copies are first clean.
-  LogArchive::PieceId feed_mark_ = 0;
+  bool importing_ = false;
+  // The archive's pieces that may hold dead values, once the copies are clean. Those that were open
+  // then had begun after the marks.
+  std::optional<std::vector<LogArchive::PieceId>> feed_pieces_;
   std::optional<Instant> feed_due_;  // Until those are gone.
   journal::Offset journal_end_ = 0;
   Instant flushes_booked_until_;

@@ -158,7 +158,6 @@ void CatchUp::FetchCheckpoint() {
     return Finish(Code::kBusy, "other copies go first");
   }
   ++import_count_;
-  ++context_.node.imports_begun;
   importing_ = true;
   outrun_ = replica_.freshly_replaced();
   Ask(wire::FetchCheckpoint{sync_.source.value_or(wire::Source{}).ticket, Gone(), sync_.sole_copy},
@@ -177,6 +176,7 @@ void CatchUp::FetchCheckpoint() {
           context_.node.wake_job_scheduler();  // An idle node does not measure its room.
           return Finish(Code::kBusy, "the disk is full");
         }
+        context_.node.imports.Begin(cleaned_by_.emplace(reply.cleaned_by));
         imported_state_ = std::move(*state);
         imported_credence_ = reply.credence;
         import_ = std::move(*import);
@@ -283,7 +283,14 @@ void CatchUp::FinishImport() {
             // might be left with a single copy.
             if (old != nullptr) replica_.Absorb({.commit = sync_.keep});
             imports.Add();
+            const bool stays_clean = old == nullptr
+                                         ? !replica_.save_pending()
+                                         : replica_.purge_progress().cleaned_by() == cleaned_by_;
             replica_.Replace(std::move(imported_state_), std::move(*files));
+            if (stays_clean && *cleaned_by_ != 0) {
+              replica_.purge_progress() = {.purge = *cleaned_by_,
+                                           .stage = PurgeProgress::Stage::kClean};
+            }
             replica_.ReplaceCredence(imported_credence_);
             sync_.keep = replica_.contents()->applied();
             sync_.start_over = false;
@@ -304,7 +311,7 @@ void CatchUp::FailImport(const absl::Status& status) {
 }
 
 void CatchUp::EndImport() {
-  if (importing_) ++context_.node.imports_ended;
+  if (cleaned_by_) context_.node.imports.End(*std::exchange(cleaned_by_, std::nullopt));
   if (std::exchange(importing_, false)) --import_count_;
   import_.reset();
   spool_.reset();

@@ -62,7 +62,8 @@ class CatchUp {
   Replica& replica_;
   wire::Sync sync_;
   Done done_;
-  bool importing_ = false;  // Until the spool has been emptied too.
+  bool importing_ = false;              // Until the spool has been emptied too.
+  std::optional<uint64_t> cleaned_by_;  // While the node's ImportWatch knows of the import.
   // The last checkpoint was too old by the time that it had been copied. At that pace all would be.
   bool outrun_ = false;
   // The owner keeps less log than the source can, so an import is followed past the target, until

@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "client/reads/snapshot_id.h"
+#include "client/router.h"
 #include "common/base/counter.h"
 
 namespace weir::sim {
@@ -81,6 +83,9 @@ void PurgingOperator::Step() {
     if (round.recovered) return waits_for_.clear();
     waits_for_ = round.waits.empty() ? "its next round" : round.waits.front().cause;
     world().Note("the purge waits: {}", waits_for_);
+    for (const control::Purge::Wait& wait : round.waits) {
+      if (closes_snapshots_ && wait.snapshot != 0) Close(wait.snapshot);
+    }
     timer_.After(round.waits.empty() ? 0ms : world().calm() ? 250ms : settings_.survey_period);
   };
   node_client_.TakeSurvey(
@@ -89,6 +94,15 @@ void PurgingOperator::Step() {
         if (!std::exchange(has_stepped_, true) && recorder_.has_loss()) dead_.clear();
         purge_->Step(state_, control::ClusterView::Draw(state_, survey), on_round);
       });
+}
+
+void PurgingOperator::Close(uint64_t snapshot) {
+  if (store_ == nullptr) {
+    std::vector<std::string> addresses(cluster_.computes.size());
+    std::ranges::transform(cluster_.computes, addresses.begin(), &ComputeNode::name);
+    store_ = client::MakeRouter(loop_, addresses);
+  }
+  store_->CloseSnapshot(client::SnapshotId{snapshot}.Text(), [](Status /*ignored*/) {});
 }
 
 void PurgingOperator::SearchDisks() {

@@ -17,12 +17,15 @@ class PurgingOperator final : public Node {
   ~PurgingOperator() { process_->Stop(); }
 
   void BeginAfter(Duration delay);
+  // From now on it closes the snapshots that the purge names, as its message advises.
+  void CloseSnapshots() { closes_snapshots_ = true; }
   // What the purge waits for; empty if there is none under way.
   const std::string& waits_for() const { return waits_for_; }
 
  private:
   void Begin();
   void Step();
+  void Close(uint64_t snapshot);
   void SearchDisks();
 
   Cluster& cluster_;
@@ -35,6 +38,8 @@ class PurgingOperator final : public Node {
   std::optional<control::Purge> purge_;
   std::set<ValueId> dead_;
   bool has_stepped_ = false;
+  bool closes_snapshots_ = false;
+  std::unique_ptr<Store> store_;
   std::vector<uint64_t> boot_ids_;  // At the start of the round. A restart may bring an old disk.
   std::string waits_for_;
   io::Timer timer_{loop_, [this] { Step(); }};

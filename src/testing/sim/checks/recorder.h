@@ -47,6 +47,11 @@ class Recorder {
 
   Recorder(World& world, std::vector<std::string> keys);
 
+  // Those that are open now, as an operator may close them.
+  void LetSnapshotsEnd() {
+    for (Snapshot& snapshot : snapshots_) snapshot.end = {};
+  }
+
   ValueId NewValue(size_t size);
   // kNoValue once the tally has had that many.
   ValueId NewAddition(KeyId tally, int count_max);
