@@ -11,3 +11,5 @@
 **Cost.** If the node does have the changes and returns later, the base was not needed.
 
 **Test.** `test_a_dead_node_that_may_have_the_changes_does_not_stop_a_backup`.
+
+That rule [caused a bug of its own](bug-a-cut-off-share-gives-up-a-kept-feed.md).

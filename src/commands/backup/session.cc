@@ -181,6 +181,7 @@ absl::StatusOr<bool> Session::ReadFeed(client::FeedCursor cursor, const client::
   };
   Instant progressed_at = Now();
   uint64_t points_then = point_count();
+  bool has_reached_all = false;
   for (Retries retries(target_, worker_pool_); !caught_up;) {
     WEIR_TRY(worker_pool_.status());
     Await([&] {
@@ -190,13 +191,18 @@ absl::StatusOr<bool> Session::ReadFeed(client::FeedCursor cursor, const client::
           .Start();
     });
     WEIR_TRY(saved);
+    const bool is_stalled = Now() >= progressed_at + kStalledFeedTime &&
+                            point_count() >= points_then + kStalledFeedPointCount;
     if (code_ == Code::kOk) {
       retries.OnProgress();
       progressed_at = Now();
       points_then = point_count();
+      has_reached_all = false;
+    } else if (is_stalled && !std::exchange(has_reached_all, true)) {
+      // Other shares may have taken those points while this one was cut off.
+      WEIR_TRY(OpenFeed().status());
     } else if (code_ == Code::kExpired || code_ == Code::kDamaged || code_ == Code::kInvalid ||
-               (Now() >= progressed_at + kStalledFeedTime &&
-                point_count() >= points_then + kStalledFeedPointCount)) {
+               is_stalled) {
       spdlog::warn("cannot read the changes from key {}: {}", Printable(cursor.interval().start),
                    message_);
       return false;

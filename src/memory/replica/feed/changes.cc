@@ -30,6 +30,11 @@ class ChangeFinder {
       found_.next.mark = *mark != 0 ? *mark : record.end().checksum.value;
       if (position() == read_.to) return Step::kStop;
     }
+    if (const auto& until = read_.until; until && until->stream == found_.next.stream &&
+                                         position() < until->position &&
+                                         until->position < record.end().position) {
+      return Step::kOtherHistory;
+    }
     found_.next.mark = record.end().checksum;
     found_.checksum = 0;
     if (record.kind() == log::Kind::kSeal) {
