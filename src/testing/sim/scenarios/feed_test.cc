@@ -323,6 +323,19 @@ TEST_F(Scenario, AFeedsCursorOfAnotherHistoryExpiresWhereverTheLogEnds) {
   }
 }
 
+TEST_F(Scenario, AnUntilOfAnotherHistoryExpiresAlsoInsideARecord) {
+  Scene scene(SettingsOf(3));
+  Feed common(scene);
+  ColdCopy copy(scene);
+  copy.PutBack();
+  scene.Put("undone", std::string(500, 'v'));
+  const Feed undone(scene);
+  copy.PutBack();
+  scene.Put("later", std::string(5000, 'v'));
+  EXPECT_EQ(common.CatchUp(undone.cursor), Code::kExpired);
+  EXPECT_THAT(common.keys, testing::IsEmpty());
+}
+
 TEST_F(Scenario, AFeedThatHasPassedItsUntilAndThenSplitsGivesNoChange) {
   Scene scene(SettingsOf(3));
   Feed feed(scene, {.start = "x"});
