@@ -362,7 +362,8 @@ std::optional<Position> CallServer::PrepareRead(ReplyTo to, const wire::ReadPoin
 
 template <class Read, class MakeReply>
 void CallServer::ReadFromDisk(const ReadGate::Read& at_gate, Read read, MakeReply reply) {
-  auto begin = [this, to = at_gate.to, read = std::move(read), reply](ReadGate::Pass pass) mutable {
+  auto begin = [this, to = at_gate.to, read = std::move(read),
+                reply = std::move(reply)](ReadGate::Pass pass) mutable {
     Offload(to, std::move(read),
             [reply, pass = std::move(pass)](const auto& result) { return reply(result); });
   };
