@@ -40,10 +40,10 @@ void NodeClock::Ask() {
   const auto on_answer = [this, asked = all_.Now(),
                           own_wall_time = Duration(loop_.WallTime())](const auto& result) {
     asking_since_.reset();
-    const Fixed64 wall = result.reply.wall_time;
-    if (result.ok() && wall <= kTimeMax) {
+    const auto [wall, steady] = result.reply;
+    if (result.ok() && wall <= kTimeMax && steady <= kTimeMax) {
       failed_at_.reset();
-      answer_ = {{Duration(wall.value), Duration(wall.value)}, asked, own_wall_time};
+      answer_ = {{Duration(wall.value), Duration(steady.value)}, asked, own_wall_time};
       AskSince(wanted_);
     } else {
       failed_at_ = loop_.now();

@@ -76,6 +76,10 @@ void RestartTwoWithClocksOffBy(Scene& scene, Duration error) {
   }
 }
 
+wire::OwnedRange ReportOnFirst(Scene& scene) {
+  return scene.Call(wire::Report{}).value().ranges.at(0);
+}
+
 TEST_F(Scenario, AMachineWithTheOwnerAndAReplicaHasOneVoteOnTheTime) {
   for (const Duration absence : {Duration(8ms), Duration(5s)}) {
     Scene scene(3);
@@ -144,6 +148,39 @@ TEST_F(Scenario, AMendedClockKeepsNoWrongVote) {
   for (int count = 0; count < 40; ++count, scene.Pass(100ms)) ASSERT_EQ(scene.Get("k"), "v");
 }
 
+TEST_F(Scenario, ClocksThatLeapTogetherCostAKeyNoMoreThanTheLeapHasLasted) {
+  for (const size_t wrong_count : {2, 3}) {
+    for (const Duration error : {Duration(1000h), Duration(-1000h)}) {
+      SCOPED_TRACE(fmt::format("{} {}", wrong_count, error / 1h));
+      Scene scene(3);
+      const auto set_clocks = [&](Duration offset) {
+        for (size_t i = 0; i < wrong_count; ++i) scene.memory(i).host().wall_offset = offset;
+      };
+      scene.Pass(2min);
+      ASSERT_EQ(scene.Write({Expiring("before", "v", 25s)}), Code::kOk);
+      set_clocks(error);
+      scene.Pass(2s);
+      ASSERT_EQ(scene.Write({Expiring("during", "v", 30s)}), Code::kOk);
+      scene.Pass(8s);
+      EXPECT_EQ(scene.Get("before"), "v");
+      EXPECT_EQ(ReportOnFirst(scene).time_lag_ms > UnixMs{999h / 1ms}, error > 0s);
+      set_clocks(0s);
+      scene.Pass(14s);
+      EXPECT_EQ(scene.Get("before"), "v");
+      EXPECT_EQ(scene.Get("during"), "v");
+      ExpectLifeOf(scene, 2s);
+      EXPECT_EQ(scene.Get("before"), "no value");
+    }
+  }
+}
+
+TEST_F(Scenario, ExpiryCatchesUpWithALeapThatStays) {
+  Scene scene(3);
+  for (const size_t index : {0, 1, 2}) scene.memory(index).host().wall_offset = 20s;
+  scene.Pass(22s);
+  ExpectLifeOf(scene, 100ms);
+}
+
 TEST_F(Scenario, ARangeWhoseTimeIsAheadSaysSoAndHarmsNoLaterKey) {
   Scene scene(3);
   const Route upper = scene.Call(wire::Split{"m"}).value();
@@ -164,6 +201,7 @@ TEST_F(Scenario, ARangeWhoseTimeIsAheadSaysSoAndHarmsNoLaterKey) {
   EXPECT_EQ(scene.Write({put}), Code::kOk);
   ASSERT_EQ(scene.Write({Expiring("b", "v", 1h)}), Code::kOk);
   EXPECT_EQ(scene.Get("b"), "v");
+  EXPECT_GT(ReportOnFirst(scene).time_lead_ms, UnixMs{999h / 1ms});
 
   ASSERT_EQ(scene.Write({Expiring("x", "v", 720h)}), Code::kOk);
   EXPECT_FALSE(scene.Call(wire::Join{upper.range.id}));
