@@ -145,6 +145,14 @@ groups:
           summary: "The certificate in {{ $labels.flag }} of {{ $labels.instance }} has under 14 days left."
           action: Renew it, as docs/security.md describes.
 
+      - alert: WeirFileRefused
+        expr: weir_refused_files > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has refused a changed file with credentials, and runs on the old one."
+          action: Mend the file that its log names, and do not restart it before.
+
       - alert: WeirBackupBehind
         # A backup that has stopped shows as WeirNodeDown. A lag below 0 means a wrong clock.
         expr: abs(weir_backup_lag_seconds) > 10

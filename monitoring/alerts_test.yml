@@ -260,6 +260,19 @@ tests:
         exp_samples:
           - {labels: '{instance="bad"}', value: 1}
 
+  - name: WeirFileRefused
+    interval: 15s
+    input_series:
+      - series: weir_refused_files{instance="bad"}
+        values: 1x9
+      - series: weir_refused_files{instance="mended"}
+        values: 1 1 0x7
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate, severity) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{instance="bad"}', value: 1}
+
   - name: WeirBackupBehind
     interval: 15s
     input_series:

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import json
 import subprocess
 
 import pytest
@@ -131,6 +132,53 @@ def test_a_writer_learns_sizes_but_compares_no_deadline(cluster, way):
         assert is_denied(client, "EXPIRE audit:{8}a 7200 LT")
         assert is_denied(client, "GETRANGE audit:{8}a 0 1")
         assert client.persist("audit:{8}a")
+
+
+@pytest.mark.parametrize("way", ["compute-0", "owners"])
+def test_another_users_cursor_shows_no_key(cluster, way):
+    cursor, keys = cluster.patient().scan(0, "s*", 1)
+    assert cursor and keys == [b"secret"]
+    with connect(cluster, way, "trips") as client:
+        with pytest.raises(redis.exceptions.NoPermissionError) as refusal:
+            client.scan(cursor)
+        assert "secret" not in str(refusal.value)
+        assert client.scan(cursor, "rate:*") == (0, [])
+        cursor, _ = cluster.patient().scan(0, "rate:*", 1)
+        assert client.scan(cursor, "rate:*") == (0, [b"rate:9"])
+
+
+def test_a_denied_close_leaves_the_part_that_its_user_may_read(cluster):
+    snapshot = cluster.patient().execute_command("SNAPSHOT", "OPEN", "rate:", "t").decode()
+    with connect(cluster, "owners", "trips") as client:
+        assert client.get("rate:1") == b"1"
+        assert is_denied(client, f"SNAPSHOT CLOSE {snapshot}")
+        assert is_denied(client, "SNAPSHOT OPEN rate: t")
+    rows = cluster.patient().execute_command("RANGE", "rate:", "rate:5", "AT", snapshot)
+    assert rows == [b"rate:1", b"1"]
+
+
+def test_the_status_names_each_node_that_refuses_a_changed_file(cluster):
+    def named(fault):
+        status = json.loads(weir("status", "--json", "--dir", cluster.dir, "--secret-file", copy,
+                                 check=False).stdout)
+        names = {one["cause"].split()[0] for one in status["problems"] if fault in one["cause"]}
+        assert not (names and status["complete"])
+        return names
+
+    computes, memories = ({node["name"] for node in cluster.nodes(role)}
+                          for role in ("compute", "memory"))
+    secret = cluster.credential("secret")
+    save(copy := cluster.users.with_name("secret"), secret)
+    save(cluster.tls / "secret", f"{secret}\n# also: old")
+    save(cluster.users, "user trips on >of-trips -@dangerous")
+    try:
+        wait_until(lambda: named("--users-file (line 1: word 5") == computes)
+        wait_until(lambda: named("secret: line 2") == computes | memories)
+        wait_until(lambda: cluster.metrics("proxy-0")["weir_refused_files"] == 1)
+    finally:
+        save(cluster.tls / "secret", secret)
+        replace(cluster, USERS, "read the changed --users-file")
+    wait_until(lambda: not named("has refused"))
 
 
 def test_a_waiting_feed_read_ends_with_its_users_rights(cluster):

@@ -1,5 +1,7 @@
 #include "client/reads/lasting_snapshot.h"
 
+#include "protocol/wire/snapshot_number.h"
+
 namespace weir::client {
 
 static_assert(kSnapshotTtlMax == wire::Pin::kTtlMax);
@@ -23,7 +25,8 @@ void Opening::Start() {
 
 void Opening::OnSnapshot(Status status) {
   if (!status.ok()) return End(status);
-  id_.number = reads_.loop().Random() | 1;
+  id_.salt = reads_.loop().Random() | 1;
+  id_.number = wire::SnapshotNumber(id_.salt, id_.interval);
   pins_.Reset();
   for (const Snapshot::Part& part : snapshot_.parts()) {
     pins_.Cover(

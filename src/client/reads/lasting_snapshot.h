@@ -42,7 +42,9 @@ class Closing final : public Reads::Job {
  public:
   Closing(Reads& reads, SnapshotId id, Allowance& allowance, CloseCallback done);
 
-  void Start() { unpins_.Cover(id_.interval, {.snapshot = id_.number}); }
+  void Start() {
+    unpins_.Cover(id_.interval, {.snapshot = id_.number, .whole = id_.interval, .salt = id_.salt});
+  }
 
  private:
   void End();

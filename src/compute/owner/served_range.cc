@@ -5,6 +5,7 @@
 #include "common/base/counter.h"
 #include "common/base/lists.h"
 #include "compute/owner/takeover/joiner.h"
+#include "protocol/wire/snapshot_number.h"
 
 namespace weir::owner {
 namespace {
@@ -279,7 +280,10 @@ void ServedRange::Serve(rpc::ReplyTo to, const wire::Pin& request) {
 }
 
 void ServedRange::Serve(rpc::ReplyTo to, const wire::Unpin& request) {
-  wire::Unpin::Reply reply{log_.range().bounds, pins_.Remove(request.snapshot)};
+  const log::Pin* pin = log_.state().FindPin(request.snapshot);
+  const bool is_whole = wire::MayBeIntervalOf(request.snapshot, request.salt, request.whole) &&
+                        (pin == nullptr || request.whole.Intersect(pin->bounds) == pin->bounds);
+  wire::Unpin::Reply reply{log_.range().bounds, is_whole && pins_.Remove(request.snapshot)};
   const Code otherwise = reply.found ? Code::kUncertain : Code::kRetry;
   log_.appended() > log_.commit() ? ReplyOnceCommitted(to, std::move(reply), otherwise)
                                   : ReplyOnceConfirmed(to, std::move(reply));

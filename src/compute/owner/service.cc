@@ -6,6 +6,7 @@
 #include <set>
 
 #include "common/base/counter.h"
+#include "common/io/security/refused_file.h"
 #include "compute/owner/feed/lane_poll.h"
 #include "compute/owner/gauges.h"
 #include "compute/owner/reads/lane_holds.h"
@@ -443,7 +444,11 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
 
   void Handle(Requester to, const wire::Cursor& request) {
     if (RefuseIfLong(to, request.key, kBoundSizeMax)) return;
-    const std::string key = request.key.empty() ? cursors_.Use(request.cursor).value_or("") : "";
+    if (RefuseIfLong(to, request.interval)) return;
+    std::string key = request.key.empty() ? cursors_.Use(request.cursor).value_or("") : "";
+    if (const auto& [start, end] = request.interval;
+        !key.empty() && !request.interval.Contains(key))
+      key = key < start ? start : end;
     if (!request.key.empty()) cursors_.Keep(request.cursor, std::string(request.key));
     lane_.server.Reply(to, wire::Cursor::Reply{key});
   }
@@ -460,6 +465,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
         .cut_off = lane_.lease_holder.lease_periods().HasLongLapsed(lane_.loop.now())};
     for (auto& [id, claim] : claims_) reply.ranges.push_back(claim.Report());
     standbys_.Annotate(reply);
+    reply.refused_files = io::RefusedFile::All();
     reply.round_trip_us = MedianRoundTrip() / 1us;
     reply.busy_percent = static_cast<uint32_t>(100 * lane_.loop.busy_share());
     reply.behind_for_us = lane_.loop.behind_for() / 1us;

@@ -32,6 +32,21 @@ Denial Deny(const io::User& user, const wire::Get& get) {
   return get.presence_only ? wire::DenyPresence(user, get.key) : wire::DenyRead(user, get.key);
 }
 
+Denial Deny(const io::User& user, const wire::Unpin& unpin) {
+  return unpin.whole.Contains(unpin.key) ? wire::DenyRead(user, unpin.whole) : DenyCall(user);
+}
+
+// Only dumps renew their snapshots, which have all keys.
+Denial Deny(const io::User& user, const wire::Renew& /*renew*/) {
+  return wire::DenyRead(user, Bounds());
+}
+
+Denial Deny(const io::User& user, const wire::Cursor& cursor) {
+  if (!cursor.key.empty()) return wire::DenyRead(user, cursor.key);
+  // An empty interval needs no right, but its bounds would be compared with the key.
+  return cursor.interval.empty() ? DenyCall(user) : wire::DenyRead(user, cursor.interval);
+}
+
 template <class Request>
 Denial Deny(const io::User& user, const Request& read) {
   if constexpr (requires { read.interval; }) {
@@ -67,17 +82,19 @@ Denial Deny(const io::User& user, OwnerCall type, std::string_view fields) {
       return DenyAs<wire::PollFeed>(user, fields);
     case OwnerCall::kReadFeed:
       return DenyAs<wire::ReadFeed>(user, fields);
+    case OwnerCall::kHoldLane:
+      return DenyAs<wire::HoldLane>(user, fields);
+    case OwnerCall::kCursor:
+      return DenyAs<wire::Cursor>(user, fields);
     // These tell only of routes, positions and clocks, or give back what a caller has left.
     case OwnerCall::kHold:
     case OwnerCall::kRelease:
-    case OwnerCall::kHoldLane:
     case OwnerCall::kReleaseLane:
     case OwnerCall::kPing:
     case OwnerCall::kRoster:
     case OwnerCall::kExtend:
     case OwnerCall::kVouch:
     case OwnerCall::kAwaitMoves:
-    case OwnerCall::kCursor:
       return std::nullopt;
     default:
       return DenyCall(user);

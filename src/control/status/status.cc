@@ -97,10 +97,13 @@ class Doctor {
     for (const LaneAnswer& lane : survey_.lanes) {
       if (lane.lane_id.node != member.name) continue;
       hear(lane);
+      if (lane.reply && lane.lane_id.lane == 0)
+        ExplainRefused(member.name, lane.reply->refused_files);
       node.cut_off = node.cut_off || (lane.reply && lane.reply->cut_off);
     }
     if (member.role == Role::kMemory) hear(survey_.inventories.at(member.name));
     if (const auto* inventory = survey_.FindInventory(member.name)) {
+      ExplainRefused(member.name, inventory->refused_files);
       node.pool_bytes_used = inventory->pool_bytes_used;
       node.pool_bytes_max = inventory->pool_bytes_max;
       node.log_bytes_used = inventory->log_bytes_used;
@@ -139,6 +142,15 @@ class Doctor {
       }
     }
     status_.nodes.push_back(std::move(node));
+  }
+
+  void ExplainRefused(const std::string& node, const std::vector<std::string>& files) {
+    for (const std::string& file : files) {
+      status_.restartable = false;
+      status_.problems.push_back(
+          {fmt::format("{} has refused a change, and still runs on the old {}", node, file),
+           "mend that on its machine, and do not restart it before"});
+    }
   }
 
   // With fewer memory nodes, those are the cause.

@@ -4,6 +4,8 @@
 
 #include "memory/replica/replica.h"
 
+#include "common/io/security/refused_file.h"
+
 namespace weir::replica {
 namespace {
 
@@ -71,7 +73,8 @@ wire::Inventory::Reply TakeInventory(Node& node, const wire::Inventory& request)
       .fetched_bytes = node.fetched_bytes,
       .lost_checkpoints = !node.engine->LostRanges().empty(),
       .level = node.environment.level(),
-      .outvoted_count = node.outvoted_count};
+      .outvoted_count = node.outvoted_count,
+      .refused_files = io::RefusedFile::All()};
   const auto add_forgotten = [&reply](RangeId range, std::string_view bytes) {
     reply.forgotten.push_back(range);
     const std::optional<log::RemovalMark> removal_mark = log::RemovalMark::Parse(bytes);

@@ -118,10 +118,11 @@ struct Inventory {
     bool lost_checkpoints = false;      // It keeps unlisted files, as those may have named them.
     uint32_t level = kFirstLevel;       // Of its folders.
     uint64_t outvoted_count = 0;        // Copies, since it started.
+    std::vector<std::string> refused_files;  // See io::RefusedFile.
     WEIR_FIELDS(replicas, pool_bytes_used, pool_bytes_max, disk_bytes_used, disk_bytes_max,
                 log_bytes_used, log_bytes_max, disk_bytes_usable, disk_bytes_for_puts, continuity,
                 forgotten, disk_trouble, fetched_bytes, departures, lost_checkpoints, level,
-                outvoted_count)
+                outvoted_count, refused_files)
   };
   static constexpr size_t kIntervalCountMax = 64;
 

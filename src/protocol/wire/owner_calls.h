@@ -296,7 +296,8 @@ struct Pin {
   WEIR_FIELDS(interval, at, snapshot, ttl_ms)
 };
 
-// Ends the snapshot's pin in the range that holds the key, also if that has yet to arrive.
+// Ends the snapshot's pin in the range that holds the key, also if that has yet to arrive. It finds
+// none unless `whole` is all of the snapshot's interval.
 struct Unpin {
   static constexpr OwnerCall kType = OwnerCall::kUnpin;
   struct Reply {
@@ -307,7 +308,9 @@ struct Unpin {
 
   std::string_view key;
   Fixed64 snapshot;
-  WEIR_FIELDS(key, snapshot)
+  Bounds whole;
+  Fixed64 salt;  // See SnapshotNumber().
+  WEIR_FIELDS(key, snapshot, whole, salt)
 };
 
 // Starts the time of the snapshot's pin anew, if there is one, in the range that holds the key.
@@ -354,7 +357,8 @@ struct Cursor {
 
   Fixed64 cursor;
   std::string_view key;  // Empty to ask.
-  WEIR_FIELDS(cursor, key)
+  Bounds interval;       // Of a question. A key outside it is given as its nearer bound.
+  WEIR_FIELDS(cursor, key, interval)
 };
 
 // Makes this lane the range's owner, fencing whoever was. A no-op if the lane serves the range
@@ -534,8 +538,10 @@ struct Report {
     // The usual one to the median memory node of those that it uses; 0 if it is idle.
     uint64_t round_trip_us = 0;
     uint32_t busy_percent = 0;
-    uint64_t behind_for_us = 0;  // Since the lane last had no input left.
-    WEIR_FIELDS(ranges, totals, cut_off, stall_ages_ms, round_trip_us, busy_percent, behind_for_us)
+    uint64_t behind_for_us = 0;              // Since the lane last had no input left.
+    std::vector<std::string> refused_files;  // See io::RefusedFile.
+    WEIR_FIELDS(ranges, totals, cut_off, stall_ages_ms, round_trip_us, busy_percent, behind_for_us,
+                refused_files)
   };
 
   WEIR_FIELDS()

@@ -79,13 +79,15 @@ void CursorCopies::Ask(uint64_t id) {
   search.denial_count = 0;
   search.timer->After(kRoundLength);
   for (Home* home : HomesOf(search.cursor, kAskedCount)) {
-    home->caller.Call(wire::Cursor{search.cursor}, [this, id](const auto& result) {
-      if (searches_.Find(id) == nullptr) return;
-      if (result.code == rpc::Code::kDenied) return Finish(id, kDenied);
-      if (!result.ok()) return;
-      if (!result.reply.key.empty()) return Finish(id, {}, std::string(result.reply.key));
-      ++searches_[id].denial_count;
-    });
+    home->caller.Call(wire::Cursor{search.cursor, "", search.interval},
+                      [this, id](const auto& result) {
+                        if (searches_.Find(id) == nullptr) return;
+                        if (result.code == rpc::Code::kDenied) return Finish(id, kDenied);
+                        if (!result.ok()) return;
+                        if (!result.reply.key.empty())
+                          return Finish(id, {}, std::string(result.reply.key));
+                        ++searches_[id].denial_count;
+                      });
   }
 }
 

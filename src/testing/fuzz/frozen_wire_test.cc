@@ -24,6 +24,7 @@
 #include "protocol/wire/owner_calls.h"
 #include "protocol/wire/purge_calls.h"
 #include "protocol/wire/replica_calls.h"
+#include "protocol/wire/snapshot_number.h"
 #include "protocol/wire/standby_calls.h"
 #include "testing/fuzz/schema.h"
 
@@ -156,6 +157,8 @@ Lines Samples() {
   samples["refusal"].Append(wire::kRefusedOutcomes);
   wire::EncodeRow(samples["rows"], {"a", "1"});
   wire::EncodeRow(samples["rows"], {"b", "2", 300});
+  samples["salted snapshot id"].Append(
+      client::SnapshotId{wire::SnapshotNumber(7, {"a", "b"}), {"a", "b"}, 7}.Text());
   samples["snapshot id"].Append(client::SnapshotId{7, {"a", "b"}}.Text());
   const client::FeedCursor cursor{{{{"a", "ab"}, {1, 2, 3}, 4}, {{"ab", "c"}, {5, 6, 7}, 8}}, 1};
   samples["feed cursor"].Append(cursor.Text());
