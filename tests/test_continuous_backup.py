@@ -18,7 +18,8 @@ HALVES = [["--end=c/filler/100"], ["--start=c/filler/100"]]
 
 
 def emptied(cluster):
-    patiently(lambda: cluster.redis().execute_command("DELRANGE", "", ""))
+    for half in (("", "m"), ("m", "")):
+        cluster.patient().execute_command("DELRANGE", *half)
     return cluster
 
 

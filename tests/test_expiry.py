@@ -157,6 +157,8 @@ def test_flushall_needs_its_flag(cluster):
         cluster.patient().set(key, "v")
     with pytest.raises(redis.ResponseError, match="--allow-flush"):
         cluster.redis().flushall()
+    with pytest.raises(redis.ResponseError, match="--allow-flush"):
+        cluster.redis().execute_command("DELRANGE", "", "")
     assert cluster.patient().dbsize() == 2
 
     def flushes():

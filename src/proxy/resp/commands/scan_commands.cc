@@ -113,6 +113,13 @@ void ReadFeed(const Call& call) {
   call.request.plan.scan = std::move(read);
 }
 
+void PlanErase(const Call& call, ScanPlan erase) {
+  if (erase.bounds == Bounds() && !call.session.options.allow_flush) {
+    return call.Fail("ERR deleting all keys is refused unless the node runs with --allow-flush");
+  }
+  call.request.plan.scan = std::move(erase);
+}
+
 }  // namespace
 
 void Range(const Call& call) {
@@ -150,7 +157,7 @@ void DelRange(const Call& call) {
     if (start.empty()) return call.reply().Ok();
   }
   if (erase.bounds.empty()) return call.reply().Ok();
-  call.request.plan.scan = std::move(erase);
+  PlanErase(call, std::move(erase));
 }
 
 void FlushAll(const Call& call) {
@@ -159,11 +166,7 @@ void FlushAll(const Call& call) {
       (call.words.size() == 2 && !Is(last, "async") && !Is(last, "sync"))) {
     return FailOption(call, last);
   }
-  if (!call.session.options.allow_flush) {
-    return call.Fail(
-        "ERR FLUSHALL and FLUSHDB are refused unless the node runs with --allow-flush");
-  }
-  call.request.plan.scan = {.action = ScanPlan::Action::kErase};
+  PlanErase(call, {.action = ScanPlan::Action::kErase});
 }
 
 void Snapshot(const Call& call) {
