@@ -13,3 +13,4 @@
 **Cost.** A file that a flush drops during a merge stays on the disk until the merge ends, even if it is no input.
 
 **Test.** `APurgeOutlastsAMergeThatReadsTheDeletedValues`.
+The tester's own script could not be used to check the fix: on a loaded machine its merge never began, with the old program or the new.
