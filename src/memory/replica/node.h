@@ -12,6 +12,7 @@
 #include "memory/journal/journal.h"
 #include "memory/replica/feed/log_archive.h"
 #include "memory/replica/maintenance/import_watch.h"
+#include "memory/replica/repair/import_shelf.h"
 #include "memory/replica/restart/disk_id_file.h"
 #include "memory/replica/restart/mark_archive.h"
 #include "memory/replica/restart/receipts.h"
@@ -85,6 +86,7 @@ class Node {
   std::function<void()> wake_job_scheduler = [] {};
   // Says that a put waits for the log that is kept for peers to be dropped.
   std::function<void()> hurry_job_scheduler = [] {};
+  ImportShelf import_shelf;
   std::atomic<bool> disk_full = false;       // Ordinary writes are refused.
   std::atomic<bool> disk_exhausted = false;  // Deletes are refused too.
   // What is left under the limit once all log is flushed; negative beyond it.

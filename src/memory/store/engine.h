@@ -29,8 +29,11 @@ class Import {
   std::optional<Piece> Next() const { return Ahead(0); }
   // The one that comes so many after it.
   virtual std::optional<Piece> Ahead(size_t count) const = 0;
-  // Of the files that it has yet to copy in full.
+  // What it has yet to copy.
   virtual uint64_t missing_bytes() const = 0;
+  // Before any piece is added. Takes what an unfinished import of this engine has copied of the
+  // same files, after which that one can only be dropped. It does not block.
+  virtual void Inherit(Import& earlier) = 0;
   virtual absl::Status Add(std::string_view bytes) = 0;
   // Every checksum has been verified when this succeeds, and only files taken as is may have
   // failed.

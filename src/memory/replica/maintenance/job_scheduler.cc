@@ -154,6 +154,7 @@ void JobScheduler::SurveyAll(journal::Offset journal_end) {
       resting_promises_.empty() ? journal_end : resting_promises_.begin()->first;
 
   const absl::Status journal_failure = JournalFailure();
+  node_.import_shelf.Sweep(loop_.now());
   candidates_.clear();
   uint64_t retry_bytes = 0;
   uint64_t saved_log_bytes = 0;

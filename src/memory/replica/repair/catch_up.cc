@@ -47,6 +47,8 @@ void CatchUp::Ask(const Request& request, Step step) {
   context_.sources.Call(sync_.source->node, sync_.source->address, request,
                         Resume([this, step = std::move(step)](const auto& result) mutable {
                           if (result.code == Code::kExpired && !importing_) return OnLogExpired();
+                          // A take-over has reached the source first.
+                          if (result.code == Code::kRevoked) import_.reset();
                           result.ok() ? step(result.reply) : Finish(Code::kRetry, result.detail);
                         }));
 }
@@ -157,6 +159,10 @@ void CatchUp::FetchCheckpoint() {
   if (import_count_ >= (sync_.paced ? kPacedImportCountMax : kImportCountMax)) {
     return Finish(Code::kBusy, "other copies go first");
   }
+  if (sync_.paced && sync_.source &&
+      context_.node.import_shelf.PrefersOtherSource(replica_.id(), sync_.source->node)) {
+    return Finish(Code::kRetry, "the replica has begun to copy another source");
+  }
   ++import_count_;
   importing_ = true;
   outrun_ = replica_.freshly_replaced();
@@ -172,14 +178,19 @@ void CatchUp::FetchCheckpoint() {
           return Finish(Code::kDamaged, kMalformedCheckpoint);
         }
         if (!sync_.may_drop_keys && WouldDropKeys(*state)) return KeepUpperKeys();
-        if (sync_.paced && !Fits(*state, (*import)->missing_bytes())) {
+        const std::shared_ptr<store::Import> next = *std::move(import);
+        if (!context_.node.import_shelf.Put(replica_.id(), sync_.source->node, next,
+                                            context_.loop.now())) {
+          return Finish(Code::kBusy, "its last catch-up has yet to end");
+        }
+        import_ = next;
+        if (sync_.paced && !Fits(*state, import_->missing_bytes())) {
           context_.node.wake_job_scheduler();  // An idle node does not measure its room.
           return Finish(Code::kBusy, "the disk is full");
         }
         context_.node.imports.Begin(cleaned_by_.emplace(reply.cleaned_by));
         imported_state_ = std::move(*state);
         imported_credence_ = reply.credence;
-        import_ = std::move(*import);
         if (outrun_) BeginSpool();
         FetchPieces();
       });
@@ -297,6 +308,7 @@ void CatchUp::FinishImport() {
             chasing_ = true;
             replica_.PutOffMerges(lifetime_.watch());
             import_.reset();
+            context_.node.import_shelf.Drop(replica_.id());
             if (!spool_) EndImport();
             FetchLog();
           });
@@ -319,6 +331,7 @@ void CatchUp::EndImport() {
 
 void CatchUp::Finish(Code code, std::string_view detail) {
   if (spool_) spool_->End();
+  if (import_ && code != Code::kRevoked) context_.node.import_shelf.Drop(replica_.id());
   std::exchange(done_, nullptr)(code, detail);
 }
 
