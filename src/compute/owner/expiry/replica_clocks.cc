@@ -13,7 +13,8 @@ template <class Visit>
 void ReplicaClocks::ForEachClock(Visit visit) const {
   const Votes votes = log_.state().votes();
   for (const Follower& follower : log_.followers()) {
-    if (!follower.member() || !follower.attached()) continue;
+    // Attached or not: a new owner serves before the third is, whose clock may have to decide.
+    if (!follower.member()) continue;
     visit(lane_.clocks.Of(follower.peer()), votes.Of(follower.peer().name()));
   }
 }

@@ -103,6 +103,22 @@ TEST_F(Scenario, AReplicaThatAnswersLateStillOutvotesAWrongClock) {
   ExpectLifeOf(scene, 1s);
 }
 
+TEST_F(Scenario, AReplicaThatANewOwnerHasNotYetFencedStillOutvotesAWrongClock) {
+  Scene scene(3);
+  scene.Put("other", "v");
+  scene.StopCleanly(0);
+  scene.memory(0).host().wall_offset = 1000h;
+  scene.memory(0).Start();
+  scene.Pass(2s);
+  scene.RestartComputeAndClient();
+  std::optional<rpc::Code> taken;
+  scene.Call(wire::Report{});  // Connects anew.
+  scene.BeginCall(wire::Take{scene.first.range, scene.first.epoch}, taken);
+  for (; !taken; scene.Pass(1ms)) scene.Freeze(2, 0s, 100ms);
+  ASSERT_EQ(taken, rpc::Code::kOk);
+  ExpectLifeOf(scene, 1s);
+}
+
 TEST_F(Scenario, AKeyLivesItsTimeAtAnyPaceOfTheOwnersClocks) {
   for (const int64_t percent : {92, 108, 200}) {
     SCOPED_TRACE(percent);
