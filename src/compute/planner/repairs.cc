@@ -12,6 +12,19 @@ constexpr Duration kLearnerPatienceMin = 10s;
 constexpr Duration kEvictionPause = 2s;
 constexpr size_t kEvictionsPerLookMax = 32;
 
+// Its owner would let no member go, so a learner would only take the turn of another range's.
+bool IsHeldByDispute(const ClusterState& state, const RangeView& view,
+                     const std::vector<std::string>& keepers) {
+  const auto is_lost = [&](const std::string& node) { return state.IsLost(node); };
+  bool is_disputed = false;
+  for (const auto& [node, copy] : view.replicas) {
+    if (!Has(keepers, node) || !Has(view.served->caught_up, node)) continue;
+    if (copy->credence.disputed.empty()) return false;
+    is_disputed = true;
+  }
+  return is_disputed && std::ranges::none_of(view.route.range.replicas, is_lost);
+}
+
 // Nothing tells which keys a lost checkpoint had, so the owner of the first range has all keys
 // read. That is not asked of it while it must fail.
 void PlanWriteOffs(const Survey& survey, const ClusterView& cluster_view, Repairs::Steps& steps) {
@@ -161,7 +174,8 @@ void Repairs::PlanReconfigures(Instant now, const ClusterState& state,
       wanted.erase(draining);
     }
     std::string newcomer;
-    if (wanted.size() < kReplicaCount && CanCommit(state, view)) {
+    if (wanted.size() < kReplicaCount && CanCommit(state, view) &&
+        !IsHeldByDispute(state, view, wanted)) {
       const auto filling = fillings_.find(view.id());
       newcomer = placement.Choose(
           view, wanted, filling != fillings_.end() ? filling->second.stalled : Filling().stalled);

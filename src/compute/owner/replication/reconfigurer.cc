@@ -5,6 +5,7 @@
 #include "common/base/counter.h"
 #include "common/base/lists.h"
 #include "protocol/log/removal_mark.h"
+#include "protocol/wire/digest_calls.h"
 
 namespace weir::owner {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 constexpr Duration kLapTimeMax = 5ms;
 // The planner asks every few seconds, for as long as there is something to free.
 constexpr Duration kEvictionPatience = 10s;
+constexpr Duration kDisputeQuestionPause = 100ms;
+constexpr Duration kDisputeAnswerLife = 500ms;
 
 Counter changes("weir_owner_replica_changes_total", "Replicas added to or removed from a set");
 Counter evictions("weir_owner_evictions_total", "Left-over replicas that were freed");
@@ -59,16 +62,43 @@ void Reconfigurer::Shrink() {
 
 void Reconfigurer::Grow(const std::string& node) {
   log_.SetLearner(node);
-  if (!KeepsPace(*log_.learner())) return;
   std::vector<std::string> more = log_.range().replicas;
   const std::vector<std::string> unwanted = Unwanted();
   const bool swapping = more.size() + 1 == Votes::kSwapSize && !unwanted.empty();
+  if (swapping && !MayLeave(unwanted.front())) return;
+  if (!KeepsPace(*log_.learner())) return;
   if (swapping) {
     std::erase(more, unwanted.front());
     more.push_back(unwanted.front());
   }
   more.push_back(node);
   ChangeIfQuorate(std::move(more), swapping);
+}
+
+bool Reconfigurer::MayLeave(const std::string& node) {
+  if (lane_.directory.IsLost(node)) return true;
+  const Instant now = lane_.loop.now();
+  const bool asks = now >= next_dispute_question_;
+  bool may_leave = false;
+  for (const Follower& follower : log_.followers()) {
+    if (!follower.member() || !follower.caught_up()) continue;
+    const std::string& name = follower.peer().name();
+    if (name == node) continue;
+    may_leave = may_leave || now < undisputed_until_[name];
+    if (!asks) continue;
+    next_dispute_question_ = now + kDisputeQuestionPause;
+    const auto on_answer = [this, name](const rpc::Result<wire::NoteComparison::Reply>& result) {
+      if (!result.ok()) return;
+      undisputed_until_.erase(name);
+      if (!result.reply.disputed.empty()) return;
+      undisputed_until_[name] = lane_.loop.now() + kDisputeAnswerLife;
+      Step();
+    };
+    follower.peer().calls().Call(wire::NoteComparison{follower.ticket(), {}},
+                                 calls_.Guard(on_answer));
+  }
+  if (!may_leave) step_timer_.Within(kDisputeQuestionPause);
+  return may_leave;
 }
 
 bool Reconfigurer::KeepsPace(const Follower& learner) {
@@ -89,6 +119,7 @@ bool Reconfigurer::IsQuorate(const Votes& votes) const {
 bool Reconfigurer::ChangeIfQuorate(std::vector<std::string> replicas, bool swapping) {
   if (!IsQuorate({replicas, swapping})) return false;
   changes.Add();
+  next_dispute_question_ = {};
   spdlog::debug("range {:016x}: its replicas become {}", log_.range().id, fmt::join(replicas, " "));
   log_.ChangeReplicas(std::move(replicas), swapping);
   return true;

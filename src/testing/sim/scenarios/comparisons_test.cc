@@ -200,6 +200,36 @@ TEST_F(Scenario, AWrongCopyAndItsCloneDoNotOutvoteTheRightOne) {
   EXPECT_EQ(StoredOn(scene, 2, "key050"), kRight);
 }
 
+TEST_F(Scenario, TheOnlyRightCopyOfADisputedKeyStaysUntilTheKeyIsWritten) {
+  Scene scene(WithSmallPages(4));
+  Fill(scene);
+  scene.compute().Kill();
+  Plant(scene, 0, "key150", "wrong");
+  scene.Pass(2 * kPeriod);
+  scene.RestartOn(1, scene.memory(1).EmptyDisks());
+  for (const size_t node : {1, 3}) scene.CutOff(scene.memory(node), scene.memory(2), 20 * kPeriod);
+  ChangeOwner(scene);
+  scene.Pass(5 * kPeriod);
+  ASSERT_EQ(StoredOn(scene, 1, "key150"), "wrong");
+  const auto members = [&] {
+    return scene.memory(0).service()->Find(1)->contents()->state().range.replicas;
+  };
+  const Names wanted = {"memory-0", "memory-1", "memory-3"};
+  // The second owner finds the newcomer filled, and has not yet heard of the dispute.
+  for (int count = 0; count < 2; ++count) {
+    ChangeOwner(scene);
+    ASSERT_TRUE(scene.Call(wire::Reconfigure{1, kFirstSet, wanted}));
+    scene.Pass(2 * kPeriod);
+    ASSERT_EQ(StoredOn(scene, 3, "key150"), "wrong");
+    EXPECT_THAT(scene.Get("key150"), HasSubstr("differ"));
+    ASSERT_EQ(members(), kFirstSet);
+  }
+  scene.Put("key150", "again");
+  scene.Pass(kPeriod);
+  EXPECT_EQ(members(), wanted);
+  EXPECT_EQ(scene.Get("key150"), "again");
+}
+
 TEST_F(Scenario, AJoinDoesNotTakeItsRowsFromAWrongCopyAndItsClone) {
   Settings settings = WithSmallPages();
   settings.owner.comparison_delay = 1h;
