@@ -185,6 +185,7 @@ class Doctor {
       Note(view, "a copy is being replaced", "wait");
     }
     ExplainDifferences(view);
+    if (view.served != nullptr) ExplainTime(view);
     if (const auto zone = zone_check_.SharedZone(view)) ExplainSharedZone(view, *zone);
     if (range.serving) {
       ++range_counts_[view.route.owner.node];
@@ -258,6 +259,22 @@ class Doctor {
                          credence.disputed.size() > 1 ? " and others" : "", node),
              "bring back any copy that is away; if this lasts, write or delete those keys again");
       }
+    }
+  }
+
+  void ExplainTime(const RangeView& view) {
+    constexpr uint64_t kErrorMsMax = 2000;
+    if (view.served->time_lead_ms > kErrorMsMax) {
+      risks_
+          [{"the time by which keys expire is ahead of the clocks, so new keys expire late and "
+            "some deadlines are refused",
+            "check the memory nodes' clocks; if they are right, it ends once they have caught up"}]
+              .push_back(view.bounds());
+    }
+    if (view.served->time_lag_ms > kErrorMsMax) {
+      risks_[{"the replicas' clocks have leapt ahead, and expiry follows them only slowly",
+              "set the memory nodes' clocks right; if they are, restart those nodes one by one"}]
+          .push_back(view.bounds());
     }
   }
 
@@ -420,6 +437,7 @@ class Doctor {
 
   // The copy still votes, so the cluster may be healthy.
   void ExplainDamage(const std::string& node, const wire::ReplicaSummary& replica) {
+    status_.has_damage = true;
     status_.problems.push_back(
         {fmt::format("the copy on {} of the range {} has a damaged file: {}", node,
                      Describe(replica.route.range.bounds), replica.damage),

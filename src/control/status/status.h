@@ -77,6 +77,7 @@ struct ClusterStatus {
   bool other_version = false;  // Some do so because they speak another version.
   bool restartable = true;     // Not if etcd is down or refuses, for some node or for all.
   bool shares_zones = false;   // Some range has two copies in one of three zones. See ZoneCheck.
+  bool has_damage = false;     // Some copy has a damaged file.
   std::chrono::system_clock::time_point time = std::chrono::system_clock::now();
   ClusterRecord record;
   std::string planner;
@@ -89,7 +90,7 @@ struct ClusterStatus {
   // Whether a node or a zone may be stopped: it is healthy, every node that is not lost is at work,
   // and each could start again.
   bool complete() const {
-    return healthy && restartable && !shares_zones &&
+    return healthy && restartable && !shares_zones && !has_damage &&
            std::ranges::all_of(nodes, [](const NodeStatus& node) {
              return (node.up && !node.cut_off) || node.member.lost;
            });

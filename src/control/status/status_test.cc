@@ -75,6 +75,17 @@ TEST_F(StatusTest, NamesAComputeNodeThatReachesNoMemoryNode) {
   EXPECT_THAT(FormatText(status), HasSubstr("c1 reaches too few memory nodes"));
 }
 
+TEST_F(StatusTest, NamesRangesWhoseTimeIsAheadOrHeldBack) {
+  Survey survey = TakeSurvey();
+  survey.lanes.front().reply->ranges.at(0).time_lead_ms = 60'000;
+  survey.lanes.front().reply->ranges.at(1).time_lag_ms = 60'000;
+  const ClusterStatus status = Diagnose(state, survey, "/d");
+  EXPECT_EQ(status.problems.size(), 2);
+  EXPECT_THAT(FormatJson(status), HasSubstr("is ahead of the clocks"));
+  EXPECT_THAT(FormatJson(status), HasSubstr("clocks have leapt ahead"));
+  EXPECT_TRUE(status.complete());  // Nodes may still be restarted.
+}
+
 TEST_F(StatusTest, GivesUpNothingForNodesThatOnlyTheRequesterCannotTalkTo) {
   const auto text_without = [&](const std::vector<std::string>& nodes, auto spoil) {
     Survey survey = TakeSurvey();
@@ -182,6 +193,7 @@ TEST_F(StatusTest, ADamagedFileIsAProblemButHealthy) {
   survey.inventories["m1"].reply->replicas[0].damage = "it is being repaired";
   const ClusterStatus status = Diagnose(state, survey, "/d");
   EXPECT_TRUE(status.healthy);
+  EXPECT_FALSE(status.complete());
   EXPECT_THAT(status.problems[0].cause, HasSubstr("has a damaged file: it is being repaired"));
 }
 
