@@ -19,6 +19,7 @@ import redis
 
 from cluster import wait_until
 from conftest import managed_cluster
+from sanitizers import LONG_TURNS
 from greedy import MIB, command
 from patience import Patient, patiently
 
@@ -29,12 +30,14 @@ NODE_CLIENTS = pytest.mark.parametrize("script", [
 
 
 @pytest.fixture(scope="module")
-def cluster(shared_cluster):
+def cluster(tmp_path_factory):
     """Keys below "m" belong to compute-0 and the rest to compute-1."""
-    shared_cluster.run("split", "m")
-    shared_cluster.run("move", "a", "compute-0")
-    shared_cluster.run("move", "m", "compute-1")
-    return shared_cluster
+    with managed_cluster(tmp_path_factory.mktemp("shared") / "cluster") as made:
+        made.up(**LONG_TURNS)
+        made.run("split", "m")
+        made.run("move", "a", "compute-0")
+        made.run("move", "m", "compute-1")
+        yield made
 
 
 class Guarded:

@@ -132,7 +132,8 @@ def test_a_block_that_many_ranges_share_takes_its_room_only_once(new_cluster):
         new_cluster.run("split", f"k{number}")
     wait_until(lambda: all(node["disk_bytes_room"] > 10 * MIB
                            for node in new_cluster.status()["nodes"] if node["role"] == "memory"))
-    wait_until(lambda: sum(entry["bytes"] for entry in new_cluster.status()["ranges"]) < 4 * MIB)
+    # One part may have rewritten the values while the others still share their old files.
+    wait_until(lambda: sum(entry["bytes"] for entry in new_cluster.status()["ranges"]) < 7 * MIB)
 
 
 def test_the_status_tells_how_to_close_a_snapshot_that_keeps_the_disks_full(new_cluster):

@@ -257,7 +257,7 @@ class Doctor {
                          "them until it is confirmed",
                          Describe(credence.disputed.front()),
                          credence.disputed.size() > 1 ? " and others" : "", node),
-             "bring back any copy that is away; if this lasts, write or delete those keys again");
+             "bring back any copy that is away; if this lasts, use SET or DELRANGE on those keys");
       }
     }
   }
