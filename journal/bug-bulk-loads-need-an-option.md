@@ -21,9 +21,6 @@ Waiting alone made another case worse. With 64 connections of 8,000 `INCR`s on f
 A writer to another range waited 4 to 6 s, where it had been 1. The refusals had been all that shortened the owner's queue.
 So a load now has a window, which starts at 64 KiB, grows while answers are prompt, and shrinks once they queue for 100 ms. Three runs then had no error, nor did one each with `DEL` and `SET … NX`, and that writer waited 0.14 s at most.
 
-A later tester (a model) found that waiting harmed other clients of the lane in two ways. On a full store, 9 of 11 deletes got `BUSY` behind another connection's puts to their group. And a load for a closed range held back the router's floor, so a healthy range refused over 100 `GETSET`s for lack of room for results.
-A port now orders a group's writes only within each connection, and a write that waits takes a new number after each refusal. Only the tester's scripts check these two.
-
 **Cost.**
 
 - A paced client that only writes is no longer refused when it sends too fast. It falls behind without bound, unless it sends `CLIENT BULK OFF`. That includes `weir bench` over RESP without lookups. [No guess can tell it from a load](bug-a-piped-load-is-refused.md). I did not measure its waits again.

@@ -12,6 +12,7 @@ using rpc::Code;
 
 constexpr Duration kRefusedPatience = 1s;
 constexpr Duration kUncertainPatience = 5s;
+// A write that waits holds back the floor, and with it what owners must remember.
 constexpr Duration kProlongationMax = 20s;
 // A deadline is at least three times as far off as this.
 constexpr Duration kExtensionPeriod = 20ms;
@@ -156,8 +157,6 @@ class Writes::Write final : public PendingCall {
     }
     if (code == Code::kRetry && lease_period_ != lease::kNoLeasePeriod)
       writes_.deadlines_->Doubt(link);
-    // Under its old number it would hold back the floor, for all ranges and parties.
-    if (waits && !uncertain_ && before_ == nullptr) stale_ = true;
     if (code == Code::kOutOfOrder) out_of_order_ = was_out_of_order_ = true;
     if (code == Code::kStaleNumber) {
       writes_.RaiseNumbersPast(result.detail);
@@ -264,9 +263,7 @@ size_t Writes::SizeOf(std::span<const Operation> steps) {
 
 void Writes::Start(std::span<const Operation> steps, size_t size, Allowance& allowance,
                    Callback&& done) {
-  // With an origin the parties are separate clients, and one must not wait behind another's load.
-  const uint64_t group =
-      Hash(GroupOf(steps.front().key), origin_ != nullptr ? dispatcher_.party() : 0);
+  const uint64_t group = Hash(GroupOf(steps.front().key));
   // After a burst the table would stay too sparse for the cache.
   if (++started_count_ % kShrinkPeriod == 0 && 8 * chain_ends_.size() < chain_ends_.capacity()) {
     chain_ends_.rehash(0);

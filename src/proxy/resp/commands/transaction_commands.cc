@@ -1,6 +1,5 @@
 // MULTI and EXEC, and the guards of a transaction.
 
-#include "common/base/hash.h"
 #include "protocol/wire/operations.h"
 #include "proxy/resp/commands/handlers.h"
 #include "proxy/resp/commands/permissions.h"
@@ -22,19 +21,6 @@ bool ParseConditions(const Call& call, std::vector<Operation>& checks) {
     rest = rest.subspan(count);
   }
   return true;
-}
-
-// A transaction that is sent again without its WATCH still rests on what was read under that.
-void KeepWatchesForResend(Session& session, std::span<const Operation> steps,
-                          std::shared_ptr<WatchList>& watches) {
-  if (!watches && !(session.last_watches && session.last_watches->expects_resend())) return;
-  Buffer encoded;
-  for (const Operation& step : steps) wire::EncodeOperation(encoded, step);
-  const uint64_t hash = Hash(encoded.view());
-  if (!watches && hash != session.last_watched_hash) return;
-  if (!watches) watches = session.last_watches;
-  session.last_watches = watches;
-  session.last_watched_hash = hash;
 }
 
 }  // namespace
@@ -60,7 +46,6 @@ void Exec(const Call& call) {
   if (watches && watches->doomed()) {
     return call.Fail("EXECABORT Transaction discarded because of: a WATCH before it was refused");
   }
-  KeepWatchesForResend(call.session, transaction->plan.steps, watches);
   if (watches) watches->AddChecks(checks);
 
   Plan& plan = transaction->plan;
@@ -80,7 +65,7 @@ void Exec(const Call& call) {
 void Discard(const Call& call) {
   if (!call.session.transaction) return call.Fail("ERR DISCARD without MULTI");
   call.session.transaction.reset();
-  call.session.ForgetWatches();
+  call.session.watches.reset();
   call.reply().Ok();
 }
 
@@ -109,7 +94,7 @@ void Watch(const Call& call) {
 
 // Inside MULTI it comes too late: EXEC checks the keys first.
 void Unwatch(const Call& call) {
-  if (!call.session.transaction) call.session.ForgetWatches();
+  if (!call.session.transaction) call.session.watches.reset();
   call.reply().Ok();
 }
 

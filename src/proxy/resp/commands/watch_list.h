@@ -48,14 +48,6 @@ class WatchList {
   void Doom() { doomed_ = true; }
   bool doomed() const { return doomed_; }
 
-  // After BUSY or UNKNOWN, the client may well send the transaction again. Refused watches are not
-  // kept for that, as they may be an earlier borrower's.
-  void OnExecEnded(Status::Code code) {
-    expects_resend_ =
-        (code == Status::Code::kBusy || code == Status::Code::kUnknown) && HasAllIds();
-  }
-  bool expects_resend() const { return expects_resend_; }
-
   void AddChecks(std::vector<Operation>& steps) const {
     for (const auto& [key, entry] : entries_) {
       steps.push_back({.kind = Operation::Kind::kCheck,
@@ -83,7 +75,6 @@ class WatchList {
   size_t size_ = 0;
   uint64_t round_ = 0;
   bool doomed_ = false;
-  bool expects_resend_ = false;
 };
 
 }  // namespace weir::resp

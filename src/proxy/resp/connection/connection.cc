@@ -244,7 +244,6 @@ bool Connection::Parse(std::string_view& input) {
 }
 
 void Connection::RefuseNext(std::string_view error) {
-  next_->OnEnded(Status::Code::kBusy);
   next_->plan.Clear();
   if (!next_->bytes.empty()) next_->bytes = Buffer();
   next_->writer().Error(error);
