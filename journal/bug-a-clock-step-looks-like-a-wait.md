@@ -9,7 +9,7 @@ So a step forward while a packet waited made it older. The test allows a margin 
 
 By reading, that is the only way for the test's upper bound to fail. Its lower bound is tried a hundred times.
 A preloaded library that steps the wall clock and the stamps by 2 ms in each sleep failed the old code in 20 of 20 runs.
-That does not prove that CI's clock stepped: a watch on a development machine saw no step in a quarter of an hour, and 12,300 plain runs had no failure.
+That does not prove that CI's clock stepped: a watch on a development machine saw no step in half an hour, and 12,300 plain runs had no failure.
 
 ## Fix
 

@@ -10,3 +10,8 @@ The `DEL`s got it in 12 of 45 and 61 of 64 tries. The program from before that f
 **Why it is open.** No fix was tried, for lack of time. The command's work must be spread over several turns. Undoing the earlier fix would let abandoned writes land late again, which is worse than a true refusal.
 
 **Test.** `tests/test_open_long_turns.py`, expected to fail.
+
+## Under TSan
+
+Five tests with commands of several MiB got only `BUSY` under TSan, for a minute each. Their clusters now have a lease of 10 s in that build alone, which also covers the other tests that share two of them.
+The release and ASan builds pass them with the default lease. I considered counting a lane that is on the CPU as alive, but a long turn would then let an abandoned write land.
