@@ -12,4 +12,4 @@ Commit 5afda5d4 gives each connection its own chains, and renumbers a write that
 and its one run of bulk increments gave 447 `UNKNOWN`s, which nobody traced. So 3037bf4b sets it aside, together with d3b2c5a0, which mends a resent `EXEC`, a slow `MGET` and a stop amid `DELRANGE`.
 The fix for bulk loads stays, as losing a load's commands is worse than these refusals.
 
-`test_deletes_go_on_beside_a_load_that_waits_for_full_disks` shows the first, and is expected to fail.
+`test_deletes_go_on_beside_a_load_that_waits_for_full_disks` shows the first in 5 runs of 20, and is expected to fail.
