@@ -13,5 +13,5 @@ The `DEL`s got it in 12 of 45 and 61 of 64 tries. The program from before that f
 
 ## Under TSan
 
-Five tests with commands of several MiB got only `BUSY` under TSan, for a minute each. Their clusters now have a lease of 10 s in that build alone, which also covers the other tests that share two of them.
+Four tests with very large commands or pipelines got only `BUSY` under TSan, for a minute each. Their clusters now have a lease of 10 s in that build alone.
 The release and ASan builds pass them with the default lease. I considered counting a lane that is on the CPU as alive, but a long turn would then let an abandoned write land.

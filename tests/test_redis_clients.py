@@ -19,9 +19,9 @@ import redis
 
 from cluster import wait_until
 from conftest import managed_cluster
-from sanitizers import LONG_TURNS
 from greedy import MIB, command
 from patience import Patient, patiently
+from sanitizers import LONG_TURNS
 
 PASSWORD = "the-password-9b2e"
 NODE_CLIENTS = pytest.mark.parametrize("script", [
@@ -29,15 +29,17 @@ NODE_CLIENTS = pytest.mark.parametrize("script", [
 ], ids=lambda path: path.stem)
 
 
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
+def divided(cluster):
     """Keys below "m" belong to compute-0 and the rest to compute-1."""
-    with managed_cluster(tmp_path_factory.mktemp("shared") / "cluster") as made:
-        made.up(**LONG_TURNS)
-        made.run("split", "m")
-        made.run("move", "a", "compute-0")
-        made.run("move", "m", "compute-1")
-        yield made
+    cluster.run("split", "m")
+    cluster.run("move", "a", "compute-0")
+    cluster.run("move", "m", "compute-1")
+    return cluster
+
+
+@pytest.fixture(scope="module")
+def cluster(shared_cluster):
+    return divided(shared_cluster)
 
 
 class Guarded:
@@ -297,7 +299,9 @@ def test_the_largest_key_and_value_and_one_byte_more(cluster):
     assert client.delete(key) == 1
 
 
-def test_pipelines_on_hot_keys_answer_as_if_run_one_at_a_time(cluster):
+def test_pipelines_on_hot_keys_answer_as_if_run_one_at_a_time(new_cluster):
+    new_cluster.up(**LONG_TURNS)
+    cluster = divided(new_cluster)
     attempts = itertools.count()
 
     def check(seed):

@@ -18,7 +18,6 @@ import redis
 
 from cluster import WEIR, weir
 from conftest import managed_cluster
-from sanitizers import LONG_TURNS
 from waiting import wait_until
 
 OWNER, VERBS, REPLICA, LEASE = 1, 2, 3, 4
@@ -31,8 +30,7 @@ PAGE = b"process_cpu_seconds_total"
 def cluster(tmp_path_factory):
     """Its memory nodes demand a certificate of every caller; its compute nodes do not."""
     with managed_cluster(tmp_path_factory.mktemp("tls") / "cluster") as made:
-        made.welcome = made.up(tls=True, memory_args="--poison --tls-require-client-cert",
-                               **LONG_TURNS).stdout
+        made.welcome = made.up(tls=True, memory_args="--poison --tls-require-client-cert").stdout
         assert made.patient().set("fare", "12")
         yield made
 

@@ -132,7 +132,7 @@ def test_a_block_that_many_ranges_share_takes_its_room_only_once(new_cluster):
         new_cluster.run("split", f"k{number}")
     wait_until(lambda: all(node["disk_bytes_room"] > 10 * MIB
                            for node in new_cluster.status()["nodes"] if node["role"] == "memory"))
-    # One part may have rewritten the values while the others still share their old files.
+    # This leaves room for one rewritten copy beside the files that the parts share.
     wait_until(lambda: sum(entry["bytes"] for entry in new_cluster.status()["ranges"]) < 7 * MIB)
 
 
