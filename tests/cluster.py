@@ -87,8 +87,7 @@ class Cluster:
 
     def run(self, *args: object, check: bool = True) -> "subprocess.CompletedProcess[str]":
         """Runs a weir command on this cluster, such as `run("split", "m")`."""
-        # Linux shares a core out by session, and a test's clients would leave it too little.
-        return weir(*args, "--dir", self.dir, check=check, start_new_session=True)
+        return weir(*args, "--dir", self.dir, check=check)
 
     def up(self, check: bool = True, **flags: object) -> "subprocess.CompletedProcess[str]":
         """`pool_size="1GiB"` stands for `--pool-size=1GiB`. A new cluster also gets TINY."""

@@ -132,8 +132,7 @@ control::Membership::Options Application(const NodeOptions& options, uint16_t po
                      .lanes = options.lanes,
                      .zone = options.zone,
                      .release = WEIR_VERSION,
-                     .wire_version = io::kWireVersion,
-                     .known_level = kKnownLevel},
+                     .wire_version = io::kWireVersion},
           .ack_disk = options.ack_disk,
           .patience = options.etcd_timeout,
           // An ordinary stop, so that no supervisor starts it again to compete for the name.

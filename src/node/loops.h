@@ -5,8 +5,6 @@
 
 #include "common/io/loop/loop_thread.h"
 #include "common/io/loop/thread_pool.h"
-#include "common/io/net/listener.h"
-#include "node/countdown.h"
 
 namespace weir::node {
 
@@ -69,19 +67,7 @@ class Loops {
   io::Credentials credentials_;
   std::deque<io::LoopThread> threads_;
   std::vector<io::EventLoop*> network_loops_;
-  std::jthread rereader_ =
-      io::KeepRereading({credentials_.secret, credentials_.password}, credentials_.users);
+  std::jthread rereader_ = io::KeepRereading({credentials_.secret, credentials_.password});
 };
-
-// From another thread. When it returns, the lanes have been handed all that the listener accepted.
-inline void ClosePort(io::EventLoop& door, io::Listener& listener) {
-  constexpr Duration kPatience = 16s;
-  Countdown closed;
-  door.Post([&listener, done = closed.Add()]() mutable {
-    listener.Close();
-    done();
-  });
-  closed.Wait(kPatience);
-}
 
 }  // namespace weir::node

@@ -31,11 +31,8 @@ class Dump:
     sent: float
     received: float
 
-    def load(self, empty: Cluster) -> None:
-        empty.run("restore", self.path)
-
     def restore(self, empty: Cluster) -> Call:
-        self.load(empty)
+        empty.run("restore", self.path)
         client = empty.patient()
         rows = (word for bounds in RECORDED for word in client.execute_command("RANGE", *bounds))
         connection = -self.number  # Of its own: dumps that overlap keep no order.

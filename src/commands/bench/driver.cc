@@ -35,8 +35,7 @@ void WrongAnswers::Merge(const WrongAnswers& other) {
 }
 
 void Driver::Issue(const Request& request) {
-  const Id id =
-      flights_.Add(request.kind, request.reverse, request.trips, request.key, request.due);
+  const Id id = flights_.Add(Flight{.request = request});
   Flight& flight = flights_[id];
   backlog_ += KeyCount(request);
   if (request.kind == kLookup) {

@@ -38,8 +38,7 @@ Settings ReadSettings(const Json& json) {
                     .value_size = json.at("value_size"),
                     .value_size_max = json.at("value_size_max"),
                     .connections = json.at("connections"),
-                    .pipeline = json.at("pipeline"),
-                    .batch = json.value("batch", 0U)};
+                    .pipeline = json.at("pipeline")};
   return settings;
 }
 

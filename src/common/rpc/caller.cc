@@ -19,11 +19,9 @@ void Caller::Reset() {
   if (channel_) OnClose(absl::DeadlineExceededError("no answer"));
 }
 
-void Caller::Foresee(std::string_view frame, Channel::Distance distance) {
+void Caller::Foresee(std::string_view frame) {
   CallId id = 0;
-  if (!Reader(frame)(id)) return;
-  if (distance == Channel::Distance::kFar) return pending_.Prefetch(id);
-  const Pending* call = pending_.Find(id);
+  const Pending* call = Reader(frame)(id) ? pending_.Find(id) : nullptr;
   if (call != nullptr && call->subject != nullptr) Prefetch(call->subject, kSubjectSize);
 }
 
@@ -33,7 +31,7 @@ bool Caller::OnFrame(std::string_view frame) {
   Code code = Code::kOk;
   if (!reader(id, code)) return false;
   std::string_view body = reader.rest();
-  if (code != Code::kOk && !(IsKnown(code) && Decode(reader.rest(), body))) return false;
+  if (code != Code::kOk && !Decode(reader.rest(), body)) return false;
   if (id == 0 && code == Code::kUnreachable) {
     Close(code, absl::UnavailableError(std::string(body)));
     return true;

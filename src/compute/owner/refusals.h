@@ -18,7 +18,6 @@ enum class Refusal : uint8_t {
   kRetries,
   kUnread,
   kClears,
-  kClocks,
   kLane,
 };
 

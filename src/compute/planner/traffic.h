@@ -1,6 +1,6 @@
 #pragma once
 
-#include "compute/planner/by_range.h"
+#include "control/view/cluster_view.h"
 
 namespace weir::control {
 
@@ -36,7 +36,6 @@ class Traffic {
     double rate = 0;
     double lasting_rate = 0;
     Duration measured_for{};
-    bool is_new = true;
     bool measured = false;
     bool on_trial = false;  // It was split, and it is not yet known whether that helped.
     bool below_on_trial = false;
@@ -50,7 +49,7 @@ class Traffic {
   static void FollowBusyKey(const RangeView& view, History& history);
   static void Judge(Instant now, History& lower, History& upper);
 
-  ByRange<History> ranges_;
+  std::map<RangeId, History> ranges_;
   double total_rate_ = 0;
   bool active_ = false;
 };

@@ -57,8 +57,6 @@ class GroupJournal final : public Journal {
   Offset end() const override { return end_; }
   Offset durable_end() override { return files_.durable_end(); }
   void Trim(Offset offset) override { files_.Trim(offset); }
-  void BeginErasure() override { files_.BeginErasure(); }
-  std::optional<Offset> ErasureNeeds() override { return files_.ErasureNeeds(); }
   void SetNote(std::string note) override { files_.SetNote(std::move(note)); }
   std::string note() override { return files_.note(); }
 
@@ -88,16 +86,12 @@ class GroupJournal final : public Journal {
   void Fail(const absl::Status& cause) override {
     Lock lock(mutex_);
     if (!failure_.ok()) return;
-    NoteFailure(cause);
+    failure_ = cause;
     Resume(std::move(lock));
     LogFailure(cause);
   }
 
-  absl::Status CheckFiles() override { return files_.CheckFiles(); }
-
-  Offset deleted_below() const override {
-    return std::max<Offset>(files_.deleted_below(), end_at_deletion_);
-  }
+  absl::Status CheckFile() override { return files_.CheckTaken(); }
 
  private:
   using Lock = std::unique_lock<std::mutex>;
@@ -105,11 +99,6 @@ class GroupJournal final : public Journal {
 
   static void LogFailure(const absl::Status& cause) {
     spdlog::error("the journal has failed: {}", std::string(cause.message()));
-  }
-
-  void NoteFailure(const absl::Status& cause) {
-    failure_ = cause;
-    if (absl::IsNotFound(cause)) end_at_deletion_ = end();
   }
 
   void CommitSoon(Lock& lock) {
@@ -151,7 +140,7 @@ class GroupJournal final : public Journal {
       return on_stall_();
     }
     const bool newly_failed = failure_.ok() && !status.ok();
-    if (newly_failed) NoteFailure(status);
+    failure_.Update(status);
     status = failure_;
     answered_.swap(waiting_for_current_);
     lock.unlock();
@@ -177,7 +166,6 @@ class GroupJournal final : public Journal {
   Waiters waiting_for_current_;  // All came before those below.
   Waiters waiting_for_queue_;
   absl::Status failure_;
-  std::atomic<Offset> end_at_deletion_ = 0;
 
   FileSet files_;
 
@@ -196,7 +184,6 @@ absl::StatusOr<std::unique_ptr<Journal>> Journal::Open(io::Disk& disk, io::Execu
                                                        OnGap on_gap) {
   auto recovered = Recover(disk, options, replay, on_gap);
   WEIR_TRY(recovered.status());
-  WEIR_TRY(io::RemoveUnfinishedSmallFiles(disk));
   return std::make_unique<GroupJournal>(disk, writer, background, options, *std::move(recovered));
 }
 

@@ -17,11 +17,6 @@ constexpr size_t kChunkCount = 8192;
 constexpr uint64_t kSlotCount = kChunkSize * kChunkCount;
 constexpr size_t kPrefetchedSizeMax = 2 * kKiB;
 
-// Other threads have read these lines since, so a plain prefetch would leave each store to wait.
-void Claim(const void* object, size_t size) {
-  PrefetchForWrite(static_cast<const char*>(object), size);
-}
-
 // A handle is (generation * kSlotCount + slot index) ^ key. The key changes with the seed, so a
 // handle from an earlier start is as good as a random number.
 //
@@ -65,11 +60,10 @@ class RegionTable final : public Regions {
     for (const Target& target : targets) {
       const Slot* slot = Find(target.handle);
       if (slot == nullptr) continue;
-      Claim(slot->address.load(std::memory_order_relaxed), sizeof(Region));
+      weir::Prefetch(slot->address.load(std::memory_order_relaxed), sizeof(Region));
       if (target.written_size == 0) continue;
-      // The block's count of references lies just before it.
-      Claim(slot->block.load(std::memory_order_relaxed), 1);
-      Claim(slot->context.load(std::memory_order_relaxed), 1);
+      PrefetchLine(slot->block.load(std::memory_order_relaxed));
+      PrefetchLine(slot->context.load(std::memory_order_relaxed));
       weir::Prefetch(slot->memory.load(std::memory_order_relaxed),
                      std::min(target.written_size, kPrefetchedSizeMax), target.offset);
     }

@@ -32,7 +32,7 @@ struct Entry {
   }
   void Prefetch() const {
     PrefetchHead(key());
-    if (value_size != kTombstone) PrefetchHead({value_data, value_size});
+    PrefetchHead(value().value_or(std::string_view()));
   }
 
   const char* key_data;

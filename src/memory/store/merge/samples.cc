@@ -7,18 +7,16 @@ namespace {
 constexpr size_t kKeysPerSample = 128;
 constexpr size_t kBytesPerSample = 128 * kKiB;
 constexpr size_t kSampleCountMin = 16;
-constexpr size_t kDrawnCountMax = 4 * kSampleCountMax;
 
 }  // namespace
 
 std::string Sampler::Take() {
   const size_t count = std::max(
       {offered_count_ / kKeysPerSample, offered_bytes_ / kBytesPerSample, kSampleCountMin});
-  TrimTo(std::min(count, kSampleCountMax));
+  while (heap_.size() > count) DropLeast();
   Buffer encoded;
-  for (Drawn& drawn : drawn_) {
-    Sample& sample = drawn.sample;
-    sample.key = KeyOf(drawn);
+  for (auto& [priority, key, sample] : heap_) {
+    sample.key = key;
     sample.bytes = std::max(sample.bytes, static_cast<uint64_t>(threshold_ / Favour(sample)));
     Encode(encoded, sample);
   }
@@ -27,25 +25,15 @@ std::string Sampler::Take() {
 }
 
 void Sampler::Keep(const Sample& record, double priority) {
-  drawn_.reserve(kDrawnCountMax);
-  drawn_.push_back({priority, keys_.size(), record});
-  keys_.Append(record.key);
-  if (drawn_.size() == kDrawnCountMax) TrimTo(kSampleCountMax);
+  heap_.push_back({priority, std::string(record.key), record});
+  std::ranges::push_heap(heap_, std::greater(), &Drawn::priority);
+  if (heap_.size() > kSampleCountMax) DropLeast();
 }
 
-void Sampler::TrimTo(size_t count) {
-  if (drawn_.size() <= count) return;
-  std::ranges::nth_element(drawn_, drawn_.begin() + count, std::greater(), &Drawn::priority);
-  threshold_ = drawn_[count].priority;
-  drawn_.resize(count);
-  Buffer keys;
-  keys.Reserve(keys_.size());
-  for (Drawn& drawn : drawn_) {
-    const std::string_view key = KeyOf(drawn);
-    drawn.key_offset = keys.size();
-    keys.Append(key);
-  }
-  keys_ = std::move(keys);
+void Sampler::DropLeast() {
+  std::ranges::pop_heap(heap_, std::greater(), &Drawn::priority);
+  threshold_ = heap_.back().priority;
+  heap_.pop_back();
 }
 
 }  // namespace weir::store

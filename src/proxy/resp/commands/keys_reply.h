@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "proxy/resp/server.h"
 #include "proxy/resp/syntax/long_reply.h"
 
 namespace weir::resp {
@@ -19,11 +20,9 @@ class KeysReply final : public RowSink {
   Status End(Status status, std::span<const Row> rows);
   Buffer Reply() &&;
 
-  // The same for SCAN, which asked for `limit` rows.
+  // The same for SCAN, which asked for `limit` rows. `random` goes into a new cursor.
   Status EndPage(Status status, std::span<const Row> rows, uint64_t limit);
-  // Where the next page starts; empty if there is none.
-  std::string NextStart() const;
-  Buffer Page(uint64_t cursor) &&;
+  Buffer Page(uint64_t random, CursorExchange* exchange) &&;
 
  private:
   std::optional<std::string> pattern_;

@@ -3,7 +3,6 @@
 #include <memory>
 #include <string>
 
-#include "common/io/security/users.h"
 #include "proxy/resp/commands/plan.h"
 #include "proxy/resp/server.h"
 #include "proxy/resp/syntax/writer.h"
@@ -19,33 +18,32 @@ struct Transaction {
 
 // What a connection's commands can change. They do so as they are parsed, not as they are answered.
 struct Session {
-  Session(const Options& server_options, ClientRecord& its_record)
-      : options(server_options), record(its_record) {
+  Session(const Options& server_options, int64_t session_id)
+      : options(server_options), id(session_id) {
     Reset();
   }
 
   void Reset() {
     protocol = Protocol::kResp2;
     authenticated = options.password.empty();
-    login.reset();
-    record.set_user(io::kDefaultUser);
-    record.set_name("");
+    name.clear();
     bulk.reset();
     transaction.reset();
     watches.reset();
   }
 
   size_t held_size() const {
-    return (transaction ? transaction->plan.held_size() : 0) + (watches ? watches->size() : 0);
+    return name.size() + (transaction ? transaction->plan.held_size() : 0) +
+           (watches ? watches->size() : 0);
   }
 
   const Options& options;
-  ClientRecord& record;
+  const int64_t id;
   Protocol protocol = Protocol::kResp2;
   bool authenticated = false;
   bool quitting = false;
-  std::shared_ptr<io::Login> login;  // Null for the default user, who may use all keys.
-  std::optional<bool> bulk;          // It would rather wait than be refused, if it has said.
+  std::optional<bool> bulk;  // It would rather wait than be refused, if it has said.
+  std::string name;
   std::unique_ptr<Transaction> transaction;
   std::shared_ptr<WatchList> watches;  // Null if no key is watched.
 };

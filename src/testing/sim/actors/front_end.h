@@ -14,7 +14,6 @@ class FrontEnd {
   FrontEnd(World& world, Loop& loop, const std::vector<std::string>& witnesses, Duration length,
            std::function<void()> on_silence);
 
-  void Watch(Loop& lane) { lease_periods_.Watch(lane); }
   const lease::Origin& origin() const { return origin_; }
   // The writes that follow are sent now.
   void Stamp();
@@ -25,7 +24,7 @@ class FrontEnd {
   }
 
  private:
-  void Ask(lease::LeasePeriods::Urgency urgency);
+  void Ask(Instant asked, bool overdue);
 
   World& world_;
   const Duration length_;

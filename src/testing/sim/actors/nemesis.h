@@ -55,7 +55,6 @@ class Nemesis {
   void BackUp(size_t memory);
   void LoseDisk(size_t memory);
   void LoseDisks(const std::vector<size_t>& memories);
-  void CutPowerLater(size_t memory);
   void DamageFile(size_t memory);
   void StopMemory(size_t memory);
   void Exile(size_t memory);
@@ -66,7 +65,6 @@ class Nemesis {
   bool IsClient(const Node& node) const;
   void Scramble(size_t round_count);
   void JumpClock();
-  void UpsetWrongMachine();
   Node& PickNode();
   bool DamagesFirstNode() const;
   // When a fault that begins now ends.
