@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(weir VERSION 0.2.0 LANGUAGES CXX)
+project(weir VERSION 0.3.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -51,7 +51,7 @@ weir_module(compute/node weir_proxy_node weir_owner weir_planner)
 weir_module(memory/node weir_node weir_replica)
 weir_module(commands/bench weir_resp nlohmann_json::nlohmann_json)
 weir_module(commands/local weir_control)
-weir_module(commands/backup weir_client weir_control PkgConfig::zstd)
+weir_module(commands/backup weir_node absl::time PkgConfig::zstd)
 weir_module(commands/cli weir_backup weir_bench weir_local weir_compute_node weir_memory_node
             CLI11::CLI11 PkgConfig::systemd)
 weir_program(weir src/commands/cli/main.cc weir_cli)
@@ -70,6 +70,8 @@ if(WEIR_TESTS)
   weir_module(testing/sim weir_client weir_control weir_owner weir_replica CLI11::CLI11)
   weir_program(weir-sim src/testing/sim/main.cc weir_sim)
   weir_module(testing/fuzz weir_backup weir_sim weir_memory_node weir_resp weir_local)
+  set_source_files_properties(src/testing/fuzz/frozen_wire_test.cc PROPERTIES
+                              COMPILE_DEFINITIONS WEIR_SOURCE="${PROJECT_SOURCE_DIR}/src")
 endif()
 # For scripts/fuzz.
 if(WEIR_SANITIZE MATCHES fuzzer-no-link)
@@ -78,6 +80,7 @@ if(WEIR_SANITIZE MATCHES fuzzer-no-link)
 endif()
 if(WEIR_TESTS AND WEIR_BENCHMARKS)
   weir_program(weir-replay ${PROJECT_SOURCE_DIR}/benchmarks/replay.cc weir_bench CLI11::CLI11)
+  weir_program(weir-follow ${PROJECT_SOURCE_DIR}/benchmarks/follow.cc weir_client CLI11::CLI11)
   file(GLOB wire_model CONFIGURE_DEPENDS benchmarks/wire_model/*.cc)
   weir_program(weir-wire-model "${wire_model}" CLI11::CLI11 nlohmann_json::nlohmann_json
                Threads::Threads)

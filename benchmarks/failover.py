@@ -113,6 +113,8 @@ def checked_load(cluster: Cluster, flags: argparse.Namespace) -> AbstractContext
     if flags.interface == "resp":
         survivors = (node for node in cluster.nodes("compute") if node["name"] != COMPUTE_VICTIM)
         options |= {"connections": 64, "resp": ",".join(node["resp"] for node in survivors)}
+    if flags.interface == "proxy":
+        options["interface"] = "proxy"
     return background_bench(cluster, **options)
 
 
@@ -135,7 +137,7 @@ def run_trials(trials: Trials, flags: argparse.Namespace) -> int:
 
 def make_trials_parser(description: str | None) -> argparse.ArgumentParser:
     parser = make_parser(description)
-    parser.add_argument("--interface", choices=["client", "resp"], default="client")
+    parser.add_argument("--interface", choices=["client", "resp", "proxy"], default="client")
     parser.add_argument("--targets", choices=TARGETS, nargs="+", default=TARGETS)
     parser.add_argument("--means", choices=MEANS, nargs="+", default=MEANS)
     parser.add_argument("--trials", type=int, default=10, help="of each target by each means")

@@ -19,6 +19,7 @@ from typing import Any, TypeVar
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
+import cluster as cluster_module  # noqa: E402
 from cluster import WEIR, Cluster  # noqa: E402
 from preload import preload  # noqa: E402
 from waiting import wait_until  # noqa: E402
@@ -29,6 +30,12 @@ CLUSTER_FLAGS = ["ack", "compute", "memory", "compute_lanes", "memory_lanes", "p
                  "range_size", "tls"]
 
 Sample = TypeVar("Sample")
+
+
+def use_program(program: Path) -> None:
+    """For the commands and nodes that start from now on."""
+    global WEIR
+    WEIR = cluster_module.WEIR = program.resolve()
 
 
 def make_parser(description: str | None) -> argparse.ArgumentParser:
@@ -55,7 +62,10 @@ def words_of(**options: object) -> list[str]:
 
 
 def cluster_words(flags: argparse.Namespace) -> list[str]:
-    return words_of(**{name: getattr(flags, name) for name in CLUSTER_FLAGS if name in flags})
+    options = {name: getattr(flags, name) for name in CLUSTER_FLAGS if name in flags}
+    if getattr(flags, "interface", None) == "proxy":
+        options |= {"proxies": 4, "proxy_lanes": 1}
+    return words_of(**options)
 
 
 @contextmanager
@@ -70,6 +80,12 @@ def local_cluster(parent: Path | str | None, *words: str,
         finally:
             if logs:
                 shutil.copytree(cluster.dir / "logs", logs, dirs_exist_ok=True)
+
+
+def split_ledger(cluster: Cluster, count: int) -> None:
+    """Into so many ranges, at least two, with equal shares of the bench's trips."""
+    keys = [f"ledger/{{trip:{i * 16**6 // count:06x}" for i in range(1, count)]
+    cluster.run("split", keys[0], *(f"--and={key}" for key in keys[1:]))
 
 
 def slow_disks(folder: Path, mib_per_s: int, sync_ms: float = 0) -> None:

@@ -38,7 +38,7 @@ def parse_flags() -> argparse.Namespace:
     add("--threads", type=int, default=4, help="of the load generator")
     add("--disk-rate", type=int, help="slow each memory node's writes to so many MiB/s")
     add("--ack", choices=["disk", "memory"], default="disk")
-    add("--interface", choices=["client", "resp"], default="client")
+    add("--interface", choices=["client", "resp", "proxy"], default="client")
     add("--connections", type=int, default=64, help="for RESP")
     add("--lookups", type=float, default=1, help="for each write")
     add("--keys", type=int, default=500_000)
@@ -72,8 +72,8 @@ def start(stack: ExitStack, flags: argparse.Namespace) -> Cluster:
     if flags.disk_rate:
         slow_disks(folder, flags.disk_rate)
     os.sched_setaffinity(0, cores[-flags.cores:])
-    cluster = stack.enter_context(
-        local_cluster(folder, f"--ack={flags.ack}", f"--pool-size={flags.pool_mib}MiB"))
+    cluster = stack.enter_context(local_cluster(folder, *words_of(
+        ack=flags.ack, pool_size=f"{flags.pool_mib}MiB", proxies=int(flags.interface == "proxy"))))
     os.sched_setaffinity(0, cores[:-flags.cores] or cores)
     return cluster
 
@@ -121,7 +121,7 @@ def main() -> None:
         cluster = start(stack, flags)
         way = {"interface": flags.interface, "lookups": flags.lookups, "scans": 0}
         heavy = {**way, "keys": flags.keys, "threads": flags.threads}
-        if flags.interface == "resp":
+        if flags.interface != "client":
             heavy["connections"] = flags.connections
 
         probe = Load(stack, cluster, **heavy, closed_loop=True, warm_up=f"{flags.probe / 2}s",

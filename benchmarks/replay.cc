@@ -142,7 +142,8 @@ class ClientPlayer final : public Player {
   ClientPlayer(std::span<const Exchange> script, ClientOptions access)
       : Player(script), client_(Client::Create(std::move(access))) {
     const resp::Options options;
-    resp::Session session(options, 1);
+    resp::ClientRecord record(1, "", {}, [] {});
+    resp::Session session(options, record);
     for (const Exchange& exchange : script) {
       resp::Request& request = requests_.emplace_back();
       ForEachArray(exchange.request, [&](resp::Words words) { Execute(session, words, request); });
@@ -205,6 +206,9 @@ class ClientPlayer final : public Player {
       case resp::ScanPlan::Action::kListKeys:
       case resp::ScanPlan::Action::kListPage:
         CheckFailed("the library has no KEYS, SCAN or DBSIZE", __FILE__, __LINE__);
+      case resp::ScanPlan::Action::kOpenFeed:
+      case resp::ScanPlan::Action::kReadFeed:
+        CheckFailed("a feed cannot be replayed", __FILE__, __LINE__);
       case resp::ScanPlan::Action::kRead:
         return client_->Scan({start, end, scan.limit, scan.reverse, scan.snapshot},
                              [check, &scan](Status status, std::span<const Row> rows) {

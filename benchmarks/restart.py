@@ -10,7 +10,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from harness import MIB, local_cluster, sample_bench, words_of
+from harness import MIB, local_cluster, sample_bench, split_ledger, words_of
 
 from cluster import Cluster
 from waiting import wait_until
@@ -44,8 +44,7 @@ def main() -> None:
     flags = parser.parse_args()
     words = words_of(compute=1, memory=3, memory_lanes=1, pool_size=flags.pool_size)
     with local_cluster(flags.dir, *words) as cluster:
-        keys = [f"ledger/{{trip:{i * 16**6 // flags.ranges:06x}" for i in range(1, flags.ranges)]
-        cluster.run("split", keys[0], *(f"--and={key}" for key in keys[1:]))
+        split_ledger(cluster, flags.ranges)
         load = words_of(dir=cluster.dir, keys=flags.keys, rate=100, duration="1s", settle=0)
         sample_bench(load, lambda: None, 0.2)
         restart(cluster, "memory-0", signal.SIGKILL)

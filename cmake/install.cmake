@@ -9,7 +9,7 @@ foreach(module base io rpc topology log pool wire lease client)
   target_compile_options(weir_${module} PRIVATE -fno-semantic-interposition)
 endforeach()
 
-# Before 1.0, each minor version may change the interface.
+# Before 1.0, each minor version may change the binary interface.
 set(exports ${PROJECT_SOURCE_DIR}/cmake/exports.map)
 add_library(libweir SHARED src/client/client.cc)
 add_library(weir::client ALIAS libweir)
@@ -26,7 +26,7 @@ install(TARGETS weir)
 install(TARGETS libweir EXPORT weir INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/weir TYPE INCLUDE)
 install(EXPORT weir NAMESPACE weir:: FILE weirConfig.cmake DESTINATION ${package_folder})
-write_basic_package_version_file(weirConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(weirConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/weirConfigVersion.cmake DESTINATION ${package_folder})
 
 install(DIRECTORY packaging/etc packaging/systemd DESTINATION ${CMAKE_INSTALL_DATADIR}/weir)

@@ -1,14 +1,42 @@
 # Keys with one deadline expire apart in different ranges
 
-**Status: open.** `tests/test_open_expiry.py` shows it.
+**Found by** an independent tester (a model).
 
 A tester gave keys in several ranges the same `PXAT`, and read them around that moment without any fault. Some were alive and some gone in 25 of 1,561 `MGET`s, 22 of 1,005 scans and 8 of 412 snapshots.
 
 Each range logs [its own time](expiry.md), when the read reaches its owner. So the times of one snapshot differ by a millisecond or so, and by the error between the clocks. The snapshot is still a state that the store was in:
 it is as if each range had deleted its keys by itself. A group lies in one range, so its keys always expire together.
 
-| Fix | Why it is not built |
+At first every fix was rejected.
+
+| Fix | Why not |
 | --- | --- |
 | The reader hides keys by the highest of the ranges' times | A range that has not logged that time could still accept a `PERSIST`, and the key would return. |
 | The reader shows keys by the lowest | It would show a key that another reader has seen expired. |
 | The reader names one time, and every range logs exactly that before it is held | It is right, but it takes another round, and must start again whenever some range has already gone further. Under steady expiry that is most of the time. |
+| The reader hides by the highest time, and the release has each owner log that time | A write that was logged during the freeze lies between the held position and that record. Another reader could see the write with the key alive, while this one sees the key gone without the write. That breaks the order within a group, which is worse. |
+| A round between hold and release logs the highest time, and the reader uses those positions | They include writes that have not committed. Two snapshots could then each have one of two writes. |
+| The reader names a time a little ahead, and each owner waits for it, logs it and freezes there | It is right too. But ranges reach that time apart by their clocks' error, and writes are held for that long. Beyond 20 ms no read across ranges would succeed. Two readers could not share a freeze either. |
+| The reader starts again if a row's deadline is not above the highest time | It ends for an `MGET`, once the slowest clock has got there. A long scan under steady expiry always has such a row, and a lasting snapshot cannot start again. |
+
+## The fix
+
+The two fixes that are right had one cost each, and their mixture has neither. The reader names a time a little ahead, so no range has gone further. And only the range's **time** waits there, not its writes.
+
+1. With each frozen position the owner names the times that fit it: from its logged time up to its first possible deadline. If all parts have one in common, the read goes on as before. So it does wherever no keys are expiring.
+2. Otherwise the reader starts again, and names a **stop** 2 to 10 ms ahead, at a multiple of 8 ms, so that readers share it. Each failure doubles both, up to four times.
+3. Each owner waits for its replicas' clocks to get there, commits exactly that time, and logs no later one until the reader's freeze has come. Stops are served in the order of their times, so readers cannot block each other in a circle.
+
+A lookup or a condition that needs a later time waits for the stop. Showing its key alive would have been simpler, and would have traded one wrong answer for another.
+An `MGET` that freezes nothing falls back to a freeze if it finds a deadline that another of its ranges has reached.
+
+A snapshot by lanes also used to go on if a range's time could not be committed, and could then show expired keys. It is now taken again.
+
+**Cost.** A read across ranges whose keys are expiring wastes its first freeze, and waits for the stop and a second commit. A reader that dies holds up the requests that meet a newly expired key: for 200 ms after its time, and 500 ms at most.
+
+**Tests.** `src/testing/sim/scenarios/expiry_across_ranges_test.cc`, and `test_keys_with_one_deadline_vanish_together_from_a_read_across_ranges` in `tests/test_expiry.py`.
+
+## What remains
+
+Let one range's time be far ahead of another's clocks, so that a key there has been seen expired. It must never return. A read of both ranges can then only expire the other key early, or wait for those clocks, or show the two apart.
+The first would let two wrong clocks destroy keys in every range. The second could stop all backups for as long as a clock was once ahead, which may be weeks. So reads wait for up to 100 ms of error, and beyond that the keys still expire apart.

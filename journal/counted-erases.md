@@ -41,3 +41,7 @@ The other had fallen below the floor, which is probably the limit of 16 owners i
 
 A write that waited behind a read was sent back as out of order if its client had meanwhile finished with the write before it, because the retry table had then forgotten that one.
 A number below the client's own floor now counts as done. One below the horizon does not, as its client may yet renumber it.
+
+## Its end
+
+Release 0.3.0 took this out again, as it [gave `UNKNOWN` without a fault](bug-cold-deletes-end-unknown.md).

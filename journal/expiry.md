@@ -33,15 +33,14 @@ Files get the timeline only at a flush, and merges use no later one. Repair depe
 | The owner hides what its clock has passed, and logs later | A take-over or an uncommitted `PERSIST` brings the key back | No |
 | **When a reply shows a deadline that has passed: log, wait for the commit, read again** | Nothing unless that happens | **For lookups and one-page scans** |
 
-A read of several pages or ranges cannot start again whenever it meets such a key: under steady expiry it would never end. So its owner logs the time before it names the position.
+A read of several pages or ranges cannot start again whenever it meets such a key: under steady expiry it would never end. So its owner logs the time before it names the position. Several ranges [must agree on that time](bug-ranges-expire-apart.md).
 
 ## Whose clock
 
 The first idea was to cap the owner's clock by the median of the replicas'. That misses half the problem. An owner whose clock is *behind* turns `EX 60` into a deadline that has already passed. So both
-the deadline and the time come from the median. The owner's own clock counts only when a replica is away, since it may share a machine with one.
+the deadline and the time come from the median.
 
-A reading is an interval, as wide as its round trip. Deadlines count from its top and keys expire by its bottom, so a slow answer or a frozen owner makes keys late and never early. A lane asks each node once a second, and only
-while it uses deadlines. Its first such write is told to retry.
+At first the owner kept readings for up to 30 s, advanced them by its own clock, and voted for a replica that was away. [Both let one machine expire keys early](bug-one-machines-clock-expires-keys-early.md), so it now asks each time.
 
 ## Range deletes
 
@@ -63,6 +62,19 @@ have starved it under a steady stream of such writes.
 
 The aim was a third. A Redis `DEL` also read its key, so it gains more. The `ledger` run through RESP had too few cores to complete every operation, so its figure is the least certain.
 
+Later runs on 32 cores and a disk, through the C++ client, with a million keys, show less. Each cell has three runs.
+
+| Setting | `ledger` | `expiring` |
+| --- | --- | --- |
+| The default local cluster at 200,000 SETs a second: nodes' CPU | 17.7, 17.5, 18.3 | 18.3, 17.7, 17.6 |
+| Bytes to disk for each of the user's | 8.5, 9.0, 9.4 | 7.4, 7.3, 7.2 |
+| Flushes | 707, 702, 640 | 1,635, 1,149, 1,393 |
+| Worst write, ms | 15, 33, 19 | 28, 53, 41 |
+| One lane on each node and one compute node, offered 250,000: nodes' CPU | 8.9, 9.0, 9.6 | 6.5, 6.9, 8.1 |
+
+So lanes with time to spare save no CPU, and a fifth of the disk's bytes. We guess that their cost follows their turns and not their writes. The doubled flushes and the worse waits were not traced.
+Saturated lanes save 23% by the medians. That is a weak figure: the machine was short of CPU, and both shapes had 9% to 31% of their SETs refused. The aim of a third is not shown for the C++ client.
+
 Only 1% to 3% of the flushed bytes were dropped unread. This load has four hot keys that never expire, and one such value in a file means that a sweep must read it.
 
 ## Wrong guesses
@@ -77,7 +89,6 @@ Only 1% to 3% of the flushed bytes were dropped unread. This load has four hot k
 
 - `TTL` is a logged transaction, since only outcomes carry a deadline to the client. A plain lookup would do, and its reply has the field.
 - `EXPIRE` logs the value again.
-- [Keys with one deadline expire apart in different ranges.](bug-ranges-expire-apart.md)
 
 ## What the tests catch
 
@@ -87,4 +98,4 @@ Only 1% to 3% of the flushed bytes were dropped unread. This load has four hot k
 | A condition that finds a key expired logs the time | 0 | `AKeyThatOnlyAConditionHasSeenExpiredStaysGoneToo` |
 | A clear tells open batches that their keys are absent | 8 | |
 
-So the seeds are weak on clocks. They seldom have exactly one wrong clock on an owner, and they do not judge how late a key expires.
+So the seeds were weak on clocks. Some now have one machine with wrong clocks. None judges how late a key expires.

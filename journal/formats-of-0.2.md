@@ -21,7 +21,7 @@ Two rules decide most of it.
 | Range state 5 | The level, the range's time, and the latest deadline that was ever logged |
 | Sorted file 3 | Deadlines in records and samples. In the metadata: the earliest and latest deadline, the lowest version, and a list of further sections. |
 | Checkpoint 4 | The times of the floor and of each pin. The clears that are still in force, each an interval and a version. |
-| Dump 2 | Rows with deadlines. The interval that it covers, and each range's stamp. |
+| Dump 2 | Rows with deadlines. It also had each range's stamp, which [the backup](continuous-backup.md) turned out not to need. |
 | etcd | The level. In a member's record, its versions and its highest level. |
 
 The record's header, the journal, the small files and the removal mark do not change.

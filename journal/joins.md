@@ -102,5 +102,5 @@ committed is on two nodes, so one of them is heard. The price is paid only with 
 A compute node that has never heard of the nodes that hold the keys, neither from etcd nor from any route, cannot ask them. The sweep still lets a
 larger cluster lose no second disk while a stale copy is about.
 
-Each joined range leaves a tombstone of a few hundred bytes on its three nodes for ever, and a range's history keeps 16 bytes for each
+Each joined range leaves a tombstone of a few hundred bytes on its three nodes ([for ever, until 0.2](removal-marks.md)), and a range's history keeps 16 bytes for each
 of its splits. If `recover --accept-loss` goes back to before a join and nothing else remembers the join, the upper keys have no range.

@@ -62,6 +62,29 @@ on 32 cores, and the two programs ran side by side.
 
 So the gap is that of a fail-over, as before. The causes of the 458 ms and of the refusals were not found, and neither came back.
 
+## Many ranges
+
+Those runs had few ranges. With 150 on each compute node, as the ledger will have, the successors need tens of milliseconds to work through them, and all are paused meanwhile.
+So a node with over 16 ranges now hands them over after all, eight at a time, before step 2. Two rules answer the objection above. A node refuses such moves from its own signal on.
+And it waits 100 ms before it gives any away, so that nodes which are stopped together have all heard of it. In four runs of `weir local down` under load, with 129 ranges, none was handed over and no write was unknown.
+
+`benchmarks/upgrade.py --straight --ranges 450 --rate 150000` restarted each process once, on one machine with 32 cores and one disk. The figures are the median and the worst of three restarts' worst writes, in ms.
+They cover the stop, the start and the catching up. The runs are in the order in which they were made. No write was refused, unknown or wrong in any.
+
+| Hand-over | Seconds that the cores waited for their host | At rest | Compute node | Memory node | Proxy |
+| --- | --- | --- | --- | --- | --- |
+| No | 112 | 23 | 307, 340 | 96, 185 | 30 |
+| Yes | 195 | 15 | 65, 96 | 69, 346 | 37 |
+| No | 118 | 25 | 39, 91 | 507, 605 | 24 |
+| Yes | 17 | 26 | 23, 23 | 41, 42 | 19 |
+| No | 0.2 | 30 | 29, 37 | 43, 50 | 10 |
+| Yes | 0.2 | 9 | 17, 18 | 36, 56 | 11 |
+
+Only the last two compare, and there the hand-over halves a compute node's wait. That is one run each, and their waits at rest differ as much.
+
+**Open:** a memory node's restart passed 50 ms once in each of those two runs, for 8 and 922 of 7.5 million writes. The cause was not traced. It may be the flushes before the stop or the catching up after it,
+as both share the one disk with the two journals that every write then needs.
+
 ## A drain
 
 A drain moves ranges and leaves Redis connections alone, as documented: the node goes on forwarding, and a write that a move cuts short

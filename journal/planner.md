@@ -69,3 +69,19 @@ On real processes with 3,072 ranges under load, a look took 100 to 120 ms of CPU
 
 So the planner looks less often instead. After a look that begins nothing, it rests twelve times as long as deciding took, up to a second. Small clusters see no change.
 The look itself is no cheaper, and a planner with work at every look is as busy as before: just after the splits, two runs took 20% and 43% of a core. Inventories that carry only changes are the next step.
+### Making the look cheaper
+
+| Change | Why |
+| --- | --- |
+| Sort all mentions of a range together, and draw its view at once, with prefetches | Seven passes each missed the cache for every copy |
+| A view notes once that it is plain: three sound members and no other copy | Its bytes and its voters were worked out some ten times a look |
+| `ByRange` keeps paces, rates and loads in the order of the ranges | Three trees were built anew at each look |
+| Replies are moved into the survey | Each was copied |
+| Quiet looks take inventories 0.4 ms apart for each range | So 1.2 s at 3,000 ranges, and no change up to 500 |
+
+They were measured together, on a crowded machine. With the first three, the benchmark's decision over 3,000 scattered ranges fell from 34 ms to 13.
+On 4 + 12 real processes with 3,072 ranges, while copies were still moving, a whole look fell from 124 ms of CPU to 61. That run lacked the fourth change.
+The planner then looked more often, so its share of a core fell only from 24% to 20%. The aim of a few milliseconds was missed, and needs surveys that carry only changes.
+
+The planner and the mirror of etcd have threads of their own, and take the directory's lock for one route at a time. So neither holds up a lane. A lane's report took about 4 µs for each of its ranges.
+But the same profile showed lanes [decoding whole inventories](searching-by-keys.md).

@@ -48,8 +48,16 @@ Behind a balancer, a pool of connections sends one scan's pages to different nod
 | Put the key in the cursor | Six bytes of a key do not get past a common prefix. |
 | Name the issuer in the cursor, and ask it | Nobody can call a proxy, and a restart loses the scan. |
 | Store cursors as keys | No part of the key space is Weir's own, and each page would cost a commit. |
-| **Leave copies on two compute nodes, by a hash of cursor and address** | Chosen. A page does not wait for them, so a port that finds none asks again for half a second. |
+| **Leave copies on two compute nodes, by a hash of cursor and address** | Chosen |
+
+At first a page did not wait for the copies. On a busy machine the test that kills the issuer after a page then failed once, about half a second after the kill, which is how long a port searches for a cursor.
+So a page now waits for both, at the cost of one more round trip. A node that takes over 250 ms is not waited for again until it has answered.
 
 ## Packaging
 
 Debian's `haproxy` package starts a service, so the tests unpack it, as they do Prometheus.
+
+## A compute node fails behind it
+
+`benchmarks/failover.py --interface proxy --targets compute` at 20,000 writes a second, on five cores of a shared machine. With one trial each, the worst write took 35 ms after a kill and 33 after a freeze.
+With three each, while the machine was far busier, kills stayed under 50 ms, one freeze took 63, and the node's return up to 73. No write was refused or unknown, so no connection broke with one in flight.

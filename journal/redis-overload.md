@@ -55,3 +55,32 @@ One run each, on three shared cores.
 
 Each lookup was charged 64 KiB of a connection's 16 MiB, in case its value is large, which allowed 256 in flight. At 20 ms that is 12,800 a second. A fixed 8 KiB would
 let a local client move 2 GiB at once for no gain. The current delay would grow with the window itself. So the window is 256 for each half millisecond of the connection's quickest lookup.
+
+## Many connections
+
+With 64 connections at twice the peak, nine refusals in ten came after more than 50 ms. There were three causes.
+
+- A refusal used as much of a turn as a command that was served. It now counts a quarter.
+- A paced lane slept between turns although connections queued for them. That held it to 288 commands a turn.
+- A connection that had a calm moment needed another half second to find the overload. One that has been overloaded in the last minute now rejoins at once, while its lane still refuses one command in twenty.
+
+Mending those first made things worse on three shared cores: commands spent 100 ms in flight, and as little as 37% of the peak was acknowledged. The slow turns had limited the load by accident.
+The throttle never engaged, since it looks at the quickest answer, and a lane's own ranges answer quickly. In an overload it now looks at the mean.
+
+One run of 16 s each, with the nodes on 12 idle cores. The changes were not measured apart there, and on the shared cores the noise hid their shares.
+
+| | Acknowledged, of the peak | Refusals after 50 ms | Worst, ms |
+| --- | --- | --- | --- |
+| To compute nodes, before | 60% | 89% | 2,906 |
+| After | 80% | 3.7% | 378 |
+| Through one proxy, before | 36% | 91% | 1,496 |
+| After | 47% | 4.0% | 367 |
+
+The late refusals are about as many as the first half second brings. The aim of 90% is missed. Where the port's own lanes are the limit, a refusal costs about a quarter of what serving does, which by arithmetic leaves two thirds.
+The load also sends its failed deletes again, and those take the place of the SETs that are counted. In the last row's closed loop 1.4% of the writes were refused, and none before; I did not trace that.
+
+## A slow answer is no overload
+
+On 20 + 40 machines, deep pipelines through proxies had 13% refused and a median of 133 ms, although owners answered in 20 and the lanes were 60% busy. That build still had the short turns above.
+It also counted answered commands against a connection's 4,096, which was 146 ms of its rate. About one write in a hundred took 50 to 200 ms there, so a connection nearly always stood behind one.
+Now 32,768 replies may wait, as far as the lane's memory allows. Commands that need no store still count against the 4,096, since nothing else paces them.

@@ -205,6 +205,46 @@ I suspected the rests, which keep a flusher's thread asleep, and took them out (
 
 Those files were small. One of 1 GiB can hold a thread for five seconds, and several at once could delay that node's flushes. That was not measured.
 
+## The device's write cache
+
+300,000 writes/s on ten million keys were still not held on an idle machine: the worst writes were 64, 97 and 185 ms. So I timed every disk call of the nodes
+with a preloaded library, and ran a small program that writes the same bytes and does nothing else: three journals that sync, and three bulk writers, each in a ring of files.
+
+| That program: MB/s asked of journals + bulk; each ring | It got | A journal's worst commit in a second, ms |
+| --- | --- | --- |
+| 350 + all it can; 256 MiB | 4,700, once an earlier run had drained | 4 to 6, and once 80 |
+| 350 + all it can; 4 GiB | 500 to 650 after two seconds | 64 to 167 |
+| 330 + 200, which are Weir's bytes; 4 GiB | 530 for 9 s, then mostly 320 to 510 | 2 to 4, then mostly 94 to 203 |
+| 150 + 100; 4 GiB | 250 | 2 to 6 |
+
+So the guess at the top was right. The device has a write cache of some GiB, which drains at 330 to 540 MB/s, and overwriting a block that is still in it costs nothing.
+**Weir's 505 MB/s at this rate are 94% or more of that bandwidth.** It can hold them only as far as the cache absorbs the journal.
+
+The nodes' trace showed two faults, both left over from the load before the run. The load had grown each journal by about 1 GB, to four times what it then needed.
+
+| Fault | Seen | Remedy |
+| --- | --- | --- |
+| The spares were used in turn, so the lap stayed long for 22 s. | Commits of 20 to 67 ms with the cache full | A busy journal keeps three spares. It sets the rest aside without numbers, and takes the newest back first. |
+| They were then freed 2 MiB at a time. Each step took up to 10 ms, and the rest after it was capped at 10. | Each node was in a discard half of the time. The mean commit rose from 0.4 to 1.8 ms, and each second's worst write from 14 to 23. | Steps of 16 MiB, with rests of up to 50 ms. Removing a whole file of 64 MiB took only 14 to 20 ms there. |
+
+| 300,000 writes/s for 20 or 22 s | Worst write, ms | Late writes |
+| --- | --- | --- |
+| Before | 62, 102 | 7,384; 48,493 |
+| Never freeing anything | 1,064 (the host was short of CPU), 568 | 1,006,720; 463,355 |
+| Both remedies | 111, 22, 50 | 44,150; 0; 0 |
+| The same, with the extent in place (below) | 13, 32, 17 | None |
+
+The third row is from another machine of the kind, whose disk gave 535 MB/s after those runs. The remedies were measured only together. The time in discards fell from up to 1,650 ms a second to at most 150.
+**One run of three is still not held.** It missed in two seconds of its first nine, while the device was still slow after the load.
+The fourth row's machine wrote 2.4 to 4.8 GB/s for 15 s without slowing, so that row does not show the remedies' worth. No higher rate was tried.
+
+I had expected discards to be the whole cause. Never freeing is far worse, presumably since a discard also empties the cache.
+
+Recycling one journal file also replaced the extent's two copies twice: four new files and four discards, 11 times a second on each node of a large cluster. On ext4 without a journal, making a file searches past all
+recently freed inodes, which took a twentieth of a local node's CPU. The extent is now overwritten in place. A journal on a full device can therefore go on recycling its files.
+
+Not built: writing the next commit while the last one syncs. The kernel runs one flush at a time, and the flush is the longer part on a slow device.
+
 ## What is left
 
 Fewer bytes. Values left in the journal would remove the flush's copy, a third of the total. Journalling on only

@@ -1,7 +1,7 @@
 # Standbys: what was built to hide a stalled owner
 
 [Hiding a stalled owner](hiding-a-stalled-owner.md) chose two designs in the wire model: the watching standby, and moving load off nodes that stall often.
-Both are built, and both are on. The first does nearly all the work.
+Both were built, and the first does nearly all the work. The second did harm on 60 machines, and [was replaced](the-tail-on-separate-machines.md).
 
 ## Results
 

@@ -74,3 +74,35 @@ and orders only the memtable entries that it can see. It takes 12 ms. It still p
 - **`scan-heavy`** still costs three times the ledger's CPU. It returns 25 rows for each SET.
 
 Flushers now run in the batch class, so that they do not preempt a loop when they wake. What that does to the tail was not measured.
+
+## A second pass over the whole memory node
+
+The aim was 2.5 CPU-seconds for a million operations. **It is missed by far, and the profile is flat.** These are nanoseconds a SET, over three copies, before the changes below.
+The first column is one machine with files in memory, 22 ranges and 100,000 writes/s. The second is one of 40 memory nodes at 1.8 million writes/s, on its disk.
+
+| Thread | One machine | Separate machines | Floor, estimated | Where the distance lies |
+| --- | --- | --- | --- | --- |
+| Calls | 4,760 | 4,160 | 1,200 | Lookups take 1,900, nearly all in cache misses: filters 360, the memtable 430, the block 400. Indexing takes 950 and the kernel 800. |
+| Verbs | 1,820 | 3,110 | 800 | Over half is sending, sleeping and waking. Placing the records takes 300. |
+| Journal | 1,060 | 2,420 | 500 | 894 commits a second at 122 µs each: two requests to the device, and two or three sleeps |
+| Journal files | 50 to 390 | 600 | 50 | [The extent](sharing-the-disk.md#the-devices-write-cache) |
+| Flushes | 1,910 | 2,490 | 500 | Gathering the records 320, sorting 150, the kernel 680 |
+| Merges | 560 | 870 | 200 | Passing newer runs to learn what is dead |
+
+| Change | Measured by | Gain |
+| --- | --- | --- |
+| A job's end has only its own replica surveyed | Profiles with 225 ranges | Its four largest functions had 385 ns. Each is now under 55. |
+| Cheaper samples and bounds in a small flush; prefetching for writing in a WRITE; no second search of the memtable; fewer filters at first | Two clusters side by side, 225 ranges, 35,000 writes/s | 2% of the node, **together** |
+| The extent in place; a retry table that appends without a search; a second prefetch for tombstones | Two clusters side by side on a disk | The journal's file thread fell from 1,490 to 860 ns, and lanes and call threads by 2%. Flushes rose from 4,690 to 6,020, so the sum did not fall. With files in memory they did not rise, and the node cost 1.6% less. |
+
+I expected a tenth from the second row. Shared cache lines were not what made the verb thread dear with many ranges, or not at that rate.
+
+**Ranges still cost.** On an idle machine at 135,000 writes/s, with only the first row, 225 replicas cost 7.9 CPU-seconds for a million operations and 22 cost 4.3.
+The small ranges merged meanwhile and the large did not, and the one lane fell behind. With all rows, two lanes, and four million keys in place of ten, the figures were 8.5 and 5.9.
+That is a ratio of 1.45, so the aim of 1.2 is missed. Each is one run. The extra nanoseconds were 1,600 in calls, 1,170 in flushes (eleven times as many), 1,060 in verbs and 870 in merges.
+
+Not built:
+
+- **One index from keys to runs**, in place of a filter for each. It could save 300 ns, for about 2.3 more bytes of memory a key.
+- **Commits 2 ms apart under load.** It would save up to 7% on separate machines, and add half a millisecond to each write. Those nodes use 0.64 of their four cores.
+- **Cheaper scans.** Under `scan-heavy` no function has over 7% of the call thread. Comparing keys, decoding them and copying rows lead, and each SET comes with 8 KB of rows.

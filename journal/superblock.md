@@ -49,6 +49,10 @@ file for that start alone, `folders-match`. No sign shows on the twelve released
 Without receipts the signs are not complete. By reasoning, not seen: an old `files/` of 0.1.0 passes if the journal has not been trimmed beyond its newest checkpoint, and each range that it lacks a flush of
 has not been written since. Nothing on either disk then differs from an idle range. No sign shows either for an old journal that crashed, has no mark, and still reaches every checkpoint.
 
+Such a folder loses no write by itself. A copy votes at once only if `files/` has the token of the node's last stop, and an old one cannot. So the copy is in quarantine like any disk that has gone back unnoticed,
+and the range waits for every member. `AnOldDataFolderThatShowsNoSignGetsNoVote` shows that in the simulator: beside a trimmed journal without receipts, the node notices nothing, and the write that only one other node has is kept.
+A loss needs that other node's disk to have gone back too, [which nothing can mend](bug-two-disks-that-go-back-lose-writes.md). Counting every such start as a loss was the only other choice. It would close all ranges of each cluster that is upgraded from 0.1.0.
+
 ## Wrong guesses
 
 - I expected a young node of 0.1.0 to have its data in the journal alone, so that an empty `files/` could be genuine and every such node would need `folders-match`. A build of that release showed that it saves a

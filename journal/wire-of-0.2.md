@@ -67,7 +67,7 @@ checks the record's own checksum before it acknowledges it.
 
 - **One FLUSH for a batch,** as a flag, with no handle. It covers the batch's WRITEs that were accepted. A fence that comes between such a WRITE and the sync does no harm, since its reply includes those bytes.
 - **A reply lists only the verbs that failed** or have a result. The usual reply is two bytes.
-- **One call for a turn's lookups** to a node, across ranges, with each range's ticket and progress once.
+- **One call for a turn's lookups** to a node, across ranges, with each range's ticket and progress once. This was [decided against](cost-of-a-lane.md#cycles).
 
 One log for all of a lane's ranges would save more, but fences, splits and the freeing of memory are all by range. It stays rejected.
 

@@ -168,7 +168,7 @@ inline decide(state, answered) {
 #ifdef TWO_LOST_IF_NEW  /* a rule that Weir must not have: they only missed the split */
   lost = (state.has_founders && answered == ALL && lost == 2 -> 1 : lost);
 #endif
-  basis = DECIDE(voters, lost, answered, ALL)
+  basis = DECIDE(MAJORITY(voters, ALL), lost, answered, ALL)
 }
 
 /* An operator may declare any silent node lost, except during a rollback of another. */
@@ -323,7 +323,8 @@ end:
        :: basis == MAJORITY_OF_VOTERS || basis == ALL_MEMBERS && MAY_DECLARE(me.heard) ->
           me.phase = CHECKING;
           me.counted = (basis == ALL_MEMBERS -> me.heard : voters);
-          me.unchecked = (RECHECKS(basis, me.undisturbed & voters, ALL) -> me.counted : 0);
+          me.unchecked =
+            (RECHECKS(basis, MAJORITY(me.undisturbed & voters, ALL)) -> me.counted : 0);
           /* An empty voter's reply is never void, so without a recheck it is fenced again. */
           for (n : 0 .. 2) {
             me.counted = me.counted & ~(me.unchecked == 0 && me.reply[n].standing == EMPTY -> BIT(n) : 0)

@@ -9,6 +9,9 @@
  * With STALE_REPLY, one more successor that does not check its fences again also tries a reply from
  * before a lost disk.
  *
+ * With SWAPS, a member is added as the owner adds it: two of the others then have two votes each, and
+ * must stay. Without, four members are equal, as they are in the logs of releases before 0.2.
+ *
  * With FOUNDERS=1 the range is the child of a split, all nodes are its founders, and node 2 has not
  * applied the split yet.
  *
@@ -28,7 +31,7 @@
 
 /*
  * A record is the state from there on: the set, the epoch, and two bits for each node's identity,
- * which are 0 or one more than its boot id. Position 0 is implied.
+ * which are 0 or one more than its boot id. In a swap, the two that stay follow. Position 0 is implied.
  */
 #define SHIFT(r) (6 + 2 * (r))
 #define FIRST_RECORD (FIRST_SET + 16 + (21 << 6) + ((FIRST_SET == 15 || FOUNDERS) << SHIFT(3)))
@@ -36,10 +39,26 @@
 #define SET_OF(record) ((record) & 15)
 #define EPOCH_OF(record) ((record) >> 4 & 3)
 #define NAMED(record, r) (((record) >> SHIFT(r) & 3) - 1)
+#define STAYING(record) ((record) >> 14)
+#define WITH_STAYING(record, two) ((record) & 16383 | (two) << 14)
 #define SET(records) SET_OF(LAST(records))
 #define RANK(records) (EPOCH_OF(LAST(records)) * 16 + records.length)
 
-typedef Log { short at[MAXLEN]; byte length }
+#ifdef NO_VOTES_OF_BOTH
+#define QUORUM(part, record) \
+  (MAJORITY(part, SET_OF(record)) || ((part) & STAYING(record)) && SIZE(part) == 2)
+#else
+#define VOTES(part, record) (SIZE((part) & SET_OF(record)) + SIZE((part) & STAYING(record)))
+#define QUORUM(part, record) (2 * VOTES(part, record) > VOTES(15, record))
+#endif
+
+#ifdef SWAPS
+#define Record int
+#else
+#define Record short
+#endif
+
+typedef Log { Record at[MAXLEN]; byte length }
 
 typedef Replica {
   Log log;              /* of a blank replica: what an old disk would bring back */
@@ -65,7 +84,7 @@ typedef Owner {
 
 /* What a node says to a fence, and how much of its log has committed. */
 typedef Reply {
-  Facts facts; bool blank; short last; byte rank; byte removal_mark; byte agrees; byte previous_promise
+  Facts facts; bool blank; Record last; byte rank; byte removal_mark; byte agrees; byte previous_promise
 }
 
 Replica replica[4];
@@ -74,7 +93,7 @@ Log promised;
 byte changes, restarts;
 
 hidden byte i, j, set, asked, best, floor, standing, voters, lost, basis, undone, trial, excused;
-hidden short record;
+hidden Record record;
 hidden Reply said[4];
 
 #define me owner[o]
@@ -148,7 +167,8 @@ inline consider() {
        :: else
        fi
      }
-     basis = DECIDE(voters, lost, asked, set);
+     record = said[best].last & ~15 | set;
+     basis = DECIDE(QUORUM(voters, record), lost, asked, set);
      /* A majority of voters adopts the best of their own logs, as if the rest had not answered. */
      basis = (basis == MAJORITY_OF_VOTERS && voters != asked -> ALL_MEMBERS : basis);
      basis = (basis == ALL_MEMBERS && (lost > LOST_MAX || undone && asked != set) -> CLOSED : basis);
@@ -199,9 +219,9 @@ inline take_over() {
 #define HOLDER(r, n) (me.holds[r] >= (n) -> BIT(r) : 0)
 #define HOLDERS(n) (HOLDER(0, n) | HOLDER(1, n) | HOLDER(2, n) | HOLDER(3, n))
 #ifdef NO_NEWEST_SET
-#define QUORUM_SET SET_OF((me.commit == 0 -> FIRST_SET : me.log.at[me.commit - 1]))
+#define RULING (me.commit == 0 -> FIRST_SET : me.log.at[me.commit - 1])
 #else
-#define QUORUM_SET SET(me.log)
+#define RULING LAST(me.log)
 #endif
 #define no_committed_record_lost (promised.at[i] == me.log.at[i])
 
@@ -211,9 +231,9 @@ inline advance() {
   :: true ->
      j = MAX(me.start, me.commit + 1);
      asked = HOLDERS(j);
-     set = QUORUM_SET;
+     record = RULING;
      if
-     :: MAJORITY(asked & me.counted, set) ->
+     :: QUORUM(asked & me.counted, record) ->
         me.commit = j;
         me.start = 0
      :: else -> break
@@ -241,10 +261,10 @@ inline end_joining() { me.joining = me.joining & ~BIT(r); me.to_hold[r] = 0; me.
 
 inline detach() { me.holds[r] = 0; me.counted = me.counted & ~BIT(r); end_joining() }
 
-/* Node r joins or leaves the set. */
-inline change(toggled) {
+/* Node r joins or leaves the set, or only the votes change. */
+inline change(toggled, staying) {
   changes++;
-  record = LAST(me.log) ^ (toggled);
+  record = WITH_STAYING(LAST(me.log) ^ (toggled), staying);
   append(me.log, record);
   if
   :: !HAS(SET_OF(record), r) -> detach(); it.holder = (WORKS -> NOBODY : it.holder)
@@ -252,21 +272,23 @@ inline change(toggled) {
   fi; skip
 }
 
-/* The sets are 15 and those that lack one node, and a successor may do without one member. */
+/* The sets are 15 and those that lack one node, and a successor may do without two members. */
 #define LESS(set, r) ((set) & ~BIT(r))
 
 proctype Own(byte o) {
-  byte outsider, silent;
+  byte outsider, silent, also_silent;
 end:
   do
   :: atomic { !me.has_range ->
        select(outsider : 0 .. 4);
        select(silent : 0 .. 4);
+       select(also_silent : 0 .. 4);
        d_step {
          set = LESS(15, outsider);
-         asked = LESS(set, silent);
+         asked = LESS(LESS(set, silent), also_silent);
          outsider = 0;
          silent = 0;
+         also_silent = 0;
          take_over()
        }
      }
@@ -287,6 +309,13 @@ end:
 #define MEMBER HAS(SET(me.log), r)
 #define MAY_LEARN (SERVING && changes < CHANGES)
 #define ELIGIBLE (me.counted & ~me.joining)
+#define MAY_JOIN (MAY_CHANGE && !MEMBER && HAS(ELIGIBLE, r))
+#define BESIDE(r, step) (15 - BIT(r) - BIT((r + step) % 4))
+#ifdef NO_STAY
+#define MAY_LEAVE true
+#else
+#define MAY_LEAVE !HAS(STAYING(LAST(me.log)), r)
+#endif
 #define no_member_discarded (it.harm >= FORGOT || !HAS(SET(promised), r))
 
 /* What owner o does to node r, whether that is a member, a learner or neither. */
@@ -347,11 +376,19 @@ end:
        advance()
      }
 
-  :: d_step { MAY_CHANGE && (!MEMBER && HAS(ELIGIBLE, r) || SET(me.log) == 15) -> change(BIT(r)) }
+  :: d_step { MAY_CHANGE && SET(me.log) == 15 && MAY_LEAVE -> change(BIT(r), 0) }
+#ifdef SWAPS
+  :: d_step { MAY_JOIN -> change(BIT(r), BESIDE(r, 1)) }
+  :: d_step { MAY_JOIN -> change(BIT(r), BESIDE(r, 2)) }
+  :: d_step { MAY_JOIN -> change(BIT(r), BESIDE(r, 3)) }
+  :: d_step { MAY_CHANGE && r == 0 && STAYING(LAST(me.log)) != 0 -> change(0, 0) }
+#else
+  :: d_step { MAY_JOIN -> change(BIT(r), 0) }
+#endif
 #ifdef NO_ONE_AT_A_TIME
   :: d_step { MAY_CHANGE && MEMBER && ((15 - SET(me.log)) & ELIGIBLE) != 0 ->
        set = BIT(r) | (15 - SET(me.log));
-       change(set)
+       change(set, 0)
      }
 #endif
 
@@ -455,7 +492,7 @@ end:
 #define IN_USE(set) (ENDS_WITH(said[0].last, set) || ENDS_WITH(said[1].last, set) || \
                      ENDS_WITH(said[2].last, set) || ENDS_WITH(said[3].last, set))
 #ifdef STALE_REPLY
-#define STALE_CASES (stale_node == NOBODY -> 0 : 25)
+#define STALE_CASES (stale_node == NOBODY -> 0 : 80)
 #else
 #define STALE_CASES 0
 #endif
@@ -471,13 +508,13 @@ end:
   do
   :: d_step {
        for (i : 0 .. 3) { answer(said[i], replica[i]) }
-       /* Each of 5 sets with each of 5 ways to ask it, and all that again with the stale reply. */
+       /* Each of 5 sets with each of 16 sets of nodes, and all that again with the stale reply. */
        trial = 0;
        do
-       :: trial < 25 + STALE_CASES ->
+       :: trial < 80 + STALE_CASES ->
 #ifdef STALE_REPLY
           if
-          :: trial == 25 && stale_node != NOBODY ->
+          :: trial == 80 && stale_node != NOBODY ->
              copy_facts(said[stale_node].facts, stale.facts);
              said[stale_node].blank = false;
              said[stale_node].last = stale.last;
@@ -489,12 +526,16 @@ end:
           :: else
           fi;
 #endif
-          set = LESS(15, trial / 5 % 5);
-          asked = LESS(set, trial % 5);
+          set = LESS(15, trial / 16 % 5);
+          asked = trial % 16;
           if
-          :: (asked != set || trial % 5 == 4) && IN_USE(set) ->
+          :: (asked & ~set) == 0 && SIZE(asked) >= 2 && IN_USE(set) ->
              consider();
-             assert(basis == CLOSED || trial >= 25 && RECHECKS(basis, UNDISTURBED & voters, set) ||
+             if
+             :: basis != CLOSED && trial >= 80 -> voters = UNDISTURBED & voters
+             :: else
+             fi;
+             assert(basis == CLOSED || trial >= 80 && RECHECKS(basis, QUORUM(voters, record)) ||
                     successor_adopts_all_promises)
           :: else
           fi;

@@ -134,8 +134,8 @@ inline come_into_being(node, founded) {
 #endif
 
 /* `lost` counts the members that were judged so, and the silent ones, as if declared lost. */
-#define DECIDE(voters, lost, heard, set) \
-  (MAJORITY(voters, set) -> MAJORITY_OF_VOTERS : \
+#define DECIDE(quorum_votes, lost, heard, set) \
+  (quorum_votes -> MAJORITY_OF_VOTERS : \
    (ACCOUNTED_FOR(heard, set) && lost <= LOST_MAX -> ALL_MEMBERS : CLOSED))
 
 /*
@@ -143,9 +143,9 @@ inline come_into_being(node, founded) {
  * undisturbed: each has a log that ends in the adopted log's epoch, and had promised no later one.
  */
 #ifdef NO_RECHECK
-#define RECHECKS(basis, undisturbed, set) false
+#define RECHECKS(basis, quorum_undisturbed) false
 #else
-#define RECHECKS(basis, undisturbed, set) (basis == ALL_MEMBERS || !MAJORITY(undisturbed, set))
+#define RECHECKS(basis, quorum_undisturbed) (basis == ALL_MEMBERS || !quorum_undisturbed)
 #endif
 
 #ifdef NO_PREVIOUS_PROMISE

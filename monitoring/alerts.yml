@@ -65,6 +65,15 @@ groups:
           summary: "Copies on {{ $labels.instance }} stay {{ $labels.state }}."
           action: Run weir status, which names the cause and the way out.
 
+      - alert: WeirCopiesDiffer
+        expr: |
+          sum without (instance) (max_over_time(weir_owner_replicas_differing[2m])) > 0
+          or label_replace(increase(weir_replica_outvoted_total[1h]), "replica", "$1", "instance", "(.*)") > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Copies on {{ $labels.replica }} have held other rows than their peers."
+          action: Run weir status, which names the ranges and the way out. Check the machine's memory.
+
       - alert: WeirCopiesShareAZone
         expr: max without (instance) (weir_planner_ranges_sharing_a_zone) > 0
         for: 30m
@@ -106,6 +115,13 @@ groups:
             If no node crashed, look for stalls of the lease loops in the logs. Give the nodes
             CAP_SYS_NICE, or raise --lease-timeout.
 
+      - alert: WeirFeedLogDropped
+        expr: increase(weir_feed_log_early_drops_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot keep the change feed's log for all of --feed-retention."
+          action: Give it more disk or add a memory node, or else shorten the retention. Its log has the cause.
+
       - alert: WeirEtcdFailing
         expr: max without (instance) (weir_etcd_trouble) > 0
         for: 5m
@@ -128,3 +144,20 @@ groups:
         annotations:
           summary: "The certificate in {{ $labels.flag }} of {{ $labels.instance }} has under 14 days left."
           action: Renew it, as docs/security.md describes.
+
+      - alert: WeirFileRefused
+        expr: weir_refused_files > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has refused a changed file with credentials, and runs on the old one."
+          action: Mend the file that its log names, and do not restart it before.
+
+      - alert: WeirBackupBehind
+        # A backup that has stopped shows as WeirNodeDown. A lag below 0 means a wrong clock.
+        expr: abs(weir_backup_lag_seconds) > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A disaster now would lose {{ $value }} s of the keys that {{ $labels.instance }} backs up."
+          action: Read its log. If it only lacks speed, share the backup among more processes.

@@ -112,6 +112,19 @@ tests:
         exp_samples:
           - {labels: '{instance="bad", state="damaged"}', value: 1}
 
+  - name: WeirCopiesDiffer
+    interval: 15s
+    input_series:
+      - series: weir_owner_replicas_differing{instance="a", replica="bad"}
+        values: 1x9
+      - series: weir_owner_replicas_differing{instance="a", replica="ok"}
+        values: 0x9
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate, severity) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{replica="bad"}', value: 1}
+
   - name: WeirCopiesShareAZone
     interval: 1m
     input_series:
@@ -187,6 +200,19 @@ tests:
         exp_samples:
           - {labels: '{instance="bad"}', value: 1}
 
+  - name: WeirFeedLogDropped
+    interval: 15s
+    input_series:
+      - series: weir_feed_log_early_drops_total{instance="bad"}
+        values: 0+1x9
+      - series: weir_feed_log_early_drops_total{instance="ok"}
+        values: 5x9
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate, severity) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{instance="bad"}', value: 1}
+
   - name: WeirEtcdFailing
     interval: 15s
     input_series:
@@ -231,5 +257,31 @@ tests:
     promql_expr_test:
       - expr: sum without (alertname, alertstate, severity) (ALERTS{alertstate="firing"})
         eval_time: 1m
+        exp_samples:
+          - {labels: '{instance="bad"}', value: 1}
+
+  - name: WeirFileRefused
+    interval: 15s
+    input_series:
+      - series: weir_refused_files{instance="bad"}
+        values: 1x9
+      - series: weir_refused_files{instance="mended"}
+        values: 1 1 0x7
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate, severity) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{instance="bad"}', value: 1}
+
+  - name: WeirBackupBehind
+    interval: 15s
+    input_series:
+      - series: weir_backup_lag_seconds{instance="bad"}
+        values: 3+15x9
+      - series: weir_backup_lag_seconds{instance="ok"}
+        values: 3x6 12 2 4
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate, severity) (ALERTS{alertstate="firing"})
+        eval_time: 2m
         exp_samples:
           - {labels: '{instance="bad"}', value: 1}

@@ -87,7 +87,8 @@ class Cluster:
 
     def run(self, *args: object, check: bool = True) -> "subprocess.CompletedProcess[str]":
         """Runs a weir command on this cluster, such as `run("split", "m")`."""
-        return weir(*args, "--dir", self.dir, check=check)
+        # Linux shares a core out by session, and a test's clients would leave it too little.
+        return weir(*args, "--dir", self.dir, check=check, start_new_session=True)
 
     def up(self, check: bool = True, **flags: object) -> "subprocess.CompletedProcess[str]":
         """`pool_size="1GiB"` stands for `--pool-size=1GiB`. A new cluster also gets TINY."""

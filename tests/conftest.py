@@ -24,6 +24,7 @@ CORES = {
     "test_memory_budget": (2, 4),
     "test_open_waits": (8, 8),
     "test_scale": (4, 6),
+    "test_security": (2, 6),
 }
 
 

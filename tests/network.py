@@ -77,6 +77,11 @@ class Network:
         one, other = list(side), list(other_side)
         return self._run(_additions(one, other) + _additions(other, one))
 
+    def drop_large(self, sender: Node) -> float:
+        """Loses, for good, its packets of over 1,500 bytes on the connections that it has made."""
+        return self._run(
+            f"add rule ip weir input ip saddr {_sources(sender)[0]} meta length > 1500 drop")
+
     def hold(self, node: Node) -> float:
         """Loses the packets of the clients' busy connections to a node, and of no others."""
         return self.hold_ports(self.busy_ports(CLIENTS, node))

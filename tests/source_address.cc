@@ -1,12 +1,14 @@
 // network.py preloads this into the nodes of a local cluster, so that a packet filter can tell
 // whose connection a packet belongs to. A process that has `--listen 127.0.0.1:PORT` connects from
-// the address 127.1.0.0 + PORT.
+// the address 127.1.0.0 + PORT. For a proxy, `--resp` gives the port, and for any other process
+// WEIR_TEST_SOURCE_PORT may.
 
 #include <dlfcn.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 
 #include <cstdio>
+#include <cstdlib>
 #include <cstring>
 
 namespace {
@@ -14,8 +16,11 @@ namespace {
 unsigned listen_port = 0;
 
 [[gnu::constructor]] void FindListenPort(int count, char** words) {
+  if (const char* port = std::getenv("WEIR_TEST_SOURCE_PORT"))
+    std::sscanf(port, "%u", &listen_port);
   for (int i = 2; i < count; ++i) {
-    if (std::strcmp(words[i - 1], "--listen") == 0) {
+    const char* flag = std::strcmp(words[1], "proxy") == 0 ? "--resp" : "--listen";
+    if (std::strcmp(words[i - 1], flag) == 0) {
       std::sscanf(words[i], "127.0.0.1:%u", &listen_port);
     }
   }

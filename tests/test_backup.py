@@ -132,7 +132,7 @@ def test_a_spoilt_dump_is_refused_before_anything_is_written(dump, empty, tmp_pa
         assert cause in refusal(empty.run("restore", path, check=False))
         assert cause in refusal(weir("restore", "--verify", path, check=False))
     assert "No such file" in refusal(empty.run("restore", tmp_path / "missing", check=False))
-    assert "Is a directory" in refusal(empty.run("restore", tmp_path, check=False))
+    assert "holds no backup" in refusal(empty.run("restore", tmp_path, check=False))
     assert everything(empty.redis()) == {}
 
 

@@ -168,9 +168,10 @@ def test_a_pipelined_watch_takes_its_place_among_the_commands(play):
                                      ["MULTI", "NONSENSE", "EXEC"]], 2):
             assert mine("WATCH @k", "SET @k 4", *end, *guarded)[-1] == [f":{count}"]
         assert mine("WATCH elsewhere", *guarded)[-1].startswith("-CROSSSLOT")
-        assert mine("WATCH @k elsewhere")[0].startswith("-CROSSSLOT")
-        assert mine("MULTI", "WATCH @k", "EXEC")[1:] == ["-ERR WATCH inside MULTI is not allowed",
-                                                         []]
+        replies = mine("WATCH @k elsewhere", *guarded)
+        assert replies[0].startswith("-CROSSSLOT") and replies[-1].startswith("-EXECABORT")
+        _, refusal, end = mine("MULTI", "WATCH @k", "EXEC")
+        assert refusal == "-ERR WATCH inside MULTI is not allowed" and end.startswith("-EXECABORT")
     play(script)
 
 
@@ -224,5 +225,7 @@ def test_an_exec_whose_watch_was_refused_applies_nothing(cluster):
     for name in "memory-0", "memory-1":
         cluster.start(name)
     wait_until(lambda: cluster.patient().set("up", 1))
-    assert connection.transact("INCR @n") == NULL
+    patiently(lambda: connection("SET up 2"))  # Its first input after the fence is refused anyway.
+    with pytest.raises(redis.ResponseError, match="BUSY a WATCH"):
+        connection.transact("INCR @n")
     assert cluster.patient().get("{g}n") is None

@@ -163,6 +163,12 @@ def test_requests_go_on_without_etcd_and_a_wiped_one_is_refilled(cluster):
     assert everything(cluster.redis(0)) == rows
 
 
+def test_all_nodes_return_to_an_etcd_whose_keys_were_deleted(cluster):
+    post_to_etcd(cluster, "kv/deleterange", {"key": "AA==", "range_end": "AA=="})
+    wait_until(lambda: "Healthy: 5 of 5" in weir(
+        "status", "--etcd-endpoints", cluster.node("etcd-0")["address"], check=False).stdout)
+
+
 def test_a_dead_owner_is_replaced_while_etcd_is_down(new_cluster):
     cluster = new_cluster
     cluster.up(compute=3)

@@ -67,6 +67,9 @@ SET k v PX x -> value is not an integer or out of range
 SET k v EX 10000000000000000 -> invalid expire time in 'set' command
 SETEX k -1 v -> invalid expire time in 'setex' command
 GETEX k EX 0 -> invalid expire time in 'getex' command
+GETEX k EX x -> value is not an integer or out of range
+GETEX missing PXAT -1 -> None
+GETEX missing EX x -> None
 EXPIRE k 9223370399119966 -> invalid expire time in 'expire' command
 EXPIRE k -9999999999999999 -> invalid expire time in 'expire' command
 PEXPIRE k 9223372036854770000 -> invalid expire time in 'pexpire' command
@@ -154,6 +157,8 @@ def test_flushall_needs_its_flag(cluster):
         cluster.patient().set(key, "v")
     with pytest.raises(redis.ResponseError, match="--allow-flush"):
         cluster.redis().flushall()
+    with pytest.raises(redis.ResponseError, match="--allow-flush"):
+        cluster.redis().execute_command("DELRANGE", "", "")
     assert cluster.patient().dbsize() == 2
 
     def flushes():
@@ -169,3 +174,16 @@ def test_flushall_needs_its_flag(cluster):
             assert cluster.patient().dbsize() == 0
         finally:
             node.kill()
+
+
+def test_keys_with_one_deadline_vanish_together_from_a_read_across_ranges(cluster):
+    client, keys = cluster.patient(), "abcd"
+    for index, key in enumerate(keys):
+        cluster.run("split", key)
+        cluster.run("move", key, f"compute-{index % len(cluster.nodes('compute'))}")
+    for _ in range(100):
+        deadline = int(1000 * time.time()) + 30
+        for key in keys:
+            client.set(key, "v", pxat=deadline)
+        while rows := client.execute_command("RANGE", "", ""):
+            assert len(rows) == 2 * len(keys), rows

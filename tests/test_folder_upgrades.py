@@ -59,11 +59,10 @@ def test_a_left_over_half_is_refused_and_costs_no_write(new_cluster, tmp_path, r
     (cluster.dir / "memory-left-over" / half).rename(data / half)
     before = contents(data)
     assert f"memory-0/{half} " in refusal(cluster).partition("older than")[0]
-    # Any start clears away the temporary and unlisted files that a crash has left, and
-    # saves the second copy of a checkpoint if that was cut short.
+    # Any start clears away the temporary files that a crash has left.
     after = contents(data)
     changed = [path.name for path in before if after.get(path) != before[path]]
-    assert all(name.startswith((".", "sorted-", "range-copy-")) for name in changed), changed
+    assert all(name.startswith(".") for name in changed), changed
 
     shutil.rmtree(data / half)
     (tmp_path / "current").rename(data / half)

@@ -16,6 +16,7 @@ from pathlib import Path
 import redis
 
 from cluster import CRASH, WEIR, wait_until, weir
+from continuous import Backup
 
 ALERTS = Path(__file__).parents[1] / "monitoring/alerts.yml"
 
@@ -61,11 +62,12 @@ def test_the_alerts_fire_when_they_should():
     assert re.findall(r"- alert: (\w+)", ALERTS.read_text()) == tested
 
 
-def test_the_pages_are_sound_and_hold_all_that_alerts_and_docs_name(shared_cluster):
+def test_the_pages_are_sound_and_hold_all_that_alerts_and_docs_name(shared_cluster, tmp_path):
     cluster = shared_cluster
     wait_until(lambda: total(cluster, "compute", "weir_owner_ranges"))
     names = [node["name"] for node in cluster.nodes("compute")] + ["memory-0"]
-    series = set()
+    with Backup(cluster, tmp_path).running("--metrics=127.0.0.1:0") as backup:
+        series = {name for name in backup.metrics() if name.startswith("weir_backup_")}
     for name in names:
         promtool("check", "metrics", input=cluster.metrics_page(name))
         series |= set(cluster.metrics(name))
@@ -196,6 +198,25 @@ def test_watch_appends_json_and_outlasts_etcd_and_nodes(cluster):
         see(lambda status: not status["healthy"])
         cluster.up()
         see(lambda status: status["healthy"] and not status["problems"])
+
+
+def test_the_status_names_the_busiest_range_and_its_hot_key(shared_cluster):
+    shared_cluster.run("split", "busy")
+    client = shared_cluster.patient()
+
+    def after_reads(watch):
+        for number in range(60):
+            client.get(["a quiet one", f"busy{number}", "busy\x1b", "busy\x1b"][number % 4])
+        return watch.stdout.readline()
+
+    def hot_keys(line):
+        return [[bytes.fromhex(key["key_hex"]) for key in part["hot_keys"] if key["share"] > 0.5]
+                for part in json.loads(line).get("busiest", [])]
+
+    with watching("--dir", shared_cluster.dir, "--json", "--watch=100ms") as watch:
+        wait_until(lambda: hot_keys(after_reads(watch))[:1] == [[b"busy\x1b"]], pause=0)
+    with watching("--dir", shared_cluster.dir, "--watch=100ms") as watch:
+        wait_until(lambda: r'% for the key "busy\x1b"' in after_reads(watch), pause=0)
 
 
 def test_watch_redraws_a_terminal_and_appends_to_a_pipe(shared_cluster):

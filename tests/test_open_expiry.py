@@ -1,19 +1,21 @@
 """Open bugs of expiry."""
 
-import time
+import os
+import signal
+from unittest import mock
 
 from open_bugs import open_bug, promise
+from preload import preload
 
 
-@open_bug("each range of a snapshot has its own time", race=True)
-def test_keys_with_one_deadline_vanish_together_from_a_read_across_ranges(cluster):
-    client, keys = cluster.patient(), "abcd"
-    for index, key in enumerate(keys):
-        cluster.run("split", key)
-        cluster.run("move", key, f"compute-{index % len(cluster.nodes('compute'))}")
-    for _ in range(100):
-        deadline = int(1000 * time.time()) + 30
-        for key in keys:
-            client.set(key, "v", pxat=deadline)
-        while rows := client.execute_command("RANGE", "", ""):
-            promise(len(rows) == 2 * len(keys), rows)
+@open_bug("a node that starts with a wrong clock has seen no leap", race=True)
+def test_two_nodes_that_start_with_wrong_clocks_expire_no_key(cluster, tmp_path):
+    client = cluster.patient()
+    client.set("k", "v", ex=3600)
+    with mock.patch.dict(os.environ):
+        preload("skewed_clock", tmp_path)
+        for name in cluster.status()["ranges"][0]["replicas"][:2]:
+            cluster.kill(name, signal.SIGTERM)
+            cluster.start(name)
+            cluster.wait_healthy()
+    promise(client.ttl("k") != -2, "a key with an hour to live is gone")

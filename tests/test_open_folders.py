@@ -86,7 +86,7 @@ def test_an_upgraded_node_starts_on_a_device_that_is_still_being_filled(small_de
     promise(started.returncode == 0, started.stderr)
 
 
-@open_bug("a journal that is written to its end on a full device takes no fence")
+@open_bug("a journal that is written to its end on a full device takes no fence", race=True)
 def test_reads_go_on_after_a_fail_over_while_the_journals_wait_for_room(new_cluster, tmp_path):
     def stalled():
         with suppress(redis.ResponseError):

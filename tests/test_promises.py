@@ -23,6 +23,7 @@ from cluster import wait_until
 from conftest import managed_cluster
 from network import NamespaceRefused, Network
 from preload import preload
+from recorded.abandons import Abandons
 from recorded.absences import Absences
 from recorded.backups import Backups
 from recorded.census import Census, check_census
@@ -34,6 +35,7 @@ from recorded.load import background_load
 from recorded.losses import Losses
 from recorded.overloads import Overloads
 from recorded.partitions import Partitions
+from recorded.points import Points
 from recorded.power_cuts import PowerCuts
 from recorded.rebalances import Rebalances
 from recorded.reference import written_keys
@@ -44,6 +46,7 @@ from recorded.traffic import Traffic
 from recorded.workloads import Chain, spreading
 from sanitizers import SANITIZED
 from test_storage import RETRY_S
+from stalled_threads import TracingRefused
 
 BOUNDS = [int(word) for word in os.environ.get("WEIR_PROMISE_SEEDS", "1").split("-")]
 ONLY = os.environ.get("WEIR_PROMISE_FAULTS", "").split()
@@ -112,8 +115,8 @@ def strike(cluster, traffic, faults, spans, tally):
 
 
 def restored(dumps, folder):
-    for dump in dumps.sample():
-        with managed_cluster(folder / dump.path.name) as empty:
+    for dump in dumps:
+        with managed_cluster(folder / f"restored-{dump.number}") as empty:
             # A day behind, so that it shows the keys that have expired since the dump.
             with mock.patch.dict(os.environ, WEIR_TEST_CLOCK_SHIFT="-86400"):
                 preload("skewed_clock", folder)
@@ -144,6 +147,8 @@ def record(folder, seed, ack, kind, *means):
         traffic, faults = set_up(cluster, seed, ack, kind, *means)
         servers = [node["name"] for node in cluster.nodes("compute")]
         dumps = Dumps(cluster, seed, kind.DUMP_REST_S, 5 if Faults.THOROUGH else 1)
+        points = Points(cluster, seed, 5 if Faults.THOROUGH else 2)
+        copiers = [points, dumps] if kind.DUMPS else []
         ranges_by_hand, spans, tally = len(cluster.status()["ranges"]), [], Tally(cluster)
         try:
             with saving_history(cluster, traffic), background_load(cluster, kind.BENCH_FLAGS):
@@ -152,11 +157,14 @@ def record(folder, seed, ack, kind, *means):
                     tally.update()
                     for bounds in kind.SHAPE.pinned if kind.KEEPS_SNAPSHOTS else ():
                         snapshots.enter_context(traffic.snapshot(bounds))
-                    with dumps.running() if kind.DUMPS else contextlib.nullcontext():
+                    with contextlib.ExitStack() as copying:
+                        for copier in copiers:
+                            copying.enter_context(copier.running())
                         strike(cluster, traffic, faults.schedule(ack), spans, tally)
                 for name in servers:
                     wait_until(functools.partial(traffic.read_everything, name))
-                traffic.check(restored(dumps, folder) if kind.DUMPS else ())
+                copies = [copy for copier in copiers for copy in copier.sample()]
+                traffic.check(restored(copies, folder))
                 check_single_node_faults(spans, traffic.calls())
         finally:
             report(spans, traffic.calls())
@@ -195,7 +203,7 @@ def in_own_process(function, *args):
     with ProcessPoolExecutor(1, multiprocessing.get_context("fork"), time_limit.start) as process:
         try:
             process.submit(function, *args).result()
-        except NamespaceRefused as refusal:
+        except (NamespaceRefused, TracingRefused) as refusal:
             pytest.skip(str(refusal))
 
 
@@ -289,6 +297,15 @@ def test_damage(tmp_path, seed, ack):
 @ack_modes("memory")
 def test_partitions(tmp_path, seed, ack):
     in_own_process(record_partitions, tmp_path, seed, ack)
+
+
+def record_abandons(folder, seed, ack):
+    record(folder, seed, ack, Abandons, Network())
+
+
+@ack_modes("memory")
+def test_abandons(tmp_path, seed, ack):
+    in_own_process(record_abandons, tmp_path, seed, ack)
 
 
 def record_stuck(folder, seed, ack):

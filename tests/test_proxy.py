@@ -128,3 +128,21 @@ def test_a_scan_goes_on_at_any_port_and_outlasts_a_node(new_cluster):
     assert (cursor, found) == (0, keys)
     with pytest.raises(redis.ResponseError, match="invalid cursor"):
         clients[0].scan(12345)
+
+
+def test_an_operator_lists_and_kills_the_clients_of_every_lane(new_cluster):
+    cluster = new_cluster
+    cluster.up(proxies=1, proxy_lanes=2)
+    host, port = cluster.nodes("proxy")[0]["resp"].split(":")
+    operator = redis.Redis(host, int(port))
+    assert operator.config_set("slowlog-log-slower-than", 0)
+    with connect(cluster, "proxy-0") as first, connect(cluster, "proxy-0") as second:
+        for client in first, second:
+            write(client, b"trip", b"secret")
+            address = "%s:%d" % client.getsockname()
+            assert [row["cmd"] for row in operator.client_list()
+                    if row["addr"] == address] == ["set"]
+            assert operator.slowlog_get(1)[0]["command"] == b"set trip"
+            assert operator.client_kill(address)
+            assert client.recv(1) == b""
+    assert len(operator.client_list()) == 1

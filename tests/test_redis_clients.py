@@ -21,6 +21,7 @@ from cluster import wait_until
 from conftest import managed_cluster
 from greedy import MIB, command
 from patience import Patient, patiently
+from sanitizers import LONG_TURNS
 
 PASSWORD = "the-password-9b2e"
 NODE_CLIENTS = pytest.mark.parametrize("script", [
@@ -28,13 +29,17 @@ NODE_CLIENTS = pytest.mark.parametrize("script", [
 ], ids=lambda path: path.stem)
 
 
+def divided(cluster):
+    """Keys below "m" belong to compute-0 and the rest to compute-1."""
+    cluster.run("split", "m")
+    cluster.run("move", "a", "compute-0")
+    cluster.run("move", "m", "compute-1")
+    return cluster
+
+
 @pytest.fixture(scope="module")
 def cluster(shared_cluster):
-    """Keys below "m" belong to compute-0 and the rest to compute-1."""
-    shared_cluster.run("split", "m")
-    shared_cluster.run("move", "a", "compute-0")
-    shared_cluster.run("move", "m", "compute-1")
-    return shared_cluster
+    return divided(shared_cluster)
 
 
 class Guarded:
@@ -294,7 +299,9 @@ def test_the_largest_key_and_value_and_one_byte_more(cluster):
     assert client.delete(key) == 1
 
 
-def test_pipelines_on_hot_keys_answer_as_if_run_one_at_a_time(cluster):
+def test_pipelines_on_hot_keys_answer_as_if_run_one_at_a_time(new_cluster):
+    new_cluster.up(**LONG_TURNS)
+    cluster = divided(new_cluster)
     attempts = itertools.count()
 
     def check(seed):

@@ -133,7 +133,7 @@ def test_the_node_ports_take_no_proof_from_outside_the_session(cluster):
             for proves in (True, False):
                 with connect(cluster, node["address"], cert="node") as peer:
                     replies = peer.makefile("rb")
-                    opening = replies.read(180)
+                    opening = replies.read(244)
                     versions_and_names = opening[48:]
                     greeting = os.urandom(32) + struct.pack("<II", service, 0) + versions_and_names
                     proof = hmac.digest(secret, b"weir caller" + greeting + opening[8:], "sha256")

@@ -281,3 +281,15 @@ def test_the_page_on_settings_lists_exactly_the_flags_of_the_help():
         for command in re.findall(r"`(?:weir )?([^`]+)`", heading):
             listed[command].update(re.findall(r"`(--[\w-]+)", " ".join(rows)))
     assert listed == expected
+
+
+def test_redis_clients_can_have_lanes_that_own_no_ranges(new_cluster):
+    new_cluster.up(compute=2, compute_lanes=1, compute_args="--resp-lanes=2")
+    clients = [new_cluster.patient(index) for index in (0, 0, 1, 1)]
+    for number, client in enumerate(clients):
+        client.set(f"key{number}", number)
+    assert [client.get("key3") for client in clients] == [b"3"] * 4
+    tasks = f"/proc/{new_cluster.node('compute-0')['pid']}/task"
+    names = {(task / "comm").read_text() for task in Path(tasks).iterdir()}
+    assert {name for name in names if "lane" in name} == {"lane-0\n", "lane-1\n", "lane-2\n"}
+    assert {part["lane"] for part in new_cluster.status()["ranges"]} == {0}

@@ -118,6 +118,24 @@ def test_use_stays_within_the_limit_and_some_deletes_bring_writes_back(new_clust
     assert contents(client) == model
 
 
+def test_a_block_that_many_ranges_share_takes_its_room_only_once(new_cluster):
+    new_cluster.up(compute=1, memory=3, pool_size="64MiB", disk_limit="32MiB",
+                   memtable_size="256KiB")
+    client, chance = new_cluster.redis(), random.Random(3)
+    for key in ("c1", "c2", "c3"):
+        insist(client, "SET", "z", "1")
+        insist(client, "SET", key, chance.randbytes(1000 * KIB))
+    wait_until(lambda: all(new_cluster.metrics(node["name"])["weir_store_flush_written_bytes_total"]
+                           > 3000 * KIB for node in new_cluster.nodes("memory")))
+    # All these lie between the first key of the last large block and that of the next.
+    for number in range(10, 40):
+        new_cluster.run("split", f"k{number}")
+    wait_until(lambda: all(node["disk_bytes_room"] > 10 * MIB
+                           for node in new_cluster.status()["nodes"] if node["role"] == "memory"))
+    # This leaves room for one rewritten copy beside the files that the parts share.
+    wait_until(lambda: sum(entry["bytes"] for entry in new_cluster.status()["ranges"]) < 7 * MIB)
+
+
 def test_the_status_tells_how_to_close_a_snapshot_that_keeps_the_disks_full(new_cluster):
     new_cluster.up(disk_limit=24 * MIB, range_size="4MiB")
     client, chance = new_cluster.redis(), random.Random(4)

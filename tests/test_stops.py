@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import signal
 import socket
 import subprocess
@@ -138,6 +139,24 @@ def test_cpp_clients_are_left_in_doubt_about_no_write(new_cluster):
         bench.kill()
     assert result["writes"]["count"] > 0 and result["writes"]["refused"] > 0
     assert result["writes"]["unknown"] == result["deletes"]["unknown"] == result["wrong"] == 0
+
+
+def test_a_node_with_many_ranges_hands_them_to_willing_nodes(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute_lanes=1)
+    cluster.run("split", "k", *(f"--and=k{number}" for number in range(58)))
+
+    def handed_over(name):
+        cluster.kill(name, signal.SIGTERM)
+        cluster.wait_healthy()
+        return int(re.findall(r"handed (\d+)", Path(cluster.node(name)["log"]).read_text())[-1])
+
+    wait_until(lambda: min(node["ranges"] for node in cluster.status()["nodes"]) >= 24)
+    assert handed_over("compute-1") > 0
+    cluster.start("compute-1")
+    cluster.run("node", "drain", "compute-1")
+    wait_until(lambda: "draining" in Path(cluster.node("compute-1")["log"]).read_text())
+    assert handed_over("compute-0") == 0
 
 
 def test_a_client_that_never_reads_cannot_keep_a_node_running(cluster):

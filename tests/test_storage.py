@@ -10,7 +10,7 @@ import redis
 
 from cluster import WEIR, wait_until
 from patience import patiently, pipelined
-from sanitizers import SANITIZED
+from sanitizers import LONG_TURNS, SANITIZED
 
 MIB = 1 << 20
 # A write that has been sent is retried for five seconds before it gets UNKNOWN.
@@ -173,7 +173,9 @@ def test_writes_are_refused_without_a_quorum_and_never_land(cluster):
     assert everything(client) == {b"kept": b"yes"}
 
 
-def test_the_largest_keys_values_and_transactions_survive_a_restart(cluster):
+def test_the_largest_keys_values_and_transactions_survive_a_restart(new_cluster):
+    cluster = new_cluster
+    cluster.up(**LONG_TURNS)
     chance = random.Random(5)
     model = {chance.randbytes(4096): chance.randbytes(MIB) for _ in range(12)}
     group = {b"{big}%d" % i: chance.randbytes(MIB) for i in range(7)}
@@ -186,7 +188,7 @@ def test_the_largest_keys_values_and_transactions_survive_a_restart(cluster):
 
 
 def test_the_largest_record_passes_through_the_smallest_pool(new_cluster):
-    new_cluster.up(pool_size="16MiB")
+    new_cluster.up(pool_size="16MiB", **LONG_TURNS)
     client = new_cluster.redis()
     chance = random.Random(6)
     # The log record holds both the new values and the answer, just under 8 MiB each.

@@ -4,10 +4,12 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 from pathlib import Path
 
 import test_space
 from admin import write
+from cluster import WEIR
 from waiting import wait_until
 
 MIB = 1 << 20
@@ -115,3 +117,35 @@ def test_the_status_waits_until_no_zone_has_two_copies(new_cluster):
 
     add(cluster, "--zone=c")
     assert zone_counts(json.loads(cluster.run("status", "--json", "--wait").stdout)) == {3}
+
+
+def test_a_zone_that_was_drained_away_is_not_missed(new_cluster):
+    cluster = new_cluster
+    start_three_zones(cluster)
+    add(cluster, "--zone=a")
+    cluster.run("node", "drain", "memory-2")
+    cluster.kill("memory-2", signal.SIGTERM)
+    cluster.run("node", "lost", "memory-2")
+    wait_until(lambda: cluster.status()["complete"])
+
+
+def test_a_zone_may_fail_while_a_copy_moves_within_it(new_cluster):
+    def has_four_members():
+        return any(len(entry["replicas"]) == 4 for entry in cluster.status()["ranges"])
+
+    def is_served():
+        return all(entry["owner"] for entry in cluster.status()["ranges"])
+
+    cluster = new_cluster
+    start_three_zones(cluster, verb_latency="300ms")
+    add(cluster, "--zone=c")
+    cluster.run("status", "--wait")
+    with subprocess.Popen([WEIR, "node", "drain", "memory-2", "--dir", cluster.dir]) as drain:
+        try:
+            wait_until(lambda: has_four_members() or drain.poll() is not None, pause=0)
+            for name in ("memory-2", "memory-3"):
+                cluster.kill(name)
+        finally:
+            drain.kill()
+    wait_until(is_served)
+    write(cluster.redis(), {prefix + b"/after": b"1" for prefix in PREFIXES})

@@ -22,6 +22,9 @@ struct ClientOptions {
   // The client's own certificate and its key, for nodes that demand one.
   std::string tls_cert_file;
   std::string tls_key_file;
+  // One of the nodes' --users-file, whose password `password` then is.
+  std::string user;
+  Reserved reserved = {};
 };
 
 // An asynchronous client that sends each request straight to the key's owner. Requests leave, and

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include "weir/feed.h"
 #include "weir/types.h"
 
 namespace weir {
@@ -51,6 +52,12 @@ class Store {
   // For a program that serves many users: the operations issued from now on are for this one. Under
   // overload each party gets a fair share, so one that asks for little is not refused.
   virtual void ActFor(uint64_t /*party*/) {}
+
+  // Gives a cursor at one instant during the call, or at the snapshot's.
+  virtual void OpenFeed(const FeedQuery& query, OpenCallback done) = 0;
+  // Following the cursors gives each committed change once, in order for each group, with
+  // transactions whole. kExpired if some are no longer kept: none is ever skipped.
+  virtual void ReadFeed(const FeedRead& read, FeedCallback done) = 0;
 
  private:
   void EraseRest(std::string_view start, const std::string& end, bool has_begun,

@@ -31,6 +31,7 @@ struct Status {
     kDamaged,      // No intact copy of the data could be read.
     kCheckFailed,  // The condition of a transaction's kCheck step did not hold. Nothing changed.
     kStepFailed,   // A step could not be done on its key's value. Nothing changed.
+    kDenied,       // The client's user has no permission for those keys. Nothing changed.
   };
 
   Code code = Code::kOk;

@@ -13,6 +13,7 @@
 #include "common/base/check.h"
 #include "common/io/loop/event_loop.h"
 #include "common/io/security/tls_context.h"
+#include "protocol/wire/operations.h"
 
 namespace weir {
 namespace {
@@ -29,6 +30,7 @@ uint64_t ForkCount() {
 
 class PolledClient final : public Client {
  public:
+  explicit PolledClient(std::string_view failure) { failing_.emplace(std::string(failure)); }
   PolledClient(const std::vector<std::string>& addresses, io::Credentials credentials) {
     if (const std::string id = credentials.cluster->get(); !client::IsClusterId(id)) {
       // The text is left out, as it may be a password in the wrong place.
@@ -84,6 +86,12 @@ class PolledClient final : public Client {
   void CloseSnapshot(std::string_view id, CloseCallback done) override {
     store().CloseSnapshot(id, std::move(done));
   }
+  void OpenFeed(const FeedQuery& query, OpenCallback done) override {
+    store().OpenFeed(query, std::move(done));
+  }
+  void ReadFeed(const FeedRead& read, FeedCallback done) override {
+    store().ReadFeed(read, std::move(done));
+  }
   void ActFor(uint64_t party) override { store().ActFor(party); }
 
   void Poll(std::chrono::nanoseconds timeout) override {
@@ -123,7 +131,10 @@ std::unique_ptr<Client> client::CreateClient(const std::vector<std::string>& add
 }
 
 std::unique_ptr<Client> Client::Create(ClientOptions options) {
-  io::Credentials credentials{.password = std::move(options.password)};
+  if (options.reserved != Reserved{})
+    return std::make_unique<PolledClient>(wire::kUnknownField.message);
+  io::Credentials credentials{.password = std::move(options.password),
+                              .user = std::move(options.user)};
   credentials.cluster->Adopt(options.cluster_id);
   io::TlsContext::Files files{options.tls_ca_file, options.tls_cert_file, options.tls_key_file,
                               "tls_{}_file"};

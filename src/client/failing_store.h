@@ -33,6 +33,8 @@ class FailingStore final : public Store {
   void CloseSnapshot(std::string_view /*id*/, CloseCallback done) override {
     waiting_.push_back(std::move(done));
   }
+  void OpenFeed(const FeedQuery& /*query*/, OpenCallback done) override { Add(std::move(done)); }
+  void ReadFeed(const FeedRead& /*read*/, FeedCallback done) override { Add(std::move(done)); }
 
   bool idle() const { return waiting_.empty(); }
   // Operations that the callbacks issue wait for the next call.

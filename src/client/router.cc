@@ -1,5 +1,7 @@
 #include "client/router.h"
 
+#include "client/feed/feed_opening.h"
+#include "client/feed/feed_reading.h"
 #include "client/reads/lasting_snapshot.h"
 #include "client/reads/multi_get.h"
 #include "client/reads/scan.h"
@@ -29,6 +31,26 @@ Status Validate(const SnapshotQuery& query, const Bounds& interval) {
     return {Status::Code::kInvalid, "a snapshot's TTL must be above 0, and 24 hours at most"};
   }
   return {};
+}
+
+Status Validate(const FeedQuery& query, const Bounds& interval, SnapshotId& id) {
+  if (query.reserved != Reserved{}) return wire::kUnknownField;
+  if (interval.empty()) return {Status::Code::kInvalid, "a feed's start must be below its end"};
+  if (!query.snapshot) return {};
+  const Status status = id.Parse(*query.snapshot);
+  return status.ok() ? id.Covers(interval) : status;
+}
+
+Status Validate(const FeedRead& read, FeedCursor& cursor, std::optional<FeedCursor>& until) {
+  if (read.reserved != Reserved{}) return wire::kUnknownField;
+  if (read.limit == 0) return {Status::Code::kInvalid, "a feed's limit must be above 0"};
+  if (read.wait < 0ms || read.wait > kFeedWaitMax) {
+    return {Status::Code::kInvalid, "a read of a feed may wait for an hour at most"};
+  }
+  if (const Status status = cursor.Parse(read.cursor); !status.ok() || !read.until) return status;
+  if (const Status status = until.emplace().Parse(*read.until); !status.ok()) return status;
+  if (until->interval().Intersect(cursor.interval()) == cursor.interval()) return {};
+  return {Status::Code::kInvalid, "the cursor to read up to must cover the feed's interval"};
 }
 
 // Checks and admits each operation, and hands it to the part that carries it out.
@@ -107,10 +129,35 @@ class LoopRouter final : public Router {
     reads_.Add<Closing>(id, *allowance_, std::move(done)).Start();
   }
 
+  void OpenFeed(const FeedQuery& query, OpenCallback done) override {
+    Bounds interval = IntervalOf(query.start, query.end);
+    SnapshotId id;
+    const Status status = Admit(Validate(query, interval, id), SizeOf(interval));
+    if (!status.ok()) return AnswerEmpty(std::move(done), status);
+    Allowance::Share share(*allowance_, SizeOf(interval));
+    reads_.Add<FeedOpening>(std::move(interval), id.number, std::move(share), std::move(done))
+        .Start();
+  }
+
+  void ReadFeed(const FeedRead& read, FeedCallback done) override {
+    FeedCursor cursor;
+    std::optional<FeedCursor> until;
+    const Status validity = Validate(read, cursor, until);
+    const size_t size = cursor.held_size();
+    const Status status = Admit(validity, size);
+    if (!status.ok()) return AnswerEmpty(std::move(done), status);
+    reads_
+        .Add<FeedReading>(std::move(cursor), until, read, Allowance::Share(*allowance_, size),
+                          std::move(done))
+        .Start();
+  }
+
   void ActFor(uint64_t party) override { dispatcher_.ActFor(party); }
 
   bool idle() const override { return allowance_->unused() && answers_.empty(); }
+  PatientParties& patient_parties() override { return writes_.patient_parties(); }
   Locator& locator() override { return dispatcher_.locator(); }
+  const wire::Stamp& read_at() const override { return read_at_; }
 
  private:
   // For a scan that wants no row, but must still tell whether its snapshot is gone.
@@ -123,13 +170,14 @@ class LoopRouter final : public Router {
         .Start();
   }
 
-  void Read(std::string_view key, bool presence_only, GetCallback done) {
+  void Read(std::string_view key, bool presence_only, GetCallback&& done) {
     const Status status = AdmitCall(ValidateKey(key), key.size(), key);
     if (!status.ok()) return AnswerEmpty(std::move(done), status);
     reads_.Ask(key, wire::Get{.presence_only = presence_only},
-               [share = Allowance::Share(*allowance_, key.size()), done = std::move(done)](
+               [this, share = Allowance::Share(*allowance_, key.size()), done = std::move(done)](
                    const auto& result, Link* /*link*/) mutable {
                  share.Return();
+                 read_at_ = result.reply.at;
                  if (result.ok()) return done({}, result.reply.value);
                  done(ToStatus(result.code, result.detail), {});
                });
@@ -157,7 +205,7 @@ class LoopRouter final : public Router {
         .Start();
   }
 
-  void Write(std::span<const Operation> steps, Writes::Callback done) {
+  void Write(std::span<const Operation> steps, Writes::Callback&& done) {
     const Status validity = wire::Validate(steps);
     const size_t size = validity.ok() ? Writes::SizeOf(steps) : 0;
     const Status status = AdmitCall(validity, size, validity.ok() ? steps.front().key : "");
@@ -174,7 +222,7 @@ class LoopRouter final : public Router {
   // For an operation that is one call to the key's owner.
   Status AdmitCall(Status validity, size_t size, std::string_view key) {
     const Status status = Admit(validity, size);
-    if (!status.ok() || !dispatcher_.Sheds(key)) return status;
+    if (!status.ok() || !dispatcher_.Sheds(key, answers_.size())) return status;
     answer_delay_ = kSheddingDelay;
     return ToStatus(rpc::Code::kOverloaded, {});
   }
@@ -195,6 +243,7 @@ class LoopRouter final : public Router {
   Dispatcher dispatcher_;
   Writes writes_;
   Reads reads_;
+  wire::Stamp read_at_;
   std::vector<Task> answers_;  // Soon emptied.
   Duration answer_delay_{};    // For the next of them.
   io::Timer answer_timer_;

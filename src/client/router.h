@@ -5,9 +5,14 @@
 #include <vector>
 
 #include "client/allowance.h"
+#include "client/writes/patient_parties.h"
 #include "common/io/loop/loop.h"
 #include "protocol/lease/lease_periods.h"
 #include "weir/store.h"
+
+namespace weir::wire {
+struct Stamp;
+}
 
 namespace weir::client {
 
@@ -24,6 +29,9 @@ class Router : public Store {
   // Whether every callback has run.
   virtual bool idle() const = 0;
   virtual Locator& locator() = 0;
+  virtual PatientParties& patient_parties() = 0;
+  // Inside the callback of a Get() that succeeded: where in its range's log the key was read.
+  virtual const wire::Stamp& read_at() const = 0;
 };
 
 // Whether a node that lacks CPU may refuse the router's calls. Its caller may limit them by itself.

@@ -8,6 +8,7 @@
 #include "client/router.h"
 #include "common/rpc/server.h"
 #include "common/rpc/test_loop.h"
+#include "protocol/wire/feed_calls.h"
 #include "protocol/wire/operations.h"
 #include "protocol/wire/standby_calls.h"
 
@@ -232,6 +233,9 @@ class TestCluster {
       After(ping_delay, [&server, to] { server.Reply(to, rpc::Done{}); });
     });
     server.Handle<wire::AwaitMoves>([](rpc::ReplyTo /*to*/, const wire::AwaitMoves& /*call*/) {});
+    server.Handle<wire::PollFeed>([&server](rpc::ReplyTo to, const wire::PollFeed& /*call*/) {
+      server.Reply(to, wire::PollFeed::Reply{});
+    });
     server.Handle<wire::Roster>([this, &server](rpc::ReplyTo to, const wire::Roster& /*call*/) {
       server.Reply(to, wire::Roster::Reply{roster});
     });

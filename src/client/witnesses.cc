@@ -16,6 +16,15 @@ constexpr Duration kRosterPeriod = 1s;
 
 Gauge known_nodes("weir_proxy_known_nodes", "Compute nodes that this proxy has heard of.");
 
+bool IsSound(const wire::Vouch::Reply& reply) {
+  const auto is_recent = [&](uint64_t time) {
+    const Duration age = lease::Distance(time, reply.answered);
+    return age >= 0ns && age < 24h;
+  };
+  return is_recent(reply.asked) && is_recent(reply.contact) &&
+         std::ranges::is_sorted(reply.unreached);
+}
+
 }  // namespace
 
 Witnesses::Witness::Witness(io::Loop& loop, const std::string& address)
@@ -26,13 +35,15 @@ Witnesses::Witnesses(io::Loop& loop, const std::vector<std::string>& seeds, OnNo
   for (const std::string& address : seeds) seeds_.emplace_back(loop, address);
 }
 
-void Witnesses::Ask(bool overdue, const OnAnswer& on_answer) {
+void Witnesses::Ask(Urgency urgency, const OnAnswer& on_answer) {
+  const bool overdue = urgency == Urgency::kOverdue;
   const size_t count = overdue ? kOverdueCount : kUsualCount;
-  AskFirst(nodes_, count, on_answer);
-  AskFirst(seeds_, overdue || nodes_.size() < kUsualCount ? count : 0, on_answer);
+  AskFirst(nodes_, count, urgency, on_answer);
+  AskFirst(seeds_, overdue || nodes_.size() < kUsualCount ? count : 0, urgency, on_answer);
 }
 
-void Witnesses::AskFirst(std::list<Witness>& witnesses, size_t count, const OnAnswer& on_answer) {
+void Witnesses::AskFirst(std::list<Witness>& witnesses, size_t count, Urgency urgency,
+                         const OnAnswer& on_answer) {
   auto next = witnesses.begin();
   for (size_t left = std::min(count, witnesses.size()); left > 0; --left) {
     const auto witness = next++;
@@ -40,16 +51,20 @@ void Witnesses::AskFirst(std::list<Witness>& witnesses, size_t count, const OnAn
       witnesses.splice(witnesses.end(), witnesses, witness);
     }
   }
-  for (Witness& witness : witnesses | std::views::take(count)) Ask(witness, on_answer);
+  for (Witness& witness : witnesses | std::views::take(count)) Ask(witness, urgency, on_answer);
 }
 
-void Witnesses::Ask(Witness& witness, const OnAnswer& on_answer) {
+void Witnesses::Ask(Witness& witness, Urgency urgency, const OnAnswer& on_answer) {
   if (SilenceOf(witness) >= kSilenceMax) witness.caller.Reset();
   if (witness.caller.waiting() == 0) witness.silent_since = loop_.now();
-  witness.caller.Call(wire::Extend{}, [this, &witness, on_answer](const auto& result) {
+  const wire::Vouch question{.at_once = urgency != Urgency::kRoutine};
+  const Instant asked = loop_.now();
+  witness.caller.Call(question, [this, &witness, asked, on_answer](const auto& result) {
+    const wire::Vouch::Reply& reply = result.reply;
+    const bool in_touch = result.ok() && reply.in_touch && IsSound(reply);
     witness.silent_since = loop_.now();
-    witness.failed = !result.ok() || !result.reply.has_lease;
-    if (witness.failed) {
+    witness.failed = !in_touch || !reply.unreached.empty();
+    if (!in_touch) {
       const std::string cause = result.ok()
                                     ? witness.address() + " is out of touch with the memory nodes"
                                     : std::string(result.detail);
@@ -58,7 +73,12 @@ void Witnesses::Ask(Witness& witness, const OnAnswer& on_answer) {
                       : absl::UnavailableError(cause);
       return;
     }
-    on_answer(witness.address(), result.reply.clock);
+    const lease::Reading reading{reply.answered, asked, loop_.ExactNow(),
+                                 lease::Distance(reply.asked, reply.answered)};
+    // As if the question had taken no time on its way, which errs early.
+    const Instant at = asked + lease::Distance(reply.asked, reply.contact);
+    on_answer(witness.address(), reading,
+              {std::min(at, reading.answered), reply.unreached, reply.stranded});
     AskForRoster(witness);
   });
 }

@@ -5,6 +5,7 @@
 
 #include "common/base/gauge.h"
 #include "common/rpc/caller.h"
+#include "protocol/lease/lease_periods.h"
 #include "protocol/topology/route.h"
 
 namespace weir::client {
@@ -13,19 +14,20 @@ namespace weir::client {
 // lease::LeasePeriods. It needs only calls that the clients' password allows.
 //
 // One answer is enough, and each question goes to two nodes, so one that stalls delays nothing. A
-// node that is late gives its place to the next.
+// node that is late, or misses some ranges, gives its place to the next. An answer passes on the
+// node's own contact with its age, so the two leases do not add up.
 class Witnesses {
  public:
-  static constexpr size_t kQuorum = 1;
-
-  using OnAnswer = std::function<void(const std::string& witness, uint64_t clock)>;
+  using Urgency = lease::LeasePeriods::Urgency;
+  using OnAnswer =
+      std::function<void(const std::string& witness, const lease::Reading&, const lease::Contact&)>;
   using OnNodes = std::function<void(const std::vector<RunningNode>&)>;
 
   // It learns of the other nodes from the `seeds`, and tells `on_roster` every second.
   Witnesses(io::Loop& loop, const std::vector<std::string>& seeds, OnNodes on_roster);
 
-  // `on_answer` runs for each answer. More are asked if the last question is `overdue`.
-  void Ask(bool overdue, const OnAnswer& on_answer);
+  // `on_answer` runs for each answer. More are asked if the last question is overdue.
+  void Ask(Urgency urgency, const OnAnswer& on_answer);
 
   // Why the last question that failed did so, for people.
   const absl::Status& obstacle() const { return obstacle_; }
@@ -40,8 +42,9 @@ class Witnesses {
     bool failed = false;
   };
 
-  void AskFirst(std::list<Witness>& witnesses, size_t count, const OnAnswer& on_answer);
-  void Ask(Witness& witness, const OnAnswer& on_answer);
+  void AskFirst(std::list<Witness>& witnesses, size_t count, Urgency urgency,
+                const OnAnswer& on_answer);
+  void Ask(Witness& witness, Urgency urgency, const OnAnswer& on_answer);
   Duration SilenceOf(const Witness& witness) const;
   void AskForRoster(Witness& witness);
   void TakeRoster(const std::vector<RunningNode>& nodes);

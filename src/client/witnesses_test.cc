@@ -20,9 +20,12 @@ struct WitnessesTest : testing::Test {
     roster.push_back({node, 1, 1});
     rpc::Server& server = servers[node];
     loop.listeners[node] = [&server](auto stream) { server.Accept(std::move(stream)); };
-    server.Handle<wire::Extend>([this, &server, node](rpc::ReplyTo to, const auto& /*request*/) {
+    server.Handle<wire::Vouch>([this, &server, node](rpc::ReplyTo to, const auto& /*request*/) {
       asked.insert(node);
-      server.Reply(to, wire::Extend::Reply{clock.Read(), !cut_off.contains(node)});
+      const uint64_t now = clock.Read();
+      const uint64_t contact = clock.At(std::min(loop.now(), last_contact));
+      server.Reply(to,
+                   wire::Vouch::Reply{!cut_off.contains(node), now, contact, now, unreached[node]});
     });
     server.Handle<wire::Roster>([this, &server](rpc::ReplyTo to, const auto& /*request*/) {
       server.Reply(to, wire::Roster::Reply{roster});
@@ -35,9 +38,10 @@ struct WitnessesTest : testing::Test {
     return asked;
   }
 
-  void Ask(Instant when, bool overdue) {
-    witnesses.Ask(overdue, [this, when](const std::string& witness, uint64_t reading) {
-      lease.OnAnswer(witness, when, reading);
+  void Ask(Witnesses::Urgency urgency) {
+    witnesses.Ask(urgency, [this](const auto& witness, const auto& reading, const auto& contact) {
+      lease.OnReading(witness, reading);
+      lease.OnContact(contact);
     });
   }
 
@@ -47,9 +51,10 @@ struct WitnessesTest : testing::Test {
   std::vector<RunningNode> roster;
   std::set<std::string> asked;
   std::set<std::string> cut_off;
+  Instant last_contact = Instant::max();
+  std::map<std::string, std::vector<std::string>> unreached;
   Witnesses witnesses{loop, {"a"}, [](const auto& /*nodes*/) {}};
-  lease::LeasePeriods lease{loop, 90ms, Witnesses::kQuorum,
-                            [this](Instant when, bool overdue) { Ask(when, overdue); }};
+  lease::LeasePeriods lease{loop, 90ms, [this](Instant /*asked*/, auto urgency) { Ask(urgency); }};
 };
 
 TEST_F(WitnessesTest, OneThatStallsOrDiesDelaysNoRenewalAndIsReplaced) {
@@ -87,6 +92,26 @@ TEST_F(WitnessesTest, NodesThatHaveNoLeaseGiveNone) {
   EXPECT_EQ(lease.current(), 2);
   loop.RunFor(2s);
   EXPECT_EQ(lease.current(), 2);
+}
+
+TEST_F(WitnessesTest, TheLeaseEndsWithThatOfItsWitnesses) {
+  last_contact = loop.now();
+  loop.RunFor(80ms);
+  EXPECT_EQ(lease.current(), 1);
+  EXPECT_LE(lease.standing().expiry, last_contact + 90ms);
+  loop.RunFor(40ms);
+  EXPECT_EQ(lease.current(), lease::kNoLeasePeriod);
+}
+
+TEST_F(WitnessesTest, NodesThatMissSomeRangesGiveWayToOneThatMissesNone) {
+  for (const RunningNode& node : roster) unreached[node.address] = {"m1", "m2"};
+  loop.RunFor(200ms);
+  EXPECT_EQ(lease.current(), 2);
+  EXPECT_THAT(lease.unreached(), testing::ElementsAre("m1", "m2"));
+  unreached.erase("q");
+  loop.RunFor(2s);
+  EXPECT_EQ(lease.current(), 3);
+  EXPECT_THAT(lease.unreached(), testing::IsEmpty());
 }
 
 }  // namespace

@@ -132,7 +132,8 @@ control::Membership::Options Application(const NodeOptions& options, uint16_t po
                      .lanes = options.lanes,
                      .zone = options.zone,
                      .release = WEIR_VERSION,
-                     .wire_version = io::kWireVersion},
+                     .wire_version = io::kWireVersion,
+                     .known_level = kKnownLevel},
           .ack_disk = options.ack_disk,
           .patience = options.etcd_timeout,
           // An ordinary stop, so that no supervisor starts it again to compete for the name.

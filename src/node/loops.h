@@ -5,6 +5,8 @@
 
 #include "common/io/loop/loop_thread.h"
 #include "common/io/loop/thread_pool.h"
+#include "common/io/net/listener.h"
+#include "node/countdown.h"
 
 namespace weir::node {
 
@@ -67,7 +69,19 @@ class Loops {
   io::Credentials credentials_;
   std::deque<io::LoopThread> threads_;
   std::vector<io::EventLoop*> network_loops_;
-  std::jthread rereader_ = io::KeepRereading({credentials_.secret, credentials_.password});
+  std::jthread rereader_ =
+      io::KeepRereading({credentials_.secret, credentials_.password}, credentials_.users);
 };
+
+// From another thread. When it returns, the lanes have been handed all that the listener accepted.
+inline void ClosePort(io::EventLoop& door, io::Listener& listener) {
+  constexpr Duration kPatience = 16s;
+  Countdown closed;
+  door.Post([&listener, done = closed.Add()]() mutable {
+    listener.Close();
+    done();
+  });
+  closed.Wait(kPatience);
+}
 
 }  // namespace weir::node

@@ -6,8 +6,14 @@
 
 namespace weir::node {
 
+// For the heap that threads take from now on, in pieces of 32 MiB.
+void SetHugePages(bool wanted);
+
 // Shows a node's memory budget, and keeps the allocator within it. The allocator holds on to freed
 // pages, which saves CPU. While the process is large, it is told to give them back at once.
+//
+// If there is memory to spare, the heap that the loops take at the start is on huge pages. What a
+// burst adds is not, since a huge page is resident as a whole.
 class MemoryWatch {
  public:
   // `usual` is the size up to which freed pages do no harm.

@@ -23,6 +23,7 @@ using prometheus::MetricType;
 // All list what is not here, and a compute node lists what a proxy does.
 // The first prefix that fits counts.
 constexpr auto kRolesByPrefix = std::to_array<std::pair<std::string_view, ProcessKind>>({
+    {"weir_backup_", kBackup},
     {"weir_client_", kProxy},
     {"weir_lease_fences_", kProxy},
     {"weir_owner_", kCompute},

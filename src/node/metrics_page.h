@@ -5,7 +5,7 @@
 
 namespace weir::node {
 
-enum class ProcessKind : uint8_t { kCompute, kMemory, kProxy };
+enum class ProcessKind : uint8_t { kCompute, kMemory, kProxy, kBackup };
 
 // The metrics that belong to that kind of process, in Prometheus's text format.
 std::string MetricsPage(ProcessKind kind);

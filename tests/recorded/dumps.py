@@ -31,8 +31,11 @@ class Dump:
     sent: float
     received: float
 
-    def restore(self, empty: Cluster) -> Call:
+    def load(self, empty: Cluster) -> None:
         empty.run("restore", self.path)
+
+    def restore(self, empty: Cluster) -> Call:
+        self.load(empty)
         client = empty.patient()
         rows = (word for bounds in RECORDED for word in client.execute_command("RANGE", *bounds))
         connection = -self.number  # Of its own: dumps that overlap keep no order.

@@ -14,7 +14,7 @@ from background import in_background
 from recorded.check_groups import check_groups
 from recorded.check_lasting import fold_dumps, fold_lasting
 from recorded.check_snapshots import check_snapshots
-from recorded.history import Call, Words, check_outcomes, fence
+from recorded.history import FENCE_S, Call, Words, check_outcomes, fence
 from recorded.pagers import Interval, Pagers, next_page, opening, page
 from recorded.recorder import CLOSED, PATIENCE_S, Connection, Server
 from recorded.reference import named_keys, written_keys
@@ -174,6 +174,29 @@ class Traffic:
             yield LateRequests(connections, send)
             for connection in connections:
                 connection.receive()
+
+    @contextlib.contextmanager
+    def impatient_client(self, name: str, elsewhere: str) -> Iterator[Callable[[], None]]:
+        """Yields the means to write to a silent node, give up, and write the same keys elsewhere.
+
+        It takes no word for the fence: the first writes must come first because it waited.
+        """
+        keys = [group + b"x" for group in self._groups.open_groups()]
+
+        def give_up() -> None:
+            first.send(self._groups.overwrite(self._chance, key) for key in keys)
+            time.sleep(FENCE_S)
+            for call in self._group_calls:
+                if call.connection == first.id:
+                    call.fenced = time.monotonic()
+            for key in keys:
+                wait_until(lambda: second.call(
+                    [self._groups.overwrite(self._chance, key)])[0].outcome == "OK", PATIENCE_S)
+
+        with self.connect(name) as first, self.connect(elsewhere) as second:
+            yield give_up
+            first.receive()
+            second.call((b"GET", key) for key in keys)
 
     def read_everything(self, name: str) -> bool:
         """Reads every key through one node. Returns false if a read was refused."""

@@ -56,6 +56,9 @@ class Groups:
         groups = map(self._name, range(self._first_open() + self.OPEN_GROUPS))
         return [(b"RANGE", group, group + b"~") for group in groups]
 
+    def overwrite(self, chance: Random, key: bytes) -> Words:
+        return (b"SET", key, self._value(chance, key))
+
     def open_groups(self) -> list[bytes]:
         return [self._name(self._first_open() + number) for number in range(self.OPEN_GROUPS)]
 

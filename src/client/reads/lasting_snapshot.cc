@@ -1,23 +1,32 @@
 #include "client/reads/lasting_snapshot.h"
 
+#include "protocol/wire/snapshot_number.h"
+
 namespace weir::client {
 
 static_assert(kSnapshotTtlMax == wire::Pin::kTtlMax);
 
 Opening::Opening(Reads& reads, Bounds interval, Duration ttl, Allowance& allowance,
-                 OpenCallback done)
+                 OpenCallback done, KeepLog keep_log)
     : reads_(reads),
       allowance_(allowance),
       share_(allowance, SizeOf(interval)),
       done_(std::move(done)),
       ttl_(ttl),
+      keep_log_(keep_log),
       id_{.interval = std::move(interval)},
       snapshot_(reads, *this, {.interval = id_.interval, .by_lane = true, .patience = 10s}),
+      logs_(reads, id_.interval, [this] { snapshot_.Take(); }),
       pins_(reads, [this] { OnPinned(); }) {}
+
+void Opening::Start() {
+  keep_log_ == KeepLog::kYes ? logs_.Start(FeedPoll::Purpose::kPrepare) : snapshot_.Take();
+}
 
 void Opening::OnSnapshot(Status status) {
   if (!status.ok()) return End(status);
-  id_.number = reads_.loop().Random() | 1;
+  id_.salt = reads_.loop().Random() | 1;
+  id_.number = wire::SnapshotNumber(id_.salt, id_.interval);
   pins_.Reset();
   for (const Snapshot::Part& part : snapshot_.parts()) {
     pins_.Cover(

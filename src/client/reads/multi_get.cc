@@ -60,26 +60,36 @@ void MultiGet::AskMore() {
       std::min(answered_count * kUnansweredSizeMax / (values_size_ + 1), 16 * answered_count),
       kUnansweredMin, kUnansweredMax);
   while (sunk_count_ + answers_.size() < keys_.size() && answers_.size() < ready_count_ + window) {
-    const size_t index = sunk_count_ + answers_.size();
     answers_.emplace_back();
-    const auto above = std::ranges::partition_point(
-        snapshot_->parts(), [&](const auto& part) { return part.bounds.start <= keys_[index]; });
-    reads_.Ask(keys_[index],
-               wire::Get{.at = std::prev(above)->at,
-                         .unchanged = snapshot_->watched(),
-                         .presence_only = presence_only_},
-               reading_.Guard(
-                   [this, index](const auto& result, Link* /*link*/) { OnValue(index, result); }));
+    Ask(sunk_count_ + answers_.size() - 1);
   }
 }
 
+void MultiGet::Ask(size_t index) {
+  answers_[index - sunk_count_].asked_at_size = values_size_;
+  const auto above = std::ranges::partition_point(
+      snapshot_->parts(), [&](const auto& part) { return part.bounds.start <= keys_[index]; });
+  reads_.Ask(keys_[index],
+             wire::Get{.at = std::prev(above)->at,
+                       .unchanged = snapshot_->watched(),
+                       .presence_only = presence_only_},
+             reading_.Guard(
+                 [this, index](const auto& result, Link* /*link*/) { OnValue(index, result); }));
+}
+
 void MultiGet::OnValue(size_t index, const rpc::Result<wire::Get::Reply>& result) {
-  if (result.code == rpc::Code::kExpired) {
+  const UnixMs deadline = result.ok() && snapshot_->watched() ? result.reply.deadline : 0;
+  if (result.code == rpc::Code::kExpired || (deadline != 0 && deadline <= snapshot_->time())) {
     reading_.Renew();
     if (!snapshot_->watched()) return snapshot_->Retake();
     conflicts.Add();
     snapshot_->scope().watch = false;
     return snapshot_->Take();
+  }
+  // On a slow link, a lookup may have waited too long merely behind the others.
+  if (result.code == rpc::Code::kBusy &&
+      values_size_ >= answers_[index - sunk_count_].asked_at_size + kUnansweredSizeMax) {
+    return Ask(index);
   }
   if (!result.ok()) return End(ToStatus(result.code, result.detail));
   const Value& value = result.reply.value;

@@ -21,10 +21,12 @@ class MultiGet final : public Reads::Job, Snapshot::Reader {
   struct Answer {
     bool arrived = false;
     std::optional<std::string> value;
+    size_t asked_at_size = 0;  // Of the values that had arrived by then.
   };
 
   void OnSnapshot(Status status) override;
   void AskMore();
+  void Ask(size_t index);
   void OnValue(size_t index, const rpc::Result<wire::Get::Reply>& result);
   std::vector<Value> ReadyValues() const;
   void End(Status status, std::span<const Value> values = {});

@@ -4,7 +4,7 @@
 
 #include "client/reads/freeze_gate.h"
 #include "client/routing/dispatcher.h"
-#include "client/routing/kept_bytes.h"
+#include "common/base/kept_bytes.h"
 #include "common/base/slab.h"
 
 namespace weir::client {
@@ -122,6 +122,7 @@ class Reads {
 
     bool LostPosition(rpc::Code code) const {
       if (code != rpc::Code::kExpired) return false;
+      if constexpr (requires { request_.from.stream; }) return true;
       if constexpr (requires { request_.snapshot; }) {
         if (request_.snapshot != 0) return true;
       }

@@ -17,6 +17,9 @@ constexpr Duration kFreezeTimePerRange = 5us;
 constexpr int kFreezeRoundsMax = 3;
 constexpr size_t kUnroutedKeysPerRound = 64;
 constexpr Duration kReleaseWait = 250ms;
+// Stops lie at multiples of this, so that readers share them. It doubles with each failure.
+constexpr UnixMs kStopSpacingMin = 8;
+constexpr int kStopDoublingCountMax = 4;
 // Owners keep a position for a second after its last use.
 constexpr Duration kRenewInterval = 300ms;
 
@@ -59,6 +62,8 @@ Snapshot::Snapshot(Reads& reads, Reader& reader, Scope scope)
 void Snapshot::Take() {
   timer_.Cancel();
   by_lane_ = scope_.by_lane;
+  stop_ = {};
+  stop_count_ = 0;
   Begin(Phase::kWarm);
 }
 
@@ -76,8 +81,17 @@ void Snapshot::OnTimer() {
       reads_.loop().now() >= first_failure_ + scope_.patience) {
     return Fail({Status::Code::kBusy, "the ranges kept changing during the read"});
   }
+  if (stop_.reached != 0) ChooseStop();
   // Waits out a dead owner, and learns every split, before any write is held again.
   Begin(Phase::kConfirm);
+}
+
+// No range should have passed it when it hears of it.
+void Snapshot::ChooseStop() {
+  const UnixMs spacing = kStopSpacingMin << std::min(stop_count_++, kStopDoublingCountMax);
+  const auto age = static_cast<UnixMs>((reads_.loop().now() - stop_reached_at_) / 1ms);
+  stop_.time = ((stop_.reached + age + spacing / 4) / spacing + 1) * spacing;
+  stop_.reader = reads_.loop().Random();
 }
 
 void Snapshot::Begin(Phase phase) {
@@ -85,6 +99,7 @@ void Snapshot::Begin(Phase phase) {
   began_ = reads_.loop().now();
   round_count_ = 0;
   heard_.clear();
+  times_ = {};
   Advance();
 }
 
@@ -174,7 +189,7 @@ void Snapshot::Hold(const std::string& key) {
   ++unanswered_count_;
   if (by_lane_) return HoldLane(key);
   const bool freeze = phase_ == Phase::kFreeze;
-  reads_.Ask(key, wire::Hold{.freeze = freeze, .watch = phase_ == Phase::kWatch},
+  reads_.Ask(key, wire::Hold{.freeze = freeze, .watch = phase_ == Phase::kWatch, .stop = stop_},
              [this, attempt = attempt_.watch(), key, freeze](const auto& result, Link* link) {
                if (freeze && result.ok()) {
                  const wire::Release release{result.reply.route.range.id, result.reply.hold};
@@ -191,13 +206,13 @@ void Snapshot::OnHeld(std::string_view key, const rpc::Result<wire::Hold::Reply>
   const Bounds& bounds = result.reply.route.range.bounds;
   if (!bounds.Contains(key)) return Retake();
   reads_.locator().Confirm(key, result.reply.route);
-  Hear({bounds, result.reply.at});
+  Hear({bounds, result.reply.at, result.reply.times});
   if (--unanswered_count_ == 0) Advance();
 }
 
 void Snapshot::HoldLane(const std::string& key) {
   const bool freeze = phase_ == Phase::kFreeze;
-  reads_.Ask(key, wire::HoldLane{.interval = scope_.interval, .freeze = freeze},
+  reads_.Ask(key, wire::HoldLane{.interval = scope_.interval, .freeze = freeze, .stop = stop_},
              [this, attempt = attempt_.watch(), key, freeze](const auto& result, Link* link) {
                if (freeze && result.ok()) {
                  const wire::Release release{.hold = result.reply.hold};
@@ -234,6 +249,7 @@ void Snapshot::Hear(const Part& part) {
   heard_.erase(heard_.lower_bound(bounds.start),
                bounds.end.empty() ? heard_.end() : heard_.lower_bound(bounds.end));
   heard_.emplace(bounds.start, part);
+  times_ = {std::max(times_.from, part.times.from), std::min(times_.until, part.times.until)};
 }
 
 void Snapshot::ReleaseAll() {
@@ -258,7 +274,12 @@ void Snapshot::ReleaseAll() {
 // A range is missing if it was on a lane that was not asked, or if its hold did not last.
 void Snapshot::OnReleased() {
   if (by_lane_) Walk();
-  by_lane_ && !complete_ ? Retake() : Succeed();
+  const bool times_differ = times_.from >= times_.until;
+  if (times_differ && times_.from > stop_.reached) {
+    stop_.reached = times_.from;
+    stop_reached_at_ = began_;
+  }
+  times_differ || (by_lane_ && !complete_) ? Retake() : Succeed();
 }
 
 void Snapshot::Succeed() {

@@ -10,7 +10,8 @@ namespace weir::client {
 std::string LeadingKey(const Bounds& interval, bool reverse);
 
 // Finds positions at which several ranges stood at one instant, and keeps them readable.
-// See wire::Hold for why they did.
+// See wire::Hold for why they did. If their keys have not expired by one time, it starts again with
+// a wire::TimeStop.
 class Snapshot {
  public:
   class Reader {
@@ -51,6 +52,9 @@ class Snapshot {
   bool complete() const { return complete_; }
   // Whether the reader has that to do. One range never needs it.
   bool watched() const { return watched_; }
+  // The latest by which keys have expired in any part. If the snapshot is watched, the reader must
+  // also find no key whose deadline that has reached.
+  UnixMs time() const { return times_.from; }
   // Stops keeping this many of the first parts readable.
   void MarkRead(size_t part_count) { read_count_ = part_count; }
 
@@ -88,6 +92,7 @@ class Snapshot {
   void Abort();
   void Fail(Status status);
   void OnTimer();
+  void ChooseStop();
   void Renew();
 
   Reads& reads_;
@@ -102,6 +107,10 @@ class Snapshot {
   std::map<std::string, Part, std::less<>> heard_;  // In this phase, by start.
   std::vector<Held> held_;
   std::vector<Part> parts_;
+  wire::ExpiryTimes times_;  // That all have in common which were heard in this phase.
+  wire::TimeStop stop_;
+  int stop_count_ = 0;
+  Instant stop_reached_at_;  // About when `stop_.reached` was the time.
   bool complete_ = false;
   bool by_lane_ = false;  // As in the scope, unless that seems to lie in one range.
   bool watched_ = false;

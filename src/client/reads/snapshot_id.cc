@@ -8,7 +8,8 @@ namespace weir::client {
 namespace {
 
 // Also keeps an id from starting with '-', which a command line would take for an option.
-constexpr std::string_view kPrefix = "s1";
+constexpr std::string_view kPrefix = "s2";
+constexpr std::string_view kUnsaltedPrefix = "s1";
 constexpr size_t kChecksumSize = sizeof(uint32_t);
 constexpr size_t kIdSizeMin = sizeof(uint64_t) + kChecksumSize;
 
@@ -17,17 +18,23 @@ constexpr size_t kIdSizeMin = sizeof(uint64_t) + kChecksumSize;
 std::string SnapshotId::Text() const {
   Buffer bytes;
   Encode(bytes, *this);
+  if (salt != 0) Encode(bytes, salt);
   const auto checksum = static_cast<uint32_t>(Hash(bytes.view()));
   Save(bytes.Extend(kChecksumSize), checksum);
-  return std::string(kPrefix) + absl::WebSafeBase64Escape({bytes.data(), bytes.size()});
+  return std::string(salt != 0 ? kPrefix : kUnsaltedPrefix) +
+         absl::WebSafeBase64Escape({bytes.data(), bytes.size()});
 }
 
 Status SnapshotId::Parse(std::string_view text) {
   const std::string_view digits = text.substr(std::min(kPrefix.size(), text.size()));
   std::string bytes;
-  if (absl::WebSafeBase64Unescape({digits.data(), digits.size()}, &bytes) && Reader(bytes)(*this) &&
-      number != 0 && !interval.empty() && Text() == text) {
-    return {};
+  salt = 0;
+  if (absl::WebSafeBase64Unescape({digits.data(), digits.size()}, &bytes)) {
+    Reader reader(bytes);
+    if (reader(*this) && (!text.starts_with(kPrefix) || reader(salt)) && number != 0 &&
+        !interval.empty() && Text() == text) {
+      return {};
+    }
   }
   if (text.size() > kIdSizeMin && text[0] == kPrefix[0] && text[1] > kPrefix[1] && text[1] <= '9') {
     return {Status::Code::kInvalid, "that snapshot's id is from a newer release of Weir"};

@@ -13,8 +13,9 @@ inline size_t SizeOf(const Bounds& interval) { return interval.start.size() + in
 
 // All that any client needs to read or close a lasting snapshot. No node keeps a list of them.
 struct SnapshotId {
-  Fixed64 number;  // Names its pins. Random, and not 0.
+  Fixed64 number;  // Names its pins. Not 0.
   Bounds interval;
+  Fixed64 salt;  // See wire::SnapshotNumber(). It follows those in the text, unless it is 0.
   WEIR_FIELDS(number, interval)
 
   // Letters, digits, '-' and '_'. It has a checksum, so that a typing error is not taken for

@@ -294,7 +294,7 @@ TEST_F(SnapshotTest, ALastingSnapshotIsReadAndClosedByAnyClientAfterSplitsAndMov
   const Rows before = Expected({"05", "95"});
   const Answer& opened = Open({"05", "95"});
   ASSERT_EQ(Await(opened), kOk);
-  EXPECT_THAT(opened.id, testing::MatchesRegex("s[-_A-Za-z0-9]{20,30}"));
+  EXPECT_THAT(opened.id, testing::MatchesRegex("s2[-_A-Za-z0-9]{35}"));
   data = {{"07", "changed"}};
   Split("33", "b");
   Move("50", "a");

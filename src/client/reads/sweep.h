@@ -13,8 +13,12 @@ namespace weir::client {
 template <class Request>
 class Sweep {
  public:
+  // Gets each reply, with the keys that it is for.
+  using Visit = absl::AnyInvocable<void(const Bounds&, const typename Request::Reply&)>;
+
   // `on_done` runs when all are answered. It may destroy the sweep, or use it again.
-  Sweep(Reads& reads, Task on_done) : reads_(reads), on_done_(std::move(on_done)) {}
+  Sweep(Reads& reads, Task on_done, Visit visit = nullptr)
+      : reads_(reads), on_done_(std::move(on_done)), visit_(std::move(visit)) {}
 
   // Requires an interval that is not empty.
   void Cover(Bounds rest, const Request& request) {
@@ -72,12 +76,14 @@ class Sweep {
 
   void OnReply(const Bounds& piece, const Request& request, const Request::Reply& reply) {
     if constexpr (requires { reply.found; }) found_ |= reply.found;
+    if (visit_) visit_(piece.Intersect(reply.bounds), reply);
     const Bounds rest{reply.bounds.end, piece.end};
     if (rest.start > piece.start && !rest.empty()) Cover(rest, request);
   }
 
   Reads& reads_;
   Task on_done_;
+  Visit visit_;
   std::map<LaneKey, Queue> queues_;
   size_t unanswered_count_ = 0;  // With those that wait.
   rpc::Code code_ = rpc::Code::kOk;

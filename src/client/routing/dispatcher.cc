@@ -18,6 +18,8 @@ constexpr Duration kInattentionMax = 2 * kTick;
 constexpr size_t kModestPendingCallCount = 512;
 // Nor does one that issues a batch, however large, and then waits for it.
 constexpr Duration kBacklogAge = 5ms;
+// Nor a closed loop, unless its window is so large that its calls would soon run out of patience.
+constexpr Duration kClosedLoopBacklogAge = 500ms;
 // The pause after a review, for each call that it looked at. A look is a cache miss or two, so this
 // keeps reviews to a fraction of the thread's time.
 constexpr Duration kReviewSpacing = 500ns;
@@ -40,7 +42,8 @@ Dispatcher::Dispatcher(io::Loop& loop, const std::vector<std::string>& seeds, Sh
       tick_timer_(loop, [this] { Tick(); }),
       review_timer_(loop, [this] { Review(); }) {}
 
-bool Dispatcher::Sheds(std::string_view key) {
+bool Dispatcher::Sheds(std::string_view key, size_t refused_count) {
+  closed_loop_.OnIssued(loop_.now(), pending_call_count_ + refused_count);
   if (!any_overloaded_) return false;
   const Target target = locator_.QuickTarget(key);
   const auto known = lane_by_link_.find(target.link);
@@ -229,12 +232,14 @@ void Dispatcher::BeginAttempt(PendingCall& pending_call, Target target) {
   pending_call.older_ = std::exchange(lane->newest, &pending_call);
   (pending_call.older_ ? pending_call.older_->newer_ : lane->oldest) = &pending_call;
   ++lane->count;
+  ++in_flight_count_;
   lane->expiry = std::min(lane->expiry, pending_call.started_ + pending_call.patience_.total);
 }
 
 bool Dispatcher::AddsToBacklog(const InFlight& lane, Flows::Flow flow) const {
+  const Duration age = closed_loop_.detected() ? kClosedLoopBacklogAge : kBacklogAge;
   return shedding_ == Shedding::kOn && pending_call_count_ > kModestPendingCallCount &&
-         lane.oldest != nullptr && AttentiveTime() - lane.oldest->sent_ >= kBacklogAge &&
+         lane.oldest != nullptr && AttentiveTime() - lane.oldest->sent_ >= age &&
          !lane.flows.IsModest(flow);
 }
 
@@ -243,6 +248,7 @@ void Dispatcher::EndAttempt(PendingCall& pending_call) {
   (pending_call.older_ ? pending_call.older_->newer_ : lane.oldest) = pending_call.newer_;
   (pending_call.newer_ ? pending_call.newer_->older_ : lane.newest) = pending_call.older_;
   if (--lane.count == 0) lane.expiry = Duration::max();
+  --in_flight_count_;
   lane.flows.OnEnded(pending_call.flow_);
 }
 
@@ -264,7 +270,10 @@ Status ToStatus(Code code, std::string_view detail) {
       return {};
     case Code::kInvalid:
     case Code::kTooLarge:
+    case Code::kUnsupported:
       return {Status::Code::kInvalid, detail};
+    case Code::kDenied:
+      return {Status::Code::kDenied, detail};
     case Code::kDamaged:
       return {Status::Code::kDamaged, detail};
     case Code::kOverloaded:

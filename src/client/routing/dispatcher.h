@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "client/router.h"
+#include "client/routing/closed_loop.h"
 #include "client/routing/credit.h"
 #include "client/routing/flows.h"
 #include "client/routing/locator.h"
@@ -87,7 +88,8 @@ class Dispatcher {
   // For the pending calls that are started from now on.
   void ActFor(uint64_t party) { party_ = party; }
   // Whether a call for that key is to be refused, because its owner or the way there is overloaded.
-  bool Sheds(std::string_view key);
+  // The program has yet to hear of `refused_count` earlier refusals.
+  bool Sheds(std::string_view key, size_t refused_count);
   // Runs none of the pending call's callbacks but Prepare() and Send().
   void Start(PendingCall& pending_call);
   // Ends the attempt in flight, and returns where it went.
@@ -97,6 +99,10 @@ class Dispatcher {
 
   // Has the waiting pending calls looked at soon.
   void Wake() { ReviewBy(loop_.now()); }
+  // The same, if that one waits. It has usually left the cache, and usually none waits.
+  void WakeFor(const PendingCall& pending_call) {
+    if (in_flight_count_ < pending_call_count_ && pending_call.in_flight_ == nullptr) Wake();
+  }
 
   Locator& locator() { return locator_; }
 
@@ -113,7 +119,7 @@ class Dispatcher {
   void TrySend(PendingCall& pending_call, Target target);
   void BeginAttempt(PendingCall& pending_call, Target target);
   bool AddsToBacklog(const InFlight& lane, Flows::Flow flow) const;
-  static void EndAttempt(PendingCall& pending_call);
+  void EndAttempt(PendingCall& pending_call);
   void Abandon(PendingCall& pending_call);
   void GiveUp(PendingCall& pending_call, rpc::Code code, std::string_view why);
 
@@ -126,6 +132,8 @@ class Dispatcher {
   std::vector<std::pair<uint64_t, PendingCall*>> waiting_;
   size_t reviewed_count_ = 0;  // By the last review.
   size_t pending_call_count_ = 0;
+  size_t in_flight_count_ = 0;
+  ClosedLoopDetector closed_loop_;
   uint64_t last_serial_ = 0;
   // Measures patience. It skips this thread's own stalls, in which nothing could have been sent.
   Duration clock_{};

@@ -84,6 +84,28 @@ TEST_F(SheddingTest, ABatchThatIsIssuedAtOnceMayNotBeRefused) {
   EXPECT_EQ(OkCount(1), 40'000);
 }
 
+TEST_F(SheddingTest, AClosedLoopIsSlowedAndNotRefused) {
+  const Instant start = loop.now();
+  int refused_count = 0;
+  std::function<void()> put = [&] {
+    router->Put(std::to_string(++key), "", [&](Status status) {
+      // Unlike a real owner, this one does not wait half a second before it refuses.
+      refused_count += !status.ok() && loop.now() >= start + 500ms;
+      if (loop.now() < start + 1s) put();
+    });
+  };
+  for (int i = 0; i < 4000; ++i) put();
+  loop.RunFor(1200ms);
+  EXPECT_GE(key, 50'000);
+  EXPECT_EQ(refused_count, 0);
+}
+
+TEST_F(SheddingTest, ASteadyLoadThatSurgesMayBeRefusedAtOnce) {
+  for (int ms = 0; ms < 800; ++ms, loop.RunFor(1ms)) PutFor(1, ms < 600 ? 40 : 100);
+  Drain();
+  EXPECT_LT(std::ranges::max(answers[1], {}, &Answer::wait)->wait, 30ms);
+}
+
 TEST_F(SheddingTest, NorMayTheCallsOfARouterWithoutShedding) {
   router = MakeRouter(loop, {"a"}, Shedding::kOff);
   for (int ms = 0; ms < 100; ++ms, loop.RunFor(1ms)) PutFor(1, 100);

@@ -41,6 +41,7 @@ Link& Links::To(const std::string& address, uint32_t lane) {
       links_.try_emplace({address, lane}, loop_, io::Endpoint{.address = address, .lane = lane});
   const auto is_same_node = [&](const Link* node) { return node->address() == address; };
   if (added && std::ranges::none_of(nodes_, is_same_node)) nodes_.push_back(&it->second);
+  loop_.NotePeerCount(nodes_.size());
   return it->second;
 }
 

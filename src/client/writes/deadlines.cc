@@ -8,6 +8,8 @@ namespace {
 // A reading of this age shortens deadlines by 4 ms.
 constexpr Duration kReadingPeriod = 4s;
 constexpr Duration kConfirmationPoll = 250us;
+// With so many unanswered, half of the shortest lease is spent on the way.
+constexpr size_t kLaggingCallCount = 2;
 
 }  // namespace
 
@@ -17,8 +19,18 @@ Deadlines::Deadlines(io::Loop& loop, lease::LeasePeriods& lease_periods, uint64_
       client_(client),
       confirmation_timer_(loop, [this] { AwaitConfirmation(); }) {}
 
-uint64_t Deadlines::For(Link& link, lease::LeasePeriod lease_period) {
+lease::LeasePeriods::Standing Deadlines::ReadStanding() {
   const lease::LeasePeriods::Standing standing = lease_periods_.standing();
+  if (standing.lease_period == lease_period_) return standing;
+  std::vector<std::string> unreached = lease_periods_.unreached();
+  if (HasEnded(standing.lease_period)) return {};
+  lease_period_ = standing.lease_period;
+  unreached_ = std::move(unreached);
+  return standing;
+}
+
+uint64_t Deadlines::For(Link& link, lease::LeasePeriod lease_period) {
+  const lease::LeasePeriods::Standing standing = ReadStanding();
   if (standing.lease_period != lease_period) return 0;
   Lane& lane = lanes_[&link];
   const uint64_t deadline = lane.clock.DeadlineOf(standing);
@@ -27,11 +39,16 @@ uint64_t Deadlines::For(Link& link, lease::LeasePeriod lease_period) {
 }
 
 void Deadlines::Extend(Link& link) {
-  const lease::LeasePeriods::Standing standing = lease_periods_.standing();
+  const lease::LeasePeriods::Standing standing = ReadStanding();
   if (standing.lease_period == lease::kNoLeasePeriod) return;
   Lane& lane = lanes_[&link];
   const uint64_t deadline = lane.clock.DeadlineOf(standing);
-  if (deadline != lane.deadline_sent) Send(link, lane, standing.lease_period, deadline);
+  if (deadline == lane.deadline_sent) return;
+  if (lane.call_count >= kLaggingCallCount) {
+    if (!lane.bypass) lane.bypass = std::make_unique<Bypass>(loop_);
+    lane.bypass->Send(link.caller().endpoint(), {client_, standing.lease_period, deadline});
+  }
+  Send(link, lane, standing.lease_period, deadline);
 }
 
 void Deadlines::Doubt(Link& link) {

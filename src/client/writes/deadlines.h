@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/routing/link.h"
+#include "client/writes/bypass.h"
 #include "client/writes/lane_clock.h"
 
 namespace weir::client {
@@ -18,6 +19,8 @@ class Deadlines {
   }
   // For a write that is about to be sent; 0 if the lane must wait for one.
   uint64_t For(Link& link, lease::LeasePeriod lease_period);
+  // The exceptions of the latest lease period for which any lane was given a deadline.
+  const std::vector<std::string>& unreached() const { return unreached_; }
   // Sends the current lease period's deadline, unless the lane has that already.
   void Extend(Link& link);
   // The lane may have restarted, with another clock.
@@ -29,14 +32,18 @@ class Deadlines {
     Instant next_reading;
     uint64_t deadline_sent = 0;
     size_t call_count = 0;  // Unanswered.
+    std::unique_ptr<Bypass> bypass;
   };
 
+  lease::LeasePeriods::Standing ReadStanding();
   void Send(Link& link, Lane& lane, lease::LeasePeriod lease_period, uint64_t deadline);
   void AwaitConfirmation();
 
   io::Loop& loop_;
   lease::LeasePeriods& lease_periods_;
   const uint64_t client_;
+  lease::LeasePeriod lease_period_ = lease::kNoLeasePeriod;  // That of `unreached_`.
+  std::vector<std::string> unreached_;
   absl::flat_hash_map<Link*, Lane> lanes_;
   std::vector<Link*> unconfirmed_;  // Their writes wait for a reading to come into use.
   io::Timer confirmation_timer_;

@@ -1,8 +1,8 @@
 #include "client/writes/writes.h"
 
-#include "client/routing/kept_bytes.h"
 #include "common/base/counter.h"
 #include "common/base/hash.h"
+#include "common/base/kept_bytes.h"
 #include "protocol/wire/operations.h"
 
 namespace weir::client {
@@ -12,6 +12,8 @@ using rpc::Code;
 
 constexpr Duration kRefusedPatience = 1s;
 constexpr Duration kUncertainPatience = 5s;
+// A write that waits holds back the floor, and with it what owners must remember.
+constexpr Duration kProlongationMax = 20s;
 // A deadline is at least three times as far off as this.
 constexpr Duration kExtensionPeriod = 20ms;
 constexpr Duration kPromptness = 15ms;
@@ -19,6 +21,7 @@ constexpr Duration kPromptness = 15ms;
 constexpr std::string_view kFenced = "the node lost its lease before the write was done";
 
 constexpr size_t kInlineSize = 448;
+constexpr uint64_t kShrinkPeriod = 65536;
 
 Counter unknown_writes("weir_client_unknown_writes_total",
                        "Writes whose outcome was never learnt.");
@@ -28,7 +31,7 @@ Counter unknown_writes("weir_client_unknown_writes_total",
 class Writes::Write final : public PendingCall {
  public:
   Write(Writes& writes, std::span<const Operation> steps, size_t size, Allowance& allowance,
-        Callback done)
+        Callback&& done)
       : PendingCall({kRefusedPatience, kUncertainPatience}),
         writes_(writes),
         share_(allowance, size),
@@ -53,12 +56,27 @@ class Writes::Write final : public PendingCall {
 
   bool Prepare(const Link& link) override {
     if (!uncertain_ && fenced()) return GiveUpSoon();
-    if (before_ != nullptr && !MayFollow(*before_, link)) return false;
+    if (before_ != nullptr && !MayFollow(*before_, link)) {
+      Prolong();
+      return false;
+    }
     return !stale_ || TryRenumber();
   }
 
   bool fenced() const {
     return lease_period_ != lease::kNoLeasePeriod && writes_.deadlines_->HasEnded(lease_period_);
+  }
+
+  // Starts a patient party's write on its patience anew. False if it is to end as any other would.
+  bool Prolong() {
+    const Instant now = writes_.loop_.now();
+    const Duration age = now - began_;
+    if (uncertain_ || patience_.waiting == 0ns || age >= kProlongationMax ||
+        !writes_.patient_parties_.Contains(party_, now)) {
+      return false;
+    }
+    patience_ = {age + kRefusedPatience, age + kUncertainPatience};
+    return true;
   }
 
   bool GiveUpSoon() {
@@ -70,7 +88,7 @@ class Writes::Write final : public PendingCall {
   // Sending sooner would be safe, but would only earn a kOutOfOrder.
   bool MayFollow(const Write& before, const Link& link) const {
     if (out_of_order_ && before.number_ == sent_after_ && before.attempt_ < attempt_) return false;
-    return before.given_up_ || before.in_flight_to() == &link;
+    return before.in_flight_to() == &link || before.given_up_;
   }
 
   // The whole rest of the chain must move with this write, so all of it must have been refused.
@@ -88,8 +106,10 @@ class Writes::Write final : public PendingCall {
     sent_after_ = before_ != nullptr ? before_->number_ : number_;
     out_of_order_ = false;
     uint64_t deadline = 0;
+    std::vector<std::string> unreached;
     if (lease_period_ != lease::kNoLeasePeriod) {
       deadline = writes_.deadlines_->For(*in_flight_to(), lease_period_);
+      unreached = writes_.deadlines_->unreached();
       if (!writes_.extension_timer_.armed()) writes_.extension_timer_.After(kExtensionPeriod);
     }
     return caller.Call(
@@ -102,11 +122,13 @@ class Writes::Write final : public PendingCall {
                     .in_doubt = uncertain_,
                     .lease_period = lease_period_,
                     .deadline = deadline,
-                    .withdrawn = uncertain_ && fenced()},
+                    .withdrawn = uncertain_ && fenced(),
+                    .unreached = std::move(unreached)},
         [this](const auto& result) { OnAnswer(result); }, this, sheddable_);
   }
 
   void OnAnswer(const rpc::Result<wire::Write::Reply>& result) {
+    if (behind_ == nullptr) writes_.chain_ends_.prefetch(group_);
     Code code = result.code;
     const bool refused_for_good = result.ok() && result.reply.outcomes == wire::kRefusedOutcomes;
     std::optional<Status> status;
@@ -126,7 +148,8 @@ class Writes::Write final : public PendingCall {
       return status ? End(*status, writes_.outcomes_)
                     : End(ToStatus(Code::kBusy, fenced() ? kFenced : ""));
     }
-    if (!uncertain_ && (IsFinal(code) || (code == Code::kOutOfOrder && shed_))) {
+    const bool waits = uncertain_ || ((code == Code::kBusy || !IsFinal(code)) && Prolong());
+    if (!waits && (IsFinal(code) || (code == Code::kOutOfOrder && shed_))) {
       if (code == Code::kOverloaded || (code == Code::kBusy && was_out_of_order_))
         ShedRestOfChain();
       dispatcher.Finish(*this);
@@ -239,15 +262,23 @@ size_t Writes::SizeOf(std::span<const Operation> steps) {
 }
 
 void Writes::Start(std::span<const Operation> steps, size_t size, Allowance& allowance,
-                   Callback done) {
+                   Callback&& done) {
   const uint64_t group = Hash(GroupOf(steps.front().key));
-  chain_ends_.prefetch(group);
+  // After a burst the table would stay too sparse for the cache.
+  if (++started_count_ % kShrinkPeriod == 0 && 8 * chain_ends_.size() < chain_ends_.capacity()) {
+    chain_ends_.rehash(0);
+  }
+  Write*& chain_end = chain_ends_[group];
+  if (chain_end != nullptr) {
+    PrefetchLine(chain_end);
+    PrefetchFromTo(&chain_end->number_, &chain_end->attempt_);
+  }
   const auto place = unresolved_.Add(*this, steps, size, allowance, std::move(done));
   Write& write = unresolved_[place];
   write.place_ = place;
   Number(write);
   write.group_ = group;
-  write.before_ = std::exchange(chain_ends_[write.group_], &write);
+  write.before_ = std::exchange(chain_end, &write);
   if (write.before_ != nullptr) write.before_->behind_ = &write;
   dispatcher_.Start(write);
 }
@@ -292,11 +323,11 @@ void Writes::Remove(Write& write) {
   if (write.before_ != nullptr) {
     write.before_->behind_ = write.behind_;
     write.before_->overtaken_ |= write.overtaken_;
-    if (write.before_->in_flight_to() == nullptr) dispatcher_.Wake();
+    dispatcher_.WakeFor(*write.before_);
   }
   if (write.behind_ != nullptr) {
     write.behind_->before_ = write.before_;
-    if (write.behind_->in_flight_to() == nullptr) dispatcher_.Wake();
+    dispatcher_.WakeFor(*write.behind_);
   } else if (write.before_ != nullptr) {
     chain_ends_[write.group_] = write.before_;
   } else {

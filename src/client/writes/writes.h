@@ -7,6 +7,7 @@
 #include "client/allowance.h"
 #include "client/routing/dispatcher.h"
 #include "client/writes/deadlines.h"
+#include "client/writes/patient_parties.h"
 #include "common/base/buffer.h"
 #include "common/base/slab.h"
 
@@ -33,10 +34,12 @@ class Writes {
   ~Writes();
 
   // Requires steps that passed wire::Validate(), and `size` from SizeOf().
-  void Start(std::span<const Operation> steps, size_t size, Allowance& allowance, Callback done);
+  void Start(std::span<const Operation> steps, size_t size, Allowance& allowance, Callback&& done);
   static size_t SizeOf(std::span<const Operation> steps);
 
   static void Run(Callback& done, Status status, std::span<const Outcome> outcomes = {});
+
+  PatientParties& patient_parties() { return patient_parties_; }
 
  private:
   class Write;
@@ -54,9 +57,11 @@ class Writes {
   const uint64_t client_;
   const lease::Origin* const origin_;
   std::optional<Deadlines> deadlines_;  // With an origin.
+  PatientParties patient_parties_;
   io::Timer extension_timer_;
   uint64_t last_number_ = 0;
   uint64_t clock_offset_ = 0;
+  uint64_t started_count_ = 0;
   uint64_t attempt_count_ = 0;
   Slab<Write> unresolved_;
   // The ends of a list of them by number. The lowest is still awaited, and its number is the floor.

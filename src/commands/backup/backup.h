@@ -9,17 +9,30 @@ inline constexpr uint64_t kDumpRatePerMemoryNode = 32 * kMiB;
 
 struct Options {
   std::string path;
-  // Bytes of rows a second; 0 is no limit. By default only a dump has one.
+  // Bytes of rows a second; 0 is no limit. By default a restore has none.
   std::optional<uint64_t> rate;
   size_t jobs = 0;  // 0 is to suit the cluster.
   Duration patience = 2min;
+  Bounds keys;  // Not for a dump.
+
+  // For a restore.
   bool resume = false;
+  std::optional<UnixMs> until;
+
+  // For a continuous backup.
+  Duration base_period = 24h;
+  Duration keep{};      // 0 is for ever.
+  std::string metrics;  // HOST:PORT, or empty.
+  bool has_certificate = false;
 };
 
 // Each blocks, shows its progress on standard error, and returns a summary for people.
 using Summary = absl::StatusOr<std::string>;
 Summary Dump(const control::Access& access, const Options& options, WorkerPool& worker_pool);
+// Goes on until the worker pool is interrupted.
+Summary BackUp(const control::Access& access, const Options& options, WorkerPool& worker_pool);
+// These two take a dump or a backup's folder.
 Summary Restore(const control::Access& access, const Options& options, WorkerPool& worker_pool);
-Summary Verify(const std::string& path, WorkerPool& worker_pool);
+Summary Verify(const Options& options, WorkerPool& worker_pool);
 
 }  // namespace weir::backup

@@ -12,9 +12,6 @@
 namespace weir::backup {
 namespace {
 
-constexpr size_t kJobCountMin = 4;
-constexpr size_t kJobCountMax = 32;
-
 // The keys of one range when the dump began. Later splits and moves do not matter.
 struct Section {
   Bounds keys;
@@ -88,9 +85,7 @@ class Dumper {
       : target_(target),
         worker_pool_(worker_pool),
         agenda_(SectionsOf(target)),
-        job_count_(options.jobs > 0
-                       ? options.jobs
-                       : std::clamp(target.memory_node_count, kJobCountMin, kJobCountMax)),
+        job_count_(target.ReaderCount(options.jobs)),
         limit_(options.rate.value_or(kDumpRatePerMemoryNode * target.memory_node_count)),
         progress_("Dumping", TotalSize()),
         output_(output),
@@ -175,7 +170,7 @@ Summary Dump(const control::Access& access, const Options& options, WorkerPool& 
   const Instant began = Now();
   const auto output = OutputFile::Create(options.path, worker_pool);
   WEIR_TRY(output.status());
-  const absl::StatusOr<Target> target = Target::Find(access, options.patience);
+  const absl::StatusOr<Target> target = Target::Find(access, options.patience, worker_pool);
   WEIR_TRY(target.status());
   Dumper dumper(*target, options, worker_pool, **output);
   const Summary contents = dumper.Run();

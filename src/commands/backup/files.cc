@@ -105,7 +105,7 @@ absl::Status OutputFile::OpenDraft(const std::string& path) {
   // Renaming would not heed that the old file is read-only.
   if (access(target_.c_str(), W_OK) != 0 && errno != ENOENT) return Failure(errno);
 
-  const std::string draft = target_.string() + ".weir-partial";
+  const std::string draft = target_.string() + kDraftSuffix;
   if (access(draft.c_str(), F_OK) == 0) {
     WEIR_TRY(OpenLocked(draft, O_NONBLOCK));
     if (unlink(draft.c_str()) != 0) return Failure(errno);
@@ -198,8 +198,10 @@ absl::Status OutputFile::Failure(int error_number) const {
   return io::FileError(error_number, "cannot write " + name_);
 }
 
-absl::StatusOr<InputFile> InputFile::Open(const std::string& path, WorkerPool& worker_pool) {
+absl::StatusOr<InputFile> InputFile::Open(const std::string& path, WorkerPool& worker_pool,
+                                          FileRole role) {
   InputFile input;
+  input.role_ = role;
   input.worker_pool_ = &worker_pool;
   input.name_ = path == "-" ? "standard input" : path;
   // Opening a pipe would wait for its writer.
@@ -239,7 +241,7 @@ DumpReader InputFile::ReaderAt(Mark mark) const {
     }
     return size;
   };
-  return DumpReader(fill, mark, /*padded=*/S_ISBLK(mode_));
+  return DumpReader(fill, role_, mark, /*padded=*/S_ISBLK(mode_));
 }
 
 absl::Status InputFile::Blame(const absl::Status& status) const {

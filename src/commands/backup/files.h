@@ -13,6 +13,8 @@ namespace weir::backup {
 // "-" is standard output. That, a pipe or a device is written directly.
 class OutputFile {
  public:
+  static constexpr const char* kDraftSuffix = ".weir-partial";
+
   static absl::StatusOr<std::unique_ptr<OutputFile>> Create(const std::string& path,
                                                             WorkerPool& worker_pool);
   // Removes a file that was not committed.
@@ -55,7 +57,8 @@ class OutputFile {
 // A dump to read. "-" is standard input.
 class InputFile {
  public:
-  static absl::StatusOr<InputFile> Open(const std::string& path, WorkerPool& worker_pool);
+  static absl::StatusOr<InputFile> Open(const std::string& path, WorkerPool& worker_pool,
+                                        FileRole role = {});
 
   // Readers of a file or a block device are independent. Anything else can be read only once.
   DumpReader ReaderAt(Mark mark) const;
@@ -68,6 +71,7 @@ class InputFile {
 
  private:
   std::string name_;
+  FileRole role_;
   WorkerPool* worker_pool_ = nullptr;
   io::FileDescriptor file_;
   mode_t mode_ = 0;

@@ -14,8 +14,8 @@
 namespace weir::backup {
 namespace {
 
-constexpr std::string_view kMagic = "WEIRDUMP";
-constexpr size_t kHeaderSize = kMagic.size() + sizeof(uint32_t) + sizeof(uint64_t);
+constexpr size_t kMagicSize = 8;
+constexpr size_t kHeaderSize = kMagicSize + sizeof(uint32_t) + sizeof(uint64_t);
 constexpr int kCompressionLevel = 1;
 
 struct Frame {
@@ -28,11 +28,6 @@ constexpr uint32_t kEndSection = UINT32_MAX;
 Mark After(Mark mark, std::string_view fields, std::string_view body) {
   return {mark.offset + fields.size() + body.size() + sizeof mark.checksum,
           Hash(body, Hash(fields, mark.checksum))};
-}
-
-absl::Status Damaged(Mark mark) {
-  return absl::DataLossError(
-      fmt::format("the dump is damaged in the record at byte {}", mark.offset));
 }
 
 bool IsBeyondLimits(const wire::StoredRow& row) {
@@ -53,25 +48,30 @@ Block Pack(uint32_t section, std::string_view encoded_rows) {
   return block;
 }
 
-absl::StatusOr<std::vector<wire::StoredRow>> Unpack(Block& block) {
-  if (block.body.size() != block.rows_size) {
-    Buffer plain;
-    if (ZSTD_decompress(plain.Extend(block.rows_size), block.rows_size, block.body.data(),
-                        block.body.size()) != block.rows_size) {
-      return absl::DataLossError("the dump has a block that cannot be decompressed");
-    }
-    block.body = std::move(plain);
+absl::Status Decompress(Block& block) {
+  if (block.body.size() == block.rows_size) return absl::OkStatus();
+  Buffer plain;
+  if (ZSTD_decompress(plain.Extend(block.rows_size), block.rows_size, block.body.data(),
+                      block.body.size()) != block.rows_size) {
+    return absl::DataLossError("it has a block that cannot be decompressed");
   }
+  block.body = std::move(plain);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<wire::StoredRow>> Unpack(Block& block) {
+  WEIR_TRY(Decompress(block));
   std::vector<wire::StoredRow> rows;
   if (!wire::DecodeRows(block.body.view(), rows) || std::ranges::any_of(rows, IsBeyondLimits) ||
       std::ranges::adjacent_find(rows, std::greater_equal(), &wire::StoredRow::key) != rows.end()) {
-    return absl::DataLossError("the dump has a block with malformed rows");
+    return absl::DataLossError("it has a block with malformed rows");
   }
   return rows;
 }
 
 absl::Status DumpWriter::Start(uint64_t taken_at) {
-  return Write(fmt::format("{}{}{}", kMagic, BytesOf(kDumpVersion), BytesOf(taken_at)), "");
+  return Write(fmt::format("{}{}{}", format_->magic, BytesOf(format_->version), BytesOf(taken_at)),
+               "");
 }
 
 absl::Status DumpWriter::Add(const Block& block) {
@@ -79,10 +79,7 @@ absl::Status DumpWriter::Add(const Block& block) {
   return Write(BytesOf(frame), block.body.view());
 }
 
-absl::Status DumpWriter::End(const std::optional<Coverage>& coverage) {
-  const std::string body = coverage ? Encoded(*coverage) : "";
-  return Write(BytesOf(Frame{kEndSection, 0, static_cast<uint32_t>(body.size())}), body);
-}
+absl::Status DumpWriter::End() { return Write(BytesOf(Frame{kEndSection, 0, 0}), ""); }
 
 absl::Status DumpWriter::Write(std::string_view fields, std::string_view body) {
   mark_ = After(mark_, fields, body);
@@ -93,38 +90,36 @@ absl::Status DumpWriter::Write(std::string_view fields, std::string_view body) {
 
 absl::StatusOr<uint64_t> DumpReader::Start() {
   std::array<char, kHeaderSize> header{};
-  const absl::StatusOr<size_t> size = input_({header.data(), kMagic.size()});
+  const absl::StatusOr<size_t> size = input_({header.data(), kMagicSize});
   WEIR_TRY(size.status());
-  if (*size == 0) return absl::DataLossError("it is empty, so it is not a Weir dump");
-  if (!kMagic.starts_with({header.data(), *size})) {
-    return absl::InvalidArgumentError("it is not a Weir dump");
+  const std::string noun(format_->noun);
+  if (*size == 0) return absl::DataLossError("it is empty, so it is not a Weir " + noun);
+  if (!format_->magic.starts_with({header.data(), *size})) {
+    return absl::InvalidArgumentError("it is not a Weir " + noun);
   }
   WEIR_TRY(Fill(std::span(header).subspan(*size)));
-  const auto version = Load<uint32_t>(&header[kMagic.size()]);
-  WEIR_TRY(CheckVersion("the dump", version, std::clamp(version, kDumpVersionMin, kDumpVersion)));
+  const auto version = Load<uint32_t>(&header[kMagicSize]);
+  WEIR_TRY(CheckVersion("the " + noun, version, std::clamp(version, 1U, format_->version)));
   WEIR_TRY(ReadChecksum(BytesOf(header), ""));
-  return Load<uint64_t>(&header[kMagic.size() + sizeof kDumpVersion]);
+  return Load<uint64_t>(&header[kMagicSize + sizeof version]);
 }
 
 absl::StatusOr<bool> DumpReader::Next(Block& block) {
   Frame frame{};
   WEIR_TRY(Fill({reinterpret_cast<char*>(&frame), sizeof frame}));
-  if (frame.section == kEndSection && frame.rows_size == 0 && frame.body_size <= kBlockSizeMax) {
-    std::string body(frame.body_size, '\0');
-    if (!body.empty()) WEIR_TRY(Fill(body));
-    if (!body.empty() && !Decode(body, coverage_)) return Damaged(mark_);
-    WEIR_TRY(ReadChecksum(BytesOf(frame), body));
+  if (frame.section == kEndSection && frame.rows_size == 0 && frame.body_size == 0) {
+    WEIR_TRY(ReadChecksum(BytesOf(frame), ""));
     if (padded_) return false;
     char extra = 0;
     const absl::StatusOr<size_t> size = input_({&extra, 1});
     WEIR_TRY(size.status());
     if (*size == 0) return false;
-    return absl::DataLossError(
-        fmt::format("the dump is damaged: more follows its end at byte {}", mark_.offset));
+    return absl::DataLossError(fmt::format("the {} is damaged: more follows its end at byte {}",
+                                           format_->noun, mark_.offset));
   }
   if (frame.body_size == 0 || frame.body_size > frame.rows_size ||
       frame.rows_size > kBlockSizeMax) {
-    return Damaged(mark_);
+    return Damaged();
   }
   block.section = frame.section;
   block.rows_size = frame.rows_size;
@@ -138,16 +133,21 @@ absl::Status DumpReader::Fill(std::span<char> bytes) {
   const absl::StatusOr<size_t> size = input_(bytes);
   if (!size.ok() || *size == bytes.size()) return size.status();
   return absl::DataLossError(
-      fmt::format("the dump is cut off in the record at byte {}", mark_.offset));
+      fmt::format("the {} is cut off in the record at byte {}", format_->noun, mark_.offset));
 }
 
 absl::Status DumpReader::ReadChecksum(std::string_view fields, std::string_view body) {
   std::array<char, sizeof mark_.checksum> checksum{};
   WEIR_TRY(Fill(checksum));
   const Mark next = After(mark_, fields, body);
-  if (Load<uint64_t>(checksum.data()) != next.checksum) return Damaged(mark_);
+  if (Load<uint64_t>(checksum.data()) != next.checksum) return Damaged();
   mark_ = next;
   return absl::OkStatus();
+}
+
+absl::Status DumpReader::Damaged() const {
+  return absl::DataLossError(
+      fmt::format("the {} is damaged in the record at byte {}", format_->noun, mark_.offset));
 }
 
 DumpReader::Input InputFrom(std::string_view bytes) {

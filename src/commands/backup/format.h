@@ -1,6 +1,7 @@
 #pragma once
 
-// The bytes of a dump, as docs/formats/dump.md describes them. Nothing here does I/O.
+// The bytes of a dump, as docs/formats/dump.md describes them. The files of a backup's folder have
+// the same records. Nothing here does I/O.
 
 #include <absl/status/statusor.h>
 
@@ -15,11 +16,28 @@
 
 namespace weir::backup {
 
-inline constexpr uint32_t kDumpVersion = 2;
-inline constexpr uint32_t kDumpVersionMin = 1;
+struct FileFormat {
+  std::string_view magic;  // Of 8 bytes.
+  std::string_view noun;
+  uint32_t version = 0;  // All from 1 on are read.
+};
+inline constexpr FileFormat kDumpFormat{"WEIRDUMP", "dump", 2};
+inline constexpr FileFormat kFolderFormat{"WEIRBACK", "backup file", 2};
+
+// What a file is read or written as.
+struct FileRole {
+  const FileFormat* format = &kDumpFormat;
+  uint64_t seed = 0;  // Of its first checksum.
+};
+
 inline constexpr size_t kBlockSizeMax = 4 * kMiB;
 
-// Ascending rows. The blocks of one section ascend too, and lie below those of the next section.
+// In a folder, a block of this section has one row, whose value is an encoded RangeDelete.
+inline constexpr uint32_t kRangeDeleteSection = 1;
+// In a folder, a row with this deadline stands for a delete.
+inline constexpr UnixMs kDeleted = 1;
+
+// Ascending rows.
 struct Block {
   uint32_t section = 0;
   uint32_t rows_size = 0;
@@ -28,24 +46,9 @@ struct Block {
 
 // Requires from 1 to kBlockSizeMax bytes from wire::EncodeRow().
 Block Pack(uint32_t section, std::string_view encoded_rows);
+absl::Status Decompress(Block& block);
 // The rows point into the block, which is no longer compressed afterwards.
 absl::StatusOr<std::vector<wire::StoredRow>> Unpack(Block& block);
-
-// What a dump is a copy of. An end record without it stands for all keys, and names no position.
-struct Coverage {
-  // A place in one range's log, from which later changes can be followed.
-  struct Stamp {
-    Bounds keys;
-    Fixed64 range;
-    Epoch epoch = 0;
-    Position position = 0;
-    WEIR_FIELDS(keys, range, epoch, position)
-  };
-
-  Bounds keys;
-  std::vector<Stamp> stamps;
-  WEIR_FIELDS(keys, stamps)
-};
 
 // A place between records, with all that is needed to go on from there.
 struct Mark {
@@ -60,12 +63,13 @@ class DumpWriter {
  public:
   using Output = absl::AnyInvocable<absl::Status(std::string_view)>;
 
-  explicit DumpWriter(Output output) : output_(std::move(output)) {}
+  explicit DumpWriter(Output output, FileRole role = {})
+      : output_(std::move(output)), format_(role.format), mark_{0, role.seed} {}
 
   // `taken_at` is in nanoseconds since 1970.
   absl::Status Start(uint64_t taken_at);
   absl::Status Add(const Block& block);
-  absl::Status End(const std::optional<Coverage>& coverage = {});
+  absl::Status End();
 
   uint64_t size() const { return mark_.offset; }
 
@@ -73,6 +77,7 @@ class DumpWriter {
   absl::Status Write(std::string_view fields, std::string_view body);
 
   Output output_;
+  const FileFormat* format_;
   Mark mark_;
 };
 
@@ -82,27 +87,29 @@ class DumpReader {
   // Fills the span, or as much of it as is left, and returns that size.
   using Input = absl::AnyInvocable<absl::StatusOr<size_t>(std::span<char>)>;
 
-  // With a mark, the input must begin there, and Start() is left out.
+  // With a mark past the start, the input must begin there, and Start() is left out.
   // Anything may follow the dump's end in an input that is `padded`, as a device is.
-  explicit DumpReader(Input input, Mark mark = {}, bool padded = false)
-      : input_(std::move(input)), mark_(mark), padded_(padded) {}
+  explicit DumpReader(Input input, FileRole role = {}, Mark mark = {}, bool padded = false)
+      : input_(std::move(input)),
+        format_(role.format),
+        mark_(mark.offset == 0 ? Mark{0, role.seed} : mark),
+        padded_(padded) {}
 
   // Returns when the dump was taken.
   absl::StatusOr<uint64_t> Start();
   absl::StatusOr<bool> Next(Block& block);
 
   Mark mark() const { return mark_; }
-  // Once Next() has returned false.
-  const Coverage& coverage() const { return coverage_; }
 
  private:
   absl::Status Fill(std::span<char> bytes);
   absl::Status ReadChecksum(std::string_view fields, std::string_view body);
+  absl::Status Damaged() const;
 
   Input input_;
+  const FileFormat* format_;
   Mark mark_;
   bool padded_;
-  Coverage coverage_;
 };
 
 // Reads from memory, which must outlive the result.

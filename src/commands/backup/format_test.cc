@@ -117,7 +117,7 @@ TEST(DumpFormat, RefusesRecordsThatAreDroppedRepeatedSwappedOrForeign) {
 TEST(DumpFormat, NamesOtherFilesAndNewerVersions) {
   EXPECT_THAT(Complaint("REDIS0011"), HasSubstr("not a Weir dump"));
   std::string dump = Joined(Records({}));
-  dump[8] = kDumpVersion + 1;
+  dump[8] = kDumpFormat.version + 1;
   EXPECT_THAT(Complaint(dump), HasSubstr("newer"));
 }
 

@@ -32,10 +32,11 @@ Loader::Loader(const Target& target, WorkerPool& worker_pool)
       router_(client::MakeRouter(*loop_, target.addresses, client::Shedding::kOff)),
       window_(kWindowMax) {}
 
-absl::Status Loader::Load(std::span<const wire::StoredRow> rows) {
+absl::StatusOr<uint64_t> Loader::Load(std::span<const wire::StoredRow> rows) {
   while (!rows.empty()) {
-    unsent_.push_back(rows.first(BatchLength(rows)));
-    rows = rows.subspan(unsent_.back().size());
+    const auto batch = rows.first(BatchLength(rows));
+    unsent_.push_back({batch, std::ranges::any_of(batch, &wire::StoredRow::deadline)});
+    rows = rows.subspan(batch.size());
   }
   Retries retries(target_, worker_pool_);
   while (!unsent_.empty() || in_flight_ > 0) {
@@ -51,12 +52,13 @@ absl::Status Loader::Load(std::span<const wire::StoredRow> rows) {
       router_->locator().AddNodes(target_.mirror->Roster());
     }
   }
-  return worker_pool_.status();
+  WEIR_TRY(worker_pool_.status());
+  return std::exchange(added_size_, 0);
 }
 
 void Loader::Send(Batch batch) {
   steps_.clear();
-  for (const wire::StoredRow& row : batch) {
+  for (const wire::StoredRow& row : batch.rows) {
     steps_.push_back(
         {.kind = Operation::Kind::kPut,
          .key = row.key,
@@ -66,29 +68,48 @@ void Loader::Send(Batch batch) {
          .expiry = row.deadline != 0 ? Operation::Expiry::kAt : Operation::Expiry::kNever,
          .expiry_ms = static_cast<int64_t>(row.deadline)});
   }
-  in_flight_ += batch.size();
+  for (const wire::StoredRow& row : batch.rows.first(batch.reads_back ? batch.rows.size() : 0)) {
+    steps_.push_back(
+        {.kind = Operation::Kind::kRead, .key = row.key, .report = Operation::Report::kExpiry});
+  }
+  in_flight_ += batch.rows.size();
   router_->Transact(steps_, [this, batch](Status status, std::span<const Outcome> outcomes) {
     OnAnswer(batch, status, outcomes);
   });
 }
 
 void Loader::OnAnswer(Batch batch, Status status, std::span<const Outcome> outcomes) {
-  in_flight_ -= batch.size();
+  const size_t count = batch.rows.size();
+  in_flight_ -= count;
   if (!status.ok()) {
+    batch.may_have_applied = batch.may_have_applied || status.code == Code::kUnknown;
     unsent_.push_back(batch);
     code_ = status.code;
     message_ = status.message;
     return;
   }
-  for (size_t i = 0; i < batch.size(); ++i) {
-    if (outcomes[i].applied || outcomes[i].old_value == batch[i].value) continue;
-    unsent_.push_back(batch);
-    code_ = Code::kInvalid;
-    message_ = "someone else has set the key " + Printable(batch[i].key) + " meanwhile";
-    return;
+  bool found_any = false;
+  for (size_t i = 0; i < count; ++i) {
+    const wire::StoredRow& row = batch.rows[i];
+    const Outcome& put = outcomes[i];
+    const Outcome* read = batch.reads_back ? &outcomes[count + i] : nullptr;
+    if (!put.applied &&
+        (put.old_value != row.value ||
+         (read != nullptr && std::cmp_not_equal(read->expires_at_ms, row.deadline)))) {
+      unsent_.push_back(batch);
+      code_ = Code::kInvalid;
+      message_ = "someone else has set the key " + Printable(row.key) + " meanwhile";
+      return;
+    }
+    found_any = found_any || !put.applied;
+    if ((put.applied || batch.may_have_applied) && (read == nullptr || read->was_present)) {
+      added_size_ += std::max<size_t>(row.key.size() + row.value.size(), 1);
+    }
   }
+  // The keys that were there may have deadlines.
+  if (found_any && !batch.reads_back) unsent_.push_back({.rows = batch.rows, .reads_back = true});
   progressed_ = true;
-  window_ = std::min(window_ + kWindowGrowth * batch.size(), kWindowMax);
+  window_ = std::min(window_ + kWindowGrowth * count, kWindowMax);
 }
 
 }  // namespace weir::backup

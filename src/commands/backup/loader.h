@@ -14,11 +14,16 @@ class Loader {
  public:
   Loader(const Target& target, WorkerPool& worker_pool);
 
-  // Returns once the store holds all the rows. It fails if a key has another value.
-  absl::Status Load(std::span<const wire::StoredRow> rows);
+  // Returns once the store holds all the rows, except those that have expired by its clocks. It
+  // gives the size of those that it had lacked, and fails if a key has another value or deadline.
+  absl::StatusOr<uint64_t> Load(std::span<const wire::StoredRow> rows);
 
  private:
-  using Batch = std::span<const wire::StoredRow>;  // Of one group.
+  struct Batch {
+    std::span<const wire::StoredRow> rows;  // Of one group.
+    bool reads_back = false;                // The puts are followed by reads of their deadlines.
+    bool may_have_applied = false;          // An earlier attempt's answer was lost.
+  };
 
   void Send(Batch batch);
   void OnAnswer(Batch batch, Status status, std::span<const Outcome> outcomes);
@@ -31,6 +36,7 @@ class Loader {
   std::deque<Batch> unsent_;
   size_t in_flight_ = 0;  // Rows.
   double window_;
+  uint64_t added_size_ = 0;
   bool progressed_ = false;
   // Of a write that failed, until the rest have been answered.
   Status::Code code_ = Status::Code::kOk;

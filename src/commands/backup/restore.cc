@@ -1,9 +1,10 @@
 #include <fmt/core.h>
 
 #include "commands/backup/backup.h"
-#include "commands/backup/contents.h"
 #include "commands/backup/loader.h"
+#include "commands/backup/merger.h"
 #include "commands/backup/progress.h"
+#include "commands/backup/source.h"
 #include "common/base/check.h"
 #include "common/base/units.h"
 #include "control/admin/admin.h"
@@ -15,117 +16,117 @@ constexpr size_t kJobsPerLane = 2;
 constexpr size_t kJobCountMax = 64;
 // Less is not worth a range of its own.
 constexpr uint64_t kStretchSizeMin = 4 * kMiB;
+// For the blocks that all jobs have open.
+constexpr uint64_t kMergeSizeMax = 4 * kGiB;
 
-absl::Status CheckEmpty(const Target& target, WorkerPool& worker_pool) {
+size_t DefaultJobCount(const Target& target, const Contents& contents) {
+  const size_t affordable = std::max<size_t>(kMergeSizeMax / (contents.OverlapSize() + 1), 1);
+  return std::min({kJobsPerLane * target.lane_count, kJobCountMax, affordable});
+}
+
+absl::Status CheckEmpty(const Target& target, const Bounds& keys, WorkerPool& worker_pool) {
   Session session(target, worker_pool);
-  return session.ReadRows({}, [](const wire::StoredRow& row) {
+  return session.ReadRows(keys, [](const wire::StoredRow& row) {
     return absl::FailedPreconditionError(fmt::format(
         "the cluster is not empty: it has the key {}. A restore needs an empty one; to finish an "
-        "interrupted restore of this dump, add --resume",
+        "interrupted restore, add --resume",
         Printable(row.key)));
   });
 }
 
-// The dump's blocks are cut, in key order, into stretches of about equal size. Each has a thread,
-// and a range to begin with. The planner splits and moves those further as they grow.
+// The keys are cut into stretches with about equal shares of the files. Each has a thread, and a
+// range to begin with. The planner splits and moves those further as they grow.
 class Restorer {
  public:
   Restorer(const Target& target, const Options& options, WorkerPool& worker_pool,
-           const Contents& contents)
+           const Source& source, const Contents& contents)
       : target_(target),
         worker_pool_(worker_pool),
+        source_(source),
         contents_(contents),
         limit_(options.rate.value_or(0)),
-        present_(contents.blocks().size()) {
-    const size_t job_count =
-        options.jobs > 0 ? options.jobs : std::min(kJobsPerLane * target.lane_count, kJobCountMax);
+        stretches_{{contents.keys()}} {
+    const size_t job_count = options.jobs > 0 ? options.jobs : DefaultJobCount(target, contents);
     const uint64_t stretch_size = std::max(contents.rows_size() / job_count, kStretchSizeMin);
     uint64_t size = 0;
-    for (size_t index = 0; index < present_.size(); ++index) {
-      if (size >= stretch_size * starts_.size() && starts_.size() < job_count) {
-        starts_.push_back(index);
+    for (const Contents::Entry& entry : contents.blocks()) {
+      if (size >= stretch_size * stretches_.size() && stretches_.size() < job_count &&
+          entry.keys.start > stretches_.back().keys.start) {
+        stretches_.back().keys.end = entry.keys.start;
+        stretches_.push_back({{entry.keys.start, contents.keys().end}});
       }
-      size += contents.blocks()[index].rows_size;
+      size += entry.rows_size;
     }
   }
 
-  // Finds the blocks that the cluster holds already. It fails if it holds anything else.
-  absl::Status Compare() {
-    if (starts_.empty()) return Session(target_, worker_pool_).ReadRows({}, Foreign);
-    Progress progress("Comparing the cluster", contents_.rows_size());
-    return worker_pool_.Run(
-        starts_.size(), [&](size_t stretch) { return Compare(stretch, progress); },
-        [&] { progress.Show(); });
-  }
+  // Finds the pages that the cluster holds already. It fails if it holds anything else.
+  absl::Status Compare() { return RunStage("Comparing the cluster", &Restorer::CompareStretch); }
 
-  // Returns how many bytes were missing.
-  absl::StatusOr<uint64_t> Load() {
-    uint64_t missing = 0;
-    for (size_t index = 0; index < present_.size(); ++index) {
-      if (!present_[index]) missing += contents_.blocks()[index].rows_size;
-    }
-    if (missing == 0) return missing;
+  absl::Status Load() {
+    if (std::ranges::all_of(stretches_, &Stretch::is_present)) return absl::OkStatus();
     WEIR_TRY(Split());
-    Progress progress("Restoring", missing);
-    WEIR_TRY(worker_pool_.Run(
-        starts_.size(), [&](size_t stretch) { return Load(stretch, progress); },
-        [&] { progress.Show(); }));
-    return missing;
+    return RunStage("Restoring", &Restorer::LoadStretch);
   }
+
+  // Of all rows, whether they were missing or not.
+  const std::string& description() const { return description_; }
+  uint64_t loaded_size() const { return loaded_size_; }
 
  private:
-  static absl::Status Foreign(const wire::StoredRow& row) {
-    return absl::FailedPreconditionError(fmt::format(
-        "the cluster holds other data: its key {} is not in the dump, or has another value there. "
-        "Nothing was written",
-        Printable(row.key)));
-  }
-
-  size_t EndOf(size_t stretch) const {
-    return stretch + 1 < starts_.size() ? starts_[stretch + 1] : present_.size();
-  }
-
-  absl::StatusOr<std::string> FirstKey(size_t index) const {
-    Block block;
-    const auto rows = contents_.Read(index, block);
-    WEIR_TRY(rows.status());
-    return std::string(rows->front().key);
-  }
-
-  // Each block answers for the keys after the last of the block before it, up to its own last.
-  absl::Status Compare(size_t stretch, Progress& progress) {
-    Session session(target_, worker_pool_);
-    Block block;
+  struct Stretch {
     Bounds keys;
-    for (size_t index = std::max<size_t>(starts_[stretch], 1) - 1; index < EndOf(stretch);
-         ++index) {
-      const auto rows = contents_.Read(index, block);
+    std::vector<bool> present_pages;
+    bool is_present = false;
+  };
+
+  absl::Status RunStage(const std::string& stage,
+                        absl::Status (Restorer::*work)(Stretch&, Progress&)) {
+    Progress progress(stage, contents_.rows_size());
+    WEIR_TRY(worker_pool_.Run(
+        stretches_.size(), [&](size_t index) { return (this->*work)(stretches_[index], progress); },
+        [&] { progress.Show(); }));
+    description_ = DescribeRows(progress.keys(), progress.bytes());
+    return absl::OkStatus();
+  }
+
+  absl::Status Foreign(const wire::StoredRow& row) const {
+    return absl::FailedPreconditionError(
+        fmt::format("the cluster holds other data: its key {} is not in the {} as of {}, or has "
+                    "another value or deadline there. Nothing was written",
+                    Printable(row.key), source_.noun(), source_.time()));
+  }
+
+  // Each page answers for the keys after the last of the page before it, up to its own last.
+  absl::Status CompareStretch(Stretch& stretch, Progress& progress) {
+    Session session(target_, worker_pool_);
+    Merger merger(contents_, stretch.keys);
+    for (Bounds keys{stretch.keys.start};; keys.start = keys.end) {
+      const auto rows = merger.NextPage();
       WEIR_TRY(rows.status());
-      keys.start = std::move(keys.end);
-      keys.end = index + 1 < present_.size() ? std::string(rows->back().key) + '\0' : "";
-      if (index < starts_[stretch]) continue;
+      keys.end = rows->empty() ? stretch.keys.end : std::string(rows->back().key) + '\0';
 
       auto next = rows->begin();
       size_t found_count = 0;
       WEIR_TRY(session.ReadRows(keys, [&](const wire::StoredRow& row) {
         while (next != rows->end() && next->key < row.key) ++next;
         ++found_count;
-        const bool same = next != rows->end() && next->key == row.key && next->value == row.value;
+        const bool same = next != rows->end() && next->key == row.key && next->value == row.value &&
+                          next->deadline == row.deadline;
         return same ? absl::OkStatus() : Foreign(row);
       }));
-      present_[index] = found_count == rows->size();
-      progress.Count(rows->size(), block.rows_size);
-      progress.Advance(block.rows_size);
+      if (rows->empty()) break;
+      stretch.present_pages.push_back(found_count == rows->size());
+      progress.Count(rows->size(), merger.page_size());
+      progress.Advance(merger.read_size());
     }
+    stretch.is_present = std::ranges::count(stretch.present_pages, false) == 0;
     return absl::OkStatus();
   }
 
   absl::Status Split() {
     std::vector<std::string> keys;
-    for (size_t stretch = 1; stretch < starts_.size(); ++stretch) {
-      absl::StatusOr<std::string> key = FirstKey(starts_[stretch]);
-      WEIR_TRY(key.status());
-      keys.push_back(*std::move(key));
+    for (const Stretch& stretch : stretches_) {
+      if (!stretch.keys.start.empty()) keys.push_back(stretch.keys.start);
     }
     if (keys.empty()) return absl::OkStatus();
     // The splits only save time.
@@ -136,59 +137,60 @@ class Restorer {
     return worker_pool_.status();
   }
 
-  absl::Status Load(size_t stretch, Progress& progress) {
-    Block block;
+  absl::Status LoadStretch(Stretch& stretch, Progress& progress) {
     Loader loader(target_, worker_pool_);
-    for (size_t index = starts_[stretch]; index < EndOf(stretch); ++index) {
-      if (present_[index]) continue;
-      const auto rows = contents_.Read(index, block);
-      WEIR_TRY(rows.status());
-      WEIR_TRY(worker_pool_.Sleep(limit_.Charge(block.rows_size)));
-      WEIR_TRY(loader.Load(*rows));
-      progress.Count(rows->size(), block.rows_size);
-      progress.Advance(block.rows_size);
+    Merger merger(contents_, stretch.keys);
+    for (size_t page = 0;; ++page) {
+      const auto rows = merger.NextPage();
+      if (!rows.ok() || rows->empty()) return rows.status();
+      if (page >= stretch.present_pages.size() || !stretch.present_pages[page]) {
+        WEIR_TRY(worker_pool_.Sleep(limit_.Charge(merger.page_size())));
+        const absl::StatusOr<uint64_t> added_size = loader.Load(*rows);
+        WEIR_TRY(added_size.status());
+        loaded_size_ += *added_size;
+      }
+      progress.Count(rows->size(), merger.page_size());
+      progress.Advance(merger.read_size());
     }
-    return absl::OkStatus();
   }
 
   const Target& target_;
   WorkerPool& worker_pool_;
+  const Source& source_;
   const Contents& contents_;
   RateLimit limit_;
-  std::vector<std::atomic<bool>> present_;  // By block.
-  std::vector<size_t> starts_;              // Each stretch's first block.
+  std::vector<Stretch> stretches_;
+  std::string description_;
+  std::atomic<uint64_t> loaded_size_ = 0;
 };
 
 }  // namespace
 
 Summary Restore(const control::Access& access, const Options& options, WorkerPool& worker_pool) {
   const Instant began = Now();
-  const absl::StatusOr<InputFile> file = InputFile::Open(options.path, worker_pool);
-  WEIR_TRY(file.status());
-  if (!file->is_on_disk()) {
-    return file->Blame(absl::InvalidArgumentError(
-        "a dump is checked to its end before any of it is loaded, so save it to a file first"));
-  }
-  // Checking all of the file may take long, so quicker refusals come first.
-  WEIR_TRY(file->Blame(file->ReaderAt({}).Start().status()));
-  const absl::StatusOr<Target> target = Target::Find(access, options.patience);
+  // Checking all of the files may take long, so quicker refusals come first.
+  absl::StatusOr<Source> source = Source::Open(options, worker_pool);
+  WEIR_TRY(source.status());
+  WEIR_TRY(source->CheckRestorable());
+  const absl::StatusOr<Target> target = Target::Find(access, options.patience, worker_pool);
   WEIR_TRY(target.status());
-  if (!options.resume) WEIR_TRY(CheckEmpty(*target, worker_pool));
-  const absl::StatusOr<Contents> contents = Contents::Check(*file, worker_pool);
+  if (!options.resume) WEIR_TRY(CheckEmpty(*target, options.keys, worker_pool));
+  const absl::StatusOr<Contents> contents = source->Check();
   WEIR_TRY(contents.status());
 
-  Restorer restorer(*target, options, worker_pool, *contents);
-  WEIR_TRY(options.resume ? restorer.Compare() : CheckEmpty(*target, worker_pool));
-  const absl::StatusOr<uint64_t> loaded = restorer.Load();
-  if (!loaded.ok()) {
-    return absl::AbortedError(fmt::format(
-        "{}. The cluster may hold part of the dump; to finish, run this again with --resume",
-        std::string(loaded.status().message())));
+  Restorer restorer(*target, options, worker_pool, *source, *contents);
+  WEIR_TRY(options.resume ? restorer.Compare() : CheckEmpty(*target, options.keys, worker_pool));
+  if (const absl::Status loaded = restorer.Load(); !loaded.ok()) {
+    return absl::AbortedError(
+        fmt::format("{}. The cluster may hold part of the {}; to finish, run this again with {}",
+                    std::string(loaded.message()), source->noun(), source->ResumeFlags()));
   }
-  const std::string summary = fmt::format("Restored {}, from {} in {}", contents->Describe(),
-                                          file->name(), FormatDuration(Now() - began));
+  const std::string summary =
+      fmt::format("Restored {}, as of {}, from {} in {}", restorer.description(), source->time(),
+                  source->name(), FormatDuration(Now() - began));
   if (!options.resume) return summary + ".";
-  return fmt::format("{}; {} were missing.", summary, *loaded == 0 ? "none" : FormatSize(*loaded));
+  const uint64_t missing = restorer.loaded_size();
+  return fmt::format("{}; {} were missing.", summary, missing == 0 ? "none" : FormatSize(missing));
 }
 
 }  // namespace weir::backup

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "client/feed/feed_opening.h"
+#include "client/feed/feed_reading.h"
 #include "client/reads/lasting_snapshot.h"
 #include "commands/backup/format.h"
 #include "common/base/check.h"
@@ -15,13 +17,26 @@ namespace {
 using Code = Status::Code;
 
 constexpr Duration kRetryPause = 50ms;
+// The feed is given up once it has given nothing through both of these.
+constexpr Duration kStalledFeedTime = 30s;
+constexpr uint64_t kStalledFeedPointCount = 10;
 
 }  // namespace
 
-absl::StatusOr<Target> Target::Find(const control::Access& access, Duration patience) {
-  absl::StatusOr<control::ClusterStatus> status = control::ReadStatus(access);
-  WEIR_TRY(status.status());
-  Target target{.access = access, .patience = patience, .ranges = std::move(status->ranges)};
+absl::StatusOr<Target> Target::Find(const control::Access& access, Duration patience,
+                                    WorkerPool& worker_pool, bool persists) {
+  Target target{.access = access, .patience = patience, .persists = persists};
+  absl::StatusOr<control::ClusterStatus> status;
+  for (Retries retries(target, worker_pool);;) {
+    status = control::ReadStatus(access);
+    WEIR_TRY(status.status());
+    // Every connection is held to this id. While etcd is down, a local cluster's folder gives it.
+    target.cluster_id = access.credentials.cluster->get();
+    if (!target.cluster_id.empty()) break;
+    WEIR_TRY(retries.OnFailure("learn the cluster's id", Code::kBusy,
+                               "no memory node has joined it, or etcd is down"));
+  }
+  target.ranges = std::move(status->ranges);
   for (const control::NodeStatus& node : status->nodes) {
     if (node.member.lost) continue;
     if (node.member.role == control::Role::kCompute) {
@@ -42,13 +57,18 @@ absl::StatusOr<Target> Target::Find(const control::Access& access, Duration pati
 }
 
 absl::Status Retries::OnFailure(std::string_view action, Code code, std::string_view why) {
-  if (code != Code::kBusy && code != Code::kUnknown) {
+  const bool awaits_repair = code == Code::kDamaged && target_.persists;
+  if (code != Code::kBusy && code != Code::kUnknown && !awaits_repair) {
     return absl::FailedPreconditionError(fmt::format("cannot {}: {}", action, why));
   }
   if (Now() < deadline_) return worker_pool_.Sleep(kRetryPause);
-  return absl::UnavailableError(fmt::format("could not {} for {}: {}; see `{}`", action,
-                                            FormatDuration(target_.patience), why,
-                                            control::Command("status", target_.access.local_dir)));
+  const std::string complaint =
+      fmt::format("could not {} for {}: {}; see `{}`", action, FormatDuration(target_.patience),
+                  why, control::Command("status", target_.access.local_dir));
+  if (!target_.persists) return absl::UnavailableError(complaint);
+  spdlog::warn("{}", complaint);
+  OnProgress();
+  return worker_pool_.status();
 }
 
 Session::Session(const Target& target, WorkerPool& worker_pool)
@@ -64,7 +84,9 @@ absl::StatusOr<client::SnapshotId> Session::Open(Duration ttl) {
     Finish(status.ok() ? id.Parse(text) : status);
   };
   for (Retries retries(target_, worker_pool_);;) {
-    Await([&] { reads_.Add<client::Opening>(Bounds{}, ttl, allowance_, done).Start(); });
+    Await([&] {
+      reads_.Add<client::Opening>(Bounds{}, ttl, allowance_, done, client::KeepLog::kNo).Start();
+    });
     if (code_ == Code::kOk) return id;
     WEIR_TRY(retries.OnFailure("take a snapshot", *code_, message_));
   }
@@ -106,11 +128,12 @@ absl::Status Session::Read(Bounds interval, uint64_t snapshot, OnPage on_page) {
       }
       if (!rows.empty()) WEIR_TRY(on_page(page.view(), rows));
       retries.OnProgress();
-    } else if (code_ == Code::kExpired) {
+    } else if (code_ == Code::kExpired && snapshot != 0) {
       return absl::UnavailableError(
           "the snapshot ran out, as it could not be renewed within --patience");
     } else {
-      WEIR_TRY(retries.OnFailure("read from key " + Printable(rest->start), *code_, message_));
+      const Code code = code_ == Code::kExpired ? Code::kBusy : *code_;
+      WEIR_TRY(retries.OnFailure("read from key " + Printable(rest->start), code, message_));
     }
   }
   return absl::OkStatus();
@@ -123,6 +146,72 @@ absl::Status Session::ReadRows(Bounds interval,
                 for (const wire::StoredRow& row : rows) WEIR_TRY(on_row(row));
                 return absl::OkStatus();
               });
+}
+
+absl::StatusOr<std::string> Session::OpenFeed() {
+  std::string cursor;
+  const OpenCallback done = [&](Status status, std::string_view text) {
+    cursor = text;
+    Finish(status);
+  };
+  for (Retries retries(target_, worker_pool_);;) {
+    Await([&] {
+      reads_
+          .Add<client::FeedOpening>(Bounds{}, /*snapshot=*/0,
+                                    client::Allowance::Share(allowance_, 0), done)
+          .Start();
+    });
+    if (code_ == Code::kOk) return cursor;
+    WEIR_TRY(retries.OnFailure("take a point", *code_, message_));
+  }
+}
+
+absl::StatusOr<bool> Session::ReadFeed(client::FeedCursor cursor, const client::FeedCursor& until,
+                                       PointCount point_count,
+                                       absl::FunctionRef<absl::Status(const Change&)> on_change) {
+  absl::Status saved;
+  bool caught_up = false;
+  const FeedCallback done = [&](Status status, const FeedPage& page) {
+    if (!status.ok()) return Finish(status);
+    for (auto change = page.changes.begin(); change != page.changes.end() && saved.ok(); ++change) {
+      saved = on_change(*change);
+    }
+    caught_up = page.caught_up;
+    Finish(cursor.Parse(page.cursor));
+  };
+  Instant progressed_at = Now();
+  uint64_t points_then = point_count();
+  bool has_reached_all = false;
+  for (Retries retries(target_, worker_pool_); !caught_up;) {
+    WEIR_TRY(worker_pool_.status());
+    Await([&] {
+      reads_
+          .Add<client::FeedReading>(cursor, until, FeedRead{.limit = UINT64_MAX},
+                                    client::Allowance::Share(allowance_, 0), done)
+          .Start();
+    });
+    WEIR_TRY(saved);
+    const bool is_stalled = Now() >= progressed_at + kStalledFeedTime &&
+                            point_count() >= points_then + kStalledFeedPointCount;
+    if (code_ == Code::kOk) {
+      retries.OnProgress();
+      progressed_at = Now();
+      points_then = point_count();
+      has_reached_all = false;
+    } else if (is_stalled && !std::exchange(has_reached_all, true)) {
+      // Other shares may have taken those points while this one was cut off.
+      WEIR_TRY(OpenFeed().status());
+    } else if (code_ == Code::kExpired || code_ == Code::kDamaged || code_ == Code::kInvalid ||
+               is_stalled) {
+      spdlog::warn("cannot read the changes from key {}: {}", Printable(cursor.interval().start),
+                   message_);
+      return false;
+    } else {
+      WEIR_TRY(retries.OnFailure("read the changes from key " + Printable(cursor.interval().start),
+                                 *code_, message_));
+    }
+  }
+  return true;
 }
 
 void Session::Await(absl::FunctionRef<void()> start) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/allowance.h"
+#include "client/feed/feed_cursor.h"
 #include "client/reads/reads.h"
 #include "client/reads/snapshot_id.h"
 #include "commands/backup/worker_pool.h"
@@ -12,10 +13,19 @@ namespace weir::backup {
 
 // The cluster that is dumped or restored to, as it was when the work began.
 struct Target {
-  static absl::StatusOr<Target> Find(const control::Access& access, Duration patience);
+  // It waits for a new cluster to get its id.
+  static absl::StatusOr<Target> Find(const control::Access& access, Duration patience,
+                                     WorkerPool& worker_pool, bool persists = false);
+
+  // How many threads should read it, unless the operator has chosen.
+  size_t ReaderCount(size_t chosen) const {
+    return chosen > 0 ? chosen : std::clamp<size_t>(memory_node_count, 4, 32);
+  }
 
   control::Access access;
-  Duration patience{};  // With a cluster that refuses, or does not answer.
+  std::string cluster_id;  // Never empty.
+  Duration patience{};     // With a cluster that refuses, or does not answer.
+  bool persists = false;   // When that has run out, it warns and goes on.
   std::vector<std::string> addresses;
   // Knows the compute nodes of the moment, of which an idle thread would not hear otherwise.
   std::unique_ptr<control::Mirror> mirror;
@@ -59,6 +69,16 @@ class Session {
   absl::Status Read(Bounds interval, uint64_t snapshot, OnPage on_page);
   absl::Status ReadRows(Bounds interval,
                         absl::FunctionRef<absl::Status(const wire::StoredRow&)> on_row);
+
+  // A cursor for all keys.
+  absl::StatusOr<std::string> OpenFeed();
+  // Rises while all ranges are served.
+  using PointCount = absl::FunctionRef<uint64_t()>;
+  // False if the cluster cannot give all of those changes any more, or has long failed to although
+  // it was in service.
+  absl::StatusOr<bool> ReadFeed(client::FeedCursor cursor, const client::FeedCursor& until,
+                                PointCount point_count,
+                                absl::FunctionRef<absl::Status(const Change&)> on_change);
 
  private:
   // Runs `start`, and then the loop until Finish().

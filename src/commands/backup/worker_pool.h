@@ -14,7 +14,7 @@ namespace weir::backup {
 // How soon a waiting thread notices an interruption.
 inline constexpr Duration kTickPeriod = 100ms;
 
-// The threads of one dump or restore. The first failure stops them all. Thread-safe.
+// The threads of one dump, backup or restore. The first failure stops them all. Thread-safe.
 class WorkerPool {
  public:
   // A signal handler may set `interrupted`.

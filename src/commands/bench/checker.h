@@ -55,6 +55,7 @@ class Checker {
 
   // True if the key is surely absent and has nothing in flight, so that another may take its slot.
   bool Vacant(Slot slot) const { return words_[slot] == kAbsent; }
+  bool AtRest(Slot slot) const { return words_[slot] < kHasHistory; }
   void PrefetchWord(Slot slot) const { PrefetchLine(&words_[slot]); }
   // Requires an operation in flight on the key. It reads the word.
   void PrefetchHistory(Slot slot) const { PrefetchLine(&histories_[words_[slot] - kHasHistory]); }

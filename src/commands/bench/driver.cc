@@ -35,7 +35,8 @@ void WrongAnswers::Merge(const WrongAnswers& other) {
 }
 
 void Driver::Issue(const Request& request) {
-  const Id id = flights_.Add(Flight{.request = request});
+  const Id id =
+      flights_.Add(request.kind, request.reverse, request.trips, request.key, request.due);
   Flight& flight = flights_[id];
   backlog_ += KeyCount(request);
   if (request.kind == kLookup) {

@@ -71,6 +71,10 @@ class Driver {
   };
 
   struct Flight {
+    // By field: a wide copy of a request that was just made waits for all earlier stores.
+    Flight(Kind kind, bool reverse, Trips* trips, KeyNumber key, Instant due)
+        : request{kind, reverse, trips, key, due} {}
+
     Request request;
     Claim claim;
     std::unique_ptr<Claim[]> row_claims;  // For a scan.

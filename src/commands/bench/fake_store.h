@@ -99,6 +99,8 @@ class FakeClient final : public Client {
   }
   void MultiGet(std::span<const std::string_view>, MultiGetCallback) override { WEIR_CHECK(false); }
   void OpenSnapshot(const SnapshotQuery&, OpenCallback) override { WEIR_CHECK(false); }
+  void OpenFeed(const FeedQuery&, OpenCallback) override { WEIR_CHECK(false); }
+  void ReadFeed(const FeedRead&, FeedCallback) override { WEIR_CHECK(false); }
   void CloseSnapshot(std::string_view, CloseCallback) override { WEIR_CHECK(false); }
 
   void Poll(std::chrono::nanoseconds timeout) override {

@@ -38,7 +38,8 @@ Settings ReadSettings(const Json& json) {
                     .value_size = json.at("value_size"),
                     .value_size_max = json.at("value_size_max"),
                     .connections = json.at("connections"),
-                    .pipeline = json.at("pipeline")};
+                    .pipeline = json.at("pipeline"),
+                    .batch = json.value("batch", 0U)};
   return settings;
 }
 

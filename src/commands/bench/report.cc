@@ -121,6 +121,7 @@ Json SettingsJson(const Settings& settings) {
           {"value_size_max", shape.value_size_max},
           {"connections", shape.connections},
           {"pipeline", shape.pipeline},
+          {"batch", shape.batch},
           {"part", settings.part},
           {"parts", settings.parts},
           {"threads", settings.threads},

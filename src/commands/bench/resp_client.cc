@@ -6,7 +6,7 @@
 #include <map>
 
 #include "commands/bench/driver.h"
-#include "commands/bench/resp_connection.h"
+#include "commands/bench/resp_pool.h"
 #include "common/base/hash.h"
 #include "common/base/keys.h"
 
@@ -31,7 +31,12 @@ class RespClient final : public Client {
           std::make_unique<RespConnection>(*loop_, address, options.credentials.password.text(),
                                            options.pipeline == 0 ? SIZE_MAX : options.pipeline)}));
     }
-    for (auto& [address, shard] : shards) shards_.push_back(std::move(shard));
+    for (auto& [address, shard] : shards) {
+      std::vector<const RespConnection*> pooled;
+      for (const Line* line : WritersOf(shard)) pooled.push_back(line->connection.get());
+      if (options.pipeline > 0) shard.pool.emplace(std::move(pooled), options.batch);
+      shards_.push_back(std::move(shard));
+    }
   }
 
   void Put(std::string_view key, std::string_view value, WriteCallback done) override {
@@ -75,7 +80,20 @@ class RespClient final : public Client {
     loop_->Defer([done = std::move(done)] { done(kUnsupported); });
   }
 
-  void Poll(std::chrono::nanoseconds timeout) override { loop_->Turn(timeout); }
+  void OpenFeed(const FeedQuery&, OpenCallback done) override {
+    loop_->Defer([done = std::move(done)] { done(kUnsupported, {}); });
+  }
+
+  void ReadFeed(const FeedRead&, FeedCallback done) override {
+    loop_->Defer([done = std::move(done)] { done(kUnsupported, {}); });
+  }
+
+  void Poll(std::chrono::nanoseconds timeout) override {
+    for (Shard& shard : shards_) {
+      if (shard.pool) shard.pool->EndBatch();
+    }
+    loop_->Turn(timeout);
+  }
 
   void Drain() override {
     Poll(0s);
@@ -93,6 +111,7 @@ class RespClient final : public Client {
   struct Shard {
     std::vector<Line*> lines;
     size_t read_count = 0;
+    std::optional<RespPool> pool;  // Of the lines that write.
   };
 
   Shard& ShardOf(std::string_view key) {
@@ -105,17 +124,24 @@ class RespClient final : public Client {
     return wait_replicas_ > 0 && shard.lines.size() > 1 ? 1 : 0;
   }
 
+  std::span<Line* const> WritersOf(const Shard& shard) const {
+    return std::span(shard.lines).subspan(ReservedCount(shard));
+  }
+
   RespConnection& ForRead(std::string_view key) {
     Shard& shard = ShardOf(key);
-    const size_t index = ReservedCount(shard) > 0 ? 0 : shard.read_count++ % shard.lines.size();
+    const size_t index = ReservedCount(shard) > 0 ? 0
+                         : shard.pool             ? shard.pool->ForRead()
+                                                  : shard.read_count++ % shard.lines.size();
     return *shard.lines[index]->connection;
   }
 
   // A key's writes share a connection, which orders them.
   void Write(std::span<const std::string_view> words, WriteCallback done) {
-    const Shard& shard = ShardOf(words[1]);
-    const auto lines = std::span(shard.lines).subspan(ReservedCount(shard));
-    Line& line = *lines[Hash(words[1]) % lines.size()];
+    Shard& shard = ShardOf(words[1]);
+    const auto lines = WritersOf(shard);
+    const uint64_t hash = Hash(words[1]);
+    Line& line = *lines[shard.pool ? shard.pool->ForWrite(hash) : hash % lines.size()];
     if (wait_replicas_ == 0) return line.connection->Send(words, std::move(done));
     line.connection->Send(
         words, WriteCallback([&line, done = std::move(done)](Status status) mutable {

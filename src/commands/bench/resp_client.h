@@ -18,6 +18,8 @@ struct RespOptions {
   bool sharded = false;
   // A write succeeds only once a WAIT says that so many replicas have it.
   uint32_t wait_replicas = 0;
+  // With a pipeline, the connections are a pool, and so many commands go to one together.
+  size_t batch = 1;
 };
 
 // Drives a Redis-protocol store through the interface of Weir's own client, as far as the load

@@ -109,6 +109,35 @@ TEST_F(RespClientTest, UnpipelinedCommandsWaitAndOnlySentOnesAreInDoubt) {
   EXPECT_EQ(server().received, "*2\r\n$3\r\nGET\r\n$1\r\nd\r\n");
 }
 
+TEST_F(RespClientTest, APoolSendsBatchesAndKeepsAKeysWritesTogether) {
+  client_ = CreateRespClient({.addresses = {4, network_.address()}, .pipeline = 4, .batch = 2});
+  for (const char* key : {"a", "b", "c", "a", "d"}) client_->Erase(key, Note());
+  std::vector<std::string> keys;
+  Await([&] {
+    keys.clear();
+    size_t count = 0;
+    for (const io::TestPeer& peer : network_.accepted) {
+      std::erase_if(keys.emplace_back(peer.received), [](char c) { return c < 'a'; });
+      count += keys.back().size();
+    }
+    return count == 5;
+  });
+  EXPECT_THAT(keys, testing::UnorderedElementsAre("aba", "cd"));
+}
+
+TEST_F(RespClientTest, APoolPassesOverAConnectionThatIsStuck) {
+  client_ = CreateRespClient({.addresses = {2, network_.address()}, .pipeline = 1});
+  Get("stuck");
+  AwaitRequest("stuck\r\n");
+  for (const std::string key : {"a", "b", "c"}) {
+    Get(key);
+    AwaitRequest(key + "\r\n");
+    server().stream->Output().Append("$-1\r\n");
+    AwaitAnswers(answers_.size() + 1);
+  }
+  EXPECT_THAT(answers_, ElementsAre("nil", "nil", "nil"));
+}
+
 TEST_F(RespClientTest, ReplyOfTheWrongTypeBreaksTheConnection) {
   Connect();
   Get("a");

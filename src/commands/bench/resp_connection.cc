@@ -45,7 +45,7 @@ void RespConnection::Send(std::span<const std::string_view> words, Callback done
   resp::Writer writer(out);
   writer.Array(words.size());
   for (const std::string_view word : words) writer.Bulk(word);
-  commands_.push_back({std::move(done), out.size() - size_before});
+  commands_.Push({std::move(done), out.size() - size_before});
 }
 
 void RespConnection::Dial() {
@@ -69,10 +69,10 @@ size_t RespConnection::OnData(std::string_view bytes) {
     }
     used += reply.size;
 
-    const Callback done = std::move(commands_.front().done);
-    commands_.pop_front();
+    const Callback done = commands_.Pop().done;
+    ++ended_count_;
     if (commands_.size() >= pipeline_) {
-      const size_t size = commands_[pipeline_ - 1].size;
+      const size_t size = commands_.items()[pipeline_ - 1].size;
       stream_->Output().Append(held_.view().substr(0, size));
       held_.Consume(size);
     }
@@ -85,7 +85,9 @@ size_t RespConnection::OnData(std::string_view bytes) {
 void RespConnection::OnClose(const absl::Status& reason) {
   const size_t sent = stream_->ever_connected() ? pipeline_ : 0;
   const std::string refusal = address_ + ": " + std::string(reason.message());
-  const std::deque<Command> commands = std::exchange(commands_, {});
+  const Fifo<Command> broken = std::exchange(commands_, {});
+  const std::span<const Command> commands = broken.items();
+  ended_count_ += commands.size();
   stream_.reset();
   parser_ = {};
   held_.Clear();

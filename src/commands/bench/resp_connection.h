@@ -1,12 +1,12 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <span>
 #include <string>
 #include <variant>
 
 #include "commands/bench/reply_parser.h"
+#include "common/base/fifo.h"
 #include "common/io/loop/event_loop.h"
 
 namespace weir::bench {
@@ -29,6 +29,10 @@ class RespConnection final : private io::Stream::Receiver {
 
   void Send(std::span<const std::string_view> words, Callback done);
   bool idle() const { return commands_.empty(); }
+  // How many more commands would be sent at once. It is below 0 while some wait.
+  int64_t room() const { return static_cast<int64_t>(pipeline_ - commands_.size()); }
+  uint64_t ended_count() const { return ended_count_; }
+  uint64_t begun_count() const { return ended_count_ + commands_.size(); }
 
  private:
   struct Command {
@@ -48,7 +52,8 @@ class RespConnection final : private io::Stream::Receiver {
   std::unique_ptr<io::Stream> stream_;
   ReplyParser parser_;
   // The first `pipeline_` have been sent, and the bytes of the others are in `held_`.
-  std::deque<Command> commands_;
+  Fifo<Command> commands_;
+  uint64_t ended_count_ = 0;
   Buffer held_;
 };
 

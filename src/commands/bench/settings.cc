@@ -46,6 +46,7 @@ absl::Status Validate(const Settings& settings) {
   WEIR_TRY(Require(!shape.expiring || !settings.closed_loop,
                    "the shape expiring needs a rate, not a closed loop"));
   WEIR_TRY(Require(shape.connections <= 1'000'000, "--connections must be at most a million"));
+  WEIR_TRY(Require(shape.batch <= shape.pipeline, "--batch needs a --pipeline that is no smaller"));
   return Require(kValueSizeMin <= shape.value_size && shape.value_size <= shape.value_size_max &&
                      shape.value_size_max <= kValueSizeMax,
                  "value sizes must be from 10 B to 1 MiB, the smaller first");
@@ -67,7 +68,7 @@ Duration ChooseTick(const Settings& settings) {
 uint32_t ChooseThreads(const Settings& settings, double value_size, uint32_t cores) {
   const Shape& shape = settings.shape;
   const double weight = std::max({settings.interface != "client" ? kRespWeight : 1,
-                                  shape.pipeline > 0 ? kUnbatchedWeight / shape.pipeline : 1,
+                                  shape.pipeline > 0 ? kUnbatchedWeight / shape.batch : 1,
                                   value_size / kBytesPerOperation});
   const double wanted = settings.closed_loop
                             ? cores / 4.0
@@ -82,6 +83,7 @@ uint32_t ChooseThreads(const Settings& settings, double value_size, uint32_t cor
 absl::StatusOr<Settings> Complete(Settings settings, uint32_t cores) {
   WEIR_TRY(Validate(settings));
   const Shape& shape = settings.shape;
+  if (shape.batch == 0) settings.shape.batch = shape.pipeline - shape.pipeline / 2;
   const double value_size = Values(shape.value_size, shape.value_size_max).mean_size();
   if (settings.threads == 0) settings.threads = ChooseThreads(settings, value_size, cores);
   if (!settings.tick) settings.tick = ChooseTick(settings);

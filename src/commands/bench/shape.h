@@ -40,6 +40,8 @@ struct Shape {
   // For RESP. Zero means a few connections for each server, and no limit.
   uint32_t connections = 0;
   uint32_t pipeline = 0;
+  // With a limit, how many commands go to a connection together. Zero for half of the limit.
+  uint32_t batch = 0;
 
   bool operator==(const Shape&) const = default;
 };

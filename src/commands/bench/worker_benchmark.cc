@@ -30,6 +30,8 @@ class HollowClient final : public Client {
   void Transact(std::span<const Operation>, TransactionCallback) override { std::abort(); }
   void MultiGet(std::span<const std::string_view>, MultiGetCallback) override { std::abort(); }
   void OpenSnapshot(const SnapshotQuery&, OpenCallback) override { std::abort(); }
+  void OpenFeed(const FeedQuery&, OpenCallback) override { std::abort(); }
+  void ReadFeed(const FeedRead&, FeedCallback) override { std::abort(); }
   void CloseSnapshot(std::string_view, CloseCallback) override { std::abort(); }
 
   void Poll(std::chrono::nanoseconds timeout) override {

@@ -6,6 +6,7 @@ namespace weir::bench {
 namespace {
 
 constexpr uint32_t kHotKeys = 4;  // In all; but every thread needs one of its own.
+constexpr int kDrawCountMax = 8;
 // Of the keys, and of the operations outside the surge.
 constexpr double kQuietShare = 0.01;
 // Lies in the middle of the other ids, and so inside one of their ranges.
@@ -25,6 +26,18 @@ uint64_t LingeringKeys(const Settings& settings) {
   return std::clamp(10 * settings.shape.rate / settings.all_threads(), 1024.0, kMost);
 }
 
+// A key's writes share a connection, so a limited pipeline needs enough keys to carry their rate.
+uint32_t HotKeys(const Settings& settings, uint32_t index) {
+  constexpr double kMost = 1024;
+  const Shape& shape = settings.shape;
+  if (shape.hot_share == 0) return 0;
+  const uint32_t threads = settings.all_threads();
+  const double in_flight = settings.closed_loop ? static_cast<double>(settings.window)
+                                                : shape.rate / threads * (4 * kWriteWaitMax / 1.0s);
+  const double needed = shape.pipeline > 0 ? shape.hot_share * in_flight / shape.pipeline : 0;
+  return std::max((kHotKeys + index) / threads, 1 + static_cast<uint32_t>(std::min(needed, kMost)));
+}
+
 }  // namespace
 
 Workload::Workload(const Settings& settings, RunId run, uint32_t thread)
@@ -35,7 +48,7 @@ Workload::Workload(const Settings& settings, RunId run, uint32_t thread)
       .origin = run.seed + 2 * thread * Trips::kOriginSpacing,
       .epoch_s = run.epoch_s,
       .live_keys = (shape_.keys + index) / threads,
-      .hot_keys = shape_.hot_share > 0 ? std::max((kHotKeys + index) / threads, 1U) : 0,
+      .hot_keys = HotKeys(settings, index),
       .lingering_keys = LingeringKeys(settings),
       .ttl = TimeToLive(shape_),
   };
@@ -63,7 +76,7 @@ bool Workload::Issue(Kind kind, Instant due, bool surging, Driver& driver) {
   } else {
     const double draw = random_.Fraction() - shape_.new_share;
     if (draw < 0) return IssueNewKey(trips, due, driver);
-    request.key = draw < HotShare(trips) ? trips.PickHot(random_) : trips.PickRecentStatus(random_);
+    request.key = draw < HotShare(trips) ? trips.PickHot(random_) : PickStatus(trips);
   }
   driver.Issue(request);
   return true;
@@ -83,6 +96,14 @@ KeyNumber Workload::PickLookup(Trips& trips) {
   if (within(shape_.deleted_share)) return trips.PickDeleted(random_);
   if (within(shape_.unwritten_share)) return Trips::PickUnwritten(random_);
   return trips.PickRecent(random_);
+}
+
+// A pool does not order writes, so its users seldom have two of one key in flight.
+KeyNumber Workload::PickStatus(Trips& trips) {
+  for (int left = shape_.pipeline > 0 ? kDrawCountMax : 1;;) {
+    const KeyNumber key = trips.PickRecentStatus(random_);
+    if (--left == 0 || trips.checker().AtRest(trips.SlotOf(key))) return key;
+  }
 }
 
 bool Workload::IssueNewKey(Trips& trips, Instant due, Driver& driver) {

@@ -32,6 +32,7 @@ class Workload {
  private:
   Trips& PickPopulation(bool surging);
   KeyNumber PickLookup(Trips& trips);
+  KeyNumber PickStatus(Trips& trips);
   bool IssueNewKey(Trips& trips, Instant due, Driver& driver);
   // The surging prefix has no hot keys.
   double HotShare(const Trips& trips) const {

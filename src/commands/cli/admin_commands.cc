@@ -2,10 +2,13 @@
 
 #include "commands/cli/cluster_flags.h"
 #include "commands/cli/commands.h"
+#include "commands/cli/flags.h"
 #include "commands/cli/status_command.h"
 #include "common/base/check.h"
 #include "control/admin/admin.h"
 #include "control/admin/drain.h"
+#include "control/admin/finish_upgrade.h"
+#include "control/admin/purge.h"
 #include "control/recovery/losses.h"
 #include "control/view/cluster_view.h"
 
@@ -20,6 +23,8 @@ struct AdminFlags {
   std::string key;
   std::vector<std::string> more_keys;
   std::string node;
+  Bounds keys;
+  Duration patience = 1min;
 };
 
 void Tell(const std::string& line) {
@@ -50,6 +55,10 @@ absl::Status Move(const control::Access& access, const AdminFlags& flags) {
   return PrintRoute(control::MoveRange(access, flags.key, flags.node));
 }
 
+absl::Status Purge(const control::Access& access, const AdminFlags& flags) {
+  return control::PurgeKeys(access, flags.keys, flags.patience, Tell);
+}
+
 absl::Status Recover(const control::Access& access, const AdminFlags& flags) {
   if (!flags.accept_loss) {
     return absl::InvalidArgumentError(
@@ -69,6 +78,10 @@ absl::Status Drain(const control::Access& access, const AdminFlags& flags) {
 
 absl::Status Undrain(const control::Access& access, const AdminFlags& flags) {
   return control::Undrain(access, flags.node, Tell);
+}
+
+absl::Status FinishUpgrade(const control::Access& access, const AdminFlags& /*flags*/) {
+  return control::FinishUpgrade(access, Tell);
 }
 
 }  // namespace
@@ -99,6 +112,12 @@ void AddAdminCommands(CLI::App& app) {
   move.add_option("KEY", flags->key, "Any key of the range")->required();
   move.add_option("NODE", flags->node, "The compute node's name")->required();
 
+  CLI::App& purge =
+      add(app, "purge", "Remove deleted, overwritten and expired values from all disks", Purge);
+  purge.add_option("START", flags->keys.start, "The first key")->required();
+  purge.add_option("END", flags->keys.end, "The key after the last; empty for no end")->required();
+  AddDurationFlag(purge, "--timeout", flags->patience, "Fail once nothing has moved for this long");
+
   CLI::App& node = *app.add_subcommand("node", "Act on one node")->require_subcommand(1);
   for (CLI::App* command :
        {&add(node, "drain", "Move all that a node has to others, and give it nothing new", Drain),
@@ -107,6 +126,11 @@ void AddAdminCommands(CLI::App& app) {
              DeclareLost)}) {
     command->add_option("NAME", flags->node, "The node's name")->required();
   }
+
+  CLI::App& upgrade =
+      *app.add_subcommand("upgrade", "End a rolling upgrade")->require_subcommand(1);
+  add(upgrade, "finish", "Allow the new release's formats, after which there is no way back",
+      FinishUpgrade);
 
   auto& recover =
       add(app, "recover", "Reopen ranges that cannot prove that they lost nothing", Recover);

@@ -1,6 +1,7 @@
 #include <csignal>
 
 #include "commands/backup/backup.h"
+#include "commands/backup/continuous/folder.h"
 #include "commands/cli/cluster_flags.h"
 #include "commands/cli/commands.h"
 #include "commands/cli/flags.h"
@@ -17,21 +18,30 @@ struct BackupFlags {
   bool verify = false;
 };
 
-backup::Summary RunOnCluster(const BackupFlags& flags, bool dump, backup::WorkerPool& worker_pool) {
+using Action = decltype(&backup::Dump);
+
+backup::Summary RunOnCluster(const BackupFlags& flags, Action action,
+                             backup::WorkerPool& worker_pool) {
   if (flags.options.patience < 1s || flags.options.patience > kSnapshotTtlMax) {
     return absl::InvalidArgumentError("--patience must be from 1s to 24h");
   }
   const absl::StatusOr<control::Access> access = flags.cluster.Resolve();
   WEIR_TRY(access.status());
-  return (dump ? backup::Dump : backup::Restore)(*access, flags.options, worker_pool);
+  return action(*access, flags.options, worker_pool);
 }
 
-absl::Status Run(const BackupFlags& flags, bool dump) {
+absl::Status Run(BackupFlags& flags, Action action) {
   if (flags.options.path.empty()) return absl::InvalidArgumentError("the file's name is empty");
+  const Bounds& keys = flags.options.keys;
+  if (keys.empty()) return absl::InvalidArgumentError("--start must come before --end");
+  if (std::max(keys.start.size(), keys.end.size()) > kKeySizeMax) {
+    return absl::InvalidArgumentError("--start and --end are limited to 4 KiB");
+  }
+  flags.options.has_certificate = flags.cluster.has_certificate();
   std::signal(SIGXFSZ, SIG_IGN);
   backup::WorkerPool worker_pool(CatchInterrupts());
-  const backup::Summary summary = flags.verify ? backup::Verify(flags.options.path, worker_pool)
-                                               : RunOnCluster(flags, dump, worker_pool);
+  const backup::Summary summary = flags.verify ? backup::Verify(flags.options, worker_pool)
+                                               : RunOnCluster(flags, action, worker_pool);
   WEIR_TRY(summary.status());
   // Standard output may be the dump.
   std::fprintf(stderr, "%s\n", summary->c_str());
@@ -50,31 +60,69 @@ void AddSharedFlags(CLI::App& command, BackupFlags& flags, const std::string& de
       ->type_name("SIZE");
   command.add_option("--jobs", flags.options.jobs, "Threads; by default, to suit the cluster")
       ->check(CLI::Range(1, 256));
+}
+
+void AddPatienceFlag(CLI::App& command, BackupFlags& flags) {
   AddDurationFlag(command, "--patience", flags.options.patience,
                   "How long to wait for a cluster that refuses or does not answer");
+}
+
+void AddIntervalFlags(CLI::App& command, Bounds& keys) {
+  command.add_option("--start", keys.start, "Only the keys from this one on")->type_name("KEY");
+  command.add_option("--end", keys.end, "Only the keys before this one")->type_name("KEY");
+}
+
+void AddContinuousBackup(CLI::App& app, const std::shared_ptr<BackupFlags>& flags) {
+  backup::Options& options = flags->options;
+  CLI::App& command =
+      *app.add_subcommand("backup", "Save the store and then every change to a folder");
+  command.add_option("FOLDER", options.path, "The folder to write, or to carry on in")->required();
+  AddSharedFlags(command, *flags, "that of a dump. It limits only the copying of a base");
+  AddIntervalFlags(command, options.keys);
+  AddDurationFlag(command, "--keep", options.keep,
+                  "Drop what only older points need; by default, drop nothing");
+  AddDurationFlag(command, "--base-period", options.base_period,
+                  "Copy all keys anew at least this often");
+  command.add_option("--metrics", options.metrics, "Where to serve /metrics; by default, nowhere")
+      ->type_name("HOST:PORT");
+  OnRun(command, [flags] { return Run(*flags, backup::BackUp); });
 }
 
 }  // namespace
 
 void AddBackupCommands(CLI::App& app) {
   const auto flags = std::make_shared<BackupFlags>();
+  AddContinuousBackup(app, flags);
 
   CLI::App& dump = *app.add_subcommand("dump", "Save one snapshot of the whole store to a file");
   dump.add_option("FILE", flags->options.path, "The file to write, or - for standard output")
       ->required();
   AddSharedFlags(dump, *flags,
                  FormatSize(backup::kDumpRatePerMemoryNode) + " for each memory node");
-  OnRun(dump, [flags] { return Run(*flags, /*dump=*/true); });
+  AddPatienceFlag(dump, *flags);
+  OnRun(dump, [flags] { return Run(*flags, backup::Dump); });
 
-  CLI::App& restore = *app.add_subcommand("restore", "Load a dump into an empty cluster");
-  restore.add_option("FILE", flags->options.path, "The dump, or - for standard input")->required();
+  CLI::App& restore =
+      *app.add_subcommand("restore", "Load a backup or a dump into an empty cluster");
+  restore
+      .add_option("FILE", flags->options.path, "A backup's folder, a dump, or - for standard input")
+      ->required();
   AddSharedFlags(restore, *flags, "none");
+  AddPatienceFlag(restore, *flags);
+  AddIntervalFlags(restore, flags->options.keys);
+  const auto set_until = [flags](std::string_view text) {
+    flags->options.until = FlagValue("--until", backup::ParseTime(text));
+  };
+  restore
+      .add_option_function<std::string>("--until", set_until,
+                                        "Use the backup's last point up to this RFC 3339 time")
+      ->type_name("DATETIME");
   CLI::Option* resume =
       restore.add_flag("--resume", flags->options.resume,
                        "Finish an interrupted restore; refused if the cluster holds other data");
-  restore.add_flag("--verify", flags->verify, "Only check the file; this needs no cluster")
+  restore.add_flag("--verify", flags->verify, "Only check the files; this needs no cluster")
       ->excludes(resume);
-  OnRun(restore, [flags] { return Run(*flags, /*dump=*/false); });
+  OnRun(restore, [flags] { return Run(*flags, backup::Restore); });
 }
 
 }  // namespace weir::cli

@@ -15,6 +15,7 @@
 #include "commands/local/machine.h"
 #include "common/base/check.h"
 #include "control/etcd/http_client.h"
+#include "node/memory_watch.h"
 
 namespace weir::cli {
 namespace {
@@ -51,6 +52,7 @@ class BenchCommand {
   }
 
   absl::Status Run() {
+    node::SetHugePages(true);
     const absl::StatusOr<bench::Result> result = merged_.empty() ? Measure() : MergeFiles(merged_);
     WEIR_TRY(result.status());
     fmt::print("{}", bench::TextReport(*result));
@@ -122,6 +124,8 @@ class BenchCommand {
                 "RESP connections; 0 for 8 a server. Each thread has one to each at least");
     AddOverride(command, "--pipeline", &Shape::pipeline,
                 "RESP commands in flight on a connection; 0 for no limit");
+    AddOverride(command, "--batch", &Shape::batch,
+                "With a --pipeline, commands that are sent together; 0 for half of it");
     CLI::Option* size = AddSizeFlag(command, "--value-size", flagged_.value_size, "Of each value");
     Overrides(size, &Shape::value_size);
     overrides_.emplace_back([this, size] {
@@ -232,8 +236,8 @@ class BenchCommand {
     surroundings.connect = [this, addresses, as_client = AsClient(*credentials)](uint32_t thread) {
       if (settings_.interface == "client") return client::CreateClient(addresses, as_client);
       return bench::CreateRespClient({ConnectionsOf(thread, addresses), as_client,
-                                      settings_.shape.pipeline, resp_.sharded,
-                                      resp_.wait_replicas});
+                                      settings_.shape.pipeline, resp_.sharded, resp_.wait_replicas,
+                                      settings_.shape.batch});
     };
     return absl::OkStatus();
   }

@@ -27,6 +27,7 @@ class ClusterFlags {
 
   // Whether a cluster was named at all.
   bool given() const { return !dir_.empty() || !etcd_endpoints_.empty(); }
+  bool has_certificate() const { return !files_.tls.cert.empty(); }
   // Reads the files that the flags name, but does not connect. A local cluster's own credentials
   // stand in for those that are not given.
   absl::StatusOr<control::Access> Resolve() const;

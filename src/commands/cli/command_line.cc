@@ -134,8 +134,8 @@ class CommandLine {
       return FindFlag(*command_, line.name) == nullptr;
     });
     for (const ConfigLine& line : *lines) {
-      // To a compute node `resp` is where it listens, but to `weir bench` another kind of run.
-      if (borrowed && line.name == "resp") continue;
+      // These are where the node listens. A command's flags of those names mean something else.
+      if (borrowed && (line.name == "resp" || line.name == "metrics")) continue;
       const absl::Status status = ApplyLine(line, base);
       if (!status.ok()) return Refusal(line.origin + ": " + std::string(status.message()));
     }

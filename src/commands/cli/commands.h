@@ -17,7 +17,7 @@ const std::atomic<bool>& CatchInterrupts();
 void AddNodeCommands(CLI::App& app);    // compute, memory, proxy
 void AddLocalCommands(CLI::App& app);   // local up, start, add, down
 void AddAdminCommands(CLI::App& app);   // status, split, move, recover
-void AddBackupCommands(CLI::App& app);  // dump, restore
+void AddBackupCommands(CLI::App& app);  // backup, dump, restore
 void AddBenchCommand(CLI::App& app);
 void AddTokenCommand(CLI::App& app);  // metrics-token
 

@@ -29,6 +29,12 @@ void AddAddressFlag(CLI::App& command, const std::string& name, std::string& add
   command.add_option(name, address, help)->type_name("HOST:PORT")->capture_default_str();
 }
 
+void AddUsersFlag(CLI::App& command, control::AccessFiles& files) {
+  command.add_option("--users-file", files.users, "Further users, and the keys that each may use")
+      ->type_name("FILE")
+      ->group("Security");
+}
+
 // Those that a proxy has too.
 void AddProcessFlags(CLI::App& command, node::NodeOptions& node, uint32_t cores_per_lane,
                      uint32_t default_lanes_max = control::kLaneCountMax) {
@@ -110,13 +116,22 @@ void AddCompute(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("compute", "Run a compute node in the foreground");
   const auto flags = std::make_shared<NodeFlags<node::ComputeOptions>>();
   node::ComputeOptions& options = flags->options;
-  // Four lanes carried little more than two: journal/shared-connections.md.
-  AddCommonFlags(command, options.node, /*cores_per_lane=*/4, /*default_lanes_max=*/2);
+  // A second lane costs a wide cluster more than it gives: journal/cost-of-a-lane.md.
+  constexpr uint32_t kCoresPerLane = 8;
+  AddCommonFlags(command, options.node, kCoresPerLane, /*default_lanes_max=*/2);
   AddCredentialFlags(command, flags->files);
+  AddUsersFlag(command, flags->files);
   AddAddressFlag(command, "--resp", options.resp, "Where to serve Redis clients");
+  command
+      .add_option("--resp-lanes", options.resp_lanes,
+                  "Further event loops, which alone serve Redis clients; unless this or --lanes is "
+                  "given, 2 from 8 CPUs on")
+      ->check(CLI::Range(0U, control::kLaneCountMax));
   command.add_flag("--allow-flush", options.allow_flush,
                    "Let FLUSHALL and FLUSHDB delete all keys");
   AddSizeFlag(command, "--range-size", options.range_size, "Split ranges larger than this");
+  AddDurationFlag(command, "--feed-retention", options.feed_retention,
+                  "How long a reader of the change feed may be away");
   AddDurationFlag(command, "--lease-timeout", options.lease_timeout,
                   "Others take over this node's ranges when it is silent for this long");
   AddDurationFlag(command, "--turn-spacing", options.turn_spacing,
@@ -125,7 +140,13 @@ void AddCompute(CLI::App& app) {
                   "Replace the replicas of a memory node that stays away for this long");
   command.add_flag("--fixed-replicas", options.fixed_replicas,
                    "Move replicas only for repairs, drains and zones, not to balance");
-  OnRun(command, [flags] { return RunUntilSignal(*flags, node::StartComputeNode); });
+  OnRun(command, [flags, &command] {
+    if (command.count("--lanes") + command.count("--resp-lanes") == 0 &&
+        local::ThisMachine().core_count >= kCoresPerLane) {
+      flags->options.resp_lanes = 2;
+    }
+    return RunUntilSignal(*flags, node::StartComputeNode);
+  });
 }
 
 void AddProxy(CLI::App& app) {
@@ -151,6 +172,10 @@ void AddProxy(CLI::App& app) {
                    "Let FLUSHALL and FLUSHDB delete all keys");
   AddProcessFlags(command, options.node, /*cores_per_lane=*/4);
   AddClientCredentialFlags(command, flags->files);
+  command.add_option("--user", flags->files.user, "Act as this user, whose password that is")
+      ->type_name("NAME")
+      ->group("Security");
+  AddUsersFlag(command, flags->files);
   AddDurationFlag(
       command, "--lease-timeout", options.lease_timeout,
       "The proxy is fenced when it has heard no node for 90% of this, and 90ms at least");

@@ -5,6 +5,8 @@
 #include <string_view>
 #include <utility>
 
+#include "common/base/prefetch.h"
+
 namespace weir {
 
 // A growable queue of bytes that, unlike std::string, does not clear the space it hands out.
@@ -41,6 +43,13 @@ class Buffer {
   }
   void Append(std::string_view bytes) {
     if (!bytes.empty()) std::memcpy(Extend(bytes.size()), bytes.data(), bytes.size());
+  }
+
+  // After `count` bytes were added, gets as many ready that lie a little further on.
+  void PrefetchRoom(size_t count) const {
+    constexpr size_t kDistance = 8 * kCacheLineSize;
+    if (count > kDistance || capacity_ - end_ < kDistance) return;
+    PrefetchForWrite(storage_.get() + end_ + kDistance - count, count);
   }
 
   // Drops bytes from the front.

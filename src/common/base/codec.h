@@ -9,6 +9,7 @@
 //   vector                         varint count, then the elements
 //   struct with WEIR_FIELDS        the listed fields
 //   struct with PutTo and GetFrom  what those write and read
+//   Since<version, T>              nothing in its place; see there
 //
 // A decoded string_view points into the input.
 
@@ -23,10 +24,12 @@
 #include <tuple>
 #include <vector>
 
+#include <algorithm>
 #include "common/base/buffer.h"
 
-#define WEIR_FIELDS(...)                          \
-  auto Fields() { return std::tie(__VA_ARGS__); } \
+#define WEIR_FIELDS(...)                                                              \
+  [[maybe_unused]] static constexpr const char* FieldNames() { return #__VA_ARGS__; } \
+  auto Fields() { return std::tie(__VA_ARGS__); }                                     \
   auto Fields() const { return std::tie(__VA_ARGS__); }
 
 namespace weir {
@@ -68,6 +71,60 @@ concept HasOwnCodec = requires { &T::GetFrom; };
 template <class T>
 concept Number = std::unsigned_integral<T> || std::is_enum_v<T>;
 
+// Whether a peer that does not know a field must refuse the message, or can do without the field.
+enum class IfUnknown : bool { kRefuse, kOmit };
+
+// A field of a message that a wire version after the tenth has brought, at any depth. All fields of
+// one version follow the rest of the message, behind that version's number, and are left out while
+// all have their default values. So a message that uses nothing new keeps its old bytes.
+template <uint16_t kVersion, class T, IfUnknown kIfUnknown = IfUnknown::kRefuse>
+struct Since {
+  T value{};
+
+  bool operator==(const Since&) const = default;
+};
+
+inline constexpr uint16_t kFirstMark = 11;
+
+// The highest version that marks a field inside the type; 0 if none does.
+template <class T>
+inline constexpr uint16_t kNewestIn = 0;
+template <class T>
+inline constexpr uint16_t kNewestIn<std::optional<T>> = kNewestIn<T>;
+template <class T>
+inline constexpr uint16_t kNewestIn<std::vector<T>> = kNewestIn<T>;
+template <class... Ts>
+inline constexpr uint16_t kNewestIn<std::tuple<Ts...>> =
+    std::max({uint16_t{0}, kNewestIn<std::remove_cvref_t<Ts>>...});
+template <HasFields T>
+inline constexpr uint16_t kNewestIn<T> = kNewestIn<decltype(std::declval<T&>().Fields())>;
+template <uint16_t kVersion, class T, IfUnknown kIfUnknown>
+inline constexpr uint16_t kNewestIn<Since<kVersion, T, kIfUnknown>> =
+    std::max(kVersion, kNewestIn<T>);
+
+template <uint16_t kVersion, class T, IfUnknown kIfUnknown>
+constexpr std::pair<uint16_t, IfUnknown> MarkOf(const Since<kVersion, T, kIfUnknown>& /*field*/) {
+  return {kVersion, kIfUnknown};
+}
+
+// Calls `visit(value, if_unknown)` for each field of that version, in the order of the message.
+template <class T, class Visit>
+void VisitFieldsOf(uint16_t version, T& whole, const Visit& visit) {
+  if constexpr (kNewestIn<std::remove_const_t<T>> == 0) {
+    return;
+  } else if constexpr (HasFields<T>) {
+    std::apply([&](auto&... fields) { (VisitFieldsOf(version, fields, visit), ...); },
+               whole.Fields());
+  } else if constexpr (requires { MarkOf(whole); }) {
+    const auto [own, if_unknown] = MarkOf(whole);
+    own == version ? visit(whole.value, if_unknown) : VisitFieldsOf(version, whole.value, visit);
+  } else if constexpr (requires { whole.has_value(); }) {
+    if (whole) VisitFieldsOf(version, *whole, visit);
+  } else {
+    for (auto& element : whole) VisitFieldsOf(version, element, visit);
+  }
+}
+
 inline constexpr size_t kVarintSizeMax = 10;
 
 inline char* PutVarint(char* out, uint64_t value) {
@@ -92,7 +149,27 @@ class Writer {
 
   template <class... Values>
   void operator()(const Values&... values) {
+    static_assert(kNewestIn<std::tuple<Values...>> == 0, "only a whole message can grow");
     (Put(values), ...);
+  }
+
+  // A whole message, for a peer that speaks that version.
+  template <class... Values>
+  void Message([[maybe_unused]] uint16_t peer_version, const Values&... values) {
+    (Put(values), ...);
+    if constexpr (constexpr uint16_t kNewest = kNewestIn<std::tuple<Values...>>; kNewest > 0) {
+      for (uint16_t version = kFirstMark; version <= kNewest; ++version) {
+        bool needed = false;
+        const auto look = [&]<class T>(const T& value, IfUnknown if_unknown) {
+          needed |= (version <= peer_version || if_unknown == IfUnknown::kRefuse) && value != T{};
+        };
+        (VisitFieldsOf(version, values, look), ...);
+        if (!needed) continue;
+        Put(version);
+        const auto put = [this](const auto& value, IfUnknown /*unused*/) { this->Put(value); };
+        (VisitFieldsOf(version, values, put), ...);
+      }
+    }
   }
 
  private:
@@ -118,8 +195,10 @@ class Writer {
   }
   template <HasFields T>
   void Put(const T& value) {
-    std::apply(*this, value.Fields());
+    std::apply([this](const auto&... fields) { (this->Put(fields), ...); }, value.Fields());
   }
+  template <uint16_t kVersion, class T, IfUnknown kIfUnknown>
+  void Put(const Since<kVersion, T, kIfUnknown>& /*field*/) {}
   template <HasOwnCodec T>
   void Put(const T& value) {
     value.PutTo(*this);
@@ -136,7 +215,22 @@ class Reader {
   // False if the input is malformed or too short; the values are then unspecified.
   template <class... Values>
   [[nodiscard]] bool operator()(Values&... values) {
+    static_assert(kNewestIn<std::tuple<Values...>> == 0, "only a whole message can grow");
     return (Get(values) && ...);
+  }
+
+  // All that this program knows of a whole message. The fields of a later version are left.
+  template <class... Values>
+  [[nodiscard]] bool Message(Values&... values) {
+    bool ok = (Get(values) && ...);
+    if constexpr (constexpr uint16_t kNewest = kNewestIn<std::tuple<Values...>>; kNewest > 0) {
+      const auto get = [&](auto& value, IfUnknown /*unused*/) { ok = ok && this->Get(value); };
+      for (uint16_t version = kFirstMark, next = 0; ok && version <= kNewest; ++version) {
+        if (!Reader(rest_)(next) || next != version || !Get(next)) continue;
+        (VisitFieldsOf(version, values, get), ...);
+      }
+    }
+    return ok;
   }
 
   std::string_view rest() const { return rest_; }
@@ -207,6 +301,11 @@ class Reader {
     return std::apply([this](auto&... fields) { return (this->Get(fields) && ...); },
                       value.Fields());
   }
+  template <uint16_t kVersion, class T, IfUnknown kIfUnknown>
+  bool Get(Since<kVersion, T, kIfUnknown>& field) {
+    field = {};
+    return true;
+  }
   template <HasOwnCodec T>
   bool Get(T& value) {
     return value.GetFrom(*this);
@@ -217,7 +316,7 @@ class Reader {
 
 template <class... Values>
 void Encode(Buffer& out, const Values&... values) {
-  Writer{out}(values...);
+  Writer(out).Message(UINT16_MAX, values...);
 }
 
 template <class... Values>
@@ -231,7 +330,7 @@ std::string Encoded(const Values&... values) {
 template <class... Values>
 [[nodiscard]] bool Decode(std::string_view input, Values&... values) {
   Reader reader(input);
-  return reader(values...) && reader.done();
+  return reader.Message(values...) && reader.done();
 }
 
 // Visits items that were encoded one after another. False if one is malformed.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 
@@ -8,32 +9,36 @@
 namespace weir {
 
 // A total that only rises. Its name ends in _total.
-// Threads add to separate cache lines, so it is cheap enough for the write path.
+// Each thread has a share that it alone writes. A locked instruction would wait for all earlier
+// stores, which on the write path have often missed the cache.
 class Counter : public Metric<Counter> {
  public:
-  Counter(std::string_view name, std::string_view help, Label label = {}) noexcept
-      : Metric(name, help, label) {}
+  Counter(std::string_view name, std::string_view help, Label label = {}) noexcept;
 
+  // NOLINTNEXTLINE(readability-make-member-function-const)
   void Add(uint64_t amount = 1) {
-    shares_[ThreadIndex() % kShareCount].total.fetch_add(amount, std::memory_order_relaxed);
+    std::atomic<uint64_t>& share = (own_sheet != nullptr ? *own_sheet : TakeSheet()).shares[index_];
+    share.store(share.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
   }
 
   uint64_t value() const;
 
  private:
-  static constexpr size_t kShareCount = 32;
+  static constexpr size_t kCounterCountMax = 500;
 
-  struct alignas(64) Share {
-    std::atomic<uint64_t> total = 0;
+  // One thread's shares of all counters. When that thread has ended, another takes them over.
+  struct alignas(64) Sheet {
+    std::array<std::atomic<uint64_t>, kCounterCountMax> shares;
+    std::atomic<bool> taken = true;
+    Sheet* next;
   };
 
-  static size_t ThreadIndex() {
-    static std::atomic<size_t> next = 0;
-    thread_local const size_t index = next++;
-    return index;
-  }
+  static Sheet& TakeSheet();
 
-  Share shares_[kShareCount];
+  static inline constinit thread_local Sheet* own_sheet = nullptr;
+  static inline constinit std::atomic<Sheet*> newest_sheet = nullptr;
+
+  const size_t index_;
 };
 
 }  // namespace weir

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <string_view>
 
@@ -10,7 +11,14 @@
 namespace weir {
 
 inline size_t SharedPrefixSize(std::string_view a, std::string_view b) {
-  return std::ranges::mismatch(a, b).in1 - a.begin();
+  const size_t size = std::min(a.size(), b.size());
+  if (size < 8) return std::ranges::mismatch(a, b).in1 - a.begin();
+  // The last word overlaps the one before.
+  for (size_t at = 0;; at = std::min(at + 8, size - 8)) {
+    const uint64_t difference = Load<uint64_t>(&a[at]) ^ Load<uint64_t>(&b[at]);
+    if (difference != 0) return at + std::countr_zero(difference) / 8;
+    if (at == size - 8) return size;
+  }
 }
 
 // The first 8 bytes, padded with zeros, as a number that sorts like them.

@@ -9,6 +9,12 @@
 
 namespace weir {
 
+std::string PrefixEnd(std::string prefix) {
+  while (prefix.ends_with('\xff')) prefix.pop_back();
+  if (!prefix.empty()) ++prefix.back();
+  return prefix;
+}
+
 std::string Printable(std::string_view bytes) {
   constexpr size_t kShownMax = 64;
   return fmt::format("\"{}\"{}", absl::CHexEscape(std::string(bytes.substr(0, kShownMax))),

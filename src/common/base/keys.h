@@ -38,6 +38,9 @@ inline std::string_view GroupOf(std::string_view key) {
   return close == std::string_view::npos ? key : key.substr(0, close + 1);
 }
 
+// The least key above all those with the prefix; empty if there is none.
+std::string PrefixEnd(std::string prefix);
+
 // A user's bytes, quoted, escaped and shortened for a log line or an error message.
 std::string Printable(std::string_view bytes);
 // A path, quoted if need be, for a command that a message suggests.

@@ -25,6 +25,18 @@ inline void Prefetch(const void* start, size_t size, size_t distance = 0) {
   }
 }
 
+// Also takes the lines from other cores' caches. A store that misses holds up any later load that
+// cannot be served from the store buffer, such as that of a struct which was filled field by field.
+inline void PrefetchForWrite(const char* start, size_t size) {
+  for (size_t offset = 0; offset < size; offset += kCacheLineSize) {
+#ifdef __x86_64__
+    asm volatile("prefetchw (%0)" : : "r"(start + offset));  // The built-in needs a flag for it.
+#else
+    __builtin_prefetch(start + offset, 1);
+#endif
+  }
+}
+
 inline void PrefetchFromTo(const void* start, const void* end) {
   Prefetch(start, reinterpret_cast<uintptr_t>(end) - reinterpret_cast<uintptr_t>(start));
 }

@@ -29,6 +29,10 @@ class SlotTable {
     return slot.id == id ? &slot.value : nullptr;
   }
 
+  void Prefetch(Id id) const {
+    if (id % kSlotCountMax < slots_.end()) PrefetchObject(slots_[id % kSlotCountMax]);
+  }
+
   // These require a live id. The first does not touch the value's memory.
   T& operator[](Id id) { return slots_[id % kSlotCountMax].value; }
   void Remove(Id id) {

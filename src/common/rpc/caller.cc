@@ -19,9 +19,11 @@ void Caller::Reset() {
   if (channel_) OnClose(absl::DeadlineExceededError("no answer"));
 }
 
-void Caller::Foresee(std::string_view frame) {
+void Caller::Foresee(std::string_view frame, Channel::Distance distance) {
   CallId id = 0;
-  const Pending* call = Reader(frame)(id) ? pending_.Find(id) : nullptr;
+  if (!Reader(frame)(id)) return;
+  if (distance == Channel::Distance::kFar) return pending_.Prefetch(id);
+  const Pending* call = pending_.Find(id);
   if (call != nullptr && call->subject != nullptr) Prefetch(call->subject, kSubjectSize);
 }
 
@@ -31,7 +33,7 @@ bool Caller::OnFrame(std::string_view frame) {
   Code code = Code::kOk;
   if (!reader(id, code)) return false;
   std::string_view body = reader.rest();
-  if (code != Code::kOk && !Decode(reader.rest(), body)) return false;
+  if (code != Code::kOk && !(IsKnown(code) && Decode(reader.rest(), body))) return false;
   if (id == 0 && code == Code::kUnreachable) {
     Close(code, absl::UnavailableError(std::string(body)));
     return true;

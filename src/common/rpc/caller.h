@@ -89,7 +89,7 @@ class Caller final : Channel::Receiver {
   };
 
   Channel::Receiver& AsReceiver() { return *this; }
-  void Foresee(std::string_view frame) override;
+  void Foresee(std::string_view frame, Channel::Distance distance) override;
   bool OnFrame(std::string_view frame) override;
   void OnClose(const absl::Status& reason) override;
   void Close(Code code, const absl::Status& reason);

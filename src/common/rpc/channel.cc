@@ -4,7 +4,6 @@ namespace weir::rpc {
 namespace {
 
 constexpr size_t kUnsentRepliesMax = 16 * kMiB;
-constexpr size_t kForeseenCount = 8;
 // Between two looks at the clock.
 constexpr size_t kFrameCountMax = 8;
 
@@ -18,10 +17,14 @@ Channel::Channel(std::unique_ptr<io::Stream> stream, Role role, Receiver& receiv
 size_t Channel::OnData(std::string_view bytes) {
   const auto alive = lifetime_.watch();
   size_t used = 0;
-  size_t foreseen = role_ == Role::kAsks ? Foresee(bytes, 0, kForeseenCount) : bytes.size();
+  size_t far = role_ == Role::kAsks ? Foresee(bytes, 0, Distance::kFar) : 0;
+  size_t near = far > 0 ? Foresee(bytes, 0, Distance::kNear) : 0;
   for (size_t count = 0; bytes.size() - used >= sizeof(uint32_t); ++count) {
     if (count > 0 && count % kFrameCountMax == 0 && stream_->ShouldYield()) break;
-    foreseen = Foresee(bytes, foreseen, 1);
+    if (near < far) {
+      far = Foresee(bytes, far, Distance::kFar);
+      near = Foresee(bytes, near, Distance::kNear);
+    }
     if (role_ == Role::kServes && stream_->unsent() > kUnsentRepliesMax) {
       stream_->Pause(true);
       break;
@@ -42,12 +45,13 @@ size_t Channel::OnData(std::string_view bytes) {
   return used;
 }
 
-size_t Channel::Foresee(std::string_view bytes, size_t from, size_t frame_count) {
-  for (; frame_count > 0 && bytes.size() - from >= sizeof(uint32_t); --frame_count) {
+size_t Channel::Foresee(std::string_view bytes, size_t from, Distance distance) {
+  for (size_t frame_count = from == 0 ? static_cast<size_t>(distance) : 1;
+       frame_count > 0 && bytes.size() - from >= sizeof(uint32_t); --frame_count) {
     const size_t size = Load<uint32_t>(bytes.data() + from);
     const std::string_view frame = bytes.substr(from + sizeof(uint32_t), size);
     if (frame.size() < size) break;
-    receiver_.Foresee(frame);
+    receiver_.Foresee(frame, distance);
     from += sizeof(uint32_t) + size;
   }
   return from;

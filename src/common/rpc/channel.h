@@ -15,12 +15,15 @@ inline constexpr size_t kFrameSizeMax = 32 * kMiB;
 // destroyed inside its receiver's calls.
 class Channel final : io::Stream::Receiver {
  public:
+  // In frames.
+  enum class Distance : uint8_t { kNear = 6, kFar = 12 };
+
   class Receiver {
    public:
     // Returns false if the frame is malformed, which closes the channel.
     virtual bool OnFrame(std::string_view frame) = 0;
-    // Shows a reply a little before OnFrame() gets it, so that it can prefetch.
-    virtual void Foresee(std::string_view /*frame*/) {}
+    // Shows a reply twice before OnFrame() gets it, so that it can prefetch in two steps.
+    virtual void Foresee(std::string_view /*frame*/, Distance /*distance*/) {}
     // Input has been dealt with, or all output has left. It must not destroy the channel.
     virtual void OnBuffersChanged() {}
     // The last call. The receiver should destroy the channel.
@@ -41,8 +44,10 @@ class Channel final : io::Stream::Receiver {
     Buffer& out = stream_->Output();
     const size_t start = out.size();
     out.Extend(sizeof(uint32_t));
-    Encode(out, values...);
+    Writer(out).Message(kNewestIn<std::tuple<Values...>> > 0 ? stream_->wire_version() : 0,
+                        values...);
     Save(out.data() + start, static_cast<uint32_t>(out.size() - start - sizeof(uint32_t)));
+    out.PrefetchRoom(out.size() - start);
     return out.size() - start;
   }
 
@@ -53,8 +58,8 @@ class Channel final : io::Stream::Receiver {
 
  private:
   size_t OnData(std::string_view bytes) override;
-  // Shows the next frames to the receiver, and returns where it stopped.
-  size_t Foresee(std::string_view bytes, size_t from, size_t frame_count);
+  // Shows the receiver the next frame, or from 0 all up to that distance. Returns where it stopped.
+  size_t Foresee(std::string_view bytes, size_t from, Distance distance);
   void OnDrained() override;
   void OnClose(const absl::Status& reason) override;
 

@@ -23,6 +23,8 @@ enum class Code : uint8_t {
   kTooLarge = 10,     // The request or its answer is past a limit.
   kUnreachable = 11,  // No connection came about, or the peer stopped before it began the call.
   kOverloaded = 14,   // The call was sheddable, and had waited in an overloaded queue. No detail.
+  kUnsupported = 15,  // The call, a field of it or the data's level needs a later release.
+  kDenied = 16,       // The connection's user may not do that.
   // This attempt may take effect.
   kUncertain = 12,  // The owner logged the write but lost the range before it committed.
   kLost = 13,       // Made locally: the connection broke.
@@ -34,13 +36,17 @@ enum class Sheddable : bool { kNo, kYes };
 // Added to such a call's type. The time at which it was made follows its id.
 inline constexpr uint8_t kSheddableFlag = 64;
 
+// False for a code of a later release.
+inline bool IsKnown(Code code) { return code <= Code::kDenied; }
+
 // Whether the peer sent it.
 inline bool IsReply(Code code) { return code != Code::kUnreachable && code != Code::kLost; }
 
 // Whether another attempt would end in the same way, or is unwelcome.
 inline bool IsFinal(Code code) {
   return code == Code::kBusy || code == Code::kInvalid || code == Code::kTooLarge ||
-         code == Code::kDamaged || code == Code::kOverloaded;
+         code == Code::kDamaged || code == Code::kOverloaded || code == Code::kUnsupported ||
+         code == Code::kDenied;
 }
 
 // The end of a call. The views in it last until the callback returns.

@@ -18,7 +18,7 @@ Duration EraLength(size_t reply_size) { return reply_size < kLargeReplySize / 2 
 
 }  // namespace
 
-std::optional<Meter::Charge> Meter::Admit(std::string_view call) {
+Meter::Charge Meter::Admit(std::string_view call) {
   if (waiting_.empty()) {
     if (HasRoom()) return TakeCharge();
     era_end_ = loop_.now() + EraLength(reply_size_);
@@ -26,13 +26,13 @@ std::optional<Meter::Charge> Meter::Admit(std::string_view call) {
   }
   if (waiting_.size() >= kWaitingSizeMax) {
     host_.Refuse(call);
-    return std::nullopt;
+    return {};
   }
   const Header header{loop_.now() + kPatience, call.size()};
   Buffer& out = waiting_.Back();
   std::memcpy(out.Extend(sizeof header), &header, sizeof header);
   out.Append(call);
-  return std::nullopt;
+  return {};
 }
 
 void Meter::Settle(Charge charge, size_t reply_size) {

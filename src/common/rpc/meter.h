@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "common/base/byte_queue.h"
 #include "common/io/loop/loop.h"
 
@@ -12,7 +10,7 @@ namespace weir::rpc {
 // counts until its reply is sent, or until the era in which it was made is over.
 class Meter {
  public:
-  struct Charge {
+  struct alignas(uint64_t) Charge {
     uint32_t size = 0;  // 0 for a call that is not metered.
     uint32_t era = 0;
   };
@@ -31,8 +29,8 @@ class Meter {
   Meter(io::Loop& loop, Host& host)
       : loop_(loop), host_(host), timer_(loop, [this] { Review(); }) {}
 
-  // Nothing if the call was queued or refused.
-  std::optional<Charge> Admit(std::string_view call);
+  // The charge is empty if the call was queued or refused.
+  Charge Admit(std::string_view call);
   // `reply_size` is 0 for a failure.
   void Settle(Charge charge, size_t reply_size);
   void OnDrained() {

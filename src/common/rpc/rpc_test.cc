@@ -78,9 +78,42 @@ TEST_F(RpcTest, RepliesFindTheirCallsInAnyOrder) {
   server->Fail(postponed.at(0), Code::kBusy, "first");
   server->Fail(postponed.at(0), Code::kBusy, "again");
   Settle();
-  EXPECT_THAT(results, ElementsAre(Pair(Code::kOk, "second"), Pair(Code::kInvalid, testing::_),
+  EXPECT_THAT(results, ElementsAre(Pair(Code::kOk, "second"), Pair(Code::kUnsupported, testing::_),
                                    Pair(Code::kBusy, "first")));
   EXPECT_EQ(caller->waiting(), 0);
+}
+
+// Echo, as the next release might have it.
+struct LaterEcho {
+  static constexpr uint8_t kType = Echo::kType;
+  using Reply = std::string_view;
+
+  std::string_view text;
+  Since<io::kWireVersion + 1, bool> guard;
+  Since<io::kWireVersion + 1, bool, IfUnknown::kOmit> hint;
+  WEIR_FIELDS(text, guard, hint)
+};
+
+TEST_F(RpcTest, AnOlderServerRefusesOnlyTheCallThatNeedsALaterField) {
+  Call(LaterEcho{.text = "plain"});
+  Call(LaterEcho{.text = "guarded", .guard = {true}});
+  Call(LaterEcho{.text = "hinted", .hint = {true}});
+  Settle();
+  EXPECT_THAT(results, ElementsAre(Pair(Code::kOk, "plain"),
+                                   Pair(Code::kUnsupported, testing::HasSubstr("upgrade it")),
+                                   Pair(Code::kOk, "hinted")));
+  EXPECT_EQ(echo_count, 2);
+}
+
+TEST_F(RpcTest, AnOlderCallerIsLeftInDoubtByAReplyThatItCannotKnow) {
+  for (int count = 0; count < 3; ++count) Call(Postpone{});
+  Settle();
+  server->Reply(postponed.at(0), LaterEcho{.text = "hinted", .hint = {true}});
+  server->Reply(postponed.at(1), LaterEcho{.text = "guarded", .guard = {true}});
+  server->Fail(postponed.at(2), Code{100});
+  Settle();
+  EXPECT_THAT(results, ElementsAre(Pair(Code::kOk, "hinted"), Pair(Code::kLost, testing::_),
+                                   Pair(Code::kLost, testing::_)));
 }
 
 TEST_F(RpcTest, AServerThatStopsLeavesNoCallInDoubt) {

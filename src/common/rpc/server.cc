@@ -1,5 +1,6 @@
 #include "common/rpc/server.h"
 
+#include <fmt/core.h>
 #include "common/base/counter.h"
 
 namespace weir::rpc {
@@ -17,11 +18,12 @@ bool ReadHeader(Reader& frame, uint8_t& type, ReplyTo& to) { return frame(type, 
 
 }  // namespace
 
-void Server::Accept(std::unique_ptr<io::Stream> stream, bool trusted) {
+void Server::Accept(std::unique_ptr<io::Stream> stream, bool trusted, Guard guard) {
   const uint64_t id = sessions_.Add(*this);
   Session& session = *sessions_.Find(id);
   session.id = id;
   session.trusted = trusted;
+  session.guard = std::move(guard);
   session.channel.emplace(std::move(stream), Channel::Role::kServes, session);
   if (holdings_) session.account.emplace(session);
   if (stopping_) End(session);
@@ -69,6 +71,17 @@ void Server::ReportStop() {
   if (on_closed_ && sessions_.size() == 0) std::exchange(on_closed_, nullptr)();
 }
 
+bool Server::RefuseLaterFields(ReplyTo to, std::string_view rest) {
+  uint16_t version = 0;
+  if (Reader reader(rest); !reader(version) || reader.done() || version != io::kWireVersion + 1)
+    return false;
+  Fail(to, Code::kUnsupported,
+       fmt::format(
+           "that needs version {} of Weir's protocol, and the node speaks {}: upgrade it first",
+           version, io::kWireVersion));
+  return true;
+}
+
 bool Server::DropIfUnread(Session& session, ReplyTo to) {
   if (session.channel->stream().unsent() <= unsent_size_max_) return false;
   dropped_total.Add();
@@ -92,13 +105,19 @@ bool Server::Session::Serve(std::string_view frame, Meter::Charge charge) {
     return true;
   }
   if (type >= server.handlers_.size() || !server.handlers_[type].run) {
-    server.Fail(to, Code::kInvalid, "this node does not serve that call");
+    server.Fail(to, Code::kUnsupported, "this node does not serve that call");
     return true;
   }
   Entry& handler = server.handlers_[type];
   if (handler.audience == Audience::kTrusted && !trusted) {
     server.Fail(to, Code::kInvalid, "that call needs the cluster secret");
     return true;
+  }
+  if (guard && charge.size == 0) {
+    if (const std::optional<std::string> denial = guard(type, reader.rest())) {
+      server.Fail(to, Code::kDenied, *denial);
+      return true;
+    }
   }
   if (sheddable && server.sheds_ && charge.size == 0 &&
       Sheds(made, handler.metered ? Overload::Kind::kRead : Overload::Kind::kWrite)) {
@@ -108,9 +127,8 @@ bool Server::Session::Serve(std::string_view frame, Meter::Charge charge) {
     return true;
   }
   if (handler.metered && charge.size == 0) {
-    const std::optional<Meter::Charge> admitted = account->meter.Admit(frame);
-    if (!admitted) return true;
-    to.charge = *admitted;
+    to.charge = account->meter.Admit(frame);
+    if (to.charge.size == 0) return true;
   }
   sheddable_ = Sheddable{sheddable};
   const bool well_formed = handler.run(to, reader.rest());
@@ -119,9 +137,12 @@ bool Server::Session::Serve(std::string_view frame, Meter::Charge charge) {
 }
 
 bool Server::Session::Sheds(QueueClock::Stamp made, Overload::Kind kind) {
+  constexpr Duration kShortSpacing = 2ms;
   const Instant now = server.loop_->now();
-  const Duration wait =
-      clock.WaitOf(now, made, channel->stream().input_age(), server.loop_->behind_for());
+  // The input of a long period takes several turns, also where the loop keeps up.
+  const Duration excused = 2 * std::max<Duration>(server.loop_->spacing() - kShortSpacing, 0ns);
+  const Duration behind_for = std::max<Duration>(server.loop_->behind_for() - excused, 0ns);
+  const Duration wait = clock.WaitOf(now, made, channel->stream().input_age(), behind_for);
   return overload.Refuses(now, wait, kind);
 }
 

@@ -21,6 +21,9 @@ struct ReplyTo {
 // Who may make a call.
 enum class Audience : bool { kAll, kTrusted };
 
+// Says why a connection may not make a call of that type with those fields; nothing if it may.
+using Guard = absl::AnyInvocable<std::optional<std::string>(uint8_t type, std::string_view fields)>;
+
 // Serves the calls that Caller makes, on one loop.
 class Server {
  public:
@@ -30,9 +33,12 @@ class Server {
     const auto type = static_cast<size_t>(Request::kType);
     if (handlers_.size() <= type) handlers_.resize(type + 1);
     handlers_[type].audience = audience;
-    handlers_[type].run = [handle = std::move(handle)](ReplyTo to, std::string_view body) mutable {
+    handlers_[type].run = [this, handle = std::move(handle)](const ReplyTo& to,
+                                                             std::string_view body) mutable {
       Request request;
-      if (!Decode(body, request)) return false;
+      Reader reader(body);
+      if (!reader.Message(request)) return false;
+      if (!reader.done()) return RefuseLaterFields(to, reader.rest());
       handle(to, request);
       return true;
     };
@@ -59,7 +65,7 @@ class Server {
   // For a handler: whether its call is sheddable, and so are those that it makes for it.
   Sheddable sheddable() const { return sheddable_; }
 
-  void Accept(std::unique_ptr<io::Stream> stream, bool trusted = false);
+  void Accept(std::unique_ptr<io::Stream> stream, bool trusted = false, Guard guard = nullptr);
 
   template <class Message>
   void Reply(ReplyTo to, const Message& reply) {
@@ -130,12 +136,13 @@ class Server {
     std::optional<Account> account;
     QueueClock clock;
     Overload overload;
+    Guard guard;
   };
 
   struct Entry {
     Audience audience = Audience::kAll;
     bool metered = false;
-    absl::AnyInvocable<bool(ReplyTo, std::string_view)> run;
+    absl::AnyInvocable<bool(const ReplyTo&, std::string_view)> run;
   };
 
   // Null if it has closed, or has had its last reply.
@@ -147,6 +154,8 @@ class Server {
     if (session.account) session.account->OnReply(to, size);
     if (--session.unanswered_count == 0 && stopping_) End(session);
   }
+  // False unless the bytes begin as the fields of the next wire version do.
+  bool RefuseLaterFields(ReplyTo to, std::string_view rest);
   bool DropIfUnread(Session& session, ReplyTo to);
   void End(Session& session);
   void Remove(Session& session);

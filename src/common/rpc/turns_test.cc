@@ -138,5 +138,25 @@ TEST_F(Turns, TimersThatAreDueAtOnceAddNoPackets) {
   EXPECT_GE(held_count, 96);  // The first turns come before the cadence.
 }
 
+TEST_F(Turns, ALoopWithManyPeersKeepsToItsRateOfSends) {
+  node_->NotePeerCount(20);
+  std::vector<End*> peers(20);
+  for (End*& peer : peers) peer = &Connect(*node_, *others_).caller;
+  const Instant start = Now();
+  size_t send_count = 0;
+  io::Timer timer(*node_, [&] {
+    node_->NoteInputLeft();
+    for (End* peer : peers) {
+      send_count += peer->channel.stream().unsent() == 0 ? 1 : 0;
+      peer->channel.Send(true);
+    }
+    send_count < 1000 ? timer.After(0ns) : node_->Stop();
+  });
+  timer.After(0ns);
+  node_->set_turn_spacing(2ms);
+  node_->Run();
+  EXPECT_GE(Now() - start, 90ms);
+}
+
 }  // namespace
 }  // namespace weir::rpc

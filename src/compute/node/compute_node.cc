@@ -2,13 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
+#include <future>
 #include "common/base/check.h"
 #include "common/base/units.h"
 #include "common/io/loop/thread_pool.h"
 #include "common/io/net/listener.h"
 #include "common/io/net/local_stream.h"
 #include "compute/node/compute_budgets.h"
+#include "compute/node/hand_over.h"
+#include "compute/owner/replication/replicator.h"
 #include "compute/owner/service.h"
+#include "compute/owner/user_guard.h"
 #include "compute/planner/controller.h"
 #include "node/addresses.h"
 #include "node/countdown.h"
@@ -50,6 +54,10 @@ class ComputeNode final : public Node {
     self.resp = PublicAddress(node, options_.resp, redis_port_->port());
     lease_holder_.emplace(loops_.AddUrgent("lease"), directory_, self.name, options_.lease_timeout);
     for (uint32_t lane = 0; lane < node.lanes; ++lane) AddLane({self.name, lane, self.address});
+    for (uint32_t lane = 0; lane < options_.resp_lanes; ++lane) {
+      ServeRedis(AddLoop({self.name, node.lanes + lane, self.address}, options_.resp_lanes),
+                 self.address);
+    }
 
     auto membership = control::Membership::Join(application);
     WEIR_TRY(membership.status());
@@ -63,6 +71,10 @@ class ComputeNode final : public Node {
                             .greeting_time = node.access.credentials.tls ? kTlsGreetingTime : 0ns},
                         *membership_, directory_,
                         [this](bool draining) { lease_holder_->SetReluctant(draining); });
+    std::vector<io::Loop*> lane_loops = lane_loops_;
+    std::ranges::copy(loops_.network_loops(), std::back_inserter(lane_loops));
+    for (io::Loop* loop : lane_loops) lease_holder_->lease_periods().Watch(*loop);
+    lease_holder_->lease_periods().WatchDoor(door_);
     // Nobody is answered until the node takes writes, so that none takes it for ready too soon.
     absl::Status opened;
     loops_.Start(/*last=*/door_, [&] {
@@ -70,9 +82,6 @@ class ComputeNode final : public Node {
       opened = redis_port_->Open();
     });
     WEIR_TRY(opened);
-    std::vector<io::Loop*> lane_loops(lanes_.size());
-    std::ranges::transform(lanes_, lane_loops.begin(), &Lane::loop);
-    std::ranges::copy(loops_.network_loops(), std::back_inserter(lane_loops));
     hang_watch_.emplace(std::move(lane_loops));
     serving_ = true;
     spdlog::info(
@@ -83,8 +92,10 @@ class ComputeNode final : public Node {
 
   absl::Status Stop() override {
     if (std::exchange(serving_, false)) {
+      lease_holder_->SetReluctant(true);
       // In this order, because the Redis clients' commands may need this node's own ranges.
       redis_port_->Stop();
+      HandOverRanges();
       StopOwners();
     }
     controller_.reset();
@@ -120,6 +131,26 @@ class ComputeNode final : public Node {
     return redis_port_->Reserve(options_.resp);
   }
 
+  void HandOverRanges() {
+    std::vector<Route> ranges;
+    for (Lane& lane : lanes_) {
+      std::packaged_task<std::vector<Route>()> list([&lane] {
+        std::vector<Route> served;
+        lane.owner->VisitLogs([&](const owner::Replicator& log) {
+          if (log.serving() && log.responsive()) served.push_back({log.range(), log.epoch()});
+        });
+        return served;
+      });
+      std::future<std::vector<Route>> listed = list.get_future();
+      lane.loop->Post(std::move(list));
+      if (listed.wait_for(kHandOverPatience) != std::future_status::ready) return;
+      std::ranges::copy(listed.get(), std::back_inserter(ranges));
+    }
+    std::vector<RunningNode> others = directory_.Roster();
+    std::erase_if(others, [this](const auto& node) { return node.name == options_.node.name; });
+    HandOver(std::move(ranges), others, options_.node.access.credentials);
+  }
+
   void StopOwners() {
     ClosePort(door_, *listener_);
     Countdown answered;
@@ -138,32 +169,46 @@ class ComputeNode final : public Node {
     }
   }
 
-  void AddLane(const LaneId& lane_id) {
-    const NodeOptions& node = options_.node;
-    Lane& lane = lanes_.emplace_back();
-    lane.loop = &loops_.AddLane(lane_id.lane, node.lanes, options_.turn_spacing);
-    lane.loop->set_shortcut([this, &loop = *lane.loop, lane_id](const io::Endpoint& endpoint) {
+  // One of `count` of its kind.
+  io::EventLoop& AddLoop(const LaneId& lane_id, uint32_t count) {
+    io::EventLoop& loop = loops_.AddLane(lane_id.lane, count, options_.turn_spacing);
+    lane_loops_.push_back(&loop);
+    loop.set_shortcut([this, &loop, lane_id](const io::Endpoint& endpoint) {
       const bool own = endpoint.address == lane_id.address &&
                        (endpoint.node.empty() || endpoint.node == lane_id.node);
       return own ? DialWithin(loop, endpoint) : nullptr;
     });
+    return loop;
+  }
+
+  void AddLane(const LaneId& lane_id) {
+    const NodeOptions& node = options_.node;
+    Lane& lane = lanes_.emplace_back();
+    lane.loop = &AddLoop(lane_id, node.lanes);
     lane.owner =
         owner::Service::Create(*lane.loop, directory_, *lease_holder_,
                                {.lane_id = lane_id,
                                 .ack_disk = node.ack_disk,
                                 .shares = budgets_.owner,
                                 .worker = &worker_,
-                                .standby_patience = wire::FailoverStep(options_.lease_timeout)});
+                                .standby_patience = wire::FailoverStep(options_.lease_timeout),
+                                .feed_retention = options_.feed_retention});
+    if (options_.resp_lanes == 0) ServeRedis(*lane.loop, lane_id.address);
+  }
+
+  void ServeRedis(io::EventLoop& loop, const std::string& own_address) {
+    const NodeOptions& node = options_.node;
     // The router learns of other nodes from this node's lanes, which answer from the directory.
-    redis_port_->AddLane(*lane.loop, {lane_id.address}, lease_holder_->lease_periods(),
+    redis_port_->AddLane(loop, {own_address}, lease_holder_->lease_periods(),
                          {.node_name = node.name, .allow_flush = options_.allow_flush});
   }
 
   Destination Direct(const io::Listener::Guest& guest) {
     if (guest.service != io::Service::kOwner) return {};
     Lane& lane = lanes_[guest.lane % lanes_.size()];
-    return {lane.loop, [&lane, trusted = guest.trusted](auto stream) {
-              lane.owner->Accept(std::move(stream), trusted);
+    return {lane.loop, [&lane, guest](auto stream) {
+              lane.owner->Accept(std::move(stream), guest.trusted,
+                                 guest.login ? owner::GuardFor(*guest.login) : nullptr);
             }};
   }
 
@@ -177,10 +222,11 @@ class ComputeNode final : public Node {
   Directory directory_;
   Loops loops_;
   io::EventLoop& door_ = loops_.Add("accept");
-  QuotaKeeper quota_keeper_{door_, directory_, options_.node.lanes};
+  QuotaKeeper quota_keeper_{door_, directory_, options_.node.lanes + options_.resp_lanes};
   std::optional<lease::LeaseHolder> lease_holder_;
   io::ThreadPool worker_{"long-writes", 1};
   std::vector<Lane> lanes_;
+  std::vector<io::Loop*> lane_loops_;  // With those that only serve Redis clients.
   bool serving_ = false;
   std::unique_ptr<io::Listener> listener_;
   std::optional<RedisPort> redis_port_;
@@ -201,9 +247,16 @@ absl::StatusOr<std::unique_ptr<Node>> StartComputeNode(const ComputeOptions& opt
     return absl::InvalidArgumentError("--range-size must be at least " + FormatSize(kRangeSizeMin));
   }
   WEIR_TRY(CheckTimes(options.lease_timeout, options.turn_spacing));
-  const auto budgets = PlanComputeBudgets(options.node);
+  if (options.feed_retention < 1s || options.feed_retention > 30 * 24h) {
+    return absl::InvalidArgumentError("--feed-retention must be from 1s to 720h");
+  }
+  // A lane's memory has shares for an owner and for Redis clients, on whichever loops those run.
+  NodeOptions sized = options.node;
+  sized.lanes = std::max(sized.lanes, options.resp_lanes);
+  const auto budgets = PlanComputeBudgets(sized);
   WEIR_TRY(budgets.status());
-  WEIR_TRY(PlanComputeDescriptors(io::DescriptorCountMax(), options.node.lanes).shortage);
+  WEIR_TRY(PlanComputeDescriptors(io::DescriptorCountMax(), options.node.lanes + options.resp_lanes)
+               .shortage);
   auto node = std::make_unique<ComputeNode>(options, *budgets);
   WEIR_TRY(node->Start());
   return node;

@@ -17,6 +17,8 @@ class Gauges {
   Gauge::Part without_quorum_;
   Gauge::Part copies_behind_;
   Gauge::Part lag_;
+  Gauge::Part differing_;
+  Gauge::Part followed_;
 };
 
 }  // namespace weir::owner

@@ -12,6 +12,7 @@
 #include "compute/owner/service.h"
 #include "compute/owner/writes/sessions.h"
 #include "compute/owner/writes/watches.h"
+#include "protocol/log/record.h"
 #include "protocol/wire/owner_calls.h"
 
 namespace weir::owner {
@@ -26,7 +27,7 @@ struct Lane {
   const Options options;
   rpc::Server server;
   Sessions sessions{loop, server};
-  std::map<std::string, NodeClock> clocks;  // Of the peers.
+  NodeClocks clocks{loop};
   std::map<std::string, Peer> peers;
   // Bytes in all the ranges' log windows.
   size_t window_bytes = 0;
@@ -37,18 +38,22 @@ struct Lane {
   Quota reads_memory{options.shares.reads};
   Quota results_memory{options.shares.results};
   WatchTable watches;
+  std::vector<log::Mutation> mutations;  // Of the write that is being logged.
   wire::LaneTotals totals;
   uint64_t fence_count = 0;
   std::map<RangeId, std::shared_ptr<Cleanup>> cleanups;
   std::set<RangeId> claimed;  // Served or being taken over.
   // For a range that has just logged a write with much to answer.
   absl::AnyInvocable<void(RangeId, size_t retry_bytes)> on_large_outcomes = [](RangeId, size_t) {};
+  Lifetime lifetime;
 
   // Also looks the node's address up again.
   Peer& PeerNamed(const std::string& name) {
     // A node's lanes go to consecutive lanes of the memory node.
     const auto lane = static_cast<uint16_t>(Hash(options.lane_id.node)) + options.lane_id.lane;
-    Peer& peer = peers.try_emplace(name, loop, lease_holder, name, lane).first->second;
+    const auto [known, is_new] = peers.try_emplace(name, loop, lease_holder, name, lane);
+    if (is_new) loop.NotePeerCount(directory.MemoryNodes().size());
+    Peer& peer = known->second;
     peer.SetAddress(directory.AddressOf(name));
     return peer;
   }

@@ -4,8 +4,10 @@
 #include <string>
 #include <vector>
 
+#include <map>
 #include "common/base/keys.h"
 #include "common/io/loop/loop.h"
+#include "protocol/wire/owner_calls.h"
 
 namespace weir::owner {
 
@@ -29,8 +31,23 @@ class LoadMeter {
     return median_;
   }
 
+  wire::HotKeys::Reply HotKeys(const Bounds& bounds) const {
+    wire::HotKeys::Reply reply;
+    std::map<std::string_view, uint32_t> counts;
+    for (const std::string& key : samples_) {
+      if (bounds.Contains(key)) ++counts[key];
+    }
+    for (const auto& [key, count] : counts) {
+      reply.sample_count += count;
+      if (count >= kHotCountMin) reply.keys.push_back({std::string(key), count});
+    }
+    std::ranges::sort(reply.keys, std::greater(), &wire::HotKeys::Key::count);
+    return reply;
+  }
+
  private:
   static constexpr size_t kSampleCount = 128;
+  static constexpr uint32_t kHotCountMin = 6;
   static constexpr uint64_t kGapMax = 32;
 
   void Count(uint64_t& total, std::string_view key) {

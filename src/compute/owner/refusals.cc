@@ -32,6 +32,8 @@ Reason reasons[] = {
     {Refusal::kUnread, "unread", "the keys could not be read"},
     {Refusal::kClears, "clears",
      "the range has too many range deletes that merges have yet to carry out"},
+    {Refusal::kClocks, "clocks",
+     "wrong clocks have moved the range's time past that deadline: see weir status"},
     {Refusal::kLane, "lane", "the key's owner is overloaded"},
 };
 

@@ -18,6 +18,7 @@ enum class Refusal : uint8_t {
   kRetries,
   kUnread,
   kClears,
+  kClocks,
   kLane,
 };
 

@@ -5,6 +5,7 @@
 #include "common/base/counter.h"
 #include "common/base/lists.h"
 #include "compute/owner/takeover/joiner.h"
+#include "protocol/wire/snapshot_number.h"
 
 namespace weir::owner {
 namespace {
@@ -85,18 +86,24 @@ void ServedRange::PutOffForFencedWrite(rpc::ReplyTo to) {
 }
 
 template <class To, class Request>
-void ServedRange::ServeAgainPast(UnixMs deadline, To to, Request request, Bounds bounds) {
+Replicator::Waiter ServedRange::ServingAgain(To to, Request request, Bounds bounds) {
   std::string key;
   if constexpr (requires { request.key; }) key = request.key;
-  time_.ReachAndCommit(
-      deadline, [this, &server = lane_.server, to, request = std::move(request),
-                 bounds = std::move(bounds), key = std::move(key)](bool committed) mutable {
-        if (!committed || log_.range().bounds != bounds || log_.state().sealed != 0) {
-          return server.Fail(to, Code::kRetry, "the range's time could not be moved on");
-        }
-        if constexpr (requires { request.key; }) request.key = key;
-        Serve(to, request, Pass::kSecond);
-      });
+  return [this, &server = lane_.server, to, request = std::move(request),
+          bounds = std::move(bounds), key = std::move(key)](bool committed) mutable {
+    if (!committed || log_.range().bounds != bounds || log_.state().sealed != 0) {
+      return server.Fail(to, Code::kRetry, "the range's time could not be moved on");
+    }
+    if constexpr (requires { request.key; }) request.key = key;
+    Serve(to, request, Pass::kSecond);
+  };
+}
+
+void ServedRange::AwaitTimeToHold(bool freeze, const wire::TimeStop& stop,
+                                  Replicator::Waiter waiter) {
+  if (stop.time != 0) return time_.StopAt(stop, std::move(waiter));
+  if (freeze) return time_.PrepareFreeze(holds_.frozen(), std::move(waiter));
+  time_.ReachAndCommit(log_.state().deadline_max, std::move(waiter));
 }
 
 Reads<wire::Lookup>::Done ServedRange::CheckingDeadline(Requester to, const wire::Get& request) {
@@ -107,7 +114,8 @@ Reads<wire::Lookup>::Done ServedRange::CheckingDeadline(Requester to, const wire
       if (request.unchanged) return server.Fail(to, Code::kExpired, "the key may have expired");
       if (!log_.range().bounds.Contains(key)) return server.Fail(to, Code::kRetry);
       request.key = key;
-      return ServeAgainPast(result.reply.deadline, to, request, log_.range().bounds);
+      return time_.ReachAndCommit(result.reply.deadline,
+                                  ServingAgain(to, request, log_.range().bounds));
     }
     lookup_waits.Observe(lane_.loop.now() - to.arrived);
     server.Reply(to, result.reply);
@@ -182,8 +190,8 @@ void ServedRange::Serve(Requester to, const wire::Scan& request, Pass pass) {
         if (checks_time) {
           const std::optional<UnixMs> first = FirstDeadline(result.reply, request.limit);
           if (!first || time_.MayHavePassed(*first)) {
-            return ServeAgainPast(first.value_or(log_.state().deadline_max), to, request,
-                                  reply.bounds);
+            return time_.ReachAndCommit(first.value_or(log_.state().deadline_max),
+                                        ServingAgain(to, request, reply.bounds));
           }
         }
         // Scans that merely cross an emptied range must not keep it from being joined.
@@ -222,21 +230,24 @@ void ServedRange::ExpireOnceConfirmed(rpc::ReplyTo to) {
 }
 
 void ServedRange::Serve(rpc::ReplyTo to, const wire::Hold& request, Pass pass) {
-  if (pass == Pass::kFirst && !request.route_only && !request.watch && NeedsTimeToHold()) {
-    return ServeAgainPast(log_.state().deadline_max, to, request, log_.range().bounds);
+  if (pass == Pass::kFirst && !request.route_only && !request.watch &&
+      NeedsTimeToHold(request.freeze, request.stop)) {
+    return AwaitTimeToHold(request.freeze, request.stop,
+                           ServingAgain(to, request, log_.range().bounds));
   }
   if (!request.route_only && writes_.senders().AnyFenced()) return PutOffForFencedWrite(to);
   wire::Hold::Reply reply{stamp(), route()};
   if (!request.route_only) log_.KeepReadable(reply.at.position);
   if (!request.freeze && !request.watch) return ReplyOnceConfirmed(to, std::move(reply));
+  reply.times = time_.TimesAtCommit(request.stop);
   if (request.watch) writes_.recent_keys().Watch();
   if (request.freeze) reply.hold = holds_.Begin(reply.route.range.bounds);
   lane_.server.Reply(to, reply);
 }
 
-std::optional<uint64_t> ServedRange::Freeze(wire::HeldPart& part) {
+std::optional<uint64_t> ServedRange::Freeze(const wire::TimeStop& stop, wire::HeldPart& part) {
   if (writes_.senders().AnyFenced()) return std::nullopt;
-  part = {log_.range().bounds, stamp()};
+  part = {log_.range().bounds, stamp(), time_.TimesAtCommit(stop)};
   log_.KeepReadable(part.at.position);
   return holds_.Begin(part.bounds);
 }
@@ -269,7 +280,10 @@ void ServedRange::Serve(rpc::ReplyTo to, const wire::Pin& request) {
 }
 
 void ServedRange::Serve(rpc::ReplyTo to, const wire::Unpin& request) {
-  wire::Unpin::Reply reply{log_.range().bounds, pins_.Remove(request.snapshot)};
+  const log::Pin* pin = log_.state().FindPin(request.snapshot);
+  const bool is_whole = wire::MayBeIntervalOf(request.snapshot, request.salt, request.whole) &&
+                        (pin == nullptr || request.whole.Intersect(pin->bounds) == pin->bounds);
+  wire::Unpin::Reply reply{log_.range().bounds, is_whole && pins_.Remove(request.snapshot)};
   const Code otherwise = reply.found ? Code::kUncertain : Code::kRetry;
   log_.appended() > log_.commit() ? ReplyOnceCommitted(to, std::move(reply), otherwise)
                                   : ReplyOnceConfirmed(to, std::move(reply));
@@ -284,6 +298,17 @@ void ServedRange::Serve(rpc::ReplyTo to, const wire::Renew& request) {
   }
   const wire::Renew::Reply reply{log_.range().bounds};
   pins_.Renew(request.snapshot) ? ReplyOnceCommitted(to, reply) : ReplyOnceConfirmed(to, reply);
+}
+
+void ServedRange::Serve(rpc::ReplyTo to, const wire::OpenFeed& request) {
+  if (request.snapshot == 0) {
+    if (!RefuseIfForeign(to, request.at)) feed_.Open(to, request.at.position, /*is_pinned=*/false);
+    return;
+  }
+  const log::Pin* pin = log_.state().FindPin(request.snapshot);
+  Covers(pin, request.interval.Intersect(log_.range().bounds))
+      ? feed_.Open(to, pin->position, /*is_pinned=*/true)
+      : ExpireOnceConfirmed(to);
 }
 
 void ServedRange::Serve(rpc::ReplyTo to, const wire::Reconfigure& request) {
@@ -326,7 +351,13 @@ void ServedRange::Abort() {
   writes_.Abort();
   reads_.lookups.Abort(log_);
   reads_.scans.Abort(log_);
+  feed_.Abort();
+  time_.GiveUpWaiters();
   log_.GiveUpWaiters();
+}
+
+void ServedRange::Serve(rpc::ReplyTo to, const wire::HotKeys& /*request*/) {
+  lane_.server.Reply(to, load_.HotKeys(log_.range().bounds));
 }
 
 wire::OwnedRange ServedRange::Report() const {
@@ -336,13 +367,17 @@ wire::OwnedRange ServedRange::Report() const {
                           .reads = load_.reads(),
                           .busy_key = load_.MedianKey(log_.range().bounds),
                           .starting = !log_.serving(),
-                          .joinable = MayBeSealed(log_.state())};
+                          .joinable = MayBeSealed(log_.state()),
+                          .level = log_.state().level,
+                          .time_lead_ms = time_.GuessLead(),
+                          .time_lag_ms = time_.GuessLag()};
   for (const Follower& follower : log_.followers()) {
     if (follower.member() && follower.caught_up()) {
       report.caught_up.push_back(follower.peer().name());
     }
   }
   if (const Follower* learner = log_.learner()) report.learner = learner->peer().name();
+  report.differences = comparer_.differences();
   return report;
 }
 

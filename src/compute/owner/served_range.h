@@ -1,10 +1,13 @@
 #pragma once
 
+#include "compute/owner/expiry/prepare_purge.h"
 #include "compute/owner/expiry/range_time.h"
+#include "compute/owner/feed/range_feed.h"
 #include "compute/owner/load_meter.h"
 #include "compute/owner/reads/holds.h"
 #include "compute/owner/reads/pins.h"
 #include "compute/owner/replication/reconfigurer.h"
+#include "compute/owner/scrub/comparer.h"
 #include "compute/owner/writes/writes.h"
 
 namespace weir::owner {
@@ -33,29 +36,36 @@ class ServedRange {
   void Serve(rpc::ReplyTo to, const wire::Pin& request);
   void Serve(rpc::ReplyTo to, const wire::Unpin& request);
   void Serve(rpc::ReplyTo to, const wire::Renew& request);
+  void Serve(rpc::ReplyTo to, const wire::PreparePurge& request) {
+    PreparePurge(lane_, log_, time_, to, request);
+  }
+  void Serve(rpc::ReplyTo to, const wire::OpenFeed& request);
   void Serve(rpc::ReplyTo to, const wire::Reconfigure& request);
   void Serve(rpc::ReplyTo to, const wire::Evict& request);
+  void Serve(rpc::ReplyTo to, const wire::HotKeys& request);
 
   // For a hold of the whole lane. Nothing if no position may be named just now.
-  std::optional<uint64_t> Freeze(wire::HeldPart& part);
+  std::optional<uint64_t> Freeze(const wire::TimeStop& stop, wire::HeldPart& part);
   // Whether the hold has lasted.
   bool Thaw(uint64_t hold) { return holds_.End(hold); }
 
   // Appends a split record, and returns the new range. It exists once that record commits.
   Descriptor Split(std::string_view key, bool reserved);
 
-  // Whether a position that is named now might show a key past its deadline. Nothing commits during
-  // a freeze, whose first holder has moved the time on.
-  bool NeedsTimeToHold() { return !holds_.frozen() && time_.AnyMayHavePassed(); }
-  void CommitTime(Replicator::Waiter waiter) {
-    time_.ReachAndCommit(log_.state().deadline_max, std::move(waiter));
+  // Whether such a hold must first see to the time, and the wait for that.
+  bool NeedsTimeToHold(bool freeze, const wire::TimeStop& stop) {
+    return stop.time != 0 ? !freeze : time_.AnyMayHavePassed();
   }
+  void AwaitTimeToHold(bool freeze, const wire::TimeStop& stop, Replicator::Waiter waiter);
 
   void OnProgress();
   // Answers all that is waiting. Only destruction may follow.
   void Abort();
 
+  RangeTime& time() { return time_; }
   Replicator& log() { return log_; }
+  const Comparer& comparer() const { return comparer_; }
+  RangeFeed& feed() { return feed_; }
   Route route() const { return {log_.range(), log_.epoch(), lane_.options.lane_id}; }
   wire::OwnedRange Report() const;
 
@@ -71,7 +81,7 @@ class ServedRange {
   Reads<wire::Lookup>::Done CheckingDeadline(Requester to, const wire::Get& request);
   // The range must still have these bounds then.
   template <class To, class Request>
-  void ServeAgainPast(UnixMs deadline, To to, Request request, Bounds bounds);
+  Replicator::Waiter ServingAgain(To to, Request request, Bounds bounds);
 
   Lane& lane_;
   LaneReads& reads_;
@@ -82,6 +92,8 @@ class ServedRange {
   Pins pins_;
   Reconfigurer reconfigurer_;
   LoadMeter load_;
+  Comparer comparer_{lane_, log_};
+  RangeFeed feed_{lane_, log_};
 };
 
 }  // namespace weir::owner

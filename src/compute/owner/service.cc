@@ -6,12 +6,15 @@
 #include <set>
 
 #include "common/base/counter.h"
+#include "common/io/security/refused_file.h"
+#include "compute/owner/feed/lane_poll.h"
 #include "compute/owner/gauges.h"
 #include "compute/owner/reads/lane_holds.h"
 #include "compute/owner/standby/owner_watch.h"
 #include "compute/owner/standby/standbys.h"
 #include "compute/owner/takeover/claim.h"
 #include "compute/owner/takeover/cleanup.h"
+#include "compute/owner/vouchers.h"
 #include "protocol/topology/cursor_table.h"
 #include "protocol/topology/key_ranks.h"
 #include "protocol/wire/operations.h"
@@ -22,7 +25,8 @@ namespace {
 using rpc::Code;
 using wire::kBoundSizeMax;
 
-Counter alarms("weir_standby_takeovers_total", "Take-overs begun as the standby of a silent owner");
+Counter alarms("weir_standby_takeovers_total",
+               "Take-overs begun as the standby of a stalled owner");
 
 // The key that a request is routed by, or with `below`, the key just before it.
 struct Target {
@@ -48,12 +52,15 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     };
     Offer<wire::Write, wire::Get, wire::Scan, wire::Hold, wire::Release, wire::Pin, wire::Unpin,
           wire::Renew, wire::Ping, wire::Roster, wire::Extend>(rpc::Audience::kAll);
-    Offer<wire::Cursor>(rpc::Audience::kAll);
+    Offer<wire::Cursor, wire::Vouch>(rpc::Audience::kAll);
+    Offer<wire::PreparePurge>(rpc::Audience::kTrusted);
     Offer<wire::Take, wire::Split, wire::Report, wire::Reconfigure, wire::Evict, wire::Join,
           wire::Confirm>(rpc::Audience::kTrusted);
     Offer<wire::AwaitMoves>(rpc::Audience::kAll);
-    Offer<wire::Cover>(rpc::Audience::kTrusted);
-    lane_.server.Bound<wire::Get, wire::Scan>(loop, lane_.options.shares.connections);
+    Offer<wire::Cover, wire::HotKeys>(rpc::Audience::kTrusted);
+    Offer<wire::OpenFeed, wire::PollFeed, wire::ReadFeed>(rpc::Audience::kAll);
+    lane_.server.Bound<wire::Get, wire::Scan, wire::PollFeed, wire::ReadFeed>(
+        loop, lane_.options.shares.connections);
     lane_.server.ShedUnderOverload(loop, [this](uint8_t type) {
       if (wire::OwnerCall{type} != wire::Write::kType) return;
       CountRefusal(Refusal::kLane);
@@ -66,8 +73,8 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   }
   ~LaneService() override { lane_.directory.StopListening(this); }
 
-  void Accept(std::unique_ptr<io::Stream> stream, bool trusted) override {
-    lane_.server.Accept(std::move(stream), trusted);
+  void Accept(std::unique_ptr<io::Stream> stream, bool trusted, rpc::Guard guard) override {
+    lane_.server.Accept(std::move(stream), trusted, std::move(guard));
   }
 
   void Stop(Task on_answered, Task on_closed) override {
@@ -97,7 +104,13 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
 
   // Null if no range that is served here has it.
   ServedRange* FindServed(Target target) {
-    Claim* nearest = target.below ? NearestBelow(target.key) : NearestUpTo(target.key);
+    if (!target.below) {
+      ServedRange* nearest = NearestUpTo(target.key);
+      if (nearest == nullptr) return nullptr;
+      const std::string& end = nearest->log().range().bounds.end;
+      return end.empty() || target.key < end ? nearest : nullptr;
+    }
+    Claim* nearest = NearestBelow(target.key);
     return nearest != nullptr && target.IsIn(nearest->bounds()) ? nearest->serving() : nullptr;
   }
 
@@ -106,14 +119,14 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     return next == serving_.begin() ? nullptr : std::prev(next)->second;
   }
 
-  Claim* NearestUpTo(std::string_view key) {
+  ServedRange* NearestUpTo(std::string_view key) {
     if (!ranks_) {
       std::vector<std::string_view> starts;
       ranked_ = {nullptr};
       for (const auto& [start, claim] : serving_) {
         if (starts.empty() || starts.back() != start) starts.push_back(start);
         ranked_.resize(starts.size());
-        ranked_.push_back(claim);
+        ranked_.push_back(claim->serving());
       }
       ranks_.emplace(std::move(starts));
     }
@@ -198,15 +211,22 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   void Submit(Requester to, const wire::Write& request, std::string_view key, const Steps& steps) {
     ServedRange* served_range = Locate(to, request, {key});
     if (served_range == nullptr) return;
+    if (!Sessions::Covers(request, served_range->log().range().replicas)) {
+      if (!request.in_doubt) {
+        return lane_.server.Fail(to, Code::kBusy,
+                                 "the node is out of touch with most of the key's copies");
+      }
+      wire::Write withdrawn = request;
+      withdrawn.withdrawn = true;
+      return served_range->Serve(to, withdrawn, steps);
+    }
     if (lane_.sessions.Admits(request)) return served_range->Serve(to, request, steps);
     auto [size, resume] = Keep(to, request);
     lane_.sessions.Park(to, request, size, std::move(resume));
   }
 
-  void Handle(Requester to, const wire::Extend& request) {
-    const Instant expiry = lane_.lease_holder.lease_periods().standing().expiry;
-    lane_.sessions.Serve(to, request, /*node_has_lease=*/expiry > lane_.loop.now());
-  }
+  void Handle(Requester to, const wire::Extend& request) { lane_.sessions.Serve(to, request); }
+  void Handle(Requester to, const wire::Vouch& request) { vouchers_.Serve(to, request); }
 
   bool RefuseIfLong(Requester to, std::string_view key, size_t size_max = kKeySizeMax) {
     if (key.size() <= size_max) return false;
@@ -234,31 +254,78 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     if (RefuseIfLong(to, request.key, kBoundSizeMax) || RefuseIfLong(to, interval)) return;
     const ServedRange* of_key = Locate(to, request, {request.key});
     if (of_key == nullptr) return;
+    const std::vector<ServedRange*> ranges = ServedIn(interval);
+    if (!has_waited && (request.freeze || request.stop.time != 0)) {
+      std::vector<ServedRange*> behind = ranges;
+      std::erase_if(behind, [&](ServedRange* range) {
+        return !range->NeedsTimeToHold(request.freeze, request.stop);
+      });
+      if (!behind.empty()) return HoldOnceTimesCommit(to, request, behind);
+    }
+    lane_holds_.Serve(to, request, *of_key, ranges);
+  }
+
+  std::vector<ServedRange*> ServedIn(const Bounds& interval) {
     std::vector<ServedRange*> ranges;
     if (ServedRange* first = FindServed({interval.start})) ranges.push_back(first);
     for (auto it = serving_.upper_bound(interval.start);
          it != serving_.end() && interval.Contains(it->first); ++it) {
       ranges.push_back(it->second->serving());
     }
-    if (request.freeze && !has_waited &&
-        std::ranges::any_of(ranges, &ServedRange::NeedsTimeToHold)) {
-      return HoldOnceTimesCommit(to, request, ranges);
+    return ranges;
+  }
+
+  // Like Locate(), for a call of the change feed.
+  template <class Request>
+  ServedRange* LocateFeed(Requester to, const Request& request, std::string_view key) {
+    if (!request.valid()) {
+      lane_.server.Fail(to, Code::kInvalid, "the call of the feed is malformed");
+      return nullptr;
     }
-    lane_holds_.Serve(to, request, *of_key, ranges);
+    return RefuseIfLong(to, request.interval) || RefuseIfLong(to, key, kBoundSizeMax)
+               ? nullptr
+               : Locate(to, request, {key});
+  }
+
+  void Handle(Requester to, const wire::OpenFeed& request) {
+    if (ServedRange* range = LocateFeed(to, request, request.interval.start))
+      range->Serve(to, request);
+  }
+
+  void Handle(Requester to, const wire::ReadFeed& request) {
+    if (ServedRange* range = LocateFeed(to, request, request.interval.start))
+      range->feed().Serve(to, request);
+  }
+
+  void Handle(Requester to, const wire::PollFeed& request) {
+    if (LocateFeed(to, request, request.key) == nullptr) return;
+    std::vector<RangeFeed*> feeds;
+    for (ServedRange* range : ServedIn(request.interval)) feeds.push_back(&range->feed());
+    PollLane(lane_, to, request, feeds);
   }
 
   void HoldOnceTimesCommit(Requester to, const wire::HoldLane& request,
-                           std::vector<ServedRange*> ranges) {
-    std::erase_if(ranges, std::not_fn(&ServedRange::NeedsTimeToHold));
-    const auto left = std::make_shared<size_t>(ranges.size());
-    const auto again = std::make_shared<Task>(
-        lifetime_.Guard([this, to, key = std::string(request.key), interval = request.interval] {
-          Handle(to, wire::HoldLane{key, interval, /*freeze=*/true}, /*has_waited=*/true);
-        }));
+                           const std::vector<ServedRange*>& ranges) {
+    struct Wait {
+      std::string key;
+      wire::HoldLane request;
+      size_t left = 0;
+      bool failed = false;
+    };
+    const auto wait =
+        std::make_shared<Wait>(Wait{std::string(request.key), request, ranges.size()});
+    wait->request.key = wait->key;
+    const auto count_down = [this, to, wait](bool committed) {
+      wait->failed = wait->failed || !committed;
+      if (--wait->left > 0) return;
+      if (wait->failed) {
+        return lane_.server.Fail(to, Code::kRetry, "a range's time could not be moved on");
+      }
+      lane_.loop.Defer(
+          lifetime_.Guard([this, to, wait] { Handle(to, wait->request, /*has_waited=*/true); }));
+    };
     for (ServedRange* range : ranges) {
-      range->CommitTime([&loop = lane_.loop, left, again](bool /*committed*/) {
-        if (--*left == 0) loop.Defer(std::move(*again));
-      });
+      range->AwaitTimeToHold(request.freeze, request.stop, lifetime_.Guard(count_down));
     }
   }
 
@@ -307,6 +374,9 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     if (request.absent.size() > (request.accept_loss ? (replicas.size() - 1) / 2 : 0)) {
       return lane_.server.Fail(to, Code::kInvalid, "too many replicas are absent");
     }
+    if (request.optional && lane_.lease_holder.reluctant()) {
+      return lane_.server.Fail(to, Code::kRetry, "the node is draining or stopping");
+    }
     if (request.optional && !lane_.lease_holder.InTouch(replicas)) {
       return lane_.server.Fail(to, Code::kRetry, "the node is not yet in touch with its replicas");
     }
@@ -327,7 +397,9 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   }
 
   // Clients are called in the same round trip as the fences, and their requests are parked.
-  void StandIn(const wire::CoveredRange& covered) {
+  void StandIn(const wire::CoveredRange& covered, OwnerWatch::Cause cause) {
+    // Where many machines are slow, the few quick ones would get more than they can carry.
+    if (cause == OwnerWatch::Cause::kStuck && !standbys_.HasRoom()) return;
     const auto& [range, epoch, owner] = covered.route;
     const std::optional<Route> known = lane_.directory.Find(range.bounds.start);
     if (known && known->epoch > epoch) return;
@@ -372,7 +444,11 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
 
   void Handle(Requester to, const wire::Cursor& request) {
     if (RefuseIfLong(to, request.key, kBoundSizeMax)) return;
-    const std::string key = request.key.empty() ? cursors_.Use(request.cursor).value_or("") : "";
+    if (RefuseIfLong(to, request.interval)) return;
+    std::string key = request.key.empty() ? cursors_.Use(request.cursor).value_or("") : "";
+    if (const auto& [start, end] = request.interval;
+        !key.empty() && !request.interval.Contains(key))
+      key = key < start ? start : end;
     if (!request.key.empty()) cursors_.Keep(request.cursor, std::string(request.key));
     lane_.server.Reply(to, wire::Cursor::Reply{key});
   }
@@ -389,7 +465,20 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
         .cut_off = lane_.lease_holder.lease_periods().HasLongLapsed(lane_.loop.now())};
     for (auto& [id, claim] : claims_) reply.ranges.push_back(claim.Report());
     standbys_.Annotate(reply);
+    reply.refused_files = io::RefusedFile::All();
+    reply.round_trip_us = MedianRoundTrip() / 1us;
+    reply.busy_percent = static_cast<uint32_t>(100 * lane_.loop.busy_share());
+    reply.behind_for_us = lane_.loop.behind_for() / 1us;
     lane_.server.Reply(to, reply);
+  }
+
+  Duration MedianRoundTrip() const {
+    std::vector<Duration> times;
+    for (const auto& [name, peer] : lane_.peers) {
+      if (const std::optional<Duration> time = peer.round_trip()) times.push_back(*time);
+    }
+    std::ranges::sort(times);
+    return times.empty() ? 0ns : times[(times.size() - 1) / 2];
   }
 
   Claim& ClaimFor(const wire::Take& take) {
@@ -405,6 +494,8 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     for (auto& [id, claim] : claims_) claim.HeedRecovery();
     // Their replicas may have changed.
     for (const auto& [start, claim] : serving_) standbys_.Cover(claim->serving()->route());
+    const uint32_t level = std::min(lane_.directory.level(), lane_.options.known_level);
+    for (const auto& [start, claim] : serving_) claim->serving()->log().RaiseLevel(level);
     gauges_.Update(claims_);
     if (!claims_.empty()) review_timer_.After(kReviewPeriod);
   }
@@ -494,9 +585,10 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
 
   owner::Lane lane_;
   LaneReads reads_;
+  Vouchers vouchers_{lane_};
   MoveFeed move_feed_{lane_.loop, lane_.server};
   Standbys standbys_{lane_, move_feed_};
-  OwnerWatch owner_watch_{lane_, [this](const wire::CoveredRange& range) { StandIn(range); }};
+  OwnerWatch owner_watch_{lane_, [this](const auto& range, auto cause) { StandIn(range, cause); }};
   std::map<RangeId, Claim> claims_;
   // Each claim is in one of these two. A range's first key never changes.
   absl::btree_multimap<std::string, Claim*, KeyLess> serving_;
@@ -504,7 +596,7 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
   std::set<RangeId> sealed_;  // The claims that have ever been.
   // A quicker form of `serving_`, made when it is needed.
   std::optional<KeyRanks> ranks_;
-  std::vector<Claim*> ranked_;
+  std::vector<ServedRange*> ranked_;
   absl::flat_hash_map<RangeId, Instant> next_doubts_;
   std::vector<Operation> operations_;
   LaneHolds lane_holds_{lane_, [this](RangeId id) {

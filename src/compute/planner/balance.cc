@@ -42,7 +42,10 @@ void LaneBalancer::Count(size_t lane, const Item& item, int sign) {
   lanes_[lane].load += sign * item.load;
   lanes_[lane].count += sign;
   nodes_[lanes_[lane].node].load += sign * item.load;
-  for (const uint32_t node : item.replicas) lanes_[lane].links.Add(node, sign);
+  for (const uint32_t node : item.replicas) {
+    lanes_[lane].links.Add(node, sign);
+    nodes_[lanes_[lane].node].links.Add(node, sign);
+  }
 }
 
 std::pair<double, double> LaneBalancer::Weight(size_t lane) const {
@@ -105,8 +108,9 @@ std::optional<LaneBalancer::Choice> LaneBalancer::BestItem(size_t from, size_t t
 }
 
 int LaneBalancer::AddedExcess(const Choice& choice) const {
-  const Links& source = lanes_[choice.from].links;
-  const Links& target = lanes_[choice.to].links;
+  const Links& source = LinksOf(choice.from);
+  const Links& target = LinksOf(choice.to);
+  if (&source == &target) return 0;
   int freed = 0;
   int made = 0;
   for (const uint32_t node : ItemOf(choice).replicas) {
@@ -195,8 +199,7 @@ std::vector<LaneBalancer::Move> LaneBalancer::EmptyClosedLanes(size_t move_count
 
 double LaneBalancer::Price(size_t lane, const Item& item, int present) const {
   double price = 0;
-  for (const uint32_t node : item.replicas)
-    price += 1.0 / (lanes_[lane].links.To(node) + 1 - present);
+  for (const uint32_t node : item.replicas) price += 1.0 / (LinksOf(lane).To(node) + 1 - present);
   return price;
 }
 
@@ -212,7 +215,7 @@ std::vector<LaneBalancer::Choice> LaneBalancer::FindCut(size_t from, size_t inde
   double best_saving = kSavingMin;
   for (size_t to = 0; to < lanes_.size(); ++to) {
     const Choice there{from, index, to};
-    if (to == from || lanes_[to].closed || lanes_[to].strained) continue;
+    if (lanes_[to].node == lanes_[from].node || lanes_[to].closed || lanes_[to].strained) continue;
     const double saving = Saving(there);
     if (saving <= kSavingMin) continue;
     if (!IsUnfit(lanes_[to]) && suits(from, item.load, to)) {
@@ -228,7 +231,7 @@ std::vector<LaneBalancer::Choice> LaneBalancer::FindCut(size_t from, size_t inde
       for (const uint32_t node : item.replicas) {
         if (std::ranges::count(ItemOf(back).replicas, node) == 0) continue;
         for (const size_t lane : {from, to}) {
-          const int count = lanes_[lane].links.To(node);
+          const int count = LinksOf(lane).To(node);
           both -= 1.0 / count - 1.0 / (count + 1);
         }
       }
@@ -257,7 +260,7 @@ std::vector<LaneBalancer::Move> LaneBalancer::CutLinks(double slack, size_t move
   for (size_t from = 0; from < lanes_.size(); ++from) {
     const Lane& lane = lanes_[from];
     for (size_t index = lane.items.size(); index-- > 0;) {
-      if (lane.closed || lane.links.Excess() == 0 || moves_.size() >= move_count_max) break;
+      if (lane.closed || LinksOf(from).Excess() == 0 || moves_.size() >= move_count_max) break;
       for (const Choice& choice : FindCut(from, index, suits)) Make(choice);
     }
   }

@@ -36,7 +36,7 @@ class LaneBalancer {
   // One that is not movable only weighs on its lane. The replicas' names outlive the balancer.
   void Add(size_t lane, Item item, std::span<const std::string> replicas, bool movable);
 
-  // Whether the items are on enough memory nodes for a lane to have too many links.
+  // Whether the items are on enough memory nodes for a node to have too many links.
   bool LinksMatter() const { return std::ssize(replica_numbers_) > Links::kWanted; }
 
   // Of equally loaded open lanes, the one on the least loaded node.
@@ -47,7 +47,7 @@ class LaneBalancer {
   // is made if its target's node then has no more for each lane than its source's.
   std::vector<Move> Even(double slack, size_t move_count_max) &&;
   std::vector<Move> EmptyClosedLanes(size_t move_count_max) &&;
-  // Moves and exchanges that take lanes with too many links towards fewer, and give Even() nothing
+  // Moves and exchanges that take nodes with too many links towards fewer, and give Even() nothing
   // to do at that slack. Each lowers the sum of all items' Price(), so they come to an end.
   std::vector<Move> CutLinks(double slack, size_t move_count_max) &&;
 
@@ -60,12 +60,13 @@ class LaneBalancer {
     double load = 0;
     int count = 0;
     std::vector<Item> items;
-    Links links;
+    Links links;  // They only choose among good moves. It is its node's that cost packets.
   };
   struct Node {
     std::string name;
     size_t lane_count = 0;
     double load = 0;
+    Links links;
   };
   struct Choice {
     size_t from = 0;
@@ -74,6 +75,7 @@ class LaneBalancer {
   };
 
   std::pair<double, double> Weight(size_t lane) const;
+  const Links& LinksOf(size_t lane) const { return nodes_[lanes_[lane].node].links; }
   // Strained, or with so many items that it may be light only because it cannot serve them.
   bool IsUnfit(const Lane& lane) const;
   double MeanItemLoad() const { return total_load_ / std::max<size_t>(item_count_, 1); }
@@ -89,7 +91,7 @@ class LaneBalancer {
   // leaves the fewest unwanted links.
   template <class Gain>
   Choice SpareLinks(Choice choice, Gain gain) const;
-  // What a move adds to its two lanes' unwanted links.
+  // What a move adds to its two nodes' unwanted links.
   int AddedExcess(const Choice& choice) const;
   // What an item costs a lane in links, with 1 if it is there and 0 if it would be added. The nth
   // range on a link pays 1/n, so that a link is worth leaving before its last range does.

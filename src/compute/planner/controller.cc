@@ -19,6 +19,9 @@ constexpr Duration kIdlePause = 1s;
 // After a quiet look it rests this many times as long as deciding took, up to the idle pause.
 constexpr int kRestFactor = 12;
 constexpr Duration kIdleInventoryPause = 10s;
+// Inventories are most of what a look costs, here and on the memory nodes. While looks are quiet,
+// they are this far apart for each range.
+constexpr Duration kInventoryPausePerRange = 400us;
 constexpr Duration kEtcdCheckPause = 1s;
 
 Counter look_count("weir_planner_looks_total", "Surveys that this node took as the planner.");
@@ -68,6 +71,7 @@ Controller::~Controller() { thread_.Stop(); }
 void Controller::Learn(const ClusterState& news) {
   // The node may have joined before the cluster had an id.
   if (news.record) cluster_->Adopt(news.record->id);
+  if (news.record) directory_.RaiseLevel(news.record->level);
   // First, as they bar the copies that a recovery gave up, which the addresses lead to.
   for (const auto& [id, route] : news.routes) directory_.Learn(route);
   directory_.Learn(news.recovery_orders);
@@ -117,17 +121,23 @@ void Controller::Look() {
     if (planner_) spdlog::info("no longer the planner");
     shared_zones_.Set(0);
     irreplaceable_.Set(0);
+    feed_keeper_.reset();
     return planner_.reset();
   }
   if (!planner_) {
     spdlog::info("elected as the planner");
     options_.seed = thread_.loop().Random();
     planner_.emplace(options_);
+    feed_keeper_.emplace(thread_.loop());
     reach_ = Reach(options_.replace_after);
   }
-  const bool with_inventories =
-      woken || unsettled_ || watchful_ || now >= took_inventories_at_ + kIdleInventoryPause;
-  if (with_inventories) took_inventories_at_ = now;
+  inventories_wanted_ = inventories_wanted_ || unsettled_ || watchful_;
+  const bool with_inventories = woken || (inventories_wanted_ && now >= inventories_rest_until_) ||
+                                now >= took_inventories_at_ + kIdleInventoryPause;
+  if (with_inventories) {
+    took_inventories_at_ = now;
+    inventories_wanted_ = false;
+  }
   surveying_ = true;
   node_client_.TakeSurvey(*mirror_.state(), with_inventories,
                           [this](const Survey& survey) { Decide(survey); });
@@ -145,11 +155,14 @@ void Controller::Decide(const Survey& survey) {
   const Instant began = Now();
   Plan plan = planner_->Decide(thread_.loop().now(), *state, survey);
   const Duration rest = plan.quiet ? std::min(kRestFactor * (Now() - began), kIdlePause) : 0s;
+  const int64_t range_count = plan.quiet ? std::ssize(state->routes) : 0;
+  inventories_rest_until_ = took_inventories_at_ + range_count * kInventoryPausePerRange;
   rests_until_ = thread_.loop().now() + rest;
   for (const Plan::Take& take : plan.takes) Take(take);
   for (const Plan::Split& split : plan.splits) Split(*state, split);
   for (const Joins::Join& join : plan.joins.joins) Join(join);
   Repair(plan.repairs);
+  feed_keeper_->Look(*state, survey);
   EndSettledRecoveryOrders(*state, survey);
   for (const Route& route : plan.routes_to_write) Publish(route);
   if (plan.shared_zone_count) shared_zones_.Set(static_cast<int64_t>(*plan.shared_zone_count));

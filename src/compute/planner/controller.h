@@ -3,6 +3,7 @@
 #include "common/base/gauge.h"
 #include "common/io/loop/loop_thread.h"
 #include "common/io/loop/thread_pool.h"
+#include "compute/planner/feed_keeper.h"
 #include "compute/planner/planner.h"
 #include "compute/planner/reach.h"
 #include "control/etcd/mirror.h"
@@ -53,7 +54,8 @@ class Controller {
   io::Timer timer_{thread_.loop(), [this] { Look(); }};
   io::Timer check_timer_{thread_.loop(), [this] { CheckEtcd(); }};
   int64_t revision_at_last_check_ = 0;
-  std::optional<Planner> planner_;  // While in office.
+  std::optional<Planner> planner_;         // While in office.
+  std::optional<FeedKeeper> feed_keeper_;  // Likewise.
   Gauge::Part shared_zones_;
   Gauge::Part irreplaceable_;
   Reach reach_{options_.replace_after};
@@ -64,7 +66,9 @@ class Controller {
   bool writing_ = false;
   Instant looked_at_;
   Instant rests_until_;
+  bool inventories_wanted_ = false;
   Instant took_inventories_at_;
+  Instant inventories_rest_until_;
   std::map<RangeId, Route> unwritten_;
 
   Etcd etcd_;  // On the writer's thread, which is given one task at a time.

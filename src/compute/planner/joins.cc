@@ -13,14 +13,15 @@ constexpr size_t kJoinsPerLookMax = 16;
 }  // namespace
 
 bool Joins::IsSpent(const RangeView& view, const Traffic& traffic) const {
-  return !view.LargestReplica().empty() && traffic.rate(view.id()) < kQuietRate &&
+  return (view.bytes_if_plain || !view.LargestReplica().empty()) &&
+         traffic.rate(view.id()) < kQuietRate &&
          view.bytes() < std::min<uint64_t>(wire::Join::kRowBytesMax, range_size_ / 8);
 }
 
 Joins::Steps Joins::Decide(Instant now, const ClusterState& state, const ClusterView& cluster_view,
                            const Traffic& traffic) {
   Steps steps;
-  std::map<RangeId, Candidate> earlier = std::exchange(candidates_, {});
+  auto earlier = std::exchange(candidates_, {});
   for (size_t i = 1; i < cluster_view.ranges.size(); ++i) {
     const RangeView& lower = cluster_view.ranges[i - 1];
     const RangeView& upper = cluster_view.ranges[i];

@@ -34,7 +34,7 @@ class Joins {
   bool IsSpent(const RangeView& view, const Traffic& traffic) const;
 
   uint64_t range_size_;
-  std::map<RangeId, Candidate> candidates_;
+  absl::flat_hash_map<RangeId, Candidate> candidates_;
 };
 
 }  // namespace weir::control

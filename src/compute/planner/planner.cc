@@ -111,7 +111,7 @@ void UpdateMap(const ClusterState& state, const ClusterView& cluster_view, Plan&
 
 struct Planner::Look {
   std::optional<size_t> LaneOf(const LaneId& lane_id) const {
-    const auto it = lane_numbers.find({lane_id.node, lane_id.lane});
+    const auto it = lane_numbers.find(Lane(lane_id.node, lane_id.lane));
     return it == lane_numbers.end() ? std::nullopt : std::optional(it->second);
   }
   // A draining node keeps its ranges while no other answers.
@@ -119,7 +119,8 @@ struct Planner::Look {
     return open_lane_count < lanes.size() && state.IsDraining(lane_id.node);
   }
   bool IsClosed(const LaneId& lane_id) const {
-    return IsDrained(lane_id) || (open_lane_count < lanes.size() && stalls.shunned(lane_id.node));
+    return IsDrained(lane_id) ||
+           (open_lane_count < lanes.size() && slow_nodes.shunned(lane_id.node));
   }
   // The lane that a standby holds the range for, if that may have it back some time.
   std::optional<size_t> HomeOf(const RangeView& view) const {
@@ -135,24 +136,24 @@ struct Planner::Look {
   Instant now;
   const ClusterState& state;
   const Survey& survey;
-  const Stalls& stalls;
+  const SlowNodes& slow_nodes;
   ClusterView cluster_view;
   std::vector<LaneId> lanes;  // Those that answered.
-  std::map<std::pair<std::string, uint32_t>, size_t> lane_numbers;
+  absl::flat_hash_map<Lane, size_t> lane_numbers;
   size_t open_lane_count = 0;
   uint64_t range_size = 0;
   Plan plan;
 };
 
 Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& survey) {
-  stalls_.Observe(state, survey);
-  Look look{now, state, survey, stalls_, ClusterView::Draw(state, survey)};
+  slow_nodes_.Observe(now, state, survey, strain_.has_headroom());
+  Look look{now, state, survey, slow_nodes_, ClusterView::Draw(state, survey)};
   for (const LaneAnswer& lane : survey.lanes) {
     if (!lane.reply) continue;
     look.lane_numbers[{lane.lane_id.node, lane.lane_id.lane}] = look.lanes.size();
     look.lanes.push_back(lane.lane_id);
     const std::string& node = lane.lane_id.node;
-    if (!state.IsDraining(node) && !stalls_.shunned(node)) ++look.open_lane_count;
+    if (!state.IsDraining(node) && !slow_nodes_.shunned(node)) ++look.open_lane_count;
   }
   look.range_size = options_.range_size;
   for (const auto& [node, inventory] : survey.inventories) {
@@ -196,9 +197,9 @@ Plan Planner::Decide(Instant now, const ClusterState& state, const Survey& surve
 }
 
 void Planner::UpdatePaces(const Look& look) {
-  std::map<RangeId, Pace> earlier = std::exchange(paces_, {});
+  paces_.Follow(look.cluster_view);
   for (const RangeView& view : look.cluster_view.ranges) {
-    Pace& pace = paces_[view.id()] = std::move(earlier[view.id()]);
+    Pace& pace = paces_.at(view.id());
     if (view.served != nullptr && pace.route != view.route) {
       if (pace.route.range.id == 0 || pace.route.range.bounds != view.bounds())
         pace.reshaped_at = look.now;
@@ -279,8 +280,8 @@ void Planner::ReturnRanges(Look& look) {
     if (!look.HomeOf(view) || !CanMove(look, view) || !view.served->learner.empty()) continue;
     const LaneId& home = *view.served->home;
     // If the standby stalls too, the range's own load may be the cause.
-    if (is_calm(home) && is_calm(view.route.owner) && IsGreeted(look, home) &&
-        look.now >= paces_.at(view.id()).owned_since + kCalmTime) {
+    if (is_calm(home) && (is_calm(view.route.owner) || look.IsClosed(view.route.owner)) &&
+        IsGreeted(look, home) && look.now >= paces_.at(view.id()).owned_since + kCalmTime) {
       due.push_back(&view);
     }
   }
@@ -292,7 +293,7 @@ void Planner::ReturnRanges(Look& look) {
 
 // Without a quorum, a take-over would not finish.
 bool Planner::CanMove(const Look& look, const RangeView& view) const {
-  return view.served && view.served->caught_up.size() > view.route.range.replicas.size() / 2 &&
+  return view.served && (view.IsWhole() || view.votes().IsQuorum(view.served->caught_up)) &&
          view.takers.empty() && look.now >= paces_.at(view.id()).busy_until;
 }
 
@@ -371,8 +372,7 @@ void Planner::EvenOut(Look& look) {
     const RangeView& view = look.cluster_view.ranges[move.item];
     paces_.at(view.id()).moved_at = look.now;
     const LaneId& from = view.route.owner;
-    const char* why_closed =
-        look.IsDrained(from) ? "to drain its node" : "as its node often stalls";
+    const char* why_closed = look.IsDrained(from) ? "to drain its node" : "as its node is slow";
     Give(look, view, look.lanes[move.to_lane], look.IsClosed(from) ? why_closed : reason);
   }
 }
@@ -499,7 +499,7 @@ std::vector<ReplicaBalancer::Candidate> Planner::FreeToSpread(const Look& look) 
                              view.bytes() <= std::max(look.range_size / 4, kNewTailBytes);
     // Copies are placed to suit their owners, so those settle first.
     if (!is_new_tail && (age < kSplittingTime || !look.plan.takes.empty())) continue;
-    const bool has_laggard = view.CaughtUp().size() < kReplicaCount;
+    const bool has_laggard = !view.bytes_if_plain && view.CaughtUp().size() < kReplicaCount;
     candidates.push_back(
         {&view, is_new_tail, look.now - pace.owned_since, has_laggard, !traffic_.idle()});
   }

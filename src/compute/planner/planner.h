@@ -6,7 +6,7 @@
 #include "compute/planner/balance.h"
 #include "compute/planner/joins.h"
 #include "compute/planner/replica_balancer.h"
-#include "compute/planner/stalls.h"
+#include "compute/planner/slow_nodes.h"
 #include "compute/planner/strain.h"
 
 namespace weir::control {
@@ -57,7 +57,7 @@ struct Plan {
 //   1. gives the ranges that no lane serves an owner, where leases have not, and returns those
 //      that standbys have taken;
 //   2. splits those that are too large or too hot, and joins those that stay small (Joins);
-//   3. evens out the lanes, by Traffic, Strain and Stalls, and keeps their Links few
+//   3. evens out the lanes, by Traffic, Strain and SlowNodes, and keeps their Links few
 //   (LaneBalancer);
 //   4. replaces copies that are lost (Repairs), and evens out the memory nodes (ReplicaBalancer);
 //   5. brings the range map in etcd up to date.
@@ -120,11 +120,11 @@ class Planner {
   std::mt19937_64 random_;
   Traffic traffic_;
   Strain strain_;
-  Stalls stalls_;
+  SlowNodes slow_nodes_;
   Joins joins_;
   Repairs repairs_;
   ReplicaBalancer replica_balancer_;
-  std::map<RangeId, Pace> paces_;
+  ByRange<Pace> paces_;
   std::map<std::string, Instant> greeted_at_;  // For the nodes that answer and have no range.
   std::vector<Instant> load_splits_;           // The recent ones, in order.
   Instant loaded_at_ = Instant::min();

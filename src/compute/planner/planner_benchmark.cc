@@ -18,6 +18,16 @@ void GiveHomes(Hosts& hosts) {
   }
 }
 
+void Print(Hosts& hosts, std::string_view phase) {
+  const Hosts::Figures figures = hosts.Tally();
+  fmt::print(
+      "{:7} ranges {} links {:.1f} worst {:.1f} moves/min {:.1f} copied-GiB {:.1f} lane {:.2f} "
+      "unserved-% {:.2f} memory-load {:.2f} memory-bytes {:.2f}\n",
+      phase, hosts.ranges.size(), figures.mean_links, figures.worst_links, figures.moves_a_minute,
+      figures.copied_gib, figures.busiest_lane, figures.unserved_percent, figures.busiest_memory,
+      figures.fullest_memory);
+}
+
 // 20 compute and 40 memory nodes are loaded, rest, serve, lose one node at a time, and serve on.
 // Prints a line of Hosts::Figures for each phase.
 void History(benchmark::State& state) {
@@ -25,15 +35,7 @@ void History(benchmark::State& state) {
     Hosts hosts(20, state.range(0), state.range(1) / 100.0);
     hosts.false_alarms_a_second = state.range(2) / 60.0;
     if (state.range(3) != 0) GiveHomes(hosts);
-    const auto print = [&](std::string_view phase) {
-      const Hosts::Figures figures = hosts.Tally();
-      fmt::print(
-          "{:7} ranges {} links {:.1f} worst {:.1f} moves/min {:.1f} copied-GiB {:.1f} lane {:.2f} "
-          "unserved-% {:.2f} memory-load {:.2f} memory-bytes {:.2f}\n",
-          phase, hosts.ranges.size(), figures.mean_links, figures.worst_links,
-          figures.moves_a_minute, figures.copied_gib, figures.busiest_lane,
-          figures.unserved_percent, figures.busiest_memory, figures.fullest_memory);
-    };
+    const auto print = [&](std::string_view phase) { Print(hosts, phase); };
     hosts.Load(1min);
     hosts.Rest(30s);
     print("load");
@@ -53,6 +55,28 @@ void History(benchmark::State& state) {
 BENCHMARK(History)
     ->ArgNames({"seed", "spread_percent", "false_alarms_a_minute", "homes"})
     ->ArgsProduct({{1, 2, 3, 4, 5, 6}, {100, 200}, {0, 6}, {0, 1}})
+    ->Iterations(1)
+    ->Unit(benchmark::kSecond);
+
+// The first minutes of such a cluster on restless hosts.
+void Restless(benchmark::State& state) {
+  for ([[maybe_unused]] auto iteration : state) {
+    Hosts hosts(20, state.range(0), /*spread=*/1.2, state.range(1));
+    hosts.restless = true;
+    hosts.Load(10s);
+    hosts.Serve(15s);
+    hosts.Rest(15s);
+    hosts.Serve(15s);
+    Print(hosts, "load");
+    hosts.Serve(1min);
+    Print(hosts, "early");
+    hosts.Serve(3min);
+    Print(hosts, "later");
+  }
+}
+BENCHMARK(Restless)
+    ->ArgNames({"seed", "lanes"})
+    ->ArgsProduct({{1, 2, 3, 4, 5, 6}, {1, 2}})
     ->Iterations(1)
     ->Unit(benchmark::kSecond);
 

@@ -12,6 +12,19 @@ constexpr Duration kLearnerPatienceMin = 10s;
 constexpr Duration kEvictionPause = 2s;
 constexpr size_t kEvictionsPerLookMax = 32;
 
+// Its owner would let no member go, so a learner would only take the turn of another range's.
+bool IsHeldByDispute(const ClusterState& state, const RangeView& view,
+                     const std::vector<std::string>& keepers) {
+  const auto is_lost = [&](const std::string& node) { return state.IsLost(node); };
+  bool is_disputed = false;
+  for (const auto& [node, copy] : view.replicas) {
+    if (!Has(keepers, node) || !Has(view.served->caught_up, node)) continue;
+    if (copy->credence.disputed.empty()) return false;
+    is_disputed = true;
+  }
+  return is_disputed && std::ranges::none_of(view.route.range.replicas, is_lost);
+}
+
 // Nothing tells which keys a lost checkpoint had, so the owner of the first range has all keys
 // read. That is not asked of it while it must fail.
 void PlanWriteOffs(const Survey& survey, const ClusterView& cluster_view, Repairs::Steps& steps) {
@@ -31,10 +44,11 @@ void PlanWriteOffs(const Survey& survey, const ClusterView& cluster_view, Repair
 
 // A copy that does not answer the planner counts if both its owner and etcd hear from it.
 bool CanCommit(const ClusterState& state, const RangeView& view) {
-  const size_t unseen_count = std::ranges::count_if(view.served->caught_up, [&](const auto& node) {
+  std::vector<std::string> voters = view.CaughtUp();
+  std::ranges::copy_if(view.served->caught_up, std::back_inserter(voters), [&](const auto& node) {
     return !view.replicas.contains(node) && state.leases.contains(node) && !state.IsLost(node);
   });
-  return view.CaughtUp().size() + unseen_count > view.route.range.replicas.size() / 2;
+  return view.votes().IsQuorum(voters);
 }
 
 template <class Key>
@@ -69,7 +83,11 @@ Repairs::Steps Repairs::Decide(Instant now, const ClusterState& state, const Sur
 void Repairs::NoteTroubles(Instant now, const Survey& survey, const ClusterView& cluster_view) {
   auto was_away = std::exchange(away_since_, {});
   auto had_failed = std::exchange(failed_since_, {});
+  const bool disks_work = std::ranges::none_of(survey.inventories, [](const auto& entry) {
+    return entry.second.reply && !entry.second.reply->disk_trouble.empty();
+  });
   for (const RangeView& view : cluster_view.ranges) {
+    if (view.bytes_if_plain && disks_work) continue;
     for (const std::string& node : view.route.range.replicas) {
       const wire::Inventory::Reply* inventory = survey.FindInventory(node);
       if (inventory == nullptr || !inventory->disk_trouble.empty()) {
@@ -105,7 +123,7 @@ void Repairs::NoteFillings(Instant now, const Survey& survey, const ClusterView&
 }
 
 // The members that are to stay. Of four, that leaves out one that is draining, or else one that
-// lags, or else one that shares its zone, or else the oldest.
+// lags, or else one that shares its zone, or else the one that was to leave.
 std::vector<std::string> Repairs::Keepers(Instant now, const ClusterState& state,
                                           const RangeView& view) const {
   std::vector<std::string> keepers = view.route.range.replicas;
@@ -117,7 +135,7 @@ std::vector<std::string> Repairs::Keepers(Instant now, const ClusterState& state
   while (keepers.size() > kReplicaCount) {
     keepers.erase(std::ranges::min_element(keepers, {}, [&](const std::string& node) {
       return std::tuple(!state.IsDraining(node), std::ranges::count(view.CaughtUp(), node),
-                        CountInZoneOf(node, keepers, state) < 2);
+                        CountInZoneOf(node, keepers, state) < 2, view.votes().Stays(node));
     }));
   }
   return keepers;
@@ -126,10 +144,17 @@ std::vector<std::string> Repairs::Keepers(Instant now, const ClusterState& state
 void Repairs::PlanReconfigures(Instant now, const ClusterState& state,
                                const ClusterView& cluster_view, Placement& placement,
                                IsMoving is_moving, Steps& steps) const {
+  std::vector<std::string> leaving;
+  for (const auto& [node, member] : state.members) {
+    if (member.lost || state.IsDraining(node) || away_since_.contains(node))
+      leaving.push_back(node);
+  }
   std::map<std::string, size_t> learner_counts;
   std::vector<std::pair<const RangeView*, std::vector<std::string>>> ranges;
   for (const RangeView& view : cluster_view.ranges) {
     if (view.served == nullptr) continue;
+    const auto is_member = [&](const std::string& node) { return view.HasMember(node); };
+    if (view.bytes_if_plain && std::ranges::none_of(leaving, is_member)) continue;
     ++learner_counts[view.served->learner];
     if (!is_moving(view.id())) ranges.emplace_back(&view, Keepers(now, state, view));
   }
@@ -149,7 +174,8 @@ void Repairs::PlanReconfigures(Instant now, const ClusterState& state,
       wanted.erase(draining);
     }
     std::string newcomer;
-    if (wanted.size() < kReplicaCount && CanCommit(state, view)) {
+    if (wanted.size() < kReplicaCount && CanCommit(state, view) &&
+        !IsHeldByDispute(state, view, wanted)) {
       const auto filling = fillings_.find(view.id());
       newcomer = placement.Choose(
           view, wanted, filling != fillings_.end() ? filling->second.stalled : Filling().stalled);
@@ -174,6 +200,7 @@ void Repairs::PlanReconfigures(Instant now, const ClusterState& state,
 void Repairs::PlanEvictions(Instant now, const ClusterView& cluster_view, Steps& steps) {
   auto earlier = std::exchange(next_evictions_, {});
   for (const RangeView& view : cluster_view.ranges) {
+    if (view.bytes_if_plain) continue;
     for (const auto& [node, copy] : view.replicas) {
       if (view.HasMember(node)) continue;
       Instant& next = next_evictions_[{view.id(), node}] = earlier[{view.id(), node}];

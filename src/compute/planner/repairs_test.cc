@@ -64,6 +64,19 @@ TEST_F(RepairsTest, ANodeIsReplacedOnlyOnceItHasStayedAway) {
   EXPECT_THAT(Wanted(Look(60s)), ElementsAre("m0", "m2", "m3"));
 }
 
+TEST_F(RepairsTest, OnlyALostNodeIsReplacedWhileTheOtherCopiesAreDisputed) {
+  const auto dispute = [](Survey& survey) {
+    for (const char* node : {"m0", "m2"}) {
+      survey.inventories[node].reply->replicas[0].credence.Dispute({"a", "b"});
+    }
+  };
+  silent = {"m1"};
+  Look(1s, dispute);
+  EXPECT_THAT(Wanted(Look(60s, dispute)), IsEmpty());
+  Lose("m1");
+  EXPECT_THAT(Wanted(Look(1s, dispute)), ElementsAre("m0", "m2", "m3"));
+}
+
 TEST_F(RepairsTest, ALostNodeIsReplacedAtOnceInAZoneOfItsOwn) {
   for (auto& [name, member] : state.members) member.zone = name;
   state.members["m3"].zone = "m0";

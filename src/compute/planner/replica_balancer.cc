@@ -89,8 +89,9 @@ class ReplicaBalancer::Search {
     uint64_t bytes = 0;
     RelativeLoad relative_load;
     const Links* links = nullptr;
-    std::vector<const Node*> members;
-    std::vector<const Node*> nodes;  // With the swaps so far.
+    const Links* lane_links = nullptr;
+    absl::InlinedVector<const Node*, kReplicaCount> members;
+    absl::InlinedVector<const Node*, kReplicaCount> nodes;  // With the swaps so far.
   };
   struct Swap {
     Range* range = nullptr;
@@ -107,6 +108,7 @@ class ReplicaBalancer::Search {
   Search(ReplicaBalancer& replica_balancer, Instant now, Placement& placement,
          const std::vector<Candidate>& candidates)
       : replica_balancer_(replica_balancer), now_(now), placement_(placement) {
+    ranges_.reserve(candidates.size());
     for (const auto& [view, is_new_tail, owned_for, has_laggard, is_loaded] : candidates) {
       Range range{view,
                   is_new_tail,
@@ -115,7 +117,8 @@ class ReplicaBalancer::Search {
                   is_loaded,
                   view->bytes(),
                   placement.RelativeLoadOf(*view),
-                  &placement.LinksOf(*view)};
+                  &placement.LinksOf(*view),
+                  &placement.LaneLinksOf(*view)};
       for (const std::string& name : view->route.range.replicas) {
         if (const Node* node = placement.Find(name)) range.members.push_back(node);
       }
@@ -244,10 +247,14 @@ class ReplicaBalancer::Search {
   }
 
   // The better swap need not be corrected later, or else leaves the range's owner with fewer links.
-  static std::tuple<int, int, double> Rank(const Range& range, const Node& from, const Node& to) {
+  std::tuple<int, int, double> Rank(const Range& range, const Node& from, const Node& to) const {
     if (range.is_new_tail) return {0, 0, from.relative_load.bytes - to.relative_load.bytes};
+    const auto affinity = [&](const Links& links) {
+      return links.To(to.number) - links.To(from.number);
+    };
     return {2 * StaysNearShare(range, to, 1) + StaysNearShare(range, from, -1),
-            range.links->To(to.number) - range.links->To(from.number),
+            affinity(*range.lane_links) +
+                (std::ssize(targets_) > Links::kWanted ? affinity(*range.links) : 0),
             Gain(range, from.relative_load, to.relative_load)};
   }
 
@@ -338,8 +345,8 @@ Placement ReplicaBalancer::Review(Instant now, const ClusterState& state, const 
 
 void ReplicaBalancer::WeighRanges(Instant now, const ClusterView& cluster_view,
                                   const Traffic& traffic, Placement& placement) {
+  loads_.Follow(cluster_view);
   if (!traffic.idle()) {
-    const auto earlier = std::exchange(loads_, {});
     const double kept = std::exp(-Seconds(now - weighed_at_) / kLoadSettlingTime);
     // Among few nodes, a lane that stalls lightens them all alike.
     const std::set<Lane> stalled = std::ssize(placement.nodes()) > Links::kWanted
@@ -347,15 +354,13 @@ void ReplicaBalancer::WeighRanges(Instant now, const ClusterView& cluster_view,
                                        : std::set<Lane>();
     double lasting = 0;  // The upper part of a split starts from what the whole had.
     for (const RangeView& view : cluster_view.ranges) {
-      if (const auto it = earlier.find(view.id()); it != earlier.end()) lasting = it->second;
-      if (stalled.contains(LaneOf(view)) && earlier.contains(view.id())) {
-        loads_[view.id()] = lasting;
-        continue;
-      }
+      std::optional<double>& load = loads_.at(view.id());
+      lasting = load.value_or(lasting);
+      if (load && stalled.contains(LaneOf(view))) continue;
       const double share = traffic.rate(view.id()) / traffic.total_rate();
       // An ascending load moves on by itself, and the other ranges must not flee from it.
       const double staying = traffic.Ascends(view.id()) ? 0 : share;
-      loads_[view.id()] = share < kDropFactor * lasting ? share : std::lerp(staying, lasting, kept);
+      load = share < kDropFactor * lasting ? share : std::lerp(staying, lasting, kept);
     }
   }
   weighed_at_ = now;
@@ -368,9 +373,8 @@ void ReplicaBalancer::WeighRanges(Instant now, const ClusterView& cluster_view,
       static_cast<double>(std::ranges::count(placement.nodes(), false, &Node::draining)) /
       kReplicaCount;
   for (const RangeView& view : cluster_view.ranges) {
-    const auto load = loads_.find(view.id());
-    placement.Weigh(view, {size(view) / total_size * set_count,
-                           load == loads_.end() ? 0 : load->second * set_count});
+    placement.Weigh(
+        view, {size(view) / total_size * set_count, loads_.at(view.id()).value_or(0) * set_count});
   }
 }
 

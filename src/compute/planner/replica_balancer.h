@@ -62,7 +62,7 @@ class ReplicaBalancer {
   std::map<std::string, Arrivals, std::less<>> arrivals_;
   std::map<std::pair<RangeId, std::string>, Instant> cooldowns_;  // When a new copy may move on.
   // Shares of all load. They stay while the cluster idles, so that a pause moves nothing.
-  std::map<RangeId, double> loads_;
+  ByRange<std::optional<double>> loads_;
   Instant weighed_at_;
   Instant next_dear_search_;  // For large copies that should follow their owners.
   std::optional<Instant> uneven_since_;

@@ -42,7 +42,8 @@ TEST(ReplicaBalancer, ANewClusterSpreadsItsLoadOnFewLinksAndThenRests) {
     EXPECT_THAT(trial.LoadShares(), AllNear(0.5));
     trial.RunUniform(14s);
     EXPECT_THAT(trial.LoadShares(), AllNear(0.35));
-    EXPECT_LT(trial.MeanLinks(), 5);
+    EXPECT_LT(trial.MeanLinks(/*by_lane=*/true), 5);
+    EXPECT_LE(trial.MeanLinks(), Links::kWanted);
     EXPECT_LE(trial.CopiesDuring([&] { trial.RunUniform(20s); }), 1);
     EXPECT_EQ(trial.CopiesDuring([&] { trial.Run(20s); }), 0);
     EXPECT_FALSE(trial.Look().unsettled);

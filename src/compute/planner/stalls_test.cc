@@ -45,22 +45,11 @@ TEST_F(StallsTest, RangesStayWithTheirStandbyUntilBothLanesAreCalm) {
   EXPECT_EQ(Owners(), before);
 }
 
-TEST_F(StallsTest, ANodeThatStallsOftenHasNoRangesUntilItIsCalm) {
-  trial.stall_ages_ms["c1"] = {2500, 1500, 500};
-  Serve(1s);
-  EXPECT_EQ(trial.CountByNode()["c1"], 0);
-  trial.stall_ages_ms["c1"] = {4000};
-  Serve(10s);
-  EXPECT_EQ(trial.CountByNode()["c1"], 0);
-  trial.stall_ages_ms["c1"] = {6000};
-  Serve(10s);
-  EXPECT_EQ(trial.CountByNode()["c1"], 4);
-}
-
-TEST_F(StallsTest, NothingMovesWhereAllNodesStall) {
-  for (const char* node : {"c0", "c2", "c3"}) trial.stall_ages_ms[node].assign(3, 500);
+// The others would get its load, and stall in their turn.
+TEST_F(StallsTest, OneOfFewLanesKeepsItsRangesWhileItKeepsUp) {
   trial.stall_ages_ms["c1"].assign(8, 500);
-  Serve(5s);
+  trial.distances["c1"] = 30ms;
+  Serve(30s);
   EXPECT_EQ(trial.take_count, 0);
 }
 

@@ -14,6 +14,8 @@ constexpr Duration kExcessMax = 40ms;
 // Against the median lane's excess.
 constexpr double kToleratedFactor = 1.5;
 constexpr double kToleratedMs = 3;
+// A lane that keeps up runs out of input more often than this.
+constexpr double kQueueMsMax = 10;
 
 constexpr double kHandicapPerSecond = 0.05;
 constexpr double kHandicapMax = 0.6;
@@ -37,23 +39,33 @@ void Strain::Observe(Instant now, const Survey& survey,
     Lane& lane = lanes_[key] = earlier[key];
     lane.least = std::min(lane.least, answer.delay);
     const Milliseconds excess = std::min(answer.delay - lane.least, kExcessMax);
-    lane.excess_ms = std::lerp(excess.count(), lane.excess_ms, std::exp(-elapsed / kSmoothingTime));
+    const double kept = std::exp(-elapsed / kSmoothingTime);
+    lane.excess_ms = std::lerp(excess.count(), lane.excess_ms, kept);
+    const Milliseconds queue =
+        std::min<Milliseconds>(answer.reply->behind_for_us * 1us, kExcessMax);
+    lane.queue_ms = std::lerp(queue.count(), lane.queue_ms, kept);
     excesses.push_back(lane.excess_ms);
   }
   if (excesses.empty()) return;
   const auto median = excesses.begin() + (std::ssize(excesses) - 1) / 2;
   std::ranges::nth_element(excesses, median);
+  size_t busy_count = 0;
+  size_t behind_count = 0;
   for (const LaneAnswer& answer : survey.lanes) {
     if (!answer.reply) continue;
     Lane& lane = lanes_.at({answer.lane_id.node, answer.lane_id.lane});
     lane.strained =
         lane.excess_ms > kToleratedFactor * *median + kToleratedMs && is_busy(answer.lane_id);
+    busy_count += is_busy(answer.lane_id);
+    behind_count += is_busy(answer.lane_id) && lane.queue_ms > kQueueMsMax;
+    const bool overloaded = lane.strained && lane.queue_ms > kQueueMsMax;
     lane.handicap =
-        lane.strained ? std::min(lane.handicap + kHandicapPerSecond * elapsed.count(), kHandicapMax)
-                      : lane.handicap * std::exp(-elapsed / kFadingTime);
+        overloaded ? std::min(lane.handicap + kHandicapPerSecond * elapsed.count(), kHandicapMax)
+                   : lane.handicap * std::exp(-elapsed / kFadingTime);
     lane.saturated_for =
-        lane.handicap >= kHandicapMax && lane.strained ? lane.saturated_for + elapsed : 0s;
+        lane.handicap >= kHandicapMax && overloaded ? lane.saturated_for + elapsed : 0s;
   }
+  has_headroom_ = 3 * behind_count <= busy_count;
 }
 
 }  // namespace weir::control

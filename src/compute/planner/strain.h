@@ -20,17 +20,20 @@ class Strain {
     return lanes_.at({lane_id.node, lane_id.lane}).strained;
   }
   // How much less than a fair load it should get, as a share of that. It grows while the lane is
-  // strained, and fades over minutes.
+  // strained by its own queue, and not by the network, and it fades over minutes.
   double handicap(const LaneId& lane_id) const {
     return lanes_.at({lane_id.node, lane_id.lane}).handicap;
   }
   // Whether it stays strained though its handicap can grow no more.
   bool swamped(const LaneId& lane_id) const;
+  // Whether most of the busy lanes keep up with their input.
+  bool has_headroom() const { return has_headroom_; }
 
  private:
   struct Lane {
     Duration least = Duration::max();
     double excess_ms = 0;  // Over `least`, smoothed.
+    double queue_ms = 0;   // How long it has been behind its input, smoothed.
     bool strained = false;
     double handicap = 0;
     std::chrono::duration<double> saturated_for{};
@@ -38,6 +41,7 @@ class Strain {
 
   std::map<std::pair<std::string, uint32_t>, Lane> lanes_;
   Instant observed_at_;
+  bool has_headroom_ = true;
 };
 
 }  // namespace weir::control

@@ -77,6 +77,7 @@ struct TestCluster {
         LaneAnswer& answer = survey.lanes.emplace_back();
         answer.lane_id = {name, lane};
         if (delays.contains(name)) answer.delay = delays.at(name);
+        if (distances.contains(name)) answer.delay += distances.at(name);
         answer.refused = refusing.contains(name);
         if (!answer.refused && !silent.contains(name)) answer.reply = Report(answer.lane_id);
       }
@@ -103,7 +104,7 @@ struct TestCluster {
   }
 
   wire::Report::Reply Report(const LaneId& lane_id) const {
-    wire::Report::Reply reply;
+    wire::Report::Reply reply{.busy_percent = busy_percent};
     for (const auto& [start, range] : ranges) {
       if (!range.served || range.route.owner != lane_id) continue;
       std::vector<std::string> keys = range.recent_keys;
@@ -113,6 +114,10 @@ struct TestCluster {
       reply.ranges.push_back({range.route, true, caught_up, range.operations, 0,
                               keys.size() < 8 ? "" : keys[keys.size() / 2], range.learner});
       reply.ranges.back().home = range.home;
+    }
+    if (delays.contains(lane_id.node)) reply.behind_for_us = delays.at(lane_id.node) / 1us;
+    if (distances.contains(lane_id.node) && !reply.ranges.empty()) {
+      reply.round_trip_us = distances.at(lane_id.node) / 1us;
     }
     if (stall_ages_ms.contains(lane_id.node)) reply.stall_ages_ms = stall_ages_ms.at(lane_id.node);
     return reply;
@@ -162,10 +167,12 @@ struct TestCluster {
 
   uint64_t pool_size = kGiB;
   std::map<std::string, uint64_t> disk_limits;
-  std::map<std::string, uint64_t> devices;  // The sizes of those without a limit.
-  std::map<std::string, Duration> delays;   // Of compute nodes' answers.
-  bool keys_ascend = false;                 // So a range's busy key is near the end of its bytes.
+  std::map<std::string, uint64_t> devices;    // The sizes of those without a limit.
+  std::map<std::string, Duration> delays;     // Of compute nodes' answers, in their lanes' queues.
+  std::map<std::string, Duration> distances;  // And in the network.
+  bool keys_ascend = false;                   // So a range's busy key is near the end of its bytes.
   std::map<std::string, std::vector<uint32_t>> stall_ages_ms;
+  uint32_t busy_percent = 0;
   size_t copy_count = 0;
   uint64_t copied_bytes = 0;
   ClusterState state;

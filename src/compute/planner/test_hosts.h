@@ -1,7 +1,7 @@
 #pragma once
 
 // The pretend cluster on separate machines: their speeds differ and drift, rates are noisy and dip,
-// copies take time, and fail-overs scatter ranges. Each compute node has one lane.
+// copies take time, and fail-overs scatter ranges.
 
 #include <cmath>
 #include <ranges>
@@ -26,8 +26,8 @@ class Hosts : public Trial {
   };
 
   // Twice as many memory nodes. The fastest compute node is `spread` times as fast as the slowest.
-  Hosts(int compute_count, uint64_t seed, double spread = 2)
-      : Trial(compute_count, 1, 2 * compute_count) {
+  Hosts(int compute_count, uint64_t seed, double spread = 2, uint32_t lanes = 1)
+      : Trial(compute_count, lanes, 2 * compute_count) {
     planner = Planner({.range_size = 256 * kMiB, .seed = seed});
     random.seed(seed);
     for (int i = 0; i < compute_count; ++i) {
@@ -47,6 +47,7 @@ class Hosts : public Trial {
     for (const Instant end = now + time; now < end;) {
       Write();
       if (Chance() < false_alarms_a_second * kLookSeconds) FailOver(At(Uniform()));
+      if (restless) Disturb();
       now += kLookPause;
       Plan plan = planner.Decide(now, state, TakeSurvey());
       DelayCopies(plan.repairs.reconfigures);
@@ -88,6 +89,9 @@ class Hosts : public Trial {
   }
 
   double false_alarms_a_second = 0;  // Each takes one range to any lane.
+  // Each machine's round trip wanders between about 5 and 25 ms. The slower it is, the more often
+  // it stalls, and standbys then take some of its ranges. Rates and sizes are noisier too.
+  bool restless = false;
 
  private:
   struct Host {
@@ -95,6 +99,7 @@ class Hosts : public Trial {
     double drift = 0;
     double offered = 0;
     Instant stalled_until;
+    std::optional<double> slowness;
     double pace = 0;  // What it serves in this look, as a share of that.
   };
 
@@ -122,13 +127,14 @@ class Hosts : public Trial {
     for (auto& [name, host] : hosts_) host.offered = 0;
     for (const auto& [start, range] : ranges)
       hosts_.at(range.route.owner.node).offered += RateOf(range);
+    const double noise = restless ? 0.3 : 0.1;
     double busiest = 0;
     for (auto& [name, host] : hosts_) {
       host.drift = 0.99 * host.drift + 0.01 * Noise();  // By 7%, within some 20 s.
       const double busy = host.offered / (host.capacity * (1 + host.drift));
       const double served = 1 / std::max(busy, 1.0);
       if (Chance() < kLookSeconds / kSecondsBetweenStalls) host.stalled_until = now + 2s;
-      host.pace = served * (1 + 0.1 * Noise()) * (now < host.stalled_until ? 0.3 : 1);
+      host.pace = served * (1 + noise * Noise()) * (now < host.stalled_until ? 0.3 : 1);
       const double queue_ms = 2 / (1 - std::min(busy, 0.92));
       delays[name] = 1us * static_cast<int>(1000 * (1 - queue_ms * std::log(1 - Chance())));
       busiest = std::max(busiest, busy);
@@ -141,7 +147,34 @@ class Hosts : public Trial {
       range.operations += operations;
       range.bytes += operations * bytes_per_operation;
       const auto [first, count] = FirstAndCount(range);
-      range.recent_keys.assign(8, Key(first + static_cast<uint64_t>(count * (0.4 + Chance() / 5))));
+      range.recent_keys.assign(
+          8, Key(first + static_cast<uint64_t>(count * (0.5 + (2 * Chance() - 1) * noise))));
+    }
+  }
+
+  void Disturb() {
+    for (auto& [start, range] : ranges) {
+      double& swing = swings_[range.route.range.id];
+      const double step = 0.03 * Noise() - 0.01 * swing;
+      swing += step;
+      range.bytes = static_cast<uint64_t>(static_cast<double>(range.bytes) * std::exp(step));
+    }
+    for (auto& [name, host] : hosts_) {
+      host.slowness = host.slowness ? 0.99 * *host.slowness + 0.14 * Noise() : Noise();
+      const double factor = std::exp(0.45 * *host.slowness);
+      distances[name] = 1us * static_cast<int>(factor * 6000 * (1 - std::log(1 - Chance())));
+      std::vector<uint32_t>& ages = stall_ages_ms[name];
+      for (uint32_t& age : ages) age += kLookPause / 1ms;
+      std::erase_if(ages, [](uint32_t age) { return age * 1ms >= wire::Report::kStallMemory; });
+      if (Chance() >= 0.05 * std::pow(factor, 4) * kLookSeconds) continue;
+      ages.push_back(0);
+      for (auto& [start, range] : ranges) {
+        if (range.route.owner.node != name || Chance() < 0.5) continue;
+        const LaneId home = range.home.value_or(range.route.owner);
+        const size_t standby = std::stoul(name.substr(1)) + 1 + random() % 4;
+        Give(start, {fmt::format("c{}", standby % hosts_.size()), home.lane});
+        range.home = home;
+      }
     }
   }
 
@@ -185,6 +218,7 @@ class Hosts : public Trial {
 
   std::map<std::string, Host> hosts_;
   std::map<RangeId, uint64_t> filled_;
+  std::map<RangeId, double> swings_;  // Of the bytes, as garbage comes and goes.
   double rate_each_ = kRateEach;
   Figures sums_;
   size_t look_count_ = 0;

@@ -82,22 +82,22 @@ struct Trial : TestCluster {
     });
   }
 
-  // Of each lane that has a range.
-  std::vector<double> LinkCounts() const {
+  // Of each compute node, or lane, that has a range.
+  std::vector<double> LinkCounts(bool by_lane = false) const {
     std::map<std::pair<std::string, uint32_t>, std::set<std::string>> links;
     for (const auto& [start, range] : ranges) {
       const auto& [descriptor, epoch, owner] = range.route;
-      links[{owner.node, owner.lane}].insert(descriptor.replicas.begin(),
-                                             descriptor.replicas.end());
+      links[{owner.node, by_lane ? owner.lane : 0}].insert(descriptor.replicas.begin(),
+                                                           descriptor.replicas.end());
     }
     std::vector<double> counts;
     counts.reserve(links.size());
-    for (const auto& [lane, nodes] : links) counts.push_back(nodes.size());
+    for (const auto& [owner, nodes] : links) counts.push_back(nodes.size());
     return counts;
   }
   double WorstLinks() const { return std::ranges::max(LinkCounts()); }
-  double MeanLinks() const {
-    const std::vector<double> counts = LinkCounts();
+  double MeanLinks(bool by_lane = false) const {
+    const std::vector<double> counts = LinkCounts(by_lane);
     return std::reduce(counts.begin(), counts.end()) / counts.size();
   }
 

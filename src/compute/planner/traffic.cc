@@ -22,14 +22,14 @@ constexpr int kRisesMin = 7;
 }  // namespace
 
 void Traffic::Observe(Instant now, const ClusterView& cluster_view) {
-  std::map<RangeId, History> earlier = std::exchange(ranges_, {});
+  ranges_.Follow(cluster_view);
+  total_rate_ = 0;
   active_ = false;
   History* lower = nullptr;
   std::string lower_key;  // Its busy key as of the last look.
   for (const RangeView& view : cluster_view.ranges) {
-    History& history = ranges_[view.id()];
-    if (const auto it = earlier.find(view.id()); it != earlier.end()) {
-      history = std::move(it->second);
+    History& history = ranges_.at(view.id());
+    if (!std::exchange(history.is_new, false)) {
       const Bounds& before = history.route.range.bounds;
       if (before != view.bounds()) {
         const bool split = before.Intersect(view.bounds()) == view.bounds();
@@ -48,9 +48,8 @@ void Traffic::Observe(Instant now, const ClusterView& cluster_view) {
     }
     history.below_on_trial = lower != nullptr && lower->on_trial;
     lower = &history;
+    total_rate_ += history.rate;
   }
-  total_rate_ = 0;
-  for (const auto& [id, history] : ranges_) total_rate_ += history.rate;
 }
 
 void Traffic::Sample(Instant now, const RangeView& view, History& history) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/view/cluster_view.h"
+#include "compute/planner/by_range.h"
 
 namespace weir::control {
 
@@ -36,6 +36,7 @@ class Traffic {
     double rate = 0;
     double lasting_rate = 0;
     Duration measured_for{};
+    bool is_new = true;
     bool measured = false;
     bool on_trial = false;  // It was split, and it is not yet known whether that helped.
     bool below_on_trial = false;
@@ -49,7 +50,7 @@ class Traffic {
   static void FollowBusyKey(const RangeView& view, History& history);
   static void Judge(Instant now, History& lower, History& upper);
 
-  std::map<RangeId, History> ranges_;
+  ByRange<History> ranges_;
   double total_rate_ = 0;
   bool active_ = false;
 };

@@ -106,8 +106,9 @@ absl::Status Console::Failure(const LaneId& lane_id, rpc::Code code, std::string
   const std::string message =
       fmt::format("{}: {}", lane_id.node, NodeClient::Explain(code, detail));
   if (code == rpc::Code::kExpired) return absl::OutOfRangeError(message);
-  return code == rpc::Code::kInvalid ? absl::InvalidArgumentError(message)
-                                     : absl::AbortedError(message);
+  return code == rpc::Code::kInvalid || code == rpc::Code::kUnsupported
+             ? absl::InvalidArgumentError(message)
+             : absl::AbortedError(message);
 }
 
 }  // namespace weir::control

@@ -55,7 +55,30 @@ class Console {
     return *outcome;
   }
 
+  // For a reply that holds no views. It fails as Step() does.
+  template <class Request>
+  absl::StatusOr<typename Request::Reply> Ask(const io::Endpoint& endpoint,
+                                              const Request& request) {
+    std::optional<absl::StatusOr<typename Request::Reply>> outcome;
+    BeginAsk(endpoint, request, [&](auto answer) { outcome.emplace(std::move(answer)); });
+    while (!outcome) loop_->Turn(1s);
+    return *std::move(outcome);
+  }
+
+  // The same without waiting. `done` gets the outcome in a later turn of the loop.
+  template <class Request, class Done>
+  void BeginAsk(const io::Endpoint& endpoint, const Request& request, Done done) {
+    using Outcome = absl::StatusOr<typename Request::Reply>;
+    loop_->RefreshClock();
+    node_client_.Call(endpoint, request, [node = endpoint.node, done](const auto& result) {
+      done(result.ok() ? Outcome(result.reply)
+                       : Outcome(Failure({node}, result.code, result.detail)));
+    });
+  }
+
   Etcd& etcd() { return etcd_; }
+  io::EventLoop& loop() { return *loop_; }
+  NodeClient& node_client() { return node_client_; }
 
  private:
   static absl::Status Failure(const LaneId& lane_id, rpc::Code code, std::string_view detail);

@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 #include "control/admin/console.h"
+#include "control/admin/feed_handover.h"
 #include "control/view/placement.h"
 
 namespace weir::control {
@@ -11,6 +12,7 @@ namespace {
 
 // The planner may have begun a step before it saw the mark.
 constexpr int kEmptyLooksMin = 2;
+constexpr Duration kFeedLookPause = 250ms;
 
 absl::StatusOr<Member> FindMember(const ClusterState& state, const std::string& node) {
   if (state.members.contains(node)) return state.members.at(node);
@@ -70,6 +72,25 @@ Progress Remains(const Console& console, const std::string& node) {
   return left;
 }
 
+absl::Status AwaitFeedHandover(Console& console, const std::string& node, Tell tell) {
+  size_t least = SIZE_MAX;
+  const auto attempt = [&]() -> absl::StatusOr<Route> {
+    // One that has failed meanwhile has nothing to give.
+    if (console.survey().FindInventory(node) == nullptr) return Route{};
+    const size_t count = ListFeedLogs(console).CountOwed(node);
+    if (count == 0) return Route{};
+    if (least == SIZE_MAX) tell("Handing over the log that it keeps for the change feed.");
+    if (count < least) console.RenewPatience();
+    least = std::min(least, count);
+    console.Pause(kFeedLookPause);
+    return absl::AbortedError(fmt::format(
+        "{} files of the change feed's log are not handed over yet; the other memory nodes may be "
+        "away, full or amid a purge, or the files damaged; run the command again",
+        count));
+  };
+  return console.Persist(attempt).status();
+}
+
 }  // namespace
 
 absl::Status Drain(const Access& access, const std::string& node, Tell tell) {
@@ -92,6 +113,7 @@ absl::Status Drain(const Access& access, const std::string& node, Tell tell) {
     left.unsure = empty_looks < kEmptyLooksMin;
     return left;
   }));
+  WEIR_TRY(AwaitFeedHandover(console, node, tell));
   tell(fmt::format("{} is empty. To remove it, stop it and run: {}", node,
                    Command("node lost " + node, access.local_dir)));
   return absl::OkStatus();

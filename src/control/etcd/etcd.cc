@@ -185,6 +185,11 @@ absl::Status Etcd::Post(const char* path, const json& request,
     const json& answer = reply.contains("result") ? reply["result"] : reply;
     if (answer.contains("header")) term_ = Number(answer["header"], "raft_term");
   };
+  const auto is_another_with_the_cluster = [&](const std::unique_ptr<HttpClient>& other) {
+    std::string id;
+    return other != clients_[current_] && !ReadClusterId(*other, timeout, id) && !id.empty() &&
+           (cluster_->get().empty() || id == cluster_->get());
+  };
   std::vector<std::string> failures;
   EtcdTrouble trouble = EtcdTrouble::kUnreachable;
   for (; failures.size() < clients_.size(); current_ = (current_ + 1) % clients_.size()) {
@@ -192,7 +197,11 @@ absl::Status Etcd::Post(const char* path, const json& request,
     std::string id;
     std::optional<Failure> failure;
     // A renewal is in a hurry, and another etcd merely does not know the lease.
-    if (path != std::string_view(kRenewalPath)) failure = ReadClusterId(client, timeout, id);
+    if (path != std::string_view(kRenewalPath)) {
+      failure = ReadClusterId(client, timeout, id);
+      if (!failure && id.empty() && std::ranges::any_of(clients_, is_another_with_the_cluster))
+        failure = {EtcdTrouble::kOther, "it lacks the cluster that another endpoint holds"};
+    }
     if (!id.empty() && cluster_->get().empty()) WEIR_TRY(Adopt(id));
     if (!id.empty() && id != cluster_->get()) {
       failure = {EtcdTrouble::kOther, "it holds another cluster, " + Printable(id)};
@@ -253,8 +262,8 @@ absl::StatusOr<int64_t> Etcd::Count(const std::string& prefix) {
   return count;
 }
 
-absl::StatusOr<bool> Etcd::Commit(std::span<const Entry> unchanged,
-                                  std::span<const Entry> changes) {
+absl::StatusOr<bool> Etcd::Commit(std::span<const Entry> unchanged, std::span<const Entry> changes,
+                                  const Entry* prefix) {
   WEIR_CHECK(changes.size() <= kChangeCountMax);
   json request = {{"compare", json::array()}, {"success", json::array()}};
   for (const Entry& entry : unchanged) {
@@ -262,6 +271,13 @@ absl::StatusOr<bool> Etcd::Commit(std::span<const Entry> unchanged,
                                   {"target", "MOD"},
                                   {"result", "EQUAL"},
                                   {"mod_revision", std::to_string(entry.revision)}});
+  }
+  if (prefix != nullptr) {
+    request["compare"].push_back({{"key", ToBase64(prefix->key)},
+                                  {"range_end", ToBase64(PrefixEnd(prefix->key))},
+                                  {"target", "MOD"},
+                                  {"result", "LESS"},
+                                  {"mod_revision", std::to_string(prefix->revision + 1)}});
   }
   for (const Entry& change : changes) {
     json fields = {{"key", ToBase64(change.key)}};

@@ -66,8 +66,10 @@ class Etcd {
   absl::StatusOr<Listing> List(const std::string& prefix);
   absl::StatusOr<int64_t> Count(const std::string& prefix);
   // Makes all the changes, each to another key, if every entry of `unchanged` still has its
-  // revision. Otherwise it makes none and returns false.
-  absl::StatusOr<bool> Commit(std::span<const Entry> unchanged, std::span<const Entry> changes);
+  // revision. Otherwise it makes none and returns false. Likewise if a key that starts with that of
+  // `prefix` was written after its revision.
+  absl::StatusOr<bool> Commit(std::span<const Entry> unchanged, std::span<const Entry> changes,
+                              const Entry* prefix = nullptr);
 
   absl::StatusOr<int64_t> GrantLease(std::chrono::seconds ttl);
   absl::StatusOr<Renewal> RenewLease(int64_t lease, Duration timeout = kAnswerTimeout);

@@ -73,6 +73,15 @@ TEST_F(EtcdTest, AMemberThatHoldsAnotherClusterIsNeverUsed) {
   EXPECT_THAT(Etcd({both.urls}).Get("key").status().ToString(), HasSubstr("another cluster"));
 }
 
+TEST_F(EtcdTest, AnEmptyEndpointIsPassedOverForOneThatHoldsTheCluster) {
+  Put({kClusterKey, ToValue(ClusterRecord{.id = "ours"})});
+  const TestEtcd stray;
+  const Etcd::Entry change{"key", "mine"};
+  EXPECT_TRUE(*Etcd({{stray.endpoints().urls[0], etcd.endpoints()[0]}}).Commit({}, {&change, 1}));
+  EXPECT_EQ(etcd.Get("key")->value, "mine");
+  EXPECT_EQ(Etcd(stray.endpoints()).Get("key")->value, std::nullopt);
+}
+
 TEST_F(EtcdTest, CommitsOnlyIfNothingChanged) {
   const Etcd::Entry change{"key", "mine"};
   for (int i = 0; i < 2; ++i) {  // Absent the first time.

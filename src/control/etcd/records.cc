@@ -70,7 +70,8 @@ Descriptor ParseDescriptor(const json& value) {
 ClusterRecord ParseRecord(const json& value) {
   ClusterRecord record{.id = value.at("id"),
                        .ack_disk = value.at("ack") == AckName(true),
-                       .formed = value.at("state") != "forming"};
+                       .formed = value.at("state") != "forming",
+                       .level = value.value("level", kFirstLevel)};
   if (value.contains("first_range")) record.first_range = ParseDescriptor(value["first_range"]);
   return record;
 }
@@ -87,6 +88,7 @@ Member ParseMember(const json& value) {
                 // Only the first release left these out.
                 .release = value.value("release", "0.1.0"),
                 .wire_version = value.value("wire_version", 6U),
+                .known_level = value.value("known_level", kFirstLevel),
                 .start = value.value("start", uint64_t{0})};
   if (member.lanes == 0 || member.lanes > kLaneCountMax) throw std::out_of_range("bad lane count");
   return member;
@@ -157,16 +159,22 @@ std::string AssignmentKey(std::string_view key) { return kAssignmentPrefix + Hex
 std::string ToValue(const ClusterRecord& record) {
   json value = {{"id", record.id},
                 {"ack", AckName(record.ack_disk)},
-                {"state", record.formed ? "formed" : "forming"}};
+                {"state", record.formed ? "formed" : "forming"},
+                {"level", record.level}};
   if (record.first_range) value["first_range"] = ToJson(*record.first_range);
   return Versioned(value);
 }
 
 json ToJson(const Member& member) {
-  json value = {{"name", member.name},       {"role", NameOf(member.role)},
-                {"address", member.address}, {"metrics", member.metrics},
-                {"lanes", member.lanes},     {"zone", member.zone},
-                {"release", member.release}, {"wire_version", member.wire_version}};
+  json value = {{"name", member.name},
+                {"role", NameOf(member.role)},
+                {"address", member.address},
+                {"metrics", member.metrics},
+                {"lanes", member.lanes},
+                {"zone", member.zone},
+                {"release", member.release},
+                {"wire_version", member.wire_version},
+                {"known_level", member.known_level}};
   if (!member.resp.empty()) value["resp"] = member.resp;
   if (member.lost) value["lost"] = true;
   return value;

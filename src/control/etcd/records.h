@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "common/base/level.h"
 #include "protocol/topology/recovery_orders.h"
 #include "protocol/topology/route.h"
 
@@ -36,6 +37,7 @@ struct Member {
   // Of the program that it last started with. Empty and 0 if they are not known.
   std::string release;
   uint32_t wire_version = 0;
+  uint32_t known_level = kFirstLevel;  // The highest that that program knows.
   // Orders the processes that have had this name. 0 if it is not known.
   uint64_t start = 0;
 
@@ -49,6 +51,7 @@ struct ClusterRecord {
   std::optional<Descriptor> first_range;
   // From now on the key space has a history, and no range is ever created from nothing.
   bool formed = false;
+  uint32_t level = kFirstLevel;
 };
 
 // All of Weir's keys in etcd at one revision.

@@ -1,6 +1,7 @@
 #include "control/membership/access_files.h"
 
 #include "common/base/check.h"
+#include "common/io/security/users.h"
 
 namespace weir::control {
 
@@ -11,7 +12,19 @@ absl::StatusOr<io::Credentials> AccessFiles::ReadCredentials() const {
   WEIR_TRY(password_text.status());
   const auto context = io::TlsContext::Load(tls);
   WEIR_TRY(context.status());
-  return io::Credentials{*secret_text, *password_text, *context};
+  if (password.empty() && !users.empty()) {
+    return absl::FailedPreconditionError(
+        "--users-file needs --password-file too, or any client could use all keys");
+  }
+  if (password.empty() && !user.empty())
+    return absl::InvalidArgumentError("--user needs --password-file too");
+  const auto known_users = io::Users::Read(users);
+  WEIR_TRY(known_users.status());
+  return io::Credentials{.secret = *secret_text,
+                         .password = *password_text,
+                         .tls = *context,
+                         .user = user,
+                         .users = *known_users};
 }
 
 absl::StatusOr<Access> AccessFiles::Read(std::vector<std::string> etcd_urls) const {

@@ -11,6 +11,8 @@ struct AccessFiles {
   std::string password;
   io::TlsContext::Files tls;
   io::TlsContext::Files etcd{.flag_pattern = "--etcd-{}-file"};
+  std::string users;
+  std::string user;  // No file, but the name that goes with the password.
 
   absl::StatusOr<io::Credentials> ReadCredentials() const;
   // An endpoint without a scheme gets https if there are files for etcd, and otherwise http. Both

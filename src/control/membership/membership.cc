@@ -114,6 +114,7 @@ absl::Status Membership::Enrol() {
   const auto record = ChangeRecord(etcd_, [this](auto& stored) { return Admit(stored); });
   WEIR_TRY(record.status());
   options_.cluster_id = record->id;
+  level_ = record->level;
   if (lease_ == 0) record_was_lost_ = record->formed && !record->first_range;
   const bool differs = record->ack_disk != options_.ack_disk;
   if (!std::exchange(ack_differs_, differs) && differs) {
@@ -160,7 +161,16 @@ absl::Status Membership::Admit(std::optional<ClusterRecord>& record) const {
         "{}, but etcd holds {}{}",
         Printable(own_id), Printable(record->id), record->formed ? "" : kFoundedByMistake));
   }
-  return absl::OkStatus();
+  record->level = std::max(record->level, options_.stored_level());
+  return CheckLevel(record->level);
+}
+
+absl::Status Membership::CheckLevel(uint32_t level) const {
+  if (level <= options_.member.known_level) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the cluster's upgrade to level {} is finished, and this Weir knows only up to "
+                  "{}: use a newer release",
+                  level, options_.member.known_level));
 }
 
 // Owners that reached one node under two names could count it twice in a quorum.
@@ -197,12 +207,14 @@ absl::Status Membership::ClaimName() {
   Member& self = options_.member;
   ClusterState state;
   std::vector<Etcd::Entry> seen;
-  for (const std::string& key : {MemberKey(self.name), LiveKey(self.name)}) {
+  for (const std::string& key : {kClusterKey, MemberKey(self.name), LiveKey(self.name)}) {
     const auto entry = etcd_.Get(key);
     WEIR_TRY(entry.status());
     seen.push_back(*entry);
   }
   ApplyAll(seen, state);
+  // So either `weir upgrade finish` sees this node's release, or this node sees the new level.
+  if (state.record) WEIR_TRY(CheckLevel(state.record->level));
   const int64_t old_lease = seen.back().lease;
   const auto it = state.members.find(self.name);
   if (lease_ == 0) self.start = NextStart(it == state.members.end() ? 0 : it->second.start);
@@ -246,7 +258,11 @@ absl::Status Membership::ClaimName() {
   if (absl::IsNotFound(claimed.status()))
     return absl::UnavailableError("etcd is so slow that a lease ran out before its first use");
   WEIR_TRY(claimed.status());
-  if (!*claimed) return absl::UnavailableError("another node is registering as " + self.name);
+  if (!*claimed) {
+    const auto record = etcd_.Get(kClusterKey);
+    if (record.ok() && record->revision != seen.front().revision) return ClaimName();
+    return absl::UnavailableError("another node is registering as " + self.name);
+  }
   lease_ = *lease;
   lease_term_ = term;
   if (old_lease != 0) etcd_.RevokeLease(old_lease).IgnoreError();
@@ -281,13 +297,18 @@ absl::Status Membership::Renew(Duration timeout) {
     WEIR_TRY(ClaimName());
   } else if (resigning_.exchange(false)) {
     WEIR_TRY(Vacate());
-  } else if (options_.member.role == Role::kCompute && Now() >= abstains_until_ &&
-             renewal->revision != campaigned_at_revision_) {
-    if (options_.cluster_id.empty()) WEIR_TRY(Enrol());  // It joined before any memory node.
+  } else if (Now() >= abstains_until_ && renewal->revision != campaigned_at_revision_) {
+    const bool is_compute = options_.member.role == Role::kCompute;
+    // It may have joined before any memory node.
+    if (is_compute && options_.cluster_id.empty()) WEIR_TRY(Enrol());
     // The lease outlasts the keys if etcd was emptied by deleting them.
     const auto live = etcd_.Get(LiveKey(options_.member.name));
     WEIR_TRY(live.status());
-    WEIR_TRY(live->value ? Campaign() : Register());
+    if (!live->value) {
+      WEIR_TRY(Register());
+    } else if (is_compute) {
+      WEIR_TRY(Campaign());
+    }
     campaigned_at_revision_ = renewal->revision;
   }
   revision_ = renewal->revision;

@@ -34,6 +34,8 @@ class Membership {
     // How long etcd must hold no cluster before a memory node founds one. It may have lost a
     // cluster whose nodes still run, and they call within this time.
     Duration founding_pause = 6s;
+    // That of the node's data, to which it raises an etcd that has forgotten it. Thread-safe.
+    std::function<uint32_t()> stored_level = [] { return kFirstLevel; };
     // Must make the process stop. It runs on the membership's thread.
     std::function<void()> on_replaced = [] {};
   };
@@ -47,6 +49,8 @@ class Membership {
   const std::string& cluster_id() const { return joined_id_; }
   // As of joining: whether etcd has ever lost the cluster's record, and with it the --ack.
   bool record_was_lost() const { return record_was_lost_; }
+  // The cluster's, as of the last registration. Thread-safe.
+  uint32_t level() const { return level_; }
   // See Member::start.
   uint64_t start() const { return options_.member.start; }
   // etcd's revision at the last renewal; 0 if that failed. Thread-safe.
@@ -61,6 +65,7 @@ class Membership {
   absl::Status Enrol();
   absl::Status FoundUnlessAnotherDoes();
   absl::Status Admit(std::optional<ClusterRecord>& record) const;
+  absl::Status CheckLevel(uint32_t level) const;
   absl::Status CheckAddress();
   absl::Status ClaimName();
   absl::StatusOr<int64_t> GrantLease();
@@ -85,6 +90,7 @@ class Membership {
   Instant abstains_until_;
   std::atomic<bool> resigning_ = false;
   std::atomic<int64_t> revision_ = 1;
+  std::atomic<uint32_t> level_ = kFirstLevel;
   Latch stop_;
   std::thread thread_;
 };

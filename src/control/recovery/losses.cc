@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <deque>
 #include <nlohmann/json.hpp>
 
 #include "common/base/check.h"
@@ -10,6 +11,7 @@
 #include "control/etcd/registry.h"
 #include "control/membership/membership.h"
 #include "control/recovery/reopening.h"
+#include "control/recovery/spot_check.h"
 #include "control/view/closure.h"
 #include "control/view/lockout.h"
 #include "control/view/placement.h"
@@ -24,6 +26,12 @@ constexpr Duration kRegisteringTime = LeaseTime(Role::kMemory) / kRenewalsPerLea
 constexpr Duration kExpiryTime = LeaseTime(Role::kMemory) + 3s;
 constexpr Duration kLookPause = 250ms;
 constexpr int kPlanCountMax = 100;
+// A survey takes the longer the more ranges there are, so it serves one more reopening for each so
+// many of them.
+constexpr size_t kRangesPerReopening = 16;
+// Well within the lease of the lock, which only surveys renew.
+constexpr Duration kBatchTimeMax = 5s;
+constexpr uint64_t kBatchBytesMax = 64 * kMiB;
 
 absl::Status RegisteredAgain(const std::string& node) {
   return absl::FailedPreconditionError(node + " has registered again, so it is not lost");
@@ -63,6 +71,11 @@ absl::Status MarkLost(Console& console, const std::string& node) {
   absl::StatusOr<Member> member = FindSilentMember(console, node);
   WEIR_TRY(member.status());
   member->lost = true;
+  // One that was drained has left its zone on purpose, and the zone ends with its last such node.
+  const auto holds = [&](const RangeView& view) { return view.HasMember(node); };
+  if (console.state().IsDraining(node) &&
+      std::ranges::none_of(console.cluster_view().ranges, holds))
+    member->zone.clear();
   const Etcd::Entry changes[] = {{MemberKey(node), ToValue(*member)}, {DrainKey(node)}};
   const absl::StatusOr<bool> marked = console.etcd().Commit({&*before, 1}, changes);
   WEIR_TRY(marked.status());
@@ -163,37 +176,8 @@ bool NeedsOnlyAnOwner(const Console& console, const wire::Take& take) {
          !WhyClosed(*view, console.state(), console.survey());
 }
 
-// `begin` may still call it off.
-absl::StatusOr<Route> Reopen(Console& console, const wire::Take& take,
-                             absl::FunctionRef<absl::Status()> begin) {
-  const std::string recovery_order_key = RecoveryOrderKey(take.range.bounds);
-  std::optional<LaneId> lane_id;
-  bool expired = false;
-  return console.Persist([&]() -> absl::StatusOr<Route> {
-    const ReopeningStage stage = StageOf(take, lane_id, console.survey(), console.cluster_view());
-    if (stage.outdated) return absl::CancelledError();
-    if (!lane_id) WEIR_TRY(begin());
-    if (stage.served != nullptr) {
-      WEIR_TRY(WriteRoutes(console.etcd(), {stage.served, 1}));
-      WEIR_TRY(console.CommitUnderLock({recovery_order_key}));
-      return *stage.served;
-    }
-    // An order also expires by having been carried out, and the range may just be changing hands.
-    if (expired && !NeedsOnlyAnOwner(console, take)) return absl::CancelledError();
-    if (stage.lane == nullptr) return absl::UnavailableError("no compute node answers");
-    if (!lane_id)
-      WEIR_TRY(console.CommitUnderLock({recovery_order_key, RecoveryOrderValue(take.epoch)}));
-    lane_id = stage.lane->lane_id;
-    if (stage.filling) console.RenewPatience();
-    if (expired) return absl::AbortedError("it is reopened, but no compute node has taken it");
-    const absl::Status outcome = console.Step(*lane_id, take);
-    expired = absl::IsOutOfRange(outcome);
-    return expired ? absl::AbortedError(outcome.message()) : outcome;
-  });
-}
-
 std::string Consequences(const Reopening& reopening) {
-  const auto& [bounds, given_up, take, source, damage, sealed_above] = reopening;
+  const auto& [bounds, given_up, take, source, damage, bytes, sealed_above, cramped] = reopening;
   std::string report;
   if (source == Reopening::Source::kBeforeSplit) {
     report += " Its keys go back to a copy from before it was split off.";
@@ -215,31 +199,182 @@ std::string Consequences(const Reopening& reopening) {
   return report;
 }
 
-// Cancelled if a node has come back since the plan was made, or a copy has changed.
-absl::Status CarryOut(const Recovery& recovery, Console& console, const Premise& premise,
-                      const Reopening& reopening) {
-  const std::string range = Describe(reopening.bounds);
-  absl::Status outcome = reopening.take.status();
-  if (outcome.ok()) {
-    outcome = Reopen(console, *reopening.take, [&] {
-                if (!premise.Holds(console)) return absl::CancelledError();
-                recovery.announce(
-                    fmt::format("Reopening the range {}.{}", range, Consequences(reopening)));
-                return absl::OkStatus();
-              }).status();
+std::string LackOfRoom(const Reopening& reopening) {
+  if (reopening.cramped.empty()) return "";
+  return fmt::format(" There may be too little room for it on {}.",
+                     fmt::join(reopening.cramped, " and "));
+}
+
+absl::Status Failure(const Reopening& reopening, const absl::Status& cause) {
+  return absl::UnavailableError(fmt::format(
+      "could not reopen the range {}: {}{}{}", Describe(reopening.bounds),
+      std::string(cause.message()), reopening.cramped.empty() ? "" : ".", LackOfRoom(reopening)));
+}
+
+// One reopening on its way. It ends as Cancelled if a node has come back since the plan was made,
+// or a copy has changed.
+class Order {
+ public:
+  Order(const Recovery& recovery, Console& console, const Premise& premise,
+        const Reopening& reopening)
+      : recovery_(recovery),
+        console_(console),
+        premise_(premise),
+        reopening_(reopening),
+        take_(*reopening.take) {}
+
+  bool ended() const { return !absl::IsAborted(outcome_); }
+  bool awaits_answer() const { return awaits_answer_; }
+  // A lane has said that it serves the range. It ends only once a survey shows a quorum.
+  bool taken() const { return taken_; }
+
+  // Acts on the console's last survey. The order must outlive the answer that it may then await.
+  void Advance() { outcome_ = Attempt(); }
+
+  // Tells how it has ended, or gives it up.
+  absl::Status Conclude() {
+    // Unless the damage is news, a new plan with the same nodes would do no better.
+    if (absl::IsAborted(outcome_) ||
+        (absl::IsCancelled(outcome_) && premise_.Holds(console_) && !reopening_.damage.empty())) {
+      const std::string damage = DamageInTheWay(take_, console_.survey());
+      if (!damage.empty()) outcome_ = absl::FailedPreconditionError(damage);
+    }
+    if (absl::IsCancelled(outcome_)) return outcome_;
+    if (!outcome_.ok()) return Failure(reopening_, outcome_);
+    recovery_.tell("Reopened " + Report());
+    return absl::OkStatus();
   }
-  // Unless the damage is news, a new plan with the same nodes would do no better.
-  if (absl::IsAborted(outcome) ||
-      (absl::IsCancelled(outcome) && premise.Holds(console) && !reopening.damage.empty())) {
-    const std::string damage = DamageInTheWay(*reopening.take, console.survey());
-    if (!damage.empty()) outcome = absl::FailedPreconditionError(damage);
+
+ private:
+  std::string Report() const {
+    return fmt::format("the range {}.{}", Describe(reopening_.bounds), Consequences(reopening_));
   }
-  if (absl::IsCancelled(outcome)) return outcome;
-  if (!outcome.ok()) {
-    return absl::UnavailableError(
-        fmt::format("could not reopen the range {}: {}", range, std::string(outcome.message())));
+
+  absl::Status Attempt() {
+    const std::string key = RecoveryOrderKey(take_.range.bounds);
+    const ReopeningStage stage =
+        StageOf(take_, lane_id_, console_.survey(), console_.cluster_view());
+    if (stage.outdated || (!lane_id_ && !premise_.Holds(console_))) return absl::CancelledError();
+    if (!lane_id_) recovery_.announce("Reopening " + Report() + LackOfRoom(reopening_));
+    if (stage.served != nullptr) {
+      WEIR_TRY(WriteRoutes(console_.etcd(), {stage.served, 1}));
+      return console_.CommitUnderLock({key});
+    }
+    // An order also expires by having been carried out, and the range may just be changing hands.
+    if (expired_ && !NeedsOnlyAnOwner(console_, take_)) return absl::CancelledError();
+    if (stage.lane == nullptr) return absl::UnavailableError("no compute node answers");
+    if (!lane_id_) WEIR_TRY(console_.CommitUnderLock({key, RecoveryOrderValue(take_.epoch)}));
+    lane_id_ = stage.lane->lane_id;
+    if (stage.filling) console_.RenewPatience();
+    if (expired_) return absl::AbortedError("it is reopened, but no compute node has taken it");
+    awaits_answer_ = true;
+    console_.BeginAsk(NodeClient::EndpointOf(*lane_id_), take_,
+                      [this](const absl::StatusOr<Route>& answer) { OnAnswer(answer.status()); });
+    return absl::AbortedError("the range keeps changing hands");
   }
-  recovery.tell(fmt::format("Reopened the range {}.{}", range, Consequences(reopening)));
+
+  void OnAnswer(const absl::Status& answer) {
+    awaits_answer_ = false;
+    taken_ = answer.ok();
+    expired_ = absl::IsOutOfRange(answer);
+    if (!taken_) outcome_ = expired_ ? absl::AbortedError(answer.message()) : answer;
+  }
+
+  const Recovery& recovery_;
+  Console& console_;
+  const Premise& premise_;
+  const Reopening& reopening_;
+  const wire::Take& take_;
+  std::optional<LaneId> lane_id_;
+  bool awaits_answer_ = false;
+  bool taken_ = false;
+  bool expired_ = false;
+  absl::Status outcome_;
+};
+
+void AwaitAnswers(Console& console, const std::deque<Order>& batch) {
+  while (std::ranges::any_of(batch, &Order::awaits_answer)) console.loop().Turn(1s);
+}
+
+// How many of these may share their surveys. Any node could hold all their new copies at once.
+size_t BatchSize(const Console& console, std::span<const Reopening> reopenings) {
+  size_t count_max = 1 + console.cluster_view().ranges.size() / kRangesPerReopening;
+  uint64_t bytes_max = kBatchBytesMax;
+  for (const auto& [node, inventory] : console.survey().inventories) {
+    if (!inventory.reply) continue;
+    count_max = std::min(count_max, RoomForReplicas(*inventory.reply));
+    bytes_max = std::min(bytes_max, inventory.reply->disk_bytes_for_puts);
+  }
+  size_t count = 1;
+  for (uint64_t bytes = reopenings[0].bytes; count < std::min(count_max, reopenings.size());
+       ++count) {
+    bytes += reopenings[count].bytes;
+    if (bytes > bytes_max) break;
+  }
+  return count;
+}
+
+// A silent node may come back at any moment, with later writes or with a join of the next keys. So
+// each range then waits for the one below, and for a new check. Otherwise they go side by side.
+std::deque<Order> BeginBatch(const Recovery& recovery, Console& console, const Premise& premise,
+                             std::span<const Reopening> reopenings) {
+  const auto gives_up_silent_node = [&](const Reopening& reopening) {
+    return std::ranges::any_of(reopening.given_up,
+                               [&](const auto& node) { return !console.survey().Answers(node); });
+  };
+  const bool in_turn = !SilentMemoryNodes(console.state(), console.survey()).empty() ||
+                       std::ranges::any_of(reopenings, gives_up_silent_node);
+  const Instant end = Now() + kBatchTimeMax;
+  std::deque<Order> batch;
+  for (const Reopening& reopening : reopenings) {
+    if (in_turn && !batch.empty()) {
+      AwaitAnswers(console, batch);
+      if (!batch.back().taken() || !SurveyStillHolds(console, reopening.bounds)) break;
+    }
+    batch.emplace_back(recovery, console, premise, reopening).Advance();
+    if (batch.back().ended() || Now() > end) break;
+  }
+  AwaitAnswers(console, batch);
+  return batch;
+}
+
+absl::Status FinishBatch(Console& console, std::deque<Order>& batch) {
+  const auto advance_all = [&]() -> absl::StatusOr<Route> {
+    for (Order& order : batch) {
+      if (order.ended()) continue;
+      order.Advance();
+      if (order.ended()) console.RenewPatience();
+    }
+    AwaitAnswers(console, batch);
+    if (std::ranges::all_of(batch, &Order::ended)) return Route();
+    return absl::AbortedError("");
+  };
+  absl::Status outcome = console.Persist(advance_all).status();
+  if (absl::IsAborted(outcome)) outcome = absl::OkStatus();  // Each order knows its own obstacle.
+  for (Order& order : batch) outcome.Update(order.Conclude());
+  return outcome;
+}
+
+// Those that have a take, in their order.
+absl::Status CarryOut(const Recovery& recovery, Console& console,
+                      std::vector<Reopening> reopenings) {
+  const Premise premise(console);
+  std::erase_if(reopenings, [](const Reopening& reopening) { return !reopening.take.ok(); });
+  for (std::span<const Reopening> rest(reopenings); !rest.empty();) {
+    WEIR_TRY(console.Refresh());
+    std::deque<Order> batch =
+        BeginBatch(recovery, console, premise, rest.first(BatchSize(console, rest)));
+    WEIR_TRY(FinishBatch(console, batch));
+    rest = rest.subspan(batch.size());
+  }
+  return absl::OkStatus();
+}
+
+// Of the first that has no take.
+absl::Status RefusalIn(const std::vector<Reopening>& reopenings) {
+  for (const Reopening& reopening : reopenings) {
+    if (!reopening.take.ok()) return Failure(reopening, reopening.take.status());
+  }
   return absl::OkStatus();
 }
 
@@ -339,16 +474,11 @@ absl::StatusOr<size_t> RefoundGaps(const Recovery& recovery, Console& console) {
     WEIR_TRY(abandoned.status());
     if (!*abandoned) continue;
     const std::string& local_dir = recovery.access.local_dir;
-    if (!recovery.no_unlisted_nodes) {
-      return absl::FailedPreconditionError(
-          fmt::format("no node that answers knows of the keys {}; {}", Describe(gap),
-                      UnlistedNodesRemedy(local_dir)));
-    }
-    const Premise premise(console);
-    for (const Reopening& reopening : PlanRefounding(gap, console.state(), console.survey(),
-                                                     console.cluster_view(), local_dir)) {
-      WEIR_TRY(CarryOut(recovery, console, premise, reopening));
-    }
+    if (!recovery.no_unlisted_nodes) return UnconfirmedGap(gap, console.survey(), local_dir);
+    const std::vector<Reopening> reopenings =
+        PlanRefounding(gap, console.state(), console.survey(), console.cluster_view(), local_dir);
+    WEIR_TRY(CarryOut(recovery, console, reopenings));
+    WEIR_TRY(RefusalIn(reopenings));
     ++count;
   }
   return count;
@@ -366,18 +496,12 @@ absl::Status ReopenAll(const Recovery& recovery, Console& console) {
   // Filling a gap lets the ranges above it be reopened, in another round.
   for (size_t waiting_before = SIZE_MAX;;) {
     WEIR_TRY(ShutOutSilentNodes(console, recovery.tell));
-    const Premise premise(console);
     const std::vector<Reopening> reopenings =
         PlanReopenings(console.state(), console.survey(), console.cluster_view(),
                        recovery.access.local_dir, recovery.no_unlisted_nodes);
-    absl::Status refusal;
-    size_t waiting = 0;
-    for (const Reopening& reopening : reopenings) {
-      absl::Status outcome = CarryOut(recovery, console, premise, reopening);
-      if (outcome.ok()) continue;
-      if (reopening.take.ok()) return outcome;
-      if (waiting++ == 0) refusal = std::move(outcome);
-    }
+    WEIR_TRY(CarryOut(recovery, console, reopenings));
+    const size_t waiting =
+        std::ranges::count_if(reopenings, [](const Reopening& one) { return !one.take.ok(); });
     const absl::StatusOr<size_t> gap_count = RefoundGaps(recovery, console);
     WEIR_TRY(gap_count.status());
     WEIR_TRY(console.Refresh());
@@ -386,7 +510,7 @@ absl::Status ReopenAll(const Recovery& recovery, Console& console) {
       if (reopenings.empty() && *gap_count == 0 && waiting_before == SIZE_MAX)
         recovery.tell("No range is closed for fear of lost writes.");
     }
-    if (waiting == 0 || *gap_count == 0 || waiting >= waiting_before) return refusal;
+    if (waiting == 0 || *gap_count == 0 || waiting >= waiting_before) return RefusalIn(reopenings);
     waiting_before = waiting;
   }
 }

@@ -8,19 +8,80 @@
 #include "control/view/closure.h"
 #include "control/view/placement.h"
 #include "protocol/quorum/latest_copy.h"
+#include "protocol/quorum/range_below.h"
 
 namespace weir::control {
 namespace {
 
+using Names = std::vector<std::string>;
+
+// Of any range, as one from before a split or a join has these keys too.
+std::vector<quorum::NodeCopy> CopiesOf(const Bounds& keys, const Survey& survey) {
+  std::vector<quorum::NodeCopy> copies;
+  for (const auto& [node, inventory] : survey.inventories) {
+    if (!inventory.reply) continue;
+    const std::string& disk = inventory.reply->disk_trouble;
+    for (const wire::ReplicaSummary& copy : inventory.reply->replicas) {
+      if (HoldsSomeOf(copy, keys))
+        copies.push_back({node, &copy, disk.empty() ? copy.failure : "the disk " + disk});
+    }
+  }
+  return copies;
+}
+
+// Above that of any range that may have had the same keys. Nothing but the clock tells of a
+// recovery that etcd has forgotten and whose nodes are away, so each second counts as one leap.
+Epoch LeapingEpoch(const ClusterState& state, const Survey& survey,
+                   const ClusterView& cluster_view) {
+  // 2025, which keeps epochs exact in JSON readers that use doubles.
+  constexpr Duration kOrigin = 1'735'689'600s;
+  Epoch highest = kEpochLeap * (std::max(survey.wall_time - kOrigin, Duration{}) / 1s);
+  for (const auto& [id, route] : state.routes) highest = std::max(highest, route.epoch);
+  for (const RangeView& view : cluster_view.ranges) highest = std::max(highest, view.route.epoch);
+  for (const auto& [bounds, epoch] : state.recovery_orders.epochs())
+    highest = std::max(highest, epoch);
+  // The cluster view leaves out obsolete ranges, whose copies would make the recovery order expire.
+  for (const auto& [node, inventory] : survey.inventories) {
+    if (!inventory.reply) continue;
+    for (const wire::ReplicaSummary& copy : inventory.reply->replicas) {
+      highest = std::max({highest, copy.logged_epoch, copy.route.epoch});
+    }
+  }
+  return highest + kEpochLeap;
+}
+
+const std::string& LoggedEnd(const quorum::NodeCopy& copy) {
+  return copy.summary->logged().bounds.end;
+}
+
+std::vector<quorum::NodeCopy> CopiesByEnd(const Survey& survey) {
+  std::vector<quorum::NodeCopy> copies = CopiesOf(Bounds(), survey);
+  std::ranges::stable_sort(copies, {}, LoggedEnd);
+  return copies;
+}
+
+// What all the parts of one plan share.
 struct Look {
   const ClusterState& state;
   const Survey& survey;
   const ClusterView& cluster_view;
   const std::string& local_dir;
   bool may_start_empty = true;
+  Epoch epoch = LeapingEpoch(state, survey, cluster_view);
+  std::vector<Bounds> gaps = Gaps(cluster_view);
+  std::vector<quorum::NodeCopy> copies_by_end = CopiesByEnd(survey);
+  Placement placement{state, survey};  // With the copies that are planned so far.
 };
 
-using Names = std::vector<std::string>;
+std::string EndOfRangeBelow(const Look& look, const std::string& key) {
+  quorum::RangeBelow below(key);
+  auto copy = std::ranges::upper_bound(look.copies_by_end, key, {}, LoggedEnd);
+  while (copy != look.copies_by_end.begin() && below.end().empty()) {
+    --copy;
+    below.Hear(copy->node, *copy->summary);
+  }
+  return below.end();
+}
 
 // Fails unless all of `nodes` are declared lost.
 absl::Status CheckLost(const Look& look, Names nodes, std::string_view trouble,
@@ -37,41 +98,6 @@ Names Unheard(const Closure& closure) {
   Names nodes = closure.absent;
   nodes.insert(nodes.end(), closure.elsewhere.begin(), closure.elsewhere.end());
   return nodes;
-}
-
-// Of any range, as one from before a split or a join has these keys too.
-std::vector<quorum::NodeCopy> CopiesOf(const Bounds& keys, const Survey& survey) {
-  std::vector<quorum::NodeCopy> copies;
-  for (const auto& [node, inventory] : survey.inventories) {
-    if (!inventory.reply) continue;
-    const std::string& disk = inventory.reply->disk_trouble;
-    for (const wire::ReplicaSummary& copy : inventory.reply->replicas) {
-      if (quorum::KeysOf(copy).Intersect(keys).empty()) continue;
-      copies.push_back({node, &copy, disk.empty() ? copy.failure : "the disk " + disk});
-    }
-  }
-  return copies;
-}
-
-// Above that of any range that may have had the same keys. Nothing but the clock tells of a
-// recovery that etcd has forgotten and whose nodes are away, so each second counts as one leap.
-Epoch LeapingEpoch(const Look& look) {
-  // 2025, which keeps epochs exact in JSON readers that use doubles.
-  constexpr Duration kOrigin = 1'735'689'600s;
-  Epoch highest = kEpochLeap * (std::max(look.survey.wall_time - kOrigin, Duration{}) / 1s);
-  for (const auto& [id, route] : look.state.routes) highest = std::max(highest, route.epoch);
-  for (const RangeView& view : look.cluster_view.ranges)
-    highest = std::max(highest, view.route.epoch);
-  for (const auto& [bounds, epoch] : look.state.recovery_orders.epochs())
-    highest = std::max(highest, epoch);
-  // The cluster view leaves out obsolete ranges, whose copies would make the recovery order expire.
-  for (const auto& [node, inventory] : look.survey.inventories) {
-    if (!inventory.reply) continue;
-    for (const wire::ReplicaSummary& copy : inventory.reply->replicas) {
-      highest = std::max(highest, copy.logged_epoch);
-    }
-  }
-  return highest + kEpochLeap;
 }
 
 absl::Status CheckSource(const Look& look, const RangeView& view, const Closure& closure,
@@ -107,39 +133,67 @@ bool NeedsItsPeers(const RangeView& view, const quorum::Part& part) {
          copy.route.range.bounds == part.keys && copy.logged().bounds == part.keys;
 }
 
-// Fills up the take's replicas. One that does not answer may stand in for the third.
-absl::Status Place(const Look& look, RangeView view, const Names& absent, wire::Take& take) {
-  view.kept.clear();  // Its copies are new ones.
+// Whether the node would refuse puts once it had that much more.
+bool IsCramped(const Look& look, const std::string& name, uint64_t bytes) {
+  const Placement::Node* node = look.placement.Find(name);
+  return node != nullptr && node->room <= static_cast<double>(bytes);
+}
+
+// At most, as the source may have more keys.
+uint64_t BytesOf(const quorum::Part& part) {
+  return part.latest != nullptr ? part.latest->summary->bytes : 0;
+}
+
+// Fills up the take's replicas: with old members that have room, then with other nodes that have,
+// and only then with those that seem to lack it, as sizes are estimates. One that does not answer
+// may stand in for the third.
+absl::Status Place(Look& look, const RangeView& old, const Names& absent, uint64_t bytes,
+                   wire::Take& take) {
   Names& replicas = take.range.replicas;
-  for (const std::string& node : view.route.range.replicas) {
-    if (replicas.size() == kReplicaCount || Has(replicas, node) || Has(absent, node)) continue;
-    replicas.push_back(node);
-  }
+  // No node holds any of it, as the old copies stay until the new ones are whole.
+  RangeView view{.route = {{.id = take.range.id, .replicas = old.route.range.replicas}},
+                 .bytes_if_plain = bytes};
+  const auto add_old_members = [&](bool even_cramped) {
+    for (const std::string& node : old.route.range.replicas) {
+      if (replicas.size() == kReplicaCount || Has(replicas, node) || Has(absent, node)) continue;
+      if (!even_cramped && IsCramped(look, node, bytes)) continue;
+      replicas.push_back(node);
+      // Otherwise it gets the room back for the next range.
+      if (!old.replicas.contains(node)) look.placement.Add(view, node);
+    }
+  };
+  const auto add_others = [&] {
+    while (replicas.size() < kReplicaCount) {
+      std::string node = look.placement.Choose(view, replicas);
+      if (node.empty()) return;
+      replicas.push_back(std::move(node));
+    }
+  };
+  add_old_members(/*even_cramped=*/!take.found);
+  add_others();
+  add_old_members(/*even_cramped=*/true);
+  view.bytes_if_plain = std::min(bytes, old.bytes());
+  add_others();
+  if (replicas.size() == kReplicaCount) return absl::OkStatus();
+
   Names stand_ins = absent;
   for (const auto& [name, member] : look.state.members) {
     if (member.role == Role::kMemory && !look.survey.Answers(name)) stand_ins.push_back(name);
   }
   std::erase_if(stand_ins, [&](const std::string& node) { return Has(replicas, node); });
-  Placement placement(look.state, look.survey);
-  while (replicas.size() < kReplicaCount) {
-    std::string node = placement.Choose(view, replicas);
-    if (node.empty()) {
-      if (replicas.size() + 1 < kReplicaCount || stand_ins.empty()) {
-        return absl::ResourceExhaustedError(
-            fmt::format("it needs {} memory nodes that answer and have room; {}",
-                        stand_ins.empty() ? "three" : "two", AddMemoryCommand(look.local_dir)));
-      }
-      node = take.absent.emplace_back(stand_ins.front());
-    }
-    replicas.push_back(std::move(node));
+  if (replicas.size() + 1 < kReplicaCount || stand_ins.empty()) {
+    return absl::ResourceExhaustedError(
+        fmt::format("it needs {} memory nodes that answer and have room; {}",
+                    stand_ins.empty() ? "three" : "two", AddMemoryCommand(look.local_dir)));
   }
+  replicas.push_back(take.absent.emplace_back(stand_ins.front()));
   return absl::OkStatus();
 }
 
-absl::StatusOr<wire::Take> PlanTake(const Look& look, const RangeView& view, const Closure& closure,
+absl::StatusOr<wire::Take> PlanTake(Look& look, const RangeView& view, const Closure& closure,
                                     const quorum::Part& part) {
   WEIR_TRY(CheckSource(look, view, closure, part));
-  const Epoch epoch = LeapingEpoch(look);
+  const Epoch epoch = look.epoch;
   // `joined` ends the old ranges even if this take logs nothing.
   wire::Take take{{Hash(part.keys.start, epoch) | 1, part.keys, {}, /*joined=*/epoch},
                   epoch,
@@ -165,8 +219,19 @@ absl::StatusOr<wire::Take> PlanTake(const Look& look, const RangeView& view, con
   for (const auto& [node, inventory] : look.survey.inventories) {
     if (inventory.reply) take.surveyed.push_back(node);
   }
-  WEIR_TRY(Place(look, view, closure.absent, take));
+  take.end_below = EndOfRangeBelow(look, part.keys.start);
+  WEIR_TRY(Place(look, view, closure.absent, BytesOf(part), take));
   return take;
+}
+
+Names CrampedReplicas(const Survey& survey, const wire::Take& take, uint64_t bytes) {
+  Names nodes = take.range.replicas;
+  std::erase_if(nodes, [&](const std::string& node) {
+    const wire::Inventory::Reply* inventory = survey.FindInventory(node);
+    const uint64_t needed = take.found && node != take.donor ? bytes : 0;
+    return inventory == nullptr || inventory->disk_bytes_for_puts > needed;
+  });
+  return nodes;
 }
 
 Reopening::Source SourceOf(const RangeView& view, const quorum::Part& part) {
@@ -175,6 +240,9 @@ Reopening::Source SourceOf(const RangeView& view, const quorum::Part& part) {
   if (part.latest->range() == view.id()) return kOwnCopy;
   const Bounds& applied = part.latest->summary->route.range.bounds;
   const std::string& start = view.bounds().start;
+  // An earlier recovery has begun to replace that copy's range.
+  const bool is_repeat = view.BestCopy() != nullptr && quorum::IsBeingFounded(*view.BestCopy());
+  if (is_repeat && applied.start == start && part.latest->summary->sealed == 0) return kOwnCopy;
   return applied.start < start && applied.Contains(part.keys.start) ? kBeforeSplit : kAcrossJoin;
 }
 
@@ -196,9 +264,9 @@ std::optional<Bounds> SealedAbove(const Look& look, const std::string& start) {
 // So those keys are reopened first, which ends it. Only a served range in between rules that out.
 absl::Status CheckKeysBelow(const Look& look, std::string start,
                             const std::vector<Reopening>& earlier) {
-  const std::vector<Bounds> gaps = Gaps(look.cluster_view);
-  while (!start.empty() && std::ranges::count(gaps, start, &Bounds::end) == 0) {
+  while (!start.empty()) {
     if (!earlier.empty() && earlier.back().bounds.end == start) return earlier.back().take.status();
+    if (std::ranges::count(look.gaps, start, &Bounds::end) > 0) break;
     const auto below = std::ranges::find(look.cluster_view.ranges, start,
                                          [](const RangeView& view) { return view.bounds().end; });
     if (below == look.cluster_view.ranges.end() || below->HasQuorum()) return {};
@@ -208,20 +276,46 @@ absl::Status CheckKeysBelow(const Look& look, std::string start,
   return UnknownKeys("below it", look.state, look.survey, look.local_dir);
 }
 
-// `below` is why the keys below the range's hold it up, if they do.
-void PlanParts(const Look& look, const RangeView& view, const Closure& closure, absl::Status below,
-               std::vector<Reopening>& reopenings) {
+// An owner or the map may know of a split that the latest copy has not applied. If nothing else is
+// left of the upper part, its keys are as closed as the range's own, and are reopened with those.
+Bounds ClosedKeys(const Look& look, const RangeView& view) {
+  Bounds keys = view.bounds();
+  while (!keys.end.empty()) {
+    const auto gap = std::ranges::find(look.gaps, keys.end, &Bounds::start);
+    if (gap == look.gaps.end() || !SilentMemoryNodes(look.state, look.survey).empty()) break;
+    const Bounds wider{keys.start, gap->end};
+    const std::vector<quorum::NodeCopy> copies = CopiesOf(wider, look.survey);
+    const std::vector<quorum::Part> parts = quorum::DivideByLatestCopy(copies, wider);
+    const quorum::Part& across = *std::ranges::find_if(
+        parts, [&](const auto& part) { return part.keys.Contains(keys.end); });
+    if (across.latest == nullptr || across.keys.start == keys.end) break;
+    keys.end = across.keys.end;
+  }
+  return keys;
+}
+
+// `below` is why the keys below those hold them up, if they do.
+void PlanParts(Look& look, const RangeView& view, const Bounds& keys, const Closure& closure,
+               absl::Status below, std::vector<Reopening>& reopenings) {
   Names given_up = closure.forgetful;
   std::ranges::copy(Unheard(closure), std::back_inserter(given_up));
-  const std::vector<quorum::NodeCopy> copies = CopiesOf(view.bounds(), look.survey);
-  for (const quorum::Part& part : quorum::DivideByLatestCopy(copies, view.bounds())) {
+  const std::vector<quorum::NodeCopy> copies = CopiesOf(keys, look.survey);
+  for (const quorum::Part& part : quorum::DivideByLatestCopy(copies, keys)) {
     absl::StatusOr<wire::Take> take = PlanTake(look, view, closure, part);
     if (take.ok() && !below.ok()) take = below;
     below = take.status();
-    reopenings.push_back({part.keys, given_up, std::move(take), SourceOf(view, part),
-                          part.latest != nullptr ? part.latest->summary->damage : ""});
+    // Those that are reopened before it could join its keys too.
+    const auto reopened = std::find_if(reopenings.rbegin(), reopenings.rend(),
+                                       [](const Reopening& one) { return one.take.ok(); });
+    if (take.ok() && reopened != reopenings.rend()) {
+      take->end_below = std::max(take->end_below, reopened->bounds.end);
+    }
+    Reopening& added = reopenings.emplace_back(
+        Reopening{part.keys, given_up, std::move(take), SourceOf(view, part),
+                  part.latest != nullptr ? part.latest->summary->damage : "", BytesOf(part)});
+    if (added.take.ok()) added.cramped = CrampedReplicas(look.survey, *added.take, added.bytes);
   }
-  reopenings.back().sealed_above = SealedAbove(look, view.bounds().end);
+  reopenings.back().sealed_above = SealedAbove(look, keys.end);
 }
 
 // Whether a new plan would draw on another copy. A source that is silent is waited for.
@@ -251,6 +345,15 @@ bool HasSettledEnd(const RangeView& view, const ClusterState& state, const Surve
 
 }  // namespace
 
+bool HoldsSomeOf(const wire::ReplicaSummary& copy, const Bounds& keys) {
+  const auto overlaps = [&](const Bounds& held) {
+    return held.Contains(keys.start) || keys.Contains(held.start);
+  };
+  // A plan asks this of every copy for every range, and KeysOf() copies two keys.
+  return copy.pending || copy.join_end ? overlaps(quorum::KeysOf(copy))
+                                       : overlaps(copy.route.range.bounds);
+}
+
 std::vector<Bounds> Gaps(const ClusterView& cluster_view) {
   std::vector<Bounds> gaps = cluster_view.gaps;
   for (const RangeView& view : cluster_view.ranges) {
@@ -276,6 +379,18 @@ std::string UnlistedNodesRemedy(const std::string& local_dir) {
          Command("recover --accept-loss --no-unlisted-nodes", local_dir);
 }
 
+absl::Status UnconfirmedGap(const Bounds& gap, const Survey& survey, const std::string& local_dir) {
+  const std::vector<quorum::NodeCopy> copies = CopiesOf(gap, survey);
+  const std::string trouble =
+      copies.empty()
+          ? "no node that answers knows of the keys " + Describe(gap)
+          : fmt::format(
+                "the keys {} would go back to a copy from before a split or a join, as no "
+                "node that answers has a later one",
+                Describe(gap));
+  return absl::FailedPreconditionError(trouble + "; " + UnlistedNodesRemedy(local_dir));
+}
+
 std::set<std::string> SilentNodesToGiveUp(const ClusterState& state, const Survey& survey,
                                           const ClusterView& cluster_view) {
   std::set<std::string> nodes;
@@ -292,13 +407,13 @@ std::set<std::string> SilentNodesToGiveUp(const ClusterState& state, const Surve
 std::vector<Reopening> PlanReopenings(const ClusterState& state, const Survey& survey,
                                       const ClusterView& cluster_view, const std::string& local_dir,
                                       bool may_start_empty) {
-  const Look look{state, survey, cluster_view, local_dir, may_start_empty};
+  Look look{state, survey, cluster_view, local_dir, may_start_empty};
   std::vector<Reopening> reopenings;
   for (const RangeView& view : cluster_view.ranges) {
     const std::optional<Closure> closure = WhyClosed(view, state, survey);
     if (!closure) continue;
-    PlanParts(look, view, *closure, CheckKeysBelow(look, view.bounds().start, reopenings),
-              reopenings);
+    PlanParts(look, view, ClosedKeys(look, view), *closure,
+              CheckKeysBelow(look, view.bounds().start, reopenings), reopenings);
   }
   return reopenings;
 }
@@ -356,8 +471,8 @@ std::vector<Reopening> PlanRefounding(const Bounds& gap, const ClusterState& sta
                                       const Survey& survey, const ClusterView& cluster_view,
                                       const std::string& local_dir) {
   std::vector<Reopening> reopenings;
-  PlanParts({state, survey, cluster_view, local_dir}, {.route = {{.bounds = gap}}}, {}, {},
-            reopenings);
+  Look look{state, survey, cluster_view, local_dir};
+  PlanParts(look, {.route = {{.bounds = gap}}}, gap, {}, {}, reopenings);
   return reopenings;
 }
 

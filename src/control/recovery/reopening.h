@@ -24,9 +24,13 @@ struct Reopening {
   absl::StatusOr<wire::Take> take;  // Or why it cannot be reopened yet.
   Source source = Source::kNone;
   std::string damage;  // Of the source's files.
+  uint64_t bytes = 0;  // At most.
   // Of the sealed ranges just above that are not closed. It may have joined them, and taken writes
   // for their keys. It then joins them again, as they were before.
   std::optional<Bounds> sealed_above;
+  // The replicas that seem to lack room for it. The source is one anyway, and the others for want
+  // of better nodes.
+  std::vector<std::string> cramped;
 };
 
 // For the closed keys, in the order in which to carry them out. One above a gap waits until that is
@@ -55,6 +59,8 @@ ReopeningStage StageOf(const wire::Take& take, std::optional<LaneId> asked, cons
 // the take up, this says so, with the remedy. Otherwise it is empty.
 std::string DamageInTheWay(const wire::Take& take, const Survey& survey);
 
+bool HoldsSomeOf(const wire::ReplicaSummary& copy, const Bounds& keys);
+
 // The cluster view's, and the ranges that only takers speak of.
 std::vector<Bounds> Gaps(const ClusterView& cluster_view);
 
@@ -65,6 +71,9 @@ absl::Status UnknownKeys(std::string_view keys, const ClusterState& state, const
 // For keys that would start empty, or that no range has. Nothing shows whether etcd was restored
 // from before some nodes joined.
 std::string UnlistedNodesRemedy(const std::string& local_dir);
+
+// The refusal for an abandoned gap, until the operator has ruled out such nodes.
+absl::Status UnconfirmedGap(const Bounds& gap, const Survey& survey, const std::string& local_dir);
 
 // The keys of which no copy can turn up any more: all memory nodes have answered, the range below
 // is served, and a voter has applied its last split. Other copies show in the inventories a moment

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "compute/owner/takeover/successor_range.h"
+#include "control/view/closure.h"
 
 namespace weir::control {
 namespace {
@@ -70,6 +71,22 @@ TEST_F(ReopeningTest, AKeptCopyDoesNotRuleOutItsNode) {
     EXPECT_THAT(FirstTake().range.replicas, testing::ElementsAre("m0", "m1", "m2"));
     EXPECT_TRUE(FirstTake().found);
   }
+}
+
+// Its members have lost nothing, and merely never applied its split.
+TEST_F(ReopeningTest, ARangeThatOnlyALearnerHoldsIsClosedOnceNoMemberCanMakeIt) {
+  wire::ReplicaSummary upper{{{2, {"m", ""}, {"m0", "m1", "m2"}}, 5}, wire::Standing::kVoter};
+  for (auto& [node, inventory] : survey.inventories) {
+    inventory.reply->continuity = {7, {8}};
+    upper.identities.founders.push_back({node, 7, 8});
+  }
+  survey.inventories["m3"].reply.emplace().replicas.push_back(upper);
+  const auto is_closed = [this](wire::Standing of_parent) {
+    survey.inventories["m0"].reply->replicas = {{state.routes[1], of_parent}};
+    return WhyClosed(*ClusterView::Draw(state, survey).Find("m"), state, survey).has_value();
+  };
+  EXPECT_FALSE(is_closed(wire::Standing::kVoter));
+  EXPECT_TRUE(is_closed(wire::Standing::kForgetful));
 }
 
 TEST_F(ReopeningTest, ALostNodeThatIsNoMemberStandsInForTheThird) {

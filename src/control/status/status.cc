@@ -10,6 +10,7 @@
 #include "control/view/closure.h"
 #include "control/view/lockout.h"
 #include "control/view/placement.h"
+#include "control/view/upgrade.h"
 #include "control/view/zones.h"
 
 namespace weir::control {
@@ -32,6 +33,7 @@ class Doctor {
   ClusterStatus Examine() && {
     status_.record = state_.record.value_or(ClusterRecord{});
     status_.planner = state_.planner;
+    status_.upgrade_step = Upgrade::Of(state_, survey_).NextStep(local_dir_);
     for (const auto& [name, member] : state_.members) ExamineNode(member);
     ExplainCutOffNodes();
     const ClusterView cluster_view = ClusterView::Draw(state_, survey_);
@@ -95,10 +97,13 @@ class Doctor {
     for (const LaneAnswer& lane : survey_.lanes) {
       if (lane.lane_id.node != member.name) continue;
       hear(lane);
+      if (lane.reply && lane.lane_id.lane == 0)
+        ExplainRefused(member.name, lane.reply->refused_files);
       node.cut_off = node.cut_off || (lane.reply && lane.reply->cut_off);
     }
     if (member.role == Role::kMemory) hear(survey_.inventories.at(member.name));
     if (const auto* inventory = survey_.FindInventory(member.name)) {
+      ExplainRefused(member.name, inventory->refused_files);
       node.pool_bytes_used = inventory->pool_bytes_used;
       node.pool_bytes_max = inventory->pool_bytes_max;
       node.log_bytes_used = inventory->log_bytes_used;
@@ -110,6 +115,12 @@ class Doctor {
         status_.problems.push_back(
             {fmt::format("the disk of {} {}", member.name, inventory->disk_trouble),
              DiskRepair(member.name)});
+      }
+      if (inventory->outvoted_count > 0) {
+        status_.problems.push_back(
+            {fmt::format("{} has had wrong rows in {} of its copies since it started", member.name,
+                         inventory->outvoted_count),
+             "check its machine's memory, and drain it if that is bad; otherwise report a bug"});
       }
       if (node.disk_bytes_for_puts == 0) {
         node.full = true;
@@ -131,6 +142,15 @@ class Doctor {
       }
     }
     status_.nodes.push_back(std::move(node));
+  }
+
+  void ExplainRefused(const std::string& node, const std::vector<std::string>& files) {
+    for (const std::string& file : files) {
+      status_.restartable = false;
+      status_.problems.push_back(
+          {fmt::format("{} has refused a change, and still runs on the old {}", node, file),
+           "mend that on its machine, and do not restart it before"});
+    }
   }
 
   // With fewer memory nodes, those are the cause.
@@ -164,6 +184,8 @@ class Doctor {
     if (view.route.range.replicas.size() > kReplicaCount) {
       Note(view, "a copy is being replaced", "wait");
     }
+    ExplainDifferences(view);
+    if (view.served != nullptr) ExplainTime(view);
     if (const auto zone = zone_check_.SharedZone(view)) ExplainSharedZone(view, *zone);
     if (range.serving) {
       ++range_counts_[view.route.owner.node];
@@ -175,16 +197,13 @@ class Doctor {
   }
 
   void CountLinks() {
-    std::map<std::string, std::map<uint32_t, std::set<std::string>>> links;
+    std::map<std::string, std::set<std::string>> links;
     for (const RangeStatus& range : status_.ranges) {
       const auto& [descriptor, epoch, owner] = range.route;
       if (!range.serving) continue;
-      links[owner.node][owner.lane].insert(descriptor.replicas.begin(), descriptor.replicas.end());
+      links[owner.node].insert(descriptor.replicas.begin(), descriptor.replicas.end());
     }
-    for (NodeStatus& node : status_.nodes) {
-      for (const auto& [lane, nodes] : links[node.member.name])
-        node.links = std::max(node.links, nodes.size());
-    }
+    for (NodeStatus& node : status_.nodes) node.links = links[node.member.name].size();
   }
 
   // A member that is not caught up.
@@ -224,6 +243,41 @@ class Doctor {
     }
   }
 
+  void ExplainDifferences(const RangeView& view) {
+    for (const auto& [node, replica] : view.replicas) {
+      if (!view.HasMember(node)) continue;
+      const wire::Credence& credence = replica->credence;
+      if (credence.outvoted) {
+        Note(view,
+             fmt::format("the copy on {} differs from the others, and is being replaced", node),
+             "wait");
+      } else if (!credence.disputed.empty()) {
+        Note(view,
+             fmt::format("copies differed on the keys {}{}, so the one on {} answers no read of "
+                         "them until it is confirmed",
+                         Describe(credence.disputed.front()),
+                         credence.disputed.size() > 1 ? " and others" : "", node),
+             "bring back any copy that is away; if this lasts, use SET or DELRANGE on those keys");
+      }
+    }
+  }
+
+  void ExplainTime(const RangeView& view) {
+    constexpr uint64_t kErrorMsMax = 2000;
+    if (view.served->time_lead_ms > kErrorMsMax) {
+      risks_
+          [{"the time by which keys expire is ahead of the clocks, so new keys expire late and "
+            "some deadlines are refused",
+            "check the memory nodes' clocks; if they are right, it ends once they have caught up"}]
+              .push_back(view.bounds());
+    }
+    if (view.served->time_lag_ms > kErrorMsMax) {
+      risks_[{"the replicas' clocks have leapt ahead, and expiry follows them only slowly",
+              "set the memory nodes' clocks right; if they are, restart those nodes one by one"}]
+          .push_back(view.bounds());
+    }
+  }
+
   // Whether any node could take a copy, given the room.
   bool HasOutsider(const RangeView& view) const {
     return std::ranges::any_of(placement_.nodes(), [&](const Placement::Node& node) {
@@ -235,8 +289,8 @@ class Doctor {
     for (const auto& [zone, nodes] : FindDownZones(state_, placement_, cluster_view)) {
       status_.problems.insert(
           status_.problems.begin(),
-          {fmt::format("zone {} is down, and its copies are not rebuilt in the others unasked",
-                       Printable(zone)),
+          {fmt::format("{} is down, and its copies are not rebuilt in the others unasked",
+                       zone.empty() ? "a zone that etcd has forgotten" : "zone " + Printable(zone)),
            fmt::format("bring it back; or to rebuild them, for each of its {} nodes that hold "
                        "copies: {}",
                        nodes.size(), Command("node lost " + nodes.front()))});
@@ -277,14 +331,14 @@ class Doctor {
 
   // A put needs room on a majority. The full nodes are named in problems of their own.
   bool ExplainIfFull(const RangeView& view, const std::vector<std::string>& voters) {
-    size_t roomy_count = 0;
+    std::vector<std::string> roomy;
     bool for_disk = false;
     for (const std::string& node : voters) {
       const bool disk_full = survey_.FindInventory(node)->disk_bytes_for_puts == 0;
       for_disk = for_disk || disk_full;
-      if (!disk_full && !view.replicas.at(node)->pool_full) ++roomy_count;
+      if (!disk_full && !view.replicas.at(node)->pool_full) roomy.push_back(node);
     }
-    if (roomy_count > view.route.range.replicas.size() / 2) return false;
+    if (view.votes().IsQuorum(roomy)) return false;
     const std::string cause =
         fmt::format("puts get BUSY, because {} are full", for_disk ? "disks" : "pools");
     shortages_[{cause, for_disk ? DiskRemedy() : kPoolRemedy}].push_back(view.bounds());
@@ -383,6 +437,7 @@ class Doctor {
 
   // The copy still votes, so the cluster may be healthy.
   void ExplainDamage(const std::string& node, const wire::ReplicaSummary& replica) {
+    status_.has_damage = true;
     status_.problems.push_back(
         {fmt::format("the copy on {} of the range {} has a damaged file: {}", node,
                      Describe(replica.route.range.bounds), replica.damage),

@@ -27,6 +27,7 @@ struct NodeStatus {
   bool refuses = false;  // It runs, but with another version or other credentials.
   bool cut_off = false;  // See wire::Report.
   bool draining = false;
+  bool owes_feed_log = false;  // It is draining, and has yet to hand that over.
   size_t ranges = 0;           // That it serves, or holds a replica of.
   size_t links = 0;            // The most memory nodes that one of its lanes writes to.
   std::optional<Rates> rates;  // Of a compute node that has answered twice.
@@ -41,6 +42,8 @@ struct NodeStatus {
   bool full = false;  // Its disk or its pool refuses puts.
   uint64_t debt_bytes = 0;
   uint64_t memtables = 0;  // The most that one of its ranges has unflushed.
+
+  bool drained() const { return up && draining && ranges == 0 && !owes_feed_log; }
 };
 
 struct RangeStatus {
@@ -51,6 +54,12 @@ struct RangeStatus {
   std::vector<std::string> caught_up;
   uint64_t bytes = 0;       // Of one copy.
   uint64_t debt_bytes = 0;  // Of the replica that is furthest behind in merging.
+};
+
+struct BusyRange {
+  Route route;
+  Rates rates;  // Only of writes and reads.
+  wire::HotKeys::Reply hot;
 };
 
 struct Problem {
@@ -68,17 +77,20 @@ struct ClusterStatus {
   bool other_version = false;  // Some do so because they speak another version.
   bool restartable = true;     // Not if etcd is down or refuses, for some node or for all.
   bool shares_zones = false;   // Some range has two copies in one of three zones. See ZoneCheck.
+  bool has_damage = false;     // Some copy has a damaged file.
   std::chrono::system_clock::time_point time = std::chrono::system_clock::now();
   ClusterRecord record;
   std::string planner;
   std::vector<NodeStatus> nodes;    // By name.
   std::vector<RangeStatus> ranges;  // In key order.
   std::vector<Problem> problems;    // Those that stop requests come first.
+  std::string upgrade_step;         // See Upgrade::NextStep().
+  std::vector<BusyRange> busiest;   // A few, the busiest first, once there are rates.
 
   // Whether a node or a zone may be stopped: it is healthy, every node that is not lost is at work,
   // and each could start again.
   bool complete() const {
-    return healthy && restartable && !shares_zones &&
+    return healthy && restartable && !shares_zones && !has_damage &&
            std::ranges::all_of(nodes, [](const NodeStatus& node) {
              return (node.up && !node.cut_off) || node.member.lost;
            });

@@ -12,6 +12,7 @@ json NodeJson(const NodeStatus& node) {
   value.update({{"up", node.up},
                 {"lost", node.member.lost},
                 {"draining", node.draining},
+                {"drained", node.drained()},
                 {"ranges", node.ranges}});
   if (node.member.role == Role::kMemory) {
     value.update({{"pool_bytes_used", node.pool_bytes_used},
@@ -47,6 +48,18 @@ json RangeJson(const RangeStatus& range) {
   return value;
 }
 
+json BusyJson(const BusyRange& range) {
+  json keys = json::array();
+  for (const auto& [key, count] : range.hot.keys) {
+    keys.push_back(
+        {{"key_hex", Hex(key)}, {"share", static_cast<double>(count) / range.hot.sample_count}});
+  }
+  return {{"id", RangeName(range.route.range.id)},
+          {"writes_per_s", range.rates.writes},
+          {"reads_per_s", range.rates.reads},
+          {"hot_keys", keys}};
+}
+
 }  // namespace
 
 std::string FormatJson(const ClusterStatus& status) {
@@ -58,10 +71,14 @@ std::string FormatJson(const ClusterStatus& status) {
                 {"ranges", json::array()},
                 {"problems", json::array()}};
   if (!status.record.id.empty()) {
-    value.update({{"cluster_id", status.record.id}, {"ack", AckName(status.record.ack_disk)}});
+    value.update({{"cluster_id", status.record.id},
+                  {"ack", AckName(status.record.ack_disk)},
+                  {"level", status.record.level}});
   }
   for (const NodeStatus& node : status.nodes) value["nodes"].push_back(NodeJson(node));
   for (const RangeStatus& range : status.ranges) value["ranges"].push_back(RangeJson(range));
+  for (const BusyRange& range : status.busiest) value["busiest"].push_back(BusyJson(range));
+  if (!status.upgrade_step.empty()) value["upgrade_step"] = status.upgrade_step;
   for (const Problem& problem : status.problems) {
     value["problems"].push_back({{"cause", problem.cause}, {"remedy", problem.remedy}});
   }

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "control/admin/feed_handover.h"
 #include "control/etcd/etcd_maintenance.h"
 #include "control/etcd/registry.h"
+#include "control/status/busiest.h"
 
 namespace weir::control {
 namespace {
@@ -25,6 +27,15 @@ std::optional<Rates> RatesBetween(const wire::LaneTotals& before, const wire::La
   const Rates rates{rate(&Totals::writes), rate(&Totals::late_writes),
                     rate(&Totals::refused_writes), rate(&Totals::reads)};
   return fell ? std::nullopt : std::optional(rates);
+}
+
+void AddOwedFeedLogs(Console& console, ClusterStatus& status) {
+  std::optional<FeedLogs> logs;
+  for (NodeStatus& node : status.nodes) {
+    if (node.member.role != Role::kMemory || !node.drained()) continue;
+    if (!logs) logs = ListFeedLogs(console);
+    node.owes_feed_log = logs->CountOwed(node.member.name) > 0;
+  }
 }
 
 }  // namespace
@@ -52,6 +63,7 @@ absl::StatusOr<ClusterStatus> StatusReader::Read() {
     if (status.healthy || status.locked_out || !status.record.formed || count == kSurveyCountMax) {
       if (etcd.ok()) AddNodesWithoutEtcd(status);
       AddEtcdProblem(std::move(etcd), status);
+      AddOwedFeedLogs(console_, status);
       AddRates(status);
       return status;
     }
@@ -106,6 +118,12 @@ void StatusReader::AddRates(ClusterStatus& status) {
     NodeStatus& node = *std::ranges::find(status.nodes, lane.lane_id.node,
                                           [](const NodeStatus& one) { return one.member.name; });
     (node.rates ? *node.rates : node.rates.emplace()) += *rates;
+  }
+  status.busiest = FindBusiest(last_survey_, console_.survey(), elapsed);
+  for (auto& [route, rates, hot] : status.busiest) {
+    const auto reply =
+        console_.Ask(NodeClient::EndpointOf(route.owner), wire::HotKeys{route.range.id});
+    if (reply.ok()) hot = *reply;
   }
   last_survey_ = console_.survey();
   last_surveyed_at_ = console_.surveyed_at();

@@ -44,7 +44,7 @@ TEST_F(StatusTest, Healthy) {
   EXPECT_EQ(Text().find('\xff'), std::string::npos);
 }
 
-TEST_F(StatusTest, CountsTheLinksOfANodesWidestLane) {
+TEST_F(StatusTest, CountsTheLinksOfAllANodesLanes) {
   const auto links = [&](int node) {
     return nlohmann::json::parse(FormatJson(Status()))["nodes"][node]["links"];
   };
@@ -52,6 +52,8 @@ TEST_F(StatusTest, CountsTheLinksOfANodesWidestLane) {
   EXPECT_EQ(links(0), 4);
   EXPECT_EQ(links(1), 0);
   Give(At("z").route.range.bounds.start, {"c0", 1});
+  EXPECT_EQ(links(0), 4);
+  Give(At("z").route.range.bounds.start, {"c1"});
   EXPECT_EQ(links(0), 3);
 }
 
@@ -71,6 +73,17 @@ TEST_F(StatusTest, NamesAComputeNodeThatReachesNoMemoryNode) {
   const ClusterStatus status = Diagnose(state, survey, "/d");
   EXPECT_FALSE(status.complete());
   EXPECT_THAT(FormatText(status), HasSubstr("c1 reaches too few memory nodes"));
+}
+
+TEST_F(StatusTest, NamesRangesWhoseTimeIsAheadOrHeldBack) {
+  Survey survey = TakeSurvey();
+  survey.lanes.front().reply->ranges.at(0).time_lead_ms = 60'000;
+  survey.lanes.front().reply->ranges.at(1).time_lag_ms = 60'000;
+  const ClusterStatus status = Diagnose(state, survey, "/d");
+  EXPECT_EQ(status.problems.size(), 2);
+  EXPECT_THAT(FormatJson(status), HasSubstr("is ahead of the clocks"));
+  EXPECT_THAT(FormatJson(status), HasSubstr("clocks have leapt ahead"));
+  EXPECT_TRUE(status.complete());  // Nodes may still be restarted.
 }
 
 TEST_F(StatusTest, GivesUpNothingForNodesThatOnlyTheRequesterCannotTalkTo) {
@@ -180,7 +193,30 @@ TEST_F(StatusTest, ADamagedFileIsAProblemButHealthy) {
   survey.inventories["m1"].reply->replicas[0].damage = "it is being repaired";
   const ClusterStatus status = Diagnose(state, survey, "/d");
   EXPECT_TRUE(status.healthy);
+  EXPECT_FALSE(status.complete());
   EXPECT_THAT(status.problems[0].cause, HasSubstr("has a damaged file: it is being repaired"));
+}
+
+TEST_F(StatusTest, ACopyThatDiffersIsUnhealthyAndIsBlamedOnlyIfItIsOutvoted) {
+  const auto diagnose = [this](bool outvoted) {
+    Survey survey = TakeSurvey();
+    survey.inventories["m1"].reply->replicas[0].credence = {.disputed = {{"a", "b"}},
+                                                            .outvoted = outvoted};
+    const ClusterStatus status = Diagnose(state, survey, "/d");
+    EXPECT_FALSE(status.healthy);
+    return status.problems.at(0);
+  };
+  EXPECT_THAT(diagnose(true).cause, HasSubstr("the copy on m1 differs from the others"));
+  EXPECT_THAT(diagnose(false).cause, HasSubstr("the one on m1 answers no read"));
+  EXPECT_THAT(diagnose(false).remedy, Not(HasSubstr("folders")));
+}
+
+TEST_F(StatusTest, ANodeWhoseWrongCopiesWereReplacedIsAProblemButHealthy) {
+  Survey survey = TakeSurvey();
+  survey.inventories["m1"].reply->outvoted_count = 2;
+  const ClusterStatus status = Diagnose(state, survey, "/d");
+  EXPECT_TRUE(status.healthy);
+  EXPECT_THAT(status.problems.at(0).cause, HasSubstr("m1 has had wrong rows in 2 of its copies"));
 }
 
 TEST_F(StatusTest, APoolThatIsFullOfRangesIsAProblemButHealthy) {

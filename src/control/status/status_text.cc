@@ -33,6 +33,15 @@ std::string Align(const Table& table) {
   return text + '\n';
 }
 
+// For a table whose last column holds keys, so that a long one is all that is cut.
+std::string AlignAndCut(const Table& table) {
+  std::vector<std::string> lines = absl::StrSplit(Align(table), '\n');
+  for (std::string& line : lines) {
+    if (line.size() > kWidth) line.replace(kWidth - 3, line.size(), "...");
+  }
+  return fmt::format("{}", fmt::join(lines, "\n"));
+}
+
 // A command, which runs from "weir" to the end of its clause, stays whole so that it can be copied.
 std::string Wrap(std::string text, std::string_view words) {
   constexpr std::string_view kBreak = "\n      ";
@@ -117,7 +126,7 @@ std::string StateOf(const NodeStatus& node, const ClusterStatus& status) {
   if (node.refuses) return "NO ACCESS";
   if (!node.up) return node.member.lost ? "lost" : "DOWN";
   if (node.full) return "FULL";
-  if (node.draining) return node.ranges > 0 ? "draining" : "drained";
+  if (node.draining) return node.drained() ? "drained" : "draining";
   return node.member.name == status.planner ? "up, planner" : "up";
 }
 
@@ -197,12 +206,24 @@ std::string RangeTable(std::span<const RangeStatus> ranges, Detail detail) {
          fmt::format("{}", fmt::join(replicas, " ")), FormatSize(range.bytes),
          FormatSize(range.debt_bytes), Printable(route.range.bounds.start)});
   }
-  // The key comes last, so a long one is all that is cut.
-  std::vector<std::string> lines = absl::StrSplit(Align(table), '\n');
-  for (std::string& line : lines) {
-    if (line.size() > kWidth) line.replace(kWidth - 3, line.size(), "...");
+  return AlignAndCut(table);
+}
+
+std::string BusyTable(std::span<const BusyRange> ranges, Detail detail) {
+  if (ranges.empty()) return "";
+  Table table = {{"BUSIEST", "WRITES/S", "READS/S", "RANGE FROM"}};
+  for (const auto& [route, rates, hot] : ranges) {
+    table.push_back({fmt::format("{}/{}", route.owner.node, route.owner.lane),
+                     FormatRate(rates.writes), FormatRate(rates.reads),
+                     Printable(route.range.bounds.start)});
+    for (const auto& [key, count] : hot.keys) {
+      table.push_back({"", "", "",
+                       fmt::format("about {:.0f}% for the key {}",
+                                   100 * Share(count, hot.sample_count), Printable(key))});
+      if (detail == Detail::kSummary) break;
+    }
   }
-  return fmt::format("{}", fmt::join(lines, "\n"));
+  return AlignAndCut(table);
 }
 
 }  // namespace
@@ -213,7 +234,10 @@ std::string FormatText(const ClusterStatus& status, Detail detail) {
   const std::string nodes =
       NodeTable(status, Role::kCompute, detail) + NodeTable(status, Role::kMemory, detail);
   if (status.locked_out) return Verdict(status) + '\n' + problems + nodes;
-  return Headline(status) + Traffic(status) + problems + nodes + RangeTable(status.ranges, detail);
+  const std::string upgrade =
+      status.upgrade_step.empty() ? "" : '\n' + Wrap("Upgrading:", status.upgrade_step);
+  return Headline(status) + Traffic(status) + problems + upgrade + nodes +
+         RangeTable(status.ranges, detail) + BusyTable(status.busiest, detail);
 }
 
 }  // namespace weir::control

@@ -1,14 +1,17 @@
 #include "control/view/closure.h"
 
+#include "protocol/quorum/last_keys.h"
 #include "protocol/quorum/latest_copy.h"
 #include "protocol/quorum/verdict.h"
 
 namespace weir::control {
 namespace {
 
-// A copy shows only what it has applied, so the cluster view knows the replica set better.
+// Copies rank by the ends of their logs, as in a take-over. They show only the identities that they
+// have applied, so those come from the member that has applied most.
 quorum::Evidence Gather(const RangeView& view, const ClusterState& state, const Survey& survey) {
   quorum::Evidence evidence{.replicas = view.route.range.replicas};
+  const wire::ReplicaSummary* furthest = nullptr;
   for (const std::string& node : evidence.replicas) {
     if (state.IsLost(node)) evidence.declared_lost.insert(node);
     const wire::Inventory::Reply* inventory = survey.FindInventory(node);
@@ -18,12 +21,18 @@ quorum::Evidence Gather(const RangeView& view, const ClusterState& state, const 
       evidence.copies[node] = {.forgotten = Has(inventory->forgotten, view.id()),
                                .continuity = inventory->continuity};
     } else if (const wire::ReplicaSummary& copy = *held->second; copy.failure.empty()) {
-      evidence.copies[node] = {.standing = copy.standing,
-                               .continuity = inventory->continuity,
-                               .rank = {copy.applied_epoch, copy.applied},
-                               .replicas = evidence.replicas,
-                               .identities = copy.identities};
+      if (furthest == nullptr || quorum::AppliedRank(copy) > quorum::AppliedRank(*furthest))
+        furthest = &copy;
+      evidence.copies[node] = {
+          .standing = copy.standing,
+          .continuity = inventory->continuity,
+          .rank = {copy.logged_epoch, copy.logged_end},
+          .replicas = evidence.replicas,
+          .swapping = copy.swapping && copy.logged().replicas == evidence.replicas};
     }
+  }
+  if (furthest != nullptr) {
+    for (auto& [node, copy] : evidence.copies) copy.identities = furthest->identities;
   }
   return evidence;
 }
@@ -73,7 +82,7 @@ std::optional<Closure> WhyClosed(const RangeView& view, const ClusterState& stat
                           std::ranges::all_of(view.replicas, [](const auto& copy) {
                             return quorum::IsBeingFounded(*copy.second);
                           }));
-  if (verdict.adoptable() && !ordered) return std::nullopt;
+  if (verdict.adoptable() && !ordered && !view.only_outsider_has_copy) return std::nullopt;
   Closure closure{.absent = verdict.silent,
                   .restarted = verdict.restarted,
                   .elsewhere = NamedElsewhere(view, state, survey),

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "common/base/prefetch.h"
 #include "control/view/closure.h"
 #include "protocol/quorum/last_keys.h"
 #include "protocol/quorum/latest_copy.h"
@@ -10,37 +11,68 @@
 namespace weir::control {
 namespace {
 
-using Views = std::map<RangeId, RangeView>;
-using Copy = decltype(RangeView::replicas)::value_type;
+using Views = std::vector<std::pair<RangeId, RangeView>>;  // In order.
+using Copy = CopiesByNode::Entry;
 
 const Bounds kNoKeys{"-", "-"};
+constexpr ptrdiff_t kPrefetchDistance = 15;
 
 // A replica may know the newest epoch and still lag in its bounds, so the two are merged apart.
-RangeView& Hear(Views& views, const Route& route) {
-  const auto [it, is_new] = views.try_emplace(route.range.id);
-  Route& known = it->second.route;
+void Hear(std::optional<Route>& heard, const Route& route) {
+  if (!heard) heard = route;
+  Route& known = *heard;
+  const bool is_later =
+      route.epoch > known.epoch || (route.epoch == known.epoch && known.owner.node.empty());
+  if (!is_later && route.range.joined == known.range.joined &&
+      route.range.bounds == known.range.bounds) {
+    return;
+  }
   const Epoch joined = std::max(known.range.joined, route.range.joined);
   Bounds bounds = route.range.joined == joined ? route.range.bounds : known.range.bounds;
-  if (!is_new && known.range.joined == joined) bounds = bounds.Intersect(known.range.bounds);
-  const bool names_owner = route.epoch == known.epoch && known.owner.node.empty();
-  if (is_new || route.epoch > known.epoch || names_owner) known = route;
+  if (known.range.joined == joined) bounds = bounds.Intersect(known.range.bounds);
+  if (is_later) known = route;
   known.range.bounds = std::move(bounds);
   known.range.joined = joined;
-  return it->second;
 }
 
-template <class Visit>
-void ForEachOwned(const Survey& survey, Visit visit) {
+// One word on a range: a route in etcd, a node's copy, or a lane's claim.
+struct Mention {
+  RangeId range;
+  const Route* route;
+  const std::string* node = nullptr;
+  const wire::ReplicaSummary* copy = nullptr;
+  const LaneId* lane_id = nullptr;
+  const wire::OwnedRange* owned = nullptr;
+};
+
+// By range, so that each view is drawn at once, while its sources are in the cache.
+std::vector<Mention> ListMentions(const std::optional<Route>& first, const ClusterState& state,
+                                  const Survey& survey) {
+  std::vector<Mention> mentions;
+  mentions.reserve((kReplicaCount + 2) * (state.routes.size() + 1));
+  if (first) mentions.push_back({first->range.id, &*first});
+  for (const auto& [id, route] : state.routes) mentions.push_back({route.range.id, &route});
+  for (const auto& [node, inventory] : survey.inventories) {
+    if (!inventory.reply) continue;
+    for (const wire::ReplicaSummary& copy : inventory.reply->replicas) {
+      mentions.push_back({copy.route.range.id, &copy.route, &node, &copy});
+    }
+  }
   for (const LaneAnswer& lane : survey.lanes) {
     if (!lane.reply) continue;
-    for (const wire::OwnedRange& owned : lane.reply->ranges) visit(lane.lane_id, owned);
+    for (const wire::OwnedRange& owned : lane.reply->ranges) {
+      mentions.push_back(
+          {owned.route.range.id, &owned.route, nullptr, nullptr, &lane.lane_id, &owned});
+    }
   }
+  std::ranges::stable_sort(mentions, {}, &Mention::range);
+  return mentions;
 }
 
 bool MayHaveCopy(const std::vector<std::string>& nodes, const RangeView& view,
                  const ClusterState& state, const Survey& survey) {
   return std::ranges::any_of(nodes, [&](const std::string& node) {
-    return survey.FindInventory(node) ? view.replicas.contains(node) : !state.IsLost(node);
+    return view.replicas.contains(node) || (!survey.FindInventory(node) && !state.IsLost(node));
   });
 }
 
@@ -60,45 +92,72 @@ void SettleReplicaSet(const ClusterState& state, const Survey& survey, RangeView
 void AddLastCopy(const ClusterState& state, const Survey& survey, RangeView& view) {
   std::vector<std::string>& members = view.route.range.replicas;
   if (view.confirmed || view.replicas.empty() || MayHaveCopy(members, view, state, survey)) return;
+  const auto may_split_it_off = [&start = view.bounds().start](const wire::ReplicaSummary& copy) {
+    const Bounds& bounds = copy.route.range.bounds;
+    return copy.standing != wire::Standing::kForgetful && bounds.start < start &&
+           bounds.Contains(start);
+  };
+  view.only_outsider_has_copy = std::ranges::none_of(members, [&](const std::string& node) {
+    const wire::Inventory::Reply* inventory = survey.FindInventory(node);
+    return inventory != nullptr && std::ranges::any_of(inventory->replicas, may_split_it_off);
+  });
   members.push_back(std::ranges::find(view.replicas, view.BestCopy(), &Copy::second)->first);
 }
 
 void FindKeptCopies(const Survey& survey, RangeView& view) {
+  if (view.replicas.empty()) return;
+  const std::string& end = view.BestCopy()->route.range.bounds.end;
   for (const auto& [node, copy] : view.replicas) {
-    const std::string& end = view.BestCopy()->route.range.bounds.end;
     if (const auto keys = FindLastKeys(*copy, end, survey)) view.kept[node] = *keys;
   }
 }
 
-Views Gather(const ClusterState& state, const Survey& survey) {
-  Views views;
-  if (state.record && state.record->first_range) Hear(views, {*state.record->first_range});
-  for (const auto& [id, route] : state.routes) Hear(views, route);
-  for (const auto& [node, inventory] : survey.inventories) {
-    if (!inventory.reply) continue;
-    for (const wire::ReplicaSummary& replica : inventory.reply->replicas) {
-      Hear(views, replica.route).replicas[node] = &replica;
-    }
-  }
-  ForEachOwned(survey, [&](const LaneId& lane_id, const wire::OwnedRange& owned) {
-    if (owned.serving) {
-      Hear(views, owned.route);
+void Fill(RangeView& view, std::span<const Mention> mentions, const ClusterState& state,
+          const Survey& survey) {
+  std::optional<Route> heard;
+  for (const Mention& mention : mentions) {
+    if (mention.copy != nullptr) view.replicas.Set(*mention.node, mention.copy);
+    if (mention.owned == nullptr || mention.owned->serving) {
+      Hear(heard, *mention.route);
     } else {
       // The epoch that a lane is trying for may never have reached a replica.
-      Hear(views, {owned.route.range}).takers.push_back(lane_id);
+      Hear(heard, {mention.route->range});
+      view.takers.push_back(*mention.lane_id);
     }
-  });
-  for (auto& [id, view] : views) SettleReplicaSet(state, survey, view);
-  ForEachOwned(survey, [&](const LaneId& lane_id, const wire::OwnedRange& owned) {
-    RangeView& view = views.at(owned.route.range.id);
+  }
+  view.route = *std::move(heard);
+  for (const Mention& mention : mentions) {
+    const wire::OwnedRange* owned = mention.owned;
     // An owner may be fenced, and not yet aware of it.
-    if (!owned.serving || owned.route.epoch < view.route.epoch) return;
-    view.served = &owned;
-    view.confirmed = survey.confirmed.contains({view.id(), owned.route.epoch});
-    view.route = {owned.route.range, owned.route.epoch, lane_id};
-  });
-  for (auto& [id, view] : views) AddLastCopy(state, survey, view);
-  for (auto& [id, view] : views) FindKeptCopies(survey, view);
+    if (owned == nullptr || !owned->serving || owned->route.epoch < view.route.epoch) continue;
+    view.served = owned;
+    view.confirmed = survey.confirmed.contains({view.id(), owned->route.epoch});
+    view.route.range = owned->route.range;
+    view.route.owner = *mention.lane_id;
+  }
+  if (view.served == nullptr) SettleReplicaSet(state, survey, view);
+  AddLastCopy(state, survey, view);
+  FindKeptCopies(survey, view);
+}
+
+Views Gather(const ClusterState& state, const Survey& survey) {
+  std::optional<Route> first;
+  if (state.record && state.record->first_range) first = Route{*state.record->first_range};
+  const std::vector<Mention> mentions = ListMentions(first, state, survey);
+  Views views;
+  views.reserve(state.routes.size());
+  auto prefetched = mentions.begin();
+  for (auto begin = mentions.begin(); begin != mentions.end();) {
+    for (; prefetched != mentions.end() && prefetched - begin < kPrefetchDistance; ++prefetched) {
+      Prefetch(prefetched->route, prefetched->copy ? sizeof(wire::ReplicaSummary) : sizeof(Route));
+    }
+    const auto end = std::find_if(begin, mentions.end(),
+                                  [&](const Mention& next) { return next.range != begin->range; });
+    auto& [id, view] = views.emplace_back();
+    id = begin->range;
+    Fill(view, {begin, end}, state, survey);
+    begin = end;
+  }
   return views;
 }
 
@@ -112,6 +171,19 @@ const Copy* LargestCopy(const RangeView& view) {
     }
   }
   return largest;
+}
+
+// Once nothing changes the view any more.
+void NoteIfPlain(RangeView& view) {
+  const auto is_plain = [&](const Copy& copy) {
+    return Has(view.served->caught_up, copy.first) && view.HasMember(copy.first) &&
+           copy.second->standing == wire::Standing::kVoter && copy.second->failure.empty() &&
+           copy.second->route.range.bounds == view.bounds();
+  };
+  if (view.IsWhole() && view.replicas.size() == kReplicaCount &&
+      std::ranges::all_of(view.replicas, is_plain)) {
+    view.bytes_if_plain = view.bytes();
+  }
 }
 
 bool HasAppliedJoin(const RangeView& lower, const RangeView& upper) {
@@ -277,6 +349,7 @@ const wire::ReplicaSummary* RangeView::BestCopy() const {
 
 std::vector<std::string> RangeView::CaughtUp() const {
   if (served == nullptr) return {};
+  if (bytes_if_plain) return served->caught_up;
   std::vector<std::string> nodes = served->caught_up;
   std::erase_if(nodes, [&](const std::string& node) {
     const auto copy = replicas.find(node);
@@ -297,6 +370,7 @@ std::string RangeView::LargestReplica() const {
 }
 
 uint64_t RangeView::bytes() const {
+  if (bytes_if_plain) return *bytes_if_plain;
   const Copy* largest = LargestCopy(*this);
   return largest == nullptr ? 0 : largest->second->bytes;
 }
@@ -312,17 +386,21 @@ ClusterView ClusterView::Draw(const ClusterState& state, const Survey& survey) {
         view.replicas.empty() && view.served == nullptr && !first && !state.routes.contains(id);
     if (IsHollow(view, state, survey)) YieldToCopies(view, views, cluster_view.obsolete);
   }
-  std::vector<RangeView> sorted;
+  std::vector<RangeView*> sorted;
   for (auto& [id, view] : views) {
-    if (!view.bounds().empty()) sorted.push_back(std::move(view));
+    if (!view.bounds().empty()) sorted.push_back(&view);
   }
-  std::ranges::sort(sorted, [](const RangeView& a, const RangeView& b) {
+  std::ranges::sort(sorted, [](const RangeView* first, const RangeView* second) {
+    const RangeView& a = *first;
+    const RangeView& b = *second;
     return std::tie(a.bounds().start, b.route.range.joined, a.tentative, b.route.epoch,
                     a.route.range.id) < std::tie(b.bounds().start, a.route.range.joined,
                                                  b.tentative, a.route.epoch, b.route.range.id);
   });
 
-  for (RangeView& view : sorted) {
+  cluster_view.ranges.reserve(sorted.size());
+  for (RangeView* next : sorted) {
+    RangeView& view = *next;
     const std::string& start = view.bounds().start;
     if (!cluster_view.ranges.empty() &&
         (WasSplitOffAgain(cluster_view.ranges.back(), view) ||
@@ -347,8 +425,10 @@ ClusterView ClusterView::Draw(const ClusterState& state, const Survey& survey) {
       lower.route.range.bounds.end = start;
     }
     LookBelow(view, cluster_view.ranges, state, survey);
+    if (!cluster_view.ranges.empty()) NoteIfPlain(cluster_view.ranges.back());
     cluster_view.ranges.push_back(std::move(view));
   }
+  if (!cluster_view.ranges.empty()) NoteIfPlain(cluster_view.ranges.back());
   if (cluster_view.ranges.empty()) {
     cluster_view.gaps.emplace_back();
   } else if (const std::string& end = cluster_view.ranges.back().bounds().end; !end.empty()) {

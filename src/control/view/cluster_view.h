@@ -2,7 +2,9 @@
 
 #include "common/base/lists.h"
 #include "control/etcd/records.h"
+#include "control/view/copies_by_node.h"
 #include "control/view/survey.h"
+#include "protocol/topology/votes.h"
 
 namespace weir::control {
 
@@ -23,10 +25,16 @@ struct RangeView {
   bool may_be_joined = false;
   // Once a range below has an owner, members that lack this one may yet make it, or it may be gone.
   bool awaits_lower = false;
+  // No member has a copy or can still make one. The last in `route` is another node, which has.
+  bool only_outsider_has_copy = false;
   // By memory node, whether that is a member or not.
-  std::map<std::string, const wire::ReplicaSummary*> replicas;
+  CopiesByNode replicas;
   // Those of them that are neither filled nor freed for now, with their first quorum::LastKeys.
   std::map<std::string, Bounds> kept;
+  // Set for nearly all ranges, so that nobody need look at their copies: it is served, and has
+  // three members, all caught up and with its very bounds, and no other copy. This is then its
+  // bytes().
+  std::optional<uint64_t> bytes_if_plain;
 
   RangeId id() const { return route.range.id; }
   const Bounds& bounds() const { return route.range.bounds; }
@@ -35,6 +43,10 @@ struct RangeView {
   bool HasCopy() const;
   // The one whose log a take-over would prefer; null if none answers.
   const wire::ReplicaSummary* BestCopy() const;
+  Votes votes() const {
+    const bool four = route.range.replicas.size() == Votes::kSwapSize;
+    return {route.range.replicas, four && BestCopy() != nullptr && BestCopy()->swapping};
+  }
   // The members that vote, by their own word and their owner's. Needs inventories.
   std::vector<std::string> CaughtUp() const;
   // Whether by its owner's word it has just the usual number of replicas, all caught up.
@@ -44,9 +56,7 @@ struct RangeView {
            served->caught_up.size() == kReplicaCount;
   }
   // Whether it is served, and can commit.
-  bool HasQuorum() const {
-    return confirmed || CaughtUp().size() > route.range.replicas.size() / 2;
-  }
+  bool HasQuorum() const { return bytes_if_plain || confirmed || votes().IsQuorum(CaughtUp()); }
   // Whether it cannot, and may be waiting for a member whose copy is kept.
   bool IsHeldUp() const;
   // The memory node with the largest copy among the voters that have these very bounds; or empty.

@@ -7,9 +7,9 @@
 
 namespace weir::control {
 
-// How many of one lane's ranges each memory node holds, by a number that the user gives the node.
-// A lane sends one batch a turn to each node that holds any, so the fewer those are, the larger its
-// batches.
+// How many of one compute node's ranges each memory node holds, by a number that the user gives the
+// node. It sends one packet a turn to each node that holds any, so the fewer those are, the larger
+// its packets.
 class Links {
  public:
   // No owner or copy moves for the sake of fewer.

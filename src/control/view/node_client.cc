@@ -1,6 +1,8 @@
 #include "control/view/node_client.h"
 
+#include "common/base/lists.h"
 #include "common/io/security/handshake.h"
+#include "protocol/topology/votes.h"
 
 namespace weir::control {
 
@@ -29,11 +31,11 @@ void NodeClient::Ask(const io::Endpoint& endpoint, const std::shared_ptr<Round>&
   const bool awaited = !peer.silent;
   if (awaited) ++round->awaited;
   const Instant deadline = loop_.now() + kSurveyTimeout;
-  auto on_result = [this, &peer, &answer, round, awaited, deadline](const auto& result) {
+  auto on_result = [this, &peer, &answer, round, awaited, deadline](auto& result) {
     peer.silent = !result.ok() && loop_.now() >= deadline;
     if (round->awaited == 0) return;
     if (result.ok()) {
-      answer.reply = result.reply;
+      answer.reply = std::move(result.reply);
       answer.delay = loop_.now() - (deadline - kSurveyTimeout);
     } else {
       answer.trouble = result.detail;
@@ -69,13 +71,16 @@ void NodeClient::TakeSurvey(const ClusterState& state, bool with_inventories,
 
 void NodeClient::ConfirmOwners(Survey survey, absl::AnyInvocable<void(Survey)> done) {
   const auto round = std::make_shared<Round>(Round{std::move(survey), 1, std::move(done)});
-  const auto answered = [&](const auto& node) { return round->survey.FindInventory(node); };
   for (const LaneAnswer& lane : round->survey.lanes) {
     if (!lane.reply) continue;
     for (const wire::OwnedRange& owned : lane.reply->ranges) {
-      const size_t half = owned.route.range.replicas.size() / 2;
-      const size_t answered_count = std::ranges::count_if(owned.caught_up, answered);
-      if (!owned.serving || owned.caught_up.size() <= half || answered_count > half) continue;
+      const Votes votes = Votes::Presumed(owned.route.range.replicas);
+      const auto answered = [&](const std::string& node) {
+        return Has(owned.caught_up, node) && round->survey.FindInventory(node) != nullptr;
+      };
+      if (!owned.serving || !votes.IsQuorum(owned.caught_up) || votes.QuorumPasses(answered)) {
+        continue;
+      }
       ++round->awaited;
       const auto on_result = [round](const rpc::Result<Route>& result) {
         if (result.ok()) round->survey.confirmed.emplace(result.reply.range.id, result.reply.epoch);

@@ -34,8 +34,9 @@ class NodeClient {
     rpc::Caller& caller = PeerAt(endpoint).caller;
     auto timer = std::make_unique<io::Timer>(loop_, [&caller] { caller.Reset(); });
     timer->After(timeout);
-    caller.Call(request, [timer = std::move(timer),
-                          done = std::move(done)](const auto& result) mutable { done(result); });
+    caller.Call(request, [timer = std::move(timer), done = std::move(done)](auto& result) mutable {
+      done(result);
+    });
   }
 
   // Asks every lane for its report, and every memory node for its inventory if told to. It does not

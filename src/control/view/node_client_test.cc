@@ -17,7 +17,7 @@ TEST(NodeClient, ASilentNodeDelaysOneSurveyOnly) {
   server.Handle<wire::Report>(
       [&](rpc::ReplyTo to, auto) { server.Reply(to, wire::Report::Reply{}); });
   rpc::Server memory;
-  memory.Handle<wire::Inventory>([&](rpc::ReplyTo to, auto) {
+  memory.Handle<wire::Inventory>([&](rpc::ReplyTo to, const auto&) {
     frozen ? unanswered.push_back(to) : memory.Reply(to, wire::Inventory::Reply{});
   });
   const auto choose = [&](const auto& guest) {

@@ -14,7 +14,7 @@ constexpr double kFillMaxUnderWay = 0.92;
 constexpr double kSetUpBytes = kMiB;
 
 const wire::ReplicaSummary* CopyOn(const RangeView& view, std::string_view node) {
-  const auto copy = view.replicas.find(std::string(node));
+  const auto copy = view.replicas.find(node);
   return copy == view.replicas.end() ? nullptr : copy->second;
 }
 
@@ -133,7 +133,8 @@ void Placement::Bear(Node& node, const RangeView& view, int sign) {
   const RelativeLoad relative_load = RelativeLoadOf(view);
   node.relative_load.bytes += sign * relative_load.bytes;
   node.relative_load.load += sign * relative_load.load;
-  links_[LaneOf(view)].Add(node.number, sign);
+  links_[view.route.owner.node].Add(node.number, sign);
+  lane_links_[LaneOf(view)].Add(node.number, sign);
 }
 
 bool Placement::HasRoom(const Node& node, const RangeView& view) const {
@@ -146,8 +147,7 @@ bool Placement::HasRoom(const Node& node, const RangeView& view) const {
   if (held == nullptr && node.count >= node.count_max) return false;
   const uint64_t bytes = view.bytes();
   if (held != nullptr && held->bytes >= bytes) return true;
-  if (view.served == nullptr ||
-      view.served->caught_up.size() <= view.route.range.replicas.size() / 2) {
+  if (view.served == nullptr || !view.votes().IsQuorum(view.served->caught_up)) {
     return node.room_to_limit >= Missing(bytes, held);
   }
   return node.room - Cost(node, bytes, held) >= (1 - kFillMax) * node.capacity;
@@ -176,7 +176,7 @@ std::string Placement::Choose(const RangeView& view, const std::vector<std::stri
     if (state_.members.contains(node)) zones.insert(state_.members.at(node).zone);
   }
   const RelativeLoad relative_load = RelativeLoadOf(view);
-  const Links& links = LinksOf(view);
+  const Links& links = LaneLinksOf(view);
   const uint64_t bytes = view.bytes();
   // A node takes copies at a fixed rate, so a repair is over soonest if all nodes share it.
   const bool is_short = view.CaughtUp().size() < kReplicaCount;

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
 
 #include "control/view/cluster_view.h"
 #include "control/view/links.h"
@@ -58,7 +59,9 @@ class Placement {
   // Counts a range on its members. Without this, choices go by room alone.
   void Weigh(const RangeView& view, const RelativeLoad& relative_load);
   RelativeLoad RelativeLoadOf(const RangeView& view) const;
-  const Links& LinksOf(const RangeView& view) { return links_[LaneOf(view)]; }
+  // Of its owner's node, and of that lane alone.
+  const Links& LinksOf(const RangeView& view) { return links_[view.route.owner.node]; }
+  const Links& LaneLinksOf(const RangeView& view) { return lane_links_[LaneOf(view)]; }
 
   // Whether the node can take a copy of the range, and keep the room that writes need. Only a range
   // without a quorum may use that up.
@@ -100,7 +103,8 @@ class Placement {
   absl::flat_hash_map<std::string_view, size_t> indexes_;
   absl::flat_hash_set<std::pair<RangeId, size_t>> expected_;  // With the nodes' numbers.
   absl::flat_hash_map<RangeId, RelativeLoad> relative_loads_;
-  std::map<Lane, Links> links_;
+  absl::node_hash_map<std::string_view, Links> links_;
+  absl::node_hash_map<Lane, Links> lane_links_;
 };
 
 }  // namespace weir::control

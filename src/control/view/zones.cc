@@ -26,6 +26,14 @@ std::map<std::string, std::vector<std::string>> FindDownZones(const ClusterState
     };
     if (std::ranges::any_of(cluster_view.ranges, counts_on_it)) zones[member.zone].push_back(name);
   }
+  // An etcd that has lost its data knows no zone of the nodes that were away then.
+  std::set<std::string> unlisted;
+  for (const RangeView& view : cluster_view.ranges) {
+    for (const std::string& name : view.route.range.replicas) {
+      if (!state.members.contains(name)) unlisted.insert(name);
+    }
+  }
+  zones[""].assign(unlisted.begin(), unlisted.end());
   std::erase_if(zones, [&](const auto& entry) {
     const auto& [zone, away] = entry;
     const size_t up_count = std::ranges::count(placement.nodes(), zone, &Placement::Node::zone);

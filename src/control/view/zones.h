@@ -12,7 +12,8 @@ size_t CountInZoneOf(const std::string& node, const std::vector<std::string>& no
 
 // The memory nodes that hold copies and are out of service, by zone, for each zone that is down:
 // most of its nodes are such, and at least two. Their copies are replaced only if an operator says
-// so. That would copy much of the store out, and back again when the zone returns.
+// so. That would copy much of the store out, and back again when the zone returns. Nodes that
+// etcd does not list count as one zone, without a name.
 std::map<std::string, std::vector<std::string>> FindDownZones(const ClusterState& state,
                                                               const Placement& placement,
                                                               const ClusterView& cluster_view);

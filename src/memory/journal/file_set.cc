@@ -1,11 +1,14 @@
 #include "memory/journal/file_set.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <bit>
 #include <utility>
 
 #include "common/base/check.h"
 #include "common/base/counter.h"
+#include "common/io/disk/discard.h"
 #include "common/io/disk/file_error.h"
 #include "memory/journal/format.h"
 
@@ -16,6 +19,9 @@ namespace {
 constexpr uint64_t kFirstFileSize = kMiB;
 constexpr uint64_t kFileSizeGrowth = 4;
 constexpr uint64_t kFilesPerRoom = 8;
+constexpr size_t kBusySpareCountMax = 3;
+// While busy, it frees a byte of what is set aside for this many that it writes.
+constexpr uint64_t kWrittenPerFreed = 2;
 // A name that the next start removes.
 constexpr char kDroppedFile[] = ".journal-dropped.tmp";
 
@@ -31,7 +37,7 @@ absl::Status UnlessMissing(const absl::Status& status) {
 
 FileSet::FileSet(io::Disk& disk, io::Executor& background, const Journal::Options& options,
                  Recovered recovered)
-    : disk_(disk),
+    : disk_(disk, "journal-"),
       background_(background),
       file_size_max_(io::RoundUpToSector(options.file_size)),
       spare_count_max_(options.spare_count_max),
@@ -88,21 +94,59 @@ void FileSet::Close(const ClosedFile& file) {
   const Lock lock(mutex_);
   closed_.push_back(file);
   taken_.reset();
-  if (const std::optional<Offset> start = std::exchange(last_closed_end_, file.end)) {
+  const std::optional<Offset> start = std::exchange(last_closed_end_, file.end);
+  if (start && file.number > last_erased_) {
     expansion_ =
         std::max(static_cast<double>(file.size) / static_cast<double>(file.end - *start), 1.0);
   }
 }
 
-absl::Status FileSet::CheckTaken() {
+absl::Status FileSet::DeletedError(uint64_t number) {
+  return absl::NotFoundError(FileName(number) + " was deleted while it was being written");
+}
+
+// What fails here for another reason is tried again by the next call.
+absl::Status FileSet::CheckFiles() {
+  const Lock numbering(numbering_mutex_);  // No file joins or leaves the set meanwhile.
+  const absl::StatusOr<std::vector<std::string>> names = disk_.List();
+  if (!names.ok()) return absl::OkStatus();
+  const auto is_gone = [&](const std::string& name) {
+    return !std::ranges::binary_search(*names, name);
+  };
   Lock lock(mutex_);
-  const std::optional<uint64_t> taken = taken_;
+  if (taken_ && is_gone(FileName(*taken_))) return DeletedError(*taken_);
+  Offset deleted_below = 0;
+  for (const ClosedFile& file : closed_) {
+    if (is_gone(FileName(file.number))) deleted_below = file.end;
+  }
+  std::vector<std::pair<uint64_t, uint64_t>> spares;
+  for (const SpareFile& spare : spares_) {
+    if (is_gone(FileName(spare.number))) spares.emplace_back(spare.number, spare.size);
+  }
   lock.unlock();
-  if (!taken || !absl::IsNotFound(disk_.Open(FileName(*taken)).status())) return absl::OkStatus();
-  lock.lock();
-  // Otherwise it may have been retired meanwhile.
-  if (taken_ != taken) return absl::OkStatus();
-  return absl::NotFoundError(FileName(*taken) + " was deleted while it was being written");
+  if (deleted_below_.exchange(deleted_below) < deleted_below) {
+    spdlog::error("a file of the journal was deleted: the node saves what it held");
+  }
+  for (const auto& [number, size] : spares) {
+    if (!RemakeSpare(number, size).ok()) disk_.Remove(FileName(number)).IgnoreError();
+  }
+  if (is_gone(kExtentFile) || is_gone(kExtentCopyFile)) {
+    SaveExtent(extent_.start, extent_.last_file).IgnoreError();
+  }
+  return absl::OkStatus();
+}
+
+// If the writer takes the deleted one meanwhile, it finds that out when it syncs.
+absl::Status FileSet::RemakeSpare(uint64_t number, uint64_t size) {
+  auto file = disk_.Create(FileName(number));
+  WEIR_TRY(file.status());
+  WEIR_TRY((*file)->Allocate(size));
+  WEIR_TRY((*file)->Sync());
+  WEIR_TRY(disk_.Sync());
+  const Lock lock(mutex_);
+  const auto spare = std::ranges::find(spares_, number, &SpareFile::number);
+  if (spare != spares_.end()) spare->file.swap(*file);
+  return absl::OkStatus();
 }
 
 absl::Status FileSet::Committed(Offset end) {
@@ -117,6 +161,23 @@ void FileSet::Trim(Offset offset) {
   Lock lock(mutex_);
   trimmed_ = std::max(trimmed_, offset);
   TendSoon(std::move(lock));
+}
+
+void FileSet::BeginErasure() {
+  Lock lock(mutex_);
+  erasure_ = Erasure::kWanted;
+  TendSoon(std::move(lock));
+}
+
+std::optional<Offset> FileSet::ErasureNeeds() {
+  const Lock lock(mutex_);
+  if (erasure_ == Erasure::kNone) return std::nullopt;
+  Offset end = 0;
+  if (erasure_ == Erasure::kWanted || taken_ <= last_erased_.load()) return end;
+  for (const ClosedFile& file : closed_) {
+    if (file.number <= last_erased_) end = file.end;
+  }
+  return end;
 }
 
 void FileSet::SetNote(std::string note) {
@@ -148,7 +209,9 @@ Offset FileSet::durable_end() {
 }
 
 void FileSet::TendSoon(Lock lock) {
-  if (tending_ || starved_ || !failure_.ok() || !(wants_spare_ || CanRetire() || HasExcess()))
+  if (tending_ || starved_ || !failure_.ok()) return;
+  if (!wants_spare_ && !CanRetire() && !HasExcess() && !ShouldFreeSetAside() &&
+      erasure_ != Erasure::kWanted)
     return;
   tending_ = true;
   lock.unlock();
@@ -164,14 +227,33 @@ void FileSet::TendSoon(Lock lock) {
 
 absl::Status FileSet::Tend() {
   Lock lock(mutex_);
+  // Here, since no file is then on its way to a higher number.
+  if (erasure_ == Erasure::kWanted) {
+    lock.unlock();
+    const Lock numbering(numbering_mutex_);
+    lock.lock();
+    last_erased_ = extent_.last_file;
+    erasure_ = Erasure::kBegun;
+  }
   while (CanRetire()) {
     const ClosedFile oldest = closed_.front();
     // A removal takes long, and the writer may need a file before it ends.
-    if (wants_spare_ && !Suits(oldest.size)) break;
+    if (wants_spare_ && !MayRecycle(oldest)) break;
     lock.unlock();
     WEIR_TRY(Retire(oldest));
     lock.lock();
   }
+  if (!wants_spare_ && ShouldFreeSetAside()) {
+    freed_at_ = durable_end_;
+    lock.unlock();
+    WEIR_TRY(UnlessMissing(disk_.FreeSome(io::kDiscardSize)));
+    // For an erasure's sake.
+    if (disk_.spare_bytes() == 0) WEIR_TRY(disk_.Sync());
+    lock.lock();
+  }
+  const uint64_t first = closed_.empty() ? taken_.value_or(0) : closed_.front().number;
+  if (erasure_ == Erasure::kBegun && first > last_erased_ && disk_.spare_bytes() == 0)
+    erasure_ = Erasure::kNone;
   if (HasExcess() && !CanRetire()) {
     lock.unlock();
     return DropSpare();
@@ -200,12 +282,14 @@ absl::Status FileSet::Retire(const ClosedFile& oldest) {
   auto file = disk_.Open(name);
   const absl::StatusOr<uint64_t> size = file.ok() ? (*file)->Size() : file.status();
   // A file that was lost or cut short since it was written is no longer missed.
-  const size_t wanted =
-      std::min(spare_count_max_, bytes_ > BytesMax() ? SpareCountMin() : SIZE_MAX);
-  if (size.value_or(0) != oldest.size || !Suits(oldest.size) || SpareCount() >= wanted) {
+  const bool reusable = size.value_or(0) == oldest.size && MayRecycle(oldest);
+  const size_t wanted = busy_bytes_ > 0  ? kBusySpareCountMax
+                        : bytes_ > room_ ? SpareCountMin()
+                                         : SIZE_MAX;
+  if (!reusable || SpareCount() >= std::min(spare_count_max_, wanted)) {
     numbering.unlock();
     bytes_ -= oldest.size;
-    return UnlessMissing(disk_.RemoveLarge(name));
+    return RemoveOrSetAside(name);
   }
   const absl::Status renamed = disk_.Rename(name, FileName(extent_.last_file + 1));
   if (!renamed.ok()) {
@@ -237,7 +321,12 @@ absl::Status FileSet::DropSpare() {
   bytes_ -= spare.size;
   WEIR_TRY(UnlessMissing(disk_.Rename(FileName(spare.number), kDroppedFile)));
   numbering.unlock();
-  return UnlessMissing(disk_.RemoveLarge(kDroppedFile));
+  return RemoveOrSetAside(kDroppedFile);
+}
+
+absl::Status FileSet::RemoveOrSetAside(const std::string& name) {
+  disk_.SetKeeping(busy_bytes_ > 0 && !erasing());
+  return UnlessMissing(disk_.RemoveLarge(name));
 }
 
 // A failure leaves the number unused, so the next attempt replaces whatever this one left.
@@ -246,7 +335,9 @@ absl::Status FileSet::EnsureSpares(size_t count) {
   if (SpareCount() >= count) return absl::OkStatus();
   const std::string name = FileName(extent_.last_file + 1);
   const uint64_t size = std::min(next_size_, FileSize());
-  auto file = disk_.Create(name);
+  const uint64_t set_aside = disk_.spare_bytes();
+  auto file = erasing() ? disk_.Create(name) : disk_.Reuse(name, size);
+  const bool reused = disk_.spare_bytes() < set_aside;
   WEIR_TRY(file.status());
   absl::Status status = (*file)->Allocate(size);
   if (status.ok()) status = (*file)->Sync();
@@ -257,7 +348,7 @@ absl::Status FileSet::EnsureSpares(size_t count) {
     next_size_ = kFirstFileSize;
   }
   WEIR_TRY(status);
-  created_files.Add();
+  (reused ? recycled_files : created_files).Add();
   bytes_ += size;
   next_size_ = size * kFileSizeGrowth;
   return absl::OkStatus();
@@ -274,9 +365,14 @@ absl::Status FileSet::AddSpare(SpareFile spare) {
 absl::Status FileSet::SaveExtent(Offset start, uint64_t last_file) {
   const Extent next{
       .start = start, .durable_end = durable_end(), .last_file = last_file, .note = note()};
-  WEIR_TRY(SaveExtentFiles(disk_, next));
+  WEIR_TRY(UpdateExtentFiles(disk_, next));
   extent_ = next;
   return absl::OkStatus();
+}
+
+bool FileSet::erasing() {
+  const Lock lock(mutex_);
+  return erasure_ != Erasure::kNone;
 }
 
 size_t FileSet::SpareCount() {
@@ -298,7 +394,15 @@ size_t FileSet::SpareCountMin() const { return busy_bytes_ > 0 ? 2 : 1; }
 bool FileSet::HasExcess() const {
   if (spares_.empty()) return false;
   return spares_.back().size > 4 * FileSize() ||
+         (busy_bytes_ > 0 && spares_.size() > kBusySpareCountMax) ||
          (spares_.size() > SpareCountMin() && bytes_ - bytes_ / 8 > BytesMax());
+}
+
+bool FileSet::ShouldFreeSetAside() const {
+  if (disk_.spare_bytes() == 0) return false;
+  return busy_bytes_ == 0 || erasure_ != Erasure::kNone ||
+         (bytes() - bytes() / 8 > BytesMax() &&
+          durable_end_ >= freed_at_ + kWrittenPerFreed * std::min(io::kDiscardSize, FileSize()));
 }
 
 // The file with the last durable entry stays, so that offsets go on from there after a restart.

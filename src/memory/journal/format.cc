@@ -34,6 +34,17 @@ absl::Status SaveExtentFiles(io::Disk& disk, const Extent& extent) {
   return disk.Sync();
 }
 
+// A crash may tear the copy that is being written, so the other must be sound.
+absl::Status UpdateExtentFiles(io::Disk& disk, const Extent& extent) {
+  if (!io::LoadSmallFile(disk, kExtentFile).ok() ||
+      !io::LoadSmallFile(disk, kExtentCopyFile).ok()) {
+    return SaveExtentFiles(disk, extent);
+  }
+  const std::string contents = Encoded(extent);
+  WEIR_TRY(io::OverwriteSmallFile(disk, kExtentCopyFile, contents));
+  return io::OverwriteSmallFile(disk, kExtentFile, contents);
+}
+
 uint64_t FrameStamp(uint64_t file_number, uint64_t position) {
   return Hash(BytesOf(position), file_number);
 }

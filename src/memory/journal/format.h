@@ -45,6 +45,9 @@ inline const std::string kExtentCopyFile = "extent-copy";
 
 // Saves both copies. After a shortage, the extent is the earlier one.
 absl::Status SaveExtentFiles(io::Disk& disk, const Extent& extent);
+// The same at a fraction of the cost, as it makes and frees no file unless a copy is lost. The
+// copies' names must be durable.
+absl::Status UpdateExtentFiles(io::Disk& disk, const Extent& extent);
 
 // How far an entry moves the offset. It is never less than the entry takes in a frame.
 inline size_t SpanOf(const Entry& entry) { return entry.bytes.size() + 16; }

@@ -57,6 +57,8 @@ class GroupJournal final : public Journal {
   Offset end() const override { return end_; }
   Offset durable_end() override { return files_.durable_end(); }
   void Trim(Offset offset) override { files_.Trim(offset); }
+  void BeginErasure() override { files_.BeginErasure(); }
+  std::optional<Offset> ErasureNeeds() override { return files_.ErasureNeeds(); }
   void SetNote(std::string note) override { files_.SetNote(std::move(note)); }
   std::string note() override { return files_.note(); }
 
@@ -86,12 +88,16 @@ class GroupJournal final : public Journal {
   void Fail(const absl::Status& cause) override {
     Lock lock(mutex_);
     if (!failure_.ok()) return;
-    failure_ = cause;
+    NoteFailure(cause);
     Resume(std::move(lock));
     LogFailure(cause);
   }
 
-  absl::Status CheckFile() override { return files_.CheckTaken(); }
+  absl::Status CheckFiles() override { return files_.CheckFiles(); }
+
+  Offset deleted_below() const override {
+    return std::max<Offset>(files_.deleted_below(), end_at_deletion_);
+  }
 
  private:
   using Lock = std::unique_lock<std::mutex>;
@@ -99,6 +105,11 @@ class GroupJournal final : public Journal {
 
   static void LogFailure(const absl::Status& cause) {
     spdlog::error("the journal has failed: {}", std::string(cause.message()));
+  }
+
+  void NoteFailure(const absl::Status& cause) {
+    failure_ = cause;
+    if (absl::IsNotFound(cause)) end_at_deletion_ = end();
   }
 
   void CommitSoon(Lock& lock) {
@@ -140,7 +151,7 @@ class GroupJournal final : public Journal {
       return on_stall_();
     }
     const bool newly_failed = failure_.ok() && !status.ok();
-    failure_.Update(status);
+    if (newly_failed) NoteFailure(status);
     status = failure_;
     answered_.swap(waiting_for_current_);
     lock.unlock();
@@ -166,6 +177,7 @@ class GroupJournal final : public Journal {
   Waiters waiting_for_current_;  // All came before those below.
   Waiters waiting_for_queue_;
   absl::Status failure_;
+  std::atomic<Offset> end_at_deletion_ = 0;
 
   FileSet files_;
 
@@ -184,6 +196,7 @@ absl::StatusOr<std::unique_ptr<Journal>> Journal::Open(io::Disk& disk, io::Execu
                                                        OnGap on_gap) {
   auto recovered = Recover(disk, options, replay, on_gap);
   WEIR_TRY(recovered.status());
+  WEIR_TRY(io::RemoveUnfinishedSmallFiles(disk));
   return std::make_unique<GroupJournal>(disk, writer, background, options, *std::move(recovered));
 }
 

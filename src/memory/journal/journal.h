@@ -89,6 +89,11 @@ class Journal {
   virtual Offset durable_end() = 0;
   // The entries below `offset` are no longer needed. They may still be replayed.
   virtual void Trim(Offset offset) = 0;
+  // Has all its present files removed rather than used again, the spares too. It leaves them one
+  // commit at a time, so entries must keep coming.
+  virtual void BeginErasure() = 0;
+  // Nothing once they are gone. Until then: how far it must be trimmed, or 0 if that is not known.
+  virtual std::optional<Offset> ErasureNeeds() = 0;
   // A few bytes that outlast trimming. They are saved, at the latest, before a file is next
   // retired, and cost no write of their own.
   virtual void SetNote(std::string note) = 0;
@@ -110,10 +115,13 @@ class Journal {
   // compare end() with the oldest offset that is still needed.
   virtual uint64_t disk_bytes() const = 0;
   virtual absl::Status failure() const = 0;
-  // As if the disk had failed.
+  // As if the disk had failed. NotFound says that its files were deleted.
   virtual void Fail(const absl::Status& cause) = 0;
-  // Fails if the file that is being written has lost its name. Unlike the rest, it blocks.
-  virtual absl::Status CheckFile() = 0;
+  // Looks for files that were deleted, and makes those anew that held no entries. Fails if the one
+  // that is being written is gone, as its next commit would. Unlike the rest, it blocks.
+  virtual absl::Status CheckFiles() = 0;
+  // Entries below this were in deleted files, so a restart would miss them. 0 once all are retired.
+  virtual Offset deleted_below() const = 0;
 };
 
 }  // namespace weir::journal

@@ -100,6 +100,19 @@ TEST(Journal, EntriesOfAnySizeSurviveThoughNobodyWaited) {
   for (uint64_t seed = 0; seed < 4; ++seed) EXPECT_TRUE(Survivors(disk, seed) == logged);
 }
 
+TEST(Journal, NoCommitToADeletedFileSucceeds) {
+  io::MemoryDisk disk;
+  DiskId disk_id(disk);
+  disk_id.Commit(1, 1);
+  ASSERT_TRUE(disk.Remove(FileName(1)).ok());
+  disk_id.Append(1);
+  std::optional<bool> durable;
+  disk_id.journal->WhenDurable([&](bool result) { durable = result; });
+  disk_id.Settle();
+  EXPECT_EQ(durable, false);
+  EXPECT_EQ(disk_id.journal->deleted_below(), disk_id.journal->end());
+}
+
 TEST(Journal, OneCommitServesAllWhoWaitAndReleasesTheBytes) {
   io::MemoryDisk disk;
   DiskId disk_id(disk);
@@ -173,6 +186,29 @@ TEST(Journal, TheNoteIsSavedBeforeAFileIsRetiredAndOutlastsRestarts) {
   EXPECT_EQ(DiskId(*copy).journal->note(), "note");
 }
 
+TEST(Journal, AnErasureLeavesNoEarlierBytesEvenInRecycledFiles) {
+  const std::string secret(64, 'x');
+  io::MemoryDisk disk;
+  DiskId disk_id(disk);
+  Journal& journal = *disk_id.journal;
+  disk_id.Commit(60, 256 * 30 + 'x');
+  journal.Trim(journal.end());
+  disk_id.Commit(20, 1);
+  ASSERT_TRUE(disk.HoldsBytes(secret));
+
+  journal.BeginErasure();
+  std::vector<Logged> needed;
+  for (int count = 0; journal.ErasureNeeds() == 0; ++count) {
+    ASSERT_LT(count, 10);
+    needed = disk_id.Commit(1, 2);
+  }
+  journal.Trim(journal.ErasureNeeds().value());
+  disk_id.Settle();
+  EXPECT_FALSE(journal.ErasureNeeds());
+  EXPECT_FALSE(disk.AfterPowerCut(0)->HoldsBytes(secret));
+  EXPECT_TRUE(Survivors(disk) == needed);
+}
+
 TEST(Journal, TrimmedFilesAreRecycledAndTheirOldFramesStayDead) {
   io::MemoryDisk disk;
   DiskId disk_id(disk);
@@ -191,6 +227,24 @@ TEST(Journal, TrimmedFilesAreRecycledAndTheirOldFramesStayDead) {
   EXPECT_EQ(disk_id.journal->disk_bytes() + kExtentSize, disk.used_bytes());
 }
 
+TEST(Journal, RecyclingKeepsTheFilesOfTheExtentAndReplacesALostOne) {
+  io::MemoryDisk disk;
+  DiskId run(disk);
+  const auto recycle = [&] {
+    run.Commit(3, 60000);
+    run.journal->Trim(run.journal->end());
+    run.Settle();
+  };
+  ASSERT_TRUE(disk.Remove(kExtentCopyFile).ok());
+  recycle();
+  const auto copy = disk.Open(kExtentCopyFile).value();
+  recycle();
+  io::SectorBuffer bytes(1);
+  ASSERT_TRUE(copy->Read(0, bytes.span()).ok());
+  EXPECT_NE(bytes.view().find(io::LoadSmallFile(disk, kExtentFile).value()),
+            std::string_view::npos);
+}
+
 TEST(Journal, ABusyOneKeepsTheSparesThatItsNextBurstNeeds) {
   io::MemoryDisk disk;
   DiskId disk_id(disk, {.file_size = 64 * kKiB, .spare_count_max = 32});
@@ -206,6 +260,49 @@ TEST(Journal, ABusyOneKeepsTheSparesThatItsNextBurstNeeds) {
   disk_id.journal->Fit(128 * kKiB, 0);
   disk_id.Settle();
   EXPECT_LE(disk_id.journal->disk_bytes(), 128 * kKiB);
+}
+
+// A journal that has needed 24 files once, and now needs one.
+class JournalAfterABurst : public testing::Test {
+ protected:
+  JournalAfterABurst() {
+    journal_.Fit(128 * kKiB, 2 * kMiB);
+    run_.Commit(24, 256 * 230 + 'x');
+    Write(1);
+  }
+
+  void Write(int file_count) {
+    for (int i = 0; i < file_count; ++i) {
+      journal_.Trim(journal_.end());
+      run_.Commit(1, 256 * 230 + 1);
+    }
+  }
+
+  io::MemoryDisk disk_;
+  DiskId run_{disk_, {.file_size = 64 * kKiB, .spare_count_max = 32}};
+  Journal& journal_ = *run_.journal;
+};
+
+TEST_F(JournalAfterABurst, HasAShortLapAtOnceAndFreesTheRestSlowly) {
+  const auto is_numbered = [](const std::string& name) { return ParseFileName(name).has_value(); };
+  EXPECT_LE(std::ranges::count_if(*disk_.List(), is_numbered), 5);
+  journal_.Fit(128 * kKiB, 256 * kKiB);
+  Write(4);
+  EXPECT_GE(disk_.used_bytes(), 20 * 64 * kKiB);
+  EXPECT_EQ(journal_.disk_bytes() + kExtentSize, disk_.used_bytes());
+  Write(80);
+  EXPECT_LE(disk_.used_bytes(), 5 * 64 * kKiB + kExtentSize);
+}
+
+TEST_F(JournalAfterABurst, ErasesTheFilesThatWereSetAside) {
+  const std::string secret(64, 'x');
+  ASSERT_TRUE(disk_.HoldsBytes(secret));
+  journal_.BeginErasure();
+  for (int count = 0; journal_.ErasureNeeds(); ++count) {
+    ASSERT_LT(count, 10);
+    Write(1);
+  }
+  EXPECT_FALSE(disk_.AfterPowerCut(0)->HoldsBytes(secret));
 }
 
 TEST(Journal, ACommitOfManyFramesSurvives) {

@@ -43,8 +43,10 @@ absl::Status FrameWriter::Commit(std::span<QueuedEntry>& entries) {
 absl::Status FrameWriter::Write(std::span<QueuedEntry>& entries) {
   for (SkipTrimmed(entries); !entries.empty(); SkipTrimmed(entries)) {
     const size_t size = FrameSize(SpanOf(entries.front().entry));
+    const bool leaves = position_ > 0 && files_.ShouldLeave(current_.number);
     // Or a power cut could leave a gap, which recovery would take for damage.
-    if (position_ + size > current_.size) WEIR_TRY(Sync());
+    if (leaves || position_ + size > current_.size) WEIR_TRY(Sync());
+    if (leaves) WEIR_TRY(NextFile());
     WEIR_TRY(MakeRoom(size));
     WEIR_TRY(AddFrame(entries));
   }
@@ -79,7 +81,7 @@ absl::Status FrameWriter::AddFrame(std::span<QueuedEntry>& entries) {
   char* end = start;
   for (size_t i = 0; i < count; ++i) {
     if (i + kPrefetchDistance < count) PrefetchHead(entries[i + kPrefetchDistance].entry.bytes);
-    PrefetchLine(entries[i].owner.get());
+    PrefetchForWrite(static_cast<const char*>(entries[i].owner.get()), 1);
     end = PutEntry(end, entries[i].entry);
   }
   // Apart from the copies, as each of these waits for all earlier stores.
@@ -140,6 +142,7 @@ absl::Status FrameWriter::Sync() {
   if (synced_position_ == position_) return absl::OkStatus();
   WEIR_TRY(WriteOut());
   WEIR_TRY(current_.file->Sync());
+  if (current_.file->IsDeleted()) return FileSet::DeletedError(current_.number);
   synced_position_ = position_;
   durable_end_ = stored_end_;
   return absl::OkStatus();

@@ -8,15 +8,17 @@
 
 namespace weir::node {
 
-// Takes a node's copies out of service if its files are deleted. An open file can be written and
-// synced without a name, so the node would go on acknowledging writes that no restart finds.
+// Notices files that are deleted under a running node. The node saves what only those held, and
+// takes its copies out of service if it cannot go on without them.
 class FolderWatch {
  public:
   FolderWatch(const Folders& folders, replica::Service& service)
       : thread_([this, &folders, &service] {
-          while (!stop_.WaitFor(kPeriod)) {
+          // The last look is for a stop, which would lose what is only in memory.
+          for (bool is_last = false; !is_last;) {
+            is_last = stop_.WaitFor(kPeriod);
             absl::Status status = folders.CheckPresent();
-            if (status.ok()) status = service.CheckJournalFile();
+            if (status.ok()) status = service.CheckJournalFiles();
             if (!status.ok()) return service.Fail(status);
           }
         }) {}

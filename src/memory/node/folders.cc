@@ -114,6 +114,7 @@ absl::Status Folders::Inspect(const Root& root, const char* name, OpenHalf& half
   found.generation = block->generation;
   found.shared = block->shared;
   half.saved = *block;
+  shared_->level = std::max<uint32_t>(level(), block->format_level);
   return absl::OkStatus();
 }
 
@@ -173,7 +174,8 @@ absl::Status Folders::Label(OpenHalf& half, uint64_t pair_id) {
   if (half.found.has_superblock && half.saved.pair_id == pair_id) {
     return RemoveOldRecords(*half.disk);
   }
-  half.saved = {.cluster_id = cluster_id_,
+  half.saved = {.format_level = level(),
+                .cluster_id = cluster_id_,
                 .node_name = node_name_,
                 .pair_id = pair_id,
                 .generation = half.found.generation.value_or(OlderGeneration()),
@@ -186,9 +188,11 @@ absl::Status Folders::Label(OpenHalf& half, uint64_t pair_id) {
 
 // A half calls a generation shared only once the other has it, so no crash makes either seem old.
 absl::Status Folders::Renew(uint64_t run) {
+  const std::lock_guard lock(shared_->saving);
   WEIR_TRY(CheckPresent());
   Superblock& files = files_.saved;
   Superblock& journal = journal_.saved;
+  files.format_level = journal.format_level = std::max(files.format_level, journal.format_level);
   Generation generation = std::max(
       {Generation{run}, files.generation, files.shared, journal.generation, journal.shared});
   ++generation.tick;
@@ -204,6 +208,18 @@ absl::Status Folders::Renew(uint64_t run) {
       WEIR_TRY(removed.ok() || absl::IsNotFound(removed) ? root.disk->Sync() : removed);
     }
   }
+  return absl::OkStatus();
+}
+
+absl::Status Folders::RaiseLevel(uint32_t level) {
+  const std::lock_guard lock(shared_->saving);
+  if (level <= shared_->level) return absl::OkStatus();
+  WEIR_TRY(CheckPresent());
+  for (OpenHalf* half : {&files_, &journal_}) {
+    half->saved.format_level = level;
+    WEIR_TRY(SaveSuperblock(*half->disk, half->saved));
+  }
+  shared_->level = level;
   return absl::OkStatus();
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <mutex>
 #include "memory/node/folder_verdict.h"
 
 namespace weir::node {
@@ -22,6 +24,10 @@ class Folders {
   // Gives both halves a new generation, so that no earlier copy of one passes for the other's
   // partner. A loss must be on record by the first call.
   absl::Status Renew(uint64_t run);
+
+  // After Adopt(). A program that lacks the level then refuses the folders. Both are thread-safe.
+  absl::Status RaiseLevel(uint32_t level);
+  uint32_t level() const { return shared_->level; }
 
   // Fails once a half has been deleted or emptied. Thread-safe.
   absl::Status CheckPresent() const;
@@ -54,6 +60,11 @@ class Folders {
     Superblock saved;                // Since Adopt().
   };
 
+  struct Shared {
+    std::mutex saving;                          // Of the halves' superblocks.
+    std::atomic<uint32_t> level = kFirstLevel;  // The higher of theirs.
+  };
+
   // Fails if it is another node's or another cluster's.
   absl::StatusOr<Superblock> LoadOwn(io::Disk& disk, const std::string& path);
   absl::Status AddRoot(const std::string& path);
@@ -69,6 +80,7 @@ class Folders {
   std::vector<Root> roots_;  // The first holds `files/`, and the last `journal/`.
   OpenHalf files_;
   OpenHalf journal_;
+  std::unique_ptr<Shared> shared_ = std::make_unique<Shared>();
 };
 
 }  // namespace weir::node

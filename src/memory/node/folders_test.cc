@@ -278,6 +278,19 @@ TEST_F(FoldersTest, NoticesAHalfThatIsEmptiedAndDoesNotLabelItAgain) {
   EXPECT_FALSE(fs::exists(Path("fast/journal/node-identity")));
 }
 
+TEST_F(FoldersTest, ARaisedLevelStaysInEachHalf) {
+  Use("data", "fast");
+  CopyToOld();
+  {
+    Folders folders = Adopted("data", "fast").value();
+    ASSERT_EQ(folders.RaiseLevel(kKnownLevel + 1), absl::OkStatus());
+    ASSERT_EQ(folders.Renew(5), absl::OkStatus());
+    EXPECT_EQ(folders.level(), kKnownLevel + 1);
+  }
+  EXPECT_THAT(Refusal("data", "old-fast"), HasSubstr("has format level"));
+  EXPECT_THAT(Refusal("old-data", "fast"), HasSubstr("has format level"));
+}
+
 TEST_F(FoldersTest, RefusesAHigherFormatLevel) {
   Use("data", "fast");
   Save("fast/journal", "node-identity",

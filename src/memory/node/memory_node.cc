@@ -69,8 +69,12 @@ class MemoryNode final : public Node {
   }
 
   absl::Status Stop() override {
-    if (std::exchange(serving_, false)) ShortenJournal();
     folder_watch_.reset();
+    if (std::exchange(serving_, false)) {
+      // First, so that nobody who asks takes it for up, and stops the next node.
+      ClosePort(door_, *listener_);
+      ShortenJournal();
+    }
     loops_.Stop();
     listener_.reset();
     lease_monitor_.reset();
@@ -87,7 +91,7 @@ class MemoryNode final : public Node {
   }
 
  private:
-  // The node still serves, so this time is not spent with two copies, as a replay's would be.
+  // Its connections go on, so this time is not spent with two copies, as a replay's would be.
   void ShortenJournal() {
     std::optional<uint64_t> flushes = service_->ShortenJournal(kJournalSizeAtStop);
     if (flushes) spdlog::info("flushing first, so that the next start is quick");
@@ -133,6 +137,7 @@ class MemoryNode final : public Node {
     WEIR_TRY(folders.status());
     folders_ = *std::move(folders);
     application.cluster_id = folders_.cluster_id();
+    application.stored_level = [this] { return folders_.level(); };
     auto membership = control::Membership::Join(application);
     WEIR_TRY(membership.status());
     membership_ = *std::move(membership);
@@ -172,12 +177,16 @@ class MemoryNode final : public Node {
             [this] {
               return recorder_->TakeToken([this](uint64_t run) { return folders_.Renew(run); });
             },
+        .level = [this] { return folders_.level(); },
+        .raise_level = [this](uint32_t level) { return folders_.RaiseLevel(level); },
         .name = options_.node.name,
         .address_of = [this](const std::string& name) { return recorder_->AddressOf(name); },
         .journal_files = journal_files_});
     auto service = replica::Service::Open(*environment_, budgets_.replica);
     WEIR_TRY(service.status());
     service_ = *std::move(service);
+    // Failing that, the first owner that needs it asks again.
+    folders_.RaiseLevel(membership_->level()).IgnoreError();
     recorder_->Start([this] { return service_->journal_durable_end(); },
                      [this] { return HeldRanges(); });
     folder_watch_.emplace(folders_, *service_);

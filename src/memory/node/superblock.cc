@@ -16,11 +16,10 @@ absl::StatusOr<Superblock> Parse(const std::string& path, std::string_view conte
   WEIR_TRY(CheckLeadingVersion(path, contents, Superblock::kVersion));
   Superblock block;
   // First, as a higher level may bring more fields.
-  if (Reader(contents)(block.version, block.format_level) &&
-      block.format_level > Superblock::kFormatLevel) {
+  if (Reader(contents)(block.version, block.format_level) && block.format_level > kKnownLevel) {
     return absl::FailedPreconditionError(fmt::format(
         "{} has format level {}, and this Weir knows only up to {}: use a newer release", path,
-        block.format_level, Superblock::kFormatLevel));
+        block.format_level, kKnownLevel));
   }
   if (!Decode(contents, block)) return absl::FailedPreconditionError(path + " is malformed");
   return block;

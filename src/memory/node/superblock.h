@@ -3,6 +3,7 @@
 #include <compare>
 
 #include "common/base/codec.h"
+#include "common/base/level.h"
 #include "common/io/disk/twin_file.h"
 
 namespace weir::node {
@@ -19,11 +20,9 @@ struct Generation {
 // What a folder says about itself. See docs/formats/node.md.
 struct Superblock {
   static constexpr uint8_t kVersion = 2;
-  // The highest that this program knows.
-  static constexpr uint64_t kFormatLevel = 1;
 
   uint8_t version = kVersion;
-  uint64_t format_level = kFormatLevel;  // Of the cluster: which formats its nodes may store.
+  uint64_t format_level = kFirstLevel;  // Of the cluster: which formats its nodes may store.
   std::string cluster_id;
   std::string node_name;
   // The rest is 0 in the folders that the flags name, which only hold the two halves.

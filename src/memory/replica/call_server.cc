@@ -1,6 +1,7 @@
 #include "memory/replica/call_server.h"
 
 #include "common/base/counter.h"
+#include "common/base/hash.h"
 #include "common/io/disk/file_error.h"
 #include "memory/replica/inventory.h"
 
@@ -23,6 +24,8 @@ constexpr Duration kDiskDelayTolerated = 4ms;
 // A read that is given to such a disk may never end.
 constexpr Duration kDiskStuckAfter = 100ms;
 constexpr std::string_view kDiskIsBusy = "too many reads wait for the disk";
+constexpr std::string_view kDisputed = "the copies of a key differ, and none is known to be right";
+constexpr std::string_view kOutvoted = "the copy differs from its peers";
 
 Counter lookups("weir_replica_lookups_total", "Lookups answered by replicas");
 Counter declined_lookups("weir_replica_declined_lookups_total",
@@ -36,9 +39,33 @@ bool DiskIsStuck(const Node& node) {
   return node.environment.files.LongestWait() > kDiskStuckAfter;
 }
 
-wire::Lookup::Reply LookupReply(Value value, UnixMs deadline, bool presence_only) {
-  if (value && presence_only) return {"", static_cast<uint32_t>(value->size()), deadline};
-  return {value, 0, deadline};
+wire::Lookup::Reply LookupReply(Value value, UnixMs deadline, bool presence_only, wire::Stamp at) {
+  if (value && presence_only) return {"", static_cast<uint32_t>(value->size()), deadline, at};
+  return {value, 0, deadline, at};
+}
+
+// Blocks.
+absl::StatusOr<wire::Digest::Reply> ReadDigest(store::PageReader& reader) {
+  const absl::StatusOr<store::Page> page = reader.Read();
+  if (!page.ok()) return page.status();
+  uint64_t sum = 0;
+  std::string_view key;
+  std::string_view value;
+  UnixMs deadline = 0;
+  for (Reader rows(page->rows.view()); GetRow(rows, key, value, deadline);) {
+    sum += Hash(value, Hash(key, deadline));
+  }
+  return wire::Digest::Reply{sum, page->rest};
+}
+
+// Whether a page of that read rests on disputed keys, even if only on their absence.
+bool IsDisputed(const store::Page& page, const wire::ReadRows& request,
+                const wire::Credence& credence) {
+  if (credence.disputed.empty()) return false;
+  Bounds covered = request.interval;
+  if (page.rest && request.reverse) covered.start = page.rest->end;
+  if (page.rest && !request.reverse) covered.end = page.rest->start;
+  return credence.Disputes(covered);
 }
 
 template <class Request>
@@ -73,13 +100,22 @@ void CallServer::CheckTicket(ReplyTo to, const Request& request, Replica* replic
   if (!replica->Honours(TicketOf(request))) {
     return server_.Fail(to, Code::kRevoked, "the ticket was revoked");
   }
-  constexpr bool kSuitsEmpty = std::same_as<Request, wire::Sync> ||
-                               std::same_as<Request, wire::Advance> ||
-                               std::same_as<Request, wire::Discard>;
+  constexpr bool kSuitsEmpty =
+      std::same_as<Request, wire::Sync> || std::same_as<Request, wire::Advance> ||
+      std::same_as<Request, wire::Discard> || std::same_as<Request, wire::JudgeRows>;
   if (!kSuitsEmpty && replica->contents() == nullptr) {
     return server_.Fail(to, Code::kRetry, "the replica is empty");
   }
   Handle(to, request, *replica, std::move(rest)...);
+}
+
+template <class Reply>
+void CallServer::ReplyOnceDurable(ReplyTo to, Reply reply) {
+  node_.journal->WhenDurable([this, to, reply = std::move(reply)](bool durable) mutable {
+    loop_.Post([this, to, durable, reply = std::move(reply)] {
+      durable ? server_.Reply(to, reply) : server_.Fail(to, Code::kDamaged, "the journal failed");
+    });
+  });
 }
 
 CallServer::CallServer(Node& node, io::Loop& loop)
@@ -94,9 +130,11 @@ CallServer::CallServer(Node& node, io::Loop& loop)
         CheckTicket(to, request, replica, ReadGate::Pass(), &prefetch);
       }) {
   Offer<wire::Fence, wire::Inventory, wire::MiddleKey, wire::FetchRows, wire::Bury, wire::WriteOff,
-        wire::Verify, wire::Lookup>();
+        wire::Verify, wire::Lookup, wire::RaiseLevel>();
+  Offer<wire::Purge>();
+  OfferWithTicket<wire::Digest, wire::JudgeRows, wire::NoteComparison>();
   server_.Handle<wire::ReadClock>([this](ReplyTo to, const wire::ReadClock& /*request*/) {
-    server_.Reply(to, wire::ReadClock::Reply{loop_.WallTime()});
+    server_.Reply(to, steady_time_.Read());
   });
   OfferWithTicket<wire::Sync, wire::Advance, wire::Discard, wire::Grant, wire::ReadRows,
                   wire::FetchLog, wire::FetchCheckpoint, wire::FetchFile, wire::CountClears>();
@@ -114,6 +152,12 @@ void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
   if (request.found && (request.found->id != request.range || request.found->bounds.empty())) {
     return server_.Fail(to, Code::kInvalid, "the range to found is malformed");
   }
+  // The caller would depose an owner, and then be unable to read the log.
+  const uint32_t level = node_.environment.level();
+  if (request.known_level < level) {
+    return server_.Fail(to, Code::kUnsupported,
+                        "the cluster's level needs a later release of the compute node");
+  }
   Replica& replica = node_.Obtain(request.range);
   const std::lock_guard lock(replica);
   wire::Fence::Reply reply;
@@ -122,6 +166,7 @@ void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
     if (request.evicts) replica.GiveUp(request);
     return server_.Fail(to, Code::kDamaged, replica.failure());
   }
+  reply.level = level;
   // A Sync would first wait for the checkpoint, or see that the split drops no keys.
   if (const Contents* contents = replica.contents();
       request.wants_room && reply.granted && contents != nullptr && replica.durable() &&
@@ -130,15 +175,29 @@ void CallServer::Handle(ReplyTo to, const wire::Fence& request) {
   }
   // An eviction counts on no promise, and the journal may be waiting for the room that it frees.
   if (!reply.granted || !node_.options.ack_disk || request.evicts) return server_.Reply(to, reply);
-  node_.journal->WhenDurable([this, to, reply = std::move(reply)](bool durable) mutable {
-    loop_.Post([this, to, durable, reply = std::move(reply)] {
-      durable ? server_.Reply(to, reply) : server_.Fail(to, Code::kDamaged, "the journal failed");
-    });
-  });
+  ReplyOnceDurable(to, std::move(reply));
 }
 
-void CallServer::Handle(ReplyTo to, const wire::Inventory& /*request*/) {
-  server_.Reply(to, TakeInventory(node_));
+void CallServer::Handle(ReplyTo to, const wire::RaiseLevel& request) {
+  if (request.level > node_.options.known_level) {
+    return server_.Fail(to, Code::kUnsupported,
+                        "that level needs a later release of the memory node");
+  }
+  if (request.level <= node_.environment.level()) return server_.Reply(to, rpc::Done{});
+  context_.offloader.Run(
+      node_.environment.flushers,
+      [this, request] { return node_.environment.raise_level(request.level); },
+      [this, to](const absl::Status& saved) {
+        saved.ok() ? server_.Reply(to, rpc::Done{})
+                   : server_.Fail(to, Code::kDamaged, std::string(saved.message()));
+      });
+}
+
+void CallServer::Handle(ReplyTo to, const wire::Inventory& request) {
+  if (request.intervals.size() > wire::Inventory::kIntervalCountMax) {
+    return server_.Fail(to, Code::kInvalid, "too many intervals");
+  }
+  server_.Reply(to, TakeInventory(node_, request));
 }
 
 void CallServer::Handle(ReplyTo to, const wire::MiddleKey& request) {
@@ -175,6 +234,13 @@ void CallServer::Handle(ReplyTo to, const wire::WriteOff& request) {
   server_.Reply(to, rpc::Done{});
 }
 
+void CallServer::Handle(ReplyTo to, const wire::Purge& request) {
+  if (request.id == 0 || &loop_ != node_.environment.call_loops.front()) {
+    return server_.Fail(to, Code::kInvalid, "a purge needs an id, and the first lane");
+  }
+  server_.Reply(to, purger_.Serve(request));
+}
+
 void CallServer::Handle(ReplyTo to, const wire::FetchRows& request) {
   if (request.interval.empty() || !std::ranges::is_sorted(request.pins)) {
     return server_.Fail(to, Code::kInvalid);
@@ -193,8 +259,8 @@ void CallServer::Handle(ReplyTo to, const wire::FetchRows& request) {
         return store::ReadSalvage(
             *files, {request.interval, request.position, {request.floor, request.pins}});
       },
-      [position](const std::string& salvage) {
-        return wire::FetchRows::Reply{salvage, *position};
+      [position, credence = replica->credence()](const std::string& salvage) {
+        return wire::FetchRows::Reply{salvage, *position, credence};
       });
 }
 
@@ -233,6 +299,7 @@ void CallServer::Handle(ReplyTo to, const wire::Advance& request, Replica& repli
 
 // Once it votes, another replica may lose its disk. A crash must not make this one suspect again.
 void CallServer::Rejoin(ReplyTo to, const wire::Ticket& ticket, Replica& replica) {
+  if (replica.credence().outvoted) return server_.Fail(to, Code::kRetry, kOutvoted);
   const auto finish = [this, to, ticket, &replica](bool durable) {
     if (!durable || !replica.Honours(ticket)) {
       return server_.Fail(to, Code::kRevoked, "the ticket was revoked");
@@ -295,7 +362,8 @@ std::optional<Position> CallServer::PrepareRead(ReplyTo to, const wire::ReadPoin
 
 template <class Read, class MakeReply>
 void CallServer::ReadFromDisk(const ReadGate::Read& at_gate, Read read, MakeReply reply) {
-  auto begin = [this, to = at_gate.to, read = std::move(read), reply](ReadGate::Pass pass) mutable {
+  auto begin = [this, to = at_gate.to, read = std::move(read),
+                reply = std::move(reply)](ReadGate::Pass pass) mutable {
     Offload(to, std::move(read),
             [reply, pass = std::move(pass)](const auto& result) { return reply(result); });
   };
@@ -319,7 +387,8 @@ void CallServer::Offload(ReplyTo to, Read read, MakeReply reply) {
 void CallServer::Pursue(ColdRead read) {
   const store::ColdLookup::Step step = read.lookup->Advance();
   if (step.done)
-    return gate_.Reply(read.to, LookupReply(step.value, step.deadline, read.presence_only));
+    return gate_.Reply(read.to,
+                       LookupReply(step.value, step.deadline, read.presence_only, read.at));
   if (step.block_size <= Quota::kSmallSize) {
     Quota::Charge charge = gate_.ChargeSmall(read.key_size, read.for_write);
     if (charge.size() == 0) return server_.Fail(read.to, Code::kBusy, kDiskIsBusy);
@@ -351,9 +420,9 @@ void CallServer::ReadBlock(ColdRead read, const std::optional<io::ReadRequest>& 
     threaded_lookups.Add();
     Offload(
         read.to, [lookup = std::move(read.lookup)] { return lookup->Run(); },
-        [presence_only = read.presence_only,
+        [presence_only = read.presence_only, at = read.at,
          memory = std::move(memory)](const store::ColdLookup::Step& last) {
-          return LookupReply(last.value, last.deadline, presence_only);
+          return LookupReply(last.value, last.deadline, presence_only, at);
         });
   };
   // Handing a read to a disk that is stuck can block the loop.
@@ -383,7 +452,10 @@ void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replic
   const std::optional<Position> at = PrepareRead(to, point, replica);
   if (!at) return;
   if (!bounds.Contains(request.key)) return server_.Fail(to, Code::kElsewhere);
+  if (replica.credence().Disputes(request.key)) return server_.Fail(to, Code::kDamaged, kDisputed);
   if (!pass) lookups.Add();
+  const wire::Stamp stamp{replica.promised(),
+                          point.at != 0 ? *at : std::max(contents.applied(), request.point.commit)};
   store::Lookup found = prefetch != nullptr ? contents.tree().Get(*prefetch, *at)
                                             : contents.tree().Get(request.key, *at);
   if (found.cold != nullptr) {
@@ -392,9 +464,10 @@ void CallServer::Handle(ReplyTo to, const wire::Lookup& request, Replica& replic
       return Decline(to);
     }
     return Pursue({to, std::move(found.cold), static_cast<uint32_t>(request.key.size()),
-                   request.presence_only, request.for_write, request.declinable});
+                   request.presence_only, request.for_write, request.declinable, stamp});
   }
-  const wire::Lookup::Reply reply = LookupReply(found.value, found.deadline, request.presence_only);
+  const wire::Lookup::Reply reply =
+      LookupReply(found.value, found.deadline, request.presence_only, stamp);
   const size_t size = reply.value.value_or("").size();
   if (size <= Quota::kSmallSize || pass) return gate_.Reply(to, reply);
   const ReadGate::Read at_gate{to, {size, size}, request.key.size(), request.for_write};
@@ -425,6 +498,9 @@ void CallServer::Handle(ReplyTo to, const wire::ReadRows& request, Replica& repl
   const std::optional<store::Page> page =
       request.continued ? std::nullopt : reader->ReadIfResident();
   if (page) {
+    if (IsDisputed(*page, request, replica.credence())) {
+      return server_.Fail(to, Code::kDamaged, kDisputed);
+    }
     const size_t size = page->rows.size();
     if (size <= Quota::kSmallSize || gate_.TryPass({to, {size, size}})) {
       return gate_.Reply(to, reply(*page));
@@ -433,7 +509,53 @@ void CallServer::Handle(ReplyTo to, const wire::ReadRows& request, Replica& repl
   if (request.declinable && DiskIsStuck(node_)) return Decline(to);
   const size_t request_size = request.interval.start.size() + request.interval.end.size();
   const ReadGate::Read at_gate{to, reader->Cost(), request_size};
-  ReadFromDisk(at_gate, [reader = std::move(reader)] { return reader->Read(); }, reply);
+  auto read = [reader = std::move(reader), request, credence = replica.credence()] {
+    absl::StatusOr<store::Page> cold = reader->Read();
+    if (cold.ok() && IsDisputed(*cold, request, credence))
+      cold = absl::DataLossError(std::string(kDisputed));
+    return cold;
+  };
+  ReadFromDisk(at_gate, std::move(read), reply);
+}
+
+void CallServer::Handle(ReplyTo to, const wire::Digest& request, Replica& replica) {
+  if (request.interval.empty()) return server_.Fail(to, Code::kInvalid);
+  const std::optional<Position> at = PrepareRead(to, request.point, replica, &request.interval);
+  if (!at) return;
+  if (DiskIsStuck(node_)) return server_.Fail(to, Code::kBusy);
+  std::unique_ptr<store::PageReader> reader =
+      replica.contents()->tree().Scan({.interval = request.interval,
+                                       .at = *at,
+                                       .row_count_max = UINT64_MAX,
+                                       .bytes_max = std::min<size_t>(request.page_size, kPageSize),
+                                       .may_leap = false,
+                                       .background = true});
+  const size_t request_size = request.interval.start.size() + request.interval.end.size();
+  const ReadGate::Read at_gate{to, reader->Cost(), request_size};
+  ReadFromDisk(
+      at_gate, [reader = std::move(reader)] { return ReadDigest(*reader); },
+      [credence = replica.credence()](const wire::Digest::Reply& page) {
+        return wire::Digest::Reply{page.sum, page.rest, credence};
+      });
+}
+
+void CallServer::Handle(ReplyTo to, const wire::JudgeRows& request, Replica& replica) {
+  using Finding = wire::JudgeRows::Finding;
+  if (request.keys.empty() || request.finding > Finding::kOutvoted) {
+    return server_.Fail(to, Code::kInvalid);
+  }
+  replica.Judge(request.keys, request.finding);
+  if (request.finding == Finding::kConfirmed) return server_.Reply(to, rpc::Done{});
+  ReplyOnceDurable(to, rpc::Done{});
+}
+
+void CallServer::Handle(ReplyTo to, const wire::NoteComparison& request, Replica& replica) {
+  const store::TreeStats stats = replica.contents()->tree().Stats();
+  server_.Reply(
+      to, wire::NoteComparison::Reply{replica.NoteComparison(request.note, loop_.now()),
+                                      static_cast<uint64_t>(node_.options.scrub_period / 1ms),
+                                      stats.file_bytes + stats.immutable_bytes + stats.active_bytes,
+                                      replica.credence().disputed});
 }
 
 void CallServer::Handle(ReplyTo to, const wire::CountClears& /*request*/, Replica& replica) {
@@ -466,11 +588,13 @@ void CallServer::Handle(ReplyTo to, const wire::FetchCheckpoint& request, Replic
   }
   std::vector<uint64_t> damaged = node_.engine->DamagedFiles(*saved->files);
   const bool is_last = request.sole_copy && !request.gone.empty();
+  if (replica.credence().outvoted && !is_last) return server_.Fail(to, Code::kDamaged, kOutvoted);
   if (!damaged.empty() && !is_last && !replica.IsBestLeft(request.gone)) {
     return server_.Fail(to, Code::kDamaged, "the source is waiting for its own repair");
   }
   server_.Reply(to, wire::FetchCheckpoint::Reply{node_.engine->Describe(*saved->files), note.state,
-                                                 std::move(damaged)});
+                                                 std::move(damaged), replica.credence(),
+                                                 replica.purge_progress().export_cleaned_by});
 }
 
 void CallServer::Handle(ReplyTo to, const wire::FetchFile& request, Replica& replica) {

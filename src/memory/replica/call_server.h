@@ -6,10 +6,13 @@
 
 #include "common/io/disk/read_queue.h"
 #include "common/rpc/server.h"
+#include "memory/replica/feed/feed_server.h"
+#include "memory/replica/maintenance/purger.h"
 #include "memory/replica/reads/lookup_batch.h"
 #include "memory/replica/reads/read_gate.h"
 #include "memory/replica/repair/catch_up.h"
 #include "memory/replica/repair/verifier.h"
+#include "memory/replica/steady_time.h"
 #include "memory/replica/writes/indexer.h"
 
 namespace weir::replica {
@@ -30,6 +33,7 @@ class CallServer {
     bool presence_only = false;
     bool for_write = false;
     bool declinable = false;
+    wire::Stamp at;
   };
 
   template <class... Requests>
@@ -38,24 +42,31 @@ class CallServer {
   void OfferWithTicket();
   template <class Request, class... Rest>
   void CheckTicket(rpc::ReplyTo to, const Request& request, Replica* replica, Rest... rest);
+  template <class Reply>
+  void ReplyOnceDurable(rpc::ReplyTo to, Reply reply);
 
   void Handle(rpc::ReplyTo to, const wire::Fence& request);
   void Handle(rpc::ReplyTo to, const wire::Inventory& request);
   void Handle(rpc::ReplyTo to, const wire::MiddleKey& request);
   void Handle(rpc::ReplyTo to, const wire::Bury& request);
   void Handle(rpc::ReplyTo to, const wire::WriteOff& request);
+  void Handle(rpc::ReplyTo to, const wire::Purge& request);
+  void Handle(rpc::ReplyTo to, const wire::RaiseLevel& request);
   void Handle(rpc::ReplyTo to, const wire::Verify& request) { verifier_.Serve(to, request); }
   void Handle(rpc::ReplyTo to, const wire::FetchRows& request);
   void Handle(rpc::ReplyTo to, const wire::Lookup& request);
 
-  // These get the ticket's replica, locked. All but the first three require its contents.
+  // These get the ticket's replica, locked. All but the first four require its contents.
   void Handle(rpc::ReplyTo to, const wire::Sync& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::Advance& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::Discard& request, Replica& replica);
+  void Handle(rpc::ReplyTo to, const wire::JudgeRows& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::Grant& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::Lookup& request, Replica& replica,
               ReadGate::Pass pass = {}, store::LookupPrefetch* prefetch = nullptr);
   void Handle(rpc::ReplyTo to, const wire::ReadRows& request, Replica& replica);
+  void Handle(rpc::ReplyTo to, const wire::Digest& request, Replica& replica);
+  void Handle(rpc::ReplyTo to, const wire::NoteComparison& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::CountClears& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::FetchLog& request, Replica& replica);
   void Handle(rpc::ReplyTo to, const wire::FetchCheckpoint& request, Replica& replica);
@@ -87,6 +98,9 @@ class CallServer {
   ReadGate gate_;
   JobContext context_;
   Verifier verifier_{context_, server_};
+  Purger purger_{node_, loop_};
+  FeedServer feed_server_{context_, server_, gate_};
+  SteadyTime steady_time_{loop_};
   Indexer indexer_;
   io::ReadQueue reads_;
   LookupBatch lookups_;

@@ -68,6 +68,7 @@ bool Contents::Add(std::string_view records, const pool::Block& block, bool chec
       if (!CutAt(record->start())) return false;
     }
     tail_.Append(*record, block);
+    if (record->kind() == log::Kind::kJoin) last_join_end_ = end();
     if (log::Pin pin; record->kind() == log::Kind::kPin && Decode(record->body(), pin)) {
       unapplied_pins_[record->start()] = pin.position;
     }
@@ -98,7 +99,7 @@ void Contents::Learn(log::Progress progress) {
   progress_.floor = std::max(progress_.floor, std::min(progress.floor, progress_.commit));
 }
 
-bool Contents::Apply(OnSplit on_split, log::RangeState::OnJoin on_join) {
+bool Contents::Apply(OnSplit on_split, log::RangeState::OnJoin on_join, OnApplied on_applied) {
   bool understood = true;
   Walk(applied(), [&](const log::Record& record, const pool::Block& block) {
     const Position version = record.end().position;
@@ -116,8 +117,10 @@ bool Contents::Apply(OnSplit on_split, log::RangeState::OnJoin on_join) {
           tree_->Widen(state_.range.bounds.end, version);
           on_join();
         });
-    if (understood) ExtendTimeline(*tree_, record);
-    return understood;
+    if (!understood) return false;
+    ExtendTimeline(*tree_, record);
+    on_applied(record, block);
+    return true;
   });
   unapplied_pins_.erase(unapplied_pins_.begin(), unapplied_pins_.lower_bound(applied()));
   tree_->Retain(RetentionOf(state_, progress_.floor, unapplied_pins_));
@@ -144,7 +147,8 @@ std::optional<log::RangeState> Contents::StateAtEnd() const {
 log::RangeState Contents::OutlineAtEnd(std::optional<std::string>* join_end) const {
   log::RangeState outline{.range = state_.range,
                           .history = {.terms = {{state_.history.epoch()}}},
-                          .sealed = state_.sealed};
+                          .sealed = state_.sealed,
+                          .swapping = state_.swapping};
   Walk(applied(), [&](const log::Record& record, const pool::Block&) {
     if (record.kind() != log::Kind::kWrites && !outline.Apply(record)) return false;
     if (join_end != nullptr && record.kind() == log::Kind::kJoin)

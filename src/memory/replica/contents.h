@@ -13,6 +13,7 @@ namespace weir::replica {
 //   files ... | start of the tail ... applied ... end
 class Contents {
  public:
+  using OnApplied = absl::FunctionRef<void(const log::Record&, const pool::Block&)>;
   using OnSplit = absl::FunctionRef<void(Contents child)>;
 
   // The tree holds all that the log says up to the state's position.
@@ -31,7 +32,7 @@ class Contents {
   // Requires that the log is the owner's as far as its commit point.
   void Learn(log::Progress progress);
   // Applies what is known to be committed. False if a record cannot be understood.
-  [[nodiscard]] bool Apply(OnSplit on_split, log::RangeState::OnJoin on_join);
+  [[nodiscard]] bool Apply(OnSplit on_split, log::RangeState::OnJoin on_join, OnApplied on_applied);
 
   // Lets go of the pins that the log has ended, even if that is not committed: their time is up.
   void DropEndedPins();
@@ -53,6 +54,8 @@ class Contents {
   Position applied() const { return state_.position(); }
   Position end() const { return tail_.end().position; }
   const log::RangeState& state() const { return state_; }
+  // False if it surely has no join to apply.
+  bool may_widen() const { return last_join_end_ > applied(); }
   LogTail& tail() { return tail_; }
   store::Tree& tree() { return *tree_; }
 
@@ -67,6 +70,7 @@ class Contents {
   LogTail tail_;
   std::unique_ptr<store::Tree> tree_;
   log::Progress progress_;
+  Position last_join_end_ = 0;
   // What they pin, by the start of their records. A new owner's floor may pass a pin that has
   // committed, if a split has since taken it out of the range.
   std::map<Position, Position> unapplied_pins_;

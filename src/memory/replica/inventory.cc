@@ -4,6 +4,8 @@
 
 #include "memory/replica/replica.h"
 
+#include "common/io/security/refused_file.h"
+
 namespace weir::replica {
 namespace {
 
@@ -30,6 +32,15 @@ const char* StateOf(const wire::ReplicaSummary& replica) {
   return replica.damage.empty() ? "sound" : "damaged";
 }
 
+bool IsAskedFor(const Contents& contents, const wire::Inventory& request) {
+  const Bounds& held = contents.state().range.bounds;
+  const auto overlaps = [&](const Bounds& keys) {
+    return held.Contains(keys.start) || keys.Contains(held.start);
+  };
+  return request.intervals.empty() || contents.may_widen() ||
+         std::ranges::any_of(request.intervals, overlaps);
+}
+
 uint64_t WholeBytes(double bytes) { return static_cast<uint64_t>(std::clamp(bytes, 0.0, 0x1p53)); }
 
 }  // namespace
@@ -38,13 +49,15 @@ std::string DiskTrouble(const Node& node) {
   if (const absl::Status failure = node.journal->failure(); !failure.ok()) {
     return "has failed: " + std::string(failure.message());
   }
+  if (node.journal->deleted_below() > 0)
+    return "has lost a journal file, whose writes are being saved";
   const Duration wait =
       std::max(node.environment.files.LongestWait(), node.environment.journal.LongestWait());
   return wait < kHungAfter ? ""
                            : fmt::format("hangs: a read or write has waited for {} s", wait / 1s);
 }
 
-wire::Inventory::Reply TakeInventory(Node& node) {
+wire::Inventory::Reply TakeInventory(Node& node, const wire::Inventory& request) {
   const pool::Arena& arena = node.environment.arena;
   wire::Inventory::Reply reply{
       .pool_bytes_used = arena.used(Use::kLog) + arena.used(Use::kFiles),
@@ -58,7 +71,10 @@ wire::Inventory::Reply TakeInventory(Node& node) {
       .continuity = node.continuity,
       .disk_trouble = DiskTrouble(node),
       .fetched_bytes = node.fetched_bytes,
-      .lost_checkpoints = !node.engine->LostRanges().empty()};
+      .lost_checkpoints = !node.engine->LostRanges().empty(),
+      .level = node.environment.level(),
+      .outvoted_count = node.outvoted_count,
+      .refused_files = io::RefusedFile::All()};
   const auto add_forgotten = [&reply](RangeId range, std::string_view bytes) {
     reply.forgotten.push_back(range);
     const std::optional<log::RemovalMark> removal_mark = log::RemovalMark::Parse(bytes);
@@ -68,14 +84,19 @@ wire::Inventory::Reply TakeInventory(Node& node) {
   };
   for (Replica* replica : node.All()) {
     const std::lock_guard lock(*replica);
-    if (replica->contents() != nullptr) reply.replicas.push_back(replica->Summary());
+    if (replica->contents() != nullptr && IsAskedFor(*replica->contents(), request)) {
+      reply.replicas.push_back(replica->Summary());
+    }
     // It has no summary to say so, and may keep the journal from shrinking.
     if (replica->contents() == nullptr && !replica->failure().empty() &&
         reply.disk_trouble.empty()) {
       reply.disk_trouble = "has failed: " + replica->failure();
     }
-    if (replica->forgotten()) add_forgotten(replica->id(), replica->removal_mark());
+    if (replica->forgotten() && request.intervals.empty()) {
+      add_forgotten(replica->id(), replica->removal_mark());
+    }
   }
+  if (!request.intervals.empty()) return reply;
   // After the others, as one may come to rest meanwhile.
   for (const auto& [range, removal_mark] : node.RecentRemovalMarks())
     add_forgotten(range, removal_mark);

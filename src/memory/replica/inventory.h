@@ -12,7 +12,7 @@ namespace weir::replica {
 std::string DiskTrouble(const Node& node);
 
 // Takes each replica's lock in turn.
-wire::Inventory::Reply TakeInventory(Node& node);
+wire::Inventory::Reply TakeInventory(Node& node, const wire::Inventory& request = {});
 
 // Shows the node's inventory on the metrics page, anew every second.
 class Gauges {

@@ -28,6 +28,7 @@ Replica& Node::Obtain(RangeId range) {
   std::unique_ptr<Replica>& replica = replicas_[range];
   if (replica == nullptr) {
     replica = std::make_unique<Replica>(*this, range);
+    if (const auto entry = mark_archive.Find(range)) replica->Restore(*entry);
     awake_[range] = replica.get();
     awake_count_ = awake_.size();
   }
@@ -35,9 +36,11 @@ Replica& Node::Obtain(RangeId range) {
 }
 
 Replica* Node::Find(RangeId range) {
-  const std::lock_guard lock(mutex_);
-  const auto found = replicas_.find(range);
-  return found == replicas_.end() ? nullptr : found->second.get();
+  std::unique_lock lock(mutex_);
+  if (const auto found = replicas_.find(range); found != replicas_.end())
+    return found->second.get();
+  lock.unlock();
+  return mark_archive.Find(range) ? &Obtain(range) : nullptr;
 }
 
 std::vector<Replica*> Node::All() {
@@ -57,6 +60,8 @@ void Node::SetResting(Replica& replica, bool resting) {
   const std::lock_guard lock(mutex_);
   if (resting) {
     awake_.erase(replica.id());
+    if (const auto entry = replica.ArchiveEntry())
+      unarchived_.emplace(entry->replay_from, replica.id());
     if (replica.forgotten())
       recent_removal_marks_.emplace_back(replica.id(), replica.removal_mark());
     if (recent_removal_marks_.size() > kRecentRemovalMarkCountMax)
@@ -65,6 +70,16 @@ void Node::SetResting(Replica& replica, bool resting) {
     awake_[replica.id()] = &replica;
   }
   awake_count_ = awake_.size();
+}
+
+std::vector<Replica*> Node::MarksToArchive() {
+  const std::lock_guard lock(mutex_);
+  std::vector<Replica*> oldest;
+  if (unarchived_.size() <= options.recent_mark_count * 3 / 2) return oldest;
+  while (unarchived_.size() > options.recent_mark_count && oldest.size() < kArchiveBatchSizeMax) {
+    oldest.push_back(replicas_.at(unarchived_.extract(unarchived_.begin()).value().second).get());
+  }
+  return oldest;
 }
 
 Instant Node::BookCopy(Instant now, uint64_t bytes) {

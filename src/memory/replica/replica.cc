@@ -59,7 +59,8 @@ wire::Fence::Reply Replica::Fence(const wire::Fence& fence) {
                            .continuity = node_.continuity,
                            .removal_mark = removal_mark_,
                            .ack_disk = node_.options.ack_disk,
-                           .previous_promise = previous_promise};
+                           .previous_promise = previous_promise,
+                           .outvoted = credence_.outvoted};
   if (contents_) {
     std::optional<log::RangeState> state = contents_->StateAtEnd();
     if (!state) Fail(absl::DataLossError(kUnknownRecord));
@@ -130,7 +131,10 @@ std::optional<journal::Offset> Replica::CarryPromise(uint64_t journal_lag_max) {
       carried_.reset();
       return std::nullopt;
     }
-    if (journal_end() - carried_->from > journal_lag_max) JournalPromise();
+    if (journal_end() - carried_->from > journal_lag_max ||
+        carried_->from < node_.JournalWantedFrom()) {
+      JournalPromise();
+    }
   }
   return carried_->needed_from;
 }
@@ -146,6 +150,7 @@ void Replica::Journal(EntryKind kind, std::string bytes) {
 void Replica::Found(const Descriptor& range) {
   Become({log::RangeState::Found(range), node_.engine->NewTree(range.bounds, node_.seed ^ id_)},
          forgotten() ? Standing::kForgetful : Standing::kRestarted);
+  credence_ = {.origins = {node_.environment.name}};
   Journal(EntryKind::kFound, Encoded(range));
 }
 
@@ -154,6 +159,7 @@ void Replica::FoundFrom(RangeId ancestor, const Descriptor& range) {
   Replica* old = ancestor == id_ ? nullptr : node_.Find(ancestor);
   if (old == nullptr || !removal_mark_.empty()) return;
   std::optional<Contents> excerpt;
+  wire::Credence credence;
   {
     const std::lock_guard lock(*old);
     const std::optional<Checkpoints::Saved>& saved = old->checkpoints_.saved();
@@ -163,10 +169,13 @@ void Replica::FoundFrom(RangeId ancestor, const Descriptor& range) {
     }
     std::optional<log::RangeState> state = log::RangeState::Parse(note.state);
     if (state) excerpt = old->contents_->Excerpt(Open(*std::move(state), saved->files), range);
+    credence = old->credence_;
   }
   if (!excerpt) return;
   excerpts.Add();
   Become(*std::move(excerpt), Standing::kForgetful);
+  ReplaceCredence(credence);
+  credence_.Narrow(range.bounds);
   replaced_ = true;
 }
 
@@ -184,9 +193,11 @@ Contents Replica::Open(log::RangeState state, std::shared_ptr<const store::FileS
 
 void Replica::Become(Contents contents, Standing standing) {
   contents_ = std::move(contents);
+  recorder_.Restart(contents_->state());
   standing_ = standing;
   forgotten_ = false;
   ++generation_;
+  purge_progress_ = {};
   flush_wanted_ = memtable_rotated_at_ = flushed_at_ = contents_->applied();
   exported_.reset();
   checkpoints_.Restart(journal_end());
@@ -220,8 +231,18 @@ void Replica::DrainInbox() {
 
 void Replica::ApplyCommitted() {
   if (!contents_->Apply([this](Contents child) { OnSplit(std::move(child)); },
-                        [this] { checkpoints_.OnJoin(); })) {
+                        [this] { checkpoints_.OnJoin(); },
+                        [this](const auto&... applied) { OnApplied(applied...); })) {
     Fail(absl::DataLossError(kUnknownRecord));
+  }
+}
+
+void Replica::OnApplied(const log::Record& record, const pool::Block& block) {
+  recorder_.OnApplied(record, block, contents_->state());
+  if (record.kind() == log::Kind::kSplit) credence_.Narrow(contents_->state().range.bounds);
+  // After a restart, no owner may come to say that the end of the stream has committed.
+  if (record.kind() == log::Kind::kSeal && contents_->state().feed.stream() != 0) {
+    Journal(EntryKind::kCommit, Encoded(record.end()));
   }
 }
 
@@ -241,6 +262,11 @@ void Replica::OnSplit(Contents child) {
   const bool judged = upper.forgotten() || !child.state().identities.founders.empty();
   const Standing standing = judged ? upper.JudgeAbsence(child.state()) : standing_;
   upper.Become(std::move(child), standing);
+  if (credence_.outvoted) upper.MarkForgetful();
+  upper.credence_ = credence_;
+  upper.credence_.Narrow(upper.contents_->state().range.bounds);
+  if (purge_progress_.stage == PurgeProgress::Stage::kClean)
+    upper.purge_progress_ = purge_progress_;
 }
 
 bool Replica::SplitWouldDropKeys(std::string_view records) {
@@ -333,11 +359,14 @@ bool Replica::Discard(std::string removal_mark, absl::AnyInvocable<void(bool)> d
   discards.Add();
   Revoke();
   inbox_.Clear();
+  recorder_.Stop();
   contents_.reset();
   standing_ = Standing::kEmpty;
   ++generation_;
+  purge_progress_ = {};
   copies_.reset();
   held_by_all_ = 0;
+  credence_ = {};
   freshly_replaced_ = false;
   exported_.reset();
   removal_mark_ = std::move(removal_mark);
@@ -369,20 +398,35 @@ const Checkpoints::Saved* Replica::Export(Instant now, bool may_begin) {
   if (may_begin && (!exported_ || exported_->mark.position < contents_->tail().start() ||
                     !node_.engine->DamagedFiles(*exported_->files).empty())) {
     exported_ = checkpoints_.saved();
+    purge_progress_.export_cleaned_by = save_pending() ? 0 : purge_progress_.cleaned_by();
   }
   if (!exported_) return nullptr;
   if (may_begin) exported_log_from_ = exported_->mark.position;
   export_ends_ = now + kExportPatience;
+  confirmed_to_.clear();
   node_.wake_job_scheduler();
   return &*exported_;
 }
 
 std::optional<Position> Replica::LendFiles(const log::History& history, Position position) {
-  if (!contents_) return std::nullopt;
+  if (!contents_ || credence_.outvoted) return std::nullopt;
+  confirmed_to_.clear();
   const Position shared = log::CommonPrefix(history, contents_->state().history);
   if (shared < position || !FlushTo(position)) return std::nullopt;
   const std::optional<Position> own = checkpoints_.files_position();
   return own <= shared ? own : std::nullopt;
+}
+
+wire::ComparisonNote Replica::NoteComparison(const wire::ComparisonNote& note, Instant now) {
+  if (note.serial > comparison_note_.serial) {
+    comparison_note_ = note;
+    comparison_noted_at_ = now;
+  }
+  wire::ComparisonNote latest = comparison_note_;
+  // Each loop has its own reading of the clock.
+  const Duration waited = std::max(now - comparison_noted_at_, Duration());
+  latest.wait_ms -= std::min<uint64_t>(latest.wait_ms, waited / 1ms);
+  return latest;
 }
 
 void Replica::Fail(const absl::Status& cause) {
@@ -401,6 +445,8 @@ wire::ReplicaSummary Replica::Summary() {
   const log::RangeState logged = contents_->OutlineAtEnd(&join_end);
   const auto& pins = contents_->state().pins;
   const auto oldest = std::ranges::min_element(pins, {}, &log::Pin::position);
+  wire::Credence credence = credence_;
+  credence.Narrow(contents_->state().range.bounds);
   const bool changes = logged.range != contents_->state().range;
   const uint64_t bytes = stats.active_bytes + stats.immutable_bytes + stats.file_bytes;
   return {
@@ -425,7 +471,9 @@ wire::ReplicaSummary Replica::Summary() {
       .settled_epoch = logged.SettledEpoch(),
       .disk_short = node_.disk_refuses_puts() || node_.disk_for_puts < static_cast<double>(bytes),
       .end_epoch = contents_->state().end_epoch,
-      .join_end = std::move(join_end)};
+      .join_end = std::move(join_end),
+      .swapping = logged.swapping,
+      .credence = std::move(credence)};
 }
 
 }  // namespace weir::replica

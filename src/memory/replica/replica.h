@@ -3,11 +3,14 @@
 #include <mutex>
 
 #include "memory/replica/contents.h"
+#include "memory/replica/feed/log_recorder.h"
+#include "memory/replica/maintenance/purge_progress.h"
 #include "memory/replica/maintenance/reclaim_policy.h"
 #include "memory/replica/restart/checkpoints.h"
 #include "memory/replica/restart/stored.h"
 #include "memory/replica/writes/inbox.h"
 #include "protocol/log/removal_mark.h"
+#include "protocol/wire/digest_calls.h"
 
 namespace weir::replica {
 
@@ -27,7 +30,7 @@ namespace weir::replica {
 //      has the standing that quorum::Judge() gave its absence.
 //
 // replica.cc has what owners and peers ask of it; replica_storage.cc has recovery, maintenance and
-// repair.
+// repair; replica_credence.cc has what comparisons find.
 class Replica {
  public:
   Replica(Node& node, RangeId id) : node_(node), id_(id), inbox_(node, id) {}
@@ -106,12 +109,31 @@ class Replica {
   // peer's history. If they are behind, it has them flushed.
   std::optional<Position> LendFiles(const log::History& history, Position position);
 
+  const wire::Credence& credence() const { return credence_; }
+  void Judge(const Bounds& keys, wire::JudgeRows::Finding finding);
+  // Some of its rows come from that copy from now on, or all of them after a Replace().
+  void ShareCredence(const wire::Credence& source);
+  void ReplaceCredence(const wire::Credence& source);
+
+  // Keeps the later of the two notes, and returns that.
+  wire::ComparisonNote NoteComparison(const wire::ComparisonNote& note, Instant now);
+
+  // For the Purger.
+  PurgeProgress& purge_progress() { return purge_progress_; }
+  const store::FileSet* merge_inputs() const { return merge_inputs_.get(); }
+  bool save_pending() const { return checkpoints_.save_pending(); }
+  std::optional<Position> saved_position() const {
+    return checkpoints_.saved() ? std::optional(checkpoints_.saved()->mark.position) : std::nullopt;
+  }
+
   void Fail(const absl::Status& cause);
   wire::ReplicaSummary Summary();
 
   // Recovery, before any loop runs.
   void Restore(const CheckpointNote& note, std::optional<log::RangeState> state,
                store::Checkpoint checkpoint);
+  // At any time, but before anyone else knows of it.
+  void Restore(const MarkArchive::Entry& entry);
   void Replay(journal::Offset offset, const journal::Entry& entry);
   void MarkForgetful();
   // The journal lacked entries below `end`, which was noticed at `offset`.
@@ -134,6 +156,7 @@ class Replica {
     bool can_merge = false;
     bool can_rebuild = false;  // Its files are damaged, and nothing is in the way.
     bool wants_another_look = false;
+    PurgeProgress::Stage purge_stage = {};
   };
   struct Work {
     std::unique_ptr<store::Job> job;  // Null if there turned out to be nothing to do.
@@ -152,6 +175,8 @@ class Replica {
   // `journal_end` must have been read before the lock was taken.
   Survey Inspect(Instant now, journal::Offset journal_end, uint64_t journal_lag_max = UINT64_MAX,
                  bool disk_tight = false);
+  // Whether it is in service, and has yet to save what the journal has of it below that offset.
+  bool NeedsJournalBelow(journal::Offset offset);
   // If it is empty and has nothing to save or to report, it leaves Node::All() until its lock is
   // next taken.
   bool Rest();
@@ -161,14 +186,19 @@ class Replica {
   Work BeginFlush();
   void EndFlush(Work work);
   Work BeginMerge(bool sweep);
+  Work BeginRewrite();  // A merge, for a purge.
   void EndMerge(Work work);
   std::optional<Saving> BeginSave();
   void EndSave(Saving saving);
   // In place of an End, for a job that is to be done again.
   void AbandonFlush();
-  void AbandonMerge() { merging_ = false; }
+  void AbandonMerge() { EndMerge({}); }
   void AbandonSave();
   void SaveAgain();
+  // Of a freed replica whose checkpoint is saved, and has yet to be archived.
+  std::optional<MarkArchive::Entry> ArchiveEntry() const;
+  std::optional<MarkArchive::Entry> BeginArchiving();
+  void EndArchiving(bool archived) { checkpoints_.EndArchiving(archived); }
   // Whether the files reach that position, which is applied. If not, they soon will.
   bool FlushTo(Position position);
   // Nothing if something has come in the way since the survey.
@@ -206,6 +236,7 @@ class Replica {
   wire::Standing JudgeAbsence(const log::RangeState& state) const;
   void DrainInbox();
   void ApplyCommitted();
+  void OnApplied(const log::Record& record, const pool::Block& block);
   void OnSplit(Contents child);
   Contents Open(log::RangeState state, std::shared_ptr<const store::FileSet> files);
   void Become(Contents contents, wire::Standing standing);
@@ -215,6 +246,10 @@ class Replica {
   void FoundFrom(RangeId ancestor, const Descriptor& range);
   void Promise(Epoch epoch);
   void JournalPromise();
+  void SetCredence(wire::Credence credence);
+  void ReplayCredence(std::string_view bytes);
+  // Whether all its keys have been confirmed in turn, with these.
+  bool CountConfirmed(const Bounds& keys);
   void Journal(EntryKind kind, std::string bytes);
   // Copies records into the pool. If that is full, the heap takes a few, or all while recovering
   // or while no flush could free anything of this replica's.
@@ -255,6 +290,7 @@ class Replica {
   size_t copies_used_ = 0;
   Position held_by_all_ = 0;
 
+  LogRecorder recorder_{node_.log_archive, id_};
   Checkpoints checkpoints_;
   journal::Offset replay_from_ = 0;
   Position memtable_rotated_at_ = 0;
@@ -262,7 +298,7 @@ class Replica {
   Position flushed_before_ = 0;  // Without that one.
   Position flush_wanted_ = 0;
   bool flushing_ = false;
-  bool merging_ = false;
+  std::shared_ptr<const store::FileSet> merge_inputs_;  // The files at the running merge's start.
   bool resting_ = false;
   ReclaimPolicy reclaim_policy_;
   std::optional<Checkpoints::Saved> exported_;
@@ -270,6 +306,12 @@ class Replica {
   Instant export_ends_;
   std::string repair_obstacle_;
   std::vector<std::string> damaged_peers_;
+  PurgeProgress purge_progress_;
+  wire::Credence credence_;
+  // The keys below this have been confirmed since rows last came from a peer or went to one.
+  std::string confirmed_to_;
+  wire::ComparisonNote comparison_note_;
+  Instant comparison_noted_at_;
 };
 
 }  // namespace weir::replica

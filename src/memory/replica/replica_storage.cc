@@ -3,11 +3,13 @@
 #include "common/base/counter.h"
 #include "common/base/lists.h"
 #include "memory/replica/replica.h"
+#include "memory/store/file_set.h"
 
 namespace weir::replica {
 namespace {
 
 using wire::Standing;
+using PurgeStage = PurgeProgress::Stage;
 
 // Above this share of the pool, no log is kept for the sake of peers.
 constexpr double kPeerLogPressureMax = 0.7;
@@ -22,6 +24,7 @@ void Replica::Restore(const CheckpointNote& note, std::optional<log::RangeState>
                       store::Checkpoint checkpoint) {
   promised_ = note.promised;
   removal_mark_ = note.removal_mark;
+  credence_ = note.credence;
   const Position position = state ? state->position() : 0;
   if (state) {
     Become(Open(*std::move(state), checkpoint.files),
@@ -32,6 +35,29 @@ void Replica::Restore(const CheckpointNote& note, std::optional<log::RangeState>
   checkpoints_.Recovered(
       {std::move(checkpoint.files),
        checkpoints_.MarkNow(std::move(checkpoint.note), position, replay_from_)});
+}
+
+void Replica::Restore(const MarkArchive::Entry& entry) {
+  const CheckpointNote note{.promised = entry.promised,
+                            .replay_from = entry.replay_from,
+                            .removal_mark = entry.removal_mark};
+  Restore(note, std::nullopt, {std::make_shared<store::FileSet>(), Encoded(note)});
+  checkpoints_.EndArchiving(/*archived=*/true);
+}
+
+std::optional<MarkArchive::Entry> Replica::ArchiveEntry() const {
+  CheckpointNote note;
+  if (contents_ || !failure_.empty() || !checkpoints_.saved() || checkpoints_.save_pending() ||
+      checkpoints_.archived() || !Decode(*checkpoints_.saved()->mark.note, note)) {
+    return std::nullopt;
+  }
+  return MarkArchive::Entry{note.promised, note.replay_from, std::move(note.removal_mark)};
+}
+
+std::optional<MarkArchive::Entry> Replica::BeginArchiving() {
+  std::optional<MarkArchive::Entry> entry = ArchiveEntry();
+  if (entry) checkpoints_.BeginArchiving();
+  return entry;
 }
 
 // Records that do not fit follow something that is lost: entries, or a checkpoint.
@@ -60,13 +86,17 @@ void Replica::Replay(journal::Offset offset, const journal::Entry& entry) {
       checkpoints_.CountChange();
       if (Epoch epoch = 0; contents_ && Decode(entry.bytes, number, epoch)) {
         Promise(epoch);
-        standing_ = contents_->end() >= number ? Standing::kRestarted : Standing::kForgetful;
+        const bool is_whole = contents_->end() >= number && !credence_.outvoted;
+        standing_ = is_whole ? Standing::kRestarted : Standing::kForgetful;
       }
       break;
     case EntryKind::kForget:
       checkpoints_.CountChange();
       MarkForgetful();
       forgotten_ = !contents_;
+      break;
+    case EntryKind::kCredence:
+      ReplayCredence(entry.bytes);
       break;
     default:
       return Fail(absl::DataLossError(
@@ -121,18 +151,24 @@ Replica::Survey Replica::Inspect(Instant now, journal::Offset journal_end, uint6
                                                  [&] { return contents_->tree().SampleHidden(); }),
                 .can_flush = !flushing_ && !stats.runs_full,
                 .flushing = flushing_ || checkpoints_.save_pending(),
-                .can_merge = !merging_,
+                .can_merge = !merge_inputs_,
                 .can_rebuild = stats.damaged && CanRebuild()};
   // Each range has its own limit, so that those written evenly do not all flush at once.
   const uint64_t lag_max = journal_lag_max / 64 * (40 + (node_.seed ^ id_) % 16);
-  const journal::Offset old = journal_end - std::min(journal_end, lag_max);
+  const journal::Offset old =
+      std::max(journal_end - std::min(journal_end, lag_max), node_.JournalWantedFrom());
   survey.flush_awaited = checkpoints_.needs_flush() || flush_wanted_ > flushed_at_;
   if (*survey.journal_needed_from < old && checkpoints_.flush_would_free_journal(old))
     survey.journal_overdue = old - *survey.journal_needed_from;
   survey.flush_due = survey.flush_awaited || survey.tidying.flush ||
                      memtable_rotated_at_ > flushed_at_ || survey.journal_overdue > 0;
+  survey.purge_stage = purge_progress_.stage;
   survey.wants_another_look = survey.flush_due || survey.flushing || exported_.has_value();
   return survey;
+}
+
+bool Replica::NeedsJournalBelow(journal::Offset offset) {
+  return contents_ && failure_.empty() && checkpoints_.NeedsFrom(0, /*quiet=*/false) < offset;
 }
 
 bool Replica::Rest() {
@@ -173,10 +209,12 @@ Replica::Work Replica::BeginFlush() {
   note.state = contents_->state().Serialize();
   note.records = contents_->Copy(contents_->applied(), contents_->end());
   note.promised = promised_;
+  note.credence = credence_;
   note.forgetful = standing_ == Standing::kForgetful;
   flushed_before_ = flushed_at_;
   memtable_rotated_at_ = flushed_at_ = contents_->applied();
   reclaim_policy_.OnFlush();
+  recorder_.Restart(contents_->state());
   checkpoints_.OnFlushBegun(checkpoints_.MarkNow(Encoded(note), flushed_at_, note.replay_from));
   flushing_ = true;
   contents_->tree().Rotate();
@@ -199,13 +237,23 @@ void Replica::AbandonFlush() {
 
 Replica::Work Replica::BeginMerge(bool sweep) {
   if (!contents_) return {};
-  merging_ = true;
   store::Tree& tree = contents_->tree();
+  merge_inputs_ = tree.Files();
   return {sweep ? tree.PlanSweep() : tree.PlanMerge(), generation_};
 }
 
+Replica::Work Replica::BeginRewrite() {
+  if (!contents_ || purge_progress_.stage != PurgeStage::kRewriteDue) return {};
+  merge_inputs_ = contents_->tree().Files();
+  purge_progress_.stage = PurgeStage::kRewriting;
+  return {contents_->tree().PlanRewrite(), generation_};
+}
+
 void Replica::EndMerge(Work work) {
-  merging_ = false;
+  merge_inputs_.reset();
+  if (purge_progress_.stage == PurgeStage::kRewriting) {
+    purge_progress_.stage = work.job ? PurgeStage::kClean : PurgeStage::kPreparing;
+  }
   if (Outdated(work) || !work.job) return;
   contents_->tree().Install(std::move(work.job));
   checkpoints_.SaveAgain();
@@ -213,6 +261,11 @@ void Replica::EndMerge(Work work) {
 
 std::optional<Replica::Saving> Replica::BeginSave() {
   if (!failure_.empty()) return std::nullopt;
+  if (checkpoints_.save_pending() &&
+      node_.log_archive.NeedsJournal(
+          id_, contents_ ? checkpoints_.files_position().value_or(0) : UINT64_MAX)) {
+    return std::nullopt;
+  }
   std::optional<Checkpoints::Mark> mark = checkpoints_.BeginSave();
   if (!mark) return std::nullopt;
   auto files = contents_ ? contents_->tree().Files() : node_.engine->NewTree({}, 0)->Files();
@@ -243,7 +296,8 @@ bool Replica::FlushTo(Position position) {
 }
 
 bool Replica::CanRebuild() {
-  if (!contents_ || !failure_.empty() || merging_ || !checkpoints_.files_position()) return false;
+  if (!contents_ || !failure_.empty() || merge_inputs_ || !checkpoints_.files_position())
+    return false;
   const store::TreeStats stats = contents_->tree().Stats();
   return stats.damaged && !stats.rebuilt_at;
 }
@@ -270,6 +324,7 @@ void Replica::InstallRebuilt(Position position) {
   repair_obstacle_ = !installed && pinned ? "its repair waits for an open snapshot" : "";
   if (!installed) return;
   repairs.Add();
+  purge_progress_ = {};
   spdlog::info("range {:016x} is repaired", id_);
   SaveAgain();
 }

@@ -5,6 +5,7 @@
 
 #include "common/io/loop/thread_pool.h"
 #include "common/io/net/test_peer.h"
+#include "memory/replica/inventory.h"
 #include "memory/replica/maintenance/job_scheduler.h"
 #include "memory/replica/restart/recovery.h"
 #include "memory/store/file_set.h"
@@ -99,6 +100,25 @@ class ReplicaTest : public testing::Test {
   ReplicaTest() { spdlog::set_level(spdlog::level::off); }
   ~ReplicaTest() override { spdlog::set_level(spdlog::level::info); }
 };
+
+TEST_F(ReplicaTest, AnInventoryOfSomeKeysHasTheCopiesThatHaveAppliedOrLoggedThem) {
+  NodeRun run;
+  run.Found();
+  run.Log(log::Kind::kSplit, log::Split{"m", kChild});
+  const auto holders = [&](std::vector<Bounds> intervals) {
+    std::vector<RangeId> ranges;
+    for (const auto& copy : TakeInventory(run.node, {std::move(intervals)}).replicas) {
+      ranges.push_back(copy.route.range.id);
+    }
+    return ranges;
+  };
+  EXPECT_EQ(holders({Bounds{"a", "m"}}), std::vector{kRange});
+  EXPECT_EQ(holders({Bounds{"m", ""}}), std::vector{kChild});
+  EXPECT_EQ(holders({Bounds{"a", "b"}, Bounds{"x", "y"}}), (std::vector{kRange, kChild}));
+  const std::string retries = Encoded(log::RetryTable::Image{});
+  ASSERT_TRUE(run.Append(log::Kind::kJoin, log::Join{.end = "", .retries = retries}).ok());
+  EXPECT_EQ(holders({Bounds{"m", ""}}), (std::vector{kRange, kChild}));
+}
 
 TEST_F(ReplicaTest, APowerCutLeavesADiscardedReplicaWholeOrEmpty) {
   bool finished = false;
@@ -373,6 +393,22 @@ TEST_F(ReplicaTest, AQuietRangeLetsTheJournalGoWhileOthersAlwaysHaveFullMemtable
   EXPECT_GE(survey(kRange).journal_needed_from, written_at);
 }
 
+TEST_F(ReplicaTest, AFlushDoesNotHaveEveryReplicaSurveyed) {
+  constexpr uint64_t kCount = 500;
+  NodeRun run;
+  for (RangeId range = kRange; range < kRange + kCount; ++range) run.Found(range);
+  run.RunUntil([&] { return run.node.flush_count >= kCount; });
+  const uint64_t before = store::CounterValue("surveys", "replica");
+  const Instant began = run.loop->now();
+  for (int flush = 0; flush < 20; ++flush) {
+    run.Write("key", "value");
+    run.Flush();
+  }
+  // A node that wakes up surveys so many at most every 50 ms.
+  const uint64_t full_count_max = (run.loop->now() - began) / 50ms + 3;
+  EXPECT_LE(store::CounterValue("surveys", "replica") - before, full_count_max * kCount);
+}
+
 TEST_F(ReplicaTest, LogThatIsKeptForAPeerPacesNoPuts) {
   NodeRun run;
   run.Found();
@@ -471,7 +507,7 @@ TEST_F(ReplicaTest, WorkThatFindsNoRoomIsDoneOnceThereIsSome) {
     run.Write("second", value);
     if (victim != "journal") run.executor.RunAll();
     if (victim == "checkpoint") run.Flush();
-    run.disk->SetCapacity(run.disk->used_bytes());
+    run.disk->SetCapacity(0);  // Whatever the journal frees.
     run.replica().FlushTo(run.replica().contents()->applied());
     run.replica().SaveAgain();
     run.RunUntil([&] {

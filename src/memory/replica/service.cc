@@ -65,7 +65,7 @@ class MemoryService final : public Service {
 
   bool HasDiskTrouble() override { return !DiskTrouble(node_).empty(); }
 
-  absl::Status CheckJournalFile() override { return node_.journal->CheckFile(); }
+  absl::Status CheckJournalFiles() override { return node_.journal->CheckFiles(); }
 
   void Fail(const absl::Status& cause) override {
     node_.journal->Fail(cause);
@@ -73,7 +73,11 @@ class MemoryService final : public Service {
   }
 
   std::optional<uint64_t> ShortenJournal(uint64_t size) override {
-    if (node_.journal->end() - node_.journal_needed_from <= size) return std::nullopt;
+    const journal::Offset needed_from = node_.journal_needed_from;
+    if (node_.journal->end() - needed_from <= size &&
+        needed_from >= node_.journal->deleted_below()) {
+      return std::nullopt;
+    }
     node_.journal_lag_max = size;
     node_.wake_job_scheduler();
     return node_.flush_count.load();

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/base/level.h"
 #include "common/io/disk/disk.h"
 #include "common/io/loop/executor.h"
 #include "common/io/loop/loop.h"
@@ -38,6 +39,12 @@ struct Options {
   size_t read_memory_size = 64 * kMiB;
   // Puts are refused while the files' indexes and the retry tables take more than this.
   size_t index_memory_size = SIZE_MAX;
+  // So many removal marks keep their checkpoints, or up to half as many again. The rest are
+  // archived.
+  size_t recent_mark_count = 1024;
+  // A start that finds more in the archive forgets all but half as many, and counts that as a loss.
+  size_t archived_mark_count_max = 500'000;
+  uint32_t known_level = kKnownLevel;  // Only the simulator plays other releases.
 };
 
 // All that a memory node's logic gets from outside. It must outlive the service.
@@ -71,6 +78,9 @@ struct Environment {
   // Durably removes the token that Close() gave from where it was left, and returns it; 0 if there
   // is none. Open() calls it once, and fails if it does.
   std::function<absl::StatusOr<uint64_t>()> take_token = [] { return 0; };
+  // The level that the disks are durably marked with, and a blocking way to raise it. Thread-safe.
+  std::function<uint32_t()> level = [] { return kFirstLevel; };
+  std::function<absl::Status(uint32_t)> raise_level;
   // For repairs: this node's name, and another's address or nothing. It must not block.
   std::string name;
   std::function<std::string(const std::string& name)> address_of = [](const std::string& other) {
@@ -113,9 +123,9 @@ class Service {
   virtual uint64_t journal_durable_end() = 0;
   virtual bool HasDiskTrouble() = 0;
 
-  // Both are thread-safe. The first blocks, and fails if the journal's newest file was deleted. The
+  // Both are thread-safe. The first blocks, and does what Journal::CheckFiles() does. The
   // second takes all replicas out of service, as a failed disk does.
-  virtual absl::Status CheckJournalFile() = 0;
+  virtual absl::Status CheckJournalFiles() = 0;
   virtual void Fail(const absl::Status& cause) = 0;
 
   // Before a stop, while the loops run. From now on, flushes keep what a start would replay under

@@ -15,6 +15,8 @@ class HeldJournal final : public journal::Journal {
   journal::Offset end() const override { return 0; }
   journal::Offset durable_end() override { return 0; }
   void Trim(journal::Offset /*offset*/) override {}
+  void BeginErasure() override {}
+  std::optional<journal::Offset> ErasureNeeds() override { return std::nullopt; }
   void SetNote(std::string note) override { note_ = std::move(note); }
   std::string note() override { return note_; }
   void Fit(uint64_t /*bytes*/, uint64_t /*busy_bytes*/) override {}
@@ -25,7 +27,8 @@ class HeldJournal final : public journal::Journal {
   uint64_t disk_bytes() const override { return 0; }
   absl::Status failure() const override { return absl::OkStatus(); }
   void Fail(const absl::Status& /*cause*/) override {}
-  absl::Status CheckFile() override { return absl::OkStatus(); }
+  absl::Status CheckFiles() override { return absl::OkStatus(); }
+  journal::Offset deleted_below() const override { return 0; }
 
   void Commit() { std::exchange(done_, nullptr)(true); }
 

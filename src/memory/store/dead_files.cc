@@ -15,7 +15,7 @@ Counter dropped("weir_store_dropped_bytes_total",
 
 bool AnyFile(const FileSet& files, const Bounds& keys, auto predicate) {
   return std::ranges::any_of(files.runs, [&](const RunPtr& run) {
-    const Bounds part = files.BoundsOf(*run).Intersect(keys);
+    const Bounds part = run->bounds().Intersect(keys);
     return !part.empty() && std::ranges::any_of(run->files(), [&](const FilePtr& file) {
       return predicate(*file) && file->Overlaps(part);
     });
@@ -46,7 +46,7 @@ void DropDeadFiles(FileSet& files, const Retention& retention, bool may_drop_cle
   for (const RunPtr& run : std::views::reverse(runs)) {
     std::vector<FilePtr> kept;
     for (const FilePtr& file : run->files()) {
-      const bool is_dead = IsDead(*file, files.BoundsOf(*run), files, Lowest(retention));
+      const bool is_dead = IsDead(*file, run->bounds(), files, Lowest(retention));
       is_dead ? dropped.Add(file->ref().size()) : kept.push_back(file);
     }
     if (kept.size() == run->files().size()) {
@@ -72,7 +72,7 @@ uint64_t EstimateEndedBytes(const FileSet& files, const Memtables& memtables,
     if (timeline.Hides(entry.record(), at)) bytes += count * entry.record().size();
   });
   for (const RunPtr& run : files.runs) {
-    const Bounds bounds = files.BoundsOf(*run);
+    const Bounds& bounds = run->bounds();
     for (const FilePtr& file : run->files()) {
       if (timeline.clears().empty() && timeline.ExpiredAt(file->stats().deadline_min) > at)
         continue;

@@ -42,10 +42,21 @@ class DiskEngine final : public Engine {
       saved_[range] = checkpoint->files;
       loaded.push_back({range, *std::move(checkpoint)});
     }
-    WEIR_TRY(ClearStrays(*names));
+    WEIR_TRY(FindStrays(*names));
     opened_.clear();
     scrub_.emplace(folder_);
     std::ranges::move(loaded, std::back_inserter(recovered));
+    return absl::OkStatus();
+  }
+
+  absl::Status Tidy() override {
+    // Before an earlier checkpoint's files go.
+    for (const auto& [range, contents] : std::exchange(uneven_, {})) {
+      WEIR_TRY(SaveCheckpointFile(folder_.disk, range, contents));
+    }
+    for (const std::string& name : std::exchange(unlisted_, {})) {
+      WEIR_TRY(folder_.disk.RemoveLarge(name));
+    }
     return absl::OkStatus();
   }
 
@@ -80,6 +91,16 @@ class DiskEngine final : public Engine {
     return absl::OkStatus();
   }
 
+  absl::Status Remove(RangeId range) override {
+    {
+      const std::lock_guard scrub_lock(scrub_mutex_);
+      const std::lock_guard lock(mutex_);
+      saved_.erase(range);
+      attempted_.erase(range);
+    }
+    return RemoveCheckpointFile(folder_.disk, range);
+  }
+
   std::string Describe(const FileSet& files) const override { return Encoded(ListingOf(files)); }
 
   std::vector<uint64_t> DamagedFiles(const FileSet& files) const override {
@@ -102,6 +123,7 @@ class DiskEngine final : public Engine {
   }
 
   Scrubbed ScrubNext(bool save_place) override {
+    const std::lock_guard scrub_lock(scrub_mutex_);
     std::unique_lock lock(mutex_);
     const Scrub::Saved saved = saved_;
     lock.unlock();
@@ -135,10 +157,7 @@ class DiskEngine final : public Engine {
     auto files = Assemble(*listing, [this](const FileRef& ref) { return OpenFile(ref); });
     WEIR_TRY(files.status());
     checkpoint.files = *std::move(files);
-    // Before an earlier checkpoint's files go.
-    if (file->damaged || file->uneven) {
-      WEIR_TRY(SaveCheckpointFile(folder_.disk, range, file->contents));
-    }
+    if (file->damaged || file->uneven) uneven_[range] = file->contents;
     return checkpoint;
   }
 
@@ -156,13 +175,17 @@ class DiskEngine final : public Engine {
     return opened_[ref.id] = file.ok() ? *file : SortedFile::StandIn(std::move(stored), ref);
   }
 
-  absl::Status ClearStrays(const std::vector<std::string>& names) {
+  absl::Status FindStrays(const std::vector<std::string>& names) {
     uint64_t last_id = opened_.empty() ? 0 : opened_.rbegin()->first;
     for (const std::string& name : names) {
       const std::optional<uint64_t> id = io::NumberInName(kSortedPrefix, name);
       if (!id || opened_.contains(*id)) continue;
       last_id = std::max(last_id, *id);
-      WEIR_TRY(lost_.empty() ? folder_.disk.RemoveLarge(name) : KeepStray(name, *id));
+      if (lost_.empty()) {
+        unlisted_.push_back(name);
+      } else {
+        WEIR_TRY(KeepStray(name, *id));
+      }
     }
     folder_.next_file_id = last_id + 1;
     return io::RemoveUnfinishedSmallFiles(folder_.disk);
@@ -179,7 +202,11 @@ class DiskEngine final : public Engine {
 
   Folder folder_;
   std::optional<Scrub> scrub_;
+  std::mutex scrub_mutex_;  // A step must not take a checkpoint that is being removed for lost.
   std::map<uint64_t, FilePtr> opened_;  // During recovery.
+  // Until Tidy().
+  std::map<RangeId, std::string> uneven_;
+  std::vector<std::string> unlisted_;
 
   std::mutex mutex_;  // Guards the rest.
   Scrub::Saved saved_;
@@ -200,6 +227,7 @@ absl::StatusOr<std::unique_ptr<Engine>> Engine::Open(io::Disk& disk, pool::Arena
   }
   auto engine = std::make_unique<DiskEngine>(disk, arena, background, options);
   WEIR_TRY(engine->Recover(options.expected, recovered));
+  if (options.tidies) WEIR_TRY(engine->Tidy());
   return engine;
 }
 

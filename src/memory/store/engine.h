@@ -29,8 +29,11 @@ class Import {
   std::optional<Piece> Next() const { return Ahead(0); }
   // The one that comes so many after it.
   virtual std::optional<Piece> Ahead(size_t count) const = 0;
-  // Of the files that it has yet to copy in full.
+  // What it has yet to copy.
   virtual uint64_t missing_bytes() const = 0;
+  // Before any piece is added. Takes what an unfinished import of this engine has copied of the
+  // same files, after which that one can only be dropped. It does not block.
+  virtual void Inherit(Import& earlier) = 0;
   virtual absl::Status Add(std::string_view bytes) = 0;
   // Every checksum has been verified when this succeeds, and only files taken as is may have
   // failed.
@@ -51,6 +54,8 @@ class Engine {
     std::function<void()> on_damage = [] {};
     // These ranges have had checkpoints, so they are lost if they have none.
     std::vector<RangeId> expected;
+    // Otherwise Open() leaves that to a call of Tidy().
+    bool tidies = true;
   };
 
   struct Recovered {
@@ -64,13 +69,17 @@ class Engine {
     bool checkpoint_damaged = false;    // Saving it again mends it.
   };
 
-  // Blocks. Loads every checkpoint and removes files that none names. A file that is missing or has
+  // Blocks. Loads every checkpoint, and tidies the folder. A file that is missing or has
   // lost its metadata stays in its set, as a damaged one. An unknown format is an error.
   static absl::StatusOr<std::unique_ptr<Engine>> Open(io::Disk& disk, pool::Arena& arena,
                                                       io::Executor& background,
                                                       const Options& options,
                                                       std::vector<Recovered>& recovered);
   virtual ~Engine() = default;
+
+  // Blocks. Makes both copies of each checkpoint the same, and removes the files that none names.
+  // That destroys the newer data if a checkpoint is an old one. Before any other change.
+  virtual absl::Status Tidy() = 0;
 
   // The ranges whose checkpoints could not be loaded. Their files cannot be told from strays, so
   // none of those is removed until each of these ranges has been saved again.
@@ -82,6 +91,8 @@ class Engine {
 
   // Blocks. Atomically replaces the range's checkpoint. One call at a time for each range.
   virtual absl::Status Save(RangeId range, const Checkpoint& checkpoint) = 0;
+  // Likewise, for one that names no files. A crash may bring it back.
+  virtual absl::Status Remove(RangeId range) = 0;
 
   // The listing from which another node can import the set.
   virtual std::string Describe(const FileSet& files) const = 0;

@@ -22,8 +22,10 @@ size_t CountPinsBelow(const Retention& retention, Position position) {
   return std::ranges::lower_bound(retention.pins, position) - retention.pins.begin();
 }
 
-Run::Run(uint64_t rank, std::vector<FilePtr> files, Cut cut)
+Run::Run(uint64_t rank, std::vector<FilePtr> files, Cut cut, const Bounds& alive)
     : files_(std::move(files)), rank_(rank), cut_(std::move(cut)) {
+  if (files_.front()->first_key() < alive.start) bounds_.start = alive.start;
+  if (!alive.Contains(files_.back()->last_key())) bounds_.end = alive.end;
   std::vector<std::string_view> starts;
   for (size_t i = 1; i < files_.size(); ++i) starts.emplace_back(files_[i]->first_key());
   starts_ = KeyIndex(starts);
@@ -46,7 +48,7 @@ void FileSet::Add(uint64_t rank, std::vector<FilePtr> files, Cut cut) {
   std::erase_if(files, [&](const FilePtr& file) { return !file->Overlaps(alive); });
   if (files.empty() || alive.empty()) return;
   if (cut.Spares(files.back()->last_key())) cut = {};
-  Add(std::make_shared<Run>(rank, std::move(files), std::move(cut)));
+  Add(std::make_shared<Run>(rank, std::move(files), std::move(cut), alive));
 }
 
 void FileSet::Add(RunPtr run) {
@@ -93,7 +95,10 @@ bool RunSearch::StepFilters(std::string_view key) {
     stage_ = Stage::kGroupFilter;
     return true;
   }
-  fetched_end_ = std::min(next_ + kProbedAtOnce, files_->sole_probes.size());
+  fetched_end_ =
+      std::min(next_ + (next_ == 0 ? kProbedFirst : kProbedAtOnce), files_->sole_probes.size());
+  const auto later = std::span(files_->sole_probes).subspan(fetched_end_);
+  PrefetchObjects(later.first(std::min(later.size(), kProbedAtOnce)));
   for (size_t run = next_; run < fetched_end_; ++run) {
     const Run::Probe probe = ProbeOf(run, key);
     lines_[run % kProbedAtOnce] = probe.file != nullptr ? &probe.LineFor(hash_) : nullptr;
@@ -104,15 +109,28 @@ bool RunSearch::StepFilters(std::string_view key) {
 
 bool RunSearch::Step(std::string_view key) {
   if (stage_ < Stage::kBlock) return StepFilters(key);
-  if (stage_ == Stage::kRecord) return false;
+  if (stage_ == Stage::kValue) return false;
   if (block_search_->Step(key)) return true;
-  if (const std::optional<BlockView> block = block_search_->block()) block->PrefetchMatch(hash_);
-  stage_ = Stage::kRecord;
+  const std::optional<BlockView> block = block_search_->block();
+  if (block && std::exchange(stage_, Stage::kHeads) == Stage::kBlock &&
+      block->PrefetchHeadsFor(hash_)) {
+    return true;
+  }
+  if (block) newest_ = block->Find(key, hash_, kNewest);
+  if (newest_ && newest_->value) PrefetchHead(*newest_->value);
+  stage_ = Stage::kValue;
   return false;
 }
 
 absl::Status RunSearch::Find(std::string_view key, Position at, BlockReader& reader,
                              Record& found) {
+  if (const auto newest = std::exchange(newest_, std::nullopt); newest && newest->version <= at) {
+    Chunk::Pin pin = block_search_->TakePin();
+    pin->Touch();
+    reader.Adopt(std::move(pin));
+    found = *newest;
+    return absl::OkStatus();
+  }
   for (;; ++next_, stage_ = Stage::kKeyFilter) {
     while (stage_ < Stage::kBlock) {
       if (!StepFilters(key)) return absl::OkStatus();

@@ -21,7 +21,8 @@ inline bool Sees(const Retention& retention, Position version, Position newer) {
 // One or more files in key order, no two of which hold the same key.
 class Run {
  public:
-  Run(uint64_t rank, std::vector<FilePtr> files, Cut cut);
+  // `alive` is the tree's bounds, less what is cut off.
+  Run(uint64_t rank, std::vector<FilePtr> files, Cut cut, const Bounds& alive);
 
   // The only file that can hold the key.
   const SortedFile& FileFor(std::string_view key) const {
@@ -47,6 +48,8 @@ class Run {
   uint64_t rank() const { return rank_; }
   // Only its last file can reach past this.
   const Cut& cut() const { return cut_; }
+  // Where its keys count. A side that excludes none of them is open, which spares comparisons.
+  const Bounds& bounds() const { return bounds_; }
   // Whether one of its files has been found damaged.
   bool damaged() const;
   double false_match_rate() const { return false_match_rate_; }
@@ -57,6 +60,7 @@ class Run {
   KeyIndex starts_;  // Of all files but the first.
   uint64_t rank_;
   Cut cut_;
+  Bounds bounds_;
   double false_match_rate_ = files_.front()->filter().FalseMatchRate();
 };
 
@@ -72,8 +76,6 @@ class FileSet {
   void Add(uint64_t rank, std::vector<FilePtr> files, Cut cut);
   void Add(RunPtr run);
   void Remove(uint64_t rank_min, uint64_t rank_max);
-  // Where the run's keys count. Never empty.
-  Bounds BoundsOf(const Run& run) const { return run.cut().Clip(bounds); }
 
   Bounds bounds;
   Retention retention;
@@ -108,10 +110,11 @@ class RunSearch {
   size_t false_match_count() const { return false_match_count_; }
 
  private:
-  static constexpr size_t kProbedAtOnce = 12;
+  static constexpr size_t kProbedAtOnce = 8;
+  static constexpr size_t kProbedFirst = 3;  // Young keys are read most.
 
   // What has been asked for, of the run at `next_`.
-  enum class Stage : uint8_t { kKeyFilter, kGroupFilter, kBlock, kRecord };
+  enum class Stage : uint8_t { kKeyFilter, kGroupFilter, kBlock, kHeads, kValue };
 
   Run::Probe ProbeOf(size_t run, std::string_view key) const {
     const Run::Probe& sole = files_->sole_probes[run];
@@ -129,6 +132,7 @@ class RunSearch {
   size_t false_match_count_ = 0;
   std::array<const Filter::Line*, kProbedAtOnce> lines_;  // Of the last of those; null if cut off.
   std::optional<BlockSearch> block_search_;
+  std::optional<Record> newest_;  // In that search's block, if a step has found it.
 };
 
 }  // namespace weir::store

@@ -12,7 +12,7 @@ void LookupPrefetch::Step(const Memtables& memtables, const std::shared_ptr<cons
     stage_ = Stage::kHeads;
     return;
   }
-  if (stage_ == Stage::kHeads) PrefetchObjects(std::span(files->sole_probes));
+  if (stage_ == Stage::kHeads) Prefetch(files->sole_probes.data(), kCacheLineSize + 1);
   stage_ = index == nullptr ? Stage::kFiles : Next(*index);
   if (stage_ != Stage::kFiles) return;
   files_ = files;
@@ -31,6 +31,7 @@ LookupPrefetch::Stage LookupPrefetch::Next(const MemtableIndex& index) {
   if (stage_ == Stage::kSlot) {
     const std::optional<uint32_t> number = index.Guess(hash_);
     entry_number_ = number.value_or(0);
+    missed_index_ = !number;
     return number ? Stage::kSheet : Stage::kFiles;
   }
   const Entry* entry = index.EntryOf(entry_number_);

@@ -28,6 +28,9 @@ class LookupPrefetch {
   uint64_t hash() const { return hash_; }
   // Null unless it has begun a search of these files.
   RunSearch* SearchOf(const FileSet& files) { return files_.get() == &files ? &*search_ : nullptr; }
+  // Whether the memtables' newest index lacked the key, and the tree's last version at that time.
+  bool missed_index() const { return missed_index_; }
+  Position last_version = 0;
   // For that search.
   BlockReader& reader() { return reader_; }
 
@@ -40,6 +43,7 @@ class LookupPrefetch {
   std::string_view key_;
   uint64_t hash_;
   Stage stage_ = Stage::kNothing;
+  bool missed_index_ = false;
   uint32_t entry_number_ = 0;
   std::shared_ptr<const FileSet> files_;
   std::optional<RunSearch> search_;

@@ -118,10 +118,13 @@ class LsmTree final : public Tree {
     return Find(prefetch.key(), prefetch.hash(), at, &prefetch);
   }
 
-  void StepPrefetch(LookupPrefetch& prefetch) override { prefetch.Step(memtables_, files_); }
+  void StepPrefetch(LookupPrefetch& prefetch) override {
+    prefetch.last_version = last_version_;
+    prefetch.Step(memtables_, files_);
+  }
 
   std::unique_ptr<PageReader> Scan(const PageQuery& query) override {
-    interest_.CountRead();
+    if (!query.background) interest_.CountRead();
     PageQuery fixed{query.interval.Intersect(files_->bounds), query.reverse,
                     std::min(query.at, std::max(last_version_, timeline_->version())),
                     query.row_count_max, query.bytes_max};
@@ -130,6 +133,7 @@ class LsmTree final : public Tree {
     if (!rest)
       return NewPageReader({.files = std::make_shared<FileSet>(), .reports = reports_}, fixed);
     ScanInputs inputs{.files = files_, .reports = reports_, .leapt = *rest != fixed.interval};
+    if (query.background) inputs.reports = std::make_shared<ScanReports>();
     fixed.interval = *std::move(rest);
     if (timeline_->version() > 0) inputs.timeline = timeline_;
 
@@ -167,6 +171,12 @@ class LsmTree final : public Tree {
 
   std::unique_ptr<Job> PlanSweep() override {
     return GarbageBytes() > 0 ? Plan(Due().sweep) : nullptr;
+  }
+
+  std::unique_ptr<Job> PlanRewrite() override {
+    if (BlockedRunCount() > 0) return nullptr;
+    Due();  // The layout plans from its last assessment.
+    return Plan({.end_run = files_->runs.size(), .moved_garbage_max = -1});
   }
 
   void Install(std::unique_ptr<Job> job) override {
@@ -251,12 +261,13 @@ class LsmTree final : public Tree {
     return {.active_bytes = memtables_.active() ? memtables_.active()->bytes() : 0,
             .immutable_bytes = memtables_.immutable_bytes(),
             .immutable_count = memtables_.immutable().size(),
-            .file_bytes = claims_->inside_bytes(),
-            .stored_bytes = claims_->inside_bytes() + claims_->UnclaimedBytes(),
+            .file_bytes = claims_->OwnBytes(),
+            .stored_bytes = claims_->OwnBytes() + claims_->UnclaimedBytes(),
             .garbage_bytes = GarbageBytes(),
             .erased_bytes = ErasedBytes() + EndedBytes(),
             .whole_file_bytes = claims_->whole_bytes(),
             .last_version = last_version_,
+            .lowest_readable = Lowest(retention_),
             .run_count = files_->runs.size(),
             .clear_count = timeline_->CountClears(),
             .clears_want_flush =
@@ -277,7 +288,7 @@ class LsmTree final : public Tree {
   HiddenBytes SampleHidden() override {
     HiddenBytes hidden;
     for (const RunPtr& run : files_->runs) {
-      const Bounds bounds = files_->BoundsOf(*run);
+      const Bounds& bounds = run->bounds();
       for (const FilePtr& file : run->files()) {
         Reader reader(file->stats().samples);
         for (Sample sample; reader(sample);) {
@@ -296,10 +307,12 @@ class LsmTree final : public Tree {
  private:
   Lookup Find(std::string_view key, uint64_t hash, Position at, LookupPrefetch* prefetch) {
     interest_.CountRead();
-    if (const Entry* entry = memtables_.Find(key, hash, at)) return Shown(entry->record(), at);
-    if (RunSearch* begun = prefetch != nullptr ? prefetch->SearchOf(*files_) : nullptr) {
-      return FindInFiles(*begun, key, at, prefetch->reader());
-    }
+    RunSearch* begun = prefetch != nullptr ? prefetch->SearchOf(*files_) : nullptr;
+    const bool missed =
+        begun != nullptr && prefetch->missed_index() && prefetch->last_version == last_version_;
+    if (const Entry* entry = memtables_.Find(key, hash, at, missed))
+      return Shown(entry->record(), at);
+    if (begun != nullptr) return FindInFiles(*begun, key, at, prefetch->reader());
     RunSearch search(*files_, key, hash);
     return FindInFiles(search, key, at, reader_);
   }

@@ -14,12 +14,12 @@ struct Sample {
 void SampleFiles(const FileSet& files, std::vector<Sample>& samples) {
   uint64_t bytes = 0;
   for (const RunPtr& run : files.runs) {
-    for (const FilePtr& file : run->files()) bytes += BytesInside(*file, files.BoundsOf(*run));
+    for (const FilePtr& file : run->files()) bytes += BytesInside(*file, run->bounds());
   }
   const uint64_t stride = bytes / kFileSampleCount;
   for (const RunPtr& run : files.runs) {
     for (const FilePtr& file : run->files()) {
-      const auto [first, end] = file->BlocksIn(files.BoundsOf(*run));
+      const auto [first, end] = file->BlocksIn(run->bounds());
       for (size_t block = first; block < end;) {
         const uint64_t offset = file->OffsetOf(block);
         const size_t next = PartitionPoint(block + 1, end, [&](size_t later) {

@@ -34,6 +34,25 @@ inline char* CopyBytes(std::string_view bytes, char* out) {
   return out + bytes.size();
 }
 
+// The same, for bytes that are mostly too few to be worth a call.
+[[gnu::always_inline]] inline char* CopyShort(std::string_view bytes, char* out) {
+  const size_t size = bytes.size();
+  const auto copy_ends = [&](size_t part) {
+    std::memcpy(out, &bytes.front(), part);
+    std::memcpy(out + size - part, &bytes[size - part], part);
+  };
+  if (size > 64) return CopyBytes(bytes, out);
+  if (size > 16) {
+    size > 32 ? copy_ends(32) : copy_ends(16);
+  } else if (size >= 4) {
+    size > 8 ? copy_ends(8) : copy_ends(4);
+  } else if (size > 0) {
+    copy_ends(1);
+    out[size / 2] = bytes[size / 2];
+  }
+  return out + size;
+}
+
 // The first of the numbers from `low` up to `high` for which `below` is false, or else `high`.
 template <class Predicate>
 size_t PartitionPoint(size_t low, size_t high, Predicate below) {

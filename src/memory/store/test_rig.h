@@ -183,10 +183,10 @@ inline absl::StatusOr<std::shared_ptr<const FileSet>> Copy(Engine& from, const F
   return (*import)->Finish();
 }
 
-inline uint64_t CounterValue(std::string_view name) {
+inline uint64_t CounterValue(std::string_view name, std::string_view part = "store") {
   const std::vector<const Counter*> all = Counter::All();
   const auto found =
-      std::ranges::find(all, fmt::format("weir_store_{}_total", name), &Counter::name);
+      std::ranges::find(all, fmt::format("weir_{}_{}_total", part, name), &Counter::name);
   WEIR_CHECK(found != all.end());
   return (*found)->value();
 }

@@ -65,6 +65,8 @@ struct PageQuery {
   size_t bytes_max = 0;
   // Whether it may leave out stretches in which earlier scans found no value.
   bool may_leap = true;
+  // No user waits for it, so its cost is no reason to merge or to cache.
+  bool background = false;
 };
 
 struct Page {
@@ -159,6 +161,7 @@ struct TreeStats {
   uint64_t erased_bytes = 0;      // What unflushed tombstones, clears and expiry make garbage of.
   uint64_t whole_file_bytes = 0;  // Shared or not.
   Position last_version = 0;
+  Position lowest_readable = 0;
   uint64_t run_count = 0;
   uint64_t clear_count = 0;  // The clears that reads must still heed.
   bool clears_want_flush = false;
@@ -232,6 +235,8 @@ class Tree {
   virtual std::unique_ptr<Job> PlanMerge() = 0;
   // The merge, due or not, that frees the most for its work; null if there is no garbage.
   virtual std::unique_ptr<Job> PlanSweep() = 0;
+  // A merge that writes every file anew; null if there is none, or damage is in the way.
+  virtual std::unique_ptr<Job> PlanRewrite() = 0;
   // Puts a finished job's output in place of its inputs, also if the bounds changed meanwhile.
   virtual void Install(std::unique_ptr<Job> job) = 0;
 

@@ -6,6 +6,7 @@
 
 #include "memory/store/file_set.h"
 #include "memory/store/ledger_rig.h"
+#include "memory/store/lookup_prefetch.h"
 
 namespace weir::store {
 namespace {
@@ -41,6 +42,14 @@ class SmallTreeTest : public TreeTest {
  protected:
   SmallTreeTest() : TreeTest({.file_size = 64 * kKiB, .run_count_max = 6}, 512 * kKiB) {}
 };
+
+TEST_F(TreeTest, ALookupSeesAWriteThatCameAfterItsPrefetch) {
+  Put("other", "value");
+  LookupPrefetch prefetch("key");
+  while (prefetch.needs_tree()) tree_->StepPrefetch(prefetch);
+  Put("key", "new");
+  EXPECT_EQ(tree_->Get(prefetch, kNewest).value, "new");
+}
 
 TEST_F(TreeTest, TwentyMemtablesCostOneProbe) {
   for (uint64_t i = 0; i < 20; ++i) {

@@ -28,7 +28,7 @@ struct Reading {
   // The least and the most that it may show at that time. NTP changes a clock's pace by half a
   // thousandth at most. A greater error makes a fence fall early or late by as much.
   uint64_t LeastAt(Instant time) const { return Advanced(time - answered, -1); }
-  uint64_t MostAt(Instant time) const { return Advanced(time - asked, +1); }
+  uint64_t MostAt(Instant time) const { return Advanced(time - asked - held, +1); }
 
   uint64_t Advanced(Duration by, int error_sign) const {
     return value + (by + error_sign * std::chrono::abs(by) / 1000).count();
@@ -37,6 +37,7 @@ struct Reading {
   uint64_t value = 0;
   Instant asked;
   Instant answered;
+  Duration held{};  // For so long the other node had had the question by then.
 };
 
 }  // namespace weir::lease

@@ -3,14 +3,14 @@
 #include <algorithm>
 
 #include "common/base/hash.h"
+#include "protocol/topology/votes.h"
 
 namespace weir::lease {
 namespace {
 
 // One may fail together with this node, and another be cut off from it.
 constexpr size_t kWatcherCount = 3;
-// As for a commit. A node that only one memory node hears has lost all its ranges.
-constexpr size_t kWitnessQuorum = 2;
+constexpr Duration kContactPatience = 250ms;
 // Each doubt wakes the doubted node, and overloaded clients doubt all the time.
 constexpr Duration kDoubtSpacing = 100ms;
 // News waits so many steps of a fail-over before it goes to nodes that should not need it.
@@ -22,9 +22,7 @@ constexpr Duration kDialSpacing = 20ms;
 constexpr Duration kRegainDelay = 20ms;
 
 bool MostAreIn(const std::vector<std::string>& nodes, const auto& set) {
-  const size_t count =
-      std::ranges::count_if(nodes, [&](const std::string& node) { return set.contains(node); });
-  return count > nodes.size() / 2;
+  return Votes::Presumed(nodes).QuorumPasses([&](const auto& node) { return set.contains(node); });
 }
 
 // True at most once in each `spacing`.
@@ -59,14 +57,33 @@ LeaseHolder::LeaseHolder(io::Loop& loop, Directory& directory, std::string node,
       background_tasks_timer_(loop, [this] { DoBackgroundTasks(); }),
       brisk_timer_(loop, [this] { BeatBriskly(); }),
       postponed_timer_(loop, [this] { SendPostponed(); }),
-      lease_periods_(loop, LeasePeriods::LengthFor(timeout), kWitnessQuorum,
-                     [this](Instant asked, bool overdue) { AskForRenewal(asked, overdue); }) {
+      lease_periods_(loop, LeasePeriods::LengthFor(timeout),
+                     [this](Instant asked, auto urgency) { AskForRenewal(asked, urgency); }) {
   background_tasks_timer_.After(0ns);
 }
 
 template <class Call>
 void LeaseHolder::Tell(const LaneEntry& entry, Call call) {
   entry.loop->Post([lane = entry.lane, call = std::move(call)] { call(*lane); });
+}
+
+void LeaseHolder::AwaitContact(io::Loop& lane, bool at_once, OnContact then) {
+  loop_.Post([this, &lane, at_once, then = std::move(then)]() mutable {
+    if (at_once && last_contact_.at >= loop_.now() - LeasePeriods::kBriskSpacing) {
+      return lane.Post(std::bind_front(std::move(then), last_contact_));
+    }
+    contact_waiters_.push_back({&lane, std::move(then)});
+    no_contact_timer_.Within(kContactPatience);
+    // The proxy's lease may be shorter than this node's.
+    lease_periods_.AskBriskly();
+  });
+}
+
+void LeaseHolder::TellWaiters(const std::optional<Contact>& contact) {
+  no_contact_timer_.Cancel();
+  for (ContactWaiter& waiter : std::exchange(contact_waiters_, {})) {
+    waiter.lane->Post(std::bind_front(std::move(waiter.then), contact));
+  }
 }
 
 void LeaseHolder::Claim(const wire::Claim& claim) {
@@ -115,8 +132,8 @@ void LeaseHolder::Doubt(const Route& route) {
 }
 
 void LeaseHolder::SetReluctant(bool reluctant) {
-  loop_.Post([this, reluctant] {
-    if (std::exchange(reluctant_, reluctant) == reluctant) return;
+  if (reluctant_.exchange(reluctant) == reluctant) return;
+  loop_.Post([this] {
     for (auto& [node, link] : links_) Beat(link);
   });
 }
@@ -232,11 +249,19 @@ void LeaseHolder::BeatBriskly() {
   }
 }
 
-void LeaseHolder::AskForRenewal(Instant asked, bool overdue) {
-  if (overdue) LinkToAll();
+void LeaseHolder::AskForRenewal(Instant asked, LeasePeriods::Urgency urgency) {
+  const bool overdue = urgency == LeasePeriods::Urgency::kOverdue;
+  const uint64_t version = directory_.placement_version();
+  const bool has_moved = std::exchange(placement_version_, version) != version;
+  if (has_moved) roll_call_.SetReplicaSets(directory_.ReplicaSets());
+  if (overdue || has_moved) LinkToAll();
   for (auto& [node, link] : links_) {
-    if (!link.watches && !(overdue && link.stands_by)) continue;
-    if (overdue && !link.channel) Dial(link);
+    // Haste is only for a reading of some clock.
+    const bool is_called =
+        urgency != LeasePeriods::Urgency::kHastened && roll_call_.HoldsReplicas(node);
+    if (!is_called && !link.watches && !(overdue && link.stands_by)) continue;
+    if (!link.channel && (overdue || !last_contact_.unreached.empty())) Dial(link);
+    roll_call_.OnAsked(node, asked);
     link.Send(wire::Renewal{static_cast<uint64_t>(asked.time_since_epoch().count())});
   }
 }
@@ -318,8 +343,15 @@ void LeaseHolder::Regain(Link& link) {
 }
 
 void LeaseHolder::Handle(Link& link, const wire::Renewed& renewed) {
-  lease_periods_.OnAnswer(link.node, Instant(Duration(static_cast<int64_t>(renewed.asked))),
-                          renewed.clock);
+  const Reading reading{renewed.clock, Instant(Duration(static_cast<int64_t>(renewed.asked))),
+                        loop_.ExactNow()};
+  if (reading.asked > reading.answered || reading.asked < Instant()) return;
+  lease_periods_.OnReading(link.node, reading);
+  const std::optional<Contact> contact = roll_call_.OnAnswer(link.node, reading.asked);
+  if (!contact) return;
+  last_contact_ = *contact;
+  lease_periods_.OnContact(*contact);
+  TellWaiters(contact);
 }
 
 void LeaseHolder::Handle(Link& link, const wire::Nudge& /*nudge*/) { Beat(link); }

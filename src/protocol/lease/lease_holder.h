@@ -4,10 +4,12 @@
 #include <optional>
 #include <set>
 
+#include <atomic>
 #include "common/io/loop/loop.h"
 #include "common/rpc/channel.h"
 #include "protocol/lease/claims.h"
 #include "protocol/lease/lease_periods.h"
+#include "protocol/lease/roll_call.h"
 #include "protocol/topology/directory.h"
 
 namespace weir::lease {
@@ -15,7 +17,7 @@ namespace weir::lease {
 // A compute node's side of leases. It keeps a connection to every memory node, beats on it, and
 // passes its lanes' claims on. Only a few memory nodes, its watchers, get brisk beats; they alert
 // the others. When most of a range's replicas have offered it the range, it has a lane take over.
-// It also keeps the node's LeasePeriods, with memory nodes as the witnesses.
+// It also keeps the node's LeasePeriods, by a RollCall of the memory nodes.
 // It should have a loop to itself, so that a busy lane is not taken for a dead node.
 class LeaseHolder {
  public:
@@ -39,6 +41,10 @@ class LeaseHolder {
 
   // The rest is for lanes, and thread-safe.
   LeasePeriods& lease_periods() { return lease_periods_; }
+  // Runs `then` on the lane with the next contact, or with nothing if none comes soon. If it is
+  // wanted `at_once`, a recent one will do.
+  using OnContact = std::function<void(const std::optional<Contact>&)>;
+  void AwaitContact(io::Loop& lane, bool at_once, OnContact then);
   void Claim(const wire::Claim& claim);
   // Also tells every compute node.
   void Announce(const Route& route);
@@ -51,6 +57,7 @@ class LeaseHolder {
   void Doubt(const Route& route);
   // A reluctant node succeeds another only if no willing one does.
   void SetReluctant(bool reluctant);
+  bool reluctant() const { return reluctant_; }
   // Gives up the lease for good, so that other nodes are offered this one's ranges at once.
   void Leave();
 
@@ -91,6 +98,11 @@ class LeaseHolder {
     size_t claim_count = 0;
   };
 
+  struct ContactWaiter {
+    io::Loop* lane;
+    OnContact then;
+  };
+
   struct Offer {
     wire::Vacancy vacancy;
     Instant expiry;
@@ -113,7 +125,8 @@ class LeaseHolder {
   // The memory node that passes new routes on: the first that was heard from just now.
   Link* Herald();
   void BeatBriskly();
-  void AskForRenewal(Instant asked, bool overdue);
+  void AskForRenewal(Instant asked, LeasePeriods::Urgency urgency);
+  void TellWaiters(const std::optional<Contact>& contact);
   wire::Beat NextBeat(const Link& link) const;
   void Dial(Link& link);
   void Beat(Link& link, bool wants_echo = false);
@@ -139,11 +152,16 @@ class LeaseHolder {
   std::vector<wire::Claim> postponed_claims_;               // Only their replicas have heard.
   std::map<std::string, Instant> next_alarms_;              // By compute node.
   Instant busy_until_;
-  bool reluctant_ = false;
+  std::atomic<bool> reluctant_ = false;
   bool left_ = false;
   io::Timer background_tasks_timer_;
   io::Timer brisk_timer_;
   io::Timer postponed_timer_;
+  RollCall roll_call_;
+  uint64_t placement_version_ = 0;  // Of the directory, as the roll call knows it.
+  Contact last_contact_{Instant::min()};
+  std::vector<ContactWaiter> contact_waiters_;
+  io::Timer no_contact_timer_{loop_, [this] { TellWaiters(std::nullopt); }};
   LeasePeriods lease_periods_;
 
   std::mutex mutex_;  // Guards the rest, which only the loop changes.

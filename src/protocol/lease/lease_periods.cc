@@ -1,5 +1,6 @@
 #include "protocol/lease/lease_periods.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "common/base/counter.h"
@@ -7,84 +8,114 @@
 namespace weir::lease {
 namespace {
 
-constexpr Duration kPeriodMax = 250ms;
-// A clock that is further ahead is another clock: the witness has restarted.
-constexpr Duration kPauseMax = 30 * 24h;
+constexpr Duration kSpacingMax = 250ms;
 
 Counter fences("weir_lease_fences_total",
                "Times that this node was fenced for having lost its lease");
 
 }  // namespace
 
-LeasePeriods::LeasePeriods(io::Loop& loop, Duration length, size_t quorum, Ask ask)
-    : loop_(loop), length_(length), quorum_(quorum), ask_(std::move(ask)), timer_(loop, [this] {
-        Tick();
-      }) {
+LeasePeriods::LeasePeriods(io::Loop& loop, Duration length, Ask ask)
+    : loop_(loop), length_(length), ask_(std::move(ask)), timer_(loop, [this] { Tick(); }) {
   timer_.After(0ns);
 }
+
+void LeasePeriods::Watch(io::Loop& loop) {
+  pulses_.emplace_back(loop, spacing(), length_, [this] { End(); });
+}
+
+void LeasePeriods::WatchDoor(io::Loop& door) {
+  door_.emplace(door, spacing(), length_, [this, &door] { door_stalled_until_ = door.ExactNow(); });
+}
+
+Duration LeasePeriods::spacing() const { return std::min(length_ / 4, kSpacingMax); }
 
 LeasePeriod LeasePeriods::UnbrokenSince(Instant time) const {
   const LeasePeriod lease_period = lease_period_;
   return began_.load() <= time ? lease_period : kNoLeasePeriod;
 }
 
+LeasePeriod LeasePeriods::OfConnection(Instant opened_after, Instant now) const {
+  const bool held_up =
+      door_ && (door_->last() <= now - length_ || opened_after < door_stalled_until_.load());
+  return held_up ? kNoLeasePeriod : UnbrokenSince(opened_after);
+}
+
+Instant LeasePeriods::ExpiryAfter(Instant contact_at) const {
+  Instant oldest = contact_at;
+  for (const Pulse& pulse : pulses_) oldest = std::min(oldest, pulse.last());
+  return oldest + length_;
+}
+
 LeasePeriods::Standing LeasePeriods::standing() const {
-  const LeasePeriod lease_period = lease_period_;
-  const Instant confirmed = confirmed_;
-  return lease_period == lease_period_ ? Standing{lease_period, confirmed, confirmed + length_}
-                                       : Standing{};
+  const Standing standing{lease_period_, confirmed_, ExpiryAfter(contact_at_)};
+  return standing.lease_period == lease_period_ ? standing : Standing{};
+}
+
+std::vector<std::string> LeasePeriods::unreached() const {
+  const std::lock_guard lock(mutex_);
+  return unreached_;
 }
 
 void LeasePeriods::Hasten() {
   if (hastened_.exchange(true)) return;
   loop_.Post([this] {
     hastened_ = false;
-    ask_(loop_.now(), /*overdue=*/false);
+    ask_(loop_.now(), Urgency::kHastened);
   });
 }
 
 void LeasePeriods::Tick() {
-  timer_.After(std::min(length_ / 4, kPeriodMax));
+  timer_.After(spacing());
   EndIfExpired();
-  ask_(loop_.now(), /*overdue=*/confirmed_.load() < std::exchange(ticked_, loop_.now()));
+  const bool overdue = contact_at_.load() < std::exchange(ticked_, loop_.now());
+  ask_(loop_.now(), overdue ? Urgency::kOverdue : Urgency::kRoutine);
 }
 
-void LeasePeriods::OnAnswer(const std::string& witness, Instant asked, uint64_t clock) {
-  const Reading reading{clock, asked, loop_.ExactNow()};
-  if (asked > reading.answered) return;
-  const auto last = answers_.find(witness);
-  if (last != answers_.end() && ShowsPause(last->second, reading)) {
-    answers_.clear();
+void LeasePeriods::OnReading(const std::string& witness, const Reading& reading) {
+  const PauseDetector::Finding finding = pause_detectors_[witness].Take(reading, length_);
+  if (finding == PauseDetector::Finding::kPause) {
+    std::erase_if(pause_detectors_, [&](const auto& other) { return other.first != witness; });
     End();
+  } else if (finding == PauseDetector::Finding::kNoPause) {
+    confirmed_ = std::max(confirmed_.load(), reading.asked);
   }
-  answers_[witness] = reading;
-  const size_t count = std::ranges::count_if(
-      answers_, [&](const auto& answer) { return answer.second.asked >= asked; });
-  if (count >= quorum_) Confirm(asked);
-}
-
-// A virtual machine's clock may stand still while it is paused.
-bool LeasePeriods::ShowsPause(const Reading& before, const Reading& after) const {
-  const Duration missed = Distance(before.MostAt(after.answered), after.value);
-  return missed > length_ * 2 / 3 && missed < kPauseMax;
 }
 
 // If the process freezes after the check, what it then publishes has expired as well.
-void LeasePeriods::Confirm(Instant asked) {
+void LeasePeriods::OnContact(const Contact& contact) {
   EndIfExpired();
   const Instant now = loop_.ExactNow();
-  if (asked < confirmed_.load() || asked + length_ <= now) return;
-  confirmed_ = asked;
-  if (lease_period_ != kNoLeasePeriod) return;
+  if (contact.at < contact_at_.load() || ExpiryAfter(contact.at) <= now) return;
+  if (lease_period_ != kNoLeasePeriod && contact.unreached != unreached_) {
+    // Nodes that have only just gone missing have until the expiry.
+    if (!std::ranges::includes(unreached_, contact.unreached)) return;
+    End();
+  }
+  contact_at_ = contact.at;
+  stranded_ = contact.stranded;
+  if (lease_period_ == kNoLeasePeriod) Begin(contact, now);
+}
+
+void LeasePeriods::Begin(const Contact& contact, Instant now) {
+  if (contact.unreached != unreached_) {
+    if (!contact.unreached.empty()) {
+      spdlog::info("this node refuses writes to the ranges that have no quorum without {}",
+                   fmt::join(contact.unreached, ", "));
+    }
+    const std::lock_guard lock(mutex_);
+    unreached_ = contact.unreached;
+  }
   // Those who connected while the process was starting have not waited for longer than this.
   began_ = last_lease_period_ == kNoLeasePeriod ? now - length_ / 2 : now;
   lease_period_ = ++last_lease_period_;
 }
 
 void LeasePeriods::EndIfExpired() {
-  if (loop_.ExactNow() >= confirmed_.load() + length_) End();
+  if (loop_.ExactNow() >= ExpiryAfter(contact_at_)) End();
 }
 
+// On any thread.
 void LeasePeriods::End() {
   if (lease_period_.exchange(kNoLeasePeriod) == kNoLeasePeriod) return;
   fences.Add();

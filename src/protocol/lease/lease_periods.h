@@ -2,9 +2,12 @@
 
 #include <atomic>
 #include <map>
+#include <mutex>
 #include <string>
 
-#include "protocol/lease/clock.h"
+#include "protocol/lease/contact.h"
+#include "protocol/lease/pause_detector.h"
+#include "protocol/lease/pulse.h"
 
 namespace weir::lease {
 
@@ -16,64 +19,87 @@ inline constexpr LeasePeriod kNoLeasePeriod = 0;
 // The lease of a process that writes on behalf of others. Those may give up when it is frozen or
 // cut off, so a write must be logged within the lease period in which it was sent, or never.
 //
-// The process keeps asking witnesses. When a quorum has answered, the lease period lasts until
-// `length` after the question. A lease period that has run out is never resumed. Nothing here stops
-// a write, since the process could freeze after any check: each write carries the expiry to its
-// owner, which does.
+// A lease period lasts until `length` after the oldest sign of life on a write's way: the last
+// Pulse of each loop, and the last Contact with the replicas. All its contacts have the same
+// exceptions, and it covers no write to those ranges. One that has run out is never resumed.
+// Nothing here stops a write, since the process could freeze after any check: each write carries
+// the expiry and the exceptions to its owner, which does.
 class LeasePeriods {
  public:
-  // The most that a lease period outlasts the last answer. At the default time-out it is 90 ms, and
-  // a silence of up to 65 ms ends no lease period.
+  // At the default time-out it is 90 ms, and a silence of up to 65 ms ends no lease period.
   static constexpr Duration LengthFor(Duration lease_timeout) {
-    return std::max<Duration>(lease_timeout * 9 / 10, 90ms);
+    return std::max<Duration>(lease_timeout * 9 / 10, kLengthMin);
   }
+  static constexpr Duration kLengthMin = 90ms;
+  // Between the questions for the shortest lease.
+  static constexpr Duration kBriskSpacing = kLengthMin / 4;
 
   struct Standing {
     LeasePeriod lease_period = kNoLeasePeriod;
-    Instant confirmed;  // When the last question that was answered had been asked.
+    Instant confirmed;  // Up to then, no pause that stopped this clock can have gone unnoticed.
     Instant expiry;
   };
 
-  // Asks some witnesses, and more of them if the last question is `overdue`.
-  using Ask = absl::AnyInvocable<void(Instant asked, bool overdue)>;
+  enum class Urgency : uint8_t { kRoutine, kHastened, kOverdue };
+  // Asks witnesses, whose answers lead to OnReading() and then OnContact().
+  using Ask = absl::AnyInvocable<void(Instant asked, Urgency urgency)>;
 
-  LeasePeriods(io::Loop& loop, Duration length, size_t quorum, Ask ask);
+  LeasePeriods(io::Loop& loop, Duration length, Ask ask);
 
-  // `clock` is a reading of the witness's Clock.
-  void OnAnswer(const std::string& witness, Instant asked, uint64_t clock);
+  // Only before the loops run. A stall of the first kind of loop ends the lease period. One of the
+  // door, which accepts connections, matters only to those that waited for it.
+  void Watch(io::Loop& loop);
+  void WatchDoor(io::Loop& door);
+
+  void OnReading(const std::string& witness, const Reading& reading);
+  void OnContact(const Contact& contact);
+  // The next question follows the last within kBriskSpacing.
+  void AskBriskly() { timer_.NoLaterThan(ticked_ + kBriskSpacing); }
 
   // The rest is thread-safe.
   LeasePeriod current() const { return lease_period_; }
   // The current lease period if it had begun by then, and otherwise kNoLeasePeriod.
   LeasePeriod UnbrokenSince(Instant time) const;
+  // The same, for a connection that the door has just passed on.
+  LeasePeriod OfConnection(Instant opened_after, Instant now) const;
   Standing standing() const;
+  // Of the latest lease period's contacts.
+  std::vector<std::string> unreached() const;
+  // Whether it has a lease that covers any range.
+  bool MayWrite(Instant now) const { return standing().expiry > now && !stranded_; }
   // For longer than a stall of the machine explains.
-  bool HasLongLapsed(Instant now) const { return confirmed_.load() + length_ + 1s < now; }
+  bool HasLongLapsed(Instant now) const { return contact_at_.load() + length_ + 1s < now; }
   // Asks at once.
   void Hasten();
 
  private:
+  Duration spacing() const;
+  Instant ExpiryAfter(Instant contact_at) const;
   void Tick();
-  bool ShowsPause(const Reading& before, const Reading& after) const;
-  void Confirm(Instant asked);
+  void Begin(const Contact& contact, Instant now);
   void EndIfExpired();
   void End();
 
   io::Loop& loop_;
   const Duration length_;
-  const size_t quorum_;
   Ask ask_;
-  std::map<std::string, Reading> answers_;  // The last of each witness.
+  std::map<std::string, PauseDetector> pause_detectors_;  // By witness.
+  std::deque<Pulse> pulses_;
+  std::optional<Pulse> door_;
   LeasePeriod last_lease_period_ = kNoLeasePeriod;
   Instant ticked_;
   io::Timer timer_;
 
-  // A lease period is published after its start and its first confirmation, and withdrawn before
-  // the next's.
+  // A lease period is published after all that describes it, and withdrawn before the next's.
   std::atomic<LeasePeriod> lease_period_ = kNoLeasePeriod;
   std::atomic<Instant> began_{};
+  std::atomic<Instant> contact_at_{};
   std::atomic<Instant> confirmed_{};
+  std::atomic<bool> stranded_ = false;
+  std::atomic<Instant> door_stalled_until_ = Instant::min();
   std::atomic<bool> hastened_ = false;
+  mutable std::mutex mutex_;  // Guards the rest, which only the loop changes.
+  std::vector<std::string> unreached_;
 };
 
 // Tells a router in which lease period the writes that it is given next were sent. It belongs to

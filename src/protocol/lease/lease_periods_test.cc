@@ -2,24 +2,30 @@
 
 #include <gtest/gtest.h>
 
-#include <set>
-
 namespace weir::lease {
 namespace {
 
 constexpr Duration kLength = LeasePeriods::LengthFor(15ms);
 
-class LeasePeriodsTest : public testing::Test, protected io::Loop {
- protected:
-  LeasePeriodsTest() : Loop(1) {
-    BeginTurn(Instant(1h));
-    Run(3s);
-  }
+class ManualLoop : public io::Loop {
+ public:
+  ManualLoop() : Loop(1) { BeginTurn(Instant(1h)); }
 
   uint64_t WallTime() const override { return 0; }
-  Instant ExactNow() const override { return now() + frozen_in_turn_; }
   void Post(Task task) override { Defer(std::move(task)); }
   std::unique_ptr<io::Stream> Dial(const io::Endpoint& /*endpoint*/) override { return nullptr; }
+
+  void TurnAt(Instant time) {
+    BeginTurn(time);
+    FinishTurn();
+  }
+};
+
+class LeasePeriodsTest : public testing::Test, protected ManualLoop {
+ protected:
+  LeasePeriodsTest() { Run(3s); }
+
+  Instant ExactNow() const override { return now() + frozen_in_turn_; }
 
   // Witnesses answer within a millisecond.
   void Run(Duration length) {
@@ -27,24 +33,31 @@ class LeasePeriodsTest : public testing::Test, protected io::Loop {
       BeginTurn(now() + 1ms);
       Answer();
       FinishTurn();
+      if (now() > other_stalled_until_) other_.TurnAt(now());
     }
+  }
+  void StallOther(Duration length) {
+    other_stalled_until_ = now() + length;
+    Run(length);
   }
   void Answer() {
     for (const Instant asked : std::exchange(questions_, {})) {
-      for (const std::string& witness : answering_) {
-        lease_periods_.OnAnswer(witness, asked, (now().time_since_epoch() + their_lead_).count());
-      }
+      lease_periods_.OnReading(witness_, {TheirClock(), asked, ExactNow()});
+      lease_periods_.OnContact({asked, unreached_});
     }
   }
+  uint64_t TheirClock() const { return (now().time_since_epoch() + their_lead_).count(); }
   void Freeze(Duration length) { BeginTurn(now() + length); }
 
-  std::set<std::string> answering_ = {"a", "b", "c"};
+  ManualLoop other_;
+  Instant other_stalled_until_;
+  std::string witness_ = "a";
+  std::vector<std::string> unreached_;
   std::vector<Instant> questions_;
   Duration their_lead_ = 1000h;
   Duration frozen_in_turn_{};
   LeasePeriods lease_periods_{
-      *this, kLength, /*quorum=*/2,
-      [this](Instant asked, bool /*overdue*/) { questions_.push_back(asked); }};
+      *this, kLength, [this](Instant asked, auto /*urgency*/) { questions_.push_back(asked); }};
 };
 
 TEST_F(LeasePeriodsTest, AFalseAlarmEndsNoLeasePeriodAndTheBoundEndsAny) {
@@ -63,16 +76,67 @@ TEST_F(LeasePeriodsTest, AFalseAlarmEndsNoLeasePeriodAndTheBoundEndsAny) {
   }
 }
 
-TEST_F(LeasePeriodsTest, TakesAQuorum) {
-  answering_.erase("a");
+TEST_F(LeasePeriodsTest, ALeasePeriodCoversTheSameRangesThroughout) {
+  unreached_ = {"b", "c"};
+  Run(40ms);
+  unreached_ = {};
   Run(1s);
   EXPECT_EQ(lease_periods_.current(), 1);
-  answering_.erase("b");
+
+  unreached_ = {"b", "c"};
+  const Instant cut = now();
+  Run(60ms);
+  EXPECT_LE(lease_periods_.standing().expiry, cut + kLength);
   Run(1s);
-  EXPECT_EQ(lease_periods_.current(), kNoLeasePeriod);
-  answering_.insert("a");
+  EXPECT_EQ(lease_periods_.current(), 2);
+  EXPECT_EQ(lease_periods_.unreached(), unreached_);
+
+  unreached_ = {};
+  Run(25ms);
+  EXPECT_EQ(lease_periods_.current(), 3);
+  EXPECT_EQ(lease_periods_.unreached(), unreached_);
+}
+
+TEST_F(LeasePeriodsTest, ALoopThatStandsStillEndsTheLeasePeriod) {
+  lease_periods_.Watch(other_);
+  Run(1s);
+  StallOther(60ms);
+  Run(1s);
+  EXPECT_EQ(lease_periods_.current(), 1);
+  for (Duration phase = 100ms; phase < 130ms; phase += 1ms) {
+    const LeasePeriod lease_period = lease_periods_.current();
+    StallOther(kLength);
+    EXPECT_FALSE(lease_periods_.MayWrite(now()));
+    Run(phase);
+    EXPECT_EQ(lease_periods_.current(), lease_period + 1);
+  }
+}
+
+TEST_F(LeasePeriodsTest, ADoorThatStandsStillFencesOnlyThoseWhoWaitedForIt) {
+  lease_periods_.WatchDoor(other_);
+  Run(1s);
+  const Instant opened = now();
+  EXPECT_EQ(lease_periods_.OfConnection(opened, now()), 1);
+  StallOther(kLength);
+  EXPECT_EQ(lease_periods_.OfConnection(opened, now()), kNoLeasePeriod);
+  Run(1ms);
+  EXPECT_EQ(lease_periods_.OfConnection(opened, now()), kNoLeasePeriod);
+  EXPECT_EQ(lease_periods_.OfConnection(now(), now()), 1);
+}
+
+TEST_F(LeasePeriodsTest, AnAnswerFromTheMidstOfAPauseDoesNotHideIt) {
+  their_lead_ += 50ms;
+  lease_periods_.OnReading(witness_, {TheirClock(), now() - 1ms, now()});
+  their_lead_ += 50ms;
   Run(kLength);
   EXPECT_EQ(lease_periods_.current(), 2);
+}
+
+TEST_F(LeasePeriodsTest, AWitnessRulesOutNoPauseWithItsFirstAnswer) {
+  const Instant confirmed = lease_periods_.standing().confirmed;
+  lease_periods_.OnReading("new", {TheirClock(), now(), now()});
+  lease_periods_.OnContact({now()});
+  EXPECT_EQ(lease_periods_.standing().confirmed, confirmed);
 }
 
 TEST_F(LeasePeriodsTest, AFreezeInsideATurnIsNoticed) {
@@ -91,7 +155,7 @@ TEST_F(LeasePeriodsTest, WitnessesRevealAPauseThatStoppedThisClock) {
 }
 
 TEST_F(LeasePeriodsTest, ANewProcessHasNoLeasePeriodUntilItsWitnessesAnswer) {
-  LeasePeriods alone(*this, kLength, /*quorum=*/2, [](Instant /*asked*/, bool /*overdue*/) {});
+  LeasePeriods alone(*this, kLength, [](Instant /*asked*/, auto /*urgency*/) {});
   Run(kLength);
   EXPECT_EQ(alone.current(), kNoLeasePeriod);
 }

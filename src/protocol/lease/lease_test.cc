@@ -318,6 +318,22 @@ TEST_F(ManyLeases, ASilentZoneFencesNoNodeOfAnother) {
   EXPECT_EQ(owner().lease_holder->lease_periods().current(), before);
 }
 
+TEST_F(ManyLeases, TwoSilentReplicasOfOneRangeFenceANodeThatOwnsNothing) {
+  const LeasePeriods& lease_periods = computes_[1].lease_holder->lease_periods();
+  const LeasePeriod before = lease_periods.current();
+  Stall(computes_[1], {"m0", "m1"});
+  loop_.RunFor(90ms);
+  const LeasePeriods::Standing standing = lease_periods.standing();
+  EXPECT_TRUE(standing.lease_period != before || standing.expiry <= loop_.now());
+  loop_.RunFor(1s);
+  EXPECT_THAT(lease_periods.unreached(), testing::ElementsAre("m0", "m1"));
+  EXPECT_FALSE(lease_periods.MayWrite(loop_.now()));
+  loop_.stalled.clear();
+  loop_.RunFor(50ms);
+  EXPECT_EQ(lease_periods.current(), before + 2);
+  EXPECT_TRUE(lease_periods.MayWrite(loop_.now()));
+}
+
 TEST_F(ManyLeases, WatchersAloneCannotDeposeAnOwner) {
   Load();
   Stall(owner(), {lacking_.begin(), lacking_.end()});

@@ -6,6 +6,9 @@
 namespace weir::log {
 namespace {
 
+constexpr uint8_t kErasedFlag = 1;
+constexpr uint8_t kSwappingFlag = 2;
+
 bool ApplyWrites(RangeState& state, std::string_view body, RangeState::OnMutation on_mutation) {
   WriteCoder coder;
   for (Reader reader(body); !reader.done();) {
@@ -52,7 +55,22 @@ bool ApplySplit(RangeState& state, std::string_view body, RangeState::OnSplit on
   state.end_epoch = split.child != 0 ? first.epoch : 0;
   NarrowPins(state);
   NarrowPins(child);
+  Position lowest_pin = state.position();
+  for (const Pin& pin : child.pins) lowest_pin = std::min(lowest_pin, pin.position);
+  child.feed.Branch({split.child, state.position()}, lowest_pin);
   on_split(std::move(child));
+  return true;
+}
+
+// One that begins at the end of the log.
+FeedState::Stream NewStream(const RangeState& state) {
+  return {state.history.end.checksum | 1, state.position()};
+}
+
+bool ApplyFeed(RangeState& state, std::string_view body) {
+  Feed record;
+  if (!Decode(body, record)) return false;
+  state.feed.Apply(record, NewStream(state), state.history.epoch());
   return true;
 }
 
@@ -65,9 +83,14 @@ bool ApplyJoin(RangeState& state, std::string_view body, RangeState::OnMutation 
   const bool adds_keys = bounds.EndsBefore(join.end);
   if (!adds_keys && (join.end != bounds.end || !join.rows.empty())) return false;
   state.range.joined = state.history.epoch();
-  if (!adds_keys) return true;
+  if (!adds_keys) {
+    state.feed = {};  // It follows a recovery, which may have lost what readers have had.
+    return true;
+  }
+  state.feed.Join(join.feed, NewStream(state));
   bounds.end = join.end;
   state.end_epoch = join.end_epoch;
+  state.level = std::max(state.level, join.level);
   state.retries.Merge(retries);
   on_join();
   for (Reader reader(join.rows); !reader.done();) {
@@ -122,13 +145,18 @@ std::optional<RangeState> RangeState::Parse(std::string_view bytes) {
   RangeState state;
   RetryTable::Image retries;
   bool unused = false;  // What version 3 has in place of the identities.
+  uint8_t flags = 0;
   if (!reader(version, state.range, state.history, retries) || version < kVersionMin ||
       version > kVersion || !(version == 3 ? reader(unused) : reader(state.identities)) ||
-      !reader(state.pins, state.end_epoch, state.sealed, state.reserved, state.erased) ||
+      !reader(state.pins, state.end_epoch, state.sealed, state.reserved, flags) ||
       (version >= 5 && !reader(state.level, state.time, state.deadline_min, state.deadline_max)) ||
-      !reader.done() || state.level > Level::kKnown) {
+      (version >= 5 && !reader.done() && !reader(state.feed)) || !reader.done()) {
     return std::nullopt;
   }
+  state.erased = (flags & kErasedFlag) != 0;
+  state.swapping = (flags & kSwappingFlag) != 0;
+  const bool may_swap = version >= 5 && state.range.replicas.size() == Votes::kSwapSize;
+  if (flags > (may_swap ? kErasedFlag | kSwappingFlag : kErasedFlag)) return std::nullopt;
   state.retries = RetryTable(retries);
   return state;
 }
@@ -143,8 +171,10 @@ Epoch RangeState::SettledEpoch() const {
 }
 
 std::string RangeState::Serialize() const {
+  const uint8_t flags = (erased ? kErasedFlag : 0) | (swapping ? kSwappingFlag : 0);
   return Encoded(kVersion, range, history, retries.ToImage(), identities, pins, end_epoch, sealed,
-                 reserved, erased, level, time, deadline_min, deadline_max);
+                 reserved, flags, level, time, deadline_min, deadline_max) +
+         (feed.stream() != 0 ? Encoded(feed) : "");
 }
 
 const Pin* RangeState::FindPin(uint64_t snapshot) const {
@@ -178,20 +208,27 @@ bool RangeState::Apply(const Record& record, OnMutation on_mutation, OnSplit on_
       identities.founders.clear();
       history.Trim(record.progress().commit);
       return record.body().empty();
-    case Kind::kReplicas: {
+    case Kind::kReplicas:
+    case Kind::kSwap: {
       Replicas replicas;
       if (!Decode(record.body(), replicas) || replicas.names.empty()) return false;
+      if (record.kind() == Kind::kSwap && replicas.names.size() != Votes::kSwapSize) return false;
       range.replicas = std::move(replicas.names);
+      swapping = record.kind() == Kind::kSwap;
       return true;
     }
     case Kind::kIdentity:
       return ApplyIdentity(*this, record.body());
-    case Kind::kLevel:
-      return Decode(record.body(), level) && level <= Level::kKnown;
+    case Kind::kLevel: {
+      const uint32_t before = level;
+      return Decode(record.body(), level) && level >= before;
+    }
     case Kind::kTime:
       return ApplyTime(*this, record.body());
     case Kind::kClear:
       return ApplyClear(*this, record.body());
+    case Kind::kFeed:
+      return ApplyFeed(*this, record.body());
     case Kind::kSeal:
       sealed = history.epoch();
       return record.body().empty();

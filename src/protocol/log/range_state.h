@@ -9,6 +9,7 @@
 #include "protocol/log/identities.h"
 #include "protocol/log/retry_table.h"
 #include "protocol/topology/route.h"
+#include "protocol/topology/votes.h"
 
 namespace weir::log {
 
@@ -27,12 +28,14 @@ struct RangeState {
   Epoch sealed = 0;       // That of its seal; 0 if it has none.
   // An operator made its start, which stays until keys were erased here and none are left.
   bool reserved = false;
-  bool erased = false;  // Or given a deadline: some key, since the split that made the range.
-  uint32_t level = Level::kKnown;
+  bool erased = false;    // Or given a deadline: some key, since the split that made the range.
+  bool swapping = false;  // Its replica set is in a swap.
+  uint32_t level = kFirstLevel;
   UnixMs time = 0;  // Of the last time record.
   // The deadline of every value that is still alive lies between these. Both are 0 if none has one.
   UnixMs deadline_min = 0;
   UnixMs deadline_max = 0;
+  FeedState feed;
 
   // Founds a range that no split has made, as a new cluster's first.
   static RangeState Found(const Descriptor& range);
@@ -61,6 +64,7 @@ struct RangeState {
     deadline_max = std::max(deadline_max, mutation.deadline);
   }
 
+  Votes votes() const { return {range.replicas, swapping}; }
   Position position() const { return history.end.position; }
   // The last epoch whose bounds are final in this log. A recovery begins with its start and its
   // replicas, and only its third record splits off the keys that it leaves alone.

@@ -36,6 +36,23 @@ TEST_F(RangeStateTest, ARecoveryIsSettledOnlyByItsThirdRecord) {
   EXPECT_EQ(state_.SettledEpoch(), kEpochLeap);
 }
 
+// The encoded samples are never to be changed.
+TEST_F(RangeStateTest, AStreamComesWithAJoinOrAFeedRecordAndIsStoredLast) {
+  using namespace std::string_view_literals;
+  FeedState upper;
+  ASSERT_TRUE(Decode("\1\x09\0\0\0\0\0\0\0\x64\x50\x28\3"sv, upper));
+  EXPECT_EQ(std::tuple(upper.StreamAt(99), upper.StreamAt(100)), std::tuple(0U, 9U));
+  ASSERT_TRUE(Append(Kind::kStart, Start{5}));
+  ASSERT_TRUE(Append(Kind::kJoin, Join{"z", 4, Encoded(RetryTable::Image{}), "", 2, 900}, upper));
+  EXPECT_TRUE(state_.Serialize().ends_with("\x50\x28\3"));
+  const StreamId stream = state_.history.end.checksum | 1;
+  ASSERT_TRUE(Append(Kind{16}, 70U, 60U));
+  EXPECT_TRUE(state_.Serialize().ends_with("\x46\x3c\3"));
+  EXPECT_EQ(RangeState::Parse(state_.Serialize()).value().feed.stream(), stream);
+  ASSERT_TRUE(Append(Kind{16}, 0U, 0U));
+  EXPECT_EQ(state_.feed.stream(), 0);
+}
+
 TEST_F(RangeStateTest, AChildInheritsRetriesAndContinuesThePositions) {
   ASSERT_TRUE(Append(Kind::kStart, Start{3}));
   ASSERT_TRUE(Append(Kind::kWrites, Write{5, 100, 0, "done", 2}, Mutation{"p", "v"},

@@ -8,8 +8,10 @@
 #include <vector>
 
 #include "common/base/keys.h"
+#include "common/base/level.h"
 #include "common/base/rows.h"
 #include "common/base/types.h"
+#include "protocol/log/feed_state.h"
 
 namespace weir::log {
 
@@ -31,6 +33,8 @@ enum class Kind : uint8_t {
   kLevel = 12,
   kTime = 13,
   kClear = 14,
+  kSwap = 15,
+  kFeed = 16,
 };
 
 // The end of a log: all that is needed to check or make the next record.
@@ -130,9 +134,6 @@ struct Mutation {
 
 // Kind::kLevel: the records behind it may use the formats of that level.
 struct Level {
-  // The highest that this program knows. All of its formats belong to it, and need no such record.
-  static constexpr uint32_t kKnown = 1;
-
   uint32_t level = 0;
   WEIR_FIELDS(level)
 };
@@ -171,6 +172,7 @@ struct Complete {
 };
 
 // Kind::kReplicas: the range's replica set. Quorums follow it at once, before it commits.
+// Kind::kSwap: the same, for a set that is in a swap. See Votes.
 struct Replicas {
   std::vector<std::string> names;
   WEIR_FIELDS(names)
@@ -205,14 +207,22 @@ struct Join {
   Epoch end_epoch = 0;
   std::string_view retries;  // An encoded RetryTable::Image.
   std::string_view rows;     // As common/base/rows.h encodes them.
-  // The sealed range and the end of its log, so that a reader of that log can go on in this one.
-  // Both are 0 if no keys are joined, and a record of version 2 has neither.
+  // The sealed range and the end of its log. Both are 0 if no keys are joined, and a record of
+  // version 2 has neither.
   RangeId range = 0;
   Position position = 0;
+  FeedState
+      feed;  // The sealed range's. It is stored only if that has a stream, or the level follows.
+  uint32_t level = kFirstLevel;  // The sealed range's, to which this one rises.
 
-  void PutTo(Writer& out) const { out(end, end_epoch, retries, rows, range, position); }
+  void PutTo(Writer& out) const {
+    out(end, end_epoch, retries, rows, range, position);
+    if (feed.stream() != 0 || level != kFirstLevel) out(feed);
+    if (level != kFirstLevel) out(level);
+  }
   [[nodiscard]] bool GetFrom(Reader& in) {
-    return in(end, end_epoch, retries, rows) && (in.done() || in(range, position));
+    return in(end, end_epoch, retries, rows) && (in.done() || in(range, position)) &&
+           (in.done() || in(feed)) && (in.done() || in(level));
   }
 };
 

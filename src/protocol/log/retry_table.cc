@@ -8,6 +8,15 @@ namespace {
 constexpr size_t kClientOverhead = 20;
 constexpr size_t kEntryOverhead = 12;
 
+// The end of the entries below the floor, and their bytes.
+auto Below(auto& outcomes, uint64_t floor) {
+  size_t bytes = 0;
+  auto end = outcomes.begin();
+  for (; end != outcomes.end() && end->first < floor; ++end)
+    bytes += kEntryOverhead + end->second.size();
+  return std::pair(end, bytes);
+}
+
 }  // namespace
 
 RetryTable::RetryTable(const Image& image) : horizon_(image.horizon) {
@@ -25,27 +34,20 @@ RetryTable::Image RetryTable::ToImage() const {
   image.clients.reserve(clients_.size());
   for (const auto& [id, client] : clients_) {
     Image::Client& stored = image.clients.emplace_back(id, client.floor);
-    stored.entries.reserve(client.numbers.size() - client.first);
-    for (size_t i = client.first; i < client.numbers.size(); ++i) {
-      stored.entries.push_back({client.numbers[i], std::string(client.OutcomesAt(i))});
-    }
+    stored.entries.reserve(client.outcomes.size());
+    for (const auto& [number, outcomes] : client.outcomes)
+      stored.entries.push_back({number, outcomes});
   }
   std::ranges::sort(image.clients, {}, [](const Image::Client& one) { return one.id.value; });
   return image;
 }
 
-size_t RetryTable::Client::LowerBound(uint64_t number) const {
-  if (number > highest) return numbers.size();
-  return std::lower_bound(numbers.begin() + first, numbers.end(), number) - numbers.begin();
-}
-
 std::optional<std::string_view> RetryTable::Find(uint64_t client, uint64_t number) const {
   const auto known = clients_.find(client);
-  if (known == clients_.end()) return std::nullopt;
-  const Client& state = known->second;
-  const size_t index = state.LowerBound(number);
-  if (index == state.numbers.size() || state.numbers[index] != number) return std::nullopt;
-  return state.OutcomesAt(index);
+  if (known == clients_.end() || number > known->second.highest) return std::nullopt;
+  const auto entry = known->second.outcomes.find(number);
+  if (entry == known->second.outcomes.end()) return std::nullopt;
+  return entry->second;
 }
 
 uint64_t RetryTable::FloorOf(uint64_t client) const {
@@ -53,23 +55,11 @@ uint64_t RetryTable::FloorOf(uint64_t client) const {
   return known == clients_.end() ? horizon_ : std::max(horizon_, known->second.floor);
 }
 
-std::vector<RetryTable::OpenWrite> RetryTable::OpenWrites(const Bounds& keys) const {
-  std::vector<OpenWrite> writes;
-  for (const auto& [id, client] : clients_) {
-    for (size_t i = client.first; i < client.outcomes.size(); ++i) {
-      const std::optional<OpenOutcome> open = OpenOutcome::Parse(client.outcomes[i]);
-      if (open && open->IsFor(keys)) writes.push_back({open->position, id, client.numbers[i]});
-    }
-  }
-  std::ranges::sort(writes);
-  return writes;
-}
-
 void RetryTable::Add(const Write& write) {
   Client& client = FindOrAdd(write.client);
   RaiseFloor(client, write.number - write.floor_distance);
   Insert(client, write.number, write.outcomes);
-  LimitClients();
+  if (clients_.size() > kClientCountMax) LimitClients();
 }
 
 void RetryTable::LimitClients() {
@@ -90,19 +80,9 @@ RetryTable::Client& RetryTable::FindOrAdd(uint64_t id) {
 }
 
 void RetryTable::Insert(Client& client, uint64_t number, std::string_view outcomes) {
-  const size_t index = client.LowerBound(number);
-  if (index < client.numbers.size() && client.numbers[index] == number) {
-    if (!OpenOutcome::Marks(client.OutcomesAt(index))) return;
-    bytes_ += outcomes.size() - client.outcomes[index].size();
-    client.outcomes[index] = outcomes;
-    return;
-  }
-  if (!outcomes.empty() || !client.outcomes.empty()) {
-    client.outcomes.resize(client.numbers.size());
-    client.outcomes.emplace(client.outcomes.begin() + index, outcomes);
-  }
-  client.numbers.push_back(number);
-  std::rotate(client.numbers.begin() + index, client.numbers.end() - 1, client.numbers.end());
+  const size_t count = client.outcomes.size();
+  client.outcomes.try_emplace(client.outcomes.end(), number, outcomes);
+  if (client.outcomes.size() == count) return;
   client.highest = std::max(client.highest, number);
   bytes_ += kEntryOverhead + outcomes.size();
 }
@@ -125,7 +105,7 @@ void RetryTable::Forget(uint64_t horizon) {
   for (auto next = clients_.begin(); next != clients_.end();) {
     const auto known = next++;
     RaiseFloor(known->second, horizon_);
-    if (!known->second.numbers.empty() || known->second.floor != horizon_) continue;
+    if (!known->second.outcomes.empty() || known->second.floor != horizon_) continue;
     clients_.erase(known);
     bytes_ -= kClientOverhead;
   }
@@ -139,32 +119,30 @@ uint64_t RetryTable::HighestUpTo(uint64_t limit) const {
   return highest;
 }
 
-size_t RetryTable::Client::BytesBefore(size_t index) const {
-  size_t bytes = (index - first) * kEntryOverhead;
-  for (size_t i = first; i < std::min(index, outcomes.size()); ++i) bytes += outcomes[i].size();
-  return bytes;
+uint64_t RetryTable::HighestWith(absl::FunctionRef<bool(std::string_view)> test,
+                                 uint64_t limit) const {
+  uint64_t highest = 0;
+  for (const auto& [id, client] : clients_) {
+    for (const auto& [number, outcomes] : client.outcomes) {
+      if (number > limit) break;
+      if (!outcomes.empty() && test(outcomes)) highest = std::max(highest, number);
+    }
+  }
+  return highest;
 }
 
 size_t RetryTable::BytesWithFloor(uint64_t client, uint64_t floor) const {
   const auto known = clients_.find(client);
   if (known == clients_.end()) return bytes_;
-  return bytes_ - known->second.BytesBefore(known->second.LowerBound(floor));
+  return bytes_ - Below(known->second.outcomes, floor).second;
 }
 
 void RetryTable::RaiseFloor(Client& client, uint64_t floor) {
   if (floor <= client.floor) return;
   client.floor = floor;
-  const size_t first = client.LowerBound(floor);
-  bytes_ -= client.BytesBefore(first);
-  for (size_t i = client.first; i < std::min(first, client.outcomes.size()); ++i) {
-    std::string().swap(client.outcomes[i]);  // They may be large.
-  }
-  client.first = first;
-  if (2 * first < client.numbers.size()) return;
-  client.first = 0;
-  client.numbers.erase(client.numbers.begin(), client.numbers.begin() + first);
-  if (client.outcomes.empty()) return;
-  client.outcomes.erase(client.outcomes.begin(), client.outcomes.begin() + first);
+  const auto [end, bytes] = Below(client.outcomes, floor);
+  bytes_ -= bytes;
+  client.outcomes.erase(client.outcomes.begin(), end);
 }
 
 }  // namespace weir::log

@@ -1,13 +1,13 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <algorithm>
 #include <string>
 #include <vector>
 
-#include "protocol/log/open_outcome.h"
 #include "protocol/log/record.h"
 
 namespace weir::log {
@@ -55,17 +55,7 @@ class RetryTable {
     return number < floor && floor > horizon_;
   }
 
-  struct OpenWrite {
-    Position position;  // Of its OpenOutcome.
-    uint64_t client;
-    uint64_t number;
-
-    auto operator<=>(const OpenWrite&) const = default;
-  };
-  // Those whose outcomes the owner of these keys has to replace, in order.
-  std::vector<OpenWrite> OpenWrites(const Bounds& keys) const;
-
-  // A write that is there already keeps its outcomes, unless they are open.
+  // A write that is there already keeps its outcomes.
   void Add(const Write& write);
   // Takes in what another range remembers.
   void Merge(const Image& other);
@@ -75,6 +65,8 @@ class RetryTable {
   uint64_t horizon() const { return horizon_; }
   // Of all clients whose numbers are not above `limit`; 0 if there is none.
   uint64_t HighestUpTo(uint64_t limit) const;
+  // Of the writes up to `limit` that have outcomes which pass the test; 0 if there is none.
+  uint64_t HighestWith(absl::FunctionRef<bool(std::string_view)> test, uint64_t limit) const;
   // About the size of the stored form, and no less: as it is, and if this client's floor were
   // raised.
   size_t bytes() const { return bytes_; }
@@ -84,17 +76,10 @@ class RetryTable {
   struct Client {
     uint64_t floor = 0;
     uint64_t highest = 0;  // Spares a new write the search.
-    // Ascending. Those before `first` are below the floor, and wait to be erased in bulk.
-    size_t first = 0;
-    absl::InlinedVector<uint64_t, 4> numbers;
-    std::vector<std::string> outcomes;  // One for each number, or none if all are empty.
+    // By number. Writes that must read are logged in any order.
+    absl::btree_map<uint64_t, std::string> outcomes;
 
     uint64_t newest() const { return std::max(highest, floor); }
-    size_t LowerBound(uint64_t number) const;
-    std::string_view OutcomesAt(size_t index) const {
-      return outcomes.empty() ? std::string_view() : outcomes[index];
-    }
-    size_t BytesBefore(size_t index) const;
   };
 
   Client& FindOrAdd(uint64_t id);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <ctime>
 #include <map>
 #include <random>
 
@@ -22,6 +23,22 @@ TEST(RetryTable, KeepsOutcomesUntilTheClientStopsWaiting) {
   EXPECT_EQ(table.Find(1, 100), std::nullopt);
   EXPECT_EQ(table.Find(1, 110), "second");
   EXPECT_EQ(table.FloorOf(1), 110);
+}
+
+TEST(RetryTable, WritesOutOfOrderCostLittleMoreThanInOrder) {
+  const auto cpu_time_of = [](bool in_order) {
+    constexpr uint64_t kCount = 100'000;
+    RetryTable table;
+    const std::clock_t start = std::clock();
+    for (uint64_t index = 0; index < kCount; ++index) {
+      const uint64_t number = in_order ? index + 1 : kCount - index;
+      table.Add({.client = 1, .number = number, .floor_distance = number, .outcomes = "sum"});
+    }
+    EXPECT_EQ(table.ToImage().clients.at(0).entries.size(), kCount);
+    return std::clock() - start;
+  };
+  // A table that shifts its entries takes thousands of times as long.
+  EXPECT_LT(cpu_time_of(false), 100 * cpu_time_of(true));
 }
 
 TEST(RetryTable, AForgottenClientIsRefusedBelowTheHorizon) {

@@ -15,6 +15,9 @@ constexpr size_t kBatchBytesGoal = 256 * kKiB;
 // A node that leaves this many verbs unanswered is taken for broken.
 constexpr size_t kIncompleteVerbsMax = size_t{1} << 20;
 constexpr size_t kForeseenCount = 8;
+constexpr int kRoundTripSampleCount = 128;
+constexpr Duration kRoundTripRiseMax = 5ms;  // In one sample.
+constexpr size_t kBulkSize = 2 * kMiB;
 
 class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
  public:
@@ -49,6 +52,14 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     return link_ ? link_->batch.size() + link_->channel.stream().unsent() : 0;
   }
 
+  Duration round_trip() const override { return round_trip_; }
+
+  Duration lag() const override {
+    if (!link_ || link_->batches.empty() || link_->transfer_size > kBulkSize) return 0ns;
+    const Duration wait = loop_.now() - link_->batches.items().front().at;
+    return std::max<Duration>(wait - round_trip_, 0ns);
+  }
+
  private:
   struct Posted {
     Tag tag;
@@ -62,6 +73,8 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
   struct Sent {
     size_t verb_count = 0;
     bool flushes = false;
+    size_t transfer_size = 0;
+    Instant at;
   };
 
   // All that ends with a connection.
@@ -76,6 +89,7 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
     size_t batch_transfer_size = 0;
     bool batch_flushes = false;
     Fifo<Sent> batches;
+    size_t transfer_size = 0;  // Of those.
     Fifo<Posted> posted;
     Fifo<Tag> flushes;          // Accepted, and waiting for the disk.
     Fifo<size_t> flush_counts;  // How many of those each batch with the flag has.
@@ -100,7 +114,9 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
   void SendBatch() {
     Link& link = *link_;
     link.channel.Send(kVerbFormatVersion, link.batch.view(), link.batch_flushes);
-    link.batches.Push({link.batch_verb_count, std::exchange(link.batch_flushes, false)});
+    link.batches.Push({link.batch_verb_count, std::exchange(link.batch_flushes, false),
+                       link.batch_transfer_size, loop_.now()});
+    link.transfer_size += link.batch_transfer_size;
     link.batch.Clear();
     if (link.batch.capacity() > 4 * kBatchBytesGoal) link.batch = Buffer();
     link.batch_verb_count = link.batch_transfer_size = 0;
@@ -130,6 +146,9 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
   bool OnExecuted(Reader results) {
     if (link_->batches.empty()) return false;
     const Sent batch = link_->batches.Pop();
+    link_->transfer_size -= batch.transfer_size;
+    round_trip_ += std::min<Duration>(loop_.now() - batch.at - round_trip_, kRoundTripRiseMax) /
+                   kRoundTripSampleCount;
     const size_t flushes_before = link_->flushes.size();
     size_t foreseen = 0;
     for (size_t index = 0; index < batch.verb_count;) {
@@ -183,6 +202,7 @@ class StreamQueuePair final : public QueuePair, rpc::Channel::Receiver {
   const io::Endpoint endpoint_;
   Listener& listener_;
   std::optional<Link> link_;
+  Duration round_trip_{};
   io::Deferred turn_end_{loop_, [this] { EndTurn(); }};
 };
 

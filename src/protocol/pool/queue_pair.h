@@ -70,6 +70,11 @@ class QueuePair {
 
   // Bytes posted but not yet sent.
   virtual size_t unsent() const = 0;
+  // How long a batch usually takes to be executed and answered. A stall hardly changes it.
+  virtual Duration round_trip() const = 0;
+  // How much longer than usual the oldest batch has waited to be executed. Zero while so
+  // many bytes are on their way that they may be the cause.
+  virtual Duration lag() const = 0;
 };
 
 // A queue pair over one of the loop's streams.

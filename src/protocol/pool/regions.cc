@@ -17,6 +17,11 @@ constexpr size_t kChunkCount = 8192;
 constexpr uint64_t kSlotCount = kChunkSize * kChunkCount;
 constexpr size_t kPrefetchedSizeMax = 2 * kKiB;
 
+// Other threads have read these lines since, so a plain prefetch would leave each store to wait.
+void Claim(const void* object, size_t size) {
+  PrefetchForWrite(static_cast<const char*>(object), size);
+}
+
 // A handle is (generation * kSlotCount + slot index) ^ key. The key changes with the seed, so a
 // handle from an earlier start is as good as a random number.
 //
@@ -60,10 +65,11 @@ class RegionTable final : public Regions {
     for (const Target& target : targets) {
       const Slot* slot = Find(target.handle);
       if (slot == nullptr) continue;
-      weir::Prefetch(slot->address.load(std::memory_order_relaxed), sizeof(Region));
+      Claim(slot->address.load(std::memory_order_relaxed), sizeof(Region));
       if (target.written_size == 0) continue;
-      PrefetchLine(slot->block.load(std::memory_order_relaxed));
-      PrefetchLine(slot->context.load(std::memory_order_relaxed));
+      // The block's count of references lies just before it.
+      Claim(slot->block.load(std::memory_order_relaxed), 1);
+      Claim(slot->context.load(std::memory_order_relaxed), 1);
       weir::Prefetch(slot->memory.load(std::memory_order_relaxed),
                      std::min(target.written_size, kPrefetchedSizeMax), target.offset);
     }

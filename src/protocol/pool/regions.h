@@ -13,7 +13,7 @@
 namespace weir::pool {
 
 // Memory that peers may reach with verbs.
-struct Region {
+struct alignas(64) Region {
   // Null for a region of no bytes, whose handle serves only to be checked by a READ or a FLUSH.
   Block block;
 

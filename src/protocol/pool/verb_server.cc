@@ -19,7 +19,9 @@ constexpr size_t kHeldBytesMax = 4 * kMiB;
 constexpr size_t kHeldRepliesMax = 65536;
 // Past this, a connection's batches share the next call, so a stalled disk costs no memory.
 constexpr size_t kDurabilityCallsMax = 1024;
-constexpr int kReportTurnCountMax = 4;
+// On a busy loop, a batch's reply waits for so many turns to share a packet with the disk's news.
+constexpr int kDiskWaitTurnCount = 3;
+constexpr Duration kDiskWaitMax = 1500us;
 // For pacing. The count of verbs would not do: it falls as the owners' turns grow longer.
 constexpr size_t kRequestSize = 256;
 
@@ -37,7 +39,7 @@ class DelayLine {
   DelayLine(const Context& context, rpc::Channel& channel)
       : context_(context), channel_(channel), timer_(context.loop, [this] { OnTimer(); }) {}
 
-  // `fill` appends the reply's body.
+  // `fill` appends the reply's body, and returns how long it may wait for the next reply.
   template <class Fill>
   void Add(ReplyKind kind, Fill fill) {
     // A FLUSH has served its delay with its batch, and only has to stay behind it.
@@ -45,10 +47,10 @@ class DelayLine {
     const Instant due = context_.loop.now() + (delayed ? context_.latency : 0ns);
     const uint64_t arrival = delayed ? context_.loop.WallTime() : 0;
     const size_t start = bodies_.size();
-    fill(bodies_);
+    const Duration patience = fill(bodies_);
     held_.Push({kind, bodies_.size() - start, due, arrival});
     while (bodies_.size() > kHeldBytesMax || held_.size() > kHeldRepliesMax) SendOldest();
-    turn_end_.Schedule();
+    patience > context_.latency ? timer_.Within(patience) : turn_end_.Schedule();
   }
 
  private:
@@ -149,10 +151,12 @@ class Connection final : rpc::Channel::Receiver {
  private:
   bool OnFrame(std::string_view batch) override {
     context_.loop.CountRequest(batch.size() / kRequestSize);
-    ReportDurable();
     BatchOutcome outcome = {};
     replies_.Add(ReplyKind::kExecuted, [&](Buffer& results) {
       outcome = ExecuteBatch(context_.regions, batch, results);
+      const Duration patience =
+          std::min(kDiskWaitTurnCount * context_.loop.spacing(), kDiskWaitMax);
+      return outcome == BatchOutcome::kAwaitsDisk ? patience : 0ns;
     });
     if (outcome == BatchOutcome::kAwaitsDisk) ++batches_without_call_;
     turn_end_.Schedule();
@@ -176,28 +180,12 @@ class Connection final : rpc::Channel::Receiver {
     context_.when_durable([mailbox = mailbox_](bool durable) { mailbox->Put(durable); });
   }
 
-  // A loop that spaces its turns hears from many busy lanes. Each will soon send another batch, and
-  // the news can share a packet with that one's reply.
   void OnDurable(bool durable) {
-    const size_t batch_count = batches_by_call_.Pop();
-    if (durable) {
-      batches_unreported_ += batch_count;
-      const Duration patience = kReportTurnCountMax * context_.loop.spacing();
-      patience > 0ns ? report_timer_.Within(patience) : ReportDurable();
-    } else {
-      ReportDurable();
-      Report(false, batch_count);
-    }
+    replies_.Add(ReplyKind::kFlushed, [&](Buffer& body) {
+      Encode(body, durable, batches_by_call_.Pop());
+      return 0ns;
+    });
     CallDisk();
-  }
-
-  void ReportDurable() {
-    report_timer_.Cancel();
-    if (batches_unreported_ > 0) Report(true, std::exchange(batches_unreported_, 0));
-  }
-
-  void Report(bool durable, size_t batch_count) {
-    replies_.Add(ReplyKind::kFlushed, [&](Buffer& body) { Encode(body, durable, batch_count); });
   }
 
   const Context& context_;
@@ -206,8 +194,6 @@ class Connection final : rpc::Channel::Receiver {
   std::shared_ptr<Mailbox> mailbox_;
   Fifo<size_t> batches_by_call_;
   size_t batches_without_call_ = 0;
-  size_t batches_unreported_ = 0;
-  io::Timer report_timer_{context_.loop, [this] { ReportDurable(); }};
   io::Deferred turn_end_{context_.loop, [this] { EndTurn(); }};
   Task on_close_;
 };

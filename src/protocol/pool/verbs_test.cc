@@ -3,6 +3,7 @@
 #include <random>
 #include <thread>
 
+#include "common/base/clock.h"
 #include "common/base/codec.h"
 #include "common/io/net/test_peer.h"
 #include "protocol/pool/verb_batch.h"
@@ -183,30 +184,21 @@ TEST_F(Verbs, AStalledFlushDelaysOnlyItself) {
   EXPECT_THAT(Await(1), ElementsAre("4 disk"));
 }
 
-TEST_F(Verbs, APacedLoopReportsAFlushWithItsNextReplyOrSoon) {
-  const Handle handle = AddRegion(4096);
-  const auto flush = [&](uint64_t source, size_t awaited = 1) {
-    ProbeAndFlush(handle, source);
-    return Await(awaited);
-  };
+TEST_F(Verbs, ABusyNodeHoldsAReplyBrieflyForTheDisksNews) {
+  const Handle handle = AddRegion(0);
+  ProbeAndFlush(handle, 1);
+  ASSERT_THAT(Await(1), ElementsAre("1 ok"));
+
   network_.loop->set_spacing(1h);
-  for (const uint64_t source : {1, 2, 3}) {
-    ASSERT_THAT(flush(source), ElementsAre(fmt::format("{} ok", source)));
-  }
-  FinishDiskCall(true);
-  FinishDiskCall(true);
-  for (int turn = 0; turn < 10; ++turn) network_.loop->Turn(1ms);
-  EXPECT_THAT(completions_, IsEmpty());
-  EXPECT_THAT(flush(4, 3), ElementsAre("1 flushed", "2 flushed", "4 ok"));
+  const Instant start = Now();
+  ProbeAndFlush(handle, 2);
+  EXPECT_THAT(Await(1), ElementsAre("2 ok"));
+  EXPECT_GE(Now() - start, 1500us);
 
-  FinishDiskCall(true);
-  FinishDiskCall(false);
-  EXPECT_THAT(Await(2), ElementsAre("3 flushed", "4 disk"));
-
-  network_.loop->set_spacing(1ms);
-  flush(5);
-  FinishDiskCall(true);
-  EXPECT_THAT(Await(1), ElementsAre("5 flushed"));
+  ProbeAndFlush(handle, 3);
+  ASSERT_TRUE(network_.TurnUntil([&] { return disk_.size() == 3; }));
+  for (const bool durable : {true, true, false}) FinishDiskCall(durable);
+  EXPECT_THAT(Await(4), ElementsAre("3 ok", "1 flushed", "2 flushed", "3 disk"));
 }
 
 TEST_F(Verbs, ALongStallCostsABoundedNumberOfDiskCalls) {

@@ -13,7 +13,8 @@ inline log::Rank AppliedRank(const wire::ReplicaSummary& copy) {
 }
 // As far as its node knows.
 inline bool IsUsable(const wire::ReplicaSummary& copy) {
-  return copy.failure.empty() && copy.damage.empty();
+  return copy.failure.empty() && copy.damage.empty() && !copy.credence.outvoted &&
+         copy.credence.disputed.empty();
 }
 // Whether `other` has later values than `copy` for the keys above a split that `copy` has missed.
 bool IsLaterCopy(const wire::ReplicaSummary& other, const wire::ReplicaSummary& copy);

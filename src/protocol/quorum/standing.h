@@ -2,6 +2,7 @@
 
 #include "protocol/log/history.h"
 #include "protocol/log/identities.h"
+#include "protocol/topology/votes.h"
 #include "protocol/wire/continuity.h"
 #include "protocol/wire/inventory_calls.h"
 
@@ -18,6 +19,9 @@ struct Copy {
   std::vector<std::string> replicas;
   log::Identities identities;
   Epoch previous_promise = 0;  // Before the fence that it answers.
+  bool swapping = false;
+
+  Votes votes() const { return {replicas, swapping}; }
 };
 
 // How far the node's word on the range counts, given the best log that is known. Never kEmpty.

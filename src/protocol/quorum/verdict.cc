@@ -41,13 +41,13 @@ Verdict DecideFor(const Evidence& evidence, const Names& members) {
     if (best.empty()) return false;
     const Copy& copy = evidence.copies.at(best);
     if (copy.replicas != members || copy.rank < evidence.committed) return false;
+    if (kind == kVoters && !copy.votes().IsQuorum(basis)) return false;
     verdict.kind = kind;
     verdict.best = best;
     verdict.basis = std::move(basis);
     return true;
   };
-  if (verdict.voters.size() > members.size() / 2 && rest_on(kVoters, verdict.voters))
-    return verdict;
+  if (rest_on(kVoters, verdict.voters)) return verdict;
   // Also if the voters are a majority: only a restarted replica may have the newest set.
   if (verdict.silent.empty() && verdict.lost.size() <= kLostCountMax) {
     Names answering = members;
@@ -67,11 +67,11 @@ void CheckAdoptable(const Evidence& evidence, const Verdict& verdict) {
     WEIR_CHECK(Has(best.replicas, node));
     if (!copy.replicas.empty()) WEIR_CHECK(copy.rank <= best.rank);
   }
-  // Each majority that may have committed a record has a member in the basis that has lost nothing.
-  const size_t witness_count = std::ranges::count_if(
-      verdict.basis, [&](const std::string& node) { return !Has(verdict.lost, node); });
-  const size_t size = best.replicas.size();
-  if (size > 1) WEIR_CHECK(witness_count + size / 2 + 1 > size);
+  // Each quorum that may have committed a record has a member in the basis that has lost nothing.
+  const auto is_no_witness = [&](const std::string& node) {
+    return !Has(verdict.basis, node) || Has(verdict.lost, node);
+  };
+  if (best.replicas.size() > 1) WEIR_CHECK(!best.votes().QuorumPasses(is_no_witness));
   WEIR_CHECK(verdict.kind == kVoters ? verdict.basis == verdict.voters : verdict.silent.empty());
 }
 
@@ -94,13 +94,13 @@ bool NeedsRecheck(const Evidence& evidence, const Verdict& verdict) {
   WEIR_CHECK(verdict.adoptable());
   if (verdict.kind != kVoters) return true;
   const Copy& best = evidence.copies.at(verdict.best);
-  const size_t undisturbed = std::ranges::count_if(verdict.basis, [&](const std::string& node) {
+  return !best.votes().QuorumPasses([&](const std::string& node) {
+    if (!Has(verdict.basis, node)) return false;
     const Copy& copy = evidence.copies.at(node);
     const Epoch epoch = copy.rank.first;
     if (copy.replicas != best.replicas || epoch != best.rank.first) return false;
     return copy.previous_promise == epoch && Judge(node, copy, best.identities) == Standing::kVoter;
   });
-  return undisturbed <= best.replicas.size() / 2;
 }
 
 Verdict Decide(const Evidence& evidence) {

@@ -61,7 +61,8 @@ TEST(Judge, TrustsAReplyAsFarAsTheLogKnowsItsNode) {
 }
 
 // The words are about the nodes a, b, c and d in turn: "silent", "declared" (lost), or one of
-// kCopies. That may go on with ":" and its log's end, and then ":" and its replica set.
+// kCopies. That may go on with ":" and its log's end, and then ":" and its replica set, and
+// then ":swap".
 Evidence EvidenceOf(const std::string& words, bool old = false) {
   Evidence evidence{.replicas = {"a", "b", "c"}};
   std::string node = "a";
@@ -74,6 +75,7 @@ Evidence EvidenceOf(const std::string& words, bool old = false) {
         copy.rank = {1, parts.size() > 1 ? std::stoul(parts[1]) : 1};
         copy.replicas = absl::StrSplit(parts.size() > 2 ? parts[2] : "abc", "");
         copy.identities = IdentitiesOf(old);
+        copy.swapping = parts.size() > 3;
       }
     }
     ++node[0];
@@ -96,6 +98,19 @@ void Expect(const std::vector<Row>& rows, bool old = false) {
     EXPECT_EQ(verdict.adoptable() ? verdict.best : "", row.best);
     EXPECT_EQ(absl::StrJoin(verdict.basis, ""), row.basis);
   }
+}
+
+TEST(Decide, ASwapNeedsMostOfTheOldSetAndOfTheNew) {
+  Expect({{"voter:2:abcd:swap voter:1 silent silent", kVoters, "a", "ab"},
+          {"voter:2:abcd:swap voter:2:abcd:swap silent silent", kVoters, "a", "ab"},
+          {"voter:2:abcd:swap voter:2:abcd:swap wiped wiped", kVoters, "a", "ab"},
+          {"silent voter:2:abcd:swap voter:2:abcd:swap voter:1", kVoters, "b", "bcd"},
+          {"silent voter:2:abcd:swap voter:2:abcd:swap silent", kSilent},
+          {"silent voter:2:abcd:swap silent voter:2:abcd:swap", kSilent},
+          {"silent silent voter:2:abcd:swap voter:2:abcd:swap", kSilent},
+          // Any of these four may have left since.
+          {"voter:2:abcd voter:2:abcd silent silent", kSilent},
+          {"voter:2:abcd:swap voter:3:abcd silent silent", kSilent}});
 }
 
 TEST(Decide, TwoVotersSuffice) {

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
 #include <set>
 
+#include "common/base/level.h"
 #include "protocol/topology/recovery_orders.h"
 #include "protocol/topology/route_map.h"
 
@@ -39,6 +41,17 @@ class Directory {
     return it == zones_.end() ? "" : it->second;
   }
 
+  // The cluster's, to which owners raise their logs.
+  void RaiseLevel(uint32_t level) {
+    const std::lock_guard lock(mutex_);
+    level_ = std::max(level_, level);
+  }
+
+  uint32_t level() const {
+    const std::lock_guard lock(mutex_);
+    return level_;
+  }
+
   void SetRoster(std::vector<RunningNode> nodes) {
     const std::lock_guard lock(mutex_);
     roster_ = std::move(nodes);
@@ -52,6 +65,11 @@ class Directory {
   void Learn(const Route& route) {
     const std::lock_guard lock(mutex_);
     const RouteMap::Entry known = routes_.Find(route.range.bounds.start);
+    bool has_moved = known == nullptr;
+    routes_.Visit(route.range.bounds, [&](const auto& /*start*/, const Route& old) {
+      has_moved |= old.epoch <= route.epoch && old.range.replicas != route.range.replicas;
+    });
+    if (has_moved) ++placement_version_;
     routes_.Learn(route);
     memory_nodes_.insert(route.range.replicas.begin(), route.range.replicas.end());
     if (!RecoveredBetween(0, route.range.joined) || (known && known->range == route.range)) return;
@@ -94,6 +112,18 @@ class Directory {
     return memory_nodes_;
   }
 
+  // Those of all known ranges.
+  std::set<std::vector<std::string>> ReplicaSets() const {
+    const std::lock_guard lock(mutex_);
+    std::set<std::vector<std::string>> sets;
+    routes_.Visit({}, [&](const auto& /*start*/, const Route& route) {
+      if (!route.range.replicas.empty()) sets.insert(route.range.replicas);
+    });
+    return sets;
+  }
+  // Rises whenever they may have changed.
+  uint64_t placement_version() const { return placement_version_; }
+
   // Whether an operator has declared it gone for good.
   void SetLost(const std::string& node, bool lost) {
     const std::lock_guard lock(mutex_);
@@ -126,9 +156,11 @@ class Directory {
   std::map<std::string, std::string> zones_;
   std::vector<RunningNode> roster_;
   RouteMap routes_;
+  std::atomic<uint64_t> placement_version_ = 0;
   RecoveryOrders recovery_orders_;
   std::set<std::string> memory_nodes_;
   std::set<std::string> lost_;
+  uint32_t level_ = kFirstLevel;
   // Not ordered by address, or the simulator could not replay a seed.
   std::vector<std::pair<const void*, std::function<void()>>> listeners_;
 };

@@ -24,6 +24,15 @@ class RouteMap {
   // The route of the keys just below `end`; an empty `end` is the end of the key space.
   const Entry& FindBelow(std::string_view end) const;
 
+  // Shows each run of keys that share a known route and reach into the interval, by its first key.
+  template <class Visitor>
+  void Visit(const Bounds& interval, Visitor visit) const {
+    for (auto it = std::prev(pieces_.upper_bound(interval.start));
+         it != pieces_.end() && (interval.end.empty() || it->first < interval.end); ++it) {
+      if (it->second != nullptr) visit(it->first, *it->second);
+    }
+  }
+
   // The first key of each run of keys that share a route. They last until the next Learn().
   std::vector<std::string_view> Edges() const;
   size_t edge_count() const { return pieces_.size(); }

@@ -2,10 +2,12 @@
 
 // The calls that a memory node serves to the planner and to operators.
 
+#include "common/base/level.h"
 #include "common/rpc/code.h"
 #include "protocol/log/identities.h"
 #include "protocol/topology/route.h"
 #include "protocol/wire/continuity.h"
+#include "protocol/wire/credence.h"
 
 namespace weir::wire {
 
@@ -23,11 +25,20 @@ enum class ReplicaCall : uint8_t {
   kFetchRows = 11,
   kBury = 12,
   kVerify = 13,
+  kReadLog = 40,
+  kListLogFiles = 41,
+  kCopyLogFile = 42,
+  kFetchLogFile = 43,
   kInventory = 16,
   kMiddleKey = 17,
   kWriteOff = 18,
+  kDigest = 20,
+  kNoteComparison = 21,
+  kPurge = 22,
+  kJudgeRows = 23,
   kReadClock = 24,
   kCountClears = 25,
+  kRaiseLevel = 26,
 };
 
 // How far a replica trusts itself. Only a voter answers reads, and others trust it no further than
@@ -66,9 +77,12 @@ struct ReplicaSummary {
   bool disk_short = false;              // Its node has no room for another copy of this size.
   Epoch end_epoch = 0;                  // That of the split that made its applied end.
   std::optional<std::string> join_end;  // Where the last join that is only logged ends.
+  bool swapping = false;                // At the end of its whole log. See Votes.
+  Credence credence;
   WEIR_FIELDS(route, standing, applied, bytes, debt_bytes, memtables, runs, failure, damage,
               immutable_memtables, pool_full, applied_epoch, identities, logged_epoch, logged_end,
-              pending, sealed, oldest_snapshot, settled_epoch, disk_short, end_epoch, join_end)
+              pending, sealed, oldest_snapshot, settled_epoch, disk_short, end_epoch, join_end,
+              swapping, credence)
 
   const Descriptor& logged() const { return pending ? *pending : route.range; }
 };
@@ -102,12 +116,20 @@ struct Inventory {
     uint64_t fetched_bytes = 0;  // Copied from peers since it started.
     std::vector<Departure> departures;  // Of those that are forgotten.
     bool lost_checkpoints = false;      // It keeps unlisted files, as those may have named them.
+    uint32_t level = kFirstLevel;       // Of its folders.
+    uint64_t outvoted_count = 0;        // Copies, since it started.
+    std::vector<std::string> refused_files;  // See io::RefusedFile.
     WEIR_FIELDS(replicas, pool_bytes_used, pool_bytes_max, disk_bytes_used, disk_bytes_max,
                 log_bytes_used, log_bytes_max, disk_bytes_usable, disk_bytes_for_puts, continuity,
-                forgotten, disk_trouble, fetched_bytes, departures, lost_checkpoints)
+                forgotten, disk_trouble, fetched_bytes, departures, lost_checkpoints, level,
+                outvoted_count, refused_files)
   };
+  static constexpr size_t kIntervalCountMax = 64;
 
-  WEIR_FIELDS()
+  // Unless it is empty, the reply may leave out the copies that have none of these keys, applied or
+  // logged, and lists no range as forgotten.
+  std::vector<Bounds> intervals;
+  WEIR_FIELDS(intervals)
 };
 
 // A key near the middle of the range's bytes; empty if there is none.
@@ -130,6 +152,16 @@ struct WriteOff {
 
   Fixed64 boot_id;  // A later one may have lost more, and ignores the call.
   WEIR_FIELDS(boot_id)
+};
+
+// Has the node save that level in its folders, unless they have it. From then on no program that
+// lacks it opens them. kUnsupported if this one does.
+struct RaiseLevel {
+  static constexpr ReplicaCall kType = ReplicaCall::kRaiseLevel;
+  using Reply = rpc::Done;
+
+  uint32_t level = kFirstLevel;
+  WEIR_FIELDS(level)
 };
 
 }  // namespace weir::wire

@@ -57,6 +57,21 @@ std::optional<Status> StatusOf(Failure failure) {
   return std::nullopt;
 }
 
+bool ReadOutcome(Reader& reader, Outcome& outcome) {
+  uint8_t flags = 0;
+  if (!reader(flags, outcome.was_present, outcome.old_value) ||
+      (flags & ~(kApplied | kHasNumbers | kHasExpiry)) != 0) {
+    return false;
+  }
+  outcome.applied = flags & kApplied;
+  if ((flags & kHasExpiry) &&
+      !(ReadSigned(reader, outcome.expires_at_ms) && ReadSigned(reader, outcome.expires_in_ms))) {
+    return false;
+  }
+  return !(flags & kHasNumbers) || (ReadSigned(reader, outcome.number) &&
+                                    reader(outcome.old_size, outcome.new_value, outcome.watch));
+}
+
 }  // namespace
 
 void EncodeOperation(Buffer& out, const Operation& step) {
@@ -168,22 +183,19 @@ std::optional<Status> DecodeOutcomes(std::string_view bytes, size_t step_count,
   }
   Reader reader(bytes);
   for (Outcome& outcome : outcomes) {
-    uint8_t flags = 0;
-    if (!reader(flags, outcome.was_present, outcome.old_value) ||
-        (flags & ~(kApplied | kHasNumbers | kHasExpiry)) != 0) {
-      return std::nullopt;
-    }
-    outcome.applied = flags & kApplied;
-    if ((flags & kHasExpiry) &&
-        !(ReadSigned(reader, outcome.expires_at_ms) && ReadSigned(reader, outcome.expires_in_ms))) {
-      return std::nullopt;
-    }
-    if ((flags & kHasNumbers) && !(ReadSigned(reader, outcome.number) &&
-                                   reader(outcome.old_size, outcome.new_value, outcome.watch))) {
-      return std::nullopt;
-    }
+    if (!ReadOutcome(reader, outcome)) return std::nullopt;
   }
   return reader.done() ? std::optional(Status{}) : std::nullopt;
+}
+
+// A refusal, a failure and an open outcome all begin with flags that no outcome has.
+bool OutcomesHoldValue(std::string_view bytes) {
+  Reader reader(bytes);
+  for (Outcome outcome; ReadOutcome(reader, outcome);) {
+    if (!outcome.old_value.empty() || !outcome.new_value.empty() || outcome.number != 0)
+      return true;
+  }
+  return false;
 }
 
 bool DecodeRows(std::string_view bytes, std::vector<Row>& rows) {

@@ -97,6 +97,8 @@ void EncodeFailure(Buffer& out, Failure failure, size_t step_index);
 // The transaction's status, whose message is a constant. Nothing if the bytes are malformed.
 [[nodiscard]] std::optional<Status> DecodeOutcomes(std::string_view bytes, size_t step_count,
                                                    std::vector<Outcome>& outcomes);
+// Whether they tell a key's value or a part of it, as those of an increment do.
+bool OutcomesHoldValue(std::string_view bytes);
 
 // For dumps, which keep the deadlines that a scan's caller is not shown.
 struct StoredRow {

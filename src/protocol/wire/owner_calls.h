@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "common/base/level.h"
 #include "common/rpc/code.h"
 #include "protocol/topology/route.h"
 
@@ -24,8 +25,12 @@ enum class OwnerCall : uint8_t {
   kPing = 9,
   kRoster = 10,
   kExtend = 11,
+  kVouch = 32,
   kAwaitMoves = 15,
   kCursor = 31,
+  kOpenFeed = 40,
+  kPollFeed = 41,
+  kReadFeed = 42,
   // From here on: for the planner and operators.
   kTake = 16,
   kSplit = 17,
@@ -34,6 +39,8 @@ enum class OwnerCall : uint8_t {
   kEvict = 20,
   kJoin = 21,
   kConfirm = 22,
+  kPreparePurge = 45,
+  kHotKeys = 60,
   kCover = 23,
 };
 
@@ -86,17 +93,18 @@ struct Write {
   uint64_t deadline = 0;  // By the lane's clock; 0 if the client has yet to read that.
   // The lease period is over. Unless an earlier attempt was logged, a refusal is.
   bool withdrawn = false;
+  // The lease period covers no range whose replicas have no quorum without these memory nodes.
+  std::vector<std::string> unreached;
   WEIR_FIELDS(client, number, floor_distance, after_distance, operations, party, in_doubt,
-              lease_period, deadline, withdrawn)
+              lease_period, deadline, withdrawn, unreached)
 };
 
 // Moves the deadline of all the client's Writes of one lease period, and reads the lane's clock.
 struct Extend {
   static constexpr OwnerCall kType = OwnerCall::kExtend;
   struct Reply {
-    Fixed64 clock;           // In nanoseconds from a random start.
-    bool has_lease = false;  // Only a node that has its own may renew a proxy's.
-    WEIR_FIELDS(clock, has_lease)
+    Fixed64 clock;  // In nanoseconds from a random start.
+    WEIR_FIELDS(clock)
   };
 
   Fixed64 client;
@@ -105,13 +113,33 @@ struct Extend {
   WEIR_FIELDS(client, lease_period, deadline)
 };
 
+// Asks for the node's next lease::Contact, which renews a proxy's lease as it does the node's own.
+struct Vouch {
+  static constexpr OwnerCall kType = OwnerCall::kVouch;
+  struct Reply {
+    bool in_touch = false;  // Otherwise no contact came, and the rest says nothing.
+    // By the lane's clock.
+    Fixed64 asked;
+    Fixed64 contact;
+    Fixed64 answered;
+    std::vector<std::string> unreached;
+    bool stranded = false;
+    WEIR_FIELDS(in_touch, asked, contact, answered, unreached, stranded)
+  };
+
+  bool at_once = false;  // A recent contact will do.
+  WEIR_FIELDS(at_once)
+};
+
 struct Get {
   static constexpr OwnerCall kType = OwnerCall::kGet;
   struct Reply {
     std::optional<std::string_view> value;
     uint32_t omitted_size = 0;  // Of a value that comes back empty.
     UnixMs deadline = 0;
-    WEIR_FIELDS(value, omitted_size, deadline)
+    // The key was in this state there. Of two answers in one epoch, it tells which is the later.
+    Stamp at;
+    WEIR_FIELDS(value, omitted_size, deadline, at)
   };
 
   std::string_view key;
@@ -150,6 +178,25 @@ struct Scan {
   WEIR_FIELDS(interval, limit, reverse, at, snapshot)
 };
 
+// The times by which the keys at a position may be said to have expired: all from `from` up to but
+// excluding `until`, which may be none. The positions of a snapshot must have one in common, or
+// keys with one deadline could be gone in one range and alive in another.
+struct ExpiryTimes {
+  UnixMs from = 0;
+  UnixMs until = UINT64_MAX;
+  WEIR_FIELDS(from, until)
+};
+
+// Gives ranges such a time in common. In a hold without `freeze`, the owner waits for its clocks to
+// reach `time`, and commits just that time. It logs no later one until the same reader's freeze has
+// come, or is overdue.
+struct TimeStop {
+  UnixMs time = 0;      // A little ahead; 0 for no stop.
+  UnixMs reached = 0;   // By some range. One whose clocks are far behind that is excused.
+  uint64_t reader = 0;  // Random.
+  WEIR_FIELDS(time, reached, reader)
+};
+
 // The first half of a snapshot. With `freeze`, the range that holds the key acknowledges and shows
 // no further write until every holder has released it or a limit is reached. If ranges that cover
 // some keys were all held, and all were released with success after the last Hold was answered,
@@ -169,7 +216,8 @@ struct Hold {
     Stamp at;
     Route route;  // With the bounds at `at`.
     Fixed64 hold;
-    WEIR_FIELDS(at, route, hold)
+    ExpiryTimes times;
+    WEIR_FIELDS(at, route, hold, times)
   };
 
   std::string_view key;
@@ -177,7 +225,8 @@ struct Hold {
   bool watch = false;
   // Nothing will be read at the position, so flushes need not keep its versions.
   bool route_only = false;
-  WEIR_FIELDS(key, freeze, watch, route_only)
+  TimeStop stop;
+  WEIR_FIELDS(key, freeze, watch, route_only, stop)
 };
 
 // Sent, once, to the lane that answered the Hold. kRetry if the hold did not last.
@@ -204,14 +253,16 @@ struct HoldLane {
   std::string_view key;
   Bounds interval;  // Not empty.
   bool freeze = false;
-  WEIR_FIELDS(key, interval, freeze)
+  TimeStop stop;
+  WEIR_FIELDS(key, interval, freeze, stop)
 };
 
 // Only keys inside the bounds may be read at the position.
 struct HeldPart {
   Bounds bounds;
   Stamp at;
-  WEIR_FIELDS(bounds, at)
+  ExpiryTimes times;
+  WEIR_FIELDS(bounds, at, times)
 };
 
 // Sent, once, to the lane that answered the HoldLane.
@@ -245,7 +296,8 @@ struct Pin {
   WEIR_FIELDS(interval, at, snapshot, ttl_ms)
 };
 
-// Ends the snapshot's pin in the range that holds the key, also if that has yet to arrive.
+// Ends the snapshot's pin in the range that holds the key, also if that has yet to arrive. It finds
+// none unless `whole` is all of the snapshot's interval.
 struct Unpin {
   static constexpr OwnerCall kType = OwnerCall::kUnpin;
   struct Reply {
@@ -256,7 +308,9 @@ struct Unpin {
 
   std::string_view key;
   Fixed64 snapshot;
-  WEIR_FIELDS(key, snapshot)
+  Bounds whole;
+  Fixed64 salt;  // See SnapshotNumber().
+  WEIR_FIELDS(key, snapshot, whole, salt)
 };
 
 // Starts the time of the snapshot's pin anew, if there is one, in the range that holds the key.
@@ -303,7 +357,8 @@ struct Cursor {
 
   Fixed64 cursor;
   std::string_view key;  // Empty to ask.
-  WEIR_FIELDS(cursor, key)
+  Bounds interval;       // Of a question. A key outside it is given as its nearer bound.
+  WEIR_FIELDS(cursor, key, interval)
 };
 
 // Makes this lane the range's owner, fencing whoever was. A no-op if the lane serves the range
@@ -337,8 +392,11 @@ struct Take {
   bool sole_copy = false;
   // With `accept_loss`: the memory nodes that answered when the order was planned.
   std::vector<std::string> surveyed;
+  // With `accept_loss`: what quorum::RangeBelow found then, or a range just reopened below, ends
+  // here.
+  std::string end_below;
   WEIR_FIELDS(range, epoch, found, accept_loss, yields, absent, optional, donor, ancestor,
-              ancestor_joined, sole_copy, surveyed)
+              ancestor_joined, sole_copy, surveyed, end_below)
 };
 
 // Splits the range that holds the key, at the start of the key's group; a no-op if a range starts
@@ -402,6 +460,31 @@ struct Confirm {
   WEIR_FIELDS(key)
 };
 
+// The keys that occur most in a sample of the range's latest requests.
+struct HotKeys {
+  static constexpr OwnerCall kType = OwnerCall::kHotKeys;
+  struct Key {
+    std::string key;
+    uint32_t count = 0;
+    WEIR_FIELDS(key, count)
+  };
+  struct Reply {
+    uint32_t sample_count = 0;
+    std::vector<Key> keys;  // The hottest first. None if the load is spread widely.
+    WEIR_FIELDS(sample_count, keys)
+  };
+
+  RangeId range = 0;
+  WEIR_FIELDS(range)
+};
+
+// Keys for which replicas gave different rows at one position.
+struct Difference {
+  Bounds keys;
+  std::vector<std::string> nodes;  // Those with which no other agreed.
+  WEIR_FIELDS(keys, nodes)
+};
+
 struct OwnedRange {
   Route route;  // Without replicas until a take-over has adopted a log.
   bool serving = false;
@@ -420,7 +503,14 @@ struct OwnedRange {
   bool joinable = false;
   // The lane that it should go back to, if this one has it only as a standby.
   std::optional<LaneId> home;
-  WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting, joinable, home)
+  std::vector<Difference> differences;
+  uint32_t level = kFirstLevel;  // Of its log.
+  // How far the time by which its keys expire is ahead of its replicas' clocks, and how far it
+  // stays behind them because they have leapt.
+  uint64_t time_lead_ms = 0;
+  uint64_t time_lag_ms = 0;
+  WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting, joinable, home,
+              differences, level, time_lead_ms, time_lag_ms)
 };
 
 // Since the lane started.
@@ -445,7 +535,13 @@ struct Report {
     bool cut_off = false;
     // How long ago the lane stood still for well longer than its standbys wait, latest last.
     std::vector<uint32_t> stall_ages_ms;
-    WEIR_FIELDS(ranges, totals, cut_off, stall_ages_ms)
+    // The usual one to the median memory node of those that it uses; 0 if it is idle.
+    uint64_t round_trip_us = 0;
+    uint32_t busy_percent = 0;
+    uint64_t behind_for_us = 0;              // Since the lane last had no input left.
+    std::vector<std::string> refused_files;  // See io::RefusedFile.
+    WEIR_FIELDS(ranges, totals, cut_off, stall_ages_ms, round_trip_us, busy_percent, behind_for_us,
+                refused_files)
   };
 
   WEIR_FIELDS()

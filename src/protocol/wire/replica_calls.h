@@ -83,9 +83,11 @@ struct Fence {
     std::string tail;
     // It follows the end of the log. Without a segment, the replica needs a Sync.
     Room room;
+    uint32_t level = kFirstLevel;  // Of the node's folders. It may be given no log of a higher one.
+    bool outvoted = false;         // See Credence.
     WEIR_FIELDS(granted, promised, holder, ticket, standing, applied, history, forgotten,
                 continuity, state, retries, removal_mark, ack_disk, previous_promise, tail_start,
-                tail, room)
+                tail, room, level, outvoted)
   };
 
   static constexpr size_t kTailSizeMax = 64 * kKiB;
@@ -110,8 +112,10 @@ struct Fence {
   // overtaken is refused.
   uint64_t serial = 0;
   bool wants_room = false;  // The caller means to append to the log.
+  // The highest that the caller knows. A node at a higher one promises nothing: kUnsupported.
+  uint32_t known_level = kKnownLevel;
   WEIR_FIELDS(range, epoch, holder, take_over, found, standing_max, evicts, ancestor, serial,
-              wants_room)
+              wants_room, known_level)
 };
 
 // A replica that holds the owner's log, with the owner's ticket for it.
@@ -217,8 +221,9 @@ struct Advance {
 struct ReadClock {
   static constexpr ReplicaCall kType = ReplicaCall::kReadClock;
   struct Reply {
-    Fixed64 wall_time;  // In nanoseconds since 1970.
-    WEIR_FIELDS(wall_time)
+    Fixed64 wall_time;    // In nanoseconds since 1970.
+    Fixed64 steady_time;  // The same, but it follows a leap of that clock only slowly.
+    WEIR_FIELDS(wall_time, steady_time)
   };
   WEIR_FIELDS()
 };
@@ -296,14 +301,17 @@ struct FetchLog {
 
 // The replica keeps these files, and the log after them, for as long as they are being fetched.
 // It gives damaged files only in place of a copy that is gone, and only if its repair has found all
-// other copies damaged in the same place, or a recovery has found no other.
+// other copies damaged in the same place, or a recovery has found no other. An outvoted
+// copy gives its files only to such a recovery.
 struct FetchCheckpoint {
   static constexpr ReplicaCall kType = ReplicaCall::kFetchCheckpoint;
   struct Reply {
     std::string listing;
     std::string state;  // The log::RangeState that goes with the files.
     std::vector<uint64_t> damaged_files;
-    WEIR_FIELDS(listing, state, damaged_files)
+    Credence credence;
+    Fixed64 cleaned_by;  // The id of a purge under way that has cleaned it; or 0.
+    WEIR_FIELDS(listing, state, damaged_files, credence, cleaned_by)
   };
 
   Ticket ticket;
@@ -336,7 +344,8 @@ struct FetchRows {
   struct Reply {
     std::string_view salvage;
     Position position = 0;  // Where the files stand.
-    WEIR_FIELDS(salvage, position)
+    Credence credence;
+    WEIR_FIELDS(salvage, position, credence)
   };
 
   Fixed64 range;

@@ -12,6 +12,13 @@ struct CoveredRange {
   WEIR_FIELDS(route, home)
 };
 
+// Most of its replicas have owed its owner an answer for so long.
+struct StuckRange {
+  RangeId id = 0;
+  uint64_t lag_us = 0;
+  WEIR_FIELDS(id, lag_us)
+};
+
 // A heartbeat from a lane to one of its standbys, with the changes to what that one covers. The
 // standby answers several at once, so that most beats cost one packet.
 struct Cover {
@@ -25,7 +32,8 @@ struct Cover {
   uint32_t patience_us = 0;
   std::vector<CoveredRange> added;
   std::vector<RangeId> removed;
-  WEIR_FIELDS(sender, patience_us, added, removed)
+  std::vector<StuckRange> stuck;  // Those that have been for half the patience.
+  WEIR_FIELDS(sender, patience_us, added, removed, stuck)
 };
 
 // Answered once the lane has news that the caller lacks, or after some seconds with none.

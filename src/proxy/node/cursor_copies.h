@@ -18,12 +18,27 @@ class CursorCopies final : public resp::CursorExchange {
 
   CursorCopies(io::Loop& loop, Roster roster) : loop_(loop), roster_(std::move(roster)) {}
 
-  void Share(uint64_t cursor, std::string key) override;
-  void Find(uint64_t cursor, io::Loop& answer_on, OnFound done) override;
+  void Share(uint64_t cursor, std::string key, io::Loop& answer_on, Task done) override;
+  void Find(uint64_t cursor, Bounds interval, io::Loop& answer_on, OnFound done) override;
 
  private:
+  struct Home {
+    Home(io::Loop& loop, const std::string& address) : caller(loop, io::Endpoint{address}) {}
+
+    rpc::Caller caller;
+    bool is_late = false;  // No page waits for it until it has answered again.
+  };
+
+  struct Sharing {
+    io::Loop* answer_on = nullptr;
+    Task done;
+    std::vector<Home*> awaited;
+    std::optional<io::Timer> timer;
+  };
+
   struct Search {
     uint64_t cursor = 0;
+    Bounds interval;
     io::Loop* answer_on = nullptr;
     OnFound done;
     int round_count = 0;
@@ -32,13 +47,15 @@ class CursorCopies final : public resp::CursorExchange {
   };
 
   // The best first.
-  std::vector<rpc::Caller*> HomesOf(uint64_t cursor, size_t count);
+  std::vector<Home*> HomesOf(uint64_t cursor, size_t count);
+  void EndSharing(uint64_t id);
   void Ask(uint64_t id);
   void Finish(uint64_t id, Status status, std::string key = "");
 
   io::Loop& loop_;
   Roster roster_;
-  std::map<std::string, rpc::Caller> callers_;
+  std::map<std::string, Home> homes_;
+  SlotTable<Sharing> sharings_;
   SlotTable<Search> searches_;
 };
 

@@ -8,6 +8,7 @@
 #include "client/witnesses.h"
 #include "common/base/check.h"
 #include "common/base/clock.h"
+#include "common/io/security/tls_context.h"
 #include "node/addresses.h"
 #include "node/budgets.h"
 #include "node/hang_watch.h"
@@ -59,10 +60,12 @@ class Proxy final : public Node {
                     {.node_name = node.name, .allow_flush = options_.allow_flush});
       lanes.push_back(&loop);
     }
+    std::ranges::copy(loops_.network_loops(), std::back_inserter(lanes));
+    for (io::Loop* loop : lanes) lease_periods_.Watch(*loop);
+    lease_periods_.WatchDoor(door_);
     loops_.Start();
     WEIR_TRY(AwaitCluster());
     WEIR_TRY(port_.Open());
-    std::ranges::copy(loops_.network_loops(), std::back_inserter(lanes));
     hang_watch_.emplace(std::move(lanes));
     spdlog::info("proxy {} serves RESP on port {}, metrics on port {}; {} lanes, memory budget {}",
                  node.name, port_.port(), metrics_.port(), node.lanes, FormatSize(memory_));
@@ -90,9 +93,10 @@ class Proxy final : public Node {
     return absl::OkStatus();
   }
 
-  void AskForRenewal(Instant asked, bool overdue) {
-    witnesses_.Ask(overdue, [this, asked](const std::string& witness, uint64_t clock) {
-      lease_periods_.OnAnswer(witness, asked, clock);
+  void AskForRenewal(lease::LeasePeriods::Urgency urgency) {
+    witnesses_.Ask(urgency, [this](const auto& witness, const auto& reading, const auto& contact) {
+      lease_periods_.OnReading(witness, reading);
+      lease_periods_.OnContact(contact);
     });
   }
 
@@ -111,8 +115,7 @@ class Proxy final : public Node {
                                [this](const auto& nodes) { OnRoster(nodes); }};
   lease::LeasePeriods lease_periods_{
       lease_loop_, lease::LeasePeriods::LengthFor(options_.lease_timeout),
-      client::Witnesses::kQuorum,
-      [this](Instant asked, bool overdue) { AskForRenewal(asked, overdue); }};
+      [this](Instant /*asked*/, auto urgency) { AskForRenewal(urgency); }};
   RedisPort port_{door_, TowardsClients(options_),
                   RedisPort::Budgets::Of(memory_, memory_ / options_.node.lanes / 16),
                   [this] { return roster_; }};
@@ -136,6 +139,7 @@ absl::Status CheckProxyExposure(const ProxyOptions& options) {
     return absl::InvalidArgumentError(
         "--tls-require-client-cert needs --tls-ca-file, --tls-cert-file and --tls-key-file");
   }
+  if (options.has_certificate && credentials.tls) WEIR_TRY(credentials.tls->RequireProxy());
   for (const std::string& address : {options.resp, options.node.metrics}) {
     WEIR_TRY(ParseAddress(address).status());
     const auto loopback = io::IsLoopback(address);

@@ -9,13 +9,14 @@
 #include "common/base/clock.h"
 #include "node/addresses.h"
 #include "node/countdown.h"
+#include "node/loops.h"
 
 namespace weir::node {
 namespace {
 
 // Every write has its answer sooner, so only a client that does not read, or does not stop sending,
 // takes so long.
-constexpr Duration kStopPatience = 8s;
+constexpr Duration kStopPatience = 16s;
 // A connection may keep an eighth of this without being counted.
 constexpr uint64_t kMemoryPerConnection = 8 * io::BufferBudget::kUnit;
 constexpr const char* kTlsDemand =
@@ -60,12 +61,18 @@ void RedisPort::AddLane(io::EventLoop& loop, const std::vector<std::string>& nod
   lane.large_reads_router =
       client::MakeRouter(loop, nodes, client::Shedding::kOff, /*origin=*/nullptr, allowance);
   options.password = credentials_.password;
+  options.users = credentials_.users;
   options.connection_count_max = std::min(resp::ConnectionCountMax(), budgets_.connection_count);
   options.held_size_max = budgets_.connections;
   options.origin = lane.origin.get();
+  options.patient_parties = &lane.router->patient_parties();
   options.store_for_large_reads = lane.large_reads_router.get();
+  options.read_at = [](const Store& store) -> const wire::Stamp& {
+    return static_cast<const client::Router&>(store).read_at();
+  };
   options.cursors = &cursors_;
-  options.overloaded = overloaded_;
+  options.clients = common_.clients;
+  options.slow_log = common_.slow_log;
   lane.server = resp::Server::Create(loop, *lane.router, std::move(options));
 }
 
@@ -91,7 +98,7 @@ void RedisPort::AddNodes(const std::vector<RunningNode>& nodes) {
 
 std::string_view RedisPort::Obstacle() const {
   if (!open_) return "the Redis port is closed";
-  const bool leased = lanes_.front().origin->lease_periods.standing().expiry > Now();
+  const bool leased = lanes_.front().origin->lease_periods.MayWrite(Now());
   return leased ? "" : "it has no lease, as it cannot reach the cluster";
 }
 
@@ -110,15 +117,6 @@ void RedisPort::Stop() {
 io::Listener::Destination RedisPort::Direct() {
   Lane& lane = lanes_[connection_count_++ % lanes_.size()];
   return {lane.loop, [&lane](auto stream) { lane.server->Accept(std::move(stream)); }};
-}
-
-void ClosePort(io::EventLoop& door, io::Listener& listener) {
-  Countdown closed;
-  door.Post([&listener, done = closed.Add()]() mutable {
-    listener.Close();
-    done();
-  });
-  closed.Wait(kStopPatience);
 }
 
 bool AwaitLease(const lease::LeasePeriods& lease_periods, Duration patience) {

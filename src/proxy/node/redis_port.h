@@ -66,15 +66,12 @@ class RedisPort {
   CursorCopies cursors_;
   io::FileDescriptor reservation_;
   io::SocketAddress address_;
-  const std::shared_ptr<resp::OverloadedConnections> overloaded_ = resp::Options().overloaded;
+  const resp::Options common_;  // For what the lanes share.
   std::vector<Lane> lanes_;
   size_t connection_count_ = 0;
   std::atomic<bool> open_ = false;
   std::unique_ptr<io::Listener> listener_;
 };
-
-// When it returns, the lanes have been handed all that the listener accepted.
-void ClosePort(io::EventLoop& door, io::Listener& listener);
 
 // False if the process has no lease after that long.
 bool AwaitLease(const lease::LeasePeriods& lease_periods, Duration patience);

@@ -15,7 +15,7 @@ namespace {
 // It sends at its own pace, and times the replies, which must be of one line each.
 struct PacedClient {
   void Send(Instant now, size_t count) {
-    for (; count > 0; --count) {
+    for (; count > 0 && !pauses; --count) {
       peer.unsent.Append(fmt::format(fmt::runtime(commands[sent % commands.size()]), sent));
       ++sent;
       due.push_back(now);
@@ -34,6 +34,7 @@ struct PacedClient {
   Peer& peer;
   std::vector<std::string> commands;
   size_t sent = 0;
+  bool pauses = false;
   std::deque<Instant> due;
   struct {
     size_t served = 0;
@@ -61,7 +62,7 @@ struct OverloadTest : testing::Test {
     for (PacedClient& client : clients) client.tally = {};
     for (; length > 0ms; length -= 1ms) {
       for (PacedClient& client : clients) client.Send(rig.loop.now(), pace);
-      for (int i = 0; i < 8; ++i) rig.Turn(125us);
+      for (int i = 0; i < turns_per_ms; ++i) rig.Turn(1000us / turns_per_ms);
       for (size_t i = 0; i < 2 * capacity && rig.store.pending_count() > 0; ++i) rig.store.Step(0);
       for (PacedClient& client : clients) client.Read(rig.loop.now());
       rig.store.data.clear();
@@ -69,6 +70,7 @@ struct OverloadTest : testing::Test {
   }
 
   Rig rig;
+  int turns_per_ms = 8;
   std::deque<PacedClient> clients;
 };
 
@@ -84,9 +86,9 @@ TEST_F(OverloadTest, TheExcessIsRefusedPromptlyAndServiceReturnsAtOnce) {
   EXPECT_LE(client.tally.worst, 5ms);
 }
 
-TEST_F(OverloadTest, SeveralWritersAreRefusedButNotAModestClientBesideThem) {
-  Add({kSet});
-  Add({kSet});
+TEST_F(OverloadTest, WritersThatAskForItAreRefusedButNotAModestClientBesideThem) {
+  Add({kSet}, "CLIENT BULK OFF\n");
+  Add({kSet}, "CLIENT BULK OFF\n");
   Run(1500ms, kCapacity);
   for (int i = 0; i < 10; ++i) {
     rig.peer.unsent.Append("SET modest v\n");
@@ -94,6 +96,30 @@ TEST_F(OverloadTest, SeveralWritersAreRefusedButNotAModestClientBesideThem) {
     EXPECT_EQ(std::exchange(rig.peer.received, ""), "+OK\r\n");
     for (const PacedClient& client : clients) EXPECT_LE(client.tally.worst, 50ms);
   }
+}
+
+TEST_F(OverloadTest, ABusyLaneRefusesFastEnoughForManyConnections) {
+  turns_per_ms = 1;
+  for (int i = 0; i < 32; ++i) Add({kSet, kGet});
+  Run(2s, 16);
+  Run(300ms, 16);
+  size_t served = 0;
+  for (const PacedClient& client : clients) {
+    EXPECT_LE(client.tally.worst / 1ms, 50) << client.tally.served;
+    served += client.tally.served;
+  }
+  EXPECT_GE(served, 300 * kCapacity * 9 / 10);
+}
+
+TEST_F(OverloadTest, AConnectionThatRelapsesAmidAnOverloadIsRefusedAtOnce) {
+  Add({kSet, kGet});
+  PacedClient& client = Add({kSet, kGet});
+  Run(1500ms, 3 * kCapacity / 2);
+  client.pauses = true;
+  Run(600ms, 3 * kCapacity / 2);
+  client.pauses = false;
+  Run(600ms, 3 * kCapacity / 2);
+  EXPECT_LE(client.tally.worst / 1ms, 50);
 }
 
 TEST_F(OverloadTest, ABacklogThatIsMostlyAtTheClientIsFoundToo) {
@@ -107,6 +133,19 @@ TEST_F(OverloadTest, ALoneWriterIsHeldBack) {
   PacedClient& client = Add({kSet});
   Run(1s, 2 * kCapacity);
   EXPECT_EQ(client.tally.refused, 0);
+}
+
+TEST_F(OverloadTest, SeveralWritersAreHeldBackButNotAModestClientBesideThem) {
+  std::vector<std::string> with_a_check(1000, kSet);
+  with_a_check.front() = kGet;
+  Add({kSet});
+  Add({kSet}, "EXISTS k\n");
+  Add(with_a_check);
+  Run(1s, kCapacity);
+  for (const PacedClient& client : clients) EXPECT_EQ(client.tally.refused, 0);
+  rig.peer.unsent.Append("SET modest v\n");
+  Run(50ms, kCapacity);
+  EXPECT_EQ(rig.peer.received, "+OK\r\n");
 }
 
 TEST_F(OverloadTest, LoadsThatSaySoAreHeldBack) {
@@ -131,6 +170,20 @@ TEST_F(OverloadTest, TheBacklogOfAStallIsNotRefused) {
   Run(1s, kCapacity / 2);
   EXPECT_EQ(client.tally.refused, 0);
   EXPECT_LT(client.due.size(), 2 * kCapacity);
+}
+
+TEST_F(OverloadTest, AFewSlowAnswersAreNoOverload) {
+  PacedClient& client = Add({kSet, kGet});
+  Run(100ms, kCapacity / 2);
+  for (int ms = 0; ms < 2000; ++ms) {
+    client.Send(rig.loop.now(), kCapacity / 2);
+    for (int i = 0; i < 4; ++i) rig.Turn(250us);
+    const size_t slow_count = ms % 200 == 0 ? 0 : 1;
+    while (rig.store.pending_count() > slow_count) rig.store.Step(slow_count);
+    client.Read(rig.loop.now());
+  }
+  EXPECT_EQ(client.tally.refused, 0);
+  EXPECT_LE(client.tally.worst / 1ms, 205);
 }
 
 TEST_F(OverloadTest, CommandsThatWaitForEachOtherAreRefusedToo) {

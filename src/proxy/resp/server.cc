@@ -30,8 +30,9 @@ class ConnectionSet final : public Server {
   void Accept(std::unique_ptr<io::Stream> stream) override {
     const uint64_t id = entries_.Add();
     Entry& entry = *entries_.Find(id);
-    entry.connection.emplace(shared_, ++last_connection_id, std::move(stream),
-                             [this, id] { Remove(id); });
+    entry.connection.emplace(
+        shared_, ++last_connection_id, std::move(stream), [this, id] { Remove(id); },
+        [this, id] { CloseSoon(id); });
     if (stopping_) entry.connection->Stop();
     if (entry.rank <= shared_.options.connection_count_max) return accepted_total.Add();
     dismissed_total.Add();
@@ -57,6 +58,13 @@ class ConnectionSet final : public Server {
     const size_t rank;
     std::optional<Connection> connection;
   };
+
+  // From any thread.
+  void CloseSoon(uint64_t id) {
+    shared_.loop.Post([this, id] {
+      if (Entry* entry = entries_.Find(id)) entry->connection->Close();
+    });
+  }
 
   void Remove(uint64_t id) {
     entries_.Remove(id);

@@ -3,11 +3,14 @@
 #include <memory>
 #include <string>
 
+#include "client/router.h"
+#include "common/base/keys.h"
 #include "common/io/loop/loop.h"
 #include "common/io/net/buffer_budget.h"
 #include "common/io/security/secret.h"
 #include "protocol/lease/lease_periods.h"
-#include "proxy/resp/connection/backlog.h"
+#include "proxy/resp/commands/clients.h"
+#include "proxy/resp/commands/slow_log.h"
 #include "weir/store.h"
 
 namespace weir::resp {
@@ -25,8 +28,10 @@ class CursorExchange {
  public:
   using OnFound = absl::AnyInvocable<void(Status, const std::string& key)>;
 
-  virtual void Share(uint64_t cursor, std::string key) = 0;
-  virtual void Find(uint64_t cursor, io::Loop& answer_on, OnFound done) = 0;
+  // `done` runs once the cursor would outlast this process, or that has taken too long.
+  virtual void Share(uint64_t cursor, std::string key, io::Loop& answer_on, Task done) = 0;
+  // A key outside the interval is given as its nearer bound.
+  virtual void Find(uint64_t cursor, Bounds interval, io::Loop& answer_on, OnFound done) = 0;
 
  protected:
   ~CursorExchange() = default;
@@ -42,13 +47,19 @@ struct Options {
   size_t held_size_max = io::BufferBudget::kSizeMax;
   // The store's. With it, a write is begun only if it was sent in the current lease period.
   lease::Origin* origin = nullptr;
+  // The store's too. With it, a bulk load's writes wait for a busy owner.
+  client::PatientParties* patient_parties = nullptr;
   // Another way to the same data, with connections of its own, for reads that are likely to be
   // large. Writes and small reads then do not queue behind them. It must end when the store does.
   Store* store_for_large_reads = nullptr;
+  // See client::Router::read_at(). With it, the GETs of a key need not wait for one another.
+  const wire::Stamp& (*read_at)(const Store&) = nullptr;
   CursorExchange* cursors = nullptr;
-  // Shared by all of the process's servers.
-  std::shared_ptr<OverloadedConnections> overloaded = std::make_shared<OverloadedConnections>();
+  // These two are shared by all of the process's servers.
+  std::shared_ptr<Clients> clients = std::make_shared<Clients>();
+  std::shared_ptr<SlowLog> slow_log = std::make_shared<SlowLog>();
   bool allow_flush = false;
+  std::shared_ptr<const io::Users> users;  // Besides the default one. May be null.
 };
 
 // Speaks RESP2 and RESP3 on one loop, and passes the commands to a store on the same loop.

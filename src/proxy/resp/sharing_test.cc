@@ -53,6 +53,14 @@ TEST_F(SharingTest, PipeliningConnectionsTakeShortTurnsAndAModestOneNeverWaits) 
   for (const Peer* peer : greedy) EXPECT_GT(peer->received.size() / kReplySize, total / 200);
 }
 
+TEST_F(SharingTest, ALoopDoesNotPauseWhileConnectionsQueueForItsTurns) {
+  Connect(4, "PING\n", 3000);
+  Turns(2);
+  EXPECT_TRUE(rig.loop.behind());
+  rig.Settle();
+  EXPECT_FALSE(rig.loop.behind());
+}
+
 TEST_F(SharingTest, LargeWritesGoAFewAtATimeInTurnAndSmallOnesPassThem) {
   const std::vector<Peer*> greedy = Connect(12, Encoding({"SET", "k", kLarge}), 3);
   Turns(50);
@@ -88,6 +96,31 @@ TEST_F(SharingTest, ManyNewConnectionsDoNotAllReadAtOnce) {
   for (const Peer* peer : peers) EXPECT_EQ(peer->received, "$-1\r\n");
 }
 
+TEST_F(SharingTest, ALargePoolLeavesRoomForLargeCommandsAndFirstReads) {
+  Connect(1000, Encoding({"SET", "k", std::string(300, 'v')}), 16);
+  Turns(100);
+  ASSERT_EQ(rig.store.pending_count(), 16'000);
+  Connect(1, Encoding({"SET", "k", kLarge}));
+  Connect(4, "GET k\n");
+  Turns(20);
+  EXPECT_EQ(rig.store.pending_count(), 16'005);
+  rig.Settle();
+}
+
+TEST_F(SharingTest, ADistantStoreGetsMoreSmallCommandsAtOnceButNoMoreLargeOnes) {
+  rig.Send("SET k v\n");
+  Turns(10, 1ms);
+  rig.Settle();
+  Connect(8, Encoding({"SET", "k", std::string(300, 'v')}), 2000);
+  Turns(200);
+  EXPECT_EQ(rig.store.pending_count(), 16'000);
+  rig.Settle();
+  Connect(6, Encoding({"SET", "k", kLarge}));
+  Turns(50);
+  EXPECT_EQ(rig.store.pending_count(), 4);
+  rig.Settle();
+}
+
 TEST_F(SharingTest, ReadsThatAreLikelyToBeLargeGoTheirOwnWay) {
   FakeStore other;
   Configure({.store_for_large_reads = &other});
@@ -105,6 +138,22 @@ TEST_F(SharingTest, ReadsThatAreLikelyToBeLargeGoTheirOwnWay) {
   EXPECT_EQ(rig.store.pending_count(), 2);
   other.AnswerAll();
   rig.Settle();
+}
+
+TEST_F(SharingTest, APageOfAScanWaitsForItsCursorsCopies) {
+  struct Exchange final : CursorExchange {
+    void Share(uint64_t, std::string, io::Loop&, Task done) override {
+      on_copied = std::move(done);
+    }
+    void Find(uint64_t, Bounds, io::Loop&, OnFound) override {}
+    Task on_copied;
+  } exchange;
+  Configure({.cursors = &exchange});
+  rig.store.data = {{"a", ""}, {"b", ""}};
+  Peer& peer = rig.Connect();
+  EXPECT_EQ(rig.Ask(peer, "SCAN 0 COUNT 1\n"), "");
+  exchange.on_copied();
+  EXPECT_THAT(rig.Ask(peer, ""), testing::EndsWith(Encoding({"a"})));
 }
 
 TEST_F(SharingTest, RidersCopyALargeValueOverSeveralTurns) {

@@ -50,10 +50,40 @@ TEST_F(StopTest, WaitsForTheRestOfAPipelineAndForExec) {
 TEST_F(StopTest, DiscardsATransactionThatStaysOpen) {
   Ask("MULTI\nSET a 1\n");
   Stop();
-  for (int i = 0; i < 2; ++i) Turn(1s);
+  for (int i = 0; i < 5; ++i) Turn(1s);
   EXPECT_TRUE(peer.finished);
   EXPECT_EQ(Ask("EXEC\n"), "");
   EXPECT_TRUE(store.data.empty());
+}
+
+TEST_F(StopTest, WaitsFromWatchToExecWhileTheClientGoesOn) {
+  Ask("WATCH a\n");
+  Stop();
+  for (const char* command : {"GET a\n", "MULTI\n", "SET a 1\n", "EXEC\n"}) {
+    Turn(2s);
+    ASSERT_FALSE(peer.finished) << command;
+    EXPECT_THAT(Ask(command), testing::Not(StartsWith("-")));
+  }
+  EXPECT_EQ(store.data["a"], "1");
+  EXPECT_TRUE(peer.finished);
+}
+
+TEST_F(StopTest, CutsBetweenTransactionsThatLeaveNoGap) {
+  Ask("MULTI\nSET a 1\n");
+  Stop();
+  Turn(1s);
+  EXPECT_EQ(Ask("EXEC\nWATCH a\n"), "*1\r\n+OK\r\n");
+  EXPECT_TRUE(peer.finished);
+}
+
+TEST_F(StopTest, DoesNotWaitForEverOnAWatchThatWasLeftOpen) {
+  Ask("WATCH a\n");
+  Stop();
+  for (int i = 0; i < 10; ++i) {
+    EXPECT_EQ(Ask("PING\n"), "+PONG\r\n");
+    Turn(1s);
+  }
+  EXPECT_TRUE(peer.finished);
 }
 
 TEST_F(StopTest, CutsOffAClientThatLeavesNoGap) {

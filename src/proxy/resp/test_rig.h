@@ -11,6 +11,7 @@
 
 #include "client/reads/snapshot_id.h"
 #include "protocol/wire/operations.h"
+#include "protocol/wire/owner_calls.h"
 #include "proxy/resp/server.h"
 #include "proxy/resp/syntax/writer.h"
 
@@ -31,7 +32,9 @@ class ManualLoop : public io::Loop {
   void Turn(Duration length = 1us) {
     BeginTurn(now() + length);
     FinishTurn();
+    NoteBacklog(/*in_sockets=*/false);
   }
+  using Loop::behind;
 
   uint64_t WallTime() const override { return 0; }
   void Post(Task task) override { Defer(std::move(task)); }
@@ -163,12 +166,15 @@ class FakeStore : public Store {
       return [=] { done(status); };
     };
   }
+  void OpenFeed(const FeedQuery& /*query*/, OpenCallback done) override { Expire(std::move(done)); }
+  void ReadFeed(const FeedRead& /*read*/, FeedCallback done) override { Expire(std::move(done)); }
 
   // Applies one of the unanswered operations, or fails it, or else answers it.
   void Step(size_t index, Status status = {}) {
     const auto chosen = std::next(pending_.begin(), static_cast<ptrdiff_t>(index));
     if (chosen->answer) {
       Task answer = std::move(chosen->answer);
+      read_at_ = chosen->at;
       pending_.erase(chosen);
       return answer();
     }
@@ -178,6 +184,8 @@ class FakeStore : public Store {
       }
     }
     chosen->answer = chosen->apply(status);
+    ++now.position;
+    chosen->at = now;
   }
   // One round trip.
   void AnswerAll(Status status = {}) {
@@ -186,15 +194,26 @@ class FakeStore : public Store {
       Step(0);
     }
   }
+  static const wire::Stamp& ReadAt(const Store& store) {
+    return static_cast<const FakeStore&>(store).read_at_;
+  }
   size_t pending_count() const { return pending_.size(); }
 
   using Data = std::map<std::string, std::string, std::less<>>;
+  template <class Callback>
+  void Expire(Callback done) {
+    pending_.emplace_back().apply = [done = std::move(done)](Status /*status*/) -> Task {
+      return [=] { done({Status::Code::kExpired, "this store keeps no changes"}, {}); };
+    };
+  }
+
   struct Snapshot {
     Data data;
     Duration ttl{};
   };
 
   Data data;
+  wire::Stamp now = {1, 1};
   std::map<std::string, Snapshot> snapshots;  // By id.
   size_t rows_scanned = 0;
   size_t row_count_max = SIZE_MAX;
@@ -211,6 +230,7 @@ class FakeStore : public Store {
     std::set<std::string> ordered_keys;
     std::function<Task(Status)> apply;
     Task answer;
+    wire::Stamp at;
   };
 
   Pending& Add(std::span<const Operation> steps, Status validity, TransactionCallback done) {
@@ -241,16 +261,23 @@ class FakeStore : public Store {
     const size_t old_size = present ? found->second.size() : 0;
     if (holds && step.kind == Operation::Kind::kPut) data[std::string(step.key)] = step.value;
     if (holds && step.kind == Operation::Kind::kErase && present) data.erase(found);
-    return {holds, present && step.report != Operation::Report::kNothing, old_value, old_size};
+    Outcome outcome{holds, present && step.report != Operation::Report::kNothing, old_value,
+                    old_size};
+    if (step.kind == Operation::Kind::kWatch) outcome.watch = now.position;
+    return outcome;
   }
 
   std::list<Pending> pending_;
+  wire::Stamp read_at_;
   uint64_t opened_count_ = 0;
 };
 
 struct Rig {
   explicit Rig(std::string password = "")
-      : server(Server::Create(loop, store, {"compute-7", std::move(password)})) {}
+      : server(Server::Create(loop, store,
+                              {.node_name = "compute-7",
+                               .password = std::move(password),
+                               .read_at = FakeStore::ReadAt})) {}
 
   Peer& Connect() {
     server->Accept(std::make_unique<FakeStream>(peers.emplace_back()));

@@ -1,7 +1,11 @@
 // What is parsed without much state: handshakes, frames, and the encodings that nest in messages.
 
+#include <absl/strings/escaping.h>
+
+#include "client/feed/feed_cursor.h"
 #include "client/reads/snapshot_id.h"
 #include "common/base/check.h"
+#include "common/base/hash.h"
 #include "common/io/security/handshake.h"
 #include "common/rpc/channel.h"
 #include "control/etcd/records.h"
@@ -72,7 +76,7 @@ void RunHandshake(std::string_view input) {
 
 Inputs HandshakeSeeds() {
   Inputs seeds;
-  for (char flags = 0; flags < 32; ++flags) seeds.push_back(flags + std::string(456, '\0'));
+  for (char flags = 0; flags < 32; ++flags) seeds.push_back(flags + std::string(584, '\0'));
   return seeds;
 }
 
@@ -95,7 +99,9 @@ class Echo final : rpc::Channel::Receiver {
 
  private:
   rpc::Channel::Receiver& Self() { return *this; }
-  void Foresee(std::string_view frame) override { foreseen_.emplace_back(frame); }
+  void Foresee(std::string_view frame, rpc::Channel::Distance distance) override {
+    if (distance == rpc::Channel::Distance::kFar) foreseen_.emplace_back(frame);
+  }
   bool OnFrame(std::string_view frame) override {
     WEIR_CHECK(foreseen_.empty() || foreseen_.at(frames_.size()) == frame);
     frames_.emplace_back(frame);
@@ -158,6 +164,19 @@ Rewritten RewriteSnapshotId(std::string_view bytes) {
   return Encoded(id);
 }
 
+// The bytes get their checksum here.
+Rewritten RewriteFeedCursor(std::string_view bytes) {
+  client::FeedCursor cursor;
+  std::string whole = std::string(bytes) + Encoded(Fixed64{Hash(bytes)});
+  const std::string digits = absl::WebSafeBase64Escape(whole);
+  if (!cursor.Parse("f2" + digits).ok() && !cursor.Parse("f1" + digits).ok()) return std::nullopt;
+  Bounds interval;
+  WEIR_CHECK(client::FeedCursor::ParseInterval(cursor.Text(), interval).ok());
+  WEIR_CHECK(interval == cursor.interval());
+  WEIR_CHECK(absl::WebSafeBase64Unescape(cursor.Text().substr(2), &whole));
+  return whole.substr(0, whole.size() - sizeof(Fixed64));
+}
+
 Rewritten RewriteEtcdValue(std::string_view bytes) {
   control::ClusterState state;
   const auto read = [&](const std::string& key) {
@@ -168,8 +187,9 @@ Rewritten RewriteEtcdValue(std::string_view bytes) {
   return read(control::kClusterKey) ? Rewritten(control::ToValue(*state.record)) : std::nullopt;
 }
 
-constexpr Rewritten (*kRewriters[])(std::string_view) = {
-    RewriteState, RewriteRemovalMark, RewriteOperations, RewriteSnapshotId, RewriteEtcdValue};
+constexpr Rewritten (*kRewriters[])(std::string_view) = {RewriteState,      RewriteRemovalMark,
+                                                         RewriteOperations, RewriteSnapshotId,
+                                                         RewriteEtcdValue,  RewriteFeedCursor};
 
 void RunEncodings(std::string_view input) {
   for (const Part& part : PartsOf(input)) {
@@ -195,6 +215,8 @@ Inputs EncodingSeeds() {
       InputOf({2, operations.view()}),
       InputOf({3, id.Text()}),
       InputOf({3, Encoded(id)}),
+      InputOf({5, Encoded(id.interval, 1U, wire::FeedPlace{9, 100, 2}, 1U, 1U, std::string("m"),
+                          wire::FeedPlace{11, 300}, 4U)}),
       InputOf({4, control::ToValue(Route{state.range, 2, {"compute-0", 1, "host:1"}})}),
       InputOf({4, control::ToValue(control::Member{.name = "a"})}),
       InputOf({4, control::ToValue(control::ClusterRecord{"id", true, state.range})})};

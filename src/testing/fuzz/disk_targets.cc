@@ -175,6 +175,7 @@ Inputs LogSeeds() {
           seed(kSplit, Encoded(log::Split{"t/c", 12})),
           seed(kHorizon, Encoded(log::Horizon{20})),
           seed(kComplete, ""),
+          seed(kSwap, Encoded(log::Replicas{{"memory-0", "memory-1", "memory-2", "memory-3"}})),
           seed(kReplicas, Encoded(log::Replicas{{"memory-0", "memory-3"}})),
           seed(kPin, Encoded(log::Pin{78, 9000, {"t/b", "t/e"}, 1'000'000, 60'000})),
           seed(kUnpin, Encoded(log::Unpin{77})),

@@ -40,4 +40,15 @@ absl::Status ReadDump(std::string_view dump, Rows& rows) {
   }
 }
 
+void WriteSampleBackup(backup::TestFolder& folder) {
+  folder.AddBase({}, 1000,
+                 {{{"a", {"1", 0}}, {"b", {"2", 2500}}, {"c", {"3", 0}}, {"d", {"4", 0}}}}, 2000);
+  folder.AddChanges({}, 1000, {1000, 2000}, [](backup::ChangeSorter& sorter) {
+    WEIR_CHECK(sorter.Set({"e", std::string(99, '5'), 9000}).ok() && sorter.Delete("a").ok());
+  });
+  folder.AddChanges({}, 1000, {2000, 3000}, [](backup::ChangeSorter& sorter) {
+    WEIR_CHECK(sorter.DeleteRange({"c", "d"}).ok() && sorter.DeleteRange({}, 2900).ok());
+  });
+}
+
 }  // namespace weir::fuzz

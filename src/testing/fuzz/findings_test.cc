@@ -50,13 +50,13 @@ TEST(Findings, AWriteThatIsLoggedTwiceKeepsItsFirstOutcome) {
 }
 
 TEST(Findings, AScanOfKeysOutOfOrderEnds) {
-  StoredNode node(Edited("sorted-0000000000000003", "t/b{g}2", "t/A{g}2"));
+  StoredNode node(Edited("sorted-0000000000000003", "\2c", "\2A"));
   EXPECT_THAT(node.Read(kSampleRange).status().ToString(), HasSubstr("out of order"));
 }
 
 TEST(Findings, AMergeSurvivesAKeyThatItsFileDoesNotCover) {
-  // The last record keeps its size, but its key has one byte.
-  StoredNode node(Edited("sorted-0000000000000002", "\x03\xb2\x09\xe7", "\x01\xb4\x09\xe7"));
+  // The last record's key has one byte.
+  StoredNode node(Edited("sorted-0000000000000002", "\x03\xb2\x09\xe7", "\x01\xb2\x09\xe7"));
   node.Log(kSampleRange, log::Kind::kUnpin, Encoded(log::Unpin{77}));
   replica::Contents& contents = *node.replica(kSampleRange).contents();
   node.replica(kSampleRange).Absorb({contents.end(), contents.end()});

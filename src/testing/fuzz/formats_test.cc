@@ -95,11 +95,8 @@ TEST(Formats, DISABLED_PrintGolden) {
     files["dump"] += bytes;
     return absl::OkStatus();
   });
-  backup::Coverage coverage;
-  coverage.keys.start = "m";
-  coverage.stamps.push_back({coverage.keys, 8, 1, 900});
   ASSERT_TRUE(writer.Start(1).ok() && writer.Add(backup::Pack(0, rows.view())).ok() &&
-              writer.End(coverage).ok());
+              writer.End().ok());
   for (const auto& [name, contents] : files) {
     for (const Span& span : SpansOf({{name, contents}})) {
       fmt::print("{} {} {} {}\n", name, contents.size(), span.offset,
@@ -141,6 +138,17 @@ TEST(Formats, ReadsTheGoldenFolder) {
   EXPECT_EQ(removal_mark.replicas.size(), 3);
 }
 
+TEST(Formats, ReadsTheGoldenRecordOfAnEraseWithAnOpenOutcome) {
+  const std::string bytes = absl::HexStringToBytes(
+      "f627001b5ff3f4e82c0100000000000040000000030200000000000000000000"
+      "0500000000000000290000000000000000080602ac02036b657901036b657900");
+  const log::Record record = log::Record::Peek(bytes).value();
+  log::RangeState state;
+  ASSERT_TRUE(record.Follows(kSampleRange, {300, 9}) && state.Apply(record));
+  EXPECT_EQ(log::RangeState::Parse(state.Serialize())->retries.Find(5, 41),
+            absl::HexStringToBytes("0602ac02036b6579"));
+}
+
 TEST(Formats, ReadsTheGoldenFolderWithDeadlinesAndClears) {
   StoredNode node(GoldenWithDeadlines());
   ASSERT_EQ(node.ranges(), std::vector{kSampleRange});
@@ -166,9 +174,19 @@ TEST(Formats, ReadsTheGoldenDumpWithDeadlines) {
   EXPECT_THAT(
       backup::Unpack(block).value(),
       testing::ElementsAre(testing::FieldsAre("n", "n", 5000), testing::FieldsAre("o", "o", 0)));
-  ASSERT_FALSE(reader.Next(block).value());
-  EXPECT_EQ(reader.coverage().keys, (Bounds{"m", ""}));
-  EXPECT_EQ(reader.coverage().stamps.at(0).position, 900);
+  EXPECT_FALSE(reader.Next(block).value());
+}
+
+TEST(Formats, ReadsTheGoldenSwapRecordAndTheStateAfterIt) {
+  log::RangeState state = log::RangeState::Found({7, {}, {"a", "b", "c"}});
+  Buffer bytes;
+  bytes.Extend(log::Record::kHeaderSize);
+  bytes.Append(absl::HexStringToBytes("040161016301620164"));
+  ASSERT_TRUE(state.Apply(log::Record::Close(bytes, 7, state.history.end, log::Kind{15}, {})));
+  state = log::RangeState::Parse(state.Serialize()).value();
+  EXPECT_FALSE(state.erased);
+  EXPECT_TRUE(state.votes().IsQuorum(std::vector<std::string>{"a", "c"}));
+  EXPECT_FALSE(state.votes().IsQuorum(std::vector<std::string>{"a", "b"}));
 }
 
 TEST(Formats, ReadsTheGoldenRangeStateOfVersion4AndAnIdentityRecord) {

@@ -60,6 +60,17 @@ TEST(NodeFormats, ReadsTheGoldenDiskId) {
   EXPECT_THAT(record.lost_ranges, ElementsAre(9));
 }
 
+TEST(NodeFormats, ReadsTheGoldenArchiveAndTheDiskIdThatNamesIt) {
+  io::MemoryDisk disk;
+  Fill(disk, SmallFiles({{"node-life", "0211000000000000001000000000000000000005"},
+                         {"node-removal-marks", "0105070000000000000003e807026162"}}));
+  EXPECT_EQ(replica::DiskIdFile(disk).Load().value().archive_generation, 5);
+  replica::MarkArchive archive(disk);
+  ASSERT_TRUE(archive.Load().ok());
+  EXPECT_EQ(archive.generation(), 5);
+  EXPECT_THAT(archive.Find(7).value(), testing::FieldsAre(3, 1000, "ab"));
+}
+
 TEST(NodeFormats, ReadsTheGoldenCleanStops) {
   io::MemoryDisk disk;
   Fill(disk, SmallFiles({{"node-stopped-cleanly",
@@ -118,8 +129,8 @@ TEST(NodeFormats, ReadsTheGoldenMarksAndNoNewerOne) {
 }
 
 TEST(NodeFormats, ANodeDoesNotStartOnANewerDiskIdOrCleanStopAndChangesNothing) {
-  for (const char* name : {"node-life", "node-stopped-cleanly"}) {
-    Files files = SmallFiles({{name, "02"}});
+  for (const char* name : {"node-life", "node-stopped-cleanly", "node-removal-marks"}) {
+    Files files = SmallFiles({{name, name == std::string_view("node-life") ? "03" : "02"}});
     files.merge(WriteSample());
     const StoredNode node(files);
     EXPECT_THAT(node.started().ToString(), HasSubstr("use a newer release"));

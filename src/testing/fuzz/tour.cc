@@ -97,6 +97,7 @@ class Guide {
     Call("evict", computes_[0], wire::Evict{kFirstRange, "memory-2"});
     Call("report", computes_[0], wire::Report{});
     Call("inventory", memory_, wire::Inventory{});
+    Call("inventory of keys", memory_, wire::Inventory{{Bounds{"a", "m"}}});
     Call("middle key", memory_, wire::MiddleKey{kFirstRange});
     Call("take back", computes_[0], wire::Take{upper.range, upper.epoch});
     Wait(5ms);

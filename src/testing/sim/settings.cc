@@ -46,6 +46,7 @@ void DrawNodes(Chance& chance, Settings& settings) {
   settings.replica.verb_latency = chance.OneIn(2) ? 0us : 2us;
   settings.replica.job_count_max = chance.Between(1, 3);
   settings.replica.recycling_rate = settings.replica.journal_size % 2 * kGiB;
+  if (settings.replica.journal_size % 3 == 0) settings.replica.recent_mark_count = 0;
 
   // From just enough for a few segments in each range, so that the pool fills up.
   const size_t needed = std::max(512 * kKiB, 64 * settings.value_size_max);
@@ -85,6 +86,9 @@ void DrawFaults(Chance& chance, Settings& settings) {
   if (!settings.replica.ack_disk) damage = 0;
   if (damage > 0) settings.actions[static_cast<size_t>(Action::kLoseDisk)] = 0;
   settings.replica.scrub_period = chance.Spread(settings.storm_length / 4, 100s);
+  settings.owner.comparison_delay = settings.storm_length / chance.Spread(4, 100);
+  settings.owner.comparison_page_size = chance.Spread(settings.value_size_max / 8, kMiB);
+  settings.purges = chance.OneIn(4);
   if (chance.OneIn(4)) {  // Little else, and without a break.
     settings.actions[static_cast<size_t>(Action::kScramble)] = 100;
     settings.episode_count = 40;
@@ -119,6 +123,7 @@ void DrawPhysics(Chance& chance, Settings& settings) {
   physics.linger_odds = OddsOrNever(chance, 1, 4);
   physics.linger_max = chance.Spread(settings.storm_length / 4, 2 * settings.storm_length);
   physics.skewed_clocks = chance.OneIn(3);
+  physics.one_wrong_machine = !physics.skewed_clocks && settings.call_count % 4 == 1;
   // Short beside the faults, but not so short that beats are all that a long run simulates.
   settings.lease_timeout =
       std::max(chance.Spread(5ms, 100ms), settings.storm_length / 100) + 4 * physics.latency;
@@ -151,6 +156,9 @@ Settings Settings::Draw(Chance& chance, Faults faults) {
   DrawFaults(chance, settings);
   DrawAmbushes(chance, settings);
   DrawPhysics(chance, settings);
+  settings.has_feed_reader = settings.call_count % 3 == 0;
+  // Either streams end during the run, or no clock jumps far enough to end a file.
+  settings.owner.feed_retention = settings.call_count % 8 == 0 ? settings.storm_length : 100'000h;
   const bool drawn = chance.OneIn(4);
   if (faults == Faults::kBySeed ? drawn : faults == Faults::kBeyond) GoBeyond(chance, settings);
   return settings;

@@ -109,6 +109,9 @@ struct Physics {
   uint64_t linger_odds = 0;
   Duration linger_max = 1s;
   bool skewed_clocks = false;
+  // The first compute node and the first memory node share clocks that step, drift and pause. All
+  // others are right, so no key may expire early.
+  bool one_wrong_machine = false;
 };
 
 struct Settings {
@@ -136,6 +139,7 @@ struct Settings {
   size_t snapshot_count = 0;  // Of lasting ones, roughly, while faults last.
   uint64_t close_odds = 0;
   Duration ttl_max = 1h;
+  bool has_feed_reader = false;
 
   bool beyond_promises = false;
   size_t excess_loss_count = 0;  // At most so many losses come before the last has been made up.
@@ -147,6 +151,7 @@ struct Settings {
   size_t range_count_max = 0;
   uint64_t resplit_odds = 0;  // One in so many joins is undone as soon as the planner hears of it.
   bool faults_while_founding = false;
+  bool purges = false;          // An operator runs a purge, from some time in the storm on.
   bool planner_adopts = false;  // Otherwise leases alone must find an orphaned range an owner.
   // The left-over copies on so many memory nodes are not freed until the storm is over.
   size_t untidy_count = 0;

@@ -9,8 +9,10 @@
 
 #include "common/base/check.h"
 #include "common/base/counter.h"
+#include "testing/sim/actors/feed_reader.h"
 #include "testing/sim/actors/nemesis.h"
 #include "testing/sim/actors/operator.h"
+#include "testing/sim/actors/purging_operator.h"
 #include "testing/sim/checks/auditor.h"
 #include "testing/sim/checks/loss_copies.h"
 
@@ -32,15 +34,15 @@ Counter returns_of_given_up("weir_sim_returns_of_given_up_total",
 Counter damaged_for_good("weir_sim_damaged_for_good_total",
                          "Runs that ended early, with keys damaged on every copy.");
 
-uint64_t PacedGrantCount() {
-  static const Counter& counter = *[] {
-    const std::vector<const Counter*> all = Counter::All();
-    const auto found = std::ranges::find(all, "weir_replica_grants_paced_total", &Counter::name);
-    WEIR_CHECK(found != all.end());
-    return *found;
-  }();
-  return counter.value();
+uint64_t CountOf(std::string_view name) {
+  const std::vector<const Counter*> all = Counter::All();
+  const auto found = std::ranges::find(all, name, &Counter::name);
+  WEIR_CHECK(found != all.end());
+  return (*found)->value();
 }
+
+uint64_t PacedGrantCount() { return CountOf("weir_replica_grants_paced_total"); }
+uint64_t DifferenceCount() { return CountOf("weir_owner_differences_total"); }
 
 // Puts the nodes' log lines into the trace.
 class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
@@ -78,6 +80,10 @@ class Simulation {
     for (const auto& node : cluster_.memories) node->Start();
     for (const auto& node : cluster_.computes) planner_.StartCompute(*node);
     if (!settings_.faults_while_founding) AwaitFounding();
+    if (settings_.has_feed_reader) {
+      feed_reader_.emplace(network_, settings_, recorder_.history(),
+                           [this] { return FeedMayExpire(); });
+    }
     Storm();
     Heal();
     if (!over()) Serve();
@@ -87,6 +93,7 @@ class Simulation {
       AwaitHealth();
       if (!over()) Serve();
     }
+    if (!over()) AwaitPurge();
     // The history is judged across one loss only.
     if (over() || !settings_.beyond_promises || recorder_.has_loss() || MayDamageEveryCopy() ||
         cluster_.memories.size() == wire::kReplicaCount) {
@@ -97,7 +104,19 @@ class Simulation {
     if (!over()) BringBack(given_up);
   }
 
-  absl::Status Judge() const { return recorder_.Judge(); }
+  absl::Status Judge() const {
+    if (DifferenceCount() > differences_before_)
+      return absl::InternalError("replicas' digests differ");
+    return recorder_.Judge();
+  }
+
+  void FinishFeed() {
+    if (!feed_reader_ || over()) return;
+    feed_reader_->Finish();
+    Await([this] {
+      return feed_reader_->done() ? "" : "the feed cannot be read: " + feed_reader_->last_failure();
+    });
+  }
 
  private:
   std::vector<std::unique_ptr<Client>> MakeClients() {
@@ -117,6 +136,11 @@ class Simulation {
       damaged_for_good_ = operator_.FindsDamageForGood();
     }
     damaged_for_good_ ? damaged_for_good.Add() : world_.Fail("stuck: " + complaint);
+  }
+
+  bool FeedMayExpire() const {
+    return settings_.beyond_promises || settings_.purges || settings_.owner.feed_retention < 1h ||
+           std::ranges::count_if(cluster_.memories, &MemoryNode::had_disk_fault) > 1;
   }
 
   bool MayDamageEveryCopy() const {
@@ -153,11 +177,31 @@ class Simulation {
     });
   }
 
+  // This planner never frees the files of a lost checkpoint. Clients get 30 s by the operator's
+  // clock, which may be slow.
+  void AwaitPurge() {
+    if (settings_.actions[static_cast<size_t>(Action::kDamageFile)] > 0) return;
+    if (!purge_.waits_for().empty()) {
+      recorder_.LetSnapshotsEnd();
+      purge_.CloseSnapshots();
+    }
+    for (const Duration end = world_.now() + 2 * wire::Write::kHorizonLag;
+         !over() && !purge_.waits_for().empty() && world_.now() < end;) {
+      world_.RunUntil(world_.now() + 100ms);
+    }
+    Await([this] {
+      return purge_.waits_for().empty() ? "" : "the purge waits: " + purge_.waits_for();
+    });
+    if (settings_.purges) AwaitHealth();
+  }
+
   void Storm() {
     const size_t share = settings_.call_count / clients_.size();
     for (const auto& client : clients_)
       client->Allow(2 * share, settings_.storm_length / share / 2);
     nemesis_.Begin();
+    if (settings_.purges)
+      purge_.BeginAfter(Duration(world_.chance().Below(settings_.storm_length.count())));
     world_.RunUntil(world_.now() + settings_.storm_length);
   }
 
@@ -404,6 +448,9 @@ class Simulation {
   std::vector<std::unique_ptr<Client>> clients_;
   Nemesis nemesis_;
   Auditor auditor_;
+  PurgingOperator purge_{network_, settings_, cluster_, planner_, recorder_};
+  const uint64_t differences_before_ = DifferenceCount();
+  std::optional<FeedReader> feed_reader_;
   // For the current round of calls after healing.
   uint64_t paced_before_ = 0;
   bool refused_ = false;
@@ -422,6 +469,7 @@ Verdict Simulate(uint64_t seed, Faults faults, Trace trace) {
   {
     Simulation simulation(world, faults);
     simulation.Run();
+    simulation.FinishFeed();
     verdict = {world.failure(), world.digest(), world.event_count()};
     if (const absl::Status checked = simulation.Judge(); !checked.ok()) {
       verdict.failure += (world.failed() ? "\n  and " : "") + std::string(checked.message());

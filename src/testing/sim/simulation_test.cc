@@ -45,6 +45,8 @@ TEST(Simulation, KeepsThePromisesAndReachesTheRarePaths) {
            "weir_owner_searches_total",
            "weir_owner_pins_expired_total",
            "weir_sim_snapshot_pages_total",
+           "weir_sim_feed_comparisons_total",
+           "weir_feed_log_written_bytes_total",
            "weir_sim_additions_total",
            "weir_sim_checks_failed_total",
            "weir_sim_watches_passed_total",

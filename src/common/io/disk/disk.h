@@ -35,6 +35,8 @@ class File {
   // sync, of either kind, never succeeds again once it has failed.
   virtual absl::Status Sync() = 0;
   virtual absl::StatusOr<uint64_t> Size() const = 0;
+  // Whether it is known to have no name any more, so that it will be gone once it is closed.
+  virtual bool IsDeleted() const = 0;
   // For ReadQueue. Negative unless this is a file of the operating system.
   virtual int descriptor() const { return -1; }
   // Where ReadQueue enters its reads. May be null.

@@ -200,6 +200,11 @@ class MemoryDisk::OpenFile final : public File {
     return inode_->size;
   }
 
+  bool IsDeleted() const override {
+    const std::lock_guard lock(state_->mutex);
+    return std::ranges::count(state_->names, inode_, &Names::value_type::second) == 0;
+  }
+
  private:
   const std::shared_ptr<State> state_;
   const std::shared_ptr<Inode> inode_;
@@ -308,6 +313,23 @@ void MemoryDisk::FailAfter(uint64_t count) {
 void MemoryDisk::SetCapacity(uint64_t bytes) {
   const std::lock_guard lock(state_->mutex);
   state_->capacity = bytes;
+}
+
+std::map<std::string, std::string> MemoryDisk::ReadAll() {
+  std::map<std::string, std::string> files;
+  const std::vector<std::string> names = List().value();
+  for (const std::string& name : names) {
+    const std::unique_ptr<File> file = Open(name).value();
+    SectorBuffer contents(file->Size().value() / kSectorSize * kSectorSize);
+    if (contents.size() > 0) WEIR_CHECK(file->Read(0, contents.span()).ok());
+    files[name] = contents.view();
+  }
+  return files;
+}
+
+bool MemoryDisk::HoldsBytes(std::string_view bytes) {
+  return std::ranges::any_of(
+      ReadAll(), [&](const auto& file) { return file.second.find(bytes) != std::string::npos; });
 }
 
 uint64_t MemoryDisk::read_count() const {

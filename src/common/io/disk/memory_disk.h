@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "common/io/disk/disk.h"
 
 namespace weir::io {
@@ -37,6 +39,10 @@ class MemoryDisk final : public Disk {
   void FailAfter(uint64_t count);
   // No file may grow so that used_bytes() would pass this.
   void SetCapacity(uint64_t bytes);
+
+  // The whole sectors of each file, by name.
+  std::map<std::string, std::string> ReadAll();
+  bool HoldsBytes(std::string_view bytes);
 
   uint64_t read_count() const;
   uint64_t written_bytes() const;

@@ -16,6 +16,7 @@
 #include "common/base/check.h"
 #include "common/base/clock.h"
 #include "common/base/counter.h"
+#include "common/io/disk/discard.h"
 #include "common/io/disk/file_error.h"
 #include "common/io/disk/waits.h"
 #include "common/io/disk/write_slicer.h"
@@ -117,6 +118,12 @@ class PosixFile final : public File {
     return facts.st_size;
   }
 
+  bool IsDeleted() const override {
+    struct statx facts = {};
+    return statx(descriptor_, "", AT_EMPTY_PATH, STATX_NLINK, &facts) == 0 &&
+           (facts.stx_mask & STATX_NLINK) != 0 && facts.stx_nlink == 0;
+  }
+
   int descriptor() const override { return descriptor_; }
 
   std::shared_ptr<Waits> waits() const override { return waits_; }
@@ -132,22 +139,15 @@ class PosixFile final : public File {
 
   absl::Status Shorten(uint64_t size) override { return ShortenInSteps(size, /*resting=*/false); }
 
-  // A file system mounted with `discard` tells the device of all the freed space in one request,
-  // behind which the journal's writes wait. So it goes in steps. Steps without a break still fill
-  // the device, and the time that one takes shows what it costs there.
   absl::Status ShortenInSteps(uint64_t size, bool resting) {
-    constexpr uint64_t kStepSize = 2 * kMiB;
-    constexpr int kRestPerStepTime = 8;
-    constexpr Duration kRestMax = 10ms;
     const absl::StatusOr<uint64_t> old_size = Size();
     WEIR_TRY(old_size.status());
     for (uint64_t left = *old_size; left > size;) {
-      left -= std::min(kStepSize, left - size);
+      left -= std::min(kDiscardSize, left - size);
       const Instant began = std::chrono::steady_clock::now();
       WEIR_TRY(Check(ftruncate(descriptor_, left), "shorten"));
       if (!resting || left == size) continue;
-      const Duration taken = std::chrono::steady_clock::now() - began;
-      std::this_thread::sleep_for(std::min(kRestPerStepTime * taken, kRestMax));
+      std::this_thread::sleep_for(RestAfterDiscard(std::chrono::steady_clock::now() - began));
     }
     return absl::OkStatus();
   }

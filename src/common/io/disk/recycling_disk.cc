@@ -36,6 +36,7 @@ class ReusedFile final : public File {
   }
   absl::Status Shorten(uint64_t size) override { return inner_->Shorten(size); }
   absl::StatusOr<uint64_t> Size() const override { return inner_->Size(); }
+  bool IsDeleted() const override { return inner_->IsDeleted(); }
 
   absl::Status Sync() override {
     std::unique_lock lock(mutex_);
@@ -65,7 +66,7 @@ absl::Status RecyclingDisk::RemoveLarge(const std::string& name) {
   if (!keeping_) return inner_.RemoveLarge(name);
   const auto file = inner_.Open(name);
   const absl::StatusOr<uint64_t> size = file.ok() ? (*file)->Size() : file.status();
-  Spare spare{TemporaryName(fmt::format("spare-{}", next_number_++)), size.value_or(0)};
+  Spare spare{TemporaryName(fmt::format("spare-{}{}", label_, next_number_++)), size.value_or(0)};
   if (spare.size == 0 || !inner_.Rename(name, spare.name).ok()) return inner_.RemoveLarge(name);
   // Before it is overwritten, or a power cut could leave other contents under the old name.
   WEIR_TRY(inner_.Sync());
@@ -76,7 +77,7 @@ absl::Status RecyclingDisk::RemoveLarge(const std::string& name) {
 }
 
 absl::StatusOr<std::unique_ptr<File>> RecyclingDisk::Reuse(const std::string& name, uint64_t size) {
-  const std::optional<Spare> spare = TakeNearest(size);
+  const std::optional<Spare> spare = keeping_ ? TakeNearest(size) : std::nullopt;
   if (!spare) return inner_.Create(name);
   auto file = inner_.Rename(spare->name, name).ok() ? inner_.Open(name) : absl::UnknownError("");
   if (file.ok()) return std::make_unique<ReusedFile>(*std::move(file), spare->size);
@@ -109,13 +110,15 @@ absl::Status RecyclingDisk::FreeSome(uint64_t bytes_max) {
 
 std::optional<RecyclingDisk::Spare> RecyclingDisk::TakeNearest(uint64_t size) {
   const std::lock_guard lock(mutex_);
-  const auto nearest = std::ranges::min_element(spares_, {}, [size](const Spare& spare) {
-    if (spare.size / kOversizeMax > size) return UINT64_MAX;
-    return std::max(spare.size, size) - std::min(spare.size, size);
-  });
-  if (nearest == spares_.end() || nearest->size / kOversizeMax > size) return std::nullopt;
+  // The newest of equals, which the device may still have in its write cache.
+  const auto nearest =
+      std::ranges::min_element(spares_.rbegin(), spares_.rend(), {}, [size](const Spare& spare) {
+        if (spare.size / kOversizeMax > size) return UINT64_MAX;
+        return std::max(spare.size, size) - std::min(spare.size, size);
+      });
+  if (nearest == spares_.rend() || nearest->size / kOversizeMax > size) return std::nullopt;
   Spare spare = std::move(*nearest);
-  spares_.erase(nearest);
+  spares_.erase(std::next(nearest).base());
   spare_bytes_ -= spare.size;
   return spare;
 }

@@ -13,12 +13,15 @@ namespace weir::io {
 // spares the file system an allocation and the device a discard, which together can cost more than
 // the write.
 //
-// It keeps nothing until told to, and no spare outlasts a restart.
+// It keeps and reuses nothing unless told to, and no spare outlasts a restart.
 class RecyclingDisk final : public Disk {
  public:
-  explicit RecyclingDisk(Disk& inner) : inner_(inner) {}
+  // Two in one folder need different labels.
+  explicit RecyclingDisk(Disk& inner, std::string label = "")
+      : inner_(inner), label_(std::move(label)) {}
 
   void SetKeeping(bool keeping) { keeping_ = keeping; }
+  static bool IsSpare(std::string_view name) { return name.starts_with(".spare-"); }
   uint64_t spare_bytes() const { return spare_bytes_; }
   // Frees up to so many bytes, whole sectors, of the oldest spare.
   absl::Status FreeSome(uint64_t bytes_max);
@@ -50,6 +53,7 @@ class RecyclingDisk final : public Disk {
   std::optional<Spare> TakeNearest(uint64_t size);
 
   Disk& inner_;
+  const std::string label_;
   std::atomic<bool> keeping_ = false;
   std::atomic<uint64_t> spare_bytes_ = 0;
   std::atomic<uint64_t> next_number_ = 0;

@@ -21,8 +21,17 @@ constexpr Duration kPollLength = 15us;
 // Turns closer together than this are not worth a sleep.
 constexpr Duration kSpacingMin = 50us;
 // A turn's time for input. Answers finish work, so they may take most of it, but not all.
-constexpr Duration kInputTime = 800us;
-constexpr Duration kRequestTimeMin = 200us;
+constexpr Duration kInputTimeMin = 800us;
+constexpr Duration kInputTimeMax = 3ms;
+// A turn's sends cost much the same however little they carry, so its input may take this many
+// times as long. Otherwise a loop with many peers would do little but send.
+constexpr int kInputTimePerSendTime = 3;
+// With many peers, a period lasts this long for each of its sends. Virtual networks may carry only
+// some tens of thousands of packets a second for each machine, and delay all of them past that.
+constexpr Duration kTimePerSend = 100us;
+constexpr Duration kBusyMemory = 500ms;
+// The rest of a longer turn is a stall.
+constexpr Duration kBusyTurnMax = 10ms;
 
 // No watcher has so low an id.
 constexpr uint64_t kCrowdId = 1;
@@ -78,14 +87,21 @@ absl::Status EpollLoop::Start() {
   return absl::OkStatus();
 }
 
+Duration EpollLoop::Uptime() const {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 uint64_t EpollLoop::WallTime() const {
   return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
 std::unique_ptr<Stream> EpollLoop::Dial(const Endpoint& endpoint) {
   if (auto stream = shortcut_ ? shortcut_(endpoint) : nullptr) return stream;
+  if (!has_many_peers()) return connections_->Dial(endpoint, Sharing::kOneLane);
   EpollLoop& carrier = Of(NetworkLoop(std::hash<std::string>()(endpoint.address)));
-  if (&carrier == this) return connections_->Dial(endpoint);
+  if (&carrier == this) return connections_->Dial(endpoint, Sharing::kAllLanes);
   return carrier.connections().DialFor(*this, endpoint);
 }
 
@@ -114,12 +130,16 @@ void EpollLoop::Run() {
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
   stall_watch_.emplace(*this);
   Turn(0ns);
+  Instant turn_end = Now();
   for (Duration busy_time{}; !stopping_;) {
     WaitAndTurn(Instant::max(), AwaitPeriod());
-    busy_time += Now() - turn_start_;
+    const Instant last_end = std::exchange(turn_end, Now());
+    busy_time += turn_end - turn_start_;
+    set_busy_share((busy_share() * kBusyMemory + std::min(turn_end - turn_start_, kBusyTurnMax)) /
+                   (kBusyMemory + (turn_end - last_end)));
     const Duration spacing =
         pacer_.Spacing(now(), WallTime(), {request_count(), socket_call_count_, busy_time});
-    set_spacing(spacing / (spacing_halved() ? 2 : 1));
+    set_spacing(std::max(spacing / (spacing_halved() ? 2 : 1), SpacingForSends()));
   }
   period_length_ = 0ns;
   BeginPeriod();
@@ -129,14 +149,22 @@ void EpollLoop::Run() {
   stopping_ = false;
 }
 
+Duration EpollLoop::SpacingForSends() const {
+  if (!has_many_peers()) return 0ns;
+  // A network loop makes most of its sends later in the period.
+  const int64_t count = std::max(send_count_, relays() ? send_count_before_ : 0);
+  return std::min(count * kTimePerSend, pacer_.spacing_max() * 5 / 2);
+}
+
 bool EpollLoop::AwaitPeriod() {
   // Short turns must not cost a loop that is behind more sends than long ones would.
   period_length_ = has_backlog() ? std::max(spacing(), pacer_.spacing_max() / 2) : spacing();
-  if (period_length_ <= kSpacingMin || urgent()) period_length_ = 0ns;
+  if (urgent()) period_length_ = SpacingForSends() / 2;
+  if (period_length_ <= kSpacingMin) period_length_ = 0ns;
   const bool ends_period = sends_renewed_ || period_length_ == 0ns;
   const Instant end = period_start_ + period_length_ / (ends_period ? 1 : 2);
   if (Now() < end) {
-    if (has_backlog() || hurried()) return false;
+    if (has_backlog() || (hurried() && (!urgent() || next_deadline() <= Now()))) return false;
     // Away from epoll, so that what arrives meanwhile costs its sender no wake-up.
     std::this_thread::sleep_until(end);
     if (stall_watch_) stall_watch_->OnPaused(end, Now());
@@ -147,6 +175,7 @@ bool EpollLoop::AwaitPeriod() {
 
 void EpollLoop::BeginPeriod() {
   period_start_ = now();
+  send_count_before_ = std::exchange(send_count_, 0);
   sends_renewed_ = false;
   if (!relays() || period_length_ == 0ns) RenewSends();
 }
@@ -178,10 +207,14 @@ void EpollLoop::WaitAndTurn(Instant deadline, bool begins_period) {
   if (ready.size() == kEventCountMax) NoteInputLeft();
   HandleInput(ready);
   FinishTurn();
+  const Instant sends_start = Now();
   FlushAll();
+  const Instant end = Now();
+  // A turn whose sends were held says nothing about their cost.
+  send_time_ = std::max(end - sends_start, send_time_ * 3 / 4);
   NoteBacklog(!revisits_.empty() || !crowd_ready_.empty());
   turn_count.Add();
-  if (stall_watch_) stall_watch_->OnTurnEnded(Now());
+  if (stall_watch_) stall_watch_->OnTurnEnded(end);
 }
 
 std::span<epoll_event> EpollLoop::Wait(Instant deadline) {
@@ -222,15 +255,18 @@ bool EpollLoop::ListVisits(std::span<const epoll_event> ready) {
 }
 
 void EpollLoop::HandleInput(std::span<const epoll_event> ready) {
-  const Instant answers_end = now() + kInputTime - kRequestTimeMin;
+  const Duration input_time = std::clamp(std::max(spacing(), kInputTimePerSendTime * send_time_),
+                                         kInputTimeMin, kInputTimeMax);
+  const Duration request_time_min = input_time / 4;
+  const Instant answers_end = now() + input_time - request_time_min;
   set_share_end(ShareOf(answers_end, 1));
   inbox_.Run();
   const bool has_crowd = ListVisits(ready);
   const bool has_answers = !answer_visits_.empty();
-  Visit(answer_visits_, std::max(answers_end, Now() + kRequestTimeMin));
-  const Duration left = std::max(now() + kInputTime - Now(), kRequestTimeMin);
-  if (running() && has_answers && (has_crowd || !other_visits_.empty())) {
-    set_share_end(Now() + kInputTime / 2);
+  Visit(answer_visits_, std::max(answers_end, Now() + request_time_min));
+  const Duration left = std::max(now() + input_time - Now(), request_time_min);
+  if (running() && !relays() && has_answers && (has_crowd || !other_visits_.empty())) {
+    set_share_end(Now() + input_time / 2);
     RunDeferred();
     FlushReplies();
     RefreshClock();
@@ -239,7 +275,7 @@ void EpollLoop::HandleInput(std::span<const epoll_event> ready) {
   Visit(other_visits_, has_crowd ? end - left / 2 : end);
   if (has_crowd) ServeCrowd(std::max(end, Now() + left / 2));
   // For what the loop sends to itself.
-  set_share_end(ShareOf(Now() + kInputTime / 2, 1));
+  set_share_end(ShareOf(Now() + input_time / 2, 1));
 }
 
 Instant EpollLoop::ShareOf(Instant end, size_t count) const {
@@ -282,8 +318,19 @@ void EpollLoop::ServeCrowd(Instant end) {
   }
 }
 
+void EpollLoop::PostSoon(EpollLoop& to, Task task) {
+  to.inbox_.Put(std::move(task));
+  if (std::ranges::count(unrung_, &to) == 0) unrung_.push_back(&to);
+}
+
+void EpollLoop::RingDoorbells() {
+  for (EpollLoop* loop : unrung_) loop->inbox_.Ring();
+  unrung_.clear();
+}
+
 // Calls wait for the end of the turn, since its requests will add to them.
 void EpollLoop::FlushReplies() {
+  RingDoorbells();
   std::erase_if(dirty_, [this](uint64_t id) {
     Watcher** watcher = watchers_.Find(id);
     if (watcher == nullptr || (*watcher)->rank_ != Watcher::Rank::kOther) return false;
@@ -294,6 +341,7 @@ void EpollLoop::FlushReplies() {
 }
 
 void EpollLoop::FlushAll() {
+  RingDoorbells();
   for (const uint64_t id : dirty_) {
     if (Watcher** watcher = watchers_.Find(id)) {
       (*watcher)->dirty_ = false;

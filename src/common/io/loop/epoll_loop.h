@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "common/base/byte_queue.h"
 #include "common/base/clock.h"
 #include "common/base/slot_table.h"
 #include "common/io/loop/event_loop.h"
@@ -27,7 +28,8 @@ class Watcher;
 //
 // A busy loop keeps a cadence: it polls at the start of each period, and sends on a socket once in
 // it. Timers and left-over input add turns to a period, but no packets. A network loop sends in the
-// middle of the period, when its lanes have dealt with what it read at the start.
+// middle of the period, when its lanes have dealt with what it read at the start. With many peers,
+// the period also grows with its sends.
 //
 // The connections accepted on plain ports, the crowd, may be thousands. They have an epoll of their
 // own, of which a turn takes only some, so the cluster's own connections are served in every turn.
@@ -41,6 +43,7 @@ class EpollLoop final : public EventLoop {
   static EpollLoop& Of(EventLoop& loop) { return static_cast<EpollLoop&>(loop); }
 
   Instant ExactNow() const override { return Now(); }
+  Duration Uptime() const override;
   uint64_t WallTime() const override;
   void Post(Task task) override { inbox_.Post(std::move(task)); }
   std::unique_ptr<Stream> Dial(const Endpoint& endpoint) override;
@@ -50,9 +53,15 @@ class EpollLoop final : public EventLoop {
   void Run() override;
   void Stop() override;
 
+  // Posts to another loop, and wakes that only once this one's deferred tasks have run.
+  void PostSoon(EpollLoop& to, Task task);
+
   // Whether Run() is turning it.
   bool running() const { return stall_watch_.has_value(); }
   bool urgent() const { return now() < hurried_until(); }
+  // Only a loop that has many shares a connection, so those that carry one know it too.
+  void NoteManyPeers() { NotePeerCount(kFewPeersMax + 1); }
+  bool has_many_peers() const { return peer_count() > kFewPeersMax; }
   ConnectionPool& connections() { return *connections_; }
   const Credentials& credentials() const { return credentials_; }
   // Shared by all streams; its contents last for one OnEvents() call.
@@ -68,6 +77,8 @@ class EpollLoop final : public EventLoop {
     ++socket_call_count_;
     fell_short_ |= fell_short;
   }
+  // Bytes of Weir's own protocol are about to leave on one socket.
+  void CountSend() { ++send_count_; }
   Resolver& resolver() { return resolver_; }
   // Where TLS handshakes are computed. The crowd's give way to all else. Newcomers queue apart, or
   // in a storm those that have begun would all time out behind them.
@@ -75,6 +86,8 @@ class EpollLoop final : public EventLoop {
   HandshakeTriage& triage(bool for_crowd) { return triages_[for_crowd ? 1 : 0]; }
   // Holds TLS records on their way to or from a socket, for one call.
   Buffer& record_buffer() { return record_buffer_; }
+  // Empty, except while a socket has borrowed it.
+  ByteQueue& send_queue() { return send_queue_; }
   // What its streams keep allocated for their next traffic.
   size_t& kept_capacity() { return kept_capacity_; }
 
@@ -88,6 +101,7 @@ class EpollLoop final : public EventLoop {
   static constexpr size_t kCrowdSizeMax = 1 * kMiB;
   static constexpr size_t kLeanRation = 8 * kKiB;
 
+  Duration SpacingForSends() const;
   // Sleeps through the rest of the period, unless there is work. Returns whether it is over.
   bool AwaitPeriod();
   void BeginPeriod();
@@ -104,6 +118,7 @@ class EpollLoop final : public EventLoop {
   void ServeCrowd(Instant end);
   // The end of one of `count` equal shares of the time until `end`.
   Instant ShareOf(Instant end, size_t count) const;
+  void RingDoorbells();
   void FlushReplies();
   void FlushAll();
 
@@ -112,8 +127,11 @@ class EpollLoop final : public EventLoop {
   FileDescriptor crowd_epoll_;
   size_t crowd_size_ = 0;  // Moved in this turn.
   uint64_t socket_call_count_ = 0;
+  int64_t send_count_ = 0;  // In this period, and in the last.
+  int64_t send_count_before_ = 0;
   size_t kept_capacity_ = 0;
   SlotTable<Watcher*> watchers_;
+  std::vector<EpollLoop*> unrung_;
   std::vector<uint64_t> dirty_;
   std::vector<uint64_t> held_;      // Their output waits for the next period.
   std::vector<uint64_t> revisits_;  // They have input left.
@@ -127,9 +145,11 @@ class EpollLoop final : public EventLoop {
   Instant turn_start_;
   Instant period_start_;
   Duration period_length_{};
+  Duration send_time_{};  // Of recent turns.
   std::array<epoll_event, kEventCountMax> events_{};
   std::unique_ptr<char[]> read_buffer_;
   Buffer record_buffer_;
+  ByteQueue send_queue_;
   std::array<HandshakeTriage, 2> triages_;
   bool stopping_ = false;
   std::optional<StallWatch> stall_watch_;  // During Run(): a caller of Turn() keeps its own time.
@@ -184,7 +204,8 @@ class Watcher {
   // Uses up this period's send. If that is gone, Flush() runs again in the next period.
   bool TakeSend() {
     const bool is_first = std::exchange(send_period_, loop_.period_) != loop_.period_;
-    if (is_first || loop_.period_length_ == 0ns || loop_.urgent()) return true;
+    if (is_first || loop_.period_length_ == 0ns) return true;
+    if (loop_.urgent() && !loop_.has_many_peers()) return true;
     if (!std::exchange(held_, true)) loop_.held_.push_back(id_);
     return false;
   }

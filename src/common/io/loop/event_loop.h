@@ -16,6 +16,10 @@ namespace weir::io {
 // another thread.
 class EventLoop : public Loop {
  public:
+  // With so few peers, each pair of lanes has a connection of its own. That spares every call two
+  // hand-overs between threads, and the packets are few even so.
+  static constexpr size_t kFewPeersMax = 6;
+
   // Dial() proves the credentials.
   static absl::StatusOr<std::unique_ptr<EventLoop>> Open(Credentials credentials);
   // The same, but a failure ends the process.
@@ -28,7 +32,7 @@ class EventLoop : public Loop {
   // Reads the clock, for work that is started outside a turn.
   virtual void RefreshClock() = 0;
   // Turns until Stop(), which is thread-safe, and then closes the connections that it accepted.
-  // These turns last about a millisecond at most.
+  // These turns take input for about a millisecond, or up to three if that saves many sends.
   virtual void Run() = 0;
   virtual void Stop() = 0;
   // How far apart Run() may space its turns when it is busy. Only before that.
@@ -40,8 +44,8 @@ class EventLoop : public Loop {
   // Dial() asks this first, and uses TCP if it returns null.
   using Shortcut = std::function<std::unique_ptr<Stream>(const Endpoint&)>;
   void set_shortcut(Shortcut shortcut) { shortcut_ = std::move(shortcut); }
-  // Has those loops carry this one's connections, so that several lanes can share them. Only before
-  // any of them turns. They must be turned by Run(), and none destroyed until all have stopped.
+  // Has those loops carry the connections that this one shares with other lanes. Only before any of
+  // them turns. They must be turned by Run(), and none destroyed until all have stopped.
   void UseNetworkLoops(std::vector<EventLoop*> loops) {
     for (EventLoop* loop : loops) loop->relays_ = true;
     network_loops_ = std::move(loops);

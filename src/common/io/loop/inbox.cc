@@ -30,15 +30,23 @@ void Inbox::Drain(Visit visit) {
 
 void Inbox::Post(Task task) {
   ++poster_count_;
+  Put(std::move(task));
+  Ring();
+  --poster_count_;
+}
+
+void Inbox::Put(Task task) {
   auto* letter = new Letter{std::move(task), newest_};
   while (!newest_.compare_exchange_weak(letter->next, letter)) {
   }
+}
+
+void Inbox::Ring() {
   // The loop sets sleep_ and then reads newest_, so at least one of us sees the other.
   if (uint64_t sleep = sleep_; sleep != 0) {
     eventfd_write(doorbell_.get(), 1);
     sleep_.compare_exchange_strong(sleep, 0);
   }
-  --poster_count_;
 }
 
 bool Inbox::PrepareToSleep() {

@@ -18,6 +18,9 @@ class Inbox {
   ~Inbox();
 
   void Post(Task task);
+  // Its two halves, for a poster whom the loop outlives.
+  void Put(Task task);
+  void Ring();
 
   // The rest is for the loop's thread.
 

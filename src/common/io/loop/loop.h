@@ -28,6 +28,8 @@ class Loop {
   Instant now() const { return now_; }
   // The same clock, read afresh. The process may have been frozen since the turn began.
   virtual Instant ExactNow() const { return now_; }
+  // Monotonic too, but it also counts any time for which the machine knows that it slept.
+  virtual Duration Uptime() const { return ExactNow().time_since_epoch(); }
   // Nanoseconds since 1970. It may jump, so no answer may depend on it.
   virtual uint64_t WallTime() const = 0;
 
@@ -55,11 +57,17 @@ class Loop {
   // How far apart the turns are being kept. Whoever turns the loop sets it.
   Duration spacing() const { return spacing_; }
   void set_spacing(Duration spacing) { spacing_ = spacing; }
+  // Likewise, the share of about the last half second that went into turns.
+  double busy_share() const { return busy_share_; }
+  void set_busy_share(double share) { busy_share_ = share; }
 
   // Never blocks or fails: trouble is reported by closing the stream.
   virtual std::unique_ptr<Stream> Dial(const Endpoint& endpoint) = 0;
+  // It may dial so many nodes of one kind, which decides whether lanes share their connections.
+  void NotePeerCount(size_t count) { peer_count_ = std::max(peer_count_, count); }
 
  protected:
+  size_t peer_count() const { return peer_count_; }
   void BeginTurn(Instant now) { now_ = now; }
   // Runs due timers, then deferred tasks, those deferred meanwhile included.
   void FinishTurn();
@@ -83,12 +91,14 @@ class Loop {
 
   Instant now_;
   uint64_t request_count_ = 0;
+  size_t peer_count_ = 0;
   Instant hurried_until_;
   Instant halved_until_;
   Instant share_end_ = Instant::max();
   bool input_left_ = false;
   std::optional<Instant> behind_since_;
   Duration spacing_{};
+  double busy_share_ = 0;
   std::mt19937_64 random_;
   std::multimap<Instant, Timer*> timers_;
   std::vector<Task> deferred_;

@@ -16,8 +16,8 @@ constexpr double kCallRateHigh = 10'000;
 // A loop with time to spare may make this many times more. The network's packets set the bound.
 constexpr double kSpareTimeFactor = 4;
 // Shares of its time that a loop spends in turns. Halving the spacing at most doubles the share.
-constexpr double kBusyShareLow = 0.2;
-constexpr double kBusyShareHigh = 0.4;
+constexpr double kBusyShareLow = 0.12;
+constexpr double kBusyShareHigh = 0.24;
 // Smaller changes of the request rate are taken for chance.
 constexpr double kGainMin = 1.15;
 constexpr double kLossMax = 0.92;

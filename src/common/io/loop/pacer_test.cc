@@ -61,7 +61,7 @@ TEST_F(PacerTest, TheSpacingFollowsTheSocketsThatATurnTouches) {
 
 TEST_F(PacerTest, ALoopWithTimeToSpareWaitsOnlyToBoundItsPackets) {
   ASSERT_EQ(Run(Offering(100'000), 16), 2ms);
-  busy_percent_ = 15;
+  busy_percent_ = 10;
   EXPECT_EQ(Run(Offering(100'000), 1), 0us);
   EXPECT_EQ(Run(Offering(100'000), 16), 500us);
   EXPECT_EQ(Run(Offering(100'000), 100), 2ms);

@@ -2,16 +2,16 @@
 
 namespace weir::io {
 
-std::unique_ptr<SharedStream> ConnectionPool::Dial(const Endpoint& endpoint) {
-  const auto peer =
-      dialed_.try_emplace({endpoint.address, endpoint.node, endpoint.service, endpoint.connection})
-          .first;
+std::unique_ptr<SharedStream> ConnectionPool::Dial(const Endpoint& endpoint, Sharing sharing) {
+  const Key key{endpoint.address, endpoint.node, endpoint.service, endpoint.connection,
+                sharing == Sharing::kOneLane ? std::optional(endpoint.lane) : std::nullopt};
+  const auto peer = dialed_.try_emplace(key).first;
   for (const auto& [id, multiplexer] : peer->second) {
     if (multiplexer->takes_streams()) return multiplexer->Open(endpoint.lane);
   }
   const uint64_t id = ++last_id_;
   auto& added = peer->second[id];
-  added = std::make_unique<Multiplexer>(loop_, endpoint, [this, peer, id] {
+  added = std::make_unique<Multiplexer>(loop_, endpoint, sharing, [this, peer, id] {
     auto released = std::move(peer->second.extract(id).mapped());
     if (peer->second.empty()) dialed_.erase(peer);
     return released;
@@ -23,7 +23,8 @@ std::unique_ptr<Stream> ConnectionPool::DialFor(EventLoop& lane, const Endpoint&
   return DialRelay(lane, loop_, endpoint.service, [this, endpoint](std::unique_ptr<RelayEnd> end) {
     // After the close of a stream that this one replaces, which may retire their connection.
     loop_.Defer([this, endpoint, end = std::move(end)]() mutable {
-      AddRelay(Dial(endpoint), std::move(end));
+      loop_.NoteManyPeers();
+      AddRelay(Dial(endpoint, Sharing::kAllLanes), std::move(end));
     });
   });
 }

@@ -9,12 +9,12 @@
 namespace weir::io {
 
 // A loop's connections in Weir's own protocol. All its streams to one service of one node share a
-// connection, whichever lanes they are from and for.
+// connection, whichever lanes they are from and for, unless they ask for one to their lane alone.
 class ConnectionPool {
  public:
   explicit ConnectionPool(EpollLoop& loop) : loop_(loop) {}
 
-  std::unique_ptr<SharedStream> Dial(const Endpoint& endpoint);
+  std::unique_ptr<SharedStream> Dial(const Endpoint& endpoint, Sharing sharing);
   // The same for another loop, on whose thread it is called.
   std::unique_ptr<Stream> DialFor(EventLoop& lane, const Endpoint& endpoint);
 
@@ -26,7 +26,7 @@ class ConnectionPool {
   void StopServing();
 
  private:
-  using Key = std::tuple<std::string, std::string, Service, uint8_t>;
+  using Key = std::tuple<std::string, std::string, Service, uint8_t, std::optional<uint32_t>>;
   using Multiplexers = std::map<uint64_t, std::unique_ptr<Multiplexer>>;
 
   void AddRelay(std::unique_ptr<SharedStream> remote, std::unique_ptr<RelayEnd> lane);

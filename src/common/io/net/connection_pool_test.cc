@@ -53,6 +53,7 @@ class Shared : public testing::TestWithParam<bool> {
 
   std::string address() const { return fmt::format("127.0.0.1:{}", listener_->port()); }
   TestPeer& Dial(size_t from, uint32_t to, uint8_t connection = 0) {
+    caller_.lane(from).NotePeerCount(peer_count_);
     return dialed_.emplace_back(
         caller_.lane(from).Dial({.address = address(), .lane = to, .connection = connection}));
   }
@@ -90,6 +91,7 @@ class Shared : public testing::TestWithParam<bool> {
 
   Process caller_;
   Process node_;
+  size_t peer_count_ = EventLoop::kFewPeersMax + 1;
   EventLoop* hung_ = nullptr;
   std::unique_ptr<Listener> listener_ =
       *Listener::Open(*node_.network, "127.0.0.1:0", {}, [this](const Listener::Guest& guest) {
@@ -106,6 +108,18 @@ class Shared : public testing::TestWithParam<bool> {
 };
 
 INSTANTIATE_TEST_SUITE_P(DirectAndRelayed, Shared, testing::Bool());
+
+TEST_P(Shared, WithFewPeersLanesNeedNoNetworkLoop) {
+  peer_count_ = EventLoop::kFewPeersMax;
+  const Ends first = Connect(0, 0);
+  const Ends second = Connect(0, 1);
+  EXPECT_EQ(Sockets().size(), 2);
+  for (const Process* process : {&caller_, &node_}) {
+    if (GetParam()) hung_ = process->network.get();
+    ExpectExchange(first);
+    ExpectExchange(second);
+  }
+}
 
 TEST_P(Shared, AllLanesUseOneConnectionWhichEndsWithTheLastStream) {
   const std::array all{Connect(0, 0), Connect(0, 1), Connect(1, 0), Connect(1, 1)};

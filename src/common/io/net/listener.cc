@@ -130,8 +130,9 @@ class Acceptor final : Watcher {
       return absl::OkStatus();
     }
     const Handshake& handshake = opener.handshake();
-    const Listener::Guest guest{handshake.purpose().service, handshake.purpose().lane,
-                                handshake.trusted()};
+    const Purpose purpose = handshake.purpose();
+    const Listener::Guest guest{purpose.service, purpose.lane & ~kOneLaneFlag, handshake.trusted(),
+                                handshake.login()};
     Destination destination;
     if (handshake.admission().ok()) destination = port_.choose(guest);
     if (destination.loop != nullptr && handshake.from_client()) {
@@ -141,7 +142,8 @@ class Acceptor final : Watcher {
     const std::string verdict = handshake.Verdict(destination.loop != nullptr);
     if (Opener::Send(connection.socket, connection.tls.get(), verdict).ok() &&
         destination.loop != nullptr) {
-      HandOver(std::move(destination), std::move(connection), guest);
+      HandOver(std::move(destination), std::move(connection), guest,
+               Sharing{purpose.lane != guest.lane});
     }
     return handshake.admission();
   }
@@ -155,8 +157,10 @@ class Acceptor final : Watcher {
     });
   }
 
-  void HandOver(Destination first, Connection connection, const Listener::Guest& guest) {
-    EpollLoop& loop = EpollLoop::Of(first.loop->NetworkLoop(guest_count_++));
+  void HandOver(Destination first, Connection connection, const Listener::Guest& guest,
+                Sharing sharing) {
+    EpollLoop& loop = EpollLoop::Of(
+        sharing == Sharing::kOneLane ? *first.loop : first.loop->NetworkLoop(guest_count_++));
     Multiplexer::Host host{
         .is_open = [open = port_.open] { return open->load(); },
         .accept =
@@ -164,9 +168,12 @@ class Acceptor final : Watcher {
                                                                             auto stream) {
               loop.connections().Deliver(
                   std::move(stream),
-                  first.loop == &loop ? first : choose({guest.service, lane, guest.trusted}));
+                  first.loop == &loop ? first
+                                      : choose({guest.service, lane, guest.trusted, guest.login}));
             }};
-    loop.Post([&loop, connection = std::move(connection), guest, host = std::move(host)]() mutable {
+    loop.Post([&loop, connection = std::move(connection), guest, sharing,
+               host = std::move(host)]() mutable {
+      if (sharing == Sharing::kAllLanes) loop.NoteManyPeers();
       loop.connections().Accept(std::move(connection), guest, host);
     });
   }

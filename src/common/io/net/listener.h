@@ -5,6 +5,7 @@
 
 #include "common/io/loop/event_loop.h"
 #include "common/io/net/quotas.h"
+#include "common/io/security/users.h"
 
 namespace weir::io {
 
@@ -24,7 +25,8 @@ class Listener {
   struct Guest {
     Service service = Service::kOwner;
     uint32_t lane = 0;
-    bool trusted = false;  // It proved the secret, or this node has none.
+    bool trusted = false;        // It proved the secret, or this node has none.
+    std::optional<Login> login;  // Nothing for the default user, who may use all keys.
   };
 
   // For Weir's own protocols. Port 0 picks a free one. An error names the address and the cause.

@@ -85,7 +85,7 @@ class LocalStream final : public RelayEnd, Watcher {
 
   Buffer& Output() override {
     if (output_.size() >= kParcelSize) HandOver();
-    if (!std::exchange(flush_due_, true)) own_.loop.Defer(lifetime_.Guard([this] { Send(); }));
+    turn_end_.Schedule();
     return output_;
   }
 
@@ -161,11 +161,14 @@ class LocalStream final : public RelayEnd, Watcher {
 
   // Has the end served in a later turn of its loop.
   void Call(End& end) {
-    if (end.called.exchange(true)) return;
-    end.loop.Post([pair = pair_, &end] {
+    if (!end.called.exchange(true)) end.loop.Post(VisitOf(end));
+  }
+
+  Task VisitOf(End& end) {
+    return [pair = pair_, &end] {
       end.called = false;
       if (end.stream != nullptr) end.stream->Revisit();
-    });
+    };
   }
 
   void HandOver() {
@@ -181,9 +184,12 @@ class LocalStream final : public RelayEnd, Watcher {
   }
 
   void Send() {
-    flush_due_ = false;
     HandOver();
-    if (&peer_.loop != &own_.loop || peer_.stream == nullptr) return Call(peer_);
+    if (&peer_.loop != &own_.loop) {
+      if (!peer_.called.exchange(true)) own_.loop.PostSoon(peer_.loop, VisitOf(peer_));
+      return;
+    }
+    if (peer_.stream == nullptr) return Call(peer_);
     if (std::exchange(echoed_at_, own_.loop.now()) != own_.loop.now()) echo_count_ = 0;
     ++echo_count_ <= kEchoCountMax ? peer_.stream->Serve() : Call(peer_);
   }
@@ -259,7 +265,7 @@ class LocalStream final : public RelayEnd, Watcher {
   Buffer output_;
   Buffer unused_;   // Input that the receiver has not used.
   Buffer emptied_;  // The next spare.
-  bool flush_due_ = false;
+  Deferred turn_end_{own_.loop, [this] { Send(); }};
   bool offer_due_ = false;
   bool yielded_ = false;
   Instant arrival_;  // Of the last parcel taken.

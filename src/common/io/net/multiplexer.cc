@@ -15,10 +15,14 @@ Counter damaged_count("weir_net_damaged_bundles_total",
 
 }  // namespace
 
-Multiplexer::Multiplexer(EpollLoop& loop, const Endpoint& endpoint, Release release)
+Multiplexer::Multiplexer(EpollLoop& loop, const Endpoint& endpoint, Sharing sharing,
+                         Release release)
     : loop_(loop),
       release_(std::move(release)),
-      socket_(loop, endpoint.address, Purpose{endpoint.service, endpoint.lane, endpoint.node}),
+      socket_(loop, endpoint.address,
+              Purpose{endpoint.service,
+                      endpoint.lane | (sharing == Sharing::kOneLane ? kOneLaneFlag : 0),
+                      endpoint.node}),
       unanswered_since_(Now()) {
   socket_.set_source(*this);
   socket_.Start(*this);

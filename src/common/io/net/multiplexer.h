@@ -8,6 +8,11 @@
 
 namespace weir::io {
 
+// Which lanes the streams of a connection may be for.
+enum class Sharing : bool { kAllLanes, kOneLane };
+// Added to the greeting's lane for the latter, so that this lane can read the socket itself.
+inline constexpr uint32_t kOneLaneFlag = uint32_t{1} << 31;
+
 // Carries many streams over one connection, in checksummed bundles. The streams take turns, a
 // bundle at a time, and all that they have leaves in one send. The side that dialed opens the
 // streams, and closes the connection with the last of them.
@@ -23,7 +28,7 @@ class Multiplexer final : Stream::Receiver, SocketStream::Source {
   // Called once, when the connection is over. It returns the multiplexer's owning pointer.
   using Release = absl::AnyInvocable<std::unique_ptr<Multiplexer>()>;
 
-  Multiplexer(EpollLoop& loop, const Endpoint& endpoint, Release release);
+  Multiplexer(EpollLoop& loop, const Endpoint& endpoint, Sharing sharing, Release release);
   Multiplexer(EpollLoop& loop, Connection connection, Service service, Host host, Release release);
   // Streams that are left hear nothing more.
   ~Multiplexer();

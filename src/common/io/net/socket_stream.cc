@@ -1,5 +1,6 @@
 #include "common/io/net/socket_stream.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/ioctl.h>
@@ -72,15 +73,16 @@ Duration QuietTime(const FileDescriptor& socket) {
   return std::min(info.tcpi_last_data_sent, info.tcpi_last_data_recv) * 1ms;
 }
 
-// The kernel stamps packets by its wall clock, which a preloaded library may show otherwise.
-Duration TimeSince(const timespec& stamp) {
-  timespec now{};
-  syscall(SYS_clock_gettime, CLOCK_REALTIME, &now);
-  return std::max<Duration>((now.tv_sec - stamp.tv_sec) * 1s + (now.tv_nsec - stamp.tv_nsec) * 1ns,
-                            0ns);
-}
+Duration DurationOf(const timespec& time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; }
 
 }  // namespace
+
+// The kernel stamps packets by its wall clock, which a preloaded library may show otherwise.
+ArrivalClock::Reading SocketStream::ReadClocks() {
+  timespec wall{};
+  syscall(SYS_clock_gettime, CLOCK_REALTIME, &wall);
+  return {DurationOf(wall), Now()};
+}
 
 SocketStream::SocketStream(EpollLoop& loop, const std::string& address,
                            std::optional<Purpose> purpose)
@@ -174,6 +176,13 @@ bool SocketStream::ShouldYield() {
 void SocketStream::OfferAgain() {
   yielded_ = true;
   Revisit();
+}
+
+std::string SocketStream::peer_address() const {
+  SocketAddress peer{.size = sizeof peer.storage};
+  if (getpeername(socket().get(), reinterpret_cast<sockaddr*>(&peer.storage), &peer.size) != 0)
+    return "";
+  return peer.ToString();
 }
 
 // The peer had to wait for this side's last packet of TCP's handshake, or of TLS's. If that was
@@ -271,10 +280,12 @@ ssize_t SocketStream::Receive(std::span<char> room) {
   const ssize_t count = recvmsg(socket().get(), &message, 0);
   if (count <= 0) return count;
   const cmsghdr* stamp = CMSG_FIRSTHDR(&message);
-  const Duration age =
-      stamp == nullptr ? 0ns
-                       : TimeSince(Load<timespec>(reinterpret_cast<const char*>(CMSG_DATA(stamp))));
-  arrival_ = Now() - age;
+  const ArrivalClock::Reading now = ReadClocks();
+  arrivals_.OnInput(
+      stamp == nullptr
+          ? now.wall
+          : DurationOf(Load<timespec>(reinterpret_cast<const char*>(CMSG_DATA(stamp)))),
+      now);
   return count;
 }
 
@@ -333,6 +344,14 @@ void SocketStream::Flush() {
 
 int SocketStream::FillAndSend(size_t size_max) {
   if (source_ == nullptr) return Send(size_max);
+  loop().CountSend();
+  // All sockets fill one queue, which stays in the cache. One that has bytes left over keeps it.
+  const bool borrows = output_.empty();
+  if (borrows) std::swap(output_, loop().send_queue());
+  const absl::Cleanup give_back = [&] {
+    if (borrows && output_.empty()) std::swap(output_, loop().send_queue());
+    CountKept();
+  };
   for (int count = 0; count < kFillCountMax; ++count) {
     source_->Fill(kFillSize);
     if (output_.empty()) return 0;

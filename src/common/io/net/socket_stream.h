@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/base/byte_queue.h"
+#include "common/io/net/arrival_clock.h"
 #include "common/io/net/connector.h"
 
 namespace weir::io {
@@ -48,9 +49,12 @@ class SocketStream final : public Stream, Watcher {
   void Finish() override;
   void Pause(bool paused) override;
   bool ShouldYield() override;
-  Duration input_age() const override { return std::max<Duration>(loop().now() - arrival_, 0ns); }
+  Duration input_age() const override {
+    return std::max<Duration>(loop().now() - arrivals_.arrival(), 0ns);
+  }
   bool ever_connected() const override { return ever_connected_; }
   uint16_t wire_version() const override { return wire_version_; }
+  std::string peer_address() const override;
   Instant opened_after() const override;
   Inflow Acknowledge() override;
 
@@ -76,6 +80,7 @@ class SocketStream final : public Stream, Watcher {
   void Read();
   // Like recv(), and notes when the bytes arrived.
   ssize_t Receive(std::span<char> room);
+  static ArrivalClock::Reading ReadClocks();
   void OnInputEnded();
   void Offer(std::string_view bytes);
   void OfferRemainder();
@@ -111,11 +116,11 @@ class SocketStream final : public Stream, Watcher {
   // taken all their records, of which these are the rest.
   Buffer unsent_records_;
   size_t encrypted_size_ = 0;
-  Buffer remainder_;                // Input that the receiver has not used.
-  Instant arrival_ = loop().now();  // Of the last bytes read.
-  bool yielded_ = false;            // The remainder is offered again before more is read.
-  bool unread_ = false;             // The last read filled its room.
-  bool output_held_ = false;        // It waits for the next period.
+  Buffer remainder_;  // Input that the receiver has not used.
+  ArrivalClock arrivals_{ReadClocks()};
+  bool yielded_ = false;      // The remainder is offered again before more is read.
+  bool unread_ = false;       // The last read filled its room.
+  bool output_held_ = false;  // It waits for the next period.
   bool ever_connected_ = false;
   uint16_t wire_version_ = kWireVersionMin;
   bool limits_kernel_queue_ = false;

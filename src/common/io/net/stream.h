@@ -12,9 +12,9 @@
 namespace weir::io {
 
 // Covers the handshake and every message of the services behind it.
-inline constexpr uint16_t kWireVersion = 10;
+inline constexpr uint16_t kWireVersion = 11;
 // The oldest that this program still speaks.
-inline constexpr uint16_t kWireVersionMin = 10;
+inline constexpr uint16_t kWireVersionMin = 11;
 
 // What a connection to a node's port asks for.
 enum class Service : uint8_t {
@@ -95,6 +95,8 @@ class Stream {
   // The highest that both programs know. Until the stream is connected, it is the oldest.
   virtual uint16_t wire_version() const { return kWireVersion; }
 
+  // As host:port. Empty unless the stream has a socket of its own.
+  virtual std::string peer_address() const { return ""; }
   // For an accepted stream, before any output: the peer has sent no input before this time.
   virtual Instant opened_after() const { return Instant::max(); }
 

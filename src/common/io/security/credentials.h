@@ -11,6 +11,7 @@
 namespace weir::io {
 
 class TlsContext;
+class Users;
 
 // What a node or a client knows. Peers prove the secret and the password by challenge and response;
 // they are never sent. A node demands only those that it has been given.
@@ -25,7 +26,9 @@ struct Credentials {
   // Connections are made only within this cluster. Copies of the credentials share it. Whoever has
   // none meets only those that have none yet.
   std::shared_ptr<ClusterId> cluster = std::make_shared<ClusterId>();
-  std::string node;  // A listening node's own name.
+  std::string node;              // A listening node's own name.
+  std::string user;              // Whose password a client's is. Empty for the default user.
+  std::shared_ptr<Users> users;  // Whom a node admits besides that one. May be null.
 };
 
 // HMAC-SHA256.

@@ -6,6 +6,7 @@
 #include "common/base/check.h"
 #include "common/base/codec.h"
 #include "common/base/keys.h"
+#include "common/io/security/sealed_password.h"
 #include "common/io/security/tls_context.h"
 
 namespace weir::io {
@@ -40,6 +41,7 @@ struct Greeting {
   VersionSpan versions;
   Name cluster{};
   Name node{};
+  Name user{};
 };
 
 template <class T>
@@ -90,6 +92,7 @@ enum class Handshake::Outcome : uint8_t {
   kPasswordMissing = 4,
   kPasswordWrong = 5,
   kCertificateMissing = 6,
+  kUserWrong = 7,
 };
 
 absl::Status Handshake::Explain(Outcome outcome) {
@@ -107,6 +110,8 @@ absl::Status Handshake::Explain(Outcome outcome) {
     case Outcome::kCertificateMissing:
       return absl::UnauthenticatedError(
           "the node demands --tls-cert-file beside the cluster secret");
+    case Outcome::kUserWrong:
+      return absl::UnauthenticatedError("wrong user or password");
     case Outcome::kNotOffered:
       break;
   }
@@ -126,6 +131,14 @@ Handshake::Handshake(Side side, Credentials credentials, Purpose purpose, Versio
     // The verdict is checked by what was proved, even if the files change meanwhile.
     credentials_.secret = credentials_.secret.text();
     credentials_.password = credentials_.password.text();
+    if (!credentials_.user.empty() && credentials_.user != kDefaultUser) {
+      // A name that no user can have must not be cut to one that some user has.
+      greeting.user = ToName(IsUserName(credentials_.user) ? credentials_.user : " ");
+      user_ = credentials_.user;
+      user_password_ = credentials_.password.text();
+      credentials_.password = PasswordDigest(user_password_);
+      credentials_.secret.clear();
+    }
     greeting.service = static_cast<uint16_t>(purpose_.service);
     greeting.is_client = credentials_.is_client ? 1 : 0;
     greeting.lane = purpose_.lane;
@@ -147,7 +160,8 @@ std::string Handshake::opening() const {
 size_t Handshake::wanted() const {
   constexpr size_t kSizes[] = {sizeof(Preamble), sizeof(Greeting), 2 * kProofSize, 1 + kProofSize,
                                0};
-  return kSizes[static_cast<size_t>(step_)];
+  const bool has_sealed_password = step_ == Step::kProofs && !user_.empty();
+  return kSizes[static_cast<size_t>(step_)] + (has_sealed_password ? kSealedPasswordSize : 0);
 }
 
 absl::StatusOr<std::string> Handshake::Next(std::string_view bytes) {
@@ -176,6 +190,10 @@ std::string Handshake::Proof(Side side, const std::string& credential) const {
   return Sign(credential, label + both_greetings_ + binding_);
 }
 
+std::string Handshake::SealingKey(const std::string& password_digest) const {
+  return Sign(password_digest, "weir password" + both_greetings_ + binding_);
+}
+
 absl::StatusOr<std::string> Handshake::OnGreeting(std::string_view greeting) {
   // Unlike the preamble, the greeting is covered by the proofs.
   const VersionSpan peer = Front<Greeting>(greeting).versions;
@@ -187,12 +205,15 @@ absl::StatusOr<std::string> Handshake::OnGreeting(std::string_view greeting) {
     both_greetings_ = own_greeting_ + std::string(greeting);
     // Before the proofs, so that a stranger's other credentials do not pass for a denial.
     WEIR_TRY(CheckIdentity());
-    return Proof(side_, credentials_.secret.text()) + Proof(side_, credentials_.password.text());
+    const std::string credential = credentials_.password.text();
+    return Proof(side_, credentials_.secret.text()) + Proof(side_, credential) +
+           (user_.empty() ? "" : SealPassword(SealingKey(credential), user_password_));
   }
   both_greetings_ = std::string(greeting) + own_greeting_;
   const auto caller = Front<Greeting>(greeting);
   purpose_ = {static_cast<Service>(std::min<uint32_t>(caller.service, UINT8_MAX)), caller.lane};
   from_client_ = caller.is_client != 0;
+  user_ = TextOf(caller.user);
   return "";
 }
 
@@ -220,14 +241,15 @@ Handshake::Outcome Handshake::Judge(std::string_view secret_proof,
       !CheckIdentity().ok()) {
     return Outcome::kNotOffered;
   }
+  if (!user_.empty()) return JudgeUser(password_proof);
   const Secret& secret = credentials_.secret;
   const Secret& password = credentials_.password;
   if (!secret.empty() && !Absent(secret_proof)) {
     if (!binding_.empty() && !peer_certified_) return Outcome::kCertificateMissing;
-    if (!Proves(secret_proof, secret)) return Outcome::kSecretWrong;
+    if (!Proves(secret_proof, secret.accepted())) return Outcome::kSecretWrong;
   } else if (!password.empty() && purpose_.service == Service::kOwner) {
     if (Absent(password_proof)) return Outcome::kPasswordMissing;
-    if (!Proves(password_proof, password)) return Outcome::kPasswordWrong;
+    if (!Proves(password_proof, password.accepted())) return Outcome::kPasswordWrong;
   } else if (!secret.empty()) {
     return Outcome::kSecretMissing;
   }
@@ -235,8 +257,20 @@ Handshake::Outcome Handshake::Judge(std::string_view secret_proof,
   return Outcome::kAdmitted;
 }
 
-bool Handshake::Proves(std::string_view proof, const Secret& credential) {
-  for (const std::string& text : credential.accepted()) {
+Handshake::Outcome Handshake::JudgeUser(std::string_view proof) {
+  if (purpose_.service != Service::kOwner) return Outcome::kSecretMissing;
+  if (credentials_.users &&
+      Proves(proof.substr(0, kProofSize), credentials_.users->Find(user_)->password_digests)) {
+    const std::string password =
+        UnsealPassword(SealingKey(proven_credential_), proof.substr(kProofSize));
+    login_ = Login::For(credentials_.users, user_, PasswordDigest(password));
+  }
+  if (!login_) proven_credential_.clear();
+  return login_ ? Outcome::kAdmitted : Outcome::kUserWrong;
+}
+
+bool Handshake::Proves(std::string_view proof, const std::vector<std::string>& accepted) {
+  for (const std::string& text : accepted) {
     if (SameSignature(proof, Proof(Side::kCaller, text))) proven_credential_ = text;
   }
   return !proven_credential_.empty();

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "common/io/loop/event_loop.h"
+#include "common/io/security/users.h"
 
 namespace weir::io {
 
@@ -49,6 +50,8 @@ class Handshake {
   absl::Status admission() const;
   Purpose purpose() const { return purpose_; }
   bool trusted() const { return trusted_; }
+  // Nothing for the default user.
+  const std::optional<Login>& login() const { return login_; }
   bool from_client() const { return from_client_ || !trusted_; }
   std::string Verdict(bool service_offered) const;
 
@@ -59,11 +62,13 @@ class Handshake {
   static absl::Status Explain(Outcome outcome);
 
   std::string Proof(Side side, const std::string& credential) const;
+  std::string SealingKey(const std::string& password_digest) const;
   absl::StatusOr<std::string> OnGreeting(std::string_view greeting);
   absl::Status CheckIdentity() const;
   Outcome Judge(std::string_view secret_proof, std::string_view password_proof);
-  // Whether the proof is of any text that the credential accepts, which becomes the proven one.
-  bool Proves(std::string_view proof, const Secret& credential);
+  Outcome JudgeUser(std::string_view proof);
+  // Whether the proof is of any of these, which becomes the proven one.
+  bool Proves(std::string_view proof, const std::vector<std::string>& accepted);
   absl::Status CheckVerdict(std::string_view verdict) const;
 
   Side side_;
@@ -79,6 +84,9 @@ class Handshake {
   bool peer_certified_ = false;
   Outcome outcome_{};
   std::string proven_credential_;
+  std::string user_;           // Empty for the default one.
+  std::string user_password_;  // Only a caller has it.
+  std::optional<Login> login_;
   bool trusted_ = false;
   bool from_client_ = false;
 };

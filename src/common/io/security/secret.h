@@ -9,6 +9,8 @@
 
 namespace weir::io {
 
+class Users;
+
 // The cluster's secret or a password. Its holder proves one text, but may accept others too, so
 // that it can be replaced without a stop. Copies share their contents. Thread-safe.
 class Secret {
@@ -36,6 +38,6 @@ class Secret {
 };
 
 // A thread that rereads them twice a second.
-std::jthread KeepRereading(std::vector<Secret> secrets);
+std::jthread KeepRereading(std::vector<Secret> secrets, std::shared_ptr<Users> users);
 
 }  // namespace weir::io

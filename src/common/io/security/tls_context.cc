@@ -56,7 +56,9 @@ std::string Fault(X509_STORE_CTX* check) {
              error == X509_V_ERR_CERT_SIGNATURE_FAILURE) {
     cause = "no authority in the CA file signed it";
   } else if (error == X509_V_ERR_INVALID_PURPOSE) {
-    cause = "its extendedKeyUsage forbids this use; a node's needs serverAuth and clientAuth";
+    cause =
+        "its extendedKeyUsage forbids this use; a node's or proxy's needs serverAuth and "
+        "clientAuth";
   }
   return fmt::format("{} is not valid: {}", Printable(subject), cause);
 }
@@ -175,23 +177,50 @@ absl::Status Show(SSL_CTX* context, PemFile& cert, PemFile& key) {
   return absl::OkStatus();
 }
 
-// Judges the process's own certificate as its peers will.
-absl::Status CheckNode(SSL_CTX* context, const PemFile& cert, const std::string& host) {
-  for (const char* use : {"ssl_server", "ssl_client"}) {
-    const Owned<X509_STORE_CTX> check(X509_STORE_CTX_new());
-    X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context),
-                        SSL_CTX_get0_certificate(context), Intermediates(context));
-    X509_STORE_CTX_set_default(check.get(), use);
-    X509_STORE_CTX_set_flags(check.get(), X509_V_FLAG_PARTIAL_CHAIN);
-    ExpectHost(X509_STORE_CTX_get0_param(check.get()), host);
-    if (X509_verify_cert(check.get()) != 1) {
-      return cert.Complain("cannot be used: the certificate " + Fault(check.get()));
+// By OpenSSL's code.
+using Faults = std::map<int, std::string>;
+
+// Judges the process's own certificate as a peer with the same authorities would.
+Faults FaultsOf(SSL_CTX* context, const char* use, const std::string& host) {
+  const Owned<X509_STORE_CTX> check(X509_STORE_CTX_new());
+  X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context),
+                      SSL_CTX_get0_certificate(context), Intermediates(context));
+  X509_STORE_CTX_set_default(check.get(), use);
+  X509_STORE_CTX_set_flags(check.get(), X509_V_FLAG_PARTIAL_CHAIN);
+  if (!host.empty()) ExpectHost(X509_STORE_CTX_get0_param(check.get()), host);
+  Faults faults;
+  X509_STORE_CTX_set_app_data(check.get(), &faults);
+  X509_STORE_CTX_set_verify_cb(check.get(), [](int accepted, X509_STORE_CTX* step) {
+    auto& found = *static_cast<Faults*>(X509_STORE_CTX_get_app_data(step));
+    if (accepted == 0) found.emplace(X509_STORE_CTX_get_error(step), Fault(step));
+    return 1;
+  });
+  if (X509_verify_cert(check.get()) != 1)
+    faults.emplace(X509_STORE_CTX_get_error(check.get()), Fault(check.get()));
+  return faults;
+}
+
+// Only a node knows that its peers trust what it does. Others may have an authority that their CA
+// file lacks. So a proxy's renewal must merely be no worse than `old`, which is null at first, and
+// the authority of one that only calls is left to its peers.
+absl::Status CheckOwn(SSL_CTX* context, SSL_CTX* old, const PemFile& cert, bool serves,
+                      const std::string& node_host) {
+  std::vector<const char*> uses = {"ssl_client"};
+  if (serves) uses.push_back("ssl_server");
+  for (const char* use : uses) {
+    for (const auto& [error, fault] : FaultsOf(context, use, node_host)) {
+      const bool is_new = old != nullptr && !FaultsOf(old, use, node_host).contains(error);
+      if (!node_host.empty() || error == X509_V_ERR_INVALID_PURPOSE ||
+          (is_new && (serves || error == X509_V_ERR_CERT_NOT_YET_VALID))) {
+        return cert.Complain("cannot be used: the certificate " + fault);
+      }
     }
   }
   return absl::OkStatus();
 }
 
-absl::StatusOr<Owned<SSL_CTX>> Build(const TlsContext::Files& files, const std::string& node_host) {
+absl::StatusOr<Owned<SSL_CTX>> Build(const TlsContext::Files& files, const std::string& node_host,
+                                     bool serves, SSL_CTX* old) {
   PemFile ca(files, "ca", files.ca);
   PemFile cert(files, "cert", files.cert);
   PemFile key(files, "key", files.key);
@@ -207,8 +236,9 @@ absl::StatusOr<Owned<SSL_CTX>> Build(const TlsContext::Files& files, const std::
   if (!context) return absl::InternalError("cannot set up TLS: " + TakeTlsError());
   SetRules(context.get());
   WEIR_TRY(Trust(context.get(), ca));
-  if (certified) WEIR_TRY(Show(context.get(), cert, key));
-  if (!node_host.empty()) WEIR_TRY(CheckNode(context.get(), cert, node_host));
+  if (!certified) return context;
+  WEIR_TRY(Show(context.get(), cert, key));
+  WEIR_TRY(CheckOwn(context.get(), old, cert, serves, node_host));
   return context;
 }
 
@@ -259,8 +289,11 @@ absl::StatusOr<std::shared_ptr<TlsContext>> TlsContext::Load(Files files) {
 absl::Status TlsContext::RequireNodeAt(const std::string& host) {
   const std::lock_guard lock(mutex_);
   node_host_ = host;
+  serves_ = true;
   return Reload();
 }
+
+absl::Status TlsContext::RequireProxy() { return RequireNodeAt(""); }
 
 absl::StatusOr<std::shared_ptr<SSL_CTX>> TlsContext::Current() {
   const std::lock_guard lock(mutex_);
@@ -282,9 +315,10 @@ absl::StatusOr<std::shared_ptr<SSL_CTX>> TlsContext::Current() {
 
 absl::Status TlsContext::Reload() {
   stamp_ = Stamp(files_);
-  auto built = Build(files_, node_host_);
+  auto built = Build(files_, node_host_, serves_, current_.get());
   ERR_clear_error();
   trouble_ = built.status();
+  refusal_.Set("TLS files", trouble_);
   WEIR_TRY(trouble_);
   current_ = *std::move(built);
   expiry_.SetAll(Expiries(current_.get(), files_));

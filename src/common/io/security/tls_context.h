@@ -10,6 +10,7 @@
 
 #include "common/base/gauge.h"
 #include "common/base/types.h"
+#include "common/io/security/refused_file.h"
 
 namespace weir::io {
 
@@ -35,6 +36,8 @@ class TlsContext {
 
   // From now on, accepts only a certificate with which a node at `host` could serve and call.
   absl::Status RequireNodeAt(const std::string& host);
+  // The same for a proxy, whose host and whose clients' authorities are unknown.
+  absl::Status RequireProxy();
 
   // May block on the files.
   absl::StatusOr<std::shared_ptr<SSL_CTX>> Current();
@@ -46,11 +49,13 @@ class TlsContext {
   bool logs_ = false;
   std::mutex mutex_;
   std::string node_host_;
+  bool serves_ = false;
   std::shared_ptr<SSL_CTX> current_;
   absl::Status trouble_;
   std::vector<int64_t> stamp_;  // Of the files, when they were last read.
   Instant next_look_;
   Gauge::Part expiry_;
+  RefusedFile refusal_;
 };
 
 // Gives another library's client the trust, the certificate and the rules of `from`, which must

@@ -5,40 +5,63 @@
 namespace weir::owner {
 namespace {
 
-constexpr Duration kPeriod = 1s;
+constexpr Duration kUnresponsiveAfter = 250ms;
+constexpr Duration kPauseAfterFailure = 5ms;
+// Of the answer behind a guess.
+constexpr Duration kAgeWanted = 1s;
 constexpr Duration kAgeMax = 30s;
-// A slow answer says little. It is soon asked for again, and displaces no better one that is
-// recent.
-constexpr Duration kSlowAnswer = 10ms;
-constexpr Duration kPeriodIfSlow = 100ms;
-// If this node's two clocks differ by more about a reading's age, one of them has jumped or slept.
-constexpr Duration kDisagreementMax = 250ms;
+// A guess allows for a clock that is slow by one part in so many, which is more than a slew.
+constexpr int kDriftDivisor = 8;
+constexpr uint64_t kTimeMax = INT64_MAX / 2;
 
 }  // namespace
 
-std::optional<TimeSpan> NodeClock::Read(io::Loop& loop, Peer& peer) {
-  const Instant now = loop.now();
-  if (reading_) {
-    const Duration age = now - reading_->answered;
-    const Duration wall_age = Duration(loop.WallTime()) - reading_->own_wall_time;
-    if (age > kAgeMax || abs(wall_age - age) > kDisagreementMax) reading_.reset();
-  }
-  if ((!reading_ || now >= next_question_) && !std::exchange(asking_, true)) {
-    peer.calls().Call(wire::ReadClock{}, [this, &loop, asked = now](const auto& result) {
-      asking_ = false;
-      const Duration wait = loop.now() - asked;
-      const bool is_slow = wait > kSlowAnswer;
-      next_question_ = loop.now() + (is_slow ? kPeriodIfSlow : kPeriod);
-      const bool is_worse = is_slow && reading_ && wait > reading_->answered - reading_->asked &&
-                            asked - reading_->asked < kAgeMax / 2;
-      if (!result.ok() || is_worse || result.reply.wall_time > uint64_t{INT64_MAX} / 2) return;
-      reading_ = {Duration(result.reply.wall_time.value), asked, loop.now(),
-                  Duration(loop.WallTime())};
-    });
-  }
-  if (!reading_) return std::nullopt;
-  return SpanOf(reading_->wall_time + (now - reading_->answered),
-                reading_->wall_time + (now - reading_->asked));
+NodeClock::NodeClock(io::Loop& loop, Peer& peer, NodeClocks& all)
+    : loop_(loop), peer_(peer), all_(all) {}
+
+void NodeClock::AskSince(Moment moment) {
+  if (Since(moment)) return;
+  if (moment.number > wanted_.number) wanted_ = moment;
+  const bool pauses = failed_at_ && loop_.now() < *failed_at_ + kPauseAfterFailure;
+  if (!asking_since_ && !pauses) question_.Schedule();
+}
+
+std::optional<ClockReading> NodeClock::Since(Moment moment) const {
+  if (!answer_ || answer_->asked.number < moment.number) return std::nullopt;
+  return answer_->reading;
+}
+
+bool NodeClock::responsive() const {
+  return !failed_at_ && loop_.now() - asking_since_.value_or(loop_.now()) < kUnresponsiveAfter;
+}
+
+void NodeClock::Ask() {
+  asking_since_ = loop_.now();
+  const auto on_answer = [this, asked = all_.Now(),
+                          own_wall_time = Duration(loop_.WallTime())](const auto& result) {
+    asking_since_.reset();
+    const auto [wall, steady] = result.reply;
+    if (result.ok() && wall <= kTimeMax && steady <= kTimeMax) {
+      failed_at_.reset();
+      answer_ = {{Duration(wall.value), Duration(steady.value)}, asked, own_wall_time};
+      AskSince(wanted_);
+    } else {
+      failed_at_ = loop_.now();
+    }
+    all_.OnAnswer();
+  };
+  peer_.calls().Call(wire::ReadClock{}, on_answer);
+}
+
+std::optional<ClockReading> NodeClock::Guess() {
+  // Either of this node's clocks may have stood still.
+  const Duration age = answer_ ? std::max(loop_.now() - answer_->asked.at,
+                                          abs(Duration(loop_.WallTime()) - answer_->own_wall_time))
+                               : Duration::max();
+  if (age > kAgeWanted && !asking_since_) AskSince(all_.Now());
+  if (!answer_ || age > kAgeMax) return std::nullopt;
+  const Duration passed = age + age / kDriftDivisor;
+  return ClockReading{answer_->reading.wall + passed, answer_->reading.steady + passed};
 }
 
 }  // namespace weir::owner

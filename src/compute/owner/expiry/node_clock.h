@@ -1,35 +1,78 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "common/io/loop/loop.h"
-#include "compute/owner/expiry/time_span.h"
+#include "compute/owner/expiry/clock_vote.h"
 #include "compute/owner/replication/peer.h"
 
 namespace weir::owner {
 
-// What a lane knows of one memory node's wall clock. It asks only while somebody wants to know.
-class NodeClock {
- public:
-  // Nothing until the node has answered lately. The peer must not outlive this.
-  std::optional<TimeSpan> Read(io::Loop& loop, Peer& peer);
-
- private:
-  struct Reading {
-    Duration wall_time;
-    Instant asked;
-    Instant answered;
-    Duration own_wall_time;  // When it was answered.
-  };
-
-  std::optional<Reading> reading_;
-  bool asking_ = false;
-  Instant next_question_;
+// A point in a lane's work. Moments are ordered by their numbers, which no clock can upset.
+struct Moment {
+  uint64_t number = 0;
+  Instant at;  // Only to limit waits.
 };
 
-// Rounds outwards.
-inline TimeSpan SpanOf(Duration earliest, Duration latest) {
-  return {static_cast<UnixMs>(earliest / 1ms), static_cast<UnixMs>(latest / 1ms) + 1};
-}
+class NodeClocks;
+
+// What a lane knows of one memory node's clock. It asks only while somebody wants to know, and one
+// question at a time.
+class NodeClock {
+ public:
+  NodeClock(io::Loop& loop, Peer& peer, NodeClocks& all);
+
+  // Sees to it that a question leaves after that moment.
+  void AskSince(Moment moment);
+  // The answer to such a question, as it came.
+  std::optional<ClockReading> Since(Moment moment) const;
+  // Whether an answer is worth waiting for.
+  bool responsive() const;
+
+  // The most that the clock is likely to show by now; nothing unless it has answered lately. This
+  // trusts the lane's own clock, so no key may expire by it, and no deadline count from it.
+  std::optional<ClockReading> Guess();
+
+ private:
+  struct Answer {
+    ClockReading reading;
+    Moment asked;
+    Duration own_wall_time;  // When it was asked for.
+  };
+
+  void Ask();
+
+  io::Loop& loop_;
+  Peer& peer_;
+  NodeClocks& all_;
+  std::optional<Answer> answer_;
+  std::optional<Instant> asking_since_;
+  std::optional<Instant> failed_at_;
+  Moment wanted_;
+  io::Deferred question_{loop_, [this] { Ask(); }};  // One does for all moments of a turn.
+};
+
+// Those of all the lane's peers.
+class NodeClocks {
+ public:
+  explicit NodeClocks(io::Loop& loop) : loop_(loop) {}
+
+  // The peer must not outlive this.
+  NodeClock& Of(Peer& peer) { return clocks_.try_emplace(&peer, loop_, peer, *this).first->second; }
+  Moment Now() { return {++moment_count_, loop_.now()}; }
+
+  // Runs the task once any question has been answered, or has failed.
+  void AfterNextAnswer(Task task) { listeners_.push_back(std::move(task)); }
+  void OnAnswer() {
+    for (Task& task : std::exchange(listeners_, {})) task();
+  }
+
+ private:
+  io::Loop& loop_;
+  std::map<const Peer*, NodeClock> clocks_;
+  uint64_t moment_count_ = 0;
+  std::vector<Task> listeners_;
+};
 
 }  // namespace weir::owner

@@ -1,7 +1,5 @@
 #include "compute/owner/expiry/range_time.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 
 #include "common/base/counter.h"
@@ -9,68 +7,141 @@
 namespace weir::owner {
 namespace {
 
+constexpr Duration kPauseLength = 1ms;
+// A stop would wait too long for clocks that are further behind another range's time.
+constexpr UnixMs kSkewMax = 100;
+// For a reader's freeze, once its time has come.
+constexpr Duration kStopPatience = 200ms;
+
 Counter records("weir_owner_time_records_total",
                 "Records that moved a range's time on, so that keys expire");
 
 }  // namespace
 
 RangeTime::RangeTime(Lane& lane, Replicator& log)
-    : lane_(lane), log_(log), timer_(lane.loop, [this] { OnTimer(); }) {
+    : lane_(lane), log_(log), clocks_(lane, log), timer_(lane.loop, [this] { OnTimer(); }) {
   if (!has_deadlines()) return;
-  ReadClocks();  // They then answer before the start record commits.
+  clocks_.AskSince(lane.clocks.Now());  // So that the first reads have a guess.
   OnDeadlineLogged();
 }
 
-std::optional<TimeSpan> RangeTime::Now() {
-  if (std::exchange(clocks_read_, lane_.loop.now()) != lane_.loop.now() || !clocks_)
-    clocks_ = ReadClocks();
-  if (!clocks_) return std::nullopt;
+TimeSpan RangeTime::At(TimeSpan clocks) const {
   const UnixMs logged = log_.state().time;
-  return TimeSpan{std::max(clocks_->earliest, logged), std::max(clocks_->latest, logged)};
+  return {std::max(clocks.earliest, logged), std::max(clocks.latest, logged)};
 }
 
-std::optional<TimeSpan> RangeTime::ReadClocks() {
-  absl::InlinedVector<TimeSpan, 4> spans;
-  for (const Follower& follower : log_.followers()) {
-    if (!follower.member() || !follower.attached()) continue;
-    Peer& peer = follower.peer();
-    if (const auto span = lane_.clocks[peer.name()].Read(lane_.loop, peer)) spans.push_back(*span);
-  }
-  if (spans.size() < 2) return std::nullopt;
-  // Not otherwise, since this node may share its machine with a replica.
-  if (const Duration own(lane_.loop.WallTime()); spans.size() == 2)
-    spans.push_back(SpanOf(own, own));
-  std::ranges::sort(spans, std::greater(), &TimeSpan::earliest);
-  const UnixMs earliest = spans[1].earliest;
-  std::ranges::sort(spans, {}, &TimeSpan::latest);
-  return TimeSpan{earliest, std::max(earliest, spans[1].latest)};
+UnixMs RangeTime::GuessLead() const {
+  const UnixMs logged = log_.state().time;
+  // This spares an idle range the questions.
+  if (std::cmp_less_equal(logged, Duration(lane_.loop.WallTime()) / 1ms)) return 0;
+  const std::optional<TimeSpan> now = clocks_.Guess().Result();
+  return now ? logged - std::min(logged, now->latest) : 0;
 }
 
 bool RangeTime::MayHavePassed(UnixMs deadline) {
   if (deadline == 0) return false;
-  const std::optional<TimeSpan> now = Now();
-  return !now || deadline <= now->earliest;
+  const std::optional<TimeSpan> now = clocks_.Guess().Result();
+  return !now || deadline <= At(*now).latest;
 }
 
 bool RangeTime::AnyMayHavePassed() {
   return log_.commit() < logged_at_ || MayHavePassed(log_.state().deadline_min);
 }
 
-void RangeTime::Reach(UnixMs deadline) {
+bool RangeTime::Reach(UnixMs deadline, TimeSpan now) {
   const log::RangeState& state = log_.state();
   // The replicas of a sealed range must give the same rows at any time.
-  if (deadline <= state.time || state.sealed != 0) return;
-  const std::optional<TimeSpan> now = Now();
-  if (!now || now->earliest <= state.time) return;
-  records.Add();
-  log_.Append(log::Kind::kTime, log::Time{now->earliest});
-  logged_at_ = log_.appended();
+  if (deadline <= state.time || state.sealed != 0 || now.earliest < state.deadline_min) return true;
+  const UnixMs time = std::min(now.earliest, stops_.First(lane_.loop.now()));
+  if (time > state.time) {
+    records.Add();
+    log_.Append(log::Kind::kTime, log::Time{time});
+    logged_at_ = log_.appended();
+  }
+  return state.time >= std::min(deadline, now.earliest);
+}
+
+void RangeTime::Pause(Replicator::Waiter waiter) {
+  paused_.push_back(std::move(waiter));
+  pause_timer_.Within(kPauseLength);
+}
+
+void RangeTime::EndPause(bool goes_on) {
+  for (Replicator::Waiter& waiter : std::exchange(paused_, {})) waiter(goes_on);
+}
+
+void RangeTime::GiveUpWaiters() {
+  clocks_.GiveUpWaiters();
+  EndPause(false);
 }
 
 void RangeTime::ReachAndCommit(UnixMs deadline, Replicator::Waiter waiter) {
-  if (deadline > log_.state().time && (!Now() || !log_.responsive())) return waiter(false);
-  Reach(deadline);
-  log_.AfterCommit(std::move(waiter));
+  if (deadline <= log_.state().time) return log_.AfterCommit(std::move(waiter));
+  WithClocks(std::move(waiter), [this, deadline](TimeSpan now, Replicator::Waiter then) {
+    CommitPastStops(deadline, now, std::move(then));
+  });
+}
+
+void RangeTime::WithClocks(Replicator::Waiter waiter, Step step) {
+  if (!log_.responsive()) return waiter(false);
+  clocks_.Await(lane_.clocks.Now(), [waiter = std::move(waiter),
+                                     step = std::move(step)](std::optional<TimeSpan> now) mutable {
+    now ? step(*now, std::move(waiter)) : waiter(false);
+  });
+}
+
+void RangeTime::CommitPastStops(UnixMs deadline, TimeSpan now, Replicator::Waiter waiter) {
+  if (Reach(deadline, now)) return log_.AfterCommit(std::move(waiter));
+  Pause([this, deadline, now, waiter = std::move(waiter)](bool goes_on) mutable {
+    goes_on ? CommitPastStops(deadline, now, std::move(waiter)) : waiter(false);
+  });
+}
+
+void RangeTime::PrepareFreeze(bool frozen, Replicator::Waiter waiter) {
+  WithClocks(std::move(waiter), [this, frozen](TimeSpan now, Replicator::Waiter then) {
+    due_ = now.earliest;
+    if (frozen) return then(true);
+    Reach(log_.state().deadline_max, now);
+    log_.AfterCommit(std::move(then));
+  });
+}
+
+void RangeTime::StopAt(const wire::TimeStop& stop, Replicator::Waiter waiter) {
+  const log::RangeState& state = log_.state();
+  if (stop.time >= state.time) stops_.Add(stop, lane_.loop.now());
+  if (state.deadline_max != 0 && stop.time >= state.time) return Approach(stop, std::move(waiter));
+  ReachAndCommit(state.deadline_max, std::move(waiter));
+}
+
+void RangeTime::Approach(const wire::TimeStop& stop, Replicator::Waiter waiter) {
+  WithClocks(std::move(waiter), [this, stop](TimeSpan now, Replicator::Waiter then) {
+    TimeStops::Entry* entry = stops_.Find(stop, lane_.loop.now());
+    if (entry == nullptr) return then(false);
+    if (stop.reached > now.earliest + kSkewMax) {
+      entry->excused = true;
+      return CommitPastStops(log_.state().deadline_max, now, std::move(then));
+    }
+    if (stop.time <= now.earliest) {
+      entry->end = std::min(entry->end, lane_.loop.now() + kStopPatience);
+      return CommitPastStops(stop.time, {stop.time, stop.time}, std::move(then));
+    }
+    Pause([this, stop, then = std::move(then)](bool goes_on) mutable {
+      goes_on ? Approach(stop, std::move(then)) : then(false);
+    });
+  });
+}
+
+wire::ExpiryTimes RangeTime::TimesAtCommit(const wire::TimeStop& stop) {
+  const TimeStops::Entry* entry = stops_.Find(stop, lane_.loop.now());
+  const bool excused = entry != nullptr && entry->excused;
+  stops_.Remove(stop);
+  if (excused) return {};
+  const log::RangeState& state = log_.state();
+  const UnixMs due = stop.time == 0 ? std::max(due_, state.time) : state.time;
+  if (log_.commit() < logged_at_) return {.from = due, .until = 0};
+  if (state.deadline_max == 0) return {.from = state.time};
+  const UnixMs until = std::max(state.deadline_min, state.time + 1);
+  return {due >= until ? due : state.time, until};
 }
 
 void RangeTime::OnTimer() {
@@ -78,7 +149,10 @@ void RangeTime::OnTimer() {
   if (state.deadline_max == 0) return;
   period_ = log_.appended() == looked_at_ ? std::min(2 * period_, kPeriodMax) : kPeriodMin;
   if (log_.serving() && log_.commit() >= logged_at_ && MayHavePassed(state.deadline_min)) {
-    Reach(state.deadline_max);
+    clocks_.Await(lane_.clocks.Now(), [this](std::optional<TimeSpan> now) {
+      if (now) Reach(log_.state().deadline_max, *now);
+      looked_at_ = log_.appended();
+    });
   }
   looked_at_ = log_.appended();
   timer_.After(period_);

@@ -2,9 +2,8 @@
 
 #include <optional>
 
-#include "compute/owner/expiry/time_span.h"
-#include "compute/owner/lane.h"
-#include "compute/owner/replication/replicator.h"
+#include "compute/owner/expiry/replica_clocks.h"
+#include "compute/owner/expiry/time_stops.h"
 
 namespace weir::owner {
 
@@ -17,15 +16,19 @@ class RangeTime {
  public:
   RangeTime(Lane& lane, Replicator& log);
 
-  // The median of the replicas' clocks, so that one wrong clock changes nothing. The lane's own
-  // stands in for a replica that is away. Nothing until they have answered.
-  std::optional<TimeSpan> Now();
+  ReplicaClocks& clocks() { return clocks_; }
+  // The range's time, given the clocks'. It never goes back.
+  TimeSpan At(TimeSpan clocks) const;
+  // How far the logged time seems to be ahead of the clocks, and how far leaps keep it behind them.
+  UnixMs GuessLead() const;
+  UnixMs GuessLag() const { return has_deadlines() ? clocks_.Guess().HeldBack() / 1ms : 0; }
 
   // Whether a read at the commit point may meet a value with a deadline.
   bool has_deadlines() const {
     return log_.state().deadline_max != 0 || log_.commit() < logged_at_;
   }
-  // Whether the deadline, which may be 0, may have passed.
+  // Whether the deadline, which may be 0, may have passed. It is a guess, and only says when to
+  // ask.
   bool MayHavePassed(UnixMs deadline);
   // Whether that may be so of any value at the commit point.
   bool AnyMayHavePassed();
@@ -33,10 +36,23 @@ class RangeTime {
   // How far short of the commit point a replica may stand, and still have the last time record.
   uint64_t slack() const { return log_.commit() - std::min(log_.commit(), logged_at_); }
 
-  // Logs the time, unless the log has reached that deadline already.
-  void Reach(UnixMs deadline);
-  // The same, and waits for the commit. The waiter also gets false if the time is not known.
+  // Logs the time, up to the first stop, unless the log has reached that deadline already. False if
+  // a stop keeps it short of both.
+  bool Reach(UnixMs deadline, TimeSpan now);
+  // After which a stop may have ended. The waiter gets false if the range is lost.
+  void Pause(Replicator::Waiter waiter);
+  // Reads the clocks, reaches the deadline or their time, and waits for the commit. The waiter also
+  // gets false if they do not answer.
   void ReachAndCommit(UnixMs deadline, Replicator::Waiter waiter);
+  // The same for all deadlines, but other ranges are frozen meanwhile. So it waits for no stop, and
+  // logs nothing if this one is `frozen` too. TimesAtCommit() then shows what is missing.
+  void PrepareFreeze(bool frozen, Replicator::Waiter waiter);
+  // For a hold without a freeze.
+  void StopAt(const wire::TimeStop& stop, Replicator::Waiter waiter);
+  // Ends the stop, if there is one.
+  wire::ExpiryTimes TimesAtCommit(const wire::TimeStop& stop);
+  void GiveUpWaiters();
+
   void OnDeadlineLogged() {
     if (!timer_.armed()) timer_.After(kPeriodMin);
   }
@@ -45,7 +61,13 @@ class RangeTime {
   static constexpr Duration kPeriodMin = 1s;
   static constexpr Duration kPeriodMax = 8s;  // While nothing else is logged.
 
-  std::optional<TimeSpan> ReadClocks();
+  using Step = absl::AnyInvocable<void(TimeSpan, Replicator::Waiter)>;
+
+  // Hands the waiter on to the step, unless the clocks do not answer.
+  void WithClocks(Replicator::Waiter waiter, Step step);
+  void CommitPastStops(UnixMs deadline, TimeSpan now, Replicator::Waiter waiter);
+  void Approach(const wire::TimeStop& stop, Replicator::Waiter waiter);
+  void EndPause(bool goes_on);
   void OnTimer();
 
   Lane& lane_;
@@ -53,8 +75,11 @@ class RangeTime {
   Position logged_at_ = 0;  // The end of the last time record.
   Position looked_at_ = 0;  // The end of the log after the timer last ran.
   Duration period_ = kPeriodMin;
-  std::optional<TimeSpan> clocks_;  // As of the turn at `clocks_read_`.
-  Instant clocks_read_;
+  ReplicaClocks clocks_;
+  UnixMs due_ = 0;  // What the clocks showed before the last freeze.
+  TimeStops stops_;
+  std::vector<Replicator::Waiter> paused_;
+  io::Timer pause_timer_{lane_.loop, [this] { EndPause(true); }};
   io::Timer timer_;
 };
 

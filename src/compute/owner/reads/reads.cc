@@ -129,7 +129,7 @@ void Reads<Call>::SendTo(const Follower& follower, uint64_t id, Read& read, bool
   follower.peer().ExpectAnswer();
   const auto call = follower.peer().calls().Call(
       read.call, [this, id](const Result& result) { OnAnswer(id, result); }, &read, read.sheddable);
-  read.attempts.push_back({&follower, call, loop_.now()});
+  read.attempts.emplace_back(&follower, call, loop_.now());
 }
 
 template <class Call>
@@ -220,17 +220,19 @@ void Reads<Call>::Finish(uint64_t id, const Result& result) {
   Recipient recipient = std::move(read.recipient);
   reads_.Remove(id);
   if (!result.ok() || log.confirmed(round)) return Deliver(recipient, result);
-  Buffer reply;
-  Encode(reply, result.reply);
-  if (!memory_.HasRoom(reply.size())) {
+  const size_t size = kReadSize + SizeOf(result.reply);
+  if (!memory_.HasRoom(SizeOf(result.reply))) {
     return Deliver(recipient, {.code = Code::kBusy, .detail = "too many reads await their quorum"});
   }
-  Quota::Charge memory(memory_, kReadSize + reply.size());
-  log.AfterRound(round, [this, recipient = std::move(recipient), reply = std::move(reply),
-                         memory = std::move(memory)](bool ours) mutable {
+  const auto place = unconfirmed_.Add(std::move(recipient), Quota::Charge(memory_, size));
+  scratch_.Reserve(size);
+  Encode(scratch_, result.reply);
+  unconfirmed_[place].reply = unconfirmed_[place].bytes.Take(scratch_);
+  log.AfterRound(round, [this, place](bool ours) {
     Result held{.code = ours ? Code::kOk : Code::kRetry};
-    WEIR_CHECK(Decode(reply.view(), held.reply));
-    Deliver(recipient, held);
+    WEIR_CHECK(Decode(unconfirmed_[place].reply, held.reply));
+    Deliver(unconfirmed_[place].recipient, held);
+    unconfirmed_.Remove(place);
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "common/base/kept_bytes.h"
 #include "compute/owner/metrics.h"
 #include "compute/owner/reads/lateness.h"
 #include "compute/owner/replication/replicator.h"
@@ -58,6 +59,17 @@ class Reads {
     rpc::Sheddable sheddable = rpc::Sheddable::kNo;
   };
 
+  // An answer that waits for its round.
+  struct Unconfirmed {
+    Unconfirmed(Recipient&& to, Quota::Charge&& charge)
+        : recipient(std::move(to)), memory(std::move(charge)) {}
+
+    Recipient recipient;
+    Quota::Charge memory;
+    std::string_view reply;
+    KeptBytes<384> bytes;
+  };
+
   void Deliver(Recipient& recipient, const Result& result);
   const Follower* Choose(const Read& read);
   void ReviewShares();
@@ -77,6 +89,8 @@ class Reads {
   Instant next_review_;
   uint64_t read_count_ = 0;
   SlotTable<Read> reads_;
+  Slab<Unconfirmed> unconfirmed_;
+  Buffer scratch_;
   // Every read is in one of these, until it is found to have finished.
   WaitQueue<uint64_t> fresh_;
   WaitQueue<uint64_t> watched_;

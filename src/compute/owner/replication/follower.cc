@@ -51,6 +51,7 @@ void Follower::Attach(Standing standing_max) {
   fence.standing_max = standing_max;
   fence.serial = ++lane_.fence_count;
   fence.wants_room = true;
+  fence.known_level = lane_.options.known_level;
   lane_.PeerNamed(peer_.name())
       .calls()
       .Call(fence, link_lifetime_.Guard([this](const auto& result) { OnFenced(result); }));
@@ -66,6 +67,11 @@ void Follower::OnFenced(const rpc::Result<wire::Fence::Reply>& result) {
   const wire::Fence::Reply& fenced = result.reply;
   outranked_ = !fenced.granted;
   if (outranked_) return log_.OnOutranked(fenced.promised, fenced.holder);
+  if (fenced.level < log_.state().level) {
+    peer_.calls().Call(wire::RaiseLevel{log_.state().level},
+                       link_lifetime_.Guard([this](const auto& /*result*/) { AttachLater(); }));
+    return;
+  }
   const bool empty = fenced.standing == Standing::kEmpty;
   if (member() && empty && log_.age() < kSplitGrace) return AttachLater();
   // What it cannot know by itself it must hear first, or it would tell another owner otherwise.
@@ -93,6 +99,7 @@ Standing Follower::Judge(const wire::Fence::Reply& fenced) const {
 }
 
 void Follower::Inherit(const wire::Fence::Reply& fenced, bool votes) {
+  if (fenced.level < log_.state().level) return Attach();
   Begin(fenced, votes);
   link_.counts = true;
 }
@@ -113,6 +120,7 @@ void Follower::Await(OnFenceReply& on_reply) {
 void Follower::Begin(const wire::Fence::Reply& fenced, bool votes) {
   link_.phase = Phase::kFenced;
   link_.ticket = fenced.ticket;
+  link_.level = fenced.level;
   link_.subscription = peer_.Subscribe(*this, &log_);
   link_.ack_disk = lane_.options.ack_disk || fenced.ack_disk;
   link_.counts = votes;
@@ -122,8 +130,10 @@ void Follower::Begin(const wire::Fence::Reply& fenced, bool votes) {
   // Without a shared term, a cut might take records for which it was counted.
   const bool may_cut =
       link_.keep == fenced.history.end.position || log::ShareTerm(fenced.history, log_.history());
+  // Not sooner, as it may be the only one with the end of the adopted log, which has checksums.
+  const bool is_replaced = fenced.outvoted && log_.serving();
   link_.needs_checkpoint =
-      fenced.standing == Standing::kEmpty || link_.keep < fenced.applied || !may_cut;
+      fenced.standing == Standing::kEmpty || link_.keep < fenced.applied || !may_cut || is_replaced;
   link_.written = link_.needs_checkpoint ? 0 : link_.keep;
   link_.rejoin_target = std::max(log_.commit(), log_.first_commit());
   link_.enrolled_at = log_.Enrol(peer_.name(), fenced.continuity);
@@ -158,6 +168,17 @@ void Follower::Become(Role role) {
   link_lifetime_.Renew();
   attach_timer_.Cancel();
   outranked_ = false;
+}
+
+bool Follower::Reach(uint32_t level) {
+  if (link_.level >= level) return true;
+  if (std::exchange(link_.raising_level, true)) return false;
+  peer_.calls().Call(wire::RaiseLevel{level},
+                     link_lifetime_.Guard([this, level](const auto& result) {
+                       link_.raising_level = false;
+                       if (result.ok()) link_.level = level;
+                     }));
+  return false;
 }
 
 uint64_t Follower::lag() const {

@@ -48,8 +48,10 @@ class Follower final : Peer::Subscriber {
   bool Shrink();
   void Detach(std::string_view why);
   void Become(Role role);
+  // Whether the node's folders are known to have that level. If not, it is asked to save it.
+  bool Reach(uint32_t level);
   // Starts to load what Pump() needs.
-  void Prefetch() const { PrefetchFromTo(this, &link_.rejoin_target); }
+  void Prefetch() const { PrefetchFromTo(this, link_.segments.hot_end()); }
 
   Role role() const { return role_; }
   bool member() const { return role_ == Role::kMember; }
@@ -116,11 +118,11 @@ class Follower final : Peer::Subscriber {
     log::Progress told;
     Position told_held_by_all = 0;
 
-    Segments segments;
     Position booked = 0;
     Fifo<Segments::Place> places;  // For the records from `sent` to `booked`.
     size_t grants_pending = 0;
     bool starved = false;  // It refused room for a record in the log.
+    Segments segments;
 
     // To leave quarantine it must hold the first, and the log must have committed to the second,
     // which names its boot id. Unless it was part of the take-over, that takes a majority
@@ -128,6 +130,9 @@ class Follower final : Peer::Subscriber {
     Position rejoin_target = 0;
     Position enrolled_at = 0;
     bool rejoining = false;
+
+    uint32_t level = 0;  // Of its folders.
+    bool raising_level = false;
   };
 
   void OnFenced(const rpc::Result<wire::Fence::Reply>& result);

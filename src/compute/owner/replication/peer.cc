@@ -6,7 +6,9 @@
 namespace weir::owner {
 namespace {
 
+// Beyond the usual round trip.
 constexpr Duration kQuietAfter = 5ms;
+constexpr Duration kIdleAfter = 100ms;
 // The threads of a node that was paused do not all answer at the same moment.
 constexpr Duration kThawTime = 5ms;
 
@@ -37,8 +39,8 @@ void Peer::Reconnect(std::optional<Instant> silent_since) {
     silent_since_ = *silent_since;
     reset_timer_.After(kThawTime);
   }
-  // Both are refused, having no handle.
-  verbs().Read(0, 0, 0, {});
+  Ping();
+  // This is refused too.
   calls_.Call(wire::Advance{}, [](const auto& /*result*/) {});
 }
 
@@ -61,7 +63,18 @@ pool::QueuePair& Peer::verbs() {
   return *verbs_;
 }
 
-void Peer::AskInventory(OnInventory done) {
+Duration Peer::lag() const {
+  if (broken_since_) return loop_.now() - *broken_since_;
+  return verbs_ == nullptr ? 0ns : verbs_->lag();
+}
+
+std::optional<Duration> Peer::round_trip() const {
+  if (verbs_ == nullptr || loop_.now() > completed_at_ + kIdleAfter) return std::nullopt;
+  return verbs_->round_trip();
+}
+
+void Peer::AskInventory(const Bounds& keys, OnInventory done) {
+  next_inventory_.intervals.push_back(keys);
   await_next_inventory_.push_back(std::move(done));
   if (!inventory_asked_) SendInventoryCall();
 }
@@ -70,8 +83,11 @@ void Peer::SendInventoryCall() {
   inventory_asked_ = !await_next_inventory_.empty();
   if (!inventory_asked_) return;
   auto waiters = std::exchange(await_next_inventory_, {});
-  calls_.Call(wire::Inventory{}, [this, waiters = std::move(waiters)](const auto& result) mutable {
-    for (OnInventory& waiter : waiters) waiter(result);
+  wire::Inventory request = std::exchange(next_inventory_, {});
+  if (request.intervals.size() > wire::Inventory::kIntervalCountMax) request.intervals = {Bounds()};
+  calls_.Call(request, [this, waiters = std::move(waiters)](const auto& result) mutable {
+    const IndexedInventory inventory(result.reply.replicas);
+    for (OnInventory& waiter : waiters) waiter(result.ok() ? &inventory : nullptr);
     SendInventoryCall();
   });
 }
@@ -81,11 +97,14 @@ void Peer::ExpectAnswer() {
 }
 
 bool Peer::quiet() const {
-  return expecting_since_ > calls_.last_heard() && loop_.now() - expecting_since_ >= kQuietAfter;
+  if (expecting_since_ <= calls_.last_heard()) return false;
+  const Duration excess = loop_.now() - expecting_since_ - kQuietAfter;
+  return excess >= 0ns && (verbs_ == nullptr || excess >= verbs_->round_trip());
 }
 
 void Peer::OnCompletion(const pool::Completion& completion) {
   completed_at_ = loop_.now();
+  broken_since_.reset();
   if (const Subscription* found = subscribers_.Find(completion.tag.source)) {
     found->subscriber->OnCompletion(completion);
   }
@@ -99,6 +118,7 @@ void Peer::Foresee(const pool::Tag& tag) {
 }
 
 void Peer::OnBroken() {
+  if (!broken_since_) broken_since_ = loop_.now();
   for (const uint64_t subscription : subscribers_.Ids()) {
     if (const Subscription* found = subscribers_.Find(subscription)) found->subscriber->OnBroken();
   }

@@ -5,9 +5,9 @@
 
 #include "common/rpc/caller.h"
 #include "compute/owner/reads/read_share.h"
+#include "compute/owner/takeover/indexed_inventory.h"
 #include "protocol/lease/lease_holder.h"
 #include "protocol/pool/queue_pair.h"
-#include "protocol/wire/inventory_calls.h"
 
 namespace weir::owner {
 
@@ -44,10 +44,19 @@ class Peer final : pool::QueuePair::Listener {
   rpc::Caller& calls() { return calls_; }
   // Using it keeps the node's beats brisk.
   pool::QueuePair& verbs();
+  // How overdue the node's answer to a verb is. Its disk has no part in that.
+  Duration lag() const;
+  // The usual one of a verb. Nothing unless one has completed lately.
+  std::optional<Duration> round_trip() const;
+  // When a verb last completed.
+  Instant completed_at() const { return completed_at_; }
+  // Posts a verb that is refused, having no handle.
+  void Ping() { verbs().Read(0, 0, 0, {}); }
 
-  // The answer is from after this call. It lists all the node's copies, so callers share it.
-  using OnInventory = absl::AnyInvocable<void(const rpc::Result<wire::Inventory::Reply>&)>;
-  void AskInventory(OnInventory done);
+  // The answer is from after this call. It has the node's copies of those keys, and callers share
+  // it. It is null if the call has failed.
+  using OnInventory = absl::AnyInvocable<void(const IndexedInventory*)>;
+  void AskInventory(const Bounds& keys, OnInventory done);
 
   // To be called with each read sent. The peer is quiet while it leaves them all unanswered.
   void ExpectAnswer();
@@ -76,9 +85,11 @@ class Peer final : pool::QueuePair::Listener {
   std::string verbs_address_;
   SlotTable<Subscription> subscribers_;
   bool inventory_asked_ = false;
+  wire::Inventory next_inventory_;
   std::vector<OnInventory> await_next_inventory_;
   Instant expecting_since_;
   Instant completed_at_;
+  std::optional<Instant> broken_since_;
   Instant next_touch_;
   Instant silent_since_;
   io::Timer reset_timer_{loop_, [this] { ResetSilentConnections(); }};

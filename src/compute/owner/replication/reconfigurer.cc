@@ -5,6 +5,7 @@
 #include "common/base/counter.h"
 #include "common/base/lists.h"
 #include "protocol/log/removal_mark.h"
+#include "protocol/wire/digest_calls.h"
 
 namespace weir::owner {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 constexpr Duration kLapTimeMax = 5ms;
 // The planner asks every few seconds, for as long as there is something to free.
 constexpr Duration kEvictionPatience = 10s;
+constexpr Duration kDisputeQuestionPause = 100ms;
+constexpr Duration kDisputeAnswerLife = 500ms;
 
 Counter changes("weir_owner_replica_changes_total", "Replicas added to or removed from a set");
 Counter evictions("weir_owner_evictions_total", "Left-over replicas that were freed");
@@ -37,23 +40,65 @@ void Reconfigurer::Step() {
 }
 
 // A lost member goes first. Its successor may be a damaged copy, which can replace no other.
-void Reconfigurer::Shrink() {
+std::vector<std::string> Reconfigurer::Unwanted() const {
   std::vector<std::string> members = log_.range().replicas;
-  std::ranges::stable_partition(
-      members, [&](const std::string& node) { return lane_.directory.IsLost(node); });
-  for (const std::string& node : members) {
-    std::vector<std::string> rest = log_.range().replicas;
+  std::erase_if(members, [&](const std::string& node) { return Has(wanted_, node); });
+  std::ranges::stable_sort(members, {}, [&](const std::string& node) {
+    return std::pair(!lane_.directory.IsLost(node), log_.state().votes().Stays(node));
+  });
+  return members;
+}
+
+void Reconfigurer::Shrink() {
+  const std::vector<std::string>& members = log_.range().replicas;
+  for (const std::string& node : Unwanted()) {
+    std::vector<std::string> rest = members;
     std::erase(rest, node);
-    if (!Has(wanted_, node) && ChangeIfQuorate(std::move(rest))) return;
+    if (!IsQuorate({rest, /*swapping=*/false})) continue;
+    // One that was to stay must first give up its second vote.
+    if (ChangeIfQuorate(log_.state().votes().Stays(node) ? members : rest)) return;
   }
 }
 
 void Reconfigurer::Grow(const std::string& node) {
   log_.SetLearner(node);
-  if (!KeepsPace(*log_.learner())) return;
   std::vector<std::string> more = log_.range().replicas;
+  const std::vector<std::string> unwanted = Unwanted();
+  const bool swapping = more.size() + 1 == Votes::kSwapSize && !unwanted.empty();
+  if (swapping && !MayLeave(unwanted.front())) return;
+  if (!KeepsPace(*log_.learner())) return;
+  if (swapping) {
+    std::erase(more, unwanted.front());
+    more.push_back(unwanted.front());
+  }
   more.push_back(node);
-  ChangeIfQuorate(std::move(more));
+  ChangeIfQuorate(std::move(more), swapping);
+}
+
+bool Reconfigurer::MayLeave(const std::string& node) {
+  if (lane_.directory.IsLost(node)) return true;
+  const Instant now = lane_.loop.now();
+  const bool asks = now >= next_dispute_question_;
+  bool may_leave = false;
+  for (const Follower& follower : log_.followers()) {
+    if (!follower.member() || !follower.caught_up()) continue;
+    const std::string& name = follower.peer().name();
+    if (name == node) continue;
+    may_leave = may_leave || now < undisputed_until_[name];
+    if (!asks) continue;
+    next_dispute_question_ = now + kDisputeQuestionPause;
+    const auto on_answer = [this, name](const rpc::Result<wire::NoteComparison::Reply>& result) {
+      if (!result.ok()) return;
+      undisputed_until_.erase(name);
+      if (!result.reply.disputed.empty()) return;
+      undisputed_until_[name] = lane_.loop.now() + kDisputeAnswerLife;
+      Step();
+    };
+    follower.peer().calls().Call(wire::NoteComparison{follower.ticket(), {}},
+                                 calls_.Guard(on_answer));
+  }
+  if (!may_leave) step_timer_.Within(kDisputeQuestionPause);
+  return may_leave;
 }
 
 bool Reconfigurer::KeepsPace(const Follower& learner) {
@@ -63,14 +108,20 @@ bool Reconfigurer::KeepsPace(const Follower& learner) {
   return learner.held() >= lap_end_ || lap_time <= kLapTimeMax;
 }
 
-bool Reconfigurer::ChangeIfQuorate(std::vector<std::string> replicas) {
-  const size_t willing = std::ranges::count_if(log_.followers(), [&](const Follower& follower) {
-    return Has(replicas, follower.peer().name()) && follower.votes() && follower.keeps_up();
+bool Reconfigurer::IsQuorate(const Votes& votes) const {
+  return votes.QuorumPasses([&](const std::string& node) {
+    return std::ranges::any_of(log_.followers(), [&](const Follower& follower) {
+      return follower.peer().name() == node && follower.votes() && follower.keeps_up();
+    });
   });
-  if (willing <= replicas.size() / 2) return false;
+}
+
+bool Reconfigurer::ChangeIfQuorate(std::vector<std::string> replicas, bool swapping) {
+  if (!IsQuorate({replicas, swapping})) return false;
   changes.Add();
+  next_dispute_question_ = {};
   spdlog::debug("range {:016x}: its replicas become {}", log_.range().id, fmt::join(replicas, " "));
-  log_.ChangeReplicas(std::move(replicas));
+  log_.ChangeReplicas(std::move(replicas), swapping);
   return true;
 }
 
@@ -132,7 +183,8 @@ void Reconfigurer::Fence(const std::string& node) {
                   .epoch = log_.epoch(),
                   .holder = lane_.options.lane_id,
                   .evicts = true,
-                  .serial = ++lane_.fence_count},
+                  .serial = ++lane_.fence_count,
+                  .known_level = lane_.options.known_level},
       attempt.Guard([this, node](const rpc::Result<wire::Fence::Reply>& result) {
         if (!result.ok() || !log_.settled()) return;
         if (result.reply.granted) return Discard(node, result.reply);

@@ -13,7 +13,11 @@ namespace weir::owner {
 //   the new one is a learner -> it leaves quarantine and keeps pace -> it is added, making four
 //   -> that commits -> the old one is removed -> that commits -> the old one may be evicted
 //
+// The four are in a swap, so the two that stay are a quorum throughout. See Votes.
 // No step is taken unless a majority of the resulting set is taking records, so writes go on.
+//
+// Any member may have the only right rows of disputed keys. So unless the old one is declared lost,
+// a swap begins only once a member that stays has said that it has no such keys.
 class Reconfigurer {
  public:
   Reconfigurer(Lane& lane, Replicator& log) : lane_(lane), log_(log) {}
@@ -32,10 +36,14 @@ class Reconfigurer {
     Lifetime calls;
   };
 
+  std::vector<std::string> Unwanted() const;
   void Shrink();
   void Grow(const std::string& node);
+  // If that is not known it asks, and takes the next step on a yes.
+  bool MayLeave(const std::string& node);
   bool KeepsPace(const Follower& learner);
-  bool ChangeIfQuorate(std::vector<std::string> replicas);
+  bool IsQuorate(const Votes& votes) const;
+  bool ChangeIfQuorate(std::vector<std::string> replicas, bool swapping = false);
   void OnEvictionNews(const std::string& node);
   void OnWriteOffNews(const std::string& node, uint64_t boot_id);
   void EndIfForgotten(Eviction& eviction);
@@ -48,8 +56,12 @@ class Reconfigurer {
   // The commit point that the learner is running for, and since when.
   Position lap_end_ = 0;
   Instant lap_began_;
+  Instant next_dispute_question_;
+  std::map<std::string, Instant> undisputed_until_;  // By member.
   std::map<std::string, Eviction> evictions_;
   std::map<std::pair<std::string, uint64_t>, Eviction> write_offs_;
+  io::Timer step_timer_{lane_.loop, [this] { Step(); }};
+  Lifetime calls_;
 };
 
 }  // namespace weir::owner

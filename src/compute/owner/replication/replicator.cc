@@ -98,13 +98,18 @@ void Replicator::AppendWrite(const log::Write& write, std::span<const log::Mutat
     writes_ = window_.TakeSpare();
     writes_.Reserve(record_size_expected_);
     writes_.Extend(log::Record::kHeaderSize);
-    ScheduleTurnEnd();
+    ScheduleSends();
   }
+  const size_t size_before = writes_.size();
   coder_.Put(writes_, write);
   for (const log::Mutation& mutation : mutations) {
-    Encode(writes_, mutation);
+    // The time may have moved on while a long write was evaluated. A feed would never end that
+    // value.
+    const bool is_gone = mutation.deadline != 0 && mutation.deadline <= state_.time;
+    is_gone ? Encode(writes_, log::Mutation{mutation.key}) : Encode(writes_, mutation);
     state_.Note(mutation);
   }
+  writes_.PrefetchRoom(writes_.size() - size_before);
   state_.retries.Add(write);
   if (writes_.size() >= kRecordSizeWanted) CloseWrites();
 }
@@ -119,7 +124,7 @@ void Replicator::CloseWrites() {
 log::Record Replicator::CloseRecord(Buffer& record, log::Kind kind) {
   appended_at_ = lane_.loop.now();
   if (commit_ == window_.end()) uncommitted_since_ = appended_at_;
-  ScheduleTurnEnd();
+  ScheduleSends();
   return log::Record::Close(record, range().id, state_.history.end, kind, progress());
 }
 
@@ -144,9 +149,9 @@ const Follower* Replicator::learner() const {
   return found == followers_.end() ? nullptr : &*found;
 }
 
-void Replicator::ChangeReplicas(std::vector<std::string> names) {
+void Replicator::ChangeReplicas(std::vector<std::string> names, bool swapping) {
   WEIR_CHECK(settled());
-  Append(log::Kind::kReplicas, log::Replicas{std::move(names)});
+  Append(swapping ? log::Kind::kSwap : log::Kind::kReplicas, log::Replicas{std::move(names)});
   MarkUrgent();
   for (Follower& follower : followers_) {
     const bool stays = Has(range().replicas, follower.peer().name());
@@ -154,9 +159,19 @@ void Replicator::ChangeReplicas(std::vector<std::string> names) {
   }
 }
 
+void Replicator::RaiseLevel(uint32_t level) {
+  // Never among a term's opening records, whose bytes SettledEpoch() counts.
+  if (state_.level >= level || !serving() || state_.sealed != 0) return;
+  bool reached = true;
+  for (Follower& follower : followers_) {
+    if (follower.attached()) reached = follower.Reach(level) && reached;
+  }
+  if (reached && OfMajority(&Follower::attached)) Append(log::Kind::kLevel, log::Level{level});
+}
+
 uint64_t Replicator::NextRound() {
   if (std::exchange(round_posted_, false)) ++round_;
-  ScheduleTurnEnd();
+  ScheduleSends();
   return round_;
 }
 
@@ -184,25 +199,37 @@ void Replicator::Freeze(bool frozen) {
 
 template <class Measure>
 uint64_t Replicator::OnMajority(Measure measure) const {
-  absl::InlinedVector<uint64_t, 4> values;
+  const Votes votes = state_.votes();
+  absl::InlinedVector<uint64_t, 6> values;  // One for each vote.
   for (const Follower& follower : followers_) {
-    if (follower.counts()) values.push_back(std::invoke(measure, follower));
+    if (!follower.counts()) continue;
+    const uint64_t value = std::invoke(measure, follower);
+    values.push_back(value);
+    if (votes.Stays(follower.peer().name())) values.push_back(value);
   }
   uint64_t reached = 0;
   for (const uint64_t value : values) {
     const size_t count =
         std::ranges::count_if(values, [&](uint64_t other) { return other >= value; });
-    reached = std::max(reached, count >= majority() ? value : 0);
+    reached = std::max(reached, count >= votes.needed() ? value : 0);
   }
   return reached;
 }
 
 template <class Test>
-bool Replicator::OfMajority(Test test) const {
-  size_t missing = majority();
+bool Replicator::HaveMostVotes(Test test) const {
+  const Votes votes = state_.votes();
+  size_t count = 0;
   return std::ranges::any_of(followers_, [&](const Follower& follower) {
-    return follower.counts() && std::invoke(test, follower) && --missing == 0;
+    if (follower.member() && test(follower)) count += votes.Of(follower.peer().name());
+    return count >= votes.needed();
   });
+}
+
+template <class Test>
+bool Replicator::OfMajority(Test test) const {
+  return HaveMostVotes(
+      [&](const Follower& follower) { return follower.counts() && std::invoke(test, follower); });
 }
 
 bool Replicator::delayed_by_freeze() const {
@@ -293,10 +320,8 @@ const Follower* Replicator::SourceFor(const Follower& follower, Position target)
 }
 
 bool Replicator::CanSpare(const Follower& follower) const {
-  const size_t others = std::ranges::count_if(followers_, [&](const Follower& other) {
-    return &other != &follower && other.counts() && other.streaming();
-  });
-  return others >= majority();
+  return OfMajority(
+      [&](const Follower& other) { return &other != &follower && other.streaming(); });
 }
 
 // A lane's ranges do not all fit in its cache. This takes the misses side by side.
@@ -308,7 +333,7 @@ void Replicator::JoinTurn() {
 
 void Replicator::EndTurn() {
   // This may admit waiting writes and start reads, which then leave with the rest.
-  AdvanceQuorum();
+  if (std::exchange(has_news_, false)) AdvanceQuorum();
   if (CompleteIsDue()) Append(log::Kind::kComplete, log::Complete{});
   CloseWrites();
   turn_end_scheduled_ = false;  // Only now, as what the steps above have added leaves at once.
@@ -393,8 +418,9 @@ void Replicator::LookForLostNode() {
 
 void Replicator::OnFollowerChanged() {
   const size_t in_quarantine = CountQuarantined();
-  // One replica can rejoin on the word of all the others; two cannot.
-  if (in_quarantine > 1) return listener_.OnStuck(epoch());
+  // One replica can rejoin on the word of all the others. Two can only in a swap.
+  const auto may_vouch = [](const Follower& other) { return !other.attached() || other.counts(); };
+  if (in_quarantine > 1 && !HaveMostVotes(may_vouch)) return listener_.OnStuck(epoch());
   if (in_quarantine == 1) lost_node_timer_.Within(kLostNodeLookPeriod);
   // Before the start record commits, the adopted log may have gone with its only holder. A rival's
   // fence looks the same at first, and two lanes that both struck back at once would never stop.
@@ -408,10 +434,8 @@ void Replicator::OnFollowerChanged() {
 void Replicator::OnOutranked(Epoch epoch, const LaneId& rival) {
   if (epoch >= rival_epoch_ && !rival.node.empty()) rival_ = rival;
   rival_epoch_ = std::max(rival_epoch_, epoch);
-  const size_t left = std::ranges::count_if(followers_, [](const Follower& follower) {
-    return follower.member() && !follower.outranked();
-  });
-  if (left < majority()) return listener_.OnDeposed(rival_);
+  const auto is_left = [](const Follower& follower) { return !follower.outranked(); };
+  if (!HaveMostVotes(is_left)) return listener_.OnDeposed(rival_);
   rival_timer_.Within(kRivalGrace);
   // An idle range would not otherwise notice that the other replicas were fenced too.
   NextRound();

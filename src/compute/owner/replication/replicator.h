@@ -24,8 +24,8 @@ namespace weir::owner {
 //   3. The window has every record of this epoch that has yet to commit.
 //
 // Ownership is confirmed in numbered rounds. Round n is confirmed once a majority has completed a
-// verb that was posted after NextRound() returned n. Every majority is one of the newest replica
-// set in the log, committed or not.
+// verb that was posted after NextRound() returned n. Every majority is one of the Votes of the
+// newest replica set in the log, committed or not.
 class Replicator {
  public:
   // Called from inside the replicator, so none may destroy it.
@@ -63,7 +63,7 @@ class Replicator {
     Encode(record, body);
     WEIR_CHECK(state_.Apply(CloseRecord(record, kind)));
     window_.Append(std::move(record));
-    range_news_ = true;
+    range_news_ = has_news_ = true;
     if (kind == log::Kind::kPin) pinned_at_ = window_.end();
   }
 
@@ -81,7 +81,12 @@ class Replicator {
   // Null if there is none.
   const Follower* learner() const;
   // Requires settled(). The set must differ from the last by one member, or by the learner.
-  void ChangeReplicas(std::vector<std::string> names);
+  // After a swap it may also be the same, and must have the two that stay.
+  void ChangeReplicas(std::vector<std::string> names, bool swapping);
+
+  // Logs that level once every attached replica has it in its folders; so call it now and then. Any
+  // other replica must save it before it attaches.
+  void RaiseLevel(uint32_t level);
 
   uint64_t NextRound();
   // Counts this turn's completions too, so that an answer need not be held until its end.
@@ -162,6 +167,11 @@ class Replicator {
   void CloseWrites();
   bool CompleteIsDue() const;
   void ScheduleTurnEnd() {
+    has_news_ = true;
+    ScheduleSends();
+  }
+  // Enough for new writes and rounds, which neither commit anything nor make room.
+  void ScheduleSends() {
     if (!std::exchange(turn_end_scheduled_, true)) JoinTurn();
   }
   void JoinTurn();
@@ -173,7 +183,9 @@ class Replicator {
   void OnRivalTimeout();
   size_t CountQuarantined() const;
   void LookForLostNode();
-  size_t majority() const { return range().replicas.size() / 2 + 1; }
+  // Whether the members that pass have most of the votes, whether they count or not.
+  template <class Test>
+  bool HaveMostVotes(Test test) const;
   // The highest value that a majority of the followers has reached, and whether a majority passes.
   template <class Measure>
   uint64_t OnMajority(Measure measure) const;
@@ -181,6 +193,7 @@ class Replicator {
   bool OfMajority(Test test) const;
 
   bool turn_end_scheduled_ = false;  // First, as the followers have this line prefetched.
+  bool has_news_ = false;
   Lane& lane_;
   Listener& listener_;
   log::RangeState

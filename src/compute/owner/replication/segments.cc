@@ -35,6 +35,7 @@ void Segments::Add(const wire::Room& room, Priority priority, Instant now) {
     current_since_ = now;
   }
   granted_.push_back(*room.segment);
+  OnGrantedChanged();
   if (room.segment->single) single_since_ = now;
   lowest_ = is_full                            ? Priority::kErase
             : room.shortage == Shortage::kPace ? Priority::kModestPut
@@ -59,11 +60,18 @@ size_t Segments::Find(size_t size) const {
   return index;
 }
 
-bool Segments::Fits(Need need) const {
-  return need.priority >= lowest_ && Find(need.size) < granted_.size();
+void Segments::OnGrantedChanged() {
+  const wire::Segment first = granted_.empty() ? wire::Segment{} : granted_.front();
+  handle_ = first.handle;
+  left_ = first.single ? 0 : first.size - used_;
+  has_single_ = std::ranges::any_of(granted_, &wire::Segment::single);
 }
 
 std::optional<Segments::Place> Segments::Take(size_t size, Instant now) {
+  if (size < left_) {
+    left_ -= size;
+    return Place{handle_, std::exchange(used_, used_ + size)};
+  }
   const size_t index = Find(size);
   if (index == granted_.size()) return std::nullopt;
   if (index > 0) {
@@ -80,6 +88,7 @@ std::optional<Segments::Place> Segments::Take(size_t size, Instant now) {
   } else {
     used_ += size;
   }
+  OnGrantedChanged();
   return place;
 }
 
@@ -104,7 +113,7 @@ bool Segments::oversized() const {
 }
 
 std::optional<Instant> Segments::single_expiry() const {
-  if (std::ranges::none_of(granted_, &wire::Segment::single)) return std::nullopt;
+  if (!has_single_) return std::nullopt;
   return single_since_ + kSinglePatience;
 }
 

@@ -29,7 +29,9 @@ class Segments {
   // Takes in the answer to a request of that priority.
   void Add(const wire::Room& room, wire::Priority priority, Instant now);
 
-  bool Fits(Need need) const;
+  bool Fits(Need need) const {
+    return need.priority >= lowest_ && (need.size < left_ || Find(need.size) < granted_.size());
+  }
   // Takes room for one record, giving up the segments before the first that it fits.
   std::optional<Place> Take(size_t size, Instant now);
 
@@ -44,6 +46,8 @@ class Segments {
   bool oversized() const;
   // When to give back a large segment whose record has not come: it may be all that the pool had.
   std::optional<Instant> single_expiry() const;
+  // The end of what a usual record needs.
+  const void* hot_end() const { return &current_since_; }
 
  private:
   // Of the requests of one priority.
@@ -59,14 +63,19 @@ class Segments {
   // The index of the first segment with that much room, or their count.
   size_t Find(size_t size) const;
 
-  absl::InlinedVector<wire::Segment, 4> granted_;
-  size_t used_ = 0;  // Of the first.
-  Instant current_since_;
-  Instant single_since_;
+  void OnGrantedChanged();
+
+  uint64_t handle_ = 0;  // These three are of the first segment.
+  size_t used_ = 0;
+  size_t left_ = 0;  // 0 if it is a single one.
   size_t size_wanted_ = wire::kSegmentSizeMin;
   wire::Priority lowest_ = wire::Priority::kPut;  // That may use the segments.
   bool paced_ = false;
   bool brisk_ = false;  // A burst may use up even the smallest segment before another can come.
+  bool has_single_ = false;
+  absl::InlinedVector<wire::Segment, 1> granted_;
+  Instant current_since_;
+  Instant single_since_;
   std::array<State, 4> states_;
 };
 

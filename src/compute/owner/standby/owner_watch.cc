@@ -5,12 +5,19 @@
 #include "common/base/counter.h"
 #include "protocol/wire/replica_calls.h"
 
+#include "protocol/topology/votes.h"
+
 namespace weir::owner {
 namespace {
 
 // Each beat that was late enough for an alarm adds this share to the patience, and then fades.
 constexpr double kPatiencePerLateBeat = 0.1;
 constexpr std::chrono::duration<double> kFadingTime = 2s;
+// A busy lane that takes more ranges makes its own writes late too. Between these shares of its
+// time, its patience grows by up to this much.
+constexpr double kBusyShareLow = 0.5;
+constexpr double kBusyShareHigh = 0.7;
+constexpr double kPatienceWhenBusy = 1.5;
 // After so many times its patience, a standby that could not act leaves the matter to the leases.
 // It was probably cut off itself, and may hear the replicas again before it hears the owner.
 constexpr int kPatiencesUntilStale = 4;
@@ -44,6 +51,7 @@ void OwnerWatch::Serve(rpc::ReplyTo to, const wire::Cover& beat) {
   owner.suspected_at.reset();
   owner.heard_at = busy ? std::optional(now) : std::nullopt;
   busy ? LookAt(owner, now + PatienceWith(owner) / 2) : owner.timer.Cancel();
+  HearOfStuckRanges(owner, busy ? beat.stuck : std::span<const wire::StuckRange>());
 }
 
 void OwnerWatch::Stop() {
@@ -56,9 +64,12 @@ void OwnerWatch::AnswerBeats(Owner& owner) {
   owner.unanswered.clear();
 }
 
-Duration OwnerWatch::PatienceWith(const Owner& owner) {
-  return duration_cast<Duration>(owner.least_patience *
-                                 (1 + kPatiencePerLateBeat * owner.late_beat_count));
+Duration OwnerWatch::PatienceWith(const Owner& owner) const {
+  const double busyness = std::clamp(
+      (lane_.loop.busy_share() - kBusyShareLow) / (kBusyShareHigh - kBusyShareLow), 0.0, 1.0);
+  return duration_cast<Duration>(
+      owner.least_patience *
+      (1 + kPatienceWhenBusy * busyness + kPatiencePerLateBeat * owner.late_beat_count));
 }
 
 void OwnerWatch::LookAt(Owner& owner, Instant time) {
@@ -83,7 +94,7 @@ void OwnerWatch::Look(Owner& owner) {
   std::erase_if(owner.untaken, [&](RangeId id) {
     const wire::CoveredRange& range = owner.ranges.at(id);
     if (!MostHaveAnswered(range.route.range.replicas, *owner.suspected_at)) return false;
-    alarm_(range);
+    alarm_(range, Cause::kSilent);
     return true;
   });
   if (!owner.untaken.empty()) LookAt(owner, now + period / 4);
@@ -104,11 +115,38 @@ void OwnerWatch::Suspect(Owner& owner) {
   }
 }
 
+void OwnerWatch::HearOfStuckRanges(Owner& owner, std::span<const wire::StuckRange> stuck) {
+  if (stuck.empty()) {
+    owner.asked_at.clear();
+    owner.late_beat_count += std::exchange(owner.counts_as_late, false) ? 1 : 0;
+  }
+  for (const auto& [id, lag_us] : stuck) {
+    const auto covered = owner.ranges.find(id);
+    if (covered == owner.ranges.end()) continue;
+    const std::vector<std::string>& replicas = covered->second.route.range.replicas;
+    const size_t prompt_count = std::ranges::count_if(
+        replicas, [&](const std::string& node) { return IsPrompt(owner, node); });
+    owner.counts_as_late |= std::cmp_greater(lag_us, owner.least_patience / 1us);
+    if (prompt_count > replicas.size() / 2 && std::cmp_greater(lag_us, PatienceWith(owner) / 1us)) {
+      alarm_(covered->second, Cause::kStuck);
+    }
+  }
+}
+
+bool OwnerWatch::IsPrompt(Owner& owner, const std::string& node) {
+  const Instant now = lane_.loop.now();
+  Peer& peer = lane_.PeerNamed(node);
+  Instant& asked_at = owner.asked_at.try_emplace(node, now).first->second;
+  // When a node wakes from a stall, the owner needs a moment to hear so and to say so.
+  if (peer.lag() > owner.least_patience / 2) asked_at = now + owner.least_patience;
+  const bool has_answered = peer.completed_at() > std::max(asked_at, now - owner.least_patience);
+  if (peer.lag() == 0ns) peer.Ping();
+  return has_answered;
+}
+
 bool OwnerWatch::MostHaveAnswered(const std::vector<std::string>& replicas, Instant since) {
-  const size_t count = std::ranges::count_if(replicas, [&](const std::string& node) {
-    return lane_.peers.at(node).calls().last_heard() > since;
-  });
-  return count > replicas.size() / 2;
+  return Votes::Presumed(replicas).QuorumPasses(
+      [&](const std::string& node) { return lane_.peers.at(node).calls().last_heard() > since; });
 }
 
 }  // namespace weir::owner

@@ -6,14 +6,17 @@
 namespace weir::owner {
 
 // A standby's side of the watch. It hears the beats of the owners that it covers, and raises the
-// alarm for the ranges of one that falls silent.
+// alarm for the ranges of one that falls silent, and for those that one reports as stuck.
 //
 // The silence must be the owner's own. So halfway through its patience the standby pings those
 // ranges' replicas, and it takes a range only if most of them have answered and its own turns were
 // on time. Where beats are often late, as on an overloaded machine, it grows more patient.
+// So it does while it has little time to spare.
+// Likewise it takes a stuck range only if most replicas answer this lane promptly.
 class OwnerWatch {
  public:
-  using Alarm = absl::AnyInvocable<void(const wire::CoveredRange&)>;
+  enum class Cause : bool { kSilent, kStuck };
+  using Alarm = absl::AnyInvocable<void(const wire::CoveredRange&, Cause)>;
 
   OwnerWatch(Lane& lane, Alarm alarm) : lane_(lane), alarm_(std::move(alarm)) {}
 
@@ -36,14 +39,19 @@ class OwnerWatch {
     std::optional<Instant> suspected_at;
     std::vector<RangeId> untaken;
     Instant look_due;
+    // While it has stuck ranges: after when an answer of each of their replicas counts.
+    std::map<std::string, Instant> asked_at;
+    bool counts_as_late = false;
     io::Timer timer;
   };
 
   void AnswerBeats(Owner& owner);
-  static Duration PatienceWith(const Owner& owner);
+  Duration PatienceWith(const Owner& owner) const;
   static void LookAt(Owner& owner, Instant time);
   void Look(Owner& owner);
   void Suspect(Owner& owner);
+  void HearOfStuckRanges(Owner& owner, std::span<const wire::StuckRange> stuck);
+  bool IsPrompt(Owner& owner, const std::string& node);
   bool MostHaveAnswered(const std::vector<std::string>& replicas, Instant since);
 
   Lane& lane_;

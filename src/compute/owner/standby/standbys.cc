@@ -70,6 +70,13 @@ void Standbys::StandIn(RangeId range, const LaneId& home) {
   NoteRequest();
 }
 
+bool Standbys::HasRoom() const {
+  const size_t count = std::ranges::count_if(ranges_, [&](const auto& entry) {
+    return entry.second.home && entry.second.home != lane_.options.lane_id;
+  });
+  return count * std::max<size_t>(standbys_.size(), 1) <= ranges_.size() - count;
+}
+
 void Standbys::SettleIn(RangeId range) {
   const auto found = ranges_.find(range);
   if (found == ranges_.end() || !found->second.home) return;
@@ -106,11 +113,14 @@ void Standbys::Dismiss() {
 
 void Standbys::Beat() {
   const Instant now = lane_.loop.now();
-  if (beat_at_ && now - *beat_at_ > lane_.options.standby_patience * 3 / 2) {
+  const Duration delay = std::max(now - beat_at_.value_or(now), FindStuckRanges());
+  const bool was_stalled = std::exchange(stalled_, delay > lane_.options.standby_patience * 3 / 2);
+  if (stalled_) {
+    if (was_stalled && now - stalls_.back() < lane_.options.standby_patience) stalls_.pop_back();
     stalls_.push_back(now);
     if (stalls_.size() > kStallCountMax) stalls_.pop_front();
   }
-  const bool is_late = beat_at_ && now - *beat_at_ > lane_.options.standby_patience;
+  const bool is_late = delay > lane_.options.standby_patience;
   if (probation_beats_left_ > 0) {
     probation_beats_left_ = is_late ? kProbationBeats : probation_beats_left_ - 1;
   }
@@ -127,12 +137,39 @@ void Standbys::Beat() {
   }
 }
 
+Duration Standbys::FindStuckRanges() {
+  for (Standby& standby : standbys_) standby.stuck.clear();
+  std::vector<std::pair<Duration, std::string_view>> lagging;
+  for (const auto& [name, peer] : lane_.peers) {
+    const Duration lag = peer.lag();
+    if (lag > lane_.options.standby_patience / 2) lagging.emplace_back(lag, name);
+  }
+  Duration longest{};
+  if (lagging.size() <= wire::kReplicaCount / 2) return longest;
+  std::ranges::sort(lagging, std::greater());
+  for (const auto& [id, range] : ranges_) {
+    if (!range.route) continue;
+    const std::vector<std::string>& replicas = range.route->range.replicas;
+    size_t count = 0;
+    for (const auto& [lag, name] : lagging) {
+      count += std::ranges::count(replicas, name);
+      if (count <= replicas.size() / 2) continue;
+      longest = std::max(longest, lag);
+      if (range.standby != nullptr) {
+        range.standby->stuck.push_back({id, static_cast<uint64_t>(lag / 1us)});
+      }
+      break;
+    }
+  }
+  return longest;
+}
+
 void Standbys::Send(Standby& standby) {
   if (!standby.caller.open()) {
     standby.sender = lane_.loop.Random();
     standby.changed = standby.ranges;
   }
-  wire::Cover beat{.sender = standby.sender};
+  wire::Cover beat{.sender = standby.sender, .stuck = standby.stuck};
   if (beat_at_ && !standby.ranges.empty()) beat.patience_us = lane_.options.standby_patience / 1us;
   for (const RangeId id : std::exchange(standby.changed, {})) {
     if (standby.ranges.contains(id)) {

@@ -9,7 +9,8 @@ namespace weir::owner {
 
 // An owner's side of the watch. It shares the lane's ranges out among a few lanes of other nodes,
 // and beats to them while the lane has requests. The beats come from the lane's own loop, so they
-// stop for anything that stops its writes. OwnerWatch is the other side.
+// stop when it does. They also name the ranges whose replicas the lane cannot reach in time.
+// OwnerWatch is the other side.
 class Standbys {
  public:
   Standbys(Lane& lane, MoveFeed& feed);
@@ -32,6 +33,8 @@ class Standbys {
 
   // This lane takes the range in place of a stalled owner.
   void StandIn(RangeId range, const LaneId& home);
+  // Whether such ranges are still few beside its own.
+  bool HasRoom() const;
   // The range is meant to be here.
   void SettleIn(RangeId range);
   // Adds what the planner needs in order to move ranges back, and notes which have learners.
@@ -52,6 +55,7 @@ class Standbys {
     Instant sent_at;
     std::set<RangeId> ranges;
     std::set<RangeId> changed;  // Since the last beat.
+    std::vector<wire::StuckRange> stuck;
   };
 
   struct Range {
@@ -69,6 +73,8 @@ class Standbys {
   static constexpr uint32_t kBeatsAfterRequest = 1024;
 
   void Beat();
+  // Returns the longest lag.
+  Duration FindStuckRanges();
   void Send(Standby& standby);
   void SendChanges();
   void SetAnswers(Standby& standby, bool answers);
@@ -84,6 +90,7 @@ class Standbys {
   uint32_t probation_beats_left_ = 0;
   std::optional<Instant> beat_at_;  // Nothing while the lane is idle.
   std::deque<Instant> stalls_;      // When the last few ended.
+  bool stalled_ = false;
   bool dismissed_ = false;
   io::Timer beat_timer_{lane_.loop, [this] { Beat(); }};
   io::Timer review_timer_{lane_.loop, [this] { Review(); }};

@@ -160,7 +160,7 @@ void Claim::Adopt(Adoption adoption) {
   take_ = {adoption.state.range, adoption.epoch};
   served_range_.emplace(lane_, reads_, static_cast<Replicator::Listener&>(*this),
                         std::move(adoption));
-  joiner_.emplace(lane_, reads_.scans, served_range_->log(), host_,
+  joiner_.emplace(lane_, reads_.scans, served_range_->log(), served_range_->time().clocks(), host_,
                   static_cast<Joiner::Listener&>(*this));
   if (joiner_->sealed()) host_.OnSealed(*this);
   ResumeWritesIfStarting();

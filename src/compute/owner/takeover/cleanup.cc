@@ -61,6 +61,7 @@ bool Cleanup::Judge(const quorum::SeenCopy& seen) {
   if (order_.proven && !served && check_.surveyed() &&
       copy.standing != wire::Standing::kForgetful) {
     wire::Fence fence{range, copy.route.epoch, lane_.options.lane_id};
+    fence.known_level = lane_.options.known_level;
     fence.standing_max = wire::Standing::kForgetful;
     calls.Call(fence, [](const auto& /*result*/) {});
   }

@@ -79,7 +79,7 @@ void FreeingCheck::ListCopies() {
     next_survey_.After(pause_);
     pause_ = std::min(2 * pause_, kPauseMax);
   };
-  search_.emplace(lane_, std::vector<std::string>(), visit, done);
+  search_.emplace(lane_, keys_, std::vector<std::string>(), visit, done);
   owners_.clear();
 }
 

@@ -25,11 +25,12 @@ Counter joins("weir_owner_joins_total", "Sealed ranges seen to have been joined"
 
 }  // namespace
 
-Joiner::Joiner(Lane& lane, Reads<wire::ReadRows>& scans, Replicator& log, Neighbours& neighbours,
-               Listener& listener)
+Joiner::Joiner(Lane& lane, Reads<wire::ReadRows>& scans, Replicator& log, ReplicaClocks& clocks,
+               Neighbours& neighbours, Listener& listener)
     : lane_(lane),
       scans_(scans),
       log_(log),
+      clocks_(clocks),
       neighbours_(neighbours),
       listener_(listener),
       backoff_(kBackoffMin),
@@ -50,13 +51,30 @@ void Joiner::ReadRows(Bounds rest, size_t page_count_max, std::string rows, OnRo
 }
 
 void Joiner::Try(rpc::ReplyTo to) {
-  ReadRows(log_.range().bounds, kTrialPageCountMax, "",
-           [this, &server = lane_.server, alive = lifetime_.watch(), to,
-            read_from = log_.commit()](const std::optional<std::string>& rows) {
-             const std::string_view obstacle =
-                 alive.expired() ? "the range has moved" : Obstacle(rows, read_from);
-             obstacle.empty() ? Seal(to) : server.Fail(to, Code::kRetry, obstacle);
-           });
+  if (agreement_ && !agreement_->ended()) {
+    return lane_.server.Fail(to, Code::kRetry, "it is being joined already");
+  }
+  agreement_.emplace(lane_, log_, [this, &server = lane_.server, to](bool agree) {
+    agree ? TryAgreed(to) : server.Fail(to, Code::kRetry, "its copies are not known to agree");
+  });
+}
+
+void Joiner::TryAgreed(rpc::ReplyTo to) {
+  const auto on_rows = [this, &server = lane_.server, alive = lifetime_.watch(), to,
+                        read_from = log_.commit()](std::optional<std::string> rows) {
+    auto decide = [this, &server, alive, to, read_from,
+                   rows = std::move(rows)](std::optional<TimeSpan> now) {
+      const std::string_view obstacle =
+          alive.expired() ? "the range has moved" : Obstacle(rows, read_from);
+      if (!obstacle.empty()) return server.Fail(to, Code::kRetry, obstacle);
+      Seal(to, std::max(log_.state().time, now ? now->earliest : 0));
+    };
+    const Replicator* lower =
+        alive.expired() ? nullptr : neighbours_.ServedBelow(log_.range().bounds.start);
+    if (lower == nullptr || lower->state().time <= log_.state().time) return decide(std::nullopt);
+    clocks_.Await(lane_.clocks.Now(), std::move(decide));
+  };
+  ReadRows(log_.range().bounds, kTrialPageCountMax, "", on_rows);
 }
 
 std::string_view Joiner::Obstacle(const std::optional<std::string>& rows,
@@ -70,17 +88,20 @@ std::string_view Joiner::Obstacle(const std::optional<std::string>& rows,
   if (log_.appended() - read_from > kGrowthMax || state.retries.bytes() > kRetryBytesMax) {
     return "it is being written";
   }
-  if (!state.retries.OpenWrites(state.range.bounds).empty()) return "it is being erased from";
   if (!log_.settled() || !log_.quorum_keeps_up()) return "its replicas are full or away";
   return "";
 }
 
-// The range below is looked at only to keep the pause short. The join works from any lane.
-void Joiner::Seal(rpc::ReplyTo to) {
+// The join works from any lane. The range below is looked at to keep the pause short, and because
+// its time will hold for these keys.
+void Joiner::Seal(rpc::ReplyTo to, UnixMs now) {
   const Replicator* lower = neighbours_.ServedBelow(log_.range().bounds.start);
   if (lower == nullptr) return lane_.server.Fail(to, Code::kElsewhere);
   if (!lower->settled() || !lower->quorum_keeps_up()) {
     return lane_.server.Fail(to, Code::kRetry, "the replicas below are full or away");
+  }
+  if (lower->state().time > now) {
+    return lane_.server.Fail(to, Code::kRetry, "the time of the range below is ahead");
   }
   seals.Add();
   cleared_in_ = lower->epoch();
@@ -138,7 +159,9 @@ void Joiner::ReadJoinPayload(const Bounds& bounds) {
                        Encoded(state.retries.ToImage()),
                        std::move(rows),
                        state.range.id,
-                       state.position()};
+                       state.position(),
+                       state.feed,
+                       state.level};
       backoff_ = kBackoffMin;
       timer_.After(0s);
     });
@@ -174,7 +197,7 @@ void Joiner::Clear(Epoch lower_epoch, Epoch lower_joined) {
   };
   log_.AfterRound(log_.NextRound(), lifetime_.Guard([this, visit, done](bool ours) {
     clearing_ = ours;
-    if (ours) search_.emplace(lane_, std::vector<std::string>(), visit, done);
+    if (ours) search_.emplace(lane_, log_.range().bounds, std::vector<std::string>(), visit, done);
   }));
 }
 

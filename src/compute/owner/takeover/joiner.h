@@ -1,6 +1,8 @@
 #pragma once
 
+#include "compute/owner/expiry/replica_clocks.h"
 #include "compute/owner/reads/reads.h"
+#include "compute/owner/scrub/agreement_check.h"
 #include "compute/owner/takeover/agreed_rows.h"
 #include "compute/owner/takeover/search.h"
 
@@ -13,7 +15,7 @@ struct JoinPayload {
   bool Fits(const log::RangeState& lower) const {
     return lower.range.bounds.end == start && lower.end_epoch <= sealed;
   }
-  log::Join record() const { return {end, end_epoch, retries, rows, range, position}; }
+  log::Join record() const { return {end, end_epoch, retries, rows, range, position, feed, level}; }
 
   std::string start;
   Epoch sealed = 0;
@@ -23,6 +25,8 @@ struct JoinPayload {
   std::string rows;
   RangeId range = 0;
   Position position = 0;
+  log::FeedState feed;
+  uint32_t level = kFirstLevel;
 };
 
 inline bool MayBeSealed(const log::RangeState& state) {
@@ -67,8 +71,8 @@ class Joiner {
     ~Listener() = default;
   };
 
-  Joiner(Lane& lane, Reads<wire::ReadRows>& scans, Replicator& log, Neighbours& neighbours,
-         Listener& listener);
+  Joiner(Lane& lane, Reads<wire::ReadRows>& scans, Replicator& log, ReplicaClocks& clocks,
+         Neighbours& neighbours, Listener& listener);
 
   // Answers a wire::Join. Requires that the range is served.
   void Try(rpc::ReplyTo to);
@@ -85,8 +89,10 @@ class Joiner {
   using OnRows = absl::AnyInvocable<void(std::optional<std::string>)>;
 
   void ReadRows(Bounds rest, size_t page_count_max, std::string rows, OnRows done);
+  void TryAgreed(rpc::ReplyTo to);
   std::string_view Obstacle(const std::optional<std::string>& rows, Position read_from) const;
-  void Seal(rpc::ReplyTo to);
+  // `now` is a time that this range has reached, by its log or its clocks.
+  void Seal(rpc::ReplyTo to, UnixMs now);
   void Step();
   void ReadJoinPayload(const Bounds& bounds);
   void StepLater();
@@ -98,9 +104,11 @@ class Joiner {
   Lane& lane_;
   Reads<wire::ReadRows>& scans_;
   Replicator& log_;
+  ReplicaClocks& clocks_;
   Neighbours& neighbours_;
   Listener& listener_;
   bool stepping_ = false;
+  std::optional<AgreementCheck> agreement_;
   std::optional<AgreedRows> sealed_rows_;
   std::optional<JoinPayload> join_payload_;
   // The epoch of the range below in which no recovery was found to have replaced this one.

@@ -13,8 +13,9 @@ Counter searches("weir_owner_searches_total",
 
 }  // namespace
 
-Search::Search(Lane& lane, std::vector<std::string> required, Visit visit, Done done)
-    : required_(std::move(required)),
+Search::Search(Lane& lane, Bounds keys, std::vector<std::string> required, Visit visit, Done done)
+    : keys_(std::move(keys)),
+      required_(std::move(required)),
       awaited_(lane.directory.MemoryNodes()),
       visit_(std::move(visit)),
       done_(std::move(done)),
@@ -26,14 +27,16 @@ Search::Search(Lane& lane, std::vector<std::string> required, Visit visit, Done 
   patience_.After(kPatience);
   for (const std::string& node : awaited_) {
     lane.PeerNamed(node).AskInventory(
-        lifetime_.Guard([this, node](const auto& result) { OnAnswer(node, result); }));
+        keys_, lifetime_.Guard([this, node](const auto* inventory) { OnAnswer(node, inventory); }));
   }
 }
 
-void Search::OnAnswer(const std::string& node, const rpc::Result<wire::Inventory::Reply>& result) {
-  for (const wire::ReplicaSummary& copy : result.reply.replicas) visit_(node, copy);
+void Search::OnAnswer(const std::string& node, const IndexedInventory* inventory) {
+  if (inventory != nullptr) {
+    for (const wire::ReplicaSummary* copy : inventory->CopiesOf(keys_)) visit_(node, *copy);
+    unheard_.erase(node);
+  }
   awaited_.erase(node);
-  if (result.ok()) unheard_.erase(node);
   EndIfDue();
 }
 

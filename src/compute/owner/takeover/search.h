@@ -6,7 +6,7 @@
 
 namespace weir::owner {
 
-// Shows every copy of any range that the memory nodes hold.
+// Shows every copy of some keys, in any range, that the memory nodes hold.
 //
 // Whatever has committed is on two nodes. So the search is complete if at most one is unheard,
 // besides those that were declared lost. Time decides only how long it waits for that one.
@@ -17,12 +17,13 @@ class Search {
   using Done = absl::AnyInvocable<void(std::set<std::string> missing)>;
 
   // It is not complete without all of the `required` nodes.
-  Search(Lane& lane, std::vector<std::string> required, Visit visit, Done done);
+  Search(Lane& lane, Bounds keys, std::vector<std::string> required, Visit visit, Done done);
 
  private:
-  void OnAnswer(const std::string& node, const rpc::Result<wire::Inventory::Reply>& result);
+  void OnAnswer(const std::string& node, const IndexedInventory* inventory);
   void EndIfDue();
 
+  const Bounds keys_;
   const std::vector<std::string> required_;
   std::set<std::string> awaited_;
   std::set<std::string> unheard_;  // Also those whose call has failed.

@@ -82,9 +82,10 @@ void Takeover::CheckFounded() {
   const auto visit = [this](const std::string& /*node*/, const wire::ReplicaSummary& copy) {
     founded_ = founded_ || (copy.route.range.id == take_.range.id && !quorum::IsBeingFounded(copy));
   };
-  search_.emplace(lane_, Names(), visit, [this](const std::set<std::string>& /*missing*/) {
-    founded_ ? Attempt() : std::exchange(done_, nullptr)(std::nullopt);
-  });
+  search_.emplace(lane_, Bounds(), Names(), visit,
+                  [this](const std::set<std::string>& /*missing*/) {
+                    founded_ ? Attempt() : std::exchange(done_, nullptr)(std::nullopt);
+                  });
 }
 
 // Another recovery or a join may have given the keys to other replicas, of which a fence would show
@@ -93,17 +94,21 @@ void Takeover::CheckRecoveryOrder() {
   epoch_ = take_.epoch + 1;
   const auto visit = [this](const std::string& node, const wire::ReplicaSummary& copy) {
     const Bounds& keys = take_.range.bounds;
-    expired_ = expired_ || (copy.logged_epoch > planned_epoch_ &&
-                            !copy.logged().bounds.Intersect(keys).empty());
+    const Descriptor& logged = copy.logged();
+    const bool is_later =
+        copy.logged_epoch > planned_epoch_ || RecoveredBetween(planned_epoch_, copy.route.epoch);
+    expired_ = expired_ || (is_later && !logged.bounds.Intersect(keys).empty());
+    range_below_.Hear(node, copy);
     if (copy.route.range.id != take_.range.id && !quorum::KeysOf(copy).Intersect(keys).empty()) {
       old_copies_.emplace_back(node, copy);
     }
   };
-  search_.emplace(lane_, Names(), visit, [this](const std::set<std::string>& missing) {
+  search_.emplace(lane_, Bounds(), Names(), visit, [this](const std::set<std::string>& missing) {
     const auto fell_silent = [&](const std::string& node) { return missing.contains(node); };
-    if (expired_ || HasLaterSource() || std::ranges::any_of(take_.surveyed, fell_silent)) {
-      return Expire();
-    }
+    const bool may_hide_copy =
+        !missing.empty() &&
+        (std::ranges::any_of(take_.surveyed, fell_silent) || range_below_.end() < take_.end_below);
+    if (expired_ || HasLaterSource() || may_hide_copy) return Expire();
     RetireOldCopies();
     Attempt();
   });
@@ -130,6 +135,7 @@ void Takeover::RetireOldCopies() {
     if (!take_.range.bounds.Contains(copy.route.range.bounds.start)) continue;
     wire::Fence fence{copy.route.range.id, planned_epoch_, lane_.options.lane_id};
     fence.standing_max = Standing::kForgetful;
+    fence.known_level = lane_.options.known_level;
     lane_.PeerNamed(node).calls().Call(fence, [](const auto& /*result*/) {});
   }
 }
@@ -170,6 +176,7 @@ void Takeover::Ask(const Names& nodes) {
     }
     if (Has(stale_, node)) fence.standing_max = Standing::kForgetful;
     fence.wants_room = true;
+    fence.known_level = lane_.options.known_level;
     const auto receiver = receivers_[node] = std::make_shared<OnFenceReply>(
         phase_.Guard([this, node](const auto& result) { OnFenced(node, result); }));
     lane_.PeerNamed(node).calls().Call(
@@ -212,8 +219,8 @@ void Takeover::Hear(const std::string& node, const wire::Fence::Reply& reply) {
     return;
   }
   const quorum::Copy& copy = evidence_.copies[node] = {
-      reply.standing,        reply.forgotten,   reply.continuity,      reply.history.rank(),
-      state->range.replicas, state->identities, reply.previous_promise};
+      reply.standing,        reply.forgotten,   reply.continuity,       reply.history.rank(),
+      state->range.replicas, state->identities, reply.previous_promise, state->swapping};
   fenced_[node] = reply;
   if (!empty) logs_[node] = *std::move(state);
   if (take_.accept_loss) return;
@@ -246,7 +253,7 @@ void Takeover::Decide() {
     if (AllFenced(nodes_) && !verdict.best.empty()) return Recheck(verdict);
   } else if (verdict.adoptable()) {
     const log::RangeState& log = logs_.at(verdict.best);
-    const bool most_hold = HoldersAmong(verdict.basis).size() > log.range.replicas.size() / 2;
+    const bool most_hold = log.votes().IsQuorum(HoldersAmong(verdict.basis));
     // A recovery may have given up those that have answered, for a member that has yet to, or for
     // nodes that their logs do not name.
     const bool leaps = RecoveredBetween(log.history.epoch(), epoch_);
@@ -328,7 +335,8 @@ void Takeover::LookForLaterLog(log::Rank rank) {
     const bool later = log::Rank{copy.logged_epoch, copy.logged_end} > rank;
     if (copy.route.range.id == take_.range.id && later) later_logs_on_.push_back(node);
   };
-  search_.emplace(lane_, Names(), visit, [](const std::set<std::string>& /*missing*/) {});
+  search_.emplace(lane_, BestLog()->range.bounds, Names(), visit,
+                  [](const std::set<std::string>& /*missing*/) {});
 }
 
 // They must remember it, or the next lane would serve what is left, and the status could not say
@@ -383,7 +391,7 @@ void Takeover::SearchAllNodes(const quorum::Verdict& verdict) {
     if (log.history.rank() < evidence_.committed) return RetrySoon("another node has a later log");
     Recheck(verdict);
   };
-  search_.emplace(lane_, verdict.basis, visit, done);
+  search_.emplace(lane_, log.range.bounds, verdict.basis, visit, done);
 }
 
 void Takeover::Recheck(const quorum::Verdict& verdict) {
@@ -428,8 +436,7 @@ void Takeover::Adopt(const quorum::Verdict& verdict) {
   std::erase_if(adoption.unanswered, [](const auto& entry) { return *entry.second == nullptr; });
   // If the holders suffice, the others can wait for the split that makes the range.
   const Names holders = HoldersAmong(verdict.basis);
-  const bool suffice =
-      !take_.accept_loss && holders.size() > adoption.state.range.replicas.size() / 2;
+  const bool suffice = !take_.accept_loss && adoption.state.votes().IsQuorum(holders);
   for (const std::string& node : suffice ? holders : verdict.basis) {
     WEIR_CHECK(fenced_.at(node).promised == epoch_);
     adoption.fenced[node] = std::move(fenced_.at(node));

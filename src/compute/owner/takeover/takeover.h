@@ -9,6 +9,7 @@
 #include "compute/owner/reads/floor.h"
 #include "compute/owner/takeover/search.h"
 #include "protocol/log/range_state.h"
+#include "protocol/quorum/range_below.h"
 #include "protocol/quorum/verdict.h"
 #include "protocol/wire/owner_calls.h"
 #include "protocol/wire/replica_calls.h"
@@ -48,8 +49,8 @@ struct Adoption {
 //
 // A recovery order may have waited for any time. It expires if a copy of its keys has logged an
 // epoch above the recovery order's, or is of a later range than the recovery order's source. It
-// also expires if so many nodes have fallen silent since that they could hide such a copy. It never
-// outbids a later recovery.
+// also expires if the silent nodes could hide such a copy: if some have fallen silent since, or if
+// the range below may have moved to them. It never outbids a later recovery.
 class Takeover {
  public:
   // Gets nothing if the take-over yielded or expired, or the range is no more. It may destroy
@@ -107,6 +108,7 @@ class Takeover {
   bool founded_ = false;
   // For a recovery order: the other ranges' copies of its keys, with their nodes.
   std::vector<std::pair<std::string, wire::ReplicaSummary>> old_copies_;
+  quorum::RangeBelow range_below_{take_.range.bounds.start};
 
   Epoch epoch_ = 0;
   quorum::Evidence evidence_;

@@ -39,7 +39,7 @@ bool Admission::Sheds(const Applicant& applicant) {
 }
 
 bool Admission::Passes(const Applicant& applicant) {
-  return (applicant.decided || applicant.modest || QueueOf(applicant).empty()) &&
+  return (applicant.decided || applicant.modest || !asks_for_room_ || QueueOf(applicant).empty()) &&
          ObstacleTo(applicant) == Refusal::kNone;
 }
 
@@ -53,6 +53,7 @@ void Admission::Wait(const Applicant& applicant, Done done) {
 }
 
 void Admission::OnProgress() {
+  if (!asks_for_room_) return;
   for (size_t stuck = 0; stuck < queues_.size(); next_queue_ = (next_queue_ + 1) % queues_.size()) {
     Queue& queue = queues_[next_queue_];
     if (queue.empty() || ObstacleTo(queue.front().applicant) != Refusal::kNone) {
@@ -138,6 +139,7 @@ void Admission::AskForRoom() {
   for (size_t i = 0; i < queues_.size(); ++i) {
     if (!queues_[i].empty()) wants[i] = queues_[i].front().applicant.need;
   }
+  asks_for_room_ = wants != Replicator::Wants{};
   log_.Want(wants);
 }
 

@@ -68,13 +68,14 @@ class Admission {
 
   Lane& lane_;
   Replicator& log_;
-  std::array<Queue, 3> queues_;  // By priority.
-  size_t next_queue_ = 0;
+  bool asks_for_room_ = false;  // If not, the queues are empty.
   Usage usage_;
   CommitQueue commits_;
   Position counted_ = log_.commit();
   rpc::Overload overload_{{.calm = CommitQueue::kCalmTime}};  // Of the queues.
   Instant admitted_at_;                                       // From them.
+  std::array<Queue, 3> queues_;                               // By priority.
+  size_t next_queue_ = 0;
   io::Timer expiry_timer_;
 };
 

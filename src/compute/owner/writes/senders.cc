@@ -2,8 +2,7 @@
 
 namespace weir::owner {
 
-void Senders::Add(const wire::Write& write, Position mark) {
-  if (write.lease_period == lease::kNoLeasePeriod) return;
+void Senders::AddSession(const wire::Write& write, Position mark) {
   const Sessions::Key key(write.client, write.lease_period);
   Sender& sender = senders_[key];
   sender = {mark, std::max(sender.live_until, sessions_.LiveUntil(key, write.deadline))};

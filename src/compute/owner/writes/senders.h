@@ -11,7 +11,9 @@ class Senders {
   Senders(io::Loop& loop, const Sessions& sessions) : loop_(loop), sessions_(sessions) {}
 
   // The write has committed once the commit point reaches `mark`.
-  void Add(const wire::Write& write, Position mark);
+  void Add(const wire::Write& write, Position mark) {
+    if (write.lease_period != lease::kNoLeasePeriod) AddSession(write, mark);
+  }
   void OnCommit(Position commit);
   // Whether any may have ended by now.
   bool AnyFenced();
@@ -21,6 +23,8 @@ class Senders {
     Position mark = 0;
     Instant live_until;
   };
+
+  void AddSession(const wire::Write& write, Position mark);
 
   io::Loop& loop_;
   const Sessions& sessions_;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "common/base/counter.h"
+#include "protocol/topology/votes.h"
 
 namespace weir::owner {
 namespace {
@@ -43,6 +44,13 @@ Instant Sessions::LiveUntil(Key key, uint64_t deadline) const {
                   session != sessions_.end() ? end_of(session->second.deadline) : now);
 }
 
+bool Sessions::Covers(const wire::Write& write, std::span<const std::string> replicas) {
+  return write.unreached.empty() ||
+         Votes::Presumed(replicas).QuorumPasses([&](const std::string& node) {
+           return std::ranges::count(write.unreached, node) == 0;
+         });
+}
+
 bool Sessions::HasParked(const wire::Write& write) const {
   if (parked_bytes_ == 0) return false;
   const auto session = sessions_.find(Key(write.client, write.lease_period));
@@ -66,8 +74,8 @@ void Sessions::Refuse(rpc::ReplyTo to) {
   server_.Fail(to, rpc::Code::kRetry, "the write's deadline has passed");
 }
 
-void Sessions::Serve(rpc::ReplyTo to, const wire::Extend& request, bool node_has_lease) {
-  server_.Reply(to, wire::Extend::Reply{clock_.Read(), node_has_lease});
+void Sessions::Serve(rpc::ReplyTo to, const wire::Extend& request) {
+  server_.Reply(to, wire::Extend::Reply{clock_.Read()});
   const Key key(request.client, request.lease_period);
   if (sessions_.size() < kSessionCountMax || sessions_.contains(key)) Extend(key, request.deadline);
 }

@@ -28,6 +28,8 @@ class Sessions {
   // Until when a session is known to be live, given a deadline that it has named.
   Instant LiveUntil(Key key, uint64_t deadline) const;
 
+  // Whether the write's lease period covers a range with these replicas.
+  static bool Covers(const wire::Write& write, std::span<const std::string> replicas);
   // Whether a write that has just arrived may go on.
   bool Admits(const wire::Write& write) const {
     return write.lease_period == lease::kNoLeasePeriod || write.withdrawn ||
@@ -37,7 +39,8 @@ class Sessions {
   // Its own deadline may be one, in which case it is resumed at once, behind those that waited.
   void Park(rpc::ReplyTo to, const wire::Write& write, size_t size, Task resume);
   void Refuse(rpc::ReplyTo to);
-  void Serve(rpc::ReplyTo to, const wire::Extend& request, bool node_has_lease);
+  void Serve(rpc::ReplyTo to, const wire::Extend& request);
+  const lease::Clock& clock() const { return clock_; }
 
  private:
   struct Parked {

@@ -19,7 +19,7 @@ class SessionsTest : public testing::Test {
     loop_.listeners["lane"] = [this](auto stream) { server_.Accept(std::move(stream)); };
     server_.Handle<wire::Write>([this](rpc::ReplyTo to, const auto& write) { Handle(to, write); });
     server_.Handle<wire::Extend>(
-        [this](rpc::ReplyTo to, const auto& request) { sessions_.Serve(to, request, true); });
+        [this](rpc::ReplyTo to, const auto& request) { sessions_.Serve(to, request); });
     Extend(0, 0);
   }
 

@@ -37,9 +37,6 @@ bool Watches::IsUnchanged(std::string_view key, uint64_t id) const {
 }
 
 UnixMs Watches::DeadlineOf(std::string_view key) const { return Find(Hash(key, seed_)).deadline; }
-bool Watches::IsWatched(std::string_view key) const {
-  return used_ && Find(Hash(key, seed_)).id != 0;
-}
 
 void Watches::OnSplit(RangeId upper, Position position) {
   if (table_.splits_.size() >= kSplitCountMax) table_.splits_.clear();

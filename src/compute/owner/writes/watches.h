@@ -50,7 +50,6 @@ class Watches {
   // It knows of writes only, so the caller must judge the deadline too.
   bool IsUnchanged(std::string_view key, uint64_t id) const;
   UnixMs DeadlineOf(std::string_view key) const;
-  bool IsWatched(std::string_view key) const;
   void OnWrite(std::string_view key) {
     if (used_) Forget(key);
   }

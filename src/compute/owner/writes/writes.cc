@@ -1,5 +1,7 @@
 #include "compute/owner/writes/writes.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/base/counter.h"
 #include "protocol/wire/operations.h"
 
@@ -24,8 +26,16 @@ constexpr size_t kRetryBytesMaxForRefusals = 28 * kMiB;
 // A short append logs its whole value, which neither its sender nor admission has reckoned with. So
 // a range logs only this much of such bytes for each commit, and the writes behind them wait.
 constexpr size_t kUnforeseenSizeMax = 256 * kKiB;
+// A clear costs each replica work for all that it keeps, and the owner for each batch that reads.
+// It counts as so many such bytes, which also lets ClearLimit hear of it before many more are
+// logged.
+constexpr size_t kClearSize = 4 * kKiB;
+constexpr size_t kClearSizePerKeyByte = 16;
+constexpr size_t kClearSizePerBatch = 16;
+// More would wait in vain, and then all be refused in one turn.
+constexpr size_t kWaitingClearCountMax = 4096;
 // Well before their clients would give them up as unknown.
-constexpr Duration kUnforeseenPatience = 2s;
+constexpr Duration kQueuePatience = 2s;
 // A result that is no larger holds no values to speak of, and needs no room of its own.
 constexpr size_t kPlainResultSize = 64;
 // More numbers than this count as values.
@@ -44,6 +54,17 @@ bool MayLogUnforeseen(std::span<const Operation> operations) {
   return std::ranges::any_of(operations, [](const Operation& step) {
     return wire::Modifies(step) && step.kind != Operation::Kind::kIncrement;
   });
+}
+
+// Such a deadline has yet to come, but its key would be gone at once.
+bool NamesDeadlineBetween(std::span<const Operation> operations, UnixMs now, UnixMs logged_time) {
+  return now < logged_time && std::ranges::any_of(
+                                  operations,
+                                  [&](const Operation& step) {
+                                    const UnixMs deadline =
+                                        DeadlineAfter(step, 0, {logged_time, logged_time});
+                                    return now < deadline && deadline <= logged_time;
+                                  });
 }
 
 // No operations stand for a refusal.
@@ -133,18 +154,17 @@ Admission::Applicant Writes::ApplicantFor(const wire::Write& request,
   return admission_.ApplicantOf(PartyOf(request), size, wire::HasPut(operations));
 }
 
-std::span<const log::Mutation> Writes::MutationsOf(std::span<const Operation> operations,
-                                                   TimeSpan now) {
-  mutations_.clear();
-  for (const Operation& step : operations) mutations_.push_back(MutationOf(step, now));
-  return mutations_;
+std::span<const log::Mutation> Writes::MutationsOf(std::span<const Operation> operations) {
+  std::vector<log::Mutation>& mutations = lane_.mutations;
+  mutations.resize(operations.size());
+  for (size_t i = 0; i < operations.size(); ++i) mutations[i] = MutationOf(operations[i], {});
+  return mutations;
 }
 
-std::optional<TimeSpan> Writes::TimeFor(Requester to, bool needs_clocks) {
-  if (!needs_clocks) return TimeSpan{log_.state().time, log_.state().time};
-  const std::optional<TimeSpan> now = time_.Now();
-  if (!now) lane_.server.Fail(to, Code::kRetry, "the replicas have yet to tell the time");
-  return now;
+bool Writes::NeedsClocks(const Waiting& write) const {
+  return time_.has_deadlines() ||
+         (write.long_write ? write.long_write->sets_deadlines
+                           : std::ranges::any_of(write.steps(), wire::SetsDeadline));
 }
 
 void Writes::OnProgress() {
@@ -155,7 +175,6 @@ void Writes::OnProgress() {
     Answer(write.to, write.outcomes);
     newest = write.since;
   });
-  counted_erases_.OnProgress();
   if (newest) admission_.OnCommit(lane_.loop.now() - *newest);
   CountResults();
   admission_.OnProgress();
@@ -165,9 +184,9 @@ void Writes::Abort() {
   lifetime_.Renew();
   horizon_.Stop();
   uncommitted_.GiveUpAll();
-  counted_erases_.Abort();
   admission_.Abort();
   due_groups_.clear();
+  reading_groups_.clear();
   while (!paced_groups_.empty()) paced_groups_.Pop();
   for (const auto& [name, group] : std::exchange(groups_, {})) {
     for (const Waiting& write : group.queue.items().subspan(group.decided_count))
@@ -195,7 +214,7 @@ bool Writes::AnswerIfLogged(Requester to, const wire::Write& request) {
   const auto outcomes = log_.retries().Find(request.client, request.number);
   if (!outcomes) return false;
   repeated.Add();
-  Acknowledge(to, request, *outcomes);
+  Acknowledge(to, *outcomes);
   return true;
 }
 
@@ -235,17 +254,10 @@ void Writes::Admit(Requester to, const wire::Write& request,
   const std::string_view key = operations.front().key;
   const auto group = groups_.empty() ? groups_.end() : groups_.find(Hash(GroupOf(key)));
   if (std::ranges::all_of(operations, wire::IsBlind) &&
+      std::ranges::none_of(operations, wire::SetsDeadline) &&
       (group == groups_.end() || MayPass(group->second, request, operations))) {
     if (RefuseIfOutOfPlace(to, request, operations) || RefuseIfFenced(to, request)) return;
-    const auto now = TimeFor(to, std::ranges::any_of(operations, wire::SetsDeadline));
-    if (now) Log(to, request, MutationsOf(operations, *now), "");
-    return;
-  }
-  if (group == groups_.end() && counted_erases_.Suits(operations) && !time_.has_deadlines() &&
-      !recent_keys_.MayContain(key) && !watches_.IsWatched(key)) {
-    if (RefuseIfOutOfPlace(to, request, operations)) return;
-    if (RefuseIfFenced(to, request)) return;
-    return Log(to, request, MutationsOf(operations, {}), counted_erases_.Open(key));
+    return Log(to, request, MutationsOf(operations), "");
   }
   Queue(Waiting(to, request, operations));
 }
@@ -262,6 +274,8 @@ bool Writes::MayPass(Group& group, const wire::Write& request,
 
 void Writes::Queue(Waiting write) {
   if (!HasRoomToWait(write.to, write.request)) return;
+  write.queued = lane_.clocks.Now();
+  if (NeedsClocks(write)) time_.clocks().AskSince(write.queued);
   const auto [group, is_new] = groups_.try_emplace(Hash(GroupOf(write.steps().front().key)));
   if (is_new) BeginBatchSoon(group);
   group->second.queue.Push(std::move(write));
@@ -315,7 +329,7 @@ void Writes::Log(Requester to, const wire::Write& request, std::span<const log::
   }
   logged.Add();
   admission_.OnLogged(PartyOf(request), Replicator::SizeOf(mutations, outcomes));
-  Acknowledge(to, request, outcomes);
+  Acknowledge(to, outcomes);
   horizon_.RaiseIfDue();
 }
 
@@ -331,26 +345,24 @@ void Writes::LogClear(const Waiting& write, const Effect& effect) {
   recent_keys_.AddAll(cleared_at_);
   watches_.ForgetAll(lane_.loop.Random());
   counters_ = {};
-  for (auto& [name, group] : groups_) {
-    if (group.long_write() != nullptr) {
-      if (!group.values().entries().empty())
-        group.failure = Code::kRetry;  // The worker may have them.
+  for (Group* group : reading_groups_) {
+    if (group->long_write() != nullptr) {
+      group->failure = Code::kRetry;  // The worker may have its values.
       continue;
     }
-    for (Values::Entry& entry : group.values().entries()) {
+    for (Values::Entry& entry : group->values().entries()) {
       if (effect.cleared->Contains(entry.key())) entry.Set(std::nullopt);
     }
   }
   senders_.Add(request, cleared_at_);
   logged.Add();
-  Acknowledge(write.to, request, outcomes);
+  Acknowledge(write.to, outcomes);
   horizon_.RaiseIfDue();
+  CountUnforeseen(kClearSize + kClearSizePerKeyByte * request.operations.size() +
+                  kClearSizePerBatch * reading_groups_.size());
 }
 
-void Writes::Acknowledge(Requester to, const wire::Write& request, std::string_view outcomes) {
-  if (const auto open = log::OpenOutcome::Parse(outcomes)) {
-    return counted_erases_.Acknowledge(to, request, *open);
-  }
+void Writes::Acknowledge(Requester to, std::string_view outcomes) {
   if (log_.commit() >= log_.appended()) return Answer(to, outcomes);
   uncommitted_.Add(log_.appended(), {to, std::string(outcomes), lane_.loop.now()});
 }
@@ -400,6 +412,12 @@ void Writes::BeginBatchSoon(Groups::iterator group) {
 }
 
 void Writes::BeginBatch(Groups::iterator group) {
+  const auto queue = group->second.queue.items();
+  const size_t overdue_count =
+      std::ranges::find_if_not(queue,
+                               [&](const Waiting& write) { return HasWaitedTooLong(write); }) -
+      queue.begin();
+  if (overdue_count > 0) return RefuseBatch(group, overdue_count);
   FormBatch(group->second);
   if (MayReadAtOnce(group->second)) return StartReads(group);
   log_.AfterCommit(lifetime_.Guard([this, group](bool committed) {
@@ -409,15 +427,22 @@ void Writes::BeginBatch(Groups::iterator group) {
       if (log_.commit() >= cleared_at_) FormBatch(batch);
       return StartReads(group);
     }
-    batch.batch_size = batch.queue.size();
-    batch.failure = Code::kBusy;
-    FinishBatch(group);
+    RefuseBatch(group, batch.queue.size());
   }));
+}
+
+void Writes::RefuseBatch(Groups::iterator group, size_t size) {
+  group->second.batch_size = size;
+  group->second.failure = Code::kBusy;
+  FinishBatch(group);
 }
 
 void Writes::FormBatch(Group& batch) {
   batch.shared_values = {};
   batch.batch_size = batch.reads_started = 0;
+  const absl::Cleanup list = [&] {
+    if (!batch.values().entries().empty()) reading_groups_.insert(&batch);
+  };
   if (batch.long_write() != nullptr) return void(++batch.batch_size);
   bool has_deadlines = time_.has_deadlines();
   for (const Waiting& write : batch.queue.items()) {
@@ -461,7 +486,7 @@ void Writes::OnRead(Groups::iterator group, Values::Entry& entry,
   Group& batch = group->second;
   if (batch.failure == Code::kOk) batch.failure = result.code;
   if (batch.failure == Code::kOk && !entry.known()) {
-    const auto& [value, omitted_size, deadline] = result.reply;
+    const auto& [value, omitted_size, deadline, at] = result.reply;
     value && !entry.needs_bytes() ? entry.SetSize(omitted_size, deadline)
                                   : entry.Set(value, deadline);
     const size_t size = entry.held_size();
@@ -492,6 +517,7 @@ void Writes::FinishBatch(Groups::iterator group) {
     }
     EndWait(write.request);
   }
+  reading_groups_.erase(&batch);
   if (batch.long_write() != nullptr) {
     // Even freeing it takes long.
     lane_.options.worker->Submit([unused = batch.queue.Pop().long_write] {});
@@ -512,41 +538,52 @@ bool Writes::Decide(Groups::iterator group) {
   const Waiting& write = batch.queue.items()[batch.decided_count];
   LongWrite* const long_write = write.long_write.get();
   const bool is_delegated = long_write != nullptr && !long_write->uses_watches;
-  const auto now =
-      TimeFor(write.to,
-              time_.has_deadlines() ||
-                  (long_write != nullptr ? long_write->sets_deadlines
-                                         : std::ranges::any_of(write.steps(), wire::SetsDeadline)));
-  if (!now) return true;
+  const UnixMs logged_time = log_.state().time;
+  const std::optional<TimeSpan> clocks =
+      NeedsClocks(write) ? time_.clocks().Since(write.queued) : TimeSpan{logged_time, logged_time};
+  if (!clocks) {
+    time_.clocks().Await(write.queued, lifetime_.Guard([this, group](std::optional<TimeSpan> span) {
+      if (!span) group->second.failure = Code::kRetry;
+      FinishBatch(group);
+    }));
+    return false;
+  }
+  if (NamesDeadlineBetween(write.steps(), clocks->latest, logged_time)) {
+    TurnAway(write, Code::kBusy, Refusal::kClocks);
+    return true;
+  }
+  const TimeSpan now = time_.At(*clocks);
   // While the worker had it, a reader may have seen one of its keys expire.
-  if (is_delegated && long_write->effect && !long_write->effect->HoldsAt(log_.state().time, *now))
+  if (is_delegated && long_write->effect && !long_write->effect->HoldsAt(logged_time, now))
     long_write->effect.reset();
   if (is_delegated && !long_write->effect) {
-    LongWrite::Evaluate(lane_, write.long_write, *now,
+    LongWrite::Evaluate(lane_, write.long_write, now,
                         lifetime_.Guard([this, group] { FinishBatch(group); }));
     return false;
   }
   const bool puts = long_write != nullptr ? long_write->puts : wire::HasPut(write.steps());
   const bool is_paced = puts && MayLogUnforeseen(write.steps());
-  if (is_paced && unforeseen_size_ >= kUnforeseenSizeMax) {
-    if (!HasWaitedTooLong(batch)) {
+  const bool clears = write.steps().front().kind == Operation::Kind::kEraseRange;
+  if ((is_paced || clears) && unforeseen_size_ >= kUnforeseenSizeMax) {
+    if (!HasWaitedTooLong(write) && (!clears || paced_groups_.size() < kWaitingClearCountMax)) {
       paced_groups_.Push(group);
       return false;
     }
     TurnAway(write, Code::kBusy, Refusal::kBacklog);
     return true;
   }
-  const bool clears = write.steps().front().kind == Operation::Kind::kEraseRange;
   if (clears && !clear_limit_.Admits(log_)) {
     TurnAway(write, Code::kBusy, Refusal::kClears);
     return true;
   }
   const Effect own_effect = clears ? EvaluateClear(write.steps().front(), log_.range().bounds)
-                            : is_delegated
-                                ? Effect{}
-                                : Evaluate(write.steps(), batch.values(), watches_, *now);
+                            : is_delegated ? Effect{}
+                                           : Evaluate(write.steps(), batch.values(), watches_, now);
   const Effect& effect = is_delegated ? *long_write->effect : own_effect;
-  time_.Reach(effect.passed);
+  if (!time_.Reach(effect.passed, now)) {
+    time_.Pause(lifetime_.Guard([this, group](bool /*goes_on*/) { FinishBatch(group); }));
+    return false;
+  }
   if (!HasRoomForResult(write.request, effect.outcomes.size())) {
     TurnAway(write, Code::kBusy, Refusal::kRetries);
     return true;
@@ -570,20 +607,25 @@ bool Writes::Decide(Groups::iterator group) {
   return true;
 }
 
-bool Writes::HasWaitedTooLong(const Group& batch) const {
-  return lane_.loop.now() - batch.queue.items()[batch.decided_count].to.arrived >=
-         kUnforeseenPatience;
+bool Writes::HasWaitedTooLong(const Waiting& write) const {
+  return lane_.loop.now() - write.to.arrived >= kQueuePatience;
 }
 
 void Writes::CountUnforeseen(size_t size) {
   unforeseen_size_ += size;
   if (unforeseen_size_ < kUnforeseenSizeMax) return;
-  log_.AfterCommit(lifetime_.Guard([this](bool /*committed*/) {
+  log_.AfterCommit(lifetime_.Guard([this](bool committed) {
     unforeseen_size_ = 0;
     // The groups take turns. One whose turn has not come keeps its place, until its time is up.
-    while (!paced_groups_.empty() && (unforeseen_size_ < kUnforeseenSizeMax ||
-                                      HasWaitedTooLong(paced_groups_.front()->second))) {
-      FinishBatch(paced_groups_.Pop());
+    while (!paced_groups_.empty() &&
+           (unforeseen_size_ < kUnforeseenSizeMax ||
+            HasWaitedTooLong(paced_groups_.front()->second.undecided()))) {
+      const Groups::iterator group = paced_groups_.Pop();
+      if (!committed) {
+        group->second.failure = Code::kBusy;
+        group->second.why = Refusal::kBacklog;
+      }
+      FinishBatch(group);
     }
   }));
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <map>
 
 #include "common/base/fifo.h"
@@ -9,7 +11,6 @@
 #include "compute/owner/refusals.h"
 #include "compute/owner/writes/admission.h"
 #include "compute/owner/writes/clear_limit.h"
-#include "compute/owner/writes/counted_erases.h"
 #include "compute/owner/writes/counter_cache.h"
 #include "compute/owner/writes/horizon.h"
 #include "compute/owner/writes/long_write.h"
@@ -23,8 +24,8 @@ namespace weir::owner {
 //
 // A write that must read its keys blocks its group: it waits for earlier writes to those keys to
 // commit, reads, and is then logged with its outcomes. The writes that queue behind it share one
-// such batch. A counter that was incremented lately needs neither the wait nor the read, and a
-// lone erase reads beside its commit: see CountedErases.
+// such batch. A counter that was incremented lately needs neither the wait nor the read. A write
+// that sets a deadline blocks its group likewise, until the replicas have told the time.
 //
 // A long write has a batch to itself. Blind writes pass it, unless it reads their keys.
 class Writes {
@@ -59,6 +60,7 @@ class Writes {
     Requester to;
     wire::Write request;
     std::shared_ptr<LongWrite> long_write;
+    Moment queued;
 
    private:
     absl::InlinedVector<Operation, 1> steps_;
@@ -73,6 +75,7 @@ class Writes {
 
   struct Group {
     LongWrite* long_write() { return queue.front().long_write.get(); }
+    const Waiting& undecided() const { return queue.items()[decided_count]; }
     Values& values() { return long_write() != nullptr ? long_write()->values : shared_values; }
 
     Fifo<Waiting> queue;
@@ -96,10 +99,8 @@ class Writes {
   bool RefuseIfFenced(Requester to, const wire::Write& request);
   Admission::Applicant ApplicantFor(const wire::Write& request,
                                     std::span<const Operation> operations);
-  std::span<const log::Mutation> MutationsOf(std::span<const Operation> operations,
-                                             TimeSpan now = {});
-  // Nothing if the write was told to try again, as the time is not known yet.
-  std::optional<TimeSpan> TimeFor(Requester to, bool needs_clocks);
+  std::span<const log::Mutation> MutationsOf(std::span<const Operation> operations);
+  bool NeedsClocks(const Waiting& write) const;
   void Admit(Requester to, const wire::Write& request, std::span<const Operation> operations);
   void AwaitAdmission(const Admission::Applicant& applicant, Waiting write);
   bool MayPass(Group& group, const wire::Write& request, std::span<const Operation> operations);
@@ -111,7 +112,7 @@ class Writes {
   void Log(Requester to, const wire::Write& request, std::span<const log::Mutation> mutations,
            std::string_view outcomes);
   void LogClear(const Waiting& write, const Effect& effect);
-  void Acknowledge(Requester to, const wire::Write& request, std::string_view outcomes);
+  void Acknowledge(Requester to, std::string_view outcomes);
   void Answer(Requester to, std::string_view outcomes);
   void Refuse(Requester to, Refusal why);
   void CountResults();
@@ -123,13 +124,14 @@ class Writes {
   void BeginBatchSoon(Groups::iterator group);
   void FormBatch(Group& batch);
   void BeginBatch(Groups::iterator group);
+  void RefuseBatch(Groups::iterator group, size_t size);
   void StartReads(Groups::iterator group);
   void OnRead(Groups::iterator group, Values::Entry& entry,
               const Reads<wire::Lookup>::Result& result);
   void FinishBatch(Groups::iterator group);
-  // False if the batch must wait for room, or for a commit.
+  // False if the batch must wait for room, for a commit, or for the clocks.
   bool Decide(Groups::iterator group);
-  bool HasWaitedTooLong(const Group& batch) const;
+  bool HasWaitedTooLong(const Waiting& write) const;
   void CountUnforeseen(size_t size);
   void Remember(const Effect& effect, std::span<const Operation> operations, Values& values);
 
@@ -139,8 +141,6 @@ class Writes {
   Reads<wire::Lookup>& lookups_;
   Admission admission_;
   WaitQueue<Acknowledgment> uncommitted_;
-  CountedErases counted_erases_{lane_, log_, lookups_, admission_,
-                                [this](Requester to, auto outcomes) { Answer(to, outcomes); }};
   RecentKeys recent_keys_;
   Senders senders_{lane_.loop, lane_.sessions};
   Watches watches_;
@@ -148,11 +148,11 @@ class Writes {
   ClearLimit clear_limit_;
   Position cleared_at_ = 0;  // The end of the last clear.
   Groups groups_;
+  absl::btree_set<Group*> reading_groups_;    // Their open batches have values.
   std::vector<Groups::iterator> due_groups_;  // Their batches begin at the end of this turn.
   Fifo<Groups::iterator> paced_groups_;       // They wait for the unforeseen bytes to commit.
   size_t unforeseen_size_ = 0;
   size_t waiting_bytes_ = 0;  // In `admission_` and `groups_`.
-  std::vector<log::Mutation> mutations_;
   Quota::Charge results_memory_;
   Horizon horizon_;
   Lifetime lifetime_;

@@ -24,7 +24,7 @@ Counter postponements("weir_replica_jobs_postponed_total",
 }  // namespace
 
 JobRunner::JobRunner(Node& node, io::Loop& loop, Offloader& offloader, DiskGate& gate,
-                     Task on_change)
+                     OnChange on_change)
     : node_(node),
       loop_(loop),
       offloader_(offloader),
@@ -35,6 +35,7 @@ JobRunner::JobRunner(Node& node, io::Loop& loop, Offloader& offloader, DiskGate&
 
 void JobRunner::Start(Running running) {
   ++(running.is_merge ? merge_count_ : flush_count_);
+  if (running.pace_max != 0) ++slow_count_;
   merge_output_bytes_ += running.output_bytes;
   sweep_bytes_ += running.sweep_bytes;
   if (running.work.job == nullptr) return Finish(running);
@@ -77,7 +78,7 @@ void JobRunner::OnStepped(std::unique_ptr<Running> running,
       // A merge that meets damage has marked the file, which leads to a repair.
       if (!running->is_merge || !absl::IsDataLoss(progress.status()))
         replica.Fail(progress.status());
-      on_change_();
+      on_change_(replica);
       running->work = {};
     }
     if (progress.ok()) running->written_bytes += progress->written_bytes;
@@ -94,6 +95,14 @@ void JobRunner::OnStepped(std::unique_ptr<Running> running,
   const uint64_t written = std::min(running->output_bytes, progress->written_bytes);
   running->output_bytes -= written;
   merge_output_bytes_ -= written;
+  // Its tree can have no other merge meanwhile, so it hurries once that would slow the writes.
+  if (running->pace_max != 0 && node_.backlog == 0 && !node_.disk_refuses_puts()) {
+    slow_timer_.After(
+        Duration(1s) *
+        std::max({progress->written_bytes, progress->bytes / 2, uint64_t{64 * kKiB}}) /
+        running->pace_max);
+    return slow_.push_back(std::move(running));
+  }
   // A merge that is served from memory still takes CPU, so no step counts as free.
   const std::chrono::duration<double> cost(
       static_cast<double>(std::max<uint64_t>(progress->bytes, 64 * kKiB)) /
@@ -111,6 +120,7 @@ void JobRunner::StepPacedMerges() {
 
 void JobRunner::Release(const Running& running) {
   --(running.is_merge ? merge_count_ : flush_count_);
+  if (running.pace_max != 0) --slow_count_;
   merge_output_bytes_ -= running.output_bytes;
   sweep_bytes_ -= running.sweep_bytes;
 }
@@ -121,7 +131,7 @@ void JobRunner::Finish(Running& running) {
   const bool did_something = !running.is_merge || running.work.job != nullptr;
   running.is_merge ? running.replica->EndMerge(std::move(running.work))
                    : running.replica->EndFlush(std::move(running.work));
-  if (did_something) on_change_();
+  if (did_something) on_change_(*running.replica);
 }
 
 void JobRunner::Save(Replica& replica, Replica::Saving saving) {
@@ -140,7 +150,7 @@ void JobRunner::Save(Replica& replica, Replica::Saving saving) {
                                             saving.checkpoint.mark.replay_from);
         }
         status.ok() ? replica.EndSave(std::move(saving)) : replica.Fail(status);
-        on_change_();
+        on_change_(replica);
       });
 }
 
@@ -152,15 +162,15 @@ void JobRunner::Postpone(Replica& replica, const absl::Status& cause, void (Repl
   }
   postponed_.emplace_back(&replica, abandon);
   postponed_timer_.Within(kShortagePause);
-  on_change_();
+  on_change_(replica);
 }
 
 void JobRunner::RetryPostponed() {
   for (const auto& [replica, abandon] : std::exchange(postponed_, {})) {
     const std::lock_guard lock(*replica);
     (replica->*abandon)();
+    on_change_(*replica);
   }
-  on_change_();
 }
 
 }  // namespace weir::replica

@@ -21,12 +21,15 @@ class JobRunner {
     uint64_t sweep_bytes = 0;   // What it reads, if that is not part of its tree's debt.
     uint64_t log_bytes = 0;     // What a flush saves.
     uint64_t written_bytes = 0;
+    uint64_t pace_max = 0;  // If not 0, a merge writes no more bytes a second, and takes no slot.
 
     DiskGate::Kind kind() const { return is_merge ? DiskGate::kMerge : DiskGate::kFlush; }
   };
 
-  // `on_change` runs when a job has ended or may be planned again, perhaps under a replica's lock.
-  JobRunner(Node& node, io::Loop& loop, Offloader& offloader, DiskGate& gate, Task on_change);
+  // Runs when a replica's job has ended or may be planned again, perhaps under its lock.
+  using OnChange = absl::AnyInvocable<void(Replica&)>;
+
+  JobRunner(Node& node, io::Loop& loop, Offloader& offloader, DiskGate& gate, OnChange on_change);
 
   // Both with the replica's lock held.
   void Start(Running running);
@@ -38,6 +41,7 @@ class JobRunner {
   // Sums over the jobs that are under way.
   size_t flush_count() const { return flush_count_; }
   size_t merge_count() const { return merge_count_; }
+  size_t merge_slots_used() const { return merge_count_ - slow_count_; }
   uint64_t merge_output_bytes() const { return merge_output_bytes_; }
   uint64_t sweep_bytes() const { return sweep_bytes_; }
 
@@ -56,7 +60,7 @@ class JobRunner {
   io::Loop& loop_;
   Offloader& offloader_;
   DiskGate& gate_;
-  Task on_change_;
+  OnChange on_change_;
   double flush_yield_ = 1;  // Bytes of file for each of log, lately.
 
   std::vector<std::pair<Replica*, void (Replica::*)()>> postponed_;
@@ -72,6 +76,12 @@ class JobRunner {
   Instant next_merge_step_;
   std::deque<std::unique_ptr<Running>> paced_;
   io::Timer pace_timer_;
+  size_t slow_count_ = 0;  // Merges with a pace of their own.
+  std::vector<std::unique_ptr<Running>> slow_;
+  io::Timer slow_timer_{loop_, [this] {
+                          for (std::unique_ptr<Running>& running : std::exchange(slow_, {}))
+                            Step(std::move(running));
+                        }};
 };
 
 }  // namespace weir::replica

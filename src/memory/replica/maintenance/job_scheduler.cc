@@ -12,9 +12,11 @@ constexpr Duration kLookPeriod = 20ms;
 constexpr Duration kSlowLookPeriod = 250ms;
 // After a job ends. Not at once, so that one look serves several.
 constexpr Duration kLookDelay = 500us;
-// A look costs about a microsecond for each replica. Unless the node is short of memory or disk, it
-// waits at least this long for each, and four times as long for a look that no job has called for.
-constexpr Duration kDelayPerReplica = 50us;
+// A look takes some time for each replica, so it waits at least this long for each.
+constexpr Duration kDelayPerReplica = 10us;
+// Surveying one takes a few microseconds, mostly in cache misses. All are surveyed after this long
+// for each, or four times as often if the node is short of memory or disk.
+constexpr Duration kSurveyPeriodPerReplica = 400us;
 // Above this share of the pool's log budget, the largest memtables are flushed early.
 constexpr double kFlushPressure = 0.5;
 // Above this, writes would soon be paced, which is worse than a slow journal.
@@ -23,6 +25,9 @@ constexpr double kUrgentPressure = 0.58;
 // Merges run at the pace that would pay off the debt in this time.
 constexpr double kDebtSeconds = 4;
 constexpr double kMergeBytesPerSecondMin = 64 * kMiB;
+// A purge's rewrites come on top, and can wait. They keep to this unless the node is quiet.
+constexpr uint64_t kRewriteBytesPerSecond = 16 * kMiB;
+constexpr double kQuietWriteRate = 256 * kKiB;
 // One range's trouble may slow the node's other ranges, but never stops them.
 constexpr double kBacklogMax = 0.65;
 
@@ -35,6 +40,7 @@ constexpr uint64_t kTightLogShare = 32;
 constexpr Duration kMeasurementPeriod = 100ms;
 constexpr Duration kCrampedPatience = 1s;
 
+Counter surveys("weir_replica_surveys_total", "Times that a replica was examined for jobs");
 Counter fillings("weir_replica_disk_full_total", "Times that writes were stopped for lack of disk");
 
 double GarbageShare(const store::TreeStats& tree) {
@@ -51,7 +57,11 @@ JobScheduler::JobScheduler(Node& node, io::Loop& loop)
       look_timer_(loop, [this] { Look(); }),
       budget_(node.options),
       spare_files_(node.files_disk, loop, node.environment.flushers, gate_),
-      jobs_(node, loop, offloader_, gate_, [this] { LookSoon(); }),
+      jobs_(node, loop, offloader_, gate_,
+            [this](Replica& replica) {
+              changed_.insert(&replica);
+              LookSoon();
+            }),
       context_(node, loop),
       scrubber_(context_) {
   const Capacity capacity = MeasureCapacity();
@@ -64,7 +74,10 @@ void JobScheduler::Wake() {
 }
 
 void JobScheduler::Hurry() {
-  loop_.Post([this] { LookSoon(); });
+  loop_.Post([this] {
+    hurried_ = true;
+    LookSoon();
+  });
 }
 
 void JobScheduler::LookSoon() { look_timer_.Within(std::max(kLookDelay, look_delay_)); }
@@ -73,19 +86,28 @@ void JobScheduler::Look() {
   bool busy = woken_.exchange(false);
   journal::Journal& journal = *node_.journal;
   const journal::Offset journal_end = journal.end();
-  const journal::Offset needed_from = SurveyReplicas(journal_end);
-  journal.Trim(needed_from);
-  node_.journal_needed_from = needed_from;
+  const bool relaxed =
+      node_.log_pressure() <= kUrgentPressure && !budget_.verdict().tight && !hurried_;
+  const auto count = static_cast<int>(candidates_.size());
+  if (loop_.now() >= surveyed_at_ + count * kSurveyPeriodPerReplica / (relaxed ? 1 : 4)) {
+    SurveyAll(journal_end);
+  } else {
+    SurveyChanged(journal_end);
+    busy = true;  // It sleeps only on what it knows of all.
+  }
   AssessDisk(journal_end);
   AssessBacklog(journal_end);
   gate_.SetMode(GateMode());
-  KeepSpares(journal_end - needed_from);
+  KeepSpares(journal_end - node_.journal_needed_from);
   StartFlushes();
   StartRepairs();
+  StartRewrite();
   StartMerges();
+  mark_archiver_.StartIfDue();
+  archiver_.Look(budget_.verdict().easy_room + static_cast<double>(node_.files_disk.spare_bytes()) -
+                 static_cast<double>(jobs_.merge_output_bytes()));
 
-  const bool relaxed = node_.log_pressure() <= kFlushPressure && !budget_.verdict().tight;
-  look_delay_ = relaxed ? kDelayPerReplica * static_cast<int>(candidates_.size()) : 0us;
+  look_delay_ = kDelayPerReplica * count;
   // By now the journal may be trying again, and so not want room. Only a later look ends a refusal.
   bool drifting = budget_.verdict().drifting || cramped_since_ || node_.disk_exhausted ||
                   journal.wants_room() || spare_files_.active();
@@ -100,12 +122,30 @@ void JobScheduler::Look() {
   if (drifting) look_timer_.Within(kSlowLookPeriod);
 }
 
-journal::Offset JobScheduler::SurveyReplicas(journal::Offset journal_end) {
-  const DiskBudget::Verdict& verdict = budget_.verdict();
-  const uint64_t lag_max = std::min<uint64_t>(verdict.journal_lag_max, node_.journal_lag_max);
-  const uint64_t promise_lag_max = lag_max / 2;
+uint64_t JobScheduler::JournalLagMax() const {
+  return std::min<uint64_t>(budget_.verdict().journal_lag_max, node_.journal_lag_max);
+}
+
+// A replica that has failed saves nothing more. So if the journal was deleted, none fails until all
+// have saved what it held. No commit succeeds meanwhile.
+absl::Status JobScheduler::JournalFailure() const {
+  absl::Status failure = node_.journal->failure();
+  if (failure.ok()) return failure;
+  for (Replica* replica : node_.All()) {
+    const std::lock_guard lock(*replica);
+    if (replica->NeedsJournalBelow(node_.journal->deleted_below())) return absl::OkStatus();
+  }
+  return failure;
+}
+
+void JobScheduler::SurveyAll(journal::Offset journal_end) {
+  surveyed_at_ = loop_.now();
+  hurried_ = false;
+  changed_.clear();
+  const uint64_t promise_lag_max = JournalLagMax() / 2;
   while (!resting_promises_.empty() &&
-         journal_end - resting_promises_.begin()->first > promise_lag_max) {
+         (journal_end - resting_promises_.begin()->first > promise_lag_max ||
+          resting_promises_.begin()->first < node_.JournalWantedFrom())) {
     // Taking its lock ends its rest.
     const std::lock_guard lock(node_.Obtain(resting_promises_.begin()->second));
     resting_promises_.erase(resting_promises_.begin());
@@ -113,7 +153,8 @@ journal::Offset JobScheduler::SurveyReplicas(journal::Offset journal_end) {
   journal::Offset needed_from =
       resting_promises_.empty() ? journal_end : resting_promises_.begin()->first;
 
-  const absl::Status journal_failure = node_.journal->failure();
+  const absl::Status journal_failure = JournalFailure();
+  node_.import_shelf.Sweep(loop_.now());
   candidates_.clear();
   uint64_t retry_bytes = 0;
   uint64_t saved_log_bytes = 0;
@@ -121,16 +162,7 @@ journal::Offset JobScheduler::SurveyReplicas(journal::Offset journal_end) {
     const std::lock_guard lock(*replica);
     if (replica->contents() != nullptr) retry_bytes += replica->contents()->state().retries.bytes();
     if (!journal_failure.ok()) replica->Fail(journal_failure);
-    if (std::optional<Replica::Saving> saving = replica->BeginSave()) {
-      jobs_.Save(*replica, std::move(*saving));
-    }
-    Replica::Survey survey = replica->Inspect(loop_.now(), journal_end, lag_max, verdict.tight);
-    // Only while that slows no other range.
-    if (replica->puts_off_merges() && survey.tree.run_pressure == 0 && !survey.tree.runs_full &&
-        !verdict.tight) {
-      survey.can_merge = false;
-      survey.wants_another_look = true;
-    }
+    const Replica::Survey survey = Survey(*replica, journal_end);
     saved_log_bytes += survey.saved_log_bytes;
     const std::optional<journal::Offset> promise = replica->CarryPromise(promise_lag_max);
     needed_from = std::min({needed_from, survey.journal_needed_from.value_or(journal_end),
@@ -145,7 +177,54 @@ journal::Offset JobScheduler::SurveyReplicas(journal::Offset journal_end) {
   CountHeap(pool::Arena::Use::kLog, node_.engine->memtable_heap_bytes());
   // A retry table is kept as it is, and in the note of the last checkpoint.
   CountHeap(pool::Arena::Use::kFiles, 2 * retry_bytes);
-  return needed_from;
+  node_.journal_needed_from = needed_from;
+  TrimJournal();
+}
+
+// A journal without room needs the trimming before it can take the receipts. Under --ack memory it
+// may be far behind, and only a clean stop needs them.
+void JobScheduler::TrimJournal() {
+  journal::Journal& journal = *node_.journal;
+  const bool has_room = !journal.wants_room();
+  journal.Trim(
+      node_.receipts.Carry(journal, {.needed_from = node_.journal_needed_from,
+                                     .wanted_from = node_.JournalWantedFrom(),
+                                     .lag_max = has_room ? JournalLagMax() / 16 : 0,
+                                     .waits_for_round = has_room && node_.options.ack_disk}));
+  if (has_room && node_.receipts.IsCarrying(journal) && journal.failure().ok()) {
+    look_timer_.Within(kLookPeriod);
+  }
+}
+
+void JobScheduler::SurveyChanged(journal::Offset journal_end) {
+  for (auto& [replica, survey] : candidates_) {
+    if (changed_.erase(replica) == 0) continue;
+    const std::lock_guard lock(*replica);
+    const uint64_t saved_before = survey.saved_log_bytes;
+    survey = Survey(*replica, journal_end);
+    node_.saved_log_bytes += survey.saved_log_bytes - saved_before;
+  }
+}
+
+Replica::Survey JobScheduler::Survey(Replica& replica, journal::Offset journal_end) {
+  surveys.Add();
+  if (std::optional<Replica::Saving> saving = replica.BeginSave()) {
+    jobs_.Save(replica, std::move(*saving));
+  }
+  const bool tight = budget_.verdict().tight;
+  Replica::Survey survey = replica.Inspect(loop_.now(), journal_end, JournalLagMax(), tight);
+  // Only while that slows no other range.
+  if (replica.puts_off_merges() && survey.tree.run_pressure == 0 && !survey.tree.runs_full &&
+      !tight) {
+    survey.can_merge = false;
+    survey.wants_another_look = true;
+  }
+  return survey;
+}
+
+void JobScheduler::Start(JobRunner::Running job) {
+  changed_.insert(job.replica);
+  jobs_.Start(std::move(job));
 }
 
 void JobScheduler::CountHeap(pool::Arena::Use use, uint64_t bytes) {
@@ -167,6 +246,9 @@ void JobScheduler::AssessDisk(journal::Offset journal_end) {
                                     std::min(tree.whole_file_bytes, tree.garbage_bytes) +
                                     tree.active_bytes + tree.immutable_bytes);
   }
+  // The parts of a split each count a block that they share.
+  stored = std::min(stored, node_.engine->disk_bytes());
+  garbage = std::min(garbage, stored);
   const bool was_full = budget_.verdict().full;
   const DiskBudget::Verdict& verdict =
       budget_.Assess({.disk_bytes = static_cast<double>(node_.disk_bytes()),
@@ -210,9 +292,11 @@ void JobScheduler::KeepSpares(uint64_t journal_lag) {
   const DiskBudget::Verdict& verdict = budget_.verdict();
   const bool worthwhile =
       !verdict.tight && verdict.write_rate > static_cast<double>(node_.options.recycling_rate);
-  const double bytes_max = std::min(kSpareSeconds * verdict.write_rate, verdict.easy_room);
+  const double bytes_max =
+      std::min(kSpareSeconds * verdict.write_rate,
+               verdict.easy_room - static_cast<double>(node_.log_archive.disk_bytes()));
   const auto allowed = static_cast<uint64_t>(worthwhile ? std::max(bytes_max, 0.0) : 0);
-  spare_files_.Look(node_.engine->disk_bytes(), allowed);
+  spare_files_.Look(node_.engine->disk_bytes(), node_.drops_spares ? 0 : allowed);
   // Its oldest and newest files are partly unused, and two are made ahead.
   const uint64_t needed =
       static_cast<uint64_t>(static_cast<double>(journal_lag) * node_.journal->expansion()) +
@@ -225,7 +309,8 @@ JobScheduler::Capacity JobScheduler::MeasureCapacity() const {
   const auto free_bytes = [](io::Disk& disk) {
     return static_cast<double>(disk.FreeBytes().value_or(UINT64_MAX));
   };
-  return {free_bytes(node_.environment.files) + static_cast<double>(node_.disk_bytes()),
+  return {free_bytes(node_.environment.files) +
+              static_cast<double>(node_.disk_bytes() + node_.log_archive.disk_bytes()),
           free_bytes(node_.environment.journal) + static_cast<double>(node_.journal->disk_bytes())};
 }
 
@@ -275,10 +360,10 @@ void JobScheduler::StartFlushes() {
   for (const Candidate* candidate : wanted) {
     if (jobs_.flush_count() >= node_.options.job_count_max) return;
     const std::lock_guard lock(*candidate->replica);
-    jobs_.Start({.replica = candidate->replica,
-                 .work = candidate->replica->BeginFlush(),
-                 .is_merge = false,
-                 .log_bytes = candidate->survey.unflushed_bytes});
+    Start({.replica = candidate->replica,
+           .work = candidate->replica->BeginFlush(),
+           .is_merge = false,
+           .log_bytes = candidate->survey.unflushed_bytes});
   }
 }
 
@@ -292,12 +377,41 @@ void JobScheduler::StartRepairs() {
     std::optional<Replica::Rebuilding> rebuilding = replica->BeginRebuild();
     if (!rebuilding) continue;
     ++busy_count;
+    changed_.insert(replica);
     repairs_.try_emplace(replica->id(), context_, *replica, *std::move(rebuilding),
                          [this, id = replica->id()] {
                            repairs_.erase(id);
+                           changed_.insert(&node_.Obtain(id));
                            LookSoon();
                          });
   }
+}
+
+// For a purge: one at a time, and none while the other merges are behind.
+void JobScheduler::StartRewrite() {
+  Candidate* next = nullptr;
+  for (Candidate& candidate : candidates_) {
+    const Replica::Survey& survey = candidate.survey;
+    if (survey.purge_stage == PurgeProgress::Stage::kRewriting || survey.tree.run_pressure > 0)
+      return;
+    if (survey.purge_stage == PurgeProgress::Stage::kRewriteDue && survey.can_merge)
+      next = &candidate;
+  }
+  if (next == nullptr || jobs_.merge_slots_used() >= node_.options.job_count_max) return;
+  auto& [replica, survey] = *next;
+  const store::TreeStats& tree = survey.tree;
+  const uint64_t output_bytes = tree.file_bytes - std::min(tree.file_bytes, tree.garbage_bytes);
+  const auto needed = static_cast<double>(jobs_.merge_output_bytes() + output_bytes);
+  node_.rewrite_lacks_room = needed > budget_.verdict().room;
+  if (node_.rewrite_lacks_room) return;
+  survey.can_merge = false;
+  const std::lock_guard lock(*replica);
+  const bool takes_writes = budget_.verdict().write_rate > kQuietWriteRate;
+  Start({.replica = replica,
+         .work = replica->BeginRewrite(),
+         .is_merge = true,
+         .output_bytes = output_bytes,
+         .pace_max = takes_writes ? kRewriteBytesPerSecond : 0});
 }
 
 // Merges that a tree asks for go first. Then the trees that free the most for the work are
@@ -338,10 +452,9 @@ void JobScheduler::StartMerges() {
     if (sweep && excess <= 0 && !survey.tidying.sweep) continue;
     const uint64_t output_bytes = sweep ? tree.sweep.written_bytes : tree.merge_output_bytes;
     const uint64_t sweep_bytes = sweep ? tree.sweep.read_bytes : 0;
-    if (jobs_.merge_count() < node_.options.job_count_max && Affords(survey, output_bytes)) {
+    if (jobs_.merge_slots_used() < node_.options.job_count_max && Affords(survey, output_bytes)) {
       const std::lock_guard lock(*replica);
-      jobs_.Start(
-          {replica, replica->BeginMerge(sweep), /*is_merge=*/true, output_bytes, sweep_bytes});
+      Start({replica, replica->BeginMerge(sweep), /*is_merge=*/true, output_bytes, sweep_bytes});
     } else {
       debt += static_cast<double>(sweep_bytes);
     }

@@ -33,6 +33,8 @@ class SpareKeeper {
   bool dropping_ = false;
   bool keeping_ = false;
   uint64_t allowance_ = 0;
+  uint64_t resting_slack_ = 0;  // With more excess than this, it frees without a rest.
+  io::Timer rest_{loop_, [this] { DropExcess(); }};
 };
 
 }  // namespace weir::replica

@@ -49,6 +49,9 @@ void LookupBatch::StepTrees(std::span<Held> batch) {
     if (!lock->owns_lock() || held.replica->contents() == nullptr) continue;
     steps.emplace_back(&held.replica->contents()->tree(), &*held.prefetch);
     Prefetch(steps.back().first, kTreeHeadSize);
+    const Bounds& bounds = held.replica->contents()->state().range.bounds;
+    PrefetchLine(bounds.start.data());
+    PrefetchLine(bounds.end.data());
   }
   for (bool more = true; std::exchange(more, false);) {
     for (const auto& [tree, prefetch] : steps) {

@@ -47,6 +47,8 @@ void CatchUp::Ask(const Request& request, Step step) {
   context_.sources.Call(sync_.source->node, sync_.source->address, request,
                         Resume([this, step = std::move(step)](const auto& result) mutable {
                           if (result.code == Code::kExpired && !importing_) return OnLogExpired();
+                          // A take-over has reached the source first.
+                          if (result.code == Code::kRevoked) import_.reset();
                           result.ok() ? step(result.reply) : Finish(Code::kRetry, result.detail);
                         }));
 }
@@ -157,13 +159,18 @@ void CatchUp::FetchCheckpoint() {
   if (import_count_ >= (sync_.paced ? kPacedImportCountMax : kImportCountMax)) {
     return Finish(Code::kBusy, "other copies go first");
   }
+  if (sync_.paced && sync_.source &&
+      context_.node.import_shelf.PrefersOtherSource(replica_.id(), sync_.source->node)) {
+    return Finish(Code::kRetry, "the replica has begun to copy another source");
+  }
   ++import_count_;
   importing_ = true;
   outrun_ = replica_.freshly_replaced();
   Ask(wire::FetchCheckpoint{sync_.source.value_or(wire::Source{}).ticket, Gone(), sync_.sole_copy},
       [this](const wire::FetchCheckpoint::Reply& reply) {
         std::optional<log::RangeState> state = log::RangeState::Parse(reply.state);
-        Contents* old = replica_.contents();
+        // What is wrong with an outvoted copy may lie in the cache of a file that both have.
+        Contents* old = replica_.credence().outvoted ? nullptr : replica_.contents();
         auto import = context_.node.engine->BeginImport(
             reply.listing, old != nullptr ? old->tree().Files().get() : nullptr,
             reply.damaged_files);
@@ -171,12 +178,19 @@ void CatchUp::FetchCheckpoint() {
           return Finish(Code::kDamaged, kMalformedCheckpoint);
         }
         if (!sync_.may_drop_keys && WouldDropKeys(*state)) return KeepUpperKeys();
-        if (sync_.paced && !Fits(*state, (*import)->missing_bytes())) {
+        const std::shared_ptr<store::Import> next = *std::move(import);
+        if (!context_.node.import_shelf.Put(replica_.id(), sync_.source->node, next,
+                                            context_.loop.now())) {
+          return Finish(Code::kBusy, "its last catch-up has yet to end");
+        }
+        import_ = next;
+        if (sync_.paced && !Fits(*state, import_->missing_bytes())) {
           context_.node.wake_job_scheduler();  // An idle node does not measure its room.
           return Finish(Code::kBusy, "the disk is full");
         }
+        context_.node.imports.Begin(cleaned_by_.emplace(reply.cleaned_by));
         imported_state_ = std::move(*state);
-        import_ = std::move(*import);
+        imported_credence_ = reply.credence;
         if (outrun_) BeginSpool();
         FetchPieces();
       });
@@ -280,12 +294,21 @@ void CatchUp::FinishImport() {
             // might be left with a single copy.
             if (old != nullptr) replica_.Absorb({.commit = sync_.keep});
             imports.Add();
+            const bool stays_clean = old == nullptr
+                                         ? !replica_.save_pending()
+                                         : replica_.purge_progress().cleaned_by() == cleaned_by_;
             replica_.Replace(std::move(imported_state_), std::move(*files));
+            if (stays_clean && *cleaned_by_ != 0) {
+              replica_.purge_progress() = {.purge = *cleaned_by_,
+                                           .stage = PurgeProgress::Stage::kClean};
+            }
+            replica_.ReplaceCredence(imported_credence_);
             sync_.keep = replica_.contents()->applied();
             sync_.start_over = false;
             chasing_ = true;
             replica_.PutOffMerges(lifetime_.watch());
             import_.reset();
+            context_.node.import_shelf.Drop(replica_.id());
             if (!spool_) EndImport();
             FetchLog();
           });
@@ -300,6 +323,7 @@ void CatchUp::FailImport(const absl::Status& status) {
 }
 
 void CatchUp::EndImport() {
+  if (cleaned_by_) context_.node.imports.End(*std::exchange(cleaned_by_, std::nullopt));
   if (std::exchange(importing_, false)) --import_count_;
   import_.reset();
   spool_.reset();
@@ -307,6 +331,7 @@ void CatchUp::EndImport() {
 
 void CatchUp::Finish(Code code, std::string_view detail) {
   if (spool_) spool_->End();
+  if (import_ && code != Code::kRevoked) context_.node.import_shelf.Drop(replica_.id());
   std::exchange(done_, nullptr)(code, detail);
 }
 

@@ -62,7 +62,8 @@ class CatchUp {
   Replica& replica_;
   wire::Sync sync_;
   Done done_;
-  bool importing_ = false;  // Until the spool has been emptied too.
+  bool importing_ = false;              // Until the spool has been emptied too.
+  std::optional<uint64_t> cleaned_by_;  // While the node's ImportWatch knows of the import.
   // The last checkpoint was too old by the time that it had been copied. At that pace all would be.
   bool outrun_ = false;
   // The owner keeps less log than the source can, so an import is followed past the target, until
@@ -70,6 +71,7 @@ class CatchUp {
   bool chasing_ = false;
   size_t ungated_bytes_ = 0;  // Of log, since it last waited for the journal.
   log::RangeState imported_state_;
+  wire::Credence imported_credence_;
   std::shared_ptr<store::Import> import_;
   std::deque<std::optional<std::string>> pieces_;  // Asked for and not yet added, in order.
   bool awaits_piece_ = false;

@@ -94,6 +94,7 @@ void Repair::AskPeer(size_t index) {
       Resume([this, index, pass_over](const rpc::Result<wire::FetchRows::Reply>& result) {
         if (result.code == rpc::Code::kDamaged) return pass_over();
         if (!result.ok()) return AskPeer(index + 1);
+        replica_.ShareCredence(result.reply.credence);
         fetched.Add(result.reply.salvage.size());
         Feed([salvage = std::string(result.reply.salvage), position = result.reply.position](
                  store::Rebuild& rebuild) { return rebuild.Add(salvage, position); },

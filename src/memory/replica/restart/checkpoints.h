@@ -93,6 +93,14 @@ class Checkpoints {
     if (saved) OnSaved(std::move(*saved));
   }
 
+  // The saved checkpoint gives way to an entry in the MarkArchive. No save begins meanwhile.
+  void BeginArchiving() { saving_ = true; }
+  void EndArchiving(bool archived) {
+    saving_ = false;
+    archived_ = archived;
+  }
+  bool archived() const { return archived_; }
+
   const std::optional<Saved>& saved() const { return saved_; }
   bool ever_saved() const { return ever_saved_; }
 
@@ -115,6 +123,7 @@ class Checkpoints {
     needs_from_ = std::max(needs_from_.value_or(0), saved.mark.replay_from);
     saved_ = std::move(saved);
     ever_saved_ = true;
+    archived_ = false;
   }
 
   uint64_t changes_ = 0;
@@ -123,6 +132,7 @@ class Checkpoints {
   std::optional<Saved> saved_;
   bool files_changed_ = false;
   bool saving_ = false;
+  bool archived_ = false;
   std::optional<journal::Offset> needs_from_;
   std::vector<const Checkpoints*> children_;
   std::atomic<bool> ever_saved_ = false;

@@ -18,8 +18,10 @@ absl::StatusOr<DiskIdFile::Record> DiskIdFile::Load() {
   const absl::StatusOr<io::TwinFile> file = io::LoadTwinFile(disk_, kNames);
   if (absl::IsNotFound(file.status()) || absl::IsDataLoss(file.status())) return Record();
   WEIR_TRY(file.status());
-  WEIR_TRY(CheckLeadingVersion(kNames[0], file->contents, Record::kVersion));
-  if (!Decode(file->contents, record_)) return absl::DataLossError(kNames[0] + " is malformed");
+  WEIR_TRY(CheckLeadingVersion(kNames[0], file->contents, 1, Record::kVersion));
+  const std::string padding(file->contents.starts_with('\1') ? 1 : 0, '\0');
+  if (!Decode(file->contents + padding, record_))
+    return absl::DataLossError(kNames[0] + " is malformed");
   whole_ = !file->damaged && !file->uneven;
   return record_;
 }
@@ -40,7 +42,17 @@ absl::Status DiskIdFile::AddRange(RangeId range) {
   return SaveLocked(std::move(record));
 }
 
+absl::Status DiskIdFile::NoteArchive(uint64_t generation,
+                                     absl::FunctionRef<bool(RangeId)> is_archived) {
+  const std::lock_guard lock(mutex_);
+  Record record = record_;
+  record.archive_generation = generation;
+  std::erase_if(record.ranges, is_archived);
+  return SaveLocked(std::move(record));
+}
+
 absl::Status DiskIdFile::SaveLocked(Record record) {
+  record.version = Record::kVersion;
   const std::string contents = Encoded(record);
   absl::Status saved = io::SaveTwinFile(disk_, kNames, contents);
   if (absl::IsResourceExhausted(saved))

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <mutex>
 #include <vector>
 
@@ -13,7 +15,7 @@ namespace weir::replica {
 class DiskIdFile {
  public:
   struct Record {
-    static constexpr uint8_t kVersion = 1;
+    static constexpr uint8_t kVersion = 2;
 
     uint8_t version = kVersion;
     Fixed64 disk_id;  // 0 if none is stored.
@@ -23,7 +25,8 @@ class DiskIdFile {
     // Both are in order. The second lists those whose loss this disk id has already allowed for.
     std::vector<Fixed64> ranges;
     std::vector<Fixed64> lost_ranges;
-    WEIR_FIELDS(version, disk_id, previous_disk_id, ranges, lost_ranges)
+    uint64_t archive_generation = 0;  // The MarkArchive has reached it. Version 1 ends before this.
+    WEIR_FIELDS(version, disk_id, previous_disk_id, ranges, lost_ranges, archive_generation)
   };
 
   explicit DiskIdFile(io::Disk& disk) : disk_(disk) {}
@@ -34,6 +37,8 @@ class DiskIdFile {
   absl::Status Save(Record record);
   // For a range whose checkpoint has been saved, before anything relies on that.
   absl::Status AddRange(RangeId range);
+  // Once the archive is saved, and before the checkpoints of its new ranges are removed.
+  absl::Status NoteArchive(uint64_t generation, absl::FunctionRef<bool(RangeId)> is_archived);
 
  private:
   absl::Status SaveLocked(Record record);

@@ -5,16 +5,42 @@
 #include "memory/replica/restart/stored.h"
 
 namespace weir::replica {
+namespace {
+
+constexpr uint64_t kEntrySize = 48;
+// The journal from one round to the next, as a multiple of a round's size.
+constexpr uint64_t kSpacingMin = 2;
+constexpr uint64_t kSpacingMax = 64;
+
+void Enqueue(journal::Journal& journal, const Receipt& receipt) {
+  const auto bytes = std::make_shared<std::string>(Encoded(receipt));
+  journal.Enqueue({0, static_cast<uint8_t>(EntryKind::kReceipt), *bytes}, bytes);
+}
+
+}  // namespace
 
 void Receipts::Replay(std::string_view encoded) {
   Receipt receipt;
   if (!Decode(encoded, receipt)) return;
   if (receipt.issued_at >= latest_.issued_at) latest_ = receipt;
-  if (receipt.range == 0 || lost_.contains(receipt.range)) return;
+  if (receipt.range == 0) {
+    uint64_t& generation = archive_generations_[receipt.disk_id];
+    generation = std::max(generation, receipt.replay_from);
+    return;
+  }
+  if (lost_.contains(receipt.range)) return;
   const auto saved = saved_.find(receipt.range);
   if (saved == saved_.end() || saved->second < receipt.replay_from) {
-    unmet_lives_.insert(receipt.disk_id);
+    unmet_[receipt.disk_id].insert(receipt.range);
   }
+}
+
+std::set<RangeId> Receipts::OldCheckpoints() const {
+  std::set<RangeId> ranges = overruled_;
+  if (const auto unmet = unmet_.find(disk_id()); unmet != unmet_.end()) {
+    ranges.insert(unmet->second.begin(), unmet->second.end());
+  }
+  return ranges;
 }
 
 std::vector<RangeId> Receipts::saved_ranges() const {
@@ -36,6 +62,12 @@ void Receipts::IssueForDiskId(journal::Journal& journal, uint64_t disk_id) {
   }
 }
 
+void Receipts::IssueForArchive(journal::Journal& journal, uint64_t generation) {
+  if (std::exchange(archive_generations_[disk_id()], generation) == generation) return;
+  Enqueue(journal, {journal.end(), disk_id(), 0, generation});
+  journal.StartCommit();
+}
+
 // After a merge the checkpoint is saved again, but the one before would have done as well.
 void Receipts::IssueForCheckpoint(journal::Journal& journal, RangeId range,
                                   journal::Offset replay_from) {
@@ -47,9 +79,41 @@ void Receipts::IssueForCheckpoint(journal::Journal& journal, RangeId range,
 void Receipts::Issue(journal::Journal& journal, Receipt receipt) {
   receipt.issued_at = journal.end();
   latest_ = receipt;
-  const auto bytes = std::make_shared<std::string>(Encoded(receipt));
-  journal.Append({0, static_cast<uint8_t>(EntryKind::kReceipt), *bytes}, bytes);
+  RepeatLatest(journal);
   NoteLatest(journal);
+}
+
+void Receipts::RepeatLatest(journal::Journal& journal) const {
+  Enqueue(journal, latest_);
+  journal.StartCommit();
+}
+
+journal::Offset Receipts::Carry(journal::Journal& journal, const Trimming& trimming) {
+  const uint64_t size = (saved_.size() + 1) * kEntrySize;
+  const uint64_t spacing = std::clamp(trimming.lag_max, kSpacingMin * size, kSpacingMax * size);
+  const bool is_due = round_start_ + spacing < trimming.needed_from ||
+                      round_start_ < std::max(trimming.wanted_from, trimmed_);
+  if (is_due && !IsCarrying(journal)) IssueRound(journal);
+  journal::Offset limit = round_start_;
+  if (IsCarrying(journal)) {
+    const bool is_passed = round_start_ + spacing < trimming.needed_from;
+    limit = trimming.waits_for_round ? previous_round_start_ : is_passed ? UINT64_MAX : limit;
+  }
+  return trimmed_ = std::max(trimmed_, std::min(trimming.needed_from, limit));
+}
+
+void Receipts::PrepareToStop(journal::Journal& journal) {
+  if (round_start_ < trimmed_) IssueRound(journal);
+}
+
+void Receipts::IssueRound(journal::Journal& journal) {
+  previous_round_start_ = std::exchange(round_start_, journal.end());
+  Enqueue(journal, {round_start_, disk_id(), 0, archive_generation()});
+  for (const auto& [range, replay_from] : saved_) {
+    Enqueue(journal, {round_start_, disk_id(), range, replay_from});
+  }
+  round_end_ = journal.end();
+  journal.StartCommit();
 }
 
 // Not before it is durable, or a new disk id could be on record without the gap entry that precedes

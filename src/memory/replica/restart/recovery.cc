@@ -28,14 +28,21 @@ absl::StatusOr<journal::Offset> RestoreCheckpoints(Node& node, const DiskIdFile:
   auto engine = store::Engine::Open(node.files_disk, environment.arena, environment.flushers,
                                     {.file_size = node.options.memtable_size,
                                      .on_damage = [&node] { node.wake_job_scheduler(); },
-                                     .expected = std::move(expected)},
+                                     .expected = std::move(expected),
+                                     .tidies = false},
                                     recovered);
   WEIR_TRY(engine.status());
   node.engine = std::move(*engine);
+  WEIR_TRY(node.mark_archive.Load());
   journal::Offset highest = 0;
+  for (const auto& [range, entry] : node.mark_archive.entries()) {
+    highest = std::max(highest, entry.replay_from);
+  }
+  for (const RangeId range : node.engine->LostRanges()) node.mark_archive.Erase(range);
   for (auto& [range, checkpoint] : recovered) {
     const std::string what = fmt::format("the checkpoint of range {:016x}", range);
-    WEIR_TRY(CheckLeadingVersion(what + ": its note", checkpoint.note, CheckpointNote::kVersion));
+    WEIR_TRY(CheckLeadingVersion(what + ": its note", checkpoint.note, CheckpointNote::kVersionMin,
+                                 CheckpointNote::kVersion));
     CheckpointNote note;
     if (!Decode(checkpoint.note, note)) return absl::DataLossError(what + " is malformed");
     WEIR_TRY(CheckLeadingVersion(what + ": its state", note.state, log::RangeState::kVersionMin,
@@ -47,7 +54,14 @@ absl::StatusOr<journal::Offset> RestoreCheckpoints(Node& node, const DiskIdFile:
     }
     highest = std::max(highest, note.replay_from);
     node.receipts.OnRestored(range, note.replay_from);
+    if (const auto entry = node.mark_archive.Find(range)) {
+      if (note.replay_from < entry->replay_from) node.receipts.OnOverruled(range);
+      node.mark_archive.Erase(range);
+    }
     node.Obtain(range).Restore(note, std::move(state), std::move(checkpoint));
+  }
+  for (const auto& [range, entry] : node.mark_archive.entries()) {
+    node.receipts.OnRestored(range, entry.replay_from);
   }
   for (const RangeId range : node.engine->LostRanges()) node.receipts.OnLost(range);
   return highest;
@@ -74,6 +88,9 @@ absl::Status SeekApproval(Node& node, const Stored& stored,
                           const journal::Journal::Survey& survey) {
   Receipts& receipts = node.receipts;
   receipts.Replay(survey.note);
+  for (const RangeId range : receipts.OldCheckpoints()) {
+    spdlog::warn("the checkpoint of range {:016x} is missing or old", range);
+  }
   const auto is_forgetful = [](Replica* replica) {
     return replica->contents() != nullptr && replica->standing() == wire::Standing::kForgetful;
   };
@@ -117,9 +134,10 @@ absl::StatusOr<journal::Offset> ReplayJournal(Node& node, const Stored& stored) 
       {file_size, offset_min, spare_count_max, /*skip_trimmed=*/!options.ack_disk,
        DurableEndMin(node, stored), [&node] { node.wake_job_scheduler(); },
        /*end_lost=*/environment.missed_run,
-       [&](const auto& survey) {
+       [&](const auto& survey) -> absl::Status {
          replay.Finish();
-         return SeekApproval(node, stored, survey);
+         WEIR_TRY(SeekApproval(node, stored, survey));
+         return node.engine->Tidy();
        }},
       [&](journal::Offset offset, const journal::Entry& entry) {
         if (entry.kind == static_cast<uint8_t>(EntryKind::kReceipt)) {
@@ -150,8 +168,9 @@ struct Losses {
   bool memory = false;      // A crash under --ack memory.
   bool checkpoint = false;  // One that this disk id does not know to be lost.
   bool outdated = false;    // Other disks have stood in for some ranges.
+  bool marks = false;       // The archive is gone, or older than it was.
 
-  bool any() const { return gap_end != 0 || old_data || memory || checkpoint || outdated; }
+  bool any() const { return gap_end != 0 || old_data || memory || checkpoint || outdated || marks; }
 };
 
 Losses FindLosses(Node& node, const DiskIdFile::Record& stored,
@@ -175,16 +194,20 @@ Losses FindLosses(Node& node, const DiskIdFile::Record& stored,
           .memory = !node.options.ack_disk && has_run && !stopped_cleanly,
           .checkpoint = !std::ranges::includes(stored.lost_ranges, node.engine->LostRanges(), {},
                                                &Fixed64::value),
-          .outdated = !node.environment.outdated_ranges.empty()};
+          .outdated = !node.environment.outdated_ranges.empty(),
+          .marks = node.mark_archive.generation() <
+                   std::max(stored.archive_generation, node.receipts.archive_generation())};
 }
 
 absl::Status SaveDiskId(Node& node, const DiskIdFile::Record& stored, const Losses& found) {
   DiskIdFile::Record record{.disk_id = node.continuity.disk_id,
-                            .previous_disk_id = stored.previous_disk_id};
+                            .previous_disk_id = stored.previous_disk_id,
+                            .archive_generation = node.mark_archive.generation()};
   // An old disk must still show as one if this start gets no further.
   if (record.disk_id != stored.disk_id) {
     record.previous_disk_id = found.old_data || found.outdated ? 0 : node.receipts.disk_id();
   }
+  for (const auto& [range, entry] : node.mark_archive.entries()) node.receipts.OnArchived(range);
   std::ranges::copy(node.receipts.saved_ranges(), std::back_inserter(record.ranges));
   std::ranges::copy(node.engine->LostRanges(), std::back_inserter(record.lost_ranges));
   return node.disk_id_file.Save(std::move(record));
@@ -217,6 +240,7 @@ void OwnUp(Node& node, const Losses& found) {
     for (Replica* replica : node.All()) replica->MarkForgetful();
   }
   node.receipts.IssueForDiskId(*node.journal, node.continuity.disk_id);
+  node.receipts.IssueForArchive(*node.journal, node.mark_archive.generation());
 }
 
 uint64_t DrawNonZero(const Node& node) {
@@ -247,13 +271,17 @@ absl::Status Recover(Node& node) {
 
   const absl::StatusOr<journal::Offset> reach = RestoreCheckpoints(node, *stored);
   WEIR_TRY(reach.status());
+  WEIR_TRY(node.log_archive.Load());
   const absl::StatusOr<journal::Offset> gap_end = ReplayJournal(node, {*stored, *stop, *reach});
   WEIR_TRY(gap_end.status());
 
   const absl::StatusOr<bool> ack_memory = LoadAckMemory(environment.files);
   WEIR_TRY(ack_memory.status());
   const Losses found = FindLosses(node, *stored, *stop, *gap_end, *ack_memory);
-  if (found.any()) node.continuity.disk_id = DrawNonZero(node);
+  // Under a new disk id, no range takes the node for a member that has yet to get its copy.
+  const size_t mark_count_max = node.options.archived_mark_count_max;
+  const bool forgets_marks = node.mark_archive.entries().size() > mark_count_max;
+  if (found.any() || forgets_marks) node.continuity.disk_id = DrawNonZero(node);
   // Before the evidence of a loss goes away.
   WEIR_TRY(SaveDiskId(node, *stored, found));
   // The record of a stop becomes that file below, as a full device may give no new one.
@@ -265,6 +293,14 @@ absl::Status Recover(Node& node) {
   if (*stop) WEIR_TRY(RemoveCleanStop(environment.files, !node.options.ack_disk));
 
   OwnUp(node, found);
+  if (forgets_marks) {
+    spdlog::info("forgetting the oldest removal marks: the copies catch up before they vote");
+    node.mark_archive.KeepNewest(mark_count_max / 2);
+  }
+  // Old checkpoints have taken the place of their entries, and must not count as old again.
+  if (forgets_marks || (found.old_data && node.mark_archive.generation() > 0)) {
+    node.mark_archive.Save().IgnoreError();  // Or else the next save has that effect.
+  }
   if (*stop && *token != 0 && *token == (*stop)->token() &&
       (*stop)->continuity.disk_id == node.continuity.disk_id) {
     Resume(node, **stop);
@@ -285,6 +321,7 @@ CleanStop PrepareToStop(Node& node) {
       stop.voters.emplace_back(replica->id());
     }
   }
+  node.receipts.PrepareToStop(*node.journal);
   return stop;
 }
 

@@ -4,6 +4,7 @@
 
 #include "common/base/codec.h"
 #include "memory/journal/journal.h"
+#include "protocol/wire/credence.h"
 
 namespace weir::replica {
 
@@ -16,12 +17,13 @@ enum class EntryKind : uint8_t {
   kForget = 6,   // Nothing. The replica may have lost writes.
   kGap = 7,      // For all ranges: the Offset below which the journal was found to lack entries.
   kReceipt = 8,  // For the node: a Receipt.
+  kCredence = 9,  // The wire::Credence of the replica's rows.
 };
 
 struct CheckpointNote {
-  static constexpr uint8_t kVersion = 1;
+  static constexpr uint8_t kVersion = 2;
+  static constexpr uint8_t kVersionMin = 1;
 
-  uint8_t version = kVersion;
   // The log::RangeState at the position that the files reach. Empty for a discarded replica.
   std::string state;
   // The records after that, which were not known to be committed. Keeping them here lets the
@@ -31,7 +33,16 @@ struct CheckpointNote {
   bool forgetful = false;
   journal::Offset replay_from = 0;
   std::string removal_mark;
-  WEIR_FIELDS(version, state, records, promised, forgetful, replay_from, removal_mark)
+  wire::Credence credence;
+
+  void PutTo(Writer& out) const {
+    out(kVersion, state, records, promised, forgetful, replay_from, removal_mark, credence);
+  }
+  [[nodiscard]] bool GetFrom(Reader& in) {
+    uint8_t version = 0;
+    return in(version, state, records, promised, forgetful, replay_from, removal_mark) &&
+           (version < 2 || in(credence));
+  }
 };
 
 }  // namespace weir::replica

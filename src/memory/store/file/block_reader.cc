@@ -41,6 +41,12 @@ absl::Status BlockReader::Read(const SortedFile& file, size_t block, BlockView& 
   return absl::OkStatus();
 }
 
+void BlockReader::PrefetchTrailer(const SortedFile& file, size_t block) const {
+  if (!pin_ || block < pin_->first_block || block >= pin_->end_block) return;
+  const SortedFile::Extent extent = file.ExtentOf(block);
+  BlockView::PrefetchTrailer({pin_->data() + extent.offset, extent.size});
+}
+
 std::optional<io::ReadRequest> BlockReader::RequestMissed() {
   const SortedFile* file = std::exchange(missed_file_, nullptr);
   if (file == nullptr || file->stands_in()) return std::nullopt;

@@ -27,6 +27,8 @@ class BlockReader {
   // The block lasts until the next call. The file must last until then too. If it goes to the
   // disk, it also reads at least `ahead` bytes more of the chunk.
   absl::Status Read(const SortedFile& file, size_t block, BlockView& view, size_t ahead = 0);
+  // If there is such a block in the chunk that it has just read from memory.
+  void PrefetchTrailer(const SortedFile& file, size_t block) const;
   // Spares the next Read() pinning that chunk.
   void Adopt(Chunk::Pin pin) { pin_ = std::move(pin); }
   void Release() {

@@ -20,6 +20,15 @@ absl::Status SaveCheckpointFile(io::Disk& disk, RangeId range, std::string_view 
   return io::SaveTwinFile(disk, NamesOf(range), contents);
 }
 
+absl::Status RemoveCheckpointFile(io::Disk& disk, RangeId range) {
+  for (const std::string& name : NamesOf(range)) {
+    if (absl::Status status = disk.Remove(name); !status.ok() && !absl::IsNotFound(status)) {
+      return status;
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<io::TwinFile> LoadCheckpointFile(io::Disk& disk, RangeId range) {
   absl::StatusOr<io::TwinFile> file = io::LoadTwinFile(disk, NamesOf(range));
   if (absl::IsNotFound(file.status()) || absl::IsDataLoss(file.status())) {

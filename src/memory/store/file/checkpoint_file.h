@@ -10,6 +10,8 @@ namespace weir::store {
 // After a crash meanwhile, each copy is the old checkpoint or the new one.
 absl::Status SaveCheckpointFile(io::Disk& disk, RangeId range, std::string_view contents);
 
+absl::Status RemoveCheckpointFile(io::Disk& disk, RangeId range);
+
 // DataLoss if neither copy can be read.
 absl::StatusOr<io::TwinFile> LoadCheckpointFile(io::Disk& disk, RangeId range);
 

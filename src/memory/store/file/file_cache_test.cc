@@ -40,8 +40,8 @@ TEST_F(FileCacheTest, EvenReadsLoadAlmostNothingButAPopularChunkIsLoaded) {
   const uint64_t loaded = CounterValue("cache_loaded_bytes");
   EXPECT_GT(Read(*tree_, 0, kCount, 10000), 0.8);
   EXPECT_LE(CounterValue("cache_loaded_bytes") - loaded, 2 * 64 * kKiB);
-  Read(*tree_, 5000, 5100, 3000);
-  EXPECT_EQ(Read(*tree_, 5000, 5100, 100), 0);
+  Read(*tree_, 5100, 5200, 3000);
+  EXPECT_EQ(Read(*tree_, 5100, 5200, 100), 0);
 }
 
 TEST_F(FileCacheTest, ATreeThatGetsOnlyHedgesDisplacesNothing) {

@@ -1,10 +1,12 @@
 #include "memory/store/file/file_claims.h"
 
+#include <cmath>
+
 namespace weir::store {
 
 FileClaims::FileClaims(Folder& folder, const FileSet& files) : folder_(folder) {
   for (const RunPtr& run : files.runs) {
-    const Bounds bounds = files.BoundsOf(*run);
+    const Bounds& bounds = run->bounds();
     for (const FilePtr& file : run->files()) {
       const uint64_t bytes = BytesInside(*file, bounds);
       inside_bytes_ += bytes;
@@ -22,22 +24,37 @@ FileClaims::~FileClaims() {
   if (!partial_.empty()) ++folder_.claim_change_count;
 }
 
-uint64_t FileClaims::UnclaimedBytes() const {
+void FileClaims::Recount() const {
   const uint64_t count = folder_.claim_change_count;
-  if (std::exchange(seen_change_count_, count) == count) return unclaimed_bytes_;
-  double sum = 0;
-  for (const Claim& claim : partial_) sum += claim.Unclaimed();
-  return unclaimed_bytes_ = static_cast<uint64_t>(sum);
+  if (std::exchange(seen_change_count_, count) == count) return;
+  double unclaimed = 0;
+  double overclaimed = 0;
+  for (const Claim& claim : partial_) {
+    const double bytes = claim.Unclaimed();
+    (bytes > 0 ? unclaimed : overclaimed) += std::abs(bytes);
+  }
+  unclaimed_bytes_ = static_cast<uint64_t>(unclaimed);
+  overclaimed_bytes_ = static_cast<uint64_t>(overclaimed);
+}
+
+uint64_t FileClaims::UnclaimedBytes() const {
+  Recount();
+  return unclaimed_bytes_;
+}
+
+uint64_t FileClaims::OwnBytes() const {
+  Recount();
+  return inside_bytes_ - overclaimed_bytes_;
 }
 
 double FileClaims::UnclaimedBytes(const SortedFile& file) const {
   const auto claim = std::ranges::find(partial_, &file, [](auto& one) { return one.file.get(); });
-  return claim == partial_.end() ? 0 : claim->Unclaimed();
+  return claim == partial_.end() ? 0 : std::max(claim->Unclaimed(), 0.0);
 }
 
 double FileClaims::Claim::Unclaimed() const {
   const auto claimed = static_cast<double>(std::max<uint64_t>(file->claimed_bytes, 1));
-  const double unclaimed = std::max(static_cast<double>(file->ref().size()) - claimed, 0.0);
+  const double unclaimed = static_cast<double>(file->ref().size()) - claimed;
   return unclaimed * static_cast<double>(bytes) / claimed;
 }
 

@@ -17,14 +17,19 @@ class FileClaims {
   // This tree's share of what nobody claims.
   uint64_t UnclaimedBytes() const;
   double UnclaimedBytes(const SortedFile& file) const;
+  // Trees whose bounds lie in one block each claim all of it. This counts only a share of that.
+  uint64_t OwnBytes() const;
 
  private:
   struct Claim {
     FilePtr file;
     uint64_t bytes;
 
+    // Below 0 if the claims add up to more than the file.
     double Unclaimed() const;
   };
+
+  void Recount() const;
 
   Folder& folder_;
   std::vector<Claim> partial_;
@@ -32,6 +37,7 @@ class FileClaims {
   uint64_t whole_bytes_ = 0;
   mutable std::optional<uint64_t> seen_change_count_;
   mutable uint64_t unclaimed_bytes_ = 0;
+  mutable uint64_t overclaimed_bytes_ = 0;
 };
 
 }  // namespace weir::store

@@ -15,6 +15,8 @@ constexpr size_t kBlockSizeBetweenKeys = 6656;
 constexpr size_t kBlockSizeBetweenVersions = 8192;
 // With sector blocks, one also ends with a sector if that takes no more padding than this.
 constexpr size_t kPaddingMax = 512;
+// So does any block of this many records, as they are small and leave little to pad.
+constexpr size_t kPaddedCountMin = 48;
 
 constexpr size_t kFilterBitsPerHash = 16;
 constexpr size_t kFilterBitsPerKeyMax = 20;
@@ -32,7 +34,8 @@ FileWriter::FileWriter(Folder& folder, uint64_t seed, FileCache::Demand demand)
       salt_(Hash(Encoded(stored_->id()), seed)) {}
 
 absl::Status FileWriter::Add(const Record& record, uint64_t hash, bool new_key) {
-  const bool new_group = new_key && NoteKey(record.key, hash);
+  const size_t shared_size = SharedPrefixSize(last_key_.view(), record.key);
+  const bool new_group = new_key && NoteKey(record.key, shared_size, hash);
   const size_t size_max = new_group ? kBlockSizeBetweenGroups
                           : new_key ? kBlockSizeBetweenKeys
                                     : kBlockSizeBetweenVersions;
@@ -44,19 +47,19 @@ absl::Status FileWriter::Add(const Record& record, uint64_t hash, bool new_key) 
   } else if (const size_t end = BlockEnd(); end + needed > chunk_.size() || end >= kChunkSize) {
     WEIR_TRY(StartNextBlock(record, new_key, true));
   } else if (block_size >= size_max || needed >= kBlockSizeBetweenVersions ||
-             (sector_blocks_ && end % io::kSectorSize == 0 &&
-              chunk_used_ + block_.SizeWith(record) > end)) {
+             (MayPad() && end % io::kSectorSize == 0 &&
+              chunk_used_ + block_.SizeWith(record, shared_size) > end)) {
     WEIR_TRY(StartNextBlock(record, new_key, false));
   }
   WEIR_CHECK(chunk_used_ + block_.size() + needed <= chunk_.size());
-  block_.Add(record, hash);
+  const size_t stored_size = block_.Add(record, shared_size, hash);
 
   if (new_key) {
-    last_key_ = record.key;
+    last_key_.Set(record.key);
   } else {
-    stats_.stale_bytes += BlockBuilder::UsualSize(record);
+    stats_.stale_bytes += stored_size;
   }
-  stats_.record_bytes += BlockBuilder::UsualSize(record);
+  stats_.record_bytes += stored_size;
   last_version_ = record.version;
   chunk_versions_.back() = std::min(chunk_versions_.back(), record.version);
   ++stats_.record_count;
@@ -83,7 +86,7 @@ absl::StatusOr<FilePtr> FileWriter::Finish() {
   Encode(encoded, FileMeta{kFileFormat,
                            salt_,
                            first_key_,
-                           last_key_,
+                           last_key_.view(),
                            stats_,
                            block_entries_.view(),
                            filter.bytes(),
@@ -106,10 +109,10 @@ absl::StatusOr<FilePtr> FileWriter::Finish() {
 }
 
 // Returns whether the key starts a group.
-bool FileWriter::NoteKey(std::string_view key, uint64_t hash) {
+bool FileWriter::NoteKey(std::string_view key, size_t shared_size, uint64_t hash) {
   ++key_count_;
   hashes_.push_back(hash);
-  if (group_size_ > 0 && key.starts_with(std::string_view(last_key_).substr(0, group_size_))) {
+  if (group_size_ > 0 && shared_size >= group_size_) {
     if (++group_key_count_ <= kSmallGroupKeyCount) ++grouped_key_count_;
     return false;
   }
@@ -125,7 +128,7 @@ bool FileWriter::NoteKey(std::string_view key, uint64_t hash) {
 
 absl::Status FileWriter::StartNextBlock(const Record& next, bool new_key, bool ends_chunk) {
   EndBlock(ends_chunk);
-  separator_ = next.key.substr(0, SharedPrefixSize(last_key_, next.key) + 1);
+  separator_ = next.key.substr(0, SharedPrefixSize(last_key_.view(), next.key) + 1);
   continues_below_ = new_key ? std::nullopt : std::optional(last_version_);
   if (ends_chunk) {
     WEIR_TRY(EndChunk());
@@ -136,10 +139,12 @@ absl::Status FileWriter::StartNextBlock(const Record& next, bool new_key, bool e
   return absl::OkStatus();
 }
 
+bool FileWriter::MayPad() const { return sector_blocks_ || block_.count() >= kPaddedCountMin; }
+
 size_t FileWriter::BlockEnd() const {
   const size_t end = chunk_used_ + block_.size();
   const size_t padded = RoundUp(end, io::kSectorSize);
-  return sector_blocks_ && padded - end <= kPaddingMax ? padded : end;
+  return MayPad() && padded - end <= kPaddingMax ? padded : end;
 }
 
 void FileWriter::EndBlock(bool ends_chunk) {
@@ -152,7 +157,10 @@ void FileWriter::EndBlock(bool ends_chunk) {
 }
 
 void FileWriter::StartChunk(size_t size_min) {
-  const size_t usual = std::clamp(folder_.options.file_size, io::kSectorSize, kChunkSize);
+  size_t usual = std::clamp(folder_.options.file_size, io::kSectorSize, kChunkSize);
+  // That spares a small file the copy into a smaller block.
+  if (memories_.empty() && expected_size_ > 0)
+    usual = std::min(usual, std::max(expected_size_, 64 * kKiB));
   const size_t size = std::bit_ceil(std::max(usual, size_min));
   const pool::Block& memory = memories_.emplace_back(folder_.cache.AllocateOutput(size, demand_));
   if (!memory && heap_.size() < size) heap_ = io::SectorBuffer(size);

@@ -27,14 +27,14 @@ Entry& Memtable::Append(const Record& record, uint64_t hash, const pool::Block& 
     sheets_.push_back(std::move(sheet));
   }
   if (blocks_.empty() || blocks_.back() != block) blocks_.push_back(block);
-  if (!record.key.starts_with(prefix_)) {
-    prefix_ = prefix_.substr(0, SharedPrefixSize(prefix_, record.key));
-  }
+  // In the last key, which is the likeliest to be in the cache.
+  prefix_ = record.key.substr(0, SharedPrefixSize(prefix_, record.key));
   bytes_ += record.size();
   if (!record.value) ++tombstone_count_;
 
   sheets_.back()->group_tags[count_ % kSheetSize] = GroupTag(GroupHash(record.key, hash));
   Entry& entry = sheets_.back()->entries[count_++ % kSheetSize];
+  PrefetchForWrite(reinterpret_cast<const char*>(&entry) + 4 * kCacheLineSize, 1);
   if (count_ % kSheetSize == 0) heap_bytes_ += kSheetCost;
   entry.key_data = record.key.data();
   entry.key_size = record.key.size();

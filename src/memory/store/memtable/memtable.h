@@ -32,7 +32,7 @@ struct Entry {
   }
   void Prefetch() const {
     PrefetchHead(key());
-    PrefetchHead(value().value_or(std::string_view()));
+    if (value_size != kTombstone) PrefetchHead({value_data, value_size});
   }
 
   const char* key_data;

@@ -68,8 +68,8 @@ class MemtableIndex {
   // An entry's skip leads to the newest entry of its chain in an earlier era, so a read at an old
   // position passes a hot key's versions an era at a time.
   static constexpr uint32_t kEraSize = 2048;
-  // Linking an entry costs about as much as passing this many tags.
-  static constexpr size_t kLinkCost = 128;
+  // Linking an entry costs about as much as passing this many tags that are not in the cache.
+  static constexpr size_t kLinkCost = 48;
   static constexpr size_t kLinkedAtOnce = 4096;
   // Bounds a search, and LinkAll() to about a millisecond.
   static constexpr size_t kUnlinkedMax = 32768;

@@ -23,11 +23,11 @@ void Memtables::Insert(const Record& record, const pool::Block& block) {
   index_->Add(active_, active_->Append(record, hash, block), hash);
 }
 
-const Entry* Memtables::Find(std::string_view key, uint64_t hash, Position at) {
+const Entry* Memtables::Find(std::string_view key, uint64_t hash, Position at, bool missed) {
   if (index_) {
     index_->CountSearch();
     probes.Add();
-    if (const Entry* entry = index_->Find(key, hash, at)) return entry;
+    if (const Entry* entry = missed ? nullptr : index_->Find(key, hash, at)) return entry;
   }
   for (const Frozen& frozen : std::views::reverse(frozen_)) {
     if (!frozen.cut.Spares(key)) continue;

@@ -16,7 +16,8 @@ class Memtables {
   void Insert(const Record& record, const pool::Block& block);
   // Of the entries since the last split; null if there are none.
   const MemtableIndex* index() const { return index_.get(); }
-  const Entry* Find(std::string_view key, uint64_t hash, Position at);
+  // `missed` says that index() is known to lack the key.
+  const Entry* Find(std::string_view key, uint64_t hash, Position at, bool missed = false);
 
   void Rotate();
   // Drops the oldest immutable memtables.

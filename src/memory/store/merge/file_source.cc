@@ -19,18 +19,18 @@ class FileSource final : public Source {
     record_ = inside ? &cursor_.record() : nullptr;
     // Other sources' records usually come first.
     coming_tombstone_ = inside && !record_->value ? record_->key : std::string_view();
-    // The hardware loses track of this many streams.
-    if (inside) {
-      PrefetchHead(record_->key, kReadAhead);
-      PrefetchHead(record_->value.value_or(std::string_view()), kReadAhead);
-    }
     return absl::OkStatus();
+  }
+
+  // The hardware loses track of this many streams.
+  void ExpectValues() const override {
+    if (record_->value) PrefetchHead(*record_->value, kReadAhead);
   }
 
   uint64_t disk_bytes() const override { return cursor_.disk_bytes(); }
 
  private:
-  static constexpr size_t kReadAhead = 6 * kKiB;  // Past the next block's trailer.
+  static constexpr size_t kReadAhead = 2 * kKiB;
 
   const std::vector<FilePtr> files_;
   const Bounds bounds_;

@@ -125,7 +125,7 @@ class GarbageEstimator::Count {
 
   RunTally TallyOf(size_t run) {
     RunTally tally{.garbage = std::vector<double>(summaries_.size())};
-    const Bounds bounds = files_.BoundsOf(*files_.runs[run]);
+    const Bounds& bounds = files_.runs[run]->bounds();
     for (const FilePtr& file : files_.runs[run]->files()) AddFile(run, *file, bounds, tally);
     return tally;
   }

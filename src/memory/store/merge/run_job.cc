@@ -91,6 +91,7 @@ class RunJob::Work {
         writer.Hide(*source.record());
       } else {
         WEIR_TRY(writer.Add(*source.record()));
+        if (writer.key_written()) source.ExpectValues();
       }
       WEIR_TRY(source.Advance());
       if (source.record()) {

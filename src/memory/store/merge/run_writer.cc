@@ -8,15 +8,15 @@
 namespace weir::store {
 
 absl::Status RunWriter::Add(const Record& record) {
-  if (!in_key_ || record.key != key_) {
+  if (!in_key_ || record.key != key_.view()) {
     WEIR_TRY(EndKey());
-    if (file_ && file_->size() >= folder_.options.file_size) WEIR_TRY(EndFile());
+    if (file_ && file_->full()) WEIR_TRY(EndFile());
     in_key_ = true;
-    key_ = record.key;
+    key_.Set(record.key);
     hash_.reset();
     written_ = false;
     newer_ = kNewest;
-    if (hidden_by_ && record.key == hidden_key_) newer_ = *hidden_by_;
+    if (hidden_by_ && record.key == hidden_key_.view()) newer_ = *hidden_by_;
   }
   const Timeline& timeline = *setting_.timeline;
   const Position end = std::min(std::exchange(newer_, record.version), timeline.ClearedAt(record));
@@ -27,14 +27,18 @@ absl::Status RunWriter::Add(const Record& record) {
     tombstone_ = record.version;
     return absl::OkStatus();
   }
-  if (tombstone_) WEIR_TRY(Write({key_, std::nullopt, *std::exchange(tombstone_, std::nullopt)}));
+  if (tombstone_)
+    WEIR_TRY(Write({key_.view(), std::nullopt, *std::exchange(tombstone_, std::nullopt)}));
   return Write(record);
 }
 
 void RunWriter::ExpectTombstone(std::string_view key) const {
   if (setting_.older_runs.empty()) return;
   const Run::Probe probe = setting_.older_runs[likely_run_]->ProbeFor(key);
-  if (probe.file != nullptr) PrefetchLine(&probe.LineFor(Hash(key)));
+  if (probe.file == nullptr) return;
+  const uint64_t hash = Hash(key);
+  PrefetchLine(&probe.LineFor(hash));
+  PrefetchLine(&probe.LineFor(GroupHash(key, hash)));
 }
 
 absl::Status RunWriter::FinishFile() {
@@ -45,7 +49,7 @@ absl::Status RunWriter::FinishFile() {
 absl::Status RunWriter::EndKey() {
   in_key_ = false;
   if (!tombstone_) return absl::OkStatus();
-  const Record record{key_, std::nullopt, *std::exchange(tombstone_, std::nullopt)};
+  const Record record{key_.view(), std::nullopt, *std::exchange(tombstone_, std::nullopt)};
   return OlderMayHold() ? Write(record, !written_) : absl::OkStatus();
 }
 
@@ -55,12 +59,14 @@ absl::Status RunWriter::Write(const Record& record, bool bare_tombstone) {
     file_->Expect(std::min<uint64_t>(expected_bytes_ - std::min(expected_bytes_, finished_bytes_),
                                      folder_.options.file_size));
   }
-  if (!written_) {
-    sampler_.Offer({record.key, record.version, BlockBuilder::UsualSize(record), bare_tombstone,
-                    record.deadline},
-                   KeyHash());
+  const bool new_key = !std::exchange(written_, true);
+  const uint64_t before = file_->stats().record_bytes;
+  WEIR_TRY(file_->Add(record, KeyHash(), new_key));
+  if (new_key) {
+    const uint64_t bytes = file_->stats().record_bytes - before;
+    sampler_.Offer({record.key, record.version, bytes, bare_tombstone, record.deadline}, KeyHash());
   }
-  return file_->Add(record, KeyHash(), !std::exchange(written_, true));
+  return absl::OkStatus();
 }
 
 absl::Status RunWriter::EndFile() {
@@ -79,7 +85,7 @@ absl::Status RunWriter::EndFile() {
 }
 
 uint64_t RunWriter::KeyHash() {
-  if (!hash_) hash_ = Hash(key_);
+  if (!hash_) hash_ = Hash(key_.view());
   return *hash_;
 }
 
@@ -87,8 +93,9 @@ uint64_t RunWriter::KeyHash() {
 // the run that held the last.
 bool RunWriter::OlderMayHold() {
   const std::vector<RunPtr>& runs = setting_.older_runs;
+  const std::string_view key = key_.view();
   const auto holds = [&](size_t run) {
-    if (run >= runs.size() || !runs[run]->FileFor(key_).MayHold(key_, KeyHash())) return false;
+    if (run >= runs.size() || !runs[run]->FileFor(key).MayHold(key, KeyHash())) return false;
     likely_run_ = run;
     return true;
   };

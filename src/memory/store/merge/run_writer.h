@@ -29,7 +29,7 @@ class RunWriter {
   absl::Status Add(const Record& record);
   // Takes its place in that order, but stays in a newer run: it only hides the records under it.
   void Hide(const Record& record) {
-    hidden_key_ = record.key;
+    hidden_key_.Set(record.key);
     hidden_by_ = record.version;
   }
   // Starts to fetch what adding it will need.
@@ -39,6 +39,8 @@ class RunWriter {
   // Takes a whole file as it is. Requires FinishFile().
   void Adopt(FilePtr file) { files_.push_back(std::move(file)); }
 
+  // Whether any version of the last key has been written.
+  bool key_written() const { return written_; }
   // Complete after FinishFile().
   std::vector<FilePtr>& files() { return files_; }
   uint64_t disk_bytes() const { return finished_bytes_ + (file_ ? file_->disk_bytes() : 0); }
@@ -58,15 +60,15 @@ class RunWriter {
   uint64_t finished_bytes_ = 0;
   Sampler sampler_;
   size_t likely_run_ = 0;  // Of the older runs, the one that held the last tombstone's key.
-  std::string hidden_key_;
   std::optional<Position> hidden_by_;
 
   bool in_key_ = false;
-  std::string key_;
-  std::optional<uint64_t> hash_;       // Once it is needed.
-  Position newer_ = 0;                 // The version before the record in hand.
-  bool written_ = false;               // Whether any version of the key has been.
+  std::optional<uint64_t> hash_;  // Once it is needed.
+  Position newer_ = 0;            // The version before the record in hand.
+  bool written_ = false;
   std::optional<Position> tombstone_;  // Held back until it is known what lies under it.
+  KeyBuffer key_;
+  KeyBuffer hidden_key_;
 };
 
 }  // namespace weir::store

@@ -7,16 +7,18 @@ namespace {
 constexpr size_t kKeysPerSample = 128;
 constexpr size_t kBytesPerSample = 128 * kKiB;
 constexpr size_t kSampleCountMin = 16;
+constexpr size_t kDrawnCountMax = 4 * kSampleCountMax;
 
 }  // namespace
 
 std::string Sampler::Take() {
   const size_t count = std::max(
       {offered_count_ / kKeysPerSample, offered_bytes_ / kBytesPerSample, kSampleCountMin});
-  while (heap_.size() > count) DropLeast();
+  TrimTo(std::min(count, kSampleCountMax));
   Buffer encoded;
-  for (auto& [priority, key, sample] : heap_) {
-    sample.key = key;
+  for (Drawn& drawn : drawn_) {
+    Sample& sample = drawn.sample;
+    sample.key = KeyOf(drawn);
     sample.bytes = std::max(sample.bytes, static_cast<uint64_t>(threshold_ / Favour(sample)));
     Encode(encoded, sample);
   }
@@ -25,15 +27,25 @@ std::string Sampler::Take() {
 }
 
 void Sampler::Keep(const Sample& record, double priority) {
-  heap_.push_back({priority, std::string(record.key), record});
-  std::ranges::push_heap(heap_, std::greater(), &Drawn::priority);
-  if (heap_.size() > kSampleCountMax) DropLeast();
+  drawn_.reserve(kDrawnCountMax);
+  drawn_.push_back({priority, keys_.size(), record});
+  keys_.Append(record.key);
+  if (drawn_.size() == kDrawnCountMax) TrimTo(kSampleCountMax);
 }
 
-void Sampler::DropLeast() {
-  std::ranges::pop_heap(heap_, std::greater(), &Drawn::priority);
-  threshold_ = heap_.back().priority;
-  heap_.pop_back();
+void Sampler::TrimTo(size_t count) {
+  if (drawn_.size() <= count) return;
+  std::ranges::nth_element(drawn_, drawn_.begin() + count, std::greater(), &Drawn::priority);
+  threshold_ = drawn_[count].priority;
+  drawn_.resize(count);
+  Buffer keys;
+  keys.Reserve(keys_.size());
+  for (Drawn& drawn : drawn_) {
+    const std::string_view key = KeyOf(drawn);
+    drawn.key_offset = keys.size();
+    keys.Append(key);
+  }
+  keys_ = std::move(keys);
 }
 
 }  // namespace weir::store

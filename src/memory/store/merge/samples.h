@@ -49,20 +49,25 @@ class Sampler {
  private:
   struct Drawn {
     double priority;
-    std::string key;
+    size_t key_offset;  // In `keys_`. The sample's own key has only its size right.
     Sample sample;
   };
 
   // Tombstones are small, but die for other reasons than values, so they need their own share.
-  static double Favour(const Sample& sample) { return sample.tombstone ? 4 : 1; }
+  static double Favour(const Sample& sample) { return sample.tombstone ? 8 : 1; }
   static double Weight(const Sample& sample) {
     return static_cast<double>(sample.bytes) * Favour(sample);
   }
   void Keep(const Sample& record, double priority);
-  void DropLeast();
+  // Keeps those of the highest priority.
+  void TrimTo(size_t count);
+  std::string_view KeyOf(const Drawn& drawn) const {
+    return keys_.view().substr(drawn.key_offset, drawn.sample.key.size());
+  }
 
-  std::vector<Drawn> heap_;  // Least first.
-  double threshold_ = 0;     // The highest priority that was not kept.
+  std::vector<Drawn> drawn_;
+  Buffer keys_;
+  double threshold_ = 0;  // The highest priority that was not kept.
   size_t offered_count_ = 0;
   size_t offered_bytes_ = 0;
 };

@@ -12,6 +12,8 @@ class Source {
 
   // To the first record at the first call, and from then on to the next.
   virtual absl::Status Advance() = 0;
+  // The present record is kept, so the next ones' values are probably wanted too.
+  virtual void ExpectValues() const {}
   virtual uint64_t disk_bytes() const { return 0; }
 
   // Null at the end. It lasts until the next Advance().

@@ -200,7 +200,7 @@ class TieredLayout final : public Layout {
     Stretch stretch{.prefix_size = SharedPrefixSize(low, high)};
     const size_t source_count = merge.witnesses.size() + merge.end_run - merge.first_run;
     const auto add = [&](size_t run, std::vector<FilePtr> of_run) {
-      auto source = ReadOverlap(std::move(of_run), view.files.BoundsOf(*runs[run]).Intersect(span),
+      auto source = ReadOverlap(std::move(of_run), runs[run]->bounds().Intersect(span),
                                 kMergeBufferSize / source_count);
       if (source) stretch.sources.push_back(std::move(source));
     };

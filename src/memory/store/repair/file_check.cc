@@ -13,7 +13,7 @@ Counter checked_bytes("weir_store_verified_bytes_total",
 
 FileCheck::FileCheck(const FileSet& files, const Bounds& keys) {
   for (const RunPtr& run : files.runs) {
-    const Bounds part = files.BoundsOf(*run).Intersect(keys);
+    const Bounds part = run->bounds().Intersect(keys);
     for (const FilePtr& file : run->files()) {
       if (part.empty() || !file->Overlaps(part)) continue;
       const auto [first, end] = file->BlocksIn(part);

@@ -28,19 +28,17 @@ class FileImport final : public Import {
     TakeHeld();
   }
   ~FileImport() override {
-    if (partial_) folder_.background_tasks.Dispose(std::move(partial_));
+    for (auto& [checksum, file] : partials_) folder_.background_tasks.Dispose(std::move(file));
   }
 
   std::optional<Piece> Ahead(size_t count) const override {
-    uint64_t offset = partial_ ? partial_->size() : 0;
     for (const FileRef& ref : std::span(refs_).subspan(files_.size())) {
       if (held_.contains(ref.meta_checksum)) continue;
-      for (; offset < ref.size(); offset += kPieceSizeMax) {
+      for (uint64_t offset = CopiedSize(ref); offset < ref.size(); offset += kPieceSizeMax) {
         if (count-- > 0) continue;
         return Piece{ref.id, offset, std::min(kPieceSizeMax, ref.size() - offset),
                      as_is_.contains(ref.id)};
       }
-      offset = 0;
     }
     return std::nullopt;
   }
@@ -48,9 +46,25 @@ class FileImport final : public Import {
   uint64_t missing_bytes() const override {
     uint64_t bytes = 0;
     for (const FileRef& ref : std::span(refs_).subspan(files_.size())) {
-      if (!held_.contains(ref.meta_checksum)) bytes += ref.size();
+      if (!held_.contains(ref.meta_checksum)) bytes += ref.size() - CopiedSize(ref);
     }
     return bytes;
+  }
+
+  void Inherit(Import& other) override {
+    auto& earlier = static_cast<FileImport&>(other);
+    // What was taken as is may lack parts that can be had by now.
+    if (!earlier.as_is_.empty()) return;
+    for (const FileRef& ref : std::span(refs_).subspan(files_.size())) {
+      if (held_.contains(ref.meta_checksum)) continue;
+      partials_.insert(earlier.partials_.extract(ref.meta_checksum));
+      auto whole = earlier.fetched_.extract(ref.meta_checksum);
+      if (!whole) continue;
+      const FilePtr& file = fetched_[ref.meta_checksum] = held_[ref.meta_checksum] = whole.mapped();
+      const auto unverified = std::ranges::find(earlier.unverified_, file, &Unverified::file);
+      if (unverified != earlier.unverified_.end()) unverified_.push_back(*unverified);
+    }
+    TakeHeld();
   }
 
   absl::Status Add(std::string_view bytes) override {
@@ -60,7 +74,7 @@ class FileImport final : public Import {
     }
     absl::Status status = Store(bytes);
     // The next piece is then the start of the same file.
-    if (!status.ok()) partial_ = nullptr;
+    if (!status.ok()) partials_.erase(refs_[files_.size()].meta_checksum);
     WEIR_TRY(status);
     return VerifyPiece();
   }
@@ -77,26 +91,35 @@ class FileImport final : public Import {
   struct Unverified {
     FilePtr file;
     bool as_is;
+    uint64_t verified_size = 0;
   };
+
+  uint64_t CopiedSize(const FileRef& ref) const {
+    const auto partial = partials_.find(ref.meta_checksum);
+    return partial != partials_.end() ? partial->second->size() : 0;
+  }
 
   absl::Status Store(std::string_view bytes) {
     const FileRef& ref = refs_[files_.size()];
-    if (!partial_) {
-      partial_ = std::make_unique<StoredFile>(folder_);
-      partial_->Expect(ref.size());
+    std::unique_ptr<StoredFile>& partial = partials_[ref.meta_checksum];
+    if (!partial) {
+      partial = std::make_unique<StoredFile>(folder_);
+      partial->Expect(ref.size());
     }
     io::SectorBuffer buffer(bytes.size());
     CopyBytes(bytes, buffer.data());
-    WEIR_TRY(partial_->Append(buffer.view()));
+    WEIR_TRY(partial->Append(buffer.view()));
     imported_bytes.Add(bytes.size());
 
-    if (partial_->size() < ref.size()) return absl::OkStatus();
-    WEIR_TRY(partial_->Finish());
-    absl::StatusOr<FilePtr> file = SortedFile::Open(partial_, ref);
+    if (partial->size() < ref.size()) return absl::OkStatus();
+    WEIR_TRY(partial->Finish());
+    absl::StatusOr<FilePtr> file = SortedFile::Open(partial, ref);
     const bool as_is = as_is_.contains(ref.id);
     if (as_is && absl::IsDataLoss(file.status()))
-      file = SortedFile::StandIn(std::move(partial_), ref);
+      file = SortedFile::StandIn(std::move(partial), ref);
     WEIR_TRY(file.status());
+    partials_.erase(ref.meta_checksum);
+    fetched_[ref.meta_checksum] = *file;
     unverified_.push_back({*file, as_is});
     files_.push_back(*std::move(file));
     TakeHeld();
@@ -107,13 +130,12 @@ class FileImport final : public Import {
   absl::Status VerifyPiece() {
     if (unverified_.empty()) return absl::OkStatus();
     const SortedFile& file = *unverified_.front().file;
-    const uint64_t size = std::min(kPieceSizeMax, file.ref().data_size - verified_size_);
-    const absl::Status read = file.ReadVerified(verified_size_, size).status();
+    uint64_t& verified_size = unverified_.front().verified_size;
+    const uint64_t size = std::min(kPieceSizeMax, file.ref().data_size - verified_size);
+    const absl::Status read = file.ReadVerified(verified_size, size).status();
     if (!unverified_.front().as_is || !absl::IsDataLoss(read)) WEIR_TRY(read);
-    verified_size_ += size;
-    if (verified_size_ < file.ref().data_size) return absl::OkStatus();
-    unverified_.pop_front();
-    verified_size_ = 0;
+    verified_size += size;
+    if (verified_size == file.ref().data_size) unverified_.pop_front();
     return absl::OkStatus();
   }
 
@@ -131,10 +153,11 @@ class FileImport final : public Import {
   const std::set<uint64_t> as_is_;
   std::vector<FileRef> refs_;
   std::vector<FilePtr> files_;
-  std::unique_ptr<StoredFile> partial_;
-  std::map<uint64_t, FilePtr> held_;  // Ordered, so that a simulated run frees them repeatably.
+  // These three are by meta_checksum. Ordered, so that a simulated run frees them repeatably.
+  std::map<uint64_t, std::unique_ptr<StoredFile>> partials_;
+  std::map<uint64_t, FilePtr> fetched_;
+  std::map<uint64_t, FilePtr> held_;  // Whole, and not yet in `files_`.
   std::deque<Unverified> unverified_;
-  uint64_t verified_size_ = 0;  // Of the first of those.
 };
 
 // Zeros fail the checksum of whatever they are a part of.

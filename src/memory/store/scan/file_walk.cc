@@ -20,7 +20,6 @@ class FileWalk final : public KeyWalk {
   bool StepPrefetch() override {
     if (!prefetch_) return false;
     if (prefetch_->Step(query_.reverse ? query_.interval.end : query_.interval.start)) return true;
-    if (const std::optional<BlockView> block = prefetch_->block()) block->PrefetchKeys();
     prefetch_.reset();
     return false;
   }
@@ -54,10 +53,7 @@ class FileWalk final : public KeyWalk {
     if (query_.reverse ? reached >= interval.start
                        : interval.end.empty() || reached < interval.end) {
       key_ = reached;
-      const std::string_view value = cursor_.record().value.value_or(reached);
-      PrefetchHead(value);
-      if (!first && !query_.reverse)
-        PrefetchHead({reached.data(), std::to_address(value.end())}, kReadAhead);
+      if (const auto& value = cursor_.record().value) PrefetchValues(*value, first);
     }
     return absl::OkStatus();
   }
@@ -89,12 +85,22 @@ class FileWalk final : public KeyWalk {
 
  private:
   static constexpr int kStepsBeforeSeek = 8;
-  static constexpr size_t kReadAhead = 1536;
+  static constexpr size_t kReadAhead = 1024;
 
   const std::string& edge() const {
     return query_.reverse ? first_file_.last_key() : first_file_.first_key();
   }
   bool At(std::string_view key) const { return cursor_.valid() && cursor_.record().key == key; }
+
+  // A walk that has yielded one key is likely to yield more.
+  void PrefetchValues(std::string_view value, bool first) {
+    if (first) return PrefetchHead(value);
+    const size_t ahead = query_.reverse ? -kReadAhead : kReadAhead;
+    if (!std::exchange(reading_ahead_, true)) {
+      Prefetch(value.data(), kReadAhead, query_.reverse ? value.size() + ahead : 0);
+    }
+    PrefetchHead(value, ahead);
+  }
 
   absl::Status Malformed(const SortedFile& file, std::string_view how) {
     malformed_ = true;
@@ -150,6 +156,7 @@ class FileWalk final : public KeyWalk {
   std::optional<BlockSearch> prefetch_;
   bool put_off_ = false;
   bool malformed_ = false;
+  bool reading_ahead_ = false;
   std::string next_start_;
 };
 

@@ -280,7 +280,8 @@ class TreePageReader final : public PageReader {
         block_size = std::max(block_size, file->BlockSizeMaxIn(query_.interval));
       }
       cost.reply_size = std::max(cost.reply_size, query_.bytes_max + block_size);
-      cost.memory_size += block_size + RunCursor::kRestSizeMax + 2 * io::kSectorSize;
+      cost.memory_size +=
+          block_size + sizeof(RunCursor) + RunCursor::kRestSizeMax + 2 * io::kSectorSize;
     }
     return cost;
   }

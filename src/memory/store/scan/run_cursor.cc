@@ -12,13 +12,11 @@ absl::Status RunCursor::Seek(std::string_view key, Position at) {
     return absl::OkStatus();
   }
   WEIR_TRY(Enter(file, files_[file]->BlockFor(key, at)));
-  slot_ = block_.LowerBound(key, at);
-  if (slot_ == block_.count()) return NextBlock();
-  block_.Decode(slot_, record_);
-  return absl::OkStatus();
+  return block_.LowerBound(key, at) == block_.count() ? NextBlock() : absl::OkStatus();
 }
 
 absl::Status RunCursor::SeekBefore(std::string_view key) {
+  backward_ = true;
   const size_t end = PartitionPoint(
       0, files_.size(), [&](size_t i) { return key.empty() || files_[i]->first_key() < key; });
   if (end == 0) {
@@ -27,12 +25,11 @@ absl::Status RunCursor::SeekBefore(std::string_view key) {
   }
   const SortedFile& file = *files_[end - 1];
   WEIR_TRY(Enter(end - 1, key.empty() ? file.block_count() - 1 : file.BlockBefore(key)));
-  slot_ = key.empty() ? block_.count() : block_.LowerBound(key, kNewest);
-  return Previous();
+  return MoveBefore(key.empty() ? block_.count() : block_.LowerBound(key, kNewest));
 }
 
-absl::Status RunCursor::Previous() {
-  if (slot_ == 0) {
+absl::Status RunCursor::MoveBefore(size_t slot) {
+  if (slot == 0) {
     if (block_number_ > 0) {
       WEIR_TRY(Enter(file_, block_number_ - 1));
     } else if (file_ > 0) {
@@ -41,9 +38,9 @@ absl::Status RunCursor::Previous() {
       valid_ = false;
       return absl::OkStatus();
     }
-    slot_ = block_.count();
+    slot = block_.count();
   }
-  block_.Decode(--slot_, record_);
+  block_.MoveTo(slot - 1);
   return absl::OkStatus();
 }
 
@@ -63,8 +60,7 @@ absl::Status RunCursor::SkipNewerChunks(Position at, bool reverse) {
     }
   }
   WEIR_TRY(Enter(file, reverse ? chunk->end_block - 1 : chunk->first_block));
-  slot_ = reverse ? block_.count() - 1 : 0;
-  block_.Decode(slot_, record_);
+  block_.MoveTo(reverse ? block_.count() - 1 : 0);
   return absl::OkStatus();
 }
 
@@ -81,8 +77,7 @@ absl::Status RunCursor::NextBlock() {
     valid_ = false;
     return absl::OkStatus();
   }
-  slot_ = 0;
-  block_.Decode(0, record_);
+  block_.MoveTo(0);
   return absl::OkStatus();
 }
 
@@ -94,7 +89,11 @@ absl::Status RunCursor::Enter(size_t file, size_t block) {
   const size_t end = EndFromDisk(block).value_or(0);
   const size_t rest =
       end > block ? files_[file]->OffsetOf(end) - files_[file]->OffsetOf(block + 1) : 0;
-  return reader_.Read(*files_[file], block, block_, rest <= kRestSizeMax ? rest : 0);
+  BlockView view;
+  WEIR_TRY(reader_.Read(*files_[file], block, view, rest <= kRestSizeMax ? rest : 0));
+  block_.Enter(view);
+  reader_.PrefetchTrailer(*files_[file], backward_ ? block - 1 : block + 1);
+  return absl::OkStatus();
 }
 
 std::optional<size_t> RunCursor::EndFromDisk(size_t block) const {

@@ -24,11 +24,11 @@ class RunCursor {
   absl::Status SeekBefore(std::string_view key);
 
   absl::Status Next() {
-    if (++slot_ == block_.count()) return NextBlock();
-    block_.Decode(slot_, record_);
+    if (block_.slot() + 1 == block_.count()) return NextBlock();
+    block_.Next();
     return absl::OkStatus();
   }
-  absl::Status Previous();
+  absl::Status Previous() { return MoveBefore(block_.slot()); }
   // Moves past the present chunk and those after it, or before it, for as long as all their
   // versions are above `at`. It reads none of them.
   absl::Status SkipNewerChunks(Position at, bool reverse);
@@ -36,12 +36,12 @@ class RunCursor {
   bool valid() const { return valid_; }
   const SortedFile& file() const { return *files_[file_]; }
   // Lasts until the cursor moves.
-  const Record& record() const { return record_; }
+  const Record& record() const { return block_.record(); }
   // True only if this is the newest version of its key. It may be false even so.
-  bool AtNewest() const { return slot_ > 0 && block_[slot_ - 1].key != record_.key; }
+  bool AtNewest() const { return block_.AtNewest(); }
   // Whether Next() would read a large block of the same file.
   bool BeforeLargeBlock() const {
-    return slot_ + 1 == block_.count() && block_number_ + 1 < file().block_count() &&
+    return block_.slot() + 1 == block_.count() && block_number_ + 1 < file().block_count() &&
            file().ExtentOf(block_number_ + 1).size > Quota::kSmallSize;
   }
   std::string NextBlockStart() const { return file().StartOf(block_number_ + 1); }
@@ -54,6 +54,7 @@ class RunCursor {
  private:
   absl::Status Enter(size_t file, size_t block);
   absl::Status NextBlock();
+  absl::Status MoveBefore(size_t slot);
   // The end of the wanted blocks of the present file, if that matters for reading this one.
   std::optional<size_t> EndFromDisk(size_t block) const;
 
@@ -61,11 +62,10 @@ class RunCursor {
   BlockReader reader_;
   std::string_view end_;
   bool valid_ = false;
+  bool backward_ = false;  // Only a hint.
   size_t file_ = 0;
   size_t block_number_ = 0;
-  BlockView block_;
-  size_t slot_ = 0;
-  Record record_;
+  BlockCursor block_;
 };
 
 }  // namespace weir::store

@@ -4,6 +4,7 @@
 
 #include "common/base/keys.h"
 #include "proxy/resp/commands/handlers.h"
+#include "proxy/resp/commands/permissions.h"
 
 namespace weir::resp {
 namespace {
@@ -80,6 +81,8 @@ constexpr Command kCommands[] = {
      "cursor [MATCH pattern] [COUNT count] [TYPE type]"},
     {"snapshot", Snapshot, -2, kNoKeys, kReadOnly | kNoMulti, "Open or close a lasting snapshot",
      "OPEN|CLOSE [start end] [TTL seconds] [id]"},
+    {"feed", Feed, -2, kNoKeys, kReadOnly | kNoMulti, "Follow the changes to an interval of keys",
+     "OPEN|READ [start end] [AT id] [cursor] [LIMIT count] [BLOCK milliseconds]"},
     {"type", Type, 2, kOneKey, kReadOnly, "Say string if the key is present, else none", "key"},
     {"strlen", Strlen, 2, kOneKey, kReadOnly, "Measure a value", "key"},
     {"unlink", Del, -2, kAllKeys, kWrite, "The same as DEL", "key [key ...]"},
@@ -91,7 +94,9 @@ constexpr Command kCommands[] = {
     {"auth", Auth, -2, kNoKeys, kNoAuth | kNoMulti, "Give the password", "[user] password"},
     {"hello", Hello, -1, kNoKeys, kNoAuth | kNoMulti, "Choose the protocol's version",
      "[version] [AUTH user password] [SETNAME name]"},
-    {"client", Client, -2, kNoKeys, kNoMulti, "Name or identify the connection"},
+    {"client", Client, -2, kNoKeys, kNoMulti, "Name, list or close connections"},
+    {"slowlog", Slowlog, -2, kNoKeys, kNoMulti, "List the commands that waited long",
+     "GET|LEN|RESET [count]"},
     {"select", Select, 2, kNoKeys, 0, "Choose database 0, the only one", "index"},
     {"reset", Reset, 1, kNoKeys, kNoAuth | kImmediate, "Make the connection as new"},
     {"quit", Quit, -1, kNoKeys, kNoAuth | kImmediate, "Close the connection"},
@@ -134,6 +139,7 @@ void Enqueue(const Command& command, const Call& call) {
   const std::vector<std::string_view> kept = plan.Keep(call.words);
   Request& request = call.request;
   command.run({call.session, kept, request});
+  if (call.session.login) CheckPermission(call);
   if (request.reply.view().starts_with('-')) return;
 
   if (request.plan.empty()) {
@@ -147,6 +153,23 @@ void Enqueue(const Command& command, const Call& call) {
   request.plan.Clear();
   request.reply.Clear();
   call.reply().Simple("QUEUED");
+}
+
+void Run(const Command& command, const Call& call) {
+  const Session& session = call.session;
+  if (!session.authenticated && !(command.flags & kNoAuth)) {
+    return call.Fail("NOAUTH Authentication required.");
+  }
+  if (!HasArity(command, call.words)) return FailArity(call, command.name);
+  if (!KeysFit(command.keys, call.words)) return call.Fail("ERR a key is limited to 4 KiB");
+  if (session.transaction && !(command.flags & kImmediate)) return Enqueue(command, call);
+  command.run(call);
+  if (session.login) CheckPermission(call);
+}
+
+void DoomWatches(Session& session) {
+  if (!session.watches) session.watches = std::make_shared<WatchList>();
+  session.watches->Doom();
 }
 
 }  // namespace
@@ -164,14 +187,25 @@ void Execute(Session& session, Words words, Request& request) {
   const Call call = {session, words, request};
   request.protocol = session.protocol;
   const Command* command = FindCommand(words[0]);
+  session.record.OnCommand(command);
   if (command == nullptr) return FailUnknown(call);
-  if (!session.authenticated && !(command->flags & kNoAuth)) {
-    return call.Fail("NOAUTH Authentication required.");
+  request.command = command - kCommands;
+  Run(*command, call);
+  if (command->run != Watch) {
+    if (session.watches) session.watches->EndRound();
+  } else if (request.plan.empty()) {
+    DoomWatches(session);
   }
-  if (!HasArity(*command, words)) return FailArity(call, command->name);
-  if (!KeysFit(command->keys, words)) return call.Fail("ERR a key is limited to 4 KiB");
-  if (session.transaction && !(command->flags & kImmediate)) return Enqueue(*command, call);
-  command->run(call);
+}
+
+void RefuseUnread(Session& session, std::string_view name, std::string_view error,
+                  Request& request) {
+  Refuse(session, error, request);
+  if (Is(name, "watch")) DoomWatches(session);
+  if (Is(name, "exec") && session.transaction) {
+    session.transaction.reset();
+    session.watches.reset();
+  }
 }
 
 void Refuse(Session& session, std::string_view error, Request& request) {

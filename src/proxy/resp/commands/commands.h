@@ -13,6 +13,9 @@ namespace weir::resp {
 void Execute(Session& session, Words words, Request& request);
 // Answers a command with an error, which also dooms an open transaction.
 void Refuse(Session& session, std::string_view error, Request& request);
+// The same for a command that was not read to its end. Its name is empty if unknown.
+void RefuseUnread(Session& session, std::string_view name, std::string_view error,
+                  Request& request);
 
 // What a command's handler works with. Its arity and the sizes of its keys have been checked.
 struct Call {

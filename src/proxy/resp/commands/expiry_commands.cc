@@ -121,7 +121,13 @@ void GetEx(const Call& call) {
     if (!option.Take(call.words, i, "persist")) return FailOption(call, call.words[i]);
   }
   Operation step{.kind = Kind::kExpire, .key = call.words[1], .report = Report::kValue};
-  if (!option.ApplyTo(call, step, Expiry::kNever)) return;
+  if (!option.ApplyTo(call, step, Expiry::kNever)) {
+    if (call.session.transaction) return;
+    // Redis looks at the time only once it has found the key.
+    call.request.reply.Clear();
+    return call.PlanStep({.key = step.key, .report = Report::kPresence},
+                         ParseInteger(call.words.back()) ? Shape::kBadTime : Shape::kBadNumber);
+  }
   if (step.expiry == Expiry::kNever) step.condition = Condition::kExpires;
   call.PlanStep(step, Shape::kValue);
 }

@@ -70,6 +70,7 @@ void Scan(const Call& call);
 void Keys(const Call& call);
 void Dbsize(const Call& call);
 void Snapshot(const Call& call);
+void Feed(const Call& call);
 void DelRange(const Call& call);
 void FlushAll(const Call& call);
 
@@ -82,6 +83,13 @@ void Reset(const Call& call);
 void Quit(const Call& call);
 void Ping(const Call& call);
 void Echo(const Call& call);
+
+// load_commands.cc
+void ClientList(const Call& call);
+void ClientKill(const Call& call);
+void Slowlog(const Call& call);
+// Fails the call unless its user may see and end other users' connections.
+bool CheckOperator(const Call& call);
 
 // server_commands.cc
 void Info(const Call& call);

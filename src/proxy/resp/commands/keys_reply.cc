@@ -4,7 +4,6 @@
 
 #include <vector>
 
-#include "protocol/topology/cursor_table.h"
 #include "proxy/resp/commands/glob.h"
 #include "proxy/resp/commands/plan.h"
 
@@ -61,10 +60,9 @@ Status KeysReply::EndPage(Status status, std::span<const Row> rows, uint64_t lim
   return too_large ? Status{} : status;
 }
 
-Buffer KeysReply::Page(uint64_t random, CursorExchange* exchange) && {
-  std::string next = has_more_ ? NextKey(std::move(last_key_)) : "";
-  const uint64_t cursor = next.empty() ? 0 : CursorTable::Shared().Add(next, random);
-  if (cursor != 0 && exchange != nullptr) exchange->Share(cursor, std::move(next));
+std::string KeysReply::NextStart() const { return has_more_ ? NextKey(last_key_) : ""; }
+
+Buffer KeysReply::Page(uint64_t cursor) && {
   Buffer page;
   Writer writer(page);
   writer.Array(2);

@@ -3,7 +3,6 @@
 #include <optional>
 #include <string>
 
-#include "proxy/resp/server.h"
 #include "proxy/resp/syntax/long_reply.h"
 
 namespace weir::resp {
@@ -20,9 +19,11 @@ class KeysReply final : public RowSink {
   Status End(Status status, std::span<const Row> rows);
   Buffer Reply() &&;
 
-  // The same for SCAN, which asked for `limit` rows. `random` goes into a new cursor.
+  // The same for SCAN, which asked for `limit` rows.
   Status EndPage(Status status, std::span<const Row> rows, uint64_t limit);
-  Buffer Page(uint64_t random, CursorExchange* exchange) &&;
+  // Where the next page starts; empty if there is none.
+  std::string NextStart() const;
+  Buffer Page(uint64_t cursor) &&;
 
  private:
   std::optional<std::string> pattern_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/base/numbers.h"
 #include "proxy/resp/syntax/long_reply.h"
 
 namespace weir::resp {
@@ -17,6 +18,8 @@ std::string_view ErrorPrefix(Status::Code code) {
       return "UNKNOWN";
     case Status::Code::kExpired:
       return "EXPIRED";
+    case Status::Code::kDenied:
+      return "NOPERM";
     case Status::Code::kCrossGroup:
       return "CROSSSLOT";
     default:
@@ -52,12 +55,6 @@ std::vector<std::string_view> Plan::Keep(std::span<const std::string_view> words
     rest.remove_prefix(word.size());
   }
   return copies;
-}
-
-std::string PrefixEnd(std::string prefix) {
-  while (prefix.ends_with('\xff')) prefix.pop_back();
-  if (!prefix.empty()) ++prefix.back();
-  return prefix;
 }
 
 void WriteFailure(Writer reply, Status status) {
@@ -103,6 +100,12 @@ void WritePart(Writer reply, Part::Shape shape, std::span<const Outcome> outcome
       return WriteTime(reply, outcomes[0], outcomes[0].expires_at_ms, 1);
     case Part::Shape::kApplied:
       return reply.Integer(outcomes.back().applied ? 1 : 0);
+    case Part::Shape::kBadTime:
+      return outcomes[0].was_present ? reply.Error("ERR invalid expire time in 'getex' command")
+                                     : reply.Null();
+    case Part::Shape::kBadNumber:
+      return outcomes[0].was_present ? reply.Error(fmt::format("ERR {}", kNotAnInteger))
+                                     : reply.Null();
     default:
       return reply.Ok();
   }

@@ -13,6 +13,10 @@
 #include "proxy/resp/syntax/writer.h"
 #include "weir/types.h"
 
+namespace weir::io {
+class Login;
+}
+
 namespace weir::resp {
 
 // How the outcomes of one command's steps become its reply.
@@ -33,7 +37,9 @@ struct Part {
     kUnixSeconds,
     kUnixMilliseconds,
     kApplied,  // 1 or 0, by the last step.
-    kLiteral,  // No steps: the reply is the next `count` bytes of Plan::literals.
+    kBadTime,
+    kBadNumber,  // These two are errors, unless the key is absent.
+    kLiteral,    // No steps: the reply is the next `count` bytes of Plan::literals.
   };
 
   Shape shape = Shape::kOk;
@@ -42,7 +48,16 @@ struct Part {
 
 // A command on an interval of keys, which is ordered as if it named them all.
 struct ScanPlan {
-  enum class Action : uint8_t { kRead, kListKeys, kListPage, kOpen, kClose, kErase };
+  enum class Action : uint8_t {
+    kRead,
+    kListKeys,
+    kListPage,
+    kOpen,
+    kClose,
+    kErase,
+    kOpenFeed,
+    kReadFeed
+  };
 
   Action action = Action::kRead;
   Bounds bounds;
@@ -53,6 +68,13 @@ struct ScanPlan {
   uint64_t foreign_cursor = 0;  // The page starts where this one says, which has yet to be found.
   std::optional<std::string> snapshot;  // The id to read at, or to close.
   std::chrono::milliseconds ttl = SnapshotQuery().ttl;
+  std::string feed_cursor;
+  uint64_t block_ms = 0;  // What is left of it.
+
+  size_t size() const {
+    return bounds.start.size() + bounds.end.size() + (pattern ? pattern->size() : 0) +
+           (snapshot ? snapshot->size() : 0) + feed_cursor.size();
+  }
 };
 
 // What a command asks of the store, which is some steps or a scan, and how it is then answered.
@@ -62,8 +84,10 @@ struct Plan {
   bool is_exec = false;    // The parts are the elements of an array.
   size_t check_count = 0;  // The first steps of an EXEC, which have no part in its reply.
   std::shared_ptr<WatchList> watches;  // Of a WATCH, or of an EXEC after one.
+  uint64_t watch_round = 0;            // Of a WATCH.
   std::string literals;
   std::optional<ScanPlan> scan;
+  std::shared_ptr<io::Login> login;  // A command that waits may outlast its permission.
   // What a transaction's steps point into: the words of each command, and the memory of them all.
   std::forward_list<std::string> kept_words;
   size_t kept_size = 0;
@@ -72,7 +96,7 @@ struct Plan {
   std::vector<std::string_view> Keep(std::span<const std::string_view> words);
   size_t held_size() const {
     return steps.capacity() * sizeof(Operation) + parts.capacity() * sizeof(Part) +
-           literals.capacity() + kept_size;
+           literals.capacity() + kept_size + (scan ? scan->size() : 0);
   }
 
   bool empty() const { return steps.empty() && !scan; }
@@ -94,11 +118,9 @@ struct Plan {
     kept_words.clear();
     kept_size = 0;
     scan.reset();
+    login.reset();
   }
 };
-
-// The least key above all those with the prefix; empty if there is none.
-std::string PrefixEnd(std::string prefix);
 
 void WriteFailure(Writer reply, Status status);
 void WriteExecFailure(Writer reply, Status status);

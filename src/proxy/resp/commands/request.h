@@ -32,6 +32,7 @@ struct Request {
   Plan plan;
   Buffer reply;
   Protocol protocol = Protocol::kResp2;
+  uint8_t command = 0;  // Its place in AllCommands().
 
   // Set by Prepare().
   Kind kind = Kind::kGet;

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <charconv>
 
+#include "client/feed/feed_cursor.h"
 #include "client/reads/snapshot_id.h"
 #include "protocol/topology/cursor_table.h"
 #include "proxy/resp/commands/glob.h"
 #include "proxy/resp/commands/handlers.h"
+#include "proxy/resp/commands/permissions.h"
 
 namespace weir::resp::handlers {
 namespace {
@@ -77,6 +79,47 @@ void CloseSnapshot(const Call& call) {
                             .snapshot = std::string(call.words[2])};
 }
 
+void OpenFeed(const Call& call) {
+  const Words words = call.words;
+  ScanPlan open = {.action = ScanPlan::Action::kOpenFeed};
+  if (!ParseBounds(call, 2, open.bounds)) return;
+  for (size_t i = 4; i < words.size(); i += 2) {
+    if (!Is(words[i], "at") || i + 1 == words.size() || open.snapshot) {
+      return FailOption(call, words[i]);
+    }
+    open.snapshot = words[i + 1];
+  }
+  call.request.plan.scan = std::move(open);
+}
+
+void ReadFeed(const Call& call) {
+  const Words words = call.words;
+  ScanPlan read = {.action = ScanPlan::Action::kReadFeed, .limit = FeedRead().limit};
+  if (!Check(call, client::FeedCursor::ParseInterval(words[2], read.bounds))) return;
+  for (size_t i = 3; i < words.size(); i += 2) {
+    if (i + 1 == words.size()) return FailOption(call, words[i]);
+    if (Is(words[i], "block")) {
+      if (!ParseNumber(words[i + 1], read.block_ms)) {
+        return call.Fail("ERR BLOCK must be a whole number of milliseconds, 0 or more");
+      }
+      if (read.block_ms == 0) read.block_ms = UINT64_MAX;
+    } else if (!Is(words[i], "limit")) {
+      return FailOption(call, words[i]);
+    } else if (!ParseNumber(words[i + 1], read.limit) || read.limit == 0) {
+      return call.Fail("ERR LIMIT must be an integer, 1 or more");
+    }
+  }
+  read.feed_cursor = words[2];
+  call.request.plan.scan = std::move(read);
+}
+
+void PlanErase(const Call& call, ScanPlan erase) {
+  if (erase.bounds == Bounds() && !call.session.options.allow_flush) {
+    return call.Fail("ERR deleting all keys is refused unless the node runs with --allow-flush");
+  }
+  call.request.plan.scan = std::move(erase);
+}
+
 }  // namespace
 
 void Range(const Call& call) {
@@ -114,7 +157,7 @@ void DelRange(const Call& call) {
     if (start.empty()) return call.reply().Ok();
   }
   if (erase.bounds.empty()) return call.reply().Ok();
-  call.request.plan.scan = std::move(erase);
+  PlanErase(call, std::move(erase));
 }
 
 void FlushAll(const Call& call) {
@@ -123,16 +166,18 @@ void FlushAll(const Call& call) {
       (call.words.size() == 2 && !Is(last, "async") && !Is(last, "sync"))) {
     return FailOption(call, last);
   }
-  if (!call.session.options.allow_flush) {
-    return call.Fail(
-        "ERR FLUSHALL and FLUSHDB are refused unless the node runs with --allow-flush");
-  }
-  call.request.plan.scan = {.action = ScanPlan::Action::kErase};
+  PlanErase(call, {.action = ScanPlan::Action::kErase});
 }
 
 void Snapshot(const Call& call) {
   if (Is(call.words[1], "open") && call.words.size() >= 4) return OpenSnapshot(call);
   if (Is(call.words[1], "close") && call.words.size() == 3) return CloseSnapshot(call);
+  FailSubcommand(call);
+}
+
+void Feed(const Call& call) {
+  if (Is(call.words[1], "open") && call.words.size() >= 4) return OpenFeed(call);
+  if (Is(call.words[1], "read") && call.words.size() >= 3) return ReadFeed(call);
   FailSubcommand(call);
 }
 
@@ -158,6 +203,12 @@ void Scan(const Call& call) {
   Bounds bounds;
   if (!ParsePattern(call, pattern, bounds)) return;
   if (!wants_strings) return WriteEmptyPage(call);
+  if (call.session.login) {
+    // The cursor may be another user's, so nothing may depend on its key yet.
+    call.request.plan.scan = {.bounds = bounds};
+    if (!CheckPermission(call)) return;
+    call.request.plan.Clear();
+  }
   if (const std::optional<std::string> next = CursorTable::Shared().Use(cursor)) {
     bounds.start = std::max(bounds.start, *next);
     cursor = 0;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/base/numbers.h"
 #include "common/io/loop/resident.h"
 #include "proxy/resp/commands/glob.h"
 #include "proxy/resp/commands/handlers.h"
@@ -152,12 +153,24 @@ void Info(const Call& call) {
 }
 
 void Config(const Call& call) {
+  constexpr std::string_view kSlowerThan = "slowlog-log-slower-than";
+  SlowLog& slow_log = *call.session.options.slow_log;
+  if (Is(call.words[1], "set") && call.words.size() == 4 && Is(call.words[2], kSlowerThan)) {
+    if (!CheckOperator(call)) return;
+    const std::optional<int64_t> threshold_us = ParseInteger(call.words[3]);
+    if (!threshold_us) return call.Fail(fmt::format("ERR {}", kNotAnInteger));
+    slow_log.set_threshold_us(*threshold_us);
+    return call.reply().Ok();
+  }
   if (!Is(call.words[1], "get") || call.words.size() < 3) return FailSubcommand(call);
   size_t size = 0;
   for (const std::string_view pattern : call.words.subspan(2)) size += pattern.size();
   if (size > kKeySizeMax) return call.Fail("ERR the patterns are limited to 4 KiB together");
+  const std::string threshold = std::to_string(slow_log.threshold_us());
+  std::vector<Pair> settings(std::begin(kSettings), std::end(kSettings));
+  settings.emplace_back(kSlowerThan, threshold);
   std::vector<Pair> found;
-  for (const Pair& setting : kSettings) {
+  for (const Pair& setting : settings) {
     const auto selects = [&](std::string_view pattern) {
       return GlobMatches(absl::AsciiStrToLower(std::string(pattern)), setting.first);
     };

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "common/io/security/users.h"
 #include "proxy/resp/commands/plan.h"
 #include "proxy/resp/server.h"
 #include "proxy/resp/syntax/writer.h"
@@ -18,32 +19,33 @@ struct Transaction {
 
 // What a connection's commands can change. They do so as they are parsed, not as they are answered.
 struct Session {
-  Session(const Options& server_options, int64_t session_id)
-      : options(server_options), id(session_id) {
+  Session(const Options& server_options, ClientRecord& its_record)
+      : options(server_options), record(its_record) {
     Reset();
   }
 
   void Reset() {
     protocol = Protocol::kResp2;
     authenticated = options.password.empty();
-    name.clear();
+    login.reset();
+    record.set_user(io::kDefaultUser);
+    record.set_name("");
     bulk.reset();
     transaction.reset();
     watches.reset();
   }
 
   size_t held_size() const {
-    return name.size() + (transaction ? transaction->plan.held_size() : 0) +
-           (watches ? watches->size() : 0);
+    return (transaction ? transaction->plan.held_size() : 0) + (watches ? watches->size() : 0);
   }
 
   const Options& options;
-  const int64_t id;
+  ClientRecord& record;
   Protocol protocol = Protocol::kResp2;
   bool authenticated = false;
   bool quitting = false;
-  std::optional<bool> bulk;  // It would rather wait than be refused, if it has said.
-  std::string name;
+  std::shared_ptr<io::Login> login;  // Null for the default user, who may use all keys.
+  std::optional<bool> bulk;          // It would rather wait than be refused, if it has said.
   std::unique_ptr<Transaction> transaction;
   std::shared_ptr<WatchList> watches;  // Null if no key is watched.
 };

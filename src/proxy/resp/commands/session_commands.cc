@@ -1,10 +1,6 @@
 // The commands that concern the connection itself.
 
-#include <openssl/crypto.h>
-#include <openssl/sha.h>
-
 #include <algorithm>
-#include <array>
 
 #include "proxy/resp/commands/handlers.h"
 
@@ -13,22 +9,32 @@ namespace {
 
 constexpr size_t kNameSizeMax = 1024;
 
-std::array<unsigned char, SHA256_DIGEST_LENGTH> Digest(std::string_view bytes) {
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest = {};
-  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data());
-  return digest;
+// Without a password, the default user takes any.
+bool IsDefaultPassword(const Options& options, std::string_view password) {
+  io::User own;
+  for (const std::string& text : options.password.accepted())
+    own.password_digests.push_back(io::PasswordDigest(text));
+  return options.password.empty() || own.HasPassword(password);
 }
 
-// Fails the call unless they are right. Without a password, the default user takes any.
-bool CheckCredentials(const Call& call, std::string_view user, std::string_view password) {
-  const std::vector<std::string> wanted = call.session.options.password.accepted();
-  // Digests are compared, so that the time taken tells nothing of how much was right.
-  const bool matches = std::ranges::any_of(wanted, [&](const std::string& text) {
-    return CRYPTO_memcmp(Digest(password).data(), Digest(text).data(), SHA256_DIGEST_LENGTH) == 0;
-  });
-  if (user == "default" && (matches || wanted.empty())) return true;
+// As in Session. Nothing if it has failed the call, as they are wrong.
+std::optional<std::shared_ptr<io::Login>> CheckCredentials(const Call& call, std::string_view user,
+                                                           std::string_view password) {
+  const Options& options = call.session.options;
+  if (user == io::kDefaultUser) {
+    if (IsDefaultPassword(options, password)) return nullptr;
+  } else if (options.users) {
+    auto login = io::Login::For(options.users, std::string(user), io::PasswordDigest(password));
+    if (login) return std::make_shared<io::Login>(*std::move(login));
+  }
   call.Fail("WRONGPASS invalid username-password pair");
-  return false;
+  return std::nullopt;
+}
+
+void LogIn(Session& session, std::shared_ptr<io::Login> login) {
+  session.authenticated = true;
+  session.record.set_user(login ? login->user().name : io::kDefaultUser);
+  session.login = std::move(login);
 }
 
 bool CheckName(const Call& call, std::string_view name) {
@@ -49,7 +55,7 @@ void WriteGreeting(Writer reply, const Session& session) {
   reply.Bulk("proto");
   reply.Integer(static_cast<int64_t>(session.protocol));
   reply.Bulk("id");
-  reply.Integer(session.id);
+  reply.Integer(session.record.id);
   text("mode", "standalone");
   text("role", "master");
   reply.Bulk("modules");
@@ -64,8 +70,10 @@ void Auth(const Call& call) {
   if (words.size() == 2 && call.session.options.password.empty()) {
     return call.Fail("ERR AUTH <password> called without any password configured");
   }
-  if (!CheckCredentials(call, words.size() == 3 ? words[1] : "default", words.back())) return;
-  call.session.authenticated = true;
+  const std::string_view user = words.size() == 3 ? words[1] : io::kDefaultUser;
+  const auto login = CheckCredentials(call, user, words.back());
+  if (!login) return;
+  LogIn(call.session, *login);
   call.reply().Ok();
 }
 
@@ -75,12 +83,12 @@ void Hello(const Call& call) {
   if (words.size() > 1 && words[1] != "2" && words[1] != "3") {
     return call.Fail("NOPROTO unsupported protocol version");
   }
-  bool authenticated = session.authenticated;
+  std::optional<std::shared_ptr<io::Login>> login;
   std::optional<std::string_view> name;
   for (size_t i = 2; i < words.size(); ++i) {
     if (Is(words[i], "auth") && i + 2 < words.size()) {
-      if (!CheckCredentials(call, words[i + 1], words[i + 2])) return;
-      authenticated = true;
+      login = CheckCredentials(call, words[i + 1], words[i + 2]);
+      if (!login) return;
       i += 2;
     } else if (Is(words[i], "setname") && i + 1 < words.size()) {
       name = words[++i];
@@ -89,28 +97,36 @@ void Hello(const Call& call) {
       return FailOption(call, words[i]);
     }
   }
-  if (!authenticated) return call.Fail("NOAUTH HELLO needs AUTH first, or its own AUTH option");
-  session.authenticated = true;
-  if (name) session.name = *name;
+  if (!login && !session.authenticated)
+    return call.Fail("NOAUTH HELLO needs AUTH first, or its own AUTH option");
+  if (login) LogIn(session, *login);
+  if (name) session.record.set_name(*name);
   if (words.size() > 1) session.protocol = words[1] == "3" ? Protocol::kResp3 : Protocol::kResp2;
   WriteGreeting(call.reply(), session);
 }
 
 void Client(const Call& call) {
   const Words words = call.words;
-  std::string& name = call.session.name;
+  ClientRecord& record = call.session.record;
   if (Is(words[1], "id") && words.size() == 2) {
-    call.reply().Integer(call.session.id);
+    call.reply().Integer(record.id);
   } else if (Is(words[1], "getname") && words.size() == 2) {
+    const std::string name = record.names().name;
     name.empty() ? call.reply().Null() : call.reply().Bulk(name);
   } else if (Is(words[1], "setname") && words.size() == 3) {
     if (!CheckName(call, words[2])) return;
-    name = words[2];
+    record.set_name(words[2]);
     call.reply().Ok();
   } else if (Is(words[1], "bulk") && words.size() == 3) {
     if (!Is(words[2], "on") && !Is(words[2], "off")) return FailOption(call, words[2]);
     call.session.bulk = Is(words[2], "on");
     call.reply().Ok();
+  } else if (Is(words[1], "info") && words.size() == 2) {
+    call.reply().Verbatim(record.Describe(record.active_at()));
+  } else if (Is(words[1], "list")) {
+    ClientList(call);
+  } else if (Is(words[1], "kill") && words.size() > 2) {
+    ClientKill(call);
   } else if (Is(words[1], "setinfo") && words.size() == 4) {
     call.reply().Ok();
   } else {

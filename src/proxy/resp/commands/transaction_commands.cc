@@ -2,6 +2,7 @@
 
 #include "protocol/wire/operations.h"
 #include "proxy/resp/commands/handlers.h"
+#include "proxy/resp/commands/permissions.h"
 
 namespace weir::resp::handlers {
 namespace {
@@ -42,7 +43,9 @@ void Exec(const Call& call) {
   if (!ParseConditions(call, checks)) {
     return call.Fail("EXECABORT Transaction discarded because of: invalid check condition syntax");
   }
-  if (watches && watches->AnyFailed()) return call.reply().NullArray();
+  if (watches && watches->doomed()) {
+    return call.Fail("EXECABORT Transaction discarded because of: a WATCH before it was refused");
+  }
   if (watches) watches->AddChecks(checks);
 
   Plan& plan = transaction->plan;
@@ -52,7 +55,8 @@ void Exec(const Call& call) {
   plan.watches = std::move(watches);
   if (plan.empty()) return WriteOutcomes(call.reply(), plan, {});
   // The store would not check the group of a transaction that only reads: it is sent as an MGET.
-  if (const Status status = wire::Validate(plan.steps); !status.ok()) {
+  // One with watches is left to the store, so that a refused WATCH is reported first.
+  if (const Status status = plan.watches ? Status() : wire::Validate(plan.steps); !status.ok()) {
     return WriteFailure(call.reply(), status);
   }
   call.request.plan = std::move(plan);
@@ -66,8 +70,7 @@ void Discard(const Call& call) {
 }
 
 void Watch(const Call& call) {
-  // As in Redis, this error leaves the open transaction as it is.
-  if (call.session.transaction) return call.reply().Error("ERR WATCH inside MULTI is not allowed");
+  if (call.session.transaction) return call.Fail("ERR WATCH inside MULTI is not allowed");
   Plan& plan = call.request.plan;
   size_t size = call.session.watches ? call.session.watches->size() : 0;
   for (const std::string_view key : call.words.subspan(1)) {
@@ -81,8 +84,10 @@ void Watch(const Call& call) {
     plan.Clear();
     return WriteFailure(call.reply(), status);
   }
+  if (call.session.login && !CheckPermission(call)) return;
   if (!call.session.watches) call.session.watches = std::make_shared<WatchList>();
   plan.watches = call.session.watches;
+  plan.watch_round = plan.watches->round();
   for (const Operation& step : plan.steps) plan.watches->Add(step.key);
   plan.parts.push_back({Part::Shape::kOk, plan.steps.size()});
 }

@@ -13,31 +13,40 @@ namespace weir::resp {
 
 // The keys that a connection watches for its next EXEC. A pipelined EXEC is parsed before its
 // WATCH has been answered, so the two share this list, and the EXEC takes the ids when it is sent.
+//
+// After a refused WATCH, the EXEC is an error. It must not apply, as its client may have overlooked
+// the refusal. Nor may it reply nil: a pool may have lent the connection to one who watched
+// nothing, and who would take that for a verdict on its own conditions.
 class WatchList {
  public:
   // About the memory that it takes.
   size_t size() const { return size_; }
   static size_t SizeOf(std::string_view key) { return kEntryOverhead + key.size(); }
 
+  // A round is some WATCHes with no other command between them. A refusal can be made good only
+  // within its round, because by a later one the client may have read the key.
+  uint64_t round() const { return round_; }
+  void EndRound() { ++round_; }
+
   void Add(std::string_view key) {
-    const auto [entry, is_new] = entries_.try_emplace(std::string(key));
-    if (is_new) size_ += SizeOf(key);
-    entry->second.failed = false;
+    if (entries_.try_emplace(std::string(key), Entry{.round = round_}).second) size_ += SizeOf(key);
   }
 
-  // For a WATCH of these steps, with no outcomes if it failed. A key keeps its first id.
-  void OnAnswer(std::span<const Operation> steps, std::span<const Outcome> outcomes) {
+  // For a WATCH that was carried out. A key keeps its first id.
+  void OnAnswer(uint64_t its_round, std::span<const Operation> steps,
+                std::span<const Outcome> outcomes) {
     for (size_t i = 0; i < steps.size(); ++i) {
       Entry& entry = entries_.find(steps[i].key)->second;
-      if (entry.id == 0 && !outcomes.empty()) entry.id = outcomes[i].watch;
-      entry.failed = entry.id == 0;
+      if (entry.id == 0 && entry.round == its_round) entry.id = outcomes[i].watch;
     }
   }
-
-  // A client that ignores a WATCH's error must not get a transaction without its guard.
-  bool AnyFailed() const {
-    return std::ranges::any_of(entries_, [](const auto& entry) { return entry.second.failed; });
+  bool HasAllIds() const {
+    return std::ranges::all_of(entries_, [](const auto& entry) { return entry.second.id != 0; });
   }
+
+  // For a WATCH that was refused before its keys were added.
+  void Doom() { doomed_ = true; }
+  bool doomed() const { return doomed_; }
 
   void AddChecks(std::vector<Operation>& steps) const {
     for (const auto& [key, entry] : entries_) {
@@ -59,11 +68,13 @@ class WatchList {
 
   struct Entry {
     uint64_t id = 0;  // No check passes with 0.
-    bool failed = false;
+    uint64_t round = 0;
   };
 
   std::map<std::string, Entry, KeyLess> entries_;
   size_t size_ = 0;
+  uint64_t round_ = 0;
+  bool doomed_ = false;
 };
 
 }  // namespace weir::resp

@@ -6,8 +6,7 @@ namespace {
 // Beyond it, input counts as having come with the last.
 constexpr size_t kArrivalCountMax = 256;
 constexpr Duration kArrivalSpacing = 1ms;
-// Longer than a client needs to overload its connection again, once its backlog has been refused.
-constexpr Duration kReportMemory = 2s;
+constexpr Duration kRelapseTime = 1min;
 
 }  // namespace
 
@@ -25,19 +24,20 @@ void Backlog::OnQueued(uint64_t end, Instant now, Duration age) {
 bool Backlog::Sheds(Instant now, uint64_t end, bool excused, rpc::Overload::Kind kind) {
   while (!arrivals_.empty() && arrivals_.front().end < end) arrivals_.Pop();
   const Duration wait = arrivals_.empty() ? 0ns : now - arrivals_.front().time;
+  const bool was_overloaded = overloaded(now);
   overload_.Observe(now, excused                  ? 0ns
                          : now < overflows_until_ ? 1h
                          : now < flows_until_     ? wait
                                                   : 0ns);
+  if (!was_overloaded && overloaded(now)) of_lane_.Activate(now);
+  if (!excused && now < std::min(relapses_until_, flows_until_) && of_lane_.active(now))
+    overload_.Activate(now);
+  if (!overloaded(now)) return false;
+  relapses_until_ = now + kRelapseTime;
   // Refusing more also works off the part that is still at the client.
-  return overload_.Sheds(now, now < overflows_until_ ? 2 * wait : wait, kind);
-}
-
-bool OverloadedConnections::Report(int64_t connection, Instant now) {
-  const std::lock_guard lock(mutex_);
-  if (latest_[0].connection != connection) latest_[1] = latest_[0];
-  latest_[0] = {connection, now + kReportMemory};
-  return now < latest_[1].until;
+  const bool sheds = overload_.Sheds(now, now < overflows_until_ ? 2 * wait : wait, kind);
+  of_lane_.Count(now, sheds);
+  return sheds;
 }
 
 }  // namespace weir::resp

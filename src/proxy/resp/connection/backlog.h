@@ -1,7 +1,5 @@
 #pragma once
 
-#include <array>
-#include <mutex>
 #include <string_view>
 
 #include "common/base/fifo.h"
@@ -13,9 +11,13 @@ inline constexpr std::string_view kTooFast =
     "BUSY commands arrive faster than they are served; a bulk load sends CLIENT BULK ON first";
 
 // Times the input that waits on one connection, and says when its client asks for more than it can
-// get: see rpc::Overload.
+// get: see rpc::Overload. That takes half a second to find, so a connection that has been
+// overloaded stays so for as long as its lane's others keep being refused.
 class Backlog {
  public:
+  // It is shared by the lane's connections.
+  explicit Backlog(rpc::Overload& of_lane) : of_lane_(of_lane) {}
+
   // The input up to that offset has arrived, that long ago. Only for input that must wait.
   void OnQueued(uint64_t end, Instant now, Duration age);
   // No more input is taken in, so the backlog reaches into the client, and its length is unknown.
@@ -37,29 +39,13 @@ class Backlog {
     Instant time;
   };
 
+  rpc::Overload& of_lane_;
+  Instant relapses_until_;
   Fifo<Arrival> arrivals_;
   Instant flows_until_;
   Instant overflows_until_;
   // A low target, because a refusal must also wait for the replies ahead of it.
   rpc::Overload overload_{{.tolerated = 50ms, .target = 6ms}};
-};
-
-// Which of a process's connections are overloaded. Thread-safe.
-class OverloadedConnections {
- public:
-  static constexpr Duration kReportPeriod = 50ms;
-
-  // Notes that this one is, and returns whether another has lately been.
-  bool Report(int64_t connection, Instant now);
-
- private:
-  struct Entry {
-    int64_t connection = 0;
-    Instant until;
-  };
-
-  std::mutex mutex_;
-  std::array<Entry, 2> latest_;  // Of different connections, the later first.
 };
 
 }  // namespace weir::resp

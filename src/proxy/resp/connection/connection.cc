@@ -33,7 +33,7 @@ constexpr size_t kModestCount = 128;
 constexpr size_t kUnreadSize = 512 * kKiB;
 // A hang-up cannot be told from a half-close, after which the client still wants its replies.
 constexpr Duration kHungUpPatience = 250ms;
-// Unsent replies that stop a connection while the lane is short of memory.
+// Unsent replies and waiting commands that stop a connection while the lane is short of memory.
 constexpr size_t kThriftyUnsentSize = 64 * kKiB;
 
 // How long a client may read nothing while nothing else can be done for it.
@@ -41,8 +41,11 @@ constexpr Duration kReaderPatience = 10s;
 constexpr Duration kFirstWatchDelay = 1ms;
 constexpr Duration kWatchPeriod = 250ms;
 
-// How long a stop waits for a gap in a client's commands, and then again for its EXEC.
+// How long a stop waits for a gap in a client's commands, and then again for those begun.
 constexpr Duration kStopPatience = 1s;
+// And for an EXEC: in all, and while the client is silent.
+constexpr Duration kStopExecPatience = 10s;
+constexpr Duration kStopSilenceMax = 5s;
 // And for reads, behind which the replies to writes may wait.
 constexpr Duration kStopReadPatience = 5s;
 
@@ -67,12 +70,13 @@ const Allowance& AllowanceOf(const Session& session) {
 uint64_t CommandTotal() { return commands_total.value(); }
 
 Connection::Connection(Shared& shared, int64_t id, std::unique_ptr<io::Stream> stream,
-                       Task on_finished)
+                       Task on_finished, Task on_killed)
     : Holder(shared.holdings),
       shared_(shared),
       stream_(std::move(stream)),
       on_finished_(std::move(on_finished)),
-      session_(shared.options, id),
+      record_(id, stream_->peer_address(), shared.loop.now(), std::move(on_killed)),
+      session_(shared.options, record_),
       pipeline_(shared.loop, shared.store, shared.options, shared.pools,
                 shared.connection_scheduler, *this),
       fence_(shared.loop, shared.options.origin ? &shared.options.origin->lease_periods : nullptr,
@@ -81,6 +85,7 @@ Connection::Connection(Shared& shared, int64_t id, std::unique_ptr<io::Stream> s
                if (wait_ == Wait::kFence) shared_.connection_scheduler.Call(*this);
              }),
       review_timer_(shared.loop, [this] { Review(); }) {
+  shared.options.clients->Add(record_);
   stream_->Start(*this);
 }
 
@@ -106,11 +111,14 @@ size_t Connection::OnData(std::string_view bytes) {
     if (session_.authenticated) last_progress_ = shared_.loop.now();
     return bytes.size();
   }
-  fence_.OnReceived(bytes.size());
+  fence_.OnReceived(bytes);
   pipeline_.BeginBatch();
   received_size_ += bytes.size();
+  received_at_ = shared_.loop.now();
+  record_.OnInput(shared_.loop.now(), received_size_);
   std::string_view input = bytes;
   if (wait_ == Wait::kInput && input_.empty()) {
+    if (pipeline_.empty()) burst_ = {};
     ConnectionScheduler::Visit visit(shared_.connection_scheduler, *this);
     wait_ = RunCommands(input, visit);
     if (!input.empty()) {
@@ -141,13 +149,15 @@ void Connection::OnCalled() {
 
 Connection::Wait Connection::RunCommands(std::string_view& input,
                                          ConnectionScheduler::Visit& visit) {
+  if (record_.killed()) session_.quitting = true;
   while (!session_.quitting && (next_ || !input.empty())) {
-    if (!HasRoom()) return Wait::kRoom;
+    if (!HasRoom() || IsCutOff()) return Wait::kRoom;
     if (!visit.HasTime()) return Wait::kTurn;
     if (!next_) {
       const size_t size_before = input.size();
       if (!Parse(input)) break;
-      visit.CountCommand(size_before - input.size());
+      const size_t size = size_before - input.size();
+      next_ ? visit.CountCommand(size) : visit.CountRefusal(size);
       if (!next_) continue;
     }
     if (next_->is_write()) {
@@ -185,7 +195,7 @@ bool Connection::ShedsNext() {
   using enum rpc::Overload::Kind;
   const Instant now = shared_.loop.now();
   const bool writes = next_->plan.writes();
-  has_read_ |= !writes;
+  burst_.Add(writes, next_end_ - next_start_);
   // A client that does not read its replies has no use for a prompt refusal.
   const bool excused = received_size_ - parsed_size_ < kModestCount * (next_end_ - next_start_) ||
                        unsent() > kUnreadSize;
@@ -195,16 +205,9 @@ bool Connection::ShedsNext() {
   return sheds;
 }
 
-// A bulk load and a client that sends too fast can look exactly alike, and stock tools do not say
-// what they are. Holding back a lone writer costs only its own time.
-bool Connection::IsBulk() {
-  if (session_.bulk == true) return true;
-  if (const Instant now = shared_.loop.now(); now >= next_report_) {
-    next_report_ = now + OverloadedConnections::kReportPeriod;
-    is_overloaded_alone_ = !shared_.options.overloaded->Report(session_.id, now);
-  }
-  return session_.bulk.value_or(is_overloaded_alone_ && !has_read_);
-}
+// A bulk load and a client that writes too fast can look exactly alike. Refusing the first loses
+// its data, while holding back the second costs only its time.
+bool Connection::IsBulk() const { return session_.bulk.value_or(burst_.hardly_reads()); }
 
 bool Connection::Parse(std::string_view& input) {
   using enum Parser::Verdict;
@@ -228,7 +231,7 @@ bool Connection::Parse(std::string_view& input) {
       next_->Prepare();
     }
   } else if (verdict == kTooLarge) {
-    SubmitError(fmt::format("ERR {}", parser_.problem()));
+    SubmitError(fmt::format("ERR {}", parser_.problem()), parser_.skipped_name());
   } else {
     malformed_total.Add();
     if (parser_.problem() == Parser::kNoTls && shared_.loop.now() >= shared_.next_warning) {
@@ -247,25 +250,27 @@ void Connection::RefuseNext(std::string_view error) {
   pipeline_.Submit(std::move(next_));
 }
 
-void Connection::SubmitError(std::string_view error) {
+void Connection::SubmitError(std::string_view error, std::string_view command_name) {
   std::unique_ptr<Request> request = shared_.pools.requests.Take();
-  Refuse(session_, error, *request);
+  RefuseUnread(session_, command_name, error, *request);
   pipeline_.Submit(std::move(request));
 }
 
 void Connection::AfterCommands() {
   pipeline_.EndVisit();
+  pipeline_.SetPatient(IsBulk() && (session_.bulk == true || burst_.is_long(input_.size())));
   if (input_ended_ && wait_ == Wait::kInput) session_.quitting = true;
   if (session_.quitting || input_.empty()) input_ = ByteQueue();
   parser_.Trim();
   PauseOrRead();
-  Declare(held_size());
+  DeclareHeldSize();
   if (session_.quitting || stop_began_ || (AwaitsReader() && !review_timer_.armed())) ReviewSoon();
 }
 
 // A client that has only stopped sending, as `nc -N` does, still gets all its replies.
 bool Connection::OnEndOfInput() {
   input_ended_ = true;
+  pipeline_.StopBlocking();
   AfterCommands();
   return true;
 }
@@ -282,7 +287,7 @@ void Connection::Splice(Buffer& reply) { stream_ ? stream_->Splice(reply) : repl
 
 void Connection::OnProgress() {
   answered_at_ = shared_.loop.now();
-  if (stream_) Declare(held_size());
+  if (stream_) DeclareHeldSize();
   if (session_.quitting || stop_began_) ReviewSoon();
   if (session_.quitting) return;
   if (wait_ == Wait::kInput || wait_ == Wait::kTurn) return;
@@ -295,9 +300,34 @@ void Connection::OnProgress() {
 
 void Connection::OnShed() { backlog_.CountRefusal(shared_.loop.now()); }
 
+// It names no values, as those may be secret.
+void Connection::OnSlow(const PendingReply& pending_reply) {
+  std::vector<std::string> words = {std::string(AllCommands()[pending_reply.command].name)};
+  const auto add = [&](std::string_view key) {
+    words.emplace_back(key.substr(0, SlowLog::kWordSizeMax));
+  };
+  if (pending_reply.is_scan()) {
+    add(pending_reply.request->plan.scan->bounds.start);
+    add(pending_reply.request->plan.scan->bounds.end);
+  } else {
+    add(pending_reply.least_key());
+  }
+  shared_.options.slow_log->Add({.unix_seconds = Duration(shared_.loop.WallTime()) / 1s,
+                                 .wait = shared_.loop.now() - pending_reply.arrived,
+                                 .words = std::move(words),
+                                 .client_address = record_.address,
+                                 .client_name = record_.names().name});
+}
+
+void Connection::DeclareHeldSize() {
+  const size_t size = held_size();
+  Declare(size);
+  record_.set_held_size(size);
+}
+
 size_t Connection::held_size() const {
   return input_.size() + parser_.held_size() + (next_ ? next_->held_size() : 0) +
-         session_.held_size() + pipeline_.answered_size() + unsent();
+         session_.held_size() + pipeline_.answered_size() + pipeline_.waiting_size() + unsent();
 }
 
 // A large command that has not begun can be refused. Replies can only be dropped with the client.
@@ -308,9 +338,9 @@ void Connection::Shed() {
   } else if (std::string_view input = input_.front(); wait_ == Wait::kInput &&
                                                       input.size() + parser_.held_size() >= half &&
                                                       parser_.SkipUnfinished(input)) {
+    SubmitError(kNoMemory, parser_.skipped_name());
     parsed_size_ += input_.front().size() - input.size();
     input_.Consume(input_.front().size() - input.size());
-    SubmitError(kNoMemory);
   } else {
     evicted_total.Add();
     return Close();
@@ -322,7 +352,8 @@ void Connection::Shed() {
 bool Connection::HasRoom() const {
   const size_t size_max = AllowanceOf(session_).held_size;
   const size_t unsent_size = stream_->unsent();
-  if (unsent_size > kThriftyUnsentSize && shared_.holdings.half_used()) return false;
+  if (unsent_size + pipeline_.waiting_size() > kThriftyUnsentSize && shared_.holdings.half_used())
+    return false;
   return pipeline_.HasRoom(size_max - std::min(size_max, unsent_size));
 }
 
@@ -358,7 +389,7 @@ bool Connection::HasBacklogRoom() const {
 }
 
 void Connection::Review() {
-  if (stream_) Declare(held_size());
+  if (stream_) DeclareHeldSize();
   if (stop_began_) ReviewStop();
   if (session_.quitting) return ReviewEnd();
   if (wait_ == Wait::kInput || wait_ == Wait::kTurn) return;
@@ -390,20 +421,28 @@ void Connection::ReviewEnd() {
 void Connection::ReviewStop() {
   const Duration waited = shared_.loop.now() - *stop_began_;
   const bool in_gap = wait_ == Wait::kInput && input_.empty() && pipeline_.empty();
-  const bool is_last_call = waited >= 2 * kStopPatience;
-  if (is_last_call) pipeline_.RefuseUnsent();
-  if (waited >= kStopReadPatience) {
-    pipeline_.GiveUpReads();
-  } else {
-    review_timer_.Within(kStopPatience - waited % kStopPatience);
-  }
-  const bool may_end =
-      is_last_call || (!session_.transaction && (in_gap || waited >= kStopPatience));
-  if (session_.quitting || !may_end) return;
+  review_timer_.Within(kStopPatience - waited % kStopPatience);
+  if (AwaitsExec()) return pipeline_.StopBlocking();
+  if (waited >= 2 * kStopPatience) pipeline_.RefuseUnsent();
+  if (waited >= kStopReadPatience) pipeline_.GiveUpReads();
+  if (session_.quitting || !(in_gap || IsCutOff())) return;
   session_.quitting = true;
   next_.reset();
   input_ = ByteQueue();
   stream_->Pause(false);
+}
+
+// Some clients reconnect unnoticed, and would go on without their WATCH or their MULTI.
+bool Connection::AwaitsExec() const {
+  const Instant now = shared_.loop.now();
+  const bool is_open = session_.transaction || session_.watches || (next_ && next_->plan.is_exec);
+  const bool is_silent = wait_ == Wait::kInput && pipeline_.empty() &&
+                         now >= std::max(received_at_, answered_at_) + kStopSilenceMax;
+  return is_open && !is_silent && !session_.quitting && now < *stop_began_ + kStopExecPatience;
+}
+
+bool Connection::IsCutOff() const {
+  return stop_began_ && shared_.loop.now() >= *stop_began_ + kStopPatience && !AwaitsExec();
 }
 
 // Polls, because a stream does not say when part of its output has left.
@@ -421,6 +460,7 @@ void Connection::WatchReader() {
 }
 
 void Connection::Close() {
+  shared_.options.clients->Remove(record_);
   fence_.OnClosed();
   stream_.reset();
   session_.quitting = true;

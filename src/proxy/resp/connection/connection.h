@@ -5,6 +5,8 @@
 #include "common/base/byte_queue.h"
 #include "common/io/net/buffer_budget.h"
 #include "proxy/resp/commands/session.h"
+#include "proxy/resp/connection/backlog.h"
+#include "proxy/resp/connection/burst.h"
 #include "proxy/resp/connection/connection_scheduler.h"
 #include "proxy/resp/connection/input_fence.h"
 #include "proxy/resp/connection/pipeline.h"
@@ -33,15 +35,21 @@ class Connection final : io::Stream::Receiver,
   };
 
   // `on_finished` runs once the stream is closed and no command is left, and destroys this.
-  Connection(Shared& shared, int64_t id, std::unique_ptr<io::Stream> stream, Task on_finished);
+  // `on_killed` runs on any thread, and must have Close() called on this one.
+  Connection(Shared& shared, int64_t id, std::unique_ptr<io::Stream> stream, Task on_finished,
+             Task on_killed);
+  ~Connection() { shared_.options.clients->Remove(record_); }
+
+  // Its replies are dropped.
+  void Close();
 
   // Sends the error, and closes as soon as it has left, because descriptors are short.
   void Dismiss(std::string_view error);
 
-  // Serves on until all that has arrived is answered and no MULTI is open, because some clients
+  // Serves on until all that has arrived is answered, because some clients
   // send a whole pipeline again if they get only a part of its replies. A client that leaves no
   // such gap is cut off between two commands. Either way, a command that gets no reply was never
-  // begun, so it is safe to send again.
+  // begun, so it is safe to send again. Neither happens while AwaitsExec().
   void Stop();
 
  private:
@@ -64,6 +72,7 @@ class Connection final : io::Stream::Receiver,
   size_t unsent() const override { return stream_ ? stream_->unsent() : 0; }
   void OnProgress() override;
   void OnShed() override;
+  void OnSlow(const PendingReply& pending_reply) override;
 
   void OnCalled() override;
 
@@ -74,11 +83,11 @@ class Connection final : io::Stream::Receiver,
   // Sets next_ if a command is complete. False if more input is needed.
   bool Parse(std::string_view& input);
   bool ShedsNext();
-  bool IsBulk();
+  bool IsBulk() const;
   // Whether the lane has room for the next command. If that is gone, it has been refused instead.
   bool AdmitNext(ConnectionScheduler::Visit& visit);
   void RefuseNext(std::string_view error);
-  void SubmitError(std::string_view error);
+  void SubmitError(std::string_view error, std::string_view command_name = "");
   void QuitWith(std::string_view error);
   void AfterCommands();
 
@@ -94,12 +103,15 @@ class Connection final : io::Stream::Receiver,
   void Review();
   void ReviewEnd();
   void ReviewStop();
+  bool AwaitsExec() const;
+  bool IsCutOff() const;
   void WatchReader();
-  void Close();
+  void DeclareHeldSize();
 
   Shared& shared_;
   std::unique_ptr<io::Stream> stream_;  // Null once closed.
   Task on_finished_;
+  ClientRecord record_;
   Session session_;
   Parser parser_;
   Pipeline pipeline_;
@@ -113,13 +125,12 @@ class Connection final : io::Stream::Receiver,
   uint64_t next_start_ = 0;
   uint64_t next_end_ = 0;
   InputFence fence_;
-  Backlog backlog_;
+  Backlog backlog_{shared_.connection_scheduler.overload()};
   size_t counted_input_size_ = 0;
   std::optional<Instant> awaits_lane_since_;
+  Instant received_at_;
   Instant answered_at_ = Instant::min();
-  Instant next_report_;
-  bool is_overloaded_alone_ = true;
-  bool has_read_ = false;
+  Burst burst_;
   Wait wait_ = Wait::kInput;
   bool input_ended_ = false;
   bool dismissed_ = false;

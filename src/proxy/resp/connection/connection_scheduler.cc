@@ -18,6 +18,15 @@ constexpr size_t kVisitEffort = 8;  // Its system calls.
 constexpr size_t kLaneLoadMin = 256 * kKiB;
 constexpr size_t kLaneLoadMax = 4 * kMiB;
 constexpr size_t kModestLoad = 32 * kKiB;
+constexpr size_t kThrottledModestLoad = 4 * kKiB;
+// So much of each connection's is not counted, or a large pool would leave no room for others.
+constexpr size_t kLightLoad = 16 * kKiB;
+// Small commands in flight mostly wait for the network. The lane's bound on them grows by itself
+// for each such time that a write takes.
+constexpr size_t kSmallLoad = 2 * kKiB;
+constexpr Duration kBoundTime = 3ms;
+constexpr int64_t kBoundGrowthMax = 7;
+constexpr int64_t kMeanDelayCount = 1024;
 constexpr size_t kGrantSize = 128 * kKiB;
 // The load may be stuck on a range that is away. That must not stop work on the others.
 constexpr Duration kStandstillMax = 10ms;
@@ -66,7 +75,7 @@ bool ConnectionScheduler::Visit::Admits(size_t own_load, size_t load) {
     return true;
   }
   const size_t modest_load =
-      connection_scheduler_.throttle_.engaged() ? kModestLoad / 8 : kModestLoad;
+      connection_scheduler_.throttle_.engaged() ? kThrottledModestLoad : kModestLoad;
   if (load == 0 || own_load + load <= modest_load) return true;
   if (connection_scheduler_.awaiting_room_.empty()) {
     if (connection_scheduler_.HasRoom()) return true;
@@ -86,8 +95,20 @@ bool ConnectionScheduler::HasRoom() {
   return load_ < kLaneLoadMin || (throttle_.Allows(loop_.now(), load_) && load_ < kLaneLoadMax);
 }
 
+size_t ConnectionScheduler::AddLoad(size_t own_load, size_t load) {
+  if (own_load + load <= (throttle_.engaged() ? kThrottledModestLoad : kLightLoad)) return 0;
+  if (load <= kSmallLoad && quickest_write_ >= kBoundTime)
+    load /= 1 + std::min(*quickest_write_ / kBoundTime, kBoundGrowthMax);
+  load_ += load;
+  return load;
+}
+
 void ConnectionScheduler::RemoveLoad(size_t load, Instant added) {
-  throttle_.OnAnswer(loop_.now(), loop_.now() - added, load);
+  const Instant now = loop_.now();
+  mean_delay_ += (now - added - mean_delay_) / kMeanDelayCount;
+  // The quickest answers, such as those of the lane's own ranges, would hide the others' queue.
+  throttle_.OnAnswer(now, overload_.active(now) ? std::max(mean_delay_, now - added) : now - added,
+                     load);
   load_ -= load;
   if (awaiting_room_.empty()) return;
   if (load > kModestLoad) last_movement_ = loop_.now();
@@ -134,6 +155,8 @@ void ConnectionScheduler::Serve() {
     member.OnCalled();
   }
   if (!awaiting_turn_.empty()) timer_.Within(0ns);
+  // Or a paced loop would sleep between turns, however long the queue is.
+  if (!awaiting_turn_.empty() || (!awaiting_room_.empty() && has_room())) loop_.NoteInputLeft();
   if (!awaiting_room_.empty()) timer_.NoLaterThan(has_room() ? round_ : StandstillEnd());
 }
 

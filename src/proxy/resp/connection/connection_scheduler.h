@@ -51,6 +51,10 @@ class ConnectionScheduler {
     bool Admits(size_t own_load, size_t load);
 
     void CountCommand(size_t size) { Spend(1 + size / kBytesPerEffort); }
+    // In place of that, for one that was only parsed.
+    void CountRefusal(size_t size) {
+      Spend((++refusal_count_ % 4 == 0 ? 1 : 0) + size / kBytesPerEffort);
+    }
 
    private:
     void Spend(size_t effort) {
@@ -62,6 +66,7 @@ class ConnectionScheduler {
     Member& member_;
     size_t effort_ = 0;
     size_t effort_max_ = 0;
+    size_t refusal_count_ = 0;
   };
 
   explicit ConnectionScheduler(io::Loop& loop) : loop_(loop), timer_(loop, [this] { Serve(); }) {}
@@ -74,8 +79,15 @@ class ConnectionScheduler {
     return granted_ > 0 && reads_overload_.Refuses(loop_.now(), wait, rpc::Overload::Kind::kRead);
   }
 
-  void AddLoad(size_t load) { load_ += load; }
+  // Active while the lane's connections are being refused: see Backlog.
+  rpc::Overload& overload() { return overload_; }
+
+  // For a command that is begun. Returns what it counts as, which is to be removed again.
+  size_t AddLoad(size_t own_load, size_t load);
   void RemoveLoad(size_t load, Instant added);
+  void NoteWrite(Duration delay) {
+    quickest_write_ = std::min(quickest_write_.value_or(delay), delay);
+  }
 
   // A guess for a connection that has read nothing yet: many new ones may all want large values.
   size_t first_value_size() const;
@@ -96,10 +108,13 @@ class ConnectionScheduler {
   Instant round_;
   size_t effort_ = 0;  // In this round.
   size_t load_ = 0;
+  std::optional<Duration> quickest_write_;
   size_t first_value_size_ = 0;
   Instant first_value_expiry_;
   // Keeps an excess in the connections' input, where it costs least to hold or to refuse.
   rpc::Throttle throttle_{{.tolerated = 30ms, .wanted = 14ms}};
+  rpc::Overload overload_;
+  Duration mean_delay_{};
   // Only large reads wait for room, and their clients expect them to take a while.
   rpc::Overload reads_overload_{{.tolerated = 300ms, .target = 80ms}};
   size_t granted_ = 0;     // What the member that is being called may add to the load.

@@ -43,8 +43,8 @@ class Fence : public testing::Test {
 
   Rig rig_;
   bool in_reach_ = true;
-  lease::LeasePeriods lease_periods_{rig_.loop, 90ms, 1, [this](Instant asked, bool /*overdue*/) {
-                                       if (in_reach_) lease_periods_.OnAnswer("w", asked, 0);
+  lease::LeasePeriods lease_periods_{rig_.loop, 90ms, [this](Instant asked, auto /*urgency*/) {
+                                       if (in_reach_) lease_periods_.OnContact({asked});
                                      }};
   lease::Origin origin_{lease_periods_};
   Peer* peer_ = nullptr;
@@ -94,6 +94,26 @@ TEST_F(Fence, ASlowLinkThatIsFullHasNotCaughtUp) {
   Run(1s);
   EXPECT_EQ(rig_.store.data["k"], "first");
   EXPECT_THAT(Ask("SET k new\r\n"), testing::EndsWith("+OK\r\n"));
+}
+
+TEST_F(Fence, ASteadyWriterOfLargeValuesIsServedAgain) {
+  constexpr size_t kPacketSize = 1448;
+  peer_->inflow.packet_size_max = kPacketSize;
+  for (const size_t size : {1300, 12000}) {
+    for (const Duration spacing : {5ms, 100ms}) {
+      rig_.store.data.clear();
+      Partition();
+      const std::string command = fmt::format("SET large {}\r\n", std::string(size, 'v'));
+      for (int count = 0; count < 30; ++count) {
+        peer_->unsent.Append(command);
+        peer_->inflow.packet_count += command.size() / kPacketSize + 1;
+        peer_->inflow.packet_bytes += command.size();
+        Run(spacing);
+      }
+      EXPECT_TRUE(std::exchange(peer_->received, "").starts_with(kRefusal));
+      EXPECT_TRUE(rig_.store.data.contains("large"));
+    }
+  }
 }
 
 TEST_F(Fence, AClientThatTheWindowHoldsBackHasNotPaused) {

@@ -18,6 +18,11 @@ bool WereFull(const io::Stream::Inflow& before, const io::Stream::Inflow& after)
   return after.packet_bytes - before.packet_bytes > room / 8 * 7;
 }
 
+// A backlog is cut where a packet or a buffer ends, which may happen to be where a command does.
+bool MayBeCut(uint64_t size, const io::Stream::Inflow& inflow) {
+  return size % std::max<uint64_t>(inflow.packet_size_max, 1) == 0 || size % (4 * kKiB) == 0;
+}
+
 }  // namespace
 
 InputFence::InputFence(io::Loop& loop, const lease::LeasePeriods* lease_periods, io::Stream& stream,
@@ -26,13 +31,15 @@ InputFence::InputFence(io::Loop& loop, const lease::LeasePeriods* lease_periods,
       lease_periods_(lease_periods),
       stream_(stream),
       on_moved_(std::move(on_moved)),
-      lease_period_(lease_periods != nullptr ? lease_periods->UnbrokenSince(stream.opened_after())
-                                             : lease::kNoLeasePeriod),
+      lease_period_(lease_periods != nullptr
+                        ? lease_periods->OfConnection(stream.opened_after(), loop.ExactNow())
+                        : lease::kNoLeasePeriod),
       timer_(loop, [this] { EndRound(); }) {}
 
-void InputFence::OnReceived(size_t size) {
-  received_ += size;
-  if (!IsCurrent()) BeginSearch(size);
+void InputFence::OnReceived(std::string_view bytes) {
+  received_ += bytes.size();
+  if (!bytes.empty()) ends_with_line_ = bytes.back() == '\n';
+  if (!IsCurrent()) BeginSearch(bytes.size());
 }
 
 InputFence::Verdict InputFence::Judge(uint64_t offset) {
@@ -47,7 +54,7 @@ void InputFence::BeginSearch(uint64_t size) {
   sought_ = lease_periods_->current();
   inflow_ = stream_.Acknowledge();
   search_start_ = round_start_ = received_ + inflow_.unread;
-  round_count_ = 0;
+  round_count_ = whole_round_count_ = 0;
   flowed_at_ = loop_.ExactNow();
   packets_full_ = size + inflow_.unread > inflow_.packet_size_max / 8 * 7;
   BeginRound();
@@ -70,11 +77,14 @@ void InputFence::EndRound() {
   if (size > 0) {
     packets_full_ = WereFull(before, inflow_);
     ++round_count_;
+    const bool is_whole = ends_with_line_ && !backed_up && !MayBeCut(size, inflow_);
+    whole_round_count_ = is_whole ? whole_round_count_ + 1 : 0;
   }
   const bool overdue = size > 0 && round_count_ >= kRoundCountMax;
   const bool caught_up =
-      !backed_up && (packets_full_ ? now - flowed_at_ >= kLongPause
-                                   : size == 0 || (overdue && size < kBulkRoundSize));
+      !backed_up &&
+      (packets_full_ ? now - flowed_at_ >= kLongPause || whole_round_count_ >= kRoundCountMax
+                     : size == 0 || (overdue && size < kBulkRoundSize));
   if (sought_ == lease::kNoLeasePeriod || caught_up || arrived >= search_start_ + kQueuedSizeMax) {
     lease_period_ = lease_periods_->UnbrokenSince(inflow_.last_arrival) == sought_
                         ? sought_

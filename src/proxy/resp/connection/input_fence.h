@@ -12,8 +12,8 @@ namespace weir::resp {
 // a round trip. So the first input after a break counts as old, whenever it comes, and so does all
 // that follows it without a pause. Replies are held back meanwhile, which makes a client that waits
 // for them pause. One that never does has caught up once it has been read for a while, and its
-// packets are no longer full. What had arrived before the lease period began is old too, but shows
-// nothing about the rest.
+// packets are no longer full, or keep ending with its commands. What had arrived before the lease
+// period began is old too, but shows nothing about the rest.
 class InputFence {
  public:
   enum class Verdict : uint8_t { kBegin, kRefuse, kWait };
@@ -22,7 +22,7 @@ class InputFence {
   InputFence(io::Loop& loop, const lease::LeasePeriods* lease_periods, io::Stream& stream,
              Task on_moved);
 
-  void OnReceived(size_t size);
+  void OnReceived(std::string_view bytes);
   void OnClosed() { timer_.Cancel(); }
 
   // For a write whose first byte has that offset in the input.
@@ -48,6 +48,7 @@ class InputFence {
   // Offsets in the input.
   uint64_t received_ = 0;
   uint64_t old_end_ = 0;
+  bool ends_with_line_ = false;  // What was received.
 
   // The search, which lasts while the timer is armed. These offsets count unread input too.
   lease::LeasePeriod sought_ = lease::kNoLeasePeriod;
@@ -55,6 +56,7 @@ class InputFence {
   uint64_t round_start_ = 0;
   io::Stream::Inflow inflow_;  // At the round's start.
   int round_count_ = 0;        // Of those with input.
+  int whole_round_count_ = 0;  // Of the last of those, which ended as a command does.
   Instant flowed_at_;
   bool packets_full_ = false;  // The latest.
   io::Timer timer_;

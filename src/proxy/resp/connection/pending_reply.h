@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "protocol/wire/owner_calls.h"
 #include "proxy/resp/commands/request.h"
 
 namespace weir::resp {
@@ -26,12 +27,15 @@ struct alignas(64) PendingReply {
   // Describes the request, or takes its reply if it has no plan.
   void Fill(Request& from);
   bool Recycle();
+  // Its memory, apart from the bytes of its reply.
+  size_t held_size() const;
 
   Writer writer() { return Writer(reply, protocol); }
   bool is_write() const { return kind >= Request::Kind::kPut; }
   bool is_scan() const {
     return kind == Request::Kind::kScan || kind == Request::Kind::kEraseRange;
   }
+  bool is_lookup() const { return simple && kind == Request::Kind::kGet; }
   bool closes_snapshot() const {
     return is_scan() && request->plan.scan->action == ScanPlan::Action::kClose;
   }
@@ -47,27 +51,42 @@ struct alignas(64) PendingReply {
   std::unique_ptr<Request> request;  // Null if it had no plan, or is simple and no longer needed.
   absl::InlinedVector<Number, 2> predecessors;
 
-  Number number = 0;
-  PendingReply* leader = nullptr;  // While sent or riding: the one that the store is working on.
   Instant arrived;
   uint64_t batch = 0;  // In which it arrived or, once sent, in which it was sent.
-  size_t charged_size = 0;
+  // Of a lookup: where its key was read or, until then, where its predecessor's was. Zero if
+  // unknown.
+  wire::Stamp read_at;
+  uint32_t charged_size = 0;
   uint32_t own_size = 0;  // Of the request.
   uint32_t value_count = 0;
-  size_t load = 0;  // What it adds to the lane's until it is answered.
+  // What it adds to its connection's load and, once it is sent, to its lane's, until it is
+  // answered.
+  uint32_t load = 0;
+  uint32_t lane_load = 0;
   Request::Kind kind = Request::Kind::kGet;
   Part::Shape shape = Part::Shape::kOk;  // Of the reply, if it is simple.
   Protocol protocol = Protocol::kResp2;
+  uint8_t command = 0;
   State state = State::kWaiting;
+  // In place of `reply`, whose bytes would be out of the cache.
+  enum class Usual : uint8_t { kNone, kOk, kZero, kOne } usual = Usual::kNone;
   bool planned : 1 = false;  // It needs the store.
   bool simple : 1 = false;   // One command on one key, whose reply follows from its shape.
   bool watches : 1 = false;  // It is a WATCH.
   bool failed : 1 = false;
   bool ridden : 1 = false;
-  bool overtaken : 1 = false;  // A later write was sent past this one's riders.
-  bool given_up : 1 = false;   // A read that has had BUSY, although the store still has it.
+  bool overtaken : 1 = false;   // A later write was sent past this one's riders.
+  bool sent_early : 1 = false;  // A lookup that is in flight beside its predecessor's.
+  bool must_wait : 1 = false;   // Its early answer could not be used.
+  bool in_flight : 1 = false;   // It counts as its lane's load, and not as its connection's memory.
+  bool given_up : 1 = false;    // A read that has had BUSY, although the store still has it.
 
-  absl::InlinedVector<char, 56> key;  // If it is simple.
+  Number number = 0;
+  Instant sent;
+  uint32_t key_count = 0;
+  uint32_t waiting_size = 0;          // Its part of Pipeline::waiting_size().
+  PendingReply* leader = nullptr;     // While sent or riding: the one that the store is working on.
+  absl::InlinedVector<char, 40> key;  // If it is simple.
 };
 
 }  // namespace weir::resp

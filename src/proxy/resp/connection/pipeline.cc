@@ -2,11 +2,18 @@
 
 #include <algorithm>
 
+#include "client/feed/feed_cursor.h"
 #include "common/base/check.h"
 #include "common/base/histogram.h"
 #include "common/base/quota.h"
+#include "common/io/security/users.h"
+#include "protocol/topology/cursor_table.h"
 #include "protocol/wire/operations.h"
+#include "protocol/wire/permissions.h"
+#include "proxy/resp/commands/feed_reply.h"
 #include "proxy/resp/commands/keys_reply.h"
+#include "proxy/resp/commands/permissions.h"
+#include "proxy/resp/connection/backlog.h"
 #include "proxy/resp/metrics.h"
 
 namespace weir::resp {
@@ -14,6 +21,7 @@ namespace {
 
 using Kind = Request::Kind;
 using State = PendingReply::State;
+using Usual = PendingReply::Usual;
 
 // That estimate allows 256 lookups in flight, and as many more for each such time that one takes.
 constexpr Duration kWindowTime = 500us;
@@ -21,10 +29,23 @@ constexpr Duration kWindowTime = 500us;
 constexpr size_t kWaitingSizeMax = 320 * kMiB;
 // A small request costs the lane and the owner as much as so many bytes.
 constexpr size_t kRequestLoad = 256;
+// Past every bound, and within 32 bits.
+constexpr size_t kEstimateMax = kGiB;
 // Riders copy their leader's value.
 constexpr size_t kTurnCopySizeMax = 2 * kMiB;
 constexpr Duration kFollowerPatience = 25ms;
+// A store that takes no load's writes for so long is not slow, but full or away.
+constexpr Duration kLoadPatience = 4s;
+constexpr size_t kGatheredCountMax = 64;
+constexpr size_t kGatheredSizeMax = 32 * kKiB;
+// Since their arrival, so that gathering makes no write late.
+constexpr Duration kGatherPatience = 30ms;
 constexpr size_t kPrefetchSizeMax = 512;
+// A FEED READ that blocks looks this often whether it is still wanted.
+constexpr uint64_t kFeedWaitMs = 1000;
+
+constexpr std::string_view kStopping = "BUSY the node is stopping";
+constexpr std::string_view kUnguarded = "BUSY a WATCH before this transaction was refused";
 
 struct CommandWaits : Histogram {
   explicit CommandWaits(std::string_view operation) noexcept
@@ -37,6 +58,10 @@ const CommandWaits write_waits("write");
 const CommandWaits lookup_waits("lookup");
 const CommandWaits scan_waits("scan");
 
+Counter repeated_lookups(
+    "weir_resp_repeated_lookups_total",
+    "GETs sent again, as they may have overtaken an earlier GET of their key.");
+
 void CountWait(const PendingReply& pending_reply, Instant now) {
   if (!pending_reply.planned) return;
   const Histogram& waits = pending_reply.is_write()  ? write_waits
@@ -45,9 +70,32 @@ void CountWait(const PendingReply& pending_reply, Instant now) {
   waits.Observe(now - pending_reply.arrived);
 }
 
+Usual UsualReply(const PendingReply& pending_reply, const Outcome& outcome) {
+  if (!pending_reply.simple) return Usual::kNone;
+  if (pending_reply.shape == Part::Shape::kPresentCount)
+    return outcome.was_present ? Usual::kOne : Usual::kZero;
+  return pending_reply.shape == Part::Shape::kOkIfApplied && outcome.applied ? Usual::kOk
+                                                                             : Usual::kNone;
+}
+
+void Write(Buffer& out, Usual reply) {
+  reply == Usual::kOk ? Writer(out).Ok() : Writer(out).Integer(reply == Usual::kOne ? 1 : 0);
+}
+
+bool IsNoEarlier(wire::Stamp stamp, wire::Stamp other) {
+  return other.position != 0 && stamp.epoch == other.epoch && stamp.position >= other.position;
+}
+
 Outcome OutcomeOf(Value value) {
   const std::string_view bytes = value.value_or("");
   return {.was_present = value.has_value(), .old_value = bytes, .old_size = bytes.size()};
+}
+
+// Its whole value is read, which the owner denies to a proxy whose own user may only write.
+bool WantsOnlySize(const PendingReply& read) {
+  return read.kind == Kind::kGet &&
+         (read.simple ? read.shape == Part::Shape::kLength
+                      : read.request->plan.steps.front().report == Operation::Report::kSize);
 }
 
 bool WantsLessThanValues(const Plan& plan) {
@@ -69,11 +117,21 @@ Outcome OutcomeOf(const Operation& step, Value value) {
 }  // namespace
 
 void Pipeline::Submit(std::unique_ptr<Request> submitted) {
-  std::unique_ptr<PendingReply> taken = pools_.pending_replies.Take();
+  if (!submitted->key_hashes.empty()) window_.WarmKey(submitted->key_hashes.front());
+  std::unique_ptr<PendingReply> taken = pools_.pending_replies(submitted->is_write()).Take();
   taken->Fill(*submitted);
+  last_arrival_ = loop_.now();
+  if (window_.empty()) {
+    first_arrival_ = last_arrival_;
+    if (loop_.now() > busy_at_ + kLoadPatience) {
+      patient_until_ = loop_.now() + kLoadPatience;
+      if (patient_) patient_parties_->Set(party_, patient_until_);
+    }
+  }
   if (submitted->plan.empty()) {
     pools_.requests.Return(std::move(submitted));
     Finish(*taken, taken->reply.size());
+    ++planless_count_;
     window_.Push(std::move(taken));
     if (window_.size() == 1) Retire();
     return;
@@ -84,11 +142,15 @@ void Pipeline::Submit(std::unique_ptr<Request> submitted) {
   pending_reply.batch = batch_;
   pending_reply.arrived = loop_.now();
   load_ += pending_reply.load;
-  connection_scheduler_.AddLoad(pending_reply.load);
+  ++unanswered_count_;
   Charge(pending_reply, pending_reply.value_count * expected_value_size_);
   pending_reply.predecessors.empty() ? Send(pending_reply) : Review(pending_reply);
-  if (pending_reply.follows()) followers_.push_back(&pending_reply);
-  if (!pending_reply.simple || pending_reply.state != State::kSent) return;
+  if (pending_reply.follows()) {
+    followers_.push_back(&pending_reply);
+    CountMemory(pending_reply);
+  }
+  if (!pending_reply.simple || pending_reply.state != State::kSent || WantsOnlySize(pending_reply))
+    return;
   pending_reply.kind == Kind::kPut ? fresh_puts_.push_back(&pending_reply) : Release(pending_reply);
 }
 
@@ -99,7 +161,14 @@ void Pipeline::EndVisit() {
   fresh_puts_.clear();
 }
 
+void Pipeline::SetPatient(bool patient) {
+  patient = patient && !refusing_;
+  if (patient_parties_ == nullptr || std::exchange(patient_, patient) == patient) return;
+  patient ? patient_parties_->Set(party_, patient_until_) : patient_parties_->Remove(party_);
+}
+
 void Pipeline::DropReplies() {
+  SetPatient(false);
   dropping_ = true;
   answered_size_ = 0;
   window_.ForEach([](PendingReply& pending_reply) {
@@ -116,8 +185,9 @@ size_t Pipeline::LoadOf(const Request& request) const {
   // Very many short keys take far more memory than their bytes.
   const size_t overhead =
       std::max(lookup_count * kRequestLoad, request.plan.steps.size() * sizeof(Operation));
-  return overhead + request.bytes.size() + request.plan.literals.size() +
-         request.value_count * value_size;
+  return std::min(overhead + request.bytes.size() + request.plan.literals.size() +
+                      request.value_count * value_size,
+                  kEstimateMax);
 }
 
 void Pipeline::Advance() {
@@ -139,15 +209,12 @@ void Pipeline::Review(PendingReply& pending_reply) {
   auto& predecessors = pending_reply.predecessors;
   if (pending_reply.state == State::kRiding && pending_reply.leader->state == State::kDone)
     FinishRide(pending_reply);
-  predecessors.erase(
-      std::ranges::remove_if(
-          predecessors, [this](PendingReply::Number other) { return window_.IsSettled(other); })
-          .begin(),
-      predecessors.end());
+  DropSettledPredecessors(pending_reply);
+  if (pending_reply.settled()) CountMemory(pending_reply);
   if (pending_reply.state != State::kWaiting) return;
 
   if (refusing_ || (dropping_ && !pending_reply.is_write() && !pending_reply.closes_snapshot())) {
-    if (predecessors.empty()) RefuseForStop(pending_reply);
+    if (predecessors.empty()) Refuse(pending_reply, kStopping);
   } else if (loop_.now() < sheds_until_ &&
              loop_.now() - pending_reply.arrived > kFollowerPatience) {
     if (predecessors.empty()) Shed(pending_reply);
@@ -157,6 +224,7 @@ void Pipeline::Review(PendingReply& pending_reply) {
               (pending_reply.kind == Kind::kExists && pending_reply.simple)) &&
              predecessors.size() == 1) {
     TryToRide(pending_reply);
+    if (pending_reply.state == State::kWaiting) TryToSendEarly(pending_reply);
   } else if (pending_reply.is_write() && !pending_reply.is_scan() &&
              std::ranges::all_of(predecessors, [this](PendingReply::Number other) {
                return LetsWritesPass(other);
@@ -168,17 +236,23 @@ void Pipeline::Review(PendingReply& pending_reply) {
   }
 }
 
+void Pipeline::DropSettledPredecessors(PendingReply& pending_reply) {
+  auto& predecessors = pending_reply.predecessors;
+  const auto is_settled = [this](PendingReply::Number other) { return window_.IsSettled(other); };
+  if (pending_reply.sent_early && pending_reply.follows() && is_settled(predecessors.front()))
+    pending_reply.read_at = window_.at(predecessors.front()).read_at;
+  predecessors.erase(std::ranges::remove_if(predecessors, is_settled).begin(), predecessors.end());
+}
+
 void Pipeline::Shed(PendingReply& pending_reply) {
   refused_for_overload.Add();
   sink_.OnShed();
-  pending_reply.failed = true;
-  pending_reply.writer().Error(kTooFast);
-  Finish(pending_reply, pending_reply.reply.size());
+  Refuse(pending_reply, kTooFast);
 }
 
-void Pipeline::RefuseForStop(PendingReply& pending_reply) {
+void Pipeline::Refuse(PendingReply& pending_reply, std::string_view error) {
   pending_reply.failed = true;
-  WriteFailure(pending_reply.writer(), {Status::Code::kBusy, "the node is stopping"});
+  pending_reply.writer().Error(error);
   Finish(pending_reply, pending_reply.reply.size());
 }
 
@@ -188,7 +262,7 @@ void Pipeline::GiveUpReads() {
     if (pending_reply.state != State::kSent || pending_reply.is_write()) return;
     pending_reply.given_up = true;
     ++given_up_count_;
-    RefuseForStop(pending_reply);
+    Refuse(pending_reply, kStopping);
   });
   if (given_up_count_ > count_before) Advance();
 }
@@ -226,6 +300,7 @@ void Pipeline::FinishRide(PendingReply& rider) {
   const PendingReply& leader = *rider.leader;
   if (!leader.is_write()) {
     rider.reply.Append(leader.reply.view());
+    rider.read_at = leader.read_at;
   } else if (!leader.failed) {
     const Outcome outcome =
         OutcomeOf(rider.request->plan.steps.front(), leader.request->plan.steps.front().value);
@@ -240,6 +315,15 @@ void Pipeline::FinishRide(PendingReply& rider) {
   Finish(rider, rider.reply.size());
 }
 
+void Pipeline::TryToSendEarly(PendingReply& read) {
+  const PendingReply& ahead = window_.at(read.predecessors.front());
+  if (read_at_ == nullptr || !read.is_lookup() || read.must_wait) return;
+  if (ahead.state != State::kSent && ahead.state != State::kRiding) return;
+  if (!ahead.leader->is_lookup()) return;
+  read.sent_early = true;
+  Send(read);
+}
+
 // The reply to an EXISTS does not show what it cost, so a long row of them counts as large.
 Store& Pipeline::StoreFor(const PendingReply& pending_reply) const {
   const size_t load = pending_reply.kind == Kind::kExists ? load_ : pending_reply.load;
@@ -247,22 +331,24 @@ Store& Pipeline::StoreFor(const PendingReply& pending_reply) const {
 }
 
 void Pipeline::Send(PendingReply& pending_reply) {
+  // It may have waited for any time. One without its request has been sent before.
+  if (const auto error =
+          pending_reply.request ? PermissionError(pending_reply.request->plan) : std::nullopt) {
+    Refuse(pending_reply, *error);
+    return advance_.Schedule();
+  }
   pending_reply.state = State::kSent;
   pending_reply.batch = batch_;
   pending_reply.leader = &pending_reply;
+  AddLaneLoad(pending_reply);
   Store& store = StoreFor(pending_reply);
   store.ActFor(party_);
-  if (origin_ != nullptr) origin_->lease_period = pending_reply.request->lease_period;
+  if (origin_ != nullptr && pending_reply.is_write())
+    origin_->lease_period = pending_reply.request->lease_period;
   // Each callback is two pointers, which std::function holds without allocating.
   switch (pending_reply.kind) {
     case Kind::kGet:
-      return store.Get(
-          pending_reply.request->least_key, [this, &pending_reply](Status status, Value value) {
-            const Outcome outcome =
-                pending_reply.simple ? OutcomeOf(value)
-                                     : OutcomeOf(pending_reply.request->plan.steps.front(), value);
-            OnOutcomes(pending_reply, status, {&outcome, 1});
-          });
+      return SendGet(pending_reply, store);
     case Kind::kPut:
       return store.Put(pending_reply.request->least_key,
                        pending_reply.request->plan.steps.front().value,
@@ -282,6 +368,40 @@ void Pipeline::Send(PendingReply& pending_reply) {
   }
 }
 
+void Pipeline::SendGet(PendingReply& pending_reply, Store& store) {
+  if (&store == &store_) {
+    return store.Get(pending_reply.least_key(), [this, &pending_reply](Status status, Value value) {
+      OnValue(pending_reply, store_, status, value);
+    });
+  }
+  store.Get(pending_reply.least_key(), [this, &pending_reply](Status status, Value value) {
+    OnValue(pending_reply, large_store_, status, value);
+  });
+}
+
+void Pipeline::OnValue(PendingReply& read, const Store& store, Status status, Value value) {
+  const wire::Stamp at = status.ok() && read_at_ != nullptr ? read_at_(store) : wire::Stamp();
+  const bool needs_transaction =
+      status.code == Status::Code::kDenied && !read.given_up && !refusing_ && WantsOnlySize(read);
+  if (read.sent_early && !read.given_up) {
+    DropSettledPredecessors(read);
+    read.sent_early = false;
+    if ((status.ok() || needs_transaction) && (read.follows() || !IsNoEarlier(at, read.read_at))) {
+      repeated_lookups.Add();
+      read.state = State::kWaiting;
+      read.must_wait = true;
+      read.read_at = {};
+      Review(read);
+      return advance_.Schedule();
+    }
+  }
+  read.read_at = at;
+  if (needs_transaction) return ReadByTransaction(read);
+  const Outcome outcome =
+      read.simple ? OutcomeOf(value) : OutcomeOf(read.request->plan.steps.front(), value);
+  OnOutcomes(read, status, {&outcome, 1});
+}
+
 // Unlike Store::EraseRange(), it writes to every range for this party and in the same lease period.
 void Pipeline::SendErase(PendingReply& pending_reply, std::string_view start) {
   const Bounds& keys = pending_reply.request->plan.scan->bounds;
@@ -299,18 +419,30 @@ void Pipeline::SendErase(PendingReply& pending_reply, std::string_view start) {
 
 void Pipeline::SendTransaction(PendingReply& pending_reply) {
   Plan& plan = pending_reply.request->plan;
+  if (plan.watches && plan.is_exec && !plan.watches->HasAllIds()) {
+    Refuse(pending_reply, kUnguarded);
+    return advance_.Schedule();
+  }
   if (plan.watches) plan.watches->FillInIds(plan.steps);
   store_.Transact(plan.steps, [this, &pending_reply](Status status,
                                                      std::span<const Outcome> outcomes) {
-    if (!pending_reply.simple) {
+    if (!pending_reply.simple || !pending_reply.is_write()) {
       const Plan& sent = pending_reply.request->plan;
-      if (pending_reply.watches) sent.watches->OnAnswer(sent.steps, outcomes);
+      if (pending_reply.watches && status.ok())
+        sent.watches->OnAnswer(sent.watch_round, sent.steps, outcomes);
       if (status.code == Status::Code::kUnknown && std::ranges::none_of(sent.steps, wire::Writes)) {
         status.code = Status::Code::kBusy;
       }
     }
     OnOutcomes(pending_reply, status, outcomes);
   });
+}
+
+// The owner then takes of each value only what its step wants.
+void Pipeline::ReadByTransaction(PendingReply& read) {
+  store_.ActFor(party_);
+  if (origin_ != nullptr) origin_->lease_period = lease::kNoLeasePeriod;
+  SendTransaction(read);
 }
 
 void Pipeline::SendMultiGet(PendingReply& pending_reply) {
@@ -328,12 +460,11 @@ void Pipeline::SendMultiGet(PendingReply& pending_reply) {
       return OnAnswer(pending_reply, status,
                       [&](Writer) { pending_reply.reply = std::move(early).Finish(values); });
     }
-    // The whole values were too large, but the commands may want less of them.
-    if (status.code == Status::Code::kInvalid && !pending_reply.simple && !pending_reply.given_up &&
-        !refusing_ && WantsLessThanValues(pending_reply.request->plan)) {
-      store_.ActFor(party_);
-      if (origin_ != nullptr) origin_->lease_period = lease::kNoLeasePeriod;
-      return SendTransaction(pending_reply);
+    // The whole values were too large or denied, but the commands may want less of them.
+    if ((status.code == Status::Code::kInvalid || status.code == Status::Code::kDenied) &&
+        !pending_reply.simple && !pending_reply.given_up && !refusing_ &&
+        WantsLessThanValues(pending_reply.request->plan)) {
+      return ReadByTransaction(pending_reply);
     }
     absl::InlinedVector<Outcome, 16> outcomes;
     for (size_t i = 0; i < values.size(); ++i) {
@@ -354,6 +485,14 @@ void Pipeline::SendScan(PendingReply& pending_reply) {
   if (asked.action == ScanPlan::Action::kListKeys) return ListKeys(pending_reply);
   if (asked.foreign_cursor != 0) return FindCursor(pending_reply);
   if (asked.action == ScanPlan::Action::kListPage) return ListPage(pending_reply);
+  if (asked.action == ScanPlan::Action::kReadFeed) return ReadFeed(pending_reply);
+  if (asked.action == ScanPlan::Action::kOpenFeed) {
+    return store_.OpenFeed({start, end, asked.snapshot},
+                           [this, &pending_reply](Status status, std::string_view cursor) {
+                             OnAnswer(pending_reply, status,
+                                      [&](Writer reply) { reply.Bulk(cursor); });
+                           });
+  }
   if (asked.action == ScanPlan::Action::kOpen) {
     return store_.OpenSnapshot(
         {start, end, asked.ttl}, [this, &pending_reply](Status status, std::string_view id) {
@@ -378,6 +517,38 @@ void Pipeline::SendScan(PendingReply& pending_reply) {
       });
 }
 
+void Pipeline::ReadFeed(PendingReply& pending_reply) {
+  ScanPlan& asked = *pending_reply.request->plan.scan;
+  const uint64_t wait_ms = std::min(asked.block_ms, kFeedWaitMs);
+  asked.block_ms -= wait_ms;
+  // Waiting for a change is neither load nor delay.
+  if (wait_ms > 0) {
+    RemoveLoad(pending_reply);
+    CountMemory(pending_reply);
+  }
+  large_store_.ActFor(party_);
+  large_store_.ReadFeed(
+      {asked.feed_cursor, asked.limit, wait_ms * 1ms},
+      [this, &pending_reply, &asked, wait_ms](Status status, const FeedPage& page) {
+        const std::shared_ptr<io::Login>& login = pending_reply.request->plan.login;
+        const wire::Denial denial =
+            login ? wire::DenyRead(login->user(), asked.bounds) : std::nullopt;
+        if (denial) status = {Status::Code::kDenied, *denial};
+        const Instant now = loop_.now();
+        if (page.cursor != asked.feed_cursor) {
+          const Duration left = pending_reply.arrived + client::kMovedCursorWaitMax - now;
+          asked.block_ms = std::min<uint64_t>(asked.block_ms, std::max(left, 0ns) / 1ms);
+        }
+        if (status.ok() && page.changes.empty() && asked.block_ms > 0 && may_block_ && !dropping_ &&
+            !refusing_) {
+          asked.feed_cursor = page.cursor;
+          return ReadFeed(pending_reply);
+        }
+        if (wait_ms > 0) pending_reply.arrived = now;
+        OnAnswer(pending_reply, status, [&](Writer reply) { WriteFeedPage(reply, page); });
+      });
+}
+
 void Pipeline::ListKeys(PendingReply& pending_reply) {
   const ScanPlan& asked = *pending_reply.request->plan.scan;
   const auto keys = std::make_shared<KeysReply>(asked.pattern);
@@ -397,7 +568,8 @@ void Pipeline::FindCursor(PendingReply& pending_reply) {
     start = std::max(start, key);
     ListPage(pending_reply);
   };
-  cursors_->Find(pending_reply.request->plan.scan->foreign_cursor, loop_, on_found);
+  const ScanPlan& asked = *pending_reply.request->plan.scan;
+  cursors_->Find(asked.foreign_cursor, asked.bounds, loop_, on_found);
 }
 
 void Pipeline::ListPage(PendingReply& pending_reply) {
@@ -409,9 +581,15 @@ void Pipeline::ListPage(PendingReply& pending_reply) {
                            .sink = keys.get()};
   StoreFor(pending_reply)
       .Scan(query, [this, &pending_reply, keys](Status status, std::span<const Row> rows) {
-        OnAnswer(
-            pending_reply, keys->EndPage(status, rows, pending_reply.request->plan.scan->limit),
-            [&](Writer) { pending_reply.reply = std::move(*keys).Page(loop_.Random(), cursors_); });
+        status = keys->EndPage(status, rows, pending_reply.request->plan.scan->limit);
+        std::string next = status.ok() ? keys->NextStart() : "";
+        const uint64_t cursor = next.empty() ? 0 : CursorTable::Shared().Add(next, loop_.Random());
+        const auto answer = [this, &pending_reply, keys, cursor](Status ending = {}) {
+          OnAnswer(pending_reply, ending,
+                   [&](Writer) { pending_reply.reply = std::move(*keys).Page(cursor); });
+        };
+        if (cursor == 0 || cursors_ == nullptr) return answer(status);
+        cursors_->Share(cursor, std::move(next), loop_, answer);
       });
 }
 
@@ -427,6 +605,8 @@ void Pipeline::OnOutcomes(PendingReply& pending_reply, Status status,
     NoteValueSize(outcomes[0].old_size);
   }
   OnAnswer(pending_reply, status, [&](Writer reply) {
+    pending_reply.usual = UsualReply(pending_reply, outcomes.front());
+    if (pending_reply.usual != Usual::kNone) return;
     pending_reply.simple ? WritePart(reply, pending_reply.shape, outcomes)
                          : WriteOutcomes(reply, pending_reply.request->plan, outcomes);
   });
@@ -438,15 +618,26 @@ void Pipeline::OnAnswer(PendingReply& pending_reply, Status status, WriteReply w
     --given_up_count_;
     return sink_.OnProgress();
   }
-  const bool may_retire = followers_.empty() && &pending_reply == &window_.front();
+  const bool is_front = &pending_reply == &window_.front();
+  const bool leaves_now = is_front && followers_.empty() && !GathersReplies();
   if (!pending_reply.is_write() &&
       (dropping_ || answered_size_ + sink_.unsent() > kWaitingSizeMax)) {
     status = {Status::Code::kBusy, "too many replies are waiting to be read"};
   }
-  Buffer& out = may_retire ? sink_.Output() : pending_reply.reply;
+  Buffer& out = leaves_now ? sink_.Output() : pending_reply.reply;
   const size_t size_before = out.size();
   pending_reply.failed = !status.ok();
-  if (status.code == Status::Code::kBusy) refused_by_store.Add();
+  if (patient_ && pending_reply.in_flight) {
+    status.code == Status::Code::kBusy
+        ? load_window_.OnRefusal(load_)
+        : load_window_.OnAnswer(loop_.now() - pending_reply.sent, pending_reply.load, load_);
+  }
+  if (status.code == Status::Code::kBusy) {
+    refused_by_store.Add();
+    if (pending_reply.is_write()) busy_at_ = loop_.now();
+  } else if (patient_ && pending_reply.is_write() && status.code != Status::Code::kUnknown) {
+    patient_parties_->ExtendAll(loop_.now() + kLoadPatience);
+  }
   const Writer reply(out, pending_reply.protocol);
   if (status.ok()) {
     write_reply(reply);
@@ -454,27 +645,58 @@ void Pipeline::OnAnswer(PendingReply& pending_reply, Status status, WriteReply w
     const bool is_exec = pending_reply.request && pending_reply.request->plan.is_exec;
     is_exec ? WriteExecFailure(reply, status) : WriteFailure(reply, status);
   }
-  Finish(pending_reply, pending_reply.reply.size() + (may_retire ? out.size() - size_before : 0));
+  Finish(pending_reply, pending_reply.reply.size() + (leaves_now ? out.size() - size_before : 0));
 
-  if (may_retire) {
-    Retire();
-  } else if (!followers_.empty()) {
+  if (!followers_.empty()) {
     advance_.Schedule();
+  } else if (is_front || gather_timer_.armed()) {
+    Retire();
   }
   sink_.OnProgress();
 }
 
+void Pipeline::AddLaneLoad(PendingReply& pending_reply) {
+  if (pending_reply.in_flight) return;
+  pending_reply.in_flight = true;
+  pending_reply.sent = loop_.now();
+  pending_reply.lane_load =
+      connection_scheduler_.AddLoad(load_ - pending_reply.load, pending_reply.load);
+  waiting_size_ -= std::exchange(pending_reply.waiting_size, 0);
+}
+
+void Pipeline::RemoveLoad(PendingReply& pending_reply) {
+  load_ -= std::exchange(pending_reply.load, 0);
+  if (!pending_reply.in_flight) return;
+  pending_reply.in_flight = false;
+  connection_scheduler_.RemoveLoad(pending_reply.lane_load, pending_reply.sent);
+}
+
+// For one that is not in flight. It first gives back a request that nothing needs any more.
+void Pipeline::CountMemory(PendingReply& pending_reply) {
+  if (pending_reply.request && pending_reply.settled() && !pending_reply.ridden &&
+      !pending_reply.given_up) {
+    Release(pending_reply);
+  }
+  const size_t size = pending_reply.held_size();
+  waiting_size_ += size - std::exchange(pending_reply.waiting_size, size);
+}
+
 void Pipeline::Finish(PendingReply& pending_reply, size_t reply_size) {
   pending_reply.state = State::kDone;
+  pending_reply.sent_early = false;
   answered_size_ += pending_reply.reply.size();
   Charge(pending_reply, reply_size);
-  if (!pending_reply.simple && !pending_reply.request) return;
-  const size_t load = std::exchange(pending_reply.load, 0);
-  load_ -= load;
-  connection_scheduler_.RemoveLoad(load, pending_reply.arrived);
-  // A refusal is short whatever the values are.
-  if (pending_reply.value_count == 0 || pending_reply.failed) return;
+  if (!pending_reply.planned) return CountMemory(pending_reply);
+  --unanswered_count_;
+  RemoveLoad(pending_reply);
   const Duration delay = loop_.now() - pending_reply.arrived;
+  if (slow_log_.IsSlow(delay) && std::exchange(slow_at_, loop_.now()) != loop_.now())
+    sink_.OnSlow(pending_reply);
+  CountMemory(pending_reply);
+  // A refusal says nothing of distances or values.
+  if (pending_reply.failed) return;
+  if (pending_reply.is_write()) connection_scheduler_.NoteWrite(delay);
+  if (pending_reply.value_count == 0) return;
   if (delay < quickest_lookup_ && pending_reply.kind == Kind::kGet) NoteQuickestLookup(delay);
   NoteValueSize(pending_reply.value_count == 1 ? reply_size
                                                : reply_size / pending_reply.value_count);
@@ -494,7 +716,7 @@ void Pipeline::NoteValueSize(size_t value_size) {
 }
 
 void Pipeline::Charge(PendingReply& pending_reply, size_t reply_size) {
-  const size_t size = pending_reply.own_size + reply_size;
+  const size_t size = std::min(pending_reply.own_size + reply_size, kEstimateMax);
   held_size_ += size - std::exchange(pending_reply.charged_size, size);
 }
 
@@ -502,22 +724,37 @@ void Pipeline::Release(PendingReply& pending_reply) {
   pools_.requests.Return(std::move(pending_reply.request));
 }
 
+bool Pipeline::GathersReplies() const {
+  return first_arrival_ == last_arrival_ && load_ > 0 && window_.size() > 1 &&
+         window_.size() <= kGatheredCountMax && answered_size_ < kGatheredSizeMax &&
+         loop_.spacing() > 0ns && loop_.now() < first_arrival_ + kGatherPatience;
+}
+
 void Pipeline::Retire() {
+  if (GathersReplies()) {
+    if (!gather_timer_.armed()) gather_timer_.At(first_arrival_ + kGatherPatience);
+    return;
+  }
+  gather_timer_.Cancel();
   while (!window_.empty() && window_.front().settled()) {
     if (const PendingReply* soon = window_.Peek(4); soon && !soon->reply.empty()) {
       Prefetch(soon->reply.view().data(), std::min(soon->reply.size(), kPrefetchSizeMax));
     }
     std::unique_ptr<PendingReply> pending_reply = window_.Pop();
     CountWait(*pending_reply, loop_.now());
+    if (!pending_reply->planned) --planless_count_;
     answered_size_ -= pending_reply->reply.size();
     if (!pending_reply->reply.empty()) sink_.Splice(pending_reply->reply);
+    if (pending_reply->usual != Usual::kNone) Write(sink_.Output(), pending_reply->usual);
     held_size_ -= std::exchange(pending_reply->charged_size, 0);
+    waiting_size_ -= std::exchange(pending_reply->waiting_size, 0);
     if (pending_reply->given_up) {
       given_up_.push_back(std::move(pending_reply));
       continue;
     }
     if (pending_reply->request) Release(*pending_reply);
-    pools_.pending_replies.Return(std::move(pending_reply));
+    Spares<PendingReply>& spares = pools_.pending_replies(pending_reply->is_write());
+    spares.Return(std::move(pending_reply));
   }
 }
 

@@ -49,6 +49,29 @@ TEST(Pipeline, NeverAnswersFromWhatWasSentBeforeTheGetArrived) {
   }
 }
 
+TEST(Pipeline, GetsOfAKeyThatArriveApartShareARoundTrip) {
+  Rig rig;
+  rig.store.data["k"] = "v";
+  rig.Run("GET k");
+  for (int i = 0; i < 3; ++i) rig.Send("GET k\n");
+  EXPECT_EQ(rig.Settle(), 1);
+  EXPECT_EQ(rig.peer.received, Bulk("v") + Bulk("v") + Bulk("v"));
+}
+
+TEST(Pipeline, AGetThatMayHaveBeenReadFirstIsSentAgain) {
+  for (const bool in_new_epoch : {false, true}) {
+    Rig rig;
+    rig.store.data["k"] = "old";
+    rig.Run("GET k");
+    for (int i = 0; i < 2; ++i) rig.Send("GET k\n");
+    ASSERT_EQ(rig.store.pending_count(), 2);
+    rig.store.Step(1);
+    rig.store.data["k"] = "new";
+    if (in_new_epoch) rig.store.now = {2, 0};  // After a join, positions may be lower.
+    EXPECT_EQ(rig.Ask(""), Bulk("new") + Bulk("new"));
+  }
+}
+
 TEST(Pipeline, ReadsTheStoreBehindAFailedSetUnlessALaterOneHasGone) {
   Rig rig;
   rig.store.data["k"] = "old";
@@ -77,6 +100,27 @@ TEST(Pipeline, AWriteWaitsForTheGetsBehindASetThatHasFailed) {
   const std::string replies = rig.Ask("");
   EXPECT_EQ(replies.substr(0, 21), "-BUSY full\r\n" + Bulk("old"));
   EXPECT_EQ(replies.substr(replies.size() - 13), Bulk("old") + ":1\r\n");
+}
+
+TEST(Pipeline, APacedLoopSendsAShortPipelinesRepliesTogetherButNotLate) {
+  for (const bool is_paced : {false, true}) {
+    Rig rig;
+    rig.loop.set_spacing(is_paced ? 1ms : 0ms);
+    const auto answer_one = [&] {
+      rig.store.Step(0);
+      rig.store.Step(0);
+      rig.Turn(1ms);
+      return std::exchange(rig.peer.received, "");
+    };
+    rig.Send("GET a\nSET b 1\n");
+    EXPECT_EQ(answer_one(), is_paced ? "" : "$-1\r\n");
+    EXPECT_EQ(answer_one(), is_paced ? "$-1\r\n+OK\r\n" : "+OK\r\n");
+    rig.Send("SET a 1\nSET stuck 1\n");
+    const std::string early = answer_one();
+    rig.Turn(30ms);
+    EXPECT_EQ(early + rig.peer.received, "+OK\r\n");
+    rig.Settle();
+  }
 }
 
 TEST(Pipeline, AScanHoldsUpOnlyItsOwnKeys) {
@@ -164,13 +208,14 @@ void Churn(Rig& rig, std::mt19937_64& random, bool refusals) {
 }
 
 TEST(Pipeline, RandomPipelinesAnswerAsIfRunOneAtATime) {
-  for (uint64_t seed = 0; seed < 1500; ++seed) {
+  for (uint64_t seed = 0; seed < 1800; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     Rig rig;
     rig.peer.packet_size = 1 + random() % (seed % 3 == 0 ? 30 : 1000);
     const size_t key_count = 1 + random() % 8;
     const bool refusals = seed % 2 == 0;
+    if (seed >= 1500) rig.loop.set_spacing(1ms);
 
     // An entry of more than one command is a transaction.
     std::vector<std::vector<std::vector<std::string>>> script(100);
@@ -209,6 +254,7 @@ TEST(Pipeline, RandomPipelinesAnswerAsIfRunOneAtATime) {
 
 TEST(Pipeline, ReadsAreFreshAndNeverGoBackWhileAnotherClientWrites) {
   // All but the first two return k's value. Half of the runs use only the first five.
+  // A further third uses only GET.
   const char* const reads[] = {"RANGE a '' LIMIT 1\n",
                                "RANGE '' '' LIMIT 1 REV\n",
                                "RANGE b '' LIMIT 1\n",
@@ -219,7 +265,7 @@ TEST(Pipeline, ReadsAreFreshAndNeverGoBackWhileAnotherClientWrites) {
                                "GET k\n",
                                "GET k\n",
                                "MGET k j\n"};
-  for (uint64_t seed = 0; seed < 200; ++seed) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
     std::mt19937_64 random(seed);
     Rig rig;
     rig.store.data = {{"a", ""}, {"z", ""}};
@@ -227,7 +273,7 @@ TEST(Pipeline, ReadsAreFreshAndNeverGoBackWhileAnotherClientWrites) {
     for (int version = 0; version < 200; ++version) {
       rig.store.data["k"] = fmt::format("v{}", version);
       for (uint64_t count = random() % 3; count > 0; --count) {
-        const size_t index = random() % (seed % 2 == 0 ? 5 : std::size(reads));
+        const size_t index = seed >= 200 ? 6 : random() % (seed % 2 == 0 ? 5 : std::size(reads));
         rig.peer.unsent.Append(reads[index]);
         if (index >= 2) version_at_arrival.push_back(version);
       }

@@ -49,7 +49,7 @@ std::unique_ptr<PendingReply> Window::Pop() {
 void Window::Warm() const {
   for (const auto& pending_reply : pending_replies_ | std::views::take(kWarmCountMax)) {
     __builtin_prefetch(&pending_reply->reply);
-    __builtin_prefetch(&pending_reply->number);
+    __builtin_prefetch(&pending_reply->arrived);
   }
 }
 

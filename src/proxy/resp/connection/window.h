@@ -41,6 +41,8 @@ class Window {
   // Fetches the first pending replies into the cache, all at once, for a turn that will answer
   // many.
   void Warm() const;
+  // For a request that is about to be pushed.
+  void WarmKey(uint64_t hash) const { latest_by_key_hash_.prefetch(hash); }
   size_t scan_count() const { return scans_.size(); }
 
  private:

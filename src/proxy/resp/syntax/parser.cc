@@ -107,9 +107,11 @@ Parser::Verdict Parser::ReadArray(std::string_view& input, const Limits& limits)
     }
     read_size_ = offset;
     words_left_ = is_negative ? 0 : count;
-    if (words_left_ > limits.word_count) return Refuse(input, "too many arguments");
   }
   for (; words_left_ > 0; --words_left_) {
+    if (extents_.size() == 1 && words_left_ >= limits.word_count) {
+      return Refuse(input, "too many arguments");
+    }
     size_t offset = read_size_;
     size_t size = 0;
     if (auto verdict = ReadHeader(input, '$', limits.announced_size, offset, size)) return *verdict;
@@ -174,6 +176,7 @@ inline std::optional<Parser::Verdict> Parser::ReadHeader(std::string_view input,
 }
 
 Parser::Verdict Parser::Refuse(std::string_view& input, std::string_view problem) {
+  skipped_name_ = extents_.empty() ? "" : input.substr(extents_[0].offset, extents_[0].size);
   Use(input);
   extents_.clear();
   skipping_ = true;

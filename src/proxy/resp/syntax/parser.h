@@ -37,7 +37,7 @@ class Parser {
     kIncomplete,  // Offer the unused bytes again, with more behind them.
     kNothing,     // An empty command, or part of one that is being skipped.
     kCommand,     // See words().
-    kTooLarge,    // Said once for a command, as soon as it is known. See problem().
+    kTooLarge,    // Said once for a command, as soon as that and its name are known. See problem().
     kMalformed,   // The parser is of no further use. See problem().
   };
 
@@ -47,6 +47,8 @@ class Parser {
   // Valid while the input is, and until the next call of Next().
   Words words() const { return words_; }
   std::string_view problem() const { return problem_; }
+  // Of a command that is being skipped, or empty. Valid as long as words().
+  std::string_view skipped_name() const { return skipped_name_; }
 
   // Gives up on the array that Next() found incomplete, as if it were too large. False if it was
   // something else.
@@ -83,6 +85,7 @@ class Parser {
   std::string unquoted_;
   std::vector<std::string_view> words_;
   std::string_view problem_;
+  std::string_view skipped_name_;
 };
 
 }  // namespace weir::resp

@@ -87,8 +87,11 @@ class Writer {
   void Line(char type, std::string_view text) {
     char* next = out_.Extend(1 + text.size() + 2);
     *next++ = type;
-    for (const char c : text) *next++ = c == '\r' || c == '\n' ? ' ' : c;
-    PutLineEnd(next);
+    PutLineEnd(next + text.copy(next, text.size()));
+    for (const char c : {'\r', '\n'}) {
+      for (size_t at = text.find(c); at != std::string_view::npos; at = text.find(c, at + 1))
+        next[at] = ' ';
+    }
   }
 
   Buffer& out_;

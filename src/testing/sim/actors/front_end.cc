@@ -8,8 +8,7 @@ FrontEnd::FrontEnd(World& world, Loop& loop, const std::vector<std::string>& wit
       length_(length),
       on_silence_(std::move(on_silence)),
       witnesses_(loop, witnesses, [](const auto& /*nodes*/) {}),
-      lease_periods_(loop, length, client::Witnesses::kQuorum,
-                     [this](Instant asked, bool overdue) { Ask(asked, overdue); }) {}
+      lease_periods_(loop, length, [this](Instant /*asked*/, auto urgency) { Ask(urgency); }) {}
 
 // Without a lease, they belong to a lease period that is long over.
 void FrontEnd::Stamp() {
@@ -17,9 +16,11 @@ void FrontEnd::Stamp() {
       lease_periods_.current() != lease::kNoLeasePeriod ? lease_periods_.current() : UINT64_MAX;
 }
 
-void FrontEnd::Ask(Instant asked, bool overdue) {
-  witnesses_.Ask(overdue, [this, asked, when = world_.now()](const auto& witness, uint64_t clock) {
-    lease_periods_.OnAnswer(witness, asked, clock);
+void FrontEnd::Ask(lease::LeasePeriods::Urgency urgency) {
+  witnesses_.Ask(urgency, [this, when = world_.now()](const auto& witness, const auto& reading,
+                                                      const auto& contact) {
+    lease_periods_.OnReading(witness, reading);
+    lease_periods_.OnContact(contact);
     answered_question_ = std::max(answered_question_, when);
     *last_answer_ = world_.now();
     world_.After(length_, [last = last_answer_, heard = world_.now(), tell = on_silence_] {

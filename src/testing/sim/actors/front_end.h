@@ -14,6 +14,7 @@ class FrontEnd {
   FrontEnd(World& world, Loop& loop, const std::vector<std::string>& witnesses, Duration length,
            std::function<void()> on_silence);
 
+  void Watch(Loop& lane) { lease_periods_.Watch(lane); }
   const lease::Origin& origin() const { return origin_; }
   // The writes that follow are sent now.
   void Stamp();
@@ -24,7 +25,7 @@ class FrontEnd {
   }
 
  private:
-  void Ask(Instant asked, bool overdue);
+  void Ask(lease::LeasePeriods::Urgency urgency);
 
   World& world_;
   const Duration length_;

@@ -46,6 +46,13 @@ void Nemesis::Begin() {
   for (size_t i = 0; i < settings_.episode_count; ++i) {
     world_.After(Duration(chance_.Below(settings_.storm_length.count())), [this] { Episode(); });
   }
+  if (!settings_.physics.one_wrong_machine) return;
+  world_.DistrustClocks();
+  for (uint64_t count = chance_.Spread(2, 16); count > 0; --count) {
+    world_.After(Duration(chance_.Below(settings_.storm_length.count())), [this] {
+      if (!world_.calm()) UpsetWrongMachine();
+    });
+  }
 }
 
 bool Nemesis::AllUp() const {
@@ -225,6 +232,7 @@ bool Nemesis::DeclareExileLost() {
     return false;
   victim.losing = true;
   declared_lost.Add();
+  victim.node->NoteDeclaredLost();
   planner_.SetLost(victim.node->name(), true);
   return true;
 }
@@ -263,6 +271,11 @@ void Nemesis::FailDisk(size_t memory) {
   MemoryNode& node = *victims_[memory].node;
   world_.Note("a disk of {} is about to fail", node.name());
   node.FailDiskAfter(chance_.Spread(1, 32) - 1);
+  CutPowerLater(memory);
+}
+
+void Nemesis::CutPowerLater(size_t memory) {
+  MemoryNode& node = *victims_[memory].node;
   world_.At(FaultEnd(), [this, memory, &node] {
     memory_crashes.Add();
     world_.Note("{} loses power", node.name());
@@ -290,7 +303,12 @@ void Nemesis::FillDisks(size_t memory) {
 
 // Whether the node is running or not.
 void Nemesis::DamageFile(size_t memory) {
-  victims_[memory].node->DamageFile();
+  victims_[memory].node->DamageFile([&] {
+    if (victims_[memory].busy) return true;
+    if (!Claim(memory, /*loses_data=*/!settings_.replica.ack_disk)) return false;
+    CutPowerLater(memory);
+    return true;
+  });
   if (chance_.OneIn(3)) CrashMemory(memory, chance_.OneIn(2));
 }
 
@@ -418,7 +436,23 @@ void Nemesis::Scramble(size_t round_count) {
   world_.At(end, [this, round_count] { Scramble(round_count - 1); });
 }
 
+void Nemesis::UpsetWrongMachine() {
+  Duration offset = chance_.OneIn(2) ? 0s : chance_.Spread(1ms, 100h);
+  if (chance_.OneIn(2)) offset = -offset;
+  const auto percent = static_cast<int64_t>(chance_.Spread(50, 200));
+  const Duration pause_end = chance_.OneIn(4) ? FaultEnd() : world_.now();
+  world_.Note("the wrong machine's clocks step to {:.3f} s, and run at {}% from {:.3f} ms",
+              offset.count() / 1e9, percent, pause_end.count() / 1e6);
+  for (Node* node : std::array<Node*, 2>{cluster_.computes[0].get(), cluster_.memories[0].get()}) {
+    node->host().wall_offset = offset;
+    node->host().SetPace(world_.now(), percent, pause_end - world_.now());
+    if (node->process() == nullptr) continue;
+    for (Thread* thread : node->process()->threads()) thread->StallUntil(pause_end);
+  }
+}
+
 void Nemesis::JumpClock() {
+  if (settings_.physics.one_wrong_machine) return UpsetWrongMachine();
   Node& node = PickNode();
   Duration jump = chance_.Spread(1ms, 100h);
   if (chance_.OneIn(2)) jump = -jump;

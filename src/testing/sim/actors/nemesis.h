@@ -55,6 +55,7 @@ class Nemesis {
   void BackUp(size_t memory);
   void LoseDisk(size_t memory);
   void LoseDisks(const std::vector<size_t>& memories);
+  void CutPowerLater(size_t memory);
   void DamageFile(size_t memory);
   void StopMemory(size_t memory);
   void Exile(size_t memory);
@@ -65,6 +66,7 @@ class Nemesis {
   bool IsClient(const Node& node) const;
   void Scramble(size_t round_count);
   void JumpClock();
+  void UpsetWrongMachine();
   Node& PickNode();
   bool DamagesFirstNode() const;
   // When a fault that begins now ends.

@@ -55,10 +55,11 @@ void Client::Restart() {
   for (size_t i = 0; i < settings_.compute_count; ++i) {
     addresses[i] = fmt::format("compute-{}", (i + index_) % settings_.compute_count);
   }
-  if (index_ % 2 == 1 && !settings_.physics.skewed_clocks) {
+  if (index_ % 2 == 1 && !settings_.physics.skewed_clocks && !settings_.physics.one_wrong_machine) {
     front_end_.emplace(world(), process_->AddLoop(), addresses,
                        lease::LeasePeriods::LengthFor(settings_.lease_timeout),
                        [&recorder = recorder_, client = identity_] { recorder.Fence(client); });
+    front_end_->Watch(*loop_);
   }
   store_ = client::MakeRouter(*loop_, addresses, client::Shedding::kOn,
                               front_end_ ? &front_end_->origin() : nullptr);
@@ -95,6 +96,10 @@ void Client::Freeze() {
   world().Note("{} is frozen with its calls on their way", name());
   network_.HoldBack(host_, length);
   const Duration end = world().Disturb(length);
+  // Its users give up, whether or not the lease's thread goes on.
+  world().After(lease_period,
+                [&recorder = recorder_, client = identity_] { recorder.Fence(client); });
+  if (chance().OneIn(2)) return loop_->StallUntil(end);
   for (Thread* thread : process_->threads()) thread->StallUntil(end);
 }
 

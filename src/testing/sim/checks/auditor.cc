@@ -16,6 +16,16 @@ size_t IndexIn(const Nodes& nodes, const std::string& name) {
   return std::ranges::find(nodes, name, &Node::name) - nodes.begin();
 }
 
+// Stated apart from Votes: in a swap, a majority of both the old set and the new.
+template <class Test>
+bool IsQuorum(const std::vector<std::string>& set, bool swapping, Test test) {
+  const auto most_of = [&](const std::vector<std::string>& nodes) {
+    return 2 * std::ranges::count_if(nodes, test) > std::ssize(nodes);
+  };
+  if (!swapping) return most_of(set);
+  return most_of({set[0], set[1], set[2]}) && most_of({set[0], set[1], set[3]});
+}
+
 }  // namespace
 
 Auditor::Auditor(World& world, Cluster& cluster, bool losses_are_noticed,
@@ -79,7 +89,7 @@ void Auditor::WatchOwner(size_t compute, uint32_t lane, const owner::Replicator&
     Audit(range);
   }
   if (!range.joined_away) CheckBeliefs(range, log);
-  CheckPins(range, reign, log);
+  CheckPins(range, reign, log, cluster_.computes[compute]->host().Ticks(world_.now()));
   if (log.urgent() > reign.reshaped_at) {
     reign.reshaped_at = log.urgent();
     reign.set = log.range().replicas;
@@ -128,6 +138,7 @@ Auditor::Reign& Auditor::ReignOf(Range& range, size_t compute, uint32_t lane,
              .lane = lane,
              .adopted = log.history(),
              .adopted_set = log.range().replicas,
+             .adopted_swap = log.state().swapping,
              .reshaped_at = log.urgent(),
              .set = log.range().replicas,
              .first_keys = log.range().bounds};
@@ -255,11 +266,11 @@ bool Auditor::JoinIsOnMajority(const Range& upper) const {
         continue;
       }
       const log::History& adopted = reign.adopted;
-      const size_t count = std::ranges::count_if(reign.adopted_set, [&](const std::string& name) {
+      const auto holds = [&](const std::string& name) {
         const std::optional<Holding>& holding = lower.copies[IndexOf(name)].holding;
         return holding && log::CommonPrefix(adopted, holding->history) == adopted.end.position;
-      });
-      if (count > reign.adopted_set.size() / 2) return true;
+      };
+      if (IsQuorum(reign.adopted_set, reign.adopted_swap, holds)) return true;
     }
   }
   return false;
@@ -296,15 +307,16 @@ void Auditor::CheckBeliefs(Range& range, const owner::Replicator& log) {
 
 // A pin ends on time, however often the range moves. With wrong clocks, it still ends once one
 // owner has had it for its whole time, at the slowest pace.
-void Auditor::CheckPins(const Range& range, Reign& reign, const owner::Replicator& log) {
+void Auditor::CheckPins(const Range& range, Reign& reign, const owner::Replicator& log,
+                        Duration ticks) {
   for (const log::Pin& pin : log.state().pins) {
     const Duration ttl = pin.ttl_ms * 1ms;
     const Duration made_at =
         pins_made_at_.try_emplace({pin.snapshot, pin.deadline}, world_.now()).first->second;
     const Duration due =
-        world_.clocks_are_right() ? std::max(made_at + ttl, world_.now()) : world_.now() + 2 * ttl;
+        world_.clocks_are_right() ? std::max(made_at + ttl, ticks) : ticks + 2 * ttl;
     const auto known = reign.pins_due.try_emplace({pin.snapshot, pin.deadline}, due).first;
-    if (world_.now() > known->second + 1ms) Fail(range, "a pin has outlived its time");
+    if (ticks > known->second + 1ms) Fail(range, "a pin has outlived its time");
   }
 }
 
@@ -314,12 +326,12 @@ void Auditor::CheckLatestReign(const Range& range) {
   if (range.committed.epoch() < epoch && !range.AllIn(reign.adopted)) {
     Fail(range, fmt::format("the log that epoch {} adopted lacks committed records", epoch));
   }
-  const size_t unfenced = std::ranges::count_if(reign.adopted_set, [&](const std::string& name) {
+  const auto unfenced = [&](const std::string& name) {
     const Copy& copy = range.copies[IndexOf(name)];
     return copy.holding && copy.holding->promised < epoch &&
            (copy.Votes() || (!copy.holding->empty() && NodeAt(IndexOf(name)).loss_count() == 0));
-  });
-  if (unfenced > reign.adopted_set.size() / 2) {
+  };
+  if (IsQuorum(reign.adopted_set, reign.adopted_swap, unfenced)) {
     Fail(range, fmt::format("epoch {} was won, but a majority has not promised it", epoch));
   }
 }
@@ -350,7 +362,7 @@ void Auditor::CheckAdoptable(const Range& range, size_t memory) {
   const std::string& holder = NodeAt(memory).name();
   if (!Has(stale.set, holder) || range.AllIn(stale.history)) return;
   size_t outranked = 0;
-  size_t voters = 0;
+  std::vector<std::string> voters;
   size_t suspects = 0;
   size_t faultless = 0;
   for (const std::string& name : stale.set) {
@@ -363,14 +375,15 @@ void Auditor::CheckAdoptable(const Range& range, size_t memory) {
     const bool suspect = forgetful || (other->empty() && !copy.NeverHadIt());
     const bool lost_nothing = NodeAt(IndexOf(name)).loss_count() == 0;
     ++outranked;
-    voters += copy.Votes() ? 1 : 0;
+    if (copy.Votes()) voters.push_back(name);
     suspects += suspect ? 1 : 0;
     faultless += (!forgetful && lost_nothing) || (!suspect && losses_are_noticed_) ? 1 : 0;
   }
   const size_t size = stale.set.size();
   const bool by_all =
       outranked == size && (suspects == 0 || (suspects == 1 && !ShowsSuccessorRange(range, stale)));
-  if ((stale.votes() && voters > size / 2) || by_all) {
+  const auto votes = [&](const std::string& name) { return Has(voters, name); };
+  if ((stale.votes() && IsQuorum(stale.set, stale.swapping, votes)) || by_all) {
     Fail(range, fmt::format("the log on {} could be adopted, but lacks committed records", holder));
   } else if (faultless >= size - 1) {
     Fail(range, fmt::format("one old disk would let the stale log on {} be adopted", holder));

@@ -53,6 +53,7 @@ class Auditor {
     uint32_t lane = 0;
     log::History adopted;
     std::vector<std::string> adopted_set;
+    bool adopted_swap = false;
     Position commit = 0;
     // The end of its newest start record, split or change of the set, and the set there.
     Position reshaped_at = 0;
@@ -96,7 +97,8 @@ class Auditor {
   bool JoinIsOnMajority(const Range& upper) const;
   void Audit(Range& range);
   void CheckBeliefs(Range& range, const owner::Replicator& log);
-  void CheckPins(const Range& range, Reign& reign, const owner::Replicator& log);
+  // `ticks` are those of the owner's host.
+  void CheckPins(const Range& range, Reign& reign, const owner::Replicator& log, Duration ticks);
   void CheckLatestReign(const Range& range);
   void CheckCopy(const Range& range, size_t memory);
   void CheckAdoptable(const Range& range, size_t memory);

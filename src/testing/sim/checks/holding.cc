@@ -16,8 +16,10 @@ void Extend(Holding& holding, std::string_view records) {
     if (log::Start start; kind == log::Kind::kStart && Decode(record->body(), start)) {
       holding.history.terms.push_back({start.epoch, record->start()});
     }
-    if (log::Replicas set; kind == log::Kind::kReplicas && Decode(record->body(), set)) {
+    const bool swaps = kind == log::Kind::kSwap;
+    if (log::Replicas set; (swaps || kind == log::Kind::kReplicas) && Decode(record->body(), set)) {
       holding.set = std::move(set.names);
+      holding.swapping = swaps;
     }
     if (log::Split split;
         kind == log::Kind::kSplit && Decode(record->body(), split) && split.child != 0) {
@@ -41,6 +43,7 @@ Holding Holding::Of(replica::Replica& replica) {
   holding.applied = contents->applied();
   holding.history = contents->state().history;
   holding.set = contents->state().range.replicas;
+  holding.swapping = contents->state().swapping;
   holding.sealed = contents->state().sealed != 0;
   for (Position from = holding.applied; from < contents->end();) {
     const std::string_view records = contents->tail().From(from).records;

@@ -14,8 +14,10 @@ namespace {
 using Calls = std::span<const Call>;
 
 // Nothing if that read failed. If it found the key absent, a read beside it may still have seen a
-// value that was about to expire, and that one came first.
-std::optional<ValueId> FirstRead(const History& history, Calls calls, KeyId key) {
+// value that was about to expire, and that one came first. But one of the `late` values may also
+// have landed in between, and its write stays in the history to explain either order.
+std::optional<ValueId> FirstRead(const History& history, Calls calls, KeyId key,
+                                 const std::set<ValueId>& late) {
   Tick first_end = kNever;
   for (const Call& call : calls) {
     const auto step = std::ranges::find(call.steps, key, &Step::key);
@@ -26,7 +28,9 @@ std::optional<ValueId> FirstRead(const History& history, Calls calls, KeyId key)
       first_end = call.ended;
     }
     if (call.began > first_end || std::ranges::any_of(call.steps, &Step::writes)) break;
-    if (history.deadlines.contains(step->old_value)) return step->old_value;
+    if (history.deadlines.contains(step->old_value) && !late.contains(step->old_value)) {
+      return step->old_value;
+    }
   }
   return kNoValue;
 }
@@ -85,19 +89,24 @@ absl::StatusOr<History> Forgive(const History& history, const Loss& loss) {
   const Calls after(border, history.calls.end());
   History left = {history.keys, {before.begin(), before.end()}, history.deadlines};
   const std::set<ValueId> seen = ValuesSeen(before);
+  std::set<ValueId> late;
+  for (size_t index = 0; index < before.size(); ++index) {
+    if (!MayYetLand(before.subspan(index), seen)) continue;
+    for (const Step& step : before[index].steps) late.insert(step.value);
+  }
+  const auto first_read = [&](KeyId key) { return FirstRead(history, after, key, late); };
   for (size_t index = 0; index < before.size(); ++index) {
     const bool may_land = MayYetLand(before.subspan(index), seen);
     std::erase_if(left.calls[index].steps, [&](const Step& step) {
       if (!loss.keys[step.key]) return false;
       if (!may_land || step.value == kNoValue) return !may_land;
-      return std::ranges::count(
-                 WritesShownBy(FirstRead(history, after, step.key).value_or(kNoValue)),
-                 step.value) > 0;
+      return std::ranges::count(WritesShownBy(first_read(step.key).value_or(kNoValue)),
+                                step.value) > 0;
     });
   }
   for (const auto& [key, held] : loss.held) {
     const Call* write = FindWrite(before, key, held);
-    const std::optional<ValueId> first = FirstRead(history, after, key);
+    const std::optional<ValueId> first = first_read(key);
     if (write == nullptr || write->end != Call::End::kDone || !first || after.empty()) continue;
     const auto may_have_been_left = [&, key = key](const auto& expiring) {
       return !IsOlderThan(*write, before, key, expiring.first);
@@ -111,7 +120,7 @@ absl::StatusOr<History> Forgive(const History& history, const Loss& loss) {
   }
   std::vector<bool> unread(loss.keys.size());
   for (KeyId key = 0; key < loss.keys.size(); ++key) {
-    const std::optional<ValueId> first = loss.keys[key] ? FirstRead(history, after, key) : kNoValue;
+    const std::optional<ValueId> first = loss.keys[key] ? first_read(key) : kNoValue;
     unread[key] = !first;
     const ValueId value = first.value_or(kNoValue);
     if (value == kNoValue) continue;

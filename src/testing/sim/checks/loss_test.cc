@@ -101,6 +101,32 @@ TEST(Loss, AWriteThatWasSupersededDoesNotLand) {
   EXPECT_FALSE(AllowsLateLandingAfter({.client = 2, .steps = {Put(kLost, 2)}}, /*fenced=*/4));
 }
 
+// The write's value is far from its deadline. After the loss one read misses it, and one beside
+// that and a later one see it.
+bool AllowsAValueWithADeadlineToAppear(Call::End end) {
+  const auto read = [](Tick began, Tick ended, ValueId seen) {
+    return Call{.began = began,
+                .ended = ended,
+                .end = Call::End::kDone,
+                .steps = {Step::Read(kLost, seen)},
+                .end_time = 1s};
+  };
+  const Step put = {.kind = Operation::Kind::kPut, .value = 5, .ttl = 1h};
+  const History history = {.keys = {"a", "b"},
+                           .calls = {{.client = 1, .began = 1, .end = end, .steps = {put}},
+                                     read(5, 8, kNoValue),
+                                     read(6, 7, 5),
+                                     read(9, 10, 5)},
+                           .deadlines = {{5, 1h}}};
+  const absl::StatusOr<History> left = Forgive(history, {.keys = {true, false}, .until = 3});
+  return left.ok() && Check(*left).ok();
+}
+
+TEST(Loss, AValueWithADeadlineMayLandBesideTheFirstReadButMayNotReturn) {
+  EXPECT_TRUE(AllowsAValueWithADeadlineToAppear(Call::End::kUnknown));
+  EXPECT_FALSE(AllowsAValueWithADeadlineToAppear(Call::End::kRefused));
+}
+
 TEST(Loss, OtherKeysLoseNothing) {
   EXPECT_TRUE(Allows({Step::Read(kKept, 4)}));
   EXPECT_FALSE(Allows({Step::Read(kKept, 3)}));

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <deque>
 
+#include "client/router.h"
 #include "common/base/check.h"
 #include "common/base/counter.h"
 #include "testing/sim/checks/checker.h"
@@ -184,6 +185,17 @@ void Recorder::Fence(uint32_t client) {
   }
 }
 
+// The Redis port orders a connection's lookups of one key by their stamps.
+void Recorder::CheckStamp(KeyId key, ValueId value, const wire::Stamp& at, Tick began) {
+  auto& reads = stamped_reads_[{key, at.epoch}];
+  for (const StampedRead& other : reads) {
+    if (other.value == value || other.position < at.position) continue;
+    if (other.position == at.position || other.ended < began)
+      return world_.Fail("a lookup's stamp is out of order: " + Printable(history_.keys[key]));
+  }
+  reads.push_back({at.position, value, tick_});
+}
+
 void Recorder::Run(const Caller& caller, std::vector<Step> steps, bool plain) {
   const Step step = steps.front();
   const size_t index = Begin(caller, std::move(steps));
@@ -191,11 +203,15 @@ void Recorder::Run(const Caller& caller, std::vector<Step> steps, bool plain) {
   if (!plain) return Transact(caller, index);
   const std::string& key = history_.keys[step.key];
   if (!step.writes()) {
-    return caller.store.Get(key, [=, this, then = caller.then](Status status, Value value) {
-      End(index, status,
-          [&](Call& call) { call.steps[0] = Step::Read(step.key, Identify(step.key, value)); });
-      then();
-    });
+    const auto* router = dynamic_cast<const client::Router*>(&caller.store);
+    return caller.store.Get(
+        key, [=, this, then = caller.then, began = tick_](Status status, Value value) {
+          if (status.ok() && router != nullptr)
+            CheckStamp(step.key, Identify(step.key, value), router->read_at(), began);
+          End(index, status,
+              [&](Call& call) { call.steps[0] = Step::Read(step.key, Identify(step.key, value)); });
+          then();
+        });
   }
   const auto done = [=, this, then = caller.then](Status status) {
     End(index, status, [](Call& call) { call.steps[0].applied = true; });

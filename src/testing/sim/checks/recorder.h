@@ -1,8 +1,10 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "common/base/keys.h"
+#include "protocol/wire/owner_calls.h"
 #include "testing/sim/checks/loss.h"
 #include "testing/sim/world/world.h"
 #include "weir/store.h"
@@ -44,6 +46,11 @@ class Recorder {
   };
 
   Recorder(World& world, std::vector<std::string> keys);
+
+  // Those that are open now, as an operator may close them.
+  void LetSnapshotsEnd() {
+    for (Snapshot& snapshot : snapshots_) snapshot.end = {};
+  }
 
   ValueId NewValue(size_t size);
   // kNoValue once the tally has had that many.
@@ -90,6 +97,13 @@ class Recorder {
   Step CheckOfLastWatch(KeyId key) const;
 
  private:
+  struct StampedRead {
+    Position position = 0;
+    ValueId value = 0;
+    Tick ended = 0;
+  };
+
+  void CheckStamp(KeyId key, ValueId value, const wire::Stamp& at, Tick began);
   using Reply = std::function<void(Call&)>;
 
   size_t Begin(const Caller& caller, std::vector<Step> steps);
@@ -110,6 +124,7 @@ class Recorder {
 
   World& world_;
   History history_;
+  std::map<std::pair<KeyId, Epoch>, std::vector<StampedRead>> stamped_reads_;
   History before_loss_;
   Loss loss_;
   std::vector<Bounds> lost_ranges_;  // Even one without any of the keys may have held a pin.

@@ -1,4 +1,4 @@
-// An erase that reports whether its key was there is logged before that is known.
+// An erase that reports whether its key was there.
 
 #include "protocol/wire/operations.h"
 #include "testing/sim/scenarios/test_scene.h"
@@ -57,28 +57,6 @@ void Age(Scene& scene) {
     for (const char* key : {"b", "y"}) scene.Put(key, std::string(kKiB, 'v'));
     scene.Pass(30ms);
   }
-}
-
-TEST_F(Scenario, ACountedEraseTakesAsLongAsABlindOne) {
-  Scene scene(Settings{.physics = {.latency = 5ms},
-                       .compute_count = 1,
-                       .compute_lanes = 1,
-                       .memory_count = 3,
-                       .memory_lanes = 1,
-                       .lease_timeout = 100ms,
-                       .replica = {.memtable_size = 16 * kKiB, .journal_size = kMiB},
-                       .arena = {.budget = kMiB, .log_budget = 512 * kKiB}});
-  const auto time_of = [&](const Operation& erase) {
-    Duration sum{};
-    for (int round = 0; round < 200; ++round) {
-      scene.Put("k", "v");
-      const Duration start = scene.now();
-      EXPECT_EQ(scene.WriteEach({erase}).size(), 1);
-      sum += scene.now() - start;
-    }
-    return sum / 200 / 1us;
-  };
-  EXPECT_LT(time_of(Del("k")), time_of({Operation::Kind::kErase, "k"}) * 6 / 5);
 }
 
 TEST_F(Scenario, ALateRetryGetsItsCountAfterACrashASplitOrAJoin) {

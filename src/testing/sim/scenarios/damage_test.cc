@@ -29,7 +29,7 @@ void WriteAndDamage(Scene& scene, std::initializer_list<size_t> indexes) {
       const auto file = disks[0]->Open(name).value();
       io::SectorBuffer bytes(*file->Size());
       ASSERT_TRUE(file->Read(0, bytes.span()).ok());
-      const size_t place = bytes.view().find("anewer value");
+      const size_t place = bytes.view().find("newer valuexxx");
       if (place != std::string_view::npos) disks[0]->FlipBit(name, 8 * place);
     }
     scene.memory(index).ReplaceDisks(std::move(disks));

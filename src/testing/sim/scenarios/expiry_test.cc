@@ -1,5 +1,6 @@
 // The seeds allow a key to expire at any time after its deadline. These show when it does.
 
+#include "protocol/wire/operations.h"
 #include "testing/sim/scenarios/test_scene.h"
 
 namespace weir::sim {
@@ -45,10 +46,190 @@ TEST_F(Scenario, AKeyExpiresOnTimeWhicheverOneClockIsWrong) {
         scene.Pass(deadline - 50ms - scene.now());
         EXPECT_EQ(scene.Get("k"), "v");
         scene.Pass(deadline + 10ms - scene.now());
-        EXPECT_EQ(scene.Get("k"), "no value");
+        // Nothing tells which of two clocks is right, so the key is kept.
+        EXPECT_EQ(scene.Get("k"), one_is_away && wrong < 3 && error > 0s ? "v" : "no value");
       }
     }
   }
+}
+
+// Sets a key now, and checks both ends of its life.
+void ExpectLifeOf(Scene& scene, std::chrono::milliseconds ttl) {
+  const Duration sent = scene.now();
+  ASSERT_EQ(scene.Write({Expiring("lock", "v", ttl)}), Code::kOk);
+  const Duration answered = scene.now();
+  while (scene.now() < sent + ttl - 30ms) {
+    ASSERT_EQ(scene.Get("lock"), "v") << (scene.now() - sent) / 1ms;
+    scene.Pass(10ms);
+  }
+  scene.Pass(answered + ttl + 5ms - scene.now());
+  EXPECT_EQ(scene.Get("lock"), "no value");
+}
+
+// The nodes then take that time for granted.
+void RestartTwoWithClocksOffBy(Scene& scene, Duration error) {
+  for (const size_t index : {0, 1}) {
+    scene.StopCleanly(index);
+    scene.memory(index).host().wall_offset = error;
+    scene.memory(index).Start();
+    scene.Pass(2s);
+  }
+}
+
+wire::OwnedRange ReportOnFirst(Scene& scene) {
+  return scene.Call(wire::Report{}).value().ranges.at(0);
+}
+
+TEST_F(Scenario, AMachineWithTheOwnerAndAReplicaHasOneVoteOnTheTime) {
+  for (const Duration absence : {Duration(8ms), Duration(5s)}) {
+    Scene scene(3);
+    ASSERT_EQ(scene.Write({Expiring("k", "v", 720h)}), Code::kOk);
+    scene.StopCleanly(0);
+    scene.memory(0).host().wall_offset = 1000h;
+    scene.memory(0).Start();
+    scene.Pass(2s);
+    scene.compute().host().wall_offset = 1000h;
+    scene.Freeze(2, 0s, absence);
+    EXPECT_EQ(scene.Get("k"), "v");
+    scene.Pass(10s);
+    EXPECT_EQ(scene.Get("k"), "v");
+  }
+}
+
+TEST_F(Scenario, AReplicaThatAnswersLateStillOutvotesAWrongClock) {
+  Scene scene(3);
+  scene.memory(0).host().wall_offset = 1000h;
+  scene.Freeze(2, 0s, 50ms);
+  ExpectLifeOf(scene, 1s);
+}
+
+TEST_F(Scenario, AReplicaThatANewOwnerHasNotYetFencedStillOutvotesAWrongClock) {
+  Scene scene(3);
+  scene.Put("other", "v");
+  scene.StopCleanly(0);
+  scene.memory(0).host().wall_offset = 1000h;
+  scene.memory(0).Start();
+  scene.Pass(2s);
+  scene.RestartComputeAndClient();
+  std::optional<rpc::Code> taken;
+  scene.Call(wire::Report{});  // Connects anew.
+  scene.BeginCall(wire::Take{scene.first.range, scene.first.epoch}, taken);
+  for (; !taken; scene.Pass(1ms)) scene.Freeze(2, 0s, 100ms);
+  ASSERT_EQ(taken, rpc::Code::kOk);
+  ExpectLifeOf(scene, 1s);
+}
+
+TEST_F(Scenario, AKeyLivesItsTimeAtAnyPaceOfTheOwnersClocks) {
+  for (const int64_t percent : {92, 108, 200}) {
+    SCOPED_TRACE(percent);
+    Scene scene(3);
+    scene.compute().host().SetPace(scene.now(), percent);
+    ExpectLifeOf(scene, 100ms);
+    scene.Pass(14s);
+    ExpectLifeOf(scene, 2s);
+  }
+}
+
+TEST_F(Scenario, AKeyLivesItsTimeAfterTheOwnerStoodStillWithItsClocks) {
+  Scene scene(3);
+  ExpectLifeOf(scene, 100ms);
+  scene.compute().host().SetPace(scene.now(), 100, /*pause=*/5s);
+  for (Thread* thread : scene.compute().process()->threads()) thread->StallUntil(scene.now() + 5s);
+  scene.Pass(5s);
+  ExpectLifeOf(scene, 4s);
+}
+
+TEST_F(Scenario, APastStallOfTheReplicasLengthensNoLife) {
+  Scene scene(3);
+  scene.Put("other", "v");
+  for (const size_t index : {0, 1}) scene.Freeze(index, 0s, 1200ms);
+  Buffer steps;
+  wire::EncodeOperation(steps, Expiring("other", "v", 1000s));
+  scene.BeginCall(wire::Write{.client = 1, .number = uint64_t{1} << 62, .operations = steps.view()},
+                  [](const auto& /*result*/) {});
+  scene.Pass(10s);
+  ExpectLifeOf(scene, 100ms);
+}
+
+TEST_F(Scenario, AMendedClockKeepsNoWrongVote) {
+  Scene scene(3);
+  scene.StopCleanly(0);
+  scene.memory(0).host().wall_offset = 48h;
+  scene.memory(0).Start();
+  scene.Pass(2s);
+  ASSERT_EQ(scene.Write({Expiring("k", "v", 24h)}), Code::kOk);
+  scene.memory(0).host().wall_offset = 0h;
+  scene.Freeze(0, 0s, 3s);
+  scene.memory(1).host().wall_offset = 48h;
+  for (int count = 0; count < 40; ++count, scene.Pass(100ms)) ASSERT_EQ(scene.Get("k"), "v");
+}
+
+TEST_F(Scenario, ClocksThatLeapTogetherCostAKeyNoMoreThanTheLeapHasLasted) {
+  for (const size_t wrong_count : {2, 3}) {
+    for (const Duration error : {Duration(1000h), Duration(-1000h)}) {
+      SCOPED_TRACE(fmt::format("{} {}", wrong_count, error / 1h));
+      Scene scene(3);
+      const auto set_clocks = [&](Duration offset) {
+        for (size_t i = 0; i < wrong_count; ++i) scene.memory(i).host().wall_offset = offset;
+      };
+      scene.Pass(2min);
+      ASSERT_EQ(scene.Write({Expiring("before", "v", 25s)}), Code::kOk);
+      set_clocks(error);
+      scene.Pass(2s);
+      ASSERT_EQ(scene.Write({Expiring("during", "v", 30s)}), Code::kOk);
+      scene.Pass(8s);
+      EXPECT_EQ(scene.Get("before"), "v");
+      EXPECT_EQ(ReportOnFirst(scene).time_lag_ms > UnixMs{999h / 1ms}, error > 0s);
+      set_clocks(0s);
+      scene.Pass(14s);
+      EXPECT_EQ(scene.Get("before"), "v");
+      EXPECT_EQ(scene.Get("during"), "v");
+      ExpectLifeOf(scene, 2s);
+      EXPECT_EQ(scene.Get("before"), "no value");
+    }
+  }
+}
+
+TEST_F(Scenario, ExpiryCatchesUpWithALeapThatStays) {
+  Scene scene(3);
+  for (const size_t index : {0, 1, 2}) scene.memory(index).host().wall_offset = 20s;
+  scene.Pass(22s);
+  ExpectLifeOf(scene, 100ms);
+}
+
+TEST_F(Scenario, ARangeWhoseTimeIsAheadSaysSoAndHarmsNoLaterKey) {
+  Scene scene(3);
+  const Route upper = scene.Call(wire::Split{"m"}).value();
+  std::vector<Outcome> outcomes;
+  ASSERT_EQ(scene.Write({Expiring("a", "v", 720h),
+                         {.kind = Kind::kRead, .key = "a", .report = Operation::Report::kExpiry}},
+                        &outcomes),
+            Code::kOk);
+  RestartTwoWithClocksOffBy(scene, 1000h);
+  scene.Pass(20s);
+  ASSERT_EQ(scene.Get("a"), "no value");
+  RestartTwoWithClocksOffBy(scene, 0h);
+
+  Operation put = Expiring("b", "v", std::chrono::milliseconds(outcomes.at(1).expires_at_ms));
+  put.expiry = Expiry::kAt;
+  EXPECT_EQ(scene.Write({put}), Code::kBusy);
+  put.expiry_ms = 1000;
+  EXPECT_EQ(scene.Write({put}), Code::kOk);
+  ASSERT_EQ(scene.Write({Expiring("b", "v", 1h)}), Code::kOk);
+  EXPECT_EQ(scene.Get("b"), "v");
+  EXPECT_GT(ReportOnFirst(scene).time_lead_ms, UnixMs{999h / 1ms});
+
+  ASSERT_EQ(scene.Write({Expiring("x", "v", 720h)}), Code::kOk);
+  EXPECT_FALSE(scene.Call(wire::Join{upper.range.id}));
+  scene.Pass(1s);
+  EXPECT_EQ(scene.Get("x"), "v");
+}
+
+TEST_F(Scenario, ARangeIsJoinedToOneWhoseTimeIsLaterButRight) {
+  Scene scene(3);
+  const Route upper = scene.Call(wire::Split{"m"}).value();
+  ExpectLifeOf(scene, 1s);
+  EXPECT_TRUE(scene.Call(wire::Join{upper.range.id}));
 }
 
 TEST_F(Scenario, AnExpiredKeyStaysGoneWhenAllClocksGoBackAndTheOwnerChanges) {

@@ -245,6 +245,8 @@ Route LeaveACopyBehind(Scene& scene) {
 TEST_F(Scenario, ACopyThatMissedAJoinIsFreedThoughItsPeersHaveLeft) {
   Scene scene(6);
   const Route upper = LeaveACopyBehind(scene);
+  // As a comparison would. The two copies that answer must be two witnesses.
+  scene.memory(4).service()->Find(upper.range.id)->Judge({}, wire::JudgeRows::Finding::kConfirmed);
   ASSERT_TRUE(scene.Call(wire::Join{upper.range.id}));
   scene.Pass(3s);
   for (const size_t index : {4, 5}) scene.memory(index).Kill();

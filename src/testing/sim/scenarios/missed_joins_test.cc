@@ -151,6 +151,8 @@ const Names kWithoutFirst = {"memory-1", "memory-2", "memory-5"};
 
 // Node 5 stands in for node 0 in the range below, so that the other copies can be freed.
 void Join(Scene& scene, const Route& upper) {
+  // As a comparison would. The two copies that answer must be two witnesses.
+  scene.memory(3).service()->Find(upper.range.id)->Judge({}, wire::JudgeRows::Finding::kConfirmed);
   ASSERT_TRUE(scene.Call(wire::Join{upper.range.id}));
   scene.Pass(200ms);
   ASSERT_TRUE(scene.Call(wire::Reconfigure{scene.first.range.id, kFirstSet, kWithoutFirst}));

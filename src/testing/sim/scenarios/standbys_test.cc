@@ -63,6 +63,44 @@ TEST_P(Standby, HidesEachStallOfAnOwnerAndAReplica) {
   }
 }
 
+TEST_P(Standby, HidesAnOwnerThatBeatsButCannotReachMostReplicas) {
+  for (size_t round = 1; round <= 6; ++round) {
+    for (const size_t index : {round % 3, (round + 1) % 3}) {
+      scene_.CutOff(owner(), scene_.memory(index), 200ms);
+    }
+    EXPECT_LT(WriteFor(1s) / 1ms, 35) << "round " << round;
+    EXPECT_EQ(TakeoverCount(), round);
+  }
+}
+
+TEST_P(Standby, KeepsStillIfTheOwnerMissesOnlyOneReplica) {
+  scene_.CutOffFromCompute(0, 200ms);
+  WriteFor(1s);
+  EXPECT_EQ(TakeoverCount(), 0);
+}
+
+TEST_P(Standby, KeepsStillIfMostReplicasStall) {
+  for (Duration length = 10ms; length < 100ms; length += 7ms) {
+    for (const size_t index : {0, 1}) Stall(scene_.memory(index), length);
+    WriteFor(500ms);
+  }
+  EXPECT_EQ(TakeoverCount(), 0);
+}
+
+TEST_P(Standby, TakesOverOnlyAfterALongerStallIfItIsBusy) {
+  for (size_t index = 1; index < GetParam(); ++index) {
+    for (Thread* thread : scene_.compute(index).process()->threads()) {
+      if (auto* loop = dynamic_cast<Loop*>(thread)) loop->set_busy_share(0.7);
+    }
+  }
+  Stall(owner(), 25ms);
+  WriteFor(1s);
+  EXPECT_EQ(TakeoverCount(), 0);
+  Stall(owner(), 200ms);
+  EXPECT_LT(WriteFor(1s) / 1ms, 50);
+  EXPECT_EQ(TakeoverCount(), 1);
+}
+
 TEST_P(Standby, KeepsStillAfterItsOwnStall) {
   for (size_t index = 1; index < GetParam(); ++index) Stall(scene_.compute(index), 40ms);
   WriteFor(1s);

@@ -160,6 +160,53 @@ TEST_F(Scenario, ADiskAndEtcdThatArePutBackToOneCleanStopRegainNoVote) {
 
 // The recovery has only node 1's copy, from before the split. That node is also a founder of the
 // upper part, so together with node 2 it would be a majority of voters.
+// A journal that reaches that far, with all its records trimmed and, as under 0.1.0, no receipt.
+std::unique_ptr<io::MemoryDisk> JournalWithoutReceipts(journal::Offset end) {
+  struct : io::Executor {
+    void Submit(Task task) override { task(); }
+  } at_once;
+  auto disk = std::make_unique<io::MemoryDisk>();
+  const auto journal =
+      journal::Journal::Open(*disk, at_once, at_once, {}, [](auto, const auto&) {}).value();
+  const auto unreadable = std::make_shared<std::string>(end, '\xff');
+  journal->Append({0, static_cast<uint8_t>(replica::EntryKind::kReceipt), *unreadable}, unreadable);
+  return disk;
+}
+
+// Only nodes 0 and 1 had the write, and etcd has the token of node 0's last stop.
+TEST_F(Scenario, AnOldDataFolderThatShowsNoSignGetsNoVote) {
+  Scene scene(Settings{.compute_count = 1,
+                       .compute_lanes = 1,
+                       .memory_count = 3,
+                       .memory_lanes = 1,
+                       .lease_timeout = 20ms,
+                       .replica = {.memtable_size = 16 * kKiB, .journal_size = kMiB},
+                       .arena = {.budget = kMiB, .log_budget = 512 * kKiB},
+                       .separate_journal_disk = true});
+  scene.Put("x", "old");
+  for (int count = 0; count < 4; ++count) scene.Put("filler", std::string(16 * kKiB, 'f'));
+  scene.Pass(1s);
+  scene.StopCleanly(0);
+  MemoryNode::Disks disks = scene.memory(0).CopyDisks();
+  scene.memory(0).Start();
+  scene.Pass(1s);
+  scene.StopCleanly(2);
+  scene.Put("x", "new");
+  scene.compute().Kill();
+  for (const size_t index : {0, 1}) scene.StopCleanly(index);
+  disks.back() = JournalWithoutReceipts(scene.memory(0).mark().journal_durable_end);
+  scene.memory(0).ReplaceDisks(std::move(disks));
+  for (const size_t index : {0, 2}) scene.memory(index).Start();
+  replica::Replica& copy = *scene.memory(0).service()->Find(1);
+  ASSERT_EQ(copy.standing(), wire::Standing::kRestarted);
+
+  scene.RestartComputeAndClient();
+  EXPECT_FALSE(scene.Take(scene.first));
+  scene.memory(1).Start();
+  ASSERT_TRUE(scene.Take(scene.first));
+  EXPECT_EQ(scene.Get("x"), "new");
+}
+
 TEST_F(Scenario, ARangeWhoseKeysARecoveryGaveToAnotherDoesNotReturn) {
   Scene scene(3);
   scene.Pass(1s);

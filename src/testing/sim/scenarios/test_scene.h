@@ -50,6 +50,7 @@ class Scene {
   }
   ~Scene() { process_.Stop(); }
 
+  Network& network() { return network_; }
   ComputeNode& compute(size_t index = 0) { return *cluster_.computes[index]; }
   MemoryNode& memory(size_t index) { return *cluster_.memories[index]; }
 
@@ -97,6 +98,9 @@ class Scene {
     network_.Cut(compute().host(), memory(index).host(), now() + length);
   }
 
+  void CutOff(Node& from, Node& to, Duration length) {
+    network_.Cut(from.host(), to.host(), now() + length);
+  }
   void CutOffSecondCompute(size_t index, Duration length) {
     network_.Cut(compute(1).host(), memory(index).host(), now() + length);
   }

@@ -17,6 +17,7 @@ void ComputeNode::Start() {
     owner::Options options = settings_.owner;
     options.lane_id = lane_id(lane);
     options.worker = &worker;
+    options.known_level = known_level_;
     lanes_.push_back(owner::Service::Create(*loops.back(), *directory_, *lease_holder_, options));
     loops.back()->AfterEachTurn([this, lane] {
       lanes_[lane]->VisitLogs([&](const owner::Replicator& log) { watch_(lane, log); });
@@ -75,8 +76,16 @@ void MemoryNode::Start() {
       .mergers = process.AddExecutor(world().chance().Between(1, 4)),
       .journal_durable_end = mark_.journal_durable_end,
       .take_token = [this] { return TakeToken(); },
+      .level = [this] { return level_; },
+      .raise_level =
+          [this](uint32_t level) {
+            level_ = std::max(level_, level);
+            return absl::OkStatus();
+          },
       .name = name()};
-  auto service = replica::Service::Open(environment, settings_.replica);
+  replica::Options options = settings_.replica;
+  options.known_level = known_level_;
+  auto service = replica::Service::Open(environment, options);
   if (absl::IsResourceExhausted(service.status()) && disks_limited_) {
     world().Note("{} cannot start until it is given room", name());
     End();
@@ -117,7 +126,8 @@ void MemoryNode::StopCleanly(Task stopped) {
   service_->Close([this, stopped = std::move(stopped)](absl::StatusOr<uint64_t> token) mutable {
     const absl::Status& status = token.status();
     if (token.ok() && !EtcdFails(/*one_in=*/4)) mark_ = {service_->journal_durable_end(), *token};
-    const bool excused = absl::IsResourceExhausted(status) && settings_.replica.ack_disk;
+    const bool excused = (absl::IsResourceExhausted(status) && settings_.replica.ack_disk) ||
+                         (absl::IsNotFound(status) && damaged_);
     if (!status.ok() && !excused)
       world().Fail(fmt::format("{} cannot stop: {}", name(), status.ToString()));
     world().After(1us, [this, stopped = std::move(stopped)]() mutable {
@@ -147,20 +157,28 @@ void MemoryNode::CutPower() {
 }
 
 void MemoryNode::ReplaceDisks(Disks disks) {
+  had_disk_fault_ = true;
   ++loss_count_;
+  if (std::ranges::all_of(disks, [](const auto& disk) { return disk && disk->List()->empty(); })) {
+    level_ = kFirstLevel;
+  }
   for (size_t index = 0; index < disks.size(); ++index) {
     if (disks[index] != nullptr) disks_[index] = std::move(disks[index]);
   }
 }
 
-void MemoryNode::FailDiskAfter(uint64_t count) { world().chance().Pick(disks_)->FailAfter(count); }
+void MemoryNode::FailDiskAfter(uint64_t count) {
+  had_disk_fault_ = true;
+  world().chance().Pick(disks_)->FailAfter(count);
+}
 
 void MemoryNode::LimitDisks(std::optional<uint64_t> room) {
   disks_limited_ = room.has_value();
+  had_disk_fault_ = true;
   for (const auto& disk : disks_) disk->SetCapacity(room ? disk->used_bytes() + *room : UINT64_MAX);
 }
 
-void MemoryNode::DamageFile() {
+void MemoryNode::DamageFile(absl::FunctionRef<bool()> plan_restart) {
   Chance& chance = world().chance();
   io::MemoryDisk& disk = chance.OneIn(4) ? *disks_.back() : *disks_.front();
   std::vector<std::string> names = *disk.List();
@@ -170,8 +188,15 @@ void MemoryNode::DamageFile() {
   const uint64_t size = *(*disk.Open(file))->Size();
   if (size == 0) return;
   world().Note("{} of {} is damaged", file, name());
-  damaged_ = true;
-  if (chance.OneIn(4)) return disk.Remove(file).IgnoreError();
+  damaged_ = had_disk_fault_ = true;
+  if (chance.OneIn(4) && (!file.starts_with("journal-") || plan_restart())) {
+    disk.Remove(file).IgnoreError();
+    // A real node looks four times a second.
+    const absl::Status checked =
+        service_ && chance.OneIn(2) ? service_->CheckJournalFiles() : absl::OkStatus();
+    if (!checked.ok()) service_->Fail(checked);
+    return;
+  }
   const uint64_t byte = chance.Spread(1, size) - 1;
   if (chance.OneIn(3)) return disk.Truncate(file, byte);
   for (uint64_t bit = chance.Between(1, 2); bit > 0; --bit) disk.FlipBit(file, 8 * byte + bit);

@@ -27,6 +27,8 @@ class Node {
   const std::string& name() const { return host_.name; }
   // Null while it is down.
   Process* process() { return process_ ? &*process_ : nullptr; }
+  // That of the release with which it next starts.
+  void set_known_level(uint32_t level) { known_level_ = level; }
 
  protected:
   ~Node() = default;
@@ -37,6 +39,7 @@ class Node {
   const Settings& settings_;
   Host host_;
   std::optional<Process> process_;
+  uint32_t known_level_ = kKnownLevel;
 };
 
 // The real owner::Service on each lane.
@@ -95,7 +98,8 @@ class MemoryNode final : public Node {
   // The disks take only so many more bytes, or with nothing, any number.
   void LimitDisks(std::optional<uint64_t> room);
   // Flips bits in one file, cuts it short or removes it.
-  void DamageFile();
+  // A deleted journal file can fail a running node until it restarts, so that needs `plan_restart`.
+  void DamageFile(absl::FunctionRef<bool()> plan_restart);
   // As a power cut could leave them now.
   Disks CopyDisks();
   Disks EmptyDisks() const;
@@ -117,9 +121,14 @@ class MemoryNode final : public Node {
   replica::Service* service() const { return service_.get(); }
   // How many faults so far may have cost it what it had acknowledged.
   uint64_t loss_count() const { return loss_count_; }
+  // Whether its disks were ever replaced, damaged, filled, made to fail or declared lost.
+  void NoteDeclaredLost() { had_disk_fault_ = true; }
+  bool had_disk_fault() const { return had_disk_fault_; }
 
   // Whether it runs, with so much memory for logs in use that writes are about to be paced.
   bool IsFull() const;
+  // What its folders' superblocks would say.
+  uint32_t level() const { return level_; }
   // Changes whenever it stops.
   uint64_t boot_id() const { return boot_id_; }
 
@@ -133,7 +142,9 @@ class MemoryNode final : public Node {
   std::function<void()> watch_;
   Lifetime stopping_;
   Disks disks_;
+  uint32_t level_ = kFirstLevel;
   bool disks_limited_ = false;
+  bool had_disk_fault_ = false;
   uint64_t loss_count_ = 0;
   bool damaged_ = false;  // Any later start may be the one that comes upon it.
   std::unique_ptr<pool::Arena> arena_;

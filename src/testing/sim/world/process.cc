@@ -20,6 +20,14 @@ Host::Host(std::string name, World& world, const Physics& physics) : name(std::m
   if (chance.OneIn(2)) wall_offset = -wall_offset;
 }
 
+Duration Host::Ticks(Duration now) const {
+  return pace.ticks_before + std::max(now - pace.since, Duration{}) * pace.percent / 100;
+}
+
+void Host::SetPace(Duration now, int64_t percent, Duration pause) {
+  pace = {std::max(pace.since, now + pause), Ticks(now), percent};
+}
+
 Loop::Loop(Network& network, Host& host)
     : io::Loop(network.world().chance().Bits()),
       network_(network),
@@ -35,7 +43,7 @@ Loop::~Loop() {
 }
 
 uint64_t Loop::WallTime() const {
-  return (kWallTimeAtStart + host_.wall_offset + world_.now()).count();
+  return (kWallTimeAtStart + host_.wall_offset + host_.Ticks(world_.now())).count();
 }
 
 void Loop::Post(Task task) {
@@ -63,7 +71,7 @@ void Loop::Stop() {
 }
 
 Instant Loop::ReadClock() const {
-  return Instant(host_.boot_offset + world_.now() * host_.clock_percent / 100);
+  return Instant(host_.boot_offset + host_.Ticks(world_.now()) * host_.clock_percent / 100);
 }
 
 void Loop::Wake() {
@@ -98,7 +106,7 @@ void Loop::Turn() {
   if (!posted_.empty() || !readable_.empty() || !writable_.empty()) Wake();
   if (next_deadline() == Instant::max()) return;
   const Duration wait = std::clamp<Duration>(next_deadline() - now(), 1us, 1h);
-  ScheduleTurn(world_.now() + wait * 100 / host_.clock_percent + 2ns);
+  ScheduleTurn(world_.now() + wait * 100 / host_.clock_percent * 100 / host_.pace.percent + 2ns);
 }
 
 Executor::Executor(Network& network, const Host& host, size_t thread_count)

@@ -21,10 +21,20 @@ class Socket;
 struct Host {
   Host(std::string name, World& world, const Physics& physics);
 
+  // How long the run has lasted at `now`, by what drives both its clocks.
+  Duration Ticks(Duration now) const;
+  // From `now` on, both clocks stand still for `pause`, and then run at that pace.
+  void SetPace(Duration now, int64_t percent, Duration pause = {});
+
   std::string name;
   Duration boot_offset{};
   int64_t clock_percent = 100;  // The pace of the monotonic clock.
   Duration wall_offset{};
+  struct {
+    Duration since{};
+    Duration ticks_before{};
+    int64_t percent = 100;
+  } pace;
   // Whether its last process ended without closing its connections.
   bool dark = false;
 };

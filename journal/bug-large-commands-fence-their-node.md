@@ -1,0 +1,17 @@
+# Large commands fence their own node (open)
+
+**Found by** an independent tester (a model), who tried to break [the fix for starved lanes](bug-a-starved-lane-is-not-fenced.md).
+
+**How it shows.** Three clients send `DEL` with 131,000 absent keys to a node with one lane. Another client's `SET`s got `BUSY the node lost its lease` 4 times in one run of 20 s, and 31 times in another.
+The `DEL`s got it in 12 of 45 and 61 of 64 tries. The program from before that fix gave none.
+
+**Cause.** Such a command takes one turn of 55 to 75 ms, and a lane's stall of 68 to 90 ms now ends the lease period.
+
+**Why it is open.** No fix was tried, for lack of time. The command's work must be spread over several turns. Undoing the earlier fix would let abandoned writes land late again, which is worse than a true refusal.
+
+**Test.** `tests/test_open_long_turns.py`, expected to fail.
+
+## Under TSan
+
+Four tests with very large commands or pipelines got only `BUSY` under TSan, for a minute each. Their clusters now have a lease of 10 s in that build alone.
+The release and ASan builds pass them with the default lease. I considered counting a lane that is on the CPU as alive, but a long turn would then let an abandoned write land.

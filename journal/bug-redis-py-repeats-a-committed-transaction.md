@@ -1,0 +1,12 @@
+# redis-py's transaction() repeats a transaction that has committed
+
+**Found by** an independent tester (a model), on clients. **Open.**
+
+**How it showed.** Default clients added 1 to a wallet with `transaction()` while compute nodes were killed. Three runs had 3, 2 and 4 more credits than calls. The manual said that unanswered commands fail with that client.
+
+**Cause.** While it watches, redis-py turns a lost connection into `WatchError`, even after `EXEC` has left, and `transaction()` starts again.
+
+**No server can fix it.** A node can always die between the commit and the reply. The repeat reads the new balance, so its bytes are those of a second payment. Redis has the same fault.
+The manual now says so, and asks for a receipt, which the example already had.
+
+**Tests.** `tests/test_open_resends.py` shows it. `tests/test_shared_clients.py` runs the example through kills.

@@ -1,0 +1,149 @@
+#include "commands/backup/backup.h"
+
+#include <spdlog/spdlog.h>
+
+#include "commands/backup/continuous/catalog.h"
+#include "commands/backup/continuous/recorder.h"
+#include "commands/backup/continuous/retention.h"
+#include "common/base/gauge.h"
+#include "common/base/hash.h"
+#include "node/loops.h"
+#include "node/metrics.h"
+
+namespace weir::backup {
+namespace {
+
+constexpr Duration kWarningPeriod = 10s;
+constexpr Duration kStopTimeMax = 10s;
+constexpr Duration kDropPeriodMax = 10min;
+
+Gauge lag("weir_backup_lag_seconds",
+          "The age of the last point to which this process's keys can be restored.");
+
+// Returns the share's lock.
+absl::StatusOr<io::FileDescriptor> Claim(const Folder& folder, const std::string& share) {
+  WEIR_TRY(folder.MakeFolder(names::kPoints));
+  WEIR_TRY(folder.MakeFolder(share));
+  return folder.Lock(share);
+}
+
+// The first process to come gives the folder to its cluster.
+absl::StatusOr<std::string> ClusterOf(const Folder& folder, const std::string& share,
+                                      const std::string& own_id) {
+  absl::StatusOr<std::string> id = folder.Read<std::string>(names::kCluster);
+  if (IsDamage(id.status())) {
+    return absl::DataLossError(std::string(id.status().message()) +
+                               "; if the folder is this cluster's, remove that file");
+  }
+  if (!absl::IsNotFound(id.status())) return id;
+  const absl::Status written = folder.WriteOnce(
+      names::kCluster, fmt::format("draft-{:016x}", Hash(own_id + share)), Encoded(own_id));
+  if (!absl::IsAlreadyExists(written)) WEIR_TRY(written);
+  return folder.Read<std::string>(names::kCluster);
+}
+
+// Returns the last point to which the share can be restored, or 0.
+absl::StatusOr<UnixMs> Inspect(const Folder& folder, const std::string& share,
+                               const std::string& cluster_id) {
+  WEIR_TRY(folder.MakeFolder(""));
+  const absl::StatusOr<Catalog> catalog = Catalog::Read(folder);
+  WEIR_TRY(catalog.status());
+  // After a disaster, an empty new cluster would otherwise become the latest point.
+  if (!catalog->HasOtherClusterThan(cluster_id)) {
+    const absl::StatusOr<std::string> owner = ClusterOf(folder, share, cluster_id);
+    WEIR_TRY(owner.status());
+    if (*owner == cluster_id) return catalog->LastPointOf(share);
+  }
+  return absl::FailedPreconditionError(folder.path() +
+                                       " holds the backup of another cluster; did you mean `weir "
+                                       "restore`? If not, use a new folder");
+}
+
+absl::Status KeepDropping(const Folder& folder, const Bounds& keys, Duration keep, const Ages& ages,
+                          WorkerPool& worker_pool) {
+  Retention retention(folder, keys, worker_pool);
+  while (keep > 0ns) {
+    WEIR_TRY(retention.DropBefore(ages.LastOlderThan(keep)));
+    WEIR_TRY(worker_pool.Sleep(std::clamp<Duration>(keep / 10, 1s, kDropPeriodMax)));
+  }
+  return absl::OkStatus();
+}
+
+// Also rereads the credentials' files.
+class MetricsPort {
+ public:
+  explicit MetricsPort(const io::Credentials& credentials)
+      : loops_(credentials),
+        server_(loops_.Add("metrics"), node::ProcessKind::kBackup, credentials,
+                [] { return std::string_view(); }) {}
+  ~MetricsPort() { loops_.Stop(); }
+
+  absl::Status Open(const std::string& address) {
+    WEIR_TRY(server_.Open(address));
+    spdlog::info("metrics are on port {}", server_.port());
+    loops_.Start();
+    return absl::OkStatus();
+  }
+
+ private:
+  node::Loops loops_;
+  node::MetricsServer server_;
+};
+
+}  // namespace
+
+Summary BackUp(const control::Access& access, const Options& options, WorkerPool& worker_pool) {
+  io::Credentials credentials = access.credentials;
+  if (!options.has_certificate) credentials.tls = nullptr;
+  MetricsPort metrics(credentials);
+  absl::StatusOr<Target> target =
+      Target::Find(access, kWarningPeriod, worker_pool, /*persists=*/true);
+  WEIR_TRY(target.status());
+  // Any sooner, the port would show no lag while there is no cluster to back up.
+  if (!options.metrics.empty()) WEIR_TRY(metrics.Open(options.metrics));
+
+  // The work outlasts an interruption by one point.
+  std::atomic<bool> ended = false;
+  WorkerPool workers(ended);
+  const Folder folder(options.path, workers);
+  const std::string share = names::Share(options.keys);
+  const absl::StatusOr<UnixMs> whole_until = Inspect(folder, share, target->cluster_id);
+  WEIR_TRY(whole_until.status());
+  const absl::StatusOr<io::FileDescriptor> lock = Claim(folder, share);
+  WEIR_TRY(lock.status());
+  spdlog::info("backing up {} to {}", DescribeKeys(options.keys), folder.File(share).path);
+
+  Points points(folder, share, *target, workers);
+  Recorder recorder(folder, *target, options, points, workers, *whole_until);
+  const auto is_stopping = [&] { return !worker_pool.status().ok(); };
+  bool has_saved_all = false;
+  const auto work = [&](size_t thread) {
+    if (thread == 0) return points.KeepTaking();
+    if (thread == 1)
+      return KeepDropping(folder, options.keys, options.keep, recorder.ages(), workers);
+    WEIR_TRY(recorder.Run(is_stopping));
+    WEIR_TRY(recorder.ages().Save());
+    has_saved_all = true;
+    return absl::CancelledError("stopped");
+  };
+  Gauge::Part own_lag(lag);
+  Instant stop_deadline = Now() + kStopTimeMax;
+  absl::Status status = workers.Run(3, work, [&] {
+    own_lag.Set(recorder.lag() / 1s);
+    if (!is_stopping()) stop_deadline = Now() + kStopTimeMax;
+    if (Now() > stop_deadline) ended = true;
+  });
+  if (!absl::IsCancelled(status)) return status;
+  const std::string state =
+      recorder.whole_until() == 0
+          ? folder.path() + " cannot be restored yet, since the base is not finished"
+          : fmt::format("{} has {} up to {}", folder.path(), DescribeKeys(options.keys),
+                        FormatTime(recorder.whole_until()));
+  if (has_saved_all) return fmt::format("Stopped. {}.", state);
+  return absl::DeadlineExceededError(fmt::format(
+      "stopped without the last changes, which could not be saved in time. {}. Run this again to "
+      "carry on",
+      state));
+}
+
+}  // namespace weir::backup

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "commands/backup/continuous/folder.h"
+
+namespace weir::backup {
+
+// The points that a folder can be restored to, and the files that each needs. It reads names and
+// small records only, so it takes a file of rows for whole until it is told otherwise.
+//
+// A point counts only if all keys that have any point up to it can be restored to it. So processes
+// that restore different intervals choose the same point.
+class Catalog {
+ public:
+  // Points are promised to be no further apart.
+  static constexpr Duration kLossMax = 10s;
+
+  struct Plan {
+    UnixMs point = 0;
+    std::vector<Contents::File> files;  // In the order in which they apply.
+    // Not OK if the folder should have had a later point. It names this one as whole.
+    absl::Status refusal;
+  };
+
+  // What one share gives to a restore.
+  struct Needs {
+    UnixMs generation = 0;  // Whose base it takes. No later point needs an earlier one.
+    std::vector<Contents::File> files;
+  };
+
+  static absl::StatusOr<Catalog> Read(const Folder& folder);
+
+  // In order.
+  std::vector<UnixMs> Points(const Bounds& keys) const;
+  // For the last point up to that time.
+  absl::StatusOr<Plan> PlanRestore(const Bounds& keys, UnixMs until) const;
+  // Reads the files of all points that the plan leaves out. It also fails for a flaw that the plan
+  // could do without.
+  absl::Status CheckOtherFiles(const Bounds& keys, const Plan& plan, WorkerPool& worker_pool) const;
+  // Refuses a part of the keys while a running backup could give the other parts a later point.
+  absl::Status CheckSettled(const Bounds& keys, UnixMs until) const;
+  // Later plans do without this file.
+  void Exclude(const std::string& path, const absl::Status& flaw);
+
+  bool HasOtherClusterThan(const std::string& cluster_id) const;
+  // Of that share alone, or 0.
+  UnixMs LastPointOf(const std::string& share) const;
+  // For the last point up to that time. Nothing if there is none.
+  Needs NeedsOf(const Bounds& share, UnixMs time) const;
+
+ private:
+  struct Changes {
+    UnixMs to = 0;
+    UnixMs generation = 0;
+  };
+
+  struct Share {
+    std::string name;
+    std::optional<Bounds> keys;  // Unless none of its records can be read.
+    UnixMs reached = 0;          // The latest point that it shows any sign of.
+    UnixMs saved = 0;            // Where the generations end that were read so far.
+    UnixMs recent_after = 0;     // As in its progress.
+    bool has_progress = false;   // Otherwise it may have reached a later one.
+    std::string flaw;            // The last that was found.
+    // The finished ones, from the latest generation back.
+    std::map<UnixMs, BaseRecord, std::greater<>> bases;
+    std::map<UnixMs, Changes> changes;  // By the point that they follow.
+    std::map<UnixMs, UnixMs> points;    // Each with the latest generation that leads to it.
+    UnixMs first_point = kEndOfTime;    // Before any file was excluded.
+    std::string damage;                 // The last flaw that a running backup cannot have caused.
+
+    void FindPoints();
+  };
+
+  explicit Catalog(Folder folder) : folder_(std::move(folder)) {}
+
+  absl::Status ReadShare(const std::string& name);
+  absl::Status ReadGeneration(Share& share, UnixMs start);
+  void ExpectChanges(Share& share, UnixMs until) const;
+  // The first of these keys that no share holds which `counts`.
+  std::optional<std::string> FirstGap(const Bounds& keys,
+                                      absl::FunctionRef<bool(const Share&)> counts) const;
+  // Whether those hold all the keys that have any point up to this one.
+  bool CoverAll(UnixMs point, absl::FunctionRef<bool(const Share&)> counts) const;
+  std::optional<UnixMs> LastPoint(const Bounds& keys, UnixMs until) const;
+  bool IsLastUpTo(UnixMs point, UnixMs until) const;
+  bool LacksLaterPoint(UnixMs point, UnixMs until) const;
+  std::string WhyNoPointAfter(UnixMs point) const;
+  void AddFiles(const Share& share, Plan& plan) const;
+
+  Folder folder_;
+  std::set<std::string> cluster_ids_;
+  std::vector<Share> shares_;  // By their first keys.
+};
+
+}  // namespace weir::backup

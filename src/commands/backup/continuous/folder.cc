@@ -1,0 +1,235 @@
+#include "commands/backup/continuous/folder.h"
+
+#include <absl/time/time.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "common/base/hash.h"
+#include "common/io/disk/file_error.h"
+
+namespace weir::backup {
+namespace {
+
+// Without colons, which some file systems refuse.
+constexpr const char* kTimeInName = "%Y-%m-%dT%H-%M-%E3SZ";
+
+std::string Format(const char* format, UnixMs time) {
+  return absl::FormatTime(format, absl::FromUnixMillis(static_cast<int64_t>(time)),
+                          absl::UTCTimeZone());
+}
+
+std::optional<UnixMs> Parse(const char* format, const std::string& text) {
+  absl::Time time;
+  if (!absl::ParseTime(format, text, &time, nullptr)) return std::nullopt;
+  return std::max<int64_t>(absl::ToUnixMillis(time), 0);
+}
+
+std::optional<UnixMs> ParseName(std::string_view prefix, std::string_view name) {
+  if (!name.starts_with(prefix)) return std::nullopt;
+  const std::string text(name.substr(prefix.size()));
+  const std::optional<UnixMs> time = Parse(kTimeInName, text);
+  return time && Format(kTimeInName, *time) == text ? time : std::nullopt;
+}
+
+absl::Status Failure(std::string_view action, const std::filesystem::path& path,
+                     int error = errno) {
+  return io::FileError(error, fmt::format("cannot {} {}", action, path.string()));
+}
+
+}  // namespace
+
+UnixMs WallTime() { return std::chrono::system_clock::now().time_since_epoch() / 1ms + 1; }
+
+std::string FormatTime(UnixMs time) { return Format("%Y-%m-%dT%H:%M:%E3SZ", time); }
+
+absl::StatusOr<UnixMs> ParseTime(std::string_view text) {
+  for (const char* format : {"%Y-%m-%d%ET%H:%M:%E*S%Ez", "%Y-%m-%d %H:%M:%E*S%Ez"}) {
+    if (const std::optional<UnixMs> time = Parse(format, std::string(text))) return *time;
+  }
+  return absl::InvalidArgumentError(Printable(text) +
+                                    " is not a time with its zone, such as 2027-01-08T17:30:00Z");
+}
+
+std::string DescribeKeys(const Bounds& keys) {
+  if (keys == Bounds{}) return "all keys";
+  return fmt::format("the keys from {} {}", Printable(keys.start),
+                     keys.end.empty() ? "on" : "to " + Printable(keys.end));
+}
+
+namespace names {
+
+std::string PointAfter(UnixMs previous) {
+  return fmt::format("{}/after-{}", kPoints, Format(kTimeInName, previous));
+}
+
+std::string Share(const Bounds& keys) { return fmt::format("keys-{:016x}", Hash(Encoded(keys))); }
+
+std::string Generation(const std::string& share, UnixMs start) {
+  return share + "/" + Format(kTimeInName, start);
+}
+
+std::string BaseRows(const std::string& generation, uint64_t number) {
+  return fmt::format("{}/base-{:06}", generation, number);
+}
+
+std::string Changes(const std::string& generation, Span span) {
+  return fmt::format("{}/changes-{}_{}", generation, Format(kTimeInName, span.from),
+                     Format(kTimeInName, span.to));
+}
+
+bool IsShare(std::string_view name) {
+  return name.starts_with("keys-") && name.size() == Share({}).size();
+}
+
+std::optional<UnixMs> ParsePointAfter(std::string_view name) { return ParseName("after-", name); }
+
+std::optional<UnixMs> ParseGeneration(std::string_view name) { return ParseName("", name); }
+
+std::optional<Span> ParseChanges(std::string_view name) {
+  const size_t middle = std::min(name.find('_'), name.size());
+  const std::optional<UnixMs> from = ParseName("changes-", name.substr(0, middle));
+  const std::optional<UnixMs> to = ParseName("_", name.substr(middle));
+  if (!from || !to || *from >= *to) return std::nullopt;
+  return Span{*from, *to};
+}
+
+}  // namespace names
+
+BlockFile::BlockFile(std::unique_ptr<OutputFile> output, FileRole role)
+    : output_(std::move(output)),
+      writer_([this](std::string_view bytes) { return output_->Write(bytes); }, role) {}
+
+absl::Status BlockFile::Add(const Block& block) {
+  const std::lock_guard lock(mutex_);
+  rows_size_ += block.rows_size;
+  return writer_.Add(block);
+}
+
+absl::Status BlockFile::Commit() {
+  WEIR_TRY(writer_.End());
+  return output_->Commit();
+}
+
+Contents::File Folder::File(const std::string& name) const {
+  return {path_ / name, {&kFolderFormat, Hash(name)}};
+}
+
+absl::StatusOr<std::vector<std::string>> Folder::List(const std::string& name) const {
+  std::vector<std::string> found;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path_ / name, error), end; !error && entry != end;
+       entry.increment(error)) {
+    found.push_back(entry->path().filename());
+  }
+  if (error) return Failure("read", path_ / name, error.value());
+  std::ranges::sort(found);
+  return found;
+}
+
+absl::StatusOr<std::vector<UnixMs>> Folder::ListTimes(
+    const std::string& name, std::optional<UnixMs> (*parse)(std::string_view)) const {
+  const auto found = List(name);
+  WEIR_TRY(found.status());
+  std::vector<UnixMs> times;
+  for (const std::string& entry : *found) {
+    if (const std::optional<UnixMs> time = parse(entry)) times.push_back(*time);
+  }
+  return times;
+}
+
+absl::Status Folder::MakeFolder(const std::string& name) const {
+  const std::filesystem::path path = path_ / name;
+  if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return Failure("create", path);
+  const io::FileDescriptor parent(open((path / "..").c_str(), O_RDONLY | O_CLOEXEC));
+  if (parent) return fsync(parent.get()) == 0 ? absl::OkStatus() : Failure("sync", path / "..");
+  // The folder above need not be readable.
+  const io::FileDescriptor own(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return own && syncfs(own.get()) == 0 ? absl::OkStatus() : Failure("create", path);
+}
+
+absl::Status Folder::Rename(const std::string& name, const std::string& new_name) const {
+  std::error_code error;
+  std::filesystem::rename(path_ / name, path_ / new_name, error);
+  return error ? Failure("rename", path_ / name, error.value()) : absl::OkStatus();
+}
+
+absl::Status Folder::Remove(const std::string& name) const {
+  std::error_code error;
+  std::filesystem::remove_all(path_ / name, error);
+  if (!error || error == std::errc::no_such_file_or_directory) return absl::OkStatus();
+  return Failure("remove", path_ / name, error.value());
+}
+
+absl::Status Folder::RemoveDrafts(const std::string& name) const {
+  const auto found = List(name);
+  WEIR_TRY(found.status());
+  for (const std::string& entry : *found) {
+    if (entry.ends_with(OutputFile::kDraftSuffix))
+      WEIR_TRY(Remove(fmt::format("{}/{}", name, entry)));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::unique_ptr<BlockFile>> Folder::Create(const std::string& name,
+                                                          const std::string& place) const {
+  auto output = OutputFile::Create(path_ / place, *worker_pool_);
+  WEIR_TRY(output.status());
+  auto file = std::make_unique<BlockFile>(*std::move(output), File(name).role);
+  WEIR_TRY(file->writer_.Start(std::chrono::system_clock::now().time_since_epoch() / 1ns));
+  return file;
+}
+
+// By a link, since NFS has no rename that refuses to replace.
+absl::Status Folder::WriteOnce(const std::string& name, const std::string& draft,
+                               std::string_view bytes) const {
+  WEIR_TRY(WriteBytes(name, draft, bytes));
+  std::error_code error;
+  std::filesystem::create_hard_link(path_ / draft, path_ / name, error);
+  WEIR_TRY(Remove(draft));
+  if (error == std::errc::file_exists) return absl::AlreadyExistsError(name);
+  return error ? Failure("link", path_ / name, error.value()) : absl::OkStatus();
+}
+
+absl::Status Folder::WriteBytes(const std::string& name, const std::string& place,
+                                std::string_view bytes) const {
+  const auto file = Create(name, place);
+  WEIR_TRY(file.status());
+  for (size_t offset = 0; offset < bytes.size(); offset += kBlockSizeMax) {
+    WEIR_TRY((*file)->Add(Pack(0, bytes.substr(offset, kBlockSizeMax))));
+  }
+  return (*file)->Commit();
+}
+
+absl::StatusOr<std::string> Folder::ReadBytes(const std::string& name) const {
+  const absl::StatusOr<InputFile> file =
+      InputFile::Open(path_ / name, *worker_pool_, File(name).role);
+  WEIR_TRY(file.status());
+  DumpReader reader = file->ReaderAt({});
+  WEIR_TRY(file->Blame(reader.Start().status()));
+  std::string bytes;
+  for (Block block;; bytes += block.body.view()) {
+    const absl::StatusOr<bool> more = reader.Next(block);
+    WEIR_TRY(file->Blame(more.status()));
+    if (!*more) return bytes;
+    WEIR_TRY(file->Blame(Decompress(block)));
+  }
+}
+
+absl::StatusOr<io::FileDescriptor> Folder::Lock(const std::string& share) const {
+  const std::filesystem::path path = path_ / share / "lock";
+  io::FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  struct flock lock = {.l_type = F_WRLCK};
+  if (file && fcntl(file.get(), F_OFD_SETLK, &lock) == 0) return file;
+  if (errno != EAGAIN) return Failure("lock", path);
+  return absl::FailedPreconditionError("another backup is writing these keys to " + path_.string());
+}
+
+bool Folder::IsLocked(const std::string& share) const {
+  const io::FileDescriptor file(open((path_ / share / "lock").c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock lock = {.l_type = F_RDLCK};
+  return file && fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
+
+}  // namespace weir::backup

@@ -1,0 +1,169 @@
+#pragma once
+
+// The names and files of a backup's folder, as docs/formats/backup.md describes them.
+
+#include <filesystem>
+
+#include "commands/backup/contents.h"
+#include "common/base/check.h"
+
+namespace weir::backup {
+
+inline constexpr UnixMs kEndOfTime = UINT64_MAX;
+
+// By this machine's clock, rounded up.
+UnixMs WallTime();
+// As RFC 3339 has it.
+std::string FormatTime(UnixMs time);
+absl::StatusOr<UnixMs> ParseTime(std::string_view text);
+// Such as `all keys`, or `the keys from "a" to "m"`.
+std::string DescribeKeys(const Bounds& keys);
+
+// Of a file that could be read, but is none of the folder's.
+inline bool IsDamage(const absl::Status& status) {
+  return absl::IsDataLoss(status) || absl::IsInvalidArgument(status);
+}
+
+// How far the process that backs up one interval has come.
+struct ShareRecord {
+  Bounds keys;
+  UnixMs generation = 0;
+  UnixMs point = 0;
+  std::string cursor;         // Of that point.
+  uint64_t changes_size = 0;  // Of the generation's rows.
+  // The process has seen the points after this appear within Catalog::kLossMax before `point`.
+  UnixMs recent_after = 0;  // Not in version 1.
+
+  void PutTo(Writer& out) const {
+    out(keys, generation, point, cursor, changes_size, recent_after);
+  }
+  [[nodiscard]] bool GetFrom(Reader& in) {
+    return in(keys, generation, point, cursor, changes_size) && (in.done() || in(recent_after));
+  }
+};
+
+// A base is a copy of the keys whose pages are of different moments. The changes since its
+// generation began make it exact at each point from `whole_from` on.
+struct BaseRecord {
+  std::string cluster_id;
+  Bounds keys;
+  std::vector<uint64_t> files;
+  uint64_t rows_size = 0;
+  std::vector<Bounds> unread;
+  UnixMs whole_from = 0;  // 0 until it is finished.
+  UnixMs follows = 0;     // The point that the earlier generations had reached. Not in version 1.
+
+  void PutTo(Writer& out) const {
+    out(cluster_id, keys, files, rows_size, unread, whole_from, follows);
+  }
+  [[nodiscard]] bool GetFrom(Reader& in) {
+    return in(cluster_id, keys, files, rows_size, unread, whole_from) && (in.done() || in(follows));
+  }
+};
+
+// Paths inside the folder.
+namespace names {
+
+inline constexpr const char* kCluster = "cluster";
+inline constexpr const char* kPoints = "points";
+inline constexpr const char* kBase = "base";  // In a generation.
+
+struct Span {
+  UnixMs from = 0;
+  UnixMs to = 0;
+};
+
+std::string PointAfter(UnixMs previous);
+std::string Share(const Bounds& keys);
+inline std::string Progress(const std::string& share) { return share + "/progress"; }
+inline std::string Ages(const std::string& share) { return share + "/ages"; }
+inline std::string Dropped(const std::string& share) { return share + "/dropped"; }
+std::string Generation(const std::string& share, UnixMs start);
+inline std::string Base(const std::string& generation) { return generation + "/" + kBase; }
+std::string BaseRows(const std::string& generation, uint64_t number);
+std::string Changes(const std::string& generation, Span span);
+
+// These take the last part of a path.
+bool IsShare(std::string_view name);
+std::optional<UnixMs> ParsePointAfter(std::string_view name);
+std::optional<UnixMs> ParseGeneration(std::string_view name);
+std::optional<Span> ParseChanges(std::string_view name);
+
+}  // namespace names
+
+// A file of the folder. It gets its name once it is whole and synced. Add() is thread-safe.
+class BlockFile {
+ public:
+  BlockFile(std::unique_ptr<OutputFile> output, FileRole role);
+
+  absl::Status Add(const Block& block);
+  absl::Status Commit();
+
+  uint64_t rows_size() const { return rows_size_; }
+
+ private:
+  friend class Folder;
+
+  const std::unique_ptr<OutputFile> output_;
+  std::mutex mutex_;
+  DumpWriter writer_;
+  uint64_t rows_size_ = 0;
+};
+
+// All names are paths inside the folder. A file's checksums cover its name. Thread-safe.
+class Folder {
+ public:
+  Folder(std::filesystem::path path, WorkerPool& worker_pool)
+      : path_(std::move(path)), worker_pool_(&worker_pool) {}
+
+  std::string path() const { return path_; }
+  Contents::File File(const std::string& name) const;
+
+  // Sorted.
+  absl::StatusOr<std::vector<std::string>> List(const std::string& name) const;
+  // The times that `parse` finds in the names, in order.
+  absl::StatusOr<std::vector<UnixMs>> ListTimes(
+      const std::string& name, std::optional<UnixMs> (*parse)(std::string_view)) const;
+  // These two succeed if it is done already.
+  absl::Status MakeFolder(const std::string& name) const;
+  absl::Status Remove(const std::string& name) const;
+  absl::Status Rename(const std::string& name, const std::string& new_name) const;
+  // Of the files that a killed process was writing in that folder.
+  absl::Status RemoveDrafts(const std::string& name) const;
+
+  absl::StatusOr<std::unique_ptr<BlockFile>> Create(const std::string& name) const {
+    return Create(name, name);
+  }
+
+  template <class Record>
+  absl::Status Write(const std::string& name, const Record& record) const {
+    return WriteBytes(name, name, Encoded(record));
+  }
+  // AlreadyExists if another writer was first. Each needs a `draft` of its own.
+  absl::Status WriteOnce(const std::string& name, const std::string& draft,
+                         std::string_view bytes) const;
+  template <class Record>
+  absl::StatusOr<Record> Read(const std::string& name) const {
+    const absl::StatusOr<std::string> bytes = ReadBytes(name);
+    WEIR_TRY(bytes.status());
+    if (Record record; Decode(*bytes, record)) return record;
+    return absl::DataLossError(File(name).path + " is malformed");
+  }
+
+  // The lock lasts as long as the descriptor.
+  absl::StatusOr<io::FileDescriptor> Lock(const std::string& share) const;
+  bool IsLocked(const std::string& share) const;
+
+ private:
+  // `place` is where the file is put for now.
+  absl::StatusOr<std::unique_ptr<BlockFile>> Create(const std::string& name,
+                                                    const std::string& place) const;
+  absl::Status WriteBytes(const std::string& name, const std::string& place,
+                          std::string_view bytes) const;
+  absl::StatusOr<std::string> ReadBytes(const std::string& name) const;
+
+  std::filesystem::path path_;
+  WorkerPool* worker_pool_;
+};
+
+}  // namespace weir::backup

@@ -1,0 +1,215 @@
+#include "commands/backup/continuous/recorder.h"
+
+#include <spdlog/spdlog.h>
+
+#include "commands/backup/continuous/catalog.h"
+#include "commands/backup/continuous/cut.h"
+#include "common/base/counter.h"
+#include "common/base/units.h"
+
+namespace weir::backup {
+namespace {
+
+// A restore reads all changes since the base, and a base costs a read of all keys.
+constexpr uint64_t kChangesPerBase = 4;
+constexpr uint64_t kSmallBaseSize = 64 * kMiB;
+// More evens out busy ranges, and fewer makes longer sorted runs.
+constexpr size_t kStretchesPerJob = 4;
+
+Counter change_bytes("weir_backup_change_bytes_total", "Bytes of changes that were saved.");
+Counter gaps("weir_backup_gaps_total", "Times that the feed no longer had the changes to save.");
+
+// Joins neighbours until there are that many at most.
+std::vector<Bounds> Stretches(const std::vector<Bounds>& ranges, size_t count_max) {
+  const size_t count = std::min(ranges.size(), count_max);
+  std::vector<Bounds> stretches(count);
+  for (size_t index = 0; index < count; ++index) {
+    stretches[index] = {ranges[index * ranges.size() / count].start,
+                        ranges[(index + 1) * ranges.size() / count - 1].end};
+  }
+  return stretches;
+}
+
+// Of a point from before this process, only its time tells. That can only add to the lag.
+Instant InstantOfInherited(UnixMs point) {
+  const UnixMs now = WallTime();
+  return Now() - 1ms * static_cast<int64_t>(point == 0 ? 0 : now - std::min(now, point));
+}
+
+}  // namespace
+
+Recorder::Recorder(const Folder& folder, const Target& target, const Options& options,
+                   Points& points, WorkerPool& worker_pool, UnixMs whole_until)
+    : folder_(folder),
+      target_(target),
+      options_(options),
+      points_(points),
+      worker_pool_(worker_pool),
+      share_(names::Share(options.keys)),
+      whole_until_(whole_until),
+      whole_at_(InstantOfInherited(whole_until)),
+      ages_(folder, share_) {
+  while (sessions_.size() < target.ReaderCount(options.jobs)) {
+    sessions_.emplace_back(target, worker_pool);
+    sorters_.emplace_back();
+  }
+}
+
+absl::Status Recorder::Run(absl::FunctionRef<bool()> is_stopping) {
+  WEIR_TRY(Resume());
+  for (UnixMs last = kEndOfTime;;) {
+    const absl::StatusOr<BaseCopy::State> base = base_->state();
+    WEIR_TRY(base.status());
+    if (base->whole_from != 0 && record_.point >= base->whole_from) {
+      WEIR_TRY(NoteWhole());
+      if (!is_stopping()) WEIR_TRY(RenewBaseIfDue(*base));
+    }
+    if (whole_until_ >= last) return absl::OkStatus();
+    if (last == kEndOfTime && is_stopping()) {
+      const absl::StatusOr<Point> point = points_.Take();
+      WEIR_TRY(point.status());
+      last = point->time;
+    }
+    const absl::StatusOr<std::optional<Point>> found = points_.After(record_.point);
+    WEIR_TRY(found.status());
+    const std::optional<Point>& next = *found;
+    WEIR_TRY(next ? AdvanceTo(*next) : worker_pool_.Sleep(kTickPeriod));
+  }
+}
+
+absl::Status Recorder::Resume() {
+  absl::StatusOr<ShareRecord> record = folder_.Read<ShareRecord>(names::Progress(share_));
+  if (absl::IsNotFound(record.status())) return StartAnew("the folder has none of these keys");
+  absl::StatusOr<BaseRecord> base = BaseRecord{};
+  if (record.ok()) {
+    record_ = *record;
+    base = folder_.Read<BaseRecord>(names::Base(Generation()));
+  }
+  const absl::Status flaw = record.ok() ? base.status() : record.status();
+  if (IsDamage(flaw) || absl::IsNotFound(flaw)) return StartAnew(std::string(flaw.message()));
+  WEIR_TRY(flaw);
+  if (base->whole_from != 0 && record_.point >= base->whole_from && record_.point > whole_until_) {
+    return StartAnew("some of the folder's files are missing");
+  }
+
+  spdlog::info("carrying on from {}", FormatTime(record_.point));
+  WEIR_TRY(folder_.RemoveDrafts(Generation()));
+  WEIR_TRY(CopyBase(*std::move(base)));
+  return points_.Take().status();
+}
+
+absl::Status Recorder::StartAnew(std::string_view reason) {
+  base_.reset();
+  const absl::StatusOr<Point> point = points_.Take();
+  WEIR_TRY(point.status());
+  return StartGeneration(*point, reason);
+}
+
+absl::Status Recorder::StartGeneration(const Point& point, std::string_view reason) {
+  spdlog::info("starting a new base at {}: {}", FormatTime(point.time), reason);
+  const absl::StatusOr<Cut> cut = Cut::Parse(point.cursor);
+  WEIR_TRY(cut.status());
+  const UnixMs follows = record_.point != 0 ? record_.point : whole_until_.load();
+  record_.keys = options_.keys;
+  record_.generation = point.time;
+  record_.changes_size = 0;
+  BaseRecord base{.cluster_id = target_.cluster_id,
+                  .keys = options_.keys,
+                  .unread = cut->RangesOf(options_.keys),
+                  .follows = follows};
+  WEIR_TRY(folder_.MakeFolder(Generation()));
+  WEIR_TRY(folder_.Write(names::Base(Generation()), base));
+  WEIR_TRY(SaveProgress(point));
+  return CopyBase(std::move(base));
+}
+
+// By default, all shares together read as fast as a dump.
+absl::Status Recorder::CopyBase(BaseRecord base) {
+  const absl::StatusOr<Cut> cut = Cut::Parse(record_.cursor);
+  WEIR_TRY(cut.status());
+  const uint64_t rate =
+      options_.rate.value_or(kDumpRatePerMemoryNode * target_.memory_node_count *
+                             cut->RangesOf(options_.keys).size() / cut->RangesOf({}).size());
+  base_ = std::make_unique<BaseCopy>(
+      BaseCopy::Setting{folder_, target_, points_, sessions_.size(), rate}, Generation(),
+      std::move(base));
+  return absl::OkStatus();
+}
+
+absl::Status Recorder::AdvanceTo(const Point& point) {
+  const absl::StatusOr<bool> saved = SaveChanges(point);
+  WEIR_TRY(saved.status());
+  if (!*saved) {
+    gaps.Add();
+    spdlog::warn(
+        "the feed has EXPIRED: the cluster no longer has all changes since {}. No later point can "
+        "be restored until a new base is finished",
+        FormatTime(record_.point));
+    return StartAnew("the feed has expired");
+  }
+  const bool was_whole = whole_until_ == record_.point;
+  WEIR_TRY(SaveProgress(point));
+  return was_whole ? NoteWhole() : absl::OkStatus();
+}
+
+absl::Status Recorder::NoteWhole() {
+  if (whole_until_.exchange(record_.point) == record_.point) return absl::OkStatus();
+  whole_at_ = points_.LastAbsent(record_.point).value_or(whole_at_);
+  return ages_.Note(record_.point, Now());
+}
+
+absl::Status Recorder::SaveProgress(const Point& point) {
+  const absl::StatusOr<UnixMs> recent_after = points_.RecentAfter(point.time, Catalog::kLossMax);
+  WEIR_TRY(recent_after.status());
+  record_.recent_after = *recent_after;
+  record_.point = point.time;
+  record_.cursor = point.cursor;
+  return folder_.Write(names::Progress(share_), record_);
+}
+
+// False if the feed no longer has them.
+absl::StatusOr<bool> Recorder::SaveChanges(const Point& point) {
+  const auto file = folder_.Create(names::Changes(Generation(), {record_.point, point.time}));
+  WEIR_TRY(file.status());
+  const absl::StatusOr<Cut> from = Cut::Parse(record_.cursor);
+  WEIR_TRY(from.status());
+  const absl::StatusOr<Cut> to = Cut::Parse(point.cursor);
+  WEIR_TRY(to.status());
+  const std::vector<Bounds> stretches =
+      Stretches(from->RangesOf(options_.keys), kStretchesPerJob * sessions_.size());
+  std::atomic<size_t> next = 0;
+  std::atomic<bool> expired = false;
+  const auto work = [&](size_t job) {
+    ChangeSorter& sorter = sorters_[job];
+    sorter.WriteTo(**file);
+    for (size_t index = 0; !expired && (index = next++) < stretches.size();) {
+      const absl::StatusOr<bool> read = from->ReadUpTo(*to, stretches[index], sessions_[job],
+                                                       sorter, [this] { return points_.count(); });
+      WEIR_TRY(read.status());
+      if (!*read) expired = true;
+      WEIR_TRY(sorter.Flush());
+    }
+    return absl::OkStatus();
+  };
+  WEIR_TRY(worker_pool_.Run(std::min(sessions_.size(), stretches.size()), work, [] {}));
+  if (expired) return false;
+  WEIR_TRY((*file)->Commit());
+  record_.changes_size += (*file)->rows_size();
+  change_bytes.Add((*file)->rows_size());
+  return true;
+}
+
+absl::Status Recorder::RenewBaseIfDue(const BaseCopy::State& base) {
+  const bool is_old = 1ms * (record_.point - record_.generation) >= options_.base_period ||
+                      ages_.LastOlderThan(options_.base_period) >= record_.generation;
+  if (!is_old &&
+      record_.changes_size < kChangesPerBase * std::max(base.rows_size, kSmallBaseSize)) {
+    return absl::OkStatus();
+  }
+  return StartGeneration(
+      {record_.point, record_.cursor},
+      is_old ? "--base-period has passed"
+             : FormatSize(record_.changes_size) + " have changed since the last one");
+}
+
+}  // namespace weir::backup

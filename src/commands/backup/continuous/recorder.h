@@ -1,0 +1,56 @@
+#pragma once
+
+#include "commands/backup/backup.h"
+#include "commands/backup/continuous/ages.h"
+#include "commands/backup/continuous/base_copy.h"
+#include "commands/backup/continuous/change_sorter.h"
+
+namespace weir::backup {
+
+// Writes one share of a backup: the changes to its keys from each point to the next, and beside
+// them a new base now and then. Each file is on disk before a record names it, so the process may
+// be killed at any time.
+class Recorder {
+ public:
+  Recorder(const Folder& folder, const Target& target, const Options& options, Points& points,
+           WorkerPool& worker_pool, UnixMs whole_until);
+
+  // Carries on from what the folder holds. Once `is_stopping`, it takes one more point, and
+  // returns as soon as that or a later one can be restored.
+  absl::Status Run(absl::FunctionRef<bool()> is_stopping);
+
+  // The last point to which these keys can be restored, or 0. Thread-safe.
+  UnixMs whole_until() const { return whole_until_; }
+  // That point's age. If it is from before the start, the age may be greater. Thread-safe.
+  Duration lag() const { return Now() - whole_at_.load(); }
+  Ages& ages() { return ages_; }
+
+ private:
+  absl::Status Resume();
+  absl::Status StartGeneration(const Point& point, std::string_view reason);
+  absl::Status StartAnew(std::string_view reason);
+  absl::Status CopyBase(BaseRecord base);
+  absl::Status SaveProgress(const Point& point);
+  absl::Status NoteWhole();
+  absl::Status AdvanceTo(const Point& point);
+  absl::StatusOr<bool> SaveChanges(const Point& point);
+  absl::Status RenewBaseIfDue(const BaseCopy::State& base);
+  std::string Generation() const { return names::Generation(share_, record_.generation); }
+
+  const Folder& folder_;
+  const Target& target_;
+  const Options& options_;
+  Points& points_;
+  WorkerPool& worker_pool_;
+  const std::string share_;
+  // One of each for each job.
+  std::deque<Session> sessions_;
+  std::deque<ChangeSorter> sorters_;
+  ShareRecord record_;
+  std::unique_ptr<BaseCopy> base_;
+  std::atomic<UnixMs> whole_until_;
+  std::atomic<Instant> whole_at_;
+  Ages ages_;
+};
+
+}  // namespace weir::backup

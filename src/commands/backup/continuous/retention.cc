@@ -1,0 +1,45 @@
+#include "commands/backup/continuous/retention.h"
+
+#include <spdlog/spdlog.h>
+
+namespace weir::backup {
+
+absl::Status Retention::DropBefore(UnixMs time) {
+  const std::string share = names::Share(keys_);
+  WEIR_TRY(folder_.Remove(names::Dropped(share)));
+  const auto generations = folder_.ListTimes(share, names::ParseGeneration);
+  WEIR_TRY(generations.status());
+  // This mostly saves listing every file.
+  if (generations->size() < 2 || (*generations)[1] > time) return absl::OkStatus();
+  const absl::StatusOr<UnixMs> first_needed = FirstNeeded(time, generations->front());
+  WEIR_TRY(first_needed.status());
+  for (const UnixMs start : *generations) {
+    if (start >= *first_needed) break;
+    // It goes in one step, so that a generation which lacks files is always damaged.
+    const std::string generation = names::Generation(share, start);
+    const absl::Status moved = folder_.Rename(generation, names::Dropped(share));
+    if (!absl::IsNotFound(moved)) WEIR_TRY(moved);
+    WEIR_TRY(folder_.Remove(names::Dropped(share)));
+    spdlog::info("dropped {}, which --keep no longer needs", generation);
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<UnixMs> Retention::FirstNeeded(UnixMs time, UnixMs oldest) {
+  absl::StatusOr<Catalog> catalog = Catalog::Read(folder_);
+  WEIR_TRY(catalog.status());
+  for (const auto& [path, flaw] : damage_) catalog->Exclude(path, flaw);
+  while (true) {
+    Catalog::Needs needs = catalog->NeedsOf(keys_, time);
+    if (needs.generation <= oldest) return oldest;
+    Contents contents(std::move(needs.files), Contents::NoKeys(), worker_pool_);
+    const absl::Status flaw = contents.Check("Checking what --keep leaves");
+    WEIR_TRY(worker_pool_.status());
+    if (flaw.ok()) return needs.generation;
+    spdlog::warn("{}; so --keep spares the generation before it", std::string(flaw.message()));
+    if (IsDamage(flaw)) damage_[contents.bad_path()] = flaw;
+    catalog->Exclude(contents.bad_path(), flaw);
+  }
+}
+
+}  // namespace weir::backup

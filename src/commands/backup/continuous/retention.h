@@ -1,0 +1,27 @@
+#pragma once
+
+#include "commands/backup/continuous/catalog.h"
+
+namespace weir::backup {
+
+// Drops the old generations of one share.
+class Retention {
+ public:
+  Retention(const Folder& folder, Bounds keys, WorkerPool& worker_pool)
+      : folder_(folder), keys_(std::move(keys)), worker_pool_(worker_pool) {}
+
+  // Removes those that no restore to that time or a later one needs, once it has read the files
+  // that take their place.
+  absl::Status DropBefore(UnixMs time);
+
+ private:
+  // The start of the first generation that must stay.
+  absl::StatusOr<UnixMs> FirstNeeded(UnixMs time, UnixMs oldest);
+
+  const Folder& folder_;
+  const Bounds keys_;
+  WorkerPool& worker_pool_;
+  std::map<std::string, absl::Status> damage_;  // By path. Those files are not read again.
+};
+
+}  // namespace weir::backup

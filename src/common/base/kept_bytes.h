@@ -1,0 +1,37 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "common/base/buffer.h"
+
+namespace weir {
+
+// Bytes that a call keeps for a while. Up to kInlineSize bytes need no allocation.
+template <size_t kInlineSize>
+class KeptBytes {
+ public:
+  // Both return where the bytes now are. The second leaves the buffer empty.
+  std::string_view Copy(std::string_view bytes) {
+    if (bytes.size() > kInlineSize) {
+      large_.Append(bytes);
+      return large_.view();
+    }
+    // A memcpy of bounded size would be compiled to a slow string instruction.
+    std::copy(bytes.begin(), bytes.end(), small_.data());
+    return {small_.data(), bytes.size()};
+  }
+  std::string_view Take(Buffer& bytes) {
+    if (bytes.size() > kInlineSize) return (large_ = std::move(bytes)).view();
+    const std::string_view copy = Copy(bytes.view());
+    bytes.Clear();
+    return copy;
+  }
+  void Drop() { large_ = {}; }
+
+ private:
+  Buffer large_;
+  std::array<char, kInlineSize> small_;
+};
+
+}  // namespace weir

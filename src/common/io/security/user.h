@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <map>
+
+#include "common/base/keys.h"
+
+namespace weir::io {
+
+// A union of intervals.
+class KeySet {
+ public:
+  void Add(Bounds interval);
+  bool empty() const { return intervals_.empty(); }
+  bool Contains(std::string_view key) const { return Around(key) != nullptr; }
+  // As in Bounds.
+  bool Covers(std::string_view start, std::string_view end) const;
+  bool CoversPrefix(std::string_view prefix) const;
+  bool operator==(const KeySet&) const = default;
+
+ private:
+  const Bounds* Around(std::string_view key) const;
+
+  std::vector<Bounds> intervals_;  // In order, with gaps between them.
+};
+
+// One line of a --users-file.
+struct User {
+  bool HasPassword(std::string_view password) const;
+  bool HasDigest(std::string_view given) const;
+
+  std::string name;
+  std::vector<std::string> password_digests;
+  KeySet readable;
+  KeySet writable;
+  uint64_t generation = 0;  // Tells it from other users who have had its name. Set by Users.
+};
+
+// The one of --password-file, who may use all keys.
+inline constexpr std::string_view kDefaultUser = "default";
+
+bool IsUserName(std::string_view name);
+// SHA-256.
+std::string PasswordDigest(std::string_view password);
+
+// The part of Redis's ACL file that docs/users.md describes. Any other rule is an error, which
+// names the line but quotes nothing that may be a password. A user who is off gets no rights.
+absl::StatusOr<std::map<std::string, User>> ParseUsers(std::string_view text);
+
+}  // namespace weir::io

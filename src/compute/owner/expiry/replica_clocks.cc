@@ -1,0 +1,87 @@
+#include "compute/owner/expiry/replica_clocks.h"
+
+namespace weir::owner {
+namespace {
+
+// Right clocks give a span as wide, by rounding alone.
+constexpr UnixMs kWidthUsual = 2;
+constexpr Duration kDelayPeriod = 3ms;
+
+}  // namespace
+
+template <class Visit>
+void ReplicaClocks::ForEachClock(Visit visit) const {
+  const Votes votes = log_.state().votes();
+  for (const Follower& follower : log_.followers()) {
+    // Attached or not: a new owner serves before the third is, whose clock may have to decide.
+    if (!follower.member()) continue;
+    visit(lane_.clocks.Of(follower.peer()), votes.Of(follower.peer().name()));
+  }
+}
+
+void ReplicaClocks::AskSince(Moment moment) {
+  ForEachClock([&](NodeClock& clock, size_t /*votes*/) { clock.AskSince(moment); });
+}
+
+std::optional<TimeSpan> ReplicaClocks::Since(Moment moment) const {
+  ClockVote vote(log_.state().votes().needed());
+  bool more_will_answer = false;
+  ForEachClock([&](const NodeClock& clock, size_t votes) {
+    if (const auto reading = clock.Since(moment)) return vote.Add(*reading, votes);
+    more_will_answer = more_will_answer || clock.responsive();
+  });
+  const std::optional<TimeSpan> span = vote.Result();
+  if (!span || !more_will_answer) return span;
+  // A key would be late by the span's width, so one more answer is worth as long a wait.
+  const auto waited = static_cast<UnixMs>((lane_.loop.now() - moment.at) / 1ms);
+  return span->latest - span->earliest <= kWidthUsual + waited ? span : std::nullopt;
+}
+
+ClockVote ReplicaClocks::Guess() const {
+  ClockVote vote(log_.state().votes().needed());
+  ForEachClock([&](NodeClock& clock, size_t votes) {
+    if (const auto reading = clock.Guess()) vote.Add(*reading, votes);
+  });
+  return vote;
+}
+
+void ReplicaClocks::Await(Moment moment, Waiter waiter) {
+  if (waiters_.empty()) delay_timer_.After(kDelayPeriod);
+  waiters_.emplace(moment.number, std::pair(moment, std::move(waiter)));
+  AskSince(moment);
+  Listen();
+}
+
+void ReplicaClocks::GiveUpWaiters() {
+  while (!waiters_.empty()) waiters_.extract(waiters_.begin()).mapped().second(std::nullopt);
+}
+
+void ReplicaClocks::Listen() {
+  if (std::exchange(listening_, true)) return;
+  lane_.clocks.AfterNextAnswer(lifetime_.Guard([this] {
+    listening_ = false;
+    review_.Schedule();
+  }));
+}
+
+void ReplicaClocks::Review() {
+  while (!waiters_.empty()) {
+    const Moment moment = waiters_.begin()->second.first;
+    const std::optional<TimeSpan> span = Since(moment);
+    if (!span && lane_.loop.now() < moment.at + Replicator::kPatience) return Listen();
+    waiters_.extract(waiters_.begin()).mapped().second(span);
+  }
+  delay_timer_.Cancel();
+}
+
+// A question may have failed, or a replica attached.
+void ReplicaClocks::OnDelay() {
+  if (waiters_.empty()) return;
+  // Only verbs show that this lane is deposed or stuck.
+  if (lane_.loop.now() >= waiters_.begin()->second.first.at + kDelayPeriod) log_.NextRound();
+  AskSince(waiters_.rbegin()->second.first);
+  delay_timer_.After(kDelayPeriod);
+  review_.Schedule();
+}
+
+}  // namespace weir::owner

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "compute/owner/lane.h"
+#include "compute/owner/replication/replicator.h"
+
+namespace weir::owner {
+
+// Reads the clocks of one range's replicas. The lane's own clock has no vote, as it may share a
+// machine with one of them. Nor does it bring old answers up to date, which would give them all its
+// error. So whoever needs the time names a moment, and waits for answers to later questions.
+class ReplicaClocks {
+ public:
+  ReplicaClocks(Lane& lane, Replicator& log) : lane_(lane), log_(log) {}
+
+  void AskSince(Moment moment);
+  // The span has begun by now, and had not ended at that moment. Nothing until a quorum has
+  // answered, and for a while longer if it disagrees.
+  std::optional<TimeSpan> Since(Moment moment) const;
+  // Gets what Since() gives; nothing if that took too long. It never runs at once.
+  using Waiter = absl::AnyInvocable<void(std::optional<TimeSpan>)>;
+  void Await(Moment moment, Waiter waiter);
+  void GiveUpWaiters();
+
+  // Of NodeClock::Guess().
+  ClockVote Guess() const;
+
+ private:
+  template <class Visit>
+  void ForEachClock(Visit visit) const;
+  void Listen();
+  void Review();
+  void OnDelay();
+
+  Lane& lane_;
+  Replicator& log_;
+  std::multimap<uint64_t, std::pair<Moment, Waiter>> waiters_;  // By the moment's number.
+  bool listening_ = false;
+  io::Deferred review_{lane_.loop, [this] { Review(); }};
+  io::Timer delay_timer_{lane_.loop, [this] { OnDelay(); }};
+  Lifetime lifetime_;
+};
+
+}  // namespace weir::owner

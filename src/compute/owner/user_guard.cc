@@ -1,0 +1,112 @@
+#include "compute/owner/user_guard.h"
+
+#include "protocol/wire/feed_calls.h"
+#include "protocol/wire/permissions.h"
+
+namespace weir::owner {
+namespace {
+
+using wire::Denial;
+using wire::OwnerCall;
+
+Denial DenyCall(const io::User& user) {
+  return "user " + user.name + " has no permission for that call";
+}
+
+// The owner refuses a write that leaves its first key's group.
+bool OwnsGroupOf(const io::User& user, std::string_view key) {
+  return user.writable.CoversPrefix(GroupOf(key)) && user.readable.CoversPrefix(GroupOf(key));
+}
+
+Denial Deny(const io::User& user, const wire::Write& write) {
+  thread_local std::vector<Operation> first;
+  if (wire::DecodeOperations(write.operations, first, /*count_max=*/1))
+    return wire::DenySteps(user, first);
+  if (OwnsGroupOf(user, first.front().key)) return std::nullopt;
+  std::vector<Operation> all;
+  return wire::DecodeOperations(write.operations, all) ? wire::DenySteps(user, all)
+                                                       : DenyCall(user);
+}
+
+Denial Deny(const io::User& user, const wire::Get& get) {
+  return get.presence_only ? wire::DenyPresence(user, get.key) : wire::DenyRead(user, get.key);
+}
+
+Denial Deny(const io::User& user, const wire::Unpin& unpin) {
+  return unpin.whole.Contains(unpin.key) ? wire::DenyRead(user, unpin.whole) : DenyCall(user);
+}
+
+// Only dumps renew their snapshots, which have all keys.
+Denial Deny(const io::User& user, const wire::Renew& /*renew*/) {
+  return wire::DenyRead(user, Bounds());
+}
+
+Denial Deny(const io::User& user, const wire::Cursor& cursor) {
+  if (!cursor.key.empty()) return wire::DenyRead(user, cursor.key);
+  // An empty interval needs no right, but its bounds would be compared with the key.
+  return cursor.interval.empty() ? DenyCall(user) : wire::DenyRead(user, cursor.interval);
+}
+
+template <class Request>
+Denial Deny(const io::User& user, const Request& read) {
+  if constexpr (requires { read.interval; }) {
+    return wire::DenyRead(user, read.interval);
+  } else {
+    return wire::DenyRead(user, read.key);
+  }
+}
+
+template <class Request>
+Denial DenyAs(const io::User& user, std::string_view fields) {
+  Request request;
+  return Reader(fields).Message(request) ? Deny(user, request) : DenyCall(user);
+}
+
+Denial Deny(const io::User& user, OwnerCall type, std::string_view fields) {
+  switch (type) {
+    case OwnerCall::kWrite:
+      return DenyAs<wire::Write>(user, fields);
+    case OwnerCall::kGet:
+      return DenyAs<wire::Get>(user, fields);
+    case OwnerCall::kScan:
+      return DenyAs<wire::Scan>(user, fields);
+    case OwnerCall::kPin:
+      return DenyAs<wire::Pin>(user, fields);
+    case OwnerCall::kUnpin:
+      return DenyAs<wire::Unpin>(user, fields);
+    case OwnerCall::kRenew:
+      return DenyAs<wire::Renew>(user, fields);
+    case OwnerCall::kOpenFeed:
+      return DenyAs<wire::OpenFeed>(user, fields);
+    case OwnerCall::kPollFeed:
+      return DenyAs<wire::PollFeed>(user, fields);
+    case OwnerCall::kReadFeed:
+      return DenyAs<wire::ReadFeed>(user, fields);
+    case OwnerCall::kHoldLane:
+      return DenyAs<wire::HoldLane>(user, fields);
+    case OwnerCall::kCursor:
+      return DenyAs<wire::Cursor>(user, fields);
+    // These tell only of routes, positions and clocks, or give back what a caller has left.
+    case OwnerCall::kHold:
+    case OwnerCall::kRelease:
+    case OwnerCall::kReleaseLane:
+    case OwnerCall::kPing:
+    case OwnerCall::kRoster:
+    case OwnerCall::kExtend:
+    case OwnerCall::kVouch:
+    case OwnerCall::kAwaitMoves:
+      return std::nullopt;
+    default:
+      return DenyCall(user);
+  }
+}
+
+}  // namespace
+
+rpc::Guard GuardFor(io::Login login) {
+  return [login = std::move(login)](uint8_t type, std::string_view fields) mutable {
+    return Deny(login.user(), OwnerCall{type}, fields);
+  };
+}
+
+}  // namespace weir::owner

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "compute/owner/lane.h"
+
+namespace weir::owner {
+
+// Passes this node's contacts with the memory nodes on to proxies: see wire::Vouch.
+class Vouchers {
+ public:
+  explicit Vouchers(Lane& lane) : lane_(lane) {}
+
+  void Serve(rpc::ReplyTo to, const wire::Vouch& request) {
+    if (waiting_count_ == kWaitingCountMax) {
+      return lane_.server.Fail(to, rpc::Code::kBusy, "too many proxies are waiting for a lease");
+    }
+    ++waiting_count_;
+    auto answer = [this, to, asked = lane_.loop.ExactNow()](const auto& contact) {
+      --waiting_count_;
+      lane_.server.Reply(to, ReplyFor(asked, contact));
+    };
+    lane_.lease_holder.AwaitContact(lane_.loop, request.at_once, lifetime_.Guard(answer));
+  }
+
+ private:
+  static constexpr size_t kWaitingCountMax = 4096;
+
+  wire::Vouch::Reply ReplyFor(Instant asked, const std::optional<lease::Contact>& contact) const {
+    if (!contact) return {};
+    const lease::Clock& clock = lane_.sessions.clock();
+    return {.in_touch = true,
+            .asked = clock.At(asked),
+            .contact = clock.At(contact->at),
+            .answered = clock.Read(),
+            .unreached = contact->unreached,
+            .stranded = contact->stranded};
+  }
+
+  Lane& lane_;
+  size_t waiting_count_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir::owner

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "control/view/node_client.h"
+#include "protocol/wire/feed_calls.h"
+
+namespace weir::control {
+
+// By the name of the memory node that has them.
+using LogExtents = std::map<std::string, std::vector<wire::LogExtent>>;
+
+// The files in which the memory nodes keep the log for the change feed.
+struct FeedLogs {
+  LogExtents staying;
+  LogExtents draining;
+  std::set<std::string> silent;
+  std::set<std::string> storing;  // More of their files are about to be written.
+
+  // How many files of a draining node have yet to be handed over. At least 1 if that is not known.
+  size_t CountOwed(const std::string& node) const;
+};
+
+// Asks all that are not lost, except those that the survey found silent. `done` may run at once.
+void ListFeedLogs(NodeClient& nodes, const ClusterState& state, const Survey& survey,
+                  absl::AnyInvocable<void(FeedLogs)> done);
+
+class Console;
+FeedLogs ListFeedLogs(Console& console);
+
+struct FeedCopy {
+  std::string source;
+  wire::LogExtent extent;
+
+  bool operator==(const FeedCopy&) const = default;
+};
+// By the node that is to make them.
+using FeedCopies = std::map<std::string, std::vector<FeedCopy>>;
+
+// Gives each file of the `sources` to as many `staying` nodes as it takes for three to cover it:
+// to those that have least of it, and then least in all.
+FeedCopies PlanFeedHandover(const LogExtents& sources, const LogExtents& staying);
+
+}  // namespace weir::control

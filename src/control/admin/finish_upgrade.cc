@@ -1,0 +1,66 @@
+#include "control/admin/finish_upgrade.h"
+
+#include <fmt/core.h>
+
+#include "common/base/check.h"
+#include "control/admin/console.h"
+#include "control/view/upgrade.h"
+
+namespace weir::control {
+
+absl::Status RaiseClusterLevel(Etcd& etcd, const std::string& local_dir) {
+  while (true) {
+    const auto before = etcd.Get(kClusterKey);
+    WEIR_TRY(before.status());
+    auto members = etcd.List(MemberKey(""));
+    WEIR_TRY(members.status());
+    members->entries.push_back(*before);
+    // A member whose record cannot be read must not be passed over.
+    ClusterState state;
+    for (const Etcd::Entry& entry : members->entries)
+      WEIR_TRY(state.Apply(entry.key, entry.value, 0));
+    if (!state.record) return absl::NotFoundError("no Weir node has joined this etcd");
+    const Upgrade upgrade = Upgrade::Of(state);
+    if (const std::vector<std::string>& old = upgrade.older; !old.empty()) {
+      return absl::FailedPreconditionError(
+          fmt::format("first start the new program on {}; or for a node that is gone for good: {}",
+                      NameSome(old), Command("node lost " + old.front(), local_dir)));
+    }
+    if (upgrade.newest.known_level <= upgrade.level) return absl::OkStatus();
+    state.record->level = upgrade.newest.known_level;
+    const Etcd::Entry after{kClusterKey, ToValue(*state.record)};
+    const Etcd::Entry same_members{.key = MemberKey(""), .revision = members->revision};
+    const auto raised = etcd.Commit({&*before, 1}, {&after, 1}, &same_members);
+    if (!raised.ok() || *raised) return raised.status();
+  }
+}
+
+absl::Status FinishUpgrade(const Access& access, absl::FunctionRef<void(const std::string&)> tell) {
+  Console console(access);
+  WEIR_TRY(console.Refresh());
+  const uint32_t level_before = console.state().record->level;
+  WEIR_TRY(RaiseClusterLevel(console.etcd(), access.local_dir));
+  Upgrade upgrade;
+  const auto spread = [&]() -> absl::StatusOr<Route> {
+    upgrade = Upgrade::Of(console.state(), console.survey());
+    // No owner would ask a node that holds no range.
+    for (const std::string& node : upgrade.folders_behind) {
+      WEIR_TRY(console
+                   .Ask(NodeClient::EndpointOf(console.state().members.at(node)),
+                        wire::RaiseLevel{upgrade.level})
+                   .status());
+    }
+    if (upgrade.logs_behind == 0) return Route{};
+    return absl::AbortedError(fmt::format("{} ranges have yet to reach level {}; run it again",
+                                          upgrade.logs_behind, upgrade.level));
+  };
+  WEIR_TRY(console.Persist(spread).status());
+  tell(upgrade.level > level_before
+           ? fmt::format("the cluster is now at level {}, and cannot go back to an older release",
+                         upgrade.level)
+           : fmt::format("the cluster is at level {} already, the highest that its nodes know",
+                         upgrade.level));
+  return absl::OkStatus();
+}
+
+}  // namespace weir::control

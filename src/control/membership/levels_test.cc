@@ -1,0 +1,95 @@
+#include <gmock/gmock.h>
+
+#include "control/admin/finish_upgrade.h"
+#include "control/etcd/registry.h"
+#include "control/etcd/test_gateway.h"
+#include "control/membership/membership.h"
+#include "control/view/upgrade.h"
+
+namespace weir::control {
+namespace {
+
+using testing::HasSubstr;
+
+struct LevelsTest : testing::Test {
+  Membership::Options Node(const std::string& name, uint32_t known_level) const {
+    return {.etcd_endpoints = server.endpoints(),
+            .member = {.name = name,
+                       .role = Role::kMemory,
+                       .address = name + ":1",
+                       .release = "0.2.0",
+                       .known_level = known_level},
+            .founding_pause = 0s};
+  }
+  absl::Status StartAndStop(const std::string& name, uint32_t known_level) const {
+    return Membership::Join(Node(name, known_level)).status();
+  }
+  Upgrade Progress() { return Upgrade::Of(*ReadState(etcd)); }
+
+  TestEtcd server;
+  Etcd etcd{server.endpoints()};
+};
+
+TEST_F(LevelsTest, ANodeMayGoBackUntilTheUpgradeIsFinished) {
+  ASSERT_TRUE(StartAndStop("m0", 2).ok() && StartAndStop("m1", 2).ok() &&
+              StartAndStop("m1", 1).ok());
+  EXPECT_THAT(Progress().NextStep(""), HasSubstr("the program that m0 runs: m1"));
+  EXPECT_THAT(RaiseClusterLevel(etcd).ToString(), HasSubstr("first start the new program on m1"));
+  ASSERT_TRUE(StartAndStop("m1", 2).ok());
+  EXPECT_THAT(Progress().NextStep(""), HasSubstr("weir upgrade finish"));
+  ASSERT_TRUE(RaiseClusterLevel(etcd).ok());
+  EXPECT_EQ(Progress().NextStep(""), "");
+  EXPECT_THAT(StartAndStop("m1", 1).ToString(), HasSubstr("upgrade to level 2 is finished"));
+}
+
+TEST_F(LevelsTest, AnUpgradeWithoutANewLevelIsNotFinishedBesideAnOldProgram) {
+  Membership::Options old = Node("m1", 1);
+  old.member.release = "0.1.3";
+  ASSERT_TRUE(StartAndStop("m0", 1).ok() && Membership::Join(old).ok());
+  EXPECT_THAT(RaiseClusterLevel(etcd).ToString(), HasSubstr("first start the new program on m1"));
+  ASSERT_TRUE(StartAndStop("m1", 1).ok());
+  EXPECT_TRUE(RaiseClusterLevel(etcd).ok());
+}
+
+// Each in turn runs whole between any two of the other's calls to etcd.
+TEST_F(LevelsTest, AFinishAndAnOldNodesStartNeverBothSucceed) {
+  for (const bool finish_is_outer : {true, false}) {
+    for (int place = 0;; ++place) {
+      const std::vector<Etcd::Entry> anew = {{kClusterKey, ToValue(ClusterRecord{.id = "id"})},
+                                             {MemberKey("m1")}};
+      ASSERT_TRUE(*etcd.Commit({}, anew) && StartAndStop("m0", 2).ok());
+      std::atomic<int> success_count = 0;
+      const auto run = [&](bool finish, const EtcdEndpoints& endpoints) {
+        Etcd own(endpoints);
+        Membership::Options old = Node("m1", 1);
+        old.etcd_endpoints = endpoints;
+        if (finish ? RaiseClusterLevel(own).ok() : Membership::Join(old).ok()) ++success_count;
+      };
+      std::atomic<int> call_count = 0;
+      run(finish_is_outer, TestGateway(server, [&](httplib::Response& /*answer*/) {
+                             if (call_count++ == place) run(!finish_is_outer, server.endpoints());
+                           }).endpoints());
+      EXPECT_EQ(success_count, 1) << finish_is_outer << " " << place;
+      if (call_count <= place) break;
+    }
+  }
+}
+
+TEST_F(LevelsTest, AMemoryNodeBringsItsLevelToAnEtcdThatHasForgottenIt) {
+  Membership::Options node = Node("m0", 2);
+  node.stored_level = [] { return 2; };
+  ASSERT_TRUE(Membership::Join(node).ok());
+  EXPECT_EQ(Progress().level, 2);
+}
+
+TEST(Upgrade, OrdersReleasesByTheirNumbersAndLeavesOutLostNodes) {
+  ClusterState state;
+  state.members = {{"a", {.name = "a", .release = "0.2.9"}},
+                   {"b", {.name = "b", .release = "0.2.10"}},
+                   {"c", {.name = "c", .lost = true, .release = "0.2.1"}},
+                   {"d", {.name = "d", .role = Role::kMemory, .release = "0.2.9"}}};
+  EXPECT_THAT(Upgrade::Of(state).older, testing::ElementsAre("d", "a"));
+}
+
+}  // namespace
+}  // namespace weir::control

@@ -1,0 +1,54 @@
+#include "protocol/lease/roll_call.h"
+
+#include <gmock/gmock.h>
+
+namespace weir::lease {
+namespace {
+
+class RollCallTest : public testing::Test {
+ protected:
+  RollCallTest() { roll_call_.SetReplicaSets({{"a", "b", "c"}, {"c", "d", "e"}}); }
+
+  // Each letter is a node. Returns those that the round's last contact leaves unreached.
+  std::string Round(std::string_view answering) {
+    now_ += 25ms;
+    for (const char node : std::string_view("abcde")) roll_call_.OnAsked({node}, now_);
+    std::string result = "no contact";
+    for (const char node : answering) {
+      const std::optional<Contact> contact = roll_call_.OnAnswer({node}, now_);
+      if (!contact) continue;
+      EXPECT_EQ(contact->at, now_);
+      result = contact->stranded ? "stranded " : "";
+      for (const std::string& missed : contact->unreached) result += missed;
+    }
+    return result;
+  }
+  std::string Settle(std::string_view answering) {
+    for (int count = 0; count < 3; ++count) EXPECT_EQ(Round(answering), "no contact");
+    return Round(answering);
+  }
+
+  RollCall roll_call_;
+  Instant now_{1h};
+};
+
+TEST_F(RollCallTest, AQuorumOfEachRangeIsEnough) { EXPECT_EQ(Round("ace"), ""); }
+
+TEST_F(RollCallTest, MostNodesAreNot) {
+  EXPECT_EQ(Settle("abc"), "de");
+  EXPECT_EQ(Round("abcd"), "");
+}
+
+TEST_F(RollCallTest, TwoNodesMayReachNoRange) { EXPECT_EQ(Settle("ad"), "stranded bce"); }
+
+TEST_F(RollCallTest, OneNodeMakesNoContact) { EXPECT_EQ(Settle("c"), "no contact"); }
+
+TEST_F(RollCallTest, ARecoveredRangeIsNoLongerMissed) {
+  EXPECT_EQ(Settle("abc"), "de");
+  roll_call_.SetReplicaSets({{"a", "b", "c"}});
+  EXPECT_EQ(Round("abc"), "");
+  EXPECT_FALSE(roll_call_.HoldsReplicas("d"));
+}
+
+}  // namespace
+}  // namespace weir::lease

@@ -1,0 +1,39 @@
+#include "protocol/wire/feed_calls.h"
+
+#include "common/base/hash.h"
+
+namespace weir::wire {
+
+uint64_t EdgesOf(const Bounds& keys, const Bounds& within) {
+  const std::string& end = keys.EndsBefore(within.end) ? keys.end : within.end;
+  return Hash(std::max(keys.start, within.start)) ^ (end.empty() ? 0 : Hash(end));
+}
+
+std::optional<uint64_t> ReadFeed::CheckMarks(absl::FunctionRef<bool(uint64_t)> fits) const {
+  if (from.mark != 0 && !fits(from.mark)) return std::nullopt;
+  if (from.position != to || !until || until->mark == 0) return from.mark.value;
+  return fits(until->mark) ? std::optional(until->mark.value) : std::nullopt;
+}
+
+void FeedEntry::PutTo(Writer& out) const {
+  out(2 * static_cast<uint32_t>(change.kind) + (is_first ? 1 : 0));
+  if (is_first) out(offset, write_count, mark);
+  out(change.key, change.kind == Change::Kind::kPut ? change.value : change.end,
+      static_cast<UnixMs>(change.expires_at_ms));
+}
+
+bool FeedEntry::GetFrom(Reader& in) {
+  uint8_t tag = 0;
+  UnixMs time = 0;
+  if (!in(tag)) return false;
+  change = {.kind = static_cast<Change::Kind>(tag / 2)};
+  is_first = tag % 2 != 0;
+  if (change.kind > Change::Kind::kExpire || (is_first && !in(offset, write_count, mark)) ||
+      !in(change.key, change.kind == Change::Kind::kPut ? change.value : change.end, time)) {
+    return false;
+  }
+  change.expires_at_ms = static_cast<int64_t>(time);
+  return true;
+}
+
+}  // namespace weir::wire

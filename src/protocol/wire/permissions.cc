@@ -1,0 +1,65 @@
+#include "protocol/wire/permissions.h"
+
+#include <fmt/core.h>
+
+namespace weir::wire {
+namespace {
+
+std::string Lacks(const io::User& user, std::string_view verb, std::string_view key) {
+  return fmt::format("user {} has no permission to {} the key {}", user.name, verb, Printable(key));
+}
+
+Denial DenyInterval(const io::User& user, std::string_view verb, const io::KeySet& keys,
+                    const Bounds& interval) {
+  if (interval.empty() || keys.Covers(interval.start, interval.end)) return std::nullopt;
+  return fmt::format("user {} has no permission to {} all keys from {} to {}", user.name, verb,
+                     Printable(interval.start),
+                     interval.end.empty() ? "the end" : Printable(interval.end));
+}
+
+bool RevealsValue(const Operation& step) {
+  return ReportsBytes(step) || step.report == Operation::Report::kExpiry ||
+         step.kind == Operation::Kind::kIncrement ||
+         step.kind == Operation::Kind::kIncrementFloat ||
+         step.condition == Operation::Condition::kEquals ||
+         step.condition == Operation::Condition::kNotEquals ||
+         step.condition == Operation::Condition::kExpiresSooner ||
+         step.condition == Operation::Condition::kExpiresLater;
+}
+
+Denial DenyStep(const io::User& user, const Operation& step) {
+  if (step.kind == Operation::Kind::kEraseRange) {
+    return DenyWrite(user, {std::string(step.key), std::string(step.value)});
+  }
+  if (Writes(step) && !user.writable.Contains(step.key)) return Lacks(user, "write", step.key);
+  if (RevealsValue(step)) return DenyRead(user, step.key);
+  return Writes(step) ? std::nullopt : DenyPresence(user, step.key);
+}
+
+}  // namespace
+
+Denial DenyPresence(const io::User& user, std::string_view key) {
+  return user.writable.Contains(key) ? std::nullopt : DenyRead(user, key);
+}
+
+Denial DenyRead(const io::User& user, std::string_view key) {
+  if (user.readable.Contains(key)) return std::nullopt;
+  return Lacks(user, "read", key);
+}
+
+Denial DenyRead(const io::User& user, const Bounds& interval) {
+  return DenyInterval(user, "read", user.readable, interval);
+}
+
+Denial DenyWrite(const io::User& user, const Bounds& interval) {
+  return DenyInterval(user, "write", user.writable, interval);
+}
+
+Denial DenySteps(const io::User& user, std::span<const Operation> steps) {
+  for (const Operation& step : steps) {
+    if (Denial denial = DenyStep(user, step)) return denial;
+  }
+  return std::nullopt;
+}
+
+}  // namespace weir::wire

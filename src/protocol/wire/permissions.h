@@ -1,0 +1,19 @@
+#pragma once
+
+// What a user needs for each kind of operation. Each function says why not, or nothing if they may.
+
+#include "common/io/security/user.h"
+#include "protocol/wire/operations.h"
+
+namespace weir::wire {
+
+using Denial = std::optional<std::string>;
+
+// Whether a key is present, and its size, is known to its readers and to its writers.
+Denial DenyPresence(const io::User& user, std::string_view key);
+Denial DenyRead(const io::User& user, std::string_view key);
+Denial DenyRead(const io::User& user, const Bounds& interval);
+Denial DenyWrite(const io::User& user, const Bounds& interval);
+Denial DenySteps(const io::User& user, std::span<const Operation> steps);
+
+}  // namespace weir::wire

@@ -1,0 +1,28 @@
+#include "proxy/resp/commands/permissions.h"
+
+#include "protocol/wire/permissions.h"
+
+namespace weir::resp {
+namespace {
+
+wire::Denial Deny(const io::User& user, const Plan& plan) {
+  if (!plan.scan) return wire::DenySteps(user, plan.steps);
+  return plan.writes() ? wire::DenyWrite(user, plan.scan->bounds)
+                       : wire::DenyRead(user, plan.scan->bounds);
+}
+
+}  // namespace
+
+bool CheckPermission(const Call& call) {
+  call.request.plan.login = call.session.login;
+  const std::optional<std::string> error = PermissionError(call.request.plan);
+  if (error) call.Fail(*error);
+  return !error;
+}
+
+std::optional<std::string> PermissionError(const Plan& plan) {
+  const wire::Denial denial = plan.login ? Deny(plan.login->user(), plan) : std::nullopt;
+  return denial ? std::optional("NOPERM " + *denial) : std::nullopt;
+}
+
+}  // namespace weir::resp

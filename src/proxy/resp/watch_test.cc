@@ -1,0 +1,86 @@
+// What becomes of an EXEC whose WATCH was refused.
+
+#include <gmock/gmock.h>
+
+#include "proxy/resp/test_rig.h"
+
+namespace weir::resp {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+struct RefusedWatch : testing::Test, Rig {
+  // The store refuses the first of them. Returns all replies.
+  std::string AskWhileBusy(std::string_view commands) {
+    Send(commands);
+    store.AnswerAll({Status::Code::kBusy, "away"});
+    return Ask("");
+  }
+
+  std::string Post() {
+    Ask("MULTI\nSET {g}receipt 1\n");
+    return Ask("EXEC NX {g}receipt\n");
+  }
+
+  const std::string applied = "*1\r\n+OK\r\n";
+};
+
+TEST_F(RefusedWatch, MakesTheNextExecBusyAndNotNil) {
+  for (const char* watch : {"WATCH {g}cash\n", "WATCH {other}cash\n"}) {
+    store.data.clear();
+    EXPECT_EQ(AskWhileBusy(watch), "-BUSY away\r\n");
+    EXPECT_THAT(Post(), StartsWith("-BUSY"));
+    EXPECT_TRUE(store.data.empty());
+    EXPECT_EQ(Post(), applied);
+  }
+}
+
+TEST_F(RefusedWatch, MakesAPipelinedExecBusy) {
+  EXPECT_THAT(AskWhileBusy("WATCH k\nGET k\nMULTI\nSET k 1\nEXEC\n"),
+              HasSubstr("+QUEUED\r\n-BUSY"));
+  EXPECT_TRUE(store.data.empty());
+}
+
+TEST_F(RefusedWatch, MayBeRepeatedButNotAfterTheKeyWasRead) {
+  AskWhileBusy("WATCH {g}cash\nGET {g}cash\nWATCH {g}cash\n");
+  EXPECT_THAT(Post(), StartsWith("-BUSY"));
+  AskWhileBusy("WATCH {g}cash\n");
+  Ask("WATCH {g}cash\nGET {g}cash\n");
+  EXPECT_EQ(Post(), applied);
+}
+
+TEST_F(RefusedWatch, AbortsTheNextExecIfItWasInvalid) {
+  for (const std::string& watch : {Encoding({"WATCH", "{g}cash", "rate"}), Encoding({"WATCH"}),
+                                   Encoding({"WATCH", std::string(kKeySizeMax + 1, 'k')}),
+                                   Encoding({"WATCH", std::string(kValueSizeMax + 1, 'k')}),
+                                   Encoding(std::vector<std::string>(140'000, "watch"))}) {
+    store.data.clear();
+    EXPECT_THAT(Ask(watch), StartsWith("-"));
+    for (int i = 0; i < 1000; ++i) Turn();  // Skipping many words takes as many.
+    EXPECT_THAT(Post(), StartsWith("-EXECABORT")) << watch.size();
+    EXPECT_TRUE(store.data.empty());
+    EXPECT_EQ(Post(), applied);
+  }
+}
+
+TEST_F(RefusedWatch, AbortsTheTransactionThatItIsIn) {
+  EXPECT_THAT(Ask("MULTI\nWATCH k\nSET k 1\nEXEC\n"), HasSubstr("-EXECABORT"));
+  EXPECT_TRUE(store.data.empty());
+}
+
+TEST_F(RefusedWatch, IsForgottenByUnwatch) {
+  Ask("WATCH a b\nUNWATCH\n");
+  EXPECT_EQ(Post(), applied);
+}
+
+TEST_F(RefusedWatch, EndsWithItsTransactionAtAnExecThatIsTooLarge) {
+  Ask("WATCH a b\nMULTI\nSET k 1\n");
+  EXPECT_THAT(Ask(Encoding({"EXEC", "IFNE", "k", std::string(kValueSizeMax + 1, 'v')})),
+              StartsWith("-ERR"));
+  EXPECT_EQ(Ask("GET k\n"), "$-1\r\n");
+  EXPECT_EQ(Post(), applied);
+}
+
+}  // namespace
+}  // namespace weir::resp

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "testing/sim/checks/check_feed.h"
+#include "testing/sim/world/nodes.h"
+#include "weir/store.h"
+
+namespace weir::sim {
+
+// Keeps a copy of an interval from a snapshot and the change feed, with pages and absences of any
+// length. Now and then it reads up to another snapshot, whose rows must then equal its own.
+class FeedReader final : public Node {
+ public:
+  // `may_expire` says whether the faults so far may have cost the feed its log.
+  FeedReader(Network& network, const Settings& settings, const History& history,
+             std::function<bool()> may_expire);
+
+  // It compares once more, judges all that it got against the history, and is then done.
+  void Finish();
+  bool done() const { return done_; }
+  const std::string& last_failure() const { return last_failure_; }
+
+ private:
+  struct Kept {
+    std::string value;
+    std::optional<int64_t> deadline;  // A scan does not tell it.
+    bool may_be_gone = false;
+  };
+
+  void Step();
+  void Pause();
+  // False if the call has failed. It has then seen to what comes next.
+  bool GoesOn(Status status);
+  void OpenSnapshot();
+  void OpenCursor();
+  void Read(const std::optional<std::string>& until);
+  void OnPage(const FeedPage& page, uint64_t limit);
+  void Apply(const Change& change);
+  void ScanSnapshot(const std::string& cursor);
+  void Compare(std::span<const Row> rows);
+  Chance& chance() { return world().chance(); }
+
+  const History& history_;
+  const std::function<bool()> may_expire_;
+  const Duration absence_max_;
+  const uint64_t comparison_odds_;
+  Loop& loop_;
+  io::Timer timer_;
+  std::unique_ptr<Store> store_;
+
+  std::string snapshot_;  // Empty unless one is in use.
+  std::string cursor_;    // Empty until it has its first rows.
+  std::map<std::string, Kept, std::less<>> rows_;
+  FeedHistory got_;
+  bool finishing_ = false;
+  bool is_last_snapshot_ = false;
+  bool done_ = false;
+  std::string last_failure_;
+};
+
+}  // namespace weir::sim

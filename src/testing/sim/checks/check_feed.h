@@ -1,0 +1,24 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include "common/base/keys.h"
+#include "testing/sim/checks/history.h"
+
+namespace weir::sim {
+
+// What a reader got between opening a feed and catching up.
+struct FeedHistory {
+  Bounds interval;
+  // The calls that began after the opening had ended, and that had ended before the last read.
+  size_t first_call = 0;
+  size_t end_call = 0;
+  // The values without a deadline that each transaction put.
+  std::vector<std::vector<ValueId>> transactions;
+};
+
+// Each acknowledged put of those calls comes once, together with the others of its call, and in the
+// order of real time within its group. No refused put comes at all.
+absl::Status CheckFeed(const History& history, const FeedHistory& feed);
+
+}  // namespace weir::sim

@@ -1,0 +1,97 @@
+// A proxy's client gives a write up after one lease period, and writes the key by another way.
+
+#include "testing/sim/actors/front_end.h"
+#include "testing/sim/scenarios/test_scene.h"
+
+namespace weir::sim {
+namespace {
+
+constexpr Duration kLength = lease::LeasePeriods::LengthFor(100ms);
+constexpr size_t kMemoryCount = 5;
+
+// The range is at compute-0. The proxy's only witness is compute-1.
+class Stage {
+ public:
+  Stage() {
+    scene_.StartCompute(1);
+    scene_.compute(1).directory()->Learn(scene_.first);
+    front_end_.Watch(lane_);
+    scene_.Pass(1s);
+    Send("requested");
+    scene_.Pass(1s);
+    EXPECT_EQ(outcome_, Status::Code::kOk);
+  }
+  ~Stage() { process_.Stop(); }
+
+  // The bits of `memories` say which are on the side of the proxy and its witness.
+  void Partition(unsigned memories, Duration length) {
+    std::array<std::vector<const Host*>, 2> sides = {
+        {{&scene_.compute(0).host()}, {&scene_.compute(1).host(), &host_}}};
+    for (size_t index = 0; index < kMemoryCount; ++index) {
+      sides[(memories >> index) & 1].push_back(&scene_.memory(index).host());
+    }
+    for (const Host* one : sides[0]) {
+      for (const Host* other : sides[1]) {
+        network_.Cut(*one, *other, scene_.now() + length);
+        network_.Cut(*other, *one, scene_.now() + length);
+      }
+    }
+  }
+  void StallLane(Duration length) { lane_.StallUntil(scene_.now() + length); }
+
+  void AbandonAWrite() {
+    Send("started");
+    scene_.Pass(kLength);
+    scene_.Put("trip", "completed");
+    scene_.Pass(3s);
+    EXPECT_EQ(scene_.Get("trip"), "completed");
+    EXPECT_EQ(outcome_, Status::Code::kBusy);
+    Send("again");
+    scene_.Pass(1s);
+    EXPECT_EQ(scene_.Get("trip"), "again");
+  }
+
+ private:
+  void Send(std::string_view value) {
+    front_end_.Stamp();
+    outcome_.reset();
+    lane_.Post([this, value] {
+      router_->Put("trip", value, [this](Status status) { outcome_ = status.code; });
+    });
+  }
+
+  Scene scene_{kMemoryCount, /*ack_disk=*/true, /*compute_count=*/2};
+  Network& network_ = scene_.network();
+  Host host_{"proxy", network_.world(), network_.physics()};
+  Process process_{network_, host_};
+  Loop& lane_ = process_.AddLoop();
+  FrontEnd front_end_{network_.world(), process_.AddLoop(), {"compute-1"}, kLength, [] {}};
+  std::unique_ptr<Store> router_ =
+      client::MakeRouter(lane_, {"compute-0"}, client::Shedding::kOff, &front_end_.origin());
+  std::optional<Status::Code> outcome_;
+};
+
+using AbandonedWrites = Scenario;
+
+TEST_F(AbandonedWrites, NoneLandsAfterAnyPartitionThatLeavesTheOwnerItsQuorum) {
+  for (unsigned memories = 0; memories < 1U << kMemoryCount; ++memories) {
+    if (std::popcount(memories & 0b111) > 1) continue;
+    for (const Duration length : {110ms, 800ms}) {
+      SCOPED_TRACE(fmt::format("memory nodes {:05b} for {} ms", memories, length / 1ms));
+      Stage stage;
+      stage.Partition(memories, length);
+      stage.AbandonAWrite();
+    }
+  }
+}
+
+TEST_F(AbandonedWrites, NoneLandsAfterAStallOfTheLaneAlone) {
+  for (const Duration length : {100ms, 800ms}) {
+    Stage stage;
+    stage.StallLane(length);
+    stage.AbandonAWrite();
+  }
+}
+
+}  // namespace
+}  // namespace weir::sim

@@ -1,0 +1,131 @@
+// Reads across ranges must show keys as they have expired by one time.
+
+#include "testing/sim/scenarios/test_scene.h"
+
+namespace weir::sim {
+namespace {
+
+using Code = Status::Code;
+using Kind = Operation::Kind;
+
+// Two ranges, on nodes of their own. Each has a key for each of the same deadlines.
+class ExpiryAcrossRanges : public Scenario {
+ protected:
+  static constexpr size_t kPairCount = 100;
+  static constexpr int64_t kSpacingMs = 5;
+
+  ExpiryAcrossRanges() { scene.MoveToSecondSet(scene.Call(wire::Split{"m"}).value().range.id); }
+
+  // The first pair expires soon after this.
+  void WritePairs(Duration upper_clock_error) {
+    for (const size_t index : {3, 4, 5}) scene.memory(index).host().wall_offset = upper_clock_error;
+    scene.Pass(abs(upper_clock_error) + 1s);
+    const Duration began = scene.now();
+    std::vector<Outcome> outcomes;
+    Operation put{.kind = Kind::kPut, .key = "0", .expiry = Operation::Expiry::kAfter};
+    put.expiry_ms = 2000;
+    const Operation read{.kind = Kind::kRead, .key = "0", .report = Operation::Report::kExpiry};
+    ASSERT_EQ(scene.Write({put, read}, &outcomes), Code::kOk);
+    put.expiry = Operation::Expiry::kAt;
+    put.expiry_ms = outcomes.at(1).expires_at_ms;
+    first_deadline = put.expiry_ms;
+    for (size_t pair = 0; pair < kPairCount; ++pair, put.expiry_ms += kSpacingMs) {
+      for (const char* prefix : {"a", "x"}) {
+        put.key = keys.emplace_back(prefix + std::to_string(pair));
+        ASSERT_EQ(scene.WriteEach({put}).size(), 1);
+      }
+    }
+    scene.Pass(began + 1950ms - scene.now());
+  }
+
+  // Each reader goes on until it finds nothing.
+  void Note(Status status, size_t count, const std::function<void()>& again) {
+    EXPECT_TRUE(status.ok()) << status.message;
+    counts.insert(count);
+    count > 0 ? again() : void(++finished_count);
+  }
+  void Scan(Store& store) {
+    store.Scan({.start = "a"}, [this, &store](Status status, std::span<const Row> rows) {
+      Note(status, rows.size(), [&] { Scan(store); });
+    });
+  }
+  void GetAll(Store& store) {
+    const std::vector<std::string_view> views(keys.begin(), keys.end());
+    store.MultiGet(views, [this, &store](Status status, std::span<const Value> values) {
+      Note(status, std::ranges::count_if(values, &Value::has_value), [&] { GetAll(store); });
+    });
+  }
+  void ScanSnapshot(Store& store) {
+    store.OpenSnapshot({.ttl = 100ms}, [this, &store](Status opened, std::string_view id) {
+      ASSERT_TRUE(opened.ok()) << opened.message;
+      store.Scan({.start = "a", .snapshot = id},
+                 [this, &store](Status status, std::span<const Row> rows) {
+                   Note(status, rows.size(), [&] { ScanSnapshot(store); });
+                 });
+    });
+  }
+
+  void ExpectWholePairs(size_t reader_count) {
+    scene.Pass(1s);
+    EXPECT_EQ(finished_count, reader_count);
+    EXPECT_GT(counts.size(), 5);
+    for (const size_t count : counts) EXPECT_EQ(count % 2, 0) << count;
+  }
+
+  Scene scene{6};
+  std::deque<std::string> keys;
+  UnixMs first_deadline = 0;
+  std::set<size_t> counts;
+  size_t finished_count = 0;
+};
+
+TEST_F(ExpiryAcrossRanges, AScanShowsOneTime) {
+  WritePairs(-12ms);
+  scene.UseClient(1, [&](Store& store) { Scan(store); });
+  ExpectWholePairs(1);
+}
+
+TEST_F(ExpiryAcrossRanges, AMultiGetShowsOneTime) {
+  WritePairs(12ms);
+  scene.UseClient(1, [&](Store& store) { GetAll(store); });
+  ExpectWholePairs(1);
+}
+
+TEST_F(ExpiryAcrossRanges, ALastingSnapshotShowsOneTime) {
+  WritePairs(-12ms);
+  scene.UseClient(1, [&](Store& store) { ScanSnapshot(store); });
+  ExpectWholePairs(1);
+}
+
+TEST_F(ExpiryAcrossRanges, ManyReadersGetOnBesideEachOther) {
+  WritePairs(3ms);
+  for (size_t client = 1; client <= 8; ++client, scene.Pass(3ms)) {
+    scene.UseClient(client, [&](Store& store) {
+      Scan(store);
+      GetAll(store);
+    });
+  }
+  ExpectWholePairs(16);
+}
+
+TEST_F(ExpiryAcrossRanges, ClocksThatAreFarApartStopNoReadAndExpireNoOtherRangesKeys) {
+  WritePairs(5s);
+  scene.UseClient(1, [&](Store& store) { Scan(store); });
+  scene.Pass(1s);
+  EXPECT_EQ(finished_count, 1);
+  EXPECT_TRUE(counts.contains(kPairCount));
+}
+
+TEST_F(ExpiryAcrossRanges, AReaderThatVanishesDelaysExpiryButShowsNoKeyLate) {
+  WritePairs(0s);
+  ASSERT_TRUE(scene.Call(wire::Hold{.key = "a", .stop = {first_deadline, first_deadline, 1}}));
+  const Duration stopped = scene.now();
+  scene.Pass(20ms);
+  EXPECT_EQ(scene.Write({{Kind::kCheck, "a1", "", Operation::Condition::kPresent}}),
+            Code::kCheckFailed);
+  EXPECT_EQ(scene.Get("a2"), "no value");
+  EXPECT_LT(scene.now() - stopped, 250ms);
+}
+
+}  // namespace
+}  // namespace weir::sim

@@ -1,0 +1,82 @@
+"""A client gives a write up, and writes through another node. The first write must not land."""
+
+import contextlib
+import time
+
+import pytest
+
+from conftest import managed_cluster
+from network import CLIENTS, Network
+from recorded.history import FENCE_S
+from recorded.recorder import encode
+from test_fencing import connect, reply_to, write
+from test_promises import in_own_process
+from stalled_threads import TracingRefused, stalled
+
+
+def abandon(cluster, first, second, fault):
+    """The first connection stays open, as its reply shows when the write has been decided."""
+    with connect(cluster, first) as client, connect(cluster, second) as other:
+        write(client, b"trip", b"requested")
+        with fault:
+            client.sendall(encode((b"SET", b"trip", b"started")))
+            time.sleep(FENCE_S)
+            write(other, b"trip", b"completed")
+        assert reply_to(client).startswith("-BUSY")
+        write(client, b"trip/next", b"requested")
+    assert cluster.patient(1).get("trip") == b"completed"
+
+
+@contextlib.contextmanager
+def cut_off(cluster, network, *names):
+    network.cut([cluster.node(name) for name in names],
+                [CLIENTS, *(node for node in cluster.nodes() if node["name"] not in names)])
+    yield
+    network.heal()
+
+
+def cut_off_with_memory_nodes(folder):
+    network = Network()
+    with managed_cluster(folder / "cluster") as cluster:
+        cluster.up(compute=2, memory=5, compute_args="--fixed-replicas")
+        cluster.run("move", "trip", "compute-1")
+        replicas = cluster.status()["ranges"][0]["replicas"]
+        most = [f"memory-{n}" for n in range(5) if f"memory-{n}" not in replicas[:2]]
+        abandon(cluster, "compute-0", "compute-1", cut_off(cluster, network, "compute-0", *most))
+
+
+def test_a_node_that_is_cut_off_with_most_memory_nodes(tmp_path):
+    in_own_process(cut_off_with_memory_nodes, tmp_path)
+
+
+def cut_off_with_a_compute_node(folder):
+    network = Network()
+    with managed_cluster(folder / "cluster") as cluster:
+        cluster.up(compute=2, proxies=1, compute_args="--lease-timeout=60s")
+        cluster.run("move", "trip", "compute-1")
+        abandon(cluster, "proxy-0", "compute-1", cut_off(cluster, network, "proxy-0", "compute-0"))
+
+
+def test_a_proxy_that_is_cut_off_with_a_compute_node(tmp_path):
+    in_own_process(cut_off_with_a_compute_node, tmp_path)
+
+
+def stall_one_thread(cluster, name):
+    pid = cluster.node(name)["pid"]
+    abandon(cluster, name, "compute-1", stalled(pid, "lane"))
+    with contextlib.ExitStack() as stack:
+        with stalled(pid, "accept"):
+            client = stack.enter_context(connect(cluster, name))
+            client.sendall(encode((b"SET", b"trip", b"started")))
+            time.sleep(FENCE_S)
+        assert reply_to(client).startswith("-BUSY")
+
+
+def test_a_node_of_which_one_thread_stands_still(new_cluster):
+    new_cluster.up(compute=2, proxies=1, compute_lanes=1, proxy_lanes=1)
+    new_cluster.run("move", "trip", "compute-1")
+    try:
+        for name in "compute-0", "proxy-0":
+            stall_one_thread(new_cluster, name)
+    except TracingRefused as refusal:
+        pytest.skip(str(refusal))

@@ -1,0 +1,186 @@
+"""A backup, a restore and the feed claim no more than is true."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import time
+from unittest import mock
+
+import pytest
+import redis
+
+from admin import differences, everything, write
+from cluster import WEIR, weir
+from continuous import Backup, last_point, rfc3339, time_after
+from preload import preload
+from test_backup import filler, refusal
+from test_continuous_backup import emptied, restored, write_until_the_feed_expires
+from test_etcd import replace_etcd
+from waiting import wait_until
+
+
+@contextlib.contextmanager
+def fast_clock(folder):
+    with mock.patch.dict(os.environ, WEIR_TEST_CLOCK_SHIFT=str(30 * 86400)):
+        preload("skewed_clock", folder)
+        yield
+
+
+def point_count(folder):
+    return len(list(folder.glob("points/after-*")))
+
+
+def test_a_copy_that_is_put_back_expires_cursors_and_gets_a_new_base(new_cluster, tmp_path):
+    cluster, folder, copy = new_cluster, tmp_path / "backup", tmp_path / "copy"
+    cluster.up(compute=1, pool_size="256MiB")
+
+    def write_and_back_up(prefix, count):
+        client = cluster.patient()
+        for number in range(count):
+            client.set(f"{prefix}{number:02}", "v")
+        with Backup(cluster, folder).running() as backup:
+            backup.next_point()
+
+    write_and_back_up("old", 1)
+    cluster.down()
+    shutil.copytree(cluster.dir, copy)
+    cluster.up()
+    write_and_back_up("bad", 10)
+    cursor = cluster.patient().execute_command("FEED", "OPEN", "", "")
+    cluster.down()
+    shutil.rmtree(cluster.dir)
+    shutil.move(copy, cluster.dir)
+    cluster.up()
+    write_and_back_up("new", 50)
+
+    with pytest.raises(redis.ResponseError, match="EXPIRED .* history"):
+        cluster.patient().execute_command("FEED", "READ", cursor)
+    rows = everything(cluster.redis())
+    assert not differences(restored(cluster, folder), rows)
+
+
+def test_a_dead_node_that_may_have_the_changes_does_not_stop_a_backup(new_cluster, tmp_path):
+    cluster, folder = new_cluster, tmp_path / "backup"
+    cluster.up(compute=1, compute_args="--feed-retention=5s")
+    backup, client = Backup(cluster, folder), cluster.patient()
+    with backup.running():
+        backup.next_point()
+    write_until_the_feed_expires(client)
+    cluster.kill("memory-2")
+    with backup.running():
+        backup.next_point()
+    rows = everything(client)
+    assert not differences(restored(cluster, folder), rows)
+
+
+def test_a_fast_clock_drops_no_history_and_hides_no_dead_share(shared_cluster, tmp_path):
+    cluster, folder = emptied(shared_cluster), tmp_path / "backup"
+    low = Backup(cluster, folder, "--end=m", "--keep=7d", name="low")
+    high = Backup(cluster, folder, "--start=m", name="high")
+    with low.running("--base-period=1s"), high.running():
+        first = high.next_point()
+        wait_until(lambda: time_after("new base at", low.log.read_text()) > first)
+    with low.running(), fast_clock(tmp_path), high.running():
+        wait_until(lambda: last_point(folder) > time.time() + 86400, pause=0.3)
+
+    count = point_count(folder)
+    with low.running():
+        wait_until(lambda: point_count(folder) > count)
+    assert last_point(folder, "--until", rfc3339(first)) == first
+    assert 'lacks changes to the keys from "m"' in refusal(
+        weir("restore", "--verify", folder, check=False))
+
+
+def test_a_backup_knows_its_cluster_and_its_lag_through_outages(new_cluster, shared_cluster,
+                                                                tmp_path):
+    cluster, folder = new_cluster, tmp_path / "backup"
+    cluster.up(compute=1, pool_size="256MiB")
+    backup = Backup(cluster, folder)
+    with fast_clock(tmp_path), backup.running():
+        backup.next_point()
+    for name in ("etcd-0", "memory-0", "memory-1"):
+        cluster.kill(name)
+
+    # Neither can take a point.
+    pointless = Backup(cluster, tmp_path / "new", name="pointless")
+    with contextlib.ExitStack() as stack:
+        for one in (backup, pointless):
+            one.start("--metrics=127.0.0.1:0")
+            stack.callback(one.kill)
+        wait_until(lambda: backup.metrics()["weir_backup_lag_seconds"] >= 1)
+        wait_until(lambda: pointless.said("backing up"))
+        assert "another cluster" in refusal(
+            shared_cluster.run("backup", pointless.folder, check=False))
+
+
+def test_a_backup_begins_nothing_until_its_cluster_has_an_id(cluster, tmp_path):
+    for node in cluster.nodes():
+        cluster.kill(node["name"])
+    replace_etcd(cluster, tmp_path / "nothing")
+    cluster.start("etcd-0")
+    etcd, log = "--etcd-endpoints=" + cluster.node("etcd-0")["address"], tmp_path / "log"
+    node_flags = ["--listen=127.0.0.1:0", "--metrics=127.0.0.1:0", "--lanes=1"]
+    with contextlib.ExitStack() as stack, open(log, "a") as errors:
+        def start(*words):
+            process = stack.enter_context(subprocess.Popen([WEIR, *words, etcd], stderr=errors))
+            stack.callback(process.kill)
+
+        start("compute", "--name=first", "--resp=127.0.0.1:0", *node_flags)
+        wait_until(lambda: '"first"' in weir("status", "--json", etcd, check=False).stdout)
+        start("backup", tmp_path / "backup")
+        wait_until(lambda: "learn the cluster's id" in log.read_text())
+        assert not (tmp_path / "backup").exists()
+        start("memory", "--name=second", f"--data-dir={tmp_path}/second", "--pool-size=64MiB",
+              *node_flags)
+        wait_until((tmp_path / "backup/cluster").exists)
+
+
+def test_a_stop_waits_for_the_base_or_fails(shared_cluster, tmp_path):
+    cluster = emptied(shared_cluster)
+    write(cluster.redis(), filler(1))
+    backup = Backup(cluster, tmp_path, "--jobs=1")
+    backup.start("--rate=1kB")
+    try:
+        wait_until(lambda: backup.said("starting a new base"))
+        assert backup.stop() == 1 and "cannot be restored yet" in backup.log.read_text()
+    finally:
+        backup.kill()
+
+    emptied(cluster).patient().set("last", "write")
+    with backup.running():
+        wait_until(lambda: backup.said("carrying on"))
+    assert restored(cluster, tmp_path) == {b"last": b"write"}
+
+
+def test_a_resumed_restore_goes_by_deadlines(shared_cluster, tmp_path):
+    cluster, dump, far = emptied(shared_cluster), tmp_path / "dump", 4_000_000_000_000
+    client = cluster.patient()
+    client.set("lasting", "v")
+    client.set("long", "v", pxat=far)
+
+    def dumps_a_brief_key():
+        client.set("brief", "v", px=2000)
+        return "3 keys" in cluster.run("dump", dump).stderr.splitlines()[-1]
+
+    def resume():
+        return cluster.run("restore", dump, "--resume", check=False)
+
+    wait_until(dumps_a_brief_key)
+    wait_until(lambda: not client.exists("brief"))
+    assert "none were missing" in resume().stderr
+    client.delete("long")
+    assert "; 5 B were missing" in resume().stderr
+    client.persist("long")
+    assert '"long"' in refusal(resume())
+    client.pexpireat("long", far)
+    client.pexpireat("lasting", far)
+    assert '"lasting"' in refusal(resume())
+
+
+def test_a_backup_leaves_a_nodes_metrics_port_alone(shared_cluster, tmp_path):
+    config = tmp_path / "compute.conf"
+    config.write_text("resp = 127.0.0.1:0\nmetrics = 127.0.0.1:0\n")
+    with Backup(shared_cluster, tmp_path / "backup").running(f"--config={config}") as backup:
+        backup.next_point()
+        assert not backup.said("metrics are on port")

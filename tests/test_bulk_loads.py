@@ -1,0 +1,36 @@
+"""Loads through `redis-cli --pipe`, which sends nothing again."""
+
+import os
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
+from unittest import mock
+
+from greedy import MIB, command
+from preload import preload
+
+
+def test_two_loads_at_once_arrive_whole_on_disks_that_cannot_keep_up(new_cluster, tmp_path):
+    cluster, count, value = new_cluster, 3000, Random(1).randbytes(4000)
+    letters = bytes(32 + number % 90 for number in range(count))
+    with mock.patch.dict(os.environ, WEIR_TEST_DISK_RATE=str(8 * MIB)):
+        preload("slow_disk", tmp_path)
+        # A fence refuses writes, so no stall of this machine may cause one.
+        cluster.up(compute=1, compute_lanes=1, memory_lanes=1, pool_size="16MiB", ack="memory",
+                   compute_args="--lease-timeout=60s")
+    host, port = cluster.node("compute-0")["resp"].split(":")
+
+    def load(name):
+        commands = b"".join(
+            command("SET", f"{name}/{number}", value) + command("APPEND", name, chr(letter))
+            for number, letter in enumerate(letters))
+        return subprocess.run(["redis-cli", "-h", host, "-p", port, "--pipe"], input=commands,
+                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=300)
+
+    with ThreadPoolExecutor() as pool:
+        for done in pool.map(load, "ab"):
+            assert done.returncode == 0, set(done.stdout.splitlines())
+    client = cluster.patient()
+    for name in "ab":
+        assert client.get(name) == letters
+        assert len(list(client.scan_iter(f"{name}/*", 100))) == count

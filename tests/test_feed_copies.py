@@ -1,0 +1,80 @@
+"""The planner keeps three copies of the change feed's log."""
+
+import json
+import os
+import shutil
+from base64 import b64encode
+
+from admin import post_to_etcd, write
+from waiting import wait_until
+
+OLD_NODES = ("memory-0", "memory-1", "memory-2")
+
+
+def stored_changes(cluster):
+    """Returns a cursor before 100 changes that only the feed's files hold."""
+    client = cluster.patient()
+    cursor = client.execute_command("FEED", "OPEN", "k", "l")
+    write(client, {b"k%d" % index: b"v" for index in range(100)})
+    write(client, {b"z%d" % index: os.urandom(100_000) for index in range(10)})
+    wait_until(lambda: all(stored_positions(cluster, name) for name in OLD_NODES))
+    return cursor
+
+
+def stored_positions(cluster, name):
+    """The start and the end of each of its files, which are all of one stream."""
+    folder = cluster.dir / cluster.node(name)["data_dir"]
+    return sorted([int(part, 16) for part in file.name.split("-")[2:4]]
+                  for file in folder.rglob("feed1-*"))
+
+
+def covers(files, reached, wanted):
+    for start, end in files:
+        if start <= reached:
+            reached = max(reached, end)
+    return reached >= wanted
+
+
+def mark_as_draining(cluster, name):
+    """All that `weir node drain` has done if it is interrupted at once."""
+    entry = {"key": f"/weir/drains/{name}", "value": json.dumps({"node": name, "version": 1})}
+    post_to_etcd(cluster, "kv/put", {field: b64encode(text.encode()).decode()
+                                     for field, text in entry.items()})
+
+
+def count_changes(cluster, cursor):
+    count = 0
+    while True:
+        cursor, page = cluster.patient().execute_command("FEED", "READ", cursor)
+        if not page:
+            return count
+        count += len(page)
+
+
+def test_a_node_is_drained_only_once_its_log_is_handed_over_even_without_the_command(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute=1)
+    cursor = stored_changes(cluster)
+    for name in OLD_NODES:
+        cluster.run("local", "add", "memory")
+        mark_as_draining(cluster, name)
+    wait_until(lambda: sum(node["drained"] for node in cluster.status()["nodes"]) == 3)
+    for name in OLD_NODES:
+        cluster.kill(name)
+    for name in OLD_NODES:
+        cluster.run("node", "lost", name)
+    assert count_changes(cluster, cursor) == 100
+
+
+def test_the_log_of_a_lost_disk_is_copied_again(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute=1)
+    cursor = stored_changes(cluster)
+    first_file = min(stored_positions(cluster, name)[0] for name in OLD_NODES)
+    for name in OLD_NODES:
+        cluster.kill(name)
+        shutil.rmtree(cluster.dir / cluster.node(name)["data_dir"])
+        cluster.start(name)
+        cluster.wait_healthy()
+        wait_until(lambda name=name: covers(stored_positions(cluster, name), *first_file))
+    assert count_changes(cluster, cursor) == 100
