@@ -99,6 +99,7 @@ void Dispatcher::Retry(PendingCall& pending_call, Code code, std::string_view de
   retries.Add();
   if (code == Code::kElsewhere) locator_.Refused(pending_call.key_, *pending_call.link_, detail);
   if (code == Code::kLost || code == Code::kUncertain) pending_call.OnUncertain();
+  if (code == Code::kBusy) pending_call.link_->line().OnBusy();
   const bool at_once =
       pending_call.failure_count_++ == 0 && code != Code::kRetry && code != Code::kBusy;
   pending_call.not_before_ =

@@ -14,6 +14,8 @@ constexpr Duration kWaitForStraggler = 1ms;
 constexpr Duration kRest = 250ms;
 // A large call can keep a healthy connection silent while it travels.
 constexpr Duration kRestAfterBulk = 1s;
+// So can a flood of calls that are sent again. A busy lane refuses for good those in doubt.
+constexpr Duration kRestAfterBusy = 1s;
 // After a spare that was not needed.
 constexpr Duration kRestAfterAlarmMin = 500ms;
 constexpr Duration kRestAfterAlarmMax = 16s;
@@ -35,6 +37,8 @@ Line::Line(io::Loop& loop, const io::Endpoint& endpoint, Task on_replaced)
       on_replaced_(std::move(on_replaced)),
       connections_{{{{loop, endpoint}}, {{loop, OnOtherConnection(endpoint)}}}},
       replace_timer_(loop, [this] { Replace(); }) {}
+
+void Line::OnBusy() { busy_until_ = loop_.now() + kRestAfterBusy; }
 
 void Line::Watch(Duration elapsed, Duration owed_for) {
   if (stage_ == Stage::kIdle || !Stuck()) {
@@ -63,7 +67,8 @@ bool Line::Stuck() const {
 
 // A lane that answers late is overloaded or far away, and another connection would not help.
 bool Line::MayAct() const {
-  return last_delay_ <= wire::LaneTotals::kLateAfter && loop_.now() >= rests_until_ &&
+  return last_delay_ <= wire::LaneTotals::kLateAfter &&
+         loop_.now() >= std::max(rests_until_, busy_until_) &&
          loop_.now() >= caller().last_bulk_sent() + kRestAfterBulk;
 }
 

@@ -38,6 +38,8 @@ class Line {
     quickest_ = std::min(quickest_, delay);
     last_delay_ = delay;
   }
+  // The lane has refused a call that will be sent again.
+  void OnBusy();
   // Called every few milliseconds while anything is in flight. `owed_for` is how long the lane has
   // answered nothing but asides.
   void Watch(Duration elapsed, Duration owed_for);
@@ -83,6 +85,7 @@ class Line {
   uint64_t received_size_ = 0;  // When the stage began.
   Duration rest_{};
   Instant rests_until_;
+  Instant busy_until_;
   io::Timer replace_timer_;
 };
 

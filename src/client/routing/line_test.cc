@@ -38,6 +38,26 @@ TEST_F(LineTest, WritesPassAStuckConnectionOnceAndInOrder) {
   EXPECT_EQ(loop.dial_counts["a"], 3);
 }
 
+TEST_F(LineTest, ALoadThatWaitsForABusyOwnerIsNotPutInDoubt) {
+  router->ActFor(7);
+  router->patient_parties().Set(7, loop.now() + 1min);
+  script = [&](const Call& call) {
+    if (call.type == kWrite && call_counts[kWrite] == 1) return call.Fail(Code::kBusy);
+    if (call.type == kWrite && call_counts[kWrite] == 2) loop.HoldBack("a", Way::kReplies, 200ms);
+    call.Serve();
+  };
+  EXPECT_EQ(Await(Put("k", "1")), kOk);
+  EXPECT_EQ(call_counts[kWrite], 2);
+  EXPECT_EQ(loop.dial_counts["a"], 1);
+
+  loop.RunFor(1s);
+  Await(Get("k"));
+  loop.HoldBack("a", Way::kReplies, 200ms);
+  const Answer& later = Put("k", "2");
+  EXPECT_EQ(Await(later), kOk);
+  EXPECT_LT(later.wait, 25ms);
+}
+
 TEST_F(LineTest, ASlowOwnerGetsFewPingsAndNothingTwice) {
   DelayCalls(900ms);
   EXPECT_EQ(Await(Put("k", "1")), kOk);
