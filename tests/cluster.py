@@ -32,6 +32,8 @@ TINY = {
     "memtable_size": "256KiB",
     "memory_args": "--poison",
 }
+# No stall of the machine then fences a node or moves a range. A kill is still noticed at once.
+LONG_LEASE = {"compute_args": "--lease-timeout=60s"}
 
 PORT_COUNT = 500
 EPHEMERAL_PORTS = [*map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())]

@@ -8,7 +8,7 @@ import pytest
 
 import cores
 import time_limit
-from cluster import Cluster
+from cluster import LONG_LEASE, Cluster
 from sanitizers import UNDER_TSAN
 
 pytest_plugins = ["reporting"]
@@ -41,6 +41,7 @@ def own_cores(request):
 
 
 def pytest_configure(config):
+    config.addinivalue_line("markers", "long_lease: `cluster` and `shared_cluster` get LONG_LEASE")
     # Linux shares a core out by session, and each node has its own. So must the clients.
     if hasattr(config, "workerinput"):
         os.setsid()
@@ -65,18 +66,22 @@ def new_cluster(tmp_path):
         yield cluster
 
 
+def marked_flags(request):
+    return LONG_LEASE if request.node.get_closest_marker("long_lease") else {}
+
+
 @pytest.fixture
-def cluster(new_cluster):
+def cluster(new_cluster, request):
     """A running cluster with tiny settings."""
-    new_cluster.up()
+    new_cluster.up(**marked_flags(request))
     return new_cluster
 
 
 @pytest.fixture(scope="module")
-def shared_cluster(tmp_path_factory):
+def shared_cluster(tmp_path_factory, request):
     """One running cluster for all of a file's tests that harm no node and use their own keys."""
     with managed_cluster(tmp_path_factory.mktemp("shared") / "cluster") as cluster:
-        cluster.up()
+        cluster.up(**marked_flags(request))
         yield cluster
 
 

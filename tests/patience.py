@@ -9,6 +9,9 @@ import redis
 
 from waiting import wait_until
 
+# One fence refuses up to 16 MiB of a pipeline, so a long one may never pass between two stalls.
+RESENT_AT_ONCE = 200
+
 
 def _excuse(error: Exception, never: str | None) -> None:
     if not str(error).startswith("BUSY") or (never and never in str(error)):
@@ -33,19 +36,25 @@ def pipelined(client: Any, commands: Iterable[Sequence[object]],
     """Like `patiently`, for commands whose order does not matter. Returns the raw replies."""
     unanswered, replies = dict(enumerate(commands)), {}
 
-    def answered() -> bool:
+    def send(indexes: list[int]) -> None:
         pipeline = client.pipeline(transaction=False)
         pipeline.response_callbacks = {}
-        for command in unanswered.values():
-            pipeline.execute_command(*command)
-        for index, reply in zip(list(unanswered), pipeline.execute(raise_on_error=False)):
+        for index in indexes:
+            pipeline.execute_command(*unanswered[index])
+        for index, reply in zip(indexes, pipeline.execute(raise_on_error=False)):
             if isinstance(reply, Exception):
                 _excuse(reply, never)
             else:
                 replies[index] = reply
                 del unanswered[index]
+
+    def answered() -> bool:
+        refused = list(unanswered)
+        for first in range(0, len(refused), RESENT_AT_ONCE):
+            send(refused[first:first + RESENT_AT_ONCE])
         return not unanswered
 
+    send(list(unanswered))
     wait_until(answered, timeout=300, pause=0.01)
     return [replies[index] for index in sorted(replies)]
 

@@ -19,6 +19,9 @@ from test_continuous_backup import emptied, restored, write_until_the_feed_expir
 from test_etcd import replace_etcd
 from waiting import wait_until
 
+# A fence would end the DELRANGE of `emptied` as UNKNOWN.
+pytestmark = pytest.mark.long_lease
+
 
 @contextlib.contextmanager
 def fast_clock(folder):

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster import WEIR, wait_until, weir
+from patience import pipelined
 
 SHAPES = {
     "ledger": [],
@@ -119,8 +120,8 @@ def test_value_changed_behind_its_back_fails_the_run(cluster):
     process = start_long_run(cluster)
 
     def noticed():
-        for key in ledger_keys(cluster):
-            cluster.patient().set(key, "forged")
+        # At once, as a key lives for under a second and a line comes each second.
+        pipelined(cluster.redis(), [("SET", key, "forged", "XX") for key in ledger_keys(cluster)])
         return not process.stderr.readline().endswith(" 0 wrong\n")
 
     try:

@@ -13,6 +13,9 @@ from greedy import MIB, command
 from patience import patiently
 from sanitizers import SANITIZED
 
+# A take-over fails every WATCH, and a fence's BUSY hides any other.
+pytestmark = pytest.mark.long_lease
+
 NOT_AN_INTEGER = "-ERR value is not an integer or out of range"
 OVERFLOW = "-ERR increment or decrement would overflow"
 TOO_LONG = "-ERR string exceeds maximum allowed size (1 MiB)"
@@ -225,7 +228,7 @@ def test_an_exec_whose_watch_was_refused_applies_nothing(cluster):
     for name in "memory-0", "memory-1":
         cluster.start(name)
     wait_until(lambda: cluster.patient().set("up", 1))
-    patiently(lambda: connection("SET up 2"))  # Its first input after the fence is refused anyway.
+    patiently(lambda: connection("SET up 2"))
     with pytest.raises(redis.ResponseError, match="BUSY a WATCH"):
         connection.transact("INCR @n")
     assert cluster.patient().get("{g}n") is None

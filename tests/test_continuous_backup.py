@@ -7,12 +7,15 @@ import pytest
 import redis
 
 from admin import differences, everything, write
-from cluster import weir
+from cluster import LONG_LEASE, weir
 from conftest import managed_cluster
 from continuous import Backup, last_point, rfc3339, time_after
 from patience import patiently, pipelined
 from test_backup import AREAS, chains, filler, outcome, refusal, running
 from waiting import wait_until
+
+# A fence would end the DELRANGE of `emptied` as UNKNOWN.
+pytestmark = pytest.mark.long_lease
 
 HALVES = [["--end=c/filler/100"], ["--start=c/filler/100"]]
 
@@ -26,7 +29,7 @@ def emptied(cluster):
 @pytest.fixture(scope="module")
 def target(tmp_path_factory):
     with managed_cluster(tmp_path_factory.mktemp("target") / "cluster") as cluster:
-        cluster.up(compute=1)
+        cluster.up(compute=1, **LONG_LEASE)
         yield cluster
 
 

@@ -70,6 +70,7 @@ def cpp_clients(cluster):
             bench.kill()
 
 
+@pytest.mark.long_lease  # A false alarm would take its ranges away.
 def test_clients_cannot_keep_a_compute_node_from_its_peers(cluster):
     """It must still reach nodes that restart or are added, and be reached by them."""
     cluster.run("split", "m")

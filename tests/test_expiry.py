@@ -9,6 +9,9 @@ import redis
 from cluster import wait_until
 from conftest import managed_cluster
 
+# A fence refuses a part of a pipeline, and ends a DELRANGE across ranges as UNKNOWN.
+pytestmark = pytest.mark.long_lease
+
 FAR = 4_000_000_000  # In 2096.
 
 # Each line is a command and the reply that Valkey gives too.

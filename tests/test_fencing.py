@@ -18,6 +18,7 @@ from test_promises import in_own_process
 from waiting import wait_until
 
 KEY_COUNT = 5
+RESEND_S = 5  # TCP has sent again by then what a brief partition dropped.
 
 
 def connect(cluster, name="compute-0"):
@@ -138,27 +139,38 @@ def test_writes_that_tcp_resends_after_a_partition_never_land(tmp_path):
     in_own_process(partition, tmp_path)
 
 
+def freeze_while_forwarding(cluster, network, client):
+    """Whether it was the owner that stopped the write. The outcome is checked in any case.
+
+    If the machine stalls first, the node refuses the write itself, or takes the range and logs it.
+    """
+    def stopped_count():
+        return cluster.metrics("compute-1").get("weir_owner_writes_past_deadline_total", 0)
+
+    cluster.run("move", "trip", "compute-1")
+    write(client, b"trip", b"requested")
+    dropped, stopped, other = network.dropped(), stopped_count(), cluster.patient(1)
+    network.drop([cluster.node("compute-0")], [cluster.node("compute-1")])
+    client.sendall(encode((b"SET", b"trip", b"started")))
+    wait_until(lambda: network.dropped() > dropped)
+    with frozen(cluster):
+        time.sleep(FENCE_S)
+        had_landed = other.set("trip", "completed", get=True) == b"started"
+        resent_by = network.heal() + RESEND_S
+        # The frozen node's kernel delivers the write, so only the owner can stop it.
+        wait_until(lambda: stopped_count() > stopped or time.monotonic() > resent_by)
+        was_stopped = stopped_count() > stopped and not had_landed
+    assert reply_to(client).startswith("+OK" if had_landed else "-BUSY")
+    assert other.get("trip") == b"completed"
+    return was_stopped
+
+
 def forward_into_partition(folder):
     network = Network()
-    with managed_cluster(folder / "cluster") as cluster, contextlib.ExitStack() as stack:
+    with managed_cluster(folder / "cluster") as cluster:
         cluster.up()
-        cluster.run("move", "trip", "compute-1")
-        client = stack.enter_context(connect(cluster))
-        write(client, b"trip", b"requested")
-        dropped = network.dropped()
-        network.drop([cluster.node("compute-0")], [cluster.node("compute-1")])
-        client.sendall(encode((b"SET", b"trip", b"started")))
-        wait_until(lambda: network.dropped() > dropped)
-        with frozen(cluster):
-            time.sleep(FENCE_S)
-            other = cluster.patient(1)
-            other.set("trip", "completed")
-            network.heal()
-            # The frozen node's kernel delivers the write, so only the owner can stop it.
-            wait_until(lambda: other.get("trip") != b"completed" or cluster.metrics(
-                "compute-1").get("weir_owner_writes_past_deadline_total"))
-        assert reply_to(client).startswith("-BUSY")
-        assert other.get("trip") == b"completed"
+        with connect(cluster) as client:
+            wait_until(lambda: freeze_while_forwarding(cluster, network, client), timeout=180)
 
 
 def test_the_owner_refuses_what_a_node_had_forwarded_before_it_froze(tmp_path):

@@ -294,7 +294,9 @@ TEST_F(RunTest, BeginsAtTheCommonTime) {
 
 TEST_F(RunTest, StoppingGivesTheResultSoFar) {
   settings_.duration = 1h;
-  surroundings_.progress = [this](const std::string& line) { stop_ = line.starts_with("   1 s"); };
+  surroundings_.progress = [this](const std::string& line) {
+    if (line.starts_with("   1 s")) stop_ = true;
+  };
   const Result result = Run();
   EXPECT_GE(result.elapsed, 1s);
   EXPECT_LT(result.elapsed, 1min);

@@ -35,15 +35,17 @@ TEST_F(EtcdTest, KeepsAnyBytesAndTellsEmptyFromAbsent) {
 
 TEST_F(EtcdTest, ListsInPagesThatAnOlderGatewayPassesAllAtOneRevision) {
   constexpr int kCount = 200;
+  // The real limit is 4 MiB. A slow machine could not pass that on in the time that a call gets.
+  constexpr size_t kLimit = 256 * kKiB;
   const auto key = [](int number) { return fmt::format("a/{:03}", number); };
-  for (int i = 0; i < kCount; ++i) Put({key(i), std::string(32 * kKiB, 'v')});
+  for (int i = 0; i < kCount; ++i) Put({key(i), std::string(kLimit / 128, 'v')});
   const int64_t revision = etcd.Get(key(kCount - 1))->revision;
   int page_count = 0;
   const TestGateway gateway(server, [&](httplib::Response& answer) {
-    if (answer.body.size() > 4 * kMiB / 3 * 4) {
+    if (answer.body.size() > kLimit / 3 * 4) {
       answer.status = 429;
       answer.body = R"({"message": "grpc: received message larger than max"})";
-    } else if (answer.body.size() > kMiB && ++page_count == 1) {
+    } else if (answer.body.size() > kLimit / 4 && ++page_count == 1) {
       Put({key(kCount - 1)});
     }
   });

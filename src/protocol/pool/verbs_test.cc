@@ -63,9 +63,19 @@ class Verbs : public testing::Test, protected QueuePair::Listener {
   }
   void OnBroken() override { ++broken_count_; }
 
+  // For as long as they keep coming.
   std::vector<std::string> Await(size_t count) {
-    EXPECT_TRUE(network_.TurnUntil([&] { return completions_.size() >= count; }));
+    for (size_t next = 1; next <= count; ++next) {
+      if (!network_.TurnUntil([&] { return completions_.size() >= next; })) break;
+    }
+    EXPECT_GE(completions_.size(), count) << "after " << broken_count_ << " breaks";
     return std::exchange(completions_, {});
+  }
+
+  // The first verb dials. A slow machine could spend the handshake's time on copying large ones.
+  void Connect() {
+    pair_->Read(AddRegion(0), 0, 0, {});
+    Await(1);
   }
 
   void ProbeAndFlush(Handle handle, uint64_t source) {
@@ -261,6 +271,7 @@ TEST_F(Verbs, LatencyHoldsCompletionsButNotTheLoop) {
 TEST_F(Verbs, ManyAndLargeVerbsInOneTurn) {
   const Handle handle = AddRegion(32 * kMiB);
   const std::string large(kTransferSizeMax, 'L');
+  Connect();
   pair_->Write(handle, 0, large, {});
   for (uint64_t source = 0; source < 10000; ++source) pair_->Read(handle, source, 1, {source});
   for (int i = 0; i < 3; ++i) pair_->Read(handle, 0, large.size(), {});
@@ -279,6 +290,7 @@ TEST_F(Verbs, PostingToABackedUpStream) {
     for (int i = 0; i < 8; ++i, offset += piece.size()) pair_->Write(handle, offset, piece, {});
     if (offset < 32 * kMiB) network_.loop->Post(post);
   };
+  Connect();
   post();
   EXPECT_THAT(Await(128), testing::Each("0 ok"));
   EXPECT_EQ(appended_.size(), 32 * kMiB);
