@@ -8,4 +8,4 @@ A file already knows the sum of the claims on it, to share out what nobody claim
 The sum is then right, though the one part that really has a large value shows only its share of it. It costs nothing.
 
 The last line of `test_a_block_that_many_ranges_share_takes_its_room_only_once` shows it.
-Its first bound, 4 MiB, failed once under TSan. The tester's script shows 5 MB too, probably because one part rewrites the values while the others share the old file. The bound is now 7 MiB.
+Its bound, 4 MiB, failed once under TSan. I guessed that one part rewrites the values, and raised it to 7 MiB. [That was wrong](bug-stalls-fail-tests-of-storage-and-limits.md#the-stored-size), and the bound is back. A file can still count twice.

@@ -145,7 +145,7 @@ def frozen_library_client(cluster: Cluster) -> Iterator[None]:
         try:
             wait_until(lambda: "load: " in log.read_text(), 600)
             before = lookups()
-            wait_until(lambda: lookups() > before)
+            wait_until(lambda: lookups() > before, 600)  # Its load may only just have begun.
             bench.send_signal(signal.SIGSTOP)
             yield
         finally:

@@ -3,23 +3,27 @@
 import contextlib
 import resource
 import time
+from functools import partial
 
 import pytest
 
 import greedy
 from cluster import wait_until, weir
+from conftest import managed_cluster
 from greedy import LARGE_GETS, LARGE_KEYS, MIB, ask, command, flood
 from patience import pipelined
-from sanitizers import SANITIZED
+from sanitizers import LONG_TURNS, SANITIZED
 from test_storage import total
 
 FILE_LIMIT = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
 
 
 @pytest.fixture(scope="module")
-def store(shared_cluster):
-    greedy.store_large_values(shared_cluster)
-    return shared_cluster
+def store(tmp_path_factory):
+    with managed_cluster(tmp_path_factory.mktemp("limits") / "cluster") as cluster:
+        cluster.up(**LONG_TURNS)
+        greedy.store_large_values(cluster)
+        yield cluster
 
 
 @contextlib.contextmanager
@@ -44,11 +48,14 @@ def welcomed(store):
         return ask(client, b"PING\r\n") == b"+PONG\r\n"
 
 
-def stored(client, key, value):
+def is_stored(reply):
     """A busy machine may make any write wait too long, so BUSY is tried again."""
-    reply = ask(client, command("SET", key, value))
     assert reply == b"+OK\r\n" or reply.startswith((b"-BUSY", b"-UNKNOWN")), reply
     return reply == b"+OK\r\n"
+
+
+def stored(client, key, value):
+    return is_stored(ask(client, command("SET", key, value)))
 
 
 def check_service(store):
@@ -61,12 +68,20 @@ def check_service(store):
 
 @pytest.mark.skipif(FILE_LIMIT < 14_000, reason="the limit on open files is too low")
 def test_ten_thousand_connections_are_cheap_and_all_served(store):
+    def send(numbers):
+        for number in numbers:
+            clients[number].sendall(command("SET", f"crowd:{number:05}", str(number)))
+
+    def all_stored(waiting):
+        """One fence refuses a write on every connection, too many to send again one at a time."""
+        waiting[:] = [one for one in waiting if not is_stored(greedy.read_line(clients[one]))]
+        send(waiting)
+        return not waiting
+
     with growth_under(store, 100), greedy.connections([address(store)], 10_000) as clients:
-        for number, client in enumerate(clients):
-            client.sendall(command("SET", f"crowd:{number:05}", str(number)))
-        for number, client in enumerate(clients):
-            if greedy.read_line(client) != b"+OK\r\n":
-                wait_until(lambda: stored(client, f"crowd:{number:05}", str(number)))
+        send(range(10_000))
+        for first in range(0, 10_000, 100):
+            wait_until(partial(all_stored, list(range(first, first + 100))))
         check_service(store)
     values = store.patient().execute_command("RANGE", "crowd:", "crowd;")[1::2]
     assert values == [b"%d" % number for number in range(10_000)]

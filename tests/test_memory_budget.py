@@ -8,7 +8,7 @@ import greedy
 from cluster import wait_until
 from conftest import managed_cluster
 from greedy import MIB, command, flood
-from sanitizers import SANITIZED
+from sanitizers import LONG_TURNS, SANITIZED
 from test_limits import check_service
 from test_storage import total
 
@@ -23,7 +23,8 @@ def store(tmp_path_factory):
     with managed_cluster(tmp_path_factory.mktemp("budget") / "cluster") as cluster:
         cluster.up(pool_size="32MiB", memory_lanes=1, compute_lanes=1, memtable_size="2MiB",
                    memory_args=f"--poison --memory-budget={BUDGETS_MIB['memory']}MiB",
-                   compute_args=f"--memory-budget={BUDGETS_MIB['compute']}MiB")
+                   compute_args=f"--memory-budget={BUDGETS_MIB['compute']}MiB "
+                   + LONG_TURNS.get("compute_args", ""))
         greedy.store_large_values(cluster, KEYS)
         yield cluster
 

@@ -12,9 +12,11 @@ import subprocess
 import termios
 import time
 from pathlib import Path
+from threading import Event
 
 import redis
 
+from background import in_background
 from cluster import CRASH, WEIR, wait_until, weir
 from continuous import Backup
 
@@ -202,21 +204,22 @@ def test_watch_appends_json_and_outlasts_etcd_and_nodes(cluster):
 
 def test_the_status_names_the_busiest_range_and_its_hot_key(shared_cluster):
     shared_cluster.run("split", "busy")
-    client = shared_cluster.patient()
+    client, stop = shared_cluster.patient(), Event()
 
-    def after_reads(watch):
-        for number in range(60):
-            client.get(["a quiet one", f"busy{number}", "busy\x1b", "busy\x1b"][number % 4])
-        return watch.stdout.readline()
+    def read():
+        while not stop.is_set():
+            for number in range(60):
+                client.get(["a quiet one", f"busy{number}", "busy\x1b", "busy\x1b"][number % 4])
 
     def hot_keys(line):
         return [[bytes.fromhex(key["key_hex"]) for key in part["hot_keys"] if key["share"] > 0.5]
                 for part in json.loads(line).get("busiest", [])]
 
-    with watching("--dir", shared_cluster.dir, "--json", "--watch=100ms") as watch:
-        wait_until(lambda: hot_keys(after_reads(watch))[:1] == [[b"busy\x1b"]], pause=0)
-    with watching("--dir", shared_cluster.dir, "--watch=100ms") as watch:
-        wait_until(lambda: r'% for the key "busy\x1b"' in after_reads(watch), pause=0)
+    with in_background([read], stop):
+        with watching("--dir", shared_cluster.dir, "--json", "--watch=100ms") as watch:
+            wait_until(lambda: hot_keys(watch.stdout.readline())[:1] == [[b"busy\x1b"]], pause=0)
+        with watching("--dir", shared_cluster.dir, "--watch=100ms") as watch:
+            wait_until(lambda: r'% for the key "busy\x1b"' in watch.stdout.readline(), pause=0)
 
 
 def test_watch_redraws_a_terminal_and_appends_to_a_pipe(shared_cluster):

@@ -13,6 +13,9 @@ from waiting import wait_until
 
 NAMES = ["memory-0", "memory-1", "memory-2"]
 
+# After a false alarm, a node that knows nothing could take a range before its owner looks.
+pytestmark = pytest.mark.long_lease
+
 
 def copy_disks(cluster, folder):
     cluster.wait_healthy()

@@ -12,6 +12,7 @@ import pytest
 import redis
 
 from cluster import wait_until
+from sanitizers import LONG_TURNS
 from test_admission import contents, insist, send
 
 KIB = 1 << 10
@@ -31,6 +32,14 @@ def disk_use(cluster):
 
 def stored_bytes(cluster):
     return sum(one["bytes"] for one in cluster.status()["ranges"])
+
+
+def sorted_files_are_under(cluster, size):
+    """On each node. A file that vanishes meanwhile may have a successor that the listing lacks."""
+    with suppress(FileNotFoundError):
+        return all(
+            sum(path.stat().st_size for path in Path(node["data_dir"]).glob("files/sorted-*"))
+            < size for node in cluster.nodes("memory"))
 
 
 @contextmanager
@@ -89,14 +98,7 @@ def test_deleted_keys_give_their_space_back_once_no_snapshot_needs_them(cluster)
     insist(client, "SNAPSHOT", "OPEN", "", "", "TTL", 1)
     insist(client, "SNAPSHOT", "CLOSE", snapshot)
     wait_until(lambda: stored_bytes(cluster) < 300 * KIB)
-
-    def is_small(node):
-        """A file that vanishes meanwhile may have a successor that the listing lacks."""
-        with suppress(FileNotFoundError):
-            files = Path(node["data_dir"]).glob("files/sorted-*")
-            return sum(path.stat().st_size for path in files) < MIB
-
-    wait_until(lambda: all(map(is_small, cluster.nodes("memory"))))
+    wait_until(lambda: sorted_files_are_under(cluster, MIB))
     assert contents(client) == model
 
 
@@ -120,7 +122,7 @@ def test_use_stays_within_the_limit_and_some_deletes_bring_writes_back(new_clust
 
 def test_a_block_that_many_ranges_share_takes_its_room_only_once(new_cluster):
     new_cluster.up(compute=1, memory=3, pool_size="64MiB", disk_limit="32MiB",
-                   memtable_size="256KiB")
+                   memtable_size="256KiB", **LONG_TURNS)
     client, chance = new_cluster.redis(), random.Random(3)
     for key in ("c1", "c2", "c3"):
         insist(client, "SET", "z", "1")
@@ -132,8 +134,11 @@ def test_a_block_that_many_ranges_share_takes_its_room_only_once(new_cluster):
         new_cluster.run("split", f"k{number}")
     wait_until(lambda: all(node["disk_bytes_room"] > 10 * MIB
                            for node in new_cluster.status()["nodes"] if node["role"] == "memory"))
-    # This leaves room for one rewritten copy beside the files that the parts share.
-    wait_until(lambda: sum(entry["bytes"] for entry in new_cluster.status()["ranges"]) < 7 * MIB)
+    wait_until(lambda: sorted_files_are_under(new_cluster, 4 * MIB))
+    # The status shows each range's largest copy, and nodes share their files out differently.
+    for name in ("memory-1", "memory-2"):
+        new_cluster.kill(name)
+    wait_until(lambda: 3000 * KIB < stored_bytes(new_cluster) < 4 * MIB)
 
 
 def test_the_status_tells_how_to_close_a_snapshot_that_keeps_the_disks_full(new_cluster):

@@ -41,6 +41,13 @@ def total(cluster, role, *metrics):
     return sum(page[metric] for page in pages for metric in metrics)
 
 
+def least_received(cluster):
+    """The bytes that the slowest memory node has had from owners and peers."""
+    pages = [cluster.metrics(node["name"]) for node in cluster.nodes("memory")]
+    return min(page["weir_net_verbs_received_bytes_total"]
+               + page["weir_replica_fetched_bytes_total"] for page in pages)
+
+
 def everything(client):
     rows, start = {}, b""
     while page := patiently(lambda: client.execute_command("RANGE", start, "", "LIMIT", 2000)):
@@ -87,21 +94,19 @@ def test_agrees_with_a_map_through_flushes_merges_splits_and_a_restart(new_clust
     assert everything(cluster.redis(1)) == model
 
 
+@pytest.mark.long_lease
 def test_flushes_and_merges_move_no_data_through_compute_nodes(cluster):
+    """It avoids take-overs, as each reads the last 64 KiB of the log from every replica."""
     client, chance = cluster.redis(), random.Random(2)
-
-    def least_received():
-        pages = [cluster.metrics(node["name"]) for node in cluster.nodes("memory")]
-        return min(page["weir_net_verbs_received_bytes_total"]
-                   + page["weir_replica_fetched_bytes_total"] for page in pages)
 
     def load(first, count):
         for batch in range(first, first + count, 100):
             pipelined(client, [("SET", b"%x" % chance.randrange(batch + 1), chance.randbytes(10000))
                                for _ in range(100)])
+            time.sleep(0.06)  # From 2,000 writes a second, ranges are split and moved for load.
             # An owner would keep up to 32 MiB of log for a replica that the machine has slowed.
             if batch % 500 == 0:
-                wait_until(lambda: least_received() > batch * 10000 - 4 * MIB)
+                wait_until(lambda: least_received(cluster) > batch * 10000 - 4 * MIB)
 
     load(0, 3000)
     resident = total(cluster, "compute", "process_resident_memory_bytes")
@@ -211,7 +216,7 @@ def test_the_largest_record_passes_through_the_smallest_pool(new_cluster):
 
 
 def test_a_split_on_full_disks_leaves_every_key_readable(new_cluster):
-    new_cluster.up(disk_limit="16MiB", compute=1, compute_lanes=1)
+    new_cluster.up(disk_limit="16MiB", compute=1, compute_lanes=1, **LONG_TURNS)
     client = new_cluster.redis()
     chance = random.Random(7)
     new_cluster.run("split", "l")
@@ -230,7 +235,9 @@ def test_a_split_on_full_disks_leaves_every_key_readable(new_cluster):
     assert patiently(lambda: client.get("z")) == b"upper"
 
 
-def test_large_answers_to_idle_clients_do_not_shut_out_other_writes(cluster):
+def test_large_answers_to_idle_clients_do_not_shut_out_other_writes(new_cluster):
+    cluster = new_cluster
+    cluster.up(**LONG_TURNS)
     # Megabytes into tiny memtables may cause other refusals. This one would pass in half a minute.
     shut_out = "remembers too many"
     assert shut_out.encode() in WEIR.read_bytes()
