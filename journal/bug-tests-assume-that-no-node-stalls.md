@@ -13,6 +13,8 @@ Windows of a few milliseconds were found by reading, and shown by putting a stal
 | `test_clients_cannot_keep_a_compute_node_from_its_peers` | The range that it had just moved was no longer there. | The same |
 | `test_the_owner_refuses_what_a_node_had_forwarded_before_it_froze` | A fenced node never forwarded the write, and the test waited in vain. If the test itself stalled, the write landed before the freeze, and rightly got `OK`. | It learns whether the write had landed, checks the outcome in either case, and plays again until the owner has stopped one. |
 | `test_cold_reads.py` | `pipelined` sent up to 25 MB again as a whole, and one fence refuses up to 16 MiB. In 300 s, 113,857 of 115,170 commands were refused. | It sends refused commands 200 at a time. |
+| `test_the_largest_transactions_of_several_ranges_share_the_smallest_pool` | Under TSan on crowded cores, turns took up to 8 s and ranges kept moving. A write got `BUSY` for a minute. | A lease of 60 s, where it had 10. Its longest wait in two more runs was 25 s, on a less crowded machine. |
+| `test_backup.py` | It did not fail, but one cluster had 650 fences under TSan, and a read took 40 s of 60. | `long_lease` |
 | `Verbs.ManyAndLargeVerbsInOneTurn` | Its first verb dials, and it then copies 24 MiB several times before the loop turns. In passing runs that took 1.0 to 1.7 s of the handshake's 2 s, and the whole test 17 to 22 s of 30. Which of the two ran out in the failures is not known. | It connects first, and waits as long as completions come. |
 | `EtcdTest.ListsInPages…` | Its gateway took over 2 s to pass on several MB. | The values and the gateway's limit are both a sixteenth as large. |
 | `test_value_changed_behind_its_back_fails_the_run` | It did not fail, but took 65 s under TSan around a wait of 60. It forged short-lived keys one connection at a time. | One pipeline |

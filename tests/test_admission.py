@@ -7,10 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import redis
 
-from cluster import wait_until
+from cluster import LONG_LEASE, wait_until
 from patience import patiently
 from preload import preload
-from sanitizers import LONG_TURNS
 from test_storage import despite_sanitizers
 
 MIB = 1 << 20
@@ -152,7 +151,7 @@ def test_writes_in_flight_during_moves_to_filling_disks_are_never_left_unknown(n
 
 
 def test_the_largest_transactions_of_several_ranges_share_the_smallest_pool(new_cluster):
-    new_cluster.up(pool_size="16MiB", **LONG_TURNS)
+    new_cluster.up(pool_size="16MiB", **LONG_LEASE)
     for key in "bcd":
         new_cluster.run("split", "{%s}" % key)
 

@@ -16,10 +16,13 @@ from threading import Event
 import pytest
 
 from admin import everything, owner_of, starts, write
-from cluster import CRASH, WEIR, weir
+from cluster import CRASH, LONG_LEASE, WEIR, weir
 from conftest import managed_cluster
 from patience import pipelined
 from waiting import wait_until
+
+# Under a sanitizer, values of a MiB would keep fencing nodes and moving ranges.
+pytestmark = pytest.mark.long_lease
 
 AREAS = [b"a", b"b", b"c", b"d", b"e", b"f"]
 MIB = 1 << 20
@@ -91,7 +94,7 @@ def dump(source, tmp_path_factory):
 @pytest.fixture(scope="module")
 def second_cluster(tmp_path_factory):
     with managed_cluster(tmp_path_factory.mktemp("second") / "cluster") as cluster:
-        cluster.up(tls=True)
+        cluster.up(tls=True, **LONG_LEASE)
         yield cluster
 
 
