@@ -57,6 +57,11 @@ std::optional<Status> StatusOf(Failure failure) {
   return std::nullopt;
 }
 
+bool ReadFailure(Reader& reader, Failure& failure, size_t& step_index) {
+  uint8_t flags = 0;
+  return reader(flags, failure, step_index);
+}
+
 bool ReadOutcome(Reader& reader, Outcome& outcome) {
   uint8_t flags = 0;
   if (!reader(flags, outcome.was_present, outcome.old_value) ||
@@ -174,23 +179,28 @@ std::optional<Status> DecodeOutcomes(std::string_view bytes, size_t step_count,
                                      std::vector<Outcome>& outcomes) {
   outcomes.assign(step_count, {.applied = true});
   if (bytes.empty()) return Status{};
+  Reader reader(bytes);
+  std::optional<Status> status = Status{};
   if (bytes.front() == kFailed) {
     Failure failure{};
     size_t index = 0;
-    if (!Decode(bytes.substr(1), failure, index) || index >= step_count) return std::nullopt;
+    if (!ReadFailure(reader, failure, index) || index >= step_count) return std::nullopt;
     outcomes.assign(failure == Failure::kCheck ? index + 1 : 0, {});
-    return StatusOf(failure);
+    status = StatusOf(failure);
+    if (reader.done()) return status;
   }
-  Reader reader(bytes);
   for (Outcome& outcome : outcomes) {
     if (!ReadOutcome(reader, outcome)) return std::nullopt;
   }
-  return reader.done() ? std::optional(Status{}) : std::nullopt;
+  return reader.done() ? status : std::nullopt;
 }
 
-// A refusal, a failure and an open outcome all begin with flags that no outcome has.
+// A refusal and an open outcome begin with flags that no outcome has.
 bool OutcomesHoldValue(std::string_view bytes) {
   Reader reader(bytes);
+  Failure failure{};
+  size_t index = 0;
+  if (bytes.starts_with(kFailed) && !ReadFailure(reader, failure, index)) return false;
   for (Outcome outcome; ReadOutcome(reader, outcome);) {
     if (!outcome.old_value.empty() || !outcome.new_value.empty() || outcome.number != 0)
       return true;

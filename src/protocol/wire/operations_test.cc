@@ -120,5 +120,17 @@ TEST(Rows, DecodingAddsToThoseAlreadyThere) {
   EXPECT_FALSE(DecodeRows(bytes.view().substr(0, 3), rows));
 }
 
+TEST(StoredFailure, IsReadWithOrWithoutReports) {
+  using std::string_view_literals::operator""sv;
+  for (const auto& [bytes, value] :
+       {std::pair("\3\1\0"sv, ""sv), std::pair("\3\1\0\0\1\4paid"sv, "paid"sv)}) {
+    std::vector<Outcome> outcomes;
+    ASSERT_EQ(DecodeOutcomes(bytes, 2, outcomes).value().code, Status::Code::kCheckFailed);
+    ASSERT_EQ(outcomes.size(), 1);
+    EXPECT_EQ(outcomes[0].old_value, value);
+    EXPECT_EQ(OutcomesHoldValue(bytes), !value.empty());
+  }
+}
+
 }  // namespace
 }  // namespace weir::wire

@@ -37,10 +37,7 @@ class Evaluation {
       if (failure == Failure::kNone && written_size_ > kTransactionSizeMax) {
         failure = Failure::kTransactionSize;
       }
-      if (failure == Failure::kNone) continue;
-      effect_.mutations.clear();
-      effect_.outcomes.Clear();
-      return wire::EncodeFailure(effect_.outcomes, failure, &step - steps.data());
+      if (failure != Failure::kNone) return Fail(failure, steps.first(&step - steps.data() + 1));
     }
   }
 
@@ -50,6 +47,24 @@ class Evaluation {
     size_t mutation = 0;
     std::string* made_value = nullptr;  // Unless the value is a put's own.
   };
+
+  // For the last of those steps. After a check, they still tell what they saw.
+  void Fail(Failure failure, std::span<const Operation> steps) {
+    effect_.mutations.clear();
+    const Buffer taken = std::exchange(effect_.outcomes, {});
+    wire::EncodeFailure(effect_.outcomes, failure, steps.size() - 1);
+    if (failure != Failure::kCheck) return;
+    std::vector<Outcome> outcomes;
+    WEIR_CHECK(wire::DecodeOutcomes(taken.view(), steps.size(), outcomes).has_value());
+    for (size_t i = 0; i < steps.size(); ++i) {
+      Outcome& outcome = outcomes[i];
+      outcome.applied &= steps[i].kind == Kind::kCheck || steps[i].kind == Kind::kIf;
+      outcome.number = 0;
+      outcome.new_value = {};
+      outcome.watch = 0;
+      wire::EncodeOutcome(effect_.outcomes, outcome);
+    }
+  }
 
   Failure Take(const Operation& step, uint64_t& skip_count) {
     const auto found = written_.find(step.key);
@@ -63,7 +78,6 @@ class Evaluation {
     deadline_ = DeadlineAfter(step, old ? old->deadline : 0, now_);
     Outcome outcome = Reported(step, old);
     outcome.applied = step.kind != Kind::kRead && Meets(step, old);
-    if (step.kind == Kind::kCheck && !outcome.applied) return Failure::kCheck;
     if (step.kind == Kind::kIf && !outcome.applied) skip_count = step.amount;
     if (step.kind == Kind::kWatch && outcome.applied)
       outcome.watch = watches_.Begin(step.key, old ? old->deadline : 0);
@@ -77,7 +91,7 @@ class Evaluation {
     if (wire::ReportsNumber(step)) reported_size_ += wire::kStepOverhead;
     if (reported_size_ > kTransactionSizeMax) return Failure::kAnswerSize;
     wire::EncodeOutcome(effect_.outcomes, outcome);
-    return Failure::kNone;
+    return step.kind == Kind::kCheck && !outcome.applied ? Failure::kCheck : Failure::kNone;
   }
 
   std::optional<Excerpt> Current(const Operation& step, std::optional<Written> written) const {

@@ -106,6 +106,24 @@ TEST_F(Transaction, AnAnswerPastTheLimitHasNoEffect) {
   EXPECT_EQ(Run(steps, values), Code::kInvalid);
 }
 
+TEST_F(Transaction, AFailedCheckKeepsTheReportsUpToIt) {
+  const Values values = {{"cash", "5"}, {"receipt", "paid"}};
+  ASSERT_EQ(Run({{.kind = Kind::kCheck, .key = "cash", .condition = Condition::kPresent},
+                 {.kind = Kind::kIncrement, .key = "cash", .report = Report::kValue, .amount = 2},
+                 {Kind::kCheck, "receipt", "", Condition::kAbsent, "", Report::kValue},
+                 {.kind = Kind::kErase, .key = "cash"}},
+                values),
+            Code::kCheckFailed);
+  ASSERT_EQ(outcomes_.size(), 3);
+  EXPECT_TRUE(outcomes_[0].applied);
+  EXPECT_FALSE(outcomes_[1].applied);
+  EXPECT_EQ(outcomes_[1].old_value, "5");
+  EXPECT_EQ(outcomes_[1].number, 0);
+  EXPECT_FALSE(outcomes_[2].applied);
+  EXPECT_TRUE(outcomes_[2].was_present);
+  EXPECT_EQ(outcomes_[2].old_value, "paid");
+}
+
 TEST_F(Transaction, AFailedCheckOrStepUndoesThoseBeforeIt) {
   const Values values = {{"from", "5"}, {"text", "x"}, {"full", "9223372036854775807"}};
   const Operation debit = {.kind = Kind::kIncrement, .key = "from", .amount = -1};

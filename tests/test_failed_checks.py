@@ -1,16 +1,14 @@
-"""A known issue of the C++ client's checks."""
+"""What the C++ client learns from a check that fails."""
 
 import subprocess
 
 from cpp_program import build
-from open_bugs import open_bug, promise
 from waiting import wait_until
 
 
-@open_bug("the outcomes after kCheckFailed are blank")
 def test_a_failed_check_reports_its_key(shared_cluster, tmp_path):
     shared_cluster.patient().set("receipt", 1)
     words = [build("failed_check", tmp_path), shared_cluster.node("compute-0")["address"],
              shared_cluster.status()["cluster_id"]]
     report = wait_until(lambda: subprocess.check_output(words, text=True, timeout=60))
-    promise(report == "present", "a present key was reported as absent")
+    assert report == "present"
