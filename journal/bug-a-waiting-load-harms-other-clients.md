@@ -1,4 +1,4 @@
-# A load that waits harms the other clients of its lane (open)
+# A load that waits harms the other clients of its lane
 
 An independent tester (a model), on the [fix for bulk loads](bug-bulk-loads-need-an-option.md), found three ways in which it does.
 
@@ -6,10 +6,15 @@ An independent tester (a model), on the [fix for bulk loads](bug-bulk-loads-need
 - On slow disks, a modest writer in the load's group waited 550 ms, against 23 ms.
 - While the load waited for a closed range, a quarter of the large `GETSET`s to a healthy one got `BUSY`.
 
-A lane's clients share one router. The waiting write holds the head of its group's chain, and the floor below which owners may forget results.
+A lane's clients share one router. The waiting write held the head of its group's chain, and the floor below which owners may forget results.
 
-Commit 5afda5d4 gives each connection its own chains, and renumbers a write that waits. The three scripts then passed, once each. But it had no run of the simulator,
-and its one run of bulk increments gave 447 `UNKNOWN`s, which nobody traced. So 3037bf4b sets it aside, together with d3b2c5a0, which mends a resent `EXEC` and a stop amid `DELRANGE`. Only its fix of a slow `MGET` was taken up.
-The fix for bulk loads stays, as losing a load's commands is worse than these refusals.
+**Fix.** At a Redis port, each connection has its own chains. A write that waits takes a new number before each attempt, if all attempts in its chain have been refused. The tester's three scripts then pass.
 
-`test_deletes_go_on_beside_a_load_that_waits_for_full_disks` shows the first in 5 runs of 20, and is expected to fail.
+**The first attempt** was set aside, as its one run of bulk increments gave 447 `UNKNOWN`s. It made the new number a condition for sending. So a chain's first write stood still while any
+behind it was in flight, and was given up if one was in doubt. Now it goes out under its old number in both cases.
+Whether that caused the `UNKNOWN`s is not known: the run's logs are gone, and the machine was crowded. Six runs with the present fix had no `UNKNOWN`, nor had six without it.
+In one of the former a node lost its lease, at a load average of about 280 on 32 cores, and 29% of the commands got `BUSY`.
+
+**Cost.** Writes of two connections to one group no longer keep the order in which a lane read them. That was never promised, and never held across lanes.
+
+**Tests.** `src/client/writes/patient_parties_test.cc`. They replace a process test that showed the first fault in only 5 runs of 20.

@@ -29,6 +29,8 @@ struct Call {
   wire::OwnerCall type;
   std::string key;
   std::string value;  // Of a write's first step.
+  uint64_t floor_distance = 0;
+  bool presence_only = false;
   bool freeze = false;
   rpc::Server* server;
   rpc::ReplyTo to;
@@ -244,11 +246,13 @@ class TestCluster {
   template <class Request>
   static void Describe(const Request& request, Call& call) {
     if constexpr (requires { request.key; }) call.key = request.key;
+    if constexpr (requires { request.presence_only; }) call.presence_only = request.presence_only;
     if constexpr (requires { request.freeze; }) call.freeze = request.freeze;
     if constexpr (requires { request.interval; }) call.key = request.interval.start;
     if constexpr (requires { request.operations; }) {
       call.key = StepsOf(request).front().key;
       call.value = StepsOf(request).front().value;
+      call.floor_distance = request.floor_distance;
     }
   }
 

@@ -39,5 +39,46 @@ TEST_F(PatientPartyTest, InTheEndItIsToldTheOwnersReason) {
   EXPECT_LT(others.wait, 1ms);
 }
 
+TEST_F(PatientPartyTest, AtAPortOnlyItsOwnWritesWaitBehindIt) {
+  lease::LeasePeriods lease(loop, 90ms, [](Instant /*asked*/, auto /*urgency*/) {});
+  const lease::Origin origin{lease};
+  router = MakeRouter(loop, {"a"}, Shedding::kOff, &origin);
+  script = [](const Call& call) { call.value == "load" ? call.Fail(Code::kBusy) : call.Serve(); };
+  BePatientFor(4s);
+  const Answer& load = Put("{g}1", "load");
+  router->ActFor(8);
+  EXPECT_EQ(Await(Put("{g}2", "modest")), kOk);
+  EXPECT_FALSE(load.code);
+  router.reset();
+}
+
+TEST_F(PatientPartyTest, ItsWaitingWritesLetTheFloorRise) {
+  uint64_t floor_distance_max = 0;
+  script = [&, end = loop.now() + 3s](const Call& call) {
+    floor_distance_max = std::max(floor_distance_max, call.floor_distance);
+    call.value == "1" && loop.now() < end ? call.Fail(Code::kBusy) : call.Serve();
+  };
+  BePatientFor(4s);
+  Put("k", "1");
+  const Answer& second = Put("k", "2");
+  loop.RunFor(2s);
+  router->ActFor(8);
+  EXPECT_EQ(Await(Put("j", "3")), kOk);
+  EXPECT_EQ(Await(second), kOk);
+  EXPECT_LT(Duration(floor_distance_max), 100ms);
+  EXPECT_EQ(applied, (Rows{{"j", "3"}, {"k", "1"}, {"k", "2"}}));
+}
+
+TEST_F(PatientPartyTest, AWriteWaitsOnAlthoughTheOneBehindItIsInDoubt) {
+  script = [&, end = loop.now() + 2s](const Call& call) {
+    if (call.value.empty() || loop.now() >= end) return call.Serve();
+    call.Fail(call.value == "1" ? Code::kBusy : Code::kUncertain);
+  };
+  BePatientFor(4s);
+  Put("k", "1");
+  EXPECT_EQ(Await(Put("k", "2")), kOk);
+  EXPECT_EQ(applied, (Rows{{"k", "1"}, {"k", "2"}}));
+}
+
 }  // namespace
 }  // namespace weir::client::test

@@ -12,7 +12,6 @@ using rpc::Code;
 
 constexpr Duration kRefusedPatience = 1s;
 constexpr Duration kUncertainPatience = 5s;
-// A write that waits holds back the floor, and with it what owners must remember.
 constexpr Duration kProlongationMax = 20s;
 // A deadline is at least three times as far off as this.
 constexpr Duration kExtensionPeriod = 20ms;
@@ -60,6 +59,9 @@ class Writes::Write final : public PendingCall {
       Prolong();
       return false;
     }
+    // Under its old number it would hold back the floor, and so what all owners must remember.
+    if (std::exchange(put_off_, false) && before_ == nullptr && FirstUnrefused() == nullptr)
+      writes_.Renumber(*this);
     return !stale_ || TryRenumber();
   }
 
@@ -76,6 +78,7 @@ class Writes::Write final : public PendingCall {
       return false;
     }
     patience_ = {age + kRefusedPatience, age + kUncertainPatience};
+    put_off_ = true;
     return true;
   }
 
@@ -91,12 +94,18 @@ class Writes::Write final : public PendingCall {
     return before.in_flight_to() == &link || before.given_up_;
   }
 
-  // The whole rest of the chain must move with this write, so all of it must have been refused.
-  bool TryRenumber() {
+  // The whole rest of the chain must get new numbers with this write, so all of it must have been
+  // refused.
+  const Write* FirstUnrefused() const {
     for (const Write* write = this; write != nullptr; write = write->behind_) {
-      if (write->uncertain_ || write->overtaken_) return GiveUpSoon();
-      if (write->in_flight_to() != nullptr) return false;
+      if (write->uncertain_ || write->overtaken_ || write->in_flight_to() != nullptr) return write;
     }
+    return nullptr;
+  }
+
+  bool TryRenumber() {
+    if (const Write* write = FirstUnrefused())
+      return (write->uncertain_ || write->overtaken_) && GiveUpSoon();
     writes_.Renumber(*this);
     return true;
   }
@@ -228,6 +237,7 @@ class Writes::Write final : public PendingCall {
   bool puts_;
   bool was_out_of_order_ = false;
   bool shed_ = false;       // See ShedRestOfChain().
+  bool put_off_ = false;    // It was prolonged since its last attempt.
   bool stale_ = false;      // It needs a new number, and may have one.
   bool uncertain_ = false;  // Some attempt may take effect.
   bool overtaken_ = false;  // It or a later write of its chain was acknowledged.
@@ -263,7 +273,9 @@ size_t Writes::SizeOf(std::span<const Operation> steps) {
 
 void Writes::Start(std::span<const Operation> steps, size_t size, Allowance& allowance,
                    Callback&& done) {
-  const uint64_t group = Hash(GroupOf(steps.front().key));
+  // With an origin the parties are separate clients, and one must not wait behind another's load.
+  const uint64_t group =
+      Hash(GroupOf(steps.front().key), origin_ != nullptr ? dispatcher_.party() : 0);
   // After a burst the table would stay too sparse for the cache.
   if (++started_count_ % kShrinkPeriod == 0 && 8 * chain_ends_.size() < chain_ends_.capacity()) {
     chain_ends_.rehash(0);
