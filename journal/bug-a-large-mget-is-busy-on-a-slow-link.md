@@ -6,12 +6,18 @@
 
 **Cause, by reading.** A `MultiGet` keeps at least 256 lookups in flight, whatever their size. The owner refuses those that have waited for a second, and one refusal ends the command.
 
-**Fix.** A refused key is asked for again if 1 MiB of other values has arrived meanwhile. An answer has at most 64 MiB, so that ends.
+**Fix.** After a refusal, a `MultiGet` waits for its other lookups. If 1 MiB of values has arrived in that round, it goes on with about 1 MiB in flight. An answer has at most 64 MiB, so that ends.
 
-**Cost.** In an overload, an `MGET` of large values goes on while it gets some. One on a link of under about 8 Mbit/s is still refused.
+**Cost.** In an overload, an `MGET` of large values goes on while it gets some. A failure is reported only when the slowest lookup has ended, which may take 3 s.
+
+**On slower links.** With that alone, 20 values of 1 MiB at 25 Mbit/s were still refused 3 times of 3. The snapshot was kept alive by reading its first key's whole value every 300 ms, which by itself fills such a link.
+It now asks only whether the key is there, but that changed nothing in this run. Lookups also time out after 3 s while their values are on the way, and the next round waited behind those.
+So such a round now counts as progress if its link received 1 MiB, for 24 MiB in all at most. All 3 then succeeded, in 9 to 12 s.
+
+**What is left.** At 12 Mbit/s, two took 28 and 50 s, and the third was refused. The first round still asks for 256 values of unknown size.
 
 **Test.** `src/client/reads/multi_get_test.cc`.
 
 **Under TSan.** `test_stock_clients` reads 20 MiB over TLS, and failed twice in CI with this refusal. I first blamed the new fence, and a longer lease did not help.
-On two cores that other tests were using too, it passed 0 of 3 runs without the fix, and 2 of 4 with it. A refused `MGET` leaves its other lookups running, and the next try probably waits behind them.
-That is not mended. Under TSan, the tests of that file now have six cores.
+On two cores that other tests were using too, it passed 0 of 3 runs without the first fix, and 2 of 4 with it. The first fix judged each refusal as it came, and a refused `MGET` left its other lookups running for the next try to wait behind.
+Both are mended now, but I could not rerun that test under TSan. There, the tests of that file have six cores.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "client/allowance.h"
 #include "client/reads/snapshot.h"
@@ -9,6 +10,7 @@ namespace weir::client {
 
 // One Store::MultiGet(): a snapshot of the keys' ranges, then a Get of each key at its position.
 // The ranges are frozen only if the keys are many, or if one was written during a first try.
+// It neither ends nor starts anew with lookups in flight, as the next ones would wait behind them.
 class MultiGet final : public Reads::Job, Snapshot::Reader {
  public:
   // Requires at least one key. The sink may be null.
@@ -21,13 +23,17 @@ class MultiGet final : public Reads::Job, Snapshot::Reader {
   struct Answer {
     bool arrived = false;
     std::optional<std::string> value;
-    size_t asked_at_size = 0;  // Of the values that had arrived by then.
   };
 
   void OnSnapshot(Status status) override;
   void AskMore();
   void Ask(size_t index);
-  void OnValue(size_t index, const rpc::Result<wire::Get::Reply>& result);
+  void OnAnswer(size_t index, const rpc::Result<wire::Get::Reply>& result);
+  void OnValue(size_t index, Value value);
+  void Fail(Status status);
+  void DropReading(Task then);
+  void Advance();
+  bool IsLinkCatchingUp();
   std::vector<Value> ReadyValues() const;
   void End(Status status, std::span<const Value> values = {});
 
@@ -47,7 +53,17 @@ class MultiGet final : public Reads::Job, Snapshot::Reader {
   size_t ready_count_ = 0;      // Of the first answers, which have all arrived.
   size_t ready_size_ = 0;
   size_t values_size_ = 0;
-  Lifetime reading_;
+  size_t arrived_count_ = 0;
+  size_t unanswered_count_ = 0;
+  Task after_reading_;  // Set once the reading is of no more use.
+
+  // A round of lookups ends once one was refused and the others have ended.
+  size_t size_before_round_ = 0;  // Of the values. It is 0 in the first round only.
+  std::optional<std::string> refusal_;
+  std::set<size_t> refused_;
+  // The most that may still come for lookups that timed out, and what their link had received.
+  size_t abandoned_size_ = 0;
+  uint64_t received_size_ = 0;
 };
 
 }  // namespace weir::client

@@ -307,7 +307,8 @@ void Snapshot::Fail(Status status) {
 void Snapshot::Renew() {
   timer_.After(kRenewInterval);
   for (size_t i = read_count_; i < parts_.size(); ++i) {
-    reads_.Ask(LeadingKey(parts_[i].bounds, false), wire::Get{.at = parts_[i].at},
+    reads_.Ask(LeadingKey(parts_[i].bounds, false),
+               wire::Get{.at = parts_[i].at, .presence_only = true},
                [](const auto& /*result*/, Link* /*link*/) {});
   }
 }
