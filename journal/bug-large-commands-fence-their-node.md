@@ -7,7 +7,11 @@ The `DEL`s got it in 12 of 45 and 61 of 64 tries. The program from before that f
 
 **Cause.** Such a command takes one turn of 55 to 75 ms, and a lane's stall of 68 to 90 ms now ends the lease period.
 
-**Why it is open.** No fix was tried, for lack of time. The command's work must be spread over several turns. Undoing the earlier fix would let abandoned writes land late again, which is worse than a true refusal.
+**Mended in part.** A profile showed about 10 ms a command in four passes over its steps, and 7 ms in growing their list. There are now two passes, and the list is sized at once.
+A command of 16,384 keys or more is planned in one turn and begun in another, and the lane's timers run between any two such steps. `src/proxy/resp/long_commands_test.cc` checks that.
+
+**Why it is open.** The tester's script still fails: 41 of 250 small writes were refused, against 83 of 368 before. But the load average was 170 or more on 32 cores, and its control failed too, with 2 of 612.
+So the gain is not measured. Each step, and the reply, is still one piece of work. Undoing the earlier fix would let abandoned writes land late again, which is worse than a true refusal.
 
 **Test.** `tests/test_open_long_turns.py`, expected to fail.
 

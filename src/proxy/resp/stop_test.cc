@@ -129,5 +129,26 @@ TEST_F(StopTest, ASlowReadDoesNotKeepBackTheReplyToALaterWrite) {
   EXPECT_TRUE(stopped);
 }
 
+TEST_F(StopTest, EndsADelRangeOverVeryManyRangesAsUnknown) {
+  struct EndlessStore : FakeStore {
+    void Transact(std::span<const Operation> /*steps*/, TransactionCallback done) override {
+      on_erased = std::move(done);
+    }
+    TransactionCallback on_erased;
+  } endless;
+  server = Server::Create(loop, endless, {});
+  Peer& client = Connect();
+  Ask(client, "DELRANGE a c\n");
+  Stop();
+  const Outcome more = {.new_value = "b"};
+  for (int second = 0; second < 10; ++second) {
+    Turn(1s);
+    ASSERT_TRUE(endless.on_erased);
+    std::exchange(endless.on_erased, nullptr)({}, {&more, 1});
+  }
+  EXPECT_THAT(Ask(client, ""), StartsWith("-UNKNOWN"));
+  EXPECT_TRUE(client.finished);
+}
+
 }  // namespace
 }  // namespace weir::resp

@@ -1,4 +1,4 @@
-// What becomes of an EXEC whose WATCH was refused.
+// What becomes of an EXEC that was refused, or whose WATCH was.
 
 #include <gmock/gmock.h>
 
@@ -80,6 +80,41 @@ TEST_F(RefusedWatch, EndsWithItsTransactionAtAnExecThatIsTooLarge) {
               StartsWith("-ERR"));
   EXPECT_EQ(Ask("GET k\n"), "$-1\r\n");
   EXPECT_EQ(Post(), applied);
+}
+
+TEST(RefusedExec, KeepsItsWatchesForTheSameTransactionOnly) {
+  struct CheckedStore : FakeStore {
+    void Transact(std::span<const Operation> steps, TransactionCallback done) override {
+      was_guarded = steps.front().watch != 0;
+      FakeStore::Transact(steps, std::move(done));
+    }
+    bool was_guarded = false;
+  } store;
+  Rig rig;
+  rig.server = Server::Create(rig.loop, store, {});
+  Peer& peer = rig.Connect();
+  const auto is_guarded = [&](std::string_view commands, Status::Code answer) {
+    rig.Ask(peer, commands);
+    store.AnswerAll({answer, ""});
+    return store.was_guarded;
+  };
+  using enum Status::Code;
+  const std::string debit = "MULTI\nSET cash 70\nEXEC\n";
+  is_guarded("WATCH cash\n", kOk);
+  EXPECT_TRUE(is_guarded(debit, kBusy));
+  EXPECT_FALSE(is_guarded("MULTI\nSET cash 5\nEXEC\n", kOk));
+  EXPECT_TRUE(is_guarded(debit, kUnknown));
+  EXPECT_TRUE(is_guarded(debit, kCheckFailed));
+  EXPECT_FALSE(is_guarded(debit, kOk));
+
+  is_guarded("WATCH cash\n", kOk);
+  EXPECT_TRUE(is_guarded(debit, kBusy));
+  EXPECT_FALSE(is_guarded("UNWATCH\n" + debit, kOk));
+
+  is_guarded("WATCH cash\n", kOk);
+  const std::string unread = Encoding({"EXEC", "IFNE", "cash", std::string(2 * kMiB, 'v')});
+  rig.Ask(peer, "MULTI\nSET cash 70\n" + unread);
+  EXPECT_TRUE(is_guarded(debit, kOk));
 }
 
 }  // namespace

@@ -200,12 +200,13 @@ void Execute(Session& session, Words words, Request& request) {
 
 void RefuseUnread(Session& session, std::string_view name, std::string_view error,
                   Request& request) {
-  Refuse(session, error, request);
   if (Is(name, "watch")) DoomWatches(session);
   if (Is(name, "exec") && session.transaction) {
+    if (const auto watches = handlers::TakeWatches(session, *session.transaction))
+      watches->OnExecEnded(Status::Code::kBusy);
     session.transaction.reset();
-    session.watches.reset();
   }
+  Refuse(session, error, request);
 }
 
 void Refuse(Session& session, std::string_view error, Request& request) {

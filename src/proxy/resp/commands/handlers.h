@@ -109,5 +109,7 @@ inline bool Compares(Operation::Condition condition) {
 void FailArity(const Call& call, std::string_view name);
 void FailOption(const Call& call, std::string_view option);
 void FailSubcommand(const Call& call);
+// The watches that guard the transaction, which has come to its EXEC. Null if there are none.
+std::shared_ptr<WatchList> TakeWatches(Session& session, const Transaction& transaction);
 
 }  // namespace weir::resp::handlers

@@ -12,6 +12,7 @@ using Shape = Part::Shape;
 
 void PlanEachKey(const Call& call, Kind kind, Report report, Shape shape) {
   Plan& plan = call.request.plan;
+  plan.steps.reserve(call.words.size() - 1);
   for (const std::string_view key : call.words.subspan(1)) {
     plan.steps.push_back({.kind = kind, .key = key, .report = report});
   }
@@ -20,6 +21,7 @@ void PlanEachKey(const Call& call, Kind kind, Report report, Shape shape) {
 
 void PlanPuts(const Call& call, Shape shape) {
   Plan& plan = call.request.plan;
+  plan.steps.reserve(call.words.size() / 2);
   for (size_t i = 1; i < call.words.size(); i += 2) {
     plan.steps.push_back({.kind = Kind::kPut, .key = call.words[i], .value = call.words[i + 1]});
   }

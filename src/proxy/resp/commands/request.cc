@@ -27,36 +27,35 @@ void Request::Prepare() {
     return;
   }
   size_t size = 0;
+  size_t presence_count = 0;
+  bool reports_value = false;
   const bool writes = plan.writes();
+  // Each pass over very many steps takes milliseconds, so there are only two.
+  key_hashes.reserve(plan.steps.size());
   for (const Operation& step : plan.steps) {
     size += step.key.size() + step.value.size() + step.expected.size();
     value_count += step.kind == Operation::Kind::kRead || step.report == Operation::Report::kValue;
+    presence_count += step.report == Operation::Report::kPresence;
+    reports_value |= step.report == Operation::Report::kValue;
     key_hashes.push_back(Hash(step.key));
   }
   char* room = bytes.Extend(size);
+  const Operation& first = plan.steps.front();
   for (Operation& step : plan.steps) {
     MoveTo(room, step.key);
     MoveTo(room, step.value);
     MoveTo(room, step.expected);
+    if (&step == &first || step.key < least_key) least_key = step.key;
+    if (&step == &first || step.key > greatest_key) greatest_key = step.key;
   }
   plan.kept_words.clear();
   plan.kept_size = 0;
-  const Operation& first = plan.steps.front();
-  least_key = greatest_key = first.key;
-  for (const Operation& step : std::span(plan.steps).subspan(1)) {
-    least_key = std::min(least_key, step.key);
-    greatest_key = std::max(greatest_key, step.key);
-  }
-  const auto count_of = [this](Operation::Report report) {
-    return std::ranges::count(plan.steps, report, &Operation::report);
-  };
-  if (!writes && count_of(Operation::Report::kPresence) == std::ssize(plan.steps)) {
+  if (!writes && presence_count == plan.steps.size()) {
     kind = Kind::kExists;
     value_count = 0;
   } else if (plan.steps.size() > 1) {
     // The owner takes of each value only what a step wants, but its answer has to be logged.
-    const bool is_trimmed =
-        plan.steps.size() >= kWholeValueCountMax && count_of(Operation::Report::kValue) == 0;
+    const bool is_trimmed = plan.steps.size() >= kWholeValueCountMax && !reports_value;
     kind = writes || is_trimmed ? Kind::kTransact : Kind::kMultiGet;
   } else if (!writes) {
     kind = Kind::kGet;

@@ -27,6 +27,9 @@ struct Request {
            key_hashes.size() * sizeof(uint64_t);
   }
   Writer writer() { return Writer(reply, protocol); }
+  void OnEnded(Status::Code code) const {
+    if (plan.is_exec && plan.watches) plan.watches->OnExecEnded(code);
+  }
 
   // The command fills in the plan, or else the reply.
   Plan plan;

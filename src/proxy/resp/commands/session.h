@@ -32,11 +32,16 @@ struct Session {
     record.set_name("");
     bulk.reset();
     transaction.reset();
+    ForgetWatches();
+  }
+  void ForgetWatches() {
     watches.reset();
+    last_watches.reset();
   }
 
   size_t held_size() const {
-    return (transaction ? transaction->plan.held_size() : 0) + (watches ? watches->size() : 0);
+    return (transaction ? transaction->plan.held_size() : 0) + (watches ? watches->size() : 0) +
+           (last_watches ? last_watches->size() : 0);
   }
 
   const Options& options;
@@ -48,6 +53,9 @@ struct Session {
   std::optional<bool> bulk;          // It would rather wait than be refused, if it has said.
   std::unique_ptr<Transaction> transaction;
   std::shared_ptr<WatchList> watches;  // Null if no key is watched.
+  // Of the last EXEC that had any, and what tells its transaction from others.
+  std::shared_ptr<WatchList> last_watches;
+  uint64_t last_watched_hash = 0;
 };
 
 }  // namespace weir::resp

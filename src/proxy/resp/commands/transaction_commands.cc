@@ -1,5 +1,6 @@
 // MULTI and EXEC, and the guards of a transaction.
 
+#include "common/base/hash.h"
 #include "protocol/wire/operations.h"
 #include "proxy/resp/commands/handlers.h"
 #include "proxy/resp/commands/permissions.h"
@@ -25,6 +26,24 @@ bool ParseConditions(const Call& call, std::vector<Operation>& checks) {
 
 }  // namespace
 
+// A transaction that is sent again without its WATCH still rests on what was read under that.
+std::shared_ptr<WatchList> TakeWatches(Session& session, const Transaction& transaction) {
+  std::shared_ptr<WatchList>& last = session.last_watches;
+  if (transaction.doomed) return std::move(session.watches);
+  if (!session.watches && !(last && last->expects_resend())) return nullptr;
+  uint64_t hash = 0;
+  Buffer encoded;
+  for (const Operation& step : transaction.plan.steps) {
+    encoded.Clear();
+    wire::EncodeOperation(encoded, step);
+    hash = Hash(encoded.view(), hash);
+  }
+  if (!session.watches) return hash == session.last_watched_hash ? last : nullptr;
+  session.last_watched_hash = hash;
+  last = std::move(session.watches);
+  return last;
+}
+
 void Multi(const Call& call) {
   // As in Redis, this error leaves the open transaction as it is.
   if (call.session.transaction) return call.reply().Error("ERR MULTI calls can not be nested");
@@ -35,7 +54,7 @@ void Multi(const Call& call) {
 void Exec(const Call& call) {
   const std::unique_ptr<Transaction> transaction = std::move(call.session.transaction);
   if (!transaction) return call.Fail("ERR EXEC without MULTI");
-  std::shared_ptr<WatchList> watches = std::move(call.session.watches);
+  std::shared_ptr<WatchList> watches = TakeWatches(call.session, *transaction);
   if (transaction->doomed) {
     return call.Fail("EXECABORT Transaction discarded because of previous errors.");
   }
@@ -65,7 +84,7 @@ void Exec(const Call& call) {
 void Discard(const Call& call) {
   if (!call.session.transaction) return call.Fail("ERR DISCARD without MULTI");
   call.session.transaction.reset();
-  call.session.watches.reset();
+  call.session.ForgetWatches();
   call.reply().Ok();
 }
 
@@ -94,7 +113,7 @@ void Watch(const Call& call) {
 
 // Inside MULTI it comes too late: EXEC checks the keys first.
 void Unwatch(const Call& call) {
-  if (!call.session.transaction) call.session.watches.reset();
+  if (!call.session.transaction) call.session.ForgetWatches();
   call.reply().Ok();
 }
 

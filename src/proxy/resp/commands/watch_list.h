@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <map>
 #include <span>
 #include <string>
@@ -37,16 +36,23 @@ class WatchList {
                 std::span<const Outcome> outcomes) {
     for (size_t i = 0; i < steps.size(); ++i) {
       Entry& entry = entries_.find(steps[i].key)->second;
-      if (entry.id == 0 && entry.round == its_round) entry.id = outcomes[i].watch;
+      if (entry.id != 0 || entry.round != its_round) continue;
+      entry.id = outcomes[i].watch;
+      id_count_ += entry.id != 0;
     }
   }
-  bool HasAllIds() const {
-    return std::ranges::all_of(entries_, [](const auto& entry) { return entry.second.id != 0; });
-  }
+  bool HasAllIds() const { return id_count_ == entries_.size(); }
 
   // For a WATCH that was refused before its keys were added.
   void Doom() { doomed_ = true; }
   bool doomed() const { return doomed_; }
+
+  // After BUSY or UNKNOWN, the client may well send the transaction again. Refused watches are not
+  // kept for that, as they may be an earlier borrower's.
+  void OnExecEnded(Status::Code code) {
+    exec_failed_ = code == Status::Code::kBusy || code == Status::Code::kUnknown;
+  }
+  bool expects_resend() const { return exec_failed_ && !doomed_ && HasAllIds(); }
 
   void AddChecks(std::vector<Operation>& steps) const {
     for (const auto& [key, entry] : entries_) {
@@ -73,8 +79,10 @@ class WatchList {
 
   std::map<std::string, Entry, KeyLess> entries_;
   size_t size_ = 0;
+  size_t id_count_ = 0;
   uint64_t round_ = 0;
   bool doomed_ = false;
+  bool exec_failed_ = false;
 };
 
 }  // namespace weir::resp

@@ -48,6 +48,8 @@ constexpr Duration kStopExecPatience = 10s;
 constexpr Duration kStopSilenceMax = 5s;
 // And for reads, behind which the replies to writes may wait.
 constexpr Duration kStopReadPatience = 5s;
+// And for a DELRANGE to reach its last range. That leaves time for one write.
+constexpr Duration kStopErasePatience = 10s;
 
 constexpr std::string_view kNoMemory = "BUSY too many large commands are waiting on this node";
 constexpr std::string_view kTooManyReads = "BUSY too many reads are waiting on this node";
@@ -60,6 +62,11 @@ Counter stalled_total("weir_resp_stalled_total",
                       "RESP connections closed because they did not read their replies.");
 Counter evicted_total("weir_resp_evicted_total",
                       "RESP connections closed because they held the most of a full lane.");
+
+// A command with so many keys is planned in one turn, and begun in another.
+constexpr size_t kLongCount = 16 * kKiB;
+
+bool IsLong(const Request& request) { return request.plan.steps.size() >= kLongCount; }
 
 const Allowance& AllowanceOf(const Session& session) {
   return session.authenticated ? kAuthenticated : kStranger;
@@ -154,12 +161,17 @@ Connection::Wait Connection::RunCommands(std::string_view& input,
     if (!HasRoom() || IsCutOff()) return Wait::kRoom;
     if (!visit.HasTime()) return Wait::kTurn;
     if (!next_) {
+      if (parser_.word_count_so_far() >= kLongCount && !visit.HasTimeForLongStep())
+        return Wait::kTurn;
       const size_t size_before = input.size();
       if (!Parse(input)) break;
       const size_t size = size_before - input.size();
       next_ ? visit.CountCommand(size) : visit.CountRefusal(size);
       if (!next_) continue;
+      if (IsLong(*next_)) visit.CountLongStep();
     }
+    const bool is_long = IsLong(*next_);
+    if (is_long && !visit.HasTimeForLongStep()) return Wait::kTurn;
     if (next_->is_write()) {
       const InputFence::Verdict verdict = fence_.Judge(next_start_);
       if (verdict == InputFence::Verdict::kWait) return Wait::kFence;
@@ -172,6 +184,7 @@ Connection::Wait Connection::RunCommands(std::string_view& input,
     }
     if (AdmitNext(visit)) pipeline_.Submit(std::move(next_));
     if (next_) return Wait::kLaneRoom;
+    if (is_long) visit.CountLongStep();
   }
   return Wait::kInput;
 }
@@ -244,6 +257,7 @@ bool Connection::Parse(std::string_view& input) {
 }
 
 void Connection::RefuseNext(std::string_view error) {
+  next_->OnEnded(Status::Code::kBusy);
   next_->plan.Clear();
   if (!next_->bytes.empty()) next_->bytes = Buffer();
   next_->writer().Error(error);
@@ -425,6 +439,7 @@ void Connection::ReviewStop() {
   if (AwaitsExec()) return pipeline_.StopBlocking();
   if (waited >= 2 * kStopPatience) pipeline_.RefuseUnsent();
   if (waited >= kStopReadPatience) pipeline_.GiveUpReads();
+  if (waited >= kStopErasePatience) pipeline_.CutErasesShort();
   if (session_.quitting || !(in_gap || IsCutOff())) return;
   session_.quitting = true;
   next_.reset();
@@ -465,7 +480,7 @@ void Connection::Close() {
   stream_.reset();
   session_.quitting = true;
   session_.transaction.reset();
-  session_.watches.reset();
+  session_.ForgetWatches();
   input_ = ByteQueue();
   next_.reset();
   CountInput();

@@ -69,6 +69,17 @@ bool ConnectionScheduler::Visit::HasTime() {
   return false;
 }
 
+bool ConnectionScheduler::Visit::HasTimeForLongStep() {
+  if (!connection_scheduler_.resting_) return true;
+  connection_scheduler_.Call(member_);
+  return false;
+}
+
+void ConnectionScheduler::Visit::CountLongStep() {
+  connection_scheduler_.resting_ = true;
+  connection_scheduler_.rest_timer_.At(connection_scheduler_.loop_.ExactNow());
+}
+
 bool ConnectionScheduler::Visit::Admits(size_t own_load, size_t load) {
   if (connection_scheduler_.granted_ > 0) {
     connection_scheduler_.granted_ -= std::min(connection_scheduler_.granted_, load);

@@ -48,6 +48,7 @@ class ConnectionScheduler {
 
     // Each of these calls the member later if it says no.
     bool HasTime();
+    bool HasTimeForLongStep();
     bool Admits(size_t own_load, size_t load);
 
     void CountCommand(size_t size) { Spend(1 + size / kBytesPerEffort); }
@@ -55,6 +56,9 @@ class ConnectionScheduler {
     void CountRefusal(size_t size) {
       Spend((++refusal_count_ % 4 == 0 ? 1 : 0) + size / kBytesPerEffort);
     }
+    // For milliseconds of work on one command. The loop's timers run before the next such step, or
+    // a few in a row would cost the node its lease.
+    void CountLongStep();
 
    private:
     void Spend(size_t effort) {
@@ -120,6 +124,8 @@ class ConnectionScheduler {
   size_t granted_ = 0;     // What the member that is being called may add to the load.
   Instant last_movement_;  // Of the queue for room, or of a large load.
   io::Timer timer_;
+  bool resting_ = false;  // After a long step.
+  io::Timer rest_timer_{loop_, [this] { resting_ = false; }};
 };
 
 }  // namespace weir::resp

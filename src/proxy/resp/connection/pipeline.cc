@@ -252,6 +252,7 @@ void Pipeline::Shed(PendingReply& pending_reply) {
 
 void Pipeline::Refuse(PendingReply& pending_reply, std::string_view error) {
   pending_reply.failed = true;
+  if (pending_reply.request) pending_reply.request->OnEnded(Status::Code::kBusy);
   pending_reply.writer().Error(error);
   Finish(pending_reply, pending_reply.reply.size());
 }
@@ -410,8 +411,10 @@ void Pipeline::SendErase(PendingReply& pending_reply, std::string_view start) {
   if (origin_ != nullptr) origin_->lease_period = pending_reply.request->lease_period;
   store_.Transact({&step, 1}, [this, &pending_reply, has_begun = start != keys.start](
                                   Status status, std::span<const Outcome> outcomes) {
-    if (status.ok() && !outcomes[0].new_value.empty())
-      return SendErase(pending_reply, outcomes[0].new_value);
+    if (status.ok() && !outcomes[0].new_value.empty()) {
+      if (!cuts_erases_) return SendErase(pending_reply, outcomes[0].new_value);
+      status = {Status::Code::kUnknown, "the node is stopping, and has removed only some keys"};
+    }
     if (!status.ok() && has_begun) status.code = Status::Code::kUnknown;
     OnAnswer(pending_reply, status, [](Writer reply) { reply.Ok(); });
   });
@@ -427,6 +430,7 @@ void Pipeline::SendTransaction(PendingReply& pending_reply) {
   store_.Transact(plan.steps, [this, &pending_reply](Status status,
                                                      std::span<const Outcome> outcomes) {
     if (!pending_reply.simple || !pending_reply.is_write()) {
+      pending_reply.request->OnEnded(status.code);
       const Plan& sent = pending_reply.request->plan;
       if (pending_reply.watches && status.ok())
         sent.watches->OnAnswer(sent.watch_round, sent.steps, outcomes);

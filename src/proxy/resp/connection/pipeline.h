@@ -88,6 +88,8 @@ class Pipeline {
   }
   // So do the reads that the store has now, which may take longer than any write.
   void GiveUpReads();
+  // From now on, a DELRANGE begins no further range.
+  void CutErasesShort() { cuts_erases_ = true; }
   // A FEED READ soon ends its wait for a change, since the client may be gone.
   void StopBlocking() { may_block_ = false; }
 
@@ -203,6 +205,7 @@ class Pipeline {
   size_t load_ = 0;
   bool dropping_ = false;
   bool refusing_ = false;
+  bool cuts_erases_ = false;
   bool patient_ = false;
   bool may_block_ = true;
   // A cautious guess for the memory that a value will need, and a fair one for its load.

@@ -57,6 +57,7 @@ class Parser {
   void Trim();
   // What it keeps about an unfinished command, beside the input.
   size_t held_size() const { return extents_.capacity() * sizeof(Extent); }
+  size_t word_count_so_far() const { return extents_.size(); }
 
  private:
   struct Extent {
