@@ -106,7 +106,8 @@ void Loop::Turn() {
   if (!posted_.empty() || !readable_.empty() || !writable_.empty()) Wake();
   if (next_deadline() == Instant::max()) return;
   const Duration wait = std::clamp<Duration>(next_deadline() - now(), 1us, 1h);
-  ScheduleTurn(world_.now() + wait * 100 / host_.clock_percent * 100 / host_.pace.percent + 2ns);
+  const Duration runs_from = std::max(world_.now(), host_.pace.since);
+  ScheduleTurn(runs_from + wait * 100 / host_.clock_percent * 100 / host_.pace.percent + 2ns);
 }
 
 Executor::Executor(Network& network, const Host& host, size_t thread_count)
