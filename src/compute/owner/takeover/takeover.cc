@@ -70,6 +70,8 @@ Takeover::Takeover(Lane& lane, wire::Take take, log::Rank own_commit, Done done)
   std::erase_if(nodes_, [&](const auto& node) { return Has(take_.absent, node); });
   if (take_.accept_loss) {
     CheckRecoveryOrder();
+  } else if (HintedSuccessorRange(lane_.directory, {.range = take_.range})) {
+    Attempt();  // Founded or not, it is over, and only an attempt has its copies freed.
   } else {
     MayBeBeingFounded(lane_.directory, take_.range) ? CheckFounded() : Attempt();
   }

@@ -114,5 +114,33 @@ TEST_F(Scenario, CopiesThatAnUnfinishedRecoveryOrderGivesUpServeOnlyAfterAnother
   EXPECT_EQ(scene.Get("x"), "kept");
 }
 
+// Orders are kept by their bounds, so the second recovery does not end the first one's.
+TEST_F(Scenario, AnUnfinishedFoundingIsFreedOnceARecoveryWithOtherBoundsHasItsKeys) {
+  Scene scene(6);
+  const auto from_first_copy = [](wire::Take take) {
+    take.donor = "memory-0";
+    take.ancestor = 1;
+    return take;
+  };
+  scene.Put("x", "kept");
+  scene.Pass(1s);
+  scene.memory(5).Kill();
+  wire::Take unfinished =
+      from_first_copy(Founding(9, {"memory-0", "memory-4", "memory-5"}, kEpochLeap));
+  unfinished.range.bounds.end = "m";
+  ASSERT_FALSE(scene.Call(unfinished));
+  scene.Pass(3s);
+  ASSERT_TRUE(scene.Holds(0, 9));
+  scene.RestartComputeAndClient();
+  RecoveryOrders recovery_orders;
+  recovery_orders.Set(unfinished.range.bounds, kEpochLeap);
+  scene.compute().directory()->Learn(recovery_orders);
+  scene.memory(5).Start();
+  ASSERT_TRUE(scene.Call(from_first_copy(Founding(11, kFirstSet, 2 * kEpochLeap))));
+  scene.Pass(10s);
+  EXPECT_FALSE(scene.Holds(0, 9));
+  EXPECT_EQ(scene.Get("x"), "kept");
+}
+
 }  // namespace
 }  // namespace weir::sim
