@@ -16,5 +16,19 @@ first recovery returned, their data replaced those writes.
 **What stays open, and why.** The same happens if the clock of the second command reads earlier than that of the first did. The two recoveries share no node and no etcd, so nothing but a clock can tell
 which came later.
 
+**A design that needs no order (not built).** Two histories of which neither descends from the other can both be kept.
+
+1. Each recovery draws a random id. A range's **lineage** is the set of recoveries that it descends from or that an operator gave up for it. A split copies it, and a join keeps it for each part's keys.
+2. A range replaces another only if its lineage includes the other's. A plan includes that of every copy, route and order that it saw for those keys.
+3. If neither includes the other, they are rivals. Neither is freed, and one that is not being served stays closed. The status names both.
+4. The operator names the one to keep. That is one more recovery, whose lineage includes both.
+
+The lineage must be in the log, the range state, removal marks, routes and recovery orders, so each of those formats changes. Ranges that were reopened before have none, and keep the order of their epochs.
+All that compares `joined` or epochs across ranges must use it: `successor_range.h`, `RouteMap::Learn`, `RecoveryOrders::GiveUp`, `quorum::LatestCopy`, `quorum::Freeing` and the cluster view.
+Barring only the take-over would not do, as a rival's route with a higher epoch would still hide the served one from clients.
+A recovery that keeps its range's id needs the check at the fence too.
+
+The ancestor's id alone is too little: the test's first history has two recoveries, and only the last one's copies are left.
+
 **Tests.** `test_the_nodes_of_a_recovery_that_etcd_forgot_do_not_undo_the_next` in `tests/test_stale_recoveries.py`, and `ALaterPlanLeapsFurtherThoughNothingTellsOfTheEarlier`.
 `tests/test_open_recovery_clock.py` shows the open part, and is expected to fail.
