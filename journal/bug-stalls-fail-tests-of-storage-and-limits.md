@@ -33,6 +33,6 @@ The test now bounds each node's files by 4 MiB, and the status of one node's cop
 
 ## Not mended
 
-- `test_use_stays_within_the_limit_and_some_deletes_bring_writes_back` once measured 51 MiB under a limit of 48. In 52 more runs with stalls the peak was 43.4 MiB.
+- `test_use_stays_within_the_limit_and_some_deletes_bring_writes_back` once measured 51 MiB under a limit of 48. In 97 more runs with stalls the peak was 44.2 MiB, and ten with late splits stayed below that.
   I do not know whether the node passed its limit, or the test added up files that never existed together.
 - `test_a_node_with_many_ranges_hands_them_to_willing_nodes` failed in 1 of 16 runs with a stall every 0.3 s. A hand-over gives up on an heir after 500 ms. A long lease did not help.
