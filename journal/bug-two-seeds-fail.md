@@ -10,7 +10,7 @@ By reading, a real planner ends the old order, which the simulator does not mode
 
 Skipping `CheckFounded` when the directory knows a successor range passed this seed, with the same trace up to that step, and 1,000 seeds beyond the promises. It has no test yet, and is not applied.
 
-In that run one node's clock has half the pace and another's 1.7 times. The pause detector adds that drift up, and fences the first every 87 ms.
+In that run one node's clock has half the pace and another's 1.7 times. The pause detector [added that drift up](bug-drift-is-taken-for-a-pause.md), and fenced the first every 87 ms.
 
 ## Seed 2218: too many events
 

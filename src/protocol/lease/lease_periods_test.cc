@@ -31,6 +31,7 @@ class LeasePeriodsTest : public testing::Test, protected ManualLoop {
   void Run(Duration length) {
     for (const Instant end = now() + length; now() < end;) {
       BeginTurn(now() + 1ms);
+      their_lead_ += their_gain_per_ms_;
       Answer();
       FinishTurn();
       if (now() > other_stalled_until_) other_.TurnAt(now());
@@ -55,6 +56,7 @@ class LeasePeriodsTest : public testing::Test, protected ManualLoop {
   std::vector<std::string> unreached_;
   std::vector<Instant> questions_;
   Duration their_lead_ = 1000h;
+  Duration their_gain_per_ms_{};
   Duration frozen_in_turn_{};
   LeasePeriods lease_periods_{
       *this, kLength, [this](Instant asked, auto /*urgency*/) { questions_.push_back(asked); }};
@@ -130,6 +132,31 @@ TEST_F(LeasePeriodsTest, AnAnswerFromTheMidstOfAPauseDoesNotHideIt) {
   their_lead_ += 50ms;
   Run(kLength);
   EXPECT_EQ(lease_periods_.current(), 2);
+}
+
+TEST_F(LeasePeriodsTest, SteadyDriftDoesNotKeepFencingAndHidesNoPause) {
+  for (const Duration gain : {100us, 1400us, 2400us}) {
+    their_gain_per_ms_ = gain;
+    Run(200ms);
+    const LeasePeriod lease_period = lease_periods_.current();
+    Run(10s);
+    EXPECT_EQ(lease_periods_.current(), lease_period);
+    EXPECT_GT(lease_periods_.standing().confirmed, now() - kLength);
+    their_lead_ += 50ms;
+    lease_periods_.OnReading(witness_, {TheirClock(), now() - 1ms, now()});
+    their_lead_ += 50ms;
+    Run(kLength);
+    EXPECT_GT(lease_periods_.current(), lease_period);
+  }
+}
+
+TEST_F(LeasePeriodsTest, PausesThatFollowEachOtherAreNotTakenForDrift) {
+  for (int count = 0; count < 20; ++count) {
+    const LeasePeriod lease_period = lease_periods_.current();
+    their_lead_ += kLength;
+    Run(23ms);
+    EXPECT_GT(lease_periods_.current(), lease_period);
+  }
 }
 
 TEST_F(LeasePeriodsTest, AWitnessRulesOutNoPauseWithItsFirstAnswer) {
