@@ -1,6 +1,6 @@
 # A copy that was known to differ still answered, and increments spread its values
 
-**Status: fixed.** An independent tester (a model), on the faults that the manual admits, found it in 2 of 2 runs.
+**Status: fixed, except after a recovery.** An independent tester (a model), on the faults that the manual admits, found it in 2 of 2 runs.
 
 The tester changed 40 counters in one memory node's RAM, and waited until the status named that node. Then 1,300 of 4,000 `GET`s were wrong, and `INCRBY` logged 13 wrong sums, which the good copies took too.
 
@@ -24,12 +24,19 @@ The first design was a log record, with the findings in the range's state. Every
 - Disputed keys cannot be read. Before, such a read was right or wrong by chance.
 - Each compared page takes one more small call to each replica, and each lookup one look at an empty list. Neither was measured.
 
+## Later finds
+
+| What went wrong | Fix |
+| --- | --- |
+| `DEL` of a disputed key failed, once it [read before it was logged](bug-cold-deletes-end-unknown.md). A tester of the fixes found that. | The owner takes each copy's digest of that key, and weighs only whether it is empty. If the copies differ even in that, `DEL` still fails. Counting the key as present would have been a guess. |
+| A finding that came after a split missed the upper part. | A copy passes it on, as a dispute, to the copies that were split off it. |
+| Writing a disputed key ended the dispute also for open snapshots, which still read the old values. | The digest of disputed keys also covers each open snapshot's position. So the new value cannot be read until those snapshots end. A position in the stored finding would have spared that, but needed a new format. |
+
 ## What remains
 
 - A wrong copy answers until a comparison has reached those keys, which may take a scrub period.
-- If a split falls between a digest and its finding, the upper part does not get the finding. Its own next pass makes it again.
-- Writing a disputed key ends the dispute also for open snapshots, which still read the old values.
-- A recovery takes the latest copy, even an outvoted one.
+- One long scan without a lasting snapshot may still read the old value, if it began before the key was written and reaches it after the next comparison (read, not run).
+- A recovery takes the latest copy, even an outvoted one. Its clones inherit the dispute, but then all three agree, which ends it. Demanding two witnesses would keep those keys unreadable for good, as no digest shows that a key was written since. The finding would have to be marked as final, and each write would have to clear its own key. That needs a new stored format, and was not tried.
 
 ## Tests
 

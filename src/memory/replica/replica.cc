@@ -263,6 +263,7 @@ void Replica::OnSplit(Contents child) {
   const Standing standing = judged ? upper.JudgeAbsence(child.state()) : standing_;
   upper.Become(std::move(child), standing);
   if (credence_.outvoted) upper.MarkForgetful();
+  split_off_.push_back(upper.id_);
   upper.credence_ = credence_;
   upper.credence_.Narrow(upper.contents_->state().range.bounds);
   if (purge_progress_.stage == PurgeProgress::Stage::kClean)

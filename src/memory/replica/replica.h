@@ -246,6 +246,7 @@ class Replica {
   void FoundFrom(RangeId ancestor, const Descriptor& range);
   void Promise(Epoch epoch);
   void JournalPromise();
+  void PassOnDispute(const Bounds& keys);
   void SetCredence(wire::Credence credence);
   void ReplayCredence(std::string_view bytes);
   // Whether all its keys have been confirmed in turn, with these.
@@ -308,6 +309,7 @@ class Replica {
   std::vector<std::string> damaged_peers_;
   PurgeProgress purge_progress_;
   wire::Credence credence_;
+  std::vector<RangeId> split_off_;  // Since this node started.
   // The keys below this have been confirmed since rows last came from a peer or went to one.
   std::string confirmed_to_;
   wire::ComparisonNote comparison_note_;

@@ -21,6 +21,10 @@ void Replica::Judge(const Bounds& keys, Finding finding) {
     return SetCredence(std::move(credence));
   }
   credence.Dispute(keys);
+  if (contents_ && contents_->state().range.bounds.EndsBefore(keys.end)) {
+    credence.Narrow(contents_->state().range.bounds);
+    PassOnDispute(keys);
+  }
   if (finding == Finding::kOutvoted && contents_) {
     spdlog::error("range {:016x}: this copy differs from its peers, and is replaced", id_);
     outvoted.Add();
@@ -32,6 +36,18 @@ void Replica::Judge(const Bounds& keys, Finding finding) {
   // A peer that is copying the files has not heard of this, and must begin again.
   if (credence != credence_) exported_.reset();
   SetCredence(std::move(credence));
+}
+
+// A split fell between the digest and its finding. The upper parts' own comparisons decide.
+void Replica::PassOnDispute(const Bounds& keys) {
+  for (const RangeId id : split_off_) {
+    Replica* upper = node_.Find(id);
+    if (upper == nullptr) continue;
+    const std::lock_guard lock(*upper);
+    if (!upper->contents_) continue;
+    const Bounds part = keys.Intersect({upper->contents_->state().range.bounds.start, ""});
+    if (!part.empty()) upper->Judge(part, Finding::kDisputed);
+  }
 }
 
 bool Replica::CountConfirmed(const Bounds& keys) {

@@ -5,15 +5,18 @@
 
 namespace weir::owner {
 
-// Finds out whether a small range's members show which rows are right, as WeighDigests() judges
-// that.
-//
-// A join takes the rows of any two copies, which may be a wrong one and its clone. This comes
-// before the seal, after which nobody could end a dispute by writing its keys.
+// Finds out whether a range's members show what is right, as WeighDigests() judges that. `done`
+// runs once, and as if they did not if this object goes first. It must not destroy it.
 class AgreementCheck {
  public:
-  // `done` runs once, and with false if this object goes first. It must not destroy it.
+  // Whether there is any row; nothing if they do not show it.
+  using Done = absl::AnyInvocable<void(std::optional<bool>)>;
+
+  // On all rows of a small range. A join takes the rows of any two copies, which may be a wrong one
+  // and its clone. This comes before the seal, after which nobody could end a dispute by writing.
   AgreementCheck(Lane& lane, Replicator& log, Replicator::Waiter done);
+  // Only on whether a key is present.
+  AgreementCheck(Lane& lane, Replicator& log, std::string_view key, Done done);
   AgreementCheck(const AgreementCheck&) = delete;
   AgreementCheck& operator=(const AgreementCheck&) = delete;
   ~AgreementCheck();
@@ -21,12 +24,14 @@ class AgreementCheck {
   bool ended() const { return done_ == nullptr; }
 
  private:
+  AgreementCheck(Lane& lane, Replicator& log, const Bounds& keys, bool presence_only, Done done);
   void ReadPage(const Follower& follower, const Bounds& rest, uint64_t sum);
   void End();
 
   Replicator& log_;
   const Position at_;
-  Replicator::Waiter done_;
+  const bool presence_only_;
+  Done done_;
   size_t unanswered_count_ = 0;
   std::vector<wire::Digest::Reply> digests_;
   io::Timer timer_;

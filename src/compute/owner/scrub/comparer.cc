@@ -121,6 +121,16 @@ void Comparer::Begin() {
   } else if (bounds.Contains(note_.next_key)) {
     comparison_.keys.start = note_.next_key;
   }
+  comparison_.positions = {comparison_.at};
+  for (const wire::Difference& difference : differences()) {
+    const Bounds keys = difference.keys.Intersect(comparison_.keys);
+    for (const log::Pin& pin : log_.state().pins) {
+      if (!keys.empty() && !keys.Intersect(pin.bounds).empty() &&
+          !Has(comparison_.positions, pin.position)) {
+        comparison_.positions.push_back(pin.position);
+      }
+    }
+  }
   for (const Follower& follower : log_.followers()) comparison_.unasked.push_back(&follower);
   log_.floor().BeginRead(comparison_.at);
   AskNextMember();
@@ -139,27 +149,32 @@ void Comparer::AskWhenReady(const Follower& follower, Instant deadline) {
       lane_.loop.now() < deadline) {
     return After(kLagPause, [this, &follower, deadline] { AskWhenReady(follower, deadline); });
   }
-  ReadPage(follower, comparison_.keys, 0);
+  ReadPage(follower, 0, comparison_.keys, 0);
 }
 
-void Comparer::ReadPage(const Follower& follower, const Bounds& rest, uint64_t sum) {
+void Comparer::ReadPage(const Follower& follower, size_t position_index, const Bounds& rest,
+                        uint64_t sum) {
   if (!CanBeCompared(follower) || follower.written() < comparison_.at) return AskNextMember();
   After(kPatience, [this] { AskNextMember(); });
-  const auto on_page = [this, &follower, sum](const rpc::Result<wire::Digest::Reply>& page) {
+  const bool sets_keys = comparison_.digests.empty() && position_index == 0;
+  const auto on_page = [=, this, &follower](const rpc::Result<wire::Digest::Reply>& page) {
     if (!page.ok()) return AskNextMember();
+    const uint64_t total = sum + page.reply.sum;
     if (page.reply.rest) {
-      if (!comparison_.digests.empty()) {
-        return ReadPage(follower, *page.reply.rest, sum + page.reply.sum);
-      }
+      if (!sets_keys) return ReadPage(follower, position_index, *page.reply.rest, total);
       comparison_.keys.end = page.reply.rest->start;
+    }
+    if (position_index + 1 < comparison_.positions.size()) {
+      return ReadPage(follower, position_index + 1, comparison_.keys, total);
     }
     comparison_.answered.push_back(&follower);
     comparison_.tickets.push_back(follower.ticket());
-    comparison_.digests.push_back({.sum = sum + page.reply.sum, .credence = page.reply.credence});
+    comparison_.digests.push_back({.sum = total, .credence = page.reply.credence});
     AskNextMember();
   };
-  const wire::ReadPoint point{follower.ticket(), comparison_.at, comparison_.at};
-  const bool sets_repeat = comparison_.is_repeat && comparison_.digests.empty();
+  const wire::ReadPoint point{follower.ticket(), comparison_.at,
+                              comparison_.positions[position_index]};
+  const bool sets_repeat = comparison_.is_repeat && sets_keys;
   const size_t size = sets_repeat ? repeat_page_size_ : lane_.options.comparison_page_size;
   follower.peer().calls().Call(wire::Digest{point, rest, size}, calls_.Guard(on_page));
 }

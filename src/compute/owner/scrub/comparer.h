@@ -16,7 +16,8 @@ namespace weir::owner {
 //
 // Each replica is told what was found of its rows, and keeps that: see wire::Credence. Keys that
 // any of them has as disputed are compared again every few seconds. A page of those that still
-// differs is cut smaller and smaller, so that only the rows that differ stay disputed.
+// differs is cut smaller and smaller, so that only the rows that differ stay disputed. They are
+// also compared as each open snapshot sees them, which a later write does not mend.
 class Comparer {
  public:
   Comparer(Lane& lane, Replicator& log);
@@ -28,7 +29,8 @@ class Comparer {
   struct Comparison {
     Position at = 0;
     Bounds keys;
-    bool is_repeat = false;  // Of disputed keys.
+    bool is_repeat = false;           // Of disputed keys.
+    std::vector<Position> positions;  // `at`, and those of the snapshots that count.
     std::vector<const Follower*> unasked;
     std::vector<const Follower*> answered;
     std::vector<wire::Ticket> tickets;  // Under which they did.
@@ -47,7 +49,7 @@ class Comparer {
   void Begin();
   void AskNextMember();
   void AskWhenReady(const Follower& follower, Instant deadline);
-  void ReadPage(const Follower& follower, const Bounds& rest, uint64_t sum);
+  void ReadPage(const Follower& follower, size_t position_index, const Bounds& rest, uint64_t sum);
   void TellFindings();
   void LogDifference(std::span<const wire::JudgeRows::Finding> findings) const;
   void End();

@@ -16,7 +16,10 @@ Values::Entry::Entry(const Operation& step)
     : key_(step.key),
       whole_(wire::Modifies(step) || step.report == Operation::Report::kValue ||
              step.condition == Operation::Condition::kEquals ||
-             step.condition == Operation::Condition::kNotEquals) {
+             step.condition == Operation::Condition::kNotEquals),
+      only_erased_(step.kind == Operation::Kind::kErase &&
+                   step.condition == Operation::Condition::kAlways &&
+                   step.report == Operation::Report::kPresence) {
   if (step.report == Operation::Report::kPart) parts_.emplace_back(step.first, step.last);
 }
 
@@ -61,6 +64,7 @@ void Values::Sort() {
   Entry* kept = entries_.begin();
   for (Entry& entry : entries().subspan(1)) {
     if (entry.key_ == kept->key_) {
+      kept->only_erased_ &= entry.only_erased_;
       kept->whole_ |= entry.whole_ || kept->parts_.size() > kPartCountMax;
       if (!kept->whole_)
         kept->parts_.insert(kept->parts_.end(), entry.parts_.begin(), entry.parts_.end());

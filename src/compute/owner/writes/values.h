@@ -32,6 +32,8 @@ class Values {
     std::string_view key() const { return key_; }
     // Otherwise only the value's presence and size matter.
     bool needs_bytes() const { return whole_ || !parts_.empty(); }
+    // The steps only erase it and ask whether it was there, so not even its size matters.
+    bool only_erased() const { return only_erased_; }
     bool known() const { return known_; }
     size_t held_size() const { return bytes_.size(); }
 
@@ -46,6 +48,7 @@ class Values {
 
     std::string_view key_;
     bool whole_ = false;
+    bool only_erased_ = false;
     bool known_ = false;
     absl::InlinedVector<std::pair<int32_t, int32_t>, 1> parts_;  // As in Report::kPart.
     std::optional<size_t> size_;

@@ -182,6 +182,7 @@ void Writes::OnProgress() {
 
 void Writes::Abort() {
   lifetime_.Renew();
+  presence_checks_.clear();
   horizon_.Stop();
   uncommitted_.GiveUpAll();
   admission_.Abort();
@@ -472,6 +473,7 @@ void Writes::StartReads(Groups::iterator group) {
     if (entry.known()) continue;
     ++batch.reads_pending;
     const auto on_read = [this, group, &entry](const auto& result) {
+      if (result.code == Code::kDamaged && entry.only_erased()) return ReadPresence(group, entry);
       OnRead(group, entry, result);
     };
     lookups_.Start(log_,
@@ -499,6 +501,24 @@ void Writes::OnRead(Groups::iterator group, Values::Entry& entry,
   }
   --batch.reads_pending;
   StartReads(group);
+}
+
+// Copies that dispute a value may yet agree that there is one. They tell no deadline, so the time
+// is logged first.
+void Writes::ReadPresence(Groups::iterator group, Values::Entry& entry) {
+  const auto on_found = [this, group, &entry](std::optional<bool> is_present) {
+    Reads<wire::Lookup>::Result result{.code = is_present.has_value() ? Code::kOk : Code::kDamaged};
+    if (is_present.value_or(false)) result.reply.value = "";
+    OnRead(group, entry, result);
+  };
+  const auto check = [this, group, &entry, on_found](bool committed) {
+    if (!committed) return OnRead(group, entry, {.code = Code::kRetry});
+    presence_checks_.emplace_back(lane_, log_, entry.key(), lifetime_.Guard(on_found));
+    lane_.loop.Defer(lifetime_.Guard(
+        [this] { presence_checks_.remove_if(std::mem_fn(&AgreementCheck::ended)); }));
+  };
+  if (!time_.has_deadlines()) return check(true);
+  time_.ReachAndCommit(log_.state().deadline_max, lifetime_.Guard(check));
 }
 
 void Writes::FinishBatch(Groups::iterator group) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <list>
 #include <map>
 
 #include "common/base/fifo.h"
@@ -9,6 +10,7 @@
 #include "compute/owner/reads/reads.h"
 #include "compute/owner/reads/recent_keys.h"
 #include "compute/owner/refusals.h"
+#include "compute/owner/scrub/agreement_check.h"
 #include "compute/owner/writes/admission.h"
 #include "compute/owner/writes/clear_limit.h"
 #include "compute/owner/writes/counter_cache.h"
@@ -128,6 +130,7 @@ class Writes {
   void StartReads(Groups::iterator group);
   void OnRead(Groups::iterator group, Values::Entry& entry,
               const Reads<wire::Lookup>::Result& result);
+  void ReadPresence(Groups::iterator group, Values::Entry& entry);
   void FinishBatch(Groups::iterator group);
   // False if the batch must wait for room, for a commit, or for the clocks.
   bool Decide(Groups::iterator group);
@@ -155,6 +158,7 @@ class Writes {
   size_t waiting_bytes_ = 0;  // In `admission_` and `groups_`.
   Quota::Charge results_memory_;
   Horizon horizon_;
+  std::list<AgreementCheck> presence_checks_;
   Lifetime lifetime_;
 };
 

@@ -175,6 +175,67 @@ TEST_F(Scenario, TwoCopiesThatDifferRefuseJustThatKeyUntilTheThirdTells) {
   }
 }
 
+TEST_F(Scenario, ADisputedKeyIsDeletedIfItsCopiesAgreeOnWhetherItIsThere) {
+  Scene scene(WithSmallPages());
+  Fill(scene);
+  scene.StopCleanly(2);
+  Plant(scene, 1, "key050", std::nullopt);
+  Plant(scene, 1, "key150", "wrong");
+  scene.Pass(3 * kPeriod);
+  Operation erase{
+      .kind = Operation::Kind::kErase, .key = "key150", .report = Operation::Report::kSize};
+  EXPECT_NE(scene.Write({erase}), Status::Code::kOk);
+  erase.report = Operation::Report::kPresence;
+  for (const bool is_first : {true, false}) {
+    std::vector<Outcome> outcomes;
+    ASSERT_EQ(scene.Write({erase}, &outcomes), Status::Code::kOk);
+    EXPECT_EQ(outcomes.at(0).was_present, is_first);
+  }
+  erase.key = "key050";
+  EXPECT_NE(scene.Write({erase}), Status::Code::kOk);
+  scene.Pass(kPeriod);
+  EXPECT_EQ(scene.Get("key150"), "no value");
+}
+
+TEST_F(Scenario, AKeyStaysDisputedWhileASnapshotShowsTheRowsThatDiffer) {
+  Scene scene(WithSmallPages());
+  Fill(scene);
+  scene.StopCleanly(2);
+  Plant(scene, 1, "key150", "wrong");
+  scene.Pass(3 * kPeriod);
+  const std::string before = scene.OpenSnapshot();
+  scene.Put("key150", "again");
+  scene.Pass(12s);
+  std::optional<bool> was_read;
+  scene.UseClient(0, [&](Store& store) {
+    store.Scan({.start = "key150", .snapshot = before},
+               [&](Status status, auto /*rows*/) { was_read = status.ok(); });
+  });
+  scene.Pass(4s);
+  EXPECT_EQ(was_read, false);
+  // Each pass disputes the whole page again, until the next repeat.
+  for (int count = 0; count < 6 && scene.Get("key151") != kRight; ++count) scene.Pass(1s);
+  EXPECT_EQ(scene.Get("key151"), kRight);
+  ASSERT_NE(scene.OpenSnapshot(), "");
+  ASSERT_EQ(scene.CloseSnapshot(before), Status::Code::kOk);
+  scene.Pass(12s);
+  EXPECT_EQ(scene.Get("key150"), "again");
+}
+
+TEST_F(Scenario, AFindingFromBeforeASplitReachesThePartsThatHaveItsKeys) {
+  Scene scene(WithSmallPages());
+  Fill(scene);
+  const RangeId middle = scene.Call(wire::Split{"key100"}).value().range.id;
+  const RangeId upper = scene.Call(wire::Split{"key150"}).value().range.id;
+  scene.Pass(1s);
+  replica::Replica& lower = *scene.memory(1).service()->Find(1);
+  const std::lock_guard lock(lower);
+  lower.Judge({"key140", "key160"}, wire::JudgeRows::Finding::kDisputed);
+  EXPECT_THAT(lower.credence().disputed, IsEmpty());
+  EXPECT_THAT(CredenceOn(scene, 1, middle).disputed, ElementsAre(Bounds{"key140", "key150"}));
+  EXPECT_THAT(CredenceOn(scene, 1, upper).disputed, ElementsAre(Bounds{"key150", "key160"}));
+}
+
 TEST_F(Scenario, AWrongCopyAndItsCloneDoNotOutvoteTheRightOne) {
   Scene scene(WithSmallPages());
   Fill(scene);
