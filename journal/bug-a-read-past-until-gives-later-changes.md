@@ -10,6 +10,9 @@
 
 **Wrong guess.** The first rule refused every read of a live stream that `until` does not name. But keys can be split off, meet `until`, and be joined back.
 
-**Still open.** If joins have hidden the order, as when the cursor's range is gone, the changes still come before the error. Following the streams ahead would settle it, but would make a backup that catches up read the same log again for each page. That was not tried.
+**Across a join.** That left the cases in which joins had hidden the order, as when the cursor's range was gone. Now the client first follows one key through any stream that `until` does not name, and gives changes only if that leads to `until`.
+It remembers the result, or a backup that catches up would read the same log again for each page. An epoch in each place would have been cheaper to compare, but stored cursors have none.
 
-**Tests.** `AFeedThatHasPassedItsUntilAndThenSplitsGivesNoChange`. `tests/test_open_feed_until.py` shows what is open.
+**Cost.** Memory nodes read such a stream twice, and its first page waits for that. A gap on the way to `until` is now reported before the changes that precede it. Neither was measured.
+
+**Tests.** `AFeedThatHasPassedItsUntilAndThenSplitsGivesNoChange` and `AFeedInARangeThatIsGoneReadsOnlyUpToALaterUntil`.

@@ -6,7 +6,7 @@
 
 **Cause.** The client first asks the ranges to keep their logs. That gives up after 3 s and tells nobody, while the snapshot tries for 10 s.
 
-**Still open.** No fix has been tried. The plan is that a pin says that it needs the log. An owner that has not kept it from that position on begins to, and refuses the pin, so that the client takes the snapshot again.
-Repeating the first request would not be enough, as the log could still end before the pin arrives.
+**Fix.** A pin says that it needs the log. An owner that has not kept it from that position on begins to, and refuses the pin, so the client takes the snapshot again.
+Repeating the first request would not have been enough, as the log could still end before the pin arrives.
 
-**Test.** `tests/test_open_snapshot_feed.py`, which is expected to fail.
+**Test.** `Scenario.AFeedBeginsAtASnapshotThatWaitedOutAnOutage`.

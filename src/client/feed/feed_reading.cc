@@ -140,13 +140,52 @@ void FeedReading::Ask(size_t part, size_t size_max, std::optional<size_t> turn) 
   calls_.push_back({part, size, turn});
   awaited_size_ += size;
   const uint64_t count = std::min(limit_ - changes_.size(), ReadFeed::kSizeMax / sizeof(Change));
-  reads_.Ask(LeadingKey(asked.keys, /*reverse=*/false),
-             ReadFeed{asked.keys, asked.place, asked.since, head, count, size, UntilOf(asked)},
-             lifetime_.Guard([this, &call = calls_.back()](const auto& result, Link* /*link*/) {
-               call.code = result.code;
-               result.ok() ? Encode(call.bytes, result.reply) : call.bytes.Append(result.detail);
-               share_.Grow(call.bytes.size()) ? Advance() : Fail(Allowance::kExhausted);
-             }));
+  const ReadFeed request{asked.keys, asked.place, asked.since, head, count, size, UntilOf(asked)};
+  const bool may_be_past = request.until && request.until->stream != asked.place.stream &&
+                           !reads_.feed_order().Leads(asked.place, *request.until);
+  may_be_past ? Scout(calls_.back(), request, asked.place) : Send(calls_.back(), request);
+}
+
+// A stream that `until` does not name had the keys either before it or after, and only the log
+// tells which. `passed` has the last place of each stream on the way.
+void FeedReading::Scout(Call& call, const ReadFeed& request, const wire::FeedPlace& place,
+                        std::vector<wire::FeedPlace> passed) {
+  if (!passed.empty() && passed.back().stream == place.stream) passed.pop_back();
+  passed.push_back(place);
+  const std::string key = LeadingKey(request.interval, /*reverse=*/false);
+  const ReadFeed step{.interval = {key, key + '\0'},
+                      .from = place,
+                      .since = request.since,
+                      .count_wanted = ReadFeed::kSizeMax,
+                      .size_wanted = ReadFeed::kSizeMax,
+                      .until = request.until};
+  auto on_step = [this, &call, request, passed = std::move(passed)](const auto& result,
+                                                                    Link* /*link*/) {
+    if (!result.ok()) return OnAnswer(call, result);
+    const wire::FeedPlace& next = result.reply.next;
+    const auto named = poll_.heads().find(next.stream);
+    const bool is_named = named != poll_.heads().end();
+    if (is_named ? next.offset() > named->second.offset() : result.reply.at_end) {
+      return Fail(kPastUntil);
+    }
+    FeedOrder& order = reads_.feed_order();
+    if (!is_named && !order.Leads(next, *request.until)) return Scout(call, request, next, passed);
+    for (const wire::FeedPlace& earlier : passed) order.Add(earlier, *request.until);
+    Send(call, request);
+  };
+  reads_.Ask(key, step, lifetime_.Guard(std::move(on_step)));
+}
+
+void FeedReading::Send(Call& call, const ReadFeed& request) {
+  reads_.Ask(LeadingKey(request.interval, /*reverse=*/false), request,
+             lifetime_.Guard(
+                 [this, &call](const auto& result, Link* /*link*/) { OnAnswer(call, result); }));
+}
+
+void FeedReading::OnAnswer(Call& call, const rpc::Result<ReadFeed::Reply>& result) {
+  call.code = result.code;
+  result.ok() ? Encode(call.bytes, result.reply) : call.bytes.Append(result.detail);
+  share_.Grow(call.bytes.size()) ? Advance() : Fail(Allowance::kExhausted);
 }
 
 void FeedReading::Advance() {

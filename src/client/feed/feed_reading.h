@@ -40,6 +40,11 @@ class FeedReading final : public Reads::Job {
   void BeginRound();
   void AskMore();
   void Ask(size_t part, size_t size_max, std::optional<size_t> turn = {});
+  // Follows one of the request's keys from that place, and sends it only if that leads to `until`.
+  void Scout(Call& call, const wire::ReadFeed& request, const wire::FeedPlace& place,
+             std::vector<wire::FeedPlace> passed = {});
+  void Send(Call& call, const wire::ReadFeed& request);
+  void OnAnswer(Call& call, const rpc::Result<wire::ReadFeed::Reply>& result);
   void Advance();
   Status Take(const Call& call);
   // False if they are malformed. Sets `cut` to the first transaction that did not fit.

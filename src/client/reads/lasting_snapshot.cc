@@ -29,9 +29,10 @@ void Opening::OnSnapshot(Status status) {
   id_.number = wire::SnapshotNumber(id_.salt, id_.interval);
   pins_.Reset();
   for (const Snapshot::Part& part : snapshot_.parts()) {
-    pins_.Cover(
-        part.bounds,
-        {.at = part.at, .snapshot = id_.number, .ttl_ms = static_cast<uint64_t>(ttl_ / 1ms)});
+    pins_.Cover(part.bounds, {.at = part.at,
+                              .snapshot = id_.number,
+                              .ttl_ms = static_cast<uint64_t>(ttl_ / 1ms),
+                              .needs_log = keep_log_ == KeepLog::kYes});
   }
   snapshot_.MarkRead(snapshot_.parts().size());
 }

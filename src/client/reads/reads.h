@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "client/feed/feed_order.h"
 #include "client/reads/freeze_gate.h"
 #include "client/routing/dispatcher.h"
 #include "common/base/kept_bytes.h"
@@ -48,6 +49,7 @@ class Reads {
   io::Loop& loop() { return loop_; }
   Locator& locator() { return dispatcher_.locator(); }
   FreezeGate& freeze_gate() { return freeze_gate_; }
+  FeedOrder& feed_order() { return feed_order_; }
 
  private:
   // Owns a job. One as small as a lookup needs no allocation.
@@ -149,6 +151,7 @@ class Reads {
   io::Loop& loop_;
   Dispatcher& dispatcher_;
   FreezeGate freeze_gate_;
+  FeedOrder feed_order_;
   Slab<Room> jobs_;
 };
 

@@ -272,6 +272,10 @@ void ServedRange::Serve(rpc::ReplyTo to, const wire::Pin& request) {
     if (!log_.quorum_keeps_up()) {
       return lane_.server.Fail(to, Code::kBusy, "the range's replicas are full");
     }
+    if (request.needs_log && log_.state().feed.StreamAt(request.at.position) == 0) {
+      feed_.PrepareForSnapshot();
+      return lane_.server.Fail(to, Code::kExpired, "the log was not kept from that position on");
+    }
     if (pins_.IsBacklogged() || !pins_.Add(request)) {
       return lane_.server.Fail(to, Code::kBusy, "a range has too many open snapshots");
     }
@@ -370,7 +374,8 @@ wire::OwnedRange ServedRange::Report() const {
                           .joinable = MayBeSealed(log_.state()),
                           .level = log_.state().level,
                           .time_lead_ms = time_.GuessLead(),
-                          .time_lag_ms = time_.GuessLag()};
+                          .time_lag_ms = time_.GuessLag(),
+                          .blocking_snapshot = pins_.Blocking()};
   for (const Follower& follower : log_.followers()) {
     if (follower.member() && follower.caught_up()) {
       report.caught_up.push_back(follower.peer().name());

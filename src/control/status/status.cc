@@ -186,6 +186,11 @@ class Doctor {
     }
     ExplainDifferences(view);
     if (view.served != nullptr) ExplainTime(view);
+    if (view.served != nullptr && view.served->blocking_snapshot != 0) {
+      risks_[{"too many snapshots are open, so no other opens and no dump begins",
+              SnapshotRemedy(view.served->blocking_snapshot)}]
+          .push_back(view.bounds());
+    }
     if (const auto zone = zone_check_.SharedZone(view)) ExplainSharedZone(view, *zone);
     if (range.serving) {
       ++range_counts_[view.route.owner.node];
@@ -257,7 +262,8 @@ class Doctor {
                          "them until it is confirmed",
                          Describe(credence.disputed.front()),
                          credence.disputed.size() > 1 ? " and others" : "", node),
-             "bring back any copy that is away; if this lasts, use SET or DELRANGE on those keys");
+             "bring back any copy that is away; if this lasts, use SET or DELRANGE on those keys, "
+             "and close the snapshots from before that");
       }
     }
   }
@@ -422,15 +428,17 @@ class Doctor {
   }
 
   // Whoever opened one may have lost its id. One for all keys closes it just as well.
+  static std::string SnapshotRemedy(uint64_t snapshot) {
+    return "wait for it to end; or, unless a dump or a reader needs it, send: SNAPSHOT CLOSE " +
+           client::SnapshotId{snapshot}.Text();
+  }
+
   void ExplainSnapshots(const std::vector<wire::ReplicaSummary>& replicas) {
     for (const wire::ReplicaSummary& replica : replicas) {
       if (replica.oldest_snapshot == 0) continue;
-      const std::string id = client::SnapshotId{replica.oldest_snapshot}.Text();
       std::vector<Bounds>& ranges =
           shortages_[{"an open snapshot keeps deleted and overwritten keys on a full disk",
-                      "wait for it to end; or, unless a dump or a reader needs it, send: "
-                      "SNAPSHOT CLOSE " +
-                          id}];
+                      SnapshotRemedy(replica.oldest_snapshot)}];
       if (!Has(ranges, replica.route.range.bounds)) ranges.push_back(replica.route.range.bounds);
     }
   }

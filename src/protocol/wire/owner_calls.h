@@ -293,7 +293,9 @@ struct Pin {
   Stamp at;
   Fixed64 snapshot;  // Random, not 0, and never used with other stamps for the same keys.
   uint64_t ttl_ms = 0;
-  WEIR_FIELDS(interval, at, snapshot, ttl_ms)
+  // A feed may begin there. kExpired if the log was not kept since; it then is from now on.
+  bool needs_log = false;
+  WEIR_FIELDS(interval, at, snapshot, ttl_ms, needs_log)
 };
 
 // Ends the snapshot's pin in the range that holds the key, also if that has yet to arrive. It finds
@@ -509,8 +511,9 @@ struct OwnedRange {
   // stays behind them because they have leapt.
   uint64_t time_lead_ms = 0;
   uint64_t time_lag_ms = 0;
+  Fixed64 blocking_snapshot;  // The oldest, if it has so many that it refuses more; otherwise 0.
   WEIR_FIELDS(route, serving, caught_up, writes, reads, busy_key, learner, starting, joinable, home,
-              differences, level, time_lead_ms, time_lag_ms)
+              differences, level, time_lead_ms, time_lag_ms, blocking_snapshot)
 };
 
 // Since the lane started.

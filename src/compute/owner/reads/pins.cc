@@ -35,6 +35,12 @@ bool Pins::Add(const wire::Pin& request) {
   return true;
 }
 
+uint64_t Pins::Blocking() const {
+  const std::vector<log::Pin>& pins = log_.state().pins;
+  if (pins.size() < kPinCountMax) return 0;
+  return std::ranges::min_element(pins, {}, &log::Pin::position)->snapshot;
+}
+
 bool Pins::Renew(uint64_t snapshot) {
   const log::Pin* pin = log_.state().FindPin(snapshot);
   if (pin == nullptr) return false;

@@ -16,6 +16,8 @@ class Pins {
   bool IsBacklogged();
   // False if the range has too many. The position must still be readable.
   [[nodiscard]] bool Add(const wire::Pin& request);
+  // The oldest snapshot, if the range has too many for another; otherwise 0.
+  uint64_t Blocking() const;
   // These two say whether there was one.
   bool Renew(uint64_t snapshot);
   // Also bars a pin that has yet to arrive.

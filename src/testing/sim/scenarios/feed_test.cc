@@ -349,6 +349,43 @@ TEST_F(Scenario, AFeedThatHasPassedItsUntilAndThenSplitsGivesNoChange) {
   EXPECT_THAT(feed.keys, testing::IsEmpty());
 }
 
+TEST_F(Scenario, AFeedInARangeThatIsGoneReadsOnlyUpToALaterUntil) {
+  Scene scene(SettingsOf(3));
+  const Feed earlier(scene, {.start = "x"});
+  const RangeId upper = scene.Call(wire::Split{"m"}).value().range.id;
+  Feed feed(scene, {.start = "x"});
+  scene.Put("x", "1");
+  scene.Put("y", "2");
+  ASSERT_TRUE(scene.Call(wire::Join{upper}));
+  scene.Pass(3s);
+  const Feed later(scene, {.start = "x"});
+  scene.Put("z", "3");
+  EXPECT_EQ(feed.Read(1, earlier.cursor), Code::kInvalid);
+  EXPECT_THAT(feed.keys, testing::IsEmpty());
+  EXPECT_EQ(feed.Read(1, later.cursor), Code::kOk);
+  EXPECT_EQ(feed.Read(1, earlier.cursor), Code::kInvalid);
+  EXPECT_EQ(feed.CatchUp(later.cursor), Code::kOk);
+  EXPECT_THAT(feed.keys, ElementsAre("x", "y"));
+}
+
+TEST_F(Scenario, AFeedBeginsAtASnapshotThatWaitedOutAnOutage) {
+  size_t opened_count = 0;
+  for (const Duration outage : {5s, 6s, 7s, 8s}) {
+    Scene scene(SettingsOf(3));
+    scene.Put("k", "before");
+    for (const size_t index : {0, 1}) scene.Freeze(index, 0s, outage);
+    scene.Pass(1500ms);
+    const std::string snapshot = scene.OpenSnapshot();
+    if (snapshot.empty()) continue;
+    ++opened_count;
+    scene.Put("k", "after");
+    Feed feed(scene, {.snapshot = snapshot});
+    EXPECT_EQ(feed.CatchUp(), Code::kOk);
+    EXPECT_THAT(feed.keys, ElementsAre("k"));
+  }
+  EXPECT_GT(opened_count, 0);
+}
+
 TEST_F(Scenario, OnlyAFeedPagesFirstTransactionPassesItsSize) {
   Settings settings = SettingsOf(3);
   settings.replica = {.memtable_size = 64 * kMiB, .journal_size = kGiB};
