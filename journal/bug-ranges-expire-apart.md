@@ -40,3 +40,6 @@ A snapshot by lanes also used to go on if a range's time could not be committed,
 
 Let one range's time be far ahead of another's clocks, so that a key there has been seen expired. It must never return. A read of both ranges can then only expire the other key early, or wait for those clocks, or show the two apart.
 The first would let two wrong clocks destroy keys in every range. The second could stop all backups for as long as a clock was once ahead, which may be weeks. So reads wait for up to 100 ms of error, and beyond that the keys still expire apart.
+
+One attempt had a range that lags name its true times, so that an `MGET`, scan or snapshot ended with a `BUSY` that named the clocks. Only the opening of a feed kept the excuse, since a feed tells each range's expiry by itself. So backups would go on.
+It failed 10 of 1,000 seeds, all by that `BUSY`: the simulator leaves clocks wrong, and demands that reads succeed once the cluster has healed. It is not applied. It needs a simulator that allows just this refusal, and someone to check that.

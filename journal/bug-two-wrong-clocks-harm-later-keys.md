@@ -26,6 +26,8 @@ A hundred keys with 30 days to live vanished from another range when it was join
 | Expire by the slowest of the three | One slow clock would keep every lock for ever. |
 | Let a steady time fall at once | A clock that went back and was mended would stay behind by the whole error. |
 | Keep the steady time across restarts | Nothing on a machine tells how long it was off, except the clock in doubt. |
+| Go by the steady time of the replica that has run longest | If that one started with a slow clock, a single fault would keep every lock. |
+| Have the owner carry a node's steady time over that node's restart | Not built. It would help only until the range moves to a lane that never read the old time, and a restart would no longer end the lag behind a leap that mended the clocks. |
 
 **Cost.** A leap that mends all three clocks looks the same as one that spoils them. Keys are then late for as long as the leap was large, or until the nodes are restarted. A sleep that the kernel knows of is counted, and is no leap.
 A key that is written during a wrong forward leap keeps a deadline that is late by the leap. In a range whose time is ahead, new keys still expire late.
