@@ -11,7 +11,7 @@ The `DEL`s got it in 12 of 45 and 61 of 64 tries. The program from before that f
 A command of 16,384 keys or more is planned in one turn and begun in another, and the lane's timers run between any two such steps. `src/proxy/resp/long_commands_test.cc` checks that.
 
 **Why it is open.** The tester's script still fails: 41 of 250 small writes were refused, against 83 of 368 before. But the load average was 170 or more on 32 cores, and its control failed too, with 2 of 612.
-So the gain is not measured. Each step, and the reply, is still one piece of work. Undoing the earlier fix would let abandoned writes land late again, which is worse than a true refusal.
+On a less crowded machine, six runs refused 8, 4, 0, 0, 0 and 2, and five without the change 8, 4, 6, 6 and 2. Each step, and the reply, is still one piece of work. Undoing the earlier fix would let abandoned writes land late again, which is worse than a true refusal.
 
 **Test.** `tests/test_open_long_turns.py`, expected to fail.
 
