@@ -1,16 +1,21 @@
-"""A user's program, built against the library. Sanitizer builds have none."""
+"""A user's program, built against the library."""
 
 import subprocess
 from collections.abc import Sequence
 from pathlib import Path
 
+import pytest
+
 from cluster import WEIR
+from sanitizers import SANITIZED
 
 TESTS = Path(__file__).parent
 
 
 def build(name: str, folder: Path, sources: Path = TESTS) -> Path:
     """Builds NAME.cc in the folder."""
+    if SANITIZED:
+        pytest.skip("sanitizer builds have no library")
     program = folder / name
     subprocess.run(["g++", "-std=c++20", sources / f"{name}.cc", "-I", TESTS.parent / "include",
                     "-L", WEIR.parent, f"-Wl,-rpath,{WEIR.parent}", "-lweir", "-o", program],

@@ -11,7 +11,6 @@ import pytest
 from cluster import WEIR, wait_until
 from conftest import managed_cluster
 from cpp_program import put
-from sanitizers import SANITIZED
 
 
 @pytest.fixture
@@ -50,7 +49,6 @@ def test_a_node_of_another_cluster_is_not_the_dead_one_at_its_address(cluster, o
         wait_until(lambda: says(cluster, "of another cluster"))
 
 
-@pytest.mark.skipif(SANITIZED, reason="only the release build has the library")
 def test_a_new_client_never_writes_to_a_stranger_among_its_addresses(cluster, other, tmp_path):
     other.up(compute=1)
     own_id = cluster.status()["cluster_id"]

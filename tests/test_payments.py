@@ -16,7 +16,6 @@ import pytest
 import cpp_program
 from background import in_background
 from cluster import wait_until
-from sanitizers import SANITIZED
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
 SCRIPT = EXAMPLES / "python/payments.py"
@@ -29,7 +28,6 @@ def test_the_python_example(shared_cluster):
     assert subprocess.check_output(words, text=True, timeout=120) == PRINTED
 
 
-@pytest.mark.skipif(SANITIZED, reason="sanitizer builds have no library")
 def test_the_cpp_example(shared_cluster, tmp_path):
     program = cpp_program.build("payments", tmp_path, EXAMPLES / "cpp")
     words = [program, shared_cluster.node("compute-0")["address"],

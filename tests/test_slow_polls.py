@@ -3,10 +3,8 @@
 import pytest
 
 from cpp_program import put
-from sanitizers import SANITIZED
 
 
-@pytest.mark.skipif(SANITIZED, reason="only the release build has the library")
 @pytest.mark.parametrize("flags", [{}, {"tls": True}], ids=["plain", "tls"])
 def test_a_client_connects_however_seldom_it_is_polled(new_cluster, tmp_path, flags):
     cluster = new_cluster
