@@ -5,7 +5,7 @@
 **How it shows.** A Redis client sends `SET state open`, hears nothing, closes, and sends `SET state paid` on a new connection, which is acknowledged.
 The network then delivers the first write, and it wins. A client that resends by itself can likewise have one write applied twice.
 
-**No fix is possible over RESP.** Compare two runs, in both of which connection A is open and `paid` is acknowledged on connection B.
+**No whole fix is possible over RESP.** Compare two runs, in both of which connection A is open and `paid` is acknowledged on connection B.
 
 1. The client sent `open` on A before all that, and closed A. A proxy on the way holds the bytes, with the close behind them.
 2. Another program owns A. It sends `open` after `paid` was acknowledged, and waits for its reply.
@@ -26,3 +26,16 @@ or cut off, [fencing](../docs/commands.md#time-outs) stops the write. Otherwise 
 keeps their order across its connections.
 
 **Test.** `tests/test_open_clients.py`, expected to fail, plays run 1.
+
+## Review
+
+An independent reviewer (a model) tried to refute this, on paper. One step is too strong: in run 2 the node need not apply the write, as it could answer `BUSY`. That allows a fix for clients that send one command at a time.
+
+1. A port remembers when it last replied on each connection. Such a client sent its next write after that.
+2. The owner refuses the write if another connection has written its key since then, or if it cannot tell.
+3. A write that is its connection's first command is always refused, as nothing bounds its age.
+
+`paid` was sent after `open`, and so after A's last reply. So `open` is refused in both runs. But a healthy cluster would then refuse many writes to shared keys and on idle pooled connections, and no stock client repeats after `BUSY`.
+
+For pipelines the claim stands. A proxy can hold `PING` and `SET`, and release the second after the reply to the first, just as a live client would send it. Only a token that the client echoes would tell them apart, and `IFEQ` serves as that.
+It also stands for a resent write whose first attempt was applied.

@@ -10,3 +10,11 @@
 The manual now says so, and asks for a receipt, which the example already had.
 
 **Tests.** `tests/test_open_resends.py` shows it. `tests/test_shared_clients.py` runs the example through kills.
+
+## Review
+
+An independent reviewer (a model) tried three ways out on paper, and the claim stands.
+
+- Replying before the commit trades a double payment for a lost one.
+- Refusing a transaction that equals the last one misses the repeat, which writes a new balance.
+- The owner could refuse every `WATCH` of a key until the last `EXEC`'s client has shown, by a further command, that it got its reply. But that client may send none, and its repeat may come at any later time. So one idle or dead client would close the key until an operator stepped in.

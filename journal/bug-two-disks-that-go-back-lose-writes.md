@@ -1,6 +1,6 @@
 # Two disks that go back lose writes in silence
 
-Open. No fix exists within the other promises.
+Open. We first held that no fix exists. [A review](#a-fix-is-possible) found one, which is not built.
 
 **Found by** independent testers (models). One rolled two disks back by under 2 s. Another rolled them back by 8 s while etcd was down.
 
@@ -9,7 +9,7 @@ return as they were before it. The range opens without the write, and the status
 
 **Cause.** A node notices an old disk by its mark in etcd, and these disks are no older than their marks.
 
-**Why it cannot be fixed.** Take two runs that are the same until the two disks have the contents that they later return with.
+**Why it seemed beyond a fix.** Take two runs that are the same until the two disks have the contents that they later return with.
 
 1. In the first, the power fails there. No further write is acknowledged.
 2. In the second, A and B go on and acknowledge a write, of which neither C nor etcd hears. Then all processes die, and the disks go back.
@@ -25,3 +25,18 @@ an outage of etcd. A client that saw the acknowledgment knows better, but need n
 **What a user can do.** Treat starting on disk snapshots as a restore, and use disks that honour syncs. One such disk alone is harmless.
 
 **Test.** `tests/test_open_folders.py`, expected to fail.
+
+## A fix is possible
+
+An independent reviewer (a model) tried to refute the argument, on paper. The two runs are indeed alike, so a third party must record each write. But the argument tries only "always C" and "always etcd". It overlooks "whichever answers".
+
+1. The owner acknowledges a write, or shows it to a read, once two replicas hold it and a **third party** has durably noted its epoch and position.
+2. Usually that is C, by holding the record. If C is a few milliseconds late, the owner sends the commit point to another memory node, which journals it. If none answers, it goes to etcd. One note covers all ranges of a lane's turn.
+3. A take-over without a majority of voters already waits for every member. It now also reads the notes of etcd and of all memory nodes that are not declared lost. It closes the range if one is beyond the log that it would adopt.
+
+A note names only what has committed, so a plain power cut closes nothing. In the second run, either C has the write, or a note closes the range. Neither one node's failure nor etcd's alone stops writes.
+
+**Its cost.** Each write waits for the third answer, or for one more round trip. After a power cut, a range also waits for nodes that hold none of it.
+A cluster of only three memory nodes must refuse writes while one of them and etcd are both away, which is the test's case.
+
+**What no fix can reach.** If the third party goes back too, the argument holds again. So the limit would be three rollbacks, not two.

@@ -77,6 +77,17 @@ class Network:
         one, other = list(side), list(other_side)
         return self._run(_additions(one, other) + _additions(other, one))
 
+    def throttle(self, node: Node, rate: str) -> None:
+        """Limits what the node's native port sends, for good. It works for one node only."""
+        port = node["address"].split(":")[1]
+        for line in ["ip link set lo mtu 9000",
+                     "tc qdisc add dev lo root handle 1: htb",
+                     f"tc class add dev lo parent 1: classid 1:1 htb rate {rate} quantum 9000",
+                     "tc filter add dev lo parent 1: protocol ip u32 "
+                     f"match ip sport {port} 0xffff flowid 1:1"]:
+            if subprocess.run(f"/sbin/{line}".split()).returncode:
+                raise NamespaceRefused(f"this machine refuses `{line}`")
+
     def drop_large(self, sender: Node) -> float:
         """Loses, for good, its packets of over 1,500 bytes on the connections that it has made."""
         return self._run(

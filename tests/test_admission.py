@@ -10,6 +10,7 @@ import redis
 from cluster import LONG_LEASE, wait_until
 from patience import patiently
 from preload import preload
+from sanitizers import UNDER_TSAN
 from test_storage import despite_sanitizers
 
 MIB = 1 << 20
@@ -151,7 +152,7 @@ def test_writes_in_flight_during_moves_to_filling_disks_are_never_left_unknown(n
 
 
 def test_the_largest_transactions_of_several_ranges_share_the_smallest_pool(new_cluster):
-    new_cluster.up(pool_size="16MiB", **LONG_LEASE)
+    new_cluster.up(pool_size="16MiB", **(LONG_LEASE if UNDER_TSAN else {}))
     for key in "bcd":
         new_cluster.run("split", "{%s}" % key)
 

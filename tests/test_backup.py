@@ -19,10 +19,11 @@ from admin import everything, owner_of, starts, write
 from cluster import CRASH, LONG_LEASE, WEIR, weir
 from conftest import managed_cluster
 from patience import pipelined
+from sanitizers import SANITIZED
 from waiting import wait_until
 
 # Under a sanitizer, values of a MiB would keep fencing nodes and moving ranges.
-pytestmark = pytest.mark.long_lease
+pytestmark = [pytest.mark.long_lease] if SANITIZED else []
 
 AREAS = [b"a", b"b", b"c", b"d", b"e", b"f"]
 MIB = 1 << 20
@@ -94,7 +95,7 @@ def dump(source, tmp_path_factory):
 @pytest.fixture(scope="module")
 def second_cluster(tmp_path_factory):
     with managed_cluster(tmp_path_factory.mktemp("second") / "cluster") as cluster:
-        cluster.up(tls=True, **LONG_LEASE)
+        cluster.up(tls=True, **(LONG_LEASE if SANITIZED else {}))
         yield cluster
 
 

@@ -13,7 +13,7 @@ from waiting import wait_until
 
 NAMES = ["memory-0", "memory-1", "memory-2"]
 
-# After a false alarm, a node that knows nothing could take a range before its owner looks.
+# After a false alarm, a node that knows nothing may take a range: see test_open_old_disks.py.
 pytestmark = pytest.mark.long_lease
 
 

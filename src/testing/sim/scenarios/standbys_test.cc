@@ -182,7 +182,7 @@ TEST_P(Standby, GrowsPatientWhereAllNodesKeepStalling) {
   stall_for(3s);
   const Epoch count = TakeoverCount();
   stall_for(10s);
-  EXPECT_LE(TakeoverCount() - count, 10s / 150ms / 10);
+  EXPECT_LE(TakeoverCount() - count, GetParam() <= 3 ? 2 : 6);
 }
 
 }  // namespace

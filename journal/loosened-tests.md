@@ -1,0 +1,38 @@
+# A review of tests that were changed
+
+An independent reviewer (a model), who wrote none of these changes, asked two things of each: was the old test wrong, and is the new one as strict? A verdict comes from reading unless it names a run.
+
+## Six older changes
+
+| Commit | Change | Verdict on today's test | What the strict form needs |
+| --- | --- | --- | --- |
+| 9984a95 | A declared loss counts as a disk fault, which may excuse an expired feed. | Right in itself, as that disk is gone. But the check excuses any expiry once two nodes have ever had a disk fault, however far apart. | Three copies of every stretch of log. A replica that skips one must fetch it, and the status must wait for that. The check could then count only faults with no healthy moment between them. |
+| 6f85883 | A purge need not end in a seed that may open snapshots. | It was too broad, and has been undone. The simulator now closes the snapshots and demands an end. | Seeds that may damage a file are still excused. The simulated planner would have to free a lost checkpoint's files. |
+| 49eaf95 | Standbys may take a range 6 times in 10 s of stalls, where it was 2. | Not justified: the commit gives no reason. With 2, 3 and 6 nodes I counted 0, 0 and 3 take-overs. The bound of 2 is back for the first two. **With six nodes it is still 6.** | Standbys that stay patient for longer, or share what they have learnt. I did not trace the three. |
+| 4633bdd | The auditor accepts a buried copy that missed a split. Two rules are marked `out_of_reach`. | The auditor's exception is sound: it holds only if the upper part does not count on that node. But **no test guards** `bury-applies` or `free-after-commit`. | A scenario for each. It must get past the later check of three copies, which hides both rules from the seeds. |
+| ae03c6e | The check of a recovery ignores the unapplied end of a log of an older epoch. | The old check was wrong, as it failed a right recovery. The new one is looser than needed: it also ignores records that the later epoch kept. | Nothing of the system, as far as known. The check should read such a log up to where it parts from the latest history. |
+| 1871443 | Sanitizer builds read 12 large values, not 140. | Acceptable. The release build still reads 140, and the fault near it was [fixed](choosing-a-replica.md). | A read's second would have to count from its last progress. |
+
+## The changes against stalls
+
+Their reasons are [here](bug-tests-assume-that-no-node-stalls.md) and [here](bug-stalls-fail-tests-of-storage-and-limits.md). No bound was raised. Tests with a long lease kill nodes but freeze none, and a kill is noticed at once, so they keep their faults.
+
+| Test | Verdict |
+| --- | --- |
+| `test_old_disks.py` | **The old test was right, and the long lease hid [a bug](bug-a-stalled-owner-misses-old-disks.md).** The lease stays, for the case that works. The other now has a test that is expected to fail. |
+| `test_backup.py`, and the largest transactions in `test_admission.py` | **Looser than needed.** A problem of sanitizer builds gave all builds a long lease, which would hide a node that fences itself. The release build has the default lease again. |
+| The shared block in `test_space.py` | Stricter than before. But it steps round too large sizes in the status, which are now a known issue. |
+| `test_expiry.py` and those of continuous backups | The lease hides [a cut `DELRANGE`](bug-a-fence-cuts-a-delrange-short.md), which is listed and has its own test. |
+| `test_commands.py`, `test_descriptors.py` | The old ones forbade a take-over that the manual allows. As strict otherwise. |
+| Flush traffic in `test_storage.py` | The bounds are the same. Splits and moves for load no longer happen in it, but they were never its subject. |
+| The forwarded write in `test_fencing.py` | As strict. Every round checks the reply and the value, so playing again cannot pass over a wrong one. |
+| `test_long_stops.py`, ten thousand connections | Stricter. |
+| `pipelined`, the hot key, the forged value, the frozen client, TSan's leases, and the unit tests of verbs, etcd and `weir bench` | As strict. |
+
+Five tests of open bugs were replaced when their bugs were fixed, four of them by unit tests or scenarios. I ran the five old ones once on the new program, and all passed.
+No successor refused an `EXEC` by a real fence, so that one is back as `test_resent_watch.py`.
+
+## Known issues that had no test
+
+Four now have one that is expected to fail: a late deadline, a disputed key's `DEL`, a refill amid take-overs, and an `MGET` on a slow link. Each passed once with its trigger left out.
+In 20 runs, half of them with stalls, the refill showed its bug 12 times, and the others always.

@@ -1,0 +1,29 @@
+"""A known issue of keys on which two copies differ."""
+
+import signal
+import time
+
+import redis
+
+from journal_folders import freeze
+from open_bugs import open_bug, promise
+from test_differing_copies import RIGHT, flip_bits
+from waiting import wait_until
+
+
+@open_bug("a DEL must say whether its key was there, which is what the copies dispute", race=True)
+def test_a_key_that_only_one_of_two_copies_has_can_be_deleted(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute=1, memory_args="--scrub-period=4s")
+    cluster.kill("memory-2", signal.SIGTERM)
+    cluster.patient().set(RIGHT, "value")
+    freeze(cluster, "memory-0")
+    flip_bits(cluster.node("memory-0")["pid"])
+    cluster.kill("memory-0", signal.SIGCONT)
+    end = time.monotonic() + 20  # A flush may have taken the row out of memory before that.
+    wait_until(lambda: "differ" in str(cluster.status()["problems"]) or time.monotonic() > end)
+    try:
+        cluster.patient().delete(RIGHT)
+    except redis.ResponseError as error:
+        promise("could not be read" not in str(error), error)
+        raise
