@@ -139,24 +139,30 @@ bool IsCramped(const Look& look, const std::string& name, uint64_t bytes) {
   return node != nullptr && node->room <= static_cast<double>(bytes);
 }
 
+bool HasDiskTrouble(const Look& look, const std::string& name) {
+  const wire::Inventory::Reply* inventory = look.survey.FindInventory(name);
+  return inventory != nullptr && !inventory->disk_trouble.empty();
+}
+
 // At most, as the source may have more keys.
 uint64_t BytesOf(const quorum::Part& part) {
   return part.latest != nullptr ? part.latest->summary->bytes : 0;
 }
 
 // Fills up the take's replicas: with old members that have room, then with other nodes that have,
-// and only then with those that seem to lack it, as sizes are estimates. One that does not answer
-// may stand in for the third.
+// and only then with those that seem to lack it, as sizes are estimates. Old members whose disks
+// hang or have failed come last. One that does not answer may stand in for the third.
 absl::Status Place(Look& look, const RangeView& old, const Names& absent, uint64_t bytes,
                    wire::Take& take) {
   Names& replicas = take.range.replicas;
   // No node holds any of it, as the old copies stay until the new ones are whole.
   RangeView view{.route = {{.id = take.range.id, .replicas = old.route.range.replicas}},
                  .bytes_if_plain = bytes};
-  const auto add_old_members = [&](bool even_cramped) {
+  const auto add_old_members = [&](bool even_cramped, bool even_troubled = false) {
     for (const std::string& node : old.route.range.replicas) {
       if (replicas.size() == kReplicaCount || Has(replicas, node) || Has(absent, node)) continue;
       if (!even_cramped && IsCramped(look, node, bytes)) continue;
+      if (!even_troubled && HasDiskTrouble(look, node)) continue;
       replicas.push_back(node);
       // Otherwise it gets the room back for the next range.
       if (!old.replicas.contains(node)) look.placement.Add(view, node);
@@ -169,11 +175,12 @@ absl::Status Place(Look& look, const RangeView& old, const Names& absent, uint64
       replicas.push_back(std::move(node));
     }
   };
-  add_old_members(/*even_cramped=*/!take.found);
+  add_old_members(/*even_cramped=*/!take.found, /*even_troubled=*/!take.found);
   add_others();
   add_old_members(/*even_cramped=*/true);
   view.bytes_if_plain = std::min(bytes, old.bytes());
   add_others();
+  add_old_members(/*even_cramped=*/true, /*even_troubled=*/true);
   if (replicas.size() == kReplicaCount) return absl::OkStatus();
 
   Names stand_ins = absent;

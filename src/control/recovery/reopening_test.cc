@@ -89,6 +89,14 @@ TEST_F(ReopeningTest, ARangeThatOnlyALearnerHoldsIsClosedOnceNoMemberCanMakeIt) 
   EXPECT_TRUE(is_closed(wire::Standing::kForgetful));
 }
 
+TEST_F(ReopeningTest, AMemberWhoseDiskHangsGivesWayToASoundNode) {
+  state.members["m3"] = {.name = "m3", .role = Role::kMemory};
+  survey.inventories["m3"].reply = {
+      .pool_bytes_max = kGiB, .disk_bytes_usable = kGiB, .disk_bytes_for_puts = kGiB};
+  survey.inventories["m0"].reply->disk_trouble = "hangs";
+  EXPECT_THAT(FirstTake().range.replicas, testing::ElementsAre("m1", "m2", "m3"));
+}
+
 TEST_F(ReopeningTest, ALostNodeThatIsNoMemberStandsInForTheThird) {
   state.routes[1].range.replicas = {"m0", "m1"};
   survey.inventories.erase("m2");
