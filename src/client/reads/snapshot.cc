@@ -34,6 +34,11 @@ void Release(Link& link, const wire::Release& release, Callback done) {
   }
 }
 
+std::span<const wire::HeldPart> PartsOf(const rpc::Done& /*reply*/) { return {}; }
+std::span<const wire::HeldPart> PartsOf(const wire::ReleaseLane::Reply& reply) {
+  return reply.parts;
+}
+
 void ReleaseUnheard(Link& link, const wire::Release& release) {
   Release(link, release, [&link](const auto& result) { link.Note(result.code); });
 }
@@ -64,6 +69,7 @@ void Snapshot::Take() {
   by_lane_ = scope_.by_lane;
   stop_ = {};
   stop_count_ = 0;
+  taking_.Renew();
   Begin(Phase::kWarm);
 }
 
@@ -190,9 +196,11 @@ void Snapshot::Hold(const std::string& key) {
   if (by_lane_) return HoldLane(key);
   const bool freeze = phase_ == Phase::kFreeze;
   reads_.Ask(key, wire::Hold{.freeze = freeze, .watch = phase_ == Phase::kWatch, .stop = stop_},
-             [this, attempt = attempt_.watch(), key, freeze](const auto& result, Link* link) {
+             [this, attempt = attempt_.watch(), taking = taking_.watch(), asked = began_, key,
+              freeze](const auto& result, Link* link) {
                if (freeze && result.ok()) {
                  const wire::Release release{result.reply.route.range.id, result.reply.hold};
+                 if (!taking.expired()) NoteIfExpiring(result.reply.times, asked);
                  if (attempt.expired()) return ReleaseUnheard(*link, release);
                  held_.push_back({link, release});
                }
@@ -213,10 +221,12 @@ void Snapshot::OnHeld(std::string_view key, const rpc::Result<wire::Hold::Reply>
 void Snapshot::HoldLane(const std::string& key) {
   const bool freeze = phase_ == Phase::kFreeze;
   reads_.Ask(key, wire::HoldLane{.interval = scope_.interval, .freeze = freeze, .stop = stop_},
-             [this, attempt = attempt_.watch(), key, freeze](const auto& result, Link* link) {
+             [this, attempt = attempt_.watch(), taking = taking_.watch(), asked = began_, key,
+              freeze](const auto& result, Link* link) {
                if (freeze && result.ok()) {
                  const wire::Release release{.hold = result.reply.hold};
-                 if (attempt.expired()) return ReleaseUnheard(*link, release);
+                 if (taking.expired()) return ReleaseUnheard(*link, release);
+                 if (attempt.expired()) return ReleaseUnused({link, release}, asked);
                  held_.push_back({link, release});
                }
                if (!attempt.expired()) OnLaneHeld(key, result);
@@ -252,6 +262,22 @@ void Snapshot::Hear(const Part& part) {
   times_ = {std::max(times_.from, part.times.from), std::min(times_.until, part.times.until)};
 }
 
+// An owner names so short a span only if that is about the present time.
+void Snapshot::NoteIfExpiring(const wire::ExpiryTimes& times, Instant asked) {
+  if (stop_.time != 0 || times.until > times.from + 1 || times.from <= stop_.reached) return;
+  stop_.reached = times.from;
+  stop_reached_at_ = asked;
+}
+
+void Snapshot::ReleaseUnused(const Held& held, Instant asked) {
+  Release(*held.link, held.release,
+          [this, taking = taking_.watch(), link = held.link, asked](const auto& result) {
+            link->Note(result.code);
+            if (taking.expired() || !result.ok()) return;
+            for (const Part& part : PartsOf(result.reply)) NoteIfExpiring(part.times, asked);
+          });
+}
+
 void Snapshot::ReleaseAll() {
   reads_.freeze_gate().Leave();
   phase_ = Phase::kRelease;
@@ -263,8 +289,9 @@ void Snapshot::ReleaseAll() {
               link->Note(result.code);
               if (attempt.expired()) return;
               if (!result.ok()) return Retake();
-              if constexpr (requires { result.reply.parts; }) {
-                for (const Part& part : result.reply.parts) Hear(part);
+              for (const Part& part : PartsOf(result.reply)) {
+                NoteIfExpiring(part.times, began_);
+                Hear(part);
               }
               if (--unanswered_count_ == 0) OnReleased();
             });
@@ -295,7 +322,7 @@ void Snapshot::Abort() {
   timer_.Cancel();
   attempt_.Renew();
   unanswered_count_ = 0;
-  for (const Held& held : std::exchange(held_, {})) ReleaseUnheard(*held.link, held.release);
+  for (const Held& held : std::exchange(held_, {})) ReleaseUnused(held, began_);
 }
 
 void Snapshot::Fail(Status status) {

@@ -11,7 +11,8 @@ std::string LeadingKey(const Bounds& interval, bool reverse);
 
 // Finds positions at which several ranges stood at one instant, and keeps them readable.
 // See wire::Hold for why they did. If their keys have not expired by one time, it starts again with
-// a wire::TimeStop.
+// a wire::TimeStop. So it does after any failure if keys are expiring, as a freeze without a stop
+// waits for a commit there, which may take longer than the other ranges stay frozen.
 class Snapshot {
  public:
   class Reader {
@@ -86,6 +87,8 @@ class Snapshot {
   void HoldLane(const std::string& key);
   void OnLaneHeld(std::string_view key, const rpc::Result<wire::HoldLane::Reply>& result);
   void Hear(const Part& part);
+  void NoteIfExpiring(const wire::ExpiryTimes& times, Instant asked);
+  void ReleaseUnused(const Held& held, Instant asked);
   void ReleaseAll();
   void OnReleased();
   void Succeed();
@@ -117,6 +120,7 @@ class Snapshot {
   size_t read_count_ = 0;
   io::Timer timer_;
   Lifetime attempt_;
+  Lifetime taking_;  // All attempts since Take().
 };
 
 }  // namespace weir::client

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kUnresponsiveAfter = 250ms;
 constexpr Duration kPauseAfterFailure = 5ms;
+// An older failure says nothing: the node may have returned, and nobody has asked it since.
+constexpr Duration kFailureAgeMax = 4 * kPauseAfterFailure;
 // Of the answer behind a guess.
 constexpr Duration kAgeWanted = 1s;
 constexpr Duration kAgeMax = 30s;
@@ -32,7 +34,8 @@ std::optional<ClockReading> NodeClock::Since(Moment moment) const {
 }
 
 bool NodeClock::responsive() const {
-  return !failed_at_ && loop_.now() - asking_since_.value_or(loop_.now()) < kUnresponsiveAfter;
+  if (failed_at_ && loop_.now() - *failed_at_ < kFailureAgeMax) return false;
+  return loop_.now() - asking_since_.value_or(loop_.now()) < kUnresponsiveAfter;
 }
 
 void NodeClock::Ask() {

@@ -12,6 +12,9 @@ constexpr Duration kPauseLength = 1ms;
 constexpr UnixMs kSkewMax = 100;
 // For a reader's freeze, once its time has come.
 constexpr Duration kStopPatience = 200ms;
+// A reader of many ranges logs their times itself. The timer would move them apart again before a
+// slow one has frozen them all.
+constexpr Duration kRestAfterReader = 2s;
 
 Counter records("weir_owner_time_records_total",
                 "Records that moved a range's time on, so that keys expire");
@@ -22,7 +25,7 @@ RangeTime::RangeTime(Lane& lane, Replicator& log)
     : lane_(lane), log_(log), clocks_(lane, log), timer_(lane.loop, [this] { OnTimer(); }) {
   if (!has_deadlines()) return;
   clocks_.AskSince(lane.clocks.Now());  // So that the first reads have a guess.
-  OnDeadlineLogged();
+  timer_.After(kPeriodMin);
 }
 
 TimeSpan RangeTime::At(TimeSpan clocks) const {
@@ -45,13 +48,13 @@ bool RangeTime::MayHavePassed(UnixMs deadline) {
 }
 
 bool RangeTime::AnyMayHavePassed() {
-  return log_.commit() < logged_at_ || MayHavePassed(log_.state().deadline_min);
+  return log_.commit() < logged_at_ || MayHavePassed(NextDeadline());
 }
 
 bool RangeTime::Reach(UnixMs deadline, TimeSpan now) {
   const log::RangeState& state = log_.state();
   // The replicas of a sealed range must give the same rows at any time.
-  if (deadline <= state.time || state.sealed != 0 || now.earliest < state.deadline_min) return true;
+  if (deadline <= state.time || state.sealed != 0 || now.earliest < NextDeadline()) return true;
   const UnixMs time = std::min(now.earliest, stops_.First(lane_.loop.now()));
   if (time > state.time) {
     records.Add();
@@ -98,6 +101,7 @@ void RangeTime::CommitPastStops(UnixMs deadline, TimeSpan now, Replicator::Waite
 }
 
 void RangeTime::PrepareFreeze(bool frozen, Replicator::Waiter waiter) {
+  if (!frozen) timer_.After(kRestAfterReader);
   WithClocks(std::move(waiter), [this, frozen](TimeSpan now, Replicator::Waiter then) {
     due_ = now.earliest;
     if (frozen) return then(true);
@@ -107,6 +111,7 @@ void RangeTime::PrepareFreeze(bool frozen, Replicator::Waiter waiter) {
 }
 
 void RangeTime::StopAt(const wire::TimeStop& stop, Replicator::Waiter waiter) {
+  timer_.After(kRestAfterReader);
   const log::RangeState& state = log_.state();
   if (stop.time >= state.time) stops_.Add(stop, lane_.loop.now());
   if (state.deadline_max != 0 && stop.time >= state.time) return Approach(stop, std::move(waiter));
@@ -139,8 +144,8 @@ wire::ExpiryTimes RangeTime::TimesAtCommit(const wire::TimeStop& stop) {
   const log::RangeState& state = log_.state();
   const UnixMs due = stop.time == 0 ? std::max(due_, state.time) : state.time;
   if (log_.commit() < logged_at_) return {.from = due, .until = 0};
-  if (state.deadline_max == 0) return {.from = state.time};
-  const UnixMs until = std::max(state.deadline_min, state.time + 1);
+  const UnixMs until = NextDeadline();
+  if (until == 0) return {.from = state.time};
   return {due >= until ? due : state.time, until};
 }
 
@@ -148,7 +153,7 @@ void RangeTime::OnTimer() {
   const log::RangeState& state = log_.state();
   if (state.deadline_max == 0) return;
   period_ = log_.appended() == looked_at_ ? std::min(2 * period_, kPeriodMax) : kPeriodMin;
-  if (log_.serving() && log_.commit() >= logged_at_ && MayHavePassed(state.deadline_min)) {
+  if (log_.serving() && log_.commit() >= logged_at_ && MayHavePassed(NextDeadline())) {
     clocks_.Await(lane_.clocks.Now(), [this](std::optional<TimeSpan> now) {
       if (now) Reach(log_.state().deadline_max, *now);
       looked_at_ = log_.appended();

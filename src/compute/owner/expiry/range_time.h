@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "compute/owner/expiry/deadline_spans.h"
 #include "compute/owner/expiry/replica_clocks.h"
 #include "compute/owner/expiry/time_stops.h"
 
@@ -53,7 +54,8 @@ class RangeTime {
   wire::ExpiryTimes TimesAtCommit(const wire::TimeStop& stop);
   void GiveUpWaiters();
 
-  void OnDeadlineLogged() {
+  void OnDeadlineLogged(UnixMs deadline) {
+    deadlines_.Add(deadline, log_.state().time);
     if (!timer_.armed()) timer_.After(kPeriodMin);
   }
 
@@ -63,6 +65,8 @@ class RangeTime {
 
   using Step = absl::AnyInvocable<void(TimeSpan, Replicator::Waiter)>;
 
+  // No value that is alive at the end of the log expires earlier. 0 if none has a deadline.
+  UnixMs NextDeadline() const { return deadlines_.FirstAfter(log_.state().time); }
   // Hands the waiter on to the step, unless the clocks do not answer.
   void WithClocks(Replicator::Waiter waiter, Step step);
   void CommitPastStops(UnixMs deadline, TimeSpan now, Replicator::Waiter waiter);
@@ -72,6 +76,7 @@ class RangeTime {
 
   Lane& lane_;
   Replicator& log_;
+  DeadlineSpans deadlines_{log_.state().deadline_min, log_.state().deadline_max};
   Position logged_at_ = 0;  // The end of the last time record.
   Position looked_at_ = 0;  // The end of the log after the timer last ran.
   Duration period_ = kPeriodMin;

@@ -67,6 +67,12 @@ bool NamesDeadlineBetween(std::span<const Operation> operations, UnixMs now, Uni
                                   });
 }
 
+bool HasKeyIn(std::span<const Values::Entry> sorted, const Bounds& keys) {
+  const auto first =
+      std::ranges::lower_bound(sorted, std::string_view(keys.start), {}, &Values::Entry::key);
+  return first != sorted.end() && keys.Contains(first->key());
+}
+
 // No operations stand for a refusal.
 bool HasRoomToRemember(const log::RetryTable& retries, const wire::Write& request,
                        std::span<const Operation> operations) {
@@ -322,7 +328,7 @@ void Writes::Log(Requester to, const wire::Write& request, std::span<const log::
     if (!is_long) recent_keys_.Add(mutation.key, log_.appended());
     watches_.OnWrite(mutation.key);
     counters_.OnWrite(mutation.key);
-    if (mutation.deadline != 0) time_.OnDeadlineLogged();
+    if (mutation.deadline != 0) time_.OnDeadlineLogged(mutation.deadline);
   }
   if (!mutations.empty()) senders_.Add(request, log_.appended());
   if (outcomes.size() > Quota::kSmallSize) {
@@ -348,7 +354,8 @@ void Writes::LogClear(const Waiting& write, const Effect& effect) {
   counters_ = {};
   for (Group* group : reading_groups_) {
     if (group->long_write() != nullptr) {
-      group->failure = Code::kRetry;  // The worker may have its values.
+      // The worker may have its values.
+      if (HasKeyIn(group->values().entries(), *effect.cleared)) group->failure = Code::kRetry;
       continue;
     }
     for (Values::Entry& entry : group->values().entries()) {

@@ -72,6 +72,29 @@ class ExpiryAcrossRanges : public Scenario {
     for (const size_t count : counts) EXPECT_EQ(count % 2, 0) << count;
   }
 
+  void PutExpiring(std::string_view key, Duration ttl) {
+    const Operation put{.kind = Kind::kPut,
+                        .key = key,
+                        .expiry = Operation::Expiry::kAfter,
+                        .expiry_ms = ttl / 1ms};
+    ASSERT_EQ(scene.Write({put}), Code::kOk);
+  }
+
+  // The new owner knows only that the range's next deadline lies within 30 days.
+  void ExpireOneKeyAndChangeOwner(const std::string& prefix) {
+    PutExpiring(prefix + "fare", 720h);
+    PutExpiring(prefix + "lock", 100ms);
+    scene.Pass(2s);
+    const Route route = scene.Call(wire::Hold{.key = prefix, .route_only = true}).value().route;
+    scene.RestartComputeAndClient();
+    ASSERT_TRUE(scene.Take(route));
+  }
+
+  // The freeze is left to run out.
+  wire::Hold::Reply Freeze(std::string_view key, wire::TimeStop stop = {}) {
+    return scene.Call(wire::Hold{.key = key, .freeze = true, .stop = stop}).value();
+  }
+
   Scene scene{6};
   std::deque<std::string> keys;
   UnixMs first_deadline = 0;
@@ -125,6 +148,44 @@ TEST_F(ExpiryAcrossRanges, AReaderThatVanishesDelaysExpiryButShowsNoKeyLate) {
             Code::kCheckFailed);
   EXPECT_EQ(scene.Get("a2"), "no value");
   EXPECT_LT(scene.now() - stopped, 250ms);
+}
+
+TEST_F(ExpiryAcrossRanges, AFreezeLogsNothingWhileTheNextDeadlineIsFarOff) {
+  PutExpiring("fare", 720h);
+  PutExpiring("lock", 100ms);
+  scene.Pass(3s);
+  const wire::Hold::Reply first = Freeze("a");
+  EXPECT_GT(first.times.until, first.times.from + 719h / 1ms);
+  scene.Pass(500ms);
+  EXPECT_EQ(Freeze("a").times.from, first.times.from);
+}
+
+TEST_F(ExpiryAcrossRanges, AnIdleRangeStaysAtItsStopForASlowReader) {
+  ExpireOneKeyAndChangeOwner("a");
+  const UnixMs reached = Freeze("a").times.from;
+  scene.Pass(450ms);
+  const wire::TimeStop stop{reached + 500, reached, 1};
+  ASSERT_TRUE(scene.Call(wire::Hold{.key = "a", .stop = stop}));
+  scene.Pass(1500ms);
+  EXPECT_EQ(Freeze("a", stop).times.from, stop.time);
+}
+
+TEST_F(ExpiryAcrossRanges, ASnapshotOpensThoughACommitTakesLongerThanAFreeze) {
+  ExpireOneKeyAndChangeOwner("x");
+  ASSERT_TRUE(scene.Take(scene.first));
+  for (Duration delay = 0s; delay < 2s; delay += 25ms) {
+    for (const size_t index : {3, 4, 5}) scene.Freeze(index, delay, 25ms - 10us);
+  }
+  // These end any long freeze of the fast range.
+  for (Duration delay = 0s; delay < 2s; delay += 5ms) {
+    scene.After(delay, [&] { scene.BeginPut("a", "v"); });
+  }
+  std::optional<Code> opened;
+  scene.UseClient(1, [&](Store& store) {
+    store.OpenSnapshot({}, [&](Status status, std::string_view /*id*/) { opened = status.code; });
+  });
+  scene.Pass(1500ms);
+  EXPECT_EQ(opened, Code::kOk);
 }
 
 }  // namespace

@@ -119,6 +119,41 @@ TEST_F(Scenario, AReplicaThatANewOwnerHasNotYetFencedStillOutvotesAWrongClock) {
   ExpectLifeOf(scene, 1s);
 }
 
+TEST_F(Scenario, AReplicaThatWasOnceAwayStillOutvotesAWrongClock) {
+  Scene scene(3);
+  scene.StopCleanly(2);
+  ExpectLifeOf(scene, 100ms);
+  scene.Pass(2s);
+  scene.memory(2).Start();
+  scene.Pass(3s);
+  scene.memory(0).host().wall_offset = 1000h;
+  scene.Freeze(2, 0s, 20ms);
+  ExpectLifeOf(scene, 100ms);
+}
+
+TEST_F(Scenario, RangeDeletesOfOtherKeysDoNotPutOffALongWrite) {
+  Scene scene(3);
+  std::deque<std::string> keys;
+  std::vector<Operation> steps;
+  while (steps.size() <= owner::Options{}.inline_step_count_max) {
+    keys.push_back(fmt::format("m{{g}}{}", steps.size()));
+    steps.push_back({Kind::kErase, keys.back(), "", Operation::Condition::kPresent});
+  }
+  scene.Put(keys.front(), "v");
+  const std::function<void(Store&)> erase_others = [&](Store& store) {
+    store.EraseRange("a", "b", [](const Status& /*status*/) {});
+    store.EraseRange("z", "", [&](const Status& status) {
+      if (status.ok()) erase_others(store);
+    });
+  };
+  scene.UseClient(0, erase_others);
+  scene.Pass(5ms);
+  const Duration began = scene.now();
+  EXPECT_EQ(scene.Write(steps), Code::kOk);
+  EXPECT_LT(scene.now() - began, 50ms);
+  EXPECT_EQ(scene.Get(keys.front()), "no value");
+}
+
 TEST_F(Scenario, AKeyLivesItsTimeAtAnyPaceOfTheOwnersClocks) {
   for (const int64_t percent : {92, 108, 200}) {
     SCOPED_TRACE(percent);

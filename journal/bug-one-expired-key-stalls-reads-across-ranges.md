@@ -1,0 +1,20 @@
+# One expired key stalls reads across ranges
+
+**Status: fixed.** An independent tester (a model) found it, on the core. It came with [the fix that shows a read's keys as of one time](bug-ranges-expire-apart.md).
+
+A range held a key with 30 days to live, and another key had expired. Nothing wrote. With syncs of 20 to 30 ms, 8 of 9 snapshots across ranges got `BUSY`, and dumps took up to 17 s or failed.
+With 2,000 such ranges on two cores, 6 of 11 scans got `BUSY`.
+
+| Cause | Fix |
+| --- | --- |
+| A range's state has only its least and its greatest deadline. Between the two it counted as expiring, so each freeze first committed the time. | The owner keeps up to 16 spans that hold the deadlines that it has logged. Between them it logs no time. |
+| That commit took longer than a reader waits for a freeze. A reader chose a stop only after a whole freeze, so it never got to choose one. | Answers to a failed attempt count too, also late ones. If one shows that keys are expiring, the next attempt names a stop, and its freeze commits nothing. |
+| A stop lasts 200 ms. After that an idle range's timer moved its time on, before a slow reader had frozen all ranges. | The timer rests for 2 s after a reader has had the time logged. |
+
+The spans are not stored, so no format changed. A new owner starts with one span from the least deadline to the greatest, and its reads still wait for a commit. The other two fixes are for that case, and for keys that really expire all the time.
+
+A longer wait for the freeze was rejected by reading: it would hold the other ranges' writes, and their freezes end after 20 ms.
+
+**Cost.** Each logged deadline is looked up among the spans. After a read across ranges, an idle range may log its next expiry a second later. Neither was measured.
+
+**Tests.** `AFreezeLogsNothingWhileTheNextDeadlineIsFarOff`, `ASnapshotOpensThoughACommitTakesLongerThanAFreeze` and `AnIdleRangeStaysAtItsStopForASlowReader` in `expiry_across_ranges_test.cc`, which all fail on the old code, and `deadline_spans_test.cc`.
