@@ -11,7 +11,6 @@ from pathlib import Path
 from random import Random
 from threading import Event
 
-import pytest
 
 import cpp_program
 from background import in_background
