@@ -42,6 +42,12 @@ def mark_as_draining(cluster, name):
                                      for field, text in entry.items()})
 
 
+def replace_disk(cluster, name):
+    cluster.kill(name)
+    shutil.rmtree(cluster.dir / cluster.node(name)["data_dir"])
+    cluster.start(name)
+
+
 def count_changes(cluster, cursor):
     count = 0
     while True:
@@ -72,9 +78,19 @@ def test_the_log_of_a_lost_disk_is_copied_again(new_cluster):
     cursor = stored_changes(cluster)
     first_file = min(stored_positions(cluster, name)[0] for name in OLD_NODES)
     for name in OLD_NODES:
-        cluster.kill(name)
-        shutil.rmtree(cluster.dir / cluster.node(name)["data_dir"])
-        cluster.start(name)
-        cluster.wait_healthy()
-        wait_until(lambda name=name: covers(stored_positions(cluster, name), *first_file))
+        replace_disk(cluster, name)
+        cluster.run("status", "--wait")
+        assert covers(stored_positions(cluster, name), *first_file)
     assert count_changes(cluster, cursor) == 100
+
+
+def test_an_empty_node_that_is_down_does_not_hold_that_up(new_cluster):
+    cluster = new_cluster
+    cluster.up(compute=1, memory=4)
+    cluster.run("node", "drain", "memory-3")
+    cluster.kill("memory-3")
+    stored_changes(cluster)
+    first_file = min(stored_positions(cluster, name)[0] for name in OLD_NODES)
+    replace_disk(cluster, "memory-0")
+    cluster.wait_healthy()
+    wait_until(lambda: covers(stored_positions(cluster, "memory-0"), *first_file))

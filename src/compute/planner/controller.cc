@@ -171,6 +171,7 @@ void Controller::Decide(const Survey& survey) {
   unsettled_ = plan.unsettled;
   const bool hurried = plan.hurried;
   WriteToEtcd(std::move(plan));
+  RecordFeedRepair(*state);
   surveying_ = false;
   timer_.After(std::max(rest, woken_ || hurried ? kWokenPause
                               : unsettled_      ? kUnsettledPause
@@ -274,6 +275,20 @@ void Controller::EndSettledRecoveryOrders(const ClusterState& state, const Surve
       etcd_.Commit({&*entry, 1}, {&deletion, 1}).IgnoreError();
     }
     thread_.loop().Post([this] { writing_ = false; });
+  });
+}
+
+// `weir status` waits for this. If the write fails, the next look repeats it.
+void Controller::RecordFeedRepair(const ClusterState& state) {
+  const std::optional<std::string> disks = feed_keeper_->RepairedDisks();
+  if (writing_ || !state.record || !disks || *disks == state.feed_disks) return;
+  writing_ = true;
+  writer_.Submit([this, mark = Etcd::Entry{kFeedKey, FeedValue(*disks)}] {
+    etcd_.Commit({}, {&mark, 1}).IgnoreError();
+    thread_.loop().Post([this] {
+      writing_ = false;
+      WriteToEtcd({});
+    });
   });
 }
 

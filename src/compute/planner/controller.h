@@ -37,6 +37,7 @@ class Controller {
   void Join(const Joins::Join& join);
   void Repair(const Repairs::Steps& steps);
   void EndSettledRecoveryOrders(const ClusterState& state, const Survey& survey);
+  void RecordFeedRepair(const ClusterState& state);
   void Publish(const Route& route);
   void WriteToEtcd(Plan plan);
 

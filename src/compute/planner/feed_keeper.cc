@@ -27,34 +27,54 @@ void FeedKeeper::Look(const ClusterState& state, const Survey& survey) {
   if (!nodes_) nodes_.emplace(loop_);
   members_ = state.members;
   listing_ = true;
-  ListFeedLogs(*nodes_, state, survey, [this](const FeedLogs& logs) { Plan(logs); });
+  ListFeedLogs(*nodes_, state, survey, [this](FeedLogs logs) { Plan(std::move(logs)); });
+}
+
+std::optional<std::string> FeedKeeper::RepairedDisks() const {
+  if (repairing_ || disks_.empty()) return std::nullopt;
+  return DigestOf(disks_);
 }
 
 // A repair waits until each range has its three copies again, as the log is short up to there.
 void FeedKeeper::NoteDisks(const ClusterState& state, const Survey& survey) {
-  Disks disks;
-  for (const auto& [node, answer] : survey.inventories) {
-    if (state.IsLost(node)) continue;
-    if (!answer.reply) return;
-    disks[node] = answer.reply->continuity.disk_id;
-  }
+  FeedDisks disks = FindFeedDisks(state, survey);
   if (disks.empty() || disks == disks_) return;
-  const auto is_short = [](const RangeView& view) {
-    return view.CaughtUp().size() < kReplicaCount;
+  const auto is_short = [&](const RangeView& view) {
+    const size_t count = std::ranges::count_if(
+        view.CaughtUp(), [&](const std::string& node) { return disks.contains(node); });
+    return count < kReplicaCount;
   };
   if (std::ranges::any_of(ClusterView::Draw(state, survey).ranges, is_short)) return;
   disks_ = std::move(disks);
   repairing_ = true;
+  due_.reset();
   try_counts_.clear();
+  rests_until_ = {};
 }
 
-void FeedKeeper::Plan(const FeedLogs& logs) {
+LogExtents FeedKeeper::FilesToRepair(LogExtents files) {
+  const bool is_first = !due_;
+  if (is_first) due_.emplace();
+  for (auto& source : files) {
+    std::erase_if(source.second, [&](const wire::LogExtent& extent) {
+      const FileKey key = KeyOf({source.first, extent});
+      if (is_first) due_->insert(key);
+      return !due_->contains(key);
+    });
+  }
+  return files;
+}
+
+void FeedKeeper::Plan(FeedLogs logs) {
   listing_ = false;
   rests_until_ = loop_.now() + kRest;
-  // The files of a silent node would all seem short.
-  const bool repairs = repairing_ && logs.silent.empty();
+  // The files of a node that is just restarting would all seem short.
+  const bool repairs = repairing_ && logs.NarrowTo(disks_);
   LogExtents sources = logs.draining;
-  if (repairs) sources.insert(logs.staying.begin(), logs.staying.end());
+  if (repairs) {
+    sources.insert(logs.staying.begin(), logs.staying.end());
+    sources = FilesToRepair(std::move(sources));
+  }
   const bool any_is_short = !PlanFeedHandover(sources, logs.staying).empty();
   for (auto& source : sources) {
     std::erase_if(source.second, [&](const wire::LogExtent& extent) {

@@ -15,23 +15,27 @@ class FeedKeeper {
 
   // After each survey. It begins a pass if one is due.
   void Look(const ClusterState& state, const Survey& survey);
+  // The digest of the disks for which it has ended a repair, unless it has begun another.
+  std::optional<std::string> RepairedDisks() const;
 
  private:
-  using Disks = std::map<std::string, uint64_t>;  // The ids, by node.
   using FileKey = std::tuple<std::string, log::StreamId, Position>;
 
   static FileKey KeyOf(const FeedCopy& copy) {
     return {copy.source, copy.extent.stream, copy.extent.start};
   }
   void NoteDisks(const ClusterState& state, const Survey& survey);
-  void Plan(const FeedLogs& logs);
+  LogExtents FilesToRepair(LogExtents files);
+  void Plan(FeedLogs logs);
   void CopyMore();
   void OnCopied(const std::string& node, const FeedCopy& copy, rpc::Code code,
                 std::string_view detail);
 
   io::Loop& loop_;
-  Disks disks_;  // At the last repair's start. A new planner knows none, and so repairs.
+  FeedDisks disks_;  // At the last repair's start. A new planner knows none, and so repairs.
   bool repairing_ = false;
+  // The files of the repair's first listing. It would never end if it took on later ones.
+  std::optional<std::set<FileKey>> due_;
   // Until nothing is left to do. A file that is damaged, or for which there is no room, is given
   // up.
   std::map<FileKey, size_t> try_counts_;

@@ -1,5 +1,8 @@
 #include "control/admin/feed_handover.h"
 
+#include <fmt/core.h>
+
+#include "common/base/hash.h"
 #include "control/admin/console.h"
 
 namespace weir::control {
@@ -75,6 +78,28 @@ void ListPages(const std::shared_ptr<Listing>& listing, const io::Endpoint& endp
 }
 
 }  // namespace
+
+FeedDisks FindFeedDisks(const ClusterState& state, const Survey& survey) {
+  FeedDisks disks;
+  for (const auto& [node, answer] : survey.inventories) {
+    if (!state.IsLost(node) && answer.reply && answer.reply->disk_trouble.empty())
+      disks[node] = answer.reply->continuity.disk_id;
+  }
+  return disks;
+}
+
+std::string DigestOf(const FeedDisks& disks) {
+  uint64_t digest = 0;
+  for (const auto& [node, id] : disks) digest = Hash(node, digest ^ id);
+  return fmt::format("{:016x}", digest);
+}
+
+bool FeedLogs::NarrowTo(const FeedDisks& disks) {
+  if (std::ranges::any_of(silent, [&](const auto& node) { return disks.contains(node); }))
+    return false;
+  std::erase_if(staying, [&](const auto& entry) { return !disks.contains(entry.first); });
+  return true;
+}
 
 size_t FeedLogs::CountOwed(const std::string& node) const {
   const auto files = draining.find(node);

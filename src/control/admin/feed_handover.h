@@ -8,6 +8,14 @@ namespace weir::control {
 // By the name of the memory node that has them.
 using LogExtents = std::map<std::string, std::vector<wire::LogExtent>>;
 
+// The ids of the disks that can keep the log, by node.
+using FeedDisks = std::map<std::string, uint64_t>;
+
+// Of the memory nodes that answer, are not lost, and have no trouble with theirs.
+FeedDisks FindFeedDisks(const ClusterState& state, const Survey& survey);
+// As in ClusterState::feed_disks.
+std::string DigestOf(const FeedDisks& disks);
+
 // The files in which the memory nodes keep the log for the change feed.
 struct FeedLogs {
   LogExtents staying;
@@ -17,6 +25,8 @@ struct FeedLogs {
 
   // How many files of a draining node have yet to be handed over. At least 1 if that is not known.
   size_t CountOwed(const std::string& node) const;
+  // Leaves out the nodes that stay but have none of these disks. False if one that has is silent.
+  bool NarrowTo(const FeedDisks& disks);
 };
 
 // Asks all that are not lost, except those that the survey found silent. `done` may run at once.

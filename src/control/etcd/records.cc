@@ -121,6 +121,8 @@ absl::Status ClusterState::Apply(const std::string& key, const std::optional<std
     record = value ? std::optional(ParseRecord(Parse(*value))) : std::nullopt;
   } else if (key == kPlannerKey) {
     planner = value ? ParseNode(Parse(*value)) : "";
+  } else if (key == kFeedKey) {
+    feed_disks = value ? Parse(*value).at("disks").get<std::string>() : "";
   } else if (key.starts_with(kMemberPrefix)) {
     Update(members, key.substr(kMemberPrefix.size()), value, ParseMember);
   } else if (key.starts_with(kLivePrefix)) {
@@ -196,6 +198,8 @@ std::string ToValue(const Member& member) {
 
 std::string ToValue(const Route& route) { return Versioned(ToJson(route)); }
 std::string RecoveryOrderValue(Epoch epoch) { return Versioned({{"epoch", epoch}}); }
+std::string FeedValue(const std::string& disks) { return Versioned({{"disks", disks}}); }
+
 std::string NodeValue(const std::string& name) { return Versioned({{"node", name}}); }
 
 std::string Hex(std::string_view bytes) {

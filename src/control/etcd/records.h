@@ -68,6 +68,8 @@ struct ClusterState {
   std::map<std::string, std::string> assignments;
   // The nodes that are to be emptied, and to get nothing new.
   std::map<std::string, std::string> drains;
+  // The digest of the memory nodes' disks for which the change feed's log was last repaired.
+  std::string feed_disks;
 
   bool IsDraining(const std::string& node) const { return drains.contains(node); }
   bool IsAssigned(const Bounds& bounds) const {
@@ -87,6 +89,7 @@ struct ClusterState {
 inline const std::string kKeyPrefix = "/weir/";
 inline const std::string kClusterKey = kKeyPrefix + "cluster";
 inline const std::string kPlannerKey = kKeyPrefix + "planner";
+inline const std::string kFeedKey = kKeyPrefix + "feed";
 std::string MemberKey(const std::string& name);
 std::string LiveKey(const std::string& name);
 std::string DrainKey(const std::string& name);
@@ -102,6 +105,7 @@ std::string ToValue(const ClusterRecord& record);
 std::string ToValue(const Member& member);
 std::string ToValue(const Route& route);
 std::string RecoveryOrderValue(Epoch epoch);
+std::string FeedValue(const std::string& disks);
 // The value of the keys that only name a node: liveness, the planner, assignments and drains.
 std::string NodeValue(const std::string& name);
 

@@ -78,6 +78,7 @@ struct ClusterStatus {
   bool restartable = true;     // Not if etcd is down or refuses, for some node or for all.
   bool shares_zones = false;   // Some range has two copies in one of three zones. See ZoneCheck.
   bool has_damage = false;     // Some copy has a damaged file.
+  bool repairs_feed = false;   // The change feed's log is short since the disks have changed.
   std::chrono::system_clock::time_point time = std::chrono::system_clock::now();
   ClusterRecord record;
   std::string planner;
@@ -90,7 +91,7 @@ struct ClusterStatus {
   // Whether a node or a zone may be stopped: it is healthy, every node that is not lost is at work,
   // and each could start again.
   bool complete() const {
-    return healthy && restartable && !shares_zones && !has_damage &&
+    return healthy && restartable && !shares_zones && !has_damage && !repairs_feed &&
            std::ranges::all_of(nodes, [](const NodeStatus& node) {
              return (node.up && !node.cut_off) || node.member.lost;
            });

@@ -38,6 +38,21 @@ void AddOwedFeedLogs(Console& console, ClusterStatus& status) {
   }
 }
 
+// Some files always seem short, so only the planner can say that a repair is over.
+void AddFeedRepair(Console& console, ClusterStatus& status) {
+  const FeedDisks disks = FindFeedDisks(console.state(), console.survey());
+  if (!status.complete() || console.state().feed_disks == DigestOf(disks)) return;
+  if (FeedLogs logs = ListFeedLogs(console);
+      logs.NarrowTo(disks) && PlanFeedHandover(logs.staying, logs.staying).empty() &&
+      PlanFeedHandover(logs.draining, logs.staying).empty()) {
+    return;
+  }
+  status.repairs_feed = true;
+  status.problems.push_back(
+      {"the memory nodes' disks have changed, and the change feed's log is still being copied",
+       "wait for that before you stop a memory node; if it lasts, see that they reach each other"});
+}
+
 }  // namespace
 
 StatusReader::StatusReader(const Access& access)
@@ -64,6 +79,7 @@ absl::StatusOr<ClusterStatus> StatusReader::Read() {
       if (etcd.ok()) AddNodesWithoutEtcd(status);
       AddEtcdProblem(std::move(etcd), status);
       AddOwedFeedLogs(console_, status);
+      AddFeedRepair(console_, status);
       AddRates(status);
       return status;
     }
