@@ -28,6 +28,7 @@ void LogCopy::Fetch() {
 }
 
 void LogCopy::Write(std::string_view sectors) {
+  context_.node.fetched_bytes += sectors.size();
   io::SectorBuffer buffer(sectors.size());
   std::ranges::copy(sectors, buffer.data());
   context_.offloader.Run(

@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 #include "common/base/counter.h"
+#include "memory/replica/inventory.h"
 #include "memory/store/file/folder.h"
 #include "memory/store/file_set.h"
 
@@ -19,6 +20,7 @@ constexpr uint64_t kFlushBytesPerSecond = 32 * kMiB;
 constexpr uint64_t kFlushSizeMin = 256 * kKiB;  // What a flush costs at least, for its syncs.
 constexpr uint64_t kJournalStepSize = kMiB;
 constexpr Duration kFeedGrace = 10s;
+constexpr Duration kFetchPauseMax = 5s;
 constexpr std::string_view kKeptForReader = "keeps old values for a reader";
 
 Counter purges("weir_replica_purges_total", "Times that a purge has cleaned this node's disks");
@@ -83,13 +85,27 @@ wire::Purge::Reply Purger::Serve(const wire::Purge& request) {
     return {};
   }
   if (purge_.id != 0 && purge_.id < request.id) {
-    return {.waits_for = "is busy with another purge", .working = true};
+    return CheckDisk({.waits_for = "is busy with another purge", .working = true});
   }
   if (purge_.id != request.id) End();
   purge_ = request;
   asked_at_ = loop_.now();
   Look();
-  return reply_;
+  return CheckDisk(reply_);
+}
+
+Purger::Reply Purger::CheckDisk(Reply reply) const {
+  if (reply.working && !DiskTrouble(node_).empty()) {
+    reply.working = false;
+    reply.waits_for += ", but its disk hangs or has failed";
+  }
+  return reply;
+}
+
+bool Purger::HasFetchedLately() {
+  const uint64_t bytes = node_.fetched_bytes;
+  if (std::exchange(fetched_bytes_, bytes) != bytes) fetched_at_ = loop_.now();
+  return loop_.now() < fetched_at_ + kFetchPauseMax;
 }
 
 void Purger::End() {
@@ -135,7 +151,8 @@ std::optional<Purger::Reply> Purger::CleanCopies() {
     due_count += stage == CopyStage::kRewriteDue || stage == CopyStage::kRewriting ? 1 : 0;
   }
   const ImportWatch::News imports = node_.imports.Take(purge_.id);
-  importing_ = imports.under_way;
+  const bool fetching = HasFetchedLately();
+  importing_ = imports.under_way && fetching;
   if (imports.unclean) feed_pieces_.reset();
 
   std::optional<Reply> wait;
@@ -148,7 +165,7 @@ std::optional<Purger::Reply> Purger::CleanCopies() {
                             has_room ? "" : ", and too little room on its disk"),
             .working = has_room};
   } else if (imports.unclean) {
-    wait = {.waits_for = "is copying a range from another node", .working = true};
+    wait = {.waits_for = "is copying a range from another node", .working = fetching};
   } else if (!node_.engine->LostRanges().empty()) {
     wait = {.waits_for = "keeps the files of a lost checkpoint"};
   }

@@ -33,6 +33,9 @@ class Purger {
 
   void End();
   void Look();
+  // No wait ends by itself on a disk that hangs.
+  Reply CheckDisk(Reply reply) const;
+  bool HasFetchedLately();
   // Each returns what it waits for, or nothing once its step is done.
   std::optional<Reply> CleanCopies();
   std::optional<std::string> Advance(Replica& replica);
@@ -50,8 +53,10 @@ class Purger {
   wire::Purge purge_;  // Its id is 0 if there is none.
   Instant asked_at_;
   Stage stage_ = Stage::kCopies;
-  uint64_t attempt_ = 0;  // Random, and new at each end of the first step.
-  bool importing_ = false;
+  uint64_t attempt_ = 0;    // Random, and new at each end of the first step.
+  bool importing_ = false;  // And getting on with it.
+  uint64_t fetched_bytes_ = 0;
+  Instant fetched_at_;
   // The archive's pieces that may hold dead values, once the copies are clean. Those that were open
   // then had begun after the marks.
   std::optional<std::vector<LogArchive::PieceId>> feed_pieces_;

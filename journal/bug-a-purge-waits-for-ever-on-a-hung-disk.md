@@ -1,0 +1,13 @@
+# A purge ignored its time-out if a disk hung amid a rewrite
+
+**Found by** an independent tester (a model), on the operator's tools.
+
+**How it showed.** With `--timeout 5s`, it still waited for a node's rewrites 80 s after that node's disk was frozen.
+
+**Cause.** A node marks some waits as work that ends by itself, and the command does not time those. Nothing checked that the work went on.
+
+**Fix.** No wait is work while the node's disk hangs or has failed. Copying from a peer is work only while bytes have arrived within 5 s. The other such waits have fixed lengths, or are for another purge, which has its own time-out.
+
+**What is left.** By the code, a rewrite or a copy that fails and begins again without end, on a disk that answers, is still not timed.
+
+**Test.** `purger_test.cc`.
