@@ -42,14 +42,19 @@ class Backup:
         self.log.write_text("")
 
     @contextlib.contextmanager
-    def running(self, *flags: str, may_lag: bool = False) -> Iterator["Backup"]:
-        """If it `may_lag`, it may report that its stop came before its last point."""
+    def running(self, *flags: str, may_lag: bool = False,
+                outlasts: bool = False) -> Iterator["Backup"]:
+        """If it `may_lag`, it may report that its stop came before its last point.
+
+        If it `outlasts` another share, it must report that this one lacks its last point.
+        """
         self.start(*flags)
         try:
             yield self
             code, log = self.stop(), self.log.read_text()
             gave_up = code == 1 and "stopped without the last changes" in log.splitlines()[-1]
-            assert code == 0 or (may_lag and gave_up), log
+            is_ahead = code == 1 and "stopped with the last changes saved" in log.splitlines()[-1]
+            assert (is_ahead if outlasts else code == 0) or (may_lag and (gave_up or is_ahead)), log
         finally:
             self.kill()
         assert not CRASH.search(self.log.read_text()), self.log.read_text()

@@ -81,14 +81,14 @@ def test_a_fast_clock_drops_no_history_and_hides_no_dead_share(shared_cluster, t
     cluster, folder = emptied(shared_cluster), tmp_path / "backup"
     low = Backup(cluster, folder, "--end=m", "--keep=7d", name="low")
     high = Backup(cluster, folder, "--start=m", name="high")
-    with low.running("--base-period=1s"), high.running():
+    with low.running("--base-period=1s", outlasts=True), high.running():
         first = high.next_point()
         wait_until(lambda: time_after("new base at", low.log.read_text()) > first)
-    with low.running(), fast_clock(tmp_path), high.running():
+    with low.running(outlasts=True), fast_clock(tmp_path), high.running():
         wait_until(lambda: last_point(folder) > time.time() + 86400, pause=0.3)
 
     count = point_count(folder)
-    with low.running():
+    with low.running(outlasts=True):
         wait_until(lambda: point_count(folder) > count)
     assert last_point(folder, "--until", rfc3339(first)) == first
     assert 'lacks changes to the keys from "m"' in refusal(

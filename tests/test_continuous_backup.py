@@ -121,7 +121,7 @@ def test_a_shared_backup_has_exact_points_through_faults(new_cluster, target, tm
                  for number, half in enumerate(HALVES))
 
     moments = []
-    with low.running(), high.running(), chains(cluster, 3) as links:
+    with low.running(outlasts=True), high.running(), chains(cluster, 3) as links:
         wait_until(lambda: min(links) > 2 * len(AREAS))
         high.next_point()
         for key, victim, killed in [("d/filler/100", "compute-1", low),

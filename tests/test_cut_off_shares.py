@@ -19,7 +19,8 @@ def cut_one_share_off(folder):
         cluster.up(compute=1, compute_lanes=1)
         low = Backup(cluster, folder / "backup", "--end=m", name="low")
         high = Backup(cluster, folder / "backup", "--start=m", name="high")
-        with low.running(), mock.patch.dict(os.environ, WEIR_TEST_SOURCE_PORT="9"), high.running():
+        own_port = mock.patch.dict(os.environ, WEIR_TEST_SOURCE_PORT="9")
+        with low.running(outlasts=True), own_port, high.running():
             high.next_point()
             network.cut([SHARE], cluster.nodes())
             count = point_count(low.folder)

@@ -8,6 +8,7 @@
 #include "common/base/check.h"
 #include "common/base/units.h"
 #include "control/admin/admin.h"
+#include "control/status/status_reader.h"
 
 namespace weir::backup {
 namespace {
@@ -31,6 +32,21 @@ absl::Status CheckEmpty(const Target& target, const Bounds& keys, WorkerPool& wo
         "the cluster is not empty: it has the key {}. A restore needs an empty one; to finish an "
         "interrupted restore, add --resume",
         Printable(row.key)));
+  });
+}
+
+// A join to a range that was reopened earlier looks the same.
+bool MayHaveRecovered(const Bounds& keys, std::span<const control::RangeStatus> before,
+                      std::span<const control::RangeStatus> after) {
+  return std::ranges::any_of(after, [&](const control::RangeStatus& range) {
+    const Bounds part = range.route.range.bounds.Intersect(keys);
+    if (part.empty()) return false;
+    std::optional<Epoch> lowest;
+    for (const control::RangeStatus& old : before) {
+      if (!old.route.range.bounds.Intersect(part).empty())
+        lowest = std::min(lowest.value_or(old.route.epoch), old.route.epoch);
+    }
+    return RecoveredBetween(lowest.value_or(0), range.route.epoch);
   });
 }
 
@@ -68,6 +84,19 @@ class Restorer {
     return RunStage("Restoring", &Restorer::LoadStretch);
   }
 
+  // A recovery may drop rows that were acknowledged, so after one the cluster is compared anew.
+  absl::Status LoadThroughRecoveries(control::StatusReader& reader) {
+    for (std::vector<control::RangeStatus> ranges = target_.ranges;;) {
+      WEIR_TRY(Load());
+      absl::StatusOr<control::ClusterStatus> status = reader.Read();
+      WEIR_TRY(status.status());
+      if (!MayHaveRecovered(contents_.keys(), ranges, status->ranges)) return absl::OkStatus();
+      fmt::print(stderr, "A recovery may have dropped some of the rows, so all are checked.\n");
+      ranges = std::move(status->ranges);
+      WEIR_TRY(Compare());
+    }
+  }
+
   // Of all rows, whether they were missing or not.
   const std::string& description() const { return description_; }
   uint64_t loaded_size() const { return loaded_size_; }
@@ -92,14 +121,16 @@ class Restorer {
   absl::Status Foreign(const wire::StoredRow& row) const {
     return absl::FailedPreconditionError(
         fmt::format("the cluster holds other data: its key {} is not in the {} as of {}, or has "
-                    "another value or deadline there. Nothing was written",
-                    Printable(row.key), source_.noun(), source_.time()));
+                    "another value or deadline there{}",
+                    Printable(row.key), source_.noun(), source_.time(),
+                    loaded_size_ == 0 ? ". Nothing was written" : ""));
   }
 
   // Each page answers for the keys after the last of the page before it, up to its own last.
   absl::Status CompareStretch(Stretch& stretch, Progress& progress) {
     Session session(target_, worker_pool_);
     Merger merger(contents_, stretch.keys);
+    stretch.present_pages.clear();
     for (Bounds keys{stretch.keys.start};; keys.start = keys.end) {
       const auto rows = merger.NextPage();
       WEIR_TRY(rows.status());
@@ -168,19 +199,23 @@ class Restorer {
 
 Summary Restore(const control::Access& access, const Options& options, WorkerPool& worker_pool) {
   const Instant began = Now();
+  const io::FileDescriptor hold = Folder(options.path, worker_pool).HoldForRestore();
   // Checking all of the files may take long, so quicker refusals come first.
   absl::StatusOr<Source> source = Source::Open(options, worker_pool);
   WEIR_TRY(source.status());
   WEIR_TRY(source->CheckRestorable());
   const absl::StatusOr<Target> target = Target::Find(access, options.patience, worker_pool);
   WEIR_TRY(target.status());
+  // Once it knows the nodes, it can do without etcd.
+  control::StatusReader reader(access);
+  WEIR_TRY(reader.Read().status());
   if (!options.resume) WEIR_TRY(CheckEmpty(*target, options.keys, worker_pool));
   const absl::StatusOr<Contents> contents = source->Check();
   WEIR_TRY(contents.status());
 
   Restorer restorer(*target, options, worker_pool, *source, *contents);
   WEIR_TRY(options.resume ? restorer.Compare() : CheckEmpty(*target, options.keys, worker_pool));
-  if (const absl::Status loaded = restorer.Load(); !loaded.ok()) {
+  if (const absl::Status loaded = restorer.LoadThroughRecoveries(reader); !loaded.ok()) {
     return absl::AbortedError(
         fmt::format("{}. The cluster may hold part of the {}; to finish, run this again with {}",
                     std::string(loaded.message()), source->noun(), source->ResumeFlags()));

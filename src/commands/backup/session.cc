@@ -130,7 +130,8 @@ absl::Status Session::Read(Bounds interval, uint64_t snapshot, OnPage on_page) {
       retries.OnProgress();
     } else if (code_ == Code::kExpired && snapshot != 0) {
       return absl::UnavailableError(
-          "the snapshot ran out, as it could not be renewed within --patience");
+          "the snapshot is gone: a recovery or a SNAPSHOT CLOSE has ended it, or it ran out as it "
+          "could not be renewed within --patience");
     } else {
       const Code code = code_ == Code::kExpired ? Code::kBusy : *code_;
       WEIR_TRY(retries.OnFailure("read from key " + Printable(rest->start), code, message_));

@@ -116,14 +116,12 @@ Summary BackUp(const control::Access& access, const Options& options, WorkerPool
   Points points(folder, share, *target, workers);
   Recorder recorder(folder, *target, options, points, workers, *whole_until);
   const auto is_stopping = [&] { return !worker_pool.status().ok(); };
-  bool has_saved_all = false;
   const auto work = [&](size_t thread) {
     if (thread == 0) return points.KeepTaking();
     if (thread == 1)
       return KeepDropping(folder, options.keys, options.keep, recorder.ages(), workers);
     WEIR_TRY(recorder.Run(is_stopping));
     WEIR_TRY(recorder.ages().Save());
-    has_saved_all = true;
     return absl::CancelledError("stopped");
   };
   Gauge::Part own_lag(lag);
@@ -135,11 +133,17 @@ Summary BackUp(const control::Access& access, const Options& options, WorkerPool
   });
   if (!absl::IsCancelled(status)) return status;
   const std::string state =
-      recorder.whole_until() == 0
-          ? folder.path() + " cannot be restored yet, since the base is not finished"
+      recorder.restorable_until() == 0
+          ? folder.path() + " cannot be restored yet" +
+                (recorder.has_saved_last() ? "" : ", since the base is not finished")
           : fmt::format("{} has {} up to {}", folder.path(), DescribeKeys(options.keys),
-                        FormatTime(recorder.whole_until()));
-  if (has_saved_all) return fmt::format("Stopped. {}.", state);
+                        FormatTime(recorder.restorable_until()));
+  if (recorder.can_restore_last()) return fmt::format("Stopped. {}.", state);
+  if (recorder.has_saved_last()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "stopped with the last changes saved, but they cannot be restored yet, as {}. {}",
+        recorder.BlameLaggard(), state));
+  }
   return absl::DeadlineExceededError(fmt::format(
       "stopped without the last changes, which could not be saved in time. {}. Run this again to "
       "carry on",

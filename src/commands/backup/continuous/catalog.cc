@@ -2,18 +2,71 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
 namespace weir::backup {
 
 absl::StatusOr<Catalog> Catalog::Read(const Folder& folder) {
   Catalog catalog(folder);
-  const auto entries = folder.List("");
+  WEIR_TRY(catalog.ReadShares([&](const std::string& name) { return catalog.ReadShare(name); }));
+  return catalog;
+}
+
+absl::StatusOr<Catalog::Reach> Catalog::FindReach(const Folder& folder, const Bounds& keys,
+                                                  UnixMs point) {
+  Reach reach{point};
+  while (reach.point != 0) {
+    Catalog catalog(folder);
+    WEIR_TRY(catalog.ReadShares(
+        [&](const std::string& name) { return catalog.SkimShare(name, reach.point); }));
+    const auto has_it = [&](const Share& share) { return share.reached == reach.point; };
+    if (!catalog.FirstGap(keys, has_it) && catalog.CoverAll(reach.point, has_it)) break;
+    // An interval that others have replaced lags too, but further than the one that is to blame.
+    UnixMs earlier = 0;
+    for (const Share& share : catalog.shares_) {
+      if (has_it(share) || share.reached < earlier) continue;
+      earlier = share.reached;
+      if (catalog.FirstGap(share.keys.value_or(Bounds{}), has_it)) reach.laggard = share.Describe();
+    }
+    reach.point = earlier;
+  }
+  return reach;
+}
+
+absl::Status Catalog::ReadShares(absl::FunctionRef<absl::Status(const std::string&)> read) {
+  const auto entries = folder_.List("");
   WEIR_TRY(entries.status());
   for (const std::string& name : *entries) {
-    if (names::IsShare(name)) WEIR_TRY(catalog.ReadShare(name));
+    if (names::IsShare(name)) WEIR_TRY(read(name));
   }
-  std::ranges::stable_sort(catalog.shares_, {},
+  std::ranges::stable_sort(shares_, {},
                            [](const Share& share) { return share.keys.value_or(Bounds{}).start; });
-  return catalog;
+  return absl::OkStatus();
+}
+
+absl::Status Catalog::SkimShare(const std::string& name, UnixMs until) {
+  const absl::StatusOr<ShareRecord> progress = folder_.Read<ShareRecord>(names::Progress(name));
+  if (absl::IsNotFound(progress.status()) || IsDamage(progress.status())) return absl::OkStatus();
+  WEIR_TRY(progress.status());
+  const auto generations = folder_.ListTimes(name, names::ParseGeneration);
+  WEIR_TRY(generations.status());
+  until = std::min(until, progress->point);
+  for (const UnixMs start : std::views::reverse(*generations)) {
+    const auto base = folder_.Read<BaseRecord>(names::Base(names::Generation(name, start)));
+    if (absl::IsNotFound(base.status()) || IsDamage(base.status())) continue;
+    WEIR_TRY(base.status());
+    if (base->whole_from != 0 && base->whole_from <= until) {
+      shares_.push_back(
+          {.name = name, .keys = progress->keys, .reached = until, .first_point = until});
+      break;
+    }
+    if (base->follows != start) until = std::min(until, base->follows);  // A gap of the feed.
+  }
+  return absl::OkStatus();
+}
+
+std::string Catalog::Share::Describe() const {
+  return fmt::format("{} ({})", DescribeKeys(keys.value_or(Bounds{})), name);
 }
 
 // A running backup writes the progress last, so the listing has all that this names.
@@ -186,9 +239,16 @@ absl::StatusOr<Catalog::Plan> Catalog::PlanRestore(const Bounds& keys, UnixMs un
     }
   }
   if (LacksLaterPoint(*point, until)) {
+    const bool only_others_lag = !FirstGap(keys, [&](const Share& share) {
+      return share.points.upper_bound(*point) != share.points.upper_bound(until);
+    });
+    const char* remedy =
+        only_others_lag ? ". The keys that you ask for have later points, which count "
+                          "once the other intervals have caught up or their folders are moved away"
+                        : "";
     plan.refusal = absl::DataLossError(fmt::format(
         "{0} is incomplete: {1}. It is whole up to {2}; to restore that, give --until {2}",
-        folder_.path(), WhyNoPointAfter(*point), FormatTime(*point)));
+        folder_.path(), WhyNoPointAfter(*point) + remedy, FormatTime(*point)));
   }
   return plan;
 }
@@ -266,7 +326,7 @@ std::string Catalog::WhyNoPointAfter(UnixMs point) const {
                                  : share.points.contains(point) && !share.changes.contains(point);
     if (!ends) continue;
     if (!share.flaw.empty() || !share.keys) return share.flaw;
-    const std::string keys = fmt::format("{} ({})", DescribeKeys(*share.keys), share.name);
+    const std::string keys = share.Describe();
     if (share.bases.empty()) return fmt::format("the base of {} is not finished", keys);
     return fmt::format("it lacks changes to {}", keys);
   }

@@ -30,7 +30,15 @@ class Catalog {
     std::vector<Contents::File> files;
   };
 
+  struct Reach {
+    UnixMs point = 0;     // 0 if there is none.
+    std::string laggard;  // Describes a share that holds it back, if any.
+  };
+
   static absl::StatusOr<Catalog> Read(const Folder& folder);
+  // The last point of these keys that counts, up to one that they have. It takes the shares'
+  // records at their word and lists no generation, so a running backup can afford it at each point.
+  static absl::StatusOr<Reach> FindReach(const Folder& folder, const Bounds& keys, UnixMs point);
 
   // In order.
   std::vector<UnixMs> Points(const Bounds& keys) const;
@@ -72,11 +80,15 @@ class Catalog {
     std::string damage;                 // The last flaw that a running backup cannot have caused.
 
     void FindPoints();
+    std::string Describe() const;
   };
 
   explicit Catalog(Folder folder) : folder_(std::move(folder)) {}
 
   absl::Status ReadShare(const std::string& name);
+  // Adds the share with only its last point up to that one, if it has any.
+  absl::Status SkimShare(const std::string& name, UnixMs until);
+  absl::Status ReadShares(absl::FunctionRef<absl::Status(const std::string&)> read);
   absl::Status ReadGeneration(Share& share, UnixMs start);
   void ExpectChanges(Share& share, UnixMs until) const;
   // The first of these keys that no share holds which `counts`.

@@ -38,6 +38,12 @@ absl::Status Failure(std::string_view action, const std::filesystem::path& path,
   return io::FileError(error, fmt::format("cannot {} {}", action, path.string()));
 }
 
+bool HasLock(const std::filesystem::path& path) {
+  const io::FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock lock = {.l_type = F_WRLCK};
+  return file && fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
+
 }  // namespace
 
 UnixMs WallTime() { return std::chrono::system_clock::now().time_since_epoch() / 1ms + 1; }
@@ -226,10 +232,15 @@ absl::StatusOr<io::FileDescriptor> Folder::Lock(const std::string& share) const 
   return absl::FailedPreconditionError("another backup is writing these keys to " + path_.string());
 }
 
-bool Folder::IsLocked(const std::string& share) const {
-  const io::FileDescriptor file(open((path_ / share / "lock").c_str(), O_RDONLY | O_CLOEXEC));
+bool Folder::IsLocked(const std::string& share) const { return HasLock(path_ / share / "lock"); }
+
+io::FileDescriptor Folder::HoldForRestore() const {
+  io::FileDescriptor file(open((path_ / names::kCluster).c_str(), O_RDONLY | O_CLOEXEC));
   struct flock lock = {.l_type = F_RDLCK};
-  return file && fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  if (file && fcntl(file.get(), F_OFD_SETLK, &lock) == 0) return file;
+  return io::FileDescriptor();
 }
+
+bool Folder::IsHeldForRestore() const { return HasLock(path_ / names::kCluster); }
 
 }  // namespace weir::backup

@@ -153,6 +153,9 @@ class Folder {
   // The lock lasts as long as the descriptor.
   absl::StatusOr<io::FileDescriptor> Lock(const std::string& share) const;
   bool IsLocked(const std::string& share) const;
+  // Nothing is dropped while the descriptor lasts. It is empty where no backup can be running.
+  io::FileDescriptor HoldForRestore() const;
+  bool IsHeldForRestore() const;
 
  private:
   // `place` is where the file is put for now.

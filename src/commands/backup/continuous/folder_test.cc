@@ -232,6 +232,45 @@ TEST_F(BackupPoints, TheIntervalsMayChange) {
   EXPECT_EQ(Outcome(), "20");
 }
 
+TEST_F(BackupPoints, AShareReachesOnlyAsFarAsTheOthers) {
+  const auto expect_reach = [this](UnixMs point, const Bounds* laggard) {
+    const Catalog::Reach reach = Catalog::FindReach(folder(), kLow, 20'000).value();
+    EXPECT_EQ(reach.point, point * 1000);
+    EXPECT_EQ(reach.point, Catalog::Read(folder())->Points(kLow).back());
+    EXPECT_EQ(reach.laggard.empty(), laggard == nullptr);
+    EXPECT_THAT(reach.laggard, HasSubstr(laggard != nullptr ? names::Share(*laggard) : ""));
+  };
+  const Bounds all;
+  AddGeneration(kLow, 1, 20);
+  AddGeneration(all, 1, 3, /*finished=*/false);
+  expect_reach(20, nullptr);
+  AddGeneration(all, 1, 3);
+  expect_reach(3, &all);
+  EXPECT_THAT(Outcome({}, kLow), AllOf(WholeUpTo(3), HasSubstr("have later points")));
+  AddGeneration(kHigh, 2, 6);
+  expect_reach(6, &kHigh);
+  AddGeneration(kHigh, 6, 9, /*finished=*/false, /*follows=*/6);
+  expect_reach(9, &kHigh);
+  AddGeneration(kHigh, 12, 20, /*finished=*/false, /*follows=*/9);
+  expect_reach(9, &kHigh);
+  AddGeneration(kHigh, 12, 20, /*finished=*/true, /*follows=*/9);
+  expect_reach(20, nullptr);
+}
+
+TEST_F(BackupPoints, NoneIsDroppedDuringARestore) {
+  AddGeneration({}, 1, 3);
+  AddGeneration({}, 3, 5);
+  ASSERT_TRUE(folder().Write(names::kCluster, std::string("cluster")).ok());
+  Retention retention(folder(), {}, worker_pool());
+  {
+    const io::FileDescriptor hold = folder().HoldForRestore();
+    ASSERT_TRUE(retention.DropBefore(5000).ok());
+    EXPECT_EQ(Points().front(), 2000);
+  }
+  ASSERT_TRUE(retention.DropBefore(5000).ok());
+  EXPECT_EQ(Points().front(), 4000);
+}
+
 TEST_F(BackupPoints, OnlyWhatNoKeptOneNeedsIsDropped) {
   AddGeneration(kLow, 1, 3);
   AddGeneration(kLow, 3, 5);

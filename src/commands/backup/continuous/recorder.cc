@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "commands/backup/continuous/catalog.h"
 #include "commands/backup/continuous/cut.h"
 #include "common/base/counter.h"
 #include "common/base/units.h"
@@ -15,6 +14,9 @@ constexpr uint64_t kChangesPerBase = 4;
 constexpr uint64_t kSmallBaseSize = 64 * kMiB;
 // More evens out busy ranges, and fewer makes longer sorted runs.
 constexpr size_t kStretchesPerJob = 4;
+// Shares that are stopped within this time of each other save each other's last points.
+constexpr Duration kLingerTime = 2s;
+constexpr Duration kWarningPeriod = 1min;
 
 Counter change_bytes("weir_backup_change_bytes_total", "Bytes of changes that were saved.");
 Counter gaps("weir_backup_gaps_total", "Times that the feed no longer had the changes to save.");
@@ -47,7 +49,8 @@ Recorder::Recorder(const Folder& folder, const Target& target, const Options& op
       worker_pool_(worker_pool),
       share_(names::Share(options.keys)),
       whole_until_(whole_until),
-      whole_at_(InstantOfInherited(whole_until)),
+      reach_{whole_until},
+      reached_at_(InstantOfInherited(whole_until)),
       ages_(folder, share_) {
   while (sessions_.size() < target.ReaderCount(options.jobs)) {
     sessions_.emplace_back(target, worker_pool);
@@ -56,23 +59,30 @@ Recorder::Recorder(const Folder& folder, const Target& target, const Options& op
 }
 
 absl::Status Recorder::Run(absl::FunctionRef<bool()> is_stopping) {
+  NoteReach();
   WEIR_TRY(Resume());
-  for (UnixMs last = kEndOfTime;;) {
+  for (Instant lingers_until = Instant::max();;) {
     const absl::StatusOr<BaseCopy::State> base = base_->state();
     WEIR_TRY(base.status());
     if (base->whole_from != 0 && record_.point >= base->whole_from) {
       WEIR_TRY(NoteWhole());
       if (!is_stopping()) WEIR_TRY(RenewBaseIfDue(*base));
     }
-    if (whole_until_ >= last) return absl::OkStatus();
-    if (last == kEndOfTime && is_stopping()) {
+    // Asked first, as one may save the point and end at any moment.
+    const absl::StatusOr<bool> goes_on = has_saved_last() ? OtherSharesRun() : true;
+    WEIR_TRY(goes_on.status());
+    if (reach_.point != whole_until_) NoteReach();
+    if (!*goes_on) return absl::OkStatus();
+    if (last_ == kEndOfTime && is_stopping()) {
       const absl::StatusOr<Point> point = points_.Take();
       WEIR_TRY(point.status());
-      last = point->time;
+      last_ = point->time;
+      lingers_until = Now() + kLingerTime;
     }
     const absl::StatusOr<std::optional<Point>> found = points_.After(record_.point);
     WEIR_TRY(found.status());
     const std::optional<Point>& next = *found;
+    if (!next && can_restore_last() && Now() >= lingers_until) return absl::OkStatus();
     WEIR_TRY(next ? AdvanceTo(*next) : worker_pool_.Sleep(kTickPeriod));
   }
 }
@@ -109,7 +119,7 @@ absl::Status Recorder::StartGeneration(const Point& point, std::string_view reas
   spdlog::info("starting a new base at {}: {}", FormatTime(point.time), reason);
   const absl::StatusOr<Cut> cut = Cut::Parse(point.cursor);
   WEIR_TRY(cut.status());
-  const UnixMs follows = record_.point != 0 ? record_.point : whole_until_.load();
+  const UnixMs follows = record_.point != 0 ? record_.point : whole_until_;
   record_.keys = options_.keys;
   record_.generation = point.time;
   record_.changes_size = 0;
@@ -153,9 +163,42 @@ absl::Status Recorder::AdvanceTo(const Point& point) {
 }
 
 absl::Status Recorder::NoteWhole() {
-  if (whole_until_.exchange(record_.point) == record_.point) return absl::OkStatus();
-  whole_at_ = points_.LastAbsent(record_.point).value_or(whole_at_);
+  if (std::exchange(whole_until_, record_.point) == record_.point) return absl::OkStatus();
+  NoteReach();
   return ages_.Note(record_.point, Now());
+}
+
+// Trouble with the files of others must not stop this share.
+void Recorder::NoteReach() {
+  const absl::StatusOr<Catalog::Reach> reach =
+      Catalog::FindReach(folder_, options_.keys, whole_until_);
+  if (reach.ok()) {
+    if (reach->point < reach_.point)
+      reached_at_ = std::min(reached_at_.load(), InstantOfInherited(reach->point));
+    reached_at_ = points_.LastAbsent(reach->point).value_or(reached_at_);
+    reach_ = *reach;
+  } else {
+    reach_.laggard = fmt::format("some keys ({})", std::string(reach.status().message()));
+  }
+  if (reach_.laggard.empty() || lag() <= Catalog::kLossMax || Now() < next_warning_) return;
+  next_warning_ = Now() + kWarningPeriod;
+  spdlog::warn("the latest points cannot be restored, as {}", BlameLaggard());
+}
+
+std::string Recorder::BlameLaggard() const {
+  if (reach_.laggard.empty()) return "the record of its base is damaged or missing";
+  return fmt::format(
+      "the backup of {} is behind. See that it runs, or remove its folder if it is "
+      "not wanted",
+      reach_.laggard);
+}
+
+absl::StatusOr<bool> Recorder::OtherSharesRun() const {
+  const auto entries = folder_.List("");
+  WEIR_TRY(entries.status());
+  return std::ranges::any_of(*entries, [this](const std::string& name) {
+    return names::IsShare(name) && name != share_ && folder_.IsLocked(name);
+  });
 }
 
 absl::Status Recorder::SaveProgress(const Point& point) {

@@ -3,6 +3,7 @@
 #include "commands/backup/backup.h"
 #include "commands/backup/continuous/ages.h"
 #include "commands/backup/continuous/base_copy.h"
+#include "commands/backup/continuous/catalog.h"
 #include "commands/backup/continuous/change_sorter.h"
 
 namespace weir::backup {
@@ -16,14 +17,19 @@ class Recorder {
            WorkerPool& worker_pool, UnixMs whole_until);
 
   // Carries on from what the folder holds. Once `is_stopping`, it takes one more point, and
-  // returns as soon as that or a later one can be restored.
+  // returns once that or a later one can be restored, or needs only shares that do not run.
   absl::Status Run(absl::FunctionRef<bool()> is_stopping);
 
-  // The last point to which these keys can be restored, or 0. Thread-safe.
-  UnixMs whole_until() const { return whole_until_; }
+  // The last point to which these keys can be restored, or 0. That needs the other shares too.
+  UnixMs restorable_until() const { return reach_.point; }
   // That point's age. If it is from before the start, the age may be greater. Thread-safe.
-  Duration lag() const { return Now() - whole_at_.load(); }
+  Duration lag() const { return Now() - reached_at_.load(); }
   Ages& ages() { return ages_; }
+  // Of the stop's point.
+  bool has_saved_last() const { return whole_until_ >= last_; }
+  bool can_restore_last() const { return reach_.point >= last_; }
+  // Says which share keeps the saved points from being restored, and what to do.
+  std::string BlameLaggard() const;
 
  private:
   absl::Status Resume();
@@ -32,6 +38,8 @@ class Recorder {
   absl::Status CopyBase(BaseRecord base);
   absl::Status SaveProgress(const Point& point);
   absl::Status NoteWhole();
+  void NoteReach();
+  absl::StatusOr<bool> OtherSharesRun() const;
   absl::Status AdvanceTo(const Point& point);
   absl::StatusOr<bool> SaveChanges(const Point& point);
   absl::Status RenewBaseIfDue(const BaseCopy::State& base);
@@ -48,8 +56,11 @@ class Recorder {
   std::deque<ChangeSorter> sorters_;
   ShareRecord record_;
   std::unique_ptr<BaseCopy> base_;
-  std::atomic<UnixMs> whole_until_;
-  std::atomic<Instant> whole_at_;
+  UnixMs whole_until_;  // Of this share alone.
+  UnixMs last_ = kEndOfTime;
+  Catalog::Reach reach_;
+  std::atomic<Instant> reached_at_;
+  Instant next_warning_;
   Ages ages_;
 };
 

@@ -11,10 +11,11 @@ absl::Status Retention::DropBefore(UnixMs time) {
   WEIR_TRY(generations.status());
   // This mostly saves listing every file.
   if (generations->size() < 2 || (*generations)[1] > time) return absl::OkStatus();
+  if (folder_.IsHeldForRestore()) return absl::OkStatus();
   const absl::StatusOr<UnixMs> first_needed = FirstNeeded(time, generations->front());
   WEIR_TRY(first_needed.status());
   for (const UnixMs start : *generations) {
-    if (start >= *first_needed) break;
+    if (start >= *first_needed || folder_.IsHeldForRestore()) break;
     // It goes in one step, so that a generation which lacks files is always damaged.
     const std::string generation = names::Generation(share, start);
     const absl::Status moved = folder_.Rename(generation, names::Dropped(share));
