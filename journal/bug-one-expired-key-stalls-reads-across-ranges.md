@@ -1,6 +1,6 @@
 # One expired key stalls reads across ranges
 
-**Status: fixed.** An independent tester (a model) found it, on the core. It came with [the fix that shows a read's keys as of one time](bug-ranges-expire-apart.md).
+**Status: fixed for slow disks, and open for thousands of ranges on a starved machine.** An independent tester (a model) found it, on the core. It came with [the fix that shows a read's keys as of one time](bug-ranges-expire-apart.md).
 
 A range held a key with 30 days to live, and another key had expired. Nothing wrote. With syncs of 20 to 30 ms, 8 of 9 snapshots across ranges got `BUSY`, and dumps took up to 17 s or failed.
 With 2,000 such ranges on two cores, 6 of 11 scans got `BUSY`.
@@ -14,6 +14,9 @@ With 2,000 such ranges on two cores, 6 of 11 scans got `BUSY`.
 The spans are not stored, so no format changed. A new owner starts with one span from the least deadline to the greatest, and its reads still wait for a commit. The other two fixes are for that case, and for keys that really expire all the time.
 
 A longer wait for the freeze was rejected by reading: it would hold the other ranges' writes, and their freezes end after 20 ms.
+
+**What remains.** The slow disks now open a snapshot in under 0.1 s. The 2,000 ranges still refused 3 of 8 scans, against none before a key had expired, on two cores that other tests shared. All three said that an owner did not answer.
+A second run, on a still busier machine, refused a scan before any key had expired, and was cut short. Its commonest epochs were 26 to 46. So the likely cause is that take-overs lose the spans; that was not traced. Storing them would change the format of the range's state, and was not tried.
 
 **Cost.** Each logged deadline is looked up among the spans. After a read across ranges, an idle range may log its next expiry a second later. Neither was measured.
 
