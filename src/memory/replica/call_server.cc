@@ -270,8 +270,9 @@ void CallServer::Handle(ReplyTo to, const wire::Sync& request, Replica& replica)
       server_.Reply(to, wire::Sync::Reply{replica.contents()->end(),
                                           Grant(replica, {.priority = wire::Priority::kErase})});
     } else if (code == Code::kElsewhere) {
-      server_.Reply(to,
-                    wire::Sync::Reply{.end = replica.contents()->end(), .kept = replica.Summary()});
+      server_.Reply(to, wire::Sync::Reply{.end = replica.contents()->end(),
+                                          .kept = replica.Summary(),
+                                          .kept_from = std::string(detail)});
     } else {
       server_.Fail(to, code, detail);
     }

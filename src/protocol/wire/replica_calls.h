@@ -136,7 +136,8 @@ struct Sync {
     Room room;
     // Set if it has stopped short, as it would drop keys that it has from before a split.
     std::optional<ReplicaSummary> kept;
-    WEIR_FIELDS(end, room, kept)
+    std::string kept_from;  // The first of those keys.
+    WEIR_FIELDS(end, room, kept, kept_from)
   };
 
   Ticket ticket;
@@ -148,9 +149,10 @@ struct Sync {
   // It takes the checkpoint in any case, and is not cut before.
   bool start_over = false;
   std::vector<std::string> lost;  // The members that are declared lost.
-  bool may_drop_keys = false;     // As quorum::Freeing allows, those that the range no longer has.
-  bool sole_copy = false;         // As in Take.
-  WEIR_FIELDS(ticket, keep, target, source, paced, start_over, lost, may_drop_keys, sole_copy)
+  // As quorum::Freeing allows, the keys from this one on, if the range no longer has them.
+  std::optional<std::string> may_drop_from;
+  bool sole_copy = false;  // As in Take.
+  WEIR_FIELDS(ticket, keep, target, source, paced, start_over, lost, may_drop_from, sole_copy)
 };
 
 // Durably frees all that the replica holds, and revokes the ticket. Only for a replica that a

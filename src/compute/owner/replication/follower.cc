@@ -219,7 +219,7 @@ void Follower::Pump() {
 void Follower::Sync() {
   if (upper_keys_) return;
   wire::Sync sync{link_.ticket, link_.keep, log_.window().start()};
-  sync.may_drop_keys = link_.may_drop_keys;
+  sync.may_drop_from = link_.may_drop_from;
   if (link_.needs_checkpoint || sync.keep < sync.target) {
     // It may hold most of its last source's files, and holds none of another's.
     const Follower*& source = link_.source;
@@ -241,15 +241,19 @@ void Follower::Sync() {
   peer_.calls().Call(sync, link_lifetime_.Guard([this](const auto& result) { OnSynced(result); }));
 }
 
-void Follower::CheckUpperKeys(const wire::ReplicaSummary& kept) {
+// Only those that the copy would drop. The log may end lower, by a split that waits for this copy.
+void Follower::CheckUpperKeys(const wire::ReplicaSummary& kept, const std::string& from) {
   const std::string& end = log_.range().bounds.end;
-  // A join may have brought them all back.
-  link_.may_drop_keys = end.empty() || !kept.route.range.bounds.Contains(end);
-  if (link_.may_drop_keys) return;
-  const quorum::Freeing freeing = quorum::Freeing::OfUpperKeys(kept, end);
-  upper_keys_.emplace(lane_, freeing.purpose, freeing.keys, [this, freeing] {
+  // A join may have brought some or all of them back.
+  const std::string& first = std::max(from, end);
+  if (end.empty() || !kept.route.range.bounds.Contains(first)) {
+    link_.may_drop_from = from;
+    return;
+  }
+  const quorum::Freeing freeing = quorum::Freeing::OfUpperKeys(kept, first);
+  upper_keys_.emplace(lane_, freeing.purpose, freeing.keys, [this, freeing, from] {
     if (!upper_keys_->Allows(freeing, /*urgent=*/!link_.paced)) return;
-    link_.may_drop_keys = true;
+    link_.may_drop_from = from;
     log_.OnFollowerProgress();
     upper_keys_.reset();
   });
@@ -261,7 +265,7 @@ void Follower::OnSynced(const rpc::Result<wire::Sync::Reply>& result) {
   // It keeps its ticket, without which a replica in quarantine would no longer count.
   if (const std::optional<wire::ReplicaSummary>& kept = result.reply.kept) {
     link_.phase = Phase::kFenced;
-    CheckUpperKeys(*kept);
+    CheckUpperKeys(*kept, result.reply.kept_from);
     if (!link_.needs_checkpoint) link_.keep = end;
     return log_.OnFollowerProgress();
   }

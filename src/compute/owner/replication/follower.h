@@ -105,7 +105,7 @@ class Follower final : Peer::Subscriber {
     bool paced = false;
     Position keep = 0;
     const Follower* source = nullptr;  // Of its last sync.
-    bool may_drop_keys = false;
+    std::optional<std::string> may_drop_from;
 
     Position sent = 0;
     Position written = 0;
@@ -139,7 +139,7 @@ class Follower final : Peer::Subscriber {
   wire::Standing Judge(const wire::Fence::Reply& fenced) const;
   void Begin(const wire::Fence::Reply& fenced, bool votes);
   void Sync();
-  void CheckUpperKeys(const wire::ReplicaSummary& kept);
+  void CheckUpperKeys(const wire::ReplicaSummary& kept, const std::string& from);
   void OnSynced(const rpc::Result<wire::Sync::Reply>& result);
   void Stream(const wire::Room& room);
   void PostVerbs();

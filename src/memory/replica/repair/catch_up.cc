@@ -77,9 +77,8 @@ void CatchUp::Start() {
   sync_.start_over = sync_.start_over || contents == nullptr || sync_.keep < contents->applied();
   if (sync_.start_over) return FetchCheckpoint();
   if (!contents->CutAt(sync_.keep)) return Finish(Code::kInvalid, "the log cannot be cut there");
-  if (!sync_.may_drop_keys &&
-      replica_.SplitWouldDropKeys(contents->Copy(contents->applied(), contents->end()))) {
-    return KeepUpperKeys();
+  if (const auto key = FirstKeyToKeep(contents->Copy(contents->applied(), contents->end()))) {
+    return KeepUpperKeys(*key);
   }
   FetchLog();
 }
@@ -111,8 +110,8 @@ void CatchUp::TakeSpooledLog() {
 
 // If it fails, it has seen to what comes next, which may have destroyed this object.
 bool CatchUp::AddLog(std::string_view records) {
-  if (!sync_.may_drop_keys && replica_.SplitWouldDropKeys(records)) {
-    KeepUpperKeys();
+  if (const auto key = FirstKeyToKeep(records)) {
+    KeepUpperKeys(*key);
     return false;
   }
   const absl::Status added = records.empty() ? absl::OkStatus() : replica_.AddFetched(records);
@@ -177,7 +176,8 @@ void CatchUp::FetchCheckpoint() {
         if (!state || state->range.id != replica_.id() || !import.ok()) {
           return Finish(Code::kDamaged, kMalformedCheckpoint);
         }
-        if (!sync_.may_drop_keys && WouldDropKeys(*state)) return KeepUpperKeys();
+        const std::string& end = state->range.bounds.end;
+        if (!MayDropFrom(end) && WouldDropKeys(*state)) return KeepUpperKeys(end);
         const std::shared_ptr<store::Import> next = *std::move(import);
         if (!context_.node.import_shelf.Put(replica_.id(), sync_.source->node, next,
                                             context_.loop.now())) {
@@ -228,9 +228,24 @@ bool CatchUp::WouldDropKeys(const log::RangeState& state) {
   return drops();
 }
 
-void CatchUp::KeepUpperKeys() {
+bool CatchUp::MayDropFrom(std::string_view key) const {
+  return sync_.may_drop_from && key >= *sync_.may_drop_from;
+}
+
+std::optional<std::string> CatchUp::FirstKeyToKeep(std::string_view records) {
+  std::optional<std::string> first;
+  while (const std::optional<log::Record> record = log::Record::Peek(records)) {
+    records.remove_prefix(record->bytes().size());
+    log::Split split;
+    if (!replica_.SplitWouldDropKeys(record->bytes()) || !Decode(record->body(), split)) continue;
+    if (!MayDropFrom(split.key) && (!first || split.key < *first)) first = split.key;
+  }
+  return first;
+}
+
+void CatchUp::KeepUpperKeys(std::string_view from) {
   kept.Add();
-  Finish(Code::kElsewhere);
+  Finish(Code::kElsewhere, from);
 }
 
 bool CatchUp::Fits(const log::RangeState& state, uint64_t bytes) {

@@ -13,7 +13,7 @@ namespace weir::replica {
 class CatchUp {
  public:
   // With the replica's lock held. It may destroy this object. kElsewhere is for a copy that is
-  // kept.
+  // kept, and its detail is the first key that it would have dropped.
   using Done = absl::AnyInvocable<void(rpc::Code, std::string_view detail)>;
 
   // `import_count` is the loop's count of checkpoint copies under way.
@@ -48,7 +48,10 @@ class CatchUp {
   std::vector<std::string> Gone();
   void BeginSpool();
   bool WouldDropKeys(const log::RangeState& state);
-  void KeepUpperKeys();
+  bool MayDropFrom(std::string_view key) const;
+  // The lowest key that the splits in these would drop without leave.
+  std::optional<std::string> FirstKeyToKeep(std::string_view records);
+  void KeepUpperKeys(std::string_view from);
   bool Fits(const log::RangeState& state, uint64_t bytes);
   void FetchPieces();
   void AddPiece();

@@ -124,6 +124,35 @@ TEST_F(Scenario, ACopyThatCatchesUpFromTheLogKeepsUpperKeysThatNoOtherHas) {
   EXPECT_EQ(EndOf(scene, 0, scene.first.range.id), "m");
 }
 
+// The only later copy of the keys between the two splits is damaged, and only the kept one can let
+// the second split commit.
+TEST_F(Scenario, AKeptCopyDoesNotWaitForTheKeysOfASplitThatNeedsIt) {
+  Scene scene(3, /*ack_disk=*/true, /*compute_count=*/2);
+  PutAndFlush(scene, "g", "between the splits");
+  FlipBitAfter(scene, {2}, "between the");
+  scene.StopCleanly(0);
+  const Route upper = scene.Call(wire::Split{"m"}).value();
+  scene.StartCompute(1);
+  scene.TellSecondCompute({upper.range, upper.epoch + 10});
+  scene.Pass(1s);
+  scene.CutOffFromCompute(0, 6s);
+  scene.memory(0).Start();
+  scene.Pass(2s);
+  ASSERT_TRUE(scene.Holds(0, upper.range.id));
+  scene.compute(1).Kill();
+  scene.Put("a", "before");
+
+  scene.Freeze(1, 0s, 1s);
+  scene.BeginCall(wire::Split{"f"}, [](const auto& /*result*/) {});
+  scene.Pass(500ms);
+  scene.memory(1).Kill();
+  ASSERT_EQ(EndOf(scene, 2, scene.first.range.id), "m");
+  ASSERT_EQ(EndOf(scene, 0, scene.first.range.id), "");
+  scene.Pass(15s);
+  EXPECT_EQ(EndOf(scene, 0, scene.first.range.id), "f");
+  scene.Put("a", "needs the copy");
+}
+
 TEST_F(Scenario, AFormerMemberStaysWhileAKeyIsDamagedUnnoticedInAllMembers) {
   Scene scene(4);
   PutAndFlush(scene, "a", "the only value");
