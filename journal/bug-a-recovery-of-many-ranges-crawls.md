@@ -15,7 +15,7 @@ Such a node may come back with a join, or with later writes. So those ranges go 
 **Result.** 350 in the first minute, in one run on a crowded machine. That is still short of the tester's 400.
 
 **Tried, and left out.** Having the job scheduler examine a new copy at once gave 487 in one run, and none at all in another, for a cause that we did not find.
-Its timing also led a seed into [a range that stays closed](bug-kept-copies-wait-for-a-split-that-needs-them.md).
+Its timing also led a seed into [a range that stayed closed](bug-kept-copies-wait-for-a-split-that-needs-them.md).
 
 **What stays open.** Ranges that go in turn are about as slow as before.
 

@@ -143,8 +143,13 @@ TEST_F(MissedJoinTest, ACopyFromBetweenTheJoinAndASplitOutweighsWholeSealedOnes)
   Hold("m0", state.routes[1]).logged_end = 100;
   upper.epoch = 20;
   HoldSealedUpper();
-  Hold("m3", joined);
+  wire::ReplicaSummary& copy = Hold("m3", joined);
   EXPECT_EQ(Sources(), "-g from m0/1, g- from m3/1");
+  copy.damage = "no peer has it";
+  EXPECT_EQ(Sources(), "-g from m0/1, g- from m3/1");
+  copy.failure = "a write has failed";
+  EXPECT_EQ(Plan().at(1).bounds, (Bounds{"g", ""}));
+  EXPECT_THAT(Plan().at(1).take.status().message(), HasSubstr("on m3, cannot be read"));
 }
 
 // A recovery has founded the keys below anew. The old copy has logged a split after the join.
@@ -160,11 +165,23 @@ TEST_F(MissedJoinTest, AJoinThatIsOnlyLoggedOutweighsWholeSealedCopies) {
   copy.pending->bounds.end = "g";
   copy.join_end = "";
 
-  const ClusterView view = ClusterView::Draw(state, survey);
-  ASSERT_EQ(view.gaps, std::vector{upper.range.bounds});
-  const std::vector<Reopening> plan = PlanRefounding(view.gaps[0], state, survey, view, "");
-  ASSERT_EQ(plan.size(), 1);
-  EXPECT_EQ(plan[0].take.value().donor, "m0");
+  const auto refound = [&] {
+    const ClusterView view = ClusterView::Draw(state, survey);
+    EXPECT_EQ(view.gaps, std::vector{upper.range.bounds});
+    const std::vector<Reopening> plan = PlanRefounding(upper.range.bounds, state, survey, view, "");
+    EXPECT_EQ(plan.size(), 1);
+    return plan.at(0).take;
+  };
+  EXPECT_EQ(refound().value().donor, "m0");
+  copy.damage = "no peer has it";
+  EXPECT_EQ(refound().value().donor, "m0");
+  copy.failure = "a write has failed";
+  EXPECT_THAT(refound().status().message(), HasSubstr("on m0, cannot be read"));
+
+  // Once that copy is given up, the sealed range may be joined again.
+  survey.inventories["m0"].reply.reset();
+  state.members["m0"].lost = true;
+  EXPECT_TRUE(ClusterView::Draw(state, survey).gaps.empty());
 }
 
 // m5 has since been replaced, and its zone makes it the last choice for a new member.

@@ -270,8 +270,7 @@ void DropJoinedAway(Views& views, const ClusterState& state, const Survey& surve
   std::vector<const Descriptor*> unsplit;
   for (const auto& [id, view] : views) {
     for (const auto& [node, copy] : view.replicas) {
-      if (view.bounds().EndsBefore(copy->route.range.bounds.end) && copy->sealed == 0 &&
-          copy->failure.empty() && copy->damage.empty()) {
+      if (view.bounds().EndsBefore(copy->route.range.bounds.end) && copy->sealed == 0) {
         unsplit.push_back(&copy->route.range);
       }
     }

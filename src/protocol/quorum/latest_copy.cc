@@ -43,12 +43,12 @@ Bounds KeysOf(const wire::ReplicaSummary& copy) {
   return applied.EndsBefore(JoinEndOf(copy)) ? Bounds{applied.start, JoinEndOf(copy)} : applied;
 }
 
+// A damaged or failed copy counts too. It may be mended, and only the operator may give it up.
 bool HasOrphanedJoin(const wire::ReplicaSummary& copy, std::string_view sealed_start, Epoch sealed,
                      Epoch joined_below) {
   const Descriptor& logged = copy.logged();
   return logged.joined > sealed && RecoveredBetween(logged.joined, joined_below) &&
-         logged.bounds.start < sealed_start && KeysOf(copy).Contains(sealed_start) &&
-         copy.failure.empty() && copy.damage.empty();
+         logged.bounds.start < sealed_start && KeysOf(copy).Contains(sealed_start);
 }
 
 const NodeCopy* LatestCopy(std::span<const NodeCopy> copies, std::string_view key) {

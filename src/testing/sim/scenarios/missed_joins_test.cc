@@ -109,11 +109,25 @@ TEST_F(Scenario, ASealedRangeIsJoinedAgainWithoutTheKeysOfALaterOne) {
   }
 }
 
+void EmptySortedFiles(MemoryNode& node) {
+  MemoryNode::Disks disks = node.CopyDisks();
+  for (const Names names = *disks[0]->List(); const std::string& name : names) {
+    if (name.starts_with("sorted")) disks[0]->Truncate(name, 0);
+  }
+  node.ReplaceDisks(std::move(disks));
+}
+
+enum class Health : uint8_t { kSound, kDamaged, kFailed };
+
 // Writes may follow the join in that log, and joining the sealed rows again would bury them.
-TEST_F(Scenario, ASealedRangeIsNotJoinedAgainBesideACopyThatHasOnlyLoggedItsJoin) {
+void RecoverBesideALoggedJoin(Health health) {
   Scene scene(9);
   const Route upper = scene.Call(wire::Split{"m"}).value();
   scene.MoveToSecondSet(upper.range.id);
+  for (int count = 0; count < 40; ++count) {
+    scene.Put(fmt::format("a{}", count), std::string(kKiB, 'x'));
+  }
+  scene.Pass(1s);
   scene.Put("x", "old");
   std::optional<rpc::Code> code;
   scene.BeginCall(wire::Join{upper.range.id}, code);
@@ -124,13 +138,40 @@ TEST_F(Scenario, ASealedRangeIsNotJoinedAgainBesideACopyThatHasOnlyLoggedItsJoin
   scene.memory(0).Kill();
   ASSERT_TRUE(scene.Call(FoundAnew({"", "m"})));
 
+  if (health == Health::kDamaged) EmptySortedFiles(scene.memory(0));
   for (const size_t index : {0, 3, 4, 5}) scene.memory(index).Start();
-  ASSERT_EQ(scene.memory(0).service()->Find(1)->Summary().join_end, "");
+  replica::Replica& copy = *scene.memory(0).service()->Find(1);
+  if (health == Health::kFailed) copy.Fail(absl::InternalError("a write has failed"));
+  const wire::ReplicaSummary summary = copy.Summary();
+  ASSERT_EQ(summary.join_end, "");
+  ASSERT_EQ(summary.damage.empty(), health != Health::kDamaged);
   ASSERT_TRUE(scene.Holds(3, upper.range.id));
   EXPECT_FALSE(scene.Take({{upper.range.id, upper.range.bounds, kSecondSet}}));
   scene.Pass(10s);
   EXPECT_EQ(scene.Call(wire::Confirm{"a"}).value().range.bounds.end, "m");
-  EXPECT_TRUE(scene.Holds(0, 1));
+  ASSERT_TRUE(scene.Holds(0, 1));
+
+  if (health == Health::kFailed) {
+    scene.memory(0).Kill();
+    scene.memory(0).Start();
+    scene.Pass(1s);
+  }
+  ASSERT_TRUE(scene.Call(wire::Take{
+      .range = {11, upper.range.bounds, {"memory-0", "memory-7", "memory-8"}, 2 * kEpochLeap},
+      .epoch = 2 * kEpochLeap,
+      .found = true,
+      .accept_loss = true,
+      .donor = "memory-0",
+      .ancestor = 1,
+      .ancestor_joined = summary.logged().joined}));
+  EXPECT_EQ(scene.Get("x"), "old");
+}
+
+TEST_F(Scenario, ASealedRangeIsNotJoinedAgainBesideACopyThatHasOnlyLoggedItsJoin) {
+  for (const Health health : {Health::kSound, Health::kDamaged, Health::kFailed}) {
+    SCOPED_TRACE(static_cast<int>(health));
+    RecoverBesideALoggedJoin(health);
+  }
 }
 
 // Node 0 shares the lower range with nodes 1 and 2, and the upper one with nodes 3 and 4.
