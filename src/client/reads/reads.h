@@ -92,9 +92,11 @@ class Reads {
       // A call at a position is one of many, which its refusal would waste.
       if constexpr (requires { request_.at; }) may_shed_ = request_.at == wire::kLatest;
       if constexpr (requires { request_.snapshot; }) may_shed_ &= request_.snapshot == 0;
+      waits_for_bulk_ = true;
       if constexpr (requires { request_.freeze; }) {
         // Other ranges' writes are being held meanwhile.
         if (request_.freeze) patience_ = {10ms, 500ms};
+        waits_for_bulk_ = !request_.freeze;
       }
     }
 

@@ -24,6 +24,9 @@ constexpr Duration kClosedLoopBacklogAge = 500ms;
 // keeps reviews to a fraction of the thread's time.
 constexpr Duration kReviewSpacing = 500ns;
 constexpr Duration kOverdue = 16ms;
+// A call waits for large replies in such steps, and so long in all.
+constexpr Duration kBulkWait = 50ms;
+constexpr Duration kBulkWaitMax = 10min;
 // So many times a pending call may follow a new route without pausing.
 constexpr uint32_t kPromptRetriesMax = 8;
 
@@ -168,6 +171,10 @@ void Dispatcher::Review(InFlight& in_flight) {
   in_flight.expiry = Duration::max();
   for (PendingCall* next = in_flight.oldest; next != nullptr;) {
     PendingCall& pending_call = *std::exchange(next, next->newer_);
+    if (pending_call.waits_for_bulk_ && in_flight.link.carries_bulk()) {
+      Duration& total = pending_call.patience_.total;
+      total = std::clamp(clock_ - pending_call.started_ + kBulkWait, total, kBulkWaitMax);
+    }
     const Duration expiry = pending_call.started_ + pending_call.patience_.total;
     if (clock_ >= expiry) {
       pending_call.unanswered_ = true;

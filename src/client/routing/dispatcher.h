@@ -57,6 +57,8 @@ class PendingCall {
   // Whether the attempt is sheddable. A call for which that is unwelcome never sets `may_shed_`.
   bool may_shed_ = false;
   rpc::Sheddable sheddable_ = rpc::Sheddable::kNo;
+  // Its attempt outlasts its patience while the link carries large replies.
+  bool waits_for_bulk_ = false;
 
  private:
   friend class Dispatcher;

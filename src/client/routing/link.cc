@@ -14,7 +14,8 @@ void Link::Watch(Duration elapsed) {
   const bool heard = std::exchange(answer_count_, line_.answer_count()) != line_.answer_count();
   if (heard) owes_abandoned_ = false;
   const bool owes = owes_abandoned_ || line_.waiting() > 0;
-  silence_ = owes && owed_ && !heard ? silence_ + elapsed : 0ns;
+  const bool is_arriving = NoteBulk();
+  silence_ = owes && owed_ && !heard && !is_arriving ? silence_ + elapsed : 0ns;
   owed_ = owes;
   line_.Watch(elapsed, silence_);
   if (silence_ < kSilenceMax) return;
@@ -22,6 +23,16 @@ void Link::Watch(Duration elapsed) {
   owes_abandoned_ = false;
   MarkDown();
   caller().Reset();
+}
+
+bool Link::NoteBulk() {
+  const uint64_t count = caller().reply_count();
+  const uint64_t size = caller().received_size();
+  if (std::exchange(reply_count_, count) != count) whole_size_ = size;
+  const bool has_grown = std::exchange(received_size_, size) < size;
+  if (!has_grown || size <= whole_size_ + rpc::Caller::kBulkSize) return false;
+  carries_bulk_until_ = loop_.now() + kSilenceMax;
+  return true;
 }
 
 void Link::Connect() {

@@ -46,6 +46,8 @@ class Link {
     return (silence_ >= kSilenceSuspect && line_.answer_count() == answer_count_) ||
            loop_.now() < distrusted_until_;
   }
+  // A large reply is arriving, or lately was. Others may be on their way behind it.
+  bool carries_bulk() const { return loop_.now() < carries_bulk_until_; }
   const absl::Status& close_reason() const { return line_.caller().close_reason(); }
   // The node turned this client's credentials down.
   bool denied() const { return down_ && absl::IsUnauthenticated(close_reason()); }
@@ -65,6 +67,8 @@ class Link {
   static constexpr Duration kDistrustTime = 50ms;
 
   void MarkDown();
+  // Whether more of a large reply has come since the last Watch().
+  bool NoteBulk();
 
   io::Loop& loop_;
   Line line_;
@@ -72,6 +76,11 @@ class Link {
   bool owes_abandoned_ = false;
   bool owed_ = false;          // At the last Watch().
   uint64_t answer_count_ = 0;  // At the last Watch().
+  // The connection's, likewise, and its received size when that count last changed.
+  uint64_t reply_count_ = 0;
+  uint64_t received_size_ = 0;
+  uint64_t whole_size_ = 0;
+  Instant carries_bulk_until_;
   Duration silence_{};
   Instant down_since_;
   Instant retry_at_;
