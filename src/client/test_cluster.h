@@ -30,6 +30,7 @@ struct Call {
   std::string key;
   std::string value;  // Of a write's first step.
   uint64_t floor_distance = 0;
+  bool withdrawn = false;
   bool presence_only = false;
   bool freeze = false;
   rpc::Server* server;
@@ -253,6 +254,7 @@ class TestCluster {
       call.key = StepsOf(request).front().key;
       call.value = StepsOf(request).front().value;
       call.floor_distance = request.floor_distance;
+      call.withdrawn = request.withdrawn;
     }
   }
 

@@ -131,7 +131,7 @@ class Writes::Write final : public PendingCall {
                     .in_doubt = uncertain_,
                     .lease_period = lease_period_,
                     .deadline = deadline,
-                    .withdrawn = uncertain_ && fenced(),
+                    .withdrawn = uncertain_ && (fenced() || denial_ != nullptr),
                     .unreached = std::move(unreached)},
         [this](const auto& result) { OnAnswer(result); }, this, sheddable_);
   }
@@ -154,9 +154,9 @@ class Writes::Write final : public PendingCall {
     if (code == Code::kOk) {
       dispatcher.Finish(*this);
       overtaken_ = true;
-      return status ? End(*status, writes_.outcomes_)
-                    : End(ToStatus(Code::kBusy, fenced() ? kFenced : ""));
+      return status ? End(*status, writes_.outcomes_) : EndAsRefused();
     }
+    if (code == Code::kDenied && uncertain_) denial_ = std::make_unique<std::string>(result.detail);
     const bool waits = uncertain_ || ((code == Code::kBusy || !IsFinal(code)) && Prolong());
     if (!waits && (IsFinal(code) || (code == Code::kOutOfOrder && shed_))) {
       if (code == Code::kOverloaded || (code == Code::kBusy && was_out_of_order_))
@@ -195,6 +195,11 @@ class Writes::Write final : public PendingCall {
     unknown_writes.Add();
     given_up_ = true;
     End({Status::Code::kUnknown, why});
+  }
+
+  void EndAsRefused() {
+    const std::unique_ptr<std::string> denial = std::move(denial_);
+    End(denial ? ToStatus(Code::kDenied, *denial) : ToStatus(Code::kBusy, fenced() ? kFenced : ""));
   }
 
   // May destroy this write.
@@ -242,6 +247,8 @@ class Writes::Write final : public PendingCall {
   bool uncertain_ = false;  // Some attempt may take effect.
   bool overtaken_ = false;  // It or a later write of its chain was acknowledged.
   bool given_up_ = false;   // It ended as kUnknown, and stays until the floor passes it.
+  // Why an attempt was denied while an earlier one was in doubt. The write is then withdrawn.
+  std::unique_ptr<std::string> denial_;
 
   KeptBytes<kInlineSize> bytes_;  // The first key, then the encoded steps.
 };
@@ -315,8 +322,9 @@ void Writes::Unlist(Write& write) {
 
 void Writes::RaiseNumbersPast(std::string_view stale_detail) {
   Fixed64 floor;
-  // No clock reads that much, and numbers that followed it could wrap around.
-  if (!Decode(stale_detail, floor) || floor > uint64_t{INT64_MAX}) return;
+  // No owner admits that much, and numbers that followed it could wrap around.
+  constexpr uint64_t kFloorMax = UINT64_MAX - Duration(std::chrono::years(10)).count();
+  if (!Decode(stale_detail, floor) || floor > kFloorMax) return;
   const uint64_t owners_time = floor + wire::Write::kHorizonLag.count();
   const uint64_t own_time = loop_.WallTime();
   if (owners_time > own_time) clock_offset_ = std::max(clock_offset_, owners_time - own_time);

@@ -83,6 +83,20 @@ TEST_F(WritesTest, AfterAnUncertainAttemptBusyIsNeverReported) {
   EXPECT_LT(call_counts[kWrite], 250);
 }
 
+TEST_F(WritesTest, AWriteInDoubtThatIsDeniedIsWithdrawn) {
+  for (const bool was_applied : {false, true}) {
+    script = [was_applied, first = true](const Call& call) mutable {
+      const wire::Write::Reply logged{was_applied ? "" : wire::kRefusedOutcomes};
+      if (call.withdrawn) return call.server->Reply(call.to, logged);
+      call.Fail(std::exchange(first, false) ? Code::kUncertain : Code::kDenied, "not yours");
+    };
+    const Answer& answer = Put("k", "1");
+    EXPECT_EQ(Await(answer), was_applied ? kOk : kDenied);
+    EXPECT_EQ(answer.message, was_applied ? "" : "not yours");
+    EXPECT_LT(answer.wait, 100ms);
+  }
+}
+
 TEST_F(WritesTest, AWriteThatEndedUnknownCannotLandAfterALaterOne) {
   std::vector<Call> swallowed;
   script = [&](const Call& call) {

@@ -10,11 +10,13 @@
 #include "compute/owner/feed/lane_poll.h"
 #include "compute/owner/gauges.h"
 #include "compute/owner/reads/lane_holds.h"
+#include "compute/owner/short_lists.h"
 #include "compute/owner/standby/owner_watch.h"
 #include "compute/owner/standby/standbys.h"
 #include "compute/owner/takeover/claim.h"
 #include "compute/owner/takeover/cleanup.h"
 #include "compute/owner/vouchers.h"
+#include "compute/owner/writes/number_limit.h"
 #include "protocol/topology/cursor_table.h"
 #include "protocol/topology/key_ranks.h"
 #include "protocol/wire/operations.h"
@@ -50,8 +52,8 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     lane_.on_large_outcomes = [this](RangeId id, size_t size) {
       standbys_.NoteRetryBytes(id, size);
     };
-    Offer<wire::Write, wire::Get, wire::Scan, wire::Hold, wire::Release, wire::Pin, wire::Unpin,
-          wire::Renew, wire::Ping, wire::Roster, wire::Extend>(rpc::Audience::kAll);
+    Offer<WithShortLists<wire::Write>, wire::Get, wire::Scan, wire::Hold, wire::Release, wire::Pin,
+          wire::Unpin, wire::Renew, wire::Ping, wire::Roster, wire::Extend>(rpc::Audience::kAll);
     Offer<wire::Cursor, wire::Vouch>(rpc::Audience::kAll);
     Offer<wire::PreparePurge>(rpc::Audience::kTrusted);
     Offer<wire::Take, wire::Split, wire::Report, wire::Reconfigure, wire::Evict, wire::Join,
@@ -177,7 +179,14 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
     lane_.lease_holder.Doubt(route);
   }
 
+  void Handle(Requester to, const WithShortLists<wire::Write>& call) { Handle(to, call.request); }
+
   void Handle(Requester to, const wire::Write& request) {
+    // The first test spares the usual write a look at the clock.
+    if (request.number > WriteNumberMax(0) &&
+        request.number > WriteNumberMax(lane_.loop.WallTime())) {
+      return lane_.server.Fail(to, Code::kBusy, "the write's number is too far ahead");
+    }
     if (request.operations.size() > rpc::Caller::kBulkSize) standbys_.NoteLargeWrite();
     const size_t count_max = lane_.options.inline_step_count_max;
     const bool is_numbered =
@@ -218,11 +227,21 @@ class LaneService final : public Service, Claim::Host, lease::LeaseHolder::Lane 
       }
       wire::Write withdrawn = request;
       withdrawn.withdrawn = true;
-      return served_range->Serve(to, withdrawn, steps);
+      return Pass(*served_range, to, withdrawn, steps);
     }
-    if (lane_.sessions.Admits(request)) return served_range->Serve(to, request, steps);
+    if (lane_.sessions.Admits(request)) return Pass(*served_range, to, request, steps);
     auto [size, resume] = Keep(to, request);
     lane_.sessions.Park(to, request, size, std::move(resume));
+  }
+
+  // The list has served its purpose, and a write that waits would keep it uncounted.
+  template <class Steps>
+  static void Pass(ServedRange& range, Requester to, const wire::Write& request,
+                   const Steps& steps) {
+    if (request.unreached.empty()) return range.Serve(to, request, steps);
+    wire::Write bare = request;
+    bare.unreached.clear();
+    range.Serve(to, bare, steps);
   }
 
   void Handle(Requester to, const wire::Extend& request) { lane_.sessions.Serve(to, request); }

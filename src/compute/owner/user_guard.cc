@@ -1,5 +1,6 @@
 #include "compute/owner/user_guard.h"
 
+#include "compute/owner/short_lists.h"
 #include "protocol/wire/feed_calls.h"
 #include "protocol/wire/permissions.h"
 
@@ -18,7 +19,10 @@ bool OwnsGroupOf(const io::User& user, std::string_view key) {
   return user.writable.CoversPrefix(GroupOf(key)) && user.readable.CoversPrefix(GroupOf(key));
 }
 
-Denial Deny(const io::User& user, const wire::Write& write) {
+Denial Deny(const io::User& user, const WithShortLists<wire::Write>& call) {
+  const wire::Write& write = call.request;
+  // It applies nothing, and only settles whether an earlier attempt did.
+  if (write.withdrawn) return std::nullopt;
   thread_local std::vector<Operation> first;
   if (wire::DecodeOperations(write.operations, first, /*count_max=*/1))
     return wire::DenySteps(user, first);
@@ -33,7 +37,16 @@ Denial Deny(const io::User& user, const wire::Get& get) {
 }
 
 Denial Deny(const io::User& user, const wire::Unpin& unpin) {
-  return unpin.whole.Contains(unpin.key) ? wire::DenyRead(user, unpin.whole) : DenyCall(user);
+  const Bounds& whole = unpin.whole;
+  // A bound that is longer than any key is reached by the key just below it.
+  const bool leads_there =
+      whole.Contains(unpin.key) || unpin.key == whole.start.substr(0, kKeySizeMax);
+  return leads_there && !whole.empty() ? wire::DenyRead(user, whole) : DenyCall(user);
+}
+
+Denial Deny(const io::User& user, const wire::Hold& hold) {
+  const bool only_asks_way = hold.route_only && !hold.freeze && !hold.watch;
+  return only_asks_way ? std::nullopt : wire::DenyPresence(user, hold.key);
 }
 
 // Only dumps renew their snapshots, which have all keys.
@@ -65,7 +78,7 @@ Denial DenyAs(const io::User& user, std::string_view fields) {
 Denial Deny(const io::User& user, OwnerCall type, std::string_view fields) {
   switch (type) {
     case OwnerCall::kWrite:
-      return DenyAs<wire::Write>(user, fields);
+      return DenyAs<WithShortLists<wire::Write>>(user, fields);
     case OwnerCall::kGet:
       return DenyAs<wire::Get>(user, fields);
     case OwnerCall::kScan:
@@ -82,12 +95,13 @@ Denial Deny(const io::User& user, OwnerCall type, std::string_view fields) {
       return DenyAs<wire::PollFeed>(user, fields);
     case OwnerCall::kReadFeed:
       return DenyAs<wire::ReadFeed>(user, fields);
+    case OwnerCall::kHold:
+      return DenyAs<wire::Hold>(user, fields);
     case OwnerCall::kHoldLane:
       return DenyAs<wire::HoldLane>(user, fields);
     case OwnerCall::kCursor:
       return DenyAs<wire::Cursor>(user, fields);
     // These tell only of routes, positions and clocks, or give back what a caller has left.
-    case OwnerCall::kHold:
     case OwnerCall::kRelease:
     case OwnerCall::kReleaseLane:
     case OwnerCall::kPing:

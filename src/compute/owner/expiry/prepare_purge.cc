@@ -1,14 +1,9 @@
 #include "compute/owner/expiry/prepare_purge.h"
 
+#include "compute/owner/writes/number_limit.h"
 #include "protocol/wire/operations.h"
 
 namespace weir::owner {
-namespace {
-
-// Clients must be able to number their writes above the horizon.
-constexpr Duration kLeadMax = std::chrono::years(100);
-
-}  // namespace
 
 void PreparePurge(Lane& lane, Replicator& log, RangeTime& time, rpc::ReplyTo to,
                   const wire::PreparePurge& request) {
@@ -19,7 +14,7 @@ void PreparePurge(Lane& lane, Replicator& log, RangeTime& time, rpc::ReplyTo to,
   uint64_t number = log.retries().HighestWith(wire::OutcomesHoldValue, request.number_max);
   const uint64_t wall = lane.loop.WallTime();
   const bool is_old = number < wall - std::min<uint64_t>(wall, wire::Write::kHorizonLag.count());
-  if (number != 0 && (is_old || request.forget) && number < wall + kLeadMax.count()) {
+  if (number != 0 && (is_old || request.forget) && number <= WriteNumberMax(wall)) {
     log.Append(log::Kind::kHorizon, log::Horizon{std::exchange(number, 0) + 1});
   }
 

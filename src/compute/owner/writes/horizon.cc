@@ -1,13 +1,13 @@
 #include "compute/owner/writes/horizon.h"
 
+#include "compute/owner/writes/number_limit.h"
+
 namespace weir::owner {
 namespace {
 
 constexpr Duration kPeriod = 10s;
 constexpr Duration kRetryDelay = 1s;
 constexpr size_t kLargeSize = 256 * kKiB;
-// Clients must be able to number their writes above the horizon.
-constexpr Duration kLeadMax = std::chrono::years(100);
 
 }  // namespace
 
@@ -29,7 +29,7 @@ Horizon::Horizon(io::Loop& loop, Replicator& log)
 }
 
 uint64_t Horizon::Highest() const {
-  return log_.retries().HighestUpTo(loop_.WallTime() + kLeadMax.count());
+  return log_.retries().HighestUpTo(WriteNumberMax(loop_.WallTime()));
 }
 
 bool Horizon::table_is_large() const { return log_.retries().bytes() > kLargeSize; }

@@ -1,5 +1,6 @@
 // A range's retry table stays small enough to be handed on, and always makes room again.
 
+#include "compute/owner/writes/number_limit.h"
 #include "protocol/wire/operations.h"
 #include "testing/sim/scenarios/test_scene.h"
 
@@ -154,7 +155,23 @@ TEST_F(Retries, ANumberThatNoClockReadsShutsNobodyOut) {
   ASSERT_EQ(WriteAndRead(Duration(INT64_MAX - began) - 1min), Code::kOk);
   scene.Pass(2min);
   scene.Put("other", "");
-  EXPECT_LT(horizon, began + Duration(3min).count());
+}
+
+TEST_F(Retries, ANumberThatNobodyCouldPassIsRefused) {
+  const uint64_t wall_time = std::exchange(began, UINT64_MAX - Duration(1h).count());
+  EXPECT_EQ(WriteAndRead(0s), Code::kBusy);
+  scene.Pass(2min);
+  scene.Put("other", "");
+  EXPECT_LT(horizon, wall_time + Duration(3min).count());
+}
+
+TEST_F(Retries, TheHighestNumbersAreForgottenAndPassed) {
+  began = owner::WriteNumberMax(began - Duration(5s).count());
+  FillTable(0s);
+  scene.Pass(51s);
+  EXPECT_GT(horizon, began);
+  EXPECT_EQ(WriteAndRead(0s), Code::kOk);
+  scene.Put("by a client whose clock is right", "");
 }
 
 }  // namespace
